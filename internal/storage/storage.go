@@ -1,0 +1,146 @@
+// Package storage defines the interface between the state machine and the engine that keeps versions on disk.
+//
+// An engine holds the state of every key at a base revision, and every event after it. It knows nothing of Raft,
+// transactions, lease expiry or time windows. It does not sync on the write path: after a crash it reopens at
+// exactly its last persisted checkpoint, and the Raft log supplies the rest.
+package storage
+
+import (
+	"errors"
+	"io"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/vfs"
+)
+
+var (
+	// ErrCorrupt reports that persisted data is missing or fails its checksum.
+	ErrCorrupt = errors.New("storage is corrupt")
+	// ErrUnknownFormat reports a directory written in a format version that this build cannot read.
+	ErrUnknownFormat = errors.New("unknown storage format")
+)
+
+// OpenFunc opens the engine in directory. A missing or empty directory yields an empty engine at
+// kv.InitialRevision with base revision zero.
+type OpenFunc func(fileSystem vfs.FS, directory string) (Engine, error)
+
+// Reader reads versions. A revision argument must lie between the base revision and GetRevision, inclusive.
+//
+// Scans stop when visit returns false. The arguments of visit, and their byte slices, are valid only during that
+// call.
+type Reader interface {
+	// GetRevision returns the newest revision.
+	GetRevision() kv.Revision
+	// GetHeader returns the header of the newest revision at or below revision. For kv.InitialRevision and
+	// below, it returns a header with only Revision set to kv.InitialRevision.
+	GetHeader(revision kv.Revision) (kv.RevisionHeader, error)
+	// Get returns key as of revision, or the zero value if it was not live. The result's slices are immutable
+	// and stay valid.
+	Get(key []byte, revision kv.Revision, withValue bool) (kv.KeyValue, error)
+	// Count returns the number of keys in the range that were live at revision.
+	Count(keys kv.Range, revision kv.Revision) (int64, error)
+	// ScanKeys visits the keys in the range that were live at revision, in ascending key order.
+	ScanKeys(query KeyQuery, visit func(*kv.KeyValue) bool) error
+	// ScanEvents visits the matching events in the order in which they were appended, or in reverse.
+	ScanEvents(query EventQuery, visit func(*kv.RevisionHeader, *kv.Event) bool) error
+}
+
+// KeyQuery selects keys for Reader.ScanKeys.
+type KeyQuery struct {
+	Keys     kv.Range
+	Revision kv.Revision
+	// Limit ends the scan after that many keys, and bounds read-ahead. Zero means no limit.
+	Limit int64
+	// WithValues loads Value. Every other field is always set.
+	WithValues bool
+}
+
+// EventQuery selects events for Reader.ScanEvents.
+type EventQuery struct {
+	Keys kv.Range
+	// MinRevision and MaxRevision are inclusive. MinRevision is above the base revision.
+	MinRevision kv.Revision
+	MaxRevision kv.Revision
+	Descending  bool
+	// WithPrevious loads Event.Previous, with its value. Otherwise it is the zero value.
+	WithPrevious bool
+}
+
+// View is an immutable Reader of one published revision. It is safe for concurrent use, never blocks the writer,
+// and stays readable, even after the base revision advances or the engine is closed, until Release.
+type View interface {
+	Reader
+	Release()
+}
+
+// Writer is the part of an engine that only the apply goroutine uses. Its Reader methods see every appended event,
+// published or not; visit must not call Append. After any error the engine must be closed.
+type Writer interface {
+	Reader
+	// Prefetch announces that the current values of keys will be read before the next Publish, so that the
+	// engine can load them in parallel.
+	Prefetch(keys [][]byte)
+	// BeginRevision starts a revision above GetRevision. Only imports and backup restores skip revisions or
+	// leave one without events.
+	BeginRevision(header kv.RevisionHeader) error
+	// Append adds an event to the revision begun last. The engine may retain the event's slices.
+	// event.Previous is the key's current version, whose Value may be omitted if the event is a deletion.
+	Append(event *kv.Event) error
+	// SetBaseRevision allows the engine to discard what reads at revision and above do not need. The base
+	// revision never decreases. With erase, Maintain promptly removes the discarded bytes from every file, also
+	// after a restart.
+	SetBaseRevision(revision kv.Revision, erase bool)
+	// Publish makes every appended event visible to new views. It is called between revisions.
+	Publish() error
+	// Checkpoint captures the published state together with metadata, without waiting for the disk. The returned
+	// function makes it durable; it runs on another goroutine, and returns before the next Checkpoint call.
+	Checkpoint(metadata []byte) (persist func() error)
+	// ScanLeasedKeys visits every live key that has a lease.
+	ScanLeasedKeys(visit func(key []byte, lease kv.LeaseID)) error
+}
+
+// Engine is a multiversion store. Methods outside Writer are safe to call from any goroutine.
+type Engine interface {
+	Writer
+	// GetMetadata returns the metadata of the checkpoint that the engine was opened at, or nil if it had none.
+	GetMetadata() []byte
+	// AcquireView returns a view of the newest published revision.
+	AcquireView() View
+	// AcquireSnapshot pins the files of the newest persisted checkpoint.
+	AcquireSnapshot() (Snapshot, error)
+	// Maintain does one bounded step of background work, such as expiry, and reports whether more is pending.
+	// It is called from one goroutine, which also runs the persist functions of checkpoints.
+	Maintain() (hasMore bool, err error)
+	// GetStats returns current sizes.
+	GetStats() Stats
+	// Close releases the engine without persisting it and does not touch its directory afterwards. Views and
+	// snapshots stay readable until they are released.
+	Close() error
+}
+
+// Stats describes an engine's resource use.
+type Stats struct {
+	DiskBytes    int64
+	LiveKeyCount int64
+	// ErasedRevision is the highest base revision, set with erase, whose discarded bytes are in no file any more.
+	ErasedRevision kv.Revision
+}
+
+// Snapshot is a set of immutable files. A directory that holds exactly these files opens at the checkpoint.
+type Snapshot interface {
+	// GetMetadata returns the metadata of the checkpoint.
+	GetMetadata() []byte
+	// ListFiles returns the files.
+	ListFiles() []SnapshotFile
+	// GetReader returns the content of the file with the given name. It is valid until Release.
+	GetReader(name string) (io.ReaderAt, error)
+	Release()
+}
+
+// SnapshotFile describes one file of a Snapshot.
+type SnapshotFile struct {
+	Name      string
+	SizeBytes int64
+	// Digest identifies the content, so that a receiver can reuse a file it has. It is empty if unknown.
+	Digest string
+}

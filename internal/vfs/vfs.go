@@ -1,0 +1,45 @@
+// Package vfs abstracts the file system, so that a simulation can inject errors and power loss.
+//
+// Durability follows POSIX: file content is durable after File.Sync, and the creation, renaming or removal of a
+// name after FS.SyncDirectory. Files and directories are created private to the user. Errors match fs.ErrNotExist,
+// fs.ErrExist and syscall.ENOSPC with errors.Is. All methods are safe for concurrent use.
+package vfs
+
+import "io"
+
+// FS is a file system.
+type FS interface {
+	// Create opens path for reading and writing, creating or truncating it.
+	Create(path string) (File, error)
+	// Open opens the existing file at path for reading and writing.
+	Open(path string) (File, error)
+	// Remove removes a file, or a directory with its content. A missing path is not an error. Open files stay
+	// readable.
+	Remove(path string) error
+	// Rename atomically moves a file or directory, replacing an existing file at newPath.
+	Rename(oldPath, newPath string) error
+	// Link creates newPath as a hard link to oldPath.
+	Link(oldPath, newPath string) error
+	// MakeDirectory durably creates path and any missing parents.
+	MakeDirectory(path string) error
+	// List returns the sorted names in the directory at path.
+	List(path string) ([]string, error)
+	// SyncDirectory makes the names in the directory at path durable.
+	SyncDirectory(path string) error
+	// GetFreeBytes returns the space available on the file system that holds path.
+	GetFreeBytes(path string) (int64, error)
+}
+
+// File is an open file.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Sync makes the content and size durable. After an error, the state of unsynced writes is unknown, and a
+	// later success does not cover them.
+	Sync() error
+	// Truncate sets the size of the file.
+	Truncate(sizeBytes int64) error
+	// GetSize returns the size of the file in bytes.
+	GetSize() (int64, error)
+}
