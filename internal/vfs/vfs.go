@@ -5,7 +5,10 @@
 // fs.ErrExist and syscall.ENOSPC with errors.Is. All methods are safe for concurrent use.
 package vfs
 
-import "io"
+import (
+	"io"
+	"time"
+)
 
 // FS is a file system.
 type FS interface {
@@ -28,6 +31,19 @@ type FS interface {
 	SyncDirectory(path string) error
 	// GetFreeBytes returns the space available on the file system that holds path.
 	GetFreeBytes(path string) (int64, error)
+	// GetIdentity returns the evidence by which a caller detects that path was replaced or modified. It returns
+	// errors.ErrUnsupported on a platform that has none.
+	GetIdentity(path string) (Identity, error)
+}
+
+// Identity is metadata that the kernel maintains and that copying a file cannot preserve.
+type Identity struct {
+	// Location is opaque. It differs after a reboot or a remount, and for another absolute path or inode.
+	Location string
+	// ChangeTime is the wall time of the last write, rename or link.
+	ChangeTime time.Time
+	// MoveTime is the latest wall time at which a directory on the path is known to have been renamed, or zero.
+	MoveTime time.Time
 }
 
 // File is an open file.

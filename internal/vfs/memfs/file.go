@@ -1,0 +1,109 @@
+package memfs
+
+import (
+	"io"
+	"io/fs"
+	"syscall"
+)
+
+// file implements vfs.File.
+type file struct {
+	handle   handle
+	node     *inode
+	name     string
+	isClosed bool
+}
+
+func (f *FS) newFile(node *inode, name string) *file {
+	return &file{handle: handle{disk: f, processID: f.processID}, node: node, name: name}
+}
+
+func (f *file) run(operation Operation, execute func() error) error {
+	return f.handle.run(operation, f.name, func() error {
+		if f.isClosed {
+			return fs.ErrClosed
+		}
+		return execute()
+	})
+}
+
+func (f *file) ReadAt(buffer []byte, offset int64) (byteCount int, err error) {
+	err = f.run(OperationRead, func() error {
+		if offset < 0 {
+			return fs.ErrInvalid
+		}
+		byteCount = copy(buffer, f.node.data[min(offset, int64(len(f.node.data))):])
+		return nil
+	})
+	if err == nil && byteCount < len(buffer) {
+		err = io.EOF
+	}
+	return byteCount, err
+}
+
+func (f *file) WriteAt(data []byte, offset int64) (byteCount int, err error) {
+	err = f.run(OperationWrite, func() error {
+		if offset < 0 {
+			return fs.ErrInvalid
+		}
+		disk, sizeBytes := f.handle.disk, int64(len(f.node.data))
+		byteCount = len(data)
+		if disk.capacityBytes != defaultCapacityBytes && offset+int64(len(data)) > sizeBytes {
+			byteCount = int(min(int64(len(data)), max(0, sizeBytes+disk.computeFreeBytes()-offset)))
+		}
+		if byteCount > 0 {
+			disk.changeContent(f.node, contentChange{offset: offset, data: append([]byte(nil), data[:byteCount]...)})
+		}
+		if byteCount < len(data) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	return byteCount, err
+}
+
+func (f *file) Truncate(sizeBytes int64) error {
+	return f.run(OperationTruncate, func() error {
+		if sizeBytes < 0 {
+			return fs.ErrInvalid
+		}
+		f.handle.disk.changeContent(f.node, contentChange{offset: sizeBytes, isTruncation: true})
+		return nil
+	})
+}
+
+func (f *file) GetSize() (sizeBytes int64, err error) {
+	err = f.run(OperationStat, func() error {
+		sizeBytes = int64(len(f.node.data))
+		return nil
+	})
+	return sizeBytes, err
+}
+
+func (f *file) Sync() error {
+	err := f.run(OperationSync, func() error {
+		f.node.syncContent()
+		return nil
+	})
+	if err == nil {
+		return nil
+	}
+	disk := f.handle.disk
+	disk.mutex.Lock()
+	defer disk.mutex.Unlock()
+	if !f.isClosed && f.handle.isAlive() {
+		disk.tearContent(f.node)
+	}
+	return err
+}
+
+// Close succeeds after a crash too, so that cleanup code needs no special case.
+func (f *file) Close() error {
+	f.handle.disk.mutex.Lock()
+	defer f.handle.disk.mutex.Unlock()
+	if f.isClosed {
+		return &fs.PathError{Op: "close", Path: f.name, Err: fs.ErrClosed}
+	}
+	f.isClosed = true
+	return nil
+}

@@ -1,0 +1,56 @@
+package memfs
+
+import (
+	"maps"
+	"slices"
+)
+
+// Image is an immutable copy of the visible state of a file system.
+type Image struct{ root *inode }
+
+// CopyImage returns a copy of every file and directory.
+func (f *FS) CopyImage() *Image {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return &Image{root: f.root.cloneTree(map[*inode]*inode{})}
+}
+
+// RestoreImage kills the process and rolls back the block device: inodes and change times are those of image, and
+// the file system is mounted again.
+func (f *FS) RestoreImage(image *Image) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.replaceTree(image)
+	f.mountCount++
+}
+
+// RestoreFiles kills the process and copies image over the files in place: the mount and the inodes stay, and the
+// change time of every file is the current time.
+func (f *FS) RestoreFiles(image *Image) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.replaceTree(image)
+	f.root.visitTree(map[*inode]bool{}, func(node *inode) { node.changeTime = f.clock.ReadWall() })
+}
+
+func (f *FS) replaceTree(image *Image) {
+	f.endProcess()
+	f.root, f.unsyncedNames = image.root.cloneTree(map[*inode]*inode{}), nil
+}
+
+// cloneTree returns a durable copy of the visible state under n. The map preserves hard links.
+func (n *inode) cloneTree(clones map[*inode]*inode) *inode {
+	if clone := clones[n]; clone != nil {
+		return clone
+	}
+	clone := &inode{
+		number: n.number, changeTime: n.changeTime, moveTime: n.moveTime,
+		children: maps.Clone(n.children), data: slices.Clone(n.data), durableData: slices.Clone(n.data),
+	}
+	clones[n] = clone
+	for name, child := range n.children {
+		clone.children[name] = child.cloneTree(clones)
+	}
+	clone.durableChildren = maps.Clone(clone.children)
+	return clone
+}

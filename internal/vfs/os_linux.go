@@ -1,0 +1,97 @@
+package vfs
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Sync uses fdatasync, which needs no journal commit for a write into allocated blocks.
+func (f osFile) Sync() error {
+	connection, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var syncErr error
+	err = connection.Control(func(descriptor uintptr) {
+		for syncErr = unix.EINTR; errors.Is(syncErr, unix.EINTR); {
+			syncErr = unix.Fdatasync(int(descriptor))
+		}
+	})
+	if err = errors.Join(err, syncErr); err != nil {
+		return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
+	}
+	return nil
+}
+
+// GetIdentity implements FS.
+func (OS) GetIdentity(path string) (Identity, error) {
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return Identity{}, errors.Join(errors.ErrUnsupported, err)
+	}
+	absolutePath, err := filepath.Abs(path)
+	if err != nil {
+		return Identity{}, err
+	}
+	resolvedPath, err := filepath.EvalSymlinks(absolutePath)
+	if err != nil {
+		return Identity{}, err
+	}
+	var status unix.Stat_t
+	if err := unix.Stat(resolvedPath, &status); err != nil {
+		return Identity{}, &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	moveTime, err := getMoveTime(absolutePath, resolvedPath)
+	return Identity{
+		Location: fmt.Sprintf("boot %.36s, device %d, %s, path %s, inode %d",
+			bootID, status.Dev, describeMount(resolvedPath, status.Dev), resolvedPath, status.Ino),
+		ChangeTime: time.Unix(status.Ctim.Unix()),
+		MoveTime:   moveTime,
+	}, err
+}
+
+// describeMount returns a value that changes when the file system that holds path is mounted again.
+func describeMount(path string, device uint64) string {
+	// ext4 and XFS create a sysfs directory for each mount of a device, and sysfs does not reuse inode numbers.
+	// Unlike a mount id, this also stays the same across the restarts of a container.
+	if target, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(device), unix.Minor(device))); err == nil {
+		for _, driver := range []string{"ext4", "xfs"} {
+			var status unix.Stat_t
+			if unix.Stat(filepath.Join("/sys/fs", driver, filepath.Base(target)), &status) == nil {
+				return fmt.Sprintf("superblock %d", status.Ino)
+			}
+		}
+	}
+	// Before Linux 6.8 this is an id that a later mount may reuse.
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID_UNIQUE, &status); err != nil {
+		return "unknown mount"
+	}
+	return fmt.Sprintf("mount %d", status.Mnt_id)
+}
+
+// getMoveTime returns the latest time at which a directory on one of paths was renamed, or a symbolic link on it was
+// created. A rename sets only the change time of a directory, whereas a change to its names sets both of its times.
+func getMoveTime(paths ...string) (time.Time, error) {
+	var latest time.Time
+	for _, path := range paths {
+		for ; path != "/"; path = filepath.Dir(path) {
+			var status unix.Stat_t
+			if err := unix.Lstat(path, &status); err != nil {
+				return time.Time{}, &fs.PathError{Op: "lstat", Path: path, Err: err}
+			}
+			fileType := status.Mode & unix.S_IFMT
+			isMoved := fileType == unix.S_IFLNK || fileType == unix.S_IFDIR && status.Ctim != status.Mtim
+			if changeTime := time.Unix(status.Ctim.Unix()); isMoved && changeTime.After(latest) {
+				latest = changeTime
+			}
+		}
+	}
+	return latest, nil
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package vfs
+
+import "errors"
+
+// GetIdentity implements FS. Only Linux identifies a mount.
+func (OS) GetIdentity(string) (Identity, error) { return Identity{}, errors.ErrUnsupported }
