@@ -1,0 +1,158 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+)
+
+// Keys selects one key or a key range, in the manner of etcd's key and range_end fields.
+type Keys struct {
+	Key      string
+	RangeEnd string
+}
+
+// SelectKey selects one key.
+func SelectKey(key string) Keys { return Keys{Key: key} }
+
+// SelectPrefix selects every key that starts with prefix. An empty prefix selects all keys.
+func SelectPrefix(prefix string) Keys {
+	if prefix == "" {
+		return Keys{Key: "\x00", RangeEnd: "\x00"}
+	}
+	return Keys{Key: prefix, RangeEnd: clientv3.GetPrefixRangeEnd(prefix)}
+}
+
+// ListOptions narrows ListVersions. The zero value lists every retained version, without values.
+type ListOptions struct {
+	// MinRevision and MaxRevision are inclusive, and zero means no bound. Only without a MinRevision does the list
+	// end with the versions that predate the window.
+	MinRevision int64
+	MaxRevision int64
+	// KeyContains, if not empty, omits the keys that do not contain it. The server applies it.
+	KeyContains string
+	// WithValues loads each version's value, and WithPrevious the value that it replaced.
+	WithValues   bool
+	WithPrevious bool
+	// PageSize is the maximum number of versions per request. Zero means the server's default.
+	PageSize int64
+}
+
+// ListVersions iterates over the changes to keys, newest first, and requests pages as needed. An error is the last
+// element.
+func (c *Client) ListVersions(ctx context.Context, keys Keys, options ListOptions) iter.Seq2[*historypb.Version, error] {
+	return func(yield func(*historypb.Version, error) bool) {
+		request := &historypb.ListVersionsRequest{
+			Key:          []byte(keys.Key),
+			RangeEnd:     []byte(keys.RangeEnd),
+			MinRevision:  options.MinRevision,
+			MaxRevision:  options.MaxRevision,
+			KeyContains:  []byte(options.KeyContains),
+			WithValues:   options.WithValues,
+			WithPrevious: options.WithPrevious,
+			Limit:        options.PageSize,
+		}
+		for {
+			page, err := sendRequest(ctx, c, c.history.ListVersions, request, maxReadAttempts)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, version := range page.GetVersions() {
+				if !yield(version, nil) {
+					return
+				}
+			}
+			if request.PageToken = page.GetNextPageToken(); len(request.PageToken) == 0 {
+				return
+			}
+		}
+	}
+}
+
+// GetRevisionAt returns the last revision that was committed at or before the given time.
+func (c *Client) GetRevisionAt(ctx context.Context, at time.Time) (int64, error) {
+	// Sub saturates, whereas UnixNano is undefined outside the years 1678 to 2262.
+	query := &historypb.ResolveTimeRequest_UnixNanos{UnixNanos: int64(at.Sub(time.Unix(0, 0)))}
+	response, err := sendRequest(ctx, c, c.history.ResolveTime, &historypb.ResolveTimeRequest{Query: query}, maxReadAttempts)
+	return response.GetRevision(), err
+}
+
+// GetCommitTime returns the time at which revision was committed, or the zero time for an empty store's revision.
+func (c *Client) GetCommitTime(ctx context.Context, revision int64) (time.Time, error) {
+	query := &historypb.ResolveTimeRequest_Revision{Revision: revision}
+	response, err := sendRequest(ctx, c, c.history.ResolveTime, &historypb.ResolveTimeRequest{Query: query}, maxReadAttempts)
+	return ConvertUnixNanos(response.GetCommitUnixNanos()), err
+}
+
+// ConvertUnixNanos converts a time field of package historypb. An unknown time becomes the zero time.
+func ConvertUnixNanos(unixNanos int64) time.Time {
+	if unixNanos == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, unixNanos)
+}
+
+// GetRetention describes the window of retained history.
+func (c *Client) GetRetention(ctx context.Context) (*historypb.GetRetentionResponse, error) {
+	return sendRequest(ctx, c, c.history.GetRetention, &historypb.GetRetentionRequest{}, maxReadAttempts)
+}
+
+// RestoreOptions modifies Restore and Undelete.
+type RestoreOptions struct {
+	// DryRun returns the plan and writes nothing.
+	DryRun bool
+	// GuardRevision, if not zero, makes the call fail with ErrConflict if a key that it would change was modified
+	// after that revision. Pass the revision that a dry run returned.
+	GuardRevision int64
+}
+
+// Restore makes keys equal to their state at revision, in one new revision: it also deletes the keys created since.
+// It copies bytes, and so applies none of the safety rules that revctl has for Kubernetes objects.
+func (c *Client) Restore(ctx context.Context, keys Keys, revision int64, options RestoreOptions) (*historypb.RestoreResponse, error) {
+	request := newRestoreRequest(keys, options)
+	request.Source = &historypb.RestoreRequest_Revision{Revision: revision}
+	return sendRequest(ctx, c, c.history.Restore, request, 1)
+}
+
+// Undelete recreates, in one new revision, each absent key whose last deletion is retained and is at or after
+// minRevision.
+func (c *Client) Undelete(ctx context.Context, keys Keys, minRevision int64, options RestoreOptions) (*historypb.RestoreResponse, error) {
+	request := newRestoreRequest(keys, options)
+	request.Source = &historypb.RestoreRequest_Undelete{Undelete: &historypb.Undelete{MinRevision: minRevision}}
+	return sendRequest(ctx, c, c.history.Restore, request, 1)
+}
+
+func newRestoreRequest(keys Keys, options RestoreOptions) *historypb.RestoreRequest {
+	return &historypb.RestoreRequest{
+		Key:           []byte(keys.Key),
+		RangeEnd:      []byte(keys.RangeEnd),
+		GuardRevision: options.GuardRevision,
+		DryRun:        options.DryRun,
+	}
+}
+
+// ApplyRestore makes writes that the caller planned, in one new revision that is recorded as a restore of
+// sourceRevision. It fails with ErrConflict unless every write's guard holds.
+func (c *Client) ApplyRestore(ctx context.Context, sourceRevision int64, writes []*historypb.RestoreWrite) (*historypb.RestoreResponse, error) {
+	source := &historypb.RestoreRequest_Writes{Writes: &historypb.RestoreWrites{SourceRevision: sourceRevision, Writes: writes}}
+	return sendRequest(ctx, c, c.history.Restore, &historypb.RestoreRequest{Source: source}, 1)
+}
+
+// Purge irreversibly discards the history before revision, or before the current revision if it is zero. It returns
+// the new oldest readable revision. Members erase their files afterwards: see ErasedRevision in GetRetention.
+func (c *Client) Purge(ctx context.Context, revision int64) (oldestRevision int64, err error) {
+	response, err := sendRequest(ctx, c, c.history.Purge, &historypb.PurgeRequest{Revision: revision}, 1)
+	return response.GetOldestRevision(), err
+}
+
+// Attest passes an operator's statement to a member that waits to vote, and returns that member's id. The Client
+// must have that member as its only endpoint. A false statement can lose acknowledged writes.
+func (c *Client) Attest(ctx context.Context, statement *historypb.AttestRequest) (memberID uint64, err error) {
+	response, err := sendRequest(ctx, c, c.history.Attest, statement, 1)
+	return response.GetMemberId(), err
+}
