@@ -1,0 +1,88 @@
+package watch
+
+import (
+	"sort"
+	"sync/atomic"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/wire"
+)
+
+// eventOverheadBytes approximates the memory of a recentEvent and its encodings, apart from keys and values.
+const eventOverheadBytes = 512
+
+// feed lists the recent events of one key range for all its watchers. Hub.mutex guards every field but keys.
+type feed struct {
+	keys kv.Range
+	// events holds, in order, every event of the range above baseRevision.
+	events       []*recentEvent
+	baseRevision kv.Revision
+	// idleWatchers have taken every event of the feed.
+	idleWatchers []*watcher
+	watcherCount int
+}
+
+// getEventsFrom returns the events at and above revision, which must be above baseRevision.
+func (f *feed) getEventsFrom(revision kv.Revision) []*recentEvent {
+	// Most cursors are near the end, and each probe is a cache miss, so bound the search from there first.
+	start := len(f.events)
+	for step := 1; start > 0 && f.events[start-1].getRevision() >= revision; step *= 2 {
+		start = max(0, start-step)
+	}
+	events := f.events[start:]
+	return events[sort.Search(len(events), func(index int) bool { return events[index].getRevision() >= revision }):]
+}
+
+func (f *feed) evictOldest() {
+	f.baseRevision = f.events[0].getRevision()
+	f.events[0] = nil
+	if f.events = f.events[1:]; len(f.events) == 0 {
+		f.events = nil
+	}
+}
+
+func (f *feed) addIdleWatcher(watcher *watcher) {
+	watcher.idleIndex = len(f.idleWatchers)
+	f.idleWatchers = append(f.idleWatchers, watcher)
+}
+
+func (f *feed) removeIdleWatcher(watcher *watcher) {
+	lastIndex := len(f.idleWatchers) - 1
+	moved := f.idleWatchers[lastIndex]
+	f.idleWatchers[watcher.idleIndex], moved.idleIndex = moved, watcher.idleIndex
+	f.idleWatchers[lastIndex] = nil
+	f.idleWatchers = f.idleWatchers[:lastIndex]
+	watcher.idleIndex = notIdle
+}
+
+// recentEvent is an immutable event that all feeds and streams share.
+type recentEvent struct {
+	kv.Event
+	plainEncoding    atomic.Pointer[wire.SharedEvent]
+	previousEncoding atomic.Pointer[wire.SharedEvent]
+}
+
+func (e *recentEvent) getRevision() kv.Revision { return e.Current.ModRevision }
+
+// getSize approximates the memory that a reference to the event retains.
+func (e *recentEvent) getSize(withPrevious bool) int {
+	sizeBytes := eventOverheadBytes + len(e.Current.Key) + len(e.Current.Value)
+	if withPrevious {
+		sizeBytes += len(e.Previous.Key) + len(e.Previous.Value)
+	}
+	return sizeBytes
+}
+
+// getEncoding encodes the event at its first use. Streams that race produce equal encodings, and none waits.
+func (e *recentEvent) getEncoding(withPrevious bool) *wire.SharedEvent {
+	cache := &e.plainEncoding
+	if withPrevious {
+		cache = &e.previousEncoding
+	}
+	encoding := cache.Load()
+	if encoding == nil {
+		encoding = wire.NewSharedEvent(&e.Event, withPrevious)
+		cache.Store(encoding)
+	}
+	return encoding
+}

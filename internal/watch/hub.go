@@ -1,0 +1,210 @@
+package watch
+
+import (
+	"cmp"
+	"runtime"
+	"sync"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage"
+)
+
+const (
+	defaultRecentBytes = 64 << 20
+	defaultReplayBytes = 48 << 20
+	// coresPerReplay leaves most cores to the write path, however many watchers lag.
+	coresPerReplay = 8
+	// referenceBytes is the memory that a feed and the eviction queue need to list one event.
+	referenceBytes = 48
+)
+
+// Source provides the history that is no longer in memory.
+type Source interface {
+	// AcquireWatchView returns a view at or after the last published revision, and the oldest revision whose events
+	// it can supply.
+	AcquireWatchView() (view storage.View, oldestWatchRevision kv.Revision)
+}
+
+// Config sets the limits of a Hub. A zero field selects its default.
+type Config struct {
+	// RecentBytes bounds the events that are kept in memory.
+	RecentBytes int
+	// ReplayBytes bounds the large buffers of events that were read from storage and are not yet sent.
+	ReplayBytes int
+	// ReplayConcurrency bounds the simultaneous reads from storage.
+	ReplayConcurrency int
+	// TurnBytes is the size at which a response ends with its current revision.
+	TurnBytes int
+}
+
+// Stats describes the current load of a Hub.
+type Stats struct {
+	StreamCount  int
+	WatcherCount int
+	RecentBytes  int
+	ReplayBytes  int
+}
+
+// Hub distributes published changes to streams.
+type Hub struct {
+	config   Config
+	replayer *replayer
+
+	// mutex guards the fields below, every feed, and the scheduling state of watchers and streams. It is never held
+	// during encoding, I/O or a channel operation.
+	mutex          sync.Mutex
+	revision       kv.Revision
+	oldestRevision kv.Revision
+	feeds          feedTree
+	// evictionQueue has one element for each element of each feed, oldest first.
+	evictionQueue []feedReference
+	recentBytes   int
+	streamCount   int
+	watcherCount  int
+
+	// wokenStreams is used only by Publish.
+	wokenStreams []*Stream
+}
+
+type feedReference struct {
+	feed      *feed
+	sizeBytes int
+}
+
+// NewHub returns a hub that needs SetSource before its first stream.
+func NewHub(config Config) *Hub {
+	config.RecentBytes = cmp.Or(config.RecentBytes, defaultRecentBytes)
+	config.ReplayBytes = cmp.Or(config.ReplayBytes, defaultReplayBytes)
+	config.ReplayConcurrency = cmp.Or(config.ReplayConcurrency, max(1, runtime.GOMAXPROCS(0)/coresPerReplay))
+	config.TurnBytes = cmp.Or(config.TurnBytes, defaultTurnBytes)
+	return &Hub{config: config, replayer: newReplayer(config), revision: kv.InitialRevision}
+}
+
+// SetSource connects the hub to the store and adopts its revision. It must not run concurrently with Publish.
+func (h *Hub) SetSource(source Source) {
+	h.replayer.source = source
+	view, oldestWatchRevision := source.AcquireWatchView()
+	defer view.Release()
+	h.Publish(nil, view.GetRevision(), oldestWatchRevision)
+}
+
+// Publish announces that the store is at revision. Watchers read from storage any revision that changes omits or
+// lists without events. It retains the byte slices of the events, and is called from one goroutine at a time.
+func (h *Hub) Publish(changes []kv.Change, revision, oldestWatchRevision kv.Revision) {
+	h.mutex.Lock()
+	for index := range changes {
+		change := &changes[index]
+		if change.Events == nil {
+			h.skipTo(change.Revision)
+			continue
+		}
+		h.skipTo(change.Revision - 1)
+		for eventIndex := range change.Events {
+			h.appendEvent(&change.Events[eventIndex])
+		}
+		h.revision = change.Revision
+	}
+	h.skipTo(revision)
+	h.oldestRevision = oldestWatchRevision
+	h.evictEvents(h.config.RecentBytes)
+	h.mutex.Unlock()
+
+	for _, stream := range h.wokenStreams {
+		stream.signalWake()
+	}
+	clear(h.wokenStreams)
+	h.wokenStreams = h.wokenStreams[:0]
+}
+
+// GetStats returns the current load.
+func (h *Hub) GetStats() Stats {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return Stats{
+		StreamCount:  h.streamCount,
+		WatcherCount: h.watcherCount,
+		RecentBytes:  h.recentBytes,
+		ReplayBytes:  int(h.replayer.usedBytes.Load()),
+	}
+}
+
+func (h *Hub) appendEvent(event *kv.Event) {
+	var recent *recentEvent
+	h.feeds.visitContaining(event.Current.Key, func(feed *feed) {
+		if recent == nil {
+			recent = &recentEvent{Event: *event}
+		}
+		feed.events = append(feed.events, recent)
+		h.evictionQueue = append(h.evictionQueue, feedReference{feed: feed, sizeBytes: referenceBytes})
+		h.recentBytes += referenceBytes
+		h.wakeWatchers(feed)
+	})
+	if recent != nil {
+		// The event's memory is released with its last reference.
+		sizeBytes := recent.getSize(true)
+		h.evictionQueue[len(h.evictionQueue)-1].sizeBytes += sizeBytes
+		h.recentBytes += sizeBytes
+	}
+}
+
+// skipTo moves to revision without the events up to it, which leaves them to storage.
+func (h *Hub) skipTo(revision kv.Revision) {
+	if revision == h.revision {
+		return
+	}
+	h.evictEvents(0)
+	h.feeds.visitAll(func(feed *feed) {
+		feed.baseRevision = revision
+		h.wakeWatchers(feed)
+	})
+	h.revision = revision
+}
+
+func (h *Hub) evictEvents(maxBytes int) {
+	for h.recentBytes > maxBytes {
+		h.evictionQueue[0].feed.evictOldest()
+		h.recentBytes -= h.evictionQueue[0].sizeBytes
+		h.evictionQueue[0] = feedReference{}
+		h.evictionQueue = h.evictionQueue[1:]
+	}
+}
+
+// wakeWatchers schedules the idle watchers of feed. It runs before h.revision advances.
+func (h *Hub) wakeWatchers(feed *feed) {
+	for _, watcher := range feed.idleWatchers {
+		// The cursor of an idle watcher is not maintained. Left at its old value, it could appear compacted.
+		watcher.nextRevision = max(watcher.nextRevision, h.revision+1)
+		watcher.idleIndex = notIdle
+		stream := watcher.stream
+		if len(stream.readyWatchers) == 0 {
+			h.wokenStreams = append(h.wokenStreams, stream)
+		}
+		stream.readyWatchers = append(stream.readyWatchers, watcher)
+	}
+	clear(feed.idleWatchers)
+	feed.idleWatchers = feed.idleWatchers[:0]
+}
+
+// attachWatcher joins watcher to the feed of keys. The caller holds h.mutex.
+func (h *Hub) attachWatcher(watcher *watcher, keys kv.Range) {
+	watcher.feed = h.feeds.findFeed(keys)
+	if watcher.feed == nil {
+		watcher.feed = &feed{keys: keys, baseRevision: h.revision}
+		h.feeds.insertFeed(watcher.feed)
+	}
+	watcher.feed.watcherCount++
+	h.watcherCount++
+}
+
+// detachWatcher reverses attachWatcher. The caller holds h.mutex.
+func (h *Hub) detachWatcher(watcher *watcher) {
+	feed := watcher.feed
+	if watcher.isIdle() {
+		feed.removeIdleWatcher(watcher)
+	}
+	watcher.feed = nil
+	h.watcherCount--
+	if feed.watcherCount--; feed.watcherCount == 0 {
+		h.feeds.removeFeed(feed)
+	}
+}

@@ -1,0 +1,208 @@
+package watch
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/wire"
+)
+
+const (
+	// noWatchID marks a refused creation, and progress that covers the whole stream.
+	noWatchID = -1
+
+	defaultFragmentBytes = 2 << 20
+
+	reasonEmptyRange  = "mvcc: watcher range is empty"
+	reasonDuplicateID = "mvcc: duplicate watch ID provided on the WatchStream"
+)
+
+// StreamOptions configures a Stream. A zero field selects its default.
+type StreamOptions struct {
+	// FragmentBytes is the size from which a response is split for watchers that allow it.
+	FragmentBytes int
+}
+
+// Stream multiplexes the watchers of one client stream. It is not safe for concurrent use.
+type Stream struct {
+	hub     *Hub
+	options StreamOptions
+	wake    chan struct{}
+	account replayAccount
+
+	// watchers includes compacted ones, whose ids stay in use until the client cancels them.
+	watchers    map[int64]*watcher
+	nextWatchID int64
+	// responses are returned by the next Poll.
+	responses           []wire.WatchResponse
+	isProgressRequested bool
+
+	// readyWatchers have work, in the order of their turns. Hub.mutex guards it.
+	readyWatchers []*watcher
+
+	// turns and takenEvents are scratch space of Poll.
+	turns       []turn
+	takenEvents []*recentEvent
+}
+
+// OpenStream returns a stream without watchers. The caller must close it.
+func (h *Hub) OpenStream(options StreamOptions) *Stream {
+	options.FragmentBytes = cmp.Or(options.FragmentBytes, defaultFragmentBytes)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.streamCount++
+	return &Stream{
+		hub:      h,
+		options:  options,
+		wake:     make(chan struct{}, 1),
+		account:  replayAccount{replayer: h.replayer},
+		watchers: map[int64]*watcher{},
+	}
+}
+
+// Close ends every watcher and returns the stream's share of the replay budget.
+func (s *Stream) Close() {
+	for _, watcher := range s.watchers {
+		s.endWatcher(watcher)
+	}
+	s.account.closeAccount()
+	s.hub.mutex.Lock()
+	defer s.hub.mutex.Unlock()
+	s.hub.streamCount--
+}
+
+// GetWakeChannel returns a channel that becomes ready when a published change gives Poll new work.
+func (s *Stream) GetWakeChannel() <-chan struct{} { return s.wake }
+
+func (s *Stream) signalWake() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// HandleRequest applies a client's request. Poll returns the answer.
+func (s *Stream) HandleRequest(request *etcdserverpb.WatchRequest) {
+	switch {
+	case request.GetCreateRequest() != nil:
+		s.createWatcher(request.GetCreateRequest())
+	case request.GetCancelRequest() != nil:
+		s.cancelWatcher(request.GetCancelRequest().GetWatchId())
+	case request.GetProgressRequest() != nil:
+		s.isProgressRequested = true
+	}
+}
+
+// NotifyProgress ends a progress interval. Poll returns a response for each watcher that asked for periodic
+// progress, is current, and received no event in the interval.
+func (s *Stream) NotifyProgress() {
+	watchIDs := slices.Sorted(maps.Keys(s.watchers))
+	s.hub.mutex.Lock()
+	defer s.hub.mutex.Unlock()
+	for _, id := range watchIDs {
+		watcher := s.watchers[id]
+		if watcher.notifyProgress && !watcher.hasSentEvents && watcher.isIdle() && watcher.startRevision <= s.hub.revision {
+			s.responses = append(s.responses, wire.WatchResponse{WatchID: id, Revision: s.hub.revision})
+		}
+		watcher.hasSentEvents = false
+	}
+}
+
+func (s *Stream) createWatcher(request *etcdserverpb.WatchCreateRequest) {
+	key := request.GetKey()
+	if len(key) == 0 {
+		key = []byte{0}
+	}
+	keys := kv.ParseRange(key, request.GetRangeEnd())
+	refusal := s.getRefusalReason(request, keys)
+
+	hub := s.hub
+	hub.mutex.Lock()
+	defer hub.mutex.Unlock()
+	if refusal != "" {
+		s.responses = append(s.responses, wire.WatchResponse{
+			Revision: hub.revision, WatchID: noWatchID, Created: true, Canceled: true, CancelReason: refusal,
+		})
+		return
+	}
+	watcher := newWatcher(s, s.assignWatchID(request.GetWatchId()), request)
+	watcher.nextRevision = cmp.Or(watcher.startRevision, hub.revision+1)
+	s.watchers[watcher.id] = watcher
+	s.responses = append(s.responses, wire.WatchResponse{Revision: hub.revision, WatchID: watcher.id, Created: true})
+	// The feed may still hold discarded revisions, but every member must refuse the same start revisions.
+	if watcher.nextRevision < hub.oldestRevision {
+		s.reportCompacted(watcher, hub.oldestRevision)
+		return
+	}
+	hub.attachWatcher(watcher, keys)
+	s.readyWatchers = append(s.readyWatchers, watcher)
+}
+
+func (s *Stream) getRefusalReason(request *etcdserverpb.WatchCreateRequest, keys kv.Range) string {
+	switch {
+	case request.GetStartRevision() < 0:
+		return rpctypes.ErrCompacted.Error()
+	case keys.IsEmpty():
+		return reasonEmptyRange
+	case request.GetWatchId() != 0 && s.watchers[request.GetWatchId()] != nil:
+		return reasonDuplicateID
+	default:
+		return ""
+	}
+}
+
+func (s *Stream) assignWatchID(requestedID int64) int64 {
+	if requestedID != 0 {
+		return requestedID
+	}
+	for s.watchers[s.nextWatchID] != nil {
+		s.nextWatchID++
+	}
+	s.nextWatchID++
+	return s.nextWatchID - 1
+}
+
+func (s *Stream) cancelWatcher(id int64) {
+	watcher := s.watchers[id]
+	if watcher == nil {
+		return
+	}
+	delete(s.watchers, id)
+	s.responses = append(s.responses, wire.WatchResponse{Revision: s.endWatcher(watcher), WatchID: id, Canceled: true})
+}
+
+// endWatcher stops deliveries to watcher, if it still has any, and returns the current revision.
+func (s *Stream) endWatcher(watcher *watcher) kv.Revision {
+	s.hub.mutex.Lock()
+	defer s.hub.mutex.Unlock()
+	if watcher.feed != nil {
+		s.hub.detachWatcher(watcher)
+	}
+	return s.hub.revision
+}
+
+func (s *Stream) reportCompacted(watcher *watcher, oldestRevision kv.Revision) {
+	s.responses = append(s.responses, wire.WatchResponse{
+		WatchID: watcher.id, Canceled: true, CompactRevision: oldestRevision,
+	})
+}
+
+// answerProgressRequest runs when every attached watcher has been sent exactly the events up to revision.
+func (s *Stream) answerProgressRequest(revision kv.Revision) {
+	s.isProgressRequested = false
+	for _, watcher := range s.watchers {
+		// The client resumes every watcher after the reported revision. That would move a watcher with a later
+		// start backwards, and a compacted one past the events that it missed.
+		if watcher.startRevision > revision || watcher.feed == nil {
+			return
+		}
+	}
+	if len(s.watchers) > 0 {
+		s.responses = append(s.responses, wire.WatchResponse{WatchID: noWatchID, Revision: revision})
+	}
+}

@@ -1,0 +1,119 @@
+package wire
+
+import (
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+)
+
+// Field numbers of mvccpb.Event.
+const (
+	fieldEventType     = 1
+	fieldEventCurrent  = 2
+	fieldEventPrevious = 3
+)
+
+// Field numbers of mvccpb.KeyValue.
+const (
+	fieldKey            = 1
+	fieldCreateRevision = 2
+	fieldModRevision    = 3
+	fieldVersion        = 4
+	fieldValue          = 5
+	fieldLease          = 6
+)
+
+// minSharedValueBytes is the size from which a reference to a value is cheaper than a copy.
+const minSharedValueBytes = 256
+
+// maxFramingBytes bounds the encoded size of a typical version without its key and value.
+const maxFramingBytes = 40
+
+// SharedEvent is an immutable encoding of one element of WatchResponse.events that refers to the event's values.
+type SharedEvent struct {
+	// Two values and the framing before, between and after them make at most five parts.
+	parts     [5]mem.SliceBuffer
+	partCount int
+}
+
+// NewSharedEvent encodes event, with its previous version if withPrevious is set. It retains the event's values.
+func NewSharedEvent(event *kv.Event, withPrevious bool) *SharedEvent {
+	shared := &SharedEvent{}
+	framingBytes := len(event.Current.Key) + maxFramingBytes
+	if withPrevious {
+		framingBytes *= 2
+	}
+	encoder := eventEncoder{buffer: make([]byte, 0, framingBytes), shared: shared}
+	encoder.encodeEvent(event, withPrevious)
+	shared.addPart(encoder.buffer)
+	return shared
+}
+
+// AppendTo appends the encoding to buffers without copying its bytes.
+func (e *SharedEvent) AppendTo(buffers mem.BufferSlice) mem.BufferSlice {
+	for index := range e.partCount {
+		// A pointer converts to an interface without an allocation; a slice does not.
+		buffers = append(buffers, &e.parts[index])
+	}
+	return buffers
+}
+
+func (e *SharedEvent) addPart(part []byte) {
+	if len(part) > 0 {
+		e.parts[e.partCount] = part
+		e.partCount++
+	}
+}
+
+// AppendEvent appends a copy of event as one element of WatchResponse.events.
+func AppendEvent(buffer []byte, event *kv.Event, withPrevious bool) []byte {
+	encoder := eventEncoder{buffer: buffer}
+	encoder.encodeEvent(event, withPrevious)
+	return encoder.buffer
+}
+
+// eventEncoder appends to buffer. If shared is set, each large value ends the buffer and becomes a part of shared.
+type eventEncoder struct {
+	buffer []byte
+	shared *SharedEvent
+}
+
+func (e *eventEncoder) encodeEvent(event *kv.Event, withPrevious bool) {
+	currentBytes, previousBytes := getKeyValueSize(&event.Current), 0
+	if withPrevious && event.Previous.Exists() {
+		previousBytes = getKeyValueSize(&event.Previous)
+	}
+	eventType := protowire.EncodeBool(event.IsDelete())
+	eventBytes := getIntegerSize(eventType) + getBytesSize(currentBytes) + getBytesSize(previousBytes)
+
+	e.buffer = appendLength(e.buffer, fieldEvents, eventBytes)
+	e.buffer = appendInteger(e.buffer, fieldEventType, eventType)
+	e.encodeKeyValue(fieldEventCurrent, &event.Current, currentBytes)
+	if previousBytes > 0 {
+		e.encodeKeyValue(fieldEventPrevious, &event.Previous, previousBytes)
+	}
+}
+
+func (e *eventEncoder) encodeKeyValue(field protowire.Number, version *kv.KeyValue, sizeBytes int) {
+	buffer := appendLength(e.buffer, field, sizeBytes)
+	buffer = appendBytes(buffer, fieldKey, version.Key)
+	buffer = appendInteger(buffer, fieldCreateRevision, version.CreateRevision)
+	buffer = appendInteger(buffer, fieldModRevision, version.ModRevision)
+	buffer = appendInteger(buffer, fieldVersion, version.Version)
+	if e.shared != nil && len(version.Value) >= minSharedValueBytes {
+		buffer = appendLength(buffer, fieldValue, len(version.Value))
+		e.shared.addPart(buffer)
+		e.shared.addPart(version.Value)
+		buffer = buffer[len(buffer):]
+	} else {
+		buffer = appendBytes(buffer, fieldValue, version.Value)
+	}
+	e.buffer = appendInteger(buffer, fieldLease, version.Lease)
+}
+
+func getKeyValueSize(version *kv.KeyValue) int {
+	return getBytesSize(len(version.Key)) + getIntegerSize(version.CreateRevision) +
+		getIntegerSize(version.ModRevision) + getIntegerSize(version.Version) +
+		getBytesSize(len(version.Value)) + getIntegerSize(version.Lease)
+}

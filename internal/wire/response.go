@@ -1,0 +1,120 @@
+package wire
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+)
+
+// Field numbers of etcdserverpb.WatchResponse.
+const (
+	fieldHeader          = 1
+	fieldWatchID         = 2
+	fieldCreated         = 3
+	fieldCanceled        = 4
+	fieldCompactRevision = 5
+	fieldCancelReason    = 6
+	fieldFragment        = 7
+	fieldEvents          = 11
+)
+
+// Field numbers of etcdserverpb.ResponseHeader.
+const (
+	fieldClusterID = 1
+	fieldMemberID  = 2
+	fieldRevision  = 3
+	fieldRaftTerm  = 4
+)
+
+// Origin holds the fields of a response header that describe the responding member.
+type Origin struct {
+	ClusterID uint64
+	MemberID  uint64
+	RaftTerm  uint64
+}
+
+// WatchResponse is an etcdserverpb.WatchResponse whose events are already encoded.
+type WatchResponse struct {
+	Revision        kv.Revision
+	WatchID         int64
+	Created         bool
+	Canceled        bool
+	Fragment        bool
+	CompactRevision kv.Revision
+	CancelReason    string
+	// Events holds whole fields of the message. The response owns one reference to each buffer.
+	Events mem.BufferSlice
+}
+
+// Encode returns the message for Codec. It consumes the response.
+func (r *WatchResponse) Encode(origin Origin) mem.BufferSlice {
+	// One allocation holds both the bytes and the slice header that the mem.Buffer interface points to.
+	prefix := &struct {
+		buffer mem.SliceBuffer
+		array  [64]byte
+	}{}
+	headerBytes := getIntegerSize(origin.ClusterID) + getIntegerSize(origin.MemberID) +
+		getIntegerSize(r.Revision) + getIntegerSize(origin.RaftTerm)
+	buffer := appendLength(prefix.array[:0], fieldHeader, headerBytes)
+	buffer = appendInteger(buffer, fieldClusterID, origin.ClusterID)
+	buffer = appendInteger(buffer, fieldMemberID, origin.MemberID)
+	buffer = appendInteger(buffer, fieldRevision, r.Revision)
+	buffer = appendInteger(buffer, fieldRaftTerm, origin.RaftTerm)
+	buffer = appendInteger(buffer, fieldWatchID, r.WatchID)
+	buffer = appendBool(buffer, fieldCreated, r.Created)
+	buffer = appendBool(buffer, fieldCanceled, r.Canceled)
+	buffer = appendInteger(buffer, fieldCompactRevision, r.CompactRevision)
+	buffer = appendBytes(buffer, fieldCancelReason, []byte(r.CancelReason))
+	prefix.buffer = appendBool(buffer, fieldFragment, r.Fragment)
+	return slices.Insert(r.Events, 0, mem.Buffer(&prefix.buffer))
+}
+
+// Decode returns the message that a client would receive. It consumes the response.
+func (r *WatchResponse) Decode() (*etcdserverpb.WatchResponse, error) {
+	buffers := r.Encode(Origin{})
+	defer buffers.Free()
+	message := &etcdserverpb.WatchResponse{}
+	if err := protobufCodec.Unmarshal(buffers, message); err != nil {
+		return nil, fmt.Errorf("decode response of watch %d: %w", r.WatchID, err)
+	}
+	return message, nil
+}
+
+// Split cuts the response between events into fragments whose events take fewer than limitBytes, or that hold a
+// single event. It consumes the response.
+func (r *WatchResponse) Split(limitBytes int) []WatchResponse {
+	if r.Events.Len() < limitBytes {
+		return []WatchResponse{*r}
+	}
+	events := r.Events.Materialize()
+	r.Events.Free()
+	var fragments []WatchResponse
+	for len(events) > 0 {
+		length := getPrefixLength(events, limitBytes)
+		fragment := *r
+		fragment.Events = mem.BufferSlice{mem.SliceBuffer(events[:length])}
+		fragment.Fragment = length < len(events)
+		fragments = append(fragments, fragment)
+		events = events[length:]
+	}
+	return fragments
+}
+
+// getPrefixLength returns the length of the longest sequence of whole fields below limitBytes, and at least that of
+// the first field.
+func getPrefixLength(fields []byte, limitBytes int) int {
+	length := 0
+	for length < len(fields) {
+		_, _, fieldBytes := protowire.ConsumeField(fields[length:])
+		if length > 0 && length+fieldBytes >= limitBytes {
+			break
+		}
+		length += fieldBytes
+	}
+	return length
+}
