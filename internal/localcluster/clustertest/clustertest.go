@@ -1,0 +1,148 @@
+// Package clustertest starts local clusters in tests, builds the repository's programs and finds external tools. It
+// works from the root module and from the modules under test/.
+package clustertest
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+)
+
+// Timeout bounds a wait for a condition that must eventually hold, also on a loaded machine.
+const Timeout = 2 * time.Minute
+
+// requireToolsVariable names the environment variable that turns a missing tool from a skip into a failure.
+const requireToolsVariable = "REVSTORE_REQUIRE_TOOLS"
+
+const failureLogBytes = 8 << 10
+
+// builds maps a program name to a func() (string, error) that builds it once.
+var builds sync.Map
+
+// GetRepositoryRoot returns the directory of the root module.
+func GetRepositoryRoot() string {
+	_, sourcePath, _, _ := runtime.Caller(0)
+	return filepath.Join(filepath.Dir(sourcePath), "..", "..", "..")
+}
+
+// BuildProgram builds cmd/<name> once per test process and returns the path of the executable.
+func BuildProgram(t testing.TB, name string) string {
+	t.Helper()
+	build, _ := builds.LoadOrStore(name, sync.OnceValues(func() (string, error) { return buildProgram(name) }))
+	path, err := build.(func() (string, error))()
+	require.NoError(t, err)
+	return path
+}
+
+// buildProgram uses one output directory per checkout, so that test packages share the link step.
+func buildProgram(name string) (string, error) {
+	root := GetRepositoryRoot()
+	rootHash := sha256.Sum256([]byte(root))
+	outputDirectory := filepath.Join(os.TempDir(), fmt.Sprintf("revstore-test-%d-%x", os.Getuid(), rootHash[:8]))
+	if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
+		return "", err
+	}
+	lock, err := os.Open(outputDirectory)
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return "", err
+	}
+	path := filepath.Join(outputDirectory, name)
+	command := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./cmd/"+name)
+	command.Dir = root
+	if output, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build %s: %w\n%s", name, err, output)
+	}
+	return path, recordSourceDependencies(root)
+}
+
+// recordSourceDependencies lists the source directories. The go command caches a test's result until a file or
+// directory that the test opened changes, and would otherwise not notice changes to the built program.
+func recordSourceDependencies(root string) error {
+	for _, directory := range []string{"api", "client", "cmd", "internal"} {
+		err := filepath.WalkDir(filepath.Join(root, directory), func(_ string, _ os.DirEntry, err error) error { return err })
+		if err != nil && !os.IsNotExist(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// FindTool returns the path of an external program on PATH, such as etcd or kube-apiserver. If it is missing, the
+// test is skipped, or fails if REVSTORE_REQUIRE_TOOLS is set.
+func FindTool(t testing.TB, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	if err != nil && os.Getenv(requireToolsVariable) == "" {
+		t.Skipf("%s is not on PATH; .ci/run installs it", name)
+	}
+	require.NoError(t, err)
+	return path
+}
+
+// NewContext returns a context that ends after Timeout or with the test.
+func NewContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// NewCluster prepares a cluster without starting it, and closes it when the test ends. The defaults are one member
+// of this repository's revstore in a temporary directory. A failed test prints the end of each member's log.
+func NewCluster(t testing.TB, config localcluster.Config) *localcluster.Cluster {
+	t.Helper()
+	if config.Binary == "" {
+		config.Binary = BuildProgram(t, "revstore")
+	}
+	if config.Directory == "" {
+		config.Directory = t.TempDir()
+	}
+	config.MemberCount = max(config.MemberCount, 1)
+	cluster, err := localcluster.New(config)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		require.NoError(t, cluster.Close())
+		if t.Failed() {
+			for _, member := range cluster.GetMembers() {
+				t.Logf("log of %s:\n%s", member.Name, localcluster.ReadLogTail(member.LogPath, failureLogBytes))
+			}
+		}
+	})
+	return cluster
+}
+
+// StartCluster is NewCluster, followed by starting all members and waiting until they are ready.
+func StartCluster(t testing.TB, config localcluster.Config) *localcluster.Cluster {
+	t.Helper()
+	cluster := NewCluster(t, config)
+	for _, member := range cluster.GetMembers() {
+		require.NoError(t, member.Start())
+	}
+	require.NoError(t, cluster.WaitUntilReady(NewContext(t)))
+	return cluster
+}
+
+// NewClient returns a client of the given members, or of all if none is given, and closes it when the test ends.
+func NewClient(t testing.TB, cluster *localcluster.Cluster, members ...*localcluster.Member) *clientv3.Client {
+	t.Helper()
+	client, err := cluster.NewClient(members...)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	return client
+}
