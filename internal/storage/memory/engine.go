@@ -33,6 +33,10 @@ func Open(fileSystem vfs.FS, directory string) (storage.Engine, error) {
 		return nil, err
 	}
 	state, content, err := readCheckpoint(fileSystem, directory)
+	if err == nil {
+		// A killed process may have renamed the checkpoint without syncing the new name.
+		err = fileSystem.SyncDirectory(directory)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", directory, err)
 	}
