@@ -55,11 +55,13 @@ func (f *feed) removeIdleWatcher(watcher *watcher) {
 	watcher.idleIndex = notIdle
 }
 
-// recentEvent is an immutable event that all feeds and streams share.
+// recentEvent is an event that all feeds and streams share. The event itself is immutable.
 type recentEvent struct {
 	kv.Event
 	plainEncoding    atomic.Pointer[wire.SharedEvent]
 	previousEncoding atomic.Pointer[wire.SharedEvent]
+	// blocks start with this event. Hub.mutex guards it.
+	blocks []*block
 }
 
 func (e *recentEvent) getRevision() kv.Revision { return e.Current.ModRevision }

@@ -141,10 +141,14 @@ func (h *Hub) appendEvent(event *kv.Event) {
 	})
 	if recent != nil {
 		// The event's memory is released with its last reference.
-		sizeBytes := recent.getSize(true)
-		h.evictionQueue[len(h.evictionQueue)-1].sizeBytes += sizeBytes
-		h.recentBytes += sizeBytes
+		h.chargeNewestEvent(recent.getSize(true))
 	}
+}
+
+// chargeNewestEvent counts sizeBytes as recent until every event now in memory is evicted.
+func (h *Hub) chargeNewestEvent(sizeBytes int) {
+	h.evictionQueue[len(h.evictionQueue)-1].sizeBytes += sizeBytes
+	h.recentBytes += sizeBytes
 }
 
 // skipTo moves to revision without the events up to it, which leaves them to storage.

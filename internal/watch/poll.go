@@ -15,26 +15,34 @@ const defaultTurnBytes = 128 << 10
 // turn is a watcher's share of one Poll.
 type turn struct {
 	watcher *watcher
-	events  []*recentEvent
-	// replayRevision is nonzero if the watcher must read up to that revision from storage instead.
+	// At most one of events, blocks and replayRevision is set.
+	events []*recentEvent
+	blocks []*block
+	// replayRevision is the revision up to which the watcher must read from storage.
 	replayRevision kv.Revision
+	sizeBytes      int
+	// isCurrent reports that the turn includes the newest event of the feed.
+	isCurrent bool
 }
 
 // Poll does a bounded amount of work and returns the responses to send, in order. They must be consumed before the
-// next call of any method. If hasMore is false, Poll has no work until the stream is woken or handles a request.
-// After an error, which comes from storage, the stream must be closed.
+// next call of any method. If hasMore is true, the stream is woken again. Otherwise Poll has no work until the
+// stream is woken or handles a request. After an error, which comes from storage, it must be closed.
 func (s *Stream) Poll() (responses []wire.WatchResponse, hasMore bool, err error) {
 	revision, hasMore := s.scheduleTurns()
 	for _, turn := range s.turns {
 		if turn.replayRevision == 0 {
-			s.addEvents(turn.watcher, revision, encodeEvents(turn.events, turn.watcher.format))
+			s.addEvents(turn.watcher, revision, turn.encodeEvents())
 		} else if err := s.replayEvents(turn.watcher, turn.replayRevision, revision); err != nil {
 			return nil, false, err
 		}
 	}
 	clear(s.turns)
 	clear(s.takenEvents)
-	if s.isProgressRequested && !hasMore {
+	clear(s.takenBlocks)
+	if hasMore {
+		s.signalWake()
+	} else if s.isProgressRequested {
 		s.answerProgressRequest(revision)
 	}
 	responses, s.responses = s.responses, s.responses[:0]
@@ -44,7 +52,7 @@ func (s *Stream) Poll() (responses []wire.WatchResponse, hasMore bool, err error
 // scheduleTurns fills s.turns from the ready watchers. If hasMore is false, these turns bring every watcher to
 // exactly revision.
 func (s *Stream) scheduleTurns() (revision kv.Revision, hasMore bool) {
-	s.turns, s.takenEvents = s.turns[:0], s.takenEvents[:0]
+	s.turns, s.takenEvents, s.takenBlocks = s.turns[:0], s.takenEvents[:0], s.takenBlocks[:0]
 	hub := s.hub
 	hub.mutex.Lock()
 	defer hub.mutex.Unlock()
@@ -55,39 +63,48 @@ func (s *Stream) scheduleTurns() (revision kv.Revision, hasMore bool) {
 		if watcher.feed == nil {
 			continue
 		}
-		if watcher.nextRevision <= watcher.feed.baseRevision {
-			s.turns = append(s.turns, turn{watcher: watcher, replayRevision: watcher.feed.baseRevision})
-			s.readyWatchers = append(s.readyWatchers, watcher)
-			remainingBytes = 0
-			continue
-		}
-		events, takenBytes, isCurrent := watcher.takeEvents(s.takenEvents, hub.config.TurnBytes, hub.revision)
-		s.turns = append(s.turns, turn{watcher: watcher, events: events[len(s.takenEvents):]})
-		s.takenEvents = events
-		remainingBytes -= takenBytes
-		if isCurrent {
+		turn := s.takeTurn(watcher)
+		s.turns = append(s.turns, turn)
+		remainingBytes -= turn.sizeBytes
+		if turn.isCurrent {
 			watcher.feed.addIdleWatcher(watcher)
 		} else {
 			s.readyWatchers = append(s.readyWatchers, watcher)
 		}
 	}
 	s.readyWatchers = slices.Delete(s.readyWatchers, 0, servedCount)
+	// New blocks count as recent bytes.
+	hub.evictEvents(hub.config.RecentBytes)
 	return hub.revision, len(s.readyWatchers) > 0
 }
 
-func encodeEvents(events []*recentEvent, format eventFormat) mem.BufferSlice {
-	if len(events) == 0 {
-		return nil
+func (s *Stream) takeTurn(watcher *watcher) turn {
+	switch {
+	case watcher.nextRevision <= watcher.feed.baseRevision:
+		return turn{watcher: watcher, replayRevision: watcher.feed.baseRevision, sizeBytes: s.hub.config.TurnBytes}
+	case s.options.UseBlocks:
+		return watcher.takeBlocks()
+	default:
+		return watcher.takeEvents()
 	}
+}
+
+func (t *turn) encodeEvents() mem.BufferSlice {
+	format := t.watcher.format
 	// A version is usually its framing and its value. The response header takes one more element.
 	buffersPerEvent := 2
 	if format.withPrevious {
 		buffersPerEvent *= 2
 	}
-	buffers := make(mem.BufferSlice, 0, buffersPerEvent*len(events)+1)
-	for _, event := range events {
+	buffers := make(mem.BufferSlice, 0, buffersPerEvent*len(t.events)+len(t.blocks)+1)
+	for _, event := range t.events {
 		if format.acceptsEvent(&event.Event) {
 			buffers = event.getEncoding(format.withPrevious).AppendTo(buffers)
+		}
+	}
+	for _, block := range t.blocks {
+		if encoding := block.getEncoding(); len(*encoding) > 0 {
+			buffers = append(buffers, encoding)
 		}
 	}
 	return buffers

@@ -55,6 +55,19 @@ func (r *replayer) getReadBytes() int {
 	return r.smallReadBytes
 }
 
+func (r *replayer) acquireBuffer() *[]byte {
+	buffer, _ := r.buffers.Get().(*[]byte)
+	return buffer
+}
+
+// compressBuffer recycles a buffer of encoded events and returns one with their blocks.
+func (r *replayer) compressBuffer(events *[]byte) *[]byte {
+	defer r.recycleBuffer(events)
+	blocks := r.acquireBuffer()
+	*blocks = wire.AppendBlocks(*blocks, *events)
+	return blocks
+}
+
 func (r *replayer) recycleBuffer(buffer *[]byte) {
 	if cap(*buffer) == r.getBufferBytes() {
 		*buffer = (*buffer)[:0]
@@ -85,12 +98,15 @@ func (s *Stream) replayEvents(watcher *watcher, lastRevision, currentRevision kv
 		MaxRevision:  min(lastRevision, watcher.nextRevision+maxReplayRevisions-1),
 		WithPrevious: watcher.format.withPrevious,
 	}
-	buffer, _ := replayer.buffers.Get().(*[]byte)
+	buffer := replayer.acquireBuffer()
 	nextRevision, err := readEvents(view, query, watcher.format, replayer.getReadBytes(), buffer)
 	if err != nil {
 		return fmt.Errorf("replay revisions %d to %d: %w", query.MinRevision, query.MaxRevision, err)
 	}
 	watcher.nextRevision = nextRevision
+	if s.options.UseBlocks {
+		buffer = replayer.compressBuffer(buffer)
+	}
 	s.addEvents(watcher, currentRevision, s.account.adoptBuffer(buffer))
 	return nil
 }

@@ -26,6 +26,8 @@ const (
 type StreamOptions struct {
 	// FragmentBytes is the size from which a response is split for watchers that allow it.
 	FragmentBytes int
+	// UseBlocks makes responses carry compressed blocks, for wire.WatchResponse.EncodeBatch.
+	UseBlocks bool
 }
 
 // Stream multiplexes the watchers of one client stream. It is not safe for concurrent use.
@@ -45,9 +47,10 @@ type Stream struct {
 	// readyWatchers have work, in the order of their turns. Hub.mutex guards it.
 	readyWatchers []*watcher
 
-	// turns and takenEvents are scratch space of Poll.
+	// The fields below are scratch space of Poll.
 	turns       []turn
 	takenEvents []*recentEvent
+	takenBlocks []*block
 }
 
 // OpenStream returns a stream without watchers. The caller must close it.

@@ -26,7 +26,7 @@ type watcher struct {
 
 	// feed is nil once the watcher has ended.
 	feed *feed
-	// nextRevision is the first revision that the watcher has not yet taken.
+	// nextRevision is above every event that the watcher has taken, and at or below every event that it has not.
 	nextRevision kv.Revision
 	// idleIndex is the position in feed.idleWatchers, or notIdle.
 	idleIndex int
@@ -56,7 +56,7 @@ func newWatcher(stream *Stream, id int64, request *etcdserverpb.WatchCreateReque
 			omitDeletes:  slices.Contains(request.GetFilters(), etcdserverpb.WatchCreateRequest_NODELETE),
 		},
 		startRevision:  kv.Revision(request.GetStartRevision()),
-		allowFragment:  request.GetFragment(),
+		allowFragment:  request.GetFragment() && !stream.options.UseBlocks,
 		notifyProgress: request.GetProgressNotify(),
 		idleIndex:      notIdle,
 	}
@@ -64,19 +64,35 @@ func newWatcher(stream *Stream, id int64, request *etcdserverpb.WatchCreateReque
 
 func (w *watcher) isIdle() bool { return w.idleIndex != notIdle }
 
-// takeEvents appends whole revisions from the feed to events until they reach maxBytes, and advances the cursor.
-// It reports the bytes taken, and whether the watcher has reached currentRevision.
-func (w *watcher) takeEvents(
-	events []*recentEvent, maxBytes int, currentRevision kv.Revision,
-) (_ []*recentEvent, takenBytes int, isCurrent bool) {
+// takeEvents takes whole revisions from the feed until they reach Config.TurnBytes. The caller holds Hub.mutex.
+func (w *watcher) takeEvents() turn {
+	stream, taken := w.stream, turn{watcher: w, isCurrent: true}
+	firstIndex := len(stream.takenEvents)
 	for _, event := range w.feed.getEventsFrom(w.nextRevision) {
-		if takenBytes >= maxBytes && event.getRevision() >= w.nextRevision {
-			return events, takenBytes, false
+		if taken.sizeBytes >= stream.hub.config.TurnBytes && event.getRevision() >= w.nextRevision {
+			taken.isCurrent = false
+			break
 		}
-		events = append(events, event)
-		takenBytes += event.getSize(w.format.withPrevious)
+		stream.takenEvents = append(stream.takenEvents, event)
+		taken.sizeBytes += event.getSize(w.format.withPrevious)
 		w.nextRevision = event.getRevision() + 1
 	}
-	w.nextRevision = max(w.nextRevision, currentRevision+1)
-	return events, takenBytes, true
+	taken.events = stream.takenEvents[firstIndex:]
+	return taken
+}
+
+// takeBlocks is takeEvents for a stream that uses blocks.
+func (w *watcher) takeBlocks() turn {
+	stream, taken := w.stream, turn{watcher: w}
+	firstIndex := len(stream.takenBlocks)
+	events := w.feed.getEventsFrom(w.nextRevision)
+	for len(events) > 0 && taken.sizeBytes < stream.hub.config.TurnBytes {
+		block := stream.hub.acquireBlock(blockKey{feed: w.feed, format: w.format}, events)
+		stream.takenBlocks = append(stream.takenBlocks, block)
+		taken.sizeBytes += block.sizeBytes
+		w.nextRevision = events[block.eventCount-1].getRevision() + 1
+		events = events[block.eventCount:]
+	}
+	taken.blocks, taken.isCurrent = stream.takenBlocks[firstIndex:], len(events) == 0
+	return taken
 }

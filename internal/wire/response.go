@@ -47,20 +47,26 @@ type WatchResponse struct {
 	Fragment        bool
 	CompactRevision kv.Revision
 	CancelReason    string
-	// Events holds whole fields of the message. The response owns one reference to each buffer.
+	// Events holds encoded events for Encode, or blocks for EncodeBatch. The response owns one reference to each buffer.
 	Events mem.BufferSlice
 }
 
-// Encode returns the message for Codec. It consumes the response.
+// Encode returns the etcdserverpb.WatchResponse for Codec. It consumes the response.
 func (r *WatchResponse) Encode(origin Origin) mem.BufferSlice {
 	// One allocation holds both the bytes and the slice header that the mem.Buffer interface points to.
 	prefix := &struct {
 		buffer mem.SliceBuffer
 		array  [64]byte
 	}{}
+	prefix.buffer = r.appendAttributes(prefix.array[:0], origin)
+	return slices.Insert(r.Events, 0, mem.Buffer(&prefix.buffer))
+}
+
+// appendAttributes appends every field except the events.
+func (r *WatchResponse) appendAttributes(buffer []byte, origin Origin) []byte {
 	headerBytes := getIntegerSize(origin.ClusterID) + getIntegerSize(origin.MemberID) +
 		getIntegerSize(r.Revision) + getIntegerSize(origin.RaftTerm)
-	buffer := appendLength(prefix.array[:0], fieldHeader, headerBytes)
+	buffer = appendLength(buffer, fieldHeader, headerBytes)
 	buffer = appendInteger(buffer, fieldClusterID, origin.ClusterID)
 	buffer = appendInteger(buffer, fieldMemberID, origin.MemberID)
 	buffer = appendInteger(buffer, fieldRevision, r.Revision)
@@ -70,8 +76,7 @@ func (r *WatchResponse) Encode(origin Origin) mem.BufferSlice {
 	buffer = appendBool(buffer, fieldCanceled, r.Canceled)
 	buffer = appendInteger(buffer, fieldCompactRevision, r.CompactRevision)
 	buffer = appendBytes(buffer, fieldCancelReason, []byte(r.CancelReason))
-	prefix.buffer = appendBool(buffer, fieldFragment, r.Fragment)
-	return slices.Insert(r.Events, 0, mem.Buffer(&prefix.buffer))
+	return appendBool(buffer, fieldFragment, r.Fragment)
 }
 
 // Decode returns the message that a client would receive. It consumes the response.
