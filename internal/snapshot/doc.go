@@ -1,0 +1,15 @@
+// Package snapshot copies the files of a storage.Snapshot from one member to another.
+//
+// The receiver pulls. Fetch assembles the files in a staging directory, while the live directory stays in use, and
+// Activate replaces the live directory. Recover must run before the engine is opened at start. The two directories must
+// be on one file system, and calls on them must not overlap.
+//
+// Fetch can be interrupted anywhere, by an error or a crash of either side, and repeated with any source: files that
+// have a digest are never transferred twice, and a partial one continues at its last synced chunk. After a crash, the
+// live directory holds either the complete old state or the complete new one. The staging directory can be removed
+// whenever Recover has run and no Fetch is in progress; that only loses progress.
+//
+// With a local source, Fetch starts no goroutine and reads no clock.
+//
+// The formats are described in docs/formats/snapshot.md.
+package snapshot

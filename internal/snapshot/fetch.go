@@ -1,0 +1,216 @@
+package snapshot
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/vfs"
+)
+
+// reservedBytes is the free space that a transfer leaves for the Raft log, unless the transfer is smaller than that.
+const reservedBytes = 256 << 20
+
+// ErrInsufficientSpace reports that the missing files do not fit the disk. Every reusable live file is then linked into
+// the staging directory already, so the caller can close the engine, remove the live directory and repeat the Fetch.
+var ErrInsufficientSpace = errors.New("insufficient disk space")
+
+// FetchRequest holds the parameters of Fetch.
+type FetchRequest struct {
+	FS     vfs.FS
+	Source Source
+	// MinIndex is the lowest acceptable log index of the snapshot.
+	MinIndex         uint64
+	StagingDirectory string
+	LiveDirectory    string
+	// Local, if not nil, is a snapshot of LiveDirectory whose files are reused where their digests match. The caller
+	// releases it.
+	Local storage.Snapshot
+}
+
+// part is a file of the snapshot in the staging directory. Its name there is "<id>.<syncedBytes>": the content beyond
+// that offset is undefined after a power loss, and a rename records progress without a sync of its own.
+type part struct {
+	File
+	id          string
+	syncedBytes int64
+	exists      bool
+}
+
+func (p *part) formatName() string { return fmt.Sprintf("%s.%d", p.id, p.syncedBytes) }
+
+type fetcher struct {
+	FetchRequest
+	parts []*part
+}
+
+// Fetch obtains a snapshot, prepares it for Activate and returns its metadata.
+func Fetch(ctx context.Context, request FetchRequest) (metadata []byte, err error) {
+	session, err := request.Source.OpenSession(ctx, request.MinIndex)
+	if err != nil {
+		return nil, fmt.Errorf("request snapshot at index %d or above: %w", request.MinIndex, err)
+	}
+	defer session.Close()
+	manifest := session.GetManifest()
+	f := fetcher{FetchRequest: request, parts: listParts(manifest.Files)}
+	if err := f.fetchParts(ctx, session); err != nil {
+		return nil, fmt.Errorf("fetch snapshot into %s: %w", request.StagingDirectory, err)
+	}
+	return manifest.Metadata, nil
+}
+
+// listParts derives ids from content, so that they are the same for every source. Equal files get different ids,
+// because an engine may append to one of them.
+func listParts(files []File) []*part {
+	parts, occurrenceCounts := make([]*part, len(files)), map[string]int{}
+	for index, file := range files {
+		content := fmt.Sprint(file.SizeBytes, " ", file.Digest)
+		occurrenceCounts[content]++
+		hash := sha256.Sum256(fmt.Append(nil, occurrenceCounts[content], " ", content))
+		parts[index] = &part{File: file, id: fmt.Sprintf("%x", hash[:16])}
+	}
+	return parts
+}
+
+func (f *fetcher) getPath(p *part) string {
+	return filepath.Join(f.StagingDirectory, partsName, p.formatName())
+}
+
+func (f *fetcher) fetchParts(ctx context.Context, session Session) error {
+	if err := f.adoptStagedParts(); err != nil {
+		return err
+	}
+	localFiles := map[string]File{}
+	if f.Local != nil {
+		for _, local := range listParts(buildManifest(f.Local).Files) {
+			if local.Digest != "" {
+				localFiles[local.id] = local.File
+			}
+		}
+	}
+	var missingBytes int64
+	for _, p := range f.parts {
+		if local, found := localFiles[p.id]; found && !p.exists {
+			f.linkLiveFile(p, local.Name)
+		}
+		missingBytes += p.SizeBytes - p.syncedBytes
+	}
+	freeBytes, err := f.FS.GetFreeBytes(f.StagingDirectory)
+	if err != nil {
+		return err
+	}
+	if requiredBytes := missingBytes + min(missingBytes, reservedBytes); freeBytes < requiredBytes {
+		return errors.Join(fmt.Errorf("%w: %d bytes are free, %d are required", ErrInsufficientSpace, freeBytes, requiredBytes),
+			f.FS.SyncDirectory(filepath.Join(f.StagingDirectory, partsName)))
+	}
+	for _, p := range f.parts {
+		if err := f.completePart(ctx, p, session); err != nil {
+			return fmt.Errorf("file %s at offset %d: %w", p.Name, p.syncedBytes, err)
+		}
+	}
+	return f.assembleParts()
+}
+
+// adoptStagedParts keeps what earlier attempts fetched of this snapshot's files, and removes everything else.
+func (f *fetcher) adoptStagedParts() error {
+	directory := filepath.Join(f.StagingDirectory, partsName)
+	err := errors.Join(
+		f.FS.MakeDirectory(directory),
+		f.FS.Remove(filepath.Join(f.StagingDirectory, readyName)),
+		f.FS.Remove(filepath.Join(f.StagingDirectory, assemblingName)),
+	)
+	if err != nil {
+		return err
+	}
+	names, err := f.FS.List(directory)
+	if err != nil {
+		return err
+	}
+	partsByID := map[string]*part{}
+	for _, p := range f.parts {
+		partsByID[p.id] = p
+	}
+	for _, name := range names {
+		id, suffix, _ := strings.Cut(name, ".")
+		syncedBytes, err := strconv.ParseInt(suffix, 10, 64)
+		if p := partsByID[id]; err == nil && p != nil && !p.exists && p.Digest != "" && f.isResumable(p, name, syncedBytes) {
+			p.syncedBytes, p.exists = syncedBytes, true
+		} else if err := f.FS.Remove(filepath.Join(directory, name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isResumable rejects a hard link to a live file whose size has changed since.
+func (f *fetcher) isResumable(p *part, stagedName string, syncedBytes int64) bool {
+	sizeBytes, err := f.getFileSize(filepath.Join(f.StagingDirectory, partsName, stagedName))
+	return err == nil && 0 <= syncedBytes && syncedBytes <= sizeBytes && sizeBytes <= p.SizeBytes
+}
+
+func (f *fetcher) getFileSize(path string) (int64, error) {
+	file, err := f.FS.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	sizeBytes, err := file.GetSize()
+	return sizeBytes, errors.Join(err, file.Close())
+}
+
+// linkLiveFile leaves the part to be transferred if the engine has removed or extended the file since its checkpoint.
+func (f *fetcher) linkLiveFile(p *part, liveName string) {
+	livePath, linked := filepath.Join(f.LiveDirectory, liveName), *p
+	linked.syncedBytes, linked.exists = p.SizeBytes, true
+	if sizeBytes, err := f.getFileSize(livePath); err == nil && sizeBytes == p.SizeBytes && f.FS.Link(livePath, f.getPath(&linked)) == nil {
+		*p = linked
+	}
+}
+
+func (f *fetcher) completePart(ctx context.Context, p *part, session Session) error {
+	openFile := f.FS.Create
+	if p.exists {
+		openFile = f.FS.Open
+	}
+	file, err := openFile(f.getPath(p))
+	if err != nil {
+		return err
+	}
+	if p.syncedBytes < p.SizeBytes {
+		err = session.ReadFile(ctx, p.File, p.syncedBytes, func(chunk []byte) error { return f.appendChunk(p, file, chunk) })
+	}
+	return errors.Join(err, file.Close())
+}
+
+func (f *fetcher) appendChunk(p *part, file vfs.File, chunk []byte) error {
+	if _, err := file.WriteAt(chunk, p.syncedBytes); err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	previousPath := f.getPath(p)
+	p.syncedBytes += int64(len(chunk))
+	return f.FS.Rename(previousPath, f.getPath(p))
+}
+
+// assembleParts links the parts under their real names. The parts stay, in case the caller does not activate them.
+func (f *fetcher) assembleParts() error {
+	directory := filepath.Join(f.StagingDirectory, assemblingName)
+	if err := f.FS.MakeDirectory(directory); err != nil {
+		return err
+	}
+	for _, p := range f.parts {
+		if err := f.FS.Link(f.getPath(p), filepath.Join(directory, p.Name)); err != nil {
+			return err
+		}
+	}
+	if err := f.FS.SyncDirectory(directory); err != nil {
+		return err
+	}
+	return f.FS.Rename(directory, filepath.Join(f.StagingDirectory, readyName))
+}

@@ -1,0 +1,166 @@
+package snapshot
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	// manifestTimeout includes the source's wait for a checkpoint.
+	manifestTimeout = 30 * time.Second
+	// stallTimeout is the longest time in which no byte of a response arrives.
+	stallTimeout   = 5 * time.Second
+	releaseTimeout = time.Second
+	retryDelay     = 100 * time.Millisecond
+	// maxAttemptCount bounds the consecutive requests that deliver no chunk.
+	maxAttemptCount = 3
+	// readAheadChunkCount keeps the network busy while the receiver syncs.
+	readAheadChunkCount = 4
+	maxErrorBytes       = 1024
+)
+
+var errStalled = errors.New("source sent nothing before the timeout")
+
+// NewHTTPSource returns the source that a Handler serves at peerURL. The client must not have an overall timeout.
+func NewHTTPSource(client *http.Client, peerURL string, clusterID uint64) Source {
+	return &httpSource{client: client, url: strings.TrimSuffix(peerURL, "/") + Path, clusterID: clusterID}
+}
+
+type httpSource struct {
+	client    *http.Client
+	url       string
+	clusterID uint64
+}
+
+// sendRequest passes the body of a successful response to readBody.
+func (s *httpSource) sendRequest(
+	ctx context.Context, method string, query url.Values, responseTimeout time.Duration, readBody func(io.Reader) error,
+) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(responseTimeout, func() { cancel(errStalled) })
+	defer timer.Stop()
+	query.Set("cluster", formatClusterID(s.clusterID))
+	request, err := http.NewRequestWithContext(ctx, method, s.url+"?"+query.Encode(), nil)
+	if err != nil {
+		return err
+	}
+	response, err := s.client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body := stallDetector{response.Body, timer}
+	if response.StatusCode != http.StatusOK {
+		message, _ := io.ReadAll(io.LimitReader(body, maxErrorBytes))
+		return fmt.Errorf("%s %s: %s: %q", method, s.url, response.Status, bytes.TrimSpace(message))
+	}
+	if err := readBody(body); err != nil {
+		return err
+	}
+	_, _ = body.Read(make([]byte, 1)) // Reaching the end lets the client reuse the connection.
+	return nil
+}
+
+// stallDetector runs its timer only during a read, so a slow local disk is not taken for a stalled source.
+type stallDetector struct {
+	reader io.Reader
+	timer  *time.Timer
+}
+
+func (d stallDetector) Read(buffer []byte) (int, error) {
+	d.timer.Reset(stallTimeout)
+	defer d.timer.Stop()
+	return d.reader.Read(buffer)
+}
+
+func (s *httpSource) OpenSession(ctx context.Context, minIndex uint64) (Session, error) {
+	var encoded bytes.Buffer
+	query := url.Values{"min_index": {strconv.FormatUint(minIndex, 10)}}
+	err := s.sendRequest(ctx, http.MethodPost, query, manifestTimeout, func(body io.Reader) error {
+		return readFrame(body, &encoded, maxManifestBytes)
+	})
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := decodeManifest(encoded.Bytes())
+	if err != nil {
+		return nil, err
+	}
+	return &httpSession{source: s, manifest: manifest}, nil
+}
+
+type httpSession struct {
+	source   *httpSource
+	manifest Manifest
+	// buffers has one element for each queued chunk, the one being received and the one being consumed.
+	buffers [readAheadChunkCount + 2]bytes.Buffer
+}
+
+func (s *httpSession) GetManifest() Manifest { return s.manifest }
+
+func (s *httpSession) Close() {
+	// On failure, the source releases the snapshot after its idle timeout.
+	_ = s.source.sendRequest(context.Background(), http.MethodDelete, url.Values{"session": {s.manifest.SessionID}},
+		releaseTimeout, func(io.Reader) error { return nil })
+}
+
+func (s *httpSession) ReadFile(ctx context.Context, file File, offset int64, consume func([]byte) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	chunks := make(chan []byte, readAheadChunkCount)
+	var downloadErr, consumeErr error
+	go func() {
+		defer close(chunks)
+		downloadErr = s.downloadFile(ctx, file, offset, chunks)
+	}()
+	for chunk := range chunks {
+		if consumeErr != nil {
+			continue
+		}
+		if consumeErr = consume(chunk); consumeErr != nil {
+			cancel()
+		}
+	}
+	if consumeErr != nil {
+		return consumeErr
+	}
+	return downloadErr
+}
+
+// downloadFile continues after a broken connection or a damaged chunk, for as long as attempts make progress.
+func (s *httpSession) downloadFile(ctx context.Context, file File, offset int64, chunks chan<- []byte) error {
+	chunkCount, attemptCount := 0, 0
+	readChunks := func(body io.Reader) error {
+		for offset < file.SizeBytes {
+			buffer := &s.buffers[chunkCount%len(s.buffers)]
+			if err := readFrame(body, buffer, min(chunkBytes, file.SizeBytes-offset)); err != nil {
+				return err
+			}
+			offset, chunkCount, attemptCount = offset+int64(buffer.Len()), chunkCount+1, 0
+			chunks <- buffer.Bytes()
+		}
+		return nil
+	}
+	for {
+		attemptCount++
+		query := url.Values{"session": {s.manifest.SessionID}, "file": {file.Name}, "offset": {strconv.FormatInt(offset, 10)}}
+		err := s.source.sendRequest(ctx, http.MethodGet, query, stallTimeout, readChunks)
+		if err == nil || attemptCount == maxAttemptCount {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(retryDelay):
+		}
+	}
+}
