@@ -1,0 +1,135 @@
+package wal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	formatVersion = 1
+	groupMagic    = "RVWG"
+	endMagic      = "RVWE"
+
+	tagBytes         = 20 // magic, file sequence, offset
+	groupHeaderBytes = 112
+	entryHeaderBytes = 25
+
+	flagSealed   = 1 << 0
+	flagComplete = 1 << 1
+)
+
+var (
+	byteOrder     = binary.LittleEndian
+	checksumTable = crc32.MakeTable(crc32.Castagnoli)
+)
+
+func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, checksumTable) }
+
+// logState is everything about the log except its entries. Each group repeats it, so the last group is authoritative.
+type logState struct {
+	oldestSequence      uint64 // files with a lower sequence are obsolete
+	baseIndex, baseTerm uint64 // of the entry before the first one
+	term, vote, commit  uint64
+	locationHash        uint64 // of the directory's vfs.Identity; 0 if the platform has none
+	isComplete          bool
+}
+
+// groupHeader starts the bytes of one Sync.
+type groupHeader struct {
+	logState
+	isSealed        bool // the log continues in the next file
+	wallUnixNanos   uint64
+	payloadBytes    uint64
+	payloadChecksum uint32
+}
+
+func (h *groupHeader) listWords() [9]*uint64 {
+	return [...]*uint64{
+		&h.payloadBytes, &h.wallUnixNanos, &h.locationHash, &h.oldestSequence, &h.baseIndex, &h.baseTerm,
+		&h.term, &h.vote, &h.commit,
+	}
+}
+
+// appendTag binds a record to its position, which invalidates the earlier content of a recycled file.
+func appendTag(buffer []byte, magic string, sequence uint64, offset int64) []byte {
+	return byteOrder.AppendUint64(byteOrder.AppendUint64(append(buffer, magic...), sequence), uint64(offset))
+}
+
+func hasTag(content []byte, magic string, sequence uint64, offset int64) bool {
+	var tag [tagBytes]byte
+	return bytes.HasPrefix(content[offset:], appendTag(tag[:0], magic, sequence, offset))
+}
+
+// encode overwrites the first groupHeaderBytes of group.
+func (h *groupHeader) encode(group []byte, sequence uint64, offset int64) {
+	var flags uint64
+	if h.isSealed {
+		flags |= flagSealed
+	}
+	if h.isComplete {
+		flags |= flagComplete
+	}
+	header := byteOrder.AppendUint32(appendTag(group[:0], groupMagic, sequence, offset), formatVersion)
+	header = byteOrder.AppendUint64(header, flags)
+	for _, word := range h.listWords() {
+		header = byteOrder.AppendUint64(header, *word)
+	}
+	header = byteOrder.AppendUint32(header, h.payloadChecksum)
+	byteOrder.PutUint32(group[len(header):], computeChecksum(header))
+}
+
+// decodeGroupHeader returns nil if the content of file sequence has no intact header at offset.
+func decodeGroupHeader(content []byte, sequence uint64, offset int64) (*groupHeader, error) {
+	data := content[offset:]
+	if len(data) < groupHeaderBytes || !hasTag(content, groupMagic, sequence, offset) ||
+		byteOrder.Uint32(data[groupHeaderBytes-4:]) != computeChecksum(data[:groupHeaderBytes-4]) {
+		return nil, nil
+	}
+	if version := byteOrder.Uint32(data[tagBytes:]); version != formatVersion {
+		return nil, fmt.Errorf("version %d, expected %d: %w", version, formatVersion, ErrUnknownFormat)
+	}
+	flags := byteOrder.Uint64(data[tagBytes+4:])
+	header := &groupHeader{isSealed: flags&flagSealed != 0, payloadChecksum: byteOrder.Uint32(data[groupHeaderBytes-8:])}
+	header.isComplete = flags&flagComplete != 0
+	for i, word := range header.listWords() {
+		*word = byteOrder.Uint64(data[tagBytes+12+8*i:])
+	}
+	return header, nil
+}
+
+func getRecordBytes(entry *raftpb.Entry) int64 { return entryHeaderBytes + int64(len(entry.GetData())) }
+
+func appendEntry(buffer []byte, entry *raftpb.Entry) []byte {
+	start := len(buffer)
+	buffer = byteOrder.AppendUint32(buffer, 0)
+	buffer = byteOrder.AppendUint32(buffer, uint32(len(entry.GetData())))
+	buffer = byteOrder.AppendUint64(buffer, entry.GetIndex())
+	buffer = byteOrder.AppendUint64(buffer, entry.GetTerm())
+	buffer = append(append(buffer, byte(entry.GetType())), entry.GetData()...)
+	byteOrder.PutUint32(buffer[start:], computeChecksum(buffer[start+4:]))
+	return buffer
+}
+
+// decodeEntry returns the entry at the start of data, which it aliases, or nil if there is no intact one.
+func decodeEntry(data []byte) *raftpb.Entry {
+	if len(data) < entryHeaderBytes {
+		return nil
+	}
+	end := entryHeaderBytes + int64(byteOrder.Uint32(data[4:]))
+	if end > int64(len(data)) || byteOrder.Uint32(data) != computeChecksum(data[4:end]) {
+		return nil
+	}
+	entry := &raftpb.Entry{
+		Index: new(byteOrder.Uint64(data[8:])),
+		Term:  new(byteOrder.Uint64(data[16:])),
+		Type:  new(raftpb.EntryType(data[24])),
+	}
+	if end > entryHeaderBytes {
+		entry.Data = data[entryHeaderBytes:end:end]
+	}
+	return entry
+}

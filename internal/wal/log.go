@@ -1,0 +1,274 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"sort"
+	"sync"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/voskar-cloud/revstore/internal/clock"
+	"github.com/voskar-cloud/revstore/internal/vfs"
+)
+
+var (
+	// ErrCorrupt means that data which was synced is damaged or missing.
+	ErrCorrupt = errors.New("log is corrupt")
+	// ErrUnknownFormat means that the directory holds a log of another program or format version.
+	ErrUnknownFormat = errors.New("unknown log format")
+
+	errClosed = errors.New("log is closed")
+)
+
+const (
+	defaultSegmentBytes = 32 << 20
+	defaultCacheBytes   = 32 << 20
+	// maxIdleBufferBytes bounds the write buffer that stays allocated after a large group.
+	maxIdleBufferBytes = 4 << 20
+	// A file is sealed when less than this fraction of it is free, so that few groups extend a file.
+	sealFractionDivisor = 16
+)
+
+// Options configures a Log. A zero field selects its default.
+type Options struct {
+	// Clock must be the clock from which the file system takes change times.
+	Clock clock.Clock
+	// SegmentBytes is the size to which files are preallocated. The first files of a log are smaller.
+	SegmentBytes int64
+	// CacheBytes bounds the synced entries that stay in memory.
+	CacheBytes int64
+}
+
+// position locates an entry. It has no pointers, so that the garbage collector does not scan the index.
+type position struct {
+	term, sequence  uint64
+	offset          int64
+	recordBytes     int64
+	cumulativeBytes int64 // of this entry and the earlier ones, from an arbitrary origin
+}
+
+// Log is a durable Raft log.
+type Log struct {
+	fs         vfs.FS
+	directory  string
+	options    Options
+	isVerified bool
+
+	// Owned by the writing goroutine.
+	activeFile  *logFile
+	writeOffset int64  // of the next group in activeFile
+	buffer      []byte // the next group: space for its header, then the unsynced entries
+	isDirty     bool
+	failure     error
+
+	// maintenanceMutex serializes the creation and removal of files. It is acquired before mutex.
+	maintenanceMutex sync.Mutex
+
+	// mutex guards the fields below, and is never held during I/O. Only the writing goroutine changes state,
+	// positions, cache and files, so it reads them without the mutex.
+	mutex         sync.RWMutex
+	state         logState
+	positions     []position      // positions[i] is entry state.baseIndex+1+i
+	cache         []*raftpb.Entry // a suffix of the log that includes every unsynced entry
+	cacheBytes    int64
+	files         []*logFile // consecutive sequences, ending with activeFile
+	spareFile     *logFile   // the durable successor of activeFile, or nil
+	obsoleteFiles []*logFile // no durable state refers to them
+	isClosed      bool
+}
+
+// IsVerified reports whether, at Open, the log was marked complete and its files were provably those last written:
+// same boot, mount and directory, and no modification after the last group. If not, Open has cleared the mark.
+func (l *Log) IsVerified() bool { return l.isVerified }
+
+// SetComplete durably records whether the log holds everything that this member has ever promised.
+func (l *Log) SetComplete(isComplete bool) error {
+	l.mutex.Lock()
+	l.isDirty = l.isDirty || l.state.isComplete != isComplete
+	l.state.isComplete = isComplete
+	l.mutex.Unlock()
+	return l.Sync()
+}
+
+// Append buffers hardState, unless it is nil, and the consecutive entries, which replace any existing entries from
+// the index of the first one on. The log retains the entries, so the caller must not modify them.
+func (l *Log) Append(hardState *raftpb.HardState, entries []*raftpb.Entry) error {
+	if l.failure != nil {
+		return l.failure
+	}
+	if err := l.validateIndexes(entries); err != nil {
+		return err
+	}
+	offset := l.writeOffset + int64(len(l.buffer))
+	for _, entry := range entries {
+		l.buffer = appendEntry(l.buffer, entry)
+	}
+	l.isDirty = l.isDirty || hardState != nil || len(entries) > 0
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if hardState != nil {
+		l.state.term, l.state.vote, l.state.commit = hardState.GetTerm(), hardState.GetVote(), hardState.GetCommit()
+	}
+	if len(entries) > 0 {
+		l.truncateSuffix(entries[0].GetIndex())
+	}
+	for _, entry := range entries {
+		recordBytes := getRecordBytes(entry)
+		l.appendPosition(position{term: entry.GetTerm(), sequence: l.activeFile.sequence, offset: offset, recordBytes: recordBytes})
+		l.cache = append(l.cache, entry)
+		l.cacheBytes += recordBytes
+		offset += recordBytes
+	}
+	return nil
+}
+
+func (l *Log) validateIndexes(entries []*raftpb.Entry) error {
+	lowest, highest := l.state.baseIndex+1, l.getLastIndex()+1
+	for _, entry := range entries {
+		if entry.GetIndex() < lowest || entry.GetIndex() > highest {
+			return fmt.Errorf("append to log: entry index %d, expected %d to %d", entry.GetIndex(), lowest, highest)
+		}
+		lowest, highest = entry.GetIndex()+1, entry.GetIndex()+1
+	}
+	return nil
+}
+
+func (l *Log) appendPosition(next position) {
+	next.cumulativeBytes = next.recordBytes
+	if len(l.positions) > 0 {
+		next.cumulativeBytes += l.positions[len(l.positions)-1].cumulativeBytes
+	}
+	l.positions = append(l.positions, next)
+}
+
+// truncateSuffix drops the entries from index on.
+func (l *Log) truncateSuffix(index uint64) {
+	l.positions = l.positions[:index-l.state.baseIndex-1]
+	for last := len(l.cache) - 1; last >= 0 && l.cache[last].GetIndex() >= index; last-- {
+		l.cacheBytes -= getRecordBytes(l.cache[last])
+		l.cache[last] = nil
+		l.cache = l.cache[:last]
+	}
+}
+
+// Sync makes everything appended durable, with one write and one sync.
+func (l *Log) Sync() error {
+	if l.failure != nil || !l.isDirty {
+		return l.failure
+	}
+	// Without a spare file the active one grows, which is slower than sealing it but never waits for Maintain.
+	var successor *logFile
+	l.mutex.RLock()
+	if sizeBytes := l.activeFile.sizeBytes; l.writeOffset+int64(len(l.buffer)) >= sizeBytes-sizeBytes/sealFractionDivisor {
+		successor = l.spareFile
+	}
+	l.mutex.RUnlock()
+	return l.writeGroup(successor)
+}
+
+// writeGroup writes and syncs the buffer. If successor is not nil, the group seals the active file.
+func (l *Log) writeGroup(successor *logFile) error {
+	file, payload := l.activeFile, l.buffer[groupHeaderBytes:]
+	endOffset := l.writeOffset + int64(len(l.buffer))
+	header := groupHeader{
+		logState: l.state, isSealed: successor != nil,
+		payloadBytes: uint64(len(payload)), payloadChecksum: computeChecksum(payload),
+	}
+	group := appendTag(l.buffer, endMagic, file.sequence, endOffset)
+	// The clock is read last, because Open compares its value with the change time that the write sets.
+	header.wallUnixNanos = uint64(l.options.Clock.ReadWall().UnixNano())
+	header.encode(group, file.sequence, l.writeOffset)
+	if err := file.writeDurably(group, l.writeOffset); err != nil {
+		l.failure = fmt.Errorf("write log: %w", err)
+		return l.failure
+	}
+	l.buffer, l.writeOffset, l.isDirty = group[:groupHeaderBytes], endOffset, false
+	if cap(l.buffer) > maxIdleBufferBytes {
+		l.buffer = make([]byte, groupHeaderBytes)
+	}
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	file.sizeBytes = max(file.sizeBytes, endOffset+tagBytes)
+	if successor != nil {
+		l.files, l.spareFile, l.activeFile, l.writeOffset = append(l.files, successor), nil, successor, 0
+	}
+	for l.files[0].sequence < l.state.oldestSequence {
+		l.obsoleteFiles, l.files = append(l.obsoleteFiles, l.files[0]), l.files[1:]
+	}
+	l.evictEntries()
+	return nil
+}
+
+func (l *Log) evictEntries() {
+	for len(l.cache) > len(l.positions) || l.cacheBytes > l.options.CacheBytes {
+		l.cacheBytes -= getRecordBytes(l.cache[0])
+		l.cache[0] = nil
+		l.cache = l.cache[1:]
+	}
+}
+
+// TruncatePrefix drops the files that hold no entry above index, apart from the active one. Maintain erases them.
+func (l *Log) TruncatePrefix(index uint64) error {
+	if l.failure != nil || index < l.state.baseIndex {
+		return l.failure
+	}
+	oldestSequence := l.activeFile.sequence
+	if index < l.getLastIndex() {
+		oldestSequence = l.positions[index-l.state.baseIndex].sequence
+	}
+	if oldestSequence == l.state.oldestSequence {
+		return nil
+	}
+	dropCount := sort.Search(len(l.positions), func(i int) bool { return l.positions[i].sequence >= oldestSequence })
+
+	l.mutex.Lock()
+	l.state.oldestSequence, l.isDirty = oldestSequence, true
+	if dropCount > 0 {
+		l.state.baseIndex, l.state.baseTerm = l.state.baseIndex+uint64(dropCount), l.positions[dropCount-1].term
+		l.positions = l.positions[dropCount:]
+	}
+	l.mutex.Unlock()
+	return l.Sync()
+}
+
+// Reset durably drops all entries and erases their files. The hard state stays, and the next entry is index+1.
+func (l *Log) Reset(index, term uint64) error {
+	if err := l.Rotate(); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	l.state.oldestSequence, l.state.baseIndex, l.state.baseTerm = l.activeFile.sequence, index, term
+	l.positions, l.cache, l.cacheBytes = nil, nil, 0
+	l.mutex.Unlock()
+	if err := l.writeGroup(nil); err != nil {
+		return err
+	}
+	l.maintenanceMutex.Lock()
+	defer l.maintenanceMutex.Unlock()
+	return l.removeObsoleteFiles()
+}
+
+// Close syncs the log, unless it has failed before, and closes its files.
+func (l *Log) Close() error {
+	var err error
+	if l.failure == nil {
+		err = l.Sync()
+	}
+	l.failure = errClosed
+	l.maintenanceMutex.Lock()
+	defer l.maintenanceMutex.Unlock()
+	l.mutex.Lock()
+	wasClosed, files := l.isClosed, l.listFiles()
+	l.isClosed = true
+	l.mutex.Unlock()
+	if wasClosed {
+		return nil
+	}
+	for _, file := range files {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}

@@ -1,0 +1,70 @@
+package wal
+
+import (
+	"bytes"
+	"fmt"
+)
+
+// fileScan is the result of decoding one file.
+type fileScan struct {
+	file       *logFile
+	entries    []scannedEntry
+	lastHeader *groupHeader // nil if the file has no intact group
+	lastOffset int64        // of the last intact group
+	endOffset  int64        // after the last intact group
+	// hasEndMarker is true if nothing was written after the last intact group.
+	hasEndMarker bool
+}
+
+type scannedEntry struct {
+	index uint64
+	position
+}
+
+func (s *fileScan) isSealed() bool { return s.lastHeader != nil && s.lastHeader.isSealed }
+
+// decodeContent decodes groups up to the first one that is not intact.
+func (s *fileScan) decodeContent(content []byte) error {
+	sequence := s.file.sequence
+	for !s.isSealed() {
+		header, err := decodeGroupHeader(content, sequence, s.endOffset)
+		if err != nil {
+			return err
+		}
+		start := s.endOffset + groupHeaderBytes
+		if header == nil || header.payloadBytes > uint64(int64(len(content))-start) ||
+			header.payloadChecksum != computeChecksum(content[start:][:header.payloadBytes]) {
+			s.hasEndMarker = hasTag(content, endMagic, sequence, s.endOffset)
+			return s.checkNoLaterGroup(content)
+		}
+		s.lastHeader, s.lastOffset, s.endOffset = header, s.endOffset, start+int64(header.payloadBytes)
+		for offset := start; offset < s.endOffset; {
+			entry := decodeEntry(content[offset:s.endOffset])
+			if entry == nil {
+				return fmt.Errorf("entry at offset %d is malformed: %w", offset, ErrCorrupt)
+			}
+			recordBytes := getRecordBytes(entry)
+			s.entries = append(s.entries, scannedEntry{
+				entry.GetIndex(), position{term: entry.GetTerm(), sequence: sequence, offset: offset, recordBytes: recordBytes},
+			})
+			offset += recordBytes
+		}
+	}
+	return nil
+}
+
+// checkNoLaterGroup tells a torn write from damage: a group is written only after its predecessor was synced.
+func (s *fileScan) checkNoLaterGroup(content []byte) error {
+	prefix := byteOrder.AppendUint64([]byte(groupMagic), s.file.sequence)
+	for offset := s.endOffset + 1; offset < int64(len(content)); offset++ {
+		distance := bytes.Index(content[offset:], prefix)
+		if distance < 0 {
+			break
+		}
+		offset += int64(distance)
+		if header, err := decodeGroupHeader(content, s.file.sequence, offset); header != nil || err != nil {
+			return fmt.Errorf("group at offset %d is damaged, and another follows at offset %d: %w", s.endOffset, offset, ErrCorrupt)
+		}
+	}
+	return nil
+}

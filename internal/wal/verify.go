@@ -1,0 +1,42 @@
+package wal
+
+import (
+	"errors"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// ChangeTimeTolerance bounds the difference between the wall time in a group and the change time that its write
+// sets. It covers the kernel's coarse clock and a preemption between the two. A copy of the log that is restored
+// within this time of its last group is not detected.
+const ChangeTimeTolerance = 50 * time.Millisecond
+
+// identifyDirectory returns a zero locationHash if the platform cannot identify a directory.
+func (l *Log) identifyDirectory() (locationHash uint64, moveTime time.Time, err error) {
+	identity, err := l.fs.GetIdentity(l.directory)
+	if errors.Is(err, errors.ErrUnsupported) {
+		return 0, time.Time{}, nil
+	}
+	return xxhash.Sum64String(identity.Location), identity.MoveTime, err
+}
+
+// verifyFiles reports whether the last group of scan last is provably the last one ever written. The scan active
+// is the same one or, if that is sealed, its empty successor.
+func (l *Log) verifyFiles(last, active *fileScan, locationHash uint64, moveTime time.Time) (bool, error) {
+	header := last.lastHeader
+	if !header.isComplete || locationHash == 0 || locationHash != header.locationHash || !active.hasEndMarker {
+		return false, nil
+	}
+	lastIdentity, err := l.fs.GetIdentity(l.getPath(last.file.sequence))
+	if err != nil {
+		return false, err
+	}
+	activeIdentity, err := l.fs.GetIdentity(l.getPath(active.file.sequence))
+	if err != nil {
+		return false, err
+	}
+	writeTime := time.Unix(0, int64(header.wallUnixNanos))
+	return lastIdentity.ChangeTime.Sub(writeTime).Abs() <= ChangeTimeTolerance &&
+		activeIdentity.ChangeTime.Sub(writeTime) <= ChangeTimeTolerance && !moveTime.After(writeTime), nil
+}
