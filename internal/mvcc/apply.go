@@ -1,0 +1,157 @@
+package mvcc
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage"
+)
+
+// applier holds everything that only the apply goroutine uses.
+type applier struct {
+	state
+	changeBuffer
+	engine storage.Engine
+	leases *leaseTable
+	// batch is the batch being applied.
+	batch *Batch
+	// needsErase is set from a purge until the engine is told of it.
+	needsErase bool
+
+	// These are reused by each applyBatches call.
+	decoder      txnDecoder
+	txns         []txn
+	nextTxnIndex int
+	prefetchKeys [][]byte
+}
+
+func (a *applier) getReader() reader { return reader{a.engine, &a.window} }
+
+func (a *applier) applyBatches(batches []Batch) ([][]Result, error) {
+	defer a.releaseCommands()
+	if err := a.decodeTxns(batches); err != nil {
+		return nil, err
+	}
+	if len(a.prefetchKeys) > 0 {
+		a.engine.Prefetch(a.prefetchKeys)
+	}
+	a.events = make([]kv.Event, 0, len(a.txns))
+	results := make([][]Result, len(batches))
+	for i := range batches {
+		var err error
+		if results[i], err = a.applyBatch(&batches[i]); err != nil {
+			return nil, fmt.Errorf("apply log entry %d: %w", batches[i].Index, err)
+		}
+	}
+	return results, nil
+}
+
+// decodeTxns decodes every transaction ahead of the serial step, so that the engine can load their keys in parallel.
+func (a *applier) decodeTxns(batches []Batch) error {
+	for i := range batches {
+		for _, command := range batches[i].Commands {
+			if len(command) == 0 || commandKind(command[0]) != kindTxn {
+				continue
+			}
+			request, err := a.decoder.decodeTxn(command[1:])
+			if err != nil {
+				return fmt.Errorf("decode transaction in log entry %d: %w", batches[i].Index, err)
+			}
+			a.txns = append(a.txns, request)
+			a.prefetchKeys = request.appendKeys(a.prefetchKeys)
+		}
+	}
+	return nil
+}
+
+// releaseCommands drops the references that would keep log entries in memory.
+func (a *applier) releaseCommands() {
+	a.decoder.reset()
+	clear(a.txns)
+	clear(a.prefetchKeys)
+	a.batch, a.txns, a.nextTxnIndex, a.prefetchKeys = nil, a.txns[:0], 0, a.prefetchKeys[:0]
+}
+
+func (a *applier) applyBatch(batch *Batch) ([]Result, error) {
+	a.batch = batch
+	a.now += max(batch.Elapsed-a.lastElapsed, 0)
+	a.lastElapsed = batch.Elapsed
+	var results []Result
+	if batch.NeedsResults {
+		results = make([]Result, len(batch.Commands))
+	}
+	for i, command := range batch.Commands {
+		response, err := a.applyCommand(command)
+		a.endRevision()
+		switch {
+		case err != nil && !isRejection(err):
+			return nil, err
+		case !batch.NeedsResults:
+		case err != nil:
+			results[i].Err = err
+		default:
+			results[i].Response = response
+		}
+	}
+	// Expiry comes last, so that a renewal delayed by an election still saves its lease.
+	if err := a.expireLeases(); err != nil {
+		return nil, err
+	}
+	a.advanceWindow()
+	return results, nil
+}
+
+func (a *applier) applyCommand(command []byte) (any, error) {
+	if len(command) == 0 {
+		return nil, errors.New("command is empty")
+	}
+	switch kind, payload := commandKind(command[0]), command[1:]; kind {
+	case kindTxn:
+		return a.applyTxn()
+	case kindCompact:
+		return applyMessage(payload, a.applyCompact)
+	case kindLeaseGrant:
+		return applyMessage(payload, a.applyLeaseGrant)
+	case kindLeaseRevoke:
+		return applyMessage(payload, a.applyLeaseRevoke)
+	case kindLeaseRenew:
+		return applyMessage(payload, a.applyLeaseRenew)
+	case kindAlarm:
+		return applyMessage(payload, a.applyAlarm)
+	case kindPurge:
+		return applyMessage(payload, a.applyPurge)
+	case kindPolicy:
+		return nil, a.applyPolicy(payload)
+	case kindRestore:
+		return a.applyRestore(payload)
+	default:
+		// Skipping the command would make this member diverge from those that understand it.
+		return nil, fmt.Errorf("command has unknown kind %#x: a newer version wrote it", kind)
+	}
+}
+
+// applyMessage decodes payload into the request type of apply, and calls it.
+func applyMessage[Request any, Pointer interface {
+	*Request
+	proto.Message
+}](payload []byte, apply func(Pointer) (any, error)) (any, error) {
+	request := Pointer(new(Request))
+	if err := proto.Unmarshal(payload, request); err != nil {
+		return nil, fmt.Errorf("decode %T: %w", request, err)
+	}
+	return apply(request)
+}
+
+func (a *applier) applyTxn() (any, error) {
+	request := &a.txns[a.nextTxnIndex]
+	a.nextTxnIndex++
+	if a.isOutOfSpace() && request.hasPut() {
+		return nil, rpctypes.ErrGRPCNoSpace
+	}
+	evaluator := txnEvaluator{reader: a.getReader(), applier: a, needsResponse: a.batch.NeedsResults}
+	return evaluator.evaluate(request)
+}

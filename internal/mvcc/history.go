@@ -1,0 +1,281 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage"
+)
+
+// A page of ListVersions ends at any of these limits.
+const (
+	defaultPageVersionCount = 1000
+	maxPageVersionCount     = 10_000
+	maxPageBytes            = 4 << 20
+	maxPageScanCount        = 100_000
+)
+
+const (
+	pageTokenVersion     = 1
+	pageTokenHeaderBytes = 17
+)
+
+var errInvalidPageToken = status.Error(codes.InvalidArgument, "revstore: page_token is not from ListVersions")
+
+// pageToken is the position at which a listing continues.
+type pageToken struct {
+	// revision is the newest revision that has versions left to list. Its first skipCount events were listed.
+	revision  kv.Revision
+	skipCount int64
+	// nextKey is set once the listing has reached the versions that predate the window.
+	nextKey []byte
+}
+
+func (t *pageToken) encode() []byte {
+	data := binary.BigEndian.AppendUint64([]byte{pageTokenVersion}, uint64(t.revision))
+	return append(binary.BigEndian.AppendUint64(data, uint64(t.skipCount)), t.nextKey...)
+}
+
+func (t *pageToken) decode(data []byte) error {
+	if len(data) < pageTokenHeaderBytes || data[0] != pageTokenVersion {
+		return errInvalidPageToken
+	}
+	t.revision = kv.Revision(binary.BigEndian.Uint64(data[1:]))
+	t.skipCount = int64(binary.BigEndian.Uint64(data[9:]))
+	t.nextKey = data[pageTokenHeaderBytes:]
+	return nil
+}
+
+// ListVersions returns one page of the changes to a key or range.
+func (s *Store) ListVersions(request *historypb.ListVersionsRequest) (*historypb.ListVersionsResponse, error) {
+	if len(request.Key) == 0 {
+		return nil, rpctypes.ErrGRPCEmptyKey
+	}
+	view := s.acquireView()
+	defer view.Release()
+	page := versionPage{reader: view.reader, request: request, keys: kv.ParseRange(request.Key, request.RangeEnd)}
+	var err error
+	if len(request.PageToken) == 0 {
+		page.position.revision, err = view.resolveRevision(request.MaxRevision)
+	} else if err = page.position.decode(request.PageToken); page.position.revision > view.GetRevision() {
+		err = rpctypes.ErrGRPCFutureRev
+	}
+	if err == nil && len(page.position.nextKey) == 0 {
+		err = page.addChanges()
+	}
+	if err == nil && !page.hasMore && request.MinRevision == 0 {
+		err = page.addPredatingVersions()
+	}
+	if err != nil {
+		return nil, err
+	}
+	response := &historypb.ListVersionsResponse{Revision: int64(view.GetRevision()), Versions: page.versions}
+	if page.hasMore {
+		response.NextPageToken = page.position.encode()
+	}
+	return response, nil
+}
+
+// versionPage builds one page of ListVersions.
+type versionPage struct {
+	reader
+	request *historypb.ListVersionsRequest
+	keys    kv.Range
+
+	position  pageToken
+	versions  []*historypb.Version
+	sizeBytes int
+	scanCount int
+	hasMore   bool
+}
+
+// reserveEntry counts one scanned version, or sets hasMore and returns false if the page is full.
+func (p *versionPage) reserveEntry() bool {
+	limit := min(cmp.Or(max(p.request.Limit, 0), defaultPageVersionCount), maxPageVersionCount)
+	p.hasMore = int64(len(p.versions)) >= limit || p.sizeBytes >= maxPageBytes || p.scanCount >= maxPageScanCount
+	p.scanCount++
+	return !p.hasMore
+}
+
+func (p *versionPage) addChanges() error {
+	start := p.position
+	return p.ScanEvents(storage.EventQuery{
+		Keys:         p.keys,
+		MinRevision:  max(kv.Revision(p.request.MinRevision), p.window.oldestRevision+1),
+		MaxRevision:  start.revision,
+		Descending:   true,
+		WithPrevious: p.request.WithPrevious,
+	}, func(header *kv.RevisionHeader, event *kv.Event) bool {
+		if header.Revision == start.revision && start.skipCount > 0 {
+			start.skipCount--
+			return true
+		}
+		if header.Revision != p.position.revision {
+			p.position = pageToken{revision: header.Revision}
+		}
+		if !p.reserveEntry() {
+			return false
+		}
+		p.position.skipCount++
+		p.addVersion(header, event, false)
+		return true
+	})
+}
+
+func (p *versionPage) addPredatingVersions() error {
+	oldest, err := p.GetHeader(p.window.oldestRevision)
+	if err != nil {
+		return err
+	}
+	query := storage.KeyQuery{Keys: p.keys, Revision: p.window.oldestRevision, WithValues: true}
+	if bytes.Compare(p.position.nextKey, query.Keys.Start) > 0 {
+		query.Keys.Start = p.position.nextKey
+	}
+	return p.ScanKeys(query, func(version *kv.KeyValue) bool {
+		if !p.reserveEntry() {
+			p.position.nextKey = bytes.Clone(version.Key)
+			return false
+		}
+		// The window can pass versions that an earlier page listed as changes.
+		if version.ModRevision < p.position.revision ||
+			version.ModRevision == p.position.revision && p.position.skipCount == 0 {
+			header := kv.RevisionHeader{Revision: version.ModRevision}
+			if header.Revision == oldest.Revision {
+				header = oldest
+			}
+			p.addVersion(&header, &kv.Event{Current: *version}, true)
+		}
+		return true
+	})
+}
+
+func (p *versionPage) addVersion(header *kv.RevisionHeader, event *kv.Event, predatesWindow bool) {
+	current := &event.Current
+	if !bytes.Contains(current.Key, p.request.KeyContains) {
+		return
+	}
+	version := &historypb.Version{
+		Key:              bytes.Clone(current.Key),
+		Revision:         int64(header.Revision),
+		CommitUnixNanos:  header.CommitUnixNanos,
+		Operation:        getOperation(current.Version > 1, current.Exists()),
+		ValueSize:        int64(len(current.Value)),
+		RestoredFrom:     int64(header.RestoredFrom),
+		CreateRevision:   int64(current.CreateRevision),
+		Version:          current.Version,
+		Lease:            int64(current.Lease),
+		PreviousValue:    bytes.Clone(event.Previous.Value),
+		PreviousRevision: int64(event.Previous.ModRevision),
+		PredatesWindow:   predatesWindow,
+	}
+	if p.request.WithValues {
+		version.Value = bytes.Clone(current.Value)
+	}
+	p.sizeBytes += versionOverheadBytes + len(version.Key) + len(version.Value) + len(version.PreviousValue)
+	p.versions = append(p.versions, version)
+}
+
+func getOperation(existsBefore, existsAfter bool) historypb.Operation {
+	switch {
+	case !existsAfter:
+		return historypb.Operation_OPERATION_DELETE
+	case existsBefore:
+		return historypb.Operation_OPERATION_UPDATE
+	default:
+		return historypb.Operation_OPERATION_CREATE
+	}
+}
+
+// ResolveTime converts a time to a revision, or a revision to its commit time.
+func (s *Store) ResolveTime(request *historypb.ResolveTimeRequest) (*historypb.ResolveTimeResponse, error) {
+	view := s.acquireView()
+	defer view.Release()
+	var revision kv.Revision
+	var err error
+	switch query := request.Query.(type) {
+	case *historypb.ResolveTimeRequest_UnixNanos:
+		revision, err = view.findRevision(query.UnixNanos)
+	case *historypb.ResolveTimeRequest_Revision:
+		revision, err = view.resolveRevision(query.Revision)
+	default:
+		err = status.Error(codes.InvalidArgument, "revstore: neither unix_nanos nor revision is set")
+	}
+	if err != nil {
+		return nil, err
+	}
+	header, err := view.GetHeader(revision)
+	if err != nil {
+		return nil, err
+	}
+	return &historypb.ResolveTimeResponse{Revision: int64(revision), CommitUnixNanos: header.CommitUnixNanos}, nil
+}
+
+// findRevision returns the last revision committed at or before unixNanos.
+func (r reader) findRevision(unixNanos int64) (kv.Revision, error) {
+	var found kv.Revision
+	for low, high := r.window.oldestRevision, r.GetRevision(); low <= high; {
+		middle := low + (high-low)/2
+		header, err := r.GetHeader(middle)
+		if err != nil {
+			return 0, err
+		}
+		if header.CommitUnixNanos <= unixNanos {
+			found, low = header.Revision, middle+1
+		} else {
+			high = middle - 1
+		}
+	}
+	return found, r.checkRevision(found)
+}
+
+// GetRetention describes the window. It leaves ErasedRevision unset, since that also depends on the log.
+func (s *Store) GetRetention() (*historypb.GetRetentionResponse, error) {
+	view := s.acquireView()
+	defer view.Release()
+	oldest, oldestErr := view.GetHeader(view.window.oldestRevision)
+	newest, newestErr := view.GetHeader(view.GetRevision())
+	if err := cmp.Or(oldestErr, newestErr); err != nil {
+		return nil, err
+	}
+	return &historypb.GetRetentionResponse{
+		Revision:              int64(view.GetRevision()),
+		CommitUnixNanos:       newest.CommitUnixNanos,
+		OldestRevision:        int64(view.window.oldestRevision),
+		OldestCommitUnixNanos: oldest.CommitUnixNanos,
+		RetentionNanos:        int64(view.summary.policy.Retention),
+	}, nil
+}
+
+// HashKeys hashes the stored keys and values as of revision, or of the current revision if that is zero. Unlike
+// GetHash it reads them from storage. The result does not depend on how much history a member retains.
+func (s *Store) HashKeys(ctx context.Context, revision int64) (*pb.HashKVResponse, error) {
+	view := s.acquireView()
+	defer view.Release()
+	hashRevision, err := view.resolveRevision(revision)
+	if err != nil {
+		return nil, err
+	}
+	var hash uint64
+	err = view.ScanKeys(storage.KeyQuery{Revision: hashRevision, WithValues: true}, func(version *kv.KeyValue) bool {
+		hash = hashVersion(hash, version)
+		return ctx.Err() == nil
+	})
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return nil, err
+	}
+	return &pb.HashKVResponse{
+		Header:          view.newHeader(),
+		Hash:            uint32(hash),
+		HashRevision:    int64(hashRevision),
+		CompactRevision: int64(view.window.compactRevision),
+	}, nil
+}

@@ -1,0 +1,126 @@
+package mvcc
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+)
+
+const (
+	minLeaseTTLSeconds = 2
+	maxLeaseTTLSeconds = 9_000_000_000
+	// maxExpiryWork limits the leases plus keys that one batch expires, so that many simultaneous deadlines do not
+	// stall writes. The keys of one lease are never split.
+	maxExpiryWork = 2000
+)
+
+// GetLease describes a lease. An unknown one has TTL -1.
+func (s *Store) GetLease(request *pb.LeaseTimeToLiveRequest) *pb.LeaseTimeToLiveResponse {
+	current := s.getSummary()
+	response := &pb.LeaseTimeToLiveResponse{
+		Header: &pb.ResponseHeader{Revision: int64(current.revision)}, ID: request.ID, TTL: -1,
+	}
+	l, keys, isFound := s.leases.describeLease(kv.LeaseID(request.ID), request.Keys)
+	if !isFound {
+		return response
+	}
+	response.GrantedTTL = l.ttlSeconds
+	// The table can be ahead of the published clock.
+	response.TTL = min(max(int64((l.deadline-current.now)/time.Second), 0), l.ttlSeconds)
+	slices.Sort(keys)
+	for _, key := range keys {
+		response.Keys = append(response.Keys, []byte(key))
+	}
+	return response
+}
+
+// ListLeases returns the ids of all leases in ascending order.
+func (s *Store) ListLeases() []kv.LeaseID {
+	ids := s.leases.listIDs()
+	slices.Sort(ids)
+	return ids
+}
+
+func (a *applier) applyLeaseGrant(request *pb.LeaseGrantRequest) (any, error) {
+	id := kv.LeaseID(request.ID)
+	switch {
+	case a.isOutOfSpace():
+		return nil, rpctypes.ErrGRPCNoSpace
+	case id == 0:
+		return nil, rpctypes.ErrGRPCLeaseNotFound
+	case request.TTL > maxLeaseTTLSeconds:
+		return nil, rpctypes.ErrGRPCLeaseTTLTooLarge
+	case a.leases.hasLease(id):
+		return nil, rpctypes.ErrGRPCLeaseExist
+	}
+	l := newLease(id, max(request.TTL, minLeaseTTLSeconds), a.now)
+	a.leases.addLease(l)
+	a.hashLease(kindLeaseGrant, l)
+	return &pb.LeaseGrantResponse{Header: a.getReader().newHeader(), ID: request.ID, TTL: l.ttlSeconds}, nil
+}
+
+func (a *applier) applyLeaseRenew(request *pb.LeaseKeepAliveRequest) (any, error) {
+	response := &pb.LeaseKeepAliveResponse{Header: a.getReader().newHeader(), ID: request.ID}
+	if l := a.leases.byID[kv.LeaseID(request.ID)]; l != nil {
+		a.leases.renewLease(l, a.now)
+		a.hashLease(kindLeaseRenew, l)
+		response.TTL = l.ttlSeconds
+	}
+	return response, nil
+}
+
+func (a *applier) applyLeaseRevoke(request *pb.LeaseRevokeRequest) (any, error) {
+	l := a.leases.byID[kv.LeaseID(request.ID)]
+	if l == nil {
+		return nil, rpctypes.ErrGRPCLeaseNotFound
+	}
+	if err := a.revokeLease(l); err != nil {
+		return nil, err
+	}
+	return &pb.LeaseRevokeResponse{Header: a.getReader().newHeader()}, nil
+}
+
+func (a *applier) expireLeases() error {
+	for work := 0; work < maxExpiryWork && len(a.leases.queue) > 0; {
+		l := a.leases.queue[0]
+		if l.deadline > a.now {
+			break
+		}
+		work += 1 + len(l.keys)
+		if err := a.revokeLease(l); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// revokeLease removes a lease and deletes its keys in one revision, in key order.
+func (a *applier) revokeLease(l *lease) error {
+	a.leases.removeLease(l)
+	a.hashLease(kindLeaseRevoke, l)
+	for chunk := range slices.Chunk(slices.Sorted(maps.Keys(l.keys)), deleteChunkKeyCount) {
+		keys := make([][]byte, len(chunk))
+		for i, key := range chunk {
+			keys[i] = []byte(key)
+		}
+		if !a.isOversized {
+			a.engine.Prefetch(keys)
+		}
+		for _, key := range keys {
+			if err := a.deleteRange(key, nil, false, func(*kv.KeyValue) {}); err != nil {
+				return err
+			}
+		}
+	}
+	a.endRevision()
+	return nil
+}
+
+func (a *applier) hashLease(kind commandKind, l *lease) {
+	a.hash = mixHash(a.hash, int64(kind), int64(l.id), l.ttlSeconds, int64(l.deadline))
+}

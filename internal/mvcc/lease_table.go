@@ -1,0 +1,158 @@
+package mvcc
+
+import (
+	"cmp"
+	"container/heap"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage"
+)
+
+type lease struct {
+	id         kv.LeaseID
+	ttlSeconds int64
+	// deadline is on the state machine's clock.
+	deadline time.Duration
+	// keys is not part of the encoded state: it is rebuilt from the engine.
+	keys       map[string]struct{}
+	queueIndex int
+}
+
+func newLease(id kv.LeaseID, ttlSeconds int64, now time.Duration) *lease {
+	return &lease{id: id, ttlSeconds: ttlSeconds, deadline: getDeadline(ttlSeconds, now)}
+}
+
+func getDeadline(ttlSeconds int64, now time.Duration) time.Duration {
+	return now + min(time.Duration(ttlSeconds)*time.Second, math.MaxInt64-now)
+}
+
+func (l *lease) attachKey(key []byte) {
+	if l.keys == nil {
+		l.keys = map[string]struct{}{}
+	}
+	l.keys[string(key)] = struct{}{}
+}
+
+// leaseTable holds the leases. Only the apply goroutine modifies it, so that goroutine reads it without the mutex.
+type leaseTable struct {
+	// mutex guards byID, and the deadline and keys of each lease.
+	mutex sync.RWMutex
+	byID  map[kv.LeaseID]*lease
+	queue leaseQueue
+}
+
+// load replaces the table with leases, and attaches the leased keys of engine.
+func (t *leaseTable) load(leases []*lease, engine storage.Engine) error {
+	byID := make(map[kv.LeaseID]*lease, len(leases))
+	var queue leaseQueue
+	for _, l := range leases {
+		byID[l.id] = l
+		heap.Push(&queue, l)
+	}
+	var unknownErr error
+	err := engine.ScanLeasedKeys(func(key []byte, id kv.LeaseID) {
+		if l := byID[id]; l != nil {
+			l.attachKey(key)
+		} else {
+			unknownErr = fmt.Errorf("key %q has unknown lease %x: %w", key, id, storage.ErrCorrupt)
+		}
+	})
+	if err := cmp.Or(err, unknownErr); err != nil {
+		return fmt.Errorf("load leased keys: %w", err)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.byID, t.queue = byID, queue
+	return nil
+}
+
+func (t *leaseTable) hasLease(id kv.LeaseID) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.byID[id] != nil
+}
+
+func (t *leaseTable) addLease(l *lease) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.byID[l.id] = l
+	heap.Push(&t.queue, l)
+}
+
+func (t *leaseTable) removeLease(l *lease) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.byID, l.id)
+	heap.Remove(&t.queue, l.queueIndex)
+}
+
+func (t *leaseTable) renewLease(l *lease, now time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	l.deadline = getDeadline(l.ttlSeconds, now)
+	heap.Fix(&t.queue, l.queueIndex)
+}
+
+// moveKey detaches key from one lease and attaches it to another. An id that is not in the table stands for none.
+func (t *leaseTable) moveKey(key []byte, fromID, toID kv.LeaseID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if from := t.byID[fromID]; from != nil {
+		delete(from.keys, string(key))
+	}
+	if to := t.byID[toID]; to != nil {
+		to.attachKey(key)
+	}
+}
+
+// describeLease returns a copy of a lease, and with withKeys its keys in no particular order.
+func (t *leaseTable) describeLease(id kv.LeaseID, withKeys bool) (description lease, keys []string, isFound bool) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	l := t.byID[id]
+	if l == nil {
+		return lease{}, nil, false
+	}
+	if withKeys {
+		keys = slices.AppendSeq(make([]string, 0, len(l.keys)), maps.Keys(l.keys))
+	}
+	return lease{id: id, ttlSeconds: l.ttlSeconds, deadline: l.deadline}, keys, true
+}
+
+func (t *leaseTable) listIDs() []kv.LeaseID {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.Collect(maps.Keys(t.byID))
+}
+
+// leaseQueue is a heap in the order of expiry. Ties are broken by id, so that the order is the same on every member.
+type leaseQueue []*lease
+
+func (q leaseQueue) Len() int { return len(q) }
+
+func (q leaseQueue) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(q[i].deadline, q[j].deadline), cmp.Compare(q[i].id, q[j].id)) < 0
+}
+
+func (q leaseQueue) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].queueIndex, q[j].queueIndex = i, j
+}
+
+func (q *leaseQueue) Push(element any) {
+	l := element.(*lease)
+	l.queueIndex = len(*q)
+	*q = append(*q, l)
+}
+
+func (q *leaseQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = slices.Delete(*q, len(*q)-1, len(*q))
+	return last
+}

@@ -1,0 +1,148 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage"
+)
+
+const stateFormatVersion = 1
+
+// summary is the part of the state that is published to readers with each view.
+type summary struct {
+	revision kv.Revision
+	// now is the state machine's clock: the sum of the increases of Batch.Elapsed.
+	now    time.Duration
+	window window
+	policy Policy
+	// alarms is replaced, never modified, because published copies share it.
+	alarms        []Alarm
+	purgeIndex    uint64
+	purgeRevision kv.Revision
+	hash          uint64
+}
+
+// state is the replicated state outside the engine and the lease table.
+type state struct {
+	summary
+	lastElapsed     time.Duration
+	commitUnixNanos int64
+	// marks is ordered by time.
+	marks []timeMark
+}
+
+func newState() state {
+	return state{summary: summary{
+		revision: kv.InitialRevision,
+		window:   window{oldestRevision: kv.InitialRevision, compactRevision: -1},
+		policy:   Policy{Retention: DefaultRetention},
+	}}
+}
+
+// MarshalState returns the state that belongs to the engine's published revision, for Open and Reset.
+func (s *Store) MarshalState() []byte {
+	return marshalState(&s.applier.state, s.leases.queue)
+}
+
+// BuildImportState returns the state for an engine into which keys were imported up to revision. It has no history:
+// revision is the oldest readable one, and watches start after it. leaseTTLs gives each lease's TTL in seconds.
+func BuildImportState(revision kv.Revision, commitUnixNanos int64, leaseTTLs map[kv.LeaseID]int64) []byte {
+	imported := newState()
+	imported.revision, imported.commitUnixNanos = revision, commitUnixNanos
+	imported.window.oldestRevision, imported.window.baseRevision = revision, revision
+	var leases []*lease
+	for _, id := range slices.Sorted(maps.Keys(leaseTTLs)) {
+		leases = append(leases, newLease(id, leaseTTLs[id], 0))
+	}
+	return marshalState(&imported, leases)
+}
+
+func marshalState(s *state, leases []*lease) []byte {
+	codec := stateCodec{isEncoding: true, data: []byte{stateFormatVersion}}
+	codec.codeState(s, &leases)
+	return codec.data
+}
+
+func unmarshalState(data []byte) (state, []*lease, error) {
+	s := newState()
+	if len(data) == 0 {
+		return s, nil, nil
+	}
+	if data[0] != stateFormatVersion {
+		return s, nil, fmt.Errorf("state has format version %d, expected %d: %w",
+			data[0], stateFormatVersion, storage.ErrUnknownFormat)
+	}
+	var leases []*lease
+	codec := stateCodec{data: data[1:]}
+	codec.codeState(&s, &leases)
+	if codec.isMalformed || len(codec.data) != 0 {
+		return s, nil, fmt.Errorf("state of %d bytes is malformed: %w", len(data), storage.ErrCorrupt)
+	}
+	return s, leases, nil
+}
+
+// stateCodec encodes or decodes a sequence of varints, so that one function defines the layout for both.
+type stateCodec struct {
+	isEncoding  bool
+	data        []byte
+	isMalformed bool
+}
+
+func (c *stateCodec) codeState(s *state, leases *[]*lease) {
+	codeIntegers(c, &s.revision, &s.purgeRevision, &s.window.oldestRevision, &s.window.baseRevision,
+		&s.window.compactRevision, &s.window.jumpRevision)
+	codeIntegers(c, &s.now, &s.lastElapsed, &s.policy.Retention)
+	codeIntegers(c, &s.policy.QuotaBytes, &s.commitUnixNanos)
+	codeIntegers(c, &s.purgeIndex, &s.hash)
+	codeList(c, &s.alarms, func(alarm *Alarm) {
+		codeIntegers(c, &alarm.MemberID)
+		codeIntegers(c, &alarm.Type)
+	})
+	codeList(c, &s.marks, func(mark *timeMark) {
+		codeIntegers(c, &mark.time)
+		codeIntegers(c, &mark.revision)
+	})
+	codeList(c, leases, func(element **lease) {
+		if *element == nil {
+			*element = &lease{}
+		}
+		codeIntegers(c, &(*element).id)
+		codeIntegers(c, &(*element).ttlSeconds)
+		codeIntegers(c, &(*element).deadline)
+	})
+}
+
+func codeIntegers[T ~int32 | ~int64 | ~uint64](c *stateCodec, values ...*T) {
+	for _, value := range values {
+		if c.isEncoding {
+			c.data = binary.AppendVarint(c.data, int64(*value))
+			continue
+		}
+		decoded, size := binary.Varint(c.data)
+		if size <= 0 {
+			c.isMalformed = true
+			return
+		}
+		*value, c.data = T(decoded), c.data[size:]
+	}
+}
+
+func codeList[T any](c *stateCodec, list *[]T, codeElement func(*T)) {
+	count := int64(len(*list))
+	codeIntegers(c, &count)
+	if !c.isEncoding {
+		if count < 0 || count > int64(len(c.data)) {
+			c.isMalformed = true
+			return
+		}
+		*list = make([]T, count)
+	}
+	for i := range *list {
+		codeElement(&(*list)[i])
+	}
+}

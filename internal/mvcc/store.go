@@ -1,0 +1,152 @@
+package mvcc
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage"
+)
+
+// Batch is the content of one log entry.
+type Batch struct {
+	// Index is the entry's log index.
+	Index uint64
+	// UnixNanos is the commit time. A value below an earlier revision's is raised to it.
+	UnixNanos int64
+	// Elapsed is the time for which the cluster has been running. Only its increases count, so it may start again
+	// from zero in a cluster that was created from a backup or an import.
+	Elapsed  time.Duration
+	Commands [][]byte
+	// NeedsResults is set on the member that proposed the batch. Other members build no responses.
+	NeedsResults bool
+}
+
+// Result is the outcome of one command. Each Encode function names its type of Response.
+type Result struct {
+	Response any
+	Err      error
+}
+
+// Observer is told of every change.
+type Observer interface {
+	// Publish is called on the apply goroutine, once changes are readable. The observer may retain the Events of
+	// each change, but not the changes slice.
+	Publish(changes []kv.Change, revision, oldestWatchRevision kv.Revision)
+}
+
+// Store is the state machine.
+type Store struct {
+	observer  Observer
+	applier   applier
+	leases    leaseTable
+	published atomic.Pointer[sharedView]
+}
+
+// Open returns the store that engine and state hold. state is what MarshalState returned at the engine's
+// checkpoint, or nil for an empty engine. observer may be nil.
+func Open(engine storage.Engine, state []byte, observer Observer) (*Store, error) {
+	store := &Store{observer: observer}
+	if err := store.Reset(engine, state); err != nil {
+		return nil, err
+	}
+	return store, nil
+}
+
+// Reset replaces the store's content, as Open does. Until it returns, reads see the earlier content.
+func (s *Store) Reset(engine storage.Engine, encodedState []byte) error {
+	state, leases, err := unmarshalState(encodedState)
+	if err != nil {
+		return err
+	}
+	if revision := engine.GetRevision(); revision != state.revision {
+		return fmt.Errorf("engine is at revision %d, state expects %d: %w", revision, state.revision, storage.ErrCorrupt)
+	}
+	if err := s.leases.load(leases, engine); err != nil {
+		return err
+	}
+	s.applier = applier{engine: engine, state: state, leases: &s.leases}
+	s.applier.needsErase = engine.GetStats().ErasedRevision < state.purgeRevision
+	s.publish()
+	return nil
+}
+
+// Close releases the store's view of the engine. Later reads fail.
+func (s *Store) Close() {
+	s.replaceView(closedView{s.applier.revision})
+}
+
+// Apply applies batches in order, and returns the results of those with NeedsResults. The store retains slices of
+// the commands. After an error, which is a storage failure or an undecodable command, it must be closed or reset.
+func (s *Store) Apply(batches []Batch) ([][]Result, error) {
+	results, err := s.applier.applyBatches(batches)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.applier.engine.Publish(); err != nil {
+		return nil, fmt.Errorf("publish revision %d: %w", s.applier.revision, err)
+	}
+	s.publish()
+	return results, nil
+}
+
+// publish makes the applier's state visible to readers, and then to the observer.
+func (s *Store) publish() {
+	a := &s.applier
+	a.engine.SetBaseRevision(a.window.baseRevision, a.needsErase)
+	a.needsErase = false
+	s.replaceView(a.engine.AcquireView())
+	if s.observer != nil {
+		s.observer.Publish(a.changes, a.revision, a.window.getOldestWatchRevision())
+	}
+	a.resetChanges()
+}
+
+func (s *Store) replaceView(engineView storage.View) {
+	view := &sharedView{summary: s.applier.summary, release: engineView.Release}
+	view.reader = reader{engineView, &view.summary.window}
+	view.referenceCount.Store(1)
+	if previous := s.published.Swap(view); previous != nil {
+		previous.Release()
+	}
+}
+
+func (s *Store) acquireView() *sharedView {
+	for {
+		if view := s.published.Load(); view.tryAcquire() {
+			return view
+		}
+	}
+}
+
+func (s *Store) getSummary() *summary { return &s.published.Load().summary }
+
+// AcquireWatchView returns the newest view, and the oldest revision from which a watch can start in it.
+func (s *Store) AcquireWatchView() (storage.View, kv.Revision) {
+	view := s.acquireView()
+	return view, view.window.getOldestWatchRevision()
+}
+
+// GetRevision returns the current revision.
+func (s *Store) GetRevision() kv.Revision { return s.getSummary().revision }
+
+// GetOldestRevision returns the oldest readable revision.
+func (s *Store) GetOldestRevision() kv.Revision { return s.getSummary().window.oldestRevision }
+
+// GetPolicy returns the replicated settings.
+func (s *Store) GetPolicy() Policy { return s.getSummary().policy }
+
+// GetAlarms returns the active alarms, in the order of their activation.
+func (s *Store) GetAlarms() []Alarm { return slices.Clone(s.getSummary().alarms) }
+
+// GetPurgeIndex returns the log index of the last purge, or zero. Entries up to it can hold purged values.
+func (s *Store) GetPurgeIndex() uint64 { return s.getSummary().purgeIndex }
+
+// GetPurgeRevision returns the revision of the last purge, or zero.
+func (s *Store) GetPurgeRevision() kv.Revision { return s.getSummary().purgeRevision }
+
+// GetHash returns a rolling hash of every applied change, including those of leases and of the window. Members that
+// have applied the same batches have the same hash.
+func (s *Store) GetHash() uint64 { return s.getSummary().hash }

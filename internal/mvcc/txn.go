@@ -1,0 +1,268 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+)
+
+// ReadTxn evaluates a command from EncodeTxn whose branches hold only ranges, without the log.
+func (s *Store) ReadTxn(command []byte) (*pb.TxnResponse, error) {
+	request, err := new(txnDecoder).decodeTxn(command[1:])
+	if err != nil {
+		return nil, err
+	}
+	view := s.acquireView()
+	defer view.Release()
+	evaluator := txnEvaluator{reader: view.reader, needsResponse: true}
+	return evaluator.evaluate(&request)
+}
+
+// txnEvaluator evaluates one transaction.
+type txnEvaluator struct {
+	reader
+	// applier is nil for a transaction that only reads.
+	applier       *applier
+	needsResponse bool
+	// responseErr replaces a response that cannot be built. The writes take effect regardless, as they do on the
+	// members that build none.
+	responseErr error
+
+	// cached is the version of cachedKey before the transaction. It saves the second lookup of a compare-and-swap.
+	cachedKey []byte
+	cached    kv.KeyValue
+}
+
+func (e *txnEvaluator) evaluate(request *txn) (*pb.TxnResponse, error) {
+	if err := e.resolveTxn(request); err != nil {
+		return nil, err
+	}
+	response, err := e.executeTxn(request)
+	if err != nil || !e.needsResponse {
+		return nil, cmp.Or(err, e.responseErr)
+	}
+	response.Header.Revision = int64(e.GetRevision())
+	return response, nil
+}
+
+// resolveTxn selects the branches and checks their operations against the state before the transaction, so that
+// executeTxn never has to undo a write.
+func (e *txnEvaluator) resolveTxn(request *txn) error {
+	request.isSuccess = true
+	for i := 0; i < len(request.compares) && request.isSuccess; i++ {
+		var err error
+		if request.isSuccess, err = e.evaluateCompare(&request.compares[i]); err != nil {
+			return err
+		}
+	}
+	branch := request.getBranch()
+	for i := range branch {
+		if err := e.checkOperation(&branch[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *txnEvaluator) checkOperation(op *operation) error {
+	switch {
+	case op.kind == operationTxn:
+		return e.resolveTxn(op.nested)
+	case op.kind == operationRange && op.revision != 0:
+		return e.checkRevision(kv.Revision(op.revision))
+	case op.lease != 0 && !e.applier.leases.hasLease(kv.LeaseID(op.lease)):
+		return rpctypes.ErrGRPCLeaseNotFound
+	case op.ignoreValue || op.ignoreLease:
+		current, err := e.getCurrent(op.key)
+		if err == nil && !current.Exists() {
+			return rpctypes.ErrGRPCKeyNotFound
+		}
+		return err
+	}
+	return nil
+}
+
+// getCurrent returns key with its value. The transaction must not have written key, which validation guarantees
+// for the key of a put.
+func (e *txnEvaluator) getCurrent(key []byte) (kv.KeyValue, error) {
+	if e.cachedKey == nil || !bytes.Equal(key, e.cachedKey) {
+		current, err := e.Get(key, e.GetRevision(), true)
+		if err != nil {
+			return kv.KeyValue{}, err
+		}
+		e.cachedKey, e.cached = key, current
+	}
+	return e.cached, nil
+}
+
+func (e *txnEvaluator) evaluateCompare(c *compare) (bool, error) {
+	if len(c.rangeEnd) == 0 {
+		current, err := e.getCurrent(c.key)
+		return c.matches(&current), err
+	}
+	isMatch := c.matches(&kv.KeyValue{})
+	query := newKeyQuery(c.key, c.rangeEnd, e.GetRevision())
+	query.WithValues = c.target == pb.Compare_VALUE
+	err := e.ScanKeys(query, func(version *kv.KeyValue) bool {
+		isMatch = c.matches(version)
+		return isMatch
+	})
+	return isMatch, err
+}
+
+func (c *compare) matches(version *kv.KeyValue) bool {
+	var order int
+	switch c.target {
+	case pb.Compare_VALUE:
+		if !version.Exists() {
+			return false
+		}
+		order = bytes.Compare(version.Value, c.bytes)
+	case pb.Compare_VERSION:
+		order = cmp.Compare(version.Version, c.integer)
+	case pb.Compare_CREATE:
+		order = cmp.Compare(int64(version.CreateRevision), c.integer)
+	case pb.Compare_MOD:
+		order = cmp.Compare(int64(version.ModRevision), c.integer)
+	case pb.Compare_LEASE:
+		order = cmp.Compare(int64(version.Lease), c.integer)
+	}
+	switch c.result {
+	case pb.Compare_EQUAL:
+		return order == 0
+	case pb.Compare_NOT_EQUAL:
+		return order != 0
+	case pb.Compare_GREATER:
+		return order > 0
+	case pb.Compare_LESS:
+		return order < 0
+	}
+	return true
+}
+
+// executeTxn runs the selected branch. Like the other execute methods, it returns nil unless needsResponse is set.
+func (e *txnEvaluator) executeTxn(request *txn) (*pb.TxnResponse, error) {
+	var responses []*pb.ResponseOp
+	branch := request.getBranch()
+	for i := range branch {
+		response, err := e.executeOperation(&branch[i])
+		if err != nil {
+			return nil, err
+		}
+		if e.needsResponse {
+			responses = append(responses, response)
+		}
+	}
+	if !e.needsResponse {
+		return nil, nil
+	}
+	return &pb.TxnResponse{Header: &pb.ResponseHeader{}, Succeeded: request.isSuccess, Responses: responses}, nil
+}
+
+func (e *txnEvaluator) executeOperation(op *operation) (*pb.ResponseOp, error) {
+	switch op.kind {
+	case operationRange:
+		return e.executeRange(op)
+	case operationPut:
+		return e.executePut(op)
+	case operationDelete:
+		return e.executeDelete(op)
+	default:
+		response, err := e.executeTxn(op.nested)
+		if response == nil {
+			return nil, err
+		}
+		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseTxn{ResponseTxn: response}}, nil
+	}
+}
+
+func (e *txnEvaluator) executeRange(op *operation) (*pb.ResponseOp, error) {
+	if !e.needsResponse {
+		return nil, nil
+	}
+	request := &pb.RangeRequest{}
+	if err := proto.Unmarshal(op.encodedRange, request); err != nil {
+		return nil, err
+	}
+	response, err := e.readRange(request)
+	if isRejection(err) {
+		e.needsResponse, e.responseErr = false, err
+		return nil, nil
+	}
+	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: response}}, err
+}
+
+func (e *txnEvaluator) executePut(op *operation) (*pb.ResponseOp, error) {
+	previous, err := e.getCurrent(op.key)
+	if err != nil {
+		return nil, err
+	}
+	value, lease := op.value, kv.LeaseID(op.lease)
+	if op.ignoreValue {
+		value = previous.Value
+	}
+	if op.ignoreLease {
+		lease = previous.Lease
+	}
+	if err := e.applier.putKey(op.key, value, lease, &previous); err != nil || !e.needsResponse {
+		return nil, err
+	}
+	response := &pb.PutResponse{Header: e.newHeader()}
+	if op.withPrevious && previous.Exists() {
+		response.PrevKv = newMessage(&previous)
+	}
+	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: response}}, nil
+}
+
+func (e *txnEvaluator) executeDelete(op *operation) (*pb.ResponseOp, error) {
+	var deletedCount int64
+	var previous []*mvccpb.KeyValue
+	needsPrevious := op.withPrevious && e.needsResponse
+	err := e.applier.deleteRange(op.key, op.rangeEnd, needsPrevious, func(version *kv.KeyValue) {
+		deletedCount++
+		if needsPrevious {
+			previous = append(previous, newMessage(version))
+		}
+	})
+	if err != nil || !e.needsResponse {
+		return nil, err
+	}
+	response := &pb.DeleteRangeResponse{Header: e.newHeader(), Deleted: deletedCount, PrevKvs: previous}
+	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: response}}, nil
+}
+
+// hasPut reports whether any branch holds a put.
+func (t *txn) hasPut() bool {
+	for _, branch := range [][]operation{t.success, t.failure} {
+		for i := range branch {
+			if op := &branch[i]; op.kind == operationPut || op.kind == operationTxn && op.nested.hasPut() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// appendKeys appends the single keys whose current value the transaction probably reads.
+func (t *txn) appendKeys(keys [][]byte) [][]byte {
+	appendKey := func(key, rangeEnd []byte) {
+		if len(key) != 0 && len(rangeEnd) == 0 && (len(keys) == 0 || !bytes.Equal(key, keys[len(keys)-1])) {
+			keys = append(keys, key)
+		}
+	}
+	for i := range t.compares {
+		appendKey(t.compares[i].key, t.compares[i].rangeEnd)
+	}
+	for i := range t.success {
+		if op := &t.success[i]; op.kind != operationRange {
+			appendKey(op.key, op.rangeEnd)
+		}
+	}
+	return keys
+}

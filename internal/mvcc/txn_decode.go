@@ -1,0 +1,216 @@
+package mvcc
+
+import (
+	"errors"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// Field numbers of etcd's rpc.proto.
+const (
+	txnCompareField = 1
+	txnSuccessField = 2
+	txnFailureField = 3
+
+	compareResultField   = 1
+	compareTargetField   = 2
+	compareKeyField      = 3
+	compareVersionField  = 4 // The operand of a target is in field compareVersionField + target.
+	compareLeaseField    = 8
+	compareRangeEndField = 64
+
+	keyField      = 1 // Of RangeRequest, PutRequest and DeleteRangeRequest.
+	rangeEndField = 2 // Of RangeRequest and DeleteRangeRequest.
+
+	rangeRevisionField = 4
+
+	putValueField       = 2
+	putLeaseField       = 3
+	putPrevKVField      = 4
+	putIgnoreValueField = 5
+	putIgnoreLeaseField = 6
+
+	deletePrevKVField = 3
+)
+
+// operationKind is the field number of a request in RequestOp.
+type operationKind uint8
+
+const (
+	operationRange operationKind = 1 + iota
+	operationPut
+	operationDelete
+	operationTxn
+)
+
+// txn is a decoded TxnRequest. Its byte slices point into the command: every member decodes every write, and the
+// generated decoder would copy the value and allocate a dozen objects for each.
+type txn struct {
+	compares []compare
+	success  []operation
+	failure  []operation
+	// isSuccess is the outcome of compares. It is set by resolveTxn.
+	isSuccess bool
+}
+
+type compare struct {
+	key, rangeEnd []byte
+	target        pb.Compare_CompareTarget
+	result        pb.Compare_CompareResult
+	// The operand is bytes for the VALUE target, and integer for the others.
+	bytes   []byte
+	integer int64
+}
+
+type operation struct {
+	kind          operationKind
+	key, rangeEnd []byte
+
+	// A range is fully decoded only on the member that responds.
+	encodedRange []byte
+	revision     int64
+
+	value                    []byte
+	lease                    int64
+	ignoreValue, ignoreLease bool
+	withPrevious             bool
+
+	nested *txn
+}
+
+// getBranch returns the operations that the compares selected.
+func (t *txn) getBranch() []operation {
+	if t.isSuccess {
+		return t.success
+	}
+	return t.failure
+}
+
+// txnDecoder decodes transactions into arenas that it reuses after reset.
+type txnDecoder struct {
+	compares   []compare
+	operations []operation
+}
+
+// reset invalidates every transaction decoded so far.
+func (d *txnDecoder) reset() {
+	clear(d.compares)
+	clear(d.operations)
+	d.compares, d.operations = d.compares[:0], d.operations[:0]
+}
+
+// allocate returns an empty slice with capacity count from the zeroed tail of arena.
+func allocate[T any](arena *[]T, count int) []T {
+	if cap(*arena)-len(*arena) < count {
+		*arena = make([]T, 0, max(count, 2*cap(*arena)))
+	}
+	start := len(*arena)
+	*arena = (*arena)[:start+count]
+	return (*arena)[start : start : start+count]
+}
+
+func (d *txnDecoder) decodeTxn(data []byte) (txn, error) {
+	var counts [txnFailureField + 1]int
+	for fields := (fieldReader{data: data}); fields.readNext(); {
+		if fields.number <= txnFailureField {
+			counts[fields.number]++
+		}
+	}
+	result := txn{
+		compares: allocate(&d.compares, counts[txnCompareField]),
+		success:  allocate(&d.operations, counts[txnSuccessField]),
+		failure:  allocate(&d.operations, counts[txnFailureField]),
+	}
+	fields := fieldReader{data: data}
+	for fields.readNext() {
+		switch fields.number {
+		case txnCompareField:
+			result.compares = append(result.compares, compare{})
+			fields.err = result.compares[len(result.compares)-1].decode(fields.bytes)
+		case txnSuccessField:
+			result.success, fields.err = d.appendOperation(result.success, fields.bytes)
+		case txnFailureField:
+			result.failure, fields.err = d.appendOperation(result.failure, fields.bytes)
+		}
+	}
+	return result, fields.err
+}
+
+func (c *compare) decode(data []byte) error {
+	var operandField protowire.Number
+	fields := fieldReader{data: data}
+	for fields.readNext() {
+		switch number := fields.number; {
+		case number == compareResultField:
+			c.result = pb.Compare_CompareResult(fields.integer)
+		case number == compareTargetField:
+			c.target = pb.Compare_CompareTarget(fields.integer)
+		case number == compareKeyField:
+			c.key = fields.bytes
+		case number == compareRangeEndField:
+			c.rangeEnd = fields.bytes
+		case number >= compareVersionField && number <= compareLeaseField:
+			operandField, c.integer, c.bytes = number, fields.integer, fields.bytes
+		}
+	}
+	if operandField != compareVersionField+protowire.Number(c.target) {
+		c.integer, c.bytes = 0, nil
+	}
+	return fields.err
+}
+
+func (d *txnDecoder) appendOperation(operations []operation, data []byte) ([]operation, error) {
+	fields := fieldReader{data: data}
+	for fields.readNext() {
+		if fields.number > protowire.Number(operationTxn) {
+			continue
+		}
+		operations = append(operations, operation{kind: operationKind(fields.number)})
+		op := &operations[len(operations)-1]
+		if op.kind != operationTxn {
+			return operations, op.decode(fields.bytes)
+		}
+		nested, err := d.decodeTxn(fields.bytes)
+		op.nested = &nested
+		return operations, err
+	}
+	return nil, errors.Join(errors.New("operation has no request"), fields.err)
+}
+
+func (op *operation) decode(data []byte) error {
+	if op.kind == operationRange {
+		op.encodedRange = data
+	}
+	fields := fieldReader{data: data}
+	for fields.readNext() {
+		switch number := fields.number; {
+		case number == keyField:
+			op.key = fields.bytes
+		case op.kind == operationPut:
+			op.setPutField(&fields)
+		case number == rangeEndField:
+			op.rangeEnd = fields.bytes
+		case op.kind == operationRange && number == rangeRevisionField:
+			op.revision = fields.integer
+		case op.kind == operationDelete && number == deletePrevKVField:
+			op.withPrevious = fields.integer != 0
+		}
+	}
+	return fields.err
+}
+
+func (op *operation) setPutField(field *fieldReader) {
+	switch field.number {
+	case putValueField:
+		op.value = field.bytes
+	case putLeaseField:
+		op.lease = field.integer
+	case putPrevKVField:
+		op.withPrevious = field.integer != 0
+	case putIgnoreValueField:
+		op.ignoreValue = field.integer != 0
+	case putIgnoreLeaseField:
+		op.ignoreLease = field.integer != 0
+	}
+}

@@ -1,0 +1,135 @@
+package mvcc
+
+import (
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/kv"
+)
+
+const (
+	// DefaultRetention applies until a policy is set.
+	DefaultRetention = time.Hour
+	// marksPerWindow bounds the number of time marks. History outlives the window by at most the interval between
+	// two of them: one second by default.
+	marksPerWindow = 3600
+)
+
+// Policy holds the settings that all members must share.
+type Policy struct {
+	// Retention is the length of the window. With zero there is none, and Compact discards history.
+	Retention time.Duration
+	// QuotaBytes is the storage size above which a member raises the NOSPACE alarm. Zero means no quota.
+	QuotaBytes int64
+}
+
+// window holds the boundaries of the retained history. None of them decreases.
+type window struct {
+	// oldestRevision is the oldest readable revision.
+	oldestRevision kv.Revision
+	// baseRevision is the engine's. It is oldestRevision - 1, which keeps the predecessors of the events at
+	// oldestRevision, or oldestRevision after a purge or an import.
+	baseRevision kv.Revision
+	// compactRevision is the argument of the last successful Compact, or -1.
+	compactRevision kv.Revision
+	// jumpRevision is the target of the last JumpRevision, or zero.
+	jumpRevision kv.Revision
+}
+
+func (w *window) getOldestWatchRevision() kv.Revision { return max(w.baseRevision, w.jumpRevision) + 1 }
+
+// timeMark records that revision was current at time.
+type timeMark struct {
+	time     time.Duration
+	revision kv.Revision
+}
+
+// advanceWindow drops the history that has left the window. It runs after each batch.
+func (a *applier) advanceWindow() {
+	if a.policy.Retention <= 0 {
+		a.marks = nil
+		a.discardBefore(a.window.compactRevision)
+		return
+	}
+	// No revision older than a mark's has been current since the mark's time.
+	for len(a.marks) > 0 && a.now-a.marks[0].time >= a.policy.Retention {
+		a.discardBefore(a.marks[0].revision)
+		a.marks = a.marks[1:]
+	}
+	isDue := a.revision > a.window.oldestRevision
+	if len(a.marks) > 0 {
+		last := a.marks[len(a.marks)-1]
+		isDue = a.revision > last.revision && a.now-last.time >= a.policy.Retention/marksPerWindow
+	}
+	if isDue {
+		a.marks = append(a.marks, timeMark{a.now, a.revision})
+	}
+}
+
+func (a *applier) discardBefore(revision kv.Revision) {
+	if revision > a.window.oldestRevision {
+		a.window.oldestRevision, a.window.baseRevision = revision, revision-1
+		a.hash = mixHash(a.hash, int64(kindCompact), int64(revision))
+	}
+}
+
+func (a *applier) applyCompact(request *pb.CompactionRequest) (any, error) {
+	switch revision := kv.Revision(request.Revision); {
+	case revision <= a.window.compactRevision:
+		return nil, rpctypes.ErrGRPCCompacted
+	case revision > a.revision:
+		return nil, rpctypes.ErrGRPCFutureRev
+	default:
+		a.window.compactRevision = revision
+	}
+	if a.policy.Retention <= 0 {
+		a.discardBefore(a.window.compactRevision)
+	}
+	return &pb.CompactionResponse{Header: a.getReader().newHeader()}, nil
+}
+
+func (a *applier) applyPolicy(payload []byte) error {
+	policy, err := decodePolicy(payload)
+	if err != nil {
+		return fmt.Errorf("decode policy: %w", err)
+	}
+	a.policy = policy
+	a.hash = mixHash(a.hash, int64(kindPolicy), int64(policy.Retention), policy.QuotaBytes)
+	return nil
+}
+
+func (a *applier) applyPurge(request *historypb.PurgeRequest) (any, error) {
+	if request.Revision < 0 {
+		return nil, rpctypes.ErrGRPCCompacted
+	}
+	revision, err := a.getReader().resolveRevision(request.Revision)
+	if err != nil {
+		return nil, err
+	}
+	a.window.oldestRevision, a.window.baseRevision = revision, revision
+	a.purgeRevision, a.purgeIndex, a.needsErase = revision, a.batch.Index, true
+	a.hash = mixHash(a.hash, int64(kindPurge), int64(revision))
+	return &historypb.PurgeResponse{OldestRevision: int64(revision)}, nil
+}
+
+// JumpRevision prepares a store that was restored from a backup for a new cluster. It makes revision the current
+// one, without events. Earlier history stays readable. Reads at the skipped revisions and watches that start at or
+// before revision get the compacted error, because clients may have seen those revisions with other content.
+func (s *Store) JumpRevision(revision kv.Revision) error {
+	a := &s.applier
+	if revision <= a.revision {
+		return fmt.Errorf("jump to revision %d: store is already at revision %d", revision, a.revision)
+	}
+	if err := a.engine.BeginRevision(kv.RevisionHeader{Revision: revision, CommitUnixNanos: a.commitUnixNanos}); err != nil {
+		return fmt.Errorf("jump to revision %d: %w", revision, err)
+	}
+	a.revision, a.window.jumpRevision = revision, revision
+	// Member ids and log indexes of the earlier cluster mean nothing in the new one.
+	a.alarms, a.purgeIndex = nil, 0
+	_, err := s.Apply(nil)
+	return err
+}

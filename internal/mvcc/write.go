@@ -1,0 +1,155 @@
+package mvcc
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+)
+
+const (
+	// A revision is published without its events if they exceed maxChangeBytes, or if those of the same Apply call
+	// exceed maxBufferedBytes. Watchers then read them from storage.
+	maxChangeBytes   = 8 << 20
+	maxBufferedBytes = 64 << 20
+
+	// A range is deleted in chunks, since a scan cannot write.
+	deleteChunkKeyCount = 1024
+	deleteChunkBytes    = 4 << 20
+)
+
+// changeBuffer collects the changes of one Apply call for the observer.
+type changeBuffer struct {
+	changes []kv.Change
+	// events backs the Events of changes. The observer retains it, so it is never reused.
+	events        []kv.Event
+	bufferedBytes int
+
+	// The revision being written.
+	isOpen          bool
+	isOversized     bool
+	firstEventIndex int
+	changeBytes     int
+	// event is passed to the engine. As a local variable it would be allocated for each write.
+	event kv.Event
+}
+
+func (b *changeBuffer) resetChanges() {
+	clear(b.changes)
+	*b = changeBuffer{changes: b.changes[:0]}
+}
+
+func (b *changeBuffer) bufferEvent() {
+	if b.isOversized {
+		return
+	}
+	b.changeBytes += getSizeBytes(&b.event.Current) + getSizeBytes(&b.event.Previous)
+	if b.changeBytes > maxChangeBytes || b.bufferedBytes+b.changeBytes > maxBufferedBytes {
+		clear(b.events[b.firstEventIndex:])
+		b.events, b.isOversized = b.events[:b.firstEventIndex], true
+		return
+	}
+	b.events = append(b.events, b.event)
+}
+
+// endRevision completes the revision being written, if there is one.
+func (b *changeBuffer) endRevision() {
+	if b.isOpen && !b.isOversized {
+		b.changes[len(b.changes)-1].Events = b.events[b.firstEventIndex:len(b.events):len(b.events)]
+		b.bufferedBytes += b.changeBytes
+	}
+	b.isOpen, b.isOversized, b.changeBytes = false, false, 0
+}
+
+// beginRevision starts the next revision, unless one is being written. It is called for each event, so that a
+// command that changes nothing consumes no revision.
+func (a *applier) beginRevision(restoredFrom kv.Revision) error {
+	if a.isOpen {
+		return nil
+	}
+	a.revision++
+	a.commitUnixNanos = max(a.commitUnixNanos, a.batch.UnixNanos)
+	header := kv.RevisionHeader{Revision: a.revision, CommitUnixNanos: a.commitUnixNanos, RestoredFrom: restoredFrom}
+	a.hash = mixHash(a.hash, int64(a.revision), a.commitUnixNanos, int64(restoredFrom))
+	a.changes = append(a.changes, kv.Change{RevisionHeader: header})
+	a.isOpen, a.firstEventIndex = true, len(a.events)
+	return a.engine.BeginRevision(header)
+}
+
+// putKey writes a new version of key. previous is its current version.
+func (a *applier) putKey(key, value []byte, lease kv.LeaseID, previous *kv.KeyValue) error {
+	if err := a.beginRevision(0); err != nil {
+		return err
+	}
+	current := kv.KeyValue{
+		Key: key, Value: value, Lease: lease,
+		CreateRevision: previous.CreateRevision, ModRevision: a.revision, Version: previous.Version + 1,
+	}
+	if !previous.Exists() {
+		current.CreateRevision = a.revision
+	}
+	return a.appendEvent(&current, previous)
+}
+
+// deleteVersion deletes the key whose current version is previous.
+func (a *applier) deleteVersion(previous *kv.KeyValue) error {
+	if err := a.beginRevision(0); err != nil {
+		return err
+	}
+	return a.appendEvent(&kv.KeyValue{Key: previous.Key, ModRevision: a.revision}, previous)
+}
+
+func (a *applier) appendEvent(current, previous *kv.KeyValue) error {
+	a.event.Current, a.event.Previous = *current, *previous
+	a.hash = hashVersion(a.hash, current)
+	if current.Lease != previous.Lease {
+		a.leases.moveKey(current.Key, previous.Lease, current.Lease)
+	}
+	a.bufferEvent()
+	return a.engine.Append(&a.event)
+}
+
+// deleteRange deletes the live keys of a range in key order, and passes each last version to visit. Those have
+// their values at least if withValues is set.
+func (a *applier) deleteRange(key, rangeEnd []byte, withValues bool, visit func(*kv.KeyValue)) error {
+	query := newKeyQuery(key, rangeEnd, a.revision)
+	query.Limit = deleteChunkKeyCount
+	for hasMore := true; hasMore; {
+		query.Revision, query.WithValues = a.revision, withValues || !a.isOversized
+		var versions []kv.KeyValue
+		var err error
+		if query.Keys.IsSingleKey() {
+			versions, _, err = a.getReader().readPage(query)
+			hasMore = false
+		} else {
+			versions, hasMore, err = a.getReader().collectKeys(query, deleteChunkBytes)
+		}
+		if err != nil {
+			return err
+		}
+		for i := range versions {
+			if err := a.deleteVersion(&versions[i]); err != nil {
+				return err
+			}
+			visit(&versions[i])
+		}
+		if hasMore = hasMore || len(versions) == deleteChunkKeyCount; hasMore {
+			query.Keys.Start = getNextKey(versions[len(versions)-1].Key)
+		}
+	}
+	return nil
+}
+
+func hashVersion(hash uint64, version *kv.KeyValue) uint64 {
+	return mixHash(hash, int64(xxh3.Hash(version.Key)), int64(xxh3.Hash(version.Value)),
+		int64(version.CreateRevision), int64(version.ModRevision), version.Version, int64(version.Lease))
+}
+
+// mixHash folds values into hash. Each step is a bijection, so hashes that differ stay different under equal input.
+func mixHash(hash uint64, values ...int64) uint64 {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	for _, value := range values {
+		hash = (hash^uint64(value))*oddMultiplier + 1
+		hash ^= hash >> 32
+	}
+	return hash
+}

@@ -1,0 +1,29 @@
+// Package status defines the state that a replica reports to the API layer, so that neither imports the other.
+package status
+
+// Status is the state of one member at one moment. It is immutable, including its slices.
+type Status struct {
+	ClusterID uint64
+	MemberID  uint64
+	// LeaderID is zero while no leader is known.
+	LeaderID uint64
+	Term     uint64
+	// CommitIndex and AppliedIndex are Raft log indexes.
+	CommitIndex  uint64
+	AppliedIndex uint64
+	IsLearner    bool
+	// IsServing is false until the member has caught up. Such a member answers only status and liveness requests.
+	IsServing bool
+	// Problems describes conditions that need attention, other than a missing leader and alarms.
+	Problems []string
+}
+
+// Usage describes the files of one member.
+type Usage struct {
+	// StorageBytes is the size of the storage engine's files, which the quota limits.
+	StorageBytes int64
+	// LogBytes is the size of the Raft log's files.
+	LogBytes int64
+	// ErasedRevision is the highest purge revision whose discarded versions are in neither storage nor log.
+	ErasedRevision int64
+}
