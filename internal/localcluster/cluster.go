@@ -112,7 +112,7 @@ func (c *Cluster) generateCertificates() (err error) {
 
 // appendMember allocates a member's ports and paths. The caller must hold c.mu or own c exclusively.
 func (c *Cluster) appendMember() (*Member, error) {
-	var addresses [3]string
+	var addresses [PortsPerMember]string
 	for i := range addresses {
 		var err error
 		if addresses[i], err = c.ports.allocateAddress(); err != nil {

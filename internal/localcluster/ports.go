@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -8,6 +9,12 @@ import (
 	"sync"
 	"syscall"
 )
+
+// PortsPerMember counts a member's client, peer and metrics port.
+const PortsPerMember = 3
+
+// ErrPortUnavailable reports a port that another program uses.
+var ErrPortUnavailable = errors.New("not available")
 
 // Free ports lie below the ephemeral range, so that no outgoing connection takes the port of a stopped member.
 const (
@@ -50,11 +57,11 @@ func (a *portAllocator) reservePort(port int) (string, error) {
 	address := fmt.Sprintf("127.0.0.1:%d", port)
 	reservation, err := net.ListenPacket("udp", address)
 	if err != nil {
-		return "", fmt.Errorf("port %d is not available: %w", port, err)
+		return "", fmt.Errorf("port %d is %w: %w", port, ErrPortUnavailable, err)
 	}
 	if err := checkBindable(port); err != nil {
 		_ = reservation.Close()
-		return "", fmt.Errorf("port %d is not available: %w", port, err)
+		return "", fmt.Errorf("port %d is %w: %w", port, ErrPortUnavailable, err)
 	}
 	a.reservations = append(a.reservations, reservation)
 	return address, nil

@@ -1,0 +1,166 @@
+package bootstrap
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/voskar-cloud/revstore/internal/vfs"
+)
+
+const (
+	formatVersion         = 1
+	identityFileName      = "identity"
+	temporaryIdentityName = identityFileName + ".tmp"
+	replicaDirectoryName  = "replica"
+)
+
+// record is the content of the identity file.
+type record struct {
+	Version int `json:"version"`
+	// Nonce is empty only in memory, when the file is missing or damaged.
+	Nonce string `json:"nonce,omitempty"`
+	// Identity is nil until the second phase is complete.
+	Identity *Identity `json:"identity,omitempty"`
+	// ClaimantURLs are the peer URLs of another cluster's member that listed this member as its own.
+	ClaimantURLs []string `json:"claimantURLs,omitempty"`
+}
+
+// Directory is a locked data directory.
+type Directory struct {
+	// ReplicaPath is the subdirectory for the Raft log and the storage engine. It need not exist.
+	ReplicaPath string
+
+	path   string
+	lock   *os.File
+	record record
+}
+
+// OpenDirectory creates the directory at path if necessary, and locks it until Close or the end of the process. It
+// modifies no existing directory, and refuses one that belongs to another program or format version.
+func OpenDirectory(path string) (*Directory, error) {
+	if err := (vfs.OS{}).MakeDirectory(path); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	lock, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("open data directory: %w", err)
+	}
+	directory := &Directory{ReplicaPath: filepath.Join(path, replicaDirectoryName), path: path, lock: lock}
+	if err := directory.lockAndLoad(); err != nil {
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), lock.Close())
+	}
+	return directory, nil
+}
+
+// Close releases the lock.
+func (d *Directory) Close() error { return d.lock.Close() }
+
+// Initialize stores the nonce with which an empty directory takes part in founding a cluster. State that is written
+// to ReplicaPath afterwards, such as a restored backup, becomes the new cluster's initial state.
+func (d *Directory) Initialize() error {
+	if d.record.Identity != nil || d.hasReplicaState() {
+		return fmt.Errorf("data directory %s already holds a member's data", d.path)
+	}
+	return d.writeRecord(record{Nonce: rand.Text()})
+}
+
+func (d *Directory) hasReplicaState() bool {
+	_, err := os.Lstat(d.ReplicaPath)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func (d *Directory) lockAndLoad() error {
+	if err := syscall.Flock(int(d.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+		return errors.New("locked by another process; each member needs its own --data-dir")
+	} else if err != nil {
+		return fmt.Errorf("lock: %w", err)
+	}
+	names, err := d.lock.Readdirnames(0)
+	if err != nil {
+		return err
+	}
+	if slices.Contains(names, "member") {
+		return errors.New(`it holds etcd's data ("member"); use another --data-dir, and "revctl import" to migrate`)
+	}
+	content, err := os.ReadFile(filepath.Join(d.path, identityFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if d.record, err = decodeRecord(content); err != nil || d.record.Version != 0 {
+		return err
+	}
+	ownNames := []string{identityFileName, temporaryIdentityName, replicaDirectoryName, "lost+found"}
+	slices.Sort(names)
+	for _, name := range names {
+		if !slices.Contains(ownNames, name) && !strings.HasPrefix(name, ".") {
+			return fmt.Errorf("it is neither empty nor a revstore data directory: it contains %q", name)
+		}
+	}
+	return nil
+}
+
+// encodeChecksum returns the line that follows payload in the file.
+func encodeChecksum(payload []byte) []byte { return fmt.Appendf(nil, "%x\n", sha256.Sum256(payload)) }
+
+// decodeRecord returns the zero record for content that is empty or fails its checksum.
+func decodeRecord(content []byte) (record, error) {
+	payload, checksum, _ := bytes.Cut(content, []byte("\n"))
+	if !bytes.Equal(checksum, encodeChecksum(payload)) {
+		return record{}, nil
+	}
+	var decoded record
+	// A later version may change the types of other fields, so the version is checked before the error.
+	err := json.Unmarshal(payload, &decoded)
+	if decoded.Version != formatVersion {
+		return record{}, fmt.Errorf("format version is %d, but this build reads only version %d",
+			decoded.Version, formatVersion)
+	}
+	return decoded, err
+}
+
+func (d *Directory) writeRecord(updated record) error {
+	updated.Version = formatVersion
+	payload, err := json.Marshal(updated)
+	if err != nil {
+		return err
+	}
+	if err := d.replaceIdentityFile(slices.Concat(payload, []byte("\n"), encodeChecksum(payload))); err != nil {
+		return fmt.Errorf("write identity file: %w", err)
+	}
+	d.record = updated
+	return nil
+}
+
+func (d *Directory) replaceIdentityFile(content []byte) error {
+	temporaryPath := filepath.Join(d.path, temporaryIdentityName)
+	file, err := vfs.OS{}.Create(temporaryPath)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(content, 0)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, filepath.Join(d.path, identityFileName)); err != nil {
+		return err
+	}
+	return d.lock.Sync()
+}
+
+// removeReplicaState durably removes ReplicaPath.
+func (d *Directory) removeReplicaState() error {
+	if err := os.RemoveAll(d.ReplicaPath); err != nil {
+		return err
+	}
+	return d.lock.Sync()
+}

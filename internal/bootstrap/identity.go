@@ -1,0 +1,74 @@
+package bootstrap
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// Identity places a member in a cluster. It is immutable.
+type Identity struct {
+	Cluster  Cluster `json:"cluster"`
+	MemberID uint64  `json:"memberID,string"`
+	Name     string  `json:"name"`
+	// Members are the founding members if IsFounder, and otherwise the list at the time of joining. They locate the
+	// peers until the log supplies the membership.
+	Members []*pb.Member `json:"members"`
+	// IsFounder reports that this member founded the cluster and has never run, so it cannot have forgotten a vote
+	// or an acknowledgement.
+	IsFounder bool `json:"isFounder,omitempty"`
+}
+
+// Cluster is the outcome of a founding, which all members share.
+type Cluster struct {
+	ID             uint64   `json:"id,string"`
+	Token          string   `json:"token"`
+	FoundingNonces []string `json:"foundingNonces"`
+}
+
+// Peer is an element of --initial-cluster.
+type Peer struct {
+	Name string
+	// URLs are sorted.
+	URLs []string
+}
+
+// FormatPeers returns the --initial-cluster value that lists peers.
+func FormatPeers(peers []Peer) string {
+	var pairs []string
+	for _, peer := range peers {
+		for _, url := range peer.URLs {
+			pairs = append(pairs, peer.Name+"="+url)
+		}
+	}
+	return strings.Join(pairs, ",")
+}
+
+// deriveID hashes parts into a nonzero id.
+func deriveID(parts ...string) uint64 {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q", parts))
+	return max(binary.BigEndian.Uint64(sum[:]), 1)
+}
+
+func deriveFoundingMembers(clusterID uint64, peers []Peer) []*pb.Member {
+	members := make([]*pb.Member, len(peers))
+	for i, peer := range peers {
+		id := deriveID(append([]string{fmt.Sprintf("%x", clusterID)}, peer.URLs...)...)
+		members[i] = &pb.Member{ID: id, Name: peer.Name, PeerURLs: peer.URLs}
+	}
+	return members
+}
+
+// findMember returns the member that has one of peerURLs, or nil.
+func findMember(members []*pb.Member, peerURLs []string) *pb.Member {
+	for _, member := range members {
+		if slices.ContainsFunc(member.GetPeerURLs(), func(url string) bool { return slices.Contains(peerURLs, url) }) {
+			return member
+		}
+	}
+	return nil
+}
