@@ -1,0 +1,77 @@
+package main
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/voskar-cloud/revstore/internal/bench/load"
+	"github.com/voskar-cloud/revstore/internal/bench/scenario"
+	"github.com/voskar-cloud/revstore/internal/bench/target"
+)
+
+func addTargetFlags(flags *pflag.FlagSet, config *target.Config) {
+	flags.StringSliceVar(&config.Endpoints, "endpoints", nil, "client URLs of a running cluster")
+	flags.StringVar(&config.TLSFiles.TrustedCAFile, "cacert", "", "CA certificate file, for --endpoints")
+	flags.StringVar(&config.TLSFiles.CertFile, "cert", "", "client certificate file, for --endpoints")
+	flags.StringVar(&config.TLSFiles.KeyFile, "key", "", "client key file, for --endpoints")
+	flags.StringVar(&config.Local.Binary, "server", "", "start a local cluster of this program: revstore, etcd or a path")
+	flags.IntVar(&config.Local.MemberCount, "nodes", 5, "voting members of the local cluster")
+	flags.BoolVar(&config.Local.TLS, "tls", false, "use mutual TLS in the local cluster")
+	flags.StringArrayVar(&config.Local.ExtraFlags, "server-flag", nil, "flag for every local member, such as --server-flag=--history-retention=5m; repeatable")
+	flags.StringVar(&config.Local.Directory, "data-dir", "", "parent of the local cluster's directory (default: the temporary directory)")
+	flags.BoolVar(&config.KeepsData, "keep-data", false, "keep the local cluster's data and logs")
+}
+
+func addLoadFlags(flags *pflag.FlagSet, config *load.Config) {
+	flags.IntVar(&config.ObjectCount, "objects", 2_000_000, "number of objects")
+	flags.IntVar(&config.ResourceCount, "resources", 100, "number of resources")
+	flags.StringVar(&config.Prefix, "prefix", "/revbench", "prefix of all keys that are written or deleted")
+	flags.IntVar(&config.ConnectionCount, "connections", 300, "writer connections of all shares together")
+	flags.IntVar(&config.StreamCount, "streams", 500, "watch streams of all shares together")
+	flags.BoolVar(&config.UsesBatches, "watch-batches", false, "watch through WatchBatches (revstore only)")
+	flags.StringVar(&config.TracePath, "trace", "", "trace file of the trace workload (zstd-compressed JSON Lines)")
+	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the arrival times and key choices")
+	flags.DurationVar(&config.CompactInterval, "compact-interval", 5*time.Minute, "interval of Compact, which affects the whole cluster; 0 disables it")
+	flags.DurationVar(&config.ListInterval, "list-interval", 5*time.Minute, "interval of each API server's list in the mixed workloads; 0 disables it")
+	flags.DurationVar(&config.LeaseTTL, "lease-ttl", time.Minute, "TTL of leased keys in the mixed workloads")
+	flags.DurationVar(&config.RequestTimeout, "request-timeout", 15*time.Second, "time after which a request counts as an error")
+	flags.IntVar(&config.MaxInFlight, "max-in-flight", 100_000, "operations in flight above which new ones count as errors")
+}
+
+func addStepFlags(flags *pflag.FlagSet, options *scenario.Options, duration time.Duration) {
+	flags.IntSliceVar(&options.Rates, "rate", []int{8000}, "writes per second of all shares together")
+	flags.DurationVar(&options.Duration, "duration", duration, "duration of a step")
+	flags.DurationVar(&options.Warmup, "warmup", 3*time.Second, "duration of an initial step that does not count")
+}
+
+func addScenarioFlags(flags *pflag.FlagSet, options *scenario.Options) {
+	flags.IntVar(&options.RepeatCount, "repeat", 3, "repetitions in restart, return-empty, failover and list")
+	flags.Int64Var(&options.BacklogCount, "backlog", 1_000_000, "catch-up: events that the watchers are behind")
+	flags.IntVar(&options.BacklogRate, "backlog-rate", 0, "catch-up: rate at which the backlog is written (default: --rate)")
+	flags.IntVar(&options.LaggingCount, "lagging", 50, "catch-up: watchers that catch up at once")
+	flags.IntVar(&options.StalledCount, "stalled", 500, "catch-up: watchers that stop reading")
+	flags.DurationVar(&options.ActionTimeout, "catch-up-timeout", time.Minute, "catch-up: time after which watchers are reported as not current")
+	flags.DurationVar(&options.Absence, "absence", 20*time.Minute, "return-late: time for which the follower is down")
+}
+
+func parseStartTime(text string) (time.Time, error) {
+	text = strings.TrimSpace(text)
+	if text == "" {
+		return time.Time{}, nil
+	}
+	startTime, err := time.Parse(time.RFC3339, strings.ToUpper(text))
+	if seconds, parseError := strconv.ParseInt(text, 10, 64); parseError == nil {
+		startTime, err = time.Unix(seconds, 0), nil
+	}
+	if err != nil {
+		return startTime, fmt.Errorf("--start-time %q is neither RFC 3339 nor Unix seconds", text)
+	}
+	if delay := time.Until(startTime); delay <= 0 || delay > load.MaxDuration {
+		return startTime, fmt.Errorf("--start-time %s is not within the next %s", startTime.Format(time.RFC3339), load.MaxDuration)
+	}
+	return startTime, nil
+}

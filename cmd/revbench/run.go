@@ -1,0 +1,132 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/voskar-cloud/revstore/internal/bench/load"
+	"github.com/voskar-cloud/revstore/internal/bench/result"
+	"github.com/voskar-cloud/revstore/internal/bench/scenario"
+	"github.com/voskar-cloud/revstore/internal/bench/target"
+)
+
+// benchmark holds the flags of the commands that generate load.
+type benchmark struct {
+	target      target.Config
+	load        load.Config
+	options     scenario.Options
+	report      report
+	profilePath string
+}
+
+func newBenchmark(command *cobra.Command, stepDuration time.Duration) *benchmark {
+	b, flags := new(benchmark), command.Flags()
+	b.load.ShareCount = 1
+	flags.SortFlags = false
+	addTargetFlags(flags, &b.target)
+	flags.StringSliceVar(&b.target.WatchEndpoints, "watch-endpoints", nil, "client URLs that serve the watches (default: --endpoints)")
+	flags.IntVar(&b.target.ReplicaCount, "replicas", 0, "non-voting members of the local cluster, which then serve all watches")
+	addStepFlags(flags, &b.options, stepDuration)
+	addLoadFlags(flags, &b.load)
+	b.report.addFlags(flags)
+	flags.StringVar(&b.profilePath, "cpu-profile", "", "write a CPU profile of the generator to this file")
+	return b
+}
+
+func newRunCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:       "run WORKLOAD",
+		Short:     "Run a workload at fixed rates, or search for the capacity",
+		Long:      "Run a workload with one step per --rate, or search for the capacity.\nWorkloads: " + strings.Join(load.Workloads, ", "),
+		Args:      cobra.ExactArgs(1),
+		ValidArgs: load.Workloads,
+	}
+	b, flags := newBenchmark(command, 30*time.Second), command.Flags()
+	isSearch := flags.Bool("search", false, "search for the capacity, starting at --rate")
+	flags.IntVar(&b.load.ShareCount, "shares", 1, "number of processes of a distributed run")
+	flags.IntVar(&b.load.ShareIndex, "share", 0, "index of this process, from 0")
+	startTime := flags.String("start-time", "", "common start of a distributed run: RFC 3339 or Unix seconds")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		b.load.Workload = arguments[0]
+		if b.load.StartTime, err = parseStartTime(*startTime); err != nil {
+			return err
+		}
+		if b.load.ShareCount > 1 && (*isSearch || b.target.Local.Binary != "" || b.report.outputPath == "") {
+			return errors.New("a distributed run needs --endpoints and --output, and cannot --search")
+		}
+		if *isSearch {
+			return b.run(command, scenario.CapacitySearch)
+		}
+		return b.run(command, scenario.FixedRates)
+	}
+	return command
+}
+
+func newScenarioCommand() *cobra.Command {
+	command := &cobra.Command{Use: "scenario NAME", Short: "Measure a recovery, a failover or a large read under load", Args: cobra.ExactArgs(1)}
+	command.Long = command.Short + ".\n\nScenarios:"
+	for _, script := range scenario.Scenarios {
+		command.ValidArgs = append(command.ValidArgs, script.Name)
+		command.Long += fmt.Sprintf("\n  %-13s %s", script.Name, script.Description)
+	}
+	b := newBenchmark(command, 10*time.Second)
+	command.Flags().StringVar(&b.load.Workload, "workload", load.Storm, "one of "+strings.Join(load.Workloads, ", "))
+	addScenarioFlags(command.Flags(), &b.options)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		for _, script := range scenario.Scenarios {
+			if strings.EqualFold(script.Name, strings.TrimSpace(arguments[0])) {
+				return b.run(command, script)
+			}
+		}
+		return fmt.Errorf("unknown scenario %q, expected one of %s", arguments[0], strings.Join(command.ValidArgs, ", "))
+	}
+	return command
+}
+
+func (b *benchmark) run(command *cobra.Command, script scenario.Script) (err error) {
+	b.load.Workload = strings.ToLower(strings.TrimSpace(b.load.Workload))
+	if err := errors.Join(script.Validate(b.options, &b.load, b.target.Local.Binary != ""), b.report.checkOutputPath()); err != nil {
+		return err
+	}
+	b.load.Logger = newLogger(command)
+	b.target.Logger = b.load.Logger
+	if b.profilePath != "" {
+		file, err := os.Create(b.profilePath)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := pprof.StartCPUProfile(file); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	cluster, err := target.Open(command.Context(), b.target)
+	if err != nil {
+		return err
+	}
+	share, err := script.Run(command.Context(), cluster, b.load, b.options)
+	if err := errors.Join(err, cluster.Close()); err != nil {
+		return err
+	}
+	if b.load.ShareCount > 1 {
+		b.load.Logger.Info("share complete; verify the run with revbench merge", "output", b.report.outputPath)
+		return result.WriteShare(b.report.outputPath, share)
+	}
+	var merger result.Merger
+	if err := merger.Add(share); err != nil {
+		return err
+	}
+	if b.target.Local.Binary != "" {
+		b.report.label = cmp.Or(b.report.label, filepath.Base(b.target.Local.Binary)+" "+b.load.Workload)
+	}
+	return b.report.write(command, &merger)
+}

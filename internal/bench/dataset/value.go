@@ -1,0 +1,79 @@
+package dataset
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"strings"
+	"sync"
+)
+
+// The constants below are calibrated against the Kubernetes trace by TestValuesCompressNoBetterThanTrace;
+// journal/load-generator.md has the figures.
+const (
+	fieldCount    = 24
+	minFieldBytes = 64 // With fieldByteSpan: values of 1.5 to 2.5 KiB.
+	fieldByteSpan = 42
+	corpusBytes   = 24 << 10
+	maxValueBytes = fieldCount*(minFieldBytes+fieldByteSpan+8) + TrailerBytes
+)
+
+// fieldPeriods[i] is the number of versions after which field i changes; 0 means never. Most updates
+// change one short token, like a status condition, and a few rewrite several fields.
+var fieldPeriods = [fieldCount]uint64{2: 1, 9: 3, 15: 6, 16: 6, 17: 6, 18: 6, 19: 18, 20: 18, 21: 18, 22: 18, 23: 18}
+
+// getCorpus returns text with the structure of managedFields, from which all objects take fragments.
+var getCorpus = sync.OnceValue(func() []byte {
+	words := strings.Fields(`metadata labels annotations ownerReferences spec status containers image
+		imagePullPolicy name ports containerPort protocol resources limits requests cpu memory env value
+		valueFrom volumeMounts mountPath conditions lastTransitionTime type reason replicas selector`)
+	random := rand.New(rand.NewPCG(1, 1))
+	var corpus []byte
+	for len(corpus) < corpusBytes+maxValueBytes {
+		corpus = append(append(corpus, `"f:`...), words[random.IntN(len(words))]...)
+		corpus = append(corpus, []string{`":{},`, `":{},`, `":{".":{},`, `":{}}},`}[random.IntN(4)]...)
+	}
+	return corpus
+})
+
+// appendToken appends byteCount letters that carry 4 random bits each, like a hexadecimal id.
+func appendToken(buffer []byte, seed uint64, byteCount int) []byte {
+	end := len(buffer) + byteCount
+	for offset := uint64(0); len(buffer) < end; offset++ {
+		buffer = binary.LittleEndian.AppendUint64(buffer, Mix(seed, offset)&0x0f0f0f0f0f0f0f0f+0x6161616161616161)
+	}
+	return buffer[:end]
+}
+
+func getFieldBytes(index uint64) int { return minFieldBytes + int(Mix(index, 0)%fieldByteSpan) }
+
+// GenerateBody returns one version of an object, with capacity for its trailer. Each field is a text
+// fragment, shared within the application unless the field changes, and a token unique to the object.
+func (k Keyspace) GenerateBody(index uint64, version int64) []byte {
+	corpus, application, fieldBytes := getCorpus(), k.getApplication(index), getFieldBytes(index)
+	body := make([]byte, 0, maxValueBytes)
+	for field, period := range fieldPeriods {
+		textSeed, tokenSeed := Mix(application, uint64(field)), Mix(^index, uint64(field))
+		if period > 0 {
+			epoch := (uint64(version) + Mix(index, 1)>>1) / period
+			tokenSeed = Mix(tokenSeed, epoch)
+			if period > 1 {
+				textSeed = Mix(textSeed, epoch)
+			}
+		}
+		const meanTokenBytes = 18
+		body = append(body, corpus[textSeed%corpusBytes:][:fieldBytes-meanTokenBytes]...)
+		// Token lengths vary, so that an update also shifts the bytes after it.
+		body = appendToken(body, tokenSeed, meanTokenBytes-4+int(tokenSeed>>32%9))
+	}
+	return body
+}
+
+// GenerateEncryptedBody is GenerateBody for encryption at rest: every byte is random in every version.
+func GenerateEncryptedBody(index uint64, version int64) []byte {
+	body := append(make([]byte, 0, maxValueBytes), "k8s:enc:aesgcm:v1:key-1:"...)
+	seed := Mix(index, uint64(version))
+	for end := fieldCount * getFieldBytes(index); len(body) < end; {
+		body = binary.LittleEndian.AppendUint64(body, Mix(seed, uint64(len(body))))
+	}
+	return body
+}

@@ -1,0 +1,95 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/voskar-cloud/revstore/internal/bench/dataset"
+	"github.com/voskar-cloud/revstore/internal/bench/rpc"
+)
+
+const (
+	apiServerCount = 3
+	// Each API server sends a progress request every 100 ms while a consistent list waits.
+	progressRequestInterval = 100 * time.Millisecond / apiServerCount
+	leaseCheckInterval      = 100 * time.Millisecond
+)
+
+// startBackgroundTasks starts what a control plane does beside its writes, until Finish.
+func (s *Session) startBackgroundTasks() {
+	config := &s.config
+	if config.ShareIndex == 0 && config.CompactInterval > 0 {
+		s.startCompactor()
+	}
+	if config.isMixed() || config.Workload == Trace {
+		s.startPeriodicTask(0, leaseCheckInterval, func(context.Context) error { return s.leases.rotate() })
+	}
+	if !config.isMixed() {
+		return
+	}
+	var cacheWatchers []*watcher
+	for _, w := range s.watchers {
+		if w.record.HasPrevious {
+			cacheWatchers = append(cacheWatchers, w)
+		}
+		// The API servers list in turn, the first early enough to be part of a short run.
+		if server := config.StreamCount - 1 - w.record.Index; server < apiServerCount && config.ListInterval > 0 && w.record.Resource == dataset.AllResources {
+			s.startPeriodicTask(config.ListInterval/30+config.ListInterval*time.Duration(server)/apiServerCount, config.ListInterval, s.listLikeAPIServer)
+		}
+	}
+	if len(cacheWatchers) > 0 {
+		s.startPeriodicTask(0, progressRequestInterval*time.Duration(config.ShareCount), func(context.Context) error {
+			cacheWatchers[rand.IntN(len(cacheWatchers))].requestProgress()
+			return nil
+		})
+	}
+}
+
+// startCompactor compacts to the revision of one interval ago, as kube-apiserver does.
+func (s *Session) startCompactor() {
+	revision := s.share.StartRevision
+	s.startPeriodicTask(s.config.CompactInterval, s.config.CompactInterval, func(ctx context.Context) error {
+		request := &pb.CompactionRequest{Revision: revision}
+		revision = s.acknowledgedRevision.Load()
+		if _, err := s.control.CallRaw(ctx, pb.KV_Compact_FullMethodName, request); !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			return err
+		}
+		return nil
+	})
+}
+
+// startPeriodicTask calls task at firstTime since the epoch and then every interval, skipping the
+// times that a slow call has missed.
+func (s *Session) startPeriodicTask(firstTime, interval time.Duration, task func(context.Context) error) {
+	s.background.Go(func() {
+		for next := firstTime; rpc.Sleep(s.backgroundCtx, next-s.getElapsed()) == nil; {
+			if err := task(s.backgroundCtx); err != nil && s.backgroundCtx.Err() == nil {
+				s.fail(err)
+			}
+			next += (s.getElapsed() - next).Truncate(interval) + interval
+		}
+	})
+}
+
+// sampleUsage records resource use at the end of every second of the run, and logs the progress.
+func (s *Session) sampleUsage() {
+	const progressSeconds = int(progressInterval / time.Second)
+	for second := 0; rpc.Sleep(s.ctx, time.Duration(second)*time.Second-s.getElapsed()) == nil; second++ {
+		s.recorder.recordUsage(time.Duration(second-1)*time.Second, s.config.SampleNodes)
+		s.sampledSecondCount.Store(int64(second))
+		// The latest second is left out, because most of its slow operations have not ended.
+		if step := s.currentStep.Load(); step != nil && second > step.StartSecond+1 && second%progressSeconds == 0 {
+			recent := s.recorder.summarize(step, max(step.StartSecond, second-1-progressSeconds), second-1)
+			s.config.Logger.Info("running", "step", step.Name, "second", second, "target_rate", step.Rate,
+				"rate", recent.Write.Count/uint64(recent.DurationSeconds), "write_p99_ms", recent.Write.P99Millis,
+				"delivery_p99_ms", recent.Delivery.P99Millis, "errors", recent.ErrorCount, "in_flight", s.inFlightCount.Load(),
+				"generator_us_per_write", math.Round(recent.GeneratorCPUMicrosPerWrite))
+		}
+	}
+}

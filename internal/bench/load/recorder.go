@@ -1,0 +1,102 @@
+package load
+
+import (
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/internal/bench/result"
+)
+
+const (
+	// MaxDuration is the longest run.
+	MaxDuration       = 24 * time.Hour
+	maxErrorKindCount = 100
+	progressInterval  = 5 * time.Second
+)
+
+// recorder collects the timeline, at 13 KB per second of the run.
+type recorder struct {
+	seconds       [MaxDuration / time.Second]atomic.Pointer[result.SecondRecord]
+	lastWriteTime atomic.Int64 // Of the latest acknowledgement, or the start of the load after a pause.
+
+	mutex         sync.Mutex // Guards the records' fields other than histograms.
+	cpuTimeBefore time.Duration
+}
+
+func (r *recorder) getSecond(at time.Duration) *result.SecondRecord {
+	slot := &r.seconds[min(max(int(at/time.Second), 0), len(r.seconds)-1)]
+	if slot.Load() == nil {
+		slot.CompareAndSwap(nil, new(result.SecondRecord))
+	}
+	return slot.Load()
+}
+
+func (r *recorder) getSeconds(startSecond, endSecond int) (records []*result.SecondRecord) {
+	for second := startSecond; second < endSecond; second++ {
+		records = append(records, r.getSecond(time.Duration(second)*time.Second))
+	}
+	return records
+}
+
+func (r *recorder) recordWrite(scheduledTime, endTime time.Duration) {
+	r.getSecond(scheduledTime).Write.Record(endTime-scheduledTime, 1)
+	if stall := endTime - time.Duration(result.StoreMax(&r.lastWriteTime, int64(endTime))); stall >= time.Millisecond {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		second := r.getSecond(endTime)
+		second.StallMillis = max(second.StallMillis, stall.Milliseconds())
+	}
+}
+
+func (r *recorder) recordError(at schedule, endpoint string, err error) {
+	message := status.Convert(err).Message()
+	if strings.HasPrefix(message, "connection lost") {
+		message = "connection lost" // The rest names an ephemeral port.
+	}
+	if endpoint != "" {
+		message = endpoint + ": " + message
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if at.step.Errors[message] == 0 && len(at.step.Errors) >= maxErrorKindCount {
+		message = "other errors"
+	}
+	at.step.Errors[message]++
+	r.getSecond(at.time).ErrorCount++
+}
+
+// recordUsage attributes the resource use since its previous call to the second that contains at.
+func (r *recorder) recordUsage(at time.Duration, sampleNodes func() []result.NodeSample) {
+	var nodes []result.NodeSample
+	if sampleNodes != nil {
+		nodes = sampleNodes()
+	}
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only for invalid arguments.
+	cpuTime := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if at >= 0 {
+		second := r.getSecond(at)
+		second.Nodes, second.GeneratorCPUMillis = nodes, cpuTime.Milliseconds()-r.cpuTimeBefore.Milliseconds()
+	}
+	r.cpuTimeBefore = cpuTime
+}
+
+func (r *recorder) setMeasurements(step *result.StepRecord, measurements Measurements) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	step.Measurements = measurements
+}
+
+// summarize returns the figures so far for some seconds of step.
+func (r *recorder) summarize(step *result.StepRecord, startSecond, endSecond int) result.Step {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return result.SummarizeStep(step, r.getSeconds(startSecond, endSecond))
+}

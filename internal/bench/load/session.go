@@ -1,0 +1,293 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/voskar-cloud/revstore/internal/bench/dataset"
+	"github.com/voskar-cloud/revstore/internal/bench/result"
+	"github.com/voskar-cloud/revstore/internal/bench/rpc"
+)
+
+const (
+	pollInterval = 20 * time.Millisecond
+	// waitTimeout bounds the wait for streams and other shares; what is missing after it is lost.
+	waitTimeout = 5 * time.Minute
+	// minProcessorCount leaves the runtime a processor for responses while a sender sleeps in a system call.
+	minProcessorCount = 4
+)
+
+// Session is one share of a run.
+type Session struct {
+	config   Config
+	keyspace dataset.Keyspace
+	workload workload
+	writers  *rpc.Pool
+	control  *rpc.Pool // Preload, leases, compaction and barriers.
+	leases   leasePool
+	watchers []*watcher
+	epoch    time.Time // Start of second 0.
+
+	ctx            context.Context // Its cause is the first failure.
+	fail           context.CancelCauseFunc
+	tasks          sync.WaitGroup // End with ctx.
+	backgroundCtx  context.Context
+	stopBackground context.CancelFunc
+	background     sync.WaitGroup // End with backgroundCtx.
+
+	recorder             recorder
+	checkpoints          checkpointTable
+	currentStep          atomic.Pointer[result.StepRecord]
+	nextStepSecond       int
+	sampledSecondCount   atomic.Int64
+	inFlightCount        atomic.Int64
+	reconnectCount       atomic.Int64
+	acknowledgedRevision atomic.Int64
+
+	mutex           sync.Mutex // Guards latestRevisions, share.Written and share.ListedStates.
+	latestRevisions []int64    // Per resource, of the latest write whose exact revision is known.
+	share           *result.Share
+}
+
+// Open connects, preloads this share's objects, waits for the other shares and opens the streams.
+func Open(ctx context.Context, config Config) (*Session, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	if len(config.WatchEndpoints) == 0 {
+		config.WatchEndpoints = config.Endpoints
+	}
+	if runtime.GOMAXPROCS(0) < minProcessorCount {
+		runtime.GOMAXPROCS(minProcessorCount)
+	}
+	s := &Session{config: config, keyspace: config.getKeyspace(), latestRevisions: make([]int64, config.ResourceCount)}
+	s.share = &result.Share{
+		Version: result.FormatVersion, Settings: config.Settings, Index: config.ShareIndex,
+		Written: make([]result.Digest, config.ResourceCount),
+	}
+	s.share.Settings.UsesTLS = config.TLS != nil
+	if config.StartTime.IsZero() {
+		s.share.Settings.StartTime = time.Now()
+	}
+	s.ctx, s.fail = context.WithCancelCause(ctx)
+	s.backgroundCtx, s.stopBackground = context.WithCancel(s.ctx)
+	s.leases.session, s.leases.ttl = s, config.LeaseTTL
+	err := s.prepareData()
+	if err == nil {
+		err = s.startRun()
+	}
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Session) newPool(ctx context.Context, connCount int) (*rpc.Pool, error) {
+	config := &s.config
+	firstIndex := config.ShareIndex + config.ShareIndex/config.ResourceCount
+	return rpc.NewPool(ctx, config.Endpoints, firstIndex, connCount, rpc.Options{TLS: config.TLS, Timeout: config.RequestTimeout})
+}
+
+func (s *Session) prepareData() (err error) {
+	config := &s.config
+	if s.control, err = s.newPool(s.ctx, max(1, 2*len(config.Endpoints)/config.ShareCount)); err != nil {
+		return err
+	}
+	if config.Workload != Trace {
+		s.workload = newStormWorkload(s)
+	} else if s.workload, err = newTraceWorkload(s); err != nil {
+		return err
+	} else {
+		s.leases.ttl = MaxDuration // The trace itself has the deletes that its leases caused.
+	}
+	if config.ShareIndex == 0 {
+		err := s.executeForEachResource(func(resource int) *pb.RequestOp {
+			return newDeleteOperation(s.keyspace.GetTransientRange(resource))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return s.workload.preload()
+}
+
+func (s *Session) startRun() (err error) {
+	config := &s.config
+	if s.share.StartRevision, err = s.waitForShares("loaded", max(waitTimeout, time.Until(config.StartTime))); err != nil {
+		return err
+	}
+	s.acknowledgedRevision.Store(s.share.StartRevision)
+	if s.writers, err = s.newPool(s.ctx, max(1, config.countOwned(config.ConnectionCount))); err != nil {
+		return err
+	}
+	if config.isMixed() || config.Workload == Trace {
+		if err := s.leases.rotate(); err != nil {
+			return err
+		}
+	}
+	// The epoch keeps a monotonic reading, so that a clock step during the run changes no latency.
+	if s.epoch = time.Now(); !config.StartTime.IsZero() {
+		s.epoch = s.epoch.Add(time.Until(config.StartTime))
+	}
+	for index := config.ShareIndex; index < config.StreamCount; index += config.ShareCount {
+		w := s.newWorkloadWatcher(index)
+		s.watchers = append(s.watchers, w)
+		s.startTask(func() error { return w.run(s.ctx) })
+	}
+	if err := s.waitForWatchers(s.ctx, "are created", s.watchers, func(w *watcher) bool { return w.isCreated.Load() }); err != nil {
+		return err
+	}
+	if config.StartTime.IsZero() {
+		s.skipToNextSecond()
+	} else if lateness := s.getElapsed(); lateness > 0 {
+		return fmt.Errorf("the shares were ready %s after the start time; choose a later one", lateness.Round(time.Millisecond))
+	}
+	s.tasks.Go(s.sampleUsage)
+	s.startBackgroundTasks()
+	return nil
+}
+
+func (s *Session) getElapsed() time.Duration { return time.Since(s.epoch) }
+
+// GetKeyspace returns the names of the run's keys.
+func (s *Session) GetKeyspace() dataset.Keyspace { return s.keyspace }
+
+// CountRevisions returns the number of revisions from the start of the run to the latest acknowledged write.
+func (s *Session) CountRevisions() int64 { return s.acknowledgedRevision.Load() - s.share.StartRevision }
+
+// startTask runs task in the background; its error fails the session.
+func (s *Session) startTask(task func() error) {
+	s.tasks.Go(func() {
+		if err := task(); err != nil {
+			s.fail(err)
+		}
+	})
+}
+
+func (s *Session) recordApplied(key []byte, digest result.Digest, revision int64, isRevisionExact bool) {
+	resource, _ := s.keyspace.ParseKey(key)
+	result.StoreMax(&s.acknowledgedRevision, revision)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.share.Written[resource].Add(digest)
+	if isRevisionExact {
+		s.latestRevisions[resource] = max(s.latestRevisions[resource], revision)
+	}
+}
+
+// getLatestRevision returns a revision that every stream on resource must reach.
+func (s *Session) getLatestRevision(resource int) int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if resource == dataset.AllResources {
+		return slices.Max(s.latestRevisions)
+	}
+	return s.latestRevisions[resource]
+}
+
+// waitUntil polls isDone. It fails if ctx ends, the session fails or timeout passes.
+func (s *Session) waitUntil(ctx context.Context, description string, timeout time.Duration, isDone func() bool) error {
+	for deadline := time.Now().Add(timeout); !isDone(); {
+		if err := rpc.Sleep(ctx, pollInterval); err != nil || s.ctx.Err() != nil {
+			return cmp.Or(context.Cause(s.ctx), err)
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("wait until %s: timeout after %s", description, timeout)
+		}
+	}
+	return context.Cause(s.ctx)
+}
+
+// waitForWatchers returns when each watcher has satisfied isDone once.
+func (s *Session) waitForWatchers(ctx context.Context, condition string, watchers []*watcher, isDone func(*watcher) bool) error {
+	watchers = slices.Clone(watchers)
+	return s.waitUntil(ctx, "all streams "+condition, waitTimeout, func() bool {
+		watchers = slices.DeleteFunc(watchers, isDone)
+		return len(watchers) == 0
+	})
+}
+
+// waitForShares is a barrier through the store under test, so shares need no other channel. It
+// returns the revision at which the last share arrived.
+func (s *Session) waitForShares(phase string, timeout time.Duration) (revision int64, err error) {
+	config := &s.config
+	prefix := fmt.Appendf(nil, "%s/runs/%d/%s/", config.getPrefix(), s.share.Settings.StartTime.UnixNano(), phase)
+	put := &pb.PutRequest{Key: fmt.Append(slices.Clip(prefix), config.ShareIndex)}
+	if _, err := s.control.CallRaw(s.ctx, pb.KV_Put_FullMethodName, put); err != nil {
+		return 0, err
+	}
+	request := &pb.RangeRequest{Key: prefix, RangeEnd: dataset.GetRangeEnd(prefix), CountOnly: true}
+	for deadline := time.Now().Add(timeout); revision == 0; {
+		var response pb.RangeResponse
+		if err := s.control.Call(s.ctx, pb.KV_Range_FullMethodName, request, &response); err != nil {
+			return 0, err
+		}
+		for _, kv := range response.Kvs {
+			revision = max(revision, kv.CreateRevision)
+		}
+		if request.CountOnly = response.Count < int64(config.ShareCount); request.CountOnly {
+			if time.Now().After(deadline) {
+				return 0, fmt.Errorf("only %d of %d shares are %s after %s", response.Count, config.ShareCount, phase, timeout.Round(time.Second))
+			}
+			_ = rpc.Sleep(s.ctx, 500*time.Millisecond) // The next call reports a failure.
+		}
+	}
+	return revision, nil
+}
+
+// Finish waits until every stream has received the writes of all shares, and returns the record.
+// It closes the session.
+func (s *Session) Finish() (*result.Share, error) {
+	defer s.Close()
+	s.stopBackground()
+	s.background.Wait()
+	if err := s.waitForOperations(); err != nil {
+		return nil, err
+	}
+	if s.config.isMixed() {
+		if err := s.leases.revokeAll(); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := s.waitForShares("done", waitTimeout); err != nil {
+		return nil, err
+	}
+	if s.config.ShareIndex == 0 {
+		err := s.executeForEachResource(func(resource int) *pb.RequestOp { return newPutOperation(s.keyspace.GetEndKey(resource), nil, 0) })
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := s.waitForWatchers(s.ctx, "have received the end key", s.watchers, func(w *watcher) bool { return w.getPosition().hasEnded }); err != nil {
+		return nil, err
+	}
+	s.Close()
+	if err := context.Cause(s.ctx); !errors.Is(err, errClosed) {
+		return nil, err
+	}
+	for _, w := range s.watchers {
+		s.share.Streams = append(s.share.Streams, w.record)
+	}
+	s.share.ReconnectCount = s.reconnectCount.Load()
+	s.share.Timeline = s.recorder.getSeconds(0, s.nextStepSecond)
+	return s.share, nil
+}
+
+var errClosed = errors.New("session is closed")
+
+// Close stops all activity. It may be called more than once.
+func (s *Session) Close() {
+	s.fail(errClosed)
+	s.background.Wait()
+	s.tasks.Wait()
+}

@@ -1,0 +1,113 @@
+package load
+
+import (
+	"sync"
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/bench/dataset"
+	"github.com/voskar-cloud/revstore/internal/bench/result"
+)
+
+// checkpointRevisionCount is the distance at which streams of the same range compare their digests.
+const checkpointRevisionCount = 4096
+
+// checkpointTable holds, per resource and revision interval, the digest of all events up to the end
+// of the interval, as reported by the first stream to get there. It finds a lost or repeated
+// event long before the run ends, and verifies streams that cover only part of the run.
+type checkpointTable struct {
+	digests sync.Map
+}
+
+func (t *checkpointTable) compareDigest(resource int, interval int64, digest uint64) bool {
+	first, _ := t.digests.LoadOrStore([2]int64{int64(resource), interval}, digest)
+	return first == digest
+}
+
+// verifier checks the events of one stream and records their delivery latency.
+type verifier struct {
+	session *Session
+	record  result.StreamRecord
+	// latencyWeight is the inverse of the fraction of the stream's puts that this share wrote. Only
+	// those are timed, on one clock. It is 0 for a stream that is not timed.
+	latencyWeight uint64
+
+	revision      int64        // All events up to it were received, when no response is being read.
+	eventRevision int64        // Of the latest event.
+	stateChange   result.State // From the start revision to revision.
+	hasEnded      bool         // The end key was received.
+	receiveTime   time.Duration
+}
+
+// beginResponse must precede the events of each response.
+func (v *verifier) beginResponse() { v.receiveTime = v.session.getElapsed() }
+
+// endResponse must follow the events of each response, which never splits a revision.
+func (v *verifier) endResponse() { v.revision = max(v.revision, v.eventRevision) }
+
+func (v *verifier) verifyProgress(revision int64) error {
+	if revision < v.revision {
+		return result.NewWrongAnswer("progress at revision %d follows revision %d", revision, v.revision)
+	}
+	v.revision = revision
+	return nil
+}
+
+func (v *verifier) verifyEvent(e *event) error {
+	key, revision := e.current.key, e.current.modRevision
+	resource, class := v.session.keyspace.ParseKey(key)
+	switch {
+	case v.hasEnded:
+		return nil
+	case revision <= v.revision || revision < v.eventRevision:
+		return result.NewWrongAnswer("event of key %q at revision %d follows revision %d", key, revision, max(v.revision, v.eventRevision))
+	case class == dataset.ForeignKey || v.record.Resource != dataset.AllResources && resource != v.record.Resource:
+		return result.NewWrongAnswer("event at revision %d has key %q, which is outside the watched range", revision, key)
+	case class == dataset.EndKey:
+		v.hasEnded = true
+		return nil
+	}
+	if interval := v.eventRevision / checkpointRevisionCount; interval != revision/checkpointRevisionCount &&
+		!v.session.checkpoints.compareDigest(v.record.Resource, interval, v.record.Digest.Revisions) {
+		return result.NewWrongAnswer("the events of revisions %d to %d differ from another stream's", interval*checkpointRevisionCount, revision-1)
+	}
+	v.eventRevision = revision
+	digest, err := v.verifyContent(e, class)
+	digest.Revisions = dataset.Mix(digest.Content, uint64(revision))
+	v.record.Digest.Add(digest)
+	return err
+}
+
+func (v *verifier) verifyContent(e *event, class dataset.KeyClass) (result.Digest, error) {
+	key := e.current.key
+	expectsPrevious := v.record.HasPrevious && (e.isDelete || e.current.version > 1)
+	if hasPrevious := e.previous.key != nil; hasPrevious != expectsPrevious {
+		return result.Digest{}, result.NewWrongAnswer("event of key %q at revision %d: prev_kv is present: %t, expected %t",
+			key, e.current.modRevision, hasPrevious, expectsPrevious)
+	}
+	var previous objectVersion
+	var err error
+	if expectsPrevious {
+		if previous, _, err = e.previous.verify(); err != nil {
+			return result.Digest{}, err
+		}
+	}
+	if e.isDelete {
+		v.stateChange.Subtract(getState(key, class, 0))
+		return getDeleteDigest(key, previous.hash), nil
+	}
+	current, trailer, err := e.current.verify()
+	if err != nil {
+		return result.Digest{}, err
+	}
+	if expectsPrevious && previous.hash != trailer.PreviousHash {
+		return result.Digest{}, result.NewWrongAnswer("event of key %q at revision %d has the prev_kv %+v, which is not the replaced version",
+			key, current.modRevision, previous)
+	}
+	if v.stateChange.Add(getState(key, class, current.hash)); current.version > 1 {
+		v.stateChange.Subtract(getState(key, class, trailer.PreviousHash))
+	}
+	if v.latencyWeight > 0 && int(trailer.Share) == v.session.config.ShareIndex {
+		v.session.recorder.getSecond(trailer.ScheduledTime).Delivery.Record(v.receiveTime-trailer.ScheduledTime, v.latencyWeight)
+	}
+	return result.Digest{EventCount: 1, Content: current.hash}, nil
+}

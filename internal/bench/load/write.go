@@ -1,0 +1,221 @@
+package load
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/internal/bench/dataset"
+	"github.com/voskar-cloud/revstore/internal/bench/result"
+	"github.com/voskar-cloud/revstore/internal/bench/rpc"
+)
+
+// schedule places an operation in the run.
+type schedule struct {
+	step *result.StepRecord
+	time time.Duration // Since the session's epoch.
+}
+
+// write is a compare-and-swap of an acquired object, which it releases when its outcome is known.
+type write struct {
+	schedule
+	object    *object
+	key       []byte
+	body      []byte // nil for a delete.
+	lease     int64
+	isExpired bool   // The key will be deleted by its lease before the run ends.
+	onApplied func() // Optional.
+
+	session        *Session
+	request        *pb.TxnRequest
+	checksum       uint64
+	revisionBefore int64 // The highest acknowledged revision when the write began.
+	isRetry        bool  // An earlier attempt has an unknown outcome.
+}
+
+func newRangeOperation(key []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}
+}
+
+func newPutOperation(key, value []byte, lease int64) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value, Lease: lease}}}
+}
+
+func newDeleteOperation(key, rangeEnd []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key, RangeEnd: rangeEnd}}}
+}
+
+// newCompareAndSwap returns the Txn that kube-apiserver sends to change a key.
+func newCompareAndSwap(key []byte, modRevision int64, operations ...*pb.RequestOp) *pb.TxnRequest {
+	return &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: modRevision}}},
+		Success: operations,
+		Failure: []*pb.RequestOp{newRangeOperation(key)},
+	}
+}
+
+// getOnlyResponse returns the response of a Txn with one operation, or nil.
+func getOnlyResponse(response *pb.TxnResponse) *pb.ResponseOp {
+	if len(response.Responses) != 1 {
+		return nil
+	}
+	return response.Responses[0]
+}
+
+func (s *Session) startWrite(w *write) {
+	var operation *pb.RequestOp
+	if w.body == nil {
+		operation = newDeleteOperation(w.key, nil)
+	} else {
+		trailer := dataset.Trailer{ScheduledTime: w.time, Share: uint16(s.config.ShareIndex), PreviousHash: w.object.hash}
+		w.body, w.checksum = dataset.AppendTrailer(w.body, w.key, w.object.version+1, trailer)
+		operation = newPutOperation(w.key, w.body, w.lease)
+	}
+	w.session, w.revisionBefore = s, s.acknowledgedRevision.Load()
+	w.request = newCompareAndSwap(w.key, w.object.modRevision, operation)
+	s.inFlightCount.Add(1)
+	w.send()
+}
+
+func (w *write) send() {
+	if err := w.session.writers.StartCall(pb.KV_Txn_FullMethodName, w.request, w.handleEnd); err != nil {
+		w.handleError("", err)
+	}
+}
+
+func (w *write) finish() {
+	w.object.release()
+	w.session.inFlightCount.Add(-1)
+}
+
+func (w *write) handleEnd(endpoint string, encoded []byte, err error) {
+	if err != nil {
+		w.handleError(endpoint, err)
+		return
+	}
+	s, response := w.session, new(pb.TxnResponse)
+	endTime := s.getElapsed()
+	if err = proto.Unmarshal(encoded, response); err == nil {
+		err = w.applyResponse(response)
+	}
+	if err != nil {
+		s.fail(fmt.Errorf("write to %s: %w", endpoint, err))
+		return
+	}
+	s.recorder.recordWrite(w.time, endTime)
+	if w.finish(); w.onApplied != nil {
+		w.onApplied()
+	}
+}
+
+// handleError repeats a write whose outcome is unknown. The compare lets at most one attempt
+// apply, and the first definite answer says which revision it got.
+func (w *write) handleError(endpoint string, err error) {
+	s := w.session
+	if !w.isRetry {
+		s.recorder.recordError(w.schedule, endpoint, err)
+		if errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+			w.finish() // If the server applied it nevertheless, the digests will differ.
+			return
+		}
+	}
+	if waitTime := s.getElapsed() - w.time; !rpc.IsTransient(err) || waitTime > rpc.RetryTimeout {
+		s.fail(fmt.Errorf("write of key %q has no outcome after %s: %w", w.key, waitTime, err))
+	} else if s.ctx.Err() == nil {
+		w.isRetry = true
+		// The delay grows with the age of the write, so that retries do not prolong an overload.
+		time.AfterFunc(min(max(rpc.RetryDelay, waitTime/8), time.Second), w.send)
+	}
+}
+
+func (w *write) applyResponse(response *pb.TxnResponse) error {
+	revision, err := w.getAppliedRevision(response)
+	if err != nil {
+		return err
+	}
+	if revision <= w.revisionBefore {
+		return result.NewWrongAnswer("write of key %q got revision %d after revision %d was acknowledged", w.key, revision, w.revisionBefore)
+	}
+	if w.body == nil {
+		// After a retry, revision may be later than the delete's, which no stream would then reach.
+		w.session.recordApplied(w.key, getDeleteDigest(w.key, w.object.hash), revision, response.Succeeded)
+		w.object.objectVersion = objectVersion{}
+		return nil
+	}
+	w.object.objectVersion = w.object.getSuccessor(revision, w.checksum, w.lease)
+	digest := result.Digest{EventCount: 1, Content: w.object.hash}
+	if w.isExpired {
+		digest.Add(getDeleteDigest(w.key, w.object.hash))
+	}
+	w.session.recordApplied(w.key, digest, revision, true)
+	return nil
+}
+
+// getAppliedRevision verifies response and returns the revision of the write. For a delete that an
+// earlier attempt applied, it returns an upper bound.
+func (w *write) getAppliedRevision(response *pb.TxnResponse) (int64, error) {
+	operation := getOnlyResponse(response)
+	if response.Succeeded {
+		if w.body == nil && operation.GetResponseDeleteRange().GetDeleted() != 1 || w.body != nil && operation.GetResponsePut() == nil {
+			return 0, result.NewWrongAnswer("Txn on key %q succeeded with the responses %q", w.key, response.Responses)
+		}
+		return response.Header.GetRevision(), nil
+	}
+	actual, err := parseVersion(w.key, operation.GetResponseRange().GetKvs())
+	switch {
+	case err != nil:
+		return 0, err
+	case w.isRetry && w.body == nil && actual.version == 0:
+		return response.Header.GetRevision(), nil
+	case w.isRetry && w.body != nil && actual == w.object.getSuccessor(actual.modRevision, w.checksum, w.lease):
+		return actual.modRevision, nil
+	}
+	return 0, result.NewWrongAnswer("Txn on key %q failed: the key is %+v, but %+v was acknowledged", w.key, actual, w.object.objectVersion)
+}
+
+// startRead reads an acquired object and releases it. With useConflict, it does so through a
+// compare-and-swap with a stale revision, which must fail.
+func (s *Session) startRead(at schedule, object *object, key []byte, useConflict bool) {
+	method, request := pb.KV_Range_FullMethodName, proto.Message(&pb.RangeRequest{Key: key, Limit: 1})
+	if useConflict {
+		method, request = pb.KV_Txn_FullMethodName, newCompareAndSwap(key, object.modRevision-1, newDeleteOperation(key, nil))
+	}
+	handleEnd := func(endpoint string, encoded []byte, err error) {
+		if err != nil {
+			s.recorder.recordError(at, endpoint, err)
+		} else if err := verifyRead(encoded, object.objectVersion, key, useConflict); err != nil {
+			s.fail(fmt.Errorf("read from %s: %w", endpoint, err))
+		} else {
+			at.step.Read.Record(s.getElapsed()-at.time, 1)
+		}
+		object.release()
+		s.inFlightCount.Add(-1)
+	}
+	s.inFlightCount.Add(1)
+	if err := s.writers.StartCall(method, request, handleEnd); err != nil {
+		handleEnd("", nil, err)
+	}
+}
+
+func verifyRead(encoded []byte, expected objectVersion, key []byte, isTxn bool) (err error) {
+	response := new(pb.RangeResponse)
+	if isTxn {
+		var txn pb.TxnResponse
+		err = proto.Unmarshal(encoded, &txn)
+		response = getOnlyResponse(&txn).GetResponseRange()
+	} else {
+		err = proto.Unmarshal(encoded, response)
+	}
+	if err != nil {
+		return err
+	}
+	actual, err := parseVersion(key, response.GetKvs())
+	if err == nil && (actual != expected || response.GetCount() != 1) {
+		return result.NewWrongAnswer("key %q is %+v with count %d, but %+v was acknowledged", key, actual, response.GetCount(), expected)
+	}
+	return err
+}

@@ -1,0 +1,145 @@
+package result
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// ErrWrongAnswer marks a wrong, missing, repeated or reordered answer of the server.
+var ErrWrongAnswer = errors.New("wrong answer")
+
+// NewWrongAnswer returns an error that wraps ErrWrongAnswer.
+func NewWrongAnswer(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", ErrWrongAnswer, fmt.Sprintf(format, arguments...))
+}
+
+// Merger adds up the shares of one run, one at a time. The zero value is ready for use.
+type Merger struct {
+	total   *Share
+	indexes map[int]bool
+}
+
+// Add adds share and takes ownership of it.
+func (m *Merger) Add(share *Share) error {
+	share.Settings.StartTime = share.Settings.StartTime.UTC()
+	if !share.isWellFormed() {
+		return fmt.Errorf("share %d is malformed", share.Index)
+	}
+	if m.total == nil {
+		m.total, m.indexes = share, map[int]bool{share.Index: true}
+		return nil
+	}
+	total := m.total
+	hasSameSteps := slices.EqualFunc(total.Steps, share.Steps, func(a, b *StepRecord) bool {
+		return a.Rate == b.Rate && a.StartSecond == b.StartSecond && a.EndSecond == b.EndSecond
+	})
+	switch {
+	case share.Settings != total.Settings:
+		return fmt.Errorf("share %d has settings %+v, expected %+v", share.Index, share.Settings, total.Settings)
+	case !hasSameSteps || len(share.Timeline) != len(total.Timeline):
+		return fmt.Errorf("share %d has other rates or durations than share %d", share.Index, total.Index)
+	case m.indexes[share.Index]:
+		return fmt.Errorf("share %d is given twice", share.Index)
+	case share.StartRevision != total.StartRevision:
+		return NewWrongAnswer("share %d started at revision %d, share %d at %d", share.Index, share.StartRevision, total.Index, total.StartRevision)
+	}
+	m.indexes[share.Index] = true
+	total.add(share)
+	return nil
+}
+
+func (s *Share) isWellFormed() bool {
+	return s.Index >= 0 && s.Index < s.Settings.ShareCount && len(s.Written) == s.Settings.ResourceCount &&
+		!slices.Contains(s.Timeline, nil) &&
+		!slices.ContainsFunc(s.Streams, func(stream StreamRecord) bool { return stream.Resource >= len(s.Written) }) &&
+		!slices.ContainsFunc(s.Steps, func(step *StepRecord) bool {
+			return step == nil || step.StartSecond < 0 || step.EndSecond <= step.StartSecond || step.EndSecond > len(s.Timeline)
+		})
+}
+
+func (s *Share) add(other *Share) {
+	for resource, digest := range other.Written {
+		s.Written[resource].Add(digest)
+	}
+	s.Streams = append(s.Streams, other.Streams...)
+	s.InitialState.Add(other.InitialState)
+	s.ListedStates = append(s.ListedStates, other.ListedStates...)
+	s.ReconnectCount += other.ReconnectCount
+	for index, step := range s.Steps {
+		step.Lag.Add(&other.Steps[index].Lag)
+		step.Read.Add(&other.Steps[index].Read)
+		step.Errors = addCounts(step.Errors, other.Steps[index].Errors)
+	}
+	for index, second := range s.Timeline {
+		addend := other.Timeline[index]
+		second.Write.Add(&addend.Write)
+		second.Delivery.Add(&addend.Delivery)
+		second.ErrorCount += addend.ErrorCount
+		second.GeneratorCPUMillis += addend.GeneratorCPUMillis
+		// The cluster was stalled only while every share was, so this is an upper bound.
+		second.StallMillis = min(second.StallMillis, addend.StallMillis)
+	}
+}
+
+func addCounts(first, second map[string]uint64) map[string]uint64 {
+	sum := map[string]uint64{}
+	maps.Copy(sum, first)
+	for name, count := range second {
+		sum[name] += count
+	}
+	return sum
+}
+
+// Finish verifies the shares against each other and summarizes them.
+func (m *Merger) Finish() (*Result, error) {
+	if m.total == nil {
+		return nil, errors.New("no share is given")
+	}
+	for index := range m.total.Settings.ShareCount {
+		if !m.indexes[index] {
+			return nil, fmt.Errorf("share %d of %d is missing", index, m.total.Settings.ShareCount)
+		}
+	}
+	if err := m.total.verifyStreams(); err != nil {
+		return nil, err
+	}
+	for _, state := range m.total.ListedStates {
+		if state != m.total.InitialState {
+			return nil, NewWrongAnswer("a list implies the initial state %+v, expected %+v", state, m.total.InitialState)
+		}
+	}
+	return summarizeRun(m.total), nil
+}
+
+func (s *Share) verifyStreams() error {
+	if len(s.Streams) != s.Settings.StreamCount {
+		return fmt.Errorf("the shares have %d streams, expected %d", len(s.Streams), s.Settings.StreamCount)
+	}
+	var allWritten Digest
+	for _, digest := range s.Written {
+		allWritten.Add(digest)
+	}
+	firstStreams := map[int]StreamRecord{}
+	for _, stream := range s.Streams {
+		expected := allWritten
+		if stream.Resource >= 0 {
+			expected = s.Written[stream.Resource]
+		}
+		if _, exists := firstStreams[stream.Resource]; !exists {
+			firstStreams[stream.Resource] = stream
+		}
+		switch actual, first := stream.Digest, firstStreams[stream.Resource]; {
+		case actual.EventCount != expected.EventCount:
+			return NewWrongAnswer("stream %d received %d events, expected %d", stream.Index, actual.EventCount, expected.EventCount)
+		case actual.Content != expected.Content:
+			return NewWrongAnswer("the events of stream %d differ from the acknowledged writes", stream.Index)
+		case stream.HasPrevious && actual.Deleted != expected.Deleted:
+			return NewWrongAnswer("stream %d received a delete with a wrong prev_kv", stream.Index)
+		case actual.Revisions != first.Digest.Revisions:
+			return NewWrongAnswer("streams %d and %d received a delete at different revisions", stream.Index, first.Index)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package result
+
+import (
+	"fmt"
+	"os"
+)
+
+const (
+	// CapacityLimitMillis is the highest delivery p99 at which a rate counts as held.
+	CapacityLimitMillis = 50
+	// LoadStepName names the steps that count toward capacity: no warm-up, no scenario.
+	LoadStepName = "load"
+)
+
+// Result summarizes a verified run.
+type Result struct {
+	Version  int      `json:"version"`
+	Label    string   `json:"label"`
+	Settings Settings `json:"settings"`
+	// Capacity is the highest rate of a load step that was held, or 0.
+	Capacity           int      `json:"capacity"`
+	VerifiedEventCount uint64   `json:"verified_event_count"`
+	VerifiedListCount  int      `json:"verified_list_count"`
+	ReconnectCount     int64    `json:"watch_reconnect_count"`
+	Steps              []Step   `json:"steps"`
+	Timeline           []Second `json:"timeline"`
+}
+
+// Step summarizes a period with one target rate.
+type Step struct {
+	Name                         string             `json:"name"`
+	Rate                         int                `json:"rate"`
+	StartSecond                  int                `json:"start_second"`
+	DurationSeconds              int                `json:"duration_seconds"`
+	Write                        Latency            `json:"write"`
+	Delivery                     Latency            `json:"delivery"`
+	Read                         Latency            `json:"read,omitzero"`
+	WorstSecondWriteP99Millis    float64            `json:"worst_second_write_p99_ms"`
+	WorstSecondDeliveryP99Millis float64            `json:"worst_second_delivery_p99_ms"`
+	LongestStallMillis           int64              `json:"longest_stall_ms"`
+	ErrorCount                   uint64             `json:"error_count"`
+	Errors                       map[string]uint64  `json:"errors,omitempty"`
+	GeneratorLag                 Latency            `json:"generator_lag"`
+	GeneratorCPUMicrosPerWrite   float64            `json:"generator_cpu_us_per_write"`
+	Nodes                        []NodeUsage        `json:"nodes,omitempty"`
+	Measurements                 map[string]float64 `json:"measurements,omitempty"`
+}
+
+// IsHeld reports whether the step meets the definition of capacity.
+func (s *Step) IsHeld() bool {
+	return s.ErrorCount == 0 && s.Delivery.Count > 0 && s.Delivery.P99Millis <= CapacityLimitMillis
+}
+
+// NodeUsage is one server's resource use during a step.
+type NodeUsage struct {
+	CPUMicrosPerWrite    float64 `json:"cpu_us_per_write"`
+	WrittenBytesPerWrite float64 `json:"written_bytes_per_write"`
+	MaxAnonymousBytes    int64   `json:"max_anonymous_bytes"`
+	FinalDiskBytes       int64   `json:"final_disk_bytes"`
+}
+
+// Second summarizes the operations that were scheduled in one second.
+type Second struct {
+	Write      Latency      `json:"write"`
+	Delivery   Latency      `json:"delivery"`
+	ErrorCount uint64       `json:"error_count,omitempty"`
+	Nodes      []NodeSample `json:"nodes,omitempty"`
+}
+
+// ReadResult reads a Result from a JSON file.
+func ReadResult(path string) (*Result, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	result := new(Result)
+	if err := decodeVersioned(data, result, &result.Version); err != nil {
+		return nil, fmt.Errorf("read result file %s: %w", path, err)
+	}
+	return result, nil
+}
+
+func summarizeRun(total *Share) *Result {
+	result := &Result{
+		Version: FormatVersion, Settings: total.Settings,
+		VerifiedListCount: len(total.ListedStates), ReconnectCount: total.ReconnectCount,
+	}
+	for _, stream := range total.Streams {
+		result.VerifiedEventCount += stream.Digest.EventCount
+	}
+	for _, record := range total.Steps {
+		step := SummarizeStep(record, total.Timeline[record.StartSecond:record.EndSecond])
+		if step.Name == LoadStepName && step.IsHeld() {
+			result.Capacity = max(result.Capacity, step.Rate)
+		}
+		result.Steps = append(result.Steps, step)
+	}
+	for _, record := range total.Timeline {
+		result.Timeline = append(result.Timeline, Second{record.Write.Summarize(), record.Delivery.Summarize(), record.ErrorCount, record.Nodes})
+	}
+	return result
+}
+
+// SummarizeStep summarizes a step from the records of its seconds.
+func SummarizeStep(record *StepRecord, seconds []*SecondRecord) Step {
+	step := Step{
+		Name: record.Name, Rate: record.Rate, StartSecond: record.StartSecond, DurationSeconds: len(seconds),
+		Read: record.Read.Summarize(), GeneratorLag: record.Lag.Summarize(),
+		Errors: addCounts(record.Errors, nil), Measurements: record.Measurements,
+	}
+	var write, delivery Histogram
+	for _, second := range seconds {
+		write.Add(&second.Write)
+		delivery.Add(&second.Delivery)
+		step.WorstSecondWriteP99Millis = max(step.WorstSecondWriteP99Millis, second.Write.Summarize().P99Millis)
+		step.WorstSecondDeliveryP99Millis = max(step.WorstSecondDeliveryP99Millis, second.Delivery.Summarize().P99Millis)
+		step.LongestStallMillis = max(step.LongestStallMillis, second.StallMillis)
+		step.ErrorCount += second.ErrorCount
+	}
+	step.Write, step.Delivery = write.Summarize(), delivery.Summarize()
+	writeCount := float64(max(step.Write.Count, 1))
+	for _, second := range seconds {
+		step.GeneratorCPUMicrosPerWrite += float64(second.GeneratorCPUMillis*microsPerMilli) / writeCount
+		for index, sample := range second.Nodes {
+			if index == len(step.Nodes) {
+				step.Nodes = append(step.Nodes, NodeUsage{})
+			}
+			node := &step.Nodes[index]
+			node.CPUMicrosPerWrite += float64(sample.CPUMillis*microsPerMilli) / writeCount
+			node.WrittenBytesPerWrite += float64(sample.WrittenBytes) / writeCount
+			node.MaxAnonymousBytes = max(node.MaxAnonymousBytes, sample.AnonymousBytes)
+			node.FinalDiskBytes = sample.DiskBytes
+		}
+	}
+	return step
+}

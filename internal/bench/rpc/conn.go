@@ -1,0 +1,322 @@
+package rpc
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	messagePrefixBytes = 5
+	maxFrameBytes      = 16 << 10
+	initialWindowBytes = 65535
+	connWindowBytes    = 1 << 30
+	dialTimeout        = 5 * time.Second
+	keepaliveInterval  = 10 * time.Second // etcd's servers reject pings more frequent than 5 s.
+)
+
+// ErrNotSent reports that no connection could take a call, so the server never saw it.
+var ErrNotSent = status.Error(codes.Unavailable, "no connection is ready")
+
+// Options configure a connection.
+type Options struct {
+	TLS         *tls.Config   // nil selects plaintext.
+	Timeout     time.Duration // Of a unary call; default 15 s.
+	WindowBytes int           // Receive window of a stream; default 4 MiB.
+}
+
+// Conn is one HTTP/2 connection to a gRPC server.
+type Conn struct {
+	endpoint  string
+	options   Options
+	transport net.Conn
+	framer    *http2.Framer
+	hasInput  atomic.Bool   // A frame arrived since the last keepalive check.
+	closed    chan struct{} // Closed when the reader goroutine has failed all calls.
+	draining  chan struct{} // Closed when the connection takes no new call.
+
+	mutex            sync.Mutex // Guards the fields below and the write side of framer.
+	output           bytes.Buffer
+	headerBlock      bytes.Buffer
+	headerEncoder    *hpack.Encoder
+	scratch          []byte
+	streams          map[uint32]*Stream
+	blockedStreams   []*Stream // Streams with unsent bytes, oldest first.
+	nextStreamID     uint32
+	maxStreamCount   uint32
+	sendWindow       int
+	streamSendWindow int
+	isDraining       bool
+}
+
+// Stream is one call.
+type Stream struct {
+	conn          *Conn
+	id            uint32
+	deadline      time.Time            // Unary calls only.
+	handleMessage func(message []byte) // nil for a unary call.
+	handleEnd     func(response []byte, err error)
+
+	sendWindow int    // Guarded by conn.mutex.
+	unsent     []byte // Guarded by conn.mutex.
+
+	input               []byte // Owned by the reader goroutine.
+	unacknowledgedBytes int    // Owned by the reader goroutine.
+}
+
+// Dial connects to endpoint, a URL or host:port, and waits for the server's SETTINGS frame.
+func Dial(ctx context.Context, endpoint string, options Options) (*Conn, error) {
+	options.Timeout = cmp.Or(options.Timeout, 15*time.Second)
+	options.WindowBytes = cmp.Or(options.WindowBytes, 4<<20)
+	transport, err := dialTransport(ctx, endpoint, options.TLS)
+	if err != nil {
+		return nil, fmt.Errorf("connect to %s: %w", endpoint, err)
+	}
+	c := &Conn{
+		endpoint: endpoint, options: options, transport: transport,
+		closed: make(chan struct{}), draining: make(chan struct{}),
+		streams: map[uint32]*Stream{}, nextStreamID: 1, maxStreamCount: math.MaxUint32,
+		sendWindow: initialWindowBytes, streamSendWindow: initialWindowBytes,
+	}
+	c.headerEncoder = hpack.NewEncoder(&c.headerBlock)
+	c.framer = http2.NewFramer(&c.output, bufio.NewReaderSize(transport, 128<<10))
+	c.framer.SetReuseFrames()
+	c.framer.SetMaxReadFrameSize(maxFrameBytes)
+
+	// Framer writes go to c.output and cannot fail.
+	c.output.WriteString(http2.ClientPreface)
+	_ = c.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: uint32(options.WindowBytes)})
+	_ = c.framer.WriteWindowUpdate(0, connWindowBytes-initialWindowBytes)
+	_ = transport.SetReadDeadline(time.Now().Add(dialTimeout))
+	c.flush()
+	reader := newFrameReader(c)
+	if err := reader.readFrame(); err != nil {
+		c.Close()
+		return nil, fmt.Errorf("connect to %s: read the HTTP/2 preface (check the TLS flags): %w", endpoint, err)
+	}
+	_ = transport.SetReadDeadline(time.Time{})
+	go reader.run()
+	go c.enforceTimeouts()
+	return c, nil
+}
+
+// GetAddress returns the host:port of an endpoint.
+func GetAddress(endpoint string) string {
+	return strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(endpoint, "http://"), "https://"), "/")
+}
+
+func dialTransport(ctx context.Context, endpoint string, config *tls.Config) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", GetAddress(endpoint))
+	if err != nil {
+		return nil, err
+	}
+	raw, err := conn.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	transport := &socket{Conn: conn, raw: raw}
+	if config == nil {
+		return transport, nil
+	}
+	config = config.Clone()
+	config.NextProtos = []string{http2.NextProtoTLS}
+	config.ServerName, _, _ = net.SplitHostPort(GetAddress(endpoint))
+	client := tls.Client(transport, config)
+	if err := client.HandshakeContext(ctx); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return client, nil
+}
+
+// Close closes the connection. Open calls end with an Unavailable error.
+func (c *Conn) Close() { _ = c.transport.Close() }
+
+// StartCall sends a unary request. Unless it returns an error, handleEnd is called exactly once.
+func (c *Conn) StartCall(method string, request proto.Message, handleEnd func(response []byte, err error)) error {
+	return c.startStream(&Stream{deadline: time.Now().Add(c.options.Timeout), handleEnd: handleEnd}, method, request)
+}
+
+// OpenStream starts a bidirectional call that requires a leader, and sends its first request.
+// Unless it returns an error, handleEnd is called exactly once, after the last handleMessage.
+func (c *Conn) OpenStream(method string, request proto.Message, handleMessage func([]byte), handleEnd func(error)) (*Stream, error) {
+	stream := &Stream{handleMessage: handleMessage, handleEnd: func(_ []byte, err error) { handleEnd(err) }}
+	return stream, c.startStream(stream, method, request)
+}
+
+// Send sends a further request. It does nothing if the stream has ended.
+func (s *Stream) Send(request proto.Message) {
+	c := s.conn
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.streams[s.id] == s && c.encodeMessage(request) == nil {
+		c.sendMessage(s)
+	}
+}
+
+func (c *Conn) startStream(stream *Stream, method string, request proto.Message) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isDraining || uint32(len(c.streams)) >= c.maxStreamCount {
+		return ErrNotSent
+	}
+	if err := c.encodeMessage(request); err != nil {
+		return err
+	}
+	stream.conn, stream.id, stream.sendWindow = c, c.nextStreamID, c.streamSendWindow
+	c.streams[stream.id] = stream
+	if c.nextStreamID += 2; c.nextStreamID >= math.MaxInt32 {
+		c.startDraining()
+	}
+	scheme := "http"
+	if c.options.TLS != nil {
+		scheme = "https"
+	}
+	c.headerBlock.Reset()
+	for _, field := range [...][2]string{
+		{":method", "POST"},
+		{":scheme", scheme},
+		{":path", method},
+		{":authority", GetAddress(c.endpoint)},
+		{"content-type", "application/grpc"},
+		{"te", "trailers"},
+	} {
+		_ = c.headerEncoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
+	}
+	if !stream.isUnary() {
+		_ = c.headerEncoder.WriteField(hpack.HeaderField{Name: "hasleader", Value: "true"})
+	}
+	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: stream.id, BlockFragment: c.headerBlock.Bytes(), EndHeaders: true})
+	c.sendMessage(stream)
+	return nil
+}
+
+func (s *Stream) isUnary() bool { return s.handleMessage == nil }
+
+// encodeMessage leaves the length-prefixed message in c.scratch. The caller holds c.mutex.
+func (c *Conn) encodeMessage(message proto.Message) (err error) {
+	c.scratch, err = proto.MarshalOptions{}.MarshalAppend(append(c.scratch[:0], 0, 0, 0, 0, 0), message)
+	if err != nil {
+		return fmt.Errorf("encode request: %w", err)
+	}
+	binary.BigEndian.PutUint32(c.scratch[1:], uint32(len(c.scratch)-messagePrefixBytes))
+	return nil
+}
+
+// sendMessage sends c.scratch, and queues what flow control holds back. The caller holds c.mutex.
+func (c *Conn) sendMessage(stream *Stream) {
+	if len(stream.unsent) > 0 {
+		stream.unsent = append(stream.unsent, c.scratch...)
+	} else if rest := c.writeData(stream, c.scratch); len(rest) > 0 {
+		stream.unsent = bytes.Clone(rest)
+		c.blockedStreams = append(c.blockedStreams, stream)
+	}
+	c.flush()
+}
+
+// writeData frames as much of data as the send windows allow and returns the rest.
+func (c *Conn) writeData(stream *Stream, data []byte) []byte {
+	for {
+		byteCount := min(len(data), maxFrameBytes, c.sendWindow, stream.sendWindow)
+		if byteCount <= 0 {
+			return data
+		}
+		_ = c.framer.WriteData(stream.id, stream.isUnary() && byteCount == len(data), data[:byteCount])
+		c.sendWindow -= byteCount
+		stream.sendWindow -= byteCount
+		data = data[byteCount:]
+	}
+}
+
+// flush writes the buffered frames with one system call. The caller holds c.mutex.
+func (c *Conn) flush() {
+	if _, err := c.output.WriteTo(c.transport); err != nil {
+		c.output.Reset()
+		c.Close()
+	}
+}
+
+// startDraining refuses new calls. The caller holds c.mutex.
+func (c *Conn) startDraining() {
+	if !c.isDraining {
+		c.isDraining = true
+		close(c.draining)
+	}
+}
+
+// removeStream reports whether it removed the stream, in which case the caller must call handleEnd.
+// The caller holds c.mutex.
+func (c *Conn) removeStream(stream *Stream) bool {
+	isOpen := c.streams[stream.id] == stream
+	delete(c.streams, stream.id)
+	stream.unsent = nil
+	if c.isDraining && len(c.streams) == 0 {
+		c.Close()
+	}
+	return isOpen
+}
+
+// failStreams cancels the calls that match and ends them with err.
+func (c *Conn) failStreams(err error, matches func(*Stream) bool) {
+	var failedStreams []*Stream
+	c.mutex.Lock()
+	for _, stream := range c.streams {
+		if matches(stream) {
+			_ = c.framer.WriteRSTStream(stream.id, http2.ErrCodeCancel)
+			c.removeStream(stream)
+			failedStreams = append(failedStreams, stream)
+		}
+	}
+	c.flush()
+	c.mutex.Unlock()
+	for _, stream := range failedStreams {
+		stream.handleEnd(nil, err)
+	}
+}
+
+// enforceTimeouts fails overdue calls, and closes a connection whose peer ignores a ping. One
+// ticker per connection is cheaper than one timer per call.
+func (c *Conn) enforceTimeouts() {
+	ticker := time.NewTicker(min(time.Second, c.options.Timeout/4))
+	defer ticker.Stop()
+	timeoutError := status.Errorf(codes.DeadlineExceeded, "no response within %s", c.options.Timeout)
+	idleSince, isPingSent := time.Now(), false
+	for {
+		select {
+		case <-c.closed:
+			return
+		case now := <-ticker.C:
+			c.mutex.Lock()
+			switch idleTime := now.Sub(idleSince); {
+			case c.hasInput.Swap(false) || len(c.streams) == 0 && !isPingSent:
+				idleSince, isPingSent = now, false
+			case idleTime > 3*keepaliveInterval:
+				c.Close()
+			case idleTime > keepaliveInterval && !isPingSent:
+				isPingSent = true
+				_ = c.framer.WritePing(false, [8]byte{})
+			}
+			c.mutex.Unlock()
+			c.failStreams(timeoutError, func(s *Stream) bool { return s.isUnary() && now.After(s.deadline) })
+		}
+	}
+}

@@ -1,0 +1,156 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	// RetryDelay is the pause before a failed connection or call is attempted again.
+	RetryDelay = 50 * time.Millisecond
+	// RetryTimeout is the longest outage that Pool.Call tolerates.
+	RetryTimeout = 2 * time.Minute
+)
+
+// Pool balances calls round-robin over the connections that are ready, as clientv3 does, and
+// redials lost connections in the background.
+type Pool struct {
+	conns     []atomic.Pointer[Conn]
+	nextIndex atomic.Uint64
+}
+
+// NewPool opens connCount connections; connection i goes to endpoints[firstIndex+i], modulo their
+// count. It fails only if none can be opened. The connections close when ctx ends.
+func NewPool(ctx context.Context, endpoints []string, firstIndex, connCount int, options Options) (*Pool, error) {
+	pool := &Pool{conns: make([]atomic.Pointer[Conn], connCount)}
+	dialErrors := make([]error, connCount)
+	var dialed sync.WaitGroup
+	for index := range connCount {
+		// With a connection per endpoint, each stays with its endpoint so that a restarted node
+		// gets its load back. With fewer, each must fail over.
+		candidates := []string{endpoints[(firstIndex+index)%len(endpoints)]}
+		for offset := 1; connCount < len(endpoints) && offset < len(endpoints); offset++ {
+			candidates = append(candidates, endpoints[(firstIndex+index+offset)%len(endpoints)])
+		}
+		dialed.Go(func() {
+			dialErrors[index] = connect(ctx, &pool.conns[index], candidates, options)
+			go maintainConn(ctx, &pool.conns[index], candidates, options)
+		})
+	}
+	dialed.Wait()
+	for _, err := range dialErrors {
+		if err == nil {
+			return pool, nil
+		}
+	}
+	return nil, dialErrors[0]
+}
+
+func connect(ctx context.Context, slot *atomic.Pointer[Conn], endpoints []string, options Options) (err error) {
+	for _, endpoint := range endpoints {
+		var conn *Conn
+		if conn, err = Dial(ctx, endpoint, options); err == nil {
+			stop := context.AfterFunc(ctx, conn.Close)
+			go func() { <-conn.closed; stop() }()
+			slot.Store(conn)
+			return nil
+		}
+	}
+	return err
+}
+
+func maintainConn(ctx context.Context, slot *atomic.Pointer[Conn], endpoints []string, options Options) {
+	for {
+		if conn := slot.Load(); conn != nil {
+			<-conn.draining
+			slot.Store(nil)
+		}
+		if Sleep(ctx, 4*RetryDelay) != nil {
+			return
+		}
+		_ = connect(ctx, slot, endpoints, options) // Callers see ErrNotSent until it succeeds.
+	}
+}
+
+// StartCall sends a unary request on the next ready connection. Unless it returns an error,
+// handleEnd is called exactly once.
+func (p *Pool) StartCall(method string, request proto.Message, handleEnd func(endpoint string, response []byte, err error)) error {
+	for range p.conns {
+		conn := p.conns[p.nextIndex.Add(1)%uint64(len(p.conns))].Load()
+		if conn == nil {
+			continue
+		}
+		err := conn.StartCall(method, request, func(response []byte, err error) { handleEnd(conn.endpoint, response, err) })
+		if !errors.Is(err, ErrNotSent) {
+			return err
+		}
+	}
+	return ErrNotSent
+}
+
+// CallRaw sends an idempotent request, repeats it after transient errors for up to RetryTimeout, and
+// returns the encoded response.
+func (p *Pool) CallRaw(ctx context.Context, method string, request proto.Message) ([]byte, error) {
+	type outcome struct {
+		response []byte
+		err      error
+	}
+	for deadline := time.Now().Add(RetryTimeout); ; {
+		outcomes := make(chan outcome, 1)
+		// A unary response has its own buffer, so it stays valid after the callback.
+		err := p.StartCall(method, request, func(_ string, response []byte, err error) { outcomes <- outcome{response, err} })
+		if err == nil {
+			select {
+			case <-ctx.Done():
+				return nil, context.Cause(ctx)
+			case result := <-outcomes:
+				if err = result.err; err == nil {
+					return result.response, nil
+				}
+			}
+		}
+		if !IsTransient(err) || time.Now().After(deadline) {
+			return nil, fmt.Errorf("call %s: %w", method, err)
+		}
+		if err := Sleep(ctx, RetryDelay); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// Call is CallRaw with a decoded response.
+func (p *Pool) Call(ctx context.Context, method string, request, response proto.Message) error {
+	encoded, err := p.CallRaw(ctx, method, request)
+	if err != nil {
+		return err
+	}
+	return proto.Unmarshal(encoded, response)
+}
+
+// IsTransient reports whether err results from a fault or an overload, so that a retry can succeed.
+func IsTransient(err error) bool {
+	switch status.Code(err) {
+	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled, codes.Unknown:
+		return true
+	default:
+		return errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || errors.Is(err, rpctypes.ErrGRPCNotSupportedForLearner)
+	}
+}
+
+// Sleep waits for duration. It returns the cause if ctx ends first.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return context.Cause(ctx)
+}

@@ -1,0 +1,207 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// frameReader holds the state of a connection's reader goroutine.
+type frameReader struct {
+	*Conn
+	headerDecoder       *hpack.Decoder
+	unacknowledgedBytes int
+
+	// Of the header block being read.
+	isTrailer     bool
+	statusCode    string
+	statusMessage string
+}
+
+func newFrameReader(conn *Conn) *frameReader {
+	r := &frameReader{Conn: conn}
+	r.headerDecoder = hpack.NewDecoder(4096, func(field hpack.HeaderField) {
+		switch field.Name {
+		case "grpc-status":
+			r.statusCode = field.Value
+		case "grpc-message":
+			r.statusMessage = field.Value
+		}
+	})
+	return r
+}
+
+func (r *frameReader) run() {
+	var err error
+	for err == nil {
+		err = r.readFrame()
+	}
+	r.Close()
+	r.mutex.Lock()
+	r.startDraining()
+	r.mutex.Unlock()
+	r.failStreams(status.Errorf(codes.Unavailable, "connection lost: %v", err), func(*Stream) bool { return true })
+	close(r.closed)
+}
+
+func (r *frameReader) readFrame() error {
+	frame, err := r.framer.ReadFrame()
+	if err != nil {
+		return err
+	}
+	r.hasInput.Store(true)
+	switch frame := frame.(type) {
+	case *http2.DataFrame:
+		r.handleData(frame)
+	case *http2.HeadersFrame:
+		r.isTrailer, r.statusCode, r.statusMessage = frame.StreamEnded(), "", ""
+		return r.handleHeaders(frame.StreamID, frame.HeaderBlockFragment(), frame.HeadersEnded())
+	case *http2.ContinuationFrame:
+		return r.handleHeaders(frame.StreamID, frame.HeaderBlockFragment(), frame.HeadersEnded())
+	case *http2.RSTStreamFrame:
+		r.endStream(frame.StreamID, status.Errorf(codes.Unavailable, "stream reset with %s", frame.ErrCode))
+	case *http2.GoAwayFrame:
+		r.mutex.Lock()
+		r.startDraining()
+		if len(r.streams) == 0 {
+			r.Close()
+		}
+		r.mutex.Unlock()
+		r.failStreams(ErrNotSent, func(s *Stream) bool { return s.id > frame.LastStreamID })
+	default:
+		r.handleControlFrame(frame)
+	}
+	return nil
+}
+
+func (r *frameReader) handleControlFrame(frame http2.Frame) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch frame := frame.(type) {
+	case *http2.PingFrame:
+		if !frame.IsAck() {
+			_ = r.framer.WritePing(true, frame.Data)
+		}
+	case *http2.WindowUpdateFrame:
+		if frame.StreamID == 0 {
+			r.sendWindow += int(frame.Increment)
+		} else if stream := r.streams[frame.StreamID]; stream != nil {
+			stream.sendWindow += int(frame.Increment)
+		}
+	case *http2.SettingsFrame:
+		if !frame.IsAck() {
+			r.applySettings(frame)
+		}
+	}
+	r.blockedStreams = slices.DeleteFunc(r.blockedStreams, func(stream *Stream) bool {
+		stream.unsent = r.writeData(stream, stream.unsent)
+		return len(stream.unsent) == 0
+	})
+	r.flush()
+}
+
+func (r *frameReader) applySettings(frame *http2.SettingsFrame) {
+	if value, isSet := frame.Value(http2.SettingInitialWindowSize); isSet {
+		for _, stream := range r.streams {
+			stream.sendWindow += int(value) - r.streamSendWindow
+		}
+		r.streamSendWindow = int(value)
+	}
+	if value, isSet := frame.Value(http2.SettingMaxConcurrentStreams); isSet {
+		r.maxStreamCount = value
+	}
+	if value, isSet := frame.Value(http2.SettingHeaderTableSize); isSet {
+		r.headerEncoder.SetMaxDynamicTableSize(value)
+	}
+	_ = r.framer.WriteSettingsAck()
+}
+
+func (r *frameReader) handleData(frame *http2.DataFrame) {
+	r.mutex.Lock()
+	stream := r.streams[frame.StreamID]
+	r.acknowledgeBytes(0, &r.unacknowledgedBytes, int(frame.Length), connWindowBytes)
+	if stream != nil {
+		r.acknowledgeBytes(stream.id, &stream.unacknowledgedBytes, int(frame.Length), r.options.WindowBytes)
+	}
+	r.flush()
+	r.mutex.Unlock()
+	if stream != nil {
+		stream.receiveData(frame.Data())
+	}
+}
+
+// acknowledgeBytes reopens a receive window once a quarter of it is used, as grpc-go does.
+func (r *frameReader) acknowledgeBytes(streamID uint32, unacknowledgedBytes *int, byteCount, windowBytes int) {
+	if *unacknowledgedBytes += byteCount; *unacknowledgedBytes >= windowBytes/4 {
+		_ = r.framer.WriteWindowUpdate(streamID, uint32(*unacknowledgedBytes))
+		*unacknowledgedBytes = 0
+	}
+}
+
+// getMessageEnd returns the offset after the first message, which may exceed len(data).
+func getMessageEnd(data []byte) int {
+	if len(data) < messagePrefixBytes {
+		return messagePrefixBytes
+	}
+	return messagePrefixBytes + int(binary.BigEndian.Uint32(data[1:]))
+}
+
+// receiveData delivers complete messages. Only a message that spans frames is copied.
+func (s *Stream) receiveData(data []byte) {
+	isBuffered := len(s.input) > 0 || s.isUnary()
+	if isBuffered {
+		s.input = append(s.input, data...)
+		data = s.input
+	}
+	for end := getMessageEnd(data); end <= len(data) && !s.isUnary(); end = getMessageEnd(data) {
+		s.handleMessage(data[messagePrefixBytes:end])
+		data = data[end:]
+	}
+	if !isBuffered || len(data) < len(s.input) {
+		s.input = append(s.input[:0], data...)
+	}
+	if missingBytes := getMessageEnd(s.input) - len(s.input); missingBytes > 0 {
+		s.input = slices.Grow(s.input, missingBytes)
+	}
+}
+
+func (r *frameReader) handleHeaders(streamID uint32, fragment []byte, isLastFragment bool) error {
+	if _, err := r.headerDecoder.Write(fragment); err != nil || !isLastFragment {
+		return err
+	}
+	if err := r.headerDecoder.Close(); err != nil || !r.isTrailer {
+		return err
+	}
+	code, err := strconv.ParseUint(r.statusCode, 10, 32)
+	if err != nil {
+		return fmt.Errorf("response has no valid grpc-status: %w", err)
+	}
+	if message, err := url.PathUnescape(r.statusMessage); err == nil {
+		r.statusMessage = message
+	}
+	r.endStream(streamID, status.Error(codes.Code(code), r.statusMessage))
+	return nil
+}
+
+func (r *frameReader) endStream(streamID uint32, err error) {
+	r.mutex.Lock()
+	stream := r.streams[streamID]
+	isOpen := stream != nil && r.removeStream(stream)
+	r.mutex.Unlock()
+	switch {
+	case !isOpen:
+	case err != nil || !stream.isUnary():
+		stream.handleEnd(nil, err)
+	case getMessageEnd(stream.input) != len(stream.input):
+		stream.handleEnd(nil, status.Errorf(codes.Internal, "%d response bytes are not one message", len(stream.input)))
+	default:
+		stream.handleEnd(stream.input[messagePrefixBytes:], nil)
+	}
+}

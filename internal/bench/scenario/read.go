@@ -1,0 +1,83 @@
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/bench/dataset"
+	"github.com/voskar-cloud/revstore/internal/bench/load"
+	"github.com/voskar-cloud/revstore/internal/bench/rpc"
+)
+
+func (r *runner) runCatchUp() error {
+	backlog := load.Step{Name: "backlog", Rate: cmp.Or(r.BacklogRate, r.Rates[0]), Duration: time.Second}
+	if backlog.Rate == 0 {
+		return errors.New("the backlog needs a positive rate")
+	}
+	backlog.Action = func(ctx context.Context, _ load.Measurements) (err error) {
+		// The baseline step writes the rest of the backlog.
+		for count := r.BacklogCount - int64(r.Duration.Seconds())*int64(r.Rates[0]); err == nil && r.session.CountRevisions() < count; {
+			err = rpc.Sleep(ctx, 100*time.Millisecond)
+		}
+		return err
+	}
+	if err := r.session.RunStep(backlog); err != nil {
+		return err
+	}
+	if _, err := r.session.Drain(); err != nil {
+		return err
+	}
+	// The stalled watchers precede the lagging ones, whose memory the servers may release only slowly.
+	return r.runAfterBaseline(1,
+		r.newCatchUpStep("catch-up", 1),
+		r.newStep("stalled", func(ctx context.Context, measurements load.Measurements) error {
+			measurements["watcher_count"] = float64(r.StalledCount)
+			return r.session.StartStalledWatchers(ctx, r.StalledCount)
+		}),
+		r.newCatchUpStep("lagging", r.LaggingCount))
+}
+
+func (r *runner) newCatchUpStep(name string, watcherCount int) load.Step {
+	return r.newActionStep(name, func(ctx context.Context, measurements load.Measurements) error {
+		ctx, cancel := context.WithTimeout(ctx, r.ActionTimeout)
+		defer cancel()
+		measurements["watcher_count"], measurements["revisions_behind"] = float64(watcherCount), float64(r.session.CountRevisions())
+		err := measureSeconds(measurements, "seconds_until_current", func() error { return r.session.CatchUp(ctx, watcherCount) })
+		if errors.Is(err, context.DeadlineExceeded) {
+			measurements["not_current_after_seconds"] = r.ActionTimeout.Seconds()
+			return nil
+		}
+		return err
+	})
+}
+
+// newActionStep returns a step that ends with its action, so that no quiet time dilutes its quantiles.
+func (r *runner) newActionStep(name string, action load.Action) load.Step {
+	return load.Step{Name: name, Rate: r.Rates[0], Duration: time.Second, Action: action}
+}
+
+func (r *runner) runList() error {
+	const pageSize = 500
+	pastPoint, err := r.session.GetListPoint()
+	if err != nil {
+		return err
+	}
+	newListStep := func(name string, getPoint func() (load.ListPoint, error)) load.Step {
+		return r.newActionStep(name, func(ctx context.Context, measurements load.Measurements) error {
+			point, err := getPoint()
+			if err != nil {
+				return err
+			}
+			return measureSeconds(measurements, "list_seconds", func() error {
+				keyCount, err := r.session.List(ctx, point, pageSize, dataset.AllResources)
+				measurements["key_count"] = float64(keyCount)
+				return err
+			})
+		})
+	}
+	return r.runAfterBaseline(r.RepeatCount,
+		newListStep("list-current", r.session.GetListPoint),
+		newListStep("list-past", func() (load.ListPoint, error) { return pastPoint, nil }))
+}

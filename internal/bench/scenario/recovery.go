@@ -1,0 +1,176 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/bench/load"
+	"github.com/voskar-cloud/revstore/internal/bench/result"
+	"github.com/voskar-cloud/revstore/internal/bench/rpc"
+	"github.com/voskar-cloud/revstore/internal/bench/target"
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+)
+
+const faultedNodeMeasurement = "faulted_node"
+
+// countSurvivorErrors adds, to each step with a faulted node, the number of errors on other nodes.
+func countSurvivorErrors(share *result.Share, cluster *target.Target) {
+	for _, step := range share.Steps {
+		index, hasFault := step.Measurements[faultedNodeMeasurement]
+		if !hasFault {
+			continue
+		}
+		errorCount := uint64(0)
+		for message, count := range step.Errors {
+			if !strings.HasPrefix(message, cluster.Endpoints[int(index)]+":") {
+				errorCount += count
+			}
+		}
+		step.Measurements["errors_on_surviving_nodes"] = float64(errorCount)
+	}
+}
+
+// outage is the fault of one member, which spans several steps.
+type outage struct {
+	*runner
+	member *localcluster.Member
+}
+
+// newFaultAction applies fault to the leader or to a follower.
+func (o *outage) newFaultAction(isLeader bool, fault func(*localcluster.Member) error) load.Action {
+	return func(ctx context.Context, measurements load.Measurements) (err error) {
+		voterCount := len(o.target.Endpoints)
+		if voterCount < 3 {
+			return fmt.Errorf("a cluster of %d nodes cannot lose one", voterCount)
+		}
+		if o.member, err = o.target.Cluster.FindLeader(ctx); err != nil {
+			return err
+		}
+		if !isLeader {
+			o.member = o.target.Cluster.GetMembers()[(o.member.Index+1)%voterCount]
+		}
+		measurements[faultedNodeMeasurement] = float64(o.member.Index)
+		// The writes that the fault interrupts must be this step's.
+		if err := rpc.Sleep(ctx, 250*time.Millisecond); err != nil {
+			return err
+		}
+		return fault(o.member)
+	}
+}
+
+// newReturnStep calls start and measures the time until the member answers a default read.
+func (o *outage) newReturnStep(name string, start func(context.Context) error) load.Step {
+	return o.newActionStep(name, func(ctx context.Context, measurements load.Measurements) error {
+		return measureSeconds(measurements, "seconds_until_default_read", func() error {
+			if err := start(ctx); err != nil {
+				return err
+			}
+			return o.target.WaitForDefaultRead(ctx, o.member)
+		})
+	})
+}
+
+func (o *outage) startMember(context.Context) error { return o.member.Start() }
+
+func (r *runner) runRestart() error {
+	o := &outage{runner: r}
+	return r.runAfterBaseline(r.RepeatCount,
+		r.newActionStep("kill", o.newFaultAction(false, (*localcluster.Member).Kill)),
+		o.newReturnStep("restart", o.startMember), r.newStep("after", nil))
+}
+
+func (r *runner) runReturnLate() error {
+	o := &outage{runner: r}
+	absent := r.newStep("absent", o.newFaultAction(false, (*localcluster.Member).Kill))
+	absent.Duration = r.Absence
+	return r.runAfterBaseline(1, absent, o.newReturnStep("return-late", o.startMember), r.newStep("after", nil))
+}
+
+func (r *runner) runReturnEmpty() error {
+	o := &outage{runner: r}
+	start, repeatCount := o.startMember, r.RepeatCount
+	if r.target.IsEtcd {
+		start, repeatCount = o.replaceMember, 1
+	}
+	wipe := r.newStep("wipe", o.newFaultAction(false, func(member *localcluster.Member) error {
+		return errors.Join(member.Kill(), os.RemoveAll(member.DataDirectory))
+	}))
+	return r.runAfterBaseline(repeatCount, wipe, o.newReturnStep("return-empty", start), r.newStep("after", nil))
+}
+
+// replaceMember is etcd's procedure for a lost disk: remove the member and add a new one.
+func (o *outage) replaceMember(ctx context.Context) error {
+	cluster := o.target.Cluster
+	connection, err := cluster.NewClient()
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	list, err := connection.MemberList(ctx)
+	if err != nil {
+		return err
+	}
+	for _, member := range list.Members {
+		if member.Name == o.member.Name {
+			if _, err := connection.MemberRemove(ctx, member.ID); err != nil {
+				return err
+			}
+		}
+	}
+	cluster.ForgetMember(o.member)
+	o.member, err = cluster.AddMember(ctx, false)
+	return err
+}
+
+func (r *runner) runFailover() error {
+	o := &outage{runner: r}
+	resumeMember := func(context.Context) error { return o.member.Resume() }
+	after := r.newStep("after", nil)
+	return r.runAfterBaseline(r.RepeatCount,
+		r.newStep("leader-killed", o.newFaultAction(true, (*localcluster.Member).Kill)), o.newReturnStep("restart", o.startMember), after,
+		r.newStep("leader-paused", o.newFaultAction(true, (*localcluster.Member).Pause)), o.newReturnStep("resume", resumeMember), after,
+		r.newStep("leader-stopped", o.newFaultAction(true, stopMember)), o.newReturnStep("restart", o.startMember), after)
+}
+
+// stopMember ignores the exit status, because etcd ends a graceful stop by raising SIGTERM again.
+func stopMember(member *localcluster.Member) error {
+	if err := member.Stop(); member.GetPID() != 0 {
+		return err
+	}
+	return nil
+}
+
+func (r *runner) runOverload() error {
+	capacity, err := r.searchCapacity()
+	if err != nil {
+		return err
+	}
+	if capacity == 0 {
+		return errors.New("no rate was held, so there is no capacity to exceed")
+	}
+	connection, err := target.NewClient(r.target.Endpoints, r.target.TLS)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	var firstTerm uint64
+	// countElections reports the terms since its first call.
+	countElections := func(ctx context.Context, measurements load.Measurements) error {
+		response, err := connection.Get(ctx, "health")
+		if err == nil && firstTerm == 0 {
+			firstTerm = response.Header.RaftTerm
+		} else if err == nil {
+			measurements["elections_since_baseline"] = float64(response.Header.RaftTerm - firstTerm)
+		}
+		return err
+	}
+	return r.runSteps(
+		load.Step{Name: "baseline", Rate: capacity / 2, Duration: r.Duration, Action: countElections},
+		load.Step{Name: "overload", Rate: 2 * capacity, Duration: r.Duration},
+		load.Step{Name: "recovery", Rate: capacity / 2, Duration: r.Duration},
+		load.Step{Name: "after", Rate: capacity / 2, Duration: r.Duration, Action: countElections})
+}

@@ -1,0 +1,180 @@
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/bench/load"
+	"github.com/voskar-cloud/revstore/internal/bench/result"
+	"github.com/voskar-cloud/revstore/internal/bench/target"
+)
+
+// Options are the parameters of the scripts. Each script reads only those that concern it.
+type Options struct {
+	Rates    []int // Scenarios use the first.
+	Duration time.Duration
+	Warmup   time.Duration
+
+	RepeatCount   int
+	ActionTimeout time.Duration // After it, a catch-up is reported as timed out.
+	BacklogCount  int64
+	BacklogRate   int // Default: the first rate.
+	LaggingCount  int
+	StalledCount  int
+	Absence       time.Duration
+}
+
+// Script is a sequence of steps.
+type Script struct {
+	Name        string
+	Description string
+	// NeedsLocalCluster says that the script stops processes.
+	NeedsLocalCluster bool
+	// KeepsHistory disables Compact, because the script reads revisions that etcd would discard.
+	KeepsHistory bool
+	run          func(*runner) error
+}
+
+// FixedRates runs one step per rate. Its schedule is the same in every share.
+var FixedRates = Script{run: (*runner).runFixedRates}
+
+// CapacitySearch finds the highest rate that is held, starting at the first rate.
+var CapacitySearch = Script{run: func(r *runner) error {
+	_, err := r.searchCapacity()
+	return err
+}}
+
+// Scenarios lists the named scripts.
+var Scenarios = []Script{
+	{Name: "catch-up", Description: "one watcher far behind, then many, then many that stop reading", KeepsHistory: true, run: (*runner).runCatchUp},
+	{Name: "return-late", Description: "a follower returns after a long absence", NeedsLocalCluster: true, run: (*runner).runReturnLate},
+	{Name: "return-empty", Description: "a follower returns without its data", NeedsLocalCluster: true, run: (*runner).runReturnEmpty},
+	{Name: "restart", Description: "a follower is killed and restarted", NeedsLocalCluster: true, run: (*runner).runRestart},
+	{Name: "failover", Description: "the leader is killed, paused and stopped gracefully", NeedsLocalCluster: true, run: (*runner).runFailover},
+	{Name: "list", Description: "paged lists of all objects, at a current and a past revision", KeepsHistory: true, run: (*runner).runList},
+	{Name: "history", Description: "history of a key, read at a time, and restore (revstore only)", run: (*runner).runHistory},
+	{Name: "overload", Description: "a capacity search, twice that rate, and the recovery", run: (*runner).runOverload},
+}
+
+type runner struct {
+	Options
+	session     *load.Session
+	target      *target.Target
+	logger      *slog.Logger
+	prefix      string
+	objectCount int
+}
+
+// Validate returns an error that names the first option that is invalid for the script.
+func (s Script) Validate(options Options, config *load.Config, isLocal bool) error {
+	switch {
+	case len(options.Rates) == 0:
+		return errors.New("no rate is given")
+	case s.NeedsLocalCluster && !isLocal:
+		return fmt.Errorf("scenario %s stops processes, so it needs --server", s.Name)
+	case options.Warmup < 0 || options.BacklogRate < 0 || options.LaggingCount < 0 || options.StalledCount < 0:
+		return errors.New("the warm-up, the backlog rate and the watcher counts must not be negative")
+	}
+	for _, rate := range options.Rates {
+		if err := (load.Step{Rate: rate, Duration: options.Duration}).Validate(); err != nil {
+			return err
+		}
+	}
+	return config.Validate()
+}
+
+// Run runs the script on one share and returns its unverified record.
+func (s Script) Run(ctx context.Context, cluster *target.Target, config load.Config, options Options) (*result.Share, error) {
+	config.Endpoints, config.WatchEndpoints, config.TLS = cluster.Endpoints, cluster.WatchEndpoints, cluster.TLS
+	config.SampleNodes = cluster.SampleNodes
+	if s.KeepsHistory {
+		config.CompactInterval = 0
+	}
+	session, err := load.Open(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	defer session.Close()
+	r := &runner{options, session, cluster, config.Logger, config.Prefix, config.ObjectCount}
+	if options.Warmup > 0 {
+		err = session.RunStep(load.Step{Name: "warm-up", Rate: options.Rates[0], Duration: options.Warmup})
+	}
+	if err == nil {
+		err = s.run(r)
+	}
+	if err != nil {
+		return nil, err
+	}
+	share, err := session.Finish()
+	if err == nil {
+		countSurvivorErrors(share, cluster)
+	}
+	return share, err
+}
+
+// newStep returns a step with the scenario's rate and duration.
+func (r *runner) newStep(name string, action load.Action) load.Step {
+	return load.Step{Name: name, Rate: r.Rates[0], Duration: r.Duration, Action: action}
+}
+
+func (r *runner) runSteps(steps ...load.Step) error {
+	for _, step := range steps {
+		if err := r.session.RunStep(step); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runAfterBaseline runs a step without an action, and then steps repeatCount times.
+func (r *runner) runAfterBaseline(repeatCount int, steps ...load.Step) error {
+	return r.runSteps(append([]load.Step{r.newStep("baseline", nil)}, slices.Repeat(steps, max(repeatCount, 1))...)...)
+}
+
+func (r *runner) runFixedRates() error {
+	var steps []load.Step
+	for _, rate := range r.Rates {
+		steps = append(steps, load.Step{Name: result.LoadStepName, Rate: rate, Duration: r.Duration})
+	}
+	return r.runSteps(steps...)
+}
+
+// searchCapacity doubles the rate until one is not held, and then bisects to within a tenth.
+func (r *runner) searchCapacity() (heldRate int, err error) {
+	const minRate = 50
+	for rate, failedRate := r.Rates[0], 0; rate >= minRate; {
+		if err := r.session.RunStep(load.Step{Name: result.LoadStepName, Rate: rate, Duration: r.Duration}); err != nil {
+			return 0, err
+		}
+		step, err := r.session.Drain()
+		if err != nil {
+			return 0, err
+		}
+		r.logger.Info("searching", "rate", rate, "delivery_p99_ms", step.Delivery.P99Millis, "errors", step.ErrorCount, "held", step.IsHeld())
+		if step.IsHeld() {
+			heldRate = rate
+		} else {
+			failedRate = rate
+		}
+		if failedRate > 0 && failedRate-heldRate <= failedRate/10 {
+			break
+		}
+		rate = (heldRate + cmp.Or(failedRate, 3*heldRate)) / 2
+	}
+	return heldRate, nil
+}
+
+// measureSeconds stores the duration of a successful call of operation under name.
+func measureSeconds(measurements load.Measurements, name string, operation func() error) error {
+	startTime := time.Now()
+	err := operation()
+	if err == nil {
+		measurements[name] = time.Since(startTime).Seconds()
+	}
+	return err
+}

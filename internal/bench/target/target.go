@@ -1,0 +1,187 @@
+package target
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/bench/rpc"
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+)
+
+const (
+	startTimeout = 2 * time.Minute
+	maxNodeCount = 64
+	// etcdQuotaFlag lifts etcd's default quota of 2 GiB, which is below the size of the data set.
+	etcdQuotaFlag = "--quota-backend-bytes=68719476736"
+)
+
+// Config selects running endpoints or a local cluster.
+type Config struct {
+	Endpoints      []string
+	WatchEndpoints []string
+	TLSFiles       transport.TLSInfo
+
+	// Local describes the cluster to start. Its Directory is the parent of a new directory.
+	Local        localcluster.Config
+	ReplicaCount int  // Non-voting members, which then serve all watches.
+	KeepsData    bool // Keep the new directory.
+	Logger       *slog.Logger
+}
+
+// Target is the cluster under test.
+type Target struct {
+	Endpoints      []string
+	WatchEndpoints []string
+	TLS            *tls.Config
+	Cluster        *localcluster.Cluster // nil for running endpoints.
+	IsEtcd         bool                  // Known only for a local cluster.
+
+	config    Config
+	directory string
+	counters  map[int]processCounters // By process id, at the previous sample.
+}
+
+// Open starts the local cluster, if one is configured. The caller must call Close.
+func Open(ctx context.Context, config Config) (*Target, error) {
+	t := &Target{config: config}
+	var err error
+	switch {
+	case (config.Local.Binary == "") == (len(config.Endpoints) == 0):
+		err = errors.New("give either --endpoints of a running cluster or a --server program to start")
+	case config.Local.Binary == "":
+		err = t.useEndpoints()
+	default:
+		err = t.startCluster(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, t.Close())
+	}
+	return t, nil
+}
+
+func (t *Target) useEndpoints() (err error) {
+	config := &t.config
+	if config.ReplicaCount > 0 || config.Local.TLS || len(config.Local.ExtraFlags) > 0 {
+		return errors.New("--replicas, --tls and --server-flag need --server")
+	}
+	usesTLS := config.TLSFiles.CertFile != "" || config.TLSFiles.TrustedCAFile != ""
+	normalize := func(endpoints []string) (normalized []string) {
+		for _, endpoint := range endpoints {
+			endpoint = strings.ToLower(strings.TrimSpace(endpoint))
+			usesTLS = usesTLS || strings.HasPrefix(endpoint, "https://")
+			if _, _, splitError := net.SplitHostPort(rpc.GetAddress(endpoint)); splitError != nil {
+				err = fmt.Errorf("endpoint %q is not host:port or an HTTP URL with a port", endpoint)
+			}
+			normalized = append(normalized, endpoint)
+		}
+		return normalized
+	}
+	t.Endpoints, t.WatchEndpoints = normalize(config.Endpoints), normalize(config.WatchEndpoints)
+	if err == nil && usesTLS {
+		t.TLS, err = config.TLSFiles.ClientConfig()
+	}
+	return err
+}
+
+func (t *Target) startCluster(ctx context.Context) (err error) {
+	local := t.config.Local
+	if local.MemberCount < 1 || t.config.ReplicaCount < 0 || local.MemberCount+t.config.ReplicaCount > maxNodeCount {
+		return fmt.Errorf("%d nodes and %d replicas: expected at least one node and at most %d in total", local.MemberCount, t.config.ReplicaCount, maxNodeCount)
+	}
+	if local.Binary, err = exec.LookPath(local.Binary); err != nil {
+		return err
+	}
+	if t.IsEtcd = strings.HasPrefix(filepath.Base(local.Binary), "etcd"); t.IsEtcd {
+		local.ExtraFlags = append([]string{etcdQuotaFlag}, local.ExtraFlags...)
+	}
+	if t.directory, err = os.MkdirTemp(local.Directory, "revbench-"); err != nil {
+		return err
+	}
+	local.Directory = t.directory
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if t.Cluster, err = localcluster.Start(ctx, local); err != nil {
+		return err
+	}
+	t.Endpoints, t.TLS = t.Cluster.GetEndpoints(), t.Cluster.ClientTLS
+	for range t.config.ReplicaCount {
+		member, err := t.Cluster.AddMember(ctx, true)
+		if err == nil {
+			err = t.WaitForDefaultRead(ctx, member)
+		}
+		if err != nil {
+			return fmt.Errorf("add replica: %w", err)
+		}
+		t.WatchEndpoints = append(t.WatchEndpoints, member.ClientURL)
+	}
+	for _, member := range t.Cluster.GetMembers() {
+		t.config.Logger.Info("started node", "pid", member.GetPID(), "endpoint", member.ClientURL, "metrics", member.MetricsURL, "log", member.LogPath)
+	}
+	return nil
+}
+
+// Close stops a local cluster and removes its directory. It reports members that exited by themselves.
+func (t *Target) Close() (err error) {
+	if t.Cluster != nil {
+		for _, member := range t.Cluster.GetMembers() {
+			if process := member.GetProcess(); process != nil && !process.IsRunning() {
+				err = errors.Join(err, process.DescribeExit())
+			}
+		}
+		err = errors.Join(err, t.Cluster.Close())
+	}
+	if t.directory != "" && !t.config.KeepsData {
+		err = errors.Join(err, os.RemoveAll(t.directory))
+	}
+	return err
+}
+
+// NewClient returns an ordinary client of endpoints. The caller must close it.
+func NewClient(endpoints []string, tlsConfig *tls.Config) (*client.Client, error) {
+	return client.New(clientv3.Config{
+		Endpoints: endpoints, TLS: tlsConfig, Logger: zap.NewNop(),
+		DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 10 * time.Second,
+	})
+}
+
+// WaitForDefaultRead returns when member answers a linearizable read, or has exited.
+func (t *Target) WaitForDefaultRead(ctx context.Context, member *localcluster.Member) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if process := member.GetProcess(); process != nil {
+		go func() {
+			select {
+			case <-process.Exited:
+				cancel(process.DescribeExit())
+			case <-ctx.Done():
+			}
+		}()
+	}
+	for {
+		pool, err := rpc.NewPool(ctx, []string{member.ClientURL}, 0, 1, rpc.Options{TLS: t.TLS})
+		if err == nil {
+			_, err = pool.CallRaw(ctx, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte("health")})
+		}
+		if err == nil || !rpc.IsTransient(err) {
+			return err
+		}
+		if err := rpc.Sleep(ctx, 10*time.Millisecond); err != nil {
+			return fmt.Errorf("wait for a default read on %s: %w", member.Name, err)
+		}
+	}
+}
