@@ -138,7 +138,7 @@ func (a *Agent) prepareNonce() error {
 	case a.config.IsJoining && len(a.otherPeers) == 0:
 		return errors.New("--initial-cluster-state is existing, but --initial-cluster lists no other member")
 	case !a.config.IsJoining && a.directory.record.Nonce == "":
-		if err := a.directory.Initialize(); err != nil {
+		if err := a.directory.writeNonce(""); err != nil {
 			return err
 		}
 	}
@@ -155,7 +155,11 @@ func (a *Agent) getNonce() string {
 
 func (a *Agent) publishTentativeID(id uint64) {
 	a.publishReport(report{
-		Nonce: a.getNonce(), Token: a.config.Token, InitialCluster: FormatPeers(a.config.Peers), TentativeID: id,
+		Nonce:          a.getNonce(),
+		Token:          a.config.Token,
+		InitialCluster: FormatPeers(a.config.Peers),
+		SeedDigest:     a.directory.record.SeedDigest,
+		TentativeID:    id,
 	})
 }
 
@@ -207,6 +211,8 @@ func (a *Agent) checkFounder(reply reply) error {
 		return fmt.Errorf("its --name is %q", reply.Name)
 	case reply.Token != a.config.Token:
 		return fmt.Errorf("its --initial-cluster-token is %q, expected %q", reply.Token, a.config.Token)
+	case reply.SeedDigest != a.directory.record.SeedDigest:
+		return errors.New("its initial data differs; restore or import the same file on every member")
 	case reply.InitialCluster != FormatPeers(a.config.Peers):
 		return fmt.Errorf("its --initial-cluster is %q, expected %q", reply.InitialCluster, FormatPeers(a.config.Peers))
 	}

@@ -156,7 +156,8 @@ func TestFounderStatusEndsWithFirstStart(t *testing.T) {
 
 func TestCopyFromFirstPhaseIsNotFounderOnceMemberHasRun(t *testing.T) {
 	members := newMembers(t, 2)
-	require.NoError(t, members[0].directory.Initialize())
+	_, err := members[0].establish(t, 0)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 	identityPath := filepath.Join(members[0].path, "identity")
 	firstPhaseContent, err := os.ReadFile(identityPath)
 	require.NoError(t, err)
@@ -195,12 +196,36 @@ func TestDifferentTokensFoundNothing(t *testing.T) {
 	var log bytes.Buffer
 	members[0].config.Token, members[0].config.Logger = "other", slog.New(slog.NewTextHandler(&log, nil))
 	require.NoError(t, members[0].restart())
-	require.NoError(t, members[1].directory.Initialize())
 	_, err := members[1].establish(t, 0)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	_, err = members[0].establish(t, 3*time.Second)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.Contains(t, log.String(), "its --initial-cluster-token is")
+}
+
+func TestOnlyEqualSeedsFoundCluster(t *testing.T) {
+	t.Parallel()
+	members := newMembers(t, 2)
+	seed := func(member *testMember, digest string) error {
+		return member.directory.Seed(func(path string) (string, error) { return digest, os.Mkdir(path, 0o700) })
+	}
+	require.NoError(t, seed(members[0], "backup"))
+	require.ErrorContains(t, seed(members[0], "backup"), "is not empty")
+	var group errgroup.Group
+	for _, member := range members {
+		group.Go(func() error {
+			if _, err := member.establish(t, time.Second); err == nil {
+				return fmt.Errorf("%s founded a cluster with unequal seeds", member.config.Self.Name)
+			}
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+
+	members[1].wipe(t)
+	require.NoError(t, seed(members[1], "backup"))
+	establishAll(t, members...)
+	require.DirExists(t, members[0].directory.ReplicaPath)
 }
 
 func TestUnlistedMemberIsRejected(t *testing.T) {

@@ -29,6 +29,8 @@ type record struct {
 	Version int `json:"version"`
 	// Nonce is empty only in memory, when the file is missing or damaged.
 	Nonce string `json:"nonce,omitempty"`
+	// SeedDigest identifies the initial state of a founder. It is empty for an empty store.
+	SeedDigest string `json:"seedDigest,omitempty"`
 	// Identity is nil until the second phase is complete.
 	Identity *Identity `json:"identity,omitempty"`
 	// ClaimantURLs are the peer URLs of another cluster's member that listed this member as its own.
@@ -65,13 +67,22 @@ func OpenDirectory(path string) (*Directory, error) {
 // Close releases the lock.
 func (d *Directory) Close() error { return d.lock.Close() }
 
-// Initialize stores the nonce with which an empty directory takes part in founding a cluster. State that is written
-// to ReplicaPath afterwards, such as a restored backup, becomes the new cluster's initial state.
-func (d *Directory) Initialize() error {
-	if d.record.Identity != nil || d.hasReplicaState() {
-		return fmt.Errorf("data directory %s already holds a member's data", d.path)
+// Seed makes an empty directory a founder of a cluster with an initial state, such as a restored backup. The function
+// writeState must durably write that state under replicaPath and return a digest of it. Only members with equal
+// digests found a cluster together. After a failure or a crash, the directory cannot found one.
+func (d *Directory) Seed(writeState func(replicaPath string) (digest string, err error)) error {
+	if d.record.Version != 0 || d.hasReplicaState() {
+		return fmt.Errorf("data directory %s is not empty", d.path)
 	}
-	return d.writeRecord(record{Nonce: rand.Text()})
+	digest, err := writeState(d.ReplicaPath)
+	if err != nil {
+		return errors.Join(err, d.removeReplicaState())
+	}
+	return d.writeNonce(digest)
+}
+
+func (d *Directory) writeNonce(seedDigest string) error {
+	return d.writeRecord(record{Nonce: rand.Text(), SeedDigest: seedDigest})
 }
 
 func (d *Directory) hasReplicaState() bool {

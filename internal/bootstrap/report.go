@@ -28,6 +28,7 @@ type report struct {
 	Nonce          string `json:"nonce,omitempty"`
 	Token          string `json:"token,omitempty"`
 	InitialCluster string `json:"initialCluster,omitempty"`
+	SeedDigest     string `json:"seedDigest,omitempty"`
 	TentativeID    uint64 `json:"tentativeID,omitempty,string"`
 
 	// Afterwards it reports these. Members is as of AppliedIndex.
