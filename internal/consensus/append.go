@@ -1,0 +1,174 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// appendQueue holds the work for the log. Only StepAppend writes the log.
+type appendQueue struct {
+	pending appendWork
+	// isBusy reports that StepAppend is writing, since busySince.
+	isBusy    bool
+	busySince time.Duration
+	// inProgress collects responses that need only the write in progress to finish.
+	inProgress []*raftpb.Message
+	// durableTerm and durableLast describe the synced log.
+	durableTerm uint64
+	durableLast logPosition
+	// lastAcknowledged is the last position acknowledged to a leader, at lastAcknowledgedTime.
+	lastAcknowledged     logPosition
+	lastAcknowledgedTime time.Duration
+}
+
+// appendWork is what one StepAppend call does, with a single sync.
+type appendWork struct {
+	writes    []logWrite
+	responses []*raftpb.Message
+	// truncateIndex is the argument of TruncatePrefix, or zero.
+	truncateIndex uint64
+	rotate        bool
+	markComplete  bool
+}
+
+type logWrite struct {
+	hardState *raftpb.HardState
+	entries   []*raftpb.Entry
+}
+
+func (w *appendWork) isEmpty() bool {
+	return len(w.writes) == 0 && w.truncateIndex == 0 && !w.rotate && !w.markComplete
+}
+
+func (q *appendQueue) isIdle() bool { return !q.isBusy && len(q.pending.writes) == 0 }
+
+// queueAppend handles a MsgStorageAppend. A change of only the commit index is not written; it reaches the log with
+// the next entries.
+func (n *Node) queueAppend(request *raftpb.Message, mustSync bool) {
+	queue := &n.appends
+	if mustSync {
+		queue.pending.writes = append(queue.pending.writes, logWrite{n.getHardState(), request.GetEntries()})
+		n.appendSignal.notify()
+	}
+	switch {
+	case len(queue.pending.writes) > 0:
+		queue.pending.responses = append(queue.pending.responses, request.GetResponses()...)
+	case queue.isBusy:
+		queue.inProgress = append(queue.inProgress, request.GetResponses()...)
+	default:
+		n.deliverResponses(request.GetResponses())
+	}
+}
+
+// StepAppend writes and syncs everything that is queued for the log, and reports whether there was any.
+func (n *Node) StepAppend() bool {
+	n.mutex.Lock()
+	work := n.appends.pending
+	if n.failure != nil || n.fetch.isInstalling || work.isEmpty() {
+		n.mutex.Unlock()
+		return false
+	}
+	n.appends.pending, n.appends.inProgress = appendWork{}, work.responses
+	n.appends.isBusy, n.appends.busySince = true, n.config.Clock.ReadMonotonic()
+	n.mutex.Unlock()
+
+	if err := n.writeLog(work); err != nil {
+		n.Stop(fmt.Errorf("write log: %w", err))
+		return false
+	}
+	return n.update(func() { n.finishAppend(work) })
+}
+
+func (n *Node) writeLog(work appendWork) error {
+	log := n.config.Log
+	for _, write := range work.writes {
+		if err := log.Append(write.hardState, write.entries); err != nil {
+			return err
+		}
+	}
+	if len(work.writes) > 0 {
+		if err := log.Sync(); err != nil {
+			return err
+		}
+	}
+	if work.markComplete {
+		if err := log.SetComplete(true); err != nil {
+			return err
+		}
+	}
+	if work.rotate {
+		if err := log.Rotate(); err != nil {
+			return err
+		}
+	}
+	if work.truncateIndex > 0 {
+		return log.TruncatePrefix(work.truncateIndex)
+	}
+	return nil
+}
+
+func (n *Node) finishAppend(work appendWork) {
+	queue := &n.appends
+	queue.isBusy = false
+	if len(work.writes) > 0 {
+		n.metrics.syncSeconds.Observe((n.now - queue.busySince).Seconds())
+	}
+	for _, write := range work.writes {
+		queue.durableTerm = write.hardState.GetTerm()
+		if len(write.entries) > 0 {
+			queue.durableLast = getPosition(write.entries[len(write.entries)-1])
+		}
+	}
+	// Raft itself delivers durable entries once they are committed.
+	n.applies.unstable = slices.DeleteFunc(n.applies.unstable, func(entry *raftpb.Entry) bool {
+		return entry.GetIndex() <= queue.durableLast.Index
+	})
+	if work.rotate {
+		n.checkpoints.finishRotation(queue.durableLast.Index)
+	}
+	responses := queue.inProgress
+	queue.inProgress = nil
+	if n.fetch.staged != nil {
+		n.applySignal.notify()
+		return
+	}
+	n.deliverResponses(responses)
+	n.checkCaughtUp()
+}
+
+// deliverResponses delivers messages that waited for the log to be durable.
+func (n *Node) deliverResponses(responses []*raftpb.Message) {
+	for index, response := range responses {
+		switch {
+		case response.GetTo() == n.id:
+			// The only error is a response from this member after its removal.
+			_ = n.raft.Step(response)
+		case !n.isRedundantAcknowledgement(response, responses[index+1:]):
+			n.sendRaft(response)
+		}
+	}
+}
+
+// isRedundantAcknowledgement reports whether response tells the leader nothing that a later or a just-sent
+// acknowledgement does not. Raft acknowledges every message, including those that only advance the commit index.
+func (n *Node) isRedundantAcknowledgement(response *raftpb.Message, later []*raftpb.Message) bool {
+	isAcknowledgement := func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgAppResp && !m.GetReject() }
+	if !isAcknowledgement(response) || response.GetIndex() == 0 {
+		return false
+	}
+	position := logPosition{Term: response.GetTerm(), Index: response.GetIndex()}
+	queue := &n.appends
+	if position == queue.lastAcknowledged && n.now-queue.lastAcknowledgedTime < TickInterval {
+		return true
+	}
+	if slices.ContainsFunc(later, func(m *raftpb.Message) bool {
+		return isAcknowledgement(m) && m.GetTerm() == position.Term && m.GetIndex() > position.Index
+	}) {
+		return true
+	}
+	queue.lastAcknowledged, queue.lastAcknowledgedTime = position, n.now
+	return false
+}

@@ -1,0 +1,151 @@
+package consensus
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// checkpointInterval bounds the log that a restart replays.
+	checkpointInterval     = 5 * time.Second
+	idleCheckpointInterval = time.Minute
+	// maxPinnedLogFactor is the multiple of Config.RetainedLogBytes up to which a leader keeps its log for a follower
+	// that is catching up, and pinTimeout the follower's silence after which it no longer does.
+	maxPinnedLogFactor = 16
+	pinTimeout         = 10 * time.Second
+)
+
+type checkpointState struct {
+	// durable is the position of the newest persisted checkpoint.
+	durable logPosition
+	// captured is the position of the newest checkpoint, captured at captureTime. persist is set until it is durable.
+	captured    logPosition
+	captureTime time.Duration
+	persist     func() error
+	// hasChanges reports that more than time has changed since captureTime.
+	hasChanges bool
+	// requestedIndex asks for a checkpoint as soon as that index is applied.
+	requestedIndex uint64
+	// eraseIndex asks for the log up to that index to be removed, whoever still needs it.
+	eraseIndex uint64
+}
+
+func (c *checkpointState) reset(state State, now time.Duration) {
+	position := logPosition{Term: state.Term, Index: state.Index}
+	*c = checkpointState{durable: position, captured: position, captureTime: now}
+}
+
+func (c *checkpointState) finishRotation(lastIndex uint64) {
+	c.eraseIndex, c.requestedIndex = lastIndex, lastIndex
+}
+
+// RequestCheckpoint reports whether a checkpoint at or after minIndex is durable. If not, it starts one as soon as
+// that index is applied.
+func (n *Node) RequestCheckpoint(minIndex uint64) (isDurable bool) {
+	n.update(func() {
+		state := &n.checkpoints
+		isDurable = state.durable.Index >= minIndex
+		if minIndex <= n.applied.Index {
+			state.requestedIndex = max(state.requestedIndex, minIndex)
+		}
+		n.tickCheckpoints()
+	})
+	return isDurable
+}
+
+// EraseLog starts removing from the disk every entry up to minIndex, which must be applied, and reports whether that
+// is complete.
+func (n *Node) EraseLog(minIndex uint64) (isErased bool) {
+	n.update(func() {
+		firstIndex, _ := n.config.Log.FirstIndex()
+		isErased = firstIndex > minIndex
+		if !isErased && n.checkpoints.eraseIndex < minIndex && n.appends.durableLast.Index >= minIndex {
+			n.appends.pending.rotate = true
+			n.appendSignal.notify()
+		}
+	})
+	return isErased
+}
+
+func (n *Node) isCheckpointDue() bool {
+	state := &n.checkpoints
+	if state.persist != nil || n.applied.Index == state.captured.Index {
+		return false
+	}
+	age := n.now - state.captureTime
+	return age >= idleCheckpointInterval || state.hasChanges && age >= checkpointInterval ||
+		state.captured.Index < state.requestedIndex && state.requestedIndex <= n.applied.Index
+}
+
+func (n *Node) tickCheckpoints() {
+	if n.isCheckpointDue() {
+		n.applySignal.notify()
+	}
+	if state := &n.checkpoints; state.eraseIndex != 0 && state.eraseIndex <= state.durable.Index {
+		n.truncateLog(state.eraseIndex)
+		state.eraseIndex = 0
+	}
+}
+
+// queuePersist takes the checkpoint that was just captured at the applied index.
+func (n *Node) queuePersist(persist func() error) {
+	state := &n.checkpoints
+	state.captured = logPosition{Term: n.applied.Term, Index: n.applied.Index}
+	state.captureTime, state.persist, state.hasChanges = n.now, persist, false
+	n.maintenanceSignal.notify()
+}
+
+// StepMaintenance persists a captured checkpoint, or else does one step of the state machine's background work. It
+// reports whether more work is pending.
+func (n *Node) StepMaintenance() bool {
+	n.maintenanceMutex.Lock()
+	defer n.maintenanceMutex.Unlock()
+	var persist func() error
+	if !n.update(func() { persist = n.checkpoints.persist }) {
+		return false
+	}
+	if persist == nil {
+		hasMore, err := n.config.StateMachine.Maintain()
+		if err != nil {
+			n.Stop(fmt.Errorf("maintain storage: %w", err))
+		}
+		return hasMore
+	}
+	startTime := n.config.Clock.ReadMonotonic()
+	if err := persist(); err != nil {
+		n.Stop(fmt.Errorf("persist checkpoint: %w", err))
+		return false
+	}
+	return n.update(func() {
+		n.metrics.checkpointSeconds.Observe((n.now - startTime).Seconds())
+		n.checkpoints.durable, n.checkpoints.persist = n.checkpoints.captured, nil
+		n.truncateLog(n.getObsoleteIndex())
+	})
+}
+
+// getObsoleteIndex returns the highest index that neither this member nor a follower that is catching up needs.
+func (n *Node) getObsoleteIndex() uint64 {
+	log := n.config.Log
+	index := log.GetRetentionIndex(n.config.RetainedLogBytes)
+	if n.leadership != nil {
+		for _, member := range n.applied.Membership.Members {
+			if progress := n.getProgress(member.ID); n.isActive(member.ID, pinTimeout) {
+				if progress.State == tracker.StateSnapshot {
+					progress.Match = progress.PendingSnapshot
+				}
+				index = min(index, progress.Match)
+			}
+		}
+		index = max(index, log.GetRetentionIndex(maxPinnedLogFactor*n.config.RetainedLogBytes))
+	}
+	return min(index, n.checkpoints.durable.Index)
+}
+
+func (n *Node) truncateLog(index uint64) {
+	// Raft reads from the log every entry that it has not delivered, even if it was applied early.
+	index = min(index, n.raft.BasicStatus().Applied)
+	n.appends.pending.truncateIndex = max(n.appends.pending.truncateIndex, index)
+	n.appendSignal.notify()
+}

@@ -1,0 +1,97 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/voskar-cloud/revstore/internal/clock"
+	"github.com/voskar-cloud/revstore/internal/wal"
+)
+
+// TickInterval is the period at which Node.Tick must be called.
+const TickInterval = 10 * time.Millisecond
+
+var (
+	// ErrOverloaded reports that a request was refused before proposal, because too many are pending.
+	ErrOverloaded = errors.New("too many pending requests")
+	// ErrNoLeader reports that a request was not executed, because this member has known no leader for too long.
+	ErrNoLeader = errors.New("no leader")
+	// ErrUnknownOutcome reports that a proposal may or may not be applied, or that a read barrier timed out.
+	ErrUnknownOutcome = errors.New("request timed out")
+	// ErrStopped reports that the node stopped. A pending proposal may still be applied by other members.
+	ErrStopped = errors.New("node stopped")
+	// ErrRemoved reports that this member was removed from the cluster.
+	ErrRemoved = errors.New("this member was removed from the cluster")
+	// ErrLogRolledBack reports that the leader holds an acknowledgement for entries that the local log lacks.
+	ErrLogRolledBack = errors.New("the local log lacks acknowledged entries")
+	// ErrNotLeader reports a request that only the leader can serve.
+	ErrNotLeader = errors.New("not the leader")
+	// ErrBadTransferee reports a leadership transfer to a member that is not a voter.
+	ErrBadTransferee = errors.New("transferee is not a voter")
+)
+
+// Config configures a Node.
+type Config struct {
+	MemberID uint64
+	// State is the encoded State of the state machine's checkpoint, or nil if the state machine is empty.
+	State []byte
+	// Peers are the members to contact while State is nil.
+	Peers        []Member
+	Log          *wal.Log
+	StateMachine StateMachine
+	Network      Network
+	Clock        clock.Clock
+	// Random supplies process identities and election jitter. It must be seeded differently at every start.
+	Random            *rand.Rand
+	HeartbeatInterval time.Duration
+	ElectionTimeout   time.Duration
+	// RetainedLogBytes is the size of the log tail kept for members that fall behind.
+	RetainedLogBytes int64
+	// ReceiveGossip is called, without the Node's mutex, with the payload of a peer's Broadcast.
+	ReceiveGossip func(from uint64, payload []byte)
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
+}
+
+// Network delivers messages to other members. It may drop, delay, duplicate and reorder them.
+type Network interface {
+	// Send copies message and does not block. It returns false if it dropped the message.
+	Send(to uint64, message []byte) bool
+	// SetPeers sets the peer URLs of all other members.
+	SetPeers(peerURLs map[uint64][]string)
+}
+
+// Batch is a run of committed commands from one proposer. Every member sees the same batches.
+type Batch struct {
+	// Index is the log index of the entry. Consecutive batches can share it.
+	Index uint64
+	// UnixNanos is the leader's wall time, checked against a majority's clocks, or zero if it could not be checked.
+	UnixNanos int64
+	// Elapsed is the time for which the cluster has had a working leader. It never decreases.
+	Elapsed time.Duration
+	// Commands is empty in the entries by which an idle leader advances time.
+	Commands [][]byte
+	// IsLocal reports whether this process proposed the commands and waits for their results.
+	IsLocal bool
+}
+
+// StateMachine is the replicated application. Any error but one from FetchSnapshot stops the Node.
+type StateMachine interface {
+	// Apply executes batches and returns one result per command of the local batches, in order.
+	Apply(batches []Batch) ([]any, error)
+	// Checkpoint captures the applied state together with the encoded consensus state. It is never concurrent
+	// with Apply. The returned function makes the checkpoint durable and is never concurrent with Maintain.
+	Checkpoint(state []byte) (persist func() error)
+	// Maintain does one bounded step of background work and reports whether more is pending.
+	Maintain() (hasMore bool, err error)
+	// FetchSnapshot durably stages a checkpoint of member source at or after minIndex and returns its consensus
+	// state. It can be concurrent with every method but InstallSnapshot.
+	FetchSnapshot(ctx context.Context, source, minIndex uint64) (state []byte, err error)
+	// InstallSnapshot durably replaces the state with the staged checkpoint. No other method is concurrent with it.
+	InstallSnapshot() error
+}

@@ -1,0 +1,17 @@
+// Package consensus replicates opaque commands with go.etcd.io/raft/v3. It knows nothing of keys.
+//
+// # Guarantees
+//
+//   - A proposal is applied at most once, and its callback reports success only after it is durable on a majority
+//     and applied locally. Proposals survive a leader change without an error.
+//   - A read barrier completes only after every entry that was committed before the request is applied locally.
+//   - A member that cannot prove that its disk is the one it last wrote takes no part in Raft until it has learned
+//     which log it may vote for (see recovery.go).
+//
+// # Concurrency
+//
+// A Node has no goroutine of its own. Its protocol state is guarded by one mutex, and whichever goroutine delivers
+// an input (a message, a tick, a proposal, a finished disk write) runs Raft in place, which saves a wake-up per
+// input. Blocking work is queued for the Step methods. Run calls each of them on its own goroutine; a simulation
+// calls them from one goroutine in any order. Callbacks must not block or call into the Node.
+package consensus

@@ -1,0 +1,125 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// The byte layouts in this file are specified in docs/formats/consensus.md.
+const (
+	messageHeaderBytes = 1 + 8
+	forwardHeaderBytes = 8 + 8
+)
+
+type messageKind byte
+
+const (
+	messageRaft messageKind = iota + 1
+	messageForward
+	messageControl
+	messageGossip
+)
+
+// message is a decoded peer message. Only the field that belongs to its kind is set.
+type message struct {
+	kind messageKind
+	// unixNanos is the sender's wall clock.
+	unixNanos int64
+	raft      *raftpb.Message
+	forward   forward
+	control   control
+	gossip    []byte
+}
+
+// forward carries proposals of one proposer to the leader of one term.
+type forward struct {
+	term uint64
+	// minSequence is the proposer's lowest pending sequence number. It will never resend a lower one.
+	minSequence uint64
+	records     []record
+}
+
+// control is a rare message, of which one field is set.
+type control struct {
+	Probe  *probe  `json:"probe,omitempty"`
+	Report *report `json:"report,omitempty"`
+	// ResignedTerm announces that the sender has stopped leading that term.
+	ResignedTerm uint64 `json:"resignedTerm,omitempty"`
+	// IsRemoved tells the receiver that its removal is committed.
+	IsRemoved bool `json:"isRemoved,omitempty"`
+}
+
+func decodeMessage(data []byte) (message, error) {
+	if len(data) < messageHeaderBytes {
+		return message{}, errTruncated
+	}
+	decoded := message{kind: messageKind(data[0]), unixNanos: int64(binary.LittleEndian.Uint64(data[1:]))}
+	body := data[messageHeaderBytes:]
+	var err error
+	switch decoded.kind {
+	case messageRaft:
+		decoded.raft = new(raftpb.Message)
+		err = proto.Unmarshal(body, decoded.raft)
+	case messageForward:
+		if len(body) < forwardHeaderBytes {
+			return message{}, errTruncated
+		}
+		decoded.forward.term = binary.LittleEndian.Uint64(body)
+		decoded.forward.minSequence = binary.LittleEndian.Uint64(body[8:])
+		decoded.forward.records, err = decodeRecords(body[forwardHeaderBytes:])
+	case messageControl:
+		err = json.Unmarshal(body, &decoded.control)
+	case messageGossip:
+		decoded.gossip = body
+	default:
+		err = fmt.Errorf("unknown message kind %d", decoded.kind)
+	}
+	return decoded, err
+}
+
+// beginMessage returns the reused send buffer, holding a message header.
+func (n *Node) beginMessage(kind messageKind) []byte {
+	buffer := append(n.sendBuffer[:0], byte(kind))
+	return binary.LittleEndian.AppendUint64(buffer, uint64(n.config.Clock.ReadWall().UnixNano()))
+}
+
+func (n *Node) sendMessage(to uint64, buffer []byte) bool {
+	n.sendBuffer = buffer
+	return n.config.Network.Send(to, buffer)
+}
+
+func (n *Node) sendRaft(raftMessage *raftpb.Message) {
+	buffer, err := proto.MarshalOptions{}.MarshalAppend(n.beginMessage(messageRaft), raftMessage)
+	if err != nil {
+		panic(fmt.Sprintf("marshal %s: %v", raftMessage.GetType(), err))
+	}
+	if !n.sendMessage(raftMessage.GetTo(), buffer) && raftMessage.GetType() == raftpb.MsgApp {
+		n.raft.ReportUnreachable(raftMessage.GetTo())
+	}
+}
+
+func (n *Node) sendForward(to uint64, proposals forward) bool {
+	buffer := binary.LittleEndian.AppendUint64(n.beginMessage(messageForward), proposals.term)
+	buffer = binary.LittleEndian.AppendUint64(buffer, proposals.minSequence)
+	for index := range proposals.records {
+		buffer = appendRecord(buffer, &proposals.records[index])
+	}
+	return n.sendMessage(to, buffer)
+}
+
+func (n *Node) sendControl(to uint64, content control) {
+	n.sendMessage(to, append(n.beginMessage(messageControl), mustMarshalJSON(content)...))
+}
+
+// Broadcast sends payload to the ReceiveGossip function of every other member, on a best-effort basis.
+func (n *Node) Broadcast(payload []byte) {
+	n.update(func() {
+		for _, id := range n.listPeerIDs() {
+			n.sendMessage(id, append(n.beginMessage(messageGossip), payload...))
+		}
+	})
+}

@@ -1,0 +1,70 @@
+package consensus
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// metrics uses etcd's names where the meaning is the same.
+type metrics struct {
+	syncSeconds, applySeconds, proposalSeconds, checkpointSeconds prometheus.Histogram
+	failedProposals, leaderChanges, installedSnapshots            prometheus.Counter
+	hasLeader, isLeader, isLearner, isTrusted                     prometheus.Gauge
+	commitIndex, appliedIndex, pendingProposals                   prometheus.Gauge
+	lastLeaderTerm                                                uint64
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	newHistogram := func(name, help string) prometheus.Histogram {
+		buckets := prometheus.ExponentialBuckets(0.001/32, 2, 19)
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets})
+	}
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	newGauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
+	}
+	return &metrics{
+		syncSeconds:        newHistogram("etcd_disk_wal_fsync_duration_seconds", "Time to write and sync one group of log entries."),
+		checkpointSeconds:  newHistogram("revstore_checkpoint_duration_seconds", "Time to persist one checkpoint."),
+		applySeconds:       newHistogram("revstore_apply_duration_seconds", "Time to apply one run of committed entries."),
+		proposalSeconds:    newHistogram("revstore_proposal_duration_seconds", "Time from a local proposal to its application."),
+		failedProposals:    newCounter("etcd_server_proposals_failed_total", "Proposals that were refused or timed out."),
+		leaderChanges:      newCounter("etcd_server_leader_changes_seen_total", "Terms in which this member has known a leader."),
+		installedSnapshots: newCounter("revstore_snapshots_installed_total", "Snapshots installed from other members."),
+		hasLeader:          newGauge("etcd_server_has_leader", "1 if this member knows a leader."),
+		isLeader:           newGauge("etcd_server_is_leader", "1 if this member is the leader."),
+		isLearner:          newGauge("etcd_server_is_learner", "1 if this member is a learner."),
+		isTrusted:          newGauge("revstore_log_trusted", "1 if this member's log is known to be complete."),
+		commitIndex:        newGauge("etcd_server_proposals_committed_total", "Index of the last committed log entry."),
+		appliedIndex:       newGauge("etcd_server_proposals_applied_total", "Index of the last applied log entry."),
+		pendingProposals:   newGauge("etcd_server_proposals_pending", "Local proposals that are not applied yet."),
+	}
+}
+
+func (m *metrics) recordLeader(term uint64) {
+	if term != m.lastLeaderTerm {
+		m.lastLeaderTerm = term
+		m.leaderChanges.Inc()
+	}
+}
+
+func (m *metrics) recordStatus(status *Status, memberID uint64, pendingCount int) {
+	setFlag := func(gauge prometheus.Gauge, isSet bool) {
+		if isSet {
+			gauge.Set(1)
+		} else {
+			gauge.Set(0)
+		}
+	}
+	member, _ := status.Membership.FindMember(memberID)
+	setFlag(m.hasLeader, status.LeaderID != 0)
+	setFlag(m.isLeader, status.LeaderID == memberID)
+	setFlag(m.isLearner, member.IsLearner)
+	setFlag(m.isTrusted, status.IsTrusted)
+	m.commitIndex.Set(float64(status.CommitIndex))
+	m.appliedIndex.Set(float64(status.AppliedIndex))
+	m.pendingProposals.Set(float64(pendingCount))
+}

@@ -1,0 +1,274 @@
+package consensus
+
+import (
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+// Node is one member's instance of the consensus protocol.
+type Node struct {
+	id      uint64
+	config  Config
+	logger  *slog.Logger
+	metrics *metrics
+	status  atomic.Pointer[Status]
+	// proposerID identifies this process in records and read requests.
+	proposerID uint64
+
+	appendSignal, applySignal, maintenanceSignal, fetchSignal signal
+	// stopped is closed when failure is set.
+	stopped chan struct{}
+	// maintenanceMutex keeps a snapshot install apart from the state machine's background work.
+	maintenanceMutex sync.Mutex
+
+	// mutex guards all fields below.
+	mutex   sync.Mutex
+	failure error
+	// now is the monotonic time at which the current input began.
+	now  time.Duration
+	raft *raft.RawNode
+	// term, vote, commitIndex, lastIndex, leaderID and role mirror Raft's state as of the last Ready.
+	term, vote, commitIndex, lastIndex, leaderID uint64
+	role                                         raft.StateType
+	applied                                      State
+	loggedChanges                                []loggedChange
+	admittedAbsentIDs                            []uint64
+	ignoresAbsence                               bool
+	peers                                        map[uint64]*peer
+	sendBuffer                                   []byte
+
+	appends     appendQueue
+	applies     applyQueue
+	proposals   proposalQueue
+	reads       readQueue
+	election    electionTimer
+	recovery    recoveryState
+	checkpoints checkpointState
+	fetch       fetchState
+	// leadership is nil unless this member leads the current term.
+	leadership *leadership
+}
+
+// peer is what this member has observed of another.
+type peer struct {
+	lastMessageTime time.Duration
+	// clockOffset is the peer's wall clock minus the local monotonic clock.
+	clockOffset time.Duration
+}
+
+// signal wakes the goroutine of one Step method.
+type signal chan struct{}
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// New returns a Node that continues from config.State and config.Log.
+func New(config Config) (*Node, error) {
+	n := &Node{
+		id:                config.MemberID,
+		config:            config,
+		logger:            config.Logger,
+		metrics:           newMetrics(config.Registerer),
+		proposerID:        config.Random.Uint64() | 1,
+		appendSignal:      make(signal, 1),
+		applySignal:       make(signal, 1),
+		maintenanceSignal: make(signal, 1),
+		fetchSignal:       make(signal, 1),
+		stopped:           make(chan struct{}),
+		now:               config.Clock.ReadMonotonic(),
+		peers:             map[uint64]*peer{},
+	}
+	state := State{Membership: newMembership(config.Peers)}
+	if config.State != nil {
+		var err error
+		if state, err = decodeState(config.State); err != nil {
+			return nil, err
+		}
+	}
+	loaded, err := alignLog(config.Log, state)
+	if err != nil {
+		return nil, err
+	}
+	isTrusted := config.Log.IsVerified() && state.Index > 0 && !loaded.hasLostEntries
+	if !isTrusted {
+		if err := config.Log.SetComplete(false); err != nil {
+			return nil, err
+		}
+	}
+	n.election.leaderlessSince = n.now
+	n.update(func() {
+		n.startRaft(state, loaded)
+		n.startRecovery(isTrusted)
+	})
+	return n, n.GetFailure()
+}
+
+// update runs action under the mutex, then performs everything that Raft has made ready. It returns false, without
+// running action, if the Node has stopped.
+func (n *Node) update(action func()) (isRunning bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.failure != nil {
+		return false
+	}
+	defer n.recoverLogFailure()
+	isRunning = true
+	n.now = n.config.Clock.ReadMonotonic()
+	action()
+	n.flush()
+	return isRunning
+}
+
+// Tick advances all timers. It must be called every TickInterval.
+func (n *Node) Tick() {
+	n.update(func() {
+		n.tickProposals()
+		n.tickReads()
+		n.tickCheckpoints()
+		n.tickFetch()
+		if n.fetch.staged == nil {
+			n.tickRecovery()
+			if n.leadership != nil {
+				n.tickLeader()
+			} else {
+				n.tickElection()
+			}
+		}
+		n.publishStatus()
+	})
+}
+
+// Receive handles messages from another member.
+func (n *Node) Receive(from uint64, encodedMessages [][]byte) {
+	messages := make([]message, 0, len(encodedMessages))
+	for _, encoded := range encodedMessages {
+		switch decoded, err := decodeMessage(encoded); {
+		case err != nil:
+			n.logger.Warn("dropping a malformed peer message", "from", formatID(from), "error", err)
+			continue
+		case decoded.kind == messageGossip:
+			n.config.ReceiveGossip(from, decoded.gossip)
+			fallthrough
+		default:
+			messages = append(messages, decoded)
+		}
+	}
+	n.update(func() {
+		if slices.Contains(n.applied.Membership.RemovedIDs, from) {
+			n.answerRemovedMember(from, messages)
+			return
+		}
+		for index := range messages {
+			if n.failure == nil {
+				n.handleMessage(from, &messages[index])
+			}
+		}
+	})
+}
+
+func (n *Node) answerRemovedMember(id uint64, messages []message) {
+	// Two removed members must not answer each other's notices forever.
+	if slices.ContainsFunc(messages, func(received message) bool { return !received.control.IsRemoved }) {
+		n.sendControl(id, control{IsRemoved: true})
+	}
+}
+
+func (n *Node) handleMessage(from uint64, received *message) {
+	if n.peers[from] == nil {
+		n.peers[from] = new(peer)
+	}
+	*n.peers[from] = peer{lastMessageTime: n.now, clockOffset: time.Duration(received.unixNanos) - n.now}
+	switch {
+	case received.control.IsRemoved:
+		n.fail(ErrRemoved)
+	case n.fetch.staged != nil:
+		// Raft is about to be restarted from a snapshot.
+	case received.kind == messageRaft:
+		n.handleRaftMessage(from, received.raft)
+	case received.kind == messageForward:
+		n.acceptForward(received.forward)
+	case received.control.Probe != nil:
+		n.handleProbe(from, *received.control.Probe)
+	case received.control.Report != nil:
+		n.handleReport(from, *received.control.Report)
+	case received.control.ResignedTerm == n.term && from == n.leaderID:
+		n.suspectLeader()
+	}
+}
+
+// listPeerIDs returns the other members, and the senders that a stale membership does not list yet, in ascending
+// order.
+func (n *Node) listPeerIDs() []uint64 {
+	ids := slices.Collect(maps.Keys(n.peers))
+	for _, member := range n.applied.Membership.Members {
+		ids = append(ids, member.ID)
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool {
+		return id == n.id || slices.Contains(n.applied.Membership.RemovedIDs, id)
+	})
+}
+
+// setApplied records that the state machine has reached state.
+func (n *Node) setApplied(state State, isMembershipChanged bool) {
+	n.applied = state
+	n.loggedChanges = slices.DeleteFunc(n.loggedChanges, func(logged loggedChange) bool {
+		return logged.index <= state.Index
+	})
+	if !isMembershipChanged {
+		return
+	}
+	peerURLs := map[uint64][]string{}
+	for _, member := range state.Membership.Members {
+		if member.ID != n.id {
+			peerURLs[member.ID] = member.PeerURLs
+		}
+	}
+	n.config.Network.SetPeers(peerURLs)
+	if len(state.Membership.AbsentIDs) == 0 {
+		n.ignoresAbsence = false
+	}
+	n.publishStatus()
+}
+
+// Stop stops the Node for the given reason and fails every pending request. Later calls have no effect.
+func (n *Node) Stop(reason error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.fail(reason)
+}
+
+// GetStopChannel returns a channel that is closed when the Node stops.
+func (n *Node) GetStopChannel() <-chan struct{} { return n.stopped }
+
+// GetFailure returns the reason for which the Node stopped, or nil while it runs.
+func (n *Node) GetFailure() error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.failure
+}
+
+func (n *Node) fail(reason error) {
+	if n.failure != nil {
+		return
+	}
+	n.failure = reason
+	close(n.stopped)
+	n.publishStatus()
+	if !errors.Is(reason, ErrStopped) {
+		n.logger.Error("consensus stopped", "error", reason)
+	}
+	n.proposals.failMatching(func(*proposal) error { return ErrStopped })
+	n.reads.failMatching(func(*read) error { return ErrStopped })
+}

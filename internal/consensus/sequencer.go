@@ -1,0 +1,132 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+const (
+	// idleEntryInterval is the period at which an idle leader appends an empty entry to advance time.
+	idleEntryInterval = 500 * time.Millisecond
+	// maxUncommittedEntryCount makes batches form while earlier ones are in flight, with no delay when idle.
+	maxUncommittedEntryCount = 2
+	// maxEntryBytes ends an entry. A full entry is appended without waiting, up to maxUncommittedFullEntryCount.
+	maxEntryBytes                = 256 << 10
+	maxUncommittedFullEntryCount = 16
+	// maxClockSkew is the distance from the majority's time within which the leader uses its own wall clock.
+	maxClockSkew = 250 * time.Millisecond
+)
+
+// sequencer is the leader's side of proposals: it drops duplicates and packs records into entries.
+type sequencer struct {
+	proposers     map[uint64]*proposerWindow
+	queue         []record
+	queueBytes    int
+	lastEntryTime time.Duration
+}
+
+// proposerWindow holds the sequence numbers of one proposer that this term has accepted.
+type proposerWindow struct {
+	// minSequence is the lowest sequence number that can still be accepted.
+	minSequence uint64
+	// accepted is sorted and has no element below minSequence.
+	accepted []uint64
+}
+
+func (w *proposerWindow) accept(sequence, minSequence uint64) bool {
+	if minSequence > w.minSequence {
+		w.minSequence = minSequence
+		obsoleteCount, _ := slices.BinarySearch(w.accepted, minSequence)
+		w.accepted = w.accepted[obsoleteCount:]
+	}
+	index, isDuplicate := slices.BinarySearch(w.accepted, sequence)
+	if isDuplicate || sequence < w.minSequence {
+		return false
+	}
+	w.accepted = slices.Insert(w.accepted, index, sequence)
+	return true
+}
+
+func (n *Node) acceptForward(proposals forward) {
+	lead := n.leadership
+	if lead == nil || proposals.term != n.term {
+		return
+	}
+	for _, proposed := range proposals.records {
+		window := lead.sequencer.proposers[proposed.proposerID]
+		if window == nil {
+			window = new(proposerWindow)
+			lead.sequencer.proposers[proposed.proposerID] = window
+		}
+		switch {
+		case !window.accept(proposed.sequence, proposals.minSequence):
+		case proposed.kind == recordChange:
+			lead.changes = append(lead.changes, proposed)
+		default:
+			lead.sequencer.queue = append(lead.sequencer.queue, proposed)
+			lead.sequencer.queueBytes += proposed.getEncodedBytes()
+		}
+	}
+}
+
+// sequenceRecords appends one entry with the queued records, if the pipeline has room.
+func (n *Node) sequenceRecords() {
+	if len(n.leadership.changes) > 0 && n.sequenceChange() {
+		return
+	}
+	state := &n.leadership.sequencer
+	uncommittedCount := n.lastIndex - n.commitIndex
+	if len(state.queue) == 0 || uncommittedCount >= maxUncommittedFullEntryCount ||
+		uncommittedCount >= maxUncommittedEntryCount && state.queueBytes < maxEntryBytes {
+		return
+	}
+	count, sizeBytes := 0, 0
+	for ; count < len(state.queue) && sizeBytes < maxEntryBytes; count++ {
+		sizeBytes += state.queue[count].getEncodedBytes()
+	}
+	// The records are concurrent, so any order is valid. Grouping them by proposer yields the fewest batches.
+	slices.SortStableFunc(state.queue[:count], func(a, b record) int { return cmp.Compare(a.proposerID, b.proposerID) })
+	if n.appendRecords(state.queue[:count]) {
+		state.queue = slices.Delete(state.queue, 0, count)
+		state.queueBytes -= sizeBytes
+	}
+}
+
+// appendRecords appends an entry and reports whether Raft accepted it, which it does not during a transfer.
+func (n *Node) appendRecords(records []record) bool {
+	if n.raft.BasicStatus().LeadTransferee != raft.None || n.raft.Propose(encodeEntryData(n.readStamp(), records)) != nil {
+		return false
+	}
+	n.leadership.sequencer.lastEntryTime = n.now
+	return true
+}
+
+// readStamp returns the time for a new entry. The wall time is one that a majority of the voters' clocks has
+// reached, so a minority cannot move it into the future, where it would hold back all later commit times.
+func (n *Node) readStamp() stamp {
+	ownOffset := time.Duration(n.config.Clock.ReadWall().UnixNano()) - n.now
+	offsets := append(make([]time.Duration, 0, maxVoterCount), ownOffset)
+	voterCount := 0
+	for _, member := range n.applied.Membership.Members {
+		if member.IsLearner {
+			continue
+		}
+		voterCount++
+		if observed := n.peers[member.ID]; observed != nil {
+			offsets = append(offsets, observed.clockOffset)
+		}
+	}
+	result := stamp{leaderUptime: n.now - n.leadership.startTime}
+	if majority := getMajority(voterCount); len(offsets) >= majority {
+		slices.Sort(offsets)
+		offset := offsets[len(offsets)-majority]
+		if (ownOffset - offset).Abs() <= maxClockSkew {
+			offset = ownOffset
+		}
+		result.unixNanos = int64(n.now + offset)
+	}
+	return result
+}

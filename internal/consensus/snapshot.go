@@ -1,0 +1,170 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	fetchRetryInterval = 50 * time.Millisecond
+	// fetchSourceTimeout is the time for which a failing source is retried. It may be writing a checkpoint.
+	fetchSourceTimeout = 3 * time.Second
+	// maxSourceSilence is the time since its last message after which a member is not chosen as a source.
+	maxSourceSilence = 2 * time.Second
+)
+
+// fetchState tracks the snapshot that this member pulls from a peer. Raft never sees the snapshot: it is restarted
+// from the installed state, exactly as after a process restart.
+type fetchState struct {
+	// minIndex is the index that the leader asked for, or zero if no snapshot is needed.
+	minIndex  uint64
+	retryTime time.Duration
+	sourceID  uint64
+	// failedIDs are the sources that were given up. failingSince is valid if isFailing.
+	failedIDs    []uint64
+	isFailing    bool
+	failingSince time.Duration
+	// staged is the state of a fetched snapshot. While it is set, Raft gets no input.
+	staged       *State
+	isInstalling bool
+}
+
+// requestSnapshotFetch asks a follower to obtain the state at or after minIndex.
+func (n *Node) requestSnapshotFetch(id, minIndex uint64) {
+	firstIndex, _ := n.config.Log.FirstIndex()
+	index := max(minIndex, firstIndex-1)
+	logTerm, err := n.config.Log.Term(index)
+	if err != nil {
+		// The log changed meanwhile. The request is repeated with every heartbeat.
+		return
+	}
+	n.sendRaft(&raftpb.Message{
+		Type: raftpb.MsgSnap.Enum(), From: &n.id, To: &id, Term: new(n.term), Index: &index, LogTerm: &logTerm,
+	})
+}
+
+func (n *Node) handleSnapshotRequest(request *raftpb.Message) {
+	n.drainReady()
+	if request.GetTerm() < n.term {
+		return
+	}
+	logTerm, err := n.config.Log.Term(request.GetIndex())
+	if n.commitIndex >= request.GetIndex() || err == nil && logTerm == request.GetLogTerm() {
+		// As an empty append, the request makes Raft acknowledge the position.
+		request.Type = raftpb.MsgApp.Enum()
+		n.stepRaft(request)
+		return
+	}
+	if n.fetch.minIndex == 0 {
+		n.logger.Info("fetching a snapshot", "minIndex", request.GetIndex(), "commitIndex", n.commitIndex)
+	}
+	n.fetch.minIndex = request.GetIndex()
+}
+
+func (n *Node) tickFetch() {
+	if n.fetch.minIndex != 0 {
+		n.fetchSignal.notify()
+	}
+}
+
+// StepFetch makes one attempt to fetch the snapshot that the leader asked for, and reports whether it made one.
+func (n *Node) StepFetch(ctx context.Context) bool {
+	var sourceID, minIndex uint64
+	n.update(func() {
+		state := &n.fetch
+		if state.staged != nil || n.now < state.retryTime {
+			return
+		}
+		if state.minIndex <= n.commitIndex || n.leadership != nil {
+			*state = fetchState{}
+			return
+		}
+		if state.sourceID == 0 {
+			state.sourceID = n.chooseSource()
+		}
+		sourceID, minIndex = state.sourceID, state.minIndex
+	})
+	if sourceID == 0 {
+		return false
+	}
+	encoded, err := n.config.StateMachine.FetchSnapshot(ctx, sourceID, minIndex)
+	var fetched State
+	if err == nil {
+		fetched, err = decodeState(encoded)
+	}
+	return n.update(func() { n.finishFetch(fetched, err) })
+}
+
+// chooseSource prefers a follower, to spare the leader. It returns zero if no member is available.
+func (n *Node) chooseSource() uint64 {
+	ids := slices.DeleteFunc(n.listPeerIDs(), func(id uint64) bool {
+		return id == n.leaderID || slices.Contains(n.fetch.failedIDs, id) ||
+			n.peers[id] == nil || n.now-n.peers[id].lastMessageTime > maxSourceSilence
+	})
+	if len(ids) == 0 {
+		n.fetch.failedIDs = nil
+		return n.leaderID
+	}
+	return ids[n.config.Random.IntN(len(ids))]
+}
+
+func (n *Node) finishFetch(fetched State, err error) {
+	state := &n.fetch
+	switch {
+	case err != nil:
+		state.retryTime = n.now + fetchRetryInterval
+		if !state.isFailing {
+			state.isFailing, state.failingSince = true, n.now
+		} else if n.now-state.failingSince >= fetchSourceTimeout {
+			n.logger.Warn("giving up a snapshot source", "source", formatID(state.sourceID), "error", err)
+			state.failedIDs = append(state.failedIDs, state.sourceID)
+			state.sourceID, state.isFailing = 0, false
+		}
+	case fetched.Index <= n.commitIndex || n.leadership != nil:
+		*state = fetchState{}
+	default:
+		state.staged = &fetched
+		n.applySignal.notify()
+	}
+}
+
+// installSnapshot runs on the apply goroutine while the log is idle.
+func (n *Node) installSnapshot(state State) bool {
+	n.maintenanceMutex.Lock()
+	defer n.maintenanceMutex.Unlock()
+	err := n.config.StateMachine.InstallSnapshot()
+	var loaded loadedLog
+	if err == nil {
+		loaded, err = alignLog(n.config.Log, state)
+	}
+	if err != nil {
+		n.Stop(fmt.Errorf("install snapshot at index %d: %w", state.Index, err))
+		return false
+	}
+	return n.update(func() {
+		n.logger.Info("installed a snapshot", "index", state.Index, "source", formatID(n.fetch.sourceID))
+		n.metrics.installedSnapshots.Inc()
+		n.fetch = fetchState{}
+		// The snapshot may contain these proposals, without their results.
+		n.proposals.failMatching(func(pending *proposal) error {
+			if pending.sentTerm != 0 {
+				return ErrUnknownOutcome
+			}
+			return nil
+		})
+		n.startRaft(state, loaded)
+		n.election.leaderlessSince, n.election.campaignTime = n.now, n.now+n.config.ElectionTimeout
+		n.completeReads()
+		if n.recovery.phase == phaseTrusted {
+			n.markTrusted()
+		}
+		n.checkCaughtUp()
+		if slices.Contains(state.Membership.RemovedIDs, n.id) {
+			n.fail(ErrRemoved)
+		}
+	})
+}

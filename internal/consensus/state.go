@@ -1,0 +1,91 @@
+package consensus
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+)
+
+const stateFormatVersion = 1
+
+// maxElapsedStep caps the time counted between two entries. A longer gap means that the leader was paused, and
+// clients could not renew their leases during it.
+const maxElapsedStep = 2 * idleEntryInterval
+
+// State is the consensus layer's part of a checkpoint.
+type State struct {
+	FormatVersion int `json:"formatVersion"`
+	// Index and Term identify the last applied entry.
+	Index uint64 `json:"index"`
+	Term  uint64 `json:"term"`
+	// MinTerm is a term by which the entry at Index was known to be committed. A member that starts from this
+	// state must not acknowledge Index to a leader of a lower term, whose log may differ there.
+	MinTerm    uint64        `json:"minTerm"`
+	Membership Membership    `json:"membership"`
+	Elapsed    time.Duration `json:"elapsed"`
+	// LeaderUptime is the stamp of the last applied entry, or zero at the start of a term.
+	LeaderUptime time.Duration `json:"leaderUptime"`
+}
+
+// EncodeFoundingState returns the state from which the founding members of a cluster start. It occupies log index
+// 1, so that every later member receives it in a snapshot.
+func EncodeFoundingState(members []Member) []byte {
+	return State{Index: 1, Term: 1, MinTerm: 1, Membership: newMembership(members)}.encode()
+}
+
+// IsSoleMember reports whether the encoded state lists exactly one member.
+func IsSoleMember(encoded []byte) bool {
+	state, err := decodeState(encoded)
+	return err == nil && len(state.Membership.Members) == 1
+}
+
+func (s State) encode() []byte {
+	s.FormatVersion = stateFormatVersion
+	return mustMarshalJSON(s)
+}
+
+func decodeState(encoded []byte) (State, error) {
+	var state State
+	if err := json.Unmarshal(encoded, &state); err != nil {
+		return State{}, fmt.Errorf("decode consensus state: %w", err)
+	}
+	if state.FormatVersion != stateFormatVersion {
+		return State{}, fmt.Errorf("decode consensus state: format version %d, expected %d",
+			state.FormatVersion, stateFormatVersion)
+	}
+	return state, nil
+}
+
+// advance moves the state to the next entry. leaderUptime is zero for an entry without a stamp.
+func (s *State) advance(position logPosition, leaderUptime time.Duration) {
+	// A skipped or repeated entry would make this member's state differ from the other members'.
+	if position.Index != s.Index+1 {
+		panic(fmt.Sprintf("advance applied index: entry index %d, expected %d", position.Index, s.Index+1))
+	}
+	if position.Term != s.Term {
+		s.LeaderUptime = 0
+	}
+	s.Index, s.Term = position.Index, position.Term
+	if leaderUptime > s.LeaderUptime {
+		s.Elapsed += min(leaderUptime-s.LeaderUptime, maxElapsedStep)
+		s.LeaderUptime = leaderUptime
+	}
+}
+
+// logPosition identifies a log entry. The position of its last entry tells how recent a log is.
+type logPosition struct {
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+func (p logPosition) isBefore(other logPosition) bool {
+	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
+}
+
+func mustMarshalJSON(value any) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("marshal %T: %v", value, err))
+	}
+	return encoded
+}

@@ -1,0 +1,59 @@
+package consensus
+
+import (
+	"cmp"
+	"strconv"
+	"strings"
+)
+
+// Status is an immutable summary of a Node. Its indexes are up to one TickInterval old.
+type Status struct {
+	// LeaderID is zero if no leader is known.
+	LeaderID     uint64
+	Term         uint64
+	CommitIndex  uint64
+	AppliedIndex uint64
+	Membership   Membership
+	// IsTrusted reports that the log is known to hold everything that this member has promised.
+	IsTrusted bool
+	IsStopped bool
+	Wait      Wait
+}
+
+// Wait describes a wait for other members that Node.Attest can end. It is the zero value if there is none.
+type Wait struct {
+	Reason string
+	// IsForDisk reports that a statement about this member's disk suffices.
+	IsForDisk bool
+}
+
+// GetStatus returns the current status without locking.
+func (n *Node) GetStatus() *Status { return n.status.Load() }
+
+func (n *Node) publishStatus() {
+	status := &Status{
+		LeaderID:     n.leaderID,
+		Term:         n.term,
+		CommitIndex:  n.commitIndex,
+		AppliedIndex: n.applied.Index,
+		Membership:   n.applied.Membership,
+		IsTrusted:    n.recovery.phase == phaseTrusted,
+		IsStopped:    n.failure != nil,
+	}
+	if n.isLeaderOverdue() {
+		status.Wait = n.describeWait()
+	}
+	n.status.Store(status)
+	n.metrics.recordStatus(status, n.id, len(n.proposals.pending))
+}
+
+func formatID(id uint64) string { return strconv.FormatUint(id, 16) }
+
+func (n *Node) formatMembers(ids []uint64) string {
+	names := make([]string, len(ids))
+	for index, id := range ids {
+		member, _ := n.applied.Membership.FindMember(id)
+		names[index] = cmp.Or(member.Name, formatID(id))
+	}
+	return strings.Join(names, ", ")
+}

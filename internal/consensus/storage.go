@@ -1,0 +1,179 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/voskar-cloud/revstore/internal/wal"
+)
+
+const (
+	// maxMessageBytes and maxInflightBytes bound how much log is read, under the mutex, for a lagging follower.
+	maxMessageBytes     = 256 << 10
+	maxInflightBytes    = 4 << 20
+	maxInflightMessages = 1024
+	// maxApplyQueueBytes bounds the committed entries that wait in memory for the state machine.
+	maxApplyQueueBytes = 4 << 20
+)
+
+// loadedLog describes a log that continues from a checkpoint.
+type loadedLog struct {
+	last    logPosition
+	changes []loggedChange
+	// hasLostEntries reports that the log began after the checkpoint and had to be dropped.
+	hasLostEntries bool
+}
+
+// alignLog makes log continue from state. A checkpoint can be ahead of the log, because a snapshot is installed,
+// and a committed entry applied, without waiting for the local log.
+func alignLog(log *wal.Log, state State) (loadedLog, error) {
+	firstIndex, _ := log.FirstIndex()
+	loaded := loadedLog{
+		last:           logPosition{Term: state.Term, Index: state.Index},
+		hasLostEntries: firstIndex > state.Index+1,
+	}
+	hardState := log.GetHardState()
+	if hardState.GetTerm() < state.MinTerm {
+		if err := log.Append(&raftpb.HardState{Term: &state.MinTerm}, nil); err != nil {
+			return loaded, err
+		}
+		if err := log.Sync(); err != nil {
+			return loaded, err
+		}
+	}
+	if loaded.hasLostEntries {
+		// The claim must be withdrawn first, or a crash after the reset would leave a short log that is trusted.
+		if err := log.SetComplete(false); err != nil {
+			return loaded, err
+		}
+	}
+	if term, err := log.Term(state.Index); err != nil || term != state.Term {
+		return loaded, log.Reset(state.Index, state.Term)
+	}
+	for lastIndex, _ := log.LastIndex(); loaded.last.Index < lastIndex; {
+		entries, err := log.Entries(loaded.last.Index+1, lastIndex+1, maxApplyQueueBytes)
+		if err != nil {
+			return loaded, err
+		}
+		if loaded.changes, err = appendLoggedChanges(loaded.changes, entries); err != nil {
+			return loaded, err
+		}
+		loaded.last = getPosition(entries[len(entries)-1])
+	}
+	return loaded, nil
+}
+
+func appendLoggedChanges(changes []loggedChange, entries []*raftpb.Entry) ([]loggedChange, error) {
+	for _, entry := range entries {
+		if entry.GetType() != raftpb.EntryConfChange {
+			continue
+		}
+		_, records, err := decodeEntry(entry)
+		if err != nil {
+			return nil, fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
+		}
+		for index := range records {
+			change, err := records[index].decodeChange()
+			if err != nil {
+				return nil, fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
+			}
+			changes = append(changes, loggedChange{index: entry.GetIndex(), change: change})
+		}
+	}
+	return changes, nil
+}
+
+// startRaft creates the Raft instance, at process start and after a snapshot install.
+func (n *Node) startRaft(state State, loaded loadedLog) {
+	stored := n.config.Log.GetHardState()
+	n.term, n.vote, n.lastIndex = stored.GetTerm(), stored.GetVote(), loaded.last.Index
+	n.commitIndex = min(max(stored.GetCommit(), state.Index), n.lastIndex)
+	confState := Membership{}.getConfState()
+	if state.Index > 0 {
+		confState = state.Membership.getConfState()
+	}
+	rawNode, err := raft.NewRawNode(&raft.Config{
+		ID: n.id,
+		// Only a leader is ticked, once per heartbeat. Followers use electionTimer.
+		HeartbeatTick: 1,
+		ElectionTick:  max(2, int(n.config.ElectionTimeout/n.config.HeartbeatInterval)),
+		Storage: &raftStorage{
+			Log:       n.config.Log,
+			node:      n,
+			hardState: n.getHardState(),
+			confState: confState,
+		},
+		Applied:                   state.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxCommittedSizePerReady:  maxApplyQueueBytes,
+		MaxUncommittedEntriesSize: math.MaxUint64,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		// sequenceChange proposes one change at a time. Raft's own check would drop a change silently.
+		DisableConfChangeValidation: true,
+		StepDownOnRemoval:           true,
+		Logger:                      newRaftLogger(n.logger),
+	})
+	if err != nil {
+		panic(fmt.Sprintf("start Raft at index %d: %v", state.Index, err))
+	}
+	n.raft = rawNode
+	n.appends = appendQueue{durableTerm: n.term, durableLast: loaded.last}
+	n.applies = applyQueue{queuedIndex: state.Index}
+	n.checkpoints.reset(state, n.now)
+	n.loggedChanges = loaded.changes
+	n.setRole(raft.StateFollower, raft.None)
+	n.setApplied(state, true)
+}
+
+func (n *Node) getHardState() *raftpb.HardState {
+	return &raftpb.HardState{Term: new(n.term), Vote: new(n.vote), Commit: new(n.commitIndex)}
+}
+
+// raftStorage presents the log to Raft. Its methods run under the Node's mutex.
+type raftStorage struct {
+	*wal.Log
+	node      *Node
+	hardState *raftpb.HardState
+	confState *raftpb.ConfState
+}
+
+// logFailure carries a read error out of Raft, which would otherwise turn it into an untyped panic.
+type logFailure struct{ err error }
+
+func (s *raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return s.hardState, s.confState, nil
+}
+
+func (s *raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	entries, err := s.Log.Entries(low, high, maxBytes)
+	if err != nil && !errors.Is(err, raft.ErrCompacted) {
+		panic(logFailure{fmt.Errorf("read log entries %d to %d: %w", low, high-1, err)})
+	}
+	return entries, err
+}
+
+// Snapshot returns only the position of the last checkpoint. The follower fetches the data itself.
+func (s *raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	position := s.node.checkpoints.durable
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &position.Index, Term: &position.Term}}, nil
+}
+
+// recoverLogFailure must be deferred directly.
+func (n *Node) recoverLogFailure() {
+	switch recovered := recover().(type) {
+	case nil:
+	case logFailure:
+		n.fail(recovered.err)
+	default:
+		panic(recovered)
+	}
+}

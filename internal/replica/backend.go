@@ -1,0 +1,204 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/status"
+)
+
+const leaderPollInterval = time.Millisecond
+
+// clientErrors maps the errors of consensus to those that etcd clients recognize.
+var clientErrors = map[error]error{
+	consensus.ErrOverloaded:       rpctypes.ErrGRPCRequestTooManyRequests,
+	consensus.ErrNoLeader:         rpctypes.ErrGRPCNoLeader,
+	consensus.ErrUnknownOutcome:   rpctypes.ErrGRPCTimeout,
+	consensus.ErrStopped:          rpctypes.ErrGRPCStopped,
+	consensus.ErrNotLeader:        rpctypes.ErrGRPCNotLeader,
+	consensus.ErrBadTransferee:    rpctypes.ErrGRPCBadLeaderTransferee,
+	consensus.ErrMemberNotFound:   rpctypes.ErrGRPCMemberNotFound,
+	consensus.ErrMemberExists:     rpctypes.ErrGRPCMemberExist,
+	consensus.ErrPeerURLExists:    rpctypes.ErrGRPCPeerURLExist,
+	consensus.ErrNotLearner:       rpctypes.ErrGRPCMemberNotLearner,
+	consensus.ErrLearnerBehind:    rpctypes.ErrGRPCLearnerNotReady,
+	consensus.ErrQuorumEndangered: rpctypes.ErrGRPCMemberNotEnoughStarted,
+	consensus.ErrTooManyVoters:    grpcstatus.Error(codes.FailedPrecondition, consensus.ErrTooManyVoters.Error()),
+}
+
+func convertError(err error) error {
+	if converted, found := clientErrors[err]; found {
+		return converted
+	}
+	return err
+}
+
+// awaitResult starts an asynchronous request of consensus and waits for its callback.
+func awaitResult(ctx context.Context, start func(callback func(any, error))) (any, error) {
+	type result struct {
+		value any
+		err   error
+	}
+	results := make(chan result, 1)
+	start(func(value any, err error) { results <- result{value, err} })
+	select {
+	case received := <-results:
+		return received.value, convertError(received.err)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// Execute appends command to the log and returns its result once this member has applied it.
+func (r *Replica) Execute(ctx context.Context, command []byte) (mvcc.Result, error) {
+	if r.fileSystem.isWaiting() {
+		return mvcc.Result{}, rpctypes.ErrGRPCNoSpace
+	}
+	value, err := awaitResult(ctx, func(callback func(any, error)) { r.node.Propose(command, callback) })
+	if err != nil {
+		return mvcc.Result{}, err
+	}
+	return *value.(*mvcc.Result), nil
+}
+
+// WaitForReadIndex returns once the store reflects every write that was acknowledged before the call.
+func (r *Replica) WaitForReadIndex(ctx context.Context) error {
+	_, err := awaitResult(ctx, func(callback func(any, error)) {
+		r.node.RequestReadBarrier(func(err error) { callback(nil, err) })
+	})
+	return err
+}
+
+// GetStatus returns the member's state without blocking.
+func (r *Replica) GetStatus() status.Status {
+	current := r.node.GetStatus()
+	member, _ := current.Membership.FindMember(r.config.MemberID)
+	result := status.Status{
+		ClusterID:    r.config.ClusterID,
+		MemberID:     r.config.MemberID,
+		LeaderID:     current.LeaderID,
+		Term:         current.Term,
+		CommitIndex:  current.CommitIndex,
+		AppliedIndex: current.AppliedIndex,
+		IsLearner:    member.IsLearner,
+		IsServing:    r.supervisor.isAnnounced.Load() && !current.IsStopped,
+	}
+	if problems := r.supervisor.problems.Load(); problems != nil {
+		result.Problems = *problems
+	}
+	return result
+}
+
+// GetUsage describes the member's files.
+func (r *Replica) GetUsage() status.Usage {
+	return status.Usage{
+		StorageBytes:   r.machine.getStats().DiskBytes,
+		LogBytes:       r.log.GetDiskBytes(),
+		ErasedRevision: r.supervisor.erasedRevision.Load(),
+	}
+}
+
+// ListMembers returns the applied membership, in the order of member ids.
+func (r *Replica) ListMembers() []*pb.Member {
+	var members []*pb.Member
+	for _, member := range r.node.GetStatus().Membership.Members {
+		members = append(members, exportMember(member))
+	}
+	return members
+}
+
+func exportMember(member consensus.Member) *pb.Member {
+	return &pb.Member{
+		ID: member.ID, Name: member.Name, PeerURLs: member.PeerURLs, ClientURLs: member.ClientURLs, IsLearner: member.IsLearner,
+	}
+}
+
+// importMembers leaves out the client URLs, which founders cannot know of each other and must not differ in.
+func importMembers(members []*pb.Member) []consensus.Member {
+	var imported []consensus.Member
+	for _, member := range members {
+		imported = append(imported,
+			consensus.Member{ID: member.GetID(), Name: member.GetName(), PeerURLs: member.GetPeerURLs(), IsLearner: member.GetIsLearner()})
+	}
+	return imported
+}
+
+func (r *Replica) changeMembership(ctx context.Context, operation consensus.Operation, member consensus.Member) error {
+	_, err := awaitResult(ctx, func(callback func(any, error)) {
+		r.node.ProposeChange(consensus.Change{Operation: operation, Member: member}, func(err error) { callback(nil, err) })
+	})
+	return err
+}
+
+// AddMember adds a member that has not started yet.
+func (r *Replica) AddMember(ctx context.Context, peerURLs []string, isLearner bool) (*pb.Member, error) {
+	member := consensus.Member{ID: rand.Uint64()>>1 | 1, PeerURLs: peerURLs, IsLearner: isLearner}
+	if err := r.changeMembership(ctx, consensus.OperationAdd, member); err != nil {
+		return nil, err
+	}
+	return exportMember(member), nil
+}
+
+// PromoteMember makes a learner that has caught up a voter.
+func (r *Replica) PromoteMember(ctx context.Context, memberID uint64) error {
+	return r.changeMembership(ctx, consensus.OperationPromote, consensus.Member{ID: memberID})
+}
+
+// RemoveMember removes a member, whose id is never used again.
+func (r *Replica) RemoveMember(ctx context.Context, memberID uint64) error {
+	if memberID == r.config.MemberID {
+		// A leader's removal of itself would cost an election. This has no effect on a follower.
+		r.Resign()
+	}
+	return r.changeMembership(ctx, consensus.OperationRemove, consensus.Member{ID: memberID})
+}
+
+// UpdateMember replaces a member's peer URLs.
+func (r *Replica) UpdateMember(ctx context.Context, memberID uint64, peerURLs []string) error {
+	return r.changeMembership(ctx, consensus.OperationUpdate, consensus.Member{ID: memberID, PeerURLs: peerURLs})
+}
+
+// MoveLeader returns once the member with targetID leads, or any other member if targetID is zero.
+func (r *Replica) MoveLeader(ctx context.Context, targetID uint64) error {
+	if err := r.node.TransferLeadership(targetID); err != nil {
+		return convertError(err)
+	}
+	ticker := time.NewTicker(leaderPollInterval)
+	defer ticker.Stop()
+	for {
+		leaderID := r.node.GetStatus().LeaderID
+		if leaderID != 0 && (leaderID == targetID || targetID == 0 && leaderID != r.config.MemberID) {
+			return nil
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Attest ends this member's wait for unreachable members.
+func (r *Replica) Attest(_ context.Context, request *historypb.AttestRequest) error {
+	if !r.node.Attest(request.GetDiskNotRestored(), request.GetMembersLost()) {
+		return grpcstatus.Errorf(codes.FailedPrecondition,
+			"member %s is not waiting for that statement; its status names the one that it needs, if any", r.config.Name)
+	}
+	return nil
+}
+
+// WriteBackup writes a backup of the store.
+func (r *Replica) WriteBackup(context.Context, io.Writer) error {
+	return errors.ErrUnsupported
+}

@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/vfs"
+)
+
+// The names in the data directory. docs/formats/data-directory.md describes them.
+const (
+	logName           = "log"
+	storageName       = "storage"
+	quarantineName    = "damaged"
+	foundedMarkerName = "founded"
+	damageMarkerName  = "repair-needed"
+)
+
+// GetEnginePath returns the directory of the storage engine within a data directory.
+func GetEnginePath(dataDirectory string) string {
+	return filepath.Join(dataDirectory, storageName, "live")
+}
+
+// directory is the replica's part of a data directory.
+type directory struct {
+	fileSystem vfs.FS
+	root       string
+}
+
+func (d directory) getPath(name string) string { return filepath.Join(d.root, name) }
+func (d directory) getLogPath() string         { return d.getPath(logName) }
+func (d directory) getEnginePath() string      { return GetEnginePath(d.root) }
+func (d directory) getStagingPath() string     { return filepath.Join(d.root, storageName, "incoming") }
+
+func (d directory) contains(name string) (bool, error) {
+	names, err := d.fileSystem.List(d.root)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return slices.Contains(names, name), err
+}
+
+func (d directory) createMarker(name string) error {
+	file, err := d.fileSystem.Create(d.getPath(name))
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close(), d.fileSystem.SyncDirectory(d.root))
+}
+
+func (d directory) checkDamageMarker() error {
+	isMarked, err := d.contains(damageMarkerName)
+	if isMarked {
+		return fmt.Errorf("an earlier run created %s: %w", d.getPath(damageMarkerName), storage.ErrCorrupt)
+	}
+	return err
+}
+
+// quarantine moves the log and the storage aside. The marker makes the next start finish an interrupted move.
+func (d directory) quarantine() error {
+	quarantinePath := d.getPath(quarantineName)
+	if err := errors.Join(d.createMarker(damageMarkerName), d.fileSystem.MakeDirectory(quarantinePath)); err != nil {
+		return err
+	}
+	quarantined, err := d.fileSystem.List(quarantinePath)
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{logName, storageName} {
+		if slices.Contains(quarantined, name) {
+			// This member has not caught up since it set that copy aside, so the older copy is the one to keep.
+			err = d.fileSystem.Remove(d.getPath(name))
+		} else {
+			err = d.fileSystem.Rename(d.getPath(name), filepath.Join(quarantinePath, name))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if err := errors.Join(d.fileSystem.SyncDirectory(quarantinePath), d.fileSystem.SyncDirectory(d.root)); err != nil {
+		return err
+	}
+	return errors.Join(d.fileSystem.Remove(d.getPath(damageMarkerName)), d.fileSystem.SyncDirectory(d.root))
+}

@@ -1,0 +1,218 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/snapshot"
+	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/watch"
+)
+
+const (
+	// hashSampleInterval is measured in the log's elapsed time, so that all members sample at the same entries.
+	hashSampleInterval = time.Second
+	maxHashSampleCount = 8
+	// stagingRetention is the time for which the files of an interrupted transfer are kept for its resumption.
+	stagingRetention = time.Minute
+)
+
+// hashSample is the state hash just before the entry at Index.
+type hashSample struct {
+	Index uint64 `json:"index"`
+	Hash  uint64 `json:"hash"`
+}
+
+// machine implements consensus.StateMachine with a store and its engine.
+type machine struct {
+	config    Config
+	directory directory
+	store     *mvcc.Store
+	// lastElapsed is the elapsed time of the last batch, or negative if none was applied since the state was loaded.
+	lastElapsed time.Duration
+
+	// mutex guards hashSamples, and engine against InstallSnapshot and close. engine is nil after close.
+	mutex       sync.Mutex
+	engine      storage.Engine
+	hashSamples []hashSample
+
+	// stagingMutex guards the staging directory and stagingExpiry, which is zero while the directory is absent.
+	stagingMutex  sync.Mutex
+	stagingExpiry time.Duration
+}
+
+// openMachine also returns the consensus state of the engine's checkpoint.
+func openMachine(config Config, dataDirectory directory, hub *watch.Hub) (*machine, []byte, error) {
+	m := &machine{config: config, directory: dataDirectory, stagingExpiry: config.Clock.ReadMonotonic() + stagingRetention}
+	if err := snapshot.Recover(m.directory.fileSystem, m.directory.getStagingPath(), m.directory.getEnginePath()); err != nil {
+		return nil, nil, err
+	}
+	metadata, err := m.openEngine()
+	if err == nil {
+		m.store, err = mvcc.Open(m.engine, metadata.StoreState, hub)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, m.close())
+	}
+	hub.SetSource(m.store)
+	return m, metadata.ConsensusState, nil
+}
+
+func (m *machine) openEngine() (Metadata, error) {
+	engine, err := m.config.OpenEngine(m.directory.fileSystem, m.directory.getEnginePath())
+	if err != nil {
+		return Metadata{}, err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.engine, m.lastElapsed = engine, -1
+	return DecodeMetadata(engine.GetMetadata())
+}
+
+func (m *machine) closeEngine() error {
+	m.mutex.Lock()
+	engine := m.engine
+	m.engine = nil
+	m.mutex.Unlock()
+	if engine == nil {
+		return nil
+	}
+	return engine.Close()
+}
+
+func (m *machine) close() error {
+	if m.store != nil {
+		m.store.Close()
+	}
+	return m.closeEngine()
+}
+
+func (m *machine) Apply(batches []consensus.Batch) ([]any, error) {
+	var values []any
+	run := make([]mvcc.Batch, 0, len(batches))
+	applyRun := func() error {
+		results, err := m.store.Apply(run)
+		for index := range results {
+			for position := 0; run[index].NeedsResults && position < len(results[index]); position++ {
+				values = append(values, &results[index][position])
+			}
+		}
+		run = run[:0]
+		return err
+	}
+	for _, batch := range batches {
+		if m.lastElapsed >= 0 && batch.Elapsed/hashSampleInterval != m.lastElapsed/hashSampleInterval {
+			if err := applyRun(); err != nil {
+				return nil, err
+			}
+			m.addHashSample(hashSample{Index: batch.Index, Hash: m.store.GetHash()})
+		}
+		m.lastElapsed = batch.Elapsed
+		run = append(run, mvcc.Batch{
+			Index:        batch.Index,
+			UnixNanos:    batch.UnixNanos,
+			Elapsed:      batch.Elapsed,
+			Commands:     batch.Commands,
+			NeedsResults: batch.IsLocal,
+		})
+	}
+	err := applyRun()
+	return values, err
+}
+
+func (m *machine) addHashSample(sample hashSample) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.hashSamples = append(m.hashSamples[max(0, len(m.hashSamples)+1-maxHashSampleCount):], sample)
+}
+
+func (m *machine) listHashSamples() []hashSample {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Clone(m.hashSamples)
+}
+
+func (m *machine) Checkpoint(state []byte) func() error {
+	return m.engine.Checkpoint(Metadata{ConsensusState: state, StoreState: m.store.MarshalState()}.Encode())
+}
+
+func (m *machine) Maintain() (bool, error) {
+	if err := m.removeExpiredStaging(); err != nil {
+		return false, err
+	}
+	return m.engine.Maintain()
+}
+
+func (m *machine) removeExpiredStaging() error {
+	if !m.stagingMutex.TryLock() {
+		return nil
+	}
+	defer m.stagingMutex.Unlock()
+	if m.stagingExpiry == 0 || m.config.Clock.ReadMonotonic() < m.stagingExpiry {
+		return nil
+	}
+	m.stagingExpiry = 0
+	return m.directory.fileSystem.Remove(m.directory.getStagingPath())
+}
+
+func (m *machine) getStats() storage.Stats {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.engine == nil {
+		return storage.Stats{}
+	}
+	return m.engine.GetStats()
+}
+
+func (m *machine) acquireSnapshot() (storage.Snapshot, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.engine == nil {
+		return nil, errors.New("acquire snapshot: the storage engine is closed")
+	}
+	return m.engine.AcquireSnapshot()
+}
+
+func (m *machine) FetchSnapshot(ctx context.Context, sourceID, minIndex uint64) ([]byte, error) {
+	m.stagingMutex.Lock()
+	defer m.stagingMutex.Unlock()
+	defer func() { m.stagingExpiry = m.config.Clock.ReadMonotonic() + stagingRetention }()
+	request := snapshot.FetchRequest{
+		FS:               m.directory.fileSystem,
+		Source:           m.config.GetSnapshotSource(sourceID),
+		MinIndex:         minIndex,
+		StagingDirectory: m.directory.getStagingPath(),
+		LiveDirectory:    m.directory.getEnginePath(),
+	}
+	// An engine without a checkpoint has no files to reuse.
+	if local, err := m.acquireSnapshot(); err == nil {
+		defer local.Release()
+		request.Local = local
+	}
+	encoded, err := snapshot.Fetch(ctx, request)
+	if err != nil {
+		return nil, fmt.Errorf("fetch snapshot: %w", err)
+	}
+	metadata, err := DecodeMetadata(encoded)
+	return metadata.ConsensusState, err
+}
+
+func (m *machine) InstallSnapshot() error {
+	if err := m.closeEngine(); err != nil {
+		return err
+	}
+	if err := snapshot.Activate(m.directory.fileSystem, m.directory.getStagingPath(), m.directory.getEnginePath()); err != nil {
+		return err
+	}
+	metadata, err := m.openEngine()
+	if err != nil {
+		return err
+	}
+	return m.store.Reset(m.engine, metadata.StoreState)
+}

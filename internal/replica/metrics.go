@@ -1,0 +1,25 @@
+package replica
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// registerMetrics uses etcd's names where the meaning is the same.
+func (r *Replica) registerMetrics() {
+	addGauge := func(name, help string, getValue func() int64) {
+		promauto.With(r.config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help},
+			func() float64 { return float64(getValue()) })
+	}
+	addGauge("etcd_mvcc_db_total_size_in_bytes", "Size of the storage engine's files.",
+		func() int64 { return r.machine.getStats().DiskBytes })
+	addGauge("etcd_debugging_mvcc_keys_total", "Number of live keys.",
+		func() int64 { return r.machine.getStats().LiveKeyCount })
+	addGauge("etcd_debugging_mvcc_current_revision", "Current revision.",
+		func() int64 { return int64(r.GetStore().GetRevision()) })
+	addGauge("etcd_server_quota_backend_bytes", "Storage quota in force.",
+		func() int64 { return r.GetStore().GetPolicy().QuotaBytes })
+	addGauge("revstore_log_size_bytes", "Size of the Raft log's files.", r.log.GetDiskBytes)
+	addGauge("revstore_problems", "Number of conditions that need an operator's attention.",
+		func() int64 { return int64(len(r.GetStatus().Problems)) })
+}

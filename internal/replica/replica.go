@@ -1,0 +1,274 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/voskar-cloud/revstore/internal/clock"
+	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/snapshot"
+	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/vfs"
+	"github.com/voskar-cloud/revstore/internal/wal"
+	"github.com/voskar-cloud/revstore/internal/watch"
+)
+
+// Defaults of the zero fields of Config.
+const (
+	DefaultHeartbeatInterval = 50 * time.Millisecond
+	DefaultElectionTimeout   = 400 * time.Millisecond
+	defaultRetainedLogBytes  = 256 << 20
+)
+
+var (
+	// ErrReopen reports that the replica must be closed and opened again, after which it recovers from its peers.
+	ErrReopen = errors.New("the replica must be reopened")
+	// ErrRemoved reports that this member was removed from the cluster.
+	ErrRemoved = consensus.ErrRemoved
+
+	errDiverged = errors.New("the state hash differs from the majority's")
+)
+
+// Config configures a Replica.
+type Config struct {
+	ClusterID  uint64
+	MemberID   uint64
+	Name       string
+	ClientURLs []string
+	// Members are the founding members if IsFounder, and otherwise the members to contact for a first snapshot.
+	Members   []*pb.Member
+	IsFounder bool
+	// Policy is this member's vote. The cluster uses the policy that a majority supports.
+	Policy mvcc.Policy
+
+	Directory         string
+	FS                vfs.FS
+	Clock             clock.Clock
+	OpenEngine        storage.OpenFunc
+	Network           consensus.Network
+	GetSnapshotSource func(memberID uint64) snapshot.Source
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
+
+	// The remaining fields have defaults.
+	HeartbeatInterval time.Duration
+	ElectionTimeout   time.Duration
+	RetainedLogBytes  int64
+	LogSegmentBytes   int64
+	Watch             watch.Config
+	Random            *rand.Rand
+}
+
+// Replica is one member's copy of the store.
+type Replica struct {
+	config     Config
+	directory  directory
+	fileSystem *spaceWaitingFS
+	log        *wal.Log
+	machine    *machine
+	hub        *watch.Hub
+	node       *consensus.Node
+	supervisor supervisor
+}
+
+// Open opens the replica in config.Directory. Damaged data is set aside, and fetched again from the other members.
+func Open(config Config) (*Replica, error) {
+	config.HeartbeatInterval = cmp.Or(config.HeartbeatInterval, DefaultHeartbeatInterval)
+	config.ElectionTimeout = cmp.Or(config.ElectionTimeout, DefaultElectionTimeout)
+	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
+	if config.Random == nil {
+		config.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	}
+	fileSystem := &spaceWaitingFS{FS: config.FS}
+	r := &Replica{config: config, fileSystem: fileSystem, directory: directory{fileSystem, config.Directory}}
+	err := r.open()
+	if isDamage(err) {
+		if err = r.quarantine(err); err == nil {
+			err = r.open()
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open data directory %s: %w", config.Directory, err)
+	}
+	r.registerMetrics()
+	return r, nil
+}
+
+func isDamage(err error) bool {
+	return errors.Is(err, storage.ErrCorrupt) || errors.Is(err, wal.ErrCorrupt) || errors.Is(err, errDiverged)
+}
+
+func (r *Replica) open() (err error) {
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, r.Close())
+		}
+	}()
+	if err := r.directory.checkDamageMarker(); err != nil {
+		return err
+	}
+	options := wal.Options{Clock: r.config.Clock, SegmentBytes: r.config.LogSegmentBytes}
+	if r.log, err = wal.Open(r.fileSystem, r.directory.getLogPath(), options); err != nil {
+		return err
+	}
+	r.hub = watch.NewHub(r.config.Watch)
+	var state []byte
+	if r.machine, state, err = openMachine(r.config, r.directory, r.hub); err != nil {
+		return err
+	}
+	members := importMembers(r.config.Members)
+	if state, err = r.foundIfNew(state, members); err != nil {
+		return err
+	}
+	r.supervisor.reports = map[uint64]memberReport{}
+	r.node, err = consensus.New(consensus.Config{
+		MemberID:          r.config.MemberID,
+		State:             state,
+		Peers:             members,
+		Log:               r.log,
+		StateMachine:      r.machine,
+		Network:           r.config.Network,
+		Clock:             r.config.Clock,
+		Random:            r.config.Random,
+		HeartbeatInterval: r.config.HeartbeatInterval,
+		ElectionTimeout:   r.config.ElectionTimeout,
+		RetainedLogBytes:  r.config.RetainedLogBytes,
+		ReceiveGossip:     r.receiveGossip,
+		Logger:            r.config.Logger,
+		Registerer:        r.config.Registerer,
+	})
+	return err
+}
+
+// foundIfNew persists the founding state at a founder's first start, and returns the consensus state to start from.
+// A founder that has lost its data later must not found the cluster again.
+func (r *Replica) foundIfNew(state []byte, members []consensus.Member) ([]byte, error) {
+	if !r.config.IsFounder {
+		return state, nil
+	}
+	wasFounded, err := r.directory.contains(foundedMarkerName)
+	if err != nil || wasFounded {
+		return state, err
+	}
+	if state == nil {
+		state = consensus.EncodeFoundingState(members)
+		if err := r.machine.Checkpoint(state)(); err != nil {
+			return nil, err
+		}
+	}
+	return state, r.directory.createMarker(foundedMarkerName)
+}
+
+// quarantine sets the damaged data aside, unless no other member can replace it.
+func (r *Replica) quarantine(cause error) error {
+	if opened, state, err := openMachine(r.config, r.directory, watch.NewHub(r.config.Watch)); err == nil {
+		if err := opened.close(); err != nil {
+			return err
+		}
+		if consensus.IsSoleMember(state) {
+			return fmt.Errorf("no other member has a copy of the data; restore a backup: %w", cause)
+		}
+	}
+	r.config.Logger.Error("data is damaged: setting it aside and fetching a copy from the other members",
+		"error", cause, "directory", r.directory.getPath(quarantineName))
+	return r.directory.quarantine()
+}
+
+// Run drives the replica until ctx ends or the replica fails. Before it returns for ctx, it hands over leadership.
+func (r *Replica) Run(ctx context.Context) error {
+	r.fileSystem.isEnabled.Store(true)
+	failures := make(chan error, 1)
+	go func() { failures <- r.node.Run() }()
+	ticker := time.NewTicker(TickInterval)
+	defer ticker.Stop()
+	for isRunning := true; isRunning; {
+		select {
+		case <-ticker.C:
+			r.Tick()
+		case <-r.node.GetStopChannel():
+			isRunning = false
+		case <-ctx.Done():
+			r.Resign()
+			r.node.Stop(consensus.ErrStopped)
+			isRunning = false
+		}
+	}
+	r.fileSystem.isEnabled.Store(false)
+	return r.HandleFailure(<-failures)
+}
+
+// Resign hands leadership to another voter, if this member leads and can do so within an election timeout.
+func (r *Replica) Resign() {
+	ctx, cancel := context.WithTimeout(context.Background(), r.config.ElectionTimeout)
+	defer cancel()
+	// Without a successor, the other members hold an election when the connections close.
+	_ = r.MoveLeader(ctx, 0)
+}
+
+// HandleFailure prepares the directory for the next Open after consensus has stopped with failure. It returns the
+// result of Run.
+func (r *Replica) HandleFailure(failure error) error {
+	switch {
+	case errors.Is(failure, consensus.ErrStopped):
+		return nil
+	case isDamage(failure):
+		if err := r.directory.createMarker(damageMarkerName); err != nil {
+			return errors.Join(failure, err)
+		}
+	case errors.Is(failure, consensus.ErrLogRolledBack):
+		if err := r.log.SetComplete(false); err != nil {
+			return errors.Join(failure, err)
+		}
+	default:
+		return failure
+	}
+	return fmt.Errorf("%w: %w", ErrReopen, failure)
+}
+
+// Close releases the files. Run must have returned.
+func (r *Replica) Close() error {
+	var errs []error
+	if r.machine != nil {
+		errs = append(errs, r.machine.close())
+	}
+	if r.log != nil {
+		errs = append(errs, r.log.Close())
+	}
+	if r.node == nil {
+		r.machine, r.log = nil, nil
+	}
+	return errors.Join(errs...)
+}
+
+// GetConsensus returns the consensus node, for a simulation to drive.
+func (r *Replica) GetConsensus() *consensus.Node { return r.node }
+
+// GetStore returns the state machine, for reads.
+func (r *Replica) GetStore() *mvcc.Store { return r.machine.store }
+
+// GetHub returns the source of watch events.
+func (r *Replica) GetHub() *watch.Hub { return r.hub }
+
+// Receive implements transport.Handler.
+func (r *Replica) Receive(from uint64, messages [][]byte) { r.node.Receive(from, messages) }
+
+// HandleDisconnect implements transport.Handler.
+func (r *Replica) HandleDisconnect(from uint64) { r.node.HandleDisconnect(from) }
+
+// AcquireSnapshot implements snapshot.Provider. If no checkpoint has reached minIndex, it starts one and fails, and
+// the receiver asks again.
+func (r *Replica) AcquireSnapshot(_ context.Context, minIndex uint64) (storage.Snapshot, error) {
+	if !r.node.RequestCheckpoint(minIndex) {
+		return nil, fmt.Errorf("member %s has no checkpoint at or after index %d yet", r.config.Name, minIndex)
+	}
+	return r.machine.acquireSnapshot()
+}

@@ -1,0 +1,58 @@
+# Rejoining with an empty, old or damaged disk
+
+## The problem
+
+Raft assumes that a member remembers its votes and acknowledgements. A member that returns from a copy of its directory has forgotten some, and its data alone cannot tell it so. With etcd 3.7.4 this loses acknowledged writes: A, B and C hold a write, C restarts from an earlier copy, A and B pause, and C, D and E elect a leader without the write.
+
+Working through what a forgetful member X can break gave six separate hazards:
+
+1. X votes twice in one term.
+2. X votes for a log that lacks an entry that X helped to commit.
+3. X acknowledges a deposed leader, having forgotten its vote for the successor. That commits conflicting entries or serves a stale read.
+4. A vote or acknowledgement of the old process is still in flight, or already counted, and completes a quorum after X has "recovered".
+5. The leader's match index for X is above X's log. The Raft library never lowers it within a term, so X panics on a heartbeat, or commits its own divergent suffix.
+6. X has forgotten membership changes, so it does not know which quorums exist.
+
+## Options
+
+These were compared by argument and counterexample; the chosen one was then checked by [simulation](simulation.md).
+
+| Option | Result |
+|---|---|
+| Replace the member id: remove, add as learner, promote | Safe, but takes three configuration changes, each of which needs a quorum. It cannot help after a full power loss, when nobody is verified, so a second protocol is needed anyway. Ids that operators and kubeadm have recorded change at every reboot. |
+| Ask the leader for its term and commit index after a ReadIndex round | **Unsafe** (hazard 4). Old X voted for C in term T+1, and only C knows. Leader L confirms term T with A and B. New X helps L commit an entry with B. C then gets A's vote and wins with C, A and old X, without the entry. |
+| Take the best log that three of four peers report | **Unsafe** (hazard 4). Old X acknowledged entry e. A, B and C report logs without e. A then receives e, and L commits it with L, A and old X. B, C and new X elect a leader without e. |
+| The same, with incarnation vectors on every message | Safe on paper, but the leader must retract an acknowledgement that the Raft library has already counted, and the library has no way to do that. |
+| **Barrier, or fence, under the same id** | Chosen. No configuration change, no incarnation on the hot path, and one protocol for all kinds of loss. |
+
+## The protocol
+
+An unverified member drops all Raft traffic until it has a term and a *floor*, a log position. It then replicates normally, votes only for logs at or after the floor, and does not campaign. It is trusted again when its own durable log reaches the floor. Nothing of this is persisted: a member that is killed midway starts over.
+
+**Barrier**, when there is a leader. The leader appends an entry after X's probe arrives, and reports it once it is committed. X took no part in that commit, so a majority without X holds an entry that is newer than any campaign old X voted in, and will refuse that campaign. Everything that old X acknowledged is below the barrier. It costs one commit.
+
+**Fence**, when there is none. Peers report their durable term and log, and X waits until every quorum contains a reporter that lost nothing. The first idea was to fence at the highest reported term plus one. That is wrong: PreVote lets a candidate at term 50 collect pre-votes from members at term 5, so old X can have voted in a term that no reporter has seen. We therefore grant a pre-vote for term T only from term T-1 (a voter that is further behind first adopts T-1 durably). Now no campaign is more than one term ahead of a quorum, and the highest reported term plus two is a term that old X never took part in. The reporters move to it durably and report again. After that they ignore every older leader, so their second report covers whatever old X's acknowledgements can still commit.
+
+A floor can be an uncommitted entry that only one member has. If that member is lost, nobody can be elected, so a member that stays leaderless for ten election timeouts determines its floor again.
+
+Hazard 5 has its own two rules. An untrusted member ignores the commit index of heartbeats. A leader that sees a rejection at or below the match index asks that follower to fetch a snapshot at or after it. For hazard 6, reports carry the applied voter set and every later one in the reporter's log, and all of them must be covered.
+
+## Who counts as having lost nothing
+
+A verified member does. Among unverified reporters, at most a minority of the voters has lost data, so a quorum that consists entirely of reporters contains an intact one. With five voters that gives: three verified peers, or all four peers. Members that know that they are empty use up that minority.
+
+## Running on a bare majority
+
+With D and E down, C reboots. A and B cannot rule out that C formed a quorum with D and E while they were cut off, and was then rolled back. So C would wait for D or E.
+
+| Option | Result |
+|---|---|
+| Trust C when a majority reports | It is the etcd failure above with the roles renamed. |
+| Demote D and E to learners | Lowers durability to two disks of five. |
+| Raft's joint configuration of all five and {A, B, C} | The right quorums, but the library can only leave a joint configuration toward the smaller side. |
+| Record D and E as absent, and count neither until the record is cleared | If A then dies, the operator's natural remedy, starting D, does not help: clearing the record needs A. |
+| **Record them, and count at most one of them** | Chosen. Every quorum then has two of A, B and C, so A and B cover C, and B, C and D still work. |
+
+The price is one case in which plain Raft is available and we are not: after 30 s on A, B and C, both A and B fail, and only then D and E return. No rule can allow both this and C's reboot, because A and B cannot tell the two apart. Reboots are the more common event, and `revctl member attest` overrides the wait. The record is cleared within a heartbeat of any absent member's return.
+
+A power loss after which only A, B and C return also waits. The record may have been cleared with A, B and D, unknown to C, and A and B may both have been rolled back, which is within the fault model.
