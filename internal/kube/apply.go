@@ -1,0 +1,168 @@
+package kube
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/client"
+)
+
+const (
+	// maxBatchRequestBytes leaves room below the default --max-request-bytes of 1.5 MiB for a status that has grown.
+	maxBatchRequestBytes = 1 << 20
+	writeOverheadBytes   = 24
+	// After a failed guard, a batch is checked and sent again. From splitAttempt on it is also halved each time, so that
+	// frequent status updates of many objects cannot defeat it indefinitely.
+	splitAttempt = 3
+	maxAttempts  = 30
+)
+
+// Progress describes the writes of a plan after one of its revisions.
+type Progress struct {
+	WrittenCount, TotalCount int
+	Revision                 int64
+}
+
+// Apply makes the plan's writes, in as few revisions as the request limits allow, and calls reportProgress after each
+// revision. It fails with client.ErrConflict if an object has changed, in more than what controllers maintain, since
+// it was planned. After any error, a new plan for the same request covers exactly the remaining writes.
+func (p *Plan) Apply(ctx context.Context, reportProgress func(Progress)) error {
+	steps := p.ListSteps(Action.IsWrite)
+	for writtenCount := 0; writtenCount < len(steps); {
+		batchLength, err := p.applyBatch(ctx, selectBatch(steps[writtenCount:]))
+		if err != nil {
+			return err
+		}
+		writtenCount += batchLength
+		reportProgress(Progress{WrittenCount: writtenCount, TotalCount: len(steps), Revision: steps[writtenCount-1].writtenRevision})
+	}
+	return nil
+}
+
+// selectBatch returns the longest prefix of steps that fits one request, and at least one step.
+func selectBatch(steps []*Step) []*Step {
+	var requestBytes, valueBytes int
+	isCounted := map[string]bool{}
+	for index, step := range steps {
+		for _, key := range append(slices.Collect(maps.Keys(step.guards)), step.Key) {
+			if !isCounted[key] {
+				isCounted[key] = true
+				requestBytes += len(key) + writeOverheadBytes
+			}
+		}
+		requestBytes += len(step.value)
+		if step.source != nil {
+			valueBytes += len(step.source.Value)
+		}
+		if requestBytes > maxBatchRequestBytes || valueBytes > historypb.MaxRestoreBytes/2 || len(isCounted) > historypb.MaxRestoreKeys {
+			return steps[:max(index, 1)]
+		}
+	}
+	return steps
+}
+
+// applyBatch writes a prefix of batch in one revision, and returns its length.
+func (p *Plan) applyBatch(ctx context.Context, batch []*Step) (int, error) {
+	for attempt := 1; ; attempt++ {
+		writes, err := p.prepareWrites(ctx, batch)
+		if err != nil {
+			return 0, err
+		}
+		response, err := p.store.client.ApplyRestore(ctx, p.SourceRevision, writes)
+		if err == nil {
+			for _, step := range batch {
+				step.writtenRevision = response.GetRevision()
+			}
+			return len(batch), nil
+		}
+		if !errors.Is(err, client.ErrConflict) || attempt == maxAttempts {
+			return 0, err
+		}
+		if attempt >= splitAttempt {
+			batch = batch[:max(len(batch)/2, 1)]
+		}
+	}
+}
+
+// prepareWrites evaluates the steps again, because the operator may have read the plan for minutes while controllers
+// updated statuses. The outcome must be the one that the operator confirmed.
+func (p *Plan) prepareWrites(ctx context.Context, batch []*Step) ([]*historypb.RestoreWrite, error) {
+	current := make([]*Step, len(batch))
+	for index, step := range batch {
+		current[index] = new(*step)
+	}
+	if err := p.evaluateSteps(ctx, current); err != nil {
+		return nil, err
+	}
+	var writes []*historypb.RestoreWrite
+	guards := map[string]int64{}
+	for index, step := range current {
+		planned := batch[index]
+		isModified := step.live.getModRevision() != planned.live.getModRevision() &&
+			step.live.computeFingerprint() != planned.live.computeFingerprint()
+		if isModified {
+			return nil, fmt.Errorf("%w: %s was modified after the plan was made", client.ErrConflict, step.Key)
+		}
+		if step.Action != planned.Action {
+			return nil, fmt.Errorf("%w: %s: %s", client.ErrConflict, step.Key, strings.Join(step.Details, "; "))
+		}
+		maps.Copy(guards, step.guards)
+		writes = append(writes, step.buildWrite())
+	}
+	for _, step := range current {
+		delete(guards, step.Key)
+	}
+	for key, modRevision := range guards {
+		writes = append(writes, &historypb.RestoreWrite{Key: []byte(key), ExpectedModRevision: modRevision})
+	}
+	return writes, nil
+}
+
+func (s *Step) buildWrite() *historypb.RestoreWrite {
+	write := &historypb.RestoreWrite{Key: []byte(s.Key), ExpectedModRevision: s.live.getModRevision()}
+	switch {
+	case s.Action == ActionDelete:
+		write.Action = &historypb.RestoreWrite_Delete{Delete: true}
+	case s.value != nil:
+		write.Action = &historypb.RestoreWrite_Value{Value: s.value}
+	default:
+		write.Action = &historypb.RestoreWrite_CopyRevision{CopyRevision: s.readRevision}
+	}
+	return write
+}
+
+// Finding reports a restored object that something has changed since.
+type Finding struct {
+	Step *Step
+	// IsDeleted is true if the object is absent, terminating or replaced. Otherwise Change describes the modification.
+	IsDeleted bool
+	Change    Change
+}
+
+// Verify reads the objects that Apply wrote again, and reports those that were deleted or modified.
+func (p *Plan) Verify(ctx context.Context) ([]Finding, error) {
+	steps := slices.DeleteFunc(slices.Clone(p.Steps), func(step *Step) bool { return step.writtenRevision == 0 || step.source == nil })
+	err := p.store.readLiveVersions(ctx, steps)
+	if err != nil {
+		return nil, err
+	}
+	var findings []Finding
+	for _, step := range steps {
+		switch live := step.live; {
+		case live == nil || live.isTerminating() || live.CreateRevision > step.writtenRevision:
+			findings = append(findings, Finding{Step: step, IsDeleted: true})
+		case live.ModRevision > step.writtenRevision && live.object != nil && step.source.object != nil &&
+			live.computeFingerprint() != step.source.computeFingerprint():
+			findings = append(findings, Finding{Step: step, Change: DescribeChange(step.source.object, live.object)})
+		}
+	}
+	return findings, nil
+}
+
+// NeedsFinalization reports whether only the API server can safely delete the object that the step writes.
+func (s *Step) NeedsFinalization() bool { return needsFinalization(s.Ref, s.source.getObject()) }

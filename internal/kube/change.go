@@ -1,0 +1,163 @@
+package kube
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
+)
+
+// Change describes one write of an object. It holds field names, never values.
+type Change struct {
+	// Fields are the paths that differ, such as spec.template.spec.containers[web].image. Status fields come last.
+	Fields []string
+	// Manager is the field manager that made the write, or empty if the object does not record it.
+	Manager string
+}
+
+// DescribeChange compares two consecutive versions. previous is nil for a creation.
+func DescribeChange(previous, current *Object) Change {
+	if previous == nil {
+		return Change{Manager: findNewestManager(current.metadata.GetManagedFields())}
+	}
+	paths := listChangedPaths(previous, current)
+	change := Change{Manager: findManager(previous, current, paths)}
+	for _, path := range paths {
+		change.Fields = append(change.Fields, path.String())
+	}
+	return change
+}
+
+// IsRoutine reports whether a write is the control plane's own bookkeeping: a change to an object that a restore
+// leaves to its controller, or one that touches only what controllers maintain. previous or current may be nil.
+func IsRoutine(ref Ref, previous, current *Object) bool {
+	if previous != nil && current != nil && previous.computeFingerprint() == current.computeFingerprint() {
+		return true
+	}
+	if current == nil {
+		current = previous
+	}
+	return findExclusion(ref, current) != ""
+}
+
+// fieldPath holds map keys, and list elements in brackets.
+type fieldPath []string
+
+func (p fieldPath) String() string { return strings.ReplaceAll(strings.Join(p, "."), ".[", "[") }
+
+func listChangedPaths(previous, current *Object) []fieldPath {
+	var contents [2]map[string]any
+	for index, object := range []*Object{previous, current} {
+		if object.convertTo(&contents[index]) != nil {
+			return nil
+		}
+		for _, ignored := range []string{"managedFields", "generation"} {
+			unstructured.RemoveNestedField(contents[index], "metadata", ignored)
+		}
+		delete(getNestedMap(contents[index], "metadata", "annotations"), "kubectl.kubernetes.io/last-applied-configuration")
+	}
+	paths := appendChangedPaths(nil, nil, contents[0], contents[1])
+	getRank := func(path fieldPath) int { return slices.Index([]string{"metadata", "status"}, path[0]) }
+	slices.SortStableFunc(paths, func(a, b fieldPath) int { return getRank(a) - getRank(b) })
+	return paths
+}
+
+func appendChangedPaths(paths []fieldPath, path fieldPath, previous, current any) []fieldPath {
+	if reflect.DeepEqual(previous, current) {
+		return paths
+	}
+	previousChildren, previousHasChildren := listChildren(previous)
+	currentChildren, currentHasChildren := listChildren(current)
+	// A list element that was added or removed is one change, not one for each of its fields.
+	isElement := len(path) > 0 && strings.HasPrefix(path[len(path)-1], "[")
+	if !previousHasChildren || !currentHasChildren || isElement && (previous == nil || current == nil) {
+		return append(paths, slices.Clone(path))
+	}
+	names := slices.AppendSeq(slices.Collect(maps.Keys(previousChildren)), maps.Keys(currentChildren))
+	slices.Sort(names)
+	initialCount := len(paths)
+	for _, name := range slices.Compact(names) {
+		paths = appendChangedPaths(paths, append(path, name), previousChildren[name], currentChildren[name])
+	}
+	if _, isList := current.([]any); isList && len(paths) == initialCount {
+		return append(paths, slices.Clone(path)) // Only the order of the elements differs.
+	}
+	return paths
+}
+
+// listChildren returns the fields of a map, or the elements of a list of maps under their names or indexes.
+func listChildren(value any) (children map[string]any, hasChildren bool) {
+	list, isList := value.([]any)
+	if !isList {
+		children, hasChildren = value.(map[string]any)
+		return children, hasChildren || value == nil
+	}
+	children = make(map[string]any, len(list))
+	for index, element := range list {
+		fields, isMap := element.(map[string]any)
+		if !isMap {
+			return nil, false
+		}
+		var identity any = index
+		for _, name := range []string{"type", "name"} {
+			if text, isText := fields[name].(string); isText && children["["+text+"]"] == nil {
+				identity = text
+			}
+		}
+		children[fmt.Sprintf("[%v]", identity)] = element
+	}
+	return children, true
+}
+
+// findManager prefers the managers whose entry the write added or stamped. Stamps have a resolution of one second, so
+// it falls back to the managers that own the first changed field.
+func findManager(previous, current *Object, paths []fieldPath) string {
+	var stamped, owners []metav1.ManagedFieldsEntry
+	for _, entry := range current.metadata.GetManagedFields() {
+		isUnchanged := slices.ContainsFunc(previous.metadata.GetManagedFields(), func(earlier metav1.ManagedFieldsEntry) bool {
+			return earlier.Manager == entry.Manager && earlier.Operation == entry.Operation &&
+				earlier.Subresource == entry.Subresource && earlier.Time.Equal(entry.Time)
+		})
+		if !isUnchanged {
+			stamped = append(stamped, entry)
+		} else if len(paths) > 0 && ownsPath(entry, paths[0]) {
+			owners = append(owners, entry)
+		}
+	}
+	if len(stamped) > 0 {
+		return findNewestManager(stamped)
+	}
+	return findNewestManager(owners)
+}
+
+// ownsPath follows path through the entry's field set, as far as the first list.
+func ownsPath(entry metav1.ManagedFieldsEntry, path fieldPath) bool {
+	var fieldSet map[string]any
+	if entry.FieldsV1 == nil || json.Unmarshal(entry.FieldsV1.GetRawBytes(), &fieldSet) != nil {
+		return false
+	}
+	for _, name := range path {
+		if strings.HasPrefix(name, "[") {
+			break
+		}
+		if fieldSet = getNestedMap(fieldSet, "f:"+name); len(fieldSet) == 0 {
+			break
+		}
+	}
+	return fieldSet != nil
+}
+
+func findNewestManager(entries []metav1.ManagedFieldsEntry) string {
+	var newest metav1.ManagedFieldsEntry
+	for _, entry := range entries {
+		if newest.Time == nil || newest.Time.Before(entry.Time) {
+			newest = entry
+		}
+	}
+	return newest.Manager
+}

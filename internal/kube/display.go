@@ -1,0 +1,83 @@
+package kube
+
+import (
+	"encoding/base64"
+	"reflect"
+	"strings"
+
+	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
+	"k8s.io/apimachinery/pkg/runtime/schema"
+)
+
+const (
+	maskText = "***"
+	// minEmbeddedSecretLength keeps a value such as "1" or "true" from masking every annotation that contains it.
+	minEmbeddedSecretLength = 6
+)
+
+// DisplayOptions selects the fields that GetContent omits by default.
+type DisplayOptions struct {
+	ShowManagedFields bool
+	ShowSecrets       bool
+}
+
+// GetContent returns the object as a tree of JSON values. If baseline is not nil, a masked value that differs from
+// the baseline's is marked, so that a diff of the two shows the change but not the secret.
+func (o *Object) GetContent(options DisplayOptions, baseline *Object) (map[string]any, error) {
+	var content, baselineContent map[string]any
+	if err := o.convertTo(&content); err != nil {
+		return nil, err
+	}
+	if !options.ShowManagedFields {
+		unstructured.RemoveNestedField(content, "metadata", "managedFields")
+	}
+	if options.ShowSecrets || o.kind.GroupKind() != (schema.GroupKind{Kind: "Secret"}) {
+		return content, nil
+	}
+	if baseline != nil {
+		if err := baseline.convertTo(&baselineContent); err != nil {
+			return nil, err
+		}
+	}
+	maskSecret(content, baselineContent)
+	return content, nil
+}
+
+func maskSecret(content, baseline map[string]any) {
+	// Tools copy the manifest, or single values, into annotations: kubectl's last-applied-configuration is one.
+	markers := []string{`"data"`, `"stringData"`, "data:", "stringData:"}
+	for _, value := range getNestedMap(content, "data") {
+		encoded, _ := value.(string)
+		if decoded, _ := base64.StdEncoding.DecodeString(encoded); len(decoded) >= minEmbeddedSecretLength {
+			markers = append(markers, encoded, string(decoded))
+		}
+	}
+	containsSecret := func(value any) bool {
+		text, _ := value.(string)
+		for _, marker := range markers {
+			if strings.Contains(text, marker) {
+				return true
+			}
+		}
+		return false
+	}
+	for _, path := range [][]string{{"data"}, {"stringData"}, {"metadata", "annotations"}} {
+		values, baselineValues := getNestedMap(content, path...), getNestedMap(baseline, path...)
+		for name, value := range values {
+			if path[0] == "metadata" && !containsSecret(value) {
+				continue
+			}
+			values[name] = maskText
+			if baselineValue, exists := baselineValues[name]; exists && !reflect.DeepEqual(value, baselineValue) {
+				values[name] = maskText + " (changed)"
+			}
+		}
+	}
+}
+
+func getNestedMap(content map[string]any, path ...string) map[string]any {
+	for _, name := range path {
+		content, _ = content[name].(map[string]any)
+	}
+	return content
+}

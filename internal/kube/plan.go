@@ -1,0 +1,313 @@
+package kube
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"k8s.io/apimachinery/pkg/types"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/client"
+)
+
+// MaxPlanKeys bounds the number of changed keys that one plan examines, and so its memory.
+const MaxPlanKeys = 200_000
+
+// ErrNoObjects reports that no value that the restore would read or replace is a Kubernetes object. The server's own
+// restore then applies.
+var ErrNoObjects = errors.New("no Kubernetes object is affected")
+
+// Request describes a restore.
+type Request struct {
+	Selection Selection
+	// Undelete recreates deleted objects, and leaves live ones as they are.
+	Undelete bool
+	// Revision is the revision to restore. With Undelete, deletions before it are ignored, and zero means the whole
+	// window or, for a Namespace or CRD, the moment at which its deletion began.
+	Revision int64
+	// ObjectOnly omits the content of a Namespace or CRD.
+	ObjectOnly bool
+	// Prune deletes the objects that did not exist at Revision.
+	Prune bool
+	// CopyUndecodable restores encrypted and undecodable values byte for byte, instead of refusing them.
+	CopyUndecodable bool
+}
+
+// Action is what a Step does.
+type Action string
+
+// The actions, of which the first three write.
+const (
+	ActionCreate Action = "create"
+	ActionUpdate Action = "update"
+	ActionDelete Action = "delete"
+	// ActionUnchanged marks a key that is already in the requested state.
+	ActionUnchanged Action = "unchanged"
+	// ActionSkip marks a key that a restore leaves out by design.
+	ActionSkip Action = "skip"
+	// ActionConflict marks a key that should be restored, but cannot be restored safely.
+	ActionConflict Action = "conflict"
+)
+
+// IsWrite reports whether the action changes its key.
+func (a Action) IsWrite() bool { return a == ActionCreate || a == ActionUpdate || a == ActionDelete }
+
+// Step is the decision about one key.
+type Step struct {
+	Key    string
+	Ref    Ref
+	Action Action
+	// Details gives the reason for a skip or conflict, and what an operator should know about a write.
+	Details []string
+	// Fields lists the paths that an update changes.
+	Fields []string
+
+	// source is the version to restore, as read at readRevision. It is nil if the key was absent or is excluded.
+	source       *entry
+	readRevision int64
+	// isNamed marks the key that the request names: a skip of it is a conflict. isFinal marks a decision that does not
+	// depend on the live state.
+	isNamed, isFinal bool
+	// writtenRevision is the revision at which Apply wrote the step, or zero.
+	writtenRevision int64
+	// The remaining fields are results of the last evaluation. A nil value copies the source.
+	live   *entry
+	value  []byte
+	guards map[string]int64
+}
+
+// GetSourceRevision returns the revision that wrote the version to restore, or zero.
+func (s *Step) GetSourceRevision() int64 { return s.source.getModRevision() }
+
+func (s *Step) decide(action Action, format string, arguments ...any) {
+	if action == ActionSkip && s.isNamed {
+		action = ActionConflict
+	}
+	s.Action, s.Details = action, []string{fmt.Sprintf(format, arguments...)}
+}
+
+func (s *Step) addDetail(format string, arguments ...any) {
+	s.Details = append(s.Details, fmt.Sprintf(format, arguments...))
+}
+
+// Plan is a restore that has been checked against the live state, but not applied.
+type Plan struct {
+	// SourceRevision is the revision that is restored. For an undelete, it is the oldest one that is read.
+	SourceRevision int64
+	// Steps are in the order of writing.
+	Steps []*Step
+
+	store   *Store
+	request Request
+}
+
+// Plan decides, without writing, what restoring the selection requires.
+func (s *Store) Plan(ctx context.Context, request Request) (*Plan, error) {
+	plan := &Plan{SourceRevision: request.Revision, store: s, request: request}
+	steps, hasObjects, err := plan.collectSteps(ctx, request.Selection, request.Undelete, request.Revision, "")
+	if err != nil {
+		return nil, err
+	}
+	if request.Selection.IsSingleKey() && !request.ObjectOnly {
+		content, err := plan.collectContent(ctx, steps[0])
+		if err != nil {
+			return nil, err
+		}
+		steps = append(steps, content...)
+	}
+	sortSteps(steps)
+	if err := plan.evaluateSteps(ctx, steps); err != nil {
+		return nil, err
+	}
+	if !hasObjects && !slices.ContainsFunc(steps, func(step *Step) bool { return step.live.isKubernetes() }) {
+		return nil, ErrNoObjects
+	}
+	plan.setSteps(steps)
+	return plan, nil
+}
+
+func (p *Plan) setSteps(steps []*Step) {
+	// A key that was created after the source revision is of no concern if it is gone again, or to an undelete.
+	p.Steps = slices.DeleteFunc(steps, func(step *Step) bool {
+		return step.source == nil && !step.isFinal && !step.isNamed && (step.live == nil || p.request.Undelete)
+	})
+	var readRevisions []int64
+	for _, step := range p.ListSteps(Action.IsWrite) {
+		readRevisions = append(readRevisions, step.readRevision)
+		if merged, err := Decode(step.Key, step.value); err == nil && step.Action == ActionUpdate {
+			step.Fields = DescribeChange(step.live.object, merged).Fields
+		}
+	}
+	if p.request.Undelete && len(readRevisions) > 0 {
+		p.SourceRevision = slices.Min(readRevisions)
+	}
+}
+
+// ListSteps returns the steps whose action matches.
+func (p *Plan) ListSteps(matches func(Action) bool) []*Step {
+	return slices.DeleteFunc(slices.Clone(p.Steps), func(step *Step) bool { return !matches(step.Action) })
+}
+
+// collectContent returns the steps for the objects of a Namespace or CRD. Unless an undelete has a start revision, they
+// are all read at the container's revision, before its deletion began to remove them.
+func (p *Plan) collectContent(ctx context.Context, container *Step) ([]*Step, error) {
+	byDeletion, revision := false, container.readRevision
+	if p.request.Undelete && p.request.Revision != 0 {
+		byDeletion, revision = true, p.request.Revision
+	}
+	if !container.Ref.HasContent() || container.source == nil || revision == 0 {
+		return nil, nil
+	}
+	steps, _, err := p.collectSteps(ctx, container.Ref.getContent(), byDeletion, revision, container.Key)
+	return steps, err
+}
+
+// collectSteps returns a step with its source for each selected key, except omittedKey, that changed after revision
+// or, with byDeletion, that was deleted at or after it.
+func (p *Plan) collectSteps(
+	ctx context.Context, selection Selection, byDeletion bool, revision int64, omittedKey string,
+) (steps []*Step, hasObjects bool, err error) {
+	if steps, err = p.listChangedKeys(ctx, selection, byDeletion, revision, omittedKey); err != nil {
+		return nil, false, err
+	}
+	var foundObject atomic.Bool
+	getReadRevision := func(step *Step) int64 { return step.readRevision }
+	err = p.store.readSteps(ctx, steps, getReadRevision, func(ctx context.Context, step *Step, source *entry) error {
+		if source.isKubernetes() {
+			foundObject.Store(true)
+		}
+		step.Ref = p.store.Identify(step.Key, source.getObject())
+		return p.setSource(ctx, step, source)
+	})
+	return steps, foundObject.Load(), err
+}
+
+func (p *Plan) listChangedKeys(ctx context.Context, selection Selection, byDeletion bool, revision int64, omittedKey string) ([]*Step, error) {
+	isNamed := selection.IsSingleKey()
+	if isNamed && !byDeletion {
+		return []*Step{{Key: selection.Keys.Key, readRevision: revision, isNamed: true}}, nil
+	}
+	minRevision := revision + 1
+	if byDeletion {
+		minRevision = max(revision, 1)
+	}
+	var steps []*Step
+	isListed := map[string]bool{omittedKey: true}
+	for version, err := range p.store.ListVersions(ctx, selection, client.ListOptions{MinRevision: minRevision}) {
+		if err != nil {
+			return nil, err
+		}
+		key := string(version.GetKey())
+		if isListed[key] || byDeletion && !isDeletion(version) {
+			continue
+		}
+		if len(steps) == MaxPlanKeys {
+			return nil, fmt.Errorf("more than %d of the selected keys have changed: restore one namespace or resource type at a time", MaxPlanKeys)
+		}
+		isListed[key] = true
+		step := &Step{Key: key, readRevision: revision, isNamed: isNamed}
+		if byDeletion {
+			step.readRevision = version.GetRevision() - 1
+		}
+		if steps = append(steps, step); isNamed {
+			break
+		}
+	}
+	if isNamed && len(steps) == 0 {
+		// The key was not deleted. Its live version, which revision zero reads, shows whether it is terminating.
+		steps = append(steps, &Step{Key: selection.Keys.Key, isNamed: true})
+	}
+	return steps, nil
+}
+
+func isDeletion(version *historypb.Version) bool {
+	return version.GetOperation() == historypb.Operation_OPERATION_DELETE
+}
+
+// setSource makes the decisions that the old version alone determines. A terminating version would be deleted again,
+// together with its content, so it is replaced by the last version before the deletion began.
+func (p *Plan) setSource(ctx context.Context, step *Step, source *entry) error {
+	if source == nil {
+		return nil
+	}
+	if reason := findEntryExclusion(step.Ref, source); reason != "" {
+		step.decide(ActionSkip, "%s", reason)
+		step.isFinal = true
+		return nil
+	}
+	if !source.isTerminating() {
+		step.source = source
+		return nil
+	}
+	nextRevision := source.ModRevision
+	options := client.ListOptions{MaxRevision: step.readRevision, WithValues: true, PageSize: 16}
+	for version, err := range p.store.client.ListVersions(ctx, client.SelectKey(step.Key), options) {
+		if err != nil {
+			return err
+		}
+		if !isDeletion(version) {
+			earlier := newEntry(&mvccpb.KeyValue{Key: version.GetKey(), Value: version.GetValue(), ModRevision: version.GetRevision()})
+			if earlier.object == nil || earlier.object.metadata.GetUID() != source.object.metadata.GetUID() {
+				break
+			}
+			if !earlier.isTerminating() {
+				step.source, step.readRevision = earlier, nextRevision-1
+				return nil
+			}
+		}
+		nextRevision = version.GetRevision()
+	}
+	step.decide(ActionConflict, "its deletion began before the history window, and a terminating version would be deleted again")
+	step.isFinal = true
+	return nil
+}
+
+// writeOrder lists the resources that others need, in the order in which they are written. The remaining ones follow.
+// ServiceAccounts come early, before the controller can create a new "default" account in a restored Namespace.
+var writeOrder = []string{
+	pathCRDs, pathNamespaces, "serviceaccounts", "clusterroles", "roles", "clusterrolebindings", "rolebindings",
+	"priorityclasses", "storageclasses", "limitranges", "resourcequotas", "networkpolicies",
+	pathConfigMaps, pathSecrets, pathVolumes, pathClaims, pathServices,
+}
+
+// sortSteps puts owners before their dependents, then follows writeOrder. Keys without a source come last.
+func sortSteps(steps []*Step) {
+	const maxOwnerDepth = 16 // Ends the walk if owner references form a cycle.
+	objects := map[types.UID]*Object{}
+	for _, step := range steps {
+		if object := step.source.getObject(); object != nil {
+			objects[object.metadata.GetUID()] = object
+		}
+	}
+	depths := map[*Object]int{}
+	for range maxOwnerDepth {
+		for _, object := range objects {
+			for _, reference := range object.metadata.GetOwnerReferences() {
+				if owner := objects[reference.UID]; owner != nil {
+					depths[object] = max(depths[object], depths[owner]+1)
+				}
+			}
+		}
+	}
+	ranks := make(map[*Step][2]int, len(steps))
+	for _, step := range steps {
+		order := slices.Index(writeOrder, step.Ref.Path)
+		if order < 0 {
+			order = len(writeOrder)
+		}
+		ranks[step] = [2]int{depths[step.source.getObject()], order}
+		if step.source == nil && !step.isNamed {
+			ranks[step] = [2]int{math.MaxInt, -order}
+		}
+	}
+	slices.SortFunc(steps, func(a, b *Step) int {
+		rankA, rankB := ranks[a], ranks[b]
+		return cmp.Or(slices.Compare(rankA[:], rankB[:]), cmp.Compare(a.Key, b.Key))
+	})
+}

@@ -1,0 +1,158 @@
+package kube
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"k8s.io/apimachinery/pkg/runtime/schema"
+
+	"github.com/voskar-cloud/revstore/client"
+)
+
+// ErrUnknownType reports a name that matches no built-in resource and no retained CustomResourceDefinition.
+var ErrUnknownType = errors.New("unknown resource type")
+
+// Name denotes objects as kubectl's arguments do.
+type Name struct {
+	Type string
+	// Object is empty for all objects of the type.
+	Object string
+	// Namespace is empty for all namespaces if Object is empty, and otherwise for the namespace "default".
+	Namespace string
+}
+
+// Resolve returns the keys that name denotes, and their Ref.
+func (s *Store) Resolve(ctx context.Context, name Name) (Selection, Ref, error) {
+	resource, err := s.FindResource(ctx, name.Type)
+	if err != nil {
+		return Selection{}, Ref{}, err
+	}
+	ref := Ref{Prefix: s.Prefix, Path: resource.Path, Name: name.Object}
+	// Only RBAC objects can have upper-case letters in their names.
+	if resource.Group != groupRBAC {
+		ref.Name = strings.ToLower(ref.Name)
+	}
+	if resource.Namespaced {
+		if ref.Namespace = name.Namespace; ref.Namespace == "" && ref.Name != "" {
+			ref.Namespace = "default"
+		}
+	}
+	if ref.Path == pathCRDs && ref.Name != "" && !strings.Contains(ref.Name, ".") {
+		if defined, err := s.FindResource(ctx, ref.Name); err == nil {
+			ref.Name = defined.Plural + "." + defined.Group
+		}
+	}
+	return selectRef(ref), ref, nil
+}
+
+// FindResource returns the resource that typeName denotes: a plural, kind or short name in any letter case, with an
+// optional group. It also finds a custom resource whose definition was deleted inside the window.
+func (s *Store) FindResource(ctx context.Context, typeName string) (*Resource, error) {
+	typeName = strings.ToLower(typeName)
+	if resource := findBuiltinResource(func(resource *Resource) bool { return resource.matchesName(typeName) }); resource != nil {
+		return resource, nil
+	}
+	for _, list := range []func(context.Context, string) ([]*Resource, error){s.listCustomResources, s.listDeletedCustomResources} {
+		resources, err := list(ctx, s.Prefix)
+		if err != nil {
+			return nil, err
+		}
+		resources = slices.DeleteFunc(resources, func(resource *Resource) bool { return !resource.matchesName(typeName) })
+		if len(resources) == 1 {
+			return resources[0], nil
+		}
+		if len(resources) > 1 {
+			var names []string
+			for _, resource := range resources {
+				names = append(names, resource.Plural+"."+resource.Group)
+			}
+			return nil, fmt.Errorf("resource type %q is ambiguous: use one of %s", typeName, strings.Join(names, ", "))
+		}
+	}
+	return nil, fmt.Errorf("%w %q", ErrUnknownType, typeName)
+}
+
+// ListNamespaces returns up to limit namespaces that have, or had, an object with the type and name of ref.
+func (s *Store) ListNamespaces(ctx context.Context, ref Ref, limit int) ([]string, error) {
+	var namespaces []string
+	allNamespaces := selectRef(Ref{Prefix: ref.Prefix, Path: ref.Path})
+	for version, err := range s.ListVersions(ctx, allNamespaces, client.ListOptions{KeyContains: "/" + ref.Name}) {
+		if err != nil {
+			return namespaces, err
+		}
+		found := parseKey(ref.Prefix, string(version.GetKey()))
+		if found.Name == ref.Name && !slices.Contains(namespaces, found.Namespace) {
+			if namespaces = append(namespaces, found.Namespace); len(namespaces) == limit {
+				break
+			}
+		}
+	}
+	return namespaces, nil
+}
+
+// definition holds the fields of a CustomResourceDefinition that this package needs.
+type definition struct {
+	Spec struct {
+		Group string `json:"group"`
+		Scope string `json:"scope"`
+		Names struct {
+			Kind       string   `json:"kind"`
+			Plural     string   `json:"plural"`
+			Singular   string   `json:"singular"`
+			ShortNames []string `json:"shortNames"`
+		} `json:"names"`
+		Versions []definitionVersion `json:"versions"`
+	} `json:"spec"`
+	Status struct {
+		StoredVersions []string `json:"storedVersions"`
+	} `json:"status"`
+}
+
+type definitionVersion struct {
+	Name string `json:"name"`
+}
+
+// appendCustomResource appends the resource that object defines, unless object is nil or malformed.
+func appendCustomResource(resources []*Resource, object *Object) []*Resource {
+	var defined definition
+	if object == nil || object.convertTo(&defined) != nil {
+		return resources
+	}
+	spec := defined.Spec
+	return append(resources, &Resource{
+		GroupKind:  schema.GroupKind{Group: spec.Group, Kind: spec.Names.Kind},
+		Plural:     spec.Names.Plural,
+		Aliases:    append(spec.Names.ShortNames, spec.Names.Singular),
+		Namespaced: spec.Scope == "Namespaced",
+		Path:       spec.Group + "/" + spec.Names.Plural,
+	})
+}
+
+func (s *Store) listCustomResources(ctx context.Context, prefix string) ([]*Resource, error) {
+	var resources []*Resource
+	err := s.scanPrefix(ctx, Ref{Prefix: prefix, Path: pathCRDs}.GetKey(), func(keyValue *mvccpb.KeyValue) {
+		resources = appendCustomResource(resources, newEntry(keyValue).object)
+	})
+	return resources, err
+}
+
+func (s *Store) listDeletedCustomResources(ctx context.Context, prefix string) ([]*Resource, error) {
+	var resources []*Resource
+	isListed := map[string]bool{}
+	definitions := selectRef(Ref{Prefix: prefix, Path: pathCRDs})
+	for version, err := range s.ListVersions(ctx, definitions, client.ListOptions{MinRevision: 1, WithPrevious: true}) {
+		if err != nil {
+			return nil, err
+		}
+		if key := string(version.GetKey()); isDeletion(version) && !isListed[key] {
+			isListed[key] = true
+			object, _ := Decode(key, version.GetPreviousValue())
+			resources = appendCustomResource(resources, object)
+		}
+	}
+	return resources, nil
+}

@@ -1,0 +1,316 @@
+package kube
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime/schema"
+)
+
+// excludedResources are never restored, for the reason given.
+var excludedResources = map[string]string{
+	pathEvents:         "Events are not restored",
+	pathLeases:         "Leases are renewed by their holders",
+	"leasecandidates":  "Leases are renewed by their holders",
+	"masterleases":     "maintained by the API server",
+	"peerserverleases": "maintained by the API server",
+	pathIPAddresses:    "maintained by the API server",
+	pathRanges:         "an allocation table that all Services share",
+}
+
+// dataResources hold data that no controller can rebuild, so they are restored even if a controller owns them.
+var dataResources = []string{pathConfigMaps, pathSecrets, pathClaims, pathVolumes}
+
+// findExclusion returns the reason to leave an object to the control plane, or "". object is nil if undecodable.
+func findExclusion(ref Ref, object *Object) string {
+	if reason := excludedResources[ref.Path]; reason != "" {
+		return reason
+	}
+	if ref.Path == pathConfigMaps && ref.Name == "kube-root-ca.crt" {
+		return "published by the control plane"
+	}
+	if object == nil || slices.Contains(dataResources, ref.Path) || ref.HasContent() {
+		return ""
+	}
+	if ref.Path == pathEndpoints && object.metadata.GetLabels()["endpoints.kubernetes.io/managed-by"] != "" {
+		return reasonSelector
+	}
+	if controller := metav1.GetControllerOfNoCopy(object.metadata); controller != nil {
+		return "rebuilt by the " + controller.Kind + " that controls it"
+	}
+	return ""
+}
+
+const reasonSelector = "rebuilt from the selector of its Service"
+
+func findEntryExclusion(ref Ref, version *entry) string {
+	reason := findExclusion(ref, version.object)
+	switch {
+	case reason == "" && version.Lease != 0:
+		return "has an etcd lease, without which it would never expire"
+	case string(version.Key) == "compact_rev_key":
+		return "maintained by the API server"
+	}
+	return reason
+}
+
+// evaluation checks steps, in the order of writing, against the live state and the steps before them.
+type evaluation struct {
+	*Plan
+	// written holds the earlier steps that create or update their key.
+	written map[string]*Step
+	// live caches current versions, and customResources and addresses the lists of one prefix each.
+	live            map[string]*entry
+	customResources map[string][]*Resource
+	addresses       map[string]*addressTable
+	// err is the first failed read. It invalidates every decision.
+	err error
+}
+
+func (p *Plan) evaluateSteps(ctx context.Context, steps []*Step) error {
+	steps = slices.DeleteFunc(slices.Clone(steps), func(step *Step) bool { return step.isFinal })
+	err := p.store.readLiveVersions(ctx, steps)
+	e := &evaluation{
+		Plan: p, err: err, written: map[string]*Step{}, live: map[string]*entry{},
+		customResources: map[string][]*Resource{}, addresses: map[string]*addressTable{},
+	}
+	for _, step := range steps {
+		e.live[step.Key] = step.live
+	}
+	for index := 0; index < len(steps) && e.err == nil; index++ {
+		step := steps[index]
+		step.Action, step.Details, step.value, step.guards = ActionUnchanged, nil, nil, map[string]int64{}
+		if step.source == nil {
+			e.evaluateRemoval(step)
+		} else if e.evaluateWrite(ctx, step); step.Action.IsWrite() {
+			e.written[step.Key] = step
+		}
+	}
+	return e.err
+}
+
+func (e *evaluation) getLive(ctx context.Context, key string) *entry {
+	live, isCached := e.live[key]
+	if isCached || e.err != nil {
+		return live
+	}
+	var entries []*entry
+	if entries, e.err = e.store.readEntries(ctx, clientv3.OpGet(key)); e.err == nil {
+		live = entries[0]
+		e.live[key] = live
+	}
+	return live
+}
+
+// getResult returns the version that key will have after the earlier steps.
+func (e *evaluation) getResult(ctx context.Context, key string) *entry {
+	if step := e.written[key]; step != nil {
+		return step.source
+	}
+	return e.getLive(ctx, key)
+}
+
+// evaluateRemoval handles a key that did not exist at the source revision.
+func (e *evaluation) evaluateRemoval(step *Step) {
+	if step.live == nil {
+		return
+	}
+	step.Ref = e.store.Identify(step.Key, step.live.object)
+	switch reason := findEntryExclusion(step.Ref, step.live); {
+	case reason != "":
+		step.decide(ActionSkip, "%s", reason)
+	case !e.request.Prune:
+		step.decide(ActionSkip, "created after revision %d; --prune deletes it", step.readRevision)
+	case e.refuseUndecodable(step, step.live):
+	case needsFinalization(step.Ref, step.live.object):
+		step.decide(ActionConflict, "deleting it here would bypass its finalizers; use kubectl delete")
+	default:
+		step.decide(ActionDelete, "created after revision %d", step.readRevision)
+	}
+}
+
+func needsFinalization(ref Ref, object *Object) bool {
+	return ref.HasContent() || object != nil && len(object.metadata.GetFinalizers()) > 0
+}
+
+// refuseUndecodable marks a conflict if the rules cannot be checked for version. A Namespace or CRD is never copied
+// unseen, because its last version is terminating.
+func (e *evaluation) refuseUndecodable(step *Step, version *entry) (isRefused bool) {
+	if !version.isKubernetes() || version.object != nil || e.request.CopyUndecodable && !step.Ref.HasContent() {
+		return false
+	}
+	step.decide(ActionConflict, "%v; --raw restores it byte for byte", version.decodeErr)
+	if step.Ref.HasContent() {
+		step.decide(ActionConflict, "%v; restore its key with --raw to a revision before its deletion began", version.decodeErr)
+	}
+	return true
+}
+
+func (e *evaluation) evaluateWrite(ctx context.Context, step *Step) {
+	source, live := step.source.object, step.live.getObject()
+	switch {
+	case step.live.isTerminating():
+		step.decide(ActionConflict, "it is still terminating; wait until its deletion has finished")
+	case source != nil && live != nil && source.metadata.GetUID() != live.metadata.GetUID():
+		action := ActionConflict
+		if e.request.Undelete {
+			action = ActionSkip
+		}
+		step.decide(action, "the name now belongs to another object (a different UID); delete that one first")
+	case step.live != nil && (e.request.Undelete || step.live.computeFingerprint() == step.source.computeFingerprint()):
+	case e.refuseUndecodable(step, step.source) || e.refuseUndecodable(step, step.live):
+	case live != nil && source == nil && !step.source.isKubernetes():
+		step.decide(ActionConflict, "the old value is not a Kubernetes object")
+	default:
+		if step.Action = ActionCreate; step.live != nil {
+			step.Action = ActionUpdate
+		}
+		for _, check := range []func(context.Context, *Step){e.checkObject, e.checkContainers, e.checkResource} {
+			if step.Action.IsWrite() && step.source.isKubernetes() {
+				check(ctx, step)
+			}
+		}
+	}
+}
+
+// checkObject computes the value to write.
+func (e *evaluation) checkObject(ctx context.Context, step *Step) {
+	source, live := step.source.object, step.live.getObject()
+	var err error
+	switch {
+	case source == nil:
+		step.addDetail("copied byte for byte: %v", step.source.decodeErr)
+	case live != nil:
+		step.value, err = mergeWithLive(source, live)
+	default:
+		if staleIndexes := e.checkOwners(ctx, step); len(staleIndexes) > 0 {
+			step.value, err = removeOwners(source, staleIndexes)
+		}
+	}
+	if err != nil {
+		step.decide(ActionConflict, "%v", err)
+	}
+	if !e.request.Undelete && step.readRevision < e.request.Revision && step.isNamed {
+		step.addDetail("terminating at revision %d, so revision %d is restored", e.request.Revision, step.readRevision)
+	}
+}
+
+// checkOwners returns the indexes of the owner references that would make the garbage collector delete a recreated
+// object. The collector remembers the UID of a deleted owner as absent, even after that owner is restored.
+func (e *evaluation) checkOwners(ctx context.Context, step *Step) (staleIndexes []int) {
+	references := step.source.object.metadata.GetOwnerReferences()
+	var absentOwners []string
+	for index, reference := range references {
+		ownerKey := e.findOwnerKey(ctx, step.Ref, reference)
+		ownerName := strings.ToLower(reference.Kind) + "/" + reference.Name
+		owner, liveOwner := e.getResult(ctx, ownerKey), e.getLive(ctx, ownerKey)
+		// An undecodable owner is assumed to be the one referred to.
+		if owner == nil || owner.isTerminating() || owner.object != nil && owner.object.metadata.GetUID() != reference.UID {
+			absentOwners = append(absentOwners, ownerName)
+		} else if liveOwner != nil && liveOwner.CreateRevision <= step.readRevision {
+			continue
+		}
+		staleIndexes = append(staleIndexes, index)
+		step.addDetail("without its owner reference to %s, which was deleted", ownerName)
+	}
+	if len(references) > 0 && len(absentOwners) == len(references) {
+		step.decide(ActionSkip, "the garbage collector would delete it; restore its owner %s first", strings.Join(absentOwners, " or "))
+		return nil
+	}
+	return staleIndexes
+}
+
+func (e *evaluation) findOwnerKey(ctx context.Context, dependent Ref, reference metav1.OwnerReference) string {
+	kind := schema.FromAPIVersionAndKind(reference.APIVersion, reference.Kind).GroupKind()
+	resource := findResourceByKind(kind)
+	if resource == nil {
+		resources := e.listCustomResources(ctx, dependent.Prefix)
+		index := slices.IndexFunc(resources, func(resource *Resource) bool { return resource.GroupKind == kind })
+		if index < 0 {
+			return dependent.Prefix // No object has this key.
+		}
+		resource = resources[index]
+	}
+	owner := Ref{Prefix: dependent.Prefix, Path: resource.Path, Name: reference.Name}
+	if resource.Namespaced {
+		owner.Namespace = dependent.Namespace
+	}
+	return owner.GetKey()
+}
+
+// listCustomResources includes the definitions that the plan restores.
+func (e *evaluation) listCustomResources(ctx context.Context, prefix string) []*Resource {
+	resources, isCached := e.customResources[prefix]
+	if isCached || e.err != nil {
+		return resources
+	}
+	resources, e.err = e.store.listCustomResources(ctx, prefix)
+	for _, step := range e.written {
+		if step.Ref.Path == pathCRDs {
+			resources = appendCustomResource(resources, step.source.object)
+		}
+	}
+	e.customResources[prefix] = resources
+	return resources
+}
+
+func (e *evaluation) checkContainers(ctx context.Context, step *Step) {
+	for _, container := range step.Ref.listContainers() {
+		switch version := e.getResult(ctx, container.GetKey()); {
+		case version == nil:
+			step.decide(ActionConflict, "%s does not exist; undelete it first", container)
+		case version.isTerminating():
+			step.decide(ActionConflict, "%s is terminating; wait until it is gone, then undelete it", container)
+		default:
+			step.guards[container.GetKey()] = e.getLive(ctx, container.GetKey()).getModRevision()
+		}
+	}
+}
+
+// checkResource stands in for the API server's validation, where its absence does lasting harm.
+func (e *evaluation) checkResource(ctx context.Context, step *Step) {
+	switch step.Ref.Path {
+	case pathServices:
+		e.checkAddresses(ctx, step)
+	case pathEndpoints:
+		serviceRef := step.Ref
+		serviceRef.Path = pathServices
+		if service := convertEntry[corev1.Service](e.getResult(ctx, serviceRef.GetKey())); len(service.Spec.Selector) > 0 {
+			step.decide(ActionSkip, reasonSelector)
+		}
+	case pathClaims:
+		volume := Ref{Prefix: step.Ref.Prefix, Path: pathVolumes, Name: convertEntry[corev1.PersistentVolumeClaim](step.source).Spec.VolumeName}
+		if volume.Name != "" && e.getResult(ctx, volume.GetKey()) == nil {
+			step.addDetail("%s no longer exists, so the claim will be Lost", volume)
+		}
+	case pathPods:
+		if step.live != nil && convertEntry[corev1.Pod](step.source).Spec.NodeName != convertEntry[corev1.Pod](step.live).Spec.NodeName {
+			step.decide(ActionConflict, "the old version is not bound to the node that runs the Pod")
+		}
+	case pathCRDs:
+		versions := convertEntry[definition](step.source).Spec.Versions
+		for _, stored := range convertEntry[definition](step.live).Status.StoredVersions {
+			if !slices.Contains(versions, definitionVersion{Name: stored}) {
+				step.decide(ActionConflict, "objects are stored as version %s, which the old definition lacks", stored)
+			}
+		}
+	}
+}
+
+// convertEntry returns the version as a T, which is empty if the version is absent or undecodable.
+func convertEntry[T any](version *entry) *T {
+	object := version.getObject()
+	if object == nil {
+		return new(T)
+	}
+	converted, isTyped := any(object.typed).(*T)
+	if !isTyped {
+		converted = new(T)
+		_ = object.convertTo(converted) // A field of an unexpected type stays empty.
+	}
+	return converted
+}

@@ -1,0 +1,219 @@
+package kube
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"iter"
+	"slices"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/client"
+)
+
+// DefaultPrefix is the default of kube-apiserver's --etcd-prefix.
+const DefaultPrefix = "/registry"
+
+const (
+	// readsPerRequest is below the default --max-txn-ops of 128.
+	readsPerRequest    = 64
+	concurrentRequests = 8
+	listPageSize       = 2000
+)
+
+// Store reads and restores the objects of the API servers that use one cluster.
+type Store struct {
+	client *client.Client
+	// Prefix is the API server's --etcd-prefix, with a trailing slash.
+	Prefix string
+}
+
+// NewStore returns a Store for API servers whose --etcd-prefix is prefix.
+func NewStore(connection *client.Client, prefix string) *Store {
+	if prefix = strings.Trim(prefix, "/"); prefix != "" {
+		prefix += "/"
+	}
+	return &Store{client: connection, Prefix: "/" + prefix}
+}
+
+// Identify returns the Ref of key. object is its decoded value, or nil if that is unavailable.
+func (s *Store) Identify(key string, object *Object) Ref {
+	ref := parseKey(s.Prefix, key)
+	if object != nil && (ref.Path == "" || ref.Namespace != object.metadata.GetNamespace()) {
+		return object.inferRef(s.Prefix, key)
+	}
+	return ref
+}
+
+// Selection is a set of keys.
+type Selection struct {
+	Keys client.Keys
+	// Namespace, if not empty, narrows Keys, which is then the API server's prefix, to that Namespace and its content.
+	Namespace string
+}
+
+// SelectNamespace selects a Namespace object and the objects in it.
+func SelectNamespace(prefix, namespace string) Selection {
+	return Selection{Keys: client.SelectPrefix(prefix), Namespace: namespace}
+}
+
+func selectRef(ref Ref) Selection {
+	if ref.Name == "" {
+		return Selection{Keys: client.SelectPrefix(ref.GetKey())}
+	}
+	return Selection{Keys: client.SelectKey(ref.GetKey())}
+}
+
+// IsSingleKey reports whether the selection names one key.
+func (s Selection) IsSingleKey() bool { return s.Keys.RangeEnd == "" }
+
+// ListVersions iterates over the changes to the selected keys, newest first.
+func (s *Store) ListVersions(ctx context.Context, selection Selection, options client.ListOptions) iter.Seq2[*historypb.Version, error] {
+	if selection.Namespace == "" {
+		return s.client.ListVersions(ctx, selection.Keys, options)
+	}
+	// Keys are ordered by resource first, so a Namespace is no range. The server filters by substring instead, which
+	// also finds resources that this build does not know. The Namespace's own key lacks the trailing slash.
+	prefix := selection.Keys.Key
+	ownKey := Ref{Prefix: prefix, Path: pathNamespaces, Name: selection.Namespace}.GetKey()
+	contentOptions := options
+	contentOptions.KeyContains = "/" + selection.Namespace + "/"
+	return func(yield func(*historypb.Version, error) bool) {
+		getNextOwn, stop := iter.Pull2(s.client.ListVersions(ctx, client.SelectKey(ownKey), options))
+		defer stop()
+		own, ownErr, hasOwn := getNextOwn()
+		yieldOwnAbove := func(revision int64) bool {
+			for ; hasOwn && (ownErr != nil || own.GetRevision() > revision); own, ownErr, hasOwn = getNextOwn() {
+				if !yield(own, ownErr) || ownErr != nil {
+					return false
+				}
+			}
+			return true
+		}
+		for version, err := range s.client.ListVersions(ctx, selection.Keys, contentOptions) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			isContent := parseKey(prefix, string(version.GetKey())).Namespace == selection.Namespace
+			if isContent && (!yieldOwnAbove(version.GetRevision()) || !yield(version, nil)) {
+				return
+			}
+		}
+		yieldOwnAbove(0)
+	}
+}
+
+// entry is one version of a key. A nil *entry is an absent key.
+type entry struct {
+	*mvccpb.KeyValue
+	// Exactly one of object and decodeErr is set.
+	object    *Object
+	decodeErr error
+}
+
+func newEntry(keyValue *mvccpb.KeyValue) *entry {
+	object, err := Decode(string(keyValue.Key), keyValue.Value)
+	return &entry{KeyValue: keyValue, object: object, decodeErr: err}
+}
+
+func (e *entry) getObject() *Object {
+	if e == nil {
+		return nil
+	}
+	return e.object
+}
+
+func (e *entry) getModRevision() int64 {
+	if e == nil {
+		return 0
+	}
+	return e.ModRevision
+}
+
+func (e *entry) isTerminating() bool { return e.getObject() != nil && e.object.IsTerminating() }
+
+// isKubernetes reports whether an API server wrote the value, whether or not it can be decoded.
+func (e *entry) isKubernetes() bool { return e != nil && !errors.Is(e.decodeErr, ErrNotObject) }
+
+func (e *entry) computeFingerprint() fingerprint {
+	switch {
+	case e == nil:
+		return fingerprint{}
+	case e.object == nil:
+		return sha256.Sum256(e.Value)
+	default:
+		return e.object.computeFingerprint()
+	}
+}
+
+// readEntries executes Get operations of single keys in one request.
+func (s *Store) readEntries(ctx context.Context, reads ...clientv3.Op) ([]*entry, error) {
+	ctx, cancel := s.client.LimitContext(ctx)
+	defer cancel()
+	response, err := s.client.Txn(ctx).Then(reads...).Commit()
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]*entry, len(reads))
+	for index, result := range response.Responses {
+		if keyValues := result.GetResponseRange().GetKvs(); len(keyValues) > 0 {
+			entries[index] = newEntry(keyValues[0])
+		}
+	}
+	return entries, nil
+}
+
+// readSteps reads each step's key as of getRevision, where zero means now, and calls visit concurrently.
+func (s *Store) readSteps(
+	ctx context.Context, steps []*Step, getRevision func(*Step) int64, visit func(context.Context, *Step, *entry) error,
+) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentRequests)
+	for chunk := range slices.Chunk(steps, readsPerRequest) {
+		group.Go(func() error {
+			reads := make([]clientv3.Op, len(chunk))
+			for index, step := range chunk {
+				reads[index] = clientv3.OpGet(step.Key, clientv3.WithRev(getRevision(step)))
+			}
+			entries, err := s.readEntries(ctx, reads...)
+			for index := 0; err == nil && index < len(chunk); index++ {
+				err = visit(ctx, chunk[index], entries[index])
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (s *Store) readLiveVersions(ctx context.Context, steps []*Step) error {
+	return s.readSteps(ctx, steps, func(*Step) int64 { return 0 }, func(_ context.Context, step *Step, live *entry) error {
+		step.live = live
+		return nil
+	})
+}
+
+// scanPrefix visits the live keys under prefix.
+func (s *Store) scanPrefix(ctx context.Context, prefix string, visit func(*mvccpb.KeyValue)) error {
+	options := []clientv3.OpOption{clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(listPageSize)}
+	for startKey := prefix; ; {
+		requestContext, cancel := s.client.LimitContext(ctx)
+		page, err := s.client.Get(requestContext, startKey, options...)
+		cancel()
+		if err != nil {
+			return err
+		}
+		for _, keyValue := range page.Kvs {
+			visit(keyValue)
+			startKey = string(keyValue.Key) + "\x00"
+		}
+		if !page.More {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,130 @@
+package revctl
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+)
+
+type connectionOptions struct {
+	endpoints                   []string
+	tls                         transport.TLSInfo
+	dialTimeout, requestTimeout time.Duration
+	kubePrefix                  string
+}
+
+// listEndpoints returns --endpoints without spaces and empty elements.
+func (o *connectionOptions) listEndpoints() []string {
+	return strings.Fields(strings.Join(o.endpoints, " "))
+}
+
+// connect sets a.client and a.store.
+func (a *app) connect(ctx context.Context) (err error) {
+	endpoints := a.connection.listEndpoints()
+	if a.client, _, err = a.connection.dial(ctx, endpoints); err != nil {
+		return explainDialError(endpoints, err)
+	}
+	a.store = kube.NewStore(a.client, a.connection.kubePrefix)
+	return nil
+}
+
+// dial returns a client of endpoints, and the status of one of them. The caller must close the client.
+func (o *connectionOptions) dial(ctx context.Context, endpoints []string) (*client.Client, *pb.StatusResponse, error) {
+	if len(endpoints) == 0 {
+		return nil, nil, errors.New("no endpoint is given")
+	}
+	config := clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop()}
+	if !o.tls.Empty() || o.tls.TrustedCAFile != "" || o.tls.InsecureSkipVerify {
+		if (o.tls.CertFile == "") != (o.tls.KeyFile == "") {
+			return nil, nil, errors.New("--cert and --key must be given together")
+		}
+		var err error
+		if config.TLS, err = o.tls.ClientConfig(); err != nil {
+			return nil, nil, fmt.Errorf("load --cacert, --cert and --key: %w", err)
+		}
+	}
+	connection, err := client.New(config)
+	if err != nil {
+		return nil, nil, err
+	}
+	connection.RequestTimeout = o.requestTimeout
+	// clientv3's own calls wait for a connection until their timeout and hide the cause. The plain stub fails as soon
+	// as every endpoint has failed, with the reason.
+	ctx, cancel := context.WithTimeout(ctx, o.dialTimeout)
+	defer cancel()
+	memberStatus, err := pb.NewMaintenanceClient(connection.ActiveConnection()).Status(ctx, &pb.StatusRequest{})
+	if err != nil {
+		_ = connection.Close()
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			return nil, nil, fmt.Errorf("no answer within %s (--dial-timeout)", o.dialTimeout)
+		}
+		return nil, nil, errors.New(simplifyTransportError(status.Convert(err).Message()))
+	}
+	return connection, memberStatus, nil
+}
+
+// simplifyTransportError removes gRPC's layers of quotation around the cause.
+func simplifyTransportError(message string) string {
+	if _, cause, isWrapped := strings.Cut(message, `desc = "`); isWrapped {
+		message = strings.ReplaceAll(strings.TrimSuffix(cause, `"`), `\"`, `"`)
+	}
+	return strings.TrimPrefix(strings.TrimPrefix(message, "transport: "), "Error while dialing: ")
+}
+
+func explainDialError(endpoints []string, err error) error {
+	containsAny := func(parts ...string) bool {
+		return slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(err.Error(), part) })
+	}
+	var hint string
+	switch {
+	case containsAny("connection refused"):
+		hint = "\nStart a local cluster with \"revstore dev\", or name the members with --endpoints."
+	case containsAny("does not look like a TLS handshake"):
+		hint = "\nThe server does not use TLS: omit https:// and the certificate flags."
+	case containsAny("x509"):
+		hint = "\nPass the authority that signed the members' certificates with --cacert."
+	case containsAny("server preface", "tls:", "broken pipe", "connection reset", "EOF"):
+		hint = "\nIs this a client port? With mutual TLS, use https:// and pass --cacert, --cert and --key."
+	}
+	return fmt.Errorf("cannot connect to %s: %w%s", strings.Join(endpoints, ","), err, hint)
+}
+
+// explainError adds what the operator can do about an error of the cluster.
+func (a *app) explainError(ctx context.Context, err error) string {
+	message := err.Error()
+	if grpcStatus, isStatus := status.FromError(err); isStatus {
+		message = grpcStatus.Message()
+	}
+	message = strings.NewReplacer("etcdserver: ", "", "mvcc: ", "").Replace(message)
+	switch {
+	case ctx.Err() != nil:
+		return "interrupted"
+	case errors.Is(err, client.ErrUnsupported):
+		return message + ": it is probably etcd, not revstore. \"revctl import\" moves its data to revstore."
+	case errors.Is(err, client.ErrConflict):
+		return message + "\nRun the command again to see a new plan."
+	case errors.Is(err, context.DeadlineExceeded):
+		return fmt.Sprintf("%s: no answer within %s (--command-timeout)\nA majority of the members may be unavailable: see \"revctl status\".",
+			message, a.connection.requestTimeout)
+	case errors.Is(err, rpctypes.ErrCompacted), errors.Is(err, rpctypes.ErrFutureRev):
+		message = strings.Replace(message, "required revision has been compacted", "outside the history window (compacted)", 1)
+		message = strings.Replace(message, "required revision is a future revision", "a future revision", 1)
+		if window, err := a.getWindow(ctx); err == nil {
+			message += "\n" + window.String()
+		}
+	}
+	return message
+}

@@ -1,0 +1,237 @@
+package revctl
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+)
+
+// maxListedFields is the number of changed fields in a table cell. JSON and YAML have all of them.
+const maxListedFields = 3
+
+// keyRecord names a key in JSON and YAML output.
+type keyRecord struct {
+	Key       string `json:"key,omitempty"`
+	KeyBase64 []byte `json:"key_base64,omitempty"`
+	// Namespace and Object are set for a Kubernetes object.
+	Namespace string `json:"namespace,omitempty"`
+	Object    string `json:"object,omitempty"`
+}
+
+func newKeyRecord(key string, ref kube.Ref) keyRecord {
+	record := keyRecord{Namespace: ref.Namespace}
+	if record.Key, record.KeyBase64 = splitBinary([]byte(key)); ref.Path != "" {
+		record.Object = ref.String()
+	}
+	return record
+}
+
+var keyHeader = []string{"NAMESPACE", "OBJECT", "KEY"}
+
+// listCells returns the cells under keyHeader.
+func (r keyRecord) listCells() []string {
+	if r.Object != "" {
+		return []string{r.Namespace, r.Object, ""}
+	}
+	return []string{"", "", r.Key + string(r.KeyBase64)}
+}
+
+type versionRecord struct {
+	Revision  int64     `json:"revision"`
+	Time      time.Time `json:"time,omitzero"`
+	Operation string    `json:"operation"`
+	keyRecord
+	Size         int64    `json:"size"`
+	RestoredFrom int64    `json:"restored_from,omitempty"`
+	Manager      string   `json:"manager,omitempty"`
+	Fields       []string `json:"fields,omitempty"`
+	Notes        []string `json:"notes,omitempty"`
+
+	isRoutine bool
+}
+
+type listOptions struct {
+	target targetFlags
+	since  string
+	limit  int
+}
+
+func (o *listOptions) register(command *cobra.Command, defaultSince string) {
+	o.target.register(command, true)
+	command.Flags().StringVar(&o.since, "since", defaultSince, "list only the changes after `TIME`")
+	command.Flags().IntVar(&o.limit, "limit", 0, "list at most `N` changes (default: all)")
+}
+
+func (a *app) newHistoryCommand() *cobra.Command {
+	var options listOptions
+	command := &cobra.Command{
+		Use:     "history TARGET",
+		Aliases: []string{"log"},
+		Short:   "List the versions of a key or object, newest first",
+		Long:    "List the versions of a key or object, newest first, with deletions and restores.\n\n" + targetHelp + "\n\n" + timeHelp,
+		Example: "  revctl history deploy/web -n shop\n  revctl history /config/ --prefix --since 10m",
+		Args:    requireArguments(0, 2),
+	}
+	options.register(command, "")
+	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) error {
+		selected, err := a.resolveTarget(ctx, options.target, arguments)
+		if err != nil {
+			return err
+		}
+		return a.printVersions(ctx, selected, options, false)
+	})
+	return command
+}
+
+func (a *app) newChangesCommand() *cobra.Command {
+	var options listOptions
+	var showsAll bool
+	command := &cobra.Command{
+		Use:   "changes [TYPE] [-n NAMESPACE]",
+		Short: "Show what just happened to Kubernetes objects",
+		Long: "Show which Kubernetes objects were created, changed and deleted, newest first.\n" +
+			"Status updates, Events, Leases and objects that a controller manages, such as Pods, are hidden without --all.\n\n" + timeHelp,
+		Example: "  revctl changes -n shop --since 10m\n  revctl changes secrets",
+		Args:    requireArguments(0, 2),
+	}
+	options.register(command, "10m")
+	command.Flags().BoolVar(&showsAll, "all", false, "also show the control plane's routine writes")
+	command.Flags().BoolP("all-namespaces", "A", false, "show all namespaces, which is the default without --namespace")
+	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) error {
+		if len(arguments) == 0 && options.target.namespace == "" {
+			arguments, options.target.isPrefix = []string{a.store.Prefix}, true
+		}
+		selected, err := a.resolveTarget(ctx, options.target, arguments)
+		if err != nil {
+			return err
+		}
+		return a.printVersions(ctx, selected, options, !showsAll)
+	})
+	return command
+}
+
+func (a *app) printVersions(ctx context.Context, selected *target, options listOptions, hidesRoutine bool) error {
+	if options.limit < 0 {
+		return fmt.Errorf("--limit is %d, expected 0 or more", options.limit)
+	}
+	minRevision, err := a.resolveSince(ctx, options.since)
+	if err != nil {
+		return err
+	}
+	printer := &listPrinter{app: a, header: buildRow([]string{"REVISION", "TIME", "OPERATION"}, keyHeader, "SIZE", "MANAGER", "CHANGES")}
+	hiddenCount := 0
+	query := client.ListOptions{MinRevision: minRevision, WithValues: true, WithPrevious: true}
+	for version, err := range a.store.ListVersions(ctx, selected.Selection, query) {
+		if err != nil {
+			return err
+		}
+		record := a.describeVersion(version, hidesRoutine)
+		if record.isRoutine {
+			hiddenCount++
+			continue
+		}
+		if err := printer.add(record, record.listCells(!selected.IsSingleKey())); err != nil {
+			return err
+		}
+		if printer.itemCount == options.limit {
+			break
+		}
+	}
+	if printer.itemCount+hiddenCount == 0 && (selected.IsSingleKey() || minRevision == 0) {
+		if err := a.requireHistory(ctx, selected); err != nil {
+			return err
+		}
+	}
+	if err := printer.finish(); err != nil {
+		return err
+	}
+	if printer.itemCount == 0 {
+		a.printNote("No changes to %s since %s.", selected, options.since)
+	}
+	if hiddenCount > 0 {
+		a.printNote("Hidden: %s of statuses, Events, Leases and controller-managed objects. --all shows them.", formatCount(hiddenCount, "write"))
+	}
+	return nil
+}
+
+func buildRow(first, keyCells []string, last ...string) []string {
+	return append(append(first, keyCells...), last...)
+}
+
+// describeVersion returns only isRoutine for a routine write if detectsRoutine, which saves comparing its fields.
+func (a *app) describeVersion(version *historypb.Version, detectsRoutine bool) versionRecord {
+	key := string(version.GetKey())
+	current, currentErr := kube.Decode(key, version.GetValue())
+	previous, previousErr := kube.Decode(key, version.GetPreviousValue())
+	var ref kube.Ref
+	if !errors.Is(currentErr, kube.ErrNotObject) || !errors.Is(previousErr, kube.ErrNotObject) {
+		ref = a.store.Identify(key, cmp.Or(current, previous))
+	}
+	if detectsRoutine && version.GetRestoredFrom() == 0 && kube.IsRoutine(ref, previous, current) {
+		return versionRecord{isRoutine: true}
+	}
+	record := versionRecord{
+		Revision: version.GetRevision(), Time: client.ConvertUnixNanos(version.GetCommitUnixNanos()),
+		Operation: formatOperation(version.GetOperation()), keyRecord: newKeyRecord(key, ref),
+		Size: version.GetValueSize(), RestoredFrom: version.GetRestoredFrom(),
+	}
+	switch {
+	case version.GetPredatesWindow():
+		record.Notes = append(record.Notes, "written before the history window")
+	case current != nil && (previous != nil || version.GetPreviousRevision() == 0):
+		change := kube.DescribeChange(previous, current)
+		record.Manager, record.Fields = change.Manager, change.Fields
+	}
+	if current != nil && current.IsTerminating() && (previous == nil || !previous.IsTerminating()) {
+		// A deletion records no field manager.
+		record.Manager, record.Notes = "", append(record.Notes, "deletion requested")
+	}
+	if currentErr != nil && !errors.Is(currentErr, kube.ErrNotObject) {
+		record.Notes = append(record.Notes, currentErr.Error())
+	}
+	if record.RestoredFrom != 0 {
+		record.Manager = "" // The restored managedFields describe an earlier write.
+	}
+	return record
+}
+
+func formatOperation(operation historypb.Operation) string {
+	return strings.ToLower(strings.TrimPrefix(operation.String(), "OPERATION_"))
+}
+
+func (r *versionRecord) listCells(showsKey bool) []string {
+	operation, notes := r.Operation, r.Notes
+	if r.RestoredFrom != 0 {
+		operation, notes = "restore", append([]string{fmt.Sprintf("%s from revision %d", r.Operation, r.RestoredFrom)}, notes...)
+	}
+	keyCells := make([]string, len(keyHeader))
+	if showsKey {
+		keyCells = r.keyRecord.listCells()
+	}
+	size := fmt.Sprint(r.Size)
+	if r.Operation == formatOperation(historypb.Operation_OPERATION_DELETE) {
+		size = "-"
+	}
+	return buildRow([]string{fmt.Sprint(r.Revision), formatTime(r.Time), operation}, keyCells, size, r.Manager, formatDetails(notes, r.Fields))
+}
+
+func formatDetails(notes, fields []string) string {
+	fieldList := strings.Join(fields[:min(len(fields), maxListedFields)], ", ")
+	if len(fields) > maxListedFields {
+		fieldList += fmt.Sprintf(" and %d more", len(fields)-maxListedFields)
+	}
+	if fieldList != "" {
+		notes = append(slices.Clone(notes), fieldList)
+	}
+	return strings.Join(notes, "; ")
+}

@@ -1,0 +1,231 @@
+package revctl
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+)
+
+type memberRecord struct {
+	Name       string   `json:"name,omitempty"`
+	ID         string   `json:"id"`
+	IsLearner  bool     `json:"learner"`
+	PeerURLs   []string `json:"peer_urls,omitempty"`
+	ClientURLs []string `json:"client_urls,omitempty"`
+}
+
+func newMemberRecord(member *pb.Member) memberRecord {
+	return memberRecord{
+		Name: member.Name, ID: formatMemberID(member.ID), IsLearner: member.IsLearner, PeerURLs: member.PeerURLs, ClientURLs: member.ClientURLs,
+	}
+}
+
+func formatMemberID(memberID uint64) string { return strconv.FormatUint(memberID, 16) }
+
+func describeMember(member *pb.Member) string {
+	return strings.TrimSpace(fmt.Sprintf("%s (%s)", member.Name, formatMemberID(member.ID)))
+}
+
+func (a *app) newMemberCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "member",
+		Aliases: []string{"members"},
+		Short:   "List and change the members of the cluster",
+		Long:    "List and change the members of the cluster. MEMBER is a name or a hexadecimal id.",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	var isConfirmed bool
+	remove := a.newMemberChangeCommand("remove", "Remove a member permanently", "Removed member %s.\n",
+		func(ctx context.Context, member *pb.Member) error {
+			if err := a.confirm(ctx, isConfirmed, "Remove member "+describeMember(member)+" permanently?"); err != nil {
+				return err
+			}
+			ctx, cancel := a.client.LimitContext(ctx)
+			defer cancel()
+			_, err := a.client.MemberRemove(ctx, member.ID)
+			return err
+		})
+	remove.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask for confirmation")
+	command.AddCommand(
+		&cobra.Command{Use: "list", Short: "List the members", Args: requireArguments(0, 0), RunE: a.runConnected(a.printMembers)},
+		a.newMemberAddCommand(),
+		a.newMemberChangeCommand("promote", "Make a learner that has caught up a voter", "Member %s is a voter.\n", a.promoteMember),
+		remove,
+		a.newMemberChangeCommand("move-leader", "Transfer leadership to a voter", "Member %s is the leader.\n", a.moveLeader),
+		a.newAttestCommand(),
+	)
+	return command
+}
+
+func (a *app) printMembers(ctx context.Context, _ []string) error {
+	members, err := a.listMembers(ctx)
+	if err != nil {
+		return err
+	}
+	var records []memberRecord
+	var rows [][]string
+	for _, member := range members {
+		role := "voter"
+		if member.IsLearner {
+			role = roleLearner
+		}
+		records = append(records, newMemberRecord(member))
+		rows = append(rows, []string{member.Name, formatMemberID(member.ID), role, strings.Join(member.PeerURLs, ","), strings.Join(member.ClientURLs, ",")})
+	}
+	return a.printResult(records, formatTableRows([]string{"NAME", "ID", "ROLE", "PEER URLS", "CLIENT URLS"}, rows))
+}
+
+func (a *app) newMemberChangeCommand(verb, summary, outcomeFormat string, change func(context.Context, *pb.Member) error) *cobra.Command {
+	return &cobra.Command{
+		Use:   verb + " MEMBER",
+		Short: summary,
+		Args:  requireArguments(1, 1),
+		RunE: a.runConnected(func(ctx context.Context, arguments []string) error {
+			member, err := a.findMember(ctx, arguments[0])
+			if err != nil {
+				return err
+			}
+			if err := change(ctx, member); err != nil {
+				return fmt.Errorf("%s %s: %w", verb, describeMember(member), err)
+			}
+			return a.printResult(newMemberRecord(member), fmt.Sprintf(outcomeFormat, describeMember(member)))
+		}),
+	}
+}
+
+func (a *app) findMember(ctx context.Context, nameOrID string) (*pb.Member, error) {
+	members, err := a.listMembers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	nameOrID = strings.TrimSpace(nameOrID)
+	memberID, _ := strconv.ParseUint(strings.TrimPrefix(strings.ToLower(nameOrID), "0x"), 16, 64)
+	var matches []*pb.Member
+	var descriptions []string
+	for _, member := range members {
+		if member.ID == memberID || member.Name != "" && strings.EqualFold(member.Name, nameOrID) {
+			matches = append(matches, member)
+		}
+		descriptions = append(descriptions, describeMember(member))
+	}
+	if len(matches) != 1 {
+		return nil, fmt.Errorf("%q matches %s, expected one of %s", nameOrID, formatCount(len(matches), "member"), strings.Join(descriptions, ", "))
+	}
+	return matches[0], nil
+}
+
+func (a *app) promoteMember(ctx context.Context, member *pb.Member) error {
+	ctx, cancel := a.client.LimitContext(ctx)
+	defer cancel()
+	_, err := a.client.MemberPromote(ctx, member.ID)
+	member.IsLearner = false
+	return err
+}
+
+// moveLeader connects to the leader, because no other member accepts the request.
+func (a *app) moveLeader(ctx context.Context, member *pb.Member) error {
+	statuses := a.listMemberStatuses(ctx)
+	index := slices.IndexFunc(statuses, func(status memberStatusRecord) bool { return status.Role == roleLeader })
+	if index < 0 {
+		return errors.New("no leader is reachable; see \"revctl status\"")
+	}
+	leader, _, err := a.connection.dial(ctx, []string{statuses[index].Endpoint})
+	if err != nil {
+		return err
+	}
+	defer leader.Close()
+	ctx, cancel := leader.LimitContext(ctx)
+	defer cancel()
+	_, err = leader.MoveLeader(ctx, member.ID)
+	return err
+}
+
+func (a *app) newMemberAddCommand() *cobra.Command {
+	var peerURLs []string
+	var isLearner bool
+	command := &cobra.Command{
+		Use:     "add NAME --peer-urls URLS",
+		Short:   "Add a learner, and print the flags to start it with",
+		Example: "  revctl member add node6 --peer-urls https://10.0.0.6:2380",
+		Args:    requireArguments(1, 1),
+	}
+	command.Flags().StringSliceVar(&peerURLs, "peer-urls", nil, "URLs at which the other members reach the new one")
+	command.Flags().BoolVar(&isLearner, "learner", true, "add a non-voting member; with =false, it counts toward the quorum before it runs")
+	_ = command.MarkFlagRequired("peer-urls")
+	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) error {
+		name, addMember := arguments[0], a.client.MemberAdd
+		if isLearner {
+			addMember = a.client.MemberAddAsLearner
+		}
+		ctx, cancel := a.client.LimitContext(ctx)
+		defer cancel()
+		response, err := addMember(ctx, peerURLs)
+		if err != nil {
+			return fmt.Errorf("add member with --peer-urls %q: %w", peerURLs, err)
+		}
+		var initialCluster []string
+		for _, member := range response.Members {
+			if member.ID == response.Member.ID {
+				member.Name = name
+			}
+			for _, url := range member.PeerURLs {
+				initialCluster = append(initialCluster, cmp.Or(member.Name, formatMemberID(member.ID))+"="+url)
+			}
+		}
+		response.Member.Name = name
+		record := struct {
+			memberRecord
+			Flags []string `json:"flags"`
+		}{newMemberRecord(response.Member), []string{
+			"--name=" + name, "--initial-cluster-state=existing",
+			"--initial-advertise-peer-urls=" + strings.Join(peerURLs, ","), "--initial-cluster=" + strings.Join(initialCluster, ","),
+		}}
+		text := fmt.Sprintf("Added member %s. Start \"revstore serve\" with its listener and TLS flags, and:\n  %s\n", describeMember(response.Member), formatCommand(record.Flags))
+		if isLearner {
+			text += fmt.Sprintf("When it has caught up, \"revctl member promote %s\" makes it a voter.\n", name)
+		}
+		return a.printResult(record, text)
+	})
+	return command
+}
+
+func (a *app) newAttestCommand() *cobra.Command {
+	var statement historypb.AttestRequest
+	var isConfirmed bool
+	command := &cobra.Command{
+		Use:   "attest --endpoints URL (--disk-not-restored | --members-lost)",
+		Short: "Let a member vote that waits for unreachable members",
+		Long: "Let a member vote that waits for unreachable members, because it cannot prove that its disk is the one it last wrote.\n" +
+			"\"revctl status\" shows what it waits for. A false statement can lose acknowledged writes.",
+		Args: requireArguments(0, 0),
+	}
+	command.Flags().BoolVar(&statement.DiskNotRestored, "disk-not-restored", false, "the member's data directory was not restored from a copy")
+	command.Flags().BoolVar(&statement.MembersLost, "members-lost", false, "the members that it waits for are permanently lost, with any writes that only they held")
+	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask for confirmation")
+	command.MarkFlagsOneRequired("disk-not-restored", "members-lost")
+	command.RunE = a.runConnected(func(ctx context.Context, _ []string) error {
+		endpoints := a.connection.listEndpoints()
+		if len(endpoints) != 1 {
+			return fmt.Errorf("--endpoints has %d addresses, expected only that of the waiting member", len(endpoints))
+		}
+		if err := a.confirm(ctx, isConfirmed, "A false statement can lose acknowledged writes. Attest for "+endpoints[0]+"?"); err != nil {
+			return err
+		}
+		memberID, err := a.client.Attest(ctx, &statement)
+		if err != nil {
+			return fmt.Errorf("attest: %w", err)
+		}
+		return a.printResult(map[string]string{"id": formatMemberID(memberID)}, "Member "+formatMemberID(memberID)+" accepted the statement.\n")
+	})
+	return command
+}

@@ -1,0 +1,239 @@
+package revctl
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"unicode/utf16"
+	"unicode/utf8"
+
+	"sigs.k8s.io/yaml"
+)
+
+const (
+	formatTable = "table"
+	formatJSON  = "json"
+	formatYAML  = "yaml"
+)
+
+var formats = []string{formatTable, formatJSON, formatYAML}
+
+// escapeText replaces what a terminal would interpret, or could not show, with Go's escape sequences. The characters
+// in allowed stay.
+func escapeText(text, allowed string) string {
+	var escaped strings.Builder
+	for len(text) > 0 {
+		character, size := utf8.DecodeRuneInString(text)
+		if isInvalid := character == utf8.RuneError && size == 1; isInvalid || !strconv.IsGraphic(character) && !strings.ContainsRune(allowed, character) {
+			escaped.WriteString(strings.Trim(strconv.Quote(text[:size]), `"`))
+		} else {
+			escaped.WriteString(text[:size])
+		}
+		text = text[size:]
+	}
+	return escaped.String()
+}
+
+func escapeLine(text string) string  { return escapeText(text, "") }
+func escapeLines(text string) string { return escapeText(text, "\n\t") }
+
+// splitBinary returns data as text if it is UTF-8, and otherwise as bytes, which JSON encodes in base64.
+func splitBinary(data []byte) (text string, binary []byte) {
+	if utf8.Valid(data) {
+		return string(data), nil
+	}
+	return "", data
+}
+
+// encodeJSON also escapes the non-ASCII control characters, which encoding/json leaves as they are.
+func encodeJSON(value any, linePrefix string) (string, error) {
+	var encoded, escaped strings.Builder
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetEscapeHTML(false)
+	encoder.SetIndent(linePrefix, "  ")
+	if err := encoder.Encode(value); err != nil {
+		return "", err
+	}
+	for _, character := range strings.TrimSuffix(encoded.String(), "\n") {
+		if character == '\n' || strconv.IsGraphic(character) {
+			escaped.WriteRune(character)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, character) {
+			fmt.Fprintf(&escaped, `\u%04x`, unit)
+		}
+	}
+	return escaped.String(), nil
+}
+
+func encodeYAML(value any) (string, error) {
+	// YAML is converted from JSON, and its parser rejects unescaped control characters.
+	encoded, err := encodeJSON(value, "")
+	if err != nil {
+		return "", err
+	}
+	converted, err := yaml.JSONToYAML([]byte(encoded))
+	return string(converted), err
+}
+
+// printResult prints value as JSON or YAML or, for the table format, prints text with its control characters escaped.
+func (a *app) printResult(value any, text string) (err error) {
+	switch a.format {
+	case formatJSON:
+		text, err = encodeJSON(value, "")
+		text += "\n"
+	case formatYAML:
+		text, err = encodeYAML(value)
+	default:
+		text = escapeLines(text)
+	}
+	if err == nil {
+		_, err = io.WriteString(a.stdout, text)
+	}
+	return err
+}
+
+// printNote writes a line to standard error.
+func (a *app) printNote(format string, arguments ...any) {
+	_, _ = fmt.Fprintln(a.stderr, escapeLines(fmt.Sprintf(format, arguments...)))
+}
+
+// formatTableRows aligns rows under header, and omits the columns that are empty in every row.
+func formatTableRows(header []string, rows [][]string) string {
+	isUsed := make([]bool, len(header))
+	for _, row := range rows {
+		for column, cell := range row {
+			isUsed[column] = isUsed[column] || cell != ""
+		}
+	}
+	var aligned, trimmed strings.Builder
+	writer := tabwriter.NewWriter(&aligned, 0, 0, 2, ' ', 0)
+	for _, row := range slices.Concat([][]string{header}, rows) {
+		var cells []string
+		for column, cell := range row {
+			if isUsed[column] {
+				cells = append(cells, escapeLine(cell))
+			}
+		}
+		_, _ = fmt.Fprintln(writer, strings.Join(cells, "\t"))
+	}
+	_ = writer.Flush() // A strings.Builder does not fail.
+	for line := range strings.Lines(aligned.String()) {
+		if line = strings.TrimRight(line, " \n"); line != "" {
+			trimmed.WriteString(line + "\n")
+		}
+	}
+	return trimmed.String()
+}
+
+// rowsPerTable bounds the memory of a long listing: each group of rows is aligned and printed under its own header.
+const rowsPerTable = 1000
+
+// listPrinter prints a list of unbounded length as it is produced. The list is complete after finish.
+type listPrinter struct {
+	app       *app
+	header    []string
+	rows      [][]string
+	itemCount int
+}
+
+func (p *listPrinter) add(item any, row []string) error {
+	p.itemCount++
+	switch p.app.format {
+	case formatJSON:
+		separator := ","
+		if p.itemCount == 1 {
+			separator = "["
+		}
+		encoded, err := encodeJSON(item, "  ")
+		if err == nil {
+			_, err = io.WriteString(p.app.stdout, separator+"\n  "+encoded)
+		}
+		return err
+	case formatYAML:
+		return p.app.printResult([]any{item}, "")
+	}
+	if p.rows = append(p.rows, row); len(p.rows) == rowsPerTable {
+		return p.finish()
+	}
+	return nil
+}
+
+func (p *listPrinter) finish() (err error) {
+	switch {
+	case p.itemCount == 0 || p.app.format == formatTable:
+		err = p.app.printResult([]any{}, formatTableRows(p.header, p.rows))
+		p.rows = nil
+	case p.app.format == formatJSON:
+		_, err = io.WriteString(p.app.stdout, "\n]\n")
+	}
+	return err
+}
+
+// formatNumber leaves a table cell empty for zero.
+func formatNumber[T int64 | uint64](number T) string {
+	if number == 0 {
+		return ""
+	}
+	return fmt.Sprint(number)
+}
+
+func formatCount(count int, noun string) string {
+	if count != 1 {
+		noun += "s"
+	}
+	return fmt.Sprintf("%d %s", count, noun)
+}
+
+var shellSafePattern = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
+
+// formatCommand returns a line that a shell parses into arguments.
+func formatCommand(arguments []string) string {
+	quoted := slices.Clone(arguments)
+	for index, argument := range quoted {
+		switch {
+		case shellSafePattern.MatchString(argument):
+		case escapeLine(argument) == argument:
+			quoted[index] = "'" + strings.ReplaceAll(argument, "'", `'\''`) + "'"
+		default:
+			quoted[index] = "$'" + escapeLine(strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace(argument)) + "'"
+		}
+	}
+	return strings.Join(quoted, " ")
+}
+
+// confirm returns nil if isConfirmed, which is --yes, or if the operator answers yes.
+func (a *app) confirm(ctx context.Context, isConfirmed bool, question string) error {
+	if isConfirmed {
+		return nil
+	}
+	_, _ = fmt.Fprintf(a.stderr, "%s [y/N] ", escapeLines(question))
+	// The read cannot be canceled, so it must not delay the exit after an interrupt.
+	answers := make(chan string, 1)
+	go func() {
+		answer, _ := bufio.NewReader(a.stdin).ReadString('\n')
+		answers <- answer
+	}()
+	select {
+	case <-ctx.Done():
+		a.printNote("")
+		return ctx.Err()
+	case answer := <-answers:
+		if answer == "" {
+			a.printNote("")
+			return errors.New("standard input gave no confirmation, so nothing was changed; pass --yes")
+		}
+		if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {
+			return errors.New("not confirmed, so nothing was changed")
+		}
+		return nil
+	}
+}

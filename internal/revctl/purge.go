@@ -1,0 +1,108 @@
+package revctl
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+const erasePollInterval = 200 * time.Millisecond
+
+type purgeRecord struct {
+	OldestRevision int64 `json:"oldest_revision"`
+	// PendingMembers have not confirmed that they erased the purged versions from their files.
+	PendingMembers []string `json:"pending_members,omitempty"`
+}
+
+func (a *app) newPurgeCommand() *cobra.Command {
+	var (
+		revision               revisionFlags
+		purgesAll, isConfirmed bool
+		eraseTimeout           time.Duration
+	)
+	command := &cobra.Command{
+		Use:   "purge (--revision N | --at TIME | --all)",
+		Short: "Discard history irreversibly, for a leaked secret or a full disk",
+		Long: "Discard the history of all keys before a revision, and wait until every member has erased it from its files.\n" +
+			"The versions that are current at that revision remain, so replace or delete a leaked secret first.\n" +
+			"Watchers that are further behind must list again.\n\n" + timeHelp,
+		Example: "  revctl purge --all\n  revctl purge --at 20m",
+		Args:    requireArguments(0, 0),
+	}
+	revision.register(command, "discard the history before")
+	command.Flags().BoolVar(&purgesAll, "all", false, "discard all history, and keep only the current state")
+	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask for confirmation")
+	command.Flags().DurationVar(&eraseTimeout, "wait", 5*time.Minute, "time to wait for the members to erase their files; 0 does not wait")
+	command.RunE = a.runConnected(func(ctx context.Context, _ []string) error {
+		purgeRevision, err := revision.resolve(ctx, a)
+		if err != nil {
+			return err
+		}
+		if purgesAll == (purgeRevision != 0) {
+			return errors.New("give exactly one of --revision N, --at TIME and --all")
+		}
+		window, err := a.getWindow(ctx)
+		if err != nil {
+			return err
+		}
+		if purgesAll {
+			purgeRevision = window.Revision
+		}
+		question := fmt.Sprintf("%s\nIrreversibly discard the history of all keys before revision %d?", window, purgeRevision)
+		if err := a.confirm(ctx, isConfirmed, question); err != nil {
+			return err
+		}
+		return a.purge(ctx, purgeRevision, eraseTimeout)
+	})
+	return command
+}
+
+func (a *app) purge(ctx context.Context, revision int64, eraseTimeout time.Duration) (err error) {
+	var record purgeRecord
+	if record.OldestRevision, err = a.client.Purge(ctx, revision); err != nil {
+		return fmt.Errorf("purge: %w", err)
+	}
+	a.printText(fmt.Sprintf("The oldest readable revision is %d.\n", record.OldestRevision))
+	if eraseTimeout <= 0 {
+		return a.printResult(record, "")
+	}
+	a.printNote("Waiting for the members to erase their files.")
+	statuses := a.listMemberStatuses(ctx)
+	eraseErrors := make([]error, len(statuses))
+	var group sync.WaitGroup
+	for index, member := range statuses {
+		group.Go(func() { eraseErrors[index] = a.waitUntilErased(ctx, member.Endpoint, revision, eraseTimeout) })
+	}
+	group.Wait()
+	for index, member := range statuses {
+		if eraseErrors[index] != nil {
+			record.PendingMembers = append(record.PendingMembers, cmp.Or(member.Name, member.ID, member.Endpoint))
+			a.printNote("%s: %v", record.PendingMembers[len(record.PendingMembers)-1], eraseErrors[index])
+		}
+	}
+	if len(record.PendingMembers) > 0 {
+		err = fmt.Errorf("the purged versions may still be in the files of %s, until each has caught up and erased them", strings.Join(record.PendingMembers, ", "))
+		return errors.Join(a.printResult(record, ""), err)
+	}
+	return a.printResult(record, "Every member has erased the purged versions.\n")
+}
+
+func (a *app) waitUntilErased(ctx context.Context, endpoint string, revision int64, timeout time.Duration) error {
+	member, _, err := a.connection.dial(ctx, []string{endpoint})
+	if err != nil {
+		return err
+	}
+	defer member.Close()
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(erasePollInterval) {
+		if retention, err := member.GetRetention(ctx); err != nil || retention.GetErasedRevision() >= revision {
+			return err
+		}
+	}
+	return fmt.Errorf("not finished within %s (--wait)", timeout)
+}

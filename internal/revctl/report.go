@@ -1,0 +1,106 @@
+package revctl
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/voskar-cloud/revstore/internal/kube"
+)
+
+// maxPlanRows is the number of rows of each action in a plan, except in a dry run.
+const maxPlanRows = 40
+
+type stepRecord struct {
+	Action kube.Action `json:"action"`
+	keyRecord
+	// SourceRevision is the revision that wrote the restored version.
+	SourceRevision int64    `json:"source_revision,omitempty"`
+	Fields         []string `json:"fields,omitempty"`
+	Details        []string `json:"details,omitempty"`
+}
+
+func newStepRecord(step *kube.Step) stepRecord {
+	return stepRecord{
+		Action: step.Action, keyRecord: newKeyRecord(step.Key, step.Ref),
+		SourceRevision: step.GetSourceRevision(), Fields: step.Fields, Details: step.Details,
+	}
+}
+
+// restoreReport is the plan and the outcome of a restore or undelete.
+type restoreReport struct {
+	SourceRevision int64        `json:"source_revision,omitempty"`
+	IsDryRun       bool         `json:"dry_run"`
+	Steps          []stepRecord `json:"steps,omitempty"`
+	// Revisions are the revisions written.
+	Revisions     []int64     `json:"revisions,omitempty"`
+	Undo          string      `json:"undo,omitempty"`
+	DeletedAgain  []keyRecord `json:"deleted_again,omitempty"`
+	ModifiedAgain []keyRecord `json:"modified_again,omitempty"`
+}
+
+// printText prints a stage of a result that is also reported as a whole: to standard output for the table format, and
+// otherwise to standard error.
+func (a *app) printText(text string) {
+	writer := a.stderr
+	if a.format == formatTable {
+		writer = a.stdout
+	}
+	_, _ = io.WriteString(writer, escapeLines(text))
+}
+
+func (r *restoreReport) countSteps(matches func(kube.Action) bool) (count int) {
+	for _, step := range r.Steps {
+		if matches(step.Action) {
+			count++
+		}
+	}
+	return count
+}
+
+// formatPlan lists writes and conflicts, and counts skipped keys by type and reason: they are mostly Pods and Events.
+func (r *restoreReport) formatPlan() string {
+	var rows [][]string
+	actionCounts, skipCounts := map[kube.Action]int{}, map[string]int{}
+	for _, step := range r.Steps {
+		actionCounts[step.Action]++
+		switch typeName, _, _ := strings.Cut(step.Object, "/"); {
+		case step.Action == kube.ActionUnchanged:
+		case step.Action == kube.ActionSkip && step.SourceRevision == 0 && typeName != "":
+			skipCounts[escapeLine(typeName+": "+strings.Join(step.Details, "; "))]++
+		case r.IsDryRun || actionCounts[step.Action] <= maxPlanRows:
+			rows = append(rows, buildRow([]string{string(step.Action)}, step.listCells(),
+				formatNumber(step.SourceRevision), formatDetails(step.Details, step.Fields)))
+		}
+	}
+	var text strings.Builder
+	text.WriteString(formatTableRows(buildRow([]string{"ACTION"}, keyHeader, "FROM REVISION", "DETAILS"), rows))
+	omittedCount := len(r.Steps) - len(rows) - actionCounts[kube.ActionUnchanged]
+	for _, reason := range slices.Sorted(maps.Keys(skipCounts)) {
+		fmt.Fprintf(&text, "Skipped %d %s\n", skipCounts[reason], reason)
+		omittedCount -= skipCounts[reason]
+	}
+	if omittedCount > 0 {
+		fmt.Fprintf(&text, "Not listed: %s. --dry-run lists all.\n", formatCount(omittedCount, "more key"))
+	}
+	var totals []string
+	for _, action := range []kube.Action{kube.ActionCreate, kube.ActionUpdate, kube.ActionDelete, kube.ActionConflict, kube.ActionSkip, kube.ActionUnchanged} {
+		if count := actionCounts[action]; count > 0 {
+			totals = append(totals, fmt.Sprintf("%d %s", count, action))
+		}
+	}
+	if len(totals) > 0 {
+		fmt.Fprintf(&text, "Plan: %s.\n", strings.Join(totals, ", "))
+	}
+	return text.String()
+}
+
+func (r *restoreReport) formatOutcome(writtenCount int) string {
+	revisions := fmt.Sprintf("revision %d", r.Revisions[0])
+	if count := len(r.Revisions); count > 1 {
+		revisions = fmt.Sprintf("%d revisions, from %d to %d", count, r.Revisions[0], r.Revisions[count-1])
+	}
+	return fmt.Sprintf("Applied %s in %s.\nTo undo: %s\n", formatCount(writtenCount, "change"), revisions, r.Undo)
+}

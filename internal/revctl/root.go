@@ -1,0 +1,134 @@
+package revctl
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+)
+
+// environmentPrefixes name the variables that supply the connection flags, in order of precedence.
+var environmentPrefixes = []string{"REVCTL_", "ETCDCTL_"}
+
+// app is the state of one invocation.
+type app struct {
+	stdin          io.Reader
+	stdout, stderr io.Writer
+
+	format          string
+	connection      connectionOptions
+	connectionFlags *pflag.FlagSet
+
+	// client and store are nil before connect.
+	client *client.Client
+	store  *kube.Store
+}
+
+// Run executes the command line in arguments, which excludes the program name, and returns the exit code.
+func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	a := &app{stdin: stdin, stdout: stdout, stderr: stderr}
+	root := a.newRootCommand()
+	root.SetArgs(arguments)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	err := root.ExecuteContext(ctx)
+	if err != nil {
+		a.printNote("Error: %s", a.explainError(ctx, err))
+	}
+	if a.client != nil {
+		_ = a.client.Close() // Every request has ended.
+	}
+	if err != nil {
+		return 1
+	}
+	return 0
+}
+
+func (a *app) newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "revctl",
+		Short: "Inspect, rewind and administer a revstore cluster",
+		Long: "Inspect, rewind and administer a revstore cluster.\n\n" + targetHelp + "\n\n" + timeHelp +
+			"\n\nConnection flags can also be set as REVCTL_* or ETCDCTL_* variables, such as ETCDCTL_ENDPOINTS.",
+		Example: `  revctl changes -n shop --since 10m
+  revctl diff deploy/web -n shop --from 10m
+  revctl restore deploy/web -n shop --at 10m
+  revctl undelete namespace/shop`,
+		SilenceUsage:      true,
+		SilenceErrors:     true,
+		PersistentPreRunE: func(*cobra.Command, []string) error { return a.completeGlobalFlags() },
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see %s --help", err, command.CommandPath())
+	})
+	root.PersistentFlags().StringVarP(&a.format, "output", "o", formatTable, "output format: "+strings.Join(formats, ", "))
+	_ = root.RegisterFlagCompletionFunc("output", cobra.FixedCompletions(formats, cobra.ShellCompDirectiveNoFileComp))
+
+	flags, options := pflag.NewFlagSet("connection", pflag.ContinueOnError), &a.connection
+	flags.StringSliceVar(&options.endpoints, "endpoints", []string{"127.0.0.1:2379"}, "client addresses of the members, separated by commas")
+	flags.StringVar(&options.tls.TrustedCAFile, "cacert", "", "file of the certificate authority that verifies the members")
+	flags.StringVar(&options.tls.CertFile, "cert", "", "file of the client certificate")
+	flags.StringVar(&options.tls.KeyFile, "key", "", "file of the client certificate's key")
+	flags.BoolVar(&options.tls.InsecureSkipVerify, "insecure-skip-tls-verify", false, "do not verify the members' certificates")
+	flags.DurationVar(&options.dialTimeout, "dial-timeout", 3*time.Second, "timeout for connecting")
+	flags.DurationVar(&options.requestTimeout, "command-timeout", 15*time.Second, "timeout for each request")
+	flags.StringVar(&options.kubePrefix, "etcd-prefix", kube.DefaultPrefix, "the --etcd-prefix of kube-apiserver")
+	a.connectionFlags = flags
+	root.PersistentFlags().AddFlagSet(flags)
+
+	root.AddCommand(
+		a.newHistoryCommand(), a.newChangesCommand(), a.newGetCommand(), a.newDiffCommand(),
+		a.newRestoreCommand(), a.newUndeleteCommand(),
+		a.newStatusCommand(), a.newMemberCommand(), a.newPurgeCommand(),
+	)
+	return root
+}
+
+func (a *app) completeGlobalFlags() error {
+	if a.format = strings.ToLower(strings.TrimSpace(a.format)); !slices.Contains(formats, a.format) {
+		return fmt.Errorf("--output is %q, expected one of %s", a.format, strings.Join(formats, ", "))
+	}
+	var errs []error
+	a.connectionFlags.VisitAll(func(flag *pflag.Flag) {
+		for _, prefix := range environmentPrefixes {
+			variable := prefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+			if value := os.Getenv(variable); value != "" && !flag.Changed {
+				if err := flag.Value.Set(value); err != nil {
+					errs = append(errs, fmt.Errorf("variable %s: %w", variable, err))
+				}
+				return
+			}
+		}
+	})
+	return errors.Join(errs...)
+}
+
+// runConnected adapts run, which needs a connection, to cobra's RunE.
+func (a *app) runConnected(run func(ctx context.Context, arguments []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		if err := a.connect(command.Context()); err != nil {
+			return err
+		}
+		return run(command.Context(), arguments)
+	}
+}
+
+// requireArguments is cobra.RangeArgs with the usage line in its error.
+func requireArguments(minCount, maxCount int) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		if len(arguments) < minCount || len(arguments) > maxCount {
+			return fmt.Errorf("wrong number of arguments %q; usage: %s", arguments, command.UseLine())
+		}
+		return nil
+	}
+}

@@ -1,0 +1,143 @@
+package revctl
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+)
+
+const targetHelp = `TARGET is a key, such as /registry/configmaps/shop/settings, or a Kubernetes object as kubectl names it:
+"deployment/web -n shop" or "deploy web -n shop". A type alone selects all its objects, and -n alone a whole namespace.`
+
+const (
+	// The search for an object in other namespaces only improves an error message, so it is brief.
+	namespaceSearchTimeout = 2 * time.Second
+	maxSuggestedNamespaces = 5
+)
+
+// targetFlags modify the TARGET arguments.
+type targetFlags struct {
+	namespace string
+	isPrefix  bool
+}
+
+func (f *targetFlags) register(command *cobra.Command, allowsPrefix bool) {
+	command.Flags().StringVarP(&f.namespace, "namespace", "n", "", "Kubernetes namespace (default: \"default\" for one object, all for a type)")
+	if allowsPrefix {
+		command.Flags().BoolVar(&f.isPrefix, "prefix", false, "select every key that starts with TARGET")
+	}
+	command.ValidArgsFunction = func(_ *cobra.Command, arguments []string, _ string) ([]string, cobra.ShellCompDirective) {
+		if len(arguments) > 0 {
+			return nil, cobra.ShellCompDirectiveNoFileComp
+		}
+		return kube.ListTypeNames(), cobra.ShellCompDirectiveNoFileComp
+	}
+}
+
+// target is what a command acts on.
+type target struct {
+	kube.Selection
+	// isRawKey is true if the operator gave a key or prefix. Otherwise ref is set, unless only -n was given.
+	isRawKey bool
+	ref      kube.Ref
+	// arguments select the target again on a command line.
+	arguments []string
+}
+
+func (t *target) String() string { return formatCommand(t.arguments) }
+
+func (a *app) resolveTarget(ctx context.Context, flags targetFlags, arguments []string) (*target, error) {
+	namespace := strings.ToLower(strings.TrimSpace(flags.namespace))
+	switch {
+	case strings.Contains(namespace, "/"):
+		return nil, fmt.Errorf("--namespace is %q, expected a name without a slash", namespace)
+	case len(arguments) == 0 && (namespace == "" || flags.isPrefix):
+		return nil, errors.New("name a key, an object or a namespace. " + targetHelp)
+	case len(arguments) == 0:
+		return &target{Selection: kube.SelectNamespace(a.store.Prefix, namespace), arguments: []string{"-n", namespace}}, nil
+	case flags.isPrefix || strings.HasPrefix(arguments[0], "/"):
+		if len(arguments) > 1 || namespace != "" {
+			return nil, fmt.Errorf("%q is a key or key prefix, which takes neither a second argument nor --namespace", arguments[0])
+		}
+		return newKeyTarget(arguments[0], flags.isPrefix), nil
+	case arguments[0] == "":
+		return nil, errors.New("the key is empty")
+	}
+	// A word such as "service/web" is a key if that key has a history, and if it is no Kubernetes type.
+	mayBeKey := len(arguments) == 1 && namespace == ""
+	keyTarget := newKeyTarget(arguments[0], false)
+	if mayBeKey {
+		if hasHistory, err := a.hasHistory(ctx, keyTarget); hasHistory || err != nil {
+			return keyTarget, err
+		}
+	}
+	typeName, objectName, hasName := strings.Cut(strings.TrimSpace(strings.Join(arguments, "/")), "/")
+	selection, ref, err := a.store.Resolve(ctx, kube.Name{Type: strings.TrimSpace(typeName), Object: strings.TrimSpace(objectName), Namespace: namespace})
+	if err == nil && hasName && (ref.Name == "" || strings.Contains(ref.Name, "/")) {
+		err = fmt.Errorf("%w in %q: expected TYPE/NAME or TYPE NAME", kube.ErrUnknownType, strings.Join(arguments, " "))
+	}
+	if mayBeKey && errors.Is(err, kube.ErrUnknownType) {
+		return keyTarget, nil
+	}
+	return &target{Selection: selection, ref: ref, arguments: listObjectArguments(ref)}, err
+}
+
+func newKeyTarget(key string, isPrefix bool) *target {
+	resolved := &target{Selection: kube.Selection{Keys: client.SelectKey(key)}, isRawKey: true, arguments: []string{key}}
+	if isPrefix {
+		resolved.Keys, resolved.arguments = client.SelectPrefix(key), []string{key, "--prefix"}
+	}
+	return resolved
+}
+
+func listObjectArguments(ref kube.Ref) []string {
+	arguments := []string{strings.TrimSuffix(ref.String(), "/")}
+	if ref.Namespace != "" {
+		arguments = append(arguments, "-n", ref.Namespace)
+	}
+	return arguments
+}
+
+func (a *app) resolveSingleTarget(ctx context.Context, flags targetFlags, arguments []string) (*target, error) {
+	resolved, err := a.resolveTarget(ctx, flags, arguments)
+	if err == nil && !resolved.IsSingleKey() {
+		return nil, fmt.Errorf("%s is a set of objects: name one of them. \"revctl history %s\" lists them", resolved, resolved)
+	}
+	return resolved, err
+}
+
+func (a *app) hasHistory(ctx context.Context, selected *target) (bool, error) {
+	for _, err := range a.store.ListVersions(ctx, selected.Selection, client.ListOptions{PageSize: 1}) {
+		return err == nil, err
+	}
+	return false, nil
+}
+
+// requireHistory fails if the target neither exists nor has existed in the window, and suggests the likely mistake.
+func (a *app) requireHistory(ctx context.Context, selected *target) error {
+	if hasHistory, err := a.hasHistory(ctx, selected); hasHistory || err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, namespaceSearchTimeout)
+	defer cancel()
+	var hint string
+	switch {
+	case !selected.IsSingleKey():
+	case selected.isRawKey:
+		if hasKeys, _ := a.hasHistory(ctx, newKeyTarget(selected.Keys.Key, true)); hasKeys {
+			hint = "\nOther keys start with it: did you mean --prefix?"
+		}
+	case selected.ref.Namespace != "":
+		if namespaces, _ := a.store.ListNamespaces(ctx, selected.ref, maxSuggestedNamespaces); len(namespaces) > 0 {
+			hint = "\nDid you mean -n " + strings.Join(namespaces, " or -n ") + "?"
+		}
+	}
+	return fmt.Errorf("%s: not found, now or in the history window%s", selected, hint)
+}

@@ -1,0 +1,168 @@
+package revctl
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+const timeHelp = `TIME is RFC 3339, "2027-01-07 10:15", "10:15:30" (both in the local zone), or an age such as 10m or -1h30m.`
+
+const (
+	timeLayout = "2006-01-02 15:04:05.000 -07:00"
+	// maxClockSkew is how far in the future a TIME may lie.
+	maxClockSkew = 5 * time.Second
+)
+
+var (
+	ageUnitPattern = regexp.MustCompile(`(h|m|s)(?:ours?|rs?|inutes?|ins?|econds?|ecs?)`)
+	ageDaysPattern = regexp.MustCompile(`^(\d{1,4})d(?:ays?)?`)
+)
+
+// parseTime interprets a TIME, relative to now and in its zone.
+func parseTime(text string, now time.Time) (time.Time, error) {
+	if age, isAge := parseAge(text); isAge {
+		return now.Add(-age), nil
+	}
+	normalized := strings.Join(strings.Fields(strings.ToUpper(text)), " ")
+	for _, date := range []string{"2006-01-02T", "2006-01-02 ", ""} {
+		for _, clock := range []string{"15:04:05", "15:04"} {
+			for _, zone := range []string{"", "Z07:00", " Z07:00", "Z0700", " Z0700"} {
+				parsed, err := time.ParseInLocation(date+clock+zone, strings.Replace(normalized, " UTC", "Z", 1), now.Location())
+				if err != nil {
+					continue
+				}
+				if date == "" {
+					parsed = addNearestDate(parsed, now, zone != "")
+				}
+				return parsed, nil
+			}
+		}
+	}
+	if parsed, err := time.ParseInLocation(time.DateOnly, normalized, now.Location()); err == nil {
+		return parsed, nil
+	}
+	return time.Time{}, fmt.Errorf("%q is not a time. %s", text, timeHelp)
+}
+
+// addNearestDate puts a time of day on today's date or, as for 23:55 typed shortly after midnight, on yesterday's.
+func addNearestDate(clock, now time.Time, hasZone bool) time.Time {
+	if hasZone {
+		_, offset := clock.Zone()
+		now = now.In(time.FixedZone("", offset))
+	}
+	today := time.Date(now.Year(), now.Month(), now.Day(), clock.Hour(), clock.Minute(), clock.Second(), clock.Nanosecond(), now.Location())
+	if today.Sub(now) > 12*time.Hour {
+		return today.AddDate(0, 0, -1)
+	}
+	return today
+}
+
+func parseAge(text string) (age time.Duration, isAge bool) {
+	text = strings.Join(strings.Fields(strings.ToLower(text)), "")
+	if text == "now" {
+		return 0, true
+	}
+	text = ageUnitPattern.ReplaceAllString(strings.TrimSuffix(strings.TrimPrefix(text, "-"), "ago"), "$1")
+	if match := ageDaysPattern.FindStringSubmatch(text); match != nil {
+		dayCount, _ := strconv.Atoi(match[1])
+		text = fmt.Sprintf("%dh%s", 24*dayCount, text[len(match[0]):])
+	}
+	age, err := time.ParseDuration(text)
+	return age, err == nil && text != "0" && text[0] != '+' && text[0] != '-'
+}
+
+func formatTime(instant time.Time) string {
+	if instant.IsZero() {
+		return "unknown"
+	}
+	return instant.Local().Format(timeLayout)
+}
+
+// resolveTime returns the revision that was current at the TIME in a flag, and echoes both.
+func (a *app) resolveTime(ctx context.Context, flagName, text string) (int64, error) {
+	if _, err := strconv.ParseInt(strings.TrimSpace(text), 10, 64); err == nil {
+		return 0, fmt.Errorf("%s %s is a number without a unit. %s", flagName, text, timeHelp)
+	}
+	now := time.Now()
+	instant, err := parseTime(text, now)
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", flagName, err)
+	}
+	if instant.Sub(now) > maxClockSkew {
+		return 0, fmt.Errorf("%s %s is in the future: the time is %s", flagName, formatTime(instant), formatTime(now))
+	}
+	revision, err := a.client.GetRevisionAt(ctx, instant)
+	if err != nil {
+		return 0, fmt.Errorf("%s %s: %w", flagName, formatTime(instant), err)
+	}
+	a.printNote("%s %s is revision %d.", flagName, formatTime(instant), revision)
+	return revision, nil
+}
+
+// resolveSince returns the first revision after the TIME in --since, or zero if that is empty.
+func (a *app) resolveSince(ctx context.Context, text string) (int64, error) {
+	if text == "" {
+		return 0, nil
+	}
+	revision, err := a.resolveTime(ctx, "--since", text)
+	if errors.Is(err, rpctypes.ErrCompacted) {
+		window, err := a.getWindow(ctx)
+		a.printNote("--since %s is before the history window. %s", text, window)
+		return window.OldestRevision + 1, err
+	}
+	return revision + 1, err
+}
+
+// resolveRevision checks that the revision in a flag is retained.
+func (a *app) resolveRevision(ctx context.Context, flagName, text string) (int64, error) {
+	revision, err := strconv.ParseInt(strings.TrimSpace(text), 10, 64)
+	if err != nil || revision < 1 {
+		return 0, fmt.Errorf("%s is %q, expected a positive revision number or, with --at, a time", flagName, text)
+	}
+	if _, err := a.client.GetCommitTime(ctx, revision); err != nil {
+		return 0, fmt.Errorf("%s %d: %w", flagName, revision, err)
+	}
+	return revision, nil
+}
+
+// resolveRevisionOrTime resolves a flag that takes N|TIME.
+func (a *app) resolveRevisionOrTime(ctx context.Context, flagName, text string) (int64, error) {
+	if _, err := strconv.ParseUint(strings.TrimSpace(text), 10, 64); err == nil {
+		return a.resolveRevision(ctx, flagName, text)
+	}
+	return a.resolveTime(ctx, flagName, text)
+}
+
+// revisionFlags are --revision and --at.
+type revisionFlags struct {
+	command      *cobra.Command
+	revision, at string
+}
+
+func (f *revisionFlags) register(command *cobra.Command, purpose string) {
+	f.command = command
+	command.Flags().StringVar(&f.revision, "revision", "", purpose+" revision `N`")
+	command.Flags().StringVar(&f.at, "at", "", purpose+" `TIME`")
+}
+
+// resolve returns zero if neither flag is given. An empty value, as from an unset shell variable, is an error.
+func (f *revisionFlags) resolve(ctx context.Context, a *app) (int64, error) {
+	switch hasRevision, hasTime := f.command.Flags().Changed("revision"), f.command.Flags().Changed("at"); {
+	case hasRevision && hasTime:
+		return 0, errors.New("give either --revision or --at, not both")
+	case hasRevision:
+		return a.resolveRevision(ctx, "--revision", f.revision)
+	case hasTime:
+		return a.resolveTime(ctx, "--at", f.at)
+	default:
+		return 0, nil
+	}
+}
