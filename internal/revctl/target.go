@@ -59,7 +59,7 @@ func (a *app) resolveTarget(ctx context.Context, flags targetFlags, arguments []
 	case strings.Contains(namespace, "/"):
 		return nil, fmt.Errorf("--namespace is %q, expected a name without a slash", namespace)
 	case len(arguments) == 0 && (namespace == "" || flags.isPrefix):
-		return nil, errors.New("name a key, an object or a namespace. " + targetHelp)
+		return nil, fmt.Errorf("name a key, an object or a namespace\n%s", targetHelp)
 	case len(arguments) == 0:
 		return &target{Selection: kube.SelectNamespace(a.store.Prefix, namespace), arguments: []string{"-n", namespace}}, nil
 	case flags.isPrefix || strings.HasPrefix(arguments[0], "/"):
