@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
@@ -39,7 +38,6 @@ func (a *applier) applyBatches(batches []Batch) ([][]Result, error) {
 	if len(a.prefetchKeys) > 0 {
 		a.engine.Prefetch(a.prefetchKeys)
 	}
-	a.events = make([]kv.Event, 0, len(a.txns))
 	results := make([][]Result, len(batches))
 	for i := range batches {
 		var err error

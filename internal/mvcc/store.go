@@ -32,8 +32,8 @@ type Result struct {
 
 // Observer is told of every change.
 type Observer interface {
-	// Publish is called on the apply goroutine, once changes are readable. The observer may retain the Events of
-	// each change, but not the changes slice.
+	// Publish is called on the apply goroutine, once changes are readable. The observer may retain the keys and
+	// values, but neither changes nor their Events.
 	Publish(changes []kv.Change, revision, oldestWatchRevision kv.Revision)
 }
 

@@ -20,7 +20,7 @@ const (
 // changeBuffer collects the changes of one Apply call for the observer.
 type changeBuffer struct {
 	changes []kv.Change
-	// events backs the Events of changes. The observer retains it, so it is never reused.
+	// events backs the Events of changes.
 	events        []kv.Event
 	bufferedBytes int
 
@@ -35,7 +35,8 @@ type changeBuffer struct {
 
 func (b *changeBuffer) resetChanges() {
 	clear(b.changes)
-	*b = changeBuffer{changes: b.changes[:0]}
+	clear(b.events)
+	*b = changeBuffer{changes: b.changes[:0], events: b.events[:0]}
 }
 
 func (b *changeBuffer) bufferEvent() {

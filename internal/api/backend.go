@@ -1,0 +1,43 @@
+package api
+
+import (
+	"context"
+	"io"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/watch"
+)
+
+// Backend is the replicated store behind the handlers. Its methods are safe for concurrent use. They fail with
+// gRPC status errors, such as those of rpctypes, or with the error of their context.
+type Backend interface {
+	// Execute appends command to the log and returns its result once this member has applied it.
+	Execute(ctx context.Context, command []byte) (mvcc.Result, error)
+	// WaitForReadIndex returns once the store reflects every write that was acknowledged before the call.
+	WaitForReadIndex(ctx context.Context) error
+	GetStore() *mvcc.Store
+	GetHub() *watch.Hub
+	// GetStatus is called for every request, so it must not block.
+	GetStatus() status.Status
+	GetUsage() status.Usage
+
+	// ListMembers returns the applied membership, in the order of member ids.
+	ListMembers() []*pb.Member
+	// AddMember receives validated peerURLs. Like the other membership changes, it returns once this member has
+	// applied the change.
+	AddMember(ctx context.Context, peerURLs []string, isLearner bool) (*pb.Member, error)
+	PromoteMember(ctx context.Context, memberID uint64) error
+	RemoveMember(ctx context.Context, memberID uint64) error
+	UpdateMember(ctx context.Context, memberID uint64, peerURLs []string) error
+	// MoveLeader returns once the member with targetID leads.
+	MoveLeader(ctx context.Context, targetID uint64) error
+	// Attest passes an operator's statement to this member, which need not be serving.
+	Attest(ctx context.Context, request *historypb.AttestRequest) error
+	// WriteBackup writes a backup of the store. The caller pads it with zero bytes to a multiple of 512 bytes and
+	// appends its SHA-256, as etcdctl requires.
+	WriteBackup(ctx context.Context, writer io.Writer) error
+}

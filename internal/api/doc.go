@@ -1,0 +1,7 @@
+// Package api serves the etcd v3 gRPC services, the History service and the HTTP health, version and metrics
+// endpoints on top of a Backend. It validates requests, enforces limits and returns etcd's exact errors. It holds no
+// replicated state.
+//
+// A member that is not serving answers only Status, Attest and the health checks. A learner answers everything that
+// a voter does. The Auth service is not registered, so it is Unimplemented.
+package api

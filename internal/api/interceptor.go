@@ -1,0 +1,148 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+	grpcstatus "google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+)
+
+const (
+	// admissionTimeout is how long a request waits for this member to serve. It is short because the client can
+	// retry on another member.
+	admissionTimeout      = 100 * time.Millisecond
+	admissionPollInterval = 5 * time.Millisecond
+	streamCheckInterval   = 250 * time.Millisecond
+)
+
+var (
+	errNotServing = grpcstatus.Error(codes.Unavailable, "revstore: member is catching up with the cluster")
+	// errWriteNotSent has the only text after which clientv3 repeats a write. It must never be returned for a
+	// request that may have been proposed.
+	errWriteNotSent = grpcstatus.Error(codes.Unavailable, "there is no connection available")
+)
+
+// interceptor does what every call needs: admission, response headers, error mapping and metrics.
+type interceptor struct {
+	*service
+	metrics  *requestMetrics
+	stopping <-chan struct{}
+}
+
+func (i *interceptor) interceptUnary(
+	ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
+) (response any, err error) {
+	start := time.Now()
+	if err = i.admitCall(ctx, info.FullMethod); err == nil {
+		response, err = handler(ctx, request)
+	}
+	if err != nil {
+		response, err = nil, i.convertError(info.FullMethod, err)
+	} else if message, hasHeader := response.(interface{ GetHeader() *pb.ResponseHeader }); hasHeader {
+		i.fillHeader(message.GetHeader())
+	}
+	i.metrics.recordCall(info.FullMethod, err, time.Since(start))
+	return response, err
+}
+
+func (i *interceptor) interceptStream(
+	server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler,
+) error {
+	err := i.admitCall(stream.Context(), info.FullMethod)
+	if err == nil {
+		// The handler may be blocked in a send or a receive, which only the end of the stream interrupts.
+		done := make(chan error, 1)
+		go func() { done <- handler(server, stream) }()
+		err = i.superviseStream(stream.Context(), done)
+	}
+	if err != nil {
+		err = i.convertError(info.FullMethod, err)
+	}
+	i.metrics.recordCall(info.FullMethod, err, 0)
+	return err
+}
+
+func (i *interceptor) admitCall(ctx context.Context, method string) error {
+	member := i.Backend.GetStatus()
+	if member.IsServing && member.LeaderID != 0 {
+		return nil
+	}
+	// An election usually ends within the timeout, and the no-leader error makes kube-apiserver list everything.
+	for deadline := time.Now().Add(admissionTimeout); ; time.Sleep(admissionPollInterval) {
+		err := i.checkAdmission(ctx, method)
+		if err == nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+func (i *interceptor) checkAdmission(ctx context.Context, method string) error {
+	member := i.Backend.GetStatus()
+	if member.IsServing {
+		if member.LeaderID == 0 && requiresLeader(ctx) {
+			return rpctypes.ErrGRPCNoLeader
+		}
+		return nil
+	}
+	switch method {
+	case pb.Maintenance_Status_FullMethodName, historypb.History_Attest_FullMethodName,
+		grpc_health_v1.Health_Check_FullMethodName:
+		return nil
+	case pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName,
+		pb.KV_Compact_FullMethodName:
+		return errWriteNotSent
+	default:
+		return errNotServing
+	}
+}
+
+// superviseStream returns the handler's result, or earlier the reason why this member cannot serve the stream.
+func (i *interceptor) superviseStream(ctx context.Context, done <-chan error) error {
+	ticker := time.NewTicker(streamCheckInterval)
+	defer ticker.Stop()
+	needsLeader, lastLeaderTime := requiresLeader(ctx), time.Now()
+	for {
+		select {
+		case err := <-done:
+			return err
+		case <-i.stopping:
+			return rpctypes.ErrGRPCStopped
+		case now := <-ticker.C:
+			switch member := i.Backend.GetStatus(); {
+			case !member.IsServing:
+				return errNotServing
+			case member.LeaderID != 0:
+				lastLeaderTime = now
+			case needsLeader && now.Sub(lastLeaderTime) >= i.NoLeaderTimeout:
+				return rpctypes.ErrGRPCNoLeader
+			}
+		}
+	}
+}
+
+func requiresLeader(ctx context.Context) bool {
+	return slices.Contains(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
+}
+
+// convertError returns err as a gRPC status. An error that is neither a status nor a context's comes from this
+// member's storage, so the client should try another member.
+func (i *interceptor) convertError(method string, err error) error {
+	if _, isStatus := grpcstatus.FromError(err); isStatus {
+		return err
+	}
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return grpcstatus.FromContextError(err).Err()
+	}
+	i.Logger.Error("request failed", "method", method, "error", err)
+	return grpcstatus.Error(codes.Unavailable, "revstore: "+err.Error())
+}

@@ -1,0 +1,105 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"math/rand/v2"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+)
+
+// maxConcurrentRenewals bounds the renewals of one stream that are in the log at once. One at a time, a client with
+// many leases would be limited to one renewal per commit.
+const maxConcurrentRenewals = 256
+
+// leaseServer implements pb.LeaseServer.
+type leaseServer struct {
+	pb.UnimplementedLeaseServer
+	*service
+}
+
+func (s *leaseServer) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
+	if request.ID == 0 {
+		request.ID = 1 + rand.Int64N(math.MaxInt64)
+	}
+	return executeCommand[pb.LeaseGrantResponse](ctx, s.service, mvcc.EncodeLeaseGrant(request))
+}
+
+func (s *leaseServer) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
+	return executeCommand[pb.LeaseRevokeResponse](ctx, s.service, mvcc.EncodeLeaseRevoke(request))
+}
+
+// renewal is the outcome of one request of a LeaseKeepAlive stream.
+type renewal struct {
+	response *pb.LeaseKeepAliveResponse
+	err      error
+}
+
+// LeaseKeepAlive renews concurrently and responds in request order.
+func (s *leaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
+	pending := make(chan chan renewal, maxConcurrentRenewals)
+	var receiver errgroup.Group
+	receiver.Go(func() error {
+		defer close(pending)
+		return s.receiveRenewals(stream, pending)
+	})
+	for done := range pending {
+		result := <-done
+		if result.err != nil {
+			return result.err
+		}
+		s.fillHeader(result.response.Header)
+		if err := stream.Send(result.response); err != nil {
+			return err
+		}
+	}
+	return receiver.Wait()
+}
+
+// receiveRenewals starts a renewal for each request, until the client's half-close or the end of the stream.
+func (s *leaseServer) receiveRenewals(stream pb.Lease_LeaseKeepAliveServer, pending chan<- chan renewal) error {
+	ctx := stream.Context()
+	for {
+		request, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		done := make(chan renewal, 1)
+		select {
+		case pending <- done:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		go func() {
+			response, err := executeCommand[pb.LeaseKeepAliveResponse](ctx, s.service, mvcc.EncodeLeaseRenew(request))
+			done <- renewal{response, err}
+		}()
+	}
+}
+
+func (s *leaseServer) LeaseTimeToLive(
+	ctx context.Context, request *pb.LeaseTimeToLiveRequest,
+) (*pb.LeaseTimeToLiveResponse, error) {
+	if err := s.prepareRead(ctx, false); err != nil {
+		return nil, err
+	}
+	return s.Backend.GetStore().GetLease(request), nil
+}
+
+func (s *leaseServer) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
+	if err := s.prepareRead(ctx, false); err != nil {
+		return nil, err
+	}
+	response := &pb.LeaseLeasesResponse{Header: s.newHeader()}
+	for _, id := range s.Backend.GetStore().ListLeases() {
+		response.Leases = append(response.Leases, &pb.LeaseStatus{ID: int64(id)})
+	}
+	return response, nil
+}

@@ -1,0 +1,131 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"hash"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+)
+
+const (
+	// etcdVersion is the release whose API is implemented. kube-apiserver and kubeadm enable features by it.
+	etcdVersion        = "3.7.4"
+	etcdClusterVersion = "3.7.0"
+
+	backupChunkBytes = 1 << 20
+	// etcdctl accepts a backup only if its size without the checksum is a multiple of backupAlignmentBytes.
+	backupAlignmentBytes = 512
+)
+
+// maintenanceServer implements pb.MaintenanceServer, except Downgrade.
+type maintenanceServer struct {
+	pb.UnimplementedMaintenanceServer
+	*service
+}
+
+func (s *maintenanceServer) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
+	member, usage, store := s.Backend.GetStatus(), s.Backend.GetUsage(), s.Backend.GetStore()
+	var problems []string
+	if member.LeaderID == 0 {
+		problems = append(problems, rpctypes.ErrNoLeader.Error())
+	}
+	for _, alarm := range store.GetAlarms() {
+		problems = append(problems, fmt.Sprintf("memberID:%d alarm:%s", alarm.MemberID, alarm.Type))
+	}
+	return &pb.StatusResponse{
+		Header:           s.newHeader(),
+		Version:          etcdVersion,
+		StorageVersion:   etcdClusterVersion,
+		DbSize:           usage.StorageBytes,
+		DbSizeInUse:      usage.StorageBytes,
+		DbSizeQuota:      store.GetPolicy().QuotaBytes,
+		Leader:           member.LeaderID,
+		RaftIndex:        member.CommitIndex,
+		RaftAppliedIndex: member.AppliedIndex,
+		RaftTerm:         member.Term,
+		IsLearner:        member.IsLearner,
+		Errors:           append(problems, member.Problems...),
+		DowngradeInfo:    &pb.DowngradeInfo{},
+	}, nil
+}
+
+func (s *maintenanceServer) Alarm(ctx context.Context, request *pb.AlarmRequest) (*pb.AlarmResponse, error) {
+	if request.Action != pb.AlarmRequest_GET {
+		return executeCommand[pb.AlarmResponse](ctx, s.service, mvcc.EncodeAlarm(request))
+	}
+	if err := s.prepareRead(ctx, false); err != nil {
+		return nil, err
+	}
+	response := &pb.AlarmResponse{Header: s.newHeader()}
+	for _, alarm := range s.Backend.GetStore().GetAlarms() {
+		if request.Alarm == pb.AlarmType_NONE || request.Alarm == alarm.Type {
+			response.Alarms = append(response.Alarms, &pb.AlarmMember{MemberID: alarm.MemberID, Alarm: alarm.Type})
+		}
+	}
+	return response, nil
+}
+
+// Defragment has nothing to do: storage returns the space of expired history by itself.
+func (s *maintenanceServer) Defragment(context.Context, *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
+	return &pb.DefragmentResponse{Header: s.newHeader()}, nil
+}
+
+func (s *maintenanceServer) HashKV(ctx context.Context, request *pb.HashKVRequest) (*pb.HashKVResponse, error) {
+	return s.Backend.GetStore().HashKeys(ctx, request.Revision)
+}
+
+func (s *maintenanceServer) Hash(ctx context.Context, _ *pb.HashRequest) (*pb.HashResponse, error) {
+	response, err := s.Backend.GetStore().HashKeys(ctx, 0)
+	return &pb.HashResponse{Header: response.GetHeader(), Hash: response.GetHash()}, err
+}
+
+func (s *maintenanceServer) MoveLeader(ctx context.Context, request *pb.MoveLeaderRequest) (*pb.MoveLeaderResponse, error) {
+	if member := s.Backend.GetStatus(); member.LeaderID != member.MemberID {
+		return nil, rpctypes.ErrGRPCNotLeader
+	}
+	err := s.runWithTimeout(ctx, func(ctx context.Context) error { return s.Backend.MoveLeader(ctx, request.TargetID) })
+	return &pb.MoveLeaderResponse{Header: s.newHeader()}, err
+}
+
+// Snapshot streams a backup, its padding and, as a message of its own, the SHA-256 of both.
+func (s *maintenanceServer) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
+	sender := &backupSender{stream: stream, header: s.fillHeader(s.newHeader()), checksum: sha256.New()}
+	writer := bufio.NewWriterSize(sender, backupChunkBytes)
+	if err := s.Backend.WriteBackup(stream.Context(), writer); err != nil {
+		return err
+	}
+	sizeBytes := sender.sentBytes + int64(writer.Buffered())
+	if _, err := writer.Write(make([]byte, -sizeBytes&(backupAlignmentBytes-1))); err != nil {
+		return err
+	}
+	if err := writer.Flush(); err != nil {
+		return err
+	}
+	_, err := sender.Write(sender.checksum.Sum(nil))
+	return err
+}
+
+// backupSender is an io.Writer onto a Snapshot stream.
+type backupSender struct {
+	stream    pb.Maintenance_SnapshotServer
+	header    *pb.ResponseHeader
+	checksum  hash.Hash
+	sentBytes int64
+}
+
+func (b *backupSender) Write(data []byte) (int, error) {
+	for chunk := range slices.Chunk(data, backupChunkBytes) {
+		if err := b.stream.Send(&pb.SnapshotResponse{Header: b.header, Blob: chunk, Version: etcdClusterVersion}); err != nil {
+			return 0, err
+		}
+	}
+	b.sentBytes += int64(len(data))
+	return b.checksum.Write(data)
+}

@@ -1,0 +1,96 @@
+package api
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+)
+
+// requestMetrics counts calls under etcd's metric names.
+type requestMetrics struct {
+	handled  *prometheus.CounterVec
+	duration *prometheus.HistogramVec
+	// methods is complete before the server starts. It saves hashing the labels of each successful call.
+	methods map[string]*methodMetrics
+}
+
+type methodMetrics struct {
+	handled   *prometheus.CounterVec
+	succeeded prometheus.Counter
+	// duration is nil for a stream.
+	duration prometheus.Observer
+}
+
+func newRequestMetrics(registry prometheus.Registerer) *requestMetrics {
+	factory := promauto.With(registry)
+	return &requestMetrics{
+		handled: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "grpc_server_handled_total", Help: "Completed calls.",
+		}, []string{"grpc_type", "grpc_service", "grpc_method", "grpc_code"}),
+		duration: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "grpc_server_handling_seconds", Help: "Duration of unary calls.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
+		}, []string{"grpc_type", "grpc_service", "grpc_method"}),
+		methods: map[string]*methodMetrics{},
+	}
+}
+
+func (m *requestMetrics) addMethods(server *grpc.Server) {
+	for serviceName, info := range server.GetServiceInfo() {
+		for _, method := range info.Methods {
+			labels := prometheus.Labels{"grpc_type": "unary", "grpc_service": serviceName, "grpc_method": method.Name}
+			metrics := &methodMetrics{}
+			switch {
+			case method.IsClientStream:
+				labels["grpc_type"] = "bidi_stream"
+			case method.IsServerStream:
+				labels["grpc_type"] = "server_stream"
+			default:
+				metrics.duration = m.duration.With(labels)
+			}
+			metrics.handled = m.handled.MustCurryWith(labels)
+			metrics.succeeded = metrics.handled.WithLabelValues(codes.OK.String())
+			m.methods["/"+serviceName+"/"+method.Name] = metrics
+		}
+	}
+}
+
+func (m *requestMetrics) recordCall(method string, err error, duration time.Duration) {
+	metrics := m.methods[method]
+	if metrics == nil {
+		return
+	}
+	if err == nil {
+		metrics.succeeded.Inc()
+	} else {
+		metrics.handled.WithLabelValues(grpcstatus.Code(err).String()).Inc()
+	}
+	if metrics.duration != nil {
+		metrics.duration.Observe(duration.Seconds())
+	}
+}
+
+// registerStoreMetrics exports the state of the store and of the watch hub.
+func registerStoreMetrics(registry prometheus.Registerer, backend Backend) {
+	addGauge := func(name, help string, getValue func() int64) {
+		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help},
+			func() float64 { return float64(getValue()) })
+	}
+	store, hub := backend.GetStore(), backend.GetHub()
+	addGauge("etcd_debugging_mvcc_compact_revision", "The oldest readable revision.",
+		func() int64 { return int64(store.GetOldestRevision()) })
+	addGauge("revstore_alarms", "Active alarms of all members.",
+		func() int64 { return int64(len(store.GetAlarms())) })
+	addGauge("etcd_debugging_mvcc_watch_stream_total", "Open watch streams.",
+		func() int64 { return int64(hub.GetStats().StreamCount) })
+	addGauge("etcd_debugging_mvcc_watcher_total", "Open watchers.",
+		func() int64 { return int64(hub.GetStats().WatcherCount) })
+	addGauge("revstore_watch_recent_bytes", "Memory of the recent events that watchers share.",
+		func() int64 { return int64(hub.GetStats().RecentBytes) })
+	addGauge("revstore_watch_replay_bytes", "Memory of events that were read from storage and are not yet sent.",
+		func() int64 { return int64(hub.GetStats().ReplayBytes) })
+}

@@ -1,0 +1,120 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/wire"
+)
+
+// Defaults of Config. They are etcd's.
+const (
+	DefaultMaxRequestBytes        = 1536 << 10
+	DefaultMaxTxnOps              = 128
+	DefaultProgressNotifyInterval = 10 * time.Minute
+	DefaultRequestTimeout         = 7 * time.Second
+	DefaultNoLeaderTimeout        = 3 * time.Second
+)
+
+const (
+	minProgressNotifyInterval = 100 * time.Millisecond
+	// receiveMarginBytes lets a slightly oversized request reach the handler, whose error clients recognize.
+	receiveMarginBytes = 512 << 10
+
+	// gRPC's default minimum of 5 minutes would disconnect kube-apiserver and etcdctl.
+	minClientPingInterval = 5 * time.Second
+	serverPingInterval    = 2 * time.Hour
+	serverPingTimeout     = 20 * time.Second
+
+	// Fixed flow control windows turn off gRPC's bandwidth estimation, which sends a ping for most requests.
+	streamWindowBytes     = 1 << 20
+	connectionWindowBytes = 8 << 20
+)
+
+// Config configures a Server. Only Backend is required.
+type Config struct {
+	Backend                Backend
+	MaxRequestBytes        int
+	MaxTxnOps              int
+	ProgressNotifyInterval time.Duration
+	// RequestTimeout bounds the wait for the log or for a read index.
+	RequestTimeout time.Duration
+	// NoLeaderTimeout is how long a stream that requires a leader stays open without one.
+	NoLeaderTimeout time.Duration
+	Logger          *slog.Logger
+	// Registry receives the API's metrics, and is served at /metrics.
+	Registry *prometheus.Registry
+	// GRPCOptions are applied after the server's own, such as transport credentials.
+	GRPCOptions []grpc.ServerOption
+}
+
+func (c Config) applyDefaults() Config {
+	c.MaxRequestBytes = cmp.Or(c.MaxRequestBytes, DefaultMaxRequestBytes)
+	c.MaxTxnOps = cmp.Or(c.MaxTxnOps, DefaultMaxTxnOps)
+	c.ProgressNotifyInterval = max(cmp.Or(c.ProgressNotifyInterval, DefaultProgressNotifyInterval), minProgressNotifyInterval)
+	c.RequestTimeout = cmp.Or(c.RequestTimeout, DefaultRequestTimeout)
+	c.NoLeaderTimeout = cmp.Or(c.NoLeaderTimeout, DefaultNoLeaderTimeout)
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.Registry = cmp.Or(c.Registry, prometheus.NewRegistry())
+	return c
+}
+
+// Server holds the handlers of one member. The caller supplies the listeners.
+type Server struct {
+	GRPC *grpc.Server
+	// HTTP serves /livez, /readyz, /health, /version and /metrics.
+	HTTP http.Handler
+
+	endStreams func()
+}
+
+// NewServer returns a server with every service registered.
+func NewServer(config Config) *Server {
+	config = config.applyDefaults()
+	base := &service{config}
+	stopping := make(chan struct{})
+	interceptor := &interceptor{service: base, metrics: newRequestMetrics(config.Registry), stopping: stopping}
+	server := grpc.NewServer(append([]grpc.ServerOption{
+		grpc.ForceServerCodecV2(wire.Codec{}),
+		grpc.UnaryInterceptor(interceptor.interceptUnary),
+		grpc.StreamInterceptor(interceptor.interceptStream),
+		grpc.MaxRecvMsgSize(config.MaxRequestBytes + receiveMarginBytes),
+		grpc.MaxSendMsgSize(math.MaxInt32),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minClientPingInterval}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: serverPingInterval, Timeout: serverPingTimeout}),
+	}, config.GRPCOptions...)...)
+
+	watches := newWatchServer(config)
+	pb.RegisterKVServer(server, &kvServer{service: base})
+	pb.RegisterWatchServer(server, watches)
+	pb.RegisterLeaseServer(server, &leaseServer{service: base})
+	pb.RegisterClusterServer(server, &clusterServer{service: base})
+	pb.RegisterMaintenanceServer(server, &maintenanceServer{service: base})
+	historypb.RegisterHistoryServer(server, &historyServer{service: base, watches: watches})
+	grpc_health_v1.RegisterHealthServer(server, &healthServer{service: base})
+	interceptor.metrics.addMethods(server)
+	registerStoreMetrics(config.Registry, config.Backend)
+	return &Server{GRPC: server, HTTP: base.newHTTPHandler(), endStreams: sync.OnceFunc(func() { close(stopping) })}
+}
+
+// Shutdown ends all streams with an error that makes clients resume on another member, and waits for the other
+// requests. When ctx ends, it closes the remaining connections.
+func (s *Server) Shutdown(ctx context.Context) {
+	s.endStreams()
+	defer context.AfterFunc(ctx, s.GRPC.Stop)()
+	s.GRPC.GracefulStop()
+}

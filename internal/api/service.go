@@ -1,0 +1,59 @@
+package api
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+// service holds what the handlers of all services share.
+type service struct {
+	Config
+}
+
+// runWithTimeout calls a Backend method that waits for other members, and reports RequestTimeout as etcd does.
+func (s *service) runWithTimeout(ctx context.Context, call func(context.Context) error) error {
+	boundedCtx, cancel := context.WithTimeout(ctx, s.RequestTimeout)
+	defer cancel()
+	err := call(boundedCtx)
+	if err != nil && boundedCtx.Err() != nil && ctx.Err() == nil {
+		return rpctypes.ErrGRPCTimeout
+	}
+	return err
+}
+
+// prepareRead returns once the local store may answer a read.
+func (s *service) prepareRead(ctx context.Context, isSerializable bool) error {
+	if isSerializable {
+		return nil
+	}
+	return s.runWithTimeout(ctx, s.Backend.WaitForReadIndex)
+}
+
+// executeCommand passes command through the log and returns its response, which has type *Response.
+func executeCommand[Response any](ctx context.Context, s *service, command []byte) (response *Response, err error) {
+	err = s.runWithTimeout(ctx, func(ctx context.Context) error {
+		result, err := s.Backend.Execute(ctx, command)
+		if err != nil {
+			return err
+		}
+		response, _ = result.Response.(*Response)
+		return result.Err
+	})
+	return response, err
+}
+
+// newHeader returns a header with the current revision. The interceptor sets the other fields.
+func (s *service) newHeader() *pb.ResponseHeader {
+	return &pb.ResponseHeader{Revision: int64(s.Backend.GetStore().GetRevision())}
+}
+
+// fillHeader sets the fields that describe this member, if header is not nil.
+func (s *service) fillHeader(header *pb.ResponseHeader) *pb.ResponseHeader {
+	if header != nil {
+		member := s.Backend.GetStatus()
+		header.ClusterId, header.MemberId, header.RaftTerm = member.ClusterID, member.MemberID, member.Term
+	}
+	return header
+}

@@ -1,0 +1,153 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	grpcstatus "google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/clock"
+	"github.com/voskar-cloud/revstore/internal/watch"
+	"github.com/voskar-cloud/revstore/internal/wire"
+)
+
+const (
+	// fragmentMarginBytes is etcd's difference between the request limit and the size at which a response is split.
+	fragmentMarginBytes = 512 << 10
+	// progressJitterDivisor spreads the progress intervals of streams by up to a tenth.
+	progressJitterDivisor = 10
+)
+
+// watchServer serves etcd's Watch and the History service's WatchBatches.
+type watchServer struct {
+	pb.UnimplementedWatchServer
+	config Config
+	pacer  watch.Pacer
+}
+
+func newWatchServer(config Config) *watchServer { return &watchServer{config: config} }
+
+// watchProtocol holds what differs between Watch and WatchBatches.
+type watchProtocol struct {
+	options        watch.StreamOptions
+	receiveRequest func() (*pb.WatchRequest, error)
+	encodeResponse func(*wire.WatchResponse, wire.Origin) mem.BufferSlice
+	// getDelay returns how long a stream accumulates events after a send.
+	getDelay func(now time.Duration) time.Duration
+}
+
+// Watch implements pb.WatchServer.
+func (s *watchServer) Watch(stream pb.Watch_WatchServer) error {
+	return s.serveStream(stream, watchProtocol{
+		options:        watch.StreamOptions{FragmentBytes: s.config.MaxRequestBytes + fragmentMarginBytes},
+		receiveRequest: stream.Recv,
+		encodeResponse: (*wire.WatchResponse).Encode,
+		getDelay:       s.pacer.ReserveSend,
+	})
+}
+
+// WatchBatches implements that method of historypb.HistoryServer.
+func (s *watchServer) WatchBatches(stream historypb.History_WatchBatchesServer) error {
+	return s.serveStream(stream, watchProtocol{
+		options: watch.StreamOptions{UseBlocks: true},
+		receiveRequest: func() (*pb.WatchRequest, error) {
+			envelope, err := stream.Recv()
+			if err != nil {
+				return nil, err
+			}
+			request := &pb.WatchRequest{}
+			if err := proto.Unmarshal(envelope.GetWatchRequest(), request); err != nil {
+				return nil, grpcstatus.Errorf(codes.InvalidArgument, "watch_request is not a WatchRequest: %v", err)
+			}
+			return request, nil
+		},
+		encodeResponse: (*wire.WatchResponse).EncodeBatch,
+		getDelay:       watch.GetBlockDelay,
+	})
+}
+
+// serveStream runs one stream until it fails. A client that does not read blocks only this goroutine, in SendMsg.
+func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchProtocol) error {
+	ctx, cancel := context.WithCancelCause(connection.Context())
+	defer cancel(nil)
+	requests := make(chan *pb.WatchRequest)
+	go forwardWatchRequests(ctx, cancel, protocol.receiveRequest, requests)
+
+	stream := s.config.Backend.GetHub().OpenStream(protocol.options)
+	defer stream.Close()
+	interval := s.config.ProgressNotifyInterval
+	progressTicker := time.NewTicker(interval + rand.N(interval/progressJitterDivisor+1))
+	defer progressTicker.Stop()
+
+	for {
+		isWoken := false
+		select {
+		case <-stream.GetWakeChannel():
+			isWoken = true
+		case request := <-requests:
+			stream.HandleRequest(request)
+		case <-progressTicker.C:
+			stream.NotifyProgress()
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		hasMore, err := s.sendResponses(connection, stream, protocol)
+		if err != nil {
+			return err
+		}
+		if isWoken && !hasMore {
+			time.Sleep(protocol.getDelay(clock.System{}.ReadMonotonic()))
+		}
+	}
+}
+
+func (s *watchServer) sendResponses(
+	connection grpc.ServerStream, stream *watch.Stream, protocol watchProtocol,
+) (hasMore bool, err error) {
+	responses, hasMore, err := stream.Poll()
+	if err != nil {
+		s.config.Logger.Error("watch stream cannot read history", "error", err)
+		// With this code, clientv3 resumes its watchers on another member.
+		return false, grpcstatus.Error(codes.Unavailable, err.Error())
+	}
+	member := s.config.Backend.GetStatus()
+	origin := wire.Origin{ClusterID: member.ClusterID, MemberID: member.MemberID, RaftTerm: member.Term}
+	for index := range responses {
+		if err := connection.SendMsg(protocol.encodeResponse(&responses[index], origin)); err != nil {
+			return false, err
+		}
+	}
+	// An idle stream must not retain the values of its last response.
+	clear(responses)
+	return hasMore, nil
+}
+
+// forwardWatchRequests returns at the client's half-close, which leaves the stream open, and cancels ctx on an error.
+func forwardWatchRequests(
+	ctx context.Context, cancel context.CancelCauseFunc,
+	receiveRequest func() (*pb.WatchRequest, error), requests chan<- *pb.WatchRequest,
+) {
+	for {
+		request, err := receiveRequest()
+		if err != nil {
+			if !errors.Is(err, io.EOF) {
+				cancel(err)
+			}
+			return
+		}
+		select {
+		case requests <- request:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
