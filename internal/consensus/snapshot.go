@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -115,6 +116,8 @@ func (n *Node) chooseSource() uint64 {
 func (n *Node) finishFetch(fetched State, err error) {
 	state := &n.fetch
 	switch {
+	case errors.Is(err, ErrStateBlocksSnapshot):
+		n.fail(err)
 	case err != nil:
 		state.retryTime = n.now + fetchRetryInterval
 		if !state.isFailing {

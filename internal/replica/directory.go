@@ -13,11 +13,10 @@ import (
 
 // The names in the data directory. docs/formats/data-directory.md describes them.
 const (
-	logName           = "log"
-	storageName       = "storage"
-	quarantineName    = "damaged"
-	foundedMarkerName = "founded"
-	damageMarkerName  = "repair-needed"
+	logName          = "log"
+	storageName      = "storage"
+	quarantineName   = "damaged"
+	damageMarkerName = "repair-needed"
 )
 
 // GetEnginePath returns the directory of the storage engine within a data directory.
@@ -36,16 +35,9 @@ func (d directory) getLogPath() string         { return d.getPath(logName) }
 func (d directory) getEnginePath() string      { return GetEnginePath(d.root) }
 func (d directory) getStagingPath() string     { return filepath.Join(d.root, storageName, "incoming") }
 
-func (d directory) contains(name string) (bool, error) {
-	names, err := d.fileSystem.List(d.root)
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return slices.Contains(names, name), err
-}
-
-func (d directory) createMarker(name string) error {
-	file, err := d.fileSystem.Create(d.getPath(name))
+// markDamaged makes the next Open set the data aside.
+func (d directory) markDamaged() error {
+	file, err := d.fileSystem.Create(d.getPath(damageMarkerName))
 	if err != nil {
 		return err
 	}
@@ -53,8 +45,11 @@ func (d directory) createMarker(name string) error {
 }
 
 func (d directory) checkDamageMarker() error {
-	isMarked, err := d.contains(damageMarkerName)
-	if isMarked {
+	if err := d.fileSystem.MakeDirectory(d.root); err != nil {
+		return err
+	}
+	names, err := d.fileSystem.List(d.root)
+	if slices.Contains(names, damageMarkerName) {
 		return fmt.Errorf("an earlier run created %s: %w", d.getPath(damageMarkerName), storage.ErrCorrupt)
 	}
 	return err
@@ -63,7 +58,7 @@ func (d directory) checkDamageMarker() error {
 // quarantine moves the log and the storage aside. The marker makes the next start finish an interrupted move.
 func (d directory) quarantine() error {
 	quarantinePath := d.getPath(quarantineName)
-	if err := errors.Join(d.createMarker(damageMarkerName), d.fileSystem.MakeDirectory(quarantinePath)); err != nil {
+	if err := errors.Join(d.markDamaged(), d.fileSystem.MakeDirectory(quarantinePath)); err != nil {
 		return err
 	}
 	quarantined, err := d.fileSystem.List(quarantinePath)

@@ -93,6 +93,14 @@ func (m *machine) close() error {
 	return m.closeEngine()
 }
 
+// dropState removes the engine's files, so that the member reopens as an empty one.
+func (m *machine) dropState() error {
+	if err := m.closeEngine(); err != nil {
+		return err
+	}
+	return m.directory.fileSystem.Remove(m.directory.getEnginePath())
+}
+
 func (m *machine) Apply(batches []consensus.Batch) ([]any, error) {
 	var values []any
 	run := make([]mvcc.Batch, 0, len(batches))
@@ -196,6 +204,10 @@ func (m *machine) FetchSnapshot(ctx context.Context, sourceID, minIndex uint64) 
 		request.Local = local
 	}
 	encoded, err := snapshot.Fetch(ctx, request)
+	if shortage, ok := errors.AsType[*snapshot.SpaceError](err); ok && request.Local != nil &&
+		shortage.FreeBytes+m.getStats().DiskBytes >= shortage.RequiredBytes {
+		err = fmt.Errorf("%w: %w", consensus.ErrStateBlocksSnapshot, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("fetch snapshot: %w", err)
 	}

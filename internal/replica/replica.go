@@ -45,7 +45,8 @@ type Config struct {
 	Name       string
 	ClientURLs []string
 	// Members are the founding members if IsFounder, and otherwise the members to contact for a first snapshot.
-	Members   []*pb.Member
+	Members []*pb.Member
+	// IsFounder is true only until Open has succeeded once: a founder that loses its data must not found again.
 	IsFounder bool
 	// Policy is this member's vote. The cluster uses the policy that a majority supports.
 	Policy mvcc.Policy
@@ -126,8 +127,11 @@ func (r *Replica) open() (err error) {
 		return err
 	}
 	members := importMembers(r.config.Members)
-	if state, err = r.foundIfNew(state, members); err != nil {
-		return err
+	if state == nil && r.config.IsFounder {
+		state = consensus.EncodeFoundingState(members)
+		if err := r.machine.Checkpoint(state)(); err != nil {
+			return err
+		}
 	}
 	r.supervisor.reports = map[uint64]memberReport{}
 	r.node, err = consensus.New(consensus.Config{
@@ -147,25 +151,6 @@ func (r *Replica) open() (err error) {
 		Registerer:        r.config.Registerer,
 	})
 	return err
-}
-
-// foundIfNew persists the founding state at a founder's first start, and returns the consensus state to start from.
-// A founder that has lost its data later must not found the cluster again.
-func (r *Replica) foundIfNew(state []byte, members []consensus.Member) ([]byte, error) {
-	if !r.config.IsFounder {
-		return state, nil
-	}
-	wasFounded, err := r.directory.contains(foundedMarkerName)
-	if err != nil || wasFounded {
-		return state, err
-	}
-	if state == nil {
-		state = consensus.EncodeFoundingState(members)
-		if err := r.machine.Checkpoint(state)(); err != nil {
-			return nil, err
-		}
-	}
-	return state, r.directory.createMarker(foundedMarkerName)
 }
 
 // quarantine sets the damaged data aside, unless no other member can replace it.
@@ -217,19 +202,21 @@ func (r *Replica) Resign() {
 // HandleFailure prepares the directory for the next Open after consensus has stopped with failure. It returns the
 // result of Run.
 func (r *Replica) HandleFailure(failure error) error {
+	var err error
 	switch {
 	case errors.Is(failure, consensus.ErrStopped):
 		return nil
 	case isDamage(failure):
-		if err := r.directory.createMarker(damageMarkerName); err != nil {
-			return errors.Join(failure, err)
-		}
+		err = r.directory.markDamaged()
 	case errors.Is(failure, consensus.ErrLogRolledBack):
-		if err := r.log.SetComplete(false); err != nil {
-			return errors.Join(failure, err)
-		}
+		err = r.log.SetComplete(false)
+	case errors.Is(failure, consensus.ErrStateBlocksSnapshot):
+		err = r.machine.dropState()
 	default:
 		return failure
+	}
+	if err != nil {
+		return errors.Join(failure, err)
 	}
 	return fmt.Errorf("%w: %w", ErrReopen, failure)
 }

@@ -20,6 +20,15 @@ const reservedBytes = 256 << 20
 // the staging directory already, so the caller can close the engine, remove the live directory and repeat the Fetch.
 var ErrInsufficientSpace = errors.New("insufficient disk space")
 
+// SpaceError matches ErrInsufficientSpace and tells how much space is missing.
+type SpaceError struct{ FreeBytes, RequiredBytes int64 }
+
+func (e *SpaceError) Error() string {
+	return fmt.Sprintf("%v: %d bytes are free, %d are required", ErrInsufficientSpace, e.FreeBytes, e.RequiredBytes)
+}
+
+func (e *SpaceError) Unwrap() error { return ErrInsufficientSpace }
+
 // FetchRequest holds the parameters of Fetch.
 type FetchRequest struct {
 	FS     vfs.FS
@@ -105,7 +114,7 @@ func (f *fetcher) fetchParts(ctx context.Context, session Session) error {
 		return err
 	}
 	if requiredBytes := missingBytes + min(missingBytes, reservedBytes); freeBytes < requiredBytes {
-		return errors.Join(fmt.Errorf("%w: %d bytes are free, %d are required", ErrInsufficientSpace, freeBytes, requiredBytes),
+		return errors.Join(&SpaceError{FreeBytes: freeBytes, RequiredBytes: requiredBytes},
 			f.FS.SyncDirectory(filepath.Join(f.StagingDirectory, partsName)))
 	}
 	for _, p := range f.parts {
