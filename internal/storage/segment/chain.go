@@ -1,0 +1,132 @@
+package segment
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/voskar-cloud/revstore/internal/delta"
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
+)
+
+// hasPrevious reports whether the predecessor of current in its key's chain is stored. That of a creation is a
+// tombstone, which expiry drops.
+func (s *fileSet) hasPrevious(current *record.Record) bool {
+	return current.PreviousAddress != 0 && (current.Kind != record.Create || current.PreviousAddress >= s.expired.End)
+}
+
+// rewindChain replaces current, which satisfies isAfter, by the oldest record of its chain that does. isAfter is
+// true for a suffix of the chain, and false at and below the base revision. If a record precedes that one,
+// rewindChain decodes it into before and returns true.
+func (s *fileSet) rewindChain(current, before *record.Record, isAfter func(*record.Record) bool) (hasBefore bool, err error) {
+	for level := len(current.SkipAddresses) - 1; level >= 0; level-- {
+		for current.SkipAddresses[level] >= s.expired.End {
+			if err := s.readRecord(current.SkipAddresses[level], before); err != nil {
+				return false, err
+			}
+			if !isAfter(before) {
+				break
+			}
+			*current = *before
+		}
+	}
+	for s.hasPrevious(current) {
+		if err := s.readRecord(current.PreviousAddress, before); err != nil {
+			return false, err
+		}
+		if !isAfter(before) {
+			return true, nil
+		}
+		*current = *before
+	}
+	return false, nil
+}
+
+// findVersion decodes into output the newest record at or below revision of the chain that ends at address, and
+// reports whether there is one.
+func (s *fileSet) findVersion(address record.Address, revision kv.Revision, output *record.Record) (bool, error) {
+	if err := s.readRecord(address, output); err != nil || output.Revision <= revision {
+		return err == nil, err
+	}
+	current := *output
+	return s.rewindChain(&current, output, func(candidate *record.Record) bool { return candidate.Revision > revision })
+}
+
+// valueDecoder holds the buffers for rebuilding values from delta chains.
+type valueDecoder struct {
+	deltas  []pendingDelta
+	buffers [2][]byte
+}
+
+type pendingDelta struct {
+	payload    []byte
+	valueBytes int
+}
+
+var valueDecoders = sync.Pool{New: func() any { return new(valueDecoder) }}
+
+// decodeValue writes the value of put to output, whose length is put.ValueBytes.
+func (s *fileSet) decodeValue(put *record.Record, output []byte) error {
+	if put.Encoding <= record.Template {
+		copy(output, put.Payload)
+		return nil
+	}
+	decoder := valueDecoders.Get().(*valueDecoder)
+	defer func() {
+		clear(decoder.deltas)
+		decoder.deltas = decoder.deltas[:0]
+		valueDecoders.Put(decoder)
+	}()
+	base, err := s.collectDeltas(*put, decoder)
+	if err != nil {
+		return err
+	}
+	for position, step := range slices.Backward(decoder.deltas) {
+		target := output
+		if position > 0 {
+			buffer := &decoder.buffers[position%2]
+			*buffer = slices.Grow((*buffer)[:0], step.valueBytes)
+			target = (*buffer)[:step.valueBytes]
+		}
+		if err := applyDelta(target, base, step.payload, put.Address); err != nil {
+			return err
+		}
+		base = target
+	}
+	return nil
+}
+
+// collectDeltas appends to decoder.deltas those that lead to current, newest first, and returns the oldest one's base.
+func (s *fileSet) collectDeltas(current record.Record, decoder *valueDecoder) (base []byte, err error) {
+	for current.Encoding > record.Template {
+		decoder.deltas = append(decoder.deltas, pendingDelta{payload: current.Payload, valueBytes: current.ValueBytes})
+		if current.Encoding == record.Compressed {
+			return nil, nil
+		}
+		baseAddress := current.PreviousAddress
+		if current.Encoding == record.FromTemplate {
+			baseAddress = current.TemplateAddress
+		}
+		if err := s.readRecord(baseAddress, &current); err != nil {
+			return nil, err
+		}
+	}
+	return current.Payload, nil
+}
+
+func applyDelta(target, base, payload []byte, address record.Address) error {
+	if err := delta.Apply(target, base, payload); err != nil {
+		return fmt.Errorf("decode value at address %d: %w: %w", address, err, storage.ErrCorrupt)
+	}
+	return nil
+}
+
+// newKeyValue returns the version that stored describes, without its value. Its key aliases that of stored.
+func newKeyValue(stored *record.Record) kv.KeyValue {
+	return kv.KeyValue{
+		Key: stored.Key, CreateRevision: stored.CreateRevision, ModRevision: stored.Revision,
+		Version: stored.Version, Lease: stored.Lease,
+	}
+}

@@ -1,0 +1,108 @@
+package segment
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
+	"github.com/voskar-cloud/revstore/internal/vfs"
+)
+
+var errClosed = errors.New("storage engine is closed")
+
+// Options tunes an engine. Tests and simulations use small values to reach every code path with little data.
+type Options struct {
+	// FileBytes is the size at which a log file is sealed.
+	FileBytes int
+	// StepBytes is about the most that one step of Maintain writes and syncs.
+	StepBytes int
+	// MinReplayCount is the number of records after the index file that never justify writing a new one.
+	MinReplayCount int64
+}
+
+// Open is the storage.OpenFunc with the production options.
+func Open(fileSystem vfs.FS, path string) (storage.Engine, error) {
+	return Options{FileBytes: 16 << 20, StepBytes: 512 << 10, MinReplayCount: 100_000}.Open(fileSystem, path)
+}
+
+// getBufferBytes returns the size of a log file's buffer, which has room for a last record of ordinary size.
+func (o Options) getBufferBytes() int { return o.FileBytes + o.FileBytes/64 }
+
+// Engine implements storage.Engine.
+type Engine struct {
+	writer
+	options        Options
+	directory      directory
+	openedMetadata []byte
+	// spareBuffer is allocated by Maintain for the next log file, so that the writer does not have to.
+	spareBuffer atomic.Pointer[[]byte]
+
+	// The locks are taken in this order. maintenanceMutex guards maintenance, and flushMutex the writes to log files.
+	maintenanceMutex sync.Mutex
+	maintenance      maintenance
+	flushMutex       sync.Mutex
+
+	// mutex guards the remaining fields. The writer reads the published ones, and maintenance reads persisted and
+	// isClosed, without it.
+	mutex         sync.Mutex
+	files         *fileSet
+	publishedKeys index.Snapshot
+	publishedLog  logState
+	// persisted is the manifest on disk. Every file that it names is in files.
+	persisted *manifest
+	// unwrittenFiles are the log files that are not complete on disk, in address order. The last one is active.
+	unwrittenFiles []*dataFile
+	unusedFiles    []*storedFile
+	isClosed       bool
+}
+
+// GetMetadata implements storage.Engine.
+func (e *Engine) GetMetadata() []byte { return e.openedMetadata }
+
+// AcquireView implements storage.Engine.
+func (e *Engine) AcquireView() storage.View {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.files.referenceCount++
+	return &view{
+		engine: e,
+		reader: reader{files: e.files, keys: e.publishedKeys, log: e.publishedLog, canReadInParallel: e.canReadInParallel},
+	}
+}
+
+// GetStats implements storage.Engine.
+func (e *Engine) GetStats() storage.Stats {
+	e.mutex.Lock()
+	files, keys, persisted := e.files, e.publishedKeys, e.persisted
+	e.mutex.Unlock()
+	stats := storage.Stats{
+		DiskBytes: int64(len(persisted.encoded)), LiveKeyCount: keys.GetLiveCount(), ErasedRevision: persisted.ErasedRevision,
+	}
+	for _, file := range files.files {
+		stats.DiskBytes += max(file.sizeBytes.Load(), file.getRecordBytes())
+	}
+	if files.indexFile != nil {
+		stats.DiskBytes += files.indexFile.sizeBytes.Load()
+	}
+	return stats
+}
+
+// Close implements storage.Engine.
+func (e *Engine) Close() error {
+	e.maintenanceMutex.Lock()
+	defer e.maintenanceMutex.Unlock()
+	if e.isClosed {
+		return nil
+	}
+	e.maintenance.abortJob()
+	e.mutex.Lock()
+	e.isClosed = true
+	last := e.files
+	last.obsoleteFiles = last.listStoredFiles()
+	e.mutex.Unlock()
+	e.releaseFiles(e.writer.files)
+	e.releaseFiles(last)
+	return nil
+}

@@ -1,0 +1,156 @@
+package segment
+
+import (
+	"slices"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
+)
+
+// chainChunkSize is the number of records that an ascending scan of one key collects per search of its chain.
+const chainChunkSize = 1024
+
+// ScanEvents implements storage.Reader.
+func (r *reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHeader, *kv.Event) bool) error {
+	query.MaxRevision = min(query.MaxRevision, r.GetRevision())
+	if query.MinRevision > query.MaxRevision || query.Keys.IsEmpty() {
+		return nil
+	}
+	if err := r.checkRevision(query.MinRevision - 1); err != nil {
+		return err
+	}
+	produce := func(output *loader) error {
+		if query.Keys.IsSingleKey() {
+			return r.scanChain(query, output)
+		}
+		return r.scanLog(query, output)
+	}
+	load := func(task *loadTask, memory *arena) error { return r.files.loadEvent(task, query.WithPrevious, memory) }
+	return r.loadInOrder(produce, load, func(task *loadTask) bool { return visit(&task.header, &task.event) })
+}
+
+// scanLog finds the events of a key range by reading every record of the revision range.
+func (r *reader) scanLog(query storage.EventQuery, output *loader) error {
+	start, _, err := r.files.findRevisionEnd(query.MinRevision-1, r.log.End)
+	if err != nil {
+		return err
+	}
+	end, _, err := r.files.findRevisionEnd(query.MaxRevision, r.log.End)
+	if err != nil {
+		return err
+	}
+	isMatch := func(current *record.Record) bool {
+		return current.Kind != record.EmptyRevision && query.Keys.Contains(current.Key)
+	}
+	if !query.Descending {
+		return r.files.scanRecords(start, end, func(current *record.Record) bool {
+			return !isMatch(current) || output.addAddress(current.Address)
+		})
+	}
+	// Records can only be read forward, so a descending scan reverses the records between each pair of marks.
+	var addresses []record.Address
+	for start < end {
+		blockStart := max(start, r.files.findLastMark(func(candidate mark) bool { return candidate.address < end }))
+		addresses = addresses[:0]
+		err := r.files.scanRecords(blockStart, end, func(current *record.Record) bool {
+			if isMatch(current) {
+				addresses = append(addresses, current.Address)
+			}
+			return true
+		})
+		if err != nil || !addInReverse(output, addresses) {
+			return err
+		}
+		end = blockStart
+	}
+	return nil
+}
+
+func addInReverse(output *loader, addresses []record.Address) (shouldContinue bool) {
+	for _, address := range slices.Backward(addresses) {
+		if !output.addAddress(address) {
+			return false
+		}
+	}
+	return true
+}
+
+// scanChain finds the events of one key by following its chain.
+func (r *reader) scanChain(query storage.EventQuery, output *loader) error {
+	head := r.keys.GetHead(query.Keys.Start)
+	if head.Address == 0 || head.Revision < query.MinRevision {
+		return nil
+	}
+	var newest record.Record
+	if isFound, err := r.files.findVersion(head.Address, query.MaxRevision, &newest); !isFound || newest.Revision < query.MinRevision {
+		return err
+	}
+	isInRange := func(candidate *record.Record) bool { return candidate.Revision >= query.MinRevision }
+	if query.Descending {
+		return r.files.walkChain(newest, func(current *record.Record) bool {
+			return isInRange(current) && output.addAddress(current.Address)
+		})
+	}
+	var before record.Record
+	oldest := newest
+	if _, err := r.files.rewindChain(&oldest, &before, isInRange); err != nil {
+		return err
+	}
+	var addresses []record.Address
+	for firstSequence := oldest.Sequence; firstSequence <= newest.Sequence; firstSequence += chainChunkSize {
+		last, lastSequence := newest, min(firstSequence+chainChunkSize-1, newest.Sequence)
+		isAtOrAfterLast := func(candidate *record.Record) bool { return candidate.Sequence >= lastSequence }
+		if _, err := r.files.rewindChain(&last, &before, isAtOrAfterLast); err != nil {
+			return err
+		}
+		addresses = addresses[:0]
+		err := r.files.walkChain(last, func(current *record.Record) bool {
+			addresses = append(addresses, current.Address)
+			return current.Sequence > firstSequence
+		})
+		if err != nil || !addInReverse(output, addresses) {
+			return err
+		}
+	}
+	return nil
+}
+
+// walkChain visits current and its predecessors. visit returns false at the latest for the first record at or below
+// the base revision.
+func (s *fileSet) walkChain(current record.Record, visit func(*record.Record) bool) error {
+	for visit(&current) && s.hasPrevious(&current) {
+		if err := s.readRecord(current.PreviousAddress, &current); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadEvent fills task with the event at its address.
+func (s *fileSet) loadEvent(task *loadTask, withPrevious bool, memory *arena) error {
+	var current, previous record.Record
+	if err := s.readRecord(task.address, &current); err != nil {
+		return err
+	}
+	event := &task.event
+	task.header, event.Current = current.RevisionHeader, newKeyValue(&current)
+	if withPrevious && current.Kind != record.Create && s.hasPrevious(&current) {
+		if err := s.readRecord(current.PreviousAddress, &previous); err != nil {
+			return err
+		}
+		event.Previous = newKeyValue(&previous)
+		event.Previous.Value = memory.allocateBytes(previous.ValueBytes)
+		if err := s.decodeValue(&previous, event.Previous.Value); err != nil {
+			return err
+		}
+	}
+	if !current.IsPut() {
+		return nil
+	}
+	event.Current.Value = memory.allocateBytes(current.ValueBytes)
+	if withPrevious && current.Encoding == record.FromPrevious {
+		return applyDelta(event.Current.Value, event.Previous.Value, current.Payload, current.Address)
+	}
+	return s.decodeValue(&current, event.Current.Value)
+}

@@ -1,0 +1,208 @@
+package segment
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
+)
+
+// markIntervalBytes is the distance between marks, and so the length of the scan that finds a revision.
+const markIntervalBytes = 16 << 10
+
+// mark gives the revision of the record at an address.
+type mark struct {
+	address  record.Address
+	revision kv.Revision
+}
+
+// dataFile holds the records, or some of the records, of the address range [start, end).
+type dataFile struct {
+	storedFile
+	start record.Address
+	// end and marks grow while the file is the active log file. The first record always has a mark.
+	end   atomic.Uint64
+	marks atomic.Pointer[[]mark]
+	// lastHeader is the header of the last record. Only the writer reads it before the file is sealed.
+	lastHeader kv.RevisionHeader
+
+	// In a packed file, the record at addresses[i] occupies the bytes from offsets[i] to offsets[i+1]. In a log file
+	// both are nil, and a record's offset is its address minus start.
+	addresses []record.Address
+	offsets   []int64
+}
+
+func newDataFile(start record.Address) *dataFile {
+	file := &dataFile{start: start}
+	file.end.Store(uint64(start))
+	file.marks.Store(new([]mark))
+	return file
+}
+
+func (f *dataFile) getEnd() record.Address { return record.Address(f.end.Load()) }
+
+func (f *dataFile) getMarks() []mark { return *f.marks.Load() }
+
+func (f *dataFile) isPacked() bool { return f.offsets != nil }
+
+// getRecordBytes returns the size of the file without its footer.
+func (f *dataFile) getRecordBytes() int64 {
+	if f.isPacked() {
+		return f.offsets[len(f.addresses)]
+	}
+	return int64(f.getEnd() - f.start)
+}
+
+// trackRecord updates the marks and lastHeader for the record that is added next.
+func (f *dataFile) trackRecord(added *record.Record) {
+	if marks := f.getMarks(); len(marks) == 0 || added.Address-marks[len(marks)-1].address >= markIntervalBytes {
+		extended := append(marks, mark{address: added.Address, revision: added.Revision}) //nolint:gocritic // Readers keep the old length.
+		f.marks.Store(&extended)
+	}
+	f.lastHeader = added.RevisionHeader
+}
+
+// findPosition returns the position in the table of a packed file of the record at address.
+func (f *dataFile) findPosition(address record.Address) (int, error) {
+	position, isFound := slices.BinarySearch(f.addresses, address)
+	if !isFound {
+		return 0, fmt.Errorf("file %s has no record at address %d: %w", f.name, address, storage.ErrCorrupt)
+	}
+	return position, nil
+}
+
+// readRecord decodes the record at address into output.
+func (f *dataFile) readRecord(address record.Address, output *record.Record) error {
+	offset := int64(address - f.start)
+	if f.isPacked() {
+		position, err := f.findPosition(address)
+		if err != nil {
+			return err
+		}
+		offset = f.offsets[position]
+	}
+	_, err := f.decodeRecord(offset, address, output)
+	return err
+}
+
+func (f *dataFile) decodeRecord(offset int64, address record.Address, output *record.Record) (frameBytes int, err error) {
+	frame, err := f.readFrame(offset)
+	if err == nil {
+		frameBytes, err = output.Decode(frame, address)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("read record at offset %d of %s: %w", offset, f.name, err)
+	}
+	return frameBytes, nil
+}
+
+// scanRecords visits the file's records with addresses in [start, end). In a log file, start is a record boundary.
+func (f *dataFile) scanRecords(start, end record.Address, visit func(*record.Record) bool) (shouldContinue bool, err error) {
+	var current record.Record
+	if f.isPacked() {
+		position, _ := slices.BinarySearch(f.addresses, start)
+		for ; position < len(f.addresses) && f.addresses[position] < end; position++ {
+			if _, err := f.decodeRecord(f.offsets[position], f.addresses[position], &current); err != nil || !visit(&current) {
+				return false, err
+			}
+		}
+		return true, nil
+	}
+	for address, end := max(start, f.start), min(end, f.getEnd()); address < end; {
+		frameBytes, err := f.decodeRecord(int64(address-f.start), address, &current)
+		if err != nil || !visit(&current) {
+			return false, err
+		}
+		address += record.Address(frameBytes)
+	}
+	return true, nil
+}
+
+// findLastMark returns the last mark that satisfies isBefore, which is true for a non-empty prefix of the marks.
+func (f *dataFile) findLastMark(isBefore func(mark) bool) mark {
+	marks := f.getMarks()
+	return marks[sort.Search(len(marks), func(position int) bool { return !isBefore(marks[position]) })-1]
+}
+
+// encodeFooter returns the frame that follows the records of a sealed file.
+func (f *dataFile) encodeFooter() []byte {
+	body := binary.AppendUvarint(nil, uint64(f.lastHeader.Revision))
+	body = binary.LittleEndian.AppendUint64(body, uint64(f.lastHeader.CommitUnixNanos))
+	body = binary.AppendUvarint(body, uint64(f.lastHeader.RestoredFrom))
+	body = binary.AppendUvarint(body, uint64(len(f.getMarks())))
+	previous := mark{address: f.start}
+	for _, current := range f.getMarks() {
+		body = binary.AppendUvarint(body, uint64(current.address-previous.address))
+		body = binary.AppendUvarint(body, uint64(current.revision-previous.revision))
+		previous = current
+	}
+	previousAddress := f.start
+	for position, address := range f.addresses {
+		body = binary.AppendUvarint(body, uint64(address-previousAddress))
+		body = binary.AppendUvarint(body, uint64(f.offsets[position+1]-f.offsets[position]))
+		previousAddress = address
+	}
+	return record.AppendFrame(nil, uint32(f.start), body)
+}
+
+// loadFooter reads the footer of a sealed file, which starts at recordBytes.
+func (f *dataFile) loadFooter(recordBytes int64) error {
+	body, _, err := f.readFrameBody(recordBytes, uint32(f.start))
+	if err != nil {
+		return err
+	}
+	decoder := record.NewDecoder(body)
+	f.lastHeader = kv.RevisionHeader{
+		Revision: kv.Revision(decoder.ReadUvarint()), CommitUnixNanos: decoder.ReadInt64(),
+		RestoredFrom: kv.Revision(decoder.ReadUvarint()),
+	}
+	marks, current := make([]mark, min(decoder.ReadUvarint(), uint64(len(body)))), mark{address: f.start}
+	for position := range marks {
+		current.address += record.Address(decoder.ReadUvarint())
+		current.revision += kv.Revision(decoder.ReadUvarint())
+		marks[position] = current
+	}
+	f.marks.Store(&marks)
+	if decoder.GetRemainingBytes() > 0 {
+		f.offsets = []int64{0}
+	}
+	for address := f.start; decoder.GetRemainingBytes() > 0; {
+		address += record.Address(decoder.ReadUvarint())
+		f.addTableEntry(address, int64(decoder.ReadUvarint()))
+	}
+	f.trimTable()
+	if len(marks) == 0 || f.getRecordBytes() != recordBytes {
+		return fmt.Errorf("footer of %s does not describe %d bytes of records: %w", f.name, recordBytes, storage.ErrCorrupt)
+	}
+	return decoder.GetError()
+}
+
+func (f *dataFile) addTableEntry(address record.Address, frameBytes int64) {
+	f.offsets = append(f.offsets, f.getRecordBytes()+frameBytes)
+	f.addresses = append(f.addresses, address)
+}
+
+// trimTable releases the spare capacity of the table.
+func (f *dataFile) trimTable() {
+	f.addresses, f.offsets = slices.Clone(f.addresses), slices.Clone(f.offsets)
+}
+
+// readExactly fills buffer from offset. A short file is corrupt, because every length is recorded before it is used.
+func readExactly(reader io.ReaderAt, buffer []byte, offset int64) error {
+	readBytes, err := reader.ReadAt(buffer, offset)
+	switch {
+	case readBytes == len(buffer):
+		return nil
+	case errors.Is(err, io.EOF):
+		return fmt.Errorf("file ends before offset %d: %w", offset+int64(len(buffer)), storage.ErrCorrupt)
+	default:
+		return err
+	}
+}

@@ -1,0 +1,124 @@
+package segment
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
+)
+
+// maxUnwrittenFileCount bounds the log files that are held in memory. Beyond it, the writer waits for the disk.
+const maxUnwrittenFileCount = 6
+
+func getLogFileName(start record.Address) string { return fmt.Sprintf("%016x%s", start, logSuffix) }
+
+func newLogFile(start record.Address) *dataFile {
+	file := newDataFile(start)
+	file.name = getLogFileName(start)
+	file.content.Store(new([]byte))
+	return file
+}
+
+// flushStep writes the next bytes of the log, if they start below limit. The active file is written only if at
+// least minBytes are pending. A sealed file is completed with its footer.
+func (e *Engine) flushStep(limit record.Address, minBytes int64) (hasWritten bool, err error) {
+	e.flushMutex.Lock()
+	defer e.flushMutex.Unlock()
+	e.mutex.Lock()
+	file, isSealed := e.unwrittenFiles[0], len(e.unwrittenFiles) > 1
+	e.mutex.Unlock()
+
+	writtenBytes, recordBytes := file.sizeBytes.Load(), file.getRecordBytes()
+	if isSealed && writtenBytes == recordBytes && file.getEnd() <= limit {
+		if err := file.appendDurably(&e.directory, file.encodeFooter()); err != nil {
+			return false, err
+		}
+		file.completeFile()
+		e.mutex.Lock()
+		e.unwrittenFiles = slices.Delete(e.unwrittenFiles, 0, 1)
+		e.mutex.Unlock()
+		return true, nil
+	}
+	if file.start+record.Address(writtenBytes) >= limit || (!isSealed && recordBytes-writtenBytes < minBytes) {
+		return false, nil
+	}
+	buffer := *file.content.Load()
+	return true, file.appendDurably(&e.directory, buffer[writtenBytes:min(recordBytes, writtenBytes+int64(e.options.StepBytes))])
+}
+
+// flushLog makes the log durable up to limit, and completes the sealed files that end at or below it.
+func (e *Engine) flushLog(limit record.Address) error {
+	for {
+		if hasWritten, err := e.flushStep(limit, 1); err != nil || !hasWritten {
+			return err
+		}
+	}
+}
+
+// limitUnwrittenFiles makes the writer wait if Maintain does not keep up, or is not called, as in an import.
+func (e *Engine) limitUnwrittenFiles() error {
+	var limit record.Address
+	e.mutex.Lock()
+	if excessCount := len(e.unwrittenFiles) - maxUnwrittenFileCount; excessCount > 0 {
+		limit = e.unwrittenFiles[excessCount].start
+	}
+	e.mutex.Unlock()
+	if limit == 0 {
+		return nil
+	}
+	return e.flushLog(limit)
+}
+
+// prepareSpareBuffer allocates the buffer of the next log file once the active one is half full.
+func (e *Engine) prepareSpareBuffer(active *dataFile) {
+	if active.getRecordBytes() >= int64(e.options.FileBytes/2) && e.spareBuffer.Load() == nil {
+		buffer := make([]byte, e.options.getBufferBytes())
+		e.spareBuffer.Store(&buffer)
+	}
+}
+
+// persistCheckpoint makes captured the state that Open recovers. keys is the index at that state.
+func (e *Engine) persistCheckpoint(captured checkpoint, keys index.Snapshot) error {
+	e.maintenanceMutex.Lock()
+	defer e.maintenanceMutex.Unlock()
+	if e.isClosed {
+		return errClosed
+	}
+	set := e.acquireFiles()
+	defer e.releaseFiles(set)
+	if err := e.flushLog(captured.Log.End); err != nil {
+		return fmt.Errorf("persist checkpoint at revision %d: %w", captured.Log.Header.Revision, err)
+	}
+	updated := *e.persisted
+	activePosition := set.findFile(captured.Log.End)
+	updated.checkpoint, updated.ActiveStart = captured, set.files[activePosition].start
+	updated.Files = slices.Clip(updated.Files)
+	for _, file := range set.files[len(updated.Files):activePosition] {
+		updated.Files = append(updated.Files, file.describeDataFile())
+	}
+	if err := e.commitManifest(&updated, nil); err != nil {
+		return fmt.Errorf("persist checkpoint at revision %d: %w", captured.Log.Header.Revision, err)
+	}
+	e.maintenance.checkpointKeys = &keys
+	return nil
+}
+
+// commitManifest persists updated, applies edit, which may be nil, to the file set, and removes the files that edit
+// returns.
+func (e *Engine) commitManifest(updated *manifest, edit func(*fileSet) (obsoleteFiles []*storedFile)) error {
+	if err := e.directory.writeManifest(updated); err != nil {
+		return err
+	}
+	e.replaceFiles(func(set *fileSet) (obsoleteFiles []*storedFile) {
+		e.persisted, set.expired = updated, updated.Expired
+		if edit != nil {
+			obsoleteFiles = edit(set)
+		}
+		for _, file := range obsoleteFiles {
+			e.maintenance.garbageNames = append(e.maintenance.garbageNames, file.name)
+		}
+		return obsoleteFiles
+	})
+	return nil
+}

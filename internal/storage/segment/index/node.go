@@ -1,0 +1,164 @@
+package index
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
+)
+
+const (
+	maxLeafKeys = 64
+	// maxLeafBytes bounds the bytes that an insertion copies if keys are long.
+	maxLeafBytes = 16 << 10
+	maxChildren  = 32
+
+	noTombstone = kv.Revision(math.MaxInt64)
+)
+
+// Head describes the newest record of a key.
+type Head struct {
+	Address  record.Address
+	Revision kv.Revision
+	IsLive   bool
+	HasLease bool
+}
+
+// NewHead returns the head that describes newest.
+func NewHead(newest *record.Record) Head {
+	return Head{Address: newest.Address, Revision: newest.Revision, IsLive: newest.IsPut(), HasLease: newest.Lease != 0}
+}
+
+// slot is a Head that can be overwritten while it is read. The writer stores revision first and readers load it
+// last, so the address that a reader gets is never newer than the revision.
+type slot struct {
+	// location is Address<<2 | HasLease<<1 | IsLive.
+	location uint64
+	revision int64
+}
+
+func newSlot(head Head) slot {
+	location := uint64(head.Address) << 2
+	if head.HasLease {
+		location |= 2
+	}
+	if head.IsLive {
+		location |= 1
+	}
+	return slot{location: location, revision: int64(head.Revision)}
+}
+
+func (s *slot) loadHead() Head {
+	location := atomic.LoadUint64(&s.location)
+	return Head{
+		Address:  record.Address(location >> 2),
+		Revision: kv.Revision(atomic.LoadInt64(&s.revision)),
+		HasLease: location&2 != 0,
+		IsLive:   location&1 != 0,
+	}
+}
+
+func (s *slot) storeHead(head Head) {
+	packed := newSlot(head)
+	atomic.StoreInt64(&s.revision, packed.revision)
+	atomic.StoreUint64(&s.location, packed.location)
+}
+
+// node is a leaf, with one slot per key, or an inner node, whose keys separate its children: key i is above every
+// key of child i, and at or below every key of child i+1.
+type node struct {
+	keys     keyList
+	children []*node
+	slots    []slot
+	summary
+	// generation is the Tree's generation when the node was allocated. Older nodes are shared with snapshots.
+	generation uint64
+	// pastCounts caches the subtree's number of live keys at revisions below membershipRevision.
+	pastCounts atomic.Pointer[pastCounts]
+}
+
+// summary describes a subtree.
+type summary struct {
+	liveCount int64
+	// membershipRevision is at or above the revision of every creation and deletion.
+	membershipRevision kv.Revision
+	// tombstoneRevision is at or below the revision of every tombstone.
+	tombstoneRevision kv.Revision
+}
+
+func summarizeHead(head Head) summary {
+	if head.IsLive {
+		return summary{liveCount: 1, membershipRevision: head.Revision, tombstoneRevision: noTombstone}
+	}
+	return summary{membershipRevision: head.Revision, tombstoneRevision: head.Revision}
+}
+
+func (s *summary) addSummary(other summary) {
+	s.liveCount += other.liveCount
+	s.membershipRevision = max(s.membershipRevision, other.membershipRevision)
+	s.tombstoneRevision = min(s.tombstoneRevision, other.tombstoneRevision)
+}
+
+// newNode returns a leaf with copies of keys and slots, or an inner node with copies of keys and children.
+func newNode(generation uint64, keys [][]byte, slots []slot, children []*node) *node {
+	n := &node{keys: newKeyList(keys), slots: slices.Clone(slots), children: slices.Clone(children), generation: generation}
+	n.computeSummary()
+	return n
+}
+
+func (n *node) computeSummary() {
+	n.summary = summary{tombstoneRevision: noTombstone}
+	for position := range n.slots {
+		n.addSummary(summarizeHead(n.slots[position].loadHead()))
+	}
+	for _, child := range n.children {
+		n.addSummary(child.summary)
+	}
+}
+
+func (n *node) isLeaf() bool { return len(n.children) == 0 }
+
+func (n *node) isEmpty() bool { return len(n.children) == 0 && len(n.slots) == 0 }
+
+func (n *node) isOverfull() bool {
+	return len(n.children) > maxChildren || len(n.slots) > maxLeafKeys ||
+		(len(n.slots) > 1 && len(n.keys.data) > maxLeafBytes)
+}
+
+// findChild returns the position of the child whose key range contains key.
+func (n *node) findChild(key []byte) int {
+	position, isFound := n.keys.searchKey(key)
+	if isFound {
+		position++
+	}
+	return position
+}
+
+// findSlot returns the slot of key in the subtree, or nil.
+func (n *node) findSlot(key []byte) *slot {
+	for !n.isLeaf() {
+		n = n.children[n.findChild(key)]
+	}
+	if position, isFound := n.keys.searchKey(key); isFound {
+		return &n.slots[position]
+	}
+	return nil
+}
+
+// splitNode returns the two halves of the node and the key that separates them.
+func (n *node) splitNode() (left, right *node, separator []byte) {
+	keys := n.keys.expandKeys()
+	middle := len(keys) / 2
+	if !n.isLeaf() {
+		return newNode(n.generation, keys[:middle], nil, n.children[:middle+1]),
+			newNode(n.generation, keys[middle+1:], nil, n.children[middle+1:]), keys[middle]
+	}
+	left = newNode(n.generation, keys[:middle], n.slots[:middle], nil)
+	right = newNode(n.generation, keys[middle:], n.slots[middle:], nil)
+	// The slots include updates, so the bound computed from them can be higher than necessary.
+	left.membershipRevision = min(left.membershipRevision, n.membershipRevision)
+	right.membershipRevision = min(right.membershipRevision, n.membershipRevision)
+	return left, right, getSeparator(keys[middle-1], keys[middle])
+}

@@ -1,0 +1,149 @@
+package index
+
+import "github.com/voskar-cloud/revstore/internal/kv"
+
+// Snapshot is a fixed key set. It is safe for concurrent use.
+type Snapshot struct {
+	root *node
+}
+
+// AllRevisions makes Snapshot.Scan visit every key, including all tombstones.
+const AllRevisions kv.Revision = 0
+
+// GetHead returns the head of key, which can be a tombstone, or the zero value.
+func (s Snapshot) GetHead(key []byte) Head {
+	if found := s.root.findSlot(key); found != nil {
+		return found.loadHead()
+	}
+	return Head{}
+}
+
+// GetLiveCount returns the number of live keys.
+func (s Snapshot) GetLiveCount() int64 { return s.root.liveCount }
+
+// Scan visits, in ascending order, the keys in the range except those deleted at or below revision, until visit
+// returns false. The key passed to visit is valid only during that call.
+func (s Snapshot) Scan(keys kv.Range, revision kv.Revision, visit func(key []byte, head Head) bool) {
+	if !keys.IsEmpty() {
+		(&scanner{revision: revision, visit: visit}).scanNode(s.root, keys)
+	}
+}
+
+type scanner struct {
+	revision kv.Revision
+	visit    func(key []byte, head Head) bool
+	key      []byte
+}
+
+func (s *scanner) scanNode(n *node, keys kv.Range) (shouldContinue bool) {
+	if n.liveCount == 0 && n.membershipRevision <= s.revision {
+		return true
+	}
+	start, end := n.findPositions(keys)
+	for position := start; position < end; position++ {
+		if !n.isLeaf() {
+			if !s.scanNode(n.children[position], narrowRange(keys, position, start, end)) {
+				return false
+			}
+		} else if head := n.slots[position].loadHead(); head.IsLive || head.Revision > s.revision {
+			s.key = n.keys.appendKey(s.key[:0], position)
+			if !s.visit(s.key, head) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// findPositions returns the half-open interval of the slots or children that overlap keys.
+func (n *node) findPositions(keys kv.Range) (start, end int) {
+	end = n.keys.getCount()
+	if len(keys.End) > 0 {
+		end, _ = n.keys.searchKey(keys.End)
+	}
+	if n.isLeaf() {
+		start, _ = n.keys.searchKey(keys.Start)
+		return start, end
+	}
+	return n.findChild(keys.Start), end + 1
+}
+
+// narrowRange drops the bounds of keys that do not cut the child at position, given the result of findPositions.
+func narrowRange(keys kv.Range, position, start, end int) kv.Range {
+	if position > start {
+		keys.Start = nil
+	}
+	if position < end-1 {
+		keys.End = nil
+	}
+	return keys
+}
+
+// pastCounts holds a node's counts at the revisions requested last, newest first. Every page of a list counts at
+// the same revision, and several lists can run at once.
+type pastCounts [6]struct {
+	revision  kv.Revision
+	liveCount int64
+}
+
+// Count returns the number of keys in the range that were live at revision. It calls wasLive for heads above
+// revision, but only in subtrees with a later creation or deletion and no cached count for revision.
+func (s Snapshot) Count(keys kv.Range, revision kv.Revision, wasLive func(Head) (bool, error)) (int64, error) {
+	if keys.IsEmpty() || revision <= kv.InitialRevision {
+		return 0, nil
+	}
+	return s.root.countRange(keys, revision, wasLive)
+}
+
+func (n *node) countRange(keys kv.Range, revision kv.Revision, wasLive func(Head) (bool, error)) (int64, error) {
+	if len(keys.Start) > 0 || len(keys.End) > 0 {
+		return n.sumPositions(keys, revision, wasLive)
+	}
+	if n.membershipRevision <= revision {
+		return n.liveCount, nil
+	}
+	cached := n.pastCounts.Load()
+	if cached != nil {
+		for _, entry := range cached {
+			if entry.revision == revision {
+				return entry.liveCount, nil
+			}
+		}
+	}
+	liveCount, err := n.sumPositions(keys, revision, wasLive)
+	if err != nil {
+		return 0, err
+	}
+	updated := &pastCounts{{revision, liveCount}}
+	if cached != nil {
+		copy(updated[1:], cached[:])
+	}
+	n.pastCounts.Store(updated)
+	return liveCount, nil
+}
+
+func (n *node) sumPositions(keys kv.Range, revision kv.Revision, wasLive func(Head) (bool, error)) (int64, error) {
+	var liveCount int64
+	start, end := n.findPositions(keys)
+	for position := start; position < end; position++ {
+		if !n.isLeaf() {
+			childCount, err := n.children[position].countRange(narrowRange(keys, position, start, end), revision, wasLive)
+			if err != nil {
+				return 0, err
+			}
+			liveCount += childCount
+			continue
+		}
+		head := n.slots[position].loadHead()
+		if head.Revision > revision && n.membershipRevision > revision {
+			var err error
+			if head.IsLive, err = wasLive(head); err != nil {
+				return 0, err
+			}
+		}
+		if head.IsLive {
+			liveCount++
+		}
+	}
+	return liveCount, nil
+}

@@ -1,0 +1,119 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+)
+
+// Tree is the mutable index. Its embedded Snapshot reads the current state, on the modifying goroutine only.
+type Tree struct {
+	Snapshot
+	generation uint64
+}
+
+// NewTree returns an empty tree.
+func NewTree() *Tree {
+	return &Tree{Snapshot: Snapshot{root: newNode(0, nil, nil, nil)}}
+}
+
+// Freeze returns a snapshot of the current key set. It takes constant time.
+func (t *Tree) Freeze() Snapshot {
+	t.generation++
+	return t.Snapshot
+}
+
+// SetHead records the newest record of key. It does not retain key.
+func (t *Tree) SetHead(key []byte, head Head) {
+	if head.IsLive {
+		if current := t.root.findSlot(key); current != nil && current.loadHead().IsLive {
+			current.storeHead(head)
+			return
+		}
+	}
+	t.root = t.makeWritable(t.root)
+	t.changeMembership(t.root, key, head)
+	if t.root.isOverfull() {
+		left, right, separator := t.root.splitNode()
+		t.root = newNode(t.generation, [][]byte{separator}, nil, []*node{left, right})
+	}
+}
+
+// changeMembership applies a creation or deletion below the writable node n, and returns the change of its summary.
+func (t *Tree) changeMembership(n *node, key []byte, head Head) (change summary) {
+	if n.isLeaf() {
+		change = summarizeHead(head)
+		if position, isFound := n.keys.searchKey(key); isFound {
+			change.liveCount -= summarizeHead(n.slots[position].loadHead()).liveCount
+			n.slots[position].storeHead(head)
+		} else {
+			n.keys = n.keys.insertKey(position, key)
+			n.slots = slices.Concat(n.slots[:position], []slot{newSlot(head)}, n.slots[position:])
+		}
+	} else {
+		position := n.findChild(key)
+		child := t.makeWritable(n.children[position])
+		n.children[position] = child
+		change = t.changeMembership(child, key, head)
+		if child.isOverfull() {
+			left, right, separator := child.splitNode()
+			n.keys = n.keys.insertKey(position, separator)
+			n.children = slices.Replace(n.children, position, position+1, left, right)
+		}
+	}
+	n.addSummary(change)
+	return change
+}
+
+// makeWritable returns n, or a copy if a snapshot shares it.
+func (t *Tree) makeWritable(n *node) *node {
+	if n.generation == t.generation {
+		return n
+	}
+	clone := &node{
+		keys: n.keys, children: slices.Clone(n.children), slots: slices.Clone(n.slots),
+		summary: n.summary, generation: t.generation,
+	}
+	clone.pastCounts.Store(n.pastCounts.Load())
+	return clone
+}
+
+// PruneTombstones removes the tombstones at or below revision from at most maxLeafCount leaves.
+func (t *Tree) PruneTombstones(revision kv.Revision, maxLeafCount int) {
+	for ; maxLeafCount > 0 && t.root.tombstoneRevision <= revision; maxLeafCount-- {
+		t.root = t.pruneFirstLeaf(t.root, revision)
+		for len(t.root.children) == 1 {
+			t.root = t.root.children[0]
+		}
+	}
+}
+
+// pruneFirstLeaf returns the replacement of n, in which the first leaf that may have such tombstones is pruned.
+func (t *Tree) pruneFirstLeaf(n *node, revision kv.Revision) *node {
+	if n.isLeaf() {
+		keys := n.keys.expandKeys()
+		keptKeys, keptSlots := keys[:0], make([]slot, 0, len(keys))
+		for position, key := range keys {
+			if head := n.slots[position].loadHead(); head.IsLive || head.Revision > revision {
+				keptKeys, keptSlots = append(keptKeys, key), append(keptSlots, n.slots[position])
+			}
+		}
+		pruned := newNode(t.generation, keptKeys, keptSlots, nil)
+		pruned.membershipRevision = min(pruned.membershipRevision, n.membershipRevision)
+		return pruned
+	}
+	n = t.makeWritable(n)
+	position := slices.IndexFunc(n.children, func(child *node) bool { return child.tombstoneRevision <= revision })
+	if position >= 0 {
+		n.children[position] = t.pruneFirstLeaf(n.children[position], revision)
+		if n.children[position].isEmpty() {
+			n.children = slices.Delete(n.children, position, position+1)
+			if keys := n.keys.expandKeys(); len(keys) > 0 {
+				separatorPosition := max(position-1, 0)
+				n.keys = newKeyList(slices.Delete(keys, separatorPosition, separatorPosition+1))
+			}
+		}
+	}
+	n.computeSummary()
+	return n
+}

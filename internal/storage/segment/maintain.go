@@ -1,0 +1,153 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+
+	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
+)
+
+// stepRecordCount is the number of records after which a job ends its step, however little it wrote.
+const stepRecordCount = 2048
+
+var errAborted = errors.New("maintenance job was aborted")
+
+// maintenance is the state of background work.
+type maintenance struct {
+	// checkpointKeys is the index at the persisted checkpoint. It keeps replaced index nodes in memory, so it is
+	// dropped as soon as it is clear that no index file is due.
+	checkpointKeys *index.Snapshot
+	// garbageNames are files that the manifest does not name and that are not removed yet.
+	garbageNames []string
+	// resumeJob runs the next step of the current job, and stopJob aborts it. Both are nil between jobs.
+	resumeJob func() (error, bool)
+	stopJob   func()
+}
+
+func (m *maintenance) abortJob() {
+	if m.stopJob != nil {
+		m.stopJob()
+	}
+	m.resumeJob, m.stopJob = nil, nil
+}
+
+// Maintain implements storage.Engine.
+func (e *Engine) Maintain() (hasMore bool, err error) {
+	e.maintenanceMutex.Lock()
+	defer e.maintenanceMutex.Unlock()
+	if e.isClosed {
+		return false, errClosed
+	}
+	e.closeUnusedFiles()
+	if err := e.directory.getSyncError(); err != nil {
+		return false, err
+	}
+	// The log and the job each get a step even if the other fails, because on a full disk the job can free space.
+	hasWritten, flushErr := e.flushStep(math.MaxUint64, int64(e.options.StepBytes))
+	hasWorked, jobErr := e.runJobStep()
+	if err := errors.Join(flushErr, jobErr); err != nil {
+		return false, fmt.Errorf("maintain storage: %w", err)
+	}
+	return hasWritten || hasWorked, nil
+}
+
+func (e *Engine) runJobStep() (hasWorked bool, err error) {
+	m := &e.maintenance
+	set := e.acquireFiles()
+	defer e.releaseFiles(set)
+	e.prepareSpareBuffer(set.getActiveFile())
+	if len(m.garbageNames) > 0 {
+		if err := e.directory.fileSystem.Remove(e.directory.getPath(m.garbageNames[0])); err != nil {
+			return false, err
+		}
+		m.garbageNames = m.garbageNames[1:]
+		return true, nil
+	}
+	if m.checkpointKeys != nil && !e.isIndexFileDue(set) {
+		m.checkpointKeys = nil
+	}
+	if m.resumeJob == nil {
+		work := e.planJob(set)
+		if work == nil {
+			return false, nil
+		}
+		m.resumeJob, m.stopJob = iter.Pull(func(yield func(error) bool) {
+			if err := e.runJob(work, func() bool { return yield(nil) }); err != nil {
+				yield(err)
+			}
+		})
+	}
+	err, isRunning := m.resumeJob()
+	if err != nil || !isRunning {
+		m.abortJob()
+	}
+	return true, err
+}
+
+// job is a piece of background work that commits at most one manifest. It runs as a coroutine of Maintain, so
+// between its steps the writer can add files and checkpoints can be persisted, but no other job runs.
+type job struct {
+	engine *Engine
+	// files is the set when the job started.
+	files *fileSet
+	// pause ends the step, and returns false if the job is aborted.
+	pause       func() bool
+	recordCount int
+	// outputs are the files that the job created and has not committed. pending belongs at the end of the last one.
+	outputs []*storedFile
+	pending []byte
+}
+
+func (e *Engine) runJob(work func(*job) error, pause func() bool) error {
+	j := &job{engine: e, files: e.acquireFiles(), pause: pause}
+	defer e.releaseFiles(j.files)
+	err := catchFault(func() error { return work(j) })
+	for _, file := range j.outputs {
+		file.closeFile()
+		e.maintenance.garbageNames = append(e.maintenance.garbageNames, file.name)
+	}
+	return err
+}
+
+// advanceStep accounts for one processed record, and ends the step if enough work is done.
+func (j *job) advanceStep() error {
+	j.recordCount++
+	if len(j.pending) >= j.engine.options.StepBytes {
+		if err := j.writePending(); err != nil {
+			return err
+		}
+	} else if j.recordCount < stepRecordCount {
+		return nil
+	}
+	j.recordCount = 0
+	if !j.pause() {
+		return errAborted
+	}
+	return nil
+}
+
+func (j *job) writePending() error {
+	err := j.outputs[len(j.outputs)-1].appendDurably(&j.engine.directory, j.pending)
+	j.pending = j.pending[:0]
+	return err
+}
+
+// completeOutput writes the rest of the last output.
+func (j *job) completeOutput() error {
+	if err := j.writePending(); err != nil {
+		return err
+	}
+	j.outputs[len(j.outputs)-1].completeFile()
+	return nil
+}
+
+// commitOutputs hands the outputs to the engine. See Engine.commitManifest.
+func (j *job) commitOutputs(updated *manifest, edit func(*fileSet) (obsoleteFiles []*storedFile)) error {
+	if err := j.engine.commitManifest(updated, edit); err != nil {
+		return err
+	}
+	j.outputs = nil
+	return nil
+}

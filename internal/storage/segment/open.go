@@ -1,0 +1,196 @@
+package segment
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
+	"github.com/voskar-cloud/revstore/internal/vfs"
+)
+
+const (
+	logSuffix    = ".segment"
+	packedSuffix = ".packed"
+	indexSuffix  = ".index"
+)
+
+func isEngineFile(name string) bool {
+	return name == temporaryManifestName || slices.Contains([]string{logSuffix, packedSuffix, indexSuffix}, filepath.Ext(name))
+}
+
+// Open is a storage.OpenFunc. A directory can be opened with other options than it was written with.
+func (o Options) Open(fileSystem vfs.FS, path string) (storage.Engine, error) {
+	// The engine and the writer each hold a reference to the first set.
+	e := &Engine{options: o, directory: directory{fileSystem: fileSystem, path: path}, files: &fileSet{referenceCount: 2}}
+	e.writer.engine, e.writer.files = e, e.files
+	if err := catchFault(e.recoverState); err != nil {
+		_ = e.Close()
+		return nil, fmt.Errorf("open storage in %s: %w", path, err)
+	}
+	return e, nil
+}
+
+func (e *Engine) recoverState() error {
+	d := &e.directory
+	if err := d.fileSystem.MakeDirectory(d.path); err != nil {
+		return err
+	}
+	names, err := d.fileSystem.List(d.path)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(names, manifestName) {
+		if err := d.initializeManifest(names); err != nil {
+			return err
+		}
+	}
+	if err := e.loadManifest(); err != nil {
+		return err
+	}
+	if err := e.openSealedFiles(); err != nil {
+		return err
+	}
+	if err := e.openActiveFile(); err != nil {
+		return err
+	}
+	if err := e.rebuildIndex(); err != nil {
+		return err
+	}
+	// The previous process may have been killed before it synced the rename of this manifest. The files of the
+	// manifest before it must stay until then.
+	if err := d.syncNames(); err != nil {
+		return err
+	}
+	return e.discardUnpersistedData(names)
+}
+
+// initializeManifest writes the first manifest into a directory that holds names.
+func (d *directory) initializeManifest(names []string) error {
+	for _, name := range names {
+		if name == temporaryManifestName {
+			continue
+		}
+		if slices.ContainsFunc(names, isEngineFile) {
+			return fmt.Errorf("%s is missing, but %q exists: %w", manifestName, name, storage.ErrCorrupt)
+		}
+		return fmt.Errorf("directory has no %s, but holds %q: %w", manifestName, name, storage.ErrUnknownFormat)
+	}
+	return d.writeManifest(newManifest())
+}
+
+func (e *Engine) loadManifest() error {
+	file := storedFile{name: manifestName}
+	defer file.closeFile()
+	if err := file.openFile(&e.directory, 0); err != nil {
+		return err
+	}
+	sizeBytes, err := file.handle.GetSize()
+	if err != nil {
+		return err
+	}
+	encoded := make([]byte, sizeBytes)
+	if err := readExactly(file.handle, encoded, 0); err != nil {
+		return err
+	}
+	if e.persisted, err = decodeManifest(encoded); err != nil {
+		return err
+	}
+	_, e.canReadInParallel = file.handle.(vfs.Mapper)
+	e.openedMetadata, e.files.expired = e.persisted.Metadata, e.persisted.Expired
+	e.log, e.retention = e.persisted.Log, e.persisted.Retention
+	return nil
+}
+
+func (e *Engine) openSealedFiles() error {
+	openSealedFile := func(file *storedFile, info storage.SnapshotFile) error {
+		file.name, file.digest = info.Name, info.Digest
+		if err := file.openFile(&e.directory, info.SizeBytes); err != nil {
+			return err
+		}
+		file.mapContent()
+		return nil
+	}
+	for _, info := range e.persisted.Files {
+		file := newDataFile(info.Start)
+		file.end.Store(uint64(info.End))
+		e.files.files = append(e.files.files, file)
+		if err := openSealedFile(&file.storedFile, info.SnapshotFile); err != nil {
+			return err
+		}
+		if err := file.loadFooter(info.RecordBytes); err != nil {
+			return err
+		}
+	}
+	if e.persisted.Index.Name == "" {
+		return nil
+	}
+	e.files.indexFile = new(storedFile)
+	return openSealedFile(e.files.indexFile, e.persisted.Index.SnapshotFile)
+}
+
+// openActiveFile restores the buffer, the marks and the templates of the active log file.
+func (e *Engine) openActiveFile() error {
+	active := newLogFile(e.persisted.ActiveStart)
+	e.files.files, e.unwrittenFiles = append(e.files.files, active), []*dataFile{active}
+	sizeBytes := int(e.log.End - active.start)
+	if sizeBytes == 0 {
+		return nil
+	}
+	if err := active.openFile(&e.directory, int64(sizeBytes)); err != nil {
+		return err
+	}
+	buffer := make([]byte, max(sizeBytes, min(4*sizeBytes, e.options.getBufferBytes())))
+	if err := readExactly(active.handle, buffer[:sizeBytes], 0); err != nil {
+		return err
+	}
+	active.content.Store(&buffer)
+	active.end.Store(uint64(e.log.End))
+	active.hasher = sha256.New()
+	active.hasher.Write(buffer[:sizeBytes])
+	return e.files.scanRecords(active.start, e.log.End, func(current *record.Record) bool {
+		active.trackRecord(current)
+		e.encoder.trackTemplate(current)
+		return true
+	})
+}
+
+// rebuildIndex loads the index file and replays the records after it.
+func (e *Engine) rebuildIndex() (err error) {
+	if e.tree, err = e.loadIndex(); err != nil {
+		return err
+	}
+	err = e.files.scanRecords(e.persisted.Index.Log.End, e.log.End, func(current *record.Record) bool {
+		if current.Kind != record.EmptyRevision {
+			e.tree.SetHead(current.Key, index.NewHead(current))
+		}
+		return true
+	})
+	keys := e.tree.Freeze()
+	e.keys, e.publishedKeys, e.publishedLog, e.maintenance.checkpointKeys = keys, keys, e.log, &keys
+	return err
+}
+
+// discardUnpersistedData removes what was written after the checkpoint, or was not removed before the crash.
+func (e *Engine) discardUnpersistedData(names []string) error {
+	if active := e.files.getActiveFile(); active.handle != nil {
+		if err := active.handle.Truncate(active.sizeBytes.Load()); err != nil {
+			return err
+		}
+	}
+	isPersisted := make(map[string]bool)
+	for _, file := range e.persisted.listFiles() {
+		isPersisted[file.Name] = true
+	}
+	for _, name := range names {
+		if isEngineFile(name) && !isPersisted[name] {
+			if err := e.directory.fileSystem.Remove(e.directory.getPath(name)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,167 @@
+package segment
+
+import (
+	"fmt"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
+)
+
+// logState is the end of the log at one moment.
+type logState struct {
+	// Header is that of the newest revision.
+	Header kv.RevisionHeader
+	// End is the address of the next record.
+	End         record.Address
+	RecordCount int64
+}
+
+// reader implements storage.Reader for views and for the writer.
+type reader struct {
+	files             *fileSet
+	keys              index.Snapshot
+	log               logState
+	canReadInParallel bool
+}
+
+// view implements storage.View.
+type view struct {
+	reader
+	engine *Engine
+}
+
+// Release implements storage.View.
+func (v *view) Release() {
+	v.engine.releaseFiles(v.files)
+	v.files = nil
+}
+
+// GetRevision implements storage.Reader.
+func (r *reader) GetRevision() kv.Revision { return r.log.Header.Revision }
+
+// checkRevision refuses a revision whose state is not stored. A read of it would look like corruption.
+func (r *reader) checkRevision(revision kv.Revision) error {
+	oldestRevision := r.files.expired.LastHeader.Revision
+	if revision > r.GetRevision() || (revision < oldestRevision && oldestRevision > kv.InitialRevision) {
+		return fmt.Errorf("revision %d is outside the stored revisions %d to %d", revision, oldestRevision, r.GetRevision())
+	}
+	return nil
+}
+
+// GetHeader implements storage.Reader.
+func (r *reader) GetHeader(revision kv.Revision) (header kv.RevisionHeader, err error) {
+	switch {
+	case revision <= kv.InitialRevision:
+		return kv.RevisionHeader{Revision: kv.InitialRevision}, nil
+	case revision >= r.GetRevision():
+		return r.log.Header, nil
+	}
+	if err := r.checkRevision(revision); err != nil {
+		return header, err
+	}
+	err = catchFault(func() (err error) {
+		_, header, err = r.files.findRevisionEnd(revision, r.log.End)
+		return err
+	})
+	return header, err
+}
+
+// Get implements storage.Reader.
+func (r *reader) Get(key []byte, revision kv.Revision, withValue bool) (version kv.KeyValue, err error) {
+	if err := r.checkRevision(revision); err != nil {
+		return version, err
+	}
+	head := r.keys.GetHead(key)
+	if !head.IsLive && head.Revision <= revision {
+		return version, nil
+	}
+	err = catchFault(func() error {
+		var put record.Record
+		if isFound, err := r.files.findVersion(head.Address, revision, &put); !isFound || !put.IsPut() {
+			return err
+		}
+		version = newKeyValue(&put)
+		if !withValue {
+			version.Key = append([]byte{}, key...)
+			return nil
+		}
+		buffer := make([]byte, len(key)+put.ValueBytes)
+		version.Key, version.Value = buffer[:copy(buffer, key):len(key)], buffer[len(key):]
+		return r.files.decodeValue(&put, version.Value)
+	})
+	return version, err
+}
+
+// Count implements storage.Reader.
+func (r *reader) Count(keys kv.Range, revision kv.Revision) (count int64, err error) {
+	if err := r.checkRevision(revision); err != nil {
+		return 0, err
+	}
+	err = catchFault(func() (err error) {
+		count, err = r.keys.Count(keys, revision, func(head index.Head) (bool, error) {
+			var version record.Record
+			isFound, err := r.files.findVersion(head.Address, revision, &version)
+			return isFound && version.IsPut(), err
+		})
+		return err
+	})
+	return count, err
+}
+
+// ScanKeys implements storage.Reader.
+func (r *reader) ScanKeys(query storage.KeyQuery, visit func(*kv.KeyValue) bool) error {
+	if err := r.checkRevision(query.Revision); err != nil {
+		return err
+	}
+	var visitedCount int64
+	produce := func(output *loader) error {
+		r.keys.Scan(query.Keys, query.Revision, func(_ []byte, head index.Head) bool {
+			if query.Limit > 0 {
+				output.batchSize = int(min(max(query.Limit-visitedCount, 1), maxBatchSize))
+			}
+			return output.addAddress(head.Address)
+		})
+		return nil
+	}
+	load := func(task *loadTask, memory *arena) error {
+		var put record.Record
+		if isFound, err := r.files.findVersion(task.address, query.Revision, &put); !isFound || !put.IsPut() {
+			return err
+		}
+		task.event.Current = newKeyValue(&put)
+		if !query.WithValues {
+			return nil
+		}
+		task.event.Current.Value = memory.allocateBytes(put.ValueBytes)
+		return r.files.decodeValue(&put, task.event.Current.Value)
+	}
+	return r.loadInOrder(produce, load, func(task *loadTask) bool {
+		if !task.event.Current.Exists() {
+			return true
+		}
+		visitedCount++
+		return visit(&task.event.Current) && visitedCount != query.Limit
+	})
+}
+
+// ScanLeasedKeys implements storage.Writer.
+func (r *reader) ScanLeasedKeys(visit func(key []byte, lease kv.LeaseID)) error {
+	produce := func(output *loader) error {
+		r.keys.Scan(kv.Range{}, r.GetRevision(), func(_ []byte, head index.Head) bool {
+			return !head.HasLease || output.addAddress(head.Address)
+		})
+		return nil
+	}
+	load := func(task *loadTask, _ *arena) error {
+		var put record.Record
+		err := r.files.readRecord(task.address, &put)
+		task.event.Current = newKeyValue(&put)
+		return err
+	}
+	return r.loadInOrder(produce, load, func(task *loadTask) bool {
+		visit(task.event.Current.Key, task.event.Current.Lease)
+		return true
+	})
+}

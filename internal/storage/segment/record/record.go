@@ -1,0 +1,183 @@
+package record
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage"
+)
+
+// Address is the position of a record in the log of all records ever appended. It does not change when the record
+// moves to another file. Zero means no record.
+type Address uint64
+
+// FirstAddress is the address of the first record of a store.
+const FirstAddress Address = 1
+
+// Kind says what a record does to its key.
+type Kind uint8
+
+// The kinds of records.
+const (
+	Create        Kind = iota // A put of a key that was not live.
+	Update                    // A put of a live key.
+	Delete                    // A tombstone.
+	EmptyRevision             // The header of a revision without events. It has no key.
+)
+
+// Encoding says how Payload represents the value.
+type Encoding uint8
+
+// The encodings of values.
+const (
+	Raw          Encoding = iota // The value itself.
+	Template                     // The value itself, which later records of the same file use as a delta base.
+	Compressed                   // A delta against an empty base.
+	FromTemplate                 // A delta against the record at TemplateAddress.
+	FromPrevious                 // A delta against the record at PreviousAddress.
+)
+
+const (
+	kindMask         = 0b11
+	encodingShift    = 2
+	encodingMask     = 0b111
+	hasLeaseFlag     = 1 << 5
+	isRestoredFlag   = 1 << 6
+	maxMetadataBytes = 16 * binary.MaxVarintLen64
+)
+
+// skipIntervals are the sequence number intervals of the levels of Record.SkipAddresses.
+var skipIntervals = [...]uint64{64, 64 * 64}
+
+// Record is one stored event. Its links all point to lower addresses.
+type Record struct {
+	kv.RevisionHeader
+	Address  Address
+	Kind     Kind
+	Encoding Encoding
+	Key      []byte
+
+	// Sequence is the number of earlier records in the key's chain, which spans deletions.
+	Sequence        uint64
+	PreviousAddress Address
+	// SkipAddresses holds, per level, the newest earlier record whose Sequence is a positive multiple of the
+	// level's interval. They make a search of a long chain fast.
+	SkipAddresses [len(skipIntervals)]Address
+
+	// The remaining fields are set only in puts.
+	CreateRevision kv.Revision
+	Version        int64
+	Lease          kv.LeaseID
+	// DeltaDepth is the number of consecutive FromPrevious records that ended here when the record was appended.
+	DeltaDepth      uint64
+	TemplateAddress Address
+	ValueBytes      int
+	Payload         []byte
+}
+
+// IsPut reports whether the key is live in this record.
+func (r *Record) IsPut() bool { return r.Kind <= Update }
+
+// LinkTo makes the record the successor of previous in its key's chain.
+func (r *Record) LinkTo(previous *Record) {
+	r.Sequence, r.PreviousAddress, r.SkipAddresses = previous.Sequence+1, previous.Address, previous.SkipAddresses
+	for level, interval := range skipIntervals {
+		if previous.Sequence > 0 && previous.Sequence%interval == 0 {
+			r.SkipAddresses[level] = previous.Address
+		}
+	}
+}
+
+// AppendTo appends the record's frame to output.
+func (r *Record) AppendTo(output []byte) []byte {
+	flags := byte(r.Kind) | byte(r.Encoding)<<encodingShift
+	metadata := make([]byte, 1, maxMetadataBytes)
+	metadata = binary.AppendUvarint(metadata, uint64(r.Revision))
+	metadata = binary.LittleEndian.AppendUint64(metadata, uint64(r.CommitUnixNanos))
+	if r.RestoredFrom != 0 {
+		flags |= isRestoredFlag
+		metadata = binary.AppendUvarint(metadata, uint64(r.RestoredFrom))
+	}
+	metadata = binary.AppendUvarint(metadata, r.Sequence)
+	if r.Sequence > 0 {
+		metadata = binary.AppendUvarint(metadata, uint64(r.Address-r.PreviousAddress))
+	}
+	for level, interval := range skipIntervals {
+		if r.Sequence > interval {
+			metadata = binary.AppendUvarint(metadata, uint64(r.Address-r.SkipAddresses[level]))
+		}
+	}
+	if r.IsPut() {
+		metadata = binary.AppendUvarint(metadata, uint64(r.Revision-r.CreateRevision))
+		metadata = binary.AppendUvarint(metadata, uint64(r.Version))
+		if r.Lease != 0 {
+			flags |= hasLeaseFlag
+			metadata = binary.LittleEndian.AppendUint64(metadata, uint64(r.Lease))
+		}
+		metadata = binary.AppendUvarint(metadata, r.DeltaDepth)
+		if r.Encoding == FromTemplate {
+			metadata = binary.AppendUvarint(metadata, uint64(r.Address-r.TemplateAddress))
+		}
+		metadata = binary.AppendUvarint(metadata, uint64(r.ValueBytes))
+	}
+	metadata = binary.AppendUvarint(metadata, uint64(len(r.Key)))
+	metadata[0] = flags
+	return AppendFrame(output, uint32(r.Address), metadata, r.Key, r.Payload)
+}
+
+// Decode overwrites r with the record at address, whose frame starts data, and returns the size of the frame.
+func (r *Record) Decode(data []byte, address Address) (frameBytes int, err error) {
+	body, frameBytes, err := DecodeFrame(data, uint32(address))
+	if err != nil {
+		return 0, err
+	}
+	decoder := NewDecoder(body)
+	flags := decoder.ReadUvarint()
+	*r = Record{Address: address, Kind: Kind(flags & kindMask), Encoding: Encoding(flags >> encodingShift & encodingMask)}
+	r.Revision = kv.Revision(decoder.ReadUvarint())
+	r.CommitUnixNanos = decoder.ReadInt64()
+	if flags&isRestoredFlag != 0 {
+		r.RestoredFrom = kv.Revision(decoder.ReadUvarint())
+	}
+	if r.Sequence = decoder.ReadUvarint(); r.Sequence > 0 {
+		r.PreviousAddress = decoder.readLink(address)
+	}
+	for level, interval := range skipIntervals {
+		if r.Sequence > interval {
+			r.SkipAddresses[level] = decoder.readLink(address)
+		}
+	}
+	var valueBytes uint64
+	if r.IsPut() {
+		r.CreateRevision = r.Revision - kv.Revision(decoder.ReadUvarint())
+		r.Version = int64(decoder.ReadUvarint())
+		if flags&hasLeaseFlag != 0 {
+			r.Lease = kv.LeaseID(decoder.ReadInt64())
+		}
+		r.DeltaDepth = decoder.ReadUvarint()
+		if r.Encoding == FromTemplate {
+			r.TemplateAddress = decoder.readLink(address)
+		}
+		valueBytes = decoder.ReadUvarint()
+	}
+	r.Key = decoder.ReadBytes(decoder.ReadUvarint())
+	r.Payload = decoder.ReadBytes(uint64(decoder.GetRemainingBytes()))
+	r.ValueBytes = int(valueBytes)
+	if r.Encoding > FromPrevious || valueBytes > math.MaxInt32 || (!r.IsPut() && r.Encoding != Raw) ||
+		(r.Encoding <= Template && r.ValueBytes != len(r.Payload)) {
+		return 0, fmt.Errorf("record has kind %d, encoding %d, value length %d and payload length %d: %w",
+			r.Kind, r.Encoding, valueBytes, len(r.Payload), storage.ErrCorrupt)
+	}
+	return frameBytes, decoder.GetError()
+}
+
+// readLink reads an address that is stored as a positive distance below origin.
+func (d *Decoder) readLink(origin Address) Address {
+	distance := Address(d.ReadUvarint())
+	if distance == 0 || distance >= origin {
+		d.hasFailed = true
+	}
+	return origin - distance
+}

@@ -1,0 +1,173 @@
+package segment
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"hash"
+	"io/fs"
+	"path/filepath"
+	"runtime/debug"
+	"sync/atomic"
+
+	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
+	"github.com/voskar-cloud/revstore/internal/vfs"
+)
+
+// directory is the engine's directory. It remembers a failed sync, after which nothing more may count as durable.
+type directory struct {
+	fileSystem vfs.FS
+	path       string
+	syncError  atomic.Pointer[error]
+}
+
+func (d *directory) getPath(name string) string { return filepath.Join(d.path, name) }
+
+func (d *directory) getSyncError() error {
+	if err := d.syncError.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (d *directory) runSync(sync func() error) error {
+	if err := d.getSyncError(); err != nil {
+		return err
+	}
+	err := sync()
+	if err != nil {
+		d.syncError.Store(&err)
+	}
+	return err
+}
+
+func (d *directory) syncNames() error {
+	return d.runSync(func() error { return d.fileSystem.SyncDirectory(d.path) })
+}
+
+// storedFile is an append-only file of frames. One goroutine at a time appends to it, and any may read it.
+type storedFile struct {
+	name      string
+	handle    vfs.File
+	sizeBytes atomic.Int64
+	// hasher covers the written bytes until the file is complete. From then on, digest is set.
+	hasher hash.Hash
+	digest string
+	// content is a mapping of the file, or the buffer of a log file that is not completely written. If it is nil,
+	// reads use handle.
+	content atomic.Pointer[[]byte]
+	unmap   func() error
+}
+
+// openFile opens an existing file of at least sizeBytes.
+func (f *storedFile) openFile(parent *directory, sizeBytes int64) error {
+	handle, err := parent.fileSystem.Open(parent.getPath(f.name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("file %s is missing: %w", f.name, storage.ErrCorrupt)
+	} else if err != nil {
+		return err
+	}
+	f.handle = handle
+	f.sizeBytes.Store(sizeBytes)
+	actualBytes, err := handle.GetSize()
+	if err == nil && actualBytes < sizeBytes {
+		return fmt.Errorf("file %s has %d bytes, expected %d: %w", f.name, actualBytes, sizeBytes, storage.ErrCorrupt)
+	}
+	return err
+}
+
+// appendDurably writes and syncs data, creating the file first if necessary. After a failure, it can be called again.
+func (f *storedFile) appendDurably(parent *directory, data []byte) error {
+	if f.handle == nil {
+		handle, err := parent.fileSystem.Create(parent.getPath(f.name))
+		if err != nil {
+			return err
+		}
+		f.handle, f.hasher = handle, sha256.New()
+	}
+	if _, err := f.handle.WriteAt(data, f.sizeBytes.Load()); err != nil {
+		return err
+	}
+	if err := parent.runSync(f.handle.Sync); err != nil {
+		return err
+	}
+	f.hasher.Write(data)
+	f.sizeBytes.Add(int64(len(data)))
+	return nil
+}
+
+// completeFile ends the appends.
+func (f *storedFile) completeFile() {
+	f.digest, f.hasher = hex.EncodeToString(f.hasher.Sum(nil)), nil
+	f.mapContent()
+}
+
+// mapContent switches reads to a mapping of the complete file, or to the handle if it cannot be mapped.
+func (f *storedFile) mapContent() {
+	if mapper, isMapper := f.handle.(vfs.Mapper); isMapper {
+		if content, unmap, err := mapper.Map(f.sizeBytes.Load()); err == nil {
+			f.unmap = unmap
+			f.content.Store(&content)
+			return
+		}
+	}
+	f.content.Store(nil)
+}
+
+// readFrame returns bytes that start with the unverified frame at offset.
+func (f *storedFile) readFrame(offset int64) ([]byte, error) {
+	if content := f.content.Load(); content != nil {
+		return (*content)[min(offset, int64(len(*content))):], nil
+	}
+	const firstReadBytes = 256
+	remainingBytes := max(f.sizeBytes.Load()-offset, 0)
+	data := make([]byte, min(firstReadBytes, remainingBytes))
+	if err := readExactly(f.handle, data, offset); err != nil {
+		return nil, err
+	}
+	if _, frameBytes := record.MeasureFrame(data); frameBytes > len(data) && int64(frameBytes) <= remainingBytes {
+		data = make([]byte, frameBytes)
+		return data, readExactly(f.handle, data, offset)
+	}
+	return data, nil
+}
+
+// readFrameBody returns the verified body of the frame at offset.
+func (f *storedFile) readFrameBody(offset int64, seed uint32) (body []byte, frameBytes int, err error) {
+	frame, err := f.readFrame(offset)
+	if err == nil {
+		body, frameBytes, err = record.DecodeFrame(frame, seed)
+	}
+	if err != nil {
+		return nil, 0, fmt.Errorf("read frame at offset %d of %s: %w", offset, f.name, err)
+	}
+	return body, frameBytes, nil
+}
+
+// closeFile releases the mapping and the handle. Errors are irrelevant, because whatever counts was synced.
+func (f *storedFile) closeFile() {
+	if f.unmap != nil {
+		_ = f.unmap()
+	}
+	if f.handle != nil {
+		_ = f.handle.Close()
+	}
+}
+
+// catchFault runs read, and reports a fault in a mapping, which is how an unreadable sector or a truncated file
+// appears, as storage.ErrCorrupt.
+func catchFault(read func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case interface{ Addr() uintptr }:
+			err = fmt.Errorf("mapped file is unreadable at memory address %#x: %w", cause.Addr(), storage.ErrCorrupt)
+		default:
+			panic(cause)
+		}
+	}()
+	return read()
+}

@@ -1,0 +1,220 @@
+package segment
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
+)
+
+const (
+	minBufferBytes = 16 << 10
+	// A Publish prunes tombstones from one index leaf per event, or from idlePruneLeafCount if it has no events.
+	idlePruneLeafCount = 256
+	// maxPrefetchBytes bounds the values that Prefetch holds until the next Publish.
+	maxPrefetchBytes = 32 << 20
+)
+
+// writer is the state of the apply goroutine. Its reader sees every appended event.
+type writer struct {
+	reader
+	engine  *Engine
+	tree    *index.Tree
+	encoder valueEncoder
+	frame   []byte
+	// isRevisionEmpty is true from BeginRevision until the revision has a record.
+	isRevisionEmpty bool
+	retention       retention
+	// prefetched holds current versions, from Prefetch until the key's next event or the next Publish.
+	prefetched map[string]*kv.KeyValue
+}
+
+// retention holds the arguments of SetBaseRevision.
+type retention struct {
+	BaseRevision kv.Revision
+	// EraseRevision is the highest base revision that was set with erase.
+	EraseRevision kv.Revision
+}
+
+// Prefetch implements storage.Writer.
+func (w *writer) Prefetch(keys [][]byte) {
+	workerCount := w.countWorkers(len(keys))
+	if workerCount == 1 {
+		return
+	}
+	versions := make([]kv.KeyValue, len(keys))
+	// A key that fails is left out, and its Get reports the error.
+	_ = runWorkers(workerCount, len(keys), func(_, start, end int) error {
+		for position, loadedBytes := start, 0; position < end && loadedBytes < maxPrefetchBytes/workerCount; position++ {
+			version, err := w.reader.Get(keys[position], w.GetRevision(), true)
+			if err != nil {
+				return err
+			}
+			versions[position] = version
+			loadedBytes += len(version.Value)
+		}
+		return nil
+	})
+	w.prefetched = make(map[string]*kv.KeyValue, len(keys))
+	for position := range versions {
+		if version := &versions[position]; version.Exists() {
+			w.prefetched[string(version.Key)] = version
+		}
+	}
+}
+
+// Get implements storage.Reader.
+func (w *writer) Get(key []byte, revision kv.Revision, withValue bool) (kv.KeyValue, error) {
+	prefetched := w.prefetched[string(key)]
+	if prefetched == nil || prefetched.ModRevision > revision {
+		return w.reader.Get(key, revision, withValue)
+	}
+	version := *prefetched
+	if !withValue {
+		version.Value = nil
+	}
+	return version, nil
+}
+
+// BeginRevision implements storage.Writer.
+func (w *writer) BeginRevision(header kv.RevisionHeader) error {
+	if header.Revision <= w.GetRevision() {
+		return fmt.Errorf("begin revision %d: not above the newest revision %d", header.Revision, w.GetRevision())
+	}
+	if err := w.finishRevision(); err != nil {
+		return err
+	}
+	w.log.Header, w.isRevisionEmpty = header, true
+	return nil
+}
+
+func (w *writer) finishRevision() error {
+	if !w.isRevisionEmpty {
+		return nil
+	}
+	return w.appendRecord(&record.Record{RevisionHeader: w.log.Header, Address: w.log.End, Kind: record.EmptyRevision})
+}
+
+// Append implements storage.Writer.
+func (w *writer) Append(event *kv.Event) error {
+	current := &event.Current
+	added := record.Record{
+		RevisionHeader: w.log.Header, Address: w.log.End, Kind: record.Create, Key: current.Key,
+		CreateRevision: current.CreateRevision, Version: current.Version, Lease: current.Lease,
+	}
+	var previous record.Record
+	head := w.tree.GetHead(current.Key)
+	// A tombstone at or below the base revision is ignored, so the record does not depend on whether it is pruned yet.
+	if head.IsLive || head.Revision > w.retention.BaseRevision {
+		if err := catchFault(func() error { return w.files.readRecord(head.Address, &previous) }); err != nil {
+			return err
+		}
+		added.LinkTo(&previous)
+	}
+	if event.IsDelete() {
+		added.Kind = record.Delete
+	} else if head.IsLive {
+		added.Kind = record.Update
+	}
+	if added.Kind == record.Update && previous.DeltaDepth < maxDeltaDepth &&
+		len(event.Previous.Value) == previous.ValueBytes && w.encoder.encodeChange(&added, event.Previous.Value, current.Value) {
+		added.DeltaDepth = previous.DeltaDepth + 1
+	} else if added.IsPut() {
+		w.encoder.encodeValue(&added, current.Value)
+	}
+	if err := w.appendRecord(&added); err != nil {
+		return err
+	}
+	w.tree.SetHead(current.Key, index.NewHead(&added))
+	w.keys = w.tree.Snapshot
+	delete(w.prefetched, string(current.Key))
+	return nil
+}
+
+// appendRecord copies added to the buffer of the active log file.
+func (w *writer) appendRecord(added *record.Record) error {
+	w.frame = added.AppendTo(w.frame[:0])
+	active := w.files.getActiveFile()
+	usedBytes := int(active.getRecordBytes())
+	buffer := *active.content.Load()
+	if requiredBytes := usedBytes + len(w.frame); requiredBytes > len(buffer) {
+		grown := make([]byte, max(requiredBytes, min(max(4*len(buffer), minBufferBytes), w.engine.options.getBufferBytes())))
+		copy(grown, buffer[:usedBytes])
+		active.content.Store(&grown)
+		buffer = grown
+	}
+	copy(buffer[usedBytes:], w.frame)
+	active.trackRecord(added)
+	w.log.End += record.Address(len(w.frame))
+	w.log.RecordCount++
+	w.isRevisionEmpty = false
+	active.end.Store(uint64(w.log.End))
+	if usedBytes+len(w.frame) < w.engine.options.FileBytes {
+		return nil
+	}
+	w.startLogFile()
+	return w.engine.limitUnwrittenFiles()
+}
+
+// startLogFile seals the active log file and starts the next.
+func (w *writer) startLogFile() {
+	active := newLogFile(w.log.End)
+	if spare := w.engine.spareBuffer.Swap(nil); spare != nil {
+		active.content.Store(spare)
+	}
+	w.engine.replaceFiles(func(set *fileSet) []*storedFile {
+		set.files = append(slices.Clip(set.files), active)
+		w.engine.unwrittenFiles = append(w.engine.unwrittenFiles, active)
+		return nil
+	})
+	w.refreshFiles()
+	w.encoder.templates = nil
+}
+
+func (w *writer) refreshFiles() {
+	if previous := w.files; previous.next.Load() != nil {
+		w.files = w.engine.acquireFiles()
+		w.engine.releaseFiles(previous)
+	}
+}
+
+// SetBaseRevision implements storage.Writer.
+func (w *writer) SetBaseRevision(revision kv.Revision, erase bool) {
+	w.retention.BaseRevision = max(w.retention.BaseRevision, revision)
+	if erase {
+		w.retention.EraseRevision = max(w.retention.EraseRevision, revision)
+	}
+	// Only sealed files expire. Without this, a store with few writes would keep its oldest events indefinitely.
+	if marks := w.files.getActiveFile().getMarks(); len(marks) > 0 && marks[0].revision <= w.retention.BaseRevision {
+		w.startLogFile()
+	}
+}
+
+// Publish implements storage.Writer.
+func (w *writer) Publish() error {
+	if err := w.finishRevision(); err != nil {
+		return err
+	}
+	e := w.engine
+	pruneLeafCount := int(w.log.RecordCount - e.publishedLog.RecordCount)
+	if pruneLeafCount == 0 {
+		pruneLeafCount = idlePruneLeafCount
+	}
+	w.tree.PruneTombstones(w.retention.BaseRevision, min(pruneLeafCount, idlePruneLeafCount))
+	w.keys, w.prefetched = w.tree.Freeze(), nil
+	e.mutex.Lock()
+	e.publishedKeys, e.publishedLog = w.keys, w.log
+	e.mutex.Unlock()
+	w.refreshFiles()
+	return nil
+}
+
+// Checkpoint implements storage.Writer.
+func (w *writer) Checkpoint(metadata []byte) (persist func() error) {
+	e := w.engine
+	captured := checkpoint{Metadata: metadata, Log: e.publishedLog, Retention: w.retention}
+	keys := e.publishedKeys
+	return func() error { return e.persistCheckpoint(captured, keys) }
+}
