@@ -97,6 +97,7 @@ func (e *Engine) Close() error {
 		return nil
 	}
 	e.maintenance.abortJob()
+	err := e.detachCheckpointFile()
 	e.mutex.Lock()
 	e.isClosed = true
 	last := e.files
@@ -104,5 +105,20 @@ func (e *Engine) Close() error {
 	e.mutex.Unlock()
 	e.releaseFiles(e.writer.files)
 	e.releaseFiles(last)
+	return err
+}
+
+// detachCheckpointFile loads the log file in which the checkpoint ends into memory, if it was completed since. The
+// next Open truncates that file, and views may still read it.
+func (e *Engine) detachCheckpointFile() error {
+	if len(e.unwrittenFiles) == 0 || e.unwrittenFiles[0].start == e.persisted.ActiveStart {
+		return nil
+	}
+	file := e.files.files[e.files.findFile(e.persisted.ActiveStart)]
+	content := make([]byte, file.getRecordBytes())
+	if err := readExactly(file.handle, content, 0); err != nil {
+		return err
+	}
+	file.content.Store(&content)
 	return nil
 }

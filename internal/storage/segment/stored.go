@@ -148,6 +148,7 @@ func (f *storedFile) readFrameBody(offset int64, seed uint32) (body []byte, fram
 
 // closeFile releases the mapping and the handle. Errors are irrelevant, because whatever counts was synced.
 func (f *storedFile) closeFile() {
+	f.content.Store(nil)
 	if f.unmap != nil {
 		_ = f.unmap()
 	}

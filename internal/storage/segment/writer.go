@@ -106,6 +106,9 @@ func (w *writer) Append(event *kv.Event) error {
 	}
 	var previous record.Record
 	head := w.tree.GetHead(current.Key)
+	if event.IsDelete() && !head.IsLive {
+		return fmt.Errorf("append deletion of %q at revision %d: the key is not live", current.Key, added.Revision)
+	}
 	// A tombstone at or below the base revision is ignored, so the record does not depend on whether it is pruned yet.
 	if head.IsLive || head.Revision > w.retention.BaseRevision {
 		if err := catchFault(func() error { return w.files.readRecord(head.Address, &previous) }); err != nil {

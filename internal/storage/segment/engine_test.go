@@ -1,0 +1,23 @@
+package segment_test
+
+import (
+	"testing"
+
+	"github.com/voskar-cloud/revstore/internal/storage/segment"
+	"github.com/voskar-cloud/revstore/internal/storage/storagetest"
+)
+
+var smallOptions = segment.Options{FileBytes: 48 << 10, StepBytes: 4 << 10, MinReplayCount: 100}
+
+func TestEngineOnSimulatedDisk(t *testing.T) {
+	t.Parallel()
+	storagetest.Run(t, storagetest.Config{Open: smallOptions.Open, SupportsVFS: true})
+}
+
+// Only the real file system has memory mapping and parallel reads.
+func TestEngineOnRealDisk(t *testing.T) {
+	t.Parallel()
+	storagetest.Run(t, storagetest.Config{Open: segment.Options{FileBytes: 256 << 10, StepBytes: 64 << 10}.Open})
+}
+
+func BenchmarkShapes(b *testing.B) { storagetest.RunBenchmarks(b, segment.Open) }
