@@ -12,7 +12,7 @@ import (
 const (
 	formatVersion = 1
 	groupMagic    = "RVWG"
-	endMagic      = "RVWE"
+	endMagic      = "STOP" // differs from groupMagic in every byte, so that damage cannot turn one into the other
 
 	tagBytes         = 20 // magic, file sequence, offset
 	groupHeaderBytes = 112

@@ -1,0 +1,64 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net"
+	"time"
+)
+
+const (
+	frameHeaderBytes = 4
+	// Reads fill a slab, and messages alias it. That needs no copy, and one allocation for many messages.
+	slabBytes    = 256 << 10
+	minReadBytes = 16 << 10
+)
+
+// appendFrame appends a keepalive if message is empty.
+func appendFrame(buffer, message []byte) []byte {
+	return append(binary.LittleEndian.AppendUint32(buffer, uint32(len(message))), message...)
+}
+
+// frameDecoder splits a byte stream into messages.
+type frameDecoder struct {
+	pending []byte // an incomplete frame, followed by the free capacity of its slab
+}
+
+// getReadBuffer returns the space for the next read.
+func (d *frameDecoder) getReadBuffer() []byte {
+	requiredBytes := len(d.pending) + minReadBytes
+	if len(d.pending) >= frameHeaderBytes {
+		requiredBytes = frameHeaderBytes + int(binary.LittleEndian.Uint32(d.pending))
+	}
+	if cap(d.pending) < requiredBytes {
+		d.pending = append(make([]byte, 0, max(requiredBytes, slabBytes)), d.pending...)
+	}
+	return d.pending[len(d.pending):cap(d.pending)]
+}
+
+// decodeMessages returns the messages that byteCount more bytes in the read buffer complete.
+func (d *frameDecoder) decodeMessages(byteCount int) (messages [][]byte, err error) {
+	d.pending = d.pending[:len(d.pending)+byteCount]
+	for len(d.pending) >= frameHeaderBytes {
+		messageBytes := binary.LittleEndian.Uint32(d.pending)
+		if messageBytes > MaxMessageBytes {
+			return messages, fmt.Errorf("message of %d bytes exceeds the limit of %d", messageBytes, MaxMessageBytes)
+		}
+		end := frameHeaderBytes + int(messageBytes)
+		if end > len(d.pending) {
+			break
+		}
+		if messageBytes > 0 {
+			messages = append(messages, d.pending[frameHeaderBytes:end:end])
+		}
+		d.pending = d.pending[end:]
+	}
+	return messages, nil
+}
+
+func readWithTimeout(connection net.Conn, buffer []byte, timeout time.Duration) (int, error) {
+	if err := connection.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+		return 0, err
+	}
+	return connection.Read(buffer)
+}

@@ -1,0 +1,158 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+const (
+	// protocolName carries the wire version.
+	protocolName = "revstore-peer/1"
+
+	clusterIDHeader  = "Revstore-Cluster-Id"
+	senderIDHeader   = "Revstore-Sender-Id"
+	receiverIDHeader = "Revstore-Receiver-Id"
+	senderURLHeader  = "Revstore-Sender-Url"
+
+	acceptResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocolName + "\r\n\r\n"
+
+	connectTimeout = 3 * time.Second
+	// connectStagger separates concurrent attempts, because the kernel repeats a lost SYN only after a second.
+	connectStagger   = 50 * time.Millisecond
+	maxRefusalBytes  = 512
+	maxResponseBytes = 16 << 10
+)
+
+var errRefused = errors.New("peer refused the connection")
+
+// Handshake is what the dialing member states.
+type Handshake struct {
+	ClusterID, SenderID, ReceiverID uint64
+	SenderURLs                      []string
+}
+
+func (h *Handshake) mapIDHeaders() map[string]*uint64 {
+	return map[string]*uint64{clusterIDHeader: &h.ClusterID, senderIDHeader: &h.SenderID, receiverIDHeader: &h.ReceiverID}
+}
+
+func (h *Handshake) encodeHeader() http.Header {
+	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocolName}, senderURLHeader: h.SenderURLs}
+	for name, id := range h.mapIDHeaders() {
+		header.Set(name, strconv.FormatUint(*id, 16))
+	}
+	return header
+}
+
+// checkHandshake returns the handshake in header, or an HTTP status and the reason to refuse it.
+func (t *Transport) checkHandshake(header http.Header) (handshake Handshake, status int, err error) {
+	if protocol := header.Get("Upgrade"); protocol != protocolName {
+		return handshake, http.StatusUpgradeRequired, fmt.Errorf("protocol %.40q, expected %q", protocol, protocolName)
+	}
+	for name, id := range handshake.mapIDHeaders() {
+		if *id, err = strconv.ParseUint(header.Get(name), 16, 64); err != nil {
+			return handshake, http.StatusBadRequest, fmt.Errorf("header %s is %.40q, expected a hexadecimal id", name, header.Get(name))
+		}
+	}
+	handshake.SenderURLs = header.Values(senderURLHeader)
+	switch {
+	case handshake.ClusterID != t.config.ClusterID:
+		if t.config.OnForeignCluster != nil {
+			t.config.OnForeignCluster(handshake)
+		}
+		return handshake, http.StatusPreconditionFailed, fmt.Errorf(
+			"cluster id mismatch: member %x of cluster %x connected to member %x of cluster %x",
+			handshake.SenderID, handshake.ClusterID, t.config.MemberID, t.config.ClusterID)
+	case handshake.ReceiverID != t.config.MemberID || handshake.SenderID == t.config.MemberID:
+		return handshake, http.StatusConflict, fmt.Errorf("member id mismatch: member %x dialed member %x and reached member %x",
+			handshake.SenderID, handshake.ReceiverID, t.config.MemberID)
+	}
+	return handshake, 0, nil
+}
+
+// connectPeer returns an upgraded connection, which is closed when ctx ends.
+func (t *Transport) connectPeer(ctx context.Context, id uint64, peerURL string) (net.Conn, error) {
+	target, err := url.Parse(peerURL)
+	if err != nil || target.Scheme != "http" && target.Scheme != "https" || target.Port() == "" {
+		return nil, fmt.Errorf("peer URL %q, expected http://host:port or https://host:port", peerURL)
+	}
+	socket, err := dialStaggered(ctx, target.Host)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	connection := socket
+	if target.Scheme == "https" {
+		connection = tls.Client(socket, t.newTLSConfig(target.Hostname()))
+	}
+	handshake := Handshake{t.config.ClusterID, t.config.MemberID, id, t.config.PeerURLs}
+	request := &http.Request{Method: http.MethodGet, URL: &url.URL{Host: target.Host, Path: Path}, Header: handshake.encodeHeader()}
+	return connection, upgradeConnection(connection, request)
+}
+
+func (t *Transport) newTLSConfig(hostname string) *tls.Config {
+	config := &tls.Config{MinVersion: tls.VersionTLS12}
+	if t.config.TLS != nil {
+		config = t.config.TLS.Clone()
+	}
+	if config.ServerName == "" {
+		config.ServerName = hostname
+	}
+	// Each record is a system call, so records must be full-sized from the start.
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{"http/1.1"}, true
+	return config
+}
+
+func upgradeConnection(connection net.Conn, request *http.Request) error {
+	if err := errors.Join(connection.SetDeadline(time.Now().Add(connectTimeout)), request.Write(connection)); err != nil {
+		return err
+	}
+	// Only keepalives follow the response, so the bytes that stay in this reader do not matter.
+	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(connection, maxResponseBytes)), request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		reason, _ := bufio.NewReader(io.LimitReader(response.Body, maxRefusalBytes)).ReadString('\n')
+		return fmt.Errorf("%w with status %d: %s", errRefused, response.StatusCode, reason)
+	}
+	return connection.SetDeadline(time.Time{})
+}
+
+// dialStaggered starts an attempt every connectStagger, and returns the first result.
+func dialStaggered(ctx context.Context, address string) (net.Conn, error) {
+	type result struct {
+		connection net.Conn
+		err        error
+	}
+	results, done := make(chan result), make(chan struct{})
+	defer close(done)
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	for {
+		go func() {
+			connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			select {
+			case results <- result{connection, err}:
+			case <-done:
+				if err == nil {
+					_ = connection.Close()
+				}
+			}
+		}()
+		select {
+		case first := <-results:
+			return first.connection, first.err
+		case <-time.After(connectStagger):
+		}
+	}
+}

@@ -1,0 +1,152 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// The retry delay can grow, because a peer that returns dials this member, which ends the delay.
+	minRetryDelay     = 10 * time.Millisecond
+	maxRetryDelay     = 200 * time.Millisecond
+	refusalRetryDelay = time.Second
+	failureLogPeriod  = time.Minute
+	// maxIdleBufferBytes bounds a queue buffer that stays allocated after a burst.
+	maxIdleBufferBytes = 4 << 20
+)
+
+// sender keeps a connection to one peer and writes its queue to it.
+type sender struct {
+	transport   *Transport
+	id          uint64
+	logger      *slog.Logger
+	cancel      context.CancelFunc
+	writeSignal chan struct{}
+	retrySignal chan struct{}
+
+	mutex       sync.Mutex // guards the fields below
+	queue       []byte     // encoded frames
+	isConnected bool
+}
+
+func (t *Transport) startSender(id uint64) *sender {
+	ctx, cancel := context.WithCancel(t.ctx)
+	s := &sender{
+		transport: t, id: id, logger: t.config.Logger.With("peer", fmt.Sprintf("%x", id)), cancel: cancel,
+		writeSignal: make(chan struct{}, 1), retrySignal: make(chan struct{}, 1),
+	}
+	t.goroutines.Go(func() { s.keepConnected(ctx) })
+	return s
+}
+
+func (s *sender) enqueueMessage(message []byte) bool {
+	s.mutex.Lock()
+	wasEmpty := len(s.queue) == 0
+	isAccepted := s.isConnected && (wasEmpty || len(s.queue)+len(message) <= s.transport.config.QueueBytes)
+	if isAccepted {
+		s.queue = appendFrame(s.queue, message)
+	}
+	s.mutex.Unlock()
+	if isAccepted && wasEmpty {
+		notify(s.writeSignal)
+	}
+	return isAccepted
+}
+
+func (s *sender) setConnected(isConnected bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isConnected, s.queue = isConnected, nil
+}
+
+func (s *sender) keepConnected(ctx context.Context) {
+	var lastLogTime time.Time
+	var wasRefused bool
+	for attempt, delay := 0, minRetryDelay; ; attempt++ {
+		wasConnected, err := s.runConnection(ctx, attempt)
+		if ctx.Err() != nil {
+			return
+		}
+		isRefused := errors.Is(err, errRefused)
+		if wasConnected || isRefused != wasRefused || time.Since(lastLogTime) > failureLogPeriod {
+			s.logger.Warn("no connection to peer", "error", err)
+			lastLogTime, wasRefused = time.Now(), isRefused
+		}
+		switch {
+		case wasConnected:
+			delay = minRetryDelay
+		case isRefused:
+			delay = min(2*delay, refusalRetryDelay)
+		default:
+			delay = min(2*delay, maxRetryDelay)
+		}
+		select {
+		case <-time.After(delay):
+		case <-s.retrySignal:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// runConnection dials the URL that attempt selects, and writes to it until the connection fails.
+func (s *sender) runConnection(ctx context.Context, attempt int) (wasConnected bool, err error) {
+	urls := s.transport.GetPeerURLs(s.id)
+	if len(urls) == 0 {
+		return false, errors.New("the peer has no URL")
+	}
+	peerURL := urls[attempt%len(urls)]
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	connection, err := s.transport.connectPeer(ctx, s.id, peerURL)
+	if err != nil {
+		return false, err
+	}
+	s.logger.Info("connected to peer", "url", peerURL)
+	s.setConnected(true)
+	defer s.setConnected(false)
+	s.transport.goroutines.Go(func() { cancel(s.readKeepalives(connection)) })
+	cancel(s.writeQueue(ctx, connection))
+	return true, context.Cause(ctx)
+}
+
+// readKeepalives detects a silent partition, after which TCP's exponential backoff would delay recovery.
+func (s *sender) readKeepalives(connection net.Conn) error {
+	for buffer := make([]byte, 64); ; {
+		if _, err := readWithTimeout(connection, buffer, s.transport.config.IdleTimeout); err != nil {
+			return err
+		}
+	}
+}
+
+// writeQueue writes everything that was queued during the previous write with one call.
+func (s *sender) writeQueue(ctx context.Context, connection net.Conn) error {
+	ticker := time.NewTicker(s.transport.getKeepaliveInterval())
+	defer ticker.Stop()
+	notify(s.writeSignal) // The first frame completes the handshake.
+	var batch []byte
+	for {
+		select {
+		case <-s.writeSignal:
+		case <-ticker.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if cap(batch) > maxIdleBufferBytes {
+			batch = nil
+		}
+		s.mutex.Lock()
+		batch, s.queue = s.queue, batch[:0]
+		s.mutex.Unlock()
+		if len(batch) == 0 {
+			batch = appendFrame(batch, nil)
+		}
+		if _, err := connection.Write(batch); err != nil {
+			return err
+		}
+	}
+}

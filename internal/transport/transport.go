@@ -1,0 +1,153 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// Path is where ServeHTTP must be mounted on the peer listener.
+	Path = "/revstore/stream"
+	// MaxMessageBytes is the size of the largest message.
+	MaxMessageBytes = 64 << 20
+
+	defaultQueueBytes  = 32 << 20
+	defaultIdleTimeout = time.Second
+	// keepalivesPerTimeout is the number of keepalives that must be lost before a connection is given up.
+	keepalivesPerTimeout = 8
+	refusalLogInterval   = 10 * time.Second
+)
+
+// Handler receives the events of inbound connections, on the goroutine that reads the connection.
+type Handler interface {
+	// Receive delivers the messages of one read, and owns them. While it blocks, the sender's queue fills.
+	Receive(from uint64, messages [][]byte)
+	// HandleDisconnect reports that the peer closed or reset its connection, as happens when its process ends.
+	// A connection that merely falls silent is not reported.
+	HandleDisconnect(from uint64)
+}
+
+// Config configures a Transport.
+type Config struct {
+	ClusterID, MemberID uint64
+	// PeerURLs are this member's. They let a peer answer before it has learned of this member from the log.
+	PeerURLs []string
+	// TLS configures connections to https URLs.
+	TLS     *tls.Config
+	Handler Handler
+	Logger  *slog.Logger
+	// OnForeignCluster, if not nil, is called each time a member of another cluster connects and is refused.
+	OnForeignCluster func(Handshake)
+	// IdleTimeout is the silence after which a connection is replaced. The default is one second.
+	IdleTimeout time.Duration
+	// QueueBytes bounds the messages that wait for one peer, apart from the write in progress. The default is 32 MiB.
+	QueueBytes int
+}
+
+// Transport is one member's set of connections.
+type Transport struct {
+	config     Config
+	ctx        context.Context //nolint:containedctx // the lifetime of the goroutines; Close cancels it
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	refusalLog rate.Sometimes
+
+	// mutex guards the fields below. senders has a key exactly if configuredURLs or receivers has it.
+	mutex          sync.RWMutex
+	configuredURLs map[uint64][]string
+	receivers      map[uint64]*receiver
+	senders        map[uint64]*sender
+}
+
+// New returns a Transport without peers.
+func New(config Config) *Transport {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
+	config.QueueBytes = cmp.Or(config.QueueBytes, defaultQueueBytes)
+	t := &Transport{
+		config: config, refusalLog: rate.Sometimes{Interval: refusalLogInterval},
+		receivers: map[uint64]*receiver{}, senders: map[uint64]*sender{},
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	return t
+}
+
+// Send queues a copy of message and never blocks. It returns false, and drops the message, if the peer is not
+// connected, its queue is full, or the message is empty or above MaxMessageBytes.
+func (t *Transport) Send(to uint64, message []byte) bool {
+	t.mutex.RLock()
+	sender := t.senders[to]
+	t.mutex.RUnlock()
+	return sender != nil && len(message) > 0 && len(message) <= MaxMessageBytes && sender.enqueueMessage(message)
+}
+
+// SetPeers replaces the peers, ignoring this member's own id. An established connection outlives a change of URLs.
+func (t *Transport) SetPeers(peerURLs map[uint64][]string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.configuredURLs = map[uint64][]string{}
+	for id, urls := range peerURLs {
+		if id != t.config.MemberID {
+			t.configuredURLs[id] = slices.Clone(urls)
+			t.reconcileSender(id)
+		}
+	}
+	for id := range t.senders {
+		t.reconcileSender(id)
+	}
+}
+
+// GetPeerURLs returns the configured URLs of peer id, followed by any others that its current connection announced.
+func (t *Transport) GetPeerURLs(id uint64) []string {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	urls := slices.Clone(t.configuredURLs[id])
+	if receiver := t.receivers[id]; receiver != nil {
+		for _, url := range receiver.handshake.SenderURLs {
+			if !slices.Contains(urls, url) {
+				urls = append(urls, url)
+			}
+		}
+	}
+	return urls
+}
+
+// reconcileSender starts or stops the sender for peer id. The caller holds t.mutex.
+func (t *Transport) reconcileSender(id uint64) {
+	_, isConfigured := t.configuredURLs[id]
+	isNeeded := (isConfigured || t.receivers[id] != nil) && t.ctx.Err() == nil
+	switch existing := t.senders[id]; {
+	case isNeeded && existing == nil:
+		t.senders[id] = t.startSender(id)
+	case !isNeeded && existing != nil:
+		existing.cancel()
+		delete(t.senders, id)
+	}
+}
+
+// Close closes all connections, and returns when the Handler is no longer being called.
+func (t *Transport) Close() {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	t.goroutines.Wait()
+}
+
+func (t *Transport) getKeepaliveInterval() time.Duration {
+	return t.config.IdleTimeout / keepalivesPerTimeout
+}
+
+// notify wakes the goroutine that waits on signal, a channel of capacity 1.
+func notify(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
