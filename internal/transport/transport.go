@@ -54,7 +54,7 @@ type Config struct {
 // Transport is one member's set of connections.
 type Transport struct {
 	config     Config
-	ctx        context.Context //nolint:containedctx // the lifetime of the goroutines; Close cancels it
+	ctx        context.Context // the lifetime of the goroutines; Close cancels it
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	refusalLog rate.Sometimes

@@ -25,7 +25,7 @@ const (
 type member struct {
 	*transport.Transport
 	url         string
-	ctx         context.Context //nolint:containedctx // releases a blocked Receive at the end of the test
+	ctx         context.Context // releases a blocked Receive at the end of the test
 	messages    chan []byte
 	disconnects chan uint64
 }

@@ -155,8 +155,10 @@ func TestVerificationOnRealFileSystem(t *testing.T) {
 		t.Skip("only Linux identifies a mount")
 	}
 	for name, change := range map[string]func(data string) error{
-		"unchanged":    nil,
-		"renamed back": func(data string) error { return errors.Join(os.Rename(data, data+".old"), os.Rename(data+".old", data)) },
+		"unchanged": nil,
+		"renamed back": func(data string) error {
+			return errors.Join(os.Rename(data, data+".old"), os.Rename(data+".old", data))
+		},
 		"copied back": func(data string) error {
 			return errors.Join(os.CopyFS(data+".old", os.DirFS(data)), os.RemoveAll(data), os.CopyFS(data, os.DirFS(data+".old")))
 		},

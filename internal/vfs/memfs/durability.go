@@ -29,7 +29,7 @@ func (c contentChange) applyTo(content []byte) []byte {
 func (f *FS) changeContent(node *inode, change contentChange) {
 	node.data = change.applyTo(node.data)
 	node.unsyncedContent = append(node.unsyncedContent, change)
-	node.changeTime = f.clock.ReadWall()
+	node.changeTime = f.readWall()
 }
 
 func (n *inode) syncContent() {
@@ -104,7 +104,7 @@ func (c nameChange) addSlotsTo(slots map[slot]bool) {
 }
 
 func (f *FS) changeNames(change ...assignment) {
-	now := f.clock.ReadWall()
+	now := f.readWall()
 	for _, a := range change {
 		a.applyTo(a.directory.children)
 		a.directory.changeTime = now

@@ -30,7 +30,7 @@ func (f *FS) RestoreFiles(image *Image) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.replaceTree(image)
-	f.root.visitTree(map[*inode]bool{}, func(node *inode) { node.changeTime = f.clock.ReadWall() })
+	f.root.visitTree(map[*inode]bool{}, func(node *inode) { node.changeTime = f.readWall() })
 }
 
 func (f *FS) replaceTree(image *Image) {

@@ -12,7 +12,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/voskar-cloud/revstore/internal/clock"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
@@ -24,7 +23,7 @@ type FS struct {
 
 	mutex         sync.Mutex // guards the fields below and every inode
 	random        *rand.Rand
-	clock         clock.Clock
+	readWall      func() time.Time
 	root          *inode
 	unsyncedNames []nameChange // in the order of execution
 	inodeCount    uint64
@@ -46,7 +45,7 @@ type handle struct {
 
 // New returns an empty file system whose faults are drawn from seed.
 func New(seed uint64) *FS {
-	disk := &FS{random: rand.New(rand.NewPCG(seed, 0)), clock: clock.System{}, processID: 1, capacityBytes: defaultCapacityBytes}
+	disk := &FS{random: rand.New(rand.NewPCG(seed, 0)), readWall: time.Now, processID: 1, capacityBytes: defaultCapacityBytes}
 	disk.handle = handle{disk: disk}
 	disk.root = disk.newInode(true)
 	return disk
@@ -61,10 +60,10 @@ func (f *FS) NewProcessHandle() vfs.FS {
 }
 
 // SetClock sets the source of change times. The default is the system clock.
-func (f *FS) SetClock(source clock.Clock) {
+func (f *FS) SetClock(source interface{ ReadWall() time.Time }) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.clock = source
+	f.readWall = source.ReadWall
 }
 
 func splitPath(name string) []string {
@@ -303,7 +302,7 @@ type inode struct {
 
 func (f *FS) newInode(isDirectory bool) *inode {
 	f.inodeCount++
-	node := &inode{number: f.inodeCount, changeTime: f.clock.ReadWall()}
+	node := &inode{number: f.inodeCount, changeTime: f.readWall()}
 	if isDirectory {
 		node.children, node.durableChildren = map[string]*inode{}, map[string]*inode{}
 	}
