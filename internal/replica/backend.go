@@ -2,8 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
-	"io"
 	"math/rand/v2"
 	"time"
 
@@ -196,9 +194,4 @@ func (r *Replica) Attest(_ context.Context, request *historypb.AttestRequest) er
 			"member %s is not waiting for that statement; its status names the one that it needs, if any", r.config.Name)
 	}
 	return nil
-}
-
-// WriteBackup writes a backup of the store.
-func (r *Replica) WriteBackup(context.Context, io.Writer) error {
-	return errors.ErrUnsupported
 }

@@ -89,7 +89,7 @@ func (a *app) newRootCommand() *cobra.Command {
 	root.AddCommand(
 		a.newHistoryCommand(), a.newChangesCommand(), a.newGetCommand(), a.newDiffCommand(),
 		a.newRestoreCommand(), a.newUndeleteCommand(),
-		a.newStatusCommand(), a.newMemberCommand(), a.newPurgeCommand(),
+		a.newStatusCommand(), a.newMemberCommand(), a.newPurgeCommand(), a.newSnapshotCommand(), a.newImportCommand(),
 	)
 	return root
 }

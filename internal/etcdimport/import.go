@@ -1,0 +1,203 @@
+package etcdimport
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/bbolt"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage"
+)
+
+const (
+	// A record's key in etcd's "key" bucket is its big-endian revision, an underscore and a sequence number within the
+	// revision. That of a deletion has one more byte.
+	putRecordKeyBytes = 8 + 1 + 8
+	// publishBytes bounds the appended data that the engine has to hold in memory.
+	publishBytes = 4 << 20
+)
+
+// Options configures Import.
+type Options struct {
+	// AllowMissingChecksum accepts a database that was copied from etcd's data directory.
+	AllowMissingChecksum bool
+	// ReportProgress, if not nil, is called repeatedly while keys are written.
+	ReportProgress func(importedCount, keyCount int)
+}
+
+// Result describes an imported snapshot.
+type Result struct {
+	Revision kv.Revision
+	KeyCount int
+	// LeaseTTLs holds the granted TTL of each lease, in seconds.
+	LeaseTTLs map[kv.LeaseID]int64
+	// DetachedKeyCount is the number of keys whose lease is not in the file. etcd never expires such a key, and it is
+	// imported without a lease.
+	DetachedKeyCount int
+	// IsAuthEnabled reports that etcd checked users and roles, which are not imported.
+	IsAuthEnabled bool
+	// Checksum is the SHA-256 of the database.
+	Checksum []byte
+}
+
+// Import appends the keys of the snapshot at path to the empty engine and publishes them. Commit times are unknown and
+// left at zero.
+func Import(ctx context.Context, path string, engine storage.Writer, options Options) (Result, error) {
+	i := importer{Options: options, engine: engine}
+	var err error
+	if i.result.Checksum, err = verifyFile(path, options.AllowMissingChecksum); err == nil {
+		err = readDatabase(path, func(transaction *bbolt.Tx) error { return i.importDatabase(ctx, transaction) })
+	}
+	if err != nil {
+		return Result{}, fmt.Errorf("import %s: %w", path, err)
+	}
+	return i.result, nil
+}
+
+type importer struct {
+	Options
+	engine storage.Writer
+	result Result
+}
+
+func (i *importer) importDatabase(ctx context.Context, transaction *bbolt.Tx) (err error) {
+	keys, meta := transaction.Bucket([]byte("key")), transaction.Bucket([]byte("meta"))
+	if keys == nil || meta == nil {
+		return ErrNotSnapshot
+	}
+	if auth := transaction.Bucket([]byte("auth")); auth != nil {
+		i.result.IsAuthEnabled = bytes.Equal(auth.Get([]byte("authEnabled")), []byte{1})
+	}
+	// Compaction can remove the record of the newest revision, if that was a deletion.
+	lastRecordKey, _ := keys.Cursor().Last()
+	i.result.Revision = max(kv.InitialRevision, decodeRevision(lastRecordKey),
+		decodeRevision(meta.Get([]byte("scheduledCompactRev"))), decodeRevision(meta.Get([]byte("finishedCompactRev"))))
+	if i.result.LeaseTTLs, err = readLeases(transaction); err != nil {
+		return err
+	}
+	records, err := listLiveRecords(ctx, keys)
+	if err != nil {
+		return err
+	}
+	i.result.KeyCount = len(records)
+	if err := i.appendRecords(ctx, records); err != nil {
+		return err
+	}
+	if err := i.advanceRevision(i.result.Revision); err != nil {
+		return err
+	}
+	i.engine.SetBaseRevision(i.result.Revision, false)
+	return i.engine.Publish()
+}
+
+func decodeRevision(recordKey []byte) kv.Revision {
+	if len(recordKey) < putRecordKeyBytes {
+		return 0
+	}
+	return kv.Revision(binary.BigEndian.Uint64(recordKey))
+}
+
+func readLeases(transaction *bbolt.Tx) (map[kv.LeaseID]int64, error) {
+	ttls := map[kv.LeaseID]int64{}
+	leases := transaction.Bucket([]byte("lease"))
+	if leases == nil {
+		return ttls, nil
+	}
+	return ttls, leases.ForEach(func(key, value []byte) error {
+		// The stored message belongs to etcd's server. Its id and TTL are fields 1 and 2, as in this public one.
+		var lease pb.LeaseCheckpoint
+		if err := proto.Unmarshal(value, &lease); err != nil {
+			return fmt.Errorf("%w: lease %x: %w", ErrDamaged, key, err)
+		}
+		ttls[kv.LeaseID(lease.ID)] = lease.Remaining_TTL
+		return nil
+	})
+}
+
+// listLiveRecords returns the encoded newest version of every live key, in revision order. The slices point into the
+// mapped file.
+func listLiveRecords(ctx context.Context, keys *bbolt.Bucket) ([][]byte, error) {
+	var records [][]byte
+	seenKeys := map[string]struct{}{}
+	cursor := keys.Cursor()
+	for recordKey, record := cursor.Last(); recordKey != nil && ctx.Err() == nil; recordKey, record = cursor.Prev() {
+		var version mvccpb.KeyValue
+		if err := proto.Unmarshal(record, &version); err != nil {
+			return nil, fmt.Errorf("%w: record %x: %w", ErrDamaged, recordKey, err)
+		}
+		if _, isSuperseded := seenKeys[string(version.Key)]; isSuperseded {
+			continue
+		}
+		seenKeys[string(version.Key)] = struct{}{}
+		if len(recordKey) > putRecordKeyBytes {
+			continue
+		}
+		if len(version.Key) == 0 || version.Version <= 0 || version.ModRevision <= int64(kv.InitialRevision) ||
+			kv.Revision(version.ModRevision) != decodeRevision(recordKey) {
+			return nil, fmt.Errorf("%w: record %x has key %q, version %d and mod revision %d",
+				ErrDamaged, recordKey, version.Key, version.Version, version.ModRevision)
+		}
+		records = append(records, record)
+	}
+	slices.Reverse(records)
+	return records, ctx.Err()
+}
+
+func (i *importer) advanceRevision(revision kv.Revision) error {
+	if revision == i.engine.GetRevision() {
+		return nil
+	}
+	return i.engine.BeginRevision(kv.RevisionHeader{Revision: revision})
+}
+
+func (i *importer) appendRecords(ctx context.Context, records [][]byte) error {
+	unpublishedBytes := 0
+	for index, record := range records {
+		var version mvccpb.KeyValue
+		if err := proto.Unmarshal(record, &version); err != nil {
+			return err
+		}
+		if unpublishedBytes >= publishBytes && kv.Revision(version.ModRevision) != i.engine.GetRevision() {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			if err := i.engine.Publish(); err != nil {
+				return err
+			}
+			if unpublishedBytes = 0; i.ReportProgress != nil {
+				i.ReportProgress(index, len(records))
+			}
+		}
+		if err := i.appendVersion(&version); err != nil {
+			return err
+		}
+		unpublishedBytes += len(record)
+	}
+	return nil
+}
+
+func (i *importer) appendVersion(version *mvccpb.KeyValue) error {
+	event := kv.Event{Current: kv.KeyValue{
+		Key:            version.Key,
+		Value:          version.Value,
+		CreateRevision: kv.Revision(version.CreateRevision),
+		ModRevision:    kv.Revision(version.ModRevision),
+		Version:        version.Version,
+		Lease:          kv.LeaseID(version.Lease),
+	}}
+	if _, isKnown := i.result.LeaseTTLs[event.Current.Lease]; !isKnown && event.Current.Lease != 0 {
+		event.Current.Lease = 0
+		i.result.DetachedKeyCount++
+	}
+	if err := i.advanceRevision(event.Current.ModRevision); err != nil {
+		return err
+	}
+	return i.engine.Append(&event)
+}

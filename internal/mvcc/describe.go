@@ -1,0 +1,16 @@
+package mvcc
+
+import "github.com/voskar-cloud/revstore/internal/kv"
+
+// StateDescription summarizes a result of Store.MarshalState.
+type StateDescription struct {
+	Revision       kv.Revision
+	OldestRevision kv.Revision
+	LeaseCount     int
+}
+
+// DescribeState decodes a result of Store.MarshalState without an engine.
+func DescribeState(encodedState []byte) (StateDescription, error) {
+	decoded, leases, err := unmarshalState(encodedState)
+	return StateDescription{decoded.revision, decoded.window.oldestRevision, len(leases)}, err
+}

@@ -1,0 +1,69 @@
+package revctl
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/voskar-cloud/revstore/internal/etcdimport"
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/seed"
+)
+
+type importRecord struct {
+	Revision   kv.Revision `json:"revision"`
+	KeyCount   int         `json:"key_count"`
+	LeaseCount int         `json:"lease_count"`
+}
+
+func (a *app) newImportCommand() *cobra.Command {
+	var (
+		dataDirectory string
+		options       etcdimport.Options
+	)
+	command := &cobra.Command{
+		Use:   "import FILE --data-dir DIR",
+		Short: "Prepare one member of a new cluster from a snapshot of etcd",
+		Long: "Prepare one member of a new cluster from a file of \"etcdctl snapshot save\". Keys keep their revisions, versions\n" +
+			"and leases, and the cluster continues at etcd's revision. Stop all writers before you save the snapshot.",
+		Example: "  revctl import etcd.db --data-dir /var/lib/revstore",
+		Args:    requireArguments(1, 1),
+	}
+	registerDataDirectoryFlag(command, &dataDirectory)
+	command.Flags().BoolVar(&options.AllowMissingChecksum, "skip-hash-check", false,
+		"accept a file without a checksum, such as member/snap/db of a stopped etcd")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		progress := newProgressLimiter()
+		options.ReportProgress = func(importedCount, keyCount int) {
+			if progress.Allow() {
+				a.printNote("Imported %d of %d keys.", importedCount, keyCount)
+			}
+		}
+		result, err := seed.ImportEtcd(command.Context(), arguments[0], dataDirectory, options)
+		if err != nil {
+			return explainImportError(err)
+		}
+		if result.IsAuthEnabled {
+			a.printNote("Warning: etcd's users and roles are not imported. Every client with a valid certificate has full access.")
+		}
+		if result.DetachedKeyCount != 0 {
+			a.printNote("Warning: the lease of %s is not in the file. As in etcd, they never expire.", formatCount(result.DetachedKeyCount, "key"))
+		}
+		record := importRecord{Revision: result.Revision, KeyCount: result.KeyCount, LeaseCount: len(result.LeaseTTLs)}
+		return a.printResult(record, fmt.Sprintf(
+			"Imported %s and %s at revision %d into %s.\nPrepare every other member with the same file, then start them all.\n",
+			formatCount(record.KeyCount, "key"), formatCount(record.LeaseCount, "lease"), record.Revision, dataDirectory))
+	}
+	return command
+}
+
+func explainImportError(err error) error {
+	switch {
+	case errors.Is(err, etcdimport.ErrNotSnapshot):
+		return fmt.Errorf("%w; for a backup of revstore, use \"revctl snapshot restore\"", err)
+	case errors.Is(err, etcdimport.ErrMissingChecksum):
+		return fmt.Errorf("%w: it is truncated, or a copy of member/snap/db, which needs --skip-hash-check", err)
+	}
+	return err
+}

@@ -1,0 +1,219 @@
+package revctl
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/time/rate"
+
+	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/seed"
+	"github.com/voskar-cloud/revstore/internal/vfs"
+)
+
+const transferProgressInterval = 2 * time.Second
+
+type backupRecord struct {
+	Time           time.Time   `json:"time"`
+	ClusterID      string      `json:"cluster_id"`
+	Member         string      `json:"member"`
+	Revision       kv.Revision `json:"revision"`
+	OldestRevision kv.Revision `json:"oldest_revision"`
+	LeaseCount     int         `json:"lease_count"`
+	SizeBytes      int64       `json:"size_bytes"`
+	Checksum       string      `json:"sha256"`
+}
+
+type restoredBackupRecord struct {
+	BackupRevision kv.Revision `json:"backup_revision"`
+	Revision       kv.Revision `json:"revision"`
+	KeyCount       int64       `json:"key_count"`
+}
+
+func (a *app) newSnapshotCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "snapshot",
+		Short: "Save, verify and restore backups, with their history",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(a.newSnapshotSaveCommand(), a.newSnapshotRestoreCommand(), &cobra.Command{
+		Use:   "status FILE",
+		Short: "Verify a backup file and describe it",
+		Args:  requireArguments(1, 1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			description, err := backup.Verify(arguments[0])
+			if err != nil {
+				return explainBackupError(err)
+			}
+			return a.printBackup(description)
+		},
+	})
+	return command
+}
+
+func explainBackupError(err error) error {
+	if errors.Is(err, backup.ErrNotBackup) {
+		return fmt.Errorf("%w; for a snapshot of etcd, use \"revctl import\"", err)
+	}
+	return err
+}
+
+func (a *app) printBackup(description backup.Description) error {
+	state, err := mvcc.DescribeState(description.StoreState)
+	if err != nil {
+		return err
+	}
+	record := backupRecord{
+		Time: description.CreateTime, ClusterID: formatMemberID(description.ClusterID), Member: description.MemberName,
+		Revision: state.Revision, OldestRevision: state.OldestRevision, LeaseCount: state.LeaseCount,
+		SizeBytes: description.SizeBytes, Checksum: hex.EncodeToString(description.Checksum),
+	}
+	return a.printResult(record, formatTableRows(
+		[]string{"TIME", "CLUSTER", "MEMBER", "REVISION", "OLDEST REVISION", "LEASES", "SIZE"},
+		[][]string{{
+			formatTime(record.Time), record.ClusterID, record.Member, fmt.Sprint(record.Revision),
+			fmt.Sprint(record.OldestRevision), fmt.Sprint(record.LeaseCount), formatBytes(record.SizeBytes),
+		}}))
+}
+
+func (a *app) newSnapshotSaveCommand() *cobra.Command {
+	var isWithoutQuorum bool
+	command := &cobra.Command{
+		Use:   "save FILE",
+		Short: "Save a backup of a running cluster",
+		Long: "Save a backup that holds every write acknowledged before the command started, and the history window.\n" +
+			"FILE is replaced only once the new backup is complete and verified.",
+		Example: "  revctl snapshot save revstore.backup",
+		Args:    requireArguments(1, 1),
+	}
+	command.Flags().BoolVar(&isWithoutQuorum, "without-quorum", false,
+		"save what one member has although the majority is lost; it may lack acknowledged writes")
+	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) error {
+		if isWithoutQuorum {
+			if endpoints := a.connection.listEndpoints(); len(endpoints) != 1 {
+				return fmt.Errorf("--without-quorum needs one member, but --endpoints has %d", len(endpoints))
+			}
+			ctx = backup.AllowWithoutQuorum(ctx)
+		}
+		description, err := a.saveBackup(ctx, arguments[0])
+		if errors.Is(err, backup.ErrNotBackup) {
+			return errors.New("the server is not revstore; save a snapshot of etcd with \"etcdctl snapshot save\"")
+		} else if err != nil {
+			return err
+		}
+		return a.printBackup(description)
+	})
+	return command
+}
+
+func (a *app) saveBackup(ctx context.Context, path string) (backup.Description, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return backup.Description{}, fmt.Errorf("%s exists and is not a regular file", path)
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.part")
+	if err != nil {
+		return backup.Description{}, err
+	}
+	defer os.Remove(file.Name())
+	if err := errors.Join(a.receiveBackup(ctx, file), file.Sync(), file.Close()); err != nil {
+		return backup.Description{}, err
+	}
+	description, err := backup.Verify(file.Name())
+	if err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err == nil {
+		err = vfs.OS{}.SyncDirectory(filepath.Dir(path))
+	}
+	return description, err
+}
+
+// receiveBackup applies --command-timeout to each message, because the whole transfer can take much longer.
+func (a *app) receiveBackup(ctx context.Context, writer io.Writer) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(a.connection.requestTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
+	stream, err := pb.NewMaintenanceClient(a.client.ActiveConnection()).Snapshot(ctx, &pb.SnapshotRequest{})
+	progress := newProgressLimiter()
+	for receivedBytes := int64(0); err == nil; {
+		var response *pb.SnapshotResponse
+		if response, err = stream.Recv(); err != nil {
+			break
+		}
+		timer.Stop()
+		if _, err := writer.Write(response.Blob); err != nil {
+			return err
+		}
+		timer.Reset(a.connection.requestTimeout)
+		if receivedBytes += int64(len(response.Blob)); progress.Allow() {
+			a.printNote("Received %s.", formatBytes(receivedBytes))
+		}
+	}
+	switch {
+	case errors.Is(err, io.EOF):
+		return nil
+	case ctx.Err() != nil:
+		return fmt.Errorf("receive backup: %w", context.Cause(ctx))
+	default:
+		return fmt.Errorf("receive backup: %s\nIf the majority is lost for good, see --without-quorum", a.explainError(ctx, err))
+	}
+}
+
+// newProgressLimiter allows its first progress line only after one interval.
+func newProgressLimiter() *rate.Limiter {
+	limiter := rate.NewLimiter(rate.Every(transferProgressInterval), 1)
+	limiter.Allow()
+	return limiter
+}
+
+func registerDataDirectoryFlag(command *cobra.Command, dataDirectory *string) {
+	command.Flags().StringVar(dataDirectory, "data-dir", "", "empty or missing data directory of one member of the new cluster")
+	_ = command.MarkFlagRequired("data-dir") // Both calls fail only for an unknown flag.
+	_ = command.MarkFlagDirname("data-dir")
+}
+
+func (a *app) newSnapshotRestoreCommand() *cobra.Command {
+	var (
+		dataDirectory string
+		revision      int64
+	)
+	command := &cobra.Command{
+		Use:   "restore FILE --data-dir DIR [--revision N]",
+		Short: "Prepare one member of a new cluster from a backup",
+		Long: "Prepare one member of a new cluster from a backup. The revision jumps past any that clients may have seen, so\n" +
+			"their watches are refused and they list again. The first run chooses that revision and prints the command for\n" +
+			"the other members.",
+		Example: "  revctl snapshot restore revstore.backup --data-dir /var/lib/revstore",
+		Args:    requireArguments(1, 1),
+	}
+	registerDataDirectoryFlag(command, &dataDirectory)
+	command.Flags().Int64Var(&revision, "revision", 0, "revision of the new cluster, as printed for its first member")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		restored, err := seed.RestoreBackup(arguments[0], dataDirectory, kv.Revision(revision))
+		if err != nil {
+			return explainBackupError(err)
+		}
+		text := fmt.Sprintf("Restored %s as of revision %d into %s. The new cluster starts at revision %d.\n",
+			formatCount(int(restored.KeyCount), "key"), restored.BackupRevision, dataDirectory, restored.Revision)
+		if revision == 0 {
+			text += "Prepare every other member with the same file and revision, then start them all:\n  " + formatCommand([]string{
+				"revctl", "snapshot", "restore", arguments[0], "--revision", strconv.FormatInt(int64(restored.Revision), 10), "--data-dir", "DIR",
+			}) + "\n"
+		}
+		return a.printResult(restoredBackupRecord(restored), text)
+	}
+	return command
+}

@@ -1,0 +1,101 @@
+package seed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/bootstrap"
+	"github.com/voskar-cloud/revstore/internal/etcdimport"
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/replica"
+	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/storage/pebblestore"
+	"github.com/voskar-cloud/revstore/internal/vfs"
+)
+
+const (
+	// MaxRestoreRevision keeps revisions exact in JSON, and far from overflow.
+	MaxRestoreRevision kv.Revision = 1 << 53
+	// minRevisionJump protects against a clock that is far behind.
+	minRevisionJump = 1_000_000_000
+)
+
+// ChooseRestoreRevision returns a revision that no client of the backup's cluster has seen, nor a client of an earlier
+// restore: the Unix time in microseconds, which grows faster than any cluster's revision.
+func ChooseRestoreRevision(backupRevision kv.Revision, now time.Time) kv.Revision {
+	return max(backupRevision+minRevisionJump, kv.Revision(now.Truncate(time.Second).UnixMicro()))
+}
+
+// Restored describes a restored backup.
+type Restored struct {
+	BackupRevision kv.Revision
+	Revision       kv.Revision
+	KeyCount       int64
+}
+
+// RestoreBackup prepares dataDirectory with the content and history of the backup at path, and makes revision the
+// current one. With zero, it uses ChooseRestoreRevision.
+func RestoreBackup(path, dataDirectory string, revision kv.Revision) (restored Restored, err error) {
+	if revision < 0 || revision > MaxRestoreRevision {
+		return restored, fmt.Errorf("revision is %d, expected one above the backup's and at most %d", revision, MaxRestoreRevision)
+	}
+	err = seedDirectory(dataDirectory, func(enginePath string) (string, error) {
+		description, err := backup.Extract(path, enginePath)
+		if err != nil {
+			return "", err
+		}
+		err = updateEngine(enginePath, func(engine storage.Engine) ([]byte, error) {
+			restored = Restored{BackupRevision: engine.GetRevision(), Revision: revision, KeyCount: engine.GetStats().LiveKeyCount}
+			if revision == 0 {
+				restored.Revision = ChooseRestoreRevision(restored.BackupRevision, time.Now())
+			}
+			store, err := mvcc.Open(engine, description.StoreState, nil)
+			if err != nil {
+				return nil, err
+			}
+			defer store.Close()
+			err = store.JumpRevision(restored.Revision)
+			return store.MarshalState(), err
+		})
+		return fmt.Sprintf("backup %.16x with --revision %d", description.Checksum, restored.Revision), err
+	})
+	return restored, err
+}
+
+// ImportEtcd prepares dataDirectory with the keys and leases of the etcd snapshot at path.
+func ImportEtcd(ctx context.Context, path, dataDirectory string, options etcdimport.Options) (result etcdimport.Result, err error) {
+	err = seedDirectory(dataDirectory, func(enginePath string) (string, error) {
+		err := updateEngine(enginePath, func(engine storage.Engine) (_ []byte, err error) {
+			result, err = etcdimport.Import(ctx, path, engine, options)
+			return mvcc.BuildImportState(result.Revision, 0, result.LeaseTTLs), err
+		})
+		return fmt.Sprintf("etcd snapshot %.16x", result.Checksum), err
+	})
+	return result, err
+}
+
+func seedDirectory(path string, writeEngine func(enginePath string) (digest string, err error)) error {
+	directory, err := bootstrap.OpenDirectory(path)
+	if err != nil {
+		return err
+	}
+	err = directory.Seed(func(replicaPath string) (string, error) { return writeEngine(replica.GetEnginePath(replicaPath)) })
+	return errors.Join(err, directory.Close())
+}
+
+// updateEngine persists a checkpoint with the store state that update returns, and with no consensus state.
+func updateEngine(path string, update func(storage.Engine) (storeState []byte, err error)) error {
+	engine, err := pebblestore.Open(vfs.OS{}, path)
+	if err != nil {
+		return err
+	}
+	storeState, err := update(engine)
+	if err == nil {
+		err = engine.Checkpoint(replica.Metadata{StoreState: storeState}.Encode())()
+	}
+	return errors.Join(err, engine.Close())
+}
