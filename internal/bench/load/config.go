@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -82,6 +83,14 @@ func (c *Config) getKeyspace() dataset.Keyspace {
 	kind := cmp.Or(map[string]string{StormEncrypted: "encrypted", Trace: "trace"}[c.Workload], "plain")
 	prefix := fmt.Sprintf("%s/%s-%d-%d/", c.getPrefix(), kind, c.ObjectCount, c.ResourceCount)
 	return dataset.Keyspace{Prefix: prefix, ResourceCount: c.ResourceCount}
+}
+
+// countPollLoops returns as few loops as can read the workload, because each costs wake-ups.
+func (c *Config) countPollLoops() int {
+	if c.Workload == Broadcast {
+		return max(1, runtime.NumCPU()/3)
+	}
+	return max(1, runtime.NumCPU()/8)
 }
 
 // countOwned returns how many of totalCount items, dealt round-robin, belong to this share.

@@ -36,7 +36,7 @@ func (s *Session) List(ctx context.Context, point ListPoint, pageSize int64, res
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// Large pages get their own connections, so that they delay no other response.
-	pool, err := s.newPool(ctx, len(s.config.Endpoints))
+	pool, err := s.newPool(ctx, len(s.config.Endpoints), nil)
 	if err != nil {
 		return 0, err
 	}

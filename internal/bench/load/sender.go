@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/bench/result"
+	"github.com/voskar-cloud/revstore/internal/bench/rpc"
 )
 
 const (
 	// ratePerSender keeps a sender, whose cost is mostly the write system call, under a third of a core.
-	ratePerSender = 10000
+	ratePerSender = 5000
 	maxSleep      = 50 * time.Millisecond
 	// A sender that draws this many busy slots in a row waits for busyDelay.
 	maxBusyDrawCount = 32
@@ -53,7 +54,7 @@ func (s *Session) runSender(step *result.StepRecord, rate float64, endTime *atom
 		// queue, and writing to it would measure conflicts.
 		for drawCount := 1; !s.workload.tryStartWrite(at, slot, random) && s.ctx.Err() == nil; drawCount++ {
 			if slot = s.getOwnSlot(pickSlot()); drawCount%maxBusyDrawCount == 0 {
-				sleepPrecisely(busyDelay)
+				rpc.SleepPrecisely(busyDelay)
 			}
 		}
 		step.Lag.Record(s.getElapsed()-at.time, 1)
@@ -67,7 +68,7 @@ func (s *Session) sleepUntil(target time.Duration, endTime *atomic.Int64) bool {
 		if delay <= 0 {
 			return true
 		}
-		sleepPrecisely(min(delay, maxSleep))
+		rpc.SleepPrecisely(min(delay, maxSleep))
 	}
 	return false
 }

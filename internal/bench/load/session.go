@@ -31,6 +31,7 @@ type Session struct {
 	config   Config
 	keyspace dataset.Keyspace
 	workload workload
+	poller   *rpc.Poller // Reads the writers and the timed streams.
 	writers  *rpc.Pool
 	control  *rpc.Pool // Preload, leases, compaction and barriers.
 	leases   leasePool
@@ -92,15 +93,15 @@ func Open(ctx context.Context, config Config) (*Session, error) {
 	return s, nil
 }
 
-func (s *Session) newPool(ctx context.Context, connCount int) (*rpc.Pool, error) {
+func (s *Session) newPool(ctx context.Context, connCount int, poller *rpc.Poller) (*rpc.Pool, error) {
 	config := &s.config
 	firstIndex := config.ShareIndex + config.ShareIndex/config.ResourceCount
-	return rpc.NewPool(ctx, config.Endpoints, firstIndex, connCount, rpc.Options{TLS: config.TLS, Timeout: config.RequestTimeout})
+	return rpc.NewPool(ctx, config.Endpoints, firstIndex, connCount, rpc.Options{TLS: config.TLS, Timeout: config.RequestTimeout, Poller: poller})
 }
 
 func (s *Session) prepareData() (err error) {
 	config := &s.config
-	if s.control, err = s.newPool(s.ctx, max(1, 2*len(config.Endpoints)/config.ShareCount)); err != nil {
+	if s.control, err = s.newPool(s.ctx, max(1, 2*len(config.Endpoints)/config.ShareCount), nil); err != nil {
 		return err
 	}
 	if config.Workload != Trace {
@@ -127,7 +128,10 @@ func (s *Session) startRun() (err error) {
 		return err
 	}
 	s.acknowledgedRevision.Store(s.share.StartRevision)
-	if s.writers, err = s.newPool(s.ctx, max(1, config.countOwned(config.ConnectionCount))); err != nil {
+	if s.poller, err = rpc.NewPoller(s.ctx, config.countPollLoops()); err != nil {
+		return err
+	}
+	if s.writers, err = s.newPool(s.ctx, max(1, config.countOwned(config.ConnectionCount)), s.poller); err != nil {
 		return err
 	}
 	if config.isMixed() || config.Workload == Trace {
@@ -163,7 +167,9 @@ func (s *Session) getElapsed() time.Duration { return time.Since(s.epoch) }
 func (s *Session) GetKeyspace() dataset.Keyspace { return s.keyspace }
 
 // CountRevisions returns the number of revisions from the start of the run to the latest acknowledged write.
-func (s *Session) CountRevisions() int64 { return s.acknowledgedRevision.Load() - s.share.StartRevision }
+func (s *Session) CountRevisions() int64 {
+	return s.acknowledgedRevision.Load() - s.share.StartRevision
+}
 
 // startTask runs task in the background; its error fails the session.
 func (s *Session) startTask(task func() error) {

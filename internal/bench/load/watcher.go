@@ -102,6 +102,8 @@ func (w *watcher) follow(ctx context.Context, endpoint string) error {
 	options := rpc.Options{TLS: w.session.config.TLS}
 	if w.isStalled {
 		options.WindowBytes = stalledWindowBytes
+	} else if w.latencyWeight > 0 { // A catch-up would delay the timed streams.
+		options.Poller = w.session.poller
 	}
 	conn, err := rpc.Dial(ctx, endpoint, options)
 	if err != nil {

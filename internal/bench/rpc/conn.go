@@ -1,16 +1,12 @@
 package rpc
 
 import (
-	"bufio"
 	"bytes"
-	"cmp"
-	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"math"
 	"net"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,7 +23,6 @@ const (
 	maxFrameBytes      = 16 << 10
 	initialWindowBytes = 65535
 	connWindowBytes    = 1 << 30
-	dialTimeout        = 5 * time.Second
 	keepaliveInterval  = 10 * time.Second // etcd's servers reject pings more frequent than 5 s.
 )
 
@@ -39,13 +34,15 @@ type Options struct {
 	TLS         *tls.Config   // nil selects plaintext.
 	Timeout     time.Duration // Of a unary call; default 15 s.
 	WindowBytes int           // Receive window of a stream; default 4 MiB.
+	Poller      *Poller       // Optional. Callbacks must then not block.
 }
 
 // Conn is one HTTP/2 connection to a gRPC server.
 type Conn struct {
 	endpoint  string
 	options   Options
-	transport net.Conn
+	socket    *socket
+	transport net.Conn // The socket, or TLS on top of it.
 	framer    *http2.Framer
 	hasInput  atomic.Bool   // A frame arrived since the last keepalive check.
 	closed    chan struct{} // Closed when the reader goroutine has failed all calls.
@@ -80,76 +77,8 @@ type Stream struct {
 	unacknowledgedBytes int    // Owned by the reader goroutine.
 }
 
-// Dial connects to endpoint, a URL or host:port, and waits for the server's SETTINGS frame.
-func Dial(ctx context.Context, endpoint string, options Options) (*Conn, error) {
-	options.Timeout = cmp.Or(options.Timeout, 15*time.Second)
-	options.WindowBytes = cmp.Or(options.WindowBytes, 4<<20)
-	transport, err := dialTransport(ctx, endpoint, options.TLS)
-	if err != nil {
-		return nil, fmt.Errorf("connect to %s: %w", endpoint, err)
-	}
-	c := &Conn{
-		endpoint: endpoint, options: options, transport: transport,
-		closed: make(chan struct{}), draining: make(chan struct{}),
-		streams: map[uint32]*Stream{}, nextStreamID: 1, maxStreamCount: math.MaxUint32,
-		sendWindow: initialWindowBytes, streamSendWindow: initialWindowBytes,
-	}
-	c.headerEncoder = hpack.NewEncoder(&c.headerBlock)
-	c.framer = http2.NewFramer(&c.output, bufio.NewReaderSize(transport, 128<<10))
-	c.framer.SetReuseFrames()
-	c.framer.SetMaxReadFrameSize(maxFrameBytes)
-
-	// Framer writes go to c.output and cannot fail.
-	c.output.WriteString(http2.ClientPreface)
-	_ = c.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: uint32(options.WindowBytes)})
-	_ = c.framer.WriteWindowUpdate(0, connWindowBytes-initialWindowBytes)
-	_ = transport.SetReadDeadline(time.Now().Add(dialTimeout))
-	c.flush()
-	reader := newFrameReader(c)
-	if err := reader.readFrame(); err != nil {
-		c.Close()
-		return nil, fmt.Errorf("connect to %s: read the HTTP/2 preface (check the TLS flags): %w", endpoint, err)
-	}
-	_ = transport.SetReadDeadline(time.Time{})
-	go reader.run()
-	go c.enforceTimeouts()
-	return c, nil
-}
-
-// GetAddress returns the host:port of an endpoint.
-func GetAddress(endpoint string) string {
-	return strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(endpoint, "http://"), "https://"), "/")
-}
-
-func dialTransport(ctx context.Context, endpoint string, config *tls.Config) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", GetAddress(endpoint))
-	if err != nil {
-		return nil, err
-	}
-	raw, err := conn.(*net.TCPConn).SyscallConn()
-	if err != nil {
-		_ = conn.Close()
-		return nil, err
-	}
-	transport := &socket{Conn: conn, raw: raw}
-	if config == nil {
-		return transport, nil
-	}
-	config = config.Clone()
-	config.NextProtos = []string{http2.NextProtoTLS}
-	config.ServerName, _, _ = net.SplitHostPort(GetAddress(endpoint))
-	client := tls.Client(transport, config)
-	if err := client.HandshakeContext(ctx); err != nil {
-		_ = conn.Close()
-		return nil, err
-	}
-	return client, nil
-}
-
 // Close closes the connection. Open calls end with an Unavailable error.
-func (c *Conn) Close() { _ = c.transport.Close() }
+func (c *Conn) Close() { _ = c.socket.Close() }
 
 // StartCall sends a unary request. Unless it returns an error, handleEnd is called exactly once.
 func (c *Conn) StartCall(method string, request proto.Message, handleEnd func(response []byte, err error)) error {

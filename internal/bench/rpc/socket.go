@@ -1,54 +1,117 @@
 package rpc
 
 import (
+	"errors"
+	"io"
 	"net"
+	"os"
 	"sync"
-	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
-// socket is a TCP connection whose Write never blocks. A paused server would otherwise block the
-// goroutine that schedules requests for all servers. The callers' in-flight limit bounds backlog.
+// socket is a TCP connection outside the Go runtime's network poller, which would otherwise wake a
+// thread for every arrival even if a Poller reads the socket.
+//
+// Write never blocks, because a paused server must not block the goroutine that schedules requests
+// for all servers. The callers' in-flight limit bounds the backlog.
 type socket struct {
-	net.Conn
-	raw syscall.RawConn
+	net.Conn   // Closed; it supplies only the addresses.
+	descriptor int
+
+	// waitReadable precedes every read, so no read is wasted on EAGAIN and a busy socket cannot
+	// monopolize a Poller. It is owned by the reader.
+	waitReadable func()
 
 	mutex      sync.Mutex
 	backlog    []byte
 	isDraining bool // A drainBacklog goroutine owns the write side.
+	isClosed   bool
+	drainer    sync.WaitGroup
+}
+
+// newSocket takes over conn. The reader must call release.
+func newSocket(conn *net.TCPConn) (*socket, error) {
+	defer conn.Close()
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	s := &socket{Conn: conn}
+	s.waitReadable = func() { s.waitForEvent(unix.POLLIN) }
+	controlError := raw.Control(func(descriptor uintptr) { s.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
+	return s, errors.Join(controlError, err)
+}
+
+func (s *socket) waitForEvent(event int16) {
+	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(s.descriptor), Events: event}}, -1) // The caller retries.
+}
+
+func isRetryable(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) }
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	for {
+		s.waitReadable()
+		switch byteCount, err := unix.Read(s.descriptor, buffer); {
+		case byteCount > 0:
+			return byteCount, nil
+		case err == nil:
+			return 0, io.EOF
+		case !isRetryable(err):
+			return 0, os.NewSyscallError("read", err)
+		}
+	}
 }
 
 func (s *socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.isClosed {
+		return 0, net.ErrClosed
+	}
 	writtenBytes := 0
 	if !s.isDraining {
-		// Any failure recurs in drainBacklog, which closes the connection.
-		_ = s.raw.Write(func(descriptor uintptr) bool {
-			byteCount, _ := syscall.Write(int(descriptor), data)
-			writtenBytes = max(byteCount, 0)
-			return true
-		})
-		if writtenBytes == len(data) {
+		// Any failure recurs in drainBacklog, which closes the socket.
+		if writtenBytes, _ = unix.Write(s.descriptor, data); writtenBytes == len(data) {
 			return len(data), nil
 		}
 		s.isDraining = true
-		go s.drainBacklog()
+		s.drainer.Go(s.drainBacklog)
 	}
-	s.backlog = append(s.backlog, data[writtenBytes:]...)
+	s.backlog = append(s.backlog, data[max(writtenBytes, 0):]...)
 	return len(data), nil
 }
 
 func (s *socket) drainBacklog() {
-	for {
+	for isDraining := true; isDraining; {
+		s.waitForEvent(unix.POLLOUT)
 		s.mutex.Lock()
-		data := s.backlog
-		s.backlog, s.isDraining = nil, len(data) > 0
+		writtenBytes, err := unix.Write(s.descriptor, s.backlog)
+		if s.backlog = s.backlog[max(writtenBytes, 0):]; len(s.backlog) == 0 {
+			s.backlog, s.isDraining, isDraining = nil, false, false
+		}
 		s.mutex.Unlock()
-		if len(data) == 0 {
+		if err != nil && !isRetryable(err) {
+			_ = s.Close() // The reader reports the failure.
 			return
 		}
-		if _, err := s.Conn.Write(data); err != nil {
-			_ = s.Close() // The reader goroutine reports the failure.
-		}
 	}
+}
+
+// Close wakes the reader and the drainer. The descriptor stays allocated until release, so that
+// neither can touch another connection that reuses its number.
+func (s *socket) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isClosed {
+		s.isClosed = true
+		_ = unix.Shutdown(s.descriptor, unix.SHUT_RDWR) // Fails if the peer has reset the connection.
+	}
+	return nil
+}
+
+func (s *socket) release() {
+	_ = s.Close()
+	s.drainer.Wait()
+	_ = unix.Close(s.descriptor)
 }
