@@ -18,6 +18,9 @@ import (
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
+// maxRestoreCommandBytes keeps a restore of very long keys within what one log entry can carry.
+const maxRestoreCommandBytes = 8 << 20
+
 // PlanRestore plans request on the current view. It returns the response of a dry run and, unless request is a dry
 // run or changes nothing, a command whose response is a *historypb.RestoreResponse.
 //
@@ -54,6 +57,9 @@ func (s *Store) PlanRestore(
 		for i := range plan.steps {
 			command = appendBytesField(command, restoreKeyField, plan.steps[i].key)
 		}
+	}
+	if len(command) > maxRestoreCommandBytes {
+		return nil, nil, newInvalidRestoreError("exceeds the limit of %d MiB of keys", maxRestoreCommandBytes>>20)
 	}
 	return plan.newResponse(), command, nil
 }
