@@ -26,8 +26,8 @@ func addTargetFlags(flags *pflag.FlagSet, config *target.Config) {
 	flags.BoolVar(&config.KeepsData, "keep-data", false, "keep the local cluster's data and logs")
 }
 
-func addLoadFlags(flags *pflag.FlagSet, config *load.Config) {
-	flags.IntVar(&config.ObjectCount, "objects", 2_000_000, "number of objects")
+func addLoadFlags(flags *pflag.FlagSet, config *load.Config, objectCount int) {
+	flags.IntVar(&config.ObjectCount, "objects", objectCount, "number of objects")
 	flags.IntVar(&config.ResourceCount, "resources", 100, "number of resources")
 	flags.StringVar(&config.Prefix, "prefix", "/revbench", "prefix of all keys that are written or deleted")
 	flags.IntVar(&config.ConnectionCount, "connections", 300, "writer connections of all shares together")
@@ -35,7 +35,6 @@ func addLoadFlags(flags *pflag.FlagSet, config *load.Config) {
 	flags.BoolVar(&config.UsesBatches, "watch-batches", false, "watch through WatchBatches (revstore only)")
 	flags.StringVar(&config.TracePath, "trace", "", "trace file of the trace workload (zstd-compressed JSON Lines)")
 	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the arrival times and key choices")
-	flags.DurationVar(&config.CompactInterval, "compact-interval", 5*time.Minute, "interval of Compact, which affects the whole cluster; 0 disables it")
 	flags.DurationVar(&config.ListInterval, "list-interval", 5*time.Minute, "interval of each API server's list in the mixed workloads; 0 disables it")
 	flags.DurationVar(&config.LeaseTTL, "lease-ttl", time.Minute, "TTL of leased keys in the mixed workloads")
 	flags.DurationVar(&config.RequestTimeout, "request-timeout", 15*time.Second, "time after which a request counts as an error")
@@ -57,6 +56,8 @@ func addScenarioFlags(flags *pflag.FlagSet, options *scenario.Options) {
 	flags.DurationVar(&options.ActionTimeout, "catch-up-timeout", time.Minute, "catch-up: time after which watchers are reported as not current")
 	flags.DurationVar(&options.Absence, "absence", 20*time.Minute, "return-late: time for which the follower is down")
 }
+
+func normalizeName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
 
 func parseStartTime(text string) (time.Time, error) {
 	text = strings.TrimSpace(text)

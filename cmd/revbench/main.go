@@ -45,7 +45,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newRunCommand(), newScenarioCommand(), newMergeCommand(), newPlotCommand())
+	root.AddCommand(newRunCommand(), newScenarioCommand(), newFaultsCommand(), newMergeCommand(), newPlotCommand())
 	return root
 }
 

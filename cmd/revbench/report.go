@@ -56,7 +56,7 @@ func (r *report) saveJSON(value any) error {
 	if r.outputPath == "" {
 		return nil
 	}
-	encoded, err := json.MarshalIndent(value, "", " ")
+	encoded, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}

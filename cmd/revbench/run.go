@@ -35,7 +35,8 @@ func newBenchmark(command *cobra.Command, stepDuration time.Duration) *benchmark
 	flags.StringSliceVar(&b.target.WatchEndpoints, "watch-endpoints", nil, "client URLs that serve the watches (default: --endpoints)")
 	flags.IntVar(&b.target.ReplicaCount, "replicas", 0, "non-voting members of the local cluster, which then serve all watches")
 	addStepFlags(flags, &b.options, stepDuration)
-	addLoadFlags(flags, &b.load)
+	addLoadFlags(flags, &b.load, 2_000_000)
+	flags.DurationVar(&b.load.CompactInterval, "compact-interval", 5*time.Minute, "interval of Compact, which affects the whole cluster; 0 disables it")
 	b.report.addFlags(flags)
 	flags.StringVar(&b.profilePath, "cpu-profile", "", "write a CPU profile of the generator to this file")
 	return b
@@ -82,7 +83,7 @@ func newScenarioCommand() *cobra.Command {
 	addScenarioFlags(command.Flags(), &b.options)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		for _, script := range scenario.Scenarios {
-			if strings.EqualFold(script.Name, strings.TrimSpace(arguments[0])) {
+			if script.Name == normalizeName(arguments[0]) {
 				return b.run(command, script)
 			}
 		}
@@ -92,7 +93,7 @@ func newScenarioCommand() *cobra.Command {
 }
 
 func (b *benchmark) run(command *cobra.Command, script scenario.Script) (err error) {
-	b.load.Workload = strings.ToLower(strings.TrimSpace(b.load.Workload))
+	b.load.Workload = normalizeName(b.load.Workload)
 	if err := errors.Join(script.Validate(b.options, &b.load, b.target.Local.Binary != ""), b.report.checkOutputPath()); err != nil {
 		return err
 	}

@@ -76,12 +76,13 @@ func (c *Config) Validate() error {
 
 func (c *Config) isMixed() bool { return c.Workload == StormMixed || c.Workload == StormEncrypted }
 
-func (c *Config) getPrefix() string { return strings.TrimRight(c.Prefix, "/") }
+// GetPrefix returns Prefix without a trailing slash.
+func (c *Config) GetPrefix() string { return strings.TrimRight(c.Prefix, "/") }
 
 // getKeyspace names the data set after its parameters, so that only compatible runs reuse it.
 func (c *Config) getKeyspace() dataset.Keyspace {
 	kind := cmp.Or(map[string]string{StormEncrypted: "encrypted", Trace: "trace"}[c.Workload], "plain")
-	prefix := fmt.Sprintf("%s/%s-%d-%d/", c.getPrefix(), kind, c.ObjectCount, c.ResourceCount)
+	prefix := fmt.Sprintf("%s/%s-%d-%d/", c.GetPrefix(), kind, c.ObjectCount, c.ResourceCount)
 	return dataset.Keyspace{Prefix: prefix, ResourceCount: c.ResourceCount}
 }
 

@@ -227,7 +227,7 @@ func (s *Session) waitForWatchers(ctx context.Context, condition string, watcher
 // returns the revision at which the last share arrived.
 func (s *Session) waitForShares(phase string, timeout time.Duration) (revision int64, err error) {
 	config := &s.config
-	prefix := fmt.Appendf(nil, "%s/runs/%d/%s/", config.getPrefix(), s.share.Settings.StartTime.UnixNano(), phase)
+	prefix := fmt.Appendf(nil, "%s/runs/%d/%s/", config.GetPrefix(), s.share.Settings.StartTime.UnixNano(), phase)
 	put := &pb.PutRequest{Key: fmt.Append(slices.Clip(prefix), config.ShareIndex)}
 	if _, err := s.control.CallRaw(s.ctx, pb.KV_Put_FullMethodName, put); err != nil {
 		return 0, err

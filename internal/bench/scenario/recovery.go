@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"time"
 
@@ -96,9 +95,7 @@ func (r *runner) runReturnEmpty() error {
 	if r.target.IsEtcd {
 		start, repeatCount = o.replaceMember, 1
 	}
-	wipe := r.newStep("wipe", o.newFaultAction(false, func(member *localcluster.Member) error {
-		return errors.Join(member.Kill(), os.RemoveAll(member.DataDirectory))
-	}))
+	wipe := r.newStep("wipe", o.newFaultAction(false, target.WipeMember))
 	return r.runAfterBaseline(repeatCount, wipe, o.newReturnStep("return-empty", start), r.newStep("after", nil))
 }
 
@@ -133,15 +130,7 @@ func (r *runner) runFailover() error {
 	return r.runAfterBaseline(r.RepeatCount,
 		r.newStep("leader-killed", o.newFaultAction(true, (*localcluster.Member).Kill)), o.newReturnStep("restart", o.startMember), after,
 		r.newStep("leader-paused", o.newFaultAction(true, (*localcluster.Member).Pause)), o.newReturnStep("resume", resumeMember), after,
-		r.newStep("leader-stopped", o.newFaultAction(true, stopMember)), o.newReturnStep("restart", o.startMember), after)
-}
-
-// stopMember ignores the exit status, because etcd ends a graceful stop by raising SIGTERM again.
-func stopMember(member *localcluster.Member) error {
-	if err := member.Stop(); member.GetPID() != 0 {
-		return err
-	}
-	return nil
+		r.newStep("leader-stopped", o.newFaultAction(true, (*localcluster.Member).Stop)), o.newReturnStep("restart", o.startMember), after)
 }
 
 func (r *runner) runOverload() error {

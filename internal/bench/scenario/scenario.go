@@ -100,7 +100,7 @@ func (s Script) Run(ctx context.Context, cluster *target.Target, config load.Con
 		return nil, err
 	}
 	defer session.Close()
-	r := &runner{options, session, cluster, config.Logger, config.Prefix, config.ObjectCount}
+	r := &runner{options, session, cluster, config.Logger, config.GetPrefix(), config.ObjectCount}
 	if options.Warmup > 0 {
 		err = session.RunStep(load.Step{Name: "warm-up", Rate: options.Rates[0], Duration: options.Warmup})
 	}

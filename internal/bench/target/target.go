@@ -17,6 +17,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/bench/rpc"
@@ -145,7 +147,9 @@ func (t *Target) Close() (err error) {
 		}
 		err = errors.Join(err, t.Cluster.Close())
 	}
-	if t.directory != "" && !t.config.KeepsData {
+	if t.directory != "" && t.config.KeepsData {
+		t.config.Logger.Info("kept the data and logs", "directory", t.directory)
+	} else if t.directory != "" {
 		err = errors.Join(err, os.RemoveAll(t.directory))
 	}
 	return err
@@ -155,6 +159,10 @@ func (t *Target) Close() (err error) {
 func NewClient(endpoints []string, tlsConfig *tls.Config) (*client.Client, error) {
 	return client.New(clientv3.Config{
 		Endpoints: endpoints, TLS: tlsConfig, Logger: zap.NewNop(),
+		// gRPC's default backoff grows to two minutes, which would keep clients off a restarted node.
+		DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff: backoff.Config{BaseDelay: rpc.RetryDelay, Multiplier: 2, MaxDelay: 4 * rpc.RetryDelay}, MinConnectTimeout: 5 * time.Second,
+		})},
 		DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 10 * time.Second,
 	})
 }
@@ -184,4 +192,12 @@ func (t *Target) WaitForDefaultRead(ctx context.Context, member *localcluster.Me
 			return fmt.Errorf("wait for a default read on %s: %w", member.Name, err)
 		}
 	}
+}
+
+// KeepData makes Close keep the local cluster's directory.
+func (t *Target) KeepData() { t.config.KeepsData = true }
+
+// WipeMember kills member and removes its data directory.
+func WipeMember(member *localcluster.Member) error {
+	return errors.Join(member.Kill(), os.RemoveAll(member.DataDirectory))
 }

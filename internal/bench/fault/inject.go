@@ -1,0 +1,213 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/voskar-cloud/revstore/internal/bench/rpc"
+	"github.com/voskar-cloud/revstore/internal/bench/target"
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+)
+
+// recoveryTimeout is the time in which all members must serve again after a fault has healed.
+const recoveryTimeout = 90 * time.Second
+
+type member = *localcluster.Member
+
+// round is one fault. It may leave members stopped or paused and the network partitioned.
+type round struct {
+	ctx     context.Context
+	network *network
+	members []member // In random order; in half of the rounds the leader is first.
+	// victims, a random minority, and others partition members.
+	victims, others []member
+	duration        time.Duration
+	isVariant       bool // Selects between the two forms that some faults have.
+}
+
+type faultKind struct {
+	name string
+	// losesDisk marks the faults from which etcd cannot recover without an operator.
+	losesDisk bool
+	inject    func(*round) error
+}
+
+var faultKinds = []faultKind{
+	{"kill", false, func(r *round) error { return applyToAll(r.victims, member.Kill) }},
+	{"kill-all", false, func(r *round) error { return applyToAll(r.members, member.Kill) }},
+	{"stop", false, func(r *round) error { return applyToAll(r.victims, member.Stop) }},
+	{"pause", false, func(r *round) error { return applyToAll(r.victims, member.Pause) }},
+	{"partition", false, func(r *round) error { r.network.partition(r.victims, r.others); return nil }},
+	{"one-way-partition", false, (*round).partitionOneWay},
+	{"wipe", true, func(r *round) error { return applyToAll(r.victims, target.WipeMember) }},
+	{"rollback", true, (*round).rollBackMinority},
+	{"rollback-in-quorum", true, (*round).rollBackInQuorum},
+}
+
+// GetFaultNames lists the faults that Run can inject.
+func GetFaultNames() (names []string) {
+	for _, kind := range faultKinds {
+		names = append(names, kind.name)
+	}
+	return names
+}
+
+func applyToAll(members []member, action func(member) error) error {
+	var group errgroup.Group
+	for _, member := range members {
+		group.Go(func() error { return action(member) })
+	}
+	return group.Wait()
+}
+
+func (r *round) wait() error { return rpc.Sleep(r.ctx, r.duration) }
+
+func (r *round) partitionOneWay() error {
+	if r.isVariant {
+		r.network.block(r.victims, r.others)
+	} else {
+		r.network.block(r.others, r.victims)
+	}
+	return nil
+}
+
+func copyDirectory(source, destination string) error {
+	if output, err := exec.Command("cp", "-pR", source+"/.", destination).CombinedOutput(); err != nil {
+		return fmt.Errorf("copy %s: %w: %s", source, err, output)
+	}
+	return nil
+}
+
+func getCopyPath(m member) string { return m.DataDirectory + ".copy" }
+
+// saveCopy copies the directory of a briefly paused member, like a disk snapshot.
+func saveCopy(m member) error {
+	if err := m.Pause(); err != nil {
+		return err
+	}
+	time.Sleep(50 * time.Millisecond) // SIGSTOP is asynchronous.
+	return errors.Join(copyDirectory(m.DataDirectory, getCopyPath(m)), m.Resume())
+}
+
+// restoreCopy kills a member and replaces its directory or, as the variant, overwrites its files in place.
+func (r *round) restoreCopy(m member) error {
+	err := m.Kill()
+	if !r.isVariant {
+		err = errors.Join(err, os.RemoveAll(m.DataDirectory))
+	}
+	return errors.Join(err, copyDirectory(getCopyPath(m), m.DataDirectory), os.RemoveAll(getCopyPath(m)))
+}
+
+func (r *round) rollBackMinority() error {
+	if err := errors.Join(applyToAll(r.victims, saveCopy), r.wait()); err != nil {
+		return err
+	}
+	return applyToAll(r.victims, r.restoreCopy)
+}
+
+// rollBackInQuorum lets a bare majority commit writes, rolls one of its members back, pauses the
+// rest, and connects that member to those that lack the writes. If it votes, the writes are lost.
+func (r *round) rollBackInQuorum() error {
+	middle := len(r.members) / 2
+	holders, victim, outsiders := r.members[:middle], r.members[middle], r.members[middle+1:]
+	r.network.partition(r.members[:middle+1], outsiders)
+	if err := errors.Join(saveCopy(victim), r.wait(), applyToAll(holders, member.Pause), r.restoreCopy(victim)); err != nil {
+		return err
+	}
+	// Killing the outsiders discards the traffic that the partition has held back.
+	if err := applyToAll(outsiders, member.Kill); err != nil {
+		return err
+	}
+	r.network.heal()
+	return errors.Join(applyToAll(r.members[middle:], startMember), r.wait())
+}
+
+func startMember(m member) error { return m.Start() }
+
+// injector injects one fault after another into a local cluster.
+type injector struct {
+	target  *target.Target
+	network *network
+	kinds   []faultKind
+	random  *rand.Rand
+	epoch   time.Time
+	logger  *slog.Logger
+}
+
+// run injects each kind once per cycle, in random order, until deadline.
+func (i *injector) run(ctx context.Context, deadline time.Time) (injections []Injection, err error) {
+	var pending []int
+	for err == nil && time.Now().Before(deadline) {
+		if len(pending) == 0 {
+			pending = i.random.Perm(len(i.kinds))
+		}
+		var injection Injection
+		injection, err = i.runRound(ctx, i.kinds[pending[0]])
+		if injections, pending = append(injections, injection), pending[1:]; err != nil {
+			return injections, fmt.Errorf("fault %d (%s, members %v): %w", len(injections), injection.Name, injection.Members, err)
+		}
+		err = rpc.Sleep(ctx, time.Duration(i.random.Int64N(int64(time.Second))))
+	}
+	return injections, err
+}
+
+func (i *injector) newRound(ctx context.Context) (*round, error) {
+	const minDuration, durationSpan = 200 * time.Millisecond, 3 * time.Second
+	r := &round{ctx: ctx, network: i.network, members: slices.Clone(i.target.Cluster.GetMembers()), isVariant: i.random.IntN(2) == 0}
+	r.duration = minDuration + time.Duration(i.random.Int64N(int64(durationSpan)))
+	i.random.Shuffle(len(r.members), func(a, b int) { r.members[a], r.members[b] = r.members[b], r.members[a] })
+	victimCount := 1 + i.random.IntN((len(r.members)-1)/2)
+	r.victims, r.others = r.members[:victimCount], r.members[victimCount:]
+	if i.random.IntN(2) == 0 {
+		leader, err := i.target.Cluster.FindLeader(ctx)
+		if err != nil {
+			return nil, err
+		}
+		index := slices.Index(r.members, leader)
+		r.members[0], r.members[index] = leader, r.members[0]
+	}
+	return r, nil
+}
+
+func (i *injector) runRound(ctx context.Context, kind faultKind) (Injection, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, recoveryTimeout, fmt.Errorf("the cluster did not recover within %s", recoveryTimeout))
+	defer cancel()
+	injection := Injection{Name: kind.name, StartTime: time.Since(i.epoch)}
+	r, err := i.newRound(ctx)
+	if err != nil {
+		return injection, err
+	}
+	for _, victim := range r.members {
+		injection.Members = append(injection.Members, victim.Name)
+	}
+	injection.VictimCount = len(r.victims)
+	i.logger.Info("injecting", "fault", kind.name, "members", injection.Members, "victims", len(r.victims), "variant", r.isVariant, "duration", r.duration.Round(time.Millisecond))
+	if err := errors.Join(kind.inject(r), r.wait()); err != nil {
+		return injection, err
+	}
+	healTime := time.Now()
+	i.network.heal()
+	err = applyToAll(r.members, func(m member) (err error) {
+		if m.GetProcess() == nil {
+			err = m.Start()
+		} else {
+			err = m.Resume()
+		}
+		if err != nil {
+			return err
+		}
+		// Readiness includes the vote, without which the next fault could exceed a minority.
+		return m.WaitUntilReady(ctx)
+	})
+	injection.RecoveryTime = time.Since(healTime)
+	return injection, err
+}

@@ -1,0 +1,158 @@
+package fault
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+)
+
+// network forwards all peer traffic of a local cluster, and holds it back between partitioned
+// members. Like packet loss under TCP, a partition delays bytes and closes silently until it heals.
+type network struct {
+	mutex     sync.Mutex
+	healed    sync.Cond       // On mutex.
+	blocked   map[[2]int]bool // By member indexes: sender, receiver.
+	members   []*localcluster.Member
+	listeners []net.Listener
+}
+
+func newNetwork() *network {
+	n := &network{blocked: map[[2]int]bool{}}
+	n.healed.L = &n.mutex
+	return n
+}
+
+// startProxy implements localcluster.Config.GetAdvertisedPeerAddress.
+func (n *network) startProxy(memberIndex int, listenAddress string) (string, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", fmt.Errorf("start peer proxy: %w", err)
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.listeners = append(n.listeners, listener)
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go n.forward(conn, memberIndex, listenAddress)
+		}
+	}()
+	return listener.Addr().String(), nil
+}
+
+func (n *network) setMembers(members []*localcluster.Member) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.members = members
+}
+
+func (n *network) forward(dialerConn net.Conn, listenerIndex int, address string) {
+	// The dialer is looked up at the first partition, because connections precede setMembers.
+	getDialerIndex := sync.OnceValue(func() int { return n.findOwner(dialerConn) })
+	waitForward := func() { n.waitUntilConnected(func() [2]int { return [2]int{getDialerIndex(), listenerIndex} }) }
+	waitBackward := func() { n.waitUntilConnected(func() [2]int { return [2]int{listenerIndex, getDialerIndex()} }) }
+	defer dialerConn.Close()
+	waitForward()
+	listenerConn, err := net.Dial("tcp", address)
+	if err != nil {
+		waitBackward()
+		return
+	}
+	go copyBytes(dialerConn, listenerConn, waitBackward)
+	copyBytes(listenerConn, dialerConn, waitForward)
+}
+
+// copyBytes calls wait before it passes on any bytes, or the end of source.
+func copyBytes(destination, source net.Conn, wait func()) {
+	defer destination.Close()
+	buffer := make([]byte, 64<<10)
+	for {
+		byteCount, readError := source.Read(buffer)
+		wait()
+		if _, err := destination.Write(buffer[:byteCount]); err != nil || readError != nil {
+			return
+		}
+	}
+}
+
+func (n *network) waitUntilConnected(getLink func() [2]int) {
+	n.mutex.Lock()
+	isPartitioned := len(n.blocked) > 0
+	n.mutex.Unlock()
+	if !isPartitioned {
+		return
+	}
+	link := getLink()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for n.blocked[link] {
+		n.healed.Wait()
+	}
+}
+
+// findOwner returns the index of the member that holds the other end of conn, or -1 if it has been
+// closed. The proc file system identifies it for any peer protocol, also under TLS.
+func (n *network) findOwner(conn net.Conn) int {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return -1
+	}
+	sockets, _ := fileSystem.NetTCP()
+	ports := [2]uint64{uint64(conn.RemoteAddr().(*net.TCPAddr).Port), uint64(conn.LocalAddr().(*net.TCPAddr).Port)}
+	n.mutex.Lock()
+	members := n.members
+	n.mutex.Unlock()
+	for _, socket := range sockets {
+		if [2]uint64{socket.LocalPort, socket.RemPort} != ports {
+			continue
+		}
+		for _, member := range members {
+			if process, err := fileSystem.Proc(member.GetPID()); err == nil {
+				if targets, _ := process.FileDescriptorTargets(); slices.Contains(targets, fmt.Sprintf("socket:[%d]", socket.Inode)) {
+					return member.Index
+				}
+			}
+		}
+	}
+	return -1
+}
+
+// block holds back what senders send to receivers.
+func (n *network) block(senders, receivers []*localcluster.Member) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, sender := range senders {
+		for _, receiver := range receivers {
+			n.blocked[[2]int{sender.Index, receiver.Index}] = true
+		}
+	}
+}
+
+func (n *network) partition(first, second []*localcluster.Member) {
+	n.block(first, second)
+	n.block(second, first)
+}
+
+func (n *network) heal() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	clear(n.blocked)
+	n.healed.Broadcast()
+}
+
+func (n *network) close() {
+	n.heal()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, listener := range n.listeners {
+		_ = listener.Close()
+	}
+}
