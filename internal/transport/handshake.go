@@ -100,8 +100,8 @@ func (t *Transport) connectPeer(ctx context.Context, id uint64, peerURL string) 
 
 func (t *Transport) newTLSConfig(hostname string) *tls.Config {
 	config := &tls.Config{MinVersion: tls.VersionTLS12}
-	if t.config.TLS != nil {
-		config = t.config.TLS.Clone()
+	if t.config.GetTLSConfig != nil {
+		config = t.config.GetTLSConfig()
 	}
 	if config.ServerName == "" {
 		config.ServerName = hostname

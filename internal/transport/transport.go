@@ -39,10 +39,11 @@ type Config struct {
 	ClusterID, MemberID uint64
 	// PeerURLs are this member's. They let a peer answer before it has learned of this member from the log.
 	PeerURLs []string
-	// TLS configures connections to https URLs.
-	TLS     *tls.Config
-	Handler Handler
-	Logger  *slog.Logger
+	// GetTLSConfig is called for each connection to an https URL, so that certificates can change. The Transport
+	// modifies the result.
+	GetTLSConfig func() *tls.Config
+	Handler      Handler
+	Logger       *slog.Logger
 	// OnForeignCluster, if not nil, is called each time a member of another cluster connects and is refused.
 	OnForeignCluster func(Handshake)
 	// IdleTimeout is the silence after which a connection is replaced. The default is one second.

@@ -46,7 +46,7 @@ func startMember(t testing.TB, config transport.Config, usesTLS bool) *member {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { m.ServeHTTP(w, r) }))
 	if usesTLS {
 		server.StartTLS()
-		config.TLS = server.Client().Transport.(*http.Transport).TLSClientConfig
+		config.GetTLSConfig = server.Client().Transport.(*http.Transport).TLSClientConfig.Clone
 	} else {
 		server.Start()
 	}

@@ -1,0 +1,155 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+)
+
+const (
+	defaultBasePort   = 2379
+	maxDevNodeCount   = 9
+	devStartTimeout   = 2 * time.Minute
+	devLayoutFileName = "dev.json"
+)
+
+// devLayout holds the settings that are part of the membership, and so are fixed once a cluster exists.
+type devLayout struct {
+	NodeCount int `json:"nodes"`
+	BasePort  int `json:"basePort"`
+}
+
+func newDevCommand() *cobra.Command {
+	var layout devLayout
+	var directory string
+	command := &cobra.Command{
+		Use:   "dev [flags] [-- flags of serve]",
+		Short: "Run a local cluster until Ctrl-C",
+		Long: "Run a cluster of separate processes on loopback, with real fsyncs, until Ctrl-C.\n\n" +
+			"The data is kept for the next run. Each node takes three consecutive ports: client, peer and metrics.",
+		Example: "  revstore dev --nodes 3 -- --history-retention 10m",
+		RunE: func(command *cobra.Command, serveFlags []string) error {
+			if len(serveFlags) > 0 && command.ArgsLenAtDash() != 0 {
+				return fmt.Errorf("unexpected argument %q; flags for the nodes follow --", serveFlags[0])
+			}
+			if err := layout.reconcile(directory, command.Flags().Changed); err != nil {
+				return err
+			}
+			return runDevCluster(command.Context(), command.OutOrStdout(), directory, layout, serveFlags)
+		},
+	}
+	command.Flags().IntVar(&layout.NodeCount, "nodes", 5, "number of nodes")
+	command.Flags().StringVar(&directory, "data-dir", "revstore-data", "directory for the data and logs of all nodes")
+	command.Flags().IntVar(&layout.BasePort, "base-port", defaultBasePort, "client port of the first node")
+	return command
+}
+
+// reconcile replaces l with the layout of an existing cluster in directory, which explicit flags must not contradict.
+func (l *devLayout) reconcile(directory string, isFlagSet func(name string) bool) error {
+	if l.NodeCount < 1 || l.NodeCount > maxDevNodeCount {
+		return fmt.Errorf("--nodes is %d, expected 1 to %d", l.NodeCount, maxDevNodeCount)
+	}
+	if maxBasePort := math.MaxUint16 + 1 - localcluster.PortsPerMember*l.NodeCount; l.BasePort < 1 || l.BasePort > maxBasePort {
+		return fmt.Errorf("--base-port is %d, expected 1 to %d", l.BasePort, maxBasePort)
+	}
+	path := filepath.Join(directory, devLayoutFileName)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var stored devLayout
+	if err := json.Unmarshal(content, &stored); err != nil {
+		return fmt.Errorf("decode %s: %w", path, err)
+	}
+	if (isFlagSet("nodes") && l.NodeCount != stored.NodeCount) || (isFlagSet("base-port") && l.BasePort != stored.BasePort) {
+		return fmt.Errorf("%s holds a cluster with --nodes %d --base-port %d; use those values or another --data-dir",
+			directory, stored.NodeCount, stored.BasePort)
+	}
+	*l = stored
+	return nil
+}
+
+func (l devLayout) save(directory string) error {
+	content, err := json.Marshal(l)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(directory, devLayoutFileName), content, 0o600)
+}
+
+func runDevCluster(ctx context.Context, output io.Writer, directory string, layout devLayout, serveFlags []string) error {
+	binary, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	startCtx, cancel := context.WithTimeout(ctx, devStartTimeout)
+	defer cancel()
+	cluster, err := localcluster.Start(startCtx, localcluster.Config{
+		Binary: binary, MemberCount: layout.NodeCount, Directory: directory, BasePort: layout.BasePort, ExtraFlags: serveFlags,
+	})
+	switch {
+	case errors.Is(err, localcluster.ErrPortUnavailable):
+		return fmt.Errorf(`%w; stop the program that uses it (etcd or another "revstore dev"?), or pass --base-port`, err)
+	case err != nil && ctx.Err() != nil:
+		return nil
+	case err != nil:
+		return err
+	}
+	defer cluster.Close()
+	if err := layout.save(directory); err != nil {
+		return err
+	}
+	printDevCluster(output, cluster, directory, layout)
+
+	// A killed node is left down, so that failover can be tried.
+	exited := make(chan *localcluster.Member, layout.NodeCount)
+	for _, member := range cluster.GetMembers() {
+		process := member.GetProcess()
+		go func() {
+			<-process.Exited
+			exited <- member
+		}()
+	}
+	for range layout.NodeCount {
+		select {
+		case member := <-exited:
+			fmt.Fprintf(output, "\n%s has exited; its log is %s\n", member.Name, member.LogPath)
+		case <-ctx.Done():
+			fmt.Fprintf(output, "\nStopping. The data stays in %s.\n", directory)
+			return cluster.Stop()
+		}
+	}
+	return errors.New("all nodes have exited")
+}
+
+func printDevCluster(output io.Writer, cluster *localcluster.Cluster, directory string, layout devLayout) {
+	fmt.Fprintf(output, "revstore is ready. Data and logs are in %s.\n\n", directory)
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "  NODE\tENDPOINT\tPID")
+	for _, member := range cluster.GetMembers() {
+		fmt.Fprintf(table, "  %s\t%s\t%d\n", member.Name, member.ClientURL, member.GetPID())
+	}
+	_ = table.Flush()
+	endpointsFlag := ""
+	if layout.BasePort != defaultBasePort {
+		endpointsFlag = " --endpoints " + cluster.GetEndpoints()[0]
+	}
+	fmt.Fprintf(output, "\nAll endpoints: %s\n\nTry, in another terminal:\n\n", strings.Join(cluster.GetEndpoints(), ","))
+	fmt.Fprintf(output, "  revctl%[1]s put greeting hello\n  revctl%[1]s history greeting\n", endpointsFlag)
+	fmt.Fprintln(output, "\nPress Ctrl-C to stop.")
+}

@@ -1,0 +1,97 @@
+// Revstore is a replicated key-value store with the etcd v3 API that keeps a time window of history.
+//
+// "revstore serve" runs one member, and "revstore dev" runs a local cluster. Flags without a subcommand mean serve,
+// so the program can replace etcd in an existing command line.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/voskar-cloud/revstore/internal/node"
+)
+
+func main() {
+	ctx, restoreSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// A second signal ends the process at once.
+	context.AfterFunc(ctx, restoreSignals)
+	root := newRootCommand()
+	root.SetArgs(insertDefaultSubcommand(os.Args[1:], os.Environ()))
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "revstore:", err)
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "revstore",
+		Short:         "A replicated key-value store with the etcd v3 API that keeps an hour of history",
+		Example:       "  revstore dev\n  revstore serve --name node1 --data-dir /var/lib/revstore",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	if info, isAvailable := debug.ReadBuildInfo(); isAvailable {
+		root.Version = info.Main.Version
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w\nRun \"%s --help\" for the flags.", err, command.CommandPath()) //nolint:revive,staticcheck // Shown as is.
+	})
+	root.AddCommand(newServeCommand(), newDevCommand())
+	return root
+}
+
+// insertDefaultSubcommand turns etcd's invocations, by flags or by ETCD_* variables alone, into "serve".
+func insertDefaultSubcommand(arguments, environment []string) []string {
+	isServe := slices.ContainsFunc(environment, func(entry string) bool {
+		return strings.HasPrefix(entry, "ETCD_NAME=") || strings.HasPrefix(entry, "ETCD_DATA_DIR=")
+	})
+	if len(arguments) > 0 {
+		isServe = strings.HasPrefix(arguments[0], "-") &&
+			!slices.Contains([]string{"-h", "--help", "-v", "--version"}, arguments[0])
+	}
+	if isServe {
+		return append([]string{"serve"}, arguments...)
+	}
+	return arguments
+}
+
+func newServeCommand() *cobra.Command {
+	var config node.Config
+	command := &cobra.Command{
+		Use:   "serve",
+		Short: "Run one member of a cluster",
+		Long: "Run one member of a cluster.\n\nThe flags are etcd's. Each can also be set by an environment variable, " +
+			"such as ETCD_DATA_DIR for --data-dir.\nOther tuning flags of etcd are accepted, and logged as having no effect.",
+		Args: func(_ *cobra.Command, arguments []string) error {
+			if len(arguments) > 0 {
+				return fmt.Errorf("unexpected argument %q; write the value of a boolean flag as --flag=value", arguments[0])
+			}
+			return nil
+		},
+		RunE: func(command *cobra.Command, _ []string) error {
+			unknownNames, err := node.ApplyEnvironment(command.Flags(), os.Environ())
+			if err != nil {
+				return err
+			}
+			logger := config.NewLogger(command.ErrOrStderr())
+			if unknownNames != nil {
+				logger.Warn("ignoring environment variables that match no flag", "names", unknownNames)
+			}
+			if ignoredFlags := node.ListIgnoredFlags(command.Flags()); ignoredFlags != nil {
+				logger.Info("accepted flags of etcd that have no effect", "flags", ignoredFlags)
+			}
+			return node.Run(command.Context(), config, logger)
+		},
+	}
+	config.RegisterFlags(command.Flags())
+	return command
+}

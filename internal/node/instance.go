@@ -1,0 +1,199 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/bootstrap"
+	"github.com/voskar-cloud/revstore/internal/clock"
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/replica"
+	"github.com/voskar-cloud/revstore/internal/snapshot"
+	"github.com/voskar-cloud/revstore/internal/storage/pebblestore"
+	"github.com/voskar-cloud/revstore/internal/transport"
+	"github.com/voskar-cloud/revstore/internal/vfs"
+)
+
+const (
+	// drainTimeout bounds the wait for requests in flight when the member stops.
+	drainTimeout = 2 * time.Second
+	// conflictCheckInterval limits the polling that a foreign cluster's reconnection attempts cause.
+	conflictCheckInterval = 100 * time.Millisecond
+)
+
+// instance is an open replica with the servers that depend on it.
+type instance struct {
+	*replica.Replica
+	transport *transport.Transport
+	snapshots *snapshot.Handler
+	server    *api.Server
+	peerMux   *http.ServeMux
+	grpcQueue *connectionQueue
+	// foreignContacts carries the peer URLs of members of other clusters that tried to connect.
+	foreignContacts chan []string
+}
+
+// runInstance establishes the member's identity and serves until ctx ends or the replica stops.
+func (n *node) runInstance(ctx context.Context) error {
+	identity, err := n.agent.Establish(ctx)
+	if err != nil {
+		return err
+	}
+	current, err := n.openInstance(identity)
+	if err != nil {
+		return err
+	}
+	if err := n.agent.RecordStart(); err != nil {
+		return errors.Join(err, current.close())
+	}
+	n.logger.Info("opened data directory", "directory", n.config.DataDirectory, "name", identity.Name,
+		"cluster", fmt.Sprintf("%x", identity.Cluster.ID), "member", fmt.Sprintf("%x", identity.MemberID))
+
+	conflict, err := n.serveInstance(ctx, current)
+	isEmpty := current.GetStore().GetRevision() == kv.InitialRevision && len(current.ListMembers()) == 1
+	if err := errors.Join(err, current.close()); err != nil || conflict == nil {
+		return err
+	}
+	if !isEmpty {
+		return n.agent.RecordConflict(conflict)
+	}
+	if err := n.agent.AdoptClaim(conflict); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: this member had founded an empty cluster, and rejoins the one that lists it", replica.ErrReopen)
+}
+
+func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
+	// Metrics refer to the replica, so each instance has its own registry.
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	current := &instance{peerMux: http.NewServeMux(), grpcQueue: newConnectionQueue(), foreignContacts: make(chan []string, 1)}
+	// The transport calls its handler only for connections from peerMux, which is not served before Open returns.
+	current.transport = transport.New(transport.Config{
+		ClusterID:        identity.Cluster.ID,
+		MemberID:         identity.MemberID,
+		PeerURLs:         n.config.AdvertisePeerURLs.formatSorted(),
+		GetTLSConfig:     n.peerTLS.getConfig,
+		Handler:          current,
+		OnForeignCluster: current.recordForeignContact,
+		IdleTimeout:      max(time.Second, 2*n.config.ElectionTimeout),
+		Logger:           n.logger,
+	})
+	var err error
+	current.Replica, err = replica.Open(replica.Config{
+		ClusterID:  identity.Cluster.ID,
+		MemberID:   identity.MemberID,
+		Name:       identity.Name,
+		ClientURLs: n.config.AdvertiseClientURLs.formatSorted(),
+		Members:    identity.Members,
+		IsFounder:  identity.IsFounder,
+		Policy:     mvcc.Policy{Retention: n.config.HistoryRetention, QuotaBytes: max(n.config.QuotaBytes, 0)},
+		Directory:  n.directory.ReplicaPath,
+		FS:         vfs.OS{},
+		Clock:      clock.System{},
+		OpenEngine: pebblestore.Open,
+		Network:    current.transport,
+		GetSnapshotSource: func(memberID uint64) snapshot.Source {
+			return snapshot.NewHTTPSource(n.peerClient, current.choosePeerURL(memberID), identity.Cluster.ID)
+		},
+		HeartbeatInterval: n.config.HeartbeatInterval,
+		ElectionTimeout:   n.config.ElectionTimeout,
+		Logger:            n.logger,
+		Registerer:        registry,
+	})
+	if err != nil {
+		current.transport.Close()
+		return nil, err
+	}
+	current.snapshots = snapshot.NewHandler(current.Replica, snapshot.HandlerConfig{ClusterID: identity.Cluster.ID, Logger: n.logger})
+	current.peerMux.Handle(transport.Path, current.transport)
+	current.peerMux.Handle(snapshot.Path, current.snapshots)
+	current.server = api.NewServer(api.Config{
+		Backend:                current.Replica,
+		MaxRequestBytes:        n.config.MaxRequestBytes,
+		MaxTxnOps:              n.config.MaxTxnOps,
+		ProgressNotifyInterval: n.config.ProgressNotifyInterval,
+		Logger:                 n.logger,
+		Registry:               registry,
+	})
+	return current, nil
+}
+
+// serveInstance returns when ctx ends, the replica stops, or another cluster claims the member.
+func (n *node) serveInstance(ctx context.Context, current *instance) (conflict *bootstrap.Conflict, runErr error) {
+	// The replica outlives ctx, because requests in flight need it.
+	runCtx, stopReplica := context.WithCancel(context.WithoutCancel(ctx))
+	serveCtx, stopServing := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		defer stopServing()
+		runErr = current.Run(runCtx)
+	})
+	group.Go(func() { _ = current.server.GRPC.Serve(current.grpcQueue) }) // It returns only after Shutdown.
+	n.agent.SetMembershipSource(func() ([]*pb.Member, uint64) { return current.ListMembers(), current.GetStatus().AppliedIndex })
+	n.instance.Store(current)
+
+	conflict = n.waitForConflict(serveCtx, current)
+
+	// Leadership moves first, so that writes on other members do not wait for this one's clients.
+	current.Resign()
+	drainCtx, cancelDrain := context.WithTimeout(runCtx, drainTimeout)
+	defer cancelDrain()
+	current.server.Shutdown(drainCtx)
+	stopReplica()
+	group.Wait()
+	n.instance.Store(nil)
+	n.agent.SetMembershipSource(nil)
+	return conflict, runErr
+}
+
+// waitForConflict returns the first verified claim of another cluster, or nil when ctx ends.
+func (n *node) waitForConflict(ctx context.Context, current *instance) *bootstrap.Conflict {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case claimantURLs := <-current.foreignContacts:
+			if len(current.ListMembers()) != 1 {
+				claimantURLs = nil
+			}
+			if conflict := n.agent.FindConflict(ctx, claimantURLs); conflict != nil {
+				return conflict
+			}
+			time.Sleep(conflictCheckInterval)
+		}
+	}
+}
+
+func (i *instance) recordForeignContact(handshake transport.Handshake) {
+	select {
+	case i.foreignContacts <- handshake.SenderURLs:
+	default: // The foreign member connects again.
+	}
+}
+
+// choosePeerURL picks at random, so that repeated attempts find the reachable one of a member's URLs.
+func (i *instance) choosePeerURL(memberID uint64) string {
+	urls := i.transport.GetPeerURLs(memberID)
+	if len(urls) == 0 {
+		return ""
+	}
+	return urls[rand.IntN(len(urls))]
+}
+
+func (i *instance) close() error {
+	i.transport.Close()
+	i.snapshots.Close()
+	return i.Close()
+}

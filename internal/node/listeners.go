@@ -1,0 +1,160 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/voskar-cloud/revstore/internal/bootstrap"
+)
+
+const (
+	httpIdleTimeout = 5 * time.Minute
+	// rejectionLogInterval limits the warnings that a misconfigured client can cause.
+	rejectionLogInterval = 5 * time.Second
+)
+
+// startListeners serves on all configured URLs. The caller must call closeAll, also after an error.
+func (n *node) startListeners() (closeAll func(), err error) {
+	var closers []io.Closer
+	closeAll = func() {
+		for _, closer := range closers {
+			_ = closer.Close()
+		}
+	}
+	for _, group := range []struct {
+		flagName     string
+		urls         URLList
+		certificates *tlsReloader
+		newHandler   func(url.URL) http.Handler
+		servesGRPC   bool
+	}{
+		{"--listen-peer-urls", n.config.ListenPeerURLs, n.peerTLS, n.newPeerHandler, false},
+		{"--listen-client-urls", n.config.ListenClientURLs, n.clientTLS, n.newClientHandler, true},
+		{"--listen-metrics-urls", n.config.ListenMetricsURLs, n.clientTLS, n.newMetricsHandler, false},
+	} {
+		for _, listenURL := range group.urls {
+			listener, err := net.Listen("tcp", listenURL.Host)
+			if err != nil {
+				return closeAll, fmt.Errorf("%s: %w", group.flagName, err)
+			}
+			logger := n.logger.With("url", listenURL.String())
+			server := &http.Server{
+				Handler:           group.newHandler(listenURL),
+				ReadHeaderTimeout: handshakeTimeout,
+				IdleTimeout:       httpIdleTimeout,
+				ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+			}
+			router := &connectionRouter{logger: logger, httpQueue: newConnectionQueue()}
+			router.rejectionLog.Interval = rejectionLogInterval
+			if listenURL.Scheme == "https" {
+				router.certificates = group.certificates
+				if group.certificates.files.CAFile == "" && !isLoopback(listenURL) {
+					logger.Warn("listener accepts anyone, because no trusted CA file is set", "flag", group.flagName)
+				}
+			}
+			if group.servesGRPC {
+				router.serveGRPC = n.serveGRPCConnection
+			}
+			closers = append(closers, listener, router.httpQueue, server)
+			go acceptConnections(listener, router.routeConnection)
+			go server.Serve(router.httpQueue) //nolint:errcheck // It returns only when the queue is closed.
+			logger.Info("listening", "flag", group.flagName)
+		}
+	}
+	return closeAll, nil
+}
+
+// connectionRouter passes the connections of one listener to net/http or to gRPC.
+type connectionRouter struct {
+	certificates *tlsReloader   // Nil for plaintext.
+	serveGRPC    func(net.Conn) // Nil if the listener serves only HTTP.
+	httpQueue    *connectionQueue
+	logger       *slog.Logger
+	rejectionLog rate.Sometimes
+}
+
+func (r *connectionRouter) routeConnection(accepted net.Conn) {
+	connection, isGRPC, err := classifyConnection(accepted, r.certificates, r.serveGRPC != nil)
+	switch {
+	case err != nil:
+		// TCP probes and balancers close connections without sending anything.
+		if !errors.Is(err, io.EOF) {
+			r.rejectionLog.Do(func() { r.logger.Warn("rejected a connection", "from", accepted.RemoteAddr(), "error", err) })
+		}
+		_ = accepted.Close()
+	case isGRPC:
+		r.serveGRPC(connection)
+	default:
+		r.httpQueue.push(connection)
+	}
+}
+
+func (n *node) serveGRPCConnection(connection net.Conn) {
+	if current := n.instance.Load(); current != nil {
+		current.grpcQueue.push(connection)
+	} else {
+		_ = connection.Close()
+	}
+}
+
+// delegateToInstance returns a handler that passes requests to the one that getHandler selects from the current
+// instance. Without an instance, the member is live but not ready.
+func (n *node) delegateToInstance(getHandler func(*instance, *http.Request) http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch current := n.instance.Load(); {
+		case current != nil:
+			getHandler(current, request).ServeHTTP(writer, request)
+		case request.URL.Path == "/livez":
+			_, _ = io.WriteString(writer, "ok\n")
+		default:
+			http.Error(writer, "this member is starting; its log names what it waits for", http.StatusServiceUnavailable)
+		}
+	})
+}
+
+func (n *node) newPeerHandler(url.URL) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET "+bootstrap.Path, n.agent)
+	mux.Handle("/", n.delegateToInstance(func(current *instance, _ *http.Request) http.Handler { return current.peerMux }))
+	return mux
+}
+
+func (n *node) newClientHandler(url.URL) http.Handler {
+	return n.addProfiling(n.delegateToInstance(func(current *instance, request *http.Request) http.Handler {
+		if request.ProtoMajor == 2 && strings.HasPrefix(request.Header.Get("Content-Type"), "application/grpc") {
+			return current.server.GRPC
+		}
+		return current.server.HTTP
+	}))
+}
+
+func (n *node) newMetricsHandler(listenURL url.URL) http.Handler {
+	handler := n.delegateToInstance(func(current *instance, _ *http.Request) http.Handler { return current.server.HTTP })
+	if !isLoopback(listenURL) {
+		return handler
+	}
+	return n.addProfiling(handler)
+}
+
+func (n *node) addProfiling(handler http.Handler) http.Handler {
+	if !n.config.EnablePprof {
+		return handler
+	}
+	mux := http.NewServeMux()
+	mux.Handle("/", handler)
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return mux
+}

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+
+	"github.com/voskar-cloud/revstore/internal/bootstrap"
+	"github.com/voskar-cloud/revstore/internal/replica"
+)
+
+const (
+	peerDialTimeout = 5 * time.Second
+	// reopenDelay keeps a fault that recurs at once from becoming a busy loop.
+	reopenDelay = 100 * time.Millisecond
+)
+
+// node holds what outlives an instance.
+type node struct {
+	config     Config
+	logger     *slog.Logger
+	clientTLS  *tlsReloader
+	peerTLS    *tlsReloader
+	peerClient *http.Client
+	directory  *bootstrap.Directory
+	agent      *bootstrap.Agent
+	// instance is nil while the member has no open replica.
+	instance atomic.Pointer[instance]
+}
+
+// Run runs a member until ctx ends or the member is removed from its cluster, in which cases it returns nil, or
+// until it fails.
+func Run(ctx context.Context, config Config, logger *slog.Logger) error {
+	bootstrapConfig, err := config.resolve()
+	if err != nil {
+		return err
+	}
+	n := &node{config: config, logger: logger}
+	if n.clientTLS, err = newTLSReloader(config.ClientTLS, logger); err != nil {
+		return fmt.Errorf("client TLS: %w", err)
+	}
+	if n.peerTLS, err = newTLSReloader(config.PeerTLS, logger); err != nil {
+		return fmt.Errorf("peer TLS: %w", err)
+	}
+	n.peerClient = newPeerClient(n.peerTLS)
+	defer n.peerClient.CloseIdleConnections()
+
+	if n.directory, err = bootstrap.OpenDirectory(config.DataDirectory); err != nil {
+		return err
+	}
+	defer n.directory.Close()
+	bootstrapConfig.Client, bootstrapConfig.Logger = n.peerClient, logger
+	n.agent = bootstrap.NewAgent(n.directory, bootstrapConfig)
+
+	closeListeners, err := n.startListeners()
+	defer closeListeners()
+	if err != nil {
+		return err
+	}
+	// Readiness needs other members, which an init system may start only after this one has reported.
+	if _, err := daemon.SdNotify(false, daemon.SdNotifyReady); err != nil {
+		logger.Warn("cannot notify systemd", "error", err)
+	}
+	return n.runInstances(ctx)
+}
+
+func (n *node) runInstances(ctx context.Context) error {
+	for {
+		err := n.runInstance(ctx)
+		switch {
+		case errors.Is(err, replica.ErrRemoved):
+			n.logger.Warn("stopped: this member was removed from the cluster, and its data directory can be deleted")
+			return nil
+		case ctx.Err() != nil && (err == nil || errors.Is(err, ctx.Err()) || errors.Is(err, replica.ErrReopen)):
+			n.logger.Info("stopped")
+			return nil
+		case !errors.Is(err, replica.ErrReopen):
+			return err
+		}
+		n.logger.Warn("reopening the data directory", "cause", err)
+		time.Sleep(reopenDelay)
+	}
+}
+
+// newPeerClient returns a client that ignores proxy variables and uses the current certificates for each connection.
+func newPeerClient(certificates *tlsReloader) *http.Client {
+	dialer := &net.Dialer{Timeout: peerDialTimeout}
+	return &http.Client{Transport: &http.Transport{
+		DialContext: dialer.DialContext,
+		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			return (&tls.Dialer{NetDialer: dialer, Config: certificates.getConfig()}).DialContext(ctx, network, address)
+		},
+		IdleConnTimeout:    30 * time.Second,
+		DisableCompression: true,
+	}}
+}
