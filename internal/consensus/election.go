@@ -104,7 +104,8 @@ func (n *Node) tickElection() {
 	n.admittedAbsentIDs = nil
 	if n.canCampaign() {
 		n.postponeCampaign()
-		n.stepRaft(&raftpb.Message{Type: raftpb.MsgHup.Enum()})
+		_ = n.raft.Campaign() // It never fails.
+		n.drainReady()
 	}
 }
 
