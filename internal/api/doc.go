@@ -2,6 +2,8 @@
 // endpoints on top of a Backend. It validates requests, enforces limits and returns etcd's exact errors. It holds no
 // replicated state.
 //
-// A member that is not serving answers only Status, Attest and the health checks. A learner answers everything that
-// a voter does. The Auth service is not registered, so it is Unimplemented.
+// A member that is not serving answers only Status, Attest, the health checks, and a backup request that accepts stale
+// state. A learner answers everything that a voter does.
+//
+// The Auth service is not registered, so it is Unimplemented.
 package api

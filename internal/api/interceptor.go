@@ -15,6 +15,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/backup"
 )
 
 const (
@@ -63,7 +64,7 @@ func (i *interceptor) interceptStream(
 		// The handler may be blocked in a send or a receive, which only the end of the stream interrupts.
 		done := make(chan error, 1)
 		go func() { done <- handler(server, stream) }()
-		err = i.superviseStream(stream.Context(), done)
+		err = i.superviseStream(stream.Context(), info.FullMethod, done)
 	}
 	if err != nil {
 		err = i.convertError(info.FullMethod, err)
@@ -88,16 +89,13 @@ func (i *interceptor) admitCall(ctx context.Context, method string) error {
 
 func (i *interceptor) checkAdmission(ctx context.Context, method string) error {
 	member := i.Backend.GetStatus()
-	if member.IsServing {
+	if member.IsServing || !requiresServing(ctx, method) {
 		if member.LeaderID == 0 && requiresLeader(ctx) {
 			return rpctypes.ErrGRPCNoLeader
 		}
 		return nil
 	}
 	switch method {
-	case pb.Maintenance_Status_FullMethodName, historypb.History_Attest_FullMethodName,
-		grpc_health_v1.Health_Check_FullMethodName:
-		return nil
 	case pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName,
 		pb.KV_Compact_FullMethodName:
 		return errWriteNotSent
@@ -107,7 +105,7 @@ func (i *interceptor) checkAdmission(ctx context.Context, method string) error {
 }
 
 // superviseStream returns the handler's result, or earlier the reason why this member cannot serve the stream.
-func (i *interceptor) superviseStream(ctx context.Context, done <-chan error) error {
+func (i *interceptor) superviseStream(ctx context.Context, method string, done <-chan error) error {
 	ticker := time.NewTicker(streamCheckInterval)
 	defer ticker.Stop()
 	needsLeader, lastLeaderTime := requiresLeader(ctx), time.Now()
@@ -119,7 +117,7 @@ func (i *interceptor) superviseStream(ctx context.Context, done <-chan error) er
 			return rpctypes.ErrGRPCStopped
 		case now := <-ticker.C:
 			switch member := i.Backend.GetStatus(); {
-			case !member.IsServing:
+			case !member.IsServing && requiresServing(ctx, method):
 				return errNotServing
 			case member.LeaderID != 0:
 				lastLeaderTime = now
@@ -127,6 +125,19 @@ func (i *interceptor) superviseStream(ctx context.Context, done <-chan error) er
 				return rpctypes.ErrGRPCNoLeader
 			}
 		}
+	}
+}
+
+// requiresServing is false for the calls that diagnose or recover a member that cannot catch up.
+func requiresServing(ctx context.Context, method string) bool {
+	switch method {
+	case pb.Maintenance_Status_FullMethodName, historypb.History_Attest_FullMethodName,
+		grpc_health_v1.Health_Check_FullMethodName:
+		return false
+	case pb.Maintenance_Snapshot_FullMethodName:
+		return !backup.IsAllowedWithoutQuorum(ctx)
+	default:
+		return true
 	}
 }
 

@@ -18,8 +18,6 @@ type applier struct {
 	leases *leaseTable
 	// batch is the batch being applied.
 	batch *Batch
-	// needsErase is set from a purge until the engine is told of it.
-	needsErase bool
 
 	// These are reused by each applyBatches call.
 	decoder      txnDecoder

@@ -68,7 +68,7 @@ func (s *Store) Reset(engine storage.Engine, encodedState []byte) error {
 		return err
 	}
 	s.applier = applier{engine: engine, state: state, leases: &s.leases}
-	s.applier.needsErase = engine.GetStats().ErasedRevision < state.purgeRevision
+	engine.SetBaseRevision(state.window.baseRevision, false)
 	s.publish()
 	return nil
 }
@@ -95,8 +95,6 @@ func (s *Store) Apply(batches []Batch) ([][]Result, error) {
 // publish makes the applier's state visible to readers, and then to the observer.
 func (s *Store) publish() {
 	a := &s.applier
-	a.engine.SetBaseRevision(a.window.baseRevision, a.needsErase)
-	a.needsErase = false
 	s.replaceView(a.engine.AcquireView())
 	if s.observer != nil {
 		s.observer.Publish(a.changes, a.revision, a.window.getOldestWatchRevision())

@@ -70,9 +70,12 @@ func (a *applier) advanceWindow() {
 	}
 }
 
+// discardBefore tells the engine at once, not at the end of Apply: the base revision affects the bytes that the engine
+// writes, and a snapshot transfer skips only the files that are identical on both members.
 func (a *applier) discardBefore(revision kv.Revision) {
 	if revision > a.window.oldestRevision {
 		a.window.oldestRevision, a.window.baseRevision = revision, revision-1
+		a.engine.SetBaseRevision(a.window.baseRevision, false)
 		a.hash = mixHash(a.hash, int64(kindCompact), int64(revision))
 	}
 }
@@ -111,7 +114,8 @@ func (a *applier) applyPurge(request *historypb.PurgeRequest) (any, error) {
 		return nil, err
 	}
 	a.window.oldestRevision, a.window.baseRevision = revision, revision
-	a.purgeRevision, a.purgeIndex, a.needsErase = revision, a.batch.Index, true
+	a.engine.SetBaseRevision(revision, true)
+	a.purgeRevision, a.purgeIndex = revision, a.batch.Index
 	a.hash = mixHash(a.hash, int64(kindPurge), int64(revision))
 	return &historypb.PurgeResponse{OldestRevision: int64(revision)}, nil
 }

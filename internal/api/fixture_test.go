@@ -1,0 +1,138 @@
+package api_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/storage/memory"
+	"github.com/voskar-cloud/revstore/internal/watch"
+)
+
+const testTimeout = time.Minute
+
+// localBackend applies commands directly. A test sets its status.
+type localBackend struct {
+	api.Backend // The membership methods are tested on real clusters.
+	store       *mvcc.Store
+	hub         *watch.Hub
+	backup      []byte
+
+	// mutex guards status and makes its holder the apply goroutine.
+	mutex  sync.Mutex
+	status status.Status
+}
+
+func (b *localBackend) updateStatus(update func(*status.Status)) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	update(&b.status)
+}
+
+func (b *localBackend) GetStatus() status.Status {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.status
+}
+
+// WaitForReadIndex blocks without a leader.
+func (b *localBackend) WaitForReadIndex(ctx context.Context) error {
+	if b.GetStatus().LeaderID == 0 {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return nil
+}
+
+func (b *localBackend) Execute(ctx context.Context, command []byte) (mvcc.Result, error) {
+	if err := b.WaitForReadIndex(ctx); err != nil {
+		return mvcc.Result{}, err
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	results, err := b.store.Apply([]mvcc.Batch{{Commands: [][]byte{command}, NeedsResults: true}})
+	if err != nil {
+		return mvcc.Result{}, err
+	}
+	return results[0][0], nil
+}
+
+func (b *localBackend) WriteBackup(_ context.Context, writer io.Writer) error {
+	_, err := writer.Write(b.backup)
+	return err
+}
+
+func (b *localBackend) GetStore() *mvcc.Store  { return b.store }
+func (b *localBackend) GetHub() *watch.Hub     { return b.hub }
+func (b *localBackend) GetUsage() status.Usage { return status.Usage{StorageBytes: 4096} }
+
+// testServer is an API server on loopback, with a client of it.
+type testServer struct {
+	*api.Server
+	ctx     context.Context
+	backend *localBackend
+	client  *clientv3.Client
+	// connection and kv bypass the retries of client.
+	connection *grpc.ClientConn
+	kv         pb.KVClient
+}
+
+func startTestServer(t *testing.T, config api.Config) *testServer {
+	backend := &localBackend{
+		hub:    watch.NewHub(watch.Config{}),
+		status: status.Status{ClusterID: 7, MemberID: 1, LeaderID: 1, Term: 3, IsServing: true},
+	}
+	var err error
+	backend.store, err = mvcc.Open(memory.New(), nil, backend.hub)
+	require.NoError(t, err)
+	backend.hub.SetSource(backend.store)
+	config.Backend = backend
+	server := api.NewServer(config)
+
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = server.GRPC.Serve(listener) }()
+	t.Cleanup(server.GRPC.Stop)
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{listener.Addr().String()}, Logger: zap.NewNop()})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	return &testServer{server, ctx, backend, client, connection, pb.NewKVClient(connection)}
+}
+
+func (s *testServer) removeLeader() {
+	s.backend.updateStatus(func(member *status.Status) { member.LeaderID = 0 })
+}
+
+func (s *testServer) setServing(isServing bool) {
+	s.backend.updateStatus(func(member *status.Status) { member.IsServing = isServing })
+}
+
+// openWatchStream returns a stream with one created watcher.
+func (s *testServer) openWatchStream(ctx context.Context, t *testing.T) pb.Watch_WatchClient {
+	stream, err := pb.NewWatchClient(s.connection).Watch(ctx)
+	require.NoError(t, err)
+	create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("a")}}
+	require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: create}))
+	response, err := stream.Recv()
+	require.NoError(t, err)
+	require.True(t, response.Created)
+	return stream
+}
