@@ -19,13 +19,17 @@ const (
 
 // fieldPeriods[i] is the number of versions after which field i changes; 0 means never. Most updates
 // change one short token, like a status condition, and a few rewrite several fields.
-var fieldPeriods = [fieldCount]uint64{2: 1, 9: 3, 15: 6, 16: 6, 17: 6, 18: 6, 19: 18, 20: 18, 21: 18, 22: 18, 23: 18}
+var fieldPeriods = [fieldCount]uint64{1: 1, 3: 3, 9: 6, 10: 6, 11: 6, 12: 6, 13: 6, 14: 6, 15: 6, 16: 6, 17: 6, 19: 12, 20: 12, 21: 12, 22: 12, 23: 12}
 
 // getCorpus returns text with the structure of managedFields, from which all objects take fragments.
 var getCorpus = sync.OnceValue(func() []byte {
 	words := strings.Fields(`metadata labels annotations ownerReferences spec status containers image
 		imagePullPolicy name ports containerPort protocol resources limits requests cpu memory env value
-		valueFrom volumeMounts mountPath conditions lastTransitionTime type reason replicas selector`)
+		valueFrom volumeMounts mountPath conditions lastTransitionTime type reason replicas selector
+		affinity tolerations nodeName dnsPolicy restartPolicy schedulerName securityContext runAsUser
+		livenessProbe readinessProbe httpGet path scheme periodSeconds failureThreshold timeoutSeconds
+		configMapKeyRef secretName defaultMode emptyDir projected hostIP podIPs phase startTime qosClass
+		observedGeneration strategy rollingUpdate maxSurge template matchLabels finalizers controller`)
 	random := rand.New(rand.NewPCG(1, 1))
 	var corpus []byte
 	for len(corpus) < corpusBytes+maxValueBytes {
@@ -47,12 +51,15 @@ func appendToken(buffer []byte, seed uint64, byteCount int) []byte {
 func getFieldBytes(index uint64) int { return minFieldBytes + int(Mix(index, 0)%fieldByteSpan) }
 
 // GenerateBody returns one version of an object, with capacity for its trailer. Each field is a text
-// fragment, shared within the application unless the field changes, and a token unique to the object.
+// fragment and a token. The objects of an application share the constant fields, except for a few ids.
 func (k Keyspace) GenerateBody(index uint64, version int64) []byte {
 	corpus, application, fieldBytes := getCorpus(), k.getApplication(index), getFieldBytes(index)
 	body := make([]byte, 0, maxValueBytes)
 	for field, period := range fieldPeriods {
 		textSeed, tokenSeed := Mix(application, uint64(field)), Mix(^index, uint64(field))
+		if period == 0 && field%4 != 0 {
+			tokenSeed = textSeed
+		}
 		if period > 0 {
 			epoch := (uint64(version) + Mix(index, 1)>>1) / period
 			tokenSeed = Mix(tokenSeed, epoch)
@@ -60,7 +67,7 @@ func (k Keyspace) GenerateBody(index uint64, version int64) []byte {
 				textSeed = Mix(textSeed, epoch)
 			}
 		}
-		const meanTokenBytes = 18
+		const meanTokenBytes = 14
 		body = append(body, corpus[textSeed%corpusBytes:][:fieldBytes-meanTokenBytes]...)
 		// Token lengths vary, so that an update also shifts the bytes after it.
 		body = appendToken(body, tokenSeed, meanTokenBytes-4+int(tokenSeed>>32%9))
