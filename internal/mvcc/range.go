@@ -26,8 +26,8 @@ const (
 var (
 	errResponseTooLarge = status.Error(codes.ResourceExhausted,
 		"revstore: range response exceeds 2 GiB: set a limit or use RangeStream")
-	errStreamOptions = status.Error(codes.Unimplemented,
-		"RangeStream does not support custom sort orders or revision filters")
+	errStreamSort   = status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
+	errStreamFilter = status.Error(codes.Unimplemented, "RangeStream does not support revision filters")
 )
 
 // Range answers a request that passed ValidateRange from the local state.
@@ -43,8 +43,11 @@ func (s *Store) Range(request *pb.RangeRequest) (*pb.RangeResponse, error) {
 // No view is held while send blocks, so a stalled client pins no files. The stream fails instead if its revision
 // leaves the window.
 func (s *Store) StreamRange(request *pb.RangeRequest, send func(*pb.RangeResponse) error) error {
-	if !isKeyOrder(request) || hasRevisionFilter(request) {
-		return errStreamOptions
+	switch {
+	case !isKeyOrder(request):
+		return errStreamSort
+	case hasRevisionFilter(request):
+		return errStreamFilter
 	}
 	last, err := s.Range(&pb.RangeRequest{
 		Key: request.Key, RangeEnd: request.RangeEnd, Revision: request.Revision, CountOnly: true,
