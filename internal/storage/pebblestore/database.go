@@ -81,14 +81,9 @@ func (d database) useIterator(lowerBound, upperBound []byte, use func(*pebble.It
 
 // loadVersion completes a live version of which Key and ModRevision are set.
 func (d database) loadVersion(version *kv.KeyValue) error {
-	record, err := d.getRecord(encodeValueKey(version.Key, version.ModRevision))
-	if err == nil {
-		version.Value, err = readAttributes(record, version)
-	}
-	if err != nil {
-		return fmt.Errorf("load %q at revision %d: %w", version.Key, version.ModRevision, err)
-	}
-	return nil
+	decoded, err := d.loadRecord(version.Key, version.ModRevision, nil)
+	*version = decoded.version
+	return err
 }
 
 // scanEventRecords visits the records from lowerBound up to upperBound. A record's key is valid only during the call.

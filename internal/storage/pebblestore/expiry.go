@@ -1,6 +1,7 @@
 package pebblestore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -24,6 +25,12 @@ func (e *engine) Maintain() (hasMore bool, err error) {
 
 		hasMore, err = e.database.expireEvents(limit)
 		if err != nil || hasMore || eraseRevision <= erasedRevision || eraseRevision > limit {
+			return err
+		}
+		if err := e.database.expandDeltas(eraseRevision); err != nil {
+			return err
+		}
+		if err := e.database.removeSupersededValues(eraseRevision); err != nil {
 			return err
 		}
 		if err := e.database.Compact(context.Background(), []byte{0}, []byte{math.MaxUint8}, false); err != nil {
@@ -86,7 +93,7 @@ func (d database) expireEvents(baseRevision kv.Revision) (hasMore bool, err erro
 		}
 		batch.deleteKey(encodeEventKey(record.header.Revision, record.sequence))
 		if record.previousRevision != 0 {
-			batch.deleteVersion(record.key, record.previousRevision)
+			d.expirePreviousVersion(&batch, record)
 		}
 		if record.version == 0 {
 			batch.deleteKey(encodeIndexKey(record.key, record.header.Revision))
@@ -97,6 +104,66 @@ func (d database) expireEvents(baseRevision kv.Revision) (hasMore bool, err erro
 	}
 	hasMore = batch.batch.Count() >= maxDeletionsPerBatch
 	return hasMore, errors.Join(batch.batch.Set([]byte{expiryCursorPrefix}, cursor, nil), batch.batch.Commit(pebble.NoSync))
+}
+
+// expirePreviousVersion keeps a full value until the last version of its group expires. It passes the sizes of values
+// to Pebble, which then compacts their files sooner.
+func (d database) expirePreviousVersion(batch *deletionBatch, event eventRecord) {
+	batch.deleteKey(encodeIndexKey(event.key, event.previousRevision))
+	previous, err := d.getValueRecord(event.key, event.previousRevision)
+	if err == nil && previous.fullRevision != event.previousRevision {
+		err = batch.batch.DeleteSized(encodeValueKey(event.key, event.previousRevision), uint32(len(previous.payload)), nil)
+	}
+	if err == nil && !event.continuesGroup {
+		fullBytes := cmp.Or(uint32(previous.decodedBytes), uint32(len(previous.payload)))
+		err = batch.batch.DeleteSized(encodeValueKey(event.key, previous.fullRevision), fullBytes, nil)
+	}
+	batch.err = errors.Join(batch.err, err)
+}
+
+func (d database) scanValueRecords(visit func(valueRecord) error) error {
+	return d.useIterator([]byte{valuePrefix}, []byte{valuePrefix + 1}, func(iterator *pebble.Iterator) error {
+		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+			record, err := decodeValueRecord(iterator.Key()[1+revisionBytes:], decodeEventRevision(iterator.Key()), iterator.Value())
+			if err == nil {
+				err = visit(record)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// expandDeltas stores in full every version whose group starts at or before eraseRevision. The writer has stopped
+// extending those groups.
+func (d database) expandDeltas(eraseRevision kv.Revision) error {
+	return d.scanValueRecords(func(record valueRecord) error {
+		if record.decodedBytes == 0 || record.fullRevision > eraseRevision {
+			return nil
+		}
+		decoded, err := d.loadRecord(record.version.Key, record.version.ModRevision, nil)
+		if err != nil {
+			return err
+		}
+		record.decodedBytes, record.payload = 0, decoded.version.Value
+		return d.Set(encodeValueKey(record.version.Key, record.version.ModRevision), record.appendValue(nil), pebble.NoSync)
+	})
+}
+
+// removeSupersededValues removes the full values that only deltas needed, after expandDeltas.
+func (d database) removeSupersededValues(eraseRevision kv.Revision) error {
+	return d.scanValueRecords(func(record valueRecord) error {
+		key, revision := record.version.Key, record.version.ModRevision
+		if revision > eraseRevision {
+			return nil
+		}
+		if indexRecord, err := d.getRecord(encodeIndexKey(key, revision)); err != nil || indexRecord != nil {
+			return err
+		}
+		return d.Delete(encodeValueKey(key, revision), pebble.NoSync)
+	})
 }
 
 // removeRevisionsAbove removes what Pebble flushed after the checkpoint at revision.

@@ -12,10 +12,10 @@ import (
 // Key spaces. Integers in keys are big-endian, and integers in values are varints.
 //
 //	'c'                              -> checkpoint, as JSON
-//	'e' revision sequence            -> commit time, restored from, previous revision, version, key
+//	'e' revision sequence            -> commit time, restored from, previous revision, version, continues group, key
 //	'g'                              -> the first event key that expiry has not processed
 //	'k' escaped-key 0x00 0x01 ^rev   -> create revision, version, lease
-//	'v' revision key                 -> create revision, version, lease, value
+//	'v' revision key                 -> create revision, version, lease, group fields, value or delta
 //
 // Sequence zero is the revision's header, without an event. A deletion has no 'v' record.
 const (
@@ -25,7 +25,7 @@ const (
 	indexPrefix        = 'k'
 	valuePrefix        = 'v'
 
-	formatVersion = 1
+	formatVersion = 2
 	revisionBytes = 8
 )
 
@@ -112,19 +112,25 @@ type eventRecord struct {
 	sequence         uint32
 	previousRevision kv.Revision
 	version          int64
-	key              []byte
+	// continuesGroup means that the event is a delta against the same full value as the previous version.
+	continuesGroup bool
+	key            []byte
 }
 
 func (r *eventRecord) isHeader() bool { return r.sequence == 0 }
 
 func (r *eventRecord) appendValue(buffer []byte) []byte {
-	buffer = appendVarints(buffer, r.header.CommitUnixNanos, int64(r.header.RestoredFrom), int64(r.previousRevision), r.version)
+	var continuesGroup int64
+	if r.continuesGroup {
+		continuesGroup = 1
+	}
+	buffer = appendVarints(buffer, r.header.CommitUnixNanos, int64(r.header.RestoredFrom), int64(r.previousRevision), r.version, continuesGroup)
 	return append(buffer, r.key...)
 }
 
 // decodeEventRecord returns a record whose key aliases value.
 func decodeEventRecord(key, value []byte) (eventRecord, error) {
-	var fields [4]int64
+	var fields [5]int64
 	rest, err := readVarints(value, fields[:])
 	return eventRecord{
 		header: kv.RevisionHeader{
@@ -135,6 +141,7 @@ func decodeEventRecord(key, value []byte) (eventRecord, error) {
 		sequence:         binary.BigEndian.Uint32(key[1+revisionBytes:]),
 		previousRevision: kv.Revision(fields[2]),
 		version:          fields[3],
+		continuesGroup:   fields[4] != 0,
 		key:              rest,
 	}, err
 }

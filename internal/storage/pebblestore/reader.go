@@ -101,10 +101,12 @@ func (item *loadedEvent) loadEvent(source database, query storage.EventQuery) (e
 	record, event := &item.record, &item.event
 	revision := record.header.Revision
 	event.Current = kv.KeyValue{Key: record.key, ModRevision: revision}
+	var current, previous decodedRecord
 	if record.version != 0 {
-		if err := source.loadVersion(&event.Current); err != nil {
+		if current, err = source.loadRecord(record.key, revision, nil); err != nil {
 			return err
 		}
+		event.Current = current.version
 	}
 	switch {
 	case query.Keys.IsSingleKey():
@@ -112,8 +114,8 @@ func (item *loadedEvent) loadEvent(source database, query storage.EventQuery) (e
 			event.Previous, err = source.findVersion(record.key, revision-1, true)
 		}
 	case query.WithPrevious && record.previousRevision != 0:
-		event.Previous = kv.KeyValue{Key: record.key, ModRevision: record.previousRevision}
-		err = source.loadVersion(&event.Previous)
+		previous, err = source.loadRecord(record.key, record.previousRevision, &current)
+		event.Previous = previous.version
 	}
 	return err
 }

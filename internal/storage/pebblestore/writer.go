@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/voskar-cloud/revstore/internal/delta"
 	"github.com/voskar-cloud/revstore/internal/kv"
 )
 
@@ -20,12 +21,14 @@ type writer struct {
 	database      database
 	batch         *pebble.Batch
 	buffer        []byte
+	encoder       delta.Encoder
+	deltaBuffer   []byte
 	lastEvent     eventRecord
 	baseRevision  kv.Revision
 	eraseRevision kv.Revision
 	liveKeyCount  int64
 	// currentVersions holds the newest version of keys that were prefetched or written since the last Publish.
-	currentVersions map[string]kv.KeyValue
+	currentVersions map[string]decodedRecord
 }
 
 func newWriter(target database, state checkpoint) *writer {
@@ -35,7 +38,7 @@ func newWriter(target database, state checkpoint) *writer {
 		baseRevision:    state.BaseRevision,
 		eraseRevision:   state.EraseRevision,
 		liveKeyCount:    state.LiveKeyCount,
-		currentVersions: map[string]kv.KeyValue{},
+		currentVersions: map[string]decodedRecord{},
 	}
 	w.reader = reader{revision: state.Revision, useDatabase: func(use func(database) error) error {
 		if err := w.commitBatch(); err != nil {
@@ -56,21 +59,24 @@ func (w *writer) commitBatch() error {
 }
 
 func (w *writer) Get(key []byte, revision kv.Revision, withValue bool) (kv.KeyValue, error) {
-	version, found := w.currentVersions[string(key)]
+	record, found := w.currentVersions[string(key)]
 	if !found || revision != w.revision {
 		return w.reader.Get(key, revision, withValue)
 	}
 	if !withValue {
-		version.Value = nil
+		record.version.Value = nil
 	}
-	return version, nil
+	return record.version, nil
 }
 
 func (w *writer) Prefetch(keys [][]byte) {
-	versions := make([]kv.KeyValue, min(len(keys), maxCachedKeyCount))
+	versions := make([]decodedRecord, min(len(keys), maxCachedKeyCount))
 	err := w.useDatabase(func(source database) error {
-		return runInParallel(len(versions), func(index int) (err error) {
-			versions[index], err = source.findVersion(keys[index], w.revision, true)
+		return runInParallel(len(versions), func(index int) error {
+			version, err := source.findVersion(keys[index], w.revision, false)
+			if err == nil && version.Exists() {
+				versions[index], err = source.loadRecord(version.Key, version.ModRevision, nil)
+			}
 			return err
 		})
 	})
@@ -100,27 +106,46 @@ func (w *writer) writeLastEvent() error {
 // Append puts the records of one event in the same batch, so that a flush holds all of them or none.
 func (w *writer) Append(event *kv.Event) error {
 	current := &event.Current
-	w.lastEvent.sequence++
-	w.lastEvent.key, w.lastEvent.version, w.lastEvent.previousRevision = current.Key, current.Version, event.Previous.ModRevision
+	var record decodedRecord
+	if event.Previous.Exists() {
+		w.liveKeyCount--
+	}
+	if !event.IsDelete() {
+		w.liveKeyCount++
+		previous, err := w.loadPrevious(event)
+		if err != nil {
+			return err
+		}
+		record = w.encodeVersion(current, &previous)
+	}
+	w.lastEvent = eventRecord{
+		header: w.lastEvent.header, sequence: w.lastEvent.sequence + 1, previousRevision: event.Previous.ModRevision,
+		version: current.Version, continuesGroup: record.decodedBytes != 0, key: current.Key,
+	}
 	if err := w.writeLastEvent(); err != nil {
 		return err
 	}
 	if len(w.currentVersions) > maxCachedKeyCount {
 		clear(w.currentVersions)
 	}
-	if event.Previous.Exists() {
-		w.liveKeyCount--
-	}
+	w.currentVersions[string(current.Key)] = record
 	w.buffer = appendAttributes(w.buffer[:0], current)
-	err := w.batch.Set(encodeIndexKey(current.Key, w.revision), w.buffer, nil)
-	if err != nil || event.IsDelete() {
-		w.currentVersions[string(current.Key)] = kv.KeyValue{}
+	if err := w.batch.Set(encodeIndexKey(current.Key, w.revision), w.buffer, nil); err != nil || event.IsDelete() {
 		return err
 	}
-	w.liveKeyCount++
-	w.currentVersions[string(current.Key)] = *current
-	w.buffer = append(w.buffer, current.Value...)
+	w.buffer = record.appendValue(w.buffer[:0])
 	return w.batch.Set(encodeValueKey(current.Key, w.revision), w.buffer, nil)
+}
+
+func (w *writer) loadPrevious(event *kv.Event) (decodedRecord, error) {
+	previous, found := w.currentVersions[string(event.Current.Key)]
+	if found || !event.Previous.Exists() {
+		return previous, nil
+	}
+	if err := w.commitBatch(); err != nil {
+		return previous, err
+	}
+	return w.database.loadRecord(event.Current.Key, event.Previous.ModRevision, nil)
 }
 
 func (w *writer) SetBaseRevision(revision kv.Revision, erase bool) {

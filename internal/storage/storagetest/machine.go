@@ -194,7 +194,7 @@ func (m *machine) appendRevision(t *rapid.T, keys [][]byte, deletePercent int) e
 	header.CommitUnixNanos += m.random.Int64N(3) * 1e15
 	if header.RestoredFrom = 0; m.random.IntN(20) == 0 {
 		header.RestoredFrom = header.Revision - 1
-		header.Revision += kv.Revision(m.random.Int64N(1 << m.random.IntN(36)))
+		header.Revision += kv.Revision(m.random.Int64N(1 << m.random.IntN(53)))
 	}
 	if err := errors.Join(m.engine.BeginRevision(header), m.model.BeginRevision(header)); err != nil {
 		return err
