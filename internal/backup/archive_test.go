@@ -1,0 +1,101 @@
+package backup_test
+
+import (
+	"archive/tar"
+	"bytes"
+	"crypto/sha256"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/storage/memory"
+	"github.com/voskar-cloud/revstore/internal/vfs"
+)
+
+var manifest = backup.Manifest{
+	FormatVersion: 1, CreateTime: time.Unix(1_800_000_000, 0).UTC(), ClusterID: 1 << 63, MemberName: "a", StoreState: []byte{1, 2},
+}
+
+func appendChecksum(archive []byte) []byte {
+	checksum := sha256.Sum256(archive)
+	return slices.Concat(archive, checksum[:])
+}
+
+func buildArchive(t testing.TB) []byte {
+	engine := memory.New()
+	require.NoError(t, engine.Checkpoint([]byte("metadata"))())
+	snapshot, err := engine.AcquireSnapshot()
+	require.NoError(t, err)
+	var archive bytes.Buffer
+	require.NoError(t, backup.Write(&archive, manifest, snapshot))
+	return archive.Bytes()
+}
+
+func writeFile(t *testing.T, directory string, content []byte) string {
+	path := filepath.Join(directory, "backup")
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	return path
+}
+
+func TestExtractRecreatesEngine(t *testing.T) {
+	content, directory := appendChecksum(buildArchive(t)), filepath.Join(t.TempDir(), "engine")
+	description, err := backup.Extract(writeFile(t, t.TempDir(), content), directory)
+	require.NoError(t, err)
+	require.Equal(t, backup.Description{Manifest: manifest, SizeBytes: int64(len(content)), Checksum: content[len(content)-sha256.Size:]}, description)
+	engine, err := memory.Open(vfs.OS{}, directory)
+	require.NoError(t, err)
+	require.Equal(t, []byte("metadata"), engine.GetMetadata())
+}
+
+func TestVerifyRefusesChangedAndTruncatedFiles(t *testing.T) {
+	content, directory := appendChecksum(buildArchive(t)), t.TempDir()
+	// The stride includes every size that looks as if it ended in a checksum.
+	for offset := 0; offset < len(content); offset += 16 {
+		expectedError := backup.ErrDamaged
+		if offset < len("revstore-backup.json") {
+			expectedError = backup.ErrNotBackup
+		}
+		changed := bytes.Clone(content)
+		changed[offset]++
+		for _, damaged := range [][]byte{changed, content[:offset]} {
+			_, err := backup.Verify(writeFile(t, directory, damaged))
+			require.ErrorIs(t, err, expectedError, "offset %d, size %d", offset, len(damaged))
+		}
+	}
+	_, err := backup.Verify(writeFile(t, directory, append(content, make([]byte, 512)...)))
+	require.ErrorIs(t, err, backup.ErrDamaged)
+}
+
+func TestVerifyRefusesUnknownContent(t *testing.T) {
+	for _, test := range []struct{ manifest, entryName, expectedError string }{
+		{`{"format_version":2,"cluster_id":[]}`, "storage/a", "format version is 2"},
+		{`{"format_version":1}`, "storage/../a", "unexpected entry"},
+		{`{"format_version":1}`, "storage/a/b", "unexpected entry"},
+		{`{"format_version":1}`, "a", "unexpected entry"},
+	} {
+		var archive bytes.Buffer
+		writer := tar.NewWriter(&archive)
+		require.NoError(t, writer.WriteHeader(&tar.Header{Name: "revstore-backup.json", Size: int64(len(test.manifest))}))
+		_, err := writer.Write([]byte(test.manifest))
+		require.NoError(t, err)
+		require.NoError(t, writer.WriteHeader(&tar.Header{Name: test.entryName}))
+		require.NoError(t, writer.Close())
+		_, err = backup.Verify(writeFile(t, t.TempDir(), appendChecksum(archive.Bytes())))
+		require.ErrorContains(t, err, test.expectedError, test.entryName)
+	}
+}
+
+// FuzzVerify reaches the entries behind a valid checksum.
+func FuzzVerify(f *testing.F) {
+	f.Add(buildArchive(f))
+	f.Fuzz(func(t *testing.T, archive []byte) {
+		if description, err := backup.Verify(writeFile(t, t.TempDir(), appendChecksum(archive))); err == nil {
+			require.Equal(t, 1, description.FormatVersion)
+		}
+	})
+}

@@ -1,0 +1,119 @@
+package backup_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+)
+
+func TestRestoreKeepsHistoryAndSkipsSeenRevisions(t *testing.T) {
+	t.Parallel()
+	ctx, path := clustertest.NewContext(t), filepath.Join(t.TempDir(), "backup")
+	original := clustertest.StartCluster(t, localcluster.Config{MemberCount: 3})
+	client := clustertest.NewClient(t, original)
+	lease, backupRevision := writeData(t, client)
+	require.Equal(t, backupRevision, runRevctl(t, "--endpoints", original.GetEndpoints()[2], "snapshot", "save", path))
+	require.Equal(t, backupRevision, runRevctl(t, "snapshot", "status", path))
+	expectedKeys, expectedPastKeys := readKeys(t, client, 0), readKeys(t, client, backupRevision/2)
+	lostWrite, err := client.Put(ctx, "/lost", "value")
+	require.NoError(t, err)
+	require.NoError(t, original.Close())
+
+	restored, revision := restoreCluster(t, path)
+	for _, member := range restored.GetMembers() {
+		client = clustertest.NewClient(t, restored, member)
+		require.Equal(t, expectedKeys, readKeys(t, client, 0))
+		require.Equal(t, expectedPastKeys, readKeys(t, client, backupRevision/2))
+	}
+	_, err = client.Get(ctx, "/lost", clientv3.WithRev(lostWrite.Header.Revision))
+	require.ErrorContains(t, err, "compacted")
+	refused := <-client.Watch(ctx, "/lost", clientv3.WithRev(lostWrite.Header.Revision+1))
+	require.ErrorContains(t, refused.Err(), "compacted")
+	requireContinuation(t, client, revision, lease)
+}
+
+func TestRecoveryFromLostMajority(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "backup")
+	original := clustertest.StartCluster(t, localcluster.Config{MemberCount: 3})
+	survivor := original.GetMembers()[0]
+	client := clustertest.NewClient(t, original, survivor)
+	writeData(t, client)
+	expectedKeys := readKeys(t, client, 0)
+	// The survivor's log is then known to be committed at least up to the data above.
+	_, err := client.Grant(clustertest.NewContext(t), leaseTTLSeconds)
+	require.NoError(t, err)
+	for _, member := range original.GetMembers()[1:] {
+		require.NoError(t, member.Kill())
+	}
+	require.NoError(t, survivor.Restart())
+
+	arguments := []string{"--endpoints", survivor.ClientURL, "--dial-timeout", "1m", "snapshot", "save", path}
+	_, err = client.Status(clustertest.NewContext(t), survivor.ClientURL)
+	require.NoError(t, err)
+	requireRevctlError(t, "--without-quorum", arguments...)
+	require.NoFileExists(t, path)
+	runRevctl(t, append(arguments, "--without-quorum")...)
+
+	restored, _ := restoreCluster(t, path)
+	require.Equal(t, expectedKeys, readKeys(t, clustertest.NewClient(t, restored), 0))
+}
+
+func TestRestoreRefusesInvalidInput(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, localcluster.Config{})
+	path, damagedPath, dataDirectory := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "damaged"), t.TempDir()
+	runRevctl(t, "--endpoints", cluster.GetEndpoints()[0], "snapshot", "save", path)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	content[len(content)/2]++
+	require.NoError(t, os.WriteFile(damagedPath, content, 0o600))
+
+	requireRevctlError(t, "damaged", "snapshot", "status", damagedPath)
+	requireRevctlError(t, "truncated or damaged", "snapshot", "restore", damagedPath, "--data-dir", dataDirectory)
+	requireRevctlError(t, "already at revision", "snapshot", "restore", path, "--data-dir", dataDirectory, "--revision", "1")
+	requireRevctlError(t, "revctl snapshot restore", "import", path, "--data-dir", dataDirectory)
+	requireRevctlError(t, "locked", "snapshot", "restore", path, "--data-dir", cluster.GetMembers()[0].DataDirectory)
+	runRevctl(t, "snapshot", "restore", path, "--data-dir", dataDirectory)
+	requireRevctlError(t, "not empty", "snapshot", "restore", path, "--data-dir", dataDirectory)
+}
+
+func TestEtcdctlSavesBackup(t *testing.T) {
+	t.Parallel()
+	clustertest.FindTool(t, "etcdctl")
+	cluster, path := clustertest.StartCluster(t, localcluster.Config{}), filepath.Join(t.TempDir(), "backup")
+	_, revision := writeData(t, clustertest.NewClient(t, cluster))
+	saveWithEtcdctl(t, cluster, path)
+	require.Equal(t, revision, runRevctl(t, "snapshot", "status", path))
+}
+
+func TestImportContinuesAtRevisionOfEtcd(t *testing.T) {
+	t.Parallel()
+	etcd := clustertest.StartCluster(t, localcluster.Config{Binary: clustertest.FindTool(t, "etcd")})
+	etcdClient, path := clustertest.NewClient(t, etcd), filepath.Join(t.TempDir(), "etcd.db")
+	lease, revision := writeData(t, etcdClient)
+	saveWithEtcdctl(t, etcd, path)
+	requireRevctlError(t, "revctl import", "snapshot", "status", path)
+	requireRevctlError(t, "etcdctl snapshot save", "--endpoints", etcd.GetEndpoints()[0], "snapshot", "save", path)
+
+	imported := startSeededCluster(t, func(dataDirectory string) {
+		require.Equal(t, revision, runRevctl(t, "import", path, "--data-dir", dataDirectory))
+	})
+	for _, member := range imported.GetMembers() {
+		require.Equal(t, readKeys(t, etcdClient, 0), readKeys(t, clustertest.NewClient(t, imported, member), 0))
+	}
+	requireContinuation(t, clustertest.NewClient(t, imported), revision, lease)
+
+	_, err := etcdClient.Compact(clustertest.NewContext(t), revision, clientv3.WithCompactPhysical())
+	require.NoError(t, err)
+	require.NoError(t, etcd.Stop())
+	databasePath := filepath.Join(etcd.GetMembers()[0].DataDirectory, "member", "snap", "db")
+	requireRevctlError(t, "--skip-hash-check", "import", databasePath, "--data-dir", t.TempDir())
+	require.Equal(t, revision, runRevctl(t, "import", databasePath, "--data-dir", t.TempDir(), "--skip-hash-check"))
+}
