@@ -11,22 +11,39 @@ import (
 
 const maintenanceInterval = 50 * time.Millisecond
 
+// Worker is one of the Node's independent activities. Step must be called, and repeated while it returns true, at
+// the start, whenever Wake is ready, and after each Period unless that is zero.
+type Worker struct {
+	Name   string
+	Wake   <-chan struct{}
+	Period time.Duration
+	Step   func() bool
+}
+
+// ListWorkers returns the activities that Run, or a simulation, must drive. Cancelling ctx ends a snapshot fetch.
+func (n *Node) ListWorkers(ctx context.Context) []Worker {
+	return []Worker{
+		{"append", n.appendSignal, 0, n.StepAppend},
+		{"apply", n.applySignal, 0, n.StepApply},
+		{"fetch", n.fetchSignal, 0, func() bool { return n.StepFetch(ctx) }},
+		{"maintenance", n.maintenanceSignal, maintenanceInterval, n.StepMaintenance},
+		{"log maintenance", nil, maintenanceInterval, func() bool { n.StepLogMaintenance(); return false }},
+		{"tick", nil, TickInterval, func() bool { n.Tick(); return false }},
+	}
+}
+
 // Run drives the Node in real time until it stops, and returns the reason. It returns only after all of its disk
 // operations have.
 func (n *Node) Run() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
-	runSteps := func(wake signal, period time.Duration, step func() bool) {
+	for _, worker := range n.ListWorkers(ctx) {
 		group.Go(func() {
-			var ticks <-chan time.Time
-			if period > 0 {
-				ticks = time.Tick(period)
-			}
-			for {
-				for step() {
+			for ticks := time.Tick(worker.Period); ; {
+				for worker.Step() {
 				}
 				select {
-				case <-wake:
+				case <-worker.Wake:
 				case <-ticks:
 				case <-n.stopped:
 					return
@@ -34,12 +51,6 @@ func (n *Node) Run() error {
 			}
 		})
 	}
-	runSteps(n.appendSignal, 0, n.StepAppend)
-	runSteps(n.applySignal, 0, n.StepApply)
-	runSteps(n.fetchSignal, 0, func() bool { return n.StepFetch(ctx) })
-	runSteps(n.maintenanceSignal, maintenanceInterval, n.StepMaintenance)
-	runSteps(nil, maintenanceInterval, func() bool { n.StepLogMaintenance(); return false })
-	runSteps(nil, TickInterval, func() bool { n.Tick(); return false })
 	<-n.stopped
 	cancel()
 	group.Wait()
