@@ -89,6 +89,8 @@ func newServeCommand() *cobra.Command {
 			if ignoredFlags := node.ListIgnoredFlags(command.Flags()); ignoredFlags != nil {
 				logger.Info("accepted flags of etcd that have no effect", "flags", ignoredFlags)
 			}
+			// Libraries create files with their own default modes.
+			syscall.Umask(0o077)
 			return node.Run(command.Context(), config, logger)
 		},
 	}

@@ -117,7 +117,7 @@ func (n *node) delegateToInstance(getHandler func(*instance, *http.Request) http
 		case request.URL.Path == "/livez":
 			_, _ = io.WriteString(writer, "ok\n")
 		default:
-			http.Error(writer, "this member is starting; its log names what it waits for", http.StatusServiceUnavailable)
+			http.Error(writer, "this member is starting", http.StatusServiceUnavailable)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 )
 
 const leaderPollInterval = time.Millisecond
+
+var errReadStalled = grpcstatus.Error(codes.Unavailable, "revstore: member has fallen behind, because its disk is full")
 
 // clientErrors maps the errors of consensus to those that etcd clients recognize.
 var clientErrors = map[error]error{
@@ -54,13 +57,16 @@ func awaitResult(ctx context.Context, start func(callback func(any, error))) (an
 	case received := <-results:
 		return received.value, convertError(received.err)
 	case <-ctx.Done():
+		if errors.Is(context.Cause(ctx), errReadStalled) {
+			return nil, errReadStalled
+		}
 		return nil, ctx.Err()
 	}
 }
 
 // Execute appends command to the log and returns its result once this member has applied it.
 func (r *Replica) Execute(ctx context.Context, command []byte) (mvcc.Result, error) {
-	if r.fileSystem.isWaiting() {
+	if r.fileSystem.isWaiting() || r.supervisor.isQuorumStalled.Load() {
 		return mvcc.Result{}, rpctypes.ErrGRPCNoSpace
 	}
 	value, err := awaitResult(ctx, func(callback func(any, error)) { r.node.Propose(command, callback) })
@@ -72,6 +78,12 @@ func (r *Replica) Execute(ctx context.Context, command []byte) (mvcc.Result, err
 
 // WaitForReadIndex returns once the store reflects every write that was acknowledged before the call.
 func (r *Replica) WaitForReadIndex(ctx context.Context) error {
+	if r.fileSystem.isWaiting() {
+		// Apply may be waiting for space too. The client then retries on another member.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, r.config.ElectionTimeout, errReadStalled)
+		defer cancel()
+	}
 	_, err := awaitResult(ctx, func(callback func(any, error)) {
 		r.node.RequestReadBarrier(func(err error) { callback(nil, err) })
 	})

@@ -32,7 +32,9 @@ type memberReport struct {
 	Retention  time.Duration `json:"retention"`
 	QuotaBytes int64         `json:"quotaBytes"`
 	// IsFull reports that the storage exceeds the quota or that the disk is nearly full.
-	IsFull      bool         `json:"isFull,omitempty"`
+	IsFull bool `json:"isFull,omitempty"`
+	// IsStalled reports that a write waits for space.
+	IsStalled   bool         `json:"isStalled,omitempty"`
 	HashSamples []hashSample `json:"hashSamples,omitempty"`
 
 	receiveTime time.Duration
@@ -43,9 +45,11 @@ type supervisor struct {
 	// isAnnounced is set once this process has published the member's name and client URLs through the log.
 	isAnnounced atomic.Bool
 	// isProposing limits the supervisor to one proposal at a time.
-	isProposing    atomic.Bool
-	problems       atomic.Pointer[[]string]
-	erasedRevision atomic.Int64
+	isProposing atomic.Bool
+	// isQuorumStalled reports that too many voters wait for space for any entry to commit, even an alarm.
+	isQuorumStalled atomic.Bool
+	problems        atomic.Pointer[[]string]
+	erasedRevision  atomic.Int64
 
 	// mutex guards reports, which includes this member's own.
 	mutex   sync.Mutex
@@ -98,6 +102,7 @@ func (r *Replica) Tick() {
 	}
 	view := r.getClusterView()
 	r.node.SetUnfitLeaders(view.listUnfitLeaders())
+	state.isQuorumStalled.Store(view.isQuorumStalled())
 	r.updateProblems(view)
 	r.erasePurgedData()
 	if view.LeaderID != 0 && view.IsTrusted && !state.isProposing.Load() {
@@ -110,6 +115,7 @@ func (r *Replica) broadcastReport() {
 		Retention:   r.config.Policy.Retention,
 		QuotaBytes:  r.config.Policy.QuotaBytes,
 		IsFull:      r.isFull(r.getClusterView().reports[r.config.MemberID].IsFull),
+		IsStalled:   r.fileSystem.isWaiting(),
 		HashSamples: r.machine.listHashSamples(),
 	})
 	r.receiveGossip(r.config.MemberID, payload)
@@ -137,6 +143,12 @@ func (v clusterView) listUnfitLeaders() []uint64 {
 		return fullIDs
 	}
 	return nil
+}
+
+func (v clusterView) isQuorumStalled() bool {
+	fullIDs, spaceCount := v.surveySpace()
+	stalledIDs := slices.DeleteFunc(slices.Clone(fullIDs), func(id uint64) bool { return !v.reports[id].IsStalled })
+	return len(stalledIDs) > 0 && spaceCount+len(fullIDs)-len(stalledIDs) < v.getMajority()
 }
 
 // surveySpace returns the running voters that are full, and the number of those that are not.
@@ -255,7 +267,9 @@ func (r *Replica) updateProblems(view clusterView) {
 	if own.IsFull {
 		problems = append(problems, "the storage quota is exceeded or the disk is full")
 	}
-	if wait := view.Wait; wait.Reason != "" {
+	if wait := view.Wait; wait.Reason != "" && view.AppliedIndex == 0 && len(view.voterIDs) == 1 {
+		problems = append(problems, "this member has no data and knows no other member; if it was the only one, restore a backup")
+	} else if wait.Reason != "" {
 		condition, flag := "they are lost for good", "--members-lost"
 		if wait.IsForDisk {
 			condition, flag = "its disk was not restored from a copy", "--disk-not-restored"
