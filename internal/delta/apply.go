@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"math/bits"
 )
 
 // ErrInvalid reports a delta that is malformed, or does not match the length of the base or the target.
@@ -22,7 +23,7 @@ func Apply(target, base, delta []byte) error {
 		if literalBytes > len(delta)-input || literalBytes > len(target)-output {
 			return ErrInvalid
 		}
-		copy(target[output:], delta[input:input+literalBytes])
+		copyForward(target[output:], delta[input:], literalBytes)
 		input, output, baseCursor = input+literalBytes, output+literalBytes, baseCursor+literalBytes
 		if input == len(delta) {
 			break
@@ -43,7 +44,7 @@ func Apply(target, base, delta []byte) error {
 			if baseCursor < 0 || copyBytes > len(base)-baseCursor {
 				return ErrInvalid
 			}
-			copy(target[output:end], base[baseCursor:])
+			copyForward(target[output:], base[baseCursor:], copyBytes)
 		} else {
 			start := output - source>>1
 			if start < 0 || start == output {
@@ -62,8 +63,29 @@ func Apply(target, base, delta []byte) error {
 	return nil
 }
 
+// copyForward copies count bytes, and may overwrite later bytes of destination. Most copies are short, and a fixed
+// length avoids the mispredicted branches of a general copy.
+func copyForward(destination, source []byte, count int) {
+	const fixedBytes = 64
+	if count <= fixedBytes && len(destination) >= fixedBytes && len(source) >= fixedBytes {
+		block := [fixedBytes]byte(source)
+		*(*[fixedBytes]byte)(destination) = block
+	} else {
+		copy(destination[:count], source)
+	}
+}
+
 // readNumber returns the varint at position and the position after it, which exceeds len(delta) on failure.
 func readNumber(delta []byte, position int) (number, nextPosition int) {
+	if position+4 <= len(delta) {
+		// Up to 4 bytes are decoded without a branch on their number.
+		word := binary.LittleEndian.Uint32(delta[position:])
+		if lastBytes := ^word & 0x80808080; lastBytes != 0 {
+			word &= lastBytes ^ (lastBytes - 1)
+			word = word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21)
+			return int(word), position + bits.TrailingZeros32(lastBytes)/8 + 1
+		}
+	}
 	if position < len(delta) {
 		if value, size := binary.Uvarint(delta[position:]); size > 0 && value <= math.MaxInt/4 {
 			return int(value), position + size

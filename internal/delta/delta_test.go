@@ -18,11 +18,16 @@ func generateBytes(seed byte, count int) []byte {
 	return data
 }
 
-func encodeAndVerify(t require.TestingT, encoder *delta.Encoder, base, target []byte) []byte {
-	encoded := encoder.Encode(nil, base, target)
-	decoded := make([]byte, len(target))
-	require.NoError(t, delta.Apply(decoded, base, encoded))
-	require.True(t, bytes.Equal(target, decoded), "decoded target differs")
+// encodeAndVerify checks the round trip with both kinds of index, and returns the delta of the sparse one.
+func encodeAndVerify(t require.TestingT, encoder *delta.Encoder, base, target []byte) (encoded []byte) {
+	var indexed delta.Base
+	for _, indexBase := range []func([]byte){indexed.IndexDictionary, indexed.IndexVersion} {
+		indexBase(base)
+		encoded = encoder.Encode(nil, &indexed, target)
+		decoded := make([]byte, len(target))
+		require.NoError(t, delta.Apply(decoded, base, encoded))
+		require.True(t, bytes.Equal(target, decoded), "decoded target differs")
+	}
 	return encoded
 }
 
@@ -53,7 +58,7 @@ func TestEncodingIsIndependentOfEarlierCalls(t *testing.T) {
 		words := rapid.SliceOfN(rapid.SliceOfN(rapid.Byte(), 0, 40), 1, 8).Draw(t, "words")
 		text := rapid.Map(rapid.SliceOf(rapid.SampledFrom(words)), func(parts [][]byte) []byte { return slices.Concat(parts...) })
 		base, target := text.Draw(t, "base"), text.Draw(t, "target")
-		require.Equal(t, encodeAndVerify(t, new(delta.Encoder), base, target), reused.Encode(nil, base, target))
+		require.Equal(t, encodeAndVerify(t, new(delta.Encoder), base, target), encodeAndVerify(t, &reused, base, target))
 	})
 }
 
@@ -67,7 +72,7 @@ func FuzzRoundTrip(f *testing.F) {
 func FuzzApply(f *testing.F) {
 	base := generateBytes(1, 100)
 	target := slices.Concat(base[50:], make([]byte, 30), base[:50])
-	f.Add(base, new(delta.Encoder).Encode(nil, base, target), uint16(len(target)))
+	f.Add(base, encodeAndVerify(f, new(delta.Encoder), base, target), uint16(len(target)))
 	f.Add(base, []byte{0xff, 0x80}, uint16(20))
 	f.Fuzz(func(t *testing.T, base, encoded []byte, targetBytes uint16) {
 		first, second := make([]byte, targetBytes), bytes.Repeat([]byte{0xff}, int(targetBytes))

@@ -7,7 +7,7 @@ package delta
 
 const (
 	// minCopyBytes is the length of the shortest copy.
-	minCopyBytes = 4
+	minCopyBytes = 8
 	// maxInlineLength is the largest value of a token's 4-bit field. It announces a varint with the remainder.
 	maxInlineLength = 15
 )

@@ -69,7 +69,7 @@ var valueDecoders = sync.Pool{New: func() any { return new(valueDecoder) }}
 
 // decodeValue writes the value of put to output, whose length is put.ValueBytes.
 func (s *fileSet) decodeValue(put *record.Record, output []byte) error {
-	if put.Encoding <= record.Template {
+	if put.Encoding == record.Raw {
 		copy(output, put.Payload)
 		return nil
 	}
@@ -100,16 +100,12 @@ func (s *fileSet) decodeValue(put *record.Record, output []byte) error {
 
 // collectDeltas appends to decoder.deltas those that lead to current, newest first, and returns the oldest one's base.
 func (s *fileSet) collectDeltas(current record.Record, decoder *valueDecoder) (base []byte, err error) {
-	for current.Encoding > record.Template {
+	for current.Encoding != record.Raw {
 		decoder.deltas = append(decoder.deltas, pendingDelta{payload: current.Payload, valueBytes: current.ValueBytes})
-		if current.Encoding == record.Compressed {
-			return nil, nil
+		if current.Encoding == record.FromDictionary {
+			return current.Dictionary.Values, nil
 		}
-		baseAddress := current.PreviousAddress
-		if current.Encoding == record.FromTemplate {
-			baseAddress = current.TemplateAddress
-		}
-		if err := s.readRecord(baseAddress, &current); err != nil {
+		if err := s.readRecord(current.PreviousAddress, &current); err != nil {
 			return nil, err
 		}
 	}
@@ -123,10 +119,32 @@ func applyDelta(target, base, payload []byte, address record.Address) error {
 	return nil
 }
 
-// newKeyValue returns the version that stored describes, without its value. Its key aliases that of stored.
-func newKeyValue(stored *record.Record) kv.KeyValue {
-	return kv.KeyValue{
-		Key: stored.Key, CreateRevision: stored.CreateRevision, ModRevision: stored.Revision,
-		Version: stored.Version, Lease: stored.Lease,
+// newKeyValue returns the version that stored describes, with the key and, if withValue, room for the value in one
+// allocation.
+func newKeyValue(stored *record.Record, withValue bool, allocate func(sizeBytes int) []byte) kv.KeyValue {
+	version := kv.KeyValue{
+		CreateRevision: stored.CreateRevision, ModRevision: stored.Revision, Version: stored.Version, Lease: stored.Lease,
 	}
+	keyBytes := stored.GetKeyBytes()
+	if !withValue || !stored.IsPut() {
+		version.Key = stored.AppendKey(allocate(keyBytes)[:0])
+		return version
+	}
+	buffer := allocate(keyBytes + stored.ValueBytes)
+	version.Key, version.Value = stored.AppendKey(buffer[:0:keyBytes]), buffer[keyBytes:]
+	return version
+}
+
+// loadVersion returns the newest version at or below revision of the chain that ends at address, or the zero value
+// if the key was not live.
+func (s *fileSet) loadVersion(address record.Address, revision kv.Revision, withValue bool, allocate func(int) []byte) (kv.KeyValue, error) {
+	var put record.Record
+	if isFound, err := s.findVersion(address, revision, &put); !isFound || !put.IsPut() {
+		return kv.KeyValue{}, err
+	}
+	version := newKeyValue(&put, withValue, allocate)
+	if !withValue {
+		return version, nil
+	}
+	return version, s.decodeValue(&put, version.Value)
 }

@@ -18,7 +18,7 @@
 //
 // The writer appends to a memory buffer, and touches the disk only if Maintain falls far behind. Views read
 // without locks. Engine.mutex is held only to exchange pointers, never during I/O. Reads of many records use several
-// goroutines, but only on a file system with memory mapping, so that a simulated one sees a fixed order of calls.
+// goroutines, but only on the real file system, so that a simulated one sees a fixed order of calls.
 //
 // # Durability
 //

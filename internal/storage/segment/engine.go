@@ -78,13 +78,14 @@ func (e *Engine) GetStats() storage.Stats {
 	files, keys, persisted := e.files, e.publishedKeys, e.persisted
 	e.mutex.Unlock()
 	stats := storage.Stats{
-		DiskBytes: int64(len(persisted.encoded)), LiveKeyCount: keys.GetLiveCount(), ErasedRevision: persisted.ErasedRevision,
+		DiskBytes:    int64(len(persisted.encoded)) + persisted.Index.SizeBytes,
+		LiveKeyCount: keys.GetLiveCount(), ErasedRevision: persisted.ErasedRevision,
 	}
 	for _, file := range files.files {
 		stats.DiskBytes += max(file.sizeBytes.Load(), file.getRecordBytes())
 	}
-	if files.indexFile != nil {
-		stats.DiskBytes += files.indexFile.sizeBytes.Load()
+	for _, dictionary := range persisted.listDictionaries() {
+		stats.DiskBytes += int64(len(dictionary.encoded))
 	}
 	return stats
 }
@@ -111,10 +112,10 @@ func (e *Engine) Close() error {
 // detachCheckpointFile loads the log file in which the checkpoint ends into memory, if it was completed since. The
 // next Open truncates that file, and views may still read it.
 func (e *Engine) detachCheckpointFile() error {
-	if len(e.unwrittenFiles) == 0 || e.unwrittenFiles[0].start == e.persisted.ActiveStart {
+	if len(e.unwrittenFiles) == 0 || e.unwrittenFiles[0].start == e.persisted.Active.Start {
 		return nil
 	}
-	file := e.files.files[e.files.findFile(e.persisted.ActiveStart)]
+	file := e.files.files[e.files.findFile(e.persisted.Active.Start)]
 	content := make([]byte, file.getRecordBytes())
 	if err := readExactly(file.handle, content, 0); err != nil {
 		return err

@@ -40,8 +40,10 @@ func (r *reader) scanLog(query storage.EventQuery, output *loader) error {
 	if err != nil {
 		return err
 	}
+	var key []byte
 	isMatch := func(current *record.Record) bool {
-		return current.Kind != record.EmptyRevision && query.Keys.Contains(current.Key)
+		key = current.AppendKey(key[:0])
+		return current.Kind != record.EmptyRevision && query.Keys.Contains(key)
 	}
 	if !query.Descending {
 		return r.files.scanRecords(start, end, func(current *record.Record) bool {
@@ -134,13 +136,12 @@ func (s *fileSet) loadEvent(task *loadTask, withPrevious bool, memory *arena) er
 		return err
 	}
 	event := &task.event
-	task.header, event.Current = current.RevisionHeader, newKeyValue(&current)
+	task.header, event.Current = current.RevisionHeader, newKeyValue(&current, true, memory.allocateBytes)
 	if withPrevious && current.Kind != record.Create && s.hasPrevious(&current) {
 		if err := s.readRecord(current.PreviousAddress, &previous); err != nil {
 			return err
 		}
-		event.Previous = newKeyValue(&previous)
-		event.Previous.Value = memory.allocateBytes(previous.ValueBytes)
+		event.Previous = newKeyValue(&previous, true, memory.allocateBytes)
 		if err := s.decodeValue(&previous, event.Previous.Value); err != nil {
 			return err
 		}
@@ -148,7 +149,6 @@ func (s *fileSet) loadEvent(task *loadTask, withPrevious bool, memory *arena) er
 	if !current.IsPut() {
 		return nil
 	}
-	event.Current.Value = memory.allocateBytes(current.ValueBytes)
 	if withPrevious && current.Encoding == record.FromPrevious {
 		return applyDelta(event.Current.Value, event.Previous.Value, current.Payload, current.Address)
 	}

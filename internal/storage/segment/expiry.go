@@ -45,14 +45,14 @@ func (j *job) expireFile(position int, revision kv.Revision) error {
 	slices.Sort(supersededAddresses)
 	earlierCount, _ := slices.BinarySearch(supersededAddresses, file.start)
 	expired := expiredPrefix{End: end, LastHeader: lastHeader}
-	packed, err := j.packRecords(nil, file.start, end, expired.End, func(current *record.Record) bool {
+	packed, err := j.packRecords(nil, newDataFile(file.start, file.dictionary), end, expired.End, func(current *record.Record) bool {
 		_, isSuperseded := slices.BinarySearch(supersededAddresses[earlierCount:], current.Address)
 		return current.IsPut() && !isSuperseded
 	})
 	if err != nil {
 		return err
 	}
-	packed, err = j.packRecords(packed, end, file.getEnd(), expired.End, func(*record.Record) bool { return true })
+	packed, err = j.packRecords(packed, newDataFile(end, file.dictionary), file.getEnd(), expired.End, func(*record.Record) bool { return true })
 	if err != nil {
 		return err
 	}
@@ -85,47 +85,63 @@ func (j *job) markDead(updated *manifest, addresses []record.Address) error {
 	return nil
 }
 
-// rewriteFiles replaces the files in [start, end), which belong to the expired prefix, by one without dead records.
+// rewriteFiles replaces the files in [start, end) by one without dead records.
 func (j *job) rewriteFiles(start, end int) error {
 	files, infos := j.files.files[start:end], j.engine.persisted.Files[start:end]
 	filePosition, position := 0, -1
-	isLive := func(*record.Record) bool {
-		if position++; position == len(files[filePosition].addresses) {
+	isLive := func(current *record.Record) bool {
+		if position++; current.Address >= files[filePosition].getEnd() {
 			filePosition, position = filePosition+1, 0
 		}
 		bitmap := infos[filePosition].DeadRecords
 		return len(bitmap) == 0 || bitmap[position/8]&(1<<(position%8)) == 0
 	}
-	packed, err := j.packRecords(nil, files[0].start, files[len(files)-1].getEnd(), j.files.expired.End, isLive)
+	dictionary, err := j.chooseDictionary(end - 1)
+	if err != nil {
+		return err
+	}
+	packed, err := j.packRecords(nil, newDataFile(files[0].start, dictionary), files[len(files)-1].getEnd(), j.files.expired.End, isLive)
 	if err != nil {
 		return err
 	}
 	return j.commitDataFiles(j.replaceFileInfos(start, end, packed), start, end, packed)
 }
 
-// packRecords writes the records in [start, end) that satisfy isKept to a packed file, and appends it to files unless
-// it is empty. No record of the result depends on a template in another file, or lies below expiredEnd and depends on
-// its predecessor.
-func (j *job) packRecords(files []*dataFile, start, end, expiredEnd record.Address, isKept func(*record.Record) bool) ([]*dataFile, error) {
-	file := newDataFile(start)
-	file.name = fmt.Sprintf("%016x-%08x%s", start, j.engine.persisted.PackedFileCount+uint64(len(files)), packedSuffix)
+// chooseDictionary returns the dictionary for a rewrite of the file at position. That is its own, which lets records
+// be copied as they are, unless an erasure affects it.
+func (j *job) chooseDictionary(position int) (*dictionary, error) {
+	m, file := j.engine.persisted, j.files.files[position]
+	eraseRevision := m.Retention.EraseRevision
+	if !file.dictionary.isErasedBy(eraseRevision) {
+		return file.dictionary, nil
+	}
+	for _, candidate := range m.listDictionaries() {
+		if !candidate.isErasedBy(eraseRevision) {
+			return candidate, nil
+		}
+	}
+	// Samples can be taken only once everything that the erasure discards is known to be dead, and removed.
+	if m.Files[position].DeadBytes > 0 || m.canExpire(j.files, j.files.getFirstUnexpiredPosition()) {
+		return file.dictionary, nil
+	}
+	return j.files.trainDictionary(file, eraseRevision+1, j.engine.options)
+}
+
+// packRecords fills file with the records from its start to end that satisfy isKept, and appends it to files unless
+// it is empty.
+func (j *job) packRecords(files []*dataFile, file *dataFile, end, expiredEnd record.Address, isKept func(*record.Record) bool) ([]*dataFile, error) {
+	file.name = fmt.Sprintf("%016x-%08x%s", file.start, j.engine.persisted.PackedFileCount+uint64(len(files)), packedSuffix)
 	file.offsets = []int64{0}
 	file.end.Store(uint64(end))
-	var encoder valueEncoder
-	var value []byte
-	err := j.scanRecords(start, end, func(current *record.Record) error {
+	err := j.scanRecords(file.start, end, func(current *record.Record) error {
 		if !isKept(current) {
 			return nil
 		}
 		if len(file.addresses) == 0 {
 			j.outputs = append(j.outputs, &file.storedFile)
 		}
-		if current.IsPut() && (current.Encoding != record.FromPrevious || current.Address < expiredEnd) {
-			value = slices.Grow(value[:0], current.ValueBytes)[:current.ValueBytes]
-			if err := j.files.decodeValue(current, value); err != nil {
-				return err
-			}
-			encoder.encodeValue(current, value)
+		if err := j.reencodeRecord(current, &file.dictionary.Dictionary, expiredEnd); err != nil {
+			return err
 		}
 		pendingBytes := len(j.pending)
 		j.pending = current.AppendTo(j.pending)
@@ -139,6 +155,27 @@ func (j *job) packRecords(files []*dataFile, start, end, expiredEnd record.Addre
 	file.trimTable()
 	j.pending = append(j.pending, file.encodeFooter()...)
 	return append(files, file), j.completeOutput()
+}
+
+// reencodeRecord removes the dependencies of current on another dictionary, and on its predecessor if that expires.
+func (j *job) reencodeRecord(current *record.Record, dictionary *record.Dictionary, expiredEnd record.Address) error {
+	isOtherDictionary := current.Dictionary != dictionary
+	needsNewValue := (current.Encoding == record.FromPrevious && current.Address < expiredEnd) ||
+		(current.Encoding == record.FromDictionary && isOtherDictionary)
+	if needsNewValue {
+		j.value = slices.Grow(j.value[:0], current.ValueBytes)[:current.ValueBytes]
+		if err := j.files.decodeValue(current, j.value); err != nil {
+			return err
+		}
+	}
+	if isOtherDictionary {
+		j.key = current.AppendKey(j.key[:0])
+		current.SetKey(j.key, dictionary)
+	}
+	if needsNewValue {
+		j.encoder.encodeValue(current, j.value)
+	}
+	return nil
 }
 
 // replaceFileInfos returns a copy of the persisted manifest with packed instead of the files in [start, end).

@@ -26,7 +26,8 @@ type mark struct {
 // dataFile holds the records, or some of the records, of the address range [start, end).
 type dataFile struct {
 	storedFile
-	start record.Address
+	start      record.Address
+	dictionary *dictionary
 	// end and marks grow while the file is the active log file. The first record always has a mark.
 	end   atomic.Uint64
 	marks atomic.Pointer[[]mark]
@@ -39,8 +40,8 @@ type dataFile struct {
 	offsets   []int64
 }
 
-func newDataFile(start record.Address) *dataFile {
-	file := &dataFile{start: start}
+func newDataFile(start record.Address, dictionary *dictionary) *dataFile {
+	file := &dataFile{start: start, dictionary: dictionary}
 	file.end.Store(uint64(start))
 	file.marks.Store(new([]mark))
 	return file
@@ -95,7 +96,7 @@ func (f *dataFile) readRecord(address record.Address, output *record.Record) err
 func (f *dataFile) decodeRecord(offset int64, address record.Address, output *record.Record) (frameBytes int, err error) {
 	frame, err := f.readFrame(offset)
 	if err == nil {
-		frameBytes, err = output.Decode(frame, address)
+		frameBytes, err = output.Decode(frame, address, &f.dictionary.Dictionary)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("read record at offset %d of %s: %w", offset, f.name, err)

@@ -8,13 +8,17 @@ import (
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
 
-// maxUnwrittenFileCount bounds the log files that are held in memory. Beyond it, the writer waits for the disk.
-const maxUnwrittenFileCount = 6
+const (
+	// maxUnwrittenFileCount bounds the log files that are held in memory. Beyond it, the writer waits for the disk.
+	maxUnwrittenFileCount = 6
+	// A backlog is written this many times Options.StepBytes per sync, so that slow syncs do not cap the throughput.
+	maxFlushStepCount = 4
+)
 
 func getLogFileName(start record.Address) string { return fmt.Sprintf("%016x%s", start, logSuffix) }
 
-func newLogFile(start record.Address) *dataFile {
-	file := newDataFile(start)
+func newLogFile(start record.Address, dictionary *dictionary) *dataFile {
+	file := newDataFile(start, dictionary)
 	file.name = getLogFileName(start)
 	file.content.Store(new([]byte))
 	return file
@@ -44,7 +48,7 @@ func (e *Engine) flushStep(limit record.Address, minBytes int64) (hasWritten boo
 		return false, nil
 	}
 	buffer := *file.content.Load()
-	return true, file.appendDurably(&e.directory, buffer[writtenBytes:min(recordBytes, writtenBytes+int64(e.options.StepBytes))])
+	return true, file.appendDurably(&e.directory, buffer[writtenBytes:min(recordBytes, writtenBytes+maxFlushStepCount*int64(e.options.StepBytes))])
 }
 
 // flushLog makes the log durable up to limit, and completes the sealed files that end at or below it.
@@ -91,34 +95,13 @@ func (e *Engine) persistCheckpoint(captured checkpoint, keys index.Snapshot) err
 		return fmt.Errorf("persist checkpoint at revision %d: %w", captured.Log.Header.Revision, err)
 	}
 	updated := *e.persisted
-	activePosition := set.findFile(captured.Log.End)
-	updated.checkpoint, updated.ActiveStart = captured, set.files[activePosition].start
-	updated.Files = slices.Clip(updated.Files)
-	for _, file := range set.files[len(updated.Files):activePosition] {
+	updated.checkpoint, updated.Files = captured, slices.Clip(updated.Files)
+	for _, file := range set.files[len(updated.Files):set.findFile(captured.Active.Start)] {
 		updated.Files = append(updated.Files, file.describeDataFile())
 	}
 	if err := e.commitManifest(&updated, nil); err != nil {
 		return fmt.Errorf("persist checkpoint at revision %d: %w", captured.Log.Header.Revision, err)
 	}
 	e.maintenance.checkpointKeys = &keys
-	return nil
-}
-
-// commitManifest persists updated, applies edit, which may be nil, to the file set, and removes the files that edit
-// returns.
-func (e *Engine) commitManifest(updated *manifest, edit func(*fileSet) (obsoleteFiles []*storedFile)) error {
-	if err := e.directory.writeManifest(updated); err != nil {
-		return err
-	}
-	e.replaceFiles(func(set *fileSet) (obsoleteFiles []*storedFile) {
-		e.persisted, set.expired = updated, updated.Expired
-		if edit != nil {
-			obsoleteFiles = edit(set)
-		}
-		for _, file := range obsoleteFiles {
-			e.maintenance.garbageNames = append(e.maintenance.garbageNames, file.name)
-		}
-		return obsoleteFiles
-	})
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -25,6 +26,24 @@ type checkpoint struct {
 	Metadata  []byte `json:"-"`
 	Log       logState
 	Retention retention
+	Active    activeFileInfo
+}
+
+// activeFileInfo describes the log file that holds the addresses from Start to the end of the checkpoint. The file
+// does not exist if there are none.
+type activeFileInfo struct {
+	Start      record.Address
+	Dictionary dictionaryReference
+}
+
+// dictionaryReference is stored as the dictionary's name. After decoding, only that is set.
+type dictionaryReference struct{ *dictionary }
+
+func (r dictionaryReference) MarshalText() ([]byte, error) { return []byte(r.name), nil }
+
+func (r *dictionaryReference) UnmarshalText(name []byte) error {
+	r.dictionary = &dictionary{name: string(name)}
+	return nil
 }
 
 // manifest is the root of the state on disk. It is immutable once it is written.
@@ -33,11 +52,9 @@ type manifest struct {
 	HasMetadata    bool
 	ErasedRevision kv.Revision
 	Expired        expiredPrefix
-	// Files are the sealed data files, in address order. The active log file holds the addresses from ActiveStart to
-	// Log.End, and does not exist if there are none.
-	Files       []dataFileInfo
-	ActiveStart record.Address
-	Index       indexFileInfo
+	// Files are the sealed data files, in address order.
+	Files []dataFileInfo
+	Index indexFileInfo
 	// PackedFileCount is the number of packed files ever written, and names the next one.
 	PackedFileCount uint64
 
@@ -48,6 +65,7 @@ type dataFileInfo struct {
 	storage.SnapshotFile
 	Start, End  record.Address
 	RecordBytes int64
+	Dictionary  dictionaryReference
 	// In a file of the expired prefix, bit i of DeadRecords is set if a later expired record superseded record i.
 	DeadRecords []byte `json:",omitempty"`
 	DeadBytes   int64  `json:",omitempty"`
@@ -64,8 +82,8 @@ type indexFileInfo struct {
 func newManifest() *manifest {
 	log := logState{Header: kv.RevisionHeader{Revision: kv.InitialRevision}, End: record.FirstAddress}
 	return &manifest{
-		checkpoint: checkpoint{Log: log}, Index: indexFileInfo{Log: log},
-		Expired: expiredPrefix{End: log.End, LastHeader: log.Header}, ActiveStart: log.End,
+		checkpoint: checkpoint{Log: log, Active: activeFileInfo{Start: log.End, Dictionary: dictionaryReference{emptyDictionary}}},
+		Index:      indexFileInfo{Log: log}, Expired: expiredPrefix{End: log.End, LastHeader: log.Header},
 	}
 }
 
@@ -74,7 +92,39 @@ func (f *storedFile) describeFile() storage.SnapshotFile {
 }
 
 func (f *dataFile) describeDataFile() dataFileInfo {
-	return dataFileInfo{SnapshotFile: f.describeFile(), Start: f.start, End: f.getEnd(), RecordBytes: f.getRecordBytes()}
+	return dataFileInfo{
+		SnapshotFile: f.describeFile(), Start: f.start, End: f.getEnd(), RecordBytes: f.getRecordBytes(),
+		Dictionary: dictionaryReference{f.dictionary},
+	}
+}
+
+// listDictionaryReferences returns the references of the data files, in address order.
+func (m *manifest) listDictionaryReferences() []*dictionaryReference {
+	var references []*dictionaryReference
+	for position := range m.Files {
+		references = append(references, &m.Files[position].Dictionary)
+	}
+	return append(references, &m.Active.Dictionary)
+}
+
+// listDictionaries returns each dictionary that has a file, once.
+func (m *manifest) listDictionaries() []*dictionary {
+	var dictionaries []*dictionary
+	isListed := map[string]bool{emptyDictionary.name: true}
+	for _, reference := range m.listDictionaryReferences() {
+		if !isListed[reference.name] {
+			dictionaries, isListed[reference.name] = append(dictionaries, reference.dictionary), true
+		}
+	}
+	return dictionaries
+}
+
+func (m *manifest) getFileNames() map[string]bool {
+	names := make(map[string]bool)
+	for _, file := range m.listFiles() {
+		names[file.Name] = true
+	}
+	return names
 }
 
 // listFiles returns the files that the manifest names, and the manifest itself.
@@ -83,11 +133,14 @@ func (m *manifest) listFiles() []storage.SnapshotFile {
 	for _, file := range m.Files {
 		files = append(files, file.SnapshotFile)
 	}
-	if m.Log.End > m.ActiveStart {
-		files = append(files, storage.SnapshotFile{Name: getLogFileName(m.ActiveStart), SizeBytes: int64(m.Log.End - m.ActiveStart)})
+	if m.Log.End > m.Active.Start {
+		files = append(files, storage.SnapshotFile{Name: getLogFileName(m.Active.Start), SizeBytes: int64(m.Log.End - m.Active.Start)})
 	}
 	if m.Index.Name != "" {
 		files = append(files, m.Index.SnapshotFile)
+	}
+	for _, dictionary := range m.listDictionaries() {
+		files = append(files, dictionary.describeFile())
 	}
 	return files
 }
@@ -101,9 +154,7 @@ func (d *directory) writeManifest(m *manifest) error {
 	}
 	m.encoded = record.AppendFrame(nil, 0, []byte(manifestMagic), binary.AppendUvarint(nil, formatVersion),
 		binary.AppendUvarint(nil, uint64(len(document))), document, m.Metadata)
-	temporary := storedFile{name: temporaryManifestName}
-	defer temporary.closeFile()
-	if err := temporary.appendDurably(d, m.encoded); err != nil {
+	if err := d.writeWholeFile(temporaryManifestName, m.encoded); err != nil {
 		return err
 	}
 	if err := d.syncNames(); err != nil {
@@ -113,6 +164,38 @@ func (d *directory) writeManifest(m *manifest) error {
 		return err
 	}
 	return d.syncNames()
+}
+
+// commitManifest persists updated with its new dictionaries, applies edit, which may be nil, to the file set, and
+// schedules the removal of the files that only the previous manifest names.
+func (e *Engine) commitManifest(updated *manifest, edit func(*fileSet) (obsoleteFiles []*storedFile)) error {
+	previous := e.persisted
+	previousNames := previous.getFileNames()
+	for _, dictionary := range updated.listDictionaries() {
+		if !previousNames[dictionary.name] {
+			// Listed as garbage first, so that the file is removed if the commit fails.
+			e.maintenance.garbageNames = append(e.maintenance.garbageNames, dictionary.name)
+			if err := e.directory.writeWholeFile(dictionary.name, dictionary.encoded); err != nil {
+				return err
+			}
+		}
+	}
+	if err := e.directory.writeManifest(updated); err != nil {
+		return err
+	}
+	e.replaceFiles(func(set *fileSet) []*storedFile {
+		e.persisted, set.expired = updated, updated.Expired
+		if edit == nil {
+			return nil
+		}
+		return edit(set)
+	})
+	for _, file := range previous.listFiles() {
+		e.maintenance.garbageNames = append(e.maintenance.garbageNames, file.Name)
+	}
+	names := updated.getFileNames()
+	e.maintenance.garbageNames = slices.DeleteFunc(e.maintenance.garbageNames, func(name string) bool { return names[name] })
+	return nil
 }
 
 func decodeManifest(encoded []byte) (*manifest, error) {

@@ -13,13 +13,14 @@ import (
 )
 
 const (
-	logSuffix    = ".segment"
-	packedSuffix = ".packed"
-	indexSuffix  = ".index"
+	logSuffix        = ".segment"
+	packedSuffix     = ".packed"
+	indexSuffix      = ".index"
+	dictionarySuffix = ".dictionary"
 )
 
 func isEngineFile(name string) bool {
-	return name == temporaryManifestName || slices.Contains([]string{logSuffix, packedSuffix, indexSuffix}, filepath.Ext(name))
+	return name == temporaryManifestName || slices.Contains([]string{logSuffix, packedSuffix, indexSuffix, dictionarySuffix}, filepath.Ext(name))
 }
 
 // Open is a storage.OpenFunc. A directory can be opened with other options than it was written with.
@@ -27,6 +28,7 @@ func (o Options) Open(fileSystem vfs.FS, path string) (storage.Engine, error) {
 	// The engine and the writer each hold a reference to the first set.
 	e := &Engine{options: o, directory: directory{fileSystem: fileSystem, path: path}, files: &fileSet{referenceCount: 2}}
 	e.writer.engine, e.writer.files = e, e.files
+	_, e.canReadInParallel = fileSystem.(vfs.OS)
 	if err := catchFault(e.recoverState); err != nil {
 		_ = e.Close()
 		return nil, fmt.Errorf("open storage in %s: %w", path, err)
@@ -83,23 +85,19 @@ func (d *directory) initializeManifest(names []string) error {
 }
 
 func (e *Engine) loadManifest() error {
-	file := storedFile{name: manifestName}
-	defer file.closeFile()
-	if err := file.openFile(&e.directory, 0); err != nil {
-		return err
-	}
-	sizeBytes, err := file.handle.GetSize()
+	encoded, err := e.directory.readWholeFile(manifestName)
 	if err != nil {
-		return err
-	}
-	encoded := make([]byte, sizeBytes)
-	if err := readExactly(file.handle, encoded, 0); err != nil {
 		return err
 	}
 	if e.persisted, err = decodeManifest(encoded); err != nil {
 		return err
 	}
-	_, e.canReadInParallel = file.handle.(vfs.Mapper)
+	dictionaries := make(map[string]*dictionary)
+	for _, reference := range e.persisted.listDictionaryReferences() {
+		if reference.dictionary, err = e.directory.loadDictionary(reference.name, dictionaries); err != nil {
+			return err
+		}
+	}
 	e.openedMetadata, e.files.expired = e.persisted.Metadata, e.persisted.Expired
 	e.log, e.retention = e.persisted.Log, e.persisted.Retention
 	return nil
@@ -115,7 +113,7 @@ func (e *Engine) openSealedFiles() error {
 		return nil
 	}
 	for _, info := range e.persisted.Files {
-		file := newDataFile(info.Start)
+		file := newDataFile(info.Start, info.Dictionary.dictionary)
 		file.end.Store(uint64(info.End))
 		e.files.files = append(e.files.files, file)
 		if err := openSealedFile(&file.storedFile, info.SnapshotFile); err != nil {
@@ -132,9 +130,9 @@ func (e *Engine) openSealedFiles() error {
 	return openSealedFile(e.files.indexFile, e.persisted.Index.SnapshotFile)
 }
 
-// openActiveFile restores the buffer, the marks and the templates of the active log file.
+// openActiveFile restores the buffer and the marks of the active log file.
 func (e *Engine) openActiveFile() error {
-	active := newLogFile(e.persisted.ActiveStart)
+	active := newLogFile(e.persisted.Active.Start, e.persisted.Active.Dictionary.dictionary)
 	e.files.files, e.unwrittenFiles = append(e.files.files, active), []*dataFile{active}
 	sizeBytes := int(e.log.End - active.start)
 	if sizeBytes == 0 {
@@ -153,7 +151,6 @@ func (e *Engine) openActiveFile() error {
 	active.hasher.Write(buffer[:sizeBytes])
 	return e.files.scanRecords(active.start, e.log.End, func(current *record.Record) bool {
 		active.trackRecord(current)
-		e.encoder.trackTemplate(current)
 		return true
 	})
 }
@@ -163,9 +160,11 @@ func (e *Engine) rebuildIndex() (err error) {
 	if e.tree, err = e.loadIndex(); err != nil {
 		return err
 	}
+	var key []byte
 	err = e.files.scanRecords(e.persisted.Index.Log.End, e.log.End, func(current *record.Record) bool {
 		if current.Kind != record.EmptyRevision {
-			e.tree.SetHead(current.Key, index.NewHead(current))
+			key = current.AppendKey(key[:0])
+			e.tree.SetHead(key, index.NewHead(current))
 		}
 		return true
 	})
@@ -181,10 +180,7 @@ func (e *Engine) discardUnpersistedData(names []string) error {
 			return err
 		}
 	}
-	isPersisted := make(map[string]bool)
-	for _, file := range e.persisted.listFiles() {
-		isPersisted[file.Name] = true
-	}
+	isPersisted := e.persisted.getFileNames()
 	for _, name := range names {
 		if isEngineFile(name) && !isPersisted[name] {
 			if err := e.directory.fileSystem.Remove(e.directory.getPath(name)); err != nil {

@@ -19,7 +19,7 @@ func (e *Engine) planJob(set *fileSet) func(*job) error {
 		return (*job).writeIndexFile
 	}
 	expiredCount := set.getFirstUnexpiredPosition()
-	if start, end := planRewrite(m.Files[:expiredCount], false, int64(e.options.FileBytes)); start < end {
+	if start, end := planRewrite(m.Files[:expiredCount], int64(e.options.FileBytes)); start < end {
 		return func(j *job) error { return j.rewriteFiles(start, end) }
 	}
 	isErasing := m.isErasing()
@@ -29,8 +29,10 @@ func (e *Engine) planJob(set *fileSet) func(*job) error {
 	if !isErasing || m.Index.BaseRevision < m.Retention.EraseRevision || m.canExpire(set, expiredCount) {
 		return nil
 	}
-	if start, end := planRewrite(m.Files[:expiredCount], true, 0); start < end {
-		return func(j *job) error { return j.rewriteFiles(start, end) }
+	for position, file := range m.Files {
+		if file.DeadBytes > 0 || file.Dictionary.isErasedBy(m.Retention.EraseRevision) {
+			return func(j *job) error { return j.rewriteFiles(position, position+1) }
+		}
 	}
 	return func(j *job) error { return j.confirmErasure(m.Retention.EraseRevision) }
 }
@@ -74,7 +76,7 @@ func (e *Engine) isIndexFileDue(set *fileSet) bool {
 
 // planRewrite returns the interval of files, which belong to the expired prefix, to rewrite as one. It is empty if
 // no rewrite is due.
-func planRewrite(files []dataFileInfo, removesAllDead bool, maxMergedBytes int64) (start, end int) {
+func planRewrite(files []dataFileInfo, maxMergedBytes int64) (start, end int) {
 	var totalBytes, deadBytes int64
 	worst := 0
 	for position := range files {
@@ -84,7 +86,7 @@ func planRewrite(files []dataFileInfo, removesAllDead bool, maxMergedBytes int64
 			worst = position
 		}
 	}
-	if deadBytes*100 > totalBytes*maxDeadPercent || (removesAllDead && deadBytes > 0) {
+	if deadBytes*100 > totalBytes*maxDeadPercent {
 		return worst, worst + 1
 	}
 	// Merging only files of similar size, or a small one into its successor, keeps the number of times that a

@@ -77,19 +77,9 @@ func (r *reader) Get(key []byte, revision kv.Revision, withValue bool) (version 
 	if !head.IsLive && head.Revision <= revision {
 		return version, nil
 	}
-	err = catchFault(func() error {
-		var put record.Record
-		if isFound, err := r.files.findVersion(head.Address, revision, &put); !isFound || !put.IsPut() {
-			return err
-		}
-		version = newKeyValue(&put)
-		if !withValue {
-			version.Key = append([]byte{}, key...)
-			return nil
-		}
-		buffer := make([]byte, len(key)+put.ValueBytes)
-		version.Key, version.Value = buffer[:copy(buffer, key):len(key)], buffer[len(key):]
-		return r.files.decodeValue(&put, version.Value)
+	err = catchFault(func() (err error) {
+		version, err = r.files.loadVersion(head.Address, revision, withValue, func(sizeBytes int) []byte { return make([]byte, sizeBytes) })
+		return err
 	})
 	return version, err
 }
@@ -125,17 +115,9 @@ func (r *reader) ScanKeys(query storage.KeyQuery, visit func(*kv.KeyValue) bool)
 		})
 		return nil
 	}
-	load := func(task *loadTask, memory *arena) error {
-		var put record.Record
-		if isFound, err := r.files.findVersion(task.address, query.Revision, &put); !isFound || !put.IsPut() {
-			return err
-		}
-		task.event.Current = newKeyValue(&put)
-		if !query.WithValues {
-			return nil
-		}
-		task.event.Current.Value = memory.allocateBytes(put.ValueBytes)
-		return r.files.decodeValue(&put, task.event.Current.Value)
+	load := func(task *loadTask, memory *arena) (err error) {
+		task.event.Current, err = r.files.loadVersion(task.address, query.Revision, query.WithValues, memory.allocateBytes)
+		return err
 	}
 	return r.loadInOrder(produce, load, func(task *loadTask) bool {
 		if !task.event.Current.Exists() {
@@ -154,10 +136,8 @@ func (r *reader) ScanLeasedKeys(visit func(key []byte, lease kv.LeaseID)) error 
 		})
 		return nil
 	}
-	load := func(task *loadTask, _ *arena) error {
-		var put record.Record
-		err := r.files.readRecord(task.address, &put)
-		task.event.Current = newKeyValue(&put)
+	load := func(task *loadTask, memory *arena) (err error) {
+		task.event.Current, err = r.files.loadVersion(task.address, r.GetRevision(), false, memory.allocateBytes)
 		return err
 	}
 	return r.loadInOrder(produce, load, func(task *loadTask) bool {

@@ -36,6 +36,11 @@ func (s *snapshot) GetReader(name string) (io.ReaderAt, error) {
 	if name == manifestName {
 		return bytes.NewReader(s.manifest.encoded), nil
 	}
+	for _, dictionary := range s.manifest.listDictionaries() {
+		if name == dictionary.name {
+			return bytes.NewReader(dictionary.encoded), nil
+		}
+	}
 	listed := s.ListFiles()
 	if position := slices.IndexFunc(listed, func(file storage.SnapshotFile) bool { return file.Name == name }); position >= 0 {
 		for _, file := range s.files.listStoredFiles() {

@@ -47,6 +47,26 @@ func (d *directory) syncNames() error {
 	return d.runSync(func() error { return d.fileSystem.SyncDirectory(d.path) })
 }
 
+func (d *directory) writeWholeFile(name string, content []byte) error {
+	file := storedFile{name: name}
+	defer file.closeFile()
+	return file.appendDurably(d, content)
+}
+
+func (d *directory) readWholeFile(name string) ([]byte, error) {
+	file := storedFile{name: name}
+	defer file.closeFile()
+	if err := file.openFile(d, 0); err != nil {
+		return nil, err
+	}
+	sizeBytes, err := file.handle.GetSize()
+	if err != nil {
+		return nil, err
+	}
+	content := make([]byte, sizeBytes)
+	return content, readExactly(file.handle, content, 0)
+}
+
 // storedFile is an append-only file of frames. One goroutine at a time appends to it, and any may read it.
 type storedFile struct {
 	name      string

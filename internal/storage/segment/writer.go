@@ -101,9 +101,10 @@ func (w *writer) finishRevision() error {
 func (w *writer) Append(event *kv.Event) error {
 	current := &event.Current
 	added := record.Record{
-		RevisionHeader: w.log.Header, Address: w.log.End, Kind: record.Create, Key: current.Key,
+		RevisionHeader: w.log.Header, Address: w.log.End, Kind: record.Create,
 		CreateRevision: current.CreateRevision, Version: current.Version, Lease: current.Lease,
 	}
+	added.SetKey(current.Key, &w.files.getActiveFile().dictionary.Dictionary)
 	var previous record.Record
 	head := w.tree.GetHead(current.Key)
 	if event.IsDelete() && !head.IsLive {
@@ -157,23 +158,43 @@ func (w *writer) appendRecord(added *record.Record) error {
 	if usedBytes+len(w.frame) < w.engine.options.FileBytes {
 		return nil
 	}
-	w.startLogFile()
+	if err := catchFault(w.replaceFullLogFile); err != nil {
+		return err
+	}
 	return w.engine.limitUnwrittenFiles()
 }
 
-// startLogFile seals the active log file and starts the next.
-func (w *writer) startLogFile() {
-	active := newLogFile(w.log.End)
+// replaceFullLogFile starts the next log file, with a new dictionary if the current one is missing or old.
+func (w *writer) replaceFullLogFile() (err error) {
+	full, options := w.files.getActiveFile(), w.engine.options
+	next := full.dictionary
+	period := record.Address(dictionaryFileCount * options.FileBytes)
+	if next == emptyDictionary || full.start/period != full.getEnd()/period {
+		if next, err = w.files.trainDictionary(full, full.getMarks()[0].revision, options); err != nil {
+			return err
+		}
+	}
+	w.startLogFile(next)
+	return nil
+}
+
+// startLogFile seals the active log file, or drops it if it is empty, and starts the next.
+func (w *writer) startLogFile(next *dictionary) {
+	active := newLogFile(w.log.End, next)
 	if spare := w.engine.spareBuffer.Swap(nil); spare != nil {
 		active.content.Store(spare)
 	}
 	w.engine.replaceFiles(func(set *fileSet) []*storedFile {
-		set.files = append(slices.Clip(set.files), active)
-		w.engine.unwrittenFiles = append(w.engine.unwrittenFiles, active)
+		appendActiveFile := func(files []*dataFile) []*dataFile {
+			if files[len(files)-1].start == active.start {
+				files = files[:len(files)-1]
+			}
+			return append(slices.Clip(files), active)
+		}
+		set.files, w.engine.unwrittenFiles = appendActiveFile(set.files), appendActiveFile(w.engine.unwrittenFiles)
 		return nil
 	})
 	w.refreshFiles()
-	w.encoder.templates = nil
 }
 
 func (w *writer) refreshFiles() {
@@ -189,9 +210,12 @@ func (w *writer) SetBaseRevision(revision kv.Revision, erase bool) {
 	if erase {
 		w.retention.EraseRevision = max(w.retention.EraseRevision, revision)
 	}
-	// Only sealed files expire. Without this, a store with few writes would keep its oldest events indefinitely.
-	if marks := w.files.getActiveFile().getMarks(); len(marks) > 0 && marks[0].revision <= w.retention.BaseRevision {
-		w.startLogFile()
+	active := w.files.getActiveFile()
+	if active.dictionary.isErasedBy(w.retention.EraseRevision) {
+		w.startLogFile(emptyDictionary)
+	} else if marks := active.getMarks(); len(marks) > 0 && marks[0].revision <= w.retention.BaseRevision {
+		// Only sealed files expire. Without this, a store with few writes would keep its oldest events indefinitely.
+		w.startLogFile(active.dictionary)
 	}
 }
 
@@ -218,6 +242,8 @@ func (w *writer) Publish() error {
 func (w *writer) Checkpoint(metadata []byte) (persist func() error) {
 	e := w.engine
 	captured := checkpoint{Metadata: metadata, Log: e.publishedLog, Retention: w.retention}
+	active := w.files.files[w.files.findFile(captured.Log.End)]
+	captured.Active = activeFileInfo{Start: active.start, Dictionary: dictionaryReference{active.dictionary}}
 	keys := e.publishedKeys
 	return func() error { return e.persistCheckpoint(captured, keys) }
 }

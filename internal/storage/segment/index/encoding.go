@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/voskar-cloud/revstore/internal/delta"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
@@ -18,7 +19,7 @@ type BlockEncoder struct {
 
 // AddKey adds an entry to the current block.
 func (e *BlockEncoder) AddKey(key []byte, head Head) {
-	sharedBytes, packed := countCommonBytes(e.previousKey, key), newSlot(head)
+	sharedBytes, packed := delta.CountCommonBytes(e.previousKey, key), newSlot(head)
 	e.block = binary.AppendUvarint(e.block, uint64(sharedBytes))
 	e.block = binary.AppendUvarint(e.block, uint64(len(key)-sharedBytes))
 	e.block = append(e.block, key[sharedBytes:]...)

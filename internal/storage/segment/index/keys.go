@@ -3,6 +3,8 @@ package index
 import (
 	"bytes"
 	"slices"
+
+	"github.com/voskar-cloud/revstore/internal/delta"
 )
 
 // keyList is an immutable, sorted list of keys that stores their common prefix once.
@@ -17,7 +19,7 @@ func newKeyList(keys [][]byte) keyList {
 	if len(keys) == 0 {
 		return keyList{}
 	}
-	prefixBytes := countCommonBytes(keys[0], keys[len(keys)-1])
+	prefixBytes := delta.CountCommonBytes(keys[0], keys[len(keys)-1])
 	totalBytes := prefixBytes
 	for _, key := range keys {
 		totalBytes += len(key) - prefixBytes
@@ -100,15 +102,7 @@ func (l *keyList) insertKey(position int, key []byte) keyList {
 	return keyList{data: bytes.Join([][]byte{l.data[:start], suffix, l.data[start:]}, nil), offsets: offsets}
 }
 
-func countCommonBytes(left, right []byte) int {
-	count := 0
-	for count < len(left) && count < len(right) && left[count] == right[count] {
-		count++
-	}
-	return count
-}
-
 // getSeparator returns the shortest key above left and at or below right. left is below right.
 func getSeparator(left, right []byte) []byte {
-	return right[:countCommonBytes(left, right)+1]
+	return right[:delta.CountCommonBytes(left, right)+1]
 }

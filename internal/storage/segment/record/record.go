@@ -32,19 +32,18 @@ type Encoding uint8
 
 // The encodings of values.
 const (
-	Raw          Encoding = iota // The value itself.
-	Template                     // The value itself, which later records of the same file use as a delta base.
-	Compressed                   // A delta against an empty base.
-	FromTemplate                 // A delta against the record at TemplateAddress.
-	FromPrevious                 // A delta against the record at PreviousAddress.
+	Raw            Encoding = iota // The value itself.
+	FromDictionary                 // A delta against Dictionary.Values.
+	FromPrevious                   // A delta against the value of the record at PreviousAddress.
 )
 
 const (
 	kindMask         = 0b11
 	encodingShift    = 2
-	encodingMask     = 0b111
-	hasLeaseFlag     = 1 << 5
-	isRestoredFlag   = 1 << 6
+	encodingMask     = 0b11
+	hasLeaseFlag     = 1 << 4
+	isRestoredFlag   = 1 << 5
+	hasKeyPrefixFlag = 1 << 6
 	maxMetadataBytes = 16 * binary.MaxVarintLen64
 )
 
@@ -57,7 +56,11 @@ type Record struct {
 	Address  Address
 	Kind     Kind
 	Encoding Encoding
-	Key      []byte
+	// Dictionary is that of the record's file. The key is the first keyPrefixBytes of Dictionary.Keys[keyNumber],
+	// followed by keySuffix.
+	Dictionary                *Dictionary
+	keyNumber, keyPrefixBytes uint64
+	keySuffix                 []byte
 
 	// Sequence is the number of earlier records in the key's chain, which spans deletions.
 	Sequence        uint64
@@ -71,14 +74,30 @@ type Record struct {
 	Version        int64
 	Lease          kv.LeaseID
 	// DeltaDepth is the number of consecutive FromPrevious records that ended here when the record was appended.
-	DeltaDepth      uint64
-	TemplateAddress Address
-	ValueBytes      int
-	Payload         []byte
+	DeltaDepth uint64
+	ValueBytes int
+	Payload    []byte
 }
 
 // IsPut reports whether the key is live in this record.
 func (r *Record) IsPut() bool { return r.Kind <= Update }
+
+// SetKey sets the record's dictionary and its key, which it retains.
+func (r *Record) SetKey(key []byte, dictionary *Dictionary) {
+	number, prefixBytes := dictionary.findKeyPrefix(key)
+	r.Dictionary, r.keyNumber, r.keyPrefixBytes, r.keySuffix = dictionary, uint64(number), uint64(prefixBytes), key[prefixBytes:]
+}
+
+// GetKeyBytes returns the length of the key.
+func (r *Record) GetKeyBytes() int { return int(r.keyPrefixBytes) + len(r.keySuffix) }
+
+// AppendKey appends the key to output.
+func (r *Record) AppendKey(output []byte) []byte {
+	if r.keyPrefixBytes > 0 {
+		output = append(output, r.Dictionary.Keys[r.keyNumber][:r.keyPrefixBytes]...)
+	}
+	return append(output, r.keySuffix...)
+}
 
 // LinkTo makes the record the successor of previous in its key's chain.
 func (r *Record) LinkTo(previous *Record) {
@@ -117,18 +136,19 @@ func (r *Record) AppendTo(output []byte) []byte {
 			metadata = binary.LittleEndian.AppendUint64(metadata, uint64(r.Lease))
 		}
 		metadata = binary.AppendUvarint(metadata, r.DeltaDepth)
-		if r.Encoding == FromTemplate {
-			metadata = binary.AppendUvarint(metadata, uint64(r.Address-r.TemplateAddress))
-		}
 		metadata = binary.AppendUvarint(metadata, uint64(r.ValueBytes))
 	}
-	metadata = binary.AppendUvarint(metadata, uint64(len(r.Key)))
+	if r.keyPrefixBytes > 0 {
+		flags |= hasKeyPrefixFlag
+		metadata = binary.AppendUvarint(binary.AppendUvarint(metadata, r.keyNumber), r.keyPrefixBytes)
+	}
+	metadata = binary.AppendUvarint(metadata, uint64(len(r.keySuffix)))
 	metadata[0] = flags
-	return AppendFrame(output, uint32(r.Address), metadata, r.Key, r.Payload)
+	return AppendFrame(output, uint32(r.Address), metadata, r.keySuffix, r.Payload)
 }
 
 // Decode overwrites r with the record at address, whose frame starts data, and returns the size of the frame.
-func (r *Record) Decode(data []byte, address Address) (frameBytes int, err error) {
+func (r *Record) Decode(data []byte, address Address, dictionary *Dictionary) (frameBytes int, err error) {
 	body, frameBytes, err := DecodeFrame(data, uint32(address))
 	if err != nil {
 		return 0, err
@@ -136,7 +156,7 @@ func (r *Record) Decode(data []byte, address Address) (frameBytes int, err error
 	decoder := NewDecoder(body)
 	flags := decoder.ReadUvarint()
 	*r = Record{Address: address, Kind: Kind(flags & kindMask), Encoding: Encoding(flags >> encodingShift & encodingMask)}
-	r.Revision = kv.Revision(decoder.ReadUvarint())
+	r.Dictionary, r.Revision = dictionary, kv.Revision(decoder.ReadUvarint())
 	r.CommitUnixNanos = decoder.ReadInt64()
 	if flags&isRestoredFlag != 0 {
 		r.RestoredFrom = kv.Revision(decoder.ReadUvarint())
@@ -157,16 +177,19 @@ func (r *Record) Decode(data []byte, address Address) (frameBytes int, err error
 			r.Lease = kv.LeaseID(decoder.ReadInt64())
 		}
 		r.DeltaDepth = decoder.ReadUvarint()
-		if r.Encoding == FromTemplate {
-			r.TemplateAddress = decoder.readLink(address)
-		}
 		valueBytes = decoder.ReadUvarint()
 	}
-	r.Key = decoder.ReadBytes(decoder.ReadUvarint())
+	if flags&hasKeyPrefixFlag != 0 {
+		r.keyNumber, r.keyPrefixBytes = decoder.ReadUvarint(), decoder.ReadUvarint()
+		if r.keyNumber >= uint64(len(dictionary.Keys)) || r.keyPrefixBytes > uint64(len(dictionary.Keys[r.keyNumber])) {
+			return 0, fmt.Errorf("dictionary has no key %d of %d bytes: %w", r.keyNumber, r.keyPrefixBytes, storage.ErrCorrupt)
+		}
+	}
+	r.keySuffix = decoder.ReadBytes(decoder.ReadUvarint())
 	r.Payload = decoder.ReadBytes(uint64(decoder.GetRemainingBytes()))
 	r.ValueBytes = int(valueBytes)
 	if r.Encoding > FromPrevious || valueBytes > math.MaxInt32 || (!r.IsPut() && r.Encoding != Raw) ||
-		(r.Encoding <= Template && r.ValueBytes != len(r.Payload)) {
+		(r.Encoding == Raw && r.ValueBytes != len(r.Payload)) {
 		return 0, fmt.Errorf("record has kind %d, encoding %d, value length %d and payload length %d: %w",
 			r.Kind, r.Encoding, valueBytes, len(r.Payload), storage.ErrCorrupt)
 	}

@@ -1,0 +1,95 @@
+package delta
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+const (
+	wordBytes = 8
+	// longBytes is the length of the strings in a dictionary's second table.
+	longBytes    = 32
+	minTableBits = 8
+	maxTableBits = 16
+	// versionStride is the distance between the indexed positions of a base that is used once. Backward extension
+	// recovers the bytes in between.
+	versionStride  = 4
+	hashMultiplier = 0x9E3779B97F4A7C15
+)
+
+// hashTable maps a hash to the last position that was added with it, or to zero.
+type hashTable struct {
+	positions []uint32
+	shift     uint
+}
+
+func (t *hashTable) resetTable(entryCount int) {
+	tableBits := min(max(bits.Len(uint(entryCount)), minTableBits), maxTableBits)
+	if cap(t.positions) < 1<<tableBits {
+		t.positions = make([]uint32, 1<<tableBits)
+	}
+	t.positions, t.shift = t.positions[:1<<tableBits], uint(64-tableBits)
+	clear(t.positions)
+}
+
+func (t *hashTable) getSlot(hash uint64) *uint32 { return &t.positions[hash>>(t.shift&63)] }
+
+// Base is an indexed string that deltas copy from. The zero value is the empty string.
+type Base struct {
+	data  []byte
+	words hashTable
+	// long is set only for a dictionary. In repetitive text a word occurs at many positions, and a longer string
+	// tells which of them continues like the target.
+	long hashTable
+}
+
+// IndexVersion makes data the base, with a sparse index that is quick to build.
+func (b *Base) IndexVersion(data []byte) {
+	b.data, b.long = data, hashTable{}
+	b.words.resetTable(len(data) / versionStride)
+	for position := 0; position+wordBytes <= len(data); position += versionStride {
+		*b.words.getSlot(loadWord(data, position) * hashMultiplier) = uint32(position)
+	}
+}
+
+// IndexDictionary makes data the base, with a dense index that repays its cost over many targets.
+func (b *Base) IndexDictionary(data []byte) {
+	b.data = data
+	b.words.resetTable(len(data))
+	b.long.resetTable(len(data))
+	for position := 0; position+longBytes <= len(data); position++ {
+		*b.words.getSlot(loadWord(data, position) * hashMultiplier) = uint32(position)
+		*b.long.getSlot(hashLong(data[position:])) = uint32(position)
+	}
+}
+
+// findMatch returns a position at which the base has word, the first word of text, or -1. It prefers expected.
+func (b *Base) findMatch(text []byte, word uint64, expected int) int {
+	if expected+wordBytes <= len(b.data) && loadWord(b.data, expected) == word {
+		return expected
+	}
+	if len(b.data) < wordBytes {
+		return -1
+	}
+	candidate := int(*b.words.getSlot(word * hashMultiplier))
+	if loadWord(b.data, candidate) != word {
+		return -1
+	}
+	if b.long.positions != nil && len(text) >= longBytes {
+		if longCandidate := int(*b.long.getSlot(hashLong(text))); loadWord(b.data, longCandidate) == word {
+			return longCandidate
+		}
+	}
+	return candidate
+}
+
+func hashLong(text []byte) uint64 {
+	text = text[:longBytes]
+	low := loadWord(text, 0)*hashMultiplier ^ bits.RotateLeft64(loadWord(text, 8), 17)
+	high := loadWord(text, 16)*hashMultiplier ^ bits.RotateLeft64(loadWord(text, 24), 41)
+	return (low ^ bits.RotateLeft64(high*hashMultiplier, 32)) * hashMultiplier
+}
+
+func loadWord(data []byte, position int) uint64 {
+	return binary.LittleEndian.Uint64(data[position : position+wordBytes])
+}
