@@ -34,8 +34,8 @@ func (t *hashTable) resetTable(entryCount int) {
 
 func (t *hashTable) getSlot(hash uint64) *uint32 { return &t.positions[hash>>(t.shift&63)] }
 
-// Base is an indexed string that deltas copy from. The zero value is the empty string.
-type Base struct {
+// indexedBase is a string that deltas copy from.
+type indexedBase struct {
 	data  []byte
 	words hashTable
 	// long is set only for a dictionary. In repetitive text a word occurs at many positions, and a longer string
@@ -43,17 +43,21 @@ type Base struct {
 	long hashTable
 }
 
-// IndexVersion makes data the base, with a sparse index that is quick to build.
-func (b *Base) IndexVersion(data []byte) {
-	b.data, b.long = data, hashTable{}
+// indexVersion makes data the base, with a sparse index that is quick to build.
+func (b *indexedBase) indexVersion(data []byte) {
+	b.data = data
 	b.words.resetTable(len(data) / versionStride)
 	for position := 0; position+wordBytes <= len(data); position += versionStride {
 		*b.words.getSlot(loadWord(data, position) * hashMultiplier) = uint32(position)
 	}
 }
 
-// IndexDictionary makes data the base, with a dense index that repays its cost over many targets.
-func (b *Base) IndexDictionary(data []byte) {
+// Dictionary is a base with a dense index, which repays its cost over many targets. The zero value is empty.
+type Dictionary struct{ base indexedBase }
+
+// Reset makes data, which it retains, the content of the dictionary.
+func (d *Dictionary) Reset(data []byte) {
+	b := &d.base
 	b.data = data
 	b.words.resetTable(len(data))
 	b.long.resetTable(len(data))
@@ -64,7 +68,7 @@ func (b *Base) IndexDictionary(data []byte) {
 }
 
 // findMatch returns a position at which the base has word, the first word of text, or -1. It prefers expected.
-func (b *Base) findMatch(text []byte, word uint64, expected int) int {
+func (b *indexedBase) findMatch(text []byte, word uint64, expected int) int {
 	if expected+wordBytes <= len(b.data) && loadWord(b.data, expected) == word {
 		return expected
 	}

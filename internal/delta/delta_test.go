@@ -20,10 +20,9 @@ func generateBytes(seed byte, count int) []byte {
 
 // encodeAndVerify checks the round trip with both kinds of index, and returns the delta of the sparse one.
 func encodeAndVerify(t require.TestingT, encoder *delta.Encoder, base, target []byte) (encoded []byte) {
-	var indexed delta.Base
-	for _, indexBase := range []func([]byte){indexed.IndexDictionary, indexed.IndexVersion} {
-		indexBase(base)
-		encoded = encoder.Encode(nil, &indexed, target)
+	var dictionary delta.Dictionary
+	dictionary.Reset(base)
+	for _, encoded = range [][]byte{encoder.EncodeWithDictionary(nil, &dictionary, target), encoder.Encode(nil, base, target)} {
 		decoded := make([]byte, len(target))
 		require.NoError(t, delta.Apply(decoded, base, encoded))
 		require.True(t, bytes.Equal(target, decoded), "decoded target differs")

@@ -9,14 +9,25 @@ import (
 // the time spent on incompressible input.
 const accelerationShift = 5
 
-// Encoder holds the hash table that Encode reuses. The zero value is ready. It is not safe for concurrent use.
+// Encoder holds the hash tables that Encode reuses. The zero value is ready. It is not safe for concurrent use.
 type Encoder struct {
 	// earlier indexes the positions of the target that were searched.
 	earlier hashTable
+	version indexedBase
 }
 
 // Encode appends to output the delta that turns base into target.
-func (e *Encoder) Encode(output []byte, base *Base, target []byte) []byte {
+func (e *Encoder) Encode(output, base, target []byte) []byte {
+	e.version.indexVersion(base)
+	return e.encodeTarget(output, &e.version, target)
+}
+
+// EncodeWithDictionary is Encode with the content of dictionary as the base.
+func (e *Encoder) EncodeWithDictionary(output []byte, dictionary *Dictionary, target []byte) []byte {
+	return e.encodeTarget(output, &dictionary.base, target)
+}
+
+func (e *Encoder) encodeTarget(output []byte, base *indexedBase, target []byte) []byte {
 	e.earlier.resetTable(len(target) / 4)
 	// The literal in progress starts at literalStart, and replaces the base bytes from baseCursor on.
 	literalStart, baseCursor := 0, 0

@@ -7,9 +7,6 @@ type Snapshot struct {
 	root *node
 }
 
-// AllRevisions makes Snapshot.Scan visit every key, including all tombstones.
-const AllRevisions kv.Revision = 0
-
 // GetHead returns the head of key, which can be a tombstone, or the zero value.
 func (s Snapshot) GetHead(key []byte) Head {
 	if found := s.root.findSlot(key); found != nil {

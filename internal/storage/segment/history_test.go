@@ -1,0 +1,118 @@
+package segment_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/vfs"
+	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
+)
+
+func TestLongChainIsSearchedCorrectly(t *testing.T) {
+	t.Parallel()
+	s := newTestStore(t, memfs.New(1), "/data")
+	s.writeEvents(14_000, 1) // Several intervals of the highest skip level.
+	for _, revisionCount := range []kv.Revision{13_990, 6000} {
+		s.retainRevisions(revisionCount, false)
+		require.NoError(t, s.finishMaintenance())
+		for round := range 200 {
+			revision := s.baseRevision + kv.Revision(s.random.Int64N(int64(revisionCount)))
+			expected, err := s.reference.Get(formatKey(0), revision, true)
+			require.NoError(t, err)
+			actual, err := s.Get(formatKey(0), revision, true)
+			require.NoError(t, err)
+			require.Equal(t, formatVersion(&expected), formatVersion(&actual))
+			if round >= 4 {
+				continue
+			}
+			query := storage.EventQuery{
+				Keys: kv.NewKeyRange(formatKey(0)), MinRevision: revision + 1, MaxRevision: min(revision+2500, s.GetRevision()),
+				Descending: round%2 == 0,
+			}
+			expectedEvents, err := formatEvents(s.reference, query)
+			require.NoError(t, err)
+			actualEvents, err := formatEvents(s.Engine, query)
+			require.NoError(t, err)
+			require.Equal(t, expectedEvents, actualEvents)
+		}
+	}
+}
+
+func TestDataFilesDoNotDependOnTimingOrRestarts(t *testing.T) {
+	t.Parallel()
+	eager, lazy := newTestStore(t, memfs.New(1), "/data"), newTestStore(t, memfs.New(2), "/data")
+	for round := range 70 {
+		for _, s := range []*testStore{eager, lazy} {
+			s.writeEvents(100, 400)
+			s.retainRevisions(1500, false)
+		}
+		require.NoError(t, eager.finishMaintenance())
+		if round%7 == 0 {
+			require.NoError(t, eager.reopenEngine())
+		}
+	}
+	require.NoError(t, lazy.finishMaintenance())
+	listDataFiles := func(s *testStore) []storage.SnapshotFile {
+		return slices.DeleteFunc(s.listSnapshotFiles(), func(file storage.SnapshotFile) bool {
+			return file.Digest == "" || filepath.Ext(file.Name) == ".index"
+		})
+	}
+	require.Greater(t, len(listDataFiles(eager)), 4)
+	require.Equal(t, listDataFiles(eager), listDataFiles(lazy))
+}
+
+func TestDiskUseLevelsOffAndShrinksWhenIdle(t *testing.T) {
+	t.Parallel()
+	s := newTestStore(t, memfs.New(1), "/data")
+	var sizes []int64
+	for range 12 {
+		s.writeEvents(1500, 200)
+		s.retainRevisions(3000, false)
+		require.NoError(t, s.finishMaintenance())
+		sizes = append(sizes, s.GetStats().DiskBytes)
+	}
+	require.Less(t, slices.Max(sizes), sizes[3]*5/4)
+	s.retainRevisions(0, false)
+	require.NoError(t, s.finishMaintenance())
+	require.Less(t, s.GetStats().DiskBytes, sizes[3]/4)
+	require.NoError(t, s.compareContent())
+}
+
+func TestErasureRemovesDeletedKeysAndSampledValues(t *testing.T) {
+	s := newTestStore(t, vfs.OS{}, t.TempDir())
+	findFiles := func(text string) (suffixes []string) {
+		for _, file := range s.listSnapshotFiles() {
+			content, err := os.ReadFile(filepath.Join(s.path, file.Name))
+			require.NoError(t, err)
+			if bytes.Contains(content, []byte(text)) {
+				suffixes = append(suffixes, filepath.Ext(file.Name))
+			}
+		}
+		return suffixes
+	}
+	s.writeEvents(1000, 100)
+	require.NoError(t, s.BeginRevision(kv.RevisionHeader{Revision: s.GetRevision() + 1}))
+	for number := range 100 {
+		previous, err := s.Get(formatKey(number), s.GetRevision(), false)
+		require.NoError(t, err)
+		if previous.Exists() {
+			require.NoError(t, s.Append(&kv.Event{Previous: previous, Current: kv.KeyValue{Key: previous.Key, ModRevision: s.GetRevision()}}))
+		}
+	}
+	require.NoError(t, s.Publish())
+	require.NoError(t, s.finishMaintenance())
+	require.Subset(t, findFiles("/registry/pods"), []string{".dictionary", ".index", ".segment"})
+	require.Contains(t, findFiles("managedFields"), ".dictionary")
+
+	s.retainRevisions(0, true)
+	require.NoError(t, s.finishMaintenance())
+	require.Equal(t, s.GetRevision(), s.GetStats().ErasedRevision)
+	require.Empty(t, append(findFiles("/registry/pods"), findFiles("managedFields")...))
+}
