@@ -27,7 +27,7 @@ func isEngineFile(name string) bool {
 func (o Options) Open(fileSystem vfs.FS, path string) (storage.Engine, error) {
 	// The engine and the writer each hold a reference to the first set.
 	e := &Engine{options: o, directory: directory{fileSystem: fileSystem, path: path}, files: &fileSet{referenceCount: 2}}
-	e.writer.engine, e.writer.files = e, e.files
+	e.writer = writer{engine: e, reader: reader{files: e.files}}
 	_, e.canReadInParallel = fileSystem.(vfs.OS)
 	if err := catchFault(e.recoverState); err != nil {
 		_ = e.Close()
