@@ -48,7 +48,7 @@ func generateHistory() (liveValues, updates, deltas [][]byte) {
 		versions[index]++
 		key := keyspace.GetObjectKey(index)
 		trailer := dataset.Trailer{ScheduledTime: time.Duration(writeIndex*125_000 + random.IntN(125_000)), PreviousHash: random.Uint64()}
-		value, _ := dataset.AppendTrailer(keyspace.GenerateBody(uint64(index), versions[index]), key, versions[index], trailer)
+		value, _ := dataset.AppendTrailer(keyspace.AppendBody(nil, uint64(index), versions[index]), key, versions[index], trailer)
 		if previous := liveSet[string(key)]; previous != nil {
 			updates, deltas = append(updates, value), append(deltas, encoder.Encode(nil, previous, value))
 		}
@@ -85,7 +85,7 @@ func TestValuesCompressNoBetterThanTrace(t *testing.T) {
 func TestEncryptedValuesDoNotCompress(t *testing.T) {
 	var values [][]byte
 	for version := range int64(500) {
-		values = append(values, dataset.GenerateEncryptedBody(7, version))
+		values = append(values, dataset.AppendEncryptedBody(nil, 7, version))
 	}
 	require.Less(t, measureRatio(t, values, 256<<10), 1.02)
 }

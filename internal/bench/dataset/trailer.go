@@ -7,9 +7,9 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// TrailerBytes is the size of an encoded Trailer and its checksum.
+// trailerBytes is the size of an encoded Trailer and its checksum.
 // Layout, little endian: scheduled time in ns (8), share (2), previous hash (8), checksum (8).
-const TrailerBytes = 26
+const trailerBytes = 26
 
 // Trailer ends every value.
 type Trailer struct {
@@ -41,10 +41,10 @@ func AppendTrailer(body, key []byte, version int64, trailer Trailer) (value []by
 
 // ParseTrailer reports whether value is intact and was written as that version of key.
 func ParseTrailer(value, key []byte, version int64) (trailer Trailer, checksum uint64, isValid bool) {
-	if len(value) < TrailerBytes {
+	if len(value) < trailerBytes {
 		return Trailer{}, 0, false
 	}
-	encoded := value[len(value)-TrailerBytes:]
+	encoded := value[len(value)-trailerBytes:]
 	checksum = computeChecksum(key, value[:len(value)-8], version)
 	return Trailer{
 		ScheduledTime: time.Duration(binary.LittleEndian.Uint64(encoded)),

@@ -3,6 +3,7 @@ package dataset
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 )
@@ -14,7 +15,7 @@ const (
 	minFieldBytes = 64 // With fieldByteSpan: values of 1.5 to 2.5 KiB.
 	fieldByteSpan = 42
 	corpusBytes   = 24 << 10
-	maxValueBytes = fieldCount*(minFieldBytes+fieldByteSpan+8) + TrailerBytes
+	maxValueBytes = fieldCount*(minFieldBytes+fieldByteSpan+8) + trailerBytes
 )
 
 // fieldPeriods[i] is the number of versions after which field i changes; 0 means never. Most updates
@@ -50,11 +51,11 @@ func appendToken(buffer []byte, seed uint64, byteCount int) []byte {
 
 func getFieldBytes(index uint64) int { return minFieldBytes + int(Mix(index, 0)%fieldByteSpan) }
 
-// GenerateBody returns one version of an object, with capacity for its trailer. Each field is a text
+// AppendBody appends one version of an object, without its trailer. Each field is a text
 // fragment and a token. The objects of an application share the constant fields, except for a few ids.
-func (k Keyspace) GenerateBody(index uint64, version int64) []byte {
+func (k Keyspace) AppendBody(body []byte, index uint64, version int64) []byte {
 	corpus, application, fieldBytes := getCorpus(), k.getApplication(index), getFieldBytes(index)
-	body := make([]byte, 0, maxValueBytes)
+	body = slices.Grow(body, maxValueBytes)
 	for field, period := range fieldPeriods {
 		textSeed, tokenSeed := Mix(application, uint64(field)), Mix(^index, uint64(field))
 		if period == 0 && field%4 != 0 {
@@ -75,12 +76,12 @@ func (k Keyspace) GenerateBody(index uint64, version int64) []byte {
 	return body
 }
 
-// GenerateEncryptedBody is GenerateBody for encryption at rest: every byte is random in every version.
-func GenerateEncryptedBody(index uint64, version int64) []byte {
-	body := append(make([]byte, 0, maxValueBytes), "k8s:enc:aesgcm:v1:key-1:"...)
-	seed := Mix(index, uint64(version))
-	for end := fieldCount * getFieldBytes(index); len(body) < end; {
-		body = binary.LittleEndian.AppendUint64(body, Mix(seed, uint64(len(body))))
+// AppendEncryptedBody is AppendBody for encryption at rest: every byte is random in every version.
+func AppendEncryptedBody(body []byte, index uint64, version int64) []byte {
+	seed, end := Mix(index, uint64(version)), len(body)+fieldCount*getFieldBytes(index)
+	body = append(slices.Grow(body, maxValueBytes), "k8s:enc:aesgcm:v1:key-1:"...)
+	for len(body) < end {
+		body = binary.LittleEndian.AppendUint64(body, Mix(seed, uint64(end-len(body))))
 	}
 	return body
 }

@@ -22,9 +22,9 @@ const (
 
 // preloadItem is an object that must exist when the run starts.
 type preloadItem struct {
-	object       *object
-	key          []byte
-	generateBody func() []byte
+	object     *object
+	key        []byte
+	appendBody func(body []byte) []byte
 }
 
 // preloadObjects creates the items that are missing and adopts the versions of those that exist.
@@ -70,9 +70,10 @@ func (s *Session) preloadBatch(ctx context.Context, items []preloadItem) (create
 	}
 	puts, checksums := make([]*pb.RequestOp, len(items)), make([]uint64, len(items))
 	for index, item := range items {
-		var value []byte
-		value, checksums[index] = dataset.AppendTrailer(item.generateBody(), item.key, 1, dataset.Trailer{})
-		puts[index] = newPutOperation(item.key, value, 0)
+		w := newPut(schedule{}, item.object, item.key)
+		defer writePool.Put(w)
+		w.put.Value, checksums[index] = dataset.AppendTrailer(item.appendBody(w.put.Value), item.key, 1, dataset.Trailer{})
+		puts[index] = w.request.Success[0]
 	}
 	var response pb.TxnResponse
 	if err := s.control.Call(ctx, pb.KV_Txn_FullMethodName, newCompareAndSwap(items[0].key, 0, puts...), &response); err != nil {

@@ -27,7 +27,12 @@ type stormWorkload struct {
 	objects []object // Object i of the data set is objects[i / ShareCount].
 
 	mutex      sync.Mutex
-	transients []*write // Applied creates without a lease, oldest first.
+	transients []*transientObject // Applied creates without a lease, oldest first.
+}
+
+type transientObject struct {
+	object object
+	key    []byte
 }
 
 func newStormWorkload(session *Session) *stormWorkload {
@@ -46,11 +51,11 @@ func (w *stormWorkload) newSlotPicker(random *rand.Rand) func() int {
 	}
 }
 
-func (w *stormWorkload) generateBody(index uint64, version int64) []byte {
+func (w *stormWorkload) appendBody(body []byte, index uint64, version int64) []byte {
 	if w.session.config.Workload == StormEncrypted {
-		return dataset.GenerateEncryptedBody(index, version)
+		return dataset.AppendEncryptedBody(body, index, version)
 	}
-	return w.session.keyspace.GenerateBody(index, version)
+	return w.session.keyspace.AppendBody(body, index, version)
 }
 
 func (w *stormWorkload) preload() error {
@@ -58,8 +63,8 @@ func (w *stormWorkload) preload() error {
 	err := s.preloadObjects(func(yield func(preloadItem) bool) {
 		for position := range w.objects {
 			index := position*s.config.ShareCount + s.config.ShareIndex
-			generateBody := func() []byte { return w.generateBody(uint64(index), 1) }
-			if !yield(preloadItem{&w.objects[position], s.keyspace.GetObjectKey(index), generateBody}) {
+			appendBody := func(body []byte) []byte { return w.appendBody(body, uint64(index), 1) }
+			if !yield(preloadItem{&w.objects[position], s.keyspace.GetObjectKey(index), appendBody}) {
 				return
 			}
 		}
@@ -89,7 +94,9 @@ func (w *stormWorkload) tryStartWrite(at schedule, index int, random *rand.Rand)
 			return true
 		}
 	}
-	s.startWrite(&write{schedule: at, object: object, key: key, body: w.generateBody(uint64(index), object.version+1)})
+	update := newPut(at, object, key)
+	update.put.Value = w.appendBody(update.put.Value, uint64(index), object.version+1)
+	s.startWrite(update)
 	return true
 }
 
@@ -97,26 +104,28 @@ func (w *stormWorkload) startTransientWrite(at schedule, resource, percentile in
 	s := w.session
 	if percentile >= leasedCreatePercent+createPercent {
 		if created := w.takeTransient(); created != nil {
-			s.startWrite(&write{schedule: at, object: created.object, key: created.key})
+			s.startWrite(newDelete(at, &created.object, created.key))
 			return
 		}
 	}
 	// Not seeded: a key must be new even if the seed is not.
 	id := rand.Uint64()
-	create := &write{schedule: at, object: new(object), key: s.keyspace.GetTransientKey(resource, id), body: w.generateBody(id, 1)}
+	created := &transientObject{key: s.keyspace.GetTransientKey(resource, id)}
+	create := newPut(at, &created.object, created.key)
+	create.put.Value = w.appendBody(create.put.Value, id, 1)
 	if percentile < leasedCreatePercent {
-		create.lease, create.isExpired = s.leases.getLease(), true
+		create.put.Lease, create.isExpired = s.leases.getLease(), true
 	} else {
 		create.onApplied = func() {
 			w.mutex.Lock()
 			defer w.mutex.Unlock()
-			w.transients = append(w.transients, &write{object: create.object, key: create.key})
+			w.transients = append(w.transients, created)
 		}
 	}
 	s.startWrite(create)
 }
 
-func (w *stormWorkload) takeTransient() *write {
+func (w *stormWorkload) takeTransient() *transientObject {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if len(w.transients) <= transientBacklog/w.session.config.ShareCount {

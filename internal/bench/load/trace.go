@@ -68,10 +68,6 @@ func (r *traceReplay) getKey(event *dataset.TraceEvent) []byte {
 	return fmt.Appendf(r.prefix, "%s-%d", event.Key, event.Object)
 }
 
-func copyTraceBody(event *dataset.TraceEvent) []byte {
-	return append(make([]byte, 0, len(event.Value)+dataset.TrailerBytes), event.Value...)
-}
-
 // preload replaces the keys of each prefix with those that are live at its position.
 func (w *traceWorkload) preload() error {
 	s := w.session
@@ -90,8 +86,8 @@ func (w *traceWorkload) preload() error {
 				latestEvents[w.events[index].Object] = &w.events[index]
 			}
 			for index, event := range latestEvents {
-				if event != nil && !event.IsDelete() &&
-					!yield(preloadItem{&replay.objects[index], replay.getKey(event), func() []byte { return copyTraceBody(event) }}) {
+				appendBody := func(body []byte) []byte { return append(body, event.Value...) }
+				if event != nil && !event.IsDelete() && !yield(preloadItem{&replay.objects[index], replay.getKey(event), appendBody}) {
 					return
 				}
 			}
@@ -113,17 +109,18 @@ func (w *traceWorkload) tryStartWrite(at schedule, index int, _ *rand.Rand) bool
 	if !isAcquired {
 		return false
 	}
-	next := &write{schedule: at, object: object, key: replay.getKey(event)}
 	switch {
 	case !event.IsDelete():
-		next.body = copyTraceBody(event)
-	case object.version == 0: // Its create was rejected.
+		next := newPut(at, object, replay.getKey(event))
+		if next.put.Value = append(next.put.Value, event.Value...); event.HasLease {
+			next.put.Lease = s.leases.getLease()
+		}
+		s.startWrite(next)
+	case object.version > 0:
+		s.startWrite(newDelete(at, object, replay.getKey(event)))
+	default: // The create was rejected, so there is nothing to delete.
 		object.release()
 		return false
 	}
-	if event.HasLease {
-		next.lease = s.leases.getLease()
-	}
-	s.startWrite(next)
 	return true
 }

@@ -3,6 +3,7 @@ package load
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -25,16 +26,36 @@ type write struct {
 	schedule
 	object    *object
 	key       []byte
-	body      []byte // nil for a delete.
-	lease     int64
+	isDelete  bool
 	isExpired bool   // The key will be deleted by its lease before the run ends.
 	onApplied func() // Optional.
 
 	session        *Session
 	request        *pb.TxnRequest
+	put            *pb.PutRequest // Part of request. The workload sets Value, without the trailer, and Lease.
 	checksum       uint64
 	revisionBefore int64 // The highest acknowledged revision when the write began.
 	isRetry        bool  // An earlier attempt has an unknown outcome.
+}
+
+// writePool recycles value buffers and request messages. Fresh memory costs page faults, which
+// dominated the cost of a write.
+var writePool = sync.Pool{New: func() any {
+	operation := newPutOperation(nil, nil, 0)
+	return &write{request: newCompareAndSwap(nil, 0, operation), put: operation.GetRequestPut()}
+}}
+
+func newPut(at schedule, object *object, key []byte) *write {
+	w := writePool.Get().(*write)
+	*w = write{schedule: at, object: object, key: key, request: w.request, put: w.put}
+	w.put.Value, w.put.Lease = w.put.Value[:0], 0
+	w.put.Key, w.request.Compare[0].Key, w.request.Failure[0].GetRequestRange().Key = key, key, key
+	w.request.Compare[0].TargetUnion.(*pb.Compare_ModRevision).ModRevision = object.modRevision
+	return w
+}
+
+func newDelete(at schedule, object *object, key []byte) *write {
+	return &write{schedule: at, object: object, key: key, isDelete: true, request: newCompareAndSwap(key, object.modRevision, newDeleteOperation(key, nil))}
 }
 
 func newRangeOperation(key []byte) *pb.RequestOp {
@@ -67,16 +88,11 @@ func getOnlyResponse(response *pb.TxnResponse) *pb.ResponseOp {
 }
 
 func (s *Session) startWrite(w *write) {
-	var operation *pb.RequestOp
-	if w.body == nil {
-		operation = newDeleteOperation(w.key, nil)
-	} else {
+	if !w.isDelete {
 		trailer := dataset.Trailer{ScheduledTime: w.time, Share: uint16(s.config.ShareIndex), PreviousHash: w.object.hash}
-		w.body, w.checksum = dataset.AppendTrailer(w.body, w.key, w.object.version+1, trailer)
-		operation = newPutOperation(w.key, w.body, w.lease)
+		w.put.Value, w.checksum = dataset.AppendTrailer(w.put.Value, w.key, w.object.version+1, trailer)
 	}
 	w.session, w.revisionBefore = s, s.acknowledgedRevision.Load()
-	w.request = newCompareAndSwap(w.key, w.object.modRevision, operation)
 	s.inFlightCount.Add(1)
 	w.send()
 }
@@ -90,6 +106,9 @@ func (w *write) send() {
 func (w *write) finish() {
 	w.object.release()
 	w.session.inFlightCount.Add(-1)
+	if !w.isDelete {
+		writePool.Put(w)
+	}
 }
 
 func (w *write) handleEnd(endpoint string, encoded []byte, err error) {
@@ -107,9 +126,10 @@ func (w *write) handleEnd(endpoint string, encoded []byte, err error) {
 		return
 	}
 	s.recorder.recordWrite(w.time, endTime)
-	if w.finish(); w.onApplied != nil {
+	if w.onApplied != nil {
 		w.onApplied()
 	}
+	w.finish()
 }
 
 // handleError repeats a write whose outcome is unknown. The compare lets at most one attempt
@@ -140,13 +160,13 @@ func (w *write) applyResponse(response *pb.TxnResponse) error {
 	if revision <= w.revisionBefore {
 		return result.NewWrongAnswer("write of key %q got revision %d after revision %d was acknowledged", w.key, revision, w.revisionBefore)
 	}
-	if w.body == nil {
+	if w.isDelete {
 		// After a retry, revision may be later than the delete's, which no stream would then reach.
 		w.session.recordApplied(w.key, getDeleteDigest(w.key, w.object.hash), revision, response.Succeeded)
 		w.object.objectVersion = objectVersion{}
 		return nil
 	}
-	w.object.objectVersion = w.object.getSuccessor(revision, w.checksum, w.lease)
+	w.object.objectVersion = w.object.getSuccessor(revision, w.checksum, w.put.Lease)
 	digest := result.Digest{EventCount: 1, Content: w.object.hash}
 	if w.isExpired {
 		digest.Add(getDeleteDigest(w.key, w.object.hash))
@@ -160,7 +180,7 @@ func (w *write) applyResponse(response *pb.TxnResponse) error {
 func (w *write) getAppliedRevision(response *pb.TxnResponse) (int64, error) {
 	operation := getOnlyResponse(response)
 	if response.Succeeded {
-		if w.body == nil && operation.GetResponseDeleteRange().GetDeleted() != 1 || w.body != nil && operation.GetResponsePut() == nil {
+		if w.isDelete && operation.GetResponseDeleteRange().GetDeleted() != 1 || !w.isDelete && operation.GetResponsePut() == nil {
 			return 0, result.NewWrongAnswer("Txn on key %q succeeded with the responses %q", w.key, response.Responses)
 		}
 		return response.Header.GetRevision(), nil
@@ -169,53 +189,10 @@ func (w *write) getAppliedRevision(response *pb.TxnResponse) (int64, error) {
 	switch {
 	case err != nil:
 		return 0, err
-	case w.isRetry && w.body == nil && actual.version == 0:
+	case w.isRetry && w.isDelete && actual.version == 0:
 		return response.Header.GetRevision(), nil
-	case w.isRetry && w.body != nil && actual == w.object.getSuccessor(actual.modRevision, w.checksum, w.lease):
+	case w.isRetry && !w.isDelete && actual == w.object.getSuccessor(actual.modRevision, w.checksum, w.put.Lease):
 		return actual.modRevision, nil
 	}
 	return 0, result.NewWrongAnswer("Txn on key %q failed: the key is %+v, but %+v was acknowledged", w.key, actual, w.object.objectVersion)
-}
-
-// startRead reads an acquired object and releases it. With useConflict, it does so through a
-// compare-and-swap with a stale revision, which must fail.
-func (s *Session) startRead(at schedule, object *object, key []byte, useConflict bool) {
-	method, request := pb.KV_Range_FullMethodName, proto.Message(&pb.RangeRequest{Key: key, Limit: 1})
-	if useConflict {
-		method, request = pb.KV_Txn_FullMethodName, newCompareAndSwap(key, object.modRevision-1, newDeleteOperation(key, nil))
-	}
-	handleEnd := func(endpoint string, encoded []byte, err error) {
-		if err != nil {
-			s.recorder.recordError(at, endpoint, err)
-		} else if err := verifyRead(encoded, object.objectVersion, key, useConflict); err != nil {
-			s.fail(fmt.Errorf("read from %s: %w", endpoint, err))
-		} else {
-			at.step.Read.Record(s.getElapsed()-at.time, 1)
-		}
-		object.release()
-		s.inFlightCount.Add(-1)
-	}
-	s.inFlightCount.Add(1)
-	if err := s.writers.StartCall(method, request, handleEnd); err != nil {
-		handleEnd("", nil, err)
-	}
-}
-
-func verifyRead(encoded []byte, expected objectVersion, key []byte, isTxn bool) (err error) {
-	response := new(pb.RangeResponse)
-	if isTxn {
-		var txn pb.TxnResponse
-		err = proto.Unmarshal(encoded, &txn)
-		response = getOnlyResponse(&txn).GetResponseRange()
-	} else {
-		err = proto.Unmarshal(encoded, response)
-	}
-	if err != nil {
-		return err
-	}
-	actual, err := parseVersion(key, response.GetKvs())
-	if err == nil && (actual != expected || response.GetCount() != 1) {
-		return result.NewWrongAnswer("key %q is %+v with count %d, but %+v was acknowledged", key, actual, response.GetCount(), expected)
-	}
-	return err
 }

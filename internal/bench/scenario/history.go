@@ -125,7 +125,7 @@ func (p *historyProbe) readAtTime(ctx context.Context) (time.Duration, error) {
 }
 
 func (p *historyProbe) getRestorePair(index int, version int64) (key string, value []byte) {
-	return fmt.Sprintf("%s%05d", p.restorePrefix, index), p.session.GetKeyspace().GenerateBody(uint64(index), version)
+	return fmt.Sprintf("%s%05d", p.restorePrefix, index), p.session.GetKeyspace().AppendBody(nil, uint64(index), version)
 }
 
 // putAll writes one version of every key under restorePrefix and returns the last revision.
