@@ -21,6 +21,7 @@ const (
 )
 
 func main() {
+	cobra.EnableCaseInsensitive = true
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()
@@ -34,7 +35,6 @@ func main() {
 }
 
 func newRootCommand() *cobra.Command {
-	cobra.EnableCaseInsensitive = true
 	root := &cobra.Command{
 		Use:           "revbench",
 		Short:         "Generate load on any etcd v3 endpoints and verify every answer",

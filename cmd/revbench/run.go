@@ -60,7 +60,7 @@ func newRunCommand() *cobra.Command {
 		if b.load.StartTime, err = parseStartTime(*startTime); err != nil {
 			return err
 		}
-		if b.load.ShareCount > 1 && (*isSearch || b.target.Local.Binary != "" || b.report.outputPath == "") {
+		if b.load.ShareCount > 1 && (*isSearch || len(b.target.Endpoints) == 0 || b.report.outputPath == "") {
 			return errors.New("a distributed run needs --endpoints and --output, and cannot --search")
 		}
 		if *isSearch {

@@ -20,7 +20,7 @@ const (
 
 // fieldPeriods[i] is the number of versions after which field i changes; 0 means never. Most updates
 // change one short token, like a status condition, and a few rewrite several fields.
-var fieldPeriods = [fieldCount]uint64{1: 1, 3: 3, 9: 6, 10: 6, 11: 6, 12: 6, 13: 6, 14: 6, 15: 6, 16: 6, 17: 6, 18: 6, 19: 6, 20: 12, 21: 12, 22: 12, 23: 12}
+var fieldPeriods = [fieldCount]uint64{1: 1, 3: 3, 9: 6, 10: 6, 11: 6, 12: 6, 13: 6, 14: 6, 15: 6, 16: 6, 17: 6, 18: 6, 19: 6, 20: 6, 21: 12, 22: 12, 23: 12}
 
 // getCorpus returns text with the structure of managedFields, from which all objects take fragments.
 var getCorpus = sync.OnceValue(func() []byte {

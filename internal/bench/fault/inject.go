@@ -143,10 +143,10 @@ type injector struct {
 	logger  *slog.Logger
 }
 
-// run injects each kind once per cycle, in random order, until deadline.
+// run injects each kind once per cycle, in random order, until deadline and for at least one cycle.
 func (i *injector) run(ctx context.Context, deadline time.Time) (injections []Injection, err error) {
 	var pending []int
-	for err == nil && time.Now().Before(deadline) {
+	for err == nil && (len(injections) < len(i.kinds) || time.Now().Before(deadline)) {
 		if len(pending) == 0 {
 			pending = i.random.Perm(len(i.kinds))
 		}

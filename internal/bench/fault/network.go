@@ -105,7 +105,7 @@ func (n *network) findOwner(conn net.Conn) int {
 	if err != nil {
 		return -1
 	}
-	sockets, _ := fileSystem.NetTCP()
+	sockets, _ := fileSystem.NetTCP() //nolint:staticcheck // It is slower than netlink, but runs once per connection.
 	ports := [2]uint64{uint64(conn.RemoteAddr().(*net.TCPAddr).Port), uint64(conn.LocalAddr().(*net.TCPAddr).Port)}
 	n.mutex.Lock()
 	members := n.members

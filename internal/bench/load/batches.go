@@ -45,7 +45,7 @@ func (w *watcher) handleBatch(response *clientv3.WatchResponse) error {
 	w.beginResponse()
 	defer w.endResponse()
 	for _, received := range response.Events {
-		w.scratch = event{received.Type == clientv3.EventTypeDelete, convertKeyValue(received.Kv), convertKeyValue(received.PrevKv)}
+		w.scratch = convertEvent(received)
 		if err := w.verifyEvent(&w.scratch); err != nil {
 			return err
 		}

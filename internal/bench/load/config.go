@@ -25,6 +25,11 @@ const (
 	Trace          = "trace"
 )
 
+const (
+	maxObjectCount     = 200_000_000 // 8 GB of generator state.
+	maxConnectionCount = 100_000
+)
+
 // Workloads lists the valid values of Settings.Workload.
 var Workloads = []string{Storm, StormMixed, StormEncrypted, Broadcast, Trace}
 
@@ -60,12 +65,14 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("share index %d is not between 0 and %d", c.ShareIndex, c.ShareCount-1)
 	case c.ShareCount > 1 && c.StartTime.IsZero():
 		return errors.New("a run with several shares needs a common start time")
-	case c.ObjectCount < c.ShareCount:
-		return fmt.Errorf("object count %d is below the share count %d", c.ObjectCount, c.ShareCount)
+	case c.ObjectCount < c.ShareCount || c.ObjectCount > maxObjectCount:
+		return fmt.Errorf("object count %d is not between the share count %d and %d", c.ObjectCount, c.ShareCount, maxObjectCount)
 	case c.ResourceCount < 1 || c.ResourceCount > dataset.MaxResourceCount:
 		return fmt.Errorf("resource count %d is not between 1 and %d", c.ResourceCount, dataset.MaxResourceCount)
-	case c.StreamCount < 1 || c.ConnectionCount < 1 || c.MaxInFlight < 1:
-		return fmt.Errorf("stream count %d, connection count %d and in-flight limit %d must be positive", c.StreamCount, c.ConnectionCount, c.MaxInFlight)
+	case min(c.StreamCount, c.ConnectionCount) < 1 || max(c.StreamCount, c.ConnectionCount) > maxConnectionCount:
+		return fmt.Errorf("stream count %d and connection count %d must be between 1 and %d", c.StreamCount, c.ConnectionCount, maxConnectionCount)
+	case c.MaxInFlight < 1:
+		return fmt.Errorf("in-flight limit %d is not positive", c.MaxInFlight)
 	case c.LeaseTTL < 2*time.Second || c.RequestTimeout < time.Millisecond:
 		return fmt.Errorf("lease TTL %s must be at least 2s and request timeout %s at least 1ms", c.LeaseTTL, c.RequestTimeout)
 	case c.Workload == Trace && c.TracePath == "":

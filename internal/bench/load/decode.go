@@ -85,6 +85,10 @@ type event struct {
 	current, previous keyValue
 }
 
+func convertEvent(e *mvccpb.Event) event {
+	return event{e.Type == mvccpb.Event_DELETE, convertKeyValue(e.Kv), convertKeyValue(e.PrevKv)}
+}
+
 func (e *event) decode(encoded []byte) error {
 	*e = event{}
 	fields := fieldReader{rest: encoded}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/bench/dataset"
 	"github.com/voskar-cloud/revstore/internal/bench/result"
-	"github.com/voskar-cloud/revstore/internal/bench/rpc"
 )
 
 // ListPoint is a revision at which the content of the keyspace can be verified.
@@ -33,18 +32,11 @@ func (s *Session) GetListPoint() (ListPoint, error) {
 // List reads the given resources, which must cover the keyspace, at point in pages of pageSize keys.
 // It verifies order, counts and checksums; result.Merger verifies the content. It returns the key count.
 func (s *Session) List(ctx context.Context, point ListPoint, pageSize int64, resources ...int) (int64, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	// Large pages get their own connections, so that they delay no other response.
-	pool, err := s.newPool(ctx, len(s.config.Endpoints), nil)
-	if err != nil {
-		return 0, err
-	}
 	var state result.State
 	for _, resource := range resources {
 		request := &pb.RangeRequest{Revision: point.position.revision, Limit: pageSize}
 		request.Key, request.RangeEnd = s.keyspace.GetRange(resource)
-		if err := s.listRange(ctx, pool, request, &state); err != nil {
+		if err := s.listRange(ctx, request, &state); err != nil {
 			return 0, fmt.Errorf("list at revision %d: %w", request.Revision, err)
 		}
 	}
@@ -56,9 +48,9 @@ func (s *Session) List(ctx context.Context, point ListPoint, pageSize int64, res
 	return keyCount, nil
 }
 
-func (s *Session) listRange(ctx context.Context, pool *rpc.Pool, request *pb.RangeRequest, state *result.State) error {
+func (s *Session) listRange(ctx context.Context, request *pb.RangeRequest, state *result.State) error {
 	for expectedCount := int64(-1); expectedCount != 0; {
-		encoded, err := pool.CallRaw(ctx, pb.KV_Range_FullMethodName, request)
+		encoded, err := s.control.CallRaw(ctx, pb.KV_Range_FullMethodName, request)
 		if err != nil {
 			return err
 		}

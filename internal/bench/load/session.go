@@ -33,7 +33,7 @@ type Session struct {
 	workload workload
 	poller   *rpc.Poller // Reads the writers and the timed streams.
 	writers  *rpc.Pool
-	control  *rpc.Pool // Preload, leases, compaction and barriers.
+	control  *rpc.Pool // Preload, lists, leases, compaction and barriers, which must not delay timed responses.
 	leases   leasePool
 	watchers []*watcher
 	epoch    time.Time // Start of second 0.

@@ -17,8 +17,8 @@ const (
 	deletePercent       = 10
 	// Reads per 100 writes, in addition to them. One read in ten is a failing compare-and-swap.
 	readPercent = 25
-	// A created object is deleted only after this many later ones exist, in all shares together.
-	transientBacklog = 1000
+	// A created object is deleted when the later ones number more than the objects divided by this.
+	transientDivisor = 1000
 )
 
 // stormWorkload generates storm, its mixed variants and broadcast.
@@ -128,7 +128,7 @@ func (w *stormWorkload) startTransientWrite(at schedule, resource, percentile in
 func (w *stormWorkload) takeTransient() *transientObject {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if len(w.transients) <= transientBacklog/w.session.config.ShareCount {
+	if len(w.transients) <= len(w.objects)/transientDivisor {
 		return nil
 	}
 	oldest := w.transients[0]

@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -142,31 +141,6 @@ func (r *runner) runFixedRates() error {
 		steps = append(steps, load.Step{Name: result.LoadStepName, Rate: rate, Duration: r.Duration})
 	}
 	return r.runSteps(steps...)
-}
-
-// searchCapacity doubles the rate until one is not held, and then bisects to within a tenth.
-func (r *runner) searchCapacity() (heldRate int, err error) {
-	const minRate = 50
-	for rate, failedRate := r.Rates[0], 0; rate >= minRate; {
-		if err := r.session.RunStep(load.Step{Name: result.LoadStepName, Rate: rate, Duration: r.Duration}); err != nil {
-			return 0, err
-		}
-		step, err := r.session.Drain()
-		if err != nil {
-			return 0, err
-		}
-		r.logger.Info("searching", "rate", rate, "delivery_p99_ms", step.Delivery.P99Millis, "errors", step.ErrorCount, "held", step.IsHeld())
-		if step.IsHeld() {
-			heldRate = rate
-		} else {
-			failedRate = rate
-		}
-		if failedRate > 0 && failedRate-heldRate <= failedRate/10 {
-			break
-		}
-		rate = (heldRate + cmp.Or(failedRate, 3*heldRate)) / 2
-	}
-	return heldRate, nil
 }
 
 // measureSeconds stores the duration of a successful call of operation under name.

@@ -1,0 +1,129 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/internal/bench/result"
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+)
+
+const smallLoad = " --objects 600 --resources 2 --streams 10 --connections 3 --rate 100 --duration 1s --warmup 0 "
+
+// runCommand splits commandLine at spaces, appends arguments and returns the standard output.
+func runCommand(t *testing.T, commandLine string, arguments ...string) (string, error) {
+	var output bytes.Buffer
+	command := newRootCommand()
+	command.SetArgs(append(strings.Fields(commandLine), arguments...))
+	command.SetOut(&output)
+	command.SetErr(io.Discard)
+	err := command.ExecuteContext(clustertest.NewContext(t))
+	return output.String(), err
+}
+
+// runShares repeats a run whose start time was too early for a loaded machine.
+func runShares(t *testing.T, endpoint string, paths []string) {
+	for delay := 2 * time.Second; ; delay *= 2 {
+		startTime, errs := time.Now().Add(delay).Format(time.RFC3339Nano), make([]error, len(paths))
+		var shares sync.WaitGroup
+		for index, path := range paths {
+			commandLine := fmt.Sprintf("run storm-mixed %s --endpoints %s --shares %d --share %d --start-time %s --list-interval 1s", smallLoad, endpoint, len(paths), index, startTime)
+			shares.Go(func() { _, errs[index] = runCommand(t, commandLine, "--rate", "200", "-o", path) })
+		}
+		shares.Wait()
+		if err := errors.Join(errs...); err == nil || !strings.Contains(err.Error(), "start time") {
+			require.NoError(t, err)
+			return
+		}
+	}
+}
+
+func TestDistributedRunMergesAndPlots(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	paths := []string{filepath.Join(directory, "0"), filepath.Join(directory, "1"), filepath.Join(directory, "2")}
+	runShares(t, clustertest.StartCluster(t, localcluster.Config{}).GetEndpoints()[0], paths)
+
+	_, err := runCommand(t, "merge", paths[:2]...)
+	require.ErrorContains(t, err, "share 2 of 3 is missing")
+	resultPath, plotPath := filepath.Join(directory, "result.json"), filepath.Join(directory, "plot.svg")
+	output, err := runCommand(t, "merge --label example -o", append([]string{resultPath}, paths...)...)
+	require.NoError(t, err)
+	require.Contains(t, output, "events on 10 streams")
+	merged, err := result.ReadResult(resultPath)
+	require.NoError(t, err)
+	require.Len(t, merged.Steps, 2)
+	require.InEpsilon(t, 200, merged.Steps[1].Write.Count, 0.4)
+
+	_, err = runCommand(t, "plot -o", plotPath, resultPath)
+	require.NoError(t, err)
+	svg, err := os.ReadFile(plotPath)
+	require.NoError(t, err)
+	require.Contains(t, string(svg), ">example</text>")
+}
+
+func TestScenariosReportMeasurements(t *testing.T) {
+	t.Parallel()
+	binary := clustertest.BuildProgram(t, "revstore")
+	var subtests sync.WaitGroup // They mostly sleep, so the limit of t.Parallel would only slow them.
+	defer subtests.Wait()
+	for commandLine, expected := range map[string]string{
+		"catch-up --nodes 1 --backlog 200 --lagging 2 --stalled 3": "lagging: seconds_until_current",
+		"LIST --nodes 1 --tls --replicas 1":                        "list-past: key_count = 600",
+		"history --nodes 1":                                        "restore-key: p99_ms",
+		"failover --nodes 3":                                       "leader-stopped: errors_on_surviving_nodes",
+		"return-empty --nodes 3":                                   "return-empty: seconds_until_default_read",
+	} {
+		subtests.Go(func() {
+			t.Run(strings.Fields(commandLine)[0], func(t *testing.T) {
+				directory := t.TempDir()
+				output, err := runCommand(t, "scenario --repeat 1"+smallLoad+commandLine, "--server", binary, "--data-dir", directory)
+				require.NoError(t, err)
+				require.Contains(t, output, expected)
+				entries, err := os.ReadDir(directory)
+				require.NoError(t, err)
+				require.Empty(t, entries)
+			})
+		})
+	}
+}
+
+func TestBadInputNamesTheCause(t *testing.T) {
+	for commandLine, expected := range map[string]string{
+		"run storm":                                    "--endpoints",
+		"run strom":                                    `unknown workload "strom"`,
+		"run trace":                                    "trace file",
+		"run storm --rate -1":                          "rate -1",
+		"run storm --duration 25h":                     "duration 25h",
+		"run storm --objects 0":                        "object count 0",
+		"run storm --objects 99999999999":              "object count 99999999999",
+		"run storm --endpoints no-port":                `endpoint "no-port"`,
+		"run storm --server no-such-program":           "no-such-program",
+		"run storm --server no-such-program --nodes 0": "0 nodes",
+		"run storm --shares 2":                         "distributed run",
+		"run storm --shares 2 -o x":                    "distributed run",
+		"run storm --start-time yesterday":             "RFC 3339",
+		"run storm --start-time 5":                     "not within the next",
+		"run storm -o no-such-directory/x":             "no-such-directory",
+		"scenario nothing":                             "catch-up",
+		"scenario restart":                             "--server",
+		"faults --faults meteor":                       `unknown fault "meteor"`,
+		"faults --faults Kill":                         "--server",
+		"merge main.go":                                "read share file main.go",
+		"plot main.go":                                 "read result file main.go",
+	} {
+		_, err := runCommand(t, commandLine)
+		require.ErrorContains(t, err, expected, commandLine)
+	}
+}

@@ -1,0 +1,200 @@
+package rpc_test
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/net/http2"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/internal/bench/rpc"
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+)
+
+// echoServer returns the value of a Put, and one watch response per byte of a watch's key.
+type echoServer struct {
+	pb.UnimplementedKVServer
+	pb.UnimplementedWatchServer
+}
+
+func (echoServer) Put(ctx context.Context, request *pb.PutRequest) (*pb.PutResponse, error) {
+	switch string(request.Key) {
+	case "reject":
+		return nil, rpctypes.ErrGRPCRequestTooManyRequests
+	case "escape":
+		return nil, status.Error(codes.NotFound, "100% ü\n")
+	case "block":
+		<-ctx.Done()
+	}
+	return &pb.PutResponse{PrevKv: &mvccpb.KeyValue{Value: request.Value}}, nil
+}
+
+func (echoServer) Watch(stream pb.Watch_WatchServer) error {
+	request, err := stream.Recv()
+	for _, size := range request.GetCreateRequest().GetKey() {
+		err = errors.Join(err, stream.Send(&pb.WatchResponse{CancelReason: string(bytes.Repeat([]byte{'x'}, int(size)*int(size)))}))
+	}
+	_, receiveError := stream.Recv()
+	return cmp.Or(err, receiveError, rpctypes.ErrGRPCNoLeader)
+}
+
+func listen(t *testing.T, address string) net.Listener {
+	listener, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+func startServer(t *testing.T, address string, options ...grpc.ServerOption) (*grpc.Server, string) {
+	listener, server := listen(t, address), grpc.NewServer(options...)
+	pb.RegisterKVServer(server, echoServer{})
+	pb.RegisterWatchServer(server, echoServer{})
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	return server, listener.Addr().String()
+}
+
+// runWithEachTransport runs test in plaintext and over TLS, each with and without a Poller.
+func runWithEachTransport(t *testing.T, test func(t *testing.T, endpoint string, options rpc.Options)) {
+	authority, err := localcluster.NewAuthority()
+	require.NoError(t, err)
+	files, err := authority.IssueCertificate(t.TempDir())
+	require.NoError(t, err)
+	config, err := files.LoadClientConfig()
+	require.NoError(t, err)
+	poller, err := rpc.NewPoller(t.Context(), 1)
+	require.NoError(t, err)
+	_, plaintext := startServer(t, "127.0.0.1:0")
+	_, secure := startServer(t, "127.0.0.1:0", grpc.Creds(credentials.NewTLS(config)))
+	for _, poller := range []*rpc.Poller{nil, poller} {
+		options := rpc.Options{Poller: poller, WindowBytes: 64 << 10, Timeout: clustertest.Timeout}
+		t.Run(fmt.Sprintf("plaintext,poller=%t", poller != nil), func(t *testing.T) { test(t, plaintext, options) })
+		options.TLS = config
+		t.Run(fmt.Sprintf("TLS,poller=%t", poller != nil), func(t *testing.T) { test(t, "https://"+secure, options) })
+	}
+}
+
+func TestConcurrentCallsExceedFlowControlWindows(t *testing.T) {
+	runWithEachTransport(t, func(t *testing.T, endpoint string, options rpc.Options) {
+		pool, err := rpc.NewPool(t.Context(), []string{endpoint}, 0, 1, options)
+		require.NoError(t, err)
+		var group errgroup.Group
+		for index := range 44 {
+			group.Go(func() error {
+				var response pb.PutResponse
+				value := bytes.Repeat([]byte{byte(index)}, 1<<(index/2)-index%2)
+				if err := pool.Call(t.Context(), pb.KV_Put_FullMethodName, &pb.PutRequest{Value: value}, &response); err != nil {
+					return err
+				}
+				if !bytes.Equal(value, response.PrevKv.Value) {
+					return fmt.Errorf("call %d returned another value", index)
+				}
+				return nil
+			})
+		}
+		require.NoError(t, group.Wait())
+	})
+}
+
+func TestStreamDeliversMessagesAndStatus(t *testing.T) {
+	runWithEachTransport(t, func(t *testing.T, endpoint string, options rpc.Options) {
+		conn, err := rpc.Dial(t.Context(), endpoint, options)
+		require.NoError(t, err)
+		defer conn.Close()
+		sizes := []byte{0, 1, 255, 0, 128, 127, 3, 200, 200, 2}
+		var expected, actual []int
+		for _, size := range sizes {
+			expected = append(expected, int(size)*int(size))
+		}
+		ended := make(chan error, 1)
+		request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: sizes}}}
+		stream, err := conn.OpenStream(pb.Watch_Watch_FullMethodName, request, func(message []byte) {
+			var response pb.WatchResponse
+			if proto.Unmarshal(message, &response) == nil {
+				actual = append(actual, len(response.CancelReason))
+			}
+		}, func(err error) { ended <- err })
+		require.NoError(t, err)
+		stream.Send(&pb.WatchRequest{})
+		require.ErrorIs(t, <-ended, rpctypes.ErrGRPCNoLeader)
+		require.Equal(t, expected, actual)
+	})
+}
+
+func callOnce(t *testing.T, endpoint, key string, timeout time.Duration) error {
+	conn, err := rpc.Dial(t.Context(), endpoint, rpc.Options{Timeout: timeout})
+	require.NoError(t, err)
+	defer conn.Close()
+	ended := make(chan error, 1)
+	require.NoError(t, conn.StartCall(pb.KV_Put_FullMethodName, &pb.PutRequest{Key: []byte(key)}, func(_ []byte, err error) { ended <- err }))
+	return <-ended
+}
+
+func TestCallReportsErrors(t *testing.T) {
+	_, endpoint := startServer(t, "127.0.0.1:0")
+	require.ErrorIs(t, callOnce(t, endpoint, "reject", clustertest.Timeout), rpctypes.ErrGRPCRequestTooManyRequests)
+	require.ErrorIs(t, callOnce(t, endpoint, "escape", clustertest.Timeout), status.Error(codes.NotFound, "100% ü\n"))
+	require.Equal(t, codes.DeadlineExceeded, status.Code(callOnce(t, endpoint, "block", 50*time.Millisecond)))
+}
+
+func TestPoolReconnectsAfterGracefulStop(t *testing.T) {
+	address, release, err := localcluster.ReserveAddress()
+	require.NoError(t, err)
+	defer release()
+	server, _ := startServer(t, address)
+	pool, err := rpc.NewPool(t.Context(), []string{address}, 0, 2, rpc.Options{})
+	require.NoError(t, err)
+	server.GracefulStop()
+	startServer(t, address)
+	_, err = pool.CallRaw(clustertest.NewContext(t), pb.KV_Put_FullMethodName, &pb.PutRequest{})
+	require.NoError(t, err)
+}
+
+func TestStartCallDoesNotBlockOnPausedServer(t *testing.T) {
+	const callCount, valueBytes = 32, 1 << 20
+	listener, resume := listen(t, "127.0.0.1:0"), make(chan struct{})
+	receivedBytes := make(chan int64, 1)
+	go func() {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		defer conn.Close()
+		var frames bytes.Buffer
+		framer := http2.NewFramer(&frames, nil)
+		_ = errors.Join(framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 30}), framer.WriteWindowUpdate(0, 1<<30))
+		_, _ = frames.WriteTo(conn)
+		<-resume
+		byteCount, _ := io.CopyN(io.Discard, conn, callCount*valueBytes)
+		receivedBytes <- byteCount
+	}()
+	conn, err := rpc.Dial(t.Context(), listener.Addr().String(), rpc.Options{Timeout: clustertest.Timeout})
+	require.NoError(t, err)
+	var ended sync.WaitGroup
+	for range callCount {
+		ended.Add(1)
+		require.NoError(t, conn.StartCall(pb.KV_Put_FullMethodName, &pb.PutRequest{Value: make([]byte, valueBytes)}, func([]byte, error) { ended.Done() }))
+	}
+	close(resume)
+	require.EqualValues(t, callCount*valueBytes, <-receivedBytes)
+	ended.Wait()
+	require.ErrorIs(t, conn.StartCall(pb.KV_Put_FullMethodName, &pb.PutRequest{}, nil), rpc.ErrNotSent)
+}
