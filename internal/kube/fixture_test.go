@@ -1,0 +1,114 @@
+package kube_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	appsv1 "k8s.io/api/apps/v1"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/client-go/kubernetes/scheme"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+)
+
+const (
+	namespaceKey  = "/registry/namespaces/shop"
+	deploymentKey = "/registry/deployments/shop/web"
+)
+
+// encodeObject returns the value that an API server stores for object, with extraFields appended to its message.
+func encodeObject(t testing.TB, object runtime.Object, extraFields ...byte) string {
+	kinds, _, err := scheme.Scheme.ObjectKinds(object)
+	require.NoError(t, err)
+	raw, err := object.(interface{ Marshal() ([]byte, error) }).Marshal()
+	require.NoError(t, err)
+	envelope := runtime.Unknown{Raw: append(raw, extraFields...)}
+	envelope.SetGroupVersionKind(kinds[0])
+	encoded, err := envelope.Marshal()
+	require.NoError(t, err)
+	return "k8s\x00" + string(encoded)
+}
+
+func decodeObject(t testing.TB, key, value string) *kube.Object {
+	object, err := kube.Decode(key, []byte(value))
+	require.NoError(t, err)
+	return object
+}
+
+func newMetadata(name string) metav1.ObjectMeta {
+	return metav1.ObjectMeta{Namespace: "shop", Name: name, UID: types.UID("uid-" + name)}
+}
+
+func newNamespace() *corev1.Namespace {
+	return &corev1.Namespace{ObjectMeta: metav1.ObjectMeta{Name: "shop", UID: "uid-shop"}}
+}
+
+func newDeployment(image string, generation int64) *appsv1.Deployment {
+	deployment := &appsv1.Deployment{ObjectMeta: newMetadata("web")}
+	deployment.Generation, deployment.Status.ObservedGeneration = generation, generation
+	deployment.Spec.Template.Spec.Containers = []corev1.Container{{Name: "web", Image: image}}
+	return deployment
+}
+
+// fixture is a running store that holds the Namespace "shop".
+type fixture struct {
+	t      *testing.T
+	client *client.Client
+	store  *kube.Store
+}
+
+func startFixture(t *testing.T) *fixture {
+	t.Parallel()
+	connection := client.Wrap(clustertest.NewClient(t, clustertest.StartCluster(t, localcluster.Config{})))
+	f := &fixture{t: t, client: connection, store: kube.NewStore(connection, kube.DefaultPrefix)}
+	f.putObject(namespaceKey, newNamespace())
+	return f
+}
+
+func (f *fixture) putValue(key, value string, options ...clientv3.OpOption) (revision int64) {
+	response, err := f.client.Put(clustertest.NewContext(f.t), key, value, options...)
+	require.NoError(f.t, err)
+	return response.Header.Revision
+}
+
+func (f *fixture) putObject(key string, object runtime.Object) (revision int64) {
+	return f.putValue(key, encodeObject(f.t, object))
+}
+
+func (f *fixture) deletePrefix(prefix string) {
+	_, err := f.client.Delete(clustertest.NewContext(f.t), prefix, clientv3.WithPrefix())
+	require.NoError(f.t, err)
+}
+
+func (f *fixture) getValue(key string) string {
+	response, err := f.client.Get(clustertest.NewContext(f.t), key)
+	require.NoError(f.t, err)
+	require.Len(f.t, response.Kvs, 1, key)
+	return string(response.Kvs[0].Value)
+}
+
+func (f *fixture) makePlan(keys client.Keys, request kube.Request) *kube.Plan {
+	request.Selection.Keys = keys
+	plan, err := f.store.Plan(clustertest.NewContext(f.t), request)
+	require.NoError(f.t, err)
+	return plan
+}
+
+func (f *fixture) applyPlan(plan *kube.Plan) error {
+	return plan.Apply(clustertest.NewContext(f.t), func(kube.Progress) {})
+}
+
+func listDecisions(plan *kube.Plan) (decisions []string) {
+	for _, step := range plan.Steps {
+		decisions = append(decisions, fmt.Sprint(step.Action, " ", step.Ref))
+	}
+	return decisions
+}

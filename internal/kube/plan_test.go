@@ -1,0 +1,181 @@
+package kube_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/encoding/protowire"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+)
+
+var undelete = kube.Request{Undelete: true}
+
+func TestUpdateKeepsUnknownFieldsAndLiveState(t *testing.T) {
+	f := startFixture(t)
+	unknownField := protowire.AppendString(protowire.AppendTag(nil, 99, protowire.BytesType), "from a newer Kubernetes")
+	revision := f.putValue(deploymentKey, encodeObject(t, newDeployment("web:1", 1), unknownField...))
+	live := newDeployment("web:2", 2)
+	live.Finalizers = []string{"example.com/cleanup"}
+	f.putObject(deploymentKey, live)
+
+	plan := f.makePlan(client.SelectKey(deploymentKey), kube.Request{Revision: revision})
+	require.Equal(t, []string{"spec.template.spec.containers[web].image"}, plan.Steps[0].Fields)
+	// A status update between the plan and its confirmation is kept, and is no conflict.
+	live.Status.Replicas = 7
+	f.putObject(deploymentKey, live)
+	require.NoError(t, f.applyPlan(plan))
+
+	live.Generation, live.Spec.Template.Spec.Containers[0].Image = 3, "web:1"
+	require.Equal(t, encodeObject(t, live, unknownField...), f.getValue(deploymentKey))
+	require.Equal(t, []string{"unchanged deployment/web"}, listDecisions(f.makePlan(client.SelectKey(deploymentKey), kube.Request{Revision: revision})))
+}
+
+func TestUpdateOfCustomResourceUnderAnotherPrefix(t *testing.T) {
+	f := startFixture(t)
+	const key, format = "/other/example.com/widgets/a", `{"apiVersion":"example.com/v1","kind":"Widget",` +
+		`"metadata":{"future":true,"generation":%d,"name":"a","uid":"1"},"spec":{"size":%d},"status":{"size":%d}}` + "\n"
+	revision := f.putValue(key, fmt.Sprintf(format, 1, 1<<62+1, 1))
+	f.putValue(key, fmt.Sprintf(format, 2, 2, 2))
+	plan := f.makePlan(client.SelectKey(key), kube.Request{Revision: revision})
+	require.Equal(t, []string{"customresourcedefinition/widgets.example.com does not exist; undelete it first"}, plan.Steps[0].Details)
+
+	f.putValue("/other/apiextensions.k8s.io/customresourcedefinitions/widgets.example.com", "{}")
+	require.NoError(t, f.applyPlan(f.makePlan(client.SelectKey(key), kube.Request{Revision: revision})))
+	require.Equal(t, fmt.Sprintf(format, 3, 1<<62+1, 2), f.getValue(key))
+}
+
+func TestApplyRefusesChangesSincePlan(t *testing.T) {
+	const serviceKey = "/registry/services/specs/shop/web"
+	newService := func(name string) *corev1.Service {
+		return &corev1.Service{ObjectMeta: newMetadata(name), Spec: corev1.ServiceSpec{Ports: []corev1.ServicePort{{NodePort: 30000}}}}
+	}
+	for name, change := range map[string]func(*fixture){
+		"updated object":    func(f *fixture) { f.putObject(deploymentKey, newDeployment("web:3", 3)) },
+		"deleted object":    func(f *fixture) { f.deletePrefix(deploymentKey) },
+		"recreated object":  func(f *fixture) { f.putObject(serviceKey, newService("web")) },
+		"deleted namespace": func(f *fixture) { f.deletePrefix(namespaceKey) },
+		"reused node port":  func(f *fixture) { f.putObject("/registry/services/specs/shop/other", newService("other")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			f.putObject(serviceKey, newService("web"))
+			revision := f.putObject(deploymentKey, newDeployment("web:1", 1))
+			f.putObject(deploymentKey, newDeployment("web:2", 2))
+			f.deletePrefix(serviceKey)
+			plan := f.makePlan(client.SelectPrefix("/registry/"), kube.Request{Revision: revision})
+			require.Equal(t, []string{"create service/web", "update deployment/web"}, listDecisions(plan))
+
+			change(f)
+			expectedRevision := f.putValue("marker", "") + 1
+			require.ErrorIs(t, f.applyPlan(plan), client.ErrConflict)
+			require.Equal(t, expectedRevision, f.putValue("marker", ""))
+		})
+	}
+}
+
+func TestNamespacePlanOrdersAndSkipsObjects(t *testing.T) {
+	f := startFixture(t)
+	newOwnedMetadata := func(name string) metav1.ObjectMeta {
+		metadata := newMetadata(name)
+		metadata.OwnerReferences = []metav1.OwnerReference{{APIVersion: "apps/v1", Kind: "Deployment", Name: "web", UID: "uid-web", Controller: new(true)}}
+		return metadata
+	}
+	lease, err := f.client.Grant(clustertest.NewContext(t), 3600)
+	require.NoError(t, err)
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	f.putObject("/registry/pods/shop/web-1", &corev1.Pod{ObjectMeta: newOwnedMetadata("web-1")})
+	f.putObject("/registry/secrets/shop/owned", &corev1.Secret{ObjectMeta: newOwnedMetadata("owned")})
+	f.putObject("/registry/secrets/shop/db", &corev1.Secret{ObjectMeta: newMetadata("db")})
+	f.putObject("/registry/events/shop/scaled", &corev1.Event{ObjectMeta: newMetadata("scaled")})
+	f.putValue("/registry/configmaps/shop/leased", encodeObject(t, &corev1.ConfigMap{ObjectMeta: newMetadata("leased")}), clientv3.WithLease(lease.ID))
+	for name, selector := range map[string]map[string]string{"selecting": {"app": "web"}, "manual": nil} {
+		f.putObject("/registry/services/specs/shop/"+name, &corev1.Service{ObjectMeta: newMetadata(name), Spec: corev1.ServiceSpec{Selector: selector}})
+		f.putObject("/registry/services/endpoints/shop/"+name, &corev1.Endpoints{ObjectMeta: newMetadata(name)}) //nolint:staticcheck // Clusters still store Endpoints.
+	}
+	f.putValue("/registry/secrets/shop-2/other", "another namespace")
+	terminating := newNamespace()
+	terminating.DeletionTimestamp = new(metav1.Now())
+	markRevision := f.putObject(namespaceKey, terminating)
+	f.putObject(deploymentKey, newDeployment("written during the deletion", 2))
+	f.deletePrefix("/registry/")
+
+	plan := f.makePlan(client.SelectKey(namespaceKey), undelete)
+	require.Equal(t, []string{
+		"create namespace/shop", "create secret/db", "create service/manual", "create service/selecting", "create deployment/web",
+		"create endpoints/manual", "skip endpoints/selecting", "create secret/owned", "skip event/scaled", "skip pod/web-1", "skip configmap/leased",
+	}, listDecisions(plan))
+	require.Equal(t, markRevision-1, plan.SourceRevision)
+	require.NoError(t, f.applyPlan(plan))
+	require.Equal(t, encodeObject(t, newNamespace()), f.getValue(namespaceKey))
+	require.Equal(t, encodeObject(t, newDeployment("web:1", 1)), f.getValue(deploymentKey))
+	require.Equal(t, encodeObject(t, &corev1.Secret{ObjectMeta: newMetadata("owned")}), f.getValue("/registry/secrets/shop/owned"))
+
+	f.deletePrefix("/registry/secrets/shop/db")
+	findings, err := plan.Verify(clustertest.NewContext(t))
+	require.NoError(t, err)
+	require.Equal(t, []kube.Finding{{Step: plan.Steps[1], IsDeleted: true}}, findings)
+}
+
+func TestPruneDeletesOnlyWhatNeedsNoFinalization(t *testing.T) {
+	f := startFixture(t)
+	revision := f.putObject("/registry/ranges/servicenodeports", &corev1.RangeAllocation{Range: "1"})
+	f.putObject("/registry/ranges/servicenodeports", &corev1.RangeAllocation{Range: "2"})
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	claim := &corev1.PersistentVolumeClaim{ObjectMeta: newMetadata("data")}
+	claim.Finalizers = []string{"kubernetes.io/pvc-protection"}
+	f.putObject("/registry/persistentvolumeclaims/shop/data", claim)
+
+	for prune, expected := range map[bool][]string{
+		false: {"skip deployment/web", "skip ranges/servicenodeports", "skip persistentvolumeclaim/data"},
+		true:  {"delete deployment/web", "skip ranges/servicenodeports", "conflict persistentvolumeclaim/data"},
+	} {
+		require.Equal(t, expected, listDecisions(f.makePlan(client.SelectPrefix("/registry/"), kube.Request{Revision: revision, Prune: prune})))
+	}
+}
+
+func TestInterruptedRestoreResumes(t *testing.T) {
+	f := startFixture(t)
+	const objectCount = 10
+	putConfigMaps := func(letter string) (revision int64) {
+		for index := range objectCount {
+			name := fmt.Sprint("settings-", index)
+			configMap := &corev1.ConfigMap{ObjectMeta: newMetadata(name), Data: map[string]string{"text": strings.Repeat(letter, 300<<10)}}
+			revision = f.putObject("/registry/configmaps/shop/"+name, configMap)
+		}
+		return revision
+	}
+	request, keys := kube.Request{Revision: putConfigMaps("a")}, client.SelectKey(namespaceKey)
+	putConfigMaps("b")
+
+	ctx, interrupt := context.WithCancel(clustertest.NewContext(t))
+	var writtenCount int
+	err := f.makePlan(keys, request).Apply(ctx, func(progress kube.Progress) {
+		writtenCount = progress.WrittenCount
+		interrupt()
+	})
+	require.ErrorIs(t, err, context.Canceled)
+	remainder := f.makePlan(keys, request)
+	require.Len(t, remainder.ListSteps(kube.Action.IsWrite), objectCount-writtenCount)
+	require.NoError(t, f.applyPlan(remainder))
+	require.Empty(t, f.makePlan(keys, request).ListSteps(kube.Action.IsWrite))
+}
+
+func TestTerminatingVersionBeforeWindowIsRefused(t *testing.T) {
+	f := startFixture(t)
+	terminating := newDeployment("web:1", 1)
+	f.putObject(deploymentKey, terminating)
+	terminating.DeletionTimestamp = new(metav1.Now())
+	_, err := f.client.Purge(clustertest.NewContext(t), f.putObject(deploymentKey, terminating))
+	require.NoError(t, err)
+	f.deletePrefix(deploymentKey)
+	require.Equal(t, []string{"conflict deployment/web"}, listDecisions(f.makePlan(client.SelectKey(deploymentKey), undelete)))
+}

@@ -1,0 +1,83 @@
+package revctl_test
+
+import (
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+)
+
+func TestMemberCommands(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{MemberCount: 3})
+	term.requireFailure(`"node9" matches 0 members, expected one of node1 (`, "member promote node9")
+	term.requireFailure("expected only that of the waiting member", "member attest --members-lost --yes")
+	term.run("member move-leader NODE2")
+	require.Regexp(t, `node2 .* leader `, term.run("status"))
+
+	added, err := term.cluster.PrepareMember()
+	require.NoError(t, err)
+	var record struct {
+		ID    string
+		Flags []string
+	}
+	term.decodeOutput(&record, "member add %s --peer-urls %s", added.Name, added.PeerURL)
+	require.Regexp(t, record.ID+" +learner", term.run("member list --endpoints %s", term.cluster.GetEndpoints()[1]))
+	require.NoError(t, added.Start(record.Flags...))
+	require.Eventually(t, func() bool {
+		return term.execute(nil, "member promote %s", record.ID).exitCode == 0
+	}, clustertest.Timeout, 100*time.Millisecond)
+	require.NoError(t, added.WaitUntilReady(clustertest.NewContext(t)))
+
+	require.NoError(t, added.Kill())
+	require.Regexp(t, record.ID+" .* unreachable .*connection refused", term.run("status"))
+	term.requireFailure("pass --yes", "member remove %s", record.ID)
+	term.run("member remove %s --yes", record.ID)
+	term.cluster.ForgetMember(added)
+	require.Eventually(t, func() bool {
+		return !strings.Contains(term.execute(nil, "member list").stdout, record.ID)
+	}, clustertest.Timeout, 100*time.Millisecond)
+}
+
+func TestStatusWithoutQuorum(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{MemberCount: 2})
+	require.NoError(t, term.cluster.GetMembers()[1].Kill())
+	result := term.execute(nil, "status --dial-timeout 3s")
+	require.Equal(t, 1, result.exitCode)
+	require.Contains(t, result.stdout, "unreachable")
+	require.Contains(t, result.stderr, "majority")
+}
+
+func TestConnectionFlagsAndVariables(t *testing.T) {
+	cluster := clustertest.StartCluster(t, localcluster.Config{TLS: true})
+	unusedAddress, release, err := localcluster.ReserveAddress()
+	require.NoError(t, err)
+	defer release()
+	t.Setenv("ETCDCTL_ENDPOINTS", unusedAddress)
+	t.Setenv("ETCDCTL_DIAL_TIMEOUT", "1m")
+	require.Contains(t, runCommand(t, nil, "status").stderr, "connection refused")
+
+	t.Setenv("REVCTL_ENDPOINTS", cluster.GetEndpoints()[0])
+	require.Contains(t, runCommand(t, nil, "status").stderr, "--cacert")
+	t.Setenv("ETCDCTL_CACERT", cluster.Certificates.CAFile)
+	require.Contains(t, runCommand(t, nil, "status").stderr, "--cert and --key")
+	t.Setenv("ETCDCTL_CERT", "overridden.crt")
+	require.Zero(t, runCommand(t, nil, "status", "--cert", cluster.Certificates.CertFile, "--key", cluster.Certificates.KeyFile).exitCode)
+}
+
+func TestSilentEndpointTimesOut(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	result := runCommand(t, nil, "status", "--endpoints", listener.Addr().String(), "--dial-timeout", "100ms")
+	require.Contains(t, result.stderr, "no answer within 100ms")
+}
+
+func TestEtcdIsRecognized(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{Binary: clustertest.FindTool(t, "etcd")})
+	term.requireFailure("it is probably etcd", "history /config/color")
+}

@@ -1,0 +1,159 @@
+package revctl_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"sigs.k8s.io/yaml"
+
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+)
+
+type listedVersion struct {
+	Revision     int64
+	Time         time.Time
+	Operation    string
+	Key          string
+	RestoredFrom int64 `json:"restored_from"`
+}
+
+func TestRewindOfOneKey(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	// The key also reads as a Kubernetes name.
+	const key = "service/web"
+	firstRevision := term.putValue(key, "blue")
+	term.putValue(key, "red")
+	require.Contains(t, term.run("diff %s --from %d", key, firstRevision), "\n-blue\n+red\n")
+	term.deletePrefix(key)
+	term.requireFailure("does not exist at revision 4", "get %s", key)
+
+	term.requireFailure("pass --yes", "undelete %s", key)
+	term.run("undelete %s --yes", key)
+	require.Equal(t, "red\n", term.run("get %s", key))
+	require.Contains(t, term.run("undelete %s --yes", key), "Nothing to undelete")
+	require.Zero(t, term.execute(strings.NewReader(" Yes\n"), "restore %s --revision %d", key, firstRevision).exitCode)
+	require.Equal(t, "blue", term.run("get %s --raw", key))
+
+	var versions, yamlVersions []listedVersion
+	term.decodeOutput(&versions, "history %s --since -10m", key)
+	var operations []string
+	for _, version := range versions {
+		operations = append(operations, fmt.Sprint(version.Operation, version.RestoredFrom))
+	}
+	require.Equal(t, []string{"update2", "create3", "delete0", "update0", "create0"}, operations)
+	require.NoError(t, yaml.Unmarshal([]byte(term.run("history %s -o YAML --limit 2", key)), &yamlVersions))
+	require.Equal(t, versions[:2], yamlVersions)
+	require.Equal(t, "red\n", term.run("get %s --at %s", key, versions[1].Time.Format(time.RFC3339Nano)))
+}
+
+func TestRestoreOfPrefixAndItsUndo(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	term.putValue("/config/changed", "1")
+	revision := term.putValue("/config/deleted", "1")
+	term.putValue("/config/changed", "2")
+	term.deletePrefix("/config/deleted")
+	term.putValue("/config/created", "2")
+	term.putValue("/configuration", "2")
+	before := term.listValues("/")
+
+	require.Contains(t, term.run("restore /config/ --prefix --revision %d --dry-run", revision), "Plan: 1 create, 1 update, 1 delete.")
+	require.Equal(t, before, term.listValues("/"))
+	var report struct{ Undo string }
+	term.decodeOutput(&report, "restore /config/ --prefix --revision %d --yes", revision)
+	require.Equal(t, map[string]string{"/config/changed": "1", "/config/deleted": "1", "/configuration": "2"}, term.listValues("/"))
+	require.Zero(t, runCommand(t, strings.NewReader("y\n"), strings.Fields(report.Undo)[1:]...).exitCode)
+	require.Equal(t, before, term.listValues("/"))
+}
+
+// readerFunc lets a test act while revctl waits for confirmation.
+type readerFunc func([]byte) (int, error)
+
+func (read readerFunc) Read(buffer []byte) (int, error) { return read(buffer) }
+
+func TestRestoreRefusesWriteDuringConfirmation(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	revision := term.putValue("color", "blue")
+	term.putValue("color", "red")
+	result := term.execute(readerFunc(func(buffer []byte) (int, error) {
+		_, err := term.client.Put(t.Context(), "color", "green")
+		return copy(buffer, "y\n"), err
+	}), "restore color --revision %d", revision)
+	require.Contains(t, result.stderr, "concurrent change")
+	require.Equal(t, "green\n", term.run("get color"))
+}
+
+func TestHistoryPagesInsideOneRevision(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	const transactionCount, putsPerTransaction = 12, 100
+	for transaction := range transactionCount {
+		var puts []clientv3.Op
+		for index := range putsPerTransaction {
+			puts = append(puts, clientv3.OpPut(fmt.Sprintf("/many/%d/%d", transaction, index), "value"))
+		}
+		_, err := term.client.Txn(clustertest.NewContext(t)).Then(puts...).Commit()
+		require.NoError(t, err)
+	}
+	term.deletePrefix("/many/")
+	require.Equal(t, transactionCount*putsPerTransaction, strings.Count(term.run("history /many/ --prefix"), " delete "))
+	require.Contains(t, term.run("undelete /many/ --prefix --yes"), "Not listed: 1160 more keys")
+	require.Len(t, term.listValues("/many/"), transactionCount*putsPerTransaction)
+}
+
+func TestOutputEscapesControlCharacters(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	const key, value = "/text/\x1b[2J\u009b", "\x1b]0;title\a\r\u202e"
+	revision := term.putValue(key, value)
+	term.putValue("/text/\xff", "\xff")
+	term.putValue(key, "")
+	for _, format := range []string{"table", "json", "yaml"} {
+		for _, command := range []string{
+			"history /text/ --prefix", "get " + key + " --revision 2", "get /text/\xff", "diff " + key + " --from 2",
+			"restore /text/ --prefix --revision 2 --dry-run", "get " + key + "-absent",
+		} {
+			result := term.execute(nil, "%s -o %s", command, format)
+			require.Regexp(t, `^[ -~\n]+$`, result.stdout+result.stderr)
+			require.Equal(t, strings.HasSuffix(command, "-absent"), result.exitCode != 0)
+		}
+	}
+	require.Equal(t, value, term.run("get %s --revision %d --raw", key, revision))
+	require.JSONEq(t, `{"key_base64": "L3RleHQv/w==", "value_base64": "/w==", "create_revision": 3, "mod_revision": 3, "version": 1}`,
+		term.run("get /text/\xff -o json"))
+}
+
+func TestErrorsNameTheirCause(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	term.putValue("/registry/configmaps/shop/settings", "1")
+	term.putValue("/config/color", "blue")
+	term.requireFailure("pass --yes", "purge --all")
+	require.Contains(t, term.run("purge --all --yes"), "Every member has erased")
+	require.Contains(t, term.run("history /config/color"), "written before the history window")
+	for command, expectedText := range map[string]string{
+		"get /config/color --revision 2":         "outside the history window (compacted)\nHistory holds revisions 3 ",
+		"get /config/color --at 1h":              "outside the history window",
+		"get /config/color --revision 99":        "a future revision",
+		"get /config/color --at 2999-01-01":      "is in the future",
+		"get /config/color --at 10":              "a number without a unit",
+		"get /config/color --revision 10m":       "with --at, a time",
+		"get /config/color --revision 3 --at 1m": "not both",
+		"get /config/color --at=":                "is not a time",
+		"get /config/color -o xml":               "expected one of table, json, yaml",
+		"get /config/color -n shop":              "is a key or key prefix",
+		"get cm -n shop":                         "is a set of objects",
+		"get CM Settings":                        "Did you mean -n shop?",
+		"get cnofigmap settings":                 `unknown resource type "cnofigmap"`,
+		"history /config/":                       "did you mean --prefix?",
+		"history":                                "name a key",
+		"restore /config/color":                  "give --revision N or --at TIME",
+		"undelete cm/ -n shop --yes":             "expected TYPE/NAME",
+		"undelete /config/absent --yes":          "not found",
+		"purge --yes":                            "exactly one of",
+		"histroy":                                "Did you mean this?\n\thistory",
+	} {
+		term.requireFailure(expectedText, "%s", command)
+	}
+}

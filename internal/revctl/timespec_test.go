@@ -1,0 +1,51 @@
+package revctl
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var testNow = time.Date(2027, 1, 7, 10, 30, 0, 0, time.FixedZone("", 2*60*60))
+
+func TestParseTime(t *testing.T) {
+	for expectedAge, spellings := range map[time.Duration][]string{
+		0: {"now", "0s"},
+		15 * time.Minute: {
+			"15m", "-15m", " 15M ", "15 min", "15 minutes ago", "900s", "0.25h", "10:15", "10:15:00", "08:15Z", "2027-01-07 10:15",
+			"2027-01-07T10:15", "2027-01-07t08:15:00z", "2027-01-07T09:15:00+01:00", "2027-01-07 08:15:00 UTC", "2027-01-07 10:15:00 +0200",
+		},
+		500 * time.Millisecond:         {"500ms", "10:29:59.5", "2027-01-07 10:29:59.500 +02:00"},
+		90 * time.Minute:               {"1h30m", "1 hour 30 mins", "9:00"},
+		10*time.Hour + 30*time.Minute:  {"2027-01-07"},
+		11 * time.Hour:                 {"23:30"},
+		25 * time.Hour:                 {"1d1h", "1 day 1 hour"},
+		-time.Minute:                   {"10:31"},
+	} {
+		for _, text := range spellings {
+			parsed, err := parseTime(text, testNow)
+			require.NoError(t, err)
+			require.Equal(t, expectedAge, testNow.Sub(parsed), text)
+		}
+	}
+	for _, text := range []string{"", "-", "ago", "0", "10", "+10m", "--10m", "25:00", "2027-02-30 10:15", "soon", "9999999h"} {
+		_, err := parseTime(text, testNow)
+		require.ErrorContains(t, err, "is not a time", text)
+	}
+}
+
+// FuzzParseTime checks that the echo of a time can be passed back as an argument.
+func FuzzParseTime(f *testing.F) {
+	f.Add("10 minutes ago")
+	f.Add("2027-01-07T10:15:00.5+01:00")
+	f.Fuzz(func(t *testing.T, text string) {
+		parsed, err := parseTime(text, testNow)
+		if err != nil || parsed.Year() < 1980 || parsed.Year() > 9000 {
+			return
+		}
+		echoed, err := parseTime(formatTime(parsed), testNow)
+		require.NoError(t, err)
+		require.WithinDuration(t, parsed, echoed, time.Millisecond)
+	})
+}

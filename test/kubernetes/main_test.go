@@ -1,0 +1,95 @@
+package kubernetes
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+)
+
+// TestControlPlane shares one control plane among its cases, because starting one dominates their time.
+func TestControlPlane(t *testing.T) {
+	plane := startControlPlane(t)
+	t.Run("Rewind", func(t *testing.T) {
+		for name, test := range map[string]func(*operator){
+			"BadUpdate": testBadUpdate, "DeletedConfigMap": testDeletedConfigMap, "DeletedDeployment": testDeletedDeployment,
+			"DeletedSecret": testDeletedSecret, "DeletedService": testDeletedService, "DeletedNamespace": testDeletedNamespace,
+			"DeletedCRD": testDeletedCRD, "DeletedClaim": testDeletedClaim, "OwnedSecret": testOwnedSecret,
+			"ReusedName": testReusedName, "TerminatingObject": testTerminatingObject, "EncryptedValue": testEncryptedValue,
+			"DeletedAgain": testDeletedAgain, "ResourceCatalog": testResourceCatalog,
+		} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				test(plane.newOperator(t))
+			})
+		}
+	})
+	t.Run("LeaderKilled", func(t *testing.T) { testLeaderKilled(plane.newOperator(t)) })
+}
+
+// testLeaderKilled requires that no request fails, that a watch stays open and that controllers keep working.
+func testLeaderKilled(o *operator) {
+	o.createDeployment()
+	waitForImages := o.startWatch("deployment/web", imagePath)
+	expectedLines := []string{"ADDED web:1"}
+	waitForImages(expectedLines...)
+	for round := range 2 {
+		revision, image := o.getRevision(), fmt.Sprintf("web:%d", round+2)
+		leader, err := o.plane.cluster.FindLeader(clustertest.NewContext(o.t))
+		require.NoError(o.t, err)
+		require.NoError(o.t, leader.Kill())
+
+		o.run("kubectl set image -n $NS deployment/web web=" + image)
+		o.waitForOutput(formatFieldQuery("replicasets", `{.items[?(@.spec.replicas>0)]`+imagePath+`}`), image)
+		o.run("revctl restore deployment/web -n $NS --yes --wait 0 --revision " + revision)
+		o.waitForOutput(podImagesQuery, "web:1 web:1")
+		expectedLines = append(expectedLines, "MODIFIED "+image, "MODIFIED web:1")
+		waitForImages(expectedLines...)
+	}
+	require.Equal(o.t, 2, strings.Count(o.run("revctl status"), "unreachable"))
+}
+
+// testResourceCatalog compares revctl's names and scopes with the API server's discovery, and decodes the whole store.
+func testResourceCatalog(o *operator) {
+	var discovery struct {
+		Resources []struct {
+			Name, Kind, Group string
+			ShortNames        []string
+			Namespaced        bool
+		}
+	}
+	output, err := o.execute("kubectl api-resources --verbs=watch -o json")
+	require.NoError(o.t, err)
+	require.NoError(o.t, json.Unmarshal([]byte(output), &discovery))
+	require.Greater(o.t, len(discovery.Resources), 40)
+	store := kube.NewStore(nil, kube.DefaultPrefix)
+	for _, served := range discovery.Resources {
+		if served.Group == "example.com" || served.Group == "events.k8s.io" {
+			continue
+		}
+		for _, name := range append(served.ShortNames, served.Name, served.Kind, strings.TrimSuffix(served.Name+"."+served.Group, ".")) {
+			resource, err := store.FindResource(o.t.Context(), name)
+			require.NoError(o.t, err)
+			require.Equal(o.t, served.Kind, resource.Kind, name)
+			require.Equal(o.t, served.Namespaced, resource.Namespaced, name)
+		}
+	}
+
+	o.apply(`{apiVersion: v1, kind: List, items: [
+  {apiVersion: v1, kind: Node, metadata: {name: catalog}, spec: {unschedulable: true}},
+  {apiVersion: v1, kind: Endpoints, metadata: {name: catalog}},
+  {apiVersion: networking.k8s.io/v1, kind: Ingress, metadata: {name: catalog}, spec: {defaultBackend: {service: {name: web, port: {number: 80}}}}},
+  {apiVersion: v1, kind: ReplicationController, metadata: {name: catalog},
+   spec: {replicas: 0, template: {metadata: {labels: {app: web}}, spec: {containers: [{name: web, image: web}]}}}}]}`)
+	for _, object := range []string{"no/catalog", "ep/catalog", "ing/catalog", "rc/catalog", "apiservice/v1.apps", "clusterrole/system:node"} {
+		require.Contains(o.t, o.run("revctl get -n $NS "+object), "uid: "+o.getField(object, "{.metadata.uid}"))
+	}
+	output, err = o.execute("revctl changes --all --since 1h")
+	require.NoError(o.t, err)
+	require.NotContains(o.t, output, "cannot be decoded")
+}
