@@ -119,6 +119,8 @@ func (a *app) explainError(ctx context.Context, err error) string {
 	case errors.Is(err, context.DeadlineExceeded):
 		return fmt.Sprintf("%s: no answer within %s (--command-timeout)\nA majority of the members may be unavailable: see \"revctl status\".",
 			message, a.connection.requestTimeout)
+	case errors.Is(err, rpctypes.ErrNoLeader):
+		return message + ": no majority of the members is available"
 	case errors.Is(err, rpctypes.ErrCompacted), errors.Is(err, rpctypes.ErrFutureRev):
 		message = strings.Replace(message, "required revision has been compacted", "outside the history window (compacted)", 1)
 		message = strings.Replace(message, "required revision is a future revision", "a future revision", 1)

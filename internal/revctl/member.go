@@ -55,7 +55,7 @@ func (a *app) newMemberCommand() *cobra.Command {
 			_, err := a.client.MemberRemove(ctx, member.ID)
 			return err
 		})
-	remove.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask for confirmation")
+	registerYesFlag(remove, &isConfirmed)
 	command.AddCommand(
 		&cobra.Command{Use: "list", Short: "List the members", Args: requireArguments(0, 0), RunE: a.runConnected(a.printMembers)},
 		a.newMemberAddCommand(),
@@ -211,7 +211,7 @@ func (a *app) newAttestCommand() *cobra.Command {
 	}
 	command.Flags().BoolVar(&statement.DiskNotRestored, "disk-not-restored", false, "the member's data directory was not restored from a copy")
 	command.Flags().BoolVar(&statement.MembersLost, "members-lost", false, "the members that it waits for are permanently lost, with any writes that only they held")
-	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask for confirmation")
+	registerYesFlag(command, &isConfirmed)
 	command.MarkFlagsOneRequired("disk-not-restored", "members-lost")
 	command.RunE = a.runConnected(func(ctx context.Context, _ []string) error {
 		endpoints := a.connection.listEndpoints()

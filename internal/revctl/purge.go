@@ -37,7 +37,7 @@ func (a *app) newPurgeCommand() *cobra.Command {
 	}
 	revision.register(command, "discard the history before")
 	command.Flags().BoolVar(&purgesAll, "all", false, "discard all history, and keep only the current state")
-	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask for confirmation")
+	registerYesFlag(command, &isConfirmed)
 	command.Flags().DurationVar(&eraseTimeout, "wait", 5*time.Minute, "time to wait for the members to erase their files; 0 does not wait")
 	command.RunE = a.runConnected(func(ctx context.Context, _ []string) error {
 		purgeRevision, err := revision.resolve(ctx, a)

@@ -33,7 +33,7 @@ func (o *restoreOptions) register(command *cobra.Command) {
 	o.target.register(command, true)
 	flags := command.Flags()
 	flags.BoolVar(&o.isDryRun, "dry-run", false, "print the whole plan and write nothing")
-	flags.BoolVarP(&o.isConfirmed, "yes", "y", false, "do not ask for confirmation")
+	registerYesFlag(command, &o.isConfirmed)
 	flags.BoolVar(&o.isRaw, "raw", false, "copy bytes without the Kubernetes rules; in a set named as in kubectl, only encrypted and undecodable values")
 	flags.BoolVar(&o.skipsConflicts, "skip-conflicts", false, "restore the other objects although some cannot be restored safely")
 	flags.BoolVar(&o.request.ObjectOnly, "object-only", false, "restore a Namespace or CRD without its objects")

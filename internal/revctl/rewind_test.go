@@ -27,9 +27,9 @@ func TestRewindOfOneKey(t *testing.T) {
 	// The key also reads as a Kubernetes name.
 	const key = "service/web"
 	firstRevision := term.putValue(key, "blue")
-	term.putValue(key, "red")
+	term.run("put %s red", key)
 	require.Contains(t, term.run("diff %s --from %d", key, firstRevision), "\n-blue\n+red\n")
-	term.deletePrefix(key)
+	term.run("delete %s", key)
 	term.requireFailure("does not exist at revision 4", "get %s", key)
 
 	term.requireFailure("pass --yes", "undelete %s", key)
@@ -106,7 +106,7 @@ func TestHistoryPagesInsideOneRevision(t *testing.T) {
 
 func TestOutputEscapesControlCharacters(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{})
-	const key, value = "/text/\x1b[2J\u009b", "\x1b]0;title\a\r\u202e"
+	const key, value = "/text/\x1b[2J\u009b", "\x1b]0;title\a\r\x7f"
 	revision := term.putValue(key, value)
 	term.putValue("/text/\xff", "\xff")
 	term.putValue(key, "")
@@ -151,6 +151,9 @@ func TestErrorsNameTheirCause(t *testing.T) {
 		"restore /config/color":                  "give --revision N or --at TIME",
 		"undelete cm/ -n shop --yes":             "expected TYPE/NAME",
 		"undelete /config/absent --yes":          "not found",
+		"put /registry/pods/shop/web 1":          "belongs to the Kubernetes API server",
+		"delete /config/ --prefix":               "pass --yes",
+		"delete /config/":                        "no such key",
 		"purge --yes":                            "exactly one of",
 		"histroy":                                "Did you mean this?\n\thistory",
 	} {

@@ -88,7 +88,7 @@ func (a *app) newRootCommand() *cobra.Command {
 
 	root.AddCommand(
 		a.newHistoryCommand(), a.newChangesCommand(), a.newGetCommand(), a.newDiffCommand(),
-		a.newRestoreCommand(), a.newUndeleteCommand(),
+		a.newRestoreCommand(), a.newUndeleteCommand(), a.newPutCommand(), a.newDeleteCommand(),
 		a.newStatusCommand(), a.newMemberCommand(), a.newPurgeCommand(), a.newSnapshotCommand(), a.newImportCommand(),
 	)
 	return root
@@ -121,6 +121,10 @@ func (a *app) runConnected(run func(ctx context.Context, arguments []string) err
 		}
 		return run(command.Context(), arguments)
 	}
+}
+
+func registerYesFlag(command *cobra.Command, isConfirmed *bool) {
+	command.Flags().BoolVarP(isConfirmed, "yes", "y", false, "do not ask for confirmation")
 }
 
 // requireArguments is cobra.RangeArgs with the usage line in its error.
