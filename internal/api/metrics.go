@@ -1,6 +1,7 @@
 package api
 
 import (
+	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -83,6 +84,19 @@ func registerStoreMetrics(registry prometheus.Registerer, backend Backend) {
 	store, hub := backend.GetStore(), backend.GetHub()
 	addGauge("etcd_debugging_mvcc_compact_revision", "The oldest readable revision.",
 		func() int64 { return int64(store.GetOldestRevision()) })
+	addGauge("revstore_history_retention_seconds", "Configured length of the history window that is in force.",
+		func() int64 { return int64(store.GetPolicy().Retention / time.Second) })
+	addGauge("revstore_serving", "1 if this member has caught up and answers clients.", func() int64 {
+		if backend.GetStatus().IsServing {
+			return 1
+		}
+		return 0
+	})
+	addLabel := func(name, help, label, value string) {
+		promauto.With(registry).NewGauge(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{label: value}}).Set(1)
+	}
+	addLabel("etcd_server_id", "1, with this member's id as a label.", "server_id", strconv.FormatUint(backend.GetStatus().MemberID, 16))
+	addLabel("etcd_server_version", "1, with the implemented etcd release as a label.", "server_version", etcdVersion)
 	addGauge("revstore_alarms", "Active alarms of all members.",
 		func() int64 { return int64(len(store.GetAlarms())) })
 	addGauge("etcd_debugging_mvcc_watch_stream_total", "Open watch streams.",

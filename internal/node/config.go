@@ -100,6 +100,12 @@ func isLoopback(u url.URL) bool {
 	return u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback()
 }
 
+// Validate checks the settings as Run does, without touching files or the network.
+func (c Config) Validate() error {
+	_, err := c.resolve()
+	return err
+}
+
 // resolve fills in the defaults that depend on other settings, and reports every invalid setting by its flag name.
 func (c *Config) resolve() (bootstrap.Config, error) {
 	if c.DataDirectory == "" {

@@ -78,6 +78,8 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 	// Metrics refer to the replica, so each instance has its own registry.
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.clientTLS.registerMetrics(registry, "client")
+	n.peerTLS.registerMetrics(registry, "peer")
 	current := &instance{peerMux: http.NewServeMux(), grpcQueue: newConnectionQueue(), foreignContacts: make(chan []string, 1)}
 	// The transport calls its handler only for connections from peerMux, which is not served before Open returns.
 	current.transport = transport.New(transport.Config{
@@ -86,6 +88,7 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 		PeerURLs:         n.config.AdvertisePeerURLs.formatSorted(),
 		GetTLSConfig:     n.peerTLS.getConfig,
 		Handler:          current,
+		Registerer:       registry,
 		OnForeignCluster: current.recordForeignContact,
 		IdleTimeout:      max(time.Second, 2*n.config.ElectionTimeout),
 		Logger:           n.logger,

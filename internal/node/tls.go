@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/pflag"
 )
 
@@ -74,6 +76,17 @@ func (r *tlsReloader) getConfig() *tls.Config {
 		r.logger.Info("reloaded TLS certificates", "file", r.files.CertFile)
 	}
 	return r.config.Clone()
+}
+
+// registerMetrics exports the expiry of the certificate in use, if there is one.
+func (r *tlsReloader) registerMetrics(registerer prometheus.Registerer, role string) {
+	if r.files.CertFile == "" {
+		return
+	}
+	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "revstore_certificate_expiry_timestamp_seconds", Help: "Unix time at which the certificate in use expires.",
+		ConstLabels: prometheus.Labels{"role": role},
+	}, func() float64 { return float64(r.getConfig().Certificates[0].Leaf.NotAfter.Unix()) })
 }
 
 func (r *tlsReloader) reload() (isChanged bool, err error) {

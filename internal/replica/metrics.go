@@ -19,6 +19,10 @@ func (r *Replica) registerMetrics() {
 		func() int64 { return int64(r.GetStore().GetRevision()) })
 	addGauge("etcd_server_quota_backend_bytes", "Storage quota in force.",
 		func() int64 { return r.GetStore().GetPolicy().QuotaBytes })
+	addGauge("revstore_disk_free_bytes", "Available space on the data directory's file system, or 0 if unknown.", func() int64 {
+		freeBytes, _ := r.fileSystem.GetFreeBytes(r.config.Directory)
+		return freeBytes
+	})
 	addGauge("revstore_log_size_bytes", "Size of the Raft log's files.", r.log.GetDiskBytes)
 	addGauge("revstore_problems", "Number of conditions that need an operator's attention.",
 		func() int64 { return int64(len(r.GetStatus().Problems)) })

@@ -49,7 +49,9 @@ func (t *Transport) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 
 // deliverMessages starts with the byteCount bytes that are already in the decoder's read buffer.
 func (t *Transport) deliverMessages(ctx context.Context, connection net.Conn, from uint64, decoder *frameDecoder, byteCount int) {
+	receivedBytes := t.metrics.receivedBytes.WithLabelValues(formatID(from))
 	for readErr := error(nil); ctx.Err() == nil; {
+		receivedBytes.Add(float64(byteCount))
 		messages, err := decoder.decodeMessages(byteCount)
 		if len(messages) > 0 {
 			t.config.Handler.Receive(from, messages)

@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -37,7 +36,7 @@ type sender struct {
 func (t *Transport) startSender(id uint64) *sender {
 	ctx, cancel := context.WithCancel(t.ctx)
 	s := &sender{
-		transport: t, id: id, logger: t.config.Logger.With("peer", fmt.Sprintf("%x", id)), cancel: cancel,
+		transport: t, id: id, logger: t.config.Logger.With("peer", formatID(id)), cancel: cancel,
 		writeSignal: make(chan struct{}, 1), retrySignal: make(chan struct{}, 1),
 	}
 	t.goroutines.Go(func() { s.keepConnected(ctx) })
@@ -52,7 +51,9 @@ func (s *sender) enqueueMessage(message []byte) bool {
 		s.queue = appendFrame(s.queue, message)
 	}
 	s.mutex.Unlock()
-	if isAccepted && wasEmpty {
+	if !isAccepted {
+		s.transport.metrics.droppedSends.WithLabelValues(formatID(s.id)).Inc()
+	} else if wasEmpty {
 		notify(s.writeSignal)
 	}
 	return isAccepted
@@ -62,11 +63,19 @@ func (s *sender) setConnected(isConnected bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isConnected, s.queue = isConnected, nil
+	activeValue := 0.0
+	if isConnected {
+		activeValue = 1
+	}
+	s.transport.metrics.activePeers.WithLabelValues(formatID(s.id)).Set(activeValue)
 }
 
 func (s *sender) keepConnected(ctx context.Context) {
 	var lastLogTime time.Time
 	var wasRefused bool
+	// A removed peer must not look like an unreachable one.
+	defer s.transport.metrics.activePeers.DeleteLabelValues(formatID(s.id))
+	s.setConnected(false)
 	for attempt, delay := 0, minRetryDelay; ; attempt++ {
 		wasConnected, err := s.runConnection(ctx, attempt)
 		if ctx.Err() != nil {
@@ -128,6 +137,7 @@ func (s *sender) writeQueue(ctx context.Context, connection net.Conn) error {
 	ticker := time.NewTicker(s.transport.getKeepaliveInterval())
 	defer ticker.Stop()
 	notify(s.writeSignal) // The first frame completes the handshake.
+	sentBytes := s.transport.metrics.sentBytes.WithLabelValues(formatID(s.id))
 	var batch []byte
 	for {
 		select {
@@ -148,5 +158,6 @@ func (s *sender) writeQueue(ctx context.Context, connection net.Conn) error {
 		if _, err := connection.Write(batch); err != nil {
 			return err
 		}
+		sentBytes.Add(float64(len(batch)))
 	}
 }

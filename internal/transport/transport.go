@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 )
 
@@ -44,6 +45,8 @@ type Config struct {
 	GetTLSConfig func() *tls.Config
 	Handler      Handler
 	Logger       *slog.Logger
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
 	// OnForeignCluster, if not nil, is called each time a member of another cluster connects and is refused.
 	OnForeignCluster func(Handshake)
 	// IdleTimeout is the silence after which a connection is replaced. The default is one second.
@@ -59,6 +62,7 @@ type Transport struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	refusalLog rate.Sometimes
+	metrics    metrics
 
 	// mutex guards the fields below. senders has a key exactly if configuredURLs or receivers has it.
 	mutex          sync.RWMutex
@@ -73,7 +77,7 @@ func New(config Config) *Transport {
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
 	config.QueueBytes = cmp.Or(config.QueueBytes, defaultQueueBytes)
 	t := &Transport{
-		config: config, refusalLog: rate.Sometimes{Interval: refusalLogInterval},
+		config: config, metrics: newMetrics(config), refusalLog: rate.Sometimes{Interval: refusalLogInterval},
 		receivers: map[uint64]*receiver{}, senders: map[uint64]*sender{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())

@@ -1,0 +1,32 @@
+package transport
+
+import (
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// metrics uses etcd's names. Each has the peer's hexadecimal id as a label.
+type metrics struct {
+	activePeers                            *prometheus.GaugeVec
+	sentBytes, receivedBytes, droppedSends *prometheus.CounterVec
+}
+
+func newMetrics(config Config) metrics {
+	factory := promauto.With(config.Registerer)
+	newCounter := func(name, help, label string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
+	}
+	return metrics{
+		activePeers: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "etcd_network_active_peers", Help: "1 if this member is connected to the peer.",
+			ConstLabels: prometheus.Labels{"Local": formatID(config.MemberID)},
+		}, []string{"Remote"}),
+		sentBytes:     newCounter("etcd_network_peer_sent_bytes_total", "Bytes sent to the peer, without snapshots.", "To"),
+		receivedBytes: newCounter("etcd_network_peer_received_bytes_total", "Bytes received from the peer, without snapshots.", "From"),
+		droppedSends:  newCounter("etcd_network_peer_sent_failures_total", "Messages to the peer that were dropped.", "To"),
+	}
+}
+
+func formatID(id uint64) string { return strconv.FormatUint(id, 16) }
