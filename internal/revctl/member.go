@@ -44,10 +44,9 @@ func (a *app) newMemberCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	var isConfirmed bool
 	remove := a.newMemberChangeCommand("remove", "Remove a member permanently", "Removed member %s.\n",
 		func(ctx context.Context, member *pb.Member) error {
-			if err := a.confirm(ctx, isConfirmed, "Remove member "+describeMember(member)+" permanently?"); err != nil {
+			if err := a.confirm(ctx, "Remove member "+describeMember(member)+" permanently?"); err != nil {
 				return err
 			}
 			ctx, cancel := a.client.LimitContext(ctx)
@@ -55,7 +54,6 @@ func (a *app) newMemberCommand() *cobra.Command {
 			_, err := a.client.MemberRemove(ctx, member.ID)
 			return err
 		})
-	registerYesFlag(remove, &isConfirmed)
 	command.AddCommand(
 		&cobra.Command{Use: "list", Short: "List the members", Args: requireArguments(0, 0), RunE: a.runConnected(a.printMembers)},
 		a.newMemberAddCommand(),
@@ -201,7 +199,6 @@ func (a *app) newMemberAddCommand() *cobra.Command {
 
 func (a *app) newAttestCommand() *cobra.Command {
 	var statement historypb.AttestRequest
-	var isConfirmed bool
 	command := &cobra.Command{
 		Use:   "attest --endpoints URL (--disk-not-restored | --members-lost)",
 		Short: "Let a member vote that waits for unreachable members",
@@ -211,14 +208,13 @@ func (a *app) newAttestCommand() *cobra.Command {
 	}
 	command.Flags().BoolVar(&statement.DiskNotRestored, "disk-not-restored", false, "the member's data directory was not restored from a copy")
 	command.Flags().BoolVar(&statement.MembersLost, "members-lost", false, "the members that it waits for are permanently lost, with any writes that only they held")
-	registerYesFlag(command, &isConfirmed)
 	command.MarkFlagsOneRequired("disk-not-restored", "members-lost")
 	command.RunE = a.runConnected(func(ctx context.Context, _ []string) error {
 		endpoints := a.connection.listEndpoints()
 		if len(endpoints) != 1 {
 			return fmt.Errorf("--endpoints has %d addresses, expected only that of the waiting member", len(endpoints))
 		}
-		if err := a.confirm(ctx, isConfirmed, "A false statement can lose acknowledged writes. Attest for "+endpoints[0]+"?"); err != nil {
+		if err := a.confirm(ctx, "A false statement can lose acknowledged writes. Attest for "+endpoints[0]+"?"); err != nil {
 			return err
 		}
 		memberID, err := a.client.Attest(ctx, &statement)

@@ -210,9 +210,9 @@ func formatCommand(arguments []string) string {
 	return strings.Join(quoted, " ")
 }
 
-// confirm returns nil if isConfirmed, which is --yes, or if the operator answers yes.
-func (a *app) confirm(ctx context.Context, isConfirmed bool, question string) error {
-	if isConfirmed {
+// confirm returns nil with --yes, or if the operator answers yes.
+func (a *app) confirm(ctx context.Context, question string) error {
+	if a.isConfirmed {
 		return nil
 	}
 	_, _ = fmt.Fprintf(a.stderr, "%s [y/N] ", escapeLines(question))

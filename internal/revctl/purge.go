@@ -22,9 +22,9 @@ type purgeRecord struct {
 
 func (a *app) newPurgeCommand() *cobra.Command {
 	var (
-		revision               revisionFlags
-		purgesAll, isConfirmed bool
-		eraseTimeout           time.Duration
+		revision     revisionFlags
+		purgesAll    bool
+		eraseTimeout time.Duration
 	)
 	command := &cobra.Command{
 		Use:   "purge (--revision N | --at TIME | --all)",
@@ -37,7 +37,6 @@ func (a *app) newPurgeCommand() *cobra.Command {
 	}
 	revision.register(command, "discard the history before")
 	command.Flags().BoolVar(&purgesAll, "all", false, "discard all history, and keep only the current state")
-	registerYesFlag(command, &isConfirmed)
 	command.Flags().DurationVar(&eraseTimeout, "wait", 5*time.Minute, "time to wait for the members to erase their files; 0 does not wait")
 	command.RunE = a.runConnected(func(ctx context.Context, _ []string) error {
 		purgeRevision, err := revision.resolve(ctx, a)
@@ -55,7 +54,7 @@ func (a *app) newPurgeCommand() *cobra.Command {
 			purgeRevision = window.Revision
 		}
 		question := fmt.Sprintf("%s\nIrreversibly discard the history of all keys before revision %d?", window, purgeRevision)
-		if err := a.confirm(ctx, isConfirmed, question); err != nil {
+		if err := a.confirm(ctx, question); err != nil {
 			return err
 		}
 		return a.purge(ctx, purgeRevision, eraseTimeout)

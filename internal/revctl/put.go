@@ -15,17 +15,17 @@ type writeRecord struct {
 }
 
 // confirmDirectWrite asks before a write to the API server's keys, which would bypass its validation and finalizers.
-func (a *app) confirmDirectWrite(ctx context.Context, key string, isConfirmed bool) error {
-	question := fmt.Sprintf("%q belongs to the Kubernetes API server, and this write bypasses it. Continue?", key)
-	return a.confirm(ctx, isConfirmed || !strings.HasPrefix(key, a.store.Prefix), question)
+func (a *app) confirmDirectWrite(ctx context.Context, key string) error {
+	if !strings.HasPrefix(key, a.store.Prefix) {
+		return nil
+	}
+	return a.confirm(ctx, fmt.Sprintf("%q belongs to the Kubernetes API server, and this write bypasses it. Continue?", key))
 }
 
 func (a *app) newPutCommand() *cobra.Command {
-	var isConfirmed bool
 	command := &cobra.Command{Use: "put KEY VALUE", Short: "Write a key", Args: requireArguments(2, 2)}
-	registerYesFlag(command, &isConfirmed)
 	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) error {
-		if err := a.confirmDirectWrite(ctx, arguments[0], isConfirmed); err != nil {
+		if err := a.confirmDirectWrite(ctx, arguments[0]); err != nil {
 			return err
 		}
 		ctx, cancel := a.client.LimitContext(ctx)
@@ -41,16 +41,15 @@ func (a *app) newPutCommand() *cobra.Command {
 }
 
 func (a *app) newDeleteCommand() *cobra.Command {
-	var isConfirmed, isPrefix bool
+	var isPrefix bool
 	command := &cobra.Command{Use: "delete KEY", Aliases: []string{"del"}, Short: "Delete a key", Args: requireArguments(1, 1)}
-	registerYesFlag(command, &isConfirmed)
 	command.Flags().BoolVar(&isPrefix, "prefix", false, "delete every key that starts with KEY, after confirmation")
 	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) (err error) {
 		selected := newKeyTarget(arguments[0], isPrefix)
 		if isPrefix {
-			err = a.confirm(ctx, isConfirmed, fmt.Sprintf("Delete every key that starts with %q?", arguments[0]))
+			err = a.confirm(ctx, fmt.Sprintf("Delete every key that starts with %q?", arguments[0]))
 		} else {
-			err = a.confirmDirectWrite(ctx, arguments[0], isConfirmed)
+			err = a.confirmDirectWrite(ctx, arguments[0])
 		}
 		if err != nil {
 			return err

@@ -23,17 +23,16 @@ its objects. Other keys are restored byte for byte, in one revision.
 ` + targetHelp + "\n\n" + timeHelp
 
 type restoreOptions struct {
-	target                                       targetFlags
-	request                                      kube.Request
-	isRaw, isDryRun, isConfirmed, skipsConflicts bool
-	verifyDelay                                  time.Duration
+	target                          targetFlags
+	request                         kube.Request
+	isRaw, isDryRun, skipsConflicts bool
+	verifyDelay                     time.Duration
 }
 
 func (o *restoreOptions) register(command *cobra.Command) {
 	o.target.register(command, true)
 	flags := command.Flags()
 	flags.BoolVar(&o.isDryRun, "dry-run", false, "print the whole plan and write nothing")
-	registerYesFlag(command, &o.isConfirmed)
 	flags.BoolVar(&o.isRaw, "raw", false, "copy bytes without the Kubernetes rules; in a set named as in kubectl, only encrypted and undecodable values")
 	flags.BoolVar(&o.skipsConflicts, "skip-conflicts", false, "restore the other objects although some cannot be restored safely")
 	flags.BoolVar(&o.request.ObjectOnly, "object-only", false, "restore a Namespace or CRD without its objects")
@@ -195,7 +194,7 @@ func (a *app) reviewPlan(ctx context.Context, selected *target, options restoreO
 	case options.isDryRun:
 		a.printText("Dry run: nothing was changed.\n")
 	default:
-		err = a.confirm(ctx, options.isConfirmed, "Apply "+formatCount(writeCount, "change")+"?")
+		err = a.confirm(ctx, "Apply "+formatCount(writeCount, "change")+"?")
 		return err == nil, err
 	}
 	return false, errors.Join(err, a.printResult(report, ""))

@@ -26,6 +26,7 @@ type app struct {
 	stdout, stderr io.Writer
 
 	format          string
+	isConfirmed     bool
 	connection      connectionOptions
 	connectionFlags *pflag.FlagSet
 
@@ -73,6 +74,7 @@ func (a *app) newRootCommand() *cobra.Command {
 	})
 	root.PersistentFlags().StringVarP(&a.format, "output", "o", formatTable, "output format: "+strings.Join(formats, ", "))
 	_ = root.RegisterFlagCompletionFunc("output", cobra.FixedCompletions(formats, cobra.ShellCompDirectiveNoFileComp))
+	root.PersistentFlags().BoolVarP(&a.isConfirmed, "yes", "y", false, "do not ask for confirmation")
 
 	flags, options := pflag.NewFlagSet("connection", pflag.ContinueOnError), &a.connection
 	flags.StringSliceVar(&options.endpoints, "endpoints", []string{"127.0.0.1:2379"}, "client addresses of the members, separated by commas")
@@ -121,10 +123,6 @@ func (a *app) runConnected(run func(ctx context.Context, arguments []string) err
 		}
 		return run(command.Context(), arguments)
 	}
-}
-
-func registerYesFlag(command *cobra.Command, isConfirmed *bool) {
-	command.Flags().BoolVarP(isConfirmed, "yes", "y", false, "do not ask for confirmation")
 }
 
 // requireArguments is cobra.RangeArgs with the usage line in its error.

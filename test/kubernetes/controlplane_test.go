@@ -117,6 +117,7 @@ func (p *controlPlane) newOperator(t *testing.T) *operator {
 func (o *operator) execute(script string) (string, error) {
 	command := exec.CommandContext(clustertest.NewContext(o.t), "sh", "-ec", script)
 	command.Env = append([]string{"NS=" + o.namespace}, o.plane.environment...)
+	command.Dir = o.plane.directory
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
 	stdout, err := command.Output()

@@ -1,8 +1,9 @@
 package kubernetes
 
 import (
-	"encoding/json"
+	"cmp"
 	"fmt"
+	"path"
 	"strings"
 	"testing"
 
@@ -56,27 +57,18 @@ func testLeaderKilled(o *operator) {
 
 // testResourceCatalog compares revctl's names and scopes with the API server's discovery, and decodes the whole store.
 func testResourceCatalog(o *operator) {
-	var discovery struct {
-		Resources []struct {
-			Name, Kind, Group string
-			ShortNames        []string
-			Namespaced        bool
-		}
-	}
-	output, err := o.execute("kubectl api-resources --verbs=watch -o json")
-	require.NoError(o.t, err)
-	require.NoError(o.t, json.Unmarshal([]byte(output), &discovery))
-	require.Greater(o.t, len(discovery.Resources), 40)
+	lines := strings.Split(o.run("kubectl api-resources --verbs=watch --no-headers | grep -v -e example.com -e events.k8s.io"), "\n")
+	require.Greater(o.t, len(lines), 40)
 	store := kube.NewStore(nil, kube.DefaultPrefix)
-	for _, served := range discovery.Resources {
-		if served.Group == "example.com" || served.Group == "events.k8s.io" {
-			continue
-		}
-		for _, name := range append(served.ShortNames, served.Name, served.Kind, strings.TrimSuffix(served.Name+"."+served.Group, ".")) {
+	for _, line := range lines {
+		// The columns are the plural, any short names, the API version, whether it is namespaced, and the kind.
+		columns := strings.Fields(strings.ReplaceAll(line, ",", " "))
+		names, details := columns[:len(columns)-3], columns[len(columns)-3:]
+		for _, name := range append([]string{details[2]}, names...) {
 			resource, err := store.FindResource(o.t.Context(), name)
 			require.NoError(o.t, err)
-			require.Equal(o.t, served.Kind, resource.Kind, name)
-			require.Equal(o.t, served.Namespaced, resource.Namespaced, name)
+			require.Equal(o.t, []string{path.Dir(details[0]), details[1], details[2]},
+				[]string{cmp.Or(resource.Group, "."), fmt.Sprint(resource.Namespaced), resource.Kind}, name)
 		}
 	}
 
@@ -89,7 +81,7 @@ func testResourceCatalog(o *operator) {
 	for _, object := range []string{"no/catalog", "ep/catalog", "ing/catalog", "rc/catalog", "apiservice/v1.apps", "clusterrole/system:node"} {
 		require.Contains(o.t, o.run("revctl get -n $NS "+object), "uid: "+o.getField(object, "{.metadata.uid}"))
 	}
-	output, err = o.execute("revctl changes --all --since 1h")
+	output, err := o.execute("revctl changes --all --since 1h")
 	require.NoError(o.t, err)
 	require.NotContains(o.t, output, "cannot be decoded")
 }
