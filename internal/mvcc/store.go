@@ -124,6 +124,9 @@ func (s *Store) getSummary() *summary { return &s.published.Load().summary }
 // AcquireWatchView returns the newest view, and the oldest revision from which a watch can start in it.
 func (s *Store) AcquireWatchView() (storage.View, kv.Revision) {
 	view := s.acquireView()
+	if view.summary.policy.Retention <= 0 {
+		return windowlessView{view}, view.window.getOldestWatchRevision()
+	}
 	return view, view.window.getOldestWatchRevision()
 }
 

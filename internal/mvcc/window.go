@@ -9,6 +9,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
 const (
@@ -41,6 +42,21 @@ type window struct {
 }
 
 func (w *window) getOldestWatchRevision() kv.Revision { return max(w.baseRevision, w.jumpRevision) + 1 }
+
+// windowlessView omits the predecessors of the events at the compact revision, as etcd does. Kubernetes' conformance
+// suite expects a watch from that revision to fail, and it fails for that reason.
+type windowlessView struct {
+	*sharedView
+}
+
+func (v windowlessView) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHeader, *kv.Event) bool) error {
+	return v.sharedView.ScanEvents(query, func(header *kv.RevisionHeader, event *kv.Event) bool {
+		if header.Revision <= v.window.compactRevision {
+			event = &kv.Event{Current: event.Current}
+		}
+		return visit(header, event)
+	})
+}
 
 // timeMark records that revision was current at time.
 type timeMark struct {

@@ -79,9 +79,9 @@ func (s *Stream) scheduleTurns() (revision kv.Revision, hasMore bool) {
 }
 
 func (s *Stream) takeTurn(watcher *watcher) turn {
-	switch {
-	case watcher.nextRevision <= watcher.feed.baseRevision:
-		return turn{watcher: watcher, replayRevision: watcher.feed.baseRevision, sizeBytes: s.hub.config.TurnBytes}
+	switch replayRevision := max(watcher.feed.baseRevision, watcher.boundaryRevision); {
+	case watcher.nextRevision <= replayRevision:
+		return turn{watcher: watcher, replayRevision: replayRevision, sizeBytes: s.hub.config.TurnBytes}
 	case s.options.UseBlocks:
 		return watcher.takeBlocks()
 	default:

@@ -142,6 +142,9 @@ func (s *Stream) createWatcher(request *etcdserverpb.WatchCreateRequest) {
 		s.reportCompacted(watcher, hub.oldestRevision)
 		return
 	}
+	if watcher.startRevision == hub.oldestRevision && watcher.startRevision <= hub.revision {
+		watcher.boundaryRevision = watcher.startRevision
+	}
 	hub.attachWatcher(watcher, keys)
 	s.readyWatchers = append(s.readyWatchers, watcher)
 }

@@ -17,7 +17,10 @@ type watcher struct {
 	format eventFormat
 	// startRevision is the requested one. Zero means the revision after creation.
 	startRevision kv.Revision
-	allowFragment bool
+	// boundaryRevision is startRevision if that was the oldest watchable revision. It is read from storage even if
+	// the feed has it, because the source decides whether its events still have predecessors.
+	boundaryRevision kv.Revision
+	allowFragment    bool
 	// notifyProgress requests periodic progress; hasSentEvents suppresses it for the current interval.
 	notifyProgress bool
 	hasSentEvents  bool
