@@ -101,3 +101,11 @@ func (f osFile) GetSize() (int64, error) {
 	}
 	return info.Size(), nil
 }
+
+func (f osFile) Map(sizeBytes int64) ([]byte, func() error, error) {
+	content, err := unix.Mmap(int(f.Fd()), 0, int(sizeBytes), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return nil, nil, &fs.PathError{Op: "mmap", Path: f.Name(), Err: err}
+	}
+	return content, func() error { return unix.Munmap(content) }, nil
+}

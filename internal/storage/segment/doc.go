@@ -18,11 +18,12 @@
 //
 // The writer appends to a memory buffer, and touches the disk only if Maintain falls far behind. Views read
 // without locks. Engine.mutex is held only to exchange pointers, never during I/O. Reads of many records use several
-// goroutines, but only on the real file system, so that a simulated one sees a fixed order of calls.
+// goroutines, but only on a file system with memory mappings, so that a simulated one sees a fixed order of calls.
 //
 // # Durability
 //
 // The manifest is the only mutable file and is replaced atomically. Everything it names was synced before, and Open
 // removes everything else. Expiry acts on the base revision of the persisted checkpoint. A failed write of Maintain or
 // of a checkpoint, as on a full disk, changes nothing and can be retried. After a failed sync, all later ones fail.
+// Once any read finds damage, Maintain returns that error too, so that the owner replaces the directory.
 package segment

@@ -33,9 +33,12 @@ func (o Options) getBufferBytes() int { return o.FileBytes + o.FileBytes/64 }
 // Engine implements storage.Engine.
 type Engine struct {
 	writer
-	options        Options
-	directory      directory
-	openedMetadata []byte
+	options           Options
+	directory         directory
+	openedMetadata    []byte
+	canReadInParallel bool
+	// corruption is the first damage that a read found.
+	corruption atomic.Pointer[error]
 	// spareBuffer is allocated by Maintain for the next log file, so that the writer does not have to.
 	spareBuffer atomic.Pointer[[]byte]
 
@@ -66,10 +69,17 @@ func (e *Engine) AcquireView() storage.View {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.files.referenceCount++
-	return &view{
-		engine: e,
-		reader: reader{files: e.files, keys: e.publishedKeys, log: e.publishedLog, canReadInParallel: e.canReadInParallel},
+	return &view{reader{engine: e, files: e.files, keys: e.publishedKeys, log: e.publishedLog}}
+}
+
+// runRead runs read under catchFault, and remembers any damage that it finds.
+func (e *Engine) runRead(read func() error) error {
+	err := catchFault(read)
+	if err != nil && errors.Is(err, storage.ErrCorrupt) {
+		cause := err
+		e.corruption.CompareAndSwap(nil, &cause)
 	}
+	return err
 }
 
 // GetStats implements storage.Engine.

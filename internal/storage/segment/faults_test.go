@@ -1,6 +1,7 @@
 package segment_test
 
 import (
+	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -71,6 +72,8 @@ func TestTruncationOfMappedFileIsCorruption(t *testing.T) {
 		require.NoError(t, os.Truncate(path, 0))
 	}
 	require.ErrorIs(t, s.compareContent(), storage.ErrCorrupt)
+	_, err = s.Maintain()
+	require.ErrorIs(t, err, storage.ErrCorrupt)
 }
 
 func TestForeignDirectoryIsRefusedUntouched(t *testing.T) {
@@ -129,4 +132,29 @@ func TestFailedSyncIsPermanent(t *testing.T) {
 	require.ErrorIs(t, s.finishMaintenance(), syscall.EIO)
 	require.NoError(t, s.reopenEngine())
 	require.Nil(t, s.GetMetadata())
+}
+
+func TestDamageDoesNotLeaveThroughSnapshot(t *testing.T) {
+	s := newTestStore(t, vfs.OS{}, t.TempDir())
+	s.writeEveryFileKind()
+	for _, file := range s.listSnapshotFiles() {
+		path := filepath.Join(s.path, file.Name)
+		original, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, append([]byte{original[0] + 1}, original[1:]...), 0o600))
+		snapshot, err := s.AcquireSnapshot()
+		require.NoError(t, err)
+		if reader, err := snapshot.GetReader(file.Name); err == nil { // The file is served from memory.
+			content, err := io.ReadAll(io.NewSectionReader(reader, 0, file.SizeBytes))
+			require.NoError(t, err)
+			require.Equal(t, original, content, file.Name)
+		} else {
+			require.ErrorIs(t, err, storage.ErrCorrupt)
+			_, err = s.Maintain()
+			require.ErrorIs(t, err, storage.ErrCorrupt)
+		}
+		snapshot.Release()
+		require.NoError(t, os.WriteFile(path, original, 0o600))
+		require.NoError(t, s.reopenEngine())
+	}
 }

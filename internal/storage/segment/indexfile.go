@@ -32,7 +32,7 @@ func (j *job) writeIndexFile() error {
 			if _, err = j.files.findVersion(head.Address, info.Log.Header.Revision, &version); err != nil {
 				return false
 			}
-			head = index.NewHead(&version)
+			head.Address, head.Revision, head.HasLease = version.Address, version.Revision, version.Lease != 0
 		}
 		encoder.AddKey(key, head)
 		if encoder.GetBlockBytes() >= min(indexBlockBytes, e.options.StepBytes) {

@@ -13,15 +13,15 @@ const (
 	minBatchSize = 16
 	maxBatchSize = 512
 	// minTasksPerWorker is the least work that repays starting a goroutine.
-	minTasksPerWorker = 16
+	minTasksPerWorker = 8
 	maxWorkerCount    = 8
 	// arenaBytes bounds the values that one worker loads ahead.
 	arenaBytes = 320 << 10
 )
 
-// countWorkers returns the number of goroutines for taskCount record reads.
+// countWorkers returns the number of goroutines for loading taskCount versions.
 func (r *reader) countWorkers(taskCount int) int {
-	if !r.canReadInParallel {
+	if !r.engine.canReadInParallel {
 		return 1
 	}
 	return max(1, min(taskCount/minTasksPerWorker, maxWorkerCount, runtime.GOMAXPROCS(0)))
@@ -103,7 +103,7 @@ func (r *reader) loadInOrder(produce func(*loader) error,
 		l.reader, l.load, l.visit = nil, nil, nil
 		loaders.Put(l)
 	}()
-	return catchFault(func() error {
+	return r.engine.runRead(func() error {
 		if err := produce(l); err != nil {
 			return err
 		}

@@ -44,6 +44,9 @@ func (e *Engine) Maintain() (hasMore bool, err error) {
 	if err := e.directory.getSyncError(); err != nil {
 		return false, err
 	}
+	if err := e.corruption.Load(); err != nil {
+		return false, *err
+	}
 	// The log and the job each get a step even if the other fails, because on a full disk the job can free space.
 	hasWritten, flushErr := e.flushStep(math.MaxUint64, int64(e.options.StepBytes))
 	hasWorked, jobErr := e.runJobStep()

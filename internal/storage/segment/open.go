@@ -27,8 +27,7 @@ func isEngineFile(name string) bool {
 func (o Options) Open(fileSystem vfs.FS, path string) (storage.Engine, error) {
 	// The engine and the writer each hold a reference to the first set.
 	e := &Engine{options: o, directory: directory{fileSystem: fileSystem, path: path}, files: &fileSet{referenceCount: 2}}
-	e.writer = writer{engine: e, reader: reader{files: e.files}}
-	_, e.canReadInParallel = fileSystem.(vfs.OS)
+	e.writer = writer{reader: reader{engine: e, files: e.files}}
 	if err := catchFault(e.recoverState); err != nil {
 		_ = e.Close()
 		return nil, fmt.Errorf("open storage in %s: %w", path, err)
@@ -53,6 +52,7 @@ func (e *Engine) recoverState() error {
 	if err := e.loadManifest(); err != nil {
 		return err
 	}
+	e.canReadInParallel = d.canMapFiles()
 	if err := e.openSealedFiles(); err != nil {
 		return err
 	}

@@ -20,17 +20,14 @@ type logState struct {
 
 // reader implements storage.Reader for views and for the writer.
 type reader struct {
-	files             *fileSet
-	keys              index.Snapshot
-	log               logState
-	canReadInParallel bool
+	engine *Engine
+	files  *fileSet
+	keys   index.Snapshot
+	log    logState
 }
 
 // view implements storage.View.
-type view struct {
-	reader
-	engine *Engine
-}
+type view struct{ reader }
 
 // Release implements storage.View.
 func (v *view) Release() {
@@ -61,7 +58,7 @@ func (r *reader) GetHeader(revision kv.Revision) (header kv.RevisionHeader, err 
 	if err := r.checkRevision(revision); err != nil {
 		return header, err
 	}
-	err = catchFault(func() (err error) {
+	err = r.engine.runRead(func() (err error) {
 		_, header, err = r.files.findRevisionEnd(revision, r.log.End)
 		return err
 	})
@@ -77,8 +74,8 @@ func (r *reader) Get(key []byte, revision kv.Revision, withValue bool) (version 
 	if !head.IsLive && head.Revision <= revision {
 		return version, nil
 	}
-	err = catchFault(func() (err error) {
-		version, err = r.files.loadVersion(head.Address, revision, withValue, func(sizeBytes int) []byte { return make([]byte, sizeBytes) })
+	err = r.engine.runRead(func() (err error) {
+		version, err = r.files.loadVersion(head.Address, revision, withValue, allocateOnHeap)
 		return err
 	})
 	return version, err
@@ -89,7 +86,7 @@ func (r *reader) Count(keys kv.Range, revision kv.Revision) (count int64, err er
 	if err := r.checkRevision(revision); err != nil {
 		return 0, err
 	}
-	err = catchFault(func() (err error) {
+	err = r.engine.runRead(func() (err error) {
 		count, err = r.keys.Count(keys, revision, func(head index.Head) (bool, error) {
 			var version record.Record
 			isFound, err := r.files.findVersion(head.Address, revision, &version)

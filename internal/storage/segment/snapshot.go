@@ -2,12 +2,14 @@ package segment
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"io/fs"
 	"slices"
 
 	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
 
 // snapshot implements storage.Snapshot. It reads through open handles, so expiry can remove the names meanwhile.
@@ -32,6 +34,7 @@ func (s *snapshot) GetMetadata() []byte { return s.manifest.Metadata }
 
 func (s *snapshot) ListFiles() []storage.SnapshotFile { return s.manifest.listFiles() }
 
+// GetReader verifies the whole file first, so that damage on this disk does not spread to other members or backups.
 func (s *snapshot) GetReader(name string) (io.ReaderAt, error) {
 	if name == manifestName {
 		return bytes.NewReader(s.manifest.encoded), nil
@@ -41,15 +44,44 @@ func (s *snapshot) GetReader(name string) (io.ReaderAt, error) {
 			return bytes.NewReader(dictionary.encoded), nil
 		}
 	}
-	listed := s.ListFiles()
-	if position := slices.IndexFunc(listed, func(file storage.SnapshotFile) bool { return file.Name == name }); position >= 0 {
-		for _, file := range s.files.listStoredFiles() {
-			if file.name == name {
-				return io.NewSectionReader(file.handle, 0, listed[position].SizeBytes), nil
-			}
-		}
+	listed, stored := s.ListFiles(), s.files.listStoredFiles()
+	position := slices.IndexFunc(listed, func(file storage.SnapshotFile) bool { return file.Name == name })
+	if position < 0 {
+		return nil, fmt.Errorf("read snapshot file %q: %w", name, fs.ErrNotExist)
 	}
-	return nil, fmt.Errorf("read snapshot file %q: %w", name, fs.ErrNotExist)
+	file := stored[slices.IndexFunc(stored, func(file *storedFile) bool { return file.name == name })]
+	content := io.NewSectionReader(file.handle, 0, listed[position].SizeBytes)
+	err := s.engine.runRead(func() error {
+		if listed[position].Digest == "" {
+			return verifyRecords(content, s.manifest.Active.Start)
+		}
+		return verifyDigest(content, listed[position].Digest)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read snapshot file %s: %w", name, err)
+	}
+	return content, nil
+}
+
+func verifyDigest(content *io.SectionReader, expectedDigest string) error {
+	hasher := sha256.New()
+	if _, err := io.CopyBuffer(hasher, io.NewSectionReader(content, 0, content.Size()), make([]byte, 128<<10)); err != nil {
+		return err
+	}
+	if digest := formatDigest(hasher); digest != expectedDigest {
+		return fmt.Errorf("digest is %s, expected %s: %w", digest, expectedDigest, storage.ErrCorrupt)
+	}
+	return nil
+}
+
+// verifyRecords checks the frames of an unsealed log file that begins at address start.
+func verifyRecords(content *io.SectionReader, start record.Address) error {
+	data := make([]byte, content.Size())
+	err := readExactly(content, data, 0)
+	for offset, frameBytes := 0, 0; offset < len(data) && err == nil; offset += frameBytes {
+		_, frameBytes, err = record.DecodeFrame(data[offset:], uint32(start+record.Address(offset)))
+	}
+	return err
 }
 
 func (s *snapshot) Release() {

@@ -67,6 +67,16 @@ func (d *directory) readWholeFile(name string) ([]byte, error) {
 	return content, readExactly(file.handle, content, 0)
 }
 
+// canMapFiles reports whether the file system has memory mappings.
+func (d *directory) canMapFiles() bool {
+	file := storedFile{name: manifestName}
+	defer file.closeFile()
+	if file.openFile(d, 1) == nil {
+		file.mapContent()
+	}
+	return file.unmap != nil
+}
+
 // storedFile is an append-only file of frames. One goroutine at a time appends to it, and any may read it.
 type storedFile struct {
 	name      string
@@ -120,20 +130,21 @@ func (f *storedFile) appendDurably(parent *directory, data []byte) error {
 
 // completeFile ends the appends.
 func (f *storedFile) completeFile() {
-	f.digest, f.hasher = hex.EncodeToString(f.hasher.Sum(nil)), nil
+	f.digest, f.hasher = formatDigest(f.hasher), nil
 	f.mapContent()
 }
 
+func formatDigest(hasher hash.Hash) string { return hex.EncodeToString(hasher.Sum(nil)) }
+
 // mapContent switches reads to a mapping of the complete file, or to the handle if it cannot be mapped.
 func (f *storedFile) mapContent() {
-	if mapper, isMapper := f.handle.(vfs.Mapper); isMapper {
-		if content, unmap, err := mapper.Map(f.sizeBytes.Load()); err == nil {
-			f.unmap = unmap
-			f.content.Store(&content)
-			return
-		}
+	content, unmap, err := f.handle.Map(f.sizeBytes.Load())
+	if err != nil {
+		f.content.Store(nil)
+		return
 	}
-	f.content.Store(nil)
+	f.unmap = unmap
+	f.content.Store(&content)
 }
 
 // readFrame returns bytes that start with the unverified frame at offset.

@@ -13,14 +13,11 @@ const (
 	minBufferBytes = 16 << 10
 	// A Publish prunes tombstones from one index leaf per event, or from idlePruneLeafCount if it has no events.
 	idlePruneLeafCount = 256
-	// maxPrefetchBytes bounds the values that Prefetch holds until the next Publish.
-	maxPrefetchBytes = 32 << 20
 )
 
 // writer is the state of the apply goroutine. Its reader sees every appended event.
 type writer struct {
 	reader
-	engine  *Engine
 	tree    *index.Tree
 	encoder valueEncoder
 	frame   []byte
@@ -28,7 +25,8 @@ type writer struct {
 	isRevisionEmpty bool
 	retention       retention
 	// prefetched holds current versions, from Prefetch until the key's next event or the next Publish.
-	prefetched map[string]*kv.KeyValue
+	prefetched map[string]*currentVersion
+	hotValues  valueCache
 }
 
 // retention holds the arguments of SetBaseRevision.
@@ -36,46 +34,6 @@ type retention struct {
 	BaseRevision kv.Revision
 	// EraseRevision is the highest base revision that was set with erase.
 	EraseRevision kv.Revision
-}
-
-// Prefetch implements storage.Writer.
-func (w *writer) Prefetch(keys [][]byte) {
-	workerCount := w.countWorkers(len(keys))
-	if workerCount == 1 {
-		return
-	}
-	versions := make([]kv.KeyValue, len(keys))
-	// A key that fails is left out, and its Get reports the error.
-	_ = runWorkers(workerCount, len(keys), func(_, start, end int) error {
-		for position, loadedBytes := start, 0; position < end && loadedBytes < maxPrefetchBytes/workerCount; position++ {
-			version, err := w.reader.Get(keys[position], w.GetRevision(), true)
-			if err != nil {
-				return err
-			}
-			versions[position] = version
-			loadedBytes += len(version.Value)
-		}
-		return nil
-	})
-	w.prefetched = make(map[string]*kv.KeyValue, len(keys))
-	for position := range versions {
-		if version := &versions[position]; version.Exists() {
-			w.prefetched[string(version.Key)] = version
-		}
-	}
-}
-
-// Get implements storage.Reader.
-func (w *writer) Get(key []byte, revision kv.Revision, withValue bool) (kv.KeyValue, error) {
-	prefetched := w.prefetched[string(key)]
-	if prefetched == nil || prefetched.ModRevision > revision {
-		return w.reader.Get(key, revision, withValue)
-	}
-	version := *prefetched
-	if !withValue {
-		version.Value = nil
-	}
-	return version, nil
 }
 
 // BeginRevision implements storage.Writer.
@@ -105,35 +63,39 @@ func (w *writer) Append(event *kv.Event) error {
 		CreateRevision: current.CreateRevision, Version: current.Version, Lease: current.Lease,
 	}
 	added.SetKey(current.Key, &w.files.getActiveFile().dictionary.Dictionary)
-	var previous record.Record
-	head := w.tree.GetHead(current.Key)
-	if event.IsDelete() && !head.IsLive {
-		return fmt.Errorf("append deletion of %q at revision %d: the key is not live", current.Key, added.Revision)
+	previous, err := w.takePrevious(current.Key)
+	if err != nil {
+		return err
 	}
-	// A tombstone at or below the base revision is ignored, so the record does not depend on whether it is pruned yet.
-	if head.IsLive || head.Revision > w.retention.BaseRevision {
-		if err := catchFault(func() error { return w.files.readRecord(head.Address, &previous) }); err != nil {
-			return err
-		}
+	isLive := previous.Address != 0 && previous.IsPut()
+	if previous.Address != 0 {
 		added.LinkTo(&previous)
 	}
-	if event.IsDelete() {
+	switch {
+	case event.IsDelete() && !isLive:
+		return fmt.Errorf("append deletion of %q at revision %d: the key is not live", current.Key, added.Revision)
+	case event.IsDelete():
 		added.Kind = record.Delete
-	} else if head.IsLive {
+	case isLive:
 		added.Kind = record.Update
-	}
-	if added.Kind == record.Update && previous.DeltaDepth < maxDeltaDepth &&
-		len(event.Previous.Value) == previous.ValueBytes && w.encoder.encodeChange(&added, event.Previous.Value, current.Value) {
-		added.DeltaDepth = previous.DeltaDepth + 1
-	} else if added.IsPut() {
+		w.hotValues.replaceValue(&previous, &added, current.Value)
+		if previous.DeltaDepth < maxDeltaDepth && w.encoder.encodeChange(&added, event.Previous.Value, current.Value) {
+			added.DeltaDepth = previous.DeltaDepth + 1
+			break
+		}
+		fallthrough
+	default:
 		w.encoder.encodeValue(&added, current.Value)
+	}
+	if added.Encoding == record.FromPrevious && len(event.Previous.Value) != previous.ValueBytes {
+		return fmt.Errorf("append update of %q at revision %d: previous value has %d bytes, expected %d",
+			current.Key, added.Revision, len(event.Previous.Value), previous.ValueBytes)
 	}
 	if err := w.appendRecord(&added); err != nil {
 		return err
 	}
 	w.tree.SetHead(current.Key, index.NewHead(&added))
 	w.keys = w.tree.Snapshot
-	delete(w.prefetched, string(current.Key))
 	return nil
 }
 
@@ -158,7 +120,7 @@ func (w *writer) appendRecord(added *record.Record) error {
 	if usedBytes+len(w.frame) < w.engine.options.FileBytes {
 		return nil
 	}
-	if err := catchFault(w.replaceFullLogFile); err != nil {
+	if err := w.engine.runRead(w.replaceFullLogFile); err != nil {
 		return err
 	}
 	return w.engine.limitUnwrittenFiles()

@@ -1,6 +1,7 @@
 package memfs
 
 import (
+	"errors"
 	"io"
 	"io/fs"
 	"syscall"
@@ -107,3 +108,6 @@ func (f *file) Close() error {
 	f.isClosed = true
 	return nil
 }
+
+// Map is unsupported, so that every read passes through the injected faults.
+func (*file) Map(int64) ([]byte, func() error, error) { return nil, nil, errors.ErrUnsupported }

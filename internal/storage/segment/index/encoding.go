@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/voskar-cloud/revstore/internal/delta"
+	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
@@ -25,6 +26,7 @@ func (e *BlockEncoder) AddKey(key []byte, head Head) {
 	e.block = append(e.block, key[sharedBytes:]...)
 	e.block = binary.AppendUvarint(e.block, packed.location)
 	e.block = binary.AppendUvarint(e.block, uint64(packed.revision))
+	e.block = binary.AppendUvarint(e.block, uint64(head.Revision-head.MembershipRevision))
 	e.previousKey = append(e.previousKey[:sharedBytes], key[sharedBytes:]...)
 }
 
@@ -56,7 +58,9 @@ func DecodeBlock(data []byte) (Block, error) {
 	for decoder := record.NewDecoder(data); decoder.GetRemainingBytes() > 0; {
 		sharedBytes := decoder.ReadUvarint()
 		suffix := decoder.ReadBytes(decoder.ReadUvarint())
-		slots = append(slots, slot{location: decoder.ReadUvarint(), revision: int64(decoder.ReadUvarint())})
+		decoded := slot{location: decoder.ReadUvarint(), revision: int64(decoder.ReadUvarint())}
+		decoded.membershipRevision = kv.Revision(decoded.revision) - kv.Revision(decoder.ReadUvarint())
+		slots = append(slots, decoded)
 		if err := decoder.GetError(); err != nil {
 			return Block{}, err
 		}

@@ -160,7 +160,7 @@ func FuzzDecodeBlock(f *testing.F) {
 	for _, key := range []string{"a", "ab", "b"} {
 		encoder.AddKey([]byte(key), index.Head{Address: 300, Revision: 2, IsLive: true})
 	}
-	f.Add(encoder.FinishBlock(), []byte{0, 1, 'c', 5, 9})
+	f.Add(encoder.FinishBlock(), []byte{0, 1, 'c', 5, 9, 1})
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		tree, err := decodeTree(first, second)
 		if err != nil {

@@ -22,8 +22,10 @@ const (
 type Head struct {
 	Address  record.Address
 	Revision kv.Revision
-	IsLive   bool
-	HasLease bool
+	// MembershipRevision is the revision of the key's last creation or deletion. Tree.SetHead computes it.
+	MembershipRevision kv.Revision
+	IsLive             bool
+	HasLease           bool
 }
 
 // NewHead returns the head that describes newest.
@@ -37,6 +39,8 @@ type slot struct {
 	// location is Address<<2 | HasLease<<1 | IsLive.
 	location uint64
 	revision int64
+	// membershipRevision changes only in a node that no snapshot shares.
+	membershipRevision kv.Revision
 }
 
 func newSlot(head Head) slot {
@@ -47,20 +51,22 @@ func newSlot(head Head) slot {
 	if head.IsLive {
 		location |= 1
 	}
-	return slot{location: location, revision: int64(head.Revision)}
+	return slot{location: location, revision: int64(head.Revision), membershipRevision: head.MembershipRevision}
 }
 
 func (s *slot) loadHead() Head {
 	location := atomic.LoadUint64(&s.location)
 	return Head{
-		Address:  record.Address(location >> 2),
-		Revision: kv.Revision(atomic.LoadInt64(&s.revision)),
-		HasLease: location&2 != 0,
-		IsLive:   location&1 != 0,
+		Address:            record.Address(location >> 2),
+		Revision:           kv.Revision(atomic.LoadInt64(&s.revision)),
+		MembershipRevision: s.membershipRevision,
+		HasLease:           location&2 != 0,
+		IsLive:             location&1 != 0,
 	}
 }
 
-func (s *slot) storeHead(head Head) {
+// storeUpdate overwrites the head of a key that stays live.
+func (s *slot) storeUpdate(head Head) {
 	packed := newSlot(head)
 	atomic.StoreInt64(&s.revision, packed.revision)
 	atomic.StoreUint64(&s.location, packed.location)
@@ -82,7 +88,7 @@ type node struct {
 // summary describes a subtree.
 type summary struct {
 	liveCount int64
-	// membershipRevision is at or above the revision of every creation and deletion.
+	// membershipRevision is the highest MembershipRevision.
 	membershipRevision kv.Revision
 	// tombstoneRevision is at or below the revision of every tombstone.
 	tombstoneRevision kv.Revision
@@ -90,7 +96,7 @@ type summary struct {
 
 func summarizeHead(head Head) summary {
 	if head.IsLive {
-		return summary{liveCount: 1, membershipRevision: head.Revision, tombstoneRevision: noTombstone}
+		return summary{liveCount: 1, membershipRevision: head.MembershipRevision, tombstoneRevision: noTombstone}
 	}
 	return summary{membershipRevision: head.Revision, tombstoneRevision: head.Revision}
 }
@@ -155,10 +161,6 @@ func (n *node) splitNode() (left, right *node, separator []byte) {
 		return newNode(n.generation, keys[:middle], nil, n.children[:middle+1]),
 			newNode(n.generation, keys[middle+1:], nil, n.children[middle+1:]), keys[middle]
 	}
-	left = newNode(n.generation, keys[:middle], n.slots[:middle], nil)
-	right = newNode(n.generation, keys[middle:], n.slots[middle:], nil)
-	// The slots include updates, so the bound computed from them can be higher than necessary.
-	left.membershipRevision = min(left.membershipRevision, n.membershipRevision)
-	right.membershipRevision = min(right.membershipRevision, n.membershipRevision)
-	return left, right, getSeparator(keys[middle-1], keys[middle])
+	return newNode(n.generation, keys[:middle], n.slots[:middle], nil),
+		newNode(n.generation, keys[middle:], n.slots[middle:], nil), getSeparator(keys[middle-1], keys[middle])
 }

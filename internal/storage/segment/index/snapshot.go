@@ -83,8 +83,8 @@ type pastCounts [6]struct {
 	liveCount int64
 }
 
-// Count returns the number of keys in the range that were live at revision. It calls wasLive for heads above
-// revision, but only in subtrees with a later creation or deletion and no cached count for revision.
+// Count returns the number of keys in the range that were live at revision. It calls wasLive for keys that were
+// created or deleted later, unless their subtree has a cached count for revision.
 func (s Snapshot) Count(keys kv.Range, revision kv.Revision, wasLive func(Head) (bool, error)) (int64, error) {
 	if keys.IsEmpty() || revision <= kv.InitialRevision {
 		return 0, nil
@@ -132,7 +132,7 @@ func (n *node) sumPositions(keys kv.Range, revision kv.Revision, wasLive func(He
 			continue
 		}
 		head := n.slots[position].loadHead()
-		if head.Revision > revision && n.membershipRevision > revision {
+		if head.MembershipRevision > revision {
 			var err error
 			if head.IsLive, err = wasLive(head); err != nil {
 				return 0, err

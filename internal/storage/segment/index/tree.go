@@ -27,10 +27,11 @@ func (t *Tree) Freeze() Snapshot {
 func (t *Tree) SetHead(key []byte, head Head) {
 	if head.IsLive {
 		if current := t.root.findSlot(key); current != nil && current.loadHead().IsLive {
-			current.storeHead(head)
+			current.storeUpdate(head)
 			return
 		}
 	}
+	head.MembershipRevision = head.Revision
 	t.root = t.makeWritable(t.root)
 	t.changeMembership(t.root, key, head)
 	if t.root.isOverfull() {
@@ -45,7 +46,7 @@ func (t *Tree) changeMembership(n *node, key []byte, head Head) (change summary)
 		change = summarizeHead(head)
 		if position, isFound := n.keys.searchKey(key); isFound {
 			change.liveCount -= summarizeHead(n.slots[position].loadHead()).liveCount
-			n.slots[position].storeHead(head)
+			n.slots[position] = newSlot(head)
 		} else {
 			n.keys = n.keys.insertKey(position, key)
 			n.slots = slices.Concat(n.slots[:position], []slot{newSlot(head)}, n.slots[position:])
@@ -98,9 +99,7 @@ func (t *Tree) pruneFirstLeaf(n *node, revision kv.Revision) *node {
 				keptKeys, keptSlots = append(keptKeys, key), append(keptSlots, n.slots[position])
 			}
 		}
-		pruned := newNode(t.generation, keptKeys, keptSlots, nil)
-		pruned.membershipRevision = min(pruned.membershipRevision, n.membershipRevision)
-		return pruned
+		return newNode(t.generation, keptKeys, keptSlots, nil)
 	}
 	n = t.makeWritable(n)
 	position := slices.IndexFunc(n.children, func(child *node) bool { return child.tombstoneRevision <= revision })
