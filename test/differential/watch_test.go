@@ -24,8 +24,6 @@ type watchStream struct {
 	transcripts map[int64][]string
 	// lastRevisions holds the revision of each watcher's last event.
 	lastRevisions map[int64]int64
-	// boundaries holds the compact revision at each watcher's creation.
-	boundaries map[int64]int64
 }
 
 func openWatchStream(ctx context.Context, t *testing.T, client pb.WatchClient) *watchStream {
@@ -33,7 +31,7 @@ func openWatchStream(ctx context.Context, t *testing.T, client pb.WatchClient) *
 	require.NoError(t, err)
 	w := &watchStream{
 		t: t, stream: stream, responses: make(chan *pb.WatchResponse),
-		transcripts: map[int64][]string{}, lastRevisions: map[int64]int64{}, boundaries: map[int64]int64{},
+		transcripts: map[int64][]string{}, lastRevisions: map[int64]int64{},
 	}
 	go func() {
 		defer close(w.responses)
@@ -79,9 +77,6 @@ func (w *watchStream) recordResponse(response *pb.WatchResponse) {
 	require.Greater(w.t, response.Events[0].Kv.ModRevision, w.lastRevisions[id], "a revision is split or repeated")
 	for _, event := range response.Events {
 		require.GreaterOrEqual(w.t, response.Header.Revision, event.Kv.ModRevision)
-		if event.Kv.ModRevision == w.boundaries[id] {
-			event.PrevKv = nil // Only revstore keeps it.
-		}
 		w.transcripts[id] = append(w.transcripts[id], prototext.Format(event))
 		w.lastRevisions[id] = event.Kv.ModRevision
 	}
@@ -94,7 +89,6 @@ func (w *watchStream) createWatcher(request *pb.WatchCreateRequest, compactRevis
 	if created.Canceled {
 		return 0, false
 	}
-	w.boundaries[created.WatchId] = compactRevision
 	if request.StartRevision > 0 && request.StartRevision < compactRevision {
 		w.receiveUntil((*pb.WatchResponse).GetCanceled, nil)
 		w.cancelWatcher(created.WatchId)
