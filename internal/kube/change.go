@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
 )
@@ -59,7 +60,9 @@ func listChangedPaths(previous, current *Object) []fieldPath {
 		for _, ignored := range []string{"managedFields", "generation"} {
 			unstructured.RemoveNestedField(contents[index], "metadata", ignored)
 		}
-		delete(getNestedMap(contents[index], "metadata", "annotations"), "kubectl.kubernetes.io/last-applied-configuration")
+		for _, ignored := range []string{corev1.LastAppliedConfigAnnotation, deploymentRevisionAnnotation} {
+			unstructured.RemoveNestedField(contents[index], "metadata", "annotations", ignored)
+		}
 	}
 	paths := appendChangedPaths(nil, nil, contents[0], contents[1])
 	getRank := func(path fieldPath) int { return slices.Index([]string{"metadata", "status"}, path[0]) }
@@ -115,17 +118,18 @@ func listChildren(value any) (children map[string]any, hasChildren bool) {
 }
 
 // findManager prefers the managers whose entry the write added or stamped. Stamps have a resolution of one second, so
-// it falls back to the managers that own the first changed field.
+// it falls back to the managers that own, or owned, the first changed field.
 func findManager(previous, current *Object, paths []fieldPath) string {
 	var stamped, owners []metav1.ManagedFieldsEntry
+	earlierEntries := previous.metadata.GetManagedFields()
 	for _, entry := range current.metadata.GetManagedFields() {
-		isUnchanged := slices.ContainsFunc(previous.metadata.GetManagedFields(), func(earlier metav1.ManagedFieldsEntry) bool {
+		index := slices.IndexFunc(earlierEntries, func(earlier metav1.ManagedFieldsEntry) bool {
 			return earlier.Manager == entry.Manager && earlier.Operation == entry.Operation &&
 				earlier.Subresource == entry.Subresource && earlier.Time.Equal(entry.Time)
 		})
-		if !isUnchanged {
+		if index < 0 {
 			stamped = append(stamped, entry)
-		} else if len(paths) > 0 && ownsPath(entry, paths[0]) {
+		} else if len(paths) > 0 && (ownsPath(entry, paths[0]) || ownsPath(earlierEntries[index], paths[0])) {
 			owners = append(owners, entry)
 		}
 	}

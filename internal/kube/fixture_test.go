@@ -10,11 +10,10 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
-	"k8s.io/apimachinery/pkg/types"
-	"k8s.io/client-go/kubernetes/scheme"
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
@@ -24,27 +23,10 @@ const (
 	deploymentKey = "/registry/deployments/shop/web"
 )
 
-// encodeObject returns the value that an API server stores for object, with extraFields appended to its message.
-func encodeObject(t testing.TB, object runtime.Object, extraFields ...byte) string {
-	kinds, _, err := scheme.Scheme.ObjectKinds(object)
-	require.NoError(t, err)
-	raw, err := object.(interface{ Marshal() ([]byte, error) }).Marshal()
-	require.NoError(t, err)
-	envelope := runtime.Unknown{Raw: append(raw, extraFields...)}
-	envelope.SetGroupVersionKind(kinds[0])
-	encoded, err := envelope.Marshal()
-	require.NoError(t, err)
-	return "k8s\x00" + string(encoded)
-}
-
 func decodeObject(t testing.TB, key, value string) *kube.Object {
 	object, err := kube.Decode(key, []byte(value))
 	require.NoError(t, err)
 	return object
-}
-
-func newMetadata(name string) metav1.ObjectMeta {
-	return metav1.ObjectMeta{Namespace: "shop", Name: name, UID: types.UID("uid-" + name)}
 }
 
 func newNamespace() *corev1.Namespace {
@@ -52,7 +34,7 @@ func newNamespace() *corev1.Namespace {
 }
 
 func newDeployment(image string, generation int64) *appsv1.Deployment {
-	deployment := &appsv1.Deployment{ObjectMeta: newMetadata("web")}
+	deployment := &appsv1.Deployment{ObjectMeta: kubetest.NewMetadata("web")}
 	deployment.Generation, deployment.Status.ObservedGeneration = generation, generation
 	deployment.Spec.Template.Spec.Containers = []corev1.Container{{Name: "web", Image: image}}
 	return deployment
@@ -80,7 +62,7 @@ func (f *fixture) putValue(key, value string, options ...clientv3.OpOption) (rev
 }
 
 func (f *fixture) putObject(key string, object runtime.Object) (revision int64) {
-	return f.putValue(key, encodeObject(f.t, object))
+	return f.putValue(key, kubetest.Encode(object))
 }
 
 func (f *fixture) deletePrefix(prefix string) {

@@ -10,12 +10,13 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 )
 
 const widgetJSON = `{"apiVersion":"example.com/v1","kind":"Widget","metadata":{"name":"web"}}`
 
 func TestDecodeClassifiesValues(t *testing.T) {
-	deployment := encodeObject(t, newDeployment("web:1", 1))
+	deployment := kubetest.Encode(newDeployment("web:1", 1))
 	for name, test := range map[string]struct {
 		key, value  string
 		expectedErr error
@@ -36,13 +37,13 @@ func TestDecodeClassifiesValues(t *testing.T) {
 }
 
 func TestGetContentMasksCopiesOfSecretData(t *testing.T) {
-	secret := &corev1.Secret{ObjectMeta: newMetadata("db"), Data: map[string][]byte{"password": []byte("current-password")}}
+	secret := &corev1.Secret{ObjectMeta: kubetest.NewMetadata("db"), Data: map[string][]byte{"password": []byte("current-password")}}
 	secret.Annotations = map[string]string{
 		"kubectl.kubernetes.io/last-applied-configuration": `{"stringData":{"password":"earlier-password"}}`,
 		"example.com/url":  "postgres://shop:current-password@db",
 		"example.com/team": "checkout",
 	}
-	content, err := decodeObject(t, "db", encodeObject(t, secret)).GetContent(kube.DisplayOptions{}, nil)
+	content, err := decodeObject(t, "db", kubetest.Encode(secret)).GetContent(kube.DisplayOptions{}, nil)
 	require.NoError(t, err)
 	encoded, err := json.Marshal(content)
 	require.NoError(t, err)
@@ -58,24 +59,24 @@ func TestDescribeChangeFindsManagerWithinOneSecond(t *testing.T) {
 		{Manager: "controller", Time: stamp, FieldsV1: metav1.NewFieldsV1(`{"f:status":{"f:replicas":{}}}`)},
 		{Manager: "helm", Time: stamp, FieldsV1: metav1.NewFieldsV1(`{"f:spec":{"f:template":{}}}`)},
 	}
-	previous := decodeObject(t, deploymentKey, encodeObject(t, deployment))
+	previous := decodeObject(t, deploymentKey, kubetest.Encode(deployment))
 
 	deployment.Status.Replicas = 1
-	current := decodeObject(t, deploymentKey, encodeObject(t, deployment))
+	current := decodeObject(t, deploymentKey, kubetest.Encode(deployment))
 	require.Equal(t, kube.Change{Manager: "controller", Fields: []string{"status.replicas"}}, kube.DescribeChange(previous, current))
 	require.True(t, kube.IsRoutine(kube.Ref{}, previous, current))
 
 	deployment.Spec.Template.Spec.Containers = append([]corev1.Container{{Name: "proxy"}}, deployment.Spec.Template.Spec.Containers...)
-	current = decodeObject(t, deploymentKey, encodeObject(t, deployment))
+	current = decodeObject(t, deploymentKey, kubetest.Encode(deployment))
 	expected := kube.Change{Manager: "helm", Fields: []string{"spec.template.spec.containers[proxy]", "status.replicas"}}
 	require.Equal(t, expected, kube.DescribeChange(previous, current))
 	require.False(t, kube.IsRoutine(kube.Ref{}, previous, current))
 }
 
 func FuzzDecode(f *testing.F) {
-	deployment := encodeObject(f, newDeployment("web:1", 1))
+	deployment := kubetest.Encode(newDeployment("web:1", 1))
 	f.Add([]byte(deployment))
-	f.Add([]byte(encodeObject(f, &corev1.Secret{ObjectMeta: newMetadata("web"), Data: map[string][]byte{"password": []byte("password")}})))
+	f.Add([]byte(kubetest.Encode(&corev1.Secret{ObjectMeta: kubetest.NewMetadata("web"), Data: map[string][]byte{"password": []byte("password")}})))
 	f.Add([]byte(widgetJSON))
 	baseline := decodeObject(f, deploymentKey, deployment)
 	f.Fuzz(func(t *testing.T, value []byte) {

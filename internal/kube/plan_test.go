@@ -14,6 +14,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
 
@@ -22,7 +23,7 @@ var undelete = kube.Request{Undelete: true}
 func TestUpdateKeepsUnknownFieldsAndLiveState(t *testing.T) {
 	f := startFixture(t)
 	unknownField := protowire.AppendString(protowire.AppendTag(nil, 99, protowire.BytesType), "from a newer Kubernetes")
-	revision := f.putValue(deploymentKey, encodeObject(t, newDeployment("web:1", 1), unknownField...))
+	revision := f.putValue(deploymentKey, kubetest.Encode(newDeployment("web:1", 1), unknownField...))
 	live := newDeployment("web:2", 2)
 	live.Finalizers = []string{"example.com/cleanup"}
 	f.putObject(deploymentKey, live)
@@ -35,7 +36,7 @@ func TestUpdateKeepsUnknownFieldsAndLiveState(t *testing.T) {
 	require.NoError(t, f.applyPlan(plan))
 
 	live.Generation, live.Spec.Template.Spec.Containers[0].Image = 3, "web:1"
-	require.Equal(t, encodeObject(t, live, unknownField...), f.getValue(deploymentKey))
+	require.Equal(t, kubetest.Encode(live, unknownField...), f.getValue(deploymentKey))
 	require.Equal(t, []string{"unchanged deployment/web"}, listDecisions(f.makePlan(client.SelectKey(deploymentKey), kube.Request{Revision: revision})))
 }
 
@@ -56,7 +57,7 @@ func TestUpdateOfCustomResourceUnderAnotherPrefix(t *testing.T) {
 func TestApplyRefusesChangesSincePlan(t *testing.T) {
 	const serviceKey = "/registry/services/specs/shop/web"
 	newService := func(name string) *corev1.Service {
-		return &corev1.Service{ObjectMeta: newMetadata(name), Spec: corev1.ServiceSpec{Ports: []corev1.ServicePort{{NodePort: 30000}}}}
+		return &corev1.Service{ObjectMeta: kubetest.NewMetadata(name), Spec: corev1.ServiceSpec{Ports: []corev1.ServicePort{{NodePort: 30000}}}}
 	}
 	for name, change := range map[string]func(*fixture){
 		"updated object":    func(f *fixture) { f.putObject(deploymentKey, newDeployment("web:3", 3)) },
@@ -85,7 +86,7 @@ func TestApplyRefusesChangesSincePlan(t *testing.T) {
 func TestNamespacePlanOrdersAndSkipsObjects(t *testing.T) {
 	f := startFixture(t)
 	newOwnedMetadata := func(name string) metav1.ObjectMeta {
-		metadata := newMetadata(name)
+		metadata := kubetest.NewMetadata(name)
 		metadata.OwnerReferences = []metav1.OwnerReference{{APIVersion: "apps/v1", Kind: "Deployment", Name: "web", UID: "uid-web", Controller: new(true)}}
 		return metadata
 	}
@@ -94,12 +95,12 @@ func TestNamespacePlanOrdersAndSkipsObjects(t *testing.T) {
 	f.putObject(deploymentKey, newDeployment("web:1", 1))
 	f.putObject("/registry/pods/shop/web-1", &corev1.Pod{ObjectMeta: newOwnedMetadata("web-1")})
 	f.putObject("/registry/secrets/shop/owned", &corev1.Secret{ObjectMeta: newOwnedMetadata("owned")})
-	f.putObject("/registry/secrets/shop/db", &corev1.Secret{ObjectMeta: newMetadata("db")})
-	f.putObject("/registry/events/shop/scaled", &corev1.Event{ObjectMeta: newMetadata("scaled")})
-	f.putValue("/registry/configmaps/shop/leased", encodeObject(t, &corev1.ConfigMap{ObjectMeta: newMetadata("leased")}), clientv3.WithLease(lease.ID))
+	f.putObject("/registry/secrets/shop/db", &corev1.Secret{ObjectMeta: kubetest.NewMetadata("db")})
+	f.putObject("/registry/events/shop/scaled", &corev1.Event{ObjectMeta: kubetest.NewMetadata("scaled")})
+	f.putValue("/registry/configmaps/shop/leased", kubetest.Encode(&corev1.ConfigMap{ObjectMeta: kubetest.NewMetadata("leased")}), clientv3.WithLease(lease.ID))
 	for name, selector := range map[string]map[string]string{"selecting": {"app": "web"}, "manual": nil} {
-		f.putObject("/registry/services/specs/shop/"+name, &corev1.Service{ObjectMeta: newMetadata(name), Spec: corev1.ServiceSpec{Selector: selector}})
-		f.putObject("/registry/services/endpoints/shop/"+name, &corev1.Endpoints{ObjectMeta: newMetadata(name)}) //nolint:staticcheck // Clusters still store Endpoints.
+		f.putObject("/registry/services/specs/shop/"+name, &corev1.Service{ObjectMeta: kubetest.NewMetadata(name), Spec: corev1.ServiceSpec{Selector: selector}})
+		f.putObject("/registry/services/endpoints/shop/"+name, &corev1.Endpoints{ObjectMeta: kubetest.NewMetadata(name)}) //nolint:staticcheck // Clusters still store Endpoints.
 	}
 	f.putValue("/registry/secrets/shop-2/other", "another namespace")
 	terminating := newNamespace()
@@ -115,9 +116,9 @@ func TestNamespacePlanOrdersAndSkipsObjects(t *testing.T) {
 	}, listDecisions(plan))
 	require.Equal(t, markRevision-1, plan.SourceRevision)
 	require.NoError(t, f.applyPlan(plan))
-	require.Equal(t, encodeObject(t, newNamespace()), f.getValue(namespaceKey))
-	require.Equal(t, encodeObject(t, newDeployment("web:1", 1)), f.getValue(deploymentKey))
-	require.Equal(t, encodeObject(t, &corev1.Secret{ObjectMeta: newMetadata("owned")}), f.getValue("/registry/secrets/shop/owned"))
+	require.Equal(t, kubetest.Encode(newNamespace()), f.getValue(namespaceKey))
+	require.Equal(t, kubetest.Encode(newDeployment("web:1", 1)), f.getValue(deploymentKey))
+	require.Equal(t, kubetest.Encode(&corev1.Secret{ObjectMeta: kubetest.NewMetadata("owned")}), f.getValue("/registry/secrets/shop/owned"))
 
 	f.deletePrefix("/registry/secrets/shop/db")
 	findings, err := plan.Verify(clustertest.NewContext(t))
@@ -130,7 +131,7 @@ func TestPruneDeletesOnlyWhatNeedsNoFinalization(t *testing.T) {
 	revision := f.putObject("/registry/ranges/servicenodeports", &corev1.RangeAllocation{Range: "1"})
 	f.putObject("/registry/ranges/servicenodeports", &corev1.RangeAllocation{Range: "2"})
 	f.putObject(deploymentKey, newDeployment("web:1", 1))
-	claim := &corev1.PersistentVolumeClaim{ObjectMeta: newMetadata("data")}
+	claim := &corev1.PersistentVolumeClaim{ObjectMeta: kubetest.NewMetadata("data")}
 	claim.Finalizers = []string{"kubernetes.io/pvc-protection"}
 	f.putObject("/registry/persistentvolumeclaims/shop/data", claim)
 
@@ -148,7 +149,7 @@ func TestInterruptedRestoreResumes(t *testing.T) {
 	putConfigMaps := func(letter string) (revision int64) {
 		for index := range objectCount {
 			name := fmt.Sprint("settings-", index)
-			configMap := &corev1.ConfigMap{ObjectMeta: newMetadata(name), Data: map[string]string{"text": strings.Repeat(letter, 300<<10)}}
+			configMap := &corev1.ConfigMap{ObjectMeta: kubetest.NewMetadata(name), Data: map[string]string{"text": strings.Repeat(letter, 300<<10)}}
 			revision = f.putObject("/registry/configmaps/shop/"+name, configMap)
 		}
 		return revision

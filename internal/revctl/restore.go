@@ -176,7 +176,7 @@ func (a *app) reviewPlan(ctx context.Context, selected *target, options restoreO
 	writeCount := report.countSteps(kube.Action.IsWrite)
 	conflictCount := report.countSteps(func(action kube.Action) bool { return action == kube.ActionConflict })
 	if len(report.Steps) == 0 {
-		if err := a.requireHistory(ctx, selected); err != nil {
+		if err := a.checkEmptyPlan(ctx, selected, options); err != nil {
 			return false, err
 		}
 	}
@@ -198,6 +198,21 @@ func (a *app) reviewPlan(ctx context.Context, selected *target, options restoreO
 		return err == nil, err
 	}
 	return false, errors.Join(err, a.printResult(report, ""))
+}
+
+// checkEmptyPlan fails if the plan is empty only because the target is mistyped, or was absent at the revision too.
+func (a *app) checkEmptyPlan(ctx context.Context, selected *target, options restoreOptions) error {
+	if !selected.IsSingleKey() || options.request.Prune {
+		return a.requireHistory(ctx, selected)
+	}
+	live, _, err := a.readKey(ctx, selected.Keys.Key, 0)
+	if err != nil || live != nil {
+		return err
+	}
+	if options.request.Undelete {
+		return a.explainAbsence(ctx, selected, "and was not deleted since --since")
+	}
+	return a.explainAbsence(ctx, selected, fmt.Sprintf("now or at revision %d", options.request.Revision))
 }
 
 // verifyRestore reports what controllers did to the restored objects, because a direct write bypasses admission.

@@ -32,6 +32,7 @@ func TestRewindOfOneKey(t *testing.T) {
 	term.run("delete %s", key)
 	term.requireFailure("does not exist at revision 4", "get %s", key)
 
+	term.requireFailure("does not exist now or at revision 4", "restore %s --revision 4", key)
 	term.requireFailure("pass --yes", "undelete %s", key)
 	term.run("undelete %s --yes", key)
 	require.Equal(t, "red\n", term.run("get %s", key))

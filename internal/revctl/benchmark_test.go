@@ -1,0 +1,128 @@
+package revctl_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+	appsv1 "k8s.io/api/apps/v1"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+	"github.com/voskar-cloud/revstore/internal/revctl"
+)
+
+var benchmarkObjectCount = flag.Int("revctl.objects", 100_000, "number of objects in BenchmarkLargeStore")
+
+const (
+	objectsPerNamespace = 1000
+	// largeNamespaceCount namespaces' worth of objects are in the Namespace "team-0".
+	largeNamespaceCount = 10
+)
+
+// newBenchmarkPut returns a write of about 2 KB. One object in a hundred is a Service, and the others are ConfigMaps,
+// Secrets and Deployments.
+func newBenchmarkPut(index, version int) clientv3.Op {
+	metadata := kubetest.NewMetadata(fmt.Sprint("object-", index))
+	metadata.Namespace = fmt.Sprint("team-", max(index/objectsPerNamespace-largeNamespaceCount+1, 0))
+	metadata.Labels = map[string]string{"version": fmt.Sprint(version)}
+	metadata.Annotations = map[string]string{"text": strings.Repeat(fmt.Sprintf("%x ", rand.NewPCG(uint64(index), 0).Uint64()), 110)}
+	path, object := "deployments", runtime.Object(&appsv1.Deployment{ObjectMeta: metadata})
+	switch {
+	case index%100 == 0:
+		clusterIP := fmt.Sprintf("10.96.%d.%d", index/100/256, index/100%256)
+		path, object = "services/specs", &corev1.Service{ObjectMeta: metadata, Spec: corev1.ServiceSpec{ClusterIP: clusterIP}}
+	case index%3 == 0:
+		path, object = "configmaps", &corev1.ConfigMap{ObjectMeta: metadata}
+	case index%3 == 1:
+		path, object = "secrets", &corev1.Secret{ObjectMeta: metadata}
+	}
+	return clientv3.OpPut(fmt.Sprintf("/registry/%s/%s/%s", path, metadata.Namespace, metadata.Name), kubetest.Encode(object))
+}
+
+func writeAll(b *testing.B, connection *clientv3.Client, count int, newOperation func(index int) clientv3.Op) {
+	const operationsPerTransaction = 100
+	var group errgroup.Group
+	group.SetLimit(8)
+	for start := 0; start < count; start += operationsPerTransaction {
+		group.Go(func() error {
+			var operations []clientv3.Op
+			for index := start; index < min(start+operationsPerTransaction, count); index++ {
+				operations = append(operations, newOperation(index))
+			}
+			_, err := connection.Txn(b.Context()).Then(operations...).Commit()
+			return err
+		})
+	}
+	require.NoError(b, group.Wait())
+}
+
+// BenchmarkLargeStore times whole commands, without the start of the process, on one member. The store has had 0.6
+// updates per object: for 2 million objects, 10 minutes at 2,000 writes/s.
+func BenchmarkLargeStore(b *testing.B) {
+	objectCount := *benchmarkObjectCount
+	cluster := clustertest.StartCluster(b, localcluster.Config{})
+	connection := clustertest.NewClient(b, cluster)
+	newNamespacePut := func(index int) clientv3.Op {
+		namespace := &corev1.Namespace{ObjectMeta: metav1.ObjectMeta{Name: fmt.Sprint("team-", index)}}
+		return clientv3.OpPut("/registry/namespaces/"+namespace.Name, kubetest.Encode(namespace))
+	}
+	writeAll(b, connection, objectCount/objectsPerNamespace, newNamespacePut)
+	writeAll(b, connection, objectCount, func(index int) clientv3.Op { return newBenchmarkPut(index, 0) })
+	since := time.Now().Format(time.RFC3339Nano)
+	const stride = 1_000_003 // A prime, which spreads the updates over all namespaces.
+	writeAll(b, connection, objectCount*6/10, func(index int) clientv3.Op { return newBenchmarkPut(index*stride%objectCount, 1) })
+
+	deleteNamespace := func() {
+		var deletes []clientv3.Op
+		for _, path := range []string{"deployments", "services/specs", "configmaps", "secrets"} {
+			deletes = append(deletes, clientv3.OpDelete("/registry/"+path+"/team-0/", clientv3.WithPrefix()))
+		}
+		_, err := connection.Txn(b.Context()).Then(append(deletes, clientv3.OpDelete("/registry/namespaces/team-0"))...).Commit()
+		require.NoError(b, err)
+	}
+	version := 1
+	for _, test := range []struct {
+		name, command, expectedText string
+		prepare                     func()
+	}{
+		{"History", "history cm/object-3 -n team-0", "create", nil},
+		{"GetAtTime", "get cm/object-3 -n team-0 --at " + since, "kind: ConfigMap", nil},
+		{"RestoreObject", "restore cm/object-3 -n team-0 --wait 0 --at " + since, "Applied 1 change", func() {
+			version++
+			writeAll(b, connection, 1, func(int) clientv3.Op { return newBenchmarkPut(3, version) })
+		}},
+		{"UnknownName", "get absent", "not found", nil},
+		{"Changes", "changes -n team-7 --since " + since, "metadata.labels.version", nil},
+		{"PlanNamespace", "restore ns/team-7 --dry-run --at " + since, " update, 1 unchanged", nil},
+		{"UndeleteNamespace", "undelete ns/team-0 --wait 0", "Applied 10001 changes", deleteNamespace},
+		{"RestoreNamespace", "restore ns/team-0 --wait 0 --at " + since, "Applied 10000 changes", func() {
+			version++
+			writeAll(b, connection, largeNamespaceCount*objectsPerNamespace, func(index int) clientv3.Op { return newBenchmarkPut(index, version) })
+		}},
+	} {
+		b.Run(test.name, func(b *testing.B) {
+			for b.Loop() {
+				if test.prepare != nil {
+					b.StopTimer()
+					test.prepare()
+					b.StartTimer()
+				}
+				var output bytes.Buffer
+				revctl.Run(b.Context(), append(strings.Fields(test.command), "--yes", "--endpoints", cluster.GetEndpoints()[0]), nil, &output, &output)
+				require.Contains(b, output.String(), test.expectedText)
+			}
+		})
+	}
+}
