@@ -82,7 +82,10 @@ func (n *Node) checkFollowerResponse(response *raftpb.Message) bool {
 
 func (n *Node) tickLeader() {
 	lead := n.leadership
-	if n.now-lead.sequencer.lastEntryTime >= idleEntryInterval && n.commitIndex == n.lastIndex {
+	// The time after a term's last entry is never counted. Intervals that double from the start of the term keep that
+	// to half of it, so leases expire however short the terms are.
+	idleInterval := min(max(lead.sequencer.lastEntryTime-lead.startTime, n.config.HeartbeatInterval), idleEntryInterval)
+	if n.now-lead.sequencer.lastEntryTime >= idleInterval && n.commitIndex == n.lastIndex {
 		n.appendRecords(nil)
 	}
 	if n.now-lead.heartbeatTime < n.config.HeartbeatInterval-TickInterval/2 {
