@@ -64,6 +64,9 @@ type EventQuery struct {
 	Descending  bool
 	// WithPrevious loads Event.Previous, with its value. Otherwise it is the zero value.
 	WithPrevious bool
+	// ReadAheadBytes, if not zero, is the size of keys and values after which visit is expected to end the scan. It
+	// affects only speed.
+	ReadAheadBytes int
 }
 
 // View is an immutable Reader of one published revision. It is safe for concurrent use, never blocks the writer,

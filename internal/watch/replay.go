@@ -116,6 +116,7 @@ func readEvents(
 	view storage.View, query storage.EventQuery, format eventFormat, maxBytes int, buffer *[]byte,
 ) (kv.Revision, error) {
 	nextRevision := query.MaxRevision + 1
+	query.ReadAheadBytes = maxBytes
 	var lastRevision kv.Revision
 	err := view.ScanEvents(query, func(header *kv.RevisionHeader, event *kv.Event) bool {
 		if header.Revision != lastRevision && len(*buffer) >= maxBytes {

@@ -38,7 +38,9 @@ type Engine struct {
 	openedMetadata    []byte
 	canReadInParallel bool
 	// corruption is the first damage that a read found.
-	corruption atomic.Pointer[error]
+	corruption      atomic.Pointer[error]
+	warmUp          sync.WaitGroup
+	isWarmUpStopped atomic.Bool
 	// spareBuffer is allocated by Maintain for the next log file, so that the writer does not have to.
 	spareBuffer atomic.Pointer[[]byte]
 
@@ -107,6 +109,8 @@ func (e *Engine) Close() error {
 	if e.isClosed {
 		return nil
 	}
+	e.isWarmUpStopped.Store(true)
+	e.warmUp.Wait()
 	e.maintenance.abortJob()
 	err := e.detachCheckpointFile()
 	e.mutex.Lock()

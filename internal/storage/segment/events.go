@@ -5,11 +5,17 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
 
-// chainChunkSize is the number of records that an ascending scan of one key collects per search of its chain.
-const chainChunkSize = 1024
+const (
+	// chainChunkSize is the number of records that an ascending scan of one key collects per search of its chain.
+	chainChunkSize = 1024
+	// Reading logBytesPerLookup of the log takes several times as long as following one link of a chain.
+	logBytesPerLookup = 4 << 10
+	maxLookupCount    = 1 << 17
+)
 
 // ScanEvents implements storage.Reader.
 func (r *reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHeader, *kv.Event) bool) error {
@@ -21,6 +27,10 @@ func (r *reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHea
 		return err
 	}
 	produce := func(output *loader) error {
+		output.readAheadBytes = query.ReadAheadBytes
+		if query.WithPrevious {
+			output.readAheadBytes /= 2
+		}
 		if query.Keys.IsSingleKey() {
 			return r.scanChain(query, output)
 		}
@@ -30,7 +40,7 @@ func (r *reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHea
 	return r.loadInOrder(produce, load, func(task *loadTask) bool { return visit(&task.header, &task.event) })
 }
 
-// scanLog finds the events of a key range by reading every record of the revision range.
+// scanLog finds the events of a key range by reading every record of the revision range, unless the range is small.
 func (r *reader) scanLog(query storage.EventQuery, output *loader) error {
 	start, _, err := r.files.findRevisionEnd(query.MinRevision-1, r.log.End)
 	if err != nil {
@@ -40,6 +50,12 @@ func (r *reader) scanLog(query storage.EventQuery, output *loader) error {
 	if err != nil {
 		return err
 	}
+	// A caller with ReadAheadBytes reads the revisions in many short scans, and each would search all chains again.
+	if query.ReadAheadBytes == 0 {
+		if isDone, err := r.scanFewChains(query, int(min((end-start)/logBytesPerLookup, maxLookupCount)), output); isDone || err != nil {
+			return err
+		}
+	}
 	var key []byte
 	isMatch := func(current *record.Record) bool {
 		key = current.AppendKey(key[:0])
@@ -47,7 +63,7 @@ func (r *reader) scanLog(query storage.EventQuery, output *loader) error {
 	}
 	if !query.Descending {
 		return r.files.scanRecords(start, end, func(current *record.Record) bool {
-			return !isMatch(current) || output.addAddress(current.Address)
+			return !isMatch(current) || output.addEvent(current)
 		})
 	}
 	// Records can only be read forward, so a descending scan reverses the records between each pair of marks.
@@ -78,14 +94,52 @@ func addInReverse(output *loader, addresses []record.Address) (shouldContinue bo
 	return true
 }
 
+// scanFewChains finds the events of a key range by following the chain of each key. It gives up, without any
+// output, if there are more than lookupCount keys and events.
+func (r *reader) scanFewChains(query storage.EventQuery, lookupCount int, output *loader) (isDone bool, err error) {
+	if keyCount, err := r.Count(query.Keys, r.GetRevision()); err != nil || keyCount > int64(lookupCount/4) {
+		return false, err
+	}
+	var addresses []record.Address
+	r.keys.Scan(query.Keys, query.MinRevision-1, func(_ []byte, head index.Head) bool {
+		var newest record.Record
+		var isFound bool
+		if isFound, err = r.files.findNewestEvent(head, query, &newest); isFound {
+			err = r.files.walkChain(newest, func(current *record.Record) bool {
+				if lookupCount--; current.Revision < query.MinRevision {
+					return false
+				}
+				addresses = append(addresses, current.Address)
+				return lookupCount >= 0
+			})
+		}
+		lookupCount--
+		return err == nil && lookupCount >= 0
+	})
+	if err != nil || lookupCount < 0 {
+		return false, err
+	}
+	slices.Sort(addresses)
+	if !query.Descending {
+		slices.Reverse(addresses)
+	}
+	addInReverse(output, addresses)
+	return true, nil
+}
+
+// findNewestEvent decodes into output the newest record of head's chain in the revisions of query, if there is one.
+func (s *fileSet) findNewestEvent(head index.Head, query storage.EventQuery, output *record.Record) (isFound bool, err error) {
+	if head.Address == 0 || head.Revision < query.MinRevision {
+		return false, nil
+	}
+	isFound, err = s.findVersion(head.Address, query.MaxRevision, output)
+	return isFound && output.Revision >= query.MinRevision, err
+}
+
 // scanChain finds the events of one key by following its chain.
 func (r *reader) scanChain(query storage.EventQuery, output *loader) error {
-	head := r.keys.GetHead(query.Keys.Start)
-	if head.Address == 0 || head.Revision < query.MinRevision {
-		return nil
-	}
 	var newest record.Record
-	if isFound, err := r.files.findVersion(head.Address, query.MaxRevision, &newest); !isFound || newest.Revision < query.MinRevision {
+	if isFound, err := r.files.findNewestEvent(r.keys.GetHead(query.Keys.Start), query, &newest); !isFound {
 		return err
 	}
 	isInRange := func(candidate *record.Record) bool { return candidate.Revision >= query.MinRevision }

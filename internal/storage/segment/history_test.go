@@ -45,6 +45,28 @@ func TestLongChainIsSearchedCorrectly(t *testing.T) {
 	}
 }
 
+func TestRangeEventsDoNotDependOnScanStrategy(t *testing.T) {
+	t.Parallel()
+	s := newTestStore(t, vfs.OS{}, t.TempDir())
+	s.writeEvents(6000, 1000)
+	s.retainRevisions(5000, false)
+	require.NoError(t, s.finishMaintenance())
+	for range 100 {
+		// The chains of a few keys are followed, and more keys make the engine give up or read the log at once.
+		firstKey := s.random.IntN(1000)
+		query := storage.EventQuery{
+			Keys:        kv.Range{Start: formatKey(firstKey), End: formatKey(firstKey + 1<<s.random.IntN(8))},
+			MinRevision: s.baseRevision + 1 + kv.Revision(s.random.IntN(500)), MaxRevision: s.GetRevision() - kv.Revision(s.random.IntN(500)),
+			Descending: s.random.IntN(2) == 0, WithPrevious: true, ReadAheadBytes: max(0, s.random.IntN(90_000)-60_000),
+		}
+		expected, err := formatEvents(s.reference, query)
+		require.NoError(t, err)
+		actual, err := formatEvents(s.Engine, query)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}
+
 func TestDataFilesDoNotDependOnTimingOrRestarts(t *testing.T) {
 	t.Parallel()
 	eager, lazy := newTestStore(t, memfs.New(1), "/data"), newTestStore(t, memfs.New(2), "/data")

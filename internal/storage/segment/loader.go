@@ -83,11 +83,13 @@ type loader struct {
 	load  func(*loadTask, *arena) error
 	visit func(*loadTask) bool
 
-	tasks     []loadTask
-	batchSize int
-	arenas    [maxWorkerCount]arena
-	isStopped bool
-	err       error
+	tasks                    []loadTask
+	batchSize, nextBatchSize int
+	// readAheadBytes, while positive, is the size of the events that may still be added to the first batches.
+	readAheadBytes int
+	arenas         [maxWorkerCount]arena
+	isStopped      bool
+	err            error
 }
 
 var loaders = sync.Pool{New: func() any { return &loader{tasks: make([]loadTask, 0, maxBatchSize)} }}
@@ -97,7 +99,10 @@ func (r *reader) loadInOrder(produce func(*loader) error,
 	load func(*loadTask, *arena) error, visit func(*loadTask) bool,
 ) error {
 	l := loaders.Get().(*loader)
-	*l = loader{reader: r, load: load, visit: visit, tasks: l.tasks[:0], arenas: l.arenas, batchSize: minBatchSize}
+	*l = loader{
+		reader: r, load: load, visit: visit, tasks: l.tasks[:0], arenas: l.arenas,
+		batchSize: minBatchSize, nextBatchSize: minBatchSize,
+	}
 	defer func() {
 		clear(l.tasks)
 		l.reader, l.load, l.visit = nil, nil, nil
@@ -117,9 +122,22 @@ func (l *loader) addAddress(address record.Address) bool {
 	l.tasks = append(l.tasks, loadTask{address: address})
 	if len(l.tasks) >= l.batchSize {
 		l.runBatch()
-		l.batchSize = min(2*l.batchSize, maxBatchSize)
+		l.batchSize = l.nextBatchSize
+		l.nextBatchSize = min(2*l.nextBatchSize, maxBatchSize)
 	}
 	return !l.isStopped
+}
+
+// addEvent is addAddress for a scan whose consumer may have announced when it stops. The batch then ends with the
+// event after those that the consumer takes, which is the one that it refuses.
+func (l *loader) addEvent(event *record.Record) bool {
+	if l.readAheadBytes > 0 {
+		l.batchSize = maxBatchSize
+		if l.readAheadBytes -= event.GetKeyBytes() + event.ValueBytes; l.readAheadBytes <= 0 {
+			l.batchSize = len(l.tasks) + 2
+		}
+	}
+	return l.addAddress(event.Address)
 }
 
 func (l *loader) runBatch() {

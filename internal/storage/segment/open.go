@@ -32,6 +32,9 @@ func (o Options) Open(fileSystem vfs.FS, path string) (storage.Engine, error) {
 		_ = e.Close()
 		return nil, fmt.Errorf("open storage in %s: %w", path, err)
 	}
+	if e.canReadInParallel {
+		e.startWarmUp()
+	}
 	return e, nil
 }
 

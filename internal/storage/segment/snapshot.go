@@ -78,8 +78,10 @@ func verifyDigest(content *io.SectionReader, expectedDigest string) error {
 func verifyRecords(content *io.SectionReader, start record.Address) error {
 	data := make([]byte, content.Size())
 	err := readExactly(content, data, 0)
-	for offset, frameBytes := 0, 0; offset < len(data) && err == nil; offset += frameBytes {
+	for offset := 0; offset < len(data) && err == nil; {
+		var frameBytes int
 		_, frameBytes, err = record.DecodeFrame(data[offset:], uint32(start+record.Address(offset)))
+		offset += frameBytes
 	}
 	return err
 }
