@@ -102,8 +102,8 @@ func (n *Node) tickLeader() {
 	n.raft.Tick()
 }
 
-// transferIfImpaired hands over leadership if this member is unfit, or if its disk has stalled while another
-// voter's has not.
+// transferIfImpaired hands over leadership if this member is unfit, or if its disk has stalled while a
+// quorum commits without it. Without such a quorum no successor could start its term, and reads would stop too.
 func (n *Node) transferIfImpaired() {
 	isLogStalled := n.appends.isBusy && n.now-n.appends.busySince >= n.config.ElectionTimeout
 	if !isLogStalled && !n.isUnfit(n.id) {
@@ -113,14 +113,14 @@ func (n *Node) transferIfImpaired() {
 	if n.now-n.leadership.startTime < 2*n.config.ElectionTimeout {
 		return
 	}
-	id, matchIndex := n.findSuccessor()
-	if id != raft.None && (!isLogStalled || matchIndex > n.appends.durableLast.Index) {
+	if id := n.findSuccessor(); id != raft.None && (!isLogStalled || n.commitIndex > n.appends.durableLast.Index) {
 		n.raft.TransferLeader(id)
 	}
 }
 
 // findSuccessor returns the active voter with the longest log.
-func (n *Node) findSuccessor() (successorID, matchIndex uint64) {
+func (n *Node) findSuccessor() (successorID uint64) {
+	var matchIndex uint64
 	for _, id := range n.applied.Membership.ListVoterIDs() {
 		if id == n.id || !n.isActive(id, 3*n.config.HeartbeatInterval) || n.isUnfit(id) {
 			continue
@@ -129,7 +129,7 @@ func (n *Node) findSuccessor() (successorID, matchIndex uint64) {
 			successorID, matchIndex = id, progress.Match
 		}
 	}
-	return successorID, matchIndex
+	return successorID
 }
 
 // TransferLeadership starts a transfer to the voter with the given id, or to the most suitable one if id is zero.
@@ -142,7 +142,7 @@ func (n *Node) TransferLeadership(id uint64) error {
 			return
 		}
 		if id == raft.None {
-			id, _ = n.findSuccessor()
+			id = n.findSuccessor()
 		}
 		if !n.applied.Membership.isVoter(id) {
 			err = ErrBadTransferee

@@ -171,7 +171,12 @@ func (r *Replica) RemoveMember(ctx context.Context, memberID uint64) error {
 		// A leader's removal of itself would cost an election. This has no effect on a follower.
 		r.Resign()
 	}
-	return r.changeMembership(ctx, consensus.OperationRemove, consensus.Member{ID: memberID})
+	err := r.changeMembership(ctx, consensus.OperationRemove, consensus.Member{ID: memberID})
+	// The notice of this member's removal can stop it before it has applied the change.
+	if memberID == r.config.MemberID && errors.Is(r.node.GetFailure(), ErrRemoved) {
+		return nil
+	}
+	return err
 }
 
 // UpdateMember replaces a member's peer URLs.

@@ -137,9 +137,9 @@ func (r *Replica) isFull(wasFull bool) bool {
 	return r.fileSystem.isWaiting() || freeBytes < reserveBytes || quotaBytes > 0 && storageBytes > quotaBytes
 }
 
-// listUnfitLeaders returns the full voters, unless no voter has space.
+// listUnfitLeaders returns the full voters, unless those with space are too few to elect another leader.
 func (v clusterView) listUnfitLeaders() []uint64 {
-	if fullIDs, spaceCount := v.surveySpace(); spaceCount > 0 {
+	if fullIDs, spaceCount := v.surveySpace(); spaceCount >= v.getMajority() {
 		return fullIDs
 	}
 	return nil

@@ -15,6 +15,8 @@ const (
 	// The first file is small, so that a new node starts quickly. Each successor is fileGrowthFactor times as large.
 	initialFileBytes = 1 << 20
 	fileGrowthFactor = 4
+	// A file above initialFileBytes takes at most 1/maxFreeSpaceDivisor of the free space.
+	maxFreeSpaceDivisor = 4
 	// Preallocation syncs after each zeroSyncBytes, so that a sync of the log never queues behind more than that.
 	zeroSyncBytes = 1 << 20
 	// maxRecyclableFiles bounds the obsolete files that are kept for reuse.
@@ -150,6 +152,8 @@ func (l *Log) recycleFile(obsoleteFile *logFile, sequence uint64) (*logFile, err
 func (l *Log) createFile(sequence uint64, sizeBytes int64) (*logFile, error) {
 	sizeBytes = min(sizeBytes, l.options.SegmentBytes)
 	freeBytes, err := l.fs.GetFreeBytes(l.directory)
+	// Preallocation must leave the last space to the storage engine, which needs it to apply deletes.
+	sizeBytes = min(sizeBytes, max(initialFileBytes, freeBytes/maxFreeSpaceDivisor))
 	if err == nil && freeBytes < sizeBytes {
 		err = fmt.Errorf("%d bytes are free in %s: %w", freeBytes, l.directory, syscall.ENOSPC)
 	}
