@@ -1,0 +1,60 @@
+# Backup, restore and import
+
+## What a backup contains
+
+A backup must hold the history window, and an hour of raw versions is 14 to 58 GB. Two formats were considered:
+
+| Option | For | Against |
+|---|---|---|
+| Logical: the state at the base revision, then every event | Independent of the engine | Decodes and encodes every version. Writing 2 million objects through the engine took 75 s (the import below), before any history |
+| Physical: the files of one checkpoint | As small as the data directory, and only copies | Tied to the engine's format version |
+
+The physical form won without a prototype of the other: 2 million objects are saved in 4.5 s and restored in 4.6 s. The
+container is tar, because the standard library has it and its 512-byte blocks already satisfy `etcdctl snapshot save`,
+which accepts only a size of 32 modulo 512.
+
+## The revision after a restore
+
+A restored cluster must not reuse a revision that a client has seen.
+
+- **A fixed jump,** as with etcd's `--bump-revision 1000000000`, gives every member the same result with no coordination.
+  But a billion revisions last only 35 hours at 8,000 writes/s, so an older backup reuses revisions. Restoring the same
+  backup twice always does.
+- **A jump that grows with the backup's age** fixes both cases, and fails when a second restore uses a newer backup.
+- **The Unix time in microseconds** is above every earlier cluster's revision as long as none wrote a million revisions a
+  second, and stays below 2^53 until the year 2255. The cost is that the members must be told the same number. The first
+  restore prints the command for the others, and the revision is part of the digest that founders compare.
+
+The third is the default. The engine property test therefore draws revision gaps of up to 2^52. A real kube-apiserver
+accepted the 16-digit resource versions.
+
+## A backup without a quorum
+
+The first version of `WriteBackup` was going to fall back silently to the local state when the read index timed out, so
+that a survivor of a lost majority could be saved. That is unsafe: a nightly `etcdctl snapshot save` that reached a member
+which was still catching up would replace a good backup with a nearly empty one. A backup now needs a quorum, unless the
+request carries the marker that `--without-quorum` sets. The marker is also needed to pass admission, because a survivor
+that was restarted does not serve.
+
+## Import
+
+etcd's file holds every version since its last compaction, in revision order. The import reads it backwards to find each
+key's newest record, then appends those in order. Older versions are dropped: they have no commit times, so they could
+not be placed in the window, and the API servers are stopped during the cut-over anyway.
+
+Two details came from etcd's source. The current revision is the maximum of the last record and the compaction markers,
+because compaction can remove a final deletion. A key can name a lease that is not in the file; etcd keeps such a key
+forever, so it is imported without a lease and a warning is printed.
+
+One run with etcd 3.7.4 and a real kube-apiserver, on a 32-core machine with a load average of 45 from other work:
+
+| Step | Result |
+|---|---|
+| Data | 2 million generated objects of 2 KB outside `/registry`, and 288 keys of the API server |
+| `etcdctl snapshot save` | 24 s, 7.1 GB |
+| `revctl import` | 75 s, 94 s of CPU, 0.6 GB of anonymous memory, 1.4 GB on disk |
+| First start until healthy | 17 s |
+| Checks | Same revision and key count; the first 3,000 keys equal in every field; `kubectl get -o json` of 72 objects identical; an update with a resource version from etcd succeeded |
+
+The way back in `docs/migration.md` (`etcdutl snapshot restore`, then `make-mirror`) was run once on a control plane of 185
+keys; the API server then read an object that had been written to revstore.

@@ -1,0 +1,29 @@
+# Snapshot transfer
+
+A returning member must copy several gigabytes while it writes its own Raft log to the same disk, and either side can
+crash at any point.
+
+## Recording progress
+
+After a power loss, a file can be longer than its synced content, with holes. Its size therefore says nothing about
+progress. The options were a progress file (a second sync per chunk), hashes of every chunk in the manifest (the source
+must read everything before it can answer), or the synced offset in the file's name. The rename needs no sync of its own,
+because both the old and the new name state something true. It also handles a failed sync: the name does not advance, so
+the chunk is written again. `TestCrashAtEveryOperationLeavesOldOrNewState` crashes at every file operation.
+
+Parts are named after their digest, not their file name, so a transfer continues from another member.
+
+## Bytes between syncs
+
+A log sync waits behind whatever the transfer has queued on the device. `BenchmarkFetch` moves 1 GiB over loopback HTTP
+beside a loop of 4 KiB syncs. Three runs each, on a shared 32-core virtual machine:
+
+| Chunk | MB/s | Log sync p99, ms |
+|---|---|---|
+| 1 MiB | 300, 336, 340 | 1.1, 1.2, 1.2 |
+| 2 MiB | 171, 293, 295 | 1.1, 1.4, 1.6 |
+| 4 MiB | 276, 305, 357 | 1.8, 2.2, 3.1 |
+
+The guess was that larger chunks would buy throughput with latency. They only cost latency, so the chunk is 1 MiB. At about
+320 MB/s, 4 GB take 12.5 s, short of the 10 s that was the aim. The rate limit of 500 MiB/s was never reached here; it
+protects a source with a faster disk and network.
