@@ -63,6 +63,13 @@ func (f *FS) CrashAfter(mutationCount int) {
 	f.crashOperation = f.operationCount + mutationCount + 1
 }
 
+// CancelCrash cancels a crash that CrashAfter scheduled and that has not happened.
+func (f *FS) CancelCrash() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.crashOperation = 0
+}
+
 // HasCrashed reports whether the crash that CrashAfter scheduled has happened.
 func (f *FS) HasCrashed() bool {
 	f.mutex.Lock()

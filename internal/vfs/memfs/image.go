@@ -54,3 +54,20 @@ func (n *inode) cloneTree(clones map[*inode]*inode) *inode {
 	clone.durableChildren = maps.Clone(clone.children)
 	return clone
 }
+
+// ListFiles returns the sorted paths of all files, without running the hook.
+func (f *FS) ListFiles() []string {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.root.appendPaths(nil, "")
+}
+
+func (n *inode) appendPaths(paths []string, path string) []string {
+	if !n.isDirectory() {
+		return append(paths, path)
+	}
+	for _, name := range n.listNames() {
+		paths = n.children[name].appendPaths(paths, path+"/"+name)
+	}
+	return paths
+}

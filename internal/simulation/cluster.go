@@ -1,0 +1,183 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/voskar-cloud/revstore/internal/consensus"
+)
+
+// recoveryTimeout bounds the time from the end of the faults until every member serves.
+const recoveryTimeout = 20 * time.Second
+
+// errOutsideFaultModel ends a run, without a verdict, in which a member had to drop its data at the wrong moment.
+var errOutsideFaultModel = errors.New("more than a minority has lost data")
+
+// Result summarizes a run.
+type Result struct {
+	// Counts tells how often each fault, operation and notable event occurred.
+	Counts map[string]int
+	// Digest covers the time and size of every message. Equal seeds give equal digests.
+	Digest   uint64
+	Duration time.Duration
+}
+
+// Run simulates one seed and returns the first violation. If trace is not nil, it receives the faults and the
+// members' logs.
+func Run(seed uint64, trace io.Writer) (Result, error) {
+	c := newCluster(seed, trace)
+	err := c.runScenario(func() {
+		c.foundCluster(drawElement(&c.scheduler, []int{1, 2, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5}))
+		c.runRandomFaults()
+	})
+	return Result{Counts: c.counts, Digest: c.network.digest, Duration: c.now}, err
+}
+
+// settings are drawn once for each run.
+type settings struct {
+	networkLatency, diskLatency time.Duration
+	retention                   time.Duration
+	retainedLogBytes            int64
+}
+
+type cluster struct {
+	scheduler
+	settings
+	trace     io.Writer
+	counts    map[string]int
+	violation error
+
+	members  []*member // members[i] has id i+1
+	network  network
+	history  history
+	workload workload
+	faults   faultState
+	// membership is the newest one that any member has applied.
+	membership consensus.Membership
+	leaderIDs  map[uint64]uint64 // by term
+	// runningWorker is the coroutine that is executing, or nil.
+	runningWorker *worker
+}
+
+func newCluster(seed uint64, trace io.Writer) *cluster {
+	c := &cluster{trace: trace, counts: map[string]int{}, leaderIDs: map[uint64]uint64{}}
+	c.random = rand.New(rand.NewPCG(seed, 0))
+	c.settings = settings{
+		networkLatency:   c.drawDuration(50*time.Microsecond, 10*time.Millisecond),
+		diskLatency:      c.drawDuration(100*time.Microsecond, 10*time.Millisecond),
+		retention:        c.drawDuration(500*time.Millisecond, 16*time.Second),
+		retainedLogBytes: 256 << c.random.IntN(10),
+	}
+	c.network = network{cluster: c, blockCounts: map[link]int{}, arrivalTimes: map[link]time.Duration{}}
+	c.history, c.workload = newHistory(c), workload{cluster: c}
+	return c
+}
+
+// runScenario runs scenario, ends its faults, and checks that the cluster recovers.
+func (c *cluster) runScenario(scenario func()) (err error) {
+	defer func() {
+		if recovered := recover(); recovered != nil {
+			c.reportViolation("panic: %v\n%s", recovered, debug.Stack())
+		}
+		for _, m := range c.members {
+			m.kill()
+		}
+		if err = c.violation; errors.Is(err, errOutsideFaultModel) {
+			c.counts["run outside the fault model"]++
+			err = nil
+		}
+	}()
+	scenario()
+	c.endFaults()
+	c.workload.checkProgress(c.listCurrentMembers, recoveryTimeout)
+	return nil
+}
+
+func (c *cluster) foundCluster(memberCount int) {
+	var founders []*pb.Member
+	for range memberCount {
+		m := c.addMember()
+		founders = append(founders, &pb.Member{ID: m.id, PeerURLs: m.listPeerURLs()})
+		c.membership.Members = append(c.membership.Members, consensus.Member{ID: m.id})
+	}
+	for _, m := range c.members {
+		m.initialMembers, m.isFounder = founders, true
+		m.start()
+	}
+	c.recordEvent("found cluster", "%d members, %+v", memberCount, c.settings)
+}
+
+// runUntil runs events until isDone, which may be nil, returns true, and reports whether it did within timeout.
+func (c *cluster) runUntil(timeout time.Duration, isDone func() bool) bool {
+	for deadline := c.now + timeout; c.violation == nil; {
+		if isDone != nil && isDone() {
+			return true
+		}
+		if !c.runNextEvent(deadline) {
+			break
+		}
+	}
+	return false
+}
+
+func (c *cluster) runFor(duration time.Duration) { c.runUntil(duration, nil) }
+
+func (c *cluster) reportViolation(format string, arguments ...any) {
+	if c.violation == nil {
+		c.violation = fmt.Errorf("at %v: %w", c.now, fmt.Errorf(format, arguments...))
+		c.recordEvent("violation", "%v", c.violation)
+	}
+}
+
+func (c *cluster) recordEvent(name, format string, arguments ...any) {
+	c.counts[name]++
+	if c.trace != nil {
+		fmt.Fprintf(c.trace, "%11.6f %s: %s\n", c.now.Seconds(), name, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (c *cluster) getMember(id uint64) *member { return c.members[id-1] }
+
+// listCurrentMembers returns the members that have been added and not removed.
+func (c *cluster) listCurrentMembers() (members []*member) {
+	for _, listed := range c.membership.Members {
+		members = append(members, c.getMember(listed.ID))
+	}
+	return members
+}
+
+// findLeader returns the leader of the highest term that had one, or nil.
+func (c *cluster) findLeader() *member {
+	if len(c.leaderIDs) == 0 {
+		return nil
+	}
+	return c.getMember(c.leaderIDs[slices.Max(slices.Collect(maps.Keys(c.leaderIDs)))])
+}
+
+// observeStatus runs whenever a member has published a new status.
+func (c *cluster) observeStatus(m *member, status *consensus.Status) {
+	if status.LeaderID == m.id {
+		switch otherID, isKnown := c.leaderIDs[status.Term]; {
+		case !isKnown:
+			c.leaderIDs[status.Term] = m.id
+			c.recordEvent("election", "member %d leads term %d", m.id, status.Term)
+		case otherID != m.id:
+			c.reportViolation("members %d and %d both lead term %d", otherID, m.id, status.Term)
+		}
+	}
+	if status.Membership.Index > c.membership.Index {
+		c.adoptMembership(status.Membership)
+	}
+	if status.IsTrusted && m.hasLostData {
+		m.hasLostData = false
+		c.recordEvent("recovery from data loss", "member %d", m.id)
+	}
+}

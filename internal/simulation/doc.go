@@ -1,0 +1,19 @@
+// Package simulation runs a cluster of production replicas on a simulated clock, network and disk, injects faults,
+// and checks every answer. docs/testing.md describes how to run it.
+//
+// A run is a function of its seed. Exactly one goroutine is runnable at a time: each worker of a member is a
+// coroutine, which is suspended while it waits for its disk or for a peer, and the scheduler resumes it.
+//
+// # Checks
+//
+// The first member to apply a revision defines it, and every later application must be identical. Clients compare
+// their answers with that history: writes and default reads are linearizable, a write is applied at most once and a
+// refused one never, watch streams and past reads are exact, and neither leases nor history expire early. A term has
+// one leader. A member stops or discards data only because of an injected fault. After the faults end, every member
+// must serve writes, reads and watches within recoveryTimeout.
+//
+// # Fault model
+//
+// Any number of members can be killed, paused, cut off or powered off. Those that have lost data and not yet caught
+// up are a minority of the voters, and so are those with a wrong wall clock.
+package simulation

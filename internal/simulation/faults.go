@@ -1,0 +1,269 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
+	"github.com/voskar-cloud/revstore/internal/wal"
+)
+
+type faultState struct {
+	maxDuration time.Duration
+	isEnded     bool
+	// undoActions end the faults that have a duration. Each has an effect only once.
+	undoActions []func()
+	// leavingIDs are the members whose removal was requested and not refused.
+	leavingIDs []uint64
+	// wrongClockIDs are the members that have ever had a wrong clock. Their peers may still remember it.
+	wrongClockIDs []uint64
+}
+
+// faultKinds are the faults that a run chooses from. Each acts on one member, or starts from it.
+var faultKinds = []func(*cluster, *member){
+	(*cluster).crashMember, (*cluster).crashAtFileOperation, (*cluster).crashSeveralMembers, (*cluster).pauseMember,
+	(*cluster).isolateMember, (*cluster).partitionNetwork, (*cluster).degradeNetwork, (*cluster).resetConnections,
+	(*cluster).stallDisk, (*cluster).failDiskOperation, (*cluster).fillDisk, (*cluster).jumpClock,
+	(*cluster).rollBackDisk, (*cluster).wipeDisk, (*cluster).corruptDisk,
+	(*cluster).changeMembership, (*cluster).transferLeadership,
+}
+
+// runRandomFaults enables a random subset of the faults, because some faults mask the bugs that others expose.
+func (c *cluster) runRandomFaults() {
+	kinds := []func(*cluster, *member){drawElement(&c.scheduler, faultKinds)}
+	enabledPercent := drawElement(&c.scheduler, []int{20, 40, 100})
+	for _, kind := range faultKinds {
+		if c.drawPercent(enabledPercent) {
+			kinds = append(kinds, kind)
+		}
+	}
+	duration, requestInterval := c.drawDuration(2*time.Second, 8*time.Second), 80*time.Millisecond
+	meanInterval := c.drawDuration(40*time.Millisecond, 600*time.Millisecond)
+	c.faults.maxDuration = c.drawDuration(200*time.Millisecond, 4*time.Second)
+	if c.drawPercent(4) {
+		c.runOnBareMajority()
+	}
+	c.workload.startClients(requestInterval)
+	for endTime := c.now + duration; c.now < endTime && c.violation == nil; {
+		c.runFor(time.Duration(c.random.Int64N(int64(2 * meanInterval))))
+		// A fault is most likely to expose a bug while requests are in flight.
+		c.workload.sendBurst()
+		c.runFor(c.drawDuration(10*time.Microsecond, 8*(c.networkLatency+c.diskLatency)))
+		target := drawElement(&c.scheduler, c.members)
+		if leader := c.findLeader(); leader != nil && c.drawPercent(35) {
+			target = leader
+		}
+		drawElement(&c.scheduler, kinds)(c, target)
+	}
+}
+
+// runOnBareMajority keeps a minority down until the leader is about to record it as absent.
+func (c *cluster) runOnBareMajority() {
+	c.runFor(time.Second)
+	outage := 29*time.Second + c.drawDuration(100*time.Millisecond, 2*time.Second)
+	for _, m := range c.members[:(len(c.members)-1)/2] {
+		m.kill()
+		m.restartAfter(outage + c.drawDuration(200*time.Millisecond, 8*time.Second))
+	}
+	c.runFor(outage)
+}
+
+// endFaults repairs everything except lost data and wrong clocks, and stops the random clients.
+func (c *cluster) endFaults() {
+	c.recordEvent("end of faults", "")
+	c.faults.isEnded, c.workload.isStopped = true, true
+	for _, undo := range c.faults.undoActions {
+		undo()
+	}
+	for _, m := range c.members {
+		m.failingOperation = ""
+		m.disk.CancelCrash()
+		if m.downUntil != never {
+			m.downUntil = 0
+			m.start()
+		}
+	}
+}
+
+func (c *cluster) drawFaultDuration() time.Duration {
+	return c.drawDuration(10*time.Millisecond, max(c.faults.maxDuration, 20*time.Millisecond))
+}
+
+// undoLater calls undo after a random time, or at the end of the faults.
+func (c *cluster) undoLater(undo func()) time.Duration {
+	isDone, duration := false, c.drawFaultDuration()
+	undoOnce := func() {
+		if !isDone {
+			isDone = true
+			undo()
+		}
+	}
+	c.faults.undoActions = append(c.faults.undoActions, undoOnce)
+	c.schedule(duration, undoOnce)
+	return duration
+}
+
+func (c *cluster) crashMember(m *member) {
+	if c.drawPercent(50) {
+		c.recordEvent("kill", "member %d", m.id)
+		m.kill()
+	} else {
+		c.recordEvent("power loss", "member %d", m.id)
+		m.cutPower()
+	}
+	m.restartAfter(c.drawFaultDuration())
+}
+
+// crashAtFileOperation can also hit the start of a member that is down.
+func (c *cluster) crashAtFileOperation(m *member) {
+	m.disk.CrashAfter(c.random.IntN(4 << c.random.IntN(5)))
+	m.finishCrash = func() {
+		c.recordEvent("crash at a file operation", "member %d", m.id)
+		c.crashMember(m)
+	}
+}
+
+func (c *cluster) crashSeveralMembers(*member) {
+	percent := drawElement(&c.scheduler, []int{50, 100})
+	for _, m := range c.members {
+		if c.drawPercent(percent) {
+			c.crashMember(m)
+		}
+	}
+}
+
+func (c *cluster) pauseMember(m *member) {
+	m.pausedUntil = max(m.pausedUntil, c.now+c.drawFaultDuration())
+	c.recordEvent("pause", "member %d until %v", m.id, m.pausedUntil)
+}
+
+func (c *cluster) isolateMember(m *member) { c.separateMembers([]*member{m}, c.members) }
+
+// partitionNetwork leaves some members on neither side, where they reach both.
+func (c *cluster) partitionNetwork(m *member) {
+	sides := [3][]*member{{m}}
+	sideCount := 2 + c.random.IntN(2)
+	for _, other := range c.members {
+		if side := c.random.IntN(sideCount); other != m {
+			sides[side] = append(sides[side], other)
+		}
+	}
+	c.separateMembers(sides[0], sides[1])
+}
+
+func (c *cluster) separateMembers(first, second []*member) {
+	var unblockActions []func()
+	direction := drawElement(&c.scheduler, []string{"<->", "<->", "->", "<-"})
+	if direction != "<-" {
+		unblockActions = append(unblockActions, c.network.blockLinks(first, second))
+	}
+	if direction != "->" {
+		unblockActions = append(unblockActions, c.network.blockLinks(second, first))
+	}
+	duration := c.undoLater(func() {
+		for _, unblock := range unblockActions {
+			unblock()
+		}
+	})
+	c.recordEvent("partition", "%v %s %v for %v", first, direction, second, duration)
+}
+
+func (c *cluster) degradeNetwork(*member) {
+	c.network.unreliablePercent = drawElement(&c.scheduler, []int{2, 10, 30})
+	duration := c.undoLater(func() { c.network.unreliablePercent = 0 })
+	c.recordEvent("loss, duplication and delay", "%d%% for %v", c.network.unreliablePercent, duration)
+}
+
+func (c *cluster) resetConnections(m *member) {
+	c.recordEvent("connection reset", "member %d", m.id)
+	c.network.closeConnections(m)
+}
+
+func (c *cluster) transferLeadership(m *member) {
+	if leader := c.findLeader(); leader != nil && leader.process != nil {
+		p := leader.process
+		p.schedule(0, func() {
+			c.recordEvent("leadership transfer", "from member %d to member %d: %v", leader.id, m.id, p.replica.GetConsensus().TransferLeadership(m.id))
+		})
+	}
+}
+
+func (c *cluster) jumpClock(m *member) {
+	if !slices.Contains(c.faults.wrongClockIDs, m.id) {
+		if 2*(len(c.faults.wrongClockIDs)+1) >= c.countStableVoters() {
+			return
+		}
+		c.faults.wrongClockIDs = append(c.faults.wrongClockIDs, m.id)
+	}
+	m.clockOffset = c.drawDuration(time.Millisecond, 1000*time.Hour) * time.Duration(c.random.IntN(3)-1)
+	c.recordEvent("clock jump", "member %d is off by %v", m.id, m.clockOffset)
+}
+
+func (c *cluster) stallDisk(m *member) {
+	m.diskStalledUntil = c.now + c.drawFaultDuration()
+	c.recordEvent("disk stall", "member %d until %v", m.id, m.diskStalledUntil)
+}
+
+func (c *cluster) failDiskOperation(m *member) {
+	m.failingOperation = drawElement(&c.scheduler, []memfs.Operation{
+		memfs.OperationSync, memfs.OperationSync, memfs.OperationSyncDirectory, memfs.OperationWrite,
+		memfs.OperationCreate, memfs.OperationRename, memfs.OperationRemove,
+	})
+}
+
+func (c *cluster) fillDisk(m *member) {
+	m.disk.SetFreeBytes(c.random.Int64N(8 << 10))
+	c.recordEvent("full disk", "member %d for %v", m.id, c.undoLater(func() { m.disk.SetFreeBytes(-1) }))
+}
+
+// loseData stops m and calls destroy, if the fault model allows that in a cluster of voterCount voters.
+func (c *cluster) loseData(m *member, voterCount int, name string, destroy func()) {
+	if c.faults.isEnded || m.isFounder || m.downUntil == never || !c.canLoseData(m, voterCount) {
+		return
+	}
+	c.recordEvent(name, "member %d", m.id)
+	m.kill()
+	destroy()
+	m.hasLostData = true
+	m.restartAfter(c.drawFaultDuration())
+}
+
+func (c *cluster) wipeDisk(m *member) {
+	c.loseData(m, c.countStableVoters(), "wiped disk", func() {
+		m.disk.RestoreImage(memfs.New(0).CopyImage())
+		m.isCorrupted = false
+	})
+}
+
+// rollBackDisk copies the disk now and restores the copy later.
+func (c *cluster) rollBackDisk(m *member) {
+	if m.isFounder || m.process == nil || m.isCorrupted {
+		return
+	}
+	// The restored member acts on the voters that its copy lists.
+	image, imageVoterCount := m.disk.CopyImage(), len(m.process.lastStatus.Membership.ListVoterIDs())
+	c.schedule(2*wal.ChangeTimeTolerance+c.drawFaultDuration(), func() {
+		c.loseData(m, min(imageVoterCount, c.countStableVoters()), "rollback", func() {
+			m.isCorrupted = false
+			// A clock that jumps back to the time of the copy hides files that were overwritten in place.
+			if c.drawPercent(50) || slices.Contains(c.faults.wrongClockIDs, m.id) {
+				m.disk.RestoreImage(image)
+			} else {
+				m.disk.RestoreFiles(image)
+			}
+		})
+	})
+}
+
+// corruptDisk flips one bit, which the member may notice at once, later or never.
+func (c *cluster) corruptDisk(m *member) {
+	paths := m.disk.ListFiles()
+	if len(paths) == 0 || !c.canLoseData(m, c.countStableVoters()) {
+		return
+	}
+	path := drawElement(&c.scheduler, paths)
+	if offset := c.random.Int64N(64 << c.random.IntN(7)); m.disk.CorruptByte(path, offset) == nil {
+		m.isCorrupted = true
+		c.recordEvent("corruption", "member %d, %s at offset %d", m.id, path, offset)
+	}
+}

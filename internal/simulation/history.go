@@ -1,0 +1,181 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage"
+)
+
+// maxCommitTimeError is the distance by which the product lets a leader's clock lead the majority's.
+const maxCommitTimeError = 250 * time.Millisecond
+
+// version is a comparable version of a key. Its version number is zero for a deletion.
+type version struct {
+	key, value                          string
+	createRevision, modRevision, number int64
+	leaseID                             int64
+}
+
+func (v version) String() string { return fmt.Sprintf("%s=%.12s@%d", v.key, v.value, v.modRevision) }
+
+func importVersion(v *mvccpb.KeyValue) version {
+	return version{string(v.GetKey()), string(v.GetValue()), v.GetCreateRevision(), v.GetModRevision(), v.GetVersion(), v.GetLease()}
+}
+
+// change is one revision.
+type change struct {
+	header kv.RevisionHeader
+	events []version
+	// earliestTime is a time before which the revision did not exist.
+	earliestTime time.Duration
+}
+
+// history is the reference against which every member and every answer is checked.
+type history struct {
+	cluster  *cluster
+	changes  []change             // indexed by revision
+	versions map[string][]version // by key, oldest first
+	keys     []string             // sorted
+	writes   map[string]*write    // by value, which is unique
+	leases   map[int64]*lease
+	// observedRevision is the highest revision that any client has been told.
+	observedRevision int64
+}
+
+// write is a client's attempt to store a value.
+type write struct {
+	startTime time.Duration
+	revision  int64 // at which it was applied, or zero
+	isRefused bool
+}
+
+// lease has the expiry time, if any, and the time before which its client was promised that it would not expire.
+type lease struct{ expiryTime, promisedTime time.Duration }
+
+func newHistory(c *cluster) history {
+	return history{
+		cluster: c, changes: make([]change, kv.InitialRevision+1),
+		versions: map[string][]version{}, writes: map[string]*write{}, leases: map[int64]*lease{},
+	}
+}
+
+func (h *history) getRevision() int64 { return int64(len(h.changes) - 1) }
+
+// getVersion returns the zero value if key was not live at revision.
+func (h *history) getVersion(key string, revision int64) version {
+	versions := h.versions[key]
+	if count := sort.Search(len(versions), func(i int) bool { return versions[i].modRevision > revision }); count > 0 && versions[count-1].number > 0 {
+		return versions[count-1]
+	}
+	return version{}
+}
+
+func (h *history) listVersions(revision int64) (versions []version) {
+	for _, key := range h.keys {
+		if current := h.getVersion(key, revision); current.number > 0 {
+			versions = append(versions, current)
+		}
+	}
+	return versions
+}
+
+// recordChange checks a revision that member id has applied.
+func (h *history) recordChange(id uint64, applied change) {
+	c, revision := h.cluster, int64(applied.header.Revision)
+	if revision <= h.getRevision() {
+		if expected := h.changes[revision]; applied.header != expected.header || !slices.Equal(applied.events, expected.events) {
+			c.reportViolation("revision %d changed: member %d applied %v at %d, another %v at %d", revision, id,
+				applied.events, applied.header.CommitUnixNanos, expected.events, expected.header.CommitUnixNanos)
+		}
+		return
+	}
+	previous := h.changes[h.getRevision()]
+	if revision != h.getRevision()+1 || len(applied.events) == 0 {
+		c.reportViolation("member %d applied revision %d with %d events after revision %d", id, revision, len(applied.events), h.getRevision())
+	}
+	latestTime := startOfTime.Add(c.now + maxCommitTimeError).UnixNano()
+	if commitTime := applied.header.CommitUnixNanos; commitTime < previous.header.CommitUnixNanos || commitTime > latestTime {
+		c.reportViolation("revision %d has commit time %d, expected %d to %d", revision, commitTime, previous.header.CommitUnixNanos, latestTime)
+	}
+	applied.earliestTime = previous.earliestTime
+	for _, event := range applied.events {
+		applied.earliestTime = max(applied.earliestTime, h.recordEvent(event))
+	}
+	h.changes = append(h.changes, applied)
+}
+
+// recordEvent returns a time before which the event was not requested.
+func (h *history) recordEvent(event version) time.Duration {
+	previous := h.getVersion(event.key, event.modRevision)
+	if index, isKnown := slices.BinarySearch(h.keys, event.key); !isKnown {
+		h.keys = slices.Insert(h.keys, index, event.key)
+	}
+	h.versions[event.key] = append(h.versions[event.key], event)
+	if event.number == 0 {
+		if strings.HasPrefix(event.key, leasedKeyPrefix) {
+			h.cluster.counts["lease expiry"]++
+			h.leases[previous.leaseID].expiryTime = h.cluster.now
+			h.checkLease(previous.leaseID)
+		}
+		return 0
+	}
+	source := h.writes[event.value]
+	if source == nil || source.revision != 0 || source.isRefused || event.number != previous.number+1 {
+		h.cluster.reportViolation("write %v was applied twice or although it was refused: %+v", event, source)
+		return 0
+	}
+	source.revision = event.modRevision
+	return source.startTime
+}
+
+func (h *history) checkLease(id int64) {
+	if l := h.leases[id]; l.expiryTime != 0 && l.expiryTime < l.promisedTime {
+		h.cluster.reportViolation("lease %d expired at %v, before %v", id, l.expiryTime, l.promisedTime)
+	}
+}
+
+// checkCompacted checks that the state at revision may have been discarded.
+func (h *history) checkCompacted(revision int64) {
+	c := h.cluster
+	c.counts["compacted answer"]++
+	if revision >= h.getRevision() || revision > c.workload.purgeRevision && c.now-h.changes[revision+1].earliestTime < c.retention {
+		c.reportViolation("revision %d was discarded within the retention of %v", revision, c.retention)
+	}
+}
+
+// observedEngine reports each revision that a member applies.
+type observedEngine struct {
+	storage.Engine
+	process *process
+	changes []change
+}
+
+func (e *observedEngine) BeginRevision(header kv.RevisionHeader) error {
+	e.changes = append(e.changes, change{header: header})
+	return e.Engine.BeginRevision(header)
+}
+
+func (e *observedEngine) Append(event *kv.Event) error {
+	v, current := &event.Current, &e.changes[len(e.changes)-1]
+	current.events = append(current.events,
+		version{string(v.Key), string(v.Value), int64(v.CreateRevision), int64(v.ModRevision), v.Version, int64(v.Lease)})
+	return e.Engine.Append(event)
+}
+
+// Publish also gives applying a duration, during which the member receives messages and writes its log.
+func (e *observedEngine) Publish() error {
+	m := e.process.member
+	for _, applied := range e.changes {
+		m.cluster.history.recordChange(m.id, applied)
+	}
+	e.changes = nil
+	m.cluster.suspendWorker(m, m.cluster.drawDuration(10*time.Microsecond, m.cluster.diskLatency))
+	return e.Engine.Publish()
+}

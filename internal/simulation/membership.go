@@ -1,0 +1,98 @@
+package simulation
+
+import (
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/voskar-cloud/revstore/internal/consensus"
+)
+
+const maxMemberCount = 9
+
+// adoptMembership starts the members that were added, as their operator would.
+func (c *cluster) adoptMembership(membership consensus.Membership) {
+	c.membership = membership
+	c.recordEvent("membership change", "voters %v of %d members, absent %v", membership.ListVoterIDs(), len(membership.Members), membership.AbsentIDs)
+	if len(membership.AbsentIDs) > 0 {
+		c.counts["absence record"]++
+	}
+	var listed []*pb.Member
+	for _, current := range membership.Members {
+		listed = append(listed, &pb.Member{ID: current.ID, PeerURLs: current.PeerURLs, IsLearner: current.IsLearner})
+	}
+	for _, m := range c.listCurrentMembers() {
+		if m.initialMembers == nil {
+			m.downUntil = 0
+			m.restartAfter(c.drawFaultDuration())
+		}
+		// An operator keeps the command lines current, or a wiped member could list only removed peers.
+		if !m.isFounder {
+			m.initialMembers = listed
+		}
+	}
+}
+
+// changeMembership proposes a random change through m.
+func (c *cluster) changeMembership(m *member) {
+	p := m.getServingProcess()
+	if p == nil {
+		return
+	}
+	target := drawElement(&c.scheduler, c.membership.Members)
+	change := consensus.Change{Member: consensus.Member{ID: target.ID}}
+	switch {
+	case target.IsLearner && c.drawPercent(80):
+		change.Operation = consensus.OperationPromote
+	case c.drawPercent(50) && c.canRemove(c.getMember(target.ID)):
+		change.Operation = consensus.OperationRemove
+		c.faults.leavingIDs = append(c.faults.leavingIDs, target.ID)
+	case len(c.members) < maxMemberCount:
+		added := c.addMember()
+		added.downUntil = never
+		change.Operation = consensus.OperationAdd
+		change.Member = consensus.Member{ID: added.id, PeerURLs: added.listPeerURLs(), IsLearner: c.drawPercent(60)}
+	default:
+		return
+	}
+	c.recordEvent("request to "+string(change.Operation), "member %d through member %d", change.Member.ID, m.id)
+	p.schedule(0, func() {
+		p.replica.GetConsensus().ProposeChange(change, func(err error) {
+			c.recordEvent("answer to a membership change", "%s member %d: %v", change.Operation, change.Member.ID, err)
+			if index := slices.Index(c.faults.leavingIDs, target.ID); index >= 0 && change.Operation == consensus.OperationRemove && isRefusal(err) {
+				c.faults.leavingIDs = slices.Delete(c.faults.leavingIDs, index, index+1)
+			}
+		})
+	})
+}
+
+func isRefusal(err error) bool {
+	_, isRefused := err.(consensus.Refusal) //nolint:errorlint // the callback never wraps it
+	return isRefused
+}
+
+// countStableVoters returns the number of voters that no requested removal can take away.
+func (c *cluster) countStableVoters() int {
+	return len(slices.DeleteFunc(c.membership.ListVoterIDs(), func(id uint64) bool { return slices.Contains(c.faults.leavingIDs, id) }))
+}
+
+// countImpaired counts the members for which isImpaired holds, and also candidate unless it is nil.
+func (c *cluster) countImpaired(candidate *member, isImpaired func(*member) bool) (count int) {
+	for _, m := range c.members {
+		if m == candidate || isImpaired(m) && m.downUntil != never {
+			count++
+		}
+	}
+	return count
+}
+
+func hasDataAtRisk(m *member) bool { return m.hasLostData || m.isCorrupted }
+
+func (c *cluster) canLoseData(m *member, voterCount int) bool {
+	return 2*c.countImpaired(m, hasDataAtRisk) < voterCount
+}
+
+func (c *cluster) canRemove(m *member) bool {
+	remainingCount := c.countStableVoters() - 1
+	return c.canLoseData(nil, remainingCount) && 2*len(c.faults.wrongClockIDs) < remainingCount && !slices.Contains(c.faults.leavingIDs, m.id)
+}

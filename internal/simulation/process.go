@@ -1,0 +1,198 @@
+package simulation
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/replica"
+)
+
+// lockConflicts lists, for a worker, the workers that can hold one of its mutexes while they are suspended. It starts
+// only when they are idle, because blocking on a mutex would block the whole simulation.
+var lockConflicts = map[string][]string{
+	"apply":           {"maintenance"},
+	"maintenance":     {"apply"},
+	"log maintenance": {"append", "apply"},
+}
+
+// suspendableWorkers take simulated time. The other workers run each step in an instant.
+var suspendableWorkers = []string{"append", "apply", "fetch", "maintenance"}
+
+// process is one run of a member's replica. It is that replica's clock and network.
+type process struct {
+	member     *member
+	replica    *replica.Replica
+	startTime  time.Duration
+	workers    []*worker
+	peerURLs   map[uint64][]string
+	lastStatus *consensus.Status
+	// watchers are the clients that have a stream on this process.
+	watchers []*watcher
+}
+
+// worker stands in for one goroutine of the replica.
+type worker struct {
+	consensus.Worker
+	process   *process
+	conflicts []*worker
+	// isDue requests a step. isActive is set from the scheduling of a step until its end.
+	isDue, isActive bool
+
+	// These are nil unless the worker is suspendable. The coroutine yields a delay, or stepFinished.
+	resume  func() (time.Duration, bool)
+	stop    func()
+	suspend func(time.Duration) bool
+}
+
+const stepFinished = -1
+
+// ReadWall implements clock.Clock.
+func (p *process) ReadWall() time.Time { return p.member.ReadWall() }
+
+// ReadMonotonic implements clock.Clock.
+func (p *process) ReadMonotonic() time.Duration { return p.member.cluster.now - p.startTime }
+
+// isAlive is false from the instant of a crash, while the current call into the replica is still returning.
+func (p *process) isAlive() bool { return p.member.process == p && !p.member.disk.HasCrashed() }
+
+// schedule runs action on the process after delay, or when a pause ends. It is dropped if the process has ended.
+func (p *process) schedule(delay time.Duration, action func()) {
+	m := p.member
+	m.cluster.schedule(delay, func() {
+		switch {
+		case m.process != p:
+		case m.cluster.now < m.pausedUntil:
+			p.schedule(m.pausedUntil-m.cluster.now+m.cluster.drawWakeDelay(), action)
+		default:
+			action()
+			p.observeEffects()
+		}
+	})
+}
+
+func (s *scheduler) drawWakeDelay() time.Duration {
+	return s.drawDuration(5*time.Microsecond, time.Millisecond)
+}
+
+// observeEffects runs after every call into the replica.
+func (p *process) observeEffects() {
+	m, node := p.member, p.replica.GetConsensus()
+	if m.process != p {
+		return
+	}
+	if m.disk.HasCrashed() {
+		m.finishCrash()
+		return
+	}
+	if status := node.GetStatus(); status != p.lastStatus {
+		p.lastStatus = status
+		if m.cluster.observeStatus(m, status); status.IsStopped {
+			p.schedule(0, p.exitWhenIdle)
+		}
+	}
+	for _, w := range p.workers {
+		w.startIfDue()
+	}
+	for _, w := range p.watchers {
+		w.pollIfWoken()
+	}
+}
+
+// exitWhenIdle waits for the workers of a stopped node, as Replica.Run does.
+func (p *process) exitWhenIdle() {
+	if slices.ContainsFunc(p.workers, func(w *worker) bool { return w.isActive }) {
+		p.schedule(time.Millisecond, p.exitWhenIdle)
+		return
+	}
+	p.member.handleExit(p.replica.HandleFailure(p.replica.GetConsensus().GetFailure()))
+}
+
+func (p *process) startWorkers() {
+	supervisor := consensus.Worker{Name: "supervisor", Period: replica.TickInterval, Step: func() bool { p.replica.Tick(); return false }}
+	for _, definition := range append(p.replica.GetConsensus().ListWorkers(context.Background()), supervisor) {
+		w := &worker{Worker: definition, process: p, isDue: true}
+		p.workers = append(p.workers, w)
+		if slices.Contains(suspendableWorkers, w.Name) {
+			w.resume, w.stop = iter.Pull(w.runCoroutine)
+		}
+		if w.Period > 0 {
+			p.schedule(time.Duration(p.member.cluster.random.Int64N(int64(w.Period))), w.handlePeriod)
+		}
+	}
+	for _, w := range p.workers {
+		for _, other := range p.workers {
+			if slices.Contains(lockConflicts[w.Name], other.Name) {
+				w.conflicts = append(w.conflicts, other)
+			}
+		}
+	}
+	p.observeEffects()
+}
+
+// stopWorkers lets the suspended steps return. Their file operations fail, and their messages are dropped.
+func (p *process) stopWorkers() {
+	for _, w := range p.workers {
+		if w.stop != nil {
+			w.stop()
+		}
+	}
+}
+
+func (w *worker) runCoroutine(suspend func(time.Duration) bool) {
+	w.suspend = suspend
+	for w.runStep(); suspend(stepFinished); {
+		w.runStep()
+	}
+}
+
+func (w *worker) runStep() {
+	if w.Step() {
+		w.isDue = true
+	}
+}
+
+func (w *worker) handlePeriod() {
+	w.isDue = true
+	w.process.schedule(w.Period, w.handlePeriod)
+}
+
+func (w *worker) startIfDue() {
+	if w.isActive {
+		return
+	}
+	if len(w.Wake) > 0 {
+		<-w.Wake
+		w.isDue = true
+	}
+	if !w.isDue || w.process.lastStatus.IsStopped || slices.ContainsFunc(w.conflicts, func(other *worker) bool { return other.isActive }) {
+		return
+	}
+	w.isDue = false
+	if w.resume == nil {
+		w.runStep()
+		w.process.observeEffects()
+		return
+	}
+	w.isActive = true
+	w.process.schedule(w.process.member.cluster.drawWakeDelay(), w.continueStep)
+}
+
+func (w *worker) continueStep() {
+	c := w.process.member.cluster
+	c.runningWorker = w
+	delay, _ := w.resume()
+	c.runningWorker = nil
+	if w.isActive = delay != stepFinished; w.isActive {
+		w.process.schedule(delay, w.continueStep)
+	}
+}
+
+// suspendWorker lets delay pass if the caller is a suspendable worker of m.
+func (c *cluster) suspendWorker(m *member, delay time.Duration) {
+	if w := c.runningWorker; w != nil && w.process == m.process {
+		w.suspend(delay)
+	}
+}

@@ -1,0 +1,50 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+const progressRetryInterval = 250 * time.Millisecond
+
+// checkProgress requires that, within timeout, each listed member is trusted and completes a write and a default
+// read, and that every watcher then receives all revisions. Members that lack a verdict on their disk must get one.
+func (w *workload) checkProgress(listMembers func() []*member, timeout time.Duration) {
+	c := w.cluster
+	hasServed := map[*process]bool{}
+	listPending := func() []*member {
+		return slices.DeleteFunc(listMembers(), func(m *member) bool { return hasServed[m.process] && m.process.lastStatus.IsTrusted })
+	}
+	deadline := c.now + timeout
+	for len(listPending()) > 0 && c.violation == nil {
+		for _, m := range listPending() {
+			if c.now >= deadline {
+				c.reportViolation("no progress for %v: %s", timeout, m.describeState())
+			} else if p := m.getServingProcess(); p != nil {
+				p.schedule(0, func() {
+					w.putValue(p, "progress", 0, func() { p.schedule(0, func() { w.readCurrent(p, func() { hasServed[p] = true }) }) })
+				})
+			}
+		}
+		c.runFor(progressRetryInterval)
+	}
+	revision := c.history.getRevision()
+	for _, current := range w.watchers {
+		for current.nextRevision <= revision && c.violation == nil {
+			if p := drawElement(&c.scheduler, listMembers()).getServingProcess(); c.now >= deadline {
+				c.reportViolation("no progress for %v: a watcher is at revision %d of %d", timeout, current.nextRevision, revision)
+			} else if p != nil {
+				current.resumeStream(p)
+			}
+			c.runFor(progressRetryInterval / 10)
+		}
+	}
+}
+
+func (m *member) describeState() string {
+	if m.process == nil {
+		return fmt.Sprintf("member %d is down", m.id)
+	}
+	return fmt.Sprintf("member %d has status %+v", m.id, *m.process.lastStatus)
+}

@@ -1,0 +1,82 @@
+package simulation
+
+import (
+	"flag"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 0, "first seed to run")
+	seedCount = flag.Uint64("seeds", 300, "number of seeds to run")
+	maxFailed = flag.Int64("max-failures", 5, "number of failed seeds after which the run stops")
+	isTraced  = flag.Bool("trace", false, "run only the first seed, and print its faults and the members' logs")
+)
+
+func TestMain(m *testing.M) {
+	// The live heap is tiny, so the default would collect hundreds of times a second.
+	debug.SetGCPercent(2000)
+	os.Exit(m.Run())
+}
+
+func getTraceWriter() io.Writer {
+	if *isTraced {
+		return os.Stdout
+	}
+	return nil
+}
+
+func TestSeeds(t *testing.T) {
+	if *isTraced {
+		*seedCount = 1
+	}
+	var (
+		group         sync.WaitGroup
+		startedCount  atomic.Uint64
+		failedCount   atomic.Int64
+		mutex         sync.Mutex
+		counts        = map[string]int{}
+		totalDuration time.Duration
+	)
+	for range runtime.GOMAXPROCS(0) {
+		group.Go(func() {
+			for number := startedCount.Add(1); number <= *seedCount && failedCount.Load() < *maxFailed; number = startedCount.Add(1) {
+				seed := *firstSeed + number - 1
+				result, err := Run(seed, getTraceWriter())
+				if err != nil {
+					failedCount.Add(1)
+					t.Errorf("-seed %d -trace: %v", seed, err)
+				}
+				mutex.Lock()
+				for name, count := range result.Counts {
+					counts[name] += count
+				}
+				totalDuration += result.Duration
+				mutex.Unlock()
+			}
+		})
+	}
+	group.Wait()
+	t.Logf("simulated %v", totalDuration.Round(time.Second))
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%10d %s", counts[name], name)
+	}
+}
+
+func TestSeedIsReplayable(t *testing.T) {
+	for seed := range uint64(10) {
+		first, _ := Run(seed, nil)
+		second, _ := Run(seed, io.Discard)
+		require.Equal(t, first, second, "seed %d", seed)
+	}
+}
