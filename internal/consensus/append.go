@@ -16,9 +16,9 @@ type appendQueue struct {
 	busySince time.Duration
 	// inProgress collects responses that need only the write in progress to finish.
 	inProgress []*raftpb.Message
-	// durableTerm and durableLast describe the synced log.
-	durableTerm uint64
-	durableLast logPosition
+	// durableTerm, durableCommit and durableLast describe the synced log.
+	durableTerm, durableCommit uint64
+	durableLast                logPosition
 	// lastAcknowledged is the last position acknowledged to a leader, at lastAcknowledgedTime.
 	lastAcknowledged     logPosition
 	lastAcknowledgedTime time.Duration
@@ -117,7 +117,7 @@ func (n *Node) finishAppend(work appendWork) {
 		n.metrics.syncSeconds.Observe((n.now - queue.busySince).Seconds())
 	}
 	for _, write := range work.writes {
-		queue.durableTerm = write.hardState.GetTerm()
+		queue.durableTerm, queue.durableCommit = write.hardState.GetTerm(), write.hardState.GetCommit()
 		if len(write.entries) > 0 {
 			queue.durableLast = getPosition(write.entries[len(write.entries)-1])
 		}

@@ -212,18 +212,8 @@ func (n *Node) finishApply(outcome *applyOutcome, responseCount int) []completio
 		n.proposals.retryEarlierTerms(outcome.state.Term)
 	}
 	n.completeReads()
-	if outcome.isMembershipChanged {
-		n.handleRemovals(outcome.confChanges)
+	if len(outcome.confChanges) > 0 {
+		n.finishConfChanges()
 	}
 	return completions
-}
-
-// handleRemovals stops this member if it was removed. A leader first tells the others to elect its successor.
-func (n *Node) handleRemovals(confChanges []*raftpb.ConfChange) {
-	for _, confChange := range confChanges {
-		if confChange.GetType() == raftpb.ConfChangeRemoveNode && confChange.GetNodeId() == n.id {
-			n.drainReady()
-			n.fail(ErrRemoved)
-		}
-	}
 }

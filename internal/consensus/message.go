@@ -49,8 +49,10 @@ type control struct {
 	Report *report `json:"report,omitempty"`
 	// ResignedTerm announces that the sender has stopped leading that term.
 	ResignedTerm uint64 `json:"resignedTerm,omitempty"`
-	// IsRemoved tells the receiver that its removal is committed.
-	IsRemoved bool `json:"isRemoved,omitempty"`
+	// RemainingVoterIDs tells the receiver that the sender has durably learned of the receiver's removal.
+	RemainingVoterIDs []uint64 `json:"remainingVoterIDs,omitempty"`
+	// Committed is the last entry that the sender, a removed member, has applied.
+	Committed *logPosition `json:"committed,omitempty"`
 }
 
 func decodeMessage(data []byte) (message, error) {

@@ -50,6 +50,7 @@ type Node struct {
 	reads       readQueue
 	election    electionTimer
 	recovery    recoveryState
+	removal     removalState
 	checkpoints checkpointState
 	fetch       fetchState
 	// leadership is nil unless this member leads the current term.
@@ -137,6 +138,7 @@ func (n *Node) Tick() {
 		n.tickReads()
 		n.tickCheckpoints()
 		n.tickFetch()
+		n.tickRemoval()
 		if n.fetch.staged == nil {
 			n.tickRecovery()
 			if n.leadership != nil {
@@ -165,7 +167,7 @@ func (n *Node) Receive(from uint64, encodedMessages [][]byte) {
 		}
 	}
 	n.update(func() {
-		if slices.Contains(n.applied.Membership.RemovedIDs, from) {
+		if n.isRemoved(from) {
 			n.answerRemovedMember(from, messages)
 			return
 		}
@@ -177,21 +179,14 @@ func (n *Node) Receive(from uint64, encodedMessages [][]byte) {
 	})
 }
 
-func (n *Node) answerRemovedMember(id uint64, messages []message) {
-	// Two removed members must not answer each other's notices forever.
-	if slices.ContainsFunc(messages, func(received message) bool { return !received.control.IsRemoved }) {
-		n.sendControl(id, control{IsRemoved: true})
-	}
-}
-
 func (n *Node) handleMessage(from uint64, received *message) {
 	if n.peers[from] == nil {
 		n.peers[from] = new(peer)
 	}
 	*n.peers[from] = peer{lastMessageTime: n.now, clockOffset: time.Duration(received.unixNanos) - n.now}
 	switch {
-	case received.control.IsRemoved:
-		n.fail(ErrRemoved)
+	case received.control.RemainingVoterIDs != nil:
+		n.handleRemovalConfirmation(from, received.control.RemainingVoterIDs)
 	case n.fetch.staged != nil:
 		// Raft is about to be restarted from a snapshot.
 	case received.kind == messageRaft:
@@ -202,6 +197,8 @@ func (n *Node) handleMessage(from uint64, received *message) {
 		n.handleProbe(from, *received.control.Probe)
 	case received.control.Report != nil:
 		n.handleReport(from, *received.control.Report)
+	case received.control.Committed != nil:
+		n.handleCommitted(from, *received.control.Committed)
 	case received.control.ResignedTerm == n.term && from == n.leaderID:
 		n.suspectLeader()
 	}
@@ -216,7 +213,7 @@ func (n *Node) listPeerIDs() []uint64 {
 	}
 	slices.Sort(ids)
 	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool {
-		return id == n.id || slices.Contains(n.applied.Membership.RemovedIDs, id)
+		return id == n.id || n.isRemoved(id)
 	})
 }
 

@@ -166,8 +166,5 @@ func (n *Node) installSnapshot(state State) bool {
 			n.markTrusted()
 		}
 		n.checkCaughtUp()
-		if slices.Contains(state.Membership.RemovedIDs, n.id) {
-			n.fail(ErrRemoved)
-		}
 	})
 }

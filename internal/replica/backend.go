@@ -93,7 +93,7 @@ func (r *Replica) WaitForReadIndex(ctx context.Context) error {
 // GetStatus returns the member's state without blocking.
 func (r *Replica) GetStatus() status.Status {
 	current := r.node.GetStatus()
-	member, _ := current.Membership.FindMember(r.config.MemberID)
+	member, isMember := current.Membership.FindMember(r.config.MemberID)
 	result := status.Status{
 		ClusterID:    r.config.ClusterID,
 		MemberID:     r.config.MemberID,
@@ -102,7 +102,7 @@ func (r *Replica) GetStatus() status.Status {
 		CommitIndex:  current.CommitIndex,
 		AppliedIndex: current.AppliedIndex,
 		IsLearner:    member.IsLearner,
-		IsServing:    r.supervisor.isAnnounced.Load() && !current.IsStopped,
+		IsServing:    r.supervisor.isAnnounced.Load() && isMember && !current.IsStopped,
 	}
 	if problems := r.supervisor.problems.Load(); problems != nil {
 		result.Problems = *problems

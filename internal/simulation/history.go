@@ -145,7 +145,7 @@ func (h *history) checkLease(id int64) {
 func (h *history) checkCompacted(revision int64) {
 	c := h.cluster
 	c.counts["compacted answer"]++
-	if revision >= h.getRevision() || revision > c.workload.purgeRevision && c.now-h.changes[revision+1].earliestTime < c.retention {
+	if revision > c.workload.purgeRevision && (revision >= h.getRevision() || c.now-h.changes[revision+1].earliestTime < c.retention) {
 		c.reportViolation("revision %d was discarded within the retention of %v", revision, c.retention)
 	}
 }

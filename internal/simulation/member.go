@@ -48,7 +48,8 @@ type member struct {
 	// finishCrash runs when the disk reaches the crash that was scheduled on it.
 	finishCrash func()
 
-	// hasLostData is set until the member has caught up. isCorrupted is set until it has noticed the damage.
+	// hasLostData is set until the member has caught up, also if it is new.
+	// isCorrupted is set until it has noticed the damage.
 	hasLostData, isCorrupted bool
 }
 
@@ -160,7 +161,7 @@ func (m *member) handleExit(err error) {
 		if _, isMember := c.membership.FindMember(m.id); isMember {
 			c.reportViolation("member %d stopped as removed, but is a member", m.id)
 		}
-		m.downUntil = never
+		m.downUntil, m.hasLostData, m.isCorrupted = never, false, false
 	case errors.Is(err, consensus.ErrStateBlocksSnapshot):
 		if !c.canLoseData(m, c.countStableVoters()) {
 			c.reportViolation("%w", errOutsideFaultModel)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -47,9 +48,9 @@ func (c *cluster) changeMembership(m *member) {
 	case c.drawPercent(50) && c.canRemove(c.getMember(target.ID)):
 		change.Operation = consensus.OperationRemove
 		c.faults.leavingIDs = append(c.faults.leavingIDs, target.ID)
-	case len(c.members) < maxMemberCount:
+	case len(c.members) < maxMemberCount && c.canAdd():
 		added := c.addMember()
-		added.downUntil = never
+		added.downUntil, added.hasLostData = never, true
 		change.Operation = consensus.OperationAdd
 		change.Member = consensus.Member{ID: added.id, PeerURLs: added.listPeerURLs(), IsLearner: c.drawPercent(60)}
 	default:
@@ -57,18 +58,23 @@ func (c *cluster) changeMembership(m *member) {
 	}
 	c.recordEvent("request to "+string(change.Operation), "member %d through member %d", change.Member.ID, m.id)
 	p.schedule(0, func() {
-		p.replica.GetConsensus().ProposeChange(change, func(err error) {
-			c.recordEvent("answer to a membership change", "%s member %d: %v", change.Operation, change.Member.ID, err)
-			if index := slices.Index(c.faults.leavingIDs, target.ID); index >= 0 && change.Operation == consensus.OperationRemove && isRefusal(err) {
-				c.faults.leavingIDs = slices.Delete(c.faults.leavingIDs, index, index+1)
-			}
-		})
+		p.replica.GetConsensus().ProposeChange(change, func(err error) { c.observeAnswer(change, err) })
 	})
 }
 
-func isRefusal(err error) bool {
-	_, isRefused := err.(consensus.Refusal) //nolint:errorlint // the callback never wraps it
-	return isRefused
+// observeAnswer releases the share of the fault model that a refused change had reserved.
+func (c *cluster) observeAnswer(change consensus.Change, err error) {
+	id := change.Member.ID
+	c.recordEvent("answer to a membership change", "%s member %d: %v", change.Operation, id, err)
+	if _, isRefused := errors.AsType[consensus.Refusal](err); !isRefused && !errors.Is(err, consensus.ErrNoLeader) {
+		return
+	}
+	switch change.Operation {
+	case consensus.OperationAdd:
+		c.getMember(id).hasLostData = false
+	case consensus.OperationRemove:
+		c.faults.leavingIDs = slices.DeleteFunc(c.faults.leavingIDs, func(leavingID uint64) bool { return leavingID == id })
+	}
 }
 
 // countStableVoters returns the number of voters that no requested removal can take away.
@@ -76,20 +82,24 @@ func (c *cluster) countStableVoters() int {
 	return len(slices.DeleteFunc(c.membership.ListVoterIDs(), func(id uint64) bool { return slices.Contains(c.faults.leavingIDs, id) }))
 }
 
-// countImpaired counts the members for which isImpaired holds, and also candidate unless it is nil.
-func (c *cluster) countImpaired(candidate *member, isImpaired func(*member) bool) (count int) {
+// countDataAtRisk counts the members that lack or may lack data, and also candidate unless it is nil.
+func (c *cluster) countDataAtRisk(candidate *member) (count int) {
 	for _, m := range c.members {
-		if m == candidate || isImpaired(m) && m.downUntil != never {
+		if m == candidate || m.hasLostData || m.isCorrupted {
 			count++
 		}
 	}
 	return count
 }
 
-func hasDataAtRisk(m *member) bool { return m.hasLostData || m.isCorrupted }
-
 func (c *cluster) canLoseData(m *member, voterCount int) bool {
-	return 2*c.countImpaired(m, hasDataAtRisk) < voterCount
+	return 2*c.countDataAtRisk(m) < voterCount
+}
+
+// canAdd allows one new member at a time even if it is no minority, since a cluster of one must be able to grow.
+func (c *cluster) canAdd() bool {
+	count := c.countDataAtRisk(nil)
+	return count == 0 || 2*(count+1) < c.countStableVoters()
 }
 
 func (c *cluster) canRemove(m *member) bool {

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,9 +23,11 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	// The live heap is tiny, so the default would collect hundreds of times a second.
-	debug.SetGCPercent(2000)
-	os.Exit(m.Run())
+	// The live heap is tiny, so without a ballast the collector would run hundreds of times a second.
+	ballast := make([]byte, 64<<20)
+	exitCode := m.Run()
+	runtime.KeepAlive(ballast)
+	os.Exit(exitCode)
 }
 
 func getTraceWriter() io.Writer {
