@@ -265,7 +265,13 @@ func (n *Node) describeWait() Wait {
 		return Wait{}
 	}
 	membership := n.applied.Membership
-	silentIDs := slices.DeleteFunc(membership.ListVoterIDs(), func(id uint64) bool {
+	// A voter whose addition is logged and not known to be committed is needed too.
+	voterIDs := membership.ListVoterIDs()
+	for _, rule := range n.listQuorumRules() {
+		voterIDs = append(voterIDs, rule.VoterIDs...)
+	}
+	slices.Sort(voterIDs)
+	silentIDs := slices.DeleteFunc(slices.Compact(voterIDs), func(id uint64) bool {
 		return id == n.id || n.peers[id] != nil && n.now-n.peers[id].lastMessageTime < 4*n.config.ElectionTimeout
 	})
 	silent := " (unreachable: " + cmp.Or(n.formatMembers(silentIDs), "none") + ")"

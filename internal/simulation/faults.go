@@ -78,6 +78,10 @@ func (c *cluster) endFaults() {
 	for _, m := range c.members {
 		m.failingOperation = ""
 		m.disk.CancelCrash()
+		if m.initialMembers == nil && m.hasLostData {
+			// Its addition has an unknown outcome, so the others may be waiting for it.
+			m.initialMembers, m.downUntil = c.exportMembers(), 0
+		}
 		if m.downUntil != never {
 			m.downUntil = 0
 			m.start()

@@ -18,10 +18,6 @@ func (c *cluster) adoptMembership(membership consensus.Membership) {
 	if len(membership.AbsentIDs) > 0 {
 		c.counts["absence record"]++
 	}
-	var listed []*pb.Member
-	for _, current := range membership.Members {
-		listed = append(listed, &pb.Member{ID: current.ID, PeerURLs: current.PeerURLs, IsLearner: current.IsLearner})
-	}
 	for _, m := range c.listCurrentMembers() {
 		if m.initialMembers == nil {
 			m.downUntil = 0
@@ -29,9 +25,16 @@ func (c *cluster) adoptMembership(membership consensus.Membership) {
 		}
 		// An operator keeps the command lines current, or a wiped member could list only removed peers.
 		if !m.isFounder {
-			m.initialMembers = listed
+			m.initialMembers = c.exportMembers()
 		}
 	}
+}
+
+func (c *cluster) exportMembers() (members []*pb.Member) {
+	for _, current := range c.membership.Members {
+		members = append(members, &pb.Member{ID: current.ID, PeerURLs: current.PeerURLs, IsLearner: current.IsLearner})
+	}
+	return members
 }
 
 // changeMembership proposes a random change through m.

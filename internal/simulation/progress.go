@@ -9,7 +9,7 @@ import (
 const progressRetryInterval = 250 * time.Millisecond
 
 // checkProgress requires that, within timeout, each listed member is trusted and completes a write and a default
-// read, and that every watcher then receives all revisions. Members that lack a verdict on their disk must get one.
+// read, and that every watcher then receives all revisions.
 func (w *workload) checkProgress(listMembers func() []*member, timeout time.Duration) {
 	c := w.cluster
 	hasServed := map[*process]bool{}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"regexp"
 	"runtime"
 	"slices"
 	"sync"
@@ -16,10 +17,11 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("seed", 0, "first seed to run")
-	seedCount = flag.Uint64("seeds", 300, "number of seeds to run")
-	maxFailed = flag.Int64("max-failures", 5, "number of failed seeds after which the run stops")
-	isTraced  = flag.Bool("trace", false, "run only the first seed, and print its faults and the members' logs")
+	firstSeed   = flag.Uint64("seed", 0, "first seed to run")
+	seedCount   = flag.Uint64("seeds", 300, "number of seeds to run")
+	maxFailed   = flag.Int64("max-failures", 5, "number of failed seeds after which the run stops")
+	stopPattern = flag.String("failure-pattern", "", "regular expression for the failures that count toward -max-failures")
+	isTraced    = flag.Bool("trace", false, "run only the first seed, and print its faults and the members' logs")
 )
 
 func TestMain(m *testing.M) {
@@ -49,14 +51,17 @@ func TestSeeds(t *testing.T) {
 		counts        = map[string]int{}
 		totalDuration time.Duration
 	)
+	pattern := regexp.MustCompile(*stopPattern)
 	for range runtime.GOMAXPROCS(0) {
 		group.Go(func() {
 			for number := startedCount.Add(1); number <= *seedCount && failedCount.Load() < *maxFailed; number = startedCount.Add(1) {
 				seed := *firstSeed + number - 1
 				result, err := Run(seed, getTraceWriter())
 				if err != nil {
-					failedCount.Add(1)
 					t.Errorf("-seed %d -trace: %v", seed, err)
+					if pattern.MatchString(err.Error()) {
+						failedCount.Add(1)
+					}
 				}
 				mutex.Lock()
 				for name, count := range result.Counts {

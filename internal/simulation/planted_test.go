@@ -1,0 +1,108 @@
+package simulation
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var plantsBugs = flag.Bool("planted-bugs", false, "rebuild the simulation with each planted bug, and require that it is caught")
+
+// edit replaces a text that occurs once in a file under internal/.
+type edit struct{ path, original, replacement string }
+
+// plantedBugs are compiled in through "go test -overlay", so the product has no switch for them.
+var plantedBugs = []struct {
+	name              string
+	edits             []edit
+	expectedViolation string
+}{
+	{"acknowledging before fsync", []edit{
+		{"consensus/append.go", "if err := log.Sync(); err != nil {", "if err := error(nil); err != nil {"},
+		{"consensus/append.go", "log := n.config.Log\n", "log := n.config.Log\nif err := log.Sync(); err != nil { return err }\n"},
+	}, "revision [0-9]+ changed"},
+	{"matching by log index", []edit{
+		{"consensus/sequencer.go", "n.leadership.sequencer.lastEntryTime = n.now", `n.leadership.sequencer.lastEntryTime = n.now
+			proposedRecords.Store([2]uint64{n.proposerID, n.lastIndex + 1}, slices.Clone(records))`},
+		{"consensus/node.go", "type signal chan struct{}", "type signal chan struct{}\nvar proposedRecords sync.Map"},
+		{"consensus/apply.go", "o.state.advance(", `if value, found := proposedRecords.LoadAndDelete([2]uint64{localProposerID, entry.GetIndex()}); found {
+				for i, proposed := range value.([]record)[:min(len(records), len(value.([]record)))] {
+					if proposed.kind != recordChange && records[i].kind != recordChange {
+						records[i].proposerID, records[i].sequence = proposed.proposerID, proposed.sequence
+					}
+				}
+			}
+			o.state.advance(`},
+	}, "answered a write with"},
+	{"skipping ReadIndex", []edit{
+		{"consensus/read.go", "n.raft.ReadIndex(queue.roundContext)", "n.handleReadState(raft.ReadState{Index: n.commitIndex, RequestCtx: queue.roundContext})"},
+	}, "stale answer"},
+	{"dropping an event at the switch from history to live", []edit{
+		{"watch/poll.go", "watcher.nextRevision <= watcher.feed.baseRevision", "watcher.nextRevision < watcher.feed.baseRevision"},
+	}, "watch on member [0-9]+ delivered"},
+	{"voting after a rollback", []edit{
+		{"consensus/node.go", "config.Log.IsVerified() && ", ""},
+	}, "revision [0-9]+ changed"},
+	{"voting below the recovery floor", []edit{
+		{"consensus/election.go", "return !candidateLast.isBefore(n.recovery.floor)", "return !candidateLast.isBefore(logPosition{})"},
+	}, "revision [0-9]+ changed"},
+	{"applying a resent proposal twice", []edit{
+		{"consensus/sequencer.go", "if isDuplicate || sequence < w.minSequence {", "if isDuplicate && false {"},
+	}, "applied twice"},
+	{"trusting the leader's clock", []edit{
+		{"consensus/sequencer.go", "result.unixNanos = int64(n.now + offset)", "result.unixNanos = int64(n.now + ownOffset)"},
+	}, "has commit time"},
+	{"expiring a lease early", []edit{
+		{"mvcc/lease.go", "l.deadline > a.now", "l.deadline > a.now+time.Second/4"},
+	}, "lease [0-9]+ expired"},
+	{"expiring history early", []edit{
+		{"mvcc/window.go", "a.now-a.marks[0].time >= a.policy.Retention", "a.now-a.marks[0].time >= a.policy.Retention/2"},
+	}, "discarded within the retention"},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if !*plantsBugs {
+		t.Skip("needs -planted-bugs")
+	}
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, bug.edits), "-run", "TestSeeds", ".",
+				"-seeds", "20000", "-failure-pattern", bug.expectedViolation, "-max-failures", "1")
+			output, err := command.CombinedOutput()
+			violation := regexp.MustCompile("-seed .*" + bug.expectedViolation + ".*").Find(output)
+			require.True(t, err != nil && violation != nil, "the simulation did not report %q:\n%.4000s", bug.expectedViolation, output)
+			t.Logf("%.200s", violation)
+		})
+	}
+}
+
+func writeOverlay(t *testing.T, edits []edit) (overlayPath string) {
+	directory, replacements := t.TempDir(), map[string]string{}
+	for _, change := range edits {
+		path, err := filepath.Abs(filepath.Join("..", change.path))
+		require.NoError(t, err)
+		sourcePath := path
+		if replacements[path] != "" {
+			sourcePath = replacements[path]
+		}
+		source, err := os.ReadFile(sourcePath)
+		require.NoError(t, err)
+		position := strings.Index(string(source), change.original)
+		require.True(t, position >= 0 && position == strings.LastIndex(string(source), change.original),
+			"%s must contain %q exactly once", change.path, change.original)
+		replacements[path] = filepath.Join(directory, strings.ReplaceAll(change.path, "/", "_"))
+		require.NoError(t, os.WriteFile(replacements[path], []byte(strings.Replace(string(source), change.original, change.replacement, 1)), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	require.NoError(t, err)
+	overlayPath = filepath.Join(directory, "overlay.json")
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	return overlayPath
+}

@@ -1,0 +1,168 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
+)
+
+const (
+	scenarioSeedCount = 8
+	// longOutage outlasts every scenario. The end of the faults cuts it short.
+	longOutage = time.Hour
+)
+
+// runScenario passes the leader first among the members. The usual checks and the recovery check apply.
+func runScenario(t *testing.T, memberCount int, scenario func(c *cluster, members []*member)) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+scenarioSeedCount; seed++ {
+		c := newCluster(seed, getTraceWriter())
+		err := c.runScenario(func() {
+			c.foundCluster(memberCount)
+			c.workload.startClients(80 * time.Millisecond)
+			requireProgress(c, c.members...)
+			leader := c.findLeader()
+			scenario(c, append([]*member{leader}, slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return m == leader })...))
+		})
+		if err != nil {
+			t.Fatalf("-seed %d -trace: %v", seed, err)
+		}
+	}
+}
+
+func requireProgress(c *cluster, members ...*member) {
+	c.workload.checkProgress(func() []*member { return slices.Clone(members) }, 10*time.Second)
+}
+
+func stopMembers(members ...*member) {
+	for _, m := range members {
+		m.cutPower()
+		m.restartAfter(longOutage)
+	}
+}
+
+func startMembers(members ...*member) {
+	for _, m := range members {
+		m.downUntil = 0
+		m.start()
+	}
+}
+
+// A, B and C hold a write. C returns from an earlier copy, and only D and E, which lack the write, answer it.
+func TestScenarioRollbackInsideQuorum(t *testing.T) {
+	for name, restore := range map[string]func(*memfs.FS, *memfs.Image){
+		"image": (*memfs.FS).RestoreImage, "files": (*memfs.FS).RestoreFiles,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 5, func(c *cluster, members []*member) {
+				restored := members[2]
+				image := restored.disk.CopyImage()
+				unblock := c.network.blockLinks(members[:3], members[3:])
+				requireProgress(c, members[:3]...)
+				c.loseData(restored, 5, "rollback", func() { restore(restored.disk, image) })
+				members[0].pausedUntil, members[1].pausedUntil = c.now+4*time.Second, c.now+4*time.Second
+				unblock()
+				c.runFor(4 * time.Second)
+			})
+		})
+	}
+}
+
+func TestScenarioBareMajoritySurvivesKill(t *testing.T) {
+	runScenario(t, 5, func(c *cluster, members []*member) {
+		stopMembers(members[3:]...)
+		for _, m := range members[:3] {
+			m.kill()
+			m.start()
+			requireProgress(c, members[:3]...)
+		}
+	})
+}
+
+func TestScenarioBareMajoritySurvivesReboot(t *testing.T) {
+	runScenario(t, 5, func(c *cluster, members []*member) {
+		stopMembers(members[3:]...)
+		c.workload.isStopped = true
+		c.runUntil(time.Minute, func() bool { return len(c.membership.AbsentIDs) > 0 })
+		for _, m := range members[:3] {
+			requireProgress(c, members[:3]...)
+			m.cutPower()
+			m.start()
+		}
+		requireProgress(c, members[:3]...)
+		c.wipeDisk(members[0])
+		requireProgress(c, members[:3]...)
+	})
+}
+
+func TestScenarioFullPowerLossWithTwoLostDisks(t *testing.T) {
+	runScenario(t, 5, func(c *cluster, members []*member) {
+		image := members[1].disk.CopyImage()
+		c.runFor(time.Second)
+		stopMembers(members...)
+		c.wipeDisk(members[0])
+		c.loseData(members[1], 5, "rollback", func() { members[1].disk.RestoreImage(image) })
+	})
+}
+
+func TestScenarioRemovedLeaderIsCutOffAtCommit(t *testing.T) {
+	runScenario(t, 2, func(c *cluster, members []*member) {
+		p := members[0].process
+		p.schedule(0, func() {
+			p.replica.GetConsensus().ProposeChange(consensus.Change{Operation: consensus.OperationRemove, Member: consensus.Member{ID: members[0].id}}, func(error) {})
+		})
+		c.runUntil(time.Second, func() bool { return len(c.membership.Members) == 1 })
+		members[1].kill()
+		members[1].restartAfter(time.Second)
+		if !c.runUntil(recoveryTimeout, func() bool { return members[0].downUntil == never }) {
+			c.reportViolation("the removed member has not stopped")
+		}
+	})
+}
+
+func corruptStorage(c *cluster, m *member) {
+	for _, path := range m.disk.ListFiles() {
+		if strings.HasSuffix(path, ".segment") || strings.HasSuffix(path, ".packed") {
+			m.isCorrupted = m.disk.CorruptByte(path, 8) == nil || m.isCorrupted
+		}
+	}
+	if !m.isCorrupted {
+		c.reportViolation("member %d has no file to corrupt", m.id)
+	}
+}
+
+func TestScenarioSnapshotDoesNotSpreadCorruption(t *testing.T) {
+	runScenario(t, 5, func(c *cluster, members []*member) {
+		c.runFor(6 * time.Second)
+		c.workload.isStopped = true
+		// Only the corrupted member and the leader remain as sources, and a follower is preferred.
+		defer c.network.blockLinks(members[3:], members[2:3])()
+		corruptStorage(c, members[1])
+		c.wipeDisk(members[2])
+		requireProgress(c, members[2])
+	})
+}
+
+func TestScenarioWaitNamesUncommittedVoter(t *testing.T) {
+	runScenario(t, 4, func(c *cluster, members []*member) {
+		added := c.addMember()
+		added.downUntil, added.hasLostData = never, true
+		unblock := c.network.blockLinks(members[1:], members[:1])
+		change := consensus.Change{Operation: consensus.OperationAdd, Member: consensus.Member{ID: added.id, PeerURLs: added.listPeerURLs()}}
+		p := members[0].process
+		p.schedule(0, func() { p.replica.GetConsensus().ProposeChange(change, func(error) {}) })
+		c.runFor(200 * time.Millisecond)
+		stopMembers(members...)
+		unblock()
+		startMembers(members...)
+		c.runFor(4 * time.Second)
+		if reason := members[1].process.lastStatus.Wait.Reason; !strings.Contains(reason, fmt.Sprintf("unreachable: %x", added.id)) {
+			c.reportViolation("the wait does not name the added voter: %q", reason)
+		}
+	})
+}
