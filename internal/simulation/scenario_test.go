@@ -30,7 +30,7 @@ func runScenario(t *testing.T, memberCount int, scenario func(c *cluster, member
 			scenario(c, append([]*member{leader}, slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return m == leader })...))
 		})
 		if err != nil {
-			t.Fatalf("-seed %d -trace: %v", seed, err)
+			t.Fatalf("-seed %d -replay: %v", seed, err)
 		}
 	}
 }

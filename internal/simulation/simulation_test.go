@@ -21,7 +21,7 @@ var (
 	seedCount   = flag.Uint64("seeds", 300, "number of seeds to run")
 	maxFailed   = flag.Int64("max-failures", 5, "number of failed seeds after which the run stops")
 	stopPattern = flag.String("failure-pattern", "", "regular expression for the failures that count toward -max-failures")
-	isTraced    = flag.Bool("trace", false, "run only the first seed, and print its faults and the members' logs")
+	isTraced    = flag.Bool("replay", false, "run only the first seed, and print its faults and the members' logs")
 )
 
 func TestMain(m *testing.M) {
@@ -58,7 +58,7 @@ func TestSeeds(t *testing.T) {
 				seed := *firstSeed + number - 1
 				result, err := Run(seed, getTraceWriter())
 				if err != nil {
-					t.Errorf("-seed %d -trace: %v", seed, err)
+					t.Errorf("-seed %d -replay: %v", seed, err)
 					if pattern.MatchString(err.Error()) {
 						failedCount.Add(1)
 					}
