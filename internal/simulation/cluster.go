@@ -106,7 +106,7 @@ func (c *cluster) foundCluster(memberCount int) {
 	for range memberCount {
 		m := c.addMember()
 		founders = append(founders, &pb.Member{ID: m.id, PeerURLs: m.listPeerURLs()})
-		c.membership.Members = append(c.membership.Members, consensus.Member{ID: m.id})
+		c.membership.Members = append(c.membership.Members, consensus.Member{ID: m.id, PeerURLs: m.listPeerURLs()})
 	}
 	for _, m := range c.members {
 		m.initialMembers, m.isFounder = founders, true

@@ -3,9 +3,6 @@ package simulation
 import (
 	"slices"
 	"time"
-
-	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
-	"github.com/voskar-cloud/revstore/internal/wal"
 )
 
 type faultState struct {
@@ -24,7 +21,7 @@ var faultKinds = []func(*cluster, *member){
 	(*cluster).crashMember, (*cluster).crashAtFileOperation, (*cluster).crashSeveralMembers, (*cluster).pauseMember,
 	(*cluster).isolateMember, (*cluster).partitionNetwork, (*cluster).degradeNetwork, (*cluster).resetConnections,
 	(*cluster).stallDisk, (*cluster).failDiskOperation, (*cluster).fillDisk, (*cluster).jumpClock,
-	(*cluster).rollBackDisk, (*cluster).wipeDisk, (*cluster).corruptDisk,
+	(*cluster).rollBackDisk, (*cluster).rollBackInsideQuorum, (*cluster).wipeDisk, (*cluster).corruptDisk,
 	(*cluster).changeMembership, (*cluster).transferLeadership,
 }
 
@@ -93,9 +90,9 @@ func (c *cluster) drawFaultDuration() time.Duration {
 	return c.drawDuration(10*time.Millisecond, max(c.faults.maxDuration, 20*time.Millisecond))
 }
 
-// undoLater calls undo after a random time, or at the end of the faults.
-func (c *cluster) undoLater(undo func()) time.Duration {
-	isDone, duration := false, c.drawFaultDuration()
+// undoAfter calls undo after duration, or at the end of the faults.
+func (c *cluster) undoAfter(duration time.Duration, undo func()) {
+	isDone := false
 	undoOnce := func() {
 		if !isDone {
 			isDone = true
@@ -104,7 +101,6 @@ func (c *cluster) undoLater(undo func()) time.Duration {
 	}
 	c.faults.undoActions = append(c.faults.undoActions, undoOnce)
 	c.schedule(duration, undoOnce)
-	return duration
 }
 
 func (c *cluster) crashMember(m *member) {
@@ -141,7 +137,9 @@ func (c *cluster) pauseMember(m *member) {
 	c.recordEvent("pause", "member %d until %v", m.id, m.pausedUntil)
 }
 
-func (c *cluster) isolateMember(m *member) { c.separateMembers([]*member{m}, c.members) }
+func (c *cluster) isolateMember(m *member) {
+	c.separateMembers([]*member{m}, c.members, c.drawFaultDuration())
+}
 
 // partitionNetwork leaves some members on neither side, where they reach both.
 func (c *cluster) partitionNetwork(m *member) {
@@ -152,10 +150,10 @@ func (c *cluster) partitionNetwork(m *member) {
 			sides[side] = append(sides[side], other)
 		}
 	}
-	c.separateMembers(sides[0], sides[1])
+	c.separateMembers(sides[0], sides[1], c.drawFaultDuration())
 }
 
-func (c *cluster) separateMembers(first, second []*member) {
+func (c *cluster) separateMembers(first, second []*member, duration time.Duration) {
 	var unblockActions []func()
 	direction := drawElement(&c.scheduler, []string{"<->", "<->", "->", "<-"})
 	if direction != "<-" {
@@ -164,7 +162,7 @@ func (c *cluster) separateMembers(first, second []*member) {
 	if direction != "->" {
 		unblockActions = append(unblockActions, c.network.blockLinks(second, first))
 	}
-	duration := c.undoLater(func() {
+	c.undoAfter(duration, func() {
 		for _, unblock := range unblockActions {
 			unblock()
 		}
@@ -174,7 +172,8 @@ func (c *cluster) separateMembers(first, second []*member) {
 
 func (c *cluster) degradeNetwork(*member) {
 	c.network.unreliablePercent = drawElement(&c.scheduler, []int{2, 10, 30})
-	duration := c.undoLater(func() { c.network.unreliablePercent = 0 })
+	duration := c.drawFaultDuration()
+	c.undoAfter(duration, func() { c.network.unreliablePercent = 0 })
 	c.recordEvent("loss, duplication and delay", "%d%% for %v", c.network.unreliablePercent, duration)
 }
 
@@ -201,73 +200,4 @@ func (c *cluster) jumpClock(m *member) {
 	}
 	m.clockOffset = c.drawDuration(time.Millisecond, 1000*time.Hour) * time.Duration(c.random.IntN(3)-1)
 	c.recordEvent("clock jump", "member %d is off by %v", m.id, m.clockOffset)
-}
-
-func (c *cluster) stallDisk(m *member) {
-	m.diskStalledUntil = c.now + c.drawFaultDuration()
-	c.recordEvent("disk stall", "member %d until %v", m.id, m.diskStalledUntil)
-}
-
-func (c *cluster) failDiskOperation(m *member) {
-	m.failingOperation = drawElement(&c.scheduler, []memfs.Operation{
-		memfs.OperationSync, memfs.OperationSync, memfs.OperationSyncDirectory, memfs.OperationWrite,
-		memfs.OperationCreate, memfs.OperationRename, memfs.OperationRemove,
-	})
-}
-
-func (c *cluster) fillDisk(m *member) {
-	m.disk.SetFreeBytes(c.random.Int64N(8 << 10))
-	c.recordEvent("full disk", "member %d for %v", m.id, c.undoLater(func() { m.disk.SetFreeBytes(-1) }))
-}
-
-// loseData stops m and calls destroy, if the fault model allows that in a cluster of voterCount voters.
-func (c *cluster) loseData(m *member, voterCount int, name string, destroy func()) {
-	if c.faults.isEnded || m.isFounder || m.downUntil == never || !c.canLoseData(m, voterCount) {
-		return
-	}
-	c.recordEvent(name, "member %d", m.id)
-	m.kill()
-	destroy()
-	m.hasLostData = true
-	m.restartAfter(c.drawFaultDuration())
-}
-
-func (c *cluster) wipeDisk(m *member) {
-	c.loseData(m, c.countStableVoters(), "wiped disk", func() {
-		m.disk.RestoreImage(memfs.New(0).CopyImage())
-		m.isCorrupted = false
-	})
-}
-
-// rollBackDisk copies the disk now and restores the copy later.
-func (c *cluster) rollBackDisk(m *member) {
-	if m.isFounder || m.process == nil || m.isCorrupted {
-		return
-	}
-	// The restored member acts on the voters that its copy lists.
-	image, imageVoterCount := m.disk.CopyImage(), len(m.process.lastStatus.Membership.ListVoterIDs())
-	c.schedule(2*wal.ChangeTimeTolerance+c.drawFaultDuration(), func() {
-		c.loseData(m, min(imageVoterCount, c.countStableVoters()), "rollback", func() {
-			m.isCorrupted = false
-			// A clock that jumps back to the time of the copy hides files that were overwritten in place.
-			if c.drawPercent(50) || slices.Contains(c.faults.wrongClockIDs, m.id) {
-				m.disk.RestoreImage(image)
-			} else {
-				m.disk.RestoreFiles(image)
-			}
-		})
-	})
-}
-
-// corruptDisk flips one bit, which the member may notice at once, later or never.
-func (c *cluster) corruptDisk(m *member) {
-	paths := m.disk.ListFiles()
-	if len(paths) == 0 || !c.canLoseData(m, c.countStableVoters()) {
-		return
-	}
-	path := drawElement(&c.scheduler, paths)
-	if offset := c.random.Int64N(64 << c.random.IntN(7)); m.disk.CorruptByte(path, offset) == nil {
-		m.isCorrupted = true
-		c.recordEvent("corruption", "member %d, %s at offset %d", m.id, path, offset)
-	}
 }

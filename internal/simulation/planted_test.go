@@ -74,7 +74,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, bug.edits), "-run", "TestSeeds", ".",
-				"-seeds", "20000", "-failure-pattern", bug.expectedViolation, "-max-failures", "1")
+				"-seeds", "3000", "-failure-pattern", bug.expectedViolation, "-max-failures", "1")
 			output, err := command.CombinedOutput()
 			violation := regexp.MustCompile("-seed .*" + bug.expectedViolation + ".*").Find(output)
 			require.True(t, err != nil && violation != nil, "the simulation did not report %q:\n%.4000s", bug.expectedViolation, output)

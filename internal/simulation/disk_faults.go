@@ -1,0 +1,107 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
+	"github.com/voskar-cloud/revstore/internal/wal"
+)
+
+// minCopyAge is the age from which the product promises to detect a restored copy.
+const minCopyAge = 2 * wal.ChangeTimeTolerance
+
+func (c *cluster) stallDisk(m *member) {
+	m.diskStalledUntil = c.now + c.drawFaultDuration()
+	c.recordEvent("disk stall", "member %d until %v", m.id, m.diskStalledUntil)
+}
+
+func (c *cluster) failDiskOperation(m *member) {
+	m.failingOperation = drawElement(&c.scheduler, []memfs.Operation{
+		memfs.OperationSync, memfs.OperationSync, memfs.OperationSyncDirectory, memfs.OperationWrite,
+		memfs.OperationCreate, memfs.OperationRename, memfs.OperationRemove,
+	})
+}
+
+func (c *cluster) fillDisk(m *member) {
+	m.disk.SetFreeBytes(c.random.Int64N(8 << 10))
+	duration := c.drawFaultDuration()
+	c.undoAfter(duration, func() { m.disk.SetFreeBytes(-1) })
+	c.recordEvent("full disk", "member %d for %v", m.id, duration)
+}
+
+// loseData stops m and calls destroy, if the fault model allows that in a cluster of voterCount voters.
+func (c *cluster) loseData(m *member, voterCount int, name string, destroy func()) {
+	if c.faults.isEnded || m.isFounder || m.downUntil == never || !c.canLoseData(m, voterCount) {
+		return
+	}
+	c.recordEvent(name, "member %d", m.id)
+	m.kill()
+	destroy()
+	m.hasLostData = true
+	m.restartAfter(c.drawFaultDuration())
+}
+
+func (c *cluster) wipeDisk(m *member) {
+	c.loseData(m, c.countStableVoters(), "wiped disk", func() {
+		m.disk.RestoreImage(memfs.New(0).CopyImage())
+		m.isCorrupted = false
+	})
+}
+
+// copyDisk returns a function that restores the copy, no sooner than minCopyAge from now.
+func (c *cluster) copyDisk(m *member) (restore func()) {
+	if m.isFounder || m.process == nil || m.isCorrupted {
+		return func() {}
+	}
+	// The restored member acts on the voters that its copy lists.
+	image, imageVoterCount := m.disk.CopyImage(), len(m.process.lastStatus.Membership.ListVoterIDs())
+	return func() {
+		c.loseData(m, min(imageVoterCount, c.countStableVoters()), "rollback", func() {
+			m.isCorrupted = false
+			// A clock that jumps back to the time of the copy hides files that were overwritten in place.
+			if c.drawPercent(50) || slices.Contains(c.faults.wrongClockIDs, m.id) {
+				m.disk.RestoreImage(image)
+			} else {
+				m.disk.RestoreFiles(image)
+			}
+		})
+	}
+}
+
+func (c *cluster) rollBackDisk(m *member) {
+	c.schedule(minCopyAge+c.drawFaultDuration(), c.copyDisk(m))
+}
+
+// rollBackInsideQuorum lets a bare majority advance, and then rolls m back and moves it to the minority, which with
+// it is a majority. Independent faults would rarely produce this, the hardest case for recovery.
+func (c *cluster) rollBackInsideQuorum(m *member) {
+	others := slices.DeleteFunc(c.listCurrentMembers(), func(other *member) bool { return other == m })
+	c.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	minority, rest := others[:len(others)/2], others[len(others)/2:]
+	restore, duration := c.copyDisk(m), minCopyAge+c.drawFaultDuration()
+	c.separateMembers(minority, append(slices.Clone(rest), m), duration)
+	c.runFor(duration)
+	restore()
+	// The delay lets the restored member hear from the majority, but not always catch up.
+	if c.drawPercent(50) {
+		m.downUntil = min(m.downUntil, c.now)
+		m.start()
+		c.runFor(c.drawDuration(time.Millisecond, 200*time.Millisecond))
+	}
+	c.separateMembers(rest, append(slices.Clone(minority), m), c.drawDuration(500*time.Millisecond, 2*time.Second))
+	c.runFor(c.drawFaultDuration())
+}
+
+// corruptDisk flips one bit, which the member may notice at once, later or never.
+func (c *cluster) corruptDisk(m *member) {
+	paths := m.disk.ListFiles()
+	if len(paths) == 0 || !c.canLoseData(m, c.countStableVoters()) {
+		return
+	}
+	path := drawElement(&c.scheduler, paths)
+	if offset := c.random.Int64N(64 << c.random.IntN(7)); m.disk.CorruptByte(path, offset) == nil {
+		m.isCorrupted = true
+		c.recordEvent("corruption", "member %d, %s at offset %d", m.id, path, offset)
+	}
+}
