@@ -103,9 +103,7 @@ func (p *Plan) prepareWrites(ctx context.Context, batch []*Step) ([]*historypb.R
 	guards := map[string]int64{}
 	for index, step := range current {
 		planned := batch[index]
-		isModified := step.live.getModRevision() != planned.live.getModRevision() &&
-			step.live.computeFingerprint() != planned.live.computeFingerprint()
-		if isModified {
+		if !step.live.isEquivalent(planned.live) {
 			return nil, fmt.Errorf("%w: %s was modified after the plan was made", client.ErrConflict, step.Key)
 		}
 		if step.Action != planned.Action {
@@ -156,8 +154,7 @@ func (p *Plan) Verify(ctx context.Context) ([]Finding, error) {
 		switch live := step.live; {
 		case live == nil || live.isTerminating() || live.CreateRevision > step.writtenRevision:
 			findings = append(findings, Finding{Step: step, IsDeleted: true})
-		case live.ModRevision > step.writtenRevision && live.object != nil && step.source.object != nil &&
-			live.computeFingerprint() != step.source.computeFingerprint():
+		case live.ModRevision > step.writtenRevision && live.object != nil && step.source.object != nil && !live.isEquivalent(step.source):
 			findings = append(findings, Finding{Step: step, Change: DescribeChange(step.source.object, live.object)})
 		}
 	}

@@ -1,16 +1,13 @@
 package kube
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"k8s.io/apimachinery/pkg/types"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
@@ -37,63 +34,6 @@ type Request struct {
 	Prune bool
 	// CopyUndecodable restores encrypted and undecodable values byte for byte, instead of refusing them.
 	CopyUndecodable bool
-}
-
-// Action is what a Step does.
-type Action string
-
-// The actions, of which the first three write.
-const (
-	ActionCreate Action = "create"
-	ActionUpdate Action = "update"
-	ActionDelete Action = "delete"
-	// ActionUnchanged marks a key that is already in the requested state.
-	ActionUnchanged Action = "unchanged"
-	// ActionSkip marks a key that a restore leaves out by design.
-	ActionSkip Action = "skip"
-	// ActionConflict marks a key that should be restored, but cannot be restored safely.
-	ActionConflict Action = "conflict"
-)
-
-// IsWrite reports whether the action changes its key.
-func (a Action) IsWrite() bool { return a == ActionCreate || a == ActionUpdate || a == ActionDelete }
-
-// Step is the decision about one key.
-type Step struct {
-	Key    string
-	Ref    Ref
-	Action Action
-	// Details gives the reason for a skip or conflict, and what an operator should know about a write.
-	Details []string
-	// Fields lists the paths that an update changes.
-	Fields []string
-
-	// source is the version to restore, as read at readRevision. It is nil if the key was absent or is excluded.
-	source       *entry
-	readRevision int64
-	// isNamed marks the key that the request names: a skip of it is a conflict. isFinal marks a decision that does not
-	// depend on the live state.
-	isNamed, isFinal bool
-	// writtenRevision is the revision at which Apply wrote the step, or zero.
-	writtenRevision int64
-	// The remaining fields are results of the last evaluation. A nil value copies the source.
-	live   *entry
-	value  []byte
-	guards map[string]int64
-}
-
-// GetSourceRevision returns the revision that wrote the version to restore, or zero.
-func (s *Step) GetSourceRevision() int64 { return s.source.getModRevision() }
-
-func (s *Step) decide(action Action, format string, arguments ...any) {
-	if action == ActionSkip && s.isNamed {
-		action = ActionConflict
-	}
-	s.Action, s.Details = action, []string{fmt.Sprintf(format, arguments...)}
-}
-
-func (s *Step) addDetail(format string, arguments ...any) {
-	s.Details = append(s.Details, fmt.Sprintf(format, arguments...))
 }
 
 // Plan is a restore that has been checked against the live state, but not applied.
@@ -138,10 +78,11 @@ func (p *Plan) setSteps(steps []*Step) {
 		return step.source == nil && !step.isFinal && !step.isNamed && (step.live == nil || p.request.Undelete)
 	})
 	var readRevisions []int64
-	for _, step := range p.ListSteps(Action.IsWrite) {
-		readRevisions = append(readRevisions, step.readRevision)
-		if merged, err := Decode(step.Key, step.value); err == nil && step.Action == ActionUpdate {
-			step.Fields = DescribeChange(step.live.object, merged).Fields
+	for _, step := range p.Steps {
+		if step.Action.IsWrite() {
+			readRevisions = append(readRevisions, step.readRevision)
+		} else {
+			step.Fields = nil
 		}
 	}
 	if p.request.Undelete && len(readRevisions) > 0 {
@@ -178,7 +119,8 @@ func (p *Plan) collectSteps(
 	}
 	var foundObject atomic.Bool
 	getReadRevision := func(step *Step) int64 { return step.readRevision }
-	err = p.store.readSteps(ctx, steps, getReadRevision, func(ctx context.Context, step *Step, source *entry) error {
+	err = p.store.readSteps(ctx, steps, getReadRevision, func(ctx context.Context, step *Step, keyValue *mvccpb.KeyValue) error {
+		source := newEntry(keyValue)
 		if source.isKubernetes() {
 			foundObject.Store(true)
 		}
@@ -266,48 +208,4 @@ func (p *Plan) setSource(ctx context.Context, step *Step, source *entry) error {
 	step.decide(ActionConflict, "its deletion began before the history window, and a terminating version would be deleted again")
 	step.isFinal = true
 	return nil
-}
-
-// writeOrder lists the resources that others need, in the order in which they are written. The remaining ones follow.
-// ServiceAccounts come early, before the controller can create a new "default" account in a restored Namespace.
-var writeOrder = []string{
-	pathCRDs, pathNamespaces, "serviceaccounts", "clusterroles", "roles", "clusterrolebindings", "rolebindings",
-	"priorityclasses", "storageclasses", "limitranges", "resourcequotas", "networkpolicies",
-	pathConfigMaps, pathSecrets, pathVolumes, pathClaims, pathServices,
-}
-
-// sortSteps puts owners before their dependents, then follows writeOrder. Keys without a source come last.
-func sortSteps(steps []*Step) {
-	const maxOwnerDepth = 16 // Ends the walk if owner references form a cycle.
-	objects := map[types.UID]*Object{}
-	for _, step := range steps {
-		if object := step.source.getObject(); object != nil {
-			objects[object.metadata.GetUID()] = object
-		}
-	}
-	depths := map[*Object]int{}
-	for range maxOwnerDepth {
-		for _, object := range objects {
-			for _, reference := range object.metadata.GetOwnerReferences() {
-				if owner := objects[reference.UID]; owner != nil {
-					depths[object] = max(depths[object], depths[owner]+1)
-				}
-			}
-		}
-	}
-	ranks := make(map[*Step][2]int, len(steps))
-	for _, step := range steps {
-		order := slices.Index(writeOrder, step.Ref.Path)
-		if order < 0 {
-			order = len(writeOrder)
-		}
-		ranks[step] = [2]int{depths[step.source.getObject()], order}
-		if step.source == nil && !step.isNamed {
-			ranks[step] = [2]int{math.MaxInt, -order}
-		}
-	}
-	slices.SortFunc(steps, func(a, b *Step) int {
-		rankA, rankB := ranks[a], ranks[b]
-		return cmp.Or(slices.Compare(rankA[:], rankB[:]), cmp.Compare(a.Key, b.Key))
-	})
 }

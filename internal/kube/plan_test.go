@@ -146,16 +146,15 @@ func TestPruneDeletesOnlyWhatNeedsNoFinalization(t *testing.T) {
 func TestInterruptedRestoreResumes(t *testing.T) {
 	f := startFixture(t)
 	const objectCount = 10
-	putConfigMaps := func(letter string) (revision int64) {
+	// Each restored value gets a new generation, so it is sent in the request, and three of them fill a batch.
+	putDeployments := func(letter string) (revision int64) {
 		for index := range objectCount {
-			name := fmt.Sprint("settings-", index)
-			configMap := &corev1.ConfigMap{ObjectMeta: kubetest.NewMetadata(name), Data: map[string]string{"text": strings.Repeat(letter, 300<<10)}}
-			revision = f.putObject("/registry/configmaps/shop/"+name, configMap)
+			revision = f.putObject(fmt.Sprint(deploymentKey, index), newDeployment(strings.Repeat(letter, 300<<10), 1))
 		}
 		return revision
 	}
-	request, keys := kube.Request{Revision: putConfigMaps("a")}, client.SelectKey(namespaceKey)
-	putConfigMaps("b")
+	request, keys := kube.Request{Revision: putDeployments("a")}, client.SelectKey(namespaceKey)
+	putDeployments("b")
 
 	ctx, interrupt := context.WithCancel(clustertest.NewContext(t))
 	var writtenCount int

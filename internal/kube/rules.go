@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -98,9 +99,9 @@ func (e *evaluation) getLive(ctx context.Context, key string) *entry {
 	if isCached || e.err != nil {
 		return live
 	}
-	var entries []*entry
-	if entries, e.err = e.store.readEntries(ctx, clientv3.OpGet(key)); e.err == nil {
-		live = entries[0]
+	var keyValues []*mvccpb.KeyValue
+	if keyValues, e.err = e.store.readKeys(ctx, clientv3.OpGet(key)); e.err == nil {
+		live = newEntry(keyValues[0])
 		e.live[key] = live
 	}
 	return live
@@ -161,7 +162,7 @@ func (e *evaluation) evaluateWrite(ctx context.Context, step *Step) {
 			action = ActionSkip
 		}
 		step.decide(action, "the name now belongs to another object (a different UID); delete that one first")
-	case step.live != nil && (e.request.Undelete || step.live.computeFingerprint() == step.source.computeFingerprint()):
+	case step.live != nil && (e.request.Undelete || step.live.isEquivalent(step.source)):
 	case e.refuseUndecodable(step, step.source) || e.refuseUndecodable(step, step.live):
 	case live != nil && source == nil && !step.source.isKubernetes():
 		step.decide(ActionConflict, "the old value is not a Kubernetes object")
@@ -185,7 +186,7 @@ func (e *evaluation) checkObject(ctx context.Context, step *Step) {
 	case source == nil:
 		step.addDetail("copied byte for byte: %v", step.source.decodeErr)
 	case live != nil:
-		step.value, err = mergeWithLive(source, live)
+		step.value, err = step.merged, step.mergeErr
 	default:
 		if staleIndexes := e.checkOwners(ctx, step); len(staleIndexes) > 0 {
 			step.value, err = removeOwners(source, staleIndexes)
@@ -299,18 +300,4 @@ func (e *evaluation) checkResource(ctx context.Context, step *Step) {
 			}
 		}
 	}
-}
-
-// convertEntry returns the version as a T, which is empty if the version is absent or undecodable.
-func convertEntry[T any](version *entry) *T {
-	object := version.getObject()
-	if object == nil {
-		return new(T)
-	}
-	converted, isTyped := any(object.typed).(*T)
-	if !isTyped {
-		converted = new(T)
-		_ = object.convertTo(converted) // A field of an unexpected type stays empty.
-	}
-	return converted
 }

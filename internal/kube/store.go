@@ -2,8 +2,6 @@ package kube
 
 import (
 	"context"
-	"crypto/sha256"
-	"errors"
 	"iter"
 	"slices"
 	"strings"
@@ -109,69 +107,26 @@ func (s *Store) ListVersions(ctx context.Context, selection Selection, options c
 	}
 }
 
-// entry is one version of a key. A nil *entry is an absent key.
-type entry struct {
-	*mvccpb.KeyValue
-	// Exactly one of object and decodeErr is set.
-	object    *Object
-	decodeErr error
-}
-
-func newEntry(keyValue *mvccpb.KeyValue) *entry {
-	object, err := Decode(string(keyValue.Key), keyValue.Value)
-	return &entry{KeyValue: keyValue, object: object, decodeErr: err}
-}
-
-func (e *entry) getObject() *Object {
-	if e == nil {
-		return nil
-	}
-	return e.object
-}
-
-func (e *entry) getModRevision() int64 {
-	if e == nil {
-		return 0
-	}
-	return e.ModRevision
-}
-
-func (e *entry) isTerminating() bool { return e.getObject() != nil && e.object.IsTerminating() }
-
-// isKubernetes reports whether an API server wrote the value, whether or not it can be decoded.
-func (e *entry) isKubernetes() bool { return e != nil && !errors.Is(e.decodeErr, ErrNotObject) }
-
-func (e *entry) computeFingerprint() fingerprint {
-	switch {
-	case e == nil:
-		return fingerprint{}
-	case e.object == nil:
-		return sha256.Sum256(e.Value)
-	default:
-		return e.object.computeFingerprint()
-	}
-}
-
-// readEntries executes Get operations of single keys in one request.
-func (s *Store) readEntries(ctx context.Context, reads ...clientv3.Op) ([]*entry, error) {
+// readKeys executes Get operations of single keys in one request. An absent key yields nil.
+func (s *Store) readKeys(ctx context.Context, reads ...clientv3.Op) ([]*mvccpb.KeyValue, error) {
 	ctx, cancel := s.client.LimitContext(ctx)
 	defer cancel()
 	response, err := s.client.Txn(ctx).Then(reads...).Commit()
 	if err != nil {
 		return nil, err
 	}
-	entries := make([]*entry, len(reads))
+	keyValues := make([]*mvccpb.KeyValue, len(reads))
 	for index, result := range response.Responses {
-		if keyValues := result.GetResponseRange().GetKvs(); len(keyValues) > 0 {
-			entries[index] = newEntry(keyValues[0])
+		if found := result.GetResponseRange().GetKvs(); len(found) > 0 {
+			keyValues[index] = found[0]
 		}
 	}
-	return entries, nil
+	return keyValues, nil
 }
 
 // readSteps reads each step's key as of getRevision, where zero means now, and calls visit concurrently.
 func (s *Store) readSteps(
-	ctx context.Context, steps []*Step, getRevision func(*Step) int64, visit func(context.Context, *Step, *entry) error,
+	ctx context.Context, steps []*Step, getRevision func(*Step) int64, visit func(context.Context, *Step, *mvccpb.KeyValue) error,
 ) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentRequests)
@@ -181,9 +136,9 @@ func (s *Store) readSteps(
 			for index, step := range chunk {
 				reads[index] = clientv3.OpGet(step.Key, clientv3.WithRev(getRevision(step)))
 			}
-			entries, err := s.readEntries(ctx, reads...)
+			keyValues, err := s.readKeys(ctx, reads...)
 			for index := 0; err == nil && index < len(chunk); index++ {
-				err = visit(ctx, chunk[index], entries[index])
+				err = visit(ctx, chunk[index], keyValues[index])
 			}
 			return err
 		})
@@ -191,9 +146,12 @@ func (s *Store) readSteps(
 	return group.Wait()
 }
 
+// readLiveVersions brings each step's live version, and the merge that depends on it, up to date.
 func (s *Store) readLiveVersions(ctx context.Context, steps []*Step) error {
-	return s.readSteps(ctx, steps, func(*Step) int64 { return 0 }, func(_ context.Context, step *Step, live *entry) error {
-		step.live = live
+	return s.readSteps(ctx, steps, func(*Step) int64 { return 0 }, func(_ context.Context, step *Step, live *mvccpb.KeyValue) error {
+		if live.GetModRevision() != step.live.getModRevision() {
+			step.setLive(newEntry(live))
+		}
 		return nil
 	})
 }

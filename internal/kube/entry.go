@@ -1,0 +1,69 @@
+package kube
+
+import (
+	"crypto/sha256"
+	"errors"
+	"sync"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// entry is one immutable version of a key. A nil *entry is an absent key.
+type entry struct {
+	*mvccpb.KeyValue
+	// Exactly one of object and decodeErr is set.
+	object         *Object
+	decodeErr      error
+	getFingerprint func() fingerprint
+}
+
+func newEntry(keyValue *mvccpb.KeyValue) *entry {
+	if keyValue == nil {
+		return nil
+	}
+	object, err := Decode(string(keyValue.Key), keyValue.Value)
+	return &entry{KeyValue: keyValue, object: object, decodeErr: err, getFingerprint: sync.OnceValue(func() fingerprint {
+		if object == nil {
+			return sha256.Sum256(keyValue.Value)
+		}
+		return object.computeFingerprint()
+	})}
+}
+
+func (e *entry) getObject() *Object {
+	if e == nil {
+		return nil
+	}
+	return e.object
+}
+
+func (e *entry) getModRevision() int64 {
+	if e == nil {
+		return 0
+	}
+	return e.ModRevision
+}
+
+func (e *entry) isTerminating() bool { return e.getObject() != nil && e.object.IsTerminating() }
+
+// isKubernetes reports whether an API server wrote the value, whether or not it can be decoded.
+func (e *entry) isKubernetes() bool { return e != nil && !errors.Is(e.decodeErr, ErrNotObject) }
+
+// isEquivalent reports whether the versions differ at most in what controllers maintain.
+func (e *entry) isEquivalent(other *entry) bool {
+	return e == other || e != nil && other != nil && e.getFingerprint() == other.getFingerprint()
+}
+
+// convertEntry returns the version as a T, which is empty if the version is absent or undecodable.
+func convertEntry[T any](version *entry) *T {
+	object := version.getObject()
+	if object == nil {
+		return new(T)
+	}
+	converted, isTyped := any(object.typed).(*T)
+	if !isTyped {
+		converted = new(T)
+		_ = object.convertTo(converted) // A field of an unexpected type stays empty.
+	}
+	return converted
+}
