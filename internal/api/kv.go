@@ -2,11 +2,15 @@ package api
 
 import (
 	"context"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
 
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
 // kvServer implements pb.KVServer.
@@ -15,21 +19,56 @@ type kvServer struct {
 	*service
 }
 
-func (s *kvServer) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
+// register registers the service with handleRange in place of the generated handler, which could return only a
+// decoded response.
+func (s *kvServer) register(server *grpc.Server) {
+	description := pb.KV_ServiceDesc
+	description.Methods = slices.Clone(description.Methods)
+	index := slices.IndexFunc(description.Methods, func(method grpc.MethodDesc) bool { return method.MethodName == "Range" })
+	description.Methods[index].Handler = func(
+		_ any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor,
+	) (any, error) {
+		request := &pb.RangeRequest{}
+		if err := decode(request); err != nil {
+			return nil, err
+		}
+		info := &grpc.UnaryServerInfo{Server: s, FullMethod: pb.KV_Range_FullMethodName}
+		return intercept(ctx, request, info, func(ctx context.Context, _ any) (any, error) { return s.handleRange(ctx, request) })
+	}
+	server.RegisterService(&description, s)
+}
+
+func (s *kvServer) handleRange(ctx context.Context, request *pb.RangeRequest) (mem.BufferSlice, error) {
 	if err := s.prepareRange(ctx, request); err != nil {
 		return nil, err
 	}
-	return s.Backend.GetStore().Range(request)
+	var encoder wire.RangeEncoder
+	summary, err := s.Backend.GetStore().VisitRange(request, encoder.AddKey)
+	if err != nil {
+		return nil, err
+	}
+	s.fillHeader(summary.Header)
+	return encoder.Encode(summary)
 }
 
 func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
 	if err := s.prepareRange(stream.Context(), request); err != nil {
 		return err
 	}
-	return s.Backend.GetStore().StreamRange(request, func(chunk *pb.RangeResponse) error {
-		s.fillHeader(chunk.Header)
-		return stream.Send(&pb.RangeStreamResponse{RangeResponse: chunk})
-	})
+	var encoder wire.RangeEncoder
+	sendChunk := func(summary *pb.RangeResponse) error {
+		chunk, err := encoder.EncodeChunk(summary)
+		if err != nil {
+			return err
+		}
+		return stream.SendMsg(chunk)
+	}
+	summary, err := s.Backend.GetStore().StreamRange(request, encoder.AddKey, func() error { return sendChunk(nil) })
+	if err != nil {
+		return err
+	}
+	s.fillHeader(summary.Header)
+	return sendChunk(summary)
 }
 
 func (s *kvServer) prepareRange(ctx context.Context, request *pb.RangeRequest) error {

@@ -41,6 +41,8 @@ const (
 	// Fixed flow control windows turn off gRPC's bandwidth estimation, which sends a ping for most requests.
 	streamWindowBytes     = 1 << 20
 	connectionWindowBytes = 8 << 20
+	// writeBufferBytes is the most that one system call sends. A connection holds a buffer only while it writes.
+	writeBufferBytes = 256 << 10
 )
 
 // Config configures a Server. Only Backend is required.
@@ -92,6 +94,7 @@ func NewServer(config Config) *Server {
 		grpc.StreamInterceptor(interceptor.interceptStream),
 		grpc.MaxRecvMsgSize(config.MaxRequestBytes + receiveMarginBytes),
 		grpc.MaxSendMsgSize(math.MaxInt32),
+		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minClientPingInterval}),
@@ -99,7 +102,7 @@ func NewServer(config Config) *Server {
 	}, config.GRPCOptions...)...)
 
 	watches := newWatchServer(config)
-	pb.RegisterKVServer(server, &kvServer{service: base})
+	(&kvServer{service: base}).register(server)
 	pb.RegisterWatchServer(server, watches)
 	pb.RegisterLeaseServer(server, &leaseServer{service: base})
 	pb.RegisterClusterServer(server, &clusterServer{service: base})

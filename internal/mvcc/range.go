@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 
@@ -18,9 +19,12 @@ import (
 const (
 	// maxResponseBytes is the size limit of a gRPC message.
 	maxResponseBytes = math.MaxInt32
-	// A message of a range stream ends at either of these limits.
-	streamChunkBytes    = 1 << 20
-	streamChunkKeyCount = 1000
+	// streamChunkBytes ends a message of a range stream.
+	streamChunkBytes = 1 << 20
+	// maxKeyCount stands for no limit. Unlike math.MaxInt64, it can be doubled.
+	maxKeyCount = 1 << 60
+	// minSortBatchSize is the least number of keys that a sorted range with a limit collects between two sorts.
+	minSortBatchSize = 64
 )
 
 var (
@@ -37,148 +41,187 @@ func (s *Store) Range(request *pb.RangeRequest) (*pb.RangeResponse, error) {
 	return view.readRange(request)
 }
 
-// StreamRange passes the answer to a request that passed ValidateRange to send, in chunks read at one revision. Only
-// the last chunk has a header, a count and the more flag.
-//
-// No view is held while send blocks, so a stalled client pins no files. The stream fails instead if its revision
-// leaves the window.
-func (s *Store) StreamRange(request *pb.RangeRequest, send func(*pb.RangeResponse) error) error {
-	switch {
-	case !isKeyOrder(request):
-		return errStreamSort
-	case hasRevisionFilter(request):
-		return errStreamFilter
-	}
-	last, err := s.Range(&pb.RangeRequest{
-		Key: request.Key, RangeEnd: request.RangeEnd, Revision: request.Revision, CountOnly: true,
-	})
-	if err != nil {
-		return err
-	}
-	query := newKeyQuery(request.Key, request.RangeEnd, kv.Revision(last.Header.Revision))
-	query.WithValues = !request.KeysOnly
-	if request.Revision > 0 {
-		query.Revision = kv.Revision(request.Revision)
-	}
-	remainingCount := last.Count
-	if request.CountOnly {
-		remainingCount = 0
-	} else if request.Limit > 0 && request.Limit < last.Count {
-		remainingCount, last.More = request.Limit, true
-	}
-	for remainingCount > 0 {
-		query.Limit = min(remainingCount, streamChunkKeyCount)
-		versions, err := s.readChunk(query)
-		if err != nil {
-			return err
-		}
-		messages := newMessages(versions, request)
-		if remainingCount -= int64(len(versions)); remainingCount == 0 {
-			last.Kvs = messages
-			break
-		}
-		query.Keys.Start = getNextKey(versions[len(versions)-1].Key)
-		if err := send(&pb.RangeResponse{Kvs: messages}); err != nil {
-			return err
-		}
-	}
-	return send(last)
+// VisitRange is Range, but passes the keys to visit and leaves Kvs empty. The argument of visit, and its byte slices,
+// are valid only during that call.
+func (s *Store) VisitRange(request *pb.RangeRequest, visit func(*kv.KeyValue)) (*pb.RangeResponse, error) {
+	view := s.acquireView()
+	defer view.Release()
+	return view.visitRange(request, visit)
 }
 
-func (s *Store) readChunk(query storage.KeyQuery) ([]kv.KeyValue, error) {
+// StreamRange is VisitRange in chunks that are read at one revision. It calls endChunk between two chunks.
+//
+// No view is held during endChunk, so a stalled client pins no files. The stream fails instead if its revision leaves
+// the window.
+func (s *Store) StreamRange(request *pb.RangeRequest, visit func(*kv.KeyValue), endChunk func() error) (*pb.RangeResponse, error) {
+	switch {
+	case !isKeyOrder(request):
+		return nil, errStreamSort
+	case hasRevisionFilter(request):
+		return nil, errStreamFilter
+	}
+	response, err := s.Range(&pb.RangeRequest{
+		Key: request.Key, RangeEnd: request.RangeEnd, Revision: request.Revision, CountOnly: true,
+	})
+	if err != nil || request.CountOnly || response.Count == 0 {
+		return response, err
+	}
+	query := newKeyQuery(request.Key, request.RangeEnd, kv.Revision(cmp.Or(max(request.Revision, 0), response.Header.Revision)))
+	query.Limit, query.WithValues = min(getLimit(request), response.Count), !request.KeysOnly
+	response.More = query.Limit < response.Count
+	for {
+		output := rangeOutput{request: request, visit: visit, maxBytes: streamChunkBytes}
+		if err := s.visitChunk(&query, &output); err != nil || query.Limit == 0 {
+			return response, err
+		}
+		if err := endChunk(); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// visitChunk fills output, and reduces query to the remaining keys.
+func (s *Store) visitChunk(query *storage.KeyQuery, output *rangeOutput) error {
 	view := s.acquireView()
 	defer view.Release()
 	if err := view.checkRevision(query.Revision); err != nil {
-		return nil, err
+		return err
 	}
-	versions, _, err := view.collectKeys(query, streamChunkBytes)
-	return versions, err
+	err := view.ScanKeys(*query, func(version *kv.KeyValue) bool {
+		hasRoom := output.addKey(version)
+		if !hasRoom {
+			query.Keys.Start = getNextKey(version.Key)
+		}
+		return hasRoom
+	})
+	query.Limit -= output.keyCount
+	if err == nil && query.Limit > 0 && output.hasRoom() {
+		return fmt.Errorf("range at revision %d has %d keys fewer than its count: %w", query.Revision, query.Limit, storage.ErrCorrupt)
+	}
+	return err
+}
+
+// rangeOutput passes the keys of one message to visit.
+type rangeOutput struct {
+	request             *pb.RangeRequest
+	visit               func(*kv.KeyValue)
+	keyCount            int64
+	sizeBytes, maxBytes int
+	// stripped is passed to visit for a request without values. As a local variable it would be allocated for each key.
+	stripped kv.KeyValue
+}
+
+func (o *rangeOutput) hasRoom() bool { return o.sizeBytes < o.maxBytes }
+
+// addKey reports whether there is room for another key.
+func (o *rangeOutput) addKey(version *kv.KeyValue) bool {
+	if o.request.KeysOnly {
+		o.stripped, version = *version, &o.stripped
+		version.Value = nil
+		if o.request.SortTarget != pb.RangeRequest_VALUE {
+			version.Lease = 0 // As etcd 3.7 does.
+		}
+	}
+	o.visit(version)
+	o.keyCount++
+	o.sizeBytes += getSizeBytes(version)
+	return o.hasRoom()
 }
 
 func (r reader) readRange(request *pb.RangeRequest) (*pb.RangeResponse, error) {
+	var messages []*mvccpb.KeyValue
+	response, err := r.visitRange(request, func(version *kv.KeyValue) {
+		clone := cloneVersion(version)
+		messages = append(messages, newMessage(&clone))
+	})
+	if err != nil {
+		return nil, err
+	}
+	response.Kvs = messages
+	return response, nil
+}
+
+func (r reader) visitRange(request *pb.RangeRequest, visit func(*kv.KeyValue)) (*pb.RangeResponse, error) {
 	revision, err := r.resolveRevision(request.Revision)
 	if err != nil {
 		return nil, err
 	}
 	response := &pb.RangeResponse{Header: r.newHeader()}
 	query := newKeyQuery(request.Key, request.RangeEnd, revision)
-	var versions []kv.KeyValue
-	switch {
-	case query.Keys.IsEmpty():
-	case request.CountOnly:
-		response.Count, err = r.Count(query.Keys, revision)
-	case !isKeyOrder(request) || hasRevisionFilter(request):
-		versions, err = r.selectKeys(query, request, response)
-	default:
-		query.Limit, query.WithValues = max(request.Limit, 0), !request.KeysOnly
-		versions, response.Count, err = r.readPage(query)
-		response.More = response.Count > int64(len(versions))
+	if query.Keys.IsEmpty() {
+		return response, nil
 	}
-	if err != nil {
-		return nil, err
-	}
-	response.Kvs = newMessages(versions, request)
-	return response, nil
-}
-
-// readPage returns the first keys of a range, and the number of keys in all of it.
-func (r reader) readPage(query storage.KeyQuery) ([]kv.KeyValue, int64, error) {
-	if query.Keys.IsSingleKey() {
-		version, err := r.Get(query.Keys.Start, query.Revision, query.WithValues)
-		if err != nil || !version.Exists() {
-			return nil, 0, err
+	isPlainScan := isKeyOrder(request) && !hasRevisionFilter(request) && !request.CountOnly
+	// A scan that visits every key of the range also counts them.
+	if visitsAll := isPlainScan && (request.Limit <= 0 || query.Keys.IsSingleKey()); !visitsAll {
+		if response.Count, err = r.Count(query.Keys, revision); err != nil || request.CountOnly {
+			return response, err
 		}
-		return []kv.KeyValue{version}, 1, nil
 	}
-	versions, isTruncated, err := r.collectKeys(query, maxResponseBytes)
-	switch {
-	case err != nil:
-		return nil, 0, err
-	case isTruncated:
-		return nil, 0, errResponseTooLarge
-	case query.Limit == 0 || int64(len(versions)) < query.Limit:
-		return versions, int64(len(versions)), nil
+	output := rangeOutput{request: request, visit: visit, maxBytes: maxResponseBytes}
+	if isPlainScan {
+		query.Limit, query.WithValues = max(request.Limit, 0), !request.KeysOnly
+		err = r.ScanKeys(query, output.addKey)
+		response.Count, response.More = max(response.Count, output.keyCount), response.Count > output.keyCount
+	} else {
+		response.More, err = r.visitSelection(query, &output)
 	}
-	count, err := r.Count(query.Keys, query.Revision)
-	return versions, count, err
+	if err == nil && !output.hasRoom() {
+		err = errResponseTooLarge
+	}
+	return response, err
 }
 
-// selectKeys filters, sorts and limits a range, and sets Count and More in response. Unless it sorts by value, it
-// loads only the values that it returns.
-func (r reader) selectKeys(
-	query storage.KeyQuery, request *pb.RangeRequest, response *pb.RangeResponse,
-) ([]kv.KeyValue, error) {
+// visitSelection filters, sorts and limits a range. Unless it sorts by value, it loads only the values that it returns.
+func (r reader) visitSelection(query storage.KeyQuery, output *rangeOutput) (hasMore bool, err error) {
+	request := output.request
 	query.WithValues = request.SortTarget == pb.RangeRequest_VALUE
-	if request.SortOrder == pb.RangeRequest_NONE && !hasRevisionFilter(request) && request.Limit > 0 {
-		// Without an explicit order, etcd sorts only this many keys.
-		query.Limit = min(request.Limit, math.MaxInt64-1) + 1
-	}
-	versions, count, err := r.readPage(query)
+	versions, err := r.selectKeys(query, request)
 	if err != nil {
-		return nil, err
+		return false, err
 	}
-	response.Count = count
-	versions = slices.DeleteFunc(versions, func(version kv.KeyValue) bool {
-		return !isInBounds(version.ModRevision, request.MinModRevision, request.MaxModRevision) ||
-			!isInBounds(version.CreateRevision, request.MinCreateRevision, request.MaxCreateRevision)
+	limit := getLimit(request)
+	for i := 0; i < len(versions) && int64(i) < limit && output.hasRoom(); i++ {
+		version := versions[i]
+		if !query.WithValues && !request.KeysOnly {
+			if version, err = r.Get(version.Key, query.Revision, true); err != nil {
+				return false, err
+			}
+		}
+		output.addKey(&version)
+	}
+	return int64(len(versions)) > limit, nil
+}
+
+// selectKeys returns at least the first limit + 1 matching keys in the requested order, if there are that many. Its
+// memory is in proportion to the limit, not to the range.
+func (r reader) selectKeys(query storage.KeyQuery, request *pb.RangeRequest) ([]kv.KeyValue, error) {
+	neededCount := getLimit(request) + 1
+	// Without an explicit order or a filter, etcd sorts only the first keys.
+	stopsEarly := isKeyOrder(request) || request.SortOrder == pb.RangeRequest_NONE && !hasRevisionFilter(request)
+	var versions []kv.KeyValue
+	err := r.ScanKeys(query, func(version *kv.KeyValue) bool {
+		if !isInBounds(version.ModRevision, request.MinModRevision, request.MaxModRevision) ||
+			!isInBounds(version.CreateRevision, request.MinCreateRevision, request.MaxCreateRevision) {
+			return true
+		}
+		versions = append(versions, cloneVersion(version))
+		if int64(len(versions)) >= 2*neededCount+minSortBatchSize {
+			sortVersions(versions, request)
+			versions = versions[:neededCount]
+		}
+		return !stopsEarly || int64(len(versions)) < neededCount
 	})
 	sortVersions(versions, request)
-	if request.Limit > 0 && int64(len(versions)) > request.Limit {
-		versions, response.More = versions[:request.Limit], true
+	return versions, err
+}
+
+// getLimit returns the number of keys that the response may hold.
+func getLimit(request *pb.RangeRequest) int64 {
+	if request.Limit <= 0 {
+		return maxKeyCount
 	}
-	if query.WithValues || request.KeysOnly {
-		return versions, nil
-	}
-	sizeBytes := 0
-	for i := range versions {
-		if versions[i], err = r.Get(versions[i].Key, query.Revision, true); err != nil {
-			return nil, err
-		}
-		if sizeBytes += getSizeBytes(&versions[i]); sizeBytes >= maxResponseBytes {
-			return nil, errResponseTooLarge
-		}
-	}
-	return versions, nil
+	return min(request.Limit, maxKeyCount)
 }
 
 func sortVersions(versions []kv.KeyValue, request *pb.RangeRequest) {
@@ -212,20 +255,6 @@ func hasRevisionFilter(request *pb.RangeRequest) bool {
 // isInBounds tests revision against inclusive bounds. A bound of zero is disabled.
 func isInBounds(revision kv.Revision, minRevision, maxRevision int64) bool {
 	return int64(revision) >= minRevision && (maxRevision == 0 || int64(revision) <= maxRevision)
-}
-
-func newMessages(versions []kv.KeyValue, request *pb.RangeRequest) []*mvccpb.KeyValue {
-	messages := make([]*mvccpb.KeyValue, len(versions))
-	for i := range versions {
-		messages[i] = newMessage(&versions[i])
-		if request.KeysOnly {
-			messages[i].Value = nil
-			if request.SortTarget != pb.RangeRequest_VALUE {
-				messages[i].Lease = 0 // As etcd 3.7 does.
-			}
-		}
-	}
-	return messages
 }
 
 func newMessage(version *kv.KeyValue) *mvccpb.KeyValue {

@@ -115,10 +115,18 @@ func (r reader) checkRevision(revision kv.Revision) error {
 
 // ScanKeys is storage.Reader.ScanKeys for any range, including one whose end is below its start.
 func (r reader) ScanKeys(query storage.KeyQuery, visit func(*kv.KeyValue) bool) error {
-	if query.Keys.IsEmpty() {
+	switch {
+	case query.Keys.IsEmpty():
 		return nil
+	case query.Keys.IsSingleKey():
+		version, err := r.Get(query.Keys.Start, query.Revision, query.WithValues)
+		if err == nil && version.Exists() {
+			visit(&version)
+		}
+		return err
+	default:
+		return r.Reader.ScanKeys(query, visit)
 	}
-	return r.Reader.ScanKeys(query, visit)
 }
 
 // ScanEvents is storage.Reader.ScanEvents for any query, including one with inverted bounds.
@@ -133,13 +141,17 @@ func (r reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHead
 func (r reader) collectKeys(query storage.KeyQuery, maxBytes int) (versions []kv.KeyValue, isTruncated bool, err error) {
 	sizeBytes := 0
 	err = r.ScanKeys(query, func(version *kv.KeyValue) bool {
-		clone := *version
-		clone.Key, clone.Value = bytes.Clone(version.Key), bytes.Clone(version.Value)
-		versions = append(versions, clone)
+		versions = append(versions, cloneVersion(version))
 		sizeBytes += getSizeBytes(version)
 		return sizeBytes < maxBytes
 	})
 	return versions, sizeBytes >= maxBytes, err
+}
+
+func cloneVersion(version *kv.KeyValue) kv.KeyValue {
+	clone := *version
+	clone.Key, clone.Value = bytes.Clone(version.Key), bytes.Clone(version.Value)
+	return clone
 }
 
 func newKeyQuery(key, rangeEnd []byte, revision kv.Revision) storage.KeyQuery {

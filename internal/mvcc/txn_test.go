@@ -1,6 +1,7 @@
 package mvcc_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -119,24 +120,35 @@ func TestNoSpaceAlarmRejectsOnlyGrowth(t *testing.T) {
 
 func TestStreamRangeReadsOneRevision(t *testing.T) {
 	f := newFixture(t)
-	revision := f.putKeys("key", 2500, "old", 0)
+	revision := f.putKeys("key", 2500, strings.Repeat("v", 1000), 0)
 	request := &pb.RangeRequest{Key: []byte("key"), RangeEnd: []byte("kez"), Limit: 2400}
 	expected, err := f.Range(request)
 	require.NoError(t, err)
 
-	var chunks []*pb.RangeResponse
 	var pairs []string
-	require.NoError(t, f.StreamRange(request, func(chunk *pb.RangeResponse) error {
-		chunks, pairs = append(chunks, chunk), append(pairs, formatPairs(chunk)...)
-		f.putKeys("key", 2600, "new", 0)
-		return nil
-	}))
+	response, err := f.StreamRange(request,
+		func(version *kv.KeyValue) { pairs = append(pairs, fmt.Sprintf("%s=%s", version.Key, version.Value)) },
+		func() error { f.putKeys("key", 2600, "new", 0); return nil })
+	require.NoError(t, err)
+	require.Greater(t, int64(f.GetRevision()), revision+1, "the stream has several chunks")
 	require.Equal(t, formatPairs(expected), pairs)
-	require.Nil(t, chunks[0].Header)
-	last := chunks[len(chunks)-1]
-	require.Equal(t, revision, last.Header.Revision)
-	require.EqualValues(t, 2500, last.Count)
-	require.True(t, last.More)
+	require.Equal(t, revision, response.Header.Revision)
+	require.EqualValues(t, 2500, response.Count)
+	require.True(t, response.More)
+}
+
+func TestSortedRangeWithLimitConsidersEveryKey(t *testing.T) {
+	f := newFixture(t)
+	f.putKeys("key", 1000, "", 0)
+	f.write(newPut("key000500", "second"))
+	f.write(newPut("key000007", "first"))
+	response, err := f.Range(&pb.RangeRequest{
+		Key: []byte("key"), RangeEnd: []byte("kez"), Limit: 2,
+		SortTarget: pb.RangeRequest_MOD, SortOrder: pb.RangeRequest_DESCEND,
+	})
+	require.NoError(t, err)
+	require.Equal(t, []string{"key000007=first", "key000500=second"}, formatPairs(response))
+	require.True(t, response.More)
 }
 
 func TestRangeFiltersSortsAndLimits(t *testing.T) {

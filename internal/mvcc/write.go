@@ -116,14 +116,7 @@ func (a *applier) deleteRange(key, rangeEnd []byte, withValues bool, visit func(
 	query.Limit = deleteChunkKeyCount
 	for hasMore := true; hasMore; {
 		query.Revision, query.WithValues = a.revision, withValues || !a.isOversized
-		var versions []kv.KeyValue
-		var err error
-		if query.Keys.IsSingleKey() {
-			versions, _, err = a.getReader().readPage(query)
-			hasMore = false
-		} else {
-			versions, hasMore, err = a.getReader().collectKeys(query, deleteChunkBytes)
-		}
+		versions, isTruncated, err := a.getReader().collectKeys(query, deleteChunkBytes)
 		if err != nil {
 			return err
 		}
@@ -133,7 +126,7 @@ func (a *applier) deleteRange(key, rangeEnd []byte, withValues bool, visit func(
 			}
 			visit(&versions[i])
 		}
-		if hasMore = hasMore || len(versions) == deleteChunkKeyCount; hasMore {
+		if hasMore = isTruncated || len(versions) == deleteChunkKeyCount; hasMore {
 			query.Keys.Start = getNextKey(versions[len(versions)-1].Key)
 		}
 	}

@@ -1,0 +1,34 @@
+package wire_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/wire"
+)
+
+func TestRangeEncoderMatchesProtobuf(t *testing.T) {
+	var encoder wire.RangeEncoder
+	rapid.Check(t, func(t *rapid.T) {
+		summary := &etcdserverpb.RangeResponse{Count: rapid.Int64().Draw(t, "count")}
+		expected := proto.CloneOf(summary)
+		for index, valueBytes := range rapid.SliceOfN(rapid.IntRange(0, 70_000), 0, 20).Draw(t, "valueSizes") {
+			key, value := []byte{byte(index)}, bytes.Repeat([]byte{byte(index)}, valueBytes)
+			encoder.AddKey(&kv.KeyValue{Key: key, Value: value, ModRevision: 2, Lease: -1})
+			expected.Kvs = append(expected.Kvs, &mvccpb.KeyValue{Key: key, Value: value, ModRevision: 2, Lease: -1})
+		}
+		buffers, err := encoder.EncodeChunk(summary)
+		require.NoError(t, err)
+		defer buffers.Free()
+		actual := &etcdserverpb.RangeStreamResponse{}
+		require.NoError(t, proto.Unmarshal(buffers.Materialize(), actual))
+		require.True(t, proto.Equal(expected, actual.RangeResponse))
+	})
+}
