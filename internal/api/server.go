@@ -41,8 +41,6 @@ const (
 	// Fixed flow control windows turn off gRPC's bandwidth estimation, which sends a ping for most requests.
 	streamWindowBytes     = 1 << 20
 	connectionWindowBytes = 8 << 20
-	// writeBufferBytes is the most that one system call sends. A connection holds a buffer only while it writes.
-	writeBufferBytes = 256 << 10
 )
 
 // Config configures a Server. Only Backend is required.
@@ -94,7 +92,6 @@ func NewServer(config Config) *Server {
 		grpc.StreamInterceptor(interceptor.interceptStream),
 		grpc.MaxRecvMsgSize(config.MaxRequestBytes + receiveMarginBytes),
 		grpc.MaxSendMsgSize(math.MaxInt32),
-		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minClientPingInterval}),
