@@ -28,6 +28,7 @@ linters:
             - {pkg: k8s.io/apiserver, desc: tests against Kubernetes have their own modules}
         server:
           files:
+            - "!$test"
             - "**/cmd/revstore/**"
             - "**/internal/{api,bootstrap,clock,consensus,delta,kv,mvcc,node,replica,snapshot,storage,transport,vfs,wal,watch,wire}/**"
           deny:

@@ -31,11 +31,13 @@ kubeadm's first member has no peer to ask, so it founds a second cluster. Its ol
 | Option | Verdict |
 |---|---|
 | Stop at any contact from a foreign cluster | Any stray process with a stale address could stop a healthy cluster. |
-| Wait a second for old peers before founding | Slows every single-member start, and proves nothing if the peers are down. |
+| Only wait for old peers before founding | Proves nothing if the peers are down. |
 | Always rejoin the caller | Discards acknowledged writes. A member deliberately restored as a cluster of one would be taken over when two of its old peers came back. |
 | Call back, and compare name and peer URL (chosen) | A cluster of one yields to one such claim. A larger one needs claims from half of its own `--initial-cluster`. |
 
-If the second cluster has had no write, the member rejoins by itself. Otherwise it stops, and records whom to ask at the next start; without that record, kubelet's restarts would serve the wrong data for a moment each time. The remaining exposure is the time until first contact, which the transport's redial delay bounds while the peers are reachable.
+If the second cluster has had no write, the member rejoins by itself. Otherwise it stops, and records whom to ask at the next start; without that record, kubelet's restarts would serve the wrong data for a moment each time.
+
+That still left a window: a sole founder served about 160 ms after its start, and peers redial at intervals of up to a second. One list from an empty store tells an API server that every object is gone. So a new cluster of one also refuses clients for 1.5 s, except with plaintext on loopback, where tests start hundreds of them. The remaining exposure is a wiped first member whose peers are all unreachable.
 
 ## One port for gRPC and HTTP
 

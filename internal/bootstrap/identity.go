@@ -33,7 +33,7 @@ type Cluster struct {
 // Peer is an element of --initial-cluster.
 type Peer struct {
 	Name string
-	// URLs are sorted.
+	// URLs are in lower case, and sorted.
 	URLs []string
 }
 
@@ -66,8 +66,11 @@ func deriveFoundingMembers(clusterID uint64, peers []Peer) []*pb.Member {
 // findMember returns the member that has one of peerURLs, or nil.
 func findMember(members []*pb.Member, peerURLs []string) *pb.Member {
 	for _, member := range members {
-		if slices.ContainsFunc(member.GetPeerURLs(), func(url string) bool { return slices.Contains(peerURLs, url) }) {
-			return member
+		for _, url := range member.GetPeerURLs() {
+			// The Cluster API keeps the case in which a host name was typed.
+			if slices.Contains(peerURLs, strings.ToLower(url)) {
+				return member
+			}
 		}
 	}
 	return nil

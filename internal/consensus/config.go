@@ -29,7 +29,7 @@ var (
 	ErrRemoved = errors.New("this member was removed from the cluster")
 	// ErrLogRolledBack reports that the leader holds an acknowledgement for entries that the local log lacks.
 	ErrLogRolledBack = errors.New("the local log lacks acknowledged entries")
-	// ErrStateBlocksSnapshot, returned by StateMachine.FetchSnapshot, stops the Node so that its state can be dropped.
+	// ErrStateBlocksSnapshot from StateMachine.FetchSnapshot stops the Node so that its state can be dropped.
 	ErrStateBlocksSnapshot = errors.New("the disk has no room for a snapshot beside the outdated state")
 	// ErrNotLeader reports a request that only the leader can serve.
 	ErrNotLeader = errors.New("not the leader")

@@ -2,7 +2,6 @@ package node
 
 import (
 	"crypto/tls"
-	"errors"
 	"io"
 	"net"
 	"slices"
@@ -104,17 +103,3 @@ func (q *connectionQueue) Close() error {
 }
 
 func (*connectionQueue) Addr() net.Addr { return &net.TCPAddr{} }
-
-// acceptConnections calls handle on a new goroutine for each connection until listener is closed.
-func acceptConnections(listener net.Listener, handle func(net.Conn)) {
-	for {
-		connection, err := listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		} else if err != nil {
-			time.Sleep(100 * time.Millisecond) // The process or the kernel is out of descriptors or memory.
-			continue
-		}
-		go handle(connection)
-	}
-}

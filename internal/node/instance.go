@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,6 +30,8 @@ import (
 const (
 	// drainTimeout bounds the wait for requests in flight when the member stops.
 	drainTimeout = 2 * time.Second
+	// claimTimeout exceeds the longest delay between a peer's attempts to connect.
+	claimTimeout = 1500 * time.Millisecond
 	// conflictCheckInterval limits the polling that a foreign cluster's reconnection attempts cause.
 	conflictCheckInterval = 100 * time.Millisecond
 )
@@ -60,7 +64,7 @@ func (n *node) runInstance(ctx context.Context) error {
 	n.logger.Info("opened data directory", "directory", n.config.DataDirectory, "name", identity.Name,
 		"cluster", fmt.Sprintf("%x", identity.Cluster.ID), "member", fmt.Sprintf("%x", identity.MemberID))
 
-	conflict, err := n.serveInstance(ctx, current)
+	conflict, err := n.serveInstance(ctx, current, n.getClientDelay(identity))
 	isEmpty := current.GetStore().GetRevision() == kv.InitialRevision && len(current.ListMembers()) == 1
 	if err := errors.Join(err, current.close()); err != nil || conflict == nil {
 		return err
@@ -133,8 +137,19 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 	return current, nil
 }
 
+// getClientDelay returns how long the member refuses clients after opening. A new cluster of one may be a wiped
+// member whose old peers are about to claim it, and an API server must not see its empty store meanwhile. Plaintext
+// on loopback is a development setup, where a quick start matters more.
+func (n *node) getClientDelay(identity *bootstrap.Identity) time.Duration {
+	isDevelopment := !slices.ContainsFunc(n.config.AdvertisePeerURLs, func(u url.URL) bool { return u.Scheme == "https" || !isLoopback(u) })
+	if identity.IsFounder && len(identity.Members) == 1 && !isDevelopment {
+		return claimTimeout
+	}
+	return 0
+}
+
 // serveInstance returns when ctx ends, the replica stops, or another cluster claims the member.
-func (n *node) serveInstance(ctx context.Context, current *instance) (conflict *bootstrap.Conflict, runErr error) {
+func (n *node) serveInstance(ctx context.Context, current *instance, clientDelay time.Duration) (conflict *bootstrap.Conflict, runErr error) {
 	// The replica outlives ctx, because requests in flight need it.
 	runCtx, stopReplica := context.WithCancel(context.WithoutCancel(ctx))
 	serveCtx, stopServing := context.WithCancel(ctx)
@@ -145,9 +160,14 @@ func (n *node) serveInstance(ctx context.Context, current *instance) (conflict *
 	})
 	group.Go(func() { _ = current.server.GRPC.Serve(current.grpcQueue) }) // It returns only after Shutdown.
 	n.agent.SetMembershipSource(func() ([]*pb.Member, uint64) { return current.ListMembers(), current.GetStatus().AppliedIndex })
-	n.instance.Store(current)
+	n.peerInstance.Store(current)
 
-	conflict = n.waitForConflict(serveCtx, current)
+	delayCtx, cancelDelay := context.WithTimeout(serveCtx, clientDelay)
+	defer cancelDelay()
+	if conflict = n.waitForConflict(delayCtx, current); conflict == nil {
+		n.clientInstance.Store(current)
+		conflict = n.waitForConflict(serveCtx, current)
+	}
 
 	// Leadership moves first, so that writes on other members do not wait for this one's clients.
 	current.Resign()
@@ -156,7 +176,8 @@ func (n *node) serveInstance(ctx context.Context, current *instance) (conflict *
 	current.server.Shutdown(drainCtx)
 	stopReplica()
 	group.Wait()
-	n.instance.Store(nil)
+	n.clientInstance.Store(nil)
+	n.peerInstance.Store(nil)
 	n.agent.SetMembershipSource(nil)
 	return conflict, runErr
 }

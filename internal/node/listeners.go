@@ -10,6 +10,7 @@ import (
 	"net/http/pprof"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,7 +19,8 @@ import (
 )
 
 const (
-	httpIdleTimeout = 5 * time.Minute
+	httpIdleTimeout  = 5 * time.Minute
+	acceptRetryDelay = 100 * time.Millisecond
 	// rejectionLogInterval limits the warnings that a misconfigured client can cause.
 	rejectionLogInterval = 5 * time.Second
 )
@@ -66,7 +68,7 @@ func (n *node) startListeners() (closeAll func(), err error) {
 				router.serveGRPC = n.serveGRPCConnection
 			}
 			closers = append(closers, listener, router.httpQueue, server)
-			go acceptConnections(listener, router.routeConnection)
+			go router.acceptConnections(listener)
 			go server.Serve(router.httpQueue) //nolint:errcheck // It returns only when the queue is closed.
 			logger.Info("listening", "flag", group.flagName)
 		}
@@ -81,6 +83,22 @@ type connectionRouter struct {
 	httpQueue    *connectionQueue
 	logger       *slog.Logger
 	rejectionLog rate.Sometimes
+}
+
+// acceptConnections returns when listener is closed.
+func (r *connectionRouter) acceptConnections(listener net.Listener) {
+	for {
+		switch connection, err := listener.Accept(); {
+		case err == nil:
+			go r.routeConnection(connection)
+		case errors.Is(err, net.ErrClosed):
+			return
+		default:
+			// The process or the kernel is out of descriptors or memory.
+			r.rejectionLog.Do(func() { r.logger.Error("cannot accept connections", "error", err) })
+			time.Sleep(acceptRetryDelay)
+		}
+	}
 }
 
 func (r *connectionRouter) routeConnection(accepted net.Conn) {
@@ -100,18 +118,18 @@ func (r *connectionRouter) routeConnection(accepted net.Conn) {
 }
 
 func (n *node) serveGRPCConnection(connection net.Conn) {
-	if current := n.instance.Load(); current != nil {
+	if current := n.clientInstance.Load(); current != nil {
 		current.grpcQueue.push(connection)
 	} else {
 		_ = connection.Close()
 	}
 }
 
-// delegateToInstance returns a handler that passes requests to the one that getHandler selects from the current
-// instance. Without an instance, the member is live but not ready.
-func (n *node) delegateToInstance(getHandler func(*instance, *http.Request) http.Handler) http.Handler {
+// delegateToInstance returns a handler that passes requests to the one that getHandler selects from the instance in
+// source. Without an instance, the member is live but not ready.
+func delegateToInstance(source *atomic.Pointer[instance], getHandler func(*instance, *http.Request) http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		switch current := n.instance.Load(); {
+		switch current := source.Load(); {
 		case current != nil:
 			getHandler(current, request).ServeHTTP(writer, request)
 		case request.URL.Path == "/livez":
@@ -125,12 +143,12 @@ func (n *node) delegateToInstance(getHandler func(*instance, *http.Request) http
 func (n *node) newPeerHandler(url.URL) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+bootstrap.Path, n.agent)
-	mux.Handle("/", n.delegateToInstance(func(current *instance, _ *http.Request) http.Handler { return current.peerMux }))
+	mux.Handle("/", delegateToInstance(&n.peerInstance, func(current *instance, _ *http.Request) http.Handler { return current.peerMux }))
 	return mux
 }
 
 func (n *node) newClientHandler(url.URL) http.Handler {
-	return n.addProfiling(n.delegateToInstance(func(current *instance, request *http.Request) http.Handler {
+	return n.addProfiling(delegateToInstance(&n.clientInstance, func(current *instance, request *http.Request) http.Handler {
 		if request.ProtoMajor == 2 && strings.HasPrefix(request.Header.Get("Content-Type"), "application/grpc") {
 			return current.server.GRPC
 		}
@@ -139,7 +157,7 @@ func (n *node) newClientHandler(url.URL) http.Handler {
 }
 
 func (n *node) newMetricsHandler(listenURL url.URL) http.Handler {
-	handler := n.delegateToInstance(func(current *instance, _ *http.Request) http.Handler { return current.server.HTTP })
+	handler := delegateToInstance(&n.clientInstance, func(current *instance, _ *http.Request) http.Handler { return current.server.HTTP })
 	if !isLoopback(listenURL) {
 		return handler
 	}

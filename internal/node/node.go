@@ -32,8 +32,8 @@ type node struct {
 	peerClient *http.Client
 	directory  *bootstrap.Directory
 	agent      *bootstrap.Agent
-	// instance is nil while the member has no open replica.
-	instance atomic.Pointer[instance]
+	// These are the instances that serve peers and clients. Both are nil while the member has no open replica.
+	peerInstance, clientInstance atomic.Pointer[instance]
 }
 
 // Run runs a member until ctx ends or the member is removed from its cluster, in which cases it returns nil, or
