@@ -165,6 +165,11 @@ type Ref struct {
 	Name      string
 }
 
+// GetNamespaceRef returns the Ref of a Namespace object.
+func GetNamespaceRef(prefix, namespace string) Ref {
+	return Ref{Prefix: prefix, Path: pathNamespaces, Name: namespace}
+}
+
 // parseKey splits key, and returns the zero Ref unless it has the layout that an API server with prefix writes.
 func parseKey(prefix, key string) Ref {
 	rest, hasPrefix := strings.CutPrefix(key, prefix)
@@ -222,7 +227,7 @@ func (r Ref) getContent() Selection {
 func (r Ref) listContainers() []Ref {
 	var containers []Ref
 	if r.Namespace != "" {
-		containers = append(containers, Ref{Prefix: r.Prefix, Path: pathNamespaces, Name: r.Namespace})
+		containers = append(containers, GetNamespaceRef(r.Prefix, r.Namespace))
 	}
 	if strings.Contains(r.Path, "/") && findResourceByPath(r.Path) == nil {
 		containers = append(containers, Ref{Prefix: r.Prefix, Path: pathCRDs, Name: r.GetTypeName()})

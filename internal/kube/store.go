@@ -78,7 +78,7 @@ func (s *Store) ListVersions(ctx context.Context, selection Selection, options c
 	// Keys are ordered by resource first, so a Namespace is no range. The server filters by substring instead, which
 	// also finds resources that this build does not know. The Namespace's own key lacks the trailing slash.
 	prefix := selection.Keys.Key
-	ownKey := Ref{Prefix: prefix, Path: pathNamespaces, Name: selection.Namespace}.GetKey()
+	ownKey := GetNamespaceRef(prefix, selection.Namespace).GetKey()
 	contentOptions := options
 	contentOptions.KeyContains = "/" + selection.Namespace + "/"
 	return func(yield func(*historypb.Version, error) bool) {

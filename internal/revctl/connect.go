@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -34,6 +35,9 @@ func (o *connectionOptions) listEndpoints() []string {
 // connect sets a.client and a.store.
 func (a *app) connect(ctx context.Context) (err error) {
 	endpoints := a.connection.listEndpoints()
+	if len(endpoints) == 0 {
+		return errors.New("--endpoints is empty, expected at least one HOST:PORT")
+	}
 	if a.client, _, err = a.connection.dial(ctx, endpoints); err != nil {
 		return explainDialError(endpoints, err)
 	}
@@ -43,9 +47,6 @@ func (a *app) connect(ctx context.Context) (err error) {
 
 // dial returns a client of endpoints, and the status of one of them. The caller must close the client.
 func (o *connectionOptions) dial(ctx context.Context, endpoints []string) (*client.Client, *pb.StatusResponse, error) {
-	if len(endpoints) == 0 {
-		return nil, nil, errors.New("no endpoint is given")
-	}
 	config := clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop()}
 	if !o.tls.Empty() || o.tls.TrustedCAFile != "" || o.tls.InsecureSkipVerify {
 		if (o.tls.CertFile == "") != (o.tls.KeyFile == "") {
@@ -102,13 +103,12 @@ func explainDialError(endpoints []string, err error) error {
 	return fmt.Errorf("cannot connect to %s: %w%s", strings.Join(endpoints, ","), err, hint)
 }
 
+// errorPrefixPattern matches the names of layers that mean nothing to an operator.
+var errorPrefixPattern = regexp.MustCompile(`rpc error: code = \w+ desc = (revstore: )?|etcdserver: (mvcc: )?`)
+
 // explainError adds what the operator can do about an error of the cluster.
 func (a *app) explainError(ctx context.Context, err error) string {
-	message := err.Error()
-	if grpcStatus, isStatus := status.FromError(err); isStatus {
-		message = grpcStatus.Message()
-	}
-	message = strings.NewReplacer("etcdserver: ", "", "mvcc: ", "").Replace(message)
+	message := errorPrefixPattern.ReplaceAllString(err.Error(), "")
 	switch {
 	case ctx.Err() != nil:
 		return "interrupted"

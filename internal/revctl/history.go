@@ -147,7 +147,7 @@ func (a *app) printVersions(ctx context.Context, selected *target, options listO
 			break
 		}
 	}
-	if printer.itemCount+hiddenCount == 0 && (selected.IsSingleKey() || minRevision == 0) {
+	if printer.itemCount+hiddenCount == 0 && (selected.IsSingleKey() || selected.Namespace != "" || minRevision == 0) {
 		if err := a.requireHistory(ctx, selected); err != nil {
 			return err
 		}
@@ -156,7 +156,7 @@ func (a *app) printVersions(ctx context.Context, selected *target, options listO
 		return err
 	}
 	if printer.itemCount == 0 {
-		a.printNote("No changes to %s since %s.", selected, options.since)
+		a.printNote("No changes since %s.", cmp.Or(options.since, "the start of the history window"))
 	}
 	if hiddenCount > 0 {
 		a.printNote("Hidden: %s of statuses, Events, Leases and controller-managed objects. --all shows them.", formatCount(hiddenCount, "write"))

@@ -93,6 +93,9 @@ func (a *app) purge(ctx context.Context, revision int64, eraseTimeout time.Durat
 }
 
 func (a *app) waitUntilErased(ctx context.Context, endpoint string, revision int64, timeout time.Duration) error {
+	if endpoint == "" {
+		return nil // A member that has never started has no files.
+	}
 	member, _, err := a.connection.dial(ctx, []string{endpoint})
 	if err != nil {
 		return err

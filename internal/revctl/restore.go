@@ -137,6 +137,9 @@ func newRawStepRecord(change *historypb.RestoreChange) stepRecord {
 		Action:    kube.Action(formatOperation(change.GetOperation())),
 		keyRecord: newKeyRecord(string(change.GetKey()), kube.Ref{}), SourceRevision: change.GetSourceRevision(),
 	}
+	if record.Action == kube.ActionDelete {
+		record.Details = []string{"did not exist at the restored revision"}
+	}
 	if change.GetLeaseExpired() {
 		record.Action, record.Details = kube.ActionSkip, []string{"its lease has ended, so it would never expire"}
 	}

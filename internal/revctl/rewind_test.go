@@ -147,6 +147,7 @@ func TestErrorsNameTheirCause(t *testing.T) {
 		"get cm -n shop":                         "is a set of objects",
 		"get CM Settings":                        "Did you mean -n shop?",
 		"get cnofigmap settings":                 `unknown resource type "cnofigmap"`,
+		"changes -n shpo":                        "namespace/shpo: not found",
 		"history /config/":                       "did you mean --prefix?",
 		"history":                                "name a key",
 		"restore /config/color":                  "give --revision N or --at TIME",

@@ -122,6 +122,11 @@ func (a *app) hasHistory(ctx context.Context, selected *target) (bool, error) {
 
 // requireHistory fails if the target neither exists nor has existed in the window, and suggests the likely mistake.
 func (a *app) requireHistory(ctx context.Context, selected *target) error {
+	if selected.Namespace != "" {
+		// One key answers this, whereas searching the content would scan the whole store.
+		ref := kube.GetNamespaceRef(a.store.Prefix, selected.Namespace)
+		selected = &target{Selection: kube.Selection{Keys: client.SelectKey(ref.GetKey())}, ref: ref, arguments: listObjectArguments(ref)}
+	}
 	if hasHistory, err := a.hasHistory(ctx, selected); hasHistory || err != nil {
 		return err
 	}
