@@ -53,8 +53,8 @@ func addScenarioFlags(flags *pflag.FlagSet, options *scenario.Options) {
 	flags.IntVar(&options.BacklogRate, "backlog-rate", 0, "catch-up: rate at which the backlog is written (default: --rate)")
 	flags.IntVar(&options.LaggingCount, "lagging", 50, "catch-up: watchers that catch up at once")
 	flags.IntVar(&options.StalledCount, "stalled", 500, "catch-up: watchers that stop reading")
-	flags.DurationVar(&options.ActionTimeout, "catch-up-timeout", time.Minute, "catch-up: time after which watchers are reported as not current")
-	flags.DurationVar(&options.Absence, "absence", 20*time.Minute, "return-late: time for which the follower is down")
+	flags.DurationVar(&options.CatchUpTimeout, "catch-up-timeout", time.Minute, "catch-up, reconnect: time after which watchers are reported as not current")
+	flags.DurationVar(&options.Absence, "absence", 0, "time for which the follower (return-late, default 20m) or the streams (reconnect, default 10s) are away")
 }
 
 func normalizeName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }

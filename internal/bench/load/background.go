@@ -88,7 +88,8 @@ func (s *Session) sampleUsage() {
 			recent := s.recorder.summarize(step, max(step.StartSecond, second-1-progressSeconds), second-1)
 			s.config.Logger.Info("running", "step", step.Name, "second", second, "target_rate", step.Rate,
 				"rate", recent.Write.Count/uint64(recent.DurationSeconds), "write_p99_ms", recent.Write.P99Millis,
-				"delivery_p99_ms", recent.Delivery.P99Millis, "errors", recent.ErrorCount, "in_flight", s.inFlightCount.Load(),
+				"delivery_p99_ms", recent.Delivery.P99Millis, "stream_lag_revisions", s.getMaxStreamLag(),
+				"errors", recent.ErrorCount, "in_flight", s.inFlightCount.Load(),
 				"generator_us_per_write", math.Round(recent.GeneratorCPUMicrosPerWrite))
 		}
 	}

@@ -48,6 +48,7 @@ type Session struct {
 	recorder             recorder
 	checkpoints          checkpointTable
 	currentStep          atomic.Pointer[result.StepRecord]
+	suspension           atomic.Pointer[suspension]
 	nextStepSecond       int
 	sampledSecondCount   atomic.Int64
 	inFlightCount        atomic.Int64

@@ -24,6 +24,7 @@ const (
 type watcher struct {
 	isStalled bool // It stops reading at its first event.
 	isCreated atomic.Bool
+	conn      atomic.Pointer[rpc.Conn]
 	stream    atomic.Pointer[rpc.Stream]
 
 	mutex sync.Mutex // Guards the fields below; held while a response is read.
@@ -82,7 +83,15 @@ func (w *watcher) run(ctx context.Context) error {
 	}
 	endpoints, deadline := s.config.WatchEndpoints, time.Now().Add(rpc.RetryTimeout)
 	for index := w.getFirstEndpointIndex(); ; index++ {
-		err := w.follow(ctx, endpoints[index%len(endpoints)])
+		endpoint := endpoints[index%len(endpoints)]
+		if suspended := s.suspension.Load(); suspended != nil {
+			select {
+			case <-suspended.ended:
+			case <-ctx.Done():
+			}
+			endpoint, deadline = suspended.endpoint, time.Now().Add(rpc.RetryTimeout)
+		}
+		err := w.follow(ctx, endpoint)
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -110,6 +119,7 @@ func (w *watcher) follow(ctx context.Context, endpoint string) error {
 		return err
 	}
 	defer conn.Close()
+	w.conn.Store(conn)
 	defer context.AfterFunc(ctx, conn.Close)()
 	create := &pb.WatchCreateRequest{StartRevision: w.getPosition().revision + 1, PrevKv: w.record.HasPrevious, ProgressNotify: w.record.HasPrevious}
 	create.Key, create.RangeEnd = w.session.keyspace.GetRange(w.record.Resource)
@@ -157,34 +167,4 @@ func (w *watcher) requestProgress() {
 	if stream := w.stream.Load(); stream != nil {
 		stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
 	}
-}
-
-// StartStalledWatchers opens count streams on everything, with prev_kv, that stop reading at their
-// first event. They close when ctx ends.
-func (s *Session) StartStalledWatchers(ctx context.Context, count int) error {
-	watchers := s.startExtraWatchers(ctx, count, true)
-	return s.waitForWatchers(ctx, "are created", watchers, func(w *watcher) bool { return w.isCreated.Load() })
-}
-
-// CatchUp opens count streams on everything, with prev_kv, at the start revision of the run, and
-// returns when each has been at most one poll interval behind the acknowledged writes.
-func (s *Session) CatchUp(ctx context.Context, count int) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watchers, targetRevisions := s.startExtraWatchers(ctx, count, false), map[*watcher]int64{}
-	return s.waitForWatchers(ctx, "are current", watchers, func(w *watcher) bool {
-		target, isSet := targetRevisions[w]
-		targetRevisions[w] = s.getLatestRevision(dataset.AllResources)
-		return isSet && w.getPosition().revision >= target
-	})
-}
-
-func (s *Session) startExtraWatchers(ctx context.Context, count int, isStalled bool) (watchers []*watcher) {
-	for index := range count {
-		w := s.newWatcher(result.StreamRecord{Index: s.config.StreamCount + index, Resource: dataset.AllResources, HasPrevious: true})
-		w.isStalled = isStalled
-		watchers = append(watchers, w)
-		s.startTask(func() error { return w.run(ctx) })
-	}
-	return watchers
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,8 @@ const (
 	RetryDelay = 50 * time.Millisecond
 	// RetryTimeout is the longest outage that Pool.Call tolerates.
 	RetryTimeout = 2 * time.Minute
+
+	maxAttemptCount = 10
 )
 
 // Pool balances calls round-robin over the connections that are ready, as clientv3 does, and
@@ -81,20 +84,43 @@ func maintainConn(ctx context.Context, slot *atomic.Pointer[Conn], endpoints []s
 	}
 }
 
-// StartCall sends a unary request on the next ready connection. Unless it returns an error,
-// handleEnd is called exactly once.
+// StartCall sends a unary request on the next ready connection, and on further ones while servers
+// refuse it unprocessed. Unless it returns an error, handleEnd is called exactly once; request must
+// stay unchanged until then.
 func (p *Pool) StartCall(method string, request proto.Message, handleEnd func(endpoint string, response []byte, err error)) error {
-	for range p.conns {
-		conn := p.conns[p.nextIndex.Add(1)%uint64(len(p.conns))].Load()
+	return p.startAttempt(p.nextIndex.Add(1), min(len(p.conns), maxAttemptCount), method, request, handleEnd)
+}
+
+func (p *Pool) startAttempt(firstIndex uint64, attemptCount int, method string, request proto.Message, handleEnd func(string, []byte, error)) error {
+	for offset := range uint64(len(p.conns)) {
+		index := firstIndex + offset
+		conn := p.conns[index%uint64(len(p.conns))].Load()
 		if conn == nil {
+			p.nextIndex.Add(1) // Otherwise the next connection would get this one's load.
 			continue
 		}
-		err := conn.StartCall(method, request, func(response []byte, err error) { handleEnd(conn.endpoint, response, err) })
+		err := conn.StartCall(method, request, func(response []byte, err error) {
+			if attemptCount == 1 || !IsUnprocessed(err) || p.startAttempt(index+1, attemptCount-1, method, request, handleEnd) != nil {
+				handleEnd(conn.endpoint, response, err)
+			}
+		})
 		if !errors.Is(err, ErrNotSent) {
 			return err
 		}
 	}
 	return ErrNotSent
+}
+
+// IsUnprocessed reports whether err is one after which clientv3 sends even a write to another endpoint.
+func IsUnprocessed(err error) bool {
+	return err != nil && slices.ContainsFunc(unprocessedErrors, func(target error) bool { return errors.Is(err, target) })
+}
+
+var unprocessedErrors = []error{
+	ErrNotSent,
+	rpctypes.ErrGRPCNotSupportedForLearner,
+	status.Error(codes.Unavailable, "there is no connection available"),
+	status.Error(codes.Unavailable, "there is no address available"),
 }
 
 // CallRaw sends an idempotent request, repeats it after transient errors for up to RetryTimeout, and
@@ -142,7 +168,7 @@ func IsTransient(err error) bool {
 	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled, codes.Unknown:
 		return true
 	default:
-		return errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || errors.Is(err, rpctypes.ErrGRPCNotSupportedForLearner)
+		return errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || IsUnprocessed(err)
 	}
 }
 

@@ -168,6 +168,20 @@ func TestPoolReconnectsAfterGracefulStop(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestPoolRepeatsUnprocessedCallOnAnotherEndpoint(t *testing.T) {
+	_, refusing := startServer(t, "127.0.0.1:0", grpc.UnaryInterceptor(func(context.Context, any, *grpc.UnaryServerInfo, grpc.UnaryHandler) (any, error) {
+		return nil, status.Error(codes.Unavailable, "there is no connection available")
+	}))
+	_, serving := startServer(t, "127.0.0.1:0")
+	pool, err := rpc.NewPool(t.Context(), []string{refusing, serving}, 0, 2, rpc.Options{})
+	require.NoError(t, err)
+	ended := make(chan error)
+	for range 4 {
+		require.NoError(t, pool.StartCall(pb.KV_Put_FullMethodName, &pb.PutRequest{}, func(_ string, _ []byte, err error) { ended <- err }))
+		require.NoError(t, <-ended)
+	}
+}
+
 func TestStartCallDoesNotBlockOnPausedServer(t *testing.T) {
 	const callCount, valueBytes = 32, 1 << 20
 	listener, resume := listen(t, "127.0.0.1:0"), make(chan struct{})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/bench/dataset"
@@ -41,16 +42,32 @@ func (r *runner) runCatchUp() error {
 
 func (r *runner) newCatchUpStep(name string, watcherCount int) load.Step {
 	return r.newActionStep(name, func(ctx context.Context, measurements load.Measurements) error {
-		ctx, cancel := context.WithTimeout(ctx, r.ActionTimeout)
-		defer cancel()
 		measurements["watcher_count"], measurements["revisions_behind"] = float64(watcherCount), float64(r.session.CountRevisions())
-		err := measureSeconds(measurements, "seconds_until_current", func() error { return r.session.CatchUp(ctx, watcherCount) })
-		if errors.Is(err, context.DeadlineExceeded) {
-			measurements["not_current_after_seconds"] = r.ActionTimeout.Seconds()
-			return nil
-		}
+		return r.measureCatchUp(ctx, measurements, func(ctx context.Context) error { return r.session.CatchUp(ctx, watcherCount) })
+	})
+}
+
+func (r *runner) measureCatchUp(ctx context.Context, measurements load.Measurements, catchUp func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, r.CatchUpTimeout)
+	defer cancel()
+	err := measureSeconds(measurements, "seconds_until_current", func() error { return catchUp(ctx) })
+	if errors.Is(err, context.DeadlineExceeded) {
+		measurements["not_current_after_seconds"] = r.CatchUpTimeout.Seconds()
+		return nil
+	}
+	return err
+}
+
+func (r *runner) runReconnect() error {
+	var resume func(context.Context) error
+	disconnected := r.newStep("disconnected", func(context.Context, load.Measurements) (err error) {
+		resume, err = r.session.SuspendStreams(slices.Concat(r.target.WatchEndpoints, r.target.Endpoints)[0])
 		return err
 	})
+	disconnected.Duration = cmp.Or(r.Absence, 10*time.Second)
+	return r.runAfterBaseline(1, disconnected, r.newActionStep("reconnect", func(ctx context.Context, measurements load.Measurements) error {
+		return r.measureCatchUp(ctx, measurements, resume)
+	}), r.newStep("after", nil))
 }
 
 // newActionStep returns a step that ends with its action, so that no quiet time dilutes its quantiles.

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,7 +86,7 @@ func (r *runner) runRestart() error {
 func (r *runner) runReturnLate() error {
 	o := &outage{runner: r}
 	absent := r.newStep("absent", o.newFaultAction(false, (*localcluster.Member).Kill))
-	absent.Duration = r.Absence
+	absent.Duration = cmp.Or(r.Absence, 20*time.Minute)
 	return r.runAfterBaseline(1, absent, o.newReturnStep("return-late", o.startMember), r.newStep("after", nil))
 }
 

@@ -19,13 +19,13 @@ type Options struct {
 	Duration time.Duration
 	Warmup   time.Duration
 
-	RepeatCount   int
-	ActionTimeout time.Duration // After it, a catch-up is reported as timed out.
-	BacklogCount  int64
-	BacklogRate   int // Default: the first rate.
-	LaggingCount  int
-	StalledCount  int
-	Absence       time.Duration
+	RepeatCount    int
+	CatchUpTimeout time.Duration // After it, a catch-up is reported as timed out.
+	BacklogCount   int64
+	BacklogRate    int // Default: the first rate.
+	LaggingCount   int
+	StalledCount   int
+	Absence        time.Duration // 0 selects the scenario's default.
 }
 
 // Script is a sequence of steps.
@@ -51,6 +51,7 @@ var CapacitySearch = Script{run: func(r *runner) error {
 // Scenarios lists the named scripts.
 var Scenarios = []Script{
 	{Name: "catch-up", Description: "one watcher far behind, then many, then many that stop reading", KeepsHistory: true, run: (*runner).runCatchUp},
+	{Name: "reconnect", Description: "all streams disconnect, then resume on one node", KeepsHistory: true, run: (*runner).runReconnect},
 	{Name: "return-late", Description: "a follower returns after a long absence", NeedsLocalCluster: true, run: (*runner).runReturnLate},
 	{Name: "return-empty", Description: "a follower returns without its data", NeedsLocalCluster: true, run: (*runner).runReturnEmpty},
 	{Name: "restart", Description: "a follower is killed and restarted", NeedsLocalCluster: true, run: (*runner).runRestart},
@@ -76,8 +77,8 @@ func (s Script) Validate(options Options, config *load.Config, isLocal bool) err
 		return errors.New("no rate is given")
 	case s.NeedsLocalCluster && !isLocal:
 		return fmt.Errorf("scenario %s stops processes, so it needs --server", s.Name)
-	case options.Warmup < 0 || options.BacklogRate < 0 || options.LaggingCount < 0 || options.StalledCount < 0:
-		return errors.New("the warm-up, the backlog rate and the watcher counts must not be negative")
+	case options.Warmup < 0 || options.Absence < 0 || options.BacklogRate < 0 || options.LaggingCount < 0 || options.StalledCount < 0:
+		return errors.New("the warm-up, the absence, the backlog rate and the watcher counts must not be negative")
 	}
 	for _, rate := range options.Rates {
 		if err := (load.Step{Rate: rate, Duration: options.Duration}).Validate(); err != nil {

@@ -1,0 +1,76 @@
+package load
+
+import (
+	"context"
+	"errors"
+
+	"github.com/voskar-cloud/revstore/internal/bench/dataset"
+	"github.com/voskar-cloud/revstore/internal/bench/result"
+)
+
+// suspension keeps the workload's streams disconnected.
+type suspension struct {
+	ended    chan struct{}
+	endpoint string // Where all streams resume.
+}
+
+// SuspendStreams disconnects the workload's streams, as a restart of the API servers would. The
+// returned function resumes them all on one endpoint, and waits until they are current.
+func (s *Session) SuspendStreams(endpoint string) (resume func(context.Context) error, err error) {
+	if s.config.UsesBatches {
+		return nil, errors.New("WatchBatches streams cannot be suspended")
+	}
+	suspended := &suspension{make(chan struct{}), endpoint}
+	s.suspension.Store(suspended)
+	for _, w := range s.watchers {
+		w.conn.Load().Close()
+	}
+	return func(ctx context.Context) error {
+		s.suspension.Store(nil)
+		close(suspended.ended)
+		return s.waitUntilCurrent(ctx, s.watchers)
+	}, nil
+}
+
+// waitUntilCurrent returns when each watcher has been at most one poll interval behind the acknowledged writes.
+func (s *Session) waitUntilCurrent(ctx context.Context, watchers []*watcher) error {
+	targetRevisions := map[*watcher]int64{}
+	return s.waitForWatchers(ctx, "are current", watchers, func(w *watcher) bool {
+		target, isSet := targetRevisions[w]
+		targetRevisions[w] = s.getLatestRevision(w.record.Resource)
+		return isSet && w.getPosition().revision >= target
+	})
+}
+
+// getMaxStreamLag returns the number of revisions by which the slowest stream of the workload trails.
+func (s *Session) getMaxStreamLag() (revisionCount int64) {
+	for _, w := range s.watchers {
+		revisionCount = max(revisionCount, s.getLatestRevision(w.record.Resource)-w.getPosition().revision)
+	}
+	return revisionCount
+}
+
+// StartStalledWatchers opens count streams on everything, with prev_kv, that stop reading at their
+// first event. They close when ctx ends.
+func (s *Session) StartStalledWatchers(ctx context.Context, count int) error {
+	watchers := s.startExtraWatchers(ctx, count, true)
+	return s.waitForWatchers(ctx, "are created", watchers, func(w *watcher) bool { return w.isCreated.Load() })
+}
+
+// CatchUp opens count streams on everything, with prev_kv, at the start revision of the run, and
+// returns when they are current.
+func (s *Session) CatchUp(ctx context.Context, count int) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return s.waitUntilCurrent(ctx, s.startExtraWatchers(ctx, count, false))
+}
+
+func (s *Session) startExtraWatchers(ctx context.Context, count int, isStalled bool) (watchers []*watcher) {
+	for index := range count {
+		w := s.newWatcher(result.StreamRecord{Index: s.config.StreamCount + index, Resource: dataset.AllResources, HasPrevious: true})
+		w.isStalled = isStalled
+		watchers = append(watchers, w)
+		s.startTask(func() error { return w.run(ctx) })
+	}
+	return watchers
+}
