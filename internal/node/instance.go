@@ -22,7 +22,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/replica"
 	"github.com/voskar-cloud/revstore/internal/snapshot"
-	"github.com/voskar-cloud/revstore/internal/storage/pebblestore"
+	"github.com/voskar-cloud/revstore/internal/storage/segment"
 	"github.com/voskar-cloud/revstore/internal/transport"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
@@ -109,7 +109,7 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 		Directory:  n.directory.ReplicaPath,
 		FS:         vfs.OS{},
 		Clock:      clock.System{},
-		OpenEngine: pebblestore.Open,
+		OpenEngine: segment.Open,
 		Network:    current.transport,
 		GetSnapshotSource: func(memberID uint64) snapshot.Source {
 			return snapshot.NewHTTPSource(n.peerClient, current.choosePeerURL(memberID), identity.Cluster.ID)

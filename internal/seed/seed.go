@@ -13,7 +13,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/replica"
 	"github.com/voskar-cloud/revstore/internal/storage"
-	"github.com/voskar-cloud/revstore/internal/storage/pebblestore"
+	"github.com/voskar-cloud/revstore/internal/storage/segment"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
@@ -89,7 +89,7 @@ func seedDirectory(path string, writeEngine func(enginePath string) (digest stri
 
 // updateEngine persists a checkpoint with the store state that update returns, and with no consensus state.
 func updateEngine(path string, update func(storage.Engine) (storeState []byte, err error)) error {
-	engine, err := pebblestore.Open(vfs.OS{}, path)
+	engine, err := segment.Open(vfs.OS{}, path)
 	if err != nil {
 		return err
 	}
