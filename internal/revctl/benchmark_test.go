@@ -38,7 +38,8 @@ func newBenchmarkPut(index, version int) clientv3.Op {
 	metadata.Namespace = fmt.Sprint("team-", max(index/objectsPerNamespace-largeNamespaceCount+1, 0))
 	metadata.Labels = map[string]string{"version": fmt.Sprint(version)}
 	metadata.Annotations = map[string]string{"text": strings.Repeat(fmt.Sprintf("%x ", rand.NewPCG(uint64(index), 0).Uint64()), 110)}
-	path, object := "deployments", runtime.Object(&appsv1.Deployment{ObjectMeta: metadata})
+	var path string
+	var object runtime.Object
 	switch {
 	case index%100 == 0:
 		clusterIP := fmt.Sprintf("10.96.%d.%d", index/100/256, index/100%256)
@@ -47,6 +48,9 @@ func newBenchmarkPut(index, version int) clientv3.Op {
 		path, object = "configmaps", &corev1.ConfigMap{ObjectMeta: metadata}
 	case index%3 == 1:
 		path, object = "secrets", &corev1.Secret{ObjectMeta: metadata}
+	default:
+		metadata.Generation = int64(version + 1)
+		path, object = "deployments", &appsv1.Deployment{ObjectMeta: metadata}
 	}
 	return clientv3.OpPut(fmt.Sprintf("/registry/%s/%s/%s", path, metadata.Namespace, metadata.Name), kubetest.Encode(object))
 }
@@ -68,22 +72,26 @@ func writeAll(b *testing.B, connection *clientv3.Client, count int, newOperation
 	require.NoError(b, group.Wait())
 }
 
-// BenchmarkLargeStore times whole commands, without the start of the process, on one member. The store has had 0.6
-// updates per object: for 2 million objects, 10 minutes at 2,000 writes/s.
-func BenchmarkLargeStore(b *testing.B) {
-	objectCount := *benchmarkObjectCount
-	cluster := clustertest.StartCluster(b, localcluster.Config{})
-	connection := clustertest.NewClient(b, cluster)
+// loadStore writes the objects and, after the returned TIME, 0.6 updates per object: for 2 million objects, that is
+// 10 minutes at 2,000 writes/s.
+func loadStore(b *testing.B, connection *clientv3.Client, objectCount int) (since string) {
 	newNamespacePut := func(index int) clientv3.Op {
 		namespace := &corev1.Namespace{ObjectMeta: metav1.ObjectMeta{Name: fmt.Sprint("team-", index)}}
 		return clientv3.OpPut("/registry/namespaces/"+namespace.Name, kubetest.Encode(namespace))
 	}
 	writeAll(b, connection, objectCount/objectsPerNamespace, newNamespacePut)
 	writeAll(b, connection, objectCount, func(index int) clientv3.Op { return newBenchmarkPut(index, 0) })
-	since := time.Now().Format(time.RFC3339Nano)
+	since = time.Now().Format(time.RFC3339Nano)
 	const stride = 1_000_003 // A prime, which spreads the updates over all namespaces.
 	writeAll(b, connection, objectCount*6/10, func(index int) clientv3.Op { return newBenchmarkPut(index*stride%objectCount, 1) })
+	return since
+}
 
+// BenchmarkLargeStore times whole commands on one member, without the start of the process.
+func BenchmarkLargeStore(b *testing.B) {
+	cluster := clustertest.StartCluster(b, localcluster.Config{})
+	connection := clustertest.NewClient(b, cluster)
+	since := loadStore(b, connection, *benchmarkObjectCount)
 	deleteNamespace := func() {
 		var deletes []clientv3.Op
 		for _, path := range []string{"deployments", "services/specs", "configmaps", "secrets"} {
@@ -93,6 +101,10 @@ func BenchmarkLargeStore(b *testing.B) {
 		require.NoError(b, err)
 	}
 	version := 1
+	updateNamespace := func() {
+		version++
+		writeAll(b, connection, largeNamespaceCount*objectsPerNamespace, func(index int) clientv3.Op { return newBenchmarkPut(index, version) })
+	}
 	for _, test := range []struct {
 		name, command, expectedText string
 		prepare                     func()
@@ -107,10 +119,7 @@ func BenchmarkLargeStore(b *testing.B) {
 		{"Changes", "changes -n team-7 --since " + since, "metadata.labels.version", nil},
 		{"PlanNamespace", "restore ns/team-7 --dry-run --at " + since, " update, 1 unchanged", nil},
 		{"UndeleteNamespace", "undelete ns/team-0 --wait 0", "Applied 10001 changes", deleteNamespace},
-		{"RestoreNamespace", "restore ns/team-0 --wait 0 --at " + since, "Applied 10000 changes", func() {
-			version++
-			writeAll(b, connection, largeNamespaceCount*objectsPerNamespace, func(index int) clientv3.Op { return newBenchmarkPut(index, version) })
-		}},
+		{"RestoreNamespace", "restore ns/team-0 --wait 0 --at " + since, "Applied 10000 changes", updateNamespace},
 	} {
 		b.Run(test.name, func(b *testing.B) {
 			for b.Loop() {
