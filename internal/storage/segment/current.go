@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"sync/atomic"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
@@ -74,14 +75,14 @@ func (w *writer) Prefetch(keys [][]byte) {
 		return
 	}
 	versions := make([]currentVersion, len(keys))
-	err := runWorkers(workerCount, len(keys), func(_, start, end int) error {
-		for position, loadedBytes := start, 0; position < end && loadedBytes < maxPrefetchBytes/workerCount; position++ {
-			if err := w.loadCurrent(keys[position], &versions[position]); err != nil {
-				return err
-			}
-			loadedBytes += len(versions[position].version.Value)
+	var loadedBytes atomic.Int64
+	err := runWorkers(workerCount, len(keys), func(position int) error {
+		if loadedBytes.Load() >= maxPrefetchBytes {
+			return nil
 		}
-		return nil
+		err := w.loadCurrent(keys[position], &versions[position])
+		loadedBytes.Add(int64(len(versions[position].version.Value)))
+		return err
 	})
 	if err != nil {
 		return // Get reports it.

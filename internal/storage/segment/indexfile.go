@@ -75,10 +75,8 @@ func (r *reader) loadIndex() (*index.Tree, error) {
 		bodies, offset = append(bodies, body), offset+int64(frameBytes)
 	}
 	blocks := make([]index.Block, len(bodies))
-	err := runWorkers(r.countWorkers(len(bodies)*minTasksPerWorker), len(bodies), func(_, start, end int) (err error) {
-		for position := start; position < end && err == nil; position++ {
-			blocks[position], err = index.DecodeBlock(bodies[position])
-		}
+	err := runWorkers(r.countWorkers(len(bodies)*minTasksPerWorker), len(bodies), func(position int) (err error) {
+		blocks[position], err = index.DecodeBlock(bodies[position])
 		return err
 	})
 	if err != nil {

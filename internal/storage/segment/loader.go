@@ -1,8 +1,8 @@
 package segment
 
 import (
-	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
@@ -12,60 +12,29 @@ const (
 	// A scan's batches double from minBatchSize to maxBatchSize, so one that stops early wastes little.
 	minBatchSize = 16
 	maxBatchSize = 512
-	// minTasksPerWorker is the least work that repays starting a goroutine.
-	minTasksPerWorker = 8
-	maxWorkerCount    = 8
-	// arenaBytes bounds the values that one worker loads ahead.
-	arenaBytes = 320 << 10
+	// maxArenaBytes bounds the keys and values that a batch loads ahead.
+	maxArenaBytes = 2500 << 10
 )
 
-// countWorkers returns the number of goroutines for loading taskCount versions.
-func (r *reader) countWorkers(taskCount int) int {
-	if !r.engine.canReadInParallel {
-		return 1
-	}
-	return max(1, min(taskCount/minTasksPerWorker, maxWorkerCount, runtime.GOMAXPROCS(0)))
-}
-
-// runWorkers splits [0, taskCount) into workerCount intervals, runs work on them in parallel, and returns the
-// error of the first interval that failed.
-func runWorkers(workerCount, taskCount int, work func(worker, start, end int) error) error {
-	errs := make([]error, workerCount)
-	runWorker := func(worker int) {
-		errs[worker] = catchFault(func() error {
-			return work(worker, worker*taskCount/workerCount, (worker+1)*taskCount/workerCount)
-		})
-	}
-	var group sync.WaitGroup
-	for worker := 1; worker < workerCount; worker++ {
-		group.Go(func() { runWorker(worker) })
-	}
-	runWorker(0)
-	group.Wait()
-	for _, err := range errs {
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// arena allocates the values of one worker's part of a batch.
+// arena allocates the keys and values of a batch. allocateBytes is safe for concurrent use.
 type arena struct {
 	buffer    []byte
-	usedBytes int
+	usedBytes atomic.Int64
 }
 
 func (a *arena) allocateBytes(count int) []byte {
-	if a.buffer == nil {
-		a.buffer = make([]byte, arenaBytes)
-	}
-	start := a.usedBytes
-	a.usedBytes += count
-	if a.usedBytes > len(a.buffer) {
+	end := a.usedBytes.Add(int64(count))
+	if end > int64(len(a.buffer)) {
 		return make([]byte, count)
 	}
-	return a.buffer[start:a.usedBytes:a.usedBytes]
+	return a.buffer[end-int64(count) : end : end]
+}
+
+// resetArena frees everything, and grows the buffer if it was too small.
+func (a *arena) resetArena() {
+	if requiredBytes := min(a.usedBytes.Swap(0), maxArenaBytes); requiredBytes > int64(len(a.buffer)) {
+		a.buffer = make([]byte, min(2*requiredBytes, maxArenaBytes))
+	}
 }
 
 // loadTask is one result of a scan.
@@ -87,12 +56,12 @@ type loader struct {
 	batchSize, nextBatchSize int
 	// readAheadBytes, while positive, is the size of the events that may still be added to the first batches.
 	readAheadBytes int
-	arenas         [maxWorkerCount]arena
+	memory         *arena
 	isStopped      bool
 	err            error
 }
 
-var loaders = sync.Pool{New: func() any { return &loader{tasks: make([]loadTask, 0, maxBatchSize)} }}
+var loaders = sync.Pool{New: func() any { return &loader{tasks: make([]loadTask, 0, maxBatchSize), memory: new(arena)} }}
 
 // loadInOrder calls load and then visit for each address that produce adds, until visit returns false.
 func (r *reader) loadInOrder(produce func(*loader) error,
@@ -100,7 +69,7 @@ func (r *reader) loadInOrder(produce func(*loader) error,
 ) error {
 	l := loaders.Get().(*loader)
 	*l = loader{
-		reader: r, load: load, visit: visit, tasks: l.tasks[:0], arenas: l.arenas,
+		reader: r, load: load, visit: visit, tasks: l.tasks[:0], memory: l.memory,
 		batchSize: minBatchSize, nextBatchSize: minBatchSize,
 	}
 	defer func() {
@@ -145,28 +114,26 @@ func (l *loader) runBatch() {
 		l.err = runWorkers(workerCount, len(l.tasks), l.loadAhead)
 		l.isStopped = l.err != nil
 	}
+	var lateMemory arena
 	for position := 0; position < len(l.tasks) && !l.isStopped; position++ {
 		task := &l.tasks[position]
 		if !task.isLoaded {
-			// The first worker's results come first and were all visited, so its arena is free.
-			l.arenas[0].usedBytes = 0
-			l.err = l.load(task, &l.arenas[0])
+			lateMemory.resetArena()
+			l.err = l.load(task, &lateMemory)
 		}
 		l.isStopped = l.err != nil || !l.visit(task)
+		*task = loadTask{}
 	}
 	clear(l.tasks)
 	l.tasks = l.tasks[:0]
+	l.memory.resetArena()
 }
 
-// loadAhead loads tasks until the worker's arena is full. The others are loaded when they are visited.
-func (l *loader) loadAhead(worker, start, end int) error {
-	memory := &l.arenas[worker]
-	memory.usedBytes = 0
-	for position := start; position < end && memory.usedBytes < arenaBytes; position++ {
-		if err := l.load(&l.tasks[position], memory); err != nil {
-			return err
-		}
-		l.tasks[position].isLoaded = true
+// loadAhead loads the task at position, unless the arena is full. Such a task is loaded when it is visited.
+func (l *loader) loadAhead(position int) error {
+	if l.memory.usedBytes.Load() >= maxArenaBytes {
+		return nil
 	}
-	return nil
+	l.tasks[position].isLoaded = true
+	return l.load(&l.tasks[position], l.memory)
 }
