@@ -84,11 +84,15 @@ func (s *Session) sampleUsage() {
 		s.recorder.recordUsage(time.Duration(second-1)*time.Second, s.config.SampleNodes)
 		s.sampledSecondCount.Store(int64(second))
 		// The latest second is left out, because most of its slow operations have not ended.
-		if step := s.currentStep.Load(); step != nil && second > step.StartSecond+1 && second%progressSeconds == 0 {
+		switch step := s.currentStep.Load(); {
+		case second == 0 || second%progressSeconds != 0:
+		case step == nil:
+			s.config.Logger.Info("waiting", "in_flight", s.inFlightCount.Load(), "lagging_streams", s.describeStreamLag())
+		case second > step.StartSecond+1:
 			recent := s.recorder.summarize(step, max(step.StartSecond, second-1-progressSeconds), second-1)
 			s.config.Logger.Info("running", "step", step.Name, "second", second, "target_rate", step.Rate,
 				"rate", recent.Write.Count/uint64(recent.DurationSeconds), "write_p99_ms", recent.Write.P99Millis,
-				"delivery_p99_ms", recent.Delivery.P99Millis, "stream_lag_revisions", s.getMaxStreamLag(),
+				"delivery_p99_ms", recent.Delivery.P99Millis, "lagging_streams", s.describeStreamLag(),
 				"errors", recent.ErrorCount, "in_flight", s.inFlightCount.Load(),
 				"generator_us_per_write", math.Round(recent.GeneratorCPUMicrosPerWrite))
 		}

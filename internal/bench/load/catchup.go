@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/voskar-cloud/revstore/internal/bench/dataset"
 	"github.com/voskar-cloud/revstore/internal/bench/result"
@@ -42,12 +43,20 @@ func (s *Session) waitUntilCurrent(ctx context.Context, watchers []*watcher) err
 	})
 }
 
-// getMaxStreamLag returns the number of revisions by which the slowest stream of the workload trails.
-func (s *Session) getMaxStreamLag() (revisionCount int64) {
+// describeStreamLag says how many of the workload's streams trail the acknowledged writes, and how far.
+func (s *Session) describeStreamLag() string {
+	const minLagRevisions = 10000 // Above what a current stream of a rarely written resource shows.
+	laggingCount, maxLag := 0, int64(0)
 	for _, w := range s.watchers {
-		revisionCount = max(revisionCount, s.getLatestRevision(w.record.Resource)-w.getPosition().revision)
+		lag := s.getLatestRevision(w.record.Resource) - w.getPosition().revision
+		if maxLag = max(maxLag, lag); lag > minLagRevisions {
+			laggingCount++
+		}
 	}
-	return revisionCount
+	if laggingCount == 0 {
+		return "none"
+	}
+	return fmt.Sprintf("%d, up to %d revisions behind", laggingCount, maxLag)
 }
 
 // StartStalledWatchers opens count streams on everything, with prev_kv, that stop reading at their

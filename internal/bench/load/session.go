@@ -26,6 +26,11 @@ const (
 	minProcessorCount = 4
 )
 
+var (
+	errClosed      = errors.New("session is closed")
+	errWaitTimeout = fmt.Errorf("timeout after %s", waitTimeout)
+)
+
 // Session is one share of a run.
 type Session struct {
 	config   Config
@@ -202,14 +207,14 @@ func (s *Session) getLatestRevision(resource int) int64 {
 	return s.latestRevisions[resource]
 }
 
-// waitUntil polls isDone. It fails if ctx ends, the session fails or timeout passes.
-func (s *Session) waitUntil(ctx context.Context, description string, timeout time.Duration, isDone func() bool) error {
-	for deadline := time.Now().Add(timeout); !isDone(); {
+// waitUntil polls isDone. It fails if ctx ends, the session fails or waitTimeout passes.
+func (s *Session) waitUntil(ctx context.Context, description string, isDone func() bool) error {
+	for deadline := time.Now().Add(waitTimeout); !isDone(); {
 		if err := rpc.Sleep(ctx, pollInterval); err != nil || s.ctx.Err() != nil {
 			return cmp.Or(context.Cause(s.ctx), err)
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("wait until %s: timeout after %s", description, timeout)
+			return fmt.Errorf("wait until %s: %w", description, errWaitTimeout)
 		}
 	}
 	return context.Cause(s.ctx)
@@ -218,10 +223,15 @@ func (s *Session) waitUntil(ctx context.Context, description string, timeout tim
 // waitForWatchers returns when each watcher has satisfied isDone once.
 func (s *Session) waitForWatchers(ctx context.Context, condition string, watchers []*watcher, isDone func(*watcher) bool) error {
 	watchers = slices.Clone(watchers)
-	return s.waitUntil(ctx, "all streams "+condition, waitTimeout, func() bool {
+	err := s.waitUntil(ctx, "all streams "+condition, func() bool {
 		watchers = slices.DeleteFunc(watchers, isDone)
 		return len(watchers) == 0
 	})
+	if errors.Is(err, errWaitTimeout) {
+		return fmt.Errorf("%w: %d have not, such as stream %d at revision %d of %d", err,
+			len(watchers), watchers[0].record.Index, watchers[0].getPosition().revision, s.acknowledgedRevision.Load())
+	}
+	return err
 }
 
 // waitForShares is a barrier through the store under test, so shares need no other channel. It
@@ -289,8 +299,6 @@ func (s *Session) Finish() (*result.Share, error) {
 	s.share.Timeline = s.recorder.getSeconds(0, s.nextStepSecond)
 	return s.share, nil
 }
-
-var errClosed = errors.New("session is closed")
 
 // Close stops all activity. It may be called more than once.
 func (s *Session) Close() {

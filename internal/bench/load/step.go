@@ -103,7 +103,8 @@ func (s *Session) startSenders(record *result.StepRecord, endTime *atomic.Int64)
 
 // waitForOperations returns when all operations have ended and the last step's usage is recorded.
 func (s *Session) waitForOperations() error {
-	return s.waitUntil(s.ctx, "all operations have ended", waitTimeout, func() bool {
+	s.currentStep.Store(nil)
+	return s.waitUntil(s.ctx, "all operations have ended", func() bool {
 		return s.inFlightCount.Load() == 0 && s.sampledSecondCount.Load() >= int64(s.nextStepSecond)
 	})
 }
@@ -111,7 +112,6 @@ func (s *Session) waitForOperations() error {
 // skipToNextSecond lets the next step start in the future, after a pause in the load.
 func (s *Session) skipToNextSecond() {
 	s.nextStepSecond = countSeconds(s.getElapsed() + pollInterval)
-	s.currentStep.Store(nil)
 }
 
 // Drain waits until the writes so far are acknowledged and delivered, and returns the figures of the
