@@ -1,16 +1,23 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
 
 func startMember(member *localcluster.Member) error { return member.Start() }
@@ -171,5 +178,56 @@ func TestMemberThatForgotWriteFormsNoMajority(t *testing.T) {
 			cluster.applyToEach((*localcluster.Member).Resume, holders...)
 			cluster.requireAcknowledgedWrites()
 		})
+	}
+}
+
+func TestLaggingMemberCatchesUpBySnapshotWithHistory(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{MemberCount: 3})
+	lagging, writer := cluster.members[2], client.Wrap(cluster.connect(cluster.members[0]))
+	require.NoError(t, lagging.Stop())
+	cluster.writeKeys(cluster.members[0], 10)
+	// A purge erases the log, so the missed entries exist only in a snapshot.
+	old, err := writer.Put(cluster.ctx, "key", "old")
+	require.NoError(t, err)
+	_, err = writer.Put(cluster.ctx, "key", "new")
+	require.NoError(t, err)
+	_, err = writer.Purge(cluster.ctx, old.Header.Revision)
+	require.NoError(t, err)
+	for _, member := range cluster.members[:2] {
+		reader := client.Wrap(cluster.connect(member))
+		require.Eventually(t, func() bool {
+			retention, err := reader.GetRetention(cluster.ctx)
+			return err == nil && retention.GetErasedRevision() >= old.Header.Revision
+		}, clustertest.Timeout, 20*time.Millisecond)
+	}
+
+	require.NoError(t, lagging.Start())
+	cluster.requireAcknowledgedWrites()
+	metrics, err := fetchURL(http.DefaultClient, lagging.MetricsURL+"/metrics")
+	require.NoError(t, err)
+	require.True(t, slices.Contains(strings.Split(metrics, "\n"), "revstore_snapshots_installed_total 1"))
+	past, err := cluster.connect(lagging).Get(cluster.ctx, "key", clientv3.WithRev(old.Header.Revision))
+	require.NoError(t, err)
+	require.Equal(t, "old", string(past.Kvs[0].Value))
+}
+
+func TestSoleMemberKeepsDamagedData(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"identity damaged", "log damaged", "storage damaged"} {
+		cluster := startCluster(t, localcluster.Config{})
+		member := cluster.members[0]
+		cluster.writeKeys(member, 10)
+		require.NoError(t, member.Stop())
+		diskFaults[name](t, member.DataDirectory, "")
+		storageFiles := readFiles(t, filepath.Join(member.DataDirectory, "replica", "storage"))
+		require.NoError(t, member.Start())
+		waitUntilLogged(t, member.LogPath, "restore a backup")
+		require.Error(t, member.CheckReady(cluster.ctx), name)
+		require.NoError(t, member.Kill())
+		keptContents := slices.Collect(maps.Values(readFiles(t, member.DataDirectory)))
+		for path, content := range storageFiles {
+			require.True(t, slices.ContainsFunc(keptContents, func(kept []byte) bool { return bytes.HasPrefix(kept, content) }), "%s: %s is lost", name, path)
+		}
 	}
 }
