@@ -1,0 +1,39 @@
+# The retention boundary
+
+## Problem
+
+Every revision that was current at some time in the window must stay readable. The boundary decides whether a Txn with a historic range fails, so all members must move it at the same log position. It must not follow a wrong wall clock, and downtime must not count.
+
+## Options
+
+Only the last was built.
+
+| Option | Objection |
+|---|---|
+| Search the commit times for now - retention | Commit times are wall time. An outage of an hour would discard all history at the moment it is needed most |
+| Store the elapsed time with each revision, and search that | Exact, but it grows every record and puts a disk read into every apply step |
+| The leader proposes the boundary | It needs the same map from time to revision, and a fence against a deposed leader's proposal |
+| **Time marks in the replicated state** | History lives slightly too long |
+
+A mark says "revision R was current at elapsed time T". When a mark is older than the window, R becomes the oldest readable revision: nothing before R has been current since T. Marks are at least 1/3600 of the window apart, so there are about 3,600 at most, and history outlives the default window by about a second. The test with two simulated hours checks both bounds, and a state below 64 KiB.
+
+The obvious rule, "discard what was *committed* more than an hour ago", is wrong for a quiet store. If a key is written on Monday and overwritten on Friday, Monday's revision was current until Friday, and it is exactly the one that an operator wants back. Marks get this right without a special case.
+
+## Three boundaries
+
+One number is not enough.
+
+| | Oldest read | Oldest watch | State kept by the engine |
+|---|---|---|---|
+| Window at R | R | R | R - 1, for `prev_kv` of the events at R |
+| Purge or import at R | R | R + 1 | R: the predecessors are what must be erased |
+| Backup continued at J | unchanged, without the skipped revisions | J + 1 | unchanged |
+
+## Wrong guesses
+
+- The engine was first told of the boundary once per `Apply` call. How entries are grouped into calls differs between members, and the boundary affects the bytes that the segment engine writes, so a snapshot transfer could not have skipped equal files. It is now told at the command or entry that moves it.
+- Keeping `prev_kv` at the boundary looked like a pure improvement over etcd. With `--history-retention=0`, Kubernetes' `RunTestWatchFromZero` expects a watch from the compact revision to fail, and in etcd it fails only because `prev_kv` is missing. Without a window we now omit it too.
+
+## Readers
+
+A reader needs a view and the boundary that belongs to it. Reading them separately can pair a view with a boundary above its revision, and a lock around the engine's publish step would make reads wait for writes. The apply goroutine instead publishes both in one reference-counted object. That also keeps reads working while the engine is closed for a snapshot install.
