@@ -22,6 +22,8 @@ const (
 	maxPageVersionCount     = 10_000
 	maxPageBytes            = 4 << 20
 	maxPageScanCount        = 100_000
+	// maxPageRevisionSpan applies with key_contains, because the engine skips other keys' events without a visit.
+	maxPageRevisionSpan = 250_000
 )
 
 const (
@@ -108,9 +110,15 @@ func (p *versionPage) reserveEntry() bool {
 
 func (p *versionPage) addChanges() error {
 	start := p.position
-	return p.ScanEvents(storage.EventQuery{
+	minRevision := max(kv.Revision(p.request.MinRevision), p.window.oldestRevision+1)
+	pageMinRevision := minRevision
+	if len(p.request.KeyContains) > 0 {
+		pageMinRevision = max(minRevision, start.revision-maxPageRevisionSpan)
+	}
+	err := p.ScanEvents(storage.EventQuery{
 		Keys:         p.keys,
-		MinRevision:  max(kv.Revision(p.request.MinRevision), p.window.oldestRevision+1),
+		KeyContains:  p.request.KeyContains,
+		MinRevision:  pageMinRevision,
 		MaxRevision:  start.revision,
 		Descending:   true,
 		WithPrevious: p.request.WithPrevious,
@@ -129,6 +137,13 @@ func (p *versionPage) addChanges() error {
 		p.addVersion(header, event, false)
 		return true
 	})
+	if err != nil || p.hasMore || pageMinRevision == minRevision {
+		return err
+	}
+	// The header's revision skips the gap that a restore from a backup leaves.
+	next, err := p.GetHeader(pageMinRevision - 1)
+	p.position, p.hasMore = pageToken{revision: next.Revision}, true
+	return err
 }
 
 func (p *versionPage) addPredatingVersions() error {

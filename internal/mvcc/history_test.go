@@ -73,6 +73,19 @@ func TestListVersionsAppliesFilters(t *testing.T) {
 	require.Equal(t, "22", string(response.Versions[0].PreviousValue))
 }
 
+func TestFilteredListVersionsContinuesAcrossRevisionSpans(t *testing.T) {
+	const jumpRevision = 1 << 50
+	f := newFixture(t)
+	f.write(newPut("shop/a", ""), newPut("test/a", ""))
+	require.NoError(t, f.JumpRevision(jumpRevision))
+	f.write(newPut("test/b", ""), newPut("shop/b", ""))
+	request := &historypb.ListVersionsRequest{Key: []byte{0}, RangeEnd: []byte{0}, KeyContains: []byte("shop")}
+	pageCount := 1
+	require.Equal(t, []string{fmt.Sprintf("shop/b@%d OPERATION_CREATE", jumpRevision+1), "shop/a@2 OPERATION_CREATE"},
+		f.listVersions(request, func() { pageCount++ }))
+	require.Equal(t, 2, pageCount)
+}
+
 func TestResolveTimeSelectsLastRevisionAtOrBefore(t *testing.T) {
 	f := newFixture(t)
 	for range 3 {

@@ -6,6 +6,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"io"
 
@@ -58,6 +59,8 @@ type KeyQuery struct {
 // EventQuery selects events for Reader.ScanEvents.
 type EventQuery struct {
 	Keys kv.Range
+	// KeyContains, if not empty, omits the events whose key does not contain it, without loading their values.
+	KeyContains []byte
 	// MinRevision and MaxRevision are inclusive. MinRevision is above the base revision.
 	MinRevision kv.Revision
 	MaxRevision kv.Revision
@@ -67,6 +70,11 @@ type EventQuery struct {
 	// ReadAheadBytes, if not zero, is the size of keys and values after which visit is expected to end the scan. It
 	// affects only speed.
 	ReadAheadBytes int
+}
+
+// MatchesKey reports whether the query selects the events of key.
+func (q *EventQuery) MatchesKey(key []byte) bool {
+	return q.Keys.Contains(key) && bytes.Contains(key, q.KeyContains)
 }
 
 // View is an immutable Reader of one published revision. It is safe for concurrent use, never blocks the writer,

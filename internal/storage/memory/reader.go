@@ -144,7 +144,7 @@ func (r reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHead
 		sequence = slices.Backward(versions)
 	}
 	for _, version := range sequence {
-		if !query.Keys.Contains(version.Key) {
+		if !query.MatchesKey(version.Key) {
 			continue
 		}
 		event := kv.Event{Current: version}

@@ -72,7 +72,7 @@ type loadedEvent struct {
 
 func (r *reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHeader, *kv.Event) bool) error {
 	query.MaxRevision = min(query.MaxRevision, r.revision)
-	if query.MinRevision > query.MaxRevision {
+	if query.MinRevision > query.MaxRevision || query.Keys.IsSingleKey() && !query.MatchesKey(query.Keys.Start) {
 		return nil
 	}
 	return r.useDatabase(func(source database) error {
@@ -88,7 +88,7 @@ func (r *reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHea
 		}
 		lowerBound, upperBound := encodeEventKey(query.MinRevision, 0), encodeEventKey(query.MaxRevision+1, 0)
 		return events.finishScan(source.scanEventRecords(lowerBound, upperBound, query.Descending, func(record eventRecord) bool {
-			if record.isHeader() || !query.Keys.Contains(record.key) {
+			if record.isHeader() || !query.MatchesKey(record.key) {
 				return true
 			}
 			record.key = bytes.Clone(record.key)

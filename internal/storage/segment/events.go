@@ -59,7 +59,7 @@ func (r *reader) scanLog(query storage.EventQuery, output *loader) error {
 	var key []byte
 	isMatch := func(current *record.Record) bool {
 		key = current.AppendKey(key[:0])
-		return current.Kind != record.EmptyRevision && query.Keys.Contains(key)
+		return current.Kind != record.EmptyRevision && query.MatchesKey(key)
 	}
 	if !query.Descending {
 		return r.files.scanRecords(start, end, func(current *record.Record) bool {
@@ -101,10 +101,10 @@ func (r *reader) scanFewChains(query storage.EventQuery, lookupCount int, output
 		return false, err
 	}
 	var addresses []record.Address
-	r.keys.Scan(query.Keys, query.MinRevision-1, func(_ []byte, head index.Head) bool {
+	r.keys.Scan(query.Keys, query.MinRevision-1, func(key []byte, head index.Head) bool {
 		var newest record.Record
 		var isFound bool
-		if isFound, err = r.files.findNewestEvent(head, query, &newest); isFound {
+		if isFound, err = r.files.findNewestEvent(key, head, query, &newest); isFound {
 			err = r.files.walkChain(newest, func(current *record.Record) bool {
 				if lookupCount--; current.Revision < query.MinRevision {
 					return false
@@ -127,9 +127,9 @@ func (r *reader) scanFewChains(query storage.EventQuery, lookupCount int, output
 	return true, nil
 }
 
-// findNewestEvent decodes into output the newest record of head's chain in the revisions of query, if there is one.
-func (s *fileSet) findNewestEvent(head index.Head, query storage.EventQuery, output *record.Record) (isFound bool, err error) {
-	if head.Address == 0 || head.Revision < query.MinRevision {
+// findNewestEvent decodes into output the newest record of key's chain in the revisions of query, if there is one.
+func (s *fileSet) findNewestEvent(key []byte, head index.Head, query storage.EventQuery, output *record.Record) (isFound bool, err error) {
+	if head.Address == 0 || head.Revision < query.MinRevision || !query.MatchesKey(key) {
 		return false, nil
 	}
 	isFound, err = s.findVersion(head.Address, query.MaxRevision, output)
@@ -139,7 +139,7 @@ func (s *fileSet) findNewestEvent(head index.Head, query storage.EventQuery, out
 // scanChain finds the events of one key by following its chain.
 func (r *reader) scanChain(query storage.EventQuery, output *loader) error {
 	var newest record.Record
-	if isFound, err := r.files.findNewestEvent(r.keys.GetHead(query.Keys.Start), query, &newest); !isFound {
+	if isFound, err := r.files.findNewestEvent(query.Keys.Start, r.keys.GetHead(query.Keys.Start), query, &newest); !isFound {
 		return err
 	}
 	isInRange := func(candidate *record.Record) bool { return candidate.Revision >= query.MinRevision }

@@ -96,6 +96,7 @@ func (p readerPair) compareRandomReads(t *rapid.T) error {
 	if revision > p.baseRevision {
 		reads = append(reads, newEventRead(storage.EventQuery{
 			Keys:         keys,
+			KeyContains:  []byte(rapid.SampledFrom([]string{"", "", "a", "1"}).Draw(t, "keyContains")),
 			MinRevision:  drawRevision(t, p.baseRevision+1, revision),
 			MaxRevision:  revision,
 			Descending:   rapid.Bool().Draw(t, "descending"),
