@@ -16,7 +16,7 @@ var errClosed = errors.New("storage engine is closed")
 type Options struct {
 	// FileBytes is the size at which a log file is sealed.
 	FileBytes int
-	// StepBytes is about the most that one step of Maintain writes and syncs.
+	// StepBytes is what one step of Maintain normally writes and syncs. A sync of the Raft log can queue behind it.
 	StepBytes int
 	// MinReplayCount is the number of records after the index file that never justify writing a new one.
 	MinReplayCount int64
@@ -24,7 +24,7 @@ type Options struct {
 
 // Open is the storage.OpenFunc with the production options.
 func Open(fileSystem vfs.FS, path string) (storage.Engine, error) {
-	return Options{FileBytes: 16 << 20, StepBytes: 512 << 10, MinReplayCount: 100_000}.Open(fileSystem, path)
+	return Options{FileBytes: 16 << 20, StepBytes: 256 << 10, MinReplayCount: 100_000}.Open(fileSystem, path)
 }
 
 // getBufferBytes returns the size of a log file's buffer, which has room for a last record of ordinary size.

@@ -12,7 +12,7 @@ const (
 	// maxUnwrittenFileCount bounds the log files that are held in memory. Beyond it, the writer waits for the disk.
 	maxUnwrittenFileCount = 6
 	// A backlog is written this many times Options.StepBytes per sync, so that slow syncs do not cap the throughput.
-	maxFlushStepCount = 4
+	maxFlushStepCount = 8
 )
 
 func getLogFileName(start record.Address) string { return fmt.Sprintf("%016x%s", start, logSuffix) }
