@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/bench/result"
-	"github.com/voskar-cloud/revstore/internal/bench/rpc"
+	"github.com/voskar-cloud/revstore/internal/bench/timing"
 )
 
 const (
@@ -35,6 +35,7 @@ type workload interface {
 // of its own share. The shares together thus produce the global key distribution without
 // communicating. It returns at endTime, which may be lowered meanwhile.
 func (s *Session) runSender(step *result.StepRecord, rate float64, endTime *atomic.Int64, random *rand.Rand) {
+	defer timing.ShortenTimeSlice()()
 	pickSlot := s.workload.newSlotPicker(random)
 	at := schedule{step, time.Duration(step.StartSecond) * time.Second}
 	for {
@@ -54,7 +55,7 @@ func (s *Session) runSender(step *result.StepRecord, rate float64, endTime *atom
 		// queue, and writing to it would measure conflicts.
 		for drawCount := 1; !s.workload.tryStartWrite(at, slot, random) && s.ctx.Err() == nil; drawCount++ {
 			if slot = s.getOwnSlot(pickSlot()); drawCount%maxBusyDrawCount == 0 {
-				rpc.SleepPrecisely(busyDelay)
+				timing.Sleep(busyDelay)
 			}
 		}
 		step.Lag.Record(s.getElapsed()-at.time, 1)
@@ -68,7 +69,7 @@ func (s *Session) sleepUntil(target time.Duration, endTime *atomic.Int64) bool {
 		if delay <= 0 {
 			return true
 		}
-		rpc.SleepPrecisely(min(delay, maxSleep))
+		timing.Sleep(min(delay, maxSleep))
 	}
 	return false
 }

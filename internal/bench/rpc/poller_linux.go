@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/voskar-cloud/revstore/internal/bench/timing"
 )
 
 // minPollInterval lets input accumulate between two polls. It bounds the rate of thread wake-ups,
@@ -82,18 +84,10 @@ func (l *pollLoop) run(ctx context.Context) {
 			l.mutex.Unlock()
 			resume()
 		}
-		SleepPrecisely(minPollInterval - time.Since(pollTime))
+		timing.Sleep(minPollInterval - time.Since(pollTime))
 		l.mutex.Lock()
 		isStopped = ctx.Err() != nil && len(l.readers) == 0
 		l.isStopped = isStopped
 		l.mutex.Unlock()
-	}
-}
-
-// SleepPrecisely may return early. An idle Go runtime rounds time.Sleep up to epoll's granularity of
-// 1 ms, which would count as latency; nanosleep overshoots by the kernel's timer slack of 50 µs.
-func SleepPrecisely(duration time.Duration) {
-	if request := unix.NsecToTimespec(int64(duration)); duration > 0 {
-		_ = unix.Nanosleep(&request, nil)
 	}
 }

@@ -2,10 +2,7 @@
 
 package rpc
 
-import (
-	"context"
-	"time"
-)
+import "context"
 
 // Poller needs epoll. On this system every connection has its own reader goroutine.
 type Poller struct{}
@@ -14,6 +11,3 @@ type Poller struct{}
 func NewPoller(context.Context, int) (*Poller, error) { return &Poller{}, nil }
 
 func (*Poller) tryStartReader(*socket, func()) bool { return false }
-
-// SleepPrecisely is time.Sleep on this system.
-func SleepPrecisely(duration time.Duration) { time.Sleep(duration) }
