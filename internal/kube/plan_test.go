@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -178,4 +179,57 @@ func TestTerminatingVersionBeforeWindowIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	f.deletePrefix(deploymentKey)
 	require.Equal(t, []string{"conflict deployment/web"}, listDecisions(f.makePlan(client.SelectKey(deploymentKey), undelete)))
+}
+
+func TestUpdateThatValidationWouldRefuseIsConflict(t *testing.T) {
+	f := startFixture(t)
+	const definition = `{"apiVersion":"apiextensions.k8s.io/v1","kind":"CustomResourceDefinition","metadata":{"name":"widgets.example.com"},` +
+		`"spec":{"versions":[{"name":%[1]q}]},"status":{"storedVersions":[%[1]q]}}`
+	for key, versions := range map[string][2]string{
+		"/registry/pods/shop/web": {
+			kubetest.Encode(&corev1.Pod{ObjectMeta: kubetest.NewMetadata("web")}),
+			kubetest.Encode(&corev1.Pod{ObjectMeta: kubetest.NewMetadata("web"), Spec: corev1.PodSpec{NodeName: "node1"}}),
+		},
+		"/registry/persistentvolumes/data": {
+			kubetest.Encode(&corev1.PersistentVolume{}),
+			kubetest.Encode(&corev1.PersistentVolume{Spec: corev1.PersistentVolumeSpec{ClaimRef: &corev1.ObjectReference{Name: "data"}}}),
+		},
+		"/registry/apiextensions.k8s.io/customresourcedefinitions/widgets.example.com": {fmt.Sprintf(definition, "v1"), fmt.Sprintf(definition, "v2")},
+	} {
+		revision := f.putValue(key, versions[0])
+		f.putValue(key, versions[1])
+		require.Equal(t, kube.ActionConflict, f.makePlan(client.SelectKey(key), kube.Request{Revision: revision}).Steps[0].Action, key)
+	}
+}
+
+// TestRestoreFinishesDuringStatusUpdates imitates a controller in a rollout, which updates one object after another.
+func TestRestoreFinishesDuringStatusUpdates(t *testing.T) {
+	f := startFixture(t)
+	const objectCount = 32
+	var revision int64
+	for generation, image := range []string{"web:1", "web:2"} {
+		revision = f.putValue("marker", "")
+		for index := range objectCount {
+			f.putObject(fmt.Sprint(deploymentKey, index), newDeployment(image, int64(generation+1)))
+		}
+	}
+	ctx, stopController := context.WithCancel(t.Context())
+	var controller sync.WaitGroup
+	controller.Go(func() {
+		for updateCount := 0; ctx.Err() == nil; updateCount++ {
+			key, updated := fmt.Sprint(deploymentKey, updateCount%objectCount), newDeployment("web:2", 2)
+			updated.Status.Replicas = int32(updateCount)
+			if response, err := f.client.Get(ctx, key); err == nil && strings.Contains(string(response.Kvs[0].Value), "web:2") {
+				isUnchanged := clientv3.Compare(clientv3.ModRevision(key), "=", response.Kvs[0].ModRevision)
+				_, _ = f.client.Txn(ctx).If(isUnchanged).Then(clientv3.OpPut(key, kubetest.Encode(updated))).Commit()
+			}
+		}
+	})
+	err := f.applyPlan(f.makePlan(client.SelectKey(namespaceKey), kube.Request{Revision: revision}))
+	stopController()
+	controller.Wait()
+	require.NoError(t, err)
+	for index := range objectCount {
+		require.Contains(t, f.getValue(fmt.Sprint(deploymentKey, index)), "web:1")
+	}
 }

@@ -17,7 +17,6 @@ const (
 	pathIPAddresses = "ipaddresses"
 	pathLeases      = "leases"
 	pathNamespaces  = "namespaces"
-	pathPods        = "pods"
 	pathRanges      = "ranges"
 	pathSecrets     = "secrets"
 	pathServices    = "services/specs"

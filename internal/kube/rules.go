@@ -195,8 +195,8 @@ func (e *evaluation) checkObject(ctx context.Context, step *Step) {
 	if err != nil {
 		step.decide(ActionConflict, "%v", err)
 	}
-	if !e.request.Undelete && step.readRevision < e.request.Revision && step.isNamed {
-		step.addDetail("terminating at revision %d, so revision %d is restored", e.request.Revision, step.readRevision)
+	if !e.request.Undelete && step.readRevision < e.request.Revision && (step.isNamed || step.Ref.HasContent()) {
+		step.addDetail("terminating at revision %d, and last intact at revision %d", e.request.Revision, step.readRevision)
 	}
 }
 
@@ -274,6 +274,10 @@ func (e *evaluation) checkContainers(ctx context.Context, step *Step) {
 
 // checkResource stands in for the API server's validation, where its absence does lasting harm.
 func (e *evaluation) checkResource(ctx context.Context, step *Step) {
+	if binding := getBinding(step.live); binding != "" && binding != getBinding(step.source) {
+		step.decide(ActionConflict, "it has since been bound to %s, which the old version would undo", binding)
+		return
+	}
 	switch step.Ref.Path {
 	case pathServices:
 		e.checkAddresses(ctx, step)
@@ -288,10 +292,6 @@ func (e *evaluation) checkResource(ctx context.Context, step *Step) {
 		if volume.Name != "" && e.getResult(ctx, volume.GetKey()) == nil {
 			step.addDetail("%s no longer exists, so the claim will be Lost", volume)
 		}
-	case pathPods:
-		if step.live != nil && convertEntry[corev1.Pod](step.source).Spec.NodeName != convertEntry[corev1.Pod](step.live).Spec.NodeName {
-			step.decide(ActionConflict, "the old version is not bound to the node that runs the Pod")
-		}
 	case pathCRDs:
 		versions := convertEntry[definition](step.source).Spec.Versions
 		for _, stored := range convertEntry[definition](step.live).Status.StoredVersions {
@@ -300,4 +300,23 @@ func (e *evaluation) checkResource(ctx context.Context, step *Step) {
 			}
 		}
 	}
+}
+
+// getBinding returns the node of a Pod, the volume of a claim or the claim of a volume, and otherwise "". A volume
+// that lost its binding could be given, with its data, to another claim.
+func getBinding(version *entry) string {
+	if version.getObject() == nil {
+		return ""
+	}
+	switch object := version.object.typed.(type) {
+	case *corev1.Pod:
+		return object.Spec.NodeName
+	case *corev1.PersistentVolumeClaim:
+		return object.Spec.VolumeName
+	case *corev1.PersistentVolume:
+		if claim := object.Spec.ClaimRef; claim != nil {
+			return claim.Namespace + "/" + claim.Name
+		}
+	}
+	return ""
 }

@@ -166,7 +166,9 @@ func (a *app) restoreObjects(ctx context.Context, selected *target, options rest
 		a.printText(report.formatOutcome(writtenCount))
 	}
 	if applyErr != nil {
-		a.printNote("The restore is incomplete. The same command plans and writes the remainder.")
+		if writtenCount > 0 || !errors.Is(applyErr, client.ErrConflict) {
+			a.printNote("The restore may be incomplete. The same command plans and writes the remainder.")
+		}
 		return errors.Join(fmt.Errorf("restore: %w", applyErr), a.printResult(report, ""))
 	}
 	verifyErr := a.verifyRestore(ctx, plan, options.verifyDelay, report)
