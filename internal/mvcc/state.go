@@ -83,6 +83,9 @@ func unmarshalState(data []byte) (state, []*lease, error) {
 	if codec.isMalformed || len(codec.data) != 0 {
 		return s, nil, fmt.Errorf("state of %d bytes is malformed: %w", len(data), storage.ErrCorrupt)
 	}
+	if revisions := []kv.Revision{0, s.window.baseRevision, s.window.oldestRevision, s.revision}; !slices.IsSorted(revisions) {
+		return s, nil, fmt.Errorf("state has unordered base, oldest and current revisions %d: %w", revisions[1:], storage.ErrCorrupt)
+	}
 	return s, leases, nil
 }
 
