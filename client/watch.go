@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -37,8 +39,7 @@ func (c batchWatchClient) Watch(ctx context.Context, options ...grpc.CallOption)
 	return &grpc.GenericClientStream[etcdserverpb.WatchRequest, etcdserverpb.WatchResponse]{ClientStream: stream}, nil
 }
 
-// batchCodec translates between etcd's watch messages and those of WatchBatches. It decompresses straight from
-// gRPC's receive buffers.
+// batchCodec translates between etcd's watch messages and those of WatchBatches.
 type batchCodec struct {
 	wire.Codec
 }
@@ -60,7 +61,12 @@ func (batchCodec) Unmarshal(data mem.BufferSlice, message any) error {
 	if !isResponse {
 		return fmt.Errorf("decode watch batch: type %T, expected %T", message, response)
 	}
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
-	defer buffer.Free()
-	return wire.DecodeBatch(buffer.ReadOnlyData(), maxResponseBytes, response)
+	buffer, length := messageBuffers.Get().(*[]byte), data.Len()
+	defer messageBuffers.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], length)[:length]
+	data.CopyTo(*buffer)
+	return wire.DecodeBatch(*buffer, maxResponseBytes, response)
 }
+
+// messageBuffers replaces gRPC's pool, which clears 1 MiB for every message above 32 KiB.
+var messageBuffers = sync.Pool{New: func() any { return new([]byte) }}

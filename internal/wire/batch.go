@@ -5,10 +5,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/minio/minlz"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/internal/lz"
 )
 
 // Field numbers of historypb.WatchBatchesResponse.
@@ -17,8 +18,8 @@ const (
 	fieldBatchBlocks   = 2
 )
 
-// blockFormatMinLZ is the first byte of a block whose remainder is a MinLZ block.
-const blockFormatMinLZ = 1
+// blockFormat is the first byte of a block whose remainder is in the format of package lz.
+const blockFormat = 1
 
 // maxBlockPrefixBytes bounds the tag, length and format byte before a block's data.
 const maxBlockPrefixBytes = 8
@@ -28,14 +29,12 @@ var ErrMalformed = errors.New("malformed watch batch")
 
 // AppendBlocks compresses encoded events and appends them as elements of WatchBatchesResponse.blocks.
 func AppendBlocks(buffer, events []byte) []byte {
-	for chunk := range slices.Chunk(events, minlz.MaxBlockSize) {
-		// The length precedes the data, so compress into spare capacity and then move the data down.
-		buffer = slices.Grow(buffer, maxBlockPrefixBytes+minlz.MaxEncodedLen(len(chunk)))
-		data, err := minlz.Encode(buffer[len(buffer)+maxBlockPrefixBytes:cap(buffer)], chunk, minlz.LevelFastest)
-		if err != nil {
-			panic(fmt.Sprintf("compress %d bytes, expected at most %d: %v", len(chunk), minlz.MaxBlockSize, err))
-		}
-		buffer = append(appendLength(buffer, fieldBatchBlocks, 1+len(data)), blockFormatMinLZ)
+	for chunk := range slices.Chunk(events, lz.MaxBlockBytes) {
+		// The length precedes the data, so compress after a gap and then move the data down.
+		start := len(buffer)
+		buffer = lz.AppendBlock(append(buffer, make([]byte, maxBlockPrefixBytes)...), chunk)
+		data := buffer[start+maxBlockPrefixBytes:]
+		buffer = append(appendLength(buffer[:start], fieldBatchBlocks, 1+len(data)), blockFormat)
 		buffer = append(buffer, data...)
 	}
 	return buffer
@@ -78,10 +77,10 @@ func DecodeBatch(message []byte, maxBytes int, response *etcdserverpb.WatchRespo
 func decompressBlocks(blocks [][]byte, maxBytes int) ([]byte, error) {
 	totalBytes := 0
 	for index, block := range blocks {
-		if len(block) == 0 || block[0] != blockFormatMinLZ {
-			return nil, fmt.Errorf("block %d does not start with format %d", index, blockFormatMinLZ)
+		if len(block) == 0 || block[0] != blockFormat {
+			return nil, fmt.Errorf("block %d does not start with format %d", index, blockFormat)
 		}
-		length, err := minlz.DecodedLen(block[1:])
+		length, err := lz.GetDecodedSize(block[1:])
 		if err != nil {
 			return nil, fmt.Errorf("block %d: %w", index, err)
 		}
@@ -92,11 +91,10 @@ func decompressBlocks(blocks [][]byte, maxBytes int) ([]byte, error) {
 	}
 	events := make([]byte, 0, totalBytes)
 	for index, block := range blocks {
-		data, err := minlz.Decode(events[len(events):], block[1:])
-		if err != nil {
+		var err error
+		if events, err = lz.AppendDecoded(events, block[1:]); err != nil {
 			return nil, fmt.Errorf("block %d: %w", index, err)
 		}
-		events = events[:len(events)+len(data)]
 	}
 	return events, nil
 }

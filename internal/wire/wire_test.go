@@ -5,7 +5,6 @@ import (
 	"math"
 	"testing"
 
-	"github.com/minio/minlz"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/lz"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
@@ -118,8 +118,8 @@ func encodeBatch(valueBytes int) []byte {
 
 func TestEventCanSpanBlocks(t *testing.T) {
 	response := &pb.WatchResponse{}
-	require.NoError(t, wire.DecodeBatch(encodeBatch(minlz.MaxBlockSize), math.MaxInt32, response))
-	require.Equal(t, minlz.MaxBlockSize, bytes.Count(response.Events[0].PrevKv.Value, []byte("v")))
+	require.NoError(t, wire.DecodeBatch(encodeBatch(lz.MaxBlockBytes), math.MaxInt32, response))
+	require.Equal(t, lz.MaxBlockBytes, bytes.Count(response.Events[0].PrevKv.Value, []byte("v")))
 }
 
 func TestDecodeBatchRefusesMalformedMessages(t *testing.T) {
