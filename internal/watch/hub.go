@@ -124,8 +124,14 @@ func (h *Hub) GetStats() Stats {
 		StreamCount:  h.streamCount,
 		WatcherCount: h.watcherCount,
 		RecentBytes:  h.recentBytes,
-		ReplayBytes:  int(h.replayer.usedBytes.Load()),
+		ReplayBytes:  int(h.replayer.buffers.usedBytes.Load()),
 	}
+}
+
+func (h *Hub) getRevision() kv.Revision {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.revision
 }
 
 func (h *Hub) appendEvent(event *kv.Event) {

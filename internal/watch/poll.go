@@ -15,12 +15,11 @@ const defaultTurnBytes = 128 << 10
 // turn is a watcher's share of one Poll.
 type turn struct {
 	watcher *watcher
-	// At most one of events, blocks and replayRevision is set.
-	events []*recentEvent
-	blocks []*block
-	// replayRevision is the revision up to which the watcher must read from storage.
-	replayRevision kv.Revision
-	sizeBytes      int
+	// At most one of events, blocks and needsReplay is set.
+	events      []*recentEvent
+	blocks      []*block
+	needsReplay bool
+	sizeBytes   int
 	// isCurrent reports that the turn includes the newest event of the feed.
 	isCurrent bool
 }
@@ -31,9 +30,9 @@ type turn struct {
 func (s *Stream) Poll() (responses []wire.WatchResponse, hasMore bool, err error) {
 	revision, hasMore := s.scheduleTurns()
 	for _, turn := range s.turns {
-		if turn.replayRevision == 0 {
+		if !turn.needsReplay {
 			s.addEvents(turn.watcher, revision, turn.encodeEvents())
-		} else if err := s.replayEvents(turn.watcher, turn.replayRevision, revision); err != nil {
+		} else if err := s.replayEvents(turn.watcher); err != nil {
 			return nil, false, err
 		}
 	}
@@ -79,9 +78,9 @@ func (s *Stream) scheduleTurns() (revision kv.Revision, hasMore bool) {
 }
 
 func (s *Stream) takeTurn(watcher *watcher) turn {
-	switch replayRevision := max(watcher.feed.baseRevision, watcher.boundaryRevision); {
-	case watcher.nextRevision <= replayRevision:
-		return turn{watcher: watcher, replayRevision: replayRevision, sizeBytes: s.hub.config.TurnBytes}
+	switch {
+	case watcher.nextRevision <= max(watcher.feed.baseRevision, watcher.boundaryRevision):
+		return turn{watcher: watcher, needsReplay: true, sizeBytes: s.hub.config.TurnBytes}
 	case s.options.UseBlocks:
 		return watcher.takeBlocks()
 	default:

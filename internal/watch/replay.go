@@ -4,9 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
-
-	"google.golang.org/grpc/mem"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -14,168 +11,188 @@ import (
 )
 
 const (
-	// replayTurnFactor is the size of a read from storage in turns, while the budget lasts. Without budget a read
-	// is a turn divided by it, so streams that stop reading slow the others down but never block them.
-	replayTurnFactor = 4
-	// maxReplayRevisions bounds the work of one read in which few events match.
+	// maxReplayRevisions bounds the work of one read in which few events match, and the distance between cursors
+	// that share a read.
 	maxReplayRevisions = 1 << 16
+	// maxReplayOutputs bounds the number of encodings that one read produces.
+	maxReplayOutputs = 16
 )
 
-// replayer holds the resources that all reads from storage share.
+// replayer reads history from storage for watchers that are behind their feed.
+//
+// Decoding a stored value costs several times as much as sending it, so the watchers of a feed that wait for a slot
+// at the same time share one read. It starts at the lowest of their cursors, which makes the cursors converge.
 type replayer struct {
-	source Source
+	source  Source
+	buffers *bufferPool
 	// slots is a semaphore. Its waiters are served in order of arrival.
 	slots chan struct{}
-	// usedBytes is the capacity of the buffers that streams hold. Each running read can exceed budgetBytes once.
-	usedBytes      atomic.Int64
-	budgetBytes    int64
-	largeReadBytes int
-	smallReadBytes int
-	buffers        sync.Pool
+
+	mutex sync.Mutex
+	// waiting holds the reads that have no slot yet, and can therefore be joined.
+	waiting map[*feed][]*replay
+}
+
+// replay is one read from storage. The watcher that created it runs it.
+type replay struct {
+	outputs []*replayOutput
+	// The remaining fields, and the results in outputs, are valid once done is closed.
+	done           chan struct{}
+	hubRevision    kv.Revision
+	oldestRevision kv.Revision
+	// nextRevision is the first revision that was not read.
+	nextRevision kv.Revision
+	err          error
+}
+
+// replayRequest is equal for watchers that need the same bytes.
+type replayRequest struct {
+	firstRevision kv.Revision
+	format        eventFormat
+	useBlocks     bool
+}
+
+type replayOutput struct {
+	replayRequest
+	watcherCount int
+	buffer       *sharedBuffer
 }
 
 func newReplayer(config Config) *replayer {
-	r := &replayer{
-		slots:          make(chan struct{}, config.ReplayConcurrency),
-		budgetBytes:    int64(config.ReplayBytes),
-		largeReadBytes: config.TurnBytes * replayTurnFactor,
-		smallReadBytes: max(1, config.TurnBytes/replayTurnFactor),
-	}
-	r.buffers.New = func() any { return new(make([]byte, 0, r.getBufferBytes())) }
-	return r
-}
-
-// getBufferBytes leaves room for the revision that crosses the limit of a read.
-func (r *replayer) getBufferBytes() int { return r.largeReadBytes + r.smallReadBytes }
-
-func (r *replayer) getReadBytes() int {
-	if r.usedBytes.Load() < r.budgetBytes {
-		return r.largeReadBytes
-	}
-	return r.smallReadBytes
-}
-
-func (r *replayer) acquireBuffer() *[]byte {
-	buffer, _ := r.buffers.Get().(*[]byte)
-	return buffer
-}
-
-// compressBuffer recycles a buffer of encoded events and returns one with their blocks.
-func (r *replayer) compressBuffer(events *[]byte) *[]byte {
-	defer r.recycleBuffer(events)
-	blocks := r.acquireBuffer()
-	*blocks = wire.AppendBlocks(*blocks, *events)
-	return blocks
-}
-
-func (r *replayer) recycleBuffer(buffer *[]byte) {
-	if cap(*buffer) == r.getBufferBytes() {
-		*buffer = (*buffer)[:0]
-		r.buffers.Put(buffer)
+	return &replayer{
+		buffers: newBufferPool(config),
+		slots:   make(chan struct{}, config.ReplayConcurrency),
+		waiting: map[*feed][]*replay{},
 	}
 }
 
-// replayEvents gives watcher one turn of the events up to lastRevision from storage. The watcher is not idle, so
-// only this goroutine accesses its cursor.
-func (s *Stream) replayEvents(watcher *watcher, lastRevision, currentRevision kv.Revision) error {
+// replayEvents gives watcher one turn of events from storage. The watcher is not idle, so only this goroutine
+// accesses its cursor.
+func (s *Stream) replayEvents(watcher *watcher) error {
 	replayer := s.hub.replayer
-	replayer.slots <- struct{}{}
-	defer func() { <-replayer.slots }()
-	view, oldestRevision := replayer.source.AcquireWatchView()
-	defer view.Release()
-	if watcher.nextRevision < oldestRevision {
+	request := replayRequest{firstRevision: watcher.nextRevision, format: watcher.format, useBlocks: s.options.UseBlocks}
+	read, output, isNew := replayer.joinReplay(watcher.feed, request)
+	if isNew {
+		replayer.runReplay(s.hub, watcher.feed, read)
+	}
+	<-read.done
+	switch {
+	case read.err != nil:
+		return read.err
+	case watcher.nextRevision < read.oldestRevision:
 		s.endWatcher(watcher)
-		s.reportCompacted(watcher, oldestRevision)
-		return nil
+		s.reportCompacted(watcher, read.oldestRevision)
+	default:
+		watcher.nextRevision = max(watcher.nextRevision, read.nextRevision)
+		s.addEvents(watcher, read.hubRevision, s.loans.borrowBuffer(output.buffer))
 	}
-	if view.GetRevision() < lastRevision {
-		return fmt.Errorf("replay revision %d: storage was replaced by one at revision %d", lastRevision, view.GetRevision())
-	}
-
-	query := storage.EventQuery{
-		Keys:         watcher.feed.keys,
-		MinRevision:  watcher.nextRevision,
-		MaxRevision:  min(lastRevision, watcher.nextRevision+maxReplayRevisions-1),
-		WithPrevious: watcher.format.withPrevious,
-	}
-	buffer := replayer.acquireBuffer()
-	nextRevision, err := readEvents(view, query, watcher.format, replayer.getReadBytes(), buffer)
-	if err != nil {
-		return fmt.Errorf("replay revisions %d to %d: %w", query.MinRevision, query.MaxRevision, err)
-	}
-	watcher.nextRevision = nextRevision
-	if s.options.UseBlocks {
-		buffer = replayer.compressBuffer(buffer)
-	}
-	s.addEvents(watcher, currentRevision, s.account.adoptBuffer(buffer))
 	return nil
 }
 
-// readEvents appends whole revisions to buffer until they reach maxBytes, and returns the first revision not read.
-func readEvents(
-	view storage.View, query storage.EventQuery, format eventFormat, maxBytes int, buffer *[]byte,
-) (kv.Revision, error) {
-	nextRevision := query.MaxRevision + 1
-	query.ReadAheadBytes = maxBytes
+func (r *replayer) joinReplay(feed *feed, request replayRequest) (_ *replay, _ *replayOutput, isNew bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, read := range r.waiting[feed] {
+		if output := read.addRequest(request); output != nil {
+			return read, output, false
+		}
+	}
+	read := &replay{done: make(chan struct{})}
+	r.waiting[feed] = append(r.waiting[feed], read)
+	return read, read.addRequest(request), true
+}
+
+// addRequest returns the output that will answer request, or nil if request does not fit this read.
+func (r *replay) addRequest(request replayRequest) *replayOutput {
+	for _, output := range r.outputs {
+		if output.replayRequest == request {
+			output.watcherCount++
+			return output
+		}
+	}
+	isDistant := func(output *replayOutput) bool {
+		return max(output.firstRevision-request.firstRevision, request.firstRevision-output.firstRevision) > maxReplayRevisions
+	}
+	if len(r.outputs) == maxReplayOutputs || slices.ContainsFunc(r.outputs, isDistant) {
+		return nil
+	}
+	output := &replayOutput{replayRequest: request, watcherCount: 1}
+	r.outputs = append(r.outputs, output)
+	return output
+}
+
+func (r *replayer) runReplay(hub *Hub, feed *feed, read *replay) {
+	r.slots <- struct{}{}
+	defer func() { <-r.slots }()
+	defer close(read.done)
+
+	r.mutex.Lock()
+	r.waiting[feed] = slices.DeleteFunc(r.waiting[feed], func(other *replay) bool { return other == read })
+	if len(r.waiting[feed]) == 0 {
+		delete(r.waiting, feed)
+	}
+	r.mutex.Unlock()
+
+	// The read continues into revisions that the feed also has. If it ended at the feed's base revision, which
+	// advances meanwhile, the watcher would never get back to the feed.
+	read.hubRevision = hub.getRevision()
+	view, oldestRevision := r.source.AcquireWatchView()
+	defer view.Release()
+	if read.oldestRevision = oldestRevision; view.GetRevision() < read.hubRevision {
+		read.err = fmt.Errorf("replay revision %d: storage was replaced by one at revision %d", read.hubRevision, view.GetRevision())
+		return
+	}
+	outputs := slices.DeleteFunc(slices.Clone(read.outputs), func(output *replayOutput) bool {
+		return output.firstRevision < oldestRevision
+	})
+	if len(outputs) > 0 {
+		read.nextRevision, read.err = r.fillOutputs(view, r.newQuery(feed.keys, outputs, read.hubRevision), outputs)
+	}
+}
+
+func (r *replayer) newQuery(keys kv.Range, outputs []*replayOutput, lastRevision kv.Revision) storage.EventQuery {
+	query := storage.EventQuery{Keys: keys, MinRevision: outputs[0].firstRevision, ReadAheadBytes: r.buffers.getReadBytes()}
+	for _, output := range outputs {
+		query.MinRevision = min(query.MinRevision, output.firstRevision)
+		query.WithPrevious = query.WithPrevious || output.format.withPrevious
+	}
+	query.MaxRevision = min(lastRevision, query.MinRevision+maxReplayRevisions-1)
+	return query
+}
+
+// fillOutputs encodes whole revisions until an output reaches query.ReadAheadBytes, and returns the first revision
+// that it did not read.
+func (r *replayer) fillOutputs(view storage.View, query storage.EventQuery, outputs []*replayOutput) (kv.Revision, error) {
+	for _, output := range outputs {
+		output.buffer = r.buffers.acquireBuffer()
+	}
+	nextRevision, isFull := query.MaxRevision+1, false
 	var lastRevision kv.Revision
 	err := view.ScanEvents(query, func(header *kv.RevisionHeader, event *kv.Event) bool {
-		if header.Revision != lastRevision && len(*buffer) >= maxBytes {
+		if isFull && header.Revision != lastRevision {
 			nextRevision = header.Revision
 			return false
 		}
 		lastRevision = header.Revision
-		if format.acceptsEvent(event) {
-			*buffer = wire.AppendEvent(*buffer, event, format.withPrevious)
+		for _, output := range outputs {
+			if header.Revision >= output.firstRevision && output.format.acceptsEvent(event) {
+				output.buffer.data = wire.AppendEvent(output.buffer.data, event, output.format.withPrevious)
+				isFull = isFull || len(output.buffer.data) >= query.ReadAheadBytes
+			}
 		}
 		return true
 	})
-	return nextRevision, err
-}
-
-// replayAccount charges the buffers of one stream to the budget until gRPC has written them. The stream keeps its
-// own total because gRPC does not free the queued buffers of a broken connection.
-type replayAccount struct {
-	replayer *replayer
-
-	mutex     sync.Mutex
-	usedBytes int64
-	isClosed  bool
-}
-
-// adoptBuffer takes ownership of buffer and returns its content.
-func (a *replayAccount) adoptBuffer(buffer *[]byte) mem.BufferSlice {
-	if len(*buffer) >= 2*a.replayer.smallReadBytes && !mem.IsBelowBufferPoolingThreshold(cap(*buffer)) {
-		a.addBytes(cap(*buffer))
-		return mem.BufferSlice{mem.NewBuffer(buffer, a)}
+	if err != nil {
+		return 0, fmt.Errorf("replay revisions %d to %d: %w", query.MinRevision, query.MaxRevision, err)
 	}
-	defer a.replayer.recycleBuffer(buffer)
-	if len(*buffer) == 0 {
-		return nil
+	for _, output := range outputs {
+		if output.useBlocks {
+			events := output.buffer
+			output.buffer = r.buffers.acquireBuffer()
+			output.buffer.data = wire.AppendBlocks(output.buffer.data, events.data)
+			r.buffers.recycleBuffer(events)
+		}
+		output.buffer = r.buffers.shareBuffer(output.buffer, output.watcherCount)
 	}
-	return mem.BufferSlice{mem.SliceBuffer(slices.Clone(*buffer))}
-}
-
-// Get completes mem.BufferPool. gRPC calls only Put on the pool of an existing buffer.
-func (a *replayAccount) Get(length int) *[]byte { return new(make([]byte, length)) }
-
-// Put runs when the last reference to an adopted buffer is freed.
-func (a *replayAccount) Put(buffer *[]byte) {
-	a.addBytes(-cap(*buffer))
-	a.replayer.recycleBuffer(buffer)
-}
-
-func (a *replayAccount) addBytes(deltaBytes int) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if !a.isClosed {
-		a.usedBytes += int64(deltaBytes)
-		a.replayer.usedBytes.Add(int64(deltaBytes))
-	}
-}
-
-func (a *replayAccount) closeAccount() {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.replayer.usedBytes.Add(-a.usedBytes)
-	a.usedBytes, a.isClosed = 0, true
+	return nextRevision, nil
 }

@@ -25,6 +25,8 @@ type testStore struct {
 	oldestRevision kv.Revision
 	// publishedRevision is the hub's revision.
 	publishedRevision kv.Revision
+	// beforeRead, if set, runs at the start of each read from storage.
+	beforeRead func()
 }
 
 // write puts value to key. An empty value deletes the key.
@@ -37,6 +39,9 @@ func newTestStore(t require.TestingT, config watch.Config) *testStore {
 }
 
 func (s *testStore) AcquireWatchView() (storage.View, kv.Revision) {
+	if s.beforeRead != nil {
+		s.beforeRead()
+	}
 	return s.engine.AcquireView(), s.oldestRevision
 }
 

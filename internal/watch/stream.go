@@ -35,7 +35,7 @@ type Stream struct {
 	hub     *Hub
 	options StreamOptions
 	wake    chan struct{}
-	account replayAccount
+	loans   bufferLoans
 
 	// watchers includes compacted ones, whose ids stay in use until the client cancels them.
 	watchers    map[int64]*watcher
@@ -63,7 +63,7 @@ func (h *Hub) OpenStream(options StreamOptions) *Stream {
 		hub:      h,
 		options:  options,
 		wake:     make(chan struct{}, 1),
-		account:  replayAccount{replayer: h.replayer},
+		loans:    bufferLoans{buffers: map[*[]byte]*sharedBuffer{}},
 		watchers: map[int64]*watcher{},
 	}
 }
@@ -73,7 +73,7 @@ func (s *Stream) Close() {
 	for _, watcher := range s.watchers {
 		s.endWatcher(watcher)
 	}
-	s.account.closeAccount()
+	s.loans.abandonBuffers()
 	s.hub.mutex.Lock()
 	defer s.hub.mutex.Unlock()
 	s.hub.streamCount--

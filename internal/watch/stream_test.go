@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -167,6 +168,47 @@ func TestStalledStreamsStayWithinBudgetAndBlockNobody(t *testing.T) {
 	require.Zero(t, store.hub.GetStats().ReplayBytes)
 	unsent[1].Events.Free()
 	require.Zero(t, store.hub.GetStats().ReplayBytes)
+}
+
+func TestWatcherReturnsToItsFeedUnderContinuousWrites(t *testing.T) {
+	store := newTestStore(t, watch.Config{RecentBytes: 10_000})
+	stream := store.openStream(watch.StreamOptions{})
+	stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a")})
+	stream.pollAll()
+	store.putValues("a", 100, 100)
+	readCount := 0
+	store.beforeRead = func() { readCount++ }
+	for range 10 {
+		stream.pollOnce()
+		store.putValues("a", 2, 100)
+	}
+	require.Equal(t, 1, readCount)
+}
+
+func TestWaitingWatchersShareOneRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newTestStore(t, watch.Config{ReplayConcurrency: 1})
+		store.putValues("a", 100, 1000)
+		readCount, diskIsReady := 0, make(chan struct{})
+		store.beforeRead = func() { readCount++; <-diskIsReady }
+		eventCounts := make([]int, 40)
+		for index := range eventCounts {
+			go func() {
+				stream := store.openStream(watch.StreamOptions{UseBlocks: index%2 == 0})
+				stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: int64(2 + index%4), PrevKv: index%3 == 0})
+				for _, response := range stream.pollAll() {
+					eventCounts[index] += len(response.Events)
+				}
+			}()
+			synctest.Wait()
+		}
+		close(diskIsReady)
+		synctest.Wait()
+
+		require.Equal(t, slices.Repeat([]int{100, 99, 98, 97}, 10), eventCounts)
+		require.Equal(t, 2, readCount, "one read for the first watcher, and one for all that waited for its slot")
+		require.Zero(t, store.hub.GetStats().ReplayBytes)
+	})
 }
 
 func TestSubscribersShareBlocks(t *testing.T) {

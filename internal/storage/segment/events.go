@@ -51,10 +51,11 @@ func (r *reader) scanLog(query storage.EventQuery, output *loader) error {
 		return err
 	}
 	// A caller with ReadAheadBytes reads the revisions in many short scans, and each would search all chains again.
-	if query.ReadAheadBytes == 0 {
-		if isDone, err := r.scanFewChains(query, int(min((end-start)/logBytesPerLookup, maxLookupCount)), output); isDone || err != nil {
-			return err
-		}
+	if query.ReadAheadBytes > 0 && !query.Descending {
+		return r.scanKeyRange(query.Keys, start, end, output.addEvent)
+	}
+	if isDone, err := r.scanFewChains(query, int(min((end-start)/logBytesPerLookup, maxLookupCount)), output); isDone || err != nil {
+		return err
 	}
 	var key []byte
 	isMatch := func(current *record.Record) bool {
@@ -63,7 +64,7 @@ func (r *reader) scanLog(query storage.EventQuery, output *loader) error {
 	}
 	if !query.Descending {
 		return r.files.scanRecords(start, end, func(current *record.Record) bool {
-			return !isMatch(current) || output.addEvent(current)
+			return !isMatch(current) || output.addAddress(current.Address)
 		})
 	}
 	// Records can only be read forward, so a descending scan reverses the records between each pair of marks.

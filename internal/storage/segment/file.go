@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sort"
+	"sync"
 	"sync/atomic"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -33,6 +34,8 @@ type dataFile struct {
 	marks atomic.Pointer[[]mark]
 	// lastHeader is the header of the last record. Only the writer reads it before the file is sealed.
 	lastHeader kv.RevisionHeader
+	// keyOrders maps the first address of a span to its *keyOrder.
+	keyOrders sync.Map
 
 	// In a packed file, the record at addresses[i] occupies the bytes from offsets[i] to offsets[i+1]. In a log file
 	// both are nil, and a record's offset is its address minus start.

@@ -1,0 +1,153 @@
+package segment
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
+)
+
+const (
+	// marksPerSpan makes a span about 1 MiB of a log file.
+	marksPerSpan = 64
+	// A scan uses key orders once it has read minSampleCount records, and fewer than one in sparseRatio matched.
+	minSampleCount = 32
+	sparseRatio    = 8
+)
+
+// keyOrder lists the records of one span of a log file in key order, so that a scan of a narrow key range reads only
+// its own records. Without it, hundreds of lagging watchers would each read the whole log, more slowly than it grows.
+// The first scan that needs a key order builds it. It takes 4 bytes per record and lives as long as its file.
+type keyOrder struct {
+	start, end record.Address
+
+	mutex sync.Mutex
+	// offsets are relative to start. They are nil until built, and immutable afterwards.
+	offsets []uint32
+}
+
+// scanKeyRange visits the records of keys with addresses in [start, end), until visit returns false.
+func (r *reader) scanKeyRange(keys kv.Range, start, end record.Address, visit func(*record.Record) bool) error {
+	var key []byte
+	scannedCount, matchCount, isStopped := 0, 0, false
+	visitIfMatch := func(current *record.Record) bool {
+		scannedCount++
+		if key = current.AppendKey(key[:0]); current.Kind != record.EmptyRevision && keys.Contains(key) {
+			matchCount++
+			isStopped = !visit(current)
+		}
+		return !isStopped
+	}
+	sparseStart := end
+	err := r.files.scanRecords(start, end, func(current *record.Record) bool {
+		if scannedCount >= minSampleCount && matchCount*sparseRatio < scannedCount {
+			sparseStart = current.Address
+			return false
+		}
+		return visitIfMatch(current)
+	})
+	for _, file := range r.files.files[max(r.files.findFile(sparseStart), 0):] {
+		for address := max(sparseStart, file.start); address < min(end, file.getEnd()) && err == nil && !isStopped; {
+			order := r.findKeyOrder(file, address)
+			if order == nil {
+				_, err = file.scanRecords(address, end, visitIfMatch)
+				break
+			}
+			err, address = order.scanKeyRange(file, keys, address, end, visitIfMatch), order.end
+		}
+	}
+	return err
+}
+
+// findKeyOrder returns the key order of the span that holds address. It returns nil for a packed file, and for a span
+// that is not completely visible to the reader.
+func (r *reader) findKeyOrder(file *dataFile, address record.Address) *keyOrder {
+	if file.isPacked() {
+		return nil
+	}
+	marks := file.getMarks()
+	first := sort.Search(len(marks), func(position int) bool { return marks[position].address > address }) - 1
+	first -= first % marksPerSpan
+	start, end := marks[first].address, file.getEnd()
+	if next := first + marksPerSpan; next < len(marks) {
+		end = marks[next].address
+	} else if file == r.files.getActiveFile() {
+		return nil
+	}
+	if end > r.log.End {
+		return nil
+	}
+	order, _ := file.keyOrders.LoadOrStore(start, &keyOrder{start: start, end: end})
+	return order.(*keyOrder)
+}
+
+// scanKeyRange visits the span's records of keys with addresses in [start, end), in address order.
+func (o *keyOrder) scanKeyRange(
+	file *dataFile, keys kv.Range, start, end record.Address, visit func(*record.Record) bool,
+) error {
+	offsets, err := o.getOffsets(file)
+	var current record.Record
+	var key []byte
+	countKeysBelow := func(bound []byte) int {
+		return sort.Search(len(offsets), func(position int) bool {
+			if err == nil {
+				err = file.readRecord(o.start+record.Address(offsets[position]), &current)
+			}
+			if err != nil {
+				return true
+			}
+			key = current.AppendKey(key[:0])
+			return bytes.Compare(key, bound) >= 0
+		})
+	}
+	offsets = offsets[countKeysBelow(keys.Start):]
+	if len(keys.End) > 0 {
+		offsets = offsets[:countKeysBelow(keys.End)]
+	}
+	if err != nil {
+		return err
+	}
+	for _, offset := range slices.Sorted(slices.Values(offsets)) {
+		if address := o.start + record.Address(offset); start <= address && address < end {
+			if err := file.readRecord(address, &current); err != nil || !visit(&current) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (o *keyOrder) getOffsets(file *dataFile) ([]uint32, error) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.offsets != nil {
+		return o.offsets, nil
+	}
+	type entry struct {
+		keyStart, keyEnd int
+		offset           uint32
+	}
+	var keys []byte
+	var entries []entry
+	_, err := file.scanRecords(o.start, o.end, func(current *record.Record) bool {
+		keyStart := len(keys)
+		keys = current.AppendKey(keys)
+		entries = append(entries, entry{keyStart, len(keys), uint32(current.Address - o.start)})
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(entries, func(a, b entry) int {
+		return bytes.Compare(keys[a.keyStart:a.keyEnd], keys[b.keyStart:b.keyEnd])
+	})
+	offsets := make([]uint32, len(entries))
+	for position, entry := range entries {
+		offsets[position] = entry.offset
+	}
+	o.offsets = offsets
+	return offsets, nil
+}
