@@ -49,6 +49,7 @@ func addStepFlags(flags *pflag.FlagSet, options *scenario.Options, duration time
 
 func addScenarioFlags(flags *pflag.FlagSet, options *scenario.Options) {
 	flags.IntVar(&options.RepeatCount, "repeat", 3, "repetitions in restart, return-empty, failover and list")
+	flags.IntVar(&options.Capacity, "capacity", 0, "overload: the capacity in writes per second (default: search, starting at --rate)")
 	flags.Int64Var(&options.BacklogCount, "backlog", 1_000_000, "catch-up: events that the watchers are behind")
 	flags.IntVar(&options.BacklogRate, "backlog-rate", 0, "catch-up: rate at which the backlog is written (default: --rate)")
 	flags.IntVar(&options.LaggingCount, "lagging", 50, "catch-up: watchers that catch up at once")

@@ -82,6 +82,7 @@ func TestScenariosReportMeasurements(t *testing.T) {
 		"catch-up --nodes 1 --backlog 200 --lagging 2 --stalled 3": "lagging: seconds_until_current",
 		"LIST --nodes 1 --tls --replicas 1":                        "list-past: key_count = 600",
 		"reconnect --nodes 1 --absence 1s":                         "reconnect: seconds_until_current",
+		"overload --nodes 1 --capacity 100":                        "after: elections_since_baseline = 0",
 		"history --nodes 1":                                        "restore-key: p99_ms",
 		"failover --nodes 3":                                       "leader-stopped: errors_on_surviving_nodes",
 		"return-empty --nodes 3":                                   "return-empty: seconds_until_default_read",

@@ -60,8 +60,10 @@ func (r *runner) measureCatchUp(ctx context.Context, measurements load.Measureme
 
 func (r *runner) runReconnect() error {
 	var resume func(context.Context) error
-	disconnected := r.newStep("disconnected", func(context.Context, load.Measurements) (err error) {
-		resume, err = r.session.SuspendStreams(slices.Concat(r.target.WatchEndpoints, r.target.Endpoints)[0])
+	disconnected := r.newStep("disconnected", func(ctx context.Context, _ load.Measurements) (err error) {
+		if err = rpc.Sleep(ctx, faultDelay); err == nil {
+			resume, err = r.session.SuspendStreams(slices.Concat(r.target.WatchEndpoints, r.target.Endpoints)[0])
+		}
 		return err
 	})
 	disconnected.Duration = cmp.Or(r.Absence, 10*time.Second)

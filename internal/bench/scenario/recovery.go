@@ -15,7 +15,11 @@ import (
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 )
 
-const faultedNodeMeasurement = "faulted_node"
+const (
+	faultedNodeMeasurement = "faulted_node"
+	// faultDelay lets the previous step's operations end, so that a fault affects only its own step.
+	faultDelay = 250 * time.Millisecond
+)
 
 // countSurvivorErrors adds, to each step with a faulted node, the number of errors on other nodes.
 func countSurvivorErrors(share *result.Share, cluster *target.Target) {
@@ -54,8 +58,7 @@ func (o *outage) newFaultAction(isLeader bool, fault func(*localcluster.Member) 
 			o.member = o.target.Cluster.GetMembers()[(o.member.Index+1)%voterCount]
 		}
 		measurements[faultedNodeMeasurement] = float64(o.member.Index)
-		// The writes that the fault interrupts must be this step's.
-		if err := rpc.Sleep(ctx, 250*time.Millisecond); err != nil {
+		if err := rpc.Sleep(ctx, faultDelay); err != nil {
 			return err
 		}
 		return fault(o.member)
@@ -134,10 +137,12 @@ func (r *runner) runFailover() error {
 		r.newStep("leader-stopped", o.newFaultAction(true, (*localcluster.Member).Stop)), o.newReturnStep("restart", o.startMember), after)
 }
 
-func (r *runner) runOverload() error {
-	capacity, err := r.searchCapacity()
-	if err != nil {
-		return err
+func (r *runner) runOverload() (err error) {
+	capacity := r.Capacity
+	if capacity == 0 {
+		if capacity, err = r.searchCapacity(); err != nil {
+			return err
+		}
 	}
 	if capacity == 0 {
 		return errors.New("no rate was held, so there is no capacity to exceed")

@@ -21,6 +21,7 @@ type Options struct {
 
 	RepeatCount    int
 	CatchUpTimeout time.Duration // After it, a catch-up is reported as timed out.
+	Capacity       int           // 0 makes the overload scenario search for it.
 	BacklogCount   int64
 	BacklogRate    int // Default: the first rate.
 	LaggingCount   int
@@ -58,7 +59,7 @@ var Scenarios = []Script{
 	{Name: "failover", Description: "the leader is killed, paused and stopped gracefully", NeedsLocalCluster: true, run: (*runner).runFailover},
 	{Name: "list", Description: "paged lists of all objects, at a current and a past revision", KeepsHistory: true, run: (*runner).runList},
 	{Name: "history", Description: "history of a key, read at a time, and restore (revstore only)", run: (*runner).runHistory},
-	{Name: "overload", Description: "a capacity search, twice that rate, and the recovery", run: (*runner).runOverload},
+	{Name: "overload", Description: "twice the capacity, and the recovery from it", run: (*runner).runOverload},
 }
 
 type runner struct {
