@@ -52,7 +52,7 @@ func (r *reader) scanLog(query storage.EventQuery, output *loader) error {
 	}
 	// A caller with ReadAheadBytes reads the revisions in many short scans, and each would search all chains again.
 	if query.ReadAheadBytes > 0 && !query.Descending {
-		return r.scanKeyRange(query.Keys, start, end, output.addEvent)
+		return r.scanKeyRange(query, start, end, output.addEvent)
 	}
 	if isDone, err := r.scanFewChains(query, int(min((end-start)/logBytesPerLookup, maxLookupCount)), output); isDone || err != nil {
 		return err

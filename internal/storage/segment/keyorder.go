@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
 
@@ -29,13 +30,13 @@ type keyOrder struct {
 	offsets []uint32
 }
 
-// scanKeyRange visits the records of keys with addresses in [start, end), until visit returns false.
-func (r *reader) scanKeyRange(keys kv.Range, start, end record.Address, visit func(*record.Record) bool) error {
+// scanKeyRange visits the records of the query's keys with addresses in [start, end), until visit returns false.
+func (r *reader) scanKeyRange(query storage.EventQuery, start, end record.Address, visit func(*record.Record) bool) error {
 	var key []byte
 	scannedCount, matchCount, isStopped := 0, 0, false
 	visitIfMatch := func(current *record.Record) bool {
 		scannedCount++
-		if key = current.AppendKey(key[:0]); current.Kind != record.EmptyRevision && keys.Contains(key) {
+		if key = current.AppendKey(key[:0]); current.Kind != record.EmptyRevision && query.MatchesKey(key) {
 			matchCount++
 			isStopped = !visit(current)
 		}
@@ -56,7 +57,7 @@ func (r *reader) scanKeyRange(keys kv.Range, start, end record.Address, visit fu
 				_, err = file.scanRecords(address, end, visitIfMatch)
 				break
 			}
-			err, address = order.scanKeyRange(file, keys, address, end, visitIfMatch), order.end
+			err, address = order.scanKeyRange(file, query.Keys, address, end, visitIfMatch), order.end
 		}
 	}
 	return err
