@@ -114,6 +114,9 @@ func (s *kvServer) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResp
 	if len(command) > s.MaxRequestBytes {
 		return nil, rpctypes.ErrGRPCRequestTooLarge
 	}
+	if deltaCommand := s.Backend.GetStore().EncodeDeltaTxn(request); deltaCommand != nil {
+		command = deltaCommand
+	}
 	return executeCommand[pb.TxnResponse](ctx, s.service, command)
 }
 

@@ -60,13 +60,16 @@ func (n *Node) queueCommittedUnstableEntries() {
 
 // applyOutcome is the effect of applying a run of entries.
 type applyOutcome struct {
-	state               State
-	batches             []Batch
-	confChanges         []*raftpb.ConfChange
-	isMembershipChanged bool
-	// commandSequences are the sequence numbers of the local commands, in order.
+	state                            State
+	confChanges                      []*raftpb.ConfChange
+	isMembershipChanged, hasCommands bool
+	results                          []proposalResult
+
+	// batches are decoded and not applied yet. commandBytes is their size, which compression hides from the queue's
+	// bound, and commandSequences are the sequence numbers of their local commands.
+	batches          []Batch
+	commandBytes     int
 	commandSequences []uint64
-	results          []proposalResult
 }
 
 // StepApply installs a staged snapshot, or applies the queued entries and captures a checkpoint if one is due. It
@@ -115,20 +118,22 @@ func (n *Node) StepApply() bool {
 
 func (n *Node) applyEntries(state State, entries []*raftpb.Entry) (*applyOutcome, error) {
 	outcome := &applyOutcome{state: state}
-	for _, entry := range entries {
+	for index, entry := range entries {
 		if err := outcome.addEntry(entry, n.proposerID); err != nil {
 			return nil, fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
 		}
-	}
-	if len(outcome.batches) == 0 {
-		return outcome, nil
-	}
-	values, err := n.config.StateMachine.Apply(outcome.batches)
-	if err != nil {
-		return nil, fmt.Errorf("apply entries %d to %d: %w", state.Index+1, outcome.state.Index, err)
-	}
-	for index, sequence := range outcome.commandSequences {
-		outcome.results = append(outcome.results, proposalResult{sequence: sequence, value: values[index]})
+		if outcome.commandBytes < maxApplyQueueBytes && index < len(entries)-1 {
+			continue
+		}
+		values, err := n.config.StateMachine.Apply(outcome.batches)
+		if err != nil {
+			return nil, fmt.Errorf("apply entries up to %d: %w", entry.GetIndex(), err)
+		}
+		for position, sequence := range outcome.commandSequences {
+			outcome.results = append(outcome.results, proposalResult{sequence: sequence, value: values[position]})
+		}
+		outcome.hasCommands = outcome.hasCommands || outcome.commandBytes > 0
+		outcome.batches, outcome.commandSequences, outcome.commandBytes = nil, nil, 0
 	}
 	return outcome, nil
 }
@@ -158,6 +163,7 @@ func (o *applyOutcome) addEntry(entry *raftpb.Entry, localProposerID uint64) err
 			return err
 		}
 		batch.Commands = append(batch.Commands, command)
+		o.commandBytes += len(command)
 		if batch.IsLocal {
 			o.commandSequences = append(o.commandSequences, current.sequence)
 		}
@@ -205,8 +211,7 @@ func (n *Node) finishApply(outcome *applyOutcome, responseCount int) []completio
 
 	isNewTerm := outcome.state.Term != n.applied.Term
 	n.setApplied(outcome.state, outcome.isMembershipChanged)
-	n.checkpoints.hasChanges = n.checkpoints.hasChanges || outcome.isMembershipChanged ||
-		slices.ContainsFunc(outcome.batches, func(batch Batch) bool { return len(batch.Commands) > 0 })
+	n.checkpoints.hasChanges = n.checkpoints.hasChanges || outcome.isMembershipChanged || outcome.hasCommands
 	completions := n.completeProposals(outcome.results)
 	if isNewTerm {
 		n.proposals.retryEarlierTerms(outcome.state.Term)

@@ -13,7 +13,7 @@ const (
 	idleCheckpointInterval = time.Minute
 	// maxPinnedLogFactor is the multiple of Config.RetainedLogBytes up to which a leader keeps its log for a follower
 	// that is catching up, and pinTimeout the follower's silence after which it no longer does.
-	maxPinnedLogFactor = 16
+	maxPinnedLogFactor = 32
 	pinTimeout         = 10 * time.Second
 )
 

@@ -23,6 +23,8 @@ const (
 // sent again. The state machine needs no deduplication state.
 type proposal struct {
 	record
+	// commandBytes is the size before compression, which is what the request and its application hold in memory.
+	commandBytes int
 	// callback is nil once the proposal has completed.
 	callback  func(value any, err error)
 	startTime time.Duration
@@ -56,16 +58,16 @@ type proposalQueue struct {
 
 // Propose replicates command and calls callback exactly once, with the state machine's result or an error.
 func (n *Node) Propose(command []byte, callback func(value any, err error)) {
-	n.proposeRecord(newCommandRecord(command), callback)
+	n.proposeRecord(newCommandRecord(command), len(command), callback)
 }
 
 // ProposeChange replicates a membership change and calls callback exactly once. The error can be a Refusal.
 func (n *Node) ProposeChange(change Change, callback func(error)) {
-	n.proposeRecord(record{kind: recordChange, payload: mustMarshalJSON(change)}, func(_ any, err error) { callback(err) })
+	n.proposeRecord(record{kind: recordChange, payload: mustMarshalJSON(change)}, 0, func(_ any, err error) { callback(err) })
 }
 
-func (n *Node) proposeRecord(proposed record, callback func(value any, err error)) {
-	pending := &proposal{record: proposed, callback: callback}
+func (n *Node) proposeRecord(proposed record, commandBytes int, callback func(value any, err error)) {
+	pending := &proposal{record: proposed, commandBytes: commandBytes, callback: callback}
 	refusal := ErrStopped
 	n.update(func() {
 		queue := &n.proposals
@@ -79,7 +81,7 @@ func (n *Node) proposeRecord(proposed record, callback func(value any, err error
 			queue.lastSequence++
 			pending.proposerID, pending.sequence, pending.startTime = n.proposerID, queue.lastSequence, n.now
 			queue.pending = append(queue.pending, pending)
-			queue.pendingBytes += len(proposed.payload)
+			queue.pendingBytes += commandBytes
 			queue.markUnsent(pending)
 		}
 	})
@@ -154,7 +156,7 @@ func (n *Node) completeProposals(results []proposalResult) []completion {
 
 func (q *proposalQueue) takeCallback(pending *proposal) func(any, error) {
 	callback := pending.callback
-	q.pendingBytes -= len(pending.payload)
+	q.pendingBytes -= pending.commandBytes
 	pending.callback, pending.payload = nil, nil
 	return callback
 }

@@ -50,12 +50,15 @@ func (a *applier) applyBatches(batches []Batch) ([][]Result, error) {
 func (a *applier) decodeTxns(batches []Batch) error {
 	for i := range batches {
 		for _, command := range batches[i].Commands {
-			if len(command) == 0 || commandKind(command[0]) != kindTxn {
+			if len(command) == 0 || !commandKind(command[0]).isTxn() {
 				continue
 			}
 			request, err := a.decoder.decodeTxn(command[1:])
 			if err != nil {
 				return fmt.Errorf("decode transaction in log entry %d: %w", batches[i].Index, err)
+			}
+			if commandKind(command[0]) == kindDeltaTxn && len(request.success) > 0 {
+				request.success[0].isDelta = true
 			}
 			a.txns = append(a.txns, request)
 			a.prefetchKeys = request.appendKeys(a.prefetchKeys)
@@ -106,7 +109,7 @@ func (a *applier) applyCommand(command []byte) (any, error) {
 		return nil, errors.New("command is empty")
 	}
 	switch kind, payload := commandKind(command[0]), command[1:]; kind {
-	case kindTxn:
+	case kindTxn, kindDeltaTxn:
 		return a.applyTxn()
 	case kindCompact:
 		return applyMessage(payload, a.applyCompact)

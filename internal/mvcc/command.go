@@ -24,7 +24,10 @@ const (
 	kindPolicy
 	kindPurge
 	kindRestore
+	kindDeltaTxn
 )
+
+func (k commandKind) isTxn() bool { return k == kindTxn || k == kindDeltaTxn }
 
 // Field numbers of the payloads that have no generated message.
 const (

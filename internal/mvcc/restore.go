@@ -135,7 +135,7 @@ func (a *applier) applyRestore(payload []byte) (any, error) {
 			return nil, err
 		}
 		if step.source.Exists() {
-			err = a.putKey(step.key, step.source.Value, step.source.Lease, &step.current)
+			err = a.putKey(step.key, step.source.Value, nil, step.source.Lease, &step.current)
 		} else {
 			err = a.deleteVersion(&step.current)
 		}

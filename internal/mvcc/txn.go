@@ -204,13 +204,19 @@ func (e *txnEvaluator) executePut(op *operation) (*pb.ResponseOp, error) {
 		return nil, err
 	}
 	value, lease := op.value, kv.LeaseID(op.lease)
+	var valueDelta []byte
+	if op.isDelta {
+		if value, valueDelta, err = expandDelta(op.value, previous.Value); err != nil {
+			return nil, err
+		}
+	}
 	if op.ignoreValue {
 		value = previous.Value
 	}
 	if op.ignoreLease {
 		lease = previous.Lease
 	}
-	if err := e.applier.putKey(op.key, value, lease, &previous); err != nil || !e.needsResponse {
+	if err := e.applier.putKey(op.key, value, valueDelta, lease, &previous); err != nil || !e.needsResponse {
 		return nil, err
 	}
 	response := &pb.PutResponse{Header: e.newHeader()}

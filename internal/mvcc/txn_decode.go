@@ -75,6 +75,8 @@ type operation struct {
 	lease                    int64
 	ignoreValue, ignoreLease bool
 	withPrevious             bool
+	// isDelta reports that value is the payload of EncodeDeltaTxn.
+	isDelta bool
 
 	nested *txn
 }

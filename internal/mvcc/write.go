@@ -76,8 +76,8 @@ func (a *applier) beginRevision(restoredFrom kv.Revision) error {
 	return a.engine.BeginRevision(header)
 }
 
-// putKey writes a new version of key. previous is its current version.
-func (a *applier) putKey(key, value []byte, lease kv.LeaseID, previous *kv.KeyValue) error {
+// putKey writes a new version of key. previous is its current version, and valueDelta is optional.
+func (a *applier) putKey(key, value, valueDelta []byte, lease kv.LeaseID, previous *kv.KeyValue) error {
 	if err := a.beginRevision(0); err != nil {
 		return err
 	}
@@ -88,7 +88,7 @@ func (a *applier) putKey(key, value []byte, lease kv.LeaseID, previous *kv.KeyVa
 	if !previous.Exists() {
 		current.CreateRevision = a.revision
 	}
-	return a.appendEvent(&current, previous)
+	return a.appendEvent(&current, previous, valueDelta)
 }
 
 // deleteVersion deletes the key whose current version is previous.
@@ -96,16 +96,17 @@ func (a *applier) deleteVersion(previous *kv.KeyValue) error {
 	if err := a.beginRevision(0); err != nil {
 		return err
 	}
-	return a.appendEvent(&kv.KeyValue{Key: previous.Key, ModRevision: a.revision}, previous)
+	return a.appendEvent(&kv.KeyValue{Key: previous.Key, ModRevision: a.revision}, previous, nil)
 }
 
-func (a *applier) appendEvent(current, previous *kv.KeyValue) error {
-	a.event.Current, a.event.Previous = *current, *previous
+func (a *applier) appendEvent(current, previous *kv.KeyValue, valueDelta []byte) error {
+	a.event = kv.Event{Current: *current, Previous: *previous}
 	a.hash = hashVersion(a.hash, current)
 	if current.Lease != previous.Lease {
 		a.leases.moveKey(current.Key, previous.Lease, current.Lease)
 	}
 	a.bufferEvent()
+	a.event.Delta = valueDelta
 	return a.engine.Append(&a.event)
 }
 

@@ -26,7 +26,7 @@ import (
 const (
 	DefaultHeartbeatInterval = 50 * time.Millisecond
 	DefaultElectionTimeout   = 400 * time.Millisecond
-	defaultRetainedLogBytes  = 256 << 20
+	defaultRetainedLogBytes  = 128 << 20
 )
 
 var (

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"github.com/voskar-cloud/revstore/internal/delta"
+	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
 
@@ -17,11 +18,14 @@ type valueEncoder struct {
 	indexedDictionary *record.Dictionary
 }
 
-// encodeChange stores value as a delta against previousValue, if that saves at least half of it.
-func (e *valueEncoder) encodeChange(put *record.Record, previousValue, value []byte) (isEncoded bool) {
-	e.payload = e.codec.Encode(e.payload[:0], previousValue, value)
-	put.Encoding, put.Payload, put.ValueBytes = record.FromPrevious, e.payload, len(value)
-	return len(e.payload) < len(value)/2
+// encodeChange stores the event's value as a delta against the previous one, if that saves at least half of it.
+func (e *valueEncoder) encodeChange(put *record.Record, event *kv.Event) (isEncoded bool) {
+	put.Encoding, put.Payload, put.ValueBytes = record.FromPrevious, event.Delta, len(event.Current.Value)
+	if event.Delta == nil {
+		e.payload = e.codec.Encode(e.payload[:0], event.Previous.Value, event.Current.Value)
+		put.Payload = e.payload
+	}
+	return len(put.Payload) < put.ValueBytes/2
 }
 
 // encodeValue stores value so that it depends on nothing but put.Dictionary.

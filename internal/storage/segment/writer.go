@@ -79,7 +79,7 @@ func (w *writer) Append(event *kv.Event) error {
 	case isLive:
 		added.Kind = record.Update
 		w.hotValues.replaceValue(&previous, &added, current.Value)
-		if previous.DeltaDepth < maxDeltaDepth && w.encoder.encodeChange(&added, event.Previous.Value, current.Value) {
+		if previous.DeltaDepth < maxDeltaDepth && w.encoder.encodeChange(&added, event) {
 			added.DeltaDepth = previous.DeltaDepth + 1
 			break
 		}

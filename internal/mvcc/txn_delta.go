@@ -1,0 +1,73 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/voskar-cloud/revstore/internal/delta"
+	"github.com/voskar-cloud/revstore/internal/kv"
+)
+
+const (
+	// minDeltaValueBytes is the value size below which a delta saves too little to pay for reading its base.
+	minDeltaValueBytes = 256
+	// maxDeltaValueBytes bounds the memory into which a queue of small commands can expand.
+	maxDeltaValueBytes = 64 << 10
+	// deltaHeaderBytes holds the length and the hash of the value.
+	deltaHeaderBytes = 4 + 8
+)
+
+var deltaEncoders = sync.Pool{New: func() any { return new(delta.Encoder) }}
+
+// EncodeDeltaTxn returns a command that is equivalent to that of EncodeTxn, which must have accepted request, with
+// the new value as a delta against the old one. It returns nil unless request is a compare-and-swap on a key's
+// current modification revision, and the delta is small. The comparison guarantees that every member has the same
+// base if it executes the put.
+func (s *Store) EncodeDeltaTxn(request *pb.TxnRequest) []byte {
+	if len(request.Compare) != 1 || len(request.Success) != 1 {
+		return nil
+	}
+	guard, put := request.Compare[0], request.Success[0].GetRequestPut()
+	if guard.Target != pb.Compare_MOD || guard.Result != pb.Compare_EQUAL || guard.GetModRevision() == 0 ||
+		len(guard.RangeEnd) != 0 || !bytes.Equal(guard.Key, put.GetKey()) ||
+		len(put.GetValue()) < minDeltaValueBytes || len(put.GetValue()) > maxDeltaValueBytes {
+		return nil
+	}
+	view := s.acquireView()
+	base, err := view.Get(put.Key, view.GetRevision(), true)
+	view.Release()
+	if err != nil || base.ModRevision != kv.Revision(guard.GetModRevision()) {
+		return nil
+	}
+	encoder := deltaEncoders.Get().(*delta.Encoder)
+	defer deltaEncoders.Put(encoder)
+	payload := binary.LittleEndian.AppendUint32(make([]byte, 0, minDeltaValueBytes), uint32(len(put.Value)))
+	payload = binary.LittleEndian.AppendUint64(payload, xxh3.Hash(put.Value))
+	if payload = encoder.Encode(payload, base.Value, put.Value); len(payload) >= len(put.Value)/2 {
+		return nil
+	}
+	deltaPut := &pb.PutRequest{Key: put.Key, Value: payload, Lease: put.Lease, PrevKv: put.PrevKv, IgnoreLease: put.IgnoreLease}
+	return encodeCommand(kindDeltaTxn, &pb.TxnRequest{
+		Compare: request.Compare,
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: deltaPut}}},
+		Failure: request.Failure,
+	})
+}
+
+// expandDelta returns the value of a put from EncodeDeltaTxn, and its delta against previousValue. It rejects the
+// put unless the result is the value that the client sent, so a proposer with diverged state cannot spread it.
+func expandDelta(payload, previousValue []byte) (value, valueDelta []byte, err error) {
+	if len(payload) < deltaHeaderBytes || binary.LittleEndian.Uint32(payload) > maxDeltaValueBytes {
+		return nil, nil, rpctypes.ErrGRPCCorrupt
+	}
+	value, valueDelta = make([]byte, binary.LittleEndian.Uint32(payload)), payload[deltaHeaderBytes:]
+	if delta.Apply(value, previousValue, valueDelta) != nil || xxh3.Hash(value) != binary.LittleEndian.Uint64(payload[4:]) {
+		return nil, nil, rpctypes.ErrGRPCCorrupt
+	}
+	return value, valueDelta, nil
+}
