@@ -75,6 +75,8 @@ func (n *Node) checkFollowerResponse(response *raftpb.Message) bool {
 		// Raft never lowers a match index within a term, so a follower that lost entries must jump past it.
 		if matchIndex := n.getProgress(id).Match; response.GetIndex() <= matchIndex {
 			n.requestSnapshotFetch(id, matchIndex)
+			// Raft would repeat the rejected append at once, in a loop that lasts as long as the transfer.
+			return false
 		}
 	}
 	return n.admitResponse(id)

@@ -83,11 +83,15 @@ func (c *cluster) rollBackInsideQuorum(m *member) {
 	c.separateMembers(minority, append(slices.Clone(rest), m), duration)
 	c.runFor(duration)
 	restore()
-	// The delay lets the restored member hear from the majority, but not always catch up.
-	if c.drawPercent(50) {
-		m.downUntil = min(m.downUntil, c.now)
-		m.start()
-		c.runFor(c.drawDuration(time.Millisecond, 200*time.Millisecond))
+	if c.drawPercent(70) {
+		// The restored member hears from the others, with or without a leader, but may not have the time to catch up.
+		for _, other := range append(slices.Clone(rest), m) {
+			if other != m && c.drawPercent(60) {
+				c.crashMember(other)
+			}
+			other.startEarly()
+		}
+		c.runFor(c.drawDuration(10*time.Millisecond, 200*time.Millisecond))
 	}
 	c.separateMembers(rest, append(slices.Clone(minority), m), c.drawDuration(500*time.Millisecond, 2*time.Second))
 	c.runFor(c.drawFaultDuration())

@@ -79,10 +79,7 @@ func (c *cluster) endFaults() {
 			// Its addition has an unknown outcome, so the others may be waiting for it.
 			m.initialMembers, m.downUntil = c.exportMembers(), 0
 		}
-		if m.downUntil != never {
-			m.downUntil = 0
-			m.start()
-		}
+		m.startEarly()
 	}
 }
 

@@ -110,6 +110,14 @@ func (m *member) start() {
 	p.startWorkers()
 }
 
+// startEarly ends an outage, unless the member was removed or has not been added.
+func (m *member) startEarly() {
+	if m.downUntil != never {
+		m.downUntil = 0
+		m.start()
+	}
+}
+
 func (m *member) buildConfig(p *process) replica.Config {
 	c := m.cluster
 	return replica.Config{

@@ -10,6 +10,9 @@ import (
 	"github.com/voskar-cloud/revstore/internal/transport"
 )
 
+// maxMessagesPerSecond is several times what the workload needs on one link. It catches retries without a delay.
+const maxMessagesPerSecond = 1000
+
 var errUnreachable = errors.New("peer is unreachable")
 
 // link is one direction between two members.
@@ -21,7 +24,10 @@ type network struct {
 	arrivalTimes map[link]time.Duration // of the last message that kept its order
 	// While unreliablePercent is set, that share of the messages is lost, another duplicated, and another delayed.
 	unreliablePercent int
-	digest            uint64
+	// messageCounts covers the second that ends at countEndTime.
+	messageCounts map[link]int
+	countEndTime  time.Duration
+	digest        uint64
 }
 
 // SetPeers implements consensus.Network.
@@ -34,8 +40,8 @@ func (p *process) Send(to uint64, message []byte) bool {
 	if !p.isAlive() || p.peerURLs[to] == nil && (target == nil || target.peerURLs[p.member.id] == nil) {
 		return false
 	}
-	n.digest = (n.digest^uint64(c.now)^uint64(len(message)))*0x9e3779b97f4a7c15 + to
 	route := link{p.member.id, to}
+	n.recordMessage(route, len(message))
 	if target == nil || n.blockCounts[route] > 0 {
 		// The transport may or may not have noticed yet.
 		return c.drawPercent(50)
@@ -51,6 +57,17 @@ func (p *process) Send(to uint64, message []byte) bool {
 		n.sendAfter(route, c.drawDuration(c.networkLatency, 3*time.Second), deliver)
 	}
 	return true
+}
+
+func (n *network) recordMessage(route link, sizeBytes int) {
+	c := n.cluster
+	n.digest = (n.digest^uint64(c.now)^uint64(sizeBytes))*0x9e3779b97f4a7c15 + route.to
+	if c.now >= n.countEndTime {
+		n.messageCounts, n.countEndTime = map[link]int{}, c.now+time.Second
+	}
+	if n.messageCounts[route]++; n.messageCounts[route] > maxMessagesPerSecond {
+		c.reportViolation("member %d sent member %d more than %d messages in a second", route.from, route.to, maxMessagesPerSecond)
+	}
 }
 
 func (n *network) sendInOrder(route link, deliver func(transport.Handler)) {

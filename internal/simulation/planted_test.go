@@ -45,7 +45,7 @@ var plantedBugs = []struct {
 		{"consensus/read.go", "n.raft.ReadIndex(queue.roundContext)", "n.handleReadState(raft.ReadState{Index: n.commitIndex, RequestCtx: queue.roundContext})"},
 	}, "stale answer"},
 	{"dropping an event at the switch from history to live", []edit{
-		{"watch/poll.go", "watcher.nextRevision <= watcher.feed.baseRevision", "watcher.nextRevision < watcher.feed.baseRevision"},
+		{"watch/poll.go", "watcher.nextRevision <= replayRevision", "watcher.nextRevision < replayRevision"},
 	}, "watch on member [0-9]+ delivered"},
 	{"voting after a rollback", []edit{
 		{"consensus/node.go", "config.Log.IsVerified() && ", ""},
@@ -73,7 +73,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, bug.edits), "-run", "TestSeeds", ".",
+			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=5m", "-overlay", writeOverlay(t, bug.edits), "-run", "TestSeeds", ".",
 				"-seeds", "3000", "-failure-pattern", bug.expectedViolation, "-max-failures", "1")
 			output, err := command.CombinedOutput()
 			violation := regexp.MustCompile("-seed .*" + bug.expectedViolation + ".*").Find(output)

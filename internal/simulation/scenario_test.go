@@ -48,8 +48,7 @@ func stopMembers(members ...*member) {
 
 func startMembers(members ...*member) {
 	for _, m := range members {
-		m.downUntil = 0
-		m.start()
+		m.startEarly()
 	}
 }
 
@@ -164,5 +163,16 @@ func TestScenarioWaitNamesUncommittedVoter(t *testing.T) {
 		if reason := members[1].process.lastStatus.Wait.Reason; !strings.Contains(reason, fmt.Sprintf("unreachable: %x", added.id)) {
 			c.reportViolation("the wait does not name the added voter: %q", reason)
 		}
+	})
+}
+
+// The leader's match index for the wiped member stays above its log for as long as the snapshot takes.
+func TestScenarioSlowSnapshotCausesNoRetryLoop(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		c.networkLatency = 50 * time.Microsecond
+		c.wipeDisk(members[1])
+		c.runUntil(recoveryTimeout, func() bool { return c.counts["snapshot transfer"] > 0 })
+		members[1].diskStalledUntil = c.now + 3*time.Second
+		c.runFor(3 * time.Second)
 	})
 }
