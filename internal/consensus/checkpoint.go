@@ -9,7 +9,7 @@ import (
 
 const (
 	// checkpointInterval bounds the log that a restart replays.
-	checkpointInterval     = 5 * time.Second
+	checkpointInterval     = 2 * time.Second
 	idleCheckpointInterval = time.Minute
 	// maxPinnedLogFactor is the multiple of Config.RetainedLogBytes up to which a leader keeps its log for a follower
 	// that is catching up, and pinTimeout the follower's silence after which it no longer does.
