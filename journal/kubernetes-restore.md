@@ -1,0 +1,73 @@
+# Restoring Kubernetes objects
+
+## The problem
+
+The store can write any old value back, but for Kubernetes that is often wrong. An earlier experiment wrote old bytes under
+a live 1.34 control plane. The last version of a deleted Namespace or CRD is terminating, and deleted everything again.
+A generation that went backwards reported a rollout as finished. A Service shared its address with a newer one. The
+garbage collector deleted restored dependents: 10 of 10 when they were written first, 1 of 10 after their owner, and 11
+of 40 in one transaction with it.
+
+A control with the finished tool, on five members with a real API server and controller manager, 15 namespaces per row:
+
+| Case | Bytes (`--raw`) | Rules |
+|---|---|---|
+| A Deployment exists 12 s after its Namespace is undeleted | 0 of 15 | 15 of 15 |
+| An owned Secret exists 5 s after it and its owner are undeleted | 15 of 15 | 15 of 15 |
+
+The second row did not reproduce the garbage collector's race. There, the bytes were written by two processes, owner
+first, which gives the collector time to see the owner. The rule stays because of the earlier counts, and because the
+rules write both objects in one revision, which was the bad case.
+
+## Decisions
+
+**The rules live in revctl, not in the server.** In the server they would put Kubernetes' libraries into the deterministic
+state machine, where two versions of them could make members diverge. A client could use a plain Txn, but that is
+limited to 128 operations and is not recorded as a restore. So `Restore` takes a list of guarded writes. A write can name
+a revision to copy instead of a value, which takes about 100 bytes per object and not 2 KB. A Namespace with 10,000 objects
+is therefore undeleted in one revision, and no controller sees it half restored, or creates a new `default`
+ServiceAccount first.
+
+**Values are edited in their encoding.** Decoding into `k8s.io/api` structs and encoding again would be shorter, but drops
+every field that a newer API server wrote. `document.go` splits only the top level and the metadata, and leaves each
+field's bytes as they are. JSON is handled in the same way, which also keeps integers above 2^53 exact.
+
+**A guard on the planned revision alone is not usable.** During a bad rollout, the controller wrote the Deployment's
+status five times in 0.2 s, so a plan would be stale before the operator had read it. Each batch is evaluated again
+just before its write, and must give the same action on a live object with the same fingerprint: a hash of the object
+without status, generation, managedFields, finalizers, owner references and the Deployment revision annotation. The write
+is guarded by the revisions of that second read. The same fingerprint makes a rerun a no-op, and lets `changes` hide
+status updates. If the guard fails three times, the batch is halved with each attempt.
+
+**Owner references are removed, and UIDs kept.** The alternative, a new UID for the owner, was safe in 40 of 40 cases of the
+earlier experiment. But a rerun could then not recognize its own writes, and a claim with a new UID loses its volume.
+The cost is that the dependent is no longer deleted with its owner, which the plan shows.
+
+**Objects created since are kept by default.** A direct deletion bypasses finalizers. `--prune` exists because the undo of
+an undelete needs it. For a Namespace, a CRD or an object with finalizers, the printed undo is `kubectl delete`.
+
+**Names are resolved without the API server,** which may be what is broken. Built-in resources come from a table that a
+test compares with real discovery, and custom ones from the CRDs in the store and its history.
+
+## Finding a namespace's changes
+
+Keys are ordered by resource, so a namespace is not a range. One query per resource would miss the resources that the
+table lacks, and would scan the log once for each; it was not built. `ListVersions` filters by substring instead.
+
+`BenchmarkLargeStore`: one member, 2 million objects, 1.2 million updates, on a host with a load average of 27 to 71. The
+first column is one run, and the last is three.
+
+| Command | First version | Final | What changed |
+|---|---|---|---|
+| `changes -n` | 1.64 s | 0.32 to 0.41 s | The engine applies the filter before it decodes a value |
+| Plan for a namespace | 1.56 s | 0.28 to 0.33 s | The same |
+| `get` of a mistyped name | 1.00 s | 7 to 10 ms | The search for deleted CRDs scanned the log; the engine now follows the chains of a small range |
+| Undelete of 10,000 objects | 1.11 s | 1.1 to 1.6 s | Nothing that shows |
+| Restore of 10,000 changed objects | 5.11 s | 2.0 to 2.6 s | See below |
+
+The restore's profile showed the client, not the server: fingerprints computed four times per object, and field
+comparisons through JSON on one goroutine. Caching both per version, running them inside the parallel reads, and copying
+by revision when the merge changes no byte took it from 5.4 s to 2.5 s in a store of 100,000 objects. That pair of runs
+also differs in the engine, and the three changes were not measured apart. In the first version's workload, Deployments
+had no generation. The final one gives them one, so a third of the values are rewritten and sent, which is more work.
+The target of 2 s for 10,000 keys is met for an undelete, and narrowly missed for this restore on the loaded host.
