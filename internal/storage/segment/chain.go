@@ -67,21 +67,20 @@ type pendingDelta struct {
 
 var valueDecoders = sync.Pool{New: func() any { return new(valueDecoder) }}
 
-// decodeValue writes the value of put to output, whose length is put.ValueBytes.
-func (s *fileSet) decodeValue(put *record.Record, output []byte) error {
-	if put.Encoding == record.Raw {
-		copy(output, put.Payload)
-		return nil
-	}
+// decodeValue writes the value of put to output, whose length is put.ValueBytes. cache can be nil.
+func (s *fileSet) decodeValue(put *record.Record, output []byte, cache *valueCache) error {
 	decoder := valueDecoders.Get().(*valueDecoder)
 	defer func() {
 		clear(decoder.deltas)
 		decoder.deltas = decoder.deltas[:0]
 		valueDecoders.Put(decoder)
 	}()
-	base, err := s.collectDeltas(*put, decoder)
+	base, err := s.collectDeltas(*put, decoder, cache)
 	if err != nil {
 		return err
+	}
+	if len(decoder.deltas) == 0 {
+		copy(output, base)
 	}
 	for position, step := range slices.Backward(decoder.deltas) {
 		target := output
@@ -99,8 +98,11 @@ func (s *fileSet) decodeValue(put *record.Record, output []byte) error {
 }
 
 // collectDeltas appends to decoder.deltas those that lead to current, newest first, and returns the oldest one's base.
-func (s *fileSet) collectDeltas(current record.Record, decoder *valueDecoder) (base []byte, err error) {
+func (s *fileSet) collectDeltas(current record.Record, decoder *valueDecoder, cache *valueCache) (base []byte, err error) {
 	for current.Encoding != record.Raw {
+		if cached := cache.getValue(current.Address); cached != nil {
+			return cached, nil
+		}
 		decoder.deltas = append(decoder.deltas, pendingDelta{payload: current.Payload, valueBytes: current.ValueBytes})
 		if current.Encoding == record.FromDictionary {
 			return current.Dictionary.Values, nil
@@ -146,5 +148,5 @@ func (s *fileSet) loadVersion(address record.Address, revision kv.Revision, with
 	if !withValue {
 		return version, nil
 	}
-	return version, s.decodeValue(&put, version.Value)
+	return version, s.decodeValue(&put, version.Value, nil)
 }

@@ -1,46 +1,14 @@
 package segment
 
 import (
-	"bytes"
 	"sync/atomic"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
 
-const (
-	// maxPrefetchBytes bounds the values that Prefetch holds until the next Publish.
-	maxPrefetchBytes = 32 << 20
-	// The cache holds at most 2^hotValueBits values of at most maxHotValueBytes.
-	hotValueBits     = 12
-	maxHotValueBytes = 16 << 10
-	// A key is hot if it is updated again within this many revisions.
-	hotRevisionCount = 2 << hotValueBits
-)
-
-// valueCache holds the current values of hot keys by address. They have the longest delta chains, and are the
-// likeliest to be read by the next write.
-type valueCache [1 << hotValueBits]cachedValue
-
-type cachedValue struct {
-	address record.Address
-	value   []byte
-}
-
-func (c *valueCache) getEntry(address record.Address) *cachedValue {
-	return &c[uint64(address)*0x9E3779B97F4A7C15>>(64-hotValueBits)]
-}
-
-// replaceValue forgets the value of previous, and remembers that of its successor if the key is hot. The value is
-// copied, because the caller's slice can be part of a much larger buffer.
-func (c *valueCache) replaceValue(previous, successor *record.Record, value []byte) {
-	if entry := c.getEntry(previous.Address); entry.address == previous.Address {
-		*entry = cachedValue{}
-	}
-	if successor.Revision-previous.Revision <= hotRevisionCount && len(value) <= maxHotValueBytes {
-		*c.getEntry(successor.Address) = cachedValue{address: successor.Address, value: bytes.Clone(value)}
-	}
-}
+// maxPrefetchBytes bounds the values that Prefetch holds until the next Publish.
+const maxPrefetchBytes = 32 << 20
 
 // currentVersion is the live version of a key, with its value, and its record.
 type currentVersion struct {
@@ -59,13 +27,13 @@ func (w *writer) loadCurrent(key []byte, output *currentVersion) error {
 	if err := w.files.readRecord(head.Address, &output.put); err != nil {
 		return err
 	}
-	cached := w.hotValues.getEntry(head.Address)
-	output.version = newKeyValue(&output.put, cached.address != head.Address, allocateOnHeap)
-	if cached.address == head.Address {
-		output.version.Value = cached.value
+	cached := w.hotValues.getValue(head.Address)
+	output.version = newKeyValue(&output.put, cached == nil, allocateOnHeap)
+	if cached != nil {
+		output.version.Value = cached
 		return nil
 	}
-	return w.files.decodeValue(&output.put, output.version.Value)
+	return w.files.decodeValue(&output.put, output.version.Value, nil)
 }
 
 // Prefetch implements storage.Writer.

@@ -73,7 +73,7 @@ func (s *fileSet) trainDictionary(file *dataFile, revision kv.Revision, options 
 			len(trained.Values) < options.FileBytes/dictionarySizeDivisor {
 			start := len(trained.Values)
 			trained.Values = append(trained.Values, make([]byte, sample.ValueBytes)...)
-			if err := s.decodeValue(&sample, trained.Values[start:]); err != nil {
+			if err := s.decodeValue(&sample, trained.Values[start:], nil); err != nil {
 				return nil, err
 			}
 		}

@@ -41,6 +41,8 @@ type Engine struct {
 	corruption      atomic.Pointer[error]
 	warmUp          sync.WaitGroup
 	isWarmUpStopped atomic.Bool
+	// eventValues serves event scans. It is apart from the writer's cache, which a fast scan would flush.
+	eventValues valueCache
 	// spareBuffer is allocated by Maintain for the next log file, so that the writer does not have to.
 	spareBuffer atomic.Pointer[[]byte]
 

@@ -36,7 +36,7 @@ func (r *reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHea
 		}
 		return r.scanLog(query, output)
 	}
-	load := func(task *loadTask, memory *arena) error { return r.files.loadEvent(task, query.WithPrevious, memory) }
+	load := func(task *loadTask, memory *arena) error { return r.loadEvent(task, query.WithPrevious, memory) }
 	return r.loadInOrder(produce, load, func(task *loadTask) bool { return visit(&task.header, &task.event) })
 }
 
@@ -185,7 +185,8 @@ func (s *fileSet) walkChain(current record.Record, visit func(*record.Record) bo
 }
 
 // loadEvent fills task with the event at its address.
-func (s *fileSet) loadEvent(task *loadTask, withPrevious bool, memory *arena) error {
+func (r *reader) loadEvent(task *loadTask, withPrevious bool, memory *arena) (err error) {
+	s, cache := r.files, &r.engine.eventValues
 	var current, previous record.Record
 	if err := s.readRecord(task.address, &current); err != nil {
 		return err
@@ -197,7 +198,7 @@ func (s *fileSet) loadEvent(task *loadTask, withPrevious bool, memory *arena) er
 			return err
 		}
 		event.Previous = newKeyValue(&previous, true, memory.allocateBytes)
-		if err := s.decodeValue(&previous, event.Previous.Value); err != nil {
+		if err := s.decodeValue(&previous, event.Previous.Value, cache); err != nil {
 			return err
 		}
 	}
@@ -205,7 +206,12 @@ func (s *fileSet) loadEvent(task *loadTask, withPrevious bool, memory *arena) er
 		return nil
 	}
 	if withPrevious && current.Encoding == record.FromPrevious {
-		return applyDelta(event.Current.Value, event.Previous.Value, current.Payload, current.Address)
+		err = applyDelta(event.Current.Value, event.Previous.Value, current.Payload, current.Address)
+	} else {
+		err = s.decodeValue(&current, event.Current.Value, cache)
 	}
-	return s.decodeValue(&current, event.Current.Value)
+	if err == nil && current.Encoding != record.Raw {
+		cache.addIfHot(&current, event.Current.Value)
+	}
+	return err
 }

@@ -164,7 +164,7 @@ func (j *job) reencodeRecord(current *record.Record, dictionary *record.Dictiona
 		(current.Encoding == record.FromDictionary && isOtherDictionary)
 	if needsNewValue {
 		j.value = slices.Grow(j.value[:0], current.ValueBytes)[:current.ValueBytes]
-		if err := j.files.decodeValue(current, j.value); err != nil {
+		if err := j.files.decodeValue(current, j.value, nil); err != nil {
 			return err
 		}
 	}

@@ -78,7 +78,7 @@ func (w *writer) Append(event *kv.Event) error {
 		added.Kind = record.Delete
 	case isLive:
 		added.Kind = record.Update
-		w.hotValues.replaceValue(&previous, &added, current.Value)
+		w.hotValues.addIfHot(&added, current.Value)
 		if previous.DeltaDepth < maxDeltaDepth && w.encoder.encodeChange(&added, event) {
 			added.DeltaDepth = previous.DeltaDepth + 1
 			break

@@ -1,0 +1,47 @@
+package segment
+
+import (
+	"bytes"
+	"sync/atomic"
+
+	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
+)
+
+const (
+	// A cache holds at most 2^cacheSlotBits values of at most maxCachedValueBytes.
+	cacheSlotBits       = 12
+	maxCachedValueBytes = 16 << 10
+	// A key is hot if its last two records are at most this far apart, which is about 10,000 events.
+	maxHotDistance = 2 << 20
+)
+
+// valueCache holds values of hot keys by address. They have the longest delta chains, and are the likeliest to be
+// the previous value of an event that comes soon. It is safe for concurrent use.
+type valueCache [1 << cacheSlotBits]atomic.Pointer[cachedValue]
+
+type cachedValue struct {
+	address record.Address
+	value   []byte
+}
+
+func (c *valueCache) getSlot(address record.Address) *atomic.Pointer[cachedValue] {
+	return &c[uint64(address)*0x9E3779B97F4A7C15>>(64-cacheSlotBits)]
+}
+
+// getValue returns the immutable value of the record at address, or nil. A nil cache is empty.
+func (c *valueCache) getValue(address record.Address) []byte {
+	if c == nil {
+		return nil
+	}
+	if entry := c.getSlot(address).Load(); entry != nil && entry.address == address {
+		return entry.value
+	}
+	return nil
+}
+
+// addIfHot stores the value of put. It copies it, because the caller's slice can be part of a much larger buffer.
+func (c *valueCache) addIfHot(put *record.Record, value []byte) {
+	if put.Kind == record.Update && put.Address-put.PreviousAddress <= maxHotDistance && len(value) <= maxCachedValueBytes {
+		c.getSlot(put.Address).Store(&cachedValue{address: put.Address, value: bytes.Clone(value)})
+	}
+}
