@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -8,18 +9,24 @@ import (
 	"google.golang.org/grpc/mem"
 )
 
-// replayTurnFactor is the size of a read from storage in turns, while the budget lasts. Without budget a read is a
-// turn divided by it, so streams that stop reading slow the others down but never block them.
-const replayTurnFactor = 4
+const (
+	// The sizes of reads from storage double from a quarter of a turn, 32 KiB by default, to 2 MiB. A large read is
+	// decoded by more cores. The smallest is always granted, so streams that stop reading slow the others down but
+	// never block them.
+	readsPerTurn  = 4
+	readSizeCount = 7
+	// budgetShare is the inverse of the part of the remaining budget that one read may take.
+	budgetShare = 16
+)
 
 // bufferPool recycles the buffers of reads from storage, and counts those that gRPC has not yet written.
 type bufferPool struct {
-	// usedBytes is the capacity of the shared buffers. Each running read can exceed budgetBytes once.
-	usedBytes      atomic.Int64
-	budgetBytes    int64
-	largeReadBytes int
-	smallReadBytes int
-	unused         sync.Pool
+	// usedBytes is the capacity of the shared buffers, except those of the smallest reads.
+	usedBytes    atomic.Int64
+	budgetBytes  int
+	minReadBytes int
+	// unused holds the buffers for reads of minReadBytes << index.
+	unused [readSizeCount]sync.Pool
 }
 
 // sharedBuffer holds encoded events for one or more streams.
@@ -33,45 +40,52 @@ type sharedBuffer struct {
 }
 
 func newBufferPool(config Config) *bufferPool {
-	return &bufferPool{
-		budgetBytes:    int64(config.ReplayBytes),
-		largeReadBytes: config.TurnBytes * replayTurnFactor,
-		smallReadBytes: max(1, config.TurnBytes/replayTurnFactor),
-	}
+	return &bufferPool{budgetBytes: config.ReplayBytes, minReadBytes: max(1, config.TurnBytes/readsPerTurn)}
+}
+
+// getSizeIndex returns the index of the largest read size that is at most sizeBytes, or zero.
+func (p *bufferPool) getSizeIndex(sizeBytes int) int {
+	return min(bits.Len(uint(max(sizeBytes/p.minReadBytes, 1))), readSizeCount) - 1
 }
 
 func (p *bufferPool) getReadBytes() int {
-	if p.usedBytes.Load() < p.budgetBytes {
-		return p.largeReadBytes
-	}
-	return p.smallReadBytes
+	return p.minReadBytes << p.getSizeIndex((p.budgetBytes-int(p.usedBytes.Load()))/budgetShare)
 }
 
 // getCapacity leaves room for the revision that crosses the limit of a read.
-func (p *bufferPool) getCapacity() int { return p.largeReadBytes + p.smallReadBytes }
+func (p *bufferPool) getCapacity(sizeIndex int) int {
+	return p.minReadBytes<<sizeIndex + p.minReadBytes/2
+}
 
-func (p *bufferPool) acquireBuffer() *sharedBuffer {
-	if buffer, isReused := p.unused.Get().(*sharedBuffer); isReused {
+func (p *bufferPool) acquireBuffer(readBytes int) *sharedBuffer {
+	sizeIndex := p.getSizeIndex(readBytes)
+	if buffer, isReused := p.unused[sizeIndex].Get().(*sharedBuffer); isReused {
 		return buffer
 	}
-	return &sharedBuffer{data: make([]byte, 0, p.getCapacity()), pool: p}
+	return &sharedBuffer{data: make([]byte, 0, p.getCapacity(sizeIndex)), pool: p}
 }
 
 func (p *bufferPool) recycleBuffer(buffer *sharedBuffer) {
-	if cap(buffer.data) == p.getCapacity() && !buffer.isAbandoned.Load() {
+	sizeIndex := p.getSizeIndex(cap(buffer.data))
+	if cap(buffer.data) == p.getCapacity(sizeIndex) && !buffer.isAbandoned.Load() {
 		buffer.data = buffer.data[:0]
-		p.unused.Put(buffer)
+		p.unused[sizeIndex].Put(buffer)
 	}
 }
 
 // shareBuffer takes a filled buffer and returns one that exactly borrowerCount streams must borrow.
 func (p *bufferPool) shareBuffer(buffer *sharedBuffer, borrowerCount int) *sharedBuffer {
-	if len(buffer.data) < 2*p.smallReadBytes || mem.IsBelowBufferPoolingThreshold(cap(buffer.data)) {
+	// gRPC would not report that it has freed a buffer below its threshold.
+	isSmall := len(buffer.data) <= p.getCapacity(0) || mem.IsBelowBufferPoolingThreshold(len(buffer.data))
+	if isSmall || len(buffer.data) < cap(buffer.data)/2 {
 		defer p.recycleBuffer(buffer)
-		return &sharedBuffer{data: slices.Clone(buffer.data)}
+		buffer = &sharedBuffer{data: slices.Clone(buffer.data)}
 	}
-	buffer.referenceCount.Store(int32(borrowerCount))
-	p.usedBytes.Add(int64(cap(buffer.data)))
+	if !isSmall {
+		buffer.pool = p
+		buffer.referenceCount.Store(int32(borrowerCount))
+		p.usedBytes.Add(int64(cap(buffer.data)))
+	}
 	return buffer
 }
 

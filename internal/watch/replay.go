@@ -164,7 +164,7 @@ func (r *replayer) newQuery(keys kv.Range, outputs []*replayOutput, lastRevision
 // that it did not read.
 func (r *replayer) fillOutputs(view storage.View, query storage.EventQuery, outputs []*replayOutput) (kv.Revision, error) {
 	for _, output := range outputs {
-		output.buffer = r.buffers.acquireBuffer()
+		output.buffer = r.buffers.acquireBuffer(query.ReadAheadBytes)
 	}
 	nextRevision, isFull := query.MaxRevision+1, false
 	var lastRevision kv.Revision
@@ -188,7 +188,7 @@ func (r *replayer) fillOutputs(view storage.View, query storage.EventQuery, outp
 	for _, output := range outputs {
 		if output.useBlocks {
 			events := output.buffer
-			output.buffer = r.buffers.acquireBuffer()
+			output.buffer = r.buffers.acquireBuffer(query.ReadAheadBytes)
 			output.buffer.data = wire.AppendBlocks(output.buffer.data, events.data)
 			r.buffers.recycleBuffer(events)
 		}

@@ -152,7 +152,7 @@ func TestStalledStreamsStayWithinBudgetAndBlockNobody(t *testing.T) {
 		unsentBytes += response.Events.Len()
 	}
 	require.Less(t, unsentBytes, config.ReplayBytes+50*config.TurnBytes/2)
-	require.GreaterOrEqual(t, store.hub.GetStats().ReplayBytes, config.ReplayBytes)
+	require.InDelta(t, config.ReplayBytes/2, store.hub.GetStats().ReplayBytes, float64(config.ReplayBytes/2-1))
 
 	reader := store.openStream(watch.StreamOptions{})
 	reader.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 1})
