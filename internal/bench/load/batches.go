@@ -3,15 +3,21 @@ package load
 import (
 	"context"
 	"fmt"
+	"runtime"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/voskar-cloud/revstore/internal/bench/target"
 )
 
+// subscriberHeapBytes is untouched memory that raises the garbage collector's target for each subscriber. Hundreds of
+// them in one small heap would cause a collection, with a scan of all their stacks, every few milliseconds.
+const subscriberHeapBytes = 1 << 20
+
 // followBatches is follow through the public client's WatchBatches decoder, whose cost and
 // resumption on another endpoint are part of what it measures.
 func (w *watcher) followBatches(ctx context.Context) error {
+	defer runtime.KeepAlive(make([]byte, subscriberHeapBytes))
 	config := &w.session.config
 	connection, err := target.NewClient(config.WatchEndpoints, config.TLS)
 	if err != nil {
