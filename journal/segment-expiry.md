@@ -1,0 +1,64 @@
+# Expiry in the segment engine
+
+## Problem
+
+Old log files must go, but they hold the live version of every key that has not changed for an hour, and the bases of newer
+deltas. Moving those versions must not pause writes, must survive a crash at any point, and should leave members with
+identical files so that a snapshot transfer can skip them.
+
+## Options
+
+These were compared on paper; only the last was built.
+
+| Option | Consequence |
+|---|---|
+| Append survivors to the log again, as a log-structured file system does | Changes the index and the links of newer records, so it must synchronize with apply. Each member's log would depend on its own timing |
+| Keep a second index pointer per key, to its base version | 8 more bytes per key, written by the background goroutine, and the index file is invalid after every move |
+| **Keep addresses permanent, and look them up in a table per packed file** | 16 bytes of memory per survivor, and a binary search to read one |
+
+With permanent addresses, expiry touches neither the index nor any newer record. It does not read the index either: every
+expiring record names its predecessor, which is thereby dead. A bitmap in the manifest records that, and the file with the
+largest dead share is rewritten when the total exceeds 20%. Jobs run in an order that depends only on the log, so packed files
+are identical on all members too; a test compares a member that restarts and expires eagerly with one that does everything at
+the end.
+
+## Results
+
+The engine alone, with the load generator's values; the host and the harness are those of
+[value-encoding.md](value-encoding.md). The Raft log adds about 0.3 GB.
+
+| Run | Disk | Written per update |
+|---|--:|--:|
+| 2 million objects, fresh | 1.49 GB | |
+| and 7.2 million updates (an hour at 2,000/s) | 3.17 GB | 540 B |
+| after another half and whole window, expiring | 3.54 and 3.57 GB | 1,560 and 1,750 B |
+| 200,000 objects and 2.9 million updates, a tenth of a storm hour, expiring | 0.89 GB, so 8.9 GB at full size | 1,390 B |
+| 200,000 incompressible objects and 720,000 updates, expiring | 2.06 GB, 1.09 times raw | 6,900 B |
+
+Expiry doubles the CPU time per update, from 29 to 58 µs, but on the maintenance goroutine: apply went from 21 to 24 µs.
+Most of it is encoding survivors against the dictionary. With per-file templates, every rewrite had to encode each record again;
+with shared dictionaries it copies them, and CPU per update at 200,000 objects fell from 56 to 61 µs to 39 to 45 µs.
+
+## Size of a background write
+
+The Raft log's sync queues behind background writes. Five processes each synced 4 KiB in a loop, beside five that appended and
+synced as below. The table has the median latency of the small syncs in three runs; the p99 was dominated by other users of the disk.
+
+| Background writer | Its MB/s | Median sync, ms |
+|---|--:|--:|
+| none | | 0.44, 0.35, 0.42 |
+| 512 KiB, no pause | 114 to 238 | 1.26, 1.29, 1.35 |
+| 128 KiB, no pause | 60 to 138 | 0.55, 0.73, 0.90 |
+| 256 KiB, 4 ms pause | 36 to 49 | 0.28, 0.81, 0.69 |
+
+A step writes 256 KiB and waits for its sync, and that is the only limit on the rate. A fixed pause would gain a little more, but
+incompressible values at 8,000 writes/s need 55 MB/s, which it would not allow. A backlog of the log is written 2 MiB at a time.
+
+## Mistakes that tests found
+
+- Views outlive `Close`, and the next `Open` truncates the log file in which the checkpoint ends. A view that had mapped that file
+  then read zeroes. `Close` now keeps a copy in memory.
+- A snapshot copied files without verifying them, so one member's bit rot spread to the member that it was repairing. The
+  simulation found it. Each file is now verified before it is served.
+- Damage that only a client's read found was returned to that client indefinitely. `Maintain` now reports it too, which starts
+  the repair.
