@@ -28,7 +28,8 @@ func (s *Session) startBackgroundTasks() {
 		s.startCompactor()
 	}
 	if config.isMixed() || config.Workload == Trace {
-		s.startPeriodicTask(0, leaseCheckInterval, func(context.Context) error { return s.leases.rotate() })
+		// It starts now, because the epoch may be more than a TTL away.
+		s.startPeriodicTask(s.getElapsed(), leaseCheckInterval, func(context.Context) error { return s.leases.rotate() })
 	}
 	if !config.isMixed() {
 		return

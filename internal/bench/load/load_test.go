@@ -248,3 +248,20 @@ func TestOneWrongAnswerFailsRun(t *testing.T) {
 		})
 	}
 }
+
+func TestLeasesRotateBeforeStartTime(t *testing.T) {
+	t.Parallel()
+	var grantCount atomic.Int64
+	endpoint := startProxy(t, startServer(t), func(response proto.Message) ([]proto.Message, error) {
+		if _, isGrant := response.(*pb.LeaseGrantResponse); isGrant {
+			grantCount.Add(1)
+		}
+		return []proto.Message{response}, nil
+	})
+	config := newConfig(t, endpoint, load.StormMixed)
+	config.StartTime, config.LeaseTTL = time.Now().Add(time.Hour), 2*time.Second
+	session, err := load.Open(t.Context(), config)
+	require.NoError(t, err)
+	defer session.Close()
+	require.Eventually(t, func() bool { return grantCount.Load() > 2 }, clustertest.Timeout, 10*time.Millisecond)
+}
