@@ -43,13 +43,12 @@ func (r *recorder) getSeconds(startSecond, endSecond int) (records []*result.Sec
 	return records
 }
 
-func (r *recorder) recordWrite(scheduledTime, endTime time.Duration) {
-	r.getSecond(scheduledTime).Write.Record(endTime-scheduledTime, 1)
+func (r *recorder) recordWrite(at schedule, endTime time.Duration) {
+	r.getSecond(at.time).Write.Record(endTime-at.time, 1)
 	if stall := endTime - time.Duration(result.StoreMax(&r.lastWriteTime, int64(endTime))); stall >= time.Millisecond {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		second := r.getSecond(endTime)
-		second.StallMillis = max(second.StallMillis, stall.Milliseconds())
+		at.step.StallMillis = max(at.step.StallMillis, stall.Milliseconds())
 	}
 }
 

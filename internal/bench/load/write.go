@@ -125,7 +125,7 @@ func (w *write) handleEnd(endpoint string, encoded []byte, err error) {
 		s.fail(fmt.Errorf("write to %s: %w", endpoint, err))
 		return
 	}
-	s.recorder.recordWrite(w.time, endTime)
+	s.recorder.recordWrite(w.schedule, endTime)
 	if w.onApplied != nil {
 		w.onApplied()
 	}

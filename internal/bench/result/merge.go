@@ -70,6 +70,8 @@ func (s *Share) add(other *Share) {
 	for index, step := range s.Steps {
 		step.Lag.Add(&other.Steps[index].Lag)
 		step.Read.Add(&other.Steps[index].Read)
+		// The cluster was stalled only while every share was, so this is an upper bound.
+		step.StallMillis = min(step.StallMillis, other.Steps[index].StallMillis)
 		step.Errors = addCounts(step.Errors, other.Steps[index].Errors)
 	}
 	for index, second := range s.Timeline {
@@ -78,8 +80,6 @@ func (s *Share) add(other *Share) {
 		second.Delivery.Add(&addend.Delivery)
 		second.ErrorCount += addend.ErrorCount
 		second.GeneratorCPUMillis += addend.GeneratorCPUMillis
-		// The cluster was stalled only while every share was, so this is an upper bound.
-		second.StallMillis = min(second.StallMillis, addend.StallMillis)
 	}
 }
 

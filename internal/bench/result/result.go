@@ -105,7 +105,7 @@ func summarizeRun(total *Share) *Result {
 func SummarizeStep(record *StepRecord, seconds []*SecondRecord) Step {
 	step := Step{
 		Name: record.Name, Rate: record.Rate, StartSecond: record.StartSecond, DurationSeconds: len(seconds),
-		Read: record.Read.Summarize(), GeneratorLag: record.Lag.Summarize(),
+		Read: record.Read.Summarize(), GeneratorLag: record.Lag.Summarize(), LongestStallMillis: record.StallMillis,
 		Errors: addCounts(record.Errors, nil), Measurements: record.Measurements,
 	}
 	var write, delivery Histogram
@@ -114,7 +114,6 @@ func SummarizeStep(record *StepRecord, seconds []*SecondRecord) Step {
 		delivery.Add(&second.Delivery)
 		step.WorstSecondWriteP99Millis = max(step.WorstSecondWriteP99Millis, second.Write.Summarize().P99Millis)
 		step.WorstSecondDeliveryP99Millis = max(step.WorstSecondDeliveryP99Millis, second.Delivery.Summarize().P99Millis)
-		step.LongestStallMillis = max(step.LongestStallMillis, second.StallMillis)
 		step.ErrorCount += second.ErrorCount
 	}
 	step.Write, step.Delivery = write.Summarize(), delivery.Summarize()

@@ -57,7 +57,7 @@ func newShares(secondCount int) (shares []*result.Share) {
 			Written:      []result.Digest{{EventCount: 1, Content: 10, Deleted: 1}},
 			Streams:      []result.StreamRecord{{Index: index, HasPrevious: true, Digest: result.Digest{EventCount: 2, Content: 20, Revisions: 7, Deleted: 2}}},
 			InitialState: result.State{KeyCount: 1, Hash: 3}, ListedStates: []result.State{{KeyCount: 2, Hash: 6}},
-			Steps: []*result.StepRecord{{Name: result.LoadStepName, Rate: 100, EndSecond: secondCount}},
+			Steps: []*result.StepRecord{{Name: result.LoadStepName, Rate: 100, EndSecond: secondCount, StallMillis: 300 - 100*int64(index)}},
 		}
 		for range secondCount {
 			share.Timeline = append(share.Timeline, new(result.SecondRecord))
@@ -82,6 +82,7 @@ func TestMergeAddsShares(t *testing.T) {
 	merged, err := mergeShares(newShares(2))
 	require.NoError(t, err)
 	require.Equal(t, 100, merged.Capacity)
+	require.EqualValues(t, 200, merged.Steps[0].LongestStallMillis)
 	require.EqualValues(t, 2, merged.Steps[0].Delivery.Count)
 	require.Equal(t, 2.0, merged.Steps[0].WorstSecondDeliveryP99Millis)
 
@@ -131,7 +132,7 @@ func TestShareFilesOfLongDistributedRunStayUnder50MB(t *testing.T) {
 		for range 45 {
 			second.Delivery.Record(drawLatency(), 3)
 		}
-		second.StallMillis, second.GeneratorCPUMillis = random.Int64N(300), random.Int64N(100)
+		second.GeneratorCPUMillis = random.Int64N(100)
 	}
 	path := filepath.Join(t.TempDir(), "share")
 	require.NoError(t, result.WriteShare(path, share))

@@ -77,7 +77,6 @@ type SecondRecord struct {
 	Write              Histogram    `json:"w"`
 	Delivery           Histogram    `json:"d"`
 	ErrorCount         uint64       `json:"e,omitempty"`
-	StallMillis        int64        `json:"s,omitempty"` // Longest time without an acknowledgement that ended in this second.
 	GeneratorCPUMillis int64        `json:"c,omitempty"`
 	Nodes              []NodeSample `json:"n,omitempty"`
 }
@@ -88,6 +87,7 @@ type StepRecord struct {
 	Rate         int                `json:"rate"`
 	StartSecond  int                `json:"start_second"`
 	EndSecond    int                `json:"end_second"`
+	StallMillis  int64              `json:"stall_ms"` // Longest time without an acknowledgement that one of its writes ended.
 	Lag          Histogram          `json:"lag"`
 	Read         Histogram          `json:"read"`
 	Errors       map[string]uint64  `json:"errors,omitempty"`

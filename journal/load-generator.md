@@ -1,0 +1,130 @@
+# The load generator
+
+## Problem
+
+The generator shares 32 cores with five nodes, and must offer 40,000 writes/s and verify 400,000 deliveries/s. An
+ordinary grpc-go generator had cost 250 µs per write at 30,000/s, or 10 cores at the target. It must also verify runs of
+75 minutes in bounded memory, across node failures, and across 300 machines that cannot talk to each other.
+
+Unless stated, the figures below are from a 32-core virtual machine that other work kept at a load average of 10 to 55.
+They rank options; they are not latency results.
+
+## Cost per write
+
+I did not build a grpc-go version: the 250 µs were known, and grpc-go needs several goroutine handoffs per call.
+
+| Step | Load | µs per write | What the profile showed next |
+|---|---|--:|---|
+| Own HTTP/2 client, in-place decoding, one reader goroutine per connection | etcd, 4,000/s | 856 | 53% in the Go scheduler, 31% in futex alone; decoding and verifying 2% |
+| Readers as `iter.Pull` coroutines on 5 epoll loops, polling at most every 100 µs | same | 483 | |
+| The same, at most every 200 µs | same | 480 | No gain, so 100 µs stays |
+| 2 loops, 100 µs | same | 365 | 48% in system calls, and a ping answered for every write |
+| 4 loops, `GOGC=400` | revstore, overloaded, 20,000 and 40,000/s | 83, 167 | 12% in generating values, nearly all page faults on fresh heap |
+| Recycled value buffers and request messages, default `GOGC` | one revstore node, 20,000 and 40,000/s | 147, 141 | 43% in system calls; generating values is out of the top 20 |
+
+The last two rows are not comparable with each other: an overloaded server coalesces its responses, which makes reading
+cheap. On an otherwise idle host, with five nodes at full size, the final form took 473, 321, 241, 202 and 156 µs per
+write at 2,000, 4,000, 8,000, 12,000 and 16,000 writes/s (medians of three runs), which is 0.9 to 2.5 cores.
+
+Wrong guesses:
+
+- I expected copying and hashing to matter. Checksumming all received bytes is 1% of the profile. The cost is thread
+  wake-ups and system calls: about 7 µs per read and 30 to 50 µs per write, which includes waking the server.
+- I expected one goroutine per connection to be cheap enough. Each arrival woke a thread through the scheduler. The
+  coroutines keep the blocking style that `crypto/tls` and the HTTP/2 framer need, without that. The socket has to be
+  taken out of the runtime's poller, or that wakes a thread anyway. Commit `a65a05a` holds the goroutine version.
+- Raising `GOGC` made the heap touch more fresh pages, which are very expensive in a virtual machine.
+
+What is left is one write and up to eleven reads per write. Only batching system calls (io_uring) or fewer connections
+would reduce it; I tried neither.
+
+## Starting on time
+
+An idle Go runtime rounds short sleeps up to 1 ms, so senders call `nanosleep`. The median lag was then 0.1 ms, but its
+p99 was 1.3 to 2.2 ms on the idle host up to 8,000 writes/s, and it counts as latency. Timing the wake-up alone showed
+that nearly all of it precedes the send. Four senders with different settings in one process, three runs at a load
+average of 54, p99 of the wake-up in ms:
+
+| Default | Locked to a thread | 100 µs time slice | The same, at nice −10 |
+|--:|--:|--:|--:|
+| 9.5, 10.8, 14.3 | 7.7, 12.0, 12.0 | 6.7, 5.9, 6.3 | 2.8, 3.1, 2.8 |
+
+So it is time in the kernel's run queue. I kept the short time slice. Nice needs root, and would make results depend on
+who runs them.
+
+## Hot keys
+
+With a Zipf exponent of 1.1 the hottest key draws 6% of all writes, or 2,400/s at the target. A compare-and-swap chain at
+3 ms per round trip carries 330/s.
+
+| Option | Why not |
+|---|---|
+| Queue behind the write in flight | The queue grows without bound, and p99 measures the generator |
+| Send with the last known revision | Most writes to hot keys fail, cause no event, and lower the real rate |
+| Predict the next revision, or drop the compare | Not possible with a global revision; not what Kubernetes sends |
+| **Draw another key** | Chosen. It is what a controller's work queue does, and every answer is known in advance |
+
+The distribution's head is flattened to what is physically possible, more so on a slower server.
+
+## Verification
+
+Keeping the events, or a version per key and stream, does not scale: broadcast would need 500 × 2 million entries. Instead
+each value carries a checksum over its key and version, and the hash of the version that it replaces, so one event can be
+checked alone, `prev_kv` included. Completeness is a sum of event hashes, which also adds up across machines. The hash of
+the replaced version lets a stream maintain the hash of the whole keyspace, against which lists are checked.
+
+I first planned digests per revision interval in the result files. A barrier through the store at the start and the end
+gives all shares the same revisions, so one digest per stream suffices, and a file is 120 KB for 30 minutes (synthetic
+latencies; 36 MB for 300). Interval digests remain inside a process, where they locate a fault early.
+
+A write with an unknown outcome is sent again: the compare lets one attempt apply, and the failure branch returns the
+revision. Created keys are never reused, so a delayed duplicate cannot succeed after a delete. One gap remains: a delete's
+revision is compared between streams but not with its Txn. The fault mode checks that.
+
+Tests put a proxy before a real server and plant 17 kinds of wrong answer, one per run. Each fails the run, while losing
+every fifth response does not.
+
+## Clocks
+
+Estimating offsets between machines assumes symmetric delays, and its error is as large as the latencies of interest. A
+share therefore times only its own writes. Objects and streams are both dealt round-robin, so a share watches the resource
+that it writes, and with 300 shares it times a third of that stream. The five streams on everything are half of all
+deliveries but have few samples, each with weight 300: p99.9 and the worst second are coarser than in one process.
+
+A rehearsal with 300 processes on one host found two bugs. Leases rotated only from the start time, so they had expired by
+then; and the longest stall was merged per second, where a share without a write reported 0.
+
+## Values
+
+The comparison is with the figures published with the Kubernetes trace, not with a new measurement: I overwrote my only
+copy of the trace by passing its path to `go test -trace`, which is an output flag. For the same reason the `trace`
+workload has run only on a small synthetic trace. The methods differ a little: the dictionary is trained by
+klauspost/compress here, and deltas come from `internal/delta`.
+
+| Measure | Trace | First version | Final |
+|---|--:|--:|--:|
+| Mean size, bytes | 4,215 per put, 1,702 per live object | 2,048 | 2,048 |
+| Ratio: zstd of each value | 2.5 | 2.61 | 2.42 |
+| Ratio: with a 64 KiB dictionary | 5.7 (live objects: 4.6) | 3.16 (untrained) | 3.49 |
+| Ratio: 64 KiB blocks in key order | 7.7 | 3.88 | 4.20 |
+| Ratio: 256 KiB blocks in random order | 5.5 | 3.47 | 3.72 |
+| Delta against the previous version: mean / median / p90, bytes | 151 / 61 / 364 | 119 / 70 / – | 158 / 62 / 595 |
+| Deltas in zstd blocks, bytes per update | 130, full versions included | 119 | 131 |
+
+The first version compressed better than the trace by three measures. The final one is no better by any, and a unit test
+keeps it so. It is clearly worse with a dictionary and in key order, so disk figures from storm are pessimistic.
+
+## Fault mode
+
+Unknown outcomes make porcupine's search explode. Here every value is unique, so the event log says whether and at which
+revision such a write applied, and the model includes revisions, which prunes the search. Clients move to fresh keys every
+4,000 operations. A peer proxy knows only the receiver of a connection, so it finds the sender through the proc file
+system, which works for both servers and under TLS.
+
+| Server | Result |
+|---|---|
+| etcd 3.7.4, faults that keep the disk, 30 s | Passes |
+| etcd 3.7.4, `rollback-in-quorum` | Loses acknowledged writes in the first round: revision 322 follows 615. All six checks fail |
+| revstore, all faults, mutual TLS, `WatchBatches`, 60 s | Passes |
+| revstore built without ReadIndex | Linearizability, revision order and the background load's reads fail |
+| revstore built to vote after a rollback | The background load gets revision 436 after 609 |
