@@ -85,7 +85,7 @@ func TestScenariosReportMeasurements(t *testing.T) {
 		"overload --nodes 1 --capacity 100":                        "after: elections_since_baseline = 0",
 		"history --nodes 1":                                        "restore-key: p99_ms",
 		"failover --nodes 3":                                       "leader-stopped: errors_on_surviving_nodes",
-		"return-empty --nodes 3":                                   "return-empty: seconds_until_default_read",
+		"restart return-empty --nodes 3":                           "return-empty: seconds_until_default_read",
 	} {
 		subtests.Go(func() {
 			t.Run(strings.Fields(commandLine)[0], func(t *testing.T) {

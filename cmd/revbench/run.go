@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
+	"slices"
 	"strings"
 	"time"
 
@@ -72,7 +73,7 @@ func newRunCommand() *cobra.Command {
 }
 
 func newScenarioCommand() *cobra.Command {
-	command := &cobra.Command{Use: "scenario NAME", Short: "Measure a recovery, a failover or a large read under load", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "scenario NAME...", Short: "Measure a recovery, a failover or a large read under load", Args: cobra.MinimumNArgs(1)}
 	command.Long = command.Short + ".\n\nScenarios:"
 	for _, script := range scenario.Scenarios {
 		command.ValidArgs = append(command.ValidArgs, script.Name)
@@ -82,12 +83,15 @@ func newScenarioCommand() *cobra.Command {
 	command.Flags().StringVar(&b.load.Workload, "workload", load.Storm, "one of "+strings.Join(load.Workloads, ", "))
 	addScenarioFlags(command.Flags(), &b.options)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		for _, script := range scenario.Scenarios {
-			if script.Name == normalizeName(arguments[0]) {
-				return b.run(command, script)
+		var scripts []scenario.Script
+		for _, name := range arguments {
+			index := slices.Index(command.ValidArgs, normalizeName(name))
+			if index < 0 {
+				return fmt.Errorf("unknown scenario %q, expected one of %s", name, strings.Join(command.ValidArgs, ", "))
 			}
+			scripts = append(scripts, scenario.Scenarios[index])
 		}
-		return fmt.Errorf("unknown scenario %q, expected one of %s", arguments[0], strings.Join(command.ValidArgs, ", "))
+		return b.run(command, scenario.Combine(scripts))
 	}
 	return command
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/bench/load"
@@ -60,6 +61,24 @@ var Scenarios = []Script{
 	{Name: "list", Description: "paged lists of all objects, at a current and a past revision", KeepsHistory: true, run: (*runner).runList},
 	{Name: "history", Description: "history of a key, read at a time, and restore (revstore only)", run: (*runner).runHistory},
 	{Name: "overload", Description: "twice the capacity, and the recovery from it", run: (*runner).runOverload},
+}
+
+// Combine returns a script that runs scripts in order, after one preload.
+func Combine(scripts []Script) (combined Script) {
+	for _, script := range scripts {
+		combined.Name = strings.TrimSpace(combined.Name + " " + script.Name)
+		combined.NeedsLocalCluster = combined.NeedsLocalCluster || script.NeedsLocalCluster
+		combined.KeepsHistory = combined.KeepsHistory || script.KeepsHistory
+	}
+	combined.run = func(r *runner) error {
+		for _, script := range scripts {
+			if err := script.run(r); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return combined
 }
 
 type runner struct {
