@@ -45,7 +45,7 @@ var plantedBugs = []struct {
 		{"consensus/read.go", "n.raft.ReadIndex(queue.roundContext)", "n.handleReadState(raft.ReadState{Index: n.commitIndex, RequestCtx: queue.roundContext})"},
 	}, "stale answer"},
 	{"dropping an event at the switch from history to live", []edit{
-		{"watch/poll.go", "watcher.nextRevision <= replayRevision", "watcher.nextRevision < replayRevision"},
+		{"watch/poll.go", "watcher.nextRevision <= max(", "watcher.nextRevision < max("},
 	}, "watch on member [0-9]+ delivered"},
 	{"voting after a rollback", []edit{
 		{"consensus/node.go", "config.Log.IsVerified() && ", ""},
