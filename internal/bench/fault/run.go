@@ -83,6 +83,9 @@ func Run(ctx context.Context, config Config) (_ *Record, err error) {
 	}
 	// A failure of the load does not prevent the checks, which usually explain it.
 	loadError := r.runLoad(ctx)
+	if ctx.Err() != nil {
+		return &r.record, context.Cause(ctx)
+	}
 	if err := r.finish(ctx); err != nil {
 		return &r.record, errors.Join(loadError, err)
 	}
