@@ -51,7 +51,7 @@ window, on a busier host, the two lists took 13.5 and 10.9 s.
 ## Persisting it
 
 A checkpoint only syncs the log and replaces the manifest. The index is written whole, in steps, when the records since the
-last one exceed a quarter of the keys. That costs about 200 bytes of disk writes per update, and bounds the replay at 2 µs per update
+last one exceed a quarter of the keys. That costs about 300 bytes of disk writes per update, and bounds the replay at 2 µs per update
 or 4 to 6 µs per creation. So a start after a burst of pure creations can take 2 to 3 s, and one after an import replays
 everything once.
 

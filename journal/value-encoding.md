@@ -69,7 +69,7 @@ queue of pending values, and identical files on every member. The cost is a seri
 |---|---|
 | Memory mapping instead of `pread` | At 8,000 writes/s on a 4-core machine, `pread` was 0.4 s of the 1.25 s in `Get`. The mapping was first an optional interface, and a file wrapper in the server hid it; it is now a method of `vfs.File` |
 | A cache of the values of hot keys, in event scans | CPU per replayed event 11.9, 10.5, 10.0 µs before and 8.9, 8.0, 8.0 after. The writer has a second one, not measured alone |
-| Parallel prefetch of 32 keys on 4 goroutines | None: about 21 µs of apply time per write, as in serial, and more CPU. Waking a thread took 70 µs. It now starts at 48 keys |
+| Parallel prefetch of 32 keys on 4 goroutines | None: about 21 µs of apply time per write, no better than serial, and more CPU. Waking a thread took 70 µs. It now starts at 48 keys |
 | Workers that claim tasks, instead of fixed shares | Apply time 22.7, 22.7, 24.7 µs before and 21.7, 20.5, 20.3 after, on the overloaded host. A first version kept one arena per worker and made scans up to twice as slow, because the fastest worker filled its arena and skipped the rest |
 
 At full size, `Get`, `Append` and `Publish` together take 21 µs per update in batches of 8, and 24 µs while expiry runs.
