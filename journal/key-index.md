@@ -31,7 +31,8 @@ that views share. Only creations and deletions copy their path, which keeps the 
 | A full collection of the tree alone | 21 to 29 ms |
 | Lookup of a random key | 2.0 to 3.0 µs, nearly all cache and TLB misses |
 | Insertion, with a publish every 8 | 5.6 µs |
-| Open, with up to 500,000 records to replay | 1.0 and 1.3 s |
+| Open, with no records and with 500,000 to replay | 0.2 s and 0.55 s |
+| Ten times the keys, with small values | 1.6 to 1.7 GB of heap, 19 µs per update |
 | A past version of a key with a million versions | 0.1 ms, through links that skip 64 and 4,096 records |
 
 Touching a leaf's cache lines before the binary search, so that the misses overlap, gave 2.0 to 2.5 µs against 2.3 to 3.0.
@@ -51,9 +52,11 @@ window, on a busier host, the two lists took 13.5 and 10.9 s.
 ## Persisting it
 
 A checkpoint only syncs the log and replaces the manifest. The index is written whole, in steps, when the records since the
-last one exceed a quarter of the keys. That costs about 300 bytes of disk writes per update, and bounds the replay at 2 µs per update
-or 4 to 6 µs per creation. So a start after a burst of pure creations can take 2 to 3 s, and one after an import replays
-everything once.
+last one exceed a quarter of the keys. That costs about 300 bytes of disk writes per update.
+
+Replay at first inserted each record into the loaded tree, at 2 µs per update and 4 to 6 µs per creation: 1.32, 1.24 and 1.54 s
+for 500,000 updates. Sorting the records into the blocks of the index file and merging each block in parallel takes the same
+CPU time, and 0.54, 0.58 and 0.52 s.
 
 A fuzzy index file, written from the live tree, would have needed no frozen view. It fails when a tombstone is pruned or
 unlinked under a base revision that is not persisted yet, so the file is written from the checkpoint's own snapshot.

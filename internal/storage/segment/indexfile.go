@@ -60,27 +60,32 @@ func (j *job) writeIndexFile() error {
 	})
 }
 
-// loadIndex returns the tree in the index file.
-func (r *reader) loadIndex() (*index.Tree, error) {
+// loadIndex returns the tree in the index file, with the records from replayStart on applied.
+func (r *reader) loadIndex(replayStart record.Address) (*index.Tree, error) {
+	var builder index.Loader
 	file := r.files.indexFile
-	if file == nil {
-		return index.NewTree(), nil
-	}
-	var bodies [][]byte
-	for offset := int64(0); offset < file.sizeBytes.Load(); {
+	for offset := int64(0); file != nil && offset < file.sizeBytes.Load(); {
 		body, frameBytes, err := file.readFrameBody(offset, uint32(offset))
+		if err == nil {
+			err = builder.AddBlock(body)
+		}
 		if err != nil {
 			return nil, err
 		}
-		bodies, offset = append(bodies, body), offset+int64(frameBytes)
+		offset += int64(frameBytes)
 	}
-	blocks := make([]index.Block, len(bodies))
-	err := runWorkers(r.countWorkers(len(bodies)*minTasksPerWorker), len(bodies), func(position int) (err error) {
-		blocks[position], err = index.DecodeBlock(bodies[position])
-		return err
+	err := r.files.scanRecords(replayStart, r.log.End, func(current *record.Record) bool {
+		if current.Kind != record.EmptyRevision {
+			builder.AddRecord(current)
+		}
+		return true
 	})
 	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", file.name, err)
+		return nil, err
 	}
-	return index.BuildTree(blocks)
+	partCount := builder.GetPartCount()
+	if err := runWorkers(r.countWorkers(partCount*minTasksPerWorker), partCount, builder.MergePart); err != nil {
+		return nil, err
+	}
+	return builder.BuildTree()
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/voskar-cloud/revstore/internal/storage"
-	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
@@ -158,22 +157,13 @@ func (e *Engine) openActiveFile() error {
 	})
 }
 
-// rebuildIndex loads the index file and replays the records after it.
 func (e *Engine) rebuildIndex() (err error) {
-	if e.tree, err = e.loadIndex(); err != nil {
+	if e.tree, err = e.loadIndex(e.persisted.Index.Log.End); err != nil {
 		return err
 	}
-	var key []byte
-	err = e.files.scanRecords(e.persisted.Index.Log.End, e.log.End, func(current *record.Record) bool {
-		if current.Kind != record.EmptyRevision {
-			key = current.AppendKey(key[:0])
-			e.tree.SetHead(key, index.NewHead(current))
-		}
-		return true
-	})
 	keys := e.tree.Freeze()
 	e.keys, e.publishedKeys, e.publishedLog, e.maintenance.checkpointKeys = keys, keys, e.log, &keys
-	return err
+	return nil
 }
 
 // discardUnpersistedData removes what was written after the checkpoint, or was not removed before the crash.

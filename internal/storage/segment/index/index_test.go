@@ -88,15 +88,19 @@ func encodeBlocks(snapshot index.Snapshot) (blocks [][]byte) {
 	return append(blocks, encoder.FinishBlock())
 }
 
-func decodeTree(encodedBlocks ...[]byte) (*index.Tree, error) {
-	blocks := make([]index.Block, len(encodedBlocks))
-	for position, encoded := range encodedBlocks {
-		var err error
-		if blocks[position], err = index.DecodeBlock(encoded); err != nil {
+func decodeTree(blocks ...[]byte) (*index.Tree, error) {
+	var loader index.Loader
+	for _, block := range blocks {
+		if err := loader.AddBlock(block); err != nil {
 			return nil, err
 		}
 	}
-	return index.BuildTree(blocks)
+	for position := range loader.GetPartCount() {
+		if err := loader.MergePart(position); err != nil {
+			return nil, err
+		}
+	}
+	return loader.BuildTree()
 }
 
 func TestTreeMatchesModel(t *testing.T) {

@@ -1,0 +1,157 @@
+package index
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
+)
+
+// Loaded nodes have room for insertions, so that the first ones do not split them all.
+const (
+	loadedLeafKeys = maxLeafKeys * 7 / 8
+	loadedChildren = maxChildren * 7 / 8
+)
+
+// Loader builds a tree from encoded blocks and the records appended since. Merging those into each block, in
+// parallel, is several times faster than calling SetHead for them. The zero value is ready.
+//
+// Call AddBlock for all blocks, then AddRecord for all records, then MergePart for each part, then BuildTree.
+type Loader struct {
+	parts     []part
+	keyBuffer []byte
+}
+
+// part is a block with the changes of its key range.
+type part struct {
+	block, firstKey []byte
+	changes         []change
+	leaves          []*node
+}
+
+// change is a slot whose membershipRevision is zero if it is an update.
+type change struct {
+	key []byte
+	slot
+}
+
+// AddBlock adds the next result of BlockEncoder.FinishBlock, which must stay valid until BuildTree.
+func (l *Loader) AddBlock(block []byte) error {
+	return decodeBlock(block, func(key []byte, _ slot) bool {
+		l.parts = append(l.parts, part{block: block, firstKey: key})
+		return false
+	})
+}
+
+// AddRecord adds an event.
+func (l *Loader) AddRecord(event *record.Record) {
+	const keyBufferBytes = 256 << 10
+	if cap(l.keyBuffer)-len(l.keyBuffer) < event.GetKeyBytes() {
+		l.keyBuffer = make([]byte, 0, max(keyBufferBytes, event.GetKeyBytes()))
+	}
+	start := len(l.keyBuffer)
+	l.keyBuffer = event.AppendKey(l.keyBuffer)
+	added := change{key: l.keyBuffer[start:], slot: newSlot(NewHead(event))}
+	if event.Kind != record.Update {
+		added.membershipRevision = event.Revision
+	}
+	if len(l.parts) == 0 {
+		l.parts = []part{{}}
+	}
+	position := sort.Search(len(l.parts)-1, func(position int) bool {
+		return bytes.Compare(l.parts[position+1].firstKey, added.key) > 0
+	})
+	l.parts[position].changes = append(l.parts[position].changes, added)
+}
+
+// GetPartCount returns the number of parts.
+func (l *Loader) GetPartCount() int { return len(l.parts) }
+
+// MergePart builds the leaves of one part. It can run concurrently for different positions.
+func (l *Loader) MergePart(position int) error {
+	merged := &l.parts[position]
+	changes := merged.changes
+	slices.SortFunc(changes, func(left, right change) int {
+		return cmp.Or(bytes.Compare(left.key, right.key), cmp.Compare(left.location, right.location))
+	})
+	var builder leafBuilder
+	err := decodeBlock(merged.block, func(key []byte, entry slot) bool {
+		for ; len(changes) > 0 && bytes.Compare(changes[0].key, key) < 0; changes = changes[1:] {
+			builder.setSlot(changes[0].key, changes[0].slot)
+		}
+		builder.setSlot(key, entry)
+		return true
+	})
+	for _, remaining := range changes {
+		builder.setSlot(remaining.key, remaining.slot)
+	}
+	builder.finishLeaf()
+	*merged = part{leaves: builder.leaves}
+	return err
+}
+
+// leafBuilder cuts keys in ascending order into leaves.
+type leafBuilder struct {
+	leaves []*node
+	keys   [][]byte
+	slots  []slot
+	buffer []byte
+}
+
+// setSlot adds a key, or replaces the slot of the last one.
+func (b *leafBuilder) setSlot(key []byte, entry slot) {
+	if last := len(b.keys) - 1; last >= 0 && bytes.Equal(b.keys[last], key) {
+		entry.membershipRevision = cmp.Or(entry.membershipRevision, b.slots[last].membershipRevision)
+		b.slots[last] = entry
+		return
+	}
+	if len(b.keys) == loadedLeafKeys || len(b.buffer) >= maxLeafBytes {
+		b.finishLeaf()
+	}
+	b.buffer = append(b.buffer, key...)
+	b.keys, b.slots = append(b.keys, b.buffer[len(b.buffer)-len(key):]), append(b.slots, entry)
+}
+
+func (b *leafBuilder) finishLeaf() {
+	b.leaves = append(b.leaves, newNode(0, b.keys, b.slots, nil))
+	b.keys, b.slots, b.buffer = b.keys[:0], b.slots[:0], b.buffer[:0]
+}
+
+// BuildTree joins the leaves of all parts.
+func (l *Loader) BuildTree() (*Tree, error) {
+	// separators[i] is the lower bound of nodes[i].
+	var nodes []*node
+	var separators [][]byte
+	var lastKey []byte
+	for _, merged := range l.parts {
+		for _, leaf := range merged.leaves {
+			firstKey := leaf.keys.appendKey(nil, 0)
+			if len(nodes) > 0 {
+				if bytes.Compare(lastKey, firstKey) >= 0 {
+					return nil, fmt.Errorf("index block after %q is not ascending: %w", lastKey, storage.ErrCorrupt)
+				}
+				firstKey = getSeparator(lastKey, firstKey)
+			}
+			nodes, separators = append(nodes, leaf), append(separators, firstKey)
+			lastKey = leaf.keys.appendKey(lastKey[:0], len(leaf.slots)-1)
+		}
+	}
+	if len(nodes) == 0 {
+		return NewTree(), nil
+	}
+	for len(nodes) > 1 {
+		var parents []*node
+		var parentSeparators [][]byte
+		for children := range slices.Chunk(nodes, loadedChildren) {
+			parents = append(parents, newNode(0, separators[1:len(children)], nil, children))
+			parentSeparators = append(parentSeparators, separators[0])
+			separators = separators[len(children):]
+		}
+		nodes, separators = parents, parentSeparators
+	}
+	return &Tree{Snapshot: Snapshot{root: nodes[0]}}, nil
+}
