@@ -32,7 +32,7 @@ func (c *cluster) fillDisk(m *member) {
 
 // loseData stops m and calls destroy, if the fault model allows that in a cluster of voterCount voters.
 func (c *cluster) loseData(m *member, voterCount int, name string, destroy func()) {
-	if c.faults.isEnded || m.isFounder || m.downUntil == never || !c.canLoseData(m, voterCount) {
+	if m.isFounder || m.downUntil == never || !c.canLoseData(m, voterCount) {
 		return
 	}
 	c.recordEvent(name, "member %d", m.id)
@@ -70,7 +70,7 @@ func (c *cluster) copyDisk(m *member) (restore func()) {
 }
 
 func (c *cluster) rollBackDisk(m *member) {
-	c.schedule(minCopyAge+c.drawFaultDuration(), c.copyDisk(m))
+	c.scheduleFault(minCopyAge+c.drawFaultDuration(), c.copyDisk(m))
 }
 
 // rollBackInsideQuorum lets a bare majority advance, and then rolls m back and moves it to the minority, which with
@@ -81,20 +81,24 @@ func (c *cluster) rollBackInsideQuorum(m *member) {
 	minority, rest := others[:len(others)/2], others[len(others)/2:]
 	restore, duration := c.copyDisk(m), minCopyAge+c.drawFaultDuration()
 	c.separateMembers(minority, append(slices.Clone(rest), m), duration)
-	c.runFor(duration)
-	restore()
-	if c.drawPercent(70) {
-		// The restored member hears from the others, with or without a leader, but may not have the time to catch up.
-		for _, other := range append(slices.Clone(rest), m) {
-			if other != m && c.drawPercent(60) {
-				c.crashMember(other)
+	c.scheduleFault(duration, func() {
+		restore()
+		var delay time.Duration
+		if c.drawPercent(70) {
+			// The restored member hears from the others, with or without a leader, but may not have the time to catch up.
+			for _, other := range append(slices.Clone(rest), m) {
+				if other != m && c.drawPercent(60) {
+					c.crashMember(other)
+				}
+				other.startEarly()
 			}
-			other.startEarly()
+			delay = c.drawDuration(10*time.Millisecond, 200*time.Millisecond)
 		}
-		c.runFor(c.drawDuration(10*time.Millisecond, 200*time.Millisecond))
-	}
-	c.separateMembers(rest, append(slices.Clone(minority), m), c.drawDuration(500*time.Millisecond, 2*time.Second))
-	c.runFor(c.drawFaultDuration())
+		c.scheduleFault(delay, func() {
+			c.separateMembers(rest, append(slices.Clone(minority), m), c.drawDuration(500*time.Millisecond, 2*time.Second))
+		})
+	})
+	c.faults.quietUntil = c.now + duration + c.drawFaultDuration()
 }
 
 // corruptDisk flips one bit, which the member may notice at once, later or never.

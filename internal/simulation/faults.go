@@ -5,9 +5,18 @@ import (
 	"time"
 )
 
+const maxTransitionFaultCount = 30
+
 type faultState struct {
 	maxDuration time.Duration
 	isEnded     bool
+	// kinds are the enabled faults. transitionPercent is the share of the transitions that trigger one.
+	kinds             []func(*cluster, *member)
+	transitionPercent int
+	// transitionCount limits those faults, because each causes further transitions.
+	transitionCount int
+	// quietUntil holds back the faults at random times while one with several steps plays out.
+	quietUntil time.Duration
 	// undoActions end the faults that have a duration. Each has an effect only once.
 	undoActions []func()
 	// leavingIDs are the members whose removal was requested and not refused.
@@ -19,7 +28,7 @@ type faultState struct {
 // faultKinds are the faults that a run chooses from. Each acts on one member, or starts from it.
 var faultKinds = []func(*cluster, *member){
 	(*cluster).crashMember, (*cluster).crashAtFileOperation, (*cluster).crashSeveralMembers, (*cluster).pauseMember,
-	(*cluster).isolateMember, (*cluster).partitionNetwork, (*cluster).degradeNetwork, (*cluster).resetConnections,
+	(*cluster).isolateMember, (*cluster).partitionNetwork, (*cluster).stallMessages, (*cluster).degradeNetwork, (*cluster).resetConnections,
 	(*cluster).stallDisk, (*cluster).failDiskOperation, (*cluster).fillDisk, (*cluster).jumpClock,
 	(*cluster).rollBackDisk, (*cluster).rollBackInsideQuorum, (*cluster).wipeDisk, (*cluster).corruptDisk,
 	(*cluster).changeMembership, (*cluster).transferLeadership,
@@ -40,6 +49,7 @@ func (c *cluster) runRandomFaults() {
 	if c.drawPercent(4) {
 		c.runOnBareMajority()
 	}
+	c.faults.kinds, c.faults.transitionPercent = kinds, drawElement(&c.scheduler, []int{0, 10, 40})
 	c.workload.startClients(requestInterval)
 	for endTime := c.now + duration; c.now < endTime && c.violation == nil; {
 		c.runFor(time.Duration(c.random.Int64N(int64(2 * meanInterval))))
@@ -51,7 +61,30 @@ func (c *cluster) runRandomFaults() {
 			target = leader
 		}
 		drawElement(&c.scheduler, kinds)(c, target)
+		c.runFor(max(0, c.faults.quietUntil-c.now))
 	}
+}
+
+// observeTransition runs when m changes its term, leader, trust or membership. It may inject a fault within the next
+// few messages, because a uniformly random time rarely falls inside an election or a recovery.
+func (c *cluster) observeTransition(m *member) {
+	if c.faults.transitionCount >= maxTransitionFaultCount || !c.drawPercent(c.faults.transitionPercent) {
+		return
+	}
+	c.faults.transitionCount++
+	c.scheduleFault(c.drawDuration((c.networkLatency+c.diskLatency)/8, 8*(c.networkLatency+c.diskLatency)), func() {
+		for range 1 + c.random.IntN(2) {
+			drawElement(&c.scheduler, c.faults.kinds)(c, m)
+		}
+	})
+}
+
+func (c *cluster) scheduleFault(delay time.Duration, inject func()) {
+	c.schedule(delay, func() {
+		if !c.faults.isEnded {
+			inject()
+		}
+	})
 }
 
 // runOnBareMajority keeps a minority down until the leader is about to record it as absent.
@@ -165,6 +198,16 @@ func (c *cluster) separateMembers(first, second []*member, duration time.Duratio
 		}
 	})
 	c.recordEvent("partition", "%v %s %v for %v", first, direction, second, duration)
+}
+
+func (c *cluster) stallMessages(m *member) {
+	senders, receivers := []*member{m}, slices.DeleteFunc(slices.Clone(c.members), func(*member) bool { return c.drawPercent(30) })
+	if c.drawPercent(30) {
+		senders, receivers = receivers, senders
+	}
+	duration := c.drawFaultDuration()
+	c.network.stallLinks(senders, receivers, duration)
+	c.recordEvent("stalled messages", "%v -> %v for %v", senders, receivers, duration)
 }
 
 func (c *cluster) degradeNetwork(*member) {

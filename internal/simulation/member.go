@@ -100,6 +100,7 @@ func (m *member) start() {
 	}
 	p := &process{member: m, startTime: c.now}
 	m.process, m.pausedUntil = p, 0
+	c.network.forgetOrder(m)
 	c.recordEvent("start", "member %d", m.id)
 	var err error
 	if p.replica, err = replica.Open(m.buildConfig(p)); err != nil {

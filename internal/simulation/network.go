@@ -21,7 +21,7 @@ type link struct{ from, to uint64 }
 type network struct {
 	cluster      *cluster
 	blockCounts  map[link]int           // the number of partitions that cut each link
-	arrivalTimes map[link]time.Duration // of the last message that kept its order
+	arrivalTimes map[link]time.Duration // no message that keeps its order arrives earlier
 	// While unreliablePercent is set, that share of the messages is lost, another duplicated, and another delayed.
 	unreliablePercent int
 	// messageCounts covers the second that ends at countEndTime.
@@ -90,6 +90,24 @@ func (n *network) closeConnections(m *member) {
 		if peer != m {
 			n.sendInOrder(link{m.id, peer.id}, func(receiver transport.Handler) { receiver.HandleDisconnect(m.id) })
 		}
+	}
+}
+
+// stallLinks holds back what senders send to receivers for duration, as TCP does during a short partition.
+func (n *network) stallLinks(senders, receivers []*member, duration time.Duration) {
+	for _, from := range senders {
+		for _, to := range receivers {
+			route := link{from.id, to.id}
+			n.arrivalTimes[route] = max(n.arrivalTimes[route], n.cluster.now+duration)
+		}
+	}
+}
+
+// forgetOrder lets the messages of a new process of m overtake those of the previous one, on a new connection.
+func (n *network) forgetOrder(m *member) {
+	for _, peer := range n.cluster.members {
+		delete(n.arrivalTimes, link{m.id, peer.id})
+		delete(n.arrivalTimes, link{peer.id, m.id})
 	}
 }
 

@@ -88,6 +88,10 @@ func (p *process) observeEffects() {
 		return
 	}
 	if status := node.GetStatus(); status != p.lastStatus {
+		if last := p.lastStatus; last != nil && (status.Term != last.Term || status.LeaderID != last.LeaderID ||
+			status.IsTrusted != last.IsTrusted || status.Membership.Index != last.Membership.Index) {
+			m.cluster.observeTransition(m)
+		}
 		p.lastStatus = status
 		if m.cluster.observeStatus(m, status); status.IsStopped {
 			p.schedule(0, p.exitWhenIdle)

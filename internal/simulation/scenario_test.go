@@ -99,6 +99,26 @@ func TestScenarioBareMajoritySurvivesReboot(t *testing.T) {
 	})
 }
 
+// If C could form a quorum with the absent D and E, A and B would not know everything that C has promised.
+func TestScenarioAbsentMembersReturnBehindPartition(t *testing.T) {
+	runScenario(t, 5, func(c *cluster, members []*member) {
+		for _, m := range members[3:] {
+			m.kill()
+			m.restartAfter(longOutage)
+		}
+		c.runUntil(time.Minute, func() bool { return len(members[2].process.lastStatus.Membership.AbsentIDs) > 0 })
+		unblock := c.network.blockLinks(members[:2], members[2:])
+		unblockReplies := c.network.blockLinks(members[2:], members[:2])
+		startMembers(members[3:]...)
+		c.runFor(3 * time.Second)
+		stopMembers(members[3:]...)
+		c.wipeDisk(members[2])
+		unblock()
+		unblockReplies()
+		requireProgress(c, members[:3]...)
+	})
+}
+
 func TestScenarioFullPowerLossWithTwoLostDisks(t *testing.T) {
 	runScenario(t, 5, func(c *cluster, members []*member) {
 		image := members[1].disk.CopyImage()
