@@ -49,6 +49,7 @@ func (c *cluster) runRandomFaults() {
 	if c.drawPercent(4) {
 		c.runOnBareMajority()
 	}
+	c.network.replaysMessages = c.drawPercent(25)
 	c.faults.kinds, c.faults.transitionPercent = kinds, drawElement(&c.scheduler, []int{0, 10, 40})
 	c.workload.startClients(requestInterval)
 	for endTime := c.now + duration; c.now < endTime && c.violation == nil; {

@@ -16,6 +16,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/replica"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/storage/segment"
+	"github.com/voskar-cloud/revstore/internal/transport"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
 	"github.com/voskar-cloud/revstore/internal/watch"
@@ -37,6 +38,9 @@ type member struct {
 	process        *process // nil while the member is down
 	initialMembers []*pb.Member
 	isFounder      bool
+
+	// oldMessages is indexed by a hash of the size, which keeps the rare kinds of message for longest.
+	oldMessages [oldMessageCount]func(transport.Handler)
 
 	// No process starts before downUntil, and none runs before pausedUntil.
 	downUntil, pausedUntil time.Duration
@@ -100,7 +104,7 @@ func (m *member) start() {
 	}
 	p := &process{member: m, startTime: c.now}
 	m.process, m.pausedUntil = p, 0
-	c.network.forgetOrder(m)
+	c.network.openConnections(p)
 	c.recordEvent("start", "member %d", m.id)
 	var err error
 	if p.replica, err = replica.Open(m.buildConfig(p)); err != nil {

@@ -13,6 +13,8 @@ import (
 // maxMessagesPerSecond is several times what the workload needs on one link. It catches retries without a delay.
 const maxMessagesPerSecond = 1000
 
+const oldMessageCount = 64
+
 var errUnreachable = errors.New("peer is unreachable")
 
 // link is one direction between two members.
@@ -24,6 +26,8 @@ type network struct {
 	arrivalTimes map[link]time.Duration // no message that keeps its order arrives earlier
 	// While unreliablePercent is set, that share of the messages is lost, another duplicated, and another delayed.
 	unreliablePercent int
+	// replaysMessages makes each new process receive duplicates of messages to its predecessors.
+	replaysMessages bool
 	// messageCounts covers the second that ends at countEndTime.
 	messageCounts map[link]int
 	countEndTime  time.Duration
@@ -48,6 +52,9 @@ func (p *process) Send(to uint64, message []byte) bool {
 	}
 	message = slices.Clone(message)
 	deliver := func(receiver transport.Handler) { receiver.Receive(route.from, [][]byte{slices.Clone(message)}) }
+	if n.replaysMessages {
+		c.getMember(to).oldMessages[(len(message)+int(route.from)*17)%oldMessageCount] = deliver
+	}
 	if n.unreliablePercent == 0 || c.drawPercent(100-2*n.unreliablePercent) {
 		n.sendInOrder(route, deliver)
 	} else if c.drawPercent(50) {
@@ -103,8 +110,14 @@ func (n *network) stallLinks(senders, receivers []*member, duration time.Duratio
 	}
 }
 
-// forgetOrder lets the messages of a new process of m overtake those of the previous one, on a new connection.
-func (n *network) forgetOrder(m *member) {
+// openConnections lets the messages of the new process p overtake those of its predecessors.
+func (n *network) openConnections(p *process) {
+	m := p.member
+	for _, deliver := range m.oldMessages {
+		if deliver != nil && n.cluster.drawPercent(50) {
+			p.schedule(n.cluster.drawDuration(time.Millisecond, time.Second), func() { deliver(p.replica) })
+		}
+	}
 	for _, peer := range n.cluster.members {
 		delete(n.arrivalTimes, link{m.id, peer.id})
 		delete(n.arrivalTimes, link{peer.id, m.id})

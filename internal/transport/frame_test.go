@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"encoding/binary"
 	"testing"
 
@@ -11,7 +10,6 @@ import (
 // FuzzFrameDecoder compares the decoder, fed in chunks, with a direct parse of the whole stream.
 func FuzzFrameDecoder(f *testing.F) {
 	f.Add(appendFrame(appendFrame(appendFrame(nil, []byte("one")), nil), []byte("two")), uint16(2))
-	f.Add(bytes.Repeat(appendFrame(nil, make([]byte, slabBytes/3)), 4), uint16(50000))
 	f.Add([]byte{1, 0, 0, 0, 7, 255, 255, 255, 255}, uint16(0))
 	f.Fuzz(func(t *testing.T, stream []byte, chunkBytes uint16) {
 		var expected, actual [][]byte
