@@ -8,11 +8,15 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+// maxApplyRunBytes ends the run of entries that one StepApply call applies. Watchers and clients hear of a run only
+// at its end, so a backlog is worked off in short runs.
+const maxApplyRunBytes = 64 << 10
+
 // applyQueue holds the committed entries that wait for the state machine.
 type applyQueue struct {
 	entries   []*raftpb.Entry
 	sizeBytes int
-	// responses tell Raft that its entries are applied. They are delivered after everything queued before them.
+	// responses tell Raft that its entries are applied. Each is delivered once its last entry is.
 	responses []*raftpb.Message
 	// queuedIndex is the index of the last entry that was queued.
 	queuedIndex uint64
@@ -38,6 +42,17 @@ func (n *Node) queueApply(entries []*raftpb.Entry, responses []*raftpb.Message) 
 	}
 	queue.responses = append(queue.responses, responses...)
 	n.applySignal.notify()
+}
+
+func (q *applyQueue) takeRun() []*raftpb.Entry {
+	count, runBytes := 0, 0
+	for ; count < len(q.entries) && runBytes < maxApplyRunBytes; count++ {
+		runBytes += len(q.entries[count].GetData())
+	}
+	run := slices.Clone(q.entries[:count])
+	clear(q.entries[:count])
+	q.entries, q.sizeBytes = q.entries[count:], q.sizeBytes-runBytes
+	return run
 }
 
 // queueCommittedUnstableEntries queues entries that a majority has made durable before this member has. Raft would
@@ -87,10 +102,9 @@ func (n *Node) StepApply() bool {
 		n.mutex.Unlock()
 		return false
 	}
-	entries, state := queue.entries, n.applied
-	queue.entries, queue.sizeBytes = nil, 0
+	entries, state := queue.takeRun(), n.applied
 	queue.isBusy, queue.busySince = true, n.config.Clock.ReadMonotonic()
-	responseCount, isCheckpointDue := len(queue.responses), n.isCheckpointDue()
+	isCheckpointDue := n.isCheckpointDue()
 	state.MinTerm = max(state.MinTerm, n.term)
 	n.mutex.Unlock()
 
@@ -105,7 +119,7 @@ func (n *Node) StepApply() bool {
 	}
 	var completions []completion
 	isRunning := n.update(func() {
-		completions = n.finishApply(outcome, responseCount)
+		completions = n.finishApply(outcome)
 		if isCheckpointDue {
 			n.queuePersist(persist)
 		}
@@ -193,21 +207,21 @@ func (o *applyOutcome) addChange(changeRecord *record, isLocal bool) error {
 	return nil
 }
 
-// finishApply publishes outcome and returns the callbacks to run once the mutex is released. responseCount is the
-// number of Raft responses that were queued with the applied entries.
-func (n *Node) finishApply(outcome *applyOutcome, responseCount int) []completion {
+// finishApply publishes outcome and returns the callbacks to run once the mutex is released.
+func (n *Node) finishApply(outcome *applyOutcome) []completion {
 	queue := &n.applies
 	queue.isBusy = false
 	n.metrics.applySeconds.Observe((n.now - queue.busySince).Seconds())
 	for _, confChange := range outcome.confChanges {
 		n.raft.ApplyConfChange(confChange)
 	}
-	if len(queue.entries) == 0 {
-		responseCount = len(queue.responses)
+	for len(queue.responses) > 0 {
+		if entries := queue.responses[0].GetEntries(); entries[len(entries)-1].GetIndex() > outcome.state.Index {
+			break
+		}
+		n.deliverResponses(queue.responses[:1])
+		queue.responses = slices.Delete(queue.responses, 0, 1)
 	}
-	responses := queue.responses[:responseCount]
-	queue.responses = queue.responses[responseCount:]
-	n.deliverResponses(responses)
 
 	isNewTerm := outcome.state.Term != n.applied.Term
 	n.setApplied(outcome.state, outcome.isMembershipChanged)
