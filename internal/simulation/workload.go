@@ -22,6 +22,10 @@ const (
 	leaseTTL        = 2 * time.Second
 )
 
+var expectedRefusals = []error{
+	consensus.ErrNoLeader, consensus.ErrOverloaded, rpctypes.ErrGRPCNoSpace, rpctypes.ErrGRPCLeaseNotFound, rpctypes.ErrGRPCCompacted,
+}
+
 // workload is the clients. Each request checks its own answer against the history.
 type workload struct {
 	cluster  *cluster
@@ -109,6 +113,8 @@ func (w *workload) propose(p *process, command []byte, handleResponse func(any),
 			handleResponse(value.(*mvcc.Result).Response)
 		case errors.Is(err, consensus.ErrUnknownOutcome), errors.Is(err, consensus.ErrStopped):
 			c.counts["unknown outcome"]++
+		case !slices.ContainsFunc(expectedRefusals, func(refusal error) bool { return errors.Is(err, refusal) }):
+			c.reportViolation("member %d refused a request: %w", p.member.id, err)
 		case refuse != nil:
 			refuse()
 		}
@@ -121,6 +127,10 @@ func (w *workload) proposeTxn(p *process, request *pb.TxnRequest, handleResponse
 	command, err := mvcc.EncodeTxn(request)
 	if err != nil {
 		panic(err)
+	}
+	if deltaCommand := p.replica.GetStore().EncodeDeltaTxn(request); deltaCommand != nil {
+		command = deltaCommand
+		w.cluster.counts["delta write"]++
 	}
 	minRevision := h.observedRevision
 	w.propose(p, command, func(value any) {
@@ -145,7 +155,7 @@ func (w *workload) checkRevision(p *process, revision, minRevision int64) (isVal
 
 func (w *workload) newPut(key string, leaseID int64) (*pb.RequestOp, *write) {
 	c := w.cluster
-	value := fmt.Sprintf("%d:%s", len(c.history.writes), strings.Repeat("x", 1<<c.random.IntN(10)))
+	value := fmt.Sprintf("%d:%s", len(c.history.writes), strings.Repeat("x", drawElement(&c.scheduler, []int{1, 30, 300, 400})))
 	c.history.writes[value] = &write{startTime: c.now}
 	put := &pb.PutRequest{Key: []byte(key), Value: []byte(value), Lease: leaseID}
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}}, c.history.writes[value]
@@ -173,14 +183,17 @@ func (w *workload) putValue(p *process, key string, leaseID int64, onSuccess fun
 	}, func() { w.checkOutcome(p, attempt, 0) })
 }
 
-// swapValue writes two keys if key has not changed since the last revision that a client saw.
+// swapValue writes one or two keys if key has not changed since the last revision that a client saw.
 func (w *workload) swapValue(p *process, key string) {
 	h := &w.cluster.history
 	expectedRevision := h.getVersion(key, h.observedRevision).modRevision
 	put, attempt := w.newPut(key, 0)
-	secondPut, _ := w.newPut("counter", 0)
 	compare := &pb.Compare{Key: []byte(key), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: expectedRevision}}
-	request := &pb.TxnRequest{Compare: []*pb.Compare{compare}, Success: []*pb.RequestOp{put, secondPut}}
+	request := &pb.TxnRequest{Compare: []*pb.Compare{compare}, Success: []*pb.RequestOp{put}}
+	if w.cluster.drawPercent(40) {
+		secondPut, _ := w.newPut("counter", 0)
+		request.Success = append(request.Success, secondPut)
+	}
 	w.proposeTxn(p, request, func(response *pb.TxnResponse) {
 		comparedRevision, writtenRevision := response.GetHeader().GetRevision(), int64(0)
 		if response.GetSucceeded() {
