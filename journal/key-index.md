@@ -60,3 +60,31 @@ CPU time, and 0.54, 0.58 and 0.52 s.
 
 A fuzzy index file, written from the live tree, would have needed no frozen view. It fails when a tombstone is pruned or
 unlinked under a base revision that is not persisted yet, so the file is written from the checkpoint's own snapshot.
+
+## In a cluster
+
+Five nodes and the load generator on the overloaded host (load average 30 to 45), 2 million objects, storm at 8,000 writes/s,
+with a few minutes of history:
+
+| Measure | Runs |
+|---|---|
+| Restart after a kill until a default read, with serial replay | 3.2, 3.5, 2.2 s |
+| The same, with the parallel merge | 2.1, 1.7, 2.2 s |
+| Return with an empty disk until a default read | 7.0, 9.3, 7.7 s |
+| Anonymous memory per node | 650 to 720 MB |
+
+At 20,000 writes/s the engine took about a fifth of a follower's CPU time.
+
+## Difficult shapes
+
+`BenchmarkShapes` at 100,000 and 1,000,000 items, once each, at a load average of up to 100.
+
+| Shape | 100,000 | 1,000,000 |
+|---|--:|--:|
+| One key: a read at a past revision | 0.04 ms | 0.1 ms |
+| One key: its whole history | 0.19 s | 2.9 s |
+| All keys deleted in one revision | 0.35 s | 4.9 s |
+| A list over those tombstones | 0.02 ms | 0.02 ms |
+| Expiring them | 0.8 s | 17.5 s |
+| Values of 1.5 MiB: writing 200 MB and 2 GB | 1.3 s | 21 s |
+| Incompressible values: disk for 200 MB and 2 GB | 206 MB | 2,053 MB |
