@@ -2,12 +2,14 @@ package api
 
 import (
 	"context"
+	"path"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/wire"
@@ -17,87 +19,85 @@ import (
 type kvServer struct {
 	pb.UnimplementedKVServer
 	*service
+	memory *responseMemory
 }
 
-// register registers the service with handleRange in place of the generated handler, which could return only a
-// decoded response.
+// register registers the service. Where a response can be large, the generated handler is replaced by one that can
+// return it encoded, together with its memory reservation.
 func (s *kvServer) register(server *grpc.Server) {
 	description := pb.KV_ServiceDesc
 	description.Methods = slices.Clone(description.Methods)
-	index := slices.IndexFunc(description.Methods, func(method grpc.MethodDesc) bool { return method.MethodName == "Range" })
-	description.Methods[index].Handler = func(
-		_ any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor,
-	) (any, error) {
-		request := &pb.RangeRequest{}
-		if err := decode(request); err != nil {
-			return nil, err
-		}
-		info := &grpc.UnaryServerInfo{Server: s, FullMethod: pb.KV_Range_FullMethodName}
-		return intercept(ctx, request, info, func(ctx context.Context, _ any) (any, error) { return s.handleRange(ctx, request) })
-	}
+	replaceHandler(&description, pb.KV_Range_FullMethodName, s.handleRange)
+	replaceHandler(&description, pb.KV_DeleteRange_FullMethodName, s.handleDeleteRange)
+	replaceHandler(&description, pb.KV_Txn_FullMethodName, s.handleTxn)
 	server.RegisterService(&description, s)
 }
 
-func (s *kvServer) handleRange(ctx context.Context, request *pb.RangeRequest) (mem.BufferSlice, error) {
-	if err := s.prepareRange(ctx, request); err != nil {
-		return nil, err
-	}
-	var encoder wire.RangeEncoder
-	summary, err := s.Backend.GetStore().VisitRange(request, encoder.AddKey)
-	if err != nil {
-		return nil, err
-	}
-	s.fillHeader(summary.Header)
-	return encoder.Encode(summary)
-}
-
-func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
-	if err := s.prepareRange(stream.Context(), request); err != nil {
-		return err
-	}
-	var encoder wire.RangeEncoder
-	sendChunk := func(summary *pb.RangeResponse) error {
-		chunk, err := encoder.EncodeChunk(summary)
-		if err != nil {
-			return err
+func replaceHandler[Request any](
+	description *grpc.ServiceDesc, fullMethod string, handle func(context.Context, *Request) (any, error),
+) {
+	info := &grpc.UnaryServerInfo{FullMethod: fullMethod}
+	handleAny := func(ctx context.Context, request any) (any, error) { return handle(ctx, request.(*Request)) }
+	index := slices.IndexFunc(description.Methods, func(method grpc.MethodDesc) bool { return method.MethodName == path.Base(fullMethod) })
+	description.Methods[index].Handler = func(
+		_ any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor,
+	) (any, error) {
+		request := new(Request)
+		if err := decode(request); err != nil {
+			return nil, err
 		}
-		return stream.SendMsg(chunk)
+		return intercept(ctx, request, info, handleAny)
 	}
-	summary, err := s.Backend.GetStore().StreamRange(request, encoder.AddKey, func() error { return sendChunk(nil) })
-	if err != nil {
-		return err
-	}
-	s.fillHeader(summary.Header)
-	return sendChunk(summary)
-}
-
-func (s *kvServer) prepareRange(ctx context.Context, request *pb.RangeRequest) error {
-	if err := mvcc.ValidateRange(request); err != nil {
-		return err
-	}
-	return s.prepareRead(ctx, request.Serializable)
 }
 
 func (s *kvServer) Put(ctx context.Context, request *pb.PutRequest) (*pb.PutResponse, error) {
-	response, err := s.executeOperation(ctx, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: request}})
+	response, err := s.executeOperation(ctx, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: request}}, nil)
 	return response.GetResponsePut(), err
 }
 
-func (s *kvServer) DeleteRange(ctx context.Context, request *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
+func (s *kvServer) handleDeleteRange(ctx context.Context, request *pb.DeleteRangeRequest) (any, error) {
 	op := &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}}
-	response, err := s.executeOperation(ctx, op)
-	return response.GetResponseDeleteRange(), err
+	budget := &reservation{memory: s.memory}
+	response, err := s.executeOperation(ctx, op, budget)
+	if err != nil {
+		return nil, err
+	}
+	return s.encodeIfReserved(response.GetResponseDeleteRange(), budget)
 }
 
-func (s *kvServer) executeOperation(ctx context.Context, op *pb.RequestOp) (*pb.ResponseOp, error) {
-	response, err := s.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{op}})
+func (s *kvServer) handleTxn(ctx context.Context, request *pb.TxnRequest) (any, error) {
+	budget := &reservation{memory: s.memory}
+	response, err := s.executeTxn(ctx, request, budget)
+	if err != nil {
+		return nil, err
+	}
+	return s.encodeIfReserved(response, budget)
+}
+
+// encodeIfReserved returns response, or its encoding if that has to carry a reservation.
+func (s *kvServer) encodeIfReserved(response interface{ GetHeader() *pb.ResponseHeader }, budget *reservation) (any, error) {
+	if budget.isEmpty() {
+		return response, nil
+	}
+	defer budget.releaseMemory()
+	s.fillHeader(response.GetHeader())
+	encoded, err := wire.Codec{}.Marshal(response)
+	if err != nil {
+		return nil, err
+	}
+	return budget.transferTo(encoded), nil
+}
+
+func (s *kvServer) executeOperation(ctx context.Context, op *pb.RequestOp, budget *reservation) (*pb.ResponseOp, error) {
+	response, err := s.executeTxn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{op}}, budget)
 	if err != nil {
 		return nil, err
 	}
 	return response.Responses[0], nil
 }
 
-func (s *kvServer) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+// executeTxn leaves budget empty if it fails. budget may be nil if request returns no range.
+func (s *kvServer) executeTxn(ctx context.Context, request *pb.TxnRequest, budget *reservation) (response *pb.TxnResponse, err error) {
 	if exceedsOperationLimit(request, s.MaxTxnOps) {
 		return nil, rpctypes.ErrGRPCTooManyOps
 	}
@@ -109,7 +109,11 @@ func (s *kvServer) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResp
 		if err := s.prepareRead(ctx, isSerializable); err != nil {
 			return nil, err
 		}
-		return s.Backend.GetStore().ReadTxn(command)
+		err = budget.runRead(ctx, func() (err error) {
+			response, err = s.Backend.GetStore().ReadTxn(command, budget)
+			return err
+		})
+		return response, err
 	}
 	if len(command) > s.MaxRequestBytes {
 		return nil, rpctypes.ErrGRPCRequestTooLarge
@@ -117,7 +121,24 @@ func (s *kvServer) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResp
 	if deltaCommand := s.Backend.GetStore().EncodeDeltaTxn(request); deltaCommand != nil {
 		command = deltaCommand
 	}
-	return executeCommand[pb.TxnResponse](ctx, s.service, command)
+	result, err := s.executeCommand(ctx, command)
+	if pending, isPending := result.(*mvcc.PendingTxn); isPending {
+		return s.completeTxn(ctx, pending, budget)
+	}
+	response, _ = result.(*pb.TxnResponse)
+	return response, err
+}
+
+func (s *kvServer) completeTxn(ctx context.Context, pending *mvcc.PendingTxn, budget *reservation) (response *pb.TxnResponse, err error) {
+	err = budget.runRead(ctx, func() (err error) {
+		response, err = s.Backend.GetStore().CompleteTxn(pending, budget)
+		return err
+	})
+	if err != nil {
+		return nil, grpcstatus.Errorf(codes.Unknown, "revstore: the transaction was applied, but its ranges cannot be returned: %s",
+			grpcstatus.Convert(err).Message())
+	}
+	return response, nil
 }
 
 // exceedsOperationLimit applies etcd's rule: a nested transaction gets what its parent's longest list leaves.

@@ -28,6 +28,9 @@ const (
 	DefaultNoLeaderTimeout        = 3 * time.Second
 )
 
+// DefaultResponseMemoryBytes holds 25 of the largest pages that kube-apiserver requests, at 2 KB an object.
+const DefaultResponseMemoryBytes = 512 << 20
+
 const (
 	minProgressNotifyInterval = 100 * time.Millisecond
 	// receiveMarginBytes lets a slightly oversized request reach the handler, whose error clients recognize.
@@ -49,7 +52,9 @@ type Config struct {
 	MaxRequestBytes        int
 	MaxTxnOps              int
 	ProgressNotifyInterval time.Duration
-	// RequestTimeout bounds the wait for the log or for a read index.
+	// ResponseMemoryBytes bounds the range responses in memory, apart from one that exceeds an eighth of it.
+	ResponseMemoryBytes int
+	// RequestTimeout bounds the wait for the log, for a read index or for response memory.
 	RequestTimeout time.Duration
 	// NoLeaderTimeout is how long a stream that requires a leader stays open without one.
 	NoLeaderTimeout time.Duration
@@ -64,6 +69,7 @@ func (c Config) applyDefaults() Config {
 	c.MaxRequestBytes = cmp.Or(c.MaxRequestBytes, DefaultMaxRequestBytes)
 	c.MaxTxnOps = cmp.Or(c.MaxTxnOps, DefaultMaxTxnOps)
 	c.ProgressNotifyInterval = max(cmp.Or(c.ProgressNotifyInterval, DefaultProgressNotifyInterval), minProgressNotifyInterval)
+	c.ResponseMemoryBytes = cmp.Or(c.ResponseMemoryBytes, DefaultResponseMemoryBytes)
 	c.RequestTimeout = cmp.Or(c.RequestTimeout, DefaultRequestTimeout)
 	c.NoLeaderTimeout = cmp.Or(c.NoLeaderTimeout, DefaultNoLeaderTimeout)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
@@ -99,7 +105,7 @@ func NewServer(config Config) *Server {
 	}, config.GRPCOptions...)...)
 
 	watches := newWatchServer(config)
-	(&kvServer{service: base}).register(server)
+	(&kvServer{service: base, memory: newResponseMemory(config)}).register(server)
 	pb.RegisterWatchServer(server, watches)
 	pb.RegisterLeaseServer(server, &leaseServer{service: base})
 	pb.RegisterClusterServer(server, &clusterServer{service: base})

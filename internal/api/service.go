@@ -31,16 +31,23 @@ func (s *service) prepareRead(ctx context.Context, isSerializable bool) error {
 	return s.runWithTimeout(ctx, s.Backend.WaitForReadIndex)
 }
 
-// executeCommand passes command through the log and returns its response, which has type *Response.
-func executeCommand[Response any](ctx context.Context, s *service, command []byte) (response *Response, err error) {
+// executeCommand passes command through the log and returns its response.
+func (s *service) executeCommand(ctx context.Context, command []byte) (response any, err error) {
 	err = s.runWithTimeout(ctx, func(ctx context.Context) error {
 		result, err := s.Backend.Execute(ctx, command)
 		if err != nil {
 			return err
 		}
-		response, _ = result.Response.(*Response)
+		response = result.Response
 		return result.Err
 	})
+	return response, err
+}
+
+// executeCommand is service.executeCommand for a command whose response has type *Response.
+func executeCommand[Response any](ctx context.Context, s *service, command []byte) (*Response, error) {
+	result, err := s.executeCommand(ctx, command)
+	response, _ := result.(*Response)
 	return response, err
 }
 

@@ -152,5 +152,9 @@ func (a *applier) applyTxn() (any, error) {
 		return nil, rpctypes.ErrGRPCNoSpace
 	}
 	evaluator := txnEvaluator{reader: a.getReader(), applier: a, needsResponse: a.batch.NeedsResults}
-	return evaluator.evaluate(request)
+	response, err := evaluator.evaluate(request)
+	if len(evaluator.pendingRanges) > 0 && err == nil {
+		return &PendingTxn{response: response, ranges: evaluator.pendingRanges}, nil
+	}
+	return response, err
 }

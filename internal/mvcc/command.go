@@ -39,7 +39,7 @@ const (
 	restoreKeyField          = 3
 )
 
-// EncodeTxn validates request and returns its command, whose response is a *pb.TxnResponse.
+// EncodeTxn validates request and returns its command, whose response is a *pb.TxnResponse or a *PendingTxn.
 func EncodeTxn(request *pb.TxnRequest) ([]byte, error) {
 	if err := validateTxn(request); err != nil {
 		return nil, err

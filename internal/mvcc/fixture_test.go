@@ -168,3 +168,11 @@ func newCompareAndSwap(key, value string, modRevision int64) *pb.TxnRequest {
 		Failure: []*pb.RequestOp{newGet(key, 0)},
 	}
 }
+
+// byteBudget implements mvcc.Budget.
+type byteBudget struct{ remainingBytes int }
+
+func (b *byteBudget) Reserve(sizeBytes int) bool {
+	b.remainingBytes -= sizeBytes
+	return b.remainingBytes >= 0
+}

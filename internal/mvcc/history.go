@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -28,32 +29,35 @@ const (
 
 const (
 	pageTokenVersion     = 1
-	pageTokenHeaderBytes = 17
+	pageTokenHeaderBytes = 13
 )
 
 var errInvalidPageToken = status.Error(codes.InvalidArgument, "revstore: page_token is not from ListVersions")
 
 // pageToken is the position at which a listing continues.
 type pageToken struct {
-	// revision is the newest revision that has versions left to list. Its first skipCount events were listed.
-	revision  kv.Revision
-	skipCount int64
+	// revision is the newest revision that has versions left to list. If lastKey is set, its event in that revision and
+	// the later ones were listed.
+	revision kv.Revision
+	lastKey  []byte
 	// nextKey is set once the listing has reached the versions that predate the window.
 	nextKey []byte
 }
 
 func (t *pageToken) encode() []byte {
 	data := binary.BigEndian.AppendUint64([]byte{pageTokenVersion}, uint64(t.revision))
-	return append(binary.BigEndian.AppendUint64(data, uint64(t.skipCount)), t.nextKey...)
+	return slices.Concat(binary.BigEndian.AppendUint32(data, uint32(len(t.lastKey))), t.lastKey, t.nextKey)
 }
 
 func (t *pageToken) decode(data []byte) error {
 	if len(data) < pageTokenHeaderBytes || data[0] != pageTokenVersion {
 		return errInvalidPageToken
 	}
-	t.revision = kv.Revision(binary.BigEndian.Uint64(data[1:]))
-	t.skipCount = int64(binary.BigEndian.Uint64(data[9:]))
-	t.nextKey = data[pageTokenHeaderBytes:]
+	keys, lastKeyBytes := data[pageTokenHeaderBytes:], int64(binary.BigEndian.Uint32(data[9:]))
+	if lastKeyBytes > int64(len(keys)) {
+		return errInvalidPageToken
+	}
+	t.revision, t.lastKey, t.nextKey = kv.Revision(binary.BigEndian.Uint64(data[1:])), keys[:lastKeyBytes], keys[lastKeyBytes:]
 	return nil
 }
 
@@ -121,19 +125,16 @@ func (p *versionPage) addChanges() error {
 		MinRevision:  pageMinRevision,
 		MaxRevision:  start.revision,
 		Descending:   true,
+		BeforeKey:    start.lastKey,
 		WithPrevious: p.request.WithPrevious,
 	}, func(header *kv.RevisionHeader, event *kv.Event) bool {
-		if header.Revision == start.revision && start.skipCount > 0 {
-			start.skipCount--
-			return true
-		}
 		if header.Revision != p.position.revision {
 			p.position = pageToken{revision: header.Revision}
 		}
 		if !p.reserveEntry() {
 			return false
 		}
-		p.position.skipCount++
+		p.position.lastKey = bytes.Clone(event.Current.Key)
 		p.addVersion(header, event, false)
 		return true
 	})
@@ -162,7 +163,7 @@ func (p *versionPage) addPredatingVersions() error {
 		}
 		// The window can pass versions that an earlier page listed as changes.
 		if version.ModRevision < p.position.revision ||
-			version.ModRevision == p.position.revision && p.position.skipCount == 0 {
+			version.ModRevision == p.position.revision && len(p.position.lastKey) == 0 {
 			header := kv.RevisionHeader{Revision: version.ModRevision}
 			if header.Revision == oldest.Revision {
 				header = oldest

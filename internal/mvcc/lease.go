@@ -112,7 +112,7 @@ func (a *applier) revokeLease(l *lease) error {
 			a.engine.Prefetch(keys)
 		}
 		for _, key := range keys {
-			if err := a.deleteRange(key, nil, false, func(*kv.KeyValue) {}); err != nil {
+			if _, err := a.deleteRange(kv.NewKeyRange(key)); err != nil {
 				return err
 			}
 		}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,8 +16,6 @@ import (
 )
 
 const (
-	// maxResponseBytes is the size limit of a gRPC message.
-	maxResponseBytes = math.MaxInt32
 	// streamChunkBytes ends a message of a range stream.
 	streamChunkBytes = 1 << 20
 	// maxKeyCount stands for no limit. Unlike math.MaxInt64, it can be doubled.
@@ -28,8 +25,6 @@ const (
 )
 
 var (
-	errResponseTooLarge = status.Error(codes.ResourceExhausted,
-		"revstore: range response exceeds 2 GiB: set a limit or use RangeStream")
 	errStreamSort   = status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
 	errStreamFilter = status.Error(codes.Unimplemented, "RangeStream does not support revision filters")
 )
@@ -38,82 +33,100 @@ var (
 func (s *Store) Range(request *pb.RangeRequest) (*pb.RangeResponse, error) {
 	view := s.acquireView()
 	defer view.Release()
-	return view.readRange(request)
+	return view.readRange(request, &fixedBudget{MaxResponseBytes})
 }
 
 // VisitRange is Range, but passes the keys to visit and leaves Kvs empty. The argument of visit, and its byte slices,
 // are valid only during that call.
-func (s *Store) VisitRange(request *pb.RangeRequest, visit func(*kv.KeyValue)) (*pb.RangeResponse, error) {
+func (s *Store) VisitRange(request *pb.RangeRequest, budget Budget, visit func(*kv.KeyValue)) (*pb.RangeResponse, error) {
 	view := s.acquireView()
 	defer view.Release()
-	return view.visitRange(request, visit)
+	return view.visitRange(request, budget, visit)
 }
 
-// StreamRange is VisitRange in chunks that are read at one revision. It calls endChunk between two chunks.
+// Scan reads a range in chunks, at one revision.
 //
-// No view is held during endChunk, so a stalled client pins no files. The stream fails instead if its revision leaves
-// the window.
-func (s *Store) StreamRange(request *pb.RangeRequest, visit func(*kv.KeyValue), endChunk func() error) (*pb.RangeResponse, error) {
+// It holds no view between chunks, so a stalled client pins no files. It fails instead if its revision leaves the
+// window.
+type Scan struct {
+	store   *Store
+	request *pb.RangeRequest
+	// query selects the remaining keys. Its Limit is their exact number.
+	query storage.KeyQuery
+}
+
+// StartScan returns a scan of a request that passed ValidateRange, and its response without Kvs.
+func (s *Store) StartScan(request *pb.RangeRequest) (*Scan, *pb.RangeResponse, error) {
 	switch {
 	case !isKeyOrder(request):
-		return nil, errStreamSort
+		return nil, nil, errStreamSort
 	case hasRevisionFilter(request):
-		return nil, errStreamFilter
+		return nil, nil, errStreamFilter
 	}
 	response, err := s.Range(&pb.RangeRequest{
 		Key: request.Key, RangeEnd: request.RangeEnd, Revision: request.Revision, CountOnly: true,
 	})
-	if err != nil || request.CountOnly || response.Count == 0 {
-		return response, err
+	if err != nil {
+		return nil, nil, err
 	}
 	query := newKeyQuery(request.Key, request.RangeEnd, kv.Revision(cmp.Or(max(request.Revision, 0), response.Header.Revision)))
-	query.Limit, query.WithValues = min(getLimit(request), response.Count), !request.KeysOnly
-	response.More = query.Limit < response.Count
-	for {
-		output := rangeOutput{request: request, visit: visit, maxBytes: streamChunkBytes}
-		if err := s.visitChunk(&query, &output); err != nil || query.Limit == 0 {
-			return response, err
-		}
-		if err := endChunk(); err != nil {
-			return nil, err
-		}
+	if !request.CountOnly {
+		query.Limit, query.WithValues = min(getLimit(request), response.Count), !request.KeysOnly
+		response.More = query.Limit < response.Count
 	}
+	return &Scan{store: s, request: request, query: query}, response, nil
 }
 
-// visitChunk fills output, and reduces query to the remaining keys.
-func (s *Store) visitChunk(query *storage.KeyQuery, output *rangeOutput) error {
-	view := s.acquireView()
+// VisitChunk passes the next keys to visit, as VisitRange does. After an error, the next call repeats the chunk.
+func (s *Scan) VisitChunk(budget Budget, visit func(*kv.KeyValue)) (hasMore bool, err error) {
+	if s.query.Limit == 0 {
+		return false, nil
+	}
+	view := s.store.acquireView()
 	defer view.Release()
-	if err := view.checkRevision(query.Revision); err != nil {
-		return err
+	if err := view.checkRevision(s.query.Revision); err != nil {
+		return false, err
 	}
-	err := view.ScanKeys(*query, func(version *kv.KeyValue) bool {
-		hasRoom := output.addKey(version)
-		if !hasRoom {
-			query.Keys.Start = getNextKey(version.Key)
+	output := rangeOutput{request: s.request, budget: budget, visit: visit}
+	var nextKey []byte
+	err = view.ScanKeys(s.query, func(version *kv.KeyValue) bool {
+		if output.addKey(version) && output.sizeBytes >= streamChunkBytes {
+			nextKey = getNextKey(version.Key)
 		}
-		return hasRoom
+		return output.err == nil && nextKey == nil
 	})
-	query.Limit -= output.keyCount
-	if err == nil && query.Limit > 0 && output.hasRoom() {
-		return fmt.Errorf("range at revision %d has %d keys fewer than its count: %w", query.Revision, query.Limit, storage.ErrCorrupt)
+	if err := cmp.Or(err, output.err); err != nil {
+		return false, err
 	}
-	return err
+	s.query.Keys.Start, s.query.Limit = nextKey, s.query.Limit-output.keyCount
+	if s.query.Limit > 0 && nextKey == nil {
+		return false, fmt.Errorf("range at revision %d has %d keys fewer than its count: %w", s.query.Revision, s.query.Limit, storage.ErrCorrupt)
+	}
+	return s.query.Limit > 0, nil
 }
 
 // rangeOutput passes the keys of one message to visit.
 type rangeOutput struct {
-	request             *pb.RangeRequest
-	visit               func(*kv.KeyValue)
-	keyCount            int64
-	sizeBytes, maxBytes int
+	request   *pb.RangeRequest
+	budget    Budget
+	visit     func(*kv.KeyValue)
+	keyCount  int64
+	sizeBytes int
+	// err is ErrBudgetExceeded once budget has refused a key.
+	err error
 	// stripped is passed to visit for a request without values. As a local variable it would be allocated for each key.
 	stripped kv.KeyValue
 }
 
-func (o *rangeOutput) hasRoom() bool { return o.sizeBytes < o.maxBytes }
+// reserveMemory reports whether the read may hold sizeBytes more.
+func (o *rangeOutput) reserveMemory(sizeBytes int) bool {
+	if o.err == nil && !o.budget.Reserve(sizeBytes) {
+		o.err = ErrBudgetExceeded
+	}
+	return o.err == nil
+}
 
-// addKey reports whether there is room for another key.
+// addKey reports whether the key fit the budget.
 func (o *rangeOutput) addKey(version *kv.KeyValue) bool {
 	if o.request.KeysOnly {
 		o.stripped, version = *version, &o.stripped
@@ -122,15 +135,19 @@ func (o *rangeOutput) addKey(version *kv.KeyValue) bool {
 			version.Lease = 0 // As etcd 3.7 does.
 		}
 	}
+	sizeBytes := getSizeBytes(version)
+	if !o.reserveMemory(sizeBytes) {
+		return false
+	}
 	o.visit(version)
 	o.keyCount++
-	o.sizeBytes += getSizeBytes(version)
-	return o.hasRoom()
+	o.sizeBytes += sizeBytes
+	return true
 }
 
-func (r reader) readRange(request *pb.RangeRequest) (*pb.RangeResponse, error) {
+func (r reader) readRange(request *pb.RangeRequest, budget Budget) (*pb.RangeResponse, error) {
 	var messages []*mvccpb.KeyValue
-	response, err := r.visitRange(request, func(version *kv.KeyValue) {
+	response, err := r.visitRange(request, doubledBudget{budget}, func(version *kv.KeyValue) {
 		clone := cloneVersion(version)
 		messages = append(messages, newMessage(&clone))
 	})
@@ -141,7 +158,7 @@ func (r reader) readRange(request *pb.RangeRequest) (*pb.RangeResponse, error) {
 	return response, nil
 }
 
-func (r reader) visitRange(request *pb.RangeRequest, visit func(*kv.KeyValue)) (*pb.RangeResponse, error) {
+func (r reader) visitRange(request *pb.RangeRequest, budget Budget, visit func(*kv.KeyValue)) (*pb.RangeResponse, error) {
 	revision, err := r.resolveRevision(request.Revision)
 	if err != nil {
 		return nil, err
@@ -158,7 +175,7 @@ func (r reader) visitRange(request *pb.RangeRequest, visit func(*kv.KeyValue)) (
 			return response, err
 		}
 	}
-	output := rangeOutput{request: request, visit: visit, maxBytes: maxResponseBytes}
+	output := rangeOutput{request: request, budget: budget, visit: visit}
 	if isPlainScan {
 		query.Limit, query.WithValues = max(request.Limit, 0), !request.KeysOnly
 		err = r.ScanKeys(query, output.addKey)
@@ -166,22 +183,19 @@ func (r reader) visitRange(request *pb.RangeRequest, visit func(*kv.KeyValue)) (
 	} else {
 		response.More, err = r.visitSelection(query, &output)
 	}
-	if err == nil && !output.hasRoom() {
-		err = errResponseTooLarge
-	}
-	return response, err
+	return response, cmp.Or(err, output.err)
 }
 
 // visitSelection filters, sorts and limits a range. Unless it sorts by value, it loads only the values that it returns.
 func (r reader) visitSelection(query storage.KeyQuery, output *rangeOutput) (hasMore bool, err error) {
 	request := output.request
 	query.WithValues = request.SortTarget == pb.RangeRequest_VALUE
-	versions, err := r.selectKeys(query, request)
+	versions, err := r.selectKeys(query, output)
 	if err != nil {
 		return false, err
 	}
 	limit := getLimit(request)
-	for i := 0; i < len(versions) && int64(i) < limit && output.hasRoom(); i++ {
+	for i := 0; i < len(versions) && int64(i) < limit && output.err == nil; i++ {
 		version := versions[i]
 		if !query.WithValues && !request.KeysOnly {
 			if version, err = r.Get(version.Key, query.Revision, true); err != nil {
@@ -195,25 +209,39 @@ func (r reader) visitSelection(query storage.KeyQuery, output *rangeOutput) (has
 
 // selectKeys returns at least the first limit + 1 matching keys in the requested order, if there are that many. Its
 // memory is in proportion to the limit, not to the range.
-func (r reader) selectKeys(query storage.KeyQuery, request *pb.RangeRequest) ([]kv.KeyValue, error) {
+func (r reader) selectKeys(query storage.KeyQuery, output *rangeOutput) ([]kv.KeyValue, error) {
+	request := output.request
 	neededCount := getLimit(request) + 1
 	// Without an explicit order or a filter, etcd sorts only the first keys.
 	stopsEarly := isKeyOrder(request) || request.SortOrder == pb.RangeRequest_NONE && !hasRevisionFilter(request)
 	var versions []kv.KeyValue
+	heldBytes, reservedBytes := 0, 0
 	err := r.ScanKeys(query, func(version *kv.KeyValue) bool {
 		if !isInBounds(version.ModRevision, request.MinModRevision, request.MaxModRevision) ||
 			!isInBounds(version.CreateRevision, request.MinCreateRevision, request.MaxCreateRevision) {
 			return true
 		}
+		if heldBytes += getSizeBytes(version); heldBytes > reservedBytes {
+			if !output.reserveMemory(heldBytes - reservedBytes) {
+				return false
+			}
+			reservedBytes = heldBytes
+		}
 		versions = append(versions, cloneVersion(version))
 		if int64(len(versions)) >= 2*neededCount+minSortBatchSize {
 			sortVersions(versions, request)
-			versions = versions[:neededCount]
+			for i := range versions[neededCount:] {
+				heldBytes -= getSizeBytes(&versions[neededCount:][i])
+			}
+			versions = slices.Delete(versions, int(neededCount), len(versions))
 		}
 		return !stopsEarly || int64(len(versions)) < neededCount
 	})
+	if err := cmp.Or(err, output.err); err != nil {
+		return nil, err
+	}
 	sortVersions(versions, request)
-	return versions, err
+	return versions, nil
 }
 
 // getLimit returns the number of keys that the response may hold.

@@ -113,6 +113,14 @@ func (r reader) checkRevision(revision kv.Revision) error {
 	return err
 }
 
+// Count is storage.Reader.Count for any range, including one whose end is below its start.
+func (r reader) Count(keys kv.Range, revision kv.Revision) (int64, error) {
+	if keys.IsEmpty() {
+		return 0, nil
+	}
+	return r.Reader.Count(keys, revision)
+}
+
 // ScanKeys is storage.Reader.ScanKeys for any range, including one whose end is below its start.
 func (r reader) ScanKeys(query storage.KeyQuery, visit func(*kv.KeyValue) bool) error {
 	switch {

@@ -83,9 +83,9 @@ func (p *restorePlan) addRange(ctx context.Context) error {
 	}
 	var err error
 	if p.request.GetUndelete() != nil {
-		err = p.ScanEvents(p.newEventQuery(p.keys, p.minDeleteRevision), func(_ *kv.RevisionHeader, event *kv.Event) bool {
-			return visit(event.Current.Key, event.IsDelete())
-		})
+		query := p.newEventQuery(p.keys, p.minDeleteRevision)
+		query.DeletionsOnly = true
+		err = p.ScanEvents(query, func(_ *kv.RevisionHeader, event *kv.Event) bool { return visit(event.Current.Key, true) })
 	} else {
 		err = p.scanDifferences(visit)
 	}

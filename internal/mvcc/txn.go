@@ -5,7 +5,6 @@ import (
 	"cmp"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
@@ -13,26 +12,30 @@ import (
 )
 
 // ReadTxn evaluates a command from EncodeTxn whose branches hold only ranges, without the log.
-func (s *Store) ReadTxn(command []byte) (*pb.TxnResponse, error) {
+func (s *Store) ReadTxn(command []byte, budget Budget) (*pb.TxnResponse, error) {
 	request, err := new(txnDecoder).decodeTxn(command[1:])
 	if err != nil {
 		return nil, err
 	}
 	view := s.acquireView()
 	defer view.Release()
-	evaluator := txnEvaluator{reader: view.reader, needsResponse: true}
+	evaluator := txnEvaluator{reader: view.reader, budget: budget, needsResponse: true}
 	return evaluator.evaluate(&request)
 }
 
 // txnEvaluator evaluates one transaction.
 type txnEvaluator struct {
 	reader
-	// applier is nil for a transaction that only reads.
+	// A transaction that can write has an applier, and one that only reads has a budget.
 	applier       *applier
+	budget        Budget
 	needsResponse bool
 	// responseErr replaces a response that cannot be built. The writes take effect regardless, as they do on the
 	// members that build none.
 	responseErr error
+	// pendingRanges are the ranges that the response still lacks.
+	pendingRanges      []pendingRange
+	intermediateBudget *fixedBudget
 
 	// cached is the version of cachedKey before the transaction. It saves the second lookup of a compare-and-swap.
 	cachedKey []byte
@@ -190,15 +193,17 @@ func (e *txnEvaluator) executeRange(op *operation) (*pb.ResponseOp, error) {
 	if err := proto.Unmarshal(op.encodedRange, request); err != nil {
 		return nil, err
 	}
-	response, err := e.readRange(request)
-	if isRejection(err) {
-		e.needsResponse, e.responseErr = false, err
-		return nil, nil
-	}
+	response := &pb.RangeResponse{Header: e.newHeader()}
+	err := e.readOrDeferRange(request, func(result *pb.RangeResponse) {
+		response.Kvs, response.Count, response.More = result.Kvs, result.Count, result.More
+	})
 	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: response}}, err
 }
 
 func (e *txnEvaluator) executePut(op *operation) (*pb.ResponseOp, error) {
+	if err := e.readIntermediateRanges(); err != nil {
+		return nil, err
+	}
 	previous, err := e.getCurrent(op.key)
 	if err != nil {
 		return nil, err
@@ -227,19 +232,21 @@ func (e *txnEvaluator) executePut(op *operation) (*pb.ResponseOp, error) {
 }
 
 func (e *txnEvaluator) executeDelete(op *operation) (*pb.ResponseOp, error) {
-	var deletedCount int64
-	var previous []*mvccpb.KeyValue
-	needsPrevious := op.withPrevious && e.needsResponse
-	err := e.applier.deleteRange(op.key, op.rangeEnd, needsPrevious, func(version *kv.KeyValue) {
-		deletedCount++
-		if needsPrevious {
-			previous = append(previous, newMessage(version))
+	response := &pb.DeleteRangeResponse{}
+	if op.withPrevious && e.needsResponse {
+		request := &pb.RangeRequest{Key: op.key, RangeEnd: op.rangeEnd}
+		if err := e.readOrDeferRange(request, func(result *pb.RangeResponse) { response.PrevKvs = result.Kvs }); err != nil {
+			return nil, err
 		}
-	})
+	}
+	err := e.readIntermediateRanges()
+	if err == nil {
+		response.Deleted, err = e.applier.deleteRange(kv.ParseRange(op.key, op.rangeEnd))
+	}
 	if err != nil || !e.needsResponse {
 		return nil, err
 	}
-	response := &pb.DeleteRangeResponse{Header: e.newHeader(), Deleted: deletedCount, PrevKvs: previous}
+	response.Header = e.newHeader()
 	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: response}}, nil
 }
 

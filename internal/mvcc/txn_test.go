@@ -118,7 +118,7 @@ func TestNoSpaceAlarmRejectsOnlyGrowth(t *testing.T) {
 	f.write(newPut("b", "1"))
 }
 
-func TestStreamRangeReadsOneRevision(t *testing.T) {
+func TestScanReadsOneRevision(t *testing.T) {
 	f := newFixture(t)
 	revision := f.putKeys("key", 2500, strings.Repeat("v", 1000), 0)
 	request := &pb.RangeRequest{Key: []byte("key"), RangeEnd: []byte("kez"), Limit: 2400}
@@ -126,11 +126,17 @@ func TestStreamRangeReadsOneRevision(t *testing.T) {
 	require.NoError(t, err)
 
 	var pairs []string
-	response, err := f.StreamRange(request,
-		func(version *kv.KeyValue) { pairs = append(pairs, fmt.Sprintf("%s=%s", version.Key, version.Value)) },
-		func() error { f.putKeys("key", 2600, "new", 0); return nil })
+	scan, response, err := f.StartScan(request)
 	require.NoError(t, err)
-	require.Greater(t, int64(f.GetRevision()), revision+1, "the stream has several chunks")
+	for hasMore := true; hasMore; f.putKeys("key", 2600, "new", 0) {
+		_, err = scan.VisitChunk(&byteBudget{100_000}, func(*kv.KeyValue) {})
+		require.ErrorIs(t, err, mvcc.ErrBudgetExceeded)
+		hasMore, err = scan.VisitChunk(&byteBudget{2 << 20}, func(version *kv.KeyValue) {
+			pairs = append(pairs, fmt.Sprintf("%s=%s", version.Key, version.Value))
+		})
+		require.NoError(t, err)
+	}
+	require.Greater(t, int64(f.GetRevision()), revision+2, "the scan has several chunks")
 	require.Equal(t, formatPairs(expected), pairs)
 	require.Equal(t, revision, response.Header.Revision)
 	require.EqualValues(t, 2500, response.Count)

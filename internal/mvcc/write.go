@@ -4,6 +4,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
 const (
@@ -110,28 +111,26 @@ func (a *applier) appendEvent(current, previous *kv.KeyValue, valueDelta []byte)
 	return a.engine.Append(&a.event)
 }
 
-// deleteRange deletes the live keys of a range in key order, and passes each last version to visit. Those have
-// their values at least if withValues is set.
-func (a *applier) deleteRange(key, rangeEnd []byte, withValues bool, visit func(*kv.KeyValue)) error {
-	query := newKeyQuery(key, rangeEnd, a.revision)
-	query.Limit = deleteChunkKeyCount
+// deleteRange deletes the live keys of a range in key order, and returns their number.
+func (a *applier) deleteRange(keys kv.Range) (deletedCount int64, err error) {
+	query := storage.KeyQuery{Keys: keys, Limit: deleteChunkKeyCount}
 	for hasMore := true; hasMore; {
-		query.Revision, query.WithValues = a.revision, withValues || !a.isOversized
+		query.Revision, query.WithValues = a.revision, !a.isOversized
 		versions, isTruncated, err := a.getReader().collectKeys(query, deleteChunkBytes)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		for i := range versions {
 			if err := a.deleteVersion(&versions[i]); err != nil {
-				return err
+				return 0, err
 			}
-			visit(&versions[i])
 		}
+		deletedCount += int64(len(versions))
 		if hasMore = isTruncated || len(versions) == deleteChunkKeyCount; hasMore {
 			query.Keys.Start = getNextKey(versions[len(versions)-1].Key)
 		}
 	}
-	return nil
+	return deletedCount, nil
 }
 
 func hashVersion(hash uint64, version *kv.KeyValue) uint64 {

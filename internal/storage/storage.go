@@ -65,6 +65,11 @@ type EventQuery struct {
 	MinRevision kv.Revision
 	MaxRevision kv.Revision
 	Descending  bool
+	// BeforeKey, if it has an event in MaxRevision, omits that event and the later ones. It requires Descending, and
+	// lets a scan resume inside a large revision.
+	BeforeKey []byte
+	// DeletionsOnly omits the puts, without loading their values.
+	DeletionsOnly bool
 	// WithPrevious loads Event.Previous, with its value. Otherwise it is the zero value.
 	WithPrevious bool
 	// ReadAheadBytes, if not zero, is the size of keys and values after which visit is expected to end the scan. It

@@ -49,17 +49,22 @@ func (e *RangeEncoder) finishBuffer() {
 
 // Encode returns a RangeResponse for Codec, with the added keys and the other fields of summary, which may be nil. It
 // resets the encoder.
-func (e *RangeEncoder) Encode(summary *etcdserverpb.RangeResponse) (mem.BufferSlice, error) {
+func (e *RangeEncoder) Encode(summary *etcdserverpb.RangeResponse) mem.BufferSlice {
 	e.finishBuffer()
-	encodedSummary, err := proto.Marshal(summary)
-	buffers := append(e.filled, mem.SliceBuffer(encodedSummary))
+	buffers := e.filled
+	if encodedSummary, _ := proto.Marshal(summary); len(encodedSummary) > 0 { // It has no field that can fail to encode.
+		buffers = append(buffers, mem.SliceBuffer(encodedSummary))
+	}
 	*e = RangeEncoder{}
-	return buffers, err
+	return buffers
 }
 
 // EncodeChunk is Encode for a RangeStreamResponse.
-func (e *RangeEncoder) EncodeChunk(summary *etcdserverpb.RangeResponse) (mem.BufferSlice, error) {
-	buffers, err := e.Encode(summary)
+func (e *RangeEncoder) EncodeChunk(summary *etcdserverpb.RangeResponse) mem.BufferSlice {
+	buffers := e.Encode(summary)
 	prefix := mem.SliceBuffer(appendLength(nil, fieldRangeResponse, buffers.Len()))
-	return slices.Insert(buffers, 0, mem.Buffer(prefix)), err
+	return slices.Insert(buffers, 0, mem.Buffer(prefix))
 }
+
+// Reset discards the added keys.
+func (e *RangeEncoder) Reset() { e.Encode(nil).Free() }

@@ -24,8 +24,7 @@ func TestRangeEncoderMatchesProtobuf(t *testing.T) {
 			encoder.AddKey(&kv.KeyValue{Key: key, Value: value, ModRevision: 2, Lease: -1})
 			expected.Kvs = append(expected.Kvs, &mvccpb.KeyValue{Key: key, Value: value, ModRevision: 2, Lease: -1})
 		}
-		buffers, err := encoder.EncodeChunk(summary)
-		require.NoError(t, err)
+		buffers := encoder.EncodeChunk(summary)
 		defer buffers.Free()
 		actual := &etcdserverpb.RangeStreamResponse{}
 		require.NoError(t, proto.Unmarshal(buffers.Materialize(), actual))

@@ -139,12 +139,17 @@ func (r reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHead
 	versions := h.events[countVersionsThrough(h.events, query.MinRevision-1):countVersionsThrough(h.events, query.MaxRevision)]
 	h.mutex.RUnlock()
 
+	if end := slices.IndexFunc(versions, func(version kv.KeyValue) bool {
+		return version.ModRevision == query.MaxRevision && string(version.Key) == string(query.BeforeKey)
+	}); end >= 0 {
+		versions = versions[:end]
+	}
 	sequence := slices.All(versions)
 	if query.Descending {
 		sequence = slices.Backward(versions)
 	}
 	for _, version := range sequence {
-		if !query.MatchesKey(version.Key) {
+		if !query.MatchesKey(version.Key) || query.DeletionsOnly && version.Exists() {
 			continue
 		}
 		event := kv.Event{Current: version}

@@ -26,7 +26,11 @@ func (r *reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHea
 	if err := r.checkRevision(query.MinRevision - 1); err != nil {
 		return err
 	}
-	produce := func(output *loader) error {
+	var limit record.Address
+	produce := func(output *loader) (err error) {
+		if limit, err = r.findScanLimit(query); err != nil {
+			return err
+		}
 		output.readAheadBytes = query.ReadAheadBytes
 		if query.WithPrevious {
 			output.readAheadBytes /= 2
@@ -34,19 +38,38 @@ func (r *reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHea
 		if query.Keys.IsSingleKey() {
 			return r.scanChain(query, output)
 		}
-		return r.scanLog(query, output)
+		return r.scanLog(query, limit, output)
 	}
-	load := func(task *loadTask, memory *arena) error { return r.loadEvent(task, query.WithPrevious, memory) }
-	return r.loadInOrder(produce, load, func(task *loadTask) bool { return visit(&task.header, &task.event) })
+	load := func(task *loadTask, memory *arena) error {
+		if task.address >= limit {
+			return nil
+		}
+		return r.loadEvent(task, &query, memory)
+	}
+	// An omitted event leaves its task without a header.
+	return r.loadInOrder(produce, load, func(task *loadTask) bool { return task.header.Revision == 0 || visit(&task.header, &task.event) })
+}
+
+// findScanLimit returns the address of the event that query.BeforeKey names, or else the end of the log.
+func (r *reader) findScanLimit(query storage.EventQuery) (record.Address, error) {
+	if len(query.BeforeKey) == 0 {
+		return r.log.End, nil
+	}
+	var event record.Record
+	lastRevision := storage.EventQuery{MinRevision: query.MaxRevision, MaxRevision: query.MaxRevision}
+	if isFound, err := r.files.findNewestEvent(query.BeforeKey, r.keys.GetHead(query.BeforeKey), lastRevision, &event); !isFound {
+		return r.log.End, err
+	}
+	return event.Address, nil
 }
 
 // scanLog finds the events of a key range by reading every record of the revision range, unless the range is small.
-func (r *reader) scanLog(query storage.EventQuery, output *loader) error {
+func (r *reader) scanLog(query storage.EventQuery, limit record.Address, output *loader) error {
 	start, _, err := r.files.findRevisionEnd(query.MinRevision-1, r.log.End)
 	if err != nil {
 		return err
 	}
-	end, _, err := r.files.findRevisionEnd(query.MaxRevision, r.log.End)
+	end, _, err := r.files.findRevisionEnd(query.MaxRevision, limit)
 	if err != nil {
 		return err
 	}
@@ -54,22 +77,22 @@ func (r *reader) scanLog(query storage.EventQuery, output *loader) error {
 	if query.ReadAheadBytes > 0 && !query.Descending {
 		return r.scanKeyRange(query, start, end, output.addEvent)
 	}
-	if isDone, err := r.scanFewChains(query, int(min((end-start)/logBytesPerLookup, maxLookupCount)), output); isDone || err != nil {
-		return err
-	}
 	var key []byte
 	isMatch := func(current *record.Record) bool {
 		key = current.AppendKey(key[:0])
 		return current.Kind != record.EmptyRevision && query.MatchesKey(key)
 	}
 	if !query.Descending {
+		if isDone, err := r.scanFewChains(query, start, end, output); isDone || err != nil {
+			return err
+		}
 		return r.files.scanRecords(start, end, func(current *record.Record) bool {
 			return !isMatch(current) || output.addAddress(current.Address)
 		})
 	}
 	// Records can only be read forward, so a descending scan reverses the records between each pair of marks.
 	var addresses []record.Address
-	for start < end {
+	for hasTriedChains := false; start < end; {
 		blockStart := max(start, r.files.findLastMark(func(candidate mark) bool { return candidate.address < end }))
 		addresses = addresses[:0]
 		err := r.files.scanRecords(blockStart, end, func(current *record.Record) bool {
@@ -81,7 +104,14 @@ func (r *reader) scanLog(query storage.EventQuery, output *loader) error {
 		if err != nil || !addInReverse(output, addresses) {
 			return err
 		}
-		end = blockStart
+		// The chains are searched completely before the first result, so a page of dense matches is cheaper without them.
+		isSparse := record.Address(len(addresses)) < (end-blockStart)/logBytesPerLookup
+		if end = blockStart; isSparse && !hasTriedChains {
+			hasTriedChains = true
+			if isDone, err := r.scanFewChains(query, start, end, output); isDone || err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
@@ -95,9 +125,10 @@ func addInReverse(output *loader, addresses []record.Address) (shouldContinue bo
 	return true
 }
 
-// scanFewChains finds the events of a key range by following the chain of each key. It gives up, without any
-// output, if there are more than lookupCount keys and events.
-func (r *reader) scanFewChains(query storage.EventQuery, lookupCount int, output *loader) (isDone bool, err error) {
+// scanFewChains finds the events of a key range that have addresses in [start, end) by following the chain of each
+// key. It gives up, without any output, if that takes longer than reading the log.
+func (r *reader) scanFewChains(query storage.EventQuery, start, end record.Address, output *loader) (isDone bool, err error) {
+	lookupCount := int(min((end-start)/logBytesPerLookup, maxLookupCount))
 	if keyCount, err := r.Count(query.Keys, r.GetRevision()); err != nil || keyCount > int64(lookupCount/4) {
 		return false, err
 	}
@@ -110,7 +141,9 @@ func (r *reader) scanFewChains(query storage.EventQuery, lookupCount int, output
 				if lookupCount--; current.Revision < query.MinRevision {
 					return false
 				}
-				addresses = append(addresses, current.Address)
+				if current.Address < end {
+					addresses = append(addresses, current.Address)
+				}
 				return lookupCount >= 0
 			})
 		}
@@ -184,11 +217,11 @@ func (s *fileSet) walkChain(current record.Record, visit func(*record.Record) bo
 	return nil
 }
 
-// loadEvent fills task with the event at its address.
-func (r *reader) loadEvent(task *loadTask, withPrevious bool, memory *arena) (err error) {
-	s, cache := r.files, &r.engine.eventValues
+// loadEvent fills task with the event at its address, unless query omits it.
+func (r *reader) loadEvent(task *loadTask, query *storage.EventQuery, memory *arena) (err error) {
+	s, cache, withPrevious := r.files, &r.engine.eventValues, query.WithPrevious
 	var current, previous record.Record
-	if err := s.readRecord(task.address, &current); err != nil {
+	if err := s.readRecord(task.address, &current); err != nil || query.DeletionsOnly && current.IsPut() {
 		return err
 	}
 	event := &task.event

@@ -1,6 +1,7 @@
 package storagetest
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -94,16 +95,32 @@ func (p readerPair) compareRandomReads(t *rapid.T) error {
 		}, stopCount),
 	}
 	if revision > p.baseRevision {
-		reads = append(reads, newEventRead(storage.EventQuery{
-			Keys:         keys,
-			KeyContains:  []byte(rapid.SampledFrom([]string{"", "", "a", "1"}).Draw(t, "keyContains")),
-			MinRevision:  drawRevision(t, p.baseRevision+1, revision),
-			MaxRevision:  revision,
-			Descending:   rapid.Bool().Draw(t, "descending"),
-			WithPrevious: withValues,
-		}, stopCount))
+		query := storage.EventQuery{
+			Keys:          keys,
+			KeyContains:   []byte(rapid.SampledFrom([]string{"", "", "a", "1"}).Draw(t, "keyContains")),
+			MinRevision:   drawRevision(t, p.baseRevision+1, revision),
+			MaxRevision:   revision,
+			Descending:    rapid.Bool().Draw(t, "descending"),
+			DeletionsOnly: rapid.IntRange(0, 3).Draw(t, "deletionsOnly") == 3,
+			WithPrevious:  withValues,
+		}
+		if query.Descending {
+			query.BeforeKey = p.drawEventKey(t, revision)
+		}
+		reads = append(reads, newEventRead(query, stopCount))
 	}
 	return p.compareReads(t, reads...)
+}
+
+// drawEventKey returns nil, an arbitrary key, or the key of an event in revision.
+func (p readerPair) drawEventKey(t *rapid.T, revision kv.Revision) []byte {
+	keys := [][]byte{nil, keyGenerator.Draw(t, "otherKey")}
+	err := p.expected.ScanEvents(storage.EventQuery{MinRevision: revision, MaxRevision: revision}, func(_ *kv.RevisionHeader, event *kv.Event) bool {
+		keys = append(keys, bytes.Clone(event.Current.Key))
+		return true
+	})
+	require.NoError(t, err)
+	return rapid.SampledFrom(keys).Draw(t, "eventKey")
 }
 
 // compareContent compares the state at both ends of the retained history and every event between them.

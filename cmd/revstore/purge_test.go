@@ -1,0 +1,119 @@
+package main
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+)
+
+// newRandomText returns incompressible bytes, which every format therefore stores literally.
+func newRandomText(sizeBytes int) string {
+	data := make([]byte, sizeBytes)
+	_, _ = rand.Read(data)
+	return string(data)
+}
+
+// findSecrets returns the names of the secrets of which a part is in some file of member, by path.
+func findSecrets(t *testing.T, member *localcluster.Member, secrets map[string]string) map[string][]string {
+	const partBytes = 16
+	namesByPath := map[string][]string{}
+	require.NoError(t, filepath.WalkDir(member.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
+		var content []byte
+		if err == nil && !entry.IsDir() {
+			content, err = os.ReadFile(path)
+		}
+		for name, secret := range secrets {
+			if slices.ContainsFunc(slices.Collect(slices.Chunk([]byte(secret), partBytes)), func(part []byte) bool { return bytes.Contains(content, part) }) {
+				namesByPath[path] = append(namesByPath[path], name)
+			}
+		}
+		if os.IsNotExist(err) { // The running member has removed it.
+			return nil
+		}
+		return err
+	}))
+	return namesByPath
+}
+
+func TestPurgeErasesSecretsFromEveryFile(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{MemberCount: 5})
+	writer, absent, restarted := cluster.connect(cluster.members[0]), cluster.members[4], cluster.members[3]
+	put := func(key, value string, options ...clientv3.OpOption) int64 {
+		response, err := writer.Put(cluster.ctx, key, value, options...)
+		require.NoError(t, err)
+		return response.Header.Revision
+	}
+	secrets := map[string]string{}
+	for _, name := range []string{"overwritten", "edited", "deleted", "leased", "key", "sampled"} {
+		secrets[name] = newRandomText(48)
+	}
+	lease, err := writer.Grant(cluster.ctx, 3600)
+	require.NoError(t, err)
+	publicText := newRandomText(2000)
+	put("/overwritten", secrets["overwritten"])
+	editedRevision := put("/edited", publicText+secrets["edited"]+publicText[:500]) // The next version is a delta against it.
+	put("/deleted/value", secrets["deleted"])
+	put("/deleted/"+secrets["key"], "")
+	put("/leased", secrets["leased"], clientv3.WithLease(lease.ID))
+	// Compressible values that fill a storage file, so that the secret is sampled into a dictionary.
+	for index := range 1200 {
+		put(fmt.Sprintf("/deleted/%d", index), secrets["sampled"]+newRandomText(15_000)+string(make([]byte, 8000)))
+	}
+	cluster.writeKeys(cluster.members[0], 3)
+	cluster.requireAcknowledgedWrites()
+	// A graceful stop writes a checkpoint, so these members hold the secrets in storage as well as in the log.
+	cluster.applyToEach((*localcluster.Member).Stop, absent, restarted)
+	require.NoError(t, restarted.Start())
+	for name, secret := range secrets {
+		require.NotEmpty(t, findSecrets(t, absent, map[string]string{name: secret}), "secret %s before the purge", name)
+	}
+
+	cluster.writeKeys(cluster.members[0], 1)
+	put("/overwritten", "new")
+	edit := clientv3.OpPut("/edited", publicText+publicText[:500])
+	edited, err := writer.Txn(cluster.ctx).If(clientv3.Compare(clientv3.ModRevision("/edited"), "=", editedRevision)).Then(edit).Commit()
+	require.NoError(t, err)
+	require.True(t, edited.Succeeded)
+	_, err = writer.Delete(cluster.ctx, "/deleted/", clientv3.WithPrefix())
+	require.NoError(t, err)
+	revoked, err := writer.Revoke(cluster.ctx, lease.ID)
+	require.NoError(t, err)
+	require.NoError(t, restarted.WaitUntilReady(cluster.ctx))
+
+	purge := exec.CommandContext(cluster.ctx, clustertest.BuildProgram(t, "revctl"), "--endpoints", cluster.members[0].ClientURL, "--yes", "purge", "--all")
+	output, err := purge.CombinedOutput()
+	require.Error(t, err, "%s", output)
+	require.Contains(t, string(output), "may still be in the files of "+absent.Name+", until")
+	for _, member := range cluster.members[:4] {
+		require.Empty(t, findSecrets(t, member, secrets), "files of %s", member.Name)
+	}
+
+	require.NoError(t, absent.Start())
+	returned := client.Wrap(cluster.connect(absent))
+	waitUntilSucceeds(t, func() error {
+		retention, err := returned.GetRetention(cluster.ctx)
+		if err == nil && retention.ErasedRevision < revoked.Header.Revision {
+			return fmt.Errorf("erased revision is %d, expected %d", retention.ErasedRevision, revoked.Header.Revision)
+		}
+		return err
+	})
+	require.Empty(t, findSecrets(t, absent, secrets), "files of the member that was absent")
+	cluster.requireAcknowledgedWrites()
+	current, err := returned.Get(cluster.ctx, "/edited")
+	require.NoError(t, err)
+	require.Equal(t, edit.ValueBytes(), current.Kvs[0].Value)
+}
