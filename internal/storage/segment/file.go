@@ -82,17 +82,21 @@ func (f *dataFile) findPosition(address record.Address) (int, error) {
 	return position, nil
 }
 
+// findOffset returns the offset of the record at address.
+func (f *dataFile) findOffset(address record.Address) (int64, error) {
+	if !f.isPacked() {
+		return int64(address - f.start), nil
+	}
+	position, err := f.findPosition(address)
+	return f.offsets[position], err
+}
+
 // readRecord decodes the record at address into output.
 func (f *dataFile) readRecord(address record.Address, output *record.Record) error {
-	offset := int64(address - f.start)
-	if f.isPacked() {
-		position, err := f.findPosition(address)
-		if err != nil {
-			return err
-		}
-		offset = f.offsets[position]
+	offset, err := f.findOffset(address)
+	if err == nil {
+		_, err = f.decodeRecord(offset, address, output)
 	}
-	_, err := f.decodeRecord(offset, address, output)
 	return err
 }
 

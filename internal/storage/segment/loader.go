@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -14,6 +15,11 @@ const (
 	maxBatchSize = 512
 	// maxArenaBytes bounds the keys and values that a batch loads ahead.
 	maxArenaBytes = 2500 << 10
+
+	// touchRecords reads touchBytes of touchCount records.
+	touchCount     = 16
+	touchBytes     = 512
+	cacheLineBytes = 64
 )
 
 // arena allocates the keys and values of a batch. allocateBytes is safe for concurrent use.
@@ -56,12 +62,15 @@ type loader struct {
 	batchSize, nextBatchSize int
 	// readAheadBytes, while positive, is the size of the events that may still be added to the first batches.
 	readAheadBytes int
-	memory         *arena
-	isStopped      bool
-	err            error
+	// memory holds what is loaded ahead, and lateMemory the one task that is loaded when it is visited.
+	memory, lateMemory *arena
+	isStopped          bool
+	err                error
 }
 
-var loaders = sync.Pool{New: func() any { return &loader{tasks: make([]loadTask, 0, maxBatchSize), memory: new(arena)} }}
+var loaders = sync.Pool{New: func() any {
+	return &loader{tasks: make([]loadTask, 0, maxBatchSize), memory: new(arena), lateMemory: new(arena)}
+}}
 
 // loadInOrder calls load and then visit for each address that produce adds, until visit returns false.
 func (r *reader) loadInOrder(produce func(*loader) error,
@@ -69,7 +78,7 @@ func (r *reader) loadInOrder(produce func(*loader) error,
 ) error {
 	l := loaders.Get().(*loader)
 	*l = loader{
-		reader: r, load: load, visit: visit, tasks: l.tasks[:0], memory: l.memory,
+		reader: r, load: load, visit: visit, tasks: l.tasks[:0], memory: l.memory, lateMemory: l.lateMemory,
 		batchSize: minBatchSize, nextBatchSize: minBatchSize,
 	}
 	defer func() {
@@ -111,29 +120,68 @@ func (l *loader) addEvent(event *record.Record) bool {
 
 func (l *loader) runBatch() {
 	if workerCount := l.reader.countWorkers(len(l.tasks)); workerCount > 1 && !l.isStopped {
-		l.err = runWorkers(workerCount, len(l.tasks), l.loadAhead)
-		l.isStopped = l.err != nil
-	}
-	var lateMemory arena
-	for position := 0; position < len(l.tasks) && !l.isStopped; position++ {
-		task := &l.tasks[position]
-		if !task.isLoaded {
-			lateMemory.resetArena()
-			l.err = l.load(task, &lateMemory)
-		}
-		l.isStopped = l.err != nil || !l.visit(task)
-		*task = loadTask{}
+		l.visitWhileLoading(workerCount)
+	} else {
+		l.visitTasks(l.tasks)
 	}
 	clear(l.tasks)
 	l.tasks = l.tasks[:0]
 	l.memory.resetArena()
 }
 
-// loadAhead loads the task at position, unless the arena is full. Such a task is loaded when it is visited.
-func (l *loader) loadAhead(position int) error {
-	if l.memory.usedBytes.Load() >= maxArenaBytes {
-		return nil
+// visitWhileLoading visits the first tasks while workers load the later ones.
+func (l *loader) visitWhileLoading(workerCount int) {
+	group := startWorkers(workerCount, len(l.tasks), l.loadAhead)
+	defer group.stopWorkers()
+	for index := 0; index < len(group.claims) && !l.isStopped; index++ {
+		l.err = group.waitForClaim(index)
+		l.isStopped = l.err != nil
+		l.visitTasks(l.tasks[group.claims[index].start:group.claims[index].end])
 	}
-	l.tasks[position].isLoaded = true
-	return l.load(&l.tasks[position], l.memory)
+}
+
+func (l *loader) visitTasks(tasks []loadTask) {
+	for position := 0; position < len(tasks) && !l.isStopped; position++ {
+		task := &tasks[position]
+		if !task.isLoaded {
+			if position%touchCount == 0 {
+				l.touchRecords(tasks[position:])
+			}
+			l.lateMemory.resetArena()
+			l.err = l.load(task, l.lateMemory)
+		}
+		l.isStopped = l.err != nil || !l.visit(task)
+		*task = loadTask{}
+	}
+}
+
+// loadAhead loads the tasks in [start, end) until the arena is full. The others are loaded when they are visited.
+func (l *loader) loadAhead(start, end int) (err error) {
+	tasks := l.tasks[start:end]
+	for position := 0; position < len(tasks) && err == nil && l.memory.usedBytes.Load() < maxArenaBytes; position++ {
+		if position%touchCount == 0 {
+			l.touchRecords(tasks[position:])
+		}
+		tasks[position].isLoaded = true
+		err = l.load(&tasks[position], l.memory)
+	}
+	return err
+}
+
+// touchRecords reads the first cache lines of the first tasks' records. Neighboring keys have records anywhere in the
+// files, and these loads overlap, whereas each would stall the decoding of its record.
+func (l *loader) touchRecords(tasks []loadTask) {
+	var frames [touchCount][]byte
+	for position := range min(len(tasks), touchCount) {
+		frames[position] = l.reader.files.findMappedFrame(tasks[position].address)
+	}
+	var sum byte
+	for offset := 0; offset < touchBytes; offset += cacheLineBytes {
+		for _, frame := range frames {
+			if offset < len(frame) {
+				sum += frame[offset]
+			}
+		}
+	}
+	runtime.KeepAlive(sum)
 }
