@@ -75,11 +75,28 @@ func (r *reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHea
 	if query.MinRevision > query.MaxRevision || query.Keys.IsSingleKey() && !query.MatchesKey(query.Keys.Start) {
 		return nil
 	}
+	omittedKeys := map[string]bool{} // In MaxRevision.
+	if len(query.BeforeKey) > 0 {
+		lastRevision := storage.EventQuery{MinRevision: query.MaxRevision, MaxRevision: query.MaxRevision}
+		err := r.ScanEvents(lastRevision, func(_ *kv.RevisionHeader, event *kv.Event) bool {
+			if len(omittedKeys) > 0 || bytes.Equal(event.Current.Key, query.BeforeKey) {
+				omittedKeys[string(event.Current.Key)] = true
+			}
+			return true
+		})
+		if err != nil {
+			return err
+		}
+	}
+	visitUnlessOmitted := func(header *kv.RevisionHeader, event *kv.Event) bool {
+		return query.DeletionsOnly && !event.IsDelete() ||
+			header.Revision == query.MaxRevision && omittedKeys[string(event.Current.Key)] || visit(header, event)
+	}
 	return r.useDatabase(func(source database) error {
 		events := loader[loadedEvent]{
 			load:    func(item *loadedEvent) error { return item.loadEvent(source, query) },
 			getSize: func(item *loadedEvent) int { return len(item.event.Current.Value) + len(item.event.Previous.Value) },
-			visit:   func(item *loadedEvent) bool { return visit(&item.record.header, &item.event) },
+			visit:   func(item *loadedEvent) bool { return visitUnlessOmitted(&item.record.header, &item.event) },
 		}
 		if query.Keys.IsSingleKey() {
 			return events.finishScan(source.scanKeyEvents(query, func(record eventRecord) bool {
