@@ -87,7 +87,7 @@ func (m *Member) Restart() error {
 	return m.Start()
 }
 
-// Pause suspends the member with SIGSTOP.
+// Pause suspends the member with SIGSTOP. On Linux it returns once all of the member's threads have stopped.
 func (m *Member) Pause() error { return m.setPaused(true, syscall.SIGSTOP) }
 
 // Resume continues a paused member.
@@ -100,7 +100,10 @@ func (m *Member) setPaused(isPaused bool, signal os.Signal) error {
 		return fmt.Errorf("send %q to %s: not running", signal, m.Name)
 	}
 	m.isPaused = isPaused
-	return m.process.SendSignal(signal)
+	if err := m.process.SendSignal(signal); err != nil || !isPaused {
+		return err
+	}
+	return waitUntilSuspended(m.process.GetPID())
 }
 
 // GetProcess returns the member's process, which may have exited by itself. It returns nil before Start, and after

@@ -5,3 +5,5 @@ package localcluster
 import "syscall"
 
 func newProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+func waitUntilSuspended(int) error { return nil }
