@@ -25,7 +25,7 @@ const (
 	failureLogBytes = 4 << 10
 )
 
-// controlPlane is an API server and a controller manager on five members, with mutual TLS. PodTemplates are encrypted
+// controlPlane is an API server and a controller manager on a cluster with mutual TLS. PodTemplates are encrypted
 // at rest, so that tests have both encrypted and plain values.
 type controlPlane struct {
 	cluster   *localcluster.Cluster
@@ -34,12 +34,11 @@ type controlPlane struct {
 	environment []string
 }
 
-func startControlPlane(t *testing.T) *controlPlane {
+func startControlPlane(t *testing.T, cluster *localcluster.Cluster) *controlPlane {
 	for _, tool := range []string{"kube-apiserver", "kube-controller-manager", "kubectl"} {
 		clustertest.FindTool(t, tool)
 	}
-	plane := &controlPlane{directory: t.TempDir()}
-	plane.cluster = clustertest.StartCluster(t, localcluster.Config{MemberCount: 5, TLS: true})
+	plane := &controlPlane{cluster: cluster, directory: t.TempDir()}
 	address, release, err := localcluster.ReserveAddress()
 	require.NoError(t, err)
 	t.Cleanup(release)

@@ -10,12 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
 
 // TestControlPlane shares one control plane among its cases, because starting one dominates their time.
 func TestControlPlane(t *testing.T) {
-	plane := startControlPlane(t)
+	plane := startControlPlane(t, clustertest.StartCluster(t, localcluster.Config{MemberCount: 5, TLS: true}))
 	t.Run("Rewind", func(t *testing.T) {
 		for name, test := range map[string]func(*operator){
 			"BadUpdate": testBadUpdate, "DeletedConfigMap": testDeletedConfigMap, "DeletedDeployment": testDeletedDeployment,
