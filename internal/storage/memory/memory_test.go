@@ -13,7 +13,7 @@ import (
 )
 
 func TestEngine(t *testing.T) {
-	storagetest.Run(t, storagetest.Config{Open: memory.Open, SupportsVFS: true})
+	storagetest.Run(t, storagetest.Config{Open: memory.Open, InjectsCrashes: true})
 }
 
 // The property test compares the reference with itself, so its reads need an independent check.

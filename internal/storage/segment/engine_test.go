@@ -11,7 +11,7 @@ var smallOptions = segment.Options{FileBytes: 48 << 10, StepBytes: 4 << 10, MinR
 
 func TestEngineOnSimulatedDisk(t *testing.T) {
 	t.Parallel()
-	storagetest.Run(t, storagetest.Config{Open: smallOptions.Open, SupportsVFS: true})
+	storagetest.Run(t, storagetest.Config{Open: smallOptions.Open, InjectsCrashes: true})
 }
 
 // Only the real file system has memory mapping and parallel reads.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"io/fs"
 	"math"
 	"path/filepath"
 
@@ -205,9 +204,7 @@ func (m *machine) checkTokensAreAbsent(t *rapid.T, tokens map[[tokenBytes]byte]k
 	}
 	for _, name := range names {
 		file, err := m.fileSystem.Open(filepath.Join(m.directory, name))
-		if errors.Is(err, fs.ErrNotExist) {
-			continue // removed by the engine's own background work
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		content, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))

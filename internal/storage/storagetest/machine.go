@@ -23,9 +23,9 @@ import (
 type Config struct {
 	// Open should use small files and caches, so that a few hundred kilobytes exercise every code path.
 	Open storage.OpenFunc
-	// SupportsVFS means that the engine does all its I/O through the vfs.FS. It then runs on memfs, and must survive a
-	// crash at any file operation.
-	SupportsVFS bool
+	// InjectsCrashes runs the engine on memfs, where it must survive a crash at any file operation. Otherwise it runs on
+	// the real file system.
+	InjectsCrashes bool
 }
 
 // Run tests the engine against the reference engine, and under concurrent use.
@@ -95,7 +95,7 @@ func newMachine(t *rapid.T, config Config) *machine {
 	seed := rapid.Uint64().Draw(t, "seed")
 	m := &machine{open: config.Open, fileSystem: vfs.OS{}, root: "/data", random: rand.New(rand.NewPCG(seed, 0)), model: memory.New()}
 	var err error
-	if config.SupportsVFS {
+	if config.InjectsCrashes {
 		m.disk = memfs.New(seed)
 		m.fileSystem = m.disk
 	} else {
