@@ -53,6 +53,9 @@ func checkDurability(record *Record) error {
 		if operation.Error == "" && (isLogged != operation.IsApplied || isLogged && revision != operation.Revision) {
 			return fmt.Errorf("the log has revision %d (0: none) for %+v", revision, operation)
 		}
+		if isLogged && operation.isRefused() {
+			return fmt.Errorf("the log has revision %d for the refused write %+v", revision, operation)
+		}
 		if operation.Revision = revision; isLogged {
 			writes = append(writes, operation)
 		}

@@ -70,6 +70,7 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"durability", "failed compare is applied", func(r *fault.Record) {
 			r.Log = append(r.Log, fault.Event{Pair: fault.Pair{Value: 4, Revision: 14}})
 		}},
+		{"durability", "refused write is applied", func(r *fault.Record) { r.Operations[1].Error = "etcdserver: no leader" }},
 		{"durability", "write was never sent", func(r *fault.Record) { r.Operations = slices.Delete(r.Operations, 1, 2) }},
 		{"durability", "every node has a wrong prev_kv", func(r *fault.Record) { r.Log[1].Previous = fault.Pair{} }},
 		{"linearizability", "stale read", func(r *fault.Record) { r.Operations[3].Observed = r.Log[0].Pair }},

@@ -2,7 +2,10 @@ package fault
 
 import (
 	"fmt"
+	"slices"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/voskar-cloud/revstore/internal/bench/result"
 )
@@ -46,11 +49,16 @@ type Operation struct {
 	ExpectedRevision int64         `json:"expected_revision,omitempty"` // Of CompareAndSwap.
 	CallTime         time.Duration `json:"call_ns"`
 	ReturnTime       time.Duration `json:"return_ns"`
-	// Error, if set, means that the outcome is unknown and the fields below are zero.
+	// Error, if set, means that the fields below are zero. The outcome is then unknown, unless isRefused.
 	Error     string `json:"error,omitempty"`
 	IsApplied bool   `json:"applied,omitempty"`
 	Revision  int64  `json:"revision,omitempty"` // Of the response header.
 	Observed  Pair   `json:"observed,omitzero"`  // The key before the operation.
+}
+
+// isRefused reports whether Error guarantees that the operation had no effect.
+func (o Operation) isRefused() bool {
+	return slices.Contains([]string{rpctypes.ErrTooManyRequests.Error(), rpctypes.ErrNoLeader.Error(), rpctypes.ErrNoSpace.Error()}, o.Error)
 }
 
 // Event is a watch event. A delete has the value 0.
@@ -126,7 +134,7 @@ type Record struct {
 func (r *Record) Describe() string {
 	failedCount := 0
 	for _, operation := range r.Operations {
-		if operation.Error != "" {
+		if operation.Error != "" && !operation.isRefused() {
 			failedCount++
 		}
 	}
