@@ -5,6 +5,8 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,22 +34,28 @@ type fixture struct {
 	history historypb.HistoryClient
 	// prober has its own connection, so that its writes do not queue behind a large response.
 	prober *clientv3.Client
+	member *localcluster.Member
 	b      *testing.B
 	ctx    context.Context
 }
 
-func startFixture(b *testing.B) *fixture {
-	cluster := clustertest.StartCluster(b, localcluster.Config{})
+func startFixture(b *testing.B, flags ...string) *fixture {
+	cluster := clustertest.StartCluster(b, localcluster.Config{ExtraFlags: flags})
 	client := clustertest.NewClient(b, cluster)
-	return &fixture{client, historypb.NewHistoryClient(client.ActiveConnection()), clustertest.NewClient(b, cluster), b, b.Context()}
+	return &fixture{
+		Client: client, history: historypb.NewHistoryClient(client.ActiveConnection()), prober: clustertest.NewClient(b, cluster),
+		member: cluster.GetMembers()[0], b: b, ctx: b.Context(),
+	}
 }
 
 func formatKey(index int) string { return fmt.Sprintf("%s%08d", prefix, index) }
 
 // newValue returns a value of which a quarter is incompressible.
-func newValue(seed, sizeBytes int) string {
+func newValue(seed, sizeBytes int) string { return newRandomValue(seed, sizeBytes, sizeBytes/4) }
+
+func newRandomValue(seed, sizeBytes, randomBytes int) string {
 	value, random := make([]byte, sizeBytes), rand.New(rand.NewPCG(uint64(seed), 0))
-	for index := range sizeBytes / 4 {
+	for index := range randomBytes {
 		value[index] = byte(random.Uint32())
 	}
 	return string(value)
@@ -69,16 +77,31 @@ func (f *fixture) runConcurrently(count, concurrency int, run func(index int) er
 
 // putKeys writes the first keyCount keys with values that depend on version, and returns the last revision.
 func (f *fixture) putKeys(keyCount, valueBytes, version int, options ...clientv3.OpOption) int64 {
-	groupSize := min(max(txnBytes/valueBytes, 1), txnOpCount)
-	f.runConcurrently(keyCount/groupSize, 4, func(group int) error {
-		var puts []clientv3.Op
+	return f.commitInGroups(keyCount, min(max(txnBytes/valueBytes, 1), txnOpCount), func(index int) clientv3.Op {
+		return clientv3.OpPut(formatKey(index), newValue(index+version, valueBytes), options...)
+	})
+}
+
+// commitInGroups commits an operation for every index below count, and returns the last revision.
+func (f *fixture) commitInGroups(count, groupSize int, newOperation func(index int) clientv3.Op) int64 {
+	f.runConcurrently(count/groupSize, 4, func(group int) error {
+		var operations []clientv3.Op
 		for index := group * groupSize; index < (group+1)*groupSize; index++ {
-			puts = append(puts, clientv3.OpPut(formatKey(index), newValue(index+version, valueBytes), options...))
+			operations = append(operations, newOperation(index))
 		}
-		_, err := f.Txn(f.ctx).Then(puts...).Commit()
+		_, err := f.Txn(f.ctx).Then(operations...).Commit()
 		return err
 	})
 	return f.getKeys(prefix).Header.Revision
+}
+
+// getMemoryMiB returns the server's anonymous memory, or zero on a system without /proc.
+func (f *fixture) getMemoryMiB() int {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", f.member.GetPID()))
+	_, field, _ := strings.Cut(string(status), "RssAnon:")
+	var sizeKiB int
+	_, _ = fmt.Sscan(field, &sizeKiB)
+	return sizeKiB >> 10
 }
 
 func (f *fixture) getKeys(key string, options ...clientv3.OpOption) *clientv3.GetResponse {
@@ -92,12 +115,13 @@ func (f *fixture) measureRequest(name string, expectedCount int, run func() (cou
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()
 	var longestWrite time.Duration
+	var peakMemoryMiB int
 	var prober errgroup.Group
 	prober.Go(func() (err error) {
 		for ; err == nil && ctx.Err() == nil; time.Sleep(probeInterval) {
 			start := time.Now()
 			_, err = f.prober.Put(f.ctx, "/probe", "")
-			longestWrite = max(longestWrite, time.Since(start))
+			longestWrite, peakMemoryMiB = max(longestWrite, time.Since(start)), max(peakMemoryMiB, f.getMemoryMiB())
 		}
 		return err
 	})
@@ -108,5 +132,6 @@ func (f *fixture) measureRequest(name string, expectedCount int, run func() (cou
 	require.NoError(f.b, prober.Wait(), name)
 	require.NoError(f.b, err, name)
 	require.Equal(f.b, expectedCount, count, name)
-	fmt.Printf("%-52s %9.1f ms   longest write %7.1f ms\n", name, duration.Seconds()*1000, longestWrite.Seconds()*1000)
+	fmt.Printf("%-56s %9.1f ms   longest write %7.1f ms   memory %5d MiB\n",
+		name, duration.Seconds()*1000, longestWrite.Seconds()*1000, peakMemoryMiB)
 }
