@@ -28,7 +28,7 @@ const (
 )
 
 var errResponseMemoryExhausted = grpcstatus.Error(codes.ResourceExhausted,
-	"revstore: other large responses use all the memory for responses: retry, or set a lower limit")
+	"revstore: too many large responses are in progress: retry, or set a lower limit")
 
 // responseMemory bounds the memory of range responses, from the start of the read until gRPC has sent them.
 // Responses of up to maxShareBytes share a pool. Larger ones, up to mvcc.MaxResponseBytes, take turns.
@@ -37,14 +37,17 @@ var errResponseMemoryExhausted = grpcstatus.Error(codes.ResourceExhausted,
 // request waits while it holds memory or a view, so there is no deadlock.
 type responseMemory struct {
 	shared, exclusive *semaphore.Weighted
-	maxShareBytes     int
-	timeout           time.Duration
-	isReclaiming      atomic.Bool
+	// readers limits the running reads that use the shared pool to half the cores, which leaves the others to writes.
+	readers       *semaphore.Weighted
+	maxShareBytes int
+	timeout       time.Duration
+	isReclaiming  atomic.Bool
 }
 
 func newResponseMemory(config Config) *responseMemory {
 	return &responseMemory{
 		shared: semaphore.NewWeighted(int64(config.ResponseMemoryBytes)), exclusive: semaphore.NewWeighted(1),
+		readers:       semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
 		maxShareBytes: config.ResponseMemoryBytes / maxShareDivisor, timeout: config.RequestTimeout,
 	}
 }
@@ -53,7 +56,7 @@ func newResponseMemory(config Config) *responseMemory {
 type reservation struct {
 	memory                 *responseMemory
 	usedBytes, sharedBytes int
-	isExclusive            bool
+	isExclusive, isReader  bool
 }
 
 func (r *reservation) Reserve(sizeBytes int) bool {
@@ -63,11 +66,23 @@ func (r *reservation) Reserve(sizeBytes int) bool {
 		return r.usedBytes <= mvcc.MaxResponseBytes
 	case missingBytes <= 0:
 		return true
-	case r.usedBytes > r.memory.maxShareBytes || !r.memory.shared.TryAcquire(int64(missingBytes+reservationStepBytes)):
+	case r.usedBytes > r.memory.maxShareBytes || !r.tryBecomeReader() || !r.memory.shared.TryAcquire(int64(missingBytes+reservationStepBytes)):
 		return false
 	default:
 		r.sharedBytes += missingBytes + reservationStepBytes
 		return true
+	}
+}
+
+func (r *reservation) tryBecomeReader() bool {
+	r.isReader = r.isReader || r.memory.readers.TryAcquire(1)
+	return r.isReader
+}
+
+func (r *reservation) releaseReader() {
+	if r.isReader {
+		r.isReader = false
+		r.memory.readers.Release(1)
 	}
 }
 
@@ -92,8 +107,10 @@ func (r *reservation) isEmpty() bool { return r.sharedBytes == 0 && !r.isExclusi
 
 // runRead calls read, which uses r as its budget, until it has had enough memory. After an error, r is empty.
 func (r *reservation) runRead(ctx context.Context, read func() error) error {
+	defer r.releaseReader()
 	for {
 		err := read()
+		r.releaseReader()
 		if err == nil {
 			r.shrinkShare(r.usedBytes - unaccountedBytes)
 			return nil
@@ -117,8 +134,11 @@ func (r *reservation) waitForMemory(ctx context.Context, needsExclusive bool) (e
 	if needsExclusive {
 		err = m.exclusive.Acquire(boundedCtx, 1)
 		r.isExclusive = err == nil
-	} else if err = m.shared.Acquire(boundedCtx, int64(m.maxShareBytes)); err == nil {
-		r.sharedBytes = m.maxShareBytes
+	} else if err = m.readers.Acquire(boundedCtx, 1); err == nil {
+		r.isReader = true
+		if err = m.shared.Acquire(boundedCtx, int64(m.maxShareBytes)); err == nil {
+			r.sharedBytes = m.maxShareBytes
+		}
 	}
 	if err != nil && ctx.Err() == nil {
 		return errResponseMemoryExhausted
