@@ -34,7 +34,7 @@ func (a *applier) applyBatches(batches []Batch) ([][]Result, error) {
 		return nil, err
 	}
 	if len(a.prefetchKeys) > 0 {
-		a.engine.Prefetch(a.prefetchKeys)
+		a.engine.Prefetch(a.prefetchKeys, true)
 	}
 	results := make([][]Result, len(batches))
 	for i := range batches {

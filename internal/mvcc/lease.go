@@ -108,9 +108,7 @@ func (a *applier) revokeLease(l *lease) error {
 		for i, key := range chunk {
 			keys[i] = []byte(key)
 		}
-		if !a.isOversized {
-			a.engine.Prefetch(keys)
-		}
+		a.engine.Prefetch(keys, !a.isOversized)
 		for _, key := range keys {
 			if _, err := a.deleteRange(kv.NewKeyRange(key)); err != nil {
 				return err

@@ -171,7 +171,7 @@ func (a *applier) planRestoreCommand(payload []byte) (*restorePlan, error) {
 	if writes := request.GetWrites(); writes != nil {
 		return plan, plan.addWrites(writes)
 	}
-	a.engine.Prefetch(plannedKeys)
+	a.engine.Prefetch(plannedKeys, true)
 	return plan, plan.addKeysAndChanges(plannedKeys, planRevision)
 }
 

@@ -93,9 +93,9 @@ type View interface {
 // published or not; visit must not call Append. After any error the engine must be closed.
 type Writer interface {
 	Reader
-	// Prefetch announces that the current values of keys will be read before the next Publish, so that the
-	// engine can load them in parallel.
-	Prefetch(keys [][]byte)
+	// Prefetch announces that the current versions of keys will be read or replaced before the next Publish, so that
+	// the engine can load them in parallel.
+	Prefetch(keys [][]byte, withValues bool)
 	// BeginRevision starts a revision above GetRevision. Only imports and backup restores skip revisions or
 	// leave one without events.
 	BeginRevision(header kv.RevisionHeader) error

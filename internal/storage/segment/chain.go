@@ -137,16 +137,17 @@ func newKeyValue(stored *record.Record, withValue bool, allocate func(sizeBytes 
 	return version
 }
 
-// loadVersion returns the newest version at or below revision of the chain that ends at address, or the zero value
-// if the key was not live.
-func (s *fileSet) loadVersion(address record.Address, revision kv.Revision, withValue bool, allocate func(int) []byte) (kv.KeyValue, error) {
-	var put record.Record
-	if isFound, err := s.findVersion(address, revision, &put); !isFound || !put.IsPut() {
+// loadVersion returns the newest version at or below revision of the chain that ends at address, and decodes its
+// record into put. It returns the zero value if the key was not live.
+func (s *fileSet) loadVersion(
+	address record.Address, revision kv.Revision, withValue bool, allocate func(int) []byte, put *record.Record,
+) (kv.KeyValue, error) {
+	if isFound, err := s.findVersion(address, revision, put); !isFound || !put.IsPut() {
 		return kv.KeyValue{}, err
 	}
-	version := newKeyValue(&put, withValue, allocate)
+	version := newKeyValue(put, withValue, allocate)
 	if !withValue {
 		return version, nil
 	}
-	return version, s.decodeValue(&put, version.Value, nil)
+	return version, s.decodeValue(put, version.Value, nil)
 }

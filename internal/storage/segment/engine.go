@@ -37,6 +37,7 @@ type Engine struct {
 	directory         directory
 	openedMetadata    []byte
 	canReadInParallel bool
+	parallelScanCount atomic.Int64
 	// corruption is the first damage that a read found.
 	corruption      atomic.Pointer[error]
 	warmUp          sync.WaitGroup

@@ -49,6 +49,8 @@ type loadTask struct {
 	isLoaded bool
 	header   kv.RevisionHeader
 	event    kv.Event
+	// put is the record of event.Current in a scan of keys.
+	put record.Record
 }
 
 // loader loads the results of a scan in parallel batches, and visits them in order.
@@ -64,8 +66,10 @@ type loader struct {
 	readAheadBytes int
 	// memory holds what is loaded ahead, and lateMemory the one task that is loaded when it is visited.
 	memory, lateMemory *arena
-	isStopped          bool
-	err                error
+	// isSerial is set for tasks that take less time than passing their results between cores.
+	isSerial  bool
+	isStopped bool
+	err       error
 }
 
 var loaders = sync.Pool{New: func() any {
@@ -119,7 +123,7 @@ func (l *loader) addEvent(event *record.Record) bool {
 }
 
 func (l *loader) runBatch() {
-	if workerCount := l.reader.countWorkers(len(l.tasks)); workerCount > 1 && !l.isStopped {
+	if workerCount := l.reader.countWorkers(len(l.tasks)); workerCount > 1 && !l.isSerial && !l.isStopped {
 		l.visitWhileLoading(workerCount)
 	} else {
 		l.visitTasks(l.tasks)
@@ -131,6 +135,10 @@ func (l *loader) runBatch() {
 
 // visitWhileLoading visits the first tasks while workers load the later ones.
 func (l *loader) visitWhileLoading(workerCount int) {
+	// Concurrent scans divide the cores, and leave one for writes.
+	scanCount := &l.reader.engine.parallelScanCount
+	workerCount = max(1, min(workerCount, (runtime.GOMAXPROCS(0)-1)/int(scanCount.Add(1))))
+	defer scanCount.Add(-1)
 	group := startWorkers(workerCount, len(l.tasks), l.loadAhead)
 	defer group.stopWorkers()
 	for index := 0; index < len(group.claims) && !l.isStopped; index++ {

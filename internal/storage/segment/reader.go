@@ -75,7 +75,7 @@ func (r *reader) Get(key []byte, revision kv.Revision, withValue bool) (version 
 		return version, nil
 	}
 	err = r.engine.runRead(func() (err error) {
-		version, err = r.files.loadVersion(head.Address, revision, withValue, allocateOnHeap)
+		version, err = r.files.loadVersion(head.Address, revision, withValue, allocateOnHeap, new(record.Record))
 		return err
 	})
 	return version, err
@@ -99,11 +99,16 @@ func (r *reader) Count(keys kv.Range, revision kv.Revision) (count int64, err er
 
 // ScanKeys implements storage.Reader.
 func (r *reader) ScanKeys(query storage.KeyQuery, visit func(*kv.KeyValue) bool) error {
+	return r.scanVersions(query, func(task *loadTask) bool { return visit(&task.event.Current) })
+}
+
+func (r *reader) scanVersions(query storage.KeyQuery, visit func(*loadTask) bool) error {
 	if err := r.checkRevision(query.Revision); err != nil {
 		return err
 	}
 	var visitedCount int64
 	produce := func(output *loader) error {
+		output.isSerial = !query.WithValues
 		r.keys.Scan(query.Keys, query.Revision, func(_ []byte, head index.Head) bool {
 			if query.Limit > 0 {
 				output.batchSize = int(min(max(query.Limit-visitedCount, 1), maxBatchSize))
@@ -113,7 +118,7 @@ func (r *reader) ScanKeys(query storage.KeyQuery, visit func(*kv.KeyValue) bool)
 		return nil
 	}
 	load := func(task *loadTask, memory *arena) (err error) {
-		task.event.Current, err = r.files.loadVersion(task.address, query.Revision, query.WithValues, memory.allocateBytes)
+		task.event.Current, err = r.files.loadVersion(task.address, query.Revision, query.WithValues, memory.allocateBytes, &task.put)
 		return err
 	}
 	return r.loadInOrder(produce, load, func(task *loadTask) bool {
@@ -121,7 +126,7 @@ func (r *reader) ScanKeys(query storage.KeyQuery, visit func(*kv.KeyValue) bool)
 			return true
 		}
 		visitedCount++
-		return visit(&task.event.Current) && visitedCount != query.Limit
+		return visit(task) && visitedCount != query.Limit
 	})
 }
 
@@ -134,7 +139,7 @@ func (r *reader) ScanLeasedKeys(visit func(key []byte, lease kv.LeaseID)) error 
 		return nil
 	}
 	load := func(task *loadTask, memory *arena) (err error) {
-		task.event.Current, err = r.files.loadVersion(task.address, r.GetRevision(), false, memory.allocateBytes)
+		task.event.Current, err = r.files.loadVersion(task.address, r.GetRevision(), false, memory.allocateBytes, &task.put)
 		return err
 	}
 	return r.loadInOrder(produce, load, func(task *loadTask) bool {

@@ -26,6 +26,7 @@ type writer struct {
 	retention       retention
 	// prefetched holds current versions, from Prefetch until the key's next event or the next Publish.
 	prefetched map[string]*currentVersion
+	scanned    scannedRecords
 	hotValues  valueCache
 }
 
@@ -193,6 +194,7 @@ func (w *writer) Publish() error {
 	}
 	w.tree.PruneTombstones(w.retention.BaseRevision, min(pruneLeafCount, idlePruneLeafCount))
 	w.keys, w.prefetched = w.tree.Freeze(), nil
+	w.scanned.resetRecords()
 	e.mutex.Lock()
 	e.publishedKeys, e.publishedLog = w.keys, w.log
 	e.mutex.Unlock()

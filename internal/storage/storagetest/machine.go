@@ -1,6 +1,7 @@
 package storagetest
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -155,11 +156,18 @@ func (m *machine) generateName(prefix string) string {
 	return fmt.Sprint(prefix, m.nameCount)
 }
 
-// appendBatch appends and publishes revisions in one of three shapes: a few keys, one hot key, or many keys at once.
+// appendBatch appends and publishes revisions in one of four shapes: a few keys, the keys of a scan, one hot key, or
+// many keys at once.
 func (m *machine) appendBatch(t *rapid.T) error {
 	keys := rapid.SliceOfNDistinct(keyGenerator, 0, 6, func(key []byte) string { return string(key) }).Draw(t, "keys")
 	revisionCount, deletePercent := rapid.IntRange(1, 4).Draw(t, "revisionCount"), 25
 	switch rapid.IntRange(0, 7).Draw(t, "shape") {
+	case 5:
+		var err error
+		if keys, err = m.scanLiveKeys(t); err != nil {
+			return err
+		}
+		deletePercent = 90
 	case 6:
 		keys, revisionCount, deletePercent = keys[:min(1, len(keys))], 10*revisionCount, 2
 	case 7:
@@ -169,7 +177,7 @@ func (m *machine) appendBatch(t *rapid.T) error {
 		}
 	}
 	viewBefore := readerPair{expected: m.model.AcquireView(), baseRevision: m.current.baseRevision}
-	m.engine.Prefetch(keys[:m.random.IntN(len(keys)+1)])
+	m.engine.Prefetch(keys[:m.random.IntN(len(keys)+1)], m.random.IntN(4) > 0)
 	for range revisionCount {
 		if err := m.appendRevision(t, keys, deletePercent); err != nil {
 			return err
@@ -185,6 +193,19 @@ func (m *machine) appendBatch(t *rapid.T) error {
 		m.advanceBase(t, m.random.IntN(4) == 0)
 	}
 	return errors.Join(m.engine.Publish(), m.model.Publish())
+}
+
+// scanLiveKeys reads consecutive keys through the writer, as the deletion of a range does, and may swap two of them.
+func (m *machine) scanLiveKeys(t *rapid.T) (keys [][]byte, err error) {
+	query := storage.KeyQuery{Keys: kv.Range{Start: keyGenerator.Draw(t, "start")}, Revision: m.engine.GetRevision(), Limit: 100}
+	err = m.engine.ScanKeys(query, func(version *kv.KeyValue) bool {
+		keys = append(keys, bytes.Clone(version.Key))
+		return true
+	})
+	if position := m.random.IntN(len(keys) + 1); position < len(keys)/2 {
+		keys[position], keys[len(keys)-1] = keys[len(keys)-1], keys[position]
+	}
+	return keys, err
 }
 
 func (m *machine) appendRevision(t *rapid.T, keys [][]byte, deletePercent int) error {

@@ -10,6 +10,9 @@ import (
 type Tree struct {
 	Snapshot
 	generation uint64
+	// lastPath lists the nodes from the leaf to the root, all writable, in which the last change of membership found its
+	// key. It is empty once the tree's structure has changed.
+	lastPath []*node
 }
 
 // NewTree returns an empty tree.
@@ -20,6 +23,7 @@ func NewTree() *Tree {
 // Freeze returns a snapshot of the current key set. It takes constant time.
 func (t *Tree) Freeze() Snapshot {
 	t.generation++
+	t.lastPath = t.lastPath[:0]
 	return t.Snapshot
 }
 
@@ -32,22 +36,48 @@ func (t *Tree) SetHead(key []byte, head Head) {
 		}
 	}
 	head.MembershipRevision = head.Revision
+	if t.changeInLastLeaf(key, head) {
+		return
+	}
 	t.root = t.makeWritable(t.root)
 	t.changeMembership(t.root, key, head)
 	if t.root.isOverfull() {
 		left, right, separator := t.root.splitNode()
 		t.root = newNode(t.generation, [][]byte{separator}, nil, []*node{left, right})
+		t.lastPath = t.lastPath[:0]
 	}
+}
+
+// changeInLastLeaf replaces the head of key if the leaf of lastPath has it, as it mostly does when a range is deleted.
+func (t *Tree) changeInLastLeaf(key []byte, head Head) (isFound bool) {
+	if len(t.lastPath) == 0 {
+		return false
+	}
+	position, isFound := t.lastPath[0].keys.searchKey(key)
+	if isFound {
+		change := t.lastPath[0].slots[position].replaceHead(head)
+		for _, n := range t.lastPath {
+			n.addSummary(change)
+		}
+	}
+	return isFound
+}
+
+// replaceHead overwrites a slot that no snapshot shares, and returns the change of its summary.
+func (s *slot) replaceHead(head Head) summary {
+	change := summarizeHead(head)
+	change.liveCount -= summarizeHead(s.loadHead()).liveCount
+	*s = newSlot(head)
+	return change
 }
 
 // changeMembership applies a creation or deletion below the writable node n, and returns the change of its summary.
 func (t *Tree) changeMembership(n *node, key []byte, head Head) (change summary) {
 	if n.isLeaf() {
-		change = summarizeHead(head)
 		if position, isFound := n.keys.searchKey(key); isFound {
-			change.liveCount -= summarizeHead(n.slots[position].loadHead()).liveCount
-			n.slots[position] = newSlot(head)
+			change, t.lastPath = n.slots[position].replaceHead(head), append(t.lastPath[:0], n)
 		} else {
+			change, t.lastPath = summarizeHead(head), t.lastPath[:0]
 			n.keys = n.keys.insertKey(position, key)
 			n.slots = slices.Concat(n.slots[:position], []slot{newSlot(head)}, n.slots[position:])
 		}
@@ -60,6 +90,9 @@ func (t *Tree) changeMembership(n *node, key []byte, head Head) (change summary)
 			left, right, separator := child.splitNode()
 			n.keys = n.keys.insertKey(position, separator)
 			n.children = slices.Replace(n.children, position, position+1, left, right)
+			t.lastPath = t.lastPath[:0]
+		} else if len(t.lastPath) > 0 {
+			t.lastPath = append(t.lastPath, n)
 		}
 	}
 	n.addSummary(change)
@@ -81,6 +114,7 @@ func (t *Tree) makeWritable(n *node) *node {
 
 // PruneTombstones removes the tombstones at or below revision from at most maxLeafCount leaves.
 func (t *Tree) PruneTombstones(revision kv.Revision, maxLeafCount int) {
+	t.lastPath = t.lastPath[:0]
 	for ; maxLeafCount > 0 && t.root.tombstoneRevision <= revision; maxLeafCount-- {
 		t.root = t.pruneFirstLeaf(t.root, revision)
 		for len(t.root.children) == 1 {
