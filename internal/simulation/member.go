@@ -177,7 +177,7 @@ func (m *member) handleExit(err error) {
 		m.downUntil, m.hasLostData, m.isCorrupted = never, false, false
 	case errors.Is(err, consensus.ErrStateBlocksSnapshot):
 		if !c.canLoseData(m, c.countStableVoters()) {
-			c.reportViolation("%w", errOutsideFaultModel)
+			c.violation = errOutsideFaultModel
 		}
 		m.hasLostData = true
 	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.ENOSPC):
