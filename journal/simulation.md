@@ -41,7 +41,7 @@ Many early failures were errors of the fault model: a new voter has no data, and
 
 Bugs are planted through `go test -overlay`, so the product has no switches. CI requires ten to be caught, with the expected message: acknowledging before the sync, matching results by log index, skipping ReadIndex, dropping an event between history and live, voting after a rollback, voting below the recovery floor, applying a resent proposal twice, trusting the leader's clock, and early expiry of leases and of history.
 
-Planting bugs also showed where the faults were too weak. Voting below the floor survived a search of minutes with independent faults. One compound fault, which rolls a member back and moves it to the stale minority while the leader restarts, catches it within ten seeds.
+Planting bugs also showed where the faults were too weak. Voting below the floor survived a search of minutes with independent faults. One compound fault, which rolls a member back and moves it to the stale minority while the leader restarts, catches it within 200 seeds.
 
 We then removed or weakened 14 single rules of the protocol. Six were caught at first. Stalled links with faults aimed at elections caught a seventh (a fence at the highest reported term), a scenario an eighth (counting absent voters), and messages from before a restart a ninth (ignoring the probe's nonce). Five still survive 3,000 to 4,000 seeds, so these rules rest on [argument](rejoin-protocol.md) alone:
 
