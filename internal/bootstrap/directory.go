@@ -59,13 +59,16 @@ func OpenDirectory(path string) (*Directory, error) {
 	}
 	directory := &Directory{ReplicaPath: filepath.Join(path, replicaDirectoryName), path: path, lock: lock}
 	if err := directory.lockAndLoad(); err != nil {
-		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), lock.Close())
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), directory.Close())
 	}
 	return directory, nil
 }
 
 // Close releases the lock.
-func (d *Directory) Close() error { return d.lock.Close() }
+func (d *Directory) Close() error {
+	// Closing alone would leave the lock with a child process that was forked and has not executed yet.
+	return errors.Join(syscall.Flock(int(d.lock.Fd()), syscall.LOCK_UN), d.lock.Close())
+}
 
 // Seed makes an empty directory a founder of a cluster with an initial state, such as a restored backup. The function
 // writeState must durably write that state under replicaPath and return a digest of it. Only members with equal
