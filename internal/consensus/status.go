@@ -30,6 +30,13 @@ type Wait struct {
 // GetStatus returns the current status without locking.
 func (n *Node) GetStatus() *Status { return n.status.Load() }
 
+// GetAppliedIndex returns the applied index, which covers every completed proposal and read barrier.
+func (n *Node) GetAppliedIndex() uint64 {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.applied.Index
+}
+
 func (n *Node) publishStatus() {
 	status := &Status{
 		LeaderID:     n.leaderID,

@@ -23,10 +23,8 @@ func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer) error {
 			return err
 		}
 	}
-	// The step of consensus that confirmed the read index publishes its status last. This call waits for that step.
-	r.node.RequestCheckpoint(0)
 	createTime := r.config.Clock.ReadWall().UTC()
-	for appliedIndex := r.node.GetStatus().AppliedIndex; !r.node.RequestCheckpoint(appliedIndex); {
+	for appliedIndex := r.node.GetAppliedIndex(); !r.node.RequestCheckpoint(appliedIndex); {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()

@@ -112,7 +112,7 @@ func (c *cluster) truncateLogs(writer *member, key string) (revision int64) {
 		if !m.isIsolated.Load() {
 			m.getKeys(key)
 			opened := m.replica.Load()
-			appliedIndex := opened.GetStatus().AppliedIndex
+			appliedIndex := opened.GetConsensus().GetAppliedIndex()
 			c.waitUntil("the log is truncated", func() bool { return opened.GetConsensus().EraseLog(appliedIndex) })
 		}
 	}

@@ -155,7 +155,7 @@ func (m *member) holdMessages() (release func()) {
 // saveCheckpoint makes the applied state durable, after which the log before it can be truncated.
 func (m *member) saveCheckpoint() {
 	opened := m.replica.Load()
-	appliedIndex := opened.GetStatus().AppliedIndex
+	appliedIndex := opened.GetConsensus().GetAppliedIndex()
 	m.cluster.waitUntil("a checkpoint is durable", func() bool { return opened.GetConsensus().RequestCheckpoint(appliedIndex) })
 }
 

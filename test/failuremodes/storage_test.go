@@ -1,7 +1,10 @@
 package failuremodes
 
 import (
+	"archive/tar"
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"sync"
 	"testing"
@@ -12,6 +15,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
 )
 
@@ -147,5 +152,23 @@ func TestEveryPageHasExactCountAtPastRevision(t *testing.T) {
 		require.Equal(t, remainingCount > pageSize, page.More)
 		start = string(page.Kvs[pageSize-1].Key) + "\x00"
 		m.putValue(start, "")
+	}
+}
+
+func TestBackupHoldsWriteAcknowledgedJustBefore(t *testing.T) {
+	c := startCluster(t, 1, time.Hour)
+	m := c.members[0]
+	for range 20 {
+		revision := m.putValue("key", "")
+		var content bytes.Buffer
+		require.NoError(t, m.replica.Load().WriteBackup(c.ctx, &content))
+		archive := tar.NewReader(&content)
+		_, err := archive.Next()
+		require.NoError(t, err)
+		var manifest backup.Manifest
+		require.NoError(t, json.NewDecoder(archive).Decode(&manifest))
+		description, err := mvcc.DescribeState(manifest.StoreState)
+		require.NoError(t, err)
+		require.EqualValues(t, revision, description.Revision)
 	}
 }
