@@ -130,6 +130,9 @@ func (a *Agent) prepareNonce() error {
 	// A new cluster on top of the state of a previous one would fork that cluster's history.
 	isDamaged := a.directory.record.Nonce == "" && a.directory.hasReplicaState()
 	switch {
+	case a.directory.record.SeedDigest != "" && !a.directory.hasReplicaState():
+		return fmt.Errorf("data directory %s: the initial data is missing; restore or import again into an empty directory",
+			a.directory.path)
 	case isDamaged && len(a.otherPeers) == 0:
 		return fmt.Errorf("data directory %s: the identity file is missing or damaged; list the other members in "+
 			"--initial-cluster to rejoin them, or restore a backup into a new directory", a.directory.path)

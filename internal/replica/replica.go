@@ -155,6 +155,10 @@ func (r *Replica) open() (err error) {
 
 // quarantine sets the damaged data aside, unless no other member can replace it.
 func (r *Replica) quarantine(cause error) error {
+	if r.config.IsFounder {
+		// Reopened without its initial data, this member would found the cluster on an empty store.
+		return fmt.Errorf("the initial data is damaged; restore or import again into an empty directory: %w", cause)
+	}
 	if opened, state, err := openMachine(r.config, r.directory, watch.NewHub(r.config.Watch)); err == nil {
 		if err := opened.close(); err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+	"github.com/voskar-cloud/revstore/internal/replica"
 )
 
 func TestRestoreKeepsHistoryAndSkipsSeenRevisions(t *testing.T) {
@@ -116,4 +117,27 @@ func TestImportContinuesAtRevisionOfEtcd(t *testing.T) {
 	databasePath := filepath.Join(etcd.GetMembers()[0].DataDirectory, "member", "snap", "db")
 	requireRevctlError(t, "--skip-hash-check", "import", databasePath, "--data-dir", t.TempDir())
 	require.Equal(t, revision, runRevctl(t, "import", databasePath, "--data-dir", t.TempDir(), "--skip-hash-check"))
+}
+
+func TestDamagedRestoreFoundsNoEmptyCluster(t *testing.T) {
+	t.Parallel()
+	original, path := clustertest.StartCluster(t, localcluster.Config{}), filepath.Join(t.TempDir(), "backup")
+	writeData(t, clustertest.NewClient(t, original))
+	runRevctl(t, "--endpoints", original.GetEndpoints()[0], "snapshot", "save", path)
+	for name, damage := range map[string]func(replicaPath string) error{
+		"removed": os.RemoveAll,
+		"corrupt": func(replicaPath string) error {
+			return os.WriteFile(filepath.Join(replica.GetEnginePath(replicaPath), "MANIFEST"), []byte("damage"), 0o600)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			member := clustertest.NewCluster(t, localcluster.Config{}).GetMembers()[0]
+			runRevctl(t, "snapshot", "restore", path, "--data-dir", member.DataDirectory)
+			require.NoError(t, damage(filepath.Join(member.DataDirectory, "replica")))
+			for range 2 {
+				require.NoError(t, member.Start())
+				require.ErrorContains(t, member.WaitUntilReady(clustertest.NewContext(t)), "restore or import again")
+			}
+		})
+	}
 }
