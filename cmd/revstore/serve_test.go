@@ -2,7 +2,9 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -11,11 +13,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+	"github.com/voskar-cloud/revstore/internal/node"
 )
 
 func TestInvalidFlagsAreRefusedBeforeAnyWrite(t *testing.T) {
@@ -157,4 +161,18 @@ func requireEqualFiles(t *testing.T, expectedFiles map[string][]byte, directory 
 	for path, expected := range expectedFiles {
 		require.True(t, bytes.Equal(expected, actualFiles[path]), "%s was modified", path)
 	}
+}
+
+// A command above the transport's limit would stay in the leader's log, and no later write could commit.
+func TestLargestPermittedWriteIsReplicated(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{
+		MemberCount: 2, ExtraFlags: []string{fmt.Sprint("--max-request-bytes=", node.MaxRequestBytesLimit), "--election-timeout=2s"},
+	})
+	leader, value := cluster.findLeader(), make([]byte, node.MaxRequestBytesLimit-32)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	// A loaded machine may time out. The write is then still in the log.
+	_, err := pb.NewKVClient(cluster.connect(leader).ActiveConnection()).Put(cluster.ctx, &pb.PutRequest{Key: []byte("a"), Value: value})
+	require.Contains(t, []error{nil, rpctypes.ErrTimeout}, rpctypes.Error(err))
+	cluster.writeKeys(leader, 1)
 }

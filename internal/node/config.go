@@ -13,12 +13,15 @@ import (
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
+	"github.com/voskar-cloud/revstore/internal/transport"
 )
 
 const (
 	minElectionHeartbeats = 5
 	maxElectionTimeout    = 50 * time.Second
-	maxRequestBytesLimit  = 64 << 20
+	// MaxRequestBytesLimit leaves room in a peer message for the rest of a log entry. An entry that no message can
+	// carry would block the log forever.
+	MaxRequestBytesLimit = transport.MaxMessageBytes / 2
 )
 
 // Config holds the settings of a member. RegisterFlags documents each and sets its default.
@@ -142,8 +145,8 @@ func (c *Config) validateLimits() error {
 	check(c.Name != "" && !strings.ContainsAny(c.Name, "=,/ "), "name", strconv.Quote(c.Name),
 		`a nonempty name without "=", ",", "/" or spaces`)
 	check(c.HistoryRetention >= 0, "history-retention", c.HistoryRetention, "0 or more")
-	check(c.MaxRequestBytes > 0 && c.MaxRequestBytes <= maxRequestBytesLimit, "max-request-bytes", c.MaxRequestBytes,
-		fmt.Sprint("1 to ", maxRequestBytesLimit))
+	check(c.MaxRequestBytes > 0 && c.MaxRequestBytes <= MaxRequestBytesLimit, "max-request-bytes", c.MaxRequestBytes,
+		fmt.Sprint("1 to ", MaxRequestBytesLimit))
 	check(c.MaxTxnOps > 0, "max-txn-ops", c.MaxTxnOps, "1 or more")
 	check(c.ProgressNotifyInterval >= 0, "watch-progress-notify-interval", c.ProgressNotifyInterval, "0 or more")
 	check(c.HeartbeatInterval >= time.Millisecond, "heartbeat-interval", c.HeartbeatInterval, "1ms or more")
