@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -56,11 +57,13 @@ func newCommandRecord(command []byte) record {
 	return record{kind: recordCommand, payload: command}
 }
 
+// decodeCommand returns a copy, because the state machine retains parts of a command, which would keep its whole entry
+// in memory.
 func (r *record) decodeCommand() ([]byte, error) {
 	if r.kind == recordCompressedCommand {
 		return minlz.Decode(nil, r.payload)
 	}
-	return r.payload, nil
+	return bytes.Clone(r.payload), nil
 }
 
 func (r *record) decodeChange() (Change, error) {

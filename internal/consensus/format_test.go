@@ -65,3 +65,14 @@ func FuzzDecodeMessage(f *testing.F) {
 		}
 	})
 }
+
+// Watchers keep recent events and count only their size. An event must not keep the other commands of its entry alive.
+func TestDecodedCommandSharesNoMemoryWithEntry(t *testing.T) {
+	data := encodeEntryData(stamp{}, []record{newCommandRecord([]byte("command"))})
+	_, records, err := decodeEntry(&raftpb.Entry{Data: data})
+	require.NoError(t, err)
+	command, err := records[0].decodeCommand()
+	require.NoError(t, err)
+	clear(data)
+	require.Equal(t, "command", string(command))
+}
