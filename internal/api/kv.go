@@ -154,9 +154,10 @@ func exceedsOperationLimit(request *pb.TxnRequest, limit int) bool {
 	return limit < 0
 }
 
-// classifyTxn reports whether every operation is a range, and whether every one is a serializable range.
+// classifyTxn reports whether every operation is a range, and whether every one is a serializable range. A transaction
+// of only comparisons has not asked for a serializable read.
 func classifyTxn(request *pb.TxnRequest) (isReadOnly, isSerializable bool) {
-	isSerializable = true
+	isSerializable = len(request.Success)+len(request.Failure) > 0
 	for _, branch := range [][]*pb.RequestOp{request.Success, request.Failure} {
 		for _, op := range branch {
 			if op.GetRequestRange() == nil {

@@ -40,6 +40,8 @@ const (
 	minClientPingInterval = 5 * time.Second
 	serverPingInterval    = 2 * time.Hour
 	serverPingTimeout     = 20 * time.Second
+	// handshakeTimeout bounds the HTTP/2 handshake, for which gRPC waits even in a forced stop: by default 2 minutes.
+	handshakeTimeout = 5 * time.Second
 
 	// Fixed flow control windows turn off gRPC's bandwidth estimation, which sends a ping for most requests.
 	streamWindowBytes     = 1 << 20
@@ -98,6 +100,7 @@ func NewServer(config Config) *Server {
 		grpc.StreamInterceptor(interceptor.interceptStream),
 		grpc.MaxRecvMsgSize(config.MaxRequestBytes + receiveMarginBytes),
 		grpc.MaxSendMsgSize(math.MaxInt32),
+		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minClientPingInterval}),

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -59,6 +60,8 @@ func TestOnlySerializableReadsSucceedWithoutLeader(t *testing.T) {
 	_, err := s.kv.Put(s.ctx, &pb.PutRequest{Key: []byte("a")})
 	require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
 	_, err = s.client.Txn(s.ctx).Then(clientv3.OpGet("a")).Commit()
+	require.ErrorIs(t, err, rpctypes.ErrTimeout)
+	_, err = s.client.Txn(s.ctx).If(clientv3.Compare(clientv3.Version("a"), "=", 0)).Commit()
 	require.ErrorIs(t, err, rpctypes.ErrTimeout)
 	_, err = s.client.Put(clientv3.WithRequireLeader(s.ctx), "a", "")
 	require.ErrorIs(t, err, rpctypes.ErrNoLeader)
@@ -181,4 +184,18 @@ func TestHTTPEndpoints(t *testing.T) {
 	requireResponse("/health?exclude=CORRUPT&serializable=true", http.StatusOK, `"true"`)
 	s.setServing(false)
 	requireResponse("/livez", http.StatusOK, "ok")
+}
+
+func TestShutdownDoesNotWaitForStalledHandshake(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t, api.Config{})
+	connection, err := net.Dial("tcp", s.connection.Target())
+	require.NoError(t, err)
+	defer connection.Close()
+	// The server's settings show that it has begun the handshake.
+	_, err = connection.Read(make([]byte, 1))
+	require.NoError(t, err)
+	startTime := time.Now()
+	s.Shutdown(s.ctx)
+	require.Less(t, time.Since(startTime), time.Minute)
 }
