@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
 // appendQueue holds the work for the log. Only StepAppend writes the log.
@@ -75,14 +77,15 @@ func (n *Node) StepAppend() bool {
 	n.appends.isBusy, n.appends.busySince = true, n.config.Clock.ReadMonotonic()
 	n.mutex.Unlock()
 
-	if err := n.writeLog(work); err != nil {
+	if err := n.writeLog(&work); err != nil {
 		n.Stop(fmt.Errorf("write log: %w", err))
 		return false
 	}
 	return n.update(func() { n.finishAppend(work) })
 }
 
-func (n *Node) writeLog(work appendWork) error {
+// writeLog clears work.rotate if the disk has no room for a new file. EraseLog then asks again.
+func (n *Node) writeLog(work *appendWork) error {
 	log := n.config.Log
 	for _, write := range work.writes {
 		if err := log.Append(write.hardState, write.entries); err != nil {
@@ -100,7 +103,9 @@ func (n *Node) writeLog(work appendWork) error {
 		}
 	}
 	if work.rotate {
-		if err := log.Rotate(); err != nil {
+		if err := log.Rotate(); vfs.IsDiskFull(err) {
+			work.rotate = false
+		} else if err != nil {
 			return err
 		}
 	}

@@ -30,15 +30,17 @@ type checkpointState struct {
 	requestedIndex uint64
 	// eraseIndex asks for the log up to that index to be removed, whoever still needs it.
 	eraseIndex uint64
+	// rotatedIndex is the index up to which no entry is in a log file that is kept for reuse.
+	rotatedIndex uint64
 }
 
 func (c *checkpointState) reset(state State, now time.Duration) {
 	position := logPosition{Term: state.Term, Index: state.Index}
-	*c = checkpointState{durable: position, captured: position, captureTime: now}
+	*c = checkpointState{durable: position, captured: position, captureTime: now, rotatedIndex: c.rotatedIndex}
 }
 
 func (c *checkpointState) finishRotation(lastIndex uint64) {
-	c.eraseIndex, c.requestedIndex = lastIndex, lastIndex
+	c.eraseIndex, c.requestedIndex, c.rotatedIndex = lastIndex, lastIndex, lastIndex
 }
 
 // RequestCheckpoint reports whether a checkpoint at or after minIndex is durable. If not, it starts one as soon as
@@ -60,7 +62,7 @@ func (n *Node) RequestCheckpoint(minIndex uint64) (isDurable bool) {
 func (n *Node) EraseLog(minIndex uint64) (isErased bool) {
 	n.update(func() {
 		firstIndex, _ := n.config.Log.FirstIndex()
-		isErased = firstIndex > minIndex
+		isErased = firstIndex > minIndex && n.checkpoints.rotatedIndex >= minIndex
 		if !isErased && n.checkpoints.eraseIndex < minIndex && n.appends.durableLast.Index >= minIndex {
 			n.appends.pending.rotate = true
 			n.appendSignal.notify()

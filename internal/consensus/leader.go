@@ -99,6 +99,7 @@ func (n *Node) tickLeader() {
 			n.requestSnapshotFetch(member.ID, progress.PendingSnapshot)
 		}
 	}
+	lead.sequencer.dropExpiredRecords()
 	n.updateAbsence()
 	n.transferIfImpaired()
 	n.raft.Tick()

@@ -107,6 +107,9 @@ func New(config Config) (*Node, error) {
 			return nil, err
 		}
 	}
+	// The log removes its truncated files when it is opened.
+	firstIndex, _ := config.Log.FirstIndex()
+	n.checkpoints.rotatedIndex = firstIndex - 1
 	n.election.leaderlessSince = n.now
 	n.update(func() {
 		n.startRaft(state, loaded)

@@ -2,11 +2,11 @@ package consensus
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
-	"syscall"
 	"time"
+
+	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
 const maintenanceInterval = 50 * time.Millisecond
@@ -60,7 +60,7 @@ func (n *Node) Run() error {
 // StepLogMaintenance prepares the next log file and removes truncated ones.
 func (n *Node) StepLogMaintenance() {
 	// A full disk is reported again by the write that needs the space.
-	if err := n.config.Log.Maintain(); err != nil && !errors.Is(err, syscall.ENOSPC) {
+	if err := n.config.Log.Maintain(); err != nil && !vfs.IsDiskFull(err) {
 		n.Stop(fmt.Errorf("maintain log: %w", err))
 	}
 }

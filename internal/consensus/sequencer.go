@@ -72,6 +72,18 @@ func (n *Node) acceptForward(proposals forward) {
 	}
 }
 
+// dropExpiredRecords removes the queued records for which their proposer no longer waits. While nothing commits, they
+// would otherwise accumulate without a bound.
+func (s *sequencer) dropExpiredRecords() {
+	s.queue = slices.DeleteFunc(s.queue, func(queued record) bool {
+		isExpired := queued.sequence < s.proposers[queued.proposerID].minSequence
+		if isExpired {
+			s.queueBytes -= queued.getEncodedBytes()
+		}
+		return isExpired
+	})
+}
+
 // sequenceRecords appends one entry with the queued records, if the pipeline has room.
 func (n *Node) sequenceRecords() {
 	if len(n.leadership.changes) > 0 && n.sequenceChange() {

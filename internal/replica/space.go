@@ -1,9 +1,7 @@
 package replica
 
 import (
-	"errors"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/vfs"
@@ -25,20 +23,16 @@ func (s *spaceWaitingFS) isWaiting() bool { return s.waitingCount.Load() > 0 }
 
 func (s *spaceWaitingFS) retryWhileFull(operation func() error) error {
 	err := operation()
-	if !isDiskFull(err) {
+	if !vfs.IsDiskFull(err) {
 		return err
 	}
 	s.waitingCount.Add(1)
 	defer s.waitingCount.Add(-1)
-	for isDiskFull(err) && s.isEnabled.Load() {
+	for vfs.IsDiskFull(err) && s.isEnabled.Load() {
 		time.Sleep(spaceRetryInterval)
 		err = operation()
 	}
 	return err
-}
-
-func isDiskFull(err error) bool {
-	return err != nil && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT))
 }
 
 func (s *spaceWaitingFS) openFile(open func(string) (vfs.File, error), path string) (vfs.File, error) {

@@ -6,7 +6,9 @@
 package vfs
 
 import (
+	"errors"
 	"io"
+	"syscall"
 	"time"
 )
 
@@ -62,4 +64,9 @@ type File interface {
 	// it faults if the file was truncated or the device fails; see debug.SetPanicOnFault. A file system without
 	// mappings returns errors.ErrUnsupported.
 	Map(sizeBytes int64) (content []byte, unmap func() error, err error)
+}
+
+// IsDiskFull reports whether err means that the file system, or the user's quota on it, has no space left.
+func IsDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
