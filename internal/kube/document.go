@@ -12,6 +12,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"k8s.io/apimachinery/pkg/runtime"
+
+	"github.com/voskar-cloud/revstore/internal/protofield"
 )
 
 // field names a field in both storage encodings.
@@ -94,7 +96,7 @@ func (d *document) removeAnnotation(name string) {
 	values := d.metadata.get(fieldAnnotations)
 	if d.envelope != nil {
 		// A map entry is a message whose first field is the key.
-		entryStart := encodeBytesField(1, []byte(name))
+		entryStart := protofield.AppendBytes(nil, 1, []byte(name))
 		d.metadata.set(fieldAnnotations, slices.DeleteFunc(values, func(value []byte) bool {
 			return bytes.HasPrefix(getPayload(value), entryStart)
 		}))
@@ -115,8 +117,8 @@ func (d *document) encode() []byte {
 		d.body.set(fieldMetadata, [][]byte{d.metadata.encode()})
 		return append(d.body.encode(), '\n')
 	}
-	d.body.set(fieldMetadata, [][]byte{encodeBytesField(fieldMetadata.number, d.metadata.encode())})
-	d.envelope.set(fieldEnvelopeRaw, [][]byte{encodeBytesField(fieldEnvelopeRaw.number, d.body.encode())})
+	d.body.set(fieldMetadata, [][]byte{protofield.AppendBytes(nil, fieldMetadata.number, d.metadata.encode())})
+	d.envelope.set(fieldEnvelopeRaw, [][]byte{protofield.AppendBytes(nil, fieldEnvelopeRaw.number, d.body.encode())})
 	return append([]byte(protobufPrefix), d.envelope.encode()...)
 }
 
@@ -153,10 +155,6 @@ func (m protobufMessage) encode() []byte {
 		values = append(values, m[number]...)
 	}
 	return slices.Concat(values...)
-}
-
-func encodeBytesField(number protowire.Number, payload []byte) []byte {
-	return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), payload)
 }
 
 // getPayload returns the content of a length-delimited field that splitProtobuf has validated.

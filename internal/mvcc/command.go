@@ -5,10 +5,10 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/protofield"
 )
 
 // commandKind is the first byte of a command. Its high four bits are the format version.
@@ -79,22 +79,22 @@ func EncodePurge(request *historypb.PurgeRequest) []byte {
 
 // EncodePolicy returns a command that replaces the policy. It has no response.
 func EncodePolicy(policy Policy) []byte {
-	command := appendVarintField([]byte{byte(kindPolicy)}, policyRetentionField, int64(policy.Retention))
-	return appendVarintField(command, policyQuotaField, policy.QuotaBytes)
+	command := protofield.AppendInteger([]byte{byte(kindPolicy)}, policyRetentionField, int64(policy.Retention))
+	return protofield.AppendInteger(command, policyQuotaField, policy.QuotaBytes)
 }
 
 func decodePolicy(payload []byte) (Policy, error) {
 	var policy Policy
-	fields := fieldReader{data: payload}
-	for fields.readNext() {
-		switch fields.number {
+	fields := protofield.Reader{Remaining: payload}
+	for fields.ReadField() {
+		switch fields.Number {
 		case policyRetentionField:
-			policy.Retention = time.Duration(fields.integer)
+			policy.Retention = time.Duration(fields.Integer)
 		case policyQuotaField:
-			policy.QuotaBytes = fields.integer
+			policy.QuotaBytes = fields.Integer
 		}
 	}
-	return policy, fields.err
+	return policy, fields.Err
 }
 
 func encodeCommand(kind commandKind, message proto.Message) []byte {
@@ -105,55 +105,4 @@ func encodeCommand(kind commandKind, message proto.Message) []byte {
 		panic(fmt.Sprintf("encode command of kind %#x: %v", kind, err))
 	}
 	return command
-}
-
-func appendVarintField(buffer []byte, number protowire.Number, value int64) []byte {
-	return protowire.AppendVarint(protowire.AppendTag(buffer, number, protowire.VarintType), uint64(value))
-}
-
-func appendBytesField(buffer []byte, number protowire.Number, value []byte) []byte {
-	return protowire.AppendBytes(protowire.AppendTag(buffer, number, protowire.BytesType), value)
-}
-
-// fieldReader iterates over the varint and length-delimited fields of a protobuf message without copying them.
-type fieldReader struct {
-	data []byte
-	err  error
-
-	// The current field. Only one of integer and bytes is set.
-	number  protowire.Number
-	integer int64
-	bytes   []byte
-}
-
-// readNext advances to the next field. It returns false at the end of the message or after setting err.
-func (r *fieldReader) readNext() bool {
-	if len(r.data) == 0 || r.err != nil {
-		return false
-	}
-	number, wireType, tagSize := protowire.ConsumeTag(r.data)
-	if tagSize < 0 {
-		r.err = protowire.ParseError(tagSize)
-		return false
-	}
-	data := r.data[tagSize:]
-	r.number, r.integer, r.bytes = number, 0, nil
-	var size int
-	switch wireType {
-	case protowire.VarintType:
-		var value uint64
-		value, size = protowire.ConsumeVarint(data)
-		r.integer = int64(value)
-	case protowire.BytesType:
-		r.bytes, size = protowire.ConsumeBytes(data)
-		r.bytes = r.bytes[:len(r.bytes):len(r.bytes)]
-	default:
-		size = protowire.ConsumeFieldValue(number, wireType, data)
-	}
-	if size < 0 {
-		r.err = protowire.ParseError(size)
-		return false
-	}
-	r.data = data[size:]
-	return true
 }

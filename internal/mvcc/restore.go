@@ -15,6 +15,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/protofield"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
@@ -51,11 +52,11 @@ func (s *Store) PlanRestore(
 	if err != nil {
 		return nil, nil, err
 	}
-	command = appendBytesField([]byte{byte(kindRestore)}, restoreRequestField, encodedRequest)
-	command = appendVarintField(command, restorePlanRevisionField, int64(view.GetRevision()))
+	command = protofield.AppendBytes([]byte{byte(kindRestore)}, restoreRequestField, encodedRequest)
+	command = protofield.AppendInteger(command, restorePlanRevisionField, int64(view.GetRevision()))
 	if request.GetWrites() == nil {
 		for i := range plan.steps {
-			command = appendBytesField(command, restoreKeyField, plan.steps[i].key)
+			command = protofield.AppendBytes(command, restoreKeyField, plan.steps[i].key)
 		}
 	}
 	if len(command) > maxRestoreCommandBytes {
@@ -150,19 +151,19 @@ func (a *applier) planRestoreCommand(payload []byte) (*restorePlan, error) {
 	request := &historypb.RestoreRequest{}
 	var planRevision kv.Revision
 	var plannedKeys [][]byte
-	fields := fieldReader{data: payload}
-	for fields.readNext() {
-		switch fields.number {
+	fields := protofield.Reader{Remaining: payload}
+	for fields.ReadField() {
+		switch fields.Number {
 		case restoreRequestField:
-			fields.err = proto.Unmarshal(fields.bytes, request)
+			fields.Err = proto.Unmarshal(fields.Bytes, request)
 		case restorePlanRevisionField:
-			planRevision = kv.Revision(fields.integer)
+			planRevision = kv.Revision(fields.Integer)
 		case restoreKeyField:
-			plannedKeys = append(plannedKeys, fields.bytes)
+			plannedKeys = append(plannedKeys, fields.Bytes)
 		}
 	}
-	if fields.err != nil {
-		return nil, fmt.Errorf("decode restore: %w", fields.err)
+	if fields.Err != nil {
+		return nil, fmt.Errorf("decode restore: %w", fields.Err)
 	}
 	plan, err := newRestorePlan(a.getReader(), a.leases, request)
 	if err != nil {

@@ -5,6 +5,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/voskar-cloud/revstore/internal/protofield"
 )
 
 // Field numbers of etcd's rpc.proto.
@@ -114,9 +116,9 @@ func allocate[T any](arena *[]T, count int) []T {
 
 func (d *txnDecoder) decodeTxn(data []byte) (txn, error) {
 	var counts [txnFailureField + 1]int
-	for fields := (fieldReader{data: data}); fields.readNext(); {
-		if fields.number <= txnFailureField {
-			counts[fields.number]++
+	for fields := (protofield.Reader{Remaining: data}); fields.ReadField(); {
+		if fields.Number <= txnFailureField {
+			counts[fields.Number]++
 		}
 	}
 	result := txn{
@@ -124,95 +126,95 @@ func (d *txnDecoder) decodeTxn(data []byte) (txn, error) {
 		success:  allocate(&d.operations, counts[txnSuccessField]),
 		failure:  allocate(&d.operations, counts[txnFailureField]),
 	}
-	fields := fieldReader{data: data}
-	for fields.readNext() {
-		switch fields.number {
+	fields := protofield.Reader{Remaining: data}
+	for fields.ReadField() {
+		switch fields.Number {
 		case txnCompareField:
 			result.compares = append(result.compares, compare{})
-			fields.err = result.compares[len(result.compares)-1].decode(fields.bytes)
+			fields.Err = result.compares[len(result.compares)-1].decode(fields.Bytes)
 		case txnSuccessField:
-			result.success, fields.err = d.appendOperation(result.success, fields.bytes)
+			result.success, fields.Err = d.appendOperation(result.success, fields.Bytes)
 		case txnFailureField:
-			result.failure, fields.err = d.appendOperation(result.failure, fields.bytes)
+			result.failure, fields.Err = d.appendOperation(result.failure, fields.Bytes)
 		}
 	}
-	return result, fields.err
+	return result, fields.Err
 }
 
 func (c *compare) decode(data []byte) error {
 	var operandField protowire.Number
-	fields := fieldReader{data: data}
-	for fields.readNext() {
-		switch number := fields.number; {
+	fields := protofield.Reader{Remaining: data}
+	for fields.ReadField() {
+		switch number := fields.Number; {
 		case number == compareResultField:
-			c.result = pb.Compare_CompareResult(fields.integer)
+			c.result = pb.Compare_CompareResult(fields.Integer)
 		case number == compareTargetField:
-			c.target = pb.Compare_CompareTarget(fields.integer)
+			c.target = pb.Compare_CompareTarget(fields.Integer)
 		case number == compareKeyField:
-			c.key = fields.bytes
+			c.key = fields.Bytes
 		case number == compareRangeEndField:
-			c.rangeEnd = fields.bytes
+			c.rangeEnd = fields.Bytes
 		case number >= compareVersionField && number <= compareLeaseField:
-			operandField, c.integer, c.bytes = number, fields.integer, fields.bytes
+			operandField, c.integer, c.bytes = number, fields.Integer, fields.Bytes
 		}
 	}
 	if operandField != compareVersionField+protowire.Number(c.target) {
 		c.integer, c.bytes = 0, nil
 	}
-	return fields.err
+	return fields.Err
 }
 
 func (d *txnDecoder) appendOperation(operations []operation, data []byte) ([]operation, error) {
-	fields := fieldReader{data: data}
-	for fields.readNext() {
-		if fields.number > protowire.Number(operationTxn) {
+	fields := protofield.Reader{Remaining: data}
+	for fields.ReadField() {
+		if fields.Number > protowire.Number(operationTxn) {
 			continue
 		}
-		operations = append(operations, operation{kind: operationKind(fields.number)})
+		operations = append(operations, operation{kind: operationKind(fields.Number)})
 		op := &operations[len(operations)-1]
 		if op.kind != operationTxn {
-			return operations, op.decode(fields.bytes)
+			return operations, op.decode(fields.Bytes)
 		}
-		nested, err := d.decodeTxn(fields.bytes)
+		nested, err := d.decodeTxn(fields.Bytes)
 		op.nested = &nested
 		return operations, err
 	}
-	return nil, errors.Join(errors.New("operation has no request"), fields.err)
+	return nil, errors.Join(errors.New("operation has no request"), fields.Err)
 }
 
 func (op *operation) decode(data []byte) error {
 	if op.kind == operationRange {
 		op.encodedRange = data
 	}
-	fields := fieldReader{data: data}
-	for fields.readNext() {
-		switch number := fields.number; {
+	fields := protofield.Reader{Remaining: data}
+	for fields.ReadField() {
+		switch number := fields.Number; {
 		case number == keyField:
-			op.key = fields.bytes
+			op.key = fields.Bytes
 		case op.kind == operationPut:
 			op.setPutField(&fields)
 		case number == rangeEndField:
-			op.rangeEnd = fields.bytes
+			op.rangeEnd = fields.Bytes
 		case op.kind == operationRange && number == rangeRevisionField:
-			op.revision = fields.integer
+			op.revision = fields.Integer
 		case op.kind == operationDelete && number == deletePrevKVField:
-			op.withPrevious = fields.integer != 0
+			op.withPrevious = fields.Integer != 0
 		}
 	}
-	return fields.err
+	return fields.Err
 }
 
-func (op *operation) setPutField(field *fieldReader) {
-	switch field.number {
+func (op *operation) setPutField(field *protofield.Reader) {
+	switch field.Number {
 	case putValueField:
-		op.value = field.bytes
+		op.value = field.Bytes
 	case putLeaseField:
-		op.lease = field.integer
+		op.lease = field.Integer
 	case putPrevKVField:
-		op.withPrevious = field.integer != 0
+		op.withPrevious = field.Integer != 0
 	case putIgnoreValueField:
-		op.ignoreValue = field.integer != 0
+		op.ignoreValue = field.Integer != 0
 	case putIgnoreLeaseField:
-		op.ignoreLease = field.integer != 0
+		op.ignoreLease = field.Integer != 0
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/lz"
+	"github.com/voskar-cloud/revstore/internal/protofield"
 )
 
 // Field numbers of historypb.WatchBatchesResponse.
@@ -51,16 +52,16 @@ func (r *WatchResponse) EncodeBatch(origin Origin) mem.BufferSlice {
 func DecodeBatch(message []byte, maxBytes int, response *etcdserverpb.WatchResponse) error {
 	var attributes []byte
 	var blocks [][]byte
-	reader := fieldReader{remaining: message}
-	for reader.readField() {
-		switch reader.number {
+	reader := protofield.Reader{Remaining: message}
+	for reader.ReadField() {
+		switch reader.Number {
 		case fieldBatchResponse:
-			attributes = reader.bytes
+			attributes = reader.Bytes
 		case fieldBatchBlocks:
-			blocks = append(blocks, reader.bytes)
+			blocks = append(blocks, reader.Bytes)
 		}
 	}
-	err := errors.Join(reader.err, proto.Unmarshal(attributes, response))
+	err := errors.Join(reader.Err, proto.Unmarshal(attributes, response))
 	var events []byte
 	if err == nil {
 		events, err = decompressBlocks(blocks, maxBytes)

@@ -1,51 +1,13 @@
 package load
 
 import (
-	"errors"
-
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/voskar-cloud/revstore/internal/protofield"
 )
 
 // The decoders below alias their input and allocate nothing, because watch and list responses are
 // nearly all of the bytes that the generator receives.
-
-var errMalformedMessage = errors.New("malformed protobuf message")
-
-// fieldReader iterates over the fields of an encoded message.
-type fieldReader struct {
-	rest    []byte
-	err     error
-	number  protowire.Number
-	integer int64
-	bytes   []byte
-}
-
-func (r *fieldReader) readField() bool {
-	if len(r.rest) == 0 || r.err != nil {
-		return false
-	}
-	number, wireType, tagLength := protowire.ConsumeTag(r.rest)
-	length := -1
-	r.number, r.integer, r.bytes = number, 0, nil
-	switch {
-	case tagLength < 0:
-	case wireType == protowire.VarintType:
-		var value uint64
-		value, length = protowire.ConsumeVarint(r.rest[tagLength:])
-		r.integer = int64(value)
-	case wireType == protowire.BytesType:
-		r.bytes, length = protowire.ConsumeBytes(r.rest[tagLength:])
-	default:
-		length = protowire.ConsumeFieldValue(number, wireType, r.rest[tagLength:])
-	}
-	if length < 0 {
-		r.err = errMalformedMessage
-		return false
-	}
-	r.rest = r.rest[tagLength+length:]
-	return true
-}
 
 // keyValue is an mvccpb.KeyValue. An absent one has no key.
 type keyValue struct {
@@ -59,24 +21,24 @@ func convertKeyValue(kv *mvccpb.KeyValue) keyValue {
 
 func (kv *keyValue) decode(encoded []byte) error {
 	*kv = keyValue{}
-	fields := fieldReader{rest: encoded}
-	for fields.readField() {
-		switch fields.number {
+	fields := protofield.Reader{Remaining: encoded}
+	for fields.ReadField() {
+		switch fields.Number {
 		case 1:
-			kv.key = fields.bytes
+			kv.key = fields.Bytes
 		case 2:
-			kv.createRevision = fields.integer
+			kv.createRevision = fields.Integer
 		case 3:
-			kv.modRevision = fields.integer
+			kv.modRevision = fields.Integer
 		case 4:
-			kv.version = fields.integer
+			kv.version = fields.Integer
 		case 5:
-			kv.value = fields.bytes
+			kv.value = fields.Bytes
 		case 6:
-			kv.lease = fields.integer
+			kv.lease = fields.Integer
 		}
 	}
-	return fields.err
+	return fields.Err
 }
 
 // event is an mvccpb.Event.
@@ -91,49 +53,49 @@ func convertEvent(e *mvccpb.Event) event {
 
 func (e *event) decode(encoded []byte) error {
 	*e = event{}
-	fields := fieldReader{rest: encoded}
-	for fields.readField() {
-		switch fields.number {
+	fields := protofield.Reader{Remaining: encoded}
+	for fields.ReadField() {
+		switch fields.Number {
 		case 1:
-			e.isDelete = fields.integer == int64(mvccpb.Event_DELETE)
+			e.isDelete = fields.Integer == int64(mvccpb.Event_DELETE)
 		case 2:
-			fields.err = e.current.decode(fields.bytes)
+			fields.Err = e.current.decode(fields.Bytes)
 		case 3:
-			fields.err = e.previous.decode(fields.bytes)
+			fields.Err = e.previous.decode(fields.Bytes)
 		}
 	}
-	return fields.err
+	return fields.Err
 }
 
 // decodeWatchEvents passes each event of a WatchResponse to handleEvent and returns their count.
 func decodeWatchEvents(encoded []byte, scratch *event, handleEvent func(*event) error) (eventCount int, err error) {
-	fields := fieldReader{rest: encoded}
-	for fields.readField() {
-		if fields.number == 11 {
+	fields := protofield.Reader{Remaining: encoded}
+	for fields.ReadField() {
+		if fields.Number == 11 {
 			eventCount++
-			if fields.err = scratch.decode(fields.bytes); fields.err == nil {
-				fields.err = handleEvent(scratch)
+			if fields.Err = scratch.decode(fields.Bytes); fields.Err == nil {
+				fields.Err = handleEvent(scratch)
 			}
 		}
 	}
-	return eventCount, fields.err
+	return eventCount, fields.Err
 }
 
 // decodeRangeResponse passes each pair of a RangeResponse to handlePair.
 func decodeRangeResponse(encoded []byte, handlePair func(*keyValue) error) (count int64, hasMore bool, err error) {
 	var kv keyValue
-	fields := fieldReader{rest: encoded}
-	for fields.readField() {
-		switch fields.number {
+	fields := protofield.Reader{Remaining: encoded}
+	for fields.ReadField() {
+		switch fields.Number {
 		case 2:
-			if fields.err = kv.decode(fields.bytes); fields.err == nil {
-				fields.err = handlePair(&kv)
+			if fields.Err = kv.decode(fields.Bytes); fields.Err == nil {
+				fields.Err = handlePair(&kv)
 			}
 		case 3:
-			hasMore = fields.integer != 0
+			hasMore = fields.Integer != 0
 		case 4:
-			count = fields.integer
+			count = fields.Integer
 		}
 	}
-	return count, hasMore, fields.err
+	return count, hasMore, fields.Err
 }
