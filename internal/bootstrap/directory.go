@@ -20,7 +20,7 @@ import (
 const (
 	formatVersion         = 1
 	identityFileName      = "identity"
-	temporaryIdentityName = identityFileName + ".tmp"
+	temporaryIdentityName = identityFileName + vfs.TemporarySuffix
 	replicaDirectoryName  = "replica"
 )
 
@@ -148,27 +148,12 @@ func (d *Directory) writeRecord(updated record) error {
 	if err != nil {
 		return err
 	}
-	if err := d.replaceIdentityFile(slices.Concat(payload, []byte("\n"), encodeChecksum(payload))); err != nil {
+	content := slices.Concat(payload, []byte("\n"), encodeChecksum(payload))
+	if err := vfs.ReplaceFile(vfs.OS{}, filepath.Join(d.path, identityFileName), content); err != nil {
 		return fmt.Errorf("write identity file: %w", err)
 	}
 	d.record = updated
 	return nil
-}
-
-func (d *Directory) replaceIdentityFile(content []byte) error {
-	temporaryPath := filepath.Join(d.path, temporaryIdentityName)
-	file, err := vfs.OS{}.Create(temporaryPath)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(content, 0)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(temporaryPath, filepath.Join(d.path, identityFileName)); err != nil {
-		return err
-	}
-	return d.lock.Sync()
 }
 
 // removeReplicaState durably removes ReplicaPath.

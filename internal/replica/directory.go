@@ -37,11 +37,7 @@ func (d directory) getStagingPath() string     { return filepath.Join(d.root, st
 
 // markDamaged makes the next Open set the data aside.
 func (d directory) markDamaged() error {
-	file, err := d.fileSystem.Create(d.getPath(damageMarkerName))
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close(), d.fileSystem.SyncDirectory(d.root))
+	return errors.Join(vfs.WriteFile(d.fileSystem, d.getPath(damageMarkerName), nil), d.fileSystem.SyncDirectory(d.root))
 }
 
 func (d directory) checkDamageMarker() error {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -101,10 +100,7 @@ func (files fileSet) computeDigests() map[string]string {
 func writeLiveFiles(t *testing.T, disk vfs.FS, files fileSet) {
 	require.NoError(t, disk.MakeDirectory(liveDirectory))
 	for _, name := range slices.Sorted(maps.Keys(files)) {
-		file, err := disk.Create(filepath.Join(liveDirectory, name))
-		require.NoError(t, err)
-		_, err = file.WriteAt(files[name], 0)
-		require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+		require.NoError(t, vfs.WriteFile(disk, filepath.Join(liveDirectory, name), files[name]))
 	}
 	require.NoError(t, disk.SyncDirectory(liveDirectory))
 }
@@ -114,10 +110,8 @@ func readLiveDigests(t *testing.T, disk vfs.FS) map[string]string {
 	require.NoError(t, err)
 	files := fileSet{}
 	for _, name := range names {
-		file, err := disk.Open(filepath.Join(liveDirectory, name))
+		files[name], err = vfs.ReadFile(disk, filepath.Join(liveDirectory, name))
 		require.NoError(t, err)
-		files[name], err = io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
-		require.NoError(t, errors.Join(err, file.Close()))
 	}
 	return files.computeDigests()
 }

@@ -57,14 +57,8 @@ func (f *fixture) listPaths() (paths []string) {
 }
 
 func readFile(t testing.TB, fs vfs.FS, path string) []byte {
-	file, err := fs.Open(path)
+	content, err := vfs.ReadFile(fs, path)
 	require.NoError(t, err)
-	sizeBytes, err := file.GetSize()
-	require.NoError(t, err)
-	content := make([]byte, sizeBytes)
-	_, err = file.ReadAt(content, 0)
-	require.NoError(t, err)
-	require.NoError(t, file.Close())
 	return content
 }
 

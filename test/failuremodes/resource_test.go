@@ -13,20 +13,15 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/vfs"
 	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
 )
 
 // hasInLogFiles reports whether any file of the member's log contains text.
 func (m *member) hasInLogFiles(text string) bool {
 	return slices.ContainsFunc(m.disk.ListFiles(), func(path string) bool {
-		file, err := m.disk.Open(path)
-		if err != nil {
-			return false // It was removed meanwhile.
-		}
-		defer file.Close()
-		content := make([]byte, retainedLogBytes)
-		count, _ := file.ReadAt(content, 0)
-		return strings.HasSuffix(path, ".wal") && bytes.Contains(content[:count], []byte(text))
+		content, _ := vfs.ReadFile(m.disk, path) // The file may have been removed meanwhile.
+		return strings.HasSuffix(path, ".wal") && bytes.Contains(content, []byte(text))
 	})
 }
 

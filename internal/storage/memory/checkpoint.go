@@ -59,33 +59,15 @@ func encodeCheckpoint(state checkpoint) ([]byte, error) {
 }
 
 func writeCheckpoint(fileSystem vfs.FS, directory string, content []byte) error {
-	path := filepath.Join(directory, checkpointFileName)
-	file, err := fileSystem.Create(path + ".tmp")
-	if err != nil {
-		return err
-	}
-	if _, err = file.WriteAt(content, 0); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	if err := fileSystem.Rename(path+".tmp", path); err != nil {
-		return err
-	}
-	return fileSystem.SyncDirectory(directory)
+	return vfs.ReplaceFile(fileSystem, filepath.Join(directory, checkpointFileName), content)
 }
 
 // readCheckpoint returns zero values if directory has no checkpoint.
 func readCheckpoint(fileSystem vfs.FS, directory string) (state checkpoint, content []byte, err error) {
-	file, err := fileSystem.Open(filepath.Join(directory, checkpointFileName))
+	content, err = vfs.ReadFile(fileSystem, filepath.Join(directory, checkpointFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return state, nil, nil
 	} else if err != nil {
-		return state, nil, err
-	}
-	content, err = io.ReadAll(io.NewSectionReader(file, 0, 1<<62))
-	if err = errors.Join(err, file.Close()); err != nil {
 		return state, nil, err
 	}
 	if len(content) < sha256.Size || sha256.Sum256(content[sha256.Size:]) != [sha256.Size]byte(content) {

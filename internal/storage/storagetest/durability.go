@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"math"
 	"path/filepath"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
 const (
@@ -203,12 +203,8 @@ func (m *machine) checkTokensAreAbsent(t *rapid.T, tokens map[[tokenBytes]byte]k
 		return err
 	}
 	for _, name := range names {
-		file, err := m.fileSystem.Open(filepath.Join(m.directory, name))
+		content, err := vfs.ReadFile(m.fileSystem, filepath.Join(m.directory, name))
 		if err != nil {
-			return err
-		}
-		content, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
-		if err := errors.Join(err, file.Close()); err != nil {
 			return err
 		}
 		for ; len(content) >= tokenBytes; content = content[1:] {

@@ -40,13 +40,8 @@ func describeTree(t *testing.T, fileSystem vfs.FS, path string) (description str
 		}
 		return description
 	}
-	file, err := fileSystem.Open(path)
+	content, err := vfs.ReadFile(fileSystem, path)
 	require.NoError(t, err)
-	sizeBytes, err := file.GetSize()
-	require.NoError(t, err)
-	content := make([]byte, sizeBytes)
-	_, err = file.ReadAt(content, 0)
-	require.NoError(t, errors.Join(err, file.Close()))
 	return string(slices.Compact(content))
 }
 
