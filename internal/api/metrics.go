@@ -1,8 +1,9 @@
 package api
 
 import (
-	"strconv"
 	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -95,7 +96,7 @@ func registerStoreMetrics(registry prometheus.Registerer, backend Backend) {
 	addLabel := func(name, help, label, value string) {
 		promauto.With(registry).NewGauge(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{label: value}}).Set(1)
 	}
-	addLabel("etcd_server_id", "1, with this member's id as a label.", "server_id", strconv.FormatUint(backend.GetStatus().MemberID, 16))
+	addLabel("etcd_server_id", "1, with this member's id as a label.", "server_id", types.ID(backend.GetStatus().MemberID).String())
 	addLabel("etcd_server_version", "1, with the implemented etcd release as a label.", "server_version", etcdVersion)
 	addGauge("revstore_alarms", "Active alarms of all members.",
 		func() int64 { return int64(len(store.GetAlarms())) })

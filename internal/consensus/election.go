@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -63,7 +65,7 @@ func (n *Node) handleLeaderChange(previousLeaderID uint64) {
 	if n.leaderID != raft.None {
 		timer.backoff, timer.campaignTime = 0, 0
 		n.metrics.recordLeader(n.term)
-		n.logger.Info("leader known", "leader", formatID(n.leaderID), "term", n.term)
+		n.logger.Info("leader known", "leader", types.ID(n.leaderID).String(), "term", n.term)
 		return
 	}
 	timer.leaderlessSince = n.now
@@ -93,7 +95,7 @@ func (n *Node) tickElection() {
 	timer := &n.election
 	if n.leaderID != raft.None {
 		if n.now-timer.lastLeaderContact >= n.config.ElectionTimeout {
-			n.logger.Warn("leader is silent", "leader", formatID(n.leaderID), "timeout", n.config.ElectionTimeout)
+			n.logger.Warn("leader is silent", "leader", types.ID(n.leaderID).String(), "timeout", n.config.ElectionTimeout)
 			n.suspectLeader()
 		}
 		return

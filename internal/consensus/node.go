@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
+
 	"go.etcd.io/raft/v3"
 )
 
@@ -160,7 +162,7 @@ func (n *Node) Receive(from uint64, encodedMessages [][]byte) {
 	for _, encoded := range encodedMessages {
 		switch decoded, err := decodeMessage(encoded); {
 		case err != nil:
-			n.logger.Warn("dropping a malformed peer message", "from", formatID(from), "error", err)
+			n.logger.Warn("dropping a malformed peer message", "from", types.ID(from).String(), "error", err)
 			continue
 		case decoded.kind == messageGossip:
 			n.config.ReceiveGossip(from, decoded.gossip)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
+
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -123,7 +125,7 @@ func (n *Node) finishFetch(fetched State, err error) {
 		if !state.isFailing {
 			state.isFailing, state.failingSince = true, n.now
 		} else if n.now-state.failingSince >= fetchSourceTimeout {
-			n.logger.Warn("giving up a snapshot source", "source", formatID(state.sourceID), "error", err)
+			n.logger.Warn("giving up a snapshot source", "source", types.ID(state.sourceID).String(), "error", err)
 			state.failedIDs = append(state.failedIDs, state.sourceID)
 			state.sourceID, state.isFailing = 0, false
 		}
@@ -149,7 +151,7 @@ func (n *Node) installSnapshot(state State) bool {
 		return false
 	}
 	return n.update(func() {
-		n.logger.Info("installed a snapshot", "index", state.Index, "source", formatID(n.fetch.sourceID))
+		n.logger.Info("installed a snapshot", "index", state.Index, "source", types.ID(n.fetch.sourceID).String())
 		n.metrics.installedSnapshots.Inc()
 		n.fetch = fetchState{}
 		// The snapshot may contain these proposals, without their results.

@@ -2,8 +2,9 @@ package consensus
 
 import (
 	"cmp"
-	"strconv"
 	"strings"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
 )
 
 // Status is an immutable summary of a Node. Its indexes are up to one TickInterval old.
@@ -54,13 +55,11 @@ func (n *Node) publishStatus() {
 	n.metrics.recordStatus(status, n.id, len(n.proposals.pending))
 }
 
-func formatID(id uint64) string { return strconv.FormatUint(id, 16) }
-
 func (n *Node) formatMembers(ids []uint64) string {
 	names := make([]string, len(ids))
 	for index, id := range ids {
 		member, _ := n.applied.Membership.FindMember(id)
-		names[index] = cmp.Or(member.Name, formatID(id))
+		names[index] = cmp.Or(member.Name, types.ID(id).String())
 	}
 	return strings.Join(names, ", ")
 }

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -62,7 +64,7 @@ func (n *node) runInstance(ctx context.Context) error {
 		return errors.Join(err, current.close())
 	}
 	n.logger.Info("opened data directory", "directory", n.config.DataDirectory, "name", identity.Name,
-		"cluster", fmt.Sprintf("%x", identity.Cluster.ID), "member", fmt.Sprintf("%x", identity.MemberID))
+		"cluster", types.ID(identity.Cluster.ID).String(), "member", types.ID(identity.MemberID).String())
 
 	conflict, err := n.serveInstance(ctx, current, n.getClientDelay(identity))
 	isEmpty := current.GetStore().GetRevision() == kv.InitialRevision && len(current.ListMembers()) == 1

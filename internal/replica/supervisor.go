@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/voskar-cloud/revstore/internal/consensus"
@@ -172,7 +174,7 @@ func (r *Replica) proposeNextUpdate(view clusterView) {
 		if policy, isKnown := view.getMajorityPolicy(); isKnown && policy != r.GetStore().GetPolicy() {
 			command = mvcc.EncodePolicy(policy)
 		} else if request := view.getAlarmChange(r.GetStore().GetAlarms()); request != nil {
-			r.config.Logger.Warn("changing the space alarm", "action", request.GetAction(), "member", fmt.Sprintf("%x", request.GetMemberID()))
+			r.config.Logger.Warn("changing the space alarm", "action", request.GetAction(), "member", types.ID(request.GetMemberID()).String())
 			command = mvcc.EncodeAlarm(request)
 		}
 	}

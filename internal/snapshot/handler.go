@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
+
 	"golang.org/x/time/rate"
 )
 
@@ -67,7 +69,7 @@ func NewHandler(provider Provider, config HandlerConfig) *Handler {
 
 func (h *Handler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	query := request.URL.Query()
-	if actual, expected := query.Get("cluster"), formatClusterID(h.config.ClusterID); actual != expected {
+	if actual, expected := query.Get("cluster"), types.ID(h.config.ClusterID).String(); actual != expected {
 		http.Error(response, fmt.Sprintf("cluster id is %q, expected %q", actual, expected), http.StatusPreconditionFailed)
 		return
 	}
@@ -82,8 +84,6 @@ func (h *Handler) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		http.Error(response, "method must be POST, GET or DELETE", http.StatusMethodNotAllowed)
 	}
 }
-
-func formatClusterID(clusterID uint64) string { return strconv.FormatUint(clusterID, 16) }
 
 func (h *Handler) serveManifest(response http.ResponseWriter, request *http.Request) {
 	minIndex, err := strconv.ParseUint(request.URL.Query().Get("min_index"), 10, 64)

@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
 )
 
 const (
@@ -48,7 +50,7 @@ func (s *httpSource) sendRequest(
 	defer cancel(nil)
 	timer := time.AfterFunc(responseTimeout, func() { cancel(errStalled) })
 	defer timer.Stop()
-	query.Set("cluster", formatClusterID(s.clusterID))
+	query.Set("cluster", types.ID(s.clusterID).String())
 	request, err := http.NewRequestWithContext(ctx, method, s.url+"?"+query.Encode(), nil)
 	if err != nil {
 		return err

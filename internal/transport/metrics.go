@@ -1,7 +1,7 @@
 package transport
 
 import (
-	"strconv"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -21,12 +21,10 @@ func newMetrics(config Config) metrics {
 	return metrics{
 		activePeers: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "etcd_network_active_peers", Help: "1 if this member is connected to the peer.",
-			ConstLabels: prometheus.Labels{"Local": formatID(config.MemberID)},
+			ConstLabels: prometheus.Labels{"Local": types.ID(config.MemberID).String()},
 		}, []string{"Remote"}),
 		sentBytes:     newCounter("etcd_network_peer_sent_bytes_total", "Bytes sent to the peer, without snapshots.", "To"),
 		receivedBytes: newCounter("etcd_network_peer_received_bytes_total", "Bytes received from the peer, without snapshots.", "From"),
 		droppedSends:  newCounter("etcd_network_peer_sent_failures_total", "Messages to the peer that were dropped.", "To"),
 	}
 }
-
-func formatID(id uint64) string { return strconv.FormatUint(id, 16) }

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"os"
 	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
 )
 
 // receiver is an inbound connection.
@@ -49,7 +51,7 @@ func (t *Transport) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 
 // deliverMessages starts with the byteCount bytes that are already in the decoder's read buffer.
 func (t *Transport) deliverMessages(ctx context.Context, connection net.Conn, from uint64, decoder *frameDecoder, byteCount int) {
-	receivedBytes := t.metrics.receivedBytes.WithLabelValues(formatID(from))
+	receivedBytes := t.metrics.receivedBytes.WithLabelValues(types.ID(from).String())
 	for readErr := error(nil); ctx.Err() == nil; {
 		receivedBytes.Add(float64(byteCount))
 		messages, err := decoder.decodeMessages(byteCount)

@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
 )
 
 const (
@@ -36,7 +38,7 @@ type sender struct {
 func (t *Transport) startSender(id uint64) *sender {
 	ctx, cancel := context.WithCancel(t.ctx)
 	s := &sender{
-		transport: t, id: id, logger: t.config.Logger.With("peer", formatID(id)), cancel: cancel,
+		transport: t, id: id, logger: t.config.Logger.With("peer", types.ID(id).String()), cancel: cancel,
 		writeSignal: make(chan struct{}, 1), retrySignal: make(chan struct{}, 1),
 	}
 	t.goroutines.Go(func() { s.keepConnected(ctx) })
@@ -52,7 +54,7 @@ func (s *sender) enqueueMessage(message []byte) bool {
 	}
 	s.mutex.Unlock()
 	if !isAccepted {
-		s.transport.metrics.droppedSends.WithLabelValues(formatID(s.id)).Inc()
+		s.transport.metrics.droppedSends.WithLabelValues(types.ID(s.id).String()).Inc()
 	} else if wasEmpty {
 		notify(s.writeSignal)
 	}
@@ -67,14 +69,14 @@ func (s *sender) setConnected(isConnected bool) {
 	if isConnected {
 		activeValue = 1
 	}
-	s.transport.metrics.activePeers.WithLabelValues(formatID(s.id)).Set(activeValue)
+	s.transport.metrics.activePeers.WithLabelValues(types.ID(s.id).String()).Set(activeValue)
 }
 
 func (s *sender) keepConnected(ctx context.Context) {
 	var lastLogTime time.Time
 	var wasRefused bool
 	// A removed peer must not look like an unreachable one.
-	defer s.transport.metrics.activePeers.DeleteLabelValues(formatID(s.id))
+	defer s.transport.metrics.activePeers.DeleteLabelValues(types.ID(s.id).String())
 	s.setConnected(false)
 	for attempt, delay := 0, minRetryDelay; ; attempt++ {
 		wasConnected, err := s.runConnection(ctx, attempt)
@@ -137,7 +139,7 @@ func (s *sender) writeQueue(ctx context.Context, connection net.Conn) error {
 	ticker := time.NewTicker(s.transport.getKeepaliveInterval())
 	defer ticker.Stop()
 	notify(s.writeSignal) // The first frame completes the handshake.
-	sentBytes := s.transport.metrics.sentBytes.WithLabelValues(formatID(s.id))
+	sentBytes := s.transport.metrics.sentBytes.WithLabelValues(types.ID(s.id).String())
 	var batch []byte
 	for {
 		select {
