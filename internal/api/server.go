@@ -24,12 +24,12 @@ const (
 	DefaultMaxRequestBytes        = 1536 << 10
 	DefaultMaxTxnOps              = 128
 	DefaultProgressNotifyInterval = 10 * time.Minute
-	DefaultRequestTimeout         = 7 * time.Second
-	DefaultNoLeaderTimeout        = 3 * time.Second
+	defaultRequestTimeout         = 7 * time.Second
+	defaultNoLeaderTimeout        = 3 * time.Second
 )
 
-// DefaultResponseMemoryBytes holds 25 of the largest pages that kube-apiserver requests, at 2 KB an object.
-const DefaultResponseMemoryBytes = 512 << 20
+// defaultResponseMemoryBytes holds 25 of the largest pages that kube-apiserver requests, at 2 KB an object.
+const defaultResponseMemoryBytes = 512 << 20
 
 const (
 	minProgressNotifyInterval = 100 * time.Millisecond
@@ -71,9 +71,9 @@ func (c Config) applyDefaults() Config {
 	c.MaxRequestBytes = cmp.Or(c.MaxRequestBytes, DefaultMaxRequestBytes)
 	c.MaxTxnOps = cmp.Or(c.MaxTxnOps, DefaultMaxTxnOps)
 	c.ProgressNotifyInterval = max(cmp.Or(c.ProgressNotifyInterval, DefaultProgressNotifyInterval), minProgressNotifyInterval)
-	c.ResponseMemoryBytes = cmp.Or(c.ResponseMemoryBytes, DefaultResponseMemoryBytes)
-	c.RequestTimeout = cmp.Or(c.RequestTimeout, DefaultRequestTimeout)
-	c.NoLeaderTimeout = cmp.Or(c.NoLeaderTimeout, DefaultNoLeaderTimeout)
+	c.ResponseMemoryBytes = cmp.Or(c.ResponseMemoryBytes, defaultResponseMemoryBytes)
+	c.RequestTimeout = cmp.Or(c.RequestTimeout, defaultRequestTimeout)
+	c.NoLeaderTimeout = cmp.Or(c.NoLeaderTimeout, defaultNoLeaderTimeout)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.Registry = cmp.Or(c.Registry, prometheus.NewRegistry())
 	return c

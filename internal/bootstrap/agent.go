@@ -160,7 +160,7 @@ func (a *Agent) publishTentativeID(id uint64) {
 	a.publishReport(report{
 		Nonce:          a.getNonce(),
 		Token:          a.config.Token,
-		InitialCluster: FormatPeers(a.config.Peers),
+		InitialCluster: formatPeers(a.config.Peers),
 		SeedDigest:     a.directory.record.SeedDigest,
 		TentativeID:    id,
 	})
@@ -216,8 +216,8 @@ func (a *Agent) checkFounder(reply reply) error {
 		return fmt.Errorf("its --initial-cluster-token is %q, expected %q", reply.Token, a.config.Token)
 	case reply.SeedDigest != a.directory.record.SeedDigest:
 		return errors.New("its initial data differs; restore or import the same file on every member")
-	case reply.InitialCluster != FormatPeers(a.config.Peers):
-		return fmt.Errorf("its --initial-cluster is %q, expected %q", reply.InitialCluster, FormatPeers(a.config.Peers))
+	case reply.InitialCluster != formatPeers(a.config.Peers):
+		return fmt.Errorf("its --initial-cluster is %q, expected %q", reply.InitialCluster, formatPeers(a.config.Peers))
 	}
 	return nil
 }

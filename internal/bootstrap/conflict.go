@@ -29,7 +29,7 @@ func (c *Conflict) Error() string {
 	return fmt.Sprintf("data directory %s belongs to cluster %x, but peer %q lists this member in another cluster, %x; "+
 		"to rejoin that cluster, move the directory away and start with --initial-cluster-state=existing "+
 		"--initial-cluster=%s; otherwise stop the members of that cluster",
-		c.directory, c.clusterID, c.claim.Name, c.claim.Cluster.ID, FormatPeers(peers))
+		c.directory, c.clusterID, c.claim.Name, c.claim.Cluster.ID, formatPeers(peers))
 }
 
 func (a *Agent) checkStoredIdentity(ctx context.Context, identity *Identity) error {

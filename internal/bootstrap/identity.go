@@ -37,8 +37,8 @@ type Peer struct {
 	URLs []string
 }
 
-// FormatPeers returns the --initial-cluster value that lists peers.
-func FormatPeers(peers []Peer) string {
+// formatPeers returns the --initial-cluster value that lists peers.
+func formatPeers(peers []Peer) string {
 	var pairs []string
 	for _, peer := range peers {
 		for _, url := range peer.URLs {

@@ -10,10 +10,10 @@ import (
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
-// appendQueue holds the work for the log. Only StepAppend writes the log.
+// appendQueue holds the work for the log. Only stepAppend writes the log.
 type appendQueue struct {
 	pending appendWork
-	// isBusy reports that StepAppend is writing, since busySince.
+	// isBusy reports that stepAppend is writing, since busySince.
 	isBusy    bool
 	busySince time.Duration
 	// inProgress collects responses that need only the write in progress to finish.
@@ -26,7 +26,7 @@ type appendQueue struct {
 	lastAcknowledgedTime time.Duration
 }
 
-// appendWork is what one StepAppend call does, with a single sync.
+// appendWork is what one stepAppend call does, with a single sync.
 type appendWork struct {
 	writes    []logWrite
 	responses []*raftpb.Message
@@ -65,8 +65,8 @@ func (n *Node) queueAppend(request *raftpb.Message, mustSync bool) {
 	}
 }
 
-// StepAppend writes and syncs everything that is queued for the log, and reports whether there was any.
-func (n *Node) StepAppend() bool {
+// stepAppend writes and syncs everything that is queued for the log, and reports whether there was any.
+func (n *Node) stepAppend() bool {
 	n.mutex.Lock()
 	work := n.appends.pending
 	if n.failure != nil || n.fetch.isInstalling || work.isEmpty() {

@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// maxApplyRunBytes ends the run of entries that one StepApply call applies. Watchers and clients hear of a run only
+// maxApplyRunBytes ends the run of entries that one stepApply call applies. Watchers and clients hear of a run only
 // at its end, so a backlog is worked off in short runs.
 const maxApplyRunBytes = 64 << 10
 
@@ -22,7 +22,7 @@ type applyQueue struct {
 	queuedIndex uint64
 	// unstable holds the entries of Raft's log that are neither queued nor locally durable.
 	unstable []*raftpb.Entry
-	// isBusy reports that StepApply is working, since busySince.
+	// isBusy reports that stepApply is working, since busySince.
 	isBusy    bool
 	busySince time.Duration
 }
@@ -87,9 +87,9 @@ type applyOutcome struct {
 	commandSequences []uint64
 }
 
-// StepApply installs a staged snapshot, or applies the queued entries and captures a checkpoint if one is due. It
+// stepApply installs a staged snapshot, or applies the queued entries and captures a checkpoint if one is due. It
 // reports whether there was any work.
-func (n *Node) StepApply() bool {
+func (n *Node) stepApply() bool {
 	n.mutex.Lock()
 	queue := &n.applies
 	switch {

@@ -99,9 +99,9 @@ func (n *Node) queuePersist(persist func() error) {
 	n.maintenanceSignal.notify()
 }
 
-// StepMaintenance persists a captured checkpoint, or else does one step of the state machine's background work. It
+// stepMaintenance persists a captured checkpoint, or else does one step of the state machine's background work. It
 // reports whether more work is pending.
-func (n *Node) StepMaintenance() bool {
+func (n *Node) stepMaintenance() bool {
 	n.maintenanceMutex.Lock()
 	defer n.maintenanceMutex.Unlock()
 	var persist func() error

@@ -12,6 +12,6 @@
 //
 // A Node has no goroutine of its own. Its protocol state is guarded by one mutex, and whichever goroutine delivers
 // an input (a message, a tick, a proposal, a finished disk write) runs Raft in place, which saves a wake-up per
-// input. Blocking work is queued for the Step methods. Run calls each of them on its own goroutine; a simulation
-// calls them from one goroutine in any order. Callbacks must not block or call into the Node.
+// input. Blocking work is queued for the workers of ListWorkers. Run gives each its own goroutine; a simulation
+// steps them from one goroutine in any order. Callbacks must not block or call into the Node.
 package consensus

@@ -66,7 +66,7 @@ type peer struct {
 	clockOffset time.Duration
 }
 
-// signal wakes the goroutine of one Step method.
+// signal wakes the goroutine of one Worker.
 type signal chan struct{}
 
 func (s signal) notify() {

@@ -23,11 +23,11 @@ type Worker struct {
 // ListWorkers returns the activities that Run, or a simulation, must drive. Cancelling ctx ends a snapshot fetch.
 func (n *Node) ListWorkers(ctx context.Context) []Worker {
 	return []Worker{
-		{"append", n.appendSignal, 0, n.StepAppend},
-		{"apply", n.applySignal, 0, n.StepApply},
-		{"fetch", n.fetchSignal, 0, func() bool { return n.StepFetch(ctx) }},
-		{"maintenance", n.maintenanceSignal, maintenanceInterval, n.StepMaintenance},
-		{"log maintenance", nil, maintenanceInterval, func() bool { n.StepLogMaintenance(); return false }},
+		{"append", n.appendSignal, 0, n.stepAppend},
+		{"apply", n.applySignal, 0, n.stepApply},
+		{"fetch", n.fetchSignal, 0, func() bool { return n.stepFetch(ctx) }},
+		{"maintenance", n.maintenanceSignal, maintenanceInterval, n.stepMaintenance},
+		{"log maintenance", nil, maintenanceInterval, func() bool { n.stepLogMaintenance(); return false }},
 		{"tick", nil, TickInterval, func() bool { n.Tick(); return false }},
 	}
 }
@@ -57,8 +57,8 @@ func (n *Node) Run() error {
 	return n.GetFailure()
 }
 
-// StepLogMaintenance prepares the next log file and removes truncated ones.
-func (n *Node) StepLogMaintenance() {
+// stepLogMaintenance prepares the next log file and removes truncated ones.
+func (n *Node) stepLogMaintenance() {
 	// A full disk is reported again by the write that needs the space.
 	if err := n.config.Log.Maintain(); err != nil && !vfs.IsDiskFull(err) {
 		n.Stop(fmt.Errorf("maintain log: %w", err))

@@ -74,8 +74,8 @@ func (n *Node) tickFetch() {
 	}
 }
 
-// StepFetch makes one attempt to fetch the snapshot that the leader asked for, and reports whether it made one.
-func (n *Node) StepFetch(ctx context.Context) bool {
+// stepFetch makes one attempt to fetch the snapshot that the leader asked for, and reports whether it made one.
+func (n *Node) stepFetch(ctx context.Context) bool {
 	var sourceID, minIndex uint64
 	n.update(func() {
 		state := &n.fetch

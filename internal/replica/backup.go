@@ -38,7 +38,7 @@ func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer) error {
 		return err
 	}
 	defer snapshot.Release()
-	metadata, err := DecodeMetadata(snapshot.GetMetadata())
+	metadata, err := decodeMetadata(snapshot.GetMetadata())
 	if err != nil {
 		return err
 	}

@@ -25,8 +25,8 @@ func (m Metadata) Encode() []byte {
 	return append(append(encoded, m.ConsensusState...), m.StoreState...)
 }
 
-// DecodeMetadata reverses Metadata.Encode. Empty input, from an engine without a checkpoint, yields the zero value.
-func DecodeMetadata(encoded []byte) (Metadata, error) {
+// decodeMetadata reverses Metadata.Encode. Empty input, from an engine without a checkpoint, yields the zero value.
+func decodeMetadata(encoded []byte) (Metadata, error) {
 	if len(encoded) == 0 {
 		return Metadata{}, nil
 	}

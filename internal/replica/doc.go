@@ -5,6 +5,6 @@
 // A Replica answers clients only after a proposal of the current process has been applied, so a member that returns
 // with an empty, old or damaged disk has caught up by then.
 //
-// Run drives a Replica in real time. A simulation calls Tick and the Step methods of GetConsensus instead. All other
+// Run drives a Replica in real time. A simulation calls Tick and drives the workers of GetConsensus instead. All other
 // methods are safe for concurrent use.
 package replica

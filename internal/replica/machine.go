@@ -72,7 +72,7 @@ func (m *machine) openEngine() (Metadata, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.engine, m.lastElapsed = engine, -1
-	return DecodeMetadata(engine.GetMetadata())
+	return decodeMetadata(engine.GetMetadata())
 }
 
 func (m *machine) closeEngine() error {
@@ -211,7 +211,7 @@ func (m *machine) FetchSnapshot(ctx context.Context, sourceID, minIndex uint64) 
 	if err != nil {
 		return nil, fmt.Errorf("fetch snapshot: %w", err)
 	}
-	metadata, err := DecodeMetadata(encoded)
+	metadata, err := decodeMetadata(encoded)
 	return metadata.ConsensusState, err
 }
 

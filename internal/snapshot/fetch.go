@@ -16,18 +16,13 @@ import (
 // reservedBytes is the free space that a transfer leaves for the Raft log, unless the transfer is smaller than that.
 const reservedBytes = 256 << 20
 
-// ErrInsufficientSpace reports that the missing files do not fit the disk. Every reusable live file is then linked into
-// the staging directory already, so the caller can close the engine, remove the live directory and repeat the Fetch.
-var ErrInsufficientSpace = errors.New("insufficient disk space")
-
-// SpaceError matches ErrInsufficientSpace and tells how much space is missing.
+// SpaceError reports that the missing files do not fit the disk. Every reusable live file is then linked into the
+// staging directory already, so the caller can close the engine, remove the live directory and repeat the Fetch.
 type SpaceError struct{ FreeBytes, RequiredBytes int64 }
 
 func (e *SpaceError) Error() string {
-	return fmt.Sprintf("%v: %d bytes are free, %d are required", ErrInsufficientSpace, e.FreeBytes, e.RequiredBytes)
+	return fmt.Sprintf("insufficient disk space: %d bytes are free, %d are required", e.FreeBytes, e.RequiredBytes)
 }
-
-func (e *SpaceError) Unwrap() error { return ErrInsufficientSpace }
 
 // FetchRequest holds the parameters of Fetch.
 type FetchRequest struct {

@@ -76,7 +76,7 @@ func TestFetchWithoutSpaceForTwoCopiesKeepsSharedFiles(t *testing.T) {
 	remote := &fakeProvider{files: fileSet{"shared": shared, "new": generateContent(3, 20_000)}}
 	writeLiveFiles(t, disk, local.files)
 	disk.SetFreeBytes(10_000)
-	require.ErrorIs(t, installSnapshot(t, disk, snapshot.NewLocalSource(remote), local), snapshot.ErrInsufficientSpace)
+	require.ErrorAs(t, installSnapshot(t, disk, snapshot.NewLocalSource(remote), local), new(*snapshot.SpaceError))
 
 	require.NoError(t, disk.Remove(liveDirectory))
 	require.NoError(t, installSnapshot(t, disk, snapshot.NewLocalSource(remote), nil))

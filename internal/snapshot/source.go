@@ -10,7 +10,7 @@ import (
 
 // Provider supplies the snapshots of a member.
 type Provider interface {
-	// AcquireSnapshot blocks until a checkpoint at or above the log index minIndex exists, and pins it.
+	// AcquireSnapshot pins a checkpoint at or above the log index minIndex. It can fail while it has none.
 	AcquireSnapshot(ctx context.Context, minIndex uint64) (storage.Snapshot, error)
 }
 

@@ -133,7 +133,7 @@ func (w *write) handleEnd(endpoint string, encoded []byte, err error) {
 }
 
 // handleError repeats a write whose outcome is unknown. The compare lets at most one attempt
-// apply, and the first definite answer says which revision it got.
+// apply, and the first definite answer says which revision it received.
 func (w *write) handleError(endpoint string, err error) {
 	s := w.session
 	if !w.isRetry {

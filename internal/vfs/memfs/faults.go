@@ -29,8 +29,8 @@ const (
 	OperationSync          Operation = "sync"
 )
 
-// IsMutation reports whether the operation can change the visible or the durable state.
-func (o Operation) IsMutation() bool {
+// isMutation reports whether the operation can change the visible or the durable state.
+func (o Operation) isMutation() bool {
 	return o != OperationOpen && o != OperationList && o != OperationStat && o != OperationRead
 }
 
@@ -128,7 +128,7 @@ func (h handle) run(operation Operation, path string, execute func() error) (err
 	disk := h.disk
 	disk.mutex.Lock()
 	defer disk.mutex.Unlock()
-	if h.isAlive() && operation.IsMutation() {
+	if h.isAlive() && operation.isMutation() {
 		disk.operationCount++
 		disk.hasCrashed = disk.operationCount == disk.crashOperation
 	}

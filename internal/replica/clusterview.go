@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+)
+
+// maxReportAge is the age at which a member's report no longer shows that it is running.
+const maxReportAge = 3 * time.Second
+
+// clusterView is the input of the supervisor's decisions.
+type clusterView struct {
+	*consensus.Status
+	now      time.Duration
+	reports  map[uint64]memberReport
+	voterIDs []uint64
+}
+
+func (r *Replica) getClusterView() clusterView {
+	current := r.node.GetStatus()
+	r.supervisor.mutex.Lock()
+	defer r.supervisor.mutex.Unlock()
+	return clusterView{current, r.config.Clock.ReadMonotonic(), maps.Clone(r.supervisor.reports), current.Membership.ListVoterIDs()}
+}
+
+func (v clusterView) getMajority() int { return len(v.voterIDs)/2 + 1 }
+
+// listUnfitLeaders returns the full voters, unless those with space are too few to elect another leader.
+func (v clusterView) listUnfitLeaders() []uint64 {
+	if fullIDs, spaceCount := v.surveySpace(); spaceCount >= v.getMajority() {
+		return fullIDs
+	}
+	return nil
+}
+
+func (v clusterView) isQuorumStalled() bool {
+	fullIDs, spaceCount := v.surveySpace()
+	stalledIDs := slices.DeleteFunc(slices.Clone(fullIDs), func(id uint64) bool { return !v.reports[id].IsStalled })
+	return len(stalledIDs) > 0 && spaceCount+len(fullIDs)-len(stalledIDs) < v.getMajority()
+}
+
+// surveySpace returns the running voters that are full, and the number of those that are not.
+func (v clusterView) surveySpace() (fullIDs []uint64, spaceCount int) {
+	for _, id := range v.voterIDs {
+		switch report, found := v.reports[id]; {
+		case !found || v.now-report.receiveTime > maxReportAge:
+		case report.IsFull:
+			fullIDs = append(fullIDs, id)
+		default:
+			spaceCount++
+		}
+	}
+	return fullIDs, spaceCount
+}
+
+// getMajorityPolicy returns the lowest retention and quota that a majority of the voters allows, so that a minority
+// with wrong flags can neither expire history nor stop writes.
+func (v clusterView) getMajorityPolicy() (policy mvcc.Policy, isKnown bool) {
+	var retentions []time.Duration
+	var quotas []uint64
+	for _, id := range v.voterIDs {
+		if report, found := v.reports[id]; found {
+			retentions = append(retentions, report.Retention)
+			// Zero means no quota and must sort last.
+			quotas = append(quotas, uint64(report.QuotaBytes)-1)
+		}
+	}
+	if len(retentions) < v.getMajority() {
+		return mvcc.Policy{}, false
+	}
+	slices.Sort(retentions)
+	slices.Sort(quotas)
+	return mvcc.Policy{Retention: retentions[v.getMajority()-1], QuotaBytes: int64(quotas[v.getMajority()-1] + 1)}, true
+}
+
+// getAlarmChange returns the next change to the NOSPACE alarms, or nil. Writes are refused only while the voters
+// with space are no majority: a single full disk costs one member, not the cluster.
+func (v clusterView) getAlarmChange(alarms []mvcc.Alarm) *pb.AlarmRequest {
+	fullIDs, spaceCount := v.surveySpace()
+	hasSpace := spaceCount >= v.getMajority()
+	for _, alarm := range alarms {
+		if alarm.Type != pb.AlarmType_NOSPACE {
+			continue
+		}
+		id := alarm.MemberID
+		if _, isMember := v.Membership.FindMember(id); hasSpace && (isMember || slices.Contains(v.Membership.RemovedIDs, id)) {
+			return &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: id, Alarm: pb.AlarmType_NOSPACE}
+		}
+		fullIDs = slices.DeleteFunc(fullIDs, func(fullID uint64) bool { return fullID == id })
+	}
+	if hasSpace || len(fullIDs) == 0 {
+		return nil
+	}
+	return &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: fullIDs[0], Alarm: pb.AlarmType_NOSPACE}
+}
+
+// countDifferingHashes returns the size of the largest group of voters that agree with each other, and not with
+// sample, on the hash at sample's index.
+func (v clusterView) countDifferingHashes(sample hashSample) (maxCount int) {
+	counts := map[uint64]int{}
+	for _, id := range v.voterIDs {
+		for _, other := range v.reports[id].HashSamples {
+			if other.Index == sample.Index && other.Hash != sample.Hash {
+				counts[other.Hash]++
+				maxCount = max(maxCount, counts[other.Hash])
+			}
+		}
+	}
+	return maxCount
+}

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/consensus"
+)
+
+const leaderPollInterval = time.Millisecond
+
+// ListMembers returns the applied membership, in the order of member ids.
+func (r *Replica) ListMembers() []*pb.Member {
+	var members []*pb.Member
+	for _, member := range r.node.GetStatus().Membership.Members {
+		members = append(members, exportMember(member))
+	}
+	return members
+}
+
+func exportMember(member consensus.Member) *pb.Member {
+	return &pb.Member{
+		ID: member.ID, Name: member.Name, PeerURLs: member.PeerURLs, ClientURLs: member.ClientURLs, IsLearner: member.IsLearner,
+	}
+}
+
+// importMembers leaves out the client URLs, which founders cannot know of each other and must not differ in.
+func importMembers(members []*pb.Member) []consensus.Member {
+	var imported []consensus.Member
+	for _, member := range members {
+		imported = append(imported,
+			consensus.Member{ID: member.GetID(), Name: member.GetName(), PeerURLs: member.GetPeerURLs(), IsLearner: member.GetIsLearner()})
+	}
+	return imported
+}
+
+func (r *Replica) changeMembership(ctx context.Context, operation consensus.Operation, member consensus.Member) error {
+	_, err := awaitResult(ctx, func(callback func(any, error)) {
+		r.node.ProposeChange(consensus.Change{Operation: operation, Member: member}, func(err error) { callback(nil, err) })
+	})
+	return err
+}
+
+// AddMember adds a member that has not started yet.
+func (r *Replica) AddMember(ctx context.Context, peerURLs []string, isLearner bool) (*pb.Member, error) {
+	member := consensus.Member{ID: rand.Uint64()>>1 | 1, PeerURLs: peerURLs, IsLearner: isLearner}
+	if err := r.changeMembership(ctx, consensus.OperationAdd, member); err != nil {
+		return nil, err
+	}
+	return exportMember(member), nil
+}
+
+// PromoteMember makes a learner that has caught up a voter.
+func (r *Replica) PromoteMember(ctx context.Context, memberID uint64) error {
+	return r.changeMembership(ctx, consensus.OperationPromote, consensus.Member{ID: memberID})
+}
+
+// RemoveMember removes a member, whose id is never used again.
+func (r *Replica) RemoveMember(ctx context.Context, memberID uint64) error {
+	if memberID == r.config.MemberID {
+		// A leader's removal of itself would cost an election. This has no effect on a follower.
+		r.Resign()
+	}
+	err := r.changeMembership(ctx, consensus.OperationRemove, consensus.Member{ID: memberID})
+	// The notice of this member's removal can stop it before it has applied the change.
+	if memberID == r.config.MemberID && errors.Is(r.node.GetFailure(), ErrRemoved) {
+		return nil
+	}
+	return err
+}
+
+// UpdateMember replaces a member's peer URLs.
+func (r *Replica) UpdateMember(ctx context.Context, memberID uint64, peerURLs []string) error {
+	return r.changeMembership(ctx, consensus.OperationUpdate, consensus.Member{ID: memberID, PeerURLs: peerURLs})
+}
+
+// MoveLeader returns once the member with targetID leads, or any other member if targetID is zero.
+func (r *Replica) MoveLeader(ctx context.Context, targetID uint64) error {
+	if err := r.node.TransferLeadership(targetID); err != nil {
+		return convertError(err)
+	}
+	ticker := time.NewTicker(leaderPollInterval)
+	defer ticker.Stop()
+	for {
+		leaderID := r.node.GetStatus().LeaderID
+		if leaderID != 0 && (leaderID == targetID || targetID == 0 && leaderID != r.config.MemberID) {
+			return nil
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Attest ends this member's wait for unreachable members.
+func (r *Replica) Attest(_ context.Context, request *historypb.AttestRequest) error {
+	if !r.node.Attest(request.GetDiskNotRestored(), request.GetMembersLost()) {
+		return grpcstatus.Errorf(codes.FailedPrecondition,
+			"member %s is not waiting for that statement; its status names the one that it needs, if any", r.config.Name)
+	}
+	return nil
+}

@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"encoding/json"
+	"time"
+)
+
+// maxReserveBytes is the free space below which a disk counts as full. It leaves room for deletes and expiry.
+const maxReserveBytes = 256 << 20
+
+// memberReport is what each member regularly tells all others, outside the log.
+type memberReport struct {
+	Retention  time.Duration `json:"retention"`
+	QuotaBytes int64         `json:"quotaBytes"`
+	// IsFull reports that the storage exceeds the quota or that the disk is nearly full.
+	IsFull bool `json:"isFull,omitempty"`
+	// IsStalled reports that a write waits for space.
+	IsStalled   bool         `json:"isStalled,omitempty"`
+	HashSamples []hashSample `json:"hashSamples,omitempty"`
+
+	receiveTime time.Duration
+}
+
+func (r *Replica) broadcastReport() {
+	payload, _ := json.Marshal(memberReport{ // The type has no field that can fail to encode.
+		Retention:   r.config.Policy.Retention,
+		QuotaBytes:  r.config.Policy.QuotaBytes,
+		IsFull:      r.isFull(r.getClusterView().reports[r.config.MemberID].IsFull),
+		IsStalled:   r.fileSystem.isWaiting(),
+		HashSamples: r.machine.listHashSamples(),
+	})
+	r.receiveGossip(r.config.MemberID, payload)
+	r.node.Broadcast(payload)
+}
+
+// isFull has hysteresis, so that the alarm does not flap.
+func (r *Replica) isFull(wasFull bool) bool {
+	storageBytes, quotaBytes := r.machine.getStats().DiskBytes, r.GetStore().GetPolicy().QuotaBytes
+	freeBytes, err := r.fileSystem.GetFreeBytes(r.config.Directory)
+	if err != nil {
+		return wasFull
+	}
+	reserveBytes := min(maxReserveBytes, (freeBytes+storageBytes+r.log.GetDiskBytes())/8)
+	if wasFull {
+		reserveBytes += reserveBytes / 2
+		quotaBytes -= quotaBytes / 20
+	}
+	return r.fileSystem.isWaiting() || freeBytes < reserveBytes || quotaBytes > 0 && storageBytes > quotaBytes
+}
+
+func (r *Replica) receiveGossip(from uint64, payload []byte) {
+	var report memberReport
+	if err := json.Unmarshal(payload, &report); err != nil {
+		r.config.Logger.Warn("dropping a malformed member report", "error", err)
+		return
+	}
+	report.receiveTime = r.config.Clock.ReadMonotonic()
+	r.supervisor.mutex.Lock()
+	defer r.supervisor.mutex.Unlock()
+	r.supervisor.reports[from] = report
+}
