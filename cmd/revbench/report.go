@@ -39,8 +39,8 @@ func (r *report) checkOutputPath() error {
 	return nil
 }
 
-// write verifies the merged shares and, only if they are right, prints and saves the result.
-func (r *report) write(command *cobra.Command, merger *result.Merger) error {
+// writeResult verifies the merged shares and, only if they are right, prints and saves the result.
+func (r *report) writeResult(command *cobra.Command, merger *result.Merger) error {
 	merged, err := merger.Finish()
 	if err != nil {
 		return err
@@ -80,7 +80,7 @@ func newMergeCommand() *cobra.Command {
 					return fmt.Errorf("%s: %w", path, err)
 				}
 			}
-			return output.write(command, &merger)
+			return output.writeResult(command, &merger)
 		},
 	}
 	output.addFlags(command.Flags())

@@ -65,9 +65,9 @@ func newRunCommand() *cobra.Command {
 			return errors.New("a distributed run needs --endpoints and --output, and cannot --search")
 		}
 		if *isSearch {
-			return b.run(command, scenario.CapacitySearch)
+			return b.runWorkload(command, scenario.CapacitySearch)
 		}
-		return b.run(command, scenario.FixedRates)
+		return b.runWorkload(command, scenario.FixedRates)
 	}
 	return command
 }
@@ -91,12 +91,12 @@ func newScenarioCommand() *cobra.Command {
 			}
 			scripts = append(scripts, scenario.Scenarios[index])
 		}
-		return b.run(command, scenario.Combine(scripts))
+		return b.runWorkload(command, scenario.CombineScripts(scripts))
 	}
 	return command
 }
 
-func (b *benchmark) run(command *cobra.Command, script scenario.Script) (err error) {
+func (b *benchmark) runWorkload(command *cobra.Command, script scenario.Script) (err error) {
 	b.load.Workload = normalizeName(b.load.Workload)
 	if err := errors.Join(script.Validate(b.options, &b.load, b.target.Local.Binary != ""), b.report.checkOutputPath()); err != nil {
 		return err
@@ -133,5 +133,5 @@ func (b *benchmark) run(command *cobra.Command, script scenario.Script) (err err
 	if b.target.Local.Binary != "" {
 		b.report.label = cmp.Or(b.report.label, filepath.Base(b.target.Local.Binary)+" "+b.load.Workload)
 	}
-	return b.report.write(command, &merger)
+	return b.report.writeResult(command, &merger)
 }

@@ -45,7 +45,7 @@ func newDevCommand() *cobra.Command {
 			if len(serveFlags) > 0 && command.ArgsLenAtDash() != 0 {
 				return fmt.Errorf("unexpected argument %q; flags for the nodes follow --", serveFlags[0])
 			}
-			if err := layout.reconcile(directory, command.Flags().Changed); err != nil {
+			if err := layout.adoptStoredLayout(directory, command.Flags().Changed); err != nil {
 				return err
 			}
 			return runDevCluster(command.Context(), command.OutOrStdout(), directory, layout, serveFlags)
@@ -57,8 +57,8 @@ func newDevCommand() *cobra.Command {
 	return command
 }
 
-// reconcile replaces l with the layout of an existing cluster in directory, which explicit flags must not contradict.
-func (l *devLayout) reconcile(directory string, isFlagSet func(name string) bool) error {
+// adoptStoredLayout replaces l with the layout of an existing cluster in directory, which explicit flags must not contradict.
+func (l *devLayout) adoptStoredLayout(directory string, isFlagSet func(name string) bool) error {
 	if l.NodeCount < 1 || l.NodeCount > maxDevNodeCount {
 		return fmt.Errorf("--nodes is %d, expected 1 to %d", l.NodeCount, maxDevNodeCount)
 	}
@@ -84,7 +84,7 @@ func (l *devLayout) reconcile(directory string, isFlagSet func(name string) bool
 	return nil
 }
 
-func (l devLayout) save(directory string) error {
+func (l devLayout) saveLayout(directory string) error {
 	content, err := json.Marshal(l)
 	if err != nil {
 		return err
@@ -111,7 +111,7 @@ func runDevCluster(ctx context.Context, output io.Writer, directory string, layo
 		return err
 	}
 	defer cluster.Close()
-	if err := layout.save(directory); err != nil {
+	if err := layout.saveLayout(directory); err != nil {
 		return err
 	}
 	printDevCluster(output, cluster, directory, layout)

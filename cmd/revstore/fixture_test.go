@@ -40,7 +40,7 @@ func startCluster(t *testing.T, config localcluster.Config) *testCluster {
 	return &testCluster{Cluster: cluster, t: t, ctx: clustertest.NewContext(t), members: cluster.GetMembers()}
 }
 
-func (c *testCluster) connect(members ...*localcluster.Member) *clientv3.Client {
+func (c *testCluster) newClient(members ...*localcluster.Member) *clientv3.Client {
 	return clustertest.NewClient(c.t, c.Cluster, members...)
 }
 
@@ -57,7 +57,7 @@ func (c *testCluster) putNewKey(ctx context.Context, client *clientv3.Client) er
 // writeKeys waits until keyCount writes through member are acknowledged.
 func (c *testCluster) writeKeys(member *localcluster.Member, keyCount int) {
 	c.t.Helper()
-	client := c.connect(member)
+	client := c.newClient(member)
 	for range keyCount {
 		waitUntilSucceeds(c.t, func() error { return c.putNewKey(c.ctx, client) })
 	}
@@ -68,7 +68,7 @@ func (c *testCluster) startWriters() (stop func()) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	var group sync.WaitGroup
 	for _, member := range c.GetMembers() {
-		client := c.connect(member)
+		client := c.newClient(member)
 		group.Go(func() {
 			for ctx.Err() == nil {
 				// A stopped member fails its requests; only acknowledged writes are checked.
@@ -91,7 +91,7 @@ func (c *testCluster) requireAcknowledgedWrites(members ...*localcluster.Member)
 	}
 	for _, member := range members {
 		require.NoError(c.t, member.WaitUntilReady(c.ctx))
-		response, err := c.connect(member).Get(c.ctx, "/test/", clientv3.WithPrefix())
+		response, err := c.newClient(member).Get(c.ctx, "/test/", clientv3.WithPrefix())
 		require.NoError(c.t, err)
 		actualRevisions := map[any]int64{}
 		for _, keyValue := range response.Kvs {
@@ -126,7 +126,7 @@ func (c *testCluster) getMemberID(member *localcluster.Member) (id uint64) {
 func (c *testCluster) moveLeader(target *localcluster.Member) {
 	c.t.Helper()
 	waitUntilSucceeds(c.t, func() error {
-		_, err := c.connect(c.findLeader()).MoveLeader(c.ctx, c.getMemberID(target))
+		_, err := c.newClient(c.findLeader()).MoveLeader(c.ctx, c.getMemberID(target))
 		return err
 	})
 }

@@ -18,7 +18,7 @@ import (
 // joinLikeKubeadm adds a learner, starts it, waits for its name and promotes it.
 func (c *testCluster) joinLikeKubeadm() *localcluster.Member {
 	c.t.Helper()
-	client := c.connect(c.members[0])
+	client := c.newClient(c.members[0])
 	member, err := c.PrepareMember()
 	require.NoError(c.t, err)
 	added, err := client.MemberAddAsLearner(c.ctx, []string{member.PeerURL})
@@ -107,7 +107,7 @@ func TestWipedFirstMemberDoesNotServeSecondCluster(t *testing.T) {
 
 	// With writes, it stops and stays stopped.
 	restartWiped()
-	_, err := cluster.connect(first).Put(cluster.ctx, "key", "second cluster")
+	_, err := cluster.newClient(first).Put(cluster.ctx, "key", "second cluster")
 	require.NoError(t, err)
 	cluster.applyToEach((*localcluster.Member).Resume, others...)
 	requireExit(t, first.GetProcess(), 1, "lists this member in another cluster")
@@ -128,7 +128,7 @@ func TestStrayMemberCannotStopCluster(t *testing.T) {
 	single := startCluster(t, localcluster.Config{})
 	stray := startCluster(t, localcluster.Config{})
 	for _, target := range []*testCluster{cluster, single} {
-		_, err := stray.connect().MemberAddAsLearner(stray.ctx, []string{target.members[0].PeerURL})
+		_, err := stray.newClient().MemberAddAsLearner(stray.ctx, []string{target.members[0].PeerURL})
 		require.NoError(t, err)
 		waitUntilLogged(t, target.members[0].LogPath, "cluster id mismatch")
 		target.writeKeys(target.members[0], 20)
@@ -145,18 +145,18 @@ func TestMoveAndRemoveLeader(t *testing.T) {
 		cluster.moveLeader(target)
 		require.Same(t, target, cluster.findLeader())
 	}
-	_, err := cluster.connect(removed).MoveLeader(cluster.ctx, 12345)
+	_, err := cluster.newClient(removed).MoveLeader(cluster.ctx, 12345)
 	require.ErrorIs(t, err, rpctypes.ErrBadLeaderTransferee)
 
 	// "kubeadm reset" may send the removal to the member itself.
 	removedID := cluster.getMemberID(removed)
-	_, err = cluster.connect(removed).MemberRemove(cluster.ctx, removedID)
+	_, err = cluster.newClient(removed).MemberRemove(cluster.ctx, removedID)
 	require.NoError(t, err)
 	requireExit(t, removed.GetProcess(), 0, "removed from the cluster")
 	require.NoError(t, removed.Start())
 	requireExit(t, removed.GetProcess(), 0, "removed from the cluster")
 	cluster.writeKeys(remaining[0], 1)
-	_, err = cluster.connect(remaining...).MemberRemove(cluster.ctx, removedID)
+	_, err = cluster.newClient(remaining...).MemberRemove(cluster.ctx, removedID)
 	require.ErrorIs(t, err, rpctypes.ErrMemberNotFound)
 	stopWriters()
 	cluster.requireAcknowledgedWrites(remaining...)
@@ -167,7 +167,7 @@ func TestChangesThatEndangerQuorumAreRefused(t *testing.T) {
 	cluster := startCluster(t, localcluster.Config{MemberCount: 3})
 	leader, follower, dead := cluster.members[0], cluster.members[1], cluster.members[2]
 	cluster.moveLeader(leader)
-	client, deadID := cluster.connect(leader), cluster.getMemberID(dead)
+	client, deadID := cluster.newClient(leader), cluster.getMemberID(dead)
 	require.NoError(t, dead.Kill())
 	cluster.writeKeys(leader, 10)
 

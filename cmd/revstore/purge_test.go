@@ -51,7 +51,7 @@ func findSecrets(t *testing.T, member *localcluster.Member, secrets map[string]s
 func TestPurgeErasesSecretsFromEveryFile(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{MemberCount: 5})
-	writer, absent, restarted := cluster.connect(cluster.members[0]), cluster.members[4], cluster.members[3]
+	writer, absent, restarted := cluster.newClient(cluster.members[0]), cluster.members[4], cluster.members[3]
 	put := func(key, value string, options ...clientv3.OpOption) int64 {
 		response, err := writer.Put(cluster.ctx, key, value, options...)
 		require.NoError(t, err)
@@ -103,7 +103,7 @@ func TestPurgeErasesSecretsFromEveryFile(t *testing.T) {
 	}
 
 	require.NoError(t, absent.Start())
-	returned := client.Wrap(cluster.connect(absent))
+	returned := client.Wrap(cluster.newClient(absent))
 	waitUntilSucceeds(t, func() error {
 		retention, err := returned.GetRetention(cluster.ctx)
 		if err == nil && retention.ErasedRevision < revoked.Header.Revision {

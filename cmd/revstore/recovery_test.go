@@ -25,11 +25,11 @@ func startMember(member *localcluster.Member) error { return member.Start() }
 func TestRollingRestartUnderWrites(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{MemberCount: 3})
-	events := cluster.connect().Watch(cluster.ctx, "/test/", clientv3.WithPrefix(), clientv3.WithRev(2))
+	events := cluster.newClient().Watch(cluster.ctx, "/test/", clientv3.WithPrefix(), clientv3.WithRev(2))
 	stopWriters := cluster.startWriters()
 	for i, member := range cluster.members {
 		cluster.moveLeader(member)
-		survivor := cluster.connect(cluster.members[(i+1)%len(cluster.members)])
+		survivor := cluster.newClient(cluster.members[(i+1)%len(cluster.members)])
 		stopped := make(chan error, 1)
 		go func() { stopped <- member.Stop() }()
 		for len(stopped) == 0 {
@@ -42,7 +42,7 @@ func TestRollingRestartUnderWrites(t *testing.T) {
 	stopWriters()
 	cluster.requireAcknowledgedWrites()
 
-	last, err := cluster.connect().Put(cluster.ctx, "/test/last", "")
+	last, err := cluster.newClient().Put(cluster.ctx, "/test/last", "")
 	require.NoError(t, err)
 	for expectedRevision := int64(2); expectedRevision <= last.Header.Revision; {
 		response, isOpen := <-events
@@ -172,7 +172,7 @@ func TestMemberThatForgotWriteFormsNoMajority(t *testing.T) {
 			waitUntilLogged(t, forgetful.LogPath, "revctl member attest")
 			ctx, cancel := context.WithTimeout(cluster.ctx, time.Second)
 			defer cancel()
-			require.Error(t, cluster.putNewKey(ctx, cluster.connect(lagging[0])))
+			require.Error(t, cluster.putNewKey(ctx, cluster.newClient(lagging[0])))
 			require.Error(t, forgetful.CheckReady(cluster.ctx))
 
 			cluster.applyToEach((*localcluster.Member).Resume, holders...)
@@ -184,7 +184,7 @@ func TestMemberThatForgotWriteFormsNoMajority(t *testing.T) {
 func TestLaggingMemberCatchesUpBySnapshotWithHistory(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{MemberCount: 3})
-	lagging, writer := cluster.members[2], client.Wrap(cluster.connect(cluster.members[0]))
+	lagging, writer := cluster.members[2], client.Wrap(cluster.newClient(cluster.members[0]))
 	require.NoError(t, lagging.Stop())
 	cluster.writeKeys(cluster.members[0], 10)
 	// A purge erases the log, so the missed entries exist only in a snapshot.
@@ -195,7 +195,7 @@ func TestLaggingMemberCatchesUpBySnapshotWithHistory(t *testing.T) {
 	_, err = writer.Purge(cluster.ctx, old.Header.Revision)
 	require.NoError(t, err)
 	for _, member := range cluster.members[:2] {
-		reader := client.Wrap(cluster.connect(member))
+		reader := client.Wrap(cluster.newClient(member))
 		require.Eventually(t, func() bool {
 			retention, err := reader.GetRetention(cluster.ctx)
 			return err == nil && retention.GetErasedRevision() >= old.Header.Revision
@@ -207,7 +207,7 @@ func TestLaggingMemberCatchesUpBySnapshotWithHistory(t *testing.T) {
 	metrics, err := fetchURL(http.DefaultClient, lagging.MetricsURL+"/metrics")
 	require.NoError(t, err)
 	require.True(t, slices.Contains(strings.Split(metrics, "\n"), "revstore_snapshots_installed_total 1"))
-	past, err := cluster.connect(lagging).Get(cluster.ctx, "key", clientv3.WithRev(old.Header.Revision))
+	past, err := cluster.newClient(lagging).Get(cluster.ctx, "key", clientv3.WithRev(old.Header.Revision))
 	require.NoError(t, err)
 	require.Equal(t, "old", string(past.Kvs[0].Value))
 }

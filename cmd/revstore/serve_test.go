@@ -66,7 +66,7 @@ func TestEnvironmentConfiguresServerAndFlagsOverrideIt(t *testing.T) {
 		Environment: []string{"ETCD_MAX_TXN_OPS=1", "ETCD_NAME=overridden", "ETCD_MAX_REQUEST_BYTES=1000", "ETCD_TYPO=1"},
 		ExtraFlags:  []string{"--snapshot-count", "5", "--log-level=INFO", "--force-new-cluster=false"},
 	})
-	client, member := cluster.connect(), cluster.members[0]
+	client, member := cluster.newClient(), cluster.members[0]
 	_, err := client.Txn(cluster.ctx).Then(clientv3.OpPut("a", ""), clientv3.OpPut("b", "")).Commit()
 	require.ErrorIs(t, err, rpctypes.ErrTooManyOps)
 	_, err = client.Put(cluster.ctx, "a", strings.Repeat("x", 1001))
@@ -172,7 +172,7 @@ func TestLargestPermittedWriteIsReplicated(t *testing.T) {
 	leader, value := cluster.findLeader(), make([]byte, node.MaxRequestBytesLimit-32)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 	// A loaded machine may time out. The write is then still in the log.
-	_, err := pb.NewKVClient(cluster.connect(leader).ActiveConnection()).Put(cluster.ctx, &pb.PutRequest{Key: []byte("a"), Value: value})
+	_, err := pb.NewKVClient(cluster.newClient(leader).ActiveConnection()).Put(cluster.ctx, &pb.PutRequest{Key: []byte("a"), Value: value})
 	require.Contains(t, []error{nil, rpctypes.ErrTimeout}, rpctypes.Error(err))
 	cluster.writeKeys(leader, 1)
 }

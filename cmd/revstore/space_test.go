@@ -31,7 +31,7 @@ func putLargeValue(ctx context.Context, writer *clientv3.Client, valueBytes int)
 // writeUntilNoSpace writes incompressible values through member until one is refused for lack of space.
 func (c *testCluster) writeUntilNoSpace(member *localcluster.Member) {
 	c.t.Helper()
-	writer := c.connect(member)
+	writer := c.newClient(member)
 	waitUntilSucceeds(c.t, func() error {
 		if err := putLargeValue(c.ctx, writer, 128<<10); !errors.Is(err, rpctypes.ErrNoSpace) {
 			return fmt.Errorf("result of the write is %w, expected no space", err)
@@ -51,7 +51,7 @@ func TestNearlyFullDisksRefuseWritesUntilDataIsPurged(t *testing.T) {
 	t.Parallel()
 	cluster := startClusterOnSmallDisks(t, 3)
 	cluster.writeKeys(cluster.members[0], 3)
-	writer := cluster.connect()
+	writer := cluster.newClient()
 	for range 16 {
 		require.NoError(t, putLargeValue(cluster.ctx, writer, 1<<20))
 	}
@@ -75,7 +75,7 @@ func requireRecoveryByPurge(t *testing.T, cluster *testCluster) {
 	cluster.writeUntilNoSpace(member)
 	cluster.requireAcknowledgedWrites()
 
-	operator := client.Wrap(cluster.connect(member))
+	operator := client.Wrap(cluster.newClient(member))
 	deleted, err := operator.Delete(cluster.ctx, "/large/", clientv3.WithPrefix())
 	require.NoError(t, err)
 	_, err = operator.Purge(cluster.ctx, deleted.Header.Revision)
@@ -135,7 +135,7 @@ func TestDisksFilledByAnotherProgramRefuseWritesUntilFreed(t *testing.T) {
 	cluster.writeUntilNoSpace(cluster.members[2])
 	cluster.requireAcknowledgedWrites(cluster.members[2])
 	// A member that cannot write has fallen behind, and must pass default reads on to the others.
-	balanced := cluster.connect()
+	balanced := cluster.newClient()
 	for range 2 * len(cluster.members) {
 		_, err := balanced.Get(cluster.ctx, "key")
 		require.NoError(t, err)

@@ -22,9 +22,9 @@ type kvServer struct {
 	memory *responseMemory
 }
 
-// register registers the service. Where a response can be large, the generated handler is replaced by one that can
+// registerService registers the service. Where a response can be large, the generated handler is replaced by one that can
 // return it encoded, together with its memory reservation.
-func (s *kvServer) register(server *grpc.Server) {
+func (s *kvServer) registerService(server *grpc.Server) {
 	description := pb.KV_ServiceDesc
 	description.Methods = slices.Clone(description.Methods)
 	replaceHandler(&description, pb.KV_Range_FullMethodName, s.handleRange)

@@ -63,8 +63,6 @@ type Config struct {
 	Logger          *slog.Logger
 	// Registry receives the API's metrics, and is served at /metrics.
 	Registry *prometheus.Registry
-	// GRPCOptions are applied after the server's own, such as transport credentials.
-	GRPCOptions []grpc.ServerOption
 }
 
 func (c Config) applyDefaults() Config {
@@ -94,21 +92,21 @@ func NewServer(config Config) *Server {
 	base := &service{config}
 	stopping := make(chan struct{})
 	interceptor := &interceptor{service: base, metrics: newRequestMetrics(config.Registry), stopping: stopping}
-	server := grpc.NewServer(append([]grpc.ServerOption{
+	server := grpc.NewServer(
 		grpc.ForceServerCodecV2(wire.Codec{}),
 		grpc.UnaryInterceptor(interceptor.interceptUnary),
 		grpc.StreamInterceptor(interceptor.interceptStream),
-		grpc.MaxRecvMsgSize(config.MaxRequestBytes + receiveMarginBytes),
+		grpc.MaxRecvMsgSize(config.MaxRequestBytes+receiveMarginBytes),
 		grpc.MaxSendMsgSize(math.MaxInt32),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minClientPingInterval}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: serverPingInterval, Timeout: serverPingTimeout}),
-	}, config.GRPCOptions...)...)
+	)
 
 	watches := newWatchServer(config)
-	(&kvServer{service: base, memory: newResponseMemory(config)}).register(server)
+	(&kvServer{service: base, memory: newResponseMemory(config)}).registerService(server)
 	pb.RegisterWatchServer(server, watches)
 	pb.RegisterLeaseServer(server, &leaseServer{service: base})
 	pb.RegisterClusterServer(server, &clusterServer{service: base})

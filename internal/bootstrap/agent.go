@@ -21,7 +21,7 @@ const (
 	minPollInterval = 10 * time.Millisecond
 	maxPollInterval = 250 * time.Millisecond
 	logInterval     = 5 * time.Second
-	// rejectionTimeout is how long a cluster may omit this member before Establish gives up. It covers the delay
+	// rejectionTimeout is how long a cluster may omit this member before EstablishIdentity gives up. It covers the delay
 	// until a peer applies the entry that added the member.
 	rejectionTimeout = 5 * time.Second
 )
@@ -44,7 +44,7 @@ type Agent struct {
 	directory  *Directory
 	otherPeers []Peer
 
-	mu               sync.Mutex // Guards the fields below.
+	mutex            sync.Mutex // Guards the fields below.
 	report           report
 	membershipSource MembershipSource
 }
@@ -52,15 +52,15 @@ type Agent struct {
 // rejectionError reports an existing cluster that this member cannot be part of.
 type rejectionError struct{ error }
 
-// NewAgent returns the agent of directory. It must be serving at Path before Establish is called.
+// NewAgent returns the agent of directory. It must be serving at Path before EstablishIdentity is called.
 func NewAgent(directory *Directory, config Config) *Agent {
 	otherPeers := slices.DeleteFunc(slices.Clone(config.Peers), func(peer Peer) bool { return peer.Name == config.Self.Name })
 	return &Agent{config: config, directory: directory, otherPeers: otherPeers}
 }
 
-// Establish returns the member's identity. Without a stored one, it waits until the listed peers have founded a
+// EstablishIdentity returns the member's identity. Without a stored one, it waits until the listed peers have founded a
 // cluster or one of them reports an existing cluster.
-func (a *Agent) Establish(ctx context.Context) (*Identity, error) {
+func (a *Agent) EstablishIdentity(ctx context.Context) (*Identity, error) {
 	identity := a.directory.record.Identity
 	var err error
 	if identity != nil {

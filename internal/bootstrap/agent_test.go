@@ -61,15 +61,15 @@ func (m *testMember) restart() (err error) {
 	return err
 }
 
-func (m *testMember) wipe(t *testing.T) {
+func (m *testMember) eraseDirectory(t *testing.T) {
 	require.NoError(t, os.RemoveAll(m.path))
 	require.NoError(t, m.restart())
 }
 
-func (m *testMember) establish(t *testing.T, timeout time.Duration) (*bootstrap.Identity, error) {
+func (m *testMember) establishIdentity(t *testing.T, timeout time.Duration) (*bootstrap.Identity, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
-	return m.agent.Load().Establish(ctx)
+	return m.agent.Load().EstablishIdentity(ctx)
 }
 
 func establishAll(t *testing.T, members ...*testMember) []*bootstrap.Identity {
@@ -77,7 +77,7 @@ func establishAll(t *testing.T, members ...*testMember) []*bootstrap.Identity {
 	var group errgroup.Group
 	for i, member := range members {
 		group.Go(func() (err error) {
-			identities[i], err = member.establish(t, time.Minute)
+			identities[i], err = member.establishIdentity(t, time.Minute)
 			return err
 		})
 	}
@@ -97,7 +97,7 @@ func TestFoundersAgreeOnRandomClusterID(t *testing.T) {
 	require.Len(t, memberIDs, 5)
 
 	for _, member := range members {
-		member.wipe(t)
+		member.eraseDirectory(t)
 	}
 	require.NotEqual(t, identities[0].Cluster.ID, establishAll(t, members...)[0].Cluster.ID)
 }
@@ -111,7 +111,7 @@ func TestCrashesAndWipesDuringFoundingYieldOneCluster(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, uint64(i)))
 			group.Go(func() error {
 				for timeout := time.Millisecond; ; timeout += timeout / 2 {
-					identity, err := member.establish(t, timeout+time.Duration(random.Int64N(int64(timeout))))
+					identity, err := member.establishIdentity(t, timeout+time.Duration(random.Int64N(int64(timeout))))
 					if err == nil {
 						clusterIDs[i] = identity.Cluster.ID
 						return nil
@@ -135,8 +135,8 @@ func TestCrashesAndWipesDuringFoundingYieldOneCluster(t *testing.T) {
 func TestWipedMembersKeepTheirIDsButAreNotFounders(t *testing.T) {
 	members := newMembers(t, 3)
 	original := establishAll(t, members...)
-	members[0].wipe(t)
-	members[1].wipe(t)
+	members[0].eraseDirectory(t)
+	members[1].eraseDirectory(t)
 	for i, identity := range establishAll(t, members[:2]...) {
 		require.Equal(t, original[i].Cluster, identity.Cluster)
 		require.Equal(t, original[i].MemberID, identity.MemberID)
@@ -156,7 +156,7 @@ func TestFounderStatusEndsWithFirstStart(t *testing.T) {
 
 func TestCopyFromFirstPhaseIsNotFounderOnceMemberHasRun(t *testing.T) {
 	members := newMembers(t, 2)
-	_, err := members[0].establish(t, 0)
+	_, err := members[0].establishIdentity(t, 0)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	identityPath := filepath.Join(members[0].path, "identity")
 	firstPhaseContent, err := os.ReadFile(identityPath)
@@ -185,7 +185,7 @@ func TestDamagedIdentityNeverFoundsCluster(t *testing.T) {
 
 	members[0].config.Peers = members[0].config.Peers[:1]
 	damageIdentity(members[0])
-	_, err := members[0].establish(t, time.Minute)
+	_, err := members[0].establishIdentity(t, time.Minute)
 	require.ErrorContains(t, err, "identity file is missing or damaged")
 	require.DirExists(t, members[0].directory.ReplicaPath)
 }
@@ -196,9 +196,9 @@ func TestDifferentTokensFoundNothing(t *testing.T) {
 	var log bytes.Buffer
 	members[0].config.Token, members[0].config.Logger = "other", slog.New(slog.NewTextHandler(&log, nil))
 	require.NoError(t, members[0].restart())
-	_, err := members[1].establish(t, 0)
+	_, err := members[1].establishIdentity(t, 0)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
-	_, err = members[0].establish(t, 3*time.Second)
+	_, err = members[0].establishIdentity(t, 3*time.Second)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.Contains(t, log.String(), "its --initial-cluster-token is")
 }
@@ -207,14 +207,14 @@ func TestOnlyEqualSeedsFoundCluster(t *testing.T) {
 	t.Parallel()
 	members := newMembers(t, 2)
 	seed := func(member *testMember, digest string) error {
-		return member.directory.Seed(func(path string) (string, error) { return digest, os.Mkdir(path, 0o700) })
+		return member.directory.SeedState(func(path string) (string, error) { return digest, os.Mkdir(path, 0o700) })
 	}
 	require.NoError(t, seed(members[0], "backup"))
 	require.ErrorContains(t, seed(members[0], "backup"), "is not empty")
 	var group errgroup.Group
 	for _, member := range members {
 		group.Go(func() error {
-			if _, err := member.establish(t, time.Second); err == nil {
+			if _, err := member.establishIdentity(t, time.Second); err == nil {
 				return fmt.Errorf("%s founded a cluster with unequal seeds", member.config.Self.Name)
 			}
 			return nil
@@ -222,7 +222,7 @@ func TestOnlyEqualSeedsFoundCluster(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 
-	members[1].wipe(t)
+	members[1].eraseDirectory(t)
 	require.NoError(t, seed(members[1], "backup"))
 	establishAll(t, members...)
 	require.DirExists(t, members[0].directory.ReplicaPath)
@@ -234,7 +234,7 @@ func TestUnlistedMemberIsRejected(t *testing.T) {
 	members[0].config.Peers = members[0].config.Peers[:1]
 	require.NoError(t, members[0].restart())
 	establishAll(t, members[0])
-	_, err := members[1].establish(t, time.Minute)
+	_, err := members[1].establishIdentity(t, time.Minute)
 	require.ErrorContains(t, err, "has no member with peer URL")
 }
 
@@ -252,9 +252,9 @@ func TestOnlyMajorityCanClaimMember(t *testing.T) {
 	require.NoError(t, members[0].restart())
 	require.NotNil(t, members[0].agent.Load().FindConflict(t.Context(), nil))
 
-	members[2].wipe(t)
+	members[2].eraseDirectory(t)
 	require.Nil(t, members[0].agent.Load().FindConflict(t.Context(), nil))
-	_, _ = members[0].establish(t, time.Minute)
+	_, _ = members[0].establishIdentity(t, time.Minute)
 	require.Nil(t, members[1].agent.Load().FindConflict(t.Context(), nil))
 }
 

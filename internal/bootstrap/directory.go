@@ -70,10 +70,10 @@ func (d *Directory) Close() error {
 	return errors.Join(syscall.Flock(int(d.lock.Fd()), syscall.LOCK_UN), d.lock.Close())
 }
 
-// Seed makes an empty directory a founder of a cluster with an initial state, such as a restored backup. The function
+// SeedState makes an empty directory a founder of a cluster with an initial state, such as a restored backup. The function
 // writeState must durably write that state under replicaPath and return a digest of it. Only members with equal
 // digests found a cluster together. After a failure or a crash, the directory cannot found one.
-func (d *Directory) Seed(writeState func(replicaPath string) (digest string, err error)) error {
+func (d *Directory) SeedState(writeState func(replicaPath string) (digest string, err error)) error {
 	if d.record.Version != 0 || d.hasReplicaState() {
 		return fmt.Errorf("data directory %s is not empty", d.path)
 	}

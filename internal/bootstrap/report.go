@@ -49,21 +49,21 @@ type MembershipSource func() (members []*pb.Member, appliedIndex uint64)
 
 // SetMembershipSource supplies the member list that the agent reports while a replica is running. Nil unsets it.
 func (a *Agent) SetMembershipSource(source MembershipSource) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	a.membershipSource = source
 }
 
 func (a *Agent) publishReport(current report) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	a.report = current
 	a.report.Name = a.config.Self.Name
 }
 
 // ServeHTTP answers a peer's poll.
 func (a *Agent) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
-	a.mu.Lock()
+	a.mutex.Lock()
 	current := a.report
 	if a.membershipSource != nil {
 		// A replica that has applied nothing may not know the members yet.
@@ -71,7 +71,7 @@ func (a *Agent) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
 			current.Members, current.AppliedIndex = members, appliedIndex
 		}
 	}
-	a.mu.Unlock()
+	a.mutex.Unlock()
 	writer.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(writer).Encode(current) // The peer polls again after a failure.
 }

@@ -79,7 +79,7 @@ func (f *fixture) getValue(key string) string {
 
 func (f *fixture) makePlan(keys client.Keys, request kube.Request) *kube.Plan {
 	request.Selection.Keys = keys
-	plan, err := f.store.Plan(clustertest.NewContext(f.t), request)
+	plan, err := f.store.PlanRestore(clustertest.NewContext(f.t), request)
 	require.NoError(f.t, err)
 	return plan
 }

@@ -47,8 +47,8 @@ type Plan struct {
 	request Request
 }
 
-// Plan decides, without writing, what restoring the selection requires.
-func (s *Store) Plan(ctx context.Context, request Request) (*Plan, error) {
+// PlanRestore decides, without writing, what restoring the selection requires.
+func (s *Store) PlanRestore(ctx context.Context, request Request) (*Plan, error) {
 	plan := &Plan{SourceRevision: request.Revision, store: s, request: request}
 	steps, hasObjects, err := plan.collectSteps(ctx, request.Selection, request.Undelete, request.Revision, "")
 	if err != nil {
@@ -124,7 +124,7 @@ func (p *Plan) collectSteps(
 		if source.isKubernetes() {
 			foundObject.Store(true)
 		}
-		step.Ref = p.store.Identify(step.Key, source.getObject())
+		step.Ref = p.store.IdentifyKey(step.Key, source.getObject())
 		return p.setSource(ctx, step, source)
 	})
 	return steps, foundObject.Load(), err
@@ -179,7 +179,7 @@ func (p *Plan) setSource(ctx context.Context, step *Step, source *entry) error {
 		return nil
 	}
 	if reason := findEntryExclusion(step.Ref, source); reason != "" {
-		step.decide(ActionSkip, "%s", reason)
+		step.setAction(ActionSkip, "%s", reason)
 		step.isFinal = true
 		return nil
 	}
@@ -205,7 +205,7 @@ func (p *Plan) setSource(ctx context.Context, step *Step, source *entry) error {
 		}
 		nextRevision = version.GetRevision()
 	}
-	step.decide(ActionConflict, "its deletion began before the history window, and a terminating version would be deleted again")
+	step.setAction(ActionConflict, "its deletion began before the history window, and a terminating version would be deleted again")
 	step.isFinal = true
 	return nil
 }

@@ -120,17 +120,17 @@ func (e *evaluation) evaluateRemoval(step *Step) {
 	if step.live == nil {
 		return
 	}
-	step.Ref = e.store.Identify(step.Key, step.live.object)
+	step.Ref = e.store.IdentifyKey(step.Key, step.live.object)
 	switch reason := findEntryExclusion(step.Ref, step.live); {
 	case reason != "":
-		step.decide(ActionSkip, "%s", reason)
+		step.setAction(ActionSkip, "%s", reason)
 	case !e.request.Prune:
-		step.decide(ActionSkip, "created after revision %d; --prune deletes it", step.readRevision)
+		step.setAction(ActionSkip, "created after revision %d; --prune deletes it", step.readRevision)
 	case e.refuseUndecodable(step, step.live):
 	case needsFinalization(step.Ref, step.live.object):
-		step.decide(ActionConflict, "deleting it here would bypass its finalizers; use kubectl delete")
+		step.setAction(ActionConflict, "deleting it here would bypass its finalizers; use kubectl delete")
 	default:
-		step.decide(ActionDelete, "created after revision %d", step.readRevision)
+		step.setAction(ActionDelete, "created after revision %d", step.readRevision)
 	}
 }
 
@@ -144,9 +144,9 @@ func (e *evaluation) refuseUndecodable(step *Step, version *entry) (isRefused bo
 	if !version.isKubernetes() || version.object != nil || e.request.CopyUndecodable && !step.Ref.HasContent() {
 		return false
 	}
-	step.decide(ActionConflict, "%v; --raw restores it byte for byte", version.decodeErr)
+	step.setAction(ActionConflict, "%v; --raw restores it byte for byte", version.decodeErr)
 	if step.Ref.HasContent() {
-		step.decide(ActionConflict, "%v; restore its key with --raw to a revision before its deletion began", version.decodeErr)
+		step.setAction(ActionConflict, "%v; restore its key with --raw to a revision before its deletion began", version.decodeErr)
 	}
 	return true
 }
@@ -155,17 +155,17 @@ func (e *evaluation) evaluateWrite(ctx context.Context, step *Step) {
 	source, live := step.source.object, step.live.getObject()
 	switch {
 	case step.live.isTerminating():
-		step.decide(ActionConflict, "it is still terminating; wait until its deletion has finished")
+		step.setAction(ActionConflict, "it is still terminating; wait until its deletion has finished")
 	case source != nil && live != nil && source.metadata.GetUID() != live.metadata.GetUID():
 		action := ActionConflict
 		if e.request.Undelete {
 			action = ActionSkip
 		}
-		step.decide(action, "the name now belongs to another object (a different UID); delete that one first")
+		step.setAction(action, "the name now belongs to another object (a different UID); delete that one first")
 	case step.live != nil && (e.request.Undelete || step.live.isEquivalent(step.source)):
 	case e.refuseUndecodable(step, step.source) || e.refuseUndecodable(step, step.live):
 	case live != nil && source == nil && !step.source.isKubernetes():
-		step.decide(ActionConflict, "the old value is not a Kubernetes object")
+		step.setAction(ActionConflict, "the old value is not a Kubernetes object")
 	default:
 		if step.Action = ActionCreate; step.live != nil {
 			step.Action = ActionUpdate
@@ -193,7 +193,7 @@ func (e *evaluation) checkObject(ctx context.Context, step *Step) {
 		}
 	}
 	if err != nil {
-		step.decide(ActionConflict, "%v", err)
+		step.setAction(ActionConflict, "%v", err)
 	}
 	if !e.request.Undelete && step.readRevision < e.request.Revision && (step.isNamed || step.Ref.HasContent()) {
 		step.addDetail("terminating at revision %d, and last intact at revision %d", e.request.Revision, step.readRevision)
@@ -219,7 +219,7 @@ func (e *evaluation) checkOwners(ctx context.Context, step *Step) (staleIndexes 
 		step.addDetail("without its owner reference to %s, which was deleted", ownerName)
 	}
 	if len(references) > 0 && len(absentOwners) == len(references) {
-		step.decide(ActionSkip, "the garbage collector would delete it; restore its owner %s first", strings.Join(absentOwners, " or "))
+		step.setAction(ActionSkip, "the garbage collector would delete it; restore its owner %s first", strings.Join(absentOwners, " or "))
 		return nil
 	}
 	return staleIndexes
@@ -263,9 +263,9 @@ func (e *evaluation) checkContainers(ctx context.Context, step *Step) {
 	for _, container := range step.Ref.listContainers() {
 		switch version := e.getResult(ctx, container.GetKey()); {
 		case version == nil:
-			step.decide(ActionConflict, "%s does not exist; undelete it first", container)
+			step.setAction(ActionConflict, "%s does not exist; undelete it first", container)
 		case version.isTerminating():
-			step.decide(ActionConflict, "%s is terminating; wait until it is gone, then undelete it", container)
+			step.setAction(ActionConflict, "%s is terminating; wait until it is gone, then undelete it", container)
 		default:
 			step.guards[container.GetKey()] = e.getLive(ctx, container.GetKey()).getModRevision()
 		}
@@ -275,7 +275,7 @@ func (e *evaluation) checkContainers(ctx context.Context, step *Step) {
 // checkResource stands in for the API server's validation, where its absence does lasting harm.
 func (e *evaluation) checkResource(ctx context.Context, step *Step) {
 	if binding := getBinding(step.live); binding != "" && binding != getBinding(step.source) {
-		step.decide(ActionConflict, "it has since been bound to %s, which the old version would undo", binding)
+		step.setAction(ActionConflict, "it has since been bound to %s, which the old version would undo", binding)
 		return
 	}
 	switch step.Ref.Path {
@@ -285,7 +285,7 @@ func (e *evaluation) checkResource(ctx context.Context, step *Step) {
 		serviceRef := step.Ref
 		serviceRef.Path = pathServices
 		if service := convertEntry[corev1.Service](e.getResult(ctx, serviceRef.GetKey())); len(service.Spec.Selector) > 0 {
-			step.decide(ActionSkip, reasonSelector)
+			step.setAction(ActionSkip, reasonSelector)
 		}
 	case pathClaims:
 		volume := Ref{Prefix: step.Ref.Prefix, Path: pathVolumes, Name: convertEntry[corev1.PersistentVolumeClaim](step.source).Spec.VolumeName}
@@ -296,7 +296,7 @@ func (e *evaluation) checkResource(ctx context.Context, step *Step) {
 		versions := convertEntry[definition](step.source).Spec.Versions
 		for _, stored := range convertEntry[definition](step.live).Status.StoredVersions {
 			if !slices.Contains(versions, definitionVersion{Name: stored}) {
-				step.decide(ActionConflict, "objects are stored as version %s, which the old definition lacks", stored)
+				step.setAction(ActionConflict, "objects are stored as version %s, which the old definition lacks", stored)
 			}
 		}
 	}

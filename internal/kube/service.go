@@ -89,7 +89,7 @@ func (e *evaluation) checkAddresses(ctx context.Context, step *Step) {
 			}
 		}
 		if isUsed && user != step.Ref {
-			step.decide(ActionConflict, "%s now belongs to %s in namespace %s", old, user, user.Namespace)
+			step.setAction(ActionConflict, "%s now belongs to %s in namespace %s", old, user, user.Namespace)
 			return
 		}
 	}

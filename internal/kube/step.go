@@ -74,7 +74,7 @@ func (s *Step) setLive(live *entry) {
 	}
 }
 
-func (s *Step) decide(action Action, format string, arguments ...any) {
+func (s *Step) setAction(action Action, format string, arguments ...any) {
 	if action == ActionSkip && s.isNamed {
 		action = ActionConflict
 	}

@@ -39,8 +39,8 @@ func NewStore(connection *client.Client, prefix string) *Store {
 	return &Store{client: connection, Prefix: "/" + prefix}
 }
 
-// Identify returns the Ref of key. object is its decoded value, or nil if that is unavailable.
-func (s *Store) Identify(key string, object *Object) Ref {
+// IdentifyKey returns the Ref of key. object is its decoded value, or nil if that is unavailable.
+func (s *Store) IdentifyKey(key string, object *Object) Ref {
 	ref := parseKey(s.Prefix, key)
 	if object != nil && (ref.Path == "" || ref.Namespace != object.metadata.GetNamespace()) {
 		return object.inferRef(s.Prefix, key)

@@ -52,7 +52,7 @@ type Cluster struct {
 	config Config
 	ports  portAllocator
 
-	mu        sync.Mutex // Guards the fields below.
+	mutex     sync.Mutex // Guards the fields below.
 	members   []*Member
 	nextIndex int
 }
@@ -180,8 +180,8 @@ func (c *Cluster) buildFlags(member *Member, clusterState string) []string {
 // PrepareMember returns a stopped member that joins the existing cluster when started. The caller must first
 // register its PeerURL with the Cluster API.
 func (c *Cluster) PrepareMember() (*Member, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	member, err := c.appendMember()
 	if err != nil {
 		return nil, err
@@ -218,15 +218,15 @@ func (c *Cluster) AddMember(ctx context.Context, isLearner bool) (*Member, error
 
 // ForgetMember drops a stopped member that is not part of the cluster, so that later members do not list it.
 func (c *Cluster) ForgetMember(member *Member) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.members = slices.DeleteFunc(c.members, func(other *Member) bool { return other == member })
 }
 
 // GetMembers returns all members, running or not, ordered by Member.Index.
 func (c *Cluster) GetMembers() []*Member {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	return slices.Clone(c.members)
 }
 

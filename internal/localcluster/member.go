@@ -33,7 +33,7 @@ type Member struct {
 	cluster       *Cluster
 	flags         []string
 
-	mu       sync.Mutex // Guards the fields below.
+	mutex    sync.Mutex // Guards the fields below.
 	process  *Process   // Nil before Start, and after Stop or Kill.
 	isPaused bool
 }
@@ -44,8 +44,8 @@ func (m *Member) GetFlags() []string { return slices.Clone(m.flags) }
 // Start starts the member with its original command line, followed by extraFlags. It does not wait until the
 // member is ready.
 func (m *Member) Start(extraFlags ...string) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	if m.process != nil && m.process.IsRunning() {
 		return fmt.Errorf("start %s: already running with pid %d", m.Name, m.process.GetPID())
 	}
@@ -69,8 +69,8 @@ func (m *Member) Stop() error { return m.endProcess((*Process).Stop) }
 func (m *Member) Kill() error { return m.endProcess((*Process).Kill) }
 
 func (m *Member) endProcess(end func(*Process) error) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	process := m.process
 	if process == nil {
 		return nil
@@ -94,8 +94,8 @@ func (m *Member) Pause() error { return m.setPaused(true, syscall.SIGSTOP) }
 func (m *Member) Resume() error { return m.setPaused(false, syscall.SIGCONT) }
 
 func (m *Member) setPaused(isPaused bool, signal os.Signal) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	if m.process == nil {
 		return fmt.Errorf("send %q to %s: not running", signal, m.Name)
 	}
@@ -109,8 +109,8 @@ func (m *Member) setPaused(isPaused bool, signal os.Signal) error {
 // GetProcess returns the member's process, which may have exited by itself. It returns nil before Start, and after
 // Stop or Kill.
 func (m *Member) GetProcess() *Process {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	return m.process
 }
 
@@ -123,8 +123,8 @@ func (m *Member) GetPID() int {
 }
 
 func (m *Member) isExpectedToRespond() bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	return m.process != nil && !m.isPaused
 }
 

@@ -26,7 +26,7 @@ const (
 // portAllocator hands out loopback TCP ports. It holds the UDP port of the same number as a reservation that other
 // allocators respect, also those of other processes.
 type portAllocator struct {
-	mu            sync.Mutex // Guards the fields below.
+	mutex         sync.Mutex // Guards the fields below.
 	nextFixedPort int        // 0 selects random ports.
 	reservations  []io.Closer
 }
@@ -39,8 +39,8 @@ func ReserveAddress() (address string, release func(), err error) {
 }
 
 func (a *portAllocator) allocateAddress() (address string, err error) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	if port := a.nextFixedPort; port != 0 {
 		a.nextFixedPort++
 		return a.reservePort(port)
@@ -68,8 +68,8 @@ func (a *portAllocator) reservePort(port int) (string, error) {
 }
 
 func (a *portAllocator) releaseAll() {
-	a.mu.Lock()
-	defer a.mu.Unlock()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	for _, reservation := range a.reservations {
 		_ = reservation.Close()
 	}

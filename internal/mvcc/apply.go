@@ -152,7 +152,7 @@ func (a *applier) applyTxn() (any, error) {
 		return nil, rpctypes.ErrGRPCNoSpace
 	}
 	evaluator := txnEvaluator{reader: a.getReader(), applier: a, needsResponse: a.batch.NeedsResults}
-	response, err := evaluator.evaluate(request)
+	response, err := evaluator.evaluateTxn(request)
 	if len(evaluator.pendingRanges) > 0 && err == nil {
 		return &PendingTxn{response: response, ranges: evaluator.pendingRanges}, nil
 	}

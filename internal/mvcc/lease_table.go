@@ -47,8 +47,8 @@ type leaseTable struct {
 	queue leaseQueue
 }
 
-// load replaces the table with leases, and attaches the leased keys of engine.
-func (t *leaseTable) load(leases []*lease, engine storage.Engine) error {
+// loadLeases replaces the table with leases, and attaches the leased keys of engine.
+func (t *leaseTable) loadLeases(leases []*lease, engine storage.Engine) error {
 	byID := make(map[kv.LeaseID]*lease, len(leases))
 	var queue leaseQueue
 	for _, l := range leases {

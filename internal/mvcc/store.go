@@ -64,7 +64,7 @@ func (s *Store) Reset(engine storage.Engine, encodedState []byte) error {
 	if revision := engine.GetRevision(); revision != state.revision {
 		return fmt.Errorf("engine is at revision %d, state expects %d: %w", revision, state.revision, storage.ErrCorrupt)
 	}
-	if err := s.leases.load(leases, engine); err != nil {
+	if err := s.leases.loadLeases(leases, engine); err != nil {
 		return err
 	}
 	s.applier = applier{engine: engine, state: state, leases: &s.leases}
@@ -144,9 +144,6 @@ func (s *Store) GetAlarms() []Alarm { return slices.Clone(s.getSummary().alarms)
 
 // GetPurgeIndex returns the log index of the last purge, or zero. Entries up to it can hold purged values.
 func (s *Store) GetPurgeIndex() uint64 { return s.getSummary().purgeIndex }
-
-// GetPurgeRevision returns the revision of the last purge, or zero.
-func (s *Store) GetPurgeRevision() kv.Revision { return s.getSummary().purgeRevision }
 
 // GetHash returns a rolling hash of every applied change, including those of leases and of the window. Members that
 // have applied the same batches have the same hash.

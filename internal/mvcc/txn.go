@@ -20,7 +20,7 @@ func (s *Store) ReadTxn(command []byte, budget Budget) (*pb.TxnResponse, error) 
 	view := s.acquireView()
 	defer view.Release()
 	evaluator := txnEvaluator{reader: view.reader, budget: budget, needsResponse: true}
-	return evaluator.evaluate(&request)
+	return evaluator.evaluateTxn(&request)
 }
 
 // txnEvaluator evaluates one transaction.
@@ -42,7 +42,7 @@ type txnEvaluator struct {
 	cached    kv.KeyValue
 }
 
-func (e *txnEvaluator) evaluate(request *txn) (*pb.TxnResponse, error) {
+func (e *txnEvaluator) evaluateTxn(request *txn) (*pb.TxnResponse, error) {
 	if err := e.resolveTxn(request); err != nil {
 		return nil, err
 	}

@@ -104,8 +104,8 @@ func (d *txnDecoder) reset() {
 	d.compares, d.operations = d.compares[:0], d.operations[:0]
 }
 
-// allocate returns an empty slice with capacity count from the zeroed tail of arena.
-func allocate[T any](arena *[]T, count int) []T {
+// allocateSlice returns an empty slice with capacity count from the zeroed tail of arena.
+func allocateSlice[T any](arena *[]T, count int) []T {
 	if cap(*arena)-len(*arena) < count {
 		*arena = make([]T, 0, max(count, 2*cap(*arena)))
 	}
@@ -122,9 +122,9 @@ func (d *txnDecoder) decodeTxn(data []byte) (txn, error) {
 		}
 	}
 	result := txn{
-		compares: allocate(&d.compares, counts[txnCompareField]),
-		success:  allocate(&d.operations, counts[txnSuccessField]),
-		failure:  allocate(&d.operations, counts[txnFailureField]),
+		compares: allocateSlice(&d.compares, counts[txnCompareField]),
+		success:  allocateSlice(&d.operations, counts[txnSuccessField]),
+		failure:  allocateSlice(&d.operations, counts[txnFailureField]),
 	}
 	fields := protofield.Reader{Remaining: data}
 	for fields.ReadField() {

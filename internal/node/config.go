@@ -105,12 +105,12 @@ func isLoopback(u url.URL) bool {
 
 // Validate checks the settings as Run does, without touching files or the network.
 func (c Config) Validate() error {
-	_, err := c.resolve()
+	_, err := c.resolveSettings()
 	return err
 }
 
-// resolve fills in the defaults that depend on other settings, and reports every invalid setting by its flag name.
-func (c *Config) resolve() (bootstrap.Config, error) {
+// resolveSettings fills in the defaults that depend on other settings, and reports every invalid setting by its flag name.
+func (c *Config) resolveSettings() (bootstrap.Config, error) {
 	if c.DataDirectory == "" {
 		c.DataDirectory = c.Name + ".revstore"
 	}

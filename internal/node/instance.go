@@ -52,7 +52,7 @@ type instance struct {
 
 // runInstance establishes the member's identity and serves until ctx ends or the replica stops.
 func (n *node) runInstance(ctx context.Context) error {
-	identity, err := n.agent.Establish(ctx)
+	identity, err := n.agent.EstablishIdentity(ctx)
 	if err != nil {
 		return err
 	}
@@ -172,7 +172,7 @@ func (n *node) serveInstance(ctx context.Context, current *instance, clientDelay
 	}
 
 	// Leadership moves first, so that writes on other members do not wait for this one's clients.
-	current.Resign()
+	current.ResignLeadership()
 	drainCtx, cancelDrain := context.WithTimeout(runCtx, drainTimeout)
 	defer cancelDrain()
 	current.server.Shutdown(drainCtx)

@@ -39,7 +39,7 @@ type node struct {
 // Run runs a member until ctx ends or the member is removed from its cluster, in which cases it returns nil, or
 // until it fails.
 func Run(ctx context.Context, config Config, logger *slog.Logger) error {
-	bootstrapConfig, err := config.resolve()
+	bootstrapConfig, err := config.resolveSettings()
 	if err != nil {
 		return err
 	}

@@ -53,7 +53,7 @@ type tlsReloader struct {
 	files  TLSFiles
 	logger *slog.Logger
 
-	mu sync.Mutex // Guards the fields below.
+	mutex sync.Mutex // Guards the fields below.
 	// contents holds the certificate, key and authority as last read; config is from the last valid such set.
 	contents [][]byte
 	config   *tls.Config
@@ -61,15 +61,15 @@ type tlsReloader struct {
 
 func newTLSReloader(files TLSFiles, logger *slog.Logger) (*tlsReloader, error) {
 	reloader := &tlsReloader{files: files, logger: logger}
-	_, err := reloader.reload()
+	_, err := reloader.reloadFiles()
 	return reloader, err
 }
 
 // getConfig returns a new configuration, for use by either a server or a dialer.
 func (r *tlsReloader) getConfig() *tls.Config {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if isChanged, err := r.reload(); isChanged && err != nil {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if isChanged, err := r.reloadFiles(); isChanged && err != nil {
 		// The files cannot be replaced together, so a mismatch is usually temporary.
 		r.logger.Warn("keeping the previous TLS certificates", "error", err)
 	} else if isChanged {
@@ -89,7 +89,7 @@ func (r *tlsReloader) registerMetrics(registerer prometheus.Registerer, role str
 	}, func() float64 { return float64(r.getConfig().Certificates[0].Leaf.NotAfter.Unix()) })
 }
 
-func (r *tlsReloader) reload() (isChanged bool, err error) {
+func (r *tlsReloader) reloadFiles() (isChanged bool, err error) {
 	contents := make([][]byte, 3)
 	for i, path := range []string{r.files.CertFile, r.files.KeyFile, r.files.CAFile} {
 		if path != "" {

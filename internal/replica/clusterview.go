@@ -33,20 +33,20 @@ func (v clusterView) getMajority() int { return len(v.voterIDs)/2 + 1 }
 
 // listUnfitLeaders returns the full voters, unless those with space are too few to elect another leader.
 func (v clusterView) listUnfitLeaders() []uint64 {
-	if fullIDs, spaceCount := v.surveySpace(); spaceCount >= v.getMajority() {
+	if fullIDs, spaceCount := v.classifyVotersBySpace(); spaceCount >= v.getMajority() {
 		return fullIDs
 	}
 	return nil
 }
 
 func (v clusterView) isQuorumStalled() bool {
-	fullIDs, spaceCount := v.surveySpace()
+	fullIDs, spaceCount := v.classifyVotersBySpace()
 	stalledIDs := slices.DeleteFunc(slices.Clone(fullIDs), func(id uint64) bool { return !v.reports[id].IsStalled })
 	return len(stalledIDs) > 0 && spaceCount+len(fullIDs)-len(stalledIDs) < v.getMajority()
 }
 
-// surveySpace returns the running voters that are full, and the number of those that are not.
-func (v clusterView) surveySpace() (fullIDs []uint64, spaceCount int) {
+// classifyVotersBySpace returns the running voters that are full, and the number of those that are not.
+func (v clusterView) classifyVotersBySpace() (fullIDs []uint64, spaceCount int) {
 	for _, id := range v.voterIDs {
 		switch report, found := v.reports[id]; {
 		case !found || v.now-report.receiveTime > maxReportAge:
@@ -82,7 +82,7 @@ func (v clusterView) getMajorityPolicy() (policy mvcc.Policy, isKnown bool) {
 // getAlarmChange returns the next change to the NOSPACE alarms, or nil. Writes are refused only while the voters
 // with space are no majority: a single full disk costs one member, not the cluster.
 func (v clusterView) getAlarmChange(alarms []mvcc.Alarm) *pb.AlarmRequest {
-	fullIDs, spaceCount := v.surveySpace()
+	fullIDs, spaceCount := v.classifyVotersBySpace()
 	hasSpace := spaceCount >= v.getMajority()
 	for _, alarm := range alarms {
 		if alarm.Type != pb.AlarmType_NOSPACE {

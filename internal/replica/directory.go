@@ -51,8 +51,8 @@ func (d directory) checkDamageMarker() error {
 	return err
 }
 
-// quarantine moves the log and the storage aside. The marker makes the next start finish an interrupted move.
-func (d directory) quarantine() error {
+// quarantineFiles moves the log and the storage aside. The marker makes the next start finish an interrupted move.
+func (d directory) quarantineFiles() error {
 	quarantinePath := d.getPath(quarantineName)
 	if err := errors.Join(d.markDamaged(), d.fileSystem.MakeDirectory(quarantinePath)); err != nil {
 		return err

@@ -66,7 +66,7 @@ func (r *Replica) PromoteMember(ctx context.Context, memberID uint64) error {
 func (r *Replica) RemoveMember(ctx context.Context, memberID uint64) error {
 	if memberID == r.config.MemberID {
 		// A leader's removal of itself would cost an election. This has no effect on a follower.
-		r.Resign()
+		r.ResignLeadership()
 	}
 	err := r.changeMembership(ctx, consensus.OperationRemove, consensus.Member{ID: memberID})
 	// The notice of this member's removal can stop it before it has applied the change.

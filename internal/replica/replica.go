@@ -93,7 +93,7 @@ func Open(config Config) (*Replica, error) {
 	r := &Replica{config: config, fileSystem: fileSystem, directory: directory{fileSystem, config.Directory}}
 	err := r.open()
 	if isDamage(err) {
-		if err = r.quarantine(err); err == nil {
+		if err = r.quarantineData(err); err == nil {
 			err = r.open()
 		}
 	}
@@ -153,8 +153,8 @@ func (r *Replica) open() (err error) {
 	return err
 }
 
-// quarantine sets the damaged data aside, unless no other member can replace it.
-func (r *Replica) quarantine(cause error) error {
+// quarantineData sets the damaged data aside, unless no other member can replace it.
+func (r *Replica) quarantineData(cause error) error {
 	if r.config.IsFounder {
 		// Reopened without its initial data, this member would found the cluster on an empty store.
 		return fmt.Errorf("the initial data is damaged; restore or import again into an empty directory: %w", cause)
@@ -169,7 +169,7 @@ func (r *Replica) quarantine(cause error) error {
 	}
 	r.config.Logger.Error("data is damaged: setting it aside and fetching a copy from the other members",
 		"error", cause, "directory", r.directory.getPath(quarantineName))
-	return r.directory.quarantine()
+	return r.directory.quarantineFiles()
 }
 
 // Run drives the replica until ctx ends or the replica fails. Before it returns for ctx, it hands over leadership.
@@ -186,7 +186,7 @@ func (r *Replica) Run(ctx context.Context) error {
 		case <-r.node.GetStopChannel():
 			isRunning = false
 		case <-ctx.Done():
-			r.Resign()
+			r.ResignLeadership()
 			r.node.Stop(consensus.ErrStopped)
 			isRunning = false
 		}
@@ -195,8 +195,8 @@ func (r *Replica) Run(ctx context.Context) error {
 	return r.HandleFailure(<-failures)
 }
 
-// Resign hands leadership to another voter, if this member leads and can do so within an election timeout.
-func (r *Replica) Resign() {
+// ResignLeadership hands leadership to another voter, if this member leads and can do so within an election timeout.
+func (r *Replica) ResignLeadership() {
 	ctx, cancel := context.WithTimeout(context.Background(), r.config.ElectionTimeout)
 	defer cancel()
 	// Without a successor, the other members hold an election when the connections close.

@@ -79,8 +79,8 @@ func (a *app) newGetCommand() *cobra.Command {
 		Example: "  revctl get deploy/web -n shop --at 10m\n  revctl get /config/logo --revision 42 --raw > logo.png",
 		Args:    requireArguments(1, 2),
 	}
-	flags.register(command, false)
-	revision.register(command, "read as of")
+	flags.registerFlags(command, false)
+	revision.registerFlags(command, "read as of")
 	registerDisplayFlags(command, &display)
 	command.Flags().BoolVar(&isRaw, "raw", false, "print exactly the stored bytes, also of a Secret")
 	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) error {
@@ -88,7 +88,7 @@ func (a *app) newGetCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		requestedRevision, err := revision.resolve(ctx, a)
+		requestedRevision, err := revision.resolveRevision(ctx, a)
 		if err != nil {
 			return err
 		}
@@ -158,7 +158,7 @@ func (a *app) newDiffCommand() *cobra.Command {
 		Example: "  revctl diff deploy/web -n shop --from 10m\n  revctl diff /config/app --from 41 --to 42",
 		Args:    requireArguments(1, 2),
 	}
-	flags.register(command, false)
+	flags.registerFlags(command, false)
 	registerDisplayFlags(command, &display)
 	command.Flags().StringVar(&from, "from", "", "the older version: `N|TIME`")
 	command.Flags().StringVar(&to, "to", "now", "the newer version: `N|TIME`")

@@ -66,8 +66,8 @@ type listOptions struct {
 	limit  int
 }
 
-func (o *listOptions) register(command *cobra.Command, defaultSince string) {
-	o.target.register(command, true)
+func (o *listOptions) registerFlags(command *cobra.Command, defaultSince string) {
+	o.target.registerFlags(command, true)
 	command.Flags().StringVar(&o.since, "since", defaultSince, "list only the changes after `TIME`")
 	command.Flags().IntVar(&o.limit, "limit", 0, "list at most `N` changes (default: all)")
 }
@@ -82,7 +82,7 @@ func (a *app) newHistoryCommand() *cobra.Command {
 		Example: "  revctl history deploy/web -n shop\n  revctl history /config/ --prefix --since 10m",
 		Args:    requireArguments(0, 2),
 	}
-	options.register(command, "")
+	options.registerFlags(command, "")
 	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) error {
 		selected, err := a.resolveTarget(ctx, options.target, arguments)
 		if err != nil {
@@ -104,7 +104,7 @@ func (a *app) newChangesCommand() *cobra.Command {
 		Example: "  revctl changes -n shop --since 10m\n  revctl changes secrets",
 		Args:    requireArguments(0, 2),
 	}
-	options.register(command, "10m")
+	options.registerFlags(command, "10m")
 	command.Flags().BoolVar(&showsAll, "all", false, "also show the control plane's routine writes")
 	command.Flags().BoolP("all-namespaces", "A", false, "show all namespaces, which is the default without --namespace")
 	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) error {
@@ -140,7 +140,7 @@ func (a *app) printVersions(ctx context.Context, selected *target, options listO
 			hiddenCount++
 			continue
 		}
-		if err := printer.add(record, record.listCells(!selected.IsSingleKey())); err != nil {
+		if err := printer.addItem(record, record.listCells(!selected.IsSingleKey())); err != nil {
 			return err
 		}
 		if printer.itemCount == options.limit {
@@ -152,7 +152,7 @@ func (a *app) printVersions(ctx context.Context, selected *target, options listO
 			return err
 		}
 	}
-	if err := printer.finish(); err != nil {
+	if err := printer.finishList(); err != nil {
 		return err
 	}
 	if printer.itemCount == 0 {
@@ -175,7 +175,7 @@ func (a *app) describeVersion(version *historypb.Version, detectsRoutine bool) v
 	previous, previousErr := kube.Decode(key, version.GetPreviousValue())
 	var ref kube.Ref
 	if !errors.Is(currentErr, kube.ErrNotObject) || !errors.Is(previousErr, kube.ErrNotObject) {
-		ref = a.store.Identify(key, cmp.Or(current, previous))
+		ref = a.store.IdentifyKey(key, cmp.Or(current, previous))
 	}
 	if detectsRoutine && version.GetRestoredFrom() == 0 && kube.IsRoutine(ref, previous, current) {
 		return versionRecord{isRoutine: true}

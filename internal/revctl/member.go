@@ -46,7 +46,7 @@ func (a *app) newMemberCommand() *cobra.Command {
 	}
 	remove := a.newMemberChangeCommand("remove", "Remove a member permanently", "Removed member %s.\n",
 		func(ctx context.Context, member *pb.Member) error {
-			if err := a.confirm(ctx, "Remove member "+describeMember(member)+" permanently?"); err != nil {
+			if err := a.requestConfirmation(ctx, "Remove member "+describeMember(member)+" permanently?"); err != nil {
 				return err
 			}
 			ctx, cancel := a.client.LimitContext(ctx)
@@ -214,7 +214,7 @@ func (a *app) newAttestCommand() *cobra.Command {
 		if len(endpoints) != 1 {
 			return fmt.Errorf("--endpoints has %d addresses, expected only that of the waiting member", len(endpoints))
 		}
-		if err := a.confirm(ctx, "A false statement can lose acknowledged writes. Attest for "+endpoints[0]+"?"); err != nil {
+		if err := a.requestConfirmation(ctx, "A false statement can lose acknowledged writes. Attest for "+endpoints[0]+"?"); err != nil {
 			return err
 		}
 		memberID, err := a.client.Attest(ctx, &statement)

@@ -145,7 +145,7 @@ type listPrinter struct {
 	itemCount int
 }
 
-func (p *listPrinter) add(item any, row []string) error {
+func (p *listPrinter) addItem(item any, row []string) error {
 	p.itemCount++
 	switch p.app.format {
 	case formatJSON:
@@ -162,12 +162,12 @@ func (p *listPrinter) add(item any, row []string) error {
 		return p.app.printResult([]any{item}, "")
 	}
 	if p.rows = append(p.rows, row); len(p.rows) == rowsPerTable {
-		return p.finish()
+		return p.finishList()
 	}
 	return nil
 }
 
-func (p *listPrinter) finish() (err error) {
+func (p *listPrinter) finishList() (err error) {
 	switch {
 	case p.itemCount == 0 || p.app.format == formatTable:
 		err = p.app.printResult([]any{}, formatTableRows(p.header, p.rows))
@@ -210,8 +210,8 @@ func formatCommand(arguments []string) string {
 	return strings.Join(quoted, " ")
 }
 
-// confirm returns nil with --yes, or if the operator answers yes.
-func (a *app) confirm(ctx context.Context, question string) error {
+// requestConfirmation returns nil with --yes, or if the operator answers yes.
+func (a *app) requestConfirmation(ctx context.Context, question string) error {
 	if a.isConfirmed {
 		return nil
 	}

@@ -35,11 +35,11 @@ func (a *app) newPurgeCommand() *cobra.Command {
 		Example: "  revctl purge --all\n  revctl purge --at 20m",
 		Args:    requireArguments(0, 0),
 	}
-	revision.register(command, "discard the history before")
+	revision.registerFlags(command, "discard the history before")
 	command.Flags().BoolVar(&purgesAll, "all", false, "discard all history, and keep only the current state")
 	command.Flags().DurationVar(&eraseTimeout, "wait", 5*time.Minute, "time to wait for the members to erase their files; 0 does not wait")
 	command.RunE = a.runConnected(func(ctx context.Context, _ []string) error {
-		purgeRevision, err := revision.resolve(ctx, a)
+		purgeRevision, err := revision.resolveRevision(ctx, a)
 		if err != nil {
 			return err
 		}
@@ -54,15 +54,15 @@ func (a *app) newPurgeCommand() *cobra.Command {
 			purgeRevision = window.Revision
 		}
 		question := fmt.Sprintf("%s\nIrreversibly discard the history of all keys before revision %d?", window, purgeRevision)
-		if err := a.confirm(ctx, question); err != nil {
+		if err := a.requestConfirmation(ctx, question); err != nil {
 			return err
 		}
-		return a.purge(ctx, purgeRevision, eraseTimeout)
+		return a.purgeHistory(ctx, purgeRevision, eraseTimeout)
 	})
 	return command
 }
 
-func (a *app) purge(ctx context.Context, revision int64, eraseTimeout time.Duration) (err error) {
+func (a *app) purgeHistory(ctx context.Context, revision int64, eraseTimeout time.Duration) (err error) {
 	var record purgeRecord
 	if record.OldestRevision, err = a.client.Purge(ctx, revision); err != nil {
 		return fmt.Errorf("purge: %w", err)

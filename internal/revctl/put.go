@@ -19,7 +19,7 @@ func (a *app) confirmDirectWrite(ctx context.Context, key string) error {
 	if !strings.HasPrefix(key, a.store.Prefix) {
 		return nil
 	}
-	return a.confirm(ctx, fmt.Sprintf("%q belongs to the Kubernetes API server, and this write bypasses it. Continue?", key))
+	return a.requestConfirmation(ctx, fmt.Sprintf("%q belongs to the Kubernetes API server, and this write bypasses it. Continue?", key))
 }
 
 func (a *app) newPutCommand() *cobra.Command {
@@ -47,7 +47,7 @@ func (a *app) newDeleteCommand() *cobra.Command {
 	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) (err error) {
 		selected := newKeyTarget(arguments[0], isPrefix)
 		if isPrefix {
-			err = a.confirm(ctx, fmt.Sprintf("Delete every key that starts with %q?", arguments[0]))
+			err = a.requestConfirmation(ctx, fmt.Sprintf("Delete every key that starts with %q?", arguments[0]))
 		} else {
 			err = a.confirmDirectWrite(ctx, arguments[0])
 		}

@@ -29,8 +29,8 @@ type restoreOptions struct {
 	verifyDelay                     time.Duration
 }
 
-func (o *restoreOptions) register(command *cobra.Command) {
-	o.target.register(command, true)
+func (o *restoreOptions) registerFlags(command *cobra.Command) {
+	o.target.registerFlags(command, true)
 	flags := command.Flags()
 	flags.BoolVar(&o.isDryRun, "dry-run", false, "print the whole plan and write nothing")
 	flags.BoolVar(&o.isRaw, "raw", false, "copy bytes without the Kubernetes rules; in a set named as in kubectl, only encrypted and undecodable values")
@@ -49,17 +49,17 @@ func (a *app) newRestoreCommand() *cobra.Command {
 		Example: "  revctl restore deploy/web -n shop --at 10m\n  revctl restore /config/ --prefix --revision 41 --dry-run",
 		Args:    requireArguments(0, 2),
 	}
-	options.register(command)
-	revision.register(command, "restore the state as of")
+	options.registerFlags(command)
+	revision.registerFlags(command, "restore the state as of")
 	command.Flags().BoolVar(&options.request.Prune, "prune", false, "delete the Kubernetes objects that were created since")
 	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) (err error) {
-		if options.request.Revision, err = revision.resolve(ctx, a); err != nil {
+		if options.request.Revision, err = revision.resolveRevision(ctx, a); err != nil {
 			return err
 		}
 		if options.request.Revision == 0 {
 			return errors.New("give --revision N or --at TIME; \"revctl history\" lists both, and \"revctl undelete\" needs neither")
 		}
-		return a.restore(ctx, options, arguments)
+		return a.runRestore(ctx, options, arguments)
 	})
 	return command
 }
@@ -74,18 +74,18 @@ func (a *app) newUndeleteCommand() *cobra.Command {
 		Example: "  revctl undelete secret/db -n shop\n  revctl undelete namespace/shop\n  revctl undelete -n shop --since 5m",
 		Args:    requireArguments(0, 2),
 	}
-	options.register(command)
+	options.registerFlags(command)
 	command.Flags().StringVar(&since, "since", "", "undo only the deletions after `TIME` (default: the whole history window)")
 	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) (err error) {
 		if options.request.Revision, err = a.resolveSince(ctx, since); err != nil {
 			return err
 		}
-		return a.restore(ctx, options, arguments)
+		return a.runRestore(ctx, options, arguments)
 	})
 	return command
 }
 
-func (a *app) restore(ctx context.Context, options restoreOptions, arguments []string) error {
+func (a *app) runRestore(ctx context.Context, options restoreOptions, arguments []string) error {
 	selected, err := a.resolveTarget(ctx, options.target, arguments)
 	if err != nil {
 		return err
@@ -95,7 +95,7 @@ func (a *app) restore(ctx context.Context, options restoreOptions, arguments []s
 		return a.restoreBytes(ctx, selected, options)
 	}
 	options.request.Selection, options.request.CopyUndecodable = selected.Selection, options.isRaw
-	plan, err := a.store.Plan(ctx, options.request)
+	plan, err := a.store.PlanRestore(ctx, options.request)
 	switch {
 	case errors.Is(err, kube.ErrNoObjects) && selected.isRawKey:
 		return a.restoreBytes(ctx, selected, options)
@@ -199,7 +199,7 @@ func (a *app) reviewPlan(ctx context.Context, selected *target, options restoreO
 	case options.isDryRun:
 		a.printText("Dry run: nothing was changed.\n")
 	default:
-		err = a.confirm(ctx, "Apply "+formatCount(writeCount, "change")+"?")
+		err = a.requestConfirmation(ctx, "Apply "+formatCount(writeCount, "change")+"?")
 		return err == nil, err
 	}
 	return false, errors.Join(err, a.printResult(report, ""))

@@ -28,7 +28,7 @@ type targetFlags struct {
 	isPrefix  bool
 }
 
-func (f *targetFlags) register(command *cobra.Command, allowsPrefix bool) {
+func (f *targetFlags) registerFlags(command *cobra.Command, allowsPrefix bool) {
 	command.Flags().StringVarP(&f.namespace, "namespace", "n", "", "Kubernetes namespace (default: \"default\" for one object, all for a type)")
 	if allowsPrefix {
 		command.Flags().BoolVar(&f.isPrefix, "prefix", false, "select every key that starts with TARGET")

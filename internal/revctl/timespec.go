@@ -147,14 +147,14 @@ type revisionFlags struct {
 	revision, at string
 }
 
-func (f *revisionFlags) register(command *cobra.Command, purpose string) {
+func (f *revisionFlags) registerFlags(command *cobra.Command, purpose string) {
 	f.command = command
 	command.Flags().StringVar(&f.revision, "revision", "", purpose+" revision `N`")
 	command.Flags().StringVar(&f.at, "at", "", purpose+" `TIME`")
 }
 
-// resolve returns zero if neither flag is given. An empty value, as from an unset shell variable, is an error.
-func (f *revisionFlags) resolve(ctx context.Context, a *app) (int64, error) {
+// resolveRevision returns zero if neither flag is given. An empty value, as from an unset shell variable, is an error.
+func (f *revisionFlags) resolveRevision(ctx context.Context, a *app) (int64, error) {
 	switch hasRevision, hasTime := f.command.Flags().Changed("revision"), f.command.Flags().Changed("at"); {
 	case hasRevision && hasTime:
 		return 0, errors.New("give either --revision or --at, not both")

@@ -83,7 +83,7 @@ func seedDirectory(path string, writeEngine func(enginePath string) (digest stri
 	if err != nil {
 		return err
 	}
-	err = directory.Seed(func(replicaPath string) (string, error) { return writeEngine(replica.GetEnginePath(replicaPath)) })
+	err = directory.SeedState(func(replicaPath string) (string, error) { return writeEngine(replica.GetEnginePath(replicaPath)) })
 	return errors.Join(err, directory.Close())
 }
 

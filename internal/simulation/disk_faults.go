@@ -42,7 +42,7 @@ func (c *cluster) loseData(m *member, voterCount int, name string, destroy func(
 	m.restartAfter(c.drawFaultDuration())
 }
 
-func (c *cluster) wipeDisk(m *member) {
+func (c *cluster) eraseDisk(m *member) {
 	c.loseData(m, c.countStableVoters(), "wiped disk", func() {
 		m.disk.RestoreImage(memfs.New(0).CopyImage())
 		m.isCorrupted = false

@@ -30,7 +30,7 @@ var faultKinds = []func(*cluster, *member){
 	(*cluster).crashMember, (*cluster).crashAtFileOperation, (*cluster).crashSeveralMembers, (*cluster).pauseMember,
 	(*cluster).isolateMember, (*cluster).partitionNetwork, (*cluster).stallMessages, (*cluster).degradeNetwork, (*cluster).resetConnections,
 	(*cluster).stallDisk, (*cluster).failDiskOperation, (*cluster).fillDisk, (*cluster).jumpClock,
-	(*cluster).rollBackDisk, (*cluster).rollBackInsideQuorum, (*cluster).wipeDisk, (*cluster).corruptDisk,
+	(*cluster).rollBackDisk, (*cluster).rollBackInsideQuorum, (*cluster).eraseDisk, (*cluster).corruptDisk,
 	(*cluster).changeMembership, (*cluster).transferLeadership,
 }
 
@@ -140,7 +140,7 @@ func (c *cluster) crashMember(m *member) {
 		m.kill()
 	} else {
 		c.recordEvent("power loss", "member %d", m.id)
-		m.cutPower()
+		m.simulatePowerLoss()
 	}
 	m.restartAfter(c.drawFaultDuration())
 }

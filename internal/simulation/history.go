@@ -100,7 +100,7 @@ func (h *history) recordChange(id uint64, applied change) {
 	if revision != h.getRevision()+1 || len(applied.events) == 0 {
 		c.reportViolation("member %d applied revision %d with %d events after revision %d", id, revision, len(applied.events), h.getRevision())
 	}
-	latestTime := startOfTime.Add(c.now + maxCommitTimeError).UnixNano()
+	latestTime := wallClockEpoch.Add(c.now + maxCommitTimeError).UnixNano()
 	if commitTime := applied.header.CommitUnixNanos; commitTime < previous.header.CommitUnixNanos || commitTime > latestTime {
 		c.reportViolation("revision %d has commit time %d, expected %d to %d", revision, commitTime, previous.header.CommitUnixNanos, latestTime)
 	}

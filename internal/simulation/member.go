@@ -28,7 +28,7 @@ const (
 	restartDelay = 200 * time.Millisecond
 )
 
-var startOfTime = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+var wallClockEpoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // member is a machine: what outlives a process.
 type member struct {
@@ -68,7 +68,7 @@ func (c *cluster) addMember() *member {
 func (m *member) listPeerURLs() []string { return []string{fmt.Sprintf("http://member%d:2380", m.id)} }
 
 // ReadWall implements clock.Clock.
-func (m *member) ReadWall() time.Time { return startOfTime.Add(m.cluster.now + m.clockOffset) }
+func (m *member) ReadWall() time.Time { return wallClockEpoch.Add(m.cluster.now + m.clockOffset) }
 
 // interceptOperation gives syncs a duration, during which the member's other workers run.
 func (m *member) interceptOperation(operation memfs.Operation, name string) error {
@@ -197,8 +197,8 @@ func (m *member) kill() {
 	m.endProcess(m.disk.SimulateProcessKill)
 }
 
-// cutPower ends the process without a trace on the network.
-func (m *member) cutPower() { m.endProcess(m.disk.SimulatePowerLoss) }
+// simulatePowerLoss ends the process without a trace on the network.
+func (m *member) simulatePowerLoss() { m.endProcess(m.disk.SimulatePowerLoss) }
 
 func (m *member) endProcess(crashDisk func()) {
 	p := m.process

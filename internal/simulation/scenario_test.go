@@ -41,7 +41,7 @@ func requireProgress(c *cluster, members ...*member) {
 
 func stopMembers(members ...*member) {
 	for _, m := range members {
-		m.cutPower()
+		m.simulatePowerLoss()
 		m.restartAfter(longOutage)
 	}
 }
@@ -90,11 +90,11 @@ func TestScenarioBareMajoritySurvivesReboot(t *testing.T) {
 		c.runUntil(time.Minute, func() bool { return len(c.membership.AbsentIDs) > 0 })
 		for _, m := range members[:3] {
 			requireProgress(c, members[:3]...)
-			m.cutPower()
+			m.simulatePowerLoss()
 			m.start()
 		}
 		requireProgress(c, members[:3]...)
-		c.wipeDisk(members[0])
+		c.eraseDisk(members[0])
 		requireProgress(c, members[:3]...)
 	})
 }
@@ -112,7 +112,7 @@ func TestScenarioAbsentMembersReturnBehindPartition(t *testing.T) {
 		startMembers(members[3:]...)
 		c.runFor(3 * time.Second)
 		stopMembers(members[3:]...)
-		c.wipeDisk(members[2])
+		c.eraseDisk(members[2])
 		unblock()
 		unblockReplies()
 		requireProgress(c, members[:3]...)
@@ -124,7 +124,7 @@ func TestScenarioFullPowerLossWithTwoLostDisks(t *testing.T) {
 		image := members[1].disk.CopyImage()
 		c.runFor(time.Second)
 		stopMembers(members...)
-		c.wipeDisk(members[0])
+		c.eraseDisk(members[0])
 		c.loseData(members[1], 5, "rollback", func() { members[1].disk.RestoreImage(image) })
 	})
 }
@@ -162,7 +162,7 @@ func TestScenarioSnapshotDoesNotSpreadCorruption(t *testing.T) {
 		// Only the corrupted member and the leader remain as sources, and a follower is preferred.
 		defer c.network.blockLinks(members[3:], members[2:3])()
 		corruptStorage(c, members[1])
-		c.wipeDisk(members[2])
+		c.eraseDisk(members[2])
 		requireProgress(c, members[2])
 	})
 }
@@ -190,7 +190,7 @@ func TestScenarioWaitNamesUncommittedVoter(t *testing.T) {
 func TestScenarioSlowSnapshotCausesNoRetryLoop(t *testing.T) {
 	runScenario(t, 3, func(c *cluster, members []*member) {
 		c.networkLatency = 50 * time.Microsecond
-		c.wipeDisk(members[1])
+		c.eraseDisk(members[1])
 		c.runUntil(recoveryTimeout, func() bool { return c.counts["snapshot transfer"] > 0 })
 		members[1].diskStalledUntil = c.now + 3*time.Second
 		c.runFor(3 * time.Second)

@@ -94,8 +94,8 @@ func (w *workload) sendRandomRequest(p *process) {
 	}
 }
 
-// propose calls handleResponse if the command succeeds, and refuse, unless it is nil, if it certainly has no effect.
-func (w *workload) propose(p *process, command []byte, handleResponse func(any), refuse func()) {
+// proposeCommand calls handleResponse if the command succeeds, and refuse, unless it is nil, if it certainly has no effect.
+func (w *workload) proposeCommand(p *process, command []byte, handleResponse func(any), refuse func()) {
 	c := w.cluster
 	isAnswered := false
 	p.replica.GetConsensus().Propose(command, func(value any, err error) {
@@ -133,7 +133,7 @@ func (w *workload) proposeTxn(p *process, request *pb.TxnRequest, handleResponse
 		w.cluster.counts["delta write"]++
 	}
 	minRevision := h.observedRevision
-	w.propose(p, command, func(value any) {
+	w.proposeCommand(p, command, func(value any) {
 		response, isTxn := value.(*pb.TxnResponse)
 		if !isTxn {
 			w.cluster.reportViolation("member %d answered a write with another request's response", p.member.id)
@@ -272,7 +272,7 @@ func (w *workload) grantLease(p *process) {
 	h := &w.cluster.history
 	id, promisedTime := int64(len(h.leases)+1), w.cluster.now+leaseTTL
 	h.leases[id] = &lease{}
-	w.propose(p, mvcc.EncodeLeaseGrant(&pb.LeaseGrantRequest{ID: id, TTL: int64(leaseTTL.Seconds())}), func(any) {
+	w.proposeCommand(p, mvcc.EncodeLeaseGrant(&pb.LeaseGrantRequest{ID: id, TTL: int64(leaseTTL.Seconds())}), func(any) {
 		h.leases[id].promisedTime = max(h.leases[id].promisedTime, promisedTime)
 		p.schedule(0, func() { w.putValue(p, fmt.Sprint(leasedKeyPrefix, id), id, nil) })
 	}, nil)
@@ -281,7 +281,7 @@ func (w *workload) grantLease(p *process) {
 func (w *workload) renewLease(p *process) {
 	c := w.cluster
 	id, promisedTime := int64(len(c.history.leases)-c.random.IntN(3)), c.now+leaseTTL
-	w.propose(p, mvcc.EncodeLeaseRenew(&pb.LeaseKeepAliveRequest{ID: id}), func(value any) {
+	w.proposeCommand(p, mvcc.EncodeLeaseRenew(&pb.LeaseKeepAliveRequest{ID: id}), func(value any) {
 		if response, _ := value.(*pb.LeaseKeepAliveResponse); response.GetTTL() > 0 {
 			renewed := c.history.leases[response.GetID()]
 			renewed.promisedTime = max(renewed.promisedTime, promisedTime)
@@ -293,5 +293,5 @@ func (w *workload) renewLease(p *process) {
 func (w *workload) purgeHistory(p *process) {
 	revision := int64(p.replica.GetStore().GetRevision())
 	w.purgeRevision = max(w.purgeRevision, revision)
-	w.propose(p, mvcc.EncodePurge(&historypb.PurgeRequest{Revision: revision}), func(any) { w.cluster.counts["purge"]++ }, nil)
+	w.proposeCommand(p, mvcc.EncodePurge(&historypb.PurgeRequest{Revision: revision}), func(any) { w.cluster.counts["purge"]++ }, nil)
 }

@@ -18,8 +18,8 @@ type Trailer struct {
 	PreviousHash  uint64 // Identifies the version that this value replaces; 0 for a create.
 }
 
-// Mix combines two words into one hash. It is a bijection in each argument.
-func Mix(first, second uint64) uint64 {
+// MixHash combines two words into one hash. It is a bijection in each argument.
+func MixHash(first, second uint64) uint64 {
 	hash := (first^first>>32)*0x9e3779b97f4a7c15 + second
 	hash = (hash ^ hash>>30) * 0xbf58476d1ce4e5b9
 	hash = (hash ^ hash>>27) * 0x94d049bb133111eb
@@ -27,7 +27,7 @@ func Mix(first, second uint64) uint64 {
 }
 
 func computeChecksum(key, value []byte, version int64) uint64 {
-	return Mix(Mix(xxh3.Hash(key), xxh3.Hash(value)), uint64(version))
+	return MixHash(MixHash(xxh3.Hash(key), xxh3.Hash(value)), uint64(version))
 }
 
 // AppendTrailer completes the value of one version of key, and returns it with its checksum.

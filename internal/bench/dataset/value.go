@@ -44,12 +44,12 @@ var getCorpus = sync.OnceValue(func() []byte {
 func appendToken(buffer []byte, seed uint64, byteCount int) []byte {
 	end := len(buffer) + byteCount
 	for offset := uint64(0); len(buffer) < end; offset++ {
-		buffer = binary.LittleEndian.AppendUint64(buffer, Mix(seed, offset)&0x0f0f0f0f0f0f0f0f+0x6161616161616161)
+		buffer = binary.LittleEndian.AppendUint64(buffer, MixHash(seed, offset)&0x0f0f0f0f0f0f0f0f+0x6161616161616161)
 	}
 	return buffer[:end]
 }
 
-func getFieldBytes(index uint64) int { return minFieldBytes + int(Mix(index, 0)%fieldByteSpan) }
+func getFieldBytes(index uint64) int { return minFieldBytes + int(MixHash(index, 0)%fieldByteSpan) }
 
 // AppendBody appends one version of an object, without its trailer. Each field is a text
 // fragment and a token. The objects of an application share the constant fields, except for a few ids.
@@ -57,15 +57,15 @@ func (k Keyspace) AppendBody(body []byte, index uint64, version int64) []byte {
 	corpus, application, fieldBytes := getCorpus(), k.getApplication(index), getFieldBytes(index)
 	body = slices.Grow(body, maxValueBytes)
 	for field, period := range fieldPeriods {
-		textSeed, tokenSeed := Mix(application, uint64(field)), Mix(^index, uint64(field))
+		textSeed, tokenSeed := MixHash(application, uint64(field)), MixHash(^index, uint64(field))
 		if period == 0 && field%4 != 0 {
 			tokenSeed = textSeed
 		}
 		if period > 0 {
-			epoch := (uint64(version) + Mix(index, 1)>>1) / period
-			tokenSeed = Mix(tokenSeed, epoch)
+			epoch := (uint64(version) + MixHash(index, 1)>>1) / period
+			tokenSeed = MixHash(tokenSeed, epoch)
 			if period > 1 {
-				textSeed = Mix(textSeed, epoch)
+				textSeed = MixHash(textSeed, epoch)
 			}
 		}
 		const meanTokenBytes = 14
@@ -78,10 +78,10 @@ func (k Keyspace) AppendBody(body []byte, index uint64, version int64) []byte {
 
 // AppendEncryptedBody is AppendBody for encryption at rest: every byte is random in every version.
 func AppendEncryptedBody(body []byte, index uint64, version int64) []byte {
-	seed, end := Mix(index, uint64(version)), len(body)+fieldCount*getFieldBytes(index)
+	seed, end := MixHash(index, uint64(version)), len(body)+fieldCount*getFieldBytes(index)
 	body = append(slices.Grow(body, maxValueBytes), "k8s:enc:aesgcm:v1:key-1:"...)
 	for len(body) < end {
-		body = binary.LittleEndian.AppendUint64(body, Mix(seed, uint64(end-len(body))))
+		body = binary.LittleEndian.AppendUint64(body, MixHash(seed, uint64(end-len(body))))
 	}
 	return body
 }

@@ -115,17 +115,17 @@ func (r *recorder) runClient(ctx context.Context, node node, random *rand.Rand) 
 			next.Kind = Delete
 		}
 		if next.Kind != "" {
-			last = r.execute(ctx, node, next)
+			last = r.executeOperation(ctx, node, next)
 		}
 	}
 }
 
-// execute sends operation once, records it and returns it with its answer.
-func (r *recorder) execute(ctx context.Context, node node, operation Operation) Operation {
+// executeOperation sends operation once, records it and returns it with its answer.
+func (r *recorder) executeOperation(ctx context.Context, node node, operation Operation) Operation {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	operation.ID, operation.Endpoint, operation.CallTime = r.lastID.Add(1), node.endpoint, time.Since(r.epoch)
-	if err := r.send(ctx, node, &operation); err != nil {
+	if err := r.sendOperation(ctx, node, &operation); err != nil {
 		operation.Error = err.Error()
 	}
 	operation.ReturnTime = time.Since(r.epoch)
@@ -136,7 +136,7 @@ func (r *recorder) execute(ctx context.Context, node node, operation Operation) 
 	return operation
 }
 
-func (r *recorder) send(ctx context.Context, node node, operation *Operation) error {
+func (r *recorder) sendOperation(ctx context.Context, node node, operation *Operation) error {
 	key, value := r.formatKey(operation.Key), strconv.FormatInt(operation.ID, 10)
 	request := clientv3.OpPut(key, value, clientv3.WithPrevKV())
 	switch operation.Kind {

@@ -28,8 +28,8 @@ type round struct {
 	ctx     context.Context
 	network *network
 	members []member // In random order; in half of the rounds the leader is first.
-	// victims, a random minority, and others partition members.
-	victims, others []member
+	// faulted is a random minority of members, and others is the rest.
+	faulted, others []member
 	duration        time.Duration
 	isVariant       bool // Selects between the two forms that some faults have.
 }
@@ -42,13 +42,13 @@ type faultKind struct {
 }
 
 var faultKinds = []faultKind{
-	{"kill", false, func(r *round) error { return applyToAll(r.victims, member.Kill) }},
+	{"kill", false, func(r *round) error { return applyToAll(r.faulted, member.Kill) }},
 	{"kill-all", false, func(r *round) error { return applyToAll(r.members, member.Kill) }},
-	{"stop", false, func(r *round) error { return applyToAll(r.victims, member.Stop) }},
-	{"pause", false, func(r *round) error { return applyToAll(r.victims, member.Pause) }},
-	{"partition", false, func(r *round) error { r.network.partition(r.victims, r.others); return nil }},
+	{"stop", false, func(r *round) error { return applyToAll(r.faulted, member.Stop) }},
+	{"pause", false, func(r *round) error { return applyToAll(r.faulted, member.Pause) }},
+	{"partition", false, func(r *round) error { r.network.partitionMembers(r.faulted, r.others); return nil }},
 	{"one-way-partition", false, (*round).partitionOneWay},
-	{"wipe", true, func(r *round) error { return applyToAll(r.victims, target.WipeMember) }},
+	{"wipe", true, func(r *round) error { return applyToAll(r.faulted, target.WipeMember) }},
 	{"rollback", true, (*round).rollBackMinority},
 	{"rollback-in-quorum", true, (*round).rollBackInQuorum},
 }
@@ -69,13 +69,13 @@ func applyToAll(members []member, action func(member) error) error {
 	return group.Wait()
 }
 
-func (r *round) wait() error { return rpc.Sleep(r.ctx, r.duration) }
+func (r *round) waitForDuration() error { return rpc.Sleep(r.ctx, r.duration) }
 
 func (r *round) partitionOneWay() error {
 	if r.isVariant {
-		r.network.block(r.victims, r.others)
+		r.network.blockLinks(r.faulted, r.others)
 	} else {
-		r.network.block(r.others, r.victims)
+		r.network.blockLinks(r.others, r.faulted)
 	}
 	return nil
 }
@@ -108,27 +108,27 @@ func (r *round) restoreCopy(m member) error {
 }
 
 func (r *round) rollBackMinority() error {
-	if err := errors.Join(applyToAll(r.victims, saveCopy), r.wait()); err != nil {
+	if err := errors.Join(applyToAll(r.faulted, saveCopy), r.waitForDuration()); err != nil {
 		return err
 	}
-	return applyToAll(r.victims, r.restoreCopy)
+	return applyToAll(r.faulted, r.restoreCopy)
 }
 
 // rollBackInQuorum lets a bare majority commit writes, rolls one of its members back, pauses the
 // rest, and connects that member to those that lack the writes. If it votes, the writes are lost.
 func (r *round) rollBackInQuorum() error {
 	middle := len(r.members) / 2
-	holders, victim, outsiders := r.members[:middle], r.members[middle], r.members[middle+1:]
-	r.network.partition(r.members[:middle+1], outsiders)
-	if err := errors.Join(saveCopy(victim), r.wait(), applyToAll(holders, member.Pause), r.restoreCopy(victim)); err != nil {
+	holders, restored, outsiders := r.members[:middle], r.members[middle], r.members[middle+1:]
+	r.network.partitionMembers(r.members[:middle+1], outsiders)
+	if err := errors.Join(saveCopy(restored), r.waitForDuration(), applyToAll(holders, member.Pause), r.restoreCopy(restored)); err != nil {
 		return err
 	}
 	// Killing the outsiders discards the traffic that the partition has held back.
 	if err := applyToAll(outsiders, member.Kill); err != nil {
 		return err
 	}
-	r.network.heal()
-	return errors.Join(applyToAll(r.members[middle:], startMember), r.wait())
+	r.network.unblockLinks()
+	return errors.Join(applyToAll(r.members[middle:], startMember), r.waitForDuration())
 }
 
 func startMember(m member) error { return m.Start() }
@@ -143,8 +143,8 @@ type injector struct {
 	logger  *slog.Logger
 }
 
-// run injects each kind once per cycle, in random order, until deadline and for at least one cycle.
-func (i *injector) run(ctx context.Context, deadline time.Time) (injections []Injection, err error) {
+// runRounds injects each kind once per cycle, in random order, until deadline and for at least one cycle.
+func (i *injector) runRounds(ctx context.Context, deadline time.Time) (injections []Injection, err error) {
 	var pending []int
 	for err == nil && (len(injections) < len(i.kinds) || time.Now().Before(deadline)) {
 		if len(pending) == 0 {
@@ -166,7 +166,7 @@ func (i *injector) newRound(ctx context.Context) (*round, error) {
 	r.duration = minDuration + time.Duration(i.random.Int64N(int64(durationSpan)))
 	i.random.Shuffle(len(r.members), func(a, b int) { r.members[a], r.members[b] = r.members[b], r.members[a] })
 	victimCount := 1 + i.random.IntN((len(r.members)-1)/2)
-	r.victims, r.others = r.members[:victimCount], r.members[victimCount:]
+	r.faulted, r.others = r.members[:victimCount], r.members[victimCount:]
 	if i.random.IntN(2) == 0 {
 		leader, err := i.target.Cluster.FindLeader(ctx)
 		if err != nil {
@@ -186,16 +186,16 @@ func (i *injector) runRound(ctx context.Context, kind faultKind) (Injection, err
 	if err != nil {
 		return injection, err
 	}
-	for _, victim := range r.members {
-		injection.Members = append(injection.Members, victim.Name)
+	for _, m := range r.members {
+		injection.Members = append(injection.Members, m.Name)
 	}
-	injection.VictimCount = len(r.victims)
-	i.logger.Info("injecting", "fault", kind.name, "members", injection.Members, "victims", len(r.victims), "variant", r.isVariant, "duration", r.duration.Round(time.Millisecond))
-	if err := errors.Join(kind.inject(r), r.wait()); err != nil {
+	injection.VictimCount = len(r.faulted)
+	i.logger.Info("injecting", "fault", kind.name, "members", injection.Members, "faulted", len(r.faulted), "variant", r.isVariant, "duration", r.duration.Round(time.Millisecond))
+	if err := errors.Join(kind.inject(r), r.waitForDuration()); err != nil {
 		return injection, err
 	}
 	healTime := time.Now()
-	i.network.heal()
+	i.network.unblockLinks()
 	err = applyToAll(r.members, func(m member) (err error) {
 		if m.GetProcess() == nil {
 			err = m.Start()

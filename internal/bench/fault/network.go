@@ -15,7 +15,7 @@ import (
 // members. Like packet loss under TCP, a partition delays bytes and closes silently until it heals.
 type network struct {
 	mutex     sync.Mutex
-	healed    sync.Cond       // On mutex.
+	unblocked sync.Cond       // On mutex.
 	blocked   map[[2]int]bool // By member indexes: sender, receiver.
 	members   []*localcluster.Member
 	listeners []net.Listener
@@ -23,7 +23,7 @@ type network struct {
 
 func newNetwork() *network {
 	n := &network{blocked: map[[2]int]bool{}}
-	n.healed.L = &n.mutex
+	n.unblocked.L = &n.mutex
 	return n
 }
 
@@ -42,7 +42,7 @@ func (n *network) startProxy(memberIndex int, listenAddress string) (string, err
 			if err != nil {
 				return
 			}
-			go n.forward(conn, memberIndex, listenAddress)
+			go n.forwardConnection(conn, memberIndex, listenAddress)
 		}
 	}()
 	return listener.Addr().String(), nil
@@ -54,7 +54,7 @@ func (n *network) setMembers(members []*localcluster.Member) {
 	n.members = members
 }
 
-func (n *network) forward(dialerConn net.Conn, listenerIndex int, address string) {
+func (n *network) forwardConnection(dialerConn net.Conn, listenerIndex int, address string) {
 	// The dialer is looked up at the first partition, because connections precede setMembers.
 	getDialerIndex := sync.OnceValue(func() int { return n.findOwner(dialerConn) })
 	waitForward := func() { n.waitUntilConnected(func() [2]int { return [2]int{getDialerIndex(), listenerIndex} }) }
@@ -94,7 +94,7 @@ func (n *network) waitUntilConnected(getLink func() [2]int) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for n.blocked[link] {
-		n.healed.Wait()
+		n.unblocked.Wait()
 	}
 }
 
@@ -125,8 +125,8 @@ func (n *network) findOwner(conn net.Conn) int {
 	return -1
 }
 
-// block holds back what senders send to receivers.
-func (n *network) block(senders, receivers []*localcluster.Member) {
+// blockLinks holds back what senders send to receivers.
+func (n *network) blockLinks(senders, receivers []*localcluster.Member) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, sender := range senders {
@@ -136,20 +136,20 @@ func (n *network) block(senders, receivers []*localcluster.Member) {
 	}
 }
 
-func (n *network) partition(first, second []*localcluster.Member) {
-	n.block(first, second)
-	n.block(second, first)
+func (n *network) partitionMembers(first, second []*localcluster.Member) {
+	n.blockLinks(first, second)
+	n.blockLinks(second, first)
 }
 
-func (n *network) heal() {
+func (n *network) unblockLinks() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	clear(n.blocked)
-	n.healed.Broadcast()
+	n.unblocked.Broadcast()
 }
 
 func (n *network) close() {
-	n.heal()
+	n.unblockLinks()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, listener := range n.listeners {

@@ -78,7 +78,7 @@ func Run(ctx context.Context, config Config) (_ *Record, err error) {
 	defer session.Close()
 	r := &run{config: config, target: cluster, network: network, session: session}
 	defer r.close()
-	if err := r.start(ctx); err != nil {
+	if err := r.startClients(ctx); err != nil {
 		return nil, err
 	}
 	// A failure of the load does not prevent the checks, which usually explain it.
@@ -86,7 +86,7 @@ func Run(ctx context.Context, config Config) (_ *Record, err error) {
 	if ctx.Err() != nil {
 		return &r.record, context.Cause(ctx)
 	}
-	if err := r.finish(ctx); err != nil {
+	if err := r.verifyFinalState(ctx); err != nil {
 		return &r.record, errors.Join(loadError, err)
 	}
 	return &r.record, errors.Join(loadError, Check(&r.record))
@@ -112,7 +112,7 @@ func (r *run) newNode(endpoints ...string) (node, error) {
 	return node{connection, strings.Join(endpoints, ",")}, err
 }
 
-func (r *run) start(ctx context.Context) (err error) {
+func (r *run) startClients(ctx context.Context) (err error) {
 	r.watchCtx, r.stopWatches = context.WithCancel(ctx)
 	r.epoch = time.Now()
 	r.prefix = fmt.Sprintf("%s/faults/%d/", r.config.Load.GetPrefix(), r.epoch.UnixNano())
@@ -225,18 +225,18 @@ func (r *run) injectFaults(ctx context.Context) (err error) {
 		return kind.losesDisk && r.target.IsEtcd
 	})
 	injector := injector{r.target, r.network, kinds, r.newRandom(0), r.epoch, r.config.Load.Logger}
-	r.record.Injections, err = injector.run(ctx, time.Now().Add(r.config.Duration))
+	r.record.Injections, err = injector.runRounds(ctx, time.Now().Add(r.config.Duration))
 	return err
 }
 
-// finish requires every node to serve, ends the history with a last write, and has every node replay
+// verifyFinalState requires every node to serve, ends the history with a last write, and has every node replay
 // and reread it.
-func (r *run) finish(ctx context.Context) error {
+func (r *run) verifyFinalState(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	for _, node := range r.nodes {
 		err := r.retryUntilDone(ctx, node, func() error {
-			operation := r.execute(ctx, node, Operation{Kind: Put, Key: r.getCurrentGroup() * keysPerGroup})
+			operation := r.executeOperation(ctx, node, Operation{Kind: Put, Key: r.getCurrentGroup() * keysPerGroup})
 			if r.record.FinalRevision = operation.Revision; operation.Error != "" {
 				return errors.New(operation.Error)
 			}

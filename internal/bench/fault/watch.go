@@ -103,7 +103,7 @@ func (l *RevisionLog) appendEvent(kv *mvccpb.KeyValue) {
 		xxh3.Hash(kv.GetKey()), xxh3.Hash(kv.GetValue()),
 		uint64(revision), uint64(kv.GetCreateRevision()), uint64(kv.GetVersion()), uint64(kv.GetLease()),
 	} {
-		run.Hash = dataset.Mix(run.Hash, word)
+		run.Hash = dataset.MixHash(run.Hash, word)
 	}
 }
 

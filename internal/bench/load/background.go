@@ -29,7 +29,7 @@ func (s *Session) startBackgroundTasks() {
 	}
 	if config.isMixed() || config.Workload == Trace {
 		// It starts now, because the epoch may be more than a TTL away.
-		s.startPeriodicTask(s.getElapsed(), leaseCheckInterval, func(context.Context) error { return s.leases.rotate() })
+		s.startPeriodicTask(s.getElapsed(), leaseCheckInterval, func(context.Context) error { return s.leases.rotateLease() })
 	}
 	if !config.isMixed() {
 		return

@@ -30,9 +30,9 @@ func (p *leasePool) getLease() int64 {
 	return p.current.Load()
 }
 
-// rotate grants a new lease if the current one is full or has used a tenth of its TTL. The rest of
+// rotateLease grants a new lease if the current one is full or has used a tenth of its TTL. The rest of
 // the TTL is the time that a write has to resolve an unknown outcome.
-func (p *leasePool) rotate() error {
+func (p *leasePool) rotateLease() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.keyCount.Load() < maxLeaseKeyCount && time.Since(p.grantTime) < p.ttl/10 {

@@ -61,7 +61,7 @@ func (s *Session) listRange(ctx context.Context, request *pb.RangeRequest, state
 			}
 			pairCount++
 			request.Key = append(append(request.Key[:0], kv.key...), 0)
-			version, _, err := kv.verify()
+			version, _, err := kv.verifyTrailer()
 			_, class := s.keyspace.ParseKey(kv.key)
 			state.Add(getState(kv.key, class, version.hash))
 			return err

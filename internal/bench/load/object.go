@@ -35,11 +35,11 @@ func (v objectVersion) getSuccessor(revision int64, checksum uint64, lease int64
 }
 
 func hashVersion(checksum uint64, createRevision, modRevision, lease int64) uint64 {
-	return dataset.Mix(dataset.Mix(checksum, uint64(createRevision)<<32^uint64(modRevision)), uint64(lease))
+	return dataset.MixHash(dataset.MixHash(checksum, uint64(createRevision)<<32^uint64(modRevision)), uint64(lease))
 }
 
-// verify checks the value's checksum and returns the version that the pair represents.
-func (kv *keyValue) verify() (objectVersion, dataset.Trailer, error) {
+// verifyTrailer checks the value's checksum and returns the version that the pair represents.
+func (kv *keyValue) verifyTrailer() (objectVersion, dataset.Trailer, error) {
 	trailer, checksum, isValid := dataset.ParseTrailer(kv.value, kv.key, kv.version)
 	if !isValid {
 		return objectVersion{}, trailer, result.NewWrongAnswer(
@@ -58,7 +58,7 @@ func parseVersion(key []byte, pairs []*mvccpb.KeyValue) (objectVersion, error) {
 	if len(pairs) > 1 || string(kv.key) != string(key) {
 		return objectVersion{}, result.NewWrongAnswer("a read of key %q returned %d pairs, the first with key %q", key, len(pairs), kv.key)
 	}
-	version, _, err := kv.verify()
+	version, _, err := kv.verifyTrailer()
 	return version, err
 }
 

@@ -141,7 +141,7 @@ func (s *Session) startRun() (err error) {
 		return err
 	}
 	if config.isMixed() || config.Workload == Trace {
-		if err := s.leases.rotate(); err != nil {
+		if err := s.leases.rotateLease(); err != nil {
 			return err
 		}
 	}

@@ -72,7 +72,7 @@ func (v *verifier) verifyEvent(e *event) error {
 	}
 	v.eventRevision = revision
 	digest, err := v.verifyContent(e, class)
-	digest.Revisions = dataset.Mix(digest.Content, uint64(revision))
+	digest.Revisions = dataset.MixHash(digest.Content, uint64(revision))
 	v.record.Digest.Add(digest)
 	return err
 }
@@ -87,7 +87,7 @@ func (v *verifier) verifyContent(e *event, class dataset.KeyClass) (result.Diges
 	var previous objectVersion
 	var err error
 	if expectsPrevious {
-		if previous, _, err = e.previous.verify(); err != nil {
+		if previous, _, err = e.previous.verifyTrailer(); err != nil {
 			return result.Digest{}, err
 		}
 	}
@@ -95,7 +95,7 @@ func (v *verifier) verifyContent(e *event, class dataset.KeyClass) (result.Diges
 		v.stateChange.Subtract(getState(key, class, 0))
 		return getDeleteDigest(key, previous.hash), nil
 	}
-	current, trailer, err := e.current.verify()
+	current, trailer, err := e.current.verifyTrailer()
 	if err != nil {
 		return result.Digest{}, err
 	}

@@ -91,7 +91,7 @@ func (w *watcher) run(ctx context.Context) error {
 			}
 			endpoint, deadline = suspended.endpoint, time.Now().Add(rpc.RetryTimeout)
 		}
-		err := w.follow(ctx, endpoint)
+		err := w.followEndpoint(ctx, endpoint)
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -106,8 +106,8 @@ func (w *watcher) run(ctx context.Context) error {
 	}
 }
 
-// follow returns when the stream has ended and no response is being read.
-func (w *watcher) follow(ctx context.Context, endpoint string) error {
+// followEndpoint returns when the stream has ended and no response is being read.
+func (w *watcher) followEndpoint(ctx context.Context, endpoint string) error {
 	options := rpc.Options{TLS: w.session.config.TLS}
 	if w.isStalled {
 		options.WindowBytes = stalledWindowBytes

@@ -94,16 +94,16 @@ func (s *Session) startWrite(w *write) {
 	}
 	w.session, w.revisionBefore = s, s.acknowledgedRevision.Load()
 	s.inFlightCount.Add(1)
-	w.send()
+	w.sendRequest()
 }
 
-func (w *write) send() {
+func (w *write) sendRequest() {
 	if err := w.session.writers.StartCall(pb.KV_Txn_FullMethodName, w.request, w.handleEnd); err != nil {
 		w.handleError("", err)
 	}
 }
 
-func (w *write) finish() {
+func (w *write) finishWrite() {
 	w.object.release()
 	w.session.inFlightCount.Add(-1)
 	if !w.isDelete {
@@ -129,7 +129,7 @@ func (w *write) handleEnd(endpoint string, encoded []byte, err error) {
 	if w.onApplied != nil {
 		w.onApplied()
 	}
-	w.finish()
+	w.finishWrite()
 }
 
 // handleError repeats a write whose outcome is unknown. The compare lets at most one attempt
@@ -139,7 +139,7 @@ func (w *write) handleError(endpoint string, err error) {
 	if !w.isRetry {
 		s.recorder.recordError(w.schedule, endpoint, err)
 		if rpc.IsUnprocessed(err) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
-			w.finish() // If the server applied it nevertheless, the digests will differ.
+			w.finishWrite() // If the server applied it nevertheless, the digests will differ.
 			return
 		}
 	}
@@ -148,7 +148,7 @@ func (w *write) handleError(endpoint string, err error) {
 	} else if s.ctx.Err() == nil {
 		w.isRetry = true
 		// The delay grows with the age of the write, so that retries do not prolong an overload.
-		time.AfterFunc(min(max(rpc.RetryDelay, waitTime/8), time.Second), w.send)
+		time.AfterFunc(min(max(rpc.RetryDelay, waitTime/8), time.Second), w.sendRequest)
 	}
 }
 

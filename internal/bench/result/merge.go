@@ -46,7 +46,7 @@ func (m *Merger) Add(share *Share) error {
 		return NewWrongAnswer("share %d started at revision %d, share %d at %d", share.Index, share.StartRevision, total.Index, total.StartRevision)
 	}
 	m.indexes[share.Index] = true
-	total.add(share)
+	total.addShare(share)
 	return nil
 }
 
@@ -59,7 +59,7 @@ func (s *Share) isWellFormed() bool {
 		})
 }
 
-func (s *Share) add(other *Share) {
+func (s *Share) addShare(other *Share) {
 	for resource, digest := range other.Written {
 		s.Written[resource].Add(digest)
 	}

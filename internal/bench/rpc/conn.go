@@ -159,7 +159,7 @@ func (c *Conn) sendMessage(stream *Stream) {
 		stream.unsent = bytes.Clone(rest)
 		c.blockedStreams = append(c.blockedStreams, stream)
 	}
-	c.flush()
+	c.flushFrames()
 }
 
 // writeData frames as much of data as the send windows allow and returns the rest.
@@ -176,8 +176,8 @@ func (c *Conn) writeData(stream *Stream, data []byte) []byte {
 	}
 }
 
-// flush writes the buffered frames with one system call. The caller holds c.mutex.
-func (c *Conn) flush() {
+// flushFrames writes the buffered frames with one system call. The caller holds c.mutex.
+func (c *Conn) flushFrames() {
 	if _, err := c.output.WriteTo(c.transport); err != nil {
 		c.output.Reset()
 		c.Close()
@@ -215,7 +215,7 @@ func (c *Conn) failStreams(err error, matches func(*Stream) bool) {
 			failedStreams = append(failedStreams, stream)
 		}
 	}
-	c.flush()
+	c.flushFrames()
 	c.mutex.Unlock()
 	for _, stream := range failedStreams {
 		stream.handleEnd(nil, err)

@@ -46,9 +46,9 @@ func Dial(ctx context.Context, endpoint string, options Options) (*Conn, error) 
 		socket.release()
 		return nil, fmt.Errorf("connect to %s: handshake (check the TLS flags): %w", endpoint, cmp.Or(ctx.Err(), err))
 	}
-	if options.Poller == nil || !options.Poller.tryStartReader(socket, reader.run) {
+	if options.Poller == nil || !options.Poller.tryStartReader(socket, reader.readFrames) {
 		go func() {
-			reader.run()
+			reader.readFrames()
 			socket.release()
 		}()
 	}

@@ -42,7 +42,7 @@ func NewPoller(ctx context.Context, loopCount int) (*Poller, error) {
 		}
 		loop := &p.loops[index]
 		loop.descriptor, loop.readers = descriptor, map[int32]func() (struct{}, bool){}
-		go loop.run(ctx)
+		go loop.pollSockets(ctx)
 	}
 	return p, nil
 }
@@ -71,7 +71,7 @@ func (p *Poller) tryStartReader(socket *socket, read func()) bool {
 	return true
 }
 
-func (l *pollLoop) run(ctx context.Context) {
+func (l *pollLoop) pollSockets(ctx context.Context) {
 	const stopCheckMillis = 200
 	defer unix.Close(l.descriptor)
 	events := make([]unix.EpollEvent, 256)

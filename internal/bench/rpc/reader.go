@@ -38,7 +38,7 @@ func newFrameReader(conn *Conn) *frameReader {
 	return r
 }
 
-func (r *frameReader) run() {
+func (r *frameReader) readFrames() {
 	var err error
 	for err == nil {
 		err = r.readFrame()
@@ -104,7 +104,7 @@ func (r *frameReader) handleControlFrame(frame http2.Frame) {
 		stream.unsent = r.writeData(stream, stream.unsent)
 		return len(stream.unsent) == 0
 	})
-	r.flush()
+	r.flushFrames()
 }
 
 func (r *frameReader) applySettings(frame *http2.SettingsFrame) {
@@ -130,7 +130,7 @@ func (r *frameReader) handleData(frame *http2.DataFrame) {
 	if stream != nil {
 		r.acknowledgeBytes(stream.id, &stream.unacknowledgedBytes, int(frame.Length), r.options.WindowBytes)
 	}
-	r.flush()
+	r.flushFrames()
 	r.mutex.Unlock()
 	if stream != nil {
 		stream.receiveData(frame.Data())

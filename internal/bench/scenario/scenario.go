@@ -63,8 +63,8 @@ var Scenarios = []Script{
 	{Name: "overload", Description: "twice the capacity, and the recovery from it", run: (*runner).runOverload},
 }
 
-// Combine returns a script that runs scripts in order, after one preload.
-func Combine(scripts []Script) (combined Script) {
+// CombineScripts returns a script that runs scripts in order, after one preload.
+func CombineScripts(scripts []Script) (combined Script) {
 	for _, script := range scripts {
 		combined.Name = strings.TrimSpace(combined.Name + " " + script.Name)
 		combined.NeedsLocalCluster = combined.NeedsLocalCluster || script.NeedsLocalCluster

@@ -123,8 +123,8 @@ func (h handle) isAlive() bool {
 	return !h.disk.hasCrashed && (h.processID == 0 || h.processID == h.disk.processID)
 }
 
-// run injects the configured faults, and otherwise calls execute with the disk's mutex held.
-func (h handle) run(operation Operation, path string, execute func() error) (err error) {
+// runOperation injects the configured faults, and otherwise calls execute with the disk's mutex held.
+func (h handle) runOperation(operation Operation, path string, execute func() error) (err error) {
 	disk := h.disk
 	disk.mutex.Lock()
 	defer disk.mutex.Unlock()

@@ -19,8 +19,8 @@ func (f *FS) newFile(node *inode, name string) *file {
 	return &file{handle: handle{disk: f, processID: f.processID}, node: node, name: name}
 }
 
-func (f *file) run(operation Operation, execute func() error) error {
-	return f.handle.run(operation, f.name, func() error {
+func (f *file) runOperation(operation Operation, execute func() error) error {
+	return f.handle.runOperation(operation, f.name, func() error {
 		if f.isClosed {
 			return fs.ErrClosed
 		}
@@ -29,7 +29,7 @@ func (f *file) run(operation Operation, execute func() error) error {
 }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (byteCount int, err error) {
-	err = f.run(OperationRead, func() error {
+	err = f.runOperation(OperationRead, func() error {
 		if offset < 0 {
 			return fs.ErrInvalid
 		}
@@ -43,7 +43,7 @@ func (f *file) ReadAt(buffer []byte, offset int64) (byteCount int, err error) {
 }
 
 func (f *file) WriteAt(data []byte, offset int64) (byteCount int, err error) {
-	err = f.run(OperationWrite, func() error {
+	err = f.runOperation(OperationWrite, func() error {
 		if offset < 0 {
 			return fs.ErrInvalid
 		}
@@ -64,7 +64,7 @@ func (f *file) WriteAt(data []byte, offset int64) (byteCount int, err error) {
 }
 
 func (f *file) Truncate(sizeBytes int64) error {
-	return f.run(OperationTruncate, func() error {
+	return f.runOperation(OperationTruncate, func() error {
 		if sizeBytes < 0 {
 			return fs.ErrInvalid
 		}
@@ -74,7 +74,7 @@ func (f *file) Truncate(sizeBytes int64) error {
 }
 
 func (f *file) GetSize() (sizeBytes int64, err error) {
-	err = f.run(OperationStat, func() error {
+	err = f.runOperation(OperationStat, func() error {
 		sizeBytes = int64(len(f.node.data))
 		return nil
 	})
@@ -82,7 +82,7 @@ func (f *file) GetSize() (sizeBytes int64, err error) {
 }
 
 func (f *file) Sync() error {
-	err := f.run(OperationSync, func() error {
+	err := f.runOperation(OperationSync, func() error {
 		f.node.syncContent()
 		return nil
 	})

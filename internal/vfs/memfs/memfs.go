@@ -113,7 +113,7 @@ func (f *FS) findFile(name string) (*inode, error) {
 }
 
 func (h handle) Create(name string) (opened vfs.File, err error) {
-	err = h.run(OperationCreate, name, func() error {
+	err = h.runOperation(OperationCreate, name, func() error {
 		target, err := h.disk.findSlot(name)
 		if err != nil {
 			return err
@@ -135,7 +135,7 @@ func (h handle) Create(name string) (opened vfs.File, err error) {
 }
 
 func (h handle) Open(name string) (opened vfs.File, err error) {
-	err = h.run(OperationOpen, name, func() error {
+	err = h.runOperation(OperationOpen, name, func() error {
 		node, err := h.disk.findFile(name)
 		if err == nil {
 			opened = h.disk.newFile(node, name)
@@ -146,7 +146,7 @@ func (h handle) Open(name string) (opened vfs.File, err error) {
 }
 
 func (h handle) Remove(name string) error {
-	return h.run(OperationRemove, name, func() error {
+	return h.runOperation(OperationRemove, name, func() error {
 		if target, err := h.disk.findSlot(name); err == nil {
 			h.disk.removeTree(target)
 		}
@@ -167,7 +167,7 @@ func (f *FS) removeTree(target slot) {
 }
 
 func (h handle) Rename(oldPath, newPath string) error {
-	return h.run(OperationRename, oldPath, func() error {
+	return h.runOperation(OperationRename, oldPath, func() error {
 		source, err := h.disk.findSlot(oldPath)
 		if err != nil {
 			return err
@@ -196,7 +196,7 @@ func (h handle) Rename(oldPath, newPath string) error {
 }
 
 func (h handle) Link(oldPath, newPath string) error {
-	return h.run(OperationLink, newPath, func() error {
+	return h.runOperation(OperationLink, newPath, func() error {
 		node, err := h.disk.findFile(oldPath)
 		if err != nil {
 			return err
@@ -214,7 +214,7 @@ func (h handle) Link(oldPath, newPath string) error {
 }
 
 func (h handle) MakeDirectory(name string) error {
-	return h.run(OperationMakeDirectory, name, func() error {
+	return h.runOperation(OperationMakeDirectory, name, func() error {
 		directory := h.disk.root
 		components := splitPath(name)
 		for i, component := range components {
@@ -234,7 +234,7 @@ func (h handle) MakeDirectory(name string) error {
 }
 
 func (h handle) List(name string) (names []string, err error) {
-	err = h.run(OperationList, name, func() error {
+	err = h.runOperation(OperationList, name, func() error {
 		directory, err := h.disk.findDirectory(splitPath(name))
 		if err == nil {
 			names = directory.listNames()
@@ -245,7 +245,7 @@ func (h handle) List(name string) (names []string, err error) {
 }
 
 func (h handle) SyncDirectory(name string) error {
-	return h.run(OperationSyncDirectory, name, func() error {
+	return h.runOperation(OperationSyncDirectory, name, func() error {
 		directory, err := h.disk.findDirectory(splitPath(name))
 		if err == nil {
 			h.disk.syncNames(directory)
@@ -255,7 +255,7 @@ func (h handle) SyncDirectory(name string) error {
 }
 
 func (h handle) GetFreeBytes(name string) (freeBytes int64, err error) {
-	err = h.run(OperationStat, name, func() error {
+	err = h.runOperation(OperationStat, name, func() error {
 		freeBytes = h.disk.computeFreeBytes()
 		return nil
 	})
@@ -272,7 +272,7 @@ func (f *FS) computeUsedBytes() (usedBytes int64) {
 }
 
 func (h handle) GetIdentity(name string) (identity vfs.Identity, err error) {
-	err = h.run(OperationStat, name, func() error {
+	err = h.runOperation(OperationStat, name, func() error {
 		node := h.disk.root
 		for _, component := range splitPath(name) {
 			if node = node.children[component]; node == nil {
