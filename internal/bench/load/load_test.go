@@ -164,6 +164,13 @@ func corruptEvent(corrupt func(*mvccpb.Event)) corruption {
 	})
 }
 
+func refuseAppliedWrite(refusal error) corruption {
+	return func(response proto.Message) ([]proto.Message, bool, error) {
+		txn, isTxn := response.(*pb.TxnResponse)
+		return nil, isTxn && isWriteResponse(txn), refusal
+	}
+}
+
 var corruptions = map[string]corruption{
 	"lost event": corruptUpdate(func(*pb.WatchResponse, *mvccpb.Event) []proto.Message { return nil }),
 	"repeated event": corruptUpdate(func(response *pb.WatchResponse, _ *mvccpb.Event) []proto.Message {
@@ -193,10 +200,8 @@ var corruptions = map[string]corruption{
 		response.Succeeded = response.Succeeded && !isApplied
 		return isApplied
 	}),
-	"rejected write is applied": func(response proto.Message) ([]proto.Message, bool, error) {
-		txn, isTxn := response.(*pb.TxnResponse)
-		return nil, isTxn && isWriteResponse(txn), rpctypes.ErrGRPCRequestTooManyRequests
-	},
+	"write refused for overload is applied": refuseAppliedWrite(rpctypes.ErrGRPCRequestTooManyRequests),
+	"write refused for space is applied":    refuseAppliedWrite(rpctypes.ErrGRPCNoSpace),
 	"stale read": corruptInPlace(func(response *pb.RangeResponse) bool {
 		if len(response.Kvs) != 1 || response.Kvs[0].Value == nil {
 			return false

@@ -138,7 +138,7 @@ func (w *write) handleError(endpoint string, err error) {
 	s := w.session
 	if !w.isRetry {
 		s.recorder.recordError(w.schedule, endpoint, err)
-		if rpc.IsUnprocessed(err) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
+		if rpc.IsRefused(err) || errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
 			w.finishWrite() // If the server applied it nevertheless, the digests will differ.
 			return
 		}

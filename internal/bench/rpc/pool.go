@@ -168,8 +168,13 @@ func IsTransient(err error) bool {
 	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled, codes.Unknown:
 		return true
 	default:
-		return errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || IsUnprocessed(err)
+		return IsRefused(err)
 	}
+}
+
+// IsRefused reports whether err means that the request had no effect and can succeed later.
+func IsRefused(err error) bool {
+	return IsUnprocessed(err) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || errors.Is(err, rpctypes.ErrGRPCNoSpace)
 }
 
 // Sleep waits for duration. It returns the cause if ctx ends first.
