@@ -165,8 +165,8 @@ func (i *injector) newRound(ctx context.Context) (*round, error) {
 	r := &round{ctx: ctx, network: i.network, members: slices.Clone(i.target.Cluster.GetMembers()), isVariant: i.random.IntN(2) == 0}
 	r.duration = minDuration + time.Duration(i.random.Int64N(int64(durationSpan)))
 	i.random.Shuffle(len(r.members), func(a, b int) { r.members[a], r.members[b] = r.members[b], r.members[a] })
-	victimCount := 1 + i.random.IntN((len(r.members)-1)/2)
-	r.faulted, r.others = r.members[:victimCount], r.members[victimCount:]
+	faultedCount := 1 + i.random.IntN((len(r.members)-1)/2)
+	r.faulted, r.others = r.members[:faultedCount], r.members[faultedCount:]
 	if i.random.IntN(2) == 0 {
 		leader, err := i.target.Cluster.FindLeader(ctx)
 		if err != nil {
@@ -189,7 +189,7 @@ func (i *injector) runRound(ctx context.Context, kind faultKind) (Injection, err
 	for _, m := range r.members {
 		injection.Members = append(injection.Members, m.Name)
 	}
-	injection.VictimCount = len(r.faulted)
+	injection.FaultedCount = len(r.faulted)
 	i.logger.Info("injecting", "fault", kind.name, "members", injection.Members, "faulted", len(r.faulted), "variant", r.isVariant, "duration", r.duration.Round(time.Millisecond))
 	if err := errors.Join(kind.inject(r), r.waitForDuration()); err != nil {
 		return injection, err

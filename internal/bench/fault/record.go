@@ -110,7 +110,7 @@ type RevisionLog struct {
 type Injection struct {
 	Name         string        `json:"name"`
 	Members      []string      `json:"members"` // In the order in which the fault takes them.
-	VictimCount  int           `json:"victim_count"`
+	FaultedCount int           `json:"victim_count"`
 	StartTime    time.Duration `json:"start_ns"`
 	RecoveryTime time.Duration `json:"recovery_ns"` // From the healing until all members serve.
 }
