@@ -104,18 +104,40 @@ func (a *applier) revokeLease(l *lease) error {
 	a.leases.removeLease(l)
 	a.hashLease(kindLeaseRevoke, l)
 	for chunk := range slices.Chunk(slices.Sorted(maps.Keys(l.keys)), deleteChunkKeyCount) {
-		keys := make([][]byte, len(chunk))
-		for i, key := range chunk {
-			keys[i] = []byte(key)
-		}
-		a.engine.Prefetch(keys, !a.isOversized)
-		for _, key := range keys {
-			if _, err := a.deleteRange(kv.NewKeyRange(key)); err != nil {
-				return err
-			}
+		if err := a.deleteLiveKeys(chunk); err != nil {
+			return err
 		}
 	}
 	a.endRevision()
+	return nil
+}
+
+// deleteLiveKeys deletes sortedKeys, which are all live.
+func (a *applier) deleteLiveKeys(sortedKeys []string) error {
+	// Consecutive keys are deleted as a range, which needs no search for each.
+	span := kv.Range{Start: []byte(sortedKeys[0]), End: getNextKey([]byte(sortedKeys[len(sortedKeys)-1]))}
+	spanKeyCount, err := a.engine.Count(span, a.revision)
+	if err != nil {
+		return err
+	}
+	if spanKeyCount == int64(len(sortedKeys)) {
+		_, err := a.deleteRange(span)
+		return err
+	}
+	keys := make([][]byte, len(sortedKeys))
+	for i, key := range sortedKeys {
+		keys[i] = []byte(key)
+	}
+	a.engine.Prefetch(keys, !a.isOversized)
+	for _, key := range keys {
+		version, err := a.engine.Get(key, a.revision, !a.isOversized)
+		if err == nil {
+			err = a.deleteVersion(&version)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
