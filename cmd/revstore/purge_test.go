@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -46,6 +48,14 @@ func findSecrets(t *testing.T, member *localcluster.Member, secrets map[string]s
 		return err
 	}))
 	return namesByPath
+}
+
+func checkErased(ctx context.Context, member *client.Client, revision int64) error {
+	retention, err := member.GetRetention(ctx)
+	if err == nil && retention.ErasedRevision < revision {
+		return fmt.Errorf("erased revision is %d, expected %d", retention.ErasedRevision, revision)
+	}
+	return err
 }
 
 func TestPurgeErasesSecretsFromEveryFile(t *testing.T) {
@@ -104,16 +114,34 @@ func TestPurgeErasesSecretsFromEveryFile(t *testing.T) {
 
 	require.NoError(t, absent.Start())
 	returned := client.Wrap(cluster.newClient(absent))
-	waitUntilSucceeds(t, func() error {
-		retention, err := returned.GetRetention(cluster.ctx)
-		if err == nil && retention.ErasedRevision < revoked.Header.Revision {
-			return fmt.Errorf("erased revision is %d, expected %d", retention.ErasedRevision, revoked.Header.Revision)
-		}
-		return err
-	})
+	waitUntilSucceeds(t, func() error { return checkErased(cluster.ctx, returned, revoked.Header.Revision) })
 	require.Empty(t, findSecrets(t, absent, secrets), "files of the member that was absent")
 	cluster.requireAcknowledgedWrites()
 	current, err := returned.Get(cluster.ctx, "/edited")
 	require.NoError(t, err)
 	require.Equal(t, edit.ValueBytes(), current.Kvs[0].Value)
+}
+
+func TestErasureIsNotConfirmedWhileTransferFilesRemain(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{})
+	member, secrets := cluster.members[0], map[string]string{"value": newRandomText(48)}
+	operator := client.Wrap(cluster.newClient())
+	_, err := operator.Put(cluster.ctx, "key", secrets["value"])
+	require.NoError(t, err)
+	deleted, err := operator.Delete(cluster.ctx, "key")
+	require.NoError(t, err)
+	// An interrupted snapshot transfer leaves this directory for a minute.
+	stagingDirectory := filepath.Join(member.DataDirectory, "replica", "storage", "incoming")
+	require.NoError(t, os.Mkdir(stagingDirectory, 0o700))
+	_, err = operator.Purge(cluster.ctx, deleted.Header.Revision)
+	require.NoError(t, err)
+
+	require.Eventually(t, func() bool { return len(findSecrets(t, member, secrets)) == 0 }, clustertest.Timeout, 100*time.Millisecond)
+	time.Sleep(2 * time.Second)
+	if checkErased(cluster.ctx, operator, deleted.Header.Revision) == nil {
+		require.NoDirExists(t, stagingDirectory)
+	}
+	require.NoError(t, os.RemoveAll(stagingDirectory))
+	waitUntilSucceeds(t, func() error { return checkErased(cluster.ctx, operator, deleted.Header.Revision) })
 }

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -137,7 +139,10 @@ func (r *Replica) erasePurgedData() {
 	}
 	// The revision is read first: a purge between the two reads then has a log index that is still checked.
 	erasedRevision := int64(r.machine.getStats().ErasedRevision)
-	if purgeIndex := r.GetStore().GetPurgeIndex(); purgeIndex != 0 && r.node.EraseLog(purgeIndex) {
-		state.erasedRevision.Store(erasedRevision)
+	if purgeIndex := r.GetStore().GetPurgeIndex(); purgeIndex != 0 && r.node.EraseLog(purgeIndex) && erasedRevision != state.erasedRevision.Load() {
+		// The files of an interrupted snapshot transfer may hold purged versions until they expire.
+		if _, err := r.fileSystem.List(r.directory.getStagingPath()); errors.Is(err, fs.ErrNotExist) {
+			state.erasedRevision.Store(erasedRevision)
+		}
 	}
 }
