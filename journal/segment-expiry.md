@@ -51,8 +51,27 @@ synced as below. The table has the median latency of the small syncs in three ru
 | 128 KiB, no pause | 60 to 138 | 0.55, 0.73, 0.90 |
 | 256 KiB, 4 ms pause | 36 to 49 | 0.28, 0.81, 0.69 |
 
-A step writes 256 KiB and waits for its sync, and that is the only limit on the rate. A fixed pause would gain a little more, but
-incompressible values at 8,000 writes/s need 55 MB/s, which it would not allow. A backlog of the log is written 2 MiB at a time.
+A step writes 256 KiB and waits for its sync. A backlog of the log is written 2 MiB at a time.
+
+## Rate limit
+
+At first steps ran back to back. When a freshly loaded store left the window all at once, five members on one disk then wrote
+21 to 45 KB per client write, and the median latency rose to 6 to 13 ms. A fixed limit does not fit: at 8,000 writes/s ordinary
+values need about 10 MB/s and incompressible ones 40 MB/s, and a limit below the need fills the disk. So jobs start at 10 MB/s,
+speed up for as long as work is pending, and slow down when there is none. They run unpaced when nobody writes, and during a purge.
+
+Delivery latency in ms of storm-encrypted at 8,000 writes/s, on five nodes with a window of 8 to 10 s, in the step in which the
+loaded objects start to expire. Runs alternated.
+
+| Objects, host | Median, unpaced | Median, paced | p99, unpaced | p99, paced |
+|---|--:|--:|--:|--:|
+| 400,000, load average 26 to 45 | 4.5, 4.0 | 2.3, 2.6 | 25, 18 | 9, 35 |
+| 600,000, load average 21 | 4.6, 3.7 | 3.2, 3.2 | 39, 31 | 43, 39 |
+| 600,000, load average 23 to 60 | 12.8, 16.1 | 19.5, 22.5 | 49, 78 | 121, 115 |
+
+The median gains unless the host is short of CPU. In the last row the load generator itself ran 10 to 25 ms late, more so in the
+paced runs. No gain in the p99 was shown: both variants have one stall of 25 to 85 ms in that step, whose cause was not found.
+In the later steps of the second row, both had a p99 of 8 to 13 ms.
 
 ## Mistakes that tests found
 

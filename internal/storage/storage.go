@@ -125,6 +125,7 @@ type Engine interface {
 	// AcquireSnapshot pins the files of the newest persisted checkpoint.
 	AcquireSnapshot() (Snapshot, error)
 	// Maintain does one bounded step of background work, such as expiry, and reports whether more is pending.
+	// While the writer appends concurrently, it can also return false to slow down, and expects a call 50 ms later.
 	// It is called from one goroutine, which also runs the persist functions of checkpoints.
 	Maintain() (hasMore bool, err error)
 	// GetStats returns current sizes.

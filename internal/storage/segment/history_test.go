@@ -138,3 +138,34 @@ func TestErasureRemovesDeletedKeysAndSampledValues(t *testing.T) {
 	require.Equal(t, s.GetRevision(), s.GetStats().ErasedRevision)
 	require.Empty(t, append(findFiles("/registry/pods"), findFiles("managedFields")...))
 }
+
+func TestExpiryPausesOnlyWhileWriterIsActive(t *testing.T) {
+	t.Parallel()
+	// countPauses returns how often Maintain reports no work before the last log file of the first writes is gone.
+	countPauses := func(isWriterActive bool) (pauseCount int) {
+		disk := memfs.New(1)
+		s := newTestStore(t, disk, "/data")
+		s.writeEvents(1000, 1000)
+		s.retainRevisions(0, false)
+		require.NoError(t, s.Checkpoint(nil)())
+		disk.SetHook(func(operation memfs.Operation, path string) error {
+			if isWriterActive && operation == memfs.OperationWrite && filepath.Ext(path) == ".packed" {
+				s.writeEvents(1, 1000)
+			}
+			return nil
+		})
+		isLogFile := func(file storage.SnapshotFile) bool { return filepath.Ext(file.Name) == ".segment" }
+		for slices.ContainsFunc(s.listSnapshotFiles(), isLogFile) {
+			hasMore, err := s.Maintain()
+			require.NoError(t, err)
+			if !hasMore {
+				pauseCount++
+			}
+			require.Less(t, pauseCount, 1000, "expiry does not finish")
+		}
+		require.NoError(t, s.compareContent())
+		return pauseCount
+	}
+	require.Zero(t, countPauses(false))
+	require.Greater(t, countPauses(true), 5)
+}

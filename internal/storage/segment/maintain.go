@@ -21,6 +21,7 @@ type maintenance struct {
 	checkpointKeys *index.Snapshot
 	// garbageNames are files that the manifest does not name and that are not removed yet.
 	garbageNames []string
+	pacer        pacer
 	// resumeJob runs the next step of the current job, and stopJob aborts it. Both are nil between jobs.
 	resumeJob func() (error, bool)
 	stopJob   func()
@@ -53,6 +54,9 @@ func (e *Engine) Maintain() (hasMore bool, err error) {
 	if err := errors.Join(flushErr, jobErr); err != nil {
 		return false, fmt.Errorf("maintain storage: %w", err)
 	}
+	if !hasWritten && !hasWorked {
+		e.maintenance.pacer.startPause()
+	}
 	return hasWritten || hasWorked, nil
 }
 
@@ -61,6 +65,9 @@ func (e *Engine) runJobStep() (hasWorked bool, err error) {
 	set := e.acquireFiles()
 	defer e.releaseFiles(set)
 	e.prepareSpareBuffer(set.getActiveFile())
+	if m.pacer.isPauseDue {
+		return false, nil
+	}
 	if len(m.garbageNames) > 0 {
 		if err := e.directory.fileSystem.Remove(e.directory.getPath(m.garbageNames[0])); err != nil {
 			return false, err
@@ -82,7 +89,11 @@ func (e *Engine) runJobStep() (hasWorked bool, err error) {
 			}
 		})
 	}
+	logEnd := set.getActiveFile().getEnd()
 	err, isRunning := m.resumeJob()
+	if set.getActiveFile().getEnd() != logEnd && !e.persisted.isErasing() {
+		m.pacer.finishStep(int64(e.options.StepBytes))
+	}
 	if err != nil || !isRunning {
 		m.abortJob()
 	}
@@ -135,6 +146,7 @@ func (j *job) advanceStep() error {
 
 func (j *job) writePending() error {
 	err := j.outputs[len(j.outputs)-1].appendDurably(&j.engine.directory, j.pending)
+	j.engine.maintenance.pacer.burstBytes += int64(len(j.pending))
 	j.pending = j.pending[:0]
 	return err
 }
