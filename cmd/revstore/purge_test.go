@@ -133,7 +133,7 @@ func TestErasureIsNotConfirmedWhileTransferFilesRemain(t *testing.T) {
 	require.NoError(t, err)
 	// An interrupted snapshot transfer leaves this directory for a minute.
 	stagingDirectory := filepath.Join(member.DataDirectory, "replica", "storage", "incoming")
-	require.NoError(t, os.Mkdir(stagingDirectory, 0o700))
+	require.NoError(t, os.MkdirAll(filepath.Join(stagingDirectory, "parts"), 0o700))
 	_, err = operator.Purge(cluster.ctx, deleted.Header.Revision)
 	require.NoError(t, err)
 

@@ -141,7 +141,7 @@ func (r *Replica) erasePurgedData() {
 	erasedRevision := int64(r.machine.getStats().ErasedRevision)
 	if purgeIndex := r.GetStore().GetPurgeIndex(); purgeIndex != 0 && r.node.EraseLog(purgeIndex) && erasedRevision != state.erasedRevision.Load() {
 		// The files of an interrupted snapshot transfer may hold purged versions until they expire.
-		if _, err := r.fileSystem.List(r.directory.getStagingPath()); errors.Is(err, fs.ErrNotExist) {
+		if names, err := r.fileSystem.List(r.directory.getStagingPath()); err == nil && len(names) == 0 || errors.Is(err, fs.ErrNotExist) {
 			state.erasedRevision.Store(erasedRevision)
 		}
 	}
