@@ -5,5 +5,8 @@
 // A member that is not serving answers only Status, Attest, the health checks, and a backup request that accepts stale
 // state. A learner answers everything that a voter does.
 //
+// Range responses reserve memory from the start of the read until gRPC has sent them, so neither large ranges nor
+// stalled clients can exhaust it.
+//
 // The Auth service is not registered, so it is Unimplemented.
 package api
