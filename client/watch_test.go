@@ -14,7 +14,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
 
-func openBatchWatcher(t *testing.T, etcdClient *clientv3.Client) clientv3.Watcher {
+func openBatchWatcher(t *testing.T, etcdClient *clientv3.Client) *client.BatchWatcher {
 	watcher := client.Wrap(etcdClient).NewBatchWatcher()
 	t.Cleanup(func() { _ = watcher.Close() })
 	return watcher
@@ -84,4 +84,27 @@ func TestBatchWatcherReportsProgressAndCompaction(t *testing.T) {
 	compacted := <-watcher.Watch(ctx, "other", clientv3.WithRev(2))
 	require.ErrorIs(t, compacted.Err(), rpctypes.ErrCompacted)
 	require.EqualValues(t, 3, compacted.CompactRevision)
+}
+
+func TestReleasingResponsesLeavesTheOthersIntact(t *testing.T) {
+	ctx := clustertest.NewContext(t)
+	etcdClient := clustertest.NewClient(t, clustertest.StartCluster(t, localcluster.Config{}))
+	watcher := openBatchWatcher(t, etcdClient)
+	responses := watcher.Watch(ctx, "key")
+	retainedEvents := map[string]*clientv3.Event{}
+	for index := range 60 {
+		value := strings.Repeat(fmt.Sprint(index), 100)
+		_, err := etcdClient.Put(ctx, "key", value)
+		require.NoError(t, err)
+		response := <-responses
+		require.Equal(t, value, string(response.Events[0].Kv.Value))
+		if index%3 == 1 {
+			retainedEvents[value] = response.Events[0]
+		} else {
+			watcher.ReleaseResponse(response)
+		}
+	}
+	for value, event := range retainedEvents {
+		require.Equal(t, value, string(event.Kv.Value))
+	}
 }

@@ -3,7 +3,7 @@
 // A watcher is a cursor and a key range; it has no queue. Watchers of the same range share a feed, which lists the
 // range's recent events. The Hub appends each published event to the feeds that an interval tree finds for its key,
 // and wakes the streams that wait on them. All feeds together are bounded in bytes. A cursor that is older than its
-// feed reads from storage, under a memory budget and a concurrency limit, and holds no lock meanwhile.
+// feed reads from storage, under limits of memory, concurrency and rate, and holds no lock meanwhile.
 //
 // Guarantees:
 //   - A watcher receives every matching event from its start revision on, once and in order, or a compacted response.
@@ -11,6 +11,6 @@
 //   - A progress response at revision R follows every event up to R of the watchers that it covers, and no later one.
 //   - The watchers of a stream take turns, and each turn is bounded in bytes, apart from its last revision.
 //
-// The package starts no goroutine and reads no clock. The Hub is safe for concurrent use. A Stream belongs to one
+// The package starts no goroutine, and no result depends on time. The Hub is safe for concurrent use. A Stream belongs to one
 // goroutine, which calls Poll until it reports no more work and then waits on GetWakeChannel.
 package watch

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -16,6 +17,10 @@ const (
 	maxReplayRevisions = 1 << 16
 	// maxReplayOutputs bounds the number of encodings that one read produces.
 	maxReplayOutputs = 16
+	// replayByteInterval is the inverse of the rate, 1 GB/s, at which a member sends history. Without a limit, many
+	// lagging watchers take every core and the whole network link from the write path.
+	replayByteInterval = time.Nanosecond
+	maxReplayDelay     = 100 * time.Millisecond
 )
 
 // replayer reads history from storage for watchers that are behind their feed.
@@ -27,6 +32,9 @@ type replayer struct {
 	buffers *bufferPool
 	// slots is a semaphore. Its waiters are served in order of arrival.
 	slots chan struct{}
+	// sentBytes counts time from startTime.
+	sentBytes schedule
+	startTime time.Time
 
 	mutex sync.Mutex
 	// waiting holds the reads that have no slot yet, and can therefore be joined.
@@ -60,9 +68,10 @@ type replayOutput struct {
 
 func newReplayer(config Config) *replayer {
 	return &replayer{
-		buffers: newBufferPool(config),
-		slots:   make(chan struct{}, config.ReplayConcurrency),
-		waiting: map[*feed][]*replay{},
+		buffers:   newBufferPool(config),
+		slots:     make(chan struct{}, config.ReplayConcurrency),
+		startTime: time.Now(),
+		waiting:   map[*feed][]*replay{},
 	}
 }
 
@@ -83,10 +92,19 @@ func (s *Stream) replayEvents(watcher *watcher) error {
 		s.endWatcher(watcher)
 		s.reportCompacted(watcher, read.oldestRevision)
 	default:
-		watcher.nextRevision = max(watcher.nextRevision, read.nextRevision)
+		// A watcher that advances at less than twice the write rate is exempt, or the limit could keep it behind forever.
+		if watcher.lastReplayRevision == 0 || read.nextRevision-watcher.nextRevision >= 2*(read.hubRevision-watcher.lastReplayRevision) {
+			replayer.reserveBytes(len(output.buffer.data))
+		}
+		watcher.nextRevision, watcher.lastReplayRevision = max(watcher.nextRevision, read.nextRevision), read.hubRevision
 		s.addEvents(watcher, read.hubRevision, s.loans.borrowBuffer(output.buffer))
 	}
 	return nil
+}
+
+// reserveBytes counts sizeBytes against the rate limit, and returns the time until the next read may start.
+func (r *replayer) reserveBytes(sizeBytes int) time.Duration {
+	return r.sentBytes.reserveTime(time.Since(r.startTime), time.Duration(sizeBytes)*replayByteInterval, maxReplayDelay)
 }
 
 func (r *replayer) joinReplay(feed *feed, request replayRequest) (_ *replay, _ *replayOutput, isNew bool) {
@@ -125,6 +143,8 @@ func (r *replayer) runReplay(hub *Hub, feed *feed, read *replay) {
 	r.slots <- struct{}{}
 	defer func() { <-r.slots }()
 	defer close(read.done)
+	// More watchers can join during the wait, so a limited member also decodes less.
+	time.Sleep(r.reserveBytes(0))
 
 	r.mutex.Lock()
 	r.waiting[feed] = slices.DeleteFunc(r.waiting[feed], func(other *replay) bool { return other == read })

@@ -127,7 +127,7 @@ func (s *testStream) pollOnce() (messages []*pb.WatchResponse, hasMore bool) {
 		message := &pb.WatchResponse{}
 		if s.useBlocks {
 			buffers := response.EncodeBatch(wire.Origin{})
-			err = wire.DecodeBatch(buffers.Materialize(), math.MaxInt32, message)
+			err = new(wire.BatchDecoder).DecodeBatch(buffers.Materialize(), math.MaxInt32, message)
 			buffers.Free()
 		} else {
 			message, err = response.Decode()

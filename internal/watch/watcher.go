@@ -8,7 +8,11 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kv"
 )
 
-const notIdle = -1
+const (
+	notIdle = -1
+	// blockTurnFactor makes a turn of blocks about as large after compression as a turn of events.
+	blockTurnFactor = 2
+)
 
 // watcher is a cursor on a feed. While attached, it is either idle, in its stream's readyWatchers, or within Poll.
 type watcher struct {
@@ -24,6 +28,8 @@ type watcher struct {
 	// notifyProgress requests periodic progress; hasSentEvents suppresses it for the current interval.
 	notifyProgress bool
 	hasSentEvents  bool
+	// lastReplayRevision is the revision of the hub at the last read from storage.
+	lastReplayRevision kv.Revision
 
 	// Hub.mutex guards the fields below.
 
@@ -89,7 +95,7 @@ func (w *watcher) takeBlocks() turn {
 	stream, taken := w.stream, turn{watcher: w}
 	firstIndex := len(stream.takenBlocks)
 	events := w.feed.getEventsFrom(w.nextRevision)
-	for len(events) > 0 && taken.sizeBytes < stream.hub.config.TurnBytes {
+	for len(events) > 0 && taken.sizeBytes < blockTurnFactor*stream.hub.config.TurnBytes {
 		block := stream.hub.acquireBlock(blockKey{feed: w.feed, format: w.format}, events)
 		stream.takenBlocks = append(stream.takenBlocks, block)
 		taken.sizeBytes += block.sizeBytes

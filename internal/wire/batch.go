@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
@@ -47,9 +48,17 @@ func (r *WatchResponse) EncodeBatch(origin Origin) mem.BufferSlice {
 	return slices.Insert(r.Events, 0, mem.Buffer(mem.SliceBuffer(prefix)))
 }
 
-// DecodeBatch decodes a historypb.WatchBatchesResponse into response, unless its events exceed maxBytes. The keys
-// and values of the events share one new buffer; nothing refers to message.
-func DecodeBatch(message []byte, maxBytes int, response *etcdserverpb.WatchResponse) error {
+// BatchDecoder owns the memory of the events that it decoded last. The zero value is ready for use.
+type BatchDecoder struct {
+	// fields holds the decompressed events, to which their keys and values refer.
+	fields  []byte
+	decoded []decodedEvent
+	events  []*mvccpb.Event
+}
+
+// DecodeBatch decodes a historypb.WatchBatchesResponse into response, unless its events exceed maxBytes. It
+// overwrites the events of the previous call. Nothing refers to message.
+func (d *BatchDecoder) DecodeBatch(message []byte, maxBytes int, response *etcdserverpb.WatchResponse) error {
 	var attributes []byte
 	var blocks [][]byte
 	reader := protofield.Reader{Remaining: message}
@@ -62,12 +71,11 @@ func DecodeBatch(message []byte, maxBytes int, response *etcdserverpb.WatchRespo
 		}
 	}
 	err := errors.Join(reader.Err, proto.Unmarshal(attributes, response))
-	var events []byte
 	if err == nil {
-		events, err = decompressBlocks(blocks, maxBytes)
+		d.fields, err = decompressBlocks(d.fields[:0], blocks, maxBytes)
 	}
 	if err == nil {
-		response.Events, err = decodeEvents(events)
+		response.Events, err = d.decodeEvents()
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
@@ -75,7 +83,7 @@ func DecodeBatch(message []byte, maxBytes int, response *etcdserverpb.WatchRespo
 	return nil
 }
 
-func decompressBlocks(blocks [][]byte, maxBytes int) ([]byte, error) {
+func decompressBlocks(events []byte, blocks [][]byte, maxBytes int) ([]byte, error) {
 	totalBytes := 0
 	for index, block := range blocks {
 		if len(block) == 0 || block[0] != blockFormat {
@@ -90,7 +98,7 @@ func decompressBlocks(blocks [][]byte, maxBytes int) ([]byte, error) {
 		}
 		totalBytes += length
 	}
-	events := make([]byte, 0, totalBytes)
+	events = slices.Grow(events, totalBytes)
 	for index, block := range blocks {
 		var err error
 		if events, err = lz.AppendDecoded(events, block[1:]); err != nil {

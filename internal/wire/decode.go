@@ -3,6 +3,7 @@ package wire
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -17,10 +18,10 @@ type decodedEvent struct {
 	current mvccpb.KeyValue
 }
 
-// decodeEvents decodes elements of WatchResponse.events. The keys and values refer to fields.
-func decodeEvents(fields []byte) ([]*mvccpb.Event, error) {
+// decodeEvents decodes d.fields, which are elements of WatchResponse.events.
+func (d *BatchDecoder) decodeEvents() ([]*mvccpb.Event, error) {
 	eventCount := 0
-	reader := protofield.Reader{Remaining: fields}
+	reader := protofield.Reader{Remaining: d.fields}
 	for reader.ReadField() {
 		if reader.Number == fieldEvents {
 			eventCount++
@@ -29,18 +30,19 @@ func decodeEvents(fields []byte) ([]*mvccpb.Event, error) {
 	if reader.Err != nil || eventCount == 0 {
 		return nil, reader.Err
 	}
-	decoded, events := make([]decodedEvent, eventCount), make([]*mvccpb.Event, 0, eventCount)
-	for reader = (protofield.Reader{Remaining: fields}); reader.ReadField(); {
+	d.decoded, d.events = slices.Grow(d.decoded[:0], eventCount)[:eventCount], slices.Grow(d.events[:0], eventCount)
+	clear(d.decoded)
+	for reader = (protofield.Reader{Remaining: d.fields}); reader.ReadField(); {
 		if reader.Number != fieldEvents {
 			continue
 		}
-		next := &decoded[len(events)]
+		next := &d.decoded[len(d.events)]
 		if err := next.decodeEvent(reader.Bytes); err != nil {
 			return nil, err
 		}
-		events = append(events, &next.event)
+		d.events = append(d.events, &next.event)
 	}
-	return events, nil
+	return d.events, nil
 }
 
 func (d *decodedEvent) decodeEvent(message []byte) (err error) {

@@ -53,6 +53,7 @@ func drawEvents(t *rapid.T) (shared mem.BufferSlice, copied []byte, messages []*
 }
 
 func TestEncodingsEqualProtobuf(t *testing.T) {
+	var decoder wire.BatchDecoder // Reused, so that no field of an earlier event may remain.
 	rapid.Check(t, func(t *rapid.T) {
 		shared, copied, events := drawEvents(t)
 		require.Equal(t, copied, shared.Materialize())
@@ -80,7 +81,7 @@ func TestEncodingsEqualProtobuf(t *testing.T) {
 
 		response.Events = mem.BufferSlice{mem.SliceBuffer(wire.AppendBlocks(nil, copied))}
 		batch, actual := response.EncodeBatch(origin).Materialize(), &pb.WatchResponse{}
-		require.NoError(t, wire.DecodeBatch(batch, math.MaxInt32, actual))
+		require.NoError(t, decoder.DecodeBatch(batch, math.MaxInt32, actual))
 		require.True(t, proto.Equal(expected, actual))
 
 		envelope := &historypb.WatchBatchesResponse{}
@@ -118,7 +119,7 @@ func encodeBatch(valueBytes int) []byte {
 
 func TestEventCanSpanBlocks(t *testing.T) {
 	response := &pb.WatchResponse{}
-	require.NoError(t, wire.DecodeBatch(encodeBatch(lz.MaxBlockBytes), math.MaxInt32, response))
+	require.NoError(t, new(wire.BatchDecoder).DecodeBatch(encodeBatch(lz.MaxBlockBytes), math.MaxInt32, response))
 	require.Equal(t, lz.MaxBlockBytes, bytes.Count(response.Events[0].PrevKv.Value, []byte("v")))
 }
 
@@ -133,7 +134,7 @@ func TestDecodeBatchRefusesMalformedMessages(t *testing.T) {
 		"event without key": wire.AppendBlocks(nil, wire.AppendEvent(nil, &kv.Event{}, false)),
 		"truncated event":   wire.AppendBlocks(nil, []byte{0x5a, 9}),
 	} {
-		require.ErrorIs(t, wire.DecodeBatch(message, 1000, &pb.WatchResponse{}), wire.ErrMalformed, name)
+		require.ErrorIs(t, new(wire.BatchDecoder).DecodeBatch(message, 1000, &pb.WatchResponse{}), wire.ErrMalformed, name)
 	}
 }
 
@@ -144,7 +145,7 @@ func FuzzDecodeBatch(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		for _, message := range [][]byte{input, wire.AppendBlocks(nil, input)} {
 			response := &pb.WatchResponse{}
-			if err := wire.DecodeBatch(message, 1<<16, response); err != nil {
+			if err := new(wire.BatchDecoder).DecodeBatch(message, 1<<16, response); err != nil {
 				require.ErrorIs(t, err, wire.ErrMalformed)
 				continue
 			}

@@ -35,6 +35,7 @@ func (w *watcher) followBatches(ctx context.Context) error {
 		if err := w.handleBatch(&response); err != nil && ctx.Err() == nil {
 			return fmt.Errorf("batch stream %d: %w", w.record.Index, err)
 		}
+		batchWatcher.ReleaseResponse(response)
 	}
 	if ctx.Err() == nil {
 		return fmt.Errorf("batch stream %d was closed by the server", w.record.Index)
