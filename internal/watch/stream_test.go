@@ -192,23 +192,42 @@ func TestWaitingWatchersShareOneRead(t *testing.T) {
 		readCount, diskIsReady := 0, make(chan struct{})
 		store.beforeRead = func() { readCount++; <-diskIsReady }
 		eventCounts := make([]int, 40)
+		var readers sync.WaitGroup
 		for index := range eventCounts {
-			go func() {
+			readers.Go(func() {
 				stream := store.openStream(watch.StreamOptions{UseBlocks: index%2 == 0})
 				stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: int64(2 + index%4), PrevKv: index%3 == 0})
 				for _, response := range stream.pollAll() {
 					eventCounts[index] += len(response.Events)
 				}
-			}()
+			})
 			synctest.Wait()
 		}
 		close(diskIsReady)
-		synctest.Wait()
+		readers.Wait()
 
 		require.Equal(t, slices.Repeat([]int{100, 99, 98, 97}, 10), eventCounts)
 		require.Equal(t, 2, readCount, "one read for the first watcher, and one for all that waited for its slot")
 		require.Zero(t, store.hub.GetStats().ReplayBytes)
 	})
+}
+
+func TestReplayIsLimitedUnlessTheWatcherCannotKeepUp(t *testing.T) {
+	const valueBytes, readCount = 1 << 20, 10
+	for writesPerRead, expected := range []time.Duration{(readCount - 1) * valueBytes, valueBytes} {
+		synctest.Test(t, func(t *testing.T) {
+			store := newTestStore(t, watch.Config{RecentBytes: 1, TurnBytes: 1})
+			store.putValues("a", readCount, valueBytes)
+			stream := store.openStream(watch.StreamOptions{})
+			stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
+			start := time.Now()
+			for range readCount {
+				stream.pollOnce()
+				store.putValues("a", writesPerRead, 1)
+			}
+			require.InEpsilon(t, expected, time.Since(start), 0.01)
+		})
+	}
 }
 
 func TestSubscribersShareBlocks(t *testing.T) {

@@ -83,7 +83,7 @@ func (m *member) start() {
 		GetSnapshotSource: func(id uint64) snapshot.Source { return snapshot.NewLocalSource(c.members[id-1]) },
 		Logger:            logger, Registerer: prometheus.NewRegistry(),
 		RetainedLogBytes: retainedLogBytes, LogSegmentBytes: retainedLogBytes / 4,
-		Watch: watch.Config{RecentBytes: 64 << 10, TurnBytes: 16 << 10},
+		Watch: watch.Config{RecentBytes: 64 << 10, ReplayBytes: 1 << 20, TurnBytes: 16 << 10},
 	})
 	require.NoError(c.t, err)
 	listener, err := net.Listen("tcp", m.address)
