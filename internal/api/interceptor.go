@@ -16,6 +16,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 const (
@@ -26,12 +27,7 @@ const (
 	streamCheckInterval   = 250 * time.Millisecond
 )
 
-var (
-	errNotServing = grpcstatus.Error(codes.Unavailable, "revstore: member is catching up with the cluster")
-	// errWriteNotSent has the only text after which clientv3 repeats a write. It must never be returned for a
-	// request that may have been proposed.
-	errWriteNotSent = grpcstatus.Error(codes.Unavailable, "there is no connection available")
-)
+var errNotServing = grpcstatus.Error(codes.Unavailable, "revstore: member is catching up with the cluster")
 
 // interceptor does what every call needs: admission, response headers, error mapping and metrics.
 type interceptor struct {
@@ -98,7 +94,7 @@ func (i *interceptor) checkAdmission(ctx context.Context, method string) error {
 	switch method {
 	case pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName,
 		pb.KV_Compact_FullMethodName:
-		return errWriteNotSent
+		return status.ErrWriteNotSent
 	default:
 		return errNotServing
 	}

@@ -105,7 +105,9 @@ func (n *Node) stepMaintenance() bool {
 	n.maintenanceMutex.Lock()
 	defer n.maintenanceMutex.Unlock()
 	var persist func() error
-	if !n.update(func() { persist = n.checkpoints.persist }) {
+	var isSnapshotStaged bool
+	// Maintenance could remove the files of a staged snapshot whose installation waits for a stalled log.
+	if !n.update(func() { persist, isSnapshotStaged = n.checkpoints.persist, n.fetch.staged != nil }) || isSnapshotStaged {
 		return false
 	}
 	if persist == nil {

@@ -14,6 +14,9 @@ const (
 	maxPendingCount = 16384
 	maxPendingBytes = 32 << 20
 	maxForwardBytes = 1 << 20
+	// A member with minBusyPendingCount pending proposals lets new ones accumulate for about maxForwardDelay at most.
+	minBusyPendingCount = 24
+	maxForwardDelay     = 2 * time.Millisecond
 	// requestTimeout matches etcd's.
 	requestTimeout = 7 * time.Second
 )
@@ -51,6 +54,9 @@ type proposalQueue struct {
 	pendingBytes int
 	unsent       []*proposal
 	lastSequence uint64
+	// forwardIndex is the last log index at forwardTime, when proposals were last sent.
+	forwardIndex uint64
+	forwardTime  time.Duration
 	// lastAppliedSequence is the sequence number of the proposal that was applied last, at lastAppliedTime.
 	lastAppliedSequence uint64
 	lastAppliedTime     time.Duration
@@ -101,9 +107,10 @@ func (q *proposalQueue) markUnsent(pending *proposal) {
 // sendProposals forwards the unsent proposals to the leader, which can be this member.
 func (n *Node) sendProposals() {
 	queue := &n.proposals
-	if len(queue.unsent) == 0 || n.leaderID == raft.None {
+	if len(queue.unsent) == 0 || n.leaderID == raft.None || n.shouldDelayForward() {
 		return
 	}
+	queue.forwardIndex, queue.forwardTime = n.lastIndex, n.now
 	var records []record
 	sizeBytes := 0
 	for index, pending := range queue.unsent {
@@ -125,6 +132,14 @@ func (n *Node) sendProposals() {
 	}
 	clear(queue.unsent)
 	queue.unsent = queue.unsent[:0]
+}
+
+// shouldDelayForward limits a busy follower to one message per entry that it receives. The leader creates entries no
+// faster than that, and each message costs both members a system call and a wake-up.
+func (n *Node) shouldDelayForward() bool {
+	queue := &n.proposals
+	return n.leaderID != n.id && len(queue.pending) >= minBusyPendingCount &&
+		queue.forwardIndex == n.lastIndex && n.now-queue.forwardTime < maxForwardDelay
 }
 
 // retryEarlierTerms queues again the proposals that can no longer commit, now that an entry of term is applied.

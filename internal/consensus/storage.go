@@ -13,9 +13,10 @@ import (
 
 const (
 	// maxMessageBytes and maxInflightBytes bound how much log is read, under the mutex, for a lagging follower.
+	// The in-flight limits also decide how long a follower keeps serving current data while its disk stalls.
 	maxMessageBytes     = 256 << 10
-	maxInflightBytes    = 4 << 20
-	maxInflightMessages = 1024
+	maxInflightBytes    = 8 << 20
+	maxInflightMessages = 8192
 	// maxApplyQueueBytes bounds the committed entries that wait in memory for the state machine.
 	maxApplyQueueBytes = 4 << 20
 )

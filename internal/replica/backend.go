@@ -60,8 +60,13 @@ func awaitResult(ctx context.Context, start func(callback func(any, error))) (an
 
 // Execute appends command to the log and returns its result once this member has applied it.
 func (r *Replica) Execute(ctx context.Context, command []byte) (mvcc.Result, error) {
-	if r.fileSystem.isWaiting() || r.supervisor.isQuorumStalled.Load() {
+	isStalled := r.fileSystem.isWaiting()
+	switch {
+	case r.supervisor.isQuorumStalled.Load(), isStalled && len(r.GetStore().GetAlarms()) > 0:
 		return mvcc.Result{}, rpctypes.ErrGRPCNoSpace
+	case isStalled:
+		// The other members can still write.
+		return mvcc.Result{}, status.ErrWriteNotSent
 	}
 	value, err := awaitResult(ctx, func(callback func(any, error)) { r.node.Propose(command, callback) })
 	if err != nil {

@@ -1,6 +1,15 @@
 // Package status defines the state that a replica reports to the API layer, so that neither imports the other.
 package status
 
+import (
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+)
+
+// ErrWriteNotSent has the only text after which clientv3 repeats a write on another member. It must never be
+// returned for a request that may have been proposed.
+var ErrWriteNotSent = grpcstatus.Error(codes.Unavailable, "there is no connection available")
+
 // Status is the state of one member at one moment. It is immutable, including its slices.
 type Status struct {
 	ClusterID uint64
