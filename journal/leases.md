@@ -20,7 +20,7 @@ The cost does not matter for the target workload: kube-apiserver never renews. F
 ## Details that took thought
 
 - **Expiry runs after an entry's commands.** A renewal that an election has delayed arrives in the same entry that passes the deadline. In the other order it would find its lease gone.
-- **Expiry is bounded** to 2,000 leases plus keys per entry. The keys of one lease must go in one revision, so a lease with 100,000 keys still stops writes for 0.3 s (0.9 s in another run on the same loaded machine).
+- **Expiry is bounded** to 2,000 leases plus keys per entry. The keys of one lease must go in one revision, so a lease with 100,000 keys still stops writes: for 0.3 s at first (0.9 s in another run on the same loaded machine), and 0.17 s [now](lists-and-shapes.md#cliffs).
 - **The key sets are not in the checkpoint.** They are rebuilt from the engine at start, so a checkpoint costs three varints per lease.
 - **The state machine sums the increases of the elapsed time** instead of using its value. A cluster restored from a backup starts at zero again, and its leases keep their remaining time without a special case.
 
