@@ -3,7 +3,6 @@ package revctl
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,10 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
-	"unicode/utf16"
 	"unicode/utf8"
-
-	"sigs.k8s.io/yaml"
 )
 
 const (
@@ -51,37 +47,6 @@ func splitBinary(data []byte) (text string, binary []byte) {
 		return string(data), nil
 	}
 	return "", data
-}
-
-// encodeJSON also escapes the non-ASCII control characters, which encoding/json leaves as they are.
-func encodeJSON(value any, linePrefix string) (string, error) {
-	var encoded, escaped strings.Builder
-	encoder := json.NewEncoder(&encoded)
-	encoder.SetEscapeHTML(false)
-	encoder.SetIndent(linePrefix, "  ")
-	if err := encoder.Encode(value); err != nil {
-		return "", err
-	}
-	for _, character := range strings.TrimSuffix(encoded.String(), "\n") {
-		if character == '\n' || strconv.IsGraphic(character) {
-			escaped.WriteRune(character)
-			continue
-		}
-		for _, unit := range utf16.AppendRune(nil, character) {
-			fmt.Fprintf(&escaped, `\u%04x`, unit)
-		}
-	}
-	return escaped.String(), nil
-}
-
-func encodeYAML(value any) (string, error) {
-	// YAML is converted from JSON, and its parser rejects unescaped control characters.
-	encoded, err := encodeJSON(value, "")
-	if err != nil {
-		return "", err
-	}
-	converted, err := yaml.JSONToYAML([]byte(encoded))
-	return string(converted), err
 }
 
 // printResult prints value as JSON or YAML or, for the table format, prints text with its control characters escaped.
