@@ -27,6 +27,7 @@ func TestMemberCommands(t *testing.T) {
 	}
 	term.decodeOutput(&record, "member add %s --peer-urls %s", added.Name, added.PeerURL)
 	require.Regexp(t, record.ID+" +learner", term.run("member list --endpoints %s", term.cluster.GetEndpoints()[1]))
+	term.requireFailure(record.ID+" (unnamed until its first start)", "member promote %s --endpoints %s", added.Name, term.cluster.GetEndpoints()[1])
 	require.NoError(t, added.Start(record.Flags...))
 	require.Eventually(t, func() bool {
 		return term.execute(nil, "member promote %s", record.ID).exitCode == 0

@@ -97,8 +97,13 @@ func explainDialError(endpoints []string, err error) error {
 		hint = "\nThe server does not use TLS: omit https:// and the certificate flags."
 	case containsAny("x509"):
 		hint = "\nPass the authority that signed the members' certificates with --cacert."
+	case containsAny("remote error: tls:"):
+		hint = "\nPass --cert and --key of a valid certificate from the authority in the members' --trusted-ca-file."
+	case containsAny("HTTP/1.1 header"):
+		hint = "\nThis is not a client port. Use an address in the member's --listen-client-urls."
 	case containsAny("server preface", "tls:", "broken pipe", "connection reset", "EOF"):
-		hint = "\nIs this a client port? With mutual TLS, use https:// and pass --cacert, --cert and --key."
+		hint = "\nWith mutual TLS, use https:// and pass --cacert, --cert and --key. A member also closes connections" +
+			" while it starts or waits for the other founders; its log gives the reason."
 	}
 	return fmt.Errorf("cannot connect to %s: %w%s", strings.Join(endpoints, ","), err, hint)
 }

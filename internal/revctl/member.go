@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 )
@@ -32,7 +33,10 @@ func newMemberRecord(member *pb.Member) memberRecord {
 func formatMemberID(memberID uint64) string { return strconv.FormatUint(memberID, 16) }
 
 func describeMember(member *pb.Member) string {
-	return strings.TrimSpace(fmt.Sprintf("%s (%s)", member.Name, formatMemberID(member.ID)))
+	if member.Name == "" {
+		return formatMemberID(member.ID) + " (unnamed until its first start)"
+	}
+	return fmt.Sprintf("%s (%s)", member.Name, formatMemberID(member.ID))
 }
 
 func (a *app) newMemberCommand() *cobra.Command {
@@ -162,6 +166,9 @@ func (a *app) newMemberAddCommand() *cobra.Command {
 	_ = command.MarkFlagRequired("peer-urls")
 	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) error {
 		name, addMember := arguments[0], a.client.MemberAdd
+		if err := a.validateNewMember(ctx, name, peerURLs); err != nil {
+			return err
+		}
 		if isLearner {
 			addMember = a.client.MemberAddAsLearner
 		}
@@ -195,6 +202,23 @@ func (a *app) newMemberAddCommand() *cobra.Command {
 		return a.printResult(record, text)
 	})
 	return command
+}
+
+// validateNewMember refuses a member that could be added, but not started with the printed flags.
+func (a *app) validateNewMember(ctx context.Context, name string, peerURLs []string) error {
+	if name == "" || strings.ContainsAny(name, ",= ") {
+		return fmt.Errorf("NAME is %q, expected a name without commas, equals signs and spaces", name)
+	}
+	if _, err := types.NewURLs(peerURLs); err != nil {
+		return fmt.Errorf("--peer-urls is %q, expected http://HOST:PORT or https://HOST:PORT", strings.Join(peerURLs, ","))
+	}
+	members, err := a.listMembers(ctx)
+	for _, member := range members {
+		if strings.EqualFold(member.Name, name) {
+			return fmt.Errorf("member %s already has the name %q; remove it first, or choose another name", formatMemberID(member.ID), name)
+		}
+	}
+	return err
 }
 
 func (a *app) newAttestCommand() *cobra.Command {

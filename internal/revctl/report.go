@@ -79,7 +79,7 @@ func (r *restoreReport) formatPlan() string {
 	text.WriteString(formatTableRows(buildRow([]string{"ACTION"}, keyHeader, "FROM REVISION", "DETAILS"), rows))
 	omittedCount := len(r.Steps) - len(rows) - actionCounts[kube.ActionUnchanged]
 	for _, reason := range slices.Sorted(maps.Keys(skipCounts)) {
-		fmt.Fprintf(&text, "Skipped %d %s\n", skipCounts[reason], reason)
+		fmt.Fprintf(&text, "Skipped %d of type %s\n", skipCounts[reason], reason)
 		omittedCount -= skipCounts[reason]
 	}
 	if omittedCount > 0 {

@@ -107,7 +107,7 @@ func TestHistoryPagesInsideOneRevision(t *testing.T) {
 
 func TestOutputEscapesControlCharacters(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{})
-	const key, value = "/text/\x1b[2J\u009b", "\x1b]0;title\a\r\x7f"
+	const key, value = "/text/\x1b[2J\u009b\u202e", "\x1b]0;title\a\r\x7f\u200b\U000e0041"
 	revision := term.putValue(key, value)
 	term.putValue("/text/\xff", "\xff")
 	term.putValue(key, "")
@@ -134,30 +134,34 @@ func TestErrorsNameTheirCause(t *testing.T) {
 	require.Contains(t, term.run("purge --all --yes"), "Every member has erased")
 	require.Contains(t, term.run("history /config/color"), "written before the history window")
 	for command, expectedText := range map[string]string{
-		"get /config/color --revision 2":         "outside the history window (compacted)\nHistory holds revisions 3 ",
-		"get /config/color --at 1h":              "outside the history window",
-		"get /config/color --revision 99":        "a future revision",
-		"get /config/color --at 2999-01-01":      "is in the future",
-		"get /config/color --at 10":              "a number without a unit",
-		"get /config/color --revision 10m":       "with --at, a time",
-		"get /config/color --revision 3 --at 1m": "not both",
-		"get /config/color --at=":                "is not a time",
-		"get /config/color -o xml":               "expected one of table, json, yaml",
-		"get /config/color -n shop":              "is a key or key prefix",
-		"get cm -n shop":                         "is a set of objects",
-		"get CM Settings":                        "Did you mean -n shop?",
-		"get cnofigmap settings":                 `unknown resource type "cnofigmap"`,
-		"changes -n shpo":                        "namespace/shpo: not found",
-		"history /config/":                       "did you mean --prefix?",
-		"history":                                "name a key",
-		"restore /config/color":                  "give --revision N or --at TIME",
-		"undelete cm/ -n shop --yes":             "expected TYPE/NAME",
-		"undelete /config/absent --yes":          "not found",
-		"put /registry/pods/shop/web 1":          "belongs to the Kubernetes API server",
-		"delete /config/ --prefix":               "pass --yes",
-		"delete /config/":                        "no such key",
-		"purge --yes":                            "exactly one of",
-		"histroy":                                "Did you mean this?\n\thistory",
+		"get /config/color --revision 2":                   "outside the history window (compacted)\nHistory holds revisions 3 ",
+		"get /config/color --at 1h":                        "outside the history window",
+		"get /config/color --revision 99":                  "a future revision",
+		"get /config/color --at 2999-01-01":                "is in the future",
+		"get /config/color --at 10":                        "a number without a unit",
+		"get /config/color --revision 10m":                 "with --at, a time",
+		"get /config/color --revision 3 --at 1m":           "not both",
+		"get /config/color --at=":                          "is not a time",
+		"get /config/color -o xml":                         "expected one of table, json, yaml",
+		"get /config/color -n shop":                        "is a key or key prefix",
+		"get cm -n shop":                                   "is a set of objects",
+		"get CM Settings":                                  "Did you mean -n shop?",
+		"get cnofigmap settings":                           `unknown resource type "cnofigmap"`,
+		"changes -n shpo":                                  "namespace/shpo: not found",
+		"history /config/":                                 `"revctl history /config/ --prefix" lists them`,
+		"get /config/color --rev 99":                       "a future revision",
+		"member add node1 --peer-urls http://127.0.0.1:1":  "already has the name",
+		"member add node2 --peer-urls 127.0.0.1:1":         "expected http://HOST:PORT or https://HOST:PORT",
+		"member add node,2 --peer-urls http://127.0.0.1:1": "expected a name without",
+		"history":                       "name a key",
+		"restore /config/color":         "give --revision N or --at TIME",
+		"undelete cm/ -n shop --yes":    "expected TYPE/NAME",
+		"undelete /config/absent --yes": "not found",
+		"put /registry/pods/shop/web 1": "belongs to the Kubernetes API server",
+		"delete /config/ --prefix":      "pass --yes",
+		"delete /config/":               "no such key",
+		"purge --yes":                   "exactly one of",
+		"histroy":                       "Did you mean this?\n\thistory",
 	} {
 		term.requireFailure(expectedText, "%s", command)
 	}

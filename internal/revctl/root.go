@@ -1,6 +1,7 @@
 package revctl
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,9 @@ import (
 
 // environmentPrefixes name the variables that supply the connection flags, in order of precedence.
 var environmentPrefixes = []string{"REVCTL_", "ETCDCTL_"}
+
+// etcdctlFlagAliases maps etcdctl's spelling of a flag to revctl's.
+var etcdctlFlagAliases = map[string]string{"rev": "revision", "write-out": "output"}
 
 // app is the state of one invocation.
 type app struct {
@@ -75,6 +79,9 @@ func (a *app) newRootCommand() *cobra.Command {
 	}
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see %s --help", err, command.CommandPath())
+	})
+	root.SetGlobalNormalizationFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
+		return pflag.NormalizedName(cmp.Or(etcdctlFlagAliases[name], name))
 	})
 	root.PersistentFlags().StringVarP(&a.format, "output", "o", formatTable, "output format: "+strings.Join(formats, ", "))
 	_ = root.RegisterFlagCompletionFunc("output", cobra.FixedCompletions(formats, cobra.ShellCompDirectiveNoFileComp))

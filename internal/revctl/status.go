@@ -96,7 +96,7 @@ func (a *app) newStatusCommand() *cobra.Command {
 				return a.printResult(record, text+record.History.String()+"\n")
 			}
 			if errors.Is(windowErr, context.DeadlineExceeded) {
-				windowErr = fmt.Errorf("no linearizable read within %s: no majority of the members is available", a.client.RequestTimeout)
+				windowErr = fmt.Errorf("no linearizable read within %s: no majority of the members is reachable and able to vote", a.client.RequestTimeout)
 			}
 			return errors.Join(a.printResult(statusRecord{Members: record.Members}, text), windowErr)
 		}),
@@ -104,10 +104,14 @@ func (a *app) newStatusCommand() *cobra.Command {
 }
 
 func formatBytes(byteCount int64) string {
-	if byteCount == 0 {
+	switch {
+	case byteCount == 0:
 		return ""
+	case byteCount < 1<<20:
+		return fmt.Sprintf("%.1f KiB", float64(byteCount)/(1<<10))
+	default:
+		return fmt.Sprintf("%.1f MiB", float64(byteCount)/(1<<20))
 	}
-	return fmt.Sprintf("%.1f MiB", float64(byteCount)/(1<<20))
 }
 
 // listMemberStatuses asks the endpoints, and then the remaining members at their advertised URLs.

@@ -136,8 +136,9 @@ func (a *app) requireHistory(ctx context.Context, selected *target) error {
 	switch {
 	case !selected.IsSingleKey():
 	case selected.isRawKey:
-		if hasKeys, _ := a.hasHistory(ctx, newKeyTarget(selected.Keys.Key, true)); hasKeys {
-			hint = "\nOther keys start with it: did you mean --prefix?"
+		prefix := newKeyTarget(selected.Keys.Key, true)
+		if hasKeys, _ := a.hasHistory(ctx, prefix); hasKeys {
+			hint = fmt.Sprintf("\nOther keys start with it: \"revctl history %s\" lists them.", prefix)
 		}
 	case selected.ref.Namespace != "":
 		if namespaces, _ := a.store.ListNamespaces(ctx, selected.ref, maxSuggestedNamespaces); len(namespaces) > 0 {

@@ -33,7 +33,7 @@ func parseTime(text string, now time.Time) (time.Time, error) {
 	}
 	normalized := strings.Join(strings.Fields(strings.ToUpper(text)), " ")
 	for _, date := range []string{"2006-01-02T", "2006-01-02 ", ""} {
-		for _, clock := range []string{"15:04:05", "15:04"} {
+		for _, clock := range []string{"15:04:05", "15:04", "3:04:05PM", "3:04:05 PM", "3:04PM", "3:04 PM"} {
 			for _, zone := range []string{"", "Z07:00", " Z07:00", "Z0700", " Z0700"} {
 				parsed, err := time.ParseInLocation(date+clock+zone, strings.Replace(normalized, " UTC", "Z", 1), now.Location())
 				if err != nil {

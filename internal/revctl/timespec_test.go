@@ -13,13 +13,13 @@ func TestParseTime(t *testing.T) {
 	for expectedAge, spellings := range map[time.Duration][]string{
 		0: {"now", "0s"},
 		15 * time.Minute: {
-			"15m", "-15m", " 15M ", "15 min", "15 minutes ago", "900s", "0.25h", "10:15", "10:15:00", "08:15Z", "2027-01-07 10:15",
+			"15m", "-15m", " 15M ", "15 min", "15 minutes ago", "900s", "0.25h", "10:15", "10:15:00", "10:15 am", "08:15Z", "2027-01-07 10:15",
 			"2027-01-07T10:15", "2027-01-07t08:15:00z", "2027-01-07T09:15:00+01:00", "2027-01-07 08:15:00 UTC", "2027-01-07 10:15:00 +0200",
 		},
 		500 * time.Millisecond:        {"500ms", "10:29:59.5", "2027-01-07 10:29:59.500 +02:00"},
 		90 * time.Minute:              {"1h30m", "1 hour 30 mins", "9:00"},
 		10*time.Hour + 30*time.Minute: {"2027-01-07"},
-		11 * time.Hour:                {"23:30"},
+		11 * time.Hour:                {"23:30", "11:30pm", "2027-01-06 11:30:00 PM"},
 		25 * time.Hour:                {"1d1h", "1 day 1 hour"},
 		-time.Minute:                  {"10:31"},
 	} {
