@@ -268,7 +268,7 @@ func (n *Node) fail(reason error) {
 	n.failure = reason
 	close(n.stopped)
 	n.publishStatus()
-	if !errors.Is(reason, ErrStopped) {
+	if !errors.Is(reason, ErrStopped) && !errors.Is(reason, ErrRemoved) {
 		n.logger.Error("consensus stopped", "error", reason)
 	}
 	n.proposals.failMatching(func(*proposal) error { return ErrStopped })

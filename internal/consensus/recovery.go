@@ -73,7 +73,7 @@ type report struct {
 
 func (n *Node) startRecovery(isTrusted bool) {
 	if !isTrusted {
-		n.logger.Info("disk is not verified: this member votes again after it has heard from its peers")
+		n.logger.Info("log is new or unverified: this member votes after it has heard from its peers")
 		n.recovery.phase = phaseProbing
 		n.startProbeRound()
 	}
@@ -210,7 +210,7 @@ func (n *Node) setFloor(floor logPosition) {
 
 func (n *Node) checkCaughtUp() {
 	if n.recovery.phase == phaseCatchingUp && n.applied.Index > 0 && !n.appends.durableLast.isBefore(n.recovery.floor) {
-		n.logger.Info("log is complete: this member votes again", "lastIndex", n.appends.durableLast.Index)
+		n.logger.Info("log is complete: this member votes", "lastIndex", n.appends.durableLast.Index)
 		n.markTrusted()
 	}
 }

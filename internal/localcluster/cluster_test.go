@@ -2,6 +2,8 @@ package localcluster_test
 
 import (
 	"net"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,8 +47,8 @@ func TestOccupiedPortIsReported(t *testing.T) {
 }
 
 func TestEarlyExitIsReportedWithLog(t *testing.T) {
-	_, err := localcluster.Start(clustertest.NewContext(t), localcluster.Config{
-		Binary: clustertest.FindTool(t, "go"), MemberCount: 1, Directory: t.TempDir(),
-	})
-	require.ErrorContains(t, err, "flag provided but not defined: -name")
+	config := localcluster.Config{Binary: clustertest.FindTool(t, "go"), MemberCount: 1, Directory: t.TempDir()}
+	require.NoError(t, os.WriteFile(filepath.Join(config.Directory, "node1.log"), []byte("earlier run\n"), 0o600))
+	_, err := localcluster.Start(clustertest.NewContext(t), config)
+	require.ErrorContains(t, err, "node1.log:\nflag provided but not defined: -name")
 }

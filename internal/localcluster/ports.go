@@ -57,7 +57,8 @@ func (a *portAllocator) reservePort(port int) (string, error) {
 	address := fmt.Sprintf("127.0.0.1:%d", port)
 	reservation, err := net.ListenPacket("udp", address)
 	if err != nil {
-		return "", fmt.Errorf("port %d is %w: %w", port, ErrPortUnavailable, err)
+		// The message omits the reservation's protocol, which is not the one that the member would use.
+		return "", fmt.Errorf("port %d is %w: %w", port, ErrPortUnavailable, errors.Unwrap(err))
 	}
 	if err := checkBindable(port); err != nil {
 		_ = reservation.Close()

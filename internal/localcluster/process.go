@@ -37,6 +37,8 @@ type Process struct {
 
 	command *exec.Cmd
 	logPath string
+	// logOffset is the size of the log before this process started.
+	logOffset int64
 }
 
 // StartProcess starts a child process.
@@ -46,6 +48,10 @@ func StartProcess(config ProcessConfig) (*Process, error) {
 		return nil, err
 	}
 	defer logFile.Close()
+	logOffset, err := logFile.Seek(0, io.SeekEnd)
+	if err != nil {
+		return nil, err
+	}
 	command := exec.Command(config.Binary, config.Arguments...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = newProcessAttributes()
@@ -66,7 +72,7 @@ func StartProcess(config ProcessConfig) (*Process, error) {
 	if err := <-started; err != nil {
 		return nil, err
 	}
-	return &Process{Exited: exited, command: command, logPath: config.LogPath}, nil
+	return &Process{Exited: exited, command: command, logPath: config.LogPath, logOffset: logOffset}, nil
 }
 
 // GetPID returns the process id.
@@ -125,28 +131,34 @@ func (p *Process) WaitForExitCode() int {
 	return p.command.ProcessState.ExitCode()
 }
 
-// DescribeExit waits for the exit and returns an error with the exit status and the end of the log.
+// DescribeExit waits for the exit and returns an error with the exit status and the end of this process's output.
 func (p *Process) DescribeExit() error {
 	<-p.Exited
 	return fmt.Errorf("process ended with %s; end of %s:\n%s",
-		p.command.ProcessState, p.logPath, ReadLogTail(p.logPath, logTailBytes))
+		p.command.ProcessState, p.logPath, readLogTailAfter(p.logPath, p.logOffset, logTailBytes))
 }
 
 // ReadLogTail returns the whole lines within the last maxBytes of the file at path, or the text of the read error.
-func ReadLogTail(path string, maxBytes int64) string {
+func ReadLogTail(path string, maxBytes int64) string { return readLogTailAfter(path, 0, maxBytes) }
+
+// readLogTailAfter is ReadLogTail without the bytes before minOffset.
+func readLogTailAfter(path string, minOffset, maxBytes int64) string {
 	file, err := os.Open(path)
 	if err != nil {
 		return err.Error()
 	}
 	defer file.Close()
-	// Seeking fails for a file shorter than maxBytes, which is then read from its start.
-	_, seekErr := file.Seek(-maxBytes, io.SeekEnd)
-	content, err := io.ReadAll(file)
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err.Error()
+	}
+	offset := max(minOffset, size-maxBytes)
+	content, err := io.ReadAll(io.NewSectionReader(file, offset, maxBytes))
 	if err != nil {
 		return err.Error()
 	}
 	tail := strings.TrimSpace(string(content))
-	if seekErr == nil {
+	if offset > minOffset {
 		tail = tail[strings.IndexByte(tail, '\n')+1:]
 	}
 	return tail

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -123,7 +124,7 @@ func upgradeConnection(connection net.Conn, request *http.Request) error {
 	defer func() { _ = response.Body.Close() }()
 	if response.StatusCode != http.StatusSwitchingProtocols {
 		reason, _ := bufio.NewReader(io.LimitReader(response.Body, maxRefusalBytes)).ReadString('\n')
-		return fmt.Errorf("%w with status %d: %s", errRefused, response.StatusCode, reason)
+		return fmt.Errorf("%w with status %d: %s", errRefused, response.StatusCode, strings.TrimSpace(reason))
 	}
 	return connection.SetDeadline(time.Time{})
 }

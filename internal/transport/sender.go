@@ -16,7 +16,9 @@ const (
 	minRetryDelay     = 10 * time.Millisecond
 	maxRetryDelay     = 200 * time.Millisecond
 	refusalRetryDelay = time.Second
-	failureLogPeriod  = time.Minute
+	// failureLogDelay keeps the normal start or restart of a peer from causing warnings.
+	failureLogDelay  = 3 * time.Second
+	failureLogPeriod = time.Minute
 	// maxIdleBufferBytes bounds a queue buffer that stays allocated after a burst.
 	maxIdleBufferBytes = 4 << 20
 )
@@ -75,6 +77,7 @@ func (s *sender) setConnected(isConnected bool) {
 func (s *sender) keepConnected(ctx context.Context) {
 	var lastLogTime time.Time
 	var wasRefused bool
+	disconnectTime := time.Now()
 	// A removed peer must not look like an unreachable one.
 	defer s.transport.metrics.activePeers.DeleteLabelValues(types.ID(s.id).String())
 	s.setConnected(false)
@@ -84,7 +87,10 @@ func (s *sender) keepConnected(ctx context.Context) {
 			return
 		}
 		isRefused := errors.Is(err, errRefused)
-		if wasConnected || isRefused != wasRefused || time.Since(lastLogTime) > failureLogPeriod {
+		if wasConnected {
+			s.logger.Info("disconnected from peer", "cause", err)
+			disconnectTime, lastLogTime = time.Now(), time.Time{}
+		} else if time.Since(disconnectTime) > failureLogDelay && (isRefused != wasRefused || time.Since(lastLogTime) > failureLogPeriod) {
 			s.logger.Warn("no connection to peer", "error", err)
 			lastLogTime, wasRefused = time.Now(), isRefused
 		}

@@ -56,7 +56,10 @@ func startMember(t testing.TB, config transport.Config, usesTLS bool) *member {
 	if config.ClusterID == 0 {
 		config.ClusterID = clusterID
 	}
-	m.url, config.PeerURLs, config.Handler, config.Logger = server.URL, []string{server.URL}, m, slog.New(slog.DiscardHandler)
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	m.url, config.PeerURLs, config.Handler = server.URL, []string{server.URL}, m
 	m.Transport = transport.New(config)
 	t.Cleanup(server.Close)
 	t.Cleanup(m.Close)
@@ -196,6 +199,28 @@ func TestSilentConnectionIsReplaced(t *testing.T) {
 		silence()
 	}
 	require.Empty(t, second.disconnects)
+}
+
+// channelWriter sends each write to its channel.
+type channelWriter chan string
+
+func (w channelWriter) Write(data []byte) (int, error) {
+	w <- string(data)
+	return len(data), nil
+}
+
+func TestOnlyPersistentFailureIsWarning(t *testing.T) {
+	t.Parallel()
+	starting := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "starting", http.StatusServiceUnavailable)
+	}))
+	defer starting.Close()
+	warnings := make(channelWriter, 100)
+	logger := slog.New(slog.NewTextHandler(warnings, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	startTime := time.Now()
+	startMember(t, transport.Config{MemberID: 1, Logger: logger}, false).SetPeers(map[uint64][]string{2: {starting.URL}})
+	require.Contains(t, receiveValue(t, warnings), `status 503: starting"`)
+	require.Greater(t, time.Since(startTime), 3*time.Second)
 }
 
 func BenchmarkRoundTrip(b *testing.B) {
