@@ -67,6 +67,14 @@ func TestDeploymentExamplesAreValidConfigurations(t *testing.T) {
 	}
 }
 
+func TestProgressIntervalOfKubeadmForOlderImagesTakesEffect(t *testing.T) {
+	t.Parallel()
+	flags := newServeCommand().Flags()
+	require.NoError(t, flags.Parse([]string{"--experimental-watch-progress-notify-interval=5s"}))
+	require.Equal(t, "5s", flags.Lookup("watch-progress-notify-interval").Value.String())
+	require.Empty(t, node.ListIgnoredFlags(flags))
+}
+
 func TestManualListsEveryFlag(t *testing.T) {
 	t.Parallel()
 	manual := readRepositoryFile(t, "docs/configuration.md")

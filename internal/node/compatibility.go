@@ -12,7 +12,7 @@ import (
 const ignoredFlags = `auto-compaction-mode auto-compaction-retention backend-batch-interval backend-batch-limit
 	backend-bbolt-freelist-type bootstrap-defrag-threshold-megabytes compact-hash-check-time compaction-batch-limit
 	compaction-sleep-interval corrupt-check-time downgrade-check-time enable-grpc-gateway? enable-v2?
-	experimental-initial-corrupt-check? experimental-watch-progress-notify-interval feature-gates
+	experimental-initial-corrupt-check? feature-gates
 	grpc-keepalive-interval grpc-keepalive-min-time grpc-keepalive-timeout initial-election-tick-advance? log-outputs
 	logger max-concurrent-streams max-learners max-snapshots max-wals memory-mlock? metrics pre-vote?
 	raft-read-timeout raft-write-timeout snapshot-catchup-entries snapshot-count socket-reuse-address?
@@ -48,6 +48,13 @@ func (compatibilityValue) String() string { return "" }
 func (compatibilityValue) Type() string   { return "string" }
 
 func registerCompatibilityFlags(flags *pflag.FlagSet) {
+	// etcd 3.5 has this flag only with a prefix, and kubeadm passes that name to every image with a lower version.
+	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
+		if name == "experimental-watch-progress-notify-interval" {
+			name = strings.TrimPrefix(name, "experimental-")
+		}
+		return pflag.NormalizedName(name)
+	})
 	register := func(names, advice string) {
 		for _, name := range strings.Fields(names) {
 			name, isValueOptional := strings.CutSuffix(name, "?")
