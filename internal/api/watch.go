@@ -115,7 +115,10 @@ func (s *watchServer) sendResponses(
 ) (hasMore bool, err error) {
 	responses, hasMore, err := stream.Poll()
 	if err != nil {
-		s.config.Logger.Error("watch stream cannot read history", "error", err)
+		// A read that waited for its turn can outlast the stream, and find storage closed by the shutdown.
+		if connection.Context().Err() == nil {
+			s.config.Logger.Error("watch stream cannot read history", "error", err)
+		}
 		// With this code, clientv3 resumes its watchers on another member.
 		return false, grpcstatus.Error(codes.Unavailable, err.Error())
 	}
