@@ -53,6 +53,15 @@ func TestStatusWithoutQuorum(t *testing.T) {
 	require.Contains(t, result.stderr, "majority")
 }
 
+func TestStatusShowsEachAlarmOnce(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{MemberCount: 2, ExtraFlags: []string{"--quota-backend-bytes=1"}})
+	_, _ = term.client.Put(clustertest.NewContext(t), "key", "value") // The quota can be exceeded already.
+	require.Eventually(t, func() bool {
+		output := term.execute(nil, "status").stdout
+		return strings.Count(output, "NOSPACE alarm") == 2 && !strings.Contains(output, "memberID")
+	}, clustertest.Timeout, 100*time.Millisecond)
+}
+
 func TestConnectionFlagsAndVariables(t *testing.T) {
 	cluster := clustertest.StartCluster(t, localcluster.Config{TLS: true})
 	unusedAddress, release, err := localcluster.ReserveAddress()

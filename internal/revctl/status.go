@@ -164,7 +164,7 @@ func (a *app) getStatus(ctx context.Context, endpoint string) memberStatusRecord
 	defer connection.Close()
 	record := memberStatusRecord{
 		ID: formatMemberID(status.Header.GetMemberId()), Endpoint: endpoint, Role: roleFollower,
-		Revision: status.Header.GetRevision(), Term: status.RaftTerm, DiskBytes: status.DbSize, Problems: status.Errors,
+		Revision: status.Header.GetRevision(), Term: status.RaftTerm, DiskBytes: status.DbSize, Problems: listProblems(status),
 	}
 	if status.IsLearner {
 		record.Role = roleLearner
@@ -172,6 +172,20 @@ func (a *app) getStatus(ctx context.Context, endpoint string) memberStatusRecord
 		record.Role = roleLeader
 	}
 	return record
+}
+
+// listProblems returns a member's errors with only its own alarms. As in etcd, its status has those of all members.
+func listProblems(status *pb.StatusResponse) []string {
+	var problems []string
+	ownAlarmPrefix := fmt.Sprintf("memberID:%d alarm:", status.Header.GetMemberId())
+	for _, message := range status.Errors {
+		if alarm, isOwnAlarm := strings.CutPrefix(message, ownAlarmPrefix); isOwnAlarm {
+			problems = append(problems, strings.TrimSpace(alarm)+" alarm")
+		} else if !strings.HasPrefix(message, "memberID:") {
+			problems = append(problems, errorPrefixPattern.ReplaceAllString(message, ""))
+		}
+	}
+	return problems
 }
 
 // listMembers returns one member's view of the membership, which needs no quorum.
