@@ -6,6 +6,7 @@ require (
 	github.com/anishathalye/porcupine v1.3.1
 	github.com/cespare/xxhash/v2 v2.3.0
 	github.com/coreos/go-systemd/v22 v22.7.0
+	github.com/dustin/go-humanize v1.0.1
 	github.com/klauspost/compress v1.21.1
 	github.com/minio/minlz v1.3.3
 	github.com/prometheus/client_golang v1.25.0

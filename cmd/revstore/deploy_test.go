@@ -67,10 +67,14 @@ func TestDeploymentExamplesAreValidConfigurations(t *testing.T) {
 	}
 }
 
-func TestProgressIntervalOfKubeadmForOlderImagesTakesEffect(t *testing.T) {
+func TestAlternativeSpellingsOfFlagsTakeEffect(t *testing.T) {
 	t.Parallel()
 	flags := newServeCommand().Flags()
-	require.NoError(t, flags.Parse([]string{"--experimental-watch-progress-notify-interval=5s"}))
+	require.NoError(t, flags.Parse([]string{
+		"--experimental-watch-progress-notify-interval=5s", "--history-retention=1H 30M", "--quota-backend-bytes=8 GiB",
+	}))
+	require.Equal(t, "1h30m0s", flags.Lookup("history-retention").Value.String())
+	require.Equal(t, "8589934592", flags.Lookup("quota-backend-bytes").Value.String())
 	require.Equal(t, "5s", flags.Lookup("watch-progress-notify-interval").Value.String())
 	require.Empty(t, node.ListIgnoredFlags(flags))
 }

@@ -153,6 +153,7 @@ func TestMoveAndRemoveLeader(t *testing.T) {
 	_, err = cluster.newClient(removed).MemberRemove(cluster.ctx, removedID)
 	require.NoError(t, err)
 	requireExit(t, removed.GetProcess(), 0, "removed from the cluster")
+	require.NotContains(t, localcluster.ReadLogTail(removed.LogPath, 1<<20), "consensus stopped")
 	require.NoError(t, removed.Start())
 	requireExit(t, removed.GetProcess(), 0, "removed from the cluster")
 	cluster.writeKeys(remaining[0], 1)

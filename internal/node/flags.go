@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
 	"github.com/voskar-cloud/revstore/internal/api"
@@ -25,6 +27,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 		ListenPeerURLs:    URLList{{Scheme: "http", Host: "localhost:2380"}},
 		HeartbeatInterval: replica.DefaultHeartbeatInterval,
 		ElectionTimeout:   replica.DefaultElectionTimeout,
+		HistoryRetention:  time.Hour,
 		LogFormat:         "text",
 	}
 	flags.SortFlags = false
@@ -43,8 +46,8 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	c.PeerTLS.registerFlags(flags, "peer-", "peer")
 	flags.BoolVar(&c.AllowPlaintext, "allow-plaintext", false, "allow http client and peer listeners on addresses other than loopback")
 
-	flags.DurationVar(&c.HistoryRetention, "history-retention", time.Hour, "how long old revisions are kept; with 0, Compact discards them as in etcd")
-	flags.Int64Var(&c.QuotaBytes, "quota-backend-bytes", 0, "storage size at which writes are refused (default: limited only by the disk)")
+	flags.Var((*duration)(&c.HistoryRetention), "history-retention", "how long old revisions are kept; with 0, Compact discards them as in etcd")
+	flags.Var((*byteCount)(&c.QuotaBytes), "quota-backend-bytes", "storage size at which writes are refused (default: limited only by the disk)")
 	flags.IntVar(&c.MaxRequestBytes, "max-request-bytes", api.DefaultMaxRequestBytes, "largest write request")
 	flags.IntVar(&c.MaxTxnOps, "max-txn-ops", api.DefaultMaxTxnOps, "most operations in a transaction")
 	flags.DurationVar(&c.ProgressNotifyInterval, "watch-progress-notify-interval", api.DefaultProgressNotifyInterval, "interval of progress notifications on idle watches")
@@ -88,6 +91,40 @@ func (c *Config) NewLogger(output io.Writer) *slog.Logger {
 	return slog.New(slog.NewTextHandler(output, options))
 }
 
+// duration is a flag value that accepts Go's durations in any letter case.
+type duration time.Duration
+
+func (d *duration) Set(value string) error {
+	parsed, err := time.ParseDuration(strings.ToLower(strings.ReplaceAll(value, " ", "")))
+	if err != nil {
+		return errors.New("expected a duration in h, m, s or ms, such as 90m or 24h")
+	}
+	*d = duration(parsed)
+	return nil
+}
+
+func (d *duration) String() string { return time.Duration(*d).String() }
+func (*duration) Type() string     { return "duration" }
+
+// byteCount is a flag value that is a number of bytes, as in etcd, or a size with a unit.
+type byteCount int64
+
+func (b *byteCount) Set(value string) error {
+	// etcd takes a negative quota to mean none.
+	digits, isNegative := strings.CutPrefix(strings.TrimSpace(value), "-")
+	parsed, err := humanize.ParseBytes(digits)
+	if err != nil || parsed > math.MaxInt64 {
+		return errors.New("expected a number of bytes or a size such as 8GiB")
+	}
+	if *b = byteCount(parsed); isNegative {
+		*b = -*b
+	}
+	return nil
+}
+
+func (b *byteCount) String() string { return fmt.Sprint(int64(*b)) }
+func (*byteCount) Type() string     { return "bytes" }
+
 // milliseconds is a flag value that is a number of milliseconds, as in etcd, or a duration with a unit.
 type milliseconds time.Duration
 
@@ -96,11 +133,9 @@ func (m *milliseconds) Set(value string) error {
 	if _, err := strconv.Atoi(value); err == nil {
 		value += "ms"
 	}
-	duration, err := time.ParseDuration(value)
-	if err != nil {
+	if err := (*duration)(m).Set(value); err != nil {
 		return errors.New("expected a number of milliseconds or a duration such as 400ms")
 	}
-	*m = milliseconds(duration)
 	return nil
 }
 
