@@ -146,3 +146,28 @@ func TestDisksFilledByAnotherProgramRefuseWritesUntilFreed(t *testing.T) {
 	cluster.writeKeys(first, 3)
 	cluster.requireAcknowledgedWrites()
 }
+
+func TestClientsWriteAroundOneFullDisk(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterOnSmallDisks(t, 3)
+	full, healthy := cluster.members[0], cluster.members[1]
+	cluster.moveLeader(healthy)
+	fillDisk(t, full, 0)
+	direct := cluster.newClient(healthy)
+	for range 16 {
+		require.NoError(t, putLargeValue(cluster.ctx, direct, 1<<20))
+	}
+	waitUntilSucceeds(t, func() error {
+		status, err := direct.Status(cluster.ctx, full.ClientURL)
+		if err == nil && len(status.Errors) == 0 {
+			return errors.New("the member has not noticed its full disk")
+		}
+		return err
+	})
+
+	balanced := cluster.newClient()
+	for range 4 * len(cluster.members) {
+		_, err := balanced.Put(cluster.ctx, "key", "value")
+		require.NoError(t, err)
+	}
+}
