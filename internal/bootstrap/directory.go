@@ -58,10 +58,19 @@ func OpenDirectory(path string) (*Directory, error) {
 		return nil, fmt.Errorf("open data directory: %w", err)
 	}
 	directory := &Directory{ReplicaPath: filepath.Join(path, replicaDirectoryName), path: path, lock: lock}
-	if err := directory.lockAndLoad(); err != nil {
+	if err = directory.lockAndLoad(); err == nil {
+		err = directory.syncContent()
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), directory.Close())
 	}
 	return directory, nil
+}
+
+// syncContent makes the existing files durable. Tools such as cp and rsync leave a copied directory in the page cache,
+// and the member would vote and acknowledge writes on top of data that a power loss erases.
+func (d *Directory) syncContent() error {
+	return errors.Join(vfs.SyncTree(vfs.OS{}, d.ReplicaPath), vfs.SyncTree(vfs.OS{}, filepath.Join(d.path, identityFileName)), d.lock.Sync())
 }
 
 // Close releases the lock.
