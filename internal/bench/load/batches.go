@@ -10,9 +10,9 @@ import (
 	"github.com/voskar-cloud/revstore/internal/bench/target"
 )
 
-// subscriberHeapBytes is untouched memory that raises the garbage collector's target for each subscriber. Hundreds of
-// them in one small heap would cause a collection, with a scan of all their stacks, every few milliseconds.
-const subscriberHeapBytes = 1 << 20
+// subscriberHeapBytes is untouched memory that raises the garbage collector's target for each subscriber. With hundreds
+// of them in one process on a busy host, a collection stalls all of them, and the writers, for hundreds of milliseconds.
+const subscriberHeapBytes = 16 << 20
 
 // followBatches is follow through the public client's WatchBatches decoder, whose cost and
 // resumption on another endpoint are part of what it measures.
