@@ -36,8 +36,19 @@ A faster decoder was not enough. With 500 subscribers in one process, 8,000 writ
 | Finding | Change |
 |---|---|
 | gRPC's buffer pool has no size between 32 KiB and 1 MiB, and clears the whole buffer: 7% of the profile | The client copies a message into its own pooled buffer |
-| 9 GB/s of allocation in a small heap ran the collector continuously, scanning thousands of stacks | `revbench` reserves 1 MiB of untouched heap per subscriber, as separate processes would have |
+| 9 GB/s of allocation in a small heap ran the collector continuously, scanning thousands of stacks | `revbench` reserves untouched heap for each subscriber, at first 1 MiB |
 | Once a subscriber is behind, clientv3 buffers without bound. The heap grew to 4 GB, page faults slowed decoding further, and it did not recover | `ReleaseResponse` returns a response's memory for reuse. It is optional, because ordinary clientv3 events may be retained |
 | The variant with longer intervals and larger responses was the best of the failing ones | Blocks cover 20 ms instead of 10, and a response holds twice as much |
 
-The last two were made together. After them, on a busy host, one run held 8,000/s with a median of 26 ms and a p99 of 92 ms, at 3.1 µs per delivery in the generator, verification included. Another run, under the profiler, fell behind at the start and stayed there. The margin on one host is small: the generator needs 12 cores and the members 13.
+The last two were made together. After them a delivery cost the generator 3.1 µs, verification included, but only one of seven runs at 8,000/s held, with a p99 of 92 ms. The others fell seconds behind and stayed there, and so did two runs that started at 6,000/s without a ramp.
+
+We suspected that subscribers which leave the feed make the member compress again, but its CPU per write hardly rose. The collector's trace showed the cause: with the host nearly full, a mark phase in the generator took 250 to 700 ms, and the backlog that it left enlarged the heap for the next one. Five members on a 32-core host, 20,000 objects, steps of 5 s, one run each, delivery p99 in ms:
+
+| Generator | 6,000/s | 8,000/s |
+|---|---|---|
+| Default collector, after a ramp (two runs, steps of 6 s) | 74, 72 | 3,539, 5,374 |
+| `GOMAXPROCS=18` | 49 | 573 |
+| `GOGC=off` | 38 | 72 |
+| Both | 51 | 96 |
+
+`revbench` therefore reserves 16 MiB per subscriber, which makes collections rare. This is a property of 500 subscribers in one process, not of the members. The margin on one host stays small: the generator needs 12 cores and the members 13.
