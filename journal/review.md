@@ -28,7 +28,7 @@ Two of the nine were next to a comment that stated the opposite. Such claims are
 
 These come from reading, and have no test.
 
-- If a log write stalls for over a minute between a snapshot's transfer and its installation, the staged files expire. The installation then fails before it touches the live files, and the process exits and recovers at its next start. Keeping the files instead could hold the last space of a full disk forever.
+- Staged snapshot files used to expire if a log write stalled for over a minute before their installation, which then failed. Maintenance now pauses while a snapshot is staged. If another program has taken the last space, the member waits until some is freed.
 - A member confirms a purge once its log files are dropped, up to one maintenance step before they are unlinked.
 - The state records the revision of the last purge, which nothing reads. Removing it would change the format.
 
