@@ -20,8 +20,7 @@ import (
 )
 
 const (
-	// admissionTimeout is how long a request waits for this member to serve. It is short because the client can
-	// retry on another member.
+	// admissionTimeout is how long a request that requires a leader waits for one.
 	admissionTimeout      = 100 * time.Millisecond
 	admissionPollInterval = 5 * time.Millisecond
 	streamCheckInterval   = 250 * time.Millisecond
@@ -77,7 +76,8 @@ func (i *interceptor) admitCall(ctx context.Context, method string) error {
 	// An election usually ends within the timeout, and the no-leader error makes kube-apiserver list everything.
 	for deadline := time.Now().Add(admissionTimeout); ; time.Sleep(admissionPollInterval) {
 		err := i.checkAdmission(ctx, method)
-		if err == nil || time.Now().After(deadline) {
+		// A member that is catching up refuses at once, because the client retries on another.
+		if !errors.Is(err, rpctypes.ErrGRPCNoLeader) || time.Now().After(deadline) {
 			return err
 		}
 	}
