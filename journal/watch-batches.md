@@ -51,4 +51,4 @@ We suspected that subscribers which leave the feed make the member compress agai
 | `GOGC=off` | 38 | 72 |
 | Both | 51 | 96 |
 
-`revbench` therefore reserves 16 MiB per subscriber, which makes collections rare. This is a property of 500 subscribers in one process, not of the members. The margin on one host stays small: the generator needs 12 cores and the members 13.
+`revbench` therefore reserves 16 MiB per subscriber, which makes collections rare. Three runs at 8,000/s then had a p99 of 51, 45 and 44 ms. They lasted 10 s each, probably without a collection; a long run will contain some. The stall is a property of 500 subscribers in one process, not of the members. The margin on one host stays small: the generator needs 12 cores and the members 13.

@@ -44,4 +44,13 @@ We assumed that a limit on simultaneous reads bounds the CPU of catch-up. It doe
 
 A member now sends history at no more than 1 GB/s, which is about what one watcher needs for its 5 s. The wait happens in the read slot, before the read is closed to other watchers, so a limited member also shares more. A fixed limit could recreate the failure above for streams whose live rate alone exceeds it; a watcher that advances at less than twice the write rate is therefore exempt.
 
-With the limit, on a busy host, one run: median delivery 3.6 ms against 3.0 without lagging watchers, but write p99 65 ms against 15, of which 18 ms was the generator's own lag. The target of a doubled p99 was not reached in that run.
+With the limit, in one run on a shared 32-core host with five members and 100,000 objects at 8,000 writes/s. The steps follow each other, so memory accumulates:
+
+| Step | Write p50, ms | Write p99, ms | Generator lag p99, ms | Memory of a member, MB |
+|---|--:|--:|--:|--:|
+| No lagging watcher | 3.1 | 12.5 | 1.0 | 453 |
+| One, 1,023,000 events behind: current in 4.7 s | 3.1 | 9.7 | 1.1 | 650 |
+| 500 that stop reading | 2.7 | 148 | 119 | 737 |
+| 50 more, 1,103,000 events behind | 3.6 | 90 | 11 | 756 |
+
+The median is protected, but the target of at most a doubled p99 is missed, and memory ends 303 MB above the baseline against a target of 256. The p99 of the stalled step is mostly the generator's own lag. We did not find the cause in the last step; a shared read releases up to 20 MB at once, so smaller reads for large groups are the next thing to try.
