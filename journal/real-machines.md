@@ -1,0 +1,115 @@
+# The promises on real machines
+
+## Problem
+
+The simulation and the local fault runs share one kernel and one page cache, and their authors also wrote the store. They cannot
+show what a real power loss does to a real file system. This check was made independently of the code, on five 8-core virtual
+machines whose power can be cut, with clients on a sixth. [Performance across machines](../docs/performance-cluster.md) describes
+the hardware and has the figures of the runs with 300 clients.
+
+## Recorded histories
+
+Each is `revbench faults --endpoints ... --rate 8000` with storm-mixed as the background load. All four passed every check.
+
+| Run | Commit | Objects, streams | Faults | Operations | Revisions |
+|---|---|---|---|--:|--:|
+| 1 | `dda8e99` | 2 million, 500 | 21 power losses: 11 of one member (at least 7 of them the leader), 4 of two, 6 of all five, one of those during a start. 4 partitions, 2 of them one-way | 129,026 | 4,938,372 |
+| 2 | `928dee7` | 2 million, 105 | 4 power losses. A disk at 20 IOPS on a follower and on the leader. A full disk on the leader, with a power loss, and on all five. The leader's clock 2 h ahead and 2 h behind. A reboot of the third member after two were down for 40 s. An old copy of a directory. A replaced machine | 221,808 | 3,877,078 |
+| 3 | `32c88f3` | 200,000, 105 with `WatchBatches` | 7 power losses. 3 partitions. All five started on unsynced copies before a power loss. A damaged log. A full disk. Only three of five returning, then attested | 148,381 | 2,675,758 |
+| 4 | `497679a` | 200,000, 105 | 6 power losses. 2 partitions. A damaged log. A slow disk. A killed leader | 87,953 | 1,748,700 |
+
+That is 38 power losses, counting a loss of several members as one.
+
+## What the checker does not cover
+
+Reading `internal/bench/fault` showed these gaps:
+
+- It counted every error as an unknown outcome, although the guarantees say that three errors mean "not applied". **Added** to the
+  checker, from run 2 on.
+- It does not know when a fault was active, so it cannot see a write that a minority acknowledged and that happened to survive.
+- It checks a serializable read against the revision in its own header, so a member that answers before catching up passes.
+- It never calls the History service, looks at no commit time, does not time a lease, and never reaches the end of the window.
+
+A throwaway probe ran beside runs 2 to 4 for the rest. It wrote and read on every member every 10 ms and logged each gap, granted
+5 s leases, restored keys, and at the end compared every member's `ListVersions` with the calls that it had made.
+
+## Promise by promise
+
+| Promise | Checked by | Result |
+|---|---|---|
+| P1, durability | The checker; digests of the background load | No acknowledged write was lost or renumbered |
+| P2, one sequence and linearizable reads | Porcupine; live and replayed logs of all five members | Held |
+| P3, watches | The checker, and the background streams | No gap, duplicate or reordering |
+| P3, refusal before the window | A purge, then a watch on each member | All five answered with the compacted error, and served the first revision after the boundary |
+| P4, identical past reads | The checker; the probe's hash of `ListVersions` | Identical on all five |
+| P4, restore | The probe, 5,866 restores | Each had a new revision, its source revision and a watch event |
+| P5, no majority | The probe's gaps in partitions | A minority acknowledged nothing until the partition healed, and answered `no leader` |
+| P6, catching up first | The probe's first serializable read after each return, also empty, old and damaged | Never older than the last write acknowledged before the failure. It was up to 48,000 revisions (6 s) behind the writes made since |
+| A refused write is not applied | The checker; 12,450 refusals in run 2 | Held |
+| Two down for 30 s, a third reboots | Run 2 | Writes resumed after 5.8 s, unaided |
+| All five lose power | 11 times | Writes resumed after 4 to 6 s with 200,000 objects, and within about 10 s with 2 million |
+| Only three return | Run 3 | They waited, named the missing members, and served within 2 s of `attest --disk-not-restored` |
+| Failover | The probe | 0.45 to 0.81 s after a silent loss of the leader, and under 0.4 s, the probe's threshold, after a kill |
+| A slow or full leader hands over | Logs of run 2 | Within 2 s of the slow disk, and at once on the full one |
+| NOSPACE | Run 2 | Puts were refused on all five, reads worked, and the alarm cleared itself |
+| Commit times under a wrong clock | The probe in run 2 | Never decreasing, never before the call, at most 108 ms after the response. The window did not move |
+| Leases never expire early | The probe, 3,331 leases | The earliest expired after 5.006 s. Outages prolonged them, up to 19 s |
+
+Not checked here: failed syncs, torn 4 KiB blocks (this power loss tears none), a rolled-back disk image, duplicated and reordered
+packets, membership changes under faults, and a window that overtakes a watcher. No fault ran while the window itself was expiring.
+
+## What failed
+
+**A copied directory was never made durable.** After run 2, a power loss left one member with dozens of segment files cut to 4 MiB.
+The first one named was being packed by a purge, so expiry was the first suspect. The files' birth times showed otherwise: they came
+from the `cp -a` of the rollback fault, 11 minutes earlier. The snapshot transfer had reused them as hard links, and nothing had ever
+synced them. The member had voted on top of the page cache. It detected the damage and repaired itself, but had all members been moved
+with `cp`, one power loss would have damaged all of them. Startup now syncs the whole data directory. Syncing in each
+component's `Open` was the alternative; it needs three changes and misses the parent directories. In run 3 all five were started on
+fresh copies and lost power 10 s later, without damage. The test machines keep dirty pages far longer than Linux's default of 30 s.
+
+**One full disk failed a fifth of all writes.** The member answered `database space exceeded`, which clientv3 does not retry, while the
+cluster had space. It now returns the error that clientv3 retries elsewhere. In run 3 the load had no errors during a full disk.
+
+**A follower's slow disk delayed its own clients** by up to 1.9 s in one run and 0.4 s in its repeat. The leader's in-flight limits
+decide how long such a follower stays current, and were raised. Run 4 had no gap above 0.4 s in the same fault.
+
+**revbench ended a run at the first `database space exceeded`.** It now counts the refusal and verifies that it had no effect. Run 2
+is the repeat of that run, with the same faults and timing.
+
+**Streams that seemed never to catch up were limited by the client's link.** In run 1, 500 streams and five complete logs needed
+more than the 330 MB/s that one machine can receive, so some fell 3.6 million revisions behind. The server's send queue was full and 13%
+of the bytes were retransmitted. All caught up and verified after the load ended. Later runs used 105 streams for that reason. The slow
+cold start of an earlier attempt, 25 s, did not recur: the median of 49 starts was 4.0 s.
+
+**A bulk load starved the slowest member.** While 300 clients loaded 10 million objects as fast as they could, one follower fell more
+than 7 s behind, and all of its 60 clients timed out until they gave up. No answer was wrong. Nothing slows the majority down for a
+follower, by design; a member that lags that far could instead refuse writes with the error that clientv3 retries elsewhere. Not fixed.
+
+**Smaller observations.** During a normal reboot, a waiting member logged the `attest` command for up to 2 s before the cluster resumed
+by itself. A purge of 9.6 million revisions had not erased its files after 60 s. In run 3 the damaged member stayed down for 100 s without
+logging anything, probably because its start script still saw the killed process; in run 4 it returned in 9 s.
+
+## The soak
+
+78 minutes of storm-mixed without lists on 2 million objects, commit `b49b808`, at 2,000 writes/s and every 13th minute at 8,000.
+126 million events were verified, with no error and no election. One member was down from minute 47 to minute 67.
+
+| Minutes | Storage at the end, MiB | Highest anonymous memory so far, MiB | Delivery p99 at 2,000/s, median minute, ms | Worst minute, ms |
+|---|--:|--:|--:|--:|
+| 0–10 | 1,861 | 659 | 21 | 34 |
+| 10–20 | 2,298 | 696 | 21 | 41 |
+| 20–30 | 2,705 | 717 | 28 | 39 |
+| 30–40 | 3,182 | 746 | 20 | 44 |
+| 40–50 | 3,656 | 779 | 23 | 40 |
+| 50–60, expiry starts at 59 | 4,141 | 829 | 27 | 58 |
+| 60–65 | 4,383 | 902 | 23 | 24 |
+| 65–70 | 4,414 | 953 | 21 | 24 |
+| 70–75 | 4,540 | 953 | 19 | 35 |
+| 75–78 | 4,541 | 953 | 17 | 20 |
+
+The log adds a constant 449 MiB. Disk levels off and the p99 stays flat. Memory steps up by 130 MiB when the preload expires, and one
+member still gained 11 MiB in the last four minutes, so 19 minutes of expiry are too few to call it flat. The six minutes at 8,000/s had a
+p99 of 55 to 1,147 ms, before and after expiry began; the 300-client run suggests that the one client machine caused that. The returning member
+served after 31 s: 2 s to open, 27 s for the snapshot and 2 s for the log. Expiry had rewritten the preload meanwhile, so it could not reuse
+those files.
