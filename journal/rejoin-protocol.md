@@ -56,3 +56,9 @@ With D and E down, C reboots. A and B cannot rule out that C formed a quorum wit
 The price is one case in which plain Raft is available and we are not: after 30 s on A, B and C, both A and B fail, and only then D and E return. No rule can allow both this and C's reboot, because A and B cannot tell the two apart. Reboots are the more common event, and `revctl member attest` overrides the wait. The record is cleared within a heartbeat of any absent member's return.
 
 A power loss after which only A, B and C return also waits. The record may have been cleared with A, B and D, unknown to C, and A and B may both have been rolled back, which is within the fault model.
+
+## An open defect: a floor that only a learner reaches
+
+Simulation seed 225728 (one of 30,000) never elects a leader again. All members lose power while a learner's promotion is in the log but not known to be committed, one voter is empty, and the learner has the longest log. That log becomes the floor, and a learner cannot campaign. No write is lost, but the cluster stays unavailable.
+
+Ignoring learners' reports whenever the voters' reports suffice did not fix it, because here they do not suffice. The next thing to try is to let such a learner pass its entries to a voter, or campaign under the logged configuration.
