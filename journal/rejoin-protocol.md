@@ -57,8 +57,17 @@ The price is one case in which plain Raft is available and we are not: after 30 
 
 A power loss after which only A, B and C return also waits. The record may have been cleared with A, B and D, unknown to C, and A and B may both have been rolled back, which is within the fault model.
 
-## An open defect: a floor that only a learner reaches
+## A floor that only a learner reaches
 
-Simulation seed 225728 (one of 30,000) never elects a leader again. All members lose power while a learner's promotion is in the log but not known to be committed, one voter is empty, and the learner has the longest log. That log becomes the floor, and a learner cannot campaign. No write is lost, but the cluster stays unavailable.
+Simulation seed 225728, one of 130,000, never elected a leader again. All members lost power while a learner's promotion was in the log but not known to be committed, one voter was empty, and the learner had the longest log. That log became the floor, and a learner cannot campaign.
 
-Ignoring learners' reports whenever the voters' reports suffice did not fix it, because here they do not suffice. The next thing to try is to let such a learner pass its entries to a voter, or campaign under the logged configuration.
+The floor was right. The leader had appended an entry behind the uncommitted promotion, and the learner had acknowledged it. Had the promotion then committed, the leader would have counted that acknowledgement, and the learner could have been the only intact holder of a committed entry without knowing that it was a voter. Plain Raft with apply-time configuration changes has a milder form of this: such a member refuses every vote and cannot campaign.
+
+| Option | Result |
+|---|---|
+| Ignore learners' reports when the voters' reports suffice | Tried. They did not suffice in this seed. |
+| The learner campaigns under the logged configuration | The Raft library cannot take back a configuration if the entry is overwritten. |
+| The learner passes its entries to a voter | Safe only in a fresh term, or it overwrites entries that a leader has matched. It also needs a snapshot path. |
+| **The leader appends nothing behind an uncommitted configuration change** | Chosen. |
+
+With that rule, every entry that is committed by counting the new voter carries the commit index of the promotion, and the log stores both in one checksummed group. A new leader's first entry can follow an uncommitted promotion, but it commits under the old voters. So a member that does not know of its promotion has never been counted, and its log is left out of the floor. The cost is one commit's delay for writes, once per membership change.

@@ -63,6 +63,9 @@ type report struct {
 	Last      logPosition `json:"last"`
 	IsTrusted bool        `json:"isTrusted,omitempty"`
 	HasLeader bool        `json:"hasLeader,omitempty"`
+	// IsLearner reports that the reporter is not a voter as of its commit index. No entry was then committed by
+	// counting its acknowledgement (see appendRecords), so its log, with which it could not campaign, is no floor.
+	IsLearner bool `json:"isLearner,omitempty"`
 	// Rules is the result of listQuorumRules.
 	Rules []quorumRule `json:"rules,omitempty"`
 	// Barrier is set by a leader once the entry that it appended for Nonce is committed.
@@ -122,13 +125,18 @@ func (n *Node) handleProbe(from uint64, request probe) {
 }
 
 func (n *Node) buildReport(nonce uint64) report {
+	rules := n.listQuorumRules()
+	isVoter := slices.ContainsFunc(rules, func(rule quorumRule) bool {
+		return rule.Index <= n.commitIndex && slices.Contains(rule.VoterIDs, n.id)
+	})
 	return report{
 		Nonce:       nonce,
 		Term:        n.appends.durableTerm,
 		Last:        n.appends.durableLast,
 		IsTrusted:   n.recovery.phase == phaseTrusted,
 		HasLeader:   n.leaderID != raft.None,
-		Rules:       n.listQuorumRules(),
+		IsLearner:   !isVoter,
+		Rules:       rules,
 		receiveTime: n.now,
 	}
 }
@@ -173,7 +181,7 @@ func (n *Node) advanceFence() {
 			return
 		}
 		maxTerm = max(maxTerm, answer.Term)
-		if isVoter(id) && floor.isBefore(answer.Last) {
+		if isVoter(id) && !answer.IsLearner && floor.isBefore(answer.Last) {
 			floor = answer.Last
 		}
 	}

@@ -107,8 +107,13 @@ func (n *Node) sequenceRecords() {
 	}
 }
 
-// appendRecords appends an entry and reports whether Raft accepted it, which it does not during a transfer.
+// appendRecords appends an entry and reports whether it could, which it cannot during a leadership transfer or behind
+// an uncommitted configuration change. So every entry that is committed by counting a new voter reaches that voter
+// together with the commit index of its promotion, and a voter that a commit depends on can campaign.
 func (n *Node) appendRecords(records []record) bool {
+	if count := len(n.loggedChanges); count > 0 && n.loggedChanges[count-1].index > n.commitIndex {
+		return false
+	}
 	if n.raft.BasicStatus().LeadTransferee != raft.None || n.raft.Propose(encodeEntryData(n.readStamp(), records)) != nil {
 		return false
 	}
