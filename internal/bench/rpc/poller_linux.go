@@ -60,7 +60,7 @@ func (p *Poller) tryStartReader(socket *socket, read func()) bool {
 	loop.readers[event.Fd], _ = iter.Pull(func(yield func(struct{}) bool) {
 		event.Events = unix.EPOLLIN
 		_ = unix.EpollCtl(loop.descriptor, unix.EPOLL_CTL_MOD, socket.descriptor, event) // Both descriptors are open.
-		socket.waitReadable = func() { yield(struct{}{}) }
+		socket.leaveRuntimePoller(func() { yield(struct{}{}) })
 		read()
 		_ = unix.EpollCtl(loop.descriptor, unix.EPOLL_CTL_DEL, socket.descriptor, nil)
 		loop.mutex.Lock()

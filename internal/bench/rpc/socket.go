@@ -10,17 +10,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// socket is a TCP connection outside the Go runtime's network poller, which would otherwise wake a
-// thread for every arrival even if a Poller reads the socket.
+// socket is a TCP connection that can leave the Go runtime's network poller, which would otherwise
+// wake a thread for every arrival even if a Poller reads the socket.
 //
 // Write never blocks, because a paused server must not block the goroutine that schedules requests
 // for all servers. The callers' in-flight limit bounds the backlog.
 type socket struct {
-	net.Conn   // Closed; it supplies only the addresses.
+	net.Conn   // Closed once a Poller reads the socket.
 	descriptor int
 
-	// waitReadable precedes every read, so no read is wasted on EAGAIN and a busy socket cannot
-	// monopolize a Poller. It is owned by the reader.
+	// waitReadable is set by a Poller. It precedes every read, so no read is wasted on EAGAIN and a
+	// busy socket cannot monopolize the Poller. It is owned by the reader.
 	waitReadable func()
 
 	mutex      sync.Mutex
@@ -32,24 +32,32 @@ type socket struct {
 
 // newSocket takes over conn. The reader must call release.
 func newSocket(conn *net.TCPConn) (*socket, error) {
-	defer conn.Close()
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
 	s := &socket{Conn: conn}
-	s.waitReadable = func() { s.waitForEvent(unix.POLLIN) }
-	controlError := raw.Control(func(descriptor uintptr) { s.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
-	return s, errors.Join(controlError, err)
+	raw, err := conn.SyscallConn()
+	if err == nil {
+		controlError := raw.Control(func(descriptor uintptr) { s.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
+		err = errors.Join(controlError, err)
+	}
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return s, nil
 }
 
-func (s *socket) waitForEvent(event int16) {
-	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(s.descriptor), Events: event}}, -1) // The caller retries.
+// leaveRuntimePoller makes Read wait in waitReadable.
+func (s *socket) leaveRuntimePoller(waitReadable func()) {
+	s.waitReadable = waitReadable
+	_ = s.Conn.Close() // s.descriptor keeps the connection open.
 }
 
 func isRetryable(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) }
 
 func (s *socket) Read(buffer []byte) (int, error) {
+	// A goroutine that waits in poll(2) holds its processor until the runtime retakes it. Dozens of
+	// them delay the senders by tens of milliseconds.
+	if s.waitReadable == nil {
+		return s.Conn.Read(buffer)
+	}
 	for {
 		s.waitReadable()
 		switch byteCount, err := unix.Read(s.descriptor, buffer); {
@@ -84,7 +92,7 @@ func (s *socket) Write(data []byte) (int, error) {
 
 func (s *socket) drainBacklog() {
 	for isDraining := true; isDraining; {
-		s.waitForEvent(unix.POLLOUT)
+		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(s.descriptor), Events: unix.POLLOUT}}, -1) // The loop retries.
 		s.mutex.Lock()
 		writtenBytes, err := unix.Write(s.descriptor, s.backlog)
 		if s.backlog = s.backlog[max(writtenBytes, 0):]; len(s.backlog) == 0 {
@@ -113,5 +121,6 @@ func (s *socket) Close() error {
 func (s *socket) release() {
 	_ = s.Close()
 	s.drainer.Wait()
+	_ = s.Conn.Close()
 	_ = unix.Close(s.descriptor)
 }
