@@ -2,9 +2,9 @@ package segment
 
 import (
 	"runtime"
-	"sync"
 	"sync/atomic"
 
+	"github.com/voskar-cloud/revstore/internal/freelist"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
@@ -72,15 +72,16 @@ type loader struct {
 	err       error
 }
 
-var loaders = sync.Pool{New: func() any {
-	return &loader{tasks: make([]loadTask, 0, maxBatchSize), memory: new(arena), lateMemory: new(arena)}
-}}
+var loaders freelist.List[loader]
 
 // loadInOrder calls load and then visit for each address that produce adds, until visit returns false.
 func (r *reader) loadInOrder(produce func(*loader) error,
 	load func(*loadTask, *arena) error, visit func(*loadTask) bool,
 ) error {
-	l := loaders.Get().(*loader)
+	l := loaders.TakeItem()
+	if l.memory == nil {
+		l.memory, l.lateMemory = new(arena), new(arena)
+	}
 	*l = loader{
 		reader: r, load: load, visit: visit, tasks: l.tasks[:0], memory: l.memory, lateMemory: l.lateMemory,
 		batchSize: minBatchSize, nextBatchSize: minBatchSize,
@@ -88,7 +89,7 @@ func (r *reader) loadInOrder(produce func(*loader) error,
 	defer func() {
 		clear(l.tasks)
 		l.reader, l.load, l.visit = nil, nil, nil
-		loaders.Put(l)
+		loaders.AddItem(l)
 	}()
 	return r.engine.runRead(func() error {
 		if err := produce(l); err != nil {
