@@ -68,6 +68,9 @@ type EventQuery struct {
 	// BeforeKey, if it has an event in MaxRevision, omits that event and the later ones. It requires Descending, and
 	// lets a scan resume inside a large revision.
 	BeforeKey []byte
+	// AfterKey is the counterpart for an ascending scan. If it has an event in MinRevision, it omits that event and the
+	// earlier ones.
+	AfterKey []byte
 	// DeletionsOnly omits the puts, without loading their values.
 	DeletionsOnly bool
 	// WithPrevious loads Event.Previous, with its value. Otherwise it is the zero value.

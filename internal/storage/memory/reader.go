@@ -139,11 +139,15 @@ func (r reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHead
 	versions := h.events[countVersionsThrough(h.events, query.MinRevision-1):countVersionsThrough(h.events, query.MaxRevision)]
 	h.mutex.RUnlock()
 
-	if end := slices.IndexFunc(versions, func(version kv.KeyValue) bool {
-		return version.ModRevision == query.MaxRevision && string(version.Key) == string(query.BeforeKey)
-	}); end >= 0 {
+	findEvent := func(revision kv.Revision, key []byte) int {
+		return slices.IndexFunc(versions, func(version kv.KeyValue) bool {
+			return version.ModRevision == revision && string(version.Key) == string(key)
+		})
+	}
+	if end := findEvent(query.MaxRevision, query.BeforeKey); end >= 0 {
 		versions = versions[:end]
 	}
+	versions = versions[findEvent(query.MinRevision, query.AfterKey)+1:]
 	sequence := slices.All(versions)
 	if query.Descending {
 		sequence = slices.Backward(versions)

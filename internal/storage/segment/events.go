@@ -26,9 +26,12 @@ func (r *reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHea
 	if err := r.checkRevision(query.MinRevision - 1); err != nil {
 		return err
 	}
-	var limit record.Address
+	var after, limit record.Address
 	produce := func(output *loader) (err error) {
-		if limit, err = r.findScanLimit(query); err != nil {
+		if after, err = r.findEventAddress(query.AfterKey, query.MinRevision, 0); err != nil {
+			return err
+		}
+		if limit, err = r.findEventAddress(query.BeforeKey, query.MaxRevision, r.log.End); err != nil {
 			return err
 		}
 		output.readAheadBytes = query.ReadAheadBytes
@@ -38,10 +41,10 @@ func (r *reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHea
 		if query.Keys.IsSingleKey() {
 			return r.scanChain(query, output)
 		}
-		return r.scanLog(query, limit, output)
+		return r.scanLog(query, after, limit, output)
 	}
 	load := func(task *loadTask, memory *arena) error {
-		if task.address >= limit {
+		if task.address <= after || task.address >= limit {
 			return nil
 		}
 		return r.loadEvent(task, &query, memory)
@@ -50,25 +53,26 @@ func (r *reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHea
 	return r.loadInOrder(produce, load, func(task *loadTask) bool { return task.header.Revision == 0 || visit(&task.header, &task.event) })
 }
 
-// findScanLimit returns the address of the event that query.BeforeKey names, or else the end of the log.
-func (r *reader) findScanLimit(query storage.EventQuery) (record.Address, error) {
-	if len(query.BeforeKey) == 0 {
-		return r.log.End, nil
+// findEventAddress returns the address of the event of key in revision, or else fallback.
+func (r *reader) findEventAddress(key []byte, revision kv.Revision, fallback record.Address) (record.Address, error) {
+	if len(key) == 0 {
+		return fallback, nil
 	}
 	var event record.Record
-	lastRevision := storage.EventQuery{MinRevision: query.MaxRevision, MaxRevision: query.MaxRevision}
-	if isFound, err := r.files.findNewestEvent(query.BeforeKey, r.keys.GetHead(query.BeforeKey), lastRevision, &event); !isFound {
-		return r.log.End, err
+	query := storage.EventQuery{MinRevision: revision, MaxRevision: revision}
+	if isFound, err := r.files.findNewestEvent(key, r.keys.GetHead(key), query, &event); !isFound {
+		return fallback, err
 	}
 	return event.Address, nil
 }
 
 // scanLog finds the events of a key range by reading every record of the revision range, unless the range is small.
-func (r *reader) scanLog(query storage.EventQuery, limit record.Address, output *loader) error {
+func (r *reader) scanLog(query storage.EventQuery, after, limit record.Address, output *loader) error {
 	start, _, err := r.files.findRevisionEnd(query.MinRevision-1, r.log.End)
 	if err != nil {
 		return err
 	}
+	start = max(start, after)
 	end, _, err := r.files.findRevisionEnd(query.MaxRevision, limit)
 	if err != nil {
 		return err

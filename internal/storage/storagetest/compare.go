@@ -106,6 +106,8 @@ func (p readerPair) compareRandomReads(t *rapid.T) error {
 		}
 		if query.Descending {
 			query.BeforeKey = p.drawEventKey(t, revision)
+		} else {
+			query.AfterKey = p.drawEventKey(t, query.MinRevision)
 		}
 		reads = append(reads, newEventRead(query, stopCount))
 	}
