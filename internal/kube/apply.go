@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
 )
@@ -34,8 +36,11 @@ type Progress struct {
 func (p *Plan) Apply(ctx context.Context, reportProgress func(Progress)) error {
 	steps := p.ListSteps(Action.IsWrite)
 	for writtenCount := 0; writtenCount < len(steps); {
-		batchLength, err := p.applyBatch(ctx, selectBatch(steps[writtenCount:]))
-		if err != nil {
+		batchLength, err := p.applyBatch(ctx, p.selectBatch(steps[writtenCount:]))
+		if errors.Is(err, rpctypes.ErrCompacted) && !p.sendsSources {
+			p.sendsSources = true
+			continue
+		} else if err != nil {
 			return err
 		}
 		writtenCount += batchLength
@@ -45,7 +50,7 @@ func (p *Plan) Apply(ctx context.Context, reportProgress func(Progress)) error {
 }
 
 // selectBatch returns the longest prefix of steps that fits one request, and at least one step.
-func selectBatch(steps []*Step) []*Step {
+func (p *Plan) selectBatch(steps []*Step) []*Step {
 	var requestBytes, valueBytes int
 	isCounted := map[string]bool{}
 	for index, step := range steps {
@@ -58,6 +63,9 @@ func selectBatch(steps []*Step) []*Step {
 		requestBytes += len(step.value)
 		if step.source != nil {
 			valueBytes += len(step.source.Value)
+			if p.sendsSources && step.value == nil {
+				requestBytes += len(step.source.Value)
+			}
 		}
 		if requestBytes > maxBatchRequestBytes || valueBytes > historypb.MaxRestoreBytes/2 || len(isCounted) > historypb.MaxRestoreKeys {
 			return steps[:max(index, 1)]
@@ -110,7 +118,7 @@ func (p *Plan) prepareWrites(ctx context.Context, batch []*Step) ([]*historypb.R
 			return nil, fmt.Errorf("%w: %s: %s", client.ErrConflict, step.Key, strings.Join(step.Details, "; "))
 		}
 		maps.Copy(guards, step.guards)
-		writes = append(writes, step.buildWrite())
+		writes = append(writes, step.buildWrite(p.sendsSources))
 	}
 	for _, step := range current {
 		delete(guards, step.Key)
@@ -121,13 +129,15 @@ func (p *Plan) prepareWrites(ctx context.Context, batch []*Step) ([]*historypb.R
 	return writes, nil
 }
 
-func (s *Step) buildWrite() *historypb.RestoreWrite {
+func (s *Step) buildWrite(sendsSource bool) *historypb.RestoreWrite {
 	write := &historypb.RestoreWrite{Key: []byte(s.Key), ExpectedModRevision: s.live.getModRevision()}
 	switch {
 	case s.Action == ActionDelete:
 		write.Action = &historypb.RestoreWrite_Delete{Delete: true}
 	case s.value != nil:
 		write.Action = &historypb.RestoreWrite_Value{Value: s.value}
+	case sendsSource:
+		write.Action = &historypb.RestoreWrite_Value{Value: s.source.Value}
 	default:
 		write.Action = &historypb.RestoreWrite_CopyRevision{CopyRevision: s.readRevision}
 	}

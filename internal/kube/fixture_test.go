@@ -70,6 +70,11 @@ func (f *fixture) deletePrefix(prefix string) {
 	require.NoError(f.t, err)
 }
 
+func (f *fixture) purgeHistory(revision int64) {
+	_, err := f.client.Purge(clustertest.NewContext(f.t), revision)
+	require.NoError(f.t, err)
+}
+
 func (f *fixture) getValue(key string) string {
 	response, err := f.client.Get(clustertest.NewContext(f.t), key)
 	require.NoError(f.t, err)

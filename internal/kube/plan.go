@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
@@ -45,6 +46,8 @@ type Plan struct {
 
 	store   *Store
 	request Request
+	// sendsSources is set once a source has left the window, so that the server can no longer copy it.
+	sendsSources bool
 }
 
 // PlanRestore decides, without writing, what restoring the selection requires.
@@ -119,13 +122,20 @@ func (p *Plan) collectSteps(
 	}
 	var foundObject atomic.Bool
 	getReadRevision := func(step *Step) int64 { return step.readRevision }
-	err = p.store.readSteps(ctx, steps, getReadRevision, func(ctx context.Context, step *Step, keyValue *mvccpb.KeyValue) error {
+	err = p.store.readSteps(ctx, steps, getReadRevision, func(ctx context.Context, step *Step, keyValue *mvccpb.KeyValue, err error) error {
 		source := newEntry(keyValue)
 		if source.isKubernetes() {
 			foundObject.Store(true)
 		}
 		step.Ref = p.store.IdentifyKey(step.Key, source.getObject())
-		return p.setSource(ctx, step, source)
+		if err == nil {
+			err = p.setSource(ctx, step, source)
+		}
+		// The oldest deletions of a set leave the window while the plan is made. They count as never listed.
+		if byDeletion && !step.isNamed && errors.Is(err, rpctypes.ErrCompacted) {
+			return nil
+		}
+		return err
 	})
 	return steps, foundObject.Load(), err
 }

@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/encoding/protowire"
 	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/api/resource"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/voskar-cloud/revstore/client"
@@ -175,16 +176,81 @@ func TestTerminatingVersionBeforeWindowIsRefused(t *testing.T) {
 	terminating := newDeployment("web:1", 1)
 	f.putObject(deploymentKey, terminating)
 	terminating.DeletionTimestamp = new(metav1.Now())
-	_, err := f.client.Purge(clustertest.NewContext(t), f.putObject(deploymentKey, terminating))
-	require.NoError(t, err)
+	f.purgeHistory(f.putObject(deploymentKey, terminating))
 	f.deletePrefix(deploymentKey)
 	require.Equal(t, []string{"conflict deployment/web"}, listDecisions(f.makePlan(client.SelectKey(deploymentKey), undelete)))
+}
+
+func TestUndeleteOfSetOmitsDeletionAtStartOfWindow(t *testing.T) {
+	f := startFixture(t)
+	deleteSecret := func(name string) (revision int64) {
+		revision = f.putObject("/registry/secrets/shop/"+name, &corev1.Secret{ObjectMeta: kubetest.NewMetadata(name)}) + 1
+		f.deletePrefix("/registry/secrets/shop/" + name)
+		return revision
+	}
+	f.purgeHistory(deleteSecret("expired"))
+	deleteSecret("retained")
+	require.Equal(t, []string{"create secret/retained"}, listDecisions(f.makePlan(client.SelectPrefix("/registry/"), undelete)))
+}
+
+func TestPlanIsAppliedAfterItsSourcesLeaveWindow(t *testing.T) {
+	f := startFixture(t)
+	// The values exceed the size of one request.
+	const objectCount = 4
+	value := kubetest.Encode(newDeployment(strings.Repeat("a", 600<<10), 1))
+	for index := range objectCount {
+		f.putValue(fmt.Sprint(deploymentKey, index), value)
+	}
+	f.deletePrefix(deploymentKey)
+	plan := f.makePlan(client.SelectPrefix("/registry/"), undelete)
+	f.purgeHistory(0)
+	require.NoError(t, f.applyPlan(plan))
+	for index := range objectCount {
+		require.Equal(t, value, f.getValue(fmt.Sprint(deploymentKey, index)))
+	}
+}
+
+func TestPlanWarnsOfClaimWhoseVolumeWasRebound(t *testing.T) {
+	f := startFixture(t)
+	const claimKey = "/registry/persistentvolumeclaims/shop/data"
+	f.putObject(claimKey, &corev1.PersistentVolumeClaim{ObjectMeta: kubetest.NewMetadata("data"), Spec: corev1.PersistentVolumeClaimSpec{VolumeName: "disk"}})
+	f.deletePrefix(claimKey)
+	user := &corev1.ObjectReference{Namespace: "shop", Name: "other", UID: "uid-other"}
+	f.putObject("/registry/persistentvolumes/disk", &corev1.PersistentVolume{Spec: corev1.PersistentVolumeSpec{ClaimRef: user}})
+	require.Equal(t, []string{"persistentvolume/disk now belongs to the claim shop/other, so this one will be Lost"},
+		f.makePlan(client.SelectKey(claimKey), undelete).Steps[0].Details)
+}
+
+func TestResolvePrefersExactName(t *testing.T) {
+	f := startFixture(t)
+	f.putValue("/registry/poddisruptionbudgets/shop/Web", "")
+	for name, expectedName := range map[string]string{"Web": "Web", "WEB": "web"} {
+		_, ref, err := f.store.Resolve(clustertest.NewContext(t), kube.Name{Type: "pdb", Object: name, Namespace: "shop"})
+		require.NoError(t, err)
+		require.Equal(t, expectedName, ref.Name)
+	}
+	// A group that starts with "v" is no API version.
+	_, err := f.store.FindResource(clustertest.NewContext(t), "nodes.vitess")
+	require.ErrorIs(t, err, kube.ErrUnknownType)
 }
 
 func TestUpdateThatValidationWouldRefuseIsConflict(t *testing.T) {
 	f := startFixture(t)
 	const definition = `{"apiVersion":"apiextensions.k8s.io/v1","kind":"CustomResourceDefinition","metadata":{"name":"widgets.example.com"},` +
 		`"spec":{"versions":[{"name":%[1]q}]},"status":{"storedVersions":[%[1]q]}}`
+	newCapacity := func(size string) corev1.ResourceList {
+		return corev1.ResourceList{corev1.ResourceStorage: resource.MustParse(size)}
+	}
+	newClaim := func(size string) string {
+		claim := &corev1.PersistentVolumeClaim{ObjectMeta: kubetest.NewMetadata("expanded")}
+		claim.Spec.Resources.Requests = newCapacity(size)
+		return kubetest.Encode(claim)
+	}
+	newVolume := func(policy corev1.PersistentVolumeReclaimPolicy, phase corev1.PersistentVolumePhase) string {
+		return kubetest.Encode(&corev1.PersistentVolume{
+			Spec: corev1.PersistentVolumeSpec{PersistentVolumeReclaimPolicy: policy}, Status: corev1.PersistentVolumeStatus{Phase: phase},
+		})
+	}
 	for key, versions := range map[string][2]string{
 		"/registry/pods/shop/web": {
 			kubetest.Encode(&corev1.Pod{ObjectMeta: kubetest.NewMetadata("web")}),
@@ -194,6 +260,15 @@ func TestUpdateThatValidationWouldRefuseIsConflict(t *testing.T) {
 			kubetest.Encode(&corev1.PersistentVolume{}),
 			kubetest.Encode(&corev1.PersistentVolume{Spec: corev1.PersistentVolumeSpec{ClaimRef: &corev1.ObjectReference{Name: "data"}}}),
 		},
+		"/registry/persistentvolumes/expanded": {
+			kubetest.Encode(&corev1.PersistentVolume{Spec: corev1.PersistentVolumeSpec{Capacity: newCapacity("900Mi")}}),
+			kubetest.Encode(&corev1.PersistentVolume{Spec: corev1.PersistentVolumeSpec{Capacity: newCapacity("1Gi")}}),
+		},
+		"/registry/persistentvolumeclaims/shop/expanded": {newClaim("1Gi"), newClaim("2Gi")},
+		"/registry/persistentvolumes/released": {
+			newVolume(corev1.PersistentVolumeReclaimDelete, corev1.VolumeBound), newVolume(corev1.PersistentVolumeReclaimRetain, corev1.VolumeReleased),
+		},
+		"/registry/minions/node1": {kubetest.Encode(&corev1.Node{}), kubetest.Encode(&corev1.Node{Spec: corev1.NodeSpec{PodCIDR: "10.1.0.0/24"}})},
 		"/registry/apiextensions.k8s.io/customresourcedefinitions/widgets.example.com": {fmt.Sprintf(definition, "v1"), fmt.Sprintf(definition, "v2")},
 	} {
 		revision := f.putValue(key, versions[0])

@@ -32,13 +32,17 @@ func (s *Store) Resolve(ctx context.Context, name Name) (Selection, Ref, error) 
 		return Selection{}, Ref{}, err
 	}
 	ref := Ref{Prefix: s.Prefix, Path: resource.Path, Name: name.Object}
-	// Only RBAC objects can have upper-case letters in their names.
-	if resource.Group != groupRBAC {
-		ref.Name = strings.ToLower(ref.Name)
-	}
 	if resource.Namespaced {
 		if ref.Namespace = name.Namespace; ref.Namespace == "" && ref.Name != "" {
 			ref.Namespace = "default"
+		}
+	}
+	// Some types, such as PodDisruptionBudget, permit upper-case names. Among RBAC objects these are common.
+	if lowerName := strings.ToLower(ref.Name); lowerName != ref.Name && resource.Group != groupRBAC {
+		if isExact, err := s.HasHistory(ctx, selectRef(ref)); err != nil {
+			return Selection{}, Ref{}, err
+		} else if !isExact {
+			ref.Name = lowerName
 		}
 	}
 	if ref.Path == pathCRDs && ref.Name != "" && !strings.Contains(ref.Name, ".") {

@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 )
@@ -270,53 +269,4 @@ func (e *evaluation) checkContainers(ctx context.Context, step *Step) {
 			step.guards[container.GetKey()] = e.getLive(ctx, container.GetKey()).getModRevision()
 		}
 	}
-}
-
-// checkResource stands in for the API server's validation, where its absence does lasting harm.
-func (e *evaluation) checkResource(ctx context.Context, step *Step) {
-	if binding := getBinding(step.live); binding != "" && binding != getBinding(step.source) {
-		step.setAction(ActionConflict, "it has since been bound to %s, which the old version would undo", binding)
-		return
-	}
-	switch step.Ref.Path {
-	case pathServices:
-		e.checkAddresses(ctx, step)
-	case pathEndpoints:
-		serviceRef := step.Ref
-		serviceRef.Path = pathServices
-		if service := convertEntry[corev1.Service](e.getResult(ctx, serviceRef.GetKey())); len(service.Spec.Selector) > 0 {
-			step.setAction(ActionSkip, reasonSelector)
-		}
-	case pathClaims:
-		volume := Ref{Prefix: step.Ref.Prefix, Path: pathVolumes, Name: convertEntry[corev1.PersistentVolumeClaim](step.source).Spec.VolumeName}
-		if volume.Name != "" && e.getResult(ctx, volume.GetKey()) == nil {
-			step.addDetail("%s no longer exists, so the claim will be Lost", volume)
-		}
-	case pathCRDs:
-		versions := convertEntry[definition](step.source).Spec.Versions
-		for _, stored := range convertEntry[definition](step.live).Status.StoredVersions {
-			if !slices.Contains(versions, definitionVersion{Name: stored}) {
-				step.setAction(ActionConflict, "objects are stored as version %s, which the old definition lacks", stored)
-			}
-		}
-	}
-}
-
-// getBinding returns the node of a Pod, the volume of a claim or the claim of a volume, and otherwise "". A volume
-// that lost its binding could be given, with its data, to another claim.
-func getBinding(version *entry) string {
-	if version.getObject() == nil {
-		return ""
-	}
-	switch object := version.object.typed.(type) {
-	case *corev1.Pod:
-		return object.Spec.NodeName
-	case *corev1.PersistentVolumeClaim:
-		return object.Spec.VolumeName
-	case *corev1.PersistentVolume:
-		if claim := object.Spec.ClaimRef; claim != nil {
-			return claim.Namespace + "/" + claim.Name
-		}
-	}
-	return ""
 }

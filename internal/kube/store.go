@@ -2,11 +2,13 @@ package kube
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"slices"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -107,6 +109,14 @@ func (s *Store) ListVersions(ctx context.Context, selection Selection, options c
 	}
 }
 
+// HasHistory reports whether a selected key exists, or has existed in the window.
+func (s *Store) HasHistory(ctx context.Context, selection Selection) (bool, error) {
+	for _, err := range s.ListVersions(ctx, selection, client.ListOptions{PageSize: 1}) {
+		return err == nil, err
+	}
+	return false, nil
+}
+
 // readKeys executes Get operations of single keys in one request. An absent key yields nil.
 func (s *Store) readKeys(ctx context.Context, reads ...clientv3.Op) ([]*mvccpb.KeyValue, error) {
 	ctx, cancel := s.client.LimitContext(ctx)
@@ -124,35 +134,50 @@ func (s *Store) readKeys(ctx context.Context, reads ...clientv3.Op) ([]*mvccpb.K
 	return keyValues, nil
 }
 
+// stepVisitor receives the version of a step's key, which is nil if the key was absent, or the error of reading it.
+type stepVisitor func(ctx context.Context, step *Step, keyValue *mvccpb.KeyValue, readErr error) error
+
 // readSteps reads each step's key as of getRevision, where zero means now, and calls visit concurrently.
-func (s *Store) readSteps(
-	ctx context.Context, steps []*Step, getRevision func(*Step) int64, visit func(context.Context, *Step, *mvccpb.KeyValue) error,
-) error {
+func (s *Store) readSteps(ctx context.Context, steps []*Step, getRevision func(*Step) int64, visit stepVisitor) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentRequests)
 	for chunk := range slices.Chunk(steps, readsPerRequest) {
-		group.Go(func() error {
-			reads := make([]clientv3.Op, len(chunk))
-			for index, step := range chunk {
-				reads[index] = clientv3.OpGet(step.Key, clientv3.WithRev(getRevision(step)))
-			}
-			keyValues, err := s.readKeys(ctx, reads...)
-			for index := 0; err == nil && index < len(chunk); index++ {
-				err = visit(ctx, chunk[index], keyValues[index])
-			}
-			return err
-		})
+		group.Go(func() error { return s.readChunk(ctx, chunk, getRevision, visit) })
 	}
 	return group.Wait()
 }
 
+func (s *Store) readChunk(ctx context.Context, chunk []*Step, getRevision func(*Step) int64, visit stepVisitor) error {
+	reads := make([]clientv3.Op, len(chunk))
+	for index, step := range chunk {
+		reads[index] = clientv3.OpGet(step.Key, clientv3.WithRev(getRevision(step)))
+	}
+	keyValues, chunkErr := s.readKeys(ctx, reads...)
+	for index, step := range chunk {
+		var err error
+		switch {
+		case chunkErr == nil:
+			err = visit(ctx, step, keyValues[index], nil)
+		case errors.Is(chunkErr, rpctypes.ErrCompacted) && len(chunk) > 1:
+			// One revision outside the window fails the whole request.
+			err = s.readChunk(ctx, chunk[index:index+1], getRevision, visit)
+		default:
+			err = visit(ctx, step, nil, chunkErr)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // readLiveVersions brings each step's live version, and the merge that depends on it, up to date.
 func (s *Store) readLiveVersions(ctx context.Context, steps []*Step) error {
-	return s.readSteps(ctx, steps, func(*Step) int64 { return 0 }, func(_ context.Context, step *Step, live *mvccpb.KeyValue) error {
-		if live.GetModRevision() != step.live.getModRevision() {
+	return s.readSteps(ctx, steps, func(*Step) int64 { return 0 }, func(_ context.Context, step *Step, live *mvccpb.KeyValue, err error) error {
+		if err == nil && live.GetModRevision() != step.live.getModRevision() {
 			step.setLive(newEntry(live))
 		}
-		return nil
+		return err
 	})
 }
 

@@ -74,7 +74,7 @@ func (a *app) resolveTarget(ctx context.Context, flags targetFlags, arguments []
 	mayBeKey := len(arguments) == 1 && namespace == ""
 	keyTarget := newKeyTarget(arguments[0], false)
 	if mayBeKey {
-		if hasHistory, err := a.hasHistory(ctx, keyTarget); hasHistory || err != nil {
+		if hasHistory, err := a.store.HasHistory(ctx, keyTarget.Selection); hasHistory || err != nil {
 			return keyTarget, err
 		}
 	}
@@ -113,13 +113,6 @@ func (a *app) resolveSingleTarget(ctx context.Context, flags targetFlags, argume
 	return resolved, err
 }
 
-func (a *app) hasHistory(ctx context.Context, selected *target) (bool, error) {
-	for _, err := range a.store.ListVersions(ctx, selected.Selection, client.ListOptions{PageSize: 1}) {
-		return err == nil, err
-	}
-	return false, nil
-}
-
 // requireHistory fails if the target neither exists nor has existed in the window, and suggests the likely mistake.
 func (a *app) requireHistory(ctx context.Context, selected *target) error {
 	if selected.Namespace != "" {
@@ -127,7 +120,7 @@ func (a *app) requireHistory(ctx context.Context, selected *target) error {
 		ref := kube.GetNamespaceRef(a.store.Prefix, selected.Namespace)
 		selected = &target{Selection: kube.Selection{Keys: client.SelectKey(ref.GetKey())}, ref: ref, arguments: listObjectArguments(ref)}
 	}
-	if hasHistory, err := a.hasHistory(ctx, selected); hasHistory || err != nil {
+	if hasHistory, err := a.store.HasHistory(ctx, selected.Selection); hasHistory || err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, namespaceSearchTimeout)
@@ -137,7 +130,7 @@ func (a *app) requireHistory(ctx context.Context, selected *target) error {
 	case !selected.IsSingleKey():
 	case selected.isRawKey:
 		prefix := newKeyTarget(selected.Keys.Key, true)
-		if hasKeys, _ := a.hasHistory(ctx, prefix); hasKeys {
+		if hasKeys, _ := a.store.HasHistory(ctx, prefix.Selection); hasKeys {
 			hint = fmt.Sprintf("\nOther keys start with it: \"revctl history %s\" lists them.", prefix)
 		}
 	case selected.ref.Namespace != "":

@@ -1,0 +1,105 @@
+package kube
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	corev1 "k8s.io/api/core/v1"
+)
+
+// checkResource stands in for the API server's validation, where its absence does lasting harm.
+func (e *evaluation) checkResource(ctx context.Context, step *Step) {
+	if reason := findIrreversibleChange(step.source, step.live); reason != "" {
+		step.setAction(ActionConflict, "%s", reason)
+		return
+	}
+	switch step.Ref.Path {
+	case pathServices:
+		e.checkAddresses(ctx, step)
+	case pathEndpoints:
+		serviceRef := step.Ref
+		serviceRef.Path = pathServices
+		if service := convertEntry[corev1.Service](e.getResult(ctx, serviceRef.GetKey())); len(service.Spec.Selector) > 0 {
+			step.setAction(ActionSkip, reasonSelector)
+		}
+	case pathClaims:
+		e.checkVolume(ctx, step)
+	case pathCRDs:
+		versions := convertEntry[definition](step.source).Spec.Versions
+		for _, stored := range convertEntry[definition](step.live).Status.StoredVersions {
+			if !slices.Contains(versions, definitionVersion{Name: stored}) {
+				step.setAction(ActionConflict, "objects are stored as version %s, which the old definition lacks", stored)
+			}
+		}
+	}
+}
+
+// checkVolume warns of a claim that cannot get its volume back.
+func (e *evaluation) checkVolume(ctx context.Context, step *Step) {
+	claim := convertEntry[corev1.PersistentVolumeClaim](step.source)
+	if claim.Spec.VolumeName == "" {
+		return
+	}
+	volumeRef := Ref{Prefix: step.Ref.Prefix, Path: pathVolumes, Name: claim.Spec.VolumeName}
+	volume := e.getResult(ctx, volumeRef.GetKey())
+	if volume == nil {
+		step.addDetail("%s no longer exists, so the claim will be Lost", volumeRef)
+	} else if user := convertEntry[corev1.PersistentVolume](volume).Spec.ClaimRef; user != nil && user.UID != "" && user.UID != claim.UID {
+		step.addDetail("%s now belongs to the claim %s/%s, so this one will be Lost", volumeRef, user.Namespace, user.Name)
+	}
+}
+
+// findIrreversibleChange returns the reason why source must not replace live, or "".
+func findIrreversibleChange(source, live *entry) string {
+	if source.getObject() == nil || live.getObject() == nil {
+		return ""
+	}
+	switch current := live.object.typed.(type) {
+	case *corev1.Pod:
+		return describeLostBinding(convertEntry[corev1.Pod](source).Spec.NodeName, current.Spec.NodeName)
+	case *corev1.Node:
+		// A Node without its Pod CIDR would be assigned another one, and its own could go to a second Node.
+		old := convertEntry[corev1.Node](source).Spec
+		return cmp.Or(describeLostBinding(old.PodCIDR, current.Spec.PodCIDR), describeLostBinding(old.ProviderID, current.Spec.ProviderID))
+	case *corev1.PersistentVolumeClaim:
+		old := convertEntry[corev1.PersistentVolumeClaim](source).Spec
+		return cmp.Or(describeLostBinding(old.VolumeName, current.Spec.VolumeName),
+			describeLostCapacity(old.Resources.Requests, current.Spec.Resources.Requests))
+	case *corev1.PersistentVolume:
+		return findIrreversibleVolumeChange(convertEntry[corev1.PersistentVolume](source), current)
+	}
+	return ""
+}
+
+func findIrreversibleVolumeChange(old, current *corev1.PersistentVolume) string {
+	policy := old.Spec.PersistentVolumeReclaimPolicy
+	isRetained := current.Spec.PersistentVolumeReclaimPolicy == corev1.PersistentVolumeReclaimRetain
+	if current.Status.Phase == corev1.VolumeReleased && isRetained && policy != corev1.PersistentVolumeReclaimRetain {
+		return fmt.Sprintf("it is Released, so the old reclaim policy %s would destroy its data", policy)
+	}
+	// A volume that lost its binding could be given, with its data, to another claim.
+	return cmp.Or(describeLostBinding(getClaimName(old), getClaimName(current)), describeLostCapacity(old.Spec.Capacity, current.Spec.Capacity))
+}
+
+func getClaimName(volume *corev1.PersistentVolume) string {
+	if claim := volume.Spec.ClaimRef; claim != nil {
+		return claim.Namespace + "/" + claim.Name
+	}
+	return ""
+}
+
+func describeLostBinding(old, current string) string {
+	if current == "" || current == old {
+		return ""
+	}
+	return fmt.Sprintf("it has since been bound to %s, which the old version would undo", current)
+}
+
+func describeLostCapacity(old, current corev1.ResourceList) string {
+	if old.Storage().Cmp(*current.Storage()) >= 0 {
+		return ""
+	}
+	return fmt.Sprintf("it has since been expanded to %s, and a volume cannot shrink", current.Storage())
+}
