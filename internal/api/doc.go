@@ -2,8 +2,8 @@
 // endpoints on top of a Backend. It validates requests, enforces limits and returns etcd's exact errors. It holds no
 // replicated state.
 //
-// A member that is not serving answers only Status, Attest, the health checks, and a backup request that accepts stale
-// state. A learner answers everything that a voter does.
+// A member that is not serving answers only Status, Attest, the health checks, and a backup or member list request that
+// accepts stale state. A learner answers everything that a voter does.
 //
 // Range responses reserve memory from the start of the read until gRPC has sent them, so neither large ranges nor
 // stalled clients can exhaust it.

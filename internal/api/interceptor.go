@@ -15,7 +15,6 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
-	"github.com/voskar-cloud/revstore/internal/backup"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -130,8 +129,8 @@ func requiresServing(ctx context.Context, method string) bool {
 	case pb.Maintenance_Status_FullMethodName, historypb.History_Attest_FullMethodName,
 		grpc_health_v1.Health_Check_FullMethodName:
 		return false
-	case pb.Maintenance_Snapshot_FullMethodName:
-		return !backup.IsAllowedWithoutQuorum(ctx)
+	case pb.Maintenance_Snapshot_FullMethodName, pb.Cluster_MemberList_FullMethodName:
+		return !status.IsAllowedWithoutQuorum(ctx)
 	default:
 		return true
 	}

@@ -22,7 +22,6 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/api"
-	"github.com/voskar-cloud/revstore/internal/backup"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -86,7 +85,7 @@ func TestMemberThatIsCatchingUpAnswersOnlyDiagnostics(t *testing.T) {
 	require.NoError(t, err)
 	_, err = stream.Recv()
 	require.Equal(t, codes.Unavailable, grpcstatus.Code(err))
-	_, err = s.client.SnapshotWithVersion(backup.AllowWithoutQuorum(s.ctx))
+	_, err = s.client.SnapshotWithVersion(status.AllowWithoutQuorum(s.ctx))
 	require.NoError(t, err)
 }
 

@@ -116,6 +116,10 @@ func readBackup(path string, visitFile func(name string, content io.Reader) erro
 	if err != nil {
 		return Description{}, err
 	}
+	// The position of the checksum follows from the size, which a pipe does not have.
+	if !info.Mode().IsRegular() {
+		return Description{}, fmt.Errorf("read backup %s: not a regular file", path)
+	}
 	description, err := readArchive(file, info.Size(), visitFile)
 	if err != nil {
 		return Description{}, fmt.Errorf("read backup %s: %w", path, err)
@@ -127,7 +131,7 @@ func readArchive(source io.Reader, sizeBytes int64, visitFile func(string, io.Re
 	input, hash := bufio.NewReaderSize(source, readBufferBytes), sha256.New()
 	if start, err := input.Peek(len(manifestName)); err != nil && !errors.Is(err, io.EOF) {
 		return Description{}, err
-	} else if string(start) != manifestName {
+	} else if !strings.HasPrefix(manifestName, string(start)) {
 		return Description{}, ErrNotBackup
 	}
 	if sizeBytes%blockBytes != sha256.Size {

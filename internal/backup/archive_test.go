@@ -56,19 +56,25 @@ func TestVerifyRefusesChangedAndTruncatedFiles(t *testing.T) {
 	content, directory := appendChecksum(buildArchive(t)), t.TempDir()
 	// The stride includes every size that looks as if it ended in a checksum.
 	for offset := 0; offset < len(content); offset += 16 {
+		_, err := backup.Verify(writeFile(t, directory, content[:offset]))
+		require.ErrorIs(t, err, backup.ErrDamaged, "size %d", offset)
+
 		expectedError := backup.ErrDamaged
 		if offset < len("revstore-backup.json") {
 			expectedError = backup.ErrNotBackup
 		}
 		changed := bytes.Clone(content)
 		changed[offset]++
-		for _, damaged := range [][]byte{changed, content[:offset]} {
-			_, err := backup.Verify(writeFile(t, directory, damaged))
-			require.ErrorIs(t, err, expectedError, "offset %d, size %d", offset, len(damaged))
-		}
+		_, err = backup.Verify(writeFile(t, directory, changed))
+		require.ErrorIs(t, err, expectedError, "offset %d", offset)
 	}
 	_, err := backup.Verify(writeFile(t, directory, append(content, make([]byte, 512)...)))
 	require.ErrorIs(t, err, backup.ErrDamaged)
+}
+
+func TestVerifyDoesNotReportDeviceAsDamaged(t *testing.T) {
+	_, err := backup.Verify(os.DevNull)
+	require.ErrorContains(t, err, "not a regular file")
 }
 
 func TestVerifyRefusesUnknownContent(t *testing.T) {

@@ -2,5 +2,5 @@
 // archive that is followed by its SHA-256.
 //
 // Both directions stream, in constant memory. A file that is truncated, extended or changed in any byte is refused with
-// ErrDamaged. The format is described in docs/formats/backup.md.
+// ErrDamaged or ErrNotBackup. The format is described in docs/formats/backup.md.
 package backup

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 // WriteBackup writes a backup that holds every write acknowledged before the call. If the caller accepts one without a
 // quorum, it holds what this member has applied.
 func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer) error {
-	if !backup.IsAllowedWithoutQuorum(ctx) {
+	if !status.IsAllowedWithoutQuorum(ctx) {
 		readContext, cancel := context.WithTimeout(ctx, backupReadIndexTimeout)
 		defer cancel()
 		if err := r.WaitForReadIndex(readContext); err != nil {

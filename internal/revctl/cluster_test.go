@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/voskar-cloud/revstore/internal/localcluster"
@@ -53,6 +54,35 @@ func TestStatusWithoutQuorum(t *testing.T) {
 	require.Contains(t, result.stderr, "majority")
 }
 
+func TestStatusNamesMembersWhileNoneServes(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{MemberCount: 2})
+	members := term.cluster.GetMembers()
+	require.NoError(t, members[1].Kill())
+	require.NoError(t, members[0].Restart())
+	_, err := term.client.Status(clustertest.NewContext(t), members[0].ClientURL)
+	require.NoError(t, err)
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		output := runCommand(t, nil, "status", "--endpoints", members[0].ClientURL).stdout
+		require.Regexp(collect, `node1 .* follower .*\nnode2 .* unreachable `, output)
+	}, clustertest.Timeout, 100*time.Millisecond)
+}
+
+func TestStatusReportsEndpointOfAnotherCluster(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	otherEndpoint := clustertest.StartCluster(t, localcluster.Config{}).GetEndpoints()[0]
+	require.Contains(t, term.run("status --endpoints %s", otherEndpoint), "belongs to cluster")
+}
+
+func TestPurgeNamesMemberThatCannotConfirm(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	added, err := term.cluster.PrepareMember()
+	require.NoError(t, err)
+	term.run("member add %s --peer-urls %s", added.Name, added.PeerURL)
+	term.cluster.ForgetMember(added)
+	term.putValue("key", "value")
+	term.requireFailure("it has published no client URL", "purge --all --yes")
+}
+
 func TestStatusShowsEachAlarmOnce(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{MemberCount: 2, ExtraFlags: []string{"--quota-backend-bytes=1"}})
 	_, _ = term.client.Put(clustertest.NewContext(t), "key", "value") // The quota can be exceeded already.
@@ -76,6 +106,8 @@ func TestConnectionFlagsAndVariables(t *testing.T) {
 	t.Setenv("ETCDCTL_CACERT", cluster.Certificates.CAFile)
 	require.Contains(t, runCommand(t, nil, "status").stderr, "--cert and --key")
 	t.Setenv("ETCDCTL_CERT", "overridden.crt")
+	require.Regexp(t, `^Error: load --cacert, --cert and --key: .*\n$`,
+		runCommand(t, nil, "status", "--cert", cluster.Certificates.CertFile, "--key", cluster.Certificates.CertFile).stderr)
 	require.Zero(t, runCommand(t, nil, "status", "--cert", cluster.Certificates.CertFile, "--key", cluster.Certificates.KeyFile).exitCode)
 }
 

@@ -2,6 +2,7 @@ package revctl
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"regexp"
@@ -25,6 +26,8 @@ type connectionOptions struct {
 	tls                         transport.TLSInfo
 	dialTimeout, requestTimeout time.Duration
 	kubePrefix                  string
+	// tlsConfig is loaded from tls by connect. It is nil without certificate flags.
+	tlsConfig *tls.Config
 }
 
 // listEndpoints returns --endpoints without spaces and empty elements.
@@ -38,6 +41,13 @@ func (a *app) connect(ctx context.Context) (err error) {
 	if len(endpoints) == 0 {
 		return errors.New("--endpoints is empty, expected at least one HOST:PORT")
 	}
+	if a.connection.dialTimeout <= 0 || a.connection.requestTimeout <= 0 {
+		return fmt.Errorf("--dial-timeout is %s and --command-timeout is %s, expected both to be positive",
+			a.connection.dialTimeout, a.connection.requestTimeout)
+	}
+	if err := a.connection.loadCertificates(); err != nil {
+		return err
+	}
 	if a.client, _, err = a.connection.dial(ctx, endpoints); err != nil {
 		return explainDialError(endpoints, err)
 	}
@@ -45,19 +55,22 @@ func (a *app) connect(ctx context.Context) (err error) {
 	return nil
 }
 
+func (o *connectionOptions) loadCertificates() (err error) {
+	if o.tls.Empty() && o.tls.TrustedCAFile == "" && !o.tls.InsecureSkipVerify {
+		return nil
+	}
+	if (o.tls.CertFile == "") != (o.tls.KeyFile == "") {
+		return errors.New("--cert and --key must be given together")
+	}
+	if o.tlsConfig, err = o.tls.ClientConfig(); err != nil {
+		return fmt.Errorf("load --cacert, --cert and --key: %w", err)
+	}
+	return nil
+}
+
 // dial returns a client of endpoints, and the status of one of them. The caller must close the client.
 func (o *connectionOptions) dial(ctx context.Context, endpoints []string) (*client.Client, *pb.StatusResponse, error) {
-	config := clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop()}
-	if !o.tls.Empty() || o.tls.TrustedCAFile != "" || o.tls.InsecureSkipVerify {
-		if (o.tls.CertFile == "") != (o.tls.KeyFile == "") {
-			return nil, nil, errors.New("--cert and --key must be given together")
-		}
-		var err error
-		if config.TLS, err = o.tls.ClientConfig(); err != nil {
-			return nil, nil, fmt.Errorf("load --cacert, --cert and --key: %w", err)
-		}
-	}
-	connection, err := client.New(config)
+	connection, err := client.New(clientv3.Config{Endpoints: endpoints, TLS: o.tlsConfig, Logger: zap.NewNop()})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -95,6 +108,10 @@ func explainDialError(endpoints []string, err error) error {
 		hint = "\nStart a local cluster with \"revstore dev\", or name the members with --endpoints."
 	case containsAny("does not look like a TLS handshake"):
 		hint = "\nThe server does not use TLS: omit https:// and the certificate flags."
+	case containsAny("x509: certificate is valid for", "x509: cannot validate certificate for", "x509: certificate is not valid for"):
+		hint = "\nUse a name or address in --endpoints that the member's certificate lists."
+	case containsAny("x509: certificate has expired"):
+		hint = "\nRenew the member's certificate, or correct this machine's clock."
 	case containsAny("x509"):
 		hint = "\nPass the authority that signed the members' certificates with --cacert."
 	case containsAny("remote error: tls:"):
@@ -109,7 +126,7 @@ func explainDialError(endpoints []string, err error) error {
 }
 
 // errorPrefixPattern matches the names of layers that mean nothing to an operator.
-var errorPrefixPattern = regexp.MustCompile(`rpc error: code = \w+ desc = (revstore: )?|etcdserver: (mvcc: )?`)
+var errorPrefixPattern = regexp.MustCompile(`rpc error: code = \w+ desc = |revstore: |etcdserver: (mvcc: )?`)
 
 // explainError adds what the operator can do about an error of the cluster.
 func (a *app) explainError(ctx context.Context, err error) string {

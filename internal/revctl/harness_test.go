@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -50,6 +51,16 @@ func (term *terminal) execute(stdin io.Reader, format string, values ...any) com
 func (term *terminal) run(format string, values ...any) (stdout string) {
 	term.t.Helper()
 	result := term.execute(strings.NewReader(""), format, values...)
+	require.Zero(term.t, result.exitCode, result.stderr)
+	return result.stdout
+}
+
+// runUndoCommand confirms and runs the command that the output of a restore suggests.
+func (term *terminal) runUndoCommand(output string) (stdout string) {
+	term.t.Helper()
+	match := regexp.MustCompile(`To undo: revctl (.*)`).FindStringSubmatch(output)
+	require.NotNil(term.t, match, output)
+	result := runCommand(term.t, strings.NewReader("y\n"), strings.Fields(match[1])...)
 	require.Zero(term.t, result.exitCode, result.stderr)
 	return result.stdout
 }

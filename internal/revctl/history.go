@@ -107,6 +107,7 @@ func (a *app) newChangesCommand() *cobra.Command {
 	options.registerFlags(command, "10m")
 	command.Flags().BoolVar(&showsAll, "all", false, "also show the control plane's routine writes")
 	command.Flags().BoolP("all-namespaces", "A", false, "show all namespaces, which is the default without --namespace")
+	command.MarkFlagsMutuallyExclusive("all-namespaces", "namespace")
 	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) error {
 		if len(arguments) == 0 && options.target.namespace == "" {
 			arguments, options.target.isPrefix = []string{a.store.Prefix}, true
@@ -165,7 +166,7 @@ func (a *app) printVersions(ctx context.Context, selected *target, options listO
 }
 
 func buildRow(first, keyCells []string, last ...string) []string {
-	return append(append(first, keyCells...), last...)
+	return slices.Concat(first, keyCells, last)
 }
 
 // describeVersion returns only isRoutine for a routine write if detectsRoutine, which saves comparing its fields.

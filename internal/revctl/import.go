@@ -61,7 +61,7 @@ func (a *app) newImportCommand() *cobra.Command {
 func explainImportError(err error) error {
 	switch {
 	case errors.Is(err, etcdimport.ErrNotSnapshot):
-		return fmt.Errorf("%w; for a backup of revstore, use \"revctl snapshot restore\"", err)
+		return fmt.Errorf("%w; decompress a compressed file first, or use \"revctl snapshot restore\" for a backup of revstore", err)
 	case errors.Is(err, etcdimport.ErrMissingChecksum):
 		return fmt.Errorf("%w: it is truncated, or a copy of member/snap/db, which needs --skip-hash-check", err)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 )
@@ -69,8 +70,20 @@ func (a *app) newMemberCommand() *cobra.Command {
 	return command
 }
 
+// listMembers returns the members, sorted by name.
+func (a *app) listMembers(ctx context.Context, options ...clientv3.OpOption) ([]*pb.Member, error) {
+	ctx, cancel := a.client.LimitContext(ctx)
+	defer cancel()
+	response, err := a.client.MemberList(ctx, options...)
+	if err != nil {
+		return nil, fmt.Errorf("list members: %w", err)
+	}
+	slices.SortStableFunc(response.Members, func(a, b *pb.Member) int { return cmp.Compare(a.Name, b.Name) })
+	return response.Members, nil
+}
+
 func (a *app) printMembers(ctx context.Context, _ []string) error {
-	members, err := a.listMembers(ctx)
+	members, err := a.listMembers(ctx, clientv3.WithSerializable())
 	if err != nil {
 		return err
 	}
@@ -106,7 +119,7 @@ func (a *app) newMemberChangeCommand(verb, summary, outcomeFormat string, change
 }
 
 func (a *app) findMember(ctx context.Context, nameOrID string) (*pb.Member, error) {
-	members, err := a.listMembers(ctx)
+	members, err := a.listMembers(ctx, clientv3.WithSerializable())
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +149,7 @@ func (a *app) promoteMember(ctx context.Context, member *pb.Member) error {
 
 // moveLeader connects to the leader, because no other member accepts the request.
 func (a *app) moveLeader(ctx context.Context, member *pb.Member) error {
-	statuses := a.listMemberStatuses(ctx)
+	statuses := a.listMemberStatuses(ctx, nil)
 	index := slices.IndexFunc(statuses, func(status memberStatusRecord) bool { return status.Role == roleLeader })
 	if index < 0 {
 		return errors.New("no leader is reachable; see \"revctl status\"")
@@ -193,7 +206,7 @@ func (a *app) newMemberAddCommand() *cobra.Command {
 			Flags []string `json:"flags"`
 		}{newMemberRecord(response.Member), []string{
 			"--name=" + name, "--initial-cluster-state=existing",
-			"--initial-advertise-peer-urls=" + strings.Join(peerURLs, ","), "--initial-cluster=" + strings.Join(initialCluster, ","),
+			"--initial-advertise-peer-urls=" + strings.Join(response.Member.PeerURLs, ","), "--initial-cluster=" + strings.Join(initialCluster, ","),
 		}}
 		text := fmt.Sprintf("Added member %s. Start \"revstore serve\" with its listener and TLS flags, and:\n  %s\n", describeMember(response.Member), formatCommand(record.Flags))
 		if isLearner {
@@ -212,7 +225,7 @@ func (a *app) validateNewMember(ctx context.Context, name string, peerURLs []str
 	if _, err := types.NewURLs(peerURLs); err != nil {
 		return fmt.Errorf("--peer-urls is %q, expected http://HOST:PORT or https://HOST:PORT", strings.Join(peerURLs, ","))
 	}
-	members, err := a.listMembers(ctx)
+	members, err := a.listMembers(ctx, clientv3.WithSerializable())
 	for _, member := range members {
 		if strings.EqualFold(member.Name, name) {
 			return fmt.Errorf("member %s already has the name %q; remove it first, or choose another name", formatMemberID(member.ID), name)

@@ -66,6 +66,16 @@ func (a *app) printResult(value any, text string) (err error) {
 	return err
 }
 
+// printText prints a stage of a result that is also reported as a whole: to standard output for the table format, and
+// otherwise to standard error.
+func (a *app) printText(text string) {
+	writer := a.stderr
+	if a.format == formatTable {
+		writer = a.stdout
+	}
+	_, _ = io.WriteString(writer, escapeLines(text))
+}
+
 // printNote writes a line to standard error.
 func (a *app) printNote(format string, arguments ...any) {
 	_, _ = fmt.Fprintln(a.stderr, escapeLines(fmt.Sprintf(format, arguments...)))
@@ -102,7 +112,7 @@ func formatTableRows(header []string, rows [][]string) string {
 // rowsPerTable bounds the memory of a long listing: each group of rows is aligned and printed under its own header.
 const rowsPerTable = 1000
 
-// listPrinter prints a list of unbounded length as it is produced. The list is complete after finish.
+// listPrinter prints a list of unbounded length as it is produced. The list is complete after finishList.
 type listPrinter struct {
 	app       *app
 	header    []string
@@ -149,6 +159,17 @@ func formatNumber[T int64 | uint64](number T) string {
 		return ""
 	}
 	return fmt.Sprint(number)
+}
+
+func formatBytes(byteCount int64) string {
+	switch {
+	case byteCount == 0:
+		return ""
+	case byteCount < 1<<20:
+		return fmt.Sprintf("%.1f KiB", float64(byteCount)/(1<<10))
+	default:
+		return fmt.Sprintf("%.1f MiB", float64(byteCount)/(1<<20))
+	}
 }
 
 func formatCount(count int, noun string) string {

@@ -72,7 +72,11 @@ func (a *app) purgeHistory(ctx context.Context, revision int64, eraseTimeout tim
 		return a.printResult(record, "")
 	}
 	a.printNote("Waiting for the members to erase their files.")
-	statuses := a.listMemberStatuses(ctx)
+	members, err := a.listMembers(ctx)
+	if err != nil {
+		return errors.Join(a.printResult(record, ""), fmt.Errorf("no member has confirmed the erasure: %w", err))
+	}
+	statuses := a.listMemberStatuses(ctx, members)
 	eraseErrors := make([]error, len(statuses))
 	var group sync.WaitGroup
 	for index, member := range statuses {
@@ -94,7 +98,8 @@ func (a *app) purgeHistory(ctx context.Context, revision int64, eraseTimeout tim
 
 func (a *app) waitUntilErased(ctx context.Context, endpoint string, revision int64, timeout time.Duration) error {
 	if endpoint == "" {
-		return nil // A member that has never started has no files.
+		// A member receives data before it publishes its client URLs.
+		return errors.New("it has published no client URL; start or remove it")
 	}
 	member, _, err := a.connection.dial(ctx, []string{endpoint})
 	if err != nil {

@@ -2,11 +2,11 @@ package revctl
 
 import (
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"strings"
 
+	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/kube"
 )
 
@@ -29,6 +29,20 @@ func newStepRecord(step *kube.Step) stepRecord {
 	}
 }
 
+func newRawStepRecord(change *historypb.RestoreChange) stepRecord {
+	record := stepRecord{
+		Action:    kube.Action(formatOperation(change.GetOperation())),
+		keyRecord: newKeyRecord(string(change.GetKey()), kube.Ref{}), SourceRevision: change.GetSourceRevision(),
+	}
+	if record.Action == kube.ActionDelete {
+		record.Details = []string{"did not exist at the restored revision"}
+	}
+	if change.GetLeaseExpired() {
+		record.Action, record.Details = kube.ActionSkip, []string{"its lease has ended, so it would never expire"}
+	}
+	return record
+}
+
 // restoreReport is the plan and the outcome of a restore or undelete.
 type restoreReport struct {
 	SourceRevision int64        `json:"source_revision,omitempty"`
@@ -41,14 +55,11 @@ type restoreReport struct {
 	ModifiedAgain []keyRecord `json:"modified_again,omitempty"`
 }
 
-// printText prints a stage of a result that is also reported as a whole: to standard output for the table format, and
-// otherwise to standard error.
-func (a *app) printText(text string) {
-	writer := a.stderr
-	if a.format == formatTable {
-		writer = a.stdout
+func (r *restoreReport) setRawSteps(response *historypb.RestoreResponse) {
+	r.Steps = nil
+	for _, change := range response.GetChanges() {
+		r.Steps = append(r.Steps, newRawStepRecord(change))
 	}
-	_, _ = io.WriteString(writer, escapeLines(text))
 }
 
 func (r *restoreReport) countSteps(matches func(kube.Action) bool) (count int) {

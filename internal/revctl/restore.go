@@ -1,17 +1,15 @@
 package revctl
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
 )
@@ -43,11 +41,12 @@ func (a *app) newRestoreCommand() *cobra.Command {
 	var options restoreOptions
 	var revision revisionFlags
 	command := &cobra.Command{
-		Use:     "restore TARGET (--revision N | --at TIME)",
-		Short:   "Return keys or objects to an earlier state",
-		Long:    "Return keys or objects to an earlier state, by a new write that watchers see.\n\n" + restoreHelp,
-		Example: "  revctl restore deploy/web -n shop --at 10m\n  revctl restore /config/ --prefix --revision 41 --dry-run",
-		Args:    requireArguments(0, 2),
+		Use:        "restore TARGET (--revision N | --at TIME)",
+		SuggestFor: []string{"rollback", "revert", "rewind", "undo"},
+		Short:      "Return keys or objects to an earlier state",
+		Long:       "Return keys or objects to an earlier state, by a new write that watchers see.\n\n" + restoreHelp,
+		Example:    "  revctl restore deploy/web -n shop --at 10m\n  revctl restore /config/ --prefix --revision 41 --dry-run",
+		Args:       requireArguments(0, 2),
 	}
 	options.registerFlags(command)
 	revision.registerFlags(command, "restore the state as of")
@@ -92,13 +91,18 @@ func (a *app) runRestore(ctx context.Context, options restoreOptions, arguments 
 	}
 	isOneObject := selected.IsSingleKey() && (!selected.ref.HasContent() || options.request.ObjectOnly)
 	if options.isRaw && (selected.isRawKey || isOneObject) {
-		return a.restoreBytes(ctx, selected, options)
+		return a.restoreBytes(ctx, selected, options, 0)
+	}
+	// An object that is written after the plan found none must not be restored as bytes.
+	window, err := a.getWindow(ctx)
+	if err != nil {
+		return fmt.Errorf("plan the restore: %w", err)
 	}
 	options.request.Selection, options.request.CopyUndecodable = selected.Selection, options.isRaw
 	plan, err := a.store.PlanRestore(ctx, options.request)
 	switch {
 	case errors.Is(err, kube.ErrNoObjects) && selected.isRawKey:
-		return a.restoreBytes(ctx, selected, options)
+		return a.restoreBytes(ctx, selected, options, window.Revision)
 	case errors.Is(err, kube.ErrNoObjects):
 		plan = &kube.Plan{SourceRevision: options.request.Revision}
 	case err != nil:
@@ -107,8 +111,9 @@ func (a *app) runRestore(ctx context.Context, options restoreOptions, arguments 
 	return a.restoreObjects(ctx, selected, options, plan)
 }
 
-// restoreBytes uses the server's restore, which is atomic and interprets no value.
-func (a *app) restoreBytes(ctx context.Context, selected *target, options restoreOptions) error {
+// restoreBytes uses the server's restore, which is atomic and interprets no value. It writes no key that changed after
+// guardRevision or, if that is zero, after its own plan.
+func (a *app) restoreBytes(ctx context.Context, selected *target, options restoreOptions, guardRevision int64) error {
 	restore, report := a.client.Undelete, &restoreReport{}
 	if !options.request.Undelete {
 		restore, report.SourceRevision = a.client.Restore, options.request.Revision
@@ -117,33 +122,37 @@ func (a *app) restoreBytes(ctx context.Context, selected *target, options restor
 	if err != nil {
 		return fmt.Errorf("plan the restore: %w", err)
 	}
-	for _, change := range planned.GetChanges() {
-		report.Steps = append(report.Steps, newRawStepRecord(change))
-	}
+	report.setRawSteps(planned)
 	if isApproved, err := a.reviewPlan(ctx, selected, options, report); !isApproved {
 		return err
 	}
-	applied, err := restore(ctx, selected.Keys, options.request.Revision, client.RestoreOptions{GuardRevision: planned.GetRevision()})
+	guard := client.RestoreOptions{GuardRevision: cmp.Or(guardRevision, planned.GetRevision())}
+	applied, err := restore(ctx, selected.Keys, options.request.Revision, guard)
 	if err != nil {
+		a.printRetryNote(options, 0, err)
 		return fmt.Errorf("restore: %w", err)
+	}
+	// The server omits a planned key whose lease has ended since, or that already has its old value.
+	report.setRawSteps(applied)
+	writtenCount := report.countSteps(kube.Action.IsWrite)
+	if writtenCount == 0 {
+		return a.printResult(report, "Nothing was changed, because no planned write applies any more.\n")
 	}
 	report.Revisions = []int64{applied.GetRevision()}
 	report.Undo = a.formatUndoCommand(selected, applied.GetRevision(), "--raw")
-	return a.printResult(report, report.formatOutcome(report.countSteps(kube.Action.IsWrite)))
+	return a.printResult(report, report.formatOutcome(writtenCount))
 }
 
-func newRawStepRecord(change *historypb.RestoreChange) stepRecord {
-	record := stepRecord{
-		Action:    kube.Action(formatOperation(change.GetOperation())),
-		keyRecord: newKeyRecord(string(change.GetKey()), kube.Ref{}), SourceRevision: change.GetSourceRevision(),
+// printRetryNote tells how to continue after err, unless it is certain that nothing was written.
+func (a *app) printRetryNote(options restoreOptions, writtenCount int, err error) {
+	switch {
+	case writtenCount == 0 && (errors.Is(err, client.ErrConflict) || errors.Is(err, rpctypes.ErrCompacted)):
+	case options.request.Undelete:
+		a.printNote("The undelete may be incomplete. The same command plans and writes the remainder.")
+	default:
+		// An age in --at would select a later revision.
+		a.printNote("The restore may be incomplete. The same command with --revision %d plans and writes the remainder.", options.request.Revision)
 	}
-	if record.Action == kube.ActionDelete {
-		record.Details = []string{"did not exist at the restored revision"}
-	}
-	if change.GetLeaseExpired() {
-		record.Action, record.Details = kube.ActionSkip, []string{"its lease has ended, so it would never expire"}
-	}
-	return record
 }
 
 func (a *app) restoreObjects(ctx context.Context, selected *target, options restoreOptions, plan *kube.Plan) error {
@@ -166,9 +175,7 @@ func (a *app) restoreObjects(ctx context.Context, selected *target, options rest
 		a.printText(report.formatOutcome(writtenCount))
 	}
 	if applyErr != nil {
-		if writtenCount > 0 || !errors.Is(applyErr, client.ErrConflict) {
-			a.printNote("The restore may be incomplete. The same command plans and writes the remainder.")
-		}
+		a.printRetryNote(options, writtenCount, applyErr)
 		return errors.Join(fmt.Errorf("restore: %w", applyErr), a.printResult(report, ""))
 	}
 	verifyErr := a.verifyRestore(ctx, plan, options.verifyDelay, report)
@@ -194,6 +201,9 @@ func (a *app) reviewPlan(ctx context.Context, selected *target, options restoreO
 			formatCount(conflictCount, "object"), writeCount)
 	case writeCount == 0 && options.request.Undelete:
 		a.printText(fmt.Sprintf("Nothing to undelete for %s.\n", selected))
+		if selected.ref.HasContent() && selected.IsSingleKey() && options.request.Revision == 0 {
+			a.printNote("With --since TIME, the command also recreates those of its objects that were deleted separately.")
+		}
 	case writeCount == 0:
 		a.printText(fmt.Sprintf("Nothing to restore for %s from revision %d.\n", selected, options.request.Revision))
 	case options.isDryRun:
@@ -215,7 +225,7 @@ func (a *app) checkEmptyPlan(ctx context.Context, selected *target, options rest
 		return err
 	}
 	if options.request.Undelete {
-		return a.explainAbsence(ctx, selected, "and was not deleted since --since")
+		return a.explainAbsence(ctx, selected, "and has no version to undelete inside the history window and --since")
 	}
 	return a.explainAbsence(ctx, selected, fmt.Sprintf("now or at revision %d", options.request.Revision))
 }
@@ -251,35 +261,4 @@ func (a *app) verifyRestore(ctx context.Context, plan *kube.Plan, delay time.Dur
 	}
 	a.printText("No restored object was deleted again.\n")
 	return nil
-}
-
-// formatUndoCommand returns the command that restores the target to its state before firstRevision.
-func (a *app) formatUndoCommand(selected *target, firstRevision int64, extraFlags ...string) string {
-	arguments := []string{"revctl"}
-	a.connectionFlags.VisitAll(func(flag *pflag.Flag) {
-		if flag.Name == "endpoints" && flag.Changed {
-			arguments = append(arguments, "--endpoints="+strings.Join(a.connection.listEndpoints(), ","))
-		} else if flag.Changed {
-			arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String())
-		}
-	})
-	return formatCommand(slices.Concat(arguments, []string{"restore"}, selected.arguments, []string{"--revision", fmt.Sprint(firstRevision - 1)}, extraFlags))
-}
-
-func (a *app) formatObjectUndoCommand(selected *target, options restoreOptions, plan *kube.Plan, firstRevision int64) string {
-	var extraFlags []string
-	created := plan.ListSteps(func(action kube.Action) bool { return action == kube.ActionCreate })
-	for _, step := range created {
-		if step.Key == selected.Keys.Key && step.NeedsFinalization() {
-			return formatCommand(append([]string{"kubectl", "delete"}, listObjectArguments(step.Ref)...))
-		}
-		extraFlags = []string{"--prune"}
-	}
-	if options.request.ObjectOnly {
-		extraFlags = append(extraFlags, "--object-only")
-	}
-	if options.isRaw {
-		extraFlags = append(extraFlags, "--raw")
-	}
-	return a.formatUndoCommand(selected, firstRevision, extraFlags...)
 }

@@ -8,8 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"sigs.k8s.io/yaml"
 
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
@@ -64,10 +67,9 @@ func TestRestoreOfPrefixAndItsUndo(t *testing.T) {
 
 	require.Contains(t, term.run("restore /config/ --prefix --revision %d --dry-run", revision), "Plan: 1 create, 1 update, 1 delete.")
 	require.Equal(t, before, term.listValues("/"))
-	var report struct{ Undo string }
-	term.decodeOutput(&report, "restore /config/ --prefix --revision %d --yes", revision)
+	output := term.run("restore /config/ --prefix --revision %d --yes", revision)
 	require.Equal(t, map[string]string{"/config/changed": "1", "/config/deleted": "1", "/configuration": "2"}, term.listValues("/"))
-	require.Zero(t, runCommand(t, strings.NewReader("y\n"), strings.Fields(report.Undo)[1:]...).exitCode)
+	term.runUndoCommand(output)
 	require.Equal(t, before, term.listValues("/"))
 }
 
@@ -86,6 +88,43 @@ func TestRestoreRefusesWriteDuringConfirmation(t *testing.T) {
 	}), "restore color --revision %d", revision)
 	require.Contains(t, result.stderr, "concurrent change")
 	require.Equal(t, "green\n", term.run("get color"))
+}
+
+func TestRestoreReportsNoWriteIfKeyWasRevertedDuringConfirmation(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	revision := term.putValue("color", "blue")
+	term.putValue("color", "red")
+	result := term.execute(readerFunc(func(buffer []byte) (int, error) {
+		_, err := term.client.Put(t.Context(), "color", "blue")
+		return copy(buffer, "y\n"), err
+	}), "restore color --revision %d", revision)
+	require.Contains(t, result.stdout, "Nothing was changed")
+	require.NotContains(t, result.stdout, "To undo")
+}
+
+func TestUndoOfKeyThatLooksLikeFlag(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	revision := term.putValue("-color", "blue")
+	term.putValue("-color", "red")
+	term.runUndoCommand(term.run("restore --revision %d --yes -- -color", revision))
+	require.Equal(t, "red\n", term.run("get -- -color"))
+}
+
+func TestUndoLeavesFinalizationToKubectl(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	claim := &corev1.PersistentVolumeClaim{ObjectMeta: kubetest.NewMetadata("data")}
+	claim.Finalizers = []string{"kubernetes.io/pvc-protection"}
+	term.putValue("/registry/namespaces/shop", kubetest.Encode(&corev1.Namespace{ObjectMeta: metav1.ObjectMeta{Name: "shop"}}))
+	term.putValue("/registry/persistentvolumeclaims/shop/data", kubetest.Encode(claim))
+	term.putValue("/registry/secrets/shop/db", kubetest.Encode(&corev1.Secret{ObjectMeta: kubetest.NewMetadata("db")}))
+	term.deletePrefix("/registry/")
+	require.Contains(t, term.run("undelete -n shop --yes --wait 0"), "To undo: kubectl delete namespace/shop\n")
+
+	term.deletePrefix("/registry/persistentvolumeclaims/")
+	term.deletePrefix("/registry/secrets/")
+	output := term.runUndoCommand(term.run("undelete -n shop --yes --wait 0"))
+	require.Regexp(t, "persistentvolumeclaim/data .* use kubectl delete", output)
+	require.Empty(t, term.listValues("/registry/secrets/"))
 }
 
 func TestHistoryPagesInsideOneRevision(t *testing.T) {
@@ -160,6 +199,9 @@ func TestErrorsNameTheirCause(t *testing.T) {
 		"put /registry/pods/shop/web 1": "belongs to the Kubernetes API server",
 		"delete /config/ --prefix":      "pass --yes",
 		"delete /config/":               "no such key",
+		"status --command-timeout 0":    "expected both to be positive",
+		"changes -A -n shop":            "all-namespaces",
+		"rollback":                      "Did you mean this?\n\trestore",
 		"purge --yes":                   "exactly one of",
 		"histroy":                       "Did you mean this?\n\thistory",
 	} {

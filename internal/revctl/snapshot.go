@@ -19,6 +19,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/seed"
+	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
@@ -43,10 +44,11 @@ type restoredBackupRecord struct {
 
 func (a *app) newSnapshotCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "snapshot",
-		Short: "Save, verify and restore backups, with their history",
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+		Use:        "snapshot",
+		SuggestFor: []string{"backup"},
+		Short:      "Save, verify and restore backups, with their history",
+		Args:       cobra.NoArgs,
+		RunE:       func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(a.newSnapshotSaveCommand(), a.newSnapshotRestoreCommand(), &cobra.Command{
 		Use:   "status FILE",
@@ -65,7 +67,7 @@ func (a *app) newSnapshotCommand() *cobra.Command {
 
 func explainBackupError(err error) error {
 	if errors.Is(err, backup.ErrNotBackup) {
-		return fmt.Errorf("%w; for a snapshot of etcd, use \"revctl import\"", err)
+		return fmt.Errorf("%w; decompress a compressed file first, or use \"revctl import\" for a snapshot of etcd", err)
 	}
 	return err
 }
@@ -105,7 +107,7 @@ func (a *app) newSnapshotSaveCommand() *cobra.Command {
 			if endpoints := a.connection.listEndpoints(); len(endpoints) != 1 {
 				return fmt.Errorf("--without-quorum needs one member, but --endpoints has %d", len(endpoints))
 			}
-			ctx = backup.AllowWithoutQuorum(ctx)
+			ctx = status.AllowWithoutQuorum(ctx)
 		}
 		description, err := a.saveBackup(ctx, arguments[0])
 		if errors.Is(err, backup.ErrNotBackup) {
@@ -119,12 +121,15 @@ func (a *app) newSnapshotSaveCommand() *cobra.Command {
 }
 
 func (a *app) saveBackup(ctx context.Context, path string) (backup.Description, error) {
+	if path == "-" {
+		return backup.Description{}, errors.New("FILE is \"-\", but a backup cannot go to standard output, because it is read again to verify it")
+	}
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return backup.Description{}, fmt.Errorf("%s exists and is not a regular file", path)
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.part")
 	if err != nil {
-		return backup.Description{}, err
+		return backup.Description{}, fmt.Errorf("create %s: %w", path, errors.Unwrap(err))
 	}
 	defer os.Remove(file.Name())
 	if err := errors.Join(a.receiveBackup(ctx, file), file.Sync(), file.Close()); err != nil {

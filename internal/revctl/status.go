@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 const (
@@ -61,6 +61,11 @@ type memberStatusRecord struct {
 	Term      uint64   `json:"term,omitempty"`
 	DiskBytes int64    `json:"disk_bytes,omitempty"`
 	Problems  []string `json:"problems,omitempty"`
+
+	clusterID uint64
+	// members is this member's view of the membership, as of appliedIndex.
+	members      []*pb.Member
+	appliedIndex uint64
 }
 
 type statusRecord struct {
@@ -82,7 +87,7 @@ func (a *app) newStatusCommand() *cobra.Command {
 			var windowErr error
 			var group sync.WaitGroup
 			group.Go(func() { record.History, windowErr = a.getWindow(ctx) })
-			record.Members = a.listMemberStatuses(ctx)
+			record.Members = a.listMemberStatuses(ctx, nil)
 			group.Wait()
 			var rows [][]string
 			for _, member := range record.Members {
@@ -103,47 +108,46 @@ func (a *app) newStatusCommand() *cobra.Command {
 	}
 }
 
-func formatBytes(byteCount int64) string {
-	switch {
-	case byteCount == 0:
-		return ""
-	case byteCount < 1<<20:
-		return fmt.Sprintf("%.1f KiB", float64(byteCount)/(1<<10))
-	default:
-		return fmt.Sprintf("%.1f MiB", float64(byteCount)/(1<<20))
-	}
-}
-
-// listMemberStatuses asks the endpoints, and then the remaining members at their advertised URLs.
-func (a *app) listMemberStatuses(ctx context.Context) []memberStatusRecord {
-	var members []*pb.Member
-	var group sync.WaitGroup
-	group.Go(func() { members, _ = a.listMembers(ctx) }) // Without the list, the endpoints' own statuses still help.
+// listMemberStatuses asks the endpoints, and then the remaining members at their advertised URLs. If members is nil, it
+// uses the newest view that an endpoint has, which needs no quorum.
+func (a *app) listMemberStatuses(ctx context.Context, members []*pb.Member) []memberStatusRecord {
 	records := a.getStatuses(ctx, a.connection.listEndpoints())
-	group.Wait()
-	findRecord := func(member *pb.Member) int {
-		return slices.IndexFunc(records, func(record memberStatusRecord) bool {
-			return record.ID == formatMemberID(member.ID) || slices.ContainsFunc(member.ClientURLs, func(url string) bool {
-				return url == record.Endpoint || strings.HasSuffix(url, "://"+record.Endpoint)
-			})
-		})
+	newest := slices.MaxFunc(records, func(a, b memberStatusRecord) int {
+		return cmp.Or(cmp.Compare(min(len(a.members), 1), min(len(b.members), 1)), cmp.Compare(a.appliedIndex, b.appliedIndex))
+	})
+	if members == nil {
+		members = newest.members
 	}
 	var otherEndpoints []string
 	for _, member := range members {
-		if findRecord(member) < 0 && len(member.ClientURLs) > 0 {
+		if slices.ContainsFunc(records, func(record memberStatusRecord) bool { return record.describesMember(member) }) {
+			continue
+		}
+		if len(member.ClientURLs) > 0 {
 			otherEndpoints = append(otherEndpoints, member.ClientURLs[0])
+		} else {
+			records = append(records, memberStatusRecord{ID: formatMemberID(member.ID), Role: roleUnreachable, Problems: []string{"has never started"}})
 		}
 	}
 	records = append(records, a.getStatuses(ctx, otherEndpoints)...)
-	for _, member := range members {
-		index := findRecord(member)
-		if index < 0 {
-			index, records = len(records), append(records, memberStatusRecord{Role: roleUnreachable, Problems: []string{"has never started"}})
+	for index := range records {
+		record := &records[index]
+		if record.clusterID != 0 && newest.clusterID != 0 && record.clusterID != newest.clusterID {
+			record.Problems = append(record.Problems, fmt.Sprintf("belongs to cluster %x, but %s to %x", record.clusterID, newest.Endpoint, newest.clusterID))
+		} else if memberIndex := slices.IndexFunc(members, record.describesMember); memberIndex >= 0 {
+			record.Name, record.ID = members[memberIndex].Name, formatMemberID(members[memberIndex].ID)
 		}
-		records[index].Name, records[index].ID = member.Name, formatMemberID(member.ID)
 	}
 	slices.SortStableFunc(records, func(a, b memberStatusRecord) int { return cmp.Compare(a.Name, b.Name) })
 	return records
+}
+
+// describesMember compares addresses only if the endpoint did not answer, because a member can reuse another's.
+func (r *memberStatusRecord) describesMember(member *pb.Member) bool {
+	if r.ID != "" {
+		return r.ID == formatMemberID(member.ID)
+	}
+	return slices.ContainsFunc(member.ClientURLs, func(url string) bool { return url == r.Endpoint || strings.HasSuffix(url, "://"+r.Endpoint) })
 }
 
 func (a *app) getStatuses(ctx context.Context, endpoints []string) []memberStatusRecord {
@@ -157,28 +161,33 @@ func (a *app) getStatuses(ctx context.Context, endpoints []string) []memberStatu
 }
 
 func (a *app) getStatus(ctx context.Context, endpoint string) memberStatusRecord {
-	connection, status, err := a.connection.dial(ctx, []string{endpoint})
+	connection, response, err := a.connection.dial(ctx, []string{endpoint})
 	if err != nil {
 		return memberStatusRecord{Endpoint: endpoint, Role: roleUnreachable, Problems: []string{err.Error()}}
 	}
 	defer connection.Close()
+	ctx, cancel := context.WithTimeout(status.AllowWithoutQuorum(ctx), a.connection.dialTimeout)
+	defer cancel()
+	// Without the list, the member's own status still helps.
+	list, _ := pb.NewClusterClient(connection.ActiveConnection()).MemberList(ctx, &pb.MemberListRequest{})
 	record := memberStatusRecord{
-		ID: formatMemberID(status.Header.GetMemberId()), Endpoint: endpoint, Role: roleFollower,
-		Revision: status.Header.GetRevision(), Term: status.RaftTerm, DiskBytes: status.DbSize, Problems: listProblems(status),
+		ID: formatMemberID(response.Header.GetMemberId()), Endpoint: endpoint, Role: roleFollower,
+		Revision: response.Header.GetRevision(), Term: response.RaftTerm, DiskBytes: response.DbSize, Problems: listProblems(response),
+		clusterID: response.Header.GetClusterId(), members: list.GetMembers(), appliedIndex: response.RaftAppliedIndex,
 	}
-	if status.IsLearner {
+	if response.IsLearner {
 		record.Role = roleLearner
-	} else if status.Leader != 0 && status.Leader == status.Header.GetMemberId() {
+	} else if response.Leader != 0 && response.Leader == response.Header.GetMemberId() {
 		record.Role = roleLeader
 	}
 	return record
 }
 
 // listProblems returns a member's errors with only its own alarms. As in etcd, its status has those of all members.
-func listProblems(status *pb.StatusResponse) []string {
+func listProblems(response *pb.StatusResponse) []string {
 	var problems []string
-	ownAlarmPrefix := fmt.Sprintf("memberID:%d alarm:", status.Header.GetMemberId())
-	for _, message := range status.Errors {
+	ownAlarmPrefix := fmt.Sprintf("memberID:%d alarm:", response.Header.GetMemberId())
+	for _, message := range response.Errors {
 		if alarm, isOwnAlarm := strings.CutPrefix(message, ownAlarmPrefix); isOwnAlarm {
 			problems = append(problems, strings.TrimSpace(alarm)+" alarm")
 		} else if !strings.HasPrefix(message, "memberID:") {
@@ -186,16 +195,4 @@ func listProblems(status *pb.StatusResponse) []string {
 		}
 	}
 	return problems
-}
-
-// listMembers returns one member's view of the membership, which needs no quorum.
-func (a *app) listMembers(ctx context.Context) ([]*pb.Member, error) {
-	ctx, cancel := a.client.LimitContext(ctx)
-	defer cancel()
-	response, err := a.client.MemberList(ctx, clientv3.WithSerializable())
-	if err != nil {
-		return nil, fmt.Errorf("list members: %w", err)
-	}
-	slices.SortStableFunc(response.Members, func(a, b *pb.Member) int { return cmp.Compare(a.Name, b.Name) })
-	return response.Members, nil
 }

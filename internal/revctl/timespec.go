@@ -26,39 +26,66 @@ var (
 	ageDaysPattern = regexp.MustCompile(`^(\d{1,4})d(?:ays?)?`)
 )
 
+// timeLayouts are the accepted forms of an absolute time. They include the output of date and of "kubectl describe".
+var timeLayouts = func() []string {
+	layouts := []string{"2006-1-2", "2006/1/2", "Mon Jan 2 15:04:05 2006", "Mon Jan 2 3:04:05 PM 2006"}
+	for _, date := range []string{"2006-1-2T", "2006-1-2 ", "2006/1/2 ", "Mon, 2 Jan 2006 ", ""} {
+		for _, clock := range []string{"15:04:05", "15:04", "3:04:05PM", "3:04:05 PM", "3:04PM", "3:04 PM", "3PM", "3 PM"} {
+			for _, zone := range []string{"", "Z07:00", " Z07:00", "Z0700", " Z0700", "Z07", " Z07"} {
+				layouts = append(layouts, date+clock+zone)
+			}
+		}
+	}
+	return layouts
+}()
+
 // parseTime interprets a TIME, relative to now and in its zone.
 func parseTime(text string, now time.Time) (time.Time, error) {
 	if age, isAge := parseAge(text); isAge {
 		return now.Add(-age), nil
 	}
-	normalized := strings.Join(strings.Fields(strings.ToUpper(text)), " ")
-	for _, date := range []string{"2006-01-02T", "2006-01-02 ", ""} {
-		for _, clock := range []string{"15:04:05", "15:04", "3:04:05PM", "3:04:05 PM", "3:04PM", "3:04 PM"} {
-			for _, zone := range []string{"", "Z07:00", " Z07:00", "Z0700", " Z0700"} {
-				parsed, err := time.ParseInLocation(date+clock+zone, strings.Replace(normalized, " UTC", "Z", 1), now.Location())
-				if err != nil {
-					continue
-				}
-				if date == "" {
-					parsed = addNearestDate(parsed, now, zone != "")
-				}
-				return parsed, nil
-			}
+	normalized, location := normalizeTime(text, now)
+	for _, layout := range timeLayouts {
+		parsed, err := time.ParseInLocation(layout, normalized, location)
+		if err != nil {
+			continue
 		}
-	}
-	if parsed, err := time.ParseInLocation(time.DateOnly, normalized, now.Location()); err == nil {
+		if !strings.Contains(layout, "2006") {
+			parsed = addNearestDate(parsed, now)
+		}
 		return parsed, nil
 	}
 	return time.Time{}, fmt.Errorf("%q is not a time. %s", text, timeHelp)
 }
 
-// addNearestDate puts a time of day on today's date or, as for 23:55 typed shortly after midnight, on yesterday's.
-func addNearestDate(clock, now time.Time, hasZone bool) time.Time {
-	if hasZone {
-		_, offset := clock.Zone()
-		now = now.In(time.FixedZone("", offset))
+// normalizeTime replaces the names of days, and removes a zone's name. Only UTC and the local zone can be named,
+// because abbreviations such as CST are ambiguous.
+func normalizeTime(text string, now time.Time) (normalized string, location *time.Location) {
+	location = now.Location()
+	localZone, localOffset := now.Zone()
+	var words []string
+	for word := range strings.FieldsSeq(strings.ToUpper(text)) {
+		switch word {
+		case "UTC", "GMT":
+			location = time.UTC
+		case localZone:
+			location = time.FixedZone(localZone, localOffset)
+		case "TODAY":
+			words = append(words, now.Format(time.DateOnly))
+		case "YESTERDAY":
+			words = append(words, now.AddDate(0, 0, -1).Format(time.DateOnly))
+		default:
+			words = append(words, word)
+		}
 	}
-	today := time.Date(now.Year(), now.Month(), now.Day(), clock.Hour(), clock.Minute(), clock.Second(), clock.Nanosecond(), now.Location())
+	return strings.Join(words, " "), location
+}
+
+// addNearestDate puts a time of day on the current date of its zone or, as for 23:55 typed shortly after midnight, on
+// the previous one.
+func addNearestDate(clock, now time.Time) time.Time {
+	year, month, day := now.In(clock.Location()).Date()
+	today := time.Date(year, month, day, clock.Hour(), clock.Minute(), clock.Second(), clock.Nanosecond(), clock.Location())
 	if today.Sub(now) > 12*time.Hour {
 		return today.AddDate(0, 0, -1)
 	}

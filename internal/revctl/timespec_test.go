@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var testNow = time.Date(2027, 1, 7, 10, 30, 0, 0, time.FixedZone("", 2*60*60))
+var testNow = time.Date(2027, 1, 7, 10, 30, 0, 0, time.FixedZone("EET", 2*60*60))
 
 func TestParseTime(t *testing.T) {
 	for expectedAge, spellings := range map[time.Duration][]string{
@@ -15,11 +15,13 @@ func TestParseTime(t *testing.T) {
 		15 * time.Minute: {
 			"15m", "-15m", " 15M ", "15 min", "15 minutes ago", "900s", "0.25h", "10:15", "10:15:00", "10:15 am", "08:15Z", "2027-01-07 10:15",
 			"2027-01-07T10:15", "2027-01-07t08:15:00z", "2027-01-07T09:15:00+01:00", "2027-01-07 08:15:00 UTC", "2027-01-07 10:15:00 +0200",
+			"Thu Jan  7 10:15:00 EET 2027", "Thu Jan 7 08:15:00 AM UTC 2027", "Thu, 07 Jan 2027 08:15:00 +0000", "2027-01-07 10:15:00 +0200 EET",
+			"2027/01/07 10:15", "2027-1-7 8:15 gmt", "08:15 UTC", "09:15+01", "Today 10:15",
 		},
 		500 * time.Millisecond:        {"500ms", "10:29:59.5", "2027-01-07 10:29:59.500 +02:00"},
-		90 * time.Minute:              {"1h30m", "1 hour 30 mins", "9:00"},
+		90 * time.Minute:              {"1h30m", "1 hour 30 mins", "9:00", "9am", "9 AM"},
 		10*time.Hour + 30*time.Minute: {"2027-01-07"},
-		11 * time.Hour:                {"23:30", "11:30pm", "2027-01-06 11:30:00 PM"},
+		11 * time.Hour:                {"23:30", "11:30pm", "yesterday 23:30", "2027-01-06 11:30:00 PM"},
 		25 * time.Hour:                {"1d1h", "1 day 1 hour"},
 		-time.Minute:                  {"10:31"},
 	} {
@@ -29,7 +31,7 @@ func TestParseTime(t *testing.T) {
 			require.Equal(t, expectedAge, testNow.Sub(parsed), text)
 		}
 	}
-	for _, text := range []string{"", "-", "ago", "0", "10", "+10m", "--10m", "25:00", "2027-02-30 10:15", "soon", "9999999h"} {
+	for _, text := range []string{"", "-", "ago", "0", "10", "+10m", "--10m", "25:00", "2027-02-30 10:15", "soon", "10:15 CST", "07/01/2027 10:15", "UTC", "9999999h"} {
 		_, err := parseTime(text, testNow)
 		require.ErrorContains(t, err, "is not a time", text)
 	}

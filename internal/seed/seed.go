@@ -20,7 +20,7 @@ import (
 const (
 	// MaxRestoreRevision keeps revisions exact in JSON, and far from overflow.
 	MaxRestoreRevision kv.Revision = 1 << 53
-	// minRevisionJump protects against a clock that is far behind.
+	// minRevisionJump protects against a clock that is far behind, and against a revision that an operator chose.
 	minRevisionJump = 1_000_000_000
 )
 
@@ -41,7 +41,7 @@ type Restored struct {
 // current one. With zero, it uses ChooseRestoreRevision.
 func RestoreBackup(path, dataDirectory string, revision kv.Revision) (restored Restored, err error) {
 	if revision < 0 || revision > MaxRestoreRevision {
-		return restored, fmt.Errorf("revision is %d, expected one above the backup's and at most %d", revision, MaxRestoreRevision)
+		return restored, fmt.Errorf("revision is %d, expected a positive number of at most %d", revision, MaxRestoreRevision)
 	}
 	err = seedDirectory(dataDirectory, func(enginePath string) (string, error) {
 		description, err := backup.Extract(path, enginePath)
@@ -52,6 +52,9 @@ func RestoreBackup(path, dataDirectory string, revision kv.Revision) (restored R
 			restored = Restored{BackupRevision: engine.GetRevision(), Revision: revision, KeyCount: engine.GetStats().LiveKeyCount}
 			if revision == 0 {
 				restored.Revision = ChooseRestoreRevision(restored.BackupRevision, time.Now())
+			} else if minRevision := restored.BackupRevision + minRevisionJump; revision < minRevision {
+				return nil, fmt.Errorf("revision is %d, expected at least %d, because clients may have seen lower ones; "+
+					"it names the first revision of the new cluster, not a state to restore", revision, minRevision)
 			}
 			store, err := mvcc.Open(engine, description.StoreState, nil)
 			if err != nil {

@@ -78,8 +78,9 @@ func TestRestoreRefusesInvalidInput(t *testing.T) {
 
 	requireRevctlError(t, "damaged", "snapshot", "status", damagedPath)
 	requireRevctlError(t, "truncated or damaged", "snapshot", "restore", damagedPath, "--data-dir", dataDirectory)
-	requireRevctlError(t, "already at revision", "snapshot", "restore", path, "--data-dir", dataDirectory, "--revision", "1")
+	requireRevctlError(t, "clients may have seen", "snapshot", "restore", path, "--data-dir", dataDirectory, "--revision", "1000")
 	requireRevctlError(t, "revctl snapshot restore", "import", path, "--data-dir", dataDirectory)
+	requireRevctlError(t, "standard output", "--endpoints", cluster.GetEndpoints()[0], "snapshot", "save", "-")
 	requireRevctlError(t, "locked", "snapshot", "restore", path, "--data-dir", cluster.GetMembers()[0].DataDirectory)
 	runRevctl(t, "snapshot", "restore", path, "--data-dir", dataDirectory)
 	requireRevctlError(t, "not empty", "snapshot", "restore", path, "--data-dir", dataDirectory)
