@@ -12,7 +12,6 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
-	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -25,8 +24,7 @@ const (
 
 // supervisor is the state of Replica.Tick.
 type supervisor struct {
-	// isAnnounced is set once this process has published the member's name and client URLs through the log.
-	isAnnounced atomic.Bool
+	startup startupState
 	// isProposing limits the supervisor to one proposal at a time.
 	isProposing atomic.Bool
 	// isQuorumStalled reports that too many voters wait for space for any entry to commit, even an alarm.
@@ -47,7 +45,7 @@ type supervisor struct {
 func (r *Replica) Tick() {
 	state := &r.supervisor
 	isReportDue := r.config.Clock.ReadMonotonic() >= state.nextReportTime
-	if !isReportDue && state.isAnnounced.Load() {
+	if !isReportDue && state.startup.isServing.Load() {
 		return
 	}
 	if isReportDue {
@@ -80,16 +78,8 @@ func (r *Replica) proposeNextUpdate(view clusterView) {
 	case command != nil:
 		state.isProposing.Store(true)
 		r.node.Propose(command, func(any, error) { state.isProposing.Store(false) })
-	case !state.isAnnounced.Load():
-		state.isProposing.Store(true)
-		member := consensus.Member{ID: r.config.MemberID, Name: r.config.Name, ClientURLs: r.config.ClientURLs}
-		r.node.ProposeChange(consensus.Change{Operation: consensus.OperationPublish, Member: member}, func(err error) {
-			if err == nil {
-				r.config.Logger.Info("ready to serve client requests")
-				state.isAnnounced.Store(true)
-			}
-			state.isProposing.Store(false)
-		})
+	case !state.startup.isServing.Load():
+		r.advanceStartup()
 	}
 }
 
@@ -131,7 +121,7 @@ func (r *Replica) updateProblems(view clusterView) {
 // erasePurgedData removes the copies of old data that the storage engine does not control.
 func (r *Replica) erasePurgedData() {
 	state := &r.supervisor
-	if !state.isAnnounced.Load() {
+	if !state.startup.isServing.Load() {
 		return
 	}
 	if !state.isQuarantineRemoved {
