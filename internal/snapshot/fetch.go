@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/vfs"
@@ -51,6 +52,8 @@ func (p *part) formatName() string { return fmt.Sprintf("%s.%d", p.id, p.syncedB
 type fetcher struct {
 	FetchRequest
 	parts []*part
+	// syncMutex lets the device see one chunk at a time, so that a sync of the Raft log queues behind no more.
+	syncMutex sync.Mutex
 }
 
 // Fetch obtains a snapshot, prepares it for Activate and returns its metadata.
@@ -112,12 +115,36 @@ func (f *fetcher) fetchParts(ctx context.Context, session Session) error {
 		return errors.Join(&SpaceError{FreeBytes: freeBytes, RequiredBytes: requiredBytes},
 			f.FS.SyncDirectory(filepath.Join(f.StagingDirectory, partsName)))
 	}
-	for _, p := range f.parts {
-		if err := f.completePart(ctx, p, session); err != nil {
-			return fmt.Errorf("file %s at offset %d: %w", p.Name, p.syncedBytes, err)
-		}
+	if err := f.completeParts(ctx, session); err != nil {
+		return err
 	}
 	return f.assembleParts()
+}
+
+// completeParts transfers what is missing, and returns the first error. The caller is one of the workers.
+func (f *fetcher) completeParts(ctx context.Context, session Session) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	pendingParts := make(chan *part, len(f.parts))
+	for _, p := range f.parts {
+		pendingParts <- p
+	}
+	close(pendingParts)
+	runWorker := func() {
+		for p := range pendingParts {
+			if err := f.completePart(ctx, p, session); err != nil {
+				cancel(fmt.Errorf("file %s at offset %d: %w", p.Name, p.syncedBytes, err))
+				return
+			}
+		}
+	}
+	var workers sync.WaitGroup
+	for range session.GetConcurrency() - 1 {
+		workers.Go(runWorker)
+	}
+	runWorker()
+	workers.Wait()
+	return context.Cause(ctx)
 }
 
 // adoptStagedParts keeps what earlier attempts fetched of this snapshot's files, and removes everything else.
@@ -194,7 +221,10 @@ func (f *fetcher) appendChunk(p *part, file vfs.File, chunk []byte) error {
 	if _, err := file.WriteAt(chunk, p.syncedBytes); err != nil {
 		return err
 	}
-	if err := file.Sync(); err != nil {
+	f.syncMutex.Lock()
+	err := file.Sync()
+	f.syncMutex.Unlock()
+	if err != nil {
 		return err
 	}
 	previousPath := f.getPath(p)

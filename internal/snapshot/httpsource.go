@@ -24,8 +24,8 @@ const (
 	retryDelay     = 100 * time.Millisecond
 	// maxAttemptCount bounds the consecutive requests that deliver no chunk.
 	maxAttemptCount = 3
-	// readAheadChunkCount keeps the network busy while the receiver syncs.
-	readAheadChunkCount = 4
+	// concurrentFileCount keeps the network busy while the source verifies one file and the receiver syncs another.
+	concurrentFileCount = 4
 	maxErrorBytes       = 1024
 )
 
@@ -97,17 +97,23 @@ func (s *httpSource) OpenSession(ctx context.Context, minIndex uint64) (Session,
 	if err != nil {
 		return nil, err
 	}
-	return &httpSession{source: s, manifest: manifest}, nil
+	session := &httpSession{source: s, manifest: manifest, buffers: make(chan *bytes.Buffer, concurrentFileCount)}
+	for range concurrentFileCount {
+		session.buffers <- new(bytes.Buffer)
+	}
+	return session, nil
 }
 
 type httpSession struct {
 	source   *httpSource
 	manifest Manifest
-	// buffers has one element for each queued chunk, the one being received and the one being consumed.
-	buffers [readAheadChunkCount + 2]bytes.Buffer
+	// buffers holds the chunk buffers that no ReadFile call uses.
+	buffers chan *bytes.Buffer
 }
 
 func (s *httpSession) GetManifest() Manifest { return s.manifest }
+
+func (s *httpSession) GetConcurrency() int { return concurrentFileCount }
 
 func (s *httpSession) Close() {
 	// On failure, the source releases the snapshot after its idle timeout.
@@ -115,40 +121,21 @@ func (s *httpSession) Close() {
 		releaseTimeout, func(io.Reader) error { return nil })
 }
 
+// ReadFile continues after a broken connection or a damaged chunk, for as long as attempts make progress.
 func (s *httpSession) ReadFile(ctx context.Context, file File, offset int64, consume func([]byte) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	chunks := make(chan []byte, readAheadChunkCount)
-	var downloadErr, consumeErr error
-	go func() {
-		defer close(chunks)
-		downloadErr = s.downloadFile(ctx, file, offset, chunks)
-	}()
-	for chunk := range chunks {
-		if consumeErr != nil {
-			continue
-		}
-		if consumeErr = consume(chunk); consumeErr != nil {
-			cancel()
-		}
-	}
-	if consumeErr != nil {
-		return consumeErr
-	}
-	return downloadErr
-}
-
-// downloadFile continues after a broken connection or a damaged chunk, for as long as attempts make progress.
-func (s *httpSession) downloadFile(ctx context.Context, file File, offset int64, chunks chan<- []byte) error {
-	chunkCount, attemptCount := 0, 0
+	buffer := <-s.buffers
+	defer func() { s.buffers <- buffer }()
+	var consumeErr error
+	attemptCount := 0
 	readChunks := func(body io.Reader) error {
 		for offset < file.SizeBytes {
-			buffer := &s.buffers[chunkCount%len(s.buffers)]
 			if err := readFrame(body, buffer, min(chunkBytes, file.SizeBytes-offset)); err != nil {
 				return err
 			}
-			offset, chunkCount, attemptCount = offset+int64(buffer.Len()), chunkCount+1, 0
-			chunks <- buffer.Bytes()
+			if consumeErr = consume(buffer.Bytes()); consumeErr != nil {
+				return consumeErr
+			}
+			offset, attemptCount = offset+int64(buffer.Len()), 0
 		}
 		return nil
 	}
@@ -156,7 +143,7 @@ func (s *httpSession) downloadFile(ctx context.Context, file File, offset int64,
 		attemptCount++
 		query := url.Values{"session": {s.manifest.SessionID}, "file": {file.Name}, "offset": {strconv.FormatInt(offset, 10)}}
 		err := s.source.sendRequest(ctx, http.MethodGet, query, stallTimeout, readChunks)
-		if err == nil || attemptCount == maxAttemptCount {
+		if err == nil || consumeErr != nil || attemptCount == maxAttemptCount {
 			return err
 		}
 		select {

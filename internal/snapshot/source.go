@@ -23,6 +23,8 @@ type Source interface {
 // Session reads one pinned snapshot.
 type Session interface {
 	GetManifest() Manifest
+	// GetConcurrency returns the number of ReadFile calls that should run at once.
+	GetConcurrency() int
 	// ReadFile passes the content of file from offset to its end to consume, in order and in verified chunks. A chunk
 	// is valid only during the call. An error of consume ends the read and is returned.
 	ReadFile(ctx context.Context, file File, offset int64, consume func(chunk []byte) error) error
@@ -46,6 +48,8 @@ func (s localSource) OpenSession(ctx context.Context, minIndex uint64) (Session,
 type localSession struct{ snapshot storage.Snapshot }
 
 func (s localSession) GetManifest() Manifest { return buildManifest(s.snapshot) }
+
+func (s localSession) GetConcurrency() int { return 1 }
 
 func (s localSession) Close() { s.snapshot.Release() }
 
