@@ -24,7 +24,20 @@ func (OS) Create(path string) (File, error) { return openFile(path, os.O_CREATE|
 func (OS) Open(path string) (File, error) { return openFile(path, 0) }
 
 // Remove implements FS.
-func (OS) Remove(path string) error { return os.RemoveAll(path) }
+func (OS) Remove(path string) error {
+	// Files are removed while open, so that Close frees their blocks. RemoveAll reports any error again.
+	_ = filepath.WalkDir(path, func(filePath string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		file, err := openFile(filePath, 0)
+		if err != nil {
+			return err
+		}
+		return errors.Join(os.Remove(filePath), file.Close())
+	})
+	return os.RemoveAll(path)
+}
 
 // Rename implements FS.
 func (OS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
