@@ -44,8 +44,6 @@ type Engine struct {
 	isWarmUpStopped atomic.Bool
 	// eventValues serves event scans. It is apart from the writer's cache, which a fast scan would flush.
 	eventValues valueCache
-	// spareBuffer is allocated by Maintain for the next log file, so that the writer does not have to.
-	spareBuffer atomic.Pointer[[]byte]
 
 	// The locks are taken in this order. maintenanceMutex guards maintenance, and flushMutex the writes to log files.
 	maintenanceMutex sync.Mutex
@@ -63,6 +61,7 @@ type Engine struct {
 	// unwrittenFiles are the log files that are not complete on disk, in address order. The last one is active.
 	unwrittenFiles []*dataFile
 	unusedFiles    []*storedFile
+	spareBuffers   []spareBuffer
 	isClosed       bool
 }
 

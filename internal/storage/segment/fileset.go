@@ -128,9 +128,10 @@ func (e *Engine) replaceFiles(edit func(*fileSet) (obsoleteFiles []*storedFile))
 	e.mutex.Lock()
 	previous := e.files
 	// The engine and the previous set each hold a reference.
-	e.files = &fileSet{files: previous.files, indexFile: previous.indexFile, expired: previous.expired, referenceCount: 2}
-	previous.obsoleteFiles = edit(e.files)
-	previous.next.Store(e.files)
+	next := &fileSet{files: previous.files, indexFile: previous.indexFile, expired: previous.expired, referenceCount: 2}
+	previous.obsoleteFiles = edit(next)
+	previous.next.Store(next)
+	e.files = next
 	e.mutex.Unlock()
 	e.releaseFiles(previous)
 }

@@ -38,10 +38,14 @@ func (e *Engine) flushStep(limit record.Address, minBytes int64) (hasWritten boo
 		if err := file.appendDurably(&e.directory, file.encodeFooter()); err != nil {
 			return false, err
 		}
+		buffer := file.content.Load()
 		file.completeFile()
-		e.mutex.Lock()
-		e.unwrittenFiles = slices.Delete(e.unwrittenFiles, 0, 1)
-		e.mutex.Unlock()
+		// Readers of the next set find the file's mapping, so the buffer is free once the current set is released.
+		e.replaceFiles(func(*fileSet) []*storedFile {
+			e.addSpareBuffer(spareBuffer{content: buffer, lastSet: e.files})
+			e.unwrittenFiles = slices.Delete(e.unwrittenFiles, 0, 1)
+			return nil
+		})
 		return true, nil
 	}
 	if file.start+record.Address(writtenBytes) >= limit || (!isSealed && recordBytes-writtenBytes < minBytes) {
@@ -72,14 +76,6 @@ func (e *Engine) limitUnwrittenFiles() error {
 		return nil
 	}
 	return e.flushLog(limit)
-}
-
-// prepareSpareBuffer allocates the buffer of the next log file once the active one is half full.
-func (e *Engine) prepareSpareBuffer(active *dataFile) {
-	if active.getRecordBytes() >= int64(e.options.FileBytes/2) && e.spareBuffer.Load() == nil {
-		buffer := make([]byte, e.options.getBufferBytes())
-		e.spareBuffer.Store(&buffer)
-	}
 }
 
 // persistCheckpoint makes captured the state that Open recovers. keys is the index at that state.

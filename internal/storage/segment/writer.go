@@ -144,10 +144,8 @@ func (w *writer) replaceFullLogFile() (err error) {
 // startLogFile seals the active log file, or drops it if it is empty, and starts the next.
 func (w *writer) startLogFile(next *dictionary) {
 	active := newLogFile(w.log.End, next)
-	if spare := w.engine.spareBuffer.Swap(nil); spare != nil {
-		active.content.Store(spare)
-	}
 	w.engine.replaceFiles(func(set *fileSet) []*storedFile {
+		active.content.Store(w.engine.takeSpareBuffer())
 		appendActiveFile := func(files []*dataFile) []*dataFile {
 			if files[len(files)-1].start == active.start {
 				files = files[:len(files)-1]
