@@ -1,0 +1,224 @@
+package mvcc_test
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"runtime/pprof"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/bench/dataset"
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/storage/segment"
+	"github.com/voskar-cloud/revstore/internal/vfs"
+	"github.com/voskar-cloud/revstore/internal/wire"
+)
+
+// These benchmarks run the state machine on the production engine, with the storm's keys and values. Use -benchtime 1x.
+// In a CPU profile, the measured sections have the label "benchmark".
+var (
+	objectCount    = flag.Int("mvcc.objects", 100_000, "number of objects in each benchmark, which also has half as many updates")
+	storeDirectory = flag.String("mvcc.directory", "", "directory that keeps the benchmarks' store between runs")
+
+	keyspace = dataset.Keyspace{Prefix: "/registry/", ResourceCount: 100}
+)
+
+// stormStore is a store at the checkpoint that holds the objects. Closing it discards all later writes.
+type stormStore struct {
+	*mvcc.Store
+	b      *testing.B
+	engine storage.Engine
+}
+
+func openStormStore(b *testing.B, directory string) *stormStore {
+	engine, err := segment.Open(vfs.OS{}, directory)
+	require.NoError(b, err)
+	store, err := mvcc.Open(engine, engine.GetMetadata(), nil)
+	require.NoError(b, err)
+	s := &stormStore{Store: store, b: b, engine: engine}
+	b.Cleanup(s.closeStore)
+	if engine.GetMetadata() == nil {
+		s.applyCommands(mvcc.EncodePolicy(mvcc.Policy{Retention: time.Hour}))
+		for index := range *objectCount {
+			s.applyCommands(s.encodeUpdate(index))
+		}
+		s.writeStorm(*objectCount/2, 1)
+		require.NoError(b, engine.Checkpoint(store.MarshalState())())
+		for hasMore := true; hasMore; {
+			hasMore, err = engine.Maintain()
+			require.NoError(b, err)
+		}
+	}
+	// This maps every page of the files, as in a member that has been running.
+	_, err = store.HashKeys(b.Context(), 0)
+	require.NoError(b, err)
+	return s
+}
+
+func getStoreDirectory(b *testing.B) string { return cmp.Or(*storeDirectory, b.TempDir()) }
+
+func (s *stormStore) closeStore() {
+	s.Close()
+	require.NoError(s.b, s.engine.Close())
+}
+
+func (s *stormStore) applyCommands(commands ...[]byte) {
+	if _, err := s.Apply([]mvcc.Batch{{Commands: commands}}); err != nil {
+		s.b.Fatal(err)
+	}
+}
+
+// encodeUpdate returns the command that writes the next version of an object.
+func (s *stormStore) encodeUpdate(index int) []byte {
+	key := keyspace.GetObjectKey(index)
+	current, err := s.engine.Get(key, s.GetRevision(), false)
+	require.NoError(s.b, err)
+	version := current.Version + 1
+	value, _ := dataset.AppendTrailer(keyspace.AppendBody(nil, uint64(index), version), key, version, dataset.Trailer{})
+	request := newCompareAndSwap(string(key), string(value), int64(current.ModRevision))
+	command, err := mvcc.EncodeTxn(request)
+	require.NoError(s.b, err)
+	if deltaCommand := s.EncodeDeltaTxn(request); deltaCommand != nil {
+		return deltaCommand
+	}
+	return command
+}
+
+// writeStorm applies and returns updates, half of Zipf-distributed objects and half of uniform ones.
+func (s *stormStore) writeStorm(writeCount int, seed uint64) [][]byte {
+	random := rand.New(rand.NewPCG(seed, seed))
+	// The storm has at most one write of a key in flight, so its hottest keys are less hot than the distribution's.
+	zipf := rand.NewZipf(random, 1.1, 100, uint64(*objectCount-1))
+	commands := make([][]byte, writeCount)
+	for i := range commands {
+		commands[i] = s.encodeUpdate([]int{int(zipf.Uint64()), random.IntN(*objectCount)}[i%2])
+		s.applyCommands(commands[i])
+	}
+	return commands
+}
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// measureItems reports the cost of run, which processes itemCount keys.
+func (s *stormStore) measureItems(itemCount int, run func()) {
+	var before, after runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	startTime, startCPUTime := time.Now(), getCPUTime()
+	pprof.Do(s.b.Context(), pprof.Labels("benchmark", s.b.Name()), func(context.Context) { run() })
+	elapsed, cpuTime := time.Since(startTime), getCPUTime()-startCPUTime
+	runtime.ReadMemStats(&after)
+	s.b.ReportMetric(0, "ns/op")
+	s.b.ReportMetric(float64(elapsed)/float64(itemCount), "ns/key")
+	s.b.ReportMetric(float64(cpuTime)/float64(itemCount), "cpu-ns/key")
+	s.b.ReportMetric(float64(after.Mallocs-before.Mallocs)/float64(itemCount), "allocs/key")
+	s.b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/float64(itemCount), "B/key")
+	s.b.Logf("state hash %016x", s.GetHash())
+}
+
+func BenchmarkApply(b *testing.B) {
+	directory := getStoreDirectory(b)
+	recorder := openStormStore(b, directory)
+	commands := recorder.writeStorm(100_000, 2)
+	expectedHash := recorder.GetHash()
+	recorder.closeStore()
+	for _, batchSize := range []int{1, 3, 16, 200} {
+		b.Run(fmt.Sprintf("batch=%d", batchSize), func(b *testing.B) {
+			s := openStormStore(b, directory)
+			s.measureItems(len(commands), func() {
+				for batch := range slices.Chunk(commands, batchSize) {
+					s.applyCommands(batch...)
+				}
+			})
+			require.Equal(b, expectedHash, s.GetHash())
+		})
+	}
+}
+
+func BenchmarkList(b *testing.B) {
+	s := openStormStore(b, getStoreDirectory(b))
+	request := &pb.RangeRequest{Revision: int64(s.GetRevision()), Limit: 500}
+	request.Key, request.RangeEnd = keyspace.GetRange(dataset.AllResources)
+	s.measureItems(*objectCount, func() {
+		for hasMore := true; hasMore; {
+			var encoder wire.RangeEncoder
+			var lastKey []byte
+			response, err := s.VisitRange(request, &byteBudget{mvcc.MaxResponseBytes}, func(version *kv.KeyValue) {
+				lastKey = append(lastKey[:0], version.Key...)
+				encoder.AddKey(version)
+			})
+			require.NoError(b, err)
+			encoder.Reset()
+			request.Key, hasMore = append(lastKey, 0), response.More
+		}
+	})
+}
+
+// BenchmarkLargeCommand measures the commands that stop other writes for the longest time.
+func BenchmarkLargeCommand(b *testing.B) {
+	directory := getStoreDirectory(b)
+	start, end := keyspace.GetRange(dataset.AllResources)
+	prepareRevocation := func(s *stormStore, getIndex func(int) int) ([]byte, int) {
+		keyCount := *objectCount / 20
+		s.applyCommands(mvcc.EncodeLeaseGrant(&pb.LeaseGrantRequest{ID: 1, TTL: 3600}))
+		for i := range keyCount {
+			s.applyCommands(encodeOperations(s.b, wrapPut(&pb.PutRequest{Key: keyspace.GetObjectKey(getIndex(i)), Lease: 1, IgnoreValue: true})))
+		}
+		return mvcc.EncodeLeaseRevoke(&pb.LeaseRevokeRequest{ID: 1}), keyCount
+	}
+	for _, shape := range []struct {
+		name    string
+		prepare func(*stormStore) (command []byte, keyCount int)
+	}{
+		{"DeleteRange", func(s *stormStore) ([]byte, int) {
+			return encodeOperations(s.b, newDelete(string(start), string(end))), *objectCount
+		}},
+		{"CompareRange", func(s *stormStore) ([]byte, int) {
+			command, err := mvcc.EncodeTxn(&pb.TxnRequest{
+				Compare: []*pb.Compare{{Key: start, RangeEnd: end, Target: pb.Compare_MOD, Result: pb.Compare_GREATER}},
+				Success: []*pb.RequestOp{newPut("key", "value")},
+			})
+			require.NoError(s.b, err)
+			return command, *objectCount
+		}},
+		{"RevokeConsecutiveKeys", func(s *stormStore) ([]byte, int) {
+			return prepareRevocation(s, func(i int) int { return i/5*keyspace.ResourceCount + i%5 })
+		}},
+		{"RevokeScatteredKeys", func(s *stormStore) ([]byte, int) {
+			return prepareRevocation(s, func(i int) int { return i * 19 })
+		}},
+		{"Restore", func(s *stormStore) ([]byte, int) {
+			revision, keyCount := s.GetRevision(), *objectCount/200
+			for i := range keyCount {
+				s.applyCommands(s.encodeUpdate(i * keyspace.ResourceCount))
+			}
+			request := &historypb.RestoreRequest{Source: &historypb.RestoreRequest_Revision{Revision: int64(revision)}}
+			request.Key, request.RangeEnd = keyspace.GetRange(0)
+			_, command, err := s.PlanRestore(s.b.Context(), request)
+			require.NoError(s.b, err)
+			return command, keyCount
+		}},
+	} {
+		b.Run(shape.name, func(b *testing.B) {
+			s := openStormStore(b, directory)
+			command, keyCount := shape.prepare(s)
+			s.measureItems(keyCount, func() { s.applyCommands(command) })
+		})
+	}
+}
