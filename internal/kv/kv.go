@@ -33,7 +33,8 @@ type Event struct {
 	Current KeyValue
 	// Previous is the key as of Current.ModRevision - 1. It is the zero value for a creation.
 	Previous KeyValue
-	// Delta optionally tells the storage engine how package delta turns Previous.Value into Current.Value.
+	// Delta optionally tells the storage engine how package delta turns Previous.Value into Current.Value. If it is
+	// set, Current.Value is not part of a larger buffer.
 	Delta []byte
 }
 

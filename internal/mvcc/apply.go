@@ -23,7 +23,7 @@ type applier struct {
 	decoder      txnDecoder
 	txns         []txn
 	nextTxnIndex int
-	prefetchKeys [][]byte
+	prefetcher   txnPrefetcher
 }
 
 func (a *applier) getReader() reader { return reader{a.engine, &a.window} }
@@ -33,9 +33,7 @@ func (a *applier) applyBatches(batches []Batch) ([][]Result, error) {
 	if err := a.decodeTxns(batches); err != nil {
 		return nil, err
 	}
-	if len(a.prefetchKeys) > 0 {
-		a.engine.Prefetch(a.prefetchKeys, true)
-	}
+	a.prefetcher.prefetchKeys(a.engine)
 	results := make([][]Result, len(batches))
 	for i := range batches {
 		var err error
@@ -61,7 +59,7 @@ func (a *applier) decodeTxns(batches []Batch) error {
 				request.success[0].isDelta = true
 			}
 			a.txns = append(a.txns, request)
-			a.prefetchKeys = request.appendKeys(a.prefetchKeys)
+			a.prefetcher.addTxn(&request)
 		}
 	}
 	return nil
@@ -71,8 +69,8 @@ func (a *applier) decodeTxns(batches []Batch) error {
 func (a *applier) releaseCommands() {
 	a.decoder.reset()
 	clear(a.txns)
-	clear(a.prefetchKeys)
-	a.batch, a.txns, a.nextTxnIndex, a.prefetchKeys = nil, a.txns[:0], 0, a.prefetchKeys[:0]
+	a.prefetcher.reset()
+	a.batch, a.txns, a.nextTxnIndex = nil, a.txns[:0], 0
 }
 
 func (a *applier) applyBatch(batch *Batch) ([]Result, error) {

@@ -99,7 +99,7 @@ func (s *stormStore) encodeUpdate(index int) []byte {
 // writeStorm applies and returns updates, half of Zipf-distributed objects and half of uniform ones.
 func (s *stormStore) writeStorm(writeCount int, seed uint64) [][]byte {
 	random := rand.New(rand.NewPCG(seed, seed))
-	// The storm has at most one write of a key in flight, so its hottest keys are less hot than the distribution's.
+	// The offset of 100 flattens the head of the distribution, as the storm's limit of one write in flight per key does.
 	zipf := rand.NewZipf(random, 1.1, 100, uint64(*objectCount-1))
 	commands := make([][]byte, writeCount)
 	for i := range commands {

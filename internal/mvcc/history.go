@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/zeebo/xxh3"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -282,7 +283,7 @@ func (s *Store) HashKeys(ctx context.Context, revision int64) (*pb.HashKVRespons
 	}
 	var hash uint64
 	err = view.ScanKeys(storage.KeyQuery{Revision: hashRevision, WithValues: true}, func(version *kv.KeyValue) bool {
-		hash = hashVersion(hash, version)
+		hash = hashVersion(hash, version, xxh3.Hash(version.Value))
 		return ctx.Err() == nil
 	})
 	if err := cmp.Or(err, ctx.Err()); err != nil {

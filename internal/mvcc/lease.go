@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
 const (
@@ -128,7 +129,7 @@ func (a *applier) deleteLiveKeys(sortedKeys []string) error {
 	for i, key := range sortedKeys {
 		keys[i] = []byte(key)
 	}
-	a.engine.Prefetch(keys, !a.isOversized)
+	a.engine.Prefetch(storage.PrefetchQuery{Keys: keys, WithValues: !a.isOversized})
 	for _, key := range keys {
 		version, err := a.engine.Get(key, a.revision, !a.isOversized)
 		if err == nil {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -136,7 +135,7 @@ func (a *applier) applyRestore(payload []byte) (any, error) {
 			return nil, err
 		}
 		if step.source.Exists() {
-			err = a.putKey(step.key, step.source.Value, nil, step.source.Lease, &step.current)
+			err = a.putKey(step.key, &step.value, step.source.Lease, &step.current)
 		} else {
 			err = a.deleteVersion(&step.current)
 		}
@@ -172,25 +171,48 @@ func (a *applier) planRestoreCommand(payload []byte) (*restorePlan, error) {
 	if writes := request.GetWrites(); writes != nil {
 		return plan, plan.addWrites(writes)
 	}
-	a.engine.Prefetch(plannedKeys, true)
-	return plan, plan.addKeysAndChanges(plannedKeys, planRevision)
+	keys, err := plan.addChangedKeys(plannedKeys, planRevision)
+	if err != nil {
+		return nil, err
+	}
+	return plan, plan.addKeysInParallel(a.engine, keys)
 }
 
-// addKeysAndChanges plans keys, and the keys of the range that changed after planRevision.
-func (p *restorePlan) addKeysAndChanges(keys [][]byte, planRevision kv.Revision) error {
-	keySet := make(map[string]struct{}, len(keys))
-	for _, key := range keys {
-		keySet[string(key)] = struct{}{}
-	}
+// addChangedKeys returns the sorted union of keys and the keys of the range that changed after planRevision.
+func (p *restorePlan) addChangedKeys(keys [][]byte, planRevision kv.Revision) ([][]byte, error) {
+	changedKeys := map[string]struct{}{}
 	err := p.ScanEvents(p.newEventQuery(p.keys, planRevision+1), func(_ *kv.RevisionHeader, event *kv.Event) bool {
-		keySet[string(event.Current.Key)] = struct{}{}
+		changedKeys[string(event.Current.Key)] = struct{}{}
 		return true
 	})
-	if err != nil {
-		return err
+	for key := range changedKeys {
+		keys = append(keys, []byte(key))
 	}
-	for _, key := range slices.Sorted(maps.Keys(keySet)) {
-		if err := p.addKey([]byte(key)); err != nil {
+	slices.SortFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal), err
+}
+
+// addKeysInParallel is addKey for each of keys, with their versions loaded and their values encoded by engine's workers.
+func (p *restorePlan) addKeysInParallel(engine storage.Writer, keys [][]byte) error {
+	steps := make([]restoreStep, len(keys))
+	engine.Prefetch(storage.PrefetchQuery{
+		Keys: keys, WithValues: true,
+		PredictPut: func(index int, current *kv.KeyValue) (value, valueDelta []byte) {
+			if step, err := p.planStep(keys[index], current); err == nil {
+				steps[index] = step
+			}
+			return steps[index].source.Value, nil
+		},
+	})
+	p.steps = make([]restoreStep, 0, len(keys))
+	for index, key := range keys {
+		var err error
+		if steps[index].key != nil {
+			err = p.addKeyStep(&steps[index])
+		} else {
+			err = p.addKey(key)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -31,7 +31,10 @@ type restorePlan struct {
 type restoreStep struct {
 	key             []byte
 	current, source kv.KeyValue
-	isLeaseExpired  bool
+	// value is that of source, which was read at sourceRevision.
+	value          putValue
+	sourceRevision kv.Revision
+	isLeaseExpired bool
 }
 
 func newRestorePlan(r reader, leases *leaseTable, request *historypb.RestoreRequest) (*restorePlan, error) {
@@ -82,35 +85,50 @@ func (p *restorePlan) findLastChange(key []byte, minRevision kv.Revision) (revis
 
 // addKey adds the step that makes key equal to its source, if it is not.
 func (p *restorePlan) addKey(key []byte) error {
-	isUndelete := p.request.GetUndelete() != nil
-	current, err := p.Get(key, p.GetRevision(), !isUndelete)
-	if err != nil || isUndelete && current.Exists() {
+	current, err := p.Get(key, p.GetRevision(), p.request.GetUndelete() == nil)
+	if err != nil {
 		return err
 	}
-	sourceRevision, changeRevision := p.sourceRevision, current.ModRevision
+	step, err := p.planStep(key, &current)
+	if err != nil || step.key == nil {
+		return err
+	}
+	return p.addKeyStep(&step)
+}
+
+// planStep returns the step that makes key equal to its source, or the zero value if it is. It does not modify p.
+func (p *restorePlan) planStep(key []byte, current *kv.KeyValue) (_ restoreStep, err error) {
+	isUndelete := p.request.GetUndelete() != nil
+	if isUndelete && current.Exists() {
+		return restoreStep{}, nil
+	}
+	step := restoreStep{key: key, current: *current, sourceRevision: p.sourceRevision}
+	changeRevision := current.ModRevision
 	if !current.Exists() && (isUndelete || p.request.GuardRevision > 0) {
-		if changeRevision, err = p.findLastChange(key, p.minDeleteRevision); err != nil {
-			return err
+		if changeRevision, err = p.findLastChange(key, p.minDeleteRevision); err != nil || isUndelete && changeRevision == 0 {
+			return restoreStep{}, err
 		}
 	}
 	if isUndelete {
-		if changeRevision == 0 {
-			return nil
-		}
-		sourceRevision = changeRevision - 1
+		step.sourceRevision = changeRevision - 1
 	}
-	source, err := p.Get(key, sourceRevision, true)
-	if err != nil || source.Exists() == current.Exists() && bytes.Equal(source.Value, current.Value) {
-		return err
+	step.source, err = p.Get(key, step.sourceRevision, true)
+	if err != nil || step.source.Exists() == current.Exists() && bytes.Equal(step.source.Value, current.Value) {
+		return restoreStep{}, err
 	}
-	step := restoreStep{key: key, current: current, source: source}
-	step.isLeaseExpired = source.Lease != 0 && !p.leases.hasLease(source.Lease)
+	step.isLeaseExpired = step.source.Lease != 0 && !p.leases.hasLease(step.source.Lease)
+	if guard := kv.Revision(p.request.GuardRevision); !step.isLeaseExpired && guard > 0 && changeRevision > guard {
+		return restoreStep{}, status.Errorf(codes.Aborted, "revstore: key %q changed at revision %d, after guard revision %d",
+			key, changeRevision, guard)
+	}
+	step.value = newPutValue(step.source.Value)
+	return step, nil
+}
+
+// addKeyStep adds a result of planStep.
+func (p *restorePlan) addKeyStep(step *restoreStep) error {
 	if !step.isLeaseExpired {
-		if guard := kv.Revision(p.request.GuardRevision); guard > 0 && changeRevision > guard {
-			return status.Errorf(codes.Aborted, "revstore: key %q changed at revision %d, after guard revision %d",
-				key, changeRevision, guard)
-		}
-		p.sourceRevision = min(p.sourceRevision, sourceRevision)
+		p.sourceRevision = min(p.sourceRevision, step.sourceRevision)
 	}
 	return p.addStep(step)
 }
@@ -158,7 +176,8 @@ func (p *restorePlan) addWrite(write *historypb.RestoreWrite) error {
 			return nil
 		}
 	}
-	return p.addStep(step)
+	step.value = newPutValue(step.source.Value)
+	return p.addStep(&step)
 }
 
 func (p *restorePlan) getCopySource(key []byte, revision kv.Revision) (kv.KeyValue, error) {
@@ -179,8 +198,8 @@ func (p *restorePlan) getCopySource(key []byte, revision kv.Revision) (kv.KeyVal
 	return source, err
 }
 
-func (p *restorePlan) addStep(step restoreStep) error {
-	p.steps = append(p.steps, step)
+func (p *restorePlan) addStep(step *restoreStep) error {
+	p.steps = append(p.steps, *step)
 	p.valueBytes += len(step.source.Value)
 	if len(p.steps) > historypb.MaxRestoreKeys || p.valueBytes > historypb.MaxRestoreBytes {
 		return newInvalidRestoreError("exceeds the limit of %d keys or %d MiB of values: restore a narrower range",

@@ -208,20 +208,15 @@ func (e *txnEvaluator) executePut(op *operation) (*pb.ResponseOp, error) {
 	if err != nil {
 		return nil, err
 	}
-	value, lease := op.value, kv.LeaseID(op.lease)
-	var valueDelta []byte
-	if op.isDelta {
-		if value, valueDelta, err = expandDelta(op.value, previous.Value); err != nil {
-			return nil, err
-		}
+	value, err := op.buildValue(&previous)
+	if err != nil {
+		return nil, err
 	}
-	if op.ignoreValue {
-		value = previous.Value
-	}
+	lease := kv.LeaseID(op.lease)
 	if op.ignoreLease {
 		lease = previous.Lease
 	}
-	if err := e.applier.putKey(op.key, value, valueDelta, lease, &previous); err != nil || !e.needsResponse {
+	if err := e.applier.putKey(op.key, &value, lease, &previous); err != nil || !e.needsResponse {
 		return nil, err
 	}
 	response := &pb.PutResponse{Header: e.newHeader()}
@@ -260,22 +255,4 @@ func (t *txn) hasPut() bool {
 		}
 	}
 	return false
-}
-
-// appendKeys appends the single keys whose current value the transaction probably reads.
-func (t *txn) appendKeys(keys [][]byte) [][]byte {
-	appendKey := func(key, rangeEnd []byte) {
-		if len(key) != 0 && len(rangeEnd) == 0 && (len(keys) == 0 || !bytes.Equal(key, keys[len(keys)-1])) {
-			keys = append(keys, key)
-		}
-	}
-	for i := range t.compares {
-		appendKey(t.compares[i].key, t.compares[i].rangeEnd)
-	}
-	for i := range t.success {
-		if op := &t.success[i]; op.kind != operationRange {
-			appendKey(op.key, op.rangeEnd)
-		}
-	}
-	return keys
 }

@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/protofield"
 )
 
@@ -79,6 +80,9 @@ type operation struct {
 	withPrevious             bool
 	// isDelta reports that value is the payload of EncodeDeltaTxn.
 	isDelta bool
+	// built is the result of buildValue for the version at builtFrom.
+	built     putValue
+	builtFrom kv.Revision
 
 	nested *txn
 }

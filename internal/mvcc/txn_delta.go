@@ -61,13 +61,16 @@ func (s *Store) EncodeDeltaTxn(request *pb.TxnRequest) []byte {
 
 // expandDelta returns the value of a put from EncodeDeltaTxn, and its delta against previousValue. It rejects the
 // put unless the result is the value that the client sent, so a proposer with diverged state cannot spread it.
-func expandDelta(payload, previousValue []byte) (value, valueDelta []byte, err error) {
+func expandDelta(payload, previousValue []byte) (putValue, error) {
 	if len(payload) < deltaHeaderBytes || binary.LittleEndian.Uint32(payload) > maxDeltaValueBytes {
-		return nil, nil, rpctypes.ErrGRPCCorrupt
+		return putValue{}, rpctypes.ErrGRPCCorrupt
 	}
-	value, valueDelta = make([]byte, binary.LittleEndian.Uint32(payload)), payload[deltaHeaderBytes:]
-	if delta.Apply(value, previousValue, valueDelta) != nil || xxh3.Hash(value) != binary.LittleEndian.Uint64(payload[4:]) {
-		return nil, nil, rpctypes.ErrGRPCCorrupt
+	expanded := putValue{
+		value: make([]byte, binary.LittleEndian.Uint32(payload)), valueDelta: payload[deltaHeaderBytes:],
+		hash: binary.LittleEndian.Uint64(payload[4:]),
 	}
-	return value, valueDelta, nil
+	if delta.Apply(expanded.value, previousValue, expanded.valueDelta) != nil || xxh3.Hash(expanded.value) != expanded.hash {
+		return putValue{}, rpctypes.ErrGRPCCorrupt
+	}
+	return expanded, nil
 }

@@ -18,6 +18,9 @@ const (
 	deleteChunkBytes    = 4 << 20
 )
 
+// noValue is the value of a deletion.
+var noValue = newPutValue(nil)
+
 // changeBuffer collects the changes of one Apply call for the observer.
 type changeBuffer struct {
 	changes []kv.Change
@@ -77,19 +80,19 @@ func (a *applier) beginRevision(restoredFrom kv.Revision) error {
 	return a.engine.BeginRevision(header)
 }
 
-// putKey writes a new version of key. previous is its current version, and valueDelta is optional.
-func (a *applier) putKey(key, value, valueDelta []byte, lease kv.LeaseID, previous *kv.KeyValue) error {
+// putKey writes a new version of key. previous is its current version.
+func (a *applier) putKey(key []byte, value *putValue, lease kv.LeaseID, previous *kv.KeyValue) error {
 	if err := a.beginRevision(0); err != nil {
 		return err
 	}
 	current := kv.KeyValue{
-		Key: key, Value: value, Lease: lease,
+		Key: key, Value: value.value, Lease: lease,
 		CreateRevision: previous.CreateRevision, ModRevision: a.revision, Version: previous.Version + 1,
 	}
 	if !previous.Exists() {
 		current.CreateRevision = a.revision
 	}
-	return a.appendEvent(&current, previous, valueDelta)
+	return a.appendEvent(&current, previous, value)
 }
 
 // deleteVersion deletes the key whose current version is previous.
@@ -97,17 +100,17 @@ func (a *applier) deleteVersion(previous *kv.KeyValue) error {
 	if err := a.beginRevision(0); err != nil {
 		return err
 	}
-	return a.appendEvent(&kv.KeyValue{Key: previous.Key, ModRevision: a.revision}, previous, nil)
+	return a.appendEvent(&kv.KeyValue{Key: previous.Key, ModRevision: a.revision}, previous, &noValue)
 }
 
-func (a *applier) appendEvent(current, previous *kv.KeyValue, valueDelta []byte) error {
+func (a *applier) appendEvent(current, previous *kv.KeyValue, value *putValue) error {
 	a.event = kv.Event{Current: *current, Previous: *previous}
-	a.hash = hashVersion(a.hash, current)
+	a.hash = hashVersion(a.hash, current, value.hash)
 	if current.Lease != previous.Lease {
 		a.leases.moveKey(current.Key, previous.Lease, current.Lease)
 	}
 	a.bufferEvent()
-	a.event.Delta = valueDelta
+	a.event.Delta = value.valueDelta
 	return a.engine.Append(&a.event)
 }
 
@@ -133,8 +136,8 @@ func (a *applier) deleteRange(keys kv.Range) (deletedCount int64, err error) {
 	return deletedCount, nil
 }
 
-func hashVersion(hash uint64, version *kv.KeyValue) uint64 {
-	return mixHash(hash, int64(xxh3.Hash(version.Key)), int64(xxh3.Hash(version.Value)),
+func hashVersion(hash uint64, version *kv.KeyValue, valueHash uint64) uint64 {
+	return mixHash(hash, int64(xxh3.Hash(version.Key)), int64(valueHash),
 		int64(version.CreateRevision), int64(version.ModRevision), version.Version, int64(version.Lease))
 }
 

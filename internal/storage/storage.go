@@ -85,6 +85,16 @@ func (q *EventQuery) MatchesKey(key []byte) bool {
 	return q.Keys.Contains(key) && bytes.Contains(key, q.KeyContains)
 }
 
+// PrefetchQuery is the argument of Writer.Prefetch. The engine retains the keys until the next Publish.
+type PrefetchQuery struct {
+	Keys       [][]byte
+	WithValues bool
+	// PredictPut, which is optional and requires WithValues, lets the engine also encode values in parallel. It receives
+	// the current version of Keys[index], and returns Current.Value and Delta of the key's probable next event, or nil.
+	// Prefetch calls it at most once for each index, possibly from several goroutines. It may call Get and ScanEvents.
+	PredictPut func(index int, current *kv.KeyValue) (value, valueDelta []byte)
+}
+
 // View is an immutable Reader of one published revision. It is safe for concurrent use, never blocks the writer,
 // and stays readable, even after the base revision advances or the engine is closed, until Release.
 type View interface {
@@ -97,8 +107,8 @@ type View interface {
 type Writer interface {
 	Reader
 	// Prefetch announces that the current versions of keys will be read or replaced before the next Publish, so that
-	// the engine can load them in parallel.
-	Prefetch(keys [][]byte, withValues bool)
+	// the engine can load them in parallel. It replaces the last announcement, and affects only speed.
+	Prefetch(query PrefetchQuery)
 	// BeginRevision starts a revision above GetRevision. Only imports and backup restores skip revisions or
 	// leave one without events.
 	BeginRevision(header kv.RevisionHeader) error

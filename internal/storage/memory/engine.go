@@ -61,7 +61,7 @@ func newEngine(fileSystem vfs.FS, directory string, state checkpoint, content []
 	}
 }
 
-func (e *engine) Prefetch([][]byte, bool) {}
+func (e *engine) Prefetch(storage.PrefetchQuery) {}
 
 func (e *engine) BeginRevision(header kv.RevisionHeader) error {
 	if header.Revision <= e.revision {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"sync/atomic"
 
+	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
 
@@ -41,7 +42,24 @@ func (c *valueCache) getValue(address record.Address) []byte {
 
 // addIfHot stores the value of put. It copies it, because the caller's slice can be part of a much larger buffer.
 func (c *valueCache) addIfHot(put *record.Record, value []byte) {
-	if put.Kind == record.Update && put.Address-put.PreviousAddress <= maxHotDistance && len(value) <= maxCachedValueBytes {
-		c.getSlot(put.Address).Store(&cachedValue{address: put.Address, value: bytes.Clone(value)})
+	if isHot(put) {
+		c.addValue(put.Address, bytes.Clone(value))
 	}
+}
+
+// addEventIfHot is addIfHot without the copy if the event's value was built from a delta, and so has its own buffer.
+func (c *valueCache) addEventIfHot(put *record.Record, event *kv.Event) {
+	if event.Delta == nil {
+		c.addIfHot(put, event.Current.Value)
+	} else if isHot(put) {
+		c.addValue(put.Address, event.Current.Value)
+	}
+}
+
+func (c *valueCache) addValue(address record.Address, value []byte) {
+	c.getSlot(address).Store(&cachedValue{address: address, value: value})
+}
+
+func isHot(put *record.Record) bool {
+	return put.Kind == record.Update && put.Address-put.PreviousAddress <= maxHotDistance && put.ValueBytes <= maxCachedValueBytes
 }

@@ -2,90 +2,76 @@ package segment
 
 import (
 	"bytes"
-	"sync/atomic"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
 
+// These bound scannedRecords.
 const (
-	// maxPrefetchBytes bounds the values that Prefetch holds until the next Publish.
-	maxPrefetchBytes = 32 << 20
-	// These bound scannedRecords.
 	maxScannedCount    = 1024
 	maxScannedKeyBytes = 1 << 20
 )
 
-// currentVersion is the live version of a key, with its value, and its record.
-type currentVersion struct {
-	version kv.KeyValue
-	put     record.Record
+// keyState holds what the next event of a key needs.
+type keyState struct {
+	// newest is the record that the event links to, or the zero value. Only the fields that are not slices may be used.
+	newest record.Record
+	// These are zero unless the key was prefetched.
+	cursor    index.Cursor
+	predicted predictedPut
 }
+
+// isLive reports whether newest, a record or the zero value, is a put.
+func isLive(newest *record.Record) bool { return newest.Address != 0 && newest.IsPut() }
 
 func allocateOnHeap(sizeBytes int) []byte { return make([]byte, sizeBytes) }
 
-// loadCurrent fills output, unless key is not live.
-func (w *writer) loadCurrent(key []byte, withValue bool, output *currentVersion) error {
-	head := w.keys.GetHead(key)
-	if !head.IsLive {
-		return nil
+// getLinkAddress returns the address to which the next record of head's key links, or zero. A tombstone at or below the
+// base revision is ignored, so the link does not depend on whether it is pruned yet.
+func (w *writer) getLinkAddress(head index.Head) record.Address {
+	if head.IsLive || head.Revision > w.retention.BaseRevision {
+		return head.Address
 	}
-	if err := w.files.readRecord(head.Address, &output.put); err != nil {
-		return err
-	}
-	if !withValue {
-		output.version = newKeyValue(&output.put, false, allocateOnHeap)
-		return nil
-	}
-	cached := w.hotValues.getValue(head.Address)
-	output.version = newKeyValue(&output.put, cached == nil, allocateOnHeap)
-	if cached != nil {
-		output.version.Value = cached
-		return nil
-	}
-	return w.files.decodeValue(&output.put, output.version.Value, nil)
+	return 0
 }
 
-// Prefetch implements storage.Writer.
-func (w *writer) Prefetch(keys [][]byte, withValues bool) {
-	workerCount := w.countWorkers(len(keys))
-	if workerCount == 1 {
-		return
+// loadCurrent decodes the record at address, unless that is zero, into newest. If it is a put, it also sets version.
+func (w *writer) loadCurrent(address record.Address, withValue bool, newest *record.Record, version *kv.KeyValue) error {
+	if address == 0 {
+		return nil
 	}
-	versions := make([]currentVersion, len(keys))
-	var loadedBytes atomic.Int64
-	err := runWorkers(workerCount, len(keys), func(position int) error {
-		if loadedBytes.Load() >= maxPrefetchBytes {
-			return nil
-		}
-		err := w.loadCurrent(keys[position], withValues, &versions[position])
-		loadedBytes.Add(int64(len(versions[position].version.Value)))
+	if err := w.files.readRecord(address, newest); err != nil || !newest.IsPut() {
 		return err
-	})
-	if err != nil {
-		return // Get reports it.
 	}
-	w.prefetched = make(map[string]*currentVersion, len(keys))
-	for position := range versions {
-		if loaded := &versions[position]; loaded.version.Exists() {
-			w.prefetched[string(loaded.version.Key)] = loaded
-		}
+	var cached []byte
+	if withValue {
+		cached = w.hotValues.getValue(address)
 	}
+	*version = newKeyValue(newest, withValue && cached == nil, allocateOnHeap)
+	if !withValue || cached != nil {
+		version.Value = cached
+		return nil
+	}
+	return w.files.decodeValue(newest, version.Value, nil)
 }
 
 // Get implements storage.Reader.
 func (w *writer) Get(key []byte, revision kv.Revision, withValue bool) (kv.KeyValue, error) {
-	prefetched := w.prefetched[string(key)]
-	if revision != w.GetRevision() || (prefetched == nil && !withValue) {
+	if revision != w.GetRevision() {
 		return w.reader.Get(key, revision, withValue)
 	}
-	if prefetched == nil || withValue && len(prefetched.version.Value) != prefetched.put.ValueBytes {
-		var loaded currentVersion
-		err := w.engine.runRead(func() error { return w.loadCurrent(key, true, &loaded) })
-		return loaded.version, err
+	entry := w.prefetched.findEntry(key)
+	if entry == nil || withValue && len(entry.version.Value) != entry.newest.ValueBytes {
+		var version kv.KeyValue
+		err := w.engine.runRead(func() error {
+			return w.loadCurrent(w.getLinkAddress(w.keys.GetHead(key)), withValue, new(record.Record), &version)
+		})
+		return version, err
 	}
-	version := prefetched.version
+	version := entry.version
 	if !withValue {
 		version.Value = nil
 	}
@@ -134,20 +120,21 @@ func (w *writer) ScanKeys(query storage.KeyQuery, visit func(*kv.KeyValue) bool)
 	})
 }
 
-// takePrevious returns the record that the next event of key links to, or the zero value, and drops the key's
-// prefetched version. Only the fields that are not slices may be used.
-func (w *writer) takePrevious(key []byte) (previous record.Record, err error) {
+// takeKeyState returns the state of key, which is valid until the next call, and forgets what its next event outdates.
+func (w *writer) takeKeyState(key []byte) (state *keyState, err error) {
 	scanned := w.scanned.takeRecord(key)
-	if prefetched := w.prefetched[string(key)]; prefetched != nil {
-		delete(w.prefetched, string(key))
-		return prefetched.put, nil
+	if entry := w.prefetched.findEntry(key); entry != nil {
+		entry.key = nil
+		// The base revision can pass a tombstone after Prefetch.
+		if w.getLinkAddress(index.NewHead(&entry.newest)) != 0 || entry.newest.Address == 0 {
+			return &entry.keyState, nil
+		}
 	}
+	w.loaded = keyState{}
 	if scanned != nil {
-		return *scanned, nil
+		w.loaded.newest = *scanned
+	} else if address := w.getLinkAddress(w.keys.GetHead(key)); address != 0 {
+		err = w.engine.runRead(func() error { return w.files.readRecord(address, &w.loaded.newest) })
 	}
-	// A tombstone at or below the base revision is ignored, so the link does not depend on whether it is pruned yet.
-	if head := w.keys.GetHead(key); head.IsLive || head.Revision > w.retention.BaseRevision {
-		err = w.engine.runRead(func() error { return w.files.readRecord(head.Address, &previous) })
-	}
-	return previous, err
+	return &w.loaded, err
 }

@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"bytes"
+
 	"github.com/voskar-cloud/revstore/internal/delta"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
@@ -9,7 +11,14 @@ import (
 // maxDeltaDepth bounds the number of deltas between a version and a value that does not depend on its key's past.
 const maxDeltaDepth = 15
 
-// valueEncoder sets the value of a put. The record's Payload is valid until the next call.
+// encodedValue holds the fields of a record that represent its value.
+type encodedValue struct {
+	encoding   record.Encoding
+	deltaDepth uint64
+	payload    []byte
+}
+
+// valueEncoder encodes the values of puts. A payload is valid until the next call.
 type valueEncoder struct {
 	codec   delta.Encoder
 	payload []byte
@@ -18,25 +27,51 @@ type valueEncoder struct {
 	indexedDictionary *record.Dictionary
 }
 
-// encodeChange stores the event's value as a delta against the previous one, if that saves at least half of it.
-func (e *valueEncoder) encodeChange(put *record.Record, event *kv.Event) (isEncoded bool) {
-	put.Encoding, put.Payload, put.ValueBytes = record.FromPrevious, event.Delta, len(event.Current.Value)
-	if event.Delta == nil {
-		e.payload = e.codec.Encode(e.payload[:0], event.Previous.Value, event.Current.Value)
-		put.Payload = e.payload
+// encodePut encodes the value of event, whose key has the newest record previous or else the zero value. It is a delta
+// against the previous value if that saves at least half of it.
+func (e *valueEncoder) encodePut(previous *record.Record, event *kv.Event, dictionary *record.Dictionary) encodedValue {
+	if isLive(previous) && previous.DeltaDepth < maxDeltaDepth {
+		payload := event.Delta
+		if payload == nil {
+			e.payload = e.codec.Encode(e.payload[:0], event.Previous.Value, event.Current.Value)
+			payload = e.payload
+		}
+		if len(payload) < len(event.Current.Value)/2 {
+			return encodedValue{encoding: record.FromPrevious, deltaDepth: previous.DeltaDepth + 1, payload: payload}
+		}
 	}
-	return len(put.Payload) < put.ValueBytes/2
+	put := record.Record{Dictionary: dictionary}
+	e.encodeValue(&put, event.Current.Value)
+	return encodedValue{encoding: put.Encoding, payload: put.Payload}
 }
 
 // encodeValue stores value so that it depends on nothing but put.Dictionary.
 func (e *valueEncoder) encodeValue(put *record.Record, value []byte) {
-	if e.indexedDictionary != put.Dictionary {
-		e.dictionaryBase.Reset(put.Dictionary.Values)
-		e.indexedDictionary = put.Dictionary
-	}
+	e.indexDictionary(put.Dictionary)
 	e.payload = e.codec.EncodeWithDictionary(e.payload[:0], &e.dictionaryBase, value)
 	put.Encoding, put.Payload, put.ValueBytes = record.FromDictionary, e.payload, len(value)
 	if len(e.payload) >= len(value)-len(value)/16 {
 		put.Encoding, put.Payload = record.Raw, value
 	}
+}
+
+func (e *valueEncoder) indexDictionary(dictionary *record.Dictionary) {
+	if e.indexedDictionary != dictionary {
+		e.dictionaryBase.Reset(dictionary.Values)
+		e.indexedDictionary = dictionary
+	}
+}
+
+// shareDictionary makes e read the index of owner's dictionary. e must not be used with any other dictionary, or after
+// owner has indexed another.
+func (e *valueEncoder) shareDictionary(owner *valueEncoder) {
+	e.dictionaryBase, e.indexedDictionary = owner.dictionaryBase, owner.indexedDictionary
+}
+
+// detachPayload returns payload, or a copy if the next call would overwrite it.
+func (e *valueEncoder) detachPayload(payload []byte) []byte {
+	if len(payload) > 0 && len(e.payload) > 0 && &payload[0] == &e.payload[0] {
+		return bytes.Clone(payload)
+	}
+	return payload
 }

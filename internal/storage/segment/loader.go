@@ -177,16 +177,25 @@ func (l *loader) loadAhead(start, end int) (err error) {
 	return err
 }
 
-// touchRecords reads the first cache lines of the first tasks' records. Neighboring keys have records anywhere in the
-// files, and these loads overlap, whereas each would stall the decoding of its record.
+// touchRecords touches the records of the first tasks.
 func (l *loader) touchRecords(tasks []loadTask) {
-	var frames [touchCount][]byte
+	var addresses [touchCount]record.Address
 	for position := range min(len(tasks), touchCount) {
-		frames[position] = l.reader.files.findMappedFrame(tasks[position].address)
+		addresses[position] = tasks[position].address
+	}
+	l.reader.files.touchRecords(addresses[:min(len(tasks), touchCount)])
+}
+
+// touchRecords reads the first cache lines of at most touchCount records. Neighboring keys have records anywhere in the
+// files, and these loads overlap, whereas each would stall the decoding of its record.
+func (s *fileSet) touchRecords(addresses []record.Address) {
+	var frames [touchCount][]byte
+	for position, address := range addresses {
+		frames[position] = s.findMappedFrame(address)
 	}
 	var sum byte
 	for offset := 0; offset < touchBytes; offset += cacheLineBytes {
-		for _, frame := range frames {
+		for _, frame := range frames[:len(addresses)] {
 			if offset < len(frame) {
 				sum += frame[offset]
 			}

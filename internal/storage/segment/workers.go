@@ -24,12 +24,20 @@ func (r *reader) countWorkers(taskCount int) int {
 // runWorkers calls work for each task in [0, taskCount) from up to workerCount goroutines, and returns one of the
 // errors.
 func runWorkers(workerCount, taskCount int, work func(task int) error) error {
-	group := startWorkers(workerCount, taskCount, func(start, end int) (err error) {
+	return runClaims(workerCount, taskCount, func(start, end int) (err error) {
 		for task := start; task < end && err == nil; task++ {
 			err = work(task)
 		}
 		return err
 	})
+}
+
+// runClaims is runWorkers for work that takes the consecutive tasks in [start, end).
+func runClaims(workerCount, taskCount int, work func(start, end int) error) error {
+	if workerCount == 1 {
+		return catchFault(func() error { return work(0, taskCount) })
+	}
+	group := startWorkers(workerCount, taskCount, work)
 	defer group.stopWorkers()
 	for index := range group.claims {
 		if err := group.waitForClaim(index); err != nil {

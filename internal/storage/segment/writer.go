@@ -24,10 +24,11 @@ type writer struct {
 	// isRevisionEmpty is true from BeginRevision until the revision has a record.
 	isRevisionEmpty bool
 	retention       retention
-	// prefetched holds current versions, from Prefetch until the key's next event or the next Publish.
-	prefetched map[string]*currentVersion
-	scanned    scannedRecords
-	hotValues  valueCache
+	prefetched      prefetchTable
+	scanned         scannedRecords
+	// loaded is the result of takeKeyState for a key that is neither prefetched nor scanned.
+	loaded    keyState
+	hotValues valueCache
 }
 
 // retention holds the arguments of SetBaseRevision.
@@ -59,45 +60,58 @@ func (w *writer) finishRevision() error {
 // Append implements storage.Writer.
 func (w *writer) Append(event *kv.Event) error {
 	current := &event.Current
+	state, err := w.takeKeyState(current.Key)
+	if err != nil {
+		return err
+	}
 	added := record.Record{
 		RevisionHeader: w.log.Header, Address: w.log.End, Kind: record.Create,
 		CreateRevision: current.CreateRevision, Version: current.Version, Lease: current.Lease,
 	}
-	added.SetKey(current.Key, &w.files.getActiveFile().dictionary.Dictionary)
-	previous, err := w.takePrevious(current.Key)
-	if err != nil {
-		return err
-	}
-	isLive := previous.Address != 0 && previous.IsPut()
-	if previous.Address != 0 {
-		added.LinkTo(&previous)
+	added.SetKey(current.Key, w.getDictionary())
+	if state.newest.Address != 0 {
+		added.LinkTo(&state.newest)
 	}
 	switch {
-	case event.IsDelete() && !isLive:
-		return fmt.Errorf("append deletion of %q at revision %d: the key is not live", current.Key, added.Revision)
-	case event.IsDelete():
+	case !event.IsDelete():
+		err = w.setValue(&added, state, event)
+	case isLive(&state.newest):
 		added.Kind = record.Delete
-	case isLive:
-		added.Kind = record.Update
-		w.hotValues.addIfHot(&added, current.Value)
-		if previous.DeltaDepth < maxDeltaDepth && w.encoder.encodeChange(&added, event) {
-			added.DeltaDepth = previous.DeltaDepth + 1
-			break
-		}
-		fallthrough
 	default:
-		w.encoder.encodeValue(&added, current.Value)
+		err = fmt.Errorf("append deletion of %q at revision %d: the key is not live", current.Key, added.Revision)
 	}
-	if added.Encoding == record.FromPrevious && len(event.Previous.Value) != previous.ValueBytes {
-		return fmt.Errorf("append update of %q at revision %d: previous value has %d bytes, expected %d",
-			current.Key, added.Revision, len(event.Previous.Value), previous.ValueBytes)
+	if err != nil {
+		return err
 	}
 	if err := w.appendRecord(&added); err != nil {
 		return err
 	}
-	w.tree.SetHead(current.Key, index.NewHead(&added))
+	w.tree.SetHeadAt(state.cursor, current.Key, index.NewHead(&added))
 	w.keys = w.tree.Snapshot
 	return nil
+}
+
+// setValue completes the record of a put.
+func (w *writer) setValue(put *record.Record, state *keyState, event *kv.Event) error {
+	encoded := state.predicted.encoded
+	if !state.predicted.matches(event, put.Dictionary) {
+		encoded = w.encoder.encodePut(&state.newest, event, put.Dictionary)
+	}
+	put.Encoding, put.DeltaDepth, put.Payload = encoded.encoding, encoded.deltaDepth, encoded.payload
+	put.ValueBytes = len(event.Current.Value)
+	if put.Encoding == record.FromPrevious && len(event.Previous.Value) != state.newest.ValueBytes {
+		return fmt.Errorf("append update of %q at revision %d: previous value has %d bytes, expected %d",
+			event.Current.Key, put.Revision, len(event.Previous.Value), state.newest.ValueBytes)
+	}
+	if isLive(&state.newest) {
+		put.Kind = record.Update
+		w.hotValues.addEventIfHot(put, event)
+	}
+	return nil
+}
+
+func (w *writer) getDictionary() *record.Dictionary {
+	return &w.files.getActiveFile().dictionary.Dictionary
 }
 
 // appendRecord copies added to the buffer of the active log file.
@@ -191,7 +205,8 @@ func (w *writer) Publish() error {
 		pruneLeafCount = idlePruneLeafCount
 	}
 	w.tree.PruneTombstones(w.retention.BaseRevision, min(pruneLeafCount, idlePruneLeafCount))
-	w.keys, w.prefetched = w.tree.Freeze(), nil
+	w.keys = w.tree.Freeze()
+	w.prefetched.resetTable()
 	w.scanned.resetRecords()
 	e.mutex.Lock()
 	e.publishedKeys, e.publishedLog = w.keys, w.log

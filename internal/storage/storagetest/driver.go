@@ -55,7 +55,7 @@ func (d *driver) putKeys(count int, lease kv.LeaseID, getKey func(index int) []b
 		for index := first; index < min(count, first+revisionsPerPublish); index++ {
 			keys = append(keys, getKey(index))
 		}
-		d.Prefetch(keys, true)
+		d.Prefetch(storage.PrefetchQuery{Keys: keys, WithValues: true})
 		for _, key := range keys {
 			previous, err := d.Get(key, d.GetRevision(), true)
 			d.checkError(err)

@@ -177,9 +177,9 @@ func (m *machine) appendBatch(t *rapid.T) error {
 		}
 	}
 	viewBefore := readerPair{expected: m.model.AcquireView(), baseRevision: m.current.baseRevision}
-	m.engine.Prefetch(keys[:m.random.IntN(len(keys)+1)], m.random.IntN(4) > 0)
+	predictedValues := m.prefetchKeys(t, keys[:m.random.IntN(len(keys)+1)])
 	for range revisionCount {
-		if err := m.appendRevision(t, keys, deletePercent); err != nil {
+		if err := m.appendRevision(t, keys, predictedValues, deletePercent); err != nil {
 			return err
 		}
 	}
@@ -195,6 +195,21 @@ func (m *machine) appendBatch(t *rapid.T) error {
 	return errors.Join(m.engine.Publish(), m.model.Publish())
 }
 
+// prefetchKeys announces keys, and returns the values that it predicted for them.
+func (m *machine) prefetchKeys(t *rapid.T, keys [][]byte) (predictedValues [][]byte) {
+	query := storage.PrefetchQuery{Keys: keys, WithValues: m.random.IntN(4) > 0}
+	if query.WithValues && m.random.IntN(4) > 0 {
+		for _, key := range keys {
+			current, err := m.model.Get(key, m.model.GetRevision(), true)
+			require.NoError(t, err)
+			predictedValues = append(predictedValues, generateValue(m.random, current.Value))
+		}
+		query.PredictPut = func(index int, _ *kv.KeyValue) (value, valueDelta []byte) { return predictedValues[index], nil }
+	}
+	m.engine.Prefetch(query)
+	return predictedValues
+}
+
 // scanLiveKeys reads consecutive keys through the writer, as the deletion of a range does, and may swap two of them.
 func (m *machine) scanLiveKeys(t *rapid.T) (keys [][]byte, err error) {
 	query := storage.KeyQuery{Keys: kv.Range{Start: keyGenerator.Draw(t, "start")}, Revision: m.engine.GetRevision(), Limit: 100}
@@ -208,7 +223,8 @@ func (m *machine) scanLiveKeys(t *rapid.T) (keys [][]byte, err error) {
 	return keys, err
 }
 
-func (m *machine) appendRevision(t *rapid.T, keys [][]byte, deletePercent int) error {
+// appendRevision appends an event for each key. It consumes most of predictedValues.
+func (m *machine) appendRevision(t *rapid.T, keys, predictedValues [][]byte, deletePercent int) error {
 	header, err := m.model.GetHeader(m.model.GetRevision())
 	require.NoError(t, err)
 	header.Revision++
@@ -221,10 +237,13 @@ func (m *machine) appendRevision(t *rapid.T, keys [][]byte, deletePercent int) e
 		return err
 	}
 	change, writers := kv.Change{RevisionHeader: header}, readerPair{m.engine, m.model, m.current.baseRevision}
-	for _, key := range keys {
+	for index, key := range keys {
 		previous, err := m.model.Get(key, header.Revision, true)
 		require.NoError(t, err)
 		event := generateEvent(m.random, key, header.Revision, previous, deletePercent)
+		if index < len(predictedValues) && predictedValues[index] != nil && !event.IsDelete() && m.random.IntN(4) > 0 {
+			event.Current.Value, predictedValues[index] = predictedValues[index], nil
+		}
 		change.Events = append(change.Events, event)
 		if m.random.IntN(2) == 0 {
 			err = writers.compareReads(t, newGetRead(key, header.Revision, true))

@@ -81,6 +81,9 @@ type node struct {
 	summary
 	// generation is the Tree's generation when the node was allocated. Older nodes are shared with snapshots.
 	generation uint64
+	// changeCount grows when a leaf's slots move or a copy replaces it, which outdates its cursors. Snapshots do not
+	// read it.
+	changeCount uint64
 	// pastCounts caches the subtree's number of live keys at revisions below membershipRevision.
 	pastCounts atomic.Pointer[pastCounts]
 }

@@ -78,6 +78,7 @@ func (t *Tree) changeMembership(n *node, key []byte, head Head) (change summary)
 			change, t.lastPath = n.slots[position].replaceHead(head), append(t.lastPath[:0], n)
 		} else {
 			change, t.lastPath = summarizeHead(head), t.lastPath[:0]
+			n.changeCount++
 			n.keys = n.keys.insertKey(position, key)
 			n.slots = slices.Concat(n.slots[:position], []slot{newSlot(head)}, n.slots[position:])
 		}
@@ -104,6 +105,7 @@ func (t *Tree) makeWritable(n *node) *node {
 	if n.generation == t.generation {
 		return n
 	}
+	n.changeCount++
 	clone := &node{
 		keys: n.keys, children: slices.Clone(n.children), slots: slices.Clone(n.slots),
 		summary: n.summary, generation: t.generation,
@@ -126,6 +128,7 @@ func (t *Tree) PruneTombstones(revision kv.Revision, maxLeafCount int) {
 // pruneFirstLeaf returns the replacement of n, in which the first leaf that may have such tombstones is pruned.
 func (t *Tree) pruneFirstLeaf(n *node, revision kv.Revision) *node {
 	if n.isLeaf() {
+		n.changeCount++
 		keys := n.keys.expandKeys()
 		keptKeys, keptSlots := keys[:0], make([]slot, 0, len(keys))
 		for position, key := range keys {
