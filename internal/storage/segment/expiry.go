@@ -1,12 +1,14 @@
 package segment
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
+
+// maxSupersededCount bounds the memory of a job that expires many files, at 8 bytes each.
+const maxSupersededCount = 12 << 20
 
 // scanRecords is fileSet.scanRecords in steps.
 func (j *job) scanRecords(start, end record.Address, visit func(*record.Record) error) error {
@@ -23,45 +25,85 @@ func (j *job) scanRecords(start, end record.Address, visit func(*record.Record) 
 	return visitErr
 }
 
-// expireFile extends the expired prefix over the records at or below revision of the file at position, which is the
-// first unexpired one. Later records of that file move to a packed file of their own.
-func (j *job) expireFile(position int, revision kv.Revision) error {
-	file := j.files.files[position]
-	end, lastHeader, err := j.files.findRevisionEnd(revision, file.getEnd())
+// expireFiles extends the expired prefix over the records up to the expiry revision of the file at position, which
+// is the first unexpired one, and during an erasure of its successors too. Later records of the last file move to a
+// packed file of their own.
+func (j *job) expireFiles(position int) error {
+	// A later checkpoint, persisted while the job runs, can start another erasure.
+	m := j.engine.persisted
+	run, err := j.scanExpiringFiles(m, position)
 	if err != nil {
 		return err
 	}
-	// Each record supersedes its predecessor, which is in this file or in the expired prefix.
-	var supersededAddresses []record.Address
-	err = j.scanRecords(file.start, end, func(current *record.Record) error {
-		if current.Kind != record.Create && current.PreviousAddress != 0 {
-			supersededAddresses = append(supersededAddresses, current.PreviousAddress)
+	first, last := j.files.files[position], j.files.files[run.endPosition-1]
+	earlierCount, _ := slices.BinarySearch(run.supersededAddresses, first.start)
+	remaining := run.supersededAddresses[earlierCount:]
+	packer := j.newPacker(run.expired.End, m.findUnerasedDictionary(last.dictionary))
+	if m.isErasing() && !m.canExpire(j.files, run.endPosition) {
+		packer.erasedRevision = m.Retention.EraseRevision
+	}
+	err = packer.packRecords(first.start, run.expired.End, func(current *record.Record) bool {
+		if len(remaining) > 0 && remaining[0] == current.Address {
+			remaining = remaining[1:]
+			return false
 		}
-		return nil
+		return current.IsPut()
 	})
+	if err == nil {
+		err = packer.packRecords(run.expired.End, last.getEnd(), func(*record.Record) bool { return true })
+	}
 	if err != nil {
 		return err
 	}
-	slices.Sort(supersededAddresses)
-	earlierCount, _ := slices.BinarySearch(supersededAddresses, file.start)
-	expired := expiredPrefix{End: end, LastHeader: lastHeader}
-	packed, err := j.packRecords(nil, newDataFile(file.start, file.dictionary), end, expired.End, func(current *record.Record) bool {
-		_, isSuperseded := slices.BinarySearch(supersededAddresses[earlierCount:], current.Address)
-		return current.IsPut() && !isSuperseded
-	})
+	updated := j.replaceFileInfos(position, run.endPosition, packer.files)
+	updated.Expired = run.expired
+	if err := j.markDead(updated, run.supersededAddresses[:earlierCount]); err != nil {
+		return err
+	}
+	return j.commitDataFiles(updated, position, run.endPosition, packer.files)
+}
+
+// expiringRun describes the files that expire together.
+type expiringRun struct {
+	// endPosition is the position after the last file.
+	endPosition int
+	expired     expiredPrefix
+	// supersededAddresses are the predecessors of the expiring records, ascending. Each is in one of the files or in
+	// the expired prefix.
+	supersededAddresses []record.Address
+}
+
+// scanExpiringFiles takes one file, which keeps the packed files independent of timing. An erasure takes as many as
+// memory and free space allow, because a version that one of them supersedes is then never encoded again.
+func (j *job) scanExpiringFiles(m *manifest, position int) (run expiringRun, err error) {
+	revision, parent := m.getExpiryRevision(), &j.engine.directory
+	freeBytes, err := parent.fileSystem.GetFreeBytes(parent.path)
 	if err != nil {
-		return err
+		return run, err
 	}
-	packed, err = j.packRecords(packed, newDataFile(end, file.dictionary), file.getEnd(), expired.End, func(*record.Record) bool { return true })
-	if err != nil {
-		return err
+	var rawBytes int64
+	for hasMore := true; hasMore; {
+		file := j.files.files[position]
+		if run.expired.End, run.expired.LastHeader, err = j.files.findRevisionEnd(revision, file.getEnd()); err != nil {
+			return run, err
+		}
+		err = j.scanRecords(file.start, run.expired.End, func(current *record.Record) error {
+			if current.Kind != record.Create && current.PreviousAddress != 0 {
+				run.supersededAddresses = append(run.supersededAddresses, current.PreviousAddress)
+			}
+			rawBytes += int64(current.ValueBytes)
+			return nil
+		})
+		if err != nil {
+			return run, err
+		}
+		position, rawBytes = position+1, rawBytes+file.getRecordBytes()
+		hasMore = m.isErasing() && m.canExpireNow(j.files, position) &&
+			rawBytes < freeBytes/2 && len(run.supersededAddresses) < maxSupersededCount
 	}
-	updated := j.replaceFileInfos(position, position+1, packed)
-	updated.Expired = expired
-	if err := j.markDead(updated, supersededAddresses[:earlierCount]); err != nil {
-		return err
-	}
-	return j.commitDataFiles(updated, position, position+1, packed)
+	run.endPosition = position
+	slices.Sort(run.supersededAddresses)
+	return run, nil
 }
 
 // markDead sets the bits of the ascending addresses in updated, copying the bitmaps that it changes.
@@ -100,11 +142,11 @@ func (j *job) rewriteFiles(start, end int) error {
 	if err != nil {
 		return err
 	}
-	packed, err := j.packRecords(nil, newDataFile(files[0].start, dictionary), files[len(files)-1].getEnd(), j.files.expired.End, isLive)
-	if err != nil {
+	packer := j.newPacker(j.files.expired.End, dictionary)
+	if err := packer.packRecords(files[0].start, files[len(files)-1].getEnd(), isLive); err != nil {
 		return err
 	}
-	return j.commitDataFiles(j.replaceFileInfos(start, end, packed), start, end, packed)
+	return j.commitDataFiles(j.replaceFileInfos(start, end, packer.files), start, end, packer.files)
 }
 
 // chooseDictionary returns the dictionary for a rewrite of the file at position. That is its own, which lets records
@@ -112,13 +154,8 @@ func (j *job) rewriteFiles(start, end int) error {
 func (j *job) chooseDictionary(position int) (*dictionary, error) {
 	m, file := j.engine.persisted, j.files.files[position]
 	eraseRevision := m.Retention.EraseRevision
-	if !file.dictionary.isErasedBy(eraseRevision) {
-		return file.dictionary, nil
-	}
-	for _, candidate := range m.listDictionaries() {
-		if !candidate.isErasedBy(eraseRevision) {
-			return candidate, nil
-		}
+	if dictionary := m.findUnerasedDictionary(file.dictionary); !dictionary.isErasedBy(eraseRevision) {
+		return dictionary, nil
 	}
 	// Samples can be taken only once everything that the erasure discards is known to be dead, and removed.
 	if m.Files[position].DeadBytes > 0 || m.canExpire(j.files, j.files.getFirstUnexpiredPosition()) {
@@ -127,55 +164,14 @@ func (j *job) chooseDictionary(position int) (*dictionary, error) {
 	return j.files.trainDictionary(file, eraseRevision+1, j.engine.options)
 }
 
-// packRecords fills file with the records from its start to end that satisfy isKept, and appends it to files unless
-// it is empty.
-func (j *job) packRecords(files []*dataFile, file *dataFile, end, expiredEnd record.Address, isKept func(*record.Record) bool) ([]*dataFile, error) {
-	file.name = fmt.Sprintf("%016x-%08x%s", file.start, j.engine.persisted.PackedFileCount+uint64(len(files)), packedSuffix)
-	file.offsets = []int64{0}
-	file.end.Store(uint64(end))
-	err := j.scanRecords(file.start, end, func(current *record.Record) error {
-		if !isKept(current) {
-			return nil
-		}
-		if len(file.addresses) == 0 {
-			j.outputs = append(j.outputs, &file.storedFile)
-		}
-		if err := j.reencodeRecord(current, &file.dictionary.Dictionary, expiredEnd); err != nil {
-			return err
-		}
-		pendingBytes := len(j.pending)
-		j.pending = current.AppendTo(j.pending)
-		file.trackRecord(current)
-		file.addTableEntry(current.Address, int64(len(j.pending)-pendingBytes))
-		return nil
-	})
-	if err != nil || len(file.addresses) == 0 {
-		return files, err
-	}
-	file.trimTable()
-	j.pending = append(j.pending, file.encodeFooter()...)
-	return append(files, file), j.completeOutput()
-}
-
-// reencodeRecord removes the dependencies of current on another dictionary, and on its predecessor if that expires.
-func (j *job) reencodeRecord(current *record.Record, dictionary *record.Dictionary, expiredEnd record.Address) error {
-	isOtherDictionary := current.Dictionary != dictionary
-	needsNewValue := (current.Encoding == record.FromPrevious && current.Address < expiredEnd) ||
-		(current.Encoding == record.FromDictionary && isOtherDictionary)
-	if needsNewValue {
-		j.value = slices.Grow(j.value[:0], current.ValueBytes)[:current.ValueBytes]
-		if err := j.files.decodeValue(current, j.value, nil); err != nil {
-			return err
+// findUnerasedDictionary returns preferred, unless the erasure affects it and spares another dictionary.
+func (m *manifest) findUnerasedDictionary(preferred *dictionary) *dictionary {
+	for _, candidate := range append([]*dictionary{preferred}, m.listDictionaries()...) {
+		if !candidate.isErasedBy(m.Retention.EraseRevision) {
+			return candidate
 		}
 	}
-	if isOtherDictionary {
-		j.key = current.AppendKey(j.key[:0])
-		current.SetKey(j.key, dictionary)
-	}
-	if needsNewValue {
-		j.encoder.encodeValue(current, j.value)
-	}
-	return nil
+	return preferred
 }
 
 // replaceFileInfos returns a copy of the persisted manifest with packed instead of the files in [start, end).

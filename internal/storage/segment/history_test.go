@@ -169,3 +169,27 @@ func TestExpiryPausesOnlyWhileWriterIsActive(t *testing.T) {
 	require.Zero(t, countPauses(false))
 	require.Greater(t, countPauses(true), 5)
 }
+
+func TestErasureOfManyFilesPacksEachVersionOnce(t *testing.T) {
+	t.Parallel()
+	disk := memfs.New(1)
+	s := newTestStore(t, disk, "/data")
+	s.writeEvents(12_000, 1000)
+	require.NoError(t, s.finishMaintenance())
+	createdNames := map[string]bool{}
+	disk.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationWrite && filepath.Ext(path) == ".packed" {
+			createdNames[filepath.Base(path)] = true
+		}
+		return nil
+	})
+	s.retainRevisions(0, true)
+	require.NoError(t, s.finishMaintenance())
+	require.Equal(t, s.GetRevision(), s.GetStats().ErasedRevision)
+	require.NoError(t, s.compareContent())
+	for _, file := range s.listSnapshotFiles() {
+		delete(createdNames, file.Name)
+	}
+	// The first file is rewritten with the dictionary that was sampled from it, and the last one may be merged.
+	require.LessOrEqual(t, len(createdNames), 3, "packed files that were replaced again")
+}

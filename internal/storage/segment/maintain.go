@@ -110,10 +110,8 @@ type job struct {
 	pause       func() bool
 	recordCount int
 	// outputs are the files that the job created and has not committed. pending belongs at the end of the last one.
-	outputs    []*storedFile
-	pending    []byte
-	encoder    valueEncoder
-	key, value []byte
+	outputs []*storedFile
+	pending []byte
 }
 
 func (e *Engine) runJob(work func(*job) error, pause func() bool) error {

@@ -23,8 +23,8 @@ func (e *Engine) planJob(set *fileSet) func(*job) error {
 		return func(j *job) error { return j.rewriteFiles(start, end) }
 	}
 	isErasing := m.isErasing()
-	if m.canExpire(set, expiredCount) && m.Files[expiredCount].End <= m.Index.Log.End {
-		return func(j *job) error { return j.expireFile(expiredCount, m.getExpiryRevision()) }
+	if m.canExpireNow(set, expiredCount) {
+		return func(j *job) error { return j.expireFiles(expiredCount) }
 	}
 	if !isErasing || m.Index.BaseRevision < m.Retention.EraseRevision || m.canExpire(set, expiredCount) {
 		return nil
@@ -57,6 +57,11 @@ func (m *manifest) canExpire(set *fileSet, position int) bool {
 		return set.files[position].getMarks()[0].revision <= m.getExpiryRevision()
 	}
 	return set.files[position].lastHeader.Revision <= m.getExpiryRevision()
+}
+
+// canExpireNow reports whether the file at position can expire and Open does not replay it.
+func (m *manifest) canExpireNow(set *fileSet, position int) bool {
+	return m.canExpire(set, position) && m.Files[position].End <= m.Index.Log.End
 }
 
 // isIndexFileDue reports whether the index should be written at the persisted checkpoint.
