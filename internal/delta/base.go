@@ -8,9 +8,11 @@ import (
 const (
 	wordBytes = 8
 	// longBytes is the length of the strings in a dictionary's second table.
-	longBytes    = 32
-	minTableBits = 8
-	maxTableBits = 16
+	longBytes        = 32
+	minTableBits     = 8
+	maxWordTableBits = 16
+	// The table of long strings is read only after a word matched, so its size costs few cache misses.
+	maxLongTableBits = 18
 	// versionStride is the distance between the indexed positions of a base that is used once. Backward extension
 	// recovers the bytes in between.
 	versionStride  = 4
@@ -23,7 +25,7 @@ type hashTable struct {
 	shift     uint
 }
 
-func (t *hashTable) resetTable(entryCount int) {
+func (t *hashTable) resetTable(entryCount, maxTableBits int) {
 	tableBits := min(max(bits.Len(uint(entryCount)), minTableBits), maxTableBits)
 	if cap(t.positions) < 1<<tableBits {
 		t.positions = make([]uint32, 1<<tableBits)
@@ -46,7 +48,7 @@ type indexedBase struct {
 // indexVersion makes data the base, with a sparse index that is quick to build.
 func (b *indexedBase) indexVersion(data []byte) {
 	b.data = data
-	b.words.resetTable(len(data) / versionStride)
+	b.words.resetTable(len(data)/versionStride, maxWordTableBits)
 	for position := 0; position+wordBytes <= len(data); position += versionStride {
 		*b.words.getSlot(loadWord(data, position) * hashMultiplier) = uint32(position)
 	}
@@ -59,8 +61,8 @@ type Dictionary struct{ base indexedBase }
 func (d *Dictionary) Reset(data []byte) {
 	b := &d.base
 	b.data = data
-	b.words.resetTable(len(data))
-	b.long.resetTable(len(data))
+	b.words.resetTable(len(data), maxWordTableBits)
+	b.long.resetTable(len(data), maxLongTableBits)
 	for position := 0; position+longBytes <= len(data); position++ {
 		*b.words.getSlot(loadWord(data, position) * hashMultiplier) = uint32(position)
 		*b.long.getSlot(hashLong(data[position:])) = uint32(position)
@@ -85,6 +87,17 @@ func (b *indexedBase) findMatch(text []byte, word uint64, expected int) int {
 		}
 	}
 	return candidate
+}
+
+// findContinuation returns the source and length of a match at position, where the previous one ended. It looks up the
+// long string that ends with the word at position, because too little may follow for findMatch to use one.
+func (b *indexedBase) findContinuation(target []byte, position int) (source, length int) {
+	const contextBytes = longBytes - wordBytes
+	if b.long.positions == nil || position < contextBytes || len(b.data) < longBytes {
+		return 0, 0
+	}
+	source = int(*b.long.getSlot(hashLong(target[position-contextBytes:]))) + contextBytes
+	return source, CountCommonBytes(b.data[source:], target[position:])
 }
 
 func hashLong(text []byte) uint64 {

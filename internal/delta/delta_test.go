@@ -51,6 +51,14 @@ func TestEncodedSize(t *testing.T) {
 	}
 }
 
+// The encoder prefers the base bytes at the same position, where only the first words of the target are.
+func TestLongMatchReplacesShortOnes(t *testing.T) {
+	target := generateBytes(1, 400)
+	base := slices.Concat(target[:12], generateBytes(2, 4), target[16:28], generateBytes(3, 4), target)
+	encoded := encodeAndVerify(t, new(delta.Encoder), base, target)
+	require.LessOrEqual(t, len(encoded), 5, "expected one instruction")
+}
+
 func TestEncodingIsIndependentOfEarlierCalls(t *testing.T) {
 	var reused delta.Encoder
 	rapid.Check(t, func(t *rapid.T) {

@@ -30,6 +30,18 @@ func measureRatio(t *testing.T, values [][]byte, blockBytes int, options ...zstd
 	return float64(rawBytes) / float64(compressedBytes)
 }
 
+// measureStorageRatio encodes values as the storage engine does, with samples as the dictionary.
+func measureStorageRatio(values [][]byte, samples []byte) float64 {
+	var encoder delta.Encoder
+	var dictionary delta.Dictionary
+	dictionary.Reset(samples)
+	var encoded []byte
+	for _, value := range values {
+		encoded = encoder.EncodeWithDictionary(encoded, &dictionary, value)
+	}
+	return float64(len(slices.Concat(values...))) / float64(len(encoded))
+}
+
 func getMeanBytes(values [][]byte) float64 {
 	return float64(len(slices.Concat(values...))) / float64(len(values))
 }
@@ -60,7 +72,7 @@ func generateHistory() (liveValues, updates, deltas [][]byte) {
 	return liveValues, updates, deltas
 }
 
-// The limits are the published figures of the Kubernetes trace; see journal/load-generator.md.
+// The limits are the figures of the Kubernetes trace with the same encoders; see journal/value-encoding.md.
 // Changed bytes do not grow with the value, so deltas are compared in bytes, not in ratios.
 func TestValuesCompressNoBetterThanTrace(t *testing.T) {
 	liveValues, updates, deltas := generateHistory()
@@ -75,11 +87,13 @@ func TestValuesCompressNoBetterThanTrace(t *testing.T) {
 	requireOrder("ratio with a trained dictionary", measureRatio(t, updates[500:1500], 1, zstd.WithEncoderDict(dictionary)), 4.6)
 	requireOrder("ratio of blocks in key order", measureRatio(t, liveValues, 64<<10), 7.6)
 	requireOrder("ratio of blocks in random order", measureRatio(t, updates, 256<<10), 5.5)
-	requireOrder("mean delta bytes", 151, getMeanBytes(deltas))
-	requireOrder("mean delta bytes in compressed blocks", 130, getMeanBytes(deltas)/measureRatio(t, deltas, 64<<10))
+	requireOrder("storage ratio of single values", measureStorageRatio(updates[:1000], nil), 1.97)
+	requireOrder("storage ratio with a dictionary", measureStorageRatio(updates[128:1128], slices.Concat(updates[:128]...)), 4.2)
+	requireOrder("mean delta bytes", 115, getMeanBytes(deltas))
+	requireOrder("mean delta bytes in compressed blocks", 51, getMeanBytes(deltas)/measureRatio(t, deltas, 64<<10))
 	slices.SortFunc(deltas, func(a, b []byte) int { return len(a) - len(b) })
-	requireOrder("median delta bytes", 61, float64(len(deltas[len(deltas)/2])))
-	requireOrder("90th percentile of delta bytes", 364, float64(len(deltas[len(deltas)*9/10])))
+	requireOrder("median delta bytes", 57, float64(len(deltas[len(deltas)/2])))
+	requireOrder("90th percentile of delta bytes", 340, float64(len(deltas[len(deltas)*9/10])))
 }
 
 func TestEncryptedValuesDoNotCompress(t *testing.T) {
