@@ -14,12 +14,12 @@ import (
 )
 
 const (
-	// A dictionary takes this fraction of Options.FileBytes: 128 KiB in production.
-	dictionarySizeDivisor = 128
+	// A dictionary takes this fraction of Options.FileBytes: 256 KiB in production.
+	dictionarySizeDivisor = 64
 	// The writer trains a new dictionary after this many log files.
-	dictionaryFileCount = 16
-	// A key sample's number fits one varint byte.
-	maxKeySampleCount = 128
+	dictionaryFileCount = 32
+	// A log file has about this many marks, at which samples are taken.
+	maxKeySampleCount = 1024
 	maxKeySampleBytes = 127
 	// Larger values are not sampled: they would displace the others, and compress well enough alone.
 	maxValueSampleBytes = 24 << 10
