@@ -112,17 +112,17 @@ func (j *job) markDead(updated *manifest, addresses []record.Address) error {
 	for _, address := range addresses {
 		filePosition := max(j.files.findFile(address), 0)
 		file, info := j.files.files[filePosition], &updated.Files[filePosition]
-		position, err := file.findPosition(address)
+		entry, err := file.findEntry(address)
 		if err != nil {
 			return err
 		}
 		if filePosition != copiedPosition {
-			bitmap := make([]byte, (len(file.addresses)+7)/8)
+			bitmap := make([]byte, (file.table.recordCount+7)/8)
 			copy(bitmap, info.DeadRecords)
 			info.DeadRecords, copiedPosition = bitmap, filePosition
 		}
-		info.DeadRecords[position/8] |= 1 << (position % 8)
-		info.DeadBytes += file.offsets[position+1] - file.offsets[position]
+		info.DeadRecords[entry.position/8] |= 1 << (entry.position % 8)
+		info.DeadBytes += entry.frameBytes
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -37,10 +36,8 @@ type dataFile struct {
 	// keyOrders maps the first address of a span to its *keyOrder.
 	keyOrders sync.Map
 
-	// In a packed file, the record at addresses[i] occupies the bytes from offsets[i] to offsets[i+1]. In a log file
-	// both are nil, and a record's offset is its address minus start.
-	addresses []record.Address
-	offsets   []int64
+	// table is set only in a packed file. In a log file, a record's offset is its address minus start.
+	table *recordTable
 }
 
 func newDataFile(start record.Address, dictionary *dictionary) *dataFile {
@@ -54,12 +51,12 @@ func (f *dataFile) getEnd() record.Address { return record.Address(f.end.Load())
 
 func (f *dataFile) getMarks() []mark { return *f.marks.Load() }
 
-func (f *dataFile) isPacked() bool { return f.offsets != nil }
+func (f *dataFile) isPacked() bool { return f.table != nil }
 
 // getRecordBytes returns the size of the file without its footer.
 func (f *dataFile) getRecordBytes() int64 {
 	if f.isPacked() {
-		return f.offsets[len(f.addresses)]
+		return f.table.end.fileOffset
 	}
 	return int64(f.getEnd() - f.start)
 }
@@ -73,13 +70,16 @@ func (f *dataFile) trackRecord(added *record.Record) {
 	f.lastHeader = added.RevisionHeader
 }
 
-// findPosition returns the position in the table of a packed file of the record at address.
-func (f *dataFile) findPosition(address record.Address) (int, error) {
-	position, isFound := slices.BinarySearch(f.addresses, address)
-	if !isFound {
-		return 0, fmt.Errorf("file %s has no record at address %d: %w", f.name, address, storage.ErrCorrupt)
+// findEntry returns the entry of the record at address in a packed file.
+func (f *dataFile) findEntry(address record.Address) (found tableEntry, err error) {
+	f.table.scanEntries(address, func(entry tableEntry) bool {
+		found = entry
+		return false
+	})
+	if found.address != address {
+		return found, fmt.Errorf("file %s has no record at address %d: %w", f.name, address, storage.ErrCorrupt)
 	}
-	return position, nil
+	return found, nil
 }
 
 // findOffset returns the offset of the record at address.
@@ -87,8 +87,8 @@ func (f *dataFile) findOffset(address record.Address) (int64, error) {
 	if !f.isPacked() {
 		return int64(address - f.start), nil
 	}
-	position, err := f.findPosition(address)
-	return f.offsets[position], err
+	entry, err := f.findEntry(address)
+	return entry.offset, err
 }
 
 // readRecord decodes the record at address into output.
@@ -115,13 +115,16 @@ func (f *dataFile) decodeRecord(offset int64, address record.Address, output *re
 func (f *dataFile) scanRecords(start, end record.Address, visit func(*record.Record) bool) (shouldContinue bool, err error) {
 	var current record.Record
 	if f.isPacked() {
-		position, _ := slices.BinarySearch(f.addresses, start)
-		for ; position < len(f.addresses) && f.addresses[position] < end; position++ {
-			if _, err := f.decodeRecord(f.offsets[position], f.addresses[position], &current); err != nil || !visit(&current) {
-				return false, err
+		shouldContinue = true
+		f.table.scanEntries(start, func(entry tableEntry) bool {
+			if entry.address >= end {
+				return false
 			}
-		}
-		return true, nil
+			_, err = f.decodeRecord(entry.offset, entry.address, &current)
+			shouldContinue = err == nil && visit(&current)
+			return shouldContinue
+		})
+		return shouldContinue, err
 	}
 	for address, end := max(start, f.start), min(end, f.getEnd()); address < end; {
 		frameBytes, err := f.decodeRecord(int64(address-f.start), address, &current)
@@ -151,11 +154,8 @@ func (f *dataFile) encodeFooter() []byte {
 		body = binary.AppendUvarint(body, uint64(current.revision-previous.revision))
 		previous = current
 	}
-	previousAddress := f.start
-	for position, address := range f.addresses {
-		body = binary.AppendUvarint(body, uint64(address-previousAddress))
-		body = binary.AppendUvarint(body, uint64(f.offsets[position+1]-f.offsets[position]))
-		previousAddress = address
+	if f.isPacked() {
+		body = append(body, f.table.encoded...)
 	}
 	return record.AppendFrame(nil, uint32(f.start), body)
 }
@@ -179,27 +179,17 @@ func (f *dataFile) loadFooter(recordBytes int64) error {
 	}
 	f.marks.Store(&marks)
 	if decoder.GetRemainingBytes() > 0 {
-		f.offsets = []int64{0}
+		f.table = newRecordTable(f.start)
+		for address := f.start; decoder.GetRemainingBytes() > 0; {
+			address += record.Address(decoder.ReadUvarint())
+			f.table.addEntry(address, int64(decoder.ReadUvarint()))
+		}
+		f.table.trimCapacity()
 	}
-	for address := f.start; decoder.GetRemainingBytes() > 0; {
-		address += record.Address(decoder.ReadUvarint())
-		f.addTableEntry(address, int64(decoder.ReadUvarint()))
-	}
-	f.trimTable()
 	if len(marks) == 0 || f.getRecordBytes() != recordBytes {
 		return fmt.Errorf("footer of %s does not describe %d bytes of records: %w", f.name, recordBytes, storage.ErrCorrupt)
 	}
 	return decoder.GetError()
-}
-
-func (f *dataFile) addTableEntry(address record.Address, frameBytes int64) {
-	f.offsets = append(f.offsets, f.getRecordBytes()+frameBytes)
-	f.addresses = append(f.addresses, address)
-}
-
-// trimTable releases the spare capacity of the table.
-func (f *dataFile) trimTable() {
-	f.addresses, f.offsets = slices.Clone(f.addresses), slices.Clone(f.offsets)
 }
 
 // readExactly fills buffer from offset. A short file is corrupt, because every length is recorded before it is used.

@@ -76,7 +76,7 @@ func (p *packer) packRecords(start, end record.Address, isKept func(*record.Reco
 func (p *packer) startFile(start record.Address) {
 	p.active = newDataFile(start, p.dictionary)
 	p.active.name = fmt.Sprintf("%016x-%08x%s", start, p.job.engine.persisted.PackedFileCount+uint64(len(p.files)), packedSuffix)
-	p.active.offsets = []int64{0}
+	p.active.table = newRecordTable(start)
 	p.files, p.job.outputs = append(p.files, p.active), append(p.job.outputs, &p.active.storedFile)
 }
 
@@ -87,7 +87,7 @@ func (p *packer) completeFile(end record.Address) (err error) {
 	j, file := p.job, p.active
 	p.active = nil
 	file.end.Store(uint64(end))
-	file.trimTable()
+	file.table.trimCapacity()
 	j.pending = append(j.pending, file.encodeFooter()...)
 	if err := j.completeOutput(); err != nil {
 		return err
@@ -113,7 +113,7 @@ func (p *packer) encodeQueued() error {
 		p.job.pending = append(p.job.pending, encoder.frames...)
 		for _, frameBytes := range encoder.frameSizes {
 			p.active.trackRecord(&queued[0])
-			p.active.addTableEntry(queued[0].Address, int64(frameBytes))
+			p.active.table.addEntry(queued[0].Address, int64(frameBytes))
 			queued = queued[1:]
 		}
 	}
