@@ -9,13 +9,15 @@ import (
 )
 
 // The constants below are calibrated against the Kubernetes trace by TestValuesCompressNoBetterThanTrace;
-// journal/load-generator.md has the figures.
+// journal/value-encoding.md has the figures.
 const (
 	fieldCount    = 24
 	minFieldBytes = 64 // With fieldByteSpan: values of 1.5 to 2.5 KiB.
 	fieldByteSpan = 42
 	corpusBytes   = 24 << 10
-	maxValueBytes = fieldCount*(minFieldBytes+fieldByteSpan+8) + trailerBytes
+	// extraChangedBytes lengthens the token that every update changes, which sets the median delta.
+	extraChangedBytes = 4
+	maxValueBytes     = fieldCount*(minFieldBytes+fieldByteSpan+8) + trailerBytes
 )
 
 // fieldPeriods[i] is the number of versions after which field i changes; 0 means never. Most updates
@@ -71,7 +73,11 @@ func (k Keyspace) AppendBody(body []byte, index uint64, version int64) []byte {
 		const meanTokenBytes = 14
 		body = append(body, corpus[textSeed%corpusBytes:][:fieldBytes-meanTokenBytes]...)
 		// Token lengths vary, so that an update also shifts the bytes after it.
-		body = appendToken(body, tokenSeed, meanTokenBytes-4+int(tokenSeed>>32%9))
+		tokenBytes := meanTokenBytes - 4 + int(tokenSeed>>32%9)
+		if period == 1 {
+			tokenBytes += extraChangedBytes
+		}
+		body = appendToken(body, tokenSeed, tokenBytes)
 	}
 	return body
 }
