@@ -21,6 +21,9 @@ const (
 	maxHashSampleCount = 8
 	// stagingRetention is the time for which the files of an interrupted transfer are kept for its resumption.
 	stagingRetention = time.Minute
+	// A transfer that took minRefetchAge is repeated once: copying the files that the source wrote meanwhile is much
+	// faster than applying their log entries.
+	minRefetchAge = 3 * time.Second
 )
 
 // hashSample is the state hash just before the entry at Index.
@@ -203,7 +206,11 @@ func (m *machine) FetchSnapshot(ctx context.Context, sourceID, minIndex uint64) 
 		defer local.Release()
 		request.Local = local
 	}
+	startTime := m.config.Clock.ReadMonotonic()
 	encoded, err := snapshot.Fetch(ctx, request)
+	if err == nil && m.config.Clock.ReadMonotonic()-startTime >= minRefetchAge {
+		encoded, err = snapshot.Fetch(ctx, request)
+	}
 	if shortage, ok := errors.AsType[*snapshot.SpaceError](err); ok && request.Local != nil &&
 		shortage.FreeBytes+m.getStats().DiskBytes >= shortage.RequiredBytes {
 		err = fmt.Errorf("%w: %w", consensus.ErrStateBlocksSnapshot, err)

@@ -12,7 +12,7 @@ import (
 )
 
 // truncationStepBytes is what Close frees at a time.
-const truncationStepBytes = 1 << 20
+const truncationStepBytes = 2 << 20
 
 // Close frees the blocks of a removed file in steps. With the discard mount option, freeing them at once occupies the
 // device for milliseconds, and the syncs of the Raft log queue behind that. See journal/background-io.md.

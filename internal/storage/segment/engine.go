@@ -120,8 +120,9 @@ func (e *Engine) Close() error {
 	last := e.files
 	last.obsoleteFiles = last.listStoredFiles()
 	e.mutex.Unlock()
-	e.releaseFiles(e.writer.files)
-	e.releaseFiles(last)
+	e.dropReference(e.writer.files)
+	e.dropReference(last)
+	e.closeUnusedFiles()
 	return err
 }
 
