@@ -21,6 +21,9 @@ const (
 	failureLogPeriod = time.Minute
 	// maxIdleBufferBytes bounds a queue buffer that stays allocated after a burst.
 	maxIdleBufferBytes = 4 << 20
+	// A queue buffer of minFullBufferBytes is continued in a new one. Growing it would copy a burst several times,
+	// while the caller holds the mutex of consensus.
+	minFullBufferBytes = 128 << 10
 )
 
 // sender keeps a connection to one peer and writes its queue to it.
@@ -33,7 +36,9 @@ type sender struct {
 	retrySignal chan struct{}
 
 	mutex       sync.Mutex // guards the fields below
+	fullBuffers [][]byte   // encoded frames that precede queue
 	queue       []byte     // encoded frames
+	queuedBytes int
 	isConnected bool
 }
 
@@ -49,10 +54,15 @@ func (t *Transport) startSender(id uint64) *sender {
 
 func (s *sender) enqueueMessage(message []byte) bool {
 	s.mutex.Lock()
-	wasEmpty := len(s.queue) == 0
-	isAccepted := s.isConnected && (wasEmpty || len(s.queue)+len(message) <= s.transport.config.QueueBytes)
+	wasEmpty := s.queuedBytes == 0
+	isAccepted := s.isConnected && (wasEmpty || s.queuedBytes+len(message) <= s.transport.config.QueueBytes)
 	if isAccepted {
+		if len(s.queue) >= minFullBufferBytes && len(s.queue)+len(message) > cap(s.queue) {
+			s.fullBuffers, s.queue = append(s.fullBuffers, s.queue), nil
+		}
+		previousBytes := len(s.queue)
 		s.queue = appendFrame(s.queue, message)
+		s.queuedBytes += len(s.queue) - previousBytes
 	}
 	s.mutex.Unlock()
 	if !isAccepted {
@@ -66,7 +76,7 @@ func (s *sender) enqueueMessage(message []byte) bool {
 func (s *sender) setConnected(isConnected bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isConnected, s.queue = isConnected, nil
+	s.isConnected, s.fullBuffers, s.queue, s.queuedBytes = isConnected, nil, nil, 0
 	activeValue := 0.0
 	if isConnected {
 		activeValue = 1
@@ -140,7 +150,7 @@ func (s *sender) readKeepalives(connection net.Conn) error {
 	}
 }
 
-// writeQueue writes everything that was queued during the previous write with one call.
+// writeQueue writes everything that was queued during the previous write, with one call unless it is a burst.
 func (s *sender) writeQueue(ctx context.Context, connection net.Conn) error {
 	ticker := time.NewTicker(s.transport.getKeepaliveInterval())
 	defer ticker.Stop()
@@ -158,14 +168,17 @@ func (s *sender) writeQueue(ctx context.Context, connection net.Conn) error {
 			batch = nil
 		}
 		s.mutex.Lock()
-		batch, s.queue = s.queue, batch[:0]
+		buffers := s.fullBuffers
+		batch, s.fullBuffers, s.queue, s.queuedBytes = s.queue, nil, batch[:0], 0
 		s.mutex.Unlock()
 		if len(batch) == 0 {
 			batch = appendFrame(batch, nil)
 		}
-		if _, err := connection.Write(batch); err != nil {
-			return err
+		for _, buffer := range append(buffers, batch) {
+			if _, err := connection.Write(buffer); err != nil {
+				return err
+			}
+			sentBytes.Add(float64(len(buffer)))
 		}
-		sentBytes.Add(float64(len(batch)))
 	}
 }
