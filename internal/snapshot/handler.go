@@ -21,7 +21,7 @@ import (
 const Path = "/revstore/snapshot"
 
 const (
-	defaultBytesPerSecond = 500 << 20
+	defaultBytesPerSecond = 1 << 30
 	defaultIdleTimeout    = 30 * time.Second
 	// maxSessionCount bounds the number of pinned snapshots.
 	maxSessionCount = 16
@@ -30,7 +30,7 @@ const (
 // HandlerConfig configures a Handler. Only ClusterID is required.
 type HandlerConfig struct {
 	ClusterID uint64
-	// BytesPerSecond limits the sum of all transfers. The default is 500 MiB/s.
+	// BytesPerSecond limits the sum of all transfers. The default is 1 GiB/s.
 	BytesPerSecond int
 	// IdleTimeout releases the snapshot of a receiver that makes no progress. The default is 30 s.
 	IdleTimeout time.Duration

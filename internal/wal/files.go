@@ -18,7 +18,7 @@ const (
 	// A file above initialFileBytes takes at most 1/maxFreeSpaceDivisor of the free space.
 	maxFreeSpaceDivisor = 4
 	// Preallocation syncs after each zeroSyncBytes, so that a sync of the log never queues behind more than that.
-	zeroSyncBytes = 1 << 20
+	zeroSyncBytes = 256 << 10
 	// maxRecyclableFiles bounds the obsolete files that are kept for reuse.
 	maxRecyclableFiles = 4
 )
