@@ -28,6 +28,8 @@ type follower struct {
 	isDisconnected   bool
 	// barrierIndex is the entry that was appended for the follower's recovery with barrierNonce.
 	barrierNonce, barrierIndex uint64
+	// futileIndex is the first entry of an append that the follower rejects until it has installed a snapshot.
+	futileIndex uint64
 }
 
 func newLeadership(now time.Duration, firstIndex uint64) *leadership {
@@ -46,6 +48,16 @@ func (l *leadership) getFollower(id uint64) *follower {
 		l.followers[id] = new(follower)
 	}
 	return l.followers[id]
+}
+
+// isAppendFutile reports whether a follower is known to reject an append that starts at index.
+func (l *leadership) isAppendFutile(index uint64) bool {
+	for _, state := range l.followers {
+		if state.futileIndex == index {
+			return true
+		}
+	}
+	return false
 }
 
 // isActive reports whether a member is this leader, or is connected and has answered it within window.
@@ -75,6 +87,7 @@ func (n *Node) checkFollowerResponse(response *raftpb.Message) bool {
 		// Raft never lowers a match index within a term, so a follower that lost entries must jump past it.
 		if matchIndex := n.getProgress(id).Match; response.GetIndex() <= matchIndex {
 			n.requestSnapshotFetch(id, matchIndex)
+			state.futileIndex = matchIndex + 1
 			// Raft would repeat the rejected append at once, in a loop that lasts as long as the transfer.
 			return false
 		}

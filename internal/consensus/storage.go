@@ -155,6 +155,10 @@ func (s *raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, erro
 }
 
 func (s *raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if lead := s.node.leadership; lead != nil && lead.isAppendFutile(low) {
+		// Raft repeats the append after every heartbeat response, and so for every read. One entry is the minimum.
+		maxBytes = 0
+	}
 	entries, err := s.Log.Entries(low, high, maxBytes)
 	if err != nil && !errors.Is(err, raft.ErrCompacted) {
 		panic(logFailure{fmt.Errorf("read log entries %d to %d: %w", low, high-1, err)})
