@@ -39,7 +39,8 @@ func alignLog(log *wal.Log, state State) (loadedLog, error) {
 	}
 	hardState := log.GetHardState()
 	if hardState.GetTerm() < state.MinTerm {
-		if err := log.Append(&raftpb.HardState{Term: &state.MinTerm}, nil); err != nil {
+		// The commit index stays: without it, this member could campaign with voters that are two changes old.
+		if err := log.Append(&raftpb.HardState{Term: &state.MinTerm, Commit: hardState.Commit}, nil); err != nil {
 			return loaded, err
 		}
 		if err := log.Sync(); err != nil {

@@ -1,0 +1,30 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
+	"github.com/voskar-cloud/revstore/internal/wal"
+)
+
+// A checkpoint can record a term that the log has not synced, at an index below the log's commit index.
+func TestCheckpointRaisesTermAndKeepsCommitIndex(t *testing.T) {
+	log, err := wal.Open(memfs.New(0), "/log", wal.Options{})
+	require.NoError(t, err)
+	defer log.Close()
+	var entries []*raftpb.Entry
+	for index := range uint64(4) {
+		entries = append(entries, &raftpb.Entry{Term: new(uint64(2)), Index: new(index + 1)})
+	}
+	require.NoError(t, log.Append(&raftpb.HardState{Term: new(uint64(2)), Commit: new(uint64(3))}, entries))
+	require.NoError(t, log.Sync())
+
+	loaded, err := alignLog(log, State{Index: 1, Term: 2, MinTerm: 5})
+	require.NoError(t, err)
+	require.Equal(t, logPosition{Term: 2, Index: 4}, loaded.last)
+	require.Equal(t, uint64(5), log.GetHardState().GetTerm())
+	require.Equal(t, uint64(3), log.GetHardState().GetCommit())
+}
