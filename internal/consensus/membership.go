@@ -29,6 +29,8 @@ type Membership struct {
 	RemovedIDs []uint64 `json:"removedIDs,omitempty"`
 	// AbsentIDs lists the other voters while the cluster runs on a bare majority (see quorumRule).
 	AbsentIDs []uint64 `json:"absentIDs,omitempty"`
+	// PreviousVoterIDs lists the voters before the change at Index, if that changed them (see quorumRule).
+	PreviousVoterIDs []uint64 `json:"previousVoterIDs,omitempty"`
 }
 
 // Operation is a kind of membership change.
@@ -109,7 +111,7 @@ func (m Membership) getConfState() *raftpb.ConfState {
 }
 
 func (m Membership) getQuorumRule() quorumRule {
-	return quorumRule{Index: m.Index, VoterIDs: m.ListVoterIDs(), AbsentIDs: m.AbsentIDs}
+	return quorumRule{Index: m.Index, VoterIDs: m.ListVoterIDs(), AbsentIDs: m.AbsentIDs, PreviousVoterIDs: m.PreviousVoterIDs}
 }
 
 // applyChange returns the membership after the change at logIndex, or m and the reason for refusing it.
@@ -117,7 +119,7 @@ func (m Membership) applyChange(change Change, logIndex uint64) (Membership, Ref
 	if refusal := cmp.Or(change.Refusal, m.validateChange(change)); refusal != "" {
 		return m, refusal
 	}
-	index := m.findIndex(change.Member.ID)
+	index, voterIDs := m.findIndex(change.Member.ID), m.ListVoterIDs()
 	m.Members = slices.Clone(m.Members)
 	switch change.Operation {
 	case OperationAdd:
@@ -134,7 +136,10 @@ func (m Membership) applyChange(change Change, logIndex uint64) (Membership, Ref
 		m.Members[index].Name, m.Members[index].ClientURLs = change.Member.Name, change.Member.ClientURLs
 	}
 	if change.getConfChange() != nil {
-		m.Index, m.AbsentIDs = logIndex, change.AbsentIDs
+		m.Index, m.AbsentIDs, m.PreviousVoterIDs = logIndex, change.AbsentIDs, nil
+		if !slices.Equal(voterIDs, m.ListVoterIDs()) {
+			m.PreviousVoterIDs = voterIDs
+		}
 	}
 	return m, ""
 }

@@ -51,7 +51,7 @@ type control struct {
 	ResignedTerm uint64 `json:"resignedTerm,omitempty"`
 	// RemainingVoterIDs tells the receiver that the sender has durably learned of the receiver's removal.
 	RemainingVoterIDs []uint64 `json:"remainingVoterIDs,omitempty"`
-	// Committed is the last entry that the sender, a removed member, has applied.
+	// Committed is the last entry that the sender has applied, after its removal or another change of the voters.
 	Committed *logPosition `json:"committed,omitempty"`
 }
 

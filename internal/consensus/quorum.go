@@ -15,6 +15,9 @@ type quorumRule struct {
 	Index     uint64   `json:"index"`
 	VoterIDs  []uint64 `json:"voterIDs"`
 	AbsentIDs []uint64 `json:"absentIDs,omitempty"`
+	// PreviousVoterIDs are the voters that this rule replaced, if they differ. A member that has not applied the rule
+	// can still win elections and commit entries with a majority of them, until a later change has committed.
+	PreviousVoterIDs []uint64 `json:"previousVoterIDs,omitempty"`
 }
 
 func getMajority(count int) int { return count/2 + 1 }
@@ -24,15 +27,34 @@ func (r quorumRule) getMaxAbsentCount() int {
 	return getMajority(len(r.VoterIDs)) - getMajority(len(r.VoterIDs)-len(r.AbsentIDs))
 }
 
+// getVoterMask returns the voters among ids, as a set in which bit i stands for VoterIDs[i].
+func (r quorumRule) getVoterMask(ids []uint64) (mask uint) {
+	for bit, id := range r.VoterIDs {
+		if slices.Contains(ids, id) {
+			mask |= 1 << bit
+		}
+	}
+	return mask
+}
+
+// isQuorum reports whether the voters in mask can elect or commit, under this rule or under the previous voters with
+// the help of a removed one.
+func (r quorumRule) isQuorum(mask uint) bool {
+	count := bits.OnesCount(mask)
+	if count == getMajority(len(r.VoterIDs)) && bits.OnesCount(mask&r.getVoterMask(r.AbsentIDs)) <= r.getMaxAbsentCount() {
+		return true
+	}
+	remaining := r.getVoterMask(r.PreviousVoterIDs)
+	removedCount := len(r.PreviousVoterIDs) - bits.OnesCount(remaining)
+	return remaining != 0 && bits.OnesCount(mask&remaining)+removedCount >= getMajority(len(r.PreviousVoterIDs))
+}
+
 // isCoveredBy reports whether every quorum contains a reporter that has lost nothing, given that at most a minority
 // of the voters has lost data.
 func (r quorumRule) isCoveredBy(reports map[uint64]report) bool {
-	var absent, trusted, unverified uint
+	var trusted, unverified uint
 	maxHiddenLossCount := (len(r.VoterIDs) - 1) / 2
 	for bit, id := range r.VoterIDs {
-		if slices.Contains(r.AbsentIDs, id) {
-			absent |= 1 << bit
-		}
 		switch reported, found := reports[id]; {
 		case !found:
 		case reported.IsTrusted:
@@ -44,9 +66,7 @@ func (r quorumRule) isCoveredBy(reports map[uint64]report) bool {
 		}
 	}
 	for quorum := range uint(1) << len(r.VoterIDs) {
-		isQuorum := bits.OnesCount(quorum) == getMajority(len(r.VoterIDs)) &&
-			bits.OnesCount(quorum&absent) <= r.getMaxAbsentCount()
-		if isQuorum && quorum&trusted == 0 && bits.OnesCount(quorum&unverified) <= maxHiddenLossCount {
+		if quorum&trusted == 0 && bits.OnesCount(quorum&unverified) <= maxHiddenLossCount && r.isQuorum(quorum) {
 			return false
 		}
 	}

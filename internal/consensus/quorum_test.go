@@ -7,7 +7,6 @@ import (
 )
 
 func TestQuorumCoverage(t *testing.T) {
-	// Each character describes one voter: t trusted, u unverified, e empty, - unreachable, a absent and unreachable.
 	for voters, expected := range map[string]bool{
 		"u":     true,
 		"e":     false,
@@ -29,20 +28,47 @@ func TestQuorumCoverage(t *testing.T) {
 		"uttaa": true,
 		"uutaa": false,
 	} {
-		var rule quorumRule
-		reports := map[uint64]report{}
-		for index, state := range voters {
-			id := uint64(index + 1)
-			rule.VoterIDs = append(rule.VoterIDs, id)
-			switch state {
-			case 't', 'u':
-				reports[id] = report{IsTrusted: state == 't', Rules: []quorumRule{{}}}
-			case 'e':
-				reports[id] = report{}
-			case 'a':
-				rule.AbsentIDs = append(rule.AbsentIDs, id)
-			}
-		}
+		rule, reports := parseVoters(voters)
 		require.Equal(t, expected, rule.isCoveredBy(reports), "voters %q", voters)
 	}
+}
+
+func TestQuorumCoverageIncludesPreviousVoters(t *testing.T) {
+	for _, test := range []struct {
+		voters           string
+		previousVoterIDs []uint64
+		expected         bool
+	}{
+		{"e-tt", []uint64{1, 2, 3}, false},
+		{"ett-", []uint64{1, 2, 3}, true},
+		{"e-tt", []uint64{1, 2, 3, 4, 5}, false},
+		{"ettt", []uint64{1, 2, 3, 4, 5}, true},
+		// A removed member is never needed.
+		{"uuuu", []uint64{1, 2, 3, 4, 5}, true},
+		{"uu", []uint64{1, 2, 3}, true},
+		{"u", []uint64{1, 2}, true},
+	} {
+		rule, reports := parseVoters(test.voters)
+		rule.PreviousVoterIDs = test.previousVoterIDs
+		require.Equal(t, test.expected, rule.isCoveredBy(reports), "%+v", test)
+	}
+}
+
+// parseVoters numbers the voters from 1. Each character describes one: t trusted, u unverified, e empty,
+// - unreachable, a absent and unreachable.
+func parseVoters(voters string) (rule quorumRule, reports map[uint64]report) {
+	reports = map[uint64]report{}
+	for index, state := range voters {
+		id := uint64(index + 1)
+		rule.VoterIDs = append(rule.VoterIDs, id)
+		switch state {
+		case 't', 'u':
+			reports[id] = report{IsTrusted: state == 't', Rules: []quorumRule{{}}}
+		case 'e':
+			reports[id] = report{}
+		case 'a':
+			rule.AbsentIDs = append(rule.AbsentIDs, id)
+		}
+	}
+	return rule, reports
 }

@@ -79,18 +79,22 @@ func (n *Node) listInactiveVoters(membership Membership, window time.Duration) [
 }
 
 // updateAbsence records the other voters as absent once the cluster has run on a bare majority for absenceTimeout,
-// and clears the record as soon as one of them is back.
+// and clears the record as soon as one of them is back. It also writes an empty record after a change of the voters,
+// because any change that the new voters commit ends the quorums of the previous ones.
 func (n *Node) updateAbsence() {
 	lead, membership := n.leadership, n.applied.Membership
 	if len(lead.changes) > 0 || n.applied.Index < lead.lastChangeIndex {
 		return
 	}
 	change := Change{Operation: operationSetAbsent}
-	if len(membership.AbsentIDs) > 0 {
+	switch {
+	case len(membership.PreviousVoterIDs) > 0:
+	case len(membership.AbsentIDs) > 0:
 		if !slices.ContainsFunc(membership.AbsentIDs, func(id uint64) bool { return n.isActive(id, n.config.ElectionTimeout) }) {
 			return
 		}
-	} else {
+		n.logger.Info("an absent voter is back")
+	default:
 		voterCount := len(membership.ListVoterIDs())
 		change.AbsentIDs = slices.DeleteFunc(n.listInactiveVoters(membership, absenceTimeout), func(id uint64) bool {
 			return n.now-max(lead.startTime, lead.getFollower(id).lastResponseTime) < absenceTimeout
@@ -98,7 +102,7 @@ func (n *Node) updateAbsence() {
 		if len(change.AbsentIDs) == 0 || voterCount-len(change.AbsentIDs) != getMajority(voterCount) {
 			return
 		}
+		n.logger.Warn("recording the absent voters", "absent", n.formatMembers(change.AbsentIDs))
 	}
-	n.logger.Warn("recording the absent voters", "absent", n.formatMembers(change.AbsentIDs))
 	lead.changes = append(lead.changes, record{kind: recordChange, payload: mustMarshalJSON(change)})
 }

@@ -47,8 +47,11 @@ func (n *Node) handleRemovalConfirmation(from uint64, voterIDs []uint64) {
 	}
 }
 
+// tickRemoval announces the applied position of a removed member. So does a leaderless member after any change of the
+// voters: a new voter with the longest log refuses every vote, and can campaign only if it knows of its promotion.
 func (n *Node) tickRemoval() {
-	if n.isRemoved(n.id) && n.now >= n.removal.announceTime {
+	isAnnouncing := n.isRemoved(n.id) || n.leaderID == raft.None && len(n.applied.Membership.PreviousVoterIDs) > 0
+	if isAnnouncing && n.now >= n.removal.announceTime {
 		n.removal.announceTime = n.now + n.config.HeartbeatInterval
 		for _, id := range n.listPeerIDs() {
 			n.sendControl(id, control{Committed: &logPosition{Term: n.applied.Term, Index: n.applied.Index}})
@@ -63,7 +66,7 @@ func (n *Node) handleCommitted(from uint64, position logPosition) {
 	if n.leaderID != raft.None || position.Index <= n.commitIndex || err != nil || term != position.Term {
 		return
 	}
-	// Raft takes a commit index only from a leader. The sender leads no term, so it ignores the acknowledgement.
+	// Raft takes a commit index only from a leader. The acknowledgement is true, should the sender lead by then.
 	_ = n.raft.Step(&raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), From: &from, Term: new(n.term), Index: &position.Index, LogTerm: &term, Commit: &position.Index,
 	})
