@@ -31,7 +31,7 @@ var faultKinds = []func(*cluster, *member){
 	(*cluster).isolateMember, (*cluster).partitionNetwork, (*cluster).stallMessages, (*cluster).degradeNetwork, (*cluster).resetConnections,
 	(*cluster).stallDisk, (*cluster).failDiskOperation, (*cluster).fillDisk, (*cluster).jumpClock,
 	(*cluster).rollBackDisk, (*cluster).rollBackInsideQuorum, (*cluster).eraseDisk, (*cluster).corruptDisk,
-	(*cluster).changeMembership, (*cluster).transferLeadership,
+	(*cluster).changeMembership, (*cluster).disruptMembershipChange, (*cluster).transferLeadership,
 }
 
 // runRandomFaults enables a random subset of the faults, because some faults mask the bugs that others expose.
@@ -48,6 +48,11 @@ func (c *cluster) runRandomFaults() {
 	c.faults.maxDuration = c.drawDuration(200*time.Millisecond, 4*time.Second)
 	if c.drawPercent(4) {
 		c.runOnBareMajority()
+	}
+	if c.drawPercent(15) {
+		// This fault needs a working cluster and a learner that has caught up, which the other faults rarely leave.
+		kinds = append(kinds[:1], slices.Repeat([]func(*cluster, *member){(*cluster).disruptMembershipChange}, 8)...)
+		duration *= 2
 	}
 	c.network.replaysMessages = c.drawPercent(25)
 	c.faults.kinds, c.faults.transitionPercent = kinds, drawElement(&c.scheduler, []int{0, 10, 40})
@@ -102,7 +107,7 @@ func (c *cluster) runOnBareMajority() {
 // endFaults repairs everything except lost data and wrong clocks, and stops the random clients.
 func (c *cluster) endFaults() {
 	c.recordEvent("end of faults", "")
-	c.faults.isEnded, c.workload.isStopped = true, true
+	c.faults.isEnded, c.workload.isStopped, c.network.interceptors = true, true, nil
 	for _, undo := range c.faults.undoActions {
 		undo()
 	}
@@ -121,10 +126,10 @@ func (c *cluster) drawFaultDuration() time.Duration {
 	return c.drawDuration(10*time.Millisecond, max(c.faults.maxDuration, 20*time.Millisecond))
 }
 
-// undoAfter calls undo after duration, or at the end of the faults.
-func (c *cluster) undoAfter(duration time.Duration, undo func()) {
+// undoAfter calls undo once: after duration, at the end of the faults, or when the returned function is called.
+func (c *cluster) undoAfter(duration time.Duration, undo func()) (undoOnce func()) {
 	isDone := false
-	undoOnce := func() {
+	undoOnce = func() {
 		if !isDone {
 			isDone = true
 			undo()
@@ -132,6 +137,7 @@ func (c *cluster) undoAfter(duration time.Duration, undo func()) {
 	}
 	c.faults.undoActions = append(c.faults.undoActions, undoOnce)
 	c.schedule(duration, undoOnce)
+	return undoOnce
 }
 
 func (c *cluster) crashMember(m *member) {

@@ -176,6 +176,6 @@ func (e *observedEngine) Publish() error {
 		m.cluster.history.recordChange(m.id, applied)
 	}
 	e.changes = nil
-	m.cluster.suspendWorker(m, m.cluster.drawDuration(10*time.Microsecond, m.cluster.diskLatency))
+	m.cluster.suspendWorker(m, max(0, m.applyStalledUntil-m.cluster.now)+m.cluster.drawDuration(10*time.Microsecond, m.cluster.diskLatency))
 	return e.Engine.Publish()
 }

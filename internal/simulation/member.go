@@ -46,7 +46,9 @@ type member struct {
 	downUntil, pausedUntil time.Duration
 	// diskStalledUntil delays every sync that starts before it.
 	diskStalledUntil time.Duration
-	clockOffset      time.Duration
+	// applyStalledUntil delays the end of every apply step that starts before it.
+	applyStalledUntil time.Duration
+	clockOffset       time.Duration
 	// failingOperation, if set, fails once with an I/O error.
 	failingOperation memfs.Operation
 	// finishCrash runs when the disk reaches the crash that was scheduled on it.

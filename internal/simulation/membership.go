@@ -39,27 +39,41 @@ func (c *cluster) exportMembers() (members []*pb.Member) {
 
 // changeMembership proposes a random change through m.
 func (c *cluster) changeMembership(m *member) {
-	p := m.getServingProcess()
-	if p == nil {
+	if m.getServingProcess() == nil {
 		return
 	}
 	target := drawElement(&c.scheduler, c.membership.Members)
-	change := consensus.Change{Member: consensus.Member{ID: target.ID}}
 	switch {
 	case target.IsLearner && c.drawPercent(80):
-		change.Operation = consensus.OperationPromote
+		c.promoteMember(m, c.getMember(target.ID))
 	case c.drawPercent(50) && c.canRemove(c.getMember(target.ID)):
-		change.Operation = consensus.OperationRemove
-		c.faults.leavingIDs = append(c.faults.leavingIDs, target.ID)
+		c.removeMember(m, c.getMember(target.ID))
 	case len(c.members) < maxMemberCount && c.canAdd():
-		added := c.addMember()
-		added.downUntil, added.hasLostData = never, true
-		change.Operation = consensus.OperationAdd
-		change.Member = consensus.Member{ID: added.id, PeerURLs: added.listPeerURLs(), IsLearner: c.drawPercent(60)}
-	default:
-		return
+		c.addNewMember(m, c.drawPercent(60))
 	}
-	c.recordEvent("request to "+string(change.Operation), "member %d through member %d", change.Member.ID, m.id)
+}
+
+func (c *cluster) promoteMember(proposer, learner *member) {
+	c.proposeChange(proposer, consensus.OperationPromote, consensus.Member{ID: learner.id})
+}
+
+func (c *cluster) removeMember(proposer, target *member) {
+	c.faults.leavingIDs = append(c.faults.leavingIDs, target.id)
+	c.proposeChange(proposer, consensus.OperationRemove, consensus.Member{ID: target.id})
+}
+
+// addNewMember returns a member that starts once its addition is applied.
+func (c *cluster) addNewMember(proposer *member, isLearner bool) *member {
+	added := c.addMember()
+	added.downUntil, added.hasLostData = never, true
+	c.proposeChange(proposer, consensus.OperationAdd, consensus.Member{ID: added.id, PeerURLs: added.listPeerURLs(), IsLearner: isLearner})
+	return added
+}
+
+// proposeChange requires that proposer is running.
+func (c *cluster) proposeChange(proposer *member, operation consensus.Operation, target consensus.Member) {
+	p, change := proposer.process, consensus.Change{Operation: operation, Member: target}
+	c.recordEvent("request to "+string(operation), "member %d through member %d", target.ID, proposer.id)
 	p.schedule(0, func() {
 		p.replica.GetConsensus().ProposeChange(change, func(err error) { c.observeAnswer(change, err) })
 	})

@@ -28,6 +28,8 @@ type network struct {
 	unreliablePercent int
 	// replaysMessages makes each new process receive duplicates of messages to its predecessors.
 	replaysMessages bool
+	// interceptors let a scenario withhold a message, by returning true. It is sent if and when they call send.
+	interceptors []func(message []byte, send func()) bool
 	// messageCounts covers the second that ends at countEndTime.
 	messageCounts map[link]int
 	countEndTime  time.Duration
@@ -52,6 +54,11 @@ func (p *process) Send(to uint64, message []byte) bool {
 	}
 	message = slices.Clone(message)
 	deliver := func(receiver transport.Handler) { receiver.Receive(route.from, [][]byte{slices.Clone(message)}) }
+	for _, intercept := range n.interceptors {
+		if intercept(message, func() { n.sendInOrder(route, deliver) }) {
+			return true
+		}
+	}
 	if n.replaysMessages {
 		c.getMember(to).oldMessages[(len(message)+int(route.from)*17)%oldMessageCount] = deliver
 	}

@@ -18,12 +18,15 @@ var plantsBugs = flag.Bool("planted-bugs", false, "rebuild the simulation with e
 // edit replaces a text that occurs once in a file under internal/.
 type edit struct{ path, original, replacement string }
 
-// plantedBugs are compiled in through "go test -overlay", so the product has no switch for them.
-var plantedBugs = []struct {
+// A plantedBug is compiled in through "go test -overlay", so the product has no switch for it.
+type plantedBug struct {
 	name              string
 	edits             []edit
 	expectedViolation string
-}{
+}
+
+// randomlyCaughtBugs must be caught by the random faults.
+var randomlyCaughtBugs = []plantedBug{
 	{"acknowledging before fsync", []edit{
 		{"consensus/append.go", "if err := log.Sync(); err != nil {", "if err := error(nil); err != nil {"},
 		{"consensus/append.go", "log := n.config.Log\n", "log := n.config.Log\nif err := log.Sync(); err != nil { return err }\n"},
@@ -67,20 +70,59 @@ var plantedBugs = []struct {
 	}, "discarded within the retention"},
 }
 
+// scriptedBugs remove one rule of the protocol each. The name is that of the scenario that must fail.
+var scriptedBugs = []plantedBug{
+	{"OnlyLearnerHoldsItsPromotion", []edit{
+		{"consensus/recovery.go", " && !answer.IsLearner", ""},
+	}, "no progress"},
+	{"LearnerIsNotCountedBeforeItKnowsOfPromotion", []edit{
+		{"consensus/sequencer.go", "n.loggedChanges[count-1].index > n.commitIndex", "false"},
+	}, "revision [0-9]+ changed"},
+	{"RecoveryCoversVotersBeforeRemoval", []edit{
+		{"consensus/quorum.go", "return remaining != 0 &&", "return removedCount == 0 && remaining != 0 &&"},
+	}, "lacks a committed write"},
+	{"RecoveryCoversVotersBeforePromotion", []edit{
+		{"consensus/quorum.go", "return remaining != 0 &&", "return removedCount != 0 && remaining != 0 &&"},
+	}, "lacks a committed write"},
+	{"NewVoterLearnsOfPromotionWithoutLeader", []edit{
+		{"consensus/removal.go", "len(n.applied.Membership.PreviousVoterIDs) > 0", "false"},
+	}, "no progress"},
+	{"FenceIsAboveUnreportedCampaign", []edit{
+		{"consensus/recovery.go", "maxTerm+2", "maxTerm+1"},
+	}, "both lead term"},
+	{"PreVotesBoundUnreportedCampaign", []edit{
+		{"consensus/election.go", "request.GetTerm() > n.term+1", "false"},
+	}, "lacks a committed write"},
+	{"BarrierEndsTermOfDeposedLeader", []edit{
+		{"consensus/recovery.go", "n.raiseTerm(answer.Barrier.Term)", ""},
+	}, "stale answer"},
+	{"SnapshotEndsTermOfDeposedLeader", []edit{
+		{"consensus/apply.go", "state.MinTerm = max(state.MinTerm, n.term)", ""},
+	}, "with a snapshot of term"},
+	{"SoleVoterReadsRightAfterRestart", []edit{
+		{"consensus/read.go", " || n.applied.Term < pending.required.Term", ""},
+	}, "stale answer"},
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if !*plantsBugs {
 		t.Skip("needs -planted-bugs")
 	}
-	for _, bug := range plantedBugs {
-		t.Run(bug.name, func(t *testing.T) {
-			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=5m", "-overlay", writeOverlay(t, bug.edits), "-run", "TestSeeds", ".",
-				"-seeds", "3000", "-failure-pattern", bug.expectedViolation, "-max-failures", "1")
-			output, err := command.CombinedOutput()
-			violation := regexp.MustCompile("-seed .*" + bug.expectedViolation + ".*").Find(output)
-			require.True(t, err != nil && violation != nil, "the simulation did not report %q:\n%.4000s", bug.expectedViolation, output)
-			t.Logf("%.200s", violation)
-		})
+	for _, bug := range randomlyCaughtBugs {
+		t.Run(bug.name, func(t *testing.T) { requireCaught(t, bug, "TestSeeds") })
 	}
+	for _, bug := range scriptedBugs {
+		t.Run("scenario "+bug.name, func(t *testing.T) { requireCaught(t, bug, "TestScenario"+bug.name) })
+	}
+}
+
+func requireCaught(t *testing.T, bug plantedBug, testName string) {
+	command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=5m", "-overlay", writeOverlay(t, bug.edits), "-run", testName, ".",
+		"-seeds", "3000", "-failure-pattern", bug.expectedViolation, "-max-failures", "1")
+	output, err := command.CombinedOutput()
+	violation := regexp.MustCompile("-seed .*" + bug.expectedViolation + ".*").Find(output)
+	require.True(t, err != nil && violation != nil, "the simulation did not report %q:\n%.4000s", bug.expectedViolation, output)
+	t.Logf("%.200s", violation)
 }
 
 func writeOverlay(t *testing.T, edits []edit) (overlayPath string) {

@@ -2,55 +2,12 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
 )
-
-const (
-	scenarioSeedCount = 8
-	// longOutage outlasts every scenario. The end of the faults cuts it short.
-	longOutage = time.Hour
-)
-
-// runScenario passes the leader first among the members. The usual checks and the recovery check apply.
-func runScenario(t *testing.T, memberCount int, scenario func(c *cluster, members []*member)) {
-	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+scenarioSeedCount; seed++ {
-		c := newCluster(seed, getTraceWriter())
-		err := c.runScenario(func() {
-			c.foundCluster(memberCount)
-			c.workload.startClients(80 * time.Millisecond)
-			requireProgress(c, c.members...)
-			leader := c.findLeader()
-			scenario(c, append([]*member{leader}, slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return m == leader })...))
-		})
-		if err != nil {
-			t.Fatalf("-seed %d -replay: %v", seed, err)
-		}
-	}
-}
-
-func requireProgress(c *cluster, members ...*member) {
-	c.workload.checkProgress(func() []*member { return slices.Clone(members) }, 10*time.Second)
-}
-
-func stopMembers(members ...*member) {
-	for _, m := range members {
-		m.simulatePowerLoss()
-		m.restartAfter(longOutage)
-	}
-}
-
-func startMembers(members ...*member) {
-	for _, m := range members {
-		m.startEarly()
-	}
-}
 
 // A, B and C hold a write. C returns from an earlier copy, and only D and E, which lack the write, answer it.
 func TestScenarioRollbackInsideQuorum(t *testing.T) {
@@ -131,10 +88,7 @@ func TestScenarioFullPowerLossWithTwoLostDisks(t *testing.T) {
 
 func TestScenarioRemovedLeaderIsCutOffAtCommit(t *testing.T) {
 	runScenario(t, 2, func(c *cluster, members []*member) {
-		p := members[0].process
-		p.schedule(0, func() {
-			p.replica.GetConsensus().ProposeChange(consensus.Change{Operation: consensus.OperationRemove, Member: consensus.Member{ID: members[0].id}}, func(error) {})
-		})
+		c.removeMember(members[0], members[0])
 		c.runUntil(time.Second, func() bool { return len(c.membership.Members) == 1 })
 		members[1].kill()
 		members[1].restartAfter(time.Second)
@@ -169,12 +123,8 @@ func TestScenarioSnapshotDoesNotSpreadCorruption(t *testing.T) {
 
 func TestScenarioWaitNamesUncommittedVoter(t *testing.T) {
 	runScenario(t, 4, func(c *cluster, members []*member) {
-		added := c.addMember()
-		added.downUntil, added.hasLostData = never, true
 		unblock := c.network.blockLinks(members[1:], members[:1])
-		change := consensus.Change{Operation: consensus.OperationAdd, Member: consensus.Member{ID: added.id, PeerURLs: added.listPeerURLs()}}
-		p := members[0].process
-		p.schedule(0, func() { p.replica.GetConsensus().ProposeChange(change, func(error) {}) })
+		added := c.addNewMember(members[0], false)
 		c.runFor(200 * time.Millisecond)
 		stopMembers(members...)
 		unblock()

@@ -1,0 +1,181 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	scenarioSeedCount = 8
+	// longOutage outlasts every scenario. The end of the faults cuts it short.
+	longOutage = time.Hour
+)
+
+// runScenario passes the leader first among the members. The usual checks and the recovery check apply.
+func runScenario(t *testing.T, memberCount int, scenario func(c *cluster, members []*member)) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+scenarioSeedCount; seed++ {
+		c := newCluster(seed, getTraceWriter())
+		err := c.runScenario(func() {
+			c.foundCluster(memberCount)
+			c.workload.startClients(80 * time.Millisecond)
+			requireProgress(c, c.members...)
+			leader := c.findLeader()
+			scenario(c, append([]*member{leader}, slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return m == leader })...))
+		})
+		if err != nil {
+			t.Fatalf("-seed %d -replay: %v", seed, err)
+		}
+	}
+}
+
+func requireProgress(c *cluster, members ...*member) {
+	c.workload.checkProgress(func() []*member { return slices.Clone(members) }, 10*time.Second)
+}
+
+func stopMembers(members ...*member) {
+	for _, m := range members {
+		m.simulatePowerLoss()
+		m.restartAfter(longOutage)
+	}
+}
+
+func startMembers(members ...*member) {
+	for _, m := range members {
+		m.startEarly()
+	}
+}
+
+// requireCondition runs the cluster until isTrue, so that a scenario fails if it does not reach the state it is about.
+func requireCondition(c *cluster, description string, isTrue func() bool) {
+	if !c.runUntil(10*time.Second, isTrue) {
+		c.reportViolation("timeout while waiting until %s", description)
+	}
+	if c.violation != nil {
+		// The rest of the scenario assumes the condition. runScenario recovers and reports the first violation.
+		panic(c.violation)
+	}
+}
+
+// stopClients waits until no request is in flight, and every member has all entries.
+func stopClients(c *cluster) {
+	c.workload.isStopped = true
+	c.runFor(time.Second)
+}
+
+// startWrite sends one write to m. The result becomes true when the write is acknowledged.
+func startWrite(c *cluster, m *member) (isAcknowledged *bool) {
+	p, isAcknowledged := m.process, new(false)
+	p.schedule(0, func() { c.workload.putValue(p, "scenario", 0, func() { *isAcknowledged = true }) })
+	return isAcknowledged
+}
+
+func requireWrite(c *cluster, m *member) {
+	isAcknowledged := startWrite(c, m)
+	requireCondition(c, "a write is acknowledged", func() bool { return *isAcknowledged })
+}
+
+func requireNewMember(c *cluster, proposer *member, isLearner bool) *member {
+	added := c.addNewMember(proposer, isLearner)
+	requireCondition(c, "the added member serves", func() bool { return added.getServingProcess() != nil })
+	return added
+}
+
+// requireLeader waits until one of candidates is elected.
+func requireLeader(c *cluster, candidates ...*member) *member {
+	requireCondition(c, "a leader is elected", func() bool { return slices.Contains(candidates, c.findLeader()) })
+	return c.findLeader()
+}
+
+// requireNoLeader runs for several seconds, in which none of the members that lack a committed write may be elected.
+func requireNoLeader(c *cluster, staleMembers ...*member) {
+	if c.runUntil(4*time.Second, func() bool { return slices.Contains(staleMembers, c.findLeader()) }) {
+		c.reportViolation("member %d was elected and lacks a committed write", c.findLeader().id)
+	}
+}
+
+func getTerm(m *member) uint64 { return m.process.lastStatus.Term }
+
+func countVoters(m *member) int { return len(m.process.lastStatus.Membership.ListVoterIDs()) }
+
+// disconnectMembers drops the messages between first and second, until the returned function is called or the faults end.
+func disconnectMembers(c *cluster, first, second []*member) (reconnect func()) {
+	unblock, unblockReplies := c.network.blockLinks(first, second), c.network.blockLinks(second, first)
+	return c.undoAfter(longOutage, func() {
+		unblock()
+		unblockReplies()
+	})
+}
+
+// freezeMember pauses m and its monotonic clock, as a hypervisor can, so that no timeout is due when it resumes.
+func freezeMember(m *member, duration time.Duration) {
+	m.pausedUntil = m.cluster.now + duration
+	m.process.startTime += duration
+}
+
+// holdMessages withholds the Raft messages that match. The returned function ends that, and sends those for which
+// shouldSend returns true.
+func holdMessages(c *cluster, matches func(*raftpb.Message) bool) (release func(shouldSend func(*raftpb.Message) bool)) {
+	// These are specified in docs/formats/consensus.md.
+	const raftKind, headerBytes = 1, 9
+	var messages []*raftpb.Message
+	var sendActions []func()
+	isReleased := false
+	c.network.interceptors = append(c.network.interceptors, func(encoded []byte, send func()) bool {
+		message := new(raftpb.Message)
+		if isReleased || encoded[0] != raftKind || proto.Unmarshal(encoded[headerBytes:], message) != nil || !matches(message) {
+			return false
+		}
+		messages, sendActions = append(messages, message), append(sendActions, send)
+		return true
+	})
+	return func(shouldSend func(*raftpb.Message) bool) {
+		isReleased = true
+		for index, message := range messages {
+			if shouldSend(message) {
+				sendActions[index]()
+			}
+		}
+	}
+}
+
+func matchAll(*raftpb.Message) bool  { return true }
+func matchNone(*raftpb.Message) bool { return false }
+
+func isSentTo(message *raftpb.Message, receivers ...*member) bool {
+	return slices.ContainsFunc(receivers, func(m *member) bool { return m.id == message.GetTo() })
+}
+
+func isSentBy(message *raftpb.Message, senders ...*member) bool {
+	return slices.ContainsFunc(senders, func(m *member) bool { return m.id == message.GetFrom() })
+}
+
+// trackedChange is a configuration change. Its index is zero until a message has carried it.
+type trackedChange struct{ index uint64 }
+
+// trackNextChange must be called before holdMessages, which would hide messages from it.
+func trackNextChange(c *cluster) *trackedChange {
+	change := new(trackedChange)
+	holdMessages(c, func(message *raftpb.Message) bool {
+		for _, entry := range message.GetEntries() {
+			if change.index == 0 && entry.GetType() == raftpb.EntryConfChange {
+				change.index = entry.GetIndex()
+			}
+		}
+		return false
+	})
+	return change
+}
+
+func (t *trackedChange) hasLaterEntry(message *raftpb.Message) bool {
+	entries := message.GetEntries()
+	return t.index != 0 && len(entries) > 0 && entries[len(entries)-1].GetIndex() > t.index
+}
+
+func (t *trackedChange) isCommittedBy(message *raftpb.Message) bool {
+	return t.index != 0 && message.GetCommit() >= t.index
+}
