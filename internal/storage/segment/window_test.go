@@ -6,6 +6,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,7 +53,8 @@ type windowRun struct {
 
 func measureWindows(b *testing.B, workload windowWorkload) {
 	initialHeapBytes := measureHeapBytes()
-	engine, err := Open(vfs.OS{}, b.TempDir())
+	var writtenBytes atomic.Int64
+	engine, err := Open(countingFS{writtenBytes: &writtenBytes}, b.TempDir())
 	require.NoError(b, err)
 	defer engine.Close()
 	run := windowRun{Engine: engine.(*Engine), test: b}
@@ -61,6 +63,7 @@ func measureWindows(b *testing.B, workload windowWorkload) {
 	var checkpointRevisions []kv.Revision
 	for window := range *windowCount {
 		run = windowRun{Engine: run.Engine, test: b}
+		writtenBytes.Store(0)
 		for writeIndex := range writeCount {
 			workload.generateWrite(run.applyWrite)
 			if writeIndex%(writeCount/checkpointsPerWindow) == 0 {
@@ -71,12 +74,33 @@ func measureWindows(b *testing.B, workload windowWorkload) {
 				run.runMaintenance()
 			}
 		}
-		b.Logf("window %d: raw %d MB, peak disk %d MB, heap %d MB, apply %v and maintenance %v per write", window+1,
-			run.rawBytes/1e6, run.peakDiskBytes/1e6, (measureHeapBytes()-initialHeapBytes)/1e6,
+		b.Logf("window %d: raw %d MB, peak disk %d MB, heap %.1f MB; per write: %d B written, apply %v, maintenance %v", window+1,
+			run.rawBytes/1e6, run.peakDiskBytes/1e6, float64(measureHeapBytes()-initialHeapBytes)/1e6, writtenBytes.Load()/int64(writeCount),
 			run.applyTime/time.Duration(writeCount), run.maintenanceTime/time.Duration(writeCount))
 	}
 	b.ReportMetric(float64(run.peakDiskBytes)/1e6, "disk-MB")
 	run.logDiskUse()
+}
+
+// countingFS adds the bytes that are written to its new files to writtenBytes.
+type countingFS struct {
+	vfs.OS
+	writtenBytes *atomic.Int64
+}
+
+type countingFile struct {
+	vfs.File
+	writtenBytes *atomic.Int64
+}
+
+func (c countingFS) Create(path string) (vfs.File, error) {
+	file, err := c.OS.Create(path)
+	return countingFile{file, c.writtenBytes}, err
+}
+
+func (c countingFile) WriteAt(data []byte, offset int64) (int, error) {
+	c.writtenBytes.Add(int64(len(data)))
+	return c.File.WriteAt(data, offset)
 }
 
 func measureHeapBytes() int64 {
