@@ -1,10 +1,18 @@
 package segment
 
-import "github.com/voskar-cloud/revstore/internal/kv"
+import (
+	"math/bits"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+)
 
 const (
 	// maxDeadPercent is the share of dead bytes in the expired prefix above which its worst file is rewritten.
 	maxDeadPercent = 20
+	// Above minDeadPercent it is rewritten too, if that copies at most maxCopiedBytesPerDeadRecord. An update leaves
+	// at most one dead record, so this bounds its cost where records are large, as those of encrypted values are.
+	minDeadPercent              = 10
+	maxCopiedBytesPerDeadRecord = 3 << 10
 	// Open replays the records after the index file. A new one is written when they exceed 1/replayKeyRatio of the
 	// live keys, or replayBytesRatio times the size of the index file and of a log file together.
 	replayKeyRatio   = 4
@@ -91,7 +99,7 @@ func planRewrite(files []dataFileInfo, maxMergedBytes int64) (start, end int) {
 			worst = position
 		}
 	}
-	if deadBytes*100 > totalBytes*maxDeadPercent {
+	if deadBytes*100 > totalBytes*maxDeadPercent || (deadBytes*100 > totalBytes*minDeadPercent && files[worst].isCheapToRewrite()) {
 		return worst, worst + 1
 	}
 	// Merging only files of similar size, or a small one into its successor, keeps the number of times that a
@@ -103,6 +111,14 @@ func planRewrite(files []dataFileInfo, maxMergedBytes int64) (start, end int) {
 		}
 	}
 	return 0, 0
+}
+
+func (f *dataFileInfo) isCheapToRewrite() bool {
+	var deadCount int64
+	for _, bitmapByte := range f.DeadRecords {
+		deadCount += int64(bits.OnesCount8(bitmapByte))
+	}
+	return f.getLiveBytes() <= deadCount*maxCopiedBytesPerDeadRecord
 }
 
 func (f *dataFileInfo) getDeadShare() float64 { return float64(f.DeadBytes) / float64(f.RecordBytes) }
