@@ -43,6 +43,10 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	heapContext, stopHeapLimit := context.WithCancel(ctx)
+	defer stopHeapLimit()
+	go limitHeapHeadroom(heapContext)
+
 	n := &node{config: config, logger: logger}
 	if n.clientTLS, err = newTLSReloader(config.ClientTLS, logger); err != nil {
 		return fmt.Errorf("client TLS: %w", err)
