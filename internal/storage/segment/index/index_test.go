@@ -32,6 +32,17 @@ type model struct {
 	heads    map[string][]index.Head
 	keys     []string // by revision
 	revision kv.Revision
+	// cursors holds one for some keys. Many are outdated when they are used.
+	cursors map[string]index.Cursor
+}
+
+func (m *model) findCursors(t *testing.T, tree *index.Tree, keys ...[]byte) {
+	cursors := make([]index.Cursor, len(keys))
+	tree.FindCursors(keys, cursors)
+	for position, key := range keys {
+		require.Equal(t, tree.GetHead(key), cursors[position].GetHead())
+		m.cursors[string(key)] = cursors[position]
+	}
 }
 
 func (m *model) isLive(key string, revision kv.Revision) bool {
@@ -48,7 +59,7 @@ func (m *model) writeKey(tree *index.Tree, key []byte, prefersDeletion bool) {
 	m.revision++
 	head := index.Head{Address: record.Address(m.revision), Revision: m.revision, IsLive: isLive, HasLease: isLive && m.revision%3 == 0}
 	m.heads[string(key)], m.keys = append(m.heads[string(key)], head), append(m.keys, string(key))
-	tree.SetHead(key, head)
+	tree.SetHeadAt(m.cursors[string(key)], key, head)
 }
 
 func (m *model) checkSnapshot(t *testing.T, snapshot index.Snapshot, keys kv.Range, revision kv.Revision) {
@@ -105,12 +116,14 @@ func decodeTree(blocks ...[]byte) (*index.Tree, error) {
 
 func TestTreeMatchesModel(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	m := &model{heads: map[string][]index.Head{}, keys: make([]string, 2), revision: kv.InitialRevision}
+	m := &model{heads: map[string][]index.Head{}, keys: make([]string, 2), revision: kv.InitialRevision, cursors: map[string]index.Cursor{}}
 	tree, baseRevision := index.NewTree(), kv.InitialRevision
 	for round := range 24 {
 		frozen, frozenRevision, frozenBase := tree.Freeze(), m.revision, baseRevision
 		for range random.IntN(4000) {
-			m.writeKey(tree, formatKey(random.IntN(keyCount)), random.IntN(3) == 0)
+			number := random.IntN(keyCount)
+			m.findCursors(t, tree, formatKey(random.IntN(keyCount)), formatKey(number+random.IntN(2)))
+			m.writeKey(tree, formatKey(number), random.IntN(3) == 0)
 			if random.IntN(50) == 0 {
 				tree.Freeze()
 			}

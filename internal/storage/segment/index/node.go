@@ -81,7 +81,7 @@ type node struct {
 	summary
 	// generation is the Tree's generation when the node was allocated. Older nodes are shared with snapshots.
 	generation uint64
-	// changeCount grows when a leaf's slots move or a copy replaces it, which outdates its cursors. Snapshots do not
+	// changeCount grows when a leaf's slots move or other nodes replace it, which outdates its cursors. Snapshots do not
 	// read it.
 	changeCount uint64
 	// pastCounts caches the subtree's number of live keys at revisions below membershipRevision.
@@ -158,6 +158,7 @@ func (n *node) findSlot(key []byte) *slot {
 
 // splitNode returns the two halves of the node and the key that separates them.
 func (n *node) splitNode() (left, right *node, separator []byte) {
+	n.changeCount++
 	keys := n.keys.expandKeys()
 	middle := len(keys) / 2
 	if !n.isLeaf() {
