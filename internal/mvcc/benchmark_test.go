@@ -5,6 +5,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"runtime/pprof"
@@ -182,6 +183,12 @@ func BenchmarkLargeCommand(b *testing.B) {
 		}
 		return mvcc.EncodeLeaseRevoke(&pb.LeaseRevokeRequest{ID: 1}), keyCount
 	}
+	prepareComparison := func(s *stormStore, guard *pb.Compare) ([]byte, int) {
+		guard.Key, guard.RangeEnd, guard.Result = start, end, pb.Compare_LESS
+		command, err := mvcc.EncodeTxn(&pb.TxnRequest{Compare: []*pb.Compare{guard}, Success: []*pb.RequestOp{newPut("key", "value")}})
+		require.NoError(s.b, err)
+		return command, *objectCount
+	}
 	for _, shape := range []struct {
 		name    string
 		prepare func(*stormStore) (command []byte, keyCount int)
@@ -189,13 +196,11 @@ func BenchmarkLargeCommand(b *testing.B) {
 		{"DeleteRange", func(s *stormStore) ([]byte, int) {
 			return encodeOperations(s.b, newDelete(string(start), string(end))), *objectCount
 		}},
-		{"CompareRange", func(s *stormStore) ([]byte, int) {
-			command, err := mvcc.EncodeTxn(&pb.TxnRequest{
-				Compare: []*pb.Compare{{Key: start, RangeEnd: end, Target: pb.Compare_MOD, Result: pb.Compare_GREATER}},
-				Success: []*pb.RequestOp{newPut("key", "value")},
-			})
-			require.NoError(s.b, err)
-			return command, *objectCount
+		{"CompareModRevisions", func(s *stormStore) ([]byte, int) {
+			return prepareComparison(s, &pb.Compare{Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: math.MaxInt64}})
+		}},
+		{"CompareVersions", func(s *stormStore) ([]byte, int) {
+			return prepareComparison(s, &pb.Compare{Target: pb.Compare_VERSION, TargetUnion: &pb.Compare_Version{Version: math.MaxInt64}})
 		}},
 		{"RevokeConsecutiveKeys", func(s *stormStore) ([]byte, int) {
 			return prepareRevocation(s, func(i int) int { return i/5*keyspace.ResourceCount + i%5 })

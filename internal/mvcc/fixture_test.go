@@ -30,8 +30,10 @@ type fixture struct {
 	oldestWatchRevision kv.Revision
 }
 
-func newFixture(t testing.TB) *fixture {
-	f := &fixture{t: t, engine: memory.New()}
+func newFixture(t testing.TB) *fixture { return newFixtureOn(t, memory.New()) }
+
+func newFixtureOn(t testing.TB, engine storage.Engine) *fixture {
+	f := &fixture{t: t, engine: engine}
 	var err error
 	f.Store, err = mvcc.Open(f.engine, nil, f)
 	require.NoError(t, err)

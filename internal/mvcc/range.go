@@ -214,13 +214,10 @@ func (r reader) selectKeys(query storage.KeyQuery, output *rangeOutput) ([]kv.Ke
 	neededCount := getLimit(request) + 1
 	// Without an explicit order or a filter, etcd sorts only the first keys.
 	stopsEarly := isKeyOrder(request) || request.SortOrder == pb.RangeRequest_NONE && !hasRevisionFilter(request)
+	query.Filter = getRevisionFilter(request)
 	var versions []kv.KeyValue
 	heldBytes, reservedBytes := 0, 0
 	err := r.ScanKeys(query, func(version *kv.KeyValue) bool {
-		if !isInBounds(version.ModRevision, request.MinModRevision, request.MaxModRevision) ||
-			!isInBounds(version.CreateRevision, request.MinCreateRevision, request.MaxCreateRevision) {
-			return true
-		}
 		if heldBytes += getSizeBytes(version); heldBytes > reservedBytes {
 			if !output.reserveMemory(heldBytes - reservedBytes) {
 				return false
@@ -276,13 +273,15 @@ func isKeyOrder(request *pb.RangeRequest) bool {
 	return request.SortTarget == pb.RangeRequest_KEY && request.SortOrder != pb.RangeRequest_DESCEND
 }
 
-func hasRevisionFilter(request *pb.RangeRequest) bool {
-	return request.MinModRevision|request.MaxModRevision|request.MinCreateRevision|request.MaxCreateRevision != 0
+func getRevisionFilter(request *pb.RangeRequest) storage.RevisionFilter {
+	return storage.RevisionFilter{
+		MinModRevision: kv.Revision(request.MinModRevision), MaxModRevision: kv.Revision(request.MaxModRevision),
+		MinCreateRevision: kv.Revision(request.MinCreateRevision), MaxCreateRevision: kv.Revision(request.MaxCreateRevision),
+	}
 }
 
-// isInBounds tests revision against inclusive bounds. A bound of zero is disabled.
-func isInBounds(revision kv.Revision, minRevision, maxRevision int64) bool {
-	return int64(revision) >= minRevision && (maxRevision == 0 || int64(revision) <= maxRevision)
+func hasRevisionFilter(request *pb.RangeRequest) bool {
+	return getRevisionFilter(request) != storage.RevisionFilter{}
 }
 
 func newMessage(version *kv.KeyValue) *mvccpb.KeyValue {

@@ -145,17 +145,6 @@ func (r reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHead
 	return r.Reader.ScanEvents(query, visit)
 }
 
-// collectKeys returns copies of the versions that query selects, up to the one that reaches maxBytes.
-func (r reader) collectKeys(query storage.KeyQuery, maxBytes int) (versions []kv.KeyValue, isTruncated bool, err error) {
-	sizeBytes := 0
-	err = r.ScanKeys(query, func(version *kv.KeyValue) bool {
-		versions = append(versions, cloneVersion(version))
-		sizeBytes += getSizeBytes(version)
-		return sizeBytes < maxBytes
-	})
-	return versions, sizeBytes >= maxBytes, err
-}
-
 func cloneVersion(version *kv.KeyValue) kv.KeyValue {
 	clone := *version
 	clone.Key, clone.Value = bytes.Clone(version.Key), bytes.Clone(version.Value)

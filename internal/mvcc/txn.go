@@ -104,51 +104,6 @@ func (e *txnEvaluator) getCurrent(key []byte) (kv.KeyValue, error) {
 	return e.cached, nil
 }
 
-func (e *txnEvaluator) evaluateCompare(c *compare) (bool, error) {
-	if len(c.rangeEnd) == 0 {
-		current, err := e.getCurrent(c.key)
-		return c.matches(&current), err
-	}
-	isMatch := c.matches(&kv.KeyValue{})
-	query := newKeyQuery(c.key, c.rangeEnd, e.GetRevision())
-	query.WithValues = c.target == pb.Compare_VALUE
-	err := e.ScanKeys(query, func(version *kv.KeyValue) bool {
-		isMatch = c.matches(version)
-		return isMatch
-	})
-	return isMatch, err
-}
-
-func (c *compare) matches(version *kv.KeyValue) bool {
-	var order int
-	switch c.target {
-	case pb.Compare_VALUE:
-		if !version.Exists() {
-			return false
-		}
-		order = bytes.Compare(version.Value, c.bytes)
-	case pb.Compare_VERSION:
-		order = cmp.Compare(version.Version, c.integer)
-	case pb.Compare_CREATE:
-		order = cmp.Compare(int64(version.CreateRevision), c.integer)
-	case pb.Compare_MOD:
-		order = cmp.Compare(int64(version.ModRevision), c.integer)
-	case pb.Compare_LEASE:
-		order = cmp.Compare(int64(version.Lease), c.integer)
-	}
-	switch c.result {
-	case pb.Compare_EQUAL:
-		return order == 0
-	case pb.Compare_NOT_EQUAL:
-		return order != 0
-	case pb.Compare_GREATER:
-		return order > 0
-	case pb.Compare_LESS:
-		return order < 0
-	}
-	return true
-}
-
 // executeTxn runs the selected branch. Like the other execute methods, it returns nil unless needsResponse is set.
 func (e *txnEvaluator) executeTxn(request *txn) (*pb.TxnResponse, error) {
 	var responses []*pb.ResponseOp

@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"cmp"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -12,10 +14,6 @@ const (
 	// exceed maxBufferedBytes. Watchers then read them from storage.
 	maxChangeBytes   = 8 << 20
 	maxBufferedBytes = 64 << 20
-
-	// A range is deleted in chunks, since a scan cannot write.
-	deleteChunkKeyCount = 1024
-	deleteChunkBytes    = 4 << 20
 )
 
 // noValue is the value of a deletion.
@@ -116,24 +114,25 @@ func (a *applier) appendEvent(current, previous *kv.KeyValue, value *putValue) e
 
 // deleteRange deletes the live keys of a range in key order, and returns their number.
 func (a *applier) deleteRange(keys kv.Range) (deletedCount int64, err error) {
-	query := storage.KeyQuery{Keys: keys, Limit: deleteChunkKeyCount}
-	for hasMore := true; hasMore; {
-		query.Revision, query.WithValues = a.revision, !a.isOversized
-		versions, isTruncated, err := a.getReader().collectKeys(query, deleteChunkBytes)
-		if err != nil {
-			return 0, err
+	var deleteErr error
+	wasOversized := a.isOversized
+	query := storage.KeyQuery{Keys: keys, Revision: a.revision, WithValues: !wasOversized}
+	err = a.getReader().ScanKeys(query, func(version *kv.KeyValue) bool {
+		if !wasOversized {
+			// The observer retains the event.
+			clone := cloneVersion(version)
+			version = &clone
 		}
-		for i := range versions {
-			if err := a.deleteVersion(&versions[i]); err != nil {
-				return 0, err
-			}
-		}
-		deletedCount += int64(len(versions))
-		if hasMore = isTruncated || len(versions) == deleteChunkKeyCount; hasMore {
-			query.Keys.Start = getNextKey(versions[len(versions)-1].Key)
-		}
+		deletedCount++
+		deleteErr = a.deleteVersion(version)
+		return deleteErr == nil && a.isOversized == wasOversized
+	})
+	if err = cmp.Or(err, deleteErr); err != nil || a.isOversized == wasOversized {
+		return deletedCount, err
 	}
-	return deletedCount, nil
+	// The revision has become too large for the observer, so the remaining keys need no values.
+	remainingCount, err := a.deleteRange(keys)
+	return deletedCount + remainingCount, err
 }
 
 func hashVersion(hash uint64, version *kv.KeyValue, valueHash uint64) uint64 {

@@ -50,10 +50,28 @@ type Reader interface {
 type KeyQuery struct {
 	Keys     kv.Range
 	Revision kv.Revision
-	// Limit ends the scan after that many keys, and bounds read-ahead. Zero means no limit.
+	Filter   RevisionFilter
+	// Limit ends the scan after that many visits, and bounds read-ahead. Zero means no limit.
 	Limit int64
 	// WithValues loads Value. Every other field is always set.
 	WithValues bool
+}
+
+// RevisionFilter selects versions by inclusive bounds on their revisions. A bound of zero is disabled.
+type RevisionFilter struct {
+	MinModRevision, MaxModRevision       kv.Revision
+	MinCreateRevision, MaxCreateRevision kv.Revision
+}
+
+// Matches reports whether the filter selects a version with the given revisions.
+func (f *RevisionFilter) Matches(modRevision, createRevision kv.Revision) bool {
+	return f.MayMatch(modRevision, createRevision) && (f.MaxCreateRevision == 0 || createRevision <= f.MaxCreateRevision)
+}
+
+// MayMatch is Matches for a version whose creation revision is only known to be at most maxCreateRevision.
+func (f *RevisionFilter) MayMatch(modRevision, maxCreateRevision kv.Revision) bool {
+	return modRevision >= f.MinModRevision && (f.MaxModRevision == 0 || modRevision <= f.MaxModRevision) &&
+		maxCreateRevision >= f.MinCreateRevision
 }
 
 // EventQuery selects events for Reader.ScanEvents.
@@ -103,7 +121,7 @@ type View interface {
 }
 
 // Writer is the part of an engine that only the apply goroutine uses. Its Reader methods see every appended event,
-// published or not; visit must not call Append. After any error the engine must be closed.
+// published or not. The visit of ScanKeys may append an event of the visited key; no other visit may append. After any error the engine must be closed.
 type Writer interface {
 	Reader
 	// Prefetch announces that the current versions of keys will be read or replaced before the next Publish, so that
@@ -112,7 +130,7 @@ type Writer interface {
 	// BeginRevision starts a revision above GetRevision. Only imports and backup restores skip revisions or
 	// leave one without events.
 	BeginRevision(header kv.RevisionHeader) error
-	// Append adds an event to the revision begun last. The engine may retain the event's slices.
+	// Append adds an event to the revision begun last. The engine may retain the event's values, but no key.
 	// event.Previous is the key's current version, whose Value may be omitted if the event is a deletion.
 	Append(event *kv.Event) error
 	// SetBaseRevision allows the engine to discard what reads at revision and above do not need. The base

@@ -87,7 +87,9 @@ func (e *engine) Append(event *kv.Event) error {
 	if expected := e.history.findVersion(key, e.revision).ModRevision; event.Previous.ModRevision != expected {
 		return fmt.Errorf("append %q: previous mod revision %d, expected %d", key, event.Previous.ModRevision, expected)
 	}
-	e.history.appendVersion(event.Current)
+	version := event.Current
+	version.Key = []byte(key)
+	e.history.appendVersion(version)
 	return nil
 }
 

@@ -119,7 +119,8 @@ func (r reader) listKeys(query storage.KeyQuery) []kv.KeyValue {
 		if !query.Keys.Contains([]byte(key)) || (query.Limit > 0 && int64(len(matches)) == query.Limit) {
 			break
 		}
-		if version := r.history.findVersion(key, query.Revision); version.Exists() {
+		version := r.history.findVersion(key, query.Revision)
+		if version.Exists() && query.Filter.Matches(version.ModRevision, version.CreateRevision) {
 			matches = append(matches, version)
 		}
 	}

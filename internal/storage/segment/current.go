@@ -9,12 +9,6 @@ import (
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
 
-// These bound scannedRecords.
-const (
-	maxScannedCount    = 1024
-	maxScannedKeyBytes = 1 << 20
-)
-
 // keyState holds what the next event of a key needs.
 type keyState struct {
 	// newest is the record that the event links to, or the zero value. Only the fields that are not slices may be used.
@@ -78,43 +72,14 @@ func (w *writer) Get(key []byte, revision kv.Revision, withValue bool) (kv.KeyVa
 	return version, nil
 }
 
-// scannedRecords holds the current records that the writer's last scan visited, in key order. The deletion of a range
-// appends their keys next, and would otherwise look up and read each one again.
-type scannedRecords struct {
-	puts []record.Record
-	// keys holds the keys of puts, whose own slices may no longer be mapped. Those before nextIndex were taken.
-	keys      []byte
-	nextIndex int
-	keyOffset int
-}
-
-func (s *scannedRecords) resetRecords() {
-	clear(s.puts)
-	*s = scannedRecords{puts: s.puts[:0], keys: s.keys[:0]}
-}
-
-// takeRecord returns the next record if it is that of key. Any other key may outdate a record, so it drops them all.
-func (s *scannedRecords) takeRecord(key []byte) *record.Record {
-	if s.nextIndex == len(s.puts) {
-		return nil
-	}
-	put := &s.puts[s.nextIndex]
-	keyEnd := s.keyOffset + put.GetKeyBytes()
-	if !bytes.Equal(key, s.keys[s.keyOffset:keyEnd]) {
-		s.resetRecords()
-		return nil
-	}
-	s.nextIndex, s.keyOffset = s.nextIndex+1, keyEnd
-	return put
-}
-
-// ScanKeys implements storage.Reader.
+// ScanKeys implements storage.Reader. It reads a snapshot, so that workers can load later keys while visit appends.
 func (w *writer) ScanKeys(query storage.KeyQuery, visit func(*kv.KeyValue) bool) error {
-	scanned := &w.scanned
-	scanned.resetRecords()
-	return w.scanVersions(query, func(task *loadTask) bool {
-		if query.Revision == w.GetRevision() && len(scanned.puts) < maxScannedCount && len(scanned.keys) < maxScannedKeyBytes {
-			scanned.puts, scanned.keys = append(scanned.puts, task.put), append(scanned.keys, task.event.Current.Key...)
+	snapshot := &view{reader{engine: w.engine, files: w.engine.acquireFiles(), keys: w.tree.Freeze(), log: w.log}}
+	defer snapshot.Release()
+	defer func() { w.visitedTask = nil }()
+	return snapshot.scanVersions(query, func(task *loadTask) bool {
+		if query.Revision == snapshot.GetRevision() {
+			w.visitedTask = task
 		}
 		return visit(&task.event.Current)
 	})
@@ -122,7 +87,6 @@ func (w *writer) ScanKeys(query storage.KeyQuery, visit func(*kv.KeyValue) bool)
 
 // takeKeyState returns the state of key, which is valid until the next call, and forgets what its next event outdates.
 func (w *writer) takeKeyState(key []byte) (state *keyState, err error) {
-	scanned := w.scanned.takeRecord(key)
 	if entry := w.prefetched.findEntry(key); entry != nil {
 		entry.key = nil
 		// The base revision can pass a tombstone after Prefetch.
@@ -131,8 +95,8 @@ func (w *writer) takeKeyState(key []byte) (state *keyState, err error) {
 		}
 	}
 	w.loaded = keyState{}
-	if scanned != nil {
-		w.loaded.newest = *scanned
+	if task := w.visitedTask; task != nil && bytes.Equal(task.event.Current.Key, key) {
+		w.loaded.newest, w.visitedTask = task.put, nil
 	} else if address := w.getLinkAddress(w.keys.GetHead(key)); address != 0 {
 		err = w.engine.runRead(func() error { return w.files.readRecord(address, &w.loaded.newest) })
 	}

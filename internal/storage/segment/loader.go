@@ -66,10 +66,8 @@ type loader struct {
 	readAheadBytes int
 	// memory holds what is loaded ahead, and lateMemory the one task that is loaded when it is visited.
 	memory, lateMemory *arena
-	// isSerial is set for tasks that take less time than passing their results between cores.
-	isSerial  bool
-	isStopped bool
-	err       error
+	isStopped          bool
+	err                error
 }
 
 var loaders freelist.List[loader]
@@ -124,7 +122,7 @@ func (l *loader) addEvent(event *record.Record) bool {
 }
 
 func (l *loader) runBatch() {
-	if workerCount := l.reader.countWorkers(len(l.tasks)); workerCount > 1 && !l.isSerial && !l.isStopped {
+	if workerCount := l.reader.countWorkers(len(l.tasks)); workerCount > 1 && !l.isStopped {
 		l.visitWhileLoading(workerCount)
 	} else {
 		l.visitTasks(l.tasks)

@@ -108,8 +108,11 @@ func (r *reader) scanVersions(query storage.KeyQuery, visit func(*loadTask) bool
 	}
 	var visitedCount int64
 	produce := func(output *loader) error {
-		output.isSerial = !query.WithValues
-		r.keys.Scan(query.Keys, query.Revision, func(_ []byte, head index.Head) bool {
+		r.keys.ScanHeads(query.Keys, query.Revision, func(head index.Head) bool {
+			// An imported key was created before its first record.
+			if head.Revision <= query.Revision && !query.Filter.MayMatch(head.Revision, head.MembershipRevision) {
+				return true
+			}
 			if query.Limit > 0 {
 				output.batchSize = int(min(max(query.Limit-visitedCount, 1), maxBatchSize))
 			}
@@ -122,7 +125,7 @@ func (r *reader) scanVersions(query storage.KeyQuery, visit func(*loadTask) bool
 		return err
 	}
 	return r.loadInOrder(produce, load, func(task *loadTask) bool {
-		if !task.event.Current.Exists() {
+		if version := &task.event.Current; !version.Exists() || !query.Filter.Matches(version.ModRevision, version.CreateRevision) {
 			return true
 		}
 		visitedCount++
@@ -133,7 +136,7 @@ func (r *reader) scanVersions(query storage.KeyQuery, visit func(*loadTask) bool
 // ScanLeasedKeys implements storage.Writer.
 func (r *reader) ScanLeasedKeys(visit func(key []byte, lease kv.LeaseID)) error {
 	produce := func(output *loader) error {
-		r.keys.Scan(kv.Range{}, r.GetRevision(), func(_ []byte, head index.Head) bool {
+		r.keys.ScanHeads(kv.Range{}, r.GetRevision(), func(head index.Head) bool {
 			return !head.HasLease || output.addAddress(head.Address)
 		})
 		return nil

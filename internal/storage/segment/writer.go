@@ -25,8 +25,9 @@ type writer struct {
 	isRevisionEmpty bool
 	retention       retention
 	prefetched      prefetchTable
-	scanned         scannedRecords
-	// loaded is the result of takeKeyState for a key that is neither prefetched nor scanned.
+	// visitedTask holds the current record of the key that ScanKeys is visiting, or is nil.
+	visitedTask *loadTask
+	// loaded is the result of takeKeyState for a key that is not prefetched.
 	loaded    keyState
 	hotValues valueCache
 }
@@ -207,7 +208,6 @@ func (w *writer) Publish() error {
 	w.tree.PruneTombstones(w.retention.BaseRevision, min(pruneLeafCount, idlePruneLeafCount))
 	w.keys = w.tree.Freeze()
 	w.prefetched.resetTable()
-	w.scanned.resetRecords()
 	e.mutex.Lock()
 	e.publishedKeys, e.publishedLog = w.keys, w.log
 	e.mutex.Unlock()

@@ -92,6 +92,7 @@ func (p readerPair) compareRandomReads(t *rapid.T) error {
 		newGetRead(keyGenerator.Draw(t, "key"), revision, withValues),
 		newKeyRead(storage.KeyQuery{
 			Keys: keys, Revision: revision, Limit: rapid.Int64Range(0, 40).Draw(t, "limit"), WithValues: withValues,
+			Filter: drawRevisionFilter(t, revision),
 		}, stopCount),
 	}
 	if revision > p.baseRevision {

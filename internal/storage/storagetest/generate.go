@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
 const (
@@ -43,6 +44,16 @@ func drawRange(t *rapid.T) kv.Range {
 
 func drawRevision(t *rapid.T, minRevision, maxRevision kv.Revision) kv.Revision {
 	return maxRevision - kv.Revision(rapid.Int64Range(0, int64(maxRevision-minRevision)).Draw(t, "revisionAge"))
+}
+
+// drawRevisionFilter sets each bound with a probability of a quarter.
+func drawRevisionFilter(t *rapid.T, maxRevision kv.Revision) (filter storage.RevisionFilter) {
+	for _, bound := range []*kv.Revision{&filter.MinModRevision, &filter.MaxModRevision, &filter.MinCreateRevision, &filter.MaxCreateRevision} {
+		if rapid.IntRange(0, 3).Draw(t, "hasBound") == 3 {
+			*bound = drawRevision(t, 0, maxRevision)
+		}
+	}
+	return filter
 }
 
 func appendRandomBytes(buffer []byte, random *rand.Rand, count int) []byte {

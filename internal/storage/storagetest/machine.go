@@ -1,7 +1,6 @@
 package storagetest
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -156,18 +155,17 @@ func (m *machine) generateName(prefix string) string {
 	return fmt.Sprint(prefix, m.nameCount)
 }
 
-// appendBatch appends and publishes revisions in one of four shapes: a few keys, the keys of a scan, one hot key, or
+// appendBatch appends and publishes revisions in one of four shapes: a few keys, a range deletion and a few keys, one hot key, or
 // many keys at once.
 func (m *machine) appendBatch(t *rapid.T) error {
 	keys := rapid.SliceOfNDistinct(keyGenerator, 0, 6, func(key []byte) string { return string(key) }).Draw(t, "keys")
 	revisionCount, deletePercent := rapid.IntRange(1, 4).Draw(t, "revisionCount"), 25
+	viewBefore := readerPair{expected: m.model.AcquireView(), baseRevision: m.current.baseRevision}
 	switch rapid.IntRange(0, 7).Draw(t, "shape") {
 	case 5:
-		var err error
-		if keys, err = m.scanLiveKeys(t); err != nil {
+		if err := m.deleteWhileScanning(t); err != nil {
 			return err
 		}
-		deletePercent = 90
 	case 6:
 		keys, revisionCount, deletePercent = keys[:min(1, len(keys))], 10*revisionCount, 2
 	case 7:
@@ -176,7 +174,6 @@ func (m *machine) appendBatch(t *rapid.T) error {
 			keys = append(keys, formatNumberedKey(number))
 		}
 	}
-	viewBefore := readerPair{expected: m.model.AcquireView(), baseRevision: m.current.baseRevision}
 	predictedValues := m.prefetchKeys(t, keys[:m.random.IntN(len(keys)+1)])
 	for range revisionCount {
 		if err := m.appendRevision(t, keys, predictedValues, deletePercent); err != nil {
@@ -210,21 +207,37 @@ func (m *machine) prefetchKeys(t *rapid.T, keys [][]byte) (predictedValues [][]b
 	return predictedValues
 }
 
-// scanLiveKeys reads consecutive keys through the writer, as the deletion of a range does, and may swap two of them.
-func (m *machine) scanLiveKeys(t *rapid.T) (keys [][]byte, err error) {
-	query := storage.KeyQuery{Keys: kv.Range{Start: keyGenerator.Draw(t, "start")}, Revision: m.engine.GetRevision(), Limit: 100}
-	err = m.engine.ScanKeys(query, func(version *kv.KeyValue) bool {
-		keys = append(keys, bytes.Clone(version.Key))
-		return true
-	})
-	if position := m.random.IntN(len(keys) + 1); position < len(keys)/2 {
-		keys[position], keys[len(keys)-1] = keys[len(keys)-1], keys[position]
+// deleteWhileScanning appends a revision that deletes most keys of a range from the writer's own scan.
+func (m *machine) deleteWhileScanning(t *rapid.T) error {
+	query := storage.KeyQuery{Keys: drawRange(t), Revision: m.engine.GetRevision(), WithValues: m.random.IntN(2) == 0}
+	expectedCount, err := m.model.Count(query.Keys, query.Revision)
+	require.NoError(t, err)
+	change, appendErr := m.beginRevision(t)
+	if appendErr != nil {
+		return appendErr
 	}
-	return keys, err
+	var visitedCount int64
+	err = m.engine.ScanKeys(query, func(version *kv.KeyValue) bool {
+		visitedCount++
+		previous, err := m.model.Get(version.Key, query.Revision, true)
+		require.NoError(t, err)
+		require.Equal(t, formatRequestedFields(previous, query.WithValues), formatRequestedFields(*version, query.WithValues))
+		if m.random.IntN(10) > 0 {
+			event := buildDeleteEvent(change.Revision, previous)
+			change.Events = append(change.Events, event)
+			appendErr = errors.Join(m.model.Append(&event), m.engine.Append(&event))
+		}
+		return appendErr == nil
+	})
+	if err := errors.Join(err, appendErr); err != nil {
+		return err
+	}
+	require.Equal(t, expectedCount, visitedCount)
+	m.current.changes = append(slices.Clip(m.current.changes), change)
+	return nil
 }
 
-// appendRevision appends an event for each key. It consumes most of predictedValues.
-func (m *machine) appendRevision(t *rapid.T, keys, predictedValues [][]byte, deletePercent int) error {
+func (m *machine) beginRevision(t *rapid.T) (kv.Change, error) {
 	header, err := m.model.GetHeader(m.model.GetRevision())
 	require.NoError(t, err)
 	header.Revision++
@@ -233,10 +246,16 @@ func (m *machine) appendRevision(t *rapid.T, keys, predictedValues [][]byte, del
 		header.RestoredFrom = header.Revision - 1
 		header.Revision += kv.Revision(m.random.Int64N(1 << m.random.IntN(53)))
 	}
-	if err := errors.Join(m.engine.BeginRevision(header), m.model.BeginRevision(header)); err != nil {
+	return kv.Change{RevisionHeader: header}, errors.Join(m.engine.BeginRevision(header), m.model.BeginRevision(header))
+}
+
+// appendRevision appends an event for each key. It consumes most of predictedValues.
+func (m *machine) appendRevision(t *rapid.T, keys, predictedValues [][]byte, deletePercent int) error {
+	change, err := m.beginRevision(t)
+	if err != nil {
 		return err
 	}
-	change, writers := kv.Change{RevisionHeader: header}, readerPair{m.engine, m.model, m.current.baseRevision}
+	header, writers := change.RevisionHeader, readerPair{m.engine, m.model, m.current.baseRevision}
 	for index, key := range keys {
 		previous, err := m.model.Get(key, header.Revision, true)
 		require.NoError(t, err)

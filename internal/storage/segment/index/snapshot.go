@@ -21,32 +21,36 @@ func (s Snapshot) GetLiveCount() int64 { return s.root.liveCount }
 // Scan visits, in ascending order, the keys in the range except those deleted at or below revision, until visit
 // returns false. The key passed to visit is valid only during that call.
 func (s Snapshot) Scan(keys kv.Range, revision kv.Revision, visit func(key []byte, head Head) bool) {
+	var key []byte
+	s.scanSlots(keys, revision, func(leaf *node, position int, head Head) bool {
+		key = leaf.keys.appendKey(key[:0], position)
+		return visit(key, head)
+	})
+}
+
+// ScanHeads is Scan without the keys, which are most of the memory of a leaf.
+func (s Snapshot) ScanHeads(keys kv.Range, revision kv.Revision, visit func(Head) bool) {
+	s.scanSlots(keys, revision, func(_ *node, _ int, head Head) bool { return visit(head) })
+}
+
+func (s Snapshot) scanSlots(keys kv.Range, revision kv.Revision, visit func(leaf *node, position int, head Head) bool) {
 	if !keys.IsEmpty() {
-		(&scanner{revision: revision, visit: visit}).scanNode(s.root, keys)
+		s.root.scanNode(keys, revision, visit)
 	}
 }
 
-type scanner struct {
-	revision kv.Revision
-	visit    func(key []byte, head Head) bool
-	key      []byte
-}
-
-func (s *scanner) scanNode(n *node, keys kv.Range) (shouldContinue bool) {
-	if n.liveCount == 0 && n.membershipRevision <= s.revision {
+func (n *node) scanNode(keys kv.Range, revision kv.Revision, visit func(*node, int, Head) bool) (shouldContinue bool) {
+	if n.liveCount == 0 && n.membershipRevision <= revision {
 		return true
 	}
 	start, end := n.findPositions(keys)
 	for position := start; position < end; position++ {
 		if !n.isLeaf() {
-			if !s.scanNode(n.children[position], narrowRange(keys, position, start, end)) {
+			if !n.children[position].scanNode(narrowRange(keys, position, start, end), revision, visit) {
 				return false
 			}
-		} else if head := n.slots[position].loadHead(); head.IsLive || head.Revision > s.revision {
-			s.key = n.keys.appendKey(s.key[:0], position)
-			if !s.visit(s.key, head) {
-				return false
-			}
+		} else if head := n.slots[position].loadHead(); (head.IsLive || head.Revision > revision) && !visit(n, position, head) {
+			return false
 		}
 	}
 	return true
@@ -58,11 +62,13 @@ func (n *node) findPositions(keys kv.Range) (start, end int) {
 	if len(keys.End) > 0 {
 		end, _ = n.keys.searchKey(keys.End)
 	}
-	if n.isLeaf() {
+	switch {
+	case !n.isLeaf():
+		return n.findChild(keys.Start), end + 1
+	case len(keys.Start) > 0:
 		start, _ = n.keys.searchKey(keys.Start)
-		return start, end
 	}
-	return n.findChild(keys.Start), end + 1
+	return start, end
 }
 
 // narrowRange drops the bounds of keys that do not cut the child at position, given the result of findPositions.

@@ -1,0 +1,86 @@
+package mvcc_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/storage/segment"
+	"github.com/voskar-cloud/revstore/internal/vfs"
+)
+
+// generateCommands applies and returns commands that often write the same keys, so that many predictions are outdated.
+func generateCommands(f *fixture, commandCount int) (commands [][]byte) {
+	const keyCount = 400
+	random := rand.New(rand.NewPCG(1, 2))
+	addCommand := func(command []byte) {
+		if command != nil {
+			f.applyBatch(command)
+			commands = append(commands, command)
+		}
+	}
+	addCommand(mvcc.EncodePolicy(mvcc.Policy{Retention: time.Hour}))
+	for range commandCount {
+		index := random.IntN(keyCount)
+		key := fmt.Sprintf("key-%03d", index)
+		current, err := f.engine.Get([]byte(key), f.GetRevision(), false)
+		require.NoError(f.t, err)
+		value := string(keyspace.AppendBody(nil, uint64(index), current.Version))
+		switch kind := random.IntN(1000); {
+		case kind < 2:
+			_, command, err := f.PlanRestore(f.t.Context(), newRestore(1+random.Int64N(int64(f.GetRevision()))))
+			require.NoError(f.t, err)
+			addCommand(command)
+		case kind < 4:
+			addCommand(encodeOperations(f.t, newDelete(key, fmt.Sprintf("key-%03d", index+100))))
+		case kind < 6:
+			addCommand(mvcc.EncodeLeaseRevoke(&pb.LeaseRevokeRequest{ID: 1}))
+		case kind < 30:
+			addCommand(mvcc.EncodeLeaseGrant(&pb.LeaseGrantRequest{ID: 1, TTL: 60}))
+		case kind < 80:
+			addCommand(encodeOperations(f.t, newDelete(key, "")))
+		case kind < 130:
+			addCommand(encodeOperations(f.t, wrapPut(&pb.PutRequest{Key: []byte(key), IgnoreValue: true})))
+		case kind < 350:
+			addCommand(encodeOperations(f.t, newLeasedPut(key, value, 1)))
+		default:
+			command := f.EncodeDeltaTxn(newCompareAndSwap(key, value, int64(current.ModRevision)))
+			addCommand(command)
+			if kind < 400 {
+				addCommand(command) // Its comparison now fails.
+			}
+		}
+	}
+	return commands
+}
+
+func TestParallelPrefetchChangesNeitherStateNorFiles(t *testing.T) {
+	reference := newFixture(t)
+	commands := generateCommands(reference, 6000)
+	listFiles := func(batchSize int) []storage.SnapshotFile {
+		engine, err := segment.Options{FileBytes: 64 << 10, StepBytes: 64 << 10}.Open(vfs.OS{}, t.TempDir())
+		require.NoError(t, err)
+		defer engine.Close()
+		f := newFixtureOn(t, engine)
+		defer f.Close()
+		for batch := range slices.Chunk(commands, batchSize) {
+			f.applyBatch(batch...)
+		}
+		require.Equal(t, reference.GetHash(), f.GetHash())
+		require.Equal(t, reference.changes, f.changes)
+		require.Equal(t, reference.readAll(0), f.readAll(0))
+		require.NoError(t, engine.Checkpoint([]byte{0})())
+		snapshot, err := engine.AcquireSnapshot()
+		require.NoError(t, err)
+		defer snapshot.Release()
+		return snapshot.ListFiles()
+	}
+	require.Equal(t, listFiles(1), listFiles(200))
+}
