@@ -144,6 +144,7 @@ func TestTreeMatchesModel(t *testing.T) {
 		}
 		if round%5 == 4 {
 			var err error
+			clear(m.cursors)
 			tree, err = decodeTree(encodeBlocks(tree.Freeze())...)
 			require.NoError(t, err)
 		}
