@@ -2,18 +2,14 @@ package client
 
 import (
 	"context"
-	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/mem"
-	"google.golang.org/protobuf/proto"
 
-	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
@@ -24,11 +20,19 @@ const maxUnreleasedResponses = 16
 // It has the options, responses and guarantees of clientv3's watcher, and resumes on another member in the same way.
 // It suits subscribers of busy ranges: it takes half the bandwidth or less, and adds up to 20 ms of latency.
 //
+// Each watch has its own stream, and decodes one response ahead of the application. The backlog of a slow application
+// stays on the member.
+//
 // The events of one response share memory, so copy a key or value that must outlive the others.
 type BatchWatcher struct {
-	clientv3.Watcher
+	client *Client
+	// lifetime ends with Close.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 
 	mutex sync.Mutex
+	// watches maps the clientv3 watcher of each open watch to the context of its stream.
+	watches map[clientv3.Watcher]context.Context
 	// usesRelease is set by the first ReleaseResponse. Until then, unreleased would only retain garbage.
 	usesRelease bool
 	unreleased  []decodedResponse
@@ -44,9 +48,67 @@ var decoders = sync.Pool{New: func() any { return &wire.BatchDecoder{} }}
 // NewBatchWatcher returns a watcher that the caller must close. To use it for every watch of the client, assign it
 // to c.Watcher.
 func (c *Client) NewBatchWatcher() *BatchWatcher {
-	watcher := &BatchWatcher{}
-	watcher.Watcher = clientv3.NewWatchFromWatchClient(batchWatchClient{history: c.history, watcher: watcher}, c.Client)
+	watcher := &BatchWatcher{client: c, watches: map[clientv3.Watcher]context.Context{}}
+	watcher.lifetime, watcher.endLifetime = context.WithCancel(context.Background())
 	return watcher
+}
+
+// Watch implements clientv3.Watcher.
+func (w *BatchWatcher) Watch(ctx context.Context, key string, options ...clientv3.OpOption) clientv3.WatchChan {
+	ctx, cancel := context.WithCancel(ctx)
+	stopCancellation := context.AfterFunc(w.lifetime, cancel)
+	undelivered := make(chan struct{}, 1)
+	watcher := clientv3.NewWatchFromWatchClient(batchWatchClient{watcher: w, undelivered: undelivered}, w.client.Client)
+	input, output := watcher.Watch(ctx, key, options...), make(chan clientv3.WatchResponse)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.watches[watcher] = ctx
+	go func() {
+		forwardResponses(ctx, input, output, undelivered)
+		w.mutex.Lock()
+		delete(w.watches, watcher)
+		w.mutex.Unlock()
+		close(output)
+		stopCancellation()
+		cancel()
+		_ = watcher.Close() // Its error was the last response.
+	}()
+	return output
+}
+
+func forwardResponses(ctx context.Context, input clientv3.WatchChan, output chan<- clientv3.WatchResponse, undelivered <-chan struct{}) {
+	for response := range input {
+		select {
+		case output <- response:
+		case <-ctx.Done():
+			return
+		}
+		if len(response.Events) > 0 {
+			<-undelivered
+		}
+	}
+}
+
+// RequestProgress requests a progress response on every open watch.
+func (w *BatchWatcher) RequestProgress(ctx context.Context) error {
+	w.mutex.Lock()
+	watches := maps.Clone(w.watches)
+	w.mutex.Unlock()
+	for watcher, watchContext := range watches {
+		// clientv3 selects the stream by the metadata of the context, so ctx can only cancel the request.
+		requestContext, cancel := context.WithCancel(watchContext)
+		stopCancellation := context.AfterFunc(ctx, cancel)
+		_ = watcher.RequestProgress(requestContext) // A watch that has failed reports that on its channel.
+		stopCancellation()
+		cancel()
+	}
+	return ctx.Err()
+}
+
+// Close ends every watch.
+func (w *BatchWatcher) Close() error {
+	w.endLifetime()
+	return nil
 }
 
 // ReleaseResponse lets later responses reuse the memory of response. Its events, with their keys and values, must
@@ -82,51 +144,3 @@ func (w *BatchWatcher) decodeResponse(message []byte, response *etcdserverpb.Wat
 	}
 	return nil
 }
-
-// batchWatchClient presents WatchBatches as etcd's Watch, so that clientv3 multiplexes and resumes the watches.
-type batchWatchClient struct {
-	history historypb.HistoryClient
-	watcher *BatchWatcher
-}
-
-func (c batchWatchClient) Watch(ctx context.Context, options ...grpc.CallOption) (etcdserverpb.Watch_WatchClient, error) {
-	codec := grpc.ForceCodecV2(batchCodec{watcher: c.watcher})
-	stream, err := c.history.WatchBatches(ctx, append([]grpc.CallOption{codec}, options...)...)
-	if err != nil {
-		return nil, err
-	}
-	return &grpc.GenericClientStream[etcdserverpb.WatchRequest, etcdserverpb.WatchResponse]{ClientStream: stream}, nil
-}
-
-// batchCodec translates between etcd's watch messages and those of WatchBatches.
-type batchCodec struct {
-	wire.Codec
-	watcher *BatchWatcher
-}
-
-func (c batchCodec) Marshal(message any) (mem.BufferSlice, error) {
-	request, isRequest := message.(*etcdserverpb.WatchRequest)
-	if !isRequest {
-		return nil, fmt.Errorf("encode watch batch request: type %T, expected %T", message, request)
-	}
-	serialized, err := proto.Marshal(request)
-	if err != nil {
-		return nil, fmt.Errorf("encode watch batch request: %w", err)
-	}
-	return c.Codec.Marshal(&historypb.WatchBatchesRequest{WatchRequest: serialized})
-}
-
-func (c batchCodec) Unmarshal(data mem.BufferSlice, message any) error {
-	response, isResponse := message.(*etcdserverpb.WatchResponse)
-	if !isResponse {
-		return fmt.Errorf("decode watch batch: type %T, expected %T", message, response)
-	}
-	buffer, length := messageBuffers.Get().(*[]byte), data.Len()
-	defer messageBuffers.Put(buffer)
-	*buffer = slices.Grow((*buffer)[:0], length)[:length]
-	data.CopyTo(*buffer)
-	return c.watcher.decodeResponse(*buffer, response)
-}
-
-// messageBuffers replaces gRPC's pool, which clears 1 MiB for every message above 32 KiB.
-var messageBuffers = sync.Pool{New: func() any { return new([]byte) }}

@@ -108,3 +108,26 @@ func TestReleasingResponsesLeavesTheOthersIntact(t *testing.T) {
 		require.Equal(t, value, string(event.Kv.Value))
 	}
 }
+
+func TestUnreadWatchDelaysNoOtherAndLosesNothing(t *testing.T) {
+	const writeCount = 30
+	ctx := clustertest.NewContext(t)
+	etcdClient := clustertest.NewClient(t, clustertest.StartCluster(t, localcluster.Config{}))
+	watcher := openBatchWatcher(t, etcdClient)
+	unread, read, abandoned := watcher.Watch(ctx, "key"), watcher.Watch(ctx, "key"), watcher.Watch(ctx, "key")
+	var expected []string
+	for index := range writeCount {
+		_, err := etcdClient.Put(ctx, "key", fmt.Sprint(index))
+		require.NoError(t, err)
+		expected = append(expected, receiveEvents(t, read, 1)...)
+	}
+	require.Equal(t, expected, receiveEvents(t, unread, writeCount))
+
+	require.NoError(t, watcher.Close())
+	for _, responses := range []clientv3.WatchChan{unread, read, abandoned, watcher.Watch(ctx, "key")} {
+		for response := range responses {
+			require.NoError(t, response.Err())
+		}
+	}
+	require.NoError(t, ctx.Err(), "the watches ended only at the test's timeout")
+}

@@ -5,12 +5,15 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -58,7 +61,7 @@ func (s *watchServer) Watch(stream pb.Watch_WatchServer) error {
 // WatchBatches implements that method of historypb.HistoryServer.
 func (s *watchServer) WatchBatches(stream historypb.History_WatchBatchesServer) error {
 	return s.serveStream(stream, watchProtocol{
-		options: watch.StreamOptions{UseBlocks: true},
+		options: watch.StreamOptions{BlockFormat: selectBlockFormat(stream.Context())},
 		receiveRequest: func() (*pb.WatchRequest, error) {
 			envelope, err := stream.Recv()
 			if err != nil {
@@ -73,6 +76,19 @@ func (s *watchServer) WatchBatches(stream historypb.History_WatchBatchesServer) 
 		encodeResponse: (*wire.WatchResponse).EncodeBatch,
 		getDelay:       watch.GetBlockDelay,
 	})
+}
+
+// selectBlockFormat saves bandwidth, unless the client is on this host, where decoding is the larger cost.
+func selectBlockFormat(ctx context.Context) wire.BlockFormat {
+	if client, isKnown := peer.FromContext(ctx); isKnown {
+		if address, isTCP := client.Addr.(*net.TCPAddr); isTCP && address.IP.IsLoopback() {
+			return wire.LZBlocks
+		}
+	}
+	if len(metadata.ValueFromIncomingContext(ctx, wire.AcceptsZstdKey)) == 0 {
+		return wire.LZBlocks
+	}
+	return wire.ZstdBlocks
 }
 
 // serveStream runs one stream until it fails. A client that does not read blocks only this goroutine, in SendMsg.

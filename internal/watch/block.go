@@ -6,8 +6,12 @@ import (
 
 	"google.golang.org/grpc/mem"
 
+	"github.com/voskar-cloud/revstore/internal/freelist"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
+
+// turnsPerBlock makes a block about as large after compression as a turn of events.
+const turnsPerBlock = 4
 
 // blockKey identifies the watchers that can share a block.
 type blockKey struct {
@@ -38,6 +42,8 @@ func (e *recentEvent) findBlock(key blockKey) *block {
 	return nil
 }
 
+func (h *Hub) getMaxBlockBytes() int { return turnsPerBlock * h.config.TurnBytes }
+
 // acquireBlock returns the block that holds a prefix of events, which are the last events of key.feed. The caller
 // holds h.mutex.
 func (h *Hub) acquireBlock(key blockKey, events []*recentEvent) *block {
@@ -48,7 +54,7 @@ func (h *Hub) acquireBlock(key blockKey, events []*recentEvent) *block {
 	for index, event := range events {
 		// A watcher that starts within a block gets a short one that ends at the next shared boundary.
 		startsRevision := index > 0 && event.getRevision() != events[index-1].getRevision()
-		if startsRevision && (created.sizeBytes >= h.config.TurnBytes || event.findBlock(key) != nil) {
+		if startsRevision && (created.sizeBytes >= h.getMaxBlockBytes() || event.findBlock(key) != nil) {
 			break
 		}
 		created.eventCount++
@@ -64,15 +70,15 @@ func (h *Hub) acquireBlock(key blockKey, events []*recentEvent) *block {
 // getEncoding returns the compressed events, which are empty if the filters reject all of them.
 func (b *block) getEncoding() *mem.SliceBuffer {
 	b.once.Do(func() {
-		buffer := blockBuffers.Get().(*blockBuffer)
-		defer blockBuffers.Put(buffer)
+		buffer := blockBuffers.TakeItem()
+		defer blockBuffers.AddItem(buffer)
 		buffer.events = buffer.events[:0]
 		for _, event := range b.events {
 			if b.key.format.acceptsEvent(&event.Event) {
 				buffer.events = wire.AppendEvent(buffer.events, &event.Event, b.key.format.withPrevious)
 			}
 		}
-		buffer.blocks = wire.AppendBlocks(buffer.blocks[:0], buffer.events)
+		buffer.blocks = wire.AppendBlocks(buffer.blocks[:0], buffer.events, b.key.format.blockFormat)
 		b.events, b.encoding = nil, slices.Clone(buffer.blocks)
 	})
 	return &b.encoding
@@ -84,4 +90,4 @@ type blockBuffer struct {
 	blocks []byte
 }
 
-var blockBuffers = sync.Pool{New: func() any { return &blockBuffer{} }}
+var blockBuffers freelist.List[blockBuffer]

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	"google.golang.org/grpc/mem"
+
+	"github.com/voskar-cloud/revstore/internal/freelist"
 )
 
 const (
@@ -26,7 +28,7 @@ type bufferPool struct {
 	budgetBytes  int
 	minReadBytes int
 	// unused holds the buffers for reads of minReadBytes << index.
-	unused [readSizeCount]sync.Pool
+	unused [readSizeCount]freelist.List[sharedBuffer]
 }
 
 // sharedBuffer holds encoded events for one or more streams.
@@ -48,8 +50,9 @@ func (p *bufferPool) getSizeIndex(sizeBytes int) int {
 	return min(bits.Len(uint(max(sizeBytes/p.minReadBytes, 1))), readSizeCount) - 1
 }
 
-func (p *bufferPool) getReadBytes() int {
-	return p.minReadBytes << p.getSizeIndex((p.budgetBytes-int(p.usedBytes.Load()))/budgetShare)
+// getReadBytes returns the largest read size within maxBytes and the budget, or else the smallest.
+func (p *bufferPool) getReadBytes(maxBytes int) int {
+	return p.minReadBytes << p.getSizeIndex(min(maxBytes, (p.budgetBytes-int(p.usedBytes.Load()))/budgetShare))
 }
 
 // getCapacity leaves room for the revision that crosses the limit of a read.
@@ -59,17 +62,18 @@ func (p *bufferPool) getCapacity(sizeIndex int) int {
 
 func (p *bufferPool) acquireBuffer(readBytes int) *sharedBuffer {
 	sizeIndex := p.getSizeIndex(readBytes)
-	if buffer, isReused := p.unused[sizeIndex].Get().(*sharedBuffer); isReused {
-		return buffer
+	buffer := p.unused[sizeIndex].TakeItem()
+	if buffer.data == nil {
+		buffer.data = make([]byte, 0, p.getCapacity(sizeIndex))
 	}
-	return &sharedBuffer{data: make([]byte, 0, p.getCapacity(sizeIndex)), pool: p}
+	return buffer
 }
 
 func (p *bufferPool) recycleBuffer(buffer *sharedBuffer) {
 	sizeIndex := p.getSizeIndex(cap(buffer.data))
 	if cap(buffer.data) == p.getCapacity(sizeIndex) && !buffer.isAbandoned.Load() {
 		buffer.data = buffer.data[:0]
-		p.unused[sizeIndex].Put(buffer)
+		p.unused[sizeIndex].AddItem(buffer)
 	}
 }
 

@@ -22,15 +22,24 @@ type turn struct {
 	sizeBytes   int
 	// isCurrent reports that the turn includes the newest event of the feed.
 	isCurrent bool
+	// isDeferred reports that the turn leaves a few events to the block of the next interval.
+	isDeferred bool
 }
 
 // Poll does a bounded amount of work and returns the responses to send, in order. They must be consumed before the
-// next call of any method. If hasMore is true, the stream is woken again. Otherwise Poll has no work until the
-// stream is woken or handles a request. After an error, which comes from storage, it must be closed.
+// next call of any method. If work remains, the stream is woken again; hasMore reports that the work should
+// not wait for further events. After an error, which comes from storage, it must be closed.
 func (s *Stream) Poll() (responses []wire.WatchResponse, hasMore bool, err error) {
+	if failure := s.failure.Load(); failure != nil {
+		return nil, false, *failure
+	}
 	revision, hasMore := s.scheduleTurns()
 	for _, turn := range s.turns {
+		if turn.isDeferred {
+			s.signalWake()
+		}
 		if !turn.needsReplay {
+			turn.watcher.replayedBytes = 0
 			s.addEvents(turn.watcher, revision, turn.encodeEvents())
 		} else if err := s.replayEvents(turn.watcher); err != nil {
 			return nil, false, err
@@ -48,8 +57,8 @@ func (s *Stream) Poll() (responses []wire.WatchResponse, hasMore bool, err error
 	return responses, hasMore, nil
 }
 
-// scheduleTurns fills s.turns from the ready watchers. If hasMore is false, these turns bring every watcher to
-// exactly revision.
+// scheduleTurns fills s.turns from the ready watchers. If hasMore is false, and progress is requested, these
+// turns bring every watcher to exactly revision.
 func (s *Stream) scheduleTurns() (revision kv.Revision, hasMore bool) {
 	s.turns, s.takenEvents, s.takenBlocks = s.turns[:0], s.takenEvents[:0], s.takenBlocks[:0]
 	hub := s.hub
@@ -67,21 +76,27 @@ func (s *Stream) scheduleTurns() (revision kv.Revision, hasMore bool) {
 		remainingBytes -= turn.sizeBytes
 		if turn.isCurrent {
 			watcher.feed.addIdleWatcher(watcher)
-		} else {
+		} else if !turn.isDeferred {
 			s.readyWatchers = append(s.readyWatchers, watcher)
 		}
 	}
 	s.readyWatchers = slices.Delete(s.readyWatchers, 0, servedCount)
+	hasMore = len(s.readyWatchers) > 0
+	for _, turn := range s.turns {
+		if turn.isDeferred {
+			s.readyWatchers = append(s.readyWatchers, turn.watcher)
+		}
+	}
 	// New blocks count as recent bytes.
 	hub.evictEvents(hub.config.RecentBytes)
-	return hub.revision, len(s.readyWatchers) > 0
+	return hub.revision, hasMore
 }
 
 func (s *Stream) takeTurn(watcher *watcher) turn {
 	switch {
 	case watcher.nextRevision <= max(watcher.feed.baseRevision, watcher.boundaryRevision):
 		return turn{watcher: watcher, needsReplay: true, sizeBytes: s.hub.config.TurnBytes}
-	case s.options.UseBlocks:
+	case watcher.format.blockFormat != wire.NoBlocks:
 		return watcher.takeBlocks()
 	default:
 		return watcher.takeEvents()

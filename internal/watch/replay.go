@@ -17,10 +17,13 @@ const (
 	maxReplayRevisions = 1 << 16
 	// maxReplayOutputs bounds the number of encodings that one read produces.
 	maxReplayOutputs = 16
-	// replayByteInterval is the inverse of the rate, 1 GB/s, at which a member sends history. Without a limit, many
-	// lagging watchers take every core and the whole network link from the write path.
-	replayByteInterval = time.Nanosecond
-	maxReplayDelay     = 100 * time.Millisecond
+	// maxSharedReadBytes bounds a read times the number of its watchers.
+	maxSharedReadBytes = 2 << 20
+	// rampDivisor limits a read to a fraction of the history that its watcher has taken. The reads of a client that
+	// does not receive therefore stay at the smallest size.
+	rampDivisor = 4
+	// A revision is large if it exceeds both its read and this many turns.
+	largeRevisionTurns = 2
 )
 
 // replayer reads history from storage for watchers that are behind their feed.
@@ -30,11 +33,11 @@ const (
 type replayer struct {
 	source  Source
 	buffers *bufferPool
+	// largeRevisionBytes is the least size of a large revision.
+	largeRevisionBytes int
 	// slots is a semaphore. Its waiters are served in order of arrival.
-	slots chan struct{}
-	// sentBytes counts time from startTime.
-	sentBytes schedule
-	startTime time.Time
+	slots    chan struct{}
+	throttle throttle
 
 	mutex sync.Mutex
 	// waiting holds the reads that have no slot yet, and can therefore be joined.
@@ -43,79 +46,100 @@ type replayer struct {
 
 // replay is one read from storage. The watcher that created it runs it.
 type replay struct {
-	outputs []*replayOutput
+	outputs      []*replayOutput
+	watcherCount int
+	// maxBytes is the lowest of the watchers' limits on the size of a read.
+	maxBytes      int
+	scheduledTime time.Time
 	// The remaining fields, and the results in outputs, are valid once done is closed.
 	done           chan struct{}
 	hubRevision    kv.Revision
 	oldestRevision kv.Revision
 	// nextRevision is the first revision that was not read.
 	nextRevision kv.Revision
-	err          error
+	// isNextLarge reports that the read ended because nextRevision is too large for it.
+	isNextLarge bool
+	// nextStartTime is the earliest time for the next read of the same watchers.
+	nextStartTime time.Time
+	err           error
 }
 
 // replayRequest is equal for watchers that need the same bytes.
 type replayRequest struct {
 	firstRevision kv.Revision
 	format        eventFormat
-	useBlocks     bool
 }
 
 type replayOutput struct {
 	replayRequest
 	watcherCount int
 	buffer       *sharedBuffer
+	// revisionOffset is where the revision being read starts in buffer.
+	revisionOffset int
 }
 
 func newReplayer(config Config) *replayer {
 	return &replayer{
-		buffers:   newBufferPool(config),
-		slots:     make(chan struct{}, config.ReplayConcurrency),
-		startTime: time.Now(),
-		waiting:   map[*feed][]*replay{},
+		buffers:            newBufferPool(config),
+		largeRevisionBytes: largeRevisionTurns * config.TurnBytes,
+		slots:              make(chan struct{}, config.ReplayConcurrency),
+		throttle:           throttle{isContended: config.CheckContention},
+		waiting:            map[*feed][]*replay{},
 	}
+}
+
+func (w *watcher) getReplayRequest() replayRequest {
+	return replayRequest{firstRevision: w.nextRevision, format: w.format}
 }
 
 // replayEvents gives watcher one turn of events from storage. The watcher is not idle, so only this goroutine
 // accesses its cursor.
 func (s *Stream) replayEvents(watcher *watcher) error {
 	replayer := s.hub.replayer
-	request := replayRequest{firstRevision: watcher.nextRevision, format: watcher.format, useBlocks: s.options.UseBlocks}
-	read, output, isNew := replayer.joinReplay(watcher.feed, request)
+	read, output, isNew := replayer.joinReplay(watcher.feed, watcher.getReplayRequest(), watcher.replayedBytes/rampDivisor)
 	if isNew {
+		// More watchers can join during the wait, so a throttled member also decodes less.
+		time.Sleep(time.Until(watcher.nextReplayTime))
+		read.scheduledTime = watcher.nextReplayTime
 		replayer.runReplay(s.hub, watcher.feed, read)
 	}
-	<-read.done
-	switch {
-	case read.err != nil:
+	if <-read.done; read.err != nil {
 		return read.err
-	case watcher.nextRevision < read.oldestRevision:
+	}
+	if watcher.nextRevision < read.oldestRevision {
 		s.endWatcher(watcher)
 		s.reportCompacted(watcher, read.oldestRevision)
-	default:
-		// A watcher that advances at less than twice the write rate is exempt, or the limit could keep it behind forever.
-		if watcher.lastReplayRevision == 0 || read.nextRevision-watcher.nextRevision >= 2*(read.hubRevision-watcher.lastReplayRevision) {
-			replayer.reserveBytes(len(output.buffer.data))
-		}
-		watcher.nextRevision, watcher.lastReplayRevision = max(watcher.nextRevision, read.nextRevision), read.hubRevision
-		s.addEvents(watcher, read.hubRevision, s.loans.borrowBuffer(output.buffer))
+		return nil
+	}
+	watcher.nextRevision, watcher.nextReplayTime = max(watcher.nextRevision, read.nextRevision), read.nextStartTime
+	watcher.replayedBytes += len(output.buffer.data)
+	s.addEvents(watcher, read.hubRevision, s.loans.borrowBuffer(output.buffer))
+	if read.isNextLarge && watcher.nextRevision == read.nextRevision {
+		return s.addLargeRevision(watcher, read.hubRevision)
 	}
 	return nil
 }
 
-// reserveBytes counts sizeBytes against the rate limit, and returns the time until the next read may start.
-func (r *replayer) reserveBytes(sizeBytes int) time.Duration {
-	return r.sentBytes.reserveTime(time.Since(r.startTime), time.Duration(sizeBytes)*replayByteInterval, maxReplayDelay)
+// acquireView returns a view that includes revision, and the oldest revision whose events it can supply.
+func (r *replayer) acquireView(revision kv.Revision) (storage.View, kv.Revision, error) {
+	view, oldestRevision := r.source.AcquireWatchView()
+	if viewRevision := view.GetRevision(); viewRevision < revision {
+		view.Release()
+		return nil, 0, fmt.Errorf("replay revision %d: storage was replaced by one at revision %d", revision, viewRevision)
+	}
+	return view, oldestRevision, nil
 }
 
-func (r *replayer) joinReplay(feed *feed, request replayRequest) (_ *replay, _ *replayOutput, isNew bool) {
+func (r *replayer) joinReplay(feed *feed, request replayRequest, maxBytes int) (_ *replay, _ *replayOutput, isNew bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, read := range r.waiting[feed] {
 		if output := read.addRequest(request); output != nil {
+			read.watcherCount, read.maxBytes = read.watcherCount+1, min(read.maxBytes, maxBytes)
 			return read, output, false
 		}
 	}
-	read := &replay{done: make(chan struct{})}
+	read := &replay{watcherCount: 1, maxBytes: maxBytes, done: make(chan struct{})}
 	r.waiting[feed] = append(r.waiting[feed], read)
 	return read, read.addRequest(request), true
 }
@@ -143,8 +167,6 @@ func (r *replayer) runReplay(hub *Hub, feed *feed, read *replay) {
 	r.slots <- struct{}{}
 	defer func() { <-r.slots }()
 	defer close(read.done)
-	// More watchers can join during the wait, so a limited member also decodes less.
-	time.Sleep(r.reserveBytes(0))
 
 	r.mutex.Lock()
 	r.waiting[feed] = slices.DeleteFunc(r.waiting[feed], func(other *replay) bool { return other == read })
@@ -156,63 +178,87 @@ func (r *replayer) runReplay(hub *Hub, feed *feed, read *replay) {
 	// The read continues into revisions that the feed also has. If it ended at the feed's base revision, which
 	// advances meanwhile, the watcher would never get back to the feed.
 	read.hubRevision = hub.getRevision()
-	view, oldestRevision := r.source.AcquireWatchView()
-	defer view.Release()
-	if read.oldestRevision = oldestRevision; view.GetRevision() < read.hubRevision {
-		read.err = fmt.Errorf("replay revision %d: storage was replaced by one at revision %d", read.hubRevision, view.GetRevision())
+	var view storage.View
+	if view, read.oldestRevision, read.err = r.acquireView(read.hubRevision); read.err != nil {
 		return
 	}
-	outputs := slices.DeleteFunc(slices.Clone(read.outputs), func(output *replayOutput) bool {
-		return output.firstRevision < oldestRevision
+	defer view.Release()
+	read.outputs = slices.DeleteFunc(read.outputs, func(output *replayOutput) bool {
+		return output.firstRevision < read.oldestRevision
 	})
-	if len(outputs) > 0 {
-		read.nextRevision, read.err = r.fillOutputs(view, r.newQuery(feed.keys, outputs, read.hubRevision), outputs)
+	if len(read.outputs) == 0 {
+		return
 	}
+	query, completed := r.newQuery(feed.keys, read), completedRead{scheduledTime: read.scheduledTime, hubRevision: read.hubRevision}
+	if read.err = r.fillOutputs(view, query, read); read.err != nil {
+		return
+	}
+	completed.revisionCount = read.nextRevision - query.MinRevision
+	for _, output := range read.outputs {
+		completed.sizeBytes += output.watcherCount * len(output.buffer.data)
+	}
+	read.nextStartTime = r.throttle.recordRead(completed)
 }
 
-func (r *replayer) newQuery(keys kv.Range, outputs []*replayOutput, lastRevision kv.Revision) storage.EventQuery {
-	query := storage.EventQuery{Keys: keys, MinRevision: outputs[0].firstRevision, ReadAheadBytes: r.buffers.getReadBytes()}
-	for _, output := range outputs {
+func (r *replayer) newQuery(keys kv.Range, read *replay) storage.EventQuery {
+	// All watchers of a read are sent its result at once. A long burst would delay the responses to writes.
+	readBytes := r.buffers.getReadBytes(min(read.maxBytes, maxSharedReadBytes/read.watcherCount))
+	query := storage.EventQuery{Keys: keys, MinRevision: read.outputs[0].firstRevision, ReadAheadBytes: readBytes}
+	for _, output := range read.outputs {
 		query.MinRevision = min(query.MinRevision, output.firstRevision)
 		query.WithPrevious = query.WithPrevious || output.format.withPrevious
 	}
-	query.MaxRevision = min(lastRevision, query.MinRevision+maxReplayRevisions-1)
+	query.MaxRevision = min(read.hubRevision, query.MinRevision+maxReplayRevisions-1)
 	return query
 }
 
-// fillOutputs encodes whole revisions until an output reaches query.ReadAheadBytes, and returns the first revision
-// that it did not read.
-func (r *replayer) fillOutputs(view storage.View, query storage.EventQuery, outputs []*replayOutput) (kv.Revision, error) {
-	for _, output := range outputs {
+// fillOutputs completes read.
+func (r *replayer) fillOutputs(view storage.View, query storage.EventQuery, read *replay) error {
+	for _, output := range read.outputs {
 		output.buffer = r.buffers.acquireBuffer(query.ReadAheadBytes)
 	}
-	nextRevision, isFull := query.MaxRevision+1, false
-	var lastRevision kv.Revision
-	err := view.ScanEvents(query, func(header *kv.RevisionHeader, event *kv.Event) bool {
-		if isFull && header.Revision != lastRevision {
-			nextRevision = header.Revision
-			return false
-		}
-		lastRevision = header.Revision
-		for _, output := range outputs {
-			if header.Revision >= output.firstRevision && output.format.acceptsEvent(event) {
-				output.buffer.data = wire.AppendEvent(output.buffer.data, event, output.format.withPrevious)
-				isFull = isFull || len(output.buffer.data) >= query.ReadAheadBytes
-			}
-		}
-		return true
-	})
-	if err != nil {
-		return 0, fmt.Errorf("replay revisions %d to %d: %w", query.MinRevision, query.MaxRevision, err)
+	if err := read.encodeRevisions(view, query, max(query.ReadAheadBytes, r.largeRevisionBytes)); err != nil {
+		return fmt.Errorf("replay revisions %d to %d: %w", query.MinRevision, query.MaxRevision, err)
 	}
-	for _, output := range outputs {
-		if output.useBlocks {
+	for _, output := range read.outputs {
+		if read.isNextLarge {
+			output.buffer.data = output.buffer.data[:output.revisionOffset]
+		}
+		if blockFormat := output.format.blockFormat; blockFormat != wire.NoBlocks {
 			events := output.buffer
 			output.buffer = r.buffers.acquireBuffer(query.ReadAheadBytes)
-			output.buffer.data = wire.AppendBlocks(output.buffer.data, events.data)
+			output.buffer.data = wire.AppendBlocks(output.buffer.data, events.data, blockFormat)
 			r.buffers.recycleBuffer(events)
 		}
 		output.buffer = r.buffers.shareBuffer(output.buffer, output.watcherCount)
 	}
-	return nextRevision, nil
+	return nil
+}
+
+// encodeRevisions appends whole revisions to the outputs until one reaches query.ReadAheadBytes. It gives up within
+// a revision that has more events after maxRevisionBytes.
+func (r *replay) encodeRevisions(view storage.View, query storage.EventQuery, maxRevisionBytes int) error {
+	r.nextRevision = query.MaxRevision + 1
+	var revision kv.Revision
+	isFull, isLarge := false, false
+	return view.ScanEvents(query, func(header *kv.RevisionHeader, event *kv.Event) bool {
+		startsRevision := header.Revision != revision
+		if isLarge || isFull && startsRevision {
+			r.nextRevision, r.isNextLarge = header.Revision, !startsRevision
+			return false
+		}
+		revision = header.Revision
+		for _, output := range r.outputs {
+			buffer := output.buffer
+			if startsRevision {
+				output.revisionOffset = len(buffer.data)
+			}
+			if revision >= output.firstRevision && output.format.acceptsEvent(event) {
+				buffer.data = wire.AppendEvent(buffer.data, event, output.format.withPrevious)
+				isFull = isFull || len(buffer.data) >= query.ReadAheadBytes
+				isLarge = isLarge || len(buffer.data)-output.revisionOffset > maxRevisionBytes
+			}
+		}
+		return true
+	})
 }

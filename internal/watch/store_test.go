@@ -103,7 +103,7 @@ type testStream struct {
 }
 
 func (s *testStore) openStream(options watch.StreamOptions) *testStream {
-	return &testStream{Stream: s.hub.OpenStream(options), t: s.t, useBlocks: options.UseBlocks}
+	return &testStream{Stream: s.hub.OpenStream(options), t: s.t, useBlocks: options.BlockFormat != wire.NoBlocks}
 }
 
 func (s *testStream) createWatcher(request *pb.WatchCreateRequest) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -26,8 +27,8 @@ const (
 type StreamOptions struct {
 	// FragmentBytes is the size from which a response is split for watchers that allow it.
 	FragmentBytes int
-	// UseBlocks makes responses carry compressed blocks, for wire.WatchResponse.EncodeBatch.
-	UseBlocks bool
+	// BlockFormat, if set, makes responses carry compressed blocks, for wire.WatchResponse.EncodeBatch.
+	BlockFormat wire.BlockFormat
 }
 
 // Stream multiplexes the watchers of one client stream. It is not safe for concurrent use.
@@ -36,6 +37,8 @@ type Stream struct {
 	options StreamOptions
 	wake    chan struct{}
 	loans   bufferLoans
+	// failure is the error of a read from storage that ran while gRPC was writing a response.
+	failure atomic.Pointer[error]
 
 	// watchers includes compacted ones, whose ids stay in use until the client cancels them.
 	watchers    map[int64]*watcher
@@ -87,6 +90,12 @@ func (s *Stream) signalWake() {
 	case s.wake <- struct{}{}:
 	default:
 	}
+}
+
+// failStream makes the next Poll return err. Any goroutine may call it.
+func (s *Stream) failStream(err error) {
+	s.failure.CompareAndSwap(nil, &err)
+	s.signalWake()
 }
 
 // HandleRequest applies a client's request. Poll returns the answer.

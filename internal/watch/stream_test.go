@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -134,106 +133,10 @@ func TestLaggingWatcherDoesNotDelayOthers(t *testing.T) {
 	require.Contains(t, []int{0, 1}, position)
 }
 
-func TestStalledStreamsStayWithinBudgetAndBlockNobody(t *testing.T) {
-	config := watch.Config{ReplayBytes: 100_000, TurnBytes: 8000}
-	store := newTestStore(t, config)
-	store.putValues("a", 200, 1000)
-	var stalledStreams []*testStream
-	var unsent []wire.WatchResponse
-	for range 50 {
-		stream := store.openStream(watch.StreamOptions{})
-		stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 1})
-		responses, _, err := stream.Poll()
-		require.NoError(t, err)
-		stalledStreams, unsent = append(stalledStreams, stream), append(unsent, responses...)
-	}
-	unsentBytes := 0
-	for _, response := range unsent {
-		unsentBytes += response.Events.Len()
-	}
-	require.Less(t, unsentBytes, config.ReplayBytes+50*config.TurnBytes/2)
-	require.InDelta(t, config.ReplayBytes/2, store.hub.GetStats().ReplayBytes, float64(config.ReplayBytes/2-1))
-
-	reader := store.openStream(watch.StreamOptions{})
-	reader.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 1})
-	eventCount := 0
-	for _, response := range reader.pollAll() {
-		eventCount += len(response.Events)
-	}
-	require.Equal(t, 200, eventCount)
-
-	for _, stream := range stalledStreams {
-		stream.Close()
-	}
-	require.Zero(t, store.hub.GetStats().ReplayBytes)
-	unsent[1].Events.Free()
-	require.Zero(t, store.hub.GetStats().ReplayBytes)
-}
-
-func TestWatcherReturnsToItsFeedUnderContinuousWrites(t *testing.T) {
-	store := newTestStore(t, watch.Config{RecentBytes: 10_000})
-	stream := store.openStream(watch.StreamOptions{})
-	stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a")})
-	stream.pollAll()
-	store.putValues("a", 100, 100)
-	readCount := 0
-	store.beforeRead = func() { readCount++ }
-	for range 10 {
-		stream.pollOnce()
-		store.putValues("a", 2, 100)
-	}
-	require.Equal(t, 1, readCount)
-}
-
-func TestWaitingWatchersShareOneRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store := newTestStore(t, watch.Config{ReplayConcurrency: 1})
-		store.putValues("a", 100, 1000)
-		readCount, diskIsReady := 0, make(chan struct{})
-		store.beforeRead = func() { readCount++; <-diskIsReady }
-		eventCounts := make([]int, 40)
-		var readers sync.WaitGroup
-		for index := range eventCounts {
-			readers.Go(func() {
-				stream := store.openStream(watch.StreamOptions{UseBlocks: index%2 == 0})
-				stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: int64(2 + index%4), PrevKv: index%3 == 0})
-				for _, response := range stream.pollAll() {
-					eventCounts[index] += len(response.Events)
-				}
-			})
-			synctest.Wait()
-		}
-		close(diskIsReady)
-		readers.Wait()
-
-		require.Equal(t, slices.Repeat([]int{100, 99, 98, 97}, 10), eventCounts)
-		require.Equal(t, 2, readCount, "one read for the first watcher, and one for all that waited for its slot")
-		require.Zero(t, store.hub.GetStats().ReplayBytes)
-	})
-}
-
-func TestReplayIsLimitedUnlessTheWatcherCannotKeepUp(t *testing.T) {
-	const valueBytes, readCount = 1 << 20, 10
-	for writesPerRead, expected := range []time.Duration{(readCount - 1) * valueBytes, valueBytes} {
-		synctest.Test(t, func(t *testing.T) {
-			store := newTestStore(t, watch.Config{RecentBytes: 1, TurnBytes: 1})
-			store.putValues("a", readCount, valueBytes)
-			stream := store.openStream(watch.StreamOptions{})
-			stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
-			start := time.Now()
-			for range readCount {
-				stream.pollOnce()
-				store.putValues("a", writesPerRead, 1)
-			}
-			require.InEpsilon(t, expected, time.Since(start), 0.01)
-		})
-	}
-}
-
 func TestSubscribersShareBlocks(t *testing.T) {
 	store := newTestStore(t, watch.Config{})
 	streams := []*testStream{
-		store.openStream(watch.StreamOptions{UseBlocks: true}), store.openStream(watch.StreamOptions{UseBlocks: true}),
+		store.openStream(watch.StreamOptions{BlockFormat: wire.LZBlocks}), store.openStream(watch.StreamOptions{BlockFormat: wire.LZBlocks}),
 	}
 	for _, stream := range streams {
 		stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a")})
@@ -249,6 +152,23 @@ func TestSubscribersShareBlocks(t *testing.T) {
 	require.Same(t, firstBytes[0], firstBytes[1])
 }
 
+func TestLateSubscriberLeavesFewEventsToTheNextBlock(t *testing.T) {
+	store := newTestStore(t, watch.Config{})
+	options := watch.StreamOptions{BlockFormat: wire.LZBlocks}
+	early, late := store.openStream(options), store.openStream(options)
+	for _, stream := range []*testStream{early, late} {
+		stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a")})
+		stream.pollAll()
+	}
+	store.putValues("a", 10, 1)
+	early.requireResponses("id=0 revision=11 events=10")
+	store.putValues("a", 2, 1)
+	require.True(t, late.consumeWake())
+	late.requireResponses("id=0 revision=13 events=10")
+	require.True(t, late.consumeWake())
+	late.requireResponses("id=0 revision=13 events=2")
+}
+
 func TestConcurrentStreamsReceiveEveryRevisionInOrder(t *testing.T) {
 	const writeCount = 3000
 	store := newTestStore(t, watch.Config{RecentBytes: 20_000, TurnBytes: 4000, ReplayConcurrency: 2})
@@ -256,7 +176,7 @@ func TestConcurrentStreamsReceiveEveryRevisionInOrder(t *testing.T) {
 	var readers sync.WaitGroup
 	for index := range revisions {
 		readers.Go(func() {
-			stream := store.openStream(watch.StreamOptions{UseBlocks: index%2 == 0})
+			stream := store.openStream(watch.StreamOptions{BlockFormat: wire.BlockFormat(index % 2)})
 			defer stream.Close()
 			stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 1, PrevKv: index < 4})
 			for {

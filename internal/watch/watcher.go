@@ -2,16 +2,16 @@ package watch
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
 const (
 	notIdle = -1
-	// blockTurnFactor makes a turn of blocks about as large after compression as a turn of events.
-	blockTurnFactor = 2
 )
 
 // watcher is a cursor on a feed. While attached, it is either idle, in its stream's readyWatchers, or within Poll.
@@ -28,8 +28,10 @@ type watcher struct {
 	// notifyProgress requests periodic progress; hasSentEvents suppresses it for the current interval.
 	notifyProgress bool
 	hasSentEvents  bool
-	// lastReplayRevision is the revision of the hub at the last read from storage.
-	lastReplayRevision kv.Revision
+	// nextReplayTime is the earliest time at which the watcher may start a read from storage.
+	nextReplayTime time.Time
+	// replayedBytes were read from storage since the watcher last took events from its feed.
+	replayedBytes int
 
 	// Hub.mutex guards the fields below.
 
@@ -46,6 +48,7 @@ type eventFormat struct {
 	withPrevious bool
 	omitPuts     bool
 	omitDeletes  bool
+	blockFormat  wire.BlockFormat
 }
 
 func (f eventFormat) acceptsEvent(event *kv.Event) bool {
@@ -63,9 +66,10 @@ func newWatcher(stream *Stream, id int64, request *etcdserverpb.WatchCreateReque
 			withPrevious: request.GetPrevKv(),
 			omitPuts:     slices.Contains(request.GetFilters(), etcdserverpb.WatchCreateRequest_NOPUT),
 			omitDeletes:  slices.Contains(request.GetFilters(), etcdserverpb.WatchCreateRequest_NODELETE),
+			blockFormat:  stream.options.BlockFormat,
 		},
 		startRevision:  kv.Revision(request.GetStartRevision()),
-		allowFragment:  request.GetFragment() && !stream.options.UseBlocks,
+		allowFragment:  request.GetFragment() && stream.options.BlockFormat == wire.NoBlocks,
 		notifyProgress: request.GetProgressNotify(),
 		idleIndex:      notIdle,
 	}
@@ -94,13 +98,20 @@ func (w *watcher) takeEvents() turn {
 func (w *watcher) takeBlocks() turn {
 	stream, taken := w.stream, turn{watcher: w}
 	firstIndex := len(stream.takenBlocks)
-	events := w.feed.getEventsFrom(w.nextRevision)
-	for len(events) > 0 && taken.sizeBytes < blockTurnFactor*stream.hub.config.TurnBytes {
-		block := stream.hub.acquireBlock(blockKey{feed: w.feed, format: w.format}, events)
+	events, lastEventCount := w.feed.getEventsFrom(w.nextRevision), 0
+	for len(events) > 0 && taken.sizeBytes < stream.hub.getMaxBlockBytes() {
+		key := blockKey{feed: w.feed, format: w.format}
+		// The subscribers of a block poll within a few milliseconds. If each ended a block with the events of that
+		// time, those would compress badly.
+		taken.isDeferred = 2*len(events) < lastEventCount && events[0].findBlock(key) == nil && !stream.isProgressRequested
+		if taken.isDeferred {
+			break
+		}
+		block := stream.hub.acquireBlock(key, events)
 		stream.takenBlocks = append(stream.takenBlocks, block)
 		taken.sizeBytes += block.sizeBytes
 		w.nextRevision = events[block.eventCount-1].getRevision() + 1
-		events = events[block.eventCount:]
+		events, lastEventCount = events[block.eventCount:], block.eventCount
 	}
 	taken.blocks, taken.isCurrent = stream.takenBlocks[firstIndex:], len(events) == 0
 	return taken

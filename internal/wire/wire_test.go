@@ -79,7 +79,7 @@ func TestEncodingsEqualProtobuf(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expectedBytes.Materialize(), actualBytes.Materialize())
 
-		response.Events = mem.BufferSlice{mem.SliceBuffer(wire.AppendBlocks(nil, copied))}
+		response.Events = mem.BufferSlice{mem.SliceBuffer(wire.AppendBlocks(nil, copied, rapid.SampledFrom(blockFormats).Draw(t, "format")))}
 		batch, actual := response.EncodeBatch(origin).Materialize(), &pb.WatchResponse{}
 		require.NoError(t, decoder.DecodeBatch(batch, math.MaxInt32, actual))
 		require.True(t, proto.Equal(expected, actual))
@@ -110,40 +110,52 @@ func TestSplitKeepsEventsAndRespectsLimit(t *testing.T) {
 	})
 }
 
-func encodeBatch(valueBytes int) []byte {
+var blockFormats = []wire.BlockFormat{wire.LZBlocks, wire.ZstdBlocks}
+
+func encodeBatch(valueBytes int, format wire.BlockFormat) []byte {
 	version := kv.KeyValue{Key: []byte("key"), Value: bytes.Repeat([]byte("v"), valueBytes), ModRevision: 2, Version: 1}
 	events := wire.AppendEvent(nil, &kv.Event{Current: version, Previous: version}, true)
-	response := wire.WatchResponse{Revision: 2, Events: mem.BufferSlice{mem.SliceBuffer(wire.AppendBlocks(nil, events))}}
+	response := wire.WatchResponse{Revision: 2, Events: mem.BufferSlice{mem.SliceBuffer(wire.AppendBlocks(nil, events, format))}}
 	return response.EncodeBatch(wire.Origin{}).Materialize()
 }
 
 func TestEventCanSpanBlocks(t *testing.T) {
-	response := &pb.WatchResponse{}
-	require.NoError(t, new(wire.BatchDecoder).DecodeBatch(encodeBatch(lz.MaxBlockBytes), math.MaxInt32, response))
-	require.Equal(t, lz.MaxBlockBytes, bytes.Count(response.Events[0].PrevKv.Value, []byte("v")))
+	for _, format := range blockFormats {
+		response := &pb.WatchResponse{}
+		require.NoError(t, new(wire.BatchDecoder).DecodeBatch(encodeBatch(lz.MaxBlockBytes, format), math.MaxInt32, response))
+		require.Equal(t, lz.MaxBlockBytes, bytes.Count(response.Events[0].PrevKv.Value, []byte("v")))
+	}
 }
 
 func TestDecodeBatchRefusesMalformedMessages(t *testing.T) {
-	valid := encodeBatch(100)
-	unknownFormat, err := proto.Marshal(&historypb.WatchBatchesResponse{Blocks: [][]byte{{2, 0}}})
-	require.NoError(t, err)
-	for name, message := range map[string][]byte{
-		"truncated message": valid[:len(valid)-1],
-		"unknown format":    unknownFormat,
-		"above limit":       encodeBatch(1000),
-		"event without key": wire.AppendBlocks(nil, wire.AppendEvent(nil, &kv.Event{}, false)),
-		"truncated event":   wire.AppendBlocks(nil, []byte{0x5a, 9}),
-	} {
-		require.ErrorIs(t, new(wire.BatchDecoder).DecodeBatch(message, 1000, &pb.WatchResponse{}), wire.ErrMalformed, name)
+	encodeBlock := func(block ...byte) []byte {
+		message, err := proto.Marshal(&historypb.WatchBatchesResponse{Blocks: [][]byte{block}})
+		require.NoError(t, err)
+		return message
+	}
+	for _, format := range blockFormats {
+		valid := encodeBatch(100, format)
+		for name, message := range map[string][]byte{
+			"truncated message": valid[:len(valid)-1],
+			"empty block":       encodeBlock(),
+			"truncated block":   encodeBlock(byte(format), 0),
+			"unknown format":    encodeBlock(3, 0),
+			"above limit":       encodeBatch(1000, format),
+			"event without key": wire.AppendBlocks(nil, wire.AppendEvent(nil, &kv.Event{}, false), format),
+			"truncated event":   wire.AppendBlocks(nil, []byte{0x5a, 9}, format),
+		} {
+			require.ErrorIs(t, new(wire.BatchDecoder).DecodeBatch(message, 1000, &pb.WatchResponse{}), wire.ErrMalformed, name)
+		}
 	}
 }
 
 // FuzzDecodeBatch treats its input both as a message and as the content of a valid block.
 func FuzzDecodeBatch(f *testing.F) {
-	f.Add(encodeBatch(300))
+	f.Add(encodeBatch(300, wire.LZBlocks))
+	f.Add(encodeBatch(300, wire.ZstdBlocks))
 	f.Add(wire.AppendEvent(nil, &kv.Event{Current: kv.KeyValue{Key: []byte("key"), ModRevision: 5}}, false))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		for _, message := range [][]byte{input, wire.AppendBlocks(nil, input)} {
+		for _, message := range [][]byte{input, wire.AppendBlocks(nil, input, wire.LZBlocks)} {
 			response := &pb.WatchResponse{}
 			if err := new(wire.BatchDecoder).DecodeBatch(message, 1<<16, response); err != nil {
 				require.ErrorIs(t, err, wire.ErrMalformed)

@@ -3,23 +3,21 @@ package load
 import (
 	"context"
 	"fmt"
-	"runtime"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"github.com/voskar-cloud/revstore/internal/bench/target"
 )
 
-// subscriberHeapBytes is untouched memory that raises the garbage collector's target for each subscriber. With hundreds
-// of them in one process on a busy host, a collection stalls all of them, and the writers, for hundreds of milliseconds.
-const subscriberHeapBytes = 16 << 20
+// batchWindowBytes bounds the backlog of a subscriber in this process. gRPC's adaptive window grows to 16 MiB under load.
+const batchWindowBytes = 1 << 20
 
 // followBatches is follow through the public client's WatchBatches decoder, whose cost and
 // resumption on another endpoint are part of what it measures.
 func (w *watcher) followBatches(ctx context.Context) error {
-	defer runtime.KeepAlive(make([]byte, subscriberHeapBytes))
 	config := &w.session.config
-	connection, err := target.NewClient(config.WatchEndpoints, config.TLS)
+	connection, err := target.NewClient(config.WatchEndpoints, config.TLS, grpc.WithStaticStreamWindowSize(batchWindowBytes), grpc.WithStaticConnWindowSize(batchWindowBytes))
 	if err != nil {
 		return err
 	}

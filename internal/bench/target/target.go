@@ -156,13 +156,13 @@ func (t *Target) Close() (err error) {
 }
 
 // NewClient returns an ordinary client of endpoints. The caller must close it.
-func NewClient(endpoints []string, tlsConfig *tls.Config) (*client.Client, error) {
+func NewClient(endpoints []string, tlsConfig *tls.Config, options ...grpc.DialOption) (*client.Client, error) {
 	return client.New(clientv3.Config{
 		Endpoints: endpoints, TLS: tlsConfig, Logger: zap.NewNop(),
 		// gRPC's default backoff grows to two minutes, which would keep clients off a restarted node.
-		DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{
+		DialOptions: append(options, grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff: backoff.Config{BaseDelay: rpc.RetryDelay, Multiplier: 2, MaxDelay: 4 * rpc.RetryDelay}, MinConnectTimeout: 5 * time.Second,
-		})},
+		})),
 		DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 10 * time.Second,
 	})
 }

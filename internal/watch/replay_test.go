@@ -1,0 +1,188 @@
+package watch_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/voskar-cloud/revstore/internal/watch"
+	"github.com/voskar-cloud/revstore/internal/wire"
+)
+
+func TestStalledStreamsStayWithinBudgetAndBlockNobody(t *testing.T) {
+	config := watch.Config{ReplayBytes: 100_000, TurnBytes: 8000}
+	store := newTestStore(t, config)
+	store.putValues("a", 200, 1000)
+	var stalledStreams []*testStream
+	var unsent []wire.WatchResponse
+	for range 50 {
+		stream := store.openStream(watch.StreamOptions{})
+		stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 1})
+		// Reads grow with what the stream has taken.
+		for range 15 {
+			stream.pollOnce()
+		}
+		responses, _, err := stream.Poll()
+		require.NoError(t, err)
+		stalledStreams, unsent = append(stalledStreams, stream), append(unsent, responses...)
+	}
+	unsentBytes := 0
+	for _, response := range unsent {
+		unsentBytes += response.Events.Len()
+	}
+	require.Less(t, unsentBytes, config.ReplayBytes+50*config.TurnBytes/2)
+	require.InDelta(t, config.ReplayBytes/2, store.hub.GetStats().ReplayBytes, float64(config.ReplayBytes/2-1))
+
+	reader := store.openStream(watch.StreamOptions{})
+	reader.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 1})
+	eventCount := 0
+	for _, response := range reader.pollAll() {
+		eventCount += len(response.Events)
+	}
+	require.Equal(t, 200, eventCount)
+
+	for _, stream := range stalledStreams {
+		stream.Close()
+	}
+	require.Zero(t, store.hub.GetStats().ReplayBytes)
+	unsent[1].Events.Free()
+	require.Zero(t, store.hub.GetStats().ReplayBytes)
+}
+
+func TestWatcherReturnsToItsFeedUnderContinuousWrites(t *testing.T) {
+	store := newTestStore(t, watch.Config{RecentBytes: 10_000})
+	stream := store.openStream(watch.StreamOptions{})
+	stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a")})
+	stream.pollAll()
+	store.putValues("a", 100, 100)
+	readCount := 0
+	store.beforeRead = func() { readCount++ }
+	for range 10 {
+		stream.pollOnce()
+		store.putValues("a", 2, 100)
+	}
+	require.Equal(t, 1, readCount)
+}
+
+func TestWaitingWatchersShareOneRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newTestStore(t, watch.Config{ReplayConcurrency: 1})
+		store.putValues("a", 100, 100)
+		readCount, diskIsReady := 0, make(chan struct{})
+		store.beforeRead = func() { readCount++; <-diskIsReady }
+		eventCounts := make([]int, 40)
+		var readers sync.WaitGroup
+		for index := range eventCounts {
+			readers.Go(func() {
+				stream := store.openStream(watch.StreamOptions{BlockFormat: wire.BlockFormat(index % 2)})
+				stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: int64(2 + index%4), PrevKv: index%3 == 0})
+				for _, response := range stream.pollAll() {
+					eventCounts[index] += len(response.Events)
+				}
+			})
+			synctest.Wait()
+		}
+		close(diskIsReady)
+		readers.Wait()
+
+		require.Equal(t, slices.Repeat([]int{100, 99, 98, 97}, 10), eventCounts)
+		require.Equal(t, 2, readCount, "one read for the first watcher, and one for all that waited for its slot")
+		require.Zero(t, store.hub.GetStats().ReplayBytes)
+	})
+}
+
+func TestReadsGrowWithTheHistoryThatWasTaken(t *testing.T) {
+	const turnBytes = 8000
+	store := newTestStore(t, watch.Config{TurnBytes: turnBytes})
+	store.putValues("a", 2000, 500)
+	stream := store.openStream(watch.StreamOptions{})
+	stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 1})
+	var eventCounts []int
+	for _, response := range stream.pollAll()[1:] {
+		eventCounts = append(eventCounts, len(response.Events))
+	}
+	require.Equal(t, []int{4, 4, 4, 4}, eventCounts[:4])
+	require.Greater(t, slices.Max(eventCounts)*500, 10*turnBytes)
+}
+
+func TestReplayYieldsToContentionButOutpacesWrites(t *testing.T) {
+	const valueBytes, warmUpCount, readCount = 256 << 10, 10, 150
+	for name, test := range map[string]struct {
+		isContended     bool
+		writesPerSecond int
+		expectedSeconds float64
+	}{
+		"no contention":         {false, 0, readCount * valueBytes / 1.5e9},
+		"contention":            {true, 0, readCount * valueBytes / 64e6},
+		"contention and writes": {true, 400, readCount / (1.5 * 400)},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			store := newTestStore(t, watch.Config{RecentBytes: 1, TurnBytes: 1, CheckContention: func() bool { return test.isContended }})
+			store.putValues("a", warmUpCount+readCount, valueBytes)
+			stream := store.openStream(watch.StreamOptions{})
+			stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
+			var writer sync.WaitGroup
+			defer writer.Wait()
+			writer.Go(func() {
+				for range test.writesPerSecond {
+					time.Sleep(time.Second / time.Duration(test.writesPerSecond))
+					store.putValues("b", 1, 1)
+				}
+			})
+			// Each read returns one value.
+			for range warmUpCount {
+				stream.pollOnce()
+				time.Sleep(50 * time.Millisecond)
+			}
+			start := time.Now()
+			for range readCount {
+				stream.pollOnce()
+			}
+			require.InDelta(t, test.expectedSeconds, time.Since(start).Seconds(), 0.04, name)
+		})
+	}
+}
+
+// openLargeRevision returns the response to a watcher of a revision with eventCount values of 1,000 bytes.
+func openLargeRevision(t *testing.T, eventCount int) (*testStore, *testStream, wire.WatchResponse) {
+	store := newTestStore(t, watch.Config{TurnBytes: 8000})
+	var writes []write
+	for index := range eventCount {
+		writes = append(writes, write{fmt.Sprint("a", index), strings.Repeat("v", 1000)})
+	}
+	store.applyWrites(writes...)
+	store.publishChanges()
+	stream := store.openStream(watch.StreamOptions{})
+	stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), RangeEnd: []byte("b"), StartRevision: 2})
+	responses, _, err := stream.Poll()
+	require.NoError(t, err)
+	require.Len(t, responses, 2)
+	return store, stream, responses[1]
+}
+
+func TestLargeRevisionIsReadInPartsWhileItIsSent(t *testing.T) {
+	store, _, response := openLargeRevision(t, 700)
+	readCount := 0
+	store.beforeRead = func() { readCount++ }
+	message, err := response.Decode()
+	require.NoError(t, err)
+	require.Len(t, message.Events, 700)
+	require.Equal(t, 100, readCount, "7 events fit a part")
+}
+
+func TestLargeRevisionThatExpiresWhileItIsSentIsInvalid(t *testing.T) {
+	store, stream, response := openLargeRevision(t, 700)
+	store.putValues("b", 1, 1)
+	store.discardBefore(3)
+	_, err := response.Decode()
+	require.Error(t, err)
+	_, _, err = stream.Poll()
+	require.ErrorContains(t, err, "replay revision 2: the oldest retained revision became 3")
+}

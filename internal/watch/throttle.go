@@ -1,0 +1,92 @@
+package watch
+
+import (
+	"sync"
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+)
+
+const (
+	// The limit on the rate of history, in bytes per second, stays within these bounds.
+	minReplayRate     = 64e6
+	initialReplayRate = 1e9
+	maxReplayRate     = 2e9
+	// Each adjustInterval, the limit becomes replayRateFactor of the actual rate if the processors are contended, and
+	// otherwise rises by replayRateStep.
+	adjustInterval   = 50 * time.Millisecond
+	replayRateFactor = 0.8
+	replayRateStep   = 100e6
+	// After idleTimeout without a read, the measurements are stale.
+	idleTimeout = time.Second
+
+	maxReplayDelay = 100 * time.Millisecond
+	// minCatchUpRatio is the least ratio of a watcher's speed to the write rate that the limit allows. Below 1, the
+	// watcher would stay behind forever.
+	minCatchUpRatio = 1.5
+)
+
+// throttle makes reads from storage yield to writes and to current watchers. It is safe for concurrent use.
+type throttle struct {
+	isContended func() bool
+	sentBytes   schedule
+
+	mutex              sync.Mutex
+	bytesPerSecond     float64
+	revisionsPerSecond float64
+	// The current interval began at intervalStart and intervalRevision, and intervalBytes were sent in it.
+	intervalStart    time.Time
+	intervalRevision kv.Revision
+	intervalBytes    int
+	// origin is time zero of sentBytes.
+	origin time.Time
+}
+
+// completedRead describes a read from storage.
+type completedRead struct {
+	// scheduledTime is the result of the previous recordRead for the same watchers, or zero.
+	scheduledTime time.Time
+	hubRevision   kv.Revision
+	revisionCount kv.Revision
+	// sizeBytes is the sum over all watchers.
+	sizeBytes int
+}
+
+// recordRead returns the time at which the next read for the same watchers may start.
+func (t *throttle) recordRead(read completedRead) time.Time {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	t.adjustRates(now, read.hubRevision)
+	t.intervalBytes += read.sizeBytes
+	duration := convertSeconds(float64(read.sizeBytes) / t.bytesPerSecond)
+	delay := t.sentBytes.reserveTime(now.Sub(t.origin), duration, maxReplayDelay)
+	if t.revisionsPerSecond >= 1 {
+		// The deadline follows the scheduled time, so that a late read shortens the next delay.
+		lateness := min(now.Sub(read.scheduledTime), maxBurst)
+		delay = min(delay, convertSeconds(float64(read.revisionCount)/(minCatchUpRatio*t.revisionsPerSecond))-lateness)
+	}
+	return now.Add(delay)
+}
+
+func (t *throttle) adjustRates(now time.Time, hubRevision kv.Revision) {
+	elapsed := now.Sub(t.intervalStart)
+	if elapsed < adjustInterval {
+		return
+	}
+	isContended := t.isContended()
+	switch {
+	case elapsed > idleTimeout:
+		t.bytesPerSecond, t.origin, t.sentBytes = initialReplayRate, now, schedule{}
+	case isContended:
+		t.bytesPerSecond = max(minReplayRate, min(t.bytesPerSecond, float64(t.intervalBytes)/elapsed.Seconds())*replayRateFactor)
+	default:
+		t.bytesPerSecond = min(maxReplayRate, t.bytesPerSecond+replayRateStep)
+	}
+	t.revisionsPerSecond = float64(hubRevision-t.intervalRevision) / elapsed.Seconds()
+	t.intervalStart, t.intervalRevision, t.intervalBytes = now, hubRevision, 0
+}
+
+func convertSeconds(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second))
+}
