@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	dialTimeout     = 5 * time.Second
-	readBufferBytes = 128 << 10
+	dialTimeout        = 5 * time.Second
+	maxReadBufferBytes = 128 << 10
 )
 
 // GetAddress returns the host:port of an endpoint.
@@ -63,6 +63,7 @@ func newConn(endpoint string, socket *socket, options Options) *Conn {
 		streams: map[uint32]*Stream{}, nextStreamID: 1, maxStreamCount: math.MaxUint32,
 		sendWindow: initialWindowBytes, streamSendWindow: initialWindowBytes,
 	}
+	readBufferBytes := min(maxReadBufferBytes, options.WindowBytes/4)
 	if options.TLS != nil {
 		config := options.TLS.Clone()
 		config.NextProtos = []string{http2.NextProtoTLS}
