@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,8 +18,11 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kube"
 )
 
-// maxListedFields is the number of changed fields in a table cell. JSON and YAML have all of them.
-const maxListedFields = 3
+const (
+	// maxListedFields is the number of changed fields in a table cell. JSON and YAML have all of them.
+	maxListedFields  = 3
+	versionsPerGroup = 128
+)
 
 // keyRecord names a key in JSON and YAML output.
 type keyRecord struct {
@@ -132,11 +137,10 @@ func (a *app) printVersions(ctx context.Context, selected *target, options listO
 	printer := &listPrinter{app: a, header: buildRow([]string{"REVISION", "TIME", "OPERATION"}, keyHeader, "SIZE", "MANAGER", "CHANGES")}
 	hiddenCount := 0
 	query := client.ListOptions{MinRevision: minRevision, WithValues: true, WithPrevious: true}
-	for version, err := range a.store.ListVersions(ctx, selected.Selection, query) {
+	for record, err := range a.describeVersions(a.store.ListVersions(ctx, selected.Selection, query), hidesRoutine) {
 		if err != nil {
 			return err
 		}
-		record := a.describeVersion(version, hidesRoutine)
 		if record.isRoutine {
 			hiddenCount++
 			continue
@@ -167,6 +171,33 @@ func (a *app) printVersions(ctx context.Context, selected *target, options listO
 
 func buildRow(first, keyCells []string, last ...string) []string {
 	return slices.Concat(first, keyCells, last)
+}
+
+// describeVersions describes groups of versions in parallel, because decoding takes longer than listing.
+func (a *app) describeVersions(versions iter.Seq2[*historypb.Version, error], detectsRoutine bool) iter.Seq2[versionRecord, error] {
+	return func(yield func(versionRecord, error) bool) {
+		var pending []*historypb.Version
+		flushPending := func() bool {
+			records := make([]versionRecord, len(pending))
+			var group sync.WaitGroup
+			for index, version := range pending {
+				group.Go(func() { records[index] = a.describeVersion(version, detectsRoutine) })
+			}
+			group.Wait()
+			pending = pending[:0]
+			return !slices.ContainsFunc(records, func(record versionRecord) bool { return !yield(record, nil) })
+		}
+		for version, err := range versions {
+			if err != nil {
+				yield(versionRecord{}, err)
+				return
+			}
+			if pending = append(pending, version); len(pending) == versionsPerGroup && !flushPending() {
+				return
+			}
+		}
+		flushPending()
+	}
 }
 
 // describeVersion returns only isRoutine for a routine write if detectsRoutine, which saves comparing its fields.
