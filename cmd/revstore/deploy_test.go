@@ -1,12 +1,15 @@
 package main
 
 import (
+	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
@@ -47,15 +50,95 @@ func TestAlertsAndManualNameOnlyExportedMetrics(t *testing.T) {
 	}
 }
 
-func TestDeploymentExamplesAreValidConfigurations(t *testing.T) {
-	t.Parallel()
+// deploymentExample configures the first member of a cluster. Member N has the address 10.0.0.N and the name namePrefix+N.
+type deploymentExample struct {
+	arguments, environment []string
+	namePrefix             string
+	memberCount            int
+}
+
+func readDeploymentExamples(t *testing.T) map[string]deploymentExample {
 	var pod corev1.Pod
 	require.NoError(t, yaml.UnmarshalStrict([]byte(readRepositoryFile(t, "deploy/static-pod.yaml")), &pod))
-	environment := strings.Split(readRepositoryFile(t, "deploy/revstore.env"), "\n")
-	for name, example := range map[string]struct{ arguments, environment []string }{
-		"static pod": {arguments: pod.Spec.Containers[0].Command[1:]},
-		"systemd":    {environment: environment},
-	} {
+	unitCommand := regexp.MustCompile(`(?m)^ExecStart=(.*)`).FindStringSubmatch(readRepositoryFile(t, "deploy/revstore.service"))[1]
+	variables := regexp.MustCompile(`(?m)^\w+=.*`).FindAllString(readRepositoryFile(t, "deploy/revstore.env"), -1)
+	return map[string]deploymentExample{
+		"StaticPod": {arguments: pod.Spec.Containers[0].Command[1:], namePrefix: "cp", memberCount: 3},
+		"Systemd":   {arguments: strings.Fields(unitCommand)[1:], environment: variables, namePrefix: "node", memberCount: 5},
+	}
+}
+
+// startMembers runs the example with only its addresses and paths replaced, and returns the metrics URLs.
+func (e deploymentExample) startMembers(t *testing.T, extraVariables ...string) (metricsURLs []string) {
+	authority, err := localcluster.NewAuthority()
+	require.NoError(t, err)
+	files, err := authority.IssueCertificate(t.TempDir())
+	require.NoError(t, err)
+	var peerAddresses []string
+	for index := range e.memberCount {
+		peerAddresses = append(peerAddresses, fmt.Sprintf("10.0.0.%d:2380", index+1), reserveAddress(t))
+	}
+	for index := range e.memberCount {
+		metricsAddress := reserveAddress(t)
+		metricsURLs = append(metricsURLs, "http://"+metricsAddress)
+		ownSettings := strings.NewReplacer(
+			"10.0.0.1:2379", reserveAddress(t), "127.0.0.1:2379", reserveAddress(t), "10.0.0.1:2380", peerAddresses[2*index+1],
+			"10.0.0.1:2381", metricsAddress, "127.0.0.1:2381", metricsAddress,
+			"="+e.namePrefix+"1", fmt.Sprint("=", e.namePrefix, index+1), "/var/lib/revstore", t.TempDir())
+		localize := func(settings []string) (localized []string) {
+			for _, setting := range settings {
+				switch name, _, _ := strings.Cut(setting, "="); {
+				case strings.HasSuffix(setting, "ca.crt"):
+					setting = name + "=" + files.CAFile
+				case strings.HasSuffix(setting, ".crt"):
+					setting = name + "=" + files.CertFile
+				case strings.HasSuffix(setting, ".key"):
+					setting = name + "=" + files.KeyFile
+				case name == "--initial-cluster" || name == "ETCD_INITIAL_CLUSTER":
+					setting = strings.NewReplacer(peerAddresses...).Replace(setting)
+				default:
+					setting = ownSettings.Replace(setting)
+				}
+				require.NotContains(t, setting, "10.0.0.")
+				localized = append(localized, setting)
+			}
+			return localized
+		}
+		startRevstore(t, append(localize(e.environment), extraVariables...), localize(e.arguments)...)
+	}
+	return metricsURLs
+}
+
+func TestDeploymentExamplesBecomeReady(t *testing.T) {
+	t.Parallel()
+	// A socket's path must be shorter than that of t.TempDir on macOS.
+	directory, err := os.MkdirTemp("", "")
+	require.NoError(t, err)
+	defer os.RemoveAll(directory)
+	notifySocket, err := net.ListenPacket("unixgram", filepath.Join(directory, "notify"))
+	require.NoError(t, err)
+	defer notifySocket.Close()
+	require.NoError(t, notifySocket.SetDeadline(time.Now().Add(clustertest.Timeout)))
+
+	for name, example := range readDeploymentExamples(t) {
+		t.Run(name, func(t *testing.T) {
+			for _, metricsURL := range example.startMembers(t, "NOTIFY_SOCKET="+notifySocket.LocalAddr().String()) {
+				message := make([]byte, 100)
+				length, _, err := notifySocket.ReadFrom(message)
+				require.NoError(t, err)
+				require.Equal(t, "READY=1", string(message[:length]))
+				waitUntilSucceeds(t, func() error {
+					_, err := fetchURL(http.DefaultClient, metricsURL+"/readyz")
+					return err
+				})
+			}
+		})
+	}
+}
+
+func TestDeploymentExamplesAreValidConfigurations(t *testing.T) {
+	t.Parallel()
+	for name, example := range readDeploymentExamples(t) {
 		var config node.Config
 		flags := pflag.NewFlagSet(name, pflag.ContinueOnError)
 		config.RegisterFlags(flags)

@@ -238,6 +238,12 @@ func (a *Agent) adoptCluster(reply reply) (*Identity, error) {
 	if err := a.checkToken(reply.Cluster); err != nil {
 		return nil, rejectionError{fmt.Errorf("peer %s: %w", reply.peer.Name, err)}
 	}
+	// Joining would discard the initial state, and serve the data that the operator meant to replace.
+	if stored := a.directory.record; stored.SeedDigest != "" && !slices.Contains(reply.Cluster.FoundingNonces, stored.Nonce) {
+		return nil, rejectionError{fmt.Errorf("data directory %s was restored or imported for a new cluster, but peer %s already "+
+			"belongs to cluster %x; restore or import on that peer too or, to join its cluster, empty this directory",
+			a.directory.path, reply.peer.Name, reply.Cluster.ID)}
+	}
 	member := findMember(reply.Members, a.config.Self.URLs)
 	if member == nil {
 		return nil, rejectionError{fmt.Errorf(

@@ -203,14 +203,26 @@ func TestDifferentTokensFoundNothing(t *testing.T) {
 	require.Contains(t, log.String(), "its --initial-cluster-token is")
 }
 
+func seedMember(member *testMember, digest string) error {
+	return member.directory.SeedState(func(path string) (string, error) { return digest, os.Mkdir(path, 0o700) })
+}
+
+func TestSeededMemberDoesNotJoinEarlierCluster(t *testing.T) {
+	t.Parallel()
+	members := newMembers(t, 2)
+	establishAll(t, members...)
+	members[0].eraseDirectory(t)
+	require.NoError(t, seedMember(members[0], "backup"))
+	_, err := members[0].establishIdentity(t, time.Minute)
+	require.ErrorContains(t, err, "was restored or imported for a new cluster")
+	require.DirExists(t, members[0].directory.ReplicaPath)
+}
+
 func TestOnlyEqualSeedsFoundCluster(t *testing.T) {
 	t.Parallel()
 	members := newMembers(t, 2)
-	seed := func(member *testMember, digest string) error {
-		return member.directory.SeedState(func(path string) (string, error) { return digest, os.Mkdir(path, 0o700) })
-	}
-	require.NoError(t, seed(members[0], "backup"))
-	require.ErrorContains(t, seed(members[0], "backup"), "is not empty")
+	require.NoError(t, seedMember(members[0], "backup"))
+	require.ErrorContains(t, seedMember(members[0], "backup"), "is not empty")
 	var group errgroup.Group
 	for _, member := range members {
 		group.Go(func() error {
@@ -223,7 +235,7 @@ func TestOnlyEqualSeedsFoundCluster(t *testing.T) {
 	require.NoError(t, group.Wait())
 
 	members[1].eraseDirectory(t)
-	require.NoError(t, seed(members[1], "backup"))
+	require.NoError(t, seedMember(members[1], "backup"))
 	establishAll(t, members...)
 	require.DirExists(t, members[0].directory.ReplicaPath)
 }

@@ -149,9 +149,13 @@ func (p *Plan) listChangedKeys(ctx context.Context, selection Selection, byDelet
 	if byDeletion {
 		minRevision = max(revision, 1)
 	}
+	options := client.ListOptions{MinRevision: minRevision}
+	if !isNamed {
+		options.PageSize = versionPageSize
+	}
 	var steps []*Step
 	isListed := map[string]bool{omittedKey: true}
-	for version, err := range p.store.ListVersions(ctx, selection, client.ListOptions{MinRevision: minRevision}) {
+	for version, err := range p.store.ListVersions(ctx, selection, options) {
 		if err != nil {
 			return nil, err
 		}

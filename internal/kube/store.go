@@ -23,7 +23,9 @@ const (
 	// readsPerRequest is below the default --max-txn-ops of 128.
 	readsPerRequest    = 64
 	concurrentRequests = 8
-	listPageSize       = 2000
+	// versionPageSize is the server's maximum.
+	versionPageSize = 10_000
+	listPageSize    = 2000
 )
 
 // Store reads and restores the objects of the API servers that use one cluster.

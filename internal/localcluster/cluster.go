@@ -110,7 +110,7 @@ func (c *Cluster) generateCertificates() (err error) {
 	return err
 }
 
-// appendMember allocates a member's ports and paths. The caller must hold c.mu or own c exclusively.
+// appendMember allocates a member's ports and paths. The caller must hold c.mutex or own c exclusively.
 func (c *Cluster) appendMember() (*Member, error) {
 	var addresses [PortsPerMember]string
 	for i := range addresses {
@@ -148,7 +148,7 @@ func (c *Cluster) appendMember() (*Member, error) {
 	return member, nil
 }
 
-// buildFlags returns member's command line. The caller must hold c.mu or own c exclusively.
+// buildFlags returns member's command line. The caller must hold c.mutex or own c exclusively.
 func (c *Cluster) buildFlags(member *Member, clusterState string) []string {
 	var initialCluster []string
 	for _, peer := range c.members {

@@ -106,6 +106,8 @@ func TestConnectionFlagsAndVariables(t *testing.T) {
 	t.Setenv("ETCDCTL_CACERT", cluster.Certificates.CAFile)
 	require.Contains(t, runCommand(t, nil, "status").stderr, "--cert and --key")
 	t.Setenv("ETCDCTL_CERT", "overridden.crt")
+	require.Contains(t, runCommand(t, nil, "status", "--cert", cluster.Certificates.CertFile, "--key", cluster.Certificates.KeyFile,
+		"--endpoints", cluster.GetMembers()[0].PeerURL).stderr, "This is not a client port")
 	require.Regexp(t, `^Error: load --cacert, --cert and --key: .*\n$`,
 		runCommand(t, nil, "status", "--cert", cluster.Certificates.CertFile, "--key", cluster.Certificates.CertFile).stderr)
 	require.Zero(t, runCommand(t, nil, "status", "--cert", cluster.Certificates.CertFile, "--key", cluster.Certificates.KeyFile).exitCode)

@@ -95,6 +95,7 @@ func simplifyTransportError(message string) string {
 	if _, cause, isWrapped := strings.Cut(message, `desc = "`); isWrapped {
 		message = strings.ReplaceAll(strings.TrimSuffix(cause, `"`), `\"`, `"`)
 	}
+	message, _, _ = strings.Cut(message, ". If you upgraded from a grpc-go version")
 	return strings.TrimPrefix(strings.TrimPrefix(message, "transport: "), "Error while dialing: ")
 }
 
@@ -116,7 +117,7 @@ func explainDialError(endpoints []string, err error) error {
 		hint = "\nPass the authority that signed the members' certificates with --cacert."
 	case containsAny("remote error: tls:"):
 		hint = "\nPass --cert and --key of a valid certificate from the authority in the members' --trusted-ca-file."
-	case containsAny("HTTP/1.1 header"):
+	case containsAny("HTTP/1.1 header", "missing selected ALPN"):
 		hint = "\nThis is not a client port. Use an address in the member's --listen-client-urls."
 	case containsAny("server preface", "tls:", "broken pipe", "connection reset", "EOF"):
 		hint = "\nWith mutual TLS, use https:// and pass --cacert, --cert and --key. A member also closes connections" +
