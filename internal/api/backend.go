@@ -15,7 +15,8 @@ import (
 // Backend is the replicated store behind the handlers. Its methods are safe for concurrent use. They fail with
 // gRPC status errors, such as those of rpctypes, or with the error of their context.
 type Backend interface {
-	// Execute appends command to the log and returns its result once this member has applied it.
+	// Execute appends command to the log and returns its result once this member has applied it. Like
+	// WaitForReadIndex, it has its own timeout.
 	Execute(ctx context.Context, command []byte) (mvcc.Result, error)
 	// WaitForReadIndex returns once the store reflects every write that was acknowledged before the call.
 	WaitForReadIndex(ctx context.Context) error

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
@@ -48,11 +49,10 @@ func (b *localBackend) GetStatus() status.Status {
 	return b.status
 }
 
-// WaitForReadIndex blocks without a leader.
-func (b *localBackend) WaitForReadIndex(ctx context.Context) error {
+// WaitForReadIndex times out without a leader.
+func (b *localBackend) WaitForReadIndex(context.Context) error {
 	if b.GetStatus().LeaderID == 0 {
-		<-ctx.Done()
-		return ctx.Err()
+		return rpctypes.ErrGRPCTimeout
 	}
 	return nil
 }

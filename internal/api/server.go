@@ -56,7 +56,7 @@ type Config struct {
 	ProgressNotifyInterval time.Duration
 	// ResponseMemoryBytes bounds the range responses in memory, apart from one that exceeds an eighth of it.
 	ResponseMemoryBytes int
-	// RequestTimeout bounds the wait for the log, for a read index or for response memory.
+	// RequestTimeout bounds the wait for response memory or for the administration of a member.
 	RequestTimeout time.Duration
 	// NoLeaderTimeout is how long a stream that requires a leader stays open without one.
 	NoLeaderTimeout time.Duration

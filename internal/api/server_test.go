@@ -54,7 +54,7 @@ func TestRequestsPastLimitsAreRefused(t *testing.T) {
 }
 
 func TestOnlySerializableReadsSucceedWithoutLeader(t *testing.T) {
-	s := startTestServer(t, api.Config{RequestTimeout: 10 * time.Millisecond})
+	s := startTestServer(t, api.Config{})
 	s.removeLeader()
 	_, err := s.kv.Put(s.ctx, &pb.PutRequest{Key: []byte("a")})
 	require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)

@@ -12,7 +12,7 @@ type service struct {
 	Config
 }
 
-// runWithTimeout calls a Backend method that waits for other members, and reports RequestTimeout as etcd does.
+// runWithTimeout calls a Backend method that administers members, and reports RequestTimeout as etcd does.
 func (s *service) runWithTimeout(ctx context.Context, call func(context.Context) error) error {
 	boundedCtx, cancel := context.WithTimeout(ctx, s.RequestTimeout)
 	defer cancel()
@@ -28,20 +28,16 @@ func (s *service) prepareRead(ctx context.Context, isSerializable bool) error {
 	if isSerializable {
 		return nil
 	}
-	return s.runWithTimeout(ctx, s.Backend.WaitForReadIndex)
+	return s.Backend.WaitForReadIndex(ctx)
 }
 
 // executeCommand passes command through the log and returns its response.
 func (s *service) executeCommand(ctx context.Context, command []byte) (response any, err error) {
-	err = s.runWithTimeout(ctx, func(ctx context.Context) error {
-		result, err := s.Backend.Execute(ctx, command)
-		if err != nil {
-			return err
-		}
-		response = result.Response
-		return result.Err
-	})
-	return response, err
+	result, err := s.Backend.Execute(ctx, command)
+	if err != nil {
+		return nil, err
+	}
+	return result.Response, result.Err
 }
 
 // executeCommand is service.executeCommand for a command whose response has type *Response.

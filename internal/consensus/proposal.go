@@ -9,10 +9,6 @@ import (
 )
 
 const (
-	// maxPendingCount and maxPendingBytes bound the proposals of this member that are not applied yet. Because every
-	// member is bounded, so are the leader's queue and the uncommitted log.
-	maxPendingCount = 16384
-	maxPendingBytes = 32 << 20
 	maxForwardBytes = 1 << 20
 	// A member with minBusyPendingCount pending proposals lets new ones accumulate for about maxForwardDelay at most.
 	minBusyPendingCount = 24
@@ -49,6 +45,7 @@ type completion struct {
 }
 
 type proposalQueue struct {
+	admission
 	// pending is ordered by sequence number. Its first element has not completed.
 	pending      []*proposal
 	pendingBytes int
@@ -80,7 +77,7 @@ func (n *Node) proposeRecord(proposed record, commandBytes int, callback func(va
 		switch {
 		case n.isLeaderOverdue():
 			refusal = ErrNoLeader
-		case len(queue.pending) >= maxPendingCount || queue.pendingBytes >= maxPendingBytes:
+		case !queue.admitProposal(n.now):
 			refusal = ErrOverloaded
 		default:
 			refusal = nil

@@ -101,7 +101,7 @@ func (r *Replica) GetStatus() status.Status {
 		CommitIndex:  current.CommitIndex,
 		AppliedIndex: current.AppliedIndex,
 		IsLearner:    member.IsLearner,
-		IsServing:    r.supervisor.startup.isServing.Load() && isMember && !current.IsStopped,
+		IsServing:    r.supervisor.isServing() && isMember && !current.IsStopped,
 	}
 	if problems := r.supervisor.problems.Load(); problems != nil {
 		result.Problems = *problems

@@ -15,19 +15,21 @@ type memberReport struct {
 	// IsFull reports that the storage exceeds the quota or that the disk is nearly full.
 	IsFull bool `json:"isFull,omitempty"`
 	// IsStalled reports that a write waits for space.
-	IsStalled   bool         `json:"isStalled,omitempty"`
-	HashSamples []hashSample `json:"hashSamples,omitempty"`
+	IsStalled    bool         `json:"isStalled,omitempty"`
+	HashSamples  []hashSample `json:"hashSamples,omitempty"`
+	AppliedIndex uint64       `json:"appliedIndex,omitempty"`
 
 	receiveTime time.Duration
 }
 
 func (r *Replica) broadcastReport() {
 	payload, _ := json.Marshal(memberReport{ // The type has no field that can fail to encode.
-		Retention:   r.config.Policy.Retention,
-		QuotaBytes:  r.config.Policy.QuotaBytes,
-		IsFull:      r.isFull(r.getClusterView().reports[r.config.MemberID].IsFull),
-		IsStalled:   r.fileSystem.isWaiting(),
-		HashSamples: r.machine.listHashSamples(),
+		Retention:    r.config.Policy.Retention,
+		QuotaBytes:   r.config.Policy.QuotaBytes,
+		IsFull:       r.isFull(r.getClusterView().reports[r.config.MemberID].IsFull),
+		IsStalled:    r.fileSystem.isWaiting(),
+		HashSamples:  r.machine.listHashSamples(),
+		AppliedIndex: r.node.GetStatus().AppliedIndex,
 	})
 	r.receiveGossip(r.config.MemberID, payload)
 	r.node.Broadcast(payload)

@@ -25,6 +25,7 @@ const (
 // supervisor is the state of Replica.Tick.
 type supervisor struct {
 	startup startupState
+	lag     lagMonitor
 	// isProposing limits the supervisor to one proposal at a time.
 	isProposing atomic.Bool
 	// isQuorumStalled reports that too many voters wait for space for any entry to commit, even an alarm.
@@ -41,6 +42,8 @@ type supervisor struct {
 	isQuarantineRemoved bool
 }
 
+func (s *supervisor) isServing() bool { return s.startup.isServing.Load() && !s.lag.isLagging.Load() }
+
 // Tick does the replica's periodic supervision. It is called from one goroutine.
 func (r *Replica) Tick() {
 	state := &r.supervisor
@@ -51,6 +54,7 @@ func (r *Replica) Tick() {
 	if isReportDue {
 		state.nextReportTime = r.config.Clock.ReadMonotonic() + reportInterval
 		r.broadcastReport()
+		state.lag.updateLag(r.getClusterView())
 	}
 	view := r.getClusterView()
 	r.node.SetUnfitLeaders(view.listUnfitLeaders())
@@ -96,6 +100,9 @@ func (r *Replica) updateProblems(view clusterView) {
 		r.node.Stop(errDiverged)
 	case differingCount > 0:
 		problems = append(problems, "the state hash differs from another member's")
+	}
+	if r.supervisor.lag.isLagging.Load() && r.supervisor.startup.isServing.Load() {
+		problems = append(problems, "this member has fallen behind the others, and serves again when it has caught up")
 	}
 	if own.IsFull {
 		problems = append(problems, "the storage quota is exceeded or the disk is full")

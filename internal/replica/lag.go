@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A member stops serving when it is maxLag behind another, well before its clients' requests would time out, and
+// resumes when it is less than resumeLag behind.
+const (
+	maxLag    = 3 * time.Second
+	resumeLag = 2 * reportInterval
+)
+
+// lagMonitor detects that this member applies entries more slowly than others do. The cluster commits at the speed of
+// its fastest majority, so nothing else bounds that delay. The member with the highest applied index never lags.
+type lagMonitor struct {
+	isLagging atomic.Bool
+	// targetIndex is the highest applied index that any member had reported at targetTime.
+	targetIndex uint64
+	targetTime  time.Duration
+}
+
+// updateLag is called once per reportInterval.
+func (m *lagMonitor) updateLag(view clusterView) {
+	wasLagging, lag := m.isLagging.Load(), view.now-m.targetTime
+	if view.AppliedIndex < m.targetIndex {
+		m.isLagging.Store(wasLagging || lag >= maxLag)
+	} else {
+		m.isLagging.Store(wasLagging && lag >= resumeLag)
+		m.targetTime = view.now
+		for _, report := range view.reports {
+			m.targetIndex = max(m.targetIndex, report.AppliedIndex)
+		}
+	}
+}
