@@ -14,12 +14,9 @@ var ErrInvalid = errors.New("delta is malformed or does not match its base and t
 func Apply(target, base, delta []byte) error {
 	input, output, baseCursor := 0, 0, 0
 	for input < len(delta) {
-		literalBytes, copyBytes := int(delta[input]>>4), int(delta[input]&maxInlineLength)
-		input++
-		if literalBytes == maxInlineLength {
-			literalBytes, input = readNumber(delta, input)
-			literalBytes += maxInlineLength
-		}
+		token := int(delta[input])
+		var literalBytes, copyBytes, source int
+		literalBytes, input = readLength(delta, input+1, token>>4)
 		if literalBytes > len(delta)-input || literalBytes > len(target)-output {
 			return ErrInvalid
 		}
@@ -28,12 +25,8 @@ func Apply(target, base, delta []byte) error {
 		if input == len(delta) {
 			break
 		}
-		if copyBytes == maxInlineLength {
-			copyBytes, input = readNumber(delta, input)
-			copyBytes += maxInlineLength
-		}
+		copyBytes, input = readLength(delta, input, token&maxInlineLength)
 		copyBytes += minCopyBytes
-		var source int
 		source, input = readNumber(delta, input)
 		if input > len(delta) || copyBytes > len(target)-output {
 			return ErrInvalid
@@ -73,6 +66,21 @@ func copyForward(destination, source []byte, count int) {
 	} else {
 		copy(destination[:count], source)
 	}
+}
+
+// readLength is readNumber for a length whose field in the token is inlineLength.
+func readLength(delta []byte, position, inlineLength int) (length, nextPosition int) {
+	// Whether a varint follows is unpredictable, so one of a single byte is selected by a mask and not by a branch.
+	mask := -((inlineLength + 1) >> 4)
+	if position < len(delta) {
+		if remainder := int(delta[position]) & mask; remainder < 0x80 {
+			return inlineLength + remainder, position - mask
+		}
+	} else if mask == 0 {
+		return inlineLength, position
+	}
+	length, nextPosition = readNumber(delta, position)
+	return inlineLength + length, nextPosition
 }
 
 // readNumber returns the varint at position and the position after it, which exceeds len(delta) on failure.
