@@ -10,6 +10,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// maxReadsPerPoll keeps a busy socket from monopolizing a Poller. With one read, a stream of all
+// changes falls behind as soon as a poll of the other sockets takes 2 ms.
+const maxReadsPerPoll = 16
+
 // socket is a TCP connection that can leave the Go runtime's network poller, which would otherwise
 // wake a thread for every arrival even if a Poller reads the socket.
 //
@@ -19,9 +23,10 @@ type socket struct {
 	net.Conn   // Closed once a Poller reads the socket.
 	descriptor int
 
-	// waitReadable is set by a Poller. It precedes every read, so no read is wasted on EAGAIN and a
-	// busy socket cannot monopolize the Poller. It is owned by the reader.
-	waitReadable func()
+	// waitReadable is set by a Poller. It precedes a read, so that none is wasted on EAGAIN, unless
+	// the last fullReadCount reads have filled their buffer. Both are owned by the reader.
+	waitReadable  func()
+	fullReadCount int
 
 	mutex      sync.Mutex
 	backlog    []byte
@@ -59,8 +64,14 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		return s.Conn.Read(buffer)
 	}
 	for {
-		s.waitReadable()
-		switch byteCount, err := unix.Read(s.descriptor, buffer); {
+		if s.fullReadCount%maxReadsPerPoll == 0 {
+			s.waitReadable()
+		}
+		byteCount, err := unix.Read(s.descriptor, buffer)
+		if s.fullReadCount++; byteCount < len(buffer) {
+			s.fullReadCount = 0
+		}
+		switch {
 		case byteCount > 0:
 			return byteCount, nil
 		case err == nil:
