@@ -18,23 +18,26 @@ func (s *kvServer) handleRange(ctx context.Context, request *pb.RangeRequest) (a
 		return nil, err
 	}
 	store := s.Backend.GetStore()
-	// An applied revision never changes, so a later page of a list is read while the read index is confirmed.
-	var confirmation chan error
-	if revision := kv.Revision(request.Revision); len(request.RangeEnd) > 0 && revision > 0 && revision <= store.GetRevision() {
-		confirmation = make(chan error, 1)
-		go func() { confirmation <- s.prepareRead(ctx, request.Serializable) }()
-	} else if err := s.prepareRead(ctx, request.Serializable); err != nil {
-		return nil, err
-	}
 	budget := &reservation{memory: s.memory}
 	defer budget.releaseMemory()
 	var encoder wire.RangeEncoder
 	defer encoder.Reset()
-	summary, err := readRange(ctx, store, request, budget, &encoder)
-	if confirmation != nil {
-		if err = cmp.Or(<-confirmation, err); err == nil {
+	var summary *pb.RangeResponse
+	read := func() (err error) {
+		summary, err = readRange(ctx, store, request, budget, &encoder)
+		return err
+	}
+	var err error
+	if revision := kv.Revision(request.Revision); len(request.RangeEnd) > 0 && revision > 0 && revision <= store.GetRevision() {
+		// An applied revision never changes, so a later page of a list is read while the read index is confirmed. The
+		// confirmation takes longer, so it is the read that waits for a new goroutine to be scheduled.
+		readResult := make(chan error, 1)
+		go func() { readResult <- read() }()
+		if err = cmp.Or(s.prepareRead(ctx, request.Serializable), <-readResult); err == nil {
 			err = refreshHeader(store, request, summary.Header)
 		}
+	} else if err = s.prepareRead(ctx, request.Serializable); err == nil {
+		err = read()
 	}
 	if err != nil {
 		return nil, err

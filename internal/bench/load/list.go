@@ -12,6 +12,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/bench/dataset"
 	"github.com/voskar-cloud/revstore/internal/bench/result"
+	"github.com/voskar-cloud/revstore/internal/bench/rpc"
 )
 
 // ListPoint is a revision at which the content of the keyspace can be verified.
@@ -74,6 +75,7 @@ func (s *Session) listRange(ctx context.Context, request *pb.RangeRequest, state
 				request.Key, pairCount, count, hasMore, expectedCount)
 		}
 		expectedCount = count - pairCount
+		rpc.RecycleResponse(encoded)
 	}
 	return nil
 }

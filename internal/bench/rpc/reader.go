@@ -153,9 +153,27 @@ func getMessageEnd(data []byte) int {
 	return messagePrefixBytes + int(binary.BigEndian.Uint32(data[1:]))
 }
 
+// spareResponses holds empty buffers for responses that span frames.
+var spareResponses = make(chan []byte, 4)
+
+// RecycleResponse lets a later call reuse the memory of response, so that the pages of a list cause neither page faults
+// nor garbage collections in the generator.
+func RecycleResponse(response []byte) {
+	select {
+	case spareResponses <- response[:0]:
+	default:
+	}
+}
+
 // receiveData delivers complete messages. Only a message that spans frames is copied.
 func (s *Stream) receiveData(data []byte) {
 	isBuffered := len(s.input) > 0 || s.isUnary()
+	if len(s.input) == 0 && s.isUnary() && getMessageEnd(data) > maxFrameBytes {
+		select {
+		case s.input = <-spareResponses:
+		default:
+		}
+	}
 	if isBuffered {
 		s.input = append(s.input, data...)
 		data = s.input
