@@ -1,7 +1,7 @@
 package mvcc
 
 import (
-	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,7 +18,7 @@ const (
 	// maxExpiryWork limits the leases plus keys that one batch expires, so that many simultaneous deadlines do not
 	// stall writes. The keys of one lease are never split.
 	maxExpiryWork = 2000
-	// revokeChunkKeyCount is the number of keys of a revoked lease that are prefetched together.
+	// revokeChunkKeyCount is the number of keys of a revoked lease that are loaded together.
 	revokeChunkKeyCount = 1024
 )
 
@@ -106,12 +106,7 @@ func (a *applier) expireLeases() error {
 func (a *applier) revokeLease(l *lease) error {
 	a.leases.removeLease(l)
 	a.hashLease(kindLeaseRevoke, l)
-	keys := make([][]byte, 0, len(l.keys))
-	for key := range l.keys {
-		keys = append(keys, []byte(key))
-	}
-	slices.SortFunc(keys, bytes.Compare)
-	for chunk := range slices.Chunk(keys, revokeChunkKeyCount) {
+	for chunk := range slices.Chunk(slices.Sorted(maps.Keys(l.keys)), revokeChunkKeyCount) {
 		if err := a.deleteLiveKeys(chunk); err != nil {
 			return err
 		}
@@ -120,7 +115,22 @@ func (a *applier) revokeLease(l *lease) error {
 	return nil
 }
 
-func (a *applier) deleteLiveKeys(keys [][]byte) error {
+// deleteLiveKeys deletes sortedKeys, which are all live.
+func (a *applier) deleteLiveKeys(sortedKeys []string) error {
+	// Consecutive keys are deleted as a range, which needs no search for each.
+	span := kv.Range{Start: []byte(sortedKeys[0]), End: getNextKey([]byte(sortedKeys[len(sortedKeys)-1]))}
+	spanKeyCount, err := a.engine.Count(span, a.revision)
+	if err != nil {
+		return err
+	}
+	if spanKeyCount == int64(len(sortedKeys)) {
+		_, err := a.deleteRange(span)
+		return err
+	}
+	keys := make([][]byte, len(sortedKeys))
+	for i, key := range sortedKeys {
+		keys[i] = []byte(key)
+	}
 	a.engine.Prefetch(storage.PrefetchQuery{Keys: keys, WithValues: !a.isOversized})
 	for _, key := range keys {
 		version, err := a.engine.Get(key, a.revision, !a.isOversized)

@@ -28,7 +28,7 @@ type sharedView struct {
 	reader
 	summary        summary
 	referenceCount atomic.Int64
-	release        func()
+	engineView     storage.View
 }
 
 // tryAcquire adds a reference, unless the last one was already released.
@@ -47,7 +47,7 @@ func (v *sharedView) tryAcquire() bool {
 // Release implements storage.View.
 func (v *sharedView) Release() {
 	if v.referenceCount.Add(-1) == 0 {
-		v.release()
+		v.engineView.Release()
 	}
 }
 

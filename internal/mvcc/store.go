@@ -103,7 +103,7 @@ func (s *Store) publish() {
 }
 
 func (s *Store) replaceView(engineView storage.View) {
-	view := &sharedView{summary: s.applier.summary, release: engineView.Release}
+	view := &sharedView{summary: s.applier.summary, engineView: engineView}
 	view.reader = reader{engineView, &view.summary.window}
 	view.referenceCount.Store(1)
 	if previous := s.published.Swap(view); previous != nil {

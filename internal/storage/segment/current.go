@@ -77,7 +77,7 @@ func (w *writer) ScanKeys(query storage.KeyQuery, visit func(*kv.KeyValue) bool)
 	snapshot := &view{reader{engine: w.engine, files: w.engine.acquireFiles(), keys: w.tree.Freeze(), log: w.log}}
 	defer snapshot.Release()
 	defer func() { w.visitedTask = nil }()
-	return snapshot.scanVersions(query, func(task *loadTask) bool {
+	return snapshot.scanVersions(query, false, func(task *loadTask) bool {
 		if query.Revision == snapshot.GetRevision() {
 			w.visitedTask = task
 		}

@@ -66,8 +66,10 @@ type loader struct {
 	readAheadBytes int
 	// memory holds what is loaded ahead, and lateMemory the one task that is loaded when it is visited.
 	memory, lateMemory *arena
-	isStopped          bool
-	err                error
+	// isSerial is set for tasks that take less time than passing their results between cores.
+	isSerial  bool
+	isStopped bool
+	err       error
 }
 
 var loaders freelist.List[loader]
@@ -122,7 +124,7 @@ func (l *loader) addEvent(event *record.Record) bool {
 }
 
 func (l *loader) runBatch() {
-	if workerCount := l.reader.countWorkers(len(l.tasks)); workerCount > 1 && !l.isStopped {
+	if workerCount := l.reader.countWorkers(len(l.tasks)); workerCount > 1 && !l.isSerial && !l.isStopped {
 		l.visitWhileLoading(workerCount)
 	} else {
 		l.visitTasks(l.tasks)

@@ -42,6 +42,8 @@ func (p *predictedPut) matches(event *kv.Event, dictionary *record.Dictionary) b
 
 // prefetchTable holds the result of the last Prefetch until the next Publish.
 type prefetchTable struct {
+	query storage.PrefetchQuery
+	// entries has an element for each key of query.
 	entries []prefetchedKey
 	// positions maps the hash of a key to its entry. A key whose hash is taken is not prefetched.
 	positions   map[uint64]int
@@ -54,7 +56,7 @@ func (t *prefetchTable) resetTable() {
 	}
 	clear(t.entries)
 	clear(t.positions)
-	t.entries = t.entries[:0]
+	t.query, t.entries = storage.PrefetchQuery{}, t.entries[:0]
 	t.loadedBytes.Store(0)
 }
 
@@ -75,20 +77,20 @@ var prefetchEncoders = sync.Pool{New: func() any { return new(valueEncoder) }}
 func (w *writer) Prefetch(query storage.PrefetchQuery) {
 	table, keyCount := &w.prefetched, len(query.Keys)
 	table.resetTable()
-	table.entries = slices.Grow(table.entries, keyCount)[:keyCount]
-	w.encoder.indexDictionary(w.getDictionary())
-	load := func(start, end int) error {
-		encoder := prefetchEncoders.Get().(*valueEncoder)
-		defer prefetchEncoders.Put(encoder)
-		encoder.shareDictionary(&w.encoder)
-		for ; start < end && table.loadedBytes.Load() < maxPrefetchBytes; start += touchCount {
-			if err := w.prefetchKeys(&query, start, min(start+touchCount, end), encoder); err != nil {
-				return err
-			}
-		}
-		return nil
+	table.query, table.entries = query, slices.Grow(table.entries, keyCount)[:keyCount]
+	var err error
+	if workerCount := w.countWorkers(keyCount); workerCount == 1 {
+		err = catchFault(func() error { return w.prefetchKeys(0, keyCount, &w.encoder) })
+	} else {
+		w.encoder.indexDictionary(w.getDictionary())
+		err = runClaims(workerCount, keyCount, func(start, end int) error {
+			encoder := prefetchEncoders.Get().(*valueEncoder)
+			defer prefetchEncoders.Put(encoder)
+			encoder.shareDictionary(&w.encoder)
+			return w.prefetchKeys(start, end, encoder)
+		})
 	}
-	if runClaims(w.countWorkers(keyCount), keyCount, load) != nil {
+	if err != nil {
 		return // Get reports it.
 	}
 	for position, key := range slices.Backward(query.Keys) {
@@ -96,27 +98,32 @@ func (w *writer) Prefetch(query storage.PrefetchQuery) {
 	}
 }
 
-// prefetchKeys fills the entries in [start, end), which are at most touchCount.
-func (w *writer) prefetchKeys(query *storage.PrefetchQuery, start, end int, encoder *valueEncoder) error {
+// prefetchKeys fills the entries in [start, end), until the table holds maxPrefetchBytes.
+func (w *writer) prefetchKeys(start, end int, encoder *valueEncoder) error {
+	table := &w.prefetched
 	var cursors [touchCount]index.Cursor
 	var addresses [touchCount]record.Address
-	w.tree.FindCursors(query.Keys[start:end], cursors[:end-start])
-	for position := range end - start {
-		addresses[position] = w.getLinkAddress(cursors[position].GetHead())
-	}
-	w.files.touchRecords(addresses[:end-start])
-	for position := start; position < end && w.prefetched.loadedBytes.Load() < maxPrefetchBytes; position++ {
-		entry := &w.prefetched.entries[position]
-		if err := w.loadCurrent(addresses[position-start], query.WithValues, &entry.newest, &entry.version); err != nil {
+	for position := start; position < end && table.loadedBytes.Load() < maxPrefetchBytes; position++ {
+		offset := (position - start) % touchCount
+		if offset == 0 {
+			count := min(end-position, touchCount)
+			w.tree.FindCursors(table.query.Keys[position:position+count], cursors[:count])
+			for i := range count {
+				addresses[i] = w.getLinkAddress(cursors[i].GetHead())
+			}
+			w.files.touchRecords(addresses[:count])
+		}
+		entry := &table.entries[position]
+		if err := w.loadCurrent(addresses[offset], table.query.WithValues, &entry.newest, &entry.version); err != nil {
 			return err
 		}
-		entry.key, entry.cursor = query.Keys[position], cursors[position-start]
-		if query.PredictPut != nil {
-			if value, valueDelta := query.PredictPut(position, &entry.version); value != nil {
+		entry.key, entry.cursor = table.query.Keys[position], cursors[offset]
+		if table.query.PredictPut != nil {
+			if value, valueDelta := table.query.PredictPut(position, &entry.version); value != nil {
 				entry.encodePrediction(value, valueDelta, w.getDictionary(), encoder)
 			}
 		}
-		w.prefetched.loadedBytes.Add(int64(len(entry.version.Value) + len(entry.predicted.value)))
+		table.loadedBytes.Add(int64(len(entry.version.Value) + len(entry.predicted.value)))
 	}
 	return nil
 }

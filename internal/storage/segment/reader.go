@@ -99,15 +99,17 @@ func (r *reader) Count(keys kv.Range, revision kv.Revision) (count int64, err er
 
 // ScanKeys implements storage.Reader.
 func (r *reader) ScanKeys(query storage.KeyQuery, visit func(*kv.KeyValue) bool) error {
-	return r.scanVersions(query, func(task *loadTask) bool { return visit(&task.event.Current) })
+	// Without values, workers would save a third of the time for twice the CPU, which only the writer should pay.
+	return r.scanVersions(query, !query.WithValues, func(task *loadTask) bool { return visit(&task.event.Current) })
 }
 
-func (r *reader) scanVersions(query storage.KeyQuery, visit func(*loadTask) bool) error {
+func (r *reader) scanVersions(query storage.KeyQuery, isSerial bool, visit func(*loadTask) bool) error {
 	if err := r.checkRevision(query.Revision); err != nil {
 		return err
 	}
 	var visitedCount int64
 	produce := func(output *loader) error {
+		output.isSerial = isSerial
 		r.keys.ScanHeads(query.Keys, query.Revision, func(head index.Head) bool {
 			// An imported key was created before its first record.
 			if head.Revision <= query.Revision && !query.Filter.MayMatch(head.Revision, head.MembershipRevision) {

@@ -34,9 +34,6 @@ func runWorkers(workerCount, taskCount int, work func(task int) error) error {
 
 // runClaims is runWorkers for work that takes the consecutive tasks in [start, end).
 func runClaims(workerCount, taskCount int, work func(start, end int) error) error {
-	if workerCount == 1 {
-		return catchFault(func() error { return work(0, taskCount) })
-	}
 	group := startWorkers(workerCount, taskCount, work)
 	defer group.stopWorkers()
 	for index := range group.claims {
