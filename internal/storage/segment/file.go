@@ -31,6 +31,8 @@ type dataFile struct {
 	// end and marks grow while the file is the active log file. The first record always has a mark.
 	end   atomic.Uint64
 	marks atomic.Pointer[[]mark]
+	// nextMarkOffset is the offset from which the next record gets a mark.
+	nextMarkOffset int64
 	// lastHeader is the header of the last record. Only the writer reads it before the file is sealed.
 	lastHeader kv.RevisionHeader
 	// keyOrders maps the first address of a span to its *keyOrder.
@@ -63,8 +65,14 @@ func (f *dataFile) getRecordBytes() int64 {
 
 // trackRecord updates the marks and lastHeader for the record that is added next.
 func (f *dataFile) trackRecord(added *record.Record) {
-	if marks := f.getMarks(); len(marks) == 0 || added.Address-marks[len(marks)-1].address >= markIntervalBytes {
-		extended := append(marks, mark{address: added.Address, revision: added.Revision}) //nolint:gocritic // Readers keep the old length.
+	// Marks are spaced by offset: the addresses of a packed file get sparser with age, until each would have a mark.
+	offset := int64(added.Address - f.start)
+	if f.isPacked() {
+		offset = f.getRecordBytes()
+	}
+	if offset >= f.nextMarkOffset {
+		f.nextMarkOffset = offset + markIntervalBytes
+		extended := append(f.getMarks(), mark{address: added.Address, revision: added.Revision}) //nolint:gocritic // Readers keep the old length.
 		f.marks.Store(&extended)
 	}
 	f.lastHeader = added.RevisionHeader
