@@ -46,7 +46,10 @@ type recoveryState struct {
 	roundStartTime time.Duration
 	probeTime      time.Duration
 	fenceTerm      uint64
-	reports        map[uint64]report
+	// reports holds the last one of each member. Only those with the current nonce count toward a covering set.
+	reports map[uint64]report
+	// processIDs are those of the untrusted reporters, each of which was running before nonce was chosen.
+	processIDs map[uint64]uint64
 	// isAttested accepts whatever reports there are in place of a covering set.
 	isAttested bool
 }
@@ -58,6 +61,8 @@ type probe struct {
 
 type report struct {
 	Nonce uint64 `json:"nonce"`
+	// ProcessID changes at every start of the reporter.
+	ProcessID uint64 `json:"processID,omitempty"`
 	// Term and Last describe the reporter's durable log.
 	Term      uint64      `json:"term"`
 	Last      logPosition `json:"last"`
@@ -85,8 +90,13 @@ func (n *Node) startRecovery(isTrusted bool) {
 
 func (n *Node) startProbeRound() {
 	state := &n.recovery
-	state.nonce, state.roundStartTime, state.probeTime = n.config.Random.Uint64()|1, n.now, n.now
-	state.fenceTerm, state.reports = 0, map[uint64]report{}
+	state.roundStartTime, state.fenceTerm = n.now, 0
+	state.reports, state.processIDs = map[uint64]report{}, map[uint64]uint64{}
+	n.renewNonce()
+}
+
+func (n *Node) renewNonce() {
+	n.recovery.nonce, n.recovery.probeTime = n.config.Random.Uint64()|1, n.now
 }
 
 func (n *Node) tickRecovery() {
@@ -131,6 +141,7 @@ func (n *Node) buildReport(nonce uint64) report {
 	})
 	return report{
 		Nonce:       nonce,
+		ProcessID:   n.proposerID,
 		Term:        n.appends.durableTerm,
 		Last:        n.appends.durableLast,
 		IsTrusted:   n.recovery.phase == phaseTrusted,
@@ -152,6 +163,11 @@ func (n *Node) handleReport(from uint64, answer report) {
 	}
 	answer.receiveTime = n.now
 	n.recovery.reports[from] = answer
+	if !answer.IsTrusted && answer.ProcessID != n.recovery.processIDs[from] {
+		// Only a minority lacks data at one time, but this member may have lost it after an earlier reporter caught up.
+		n.recovery.processIDs[from] = answer.ProcessID
+		n.renewNonce()
+	}
 	n.advanceFence()
 }
 
@@ -169,7 +185,9 @@ func (n *Node) advanceFence() {
 	isVoter := func(id uint64) bool {
 		return slices.ContainsFunc(rules, func(rule quorumRule) bool { return slices.Contains(rule.VoterIDs, id) })
 	}
-	isCovered := !slices.ContainsFunc(rules, func(rule quorumRule) bool { return !rule.isCoveredBy(fenced) })
+	current := maps.Clone(fenced)
+	maps.DeleteFunc(current, func(_ uint64, answer report) bool { return answer.Nonce != state.nonce })
+	isCovered := !slices.ContainsFunc(rules, func(rule quorumRule) bool { return !rule.isCoveredBy(current) })
 	if _, isFenced := fenced[n.id]; !isFenced || !isVoter(n.id) || !isCovered && !state.isAttested {
 		return
 	}

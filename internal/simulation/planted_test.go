@@ -96,6 +96,9 @@ var scriptedBugs = []plantedBug{
 	{"BarrierEndsTermOfDeposedLeader", []edit{
 		{"consensus/recovery.go", "n.raiseTerm(answer.Barrier.Term)", ""},
 	}, "stale answer"},
+	{"ReportsOfSuccessiveLossesDoNotCover", []edit{
+		{"consensus/recovery.go", "ProcessID:   n.proposerID,", ""},
+	}, "lacks a committed write"},
 	{"SnapshotEndsTermOfDeposedLeader", []edit{
 		{"consensus/apply.go", "state.MinTerm = max(state.MinTerm, n.term)", ""},
 	}, "with a snapshot of term"},

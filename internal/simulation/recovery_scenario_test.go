@@ -156,3 +156,42 @@ func TestScenarioSoleVoterReadsRightAfterRestart(t *testing.T) {
 		requireCondition(c, "the read is answered", func() bool { return isAnswered })
 	})
 }
+
+// X, Y and the leader hold a write. X and Y are rolled back, Y reports to X and catches up, and then the leader is
+// rolled back and reports. No more than two had lost data at any time, but none of the three reports has the write.
+func TestScenarioReportsOfSuccessiveLossesDoNotCover(t *testing.T) {
+	runScenario(t, 5, func(c *cluster, members []*member) {
+		useLowLatency(c)
+		leader, x, y, stale := members[0], members[1], members[2], members[3:]
+		restoreLeader, restoreX, restoreY := c.copyDisk(leader), c.copyDisk(x), c.copyDisk(y)
+		stopClients(c)
+		releaseEntries := holdMessages(c, func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgApp && isSentTo(m, stale...) })
+		requireWrite(c, leader)
+		term, candidate := getTerm(leader), restrictCampaigns(c)
+		leader.kill()
+		leader.start()
+		restoreY()
+		y.restartAfter(longOutage)
+		restoreX()
+		requireCondition(c, "X has chosen a fence", func() bool { return x.process != nil && getTerm(x) > term })
+
+		reconnectX, reconnectY := disconnectMembers(c, members[:1], members[1:2]), disconnectMembers(c, members[:1], members[2:3])
+		y.startEarly()
+		c.runFor(200 * time.Millisecond)
+		freezeMember(x, freezeDuration)
+		reconnectStale := disconnectMembers(c, members[1:2], stale)
+		disconnectMembers(c, members[1:2], members[2:3])
+		reconnectY()
+		*candidate = leader
+		requireCondition(c, "Y has caught up", func() bool { return !y.hasLostData })
+
+		disconnectMembers(c, []*member{leader, y}, members[2:])
+		restoreLeader()
+		reconnectX()
+		c.runFor(x.pausedUntil - c.now + 300*time.Millisecond)
+		reconnectStale()
+		releaseEntries(matchNone)
+		*candidate = stale[0]
+		requireNoLeader(c, stale...)
+	})
+}
