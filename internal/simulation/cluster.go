@@ -37,6 +37,9 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 	err := c.runScenario(func() {
 		c.foundCluster(drawElement(&c.scheduler, []int{1, 2, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5}))
 		c.runRandomFaults()
+		if c.drawPercent(30) {
+			c.checkProgressWithoutOneMember()
+		}
 	})
 	return Result{Counts: c.counts, Digest: c.network.digest, Duration: c.now}, err
 }

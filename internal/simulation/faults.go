@@ -5,7 +5,11 @@ import (
 	"time"
 )
 
-const maxTransitionFaultCount = 30
+const (
+	maxTransitionFaultCount = 30
+	// longOutage outlasts every run. The end of the faults cuts it short.
+	longOutage = time.Hour
+)
 
 type faultState struct {
 	maxDuration time.Duration
@@ -19,6 +23,8 @@ type faultState struct {
 	quietUntil time.Duration
 	// undoActions end the faults that have a duration. Each has an effect only once.
 	undoActions []func()
+	// mayRecordAbsence reports that a minority was down for long enough to be recorded as absent.
+	mayRecordAbsence bool
 	// leavingIDs are the members whose removal was requested and not refused.
 	leavingIDs []uint64
 	// wrongClockIDs are the members that have ever had a wrong clock. Their peers may still remember it.
@@ -95,6 +101,7 @@ func (c *cluster) scheduleFault(delay time.Duration, inject func()) {
 
 // runOnBareMajority keeps a minority down until the leader is about to record it as absent.
 func (c *cluster) runOnBareMajority() {
+	c.faults.mayRecordAbsence = true
 	c.runFor(time.Second)
 	outage := 29*time.Second + c.drawDuration(100*time.Millisecond, 2*time.Second)
 	for _, m := range c.members[:(len(c.members)-1)/2] {

@@ -42,6 +42,29 @@ func (w *workload) checkProgress(listMembers func() []*member, timeout time.Dura
 	}
 }
 
+// checkProgressWithoutOneMember ends all faults but one outage. Unless the others are in a documented wait, they must
+// serve.
+func (c *cluster) checkProgressWithoutOneMember() {
+	absent := drawElement(&c.scheduler, c.listCurrentMembers())
+	if leader := c.findLeader(); leader != nil && c.drawPercent(50) {
+		absent = leader
+	}
+	c.endFaults()
+	absent.kill()
+	absent.restartAfter(longOutage)
+	listOthers := func() []*member {
+		return slices.DeleteFunc(c.listCurrentMembers(), func(m *member) bool { return m == absent })
+	}
+	isUntrusted := func(m *member) bool { return m.process == nil || !m.process.lastStatus.IsTrusted }
+	isExpectedToServe := func() bool {
+		return c.countStableVoters() >= 3 && c.countDataAtRisk(nil) == 0 && !slices.ContainsFunc(listOthers(), isUntrusted)
+	}
+	if !c.faults.mayRecordAbsence && c.runUntil(time.Second, isExpectedToServe) {
+		c.recordEvent("progress check without one member", "member %d", absent.id)
+		c.workload.checkProgress(listOthers, recoveryTimeout)
+	}
+}
+
 func (m *member) describeState() string {
 	if m.process == nil {
 		return fmt.Sprintf("member %d is down", m.id)

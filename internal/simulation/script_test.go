@@ -9,11 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-const (
-	scenarioSeedCount = 8
-	// longOutage outlasts every scenario. The end of the faults cuts it short.
-	longOutage = time.Hour
-)
+const scenarioSeedCount = 8
 
 // runScenario passes the leader first among the members. The usual checks and the recovery check apply.
 func runScenario(t *testing.T, memberCount int, scenario func(c *cluster, members []*member)) {
