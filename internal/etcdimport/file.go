@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
 )
 
 const (
@@ -75,8 +76,10 @@ func readDatabase(path string, read func(*bbolt.Tx) error) (err error) {
 		}
 	}()
 	database, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: lockTimeout})
-	if err != nil {
-		return fmt.Errorf("open database, which etcd must not be using: %w", err)
+	if errors.Is(err, bolterrors.ErrTimeout) {
+		return errors.New(`the file is locked: stop etcd, or import the file of "etcdctl snapshot save"`)
+	} else if err != nil {
+		return fmt.Errorf("open database: %w", err)
 	}
 	defer database.Close()
 	return database.View(read)

@@ -35,10 +35,10 @@ var (
 // message is one level of an encoded object, split into fields that stay encoded. A repeated field, or a map in
 // protobuf, has one value per element.
 type message interface {
-	get(f field) [][]byte
-	// set replaces the field. Without values, it removes the field.
-	set(f field, values [][]byte)
-	encode() []byte
+	getField(f field) [][]byte
+	// setField replaces the field. Without values, it removes the field.
+	setField(f field, values [][]byte)
+	encodeFields() []byte
 }
 
 // document is an object's value, opened for edits that leave every other byte of information as it is.
@@ -89,15 +89,15 @@ func (d *document) setGeneration(generation int64) {
 	if d.envelope != nil {
 		value = protowire.AppendVarint(protowire.AppendTag(nil, fieldGeneration.number, protowire.VarintType), uint64(generation))
 	}
-	d.metadata.set(fieldGeneration, [][]byte{value})
+	d.metadata.setField(fieldGeneration, [][]byte{value})
 }
 
 func (d *document) removeAnnotation(name string) {
-	values := d.metadata.get(fieldAnnotations)
+	values := d.metadata.getField(fieldAnnotations)
 	if d.envelope != nil {
 		// A map entry is a message whose first field is the key.
 		entryStart := protofield.AppendBytes(nil, 1, []byte(name))
-		d.metadata.set(fieldAnnotations, slices.DeleteFunc(values, func(value []byte) bool {
+		d.metadata.setField(fieldAnnotations, slices.DeleteFunc(values, func(value []byte) bool {
 			return bytes.HasPrefix(getPayload(value), entryStart)
 		}))
 		return
@@ -105,21 +105,21 @@ func (d *document) removeAnnotation(name string) {
 	var annotations jsonMessage
 	if len(values) == 1 && json.Unmarshal(values[0], &annotations) == nil {
 		delete(annotations, name)
-		if values[0] = annotations.encode(); len(annotations) == 0 {
+		if values[0] = annotations.encodeFields(); len(annotations) == 0 {
 			values = nil
 		}
-		d.metadata.set(fieldAnnotations, values)
+		d.metadata.setField(fieldAnnotations, values)
 	}
 }
 
-func (d *document) encode() []byte {
+func (d *document) encodeFields() []byte {
 	if d.envelope == nil {
-		d.body.set(fieldMetadata, [][]byte{d.metadata.encode()})
-		return append(d.body.encode(), '\n')
+		d.body.setField(fieldMetadata, [][]byte{d.metadata.encodeFields()})
+		return append(d.body.encodeFields(), '\n')
 	}
-	d.body.set(fieldMetadata, [][]byte{protofield.AppendBytes(nil, fieldMetadata.number, d.metadata.encode())})
-	d.envelope.set(fieldEnvelopeRaw, [][]byte{protofield.AppendBytes(nil, fieldEnvelopeRaw.number, d.body.encode())})
-	return append([]byte(protobufPrefix), d.envelope.encode()...)
+	d.body.setField(fieldMetadata, [][]byte{protofield.AppendBytes(nil, fieldMetadata.number, d.metadata.encodeFields())})
+	d.envelope.setField(fieldEnvelopeRaw, [][]byte{protofield.AppendBytes(nil, fieldEnvelopeRaw.number, d.body.encodeFields())})
+	return append([]byte(protobufPrefix), d.envelope.encodeFields()...)
 }
 
 // protobufMessage maps a field number to the field's occurrences, each with its tag.
@@ -145,11 +145,11 @@ func (m protobufMessage) openMessage(f field) (protobufMessage, error) {
 	return splitProtobuf(getPayload(m[f.number][0]))
 }
 
-func (m protobufMessage) get(f field) [][]byte         { return m[f.number] }
-func (m protobufMessage) set(f field, values [][]byte) { m[f.number] = values }
+func (m protobufMessage) getField(f field) [][]byte         { return m[f.number] }
+func (m protobufMessage) setField(f field, values [][]byte) { m[f.number] = values }
 
-// encode orders the fields by number, as the API server does.
-func (m protobufMessage) encode() []byte {
+// encodeFields orders the fields by number, as the API server does.
+func (m protobufMessage) encodeFields() []byte {
 	var values [][]byte
 	for _, number := range slices.Sorted(maps.Keys(m)) {
 		values = append(values, m[number]...)
@@ -166,8 +166,8 @@ func getPayload(encodedField []byte) []byte {
 
 type jsonMessage map[string]json.RawMessage
 
-// get splits only ownerReferences into elements: no other array is edited element by element.
-func (m jsonMessage) get(f field) [][]byte {
+// getField splits only ownerReferences into elements: no other array is edited element by element.
+func (m jsonMessage) getField(f field) [][]byte {
 	value, exists := m[f.name]
 	if !exists {
 		return nil
@@ -184,7 +184,7 @@ func (m jsonMessage) get(f field) [][]byte {
 	return values
 }
 
-func (m jsonMessage) set(f field, values [][]byte) {
+func (m jsonMessage) setField(f field, values [][]byte) {
 	switch {
 	case len(values) == 0:
 		delete(m, f.name)
@@ -195,7 +195,7 @@ func (m jsonMessage) set(f field, values [][]byte) {
 	}
 }
 
-func (m jsonMessage) encode() []byte {
+func (m jsonMessage) encodeFields() []byte {
 	encoded, err := json.Marshal(m)
 	if err != nil {
 		panic(fmt.Sprintf("encode fields %s, which were parsed as JSON: %v", strings.Join(slices.Sorted(maps.Keys(m)), ", "), err))

@@ -14,8 +14,8 @@ import (
 	"github.com/voskar-cloud/revstore/client"
 )
 
-// MaxPlanKeys bounds the number of changed keys that one plan examines, and so its memory.
-const MaxPlanKeys = 200_000
+// maxPlanKeys bounds the number of changed keys that one plan examines, and so its memory.
+const maxPlanKeys = 200_000
 
 // ErrNoObjects reports that no value that the restore would read or replace is a Kubernetes object. The server's own
 // restore then applies.
@@ -163,8 +163,8 @@ func (p *Plan) listChangedKeys(ctx context.Context, selection Selection, byDelet
 		if isListed[key] || byDeletion && !isDeletion(version) {
 			continue
 		}
-		if len(steps) == MaxPlanKeys {
-			return nil, fmt.Errorf("more than %d of the selected keys have changed: restore one namespace or resource type at a time", MaxPlanKeys)
+		if len(steps) == maxPlanKeys {
+			return nil, fmt.Errorf("more than %d of the selected keys have changed: restore one namespace or resource type at a time", maxPlanKeys)
 		}
 		isListed[key] = true
 		step := &Step{Key: key, readRevision: revision, isNamed: isNamed}

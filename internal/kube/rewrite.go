@@ -27,16 +27,16 @@ func mergeWithLive(source, live *Object) ([]byte, error) {
 		return nil, err
 	}
 	for _, liveField := range liveMetadataFields {
-		merged.metadata.set(liveField, current.metadata.get(liveField))
+		merged.metadata.setField(liveField, current.metadata.getField(liveField))
 	}
 	// The status of another API version can have another schema.
 	if source.kind == live.kind {
-		merged.body.set(merged.status, current.body.get(current.status))
+		merged.body.setField(merged.status, current.body.getField(current.status))
 	}
 	if generation := live.metadata.GetGeneration(); generation > 0 {
 		merged.setGeneration(generation + 1)
 	}
-	return merged.encode(), nil
+	return merged.encodeFields(), nil
 }
 
 // removeOwners returns the object's value without the owner references at the given indexes.
@@ -46,13 +46,13 @@ func removeOwners(object *Object, indexes []int) ([]byte, error) {
 		return nil, err
 	}
 	var remaining [][]byte
-	for index, owner := range edited.metadata.get(fieldOwnerReferences) {
+	for index, owner := range edited.metadata.getField(fieldOwnerReferences) {
 		if !slices.Contains(indexes, index) {
 			remaining = append(remaining, owner)
 		}
 	}
-	edited.metadata.set(fieldOwnerReferences, remaining)
-	return edited.encode(), nil
+	edited.metadata.setField(fieldOwnerReferences, remaining)
+	return edited.encodeFields(), nil
 }
 
 type fingerprint [sha256.Size]byte
@@ -65,9 +65,9 @@ func (o *Object) computeFingerprint() fingerprint {
 		return sha256.Sum256(o.value)
 	}
 	for _, ignored := range append([]field{fieldGeneration, fieldManagedFields}, liveMetadataFields...) {
-		reduced.metadata.set(ignored, nil)
+		reduced.metadata.setField(ignored, nil)
 	}
 	reduced.removeAnnotation(deploymentRevisionAnnotation)
-	reduced.body.set(reduced.status, nil)
-	return sha256.Sum256(reduced.encode())
+	reduced.body.setField(reduced.status, nil)
+	return sha256.Sum256(reduced.encodeFields())
 }

@@ -17,8 +17,8 @@ func TestMemberCommands(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{MemberCount: 3})
 	term.requireFailure(`"node9" matches 0 members, expected one of node1 (`, "member promote node9")
 	term.requireFailure("expected only that of the waiting member", "member attest --members-lost --yes")
-	term.run("member move-leader NODE2")
-	require.Regexp(t, `node2 .* leader `, term.run("status"))
+	term.requireSuccess("member move-leader NODE2")
+	require.Regexp(t, `node2 .* leader `, term.requireSuccess("status"))
 
 	added, err := term.cluster.PrepareMember()
 	require.NoError(t, err)
@@ -27,28 +27,28 @@ func TestMemberCommands(t *testing.T) {
 		Flags []string
 	}
 	term.decodeOutput(&record, "member add %s --peer-urls %s", added.Name, added.PeerURL)
-	require.Regexp(t, record.ID+" +learner", term.run("member list --endpoints %s", term.cluster.GetEndpoints()[1]))
+	require.Regexp(t, record.ID+" +learner", term.requireSuccess("member list --endpoints %s", term.cluster.GetEndpoints()[1]))
 	term.requireFailure(record.ID+" (unnamed until its first start)", "member promote %s --endpoints %s", added.Name, term.cluster.GetEndpoints()[1])
 	require.NoError(t, added.Start(record.Flags...))
 	require.Eventually(t, func() bool {
-		return term.execute(nil, "member promote %s", record.ID).exitCode == 0
+		return term.executeCommand(nil, "member promote %s", record.ID).exitCode == 0
 	}, clustertest.Timeout, 100*time.Millisecond)
 	require.NoError(t, added.WaitUntilReady(clustertest.NewContext(t)))
 
 	require.NoError(t, added.Kill())
-	require.Regexp(t, record.ID+" .* unreachable .*connection refused", term.run("status"))
+	require.Regexp(t, record.ID+" .* unreachable .*connection refused", term.requireSuccess("status"))
 	term.requireFailure("pass --yes", "member remove %s", record.ID)
-	term.run("member remove %s --yes", record.ID)
+	term.requireSuccess("member remove %s --yes", record.ID)
 	term.cluster.ForgetMember(added)
 	require.Eventually(t, func() bool {
-		return !strings.Contains(term.execute(nil, "member list").stdout, record.ID)
+		return !strings.Contains(term.executeCommand(nil, "member list").stdout, record.ID)
 	}, clustertest.Timeout, 100*time.Millisecond)
 }
 
 func TestStatusWithoutQuorum(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{MemberCount: 2})
 	require.NoError(t, term.cluster.GetMembers()[1].Kill())
-	result := term.execute(nil, "status --dial-timeout 3s")
+	result := term.executeCommand(nil, "status --dial-timeout 3s")
 	require.Equal(t, 1, result.exitCode)
 	require.Contains(t, result.stdout, "unreachable")
 	require.Contains(t, result.stderr, "majority")
@@ -70,14 +70,14 @@ func TestStatusNamesMembersWhileNoneServes(t *testing.T) {
 func TestStatusReportsEndpointOfAnotherCluster(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{})
 	otherEndpoint := clustertest.StartCluster(t, localcluster.Config{}).GetEndpoints()[0]
-	require.Contains(t, term.run("status --endpoints %s", otherEndpoint), "belongs to cluster")
+	require.Contains(t, term.requireSuccess("status --endpoints %s", otherEndpoint), "belongs to cluster")
 }
 
 func TestPurgeNamesMemberThatCannotConfirm(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{})
 	added, err := term.cluster.PrepareMember()
 	require.NoError(t, err)
-	term.run("member add %s --peer-urls %s", added.Name, added.PeerURL)
+	term.requireSuccess("member add %s --peer-urls %s", added.Name, added.PeerURL)
 	term.cluster.ForgetMember(added)
 	term.putValue("key", "value")
 	term.requireFailure("it has published no client URL", "purge --all --yes")
@@ -87,7 +87,7 @@ func TestStatusShowsEachAlarmOnce(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{MemberCount: 2, ExtraFlags: []string{"--quota-backend-bytes=1"}})
 	_, _ = term.client.Put(clustertest.NewContext(t), "key", "value") // The quota can be exceeded already.
 	require.Eventually(t, func() bool {
-		output := term.execute(nil, "status").stdout
+		output := term.executeCommand(nil, "status").stdout
 		return strings.Count(output, "NOSPACE alarm") == 2 && !strings.Contains(output, "memberID")
 	}, clustertest.Timeout, 100*time.Millisecond)
 }

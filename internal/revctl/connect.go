@@ -26,7 +26,7 @@ type connectionOptions struct {
 	tls                         transport.TLSInfo
 	dialTimeout, requestTimeout time.Duration
 	kubePrefix                  string
-	// tlsConfig is loaded from tls by connect. It is nil without certificate flags.
+	// tlsConfig is loaded from tls by openConnection. It is nil without certificate flags.
 	tlsConfig *tls.Config
 }
 
@@ -35,8 +35,8 @@ func (o *connectionOptions) listEndpoints() []string {
 	return strings.Fields(strings.Join(o.endpoints, " "))
 }
 
-// connect sets a.client and a.store.
-func (a *app) connect(ctx context.Context) (err error) {
+// openConnection sets a.client and a.store.
+func (a *app) openConnection(ctx context.Context) (err error) {
 	endpoints := a.connection.listEndpoints()
 	if len(endpoints) == 0 {
 		return errors.New("--endpoints is empty, expected at least one HOST:PORT")
@@ -48,7 +48,7 @@ func (a *app) connect(ctx context.Context) (err error) {
 	if err := a.connection.loadCertificates(); err != nil {
 		return err
 	}
-	if a.client, _, err = a.connection.dial(ctx, endpoints); err != nil {
+	if a.client, _, err = a.connection.dialEndpoints(ctx, endpoints); err != nil {
 		return explainDialError(endpoints, err)
 	}
 	a.store = kube.NewStore(a.client, a.connection.kubePrefix)
@@ -68,8 +68,8 @@ func (o *connectionOptions) loadCertificates() (err error) {
 	return nil
 }
 
-// dial returns a client of endpoints, and the status of one of them. The caller must close the client.
-func (o *connectionOptions) dial(ctx context.Context, endpoints []string) (*client.Client, *pb.StatusResponse, error) {
+// dialEndpoints returns a client of endpoints, and the status of one of them. The caller must close the client.
+func (o *connectionOptions) dialEndpoints(ctx context.Context, endpoints []string) (*client.Client, *pb.StatusResponse, error) {
 	connection, err := client.New(clientv3.Config{Endpoints: endpoints, TLS: o.tlsConfig, Logger: zap.NewNop()})
 	if err != nil {
 		return nil, nil, err

@@ -42,15 +42,15 @@ func runCommand(t *testing.T, stdin io.Reader, arguments ...string) commandResul
 	return commandResult{exitCode, stdout.String(), stderr.String()}
 }
 
-// execute splits the formatted command line at spaces.
-func (term *terminal) execute(stdin io.Reader, format string, values ...any) commandResult {
+// executeCommand splits the formatted command line at spaces.
+func (term *terminal) executeCommand(stdin io.Reader, format string, values ...any) commandResult {
 	connection := []string{"--endpoints", strings.Join(term.cluster.GetEndpoints(), ", "), "--dial-timeout=1m", "--command-timeout=1m"}
 	return runCommand(term.t, stdin, append(connection, strings.Fields(fmt.Sprintf(format, values...))...)...)
 }
 
-func (term *terminal) run(format string, values ...any) (stdout string) {
+func (term *terminal) requireSuccess(format string, values ...any) (stdout string) {
 	term.t.Helper()
-	result := term.execute(strings.NewReader(""), format, values...)
+	result := term.executeCommand(strings.NewReader(""), format, values...)
 	require.Zero(term.t, result.exitCode, result.stderr)
 	return result.stdout
 }
@@ -67,12 +67,12 @@ func (term *terminal) runUndoCommand(output string) (stdout string) {
 
 func (term *terminal) decodeOutput(target any, format string, values ...any) {
 	term.t.Helper()
-	require.NoError(term.t, json.Unmarshal([]byte(term.run(format+" -o json", values...)), target))
+	require.NoError(term.t, json.Unmarshal([]byte(term.requireSuccess(format+" -o json", values...)), target))
 }
 
 func (term *terminal) requireFailure(expectedText, format string, values ...any) {
 	term.t.Helper()
-	result := term.execute(strings.NewReader(""), format, values...)
+	result := term.executeCommand(strings.NewReader(""), format, values...)
 	require.Equal(term.t, 1, result.exitCode)
 	require.Contains(term.t, result.stderr, expectedText)
 }

@@ -27,17 +27,17 @@ type memberRecord struct {
 
 func newMemberRecord(member *pb.Member) memberRecord {
 	return memberRecord{
-		Name: member.Name, ID: formatMemberID(member.ID), IsLearner: member.IsLearner, PeerURLs: member.PeerURLs, ClientURLs: member.ClientURLs,
+		Name: member.Name, ID: formatID(member.ID), IsLearner: member.IsLearner, PeerURLs: member.PeerURLs, ClientURLs: member.ClientURLs,
 	}
 }
 
-func formatMemberID(memberID uint64) string { return strconv.FormatUint(memberID, 16) }
+func formatID(id uint64) string { return types.ID(id).String() }
 
 func describeMember(member *pb.Member) string {
 	if member.Name == "" {
-		return formatMemberID(member.ID) + " (unnamed until its first start)"
+		return formatID(member.ID) + " (unnamed until its first start)"
 	}
-	return fmt.Sprintf("%s (%s)", member.Name, formatMemberID(member.ID))
+	return fmt.Sprintf("%s (%s)", member.Name, formatID(member.ID))
 }
 
 func (a *app) newMemberCommand() *cobra.Command {
@@ -95,7 +95,7 @@ func (a *app) printMembers(ctx context.Context, _ []string) error {
 			role = roleLearner
 		}
 		records = append(records, newMemberRecord(member))
-		rows = append(rows, []string{member.Name, formatMemberID(member.ID), role, strings.Join(member.PeerURLs, ","), strings.Join(member.ClientURLs, ",")})
+		rows = append(rows, []string{member.Name, formatID(member.ID), role, strings.Join(member.PeerURLs, ","), strings.Join(member.ClientURLs, ",")})
 	}
 	return a.printResult(records, formatTableRows([]string{"NAME", "ID", "ROLE", "PEER URLS", "CLIENT URLS"}, rows))
 }
@@ -154,7 +154,7 @@ func (a *app) moveLeader(ctx context.Context, member *pb.Member) error {
 	if index < 0 {
 		return errors.New("no leader is reachable; see \"revctl status\"")
 	}
-	leader, _, err := a.connection.dial(ctx, []string{statuses[index].Endpoint})
+	leader, _, err := a.connection.dialEndpoints(ctx, []string{statuses[index].Endpoint})
 	if err != nil {
 		return err
 	}
@@ -197,7 +197,7 @@ func (a *app) newMemberAddCommand() *cobra.Command {
 				member.Name = name
 			}
 			for _, url := range member.PeerURLs {
-				initialCluster = append(initialCluster, cmp.Or(member.Name, formatMemberID(member.ID))+"="+url)
+				initialCluster = append(initialCluster, cmp.Or(member.Name, formatID(member.ID))+"="+url)
 			}
 		}
 		response.Member.Name = name
@@ -228,7 +228,7 @@ func (a *app) validateNewMember(ctx context.Context, name string, peerURLs []str
 	members, err := a.listMembers(ctx, clientv3.WithSerializable())
 	for _, member := range members {
 		if strings.EqualFold(member.Name, name) {
-			return fmt.Errorf("member %s already has the name %q; remove it first, or choose another name", formatMemberID(member.ID), name)
+			return fmt.Errorf("member %s already has the name %q; remove it first, or choose another name", formatID(member.ID), name)
 		}
 	}
 	return err
@@ -258,7 +258,7 @@ func (a *app) newAttestCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("attest: %w", err)
 		}
-		return a.printResult(map[string]string{"id": formatMemberID(memberID)}, "Member "+formatMemberID(memberID)+" accepted the statement.\n")
+		return a.printResult(map[string]string{"id": formatID(memberID)}, "Member "+formatID(memberID)+" accepted the statement.\n")
 	})
 	return command
 }

@@ -12,6 +12,9 @@ import (
 	"strings"
 	"text/tabwriter"
 	"unicode/utf8"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 )
 
 const (
@@ -161,22 +164,16 @@ func formatNumber[T int64 | uint64](number T) string {
 	return fmt.Sprint(number)
 }
 
+// formatBytes leaves a table cell empty for zero.
 func formatBytes(byteCount int64) string {
-	switch {
-	case byteCount == 0:
+	if byteCount == 0 {
 		return ""
-	case byteCount < 1<<20:
-		return fmt.Sprintf("%.1f KiB", float64(byteCount)/(1<<10))
-	default:
-		return fmt.Sprintf("%.1f MiB", float64(byteCount)/(1<<20))
 	}
+	return humanize.IBytes(uint64(byteCount))
 }
 
 func formatCount(count int, noun string) string {
-	if count != 1 {
-		noun += "s"
-	}
-	return fmt.Sprintf("%d %s", count, noun)
+	return fmt.Sprint(count, " ", english.PluralWord(count, noun, ""))
 }
 
 var shellSafePattern = regexp.MustCompile(`^[\w@%+=:,./-]+$`)

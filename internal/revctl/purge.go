@@ -101,7 +101,7 @@ func (a *app) waitUntilErased(ctx context.Context, endpoint string, revision int
 		// A member receives data before it publishes its client URLs.
 		return errors.New("it has published no client URL; start or remove it")
 	}
-	member, _, err := a.connection.dial(ctx, []string{endpoint})
+	member, _, err := a.connection.dialEndpoints(ctx, []string{endpoint})
 	if err != nil {
 		return err
 	}

@@ -30,18 +30,18 @@ func TestRewindOfOneKey(t *testing.T) {
 	// The key also reads as a Kubernetes name.
 	const key = "service/web"
 	firstRevision := term.putValue(key, "blue")
-	term.run("put %s red", key)
-	require.Contains(t, term.run("diff %s --from %d", key, firstRevision), "\n-blue\n+red\n")
-	term.run("delete %s", key)
+	term.requireSuccess("put %s red", key)
+	require.Contains(t, term.requireSuccess("diff %s --from %d", key, firstRevision), "\n-blue\n+red\n")
+	term.requireSuccess("delete %s", key)
 	term.requireFailure("does not exist at revision 4", "get %s", key)
 
 	term.requireFailure("does not exist now or at revision 4", "restore %s --revision 4", key)
 	term.requireFailure("pass --yes", "undelete %s", key)
-	term.run("undelete %s --yes", key)
-	require.Equal(t, "red\n", term.run("get %s", key))
-	require.Contains(t, term.run("undelete %s --yes", key), "Nothing to undelete")
-	require.Zero(t, term.execute(strings.NewReader(" Yes\n"), "restore %s --revision %d", key, firstRevision).exitCode)
-	require.Equal(t, "blue", term.run("get %s --raw", key))
+	term.requireSuccess("undelete %s --yes", key)
+	require.Equal(t, "red\n", term.requireSuccess("get %s", key))
+	require.Contains(t, term.requireSuccess("undelete %s --yes", key), "Nothing to undelete")
+	require.Zero(t, term.executeCommand(strings.NewReader(" Yes\n"), "restore %s --revision %d", key, firstRevision).exitCode)
+	require.Equal(t, "blue", term.requireSuccess("get %s --raw", key))
 
 	var versions, yamlVersions []listedVersion
 	term.decodeOutput(&versions, "history %s --since -10m", key)
@@ -50,9 +50,9 @@ func TestRewindOfOneKey(t *testing.T) {
 		operations = append(operations, fmt.Sprint(version.Operation, version.RestoredFrom))
 	}
 	require.Equal(t, []string{"update2", "create3", "delete0", "update0", "create0"}, operations)
-	require.NoError(t, yaml.Unmarshal([]byte(term.run("history %s -o YAML --limit 2", key)), &yamlVersions))
+	require.NoError(t, yaml.Unmarshal([]byte(term.requireSuccess("history %s -o YAML --limit 2", key)), &yamlVersions))
 	require.Equal(t, versions[:2], yamlVersions)
-	require.Equal(t, "red\n", term.run("get %s --at %s", key, versions[1].Time.Format(time.RFC3339Nano)))
+	require.Equal(t, "red\n", term.requireSuccess("get %s --at %s", key, versions[1].Time.Format(time.RFC3339Nano)))
 }
 
 func TestRestoreOfPrefixAndItsUndo(t *testing.T) {
@@ -65,9 +65,9 @@ func TestRestoreOfPrefixAndItsUndo(t *testing.T) {
 	term.putValue("/configuration", "2")
 	before := term.listValues("/")
 
-	require.Contains(t, term.run("restore /config/ --prefix --revision %d --dry-run", revision), "Plan: 1 create, 1 update, 1 delete.")
+	require.Contains(t, term.requireSuccess("restore /config/ --prefix --revision %d --dry-run", revision), "Plan: 1 create, 1 update, 1 delete.")
 	require.Equal(t, before, term.listValues("/"))
-	output := term.run("restore /config/ --prefix --revision %d --yes", revision)
+	output := term.requireSuccess("restore /config/ --prefix --revision %d --yes", revision)
 	require.Equal(t, map[string]string{"/config/changed": "1", "/config/deleted": "1", "/configuration": "2"}, term.listValues("/"))
 	term.runUndoCommand(output)
 	require.Equal(t, before, term.listValues("/"))
@@ -82,19 +82,19 @@ func TestRestoreRefusesWriteDuringConfirmation(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{})
 	revision := term.putValue("color", "blue")
 	term.putValue("color", "red")
-	result := term.execute(readerFunc(func(buffer []byte) (int, error) {
+	result := term.executeCommand(readerFunc(func(buffer []byte) (int, error) {
 		_, err := term.client.Put(t.Context(), "color", "green")
 		return copy(buffer, "y\n"), err
 	}), "restore color --revision %d", revision)
 	require.Contains(t, result.stderr, "concurrent change")
-	require.Equal(t, "green\n", term.run("get color"))
+	require.Equal(t, "green\n", term.requireSuccess("get color"))
 }
 
 func TestRestoreReportsNoWriteIfKeyWasRevertedDuringConfirmation(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{})
 	revision := term.putValue("color", "blue")
 	term.putValue("color", "red")
-	result := term.execute(readerFunc(func(buffer []byte) (int, error) {
+	result := term.executeCommand(readerFunc(func(buffer []byte) (int, error) {
 		_, err := term.client.Put(t.Context(), "color", "blue")
 		return copy(buffer, "y\n"), err
 	}), "restore color --revision %d", revision)
@@ -106,8 +106,8 @@ func TestUndoOfKeyThatLooksLikeFlag(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{})
 	revision := term.putValue("-color", "blue")
 	term.putValue("-color", "red")
-	term.runUndoCommand(term.run("restore --revision %d --yes -- -color", revision))
-	require.Equal(t, "red\n", term.run("get -- -color"))
+	term.runUndoCommand(term.requireSuccess("restore --revision %d --yes -- -color", revision))
+	require.Equal(t, "red\n", term.requireSuccess("get -- -color"))
 }
 
 func TestUndoLeavesFinalizationToKubectl(t *testing.T) {
@@ -118,11 +118,11 @@ func TestUndoLeavesFinalizationToKubectl(t *testing.T) {
 	term.putValue("/registry/persistentvolumeclaims/shop/data", kubetest.Encode(claim))
 	term.putValue("/registry/secrets/shop/db", kubetest.Encode(&corev1.Secret{ObjectMeta: kubetest.NewMetadata("db")}))
 	term.deletePrefix("/registry/")
-	require.Contains(t, term.run("undelete -n shop --yes --wait 0"), "To undo: kubectl delete namespace/shop\n")
+	require.Contains(t, term.requireSuccess("undelete -n shop --yes --wait 0"), "To undo: kubectl delete namespace/shop\n")
 
 	term.deletePrefix("/registry/persistentvolumeclaims/")
 	term.deletePrefix("/registry/secrets/")
-	output := term.runUndoCommand(term.run("undelete -n shop --yes --wait 0"))
+	output := term.runUndoCommand(term.requireSuccess("undelete -n shop --yes --wait 0"))
 	require.Regexp(t, "persistentvolumeclaim/data .* use kubectl delete", output)
 	require.Empty(t, term.listValues("/registry/secrets/"))
 }
@@ -139,8 +139,8 @@ func TestHistoryPagesInsideOneRevision(t *testing.T) {
 		require.NoError(t, err)
 	}
 	term.deletePrefix("/many/")
-	require.Equal(t, transactionCount*putsPerTransaction, strings.Count(term.run("history /many/ --prefix"), " delete "))
-	require.Contains(t, term.run("undelete /many/ --prefix --yes"), "Not listed: 1160 more keys")
+	require.Equal(t, transactionCount*putsPerTransaction, strings.Count(term.requireSuccess("history /many/ --prefix"), " delete "))
+	require.Contains(t, term.requireSuccess("undelete /many/ --prefix --yes"), "Not listed: 1160 more keys")
 	require.Len(t, term.listValues("/many/"), transactionCount*putsPerTransaction)
 }
 
@@ -155,14 +155,14 @@ func TestOutputEscapesControlCharacters(t *testing.T) {
 			"history /text/ --prefix", "get " + key + " --revision 2", "get /text/\xff", "diff " + key + " --from 2",
 			"restore /text/ --prefix --revision 2 --dry-run", "get " + key + "-absent",
 		} {
-			result := term.execute(nil, "%s -o %s", command, format)
+			result := term.executeCommand(nil, "%s -o %s", command, format)
 			require.Regexp(t, `^[ -~\n]+$`, result.stdout+result.stderr)
 			require.Equal(t, strings.HasSuffix(command, "-absent"), result.exitCode != 0)
 		}
 	}
-	require.Equal(t, value, term.run("get %s --revision %d --raw", key, revision))
+	require.Equal(t, value, term.requireSuccess("get %s --revision %d --raw", key, revision))
 	require.JSONEq(t, `{"key_base64": "L3RleHQv/w==", "value_base64": "/w==", "create_revision": 3, "mod_revision": 3, "version": 1}`,
-		term.run("get /text/\xff -o json"))
+		term.requireSuccess("get /text/\xff -o json"))
 }
 
 func TestErrorsNameTheirCause(t *testing.T) {
@@ -170,8 +170,8 @@ func TestErrorsNameTheirCause(t *testing.T) {
 	term.putValue("/registry/configmaps/shop/settings", "1")
 	term.putValue("/config/color", "blue")
 	term.requireFailure("pass --yes", "purge --all")
-	require.Contains(t, term.run("purge --all --yes"), "Every member has erased")
-	require.Contains(t, term.run("history /config/color"), "written before the history window")
+	require.Contains(t, term.requireSuccess("purge --all --yes"), "Every member has erased")
+	require.Contains(t, term.requireSuccess("history /config/color"), "written before the history window")
 	for command, expectedText := range map[string]string{
 		"get /config/color --revision 2":                   "outside the history window (compacted)\nHistory holds revisions 3 ",
 		"get /config/color --at 1h":                        "outside the history window",

@@ -35,7 +35,7 @@ type app struct {
 	connection      connectionOptions
 	connectionFlags *pflag.FlagSet
 
-	// client and store are nil before connect.
+	// client and store are nil before openConnection.
 	client *client.Client
 	store  *kube.Store
 }
@@ -129,7 +129,7 @@ func (a *app) completeGlobalFlags() error {
 // runConnected adapts run, which needs a connection, to cobra's RunE.
 func (a *app) runConnected(run func(ctx context.Context, arguments []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
-		if err := a.connect(command.Context()); err != nil {
+		if err := a.openConnection(command.Context()); err != nil {
 			return err
 		}
 		return run(command.Context(), arguments)

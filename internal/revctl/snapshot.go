@@ -78,7 +78,7 @@ func (a *app) printBackup(description backup.Description) error {
 		return err
 	}
 	record := backupRecord{
-		Time: description.CreateTime, ClusterID: formatMemberID(description.ClusterID), Member: description.MemberName,
+		Time: description.CreateTime, ClusterID: formatID(description.ClusterID), Member: description.MemberName,
 		Revision: state.Revision, OldestRevision: state.OldestRevision, LeaseCount: state.LeaseCount,
 		SizeBytes: description.SizeBytes, Checksum: hex.EncodeToString(description.Checksum),
 	}

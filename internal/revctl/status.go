@@ -126,16 +126,17 @@ func (a *app) listMemberStatuses(ctx context.Context, members []*pb.Member) []me
 		if len(member.ClientURLs) > 0 {
 			otherEndpoints = append(otherEndpoints, member.ClientURLs[0])
 		} else {
-			records = append(records, memberStatusRecord{ID: formatMemberID(member.ID), Role: roleUnreachable, Problems: []string{"has never started"}})
+			problem := "its client URL is unknown: it has never started, or no endpoint has the cluster's data"
+			records = append(records, memberStatusRecord{ID: formatID(member.ID), Role: roleUnreachable, Problems: []string{problem}})
 		}
 	}
 	records = append(records, a.getStatuses(ctx, otherEndpoints)...)
 	for index := range records {
 		record := &records[index]
 		if record.clusterID != 0 && newest.clusterID != 0 && record.clusterID != newest.clusterID {
-			record.Problems = append(record.Problems, fmt.Sprintf("belongs to cluster %x, but %s to %x", record.clusterID, newest.Endpoint, newest.clusterID))
+			record.Problems = append(record.Problems, fmt.Sprintf("belongs to cluster %x, but %s belongs to %x", record.clusterID, newest.Endpoint, newest.clusterID))
 		} else if memberIndex := slices.IndexFunc(members, record.describesMember); memberIndex >= 0 {
-			record.Name, record.ID = members[memberIndex].Name, formatMemberID(members[memberIndex].ID)
+			record.Name, record.ID = members[memberIndex].Name, formatID(members[memberIndex].ID)
 		}
 	}
 	slices.SortStableFunc(records, func(a, b memberStatusRecord) int { return cmp.Compare(a.Name, b.Name) })
@@ -145,7 +146,7 @@ func (a *app) listMemberStatuses(ctx context.Context, members []*pb.Member) []me
 // describesMember compares addresses only if the endpoint did not answer, because a member can reuse another's.
 func (r *memberStatusRecord) describesMember(member *pb.Member) bool {
 	if r.ID != "" {
-		return r.ID == formatMemberID(member.ID)
+		return r.ID == formatID(member.ID)
 	}
 	return slices.ContainsFunc(member.ClientURLs, func(url string) bool { return url == r.Endpoint || strings.HasSuffix(url, "://"+r.Endpoint) })
 }
@@ -161,7 +162,7 @@ func (a *app) getStatuses(ctx context.Context, endpoints []string) []memberStatu
 }
 
 func (a *app) getStatus(ctx context.Context, endpoint string) memberStatusRecord {
-	connection, response, err := a.connection.dial(ctx, []string{endpoint})
+	connection, response, err := a.connection.dialEndpoints(ctx, []string{endpoint})
 	if err != nil {
 		return memberStatusRecord{Endpoint: endpoint, Role: roleUnreachable, Problems: []string{err.Error()}}
 	}
@@ -171,7 +172,7 @@ func (a *app) getStatus(ctx context.Context, endpoint string) memberStatusRecord
 	// Without the list, the member's own status still helps.
 	list, _ := pb.NewClusterClient(connection.ActiveConnection()).MemberList(ctx, &pb.MemberListRequest{})
 	record := memberStatusRecord{
-		ID: formatMemberID(response.Header.GetMemberId()), Endpoint: endpoint, Role: roleFollower,
+		ID: formatID(response.Header.GetMemberId()), Endpoint: endpoint, Role: roleFollower,
 		Revision: response.Header.GetRevision(), Term: response.RaftTerm, DiskBytes: response.DbSize, Problems: listProblems(response),
 		clusterID: response.Header.GetClusterId(), members: list.GetMembers(), appliedIndex: response.RaftAppliedIndex,
 	}

@@ -114,8 +114,9 @@ func TestImportContinuesAtRevisionOfEtcd(t *testing.T) {
 
 	_, err := etcdClient.Compact(clustertest.NewContext(t), revision, clientv3.WithCompactPhysical())
 	require.NoError(t, err)
-	require.NoError(t, etcd.Stop())
 	databasePath := filepath.Join(etcd.GetMembers()[0].DataDirectory, "member", "snap", "db")
+	requireRevctlError(t, "stop etcd", "import", databasePath, "--data-dir", t.TempDir(), "--skip-hash-check")
+	require.NoError(t, etcd.Stop())
 	requireRevctlError(t, "--skip-hash-check", "import", databasePath, "--data-dir", t.TempDir())
 	require.Equal(t, revision, runRevctl(t, "import", databasePath, "--data-dir", t.TempDir(), "--skip-hash-check"))
 }

@@ -91,7 +91,7 @@ func (c *comparison) runStep() {
 	case choice < 99:
 		c.cancelWatcher()
 	default:
-		c.compact(c.drawRevision())
+		c.compactHistory(c.drawRevision())
 	}
 }
 
@@ -114,11 +114,11 @@ func (c *comparison) drawLeaseRequest() proto.Message {
 // compareCall sends request to both servers and reports whether it succeeded.
 func (c *comparison) compareCall(request proto.Message) bool {
 	c.t.Helper()
-	actual, err := c.revstore.send(request)
+	actual, err := c.revstore.sendRequest(request)
 	if txn, isTxn := request.(*pb.TxnRequest); isTxn && errors.Is(err, rpctypes.ErrGRPCDuplicateKey) && canEscapeDuplicateCheck(txn) {
 		return false
 	}
-	require.Equal(c.t, formatOutcome(c.etcd.send(request)), formatOutcome(actual, err), "%T %.1000v", request, fmt.Sprint(request))
+	require.Equal(c.t, formatOutcome(c.etcd.sendRequest(request)), formatOutcome(actual, err), "%T %.1000v", request, fmt.Sprint(request))
 	if err == nil {
 		c.revision = max(c.revision, actual.GetHeader().GetRevision())
 	}
@@ -146,17 +146,17 @@ func canEscapeDuplicateCheck(request *pb.TxnRequest) bool {
 
 func (c *comparison) compareRangeStream(request *pb.RangeRequest) {
 	if request.SortOrder == pb.RangeRequest_NONE && request.SortTarget != pb.RangeRequest_KEY && len(request.Key) > 0 {
-		_, err := c.revstore.send(streamedRange{request})
+		_, err := c.revstore.sendRequest(streamedRange{request})
 		require.Contains(c.t, []codes.Code{codes.Unimplemented, codes.InvalidArgument}, status.Code(err))
 		return
 	}
 	c.compareCall(streamedRange{request})
 }
 
-func (c *comparison) compact(revision int64) {
+func (c *comparison) compactHistory(revision int64) {
 	request := &pb.CompactionRequest{Revision: revision, Physical: true}
 	if c.hasWindow {
-		_, err := c.revstore.send(request)
+		_, err := c.revstore.sendRequest(request)
 		require.Contains(c.t, []codes.Code{codes.OK, codes.OutOfRange}, status.Code(err))
 		return
 	}
@@ -218,7 +218,7 @@ func TestLimits(t *testing.T) {
 		c.compareCall(&pb.LeaseGrantRequest{ID: int64(index) + 1, TTL: ttlSeconds})
 	}
 	for _, revision := range []int64{-1, 0, 0, 1, 100} {
-		c.compact(revision)
+		c.compactHistory(revision)
 	}
 }
 

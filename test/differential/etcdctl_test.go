@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -12,7 +11,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/voskar-cloud/revstore/internal/backup"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
@@ -152,16 +153,21 @@ func checkEndpoints(t *testing.T, e etcdctl) {
 }
 
 func checkAlarms(t *testing.T, e etcdctl) {
+	// The alarm names no existing member, so none clears it or repairs itself.
+	request := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: pb.AlarmType_CORRUPT}
+	_, err := pb.NewMaintenanceClient(clustertest.NewClient(t, e.cluster).ActiveConnection()).Alarm(clustertest.NewContext(t), request)
+	require.NoError(t, err)
+	require.Contains(t, e.runCommand("alarm list"), "alarm:CORRUPT")
+	require.Contains(t, e.runCommand("alarm disarm"), "alarm:CORRUPT")
 	require.Empty(t, e.runCommand("alarm list"))
-	require.Empty(t, e.runCommand("alarm disarm"))
 }
 
 func checkSnapshot(t *testing.T, e etcdctl) {
 	path := filepath.Join(t.TempDir(), "backup")
 	require.Contains(t, e.selectMember(e.cluster.GetMembers()[0]).runCommand("snapshot save "+path), "Snapshot saved")
-	info, err := os.Stat(path)
+	description, err := backup.Verify(path)
 	require.NoError(t, err)
-	require.Greater(t, info.Size(), int64(512))
+	require.Equal(t, e.cluster.GetMembers()[0].Name, description.MemberName)
 }
 
 func checkMembers(t *testing.T, e etcdctl) {

@@ -54,8 +54,8 @@ type response interface {
 	GetHeader() *pb.ResponseHeader
 }
 
-// send sends a request of any type, except those of Watch.
-func (s *server) send(request proto.Message) (response, error) {
+// sendRequest sends a request of any type, except those of Watch.
+func (s *server) sendRequest(request proto.Message) (response, error) {
 	switch request := request.(type) {
 	case *pb.RangeRequest:
 		return s.Range(s.ctx, request)

@@ -49,6 +49,7 @@ func TestErasureCoversFilesKeptForReuse(t *testing.T) {
 	for range 1000 {
 		m.putValue("key", secret)
 	}
+	require.True(t, m.hasInLogFiles(secret))
 	node := m.replica.Load().GetConsensus()
 	secretIndex := node.GetAppliedIndex()
 	m.putRandomValues("key", 2*retainedLogBytes)

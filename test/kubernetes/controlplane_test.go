@@ -107,13 +107,13 @@ type operator struct {
 
 func (p *controlPlane) newOperator(t *testing.T) *operator {
 	o := &operator{t: t, plane: p, namespace: strings.ToLower(filepath.Base(t.Name()))}
-	o.run("kubectl create namespace $NS")
+	o.runScript("kubectl create namespace $NS")
 	o.waitForOutput("kubectl get serviceaccount/default -n $NS -o name", "serviceaccount/default")
 	return o
 }
 
-// execute returns standard output, and an error that includes standard error.
-func (o *operator) execute(script string) (string, error) {
+// executeScript returns standard output, and an error that includes standard error.
+func (o *operator) executeScript(script string) (string, error) {
 	command := exec.CommandContext(clustertest.NewContext(o.t), "sh", "-ec", script)
 	command.Env = append([]string{"NS=" + o.namespace}, o.plane.environment...)
 	command.Dir = o.plane.directory
@@ -126,9 +126,9 @@ func (o *operator) execute(script string) (string, error) {
 	return strings.TrimSpace(string(stdout)), err
 }
 
-func (o *operator) run(script string) string {
+func (o *operator) runScript(script string) string {
 	o.t.Helper()
-	output, err := o.execute(script)
+	output, err := o.executeScript(script)
 	require.NoError(o.t, err, script)
 	o.t.Logf("$ %s\n%s", script, output)
 	return output
@@ -136,7 +136,7 @@ func (o *operator) run(script string) string {
 
 func (o *operator) requireFailure(script, expectedText string) {
 	o.t.Helper()
-	_, err := o.execute(script)
+	_, err := o.executeScript(script)
 	require.ErrorContains(o.t, err, expectedText, script)
 	o.t.Logf("$ %s\n%v", script, err)
 }
@@ -144,15 +144,15 @@ func (o *operator) requireFailure(script, expectedText string) {
 func (o *operator) waitForOutput(script, expected string) {
 	o.t.Helper()
 	require.EventuallyWithT(o.t, func(collect *assert.CollectT) {
-		output, err := o.execute(script)
+		output, err := o.executeScript(script)
 		require.NoError(collect, err)
 		require.Equal(collect, expected, output)
 	}, clustertest.Timeout, pollInterval, script)
 }
 
-func (o *operator) apply(manifest string) {
+func (o *operator) applyManifest(manifest string) {
 	o.t.Helper()
-	o.run("kubectl apply -n $NS -f - <<EOF\n# YAML\n" + manifest + "\nEOF")
+	o.runScript("kubectl apply -n $NS -f - <<EOF\n# YAML\n" + manifest + "\nEOF")
 }
 
 // formatFieldQuery returns the command that prints a JSONPath template for the objects.
@@ -162,7 +162,7 @@ func formatFieldQuery(objects, template string) string {
 
 func (o *operator) getField(objects, template string) string {
 	o.t.Helper()
-	return o.run(formatFieldQuery(objects, template))
+	return o.runScript(formatFieldQuery(objects, template))
 }
 
 func (o *operator) getRevision() string {
@@ -178,7 +178,7 @@ func (o *operator) runUndoCommand(output string) {
 	_, rest, hasUndo := strings.Cut(output, "To undo: ")
 	require.True(o.t, hasUndo, output)
 	command, _, _ := strings.Cut(rest, "\n")
-	o.run("echo yes | " + command)
+	o.runScript("echo yes | " + command)
 }
 
 // startWatch returns a function that waits until "kubectl get --watch" has printed exactly the expected lines, not

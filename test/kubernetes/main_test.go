@@ -46,19 +46,19 @@ func testLeaderKilled(o *operator) {
 		require.NoError(o.t, err)
 		require.NoError(o.t, leader.Kill())
 
-		o.run("kubectl set image -n $NS deployment/web web=" + image)
+		o.runScript("kubectl set image -n $NS deployment/web web=" + image)
 		o.waitForOutput(formatFieldQuery("replicasets", `{.items[?(@.spec.replicas>0)]`+imagePath+`}`), image)
-		o.run("revctl restore deployment/web -n $NS --yes --wait 0 --revision " + revision)
+		o.runScript("revctl restore deployment/web -n $NS --yes --wait 0 --revision " + revision)
 		o.waitForOutput(podImagesQuery, "web:1 web:1")
 		expectedLines = append(expectedLines, "MODIFIED "+image, "MODIFIED web:1")
 		waitForImages(expectedLines...)
 	}
-	require.Equal(o.t, 2, strings.Count(o.run("revctl status"), "unreachable"))
+	require.Equal(o.t, 2, strings.Count(o.runScript("revctl status"), "unreachable"))
 }
 
 // testResourceCatalog compares revctl's names and scopes with the API server's discovery, and decodes the whole store.
 func testResourceCatalog(o *operator) {
-	lines := strings.Split(o.run("kubectl api-resources --verbs=watch --no-headers | grep -v -e example.com -e events.k8s.io"), "\n")
+	lines := strings.Split(o.runScript("kubectl api-resources --verbs=watch --no-headers | grep -v -e example.com -e events.k8s.io"), "\n")
 	require.Greater(o.t, len(lines), 40)
 	store := kube.NewStore(nil, kube.DefaultPrefix)
 	for _, line := range lines {
@@ -73,16 +73,16 @@ func testResourceCatalog(o *operator) {
 		}
 	}
 
-	o.apply(`{apiVersion: v1, kind: List, items: [
+	o.applyManifest(`{apiVersion: v1, kind: List, items: [
   {apiVersion: v1, kind: Node, metadata: {name: catalog}, spec: {unschedulable: true}},
   {apiVersion: v1, kind: Endpoints, metadata: {name: catalog}},
   {apiVersion: networking.k8s.io/v1, kind: Ingress, metadata: {name: catalog}, spec: {defaultBackend: {service: {name: web, port: {number: 80}}}}},
   {apiVersion: v1, kind: ReplicationController, metadata: {name: catalog},
    spec: {replicas: 0, template: {metadata: {labels: {app: web}}, spec: {containers: [{name: web, image: web}]}}}}]}`)
 	for _, object := range []string{"no/catalog", "ep/catalog", "ing/catalog", "rc/catalog", "apiservice/v1.apps", "clusterrole/system:node"} {
-		require.Contains(o.t, o.run("revctl get -n $NS "+object), "uid: "+o.getField(object, "{.metadata.uid}"))
+		require.Contains(o.t, o.runScript("revctl get -n $NS "+object), "uid: "+o.getField(object, "{.metadata.uid}"))
 	}
-	output, err := o.execute("revctl changes --all --since 1h")
+	output, err := o.executeScript("revctl changes --all --since 1h")
 	require.NoError(o.t, err)
 	require.NotContains(o.t, output, "cannot be decoded")
 }

@@ -20,9 +20,9 @@ func TestMigrationFromEtcd(t *testing.T) {
 	require.True(t, t.Run("Etcd", func(t *testing.T) {
 		o := startControlPlane(t, clustertest.StartCluster(t, localcluster.Config{Binary: etcdBinary, TLS: true})).newOperator(t)
 		o.createDeployment()
-		o.run("kubectl create configmap settings -n $NS --from-literal color=red")
-		namespace, configMap = o.namespace, o.run("kubectl get configmap/settings -n $NS -o json")
-		o.run("etcdctl snapshot save " + snapshotPath)
+		o.runScript("kubectl create configmap settings -n $NS --from-literal color=red")
+		namespace, configMap = o.namespace, o.runScript("kubectl get configmap/settings -n $NS -o json")
+		o.runScript("etcdctl snapshot save " + snapshotPath)
 	}))
 
 	cluster := clustertest.NewCluster(t, localcluster.Config{MemberCount: 3, TLS: true})
@@ -34,15 +34,15 @@ func TestMigrationFromEtcd(t *testing.T) {
 	}
 	require.NoError(t, cluster.WaitUntilReady(clustertest.NewContext(t)))
 	o := &operator{t: t, plane: startControlPlane(t, cluster), namespace: namespace}
-	require.Equal(t, configMap, o.run("kubectl get configmap/settings -n $NS -o json"))
+	require.Equal(t, configMap, o.runScript("kubectl get configmap/settings -n $NS -o json"))
 
 	// The update is guarded by the resource version that etcd assigned.
 	revision := o.getRevision()
-	o.run("sed 's/\"red\"/\"blue\"/' " + o.plane.writeFile(t, "settings.json", configMap) + " | kubectl replace -f -")
+	o.runScript("sed 's/\"red\"/\"blue\"/' " + o.plane.writeFile(t, "settings.json", configMap) + " | kubectl replace -f -")
 	require.Equal(t, "blue", o.getField("configmap/settings", "{.data.color}"))
-	o.run("revctl restore configmap/settings -n $NS --yes --wait 0 --revision " + revision)
+	o.runScript("revctl restore configmap/settings -n $NS --yes --wait 0 --revision " + revision)
 	o.waitForOutput(formatFieldQuery("configmap/settings", "{.data.color}"), "red")
 
-	o.run("kubectl scale deployment/web -n $NS --replicas 3")
+	o.runScript("kubectl scale deployment/web -n $NS --replicas 3")
 	o.waitForOutput(podImagesQuery, "web:1 web:1 web:1")
 }

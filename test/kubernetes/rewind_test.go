@@ -17,7 +17,7 @@ var podImagesQuery = formatFieldQuery("pods", "{.items[*].spec.containers[0].ima
 
 // createDeployment uses the strategy Recreate, because a rolling update would wait for Pods to become ready.
 func (o *operator) createDeployment() {
-	o.apply(`{apiVersion: apps/v1, kind: Deployment, metadata: {name: web},
+	o.applyManifest(`{apiVersion: apps/v1, kind: Deployment, metadata: {name: web},
   spec: {replicas: 2, strategy: {type: Recreate}, selector: {matchLabels: {app: web}},
     template: {metadata: {labels: {app: web}}, spec: {containers: [{name: web, image: "web:1"}]}}}}`)
 	o.waitForOutput(podImagesQuery, "web:1 web:1")
@@ -29,31 +29,31 @@ func testBadUpdate(o *operator) {
 	revision := o.getRevision()
 	waitForImages := o.startWatch("deployment/web", imagePath)
 	waitForImages("ADDED web:1")
-	o.run("kubectl set image -n $NS deployment/web web=web:bad")
+	o.runScript("kubectl set image -n $NS deployment/web web=web:bad")
 	o.waitForOutput(podImagesQuery, "web:bad web:bad")
 	generation, err := strconv.Atoi(o.getField("deployment/web", "{.metadata.generation}"))
 	require.NoError(o.t, err)
 
 	changeRow := `update .* kubectl-set +spec.template.spec.containers\[web\].image`
-	require.Regexp(o.t, changeRow, o.run("revctl history Deploy web -n $NS"))
-	changes := o.run("revctl changes -n $NS --since 10m")
+	require.Regexp(o.t, changeRow, o.runScript("revctl history Deploy web -n $NS"))
+	changes := o.runScript("revctl changes -n $NS --since 10m")
 	require.Regexp(o.t, changeRow, changes)
 	require.NotContains(o.t, changes, "pod/")
-	require.Regexp(o.t, `(?s)\n- +- image: web:1\n\+ +- image: web:bad\n`, o.run("revctl diff deploy/web -n $NS --from "+revision))
-	oldVersion := o.run("revctl get deployments.apps/web -n $NS --revision " + revision)
+	require.Regexp(o.t, `(?s)\n- +- image: web:1\n\+ +- image: web:bad\n`, o.runScript("revctl diff deploy/web -n $NS --from "+revision))
+	oldVersion := o.runScript("revctl get deployments.apps/web -n $NS --revision " + revision)
 	require.Contains(o.t, oldVersion, "image: web:1")
 	require.NotContains(o.t, oldVersion, "managedFields")
 
 	restore := "revctl restore deployment/web -n $NS --revision " + revision
-	o.run(restore + " --dry-run")
+	o.runScript(restore + " --dry-run")
 	o.requireFailure("echo no | "+restore, "not confirmed")
 	require.Equal(o.t, "web:bad", o.getField("deployment/web", "{"+imagePath+"}"))
-	output := o.run("echo yes | " + restore)
+	output := o.runScript("echo yes | " + restore)
 	require.NotContains(o.t, output, "Modified again")
 	o.waitForOutput(podImagesQuery, "web:1 web:1")
 	require.Equal(o.t, fmt.Sprint(generation+1), o.getField("deployment/web", "{.metadata.generation}"))
-	require.Contains(o.t, o.run(restore+" --yes"), "Nothing to restore")
-	require.Regexp(o.t, "restore .* update from revision "+revision, o.run("revctl history deploy/web -n $NS"))
+	require.Contains(o.t, o.runScript(restore+" --yes"), "Nothing to restore")
+	require.Regexp(o.t, "restore .* update from revision "+revision, o.runScript("revctl history deploy/web -n $NS"))
 
 	o.runUndoCommand(output)
 	o.waitForOutput(podImagesQuery, "web:bad web:bad")
@@ -61,14 +61,14 @@ func testBadUpdate(o *operator) {
 }
 
 func testDeletedConfigMap(o *operator) {
-	o.run("kubectl create configmap settings -n $NS --from-literal=color=blue")
+	o.runScript("kubectl create configmap settings -n $NS --from-literal=color=blue")
 	uid := o.getField("configmap/settings", uidPath)
 	waitForColors := o.startWatch("configmap/settings", ".data.color")
 	waitForColors("ADDED blue")
-	o.run("kubectl delete configmap settings -n $NS")
-	require.Regexp(o.t, "delete .* configmap/settings", o.run("revctl changes -n $NS"))
+	o.runScript("kubectl delete configmap settings -n $NS")
+	require.Regexp(o.t, "delete .* configmap/settings", o.runScript("revctl changes -n $NS"))
 
-	output := o.run("revctl undelete cm settings -n $NS --yes")
+	output := o.runScript("revctl undelete cm settings -n $NS --yes")
 	require.Equal(o.t, uid, o.getField("configmap/settings", uidPath))
 	o.runUndoCommand(output)
 	waitForColors("ADDED blue", "DELETED blue", "ADDED blue", "DELETED blue")
@@ -78,22 +78,22 @@ func testDeletedConfigMap(o *operator) {
 func testDeletedDeployment(o *operator) {
 	o.createDeployment()
 	uid := o.getField("deployment/web", uidPath)
-	o.run("kubectl delete deployment/web -n $NS --cascade=foreground")
+	o.runScript("kubectl delete deployment/web -n $NS --cascade=foreground")
 	o.waitForOutput(podImagesQuery, "")
-	require.Contains(o.t, o.run("revctl undelete rs -n $NS --yes"), "rebuilt by the Deployment that controls it")
+	require.Contains(o.t, o.runScript("revctl undelete rs -n $NS --yes"), "rebuilt by the Deployment that controls it")
 
-	o.run("revctl undelete /registry/deployments/$NS/web --yes")
+	o.runScript("revctl undelete /registry/deployments/$NS/web --yes")
 	o.waitForOutput(podImagesQuery, "web:1 web:1")
 	require.Equal(o.t, uid, o.getField("deployment/web", uidPath+"{.metadata.finalizers}{.metadata.deletionTimestamp}"))
 }
 
 func testDeletedSecret(o *operator) {
 	const manifest = `{apiVersion: v1, kind: Secret, metadata: {name: db}, stringData: {password: %s}}`
-	o.apply(fmt.Sprintf(manifest, "first-password"))
+	o.applyManifest(fmt.Sprintf(manifest, "first-password"))
 	firstRevision := o.getRevision()
-	o.apply(fmt.Sprintf(manifest, "other-password"))
+	o.applyManifest(fmt.Sprintf(manifest, "other-password"))
 	secondRevision, expected := o.getRevision(), o.getField("secret/db", uidPath+"{.data}")
-	o.run("kubectl delete secret/db -n $NS")
+	o.runScript("kubectl delete secret/db -n $NS")
 
 	for _, command := range []string{
 		"get secret/db --revision " + secondRevision, "diff secret/db --from " + firstRevision,
@@ -101,30 +101,30 @@ func testDeletedSecret(o *operator) {
 	} {
 		for _, format := range []string{"table", "json", "yaml"} {
 			// The last pattern is the end of both passwords in base64.
-			require.NotRegexp(o.t, "-password|cGFzc3dvcmQ", o.run("revctl -n $NS "+command+" -o "+format+" 2>&1"))
+			require.NotRegexp(o.t, "-password|cGFzc3dvcmQ", o.runScript("revctl -n $NS "+command+" -o "+format+" 2>&1"))
 		}
 	}
-	require.Contains(o.t, o.run("revctl diff secret/db -n $NS --from "+firstRevision+" --to "+secondRevision), "password: '*** (changed)'")
-	require.Contains(o.t, o.run("revctl get secret/db -n $NS --show-secrets --revision "+secondRevision), "cGFzc3dvcmQ")
-	o.run("revctl undelete secret/db -n $NS --yes")
+	require.Contains(o.t, o.runScript("revctl diff secret/db -n $NS --from "+firstRevision+" --to "+secondRevision), "password: '*** (changed)'")
+	require.Contains(o.t, o.runScript("revctl get secret/db -n $NS --show-secrets --revision "+secondRevision), "cGFzc3dvcmQ")
+	o.runScript("revctl undelete secret/db -n $NS --yes")
 	require.Equal(o.t, expected, o.getField("secret/db", uidPath+"{.data}"))
 }
 
 func testDeletedService(o *operator) {
 	const manifest = `{apiVersion: v1, kind: Service, metadata: {name: %s},
   spec: {type: NodePort, clusterIP: %s, selector: {app: web}, ports: [{port: 80, nodePort: %d}]}}`
-	o.apply(fmt.Sprintf(manifest, "web", "10.96.0.10", 30010))
+	o.applyManifest(fmt.Sprintf(manifest, "web", "10.96.0.10", 30010))
 	uid := o.getField("service/web", uidPath)
-	o.run("kubectl delete service/web -n $NS")
+	o.runScript("kubectl delete service/web -n $NS")
 
-	o.apply(fmt.Sprintf(manifest, "same-ip", "10.96.0.10", 30011))
+	o.applyManifest(fmt.Sprintf(manifest, "same-ip", "10.96.0.10", 30011))
 	o.requireFailure("revctl undelete svc/web -n $NS --yes", "cluster IP 10.96.0.10 now belongs to service/same-ip")
-	o.run("kubectl delete service/same-ip -n $NS")
-	o.apply(fmt.Sprintf(manifest, "same-port", "10.96.0.11", 30010))
+	o.runScript("kubectl delete service/same-ip -n $NS")
+	o.applyManifest(fmt.Sprintf(manifest, "same-port", "10.96.0.11", 30010))
 	o.requireFailure("revctl undelete svc/web -n $NS --yes", "node port 30010 now belongs to service/same-port")
-	o.run("kubectl delete service/same-port -n $NS")
+	o.runScript("kubectl delete service/same-port -n $NS")
 
-	o.run("revctl undelete svc/web -n $NS --yes")
+	o.runScript("revctl undelete svc/web -n $NS --yes")
 	require.Equal(o.t, uid+" 10.96.0.10 30010", o.getField("service/web", uidPath+" {.spec.clusterIP} {.spec.ports[0].nodePort}"))
 	o.waitForOutput(formatFieldQuery("ipaddress/10.96.0.10", "{.spec.parentRef.name}"), "web")
 	o.waitForOutput(formatFieldQuery("endpointslices", "{.items[*].metadata.ownerReferences[0].uid}"), uid)
@@ -132,88 +132,88 @@ func testDeletedService(o *operator) {
 
 func testDeletedNamespace(o *operator) {
 	o.createDeployment()
-	o.run(`kubectl create configmap settings -n $NS --from-literal=color=blue
+	o.runScript(`kubectl create configmap settings -n $NS --from-literal=color=blue
 kubectl create secret generic db -n $NS --from-literal=password=secret
 kubectl create service clusterip web -n $NS --tcp=80
 kubectl create role reader -n $NS --verb=get --resource=pods
 kubectl create configmap obsolete -n $NS && kubectl delete configmap obsolete -n $NS`)
 	const objects = "namespace/$NS deployment/web configmap/settings secret/db service/web role/reader serviceaccount/default"
 	expectedUIDs := o.getField(objects, "{.items[*].metadata.uid}")
-	o.run("kubectl delete namespace $NS")
-	require.Regexp(o.t, `(?s)delete +namespace/.*delete .*secret/db.*deletion requested`, o.run("revctl changes -n $NS"))
+	o.runScript("kubectl delete namespace $NS")
+	require.Regexp(o.t, `(?s)delete +namespace/.*delete .*secret/db.*deletion requested`, o.runScript("revctl changes -n $NS"))
 	o.requireFailure("revctl undelete secret/db -n $NS --yes", "namespace/"+o.namespace+" does not exist")
 
-	output := o.run("revctl undelete namespace/$NS --yes")
+	output := o.runScript("revctl undelete namespace/$NS --yes")
 	require.Contains(o.t, output, "Applied 7 changes in revision")
 	o.waitForOutput(podImagesQuery, "web:1 web:1")
 	o.waitForOutput(formatFieldQuery("configmaps", "{.items[*].metadata.name}"), "kube-root-ca.crt settings")
 	require.Equal(o.t, expectedUIDs, o.getField(objects, "{.items[*].metadata.uid}"))
 	require.Equal(o.t, "Active", o.getField("namespace/$NS", "{.status.phase}"))
-	require.Contains(o.t, o.run("revctl undelete ns $NS --yes"), "Nothing to undelete")
+	require.Contains(o.t, o.runScript("revctl undelete ns $NS --yes"), "Nothing to undelete")
 
 	// A second deletion is undone by raw key, and in two parts, as after an interruption.
 	o.runUndoCommand(output)
-	o.run("revctl undelete /registry/namespaces/$NS --object-only --yes --wait 0")
+	o.runScript("revctl undelete /registry/namespaces/$NS --object-only --yes --wait 0")
 	o.waitForOutput(formatFieldQuery("serviceaccounts", "{.items[*].metadata.name}"), "default")
-	require.Contains(o.t, o.run("revctl undelete /registry/namespaces/$NS --yes"), "Applied 5 changes in revision")
+	require.Contains(o.t, o.runScript("revctl undelete /registry/namespaces/$NS --yes"), "Applied 5 changes in revision")
 	o.waitForOutput(podImagesQuery, "web:1 web:1")
 }
 
 func testDeletedCRD(o *operator) {
-	o.apply(`{apiVersion: apiextensions.k8s.io/v1, kind: CustomResourceDefinition, metadata: {name: widgets.example.com},
+	o.applyManifest(`{apiVersion: apiextensions.k8s.io/v1, kind: CustomResourceDefinition, metadata: {name: widgets.example.com},
   spec: {group: example.com, scope: Namespaced, names: {kind: Widget, plural: widgets, shortNames: [wg]},
     versions: [{name: v1, served: true, storage: true, schema: {openAPIV3Schema: {type: object, x-kubernetes-preserve-unknown-fields: true}}}]}}`)
 	const listWidgets = "kubectl get --raw /apis/example.com/v1/widgets | grep -o '\"size\":[0-9]*' | xargs"
 	o.waitForOutput("kubectl get widgets -A -o name", "")
 	const manifest = `{apiVersion: example.com/v1, kind: Widget, metadata: {name: %s}, spec: {size: %d}}`
-	o.apply(fmt.Sprintf(manifest, "a", 9007199254740993))
-	o.apply(fmt.Sprintf(manifest, "b", 2))
+	o.applyManifest(fmt.Sprintf(manifest, "a", 9007199254740993))
+	o.applyManifest(fmt.Sprintf(manifest, "b", 2))
 	revision := o.getRevision()
-	o.apply(fmt.Sprintf(manifest, "a", 5))
-	require.Regexp(o.t, "update .* spec.size", o.run("revctl history WG a -n $NS"))
-	o.run("revctl restore widget/a -n $NS --yes --wait 0 --revision " + revision)
+	o.applyManifest(fmt.Sprintf(manifest, "a", 5))
+	require.Regexp(o.t, "update .* spec.size", o.runScript("revctl history WG a -n $NS"))
+	o.runScript("revctl restore widget/a -n $NS --yes --wait 0 --revision " + revision)
 	require.Equal(o.t, "3 9007199254740993", o.getField("widget/a", "{.metadata.generation} {.spec.size}"))
 
-	o.run("kubectl delete crd widgets.example.com")
-	require.Contains(o.t, o.run("revctl get wg/a -n $NS --revision "+revision), "size: 9007199254740993")
+	o.runScript("kubectl delete crd widgets.example.com")
+	require.Contains(o.t, o.runScript("revctl get wg/a -n $NS --revision "+revision), "size: 9007199254740993")
 	o.requireFailure("revctl undelete widgets.example.com/a -n $NS --yes", "customresourcedefinition/widgets.example.com does not exist")
-	require.Contains(o.t, o.run("revctl undelete crd/widgets.example.com --yes"), "Applied 3 changes in revision")
+	require.Contains(o.t, o.runScript("revctl undelete crd/widgets.example.com --yes"), "Applied 3 changes in revision")
 	o.waitForOutput(listWidgets, "size:9007199254740993 size:2")
-	o.apply(fmt.Sprintf(manifest, "c", 3))
+	o.applyManifest(fmt.Sprintf(manifest, "c", 3))
 }
 
 func testDeletedClaim(o *operator) {
-	o.apply(`{apiVersion: v1, kind: List, items: [
+	o.applyManifest(`{apiVersion: v1, kind: List, items: [
   {apiVersion: v1, kind: PersistentVolume, metadata: {name: data}, spec: {capacity: {storage: 1Gi}, accessModes: [ReadWriteOnce],
     persistentVolumeReclaimPolicy: Retain, csi: {driver: example.com, volumeHandle: data}}},
   {apiVersion: v1, kind: PersistentVolumeClaim, metadata: {name: data}, spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}}]}`)
 	phaseQuery := formatFieldQuery("pv/data", "{.status.phase}")
 	o.waitForOutput(formatFieldQuery("pvc/data", "{.status.phase}"), "Bound")
-	o.run("kubectl delete pvc/data -n $NS")
+	o.runScript("kubectl delete pvc/data -n $NS")
 	o.waitForOutput(phaseQuery, "Released")
-	o.run("revctl undelete pvc/data -n $NS --yes")
+	o.runScript("revctl undelete pvc/data -n $NS --yes")
 	o.waitForOutput(phaseQuery, "Bound")
 }
 
 // testOwnedSecret restores data that the garbage collector deleted with its owner.
 func testOwnedSecret(o *operator) {
 	o.createDeployment()
-	o.apply(`{apiVersion: v1, kind: Secret, stringData: {password: generated}, metadata: {name: db, ownerReferences: [
+	o.applyManifest(`{apiVersion: v1, kind: Secret, stringData: {password: generated}, metadata: {name: db, ownerReferences: [
   {apiVersion: apps/v1, kind: Deployment, name: web, controller: true, uid: ` + o.getField("deployment/web", uidPath) + `}]}}`)
 	uid := o.getField("secret/db", uidPath)
-	o.run("kubectl delete deployment/web -n $NS")
+	o.runScript("kubectl delete deployment/web -n $NS")
 	o.waitForOutput("kubectl get secrets,pods -n $NS -o name", "")
 	o.requireFailure("revctl undelete secret/db -n $NS --yes", "restore its owner deployment/web first")
 
-	require.Contains(o.t, o.run("revctl undelete -n $NS --yes"), "Applied 2 changes in revision")
+	require.Contains(o.t, o.runScript("revctl undelete -n $NS --yes"), "Applied 2 changes in revision")
 	o.waitForOutput(podImagesQuery, "web:1 web:1")
 	require.Equal(o.t, uid, o.getField("secret/db", uidPath+"{.metadata.ownerReferences}"))
 }
 
 func testReusedName(o *operator) {
-	o.run("kubectl create configmap settings -n $NS --from-literal=color=blue")
+	o.runScript("kubectl create configmap settings -n $NS --from-literal=color=blue")
 	revision := o.getRevision()
-	o.run("kubectl delete configmap settings -n $NS && kubectl create configmap settings -n $NS --from-literal=color=red")
+	o.runScript("kubectl delete configmap settings -n $NS && kubectl create configmap settings -n $NS --from-literal=color=red")
 	for _, command := range []string{
 		"undelete cm/settings -n $NS", "restore cm/settings -n $NS --revision " + revision,
 		"restore /registry/configmaps/$NS/ --prefix --revision " + revision,
@@ -224,35 +224,35 @@ func testReusedName(o *operator) {
 }
 
 func testTerminatingObject(o *operator) {
-	o.apply(`{apiVersion: v1, kind: ConfigMap, metadata: {name: settings, finalizers: [example.com/cleanup]}}`)
-	o.run("kubectl delete configmap settings -n $NS --wait=false")
+	o.applyManifest(`{apiVersion: v1, kind: ConfigMap, metadata: {name: settings, finalizers: [example.com/cleanup]}}`)
+	o.runScript("kubectl delete configmap settings -n $NS --wait=false")
 	terminatingRevision := o.getRevision()
 	o.requireFailure("revctl undelete cm/settings -n $NS --yes", "still terminating")
-	o.run(`kubectl patch configmap settings -n $NS -p '{"metadata": {"finalizers": null}}'`)
+	o.runScript(`kubectl patch configmap settings -n $NS -p '{"metadata": {"finalizers": null}}'`)
 
-	o.run("revctl restore cm/settings -n $NS --yes --revision " + terminatingRevision)
+	o.runScript("revctl restore cm/settings -n $NS --yes --revision " + terminatingRevision)
 	require.Equal(o.t, "example.com/cleanup", o.getField("configmap/settings", "{.metadata.finalizers[*]}{.metadata.deletionTimestamp}"))
 }
 
 func testEncryptedValue(o *operator) {
-	o.apply(`{apiVersion: v1, kind: PodTemplate, metadata: {name: web}, template: {spec: {containers: [{name: web, image: web}]}}}`)
+	o.applyManifest(`{apiVersion: v1, kind: PodTemplate, metadata: {name: web}, template: {spec: {containers: [{name: web, image: web}]}}}`)
 	uid := o.getField("podtemplate/web", uidPath)
 	o.requireFailure("revctl get podtemplate/web -n $NS", `value is encrypted (provider "aescbc")`)
-	require.True(o.t, strings.HasPrefix(o.run("revctl get podtemplate/web -n $NS --raw | head -c 15"), "k8s:enc:aescbc:"))
-	o.run("kubectl delete podtemplate/web -n $NS")
+	require.True(o.t, strings.HasPrefix(o.runScript("revctl get podtemplate/web -n $NS --raw | head -c 15"), "k8s:enc:aescbc:"))
+	o.runScript("kubectl delete podtemplate/web -n $NS")
 	o.requireFailure("revctl undelete podtemplate/web -n $NS --yes", "--raw restores it byte for byte")
-	o.run("revctl undelete podtemplate/web -n $NS --yes --raw")
+	o.runScript("revctl undelete podtemplate/web -n $NS --yes --raw")
 
-	o.run("kubectl delete namespace $NS")
+	o.runScript("kubectl delete namespace $NS")
 	o.requireFailure("revctl undelete namespace/$NS --yes", "--skip-conflicts")
-	o.run("revctl undelete namespace/$NS --yes --raw")
+	o.runScript("revctl undelete namespace/$NS --yes --raw")
 	require.Equal(o.t, "Active", o.getField("namespace/$NS", "{.status.phase}"))
 	require.Equal(o.t, uid, o.getField("podtemplate/web", uidPath))
 }
 
 // testDeletedAgain restores a finished Job whose time to live has ended, which its controller then deletes again.
 func testDeletedAgain(o *operator) {
-	o.apply(`{apiVersion: batch/v1, kind: Job, metadata: {name: expired}, spec: {completions: 0, ttlSecondsAfterFinished: 0,
+	o.applyManifest(`{apiVersion: batch/v1, kind: Job, metadata: {name: expired}, spec: {completions: 0, ttlSecondsAfterFinished: 0,
   template: {spec: {restartPolicy: Never, containers: [{name: web, image: web}]}}}}`)
 	o.waitForOutput("kubectl get jobs -n $NS -o name", "")
 	o.requireFailure("revctl undelete job/expired -n $NS --yes --wait 15s", "Deleted again: job/expired")

@@ -4,8 +4,9 @@ package clustertest
 
 import (
 	"context"
-	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -47,20 +48,31 @@ func BuildProgram(t testing.TB, name string) string {
 	return path
 }
 
-// buildProgram uses one output directory per checkout, so that test packages share the link step.
-func buildProgram(name string) (string, error) {
-	root := GetRepositoryRoot()
-	rootHash := sha256.Sum256([]byte(root))
-	outputDirectory := filepath.Join(os.TempDir(), fmt.Sprintf("revstore-test-%d-%x", os.Getuid(), rootHash[:8]))
-	if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
-		return "", err
-	}
-	lock, err := os.Open(outputDirectory)
+// exitPipe stays open until the test process exits.
+var exitPipe io.Closer
+
+// getOutputDirectory returns a directory that is removed when the test process exits, also after a timeout or an
+// interrupt. No single test can remove it, because all tests of the process share the programs.
+var getOutputDirectory = sync.OnceValues(func() (string, error) {
+	directory, err := os.MkdirTemp("", "revstore-test-")
 	if err != nil {
 		return "", err
 	}
-	defer lock.Close()
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+	remover := exec.Command("sh", "-c", `read -r line; rm -rf "$0"`, directory)
+	remover.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if exitPipe, err = remover.StdinPipe(); err != nil {
+		return "", err
+	}
+	if err := remover.Start(); err != nil {
+		return "", errors.Join(err, exitPipe.Close(), os.Remove(directory))
+	}
+	return directory, nil
+})
+
+func buildProgram(name string) (string, error) {
+	root := GetRepositoryRoot()
+	outputDirectory, err := getOutputDirectory()
+	if err != nil {
 		return "", err
 	}
 	path := filepath.Join(outputDirectory, name)
