@@ -34,10 +34,12 @@ const (
 type watchServer struct {
 	pb.UnimplementedWatchServer
 	config Config
-	pacer  watch.Pacer
+	pacer  *watch.Pacer
 }
 
-func newWatchServer(config Config) *watchServer { return &watchServer{config: config} }
+func newWatchServer(config Config) *watchServer {
+	return &watchServer{config: config, pacer: watch.NewPacer(watch.MeasureContention)}
+}
 
 // watchProtocol holds what differs between Watch and WatchBatches.
 type watchProtocol struct {

@@ -2,42 +2,54 @@ package watch
 
 import (
 	"runtime/metrics"
+	"sync"
 	"time"
 )
 
 const (
-	// The processors are contended if more than maxDelayedFraction of the goroutines wait maxSchedulingDelay for one.
-	// That includes the time in which the operating system runs other processes.
+	// A goroutine counts as delayed if it waits maxSchedulingDelay for a processor. That includes the time in which the
+	// operating system runs other processes.
 	maxSchedulingDelay = time.Millisecond
-	maxDelayedFraction = 0.01
-	// sampleWeight smooths the fraction over several samples, so that one garbage collection does not count.
+	// sampleInterval is also the interval at which the Pacer and the throttle react.
+	sampleInterval = 50 * time.Millisecond
+	// sampleWeight smooths over several samples, so that one garbage collection does not count.
 	sampleWeight = 0.25
+	// A sample that covers more than idleTimeout says nothing about the present.
+	idleTimeout = time.Second
 )
 
-// schedulerMonitor reads the Go runtime's histogram of scheduling latency.
-type schedulerMonitor struct {
+// scheduler is the state of MeasureContention. Like the Go scheduler, it exists once per process.
+var scheduler struct {
+	mutex                    sync.Mutex
 	sample                   [1]metrics.Sample
 	sampleTime               time.Time
 	totalCount, delayedCount uint64
 	delayedFraction          float64
 }
 
-// checkContention takes a sample, and reports whether the processors were contended in the last few.
-func (m *schedulerMonitor) checkContention() bool {
-	m.sample[0].Name = "/sched/latencies:seconds"
-	metrics.Read(m.sample[:])
-	histogram := m.sample[0].Value.Float64Histogram()
+// MeasureContention returns the fraction of goroutines that were recently delayed by the scheduler. It is about 0.001
+// on a member with spare processors, and 0.1 on a saturated one.
+func MeasureContention() float64 {
+	s := &scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	elapsed := time.Since(s.sampleTime)
+	if elapsed < sampleInterval {
+		return s.delayedFraction
+	}
+	s.sample[0].Name = "/sched/latencies:seconds"
+	metrics.Read(s.sample[:])
+	histogram := s.sample[0].Value.Float64Histogram()
 	var totalCount, delayedCount uint64
 	for index, count := range histogram.Counts {
 		if totalCount += count; histogram.Buckets[index] >= maxSchedulingDelay.Seconds() {
 			delayedCount += count
 		}
 	}
-	fraction := float64(delayedCount-m.delayedCount) / float64(max(totalCount-m.totalCount, 1))
-	m.delayedFraction += sampleWeight * (fraction - m.delayedFraction)
-	if time.Since(m.sampleTime) > idleTimeout {
-		m.delayedFraction = 0
+	fraction := float64(delayedCount-s.delayedCount) / float64(max(totalCount-s.totalCount, 1))
+	if s.delayedFraction += sampleWeight * (fraction - s.delayedFraction); elapsed > idleTimeout {
+		s.delayedFraction = 0
 	}
-	m.sampleTime, m.totalCount, m.delayedCount = time.Now(), totalCount, delayedCount
-	return m.delayedFraction > maxDelayedFraction
+	s.sampleTime, s.totalCount, s.delayedCount = time.Now(), totalCount, delayedCount
+	return s.delayedFraction
 }

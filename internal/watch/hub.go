@@ -35,9 +35,8 @@ type Config struct {
 	ReplayConcurrency int
 	// TurnBytes is the size at which a response ends with its current revision.
 	TurnBytes int
-	// CheckContention reports whether the processors are contended. It affects only the speed
-	// of reads from storage. The default uses the Go runtime's scheduling latency.
-	CheckContention func() bool
+	// MeasureContention replaces the function of that name. It affects only the speed of reads from storage.
+	MeasureContention func() float64
 }
 
 // Stats describes the current load of a Hub.
@@ -80,8 +79,8 @@ func NewHub(config Config) *Hub {
 	config.ReplayBytes = cmp.Or(config.ReplayBytes, defaultReplayBytes)
 	config.ReplayConcurrency = cmp.Or(config.ReplayConcurrency, max(1, runtime.GOMAXPROCS(0)/coresPerReplay))
 	config.TurnBytes = cmp.Or(config.TurnBytes, defaultTurnBytes)
-	if config.CheckContention == nil {
-		config.CheckContention = new(schedulerMonitor).checkContention
+	if config.MeasureContention == nil {
+		config.MeasureContention = MeasureContention
 	}
 	return &Hub{config: config, replayer: newReplayer(config), revision: kv.InitialRevision}
 }

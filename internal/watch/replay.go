@@ -83,7 +83,7 @@ func newReplayer(config Config) *replayer {
 		buffers:            newBufferPool(config),
 		largeRevisionBytes: largeRevisionTurns * config.TurnBytes,
 		slots:              make(chan struct{}, config.ReplayConcurrency),
-		throttle:           throttle{isContended: config.CheckContention},
+		throttle:           throttle{measureContention: config.MeasureContention},
 		waiting:            map[*feed][]*replay{},
 	}
 }

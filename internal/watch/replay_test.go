@@ -115,16 +115,16 @@ func TestReadsGrowWithTheHistoryThatWasTaken(t *testing.T) {
 func TestReplayYieldsToContentionButOutpacesWrites(t *testing.T) {
 	const valueBytes, warmUpCount, readCount = 256 << 10, 10, 150
 	for name, test := range map[string]struct {
-		isContended     bool
+		contention      float64
 		writesPerSecond int
 		expectedSeconds float64
 	}{
-		"no contention":         {false, 0, readCount * valueBytes / 1.5e9},
-		"contention":            {true, 0, readCount * valueBytes / 64e6},
-		"contention and writes": {true, 400, readCount / (1.5 * 400)},
+		"no contention":         {0, 0, readCount * valueBytes / 1.5e9},
+		"contention":            {0.1, 0, readCount * valueBytes / 64e6},
+		"contention and writes": {0.1, 400, readCount / (1.5 * 400)},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			store := newTestStore(t, watch.Config{RecentBytes: 1, TurnBytes: 1, CheckContention: func() bool { return test.isContended }})
+			store := newTestStore(t, watch.Config{RecentBytes: 1, TurnBytes: 1, MeasureContention: func() float64 { return test.contention }})
 			store.putValues("a", warmUpCount+readCount, valueBytes)
 			stream := store.openStream(watch.StreamOptions{})
 			stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})

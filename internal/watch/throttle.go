@@ -12,13 +12,11 @@ const (
 	minReplayRate     = 64e6
 	initialReplayRate = 1e9
 	maxReplayRate     = 2e9
-	// Each adjustInterval, the limit becomes replayRateFactor of the actual rate if the processors are contended, and
-	// otherwise rises by replayRateStep.
-	adjustInterval   = 50 * time.Millisecond
-	replayRateFactor = 0.8
-	replayRateStep   = 100e6
-	// After idleTimeout without a read, the measurements are stale.
-	idleTimeout = time.Second
+	// Each sampleInterval, the limit becomes replayRateFactor of the actual rate if the contention is above
+	// maxReplayContention, and otherwise rises by replayRateStep.
+	maxReplayContention = 0.01
+	replayRateFactor    = 0.8
+	replayRateStep      = 100e6
 
 	maxReplayDelay = 100 * time.Millisecond
 	// minCatchUpRatio is the least ratio of a watcher's speed to the write rate that the limit allows. Below 1, the
@@ -28,8 +26,8 @@ const (
 
 // throttle makes reads from storage yield to writes and to current watchers. It is safe for concurrent use.
 type throttle struct {
-	isContended func() bool
-	sentBytes   schedule
+	measureContention func() float64
+	sentBytes         schedule
 
 	mutex              sync.Mutex
 	bytesPerSecond     float64
@@ -71,14 +69,13 @@ func (t *throttle) recordRead(read completedRead) time.Time {
 
 func (t *throttle) adjustRates(now time.Time, hubRevision kv.Revision) {
 	elapsed := now.Sub(t.intervalStart)
-	if elapsed < adjustInterval {
+	if elapsed < sampleInterval {
 		return
 	}
-	isContended := t.isContended()
 	switch {
 	case elapsed > idleTimeout:
 		t.bytesPerSecond, t.origin, t.sentBytes = initialReplayRate, now, schedule{}
-	case isContended:
+	case t.measureContention() > maxReplayContention:
 		t.bytesPerSecond = max(minReplayRate, min(t.bytesPerSecond, float64(t.intervalBytes)/elapsed.Seconds())*replayRateFactor)
 	default:
 		t.bytesPerSecond = min(maxReplayRate, t.bytesPerSecond+replayRateStep)
