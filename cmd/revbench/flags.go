@@ -43,15 +43,16 @@ func addLoadFlags(flags *pflag.FlagSet, config *load.Config, objectCount int) {
 
 func addStepFlags(flags *pflag.FlagSet, options *scenario.Options, duration time.Duration) {
 	flags.IntSliceVar(&options.Rates, "rate", []int{8000}, "writes per second of all shares together")
-	flags.DurationVar(&options.Duration, "duration", duration, "duration of a step")
+	flags.DurationSliceVar(&options.Durations, "duration", []time.Duration{duration}, "duration of each rate's step; the last applies to the remaining rates")
 	flags.DurationVar(&options.Warmup, "warmup", 3*time.Second, "duration of an initial step that does not count")
 }
 
 func addScenarioFlags(flags *pflag.FlagSet, options *scenario.Options) {
 	flags.IntVar(&options.RepeatCount, "repeat", 3, "repetitions in restart, return-empty, failover and list")
-	flags.IntVar(&options.Capacity, "capacity", 0, "overload: the capacity in writes per second (default: search, starting at --rate)")
+	flags.IntVar(&options.Capacity, "capacity", 0, "overload, peak-failover: the capacity in writes per second (default: search, starting at --rate)")
+	flags.Int64Var(&options.FillCount, "fill", 7_200_000, "fill: revisions to write")
 	flags.Int64Var(&options.BacklogCount, "backlog", 1_000_000, "catch-up: events that the watchers are behind")
-	flags.IntVar(&options.BacklogRate, "backlog-rate", 0, "catch-up: rate at which the backlog is written (default: --rate)")
+	flags.IntVar(&options.BacklogRate, "backlog-rate", 0, "fill, catch-up, return-late: rate at which the history or backlog is written (default: --rate)")
 	flags.IntVar(&options.LaggingCount, "lagging", 50, "catch-up: watchers that catch up at once")
 	flags.IntVar(&options.StalledCount, "stalled", 500, "catch-up: watchers that stop reading")
 	flags.DurationVar(&options.CatchUpTimeout, "catch-up-timeout", time.Minute, "catch-up, reconnect: time after which watchers are reported as not current")

@@ -71,6 +71,10 @@ func TestDistributedRunMergesAndPlots(t *testing.T) {
 	svg, err := os.ReadFile(plotPath)
 	require.NoError(t, err)
 	require.Contains(t, string(svg), ">example</text>")
+
+	output, err = runCommand(t, "table", resultPath, resultPath)
+	require.NoError(t, err)
+	require.Contains(t, output, "### example (runs: 2)")
 }
 
 func TestScenariosReportMeasurements(t *testing.T) {
@@ -79,13 +83,15 @@ func TestScenariosReportMeasurements(t *testing.T) {
 	var subtests sync.WaitGroup // They mostly sleep, so the limit of t.Parallel would only slow them.
 	defer subtests.Wait()
 	for commandLine, expected := range map[string]string{
-		"catch-up --nodes 1 --backlog 200 --lagging 2 --stalled 3": "lagging: seconds_until_current",
-		"LIST --nodes 1 --tls --replicas 1":                        "list-past: key_count = 600",
-		"reconnect --nodes 1 --absence 1s":                         "reconnect: seconds_until_current",
-		"overload --nodes 1 --capacity 100":                        "after: elections_since_baseline = 0",
-		"history --nodes 1":                                        "restore-key: p99_ms",
-		"failover --nodes 3":                                       "leader-stopped: errors_on_surviving_nodes",
-		"restart return-empty --nodes 3":                           "return-empty: seconds_until_default_read",
+		"catch-up --nodes 1 --backlog 200 --lagging 2 --stalled 3":              "lagging: seconds_until_current",
+		"LIST --nodes 1 --tls --replicas 1":                                     "list-past: key_count = 600",
+		"reconnect --nodes 1 --absence 1s":                                      "reconnect: seconds_until_current",
+		"overload --nodes 1 --capacity 100":                                     "after: elections_since_baseline = 0",
+		"history --nodes 1":                                                     "restore-key: p99_ms",
+		"failover --nodes 3":                                                    "leader-stopped: errors_on_surviving_nodes",
+		"peak-failover --nodes 3 --capacity 200":                                "leader-killed: errors_on_surviving_nodes",
+		"fill return-late --nodes 3 --fill 300 --backlog-rate 200 --absence 1s": "return-late: seconds_until_default_read",
+		"restart return-empty --nodes 3":                                        "return-empty: seconds_until_default_read",
 	} {
 		subtests.Go(func() {
 			t.Run(strings.Fields(commandLine)[0], func(t *testing.T) {
@@ -108,6 +114,8 @@ func TestBadInputNamesTheCause(t *testing.T) {
 		"run trace":                                    "trace file",
 		"run storm --rate -1":                          "rate -1",
 		"run storm --duration 25h":                     "duration 25h",
+		"run storm --duration 1s,2s":                   "2 durations are given for 1 rates",
+		"table main.go":                                "read result file main.go",
 		"run storm --objects 0":                        "object count 0",
 		"run storm --objects 99999999999":              "object count 99999999999",
 		"run storm --endpoints no-port":                `endpoint "no-port"`,

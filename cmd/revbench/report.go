@@ -90,12 +90,10 @@ func newMergeCommand() *cobra.Command {
 func newPlotCommand() *cobra.Command {
 	command := &cobra.Command{Use: "plot RESULT_FILE...", Short: "Draw delivery latency against load as SVG", Args: cobra.MinimumNArgs(1)}
 	outputPath := command.Flags().StringP("output", "o", "latency.svg", "SVG file")
-	command.RunE = func(_ *cobra.Command, paths []string) (err error) {
-		results := make([]*result.Result, len(paths))
-		for index, path := range paths {
-			if results[index], err = result.ReadResult(path); err != nil {
-				return err
-			}
+	command.RunE = func(_ *cobra.Command, paths []string) error {
+		results, err := readResults(paths)
+		if err != nil {
+			return err
 		}
 		var svg bytes.Buffer
 		if err := result.WritePlot(&svg, results); err != nil {
@@ -104,4 +102,29 @@ func newPlotCommand() *cobra.Command {
 		return os.WriteFile(*outputPath, svg.Bytes(), 0o644)
 	}
 	return command
+}
+
+func newTableCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "table RESULT_FILE...",
+		Short: "Summarize repeated runs as Markdown, with one table per label",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			results, err := readResults(paths)
+			if err != nil {
+				return err
+			}
+			return result.WriteSummary(command.OutOrStdout(), results)
+		},
+	}
+}
+
+func readResults(paths []string) (results []*result.Result, err error) {
+	results = make([]*result.Result, len(paths))
+	for index, path := range paths {
+		if results[index], err = result.ReadResult(path); err != nil {
+			return nil, err
+		}
+	}
+	return results, nil
 }

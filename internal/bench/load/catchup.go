@@ -62,22 +62,46 @@ func (s *Session) describeStreamLag() string {
 // StartStalledWatchers opens count streams on everything, with prev_kv, that stop reading at their
 // first event. They close when ctx ends.
 func (s *Session) StartStalledWatchers(ctx context.Context, count int) error {
-	watchers := s.startExtraWatchers(ctx, count, true)
+	watchers := s.startExtraWatchers(ctx, CatchUpPoint{revision: s.share.StartRevision}, count, true)
 	return s.waitForWatchers(ctx, "are created", watchers, func(w *watcher) bool { return w.isCreated.Load() })
 }
 
-// CatchUp opens count streams on everything, with prev_kv, at the start revision of the run, and
-// returns when they are current.
-func (s *Session) CatchUp(ctx context.Context, count int) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	return s.waitUntilCurrent(ctx, s.startExtraWatchers(ctx, count, false))
+// CatchUpPoint is a past revision from which a stream on everything can be verified.
+type CatchUpPoint struct {
+	BacklogCount int64 // Revisions from the point to the latest acknowledged write.
+	revision     int64
+	digest       uint64 // Of the run's events up to revision.
 }
 
-func (s *Session) startExtraWatchers(ctx context.Context, count int, isStalled bool) (watchers []*watcher) {
+// GetCatchUpPoint returns the latest checkpoint that is at least backlogCount revisions old, or else
+// the start of the run.
+func (s *Session) GetCatchUpPoint(backlogCount int64) CatchUpPoint {
+	latestRevision := s.acknowledgedRevision.Load()
+	point := CatchUpPoint{revision: s.share.StartRevision}
+	interval := (latestRevision-backlogCount)/checkpointRevisionCount - 1
+	if digest, isKnown := s.checkpoints.getDigest(dataset.AllResources, interval); isKnown {
+		if revision := (interval+1)*checkpointRevisionCount - 1; revision > point.revision {
+			point.revision, point.digest = revision, digest
+		}
+	}
+	point.BacklogCount = latestRevision - point.revision
+	return point
+}
+
+// CatchUp opens count streams on everything, with prev_kv, at point, and returns when they are current.
+func (s *Session) CatchUp(ctx context.Context, point CatchUpPoint, count int) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return s.waitUntilCurrent(ctx, s.startExtraWatchers(ctx, point, count, false))
+}
+
+func (s *Session) startExtraWatchers(ctx context.Context, point CatchUpPoint, count int, isStalled bool) (watchers []*watcher) {
 	for index := range count {
 		w := s.newWatcher(result.StreamRecord{Index: s.config.StreamCount + index, Resource: dataset.AllResources, HasPrevious: true})
 		w.isStalled = isStalled
+		if point.revision > w.revision {
+			w.revision, w.eventRevision, w.record.Digest.Revisions = point.revision, point.revision, point.digest
+		}
 		watchers = append(watchers, w)
 		s.startTask(func() error { return w.run(ctx) })
 	}

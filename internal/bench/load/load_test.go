@@ -72,6 +72,28 @@ func runLoad(t *testing.T, config load.Config, isDone func() bool) (*result.Resu
 	return merger.Finish()
 }
 
+func TestCatchUpVerifiesFromCheckpointInMiddleOfRun(t *testing.T) {
+	t.Parallel()
+	const backlogCount, checkpointRevisionCount = 100, 4096
+	ctx, config := clustertest.NewContext(t), newConfig(t, startServer(t), load.Storm)
+	session, err := load.Open(ctx, config)
+	require.NoError(t, err)
+	defer session.Close()
+	for session.CountRevisions() < checkpointRevisionCount+backlogCount {
+		require.NoError(t, session.RunStep(load.Step{Rate: 2500, Duration: time.Second}))
+	}
+	_, err = session.Drain()
+	require.NoError(t, err)
+
+	require.Equal(t, session.CountRevisions(), session.GetCatchUpPoint(1_000_000).BacklogCount)
+	point := session.GetCatchUpPoint(backlogCount)
+	require.GreaterOrEqual(t, point.BacklogCount, int64(backlogCount))
+	require.Less(t, point.BacklogCount, session.CountRevisions())
+	require.NoError(t, session.CatchUp(ctx, point, 2))
+	_, err = session.Finish()
+	require.NoError(t, err)
+}
+
 func writeTrace(t *testing.T) string {
 	var lines []byte
 	for index := range 100 {

@@ -52,7 +52,15 @@ func (r *recorder) recordWrite(at schedule, endTime time.Duration) {
 	}
 }
 
+// recordError counts an operation as failed. It must be called at most once per operation.
 func (r *recorder) recordError(at schedule, endpoint string, err error) {
+	r.recordFailedAttempt(at.step, endpoint, err)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.getSecond(at.time).ErrorCount++
+}
+
+func (r *recorder) recordFailedAttempt(step *result.StepRecord, endpoint string, err error) {
 	message := status.Convert(err).Message()
 	if strings.HasPrefix(message, "connection lost") {
 		message = "connection lost" // The rest names an ephemeral port.
@@ -62,11 +70,10 @@ func (r *recorder) recordError(at schedule, endpoint string, err error) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if at.step.Errors[message] == 0 && len(at.step.Errors) >= maxErrorKindCount {
+	if step.Errors[message] == 0 && len(step.Errors) >= maxErrorKindCount {
 		message = "other errors"
 	}
-	at.step.Errors[message]++
-	r.getSecond(at.time).ErrorCount++
+	step.Errors[message]++
 }
 
 // recordUsage attributes the resource use since its previous call to the second that contains at.

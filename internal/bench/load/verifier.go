@@ -23,6 +23,12 @@ func (t *checkpointTable) compareDigest(resource int, interval int64, digest uin
 	return first == digest
 }
 
+func (t *checkpointTable) getDigest(resource int, interval int64) (digest uint64, isKnown bool) {
+	stored, _ := t.digests.Load([2]int64{int64(resource), interval})
+	digest, isKnown = stored.(uint64)
+	return digest, isKnown
+}
+
 // verifier checks the events of one stream and records their delivery latency.
 type verifier struct {
 	session *Session

@@ -136,7 +136,9 @@ func (w *write) handleEnd(endpoint string, encoded []byte, err error) {
 // apply, and the first definite answer says which revision it received.
 func (w *write) handleError(endpoint string, err error) {
 	s := w.session
-	if !w.isRetry {
+	if w.isRetry {
+		s.recorder.recordFailedAttempt(w.step, endpoint, err)
+	} else {
 		s.recorder.recordError(w.schedule, endpoint, err)
 		if rpc.IsRefused(err) || errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
 			w.finishWrite() // If the server applied it nevertheless, the digests will differ.

@@ -10,6 +10,10 @@ const (
 	CapacityLimitMillis = 50
 	// LoadStepName names the steps that count toward capacity: no warm-up, no scenario.
 	LoadStepName = "load"
+	// BaselineStepName names the step with which a scenario's later steps are compared.
+	BaselineStepName = "baseline"
+	// WarmupStepName names the first step, which does not count.
+	WarmupStepName = "warm-up"
 )
 
 // Result summarizes a verified run.
@@ -49,6 +53,17 @@ type Step struct {
 // IsHeld reports whether the step meets the definition of capacity.
 func (s *Step) IsHeld() bool {
 	return s.ErrorCount == 0 && s.Delivery.Count > 0 && s.Delivery.P99Millis <= CapacityLimitMillis
+}
+
+// getMaxUsage returns the highest value of each field among the nodes.
+func (s *Step) getMaxUsage() (usage NodeUsage) {
+	for _, node := range s.Nodes {
+		usage.CPUMicrosPerWrite = max(usage.CPUMicrosPerWrite, node.CPUMicrosPerWrite)
+		usage.WrittenBytesPerWrite = max(usage.WrittenBytesPerWrite, node.WrittenBytesPerWrite)
+		usage.MaxAnonymousBytes = max(usage.MaxAnonymousBytes, node.MaxAnonymousBytes)
+		usage.FinalDiskBytes = max(usage.FinalDiskBytes, node.FinalDiskBytes)
+	}
+	return usage
 }
 
 // NodeUsage is one server's resource use during a step.

@@ -21,14 +21,8 @@ func (r *Result) WriteTable(output io.Writer) error {
 	_, _ = fmt.Fprintln(table, "STEP\tRATE\tSECONDS\tWRITE ms p50/p99/p99.9/max\tDELIVERY ms p50/p99/p99.9/max\tWORST SECOND p99\t"+
 		"STALL ms\tERRORS\tLAG p99\tGENERATOR us/write\tNODE us/write\tNODE MB\tDISK MB")
 	for _, step := range r.Steps {
-		var worst NodeUsage
-		for _, node := range step.Nodes {
-			worst.CPUMicrosPerWrite = max(worst.CPUMicrosPerWrite, node.CPUMicrosPerWrite)
-			worst.MaxAnonymousBytes = max(worst.MaxAnonymousBytes, node.MaxAnonymousBytes)
-			worst.FinalDiskBytes = max(worst.FinalDiskBytes, node.FinalDiskBytes)
-		}
 		nodeColumns := "-\t-\t-"
-		if len(step.Nodes) > 0 {
+		if worst := step.getMaxUsage(); len(step.Nodes) > 0 {
 			nodeColumns = fmt.Sprintf("%.0f\t%d\t%d", worst.CPUMicrosPerWrite, worst.MaxAnonymousBytes/1e6, worst.FinalDiskBytes/1e6)
 		}
 		_, _ = fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%.1f\t%d\t%d\t%.2f\t%.0f\t%s\n",

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -85,8 +86,8 @@ func maintainConn(ctx context.Context, slot *atomic.Pointer[Conn], endpoints []s
 }
 
 // StartCall sends a unary request on the next ready connection, and on further ones while servers
-// refuse it unprocessed. Unless it returns an error, handleEnd is called exactly once; request must
-// stay unchanged until then.
+// refuse it unprocessed or are unavailable for a Range. Unless it returns an error, handleEnd is called
+// exactly once; request must stay unchanged until then.
 func (p *Pool) StartCall(method string, request proto.Message, handleEnd func(endpoint string, response []byte, err error)) error {
 	return p.startAttempt(p.nextIndex.Add(1), min(len(p.conns), maxAttemptCount), method, request, handleEnd)
 }
@@ -100,7 +101,7 @@ func (p *Pool) startAttempt(firstIndex uint64, attemptCount int, method string, 
 			continue
 		}
 		err := conn.StartCall(method, request, func(response []byte, err error) {
-			if attemptCount == 1 || !IsUnprocessed(err) || p.startAttempt(index+1, attemptCount-1, method, request, handleEnd) != nil {
+			if attemptCount == 1 || !isRepeatable(method, err) || p.startAttempt(index+1, attemptCount-1, method, request, handleEnd) != nil {
 				handleEnd(conn.endpoint, response, err)
 			}
 		})
@@ -109,6 +110,11 @@ func (p *Pool) startAttempt(firstIndex uint64, attemptCount int, method string, 
 		}
 	}
 	return ErrNotSent
+}
+
+// isRepeatable reports whether clientv3 sends a call that ended with err to another endpoint.
+func isRepeatable(method string, err error) bool {
+	return IsUnprocessed(err) || method == pb.KV_Range_FullMethodName && status.Code(err) == codes.Unavailable
 }
 
 // IsUnprocessed reports whether err is one after which clientv3 sends even a write to another endpoint.

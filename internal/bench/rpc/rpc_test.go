@@ -182,6 +182,25 @@ func TestPoolRepeatsUnprocessedCallOnAnotherEndpoint(t *testing.T) {
 	}
 }
 
+func TestPoolRepeatsOnlyRangeAfterOtherUnavailableError(t *testing.T) {
+	_, unavailable := startServer(t, "127.0.0.1:0", grpc.UnaryInterceptor(func(context.Context, any, *grpc.UnaryServerInfo, grpc.UnaryHandler) (any, error) {
+		return nil, status.Error(codes.Unavailable, "member is catching up")
+	}))
+	_, serving := startServer(t, "127.0.0.1:0")
+	pool, err := rpc.NewPool(t.Context(), []string{unavailable, serving}, 0, 2, rpc.Options{})
+	require.NoError(t, err)
+	for method, expected := range map[string][]string{
+		pb.KV_Range_FullMethodName: {serving, serving},
+		pb.KV_Put_FullMethodName:   {serving, unavailable},
+	} {
+		endpoints := make(chan string, 2)
+		for range 2 {
+			require.NoError(t, pool.StartCall(method, &pb.PutRequest{}, func(endpoint string, _ []byte, _ error) { endpoints <- endpoint }))
+		}
+		require.ElementsMatch(t, expected, []string{<-endpoints, <-endpoints}, method)
+	}
+}
+
 func TestStartCallDoesNotBlockOnPausedServer(t *testing.T) {
 	const callCount, valueBytes = 32, 1 << 20
 	listener, resume := listen(t, "127.0.0.1:0"), make(chan struct{})

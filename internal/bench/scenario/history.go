@@ -25,8 +25,8 @@ const (
 // historyProbe sends History requests, one at a time, and verifies their answers.
 type historyProbe struct {
 	*runner
-	client    *client.Client
-	startTime time.Time
+	client *client.Client
+	random *rand.Rand
 	// Restores write outside the session's keyspace, whose streams expect only the session's writes.
 	restorePrefix    string
 	restoreCount     int
@@ -39,7 +39,7 @@ func (r *runner) runHistory() error {
 		return err
 	}
 	defer connection.Close()
-	p := &historyProbe{runner: r, client: connection, startTime: time.Now(), restoreCount: min(maxRestoreCount, r.objectCount)}
+	p := &historyProbe{runner: r, client: connection, random: rand.New(rand.NewPCG(r.seed, 0)), restoreCount: min(maxRestoreCount, r.objectCount)}
 	p.restorePrefix = r.prefix + "/restore/"
 	return r.runAfterBaseline(1,
 		p.newSamplingStep("history", p.listVersions),
@@ -52,7 +52,7 @@ func (r *runner) runHistory() error {
 func (p *historyProbe) newSamplingStep(name string, sample func(context.Context) (time.Duration, error)) load.Step {
 	return p.newActionStep(name, func(ctx context.Context, measurements load.Measurements) error {
 		var histogram result.Histogram
-		for deadline := time.Now().Add(p.Duration); time.Now().Before(deadline); {
+		for deadline := time.Now().Add(p.Durations[0]); time.Now().Before(deadline); {
 			latency, err := sample(ctx)
 			if err != nil {
 				return err
@@ -69,10 +69,10 @@ func (p *historyProbe) newSamplingStep(name string, sample func(context.Context)
 // pickKey returns a uniform key or, as often, one of the hundred with the longest histories.
 func (p *historyProbe) pickKey() []byte {
 	count := p.objectCount
-	if rand.IntN(2) == 0 {
+	if p.random.IntN(2) == 0 {
 		count = min(count, 100)
 	}
-	return p.session.GetKeyspace().GetObjectKey(rand.IntN(count))
+	return p.session.GetKeyspace().GetObjectKey(p.random.IntN(count))
 }
 
 // listVersions reads the first page of a key's history, with values.
@@ -99,7 +99,7 @@ func (p *historyProbe) listVersions(ctx context.Context) (time.Duration, error) 
 }
 
 func (p *historyProbe) readAtTime(ctx context.Context) (time.Duration, error) {
-	key, at, startTime := p.pickKey(), p.startTime.Add(rand.N(time.Since(p.startTime))), time.Now()
+	key, at, startTime := p.pickKey(), p.startTime.Add(time.Duration(p.random.Int64N(int64(time.Since(p.startTime))))), time.Now()
 	revision, err := p.client.GetRevisionAt(ctx, at)
 	if err != nil {
 		return 0, err
@@ -161,7 +161,7 @@ func (p *historyProbe) restoreAll(ctx context.Context, measurements load.Measure
 }
 
 func (p *historyProbe) restoreKey(ctx context.Context) (time.Duration, error) {
-	index := rand.IntN(p.restoreCount)
+	index := p.random.IntN(p.restoreCount)
 	key, value := p.getRestorePair(index, 2)
 	if _, err := p.client.Put(ctx, key, string(value)); err != nil {
 		return 0, err

@@ -13,21 +13,8 @@ import (
 )
 
 func (r *runner) runCatchUp() error {
-	backlog := load.Step{Name: "backlog", Rate: cmp.Or(r.BacklogRate, r.Rates[0]), Duration: time.Second}
-	if backlog.Rate == 0 {
-		return errors.New("the backlog needs a positive rate")
-	}
-	backlog.Action = func(ctx context.Context, _ load.Measurements) (err error) {
-		// The baseline step writes the rest of the backlog.
-		for count := r.BacklogCount - int64(r.Duration.Seconds())*int64(r.Rates[0]); err == nil && r.session.CountRevisions() < count; {
-			err = rpc.Sleep(ctx, 100*time.Millisecond)
-		}
-		return err
-	}
-	if err := r.session.RunStep(backlog); err != nil {
-		return err
-	}
-	if _, err := r.session.Drain(); err != nil {
+	// The baseline step writes the rest of the backlog.
+	if err := r.writeHistory("backlog", r.BacklogCount-int64(r.Durations[0].Seconds())*int64(r.Rates[0])); err != nil {
 		return err
 	}
 	// The stalled watchers precede the lagging ones, whose memory the servers may release only slowly.
@@ -42,8 +29,9 @@ func (r *runner) runCatchUp() error {
 
 func (r *runner) newCatchUpStep(name string, watcherCount int) load.Step {
 	return r.newActionStep(name, func(ctx context.Context, measurements load.Measurements) error {
-		measurements["watcher_count"], measurements["revisions_behind"] = float64(watcherCount), float64(r.session.CountRevisions())
-		return r.measureCatchUp(ctx, measurements, func(ctx context.Context) error { return r.session.CatchUp(ctx, watcherCount) })
+		point := r.session.GetCatchUpPoint(r.BacklogCount)
+		measurements["watcher_count"], measurements["revisions_behind"] = float64(watcherCount), float64(point.BacklogCount)
+		return r.measureCatchUp(ctx, measurements, func(ctx context.Context) error { return r.session.CatchUp(ctx, point, watcherCount) })
 	})
 }
 
@@ -70,11 +58,6 @@ func (r *runner) runReconnect() error {
 	return r.runAfterBaseline(1, disconnected, r.newActionStep("reconnect", func(ctx context.Context, measurements load.Measurements) error {
 		return r.measureCatchUp(ctx, measurements, resume)
 	}), r.newStep("after", nil))
-}
-
-// newActionStep returns a step that ends with its action, so that no quiet time dilutes its quantiles.
-func (r *runner) newActionStep(name string, action load.Action) load.Step {
-	return load.Step{Name: name, Rate: r.Rates[0], Duration: time.Second, Action: action}
 }
 
 func (r *runner) runList() error {

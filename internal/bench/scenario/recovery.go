@@ -3,8 +3,8 @@ package scenario
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,7 +22,7 @@ const (
 )
 
 // countSurvivorErrors adds, to each step with a faulted node, the number of errors on other nodes.
-func countSurvivorErrors(share *result.Share, cluster *target.Target) {
+func (r *runner) countSurvivorErrors(share *result.Share) {
 	for _, step := range share.Steps {
 		index, hasFault := step.Measurements[faultedNodeMeasurement]
 		if !hasFault {
@@ -30,7 +30,7 @@ func countSurvivorErrors(share *result.Share, cluster *target.Target) {
 		}
 		errorCount := uint64(0)
 		for message, count := range step.Errors {
-			if !strings.HasPrefix(message, cluster.Endpoints[int(index)]+":") {
+			if !strings.HasPrefix(message, r.faultedEndpoints[int(index)]+":") {
 				errorCount += count
 			}
 		}
@@ -44,6 +44,11 @@ type outage struct {
 	member *localcluster.Member
 }
 
+func (o *outage) recordFaultedNode(measurements load.Measurements) {
+	measurements[faultedNodeMeasurement] = float64(o.member.Index)
+	o.faultedEndpoints[o.member.Index] = o.member.ClientURL
+}
+
 // newFaultAction applies fault to the leader or to a follower.
 func (o *outage) newFaultAction(isLeader bool, fault func(*localcluster.Member) error) load.Action {
 	return func(ctx context.Context, measurements load.Measurements) (err error) {
@@ -55,9 +60,10 @@ func (o *outage) newFaultAction(isLeader bool, fault func(*localcluster.Member) 
 			return err
 		}
 		if !isLeader {
-			o.member = o.target.Cluster.GetMembers()[(o.member.Index+1)%voterCount]
+			members := o.target.Cluster.GetMembers()
+			o.member = members[(slices.Index(members, o.member)+1)%voterCount]
 		}
-		measurements[faultedNodeMeasurement] = float64(o.member.Index)
+		o.recordFaultedNode(measurements)
 		if err := rpc.Sleep(ctx, faultDelay); err != nil {
 			return err
 		}
@@ -68,6 +74,7 @@ func (o *outage) newFaultAction(isLeader bool, fault func(*localcluster.Member) 
 // newReturnStep calls start and measures the time until the member answers a default read.
 func (o *outage) newReturnStep(name string, start func(context.Context) error) load.Step {
 	return o.newActionStep(name, func(ctx context.Context, measurements load.Measurements) error {
+		o.recordFaultedNode(measurements)
 		return measureSeconds(measurements, "seconds_until_default_read", func() error {
 			if err := start(ctx); err != nil {
 				return err
@@ -89,7 +96,7 @@ func (r *runner) runRestart() error {
 func (r *runner) runReturnLate() error {
 	o := &outage{runner: r}
 	absent := r.newStep("absent", o.newFaultAction(false, (*localcluster.Member).Kill))
-	absent.Duration = cmp.Or(r.Absence, 20*time.Minute)
+	absent.Rate, absent.Duration = r.getBacklogRate(), cmp.Or(r.Absence, 20*time.Minute)
 	return r.runAfterBaseline(1, absent, o.newReturnStep("return-late", o.startMember), r.newStep("after", nil))
 }
 
@@ -132,20 +139,27 @@ func (r *runner) runFailover() error {
 	resumeMember := func(context.Context) error { return o.member.Resume() }
 	after := r.newStep("after", nil)
 	return r.runAfterBaseline(r.RepeatCount,
-		r.newStep("leader-killed", o.newFaultAction(true, (*localcluster.Member).Kill)), o.newReturnStep("restart", o.startMember), after,
+		r.newStep("leader-killed", o.newFaultAction(true, (*localcluster.Member).Kill)), o.newReturnStep("rejoin", o.startMember), after,
 		r.newStep("leader-paused", o.newFaultAction(true, (*localcluster.Member).Pause)), o.newReturnStep("resume", resumeMember), after,
-		r.newStep("leader-stopped", o.newFaultAction(true, (*localcluster.Member).Stop)), o.newReturnStep("restart", o.startMember), after)
+		r.newStep("leader-stopped", o.newFaultAction(true, (*localcluster.Member).Stop)), o.newReturnStep("rejoin", o.startMember), after)
 }
 
-func (r *runner) runOverload() (err error) {
-	capacity := r.Capacity
-	if capacity == 0 {
-		if capacity, err = r.searchCapacity(); err != nil {
-			return err
-		}
+func (r *runner) runPeakFailover() error {
+	capacity, err := r.getCapacity()
+	if err != nil {
+		return err
 	}
-	if capacity == 0 {
-		return errors.New("no rate was held, so there is no capacity to exceed")
+	o := &outage{runner: r}
+	return r.runSteps(
+		r.newStepAtRate(result.BaselineStepName, capacity, nil),
+		r.newStepAtRate("leader-killed", capacity, o.newFaultAction(true, (*localcluster.Member).Kill)),
+		o.newReturnStep("peak-rejoin", o.startMember), r.newStep("after", nil))
+}
+
+func (r *runner) runOverload() error {
+	capacity, err := r.getCapacity()
+	if err != nil {
+		return err
 	}
 	connection, err := target.NewClient(r.target.Endpoints, r.target.TLS)
 	if err != nil {
@@ -164,8 +178,8 @@ func (r *runner) runOverload() (err error) {
 		return err
 	}
 	return r.runSteps(
-		load.Step{Name: "baseline", Rate: capacity / 2, Duration: r.Duration, Action: countElections},
-		load.Step{Name: "overload", Rate: 2 * capacity, Duration: r.Duration},
-		load.Step{Name: "recovery", Rate: capacity / 2, Duration: r.Duration},
-		load.Step{Name: "after", Rate: capacity / 2, Duration: r.Duration, Action: countElections})
+		r.newStepAtRate(result.BaselineStepName, capacity/2, countElections),
+		r.newStepAtRate("overload", 2*capacity, nil),
+		r.newStepAtRate("recovery", capacity/2, nil),
+		r.newStepAtRate("after", capacity/2, countElections))
 }

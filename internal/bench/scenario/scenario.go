@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,23 +12,33 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/bench/load"
 	"github.com/voskar-cloud/revstore/internal/bench/result"
+	"github.com/voskar-cloud/revstore/internal/bench/rpc"
 	"github.com/voskar-cloud/revstore/internal/bench/target"
 )
 
 // Options are the parameters of the scripts. Each script reads only those that concern it.
 type Options struct {
-	Rates    []int // Scenarios use the first.
-	Duration time.Duration
-	Warmup   time.Duration
+	Rates     []int           // Scenarios use the first.
+	Durations []time.Duration // One per rate; the last applies to the remaining rates.
+	Warmup    time.Duration
 
 	RepeatCount    int
 	CatchUpTimeout time.Duration // After it, a catch-up is reported as timed out.
 	Capacity       int           // 0 makes the overload scenario search for it.
+	FillCount      int64
 	BacklogCount   int64
 	BacklogRate    int // Default: the first rate.
 	LaggingCount   int
 	StalledCount   int
 	Absence        time.Duration // 0 selects the scenario's default.
+}
+
+// getLoadSteps returns one step per rate.
+func (o *Options) getLoadSteps() (steps []load.Step) {
+	for index, rate := range o.Rates {
+		steps = append(steps, load.Step{Name: result.LoadStepName, Rate: rate, Duration: o.Durations[min(index, len(o.Durations)-1)]})
+	}
+	return steps
 }
 
 // Script is a sequence of steps.
@@ -42,7 +53,7 @@ type Script struct {
 }
 
 // FixedRates runs one step per rate. Its schedule is the same in every share.
-var FixedRates = Script{run: (*runner).runFixedRates}
+var FixedRates = Script{run: func(r *runner) error { return r.runSteps(r.getLoadSteps()...) }}
 
 // CapacitySearch finds the highest rate that is held, starting at the first rate.
 var CapacitySearch = Script{run: func(r *runner) error {
@@ -52,12 +63,14 @@ var CapacitySearch = Script{run: func(r *runner) error {
 
 // Scenarios lists the named scripts.
 var Scenarios = []Script{
+	{Name: "fill", Description: "writes history for the scenarios that follow", run: func(r *runner) error { return r.writeHistory("fill", r.FillCount) }},
 	{Name: "catch-up", Description: "one watcher far behind, then many, then many that stop reading", KeepsHistory: true, run: (*runner).runCatchUp},
 	{Name: "reconnect", Description: "all streams disconnect, then resume on one node", KeepsHistory: true, run: (*runner).runReconnect},
 	{Name: "return-late", Description: "a follower returns after a long absence", NeedsLocalCluster: true, run: (*runner).runReturnLate},
 	{Name: "return-empty", Description: "a follower returns without its data", NeedsLocalCluster: true, run: (*runner).runReturnEmpty},
 	{Name: "restart", Description: "a follower is killed and restarted", NeedsLocalCluster: true, run: (*runner).runRestart},
 	{Name: "failover", Description: "the leader is killed, paused and stopped gracefully", NeedsLocalCluster: true, run: (*runner).runFailover},
+	{Name: "peak-failover", Description: "the leader is killed while the load is at the capacity", NeedsLocalCluster: true, run: (*runner).runPeakFailover},
 	{Name: "list", Description: "paged lists of all objects, at a current and a past revision", KeepsHistory: true, run: (*runner).runList},
 	{Name: "history", Description: "history of a key, read at a time, and restore (revstore only)", run: (*runner).runHistory},
 	{Name: "overload", Description: "twice the capacity, and the recovery from it", run: (*runner).runOverload},
@@ -88,6 +101,10 @@ type runner struct {
 	logger      *slog.Logger
 	prefix      string
 	objectCount int
+	seed        uint64
+	startTime   time.Time
+	// faultedEndpoints holds the client URL of each member that had a fault, by its index.
+	faultedEndpoints map[int]string
 }
 
 // Validate returns an error that names the first option that is invalid for the script.
@@ -95,13 +112,15 @@ func (s Script) Validate(options Options, config *load.Config, isLocal bool) err
 	switch {
 	case len(options.Rates) == 0:
 		return errors.New("no rate is given")
+	case len(options.Durations) == 0 || len(options.Durations) > len(options.Rates):
+		return fmt.Errorf("%d durations are given for %d rates", len(options.Durations), len(options.Rates))
 	case s.NeedsLocalCluster && !isLocal:
 		return fmt.Errorf("scenario %s stops processes, so it needs --server", s.Name)
 	case options.Warmup < 0 || options.Absence < 0 || options.BacklogRate < 0 || options.LaggingCount < 0 || options.StalledCount < 0:
 		return errors.New("the warm-up, the absence, the backlog rate and the watcher counts must not be negative")
 	}
-	for _, rate := range options.Rates {
-		if err := (load.Step{Rate: rate, Duration: options.Duration}).Validate(); err != nil {
+	for _, step := range options.getLoadSteps() {
+		if err := step.Validate(); err != nil {
 			return err
 		}
 	}
@@ -120,9 +139,12 @@ func (s Script) Run(ctx context.Context, cluster *target.Target, config load.Con
 		return nil, err
 	}
 	defer session.Close()
-	r := &runner{options, session, cluster, config.Logger, config.GetPrefix(), config.ObjectCount}
+	r := &runner{
+		Options: options, session: session, target: cluster, logger: config.Logger, prefix: config.GetPrefix(),
+		objectCount: config.ObjectCount, seed: config.Seed, startTime: time.Now(), faultedEndpoints: map[int]string{},
+	}
 	if options.Warmup > 0 {
-		err = session.RunStep(load.Step{Name: "warm-up", Rate: options.Rates[0], Duration: options.Warmup})
+		err = session.RunStep(load.Step{Name: result.WarmupStepName, Rate: options.Rates[0], Duration: options.Warmup})
 	}
 	if err == nil {
 		err = s.run(r)
@@ -132,14 +154,48 @@ func (s Script) Run(ctx context.Context, cluster *target.Target, config load.Con
 	}
 	share, err := session.Finish()
 	if err == nil {
-		countSurvivorErrors(share, cluster)
+		r.countSurvivorErrors(share)
 	}
 	return share, err
 }
 
 // newStep returns a step with the scenario's rate and duration.
 func (r *runner) newStep(name string, action load.Action) load.Step {
-	return load.Step{Name: name, Rate: r.Rates[0], Duration: r.Duration, Action: action}
+	return r.newStepAtRate(name, r.Rates[0], action)
+}
+
+func (r *runner) newStepAtRate(name string, rate int, action load.Action) load.Step {
+	return load.Step{Name: name, Rate: rate, Duration: r.Durations[0], Action: action}
+}
+
+// newActionStep returns a step that ends with the second in which its action does, so that less than
+// a second without the action dilutes its quantiles.
+func (r *runner) newActionStep(name string, action load.Action) load.Step {
+	return load.Step{Name: name, Rate: r.Rates[0], Duration: time.Second, Action: action}
+}
+
+func (r *runner) getBacklogRate() int { return cmp.Or(r.BacklogRate, r.Rates[0]) }
+
+// writeHistory writes at the backlog rate until the run has created revisionCount revisions.
+func (r *runner) writeHistory(stepName string, revisionCount int64) error {
+	if r.session.CountRevisions() >= revisionCount {
+		return nil
+	}
+	if r.getBacklogRate() == 0 {
+		return fmt.Errorf("step %s needs a positive --backlog-rate", stepName)
+	}
+	step := r.newActionStep(stepName, func(ctx context.Context, _ load.Measurements) (err error) {
+		for err == nil && r.session.CountRevisions() < revisionCount {
+			err = rpc.Sleep(ctx, 100*time.Millisecond)
+		}
+		return err
+	})
+	step.Rate = r.getBacklogRate()
+	if err := r.session.RunStep(step); err != nil {
+		return err
+	}
+	_, err := r.session.Drain()
+	return err
 }
 
 func (r *runner) runSteps(steps ...load.Step) error {
@@ -153,15 +209,7 @@ func (r *runner) runSteps(steps ...load.Step) error {
 
 // runAfterBaseline runs a step without an action, and then steps repeatCount times.
 func (r *runner) runAfterBaseline(repeatCount int, steps ...load.Step) error {
-	return r.runSteps(append([]load.Step{r.newStep("baseline", nil)}, slices.Repeat(steps, max(repeatCount, 1))...)...)
-}
-
-func (r *runner) runFixedRates() error {
-	var steps []load.Step
-	for _, rate := range r.Rates {
-		steps = append(steps, load.Step{Name: result.LoadStepName, Rate: rate, Duration: r.Duration})
-	}
-	return r.runSteps(steps...)
+	return r.runSteps(append([]load.Step{r.newStep(result.BaselineStepName, nil)}, slices.Repeat(steps, max(repeatCount, 1))...)...)
 }
 
 // measureSeconds stores the duration of a successful call of operation under name.

@@ -2,17 +2,28 @@ package scenario
 
 import (
 	"cmp"
+	"errors"
 
-	"github.com/voskar-cloud/revstore/internal/bench/load"
 	"github.com/voskar-cloud/revstore/internal/bench/result"
 )
 
 const minSearchRate = 50
 
+// getCapacity searches for the capacity unless it is given or was found before.
+func (r *runner) getCapacity() (capacity int, err error) {
+	if r.Capacity == 0 {
+		r.Capacity, err = r.searchCapacity()
+	}
+	if r.Capacity == 0 && err == nil {
+		err = errors.New("no rate was held, so the capacity is unknown")
+	}
+	return r.Capacity, err
+}
+
 // searchCapacity drains the cluster after each step, so that no step inherits a backlog.
 func (r *runner) searchCapacity() (int, error) {
 	return searchRate(max(r.Rates[0], minSearchRate), func(rate int) (bool, error) {
-		if err := r.session.RunStep(load.Step{Name: result.LoadStepName, Rate: rate, Duration: r.Duration}); err != nil {
+		if err := r.session.RunStep(r.newStepAtRate(result.LoadStepName, rate, nil)); err != nil {
 			return false, err
 		}
 		step, err := r.session.Drain()
