@@ -77,8 +77,33 @@ faster runs. The host was contended during two of those three.
 | Restart until a default read, s | 4.7, 5.0 | 2.6, 3.3, 4.0 |
 | Preload, s (all runs) | 69, 57, 61 | 39, 41, 44 |
 
-**The trace workload was not measured:** the copy of the trace file was damaged before these runs. A 40 s window also says
-little about the disk that an hour takes, and a 25 s step shows little of Pebble's deeper compactions.
+The trace runs came later, on the same kind of machine and with the same two servers. They replay the real trace under as
+many prefixes as keep 2 million keys live. The window was 60 s, so that A's list could end: 30 s of load; the catch-up; one
+list in pages of 10,000; from second 61 or the end of the list, **25 s measured**; the restart. A list of the trace is checked
+for order, counts and checksums, but not against the events. The host was contended in A's first run.
+
+| trace | A | B |
+|---|--:|--:|
+| Delivery p50, ms | 5.0, 4.6, 4.7 | 3.2, 3.6, 3.5 |
+| Delivery p99, ms | 23, 18, 20 | 11, 12, 12 |
+| Worst second's p99, ms | 57, 26, 30 | 17, 16, 24 |
+| Delivery p99 in the first 30 s, ms | 37, 14, 15 | 10, 10, 10 |
+| Worst second's p99 during the list, ms | 139, 53, 143 | 51, 43, 58 |
+| CPU per write and member, µs | 507, 480, 494 | 304, 312, 309 |
+| Anonymous memory, MB | 1,476, 1,417, 1,476 | 913, 915, 909 |
+| Written per write and member, log included, KB | 16.4, 16.8, 16.2 | 14.6, 13.6, 13.5 |
+| Data directory, log included, MB | 2,314, 2,357, 2,301 | 1,893, 1,879, 1,876 |
+| Catch-up of 240,000 revisions, s | 12.7, 12.4, 11.0 | 2.6, 2.5, 2.7 |
+| List of 2 million objects under load, s | 39.7, 35.0, 35.6 | 10.3, 9.5, 10.5 |
+| Restart until a default read, s | 5.6, 5.4, 5.2 | 3.5, 4.1, 3.5 |
+| Preload, s | 43, 34, 34 | 35, 34, 34 |
+
+The real values do not change the decision: B's worst run is at least as good as A's best in every row but the preload and
+the worst second of the list. B's lead in catch-up shrinks from seven times to 4.6, and it restarts about 0.9 s more slowly
+than with storm-mixed.
+
+A window of a minute says little about the disk that an hour takes, and a 25 s step shows little of Pebble's deeper
+compactions.
 
 ## Difficult shapes
 
@@ -98,7 +123,7 @@ The whole suite took 175 s of CPU on A and 70 s on B.
 
 ## Why B
 
-B needs about 55% of the CPU and half the memory, catches a watcher up seven times faster and lists three times faster.
+B needs 50 to 65% of the CPU and the memory, catches a watcher up five to seven times faster and lists three times faster.
 In a profile of A under storm-mixed, 24% of the member's CPU went to the lookups of the previous version and 20% to
 flushes and compactions. B finds a version through its index in memory and has no compactions. A also returns space only
 when a compaction happens to reach a tombstone: with one hot key it kept 63 MB after expiry, where B kept 0.1. Without
