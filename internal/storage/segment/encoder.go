@@ -27,17 +27,33 @@ type valueEncoder struct {
 	indexedDictionary *record.Dictionary
 }
 
-// encodePut encodes the value of event, whose key has the newest record previous or else the zero value. It is a delta
-// against the previous value if that saves at least half of it.
-func (e *valueEncoder) encodePut(previous *record.Record, event *kv.Event, dictionary *record.Dictionary) encodedValue {
-	if isLive(previous) && previous.DeltaDepth < maxDeltaDepth {
+// computeDeltaDepth returns the DeltaDepth of a delta against previous, which is a key's newest record or the zero
+// value. It returns zero if the next value must not be a delta.
+func computeDeltaDepth(previous *record.Record, baseRevision kv.Revision) uint64 {
+	switch {
+	case !isLive(previous):
+		return 0
+	case previous.Revision <= baseRevision:
+		// Expiry stores previous as a full value. Whether it has done so yet must not affect the log.
+		return 1
+	case previous.DeltaDepth < maxDeltaDepth:
+		return previous.DeltaDepth + 1
+	default:
+		return 0
+	}
+}
+
+// encodePut encodes the value of event as a delta against the previous value, if deltaDepth is not zero and that saves
+// at least half of it.
+func (e *valueEncoder) encodePut(event *kv.Event, deltaDepth uint64, dictionary *record.Dictionary) encodedValue {
+	if deltaDepth > 0 {
 		payload := event.Delta
 		if payload == nil {
 			e.payload = e.codec.Encode(e.payload[:0], event.Previous.Value, event.Current.Value)
 			payload = e.payload
 		}
 		if len(payload) < len(event.Current.Value)/2 {
-			return encodedValue{encoding: record.FromPrevious, deltaDepth: previous.DeltaDepth + 1, payload: payload}
+			return encodedValue{encoding: record.FromPrevious, deltaDepth: deltaDepth, payload: payload}
 		}
 	}
 	put := record.Record{Dictionary: dictionary}

@@ -107,6 +107,21 @@ func TestDiskUseLevelsOffAndShrinksWhenIdle(t *testing.T) {
 	require.NoError(t, s.compareContent())
 }
 
+func TestUpdateOfExpiredVersionIsAlwaysDelta(t *testing.T) {
+	t.Parallel()
+	store := newTestStore(t, vfs.OS{}, t.TempDir())
+	for range 40 {
+		store.SetBaseRevision(store.GetRevision(), false)
+		previous, err := store.Get(formatKey(0), store.GetRevision(), false)
+		require.NoError(t, err)
+		diskBytes := store.GetStats().DiskBytes
+		store.writeEvents(1, 1)
+		if previous.Exists() {
+			require.Less(t, store.GetStats().DiskBytes-diskBytes, int64(100), "bytes of revision %d", store.GetRevision())
+		}
+	}
+}
+
 func TestErasureRemovesDeletedKeysAndSampledValues(t *testing.T) {
 	s := newTestStore(t, vfs.OS{}, t.TempDir())
 	findFiles := func(text string) (suffixes []string) {

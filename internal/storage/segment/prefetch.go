@@ -31,13 +31,15 @@ type prefetchedKey struct {
 // predictedPut is the encoding of the put that storage.PrefetchQuery.PredictPut returned.
 type predictedPut struct {
 	value, valueDelta []byte
+	deltaDepth        uint64
 	dictionary        *record.Dictionary
 	encoded           encodedValue
 }
 
 // matches reports whether encoding event now would give the predicted result.
-func (p *predictedPut) matches(event *kv.Event, dictionary *record.Dictionary) bool {
-	return p.dictionary == dictionary && bytes.Equal(p.value, event.Current.Value) && bytes.Equal(p.valueDelta, event.Delta)
+func (p *predictedPut) matches(event *kv.Event, deltaDepth uint64, dictionary *record.Dictionary) bool {
+	return p.deltaDepth == deltaDepth && p.dictionary == dictionary &&
+		bytes.Equal(p.value, event.Current.Value) && bytes.Equal(p.valueDelta, event.Delta)
 }
 
 // prefetchTable holds the result of the last Prefetch until the next Publish.
@@ -120,7 +122,7 @@ func (w *writer) prefetchKeys(start, end int, encoder *valueEncoder) error {
 		entry.key, entry.cursor = table.query.Keys[position], cursors[offset]
 		if table.query.PredictPut != nil {
 			if value, valueDelta := table.query.PredictPut(position, &entry.version); value != nil {
-				entry.encodePrediction(value, valueDelta, w.getDictionary(), encoder)
+				entry.predicted = w.encodePrediction(entry, value, valueDelta, encoder)
 			}
 		}
 		table.loadedBytes.Add(int64(len(entry.version.Value) + len(entry.predicted.value)))
@@ -128,9 +130,10 @@ func (w *writer) prefetchKeys(start, end int, encoder *valueEncoder) error {
 	return nil
 }
 
-func (k *prefetchedKey) encodePrediction(value, valueDelta []byte, dictionary *record.Dictionary, encoder *valueEncoder) {
-	event := kv.Event{Current: kv.KeyValue{Value: value}, Previous: k.version, Delta: valueDelta}
-	encoded := encoder.encodePut(&k.newest, &event, dictionary)
+func (w *writer) encodePrediction(entry *prefetchedKey, value, valueDelta []byte, encoder *valueEncoder) predictedPut {
+	event := kv.Event{Current: kv.KeyValue{Value: value}, Previous: entry.version, Delta: valueDelta}
+	deltaDepth, dictionary := computeDeltaDepth(&entry.newest, w.retention.BaseRevision), w.getDictionary()
+	encoded := encoder.encodePut(&event, deltaDepth, dictionary)
 	encoded.payload = encoder.detachPayload(encoded.payload)
-	k.predicted = predictedPut{value: value, valueDelta: valueDelta, dictionary: dictionary, encoded: encoded}
+	return predictedPut{value: value, valueDelta: valueDelta, deltaDepth: deltaDepth, dictionary: dictionary, encoded: encoded}
 }

@@ -73,7 +73,8 @@ type Record struct {
 	CreateRevision kv.Revision
 	Version        int64
 	Lease          kv.LeaseID
-	// DeltaDepth is the number of consecutive FromPrevious records that ended here when the record was appended.
+	// DeltaDepth is the number of consecutive FromPrevious records that end here, without those that were at or below
+	// the base revision when the record was appended.
 	DeltaDepth uint64
 	ValueBytes int
 	Payload    []byte
