@@ -160,7 +160,9 @@ func (e *evaluation) evaluateWrite(ctx context.Context, step *Step) {
 		if e.request.Undelete {
 			action = ActionSkip
 		}
-		step.setAction(action, "the name now belongs to another object (a different UID); delete that one first")
+		// After that deletion, an undelete would recreate the other object.
+		step.setAction(action, "the name now belongs to another object (a different UID); delete that one, then use restore --revision %d",
+			step.readRevision)
 	case step.live != nil && (e.request.Undelete || step.live.isEquivalent(step.source)):
 	case e.refuseUndecodable(step, step.source) || e.refuseUndecodable(step, step.live):
 	case live != nil && source == nil && !step.source.isKubernetes():

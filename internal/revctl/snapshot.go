@@ -107,6 +107,10 @@ func (a *app) newSnapshotSaveCommand() *cobra.Command {
 			if endpoints := a.connection.listEndpoints(); len(endpoints) != 1 {
 				return fmt.Errorf("--without-quorum needs one member, but --endpoints has %d", len(endpoints))
 			}
+			// The member may have lost its data, and the file may be the last good backup.
+			if _, err := os.Lstat(arguments[0]); err == nil {
+				return fmt.Errorf("%s exists, and --without-quorum replaces no file", arguments[0])
+			}
 			ctx = status.AllowWithoutQuorum(ctx)
 		}
 		description, err := a.saveBackup(ctx, arguments[0])

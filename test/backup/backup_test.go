@@ -61,6 +61,7 @@ func TestRecoveryFromLostMajority(t *testing.T) {
 	requireRevctlError(t, "--without-quorum", arguments...)
 	require.NoFileExists(t, path)
 	runRevctl(t, append(arguments, "--without-quorum")...)
+	requireRevctlError(t, "replaces no file", append(arguments, "--without-quorum")...)
 
 	restored, _ := restoreCluster(t, path)
 	require.Equal(t, expectedKeys, readKeys(t, clustertest.NewClient(t, restored), 0))

@@ -2,6 +2,7 @@ package kubernetes
 
 import (
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -221,6 +222,11 @@ func testReusedName(o *operator) {
 		o.requireFailure("revctl --yes "+command, "a different UID")
 	}
 	require.Equal(o.t, "red", o.getField("configmap/settings", "{.data.color}"))
+
+	_, err := o.executeScript("revctl undelete cm/settings -n $NS --yes")
+	suggestion := regexp.MustCompile(`restore --revision \d+`).FindString(err.Error())
+	o.runScript("kubectl delete configmap settings -n $NS && revctl " + suggestion + " cm/settings -n $NS --yes --wait 0")
+	require.Equal(o.t, "blue", o.getField("configmap/settings", "{.data.color}"))
 }
 
 func testTerminatingObject(o *operator) {
