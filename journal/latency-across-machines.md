@@ -1,0 +1,71 @@
+# Delivery latency across machines
+
+## Problem
+
+The storm from 300 machines had a delivery p99 of 30.2 ms against a target of 25 ms, and a median of 11 ms where one host has 2 to 3.
+It had never been profiled. The question was how much of that the store can change.
+
+## Method
+
+Five 8-core members at commit `5eb274d`, 2 million objects, 8,000 writes/s, 25 or 100 one-core clients. The hosts' steal time
+changes the p99 by a factor of two within minutes, so separate runs cannot be compared. A throwaway build instead switched between
+variants every 4 s, by the wall clock and on all members at once. Each variant got 5 to 12 such steps in one verified run, and the
+figures are the medians of those steps.
+
+## Where the time goes
+
+A write that enters at a follower crosses the network six times. With 100 clients and little steal time:
+
+| Stage | ms | Source |
+|---|--:|---|
+| Three round trips: client and watcher, forward and commit, replication | 8.3 | TCP echo between members under load: 2.2 to 3.2 ms, against 1.5 to 2.2 ms when idle |
+| Waiting for one of the two pipeline slots | 1.1 | What a deeper pipeline gains |
+| Log sync | 0.8 | `etcd_disk_wal_fsync_duration_seconds` |
+| Apply, one run of 14 writes | 0.9 | `revstore_apply_duration_seconds` |
+| gRPC, wake-ups, the generator's lag | 1.3 | The remainder |
+| Median delivery | 12.4 | |
+
+A member uses 1.4 to 1.6 of its 8 cores, and its tunnel 0.5. In the leader's CPU profile, system calls have 19%, `futex` 7% and
+`delta.Apply` 6%; no other function has 5%. A follower sends 11,000 packets a second and receives 10,000. That is about one
+packet per watch response, request or peer message, plus TCP's acknowledgements, so no message is split and no ping is sent.
+
+The tail follows the time for which the host does not run a virtual CPU. Every hop wakes an idle one, several times:
+
+| Steal time of the leader, cores | Of the worst follower | Echo p99 under load, ms | Leader's sync, ms | Delivery p50, ms | p99, ms |
+|--:|--:|--:|--:|--:|--:|
+| 0.02 | 0.33 | not measured | 0.7 | 12.0 | 23 |
+| 0.05 | 0.43 | 5 to 20 | 0.9 | 12.4 | 24 |
+| 0.09 | 0.92 | 6 to 14 | 0.9 | 14.1 | 27 |
+| 0.99 | 0.26 | not measured | 1.9 | 19.5 | 37 |
+| 1.21 | 0.43 | 8 to 22 | 2.3 | 27.4 | 100 and more |
+
+## Variants
+
+Delivery p50 / p99 in ms. Each column is one run; compare only within a column.
+
+| Variant | Healthy leader, 100 clients | Healthy leader, 25 clients | Leader with 1 core of steal time, 25 clients |
+|---|---|---|---|
+| Two uncommitted entries | 12.4 / 23.8 | 14.1 / 27.1 | 19.5 / 36.9 |
+| Four | | | 19.5 / 41.0 |
+| Eight | 11.3 / 23.3 | 13.7 / 28.2 | 18.4 / 34.8 |
+| Sixteen | | 13.4 / 27.9 | |
+| Eight, those beyond two at least 1 ms apart | 11.6 / 25.9 | | |
+| Followers broadcast their acknowledgements, two entries | | | 17.4 / 36.9 |
+| The same with the deeper pipeline | 11.3 / 25.6 | 13.3 / 27.9 | 16.4 / 34.8 |
+| Followers always coalesce forwards | | | 19.5 / 39.9 |
+| Watch sends not paced; paced at half the rate | | | 20.5 / 42.0; 21.0 / 37.9 |
+| `GOMAXPROCS=4` | | | 21.0 / 42.0 |
+| Reno instead of BBR | | 14.5 / 28.4 | |
+
+- **No variant moves the p99** by more than its spread among the steps of one variant, which is 20 to 28 ms in the first column.
+- **A deeper pipeline gains up to 1.1 ms of the median** and costs the leader 8% more CPU, for 2,000 entries a second instead of 580.
+- **Broadcast acknowledgements** let a follower commit one hop earlier. That gains 0.3 ms with a healthy leader and 2 ms with a starved
+  one. Every follower would have to apply the quorum rule for absent and returning members, which is too much risk for no gain in the p99.
+
+## A wrong guess
+
+With a starved member, and at 16,000 writes/s, the streams that take every change fell seconds behind while writes stayed fast. The
+machines use BBR, whose window derives from the minimum round trip, here a tenth of the usual one, so BBR was the suspect. CUBIC was
+no better: 29 against 23 ms at 8,000 writes/s, and the same backlog at 16,000. `ss` showed 1 MB in flight, 2.5 MB unsent in the socket and a
+round trip of 30 to 100 ms. The store had handed the events to the kernel, and the path between those two machines carried only 25 to 50 MB/s.
+An idle TCP stream between two machines gets 73 to 236 MB/s, depending on the pair.
