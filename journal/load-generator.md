@@ -52,6 +52,42 @@ average of 54, p99 of the wake-up in ms:
 So it is time in the kernel's run queue. I kept the short time slice. Nice needs root, and would make results depend on
 who runs them.
 
+## A second profile
+
+Problem: at 40,000 writes/s the generator used as much CPU as a node, and its lag counts in every latency. `perf` with five
+nodes, as a share of the generator's samples:
+
+| Cost | 8,000/s (300 µs a write) | 32,000/s (135 µs) |
+|---|--:|--:|
+| `read`, of which sending the TCP acknowledgement | 21%, 11% | 18%, 8% |
+| `write`, which includes the server's receive path and wake-up | 11% | 17% |
+| `nanosleep` and `epoll_wait` | 21% | 14% |
+| The runtime's monitor thread | 5% | 3% |
+| Decoding and verifying events | 4% | 5% |
+
+More than half is in system calls that the workload prescribes: 800 connections, one request per write and ten deliveries.
+Separate runs of the variants differed more with the host's other load than with each other (lag p99 of 0.3 and 0.7 ms
+for the same code). So one run on 22 cores switched the variant every second. Medians of 12 seconds at 8,000 writes/s / 9 at 24,000:
+
+| Variant | Lag p50, µs | Lag p99, ms | Delivery p50, ms | CPU per write, µs | Decision |
+|---|--:|--:|--:|--:|---|
+| Unchanged | 173 / 159 | 1.2 / 3.3 | 3.3 / 14.6 | 283 / 131 | |
+| Timer slack of 1 µs for the senders | 133 / 119 | 1.2 / 3.6 | 3.2 / 15.1 | 288 / 136 | **Kept** |
+| No pause between polls | 167 / 159 | 1.1 / 3.1 | 3.1 / 16.9 | 261 / 132 | **Kept**: less code, and the pause could only add to a measured latency |
+| A pause of 250 µs instead of 100 | 171 / 163 | 1.0 / 3.3 | 3.3 / 17.4 | 277 / 131 | No gain |
+| Raw system calls, so that the monitor thread sleeps | 171 / 163 | 1.2 / 3.8 | 3.2 / 17.4 | 272 / 131 | Too little for blocking a processor |
+| One sender per 16,000 writes/s instead of 5,000 | 171 / 543 | 1.3 / 11.5 | 2.9 / 14.3 | 264 / 119 | Late when the host is busy |
+
+Three variants ran only in the separate runs, twice each at 8,000 writes/s. A sender that spins cut the median lag to 45 µs but
+not its p99 (1.2 and 1.5 ms), for 50 µs more CPU a write. A short time slice for the poll loops gained nothing. Two poll
+loops instead of four saved 20 to 25% of the CPU; they were rejected because reading is 2.2 cores of work at 40,000 writes/s.
+
+The gain is small: 40 µs of lag, and up to 8% of the CPU at 8,000 writes/s. The lag's tail did not respond to any setting. It
+follows the host's load, from 0.3 to 3.8 ms, so it is run-queue and hypervisor delay, which the nodes suffer too.
+
+The generator's garbage collector is not the cause of the p99. After the preload its cycles took 8 and 11 ms, with pauses of
+at most 0.3 ms, and were 4 s apart or more, so they overlap at most 0.3% of the writes. They can show in the p99.9.
+
 ## Hot keys
 
 With a Zipf exponent of 1.1 the hottest key draws 6% of all writes, or 2,400/s at the target. A compare-and-swap chain at

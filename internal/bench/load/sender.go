@@ -35,7 +35,7 @@ type workload interface {
 // of its own share. The shares together thus produce the global key distribution without
 // communicating. It returns at endTime, which may be lowered meanwhile.
 func (s *Session) runSender(step *result.StepRecord, rate float64, endTime *atomic.Int64, random *rand.Rand) {
-	defer timing.ShortenTimeSlice()()
+	defer timing.ReduceWakeupDelay()()
 	pickSlot := s.workload.newSlotPicker(random)
 	at := schedule{step, time.Duration(step.StartSecond) * time.Second}
 	for {

@@ -6,16 +6,9 @@ import (
 	"iter"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/voskar-cloud/revstore/internal/bench/timing"
 )
-
-// minPollInterval lets input accumulate between two polls. It bounds the rate of thread wake-ups,
-// and adds at most itself and the kernel's timer slack to a measured latency.
-const minPollInterval = 100 * time.Microsecond
 
 // Poller reads many connections on a few goroutines. Each reader runs as a coroutine, which costs a
 // stack switch per arrival instead of a thread wake-up through the Go scheduler.
@@ -77,14 +70,12 @@ func (l *pollLoop) pollSockets(ctx context.Context) {
 	events := make([]unix.EpollEvent, 256)
 	for isStopped := false; !isStopped; {
 		eventCount, _ := unix.EpollWait(l.descriptor, events, stopCheckMillis) // Fails only with EINTR.
-		pollTime := time.Now()
 		for _, event := range events[:max(eventCount, 0)] {
 			l.mutex.Lock()
 			resume := l.readers[event.Fd]
 			l.mutex.Unlock()
 			resume()
 		}
-		timing.Sleep(minPollInterval - time.Since(pollTime))
 		l.mutex.Lock()
 		isStopped = ctx.Err() != nil && len(l.readers) == 0
 		l.isStopped = isStopped
