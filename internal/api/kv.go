@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/wire"
@@ -101,31 +102,38 @@ func (s *kvServer) executeTxn(ctx context.Context, request *pb.TxnRequest, budge
 	if exceedsOperationLimit(request, s.MaxTxnOps) {
 		return nil, rpctypes.ErrGRPCTooManyOps
 	}
-	command, err := mvcc.EncodeTxn(request)
+	if isReadOnly, isSerializable := classifyTxn(request); isReadOnly {
+		return s.readTxn(ctx, request, isSerializable, budget)
+	}
+	command, err := s.Backend.GetStore().EncodeWriteTxn(request)
 	if err != nil {
 		return nil, err
 	}
-	if isReadOnly, isSerializable := classifyTxn(request); isReadOnly {
-		if err := s.prepareRead(ctx, isSerializable); err != nil {
-			return nil, err
-		}
-		err = budget.runRead(ctx, func() (err error) {
-			response, err = s.Backend.GetStore().ReadTxn(command, budget)
-			return err
-		})
-		return response, err
-	}
-	if len(command) > s.MaxRequestBytes {
+	if proto.Size(request) >= s.MaxRequestBytes {
 		return nil, rpctypes.ErrGRPCRequestTooLarge
-	}
-	if deltaCommand := s.Backend.GetStore().EncodeDeltaTxn(request); deltaCommand != nil {
-		command = deltaCommand
 	}
 	result, err := s.executeCommand(ctx, command)
 	if pending, isPending := result.(*mvcc.PendingTxn); isPending {
 		return s.completeTxn(ctx, pending, budget)
 	}
 	response, _ = result.(*pb.TxnResponse)
+	return response, err
+}
+
+func (s *kvServer) readTxn(
+	ctx context.Context, request *pb.TxnRequest, isSerializable bool, budget *reservation,
+) (response *pb.TxnResponse, err error) {
+	command, err := mvcc.EncodeTxn(request)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.prepareRead(ctx, isSerializable); err != nil {
+		return nil, err
+	}
+	err = budget.runRead(ctx, func() (err error) {
+		response, err = s.Backend.GetStore().ReadTxn(command, budget)
+		return err
+	})
 	return response, err
 }
 

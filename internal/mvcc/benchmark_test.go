@@ -89,11 +89,8 @@ func (s *stormStore) encodeUpdate(index int) []byte {
 	version := current.Version + 1
 	value, _ := dataset.AppendTrailer(keyspace.AppendBody(nil, uint64(index), version), key, version, dataset.Trailer{})
 	request := newCompareAndSwap(string(key), string(value), int64(current.ModRevision))
-	command, err := mvcc.EncodeTxn(request)
+	command, err := s.EncodeWriteTxn(request)
 	require.NoError(s.b, err)
-	if deltaCommand := s.EncodeDeltaTxn(request); deltaCommand != nil {
-		return deltaCommand
-	}
 	return command
 }
 

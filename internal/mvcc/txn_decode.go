@@ -78,7 +78,7 @@ type operation struct {
 	lease                    int64
 	ignoreValue, ignoreLease bool
 	withPrevious             bool
-	// isDelta reports that value is the payload of EncodeDeltaTxn.
+	// isDelta reports that value is the payload of encodeDeltaTxn.
 	isDelta bool
 	// built is the result of buildValue for the version at builtFrom.
 	built     putValue

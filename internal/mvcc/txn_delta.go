@@ -24,11 +24,21 @@ const (
 
 var deltaEncoders = sync.Pool{New: func() any { return new(delta.Encoder) }}
 
-// EncodeDeltaTxn returns a command that is equivalent to that of EncodeTxn, which must have accepted request, with
-// the new value as a delta against the old one. It returns nil unless request is a compare-and-swap on a key's
-// current modification revision, and the delta is small. The comparison guarantees that every member has the same
-// base if it executes the put.
-func (s *Store) EncodeDeltaTxn(request *pb.TxnRequest) []byte {
+// EncodeWriteTxn is EncodeTxn for a request that goes through the log. Where it can, it replaces the new value by a
+// delta against the old one.
+func (s *Store) EncodeWriteTxn(request *pb.TxnRequest) ([]byte, error) {
+	if err := validateTxn(request); err != nil {
+		return nil, err
+	}
+	if command := s.encodeDeltaTxn(request); command != nil {
+		return command, nil
+	}
+	return encodeCommand(kindTxn, request), nil
+}
+
+// encodeDeltaTxn returns nil unless request is a compare-and-swap on a key's current modification revision, and the
+// delta is small. The comparison guarantees that every member has the same base if it executes the put.
+func (s *Store) encodeDeltaTxn(request *pb.TxnRequest) []byte {
 	if len(request.Compare) != 1 || len(request.Success) != 1 {
 		return nil
 	}
@@ -59,7 +69,7 @@ func (s *Store) EncodeDeltaTxn(request *pb.TxnRequest) []byte {
 	})
 }
 
-// expandDelta returns the value of a put from EncodeDeltaTxn, and its delta against previousValue. It rejects the
+// expandDelta returns the value of a put from encodeDeltaTxn, and its delta against previousValue. It rejects the
 // put unless the result is the value that the client sent, so a proposer with diverged state cannot spread it.
 func expandDelta(payload, previousValue []byte) (putValue, error) {
 	if len(payload) < deltaHeaderBytes || binary.LittleEndian.Uint32(payload) > maxDeltaValueBytes {

@@ -12,6 +12,12 @@ import (
 	"pgregory.net/rapid"
 )
 
+func (f *fixture) encodeWriteTxn(request *pb.TxnRequest) []byte {
+	command, err := f.EncodeWriteTxn(request)
+	require.NoError(f.t, err)
+	return command
+}
+
 func TestDeltaTxnHasTheEffectOfThePlainTxn(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		plain, compact := newFixture(t), newFixture(t)
@@ -23,8 +29,7 @@ func TestDeltaTxnHasTheEffectOfThePlainTxn(t *testing.T) {
 			value = slices.Replace(slices.Clone(value), offset, offset+10, rapid.SliceOfN(rapid.Byte(), 0, 50).Draw(r, "edit")...)
 			request := newCompareAndSwap("key", string(value), revision)
 			request.Success[0].GetRequestPut().PrevKv = rapid.Bool().Draw(r, "prevKV")
-			command := compact.EncodeDeltaTxn(request)
-			require.NotNil(r, command)
+			command := compact.encodeWriteTxn(request)
 			require.Less(r, len(command), len(value)/2)
 			if rapid.Bool().Draw(r, "isOvertaken") {
 				plain.write(newPut("key", string(value[1:])))
@@ -51,9 +56,9 @@ func TestDeltaTxnNeedsAGuardOnItsBase(t *testing.T) {
 		"delete":       func(r *pb.TxnRequest) { r.Success[0] = newDelete("key", "") },
 	} {
 		request := newCompareAndSwap("key", value, revision)
-		require.NotNil(t, f.EncodeDeltaTxn(request))
+		require.Less(t, len(f.encodeWriteTxn(request)), len(value)/2)
 		modify(request)
-		require.Nil(t, f.EncodeDeltaTxn(request), name)
+		require.Greater(t, len(f.encodeWriteTxn(request)), proto.Size(request), name)
 	}
 }
 
@@ -62,5 +67,5 @@ func TestDeltaTxnFromADivergedProposerIsRejected(t *testing.T) {
 	value := strings.Repeat("abcdefgh", 100)
 	revision := diverged.write(newPut("key", value))
 	intact.write(newPut("key", strings.ToUpper(value)))
-	intact.requireRejected(diverged.EncodeDeltaTxn(newCompareAndSwap("key", value+"b", revision)), rpctypes.ErrGRPCCorrupt)
+	intact.requireRejected(diverged.encodeWriteTxn(newCompareAndSwap("key", value+"b", revision)), rpctypes.ErrGRPCCorrupt)
 }

@@ -51,7 +51,7 @@ func generateCommands(f *fixture, commandCount int) (commands [][]byte) {
 		case kind < 350:
 			addCommand(encodeOperations(f.t, newLeasedPut(key, value, 1)))
 		default:
-			command := f.EncodeDeltaTxn(newCompareAndSwap(key, value, int64(current.ModRevision)))
+			command := f.encodeWriteTxn(newCompareAndSwap(key, value, int64(current.ModRevision)))
 			addCommand(command)
 			if kind < 400 {
 				addCommand(command) // Its comparison now fails.

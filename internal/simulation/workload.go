@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/consensus"
@@ -124,12 +125,11 @@ func (w *workload) proposeCommand(p *process, command []byte, handleResponse fun
 // proposeTxn checks that the answer is no older than any answer that was given before the request.
 func (w *workload) proposeTxn(p *process, request *pb.TxnRequest, handleResponse func(*pb.TxnResponse), refuse func()) {
 	h := &w.cluster.history
-	command, err := mvcc.EncodeTxn(request)
+	command, err := p.replica.GetStore().EncodeWriteTxn(request)
 	if err != nil {
 		panic(err)
 	}
-	if deltaCommand := p.replica.GetStore().EncodeDeltaTxn(request); deltaCommand != nil {
-		command = deltaCommand
+	if len(command) < proto.Size(request) {
 		w.cluster.counts["delta write"]++
 	}
 	minRevision := h.observedRevision
