@@ -57,7 +57,10 @@ func (c *cluster) checkProgressWithoutOneMember() {
 	}
 	isUntrusted := func(m *member) bool { return m.process == nil || !m.process.lastStatus.IsTrusted }
 	isExpectedToServe := func() bool {
-		return c.countStableVoters() >= 3 && c.countDataAtRisk(nil) == 0 && !slices.ContainsFunc(listOthers(), isUntrusted)
+		// Until a change of the voters is complete, the others may know only the previous ones, and need their majority.
+		previousIDs := c.membership.PreviousVoterIDs
+		hasMajority := c.countStableVoters() >= 3 && (len(previousIDs) > 2 || !slices.Contains(previousIDs, absent.id))
+		return hasMajority && c.countDataAtRisk(nil) == 0 && !slices.ContainsFunc(listOthers(), isUntrusted)
 	}
 	if !c.faults.mayRecordAbsence && c.runUntil(time.Second, isExpectedToServe) {
 		c.recordEvent("progress check without one member", "member %d", absent.id)
