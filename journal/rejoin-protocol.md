@@ -71,3 +71,44 @@ The floor was right. The leader had appended an entry behind the uncommitted pro
 | **The leader appends nothing behind an uncommitted configuration change** | Chosen. |
 
 With that rule, every entry that is committed by counting the new voter carries the commit index of the promotion, and the log stores both in one checksummed group. A new leader's first entry can follow an uncommitted promotion, but it commits under the old voters. So a member that does not know of its promotion has never been counted, and its log is left out of the floor. The cost is one commit's delay for writes, once per membership change.
+
+A leader of the first release does not follow the rule, so the argument holds only once every voter is upgraded.
+
+## What a review of that argument found
+
+The argument itself held. It takes for granted that the covered quorums are all there are, and that a member which knows a commit index keeps it. Checking those premises gave four defects, all present since the first release. The first three each have a [scenario](simulation.md#can-the-checks-fail) that failed before the fix.
+
+### The previous voters can still commit
+
+Recovery dropped a voter set as soon as one reporter had applied its successor. But Raft changes the configuration when a member *applies* it, so the others go on with the old voters. Plain Raft is safe because old and new quorums intersect. Here the intersection can be the member that forgot.
+
+- Five voters become four. A, B and the leaving member M commit a write and the removal. A loses its disk and B is down. M reports the four voters, which C and D cover, and M's log is no floor. C, D and A elect a leader without the write.
+- Three voters become four. The leader is slow to apply the promotion, and commits a write with A. B and the new voter have applied it, and cover the four.
+
+| Option | Result |
+|---|---|
+| Append nothing until the change is applied | Fixes neither the first case nor the first entry of a new leader, which the old voters commit in a term that no reporter has seen. |
+| Keep the old set as one more rule | After a full power loss it needs the removed member, which is usually dead, and makes the log of a member that cannot campaign the floor. |
+| **Cover the old quorums without the removed member, until a later change commits** | Chosen. |
+
+A leader proposes a change only after it has applied the previous one, so the later change commits under the new voters. Every old quorum then contains a member that refuses a log without it. The leader appends an empty change for this purpose within a heartbeat, which the first release applies as an empty absence record. The removed member is never needed: an old quorum has more remaining voters than the new set may lose.
+
+### Reports from different times
+
+The covering rule assumes that at most a minority of the *reporters* has lost data. The fault model promises that only for each instant. X and Y are rolled back. Y reports to X, and catches up from the leader, which has not copied the write to anybody else yet. The leader is rolled back and reports to X. X now has five reports, three of them without a write that only those three had.
+
+| Option | Result |
+|---|---|
+| Count a member as lost until all concurrent recoveries have ended | Narrows the fault model in a way that an operator cannot observe. |
+| Expire reports sooner, or compare the reporter's uptime with the age of the round | Depends on clocks and on message delay. |
+| **Renew the nonce at the first report of each untrusted process** | Chosen. |
+
+Every counted untrusted reporter was then running when the nonce was chosen. Data is lost only across a restart, so those that report without it all lacked it at that instant. The cost is up to one more probe round, or barrier, per untrusted peer.
+
+### A new voter that blocks elections
+
+This is the milder form named above. A, B and C promote N. B does not hear of the commit, is elected, sends its first entry only to N and fails. A and C need N's vote, N has the longer log, and N does not know that it may campaign. Three of four voters were up and elected nobody. A removed member already announced its applied position; now a leaderless member does so after any change of the voters.
+
+### A commit index that went back
+
+A checkpoint can record a term that the log has not synced. At the next start the log was raised to that term with a hard state whose commit index was zero. With an apply backlog, a member could then hold two configuration changes and know neither as committed. This was found by reading, and has a unit test; the simulation's entries are too small for such a backlog.

@@ -27,7 +27,7 @@ Real processes give a few faults a minute and cannot repeat one. The rejoin prot
 
 ## Bugs found
 
-None of them gave a client a wrong answer. Each has a scripted scenario or a test in its package.
+None of these five gave a client a wrong answer. Each has a scripted scenario or a test in its package.
 
 1. **A removal could cost the quorum for good.** The removed member stopped as soon as it applied its removal. If the others had not heard of the commit, or restarted before it was in their logs, they still counted it. Going from two members to one needed a single lost message. Keeping it voting is not enough, since its log can be the longer one. It now also tells the others what is committed, and stops when a majority has that on disk.
 2. **Snapshots spread a flipped bit.** The checksums of a transfer were computed from the damaged file. The receiver then found the damage and discarded its own log, so one bad disk could use up the fault model. The source now verifies each file first.
@@ -39,14 +39,33 @@ Many early failures were errors of the fault model: a new voter has no data, and
 
 ## Can the checks fail?
 
-Bugs are planted through `go test -overlay`, so the product has no switches. CI requires ten to be caught, with the expected message: acknowledging before the sync, matching results by log index, skipping ReadIndex, dropping an event between history and live, voting after a rollback, voting below the recovery floor, applying a resent proposal twice, trusting the leader's clock, and early expiry of leases and of history.
+Bugs are planted through `go test -overlay`, so the product has no switches. CI requires the random faults to catch ten, with the expected message: acknowledging before the sync, matching results by log index, skipping ReadIndex, dropping an event between history and live, voting after a rollback, voting below the recovery floor, applying a resent proposal twice, trusting the leader's clock, and early expiry of leases and of history.
 
 Planting bugs also showed where the faults were too weak. Voting below the floor survived a search of minutes with independent faults. One compound fault, which rolls a member back and moves it to the stale minority while the leader restarts, catches it within 200 seeds.
 
-We then removed or weakened 14 single rules of the protocol. Six were caught at first. Stalled links with faults aimed at elections caught a seventh (a fence at the highest reported term), a scenario an eighth (counting absent voters), and messages from before a restart a ninth (ignoring the probe's nonce). Five still survive 3,000 to 4,000 seeds, so these rules rest on [argument](rejoin-protocol.md) alone:
+We then removed or weakened 14 single rules of the protocol. Six were caught at first. Stalled links with faults aimed at elections caught a seventh (a fence at the highest reported term), a scenario an eighth (counting absent voters), and messages from before a restart a ninth (ignoring the probe's nonce). Five survived 3,000 to 4,000 seeds. Each of those needs particular messages to be late while others arrive, so scenarios can now withhold single Raft messages and freeze a member together with its clock. CI removes each rule below and requires its scenario to fail.
 
-- the fence at the highest term plus two, not plus one;
-- granting a pre-vote only from the preceding term;
-- adopting the barrier's term;
-- a checkpoint's minimum term;
-- a read's wait for an entry of the confirming term. A replica serves only after its own first proposal, which hides this one.
+| Rule removed | What it takes | Result |
+|---|---|---|
+| Fence at the highest term plus two | Seven voters, and two frozen candidates in a term that no reporter has seen | Two leaders in one term |
+| Pre-vote only from the preceding term | Five campaigns in a row whose vote requests are late | A leader without a committed write |
+| Adopting the barrier's term | A leader that is frozen while three voters become five. With fixed voters, the barrier's quorum alone shuts it out | A stale read |
+| A read's wait for an entry of the confirming term | A read on a sole voter before its first proposal | A stale read |
+| A checkpoint's minimum term | A snapshot that a deposed leader asked for and that comes from its successor's term | The member's term is below its log's |
+| A learner's log is no floor | A power loss while only the learner holds its promotion | No leader until a later round misses the learner's report |
+| No entry behind an uncommitted change | A write that only the leader and the learner hold, and the leader's disk is lost | A lost write |
+| Covering the previous voters (two scenarios), simultaneous reports, announcing a promotion | See [the review](rejoin-protocol.md#what-a-review-of-that-argument-found) | A leader without a committed write, or none |
+
+We could not construct a wrong answer without the minimum term. The member's acknowledgement to the deposed leader counts only in a quorum that intersects the successor's, in a member that really holds the entry. The rule stays, because the Raft library assumes it, and because a write sent to that leader would wait for its timeout: it is resent only when the applied term changes. Its scenario checks the term itself.
+
+## Faults aimed at membership changes
+
+One seed in 130,000 had found the [floor that only a learner reaches](rejoin-protocol.md#a-floor-that-only-a-learner-reaches). Reading the protocol again then found two ways to lose a write that no seed had. The independent faults rarely leave a learner ready for promotion, and almost never lose a disk within the few round trips of a change.
+
+A compound fault now promotes or removes a member, cuts the leader's links or stalls its disk or its apply step at random moments of the change, and then wipes or rolls back one member while others crash or are cut off. As one fault among twenty it ran 4,539 times in 20,000 seeds, and four of those seeds failed on the unfixed code. In 15% of the runs it is now the main fault.
+
+With that, 4 of 10,000 seeds fail when the previous voters are not covered. None of 10,000 fails when a learner's log counts as a floor, because a later round usually misses the learner's report, so that rule rests on its scenario.
+
+The final check had a blind spot too: it restarted every member first, so it could not see an election that needed all of them. In 30% of the runs one member now stays down, and the others must serve unless they are in a documented wait. That applies in 7% of all runs.
+
+Its first version asked for too much. In seed 1021162 two voters became three, and the leader failed while it alone knew that the promotion was committed. The other voter still needed both of the previous two. Any Raft that changes its configuration on apply has this window, and the cluster tolerates no less in it than before the change. We documented it, and the check now exempts exactly that case.

@@ -143,7 +143,7 @@ func (n *Node) Tick() {
 		n.tickReads()
 		n.tickCheckpoints()
 		n.tickFetch()
-		n.tickRemoval()
+		n.announceAppliedPosition()
 		if n.fetch.staged == nil {
 			n.tickRecovery()
 			if n.leadership != nil {

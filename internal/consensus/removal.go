@@ -47,9 +47,9 @@ func (n *Node) handleRemovalConfirmation(from uint64, voterIDs []uint64) {
 	}
 }
 
-// tickRemoval announces the applied position of a removed member. So does a leaderless member after any change of the
-// voters: a new voter with the longest log refuses every vote, and can campaign only if it knows of its promotion.
-func (n *Node) tickRemoval() {
+// announceAppliedPosition runs on a removed member, and on a leaderless one after any change of the voters: a new
+// voter with the longest log refuses every vote, and can campaign only if it knows of its promotion.
+func (n *Node) announceAppliedPosition() {
 	isAnnouncing := n.isRemoved(n.id) || n.leaderID == raft.None && len(n.applied.Membership.PreviousVoterIDs) > 0
 	if isAnnouncing && n.now >= n.removal.announceTime {
 		n.removal.announceTime = n.now + n.config.HeartbeatInterval
