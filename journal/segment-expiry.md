@@ -70,7 +70,8 @@ loaded objects start to expire. Runs alternated.
 | 600,000, load average 23 to 60 | 12.8, 16.1 | 19.5, 22.5 | 49, 78 | 121, 115 |
 
 The median gains unless the host is short of CPU. In the last row the load generator itself ran 10 to 25 ms late, more so in the
-paced runs. No gain in the p99 was shown: both variants have one stall of 25 to 85 ms in that step, whose cause was not found.
+paced runs. No gain in the p99 was shown: both variants have one stall of 25 to 85 ms in that step.
+[background-io.md](background-io.md) traces it to the removal of files and to simultaneous garbage collections.
 In the later steps of the second row, both had a p99 of 8 to 13 ms.
 
 ## Mistakes that tests found

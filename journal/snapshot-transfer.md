@@ -27,3 +27,23 @@ beside a loop of 4 KiB syncs. Three runs each, on a shared 32-core virtual machi
 The guess was that larger chunks would buy throughput with latency. They only cost latency, so the chunk is 1 MiB. At about
 320 MB/s, 4 GB take 12.5 s, short of the 10 s that was the aim. The rate limit of 500 MiB/s was never reached here; it
 protects a source with a faster disk and network.
+
+## Several files at once
+
+The receiver read ahead within a file, but the link was idle between files, while the source verified the next 16 MiB. It now
+requests four files at once and leaves reading ahead to the socket buffers, which is also less code. Syncs stay serial, so the
+device still sees one chunk at a time. The limit rose to 1 GiB/s, because a faster host reached the old one. Two runs each:
+
+| `BenchmarkFetch` | MB/s | Log sync p99, ms |
+|---|---|---|
+| One file, limit of 500 MiB/s | 504, 513 | 1.0, 0.9 |
+| Four files, limit of 500 MiB/s | 524, 524 | 0.9, 0.9 |
+| Four files, limit of 1 GiB/s | 772, 734 | 1.0, 1.1 |
+
+The benchmark's source does not verify files, so it understates the gain. One file at the higher limit was not measured.
+
+## After the transfer
+
+Applying a second of storm takes about a quarter of a second, and copying its files a hundredth. So a transfer that took 3 s or
+more is repeated once, which fetches only the new files. The previous state is freed in the background; 700 MB had delayed the
+installation by 0.7 s. Neither gain was measured by itself.

@@ -59,4 +59,4 @@ One or two runs each, so only large effects would show.
 
 A backlog was applied in runs of up to 4 MiB. With deltas that is 10,000 writes, none of which is published before the last is applied: the mean run took 30 ms at 30,000 writes/s. Runs now end at 64 KiB.
 
-A member that was catching up held each request for 100 ms in the hope of becoming ready. That set the write p99 to 111–115 ms whenever a member returned, although the client would have been served elsewhere at once. It now refuses at once. In one run each after that, the write p99 was 18 ms while an empty member returned and still 184 ms while a late one did; that second cause is not known.
+A member that was catching up held each request for 100 ms in the hope of becoming ready. That set the write p99 to 111–115 ms whenever a member returned, although the client would have been served elsewhere at once. It now refuses at once. In one run each after that, the write p99 was 18 ms while an empty member returned and still 184 ms while a late one did; [background-io.md](background-io.md) has the remaining causes.

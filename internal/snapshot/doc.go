@@ -9,7 +9,8 @@
 // live directory holds either the complete old state or the complete new one. The staging directory can be removed
 // whenever Recover has run and no Fetch is in progress; that only loses progress.
 //
-// With a local source, Fetch starts no goroutine and reads no clock.
+// Fetch transfers several files at once and syncs one chunk at a time. With a local source, it starts no goroutine
+// and reads no clock.
 //
 // The formats are described in docs/formats/snapshot.md.
 package snapshot
