@@ -11,31 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// truncationStepBytes is what Close frees at a time.
-const truncationStepBytes = 2 << 20
-
-// Close frees the blocks of a removed file in steps. With the discard mount option, freeing them at once occupies the
-// device for milliseconds, and the syncs of the Raft log queue behind that. See journal/background-io.md.
-func (f osFile) Close() error {
-	var status unix.Stat_t
-	descriptor := int(f.Fd())
-	if unix.Fstat(descriptor, &status) == nil && status.Nlink == 0 && status.Size > truncationStepBytes && isSoleHandle(descriptor) {
-		for sizeBytes := status.Size - truncationStepBytes; sizeBytes > 0 && f.Truncate(sizeBytes) == nil; {
-			sizeBytes -= truncationStepBytes
-		}
-	}
-	return f.File.Close()
-}
-
-// isSoleHandle reports whether no other handle of any process has the file open, the condition for a write lease.
-func isSoleHandle(descriptor int) bool {
-	if _, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_WRLCK); err != nil {
-		return false
-	}
-	_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_UNLCK)
-	return err == nil
-}
-
 // Sync uses fdatasync, which needs no journal commit for a write into allocated blocks.
 func (f osFile) Sync() error {
 	connection, err := f.SyscallConn()

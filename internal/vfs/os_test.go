@@ -5,12 +5,26 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
+
+// waitUntilReclaimed waits until the process has one handle left of a file in directory. It needs Linux to tell.
+func waitUntilReclaimed(t *testing.T, directory string) {
+	require.Eventually(t, func() bool {
+		handles, _ := filepath.Glob("/proc/self/fd/*")
+		return len(slices.DeleteFunc(handles, func(handle string) bool {
+			target, _ := os.Readlink(handle)
+			return !strings.HasPrefix(target, directory)
+		})) <= 1
+	}, 20*time.Second, time.Millisecond)
+}
 
 func TestRemovalKeepsContentForOtherLinksAndHandles(t *testing.T) {
 	disk, root := vfs.OS{}, t.TempDir()
@@ -31,6 +45,7 @@ func TestRemovalKeepsContentForOtherLinksAndHandles(t *testing.T) {
 	require.NoError(t, closedFirst.Close())
 
 	require.NoDirExists(t, directory)
+	waitUntilReclaimed(t, directory)
 	actual, err := io.ReadAll(reader)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expected, actual), "the content of the open file changed")

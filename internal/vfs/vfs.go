@@ -19,7 +19,7 @@ type FS interface {
 	// Open opens the existing file at path for reading and writing.
 	Open(path string) (File, error)
 	// Remove removes a file, or a directory with its content. A missing path is not an error. Open files stay
-	// readable.
+	// readable. The space can take a moment to return.
 	Remove(path string) error
 	// Rename atomically moves a file or directory, replacing an existing file at newPath.
 	Rename(oldPath, newPath string) error

@@ -120,9 +120,8 @@ func (e *Engine) Close() error {
 	last := e.files
 	last.obsoleteFiles = last.listStoredFiles()
 	e.mutex.Unlock()
-	e.dropReference(e.writer.files)
-	e.dropReference(last)
-	e.closeUnusedFiles()
+	e.releaseFiles(e.writer.files)
+	e.releaseFiles(last)
 	return err
 }
 

@@ -147,26 +147,18 @@ func (e *Engine) acquireFiles() *fileSet {
 // releaseFiles drops a reference. Closing a removed file frees its blocks, which takes milliseconds, so that is left
 // to Maintain for as long as the engine is open.
 func (e *Engine) releaseFiles(set *fileSet) {
-	switch isLastUse := e.dropReference(set); {
-	case isLastUse && e.canReadInParallel:
-		// After the installation of a snapshot this frees the whole previous state, which takes seconds.
-		go e.closeUnusedFiles()
-	case isLastUse:
-		e.closeUnusedFiles()
-	}
-}
-
-// dropReference reports whether it leaves files that no Maintain will close.
-func (e *Engine) dropReference(set *fileSet) bool {
 	e.mutex.Lock()
-	defer e.mutex.Unlock()
 	for ; set != nil; set = set.next.Load() {
 		if set.referenceCount--; set.referenceCount > 0 {
 			break
 		}
 		e.unusedFiles, set.obsoleteFiles = append(e.unusedFiles, set.obsoleteFiles...), nil
 	}
-	return e.isClosed && len(e.unusedFiles) > 0
+	isClosed := e.isClosed
+	e.mutex.Unlock()
+	if isClosed {
+		e.closeUnusedFiles()
+	}
 }
 
 func (e *Engine) closeUnusedFiles() {
