@@ -57,7 +57,7 @@ table lacks, and would scan the log once for each; it was not built. `ListVersio
 `BenchmarkLargeStore`: one member, 2 million objects, 1.2 million updates, on a host with a load average of 27 to 71. The
 first column is one run, and the last is three.
 
-| Command | First version | Final | What changed |
+| Command | First version | 5eb274d | What changed |
 |---|---|---|---|
 | `changes -n` | 1.64 s | 0.32 to 0.41 s | The engine applies the filter before it decodes a value |
 | Plan for a namespace | 1.56 s | 0.28 to 0.33 s | The same |
@@ -69,5 +69,33 @@ The restore's profile showed the client, not the server: fingerprints computed f
 comparisons through JSON on one goroutine. Caching both per version, running them inside the parallel reads, and copying
 by revision when the merge changes no byte took it from 5.4 s to 2.5 s in a store of 100,000 objects. That pair of runs
 also differs in the engine, and the three changes were not measured apart. In the first version's workload, Deployments
-had no generation. The final one gives them one, so a third of the values are rewritten and sent, which is more work.
-The target of 2 s for 10,000 keys is met for an undelete, and narrowly missed for this restore on the loaded host.
+had no generation. The later one gives them one, so a third of the values are rewritten and sent, which is more work.
+
+## The restore of 10,000 objects, again
+
+The figure of 2.0 to 2.6 s missed the target of 2 s. Most of that miss was the host: the same commit, 5eb274d, took 1.6 to
+1.8 s at a load average of 17 to 33. Timers around the phases of a 1.4 s restore gave 0.33 to 0.64 s for listing the changed
+keys, 0.09 s for reading the sources, 0.45 s for reading the live versions and comparing them, and 0.40 s for eight writes.
+
+Each candidate was run alternately with the unchanged program, three or four times, on 10,000 ConfigMaps and Deployments that a
+real API server had written. The restore is a dry run, and `changes -n` stops at 30,000 rows.
+
+| Candidate | Restore | `changes -n` | Kept |
+|---|---|---|---|
+| Pages of 10,000 versions instead of 1,000 | 0.07 to 0.47 s faster in each of four pairs | | Yes |
+| Decode the versions of a listing in parallel | | 6.6 to 7.2 s became 2.7 to 3.2 s | Yes |
+| Compare through `DefaultUnstructuredConverter` instead of JSON | No change | 12% faster | No: a second conversion |
+| Drop equal protobuf fields before the comparison | 14% less CPU, 3% less time | 15% faster | No: 30 lines |
+| 32 concurrent reads instead of 8 | No gain | | No |
+| `GOGC=400` | 20% less CPU, no less time | 30% faster | No: a large plan would need 2.5 times the memory |
+
+The CPU profile had pointed to the JSON comparison, with 36% of the samples in the parallel reads. That was the wrong
+guess: it runs in parallel, whereas the listing is a serial chain of requests.
+
+`BenchmarkLargeStore` with 2 million objects, alternating, including the server's changes between the commits:
+
+| Command | 5eb274d | fd36475 |
+|---|---|---|
+| Restore of 10,000 changed objects | 1.72, 1.78, 1.59 s | 1.46, 1.49, 1.05 s |
+| Undelete of 10,000 objects | 1.05, 0.99, 0.91 s | 1.02, 1.02, 0.68 s |
+| `changes -n` | 0.33, 0.37, 0.33 s | 0.28, 0.26, 0.20 s |

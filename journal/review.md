@@ -1,4 +1,6 @@
-# Review by a reader who wrote none of the code
+# Reviews by readers who wrote none of the code
+
+The first review covered the server. The [second](#second-review-the-operators-tools) covered the operator's tools.
 
 The simulation had passed 100,000 seeds, so the review read for what it cannot see: real goroutines and time, the code outside the replica (bootstrap, flags, the gRPC server), inputs far larger than its workload, and memory. Each suspicion was first written as a test and seen to fail. None of the defects was in the election, commit or rejoin rules.
 
@@ -41,3 +43,47 @@ The duplicate finder reported only import blocks and declarations of equal shape
 - the server's formatters of member ids became etcd's `types.ID`, and two checks for a full disk, which disagreed about quotas, `vfs.IsDiskFull`.
 
 Also removed: an option that nobody set, a sentinel error that doubled an error type, an unused accessor, and exports that only their own package used. The replica's supervisor was split into reports, decisions and actions. About sixty one-word or metaphorical names became a verb and a noun.
+
+## Second review: the operator's tools
+
+The method was to use installed binaries under a real kube-apiserver and controller manager, to follow the advice in each error message literally, and to recreate what a test cluster lacks and a production cluster always has: a window that is full and moving, and one machine that was forgotten. Misspelled input, control characters and damaged files, where the search began, produced mostly unclear messages. The worst defects came from the window, the forgotten machine and the advice.
+
+### Defects
+
+| Defect | How it was found | Fix | Test |
+|---|---|---|---|
+| `undelete -n shop` always failed on a busy cluster with a full window. | Every test had a window that started at revision 1. With a 4 s window and steady deletions of Events, 8 of 8 plans ended with "compacted": the oldest listed deletion expired before its source was read. | A set omits such a key. 8 of 8 plans then succeeded. Planning again from a later revision was rejected, because a large plan takes longer than one step of the window. | `TestUndeleteOfSetOmitsDeletionAtStartOfWindow` |
+| A confirmed plan failed if one source expired while the operator read it. | The same setup, with 1.5 s before the answer. | revctl has the values, and sends them instead of asking for copies. | `TestPlanIsAppliedAfterItsSourcesLeaveWindow` |
+| Restored members deleted the restored data, without a message, if one peer still had its old directory. | Two of three members were restored. They took the third's report as their cluster, like members with a lost disk, and then asked for `member attest --members-lost`. | A seeded directory joins only a cluster that was founded with its nonce. | `TestSeededMemberDoesNotJoinEarlierCluster` |
+| The advice for a reused name led to the wrong object. | "Delete that one first" makes the newer object the last deleted one, which `undelete` then recreates. | The message names the revision to restore. | `testReusedName` |
+| A restore could shrink a volume, unassign a Node's Pod CIDR, or give a Released volume the policy Delete. | By listing the transitions that the API server permits in one direction only. The plans of the first two showed no conflict under the real control plane; the third is from reading. | Conflicts. | `TestUpdateThatValidationWouldRefuseIsConflict` |
+| `snapshot restore --revision 100000` reused revisions. | The flag reads like a point in time, and any number above the backup's was accepted. | The minimum is the default's smallest jump. | `TestRestoreRefusesInvalidInput` |
+| `snapshot save --without-quorum` from an empty member could replace the last good backup. | Reading. | It replaces no file. | `TestRecoveryFromLostMajority` |
+| `purge` could report that every member had erased. | Reading: it ignored a failed member list, and a member without client URLs. | The list is linearizable, and such a member is pending. | `TestPurgeNamesMemberThatCannotConfirm` |
+| A raw restore reported its plan as its result. | Reading: the server omits a key that already has its old value, so the printed undo could revert someone else's revision. | The report comes from the response. | `TestRestoreReportsNoWriteIfKeyWasRevertedDuringConfirmation` |
+| An object written between the plan that found no objects and the raw plan was restored without the rules. | Reading. | The raw restore is guarded by the revision before the first plan. | None: the interval has no hook |
+| The printed undo failed for `undelete -n` of a deleted Namespace, for a set with finalizers, and for a key that starts with `-`. | By reading the printed commands. | `kubectl delete`, `--skip-conflicts` and `--`. | `TestUndoLeavesFinalizationToKubectl`, `TestUndoOfKeyThatLooksLikeFlag` |
+| `pdb/MyPDB` was looked up as `mypdb`, and `nodes.vitess` as the built-in Node. | The comment "only RBAC objects can have upper-case names" is false. | The exact name wins; a version is `v` and a digit. | `TestResolvePrefersExactName` |
+| `status` had no names while no member served, and merged endpoints of two clusters. | Known; typed. | Each endpoint reports its own member list, and the newest is used. Admitting every serializable MemberList was rejected, because old clients would get a stale list. | `TestStatusNamesMembersWhileNoneServes`, `TestStatusReportsEndpointOfAnotherCluster` |
+
+Smaller ones: a backup read from a pipe was called damaged; `snapshot save -` wrote Secrets to a file named `-`; an unreadable key file and a TLS peer port got wrong hints; the times that `date` and `kubectl describe` print were refused; a second interrupt did not end `snapshot restore`.
+
+These held: an interrupted restore of 10,000 objects, its rerun and its undo under a real control plane; control characters in every output format; five truncations of an etcd snapshot; the other wrong combinations of certificates and schemes; undelete and restore across an import and across the jump of a restored backup.
+
+### Deployment files
+
+The Dockerfile's build steps were run by hand. Their output, in an otherwise empty root directory, ran the unit's command line as five unprivileged members with the manual's OpenSSL commands, and the static pod's as three, with only the addresses changed to loopback. `strace` of a start, a write, a backup, a purge and a stop showed no system call outside the unit's filter, and `promtool` accepts the alert rules. No defect was found. `TestDeploymentExamplesBecomeReady` repeats both command lines, and checks the readiness message for systemd. systemd, a kubelet and Docker themselves have not run them.
+
+### Design
+
+- `deadcode` found nothing, and the duplicate finder only import blocks. Byte sizes, plurals and member ids now use libraries that were already linked.
+- The marker for requests without a quorum moved from `backup`, a file format, to `status`, so `api` no longer imports `backup`. The checks that stand in for validation, `Ref` and the undo command have their own files.
+- Tests built their programs into one directory per checkout, which stayed behind, and which a run with the race detector overwrote under a concurrent run. Each test process now has its own, removed by a child that waits for the process's exit. A directory inside the checkout would have been simpler, but keeps the second problem.
+- Three tests asserted little: etcdctl's alarm commands ran without an alarm, its backup was checked by size, and an erasure test never checked that the secret had been in the log.
+- In `bench`, reading found no way for a wrong answer to pass, but several figures were more favourable than their names: only a write's first error was counted, and a rate counted as the capacity although a lower one had failed.
+
+### Left as it is
+
+- The undo of a set is a restore of the same set, so it also reverts later changes by others. It shows its plan first. An exact undo would need a command that selects the keys of one revision.
+- `member list` needs a serving member. `status` does not.
+- An application's own manifest, under a key that ends with its name, is taken for a Kubernetes object. `--raw` restores it.
