@@ -4,7 +4,7 @@
 
 One write crosses six hops (client, follower, leader, followers, leader, follower, watcher) and one log sync. On the test host a loopback hop with its wake-up takes about 30 µs ([peer-transport.md](peer-transport.md)) and a sync 0.4 to 0.5 ms with five writers. A write also waits for half of the sync in progress on average, so the floor is about 0.9 ms. We measure a median of 1.9 to 2.9 ms at 8,000 writes/s, which includes the generator's scheduling lag.
 
-Capacity has two limits. At 40,000 writes/s, 32 cores allow 800 µs of CPU per write for five members and the generator; they use about 5 × 115 + 120 = 695 µs, and the kernel's disk and network work comes on top. And apply is serial: 40,000 writes/s allow it 25 µs per write, and it takes 17 to 24 µs on a busy host. Both limits are reached together, which is why the p99 at 40,000 writes/s swings between 35 ms and several hundred.
+Capacity has two limits. At 40,000 writes/s, 32 cores allow 800 µs of CPU per write for five members and the generator; they use about 5 × 115 + 120 = 695 µs, and the kernel's disk and network work comes on top. And apply is serial: 40,000 writes/s allow it 25 µs per write, and it takes 17 to 24 µs on a busy host. Both limits were reached together, and the p99 at 40,000 writes/s swung between 35 ms and several hundred. [apply-step.md](apply-step.md) and [watch-fan-out.md](watch-fan-out.md) describe what moved them; the profile below is from before that.
 
 A profile of one follower at 30,000 writes/s, 200,000 objects:
 
@@ -54,6 +54,31 @@ One or two runs each, so only large effects would show.
 | No compression of whole values | The p99 on a saturated 8-core host went from 37 to 279 ms. |
 | `O_DIRECT` for the log | In a C loop, 470–510 µs per 4 KiB sync against 475–570 µs through small page cache folios. Too little for the alignment rules that it brings. The same test showed that the kernel accounts a whole folio per write, so the process's `write_bytes` overstates what the log writes. |
 | Followers broadcast acknowledgements, so that each learns the commit one hop earlier | Not built. It would save one hop of six between machines, for three times the messages on a host where CPU is the limit. |
+
+## What the tail at 8,000 writes/s is made of
+
+The median is 2.6 ms and the p99 is 7 to 14 ms, depending on the hour. An execution trace of the leader and a follower, 10 s at full size, gave these means and outliers:
+
+| Stage | Mean, ms | Outliers |
+|---|--:|---|
+| Proposal to application, on the leader and on a follower | 2.0 and 2.4 | |
+| Log sync, 1,400 to 1,500 a second | 0.46 | 0.6% take over 2 ms, although the device's p99 is 0.5 ms ([background-io.md](background-io.md)) |
+| Applying a run of six writes | 0.27 | 3 to 14 ms, several times a second on the follower |
+| A runnable goroutine waiting for a thread | 0.01 to 0.14 | 2.5 to 4 ms |
+| Garbage collection, every 2.5 s | 9 to 18 | Pauses of 0.2 to 3.3 ms |
+
+The outliers cluster at 3 ms, which is the kernel's time slice, and occur in every stage alike, also in the load generator's timer. They are threads that wait for a processor: `vmstat` shows 25 to 35 runnable threads while 42% of the CPU is idle, because this virtual machine's kernel packs threads onto few processors. Writes near a collection have a p99 of 14.5 ms against 9.0 ms for the rest, and 10.0 ms together, so removing the collector would gain a tenth.
+
+We tried the two remedies that a process has. One run switched variants every 2 s in random order, with 300,000 objects; cells are medians of nine and six steps:
+
+| Variant | p99 at 8,000/s, ms | p99 at 22,000/s, ms | CPU per write at 22,000/s, µs |
+|---|--:|--:|--:|
+| As shipped | 12.0 | 41.5 | 164 |
+| `GOMAXPROCS=8`, so that a collection cannot occupy every processor | 13.6 | 40.5 | 158 |
+| A time slice of 0.1 ms through `sched_setattr`, so that a woken thread preempts | 13.1 | 45.6 | 163 |
+| Both | 14.6 | 44.0 | 159 |
+
+Neither helps, although three earlier rounds in a fixed order had suggested 15% for the short slice. Huge pages for the heap (`MADV_COLLAPSE`) did not lower the CPU per write either: 118 to 119 µs in one run and 100 to 124 µs in another, on a contended host. Writing to peers from the calling goroutine would save about 18,000 of 46,000 `futex` calls a second and three hand-offs of 0.04 to 0.07 ms; it was not built, because it needs a second path for TLS and for a full socket. A deeper pipeline lowers the median across machines by 1 ms, but not the p99 ([latency-across-machines.md](latency-across-machines.md)).
 
 ## Two mistakes that measurements found
 

@@ -1,0 +1,31 @@
+# Overload, and members that fall behind
+
+## The problem
+
+At twice its capacity the store kept its leader, but the p99 was 2.8 s and took over 5 s to recover. Each member admitted 16,384 pending writes, and a queue that is always full adds only delay. It also slowed the member: with a goroutine per pending write, stack scanning took 5% of the CPU, and one run at 36,000 writes/s fell to 20,000 completed writes/s.
+
+Separately, the cluster commits at the speed of its fastest majority. Under a bulk load across machines the slowest follower fell more than 7 s behind, and all of its clients' writes timed out with an unknown outcome.
+
+## Admission
+
+| Option | Result |
+|---|---|
+| A lower fixed limit | 2,048 writes are 0.26 s of a storm that enters at one member. A silent loss of the leader takes 0.45 s, and must cause no error. |
+| A limit from the measured completion rate | The rate is zero during a failover, so the backlog that follows it would be refused. |
+| CoDel: refuse while the oldest write is late, until one is fast again | The first fast write ends the episode, and the queue fills again. |
+| **The large limit for 1.5 s, then a small one** | Chosen. The queue counts as congested above 2,048 writes and 250 ms, and congestion that recurs within 1.5 s continues the episode. A closed-loop client with many fast requests is not refused. |
+
+The first three were compared by argument. `revbench scenario overload --objects 200000 --capacity 30000 --duration 10s`, which offers 60,000 writes/s, one run each:
+
+| | Delivery p50, ms | p99, ms | Refused | Memory, MB | p99 of the next 10 s at 15,000/s, ms |
+|---|--:|--:|--:|--:|--:|
+| Fixed limit of 16,384 | 1,147 | 2,556 | 68,650 | 816 | 1,442 |
+| Chosen | 225 | 573 | 69,133 | 546 | 254 |
+
+The same number of writes completes, in a fifth of the time.
+
+## A member that falls behind
+
+The age of a member's own pending writes is a poor signal: once it refuses new ones it has no measurement, and admits again. The distance to its commit index misses a follower whose log is behind too. Members already exchange a report four times a second, so it now carries the applied index. A member that has not reached, after 3 s, an index that another one reported stops serving, exactly as during its start: clientv3 repeats writes and reads elsewhere and resumes watches there, and `/readyz` fails. That needs no common clock, and the fastest member always serves.
+
+Slowing the leader down to the slowest follower was rejected, because one bad disk would then set the speed of the cluster.
