@@ -69,3 +69,5 @@ With that, 4 of 10,000 seeds fail when the previous voters are not covered. None
 The final check had a blind spot too: it restarted every member first, so it could not see an election that needed all of them. In 30% of the runs one member now stays down, and the others must serve unless they are in a documented wait. That applies in 7% of all runs.
 
 Its first version asked for too much. In seed 1021162 two voters became three, and the leader failed while it alone knew that the promotion was committed. The other voter still needed both of the previous two. Any Raft that changes its configuration on apply has this window, and the cluster tolerates no less in it than before the change. We documented it, and the check now exempts exactly that case.
+
+That seed was the only failure among 60,000 at commit `4d707dd`. Another 40,000 at `fa53433` found none. Together they had 131,566 disrupted changes, and 15 runs ended outside the fault model.
