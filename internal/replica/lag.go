@@ -16,21 +16,25 @@ const (
 // its fastest majority, so nothing else bounds that delay. The member with the highest applied index never lags.
 type lagMonitor struct {
 	isLagging atomic.Bool
-	// targetIndex is the highest applied index that any member had reported at targetTime.
+	// targetIndex is the highest applied index that any running member had reported at targetTime.
 	targetIndex uint64
 	targetTime  time.Duration
 }
 
 // updateLag is called once per reportInterval.
 func (m *lagMonitor) updateLag(view clusterView) {
-	wasLagging, lag := m.isLagging.Load(), view.now-m.targetTime
-	if view.AppliedIndex < m.targetIndex {
-		m.isLagging.Store(wasLagging || lag >= maxLag)
-	} else {
-		m.isLagging.Store(wasLagging && lag >= resumeLag)
-		m.targetTime = view.now
-		for _, report := range view.reports {
-			m.targetIndex = max(m.targetIndex, report.AppliedIndex)
+	var highestIndex uint64
+	for _, report := range view.reports {
+		if view.now-report.receiveTime <= maxReportAge {
+			highestIndex = max(highestIndex, report.AppliedIndex)
 		}
 	}
+	wasLagging, lag := m.isLagging.Load(), view.now-m.targetTime
+	// A target that no running member has reached may have been lost together with its reporter.
+	if view.AppliedIndex < min(m.targetIndex, highestIndex) {
+		m.isLagging.Store(wasLagging || lag >= maxLag)
+		return
+	}
+	m.isLagging.Store(wasLagging && lag >= resumeLag)
+	m.targetIndex, m.targetTime = highestIndex, view.now
 }
