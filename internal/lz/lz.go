@@ -3,9 +3,10 @@ package lz
 import (
 	"encoding/binary"
 	"errors"
-	"math/bits"
 	"slices"
 	"sync"
+
+	"github.com/voskar-cloud/revstore/internal/delta"
 )
 
 // A token holds, from its lowest bit, a literal length, a match length and a match distance.
@@ -83,20 +84,9 @@ func (e *encoder) findMatch(input []byte, literalStart int) (start, length, dist
 		for start > max(literalStart, distance) && input[start-1] == input[start-1-distance] {
 			start--
 		}
-		return start, countCommonPrefix(input[start:], input[start-distance:]), distance
+		return start, delta.CountCommonBytes(input[start:], input[start-distance:]), distance
 	}
 	return len(input), 0, 0
-}
-
-// countCommonPrefix compares data with earlier, which is at least as long.
-func countCommonPrefix(data, earlier []byte) (length int) {
-	for ; length+8 <= len(data); length += 8 {
-		difference := binary.LittleEndian.Uint64(data[length:]) ^ binary.LittleEndian.Uint64(earlier[length:])
-		if difference != 0 {
-			return length + bits.TrailingZeros64(difference)/8
-		}
-	}
-	return length
 }
 
 func (e *encoder) addTokens(literalBytes, matchBytes, distance int) {
