@@ -128,6 +128,8 @@ func (w *watcher) followEndpoint(ctx context.Context, endpoint string) error {
 	stream, err := conn.OpenStream(pb.Watch_Watch_FullMethodName, request, func(encoded []byte) {
 		if w.isStalled && w.isCreated.Load() {
 			<-ctx.Done()
+			conn.Close() // Before the reader reopens the window.
+			return
 		}
 		if err := w.handleResponse(encoded); err != nil {
 			w.session.fail(fmt.Errorf("stream %d on %s: %w", w.record.Index, endpoint, err))
