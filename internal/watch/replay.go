@@ -96,6 +96,8 @@ func (w *watcher) getReplayRequest() replayRequest {
 // accesses its cursor.
 func (s *Stream) replayEvents(watcher *watcher) error {
 	replayer := s.hub.replayer
+	replayer.throttle.watcherCount.Add(1)
+	defer replayer.throttle.watcherCount.Add(-1)
 	read, output, isNew := replayer.joinReplay(watcher.feed, watcher.getReplayRequest(), watcher.replayedBytes/rampDivisor)
 	if isNew {
 		// More watchers can join during the wait, so a throttled member also decodes less.

@@ -119,7 +119,8 @@ func TestReplayYieldsToContentionButOutpacesWrites(t *testing.T) {
 		writesPerSecond int
 		expectedSeconds float64
 	}{
-		"no contention":         {0, 0, readCount * valueBytes / 1.5e9},
+		"no contention":         {0, 0, readCount * valueBytes / 1e9},
+		"mild contention":       {0.03, 0, readCount * valueBytes / 1e9},
 		"contention":            {0.1, 0, readCount * valueBytes / 64e6},
 		"contention and writes": {0.1, 400, readCount / (1.5 * 400)},
 	} {

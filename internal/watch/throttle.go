@@ -2,6 +2,7 @@ package watch
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -10,13 +11,16 @@ import (
 const (
 	// The limit on the rate of history, in bytes per second, stays within these bounds.
 	minReplayRate     = 64e6
-	initialReplayRate = 1e9
+	initialReplayRate = 400e6
 	maxReplayRate     = 2e9
-	// Each sampleInterval, the limit becomes replayRateFactor of the actual rate if the contention is above
-	// maxReplayContention, and otherwise rises by replayRateStep.
-	maxReplayContention = 0.01
-	replayRateFactor    = 0.8
-	replayRateStep      = 100e6
+	// Each sampleInterval, the limit becomes replayRateFactor of the actual rate if the contention is too high, and
+	// otherwise rises by replayRateStep.
+	replayRateFactor = 0.8
+	replayRateStep   = 100e6
+	// The tolerated contention is divided among the lagging watchers, down to the minimum. A single one is current
+	// within seconds, and the workers of its large reads alone show a contention of 0.01 without delaying any write.
+	maxToleratedContention = 0.05
+	minToleratedContention = 0.01
 
 	maxReplayDelay = 100 * time.Millisecond
 	// minCatchUpRatio is the least ratio of a watcher's speed to the write rate that the limit allows. Below 1, the
@@ -28,6 +32,8 @@ const (
 type throttle struct {
 	measureContention func() float64
 	sentBytes         schedule
+	// watcherCount is the number of watchers that wait for a read or run one.
+	watcherCount atomic.Int32
 
 	mutex              sync.Mutex
 	bytesPerSecond     float64
@@ -36,6 +42,8 @@ type throttle struct {
 	intervalStart    time.Time
 	intervalRevision kv.Revision
 	intervalBytes    int
+	// intervalWatcherCount is the highest watcherCount in the interval.
+	intervalWatcherCount int32
 	// origin is time zero of sentBytes.
 	origin time.Time
 }
@@ -55,6 +63,7 @@ func (t *throttle) recordRead(read completedRead) time.Time {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
+	t.intervalWatcherCount = max(t.intervalWatcherCount, t.watcherCount.Load())
 	t.adjustRates(now, read.hubRevision)
 	t.intervalBytes += read.sizeBytes
 	duration := convertSeconds(float64(read.sizeBytes) / t.bytesPerSecond)
@@ -75,13 +84,13 @@ func (t *throttle) adjustRates(now time.Time, hubRevision kv.Revision) {
 	switch {
 	case elapsed > idleTimeout:
 		t.bytesPerSecond, t.origin, t.sentBytes = initialReplayRate, now, schedule{}
-	case t.measureContention() > maxReplayContention:
+	case t.measureContention() > max(minToleratedContention, maxToleratedContention/float64(t.intervalWatcherCount)):
 		t.bytesPerSecond = max(minReplayRate, min(t.bytesPerSecond, float64(t.intervalBytes)/elapsed.Seconds())*replayRateFactor)
 	default:
 		t.bytesPerSecond = min(maxReplayRate, t.bytesPerSecond+replayRateStep)
 	}
 	t.revisionsPerSecond = float64(hubRevision-t.intervalRevision) / elapsed.Seconds()
-	t.intervalStart, t.intervalRevision, t.intervalBytes = now, hubRevision, 0
+	t.intervalStart, t.intervalRevision, t.intervalBytes, t.intervalWatcherCount = now, hubRevision, 0, 0
 }
 
 func convertSeconds(seconds float64) time.Duration {
