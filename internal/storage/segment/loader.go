@@ -13,6 +13,8 @@ const (
 	// A scan's batches double from minBatchSize to maxBatchSize, so one that stops early wastes little.
 	minBatchSize = 16
 	maxBatchSize = 512
+	// A version without its value loads so fast that it takes larger batches to repay waking the workers.
+	maxKeysOnlyBatchSize = 2048
 	// maxArenaBytes bounds the keys and values that a batch loads ahead.
 	maxArenaBytes = 2500 << 10
 
@@ -60,8 +62,8 @@ type loader struct {
 	load  func(*loadTask, *arena) error
 	visit func(*loadTask) bool
 
-	tasks                    []loadTask
-	batchSize, nextBatchSize int
+	tasks                                  []loadTask
+	batchSize, nextBatchSize, maxBatchSize int
 	// readAheadBytes, while positive, is the size of the events that may still be added to the first batches.
 	readAheadBytes int
 	// memory holds what is loaded ahead, and lateMemory the one task that is loaded when it is visited.
@@ -84,7 +86,7 @@ func (r *reader) loadInOrder(produce func(*loader) error,
 	}
 	*l = loader{
 		reader: r, load: load, visit: visit, tasks: l.tasks[:0], memory: l.memory, lateMemory: l.lateMemory,
-		batchSize: minBatchSize, nextBatchSize: minBatchSize,
+		batchSize: minBatchSize, nextBatchSize: minBatchSize, maxBatchSize: maxBatchSize,
 	}
 	defer func() {
 		clear(l.tasks)
@@ -106,7 +108,7 @@ func (l *loader) addAddress(address record.Address) bool {
 	if len(l.tasks) >= l.batchSize {
 		l.runBatch()
 		l.batchSize = l.nextBatchSize
-		l.nextBatchSize = min(2*l.nextBatchSize, maxBatchSize)
+		l.nextBatchSize = min(2*l.nextBatchSize, l.maxBatchSize)
 	}
 	return !l.isStopped
 }

@@ -17,6 +17,8 @@ import (
 const (
 	// maxPrefetchBytes bounds the current and predicted values that Prefetch holds until the next Publish.
 	maxPrefetchBytes = 64 << 20
+	// Prefetching a key takes this many times as long as loading a version in a scan.
+	prefetchCostFactor = 3
 	// maxRetainedPrefetchCount bounds the memory that a large Prefetch leaves for reuse.
 	maxRetainedPrefetchCount = 1024
 )
@@ -81,7 +83,7 @@ func (w *writer) Prefetch(query storage.PrefetchQuery) {
 	table.resetTable()
 	table.query, table.entries = query, slices.Grow(table.entries, keyCount)[:keyCount]
 	var err error
-	if workerCount := w.countWorkers(keyCount); workerCount == 1 {
+	if workerCount := w.countWorkers(prefetchCostFactor * keyCount); workerCount == 1 {
 		err = catchFault(func() error { return w.prefetchKeys(0, keyCount, &w.encoder) })
 	} else {
 		w.encoder.indexDictionary(w.getDictionary())

@@ -109,7 +109,9 @@ func (r *reader) scanVersions(query storage.KeyQuery, isSerial bool, visit func(
 	}
 	var visitedCount int64
 	produce := func(output *loader) error {
-		output.isSerial = isSerial
+		if output.isSerial = isSerial; !isSerial && !query.WithValues {
+			output.maxBatchSize = maxKeysOnlyBatchSize
+		}
 		r.keys.ScanHeads(query.Keys, query.Revision, func(head index.Head) bool {
 			// An imported key was created before its first record.
 			if head.Revision <= query.Revision && !query.Filter.MayMatch(head.Revision, head.MembershipRevision) {
