@@ -34,12 +34,10 @@ const (
 type watchServer struct {
 	pb.UnimplementedWatchServer
 	config Config
-	pacer  *watch.Pacer
+	pacer  watch.Pacer
 }
 
-func newWatchServer(config Config) *watchServer {
-	return &watchServer{config: config, pacer: watch.NewPacer(watch.MeasureContention)}
-}
+func newWatchServer(config Config) *watchServer { return &watchServer{config: config} }
 
 // watchProtocol holds what differs between Watch and WatchBatches.
 type watchProtocol struct {

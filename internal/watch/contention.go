@@ -2,7 +2,6 @@ package watch
 
 import (
 	"runtime/metrics"
-	"sync"
 	"time"
 )
 
@@ -10,33 +9,23 @@ const (
 	// A goroutine counts as delayed if it waits maxSchedulingDelay for a processor. That includes the time in which the
 	// operating system runs other processes.
 	maxSchedulingDelay = time.Millisecond
-	// sampleInterval is also the interval at which the Pacer and the throttle react.
-	sampleInterval = 50 * time.Millisecond
 	// sampleWeight smooths over several samples, so that one garbage collection does not count.
 	sampleWeight = 0.25
 	// A sample that covers more than idleTimeout says nothing about the present.
 	idleTimeout = time.Second
 )
 
-// scheduler is the state of MeasureContention. Like the Go scheduler, it exists once per process.
-var scheduler struct {
-	mutex                    sync.Mutex
+// schedulerMonitor reads the Go runtime's histogram of scheduling latency. It is not safe for concurrent use.
+type schedulerMonitor struct {
 	sample                   [1]metrics.Sample
 	sampleTime               time.Time
 	totalCount, delayedCount uint64
 	delayedFraction          float64
 }
 
-// MeasureContention returns the fraction of goroutines that were recently delayed by the scheduler. It is about 0.001
-// on a member with spare processors, and 0.1 on a saturated one.
-func MeasureContention() float64 {
-	s := &scheduler
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	elapsed := time.Since(s.sampleTime)
-	if elapsed < sampleInterval {
-		return s.delayedFraction
-	}
+// measureContention takes a sample, and returns the fraction of goroutines that were delayed in the last few. It is
+// about 0.001 on a member with spare processors, and 0.1 on a saturated one.
+func (s *schedulerMonitor) measureContention() float64 {
 	s.sample[0].Name = "/sched/latencies:seconds"
 	metrics.Read(s.sample[:])
 	histogram := s.sample[0].Value.Float64Histogram()
@@ -47,7 +36,7 @@ func MeasureContention() float64 {
 		}
 	}
 	fraction := float64(delayedCount-s.delayedCount) / float64(max(totalCount-s.totalCount, 1))
-	if s.delayedFraction += sampleWeight * (fraction - s.delayedFraction); elapsed > idleTimeout {
+	if s.delayedFraction += sampleWeight * (fraction - s.delayedFraction); time.Since(s.sampleTime) > idleTimeout {
 		s.delayedFraction = 0
 	}
 	s.sampleTime, s.totalCount, s.delayedCount = time.Now(), totalCount, delayedCount

@@ -35,7 +35,8 @@ type Config struct {
 	ReplayConcurrency int
 	// TurnBytes is the size at which a response ends with its current revision.
 	TurnBytes int
-	// MeasureContention replaces the function of that name. It affects only the speed of reads from storage.
+	// MeasureContention returns the fraction of goroutines that recently waited long for a processor. It affects only
+	// the speed of reads from storage. The default asks the Go runtime.
 	MeasureContention func() float64
 }
 
@@ -80,7 +81,7 @@ func NewHub(config Config) *Hub {
 	config.ReplayConcurrency = cmp.Or(config.ReplayConcurrency, max(1, runtime.GOMAXPROCS(0)/coresPerReplay))
 	config.TurnBytes = cmp.Or(config.TurnBytes, defaultTurnBytes)
 	if config.MeasureContention == nil {
-		config.MeasureContention = MeasureContention
+		config.MeasureContention = new(schedulerMonitor).measureContention
 	}
 	return &Hub{config: config, replayer: newReplayer(config), revision: kv.InitialRevision}
 }

@@ -6,52 +6,27 @@ import (
 )
 
 const (
-	// The send interval is the inverse of the rate of sends that a member makes without delay. A send costs a system
-	// call and several wake-ups at both ends, far more than an additional event in it. Each sampleInterval, the interval
-	// moves by one step, upward if the contention is above maxSendContention.
-	minSendInterval   = 80 * time.Microsecond
-	maxSendInterval   = 200 * time.Microsecond
-	sendIntervalStep  = 10 * time.Microsecond
-	maxSendContention = 0.02
-	// maxDelayIntervals bounds the latency that coalescing adds: 10 ms at minSendInterval.
-	maxDelayIntervals = 125
+	// sendInterval is the inverse of the rate of sends that a member makes without delay. A send costs a system call
+	// and several wake-ups at both ends, far more than an additional event in it.
+	sendInterval = 80 * time.Microsecond
 	// maxBurst is how much unused time a schedule keeps for later work.
 	maxBurst = 20 * time.Millisecond
-	// maxSendDelay bounds that latency at any interval.
-	maxSendDelay = 20 * time.Millisecond
+	// maxSendDelay bounds the latency that coalescing adds.
+	maxSendDelay = 10 * time.Millisecond
 	// blockInterval is the time that a block of a busy range covers.
 	blockInterval = 20 * time.Millisecond
 )
 
 // Pacer limits the rate of sends over all streams of a member, so that events coalesce under load. A stream waits
-// after a send, not before it, so the first event after an idle period is never delayed. It is safe for concurrent use.
+// after a send, not before it, so the first event after an idle period is never delayed. The zero value is ready for
+// concurrent use.
 type Pacer struct {
-	measureContention func() float64
-	sends             schedule
-	intervalNanos     atomic.Int64
-	// adjustmentNanos is the monotonic time at which intervalNanos was last adjusted.
-	adjustmentNanos atomic.Int64
-}
-
-// NewPacer returns a pacer that coalesces more while measureContention, normally MeasureContention, is high.
-func NewPacer(measureContention func() float64) *Pacer {
-	pacer := &Pacer{measureContention: measureContention}
-	pacer.intervalNanos.Store(int64(minSendInterval))
-	return pacer
+	sends schedule
 }
 
 // ReserveSend records a send at monotonic time now, and returns how long its stream should wait before the next.
 func (p *Pacer) ReserveSend(now time.Duration) time.Duration {
-	interval, adjustmentNanos := time.Duration(p.intervalNanos.Load()), p.adjustmentNanos.Load()
-	if now-time.Duration(adjustmentNanos) >= sampleInterval && p.adjustmentNanos.CompareAndSwap(adjustmentNanos, int64(now)) {
-		if p.measureContention() > maxSendContention {
-			interval = min(interval+sendIntervalStep, maxSendInterval)
-		} else {
-			interval = max(interval-sendIntervalStep, minSendInterval)
-		}
-		p.intervalNanos.Store(int64(interval))
-	}
-	return p.sends.reserveTime(now, interval, min(maxDelayIntervals*interval, maxSendDelay))
+	return p.sends.reserveTime(now, sendInterval, maxSendDelay)
 }
 
 // schedule is a rate limiter: each piece of work reserves the time that it would take at the limited rate.

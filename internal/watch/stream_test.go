@@ -202,7 +202,7 @@ func TestConcurrentStreamsReceiveEveryRevisionInOrder(t *testing.T) {
 }
 
 func TestPacerDelaysOnlyUnderLoad(t *testing.T) {
-	pacer := watch.NewPacer(func() float64 { return 0 })
+	var pacer watch.Pacer
 	now := time.Hour
 	for range 1000 {
 		now += time.Millisecond
@@ -214,22 +214,4 @@ func TestPacerDelaysOnlyUnderLoad(t *testing.T) {
 	}
 	require.Equal(t, 10*time.Millisecond, delay)
 	require.Zero(t, pacer.ReserveSend(now+2*delay))
-}
-
-func TestPacerCoalescesMoreOnlyDuringContention(t *testing.T) {
-	contention, now := 0.0, time.Hour
-	pacer := watch.NewPacer(func() float64 { return contention })
-	// sendForSecond offers 10,000 sends, and returns the last delay.
-	sendForSecond := func() (delay time.Duration) {
-		for range 10_000 {
-			now += 100 * time.Microsecond
-			delay = pacer.ReserveSend(now)
-		}
-		return delay
-	}
-	require.Zero(t, sendForSecond())
-	contention = 0.1
-	require.Equal(t, 20*time.Millisecond, sendForSecond())
-	contention = 0
-	require.Zero(t, sendForSecond())
 }

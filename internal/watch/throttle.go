@@ -15,6 +15,7 @@ const (
 	maxReplayRate     = 2e9
 	// Each sampleInterval, the limit becomes replayRateFactor of the actual rate if the contention is too high, and
 	// otherwise rises by replayRateStep.
+	sampleInterval   = 50 * time.Millisecond
 	replayRateFactor = 0.8
 	replayRateStep   = 100e6
 	// The tolerated contention is divided among the lagging watchers, down to the minimum. A single one is current
@@ -81,10 +82,10 @@ func (t *throttle) adjustRates(now time.Time, hubRevision kv.Revision) {
 	if elapsed < sampleInterval {
 		return
 	}
-	switch {
+	switch contention := t.measureContention(); {
 	case elapsed > idleTimeout:
 		t.bytesPerSecond, t.origin, t.sentBytes = initialReplayRate, now, schedule{}
-	case t.measureContention() > max(minToleratedContention, maxToleratedContention/float64(t.intervalWatcherCount)):
+	case contention > max(minToleratedContention, maxToleratedContention/float64(t.intervalWatcherCount)):
 		t.bytesPerSecond = max(minReplayRate, min(t.bytesPerSecond, float64(t.intervalBytes)/elapsed.Seconds())*replayRateFactor)
 	default:
 		t.bytesPerSecond = min(maxReplayRate, t.bytesPerSecond+replayRateStep)
