@@ -1,3 +1,3 @@
-// Package backup tests backup, restore and the import from etcd with real server processes. Tests that need etcd or
-// etcdctl find them on PATH.
+// Package backup tests backup, restore, the import from etcd and the data of earlier releases with real server
+// processes. Tests that need etcd or etcdctl find them on PATH.
 package backup
