@@ -128,7 +128,7 @@ func (r reader) ScanKeys(query storage.KeyQuery, visit func(*kv.KeyValue) bool) 
 		return nil
 	case query.Keys.IsSingleKey():
 		version, err := r.Get(query.Keys.Start, query.Revision, query.WithValues)
-		if err == nil && version.Exists() {
+		if err == nil && version.Exists() && query.Filter.Matches(version.ModRevision, version.CreateRevision) {
 			visit(&version)
 		}
 		return err

@@ -171,3 +171,21 @@ func TestRangeFiltersSortsAndLimits(t *testing.T) {
 	require.EqualValues(t, 4, response.Count)
 	require.True(t, response.More)
 }
+
+func TestRangeOfOneKeyAppliesRevisionFilters(t *testing.T) {
+	f := newFixture(t)
+	createRevision, modRevision := f.write(newPut("a", "first")), f.write(newPut("a", "second"))
+	for request, expectedPairs := range map[*pb.RangeRequest][]string{
+		{MinModRevision: modRevision + 1}:                                nil,
+		{MaxModRevision: modRevision - 1}:                                nil,
+		{MinCreateRevision: createRevision + 1}:                          nil,
+		{MaxCreateRevision: createRevision - 1}:                          nil,
+		{MinModRevision: modRevision, MaxCreateRevision: createRevision}: {"a=second"},
+	} {
+		request.Key = []byte("a")
+		response, err := f.Range(request)
+		require.NoError(t, err)
+		require.Equal(t, expectedPairs, formatPairs(response), "%v", request)
+		require.EqualValues(t, 1, response.Count)
+	}
+}
