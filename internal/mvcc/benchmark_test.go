@@ -200,6 +200,7 @@ func BenchmarkLargeCommand(b *testing.B) {
 			return prepareComparison(s, &pb.Compare{Target: pb.Compare_VERSION, TargetUnion: &pb.Compare_Version{Version: math.MaxInt64}})
 		}},
 		{"RevokeConsecutiveKeys", func(s *stormStore) ([]byte, int) {
+			// These are all objects of the first five resources.
 			return prepareRevocation(s, func(i int) int { return i/5*keyspace.ResourceCount + i%5 })
 		}},
 		{"RevokeScatteredKeys", func(s *stormStore) ([]byte, int) {

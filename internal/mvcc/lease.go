@@ -106,27 +106,30 @@ func (a *applier) expireLeases() error {
 func (a *applier) revokeLease(l *lease) error {
 	a.leases.removeLease(l)
 	a.hashLease(kindLeaseRevoke, l)
+	defer a.endRevision()
+	if len(l.keys) == 0 {
+		return nil
+	}
+	// Consecutive keys are deleted as a range, which needs neither a sort nor a search for each.
+	span := l.getKeySpan()
+	spanKeyCount, err := a.engine.Count(span, a.revision)
+	if err != nil {
+		return err
+	}
+	if spanKeyCount == int64(len(l.keys)) {
+		_, err := a.deleteRange(span)
+		return err
+	}
 	for chunk := range slices.Chunk(slices.Sorted(maps.Keys(l.keys)), revokeChunkKeyCount) {
 		if err := a.deleteLiveKeys(chunk); err != nil {
 			return err
 		}
 	}
-	a.endRevision()
 	return nil
 }
 
 // deleteLiveKeys deletes sortedKeys, which are all live.
 func (a *applier) deleteLiveKeys(sortedKeys []string) error {
-	// Consecutive keys are deleted as a range, which needs no search for each.
-	span := kv.Range{Start: []byte(sortedKeys[0]), End: getNextKey([]byte(sortedKeys[len(sortedKeys)-1]))}
-	spanKeyCount, err := a.engine.Count(span, a.revision)
-	if err != nil {
-		return err
-	}
-	if spanKeyCount == int64(len(sortedKeys)) {
-		_, err := a.deleteRange(span)
-		return err
-	}
 	keys := make([][]byte, len(sortedKeys))
 	for i, key := range sortedKeys {
 		keys[i] = []byte(key)

@@ -39,6 +39,15 @@ func (l *lease) attachKey(key []byte) {
 	l.keys[string(key)] = struct{}{}
 }
 
+// getKeySpan returns the smallest range that contains the lease's keys, of which there is at least one.
+func (l *lease) getKeySpan() kv.Range {
+	var first, last string
+	for key := range l.keys {
+		first, last = min(cmp.Or(first, key), key), max(last, key)
+	}
+	return kv.Range{Start: []byte(first), End: getNextKey([]byte(last))}
+}
+
 // leaseTable holds the leases. Only the apply goroutine modifies it, so that goroutine reads it without the mutex.
 type leaseTable struct {
 	// mutex guards byID, and the deadline and keys of each lease.
