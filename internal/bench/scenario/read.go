@@ -24,6 +24,7 @@ func (r *runner) runCatchUp() error {
 			measurements["watcher_count"] = float64(r.StalledCount)
 			return r.session.StartStalledWatchers(ctx, r.StalledCount)
 		}),
+		load.Step{Name: "stalled-close", Rate: r.Rates[0], Duration: time.Second},
 		r.newCatchUpStep("lagging", r.LaggingCount))
 }
 
