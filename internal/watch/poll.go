@@ -39,7 +39,7 @@ func (s *Stream) Poll() (responses []wire.WatchResponse, hasMore bool, err error
 			s.signalWake()
 		}
 		if !turn.needsReplay {
-			turn.watcher.replayedBytes = 0
+			turn.watcher.catchUp = catchUpProgress{}
 			s.addEvents(turn.watcher, revision, turn.encodeEvents())
 		} else if err := s.replayEvents(turn.watcher); err != nil {
 			return nil, false, err

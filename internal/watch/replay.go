@@ -96,13 +96,14 @@ func (w *watcher) getReplayRequest() replayRequest {
 // accesses its cursor.
 func (s *Stream) replayEvents(watcher *watcher) error {
 	replayer := s.hub.replayer
-	replayer.throttle.watcherCount.Add(1)
-	defer replayer.throttle.watcherCount.Add(-1)
-	read, output, isNew := replayer.joinReplay(watcher.feed, watcher.getReplayRequest(), watcher.replayedBytes/rampDivisor)
+	backlogBytes := watcher.catchUp.estimateBacklog()
+	replayer.throttle.backlogBytes.Add(backlogBytes)
+	defer replayer.throttle.backlogBytes.Add(-backlogBytes)
+	read, output, isNew := replayer.joinReplay(watcher.feed, watcher.getReplayRequest(), watcher.catchUp.readBytes/rampDivisor)
 	if isNew {
 		// More watchers can join during the wait, so a throttled member also decodes less.
-		time.Sleep(time.Until(watcher.nextReplayTime))
-		read.scheduledTime = watcher.nextReplayTime
+		time.Sleep(time.Until(watcher.catchUp.nextStartTime))
+		read.scheduledTime = watcher.catchUp.nextStartTime
 		replayer.runReplay(s.hub, watcher.feed, read)
 	}
 	if <-read.done; read.err != nil {
@@ -113,8 +114,14 @@ func (s *Stream) replayEvents(watcher *watcher) error {
 		s.reportCompacted(watcher, read.oldestRevision)
 		return nil
 	}
-	watcher.nextRevision, watcher.nextReplayTime = max(watcher.nextRevision, read.nextRevision), read.nextStartTime
-	watcher.replayedBytes += len(output.buffer.data)
+	revisionCount := max(0, read.nextRevision-watcher.nextRevision)
+	watcher.nextRevision += revisionCount
+	watcher.catchUp = catchUpProgress{
+		readBytes:           watcher.catchUp.readBytes + len(output.buffer.data),
+		readRevisionCount:   watcher.catchUp.readRevisionCount + revisionCount,
+		unreadRevisionCount: max(0, read.hubRevision+1-watcher.nextRevision),
+		nextStartTime:       read.nextStartTime,
+	}
 	s.addEvents(watcher, read.hubRevision, s.loans.borrowBuffer(output.buffer))
 	if read.isNextLarge && watcher.nextRevision == read.nextRevision {
 		return s.addLargeRevision(watcher, read.hubRevision)

@@ -117,16 +117,20 @@ func TestReplayYieldsToContentionButOutpacesWrites(t *testing.T) {
 	for name, test := range map[string]struct {
 		contention      float64
 		writesPerSecond int
+		// unreadCount adds revisions without data, which the watcher takes for a backlog like its first values.
+		unreadCount     int
 		expectedSeconds float64
 	}{
-		"no contention":         {0, 0, readCount * valueBytes / 1e9},
-		"mild contention":       {0.03, 0, readCount * valueBytes / 1e9},
-		"contention":            {0.1, 0, readCount * valueBytes / 64e6},
-		"contention and writes": {0.1, 400, readCount / (1.5 * 400)},
+		"no contention":                  {0, 0, 0, readCount * valueBytes / 1e9},
+		"mild contention":                {0.03, 0, 0, readCount * valueBytes / 1e9},
+		"mild contention, large backlog": {0.03, 0, 50_000, readCount * valueBytes / 64e6},
+		"contention":                     {0.1, 0, 0, readCount * valueBytes / 64e6},
+		"contention and writes":          {0.1, 400, 0, readCount / (1.5 * 400)},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			store := newTestStore(t, watch.Config{RecentBytes: 1, TurnBytes: 1, MeasureContention: func() float64 { return test.contention }})
 			store.putValues("a", warmUpCount+readCount, valueBytes)
+			store.putValues("b", test.unreadCount, 1)
 			stream := store.openStream(watch.StreamOptions{})
 			stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
 			var writer sync.WaitGroup

@@ -18,10 +18,12 @@ const (
 	sampleInterval   = 50 * time.Millisecond
 	replayRateFactor = 0.8
 	replayRateStep   = 100e6
-	// The tolerated contention is divided among the lagging watchers, down to the minimum. A single one is current
-	// within seconds, and the workers of its large reads alone show a contention of 0.01 without delaying any write.
+	// Up to shortBacklogBytes, all lagging watchers are current within seconds, and only maxToleratedContention slows
+	// them. The workers of large reads alone show 0.01, without delaying any write. For a larger backlog, the tolerated
+	// contention falls in proportion.
+	shortBacklogBytes      = 4e9
 	maxToleratedContention = 0.05
-	minToleratedContention = 0.01
+	minToleratedContention = 0.005
 
 	maxReplayDelay = 100 * time.Millisecond
 	// minCatchUpRatio is the least ratio of a watcher's speed to the write rate that the limit allows. Below 1, the
@@ -33,8 +35,8 @@ const (
 type throttle struct {
 	measureContention func() float64
 	sentBytes         schedule
-	// watcherCount is the number of watchers that wait for a read or run one.
-	watcherCount atomic.Int32
+	// backlogBytes is the sum over the watchers that wait for a read or run one.
+	backlogBytes atomic.Int64
 
 	mutex              sync.Mutex
 	bytesPerSecond     float64
@@ -43,10 +45,24 @@ type throttle struct {
 	intervalStart    time.Time
 	intervalRevision kv.Revision
 	intervalBytes    int
-	// intervalWatcherCount is the highest watcherCount in the interval.
-	intervalWatcherCount int32
+	// intervalBacklogBytes is the highest backlogBytes in the interval.
+	intervalBacklogBytes int64
 	// origin is time zero of sentBytes.
 	origin time.Time
+}
+
+// catchUpProgress describes a watcher's reads from storage since it last took events from its feed.
+type catchUpProgress struct {
+	readBytes                              int
+	readRevisionCount, unreadRevisionCount kv.Revision
+	// nextStartTime is the earliest time at which the watcher may start a read.
+	nextStartTime time.Time
+}
+
+// estimateBacklog returns the bytes of the whole catch-up. They include those already read, so that a long catch-up
+// does not end with a burst.
+func (p *catchUpProgress) estimateBacklog() int64 {
+	return int64(float64(p.readBytes) * (1 + float64(p.unreadRevisionCount)/float64(max(1, p.readRevisionCount))))
 }
 
 // completedRead describes a read from storage.
@@ -64,7 +80,7 @@ func (t *throttle) recordRead(read completedRead) time.Time {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
-	t.intervalWatcherCount = max(t.intervalWatcherCount, t.watcherCount.Load())
+	t.intervalBacklogBytes = max(t.intervalBacklogBytes, t.backlogBytes.Load())
 	t.adjustRates(now, read.hubRevision)
 	t.intervalBytes += read.sizeBytes
 	duration := convertSeconds(float64(read.sizeBytes) / t.bytesPerSecond)
@@ -85,13 +101,13 @@ func (t *throttle) adjustRates(now time.Time, hubRevision kv.Revision) {
 	switch contention := t.measureContention(); {
 	case elapsed > idleTimeout:
 		t.bytesPerSecond, t.origin, t.sentBytes = initialReplayRate, now, schedule{}
-	case contention > max(minToleratedContention, maxToleratedContention/float64(t.intervalWatcherCount)):
+	case contention > max(minToleratedContention, maxToleratedContention/max(1, float64(t.intervalBacklogBytes)/shortBacklogBytes)):
 		t.bytesPerSecond = max(minReplayRate, min(t.bytesPerSecond, float64(t.intervalBytes)/elapsed.Seconds())*replayRateFactor)
 	default:
 		t.bytesPerSecond = min(maxReplayRate, t.bytesPerSecond+replayRateStep)
 	}
 	t.revisionsPerSecond = float64(hubRevision-t.intervalRevision) / elapsed.Seconds()
-	t.intervalStart, t.intervalRevision, t.intervalBytes, t.intervalWatcherCount = now, hubRevision, 0, 0
+	t.intervalStart, t.intervalRevision, t.intervalBytes, t.intervalBacklogBytes = now, hubRevision, 0, 0
 }
 
 func convertSeconds(seconds float64) time.Duration {

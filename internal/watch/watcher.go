@@ -2,7 +2,6 @@ package watch
 
 import (
 	"slices"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -28,10 +27,7 @@ type watcher struct {
 	// notifyProgress requests periodic progress; hasSentEvents suppresses it for the current interval.
 	notifyProgress bool
 	hasSentEvents  bool
-	// nextReplayTime is the earliest time at which the watcher may start a read from storage.
-	nextReplayTime time.Time
-	// replayedBytes were read from storage since the watcher last took events from its feed.
-	replayedBytes int
+	catchUp        catchUpProgress
 
 	// Hub.mutex guards the fields below.
 
