@@ -69,7 +69,7 @@ func (a *applier) decodeTxns(batches []Batch) error {
 func (a *applier) releaseCommands() {
 	a.decoder.reset()
 	clear(a.txns)
-	a.prefetcher.reset()
+	a.prefetcher.resetKeys()
 	a.batch, a.txns, a.nextTxnIndex = nil, a.txns[:0], 0
 }
 

@@ -16,9 +16,6 @@ const (
 	maxBufferedBytes = 64 << 20
 )
 
-// noValue is the value of a deletion.
-var noValue = newPutValue(nil)
-
 // changeBuffer collects the changes of one Apply call for the observer.
 type changeBuffer struct {
 	changes []kv.Change

@@ -121,7 +121,8 @@ type View interface {
 }
 
 // Writer is the part of an engine that only the apply goroutine uses. Its Reader methods see every appended event,
-// published or not. The visit of ScanKeys may append an event of the visited key; no other visit may append. After any error the engine must be closed.
+// published or not. The visit of ScanKeys may append an event of the visited key; no other visit may append. After any
+// error the engine must be closed.
 type Writer interface {
 	Reader
 	// Prefetch announces that the current versions of keys will be read or replaced before the next Publish, so that

@@ -31,7 +31,8 @@ type largeRevision struct {
 
 // revisionPart is a mem.Buffer that reads its events on demand.
 type revisionPart struct {
-	// SliceBuffer is empty. It supplies the methods that gRPC does not need for sending, or that may do nothing.
+	// SliceBuffer is empty. It supplies the methods that gRPC does not need for sending, or that may do nothing. A gRPC
+	// version that splits buffers while sending would fail TestLargeRevisionArrivesInOneResponse in package api.
 	mem.SliceBuffer
 	revision  *largeRevision
 	afterKey  []byte

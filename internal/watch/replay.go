@@ -221,7 +221,7 @@ func (r *replayer) newQuery(keys kv.Range, read *replay) storage.EventQuery {
 	return query
 }
 
-// fillOutputs completes read.
+// fillOutputs encodes the events of query into the outputs of read, and omits a large last revision.
 func (r *replayer) fillOutputs(view storage.View, query storage.EventQuery, read *replay) error {
 	for _, output := range read.outputs {
 		output.buffer = r.buffers.acquireBuffer(query.ReadAheadBytes)

@@ -9,9 +9,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
-const (
-	notIdle = -1
-)
+const notIdle = -1
 
 // watcher is a cursor on a feed. While attached, it is either idle, in its stream's readyWatchers, or within Poll.
 type watcher struct {

@@ -131,7 +131,7 @@ func (j *job) markDead(updated *manifest, addresses []record.Address) error {
 func (j *job) rewriteFiles(start, end int) error {
 	files, infos := j.files.files[start:end], j.engine.persisted.Files[start:end]
 	filePosition, position := 0, -1
-	isLive := func(current *record.Record) bool {
+	isKept := func(current *record.Record) bool {
 		if position++; current.Address >= files[filePosition].getEnd() {
 			filePosition, position = filePosition+1, 0
 		}
@@ -143,7 +143,7 @@ func (j *job) rewriteFiles(start, end int) error {
 		return err
 	}
 	packer := j.newPacker(j.files.expired.End, dictionary)
-	if err := packer.packRecords(files[0].start, files[len(files)-1].getEnd(), isLive); err != nil {
+	if err := packer.packRecords(files[0].start, files[len(files)-1].getEnd(), isKept); err != nil {
 		return err
 	}
 	return j.commitDataFiles(j.replaceFileInfos(start, end, packer.files), start, end, packer.files)

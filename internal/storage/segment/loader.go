@@ -62,8 +62,8 @@ type loader struct {
 	load  func(*loadTask, *arena) error
 	visit func(*loadTask) bool
 
-	tasks                                  []loadTask
-	batchSize, nextBatchSize, maxBatchSize int
+	tasks                                    []loadTask
+	batchSize, nextBatchSize, batchSizeLimit int
 	// readAheadBytes, while positive, is the size of the events that may still be added to the first batches.
 	readAheadBytes int
 	// memory holds what is loaded ahead, and lateMemory the one task that is loaded when it is visited.
@@ -86,7 +86,7 @@ func (r *reader) loadInOrder(produce func(*loader) error,
 	}
 	*l = loader{
 		reader: r, load: load, visit: visit, tasks: l.tasks[:0], memory: l.memory, lateMemory: l.lateMemory,
-		batchSize: minBatchSize, nextBatchSize: minBatchSize, maxBatchSize: maxBatchSize,
+		batchSize: minBatchSize, nextBatchSize: minBatchSize, batchSizeLimit: maxBatchSize,
 	}
 	defer func() {
 		clear(l.tasks)
@@ -108,7 +108,7 @@ func (l *loader) addAddress(address record.Address) bool {
 	if len(l.tasks) >= l.batchSize {
 		l.runBatch()
 		l.batchSize = l.nextBatchSize
-		l.nextBatchSize = min(2*l.nextBatchSize, l.maxBatchSize)
+		l.nextBatchSize = min(2*l.nextBatchSize, l.batchSizeLimit)
 	}
 	return !l.isStopped
 }

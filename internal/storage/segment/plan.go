@@ -19,8 +19,8 @@ const (
 	replayBytesRatio = 16
 )
 
-// planJob returns the next job, or nil. Apart from the index file, the sequence of jobs depends only on the log,
-// and not on when they run, so members write identical packed files.
+// planJob returns the next job, or nil. Apart from the index file and an erasure, the sequence of jobs depends only on
+// the log, and not on when they run, so members write identical packed files.
 func (e *Engine) planJob(set *fileSet) func(*job) error {
 	m := e.persisted
 	if e.maintenance.checkpointKeys != nil {

@@ -38,8 +38,8 @@ type predictedPut struct {
 	encoded           encodedValue
 }
 
-// matches reports whether encoding event now would give the predicted result.
-func (p *predictedPut) matches(event *kv.Event, deltaDepth uint64, dictionary *record.Dictionary) bool {
+// matchesEvent reports whether encoding event now would give the predicted result.
+func (p *predictedPut) matchesEvent(event *kv.Event, deltaDepth uint64, dictionary *record.Dictionary) bool {
 	return p.deltaDepth == deltaDepth && p.dictionary == dictionary &&
 		bytes.Equal(p.value, event.Current.Value) && bytes.Equal(p.valueDelta, event.Delta)
 }

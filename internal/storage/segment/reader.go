@@ -110,7 +110,7 @@ func (r *reader) scanVersions(query storage.KeyQuery, isSerial bool, visit func(
 	var visitedCount int64
 	produce := func(output *loader) error {
 		if output.isSerial = isSerial; !isSerial && !query.WithValues {
-			output.maxBatchSize = maxKeysOnlyBatchSize
+			output.batchSizeLimit = maxKeysOnlyBatchSize
 		}
 		r.keys.ScanHeads(query.Keys, query.Revision, func(head index.Head) bool {
 			// An imported key was created before its first record.

@@ -95,7 +95,7 @@ func (w *writer) Append(event *kv.Event) error {
 // setValue completes the record of a put.
 func (w *writer) setValue(put *record.Record, state *keyState, event *kv.Event) error {
 	encoded, deltaDepth := state.predicted.encoded, computeDeltaDepth(&state.newest, w.retention.BaseRevision)
-	if !state.predicted.matches(event, deltaDepth, put.Dictionary) {
+	if !state.predicted.matchesEvent(event, deltaDepth, put.Dictionary) {
 		encoded = w.encoder.encodePut(event, deltaDepth, put.Dictionary)
 	}
 	put.Encoding, put.DeltaDepth, put.Payload = encoded.encoding, encoded.deltaDepth, encoded.payload

@@ -155,8 +155,8 @@ func (m *machine) generateName(prefix string) string {
 	return fmt.Sprint(prefix, m.nameCount)
 }
 
-// appendBatch appends and publishes revisions in one of four shapes: a few keys, a range deletion and a few keys, one hot key, or
-// many keys at once.
+// appendBatch appends and publishes revisions in one of four shapes: a few keys, a range deletion and a few keys,
+// one hot key, or many keys at once.
 func (m *machine) appendBatch(t *rapid.T) error {
 	keys := rapid.SliceOfNDistinct(keyGenerator, 0, 6, func(key []byte) string { return string(key) }).Draw(t, "keys")
 	revisionCount, deletePercent := rapid.IntRange(1, 4).Draw(t, "revisionCount"), 25

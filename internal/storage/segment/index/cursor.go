@@ -2,7 +2,11 @@ package index
 
 import "runtime"
 
-const cacheLineBytes = 64
+const (
+	cacheLineBytes = 64
+	// offsetBytes is the size of an element of keyList.offsets.
+	offsetBytes = 4
+)
 
 // Cursor is the result of a search of a Tree. It saves Tree.SetHeadAt a second search for the same key. The zero value
 // refers to no key.
@@ -55,7 +59,7 @@ func touchKeys(cursors []Cursor) {
 	}
 	for position := range cursors {
 		keys := &cursors[position].leaf.keys
-		for index := 0; index < len(keys.offsets); index += cacheLineBytes / 4 {
+		for index := 0; index < len(keys.offsets); index += cacheLineBytes / offsetBytes {
 			sum += int(keys.offsets[index])
 		}
 		for index := 0; index < len(keys.data); index += cacheLineBytes {
