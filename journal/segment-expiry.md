@@ -71,7 +71,7 @@ loaded objects start to expire. Runs alternated.
 
 The median gains unless the host is short of CPU. In the last row the load generator itself ran 10 to 25 ms late, more so in the
 paced runs. No gain in the p99 was shown: both variants have one stall of 25 to 85 ms in that step.
-[background-io.md](background-io.md) traces it to the removal of files and to simultaneous garbage collections.
+[background-io.md](background-io.md) traces such stalls to the removal of files, and describes how a purge differs.
 In the later steps of the second row, both had a p99 of 8 to 13 ms.
 
 ## Mistakes that tests found

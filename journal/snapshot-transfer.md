@@ -41,6 +41,8 @@ device still sees one chunk at a time. The limit rose to 1 GiB/s, because a fast
 | Four files, limit of 1 GiB/s | 772, 734 | 1.0, 1.1 |
 
 The benchmark's source does not verify files, so it understates the gain. One file at the higher limit was not measured.
+Across machines, during the storm, 3.1 GB took 19.3 s: 83% of the rate of a plain TCP stream between the same pair. The source is not
+chosen by its speed, and one transfer of ten took 81 s from a member with a slow link.
 
 ## After the transfer
 
