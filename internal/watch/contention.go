@@ -11,6 +11,9 @@ const (
 	maxSchedulingDelay = time.Millisecond
 	// sampleWeight smooths over several samples, so that one garbage collection does not count.
 	sampleWeight = 0.25
+	// minObservationRate is about what the runtime records per second at 8,000 writes/s. On a member that does less,
+	// the few workers of a read would otherwise make up the whole fraction, and throttle that read indefinitely.
+	minObservationRate = 5000
 	// A sample that covers more than idleTimeout says nothing about the present.
 	idleTimeout = time.Second
 )
@@ -35,8 +38,9 @@ func (s *schedulerMonitor) measureContention() float64 {
 			delayedCount += count
 		}
 	}
-	fraction := float64(delayedCount-s.delayedCount) / float64(max(totalCount-s.totalCount, 1))
-	if s.delayedFraction += sampleWeight * (fraction - s.delayedFraction); time.Since(s.sampleTime) > idleTimeout {
+	elapsed := time.Since(s.sampleTime)
+	fraction := float64(delayedCount-s.delayedCount) / max(float64(totalCount-s.totalCount), minObservationRate*elapsed.Seconds())
+	if s.delayedFraction += sampleWeight * (fraction - s.delayedFraction); elapsed > idleTimeout {
 		s.delayedFraction = 0
 	}
 	s.sampleTime, s.totalCount, s.delayedCount = time.Now(), totalCount, delayedCount
