@@ -17,13 +17,13 @@ const (
 	// otherwise rises by replayRateStep.
 	sampleInterval   = 50 * time.Millisecond
 	replayRateFactor = 0.8
-	replayRateStep   = 100e6
+	replayRateStep   = 300e6
 	// Up to shortBacklogBytes, all lagging watchers are current within seconds, and only maxToleratedContention slows
 	// them. The workers of large reads alone show 0.01, without delaying any write. For a larger backlog, the tolerated
-	// contention falls in proportion.
+	// contention and replayRateStep fall in proportion, as far as maxBacklogRatio.
 	shortBacklogBytes      = 4e9
 	maxToleratedContention = 0.05
-	minToleratedContention = 0.005
+	maxBacklogRatio        = 10
 
 	maxReplayDelay = 100 * time.Millisecond
 	// minCatchUpRatio is the least ratio of a watcher's speed to the write rate that the limit allows. Below 1, the
@@ -98,13 +98,14 @@ func (t *throttle) adjustRates(now time.Time, hubRevision kv.Revision) {
 	if elapsed < sampleInterval {
 		return
 	}
+	backlogRatio := min(max(1, float64(t.intervalBacklogBytes)/shortBacklogBytes), maxBacklogRatio)
 	switch contention := t.measureContention(); {
 	case elapsed > idleTimeout:
 		t.bytesPerSecond, t.origin, t.sentBytes = initialReplayRate, now, schedule{}
-	case contention > max(minToleratedContention, maxToleratedContention/max(1, float64(t.intervalBacklogBytes)/shortBacklogBytes)):
+	case contention > maxToleratedContention/backlogRatio:
 		t.bytesPerSecond = max(minReplayRate, min(t.bytesPerSecond, float64(t.intervalBytes)/elapsed.Seconds())*replayRateFactor)
 	default:
-		t.bytesPerSecond = min(maxReplayRate, t.bytesPerSecond+replayRateStep)
+		t.bytesPerSecond = min(maxReplayRate, t.bytesPerSecond+replayRateStep/backlogRatio)
 	}
 	t.revisionsPerSecond = float64(hubRevision-t.intervalRevision) / elapsed.Seconds()
 	t.intervalStart, t.intervalRevision, t.intervalBytes, t.intervalBacklogBytes = now, hubRevision, 0, 0
