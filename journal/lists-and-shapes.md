@@ -1,7 +1,7 @@
 # Lists, large responses and extreme data shapes
 
 All figures are from a shared 32-core virtual machine at a load average between 10 and 100. Wall times there vary by a
-third between runs, so differences below that are marked as not measurable. Nothing here was measured on an idle machine.
+third between runs, so differences below that are marked as not measurable. Only figures marked "idle" are from an idle machine.
 
 ## Paged lists
 
@@ -44,7 +44,7 @@ Before any of that, each page waited for a read index.
 | Computing the next page before it is requested | Not built. clientv3 sends each page to the next endpoint, so with five endpoints four of five predictions are wasted. It would help a client with one endpoint |
 | Decoding in address order, so that each worker uses one dictionary | Not built. It conflicts with visiting results while later ones load, and we could not tell how many of the misses are due to the loaded host |
 
-### Result
+### First result
 
 `revbench scenario list history --server revstore --repeat 2 --duration 4s`: five nodes, 2 million objects, during a
 storm of 8,000 writes/s, load average 17 to 31.
@@ -61,6 +61,57 @@ Of the 2.7 ms of a page, 1.2 are in the handler, where the read index alone take
 transfer, which cannot start before the message is complete, and the client. Plain clientv3 decodes every key into its own
 objects: against one node it takes 7.0 s per million keys in pages, and 2.7 s through RangeStream (`test/shapes`, load
 average 15). We did not run etcd beside these.
+
+### Where the time of a page goes
+
+The first result blamed the read index. Timestamps in both processes, with variants drawn at random for each page, corrected that. Five members
+during the storm, 200,000 objects, means of 1,500 pages in µs, while nothing else ran, with the larger write buffer that was later rejected:
+
+| Stage | µs | Limit |
+|---|--:|---|
+| The request, until the handler starts | 200 | Two thread wake-ups |
+| Handler | 930 | The longer of the next two |
+| - Read index | 650 on a follower, 420 on the leader | Four network hops, or two |
+| - Scan: index, count, decoding on 8 workers, copy to the response | 880 | Waking workers, cold caches, and one core that reads 1.1 MB from the others' caches |
+| Until the client has the first byte | 250 | Two wake-ups |
+| Transfer of 1.1 MB | 560 | Five copies, at least two of them between cores |
+| The client parses and verifies | 270 | Cache misses: parsing alone takes 190 |
+| Total | 2,210 | 8.8 s for 2 million objects |
+
+The index walk and the count are under 1% of the scan's CPU, and there is no disk read. One core with warm caches scans a page in 0.96 ms; in the
+cluster, where a member gets every fifth page on any core, one worker takes 2.1 ms, four take 1.2 and eight 1.0.
+
+**Roofline.** With a scan that costs nothing, the read index and the stages outside the handler leave 1.93 ms, or 7.7 s. So the server's code can gain at
+most 13%. A page waits for over a dozen thread wake-ups, and their latency varies more than that between hosts and with other load.
+
+| Change | Its own gain per page | Kept |
+|---|---|---|
+| The handler requests the read index, and a new goroutine scans. Before, the request waited behind the scan's workers | 0.3 to 0.5 ms of the read index and 0.2 to 0.3 of the handler on a loaded host (measured as a yield before the scan). Little on an idle one | Yes |
+| The generator reuses its page buffer | 0.03 to 0.18 ms of the transfer in three pairs; the fourth was disturbed and 0.12 worse | Yes |
+| No read index | 0.07 ms without other load. It would also break P5, and the header's revision | No |
+| Reading the next page ahead | At most 0.28 ms, the difference to the read index, and only for a client with one endpoint | Not built |
+| The response refers to the workers' memory instead of copying it | 0.35 to 0.45 ms of the scan, but 0.13 to 0.23 of the whole call, since gRPC's writer then takes the cache misses. This prototype pinned one buffer; a real one must pass the buffers' ownership from the engine to gRPC and account for them | No, but the best remaining step |
+| A gRPC write buffer of 256 KiB | 0.03 to 0.3 ms in three idle runs; on another host, 128 and 256 KiB were 0.3 ms worse. A blocked connection would hold it | No |
+| Response buffers that are not zeroed; a separate arena per worker; 14 workers; larger claims; touching 768 bytes of a record; prefetching dictionary lines, also in assembly | Each at most 0.07 ms of the scan | No |
+| The generator verifies values while it waits for the next page | 0.05 ms, because it must still parse the page to find its last key | No |
+
+### Result
+
+`revbench scenario list history`, five members during a storm of 8,000 writes/s. Commit 5eb274d and the new code ran alternately on an idle host, three times
+with four lists each. The full-size run is one run on the shared host, with a generator lag p99 of 2 to 5 ms.
+
+| Measure | 5eb274d, idle, 300,000 objects | New, idle, 300,000 objects | New, shared, 2 million objects | Target |
+|---|---|---|---|---|
+| Time per page; per 2 million objects | 3.0 to 4.8 ms; 12 to 19 s | 2.8 to 3.1 ms; 11.3 to 12.3 s | 10.9, 11.1, 11.5 and 12.8 s | 10 s: **missed** |
+| History of a key, p99 | 7.9, 5.5, 5.5 ms | 6.1, 5.1, 5.9 ms | 8.4 ms | 10 ms |
+| Restore of 10,000 keys | 0.29, 0.25, 0.24 s | 0.15, 0.16, 0.21 s | 0.22 s | 2 s |
+| Longest write stall during it | 128, 110, 106 ms | 47, 34, 33 ms | 56 ms | |
+| Write p99 of that step | 135, 107, 123 ms | 37, 23, 32 ms | 52 ms | |
+
+Apart from one disturbed run of the old code (12 to 13 s in the other two), the list gained only 4%. The idle host is another machine than that of the table of stages. Its pages are slower, and so are its writes (delivery p99 6 ms against 4.5); we have no timestamps from it.
+
+The history of a key was not changed. Reading 100 versions takes 1.2 ms, and at most 2.1 ms at p99; the read index takes 0.6 ms, and 4 to 5 ms at p99 on a loaded host.
+So its tail follows the host's scheduling, like that of writes. We did not reproduce the 14 ms of an earlier run.
 
 ## Memory of responses
 
@@ -99,10 +150,27 @@ Half of a delete was looking up and reading each record a second time, to link t
 descent of the index. Prefetching those records in parallel gave only 2.7 to 2.3 s, with more CPU. Keeping the records of
 the scan gave 2.1 s, and remembering the last leaf 1.7 s, at a higher load; touching records gave the rest.
 
-**Not fixed.** A delete still stops other writes for its whole duration, about a second per million keys. Each key needs
-a tombstone in the log before the next revision's records, so avoiding that takes a range tombstone and a new disk
-format. A comparison over a range also runs on the apply goroutine, since every member must reach the same result: 0.36 s
-per million keys.
+### Commands that stop other writes
+
+`BenchmarkLargeCommand` in `internal/mvcc`, on 2 million objects in random order, in µs per key. Results and state hashes are the same before and after.
+
+| Command | Before | After | Change |
+|---|--:|--:|---|
+| Comparison of modification revisions over a range | 0.46 | 0.024 | The scan takes a revision filter, which the engine answers from the index. Only keys that can fail the comparison are read. An upper bound on the creation revision and "greater than zero" work the same way, and so do the revision filters of a Range |
+| Comparison of versions, which reads every record | 0.58 | 0.35 | Workers load the records |
+| Deletion of a range | 1.38 | 0.90 | Tombstones are appended from the scan's visit, while workers load later records from a frozen index. That removed a copy of each version and the list of scanned records (to 1.0). Batches of 2,048 instead of 512 gave the rest |
+| Revocation of 100,000 consecutive keys | 2.3 | 1.1 | The whole lease is tested for being one range, so its keys are not sorted |
+| Revocation of 100,000 scattered keys | 4.9 | 4.3 | Within the noise |
+| Restore of 10,000 keys | 16.6 | 3.8 | Sources are loaded and deltas encoded by the workers of the [apply step](apply-step.md) |
+
+Workers double the CPU time of a scan without values, so only the writer's scans use them. Separate memory for each worker's keys, against false sharing, gained nothing.
+
+The revision filter first missed the shortcut for a range of one key. The differential test against etcd caught that.
+
+**What remains.** A deletion still stops other writes for 0.7 to 0.9 s per million keys. Of its serial time, 21% is writing the record, 13% the index, 12% the search for
+the key's dictionary prefix, 5% the state hash, and the rest is passing versions between cores and layers. Each key needs a tombstone in the log before the
+next revision's records, so a stall that does not grow with the range takes a range tombstone and a new disk format, which members of the first release could not receive in a snapshot.
+A scattered revocation also sorts its keys, and copies one index leaf for every few of them.
 
 The other shapes had no cliff; [testing.md](../docs/testing.md#data-shapes) has their figures.
 

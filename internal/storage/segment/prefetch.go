@@ -23,6 +23,7 @@ const (
 	maxRetainedPrefetchCount = 1024
 )
 
+// prefetchedKey is the state of one key, with its current version if it is live.
 type prefetchedKey struct {
 	// key is nil if the rest was not loaded, or is outdated by an event.
 	key []byte
