@@ -61,7 +61,7 @@ The method was to use installed binaries under a real kube-apiserver and control
 | `snapshot save --without-quorum` from an empty member could replace the last good backup. | Reading. | It replaces no file. | `TestRecoveryFromLostMajority` |
 | `purge` could report that every member had erased. | Reading: it ignored a failed member list, and a member without client URLs. | The list is linearizable, and such a member is pending. | `TestPurgeNamesMemberThatCannotConfirm` |
 | A raw restore reported its plan as its result. | Reading: the server omits a key that already has its old value, so the printed undo could revert someone else's revision. | The report comes from the response. | `TestRestoreReportsNoWriteIfKeyWasRevertedDuringConfirmation` |
-| An object written between the plan that found no objects and the raw plan was restored without the rules. | Reading. | The raw restore is guarded by the revision before the first plan. | None: the interval has no hook |
+| An object written between the plan that found no objects and the raw plan was restored without the rules. | Reading. | The raw restore is guarded by the revision before the first plan. | `TestRawRestoreRefusesObjectWrittenBetweenPlans` |
 | The printed undo failed for `undelete -n` of a deleted Namespace, for a set with finalizers, and for a key that starts with `-`. | By reading the printed commands. | `kubectl delete`, `--skip-conflicts` and `--`. | `TestUndoLeavesFinalizationToKubectl`, `TestUndoOfKeyThatLooksLikeFlag` |
 | `pdb/MyPDB` was looked up as `mypdb`, and `nodes.vitess` as the built-in Node. | The comment "only RBAC objects can have upper-case names" is false. | The exact name wins; a version is `v` and a digit. | `TestResolvePrefersExactName` |
 | `status` had no names while no member served, and merged endpoints of two clusters. | Known; typed. | Each endpoint reports its own member list, and the newest is used. Admitting every serializable MemberList was rejected, because old clients would get a stale list. | `TestStatusNamesMembersWhileNoneServes`, `TestStatusReportsEndpointOfAnotherCluster` |

@@ -1,0 +1,128 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// minimizeLatencies leaves the delays that a scenario injects as the only significant ones.
+func minimizeLatencies(c *cluster) {
+	c.networkLatency, c.diskLatency = 50*time.Microsecond, 100*time.Microsecond
+}
+
+// stallSnapshotTransfer waits until the run's transferCount-th transfer starts, and stalls the disk of its receiver.
+func stallSnapshotTransfer(c *cluster, receiver *member, transferCount int, duration time.Duration) {
+	requireCondition(c, "a snapshot transfer starts", func() bool { return c.counts["snapshot transfer"] >= transferCount })
+	receiver.diskStalledUntil = c.now + duration
+}
+
+// Each case lists the delays of the read barriers that the member must complete before it serves. They are shorter
+// than the retry interval of a read, so each barrier is one message.
+func TestScenarioReturningMemberServesWhenLagStopsShrinking(t *testing.T) {
+	for name, delays := range map[string][]time.Duration{
+		"lag grows again":       {80 * time.Millisecond, 60 * time.Millisecond, 40 * time.Millisecond, 60 * time.Millisecond},
+		"lag falls below limit": {80 * time.Millisecond, 40 * time.Millisecond, 10 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, func(c *cluster, members []*member) {
+				minimizeLatencies(c)
+				stopClients(c)
+				returning, barrierCount := members[1], 0
+				delayMessages := func(delay time.Duration) { c.network.stallLinks(members[1:2], members[:1], delay) }
+				holdMessages(c, func(message *raftpb.Message) bool {
+					if message.GetType() == raftpb.MsgReadIndex && isSentBy(message, returning) {
+						if barrierCount < len(delays) {
+							delayMessages(delays[barrierCount])
+						}
+						barrierCount++
+					}
+					return false
+				})
+				returning.kill()
+				returning.start()
+				// The first request, which publishes the member's client URLs, is the slowest.
+				requireCondition(c, "the member can propose", func() bool {
+					return returning.process.lastStatus.IsTrusted && returning.process.lastStatus.LeaderID != 0
+				})
+				delayMessages(200 * time.Millisecond)
+				requireCondition(c, "the member serves", func() bool { return returning.getServingProcess() != nil })
+				if barrierCount != len(delays) {
+					c.reportViolation("member %d serves after %d read barriers, expected %d", returning.id, barrierCount, len(delays))
+				}
+			})
+		})
+	}
+}
+
+func TestScenarioOnlyLongSnapshotTransferIsRepeatedOnce(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		transferDuration      time.Duration
+		expectedTransferCount int
+	}{"short": {2 * time.Second, 1}, "long": {4 * time.Second, 2}} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, func(c *cluster, members []*member) {
+				minimizeLatencies(c)
+				stopClients(c)
+				receiver, earlierCount := members[1], c.counts["snapshot transfer"]
+				c.eraseDisk(receiver)
+				startMembers(receiver)
+				stallSnapshotTransfer(c, receiver, earlierCount+1, testCase.transferDuration)
+
+				requireWrite(c, members[0])
+				c.runFor(100 * time.Millisecond)
+				checkpointIndex := members[0].process.lastStatus.AppliedIndex
+				for _, source := range []*member{members[0], members[2]} {
+					requireCondition(c, "a source has a later checkpoint", func() bool {
+						return source.process.replica.GetConsensus().RequestCheckpoint(checkpointIndex)
+					})
+				}
+				// Without appends, the member's applied index is that of the installed snapshot.
+				release := holdMessages(c, func(message *raftpb.Message) bool {
+					return message.GetType() == raftpb.MsgApp && isSentTo(message, receiver)
+				})
+				defer release(matchNone)
+				isRepeated := testCase.expectedTransferCount > 1
+				if isRepeated {
+					stallSnapshotTransfer(c, receiver, earlierCount+2, testCase.transferDuration)
+				}
+				requireCondition(c, "a snapshot is installed", func() bool { return receiver.process.lastStatus.AppliedIndex > 0 })
+				if count := c.counts["snapshot transfer"] - earlierCount; count != testCase.expectedTransferCount {
+					c.reportViolation("%d transfers preceded the installation, expected %d", count, testCase.expectedTransferCount)
+				}
+				if index := receiver.process.lastStatus.AppliedIndex; isRepeated && index < checkpointIndex {
+					c.reportViolation("the installed snapshot has index %d, expected at least %d", index, checkpointIndex)
+				}
+			})
+		})
+	}
+}
+
+// The leader repeats the rejected append after every heartbeat response, until the snapshot is installed.
+func TestScenarioProbeOfErasedFollowerCarriesOneEntry(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		minimizeLatencies(c)
+		stopClients(c)
+		leader, follower := members[0], members[1]
+		// The failed sends make the leader probe the follower, and the writes are entries that a probe could carry.
+		stopMembers(follower)
+		for range 20 {
+			requireWrite(c, leader)
+		}
+		c.eraseDisk(follower)
+		startMembers(follower)
+		stallSnapshotTransfer(c, follower, c.counts["snapshot transfer"]+1, 2*time.Second)
+		probeCount := 0
+		release := holdMessages(c, func(message *raftpb.Message) bool {
+			if message.GetType() == raftpb.MsgApp && isSentTo(message, follower) {
+				if probeCount++; len(message.GetEntries()) != 1 {
+					c.reportViolation("a probe of member %d has %d entries, expected 1", follower.id, len(message.GetEntries()))
+				}
+			}
+			return false
+		})
+		requireCondition(c, "the leader has repeated its probe", func() bool { return probeCount >= 5 })
+		release(matchNone)
+	})
+}
