@@ -105,6 +105,15 @@ var scriptedBugs = []plantedBug{
 	{"SoleVoterReadsRightAfterRestart", []edit{
 		{"consensus/read.go", " || n.applied.Term < pending.required.Term", ""},
 	}, "stale answer"},
+	{"ReturningMemberServesWhenLagStopsShrinking", []edit{
+		{"replica/startup.go", "if lag <= maxServingLag ||", "if true ||"},
+	}, "serves after 0 read barriers"},
+	{"OnlyLongSnapshotTransferIsRepeatedOnce", []edit{
+		{"replica/machine.go", ">= minRefetchAge", ">= minRefetchAge && false"},
+	}, "until a snapshot transfer starts"},
+	{"ProbeOfErasedFollowerCarriesOneEntry", []edit{
+		{"consensus/leader.go", "state.futileIndex = matchIndex + 1", ""},
+	}, "a probe of member [0-9]+ has"},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
