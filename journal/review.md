@@ -1,6 +1,6 @@
 # Reviews by readers who wrote none of the code
 
-The first review covered the server. The [second](#second-review-the-operators-tools) covered the operator's tools.
+The first review covered the server. The [second](#second-review-the-operators-tools) covered the operator's tools, and the [third](#third-review-the-speed-work) the speed work after the first release.
 
 The simulation had passed 100,000 seeds, so the review read for what it cannot see: real goroutines and time, the code outside the replica (bootstrap, flags, the gRPC server), inputs far larger than its workload, and memory. Each suspicion was first written as a test and seen to fail. None of the defects was in the election, commit or rejoin rules.
 
@@ -87,3 +87,49 @@ The Dockerfile's build steps were run by hand. Their output, in an otherwise emp
 - The undo of a set is a restore of the same set, so it also reverts later changes by others. It shows its plan first. An exact undo would need a command that selects the keys of one revision.
 - `member list` needs a serving member. `status` does not.
 - An application's own manifest, under a key that ends with its name, is taken for a Kubernetes object. `--raw` restores it.
+
+## Third review: the speed work
+
+The review read every change since the release (`5eb274d`) to storage, apply, watches, snapshots, the transport, the API and the client. It expected defects in the reused buffers and in parallel apply, and found none there. The one wrong answer was in serial code that had not changed, and reading missed it for that reason.
+
+### Defects
+
+| Defect | How it was found | Fix | Test |
+|---|---|---|---|
+| A Range of one key ignored the four revision filters, from `0aa2ca4` to `30d374a`. | All four seeds of `test/differential` failed. The filters had moved from the caller into the engine's scan, but `mvcc.reader.ScanKeys` answers a single key with `Get`. The engine's model tests cover only the engine, and the only filter test in `mvcc` used a range. | The shortcut applies the filter. | `TestRangeOfOneKeyAppliesRevisionFilters` |
+| In a module under `test/`, the documented `go test .` could report a cached pass for a changed server. | It printed "(cached)" after changes to `internal/watch`. The helper that lists the sources for the cache has no effect outside the test's module. `.ci/run` was not affected. | The commands have `-count=1`. | None |
+
+### What was run
+
+| Run | Result |
+|---|---|
+| The changed packages with the race detector | Pass |
+| Three members with the race detector: storm-mixed with an 8 s window; three restarts and three returns with an empty disk under storm-encrypted, with a 20 s window; `revbench faults` twice, with 27 faults | Verified; no race. `faults` needs a window longer than its run, so those two had no expiry |
+| `revbench faults` on three members that alternate between `5eb274d` and the new program at every start | 19 faults, all checks passed. Each version opened the data directories of the other |
+| One member of `5eb274d` and two new ones, with 96 clients on 1,000 keys: delta updates, range deletions and comparisons, leases, restores, undeletes, revisions of several MB, and a purge every 4 s | 69,936 revisions, 1,595 restores, 7 purges. Nine watchers (plain, with fragments and `WatchBatches` on each member) received equal, gap-free events. After a kill, the replays and `HashKV` were equal too |
+| The same on three members with the race detector | 14,489 revisions; equal, no race |
+| `test/differential` after the fix, with its 4 seeds and 24 others; `test/conformance` | Pass |
+
+The driver of the two runs with 96 clients is not committed. Its first attempt gave only one member the race detector. That member fell behind, stopped serving as designed, and caught up, but the 200 s timeout ended the run before its watchers had read everything.
+
+`TestDataOfEarlierReleasesOpensWhole` now opens a data directory and a backup of `5eb274d`. To check that it adds something, `delta.minCopyBytes` was changed from 8 to 7, which changes the encoder and the decoder alike: the tests of `delta` passed, and this test failed.
+
+### Suspicions that were wrong
+
+- Nothing keeps a slice of a reused log buffer. Dictionaries and both value caches copy, key orders hold offsets, and a prefetched record is used only for its other fields.
+- A prefetched version cannot be stale, because every append drops its key's entry, and a key that occurs twice has only one reachable entry. A predicted encoding is used only if its value, delta, depth and dictionary are equal.
+- A dictionary that is trained during an erasure cannot hold erased values. It is trained only by the job that expires the last affected file, from that job's output.
+- Members of `5eb274d` read dictionaries with more than 128 keys: the number was always a varint.
+- The background truncation of a removed file cannot reach a mapping, which is released before the handle, or a snapshot's hard link.
+
+### Left as it is
+
+These come from reading.
+
+- A removed file is truncated before its directory is synced. That is safe where the file system commits metadata in order, as ext4 and XFS do. The simulated disk does not model the truncation.
+- A large revision is read from storage on gRPC's writer goroutine, so the other streams of that connection wait for each part. It also relies on gRPC calling only `Len` and `ReadOnlyData` on a buffer that it sends.
+- If the repetition of a slow snapshot transfer fails, the complete first result is not installed. The next attempt reuses its files.
+
+### Design
+
+The duplicate finder reported only test code, mostly imports, and `deadcode` only functions that tests use. `putValue`, which restores and the serial step share, moved out of the prefetcher's file. Two names that shadowed package-level ones were changed, and so was the claim that all members write identical packed files, which an erasure no longer keeps.

@@ -85,7 +85,8 @@ func buildProgram(name string) (string, error) {
 }
 
 // recordSourceDependencies lists the source directories. The go command caches a test's result until a file or
-// directory that the test opened changes, and would otherwise not notice changes to the built program.
+// directory that the test opened changes, and would otherwise not notice changes to the built program. It ignores
+// files outside the test's module, so the modules under test/ need -count=1.
 func recordSourceDependencies(root string) error {
 	for _, directory := range []string{"api", "client", "cmd", "internal"} {
 		err := filepath.WalkDir(filepath.Join(root, directory), func(_ string, _ os.DirEntry, err error) error { return err })
