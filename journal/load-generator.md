@@ -85,8 +85,13 @@ loops instead of four saved 20 to 25% of the CPU; they were rejected because rea
 The gain is small: 40 µs of lag, and up to 8% of the CPU at 8,000 writes/s. The lag's tail did not respond to any setting. It
 follows the host's load, from 0.3 to 3.8 ms, so it is run-queue and hypervisor delay, which the nodes suffer too.
 
-The generator's garbage collector is not the cause of the p99. After the preload its cycles took 8 and 11 ms, with pauses of
-at most 0.3 ms, and were 4 s apart or more, so they overlap at most 0.3% of the writes. They can show in the p99.9.
+The generator's garbage collector is not the cause of the p99. At full size it runs about every 15 s at 8,000 writes/s and
+every 8 s at 32,000. A cycle marks for 9 to 41 ms and pauses for about 1 ms, so it overlaps about 0.2% of the writes. It can
+show in the p99.9.
+
+A rehearsal found a delivery p99 of 12 ms, against 4.7 ms at best, in steps long after a node was killed, while the slowest
+write took 12 ms. All streams of that node had moved to the next endpoint, and twice the usual streams exceed the rate
+above which a member coalesces sends for up to 10 ms. They now spread over the surviving nodes.
 
 ## Hot keys
 

@@ -20,7 +20,7 @@ const (
 	stalledWindowBytes       = 64 << 10 // That of an idle grpc-go client.
 )
 
-// watcher is one watch stream on its own connection. After a failure it resumes on the next endpoint.
+// watcher is one watch stream on its own connection. After a failure it resumes on another endpoint.
 type watcher struct {
 	isStalled bool // It stops reading at its first event.
 	isCreated atomic.Bool
@@ -97,6 +97,8 @@ func (w *watcher) run(ctx context.Context) error {
 		}
 		if w.isCreated.Swap(false) {
 			s.reconnectCount.Add(1)
+			// The streams of a lost node spread over the other nodes, as those of independent clients do.
+			index += w.record.Index / len(endpoints) % max(1, len(endpoints)-1)
 			deadline = time.Now().Add(rpc.RetryTimeout)
 		}
 		if err != nil && !rpc.IsTransient(err) || time.Now().After(deadline) {
