@@ -297,16 +297,19 @@ func (n *Node) describeWait() Wait {
 		voterIDs = append(voterIDs, rule.VoterIDs...)
 	}
 	slices.Sort(voterIDs)
+	silenceTimeout := 4 * n.config.ElectionTimeout
 	silentIDs := slices.DeleteFunc(slices.Compact(voterIDs), func(id uint64) bool {
-		return id == n.id || n.peers[id] != nil && n.now-n.peers[id].lastMessageTime < 4*n.config.ElectionTimeout
+		return id == n.id || n.peers[id] != nil && n.now-n.peers[id].lastMessageTime < silenceTimeout
 	})
+	isNeededVoterSilent := n.now-n.election.leaderlessSince >= silenceTimeout &&
+		slices.ContainsFunc(silentIDs, func(id uint64) bool { return !slices.Contains(membership.AbsentIDs, id) })
 	silent := " (unreachable: " + cmp.Or(n.formatMembers(silentIDs), "none") + ")"
 	switch {
 	case n.recovery.phase == phaseProbing && n.applied.Index == 0:
 		return Wait{Reason: "this member has no data, and too few members with intact logs have answered" + silent}
 	case n.recovery.phase == phaseProbing:
 		return Wait{Reason: "this member's disk is unverified, and too few verified members have answered" + silent, IsForDisk: true}
-	case len(membership.AbsentIDs) > 0 && !n.ignoresAbsence:
+	case len(membership.AbsentIDs) > 0 && !n.ignoresAbsence && isNeededVoterSilent:
 		return Wait{Reason: "the cluster last ran without " + n.formatMembers(membership.AbsentIDs) +
 			" and needs a majority of the other voters" + silent}
 	default:

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,6 +41,10 @@ func TestScenarioBareMajoritySurvivesKill(t *testing.T) {
 	})
 }
 
+func isWaitingForAbsentMembers(m *member) bool {
+	return m.process != nil && m.process.lastStatus != nil && strings.Contains(m.process.lastStatus.Wait.Reason, "last ran without")
+}
+
 func TestScenarioBareMajoritySurvivesReboot(t *testing.T) {
 	runScenario(t, 5, func(c *cluster, members []*member) {
 		stopMembers(members[3:]...)
@@ -49,6 +54,10 @@ func TestScenarioBareMajoritySurvivesReboot(t *testing.T) {
 			requireProgress(c, members[:3]...)
 			m.simulatePowerLoss()
 			m.start()
+			// The reboot ends without an operator, so no member may advise one to declare others lost.
+			if c.runUntil(time.Second, func() bool { return slices.ContainsFunc(members[:3], isWaitingForAbsentMembers) }) {
+				c.reportViolation("a member reports a wait for absent members during the reboot of member %d", m.id)
+			}
 		}
 		requireProgress(c, members[:3]...)
 		c.eraseDisk(members[0])
