@@ -45,7 +45,7 @@ type watchProtocol struct {
 	receiveRequest func() (*pb.WatchRequest, error)
 	encodeResponse func(*wire.WatchResponse, wire.Origin) mem.BufferSlice
 	// getDelay returns how long a stream accumulates events after a send.
-	getDelay func(now time.Duration) time.Duration
+	getDelay func(now time.Duration, eventCount int) time.Duration
 }
 
 // Watch implements pb.WatchServer.
@@ -121,7 +121,7 @@ func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchPr
 			return err
 		}
 		if isWoken && !hasMore {
-			time.Sleep(protocol.getDelay(clock.System{}.ReadMonotonic()))
+			time.Sleep(protocol.getDelay(clock.System{}.ReadMonotonic(), stream.GetLiveEventCount()))
 		}
 	}
 }

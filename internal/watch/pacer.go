@@ -9,6 +9,9 @@ const (
 	// sendInterval is the inverse of the rate of sends that a member makes without delay. A send costs a system call
 	// and several wake-ups at both ends, far more than an additional event in it.
 	sendInterval = 80 * time.Microsecond
+	// singleEventInterval replaces sendInterval for a send of at most one event. Waiting merges little on such a stream,
+	// so with the full interval, 200 of them would delay every stream by maxSendDelay for a small saving.
+	singleEventInterval = 30 * time.Microsecond
 	// maxBurst is how much unused time a schedule keeps for later work.
 	maxBurst = 20 * time.Millisecond
 	// maxSendDelay bounds the latency that coalescing adds.
@@ -24,8 +27,12 @@ type Pacer struct {
 	sends schedule
 }
 
-// ReserveSend records a send at monotonic time now, and returns how long its stream should wait before the next.
-func (p *Pacer) ReserveSend(now time.Duration) time.Duration {
+// ReserveSend records a send of eventCount events at monotonic time now, and returns how long its stream should wait
+// before the next.
+func (p *Pacer) ReserveSend(now time.Duration, eventCount int) time.Duration {
+	if eventCount <= 1 {
+		return p.sends.reserveTime(now, singleEventInterval, maxSendDelay)
+	}
 	return p.sends.reserveTime(now, sendInterval, maxSendDelay)
 }
 
@@ -48,6 +55,6 @@ func (s *schedule) reserveTime(now, duration, maxDelay time.Duration) time.Durat
 
 // GetBlockDelay is ReserveSend for streams that use blocks. They all resume at the same instants, because staggered
 // streams would each end a block, and small blocks compress badly.
-func GetBlockDelay(now time.Duration) time.Duration {
+func GetBlockDelay(now time.Duration, _ int) time.Duration {
 	return blockInterval - now%blockInterval
 }

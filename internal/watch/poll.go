@@ -57,6 +57,9 @@ func (s *Stream) Poll() (responses []wire.WatchResponse, hasMore bool, err error
 	return responses, hasMore, nil
 }
 
+// GetLiveEventCount returns the number of events that the last Poll took from memory, one by one.
+func (s *Stream) GetLiveEventCount() int { return len(s.takenEvents) }
+
 // scheduleTurns fills s.turns from the ready watchers. If hasMore is false, and progress is requested, these
 // turns bring every watcher to exactly revision.
 func (s *Stream) scheduleTurns() (revision kv.Revision, hasMore bool) {

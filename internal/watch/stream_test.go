@@ -206,12 +206,16 @@ func TestPacerDelaysOnlyUnderLoad(t *testing.T) {
 	now := time.Hour
 	for range 1000 {
 		now += time.Millisecond
-		require.Zero(t, pacer.ReserveSend(now))
+		require.Zero(t, pacer.ReserveSend(now, 2))
+	}
+	for range 20_000 {
+		now += 50 * time.Microsecond
+		require.Zero(t, pacer.ReserveSend(now, 1))
 	}
 	var delay time.Duration
 	for range 10_000 {
-		delay = pacer.ReserveSend(now)
+		delay = pacer.ReserveSend(now, 2)
 	}
 	require.Equal(t, 10*time.Millisecond, delay)
-	require.Zero(t, pacer.ReserveSend(now+2*delay))
+	require.Zero(t, pacer.ReserveSend(now+2*delay, 2))
 }
