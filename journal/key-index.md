@@ -38,6 +38,46 @@ that views share. Only creations and deletions copy their path, which keeps the 
 Touching a leaf's cache lines before the binary search, so that the misses overlap, gave 2.0 to 2.5 µs against 2.3 to 3.0.
 That is within the noise, and it was dropped.
 
+## Memory with a full window
+
+A soak of storm-mixed ended at 953 MiB of anonymous memory, still rising by 1 to 2 MiB a minute 18 minutes after expiry had
+begun. Heap profiles of `BenchmarkWindow` at full size, and of a freshly loaded server for the last row, account for it:
+
+| Live heap, MB | Before | After | Grows |
+|---|--:|--:|---|
+| Index: 2 million live keys, about 62 bytes each | 125 | 125 | With the keys |
+| Index: 1.4 million tombstones | 60 | 60 | During the first hour |
+| Tables of packed files | 45 | about 15 | Once expiry starts, until dead survivors are reclaimed |
+| Marks | 10 | about 4 | Before: for as long as survivors age, up to 16 bytes per key |
+| Buffers of log files | 16 to 33 | 49 | No; they are now reused |
+| Recent events, the Raft log's cache, hot values, connections | about 150 | about 150 | No |
+
+The engine does not leak, but its heap grew from 233 to 280 MB between the first and the second window, and the collector's
+default of twice the live heap doubles that. Most of it is a step when the loaded objects expire, which matches the soak's step from
+829 MiB. After it, dead survivors add a quarter to the tables, and the marks grow. By estimate that is under 1 MiB a minute, so
+it may not explain all of the soak's rise. The doubling is also why about 420 MB became 1 GB.
+
+| Change | Gain by itself | Cost |
+|---|---|---|
+| A table stays in the varint encoding of its footer, with an anchor every 16 entries | 6.5 instead of 16 bytes per survivor | A cold lookup takes 0.8 instead of 0.5 µs. An anchor every 8 was no faster |
+| Marks of a packed file are spaced by offset, not by address | They no longer grow with age | |
+| The collector's percentage is 320 MiB over the live heap, between 50 and 100 | The heap's goal falls from 2 to 1.8 times the live size at 400 MiB, and to 1.5 times from 640 MiB | As many collections per second with a full window as in a fresh store, instead of a fifth fewer |
+
+A fixed memory limit was rejected, because a store with more keys would then collect continuously. A lower fixed percentage
+would add collections to small stores, whose latency they affect and whose memory does not matter.
+
+Over ten windows at a tenth of the size, the engine's heap is 85.6 to 86.7 MB from the second on, without a trend.
+
+| Engine's live heap at full size, MB | After one window | After two |
+|---|--:|--:|
+| storm-mixed, 2,000 writes/s | 267 | 288 |
+| trace, 2,000 writes/s; its keys are twice as long | 398 | 412 |
+| storm-mixed, 8,000 writes/s; 5.8 million tombstones | 494 | |
+
+With 150 MB for the rest of the server, the collector's goals for these three would be about 0.8, 0.9 and 1.0 GB. Those are
+estimates; the last one leaves no room for stacks and the runtime, so a whole hour of storm-mixed at 8,000 writes/s probably exceeds
+1 GB. Tombstones are what remains to be saved: each costs as much as a live key, for an hour.
+
 ## Counting at a past revision
 
 Each node knows the newest creation or deletion below it. If that is not after the requested revision, its live count is the

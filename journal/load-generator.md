@@ -137,10 +137,10 @@ then; and the longest stall was merged per second, where a share without a write
 
 ## Values
 
-The comparison is with the figures published with the Kubernetes trace, not with a new measurement: I overwrote my only
-copy of the trace by passing its path to `go test -trace`, which is an output flag. For the same reason the `trace`
-workload has run only on a small synthetic trace. The methods differ a little: the dictionary is trained by
-klauspost/compress here, and deltas come from `internal/delta`.
+The generator was calibrated against the figures published with the Kubernetes trace, not against a new measurement: I had
+overwritten my only copy of the trace by passing its path to `go test -trace`, which is an output flag. The methods differ a
+little: the dictionary is trained by klauspost/compress here, and deltas come from `internal/delta`. The later comparison on
+the trace itself, which lengthened every change by 4 bytes, is in [value-encoding.md](value-encoding.md).
 
 | Measure | Trace | First version | Final |
 |---|--:|--:|--:|

@@ -14,18 +14,18 @@ These were compared on paper; only the last was built.
 |---|---|
 | Append survivors to the log again, as a log-structured file system does | Changes the index and the links of newer records, so it must synchronize with apply. Each member's log would depend on its own timing |
 | Keep a second index pointer per key, to its base version | 8 more bytes per key, written by the background goroutine, and the index file is invalid after every move |
-| **Keep addresses permanent, and look them up in a table per packed file** | 16 bytes of memory per survivor, and a binary search to read one |
+| **Keep addresses permanent, and look them up in a table per packed file** | Memory for each survivor ([6.5 bytes](key-index.md#memory-with-a-full-window), at first 16), and a binary search to read one |
 
 With permanent addresses, expiry touches neither the index nor any newer record. It does not read the index either: every
 expiring record names its predecessor, which is thereby dead. A bitmap in the manifest records that, and the file with the
-largest dead share is rewritten when the total exceeds 20%. Jobs run in an order that depends only on the log, so packed files
+largest dead share is rewritten when the total exceeds 20%, or [10% where that is cheap](value-encoding.md#what-was-changed). Jobs run in an order that depends only on the log, so packed files
 are identical on all members too; a test compares a member that restarts and expires eagerly with one that does everything at
 the end.
 
 ## Results
 
-The engine alone, with the load generator's values; the host and the harness are those of
-[value-encoding.md](value-encoding.md). The Raft log adds about 0.3 GB.
+The engine alone, with the load generator's values; these figures are for updates alone, with the first
+encoding. [value-encoding.md](value-encoding.md) has later ones.
 
 | Run | Disk | Written per update |
 |---|--:|--:|
