@@ -13,17 +13,17 @@ Real processes give a few faults a minute and cannot repeat one. The rejoin prot
 
 ## The long run
 
-100,000 seeds at commit `5638544` took 7 min 38 s on 10 cores and found no violation. Thirteen ended without a verdict, because a member with a full disk dropped its data while a minority had already lost theirs.
+The first run of 100,000 seeds, at commit `5638544`, found no violation, and yet missed several defects in recovery ([below](#faults-aimed-at-membership-changes)). After their fixes, seeds 2,000,000 to 2,099,999 at commit `c634ea4` took 14 minutes on 9 cores and found none. Twelve ended without a verdict, because they left the fault model.
 
 | | | | |
 |---|---|---|---|
-| Simulated time | 192 h | Acknowledged writes | 3,434,244 |
-| Kills | 489,009 | Power losses | 487,947 |
-| Crashes at a file operation | 95,803 | Failed file syncs | 46,078 |
-| Rollbacks | 116,072 | Wiped disks | 90,662 |
-| Flipped bits | 77,385 | Partitions | 678,450 |
-| Elections | 330,684 | Snapshot transfers | 125,712 |
-| Membership changes | 36,438 | Watch events | 7,291,160 |
+| Simulated time | 220 h | Acknowledged writes | 3,748,449 |
+| Kills | 513,066 | Power losses | 511,455 |
+| Crashes at a file operation | 77,521 | Failed file syncs | 37,004 |
+| Rollbacks | 114,435 | Wiped disks | 94,939 |
+| Flipped bits | 60,951 | Partitions | 939,953 |
+| Elections | 357,501 | Snapshot transfers | 157,687 |
+| Membership changes | 159,497 | Watch events | 7,799,408 |
 
 ## Bugs found
 
