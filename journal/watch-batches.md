@@ -51,4 +51,52 @@ We suspected that subscribers which leave the feed make the member compress agai
 | `GOGC=off` | 38 | 72 |
 | Both | 51 | 96 |
 
-`revbench` therefore reserves 16 MiB per subscriber, which makes collections rare. Three runs at 8,000/s then had a p99 of 51, 45 and 44 ms. They lasted 10 s each, probably without a collection; a long run will contain some. The stall is a property of 500 subscribers in one process, not of the members. The margin on one host stays small: the generator needs 12 cores and the members 13.
+`revbench` at 5eb274d therefore reserved 16 MiB per subscriber, which made collections rare. Three runs at 8,000/s then had a p99 of 51, 45 and 44 ms. They lasted 10 s each, probably without a collection; a long run will contain some. One of the next three runs fell 10 s behind.
+
+## Backpressure
+
+The reserved heap hid the cause. `ReleaseResponse` recycles memory only while a subscriber keeps up: clientv3 receives and decodes regardless of the application, so a late subscriber turns its backlog into decoded heap, and that makes it later.
+
+| Option | Objection |
+|---|---|
+| Let clientv3 queue compressed responses, and decode on delivery | Still unbounded, at a third of the rate |
+| Stop receiving on the shared stream | A watch that the application does not read would block its others |
+| **One stream per watch, which receives only after the application has taken the previous events** | Chosen. At most two responses are decoded, and the backlog stays on the member, where subscribers share it. clientv3 still does the resumption |
+
+gRPC is a second queue: its adaptive window grows to 16 MiB per stream, and the generator's live heap still reached 1.5 GB on an overloaded host. The generator now sets a window of 1 MiB. A real subscriber has one stream, and needs no such setting.
+
+Two changes on the member reduce the bytes:
+
+- Blocks were cut at 49 events although an interval has 160. They now hold up to about 200, which takes generated events from 909 to 827 bytes.
+- A subscriber that polled a millisecond after the first one ended a block of its own with the few events of that millisecond, at 1,345 bytes each. It now leaves them to the next interval.
+
+All changes together, without reserved heap, on an idle 32-core host with five members and 100,000 objects, steps of 8 s, commit c7e3958, two runs. We did not measure them separately.
+
+| Writes/s to 500 streams | Delivery p99, ms | Generator, µs per delivery |
+|--:|---|--:|
+| 8,000 | 46, 35 | 2.8 |
+| 10,000 | 80, 82 | 2.8 |
+
+A run of 40 s at 8,000/s (commit c634ea4) had a p99 of 43 ms, and 123 ms in its worst second. Decompression is 32% of the generator's profile, gRPC's reader 16% and verification 14%.
+
+## Bytes on the wire
+
+Across machines, a member's link of 200 to 330 MB/s was the limit. 100 subscribers at 8,000 writes/s would need at most 410 bytes per event. Bytes per event in blocks of 160, for generated events with storm's key distribution, the real trace in its own order, and 27 parts of the trace interleaved like a larger cluster. The rows marked * are sizes from a model of the encoder.
+
+| Method | Generated (2,133) | Trace (3,027) | Interleaved (3,751) | Decode, µs |
+|---|--:|--:|--:|--:|
+| Fixed tokens, blocks of 40 | 909 | 576 | 1,242 | 0.5 to 0.8 |
+| **Fixed tokens** | 827 | 492 | 1,075 | 0.4 to 0.8 |
+| Four match candidates; encoding takes 2.3 times as long | 761 | 470 | 1,003 | |
+| A window of 1 MiB instead of 128 KiB* | 769 | 340 | 777 | |
+| That window and Huffman-coded literals* | 594 | 292 | 668 | |
+| That window, reaching into the stream's earlier blocks* | 688 | 234 | 524 | |
+| The same with four candidates and Huffman coding* | 462 | 168 | 367 | |
+| **Zstandard, fastest** | 579 | 209 | 523 | 1.2 to 2.2 |
+| Zstandard, blocks of 320 | 564 | 170 | 433 | |
+
+- References to what the stream has already seen gain little over Zstandard, need 1 MiB of state at both ends, and tie a block to its predecessors. Half of the writes go to keys that the stream has not seen recently.
+- Doubling the block for subscribers that are behind gains 3 to 19%, and needs a second set of blocks. Blocks read from storage are larger anyway.
+- A fixed copy of 128 bytes per token instead of 64 was no faster on the trace, and 23% slower on generated events.
+
+Zstandard is the better format for a real subscriber, to whom 2 µs per event is under 2% of a core. For 500 subscribers on one host it would cost 5 more cores, which that host does not have. So both stay, and nobody configures it: a client on loopback gets fixed tokens, and a remote one gets Zstandard if it announces support. On generated values, 8,000 writes/s still need 460 MB/s per member, so on those links the target needs replicas; the sizes predict about 4,000/s without them.

@@ -42,7 +42,7 @@ A read is decoded by several cores and then encoded serially, so small reads spe
 
 We assumed that a limit on simultaneous reads bounds the CPU of catch-up. It does not: each read uses up to eight workers, and one shared read feeds many sockets. With 50 such watchers on that idle machine, the five members used 23 cores, and write p99 rose from 6 to 152 ms (median delivery from 2.8 to 43 ms).
 
-A member now sends history at no more than 1 GB/s, which is about what one watcher needs for its 5 s. The wait happens in the read slot, before the read is closed to other watchers, so a limited member also shares more. A fixed limit could recreate the failure above for streams whose live rate alone exceeds it; a watcher that advances at less than twice the write rate is therefore exempt.
+The first remedy (commit 5eb274d) was a fixed limit of 1 GB/s per member, about what one watcher needs for its 5 s. A fixed limit could recreate the failure above for streams whose live rate alone exceeds it, so a watcher that advanced at less than twice the write rate was exempt.
 
 With the limit, in one run on a shared 32-core host with five members and 100,000 objects at 8,000 writes/s. The steps follow each other, so memory accumulates:
 
@@ -53,4 +53,82 @@ With the limit, in one run on a shared 32-core host with five members and 100,00
 | 500 that stop reading | 2.7 | 148 | 119 | 737 |
 | 50 more, 1,103,000 events behind | 3.6 | 90 | 11 | 756 |
 
-The median is protected, but the target of at most a doubled p99 is missed, and memory ends 303 MB above the baseline against a target of 256. The p99 of the stalled step is mostly the generator's own lag. We did not find the cause in the last step; a shared read releases up to 20 MB at once, so smaller reads for large groups are the next thing to try.
+The median is protected, but the target of at most a doubled p99 is missed, and memory ends 303 MB above the baseline against a target of 256. 
+## What the profile showed
+
+We then ran the scenario under `perf record -g` with the collector's trace, on 100,000 objects. Write p99 was 6.5 ms without a lagging watcher, 143 ms with 500 stalled ones and 238 ms with 50 lagging ones. Memory rose by 376 MB. There were five separate causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The generator measured itself. Each extra connection waited in `poll(2)` on its own thread, and held a processor until the runtime retook it | Generator lag p99 of 94 ms in the stalled step, with members at normal CPU | Those connections use the runtime's poller. Lag p99 1.1 ms |
+| `sync.Pool` keeps a private item for each of 32 processors. One watcher's goroutine left a 2 MiB buffer and a 2.5 MB arena on each | The live heap rose from 157 to 265 MB for *one* watcher, and the collector doubled that | A free list of weak pointers (`internal/freelist`). One watcher costs 33 MB instead of 227 |
+| A stream that never reads was given reads of 2 MiB | Live heap of 315 MB in the stalled step | A read is at most a quarter of what the watcher has taken, as in TCP's slow start. 500 stalled watchers cost 40 MB instead of 282, including the step before |
+| The fixed limit was what made one watcher slow | 1.07 million events of 4.2 KB take 4.5 s at 1 GB/s. Unlimited, the pipeline reaches 1.3 to 1.5 GB/s | The limit adapts |
+| Watchers share a read only if they wait. On a saturated host the limit is not reached, so nobody waits, and each decodes for itself | With a limit of 1.5 GB/s, decoding took 11 cores and the host was full: write p99 180 ms. A value costs 12 µs to decode and about 3 to send | The limit adapts |
+
+The memory figures come from one run with both memory changes, so the second row's is an upper bound of its own gain.
+
+## Yielding
+
+No fixed limit serves both cases: one watcher needs over 1 GB/s, and five members that each send that much fill the host. The limit has to follow the load.
+
+| Signal | Verdict |
+|---|---|
+| Threads at idle priority | Rejected on paper. A starved thread would hold up the collector's pauses, and the sockets are written by gRPC's goroutines |
+| Time from commit to publication | The cleanest in a trace: 1.2 to 1.5 ms without lagging watchers, the same with one, 1.8 to 1.9 ms with 50. But it needs a baseline, which moves with the load, the disk, and the clock of each new leader |
+| **Scheduling latency from `runtime/metrics`** | Chosen. It needs no baseline, and includes time lost to other processes. It does not see a full network link |
+
+The share of goroutines that waited 1 ms or more:
+
+| State | Share |
+|---|--:|
+| Storm at 8,000/s | 0 to 0.1% |
+| The same with one lagging watcher | 0.8 to 1.0% |
+| With 50, throttled | 0.7 to 2.2% |
+| Storm above capacity | 10 to 16% |
+
+Every 50 ms the limit rises by 300 MB/s, or falls to 80% of the actual rate if that share is above 5%. For a total backlog above 4 GB, the step and the threshold shrink in proportion, down to a tenth. It falls below the *actual* rate so that watchers wait, and waiting is what makes them share reads. A shared read is divided by its number of watchers, so it releases at most 2 MiB at once.
+
+Five versions were wrong:
+
+- Halving at each interval above 2% reacted to single garbage collections. The share is now smoothed over about four samples.
+- With one threshold of 1%, a single watcher throttled itself: 4.8 s at full size, and over 10 s on a host with CPU steal, while write p99 did not move. Each read starts seven workers, which presumably wake one after another, and the last ones count as delayed.
+- Dividing 5% by the *number* of watchers, down to 1%, left 50 watchers at a write p99 of 12.5 ms against 5.1. A lower floor would also have slowed 500 streams that reconnect after a few seconds. The backlog in bytes tells the two apart.
+- On a member without writes, the workers are nearly all observed goroutines. With 16 of them, a lone watcher stayed at 80 MB/s. The share is now taken of at least 5,000 observations a second, and the same run reaches 1,340 MB/s.
+- Exempting *each read* that advanced at less than twice the write rate does not guarantee progress at a low limit: exempt and delayed reads alternate, and their mean can be below the write rate. Now no delay exceeds the time in which writes produce two thirds of the read's revisions, counted from the previous scheduled start. Counted from the actual start, 10 watchers got 350 MB/s instead of 500.
+
+## Result
+
+`revbench scenario catch-up --backlog-rate 36000 --duration 8s --catch-up-timeout 20s`: 2 million objects, five members on an idle 32-core host, commit c634ea4, three runs. The first had CPU steal. The steps follow each other, so memory accumulates.
+
+| Step | Write p99, ms | Highest memory of a member, MB | Current after, s |
+|---|---|---|---|
+| No lagging watcher | 6.4, 5.5, 5.1 | 796, 726, 730 | |
+| One, a million events behind | 7.0, 6.8, 6.0 | 775, 754, 755 | 4.7, 4.5, 4.5 |
+| 500 that stop reading | 6.5, 5.5, 6.0 | 779, 757, 757 | |
+| 50, a million events behind, first 20 s | 9.5, 7.9, 7.9 | 805, 782, 786 | Not within 20 s |
+
+The 50 watchers need 210 GB, and get it slowly by design: at the floor of 1.5 times the write rate, a backlog of two minutes takes four. We did not run that step to its end. 500 streams that resume on one member after 40 s are current in 5.1 s, with a write p99 of 13 ms against 5.6 (one run, 100,000 objects).
+
+One watcher is limited by the goroutine that owns its reads, which is always busy at 1.4 GB/s on a member without writes: 39% copying decoded values into the response, 33% decoding its own share, and 18% scanning records. 4 workers give 1.2 GB/s and 16 give 1.3. A gRPC write buffer of 128 KiB instead of 32 gave nothing. The next step would be to scan the next batch while the workers decode, or to decode straight into the response.
+
+## One large revision
+
+A revision must reach the client as one gRPC message, unless the client asked for fragments, and kube-apiserver does not. The response to a deletion of 900,000 keys with `prev_kv` is 1.9 GB, and was built in one growing buffer.
+
+| Option | Objection |
+|---|---|
+| Cancel the watcher | Breaks P3, and every later watcher from before that revision would fail too |
+| Fragments only | Does not help the clients that matter |
+| Compress it in memory | A constant factor, and none for encrypted values |
+| A mapped temporary file | Needs the disk space for each watcher, and gRPC does not report when it drops the buffers of a broken connection |
+| **Buffers that read on demand** | Chosen. One pass measures parts of 128 KiB. Each part is a `mem.Buffer` that reads its events again when gRPC's writer asks for its bytes |
+
+One member on 8 contended cores, one run each:
+
+| Version | Anonymous memory, MB: before, peak | Seconds: one message, fragments |
+|---|---|---|
+| Built in memory (5eb274d) | 293, 8,630 | 30, 13 |
+| Read on demand | 329, 389 | 24, 21 |
+
+The price is a second decoding, which watchers do not share, and an unusual error path: `ReadOnlyData` cannot fail. If the revision expires in between, the part is filled with zeros, which no protobuf parser accepts, so a client never sees half a revision. Holding a view instead would let a stalled client block expiry and purges. The design does not depend on the order in which gRPC asks for parts; only its speed does.

@@ -55,3 +55,34 @@ In the broadcast it does save CPU:
 | That buffer, 4,000 sends/s, delay up to 20 ms, turns of 512 KiB | 6,000 | 29.2, 25.1 | 450, 901 |
 
 The larger write buffer gains 2% and was not kept. A first attempt to measure it on a busy machine seemed to show 15 to 30%, but load alone makes batches larger and so lowers the CPU per write.
+
+## Near capacity
+
+A profile of the storm at 30,000 writes/s, in cores over five members that used 17.4 and made about 62,000 sends a second:
+
+| Part | Cores |
+|---|--:|
+| gRPC's writers, of which about half of the writes are watch responses | 2.7 |
+| Stream goroutines: `SendMsg` and scheduling | 0.6 |
+| Stream goroutines: taking and framing events | 0.6 |
+| `Publish` | 0.3 |
+
+Nearly all of it is per send and not per event, and no single function stands out: each runs on cold caches. So the number of sends is the only large lever.
+
+**Streams of all changes fell seconds behind, and the member was not the cause.** On 22 cores, delivery p99 was 1,212 ms at a write p99 of 111 ms. We suspected the turn of 128 KiB. But the generator read one buffer of 128 KiB per socket and poll, and a poll of all its sockets takes 2 to 3 ms near saturation, which caps a stream at about 50 MB/s. With up to 16 reads per poll, delivery p99 equals write p99, also in overload.
+
+Three attempts to lower the cost per delivery left the pacer as it was. Storm with 100,000 objects on an idle 32-core host, steps of 4 s, three alternating runs, commit c7e3958 with its constants edited:
+
+| Sends/s without delay | Delivery p99 at 32,000/s, ms | At 40,000/s | At 48,000/s | µs per write on a member at 32,000/s |
+|---|---|---|---|---|
+| **12,500** | 16, 17, 16 | 21, 21, 23 | 32, 49, 76 | 130, 131, 134 |
+| 5,000, delay up to 20 ms | 26, 27, 27 | 30, 32, 32 | 38, 55, 37 | 118, 124, 120 |
+| Between the two, following the scheduling latency (commit c7e3958 as it is) | 15, 19, 15 | 23, 24, 19 | 45, 50, 31 | 131, 134, 128 |
+
+- The lower rate saves 8% of the CPU, and costs 10 ms at every load below saturation.
+- The adaptive rate was meant to take that saving only when it matters. A single pair of runs on a contended host had suggested a p99 of 57 against 623 ms. It did not repeat: on 18 cores at 30,000/s, three alternating runs gave 62, 64 and 72 ms against 84, 41 and 53 ms for the fixed rate. It was removed.
+- Rounding the streams' wake-up times to 2 or 4 ms, so that they share timers and warm caches, gave 128 to 132 and 130 to 135 µs per write against 129 to 133 (22 cores, 26,000/s, three alternating runs).
+
+What remains per send is gRPC's hand-off to its writer and the kernel's TCP path. Removing the former means writing HTTP/2 frames ourselves.
+
+The broadcast through the etcd API, on the same host and commit, has a delivery p99 of 13 ms at 6,000 writes/s, 18 ms at 8,000 and 51 ms at 10,000 (one run; 28 ms at 8,000 in another). Its path on the member is unchanged, so the difference from the earlier failure at 8,000/s lies in the generator, the write path or the host; we did not separate them.
