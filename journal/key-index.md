@@ -72,7 +72,7 @@ Over ten windows at a tenth of the size, the engine's heap is 85.6 to 86.7 MB fr
 |---|--:|--:|
 | storm-mixed, 2,000 writes/s | 267 | 288 |
 | trace, 2,000 writes/s; its keys are twice as long | 398 | 412 |
-| storm-mixed, 8,000 writes/s; 5.8 million tombstones | 494 | |
+| storm-mixed, 8,000 writes/s; 5.8 million tombstones | 494 | 519 |
 
 With 150 MB for the rest of the server, the collector's goals for these three would be about 0.8, 0.9 and 1.0 GB. Those are
 estimates; the last one leaves no room for stacks and the runtime, so a whole hour of storm-mixed at 8,000 writes/s probably exceeds

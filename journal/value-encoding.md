@@ -54,7 +54,7 @@ values are two thirds of all bytes. Re-anchoring, checkpoints and the lag of exp
 | storm, a tenth | 377 | 334 | 400 |
 | storm-mixed, a tenth | 437 | 382 | 400 |
 | trace, a tenth | 372 | 343 | 400 |
-| storm-mixed, an hour at 8,000 writes/s, full size | not run | 9,898 before expiry | 12,000 |
+| storm-mixed, an hour at 8,000 writes/s, full size | not run | 10,228 | 12,000 |
 | storm-encrypted, a tenth | 1,938 | 1,934, or 1.07 times raw | 1.3 times raw |
 
 The margin for storm-mixed is 1%, and each further million writes in the window add 0.29 GB.
