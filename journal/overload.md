@@ -24,6 +24,19 @@ The first three were compared by argument. `revbench scenario overload --objects
 
 The same number of writes completes, in a fifth of the time.
 
+## The cost of a refusal
+
+That was enough at twice the capacity, and not at six times. A write reached the queue's check only after it had a goroutine and was decoded, delta-encoded and compressed, so refusing cost nearly as much as accepting. On one core, 19,000 runnable goroutines left the apply goroutine one turn every few seconds. The admitted writes timed out, their retries added to the load, and the member completed nothing for over 10 s.
+
+A refusal by the queue now makes the API refuse writes for 50 ms from their headers, on the connection's reader (gRPC's tap handle). Counting calls in flight there would need a callback at the end of every call, and a flag published by the consensus timer would be starved like the apply goroutine.
+
+One member on one core, where it completes about 4,000 writes/s; `revbench run storm --nodes 1 --objects 20000 --rate 4000,10000,25000,1000`, one run each:
+
+| | Completed at 25,000/s offered | Delivery p99 there | Median in the next step, at 1,000/s |
+|---|--:|--:|--:|
+| Refusal at the queue | 760, 450 and then 0 a second | 13.6 s | 8.9 s, and 85% refused |
+| Refusal from the headers | 3,900 to 4,200 a second | 2.0 s | 1.6 ms, and 4% refused |
+
 ## A member that falls behind
 
 The age of a member's own pending writes is a poor signal: once it refuses new ones it has no measurement, and admits again. The distance to its commit index misses a follower whose log is behind too. Members already exchange a report four times a second, so it now carries the applied index. A member that has not reached, after 3 s, an index that another one reported stops serving, exactly as during its start: clientv3 repeats writes and reads elsewhere and resumes watches there, and `/readyz` fails. That needs no common clock, and the fastest member always serves.

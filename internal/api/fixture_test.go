@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,6 +32,9 @@ type localBackend struct {
 	store       *mvcc.Store
 	hub         *watch.Hub
 	backup      []byte
+	// refusalCount counts the commands that were refused because of isOverloaded.
+	isOverloaded atomic.Bool
+	refusalCount atomic.Int64
 
 	// mutex guards status and makes its holder the apply goroutine.
 	mutex  sync.Mutex
@@ -58,6 +62,10 @@ func (b *localBackend) WaitForReadIndex(context.Context) error {
 }
 
 func (b *localBackend) Execute(ctx context.Context, command []byte) (mvcc.Result, error) {
+	if b.isOverloaded.Load() {
+		b.refusalCount.Add(1)
+		return mvcc.Result{}, rpctypes.ErrGRPCRequestTooManyRequests
+	}
 	if err := b.WaitForReadIndex(ctx); err != nil {
 		return mvcc.Result{}, err
 	}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	grpcstatus "google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/status"
@@ -32,6 +33,15 @@ type interceptor struct {
 	*service
 	metrics  *requestMetrics
 	stopping <-chan struct{}
+}
+
+// interceptHeaders runs on a connection's reader, so a call that it refuses costs no goroutine and no decoding.
+func (i *interceptor) interceptHeaders(ctx context.Context, info *tap.Info) (context.Context, error) {
+	if !i.breaker.refusesMethod(info.FullMethodName) {
+		return ctx, nil
+	}
+	i.metrics.recordCall(info.FullMethodName, rpctypes.ErrGRPCRequestTooManyRequests, 0)
+	return ctx, rpctypes.ErrGRPCRequestTooManyRequests
 }
 
 func (i *interceptor) interceptUnary(
@@ -68,6 +78,9 @@ func (i *interceptor) interceptStream(
 }
 
 func (i *interceptor) admitCall(ctx context.Context, method string) error {
+	if i.breaker.refusesMethod(method) {
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
 	member := i.Backend.GetStatus()
 	if member.IsServing && member.LeaderID != 0 {
 		return nil
@@ -90,13 +103,10 @@ func (i *interceptor) checkAdmission(ctx context.Context, method string) error {
 		}
 		return nil
 	}
-	switch method {
-	case pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName,
-		pb.KV_Compact_FullMethodName:
+	if isWriteMethod(method) {
 		return status.ErrWriteNotSent
-	default:
-		return errNotServing
 	}
+	return errNotServing
 }
 
 // superviseStream returns the handler's result, or earlier the reason why this member cannot serve the stream.

@@ -89,11 +89,12 @@ type Server struct {
 // NewServer returns a server with every service registered.
 func NewServer(config Config) *Server {
 	config = config.applyDefaults()
-	base := &service{config}
+	base := &service{Config: config}
 	stopping := make(chan struct{})
 	interceptor := &interceptor{service: base, metrics: newRequestMetrics(config.Registry), stopping: stopping}
 	server := grpc.NewServer(
 		grpc.ForceServerCodecV2(wire.Codec{}),
+		grpc.InTapHandle(interceptor.interceptHeaders),
 		grpc.UnaryInterceptor(interceptor.interceptUnary),
 		grpc.StreamInterceptor(interceptor.interceptStream),
 		grpc.MaxRecvMsgSize(config.MaxRequestBytes+receiveMarginBytes),

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -10,6 +11,7 @@ import (
 // service holds what the handlers of all services share.
 type service struct {
 	Config
+	breaker overloadBreaker
 }
 
 // runWithTimeout calls a Backend method that administers members, and reports RequestTimeout as etcd does.
@@ -34,6 +36,9 @@ func (s *service) prepareRead(ctx context.Context, isSerializable bool) error {
 // executeCommand passes command through the log and returns its response.
 func (s *service) executeCommand(ctx context.Context, command []byte) (response any, err error) {
 	result, err := s.Backend.Execute(ctx, command)
+	if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+		s.breaker.recordOverload()
+	}
 	if err != nil {
 		return nil, err
 	}
