@@ -3,13 +3,14 @@
 ## Problem
 
 The simulation and the local fault runs share one kernel and one page cache, and their authors also wrote the store. They cannot
-show what a real power loss does to a real file system. This check was made independently of the code, on five 8-core virtual
+show what a real power loss does to a real file system. This check was made independently of the code, on five virtual
 machines whose power can be cut, with clients on a sixth. [Performance across machines](../docs/performance-cluster.md) describes
 the hardware and has the figures of the runs with 300 clients.
 
 ## Recorded histories
 
-Each is `revbench faults --endpoints ... --rate 8000` with storm-mixed as the background load. All four passed every check.
+Each is `revbench faults --endpoints ... --rate 8000` with storm-mixed as the background load. All passed every check.
+Members had 8 cores in runs 1 to 4, and 4 cores afterwards.
 
 | Run | Commit | Objects, streams | Faults | Operations | Revisions |
 |---|---|---|---|--:|--:|
@@ -17,8 +18,17 @@ Each is `revbench faults --endpoints ... --rate 8000` with storm-mixed as the ba
 | 2 | `928dee7` | 2 million, 105 | 4 power losses. A disk at 20 IOPS on a follower and on the leader. A full disk on the leader, with a power loss, and on all five. The leader's clock 2 h ahead and 2 h behind. A reboot of the third member after two were down for 40 s. An old copy of a directory. A replaced machine | 221,808 | 3,877,078 |
 | 3 | `32c88f3` | 200,000, 105 with `WatchBatches` | 7 power losses. 3 partitions. All five started on unsynced copies before a power loss. A damaged log. A full disk. Only three of five returning, then attested | 148,381 | 2,675,758 |
 | 4 | `497679a` | 200,000, 105 | 6 power losses. 2 partitions. A damaged log. A slow disk. A killed leader | 87,953 | 1,748,700 |
+| 5 | `e99421f` | 200,000, 105 | A rolling upgrade from `5eb274d`, then 14 power losses, 7 of them of all voters. 4 partitions, one of them one-way | 192,246 | 5,528,958 |
+| 6 | `8caf614` | 200,000, 105 | Run 5, with three more power losses of one member | 192,681 | 5,675,513 |
 
-That is 38 power losses, counting a loss of several members as one.
+The power losses of runs 5 and 6 include:
+
+- all five, with one returning on a copy that is 95 s old and another on an empty directory;
+- all voters, directly after a promotion that two partitioned members missed, and again after the removal of the leader;
+- all five during their start after the previous one, and an emptied member 4 s into its recovery;
+- the leader, when two other members have been down for 30 s.
+
+That is 69 power losses, counting a loss of several members as one.
 
 ## What the checker does not cover
 
@@ -30,33 +40,38 @@ Reading `internal/bench/fault` showed these gaps:
 - It checks a serializable read against the revision in its own header, so a member that answers before catching up passes.
 - It never calls the History service, looks at no commit time, does not time a lease, and never reaches the end of the window.
 
-A throwaway probe ran beside runs 2 to 4 for the rest. It wrote and read on every member every 10 ms and logged each gap, granted
+A throwaway probe ran beside every run but the first for the rest. It wrote and read on every member every 10 ms and logged each gap, granted
 5 s leases, restored keys, and at the end compared every member's `ListVersions` with the calls that it had made.
 
 ## Promise by promise
 
+The results are those of run 6, unless another is named.
+
 | Promise | Checked by | Result |
 |---|---|---|
-| P1, durability | The checker; digests of the background load | No acknowledged write was lost or renumbered |
-| P2, one sequence and linearizable reads | Porcupine; live and replayed logs of all five members | Held |
-| P3, watches | The checker, and the background streams | No gap, duplicate or reordering |
-| P3, refusal before the window | A purge, then a watch on each member | All five answered with the compacted error, and served the first revision after the boundary |
+| P1, durability | The checker; digests of the background load; the probe's 70,246 writes | No acknowledged write was lost or renumbered |
+| P2, one sequence and linearizable reads | Porcupine; live and replayed logs of all five members; the probe's 84,280 reads | Held |
+| P3, watches | The checker's 2,393 streams, and the background streams | No gap, duplicate or reordering |
+| P3, refusal before the window | Only in the first four runs: a purge, then a watch on each member | All five answered with the compacted error, and served the first revision after the boundary |
 | P4, identical past reads | The checker; the probe's hash of `ListVersions` | Identical on all five |
-| P4, restore | The probe, 5,866 restores | Each had a new revision, its source revision and a watch event |
-| P5, no majority | The probe's gaps in partitions | A minority acknowledged nothing until the partition healed, and answered `no leader` |
-| P6, catching up first | The probe's first serializable read after each return, also empty, old and damaged | Never older than the last write acknowledged before the failure. It was up to 48,000 revisions (6 s) behind the writes made since |
-| A refused write is not applied | The checker; 12,450 refusals in run 2 | Held |
-| Two down for 30 s, a third reboots | Run 2 | Writes resumed after 5.8 s, unaided |
-| All five lose power | 11 times | Writes resumed after 4 to 6 s with 200,000 objects, and within about 10 s with 2 million |
+| P4, restore | The probe, 3,097 restores | Each had a new revision, its source revision and a watch event |
+| P5, no majority | The probe's gaps in partitions | The minority, which had the leader, answered no write and no default read until the partition healed |
+| P6, catching up first | The probe's serializable reads, every 5 ms on each member | No member answered below a revision that it had served before, also with an old or empty directory. The first answer was at most 3,599 revisions behind |
+| A write is applied at most once, and a refused one never | The checker; the probe's 2,123 refusals | Held |
+| Two down for 30 s, a third reboots | The probe | Writes resumed after 6.9 s, unaided; but see run 5 below |
+| All voters lose power | The probe | Writes resumed 2 to 4 s after the processes started, also with a membership change |
+| Rolling upgrade from `5eb274d` | The checker and the probe | Each member was away for 1.4 to 2.5 s |
+| Failover | The probe | 0.44 to 0.50 s after a silent loss of the leader |
+| Commit times | The probe | Never decreasing, and within 0.3 s of the call |
+| Leases never expire early | The probe, 3,410 leases of 5 s | The earliest expired after 5.009 s. Outages prolonged them, up to 18 s |
 | Only three return | Run 3 | They waited, named the missing members, and served within 2 s of `attest --disk-not-restored` |
-| Failover | The probe | 0.45 to 0.81 s after a silent loss of the leader, and under 0.4 s, the probe's threshold, after a kill |
 | A slow or full leader hands over | Logs of run 2 | Within 2 s of the slow disk, and at once on the full one |
 | NOSPACE | Run 2 | Puts were refused on all five, reads worked, and the alarm cleared itself |
 | Commit times under a wrong clock | The probe in run 2 | Never decreasing, never before the call, at most 108 ms after the response. The window did not move |
-| Leases never expire early | The probe, 3,331 leases | The earliest expired after 5.006 s. Outages prolonged them, up to 19 s |
 
 Not checked here: failed syncs, torn 4 KiB blocks (this power loss tears none), a rolled-back disk image, duplicated and reordered
-packets, membership changes under faults, and a window that overtakes a watcher. No fault ran while the window itself was expiring.
+packets, and a window that overtakes a watcher. No power loss happened while the window itself was expiring. The membership changes were
+acknowledged before the power loss; only the simulation interrupts them earlier.
 
 ## What failed
 
@@ -84,10 +99,15 @@ cold start of an earlier attempt, 25 s, did not recur: the median of 49 starts w
 
 **A bulk load starved the slowest member.** While 300 clients loaded 10 million objects as fast as they could, one follower fell more
 than 7 s behind, and all of its 60 clients timed out until they gave up. No answer was wrong. Nothing slows the majority down for a
-follower, by design; a member that lags that far could instead refuse writes with the error that clientv3 retries elsewhere. Not fixed.
+follower, by design; a member that lags that far could instead refuse writes with the error that clientv3 retries elsewhere. It now does so from a lag of 3 s.
 
-**Smaller observations.** During a normal reboot, a waiting member logged the `attest` command for up to 2 s before the cluster resumed
-by itself. A purge of 9.6 million revisions had not erased its files after 60 s. In run 3 the damaged member stayed down for 100 s without
+**Three overloaded members had no stable leader for 18 s.** In run 5, two members were down and the leader rebooted. A new leader was
+elected within 2 s of its start, and stepped down. One of the three did not even send its transport keepalives for over a second at a time, while
+the generator retried 72,000 requests and paged through lists. The cluster settled after a fourth member had returned. No profile was running, so whether that
+member's CPU or its link was saturated is unknown. A repeat without lists resumed after 3.5 s, and run 6 after 6.9 s.
+
+**Smaller observations.** During that reboot, waiting members logged the `attest --members-lost` command although the members that they needed were connected.
+In run 6 they logged it only while the rebooting member was unreachable. In run 3 the damaged member stayed down for 100 s without
 logging anything, probably because its start script still saw the killed process; in run 4 it returned in 9 s.
 
 ## The soak
