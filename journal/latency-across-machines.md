@@ -69,3 +69,9 @@ machines use BBR, whose window derives from the minimum round trip, here a tenth
 no better: 29 against 23 ms at 8,000 writes/s, and the same backlog at 16,000. `ss` showed 1 MB in flight, 2.5 MB unsent in the socket and a
 round trip of 30 to 100 ms. The store had handed the events to the kernel, and the path between those two machines carried only 25 to 50 MB/s.
 An idle TCP stream between two machines gets 73 to 236 MB/s, depending on the pair.
+
+## Result
+
+The pipeline stayed at two entries. The 30-minute run at `8caf614` had a p99 of 26.6 ms, so the target is still missed. In its two-minute
+periods, the median second had a p99 of 18 to 23 ms while no member lost more than half a core, and 24 to 28 ms in the five
+periods in which one did.

@@ -20,6 +20,7 @@ Members had 8 cores in runs 1 to 4, and 4 cores afterwards.
 | 4 | `497679a` | 200,000, 105 | 6 power losses. 2 partitions. A damaged log. A slow disk. A killed leader | 87,953 | 1,748,700 |
 | 5 | `e99421f` | 200,000, 105 | A rolling upgrade from `5eb274d`, then 14 power losses, 7 of them of all voters. 4 partitions, one of them one-way | 192,246 | 5,528,958 |
 | 6 | `8caf614` | 200,000, 105 | Run 5, with three more power losses of one member | 192,681 | 5,675,513 |
+| 7 | `04f9bb5` | 200,000, 105 | 6 power losses, 3 of them of all five, one of those with an old and an empty directory | 38,192 | 1,894,366 |
 
 The power losses of runs 5 and 6 include:
 
@@ -28,7 +29,7 @@ The power losses of runs 5 and 6 include:
 - all five during their start after the previous one, and an emptied member 4 s into its recovery;
 - the leader, when two other members have been down for 30 s.
 
-That is 69 power losses, counting a loss of several members as one.
+That is 75 power losses, counting a loss of several members as one.
 
 ## What the checker does not cover
 
@@ -104,7 +105,11 @@ follower, by design; a member that lags that far could instead refuse writes wit
 **Three overloaded members had no stable leader for 18 s.** In run 5, two members were down and the leader rebooted. A new leader was
 elected within 2 s of its start, and stepped down. One of the three did not even send its transport keepalives for over a second at a time, while
 the generator retried 72,000 requests and paged through lists. The cluster settled after a fourth member had returned. No profile was running, so whether that
-member's CPU or its link was saturated is unknown. A repeat without lists resumed after 3.5 s, and run 6 after 6.9 s.
+member's CPU or its link was saturated is unknown. A repeat without lists resumed after 3.5 s, run 6 after 6.9 s and run 7 after 3.9 s.
+
+**A leader that applies too slowly keeps leading.** During a bulk load of 10 million objects, the leader was the member that fell behind. It
+refused requests for over 2 minutes while it went on committing for the others, and two load generators whose connections all went to it
+gave up. No answer was wrong. It could transfer leadership, as it does with a slow disk. Not fixed.
 
 **Smaller observations.** During that reboot, waiting members logged the `attest --members-lost` command although the members that they needed were connected.
 In run 6 they logged it only while the rebooting member was unreachable. In run 3 the damaged member stayed down for 100 s without
@@ -112,24 +117,28 @@ logging anything, probably because its start script still saw the killed process
 
 ## The soak
 
-78 minutes of storm-mixed without lists on 2 million objects, commit `b49b808`, at 2,000 writes/s and every 13th minute at 8,000.
-126 million events were verified, with no error and no election. One member was down from minute 47 to minute 67.
+85 minutes of storm-mixed without lists on 2 million objects, commit `e99421f`, at 2,000 writes/s and in minutes 3, 6 and 79 at 8,000.
+The storms are placed so that the window holds none from minute 67 to 79, which shows the size of a plain hour. There was no error and no
+election. One member was down from minute 55 to minute 75, and is left out of the memory column. Expiry starts at minute 58.
 
-| Minutes | Storage at the end, MiB | Highest anonymous memory so far, MiB | Delivery p99 at 2,000/s, median minute, ms | Worst minute, ms |
-|---|--:|--:|--:|--:|
-| 0–10 | 1,861 | 659 | 21 | 34 |
-| 10–20 | 2,298 | 696 | 21 | 41 |
-| 20–30 | 2,705 | 717 | 28 | 39 |
-| 30–40 | 3,182 | 746 | 20 | 44 |
-| 40–50 | 3,656 | 779 | 23 | 40 |
-| 50–60, expiry starts at 59 | 4,141 | 829 | 27 | 58 |
-| 60–65 | 4,383 | 902 | 23 | 24 |
-| 65–70 | 4,414 | 953 | 21 | 24 |
-| 70–75 | 4,540 | 953 | 19 | 35 |
-| 75–78 | 4,541 | 953 | 17 | 20 |
+| Minutes | Writes in the window at the end, millions | Storage at the end, MB | Highest anonymous memory, MiB | Delivery p99 at 2,000/s, median minute, ms | Worst minute, ms |
+|---|--:|--:|--:|--:|--:|
+| 0–10 | 1.95 | 1,886 | 702 | 18 | 19 |
+| 10–20 | 3.15 | 2,237 | 709 | 17 | 19 |
+| 20–30 | 4.36 | 2,592 | 715 | 17 | 22 |
+| 30–40 | 5.56 | 2,946 | 725 | 16 | 17 |
+| 40–50 | 6.76 | 3,298 | 742 | 18 | 22 |
+| 50–60 | 7.93 | 3,660 | 764 | 18 | 22 |
+| 60–65 | 7.57 | 3,736 | 791 | 17 | 20 |
+| 65–70 | 7.21 | 3,618 | 802 | 18 | 20 |
+| 70–75 | 7.21 | 3,626 | 802 | 24 | 26 |
+| 75–79 | 7.21 | 3,639 | 843 | 19 | 32 |
+| 79–85 | 7.57 | 3,732 | 806 | 20 | 22 |
 
-The log adds a constant 449 MiB. Disk levels off and the p99 stays flat. Memory steps up by 130 MiB when the preload expires, and one
-member still gained 11 MiB in the last four minutes, so 19 minutes of expiry are too few to call it flat. The six minutes at 8,000/s had a
-p99 of 55 to 1,147 ms, before and after expiry began; the 300-client run suggests that the one client machine caused that. The returning member
-served after 31 s: 2 s to open, 27 s for the snapshot and 2 s for the log. Expiry had rewritten the preload meanwhile, so it could not reuse
-those files.
+The log adds a constant 268 MB. Memory is flat from minute 66, apart from the 843 MiB of the member that served the snapshot, and one member's
+sampled live heap was 412, 377 and 394 MB at minutes 65, 75 and 84. Storage is not quite flat: it gained 26 MB from minute 72 to 79 with a constant
+number of writes in the window. Expiry waits until enough of a file is dead, which may explain that, but the run is too short to show the
+level at which it stops. The margin to 4 GB is about 30 MB at the peaks.
+
+The first soak, at `b49b808`, had a storm every 13th minute and ended with 4.9 GiB of disk and 953 MiB of memory that was still rising.
+[Value encoding](value-encoding.md) has the changes since then.
