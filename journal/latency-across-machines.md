@@ -75,3 +75,9 @@ An idle TCP stream between two machines gets 73 to 236 MB/s, depending on the pa
 The pipeline stayed at two entries. The 30-minute run at `8caf614` had a p99 of 26.6 ms, so the target is still missed. In its two-minute
 periods, the median second had a p99 of 18 to 23 ms while no member lost more than half a core, and 24 to 28 ms in the five
 periods in which one did.
+
+With 10 million objects and 5,000 streams, four of five members spent 92 to 99% of the time in the serial apply step at an offered 80,000
+writes/s, and acknowledged 30,000. One of them used 5.1 of its 8 cores at 40,000 to 80,000 offered. Its profile had 30% in watch streams,
+21% in the workers that load values, 18% in request handlers, 10% in gRPC's writers and 9% in garbage collection. The apply goroutine itself had
+12%, or 0.6 cores, so it waits for a third of its time, for its workers or for a core. Moving the streams to ten replicas raised the
+acknowledged rate to 35,000 to 39,000 writes/s, and apply was still saturated.

@@ -141,4 +141,3 @@ number of writes in the window. Expiry waits until enough of a file is dead, whi
 level at which it stops. The margin to 4 GB is about 30 MB at the peaks.
 
 The first soak, at `b49b808`, had a storm every 13th minute and ended with 4.9 GiB of disk and 953 MiB of memory that was still rising.
-[Value encoding](value-encoding.md) has the changes since then.
