@@ -155,6 +155,20 @@ the trace itself, which lengthened every change by 4 bytes, is in [value-encodin
 The first version compressed better than the trace by three measures. The final one is no better by any, and a unit test
 keeps it so. It is clearly worse with a dictionary and in key order, so disk figures from storm are pessimistic.
 
+## The campaign
+
+Three runs of every target had to fit in 50 minutes on two machines. A preload takes 45 s and an hour of history 200 s, so the
+scenarios share one of each, and a catch-up starts at a digest checkpoint in the middle of the run instead of at its start.
+The price: one failure loses the whole run, and each fault leaves the streams less evenly spread, so the faults come last.
+
+- etcd's latency had been overstated. In its first 10 s after a preload its p99 at 2,000 writes/s was 352 ms, and 23 ms in the
+  next 4 s. It now gets 20 s. Its broadcast capacity is 2,000 writes/s; a run on a contended host had not held 1,500.
+- Small stores understate a failover: writes stalled for 41 to 64 ms with 100,000 objects, and for 206 to 243 ms with a full window.
+  Clients of a killed follower also wait about 220 ms, so the kernel probably frees a process's memory and mappings before
+  it closes the sockets. That was not traced.
+- The host's contention decided T1 and T2: p99 11.3 ms and 32,000 writes/s in the round in which the virtual processors waited
+  378 s, against 5.1 to 5.9 ms and 40,000 writes/s at 30 to 40 s. The contended round is reported, not repeated.
+
 ## Fault mode
 
 Unknown outcomes make porcupine's search explode. Here every value is unique, so the event log says whether and at which
