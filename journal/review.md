@@ -1,6 +1,6 @@
 # Reviews by readers who wrote none of the code
 
-The first review covered the server. The [second](#second-review-the-operators-tools) covered the operator's tools, and the [third](#third-review-the-speed-work) the speed work after the first release.
+The first review covered the server. The [second](#second-review-the-operators-tools) covered the operator's tools, and the [third](#third-review-the-speed-work) the speed work after the first release. A [release check](#release-check) followed the last fix.
 
 The simulation had passed 100,000 seeds, so the review read for what it cannot see: real goroutines and time, the code outside the replica (bootstrap, flags, the gRPC server), inputs far larger than its workload, and memory. Each suspicion was first written as a test and seen to fail. None of the defects was in the election, commit or rejoin rules.
 
@@ -133,3 +133,20 @@ These come from reading.
 ### Design
 
 The duplicate finder reported only test code, mostly imports, and `deadcode` only functions that tests use. `putValue`, which restores and the serial step share, moved out of the prefetcher's file. Two names that shadowed package-level ones were changed, and so was the claim that all members write identical packed files, which an erasure no longer keeps.
+
+## Release check
+
+The manual was followed at `04f9bb5` with installed binaries, from a clean clone: the README; five members with the manual's certificates; a rolling restart, a wiped member, a damaged log, and a member added, promoted and removed, with a slow writer (50 puts, no error, all on every member); a purge, after which no file held the secret; `member attest` on three copied directories; both kinds of backup, and a restore; an import from etcd, and `make-mirror` back. Every command behaved as documented, and no link was broken. `etcdutl` and the deployment files were not run.
+
+`revbench faults --server revstore --duration 1m --seed 7` passed on 8 cores, with 19 faults of all nine kinds. A separate script then checked its record:
+
+| Promise | Result |
+|---|---|
+| P1, P5, P6 | Each of 13,096 acknowledged writes is in the log once, at its revision. No failed comparison and no write refused with `no leader` is |
+| P2 | None of 29,684 answers has a lower revision than one received before its request; 11,640 gets equal the log; the 10 revision logs are equal and gap-free |
+| P3 | The 206 streams, of which 174 had events, equal the log: 307,159 events |
+| P4 | The 3,857 range reads equal the log at their revision |
+
+The record shows P5 and P6 only through their consequences, and has no restore and no expiry. The script first reported 892 lost writes. All were deletes of absent keys, which the log identifies only by a marker key; the manual now says so. An overload run with 73,765 refused writes also verified, without an election. It shared 8 cores among the generator and five members, so its latencies describe no deployment.
+
+The check found no product defect. The manual omitted which commands need `--yes`, and the guarantees omitted that a lagging leader stops serving too.
