@@ -73,6 +73,15 @@ would lower the p99 was not confirmed at this size; it stays for the memory. Wit
 step of 10 s had a delivery p99 of 10.0 ms and a worst second of 13.6 ms. The 30 s before it had 10.8 ms, and one stall of 124 ms
 that was not traced.
 
+**What remains.** Two runs of 45 s at full size, with execution traces of the leader and one follower and the device's counters every 100 ms:
+
+| Run | Delivery p99, ms | Worst second, ms | Stalls |
+|---|--:|--:|---|
+| Beside a test suite | 32.8 | 156 | Log syncs of 20 to 50 ms on both members, every 5.1 s, each with 30 to 70 MB of extra writes. That is the kernel's periodic writeback, and it vanished with the test suite |
+| Alone | 14.6 | 90 | No system call or pause of over 17 ms on either member. The worst second is the one in which the relist starts |
+
+The steady p99 is the shared disk: five members write 350 MB/s and discard 175 MB/s, the device has a flush in progress two thirds of the time, and single syncs take 10 ms. The stall of 80 ms at the start of the relist is in neither trace, so it is in the load generator or in the three other members at once. We did not find which.
+
 ## A member returns
 
 | Cause | Evidence | Change |
