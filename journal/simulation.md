@@ -13,7 +13,7 @@ Real processes give a few faults a minute and cannot repeat one. The rejoin prot
 
 ## The long run
 
-The first run of 100,000 seeds, at commit `5638544`, found no violation, and yet missed several defects in recovery ([below](#faults-aimed-at-membership-changes)). After their fixes, seeds 2,000,000 to 2,099,999 at commit `c634ea4` took 14 minutes on 9 cores and found none. Twelve ended without a verdict, because they left the fault model.
+The first run of 100,000 seeds, at commit `5638544`, found no violation, and yet missed several defects in recovery ([below](#faults-aimed-at-membership-changes)). After their fixes, seeds 2,000,000 to 2,099,999 at commit `c634ea4` took 14 minutes on 9 cores and found none. Twelve ended without a verdict, because they left the fault model. Another 40,000 seeds, from 3,000,000, found none at `fcdcec9`.
 
 | | | | |
 |---|---|---|---|
