@@ -54,9 +54,11 @@ func (r *Replica) Tick() {
 	if isReportDue {
 		state.nextReportTime = r.config.Clock.ReadMonotonic() + reportInterval
 		r.broadcastReport()
-		state.lag.updateLag(r.getClusterView())
 	}
 	view := r.getClusterView()
+	if isReportDue {
+		state.lag.updateLag(view)
+	}
 	r.node.SetUnfitLeaders(view.listUnfitLeaders())
 	state.isQuorumStalled.Store(view.isQuorumStalled())
 	r.updateProblems(view)
