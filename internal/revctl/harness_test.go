@@ -44,7 +44,11 @@ func runCommand(t *testing.T, stdin io.Reader, arguments ...string) commandResul
 
 // executeCommand splits the formatted command line at spaces.
 func (term *terminal) executeCommand(stdin io.Reader, format string, values ...any) commandResult {
-	connection := []string{"--endpoints", strings.Join(term.cluster.GetEndpoints(), ", "), "--dial-timeout=1m", "--command-timeout=1m"}
+	return term.executeOnEndpoints(term.cluster.GetEndpoints(), stdin, format, values...)
+}
+
+func (term *terminal) executeOnEndpoints(endpoints []string, stdin io.Reader, format string, values ...any) commandResult {
+	connection := []string{"--endpoints", strings.Join(endpoints, ", "), "--dial-timeout=1m", "--command-timeout=1m"}
 	return runCommand(term.t, stdin, append(connection, strings.Fields(fmt.Sprintf(format, values...))...)...)
 }
 

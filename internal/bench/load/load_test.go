@@ -141,7 +141,7 @@ func isWriteResponse(response *pb.TxnResponse) bool {
 func TestRunWithLostResponsesAndBrokenStreamsVerifies(t *testing.T) {
 	t.Parallel()
 	var responseCount, lostDeleteCount atomic.Int64
-	endpoint := startProxy(t, startServer(t), func(response proto.Message) ([]proto.Message, error) {
+	endpoint := clustertest.StartProxy(t, startServer(t), clustertest.ProxyHooks{FilterResponse: func(response proto.Message) ([]proto.Message, error) {
 		txn, isTxn := response.(*pb.TxnResponse)
 		if responseCount.Add(1)%5 != 0 {
 			return []proto.Message{response}, nil
@@ -150,7 +150,7 @@ func TestRunWithLostResponsesAndBrokenStreamsVerifies(t *testing.T) {
 			lostDeleteCount.Add(1)
 		}
 		return nil, rpctypes.ErrGRPCTimeout
-	})
+	}})
 	actual, err := runLoad(t, newConfig(t, endpoint, load.StormMixed), func() bool { return lostDeleteCount.Load() > 0 })
 	require.NoError(t, err)
 	require.Positive(t, actual.Steps[0].ErrorCount)
@@ -260,7 +260,7 @@ func TestOneWrongAnswerFailsRun(t *testing.T) {
 		subtests.Go(func() {
 			t.Run(name, func(t *testing.T) {
 				var isCorrupted atomic.Bool
-				endpoint := startProxy(t, server, func(response proto.Message) ([]proto.Message, error) {
+				endpoint := clustertest.StartProxy(t, server, clustertest.ProxyHooks{FilterResponse: func(response proto.Message) ([]proto.Message, error) {
 					if !isCorrupted.Load() {
 						if replacements, isApplied, err := corrupt(response); isApplied {
 							isCorrupted.Store(true)
@@ -268,7 +268,7 @@ func TestOneWrongAnswerFailsRun(t *testing.T) {
 						}
 					}
 					return []proto.Message{response}, nil
-				})
+				}})
 				_, err := runLoad(t, newConfig(t, endpoint, load.StormMixed), isCorrupted.Load)
 				require.ErrorIs(t, err, result.ErrWrongAnswer)
 			})
@@ -279,12 +279,12 @@ func TestOneWrongAnswerFailsRun(t *testing.T) {
 func TestLeasesRotateBeforeStartTime(t *testing.T) {
 	t.Parallel()
 	var grantCount atomic.Int64
-	endpoint := startProxy(t, startServer(t), func(response proto.Message) ([]proto.Message, error) {
+	endpoint := clustertest.StartProxy(t, startServer(t), clustertest.ProxyHooks{FilterResponse: func(response proto.Message) ([]proto.Message, error) {
 		if _, isGrant := response.(*pb.LeaseGrantResponse); isGrant {
 			grantCount.Add(1)
 		}
 		return []proto.Message{response}, nil
-	})
+	}})
 	config := newConfig(t, endpoint, load.StormMixed)
 	config.StartTime, config.LeaseTTL = time.Now().Add(time.Hour), 2*time.Second
 	session, err := load.Open(t.Context(), config)
