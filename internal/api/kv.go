@@ -20,7 +20,8 @@ import (
 type kvServer struct {
 	pb.UnimplementedKVServer
 	*service
-	memory *responseMemory
+	memory     *responseMemory
+	prefetcher *pagePrefetcher
 }
 
 // registerService registers the service. Where a response can be large, the generated handler is replaced by one that can

@@ -105,14 +105,20 @@ func (r *reservation) releaseMemory() {
 // isEmpty reports whether the response was small enough to need no reservation.
 func (r *reservation) isEmpty() bool { return r.sharedBytes == 0 && !r.isExclusive }
 
+// tryRead calls read, which uses r as its budget, once. After an error, the caller must call releaseMemory.
+func (r *reservation) tryRead(read func() error) error {
+	err := read()
+	r.releaseReader()
+	r.shrinkShare(r.usedBytes - unaccountedBytes)
+	return err
+}
+
 // runRead calls read, which uses r as its budget, until it has had enough memory. After an error, r is empty.
 func (r *reservation) runRead(ctx context.Context, read func() error) error {
 	defer r.releaseReader()
 	for {
-		err := read()
-		r.releaseReader()
+		err := r.tryRead(read)
 		if err == nil {
-			r.shrinkShare(r.usedBytes - unaccountedBytes)
 			return nil
 		}
 		canRetry, needsExclusive := errors.Is(err, mvcc.ErrBudgetExceeded) && !r.isExclusive, r.usedBytes > r.memory.maxShareBytes

@@ -18,52 +18,75 @@ func (s *kvServer) handleRange(ctx context.Context, request *pb.RangeRequest) (a
 		return nil, err
 	}
 	store := s.Backend.GetStore()
-	budget := &reservation{memory: s.memory}
-	defer budget.releaseMemory()
-	var encoder wire.RangeEncoder
-	defer encoder.Reset()
-	var summary *pb.RangeResponse
-	read := func() (err error) {
-		summary, err = readRange(ctx, store, request, budget, &encoder)
-		return err
-	}
+	result := newRangeResult(s.memory)
+	defer result.releaseMemory()
 	var err error
 	if revision := kv.Revision(request.Revision); len(request.RangeEnd) > 0 && revision > 0 && revision <= store.GetRevision() {
 		// An applied revision never changes, so a later page of a list is read while the read index is confirmed. The
 		// confirmation takes longer, so it is the read that waits for a new goroutine to be scheduled.
-		readResult := make(chan error, 1)
-		go func() { readResult <- read() }()
-		if err = cmp.Or(s.prepareRead(ctx, request.Serializable), <-readResult); err == nil {
-			err = refreshHeader(store, request, summary.Header)
+		readError := make(chan error, 1)
+		go func() { readError <- s.readPage(ctx, store, request, result) }()
+		if err = cmp.Or(s.prepareRead(ctx, request.Serializable), <-readError); err == nil {
+			err = refreshHeader(store, request, result.summary.Header)
+		}
+		// A page that needs no reservation is read faster than its read index is confirmed.
+		if err == nil && result.summary.More && !result.budget.isEmpty() {
+			s.prefetcher.recordPage(store, request, result.summary.Count)
 		}
 	} else if err = s.prepareRead(ctx, request.Serializable); err == nil {
-		err = read()
+		err = result.readRange(ctx, store, request)
 	}
 	if err != nil {
 		return nil, err
 	}
-	s.fillHeader(summary.Header)
-	return budget.transferTo(encoder.Encode(summary)), nil
+	s.fillHeader(result.summary.Header)
+	return result.budget.transferTo(result.encoder.Encode(result.summary)), nil
 }
 
-// readRange passes the keys of request to encoder, and returns the other fields of the response.
-func readRange(
-	ctx context.Context, store *mvcc.Store, request *pb.RangeRequest, budget *reservation, encoder *wire.RangeEncoder,
-) (summary *pb.RangeResponse, err error) {
-	err = budget.runRead(ctx, func() error {
-		if budget.isExclusive {
-			// A pass that keeps nothing refuses an oversized range without allocating 2 GiB first.
-			if _, err := store.VisitRange(request, budget, func(*kv.KeyValue) {}); err != nil {
-				return err
-			}
-			budget.usedBytes = 0
+// readPage is rangeResult.readRange for a request that may have been prefetched.
+func (s *kvServer) readPage(ctx context.Context, store *mvcc.Store, request *pb.RangeRequest, result *rangeResult) error {
+	if prefetched := s.prefetcher.takeResult(request); prefetched != nil {
+		*result = *prefetched
+		return nil
+	}
+	return result.readRange(ctx, store, request)
+}
+
+// rangeResult is a range response that has not been passed to gRPC.
+type rangeResult struct {
+	budget reservation
+	// encoder holds the keys, and summary the other fields.
+	encoder wire.RangeEncoder
+	summary *pb.RangeResponse
+}
+
+func newRangeResult(memory *responseMemory) *rangeResult {
+	return &rangeResult{budget: reservation{memory: memory}}
+}
+
+// readRange fills the empty result, and waits for memory if necessary.
+func (r *rangeResult) readRange(ctx context.Context, store *mvcc.Store, request *pb.RangeRequest) error {
+	return r.budget.runRead(ctx, func() error { return r.readKeys(store, request) })
+}
+
+// readKeys is one attempt of readRange.
+func (r *rangeResult) readKeys(store *mvcc.Store, request *pb.RangeRequest) (err error) {
+	if r.budget.isExclusive {
+		// A pass that keeps nothing refuses an oversized range without allocating 2 GiB first.
+		if _, err := store.VisitRange(request, &r.budget, func(*kv.KeyValue) {}); err != nil {
+			return err
 		}
-		if summary, err = store.VisitRange(request, budget, encoder.AddKey); err != nil {
-			encoder.Reset()
-		}
-		return err
-	})
-	return summary, err
+		r.budget.usedBytes = 0
+	}
+	if r.summary, err = store.VisitRange(request, &r.budget, r.encoder.AddKey); err != nil {
+		r.encoder.Reset()
+	}
+	return err
+}
+
+func (r *rangeResult) releaseMemory() {
+	r.encoder.Reset()
+	r.budget.releaseMemory()
 }
 
 // refreshHeader makes a response at an explicit revision the one that a read would give now.

@@ -107,7 +107,8 @@ func NewServer(config Config) *Server {
 	)
 
 	watches := newWatchServer(config)
-	(&kvServer{service: base, memory: newResponseMemory(config)}).registerService(server)
+	memory := newResponseMemory(config)
+	(&kvServer{service: base, memory: memory, prefetcher: newPagePrefetcher(memory, config.Registry)}).registerService(server)
 	pb.RegisterWatchServer(server, watches)
 	pb.RegisterLeaseServer(server, &leaseServer{service: base})
 	pb.RegisterClusterServer(server, &clusterServer{service: base})

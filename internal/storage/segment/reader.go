@@ -87,14 +87,20 @@ func (r *reader) Count(keys kv.Range, revision kv.Revision) (count int64, err er
 		return 0, err
 	}
 	err = r.engine.runRead(func() (err error) {
-		count, err = r.keys.Count(keys, revision, func(head index.Head) (bool, error) {
-			var version record.Record
-			isFound, err := r.files.findVersion(head.Address, revision, &version)
-			return isFound && version.IsPut(), err
-		})
+		count, err = r.keys.Count(keys, revision, func(head index.Head) (bool, error) { return r.wasLive(head, revision) })
 		return err
 	})
 	return count, err
+}
+
+// wasLive reports whether the key of head was live at revision. It reads records only if the key was created or deleted later.
+func (r *reader) wasLive(head index.Head, revision kv.Revision) (bool, error) {
+	if head.MembershipRevision <= revision {
+		return head.IsLive, nil
+	}
+	var version record.Record
+	isFound, err := r.files.findVersion(head.Address, revision, &version)
+	return isFound && version.IsPut(), err
 }
 
 // ScanKeys implements storage.Reader.
@@ -107,12 +113,19 @@ func (r *reader) scanVersions(query storage.KeyQuery, isSerial bool, visit func(
 	if err := r.checkRevision(query.Revision); err != nil {
 		return err
 	}
-	var visitedCount int64
-	produce := func(output *loader) error {
+	var skippedCount, visitedCount int64
+	produce := func(output *loader) (err error) {
 		if output.isSerial = isSerial; !isSerial && !query.WithValues {
 			output.batchSizeLimit = maxKeysOnlyBatchSize
 		}
 		r.keys.ScanHeads(query.Keys, query.Revision, func(head index.Head) bool {
+			if skippedCount < query.Offset {
+				var isLive bool
+				if isLive, err = r.wasLive(head, query.Revision); isLive {
+					skippedCount++
+				}
+				return err == nil
+			}
 			// An imported key was created before its first record.
 			if head.Revision <= query.Revision && !query.Filter.MayMatch(head.Revision, head.MembershipRevision) {
 				return true
@@ -122,7 +135,7 @@ func (r *reader) scanVersions(query storage.KeyQuery, isSerial bool, visit func(
 			}
 			return output.addAddress(head.Address)
 		})
-		return nil
+		return err
 	}
 	load := func(task *loadTask, memory *arena) (err error) {
 		task.event.Current, err = r.files.loadVersion(task.address, query.Revision, query.WithValues, memory.allocateBytes, &task.put)
