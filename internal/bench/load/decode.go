@@ -80,22 +80,3 @@ func decodeWatchEvents(encoded []byte, scratch *event, handleEvent func(*event) 
 	}
 	return eventCount, fields.Err
 }
-
-// decodeRangeResponse passes each pair of a RangeResponse to handlePair.
-func decodeRangeResponse(encoded []byte, handlePair func(*keyValue) error) (count int64, hasMore bool, err error) {
-	var kv keyValue
-	fields := protofield.Reader{Remaining: encoded}
-	for fields.ReadField() {
-		switch fields.Number {
-		case 2:
-			if fields.Err = kv.decode(fields.Bytes); fields.Err == nil {
-				fields.Err = handlePair(&kv)
-			}
-		case 3:
-			hasMore = fields.Integer != 0
-		case 4:
-			count = fields.Integer
-		}
-	}
-	return count, hasMore, fields.Err
-}

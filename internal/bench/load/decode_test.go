@@ -22,7 +22,7 @@ func FuzzDecodeWatchEvents(f *testing.F) {
 	f.Add(encoded[:len(encoded)-1])
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		_, _ = decodeWatchEvents(encoded, new(event), func(*event) error { return nil })
-		_, _, _ = decodeRangeResponse(encoded, func(*keyValue) error { return nil })
+		require.LessOrEqual(t, (&pageVerifier{rangeEnd: []byte{0xff}}).consumeFields(encoded), len(encoded))
 		var response pb.WatchResponse
 		if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, &response) != nil {
 			return

@@ -51,31 +51,19 @@ func (s *Session) List(ctx context.Context, point ListPoint, pageSize int64, res
 
 func (s *Session) listRange(ctx context.Context, request *pb.RangeRequest, state *result.State) error {
 	for expectedCount := int64(-1); expectedCount != 0; {
-		encoded, err := s.control.CallRaw(ctx, pb.KV_Range_FullMethodName, request)
-		if err != nil {
-			return err
-		}
-		pairCount := int64(0)
-		count, hasMore, err := decodeRangeResponse(encoded, func(kv *keyValue) error {
-			if bytes.Compare(kv.key, request.Key) < 0 || bytes.Compare(kv.key, request.RangeEnd) >= 0 {
-				return result.NewWrongAnswer("key %q is outside the remaining range [%q, %q)", kv.key, request.Key, request.RangeEnd)
-			}
-			pairCount++
-			request.Key = append(append(request.Key[:0], kv.key...), 0)
-			version, _, err := kv.verifyTrailer()
-			_, class := s.keyspace.ParseKey(kv.key)
-			state.Add(getState(kv.key, class, version.hash))
-			return err
+		var page *pageVerifier
+		remainder, err := s.control.CallWithConsumer(ctx, pb.KV_Range_FullMethodName, request, func() rpc.Consumer {
+			page = &pageVerifier{keyspace: s.keyspace, nextKey: bytes.Clone(request.Key), rangeEnd: request.RangeEnd}
+			return page.consumeFields
 		})
 		if err != nil {
 			return err
 		}
-		if expectedCount >= 0 && count != expectedCount || pairCount != min(count, request.Limit) || hasMore != (count > pairCount) {
-			return result.NewWrongAnswer("the page before key %q has %d pairs, count %d and more=%t; the previous page left %d keys",
-				request.Key, pairCount, count, hasMore, expectedCount)
+		if err := page.verifyEnd(remainder, request.Limit, expectedCount); err != nil {
+			return err
 		}
-		expectedCount = count - pairCount
-		rpc.RecycleResponse(encoded)
+		state.Add(page.state)
+		request.Key, expectedCount = page.nextKey, page.count-page.pairCount
 	}
 	return nil
 }

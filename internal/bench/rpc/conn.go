@@ -62,12 +62,16 @@ type Conn struct {
 	isDraining       bool
 }
 
+// Consumer processes a unary response while it arrives. data holds the received bytes that it has not consumed yet.
+type Consumer func(data []byte) (consumedBytes int)
+
 // Stream is one call.
 type Stream struct {
 	conn          *Conn
 	id            uint32
 	deadline      time.Time            // Unary calls only.
 	handleMessage func(message []byte) // nil for a unary call.
+	consume       Consumer             // Optional, for a unary call.
 	handleEnd     func(response []byte, err error)
 
 	sendWindow int    // Guarded by conn.mutex.
@@ -82,7 +86,11 @@ func (c *Conn) Close() { _ = c.socket.Close() }
 
 // StartCall sends a unary request. Unless it returns an error, handleEnd is called exactly once.
 func (c *Conn) StartCall(method string, request proto.Message, handleEnd func(response []byte, err error)) error {
-	return c.startStream(&Stream{deadline: time.Now().Add(c.options.Timeout), handleEnd: handleEnd}, method, request)
+	return c.startUnaryCall(method, request, nil, handleEnd)
+}
+
+func (c *Conn) startUnaryCall(method string, request proto.Message, consume Consumer, handleEnd func([]byte, error)) error {
+	return c.startStream(&Stream{deadline: time.Now().Add(c.options.Timeout), consume: consume, handleEnd: handleEnd}, method, request)
 }
 
 // OpenStream starts a bidirectional call that requires a leader, and sends its first request.

@@ -89,10 +89,22 @@ func maintainConn(ctx context.Context, slot *atomic.Pointer[Conn], endpoints []s
 // refuse it unprocessed or are unavailable for a Range. Unless it returns an error, handleEnd is called
 // exactly once; request must stay unchanged until then.
 func (p *Pool) StartCall(method string, request proto.Message, handleEnd func(endpoint string, response []byte, err error)) error {
-	return p.startAttempt(p.nextIndex.Add(1), min(len(p.conns), maxAttemptCount), method, request, handleEnd)
+	return p.startFirstAttempt(call{method: method, request: request, handleEnd: handleEnd})
 }
 
-func (p *Pool) startAttempt(firstIndex uint64, attemptCount int, method string, request proto.Message, handleEnd func(string, []byte, error)) error {
+// call holds what the attempts of a unary call share.
+type call struct {
+	method      string
+	request     proto.Message
+	newConsumer func() Consumer // Optional.
+	handleEnd   func(endpoint string, response []byte, err error)
+}
+
+func (p *Pool) startFirstAttempt(c call) error {
+	return p.startAttempt(p.nextIndex.Add(1), min(len(p.conns), maxAttemptCount), c)
+}
+
+func (p *Pool) startAttempt(firstIndex uint64, attemptCount int, c call) error {
 	for offset := range uint64(len(p.conns)) {
 		index := firstIndex + offset
 		conn := p.conns[index%uint64(len(p.conns))].Load()
@@ -100,9 +112,13 @@ func (p *Pool) startAttempt(firstIndex uint64, attemptCount int, method string, 
 			p.nextIndex.Add(1) // Otherwise the next connection would get this one's load.
 			continue
 		}
-		err := conn.StartCall(method, request, func(response []byte, err error) {
-			if attemptCount == 1 || !isRepeatable(method, err) || p.startAttempt(index+1, attemptCount-1, method, request, handleEnd) != nil {
-				handleEnd(conn.endpoint, response, err)
+		var consume Consumer
+		if c.newConsumer != nil {
+			consume = c.newConsumer()
+		}
+		err := conn.startUnaryCall(c.method, c.request, consume, func(response []byte, err error) {
+			if attemptCount == 1 || !isRepeatable(c.method, err) || p.startAttempt(index+1, attemptCount-1, c) != nil {
+				c.handleEnd(conn.endpoint, response, err)
 			}
 		})
 		if !errors.Is(err, ErrNotSent) {
@@ -132,6 +148,12 @@ var unprocessedErrors = []error{
 // CallRaw sends an idempotent request, repeats it after transient errors for up to RetryTimeout, and
 // returns the encoded response.
 func (p *Pool) CallRaw(ctx context.Context, method string, request proto.Message) ([]byte, error) {
+	return p.CallWithConsumer(ctx, method, request, nil)
+}
+
+// CallWithConsumer is CallRaw for a large response. Each attempt passes its response to a new Consumer, of which the
+// last belongs to the successful attempt. CallWithConsumer returns the bytes that this one did not consume.
+func (p *Pool) CallWithConsumer(ctx context.Context, method string, request proto.Message, newConsumer func() Consumer) ([]byte, error) {
 	type outcome struct {
 		response []byte
 		err      error
@@ -139,7 +161,8 @@ func (p *Pool) CallRaw(ctx context.Context, method string, request proto.Message
 	for deadline := time.Now().Add(RetryTimeout); ; {
 		outcomes := make(chan outcome, 1)
 		// A unary response has its own buffer, so it stays valid after the callback.
-		err := p.StartCall(method, request, func(_ string, response []byte, err error) { outcomes <- outcome{response, err} })
+		handleEnd := func(_ string, response []byte, err error) { outcomes <- outcome{response, err} }
+		err := p.startFirstAttempt(call{method: method, request: request, newConsumer: newConsumer, handleEnd: handleEnd})
 		if err == nil {
 			select {
 			case <-ctx.Done():

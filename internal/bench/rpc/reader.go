@@ -153,30 +153,25 @@ func getMessageEnd(data []byte) int {
 	return messagePrefixBytes + int(binary.BigEndian.Uint32(data[1:]))
 }
 
-// spareResponses holds empty buffers for responses that span frames.
-var spareResponses = make(chan []byte, 4)
-
-// RecycleResponse lets a later call reuse the memory of response, so that the pages of a list cause neither page faults
-// nor garbage collections in the generator.
-func RecycleResponse(response []byte) {
-	select {
-	case spareResponses <- response[:0]:
-	default:
+// runConsumer removes what s.consume takes from the message in s.input, and subtracts it from the length prefix.
+func (s *Stream) runConsumer() {
+	if end := getMessageEnd(s.input); len(s.input) > messagePrefixBytes {
+		consumedEnd := messagePrefixBytes + s.consume(s.input[messagePrefixBytes:min(end, len(s.input))])
+		binary.BigEndian.PutUint32(s.input[1:], uint32(end-consumedEnd))
+		s.input = append(s.input[:messagePrefixBytes], s.input[consumedEnd:]...)
 	}
 }
 
 // receiveData delivers complete messages. Only a message that spans frames is copied.
 func (s *Stream) receiveData(data []byte) {
 	isBuffered := len(s.input) > 0 || s.isUnary()
-	if len(s.input) == 0 && s.isUnary() && getMessageEnd(data) > maxFrameBytes {
-		select {
-		case s.input = <-spareResponses:
-		default:
-		}
-	}
 	if isBuffered {
 		s.input = append(s.input, data...)
 		data = s.input
+	}
+	if s.consume != nil {
+		s.runConsumer()
+		return
 	}
 	for end := getMessageEnd(data); end <= len(data) && !s.isUnary(); end = getMessageEnd(data) {
 		s.handleMessage(data[messagePrefixBytes:end])

@@ -114,6 +114,29 @@ func TestConcurrentCallsExceedFlowControlWindows(t *testing.T) {
 	})
 }
 
+func TestConsumerReceivesEachByteOnce(t *testing.T) {
+	runWithEachTransport(t, func(t *testing.T, endpoint string, options rpc.Options) {
+		pool, err := rpc.NewPool(t.Context(), []string{endpoint}, 0, 1, options)
+		require.NoError(t, err)
+		request := &pb.PutRequest{Value: bytes.Repeat([]byte("0123456"), 30000)}
+		expected, err := proto.Marshal(&pb.PutResponse{PrevKv: &mvccpb.KeyValue{Value: request.Value}})
+		require.NoError(t, err)
+		for _, unitBytes := range []int{1, 1000, 50000, len(expected) + 1} {
+			var consumed []byte
+			remainder, err := pool.CallWithConsumer(t.Context(), pb.KV_Put_FullMethodName, request, func() rpc.Consumer {
+				return func(data []byte) int {
+					consumedBytes := len(data) - len(data)%unitBytes
+					consumed = append(consumed, data[:consumedBytes]...)
+					return consumedBytes
+				}
+			})
+			require.NoError(t, err)
+			require.Len(t, remainder, len(expected)%unitBytes)
+			require.Equal(t, expected, append(consumed, remainder...))
+		}
+	})
+}
+
 func TestStreamDeliversMessagesAndStatus(t *testing.T) {
 	runWithEachTransport(t, func(t *testing.T, endpoint string, options rpc.Options) {
 		conn, err := rpc.Dial(t.Context(), endpoint, options)
