@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"k8s.io/apimachinery/pkg/types"
 )
 
 // entry is one immutable version of a key. A nil *entry is an absent key.
@@ -45,6 +46,12 @@ func (e *entry) getModRevision() int64 {
 }
 
 func (e *entry) isTerminating() bool { return e.getObject() != nil && e.object.IsTerminating() }
+
+// satisfiesReference reports whether the version is the object with uid, and is not terminating. An undecodable one is
+// assumed to be that object.
+func (e *entry) satisfiesReference(uid types.UID) bool {
+	return e != nil && !e.isTerminating() && (e.object == nil || e.object.metadata.GetUID() == uid)
+}
 
 // isKubernetes reports whether an API server wrote the value, whether or not it can be decoded.
 func (e *entry) isKubernetes() bool { return e != nil && !errors.Is(e.decodeErr, ErrNotObject) }

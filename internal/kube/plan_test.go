@@ -145,6 +145,51 @@ func TestPruneDeletesOnlyWhatNeedsNoFinalization(t *testing.T) {
 	}
 }
 
+// The garbage collector would delete the claim together with the owner that has adopted it.
+func TestPruneKeepsOwnerOfOlderObject(t *testing.T) {
+	f := startFixture(t)
+	const claimKey = "/registry/persistentvolumeclaims/shop/data"
+	claim := &corev1.PersistentVolumeClaim{ObjectMeta: kubetest.NewMetadata("data")}
+	request := kube.Request{Revision: f.putObject(claimKey, claim), Prune: true}
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	claim.OwnerReferences = []metav1.OwnerReference{{APIVersion: "apps/v1", Kind: "Deployment", Name: "web", UID: "uid-web"}}
+	f.putObject(claimKey, claim)
+	require.Equal(t, []string{"unchanged persistentvolumeclaim/data", "conflict deployment/web"},
+		listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request)))
+
+	claim.OwnerReferences = nil
+	f.putObject(claimKey, claim)
+	require.Equal(t, []string{"unchanged persistentvolumeclaim/data", "delete deployment/web"},
+		listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request)))
+}
+
+// A volume whose claim is absent is released, and its reclaim policy then applies.
+func TestVolumeWithDeletePolicyIsRestoredOnlyAfterItsClaim(t *testing.T) {
+	f := startFixture(t)
+	const volumeKey, claimKey = "/registry/persistentvolumes/disk", "/registry/persistentvolumeclaims/shop/data"
+	putVolume := func(policy corev1.PersistentVolumeReclaimPolicy) (revision int64) {
+		return f.putObject(volumeKey, &corev1.PersistentVolume{Spec: corev1.PersistentVolumeSpec{
+			PersistentVolumeReclaimPolicy: policy, ClaimRef: &corev1.ObjectReference{Namespace: "shop", Name: "data", UID: "uid-data"},
+		}})
+	}
+	getAction := func(revision int64) kube.Action {
+		return f.makePlan(client.SelectKey(volumeKey), kube.Request{Revision: revision}).Steps[0].Action
+	}
+	deleteRevision, retainRevision := putVolume(corev1.PersistentVolumeReclaimDelete), putVolume(corev1.PersistentVolumeReclaimRetain)
+	// An operator makes a retained volume available again by removing its claimRef.
+	f.putObject(volumeKey, &corev1.PersistentVolume{Spec: corev1.PersistentVolumeSpec{PersistentVolumeReclaimPolicy: corev1.PersistentVolumeReclaimRetain}})
+	require.Equal(t, kube.ActionConflict, getAction(deleteRevision))
+
+	f.deletePrefix(volumeKey)
+	require.Equal(t, kube.ActionCreate, getAction(retainRevision))
+	require.Equal(t, kube.ActionConflict, getAction(deleteRevision))
+
+	f.putObject(claimKey, &corev1.PersistentVolumeClaim{ObjectMeta: metav1.ObjectMeta{Namespace: "shop", Name: "data", UID: "uid-other"}})
+	require.Equal(t, kube.ActionConflict, getAction(deleteRevision))
+	f.putObject(claimKey, &corev1.PersistentVolumeClaim{ObjectMeta: kubetest.NewMetadata("data")})
+	require.Equal(t, kube.ActionCreate, getAction(deleteRevision))
+}
+
 func TestInterruptedRestoreResumes(t *testing.T) {
 	f := startFixture(t)
 	const objectCount = 10
@@ -259,6 +304,10 @@ func TestUpdateThatValidationWouldRefuseIsConflict(t *testing.T) {
 		"/registry/persistentvolumes/data": {
 			kubetest.Encode(&corev1.PersistentVolume{}),
 			kubetest.Encode(&corev1.PersistentVolume{Spec: corev1.PersistentVolumeSpec{ClaimRef: &corev1.ObjectReference{Name: "data"}}}),
+		},
+		"/registry/persistentvolumes/rebound": {
+			kubetest.Encode(&corev1.PersistentVolume{Spec: corev1.PersistentVolumeSpec{ClaimRef: &corev1.ObjectReference{Name: "data", UID: "1"}}}),
+			kubetest.Encode(&corev1.PersistentVolume{Spec: corev1.PersistentVolumeSpec{ClaimRef: &corev1.ObjectReference{Name: "data", UID: "2"}}}),
 		},
 		"/registry/persistentvolumes/expanded": {
 			kubetest.Encode(&corev1.PersistentVolume{Spec: corev1.PersistentVolumeSpec{Capacity: newCapacity("900Mi")}}),

@@ -9,6 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime/schema"
+	"k8s.io/apimachinery/pkg/types"
 )
 
 // excludedResources are never restored, for the reason given.
@@ -63,6 +64,8 @@ type evaluation struct {
 	*Plan
 	// written holds the earlier steps that create or update their key.
 	written map[string]*Step
+	// dependents maps an owner's UID to a live object that it owns and that the restore must keep.
+	dependents map[types.UID]Ref
 	// live caches current versions, and customResources and addresses the lists of one prefix each.
 	live            map[string]*entry
 	customResources map[string][]*Resource
@@ -75,11 +78,16 @@ func (p *Plan) evaluateSteps(ctx context.Context, steps []*Step) error {
 	steps = slices.DeleteFunc(slices.Clone(steps), func(step *Step) bool { return step.isFinal })
 	err := p.store.readLiveVersions(ctx, steps)
 	e := &evaluation{
-		Plan: p, err: err, written: map[string]*Step{}, live: map[string]*entry{},
+		Plan: p, err: err, written: map[string]*Step{}, dependents: map[types.UID]Ref{}, live: map[string]*entry{},
 		customResources: map[string][]*Resource{}, addresses: map[string]*addressTable{},
 	}
 	for _, step := range steps {
 		e.live[step.Key] = step.live
+		if live := step.live.getObject(); live != nil && step.source != nil {
+			for _, reference := range live.metadata.GetOwnerReferences() {
+				e.dependents[reference.UID] = step.Ref
+			}
+		}
 	}
 	for index := 0; index < len(steps) && e.err == nil; index++ {
 		step := steps[index]
@@ -120,17 +128,27 @@ func (e *evaluation) evaluateRemoval(step *Step) {
 		return
 	}
 	step.Ref = e.store.IdentifyKey(step.Key, step.live.object)
+	dependent, hasDependent := e.findDependent(step.live.object)
 	switch reason := findEntryExclusion(step.Ref, step.live); {
 	case reason != "":
 		step.setAction(ActionSkip, "%s", reason)
 	case !e.request.Prune:
 		step.setAction(ActionSkip, "created after revision %d; --prune deletes it", step.readRevision)
 	case e.refuseUndecodable(step, step.live):
+	case hasDependent:
+		step.setAction(ActionConflict, "the garbage collector would delete %s with it; use kubectl delete --cascade=orphan", dependent)
 	case needsFinalization(step.Ref, step.live.object):
 		step.setAction(ActionConflict, "deleting it here would bypass its finalizers; use kubectl delete")
 	default:
 		step.setAction(ActionDelete, "created after revision %d", step.readRevision)
 	}
+}
+
+func (e *evaluation) findDependent(owner *Object) (dependent Ref, exists bool) {
+	if owner != nil {
+		dependent, exists = e.dependents[owner.metadata.GetUID()]
+	}
+	return dependent, exists
 }
 
 func needsFinalization(ref Ref, object *Object) bool {
@@ -210,8 +228,7 @@ func (e *evaluation) checkOwners(ctx context.Context, step *Step) (staleIndexes 
 		ownerKey := e.findOwnerKey(ctx, step.Ref, reference)
 		ownerName := strings.ToLower(reference.Kind) + "/" + reference.Name
 		owner, liveOwner := e.getResult(ctx, ownerKey), e.getLive(ctx, ownerKey)
-		// An undecodable owner is assumed to be the one referred to.
-		if owner == nil || owner.isTerminating() || owner.object != nil && owner.object.metadata.GetUID() != reference.UID {
+		if !owner.satisfiesReference(reference.UID) {
 			absentOwners = append(absentOwners, ownerName)
 		} else if liveOwner != nil && liveOwner.CreateRevision <= step.readRevision {
 			continue

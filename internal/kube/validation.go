@@ -26,6 +26,8 @@ func (e *evaluation) checkResource(ctx context.Context, step *Step) {
 		}
 	case pathClaims:
 		e.checkVolume(ctx, step)
+	case pathVolumes:
+		e.checkReclaimPolicy(ctx, step)
 	case pathCRDs:
 		versions := convertEntry[definition](step.source).Spec.Versions
 		for _, stored := range convertEntry[definition](step.live).Status.StoredVersions {
@@ -48,6 +50,21 @@ func (e *evaluation) checkVolume(ctx context.Context, step *Step) {
 		step.addDetail("%s no longer exists, so the claim will be Lost", volumeRef)
 	} else if user := convertEntry[corev1.PersistentVolume](volume).Spec.ClaimRef; user != nil && user.UID != "" && user.UID != claim.UID {
 		step.addDetail("%s now belongs to the claim %s/%s, so this one will be Lost", volumeRef, user.Namespace, user.Name)
+	}
+}
+
+// checkReclaimPolicy refuses a volume that would be released, and so destroyed, because its claim is gone.
+func (e *evaluation) checkReclaimPolicy(ctx context.Context, step *Step) {
+	spec := convertEntry[corev1.PersistentVolume](step.source).Spec
+	if spec.PersistentVolumeReclaimPolicy == corev1.PersistentVolumeReclaimRetain || spec.ClaimRef == nil || spec.ClaimRef.UID == "" {
+		return
+	}
+	claimRef := Ref{Prefix: step.Ref.Prefix, Path: pathClaims, Namespace: spec.ClaimRef.Namespace, Name: spec.ClaimRef.Name}
+	claim := e.getLive(ctx, claimRef.GetKey())
+	step.guards[claimRef.GetKey()] = claim.getModRevision()
+	if !claim.satisfiesReference(spec.ClaimRef.UID) {
+		step.setAction(ActionConflict, "without its claim, the reclaim policy %s would destroy its data; restore %s in namespace %s first",
+			spec.PersistentVolumeReclaimPolicy, claimRef, claimRef.Namespace)
 	}
 }
 
@@ -78,6 +95,10 @@ func findIrreversibleVolumeChange(old, current *corev1.PersistentVolume) string 
 	isRetained := current.Spec.PersistentVolumeReclaimPolicy == corev1.PersistentVolumeReclaimRetain
 	if current.Status.Phase == corev1.VolumeReleased && isRetained && policy != corev1.PersistentVolumeReclaimRetain {
 		return fmt.Sprintf("it is Released, so the old reclaim policy %s would destroy its data", policy)
+	}
+	if oldClaim, claim := old.Spec.ClaimRef, current.Spec.ClaimRef; oldClaim != nil && claim != nil &&
+		oldClaim.UID != "" && claim.UID != "" && oldClaim.UID != claim.UID {
+		return fmt.Sprintf("it has since been bound to %s (a different UID), which the old version would undo", getClaimName(current))
 	}
 	// A volume that lost its binding could be given, with its data, to another claim.
 	return cmp.Or(describeLostBinding(getClaimName(old), getClaimName(current)), describeLostCapacity(old.Spec.Capacity, current.Spec.Capacity))

@@ -23,7 +23,7 @@ func TestControlPlane(t *testing.T) {
 			"DeletedSecret": testDeletedSecret, "DeletedService": testDeletedService, "DeletedNamespace": testDeletedNamespace,
 			"DeletedCRD": testDeletedCRD, "DeletedClaim": testDeletedClaim, "OwnedSecret": testOwnedSecret,
 			"ReusedName": testReusedName, "TerminatingObject": testTerminatingObject, "EncryptedValue": testEncryptedValue,
-			"DeletedAgain": testDeletedAgain, "ResourceCatalog": testResourceCatalog,
+			"DeletedAgain": testDeletedAgain, "AdoptedClaim": testAdoptedClaim, "ResourceCatalog": testResourceCatalog,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

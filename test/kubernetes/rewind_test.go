@@ -211,6 +211,24 @@ func testOwnedSecret(o *operator) {
 	require.Equal(o.t, uid, o.getField("secret/db", uidPath+"{.metadata.ownerReferences}"))
 }
 
+// testAdoptedClaim prunes a StatefulSet that has made itself the owner of an older claim.
+func testAdoptedClaim(o *operator) {
+	const claimSpec = `{storageClassName: none, accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}`
+	o.applyManifest(`{apiVersion: v1, kind: PersistentVolumeClaim, metadata: {name: data-db-0}, spec: ` + claimSpec + `}`)
+	prune := "revctl restore -n $NS --prune --yes --revision " + o.getRevision()
+	o.applyManifest(`{apiVersion: apps/v1, kind: StatefulSet, metadata: {name: db},
+  spec: {selector: {matchLabels: {app: db}}, persistentVolumeClaimRetentionPolicy: {whenDeleted: Delete},
+    template: {metadata: {labels: {app: db}}, spec: {containers: [{name: db, image: db}]}},
+    volumeClaimTemplates: [{metadata: {name: data}, spec: ` + claimSpec + `}]}}`)
+	ownersQuery := formatFieldQuery("pvc/data-db-0", "{.metadata.ownerReferences[*].name}{.metadata.deletionTimestamp}")
+	o.waitForOutput(ownersQuery, "db")
+	o.requireFailure(prune, "kubectl delete --cascade=orphan")
+
+	o.runScript("kubectl delete --cascade=orphan statefulset/db -n $NS")
+	o.waitForOutput(ownersQuery, "")
+	require.Contains(o.t, o.runScript(prune+" --dry-run"), "1 unchanged")
+}
+
 func testReusedName(o *operator) {
 	o.runScript("kubectl create configmap settings -n $NS --from-literal=color=blue")
 	revision := o.getRevision()
