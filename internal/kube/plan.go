@@ -175,6 +175,11 @@ func (p *Plan) listChangedKeys(ctx context.Context, selection Selection, byDelet
 			break
 		}
 	}
+	if !byDeletion && len(steps) == 0 {
+		// The list omits the changes that have left the window, and no source is read that would reveal it.
+		_, err := p.store.client.GetCommitTime(ctx, revision)
+		return nil, err
+	}
 	if isNamed && len(steps) == 0 {
 		// The key was not deleted. Its live version, which revision zero reads, shows whether it is terminating.
 		steps = append(steps, &Step{Key: selection.Keys.Key, isNamed: true})

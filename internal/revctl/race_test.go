@@ -8,6 +8,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
@@ -40,4 +41,18 @@ func TestRawRestoreRefusesObjectWrittenBetweenPlans(t *testing.T) {
 	require.Equal(t, 1, result.exitCode)
 	require.Contains(t, result.stderr, "concurrent change")
 	require.Equal(t, map[string]string{key: object}, term.listValues(key))
+}
+
+// The server lists only the changes inside the window, so an empty list does not prove that nothing has changed.
+func TestRestoreFailsIfRevisionLeavesWindowBeforeChangesAreListed(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	term.putValue("/registry/secrets/shop/kept", kubetest.Encode(&corev1.Secret{ObjectMeta: kubetest.NewMetadata("kept")}))
+	revision := term.putValue("/registry/secrets/shop/db", kubetest.Encode(&corev1.Secret{ObjectMeta: kubetest.NewMetadata("db")}))
+	term.deletePrefix("/registry/secrets/shop/db")
+	result := term.executeWithHook(historypb.History_ListVersions_FullMethodName, func() error {
+		_, err := client.Wrap(term.client).Purge(t.Context(), 0)
+		return err
+	}, "restore secrets -n shop --revision %d --yes", revision)
+	require.Equal(t, 1, result.exitCode)
+	require.Contains(t, result.stderr, "outside the history window")
 }
