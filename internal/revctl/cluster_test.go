@@ -1,6 +1,7 @@
 package revctl_test
 
 import (
+	"errors"
 	"net"
 	"strings"
 	"testing"
@@ -81,6 +82,27 @@ func TestPurgeNamesMemberThatCannotConfirm(t *testing.T) {
 	term.cluster.ForgetMember(added)
 	term.putValue("key", "value")
 	term.requireFailure("it has published no client URL", "purge --all --yes")
+}
+
+// Members on different machines share a client URL if each advertises its loopback address.
+func TestMemberIsNotConfirmedByAnotherAtItsClientURL(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.NewCluster(t, localcluster.Config{MemberCount: 3})
+	members, endpoints := cluster.GetMembers(), cluster.GetEndpoints()[:1]
+	require.NoError(t, errors.Join(members[0].Start(), members[1].Start(), members[2].Start("--advertise-client-urls="+endpoints[0])))
+	term := &terminal{t: t, cluster: cluster, client: clustertest.NewClient(t, cluster, members[0])}
+	require.NoError(t, cluster.WaitUntilReady(clustertest.NewContext(t)))
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		output := term.executeOnEndpoints(endpoints, nil, "member list").stdout
+		require.Equal(collect, 2*len(members), strings.Count(output, "http://"), "each member has a peer URL and a client URL")
+	}, clustertest.Timeout, 100*time.Millisecond)
+
+	term.putValue("key", "value")
+	result := term.executeOnEndpoints(endpoints, nil, "purge --all --yes")
+	require.Equal(t, 1, result.exitCode)
+	require.Contains(t, result.stderr, "may still be in the files of node3,")
+	require.Regexp(t, `node3 .* unreachable .* --endpoints`, term.executeOnEndpoints(endpoints, nil, "status").stdout)
+	require.Contains(t, term.requireSuccess("purge --all --yes"), "Every member has erased")
 }
 
 func TestStatusShowsEachAlarmOnce(t *testing.T) {

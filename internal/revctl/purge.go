@@ -80,7 +80,7 @@ func (a *app) purgeHistory(ctx context.Context, revision int64, eraseTimeout tim
 	eraseErrors := make([]error, len(statuses))
 	var group sync.WaitGroup
 	for index, member := range statuses {
-		group.Go(func() { eraseErrors[index] = a.waitUntilErased(ctx, member.Endpoint, revision, eraseTimeout) })
+		group.Go(func() { eraseErrors[index] = a.waitUntilErased(ctx, member, revision, eraseTimeout) })
 	}
 	group.Wait()
 	for index, member := range statuses {
@@ -96,16 +96,19 @@ func (a *app) purgeHistory(ctx context.Context, revision int64, eraseTimeout tim
 	return a.printResult(record, "Every member has erased the purged versions.\n")
 }
 
-func (a *app) waitUntilErased(ctx context.Context, endpoint string, revision int64, timeout time.Duration) error {
-	if endpoint == "" {
+func (a *app) waitUntilErased(ctx context.Context, record memberStatusRecord, revision int64, timeout time.Duration) error {
+	if record.Endpoint == "" {
 		// A member receives data before it publishes its client URLs.
 		return errors.New("it has published no client URL; start or remove it")
 	}
-	member, _, err := a.connection.dialEndpoints(ctx, []string{endpoint})
+	member, memberStatus, err := a.connection.dialEndpoints(ctx, []string{record.Endpoint})
 	if err != nil {
 		return err
 	}
 	defer member.Close()
+	if err := checkMemberID(record.Endpoint, formatID(memberStatus.Header.GetMemberId()), record.ID); err != nil {
+		return err
+	}
 	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(erasePollInterval) {
 		if retention, err := member.GetRetention(ctx); err != nil || retention.GetErasedRevision() >= revision {
 			return err

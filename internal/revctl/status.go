@@ -118,19 +118,25 @@ func (a *app) listMemberStatuses(ctx context.Context, members []*pb.Member) []me
 	if members == nil {
 		members = newest.members
 	}
-	var otherEndpoints []string
+	var otherEndpoints, otherIDs []string
 	for _, member := range members {
 		if slices.ContainsFunc(records, func(record memberStatusRecord) bool { return record.describesMember(member) }) {
 			continue
 		}
 		if len(member.ClientURLs) > 0 {
-			otherEndpoints = append(otherEndpoints, member.ClientURLs[0])
+			otherEndpoints, otherIDs = append(otherEndpoints, member.ClientURLs[0]), append(otherIDs, formatID(member.ID))
 		} else {
 			problem := "its client URL is unknown: it has never started, or no endpoint has the cluster's data"
 			records = append(records, memberStatusRecord{ID: formatID(member.ID), Role: roleUnreachable, Problems: []string{problem}})
 		}
 	}
-	records = append(records, a.getStatuses(ctx, otherEndpoints)...)
+	for index, record := range a.getStatuses(ctx, otherEndpoints) {
+		if err := checkMemberID(record.Endpoint, record.ID, otherIDs[index]); err != nil {
+			record = newUnreachableRecord(record.Endpoint, err)
+		}
+		record.ID = otherIDs[index]
+		records = append(records, record)
+	}
 	for index := range records {
 		record := &records[index]
 		if record.clusterID != 0 && newest.clusterID != 0 && record.clusterID != newest.clusterID {
@@ -141,6 +147,18 @@ func (a *app) listMemberStatuses(ctx context.Context, members []*pb.Member) []me
 	}
 	slices.SortStableFunc(records, func(a, b memberStatusRecord) int { return cmp.Compare(a.Name, b.Name) })
 	return records
+}
+
+func newUnreachableRecord(endpoint string, err error) memberStatusRecord {
+	return memberStatusRecord{Endpoint: endpoint, Role: roleUnreachable, Problems: []string{err.Error()}}
+}
+
+// checkMemberID fails if endpoint leads to another member, as an advertised loopback address does. An empty id is unknown.
+func checkMemberID(endpoint, actualID, expectedID string) error {
+	if actualID == "" || expectedID == "" || actualID == expectedID {
+		return nil
+	}
+	return fmt.Errorf("member %s answers at %s, expected %s; add that member's address to --endpoints", actualID, endpoint, expectedID)
 }
 
 // describesMember compares addresses only if the endpoint did not answer, because a member can reuse another's.
@@ -164,7 +182,7 @@ func (a *app) getStatuses(ctx context.Context, endpoints []string) []memberStatu
 func (a *app) getStatus(ctx context.Context, endpoint string) memberStatusRecord {
 	connection, response, err := a.connection.dialEndpoints(ctx, []string{endpoint})
 	if err != nil {
-		return memberStatusRecord{Endpoint: endpoint, Role: roleUnreachable, Problems: []string{err.Error()}}
+		return newUnreachableRecord(endpoint, err)
 	}
 	defer connection.Close()
 	ctx, cancel := context.WithTimeout(status.AllowWithoutQuorum(ctx), a.connection.dialTimeout)
