@@ -127,6 +127,20 @@ func TestUndoLeavesFinalizationToKubectl(t *testing.T) {
 	require.Empty(t, term.listValues("/registry/secrets/"))
 }
 
+// An unset shell variable must not widen a restore to all namespaces, or to the whole window.
+func TestEmptyFlagValueDoesNotWidenRestore(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	revision := term.putValue("/registry/namespaces/shop", kubetest.Encode(&corev1.Namespace{ObjectMeta: metav1.ObjectMeta{Name: "shop"}}))
+	for _, name := range []string{"created", "deleted"} {
+		term.putValue("/registry/secrets/shop/"+name, kubetest.Encode(&corev1.Secret{ObjectMeta: kubetest.NewMetadata(name)}))
+	}
+	term.deletePrefix("/registry/secrets/shop/deleted")
+	expected := term.listValues("/")
+	term.requireFailure("--namespace is empty", "restore secrets --namespace= --revision %d --prune --yes", revision)
+	term.requireFailure("--since is empty", "undelete -n shop --since= --yes --wait 0")
+	require.Equal(t, expected, term.listValues("/"))
+}
+
 func TestHistoryPagesInsideOneRevision(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{})
 	const transactionCount, putsPerTransaction = 12, 100

@@ -70,9 +70,11 @@ func (a *app) newRootCommand() *cobra.Command {
   revctl diff deploy/web -n shop --from 10m
   revctl restore deploy/web -n shop --at 10m
   revctl undelete namespace/shop`,
-		SilenceUsage:      true,
-		SilenceErrors:     true,
-		PersistentPreRunE: func(*cobra.Command, []string) error { return a.completeGlobalFlags() },
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			return errors.Join(a.completeGlobalFlags(), checkFilterFlags(command.Flags()))
+		},
 	}
 	if info, isAvailable := debug.ReadBuildInfo(); isAvailable {
 		root.Version = info.Main.Version
@@ -124,6 +126,16 @@ func (a *app) completeGlobalFlags() error {
 		}
 	})
 	return errors.Join(errs...)
+}
+
+// checkFilterFlags refuses an empty value, as from an unset shell variable, for the flags whose absence selects more keys.
+func checkFilterFlags(flags *pflag.FlagSet) error {
+	for _, name := range []string{"namespace", "since"} {
+		if flags.Changed(name) && strings.TrimSpace(flags.Lookup(name).Value.String()) == "" {
+			return fmt.Errorf("--%s is empty; give it a value or omit it", name)
+		}
+	}
+	return nil
 }
 
 // runConnected adapts run, which needs a connection, to cobra's RunE.
