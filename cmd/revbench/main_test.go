@@ -56,7 +56,7 @@ func TestDistributedRunMergesAndPlots(t *testing.T) {
 	runShares(t, clustertest.StartCluster(t, localcluster.Config{}).GetEndpoints()[0], paths)
 
 	_, err := runCommand(t, "merge", paths[:2]...)
-	require.ErrorContains(t, err, "share 2 of 3 is missing")
+	require.ErrorContains(t, err, "1 of 3 shares are missing, with the indexes [2]")
 	resultPath, plotPath := filepath.Join(directory, "result.json"), filepath.Join(directory, "plot.svg")
 	output, err := runCommand(t, "merge --label example -o", append([]string{resultPath}, paths...)...)
 	require.NoError(t, err)

@@ -97,10 +97,14 @@ func (m *Merger) Finish() (*Result, error) {
 	if m.total == nil {
 		return nil, errors.New("no share is given")
 	}
+	var missingIndexes []int
 	for index := range m.total.Settings.ShareCount {
 		if !m.indexes[index] {
-			return nil, fmt.Errorf("share %d of %d is missing", index, m.total.Settings.ShareCount)
+			missingIndexes = append(missingIndexes, index)
 		}
+	}
+	if len(missingIndexes) > 0 {
+		return nil, fmt.Errorf("%d of %d shares are missing, with the indexes %v", len(missingIndexes), m.total.Settings.ShareCount, missingIndexes)
 	}
 	if err := m.total.verifyStreams(); err != nil {
 		return nil, err

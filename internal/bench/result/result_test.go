@@ -117,8 +117,13 @@ func TestMergeRejectsInconsistentShares(t *testing.T) {
 		_, err := mergeShares(shares)
 		require.ErrorContains(t, err, expected)
 	}
-	_, err := mergeShares(newShares(1)[:1])
-	require.ErrorContains(t, err, "share 1 of 2 is missing")
+}
+
+func TestMergeNamesEveryMissingShare(t *testing.T) {
+	share := newShares(1)[1]
+	share.Settings.ShareCount = 4
+	_, err := mergeShares([]*result.Share{share})
+	require.EqualError(t, err, "3 of 4 shares are missing, with the indexes [0 2 3]")
 }
 
 // One of 300 shares of 8,000 writes/s times about 27 writes and 45 deliveries a second.
