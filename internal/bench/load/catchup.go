@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,7 +93,14 @@ func (s *Session) GetCatchUpPoint(backlogCount int64) CatchUpPoint {
 func (s *Session) CatchUp(ctx context.Context, point CatchUpPoint, count int) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return s.waitUntilCurrent(ctx, s.startExtraWatchers(ctx, point, count, false))
+	watchers := s.startExtraWatchers(ctx, point, count, false)
+	err := s.waitUntilCurrent(ctx, watchers)
+	for _, w := range watchers {
+		w.mutex.Lock()
+		err = cmp.Or(err, w.verifyLastRevision())
+		w.mutex.Unlock()
+	}
+	return err
 }
 
 func (s *Session) startExtraWatchers(ctx context.Context, point CatchUpPoint, count int, isStalled bool) (watchers []*watcher) {

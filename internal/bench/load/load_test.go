@@ -94,6 +94,30 @@ func TestCatchUpVerifiesFromCheckpointInMiddleOfRun(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestCatchUpFailsIfEventAfterLastCheckpointIsLost(t *testing.T) {
+	t.Parallel()
+	var dropsEvent atomic.Bool
+	endpoint := clustertest.StartProxy(t, startServer(t), clustertest.ProxyHooks{FilterResponse: func(response proto.Message) ([]proto.Message, error) {
+		if watch, _ := response.(*pb.WatchResponse); len(watch.GetEvents()) > 1 && dropsEvent.Swap(false) {
+			watch.Events = watch.Events[1:]
+		}
+		return []proto.Message{response}, nil
+	}})
+	ctx := clustertest.NewContext(t)
+	session, err := load.Open(ctx, newConfig(t, endpoint, load.Storm))
+	require.NoError(t, err)
+	defer session.Close()
+	require.NoError(t, session.RunStep(load.Step{Rate: 200, Duration: time.Second}))
+	_, err = session.Drain()
+	require.NoError(t, err)
+
+	dropsEvent.Store(true)
+	if err = session.CatchUp(ctx, session.GetCatchUpPoint(1_000_000), 1); err == nil {
+		_, err = session.Finish()
+	}
+	require.ErrorIs(t, err, result.ErrWrongAnswer)
+}
+
 func writeTrace(t *testing.T) string {
 	var lines []byte
 	for index := range 100 {

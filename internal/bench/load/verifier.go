@@ -16,6 +16,26 @@ const checkpointRevisionCount = 4096
 // event long before the run ends, and verifies streams that cover only part of the run.
 type checkpointTable struct {
 	digests sync.Map
+
+	// recent holds the digest of all resources after each of the latest revisions, for streams that end between checkpoints.
+	recentMutex sync.Mutex
+	recent      [4 * checkpointRevisionCount]revisionDigest
+}
+
+type revisionDigest struct {
+	revision int64
+	digest   uint64
+}
+
+// compareRecentDigest reports true for a revision that is no longer recent.
+func (t *checkpointTable) compareRecentDigest(revision int64, digest uint64) bool {
+	t.recentMutex.Lock()
+	defer t.recentMutex.Unlock()
+	first := &t.recent[revision%int64(len(t.recent))]
+	if first.revision < revision {
+		*first = revisionDigest{revision, digest}
+	}
+	return first.revision > revision || first.digest == digest
 }
 
 func (t *checkpointTable) compareDigest(resource int, interval int64, digest uint64) bool {
@@ -58,6 +78,14 @@ func (v *verifier) verifyProgress(revision int64) error {
 	return nil
 }
 
+// verifyLastRevision compares a stream on everything with the others at eventRevision, which must be complete.
+func (v *verifier) verifyLastRevision() error {
+	if !v.session.checkpoints.compareRecentDigest(v.eventRevision, v.record.Digest.Revisions) {
+		return result.NewWrongAnswer("a stream that caught up to revision %d received other events than another stream", v.eventRevision)
+	}
+	return nil
+}
+
 func (v *verifier) verifyEvent(e *event) error {
 	key, revision := e.current.key, e.current.modRevision
 	resource, class := v.session.keyspace.ParseKey(key)
@@ -68,7 +96,14 @@ func (v *verifier) verifyEvent(e *event) error {
 		return result.NewWrongAnswer("event of key %q at revision %d follows revision %d", key, revision, max(v.revision, v.eventRevision))
 	case class == dataset.ForeignKey || v.record.Resource != dataset.AllResources && resource != v.record.Resource:
 		return result.NewWrongAnswer("event at revision %d has key %q, which is outside the watched range", revision, key)
-	case class == dataset.EndKey:
+	}
+	// The workload's last stream watches everything, and is the reference for the streams of a catch-up.
+	if v.record.Index == v.session.config.StreamCount-1 && revision > v.eventRevision {
+		if err := v.verifyLastRevision(); err != nil {
+			return err
+		}
+	}
+	if class == dataset.EndKey {
 		v.hasEnded = true
 		return nil
 	}
