@@ -1,6 +1,6 @@
 # Reviews by readers who wrote none of the code
 
-The first review covered the server. The [second](#second-review-the-operators-tools) covered the operator's tools, and the [third](#third-review-the-speed-work) the speed work after the first release. A [release check](#release-check) followed the last fix.
+The first review covered the server. The [second](#second-review-the-operators-tools) covered the operator's tools, and the [third](#third-review-the-speed-work) the speed work after the first release. A [release check](#release-check) followed the last fix. The [fourth](#fourth-review-the-benchmark-the-tests-and-the-restore-rules) covered what the others had read least.
 
 The simulation had passed 100,000 seeds, so the review read for what it cannot see: real goroutines and time, the code outside the replica (bootstrap, flags, the gRPC server), inputs far larger than its workload, and memory. Each suspicion was first written as a test and seen to fail. None of the defects was in the election, commit or rejoin rules.
 
@@ -150,3 +150,34 @@ The manual was followed at `04f9bb5` with installed binaries, from a clean clone
 The record shows P5 and P6 only through their consequences, and has no restore and no expiry. The script first reported 892 lost writes. All were deletes of absent keys, which the log identifies only by a marker key; the manual now says so. An overload run with 73,765 refused writes also verified, without an election. It shared 8 cores among the generator and five members, so its latencies describe no deployment.
 
 The check found no product defect. The manual omitted which commands need `--yes`, and the guarantees omitted that a lagging leader stops serving too.
+
+## Fourth review: the benchmark, the tests and the restore rules
+
+The review read `bench`, `revbench`, `client`, `snapshot`, `backup`, `seed`, `etcdimport`, `kube`, `revctl` and most of the system tests. The productive question was what Kubernetes' controllers do *after* a restore that is itself correct. The first two defects were reproduced under a real controller manager, where the new advice was also followed. Every test below failed before its fix.
+
+### Defects
+
+| Defect | How it was found | Fix | Test |
+|---|---|---|---|
+| Restoring a volume destroyed its data. | A volume was changed from Delete to Retain, and deleted with its claim. `restore pv/data` recreated the older version, which was released for lack of a claim, and its directory was gone 8 s later. The second review's rule covered only a live, Released volume. | A conflict until the claim exists; the claim guards the write. Accepting a claim in the same plan was rejected, because `--skip-conflicts` or an interruption can leave it unwritten. | `TestVolumeWithDeletePolicyIsRestoredOnlyAfterItsClaim` |
+| `restore -n --prune` deleted a claim that its plan counted as unchanged. | A new StatefulSet with `whenDeleted: Delete` adopts an older claim, and live objects keep their owner references. The command succeeded, and the garbage collector deleted the claim. | A conflict. | `TestPruneKeepsOwnerOfOlderObject`, `testAdoptedClaim` |
+| A volume could lose its binding to a newer claim of the same name. | Reading: bindings were compared by name. | UIDs are compared too. | `TestUpdateThatValidationWouldRefuseIsConflict` |
+| `purge` reported that every member had erased without asking each, and `status` omitted a member. | Two members advertised one client URL, as with a loopback address on each machine. One answered for both. | The answering member's id is checked. | `TestMemberIsNotConfirmedByAnotherAtItsClientURL` |
+| `-n "$UNSET"` widened a restore, with its `--prune`, to all namespaces, and `--since "$UNSET"` an undelete to the whole window. | `--at` already refused an empty value. | So do these. | `TestEmptyFlagValueDoesNotWidenRestore` |
+| A restore succeeded with "Nothing to restore" if its revision expired before the changes were listed. | Reading: `min_revision` may precede the window, and only reading a source revealed that. | An empty list is followed by a check of the revision. | `TestRestoreFailsIfRevisionLeavesWindowBeforeChangesAreListed` |
+| `revbench` accepted a catch-up stream that had lost an event. | Such a stream was compared with the others only every 4,096 revisions, so the end of the replay was not. A proxy dropped one event there, and the run verified. The second review's "no way for a wrong answer to pass" was wrong. | One stream records its digest at each recent revision, and a catch-up is compared at its last event. Running it until the next checkpoint would have changed the measured step. | `TestCatchUpFailsIfEventAfterLastCheckpointIsLost` |
+| `revbench merge` named only the first missing share. | Reading. | It names all, and still refuses the run. | `TestMergeNamesEveryMissingShare` |
+
+No defect was found in `client`, `snapshot`, `backup`, `seed` or `etcdimport`.
+
+### Left as it is
+
+These come from reading.
+
+- A failed repetition of a snapshot transfer still discards the first result. The next attempt starts 50 ms later and reuses the staged files; a dead source costs 3 s more. Falling back would keep a second assembled directory, whose obsolete files take space that the repetition may need.
+- `--prune` protects only the dependents inside its target, as of the plan. Finding the others would scan the namespace for each pruned object.
+- A result's capacity is its highest held step even if a lower one failed, as the term is defined.
+
+### Design
+
+The two gRPC proxies of the tests became `clustertest.StartProxy`. The duplicate finder's top rows were import blocks and declarations of equal shape, and `deadcode` found only functions that tests use. Every test function asserts, directly or through a helper.
