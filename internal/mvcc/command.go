@@ -39,9 +39,10 @@ const (
 	restoreKeyField          = 3
 )
 
-// EncodeTxn validates request and returns its command, whose response is a *pb.TxnResponse or a *PendingTxn.
+// EncodeTxn validates request and returns its command, whose response is a *pb.TxnResponse or a *PendingTxn. It
+// removes the unknown fields of request.
 func EncodeTxn(request *pb.TxnRequest) ([]byte, error) {
-	if err := validateTxn(request); err != nil {
+	if err := prepareTxn(request); err != nil {
 		return nil, err
 	}
 	return encodeCommand(kindTxn, request), nil

@@ -27,7 +27,7 @@ var deltaEncoders = sync.Pool{New: func() any { return new(delta.Encoder) }}
 // EncodeWriteTxn is EncodeTxn for a request that goes through the log. Where it can, it replaces the new value by a
 // delta against the old one.
 func (s *Store) EncodeWriteTxn(request *pb.TxnRequest) ([]byte, error) {
-	if err := validateTxn(request); err != nil {
+	if err := prepareTxn(request); err != nil {
 		return nil, err
 	}
 	if command := s.encodeDeltaTxn(request); command != nil {

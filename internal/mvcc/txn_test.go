@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -187,5 +189,38 @@ func TestRangeOfOneKeyAppliesRevisionFilters(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expectedPairs, formatPairs(response), "%v", request)
 		require.EqualValues(t, 1, response.Count)
+	}
+}
+
+// The protobuf library keeps a field with an unexpected wire type as an unknown one, and encodes it again.
+func TestUnknownFieldsDoNotAffectTxn(t *testing.T) {
+	var unknownFields []byte
+	for number := range protowire.Number(8) {
+		unknownFields = protowire.AppendFixed32(protowire.AppendTag(unknownFields, number+1, protowire.Fixed32Type), 0)
+	}
+	for name, selectMessage := range map[string]func(*pb.TxnRequest) proto.Message{
+		"transaction": func(request *pb.TxnRequest) proto.Message { return request },
+		"comparison":  func(request *pb.TxnRequest) proto.Message { return request.Compare[0] },
+		"operation":   func(request *pb.TxnRequest) proto.Message { return request.Success[0] },
+		"put":         func(request *pb.TxnRequest) proto.Message { return request.Success[0].GetRequestPut() },
+		"delete":      func(request *pb.TxnRequest) proto.Message { return request.Success[1].GetRequestDeleteRange() },
+		"nested":      func(request *pb.TxnRequest) proto.Message { return request.Success[2].GetRequestTxn() },
+		"range":       func(request *pb.TxnRequest) proto.Message { return request.Failure[0].GetRequestRange() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			request := newCompareAndSwap("a", "2", f.write(newPut("a", "1"), newPut("b", "1")))
+			request.Success = append(request.Success, newDelete("b", ""), wrapTxn(&pb.TxnRequest{}))
+			request.Failure = []*pb.RequestOp{newGet("a", 100), newPut("c", "1")}
+			selectMessage(request).ProtoReflect().SetUnknown(unknownFields)
+			command := f.encodeWriteTxn(request)
+			revision := f.execute(command).(*pb.TxnResponse).Header.Revision
+			require.Equal(t, []string{"a=2"}, f.readAll(0))
+
+			// A member that builds no response must reject the failure branch too, for its future revision.
+			_, err := f.Apply([]mvcc.Batch{{Commands: [][]byte{command}}})
+			require.NoError(t, err)
+			require.Equal(t, revision, int64(f.GetRevision()))
+		})
 	}
 }

@@ -6,16 +6,48 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 )
 
-// validateTxn makes the checks that need no state.
-func validateTxn(request *pb.TxnRequest) error {
+// prepareTxn makes the checks that need no state, and removes unknown fields.
+func prepareTxn(request *pb.TxnRequest) error {
 	if err := validateFields(request); err != nil {
 		return err
 	}
+	removeUnknownTxnFields(request)
 	return checkDuplicateKeys(request)
+}
+
+// removeUnknownTxnFields keeps unvalidated bytes out of the log. A field with a known number and another wire type is
+// unknown to the protobuf library, which encodes it again, but txnDecoder would take it for the known field.
+func removeUnknownTxnFields(request *pb.TxnRequest) {
+	removeUnknownFields(request)
+	for _, compare := range request.GetCompare() {
+		removeUnknownFields(compare)
+	}
+	for _, branch := range getBranches(request) {
+		for _, op := range branch {
+			removeUnknownFields(op)
+			switch inner := op.GetRequest().(type) {
+			case *pb.RequestOp_RequestRange:
+				removeUnknownFields(inner.RequestRange)
+			case *pb.RequestOp_RequestPut:
+				removeUnknownFields(inner.RequestPut)
+			case *pb.RequestOp_RequestDeleteRange:
+				removeUnknownFields(inner.RequestDeleteRange)
+			case *pb.RequestOp_RequestTxn:
+				removeUnknownTxnFields(inner.RequestTxn)
+			}
+		}
+	}
+}
+
+func removeUnknownFields(message proto.Message) {
+	if reflected := message.ProtoReflect(); len(reflected.GetUnknown()) > 0 {
+		reflected.SetUnknown(nil)
+	}
 }
 
 func validateFields(request *pb.TxnRequest) error {
