@@ -32,6 +32,8 @@ type localBackend struct {
 	store       *mvcc.Store
 	hub         *watch.Hub
 	backup      []byte
+	// failedBackupCount counts the calls of WriteBackup that have returned an error.
+	failedBackupCount atomic.Int64
 	// refusalCount counts the commands that were refused because of isOverloaded.
 	isOverloaded atomic.Bool
 	refusalCount atomic.Int64
@@ -80,6 +82,9 @@ func (b *localBackend) Execute(ctx context.Context, command []byte) (mvcc.Result
 
 func (b *localBackend) WriteBackup(_ context.Context, writer io.Writer) error {
 	_, err := writer.Write(b.backup)
+	if err != nil {
+		b.failedBackupCount.Add(1)
+	}
 	return err
 }
 

@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"hash"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
@@ -96,7 +99,7 @@ func (s *maintenanceServer) MoveLeader(ctx context.Context, request *pb.MoveLead
 
 // Snapshot streams a backup, its padding and, as a message of its own, the SHA-256 of both.
 func (s *maintenanceServer) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
-	sender := &backupSender{stream: stream, header: s.fillHeader(s.newHeader()), checksum: sha256.New()}
+	sender := &backupSender{stream: stream, header: s.fillHeader(s.newHeader()), checksum: sha256.New(), timeout: s.BackupSendTimeout}
 	writer := bufio.NewWriterSize(sender, backupChunkBytes)
 	if err := s.Backend.WriteBackup(stream.Context(), writer); err != nil {
 		return err
@@ -117,15 +120,30 @@ type backupSender struct {
 	stream    pb.Maintenance_SnapshotServer
 	header    *pb.ResponseHeader
 	checksum  hash.Hash
+	timeout   time.Duration
 	sentBytes int64
 }
 
 func (b *backupSender) Write(data []byte) (int, error) {
 	for chunk := range slices.Chunk(data, backupChunkBytes) {
-		if err := b.stream.Send(&pb.SnapshotResponse{Header: b.header, Blob: chunk, Version: etcdClusterVersion}); err != nil {
+		if err := b.sendChunk(chunk); err != nil {
 			return 0, err
 		}
 	}
 	b.sentBytes += int64(len(data))
 	return b.checksum.Write(data)
+}
+
+// sendChunk has a timeout, because no file that storage removes during a backup returns its space until the backup ends.
+// After the timeout, the end of the stream interrupts Send.
+func (b *backupSender) sendChunk(chunk []byte) error {
+	response := &pb.SnapshotResponse{Header: b.header, Blob: chunk, Version: etcdClusterVersion}
+	sendError := make(chan error, 1)
+	go func() { sendError <- b.stream.Send(response) }()
+	select {
+	case err := <-sendError:
+		return err
+	case <-time.After(b.timeout):
+		return grpcstatus.Errorf(codes.DeadlineExceeded, "revstore: the client accepted no message of the backup for %s", b.timeout)
+	}
 }

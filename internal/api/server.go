@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -30,6 +31,9 @@ const (
 
 // defaultResponseMemoryBytes holds 25 of the largest pages that kube-apiserver requests, at 2 KB an object.
 const defaultResponseMemoryBytes = 512 << 20
+
+// defaultBackupSendTimeout lets a client receive a backup as slowly as 20 KB/s.
+const defaultBackupSendTimeout = time.Minute
 
 const (
 	minProgressNotifyInterval = 100 * time.Millisecond
@@ -60,7 +64,9 @@ type Config struct {
 	RequestTimeout time.Duration
 	// NoLeaderTimeout is how long a stream that requires a leader stays open without one.
 	NoLeaderTimeout time.Duration
-	Logger          *slog.Logger
+	// BackupSendTimeout bounds the wait for a client to accept one message of a backup.
+	BackupSendTimeout time.Duration
+	Logger            *slog.Logger
 	// Registry receives the API's metrics, and is served at /metrics.
 	Registry *prometheus.Registry
 }
@@ -72,6 +78,7 @@ func (c Config) applyDefaults() Config {
 	c.ResponseMemoryBytes = cmp.Or(c.ResponseMemoryBytes, defaultResponseMemoryBytes)
 	c.RequestTimeout = cmp.Or(c.RequestTimeout, defaultRequestTimeout)
 	c.NoLeaderTimeout = cmp.Or(c.NoLeaderTimeout, defaultNoLeaderTimeout)
+	c.BackupSendTimeout = cmp.Or(c.BackupSendTimeout, defaultBackupSendTimeout)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.Registry = cmp.Or(c.Registry, prometheus.NewRegistry())
 	return c
@@ -84,6 +91,9 @@ type Server struct {
 	HTTP http.Handler
 
 	endStreams func()
+	// httpCallsCtx ends when the connections of the calls in ServeGRPCOverHTTP must close.
+	httpCallsCtx    context.Context
+	cancelHTTPCalls context.CancelFunc
 }
 
 // NewServer returns a server with every service registered.
@@ -117,7 +127,26 @@ func NewServer(config Config) *Server {
 	grpc_health_v1.RegisterHealthServer(server, &healthServer{service: base})
 	interceptor.metrics.addMethods(server)
 	registerStoreMetrics(config.Registry, config.Backend)
-	return &Server{GRPC: server, HTTP: base.newHTTPHandler(), endStreams: sync.OnceFunc(func() { close(stopping) })}
+	httpCallsCtx, cancelHTTPCalls := context.WithCancel(context.Background())
+	return &Server{
+		GRPC: server, HTTP: base.newHTTPHandler(), endStreams: sync.OnceFunc(func() { close(stopping) }),
+		httpCallsCtx: httpCallsCtx, cancelHTTPCalls: cancelHTTPCalls,
+	}
+}
+
+type connectionKey struct{}
+
+// AddConnectionToContext is the ConnContext of an http.Server whose handler calls ServeGRPCOverHTTP.
+func AddConnectionToContext(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// ServeGRPCOverHTTP serves a gRPC call that arrived through net/http.
+func (s *Server) ServeGRPCOverHTTP(writer http.ResponseWriter, request *http.Request) {
+	// gRPC waits for this call even in a forced stop, but cannot interrupt a write to a client that does not read.
+	connection := request.Context().Value(connectionKey{}).(net.Conn)
+	defer context.AfterFunc(s.httpCallsCtx, func() { _ = connection.Close() })()
+	s.GRPC.ServeHTTP(writer, request)
 }
 
 // Shutdown ends all streams with an error that makes clients resume on another member, and waits for the other
@@ -125,5 +154,6 @@ func NewServer(config Config) *Server {
 func (s *Server) Shutdown(ctx context.Context) {
 	s.endStreams()
 	defer context.AfterFunc(ctx, s.GRPC.Stop)()
+	defer context.AfterFunc(ctx, s.cancelHTTPCalls)()
 	s.GRPC.GracefulStop()
 }

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"io"
 	"net"
@@ -154,6 +155,18 @@ func TestBackupIsPaddedAndChecksummed(t *testing.T) {
 	}
 }
 
+func TestBackupFailsIfClientStopsReceiving(t *testing.T) {
+	s := startTestServer(t, api.Config{BackupSendTimeout: 50 * time.Millisecond})
+	s.backend.backup = make([]byte, 64<<20)
+	stream, err := pb.NewMaintenanceClient(s.connection).Snapshot(s.ctx, &pb.SnapshotRequest{})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return s.backend.failedBackupCount.Load() == 1 }, testTimeout, time.Millisecond)
+	for err == nil {
+		_, err = stream.Recv()
+	}
+	require.Equal(t, codes.DeadlineExceeded, grpcstatus.Code(err))
+}
+
 func TestHTTPEndpoints(t *testing.T) {
 	s := startTestServer(t, api.Config{})
 	requireResponse := func(path string, expectedCode int, expectedText string) {
@@ -197,4 +210,34 @@ func TestShutdownDoesNotWaitForStalledHandshake(t *testing.T) {
 	startTime := time.Now()
 	s.Shutdown(s.ctx)
 	require.Less(t, time.Since(startTime), time.Minute)
+}
+
+func TestShutdownDoesNotWaitForStalledClientOfHTTPServer(t *testing.T) {
+	s := startTestServer(t, api.Config{})
+	s.backend.backup = make([]byte, 16<<20)
+	httpServer := httptest.NewUnstartedServer(http.HandlerFunc(s.ServeGRPCOverHTTP))
+	httpServer.EnableHTTP2, httpServer.Config.ConnContext = true, api.AddConnectionToContext
+	httpServer.StartTLS()
+	defer httpServer.Close()
+	httpServer.Client().Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10}
+	emptyMessage := bytes.NewReader(make([]byte, 5))
+	response, err := httpServer.Client().Post(httpServer.URL+pb.Maintenance_Snapshot_FullMethodName, "application/grpc", emptyMessage)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	// The first message exceeds the receive buffer, so its write has begun and cannot end.
+	_, err = response.Body.Read(make([]byte, 1))
+	require.NoError(t, err)
+
+	drainCtx, cancelDrain := context.WithCancel(s.ctx)
+	cancelDrain()
+	stopped := make(chan struct{})
+	go func() {
+		s.Shutdown(drainCtx)
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+	case <-s.ctx.Done():
+		t.Fatal("Shutdown has not returned")
+	}
 }

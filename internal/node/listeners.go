@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
 )
 
@@ -52,6 +53,7 @@ func (n *node) startListeners() (closeAll func(), err error) {
 			logger := n.logger.With("url", listenURL.String())
 			server := &http.Server{
 				Handler:           group.newHandler(listenURL),
+				ConnContext:       api.AddConnectionToContext,
 				ReadHeaderTimeout: handshakeTimeout,
 				IdleTimeout:       httpIdleTimeout,
 				ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
@@ -150,7 +152,7 @@ func (n *node) newPeerHandler(url.URL) http.Handler {
 func (n *node) newClientHandler(url.URL) http.Handler {
 	return n.addProfiling(delegateToInstance(&n.clientInstance, func(current *instance, request *http.Request) http.Handler {
 		if request.ProtoMajor == 2 && strings.HasPrefix(request.Header.Get("Content-Type"), "application/grpc") {
-			return current.server.GRPC
+			return http.HandlerFunc(current.server.ServeGRPCOverHTTP)
 		}
 		return current.server.HTTP
 	}))
