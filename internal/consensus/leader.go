@@ -8,6 +8,9 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
+// transferRetryTimeoutCount is the number of election timeouts between transfers. A failed one blocks writes for one.
+const transferRetryTimeoutCount = 5
+
 // leadership is the state that lasts for one term of this member as the leader.
 type leadership struct {
 	startTime time.Duration
@@ -16,6 +19,8 @@ type leadership struct {
 	heartbeatTime time.Duration
 	followers     map[uint64]*follower
 	sequencer     sequencer
+	// transferRetryTime is the earliest time at which transferIfImpaired repeats a transfer that has failed.
+	transferRetryTime time.Duration
 	// changes are the membership changes that wait for the previous one, at lastChangeIndex, to be applied.
 	changes         []record
 	lastChangeIndex uint64
@@ -126,10 +131,11 @@ func (n *Node) transferIfImpaired() {
 		return
 	}
 	// Without this delay, voters that are all impaired would pass leadership around continuously.
-	if n.now-n.leadership.startTime < 2*n.config.ElectionTimeout {
+	if n.now-n.leadership.startTime < 2*n.config.ElectionTimeout || n.now < n.leadership.transferRetryTime {
 		return
 	}
 	if id := n.findSuccessor(); id != raft.None && (!isLogStalled || n.commitIndex > n.appends.durableLast.Index) {
+		n.leadership.transferRetryTime = n.now + transferRetryTimeoutCount*n.config.ElectionTimeout
 		n.raft.TransferLeader(id)
 	}
 }

@@ -31,8 +31,8 @@ func (r *Replica) getClusterView() clusterView {
 
 func (v clusterView) getMajority() int { return len(v.voterIDs)/2 + 1 }
 
-// listUnfitLeaders returns the full voters, unless those with space are too few to elect another leader.
-func (v clusterView) listUnfitLeaders() []uint64 {
+// listReplaceableFullVoters returns the full voters, unless those with space are too few to elect another leader.
+func (v clusterView) listReplaceableFullVoters() []uint64 {
 	if fullIDs, spaceCount := v.classifyVotersBySpace(); spaceCount >= v.getMajority() {
 		return fullIDs
 	}

@@ -59,7 +59,7 @@ func (r *Replica) Tick() {
 	if isReportDue {
 		state.lag.updateLag(view)
 	}
-	r.node.SetUnfitLeaders(view.listUnfitLeaders())
+	r.node.SetUnfitLeaders(state.lag.listUnfitLeaders(view, r.config.MemberID))
 	state.isQuorumStalled.Store(view.isQuorumStalled())
 	r.updateProblems(view)
 	r.erasePurgedData()

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // The member still hears the other followers' reports, so it knows how far behind it is.
@@ -25,5 +27,68 @@ func TestScenarioLaggingMemberStopsServing(t *testing.T) {
 		startMembers(members...)
 		unblock()
 		requireProgress(c, members...)
+	})
+}
+
+func stallApply(duration time.Duration, members ...*member) {
+	for _, m := range members {
+		m.applyStalledUntil = m.cluster.now + duration
+	}
+}
+
+// All logs are equally long, so only the applied index distinguishes the last member.
+func TestScenarioLaggingLeaderTransfersToCurrentVoter(t *testing.T) {
+	runScenario(t, 5, func(c *cluster, members []*member) {
+		expectedTerm := getTerm(members[0]) + 1
+		stallApply(8*time.Second, members[:2]...)
+		c.runFor(time.Second)
+		// These two still serve at the time of the transfer.
+		stallApply(7*time.Second, members[2:4]...)
+		c.runFor(3 * time.Second)
+		requireStableLeader(c, members[4], expectedTerm, 8*time.Second)
+		requireProgress(c, members...)
+	})
+}
+
+func TestScenarioBrieflyLaggingLeaderKeepsLeading(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		stallApply(2500*time.Millisecond, members[0])
+		requireStableLeader(c, members[0], getTerm(members[0]), 5*time.Second)
+	})
+}
+
+func TestScenarioVotersThatAllLagKeepTheirLeader(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		requireNewMember(c, members[0], true)
+		stallApply(8*time.Second, members...)
+		requireStableLeader(c, members[0], getTerm(members[0]), 7*time.Second)
+		if members[0].process.replica.GetStatus().IsServing {
+			c.reportViolation("leader %d serves, expected it to lag behind the learner", members[0].id)
+		}
+		if err := members[0].process.replica.GetConsensus().TransferLeadership(0); err != nil {
+			c.reportViolation("a graceful stop finds no successor among lagging voters: %v", err)
+		}
+	})
+}
+
+// The leader appends nothing during a transfer, so continuous attempts would block the other members' writes.
+func TestScenarioFailedTransferIsRepeatedAfterDelay(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		var lastAttemptTime time.Duration
+		release := holdMessages(c, func(message *raftpb.Message) bool {
+			isTransfer := message.GetType() == raftpb.MsgTimeoutNow
+			if isTransfer {
+				lastAttemptTime = c.now
+			}
+			return isTransfer
+		})
+		stallApply(10*time.Second, members[0])
+		requireCondition(c, "the leader attempts a transfer", func() bool { return lastAttemptTime != 0 })
+		c.runFor(1500 * time.Millisecond)
+		if age := c.now - lastAttemptTime; age < time.Second {
+			c.reportViolation("the last transfer attempt was %v ago, expected at least 1s", age)
+		}
+		release(matchNone)
+		requireLeader(c, members[1:]...)
 	})
 }

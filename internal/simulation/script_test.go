@@ -94,6 +94,15 @@ func requireNoLeader(c *cluster, staleMembers ...*member) {
 	}
 }
 
+// requireStableLeader runs for duration, throughout which expectedLeader must lead expectedTerm.
+func requireStableLeader(c *cluster, expectedLeader *member, expectedTerm uint64, duration time.Duration) {
+	if c.runUntil(duration, func() bool {
+		return expectedLeader.process.lastStatus.LeaderID != expectedLeader.id || getTerm(expectedLeader) != expectedTerm
+	}) {
+		c.reportViolation("expected the leader of term %d, but %s", expectedTerm, expectedLeader.describeState())
+	}
+}
+
 func getTerm(m *member) uint64 { return m.process.lastStatus.Term }
 
 func countVoters(m *member) int { return len(m.process.lastStatus.Membership.ListVoterIDs()) }
