@@ -19,9 +19,8 @@ const (
 
 // electionTimer replaces Raft's own follower timer, which has neither a fast path nor a seedable random source.
 type electionTimer struct {
-	lastLeaderContact time.Duration
-	leaderlessSince   time.Duration
-	campaignTime      time.Duration
+	leaderlessSince time.Duration
+	campaignTime    time.Duration
 	// backoff is the base delay after a campaign or a vote. It doubles until a leader is known.
 	backoff time.Duration
 	// unfitIDs are the members that would be poor leaders.
@@ -51,12 +50,6 @@ func (n *Node) isUnfit(id uint64) bool { return slices.Contains(n.election.unfit
 
 func (n *Node) suspectLeader() {
 	n.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
-}
-
-func (n *Node) recordLeaderContact(leaderMessage *raftpb.Message) {
-	if leaderMessage.GetTerm() >= n.term {
-		n.election.lastLeaderContact = n.now
-	}
 }
 
 func (n *Node) handleLeaderChange(previousLeaderID uint64) {
@@ -94,8 +87,8 @@ func (n *Node) canCampaign() bool {
 func (n *Node) tickElection() {
 	timer := &n.election
 	if n.leaderID != raft.None {
-		if n.now-timer.lastLeaderContact >= n.config.ElectionTimeout {
-			n.logger.Warn("leader is silent", "leader", types.ID(n.leaderID).String(), "timeout", n.config.ElectionTimeout)
+		if timeout := n.getLeaderTimeout(); n.now-n.silence.lastLeaderContact >= timeout {
+			n.logger.Warn("leader is silent", "leader", types.ID(n.leaderID).String(), "timeout", timeout)
 			n.suspectLeader()
 		}
 		return

@@ -19,6 +19,8 @@ type leadership struct {
 	heartbeatTime time.Duration
 	followers     map[uint64]*follower
 	sequencer     sequencer
+	// isQuorumLate reports that, at the last heartbeat, no majority had answered for half an election timeout.
+	isQuorumLate bool
 	// transferRetryTime is the earliest time at which transferIfImpaired repeats a transfer that has failed.
 	transferRetryTime time.Duration
 	// changes are the membership changes that wait for the previous one, at lastChangeIndex, to be applied.
@@ -120,7 +122,7 @@ func (n *Node) tickLeader() {
 	lead.sequencer.dropExpiredRecords()
 	n.updateAbsence()
 	n.transferIfImpaired()
-	n.raft.Tick()
+	n.sendHeartbeats()
 }
 
 // transferIfImpaired hands over leadership if this member is unfit, or if its disk has stalled while a

@@ -51,6 +51,7 @@ type Node struct {
 	proposals   proposalQueue
 	reads       readQueue
 	election    electionTimer
+	silence     silenceDetector
 	recovery    recoveryState
 	removal     removalState
 	checkpoints checkpointState
