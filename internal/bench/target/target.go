@@ -101,6 +101,9 @@ func (t *Target) useEndpoints() (err error) {
 }
 
 func (t *Target) startCluster(ctx context.Context) (err error) {
+	if files := t.config.TLSFiles; len(t.config.WatchEndpoints) > 0 || files.TrustedCAFile != "" || files.CertFile != "" || files.KeyFile != "" {
+		return errors.New("--watch-endpoints, --cacert, --cert and --key need --endpoints; with --server, use --replicas and --tls")
+	}
 	local := t.config.Local
 	if local.MemberCount < 1 || t.config.ReplicaCount < 0 || local.MemberCount+t.config.ReplicaCount > maxNodeCount {
 		return fmt.Errorf("%d nodes and %d replicas: expected at least one node and at most %d in total", local.MemberCount, t.config.ReplicaCount, maxNodeCount)
