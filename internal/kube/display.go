@@ -19,6 +19,8 @@ const (
 type DisplayOptions struct {
 	ShowManagedFields bool
 	ShowSecrets       bool
+	// OtherVersions are displayed with the object, as in a diff, so copies of their secret values are masked in it too.
+	OtherVersions []*Object
 }
 
 // GetContent returns the object as a tree of JSON values. If baseline is not nil, a masked value that differs from
@@ -39,19 +41,36 @@ func (o *Object) GetContent(options DisplayOptions, baseline *Object) (map[strin
 			return nil, err
 		}
 	}
-	maskSecret(content, baselineContent)
+	// Tools copy the manifest, or single values, into annotations: kubectl's last-applied-configuration is one.
+	markers := appendSecretValues([]string{`"data"`, `"stringData"`, "data:", "stringData:"}, content)
+	for _, other := range options.OtherVersions {
+		var otherContent map[string]any
+		if err := other.convertTo(&otherContent); err != nil {
+			return nil, err
+		}
+		markers = appendSecretValues(markers, otherContent)
+	}
+	maskSecret(content, baselineContent, markers)
 	return content, nil
 }
 
-func maskSecret(content, baseline map[string]any) {
-	// Tools copy the manifest, or single values, into annotations: kubectl's last-applied-configuration is one.
-	markers := []string{`"data"`, `"stringData"`, "data:", "stringData:"}
+// appendSecretValues appends the forms in which an annotation can contain the values of a Secret.
+func appendSecretValues(markers []string, content map[string]any) []string {
 	for _, value := range getNestedMap(content, "data") {
 		encoded, _ := value.(string)
-		if decoded, _ := base64.StdEncoding.DecodeString(encoded); len(decoded) >= minEmbeddedSecretLength {
-			markers = append(markers, encoded, string(decoded))
+		decoded, _ := base64.StdEncoding.DecodeString(encoded)
+		// A value from a file ends with a newline, which a copy lacks.
+		for _, text := range []string{string(decoded), strings.TrimSpace(string(decoded))} {
+			if len(text) >= minEmbeddedSecretLength {
+				markers = append(markers, encoded, text)
+			}
 		}
 	}
+	return markers
+}
+
+// maskSecret masks the data, and the annotations that contain one of markers.
+func maskSecret(content, baseline map[string]any, markers []string) {
 	containsSecret := func(value any) bool {
 		text, _ := value.(string)
 		for _, marker := range markers {

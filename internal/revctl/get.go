@@ -185,8 +185,8 @@ func (a *app) newDiffCommand() *cobra.Command {
 func (a *app) printDiff(ctx context.Context, selected *target, record diffRecord, display kube.DisplayOptions) error {
 	var (
 		labels, texts [2]string
-		baseline      *kube.Object
-		absentCount   int
+		keyValues     [2]*mvccpb.KeyValue
+		objects       [2]*kube.Object
 	)
 	for side, revision := range []*int64{&record.FromRevision, &record.ToRevision} {
 		keyValue, readRevision, err := a.readKey(ctx, selected.Keys.Key, *revision)
@@ -194,15 +194,24 @@ func (a *app) printDiff(ctx context.Context, selected *target, record diffRecord
 			return err
 		}
 		*revision, labels[side] = readRevision, fmt.Sprintf("%s at revision %d", selected, readRevision)
-		if keyValue == nil {
+		if keyValues[side] = keyValue; keyValue == nil {
 			labels[side] += " (absent)"
-			absentCount++
-		} else if texts[side], baseline, err = formatForDiff(keyValue, display, baseline); err != nil {
+		}
+		if objects[side], err = decodeValue(keyValue); err != nil {
 			return err
 		}
+		if objects[side] != nil {
+			display.OtherVersions = append(display.OtherVersions, objects[side])
+		}
 	}
-	if absentCount == len(labels) {
+	if keyValues[0] == nil && keyValues[1] == nil {
 		return a.explainAbsence(ctx, selected, fmt.Sprintf("at revision %d or %d", record.FromRevision, record.ToRevision))
+	}
+	for side, baseline := range []*kube.Object{nil, objects[0]} {
+		var err error
+		if texts[side], err = formatForDiff(keyValues[side], objects[side], baseline, display); err != nil {
+			return err
+		}
 	}
 	// The first line of the library's output repeats the labels.
 	_, record.Diff, _ = strings.Cut(string(diff.Diff(labels[0], []byte(texts[0]), labels[1], []byte(texts[1]))), "\n")
@@ -212,21 +221,20 @@ func (a *app) printDiff(ctx context.Context, selected *target, record diffRecord
 	return a.printResult(record, record.Diff)
 }
 
-func formatForDiff(keyValue *mvccpb.KeyValue, display kube.DisplayOptions, baseline *kube.Object) (string, *kube.Object, error) {
-	object, err := decodeValue(keyValue)
+// formatForDiff returns the text of keyValue, which is nil if absent. object is its decoded value, or nil.
+func formatForDiff(keyValue *mvccpb.KeyValue, object, baseline *kube.Object, display kube.DisplayOptions) (string, error) {
 	switch {
-	case err != nil:
-		return "", nil, err
+	case keyValue == nil:
+		return "", nil
 	case object == nil && !utf8.Valid(keyValue.Value):
-		return hex.Dump(keyValue.Value), nil, nil
+		return hex.Dump(keyValue.Value), nil
 	case object == nil:
 		// Always adding a newline keeps a difference in the value's own last newline visible.
-		return string(keyValue.Value) + "\n", nil, nil
+		return string(keyValue.Value) + "\n", nil
 	}
 	content, err := object.GetContent(display, baseline)
 	if err != nil {
-		return "", nil, err
+		return "", err
 	}
-	text, err := encodeYAML(content)
-	return text, object, err
+	return encodeYAML(content)
 }

@@ -139,7 +139,7 @@ func (a *app) restoreBytes(ctx context.Context, selected *target, options restor
 		return a.printResult(report, "Nothing was changed, because no planned write applies any more.\n")
 	}
 	report.Revisions = []int64{applied.GetRevision()}
-	report.Undo = a.formatUndoCommand(selected, applied.GetRevision(), "--raw")
+	report.Undo = a.formatBytesUndoCommand(selected, options, report)
 	return a.printResult(report, report.formatOutcome(writtenCount))
 }
 

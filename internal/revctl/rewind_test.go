@@ -73,6 +73,18 @@ func TestRestoreOfPrefixAndItsUndo(t *testing.T) {
 	require.Equal(t, before, term.listValues("/"))
 }
 
+func TestUndoOfPlainKeysAppliesRulesToNewerObjects(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	term.putValue("/config/color", "blue")
+	term.deletePrefix("/config/")
+	var report struct{ Undo string }
+	term.decodeOutput(&report, "undelete / --prefix --yes")
+	term.putValue("/registry/namespaces/shop", kubetest.Encode(&corev1.Namespace{ObjectMeta: metav1.ObjectMeta{Name: "shop"}}))
+	result := runCommand(t, strings.NewReader("y\n"), strings.Fields(report.Undo)[1:]...)
+	require.Len(t, term.listValues("/registry/"), 1)
+	require.Contains(t, result.stdout, "Plan: 1 delete, 1 conflict.")
+}
+
 // readerFunc lets a test act while revctl waits for confirmation.
 type readerFunc func([]byte) (int, error)
 
@@ -139,6 +151,21 @@ func TestEmptyFlagValueDoesNotWidenRestore(t *testing.T) {
 	term.requireFailure("--namespace is empty", "restore secrets --namespace= --revision %d --prune --yes", revision)
 	term.requireFailure("--since is empty", "undelete -n shop --since= --yes --wait 0")
 	require.Equal(t, expected, term.listValues("/"))
+}
+
+func TestDiffMasksAnnotationWithValueOfEitherVersion(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	putSecret := func(password string) (revision int64) {
+		secret := &corev1.Secret{ObjectMeta: kubetest.NewMetadata("db"), Data: map[string][]byte{"password": []byte(password)}}
+		secret.Annotations = map[string]string{"primary": "postgres://shop:first-password@db", "standby": "postgres://shop:other-password@db"}
+		return term.putValue("/registry/secrets/shop/db", kubetest.Encode(secret))
+	}
+	revision := putSecret("first-password")
+	putSecret("other-password\n") // As from a file.
+	output := term.requireSuccess("diff secret/db -n shop --from %d", revision)
+	require.Contains(t, output, "password: '*** (changed)'")
+	require.NotContains(t, output, "-password")
+	require.NotContains(t, term.requireSuccess("get secret/db -n shop"), "other-password")
 }
 
 func TestHistoryPagesInsideOneRevision(t *testing.T) {

@@ -27,6 +27,17 @@ func (a *app) formatUndoCommand(selected *target, firstRevision int64, extraFlag
 	return formatCommand(slices.Concat(command, []string{"restore"}, arguments))
 }
 
+// formatBytesUndoCommand adds --raw only if the operator gave it: the target may include Kubernetes objects by then.
+func (a *app) formatBytesUndoCommand(selected *target, options restoreOptions, report *restoreReport) string {
+	var extraFlags []string
+	if options.isRaw {
+		extraFlags = []string{"--raw"}
+	} else if report.countSteps(func(action kube.Action) bool { return action == kube.ActionCreate }) > 0 {
+		extraFlags = []string{"--prune"}
+	}
+	return a.formatUndoCommand(selected, report.Revisions[0], extraFlags...)
+}
+
 func (a *app) formatObjectUndoCommand(selected *target, options restoreOptions, plan *kube.Plan, firstRevision int64) string {
 	var extraFlags []string
 	created := plan.ListSteps(func(action kube.Action) bool { return action == kube.ActionCreate })
