@@ -99,3 +99,33 @@ guess: it runs in parallel, whereas the listing is a serial chain of requests.
 | Restore of 10,000 changed objects | 1.72, 1.78, 1.59 s | 1.46, 1.49, 1.05 s |
 | Undelete of 10,000 objects | 1.05, 0.99, 0.91 s | 1.02, 1.02, 0.68 s |
 | `changes -n` | 0.33, 0.37, 0.33 s | 0.28, 0.26, 0.20 s |
+
+## Review: what controllers do after a restore
+
+The [fourth review](review.md) found two restores that destroyed data, so this one read only `kube` and `revctl`. Each defect
+got a test that failed before its fix. The first four were also observed under a real control plane, where every command
+exited with 0.
+
+| Defect | Observation | Fix | Tests |
+|---|---|---|---|
+| `--prune` protected only direct dependents, inside its target, as of the plan. | After `restore statefulset/db --prune`, the older claim that it had adopted was gone. Unit tests showed the same gap for an indirect owner, a cluster-wide owner, an adoption during the confirmation, and a newer claim that the plan listed as a conflict. | An index of dependents; see below. | `TestPrune*`, `testAdoptedClaim` |
+| Restoring a StatefulSet deleted claims. | With `whenScaled: Delete`, the old `replicas` removed `data-db-1`. The plan showed only `spec.replicas`. | A conflict, also for a changed start ordinal. | `TestUpdateDoesNotScaleAwayClaims`, `testScaledClaims` |
+| One undeleted custom resource made its type unlistable. | Its version had been removed from the CRD. A list failed with `request to convert CR from an invalid group/version`. Only the restore of the CRD was checked. | A conflict, and a warning if only `storedVersions` lacks it. | `TestCustomResourceNeedsItsStoredVersion`, `testRemovedVersion` |
+| Undeleting a Namespace omitted data two levels below a controller. | A ReplicaSet's Secret was skipped with "restore its owner first", but that owner is never restored. The claims of an operator's StatefulSet are the same case. | The owner's last version shows that it is rebuilt, and the data is written without the reference. | `TestDataOfRebuiltOwnerIsRestored`, `testIndirectlyOwnedSecret` |
+| `diff` printed Secret values. | An annotation was masked only on the side whose data contained the value. `get` also missed copies of a value that ends with a newline. | Both versions' values count, also trimmed. | `TestDiffMasksAnnotationWithValueOfEitherVersion` |
+| An undo command had `--raw`, which the operator never gave. | `undelete / --prefix` wrote only plain keys. Its undo deleted a newer Namespace without any rule. | It has `--prune` instead. | `TestUndoOfPlainKeysAppliesRulesToNewerObjects` |
+| A volume could be recreated as Released, with the policy Delete. | From the source of the external provisioner library, which checks the phase and policy but not the claim. No provisioner was run. | A conflict. | `TestVolumeWithDeletePolicyIsRestoredOnlyAfterItsClaim` |
+
+**Dependents are found in the log.** The fourth review expected a scan of the namespace for each pruned object. But a pruned
+object was absent at the source revision, so only a key written since can refer to it. One listing of those keys serves the
+whole plan, and each batch adds the keys written since the previous one. Its cost was not measured. A guard cannot express
+"no new reference to this UID", so an adoption between that listing and the write is still missed.
+
+**An encrypted object gives a warning, not a conflict.** Its references cannot be read. A conflict would refuse every prune in
+a namespace in which an encrypted Secret has changed.
+
+**A Pod does not count as a rebuilt owner in a set.** `undelete -n` would otherwise recreate the ephemeral claims of every
+Pod that ended in the window.
+
+Left as it is: the printed `kubectl delete` also deletes content that the restore did not write, such as the objects of a CRD
+whose finalizer was removed by hand. The manual now says so. Reading found no defect in `history`, `changes` or `purge`.

@@ -48,6 +48,8 @@ type Plan struct {
 	request Request
 	// sendsSources is set once a source has left the window, so that the server can no longer copy it.
 	sendsSources bool
+	// dependents is nil unless the plan may prune an object.
+	dependents *dependentIndex
 }
 
 // PlanRestore decides, without writing, what restoring the selection requires.
@@ -207,7 +209,7 @@ func (p *Plan) setSource(ctx context.Context, step *Step, source *entry) error {
 		return nil
 	}
 	nextRevision := source.ModRevision
-	options := client.ListOptions{MaxRevision: step.readRevision, WithValues: true, PageSize: 16}
+	options := client.ListOptions{MaxRevision: step.readRevision, WithValues: true, PageSize: searchPageSize}
 	for version, err := range p.store.client.ListVersions(ctx, client.SelectKey(step.Key), options) {
 		if err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/encoding/protowire"
+	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/api/resource"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -167,9 +168,10 @@ func TestPruneKeepsOwnerOfOlderObject(t *testing.T) {
 func TestVolumeWithDeletePolicyIsRestoredOnlyAfterItsClaim(t *testing.T) {
 	f := startFixture(t)
 	const volumeKey, claimKey = "/registry/persistentvolumes/disk", "/registry/persistentvolumeclaims/shop/data"
+	claimRef := &corev1.ObjectReference{Namespace: "shop", Name: "data", UID: "uid-data"}
 	putVolume := func(policy corev1.PersistentVolumeReclaimPolicy) (revision int64) {
 		return f.putObject(volumeKey, &corev1.PersistentVolume{Spec: corev1.PersistentVolumeSpec{
-			PersistentVolumeReclaimPolicy: policy, ClaimRef: &corev1.ObjectReference{Namespace: "shop", Name: "data", UID: "uid-data"},
+			PersistentVolumeReclaimPolicy: policy, ClaimRef: claimRef,
 		}})
 	}
 	getAction := func(revision int64) kube.Action {
@@ -188,6 +190,50 @@ func TestVolumeWithDeletePolicyIsRestoredOnlyAfterItsClaim(t *testing.T) {
 	require.Equal(t, kube.ActionConflict, getAction(deleteRevision))
 	f.putObject(claimKey, &corev1.PersistentVolumeClaim{ObjectMeta: kubetest.NewMetadata("data")})
 	require.Equal(t, kube.ActionCreate, getAction(deleteRevision))
+
+	releasedRevision := f.putObject(volumeKey, &corev1.PersistentVolume{
+		Spec:   corev1.PersistentVolumeSpec{PersistentVolumeReclaimPolicy: corev1.PersistentVolumeReclaimDelete, ClaimRef: claimRef},
+		Status: corev1.PersistentVolumeStatus{Phase: corev1.VolumeReleased},
+	})
+	f.deletePrefix(volumeKey)
+	require.Equal(t, kube.ActionConflict, getAction(releasedRevision))
+}
+
+func TestUpdateDoesNotScaleAwayClaims(t *testing.T) {
+	f := startFixture(t)
+	const key = "/registry/statefulsets/shop/db"
+	putStatefulSet := func(startOrdinal, replicaCount int32, policy appsv1.PersistentVolumeClaimRetentionPolicyType) (revision int64) {
+		return f.putObject(key, &appsv1.StatefulSet{ObjectMeta: kubetest.NewMetadata("db"), Spec: appsv1.StatefulSetSpec{
+			Replicas: &replicaCount, Ordinals: &appsv1.StatefulSetOrdinals{Start: startOrdinal},
+			PersistentVolumeClaimRetentionPolicy: &appsv1.StatefulSetPersistentVolumeClaimRetentionPolicy{WhenScaled: policy},
+		}})
+	}
+	expectedActions := map[int64]kube.Action{
+		putStatefulSet(0, 1, "Delete"): kube.ActionConflict, putStatefulSet(1, 2, "Delete"): kube.ActionConflict,
+		putStatefulSet(0, 1, "Retain"): kube.ActionUpdate, putStatefulSet(0, 2, "Delete"): kube.ActionUpdate,
+	}
+	putStatefulSet(0, 2, "Retain")
+	for revision, expected := range expectedActions {
+		require.Equal(t, expected, f.makePlan(client.SelectKey(key), kube.Request{Revision: revision}).Steps[0].Action, revision)
+	}
+}
+
+func TestCustomResourceNeedsItsStoredVersion(t *testing.T) {
+	f := startFixture(t)
+	const key = "/registry/example.com/widgets/web"
+	f.putValue(key, widgetJSON)
+	f.deletePrefix(key)
+	planStep := func(versions, storedVersions string) *kube.Step {
+		f.putValue("/registry/apiextensions.k8s.io/customresourcedefinitions/widgets.example.com",
+			`{"apiVersion":"apiextensions.k8s.io/v1","kind":"CustomResourceDefinition","metadata":{"name":"widgets.example.com"},`+
+				`"spec":{"versions":[`+versions+`]},"status":{"storedVersions":[`+storedVersions+`]}}`)
+		return f.makePlan(client.SelectKey(key), undelete).Steps[0]
+	}
+	require.Equal(t, kube.ActionConflict, planStep(`{"name":"v2"}`, `"v2"`).Action)
+	require.Empty(t, planStep(`{"name":"v1"},{"name":"v2"}`, `"v1","v2"`).Details)
+	migrated := planStep(`{"name":"v1"},{"name":"v2"}`, `"v2"`)
+	require.Equal(t, kube.ActionCreate, migrated.Action)
+	require.Contains(t, strings.Join(migrated.Details, ""), "status.storedVersions")
 }
 
 func TestInterruptedRestoreResumes(t *testing.T) {

@@ -1,15 +1,20 @@
 package kube
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/types"
+
+	"github.com/voskar-cloud/revstore/client"
 )
 
 // excludedResources are never restored, for the reason given.
@@ -64,12 +69,12 @@ type evaluation struct {
 	*Plan
 	// written holds the earlier steps that create or update their key.
 	written map[string]*Step
-	// dependents maps an owner's UID to a live object that it owns and that the restore must keep.
-	dependents map[types.UID]Ref
 	// live caches current versions, and customResources and addresses the lists of one prefix each.
 	live            map[string]*entry
 	customResources map[string][]*Resource
 	addresses       map[string]*addressTable
+	// definitions caches decoded CRDs, which can be large and have many objects.
+	definitions map[*entry]*definition
 	// err is the first failed read. It invalidates every decision.
 	err error
 }
@@ -78,16 +83,17 @@ func (p *Plan) evaluateSteps(ctx context.Context, steps []*Step) error {
 	steps = slices.DeleteFunc(slices.Clone(steps), func(step *Step) bool { return step.isFinal })
 	err := p.store.readLiveVersions(ctx, steps)
 	e := &evaluation{
-		Plan: p, err: err, written: map[string]*Step{}, dependents: map[types.UID]Ref{}, live: map[string]*entry{},
-		customResources: map[string][]*Resource{}, addresses: map[string]*addressTable{},
+		Plan: p, err: err, written: map[string]*Step{}, live: map[string]*entry{},
+		customResources: map[string][]*Resource{}, addresses: map[string]*addressTable{}, definitions: map[*entry]*definition{},
 	}
 	for _, step := range steps {
 		e.live[step.Key] = step.live
-		if live := step.live.getObject(); live != nil && step.source != nil {
-			for _, reference := range live.metadata.GetOwnerReferences() {
-				e.dependents[reference.UID] = step.Ref
-			}
+		if step.source == nil && step.live != nil {
+			step.Ref = p.store.IdentifyKey(step.Key, step.live.object)
 		}
+	}
+	if e.err == nil {
+		e.err = p.updateDependents(ctx, steps)
 	}
 	for index := 0; index < len(steps) && e.err == nil; index++ {
 		step := steps[index]
@@ -127,28 +133,22 @@ func (e *evaluation) evaluateRemoval(step *Step) {
 	if step.live == nil {
 		return
 	}
-	step.Ref = e.store.IdentifyKey(step.Key, step.live.object)
-	dependent, hasDependent := e.findDependent(step.live.object)
 	switch reason := findEntryExclusion(step.Ref, step.live); {
 	case reason != "":
 		step.setAction(ActionSkip, "%s", reason)
+		return
 	case !e.request.Prune:
 		step.setAction(ActionSkip, "created after revision %d; --prune deletes it", step.readRevision)
+		return
 	case e.refuseUndecodable(step, step.live):
-	case hasDependent:
-		step.setAction(ActionConflict, "the garbage collector would delete %s with it; use kubectl delete --cascade=orphan", dependent)
 	case needsFinalization(step.Ref, step.live.object):
 		step.setAction(ActionConflict, "deleting it here would bypass its finalizers; use kubectl delete")
 	default:
 		step.setAction(ActionDelete, "created after revision %d", step.readRevision)
 	}
-}
-
-func (e *evaluation) findDependent(owner *Object) (dependent Ref, exists bool) {
-	if owner != nil {
-		dependent, exists = e.dependents[owner.metadata.GetUID()]
+	if step.live.object != nil {
+		e.dependents.checkDeletion(step)
 	}
-	return dependent, exists
 }
 
 func needsFinalization(ref Ref, object *Object) bool {
@@ -236,11 +236,42 @@ func (e *evaluation) checkOwners(ctx context.Context, step *Step) (staleIndexes 
 		staleIndexes = append(staleIndexes, index)
 		step.addDetail("without its owner reference to %s, which was deleted", ownerName)
 	}
-	if len(references) > 0 && len(absentOwners) == len(references) {
+	if len(references) > 0 && len(absentOwners) == len(references) && !e.isDataOfRebuiltOwner(ctx, step) {
 		step.setAction(ActionSkip, "the garbage collector would delete it; restore its owner %s first", strings.Join(absentOwners, " or "))
 		return nil
 	}
 	return staleIndexes
+}
+
+// isDataOfRebuiltOwner reports whether the step holds data, and has an owner that can never be restored, because its
+// controller replaces it with a new UID. A Pod counts only for a named step: its replacement would not start while the
+// claim of its ephemeral volume exists without a reference to it.
+func (e *evaluation) isDataOfRebuiltOwner(ctx context.Context, step *Step) bool {
+	if !step.hasRebuiltOwner && slices.Contains(dataResources, step.Ref.Path) {
+		step.hasRebuiltOwner = slices.ContainsFunc(step.source.object.metadata.GetOwnerReferences(), func(reference metav1.OwnerReference) bool {
+			if reference.Kind == "Pod" && !step.isNamed {
+				return false
+			}
+			key := e.findOwnerKey(ctx, step.Ref, reference)
+			owner := e.findLastVersion(ctx, key, reference.UID, step.readRevision)
+			return owner != nil && findExclusion(e.store.IdentifyKey(key, owner), owner) != ""
+		})
+	}
+	return step.hasRebuiltOwner
+}
+
+// findLastVersion returns the last retained version, up to maxRevision, of the object with key and uid, or nil.
+func (e *evaluation) findLastVersion(ctx context.Context, key string, uid types.UID, maxRevision int64) *Object {
+	options := client.ListOptions{MaxRevision: maxRevision, WithValues: true, PageSize: searchPageSize}
+	for version, err := range e.store.client.ListVersions(ctx, client.SelectKey(key), options) {
+		// The oldest deletions leave the window while the plan is made, which must not fail an undelete.
+		if err != nil && (!e.request.Undelete || !errors.Is(err, rpctypes.ErrCompacted)) {
+			e.err = cmp.Or(e.err, err)
+		} else if object, _ := Decode(key, version.GetValue()); object != nil && object.metadata.GetUID() == uid {
+			return object
+		}
+	}
+	return nil
 }
 
 func (e *evaluation) findOwnerKey(ctx context.Context, dependent Ref, reference metav1.OwnerReference) string {
@@ -286,6 +317,9 @@ func (e *evaluation) checkContainers(ctx context.Context, step *Step) {
 			step.setAction(ActionConflict, "%s is terminating; wait until it is gone, then undelete it", container)
 		default:
 			step.guards[container.GetKey()] = e.getLive(ctx, container.GetKey()).getModRevision()
+			if container.Path == pathCRDs && step.Action.IsWrite() {
+				e.checkStoredVersion(ctx, step, container)
+			}
 		}
 	}
 }

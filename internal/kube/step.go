@@ -45,6 +45,8 @@ type Step struct {
 	// isNamed marks the key that the request names: a skip of it is a conflict. isFinal marks a decision that does not
 	// depend on the live state.
 	isNamed, isFinal bool
+	// hasRebuiltOwner keeps a result of isDataOfRebuiltOwner, because the owner's versions can leave the window.
+	hasRebuiltOwner bool
 	// writtenRevision is the revision at which Apply wrote the step, or zero.
 	writtenRevision int64
 	// live is the current version, and merged the source adapted to it, or nil if the source needs no adaptation.

@@ -26,6 +26,8 @@ const (
 	// versionPageSize is the server's maximum.
 	versionPageSize = 10_000
 	listPageSize    = 2000
+	// searchPageSize suits a search of one key's history, which usually ends within a few versions.
+	searchPageSize = 16
 )
 
 // Store reads and restores the objects of the API servers that use one cluster.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
 )
 
@@ -38,6 +39,30 @@ func (e *evaluation) checkResource(ctx context.Context, step *Step) {
 	}
 }
 
+// checkStoredVersion refuses a custom resource that the API server could not decode, which fails every list of its type.
+func (e *evaluation) checkStoredVersion(ctx context.Context, step *Step, definitionRef Ref) {
+	key := definitionRef.GetKey()
+	versions := e.getDefinition(e.getResult(ctx, key)).Spec.Versions
+	if step.source.object == nil || len(versions) == 0 {
+		return
+	}
+	version := step.source.object.kind.Version
+	// A live definition keeps its status.
+	storedVersions := e.getDefinition(cmp.Or(e.getLive(ctx, key), e.getResult(ctx, key))).Status.StoredVersions
+	if !slices.Contains(versions, definitionVersion{Name: version}) {
+		step.setAction(ActionConflict, "it is stored as version %s, which %s lacks; add that version first", version, definitionRef)
+	} else if !slices.Contains(storedVersions, version) {
+		step.addDetail("stored as version %s, which status.storedVersions of its CRD omits: migrate it before removing that version", version)
+	}
+}
+
+func (e *evaluation) getDefinition(version *entry) *definition {
+	if e.definitions[version] == nil {
+		e.definitions[version] = convertEntry[definition](version)
+	}
+	return e.definitions[version]
+}
+
 // checkVolume warns of a claim that cannot get its volume back.
 func (e *evaluation) checkVolume(ctx context.Context, step *Step) {
 	claim := convertEntry[corev1.PersistentVolumeClaim](step.source)
@@ -53,9 +78,10 @@ func (e *evaluation) checkVolume(ctx context.Context, step *Step) {
 	}
 }
 
-// checkReclaimPolicy refuses a volume that would be released, and so destroyed, because its claim is gone.
+// checkReclaimPolicy refuses a volume that would be destroyed, because its claim is gone or its old phase is Released.
 func (e *evaluation) checkReclaimPolicy(ctx context.Context, step *Step) {
-	spec := convertEntry[corev1.PersistentVolume](step.source).Spec
+	volume := convertEntry[corev1.PersistentVolume](step.source)
+	spec := volume.Spec
 	if spec.PersistentVolumeReclaimPolicy == corev1.PersistentVolumeReclaimRetain || spec.ClaimRef == nil || spec.ClaimRef.UID == "" {
 		return
 	}
@@ -65,6 +91,10 @@ func (e *evaluation) checkReclaimPolicy(ctx context.Context, step *Step) {
 	if !claim.satisfiesReference(spec.ClaimRef.UID) {
 		step.setAction(ActionConflict, "without its claim, the reclaim policy %s would destroy its data; restore %s in namespace %s first",
 			spec.PersistentVolumeReclaimPolicy, claimRef, claimRef.Namespace)
+	} else if step.live == nil && volume.Status.Phase == corev1.VolumeReleased {
+		// An external provisioner acts on the phase, without looking for the claim.
+		step.setAction(ActionConflict, "this version is Released, so the reclaim policy %s would destroy its data; restore a revision at which it was Bound",
+			spec.PersistentVolumeReclaimPolicy)
 	}
 }
 
@@ -86,8 +116,30 @@ func findIrreversibleChange(source, live *entry) string {
 			describeLostCapacity(old.Resources.Requests, current.Spec.Resources.Requests))
 	case *corev1.PersistentVolume:
 		return findIrreversibleVolumeChange(convertEntry[corev1.PersistentVolume](source), current)
+	case *appsv1.StatefulSet:
+		return describeLostClaims(convertEntry[appsv1.StatefulSet](source).Spec, current.Spec)
 	}
 	return ""
+}
+
+func describeLostClaims(old, current appsv1.StatefulSetSpec) string {
+	policy := old.PersistentVolumeClaimRetentionPolicy
+	if policy == nil || policy.WhenScaled != appsv1.DeletePersistentVolumeClaimRetentionPolicyType {
+		return ""
+	}
+	oldStart, oldEnd := getOrdinalRange(old)
+	if start, end := getOrdinalRange(current); start == end || oldStart <= start && end <= oldEnd {
+		return ""
+	}
+	return "the old version removes replicas, and its whenScaled policy would delete their claims"
+}
+
+// getOrdinalRange returns the ordinals of a StatefulSet's replicas. end is exclusive.
+func getOrdinalRange(spec appsv1.StatefulSetSpec) (start, end int32) {
+	if spec.Ordinals != nil {
+		start = spec.Ordinals.Start
+	}
+	return start, start + *cmp.Or(spec.Replicas, new(int32(1)))
 }
 
 func findIrreversibleVolumeChange(old, current *corev1.PersistentVolume) string {

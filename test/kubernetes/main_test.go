@@ -24,6 +24,7 @@ func TestControlPlane(t *testing.T) {
 			"DeletedCRD": testDeletedCRD, "DeletedClaim": testDeletedClaim, "OwnedSecret": testOwnedSecret,
 			"ReusedName": testReusedName, "TerminatingObject": testTerminatingObject, "EncryptedValue": testEncryptedValue,
 			"DeletedAgain": testDeletedAgain, "AdoptedClaim": testAdoptedClaim, "ResourceCatalog": testResourceCatalog,
+			"ScaledClaims": testScaledClaims, "IndirectlyOwnedSecret": testIndirectlyOwnedSecret, "RemovedVersion": testRemovedVersion,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

@@ -12,6 +12,7 @@ import (
 const (
 	imagePath = ".spec.template.spec.containers[0].image"
 	uidPath   = "{.metadata.uid}"
+	claimSpec = `{storageClassName: none, accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}`
 )
 
 var podImagesQuery = formatFieldQuery("pods", "{.items[*].spec.containers[0].image}")
@@ -23,6 +24,14 @@ func (o *operator) createDeployment() {
     template: {metadata: {labels: {app: web}}, spec: {containers: [{name: web, image: "web:1"}]}}}}`)
 	o.waitForOutput(podImagesQuery, "web:1 web:1")
 	o.waitForOutput(formatFieldQuery("deployment/web", "{.status.updatedReplicas}"), "2")
+}
+
+// createStatefulSet uses the policy Parallel, because no Pod becomes ready.
+func (o *operator) createStatefulSet(retentionPolicy string) {
+	o.applyManifest(`{apiVersion: apps/v1, kind: StatefulSet, metadata: {name: db},
+  spec: {selector: {matchLabels: {app: db}}, podManagementPolicy: Parallel, persistentVolumeClaimRetentionPolicy: ` + retentionPolicy + `,
+    template: {metadata: {labels: {app: db}}, spec: {containers: [{name: db, image: db}]}},
+    volumeClaimTemplates: [{metadata: {name: data}, spec: ` + claimSpec + `}]}}`)
 }
 
 func testBadUpdate(o *operator) {
@@ -213,20 +222,67 @@ func testOwnedSecret(o *operator) {
 
 // testAdoptedClaim prunes a StatefulSet that has made itself the owner of an older claim.
 func testAdoptedClaim(o *operator) {
-	const claimSpec = `{storageClassName: none, accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}`
 	o.applyManifest(`{apiVersion: v1, kind: PersistentVolumeClaim, metadata: {name: data-db-0}, spec: ` + claimSpec + `}`)
 	prune := "revctl restore -n $NS --prune --yes --revision " + o.getRevision()
-	o.applyManifest(`{apiVersion: apps/v1, kind: StatefulSet, metadata: {name: db},
-  spec: {selector: {matchLabels: {app: db}}, persistentVolumeClaimRetentionPolicy: {whenDeleted: Delete},
-    template: {metadata: {labels: {app: db}}, spec: {containers: [{name: db, image: db}]}},
-    volumeClaimTemplates: [{metadata: {name: data}, spec: ` + claimSpec + `}]}}`)
+	o.createStatefulSet("{whenDeleted: Delete}")
 	ownersQuery := formatFieldQuery("pvc/data-db-0", "{.metadata.ownerReferences[*].name}{.metadata.deletionTimestamp}")
 	o.waitForOutput(ownersQuery, "db")
-	o.requireFailure(prune, "kubectl delete --cascade=orphan")
+	for _, target := range []string{"", " statefulsets", " statefulset/db"} {
+		o.requireFailure(prune+target, "kubectl delete --cascade=orphan")
+	}
 
 	o.runScript("kubectl delete --cascade=orphan statefulset/db -n $NS")
 	o.waitForOutput(ownersQuery, "")
 	require.Contains(o.t, o.runScript(prune+" --dry-run"), "1 unchanged")
+}
+
+// testScaledClaims restores a StatefulSet that has been scaled up, and that deletes the claims of removed replicas.
+func testScaledClaims(o *operator) {
+	o.createStatefulSet("{whenScaled: Delete}")
+	restore := "revctl restore statefulset/db -n $NS --yes --revision " + o.getRevision()
+	o.runScript("kubectl scale statefulset/db -n $NS --replicas=2")
+	namesQuery := formatFieldQuery("pods,pvc", "{.items[*].metadata.name}")
+	o.waitForOutput(namesQuery, "db-0 db-1 data-db-0 data-db-1")
+	o.requireFailure(restore, "whenScaled")
+
+	o.runScript("kubectl scale statefulset/db -n $NS --replicas=1")
+	o.waitForOutput(namesQuery, "db-0 data-db-0")
+	require.Contains(o.t, o.runScript(restore), "Nothing to restore")
+}
+
+// testIndirectlyOwnedSecret restores data whose owner is never restored, because a controller rebuilds that owner.
+func testIndirectlyOwnedSecret(o *operator) {
+	o.createDeployment()
+	o.applyManifest(`{apiVersion: v1, kind: Secret, stringData: {password: generated}, metadata: {name: db, ownerReferences: [
+  {apiVersion: apps/v1, kind: ReplicaSet, ` + o.getField("replicasets", "name: {.items[0].metadata.name}, uid: {.items[0].metadata.uid}") + `}]}}`)
+	uid := o.getField("secret/db", uidPath)
+	o.runScript("kubectl delete namespace $NS")
+
+	o.runScript("revctl undelete namespace/$NS --yes")
+	o.waitForOutput(podImagesQuery, "web:1 web:1")
+	require.Equal(o.t, uid, o.getField("secret/db", uidPath+"{.metadata.ownerReferences}"))
+}
+
+// testRemovedVersion undeletes an object whose stored version has left its CRD. It would make every list of its type fail.
+func testRemovedVersion(o *operator) {
+	const (
+		definition = `{apiVersion: apiextensions.k8s.io/v1, kind: CustomResourceDefinition, metadata: {name: gadgets.versions.example.com},
+  spec: {group: versions.example.com, scope: Namespaced, names: {kind: Gadget, plural: gadgets}, versions: [%s]}}`
+		version     = `{name: %s, served: true, storage: %t, schema: {openAPIV3Schema: {type: object}}},`
+		listGadgets = "kubectl get --raw /apis/versions.example.com/v2/gadgets"
+	)
+	o.applyManifest(fmt.Sprintf(definition, fmt.Sprintf(version+version, "v1", true, "v2", false)))
+	o.waitForOutput("kubectl get gadgets -A -o name", "")
+	o.applyManifest(`{apiVersion: versions.example.com/v1, kind: Gadget, metadata: {name: a}}`)
+	o.runScript("kubectl delete gadget/a -n $NS")
+	o.applyManifest(fmt.Sprintf(definition, fmt.Sprintf(version+version, "v1", false, "v2", true)))
+	o.runScript(`kubectl patch crd gadgets.versions.example.com --subresource=status --type=merge -p '{"status": {"storedVersions": ["v2"]}}'`)
+	o.applyManifest(fmt.Sprintf(definition, fmt.Sprintf(version, "v2", true)))
+	o.requireFailure("revctl undelete gadget/a -n $NS --yes", "stored as version v1")
+
+	o.applyManifest(fmt.Sprintf(definition, fmt.Sprintf(version+version, "v1", false, "v2", true)))
+	o.runScript("revctl undelete gadget/a -n $NS --yes --wait 0")
+	o.waitForOutput(listGadgets+` | grep -o '"name":"a"'`, `"name":"a"`)
 }
 
 func testReusedName(o *operator) {
