@@ -41,7 +41,7 @@ Before any of that, each page waited for a read index.
 | Other worker counts | Drawn at random for each page of one run, the handler took 2.60 ms with 1 worker, 1.29 with 4, 1.19 with 8 and 1.24 with 16. It stays at 8 |
 | A gRPC write buffer of 256 KiB | Best run 6.54 against 6.36 µs a key. It had failed once before |
 | No read index for a page at an explicit revision | The keys would be right, but the header's revision could precede an acknowledged write, and a member without a majority would answer |
-| Computing the next page before it is requested | Not built. clientv3 sends each page to the next endpoint, so with five endpoints four of five predictions are wasted. It would help a client with one endpoint |
+| Computing the next page before it is requested | Not built. clientv3 sends each page to the next endpoint, so with five endpoints four of five predictions are wasted. It would help a client with one endpoint. [Built later](#prefetching-pages) |
 | Decoding in address order, so that each worker uses one dictionary | Not built. It conflicts with visiting results while later ones load, and we could not tell how many of the misses are due to the loaded host |
 
 ### First result
@@ -89,7 +89,7 @@ most 13%. A page waits for over a dozen thread wake-ups, and their latency varie
 | The handler requests the read index, and a new goroutine scans. Before, the request waited behind the scan's workers | 0.3 to 0.5 ms of the read index and 0.2 to 0.3 of the handler on a loaded host (measured as a yield before the scan). Little on an idle one | Yes |
 | The generator reuses its page buffer | 0.03 to 0.18 ms of the transfer in three pairs; the fourth was disturbed and 0.12 worse | Yes |
 | No read index | 0.07 ms without other load. It would also break P5, and the header's revision | No |
-| Reading the next page ahead | At most 0.28 ms, the difference to the read index, and only for a client with one endpoint | Not built |
+| Reading the next page ahead | At most 0.28 ms, the difference to the read index, and only for a client with one endpoint | [Built later](#prefetching-pages) |
 | The response refers to the workers' memory instead of copying it | 0.35 to 0.45 ms of the scan, but 0.13 to 0.23 of the whole call, since gRPC's writer then takes the cache misses. This prototype pinned one buffer; a real one must pass the buffers' ownership from the engine to gRPC and account for them | No, but the best remaining step |
 | A gRPC write buffer of 256 KiB | 0.03 to 0.3 ms in three idle runs; on another host, 128 and 256 KiB were 0.3 ms worse. A blocked connection would hold it | No |
 | Response buffers that are not zeroed; a separate arena per worker; 14 workers; larger claims; touching 768 bytes of a record; prefetching dictionary lines, also in assembly | Each at most 0.07 ms of the scan | No |
@@ -112,6 +112,54 @@ Apart from one disturbed run of the old code (12 to 13 s in the other two), the 
 
 The history of a key was not changed. Reading 100 versions takes 1.2 ms, and at most 2.1 ms at p99; the read index takes 0.6 ms, and 4 to 5 ms at p99 on a loaded host.
 So its tail follows the host's scheduling, like that of writes. We did not reproduce the 14 ms of an earlier run.
+
+### Prefetching pages
+
+The list still took 9.1 to 11.8 s. We had twice rejected reading ahead, because a client with five endpoints sends the next page to another member. That
+overlooked that a round robin is regular: each member receives every fifth page, and the difference between the counts of two responses gives it that stride.
+Once a stride has repeated, the member skips that many keys in the index and reads the page there. Only an identical request gets the result, after its own
+read index, with a current header and a check for compaction. At most four pages are held, for a second each, and they are charged to the response memory.
+
+The variants ran in turn against one cluster: five members during the storm, 200,000 objects, load average 30, about 530 pages each. Median µs per page:
+
+| Client | No prefetch | Prefetch | Its own gain |
+|---|--:|--:|--:|
+| The generator, verifying a page after it is complete | 2,490 | 2,080 | 410 |
+| The generator, verifying each frame as it arrives | 2,230 | 1,720 | 510 |
+| The same with one endpoint | 1,920 | 1,690 | 230 |
+| clientv3 in the generator's process | 3,230 | 2,900 | 330 |
+| The same with one endpoint | 3,090 | 2,820 | 270 |
+
+Verifying frames as they arrive gains 260 to 360 µs. It saves a copy of the page and the cache misses of parsing it. The checks are the same, and the next request
+still waits for the complete page. This gain is the generator's, and no user sees it.
+
+| Other variant | Median µs per page | Kept |
+|---|---|---|
+| Start the prefetch during the wait for the read index, not after it | 1,870 against 1,720; with one endpoint 1,730 against 1,690 | No |
+| The generator reads lists on its own epoll thread | 1,890 against 1,720 | No |
+| A gRPC write buffer of 128 KiB, in separate runs | 1,760 twice, against 1,890 and 1,580 | No |
+| No read index, to find the limit | 1,050 against 1,720 | No. It is now the largest stage |
+| The response refers to the workers' memory | Not repeated: a prefetched page's copy is off the critical path | No |
+
+| `revbench scenario list` during the storm, load average 34 | Before | After |
+|---|---|---|
+| 300,000 objects, three alternating runs of two lists | 1.33 to 1.46 s | 0.93 to 1.17 s |
+| 2 million objects after about 600,000 writes, one run: current and past | | 6.1 and 6.5 s |
+
+**clientv3 does not reach 10 s.** As a separate process in that full-size run it took 14.2 s with five endpoints and 14.6 s with one, although all 7,982 prefetched
+pages were used. One pair of runs at 200,000 objects even showed a loss: 1.32 to 1.49 s before, 1.39 to 1.61 s after. Taking turns against one cluster, at a load
+average of 45, prefetching won all 15 pairs of lists, so we attribute that loss to the host. Means in µs:
+
+| clientv3 | Until the response header | Transfer | Unmarshaling |
+|---|--:|--:|--:|
+| Five endpoints, without and with prefetch | 1,930 and 1,680 | 910 and 890 | 1,140 and 1,180 |
+| One endpoint | 1,850 and 1,280 | 890 and 880 | 1,150 and 1,230 |
+| Five endpoints, and 50 MiB of live heap for fewer garbage collections | 1,920 and 1,660 | 850 and 840 | 1,020 and 940 |
+
+Unmarshaling alone costs it 4 to 5 s per 2 million objects. Large fixed flow control windows in the client changed the transfer by only 40 µs.
+
+A client that has several endpoints and sends other calls between its pages has no constant stride, and should gain little; we did not measure one. A wrong
+prediction occupies one of the four slots until it expires, so a member wastes at most four reads a second.
 
 ## Memory of responses
 
