@@ -1,6 +1,6 @@
 # Reviews by readers who wrote none of the code
 
-The first review covered the server. The [second](#second-review-the-operators-tools) covered the operator's tools, and the [third](#third-review-the-speed-work) the speed work after the first release. A [release check](#release-check) followed the last fix. The [fourth](#fourth-review-the-benchmark-the-tests-and-the-restore-rules) covered what the others had read least.
+The first review covered the server. The [second](#second-review-the-operators-tools) covered the operator's tools, and the [third](#third-review-the-speed-work) the speed work after the first release. A [release check](#release-check) followed the last fix. The [fourth](#fourth-review-the-benchmark-the-tests-and-the-restore-rules) covered what the others had read least, and the [fifth](#fifth-review-the-server-again) the server again.
 
 The simulation had passed 100,000 seeds, so the review read for what it cannot see: real goroutines and time, the code outside the replica (bootstrap, flags, the gRPC server), inputs far larger than its workload, and memory. Each suspicion was first written as a test and seen to fail. None of the defects was in the election, commit or rejoin rules.
 
@@ -181,3 +181,31 @@ These come from reading.
 ### Design
 
 The two gRPC proxies of the tests became `clustertest.StartProxy`. The duplicate finder's top rows were import blocks and declarations of equal shape, and `deadcode` found only functions that tests use. Every test function asserts, directly or through a helper.
+
+## Fifth review: the server again
+
+The review read `mvcc`, `api`, `watch`, `wire`, `replica`, `storage/segment`, `bootstrap`, `etcdimport` and most of `wal` and `node`. It expected defects in reused buffers and in views that outlive their files, and found none there. Two other questions were productive: where do two decoders read the same bytes, and what does a client that stops reading hold? Every test below failed before its fix.
+
+### Defects
+
+| Defect | How it was found | Fix | Test |
+|---|---|---|---|
+| One malformed transaction could stop every member, again at each start, or make the members diverge. | The protobuf library keeps a known field number with another wire type as an unknown field, so it passes validation and is encoded into the log. The hand-written decoder ignores wire types. Depending on the message, Apply failed, a put or delete lost its key, or a range lost the revision that should have rejected its transaction, which only the responding member then noticed. The differential tests send only generated messages. | The proposer removes unknown fields. Checking wire types in the decoder was rejected: it would change the meaning of existing entries, and leave the older members of a mixed cluster exposed. | `TestUnknownFieldsDoNotAffectTxn` |
+| A client that stopped reading could block a stop or a self-repair indefinitely. | A TLS client that also offers `http/1.1` is served through `net/http`. gRPC waits for such a call even in a forced stop, but cannot interrupt its write. | The drain timeout closes those connections too. A write deadline was rejected, because it must send a frame on a connection that may be blocked. | `TestShutdownDoesNotWaitForStalledClientOfHTTPServer` |
+| A stalled backup kept expiry from returning any space. | Each file set keeps all later ones open. A peer's snapshot session has an idle timeout, and a backup had none. The effect on the disk was derived, not measured. | A send times out after a minute. | `TestBackupFailsIfClientStopsReceiving` |
+
+### What was run
+
+Three members took delta updates, empty and 1 MB values, keys of up to 300 KB, range deletions, undeletes and expiring leases. Each member also served watches from random revisions (plain, with fragments and `WatchBatches`), paged lists that were compared with `RangeStream` or cancelled, and backups that paused for up to 7 s. Every few seconds one member was paused during a purge, to make it install a snapshot under all of those. The driver is not committed.
+
+| Build | Window | Revisions | Purges | Installed snapshots | Comparisons of a watched revision | Result |
+|---|---|---|---|---|---|---|
+| Race detector, 70 s | 8 s | 17,868 | 30 | 14 | 194,713 | Equal and gap-free; no race |
+| Normal, 40 s | 6 s | 48,190 | 18 | 8 | 543,564 | Equal and gap-free |
+
+### Left as it is
+
+These come from reading.
+
+- The ranges that a write transaction reads during Apply have a memory limit each, and none together. Nested transactions can read one large value thousands of times, on the responding member only. A shared limit would fail some transactions that etcd answers.
+- A member confirms a purge once the affected files are unlinked. A backup that began earlier can still hold them open.
