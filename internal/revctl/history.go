@@ -152,8 +152,8 @@ func (a *app) printVersions(ctx context.Context, selected *target, options listO
 			break
 		}
 	}
-	if printer.itemCount+hiddenCount == 0 && (selected.IsSingleKey() || selected.Namespace != "" || minRevision == 0) {
-		if err := a.requireHistory(ctx, selected); err != nil {
+	if printer.itemCount+hiddenCount == 0 {
+		if err := a.checkEmptyList(ctx, selected, minRevision); err != nil {
 			return err
 		}
 	}
@@ -167,6 +167,18 @@ func (a *app) printVersions(ctx context.Context, selected *target, options listO
 		a.printNote("Hidden: %s of statuses, Events, Leases and controller-managed objects. --all shows them.", formatCount(hiddenCount, "write"))
 	}
 	return nil
+}
+
+// checkEmptyList fails if no version was listed only because the target, its namespace or --etcd-prefix is mistyped.
+func (a *app) checkEmptyList(ctx context.Context, selected *target, minRevision int64) error {
+	switch {
+	case selected.IsSingleKey() || selected.Namespace != "" || minRevision == 0:
+		return a.requireHistory(ctx, selected)
+	case selected.ref.Namespace != "":
+		return a.requireHistory(ctx, &target{Selection: kube.SelectNamespace(a.store.Prefix, selected.ref.Namespace)})
+	default:
+		return a.checkEtcdPrefix(ctx, selected)
+	}
 }
 
 func buildRow(first, keyCells []string, last ...string) []string {

@@ -89,6 +89,16 @@ func (a *app) runRestore(ctx context.Context, options restoreOptions, arguments 
 	if err != nil {
 		return err
 	}
+	if selected.ref.Path != "" && selected.ref.Name == "" {
+		typeName := selected.ref.GetTypeName()
+		if options.target.namespace != "" && selected.ref.Namespace == "" {
+			return fmt.Errorf("%s is cluster-scoped, so --namespace %s would not limit the restore; name one object, or omit --namespace to select all",
+				typeName, options.target.namespace)
+		}
+		if selected.ref.HasContent() && !options.request.ObjectOnly {
+			a.printNote("The plan omits the objects in each %[1]s. The target %[1]s/NAME includes them.", typeName)
+		}
+	}
 	isOneObject := selected.IsSingleKey() && (!selected.ref.HasContent() || options.request.ObjectOnly)
 	if options.isRaw && (selected.isRawKey || isOneObject) {
 		return a.restoreBytes(ctx, selected, options, 0)

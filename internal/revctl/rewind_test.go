@@ -168,6 +168,47 @@ func TestDiffMasksAnnotationWithValueOfEitherVersion(t *testing.T) {
 	require.NotContains(t, term.requireSuccess("get secret/db -n shop"), "other-password")
 }
 
+func TestRestoreRefusesNamespaceForClusterScopedType(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	term.putValue("/registry/minions/node1", kubetest.Encode(&corev1.Node{ObjectMeta: metav1.ObjectMeta{Name: "node1"}}))
+	term.requireFailure("node is cluster-scoped", "restore nodes -n shop --revision 1 --prune --yes")
+	require.Len(t, term.listValues("/"), 1)
+
+	term.deletePrefix("/")
+	term.requireFailure("node is cluster-scoped", "undelete nodes -n shop --yes")
+	term.requireSuccess("undelete node/node1 -n shop --yes --wait 0")
+	require.Len(t, term.listValues("/"), 1)
+}
+
+func TestUndeleteOfNamespaceTypeReportsOmittedContent(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	term.putValue("/registry/namespaces/shop", kubetest.Encode(&corev1.Namespace{ObjectMeta: metav1.ObjectMeta{Name: "shop"}}))
+	term.deletePrefix("/")
+	const note = "omits the objects in each namespace"
+	require.Contains(t, term.executeCommand(strings.NewReader(""), "undelete namespaces --dry-run").stderr, note)
+	require.NotContains(t, term.executeCommand(strings.NewReader(""), "undelete namespace/shop --dry-run").stderr, note)
+}
+
+func TestWrongEtcdPrefixIsReported(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	term.putValue("/custom/secrets/shop/db", kubetest.Encode(&corev1.Secret{ObjectMeta: kubetest.NewMetadata("db")}))
+	for _, command := range []string{"changes", "changes secrets", "changes -n shop", "get secret/db -n shop", "undelete secrets"} {
+		term.requireFailure("--etcd-prefix", "%s", command)
+	}
+	require.Contains(t, term.requireSuccess("changes --etcd-prefix /custom"), "secret/db")
+	require.Empty(t, term.requireSuccess("changes pods --etcd-prefix /custom"))
+}
+
+func TestTimeInHistoryTableSelectsItsVersion(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	for _, value := range []string{"blue", "red", "green"} {
+		term.putValue("/color", value)
+		_, row, _ := strings.Cut(term.requireSuccess("history /color --limit 1"), "\n")
+		cells := strings.Fields(row)
+		require.Equal(t, value, term.requireSuccess("get /color --raw --at %sT%s%s", cells[1], cells[2], cells[3]))
+	}
+}
+
 func TestHistoryPagesInsideOneRevision(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{})
 	const transactionCount, putsPerTransaction = 12, 100
@@ -228,6 +269,7 @@ func TestErrorsNameTheirCause(t *testing.T) {
 		"get CM Settings":                                  "Did you mean -n shop?",
 		"get cnofigmap settings":                           `unknown resource type "cnofigmap"`,
 		"changes -n shpo":                                  "namespace/shpo: not found",
+		"changes cm -n shpo":                               "namespace/shpo: not found",
 		"history /config/":                                 `"revctl history /config/ --prefix" lists them`,
 		"get /config/color --rev 99":                       "a future revision",
 		"member add node1 --peer-urls http://127.0.0.1:1":  "already has the name",

@@ -113,6 +113,17 @@ func (a *app) resolveSingleTarget(ctx context.Context, flags targetFlags, argume
 	return resolved, err
 }
 
+// checkEtcdPrefix fails if the target is under --etcd-prefix, and no key under that prefix exists or has existed in the window.
+func (a *app) checkEtcdPrefix(ctx context.Context, selected *target) error {
+	if !strings.HasPrefix(selected.Keys.Key, a.store.Prefix) {
+		return nil
+	}
+	if hasKeys, err := a.store.HasHistory(ctx, newKeyTarget(a.store.Prefix, true).Selection); hasKeys || err != nil {
+		return err
+	}
+	return fmt.Errorf("no key starts with %q; check that --endpoints and --etcd-prefix match those of kube-apiserver", a.store.Prefix)
+}
+
 // requireHistory fails if the target neither exists nor has existed in the window, and suggests the likely mistake.
 func (a *app) requireHistory(ctx context.Context, selected *target) error {
 	if selected.Namespace != "" {
@@ -122,6 +133,9 @@ func (a *app) requireHistory(ctx context.Context, selected *target) error {
 	}
 	if hasHistory, err := a.store.HasHistory(ctx, selected.Selection); hasHistory || err != nil {
 		return err
+	}
+	if err := a.checkEtcdPrefix(ctx, selected); err != nil {
+		return fmt.Errorf("%s: not found: %w", selected, err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, namespaceSearchTimeout)
 	defer cancel()

@@ -28,8 +28,8 @@ var (
 
 // timeLayouts are the accepted forms of an absolute time. They include the output of date and of "kubectl describe".
 var timeLayouts = func() []string {
-	layouts := []string{"2006-1-2", "2006/1/2", "Mon Jan 2 15:04:05 2006", "Mon Jan 2 3:04:05 PM 2006"}
-	for _, date := range []string{"2006-1-2T", "2006-1-2 ", "2006/1/2 ", "Mon, 2 Jan 2006 ", ""} {
+	layouts := []string{"2006-1-2", "2006/1/2", "Mon Jan 2 15:04:05 2006", "Mon Jan 2 3:04:05 PM 2006", "Mon 2 Jan 15:04:05 2006"}
+	for _, date := range []string{"2006-1-2T", "2006-1-2 ", "2006/1/2 ", "Mon, 2 Jan 2006 ", "Mon 2 Jan 2006 ", ""} {
 		for _, clock := range []string{"15:04:05", "15:04", "3:04:05PM", "3:04:05 PM", "3:04PM", "3:04 PM", "3PM", "3 PM"} {
 			for _, zone := range []string{"", "Z07:00", " Z07:00", "Z0700", " Z0700", "Z07", " Z07"} {
 				layouts = append(layouts, date+clock+zone)
@@ -106,11 +106,12 @@ func parseAge(text string) (age time.Duration, isAge bool) {
 	return age, err == nil && text != "0" && text[0] != '+' && text[0] != '-'
 }
 
+// formatTime rounds up to a millisecond. A truncated commit time, passed to --at, would select the previous revision.
 func formatTime(instant time.Time) string {
 	if instant.IsZero() {
 		return "unknown"
 	}
-	return instant.Local().Format(timeLayout)
+	return instant.Add(time.Millisecond - time.Nanosecond).Local().Format(timeLayout)
 }
 
 // resolveTime returns the revision that was current at the TIME in a flag, and echoes both.
