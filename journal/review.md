@@ -209,3 +209,20 @@ These come from reading.
 
 - The ranges that a write transaction reads during Apply have a memory limit each, and none together. Nested transactions can read one large value thousands of times, on the responding member only. A shared limit would fail some transactions that etcd answers.
 - A member confirms a purge once the affected files are unlinked. A backup that began earlier can still hold them open.
+
+## A new user's check
+
+The README and the operator's pages were followed with installed binaries, under a real kube-apiserver and controller manager. Odd spellings and control characters found little. The wrong answers came from passing one command's output to the next, and from flags that were accepted but had no effect.
+
+| Defect | How it was found | Fix | Test |
+|---|---|---|---|
+| A time copied from `history` selected the previous version. | The table printed a commit at 25.990428 s as 25.990. The only test of `--at` used the nanoseconds of the JSON output. | Tables round up. Widening `--at` to the end of its millisecond was rejected, because it would include later writes for an exact time too. | `TestTimeInHistoryTableSelectsItsVersion` |
+| `-n` did not limit the restore of a cluster-scoped type. | `restore clusterroles -n shop --prune` planned 68 deletions. | Refused, unless one object is named. | `TestRestoreRefusesNamespaceForClusterScopedType` |
+| `changes` printed "No changes" for a wrong `--etcd-prefix`, and for a type in a misspelled namespace. | Typed. | Both are errors that name the cause. | `TestWrongEtcdPrefixIsReported`, `TestErrorsNameTheirCause` |
+| `undelete namespaces` planned an empty Namespace, although the help says that a Namespace includes its objects. | Typed. | A note before the plan. | `TestUndeleteOfNamespaceTypeReportsOmittedContent` |
+
+Smaller ones: the day-first forms of `date` were refused; the manual omitted that `changes` hides updates of finalizers and owner references. From reading, the way back to etcd deleted the Events without naming an endpoint, and left the API servers' address records without a lease.
+
+These held: undeleting after foreground and orphan deletions; a Released volume binding again to its restored claim; an API server that ran throughout a restore from backup dropping a newer object from its cache; printed undo commands for keys with control characters and invalid UTF-8; the History API's example in an external module. `etcdutl` and `member attest` were not run.
+
+The check also reproduced the loss of claims under `whenScaled: Delete`, which `53c92d5` fixes: the controllers deleted two claims that the plan listed as skipped. That rule compares specs. It does not see Pods that outlive their replica count, as during a scale-down or after an orphan deletion.
