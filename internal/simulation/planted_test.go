@@ -114,6 +114,21 @@ var scriptedBugs = []plantedBug{
 	{"ProbeOfErasedFollowerCarriesOneEntry", []edit{
 		{"consensus/leader.go", "state.futileIndex = matchIndex + 1", ""},
 	}, "a probe of member [0-9]+ has"},
+	{"LaggingLeaderTransfersToCurrentVoter", []edit{
+		{"replica/lag.go", ">= maxSuccessorLag", ">= maxLag"},
+	}, "expected the leader of term"},
+	{"VotersThatAllLagKeepTheirLeader", []edit{
+		{"replica/lag.go", "hasSuccessor := false", "hasSuccessor := true"},
+	}, "finds no successor"},
+	{"FailedTransferIsRepeatedAfterDelay", []edit{
+		{"consensus/leader.go", " || n.now < n.leadership.transferRetryTime", ""},
+	}, "the last transfer attempt"},
+	{"BareMajorityKeepsLeaderWhileFollowerStalls", []edit{
+		{"consensus/silence.go", " || n.isBareMajority()", ""},
+	}, "expected the leader of term"},
+	{"LateMessagesExtendTimeouts", []edit{
+		{"consensus/silence.go", "return n.now < n.silence.extensionEndTime", "return false"},
+	}, "expected the leader of term"},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
