@@ -106,10 +106,11 @@ follower, by design; a member that lags that far could instead refuse writes wit
 elected within 2 s of its start, and stepped down. One of the three did not even send its transport keepalives for over a second at a time, while
 the generator retried 72,000 requests and paged through lists. The cluster settled after a fourth member had returned. No profile was running, so whether that
 member's CPU or its link was saturated is unknown. A repeat without lists resumed after 3.5 s, run 6 after 6.9 s and run 7 after 3.9 s.
+It was later [reproduced on one host](leader-under-overload.md#no-stable-leader-on-three-overloaded-members).
 
 **A leader that applies too slowly keeps leading.** During a bulk load of 10 million objects, the leader was the member that fell behind. It
 refused requests for over 2 minutes while it went on committing for the others, and two load generators whose connections all went to it
-gave up. No answer was wrong. It could transfer leadership, as it does with a slow disk. Not fixed.
+gave up. No answer was wrong. It [now transfers leadership](leader-under-overload.md#a-leader-that-lags), as it does with a slow disk.
 
 **Smaller observations.** During that reboot, waiting members logged the `attest --members-lost` command although the members that they needed were connected.
 In run 6 they logged it only while the rebooting member was unreachable. In run 3 the damaged member stayed down for 100 s without
