@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
@@ -13,6 +14,11 @@ const (
 	heapHeadroomBytes = 320 << 20
 	minGCPercent      = 50
 	maxGCPercent      = 100
+	// targetHeapBytes is the heap size at which the process has about 1 GB of anonymous memory. To stay below it, the
+	// percentage falls further, as far as minReducedGCPercent, while collections remain minGCInterval apart.
+	targetHeapBytes     = 800_000_000
+	minReducedGCPercent = 20
+	minGCInterval       = time.Second
 	// gcPercentStep makes changes rare, because each one stops all goroutines.
 	gcPercentStep     = 10
 	heapCheckInterval = 5 * time.Second
@@ -27,7 +33,8 @@ func limitHeapHeadroom(ctx context.Context) {
 	}
 	ticker := time.NewTicker(heapCheckInterval)
 	defer ticker.Stop()
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"}, {Name: "/gc/heap/allocs:bytes"}}
+	var allocatedBytes uint64
 	for {
 		select {
 		case <-ctx.Done():
@@ -35,13 +42,19 @@ func limitHeapHeadroom(ctx context.Context) {
 		case <-ticker.C:
 		}
 		metrics.Read(samples)
-		if percent := computeGCPercent(samples[0].Value.Uint64()); percent != samples[1].Value.Uint64() {
+		bytesPerSecond := float64(samples[2].Value.Uint64()-allocatedBytes) / heapCheckInterval.Seconds()
+		allocatedBytes = samples[2].Value.Uint64()
+		if percent := computeGCPercent(samples[0].Value.Uint64(), bytesPerSecond); percent != samples[1].Value.Uint64() {
 			debug.SetGCPercent(int(percent))
 		}
 	}
 }
 
-func computeGCPercent(liveBytes uint64) uint64 {
-	percent := 100*heapHeadroomBytes/max(liveBytes, 1) + gcPercentStep/2
-	return min(max(percent-percent%gcPercentStep, minGCPercent), maxGCPercent)
+func computeGCPercent(liveBytes uint64, allocatedBytesPerSecond float64) uint64 {
+	convertToPercent := func(headroomBytes float64) float64 {
+		return math.Round(100*headroomBytes/float64(max(liveBytes, 1))/gcPercentStep) * gcPercentStep
+	}
+	percent := min(max(convertToPercent(heapHeadroomBytes), minGCPercent), maxGCPercent)
+	reducedHeadroomBytes := max(targetHeapBytes-float64(liveBytes), allocatedBytesPerSecond*minGCInterval.Seconds())
+	return uint64(min(percent, max(convertToPercent(reducedHeadroomBytes), minReducedGCPercent)))
 }
