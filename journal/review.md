@@ -225,4 +225,4 @@ Smaller ones: the day-first forms of `date` were refused; the manual omitted tha
 
 These held: undeleting after foreground and orphan deletions; a Released volume binding again to its restored claim; an API server that ran throughout a restore from backup dropping a newer object from its cache; printed undo commands for keys with control characters and invalid UTF-8; the History API's example in an external module. `etcdutl` and `member attest` were not run.
 
-The check also reproduced the loss of claims under `whenScaled: Delete`, which `53c92d5` fixes: the controllers deleted two claims that the plan listed as skipped. That rule compares specs. It does not see Pods that outlive their replica count, as during a scale-down or after an orphan deletion.
+The check also reproduced the loss of claims under `whenScaled: Delete`, which `53c92d5` fixes: the controllers deleted two claims that the plan listed as skipped. That rule compared only specs, and missed Pods that outlive their replica count, as during a scale-down or after an orphan deletion. It now also reads the live Pods (`TestUndeleteDoesNotScaleAwayClaimsOfOrphanedPods`).

@@ -218,6 +218,22 @@ func TestUpdateDoesNotScaleAwayClaims(t *testing.T) {
 	}
 }
 
+func TestUndeleteDoesNotScaleAwayClaimsOfOrphanedPods(t *testing.T) {
+	f := startFixture(t)
+	const key = "/registry/statefulsets/shop/db"
+	f.putObject(key, &appsv1.StatefulSet{ObjectMeta: kubetest.NewMetadata("db"), Spec: appsv1.StatefulSetSpec{
+		PersistentVolumeClaimRetentionPolicy: &appsv1.StatefulSetPersistentVolumeClaimRetentionPolicy{WhenScaled: "Delete"},
+	}})
+	f.deletePrefix(key)
+	getActionWithPod := func(name string) kube.Action {
+		f.putObject("/registry/pods/shop/"+name, &corev1.Pod{ObjectMeta: kubetest.NewMetadata(name)})
+		return f.makePlan(client.SelectKey(key), undelete).Steps[0].Action
+	}
+	require.Equal(t, kube.ActionCreate, getActionWithPod("db-0"))
+	require.Equal(t, kube.ActionCreate, getActionWithPod("db-2-1"), "a Pod of the StatefulSet db-2")
+	require.Equal(t, kube.ActionConflict, getActionWithPod("db-1"))
+}
+
 func TestCustomResourceNeedsItsStoredVersion(t *testing.T) {
 	f := startFixture(t)
 	const key = "/registry/example.com/widgets/web"

@@ -10,18 +10,20 @@ import (
 
 // Storage paths of the resources that have rules of their own.
 const (
-	pathCRDs        = "apiextensions.k8s.io/customresourcedefinitions"
-	pathClaims      = "persistentvolumeclaims"
-	pathConfigMaps  = "configmaps"
-	pathEndpoints   = "services/endpoints"
-	pathEvents      = "events"
-	pathIPAddresses = "ipaddresses"
-	pathLeases      = "leases"
-	pathNamespaces  = "namespaces"
-	pathRanges      = "ranges"
-	pathSecrets     = "secrets"
-	pathServices    = "services/specs"
-	pathVolumes     = "persistentvolumes"
+	pathCRDs         = "apiextensions.k8s.io/customresourcedefinitions"
+	pathClaims       = "persistentvolumeclaims"
+	pathConfigMaps   = "configmaps"
+	pathEndpoints    = "services/endpoints"
+	pathEvents       = "events"
+	pathIPAddresses  = "ipaddresses"
+	pathLeases       = "leases"
+	pathNamespaces   = "namespaces"
+	pathPods         = "pods"
+	pathRanges       = "ranges"
+	pathSecrets      = "secrets"
+	pathServices     = "services/specs"
+	pathStatefulSets = "statefulsets"
+	pathVolumes      = "persistentvolumes"
 )
 
 const (

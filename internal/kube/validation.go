@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
 )
 
@@ -29,6 +28,8 @@ func (e *evaluation) checkResource(ctx context.Context, step *Step) {
 		e.checkVolume(ctx, step)
 	case pathVolumes:
 		e.checkReclaimPolicy(ctx, step)
+	case pathStatefulSets:
+		e.checkScaledClaims(ctx, step)
 	case pathCRDs:
 		versions := convertEntry[definition](step.source).Spec.Versions
 		for _, stored := range convertEntry[definition](step.live).Status.StoredVersions {
@@ -116,30 +117,8 @@ func findIrreversibleChange(source, live *entry) string {
 			describeLostCapacity(old.Resources.Requests, current.Spec.Resources.Requests))
 	case *corev1.PersistentVolume:
 		return findIrreversibleVolumeChange(convertEntry[corev1.PersistentVolume](source), current)
-	case *appsv1.StatefulSet:
-		return describeLostClaims(convertEntry[appsv1.StatefulSet](source).Spec, current.Spec)
 	}
 	return ""
-}
-
-func describeLostClaims(old, current appsv1.StatefulSetSpec) string {
-	policy := old.PersistentVolumeClaimRetentionPolicy
-	if policy == nil || policy.WhenScaled != appsv1.DeletePersistentVolumeClaimRetentionPolicyType {
-		return ""
-	}
-	oldStart, oldEnd := getOrdinalRange(old)
-	if start, end := getOrdinalRange(current); start == end || oldStart <= start && end <= oldEnd {
-		return ""
-	}
-	return "the old version removes replicas, and its whenScaled policy would delete their claims"
-}
-
-// getOrdinalRange returns the ordinals of a StatefulSet's replicas. end is exclusive.
-func getOrdinalRange(spec appsv1.StatefulSetSpec) (start, end int32) {
-	if spec.Ordinals != nil {
-		start = spec.Ordinals.Start
-	}
-	return start, start + *cmp.Or(spec.Replicas, new(int32(1)))
 }
 
 func findIrreversibleVolumeChange(old, current *corev1.PersistentVolume) string {
