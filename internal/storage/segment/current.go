@@ -40,16 +40,8 @@ func (w *writer) loadCurrent(address record.Address, withValue bool, newest *rec
 	if err := w.files.readRecord(address, newest); err != nil || !newest.IsPut() {
 		return err
 	}
-	var cached []byte
-	if withValue {
-		cached = w.hotValues.getValue(address)
-	}
-	*version = newKeyValue(newest, withValue && cached == nil, allocateOnHeap)
-	if !withValue || cached != nil {
-		version.Value = cached
-		return nil
-	}
-	return w.files.decodeValue(newest, version.Value, nil)
+	_, err := w.loadPut(newest, withValue, version)
+	return err
 }
 
 // Get implements storage.Reader.

@@ -74,11 +74,33 @@ func (r *reader) Get(key []byte, revision kv.Revision, withValue bool) (version 
 	if !head.IsLive && head.Revision <= revision {
 		return version, nil
 	}
-	err = r.engine.runRead(func() (err error) {
-		version, err = r.files.loadVersion(head.Address, revision, withValue, allocateOnHeap, new(record.Record))
+	err = r.engine.runRead(func() error {
+		var put record.Record
+		if isFound, err := r.files.findVersion(head.Address, revision, &put); !isFound || !put.IsPut() {
+			return err
+		}
+		isDecoded, err := r.loadPut(&put, withValue, &version)
+		if isDecoded && err == nil && put.Address == head.Address && put.ValueBytes <= maxCachedValueBytes {
+			// The proposer of an update reads the current version shortly before the writer needs it.
+			r.engine.hotValues.addValue(put.Address, version.Value)
+		}
 		return err
 	})
 	return version, err
+}
+
+// loadPut sets version to that of put, and reports whether it had to decode a value that the writer's cache lacks.
+func (r *reader) loadPut(put *record.Record, withValue bool, version *kv.KeyValue) (isDecoded bool, err error) {
+	var cached []byte
+	if withValue {
+		cached = r.engine.hotValues.getValue(put.Address)
+	}
+	isDecoded = withValue && cached == nil
+	if *version = newKeyValue(put, isDecoded, allocateOnHeap); isDecoded {
+		return true, r.files.decodeValue(put, version.Value, nil)
+	}
+	version.Value = cached
+	return false, nil
 }
 
 // Count implements storage.Reader.
