@@ -28,7 +28,8 @@ type writer struct {
 	// visitedTask holds the current record of the key that ScanKeys is visiting, or is nil.
 	visitedTask *loadTask
 	// loaded is the result of takeKeyState for a key that is not prefetched.
-	loaded    keyState
+	loaded keyState
+	// hotValues is shared with the Get of every view.
 	hotValues valueCache
 }
 
@@ -69,7 +70,11 @@ func (w *writer) Append(event *kv.Event) error {
 		RevisionHeader: w.log.Header, Address: w.log.End, Kind: record.Create,
 		CreateRevision: current.CreateRevision, Version: current.Version, Lease: current.Lease,
 	}
-	added.SetKey(current.Key, w.getDictionary())
+	if dictionary := w.getDictionary(); dictionary == state.newest.Dictionary {
+		added.ReuseKeyPrefix(current.Key, &state.newest)
+	} else {
+		added.SetKey(current.Key, dictionary)
+	}
 	if state.newest.Address != 0 {
 		added.LinkTo(&state.newest)
 	}

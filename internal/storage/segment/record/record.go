@@ -89,6 +89,12 @@ func (r *Record) SetKey(key []byte, dictionary *Dictionary) {
 	r.Dictionary, r.keyNumber, r.keyPrefixBytes, r.keySuffix = dictionary, uint64(number), uint64(prefixBytes), key[prefixBytes:]
 }
 
+// ReuseKeyPrefix is SetKey with the dictionary of previous, which is a record of the same key. It needs no search.
+func (r *Record) ReuseKeyPrefix(key []byte, previous *Record) {
+	r.Dictionary, r.keyNumber, r.keyPrefixBytes = previous.Dictionary, previous.keyNumber, previous.keyPrefixBytes
+	r.keySuffix = key[r.keyPrefixBytes:]
+}
+
 // GetKeyBytes returns the length of the key.
 func (r *Record) GetKeyBytes() int { return int(r.keyPrefixBytes) + len(r.keySuffix) }
 

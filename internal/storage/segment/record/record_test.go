@@ -49,6 +49,15 @@ func TestRecordRoundTrip(t *testing.T) {
 	}
 }
 
+func TestReusedKeyPrefixEqualsSearchedPrefix(t *testing.T) {
+	for key, previous := range buildRecords() {
+		var expected, actual record.Record
+		expected.SetKey([]byte(key), testDictionary)
+		actual.ReuseKeyPrefix([]byte(key), &previous)
+		require.Equal(t, expected, actual)
+	}
+}
+
 func TestDamagedOrMisplacedRecordIsCorrupt(t *testing.T) {
 	for _, original := range buildRecords() {
 		frame := original.AppendTo(nil)
