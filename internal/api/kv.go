@@ -44,6 +44,7 @@ func replaceHandler[Request any](
 	description.Methods[index].Handler = func(
 		_ any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor,
 	) (any, error) {
+		growStack()
 		request := new(Request)
 		if err := decode(request); err != nil {
 			return nil, err
