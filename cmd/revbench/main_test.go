@@ -77,6 +77,19 @@ func TestDistributedRunMergesAndPlots(t *testing.T) {
 	require.Contains(t, output, "### example (runs: 2)")
 }
 
+func TestStopAboveSkipsRemainingRates(t *testing.T) {
+	t.Parallel()
+	endpoint := clustertest.StartCluster(t, localcluster.Config{}).GetEndpoints()[0]
+	for limit, expectedStepCount := range map[string]int{"1ns": 1, "1h": 2} {
+		path := filepath.Join(t.TempDir(), "result.json")
+		_, err := runCommand(t, "run storm"+smallLoad+"--rate 200", "--endpoints", endpoint, "--stop-above", limit, "-o", path)
+		require.NoError(t, err)
+		actual, err := result.ReadResult(path)
+		require.NoError(t, err)
+		require.Len(t, actual.Steps, expectedStepCount, "limit %s", limit)
+	}
+}
+
 func TestScenariosReportMeasurements(t *testing.T) {
 	t.Parallel()
 	binary := clustertest.BuildProgram(t, "revstore")
@@ -130,6 +143,7 @@ func TestBadInputNamesTheCause(t *testing.T) {
 		"run storm --start-time yesterday":             "RFC 3339",
 		"run storm --start-time 5":                     "not within the next",
 		"run storm -o no-such-directory/x":             "no-such-directory",
+		"run storm --stop-above -1s":                   "--stop-above -1s",
 		"scenario nothing":                             "catch-up",
 		"scenario restart":                             "--server",
 		"faults --faults meteor":                       `unknown fault "meteor"`,

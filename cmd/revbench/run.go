@@ -53,9 +53,11 @@ func newRunCommand() *cobra.Command {
 	}
 	b, flags := newBenchmark(command, 30*time.Second), command.Flags()
 	isSearch := flags.Bool("search", false, "search for the capacity, starting at --rate")
+	flags.DurationVar(&b.options.StopAbove, "stop-above", 0, "skip the remaining values of --rate after a step whose delivery p99 exceeds this")
 	flags.IntVar(&b.load.ShareCount, "shares", 1, "number of processes of a distributed run")
 	flags.IntVar(&b.load.ShareIndex, "share", 0, "index of this process, from 0")
 	startTime := flags.String("start-time", "", "common start of a distributed run: RFC 3339 or Unix seconds")
+	command.MarkFlagsMutuallyExclusive("search", "stop-above")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		b.load.Workload = arguments[0]
 		if b.load.StartTime, err = parseStartTime(*startTime); err != nil {

@@ -127,6 +127,11 @@ func (s *Session) Drain() (result.Step, error) {
 		return result.Step{}, err
 	}
 	s.skipToNextSecond()
+	return s.SummarizeLastStep(), nil
+}
+
+// SummarizeLastStep returns the last step's figures so far, which lack the responses and events that are pending.
+func (s *Session) SummarizeLastStep() result.Step {
 	record := s.share.Steps[len(s.share.Steps)-1]
-	return s.recorder.summarize(record, record.StartSecond, record.EndSecond), nil
+	return s.recorder.summarize(record, record.StartSecond, record.EndSecond)
 }

@@ -25,7 +25,8 @@ func (r *runner) runCatchUp() error {
 			return r.session.StartStalledWatchers(ctx, r.StalledCount)
 		}),
 		load.Step{Name: "stalled-close", Rate: r.Rates[0], Duration: time.Second},
-		r.newCatchUpStep("lagging", r.LaggingCount))
+		r.newCatchUpStep("lagging", r.LaggingCount),
+		r.newStep("after", nil))
 }
 
 func (r *runner) newCatchUpStep(name string, watcherCount int) load.Step {

@@ -141,7 +141,7 @@ func (r *runner) runFailover() error {
 	return r.runAfterBaseline(r.RepeatCount,
 		r.newStep("leader-killed", o.newFaultAction(true, (*localcluster.Member).Kill)), o.newReturnStep("rejoin", o.startMember), after,
 		r.newStep("leader-paused", o.newFaultAction(true, (*localcluster.Member).Pause)), o.newReturnStep("resume", resumeMember), after,
-		r.newStep("leader-stopped", o.newFaultAction(true, (*localcluster.Member).Stop)), o.newReturnStep("rejoin", o.startMember), after)
+		r.newStep("leader-stopped", o.newFaultAction(true, (*localcluster.Member).Stop)), o.newReturnStep("clean-rejoin", o.startMember), after)
 }
 
 func (r *runner) runPeakFailover() error {

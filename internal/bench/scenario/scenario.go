@@ -21,6 +21,7 @@ type Options struct {
 	Rates     []int           // Scenarios use the first.
 	Durations []time.Duration // One per rate; the last applies to the remaining rates.
 	Warmup    time.Duration
+	StopAbove time.Duration // FixedRates ends after a step whose delivery p99 exceeds it; 0 disables that.
 
 	RepeatCount    int
 	CatchUpTimeout time.Duration // After it, a catch-up is reported as timed out.
@@ -53,7 +54,17 @@ type Script struct {
 }
 
 // FixedRates runs one step per rate. Its schedule is the same in every share.
-var FixedRates = Script{run: func(r *runner) error { return r.runSteps(r.getLoadSteps()...) }}
+var FixedRates = Script{run: func(r *runner) error {
+	for _, step := range r.getLoadSteps() {
+		if err := r.session.RunStep(step); err != nil {
+			return err
+		}
+		if r.StopAbove > 0 && r.session.SummarizeLastStep().Delivery.P99Millis > float64(r.StopAbove)/float64(time.Millisecond) {
+			break
+		}
+	}
+	return nil
+}}
 
 // CapacitySearch finds the highest rate that is held, starting at the first rate.
 var CapacitySearch = Script{run: func(r *runner) error {
@@ -114,6 +125,8 @@ func (s Script) Validate(options Options, config *load.Config, isLocal bool) err
 		return errors.New("no rate is given")
 	case len(options.Durations) == 0 || len(options.Durations) > len(options.Rates):
 		return fmt.Errorf("%d durations are given for %d rates", len(options.Durations), len(options.Rates))
+	case options.StopAbove < 0 || options.StopAbove > 0 && config.ShareCount > 1:
+		return fmt.Errorf("--stop-above %s must not be negative, and needs a single share", options.StopAbove)
 	case s.NeedsLocalCluster && !isLocal:
 		return fmt.Errorf("scenario %s stops processes, so it needs --server", s.Name)
 	case options.Warmup < 0 || options.Absence < 0 || options.BacklogRate < 0 || options.LaggingCount < 0 || options.StalledCount < 0:
