@@ -99,9 +99,9 @@ func (s *kvServer) executeOperation(ctx context.Context, op *pb.RequestOp, budge
 	return response.Responses[0], nil
 }
 
-// executeTxn leaves budget empty if it fails. budget may be nil if request returns no range.
+// executeTxn leaves budget empty if it fails. budget may be nil if request is a single put.
 func (s *kvServer) executeTxn(ctx context.Context, request *pb.TxnRequest, budget *reservation) (response *pb.TxnResponse, err error) {
-	if exceedsOperationLimit(request, s.MaxTxnOps) {
+	if exceedsOperationLimit(request, s.MaxTxnOps) || exceedsReadLimit(request, s.MaxTxnOps) {
 		return nil, rpctypes.ErrGRPCTooManyOps
 	}
 	if isReadOnly, isSerializable := classifyTxn(request); isReadOnly {
@@ -141,7 +141,7 @@ func (s *kvServer) readTxn(
 
 func (s *kvServer) completeTxn(ctx context.Context, pending *mvcc.PendingTxn, budget *reservation) (response *pb.TxnResponse, err error) {
 	err = budget.runRead(ctx, func() (err error) {
-		response, err = s.Backend.GetStore().CompleteTxn(pending, budget)
+		response, err = s.Backend.GetStore().CompleteTxn(ctx, pending, budget)
 		return err
 	})
 	if err != nil {
@@ -149,19 +149,6 @@ func (s *kvServer) completeTxn(ctx context.Context, pending *mvcc.PendingTxn, bu
 			grpcstatus.Convert(err).Message())
 	}
 	return response, nil
-}
-
-// exceedsOperationLimit applies etcd's rule: a nested transaction gets what its parent's longest list leaves.
-func exceedsOperationLimit(request *pb.TxnRequest, limit int) bool {
-	limit -= max(len(request.Compare), len(request.Success), len(request.Failure))
-	for _, branch := range [][]*pb.RequestOp{request.Success, request.Failure} {
-		for _, op := range branch {
-			if nested := op.GetRequestTxn(); nested != nil && exceedsOperationLimit(nested, limit) {
-				return true
-			}
-		}
-	}
-	return limit < 0
 }
 
 // classifyTxn reports whether every operation is a range, and whether every one is a serializable range. A transaction

@@ -151,8 +151,8 @@ func (a *applier) applyTxn() (any, error) {
 	}
 	evaluator := txnEvaluator{reader: a.getReader(), applier: a, needsResponse: a.batch.NeedsResults}
 	response, err := evaluator.evaluateTxn(request)
-	if len(evaluator.pendingRanges) > 0 && err == nil {
-		return &PendingTxn{response: response, ranges: evaluator.pendingRanges}, nil
+	if ranges := append(evaluator.pendingRanges, evaluator.openRanges...); len(ranges) > 0 && err == nil {
+		return &PendingTxn{response: response, ranges: ranges}, nil
 	}
 	return response, err
 }

@@ -33,9 +33,10 @@ type txnEvaluator struct {
 	// responseErr replaces a response that cannot be built. The writes take effect regardless, as they do on the
 	// members that build none.
 	responseErr error
-	// pendingRanges are the ranges that the response still lacks.
-	pendingRanges      []pendingRange
-	intermediateBudget *fixedBudget
+	// pendingRanges and openRanges are the ranges that the response still lacks. The next write can change the result
+	// of openRanges.
+	pendingRanges, openRanges      []pendingRange
+	inlineUsage, intermediateUsage readUsage
 
 	// cached is the version of cachedKey before the transaction. It saves the second lookup of a compare-and-swap.
 	cachedKey []byte
@@ -176,7 +177,7 @@ func (e *txnEvaluator) executePut(op *operation) (*pb.ResponseOp, error) {
 	}
 	response := &pb.PutResponse{Header: e.newHeader()}
 	if op.withPrevious && previous.Exists() {
-		response.PrevKv = newMessage(&previous)
+		e.setPreviousVersion(response, op.key, &previous)
 	}
 	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: response}}, nil
 }

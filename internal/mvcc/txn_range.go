@@ -2,8 +2,8 @@ package mvcc
 
 import (
 	"cmp"
+	"context"
 	"errors"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
@@ -12,17 +12,20 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kv"
 )
 
+// These limits apply to all reads of one write transaction together. They affect only the member that responds.
 const (
-	// A range of a write transaction is read after Apply if it has more keys or bytes than these.
+	// Reads beyond maxInlineKeyCount or maxInlineBytes happen after Apply. The last single key may exceed maxInlineBytes,
+	// so a put or a compare-and-swap never has a PendingTxn.
 	maxInlineKeyCount = 1000
 	maxInlineBytes    = 4 << 20
-	// maxIntermediateBytes limits the ranges between two writes of a transaction. No revision holds their state, so
-	// they must be read on the apply goroutine.
-	maxIntermediateBytes = 64 << 20
+	// maxIntermediateBytes limits the ranges between two writes, and maxIntermediateScanCount the keys that they sort or
+	// filter. No revision holds their state, so they must be read on the apply goroutine.
+	maxIntermediateBytes     = 64 << 20
+	maxIntermediateScanCount = 2_000_000
 )
 
 var errIntermediateRangeTooLarge = status.Error(codes.Unknown,
-	"revstore: the transaction was applied, but the ranges between its writes exceed 64 MiB")
+	"revstore: the transaction was applied, but the ranges between its writes exceed 64 MiB, or sort or filter over 2,000,000 keys")
 
 // PendingTxn is the response of a write transaction whose large ranges are still to be read, by Store.CompleteTxn.
 type PendingTxn struct {
@@ -38,16 +41,19 @@ type pendingRange struct {
 
 // CompleteTxn reads the remaining ranges of a transaction. After an error it can be called again. It fails if a Compact
 // without retention, or a purge, has since discarded their revision.
-func (s *Store) CompleteTxn(pending *PendingTxn, budget Budget) (*pb.TxnResponse, error) {
+func (s *Store) CompleteTxn(ctx context.Context, pending *PendingTxn, budget Budget) (*pb.TxnResponse, error) {
 	view := s.acquireView()
 	defer view.Release()
-	return pending.response, view.readPendingRanges(pending.ranges, budget)
+	return pending.response, view.readPendingRanges(ctx, pending.ranges, budget)
 }
 
 // readPendingRanges sets all responses or none.
-func (r reader) readPendingRanges(ranges []pendingRange, budget Budget) (err error) {
+func (r reader) readPendingRanges(ctx context.Context, ranges []pendingRange, budget Budget) (err error) {
 	responses := make([]*pb.RangeResponse, len(ranges))
 	for i := range ranges {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		if responses[i], err = r.readRange(ranges[i].request, budget); err != nil {
 			return err
 		}
@@ -58,55 +64,130 @@ func (r reader) readPendingRanges(ranges []pendingRange, budget Budget) (err err
 	return nil
 }
 
+// readUsage is what a transaction has read on the apply goroutine.
+type readUsage struct {
+	keyCount  int64
+	sizeBytes int
+}
+
+// chargeRead calls read with what is left of maxBytes, and adds what it reserved. A refused read uses up maxBytes.
+func (u *readUsage) chargeRead(maxBytes int, read func(Budget) error) error {
+	budget := &fixedBudget{2 * (maxBytes - u.sizeBytes)} // readRange charges twice.
+	err := read(budget)
+	if u.sizeBytes = maxBytes; err == nil {
+		u.sizeBytes -= budget.remainingBytes / 2
+	}
+	return err
+}
+
+func (e *txnEvaluator) canReadInline() bool {
+	return e.inlineUsage.keyCount < maxInlineKeyCount && e.inlineUsage.sizeBytes < maxInlineBytes
+}
+
 // readOrDeferRange passes the result of request to setResponse: now, or after Apply if reading it would delay other
 // writes.
 func (e *txnEvaluator) readOrDeferRange(request *pb.RangeRequest, setResponse func(*pb.RangeResponse)) error {
-	budget, isLarge := e.budget, false
-	if budget == nil && len(request.RangeEnd) == 0 {
-		budget = &fixedBudget{MaxResponseBytes}
+	response, err := e.readInlineRange(request)
+	if err == nil {
+		setResponse(response)
 	}
-	revision := cmp.Or(kv.Revision(max(request.Revision, 0)), e.GetRevision())
-	if budget == nil {
-		keyCount, err := e.Count(kv.ParseRange(request.Key, request.RangeEnd), revision)
-		if err != nil {
+	if e.applier == nil || !errors.Is(err, ErrBudgetExceeded) {
+		return err
+	}
+	return e.deferRange(request, setResponse)
+}
+
+// readInlineRange returns ErrBudgetExceeded for a range that does not fit the remaining limits.
+func (e *txnEvaluator) readInlineRange(request *pb.RangeRequest) (response *pb.RangeResponse, err error) {
+	keyCount, maxBytes := int64(1), maxInlineBytes
+	switch {
+	case e.applier == nil:
+		return e.readRange(request, e.budget)
+	case !e.canReadInline():
+		return nil, ErrBudgetExceeded
+	case len(request.RangeEnd) == 0:
+		maxBytes = MaxResponseBytes / 2
+	case request.Revision > 0:
+		// Even its count would read a record for each key that was created or deleted since.
+		return nil, ErrBudgetExceeded
+	case !request.CountOnly:
+		keyCount, err = e.Count(kv.ParseRange(request.Key, request.RangeEnd), e.GetRevision())
+	}
+	if err != nil || e.inlineUsage.keyCount+keyCount > maxInlineKeyCount {
+		return nil, cmp.Or(err, ErrBudgetExceeded)
+	}
+	e.inlineUsage.keyCount += keyCount
+	err = e.inlineUsage.chargeRead(maxBytes, func(budget Budget) (err error) {
+		response, err = e.readRange(request, budget)
+		return err
+	})
+	return response, err
+}
+
+// deferRange gives request an explicit revision, and adds it to pendingRanges or openRanges.
+func (e *txnEvaluator) deferRange(request *pb.RangeRequest, setResponse func(*pb.RangeResponse)) error {
+	revision := e.GetRevision()
+	switch request.Revision = cmp.Or(max(request.Revision, 0), int64(revision)); {
+	case !e.applier.isOpen || request.Revision < int64(revision):
+	case len(request.RangeEnd) > 0:
+		e.openRanges = append(e.openRanges, pendingRange{request, setResponse})
+		return nil
+	default:
+		// A key has at most one event in a revision, so its version is that of this revision or of the previous one.
+		version, err := e.Get(request.Key, revision, false)
+		if err != nil || !version.Exists() {
+			setResponse(&pb.RangeResponse{})
 			return err
 		}
-		budget, isLarge = &fixedBudget{maxInlineBytes}, keyCount > maxInlineKeyCount && !request.CountOnly
+		request.Revision = int64(max(version.ModRevision, revision-1))
 	}
-	if !isLarge {
-		response, err := e.readRange(request, budget)
-		if err == nil {
-			setResponse(response)
-		}
-		if e.applier == nil || !errors.Is(err, ErrBudgetExceeded) {
-			return err
-		}
-	}
-	request.Revision = int64(revision)
 	e.pendingRanges = append(e.pendingRanges, pendingRange{request, setResponse})
 	return nil
 }
 
-// readIntermediateRanges reads the pending ranges at the revision being written. It precedes each write.
+// setPreviousVersion sets response.PrevKv to previous, which the revision being written has replaced.
+func (e *txnEvaluator) setPreviousVersion(response *pb.PutResponse, key []byte, previous *kv.KeyValue) {
+	if e.canReadInline() {
+		e.inlineUsage.sizeBytes += getSizeBytes(previous)
+		response.PrevKv = newMessage(previous)
+		return
+	}
+	// previous.Key shares its allocation with the value.
+	request := &pb.RangeRequest{Key: key, Revision: int64(e.GetRevision() - 1)}
+	e.pendingRanges = append(e.pendingRanges, pendingRange{request, func(result *pb.RangeResponse) {
+		for _, version := range result.Kvs {
+			response.PrevKv = version
+		}
+	}})
+}
+
+// readIntermediateRanges reads openRanges. It precedes each write.
 func (e *txnEvaluator) readIntermediateRanges() error {
-	if len(e.pendingRanges) == 0 || !e.applier.isOpen {
+	if len(e.openRanges) == 0 {
 		return nil
 	}
-	var ranges []pendingRange
-	e.pendingRanges = slices.DeleteFunc(e.pendingRanges, func(pending pendingRange) bool {
-		isIntermediate := kv.Revision(pending.request.Revision) == e.GetRevision()
-		if isIntermediate {
-			ranges = append(ranges, pending)
-		}
-		return isIntermediate
-	})
-	if e.intermediateBudget == nil {
-		e.intermediateBudget = &fixedBudget{2 * maxIntermediateBytes} // readRange charges twice.
+	err := e.chargeIntermediateScans()
+	if err == nil {
+		err = e.intermediateUsage.chargeRead(maxIntermediateBytes, func(budget Budget) error {
+			return e.readPendingRanges(context.Background(), e.openRanges, budget)
+		})
 	}
-	err := e.readPendingRanges(ranges, e.intermediateBudget)
-	if errors.Is(err, ErrBudgetExceeded) {
+	if e.openRanges = nil; errors.Is(err, ErrBudgetExceeded) {
 		e.needsResponse, e.responseErr, e.pendingRanges = false, errIntermediateRangeTooLarge, nil
 		return nil
 	}
 	return err
+}
+
+// chargeIntermediateScans counts the keys of those openRanges that can scan more keys than they return.
+func (e *txnEvaluator) chargeIntermediateScans() error {
+	for _, open := range e.openRanges {
+		if request := open.request; !request.CountOnly && (!isKeyOrder(request) || hasRevisionFilter(request)) {
+			keyCount, err := e.Count(kv.ParseRange(request.Key, request.RangeEnd), e.GetRevision())
+			if e.intermediateUsage.keyCount += keyCount; err != nil || e.intermediateUsage.keyCount > maxIntermediateScanCount {
+				return cmp.Or(err, ErrBudgetExceeded)
+			}
+		}
+	}
+	return nil
 }
