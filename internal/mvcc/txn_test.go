@@ -85,7 +85,10 @@ func TestEncodeTxnRejectsTwoEventsForOneKey(t *testing.T) {
 		"put at range end":       {[]*pb.RequestOp{put, newDelete("a", "b")}, nil},
 		"overlapping deletes":    {[]*pb.RequestOp{newDelete("a", "c"), newDelete("b", "d")}, nil},
 		"exclusive puts":         {[]*pb.RequestOp{get, newNested(put, put)}, nil},
-		"exclusive put, delete":  {[]*pb.RequestOp{get, newNested(put, newDelete("b", ""))}, nil},
+		"put after exclusive puts": {[]*pb.RequestOp{
+			newPut("d", ""), newNested(newNested(put, newPut("c", "")), newDelete("a", "e")),
+		}, rpctypes.ErrGRPCDuplicateKey},
+		"exclusive put, delete": {[]*pb.RequestOp{get, newNested(put, newDelete("b", ""))}, nil},
 	} {
 		_, err := mvcc.EncodeTxn(&pb.TxnRequest{Failure: test.operations})
 		require.ErrorIs(t, err, test.expected, name)
@@ -222,5 +225,17 @@ func TestUnknownFieldsDoNotAffectTxn(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, revision, int64(f.GetRevision()))
 		})
+	}
+}
+
+// Every delete covers every put, but their branches exclude each other.
+func BenchmarkValidateExclusiveWrites(b *testing.B) {
+	exclusive := &pb.TxnRequest{}
+	for index := range 1 << 15 {
+		exclusive.Success = append(exclusive.Success, newPut(fmt.Sprintf("key%d", index), ""))
+		exclusive.Failure = append(exclusive.Failure, newDelete("a", "z"))
+	}
+	for b.Loop() {
+		encodeOperations(b, wrapTxn(exclusive), newGet("a", 0))
 	}
 }

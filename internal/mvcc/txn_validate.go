@@ -142,6 +142,9 @@ type writeSet struct {
 type plannedWrite struct {
 	key, rangeEnd  []byte
 	operationIndex int
+	// followingCount is the number of puts of the same operation that directly follow a put in key order. Skipping them
+	// keeps hasConflict from taking quadratic time.
+	followingCount int
 }
 
 func (s *writeSet) addOperation(op *pb.RequestOp, index int) {
@@ -149,7 +152,7 @@ func (s *writeSet) addOperation(op *pb.RequestOp, index int) {
 		s.puts = append(s.puts, plannedWrite{key: put.Key, operationIndex: index})
 	}
 	if deletion := op.GetRequestDeleteRange(); deletion != nil {
-		s.deletes = append(s.deletes, plannedWrite{deletion.Key, deletion.RangeEnd, index})
+		s.deletes = append(s.deletes, plannedWrite{key: deletion.Key, rangeEnd: deletion.RangeEnd, operationIndex: index})
 	}
 	for _, branch := range getBranches(op.GetRequestTxn()) {
 		for _, nestedOp := range branch {
@@ -161,15 +164,17 @@ func (s *writeSet) addOperation(op *pb.RequestOp, index int) {
 func (s *writeSet) hasConflict() bool {
 	compareKeys := func(a, b plannedWrite) int { return bytes.Compare(a.key, b.key) }
 	slices.SortFunc(s.puts, compareKeys)
-	for i := 1; i < len(s.puts); i++ {
-		if compareKeys(s.puts[i-1], s.puts[i]) == 0 && s.puts[i-1].operationIndex != s.puts[i].operationIndex {
+	for i := len(s.puts) - 1; i > 0; i-- {
+		if s.puts[i-1].operationIndex == s.puts[i].operationIndex {
+			s.puts[i-1].followingCount = s.puts[i].followingCount + 1
+		} else if compareKeys(s.puts[i-1], s.puts[i]) == 0 {
 			return true
 		}
 	}
 	for _, deletion := range s.deletes {
 		keys := kv.ParseRange(deletion.key, deletion.rangeEnd)
 		i, _ := slices.BinarySearchFunc(s.puts, deletion, compareKeys)
-		for ; i < len(s.puts) && keys.Contains(s.puts[i].key); i++ {
+		for ; i < len(s.puts) && keys.Contains(s.puts[i].key); i += 1 + s.puts[i].followingCount {
 			if s.puts[i].operationIndex != deletion.operationIndex {
 				return true
 			}
