@@ -2,11 +2,16 @@ package api
 
 import (
 	"context"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 )
+
+// maxPeerURLBytes limits the peer URLs of one member together. A member with an empty disk can join only while the
+// member list fits a bootstrap report, which has at most 1 MiB.
+const maxPeerURLBytes = 4 << 10
 
 // clusterServer implements pb.ClusterServer. As in etcd, its headers have no revision.
 type clusterServer struct {
@@ -55,7 +60,7 @@ func (s *clusterServer) MemberRemove(ctx context.Context, request *pb.MemberRemo
 
 func normalizePeerURLs(peerURLs []string) ([]string, error) {
 	urls, err := types.NewURLs(peerURLs)
-	if err != nil {
+	if err != nil || len(strings.Join(peerURLs, "")) > maxPeerURLBytes {
 		return nil, rpctypes.ErrGRPCMemberBadURLs
 	}
 	return urls.StringSlice(), nil

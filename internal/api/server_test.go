@@ -48,8 +48,10 @@ func TestRequestsPastLimitsAreRefused(t *testing.T) {
 	require.EqualValues(t, 1, response.Header.Revision)
 	_, err = s.client.Txn(s.ctx).Then(clientv3.OpTxn(nil, gets, nil)).Commit()
 	require.ErrorIs(t, err, rpctypes.ErrTooManyOps)
-	_, err = pb.NewClusterClient(s.connection).MemberAdd(s.ctx, &pb.MemberAddRequest{PeerURLs: []string{"no scheme"}})
-	require.ErrorIs(t, err, rpctypes.ErrGRPCMemberBadURLs)
+	for _, peerURL := range []string{"no scheme", "http://" + s.connection.Target() + "?" + strings.Repeat("a", 4<<10)} {
+		_, err = pb.NewClusterClient(s.connection).MemberAdd(s.ctx, &pb.MemberAddRequest{PeerURLs: []string{peerURL}})
+		require.ErrorIs(t, err, rpctypes.ErrGRPCMemberBadURLs)
+	}
 	_, err = s.client.UserList(s.ctx)
 	require.Equal(t, codes.Unimplemented, grpcstatus.Code(err))
 }
