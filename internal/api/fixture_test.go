@@ -20,6 +20,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/storage/memory"
 	"github.com/voskar-cloud/revstore/internal/watch"
 )
@@ -38,9 +39,10 @@ type localBackend struct {
 	isOverloaded atomic.Bool
 	refusalCount atomic.Int64
 
-	// mutex guards status and makes its holder the apply goroutine.
-	mutex  sync.Mutex
-	status status.Status
+	// mutex guards the fields below and makes its holder the apply goroutine.
+	mutex    sync.Mutex
+	status   status.Status
+	commands [][]byte
 }
 
 func (b *localBackend) updateStatus(update func(*status.Status)) {
@@ -73,6 +75,7 @@ func (b *localBackend) Execute(ctx context.Context, command []byte) (mvcc.Result
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.commands = append(b.commands, command)
 	results, err := b.store.Apply([]mvcc.Batch{{Commands: [][]byte{command}, NeedsResults: true}})
 	if err != nil {
 		return mvcc.Result{}, err
@@ -104,12 +107,16 @@ type testServer struct {
 }
 
 func startTestServer(t *testing.T, config api.Config) *testServer {
+	return startTestServerOn(t, config, memory.New())
+}
+
+func startTestServerOn(t *testing.T, config api.Config, engine storage.Engine) *testServer {
 	backend := &localBackend{
 		hub:    watch.NewHub(watch.Config{}),
 		status: status.Status{ClusterID: 7, MemberID: 1, LeaderID: 1, Term: 3, IsServing: true},
 	}
 	var err error
-	backend.store, err = mvcc.Open(memory.New(), nil, backend.hub)
+	backend.store, err = mvcc.Open(engine, nil, backend.hub)
 	require.NoError(t, err)
 	backend.hub.SetSource(backend.store)
 	config.Backend = backend
