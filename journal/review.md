@@ -226,3 +226,24 @@ Smaller ones: the day-first forms of `date` were refused; the manual omitted tha
 These held: undeleting after foreground and orphan deletions; a Released volume binding again to its restored claim; an API server that ran throughout a restore from backup dropping a newer object from its cache; printed undo commands for keys with control characters and invalid UTF-8; the History API's example in an external module. `etcdutl` and `member attest` were not run.
 
 The check also reproduced the loss of claims under `whenScaled: Delete`, which `53c92d5` fixes: the controllers deleted two claims that the plan listed as skipped. That rule compared only specs, and missed Pods that outlive their replica count, as during a scale-down or after an orphan deletion. It now also reads the live Pods (`TestUndeleteDoesNotScaleAwayClaimsOfOrphanedPods`).
+
+## Sixth review: requests that are valid but costly
+
+This review looked for other requests that stop a member, make members diverge, or use unbounded memory or time. It found only the last kind, and one request that blocks recovery. All came from reading; fuzzing found nothing. Durations are single runs at idle priority on a busy machine.
+
+| Defect | How it was confirmed | Fix | Test |
+|---|---|---|---|
+| A write transaction's ranges and `prev_kv` had no common limit, and neither had the keys that its filtered ranges scan. | The tests failed before the fix. | One limit for Apply; the rest is read afterwards, under the response memory, until the client cancels. Refusing was rejected: only the responding member knows the size, and etcd answers such transactions. A single key between two writes can be read afterwards too, because it has one event at most. | `TestReadsOfWriteTxnShareOneInlineLimit`, `TestSingleKeysBetweenWritesAreReadAfterApply`, `TestApplyLimitsKeysThatFilteredRangesScan` |
+| Nesting allowed over 100,000 range comparisons, on every member and in each replay. | 128 value comparisons of 200,000 keys took 10.8 s, which extrapolates to over two hours. | The proposer allows 128 range comparisons and 16,384 reads in one execution. etcd has no such limit. A limit in Apply would have changed the meaning of existing entries. | `TestNestedTxnsShareReadLimits` |
+| The check for duplicate keys was quadratic. | 32,768 puts and as many covering deletes in the other branch (750 KB) took 17 s. | Runs of one operation's puts are skipped: 0.2 s. | `BenchmarkValidateExclusiveWrites` |
+| After a MemberAdd with a peer URL of 1 MiB, no member with an empty disk could join. | A wiped member of three was not ready after 15 s. The member list exceeds the limit of a bootstrap report. | 4 KiB of URLs for each member. | `TestRequestsPastLimitsAreRefused` |
+
+`FuzzRequests` sends encoded requests with boundary values and wrong wire types, and compares the server with a member that builds no responses and with a restarted one. It ran 2,919 inputs of 300 requests. Without `9d427f5`, all 22 seeds fail. Its generator also sent 64,500 requests, with the membership calls and keys of up to 1.5 MB, to three clusters of three processes (windows of 0, 2 s and 1 h). Hashes were equal afterwards, after killing all members, and after wiping one. The differential tests also pass with the inline limits set to 1, which defers nearly every read.
+
+Reading `3599e78` found no defect. A prefetched page answers only an identical request at an explicit revision. The oldest revision is checked after the read index, which covers purge, expiry, compaction and an installed snapshot. Each page has one owner, who releases its reservation. Removing unknown fields costs 94 to 96 ns and no allocation for a compare-and-swap (20 to 310 ns as a difference in encoding a new request, in three noisy pairs), so it stays.
+
+Left as it is:
+
+- A transaction within the limits can still stop all writes for long: the 10.8 s above, in proportion to the keys, or 6 s for 16,384 comparisons of 1.4 MB values. etcd accepts both.
+- What Apply reads for a response is bounded for each transaction, but is not charged to the response memory, so concurrent transactions add up.
+- The numbers of watchers, leases, alarms and learners have no limit.
