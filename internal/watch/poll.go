@@ -12,6 +12,10 @@ import (
 // defaultTurnBytes also bounds what a stream that stops reading retains: gRPC holds about two responses.
 const defaultTurnBytes = 128 << 10
 
+// minSharingWatcherCount is the number of watchers from which a feed's events keep their encodings. For fewer, those
+// cost the garbage collector more than they save. See journal/processor-limit.md.
+const minSharingWatcherCount = 8
+
 // turn is a watcher's share of one Poll.
 type turn struct {
 	watcher *watcher
@@ -24,6 +28,8 @@ type turn struct {
 	isCurrent bool
 	// isDeferred reports that the turn leaves a few events to the block of the next interval.
 	isDeferred bool
+	// sharesEncodings reports that the feed has at least minSharingWatcherCount watchers.
+	sharesEncodings bool
 }
 
 // Poll does a bounded amount of work and returns the responses to send, in order. They must be consumed before the
@@ -114,10 +120,19 @@ func (t *turn) encodeEvents() mem.BufferSlice {
 		buffersPerEvent *= 2
 	}
 	buffers := make(mem.BufferSlice, 0, buffersPerEvent*len(t.events)+len(t.blocks)+1)
+	// The capacity keeps the events of a typical turn on the stack.
+	unshared := make([]*kv.Event, 0, 64)
 	for _, event := range t.events {
-		if format.acceptsEvent(&event.Event) {
+		switch {
+		case !format.acceptsEvent(&event.Event):
+		case t.sharesEncodings:
 			buffers = event.getEncoding(format.withPrevious).AppendTo(buffers)
+		default:
+			unshared = append(unshared, &event.Event)
 		}
+	}
+	if len(unshared) > 0 {
+		buffers = wire.AppendEvents(buffers, unshared, format.withPrevious)
 	}
 	for _, block := range t.blocks {
 		if encoding := block.getEncoding(); len(*encoding) > 0 {

@@ -133,6 +133,30 @@ func TestLaggingWatcherDoesNotDelayOthers(t *testing.T) {
 	require.Contains(t, []int{0, 1}, position)
 }
 
+func TestOnlyManyWatchersOfARangeShareEncodings(t *testing.T) {
+	for watcherCount, isSharingExpected := range map[int]bool{2: false, 20: true} {
+		store := newTestStore(t, watch.Config{})
+		stream := store.openStream(watch.StreamOptions{})
+		for range watcherCount {
+			stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), PrevKv: true})
+		}
+		stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a")})
+		stream.pollAll()
+		store.putValues("a", 2, 300)
+		responses, _, err := stream.Poll()
+		require.NoError(t, err)
+		require.Len(t, responses, watcherCount+1)
+		require.Equal(t, isSharingExpected, responses[0].Events[0] == responses[1].Events[0], "%d watchers", watcherCount)
+		for index := range responses {
+			message, err := responses[index].Decode()
+			require.NoError(t, err)
+			require.Len(t, message.Events, 2)
+			require.Len(t, message.Events[1].Kv.Value, 300)
+			require.Equal(t, index < watcherCount, message.Events[1].PrevKv != nil)
+		}
+	}
+}
+
 func TestSubscribersShareBlocks(t *testing.T) {
 	store := newTestStore(t, watch.Config{})
 	streams := []*testStream{

@@ -73,7 +73,7 @@ func (w *watcher) isIdle() bool { return w.idleIndex != notIdle }
 
 // takeEvents takes whole revisions from the feed until they reach Config.TurnBytes. The caller holds Hub.mutex.
 func (w *watcher) takeEvents() turn {
-	stream, taken := w.stream, turn{watcher: w, isCurrent: true}
+	stream, taken := w.stream, turn{watcher: w, isCurrent: true, sharesEncodings: w.feed.watcherCount >= minSharingWatcherCount}
 	firstIndex := len(stream.takenEvents)
 	for _, event := range w.feed.getEventsFrom(w.nextRevision) {
 		if taken.sizeBytes >= stream.hub.config.TurnBytes && event.getRevision() >= w.nextRevision {

@@ -40,30 +40,45 @@ type SharedEvent struct {
 // NewSharedEvent encodes event, with its previous version if withPrevious is set. It retains the event's values.
 func NewSharedEvent(event *kv.Event, withPrevious bool) *SharedEvent {
 	shared := &SharedEvent{}
+	encoder := eventEncoder{buffer: make([]byte, 0, estimateFramingBytes(event, withPrevious)), parts: shared.parts[:0]}
+	encoder.encodeEvent(event, withPrevious)
+	shared.partCount = len(encoder.finishParts())
+	return shared
+}
+
+func estimateFramingBytes(event *kv.Event, withPrevious bool) int {
 	framingBytes := len(event.Current.Key) + maxFramingBytes
 	if withPrevious {
-		framingBytes *= 2
+		return 2 * framingBytes
 	}
-	encoder := eventEncoder{buffer: make([]byte, 0, framingBytes), shared: shared}
-	encoder.encodeEvent(event, withPrevious)
-	shared.addPart(encoder.buffer)
-	return shared
+	return framingBytes
 }
 
 // AppendTo appends the encoding to buffers without copying its bytes.
 func (e *SharedEvent) AppendTo(buffers mem.BufferSlice) mem.BufferSlice {
-	for index := range e.partCount {
+	return appendParts(buffers, e.parts[:e.partCount])
+}
+
+func appendParts(buffers mem.BufferSlice, parts []mem.SliceBuffer) mem.BufferSlice {
+	for index := range parts {
 		// A pointer converts to an interface without an allocation; a slice does not.
-		buffers = append(buffers, &e.parts[index])
+		buffers = append(buffers, &parts[index])
 	}
 	return buffers
 }
 
-func (e *SharedEvent) addPart(part []byte) {
-	if len(part) > 0 {
-		e.parts[e.partCount] = part
-		e.partCount++
+// AppendEvents is NewSharedEvent and AppendTo for each of events, with two allocations in all. The unused capacity of
+// buffers is its estimate of the number of parts.
+func AppendEvents(buffers mem.BufferSlice, events []*kv.Event, withPrevious bool) mem.BufferSlice {
+	framingBytes := 0
+	for _, event := range events {
+		framingBytes += estimateFramingBytes(event, withPrevious)
 	}
+	encoder := eventEncoder{buffer: make([]byte, 0, framingBytes), parts: make([]mem.SliceBuffer, 0, cap(buffers)-len(buffers))}
+	for _, event := range events {
+		encoder.encodeEvent(event, withPrevious)
+	}
+	return appendParts(buffers, encoder.finishParts())
 }
 
 // AppendEvent appends a copy of event as one element of WatchResponse.events.
@@ -73,10 +88,17 @@ func AppendEvent(buffer []byte, event *kv.Event, withPrevious bool) []byte {
 	return encoder.buffer
 }
 
-// eventEncoder appends to buffer. If shared is set, each large value ends the buffer and becomes a part of shared.
+// eventEncoder appends to buffer. Unless parts is nil, each large value ends the buffer, and both become parts.
 type eventEncoder struct {
 	buffer []byte
-	shared *SharedEvent
+	parts  []mem.SliceBuffer
+}
+
+func (e *eventEncoder) finishParts() []mem.SliceBuffer {
+	if len(e.buffer) == 0 {
+		return e.parts
+	}
+	return append(e.parts, e.buffer)
 }
 
 func (e *eventEncoder) encodeEvent(event *kv.Event, withPrevious bool) {
@@ -101,10 +123,9 @@ func (e *eventEncoder) encodeKeyValue(field protowire.Number, version *kv.KeyVal
 	buffer = appendInteger(buffer, fieldCreateRevision, version.CreateRevision)
 	buffer = appendInteger(buffer, fieldModRevision, version.ModRevision)
 	buffer = appendInteger(buffer, fieldVersion, version.Version)
-	if e.shared != nil && len(version.Value) >= minSharedValueBytes {
+	if e.parts != nil && len(version.Value) >= minSharedValueBytes {
 		buffer = appendLength(buffer, fieldValue, len(version.Value))
-		e.shared.addPart(buffer)
-		e.shared.addPart(version.Value)
+		e.parts = append(e.parts, buffer, version.Value)
 		buffer = buffer[len(buffer):]
 	} else {
 		buffer = appendBytes(buffer, fieldValue, version.Value)

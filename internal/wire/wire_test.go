@@ -52,6 +52,21 @@ func drawEvents(t *rapid.T) (shared mem.BufferSlice, copied []byte, messages []*
 	return shared, copied, messages
 }
 
+func TestEventListEqualsCopiedEvents(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		withPrevious := rapid.Bool().Draw(t, "withPrevious")
+		var events []*kv.Event
+		var expected []byte
+		for range rapid.IntRange(0, 5).Draw(t, "eventCount") {
+			event := &kv.Event{}
+			event.Current, _ = drawKeyValue(t)
+			event.Previous, _ = drawKeyValue(t)
+			events, expected = append(events, event), wire.AppendEvent(expected, event, withPrevious)
+		}
+		require.Equal(t, expected, wire.AppendEvents(nil, events, withPrevious).Materialize())
+	})
+}
+
 func TestEncodingsEqualProtobuf(t *testing.T) {
 	var decoder wire.BatchDecoder // Reused, so that no field of an earlier event may remain.
 	rapid.Check(t, func(t *rapid.T) {
