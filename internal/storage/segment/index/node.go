@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	maxLeafKeys = 64
+	// maxLeafKeys trades the bytes that an insertion copies against the objects that the garbage collector marks.
+	maxLeafKeys = 128
 	// maxLeafBytes bounds the bytes that an insertion copies if keys are long.
 	maxLeafBytes = 16 << 10
 	maxChildren  = 32
