@@ -18,7 +18,7 @@ const (
 	// maxReplayOutputs bounds the number of encodings that one read produces.
 	maxReplayOutputs = 16
 	// maxSharedReadBytes bounds a read times the number of its watchers.
-	maxSharedReadBytes = 2 << 20
+	maxSharedReadBytes = 8 << 20
 	// rampDivisor limits a read to a fraction of the history that its watcher has taken. The reads of a client that
 	// does not receive therefore stay at the smallest size.
 	rampDivisor = 4
