@@ -87,7 +87,7 @@ The share of goroutines that waited 1 ms or more:
 | With 50, throttled | 0.7 to 2.2% |
 | Storm above capacity | 10 to 16% |
 
-Every 50 ms the limit rises by 300 MB/s, or falls to 80% of the actual rate if that share is above 5%. For a total backlog above 4 GB, the step and the threshold shrink in proportion, down to a tenth. It falls below the *actual* rate so that watchers wait, and waiting is what makes them share reads. A shared read is divided by its number of watchers, so it releases at most 2 MiB at once.
+Every 50 ms the limit rises by 300 MB/s, or falls to 80% of the actual rate if that share is above 5%. For a total backlog above 4 GB, the step and the threshold shrink in proportion, down to a tenth. It falls below the *actual* rate so that watchers wait, and waiting is what makes them share reads. A shared read is divided by its number of watchers, so that it releases at most 8 MiB at once.
 
 Five versions were wrong:
 
@@ -111,6 +111,36 @@ Five versions were wrong:
 The 50 watchers need 210 GB, and get it slowly by design: at the floor of 1.5 times the write rate, a backlog of two minutes takes four. We did not run that step to its end. 500 streams that resume on one member after 40 s are current in 5.1 s, with a write p99 of 13 ms against 5.6 (one run, 100,000 objects).
 
 One watcher is limited by the goroutine that owns its reads, which is always busy at 1.4 GB/s on a member without writes: 39% copying decoded values into the response, 33% decoding its own share, and 18% scanning records. 4 workers give 1.2 GB/s and 16 give 1.3. A gRPC write buffer of 128 KiB instead of 32 gave nothing. The next step would be to scan the next batch while the workers decode, or to decode straight into the response.
+
+## The size of a shared read
+
+Three later runs at full size had 2.0 to 2.5 times the write p99 with 50 lagging watchers. A shared read then released at most 2 MiB, on the theory that long bursts delay writes. A throwaway build switched variants every second, on all members at once, with 100,000 objects. The table has the median of the seconds' write p99; each column is one run on an idle host.
+
+| Variant | 9 or 10 seconds each, ms | 13 to 21 seconds each, in random order, ms | Sent by five members, GB/s |
+|---|--:|--:|--:|
+| 2 MiB | 6.0 | 8.3 | 2.4, 2.8 |
+| 2 MiB, held at the floor of 1.5 times the write rate | 5.4 | | 2.5 |
+| The same, with the watchers' sends spread over the interval | 6.2 | | 2.4 |
+| 0.7 MiB, at the floor | 5.6 | | 2.4 |
+| **8 MiB** | | 4.6 | 3.2 |
+| 8 MiB, spread | | 5.1 | 3.1 |
+| 6 or 8 MiB, spread and at the floor | 4.7 | 4.2 | 2.6, 2.6 |
+| For comparison: at the write rate, which never catches up | 4.6 | | 1.7 |
+| For comparison: nearly paused | 4.7 | | 0.3 |
+
+The theory was wrong: spreading the bursts gains nothing, and fewer, longer ones are better. Presumably a write suffers from the number of wake-ups, not from the bytes. Holding the rate at the floor was rejected, because it slows every large catch-up for 0.4 ms. Three earlier runs of this experiment, beside builds at idle priority, showed only noise.
+
+## Many watchers on an idle member
+
+After a broadcast far above its capacity, 499 streams were still 41,000 revisions behind 165 s after the last write, and gained 310 a second. A log of the limit showed why: a shared read wakes 100 streams and their writers, those wait for each other, and the monitor takes that for contention. Without writes there was no floor, so the limit stayed between 64 and 750 MB/s.
+
+| Option | Verdict |
+|---|---|
+| No limit without writes | One write a second would restore the fault |
+| A higher lowest limit | It would also apply to one watcher of large values on a busy member |
+| **Each watcher may gain 4,000 revisions a second, as it may in the storm, but at most 16 MB** | Chosen. The members then send no more than they would at 8,000 writes/s |
+
+After `revbench run broadcast --objects 50000 --rate 24000 --duration 4s`, the slowest stream gained 1,200 revisions a second before, and 4,100 afterwards (one run each).
 
 ## One large revision
 

@@ -204,6 +204,7 @@ func (r *replayer) runReplay(hub *Hub, feed *feed, read *replay) {
 	}
 	completed.revisionCount = read.nextRevision - query.MinRevision
 	for _, output := range read.outputs {
+		completed.watcherCount += output.watcherCount
 		completed.sizeBytes += output.watcherCount * len(output.buffer.data)
 	}
 	read.nextStartTime = r.throttle.recordRead(completed)

@@ -155,6 +155,31 @@ func TestReplayYieldsToContentionButOutpacesWrites(t *testing.T) {
 	}
 }
 
+func TestManyWatchersAdvanceUnderContentionWithoutWrites(t *testing.T) {
+	const watcherCount, revisionCount, valueBytes = 100, 4000, 2000
+	synctest.Test(t, func(t *testing.T) {
+		store := newTestStore(t, watch.Config{RecentBytes: 1, MeasureContention: func() float64 { return 0.1 }})
+		store.putValues("a", revisionCount, valueBytes)
+		start := time.Now()
+		var readers sync.WaitGroup
+		for range watcherCount {
+			stream := store.openStream(watch.StreamOptions{})
+			stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
+			readers.Go(func() {
+				for eventCount := 0; eventCount < revisionCount; {
+					responses, _ := stream.pollOnce()
+					for _, response := range responses {
+						eventCount += len(response.Events)
+					}
+				}
+			})
+		}
+		readers.Wait()
+		// At the lowest limit, 64 MB/s, these 800 MB would take over 10 simulated seconds.
+		require.InDelta(t, 1, time.Since(start).Seconds(), 0.5)
+	})
+}
+
 // openLargeRevision returns the response to a watcher of a revision with eventCount values of 1,000 bytes.
 func openLargeRevision(t *testing.T, eventCount int) (*testStore, *testStream, wire.WatchResponse) {
 	store := newTestStore(t, watch.Config{TurnBytes: 8000})

@@ -29,6 +29,10 @@ const (
 	// minCatchUpRatio is the least ratio of a watcher's speed to the write rate that the limit allows. Below 1, the
 	// watcher would stay behind forever.
 	minCatchUpRatio = 1.5
+	// At a low write rate, a watcher may still gain the lower of these two amounts per second. Many watchers that wake
+	// together count as contention, and would otherwise hold an idle member at minReplayRate.
+	minGainRevisions = 4000
+	minGainBytes     = 16e6
 )
 
 // throttle makes reads from storage yield to writes and to current watchers. It is safe for concurrent use.
@@ -72,7 +76,15 @@ type completedRead struct {
 	hubRevision   kv.Revision
 	revisionCount kv.Revision
 	// sizeBytes is the sum over all watchers.
-	sizeBytes int
+	sizeBytes    int
+	watcherCount int
+}
+
+// getMaxDuration returns the time that the read may take at the lowest speed that is allowed beside writes.
+func (r completedRead) getMaxDuration(revisionsPerSecond float64) time.Duration {
+	revisionsPerByte := float64(r.revisionCount) * float64(r.watcherCount) / float64(max(1, r.sizeBytes))
+	gain := max((minCatchUpRatio-1)*revisionsPerSecond, min(minGainRevisions, minGainBytes*revisionsPerByte), 1)
+	return convertSeconds(float64(r.revisionCount) / (revisionsPerSecond + gain))
 }
 
 // recordRead returns the time at which the next read for the same watchers may start.
@@ -85,12 +97,9 @@ func (t *throttle) recordRead(read completedRead) time.Time {
 	t.intervalBytes += read.sizeBytes
 	duration := convertSeconds(float64(read.sizeBytes) / t.bytesPerSecond)
 	delay := t.sentBytes.reserveTime(now.Sub(t.origin), duration, maxReplayDelay)
-	if t.revisionsPerSecond >= 1 {
-		// The deadline follows the scheduled time, so that a late read shortens the next delay.
-		lateness := min(now.Sub(read.scheduledTime), maxBurst)
-		delay = min(delay, convertSeconds(float64(read.revisionCount)/(minCatchUpRatio*t.revisionsPerSecond))-lateness)
-	}
-	return now.Add(delay)
+	// The deadline follows the scheduled time, so that a late read shortens the next delay.
+	lateness := min(now.Sub(read.scheduledTime), maxBurst)
+	return now.Add(min(delay, read.getMaxDuration(t.revisionsPerSecond)-lateness))
 }
 
 func (t *throttle) adjustRates(now time.Time, hubRevision kv.Revision) {
