@@ -21,7 +21,8 @@ type applyQueue struct {
 	// queuedIndex is the index of the last entry that was queued.
 	queuedIndex uint64
 	// unstable holds the entries of Raft's log that are neither queued nor locally durable.
-	unstable []*raftpb.Entry
+	unstable     []*raftpb.Entry
+	preparations []preparation
 	// isBusy reports that stepApply is working, since busySince.
 	isBusy    bool
 	busySince time.Duration
@@ -103,12 +104,13 @@ func (n *Node) stepApply() bool {
 		return false
 	}
 	entries, state := queue.takeRun(), n.applied
+	preparations := queue.takePreparations(entries)
 	queue.isBusy, queue.busySince = true, n.config.Clock.ReadMonotonic()
 	isCheckpointDue := n.isCheckpointDue()
 	state.MinTerm = max(state.MinTerm, n.term)
 	n.mutex.Unlock()
 
-	outcome, err := n.applyEntries(state, entries)
+	outcome, err := n.applyEntries(state, entries, preparations)
 	if err != nil {
 		n.Stop(err)
 		return false
@@ -130,10 +132,10 @@ func (n *Node) stepApply() bool {
 	return isRunning
 }
 
-func (n *Node) applyEntries(state State, entries []*raftpb.Entry) (*applyOutcome, error) {
+func (n *Node) applyEntries(state State, entries []*raftpb.Entry, preparations []preparation) (*applyOutcome, error) {
 	outcome := &applyOutcome{state: state}
 	for index, entry := range entries {
-		if err := outcome.addEntry(entry, n.proposerID); err != nil {
+		if err := outcome.addEntry(entry, preparations, n.proposerID); err != nil {
 			return nil, fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
 		}
 		if outcome.commandBytes < maxApplyQueueBytes && index < len(entries)-1 {
@@ -152,18 +154,19 @@ func (n *Node) applyEntries(state State, entries []*raftpb.Entry) (*applyOutcome
 	return outcome, nil
 }
 
-func (o *applyOutcome) addEntry(entry *raftpb.Entry, localProposerID uint64) error {
-	entryStamp, records, err := decodeEntry(entry)
+func (o *applyOutcome) addEntry(entry *raftpb.Entry, preparations []preparation, localProposerID uint64) error {
+	decoded, err := getDecodedEntry(entry, preparations)
 	if err != nil {
 		return err
 	}
+	entryStamp, records := decoded.stamp, decoded.records
 	o.state.advance(getPosition(entry), entryStamp.leaderUptime)
 	batch := Batch{Index: o.state.Index, UnixNanos: entryStamp.unixNanos, Elapsed: o.state.Elapsed}
 	for index := range records {
 		current := &records[index]
 		if index > 0 && current.proposerID != records[index-1].proposerID {
 			o.batches = append(o.batches, batch)
-			batch.Commands = nil
+			batch.Commands, batch.Prepared = nil, nil
 		}
 		batch.IsLocal = current.proposerID == localProposerID
 		if current.kind == recordChange {
@@ -172,9 +175,9 @@ func (o *applyOutcome) addEntry(entry *raftpb.Entry, localProposerID uint64) err
 			}
 			continue
 		}
-		command, err := current.decodeCommand()
-		if err != nil {
-			return err
+		command := decoded.commands[index]
+		if decoded.prepared != nil {
+			batch.Prepared = append(batch.Prepared, decoded.prepared[index])
 		}
 		batch.Commands = append(batch.Commands, command)
 		o.commandBytes += len(command)

@@ -12,7 +12,8 @@ import (
 type txnPrefetcher struct {
 	keys [][]byte
 	// puts has an element for each key.
-	puts []guardedPut
+	puts     []guardedPut
+	prepared []storage.PreparedKey
 }
 
 // guardedPut is a put of a success branch, or nil, with the comparisons that precede it.
@@ -29,7 +30,7 @@ func (p *txnPrefetcher) addTxn(request *txn) {
 			return false
 		}
 		if len(p.keys) == firstIndex || !bytes.Equal(key, p.keys[len(p.keys)-1]) {
-			p.keys, p.puts = append(p.keys, key), append(p.puts, guardedPut{})
+			p.keys, p.puts, p.prepared = append(p.keys, key), append(p.puts, guardedPut{}), append(p.prepared, nil)
 		}
 		return true
 	}
@@ -45,8 +46,12 @@ func (p *txnPrefetcher) addTxn(request *txn) {
 
 func (p *txnPrefetcher) prefetchKeys(engine storage.Writer) {
 	if len(p.keys) > 0 {
-		engine.Prefetch(storage.PrefetchQuery{Keys: p.keys, WithValues: true, PredictPut: p.predictPut})
+		engine.Prefetch(p.getQuery())
 	}
+}
+
+func (p *txnPrefetcher) getQuery() storage.PrefetchQuery {
+	return storage.PrefetchQuery{Keys: p.keys, WithValues: true, PredictPut: p.predictPut, Prepared: p.prepared}
 }
 
 // predictPut implements storage.PrefetchQuery.PredictPut.
@@ -68,5 +73,6 @@ func (p *txnPrefetcher) predictPut(index int, current *kv.KeyValue) (value, valu
 func (p *txnPrefetcher) resetKeys() {
 	clear(p.keys)
 	clear(p.puts)
-	p.keys, p.puts = p.keys[:0], p.puts[:0]
+	clear(p.prepared)
+	p.keys, p.puts, p.prepared = p.keys[:0], p.puts[:0], p.prepared[:0]
 }

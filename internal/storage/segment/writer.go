@@ -3,6 +3,7 @@ package segment
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
@@ -28,7 +29,8 @@ type writer struct {
 	// visitedTask holds the current record of the key that ScanKeys is visiting, or is nil.
 	visitedTask *loadTask
 	// loaded is the result of takeKeyState for a key that is not prefetched.
-	loaded keyState
+	loaded   keyState
+	encoding atomic.Pointer[encodingState]
 	// hotValues is shared with the Get of every view.
 	hotValues valueCache
 }
