@@ -21,8 +21,7 @@ type applyQueue struct {
 	// queuedIndex is the index of the last entry that was queued.
 	queuedIndex uint64
 	// unstable holds the entries of Raft's log that are neither queued nor locally durable.
-	unstable     []*raftpb.Entry
-	preparations []preparation
+	unstable []*raftpb.Entry
 	// isBusy reports that stepApply is working, since busySince.
 	isBusy    bool
 	busySince time.Duration
@@ -104,13 +103,12 @@ func (n *Node) stepApply() bool {
 		return false
 	}
 	entries, state := queue.takeRun(), n.applied
-	preparations := queue.takePreparations(entries)
 	queue.isBusy, queue.busySince = true, n.config.Clock.ReadMonotonic()
 	isCheckpointDue := n.isCheckpointDue()
 	state.MinTerm = max(state.MinTerm, n.term)
 	n.mutex.Unlock()
 
-	outcome, err := n.applyEntries(state, entries, preparations)
+	outcome, err := n.applyEntries(state, entries)
 	if err != nil {
 		n.Stop(err)
 		return false
@@ -132,10 +130,10 @@ func (n *Node) stepApply() bool {
 	return isRunning
 }
 
-func (n *Node) applyEntries(state State, entries []*raftpb.Entry, preparations []preparation) (*applyOutcome, error) {
+func (n *Node) applyEntries(state State, entries []*raftpb.Entry) (*applyOutcome, error) {
 	outcome := &applyOutcome{state: state}
 	for index, entry := range entries {
-		if err := outcome.addEntry(entry, preparations, n.proposerID); err != nil {
+		if err := outcome.addEntry(entry, n.proposerID); err != nil {
 			return nil, fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
 		}
 		if outcome.commandBytes < maxApplyQueueBytes && index < len(entries)-1 {
@@ -154,19 +152,18 @@ func (n *Node) applyEntries(state State, entries []*raftpb.Entry, preparations [
 	return outcome, nil
 }
 
-func (o *applyOutcome) addEntry(entry *raftpb.Entry, preparations []preparation, localProposerID uint64) error {
-	decoded, err := getDecodedEntry(entry, preparations)
+func (o *applyOutcome) addEntry(entry *raftpb.Entry, localProposerID uint64) error {
+	entryStamp, records, err := decodeEntry(entry)
 	if err != nil {
 		return err
 	}
-	entryStamp, records := decoded.stamp, decoded.records
 	o.state.advance(getPosition(entry), entryStamp.leaderUptime)
 	batch := Batch{Index: o.state.Index, UnixNanos: entryStamp.unixNanos, Elapsed: o.state.Elapsed}
 	for index := range records {
 		current := &records[index]
 		if index > 0 && current.proposerID != records[index-1].proposerID {
 			o.batches = append(o.batches, batch)
-			batch.Commands, batch.Prepared = nil, nil
+			batch.Commands = nil
 		}
 		batch.IsLocal = current.proposerID == localProposerID
 		if current.kind == recordChange {
@@ -175,9 +172,9 @@ func (o *applyOutcome) addEntry(entry *raftpb.Entry, preparations []preparation,
 			}
 			continue
 		}
-		command := decoded.commands[index]
-		if decoded.prepared != nil {
-			batch.Prepared = append(batch.Prepared, decoded.prepared[index])
+		command, err := current.decodeCommand()
+		if err != nil {
+			return err
 		}
 		batch.Commands = append(batch.Commands, command)
 		o.commandBytes += len(command)

@@ -54,9 +54,6 @@ type Config struct {
 	ElectionTimeout   time.Duration
 	// RetainedLogBytes is the size of the log tail kept for members that fall behind.
 	RetainedLogBytes int64
-	// PrepareCommands, which is optional, returns nil or a result for each command of an uncommitted entry. It is called
-	// concurrently, also with every method of StateMachine.
-	PrepareCommands func(commands [][]byte) []any
 	// ReceiveGossip is called, without the Node's mutex, with the payload of a peer's Broadcast.
 	ReceiveGossip func(from uint64, payload []byte)
 	Logger        *slog.Logger
@@ -81,8 +78,6 @@ type Batch struct {
 	Elapsed time.Duration
 	// Commands is empty in the entries by which an idle leader advances time.
 	Commands [][]byte
-	// Prepared is nil, or has the result of Config.PrepareCommands for each command.
-	Prepared []any
 	// IsLocal reports whether this process proposed the commands and waits for their results.
 	IsLocal bool
 }

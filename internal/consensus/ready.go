@@ -78,7 +78,6 @@ func (n *Node) trackEntries(entries []*raftpb.Entry) {
 	}
 	n.lastIndex = entries[len(entries)-1].GetIndex()
 	n.applies.unstable = append(n.applies.unstable, entries...)
-	n.startPreparations(entries)
 	var err error
 	if n.loggedChanges, err = appendLoggedChanges(n.loggedChanges, entries); err != nil {
 		n.fail(err)

@@ -47,20 +47,16 @@ func (a *applier) applyBatches(batches []Batch) ([][]Result, error) {
 // decodeTxns decodes every transaction ahead of the serial step, so that the engine can load their keys in parallel.
 func (a *applier) decodeTxns(batches []Batch) error {
 	for i := range batches {
-		for index, command := range batches[i].Commands {
-			if !isTxnCommand(command) {
+		for _, command := range batches[i].Commands {
+			if len(command) == 0 || !commandKind(command[0]).isTxn() {
 				continue
 			}
-			if batches[i].Prepared != nil {
-				prepared := batches[i].Prepared[index].(*preparedTxn)
-				a.txns = append(a.txns, prepared.txn)
-				a.prefetcher.addTxn(&prepared.txn)
-				copy(a.prefetcher.prepared[len(a.prefetcher.keys)-prepared.keyCount:], prepared.keys)
-				continue
-			}
-			request, err := a.decoder.decodeCommand(command)
+			request, err := a.decoder.decodeTxn(command[1:])
 			if err != nil {
 				return fmt.Errorf("decode transaction in log entry %d: %w", batches[i].Index, err)
+			}
+			if commandKind(command[0]) == kindDeltaTxn && len(request.success) > 0 {
+				request.success[0].isDelta = true
 			}
 			a.txns = append(a.txns, request)
 			a.prefetcher.addTxn(&request)

@@ -20,8 +20,6 @@ type Batch struct {
 	// from zero in a cluster that was created from a backup or an import.
 	Elapsed  time.Duration
 	Commands [][]byte
-	// Prepared is nil, or has the result of PrepareCommands for each command. It affects only speed.
-	Prepared []any
 	// NeedsResults is set on the member that proposed the batch. Other members build no responses.
 	NeedsResults bool
 }

@@ -118,16 +118,6 @@ func allocateSlice[T any](arena *[]T, count int) []T {
 	return (*arena)[start : start : start+count]
 }
 
-func isTxnCommand(command []byte) bool { return len(command) > 0 && commandKind(command[0]).isTxn() }
-
-func (d *txnDecoder) decodeCommand(command []byte) (txn, error) {
-	request, err := d.decodeTxn(command[1:])
-	if commandKind(command[0]) == kindDeltaTxn && len(request.success) > 0 {
-		request.success[0].isDelta = true
-	}
-	return request, err
-}
-
 func (d *txnDecoder) decodeTxn(data []byte) (txn, error) {
 	var counts [txnFailureField + 1]int
 	for fields := (protofield.Reader{Remaining: data}); fields.ReadField(); {

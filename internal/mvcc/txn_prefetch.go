@@ -12,8 +12,7 @@ import (
 type txnPrefetcher struct {
 	keys [][]byte
 	// puts has an element for each key.
-	puts     []guardedPut
-	prepared []storage.PreparedKey
+	puts []guardedPut
 }
 
 // guardedPut is a put of a success branch, or nil, with the comparisons that precede it.
@@ -30,7 +29,7 @@ func (p *txnPrefetcher) addTxn(request *txn) {
 			return false
 		}
 		if len(p.keys) == firstIndex || !bytes.Equal(key, p.keys[len(p.keys)-1]) {
-			p.keys, p.puts, p.prepared = append(p.keys, key), append(p.puts, guardedPut{}), append(p.prepared, nil)
+			p.keys, p.puts = append(p.keys, key), append(p.puts, guardedPut{})
 		}
 		return true
 	}
@@ -46,12 +45,8 @@ func (p *txnPrefetcher) addTxn(request *txn) {
 
 func (p *txnPrefetcher) prefetchKeys(engine storage.Writer) {
 	if len(p.keys) > 0 {
-		engine.Prefetch(p.getQuery())
+		engine.Prefetch(storage.PrefetchQuery{Keys: p.keys, WithValues: true, PredictPut: p.predictPut})
 	}
-}
-
-func (p *txnPrefetcher) getQuery() storage.PrefetchQuery {
-	return storage.PrefetchQuery{Keys: p.keys, WithValues: true, PredictPut: p.predictPut, Prepared: p.prepared}
 }
 
 // predictPut implements storage.PrefetchQuery.PredictPut.
@@ -73,6 +68,5 @@ func (p *txnPrefetcher) predictPut(index int, current *kv.KeyValue) (value, valu
 func (p *txnPrefetcher) resetKeys() {
 	clear(p.keys)
 	clear(p.puts)
-	clear(p.prepared)
-	p.keys, p.puts, p.prepared = p.keys[:0], p.puts[:0], p.prepared[:0]
+	p.keys, p.puts = p.keys[:0], p.puts[:0]
 }

@@ -130,7 +130,6 @@ func (m *machine) Apply(batches []consensus.Batch) ([]any, error) {
 			UnixNanos:    batch.UnixNanos,
 			Elapsed:      batch.Elapsed,
 			Commands:     batch.Commands,
-			Prepared:     batch.Prepared,
 			NeedsResults: batch.IsLocal,
 		})
 	}

@@ -140,7 +140,6 @@ func (r *Replica) open() (err error) {
 		Peers:             members,
 		Log:               r.log,
 		StateMachine:      r.machine,
-		PrepareCommands:   r.machine.store.PrepareCommands,
 		Network:           r.config.Network,
 		Clock:             r.config.Clock,
 		Random:            r.config.Random,

@@ -113,16 +113,6 @@ type PrefetchQuery struct {
 	// the current version of Keys[index], and returns Current.Value and Delta of the key's probable next event, or nil.
 	// Prefetch calls it at most once for each index, possibly from several goroutines. It may call Get and ScanEvents.
 	PredictPut func(index int, current *kv.KeyValue) (value, valueDelta []byte)
-	// Prepared, which is optional, has nil or a result of Preparer.PrepareKeys for each key.
-	Prepared []PreparedKey
-}
-
-// PreparedKey is the opaque state of one key.
-type PreparedKey any
-
-// Preparer is a View that can do the work of Writer.Prefetch ahead. The writer ignores results that are outdated.
-type Preparer interface {
-	PrepareKeys(query PrefetchQuery) []PreparedKey
 }
 
 // View is an immutable Reader of one published revision. It is safe for concurrent use, never blocks the writer,

@@ -73,7 +73,6 @@ func (e *valueEncoder) encodeValue(put *record.Record, value []byte) {
 
 func (e *valueEncoder) indexDictionary(dictionary *record.Dictionary) {
 	if e.indexedDictionary != dictionary {
-		e.dictionaryBase = delta.Dictionary{} // Other encoders may still read the old index.
 		e.dictionaryBase.Reset(dictionary.Values)
 		e.indexedDictionary = dictionary
 	}

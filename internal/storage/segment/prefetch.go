@@ -83,17 +83,16 @@ func (w *writer) Prefetch(query storage.PrefetchQuery) {
 	table, keyCount := &w.prefetched, len(query.Keys)
 	table.resetTable()
 	table.query, table.entries = query, slices.Grow(table.entries, keyCount)[:keyCount]
-	missingCount := keyCount - w.adoptPreparedKeys()
 	var err error
-	if workerCount := w.countWorkers(prefetchCostFactor * missingCount); workerCount == 1 {
-		err = catchFault(func() error { return w.prefetchMissingKeys(0, keyCount, &w.encoder) })
+	if workerCount := w.countWorkers(prefetchCostFactor * keyCount); workerCount == 1 {
+		err = catchFault(func() error { return w.prefetchKeys(0, keyCount, &w.encoder) })
 	} else {
 		w.encoder.indexDictionary(w.getDictionary())
 		err = runClaims(workerCount, keyCount, func(start, end int) error {
 			encoder := prefetchEncoders.Get().(*valueEncoder)
 			defer prefetchEncoders.Put(encoder)
 			encoder.shareDictionary(&w.encoder)
-			return w.prefetchMissingKeys(start, end, encoder)
+			return w.prefetchKeys(start, end, encoder)
 		})
 	}
 	if err != nil {
@@ -126,7 +125,7 @@ func (w *writer) prefetchKeys(start, end int, encoder *valueEncoder) error {
 		entry.key, entry.cursor = table.query.Keys[position], cursors[offset]
 		if table.query.PredictPut != nil {
 			if value, valueDelta := table.query.PredictPut(position, &entry.version); value != nil {
-				entry.predicted = encoder.encodePrediction(entry, value, valueDelta, w.retention.BaseRevision, w.getDictionary())
+				entry.predicted = w.encodePrediction(entry, value, valueDelta, encoder)
 			}
 		}
 		table.loadedBytes.Add(int64(len(entry.version.Value) + len(entry.predicted.value)))
@@ -134,12 +133,10 @@ func (w *writer) prefetchKeys(start, end int, encoder *valueEncoder) error {
 	return nil
 }
 
-func (e *valueEncoder) encodePrediction(
-	entry *prefetchedKey, value, valueDelta []byte, baseRevision kv.Revision, dictionary *record.Dictionary,
-) predictedPut {
+func (w *writer) encodePrediction(entry *prefetchedKey, value, valueDelta []byte, encoder *valueEncoder) predictedPut {
 	event := kv.Event{Current: kv.KeyValue{Value: value}, Previous: entry.version, Delta: valueDelta}
-	deltaDepth := computeDeltaDepth(&entry.newest, baseRevision)
-	encoded := e.encodePut(&event, deltaDepth, dictionary)
-	encoded.payload = e.detachPayload(encoded.payload)
+	deltaDepth, dictionary := computeDeltaDepth(&entry.newest, w.retention.BaseRevision), w.getDictionary()
+	encoded := encoder.encodePut(&event, deltaDepth, dictionary)
+	encoded.payload = encoder.detachPayload(encoded.payload)
 	return predictedPut{value: value, valueDelta: valueDelta, deltaDepth: deltaDepth, dictionary: dictionary, encoded: encoded}
 }

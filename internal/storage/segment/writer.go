@@ -3,7 +3,6 @@ package segment
 import (
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
@@ -29,8 +28,7 @@ type writer struct {
 	// visitedTask holds the current record of the key that ScanKeys is visiting, or is nil.
 	visitedTask *loadTask
 	// loaded is the result of takeKeyState for a key that is not prefetched.
-	loaded   keyState
-	encoding atomic.Pointer[encodingState]
+	loaded keyState
 	// hotValues is shared with the Get of every view.
 	hotValues valueCache
 }

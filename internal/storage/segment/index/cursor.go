@@ -32,22 +32,8 @@ func (c *Cursor) GetHead() Head {
 // A search takes several dependent cache misses at each of the lowest levels. The keys therefore descend together, and
 // each node is touched before it is searched, so that the misses overlap.
 func (t *Tree) FindCursors(keys [][]byte, cursors []Cursor) {
-	t.Snapshot.FindCursors(keys, cursors)
 	for position := range cursors {
-		cursors[position].changeCount = cursors[position].leaf.changeCount
-	}
-}
-
-// AdoptCursor converts a cursor of a snapshot of t into one of t, and reports whether it could.
-func (*Tree) AdoptCursor(cursor *Cursor) bool {
-	cursor.changeCount = cursor.leaf.changeCount
-	return !cursor.leaf.isReplaced
-}
-
-// FindCursors is Tree.FindCursors for a snapshot. SetHeadAt accepts the cursors only after AdoptCursor.
-func (s Snapshot) FindCursors(keys [][]byte, cursors []Cursor) {
-	for position := range cursors {
-		cursors[position] = Cursor{leaf: s.root}
+		cursors[position] = Cursor{leaf: t.root}
 	}
 	// All leaves are at the same depth.
 	for len(cursors) > 0 && !cursors[0].leaf.isLeaf() {
@@ -60,7 +46,7 @@ func (s Snapshot) FindCursors(keys [][]byte, cursors []Cursor) {
 	for position := range cursors {
 		cursor := &cursors[position]
 		if slotPosition, isFound := cursor.leaf.keys.searchKey(keys[position]); isFound {
-			cursor.slot = &cursor.leaf.slots[slotPosition]
+			cursor.slot, cursor.changeCount = &cursor.leaf.slots[slotPosition], cursor.leaf.changeCount
 		}
 	}
 }

@@ -85,8 +85,6 @@ type node struct {
 	// changeCount grows when a leaf's slots move or other nodes replace it, which outdates its cursors. Snapshots do not
 	// read it.
 	changeCount uint64
-	// isReplaced reports that the tree has a copy instead of this node. Snapshots do not read it.
-	isReplaced bool
 	// pastCounts caches the subtree's number of live keys at revisions below membershipRevision.
 	pastCounts atomic.Pointer[pastCounts]
 }

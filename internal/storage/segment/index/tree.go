@@ -106,7 +106,6 @@ func (t *Tree) makeWritable(n *node) *node {
 		return n
 	}
 	n.changeCount++
-	n.isReplaced = true
 	clone := &node{
 		keys: n.keys, children: slices.Clone(n.children), slots: slices.Clone(n.slots),
 		summary: n.summary, generation: t.generation,
@@ -130,7 +129,6 @@ func (t *Tree) PruneTombstones(revision kv.Revision, maxLeafCount int) {
 func (t *Tree) pruneFirstLeaf(n *node, revision kv.Revision) *node {
 	if n.isLeaf() {
 		n.changeCount++
-		n.isReplaced = true
 		keys := n.keys.expandKeys()
 		keptKeys, keptSlots := keys[:0], make([]slot, 0, len(keys))
 		for position, key := range keys {
