@@ -16,8 +16,9 @@ const (
 	maxHotDistance = 2 << 20
 )
 
-// valueCache holds values of hot keys by address. They have the longest delta chains, and are the likeliest to be
-// the previous value of an event that comes soon. It is safe for concurrent use.
+// valueCache holds the values that are the likeliest to be the previous value of an event that comes soon: those of hot
+// keys, which also have the longest delta chains, and those of point reads. An engine never reuses an address, so no
+// entry needs invalidation. It is safe for concurrent use.
 type valueCache [1 << cacheSlotBits]atomic.Pointer[cachedValue]
 
 type cachedValue struct {
@@ -53,6 +54,14 @@ func (c *valueCache) addEventIfHot(put *record.Record, event *kv.Event) {
 		c.addIfHot(put, event.Current.Value)
 	} else if isHot(put) {
 		c.addValue(put.Address, event.Current.Value)
+	}
+}
+
+// addVersion stores the value of a result of newKeyValue without a copy. The key counts toward the size limit, because
+// it shares the value's allocation.
+func (c *valueCache) addVersion(address record.Address, version *kv.KeyValue) {
+	if len(version.Key)+len(version.Value) <= maxCachedValueBytes {
+		c.addValue(address, version.Value)
 	}
 }
 

@@ -80,9 +80,9 @@ func (r *reader) Get(key []byte, revision kv.Revision, withValue bool) (version 
 			return err
 		}
 		isDecoded, err := r.loadPut(&put, withValue, &version)
-		if isDecoded && err == nil && put.Address == head.Address && put.ValueBytes <= maxCachedValueBytes {
+		if isDecoded && err == nil && put.Address == head.Address {
 			// The proposer of an update reads the current version shortly before the writer needs it.
-			r.engine.hotValues.addValue(put.Address, version.Value)
+			r.engine.hotValues.addVersion(put.Address, &version)
 		}
 		return err
 	})
