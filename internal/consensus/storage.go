@@ -100,7 +100,7 @@ func (n *Node) startRaft(state State, loaded loadedLog) {
 	}
 	rawNode, err := raft.NewRawNode(&raft.Config{
 		ID: n.id,
-		// Only a leader is ticked, once per heartbeat. Followers use electionTimer.
+		// Only a leader is ticked, at most once per heartbeat, by sendHeartbeats. Followers use electionTimer.
 		HeartbeatTick: 1,
 		ElectionTick:  max(2, int(n.config.ElectionTimeout/n.config.HeartbeatInterval)),
 		Storage: &raftStorage{
