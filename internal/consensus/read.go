@@ -79,13 +79,17 @@ func (n *Node) handleReadState(readState raft.ReadState) {
 // completeReads also waits for an entry of the confirming term: a sole voter answers ReadIndex before it has
 // committed one, with a commit index that can be stale after a restart.
 func (n *Node) completeReads() {
-	n.reads.confirmed = slices.DeleteFunc(n.reads.confirmed, func(pending *read) bool {
+	completedCount := 0
+	for _, pending := range n.reads.confirmed {
 		if n.applied.Index < pending.required.Index || n.applied.Term < pending.required.Term {
-			return false
+			// Later reads require at least this position. Scanning them in every round would hold the mutex so long
+			// that apply could not advance. See journal/overload.md.
+			break
 		}
 		pending.callback(nil)
-		return true
-	})
+		completedCount++
+	}
+	n.reads.confirmed = slices.Delete(n.reads.confirmed, 0, completedCount)
 }
 
 // abandonRound moves the reads of the round in flight to the next round. Raft drops read requests silently.
