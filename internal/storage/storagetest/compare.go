@@ -89,7 +89,7 @@ func (p readerPair) compareRandomReads(t *rapid.T) error {
 	withValues, stopCount := rapid.Bool().Draw(t, "withValues"), rapid.IntRange(0, 40).Draw(t, "stopCount")
 	keys := drawRange(t)
 	reads := []readFunc{
-		newGetRead(keyGenerator.Draw(t, "key"), revision, withValues),
+		newGetRead(newKeyGenerator().Draw(t, "key"), revision, withValues),
 		newKeyRead(storage.KeyQuery{
 			Keys: keys, Revision: revision, Limit: rapid.Int64Range(0, 40).Draw(t, "limit"), WithValues: withValues,
 			Filter: drawRevisionFilter(t, revision),
@@ -120,7 +120,7 @@ func (p readerPair) compareRandomReads(t *rapid.T) error {
 
 // drawEventKey returns nil, an arbitrary key, or the key of an event in revision.
 func (p readerPair) drawEventKey(t *rapid.T, revision kv.Revision) []byte {
-	keys := [][]byte{nil, keyGenerator.Draw(t, "otherKey")}
+	keys := [][]byte{nil, newKeyGenerator().Draw(t, "otherKey")}
 	err := p.expected.ScanEvents(storage.EventQuery{MinRevision: revision, MaxRevision: revision}, func(_ *kv.RevisionHeader, event *kv.Event) bool {
 		keys = append(keys, bytes.Clone(event.Current.Key))
 		return true

@@ -19,11 +19,14 @@ const (
 	numberedKeyCount = 600
 )
 
-// keyGenerator favors keys that are prefixes of each other and contain the extreme bytes.
-var keyGenerator = rapid.OneOf(
-	rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 'a', 0xff}), 1, 3),
-	rapid.Map(rapid.IntRange(0, numberedKeyCount), formatNumberedKey),
-)
+// newKeyGenerator favors keys that are prefixes of each other and contain the extreme bytes. Parallel tests cannot share
+// a generator, because rapid sets its label lazily and reads it without synchronization.
+func newKeyGenerator() *rapid.Generator[[]byte] {
+	return rapid.OneOf(
+		rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 'a', 0xff}), 1, 3),
+		rapid.Map(rapid.IntRange(0, numberedKeyCount), formatNumberedKey),
+	)
+}
 
 func formatNumberedKey(number int) []byte {
 	return fmt.Appendf(nil, "/registry/pods/default/web-%04d", number)
@@ -34,11 +37,11 @@ func drawRange(t *rapid.T) kv.Range {
 	case 0:
 		return kv.Range{}
 	case 1:
-		return kv.NewKeyRange(keyGenerator.Draw(t, "key"))
+		return kv.NewKeyRange(newKeyGenerator().Draw(t, "key"))
 	case 2:
-		return kv.Range{Start: keyGenerator.Draw(t, "start")}
+		return kv.Range{Start: newKeyGenerator().Draw(t, "start")}
 	default:
-		return kv.Range{Start: keyGenerator.Draw(t, "start"), End: keyGenerator.Draw(t, "end")}
+		return kv.Range{Start: newKeyGenerator().Draw(t, "start"), End: newKeyGenerator().Draw(t, "end")}
 	}
 }
 

@@ -158,7 +158,7 @@ func (m *machine) generateName(prefix string) string {
 // appendBatch appends and publishes revisions in one of four shapes: a few keys, a range deletion and a few keys,
 // one hot key, or many keys at once.
 func (m *machine) appendBatch(t *rapid.T) error {
-	keys := rapid.SliceOfNDistinct(keyGenerator, 0, 6, func(key []byte) string { return string(key) }).Draw(t, "keys")
+	keys := rapid.SliceOfNDistinct(newKeyGenerator(), 0, 6, func(key []byte) string { return string(key) }).Draw(t, "keys")
 	revisionCount, deletePercent := rapid.IntRange(1, 4).Draw(t, "revisionCount"), 25
 	viewBefore := readerPair{expected: m.model.AcquireView(), baseRevision: m.current.baseRevision}
 	switch rapid.IntRange(0, 7).Draw(t, "shape") {
