@@ -48,7 +48,7 @@ take the same path on one goroutine.
 | Option | Why not |
 |---|---|
 | Apply the first writes while workers prepare the later ones | Not built. It would hide most of the 3.8 µs of waiting below, but workers would read the index while it changes, and 8 µs already meet the stretch budget |
-| Prepare when an entry is appended, before it commits | Not built. It takes about 10 µs off a path of 2 ms, and adds a goroutine wake-up per entry on a host that is short of CPU |
+| Prepare when an entry is appended, before it commits | Not built. It takes about 10 µs off a path of 2 ms, and adds a goroutine wake-up per entry on a host that is short of CPU. [processor-limit.md](processor-limit.md) measures it |
 | Skip the values unless a watcher needs them | In the storm one does, on every member. It would also drop the check of the delta against the local base |
 
 ## Results

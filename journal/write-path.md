@@ -50,7 +50,7 @@ One or two runs each, so only large effects would show.
 | Profile-guided optimization | CPU per write within the noise (175–178 against 177–179 µs on a saturated 8-core host). Not worth a slower build. |
 | `grpc.NumStreamWorkers(256)` | No change in CPU, although stack growth is 1.5% of the profile. |
 | `GOGC=150`, `200`, `300` | 100 to 330 MB more memory, and no consistent change in the p99. The heap has few pointers, so marking is 2% of the CPU. At full size the memory would exceed 1 GB. |
-| `GOMAXPROCS=8` | 11–14% less CPU near capacity and a p99 of 28 and 39 ms against 38 and 76 ms at 38,000 writes/s, because five processes with 32 threads each spin and collect garbage on each other's cores. It is a poor default for a member with a machine of its own, so it is left to the operator. |
+| `GOMAXPROCS=8` | 11–14% less CPU near capacity and a p99 of 28 and 39 ms against 38 and 76 ms at 38,000 writes/s, because five processes with 32 threads each spin and collect garbage on each other's cores. It is a poor default for a member with a machine of its own, so it was left to the operator, until [processor-limit.md](processor-limit.md) made it follow the load. |
 | No compression of whole values | The p99 on a saturated 8-core host went from 37 to 279 ms. |
 | `O_DIRECT` for the log | In a C loop, 470–510 µs per 4 KiB sync against 475–570 µs through small page cache folios. Too little for the alignment rules that it brings. The same test showed that the kernel accounts a whole folio per write, so the process's `write_bytes` overstates what the log writes. |
 | Followers broadcast acknowledgements, so that each learns the commit one hop earlier | Not built. It would save one hop of six between machines, for three times the messages on a host where CPU is the limit. |
