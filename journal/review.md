@@ -247,3 +247,19 @@ Left as it is:
 - A transaction within the limits can still stop all writes for long: the 10.8 s above, in proportion to the keys, or 6 s for 16,384 comparisons of 1.4 MB values. etcd accepts both.
 - What Apply reads for a response is bounded for each transaction, but is not charged to the response memory, so concurrent transactions add up.
 - The numbers of watchers, leases, alarms and learners have no limit.
+
+## Seventh review: the changes from `c8980d8` to `f2bc647`
+
+This review read the changes together, and found no wrong answer and no weakened test or check.
+
+| Defect | How it was found | Fix |
+|---|---|---|
+| A point read cached a value that shares its allocation with the key, but limited only the value's size. With the longest keys, 4,096 entries could retain 6 GB instead of 64 MiB. | Reading. `TestPointReadRetainsOnlySmallVersions` failed before the fix. | The key counts toward the limit. Copying the value was rejected, because it adds an allocation to most updates. |
+| Two parallel engine tests shared a rapid generator, whose label is set lazily. | The race detector reported it in 1 of 18 runs of 5 s. | Each draw has its own generator: 0 of 40 runs. |
+
+Suspicions that were wrong:
+
+- A cached value cannot be stale. An engine never reuses an address, expiry and erasure keep addresses, and a reopened engine has a new cache.
+- Reusing a key's prefix cannot make members' files differ. The packer searches again whenever it changes a record's dictionary.
+- The limits on a transaction's reads apply before the proposal or only to the response, so no entry of an existing log changes its meaning.
+- A leader that waits longer for a majority serves no stale read, because reads use ReadIndex and no lease. 8,000 new simulation seeds passed, from 7,000,000 on.
