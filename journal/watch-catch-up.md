@@ -128,7 +128,9 @@ Three later runs at full size had 2.0 to 2.5 times the write p99 with 50 lagging
 | For comparison: at the write rate, which never catches up | 4.6 | | 1.7 |
 | For comparison: nearly paused | 4.7 | | 0.3 |
 
-The theory was wrong: spreading the bursts gains nothing, and fewer, longer ones are better. Presumably a write suffers from the number of wake-ups, not from the bytes. Holding the rate at the floor was rejected, because it slows every large catch-up for 0.4 ms. Three earlier runs of this experiment, beside builds at idle priority, showed only noise.
+The theory was wrong: spreading the bursts gains nothing, and fewer, longer ones are better. Presumably a write suffers from the number of wake-ups, not from the bytes. Three earlier runs of this experiment, beside builds at idle priority, showed only noise.
+
+At first we changed only the size. But the members then saw less contention and raised their limit: the generator's CPU per write went from 246 to 752 µs, and the write p99 from 3.6 to 6.9 ms. The monitor sees neither the clients nor the network. So the highest limit now also falls with the backlog, to 500 MB/s at 16 GB. Two runs with 300,000 objects then had 4.6 ms against 3.5, and 4.0 against 4.2. The price is that such a backlog is not sent faster on an idle host either; one watcher a million events behind is not affected.
 
 ## Many watchers on an idle member
 

@@ -122,6 +122,7 @@ func TestReplayYieldsToContentionButOutpacesWrites(t *testing.T) {
 		expectedSeconds float64
 	}{
 		"no contention":                  {0, 0, 0, readCount * valueBytes / 1e9},
+		"large backlog":                  {0, 0, 100_000, readCount * valueBytes / 500e6},
 		"mild contention":                {0.03, 0, 0, readCount * valueBytes / 1e9},
 		"mild contention, large backlog": {0.03, 0, 50_000, readCount * valueBytes / 64e6},
 		"contention":                     {0.1, 0, 0, readCount * valueBytes / 64e6},

@@ -20,10 +20,12 @@ const (
 	replayRateStep   = 300e6
 	// Up to shortBacklogBytes, all lagging watchers are current within seconds, and only maxToleratedContention slows
 	// them. The workers of large reads alone show 0.01, without delaying any write. For a larger backlog, the tolerated
-	// contention and replayRateStep fall in proportion, as far as maxBacklogRatio.
+	// contention and replayRateStep fall in proportion, as far as maxBacklogRatio. So does maxReplayRate, as far as
+	// maxRateDivisor, because the contention does not show the load on the network and on the clients.
 	shortBacklogBytes      = 4e9
 	maxToleratedContention = 0.05
 	maxBacklogRatio        = 10
+	maxRateDivisor         = 4
 
 	maxReplayDelay = 100 * time.Millisecond
 	// minCatchUpRatio is the least ratio of a watcher's speed to the write rate that the limit allows. Below 1, the
@@ -114,7 +116,7 @@ func (t *throttle) adjustRates(now time.Time, hubRevision kv.Revision) {
 	case contention > maxToleratedContention/backlogRatio:
 		t.bytesPerSecond = max(minReplayRate, min(t.bytesPerSecond, float64(t.intervalBytes)/elapsed.Seconds())*replayRateFactor)
 	default:
-		t.bytesPerSecond = min(maxReplayRate, t.bytesPerSecond+replayRateStep/backlogRatio)
+		t.bytesPerSecond = min(maxReplayRate/min(backlogRatio, maxRateDivisor), t.bytesPerSecond+replayRateStep/backlogRatio)
 	}
 	t.revisionsPerSecond = float64(hubRevision-t.intervalRevision) / elapsed.Seconds()
 	t.intervalStart, t.intervalRevision, t.intervalBytes, t.intervalBacklogBytes = now, hubRevision, 0, 0
