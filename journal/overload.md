@@ -37,6 +37,28 @@ One member on one core, where it completes about 4,000 writes/s; `revbench run s
 | Refusal at the queue | 760, 450 and then 0 a second | 13.6 s | 8.9 s, and 85% refused |
 | Refusal from the headers | 3,900 to 4,200 a second | 2.0 s | 1.6 ms, and 4% refused |
 
+## Waiting reads that starved apply
+
+One member shared 8 cores with the generator under `storm-mixed` at 24,000 writes/s, near saturation. After 285 s it completed no new write for 2 minutes, until the generator gave up. With 200,000 objects, a `SIGSTOP` of 12 s reproduced that at once.
+
+The member used only 3 cores. Its goroutine profile had 25,705 reads waiting for their read barrier and 19,691 requests waiting for the consensus mutex, and `completeReads` ran under that mutex for 2.4 s of a 3 s CPU profile. It scanned every waiting read after each ReadIndex round, and a sole voter ends a round at once, so each new read cost one scan. Apply needs the same mutex and queued behind the requests. Reads therefore left the queue mostly by timeout, and new ones kept it full. The write admission had no effect on this loop, and `storm` has no reads to start it.
+
+Read indexes and terms do not decrease along the queue, so the scan now ends at the first read that must wait. A lower limit on pending reads was rejected by argument: it would refuse reads during a failover, and keep the quadratic cost.
+
+`revbench run storm-mixed --nodes 1 --streams 1 --connections 30 --list-interval 0 --lease-ttl 20s`, completed writes/s, one run each:
+
+| | Full scan | Scan to the first waiting read |
+|---|--:|--:|
+| 200,000 objects, 24,000/s, after a pause of 12 s | 0 for the 55 s observed | 21,000 about 10 s later, then 24,000 |
+| 200,000 objects, 60,000/s for 22 s | 0 | 6,600 to 14,700 |
+| The next step, at 15,000/s | 0 | 15,000, without errors |
+| 2,000,000 objects, 24,000/s (full scan: at c8980d8) | 0 from 290 s on | 16,800 to 24,100 for 7 minutes, apart from samples of 2,400 and 10,800 around one stall of 4.3 s |
+| `--nodes 3`, 200,000 objects, 30,000/s | 21,400 to 23,400 | 22,000 to 24,400 |
+
+Three members did not collapse at that rate: a round takes a network round trip there, so many reads share one scan.
+
+Two things remain. At 60,000/s the write p99 is 8 to 10 s, and the watch stream falls 23 s behind until the overload ends. The cause of the 4.3 s stall was not investigated.
+
 ## A member that falls behind
 
 The age of a member's own pending writes is a poor signal: once it refuses new ones it has no measurement, and admits again. The distance to its commit index misses a follower whose log is behind too. Members already exchange a report four times a second, so it now carries the applied index. A member that has not reached, after 3 s, an index that another one reported stops serving, exactly as during its start: clientv3 repeats writes and reads elsewhere and resumes watches there, and `/readyz` fails. That needs no common clock, and the fastest member always serves.
