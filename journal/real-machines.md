@@ -10,7 +10,7 @@ the hardware and has the figures of the runs with 300 clients.
 ## Recorded histories
 
 Each is `revbench faults --endpoints ... --rate 8000` with storm-mixed as the background load. All passed every check.
-Members had 8 cores in runs 1 to 4, and 4 cores afterwards.
+Members had 4 cores in runs 5 to 7, and 8 cores otherwise.
 
 | Run | Commit | Objects, streams | Faults | Operations | Revisions |
 |---|---|---|---|--:|--:|
@@ -21,6 +21,8 @@ Members had 8 cores in runs 1 to 4, and 4 cores afterwards.
 | 5 | `e99421f` | 200,000, 105 | A rolling upgrade from `5eb274d`, then 14 power losses, 7 of them of all voters. 4 partitions, one of them one-way | 192,246 | 5,528,958 |
 | 6 | `8caf614` | 200,000, 105 | Run 5, with three more power losses of one member | 192,681 | 5,675,513 |
 | 7 | `04f9bb5` | 200,000, 105 | 6 power losses, 3 of them of all five, one of those with an old and an empty directory | 38,192 | 1,894,366 |
+| 8 | `8fa0d1e` | 200,000, 105 | A rolling upgrade from `c8980d8`. 6 power losses: a follower, the leader, a majority and three times all five, once with an old and an empty directory. 7 partitions, 3 of them one-way. A paused and a CPU-starved leader. A disk at 20 IOPS on the leader and on a follower. An empty directory. A rollback inside a bare majority | 212,981 | 4,070,511 |
+| 9 | `8fa0d1e` | 200,000, 105 | A power loss of two members, and 39 s later of the leader | 22,210 | 654,626 |
 
 The power losses of runs 5 and 6 include:
 
@@ -29,7 +31,7 @@ The power losses of runs 5 and 6 include:
 - all five during their start after the previous one, and an emptied member 4 s into its recovery;
 - the leader, when two other members have been down for 30 s.
 
-That is 75 power losses, counting a loss of several members as one.
+That is 83 power losses, counting a loss of several members as one.
 
 ## What the checker does not cover
 
@@ -73,6 +75,32 @@ The results are those of run 6, unless another is named.
 Not checked here: failed syncs, torn 4 KiB blocks (this power loss tears none), a rolled-back disk image, duplicated and reordered
 packets, and a window that overtakes a watcher. No power loss happened while the window itself was expiring. The membership changes were
 acknowledged before the power loss; only the simulation interrupts them earlier.
+
+## The release check
+
+Runs 8 and 9 repeat the check after the changes to election timeouts, leadership transfer, page prefetch and the value cache. They lasted 500 and 80 s, with
+`--list-interval 45s`, and each ran once. The probe was written anew, and also compares paged lists among the members, with varying limits and
+interleaved keys-only requests. Counts are those of run 8.
+
+| Promise | Result |
+|---|---|
+| P1 | The checker passed. All 81,169 acknowledged writes of the probe are on every member, at their revisions |
+| P2 | Linearizable, with ten identical logs. None of 89,920 default reads was stale |
+| P3 | No gap, duplicate or reordering in 1,680 checker streams and 25.6 million background events. After a purge that followed the 30-minute storm, all five refused an earlier watch and served a later one |
+| P4 | `ListVersions` is identical on all five. 31 lists of everything were verified, and 780 lists of one resource agreed among the members; their counters showed prefetch hits. 3,737 restores had a new revision, their source and an event |
+| P5 | No member without a majority answered a write or a default read, in any partition |
+| P6 | None of 259,447 serializable reads was below a revision that the member had served. A rolled-back member and the two that lacked its writes served no write in the 11 s until the others were reachable |
+| At most once, and never if refused | Held, with 6,032 refusals of the probe |
+| Leases and commit times | The earliest of 3,938 leases of 5 s expired after 5.007 s. Commit times never decreased, and were within 18 ms of the call |
+| Rolling upgrade | Each member was away for 0.6 to 1.1 s, and the others had no gap of 0.3 s |
+| A majority or all lose power | Writes resumed within 2 s of the last start. An empty member served after 11 to 14 s |
+| Failover | [Within the documented bounds](../docs/performance-cluster.md#failover). With extended timeouts, provoked by a pause of 270 ms, one case exceeds the target of 1 s |
+| A leader with a slow disk hands over | After 1 s. The other members had no gap of 0.3 s, nor had any member with a slow follower |
+| A lagging leader hands over | It shared one core with two busy loops. It stopped serving after 4.1 s, and 41 ms later another member led. Until then the others' writes took up to 0.9 s |
+| Two down for 30 s, the leader reboots (run 9) | One election, and writes resumed 1.3 s after its start. Run 5's instability did not recur, but these members had twice the cores |
+
+After a power loss of all five, members still logged the hint to attest with `unreachable: none`, in one case 0.2 s before they had a leader.
+Clocks, full and damaged disks and membership changes were not checked again.
 
 ## What failed
 
@@ -142,3 +170,48 @@ number of writes in the window. Expiry waits until enough of a file is dead, whi
 level at which it stops. The margin to 4 GB is about 30 MB at the peaks.
 
 The first soak, at `b49b808`, had a storm every 13th minute and ended with 4.9 GiB of disk and 953 MiB of memory that was still rising.
+
+## Measurements at `8fa0d1e`
+
+[Performance across machines](../docs/performance-cluster.md) has the figures. The runs below overlapped in time, on separate virtual machines.
+
+### The storm on 100 machines
+
+Three shares per machine kept the cost down, and no machine was lost, so this is the first 30-minute run that `revbench merge` verified. Its p99 is
+three times that of the run on 300 machines. Commit, hosts and shares per core all differ, so the runs cannot say which matters. The median second of a minute had a
+p99 of 23 to 102 ms. The worst minute was the one in which four members lost 0.4 to 0.7 cores each to steal time.
+
+After the leader was killed, one stream on everything lost about 1,800 revisions a second until it was 143,000 behind, and caught up within 10 s of the end
+of the load. Its socket was not inspected. The comparison showed the same symptom with the backlog in the network, but a slow catch-up in the member is not excluded here.
+
+### The comparison
+
+On five machines at 8,000 writes/s, revstore's delivery p99 was mostly worse than the baseline's, which looked like a regression. In one such step, `ss`
+showed 1.5 MB queued in the kernel for the lagging stream, a round trip of 69 ms and 20 MB/s through the tunnel; that member's steal time was 1.4 cores.
+Two more alternating rounds had only that step:
+
+| Server | Delivery p50, ms | p99, ms | Write p99, ms | That member's steal time, cores |
+|---|---|---|---|---|
+| `c8980d8` | 18, 25 | 53, 1,671 | 51, 59 | 0.03, 0.75 |
+| `8fa0d1e` | 16, 22 | 54, 1,540 | 49, 59 | 0.03, 0.86 |
+| baseline | 25, 29 | 418, 76 | 62, 68 | 0.50, 0.48 |
+
+So there is no regression since `c8980d8`. The guess that revstore sends many more packets than the baseline was wrong: the clients of those streams received
+1,500 to 2,100 segments a second from all three. The baseline was not measured at the same steal time.
+
+These attempts are not in the tables:
+
+- The first revstore run on five machines had a storm p99 of 22, 23, 4,850 and 14,156 ms at the four rates. The script then started the broadcast before two shares had finished, and the rounds were restarted.
+- The first run on one machine had 28, 84, 18,874 and 18,350 ms, with 41,059 errors at 16,000 writes/s. That rate was dropped.
+- Its broadcast went up to 300 writes/s. The tunnel dropped packets, and BBR's estimate for two connections fell below 150 kbit/s, with 3 MB unsent in each socket. They had not drained after a minute, so the rates were lowered.
+- etcd on one machine did not finish the storm at 2,000, 4,000 and 8,000 writes/s within 110 s, twice. A third such run was cancelled.
+
+### An overload that did not end
+
+One member and the generator ran storm-mixed at 8,000 writes/s on 2 million objects, without lists, on a 4-core machine at 85% CPU. The write p99 was 50 to 250 ms,
+and short periods of `too many requests` began in minute 30. From second 2,510 on, no write completed within the 5 s that a progress line covers, and the generator reached
+its limit of 100,000 operations in flight while using 0.3 to 1.3 cores. After 2 minutes it ended the run, because one write was still being refused.
+It had reported no wrong answer, but the final checks did not run.
+
+**This is open.** There is no profile, and revbench removed the member's log and wrote no timeline. The member should shed [an overload](overload.md) and go on
+answering promptly; whether it or the generator's retries sustained this one is unknown. A repeat needs `--keep-data` and `--server-flag=--enable-pprof`.
