@@ -36,7 +36,7 @@ These come from reading, and have no test.
 
 ## Design
 
-The duplicate finder reported only import blocks and declarations of equal shape, and `deadcode` only functions that tests use. The real repetition had different names and text, and was found by searching for the library calls that it wraps:
+A search for duplicated code found only import blocks and declarations of equal shape, and `deadcode` only functions that tests use. The real repetition had different names and text, and was found by searching for the library calls that it wraps:
 
 - three protobuf field readers became `internal/protofield`;
 - two atomic file replacements and the whole-file reads and writes of several tests became `vfs.ReplaceFile`, `ReadFile` and `WriteFile`. The storage engine keeps its own, which remember a failed sync;
@@ -76,7 +76,7 @@ The Dockerfile's build steps were run by hand. Their output, in an otherwise emp
 
 ### Design
 
-- `deadcode` found nothing, and the duplicate finder only import blocks. Byte sizes, plurals and member ids now use libraries that were already linked.
+- `deadcode` found nothing, and a search for duplicated code only import blocks. Byte sizes, plurals and member ids now use libraries that were already linked.
 - The marker for requests without a quorum moved from `backup`, a file format, to `status`, so `api` no longer imports `backup`. The checks that stand in for validation, `Ref` and the undo command have their own files.
 - Tests built their programs into one directory per checkout, which stayed behind, and which a run with the race detector overwrote under a concurrent run. Each test process now has its own, removed by a child that waits for the process's exit. A directory inside the checkout would have been simpler, but keeps the second problem.
 - Three tests asserted little: etcdctl's alarm commands ran without an alarm, its backup was checked by size, and an erasure test never checked that the secret had been in the log.
@@ -132,7 +132,7 @@ These come from reading.
 
 ### Design
 
-The duplicate finder reported only test code, mostly imports, and `deadcode` only functions that tests use. `putValue`, which restores and the serial step share, moved out of the prefetcher's file. Two names that shadowed package-level ones were changed, and so was the claim that all members write identical packed files, which an erasure no longer keeps.
+A search for duplicated code found only test code, mostly imports, and `deadcode` only functions that tests use. `putValue`, which restores and the serial step share, moved out of the prefetcher's file. Two names that shadowed package-level ones were changed, and so was the claim that all members write identical packed files, which an erasure no longer keeps.
 
 ## Release check
 
@@ -180,7 +180,7 @@ These come from reading.
 
 ### Design
 
-The two gRPC proxies of the tests became `clustertest.StartProxy`. The duplicate finder's top rows were import blocks and declarations of equal shape, and `deadcode` found only functions that tests use. Every test function asserts, directly or through a helper.
+The two gRPC proxies of the tests became `clustertest.StartProxy`. The top results of a search for duplicated code were import blocks and declarations of equal shape, and `deadcode` found only functions that tests use. Every test function asserts, directly or through a helper.
 
 ## Fifth review: the server again
 
