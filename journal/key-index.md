@@ -78,6 +78,12 @@ With 150 MB for the rest of the server, the collector's goals for these three wo
 estimates; the last one leaves no room for stacks and the runtime, so a whole hour of storm-mixed at 8,000 writes/s probably exceeds
 1 GB. Tombstones are what remains to be saved: each costs as much as a live key, for an hour.
 
+The percentage now falls further, as far as 20, if the heap would pass 800 MB, but only while collections stay a second apart. An unconditional 20
+would more than double the collector's work for a large store at its capacity. One sole member on 8 cores then ran storm-mixed at 24,000 writes/s
+with a window of 20 minutes, which holds as much as an hour at 8,000; it refused 2% of them. It had 1.23 to 1.34 GB at that rate, and 1.06 to 1.09 GB
+in the second minute at 8,000 writes/s afterwards (commit `8e19214`). So the target is still missed there. The run without the change
+[collapsed](overload.md), so the change's own gain is unknown.
+
 ## Counting at a past revision
 
 Each node knows the newest creation or deletion below it. If that is not after the requested revision, its live count is the

@@ -64,3 +64,24 @@ Two things remain. At 60,000/s the write p99 is 8 to 10 s, and the watch stream 
 The age of a member's own pending writes is a poor signal: once it refuses new ones it has no measurement, and admits again. The distance to its commit index misses a follower whose log is behind too. Members already exchange a report four times a second, so it now carries the applied index. A member that has not reached, after 3 s, an index that another one reported stops serving, exactly as during its start: clientv3 repeats writes and reads elsewhere and resumes watches there, and `/readyz` fails. That needs no common clock, and the fastest member always serves.
 
 Slowing the leader down to the slowest follower was rejected, because one bad disk would then set the speed of the cluster.
+
+## Retries sustain an overload
+
+After that fix, a sole member still [failed to recover once](real-machines.md#an-overload-that-did-not-end). This reproduces it in a minute: confine
+`revbench run storm-mixed --server revstore --nodes 1 --objects 100000 --streams 1 --connections 30 --list-interval 0 --duration 70s` to two cores,
+and pause the member for 17 s. 100,000 operations then time out, and the generator repeats each write within a second of its failure, which offers up to ten times the capacity.
+
+With 300,000 objects and 11,000 writes/s, a goroutine profile had 16,000 writes waiting for their result, 6,800 reads waiting for a read index and 8,500 goroutines queued for the consensus
+mutex, which apply needs too. In the CPU profiles of two similar runs, handlers took 53 to 58% and reading frames 20%, with garbage collection in both; apply had under 11%.
+So when the breaker closes, thousands of handlers start before the first is refused. Admitted writes probably time out again, and join the retries.
+
+We tried a limit of 2,048 concurrent writes, checked on the connection's reader, for 5 s after each refusal. Operations in flight about 30 s after the pause, one run each:
+
+| Writes/s | Without the limit | With it |
+|--:|--:|--:|
+| 8,000 | 100,000 | 100,000 |
+| 11,000 | 99,965 | 86,099 |
+| 14,000 | 99,995 | 96,142 |
+
+That is no recovery, so it was not kept, and **the defect is open**. Reading and refusing the retries may by itself fill two cores. Not tried: a limit on
+HTTP/2 streams, which would leave the backlog with the client, and exponential backoff in the generator.

@@ -49,3 +49,17 @@ chosen by its speed, and one transfer of ten took 81 s from a member with a slow
 Applying a second of storm takes about a quarter of a second, and copying its files a hundredth. So a transfer that took 3 s or
 more is repeated once, which fetches only the new files. The previous state is freed in the background; 700 MB had delayed the
 installation by 0.7 s. Neither gain was measured by itself.
+
+## The cost for writes
+
+At `8fa0d1e`, two of three full-size runs had 2.1 to 2.4 times the write p99 while a member returned: about 10 ms against 4.5. Earlier runs had
+1.2 to 1.5 times. One run on another machine, with `perf` and the device's counters, had 1.4 times for a late member and 1.1 for an empty one:
+
+| Late member | Written, MB/s | Mean device write, ms | Idle cores | Median write, ms |
+|---|--:|--:|--:|--:|
+| During the transfer | 475 | 0.29 | 18 | 3.2 |
+| Afterwards | 65 | 0.14 | 18 | 2.2 |
+
+Apart from the scheduler, the largest cost was the kernel's clearing of new pages, at 0.6 cores. The first access to a page is slow in these virtual
+machines, and the two runs that missed waited longest for the host's processors. That is a likely cause, not a shown one; a regression through
+[the processor limit](processor-limit.md) is not excluded either. A lower rate limit is the next thing to try, since the return takes 3 to 8 s of the 15 and 30 allowed.
