@@ -83,5 +83,15 @@ We tried a limit of 2,048 concurrent writes, checked on the connection's reader,
 | 11,000 | 99,965 | 86,099 |
 | 14,000 | 99,995 | 96,142 |
 
-That is no recovery, so it was not kept, and **the defect is open**. Reading and refusing the retries may by itself fill two cores. Not tried: a limit on
-HTTP/2 streams, which would leave the backlog with the client, and exponential backoff in the generator.
+That is no recovery, so it was not kept, and **the defect is open**. Reading and refusing the retries may by itself fill two cores.
+Four more runs had 8,000 writes/s and the same pause:
+
+| Variant | After the pause |
+|---|---|
+| Unchanged | No new write completed in 65 s |
+| The generator waits for half of a write's age before a retry, without the limit of 1 s | 7,000 writes/s after about 20 s, and a steady 8,000 after 55 s |
+| At most 128 HTTP/2 streams per connection | 8,000 writes/s within 15 s. The generator drops the calls above that limit, whereas clientv3 would queue them |
+| Unchanged, but five members on 20 cores, all paused | 8,000 writes/s within 15 s |
+
+So the failure needs both a shortage of CPU and retries without backoff. A stream limit is the promising fix, but a fixed one is unsafe: watches are streams too,
+and enough of them on a connection would block its writes forever.
