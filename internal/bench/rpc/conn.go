@@ -84,12 +84,8 @@ type Stream struct {
 // Close closes the connection. Open calls end with an Unavailable error.
 func (c *Conn) Close() { _ = c.socket.Close() }
 
-// StartCall sends a unary request. Unless it returns an error, handleEnd is called exactly once.
-func (c *Conn) StartCall(method string, request proto.Message, handleEnd func(response []byte, err error)) error {
-	return c.startUnaryCall(method, request, nil, handleEnd)
-}
-
-func (c *Conn) startUnaryCall(method string, request proto.Message, consume Consumer, handleEnd func([]byte, error)) error {
+// StartCall sends a unary request. Unless it returns an error, handleEnd is called exactly once. consume may be nil.
+func (c *Conn) StartCall(method string, request proto.Message, consume Consumer, handleEnd func(response []byte, err error)) error {
 	return c.startStream(&Stream{deadline: time.Now().Add(c.options.Timeout), consume: consume, handleEnd: handleEnd}, method, request)
 }
 

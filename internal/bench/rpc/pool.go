@@ -116,7 +116,7 @@ func (p *Pool) startAttempt(firstIndex uint64, attemptCount int, c call) error {
 		if c.newConsumer != nil {
 			consume = c.newConsumer()
 		}
-		err := conn.startUnaryCall(c.method, c.request, consume, func(response []byte, err error) {
+		err := conn.StartCall(c.method, c.request, consume, func(response []byte, err error) {
 			if attemptCount == 1 || !isRepeatable(c.method, err) || p.startAttempt(index+1, attemptCount-1, c) != nil {
 				c.handleEnd(conn.endpoint, response, err)
 			}

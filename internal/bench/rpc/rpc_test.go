@@ -167,7 +167,7 @@ func callOnce(t *testing.T, endpoint, key string, timeout time.Duration) error {
 	require.NoError(t, err)
 	defer conn.Close()
 	ended := make(chan error, 1)
-	require.NoError(t, conn.StartCall(pb.KV_Put_FullMethodName, &pb.PutRequest{Key: []byte(key)}, func(_ []byte, err error) { ended <- err }))
+	require.NoError(t, conn.StartCall(pb.KV_Put_FullMethodName, &pb.PutRequest{Key: []byte(key)}, nil, func(_ []byte, err error) { ended <- err }))
 	return <-ended
 }
 
@@ -247,10 +247,10 @@ func TestStartCallDoesNotBlockOnPausedServer(t *testing.T) {
 	var ended sync.WaitGroup
 	for range callCount {
 		ended.Add(1)
-		require.NoError(t, conn.StartCall(pb.KV_Put_FullMethodName, &pb.PutRequest{Value: make([]byte, valueBytes)}, func([]byte, error) { ended.Done() }))
+		require.NoError(t, conn.StartCall(pb.KV_Put_FullMethodName, &pb.PutRequest{Value: make([]byte, valueBytes)}, nil, func([]byte, error) { ended.Done() }))
 	}
 	close(resume)
 	require.EqualValues(t, callCount*valueBytes, <-receivedBytes)
 	ended.Wait()
-	require.ErrorIs(t, conn.StartCall(pb.KV_Put_FullMethodName, &pb.PutRequest{}, nil), rpc.ErrNotSent)
+	require.ErrorIs(t, conn.StartCall(pb.KV_Put_FullMethodName, &pb.PutRequest{}, nil, nil), rpc.ErrNotSent)
 }
