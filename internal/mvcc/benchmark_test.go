@@ -10,12 +10,14 @@ import (
 	"runtime"
 	"runtime/pprof"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/bench/dataset"
@@ -180,12 +182,21 @@ func BenchmarkLargeCommand(b *testing.B) {
 		}
 		return mvcc.EncodeLeaseRevoke(&pb.LeaseRevokeRequest{ID: 1}), keyCount
 	}
-	prepareComparison := func(s *stormStore, guard *pb.Compare) ([]byte, int) {
+	// Each comparison after the first has another start key in the first resource, and all succeed.
+	prepareComparisons := func(guardCount int, guard *pb.Compare) func(*stormStore) ([]byte, int) {
+		request := &pb.TxnRequest{Success: []*pb.RequestOp{newPut("key", "value")}}
 		guard.Key, guard.RangeEnd, guard.Result = start, end, pb.Compare_LESS
-		command, err := mvcc.EncodeTxn(&pb.TxnRequest{Compare: []*pb.Compare{guard}, Success: []*pb.RequestOp{newPut("key", "value")}})
-		require.NoError(s.b, err)
-		return command, *objectCount
+		for i := range guardCount {
+			request.Compare = append(request.Compare, proto.CloneOf(guard))
+			guard.Key = keyspace.GetObjectKey(i * keyspace.ResourceCount)
+		}
+		command, err := mvcc.EncodeTxn(request)
+		require.NoError(b, err)
+		return func(*stormStore) ([]byte, int) { return command, *objectCount }
 	}
+	modRevisionGuard := &pb.Compare{Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: math.MaxInt64}}
+	versionGuard := &pb.Compare{Target: pb.Compare_VERSION, TargetUnion: &pb.Compare_Version{Version: math.MaxInt64}}
+	valueGuard := &pb.Compare{Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte{0xff}}}
 	for _, shape := range []struct {
 		name    string
 		prepare func(*stormStore) (command []byte, keyCount int)
@@ -193,11 +204,20 @@ func BenchmarkLargeCommand(b *testing.B) {
 		{"DeleteRange", func(s *stormStore) ([]byte, int) {
 			return encodeOperations(s.b, newDelete(string(start), string(end))), *objectCount
 		}},
-		{"CompareModRevisions", func(s *stormStore) ([]byte, int) {
-			return prepareComparison(s, &pb.Compare{Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: math.MaxInt64}})
-		}},
-		{"CompareVersions", func(s *stormStore) ([]byte, int) {
-			return prepareComparison(s, &pb.Compare{Target: pb.Compare_VERSION, TargetUnion: &pb.Compare_Version{Version: math.MaxInt64}})
+		{"CompareModRevisions", prepareComparisons(1, modRevisionGuard)},
+		{"CompareVersions", prepareComparisons(1, versionGuard)},
+		{"CompareValues", prepareComparisons(1, valueGuard)},
+		{"CompareModRevisions128Times", prepareComparisons(128, modRevisionGuard)},
+		{"CompareVersions128Times", prepareComparisons(128, versionGuard)},
+		{"CompareValues128Times", prepareComparisons(128, valueGuard)},
+		{"CompareLargeValues", func(s *stormStore) ([]byte, int) {
+			var guards []*pb.Compare
+			for _, key := range []string{"a", "b"} {
+				s.applyCommands(encodeOperations(s.b, newPut(key, strings.Repeat(key, 1_400_000))))
+				guards = append(guards, &pb.Compare{Key: []byte(key), Target: pb.Compare_VALUE, Result: pb.Compare_GREATER})
+			}
+			nested := []*pb.RequestOp{wrapTxn(&pb.TxnRequest{Compare: slices.Repeat(guards, 64)})}
+			return encodeOperations(s.b, slices.Repeat(nested, 128)...), 128 * 128
 		}},
 		{"RevokeConsecutiveKeys", func(s *stormStore) ([]byte, int) {
 			// These are all objects of the first five resources.

@@ -41,9 +41,16 @@ type txnEvaluator struct {
 	// cached is the version of cachedKey before the transaction. It saves the second lookup of a compare-and-swap.
 	cachedKey []byte
 	cached    kv.KeyValue
+
+	// request is the outermost transaction.
+	request txn
+	// compareTables is indexed by target. A table is built when the first comparison needs it.
+	compareTables                                [pb.Compare_LEASE + 1]*compareTable
+	directKeyCompareCount, indexScanCompareCount int
 }
 
 func (e *txnEvaluator) evaluateTxn(request *txn) (*pb.TxnResponse, error) {
+	e.request = *request
 	if err := e.resolveTxn(request); err != nil {
 		return nil, err
 	}

@@ -10,9 +10,19 @@ import (
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
+// A transaction evaluates this many comparisons by themselves, which is faster for a few. Later ones use a compareTable.
+const (
+	maxDirectKeyCompareCount = 128
+	maxIndexScanCompareCount = 8
+)
+
 // evaluateCompare reports whether every key of the comparison's range matches. An empty range counts as one absent key.
 func (e *txnEvaluator) evaluateCompare(c *compare) (bool, error) {
-	if len(c.rangeEnd) == 0 {
+	if c.target < 0 || int(c.target) >= len(e.compareTables) {
+		return c.matches(&kv.KeyValue{}), nil // An unknown target has the same result for every key.
+	}
+	if len(c.rangeEnd) == 0 && e.directKeyCompareCount < maxDirectKeyCompareCount {
+		e.directKeyCompareCount++
 		current, err := e.getCurrent(c.key)
 		return c.matches(&current), err
 	}
@@ -20,13 +30,41 @@ func (e *txnEvaluator) evaluateCompare(c *compare) (bool, error) {
 	if keyCount, err := e.Count(query.Keys, query.Revision); err != nil || keyCount == 0 {
 		return c.matches(&kv.KeyValue{}), err
 	}
-	query.Filter, query.WithValues = c.getMismatchFilter(), c.target == pb.Compare_VALUE
+	if query.Filter = c.getMismatchFilter(); query.Filter != (storage.RevisionFilter{}) && e.indexScanCompareCount < maxIndexScanCompareCount {
+		e.indexScanCompareCount++
+		return matchAllKeys(e.reader, query, c.matches)
+	}
+	if e.compareTables[c.target] == nil {
+		e.compareTables[c.target] = newCompareTable(e.request.appendCompares(nil, c.target))
+	}
+	return e.compareTables[c.target].evaluateCompare(e.reader, c)
+}
+
+// matchAllKeys scans until matches returns false, and reports whether it never did.
+func matchAllKeys(source storage.Reader, query storage.KeyQuery, matches func(*kv.KeyValue) bool) (bool, error) {
 	isMatch := true
-	err := e.ScanKeys(query, func(version *kv.KeyValue) bool {
-		isMatch = c.matches(version)
+	err := source.ScanKeys(query, func(version *kv.KeyValue) bool {
+		isMatch = matches(version)
 		return isMatch
 	})
 	return isMatch, err
+}
+
+// appendCompares appends the comparisons with the given target, including those in both branches.
+func (t *txn) appendCompares(compares []*compare, target pb.Compare_CompareTarget) []*compare {
+	for i := range t.compares {
+		if t.compares[i].target == target {
+			compares = append(compares, &t.compares[i])
+		}
+	}
+	for _, branch := range [][]operation{t.success, t.failure} {
+		for i := range branch {
+			if branch[i].kind == operationTxn {
+				compares = branch[i].nested.appendCompares(compares, target)
+			}
+		}
+	}
+	return compares
 }
 
 // getMismatchFilter returns a filter that selects at least the live keys that do not match. The engine skips most
@@ -49,22 +87,27 @@ func (c *compare) getMismatchFilter() storage.RevisionFilter {
 }
 
 func (c *compare) matches(version *kv.KeyValue) bool {
-	var order int
+	return (c.target != pb.Compare_VALUE || version.Exists()) && c.acceptsOrder(c.compareToOperand(version))
+}
+
+// compareToOperand returns the order of the target field of version relative to the operand.
+func (c *compare) compareToOperand(version *kv.KeyValue) int {
 	switch c.target {
 	case pb.Compare_VALUE:
-		if !version.Exists() {
-			return false
-		}
-		order = bytes.Compare(version.Value, c.bytes)
+		return bytes.Compare(version.Value, c.bytes)
 	case pb.Compare_VERSION:
-		order = cmp.Compare(version.Version, c.integer)
+		return cmp.Compare(version.Version, c.integer)
 	case pb.Compare_CREATE:
-		order = cmp.Compare(int64(version.CreateRevision), c.integer)
+		return cmp.Compare(int64(version.CreateRevision), c.integer)
 	case pb.Compare_MOD:
-		order = cmp.Compare(int64(version.ModRevision), c.integer)
+		return cmp.Compare(int64(version.ModRevision), c.integer)
 	case pb.Compare_LEASE:
-		order = cmp.Compare(int64(version.Lease), c.integer)
+		return cmp.Compare(int64(version.Lease), c.integer)
 	}
+	return 0
+}
+
+func (c *compare) acceptsOrder(order int) bool {
 	switch c.result {
 	case pb.Compare_EQUAL:
 		return order == 0
