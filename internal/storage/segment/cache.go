@@ -57,10 +57,10 @@ func (c *valueCache) addEventIfHot(put *record.Record, event *kv.Event) {
 	}
 }
 
-// addVersion stores the value of a result of newKeyValue without a copy. The key counts toward the size limit, because
-// it shares the value's allocation.
+// addVersion stores the value of a result of loadVersion without a copy, unless it is cached. The key counts toward the
+// size limit, because it shares the value's allocation.
 func (c *valueCache) addVersion(address record.Address, version *kv.KeyValue) {
-	if len(version.Key)+len(version.Value) <= maxCachedValueBytes {
+	if len(version.Key)+len(version.Value) <= maxCachedValueBytes && c.getValue(address) == nil {
 		c.addValue(address, version.Value)
 	}
 }

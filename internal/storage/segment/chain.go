@@ -138,16 +138,22 @@ func newKeyValue(stored *record.Record, withValue bool, allocate func(sizeBytes 
 }
 
 // loadVersion returns the newest version at or below revision of the chain that ends at address, and decodes its
-// record into put. It returns the zero value if the key was not live.
+// record, which can be a tombstone, into put. It returns the zero value if the key was not live. cache can be nil.
 func (s *fileSet) loadVersion(
-	address record.Address, revision kv.Revision, withValue bool, allocate func(int) []byte, put *record.Record,
+	address record.Address, revision kv.Revision, withValue bool, cache *valueCache, allocate func(int) []byte, put *record.Record,
 ) (kv.KeyValue, error) {
 	if isFound, err := s.findVersion(address, revision, put); !isFound || !put.IsPut() {
 		return kv.KeyValue{}, err
 	}
-	version := newKeyValue(put, withValue, allocate)
-	if !withValue {
-		return version, nil
+	var cached []byte
+	if withValue {
+		cached = cache.getValue(put.Address)
 	}
-	return version, s.decodeValue(put, version.Value, nil)
+	needsDecoding := withValue && cached == nil
+	version := newKeyValue(put, needsDecoding, allocate)
+	if needsDecoding {
+		return version, s.decodeValue(put, version.Value, nil)
+	}
+	version.Value = cached
+	return version, nil
 }

@@ -32,16 +32,12 @@ func (w *writer) getLinkAddress(head index.Head) record.Address {
 	return 0
 }
 
-// loadCurrent decodes the record at address, unless that is zero, into newest. If it is a put, it also sets version.
-func (w *writer) loadCurrent(address record.Address, withValue bool, newest *record.Record, version *kv.KeyValue) error {
+// loadCurrent decodes the record at address, unless that is zero, into newest. If it is a put, it returns its version.
+func (w *writer) loadCurrent(address record.Address, withValue bool, newest *record.Record) (kv.KeyValue, error) {
 	if address == 0 {
-		return nil
+		return kv.KeyValue{}, nil
 	}
-	if err := w.files.readRecord(address, newest); err != nil || !newest.IsPut() {
-		return err
-	}
-	_, err := w.loadPut(newest, withValue, version)
-	return err
+	return w.files.loadVersion(address, w.GetRevision(), withValue, &w.hotValues, allocateOnHeap, newest)
 }
 
 // Get implements storage.Reader.
@@ -52,8 +48,9 @@ func (w *writer) Get(key []byte, revision kv.Revision, withValue bool) (kv.KeyVa
 	entry := w.prefetched.findEntry(key)
 	if entry == nil || withValue && len(entry.version.Value) != entry.newest.ValueBytes {
 		var version kv.KeyValue
-		err := w.engine.runRead(func() error {
-			return w.loadCurrent(w.getLinkAddress(w.keys.GetHead(key)), withValue, new(record.Record), &version)
+		err := w.engine.runRead(func() (err error) {
+			version, err = w.loadCurrent(w.getLinkAddress(w.keys.GetHead(key)), withValue, new(record.Record))
+			return err
 		})
 		return version, err
 	}

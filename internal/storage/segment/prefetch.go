@@ -104,7 +104,7 @@ func (w *writer) Prefetch(query storage.PrefetchQuery) {
 }
 
 // prefetchKeys fills the entries in [start, end), until the table holds maxPrefetchBytes.
-func (w *writer) prefetchKeys(start, end int, encoder *valueEncoder) error {
+func (w *writer) prefetchKeys(start, end int, encoder *valueEncoder) (err error) {
 	table := &w.prefetched
 	var cursors [touchCount]index.Cursor
 	var addresses [touchCount]record.Address
@@ -119,7 +119,7 @@ func (w *writer) prefetchKeys(start, end int, encoder *valueEncoder) error {
 			w.files.touchRecords(addresses[:count])
 		}
 		entry := &table.entries[position]
-		if err := w.loadCurrent(addresses[offset], table.query.WithValues, &entry.newest, &entry.version); err != nil {
+		if entry.version, err = w.loadCurrent(addresses[offset], table.query.WithValues, &entry.newest); err != nil {
 			return err
 		}
 		entry.key, entry.cursor = table.query.Keys[position], cursors[offset]

@@ -74,33 +74,16 @@ func (r *reader) Get(key []byte, revision kv.Revision, withValue bool) (version 
 	if !head.IsLive && head.Revision <= revision {
 		return version, nil
 	}
-	err = r.engine.runRead(func() error {
-		var put record.Record
-		if isFound, err := r.files.findVersion(head.Address, revision, &put); !isFound || !put.IsPut() {
-			return err
-		}
-		isDecoded, err := r.loadPut(&put, withValue, &version)
-		if isDecoded && err == nil && put.Address == head.Address {
-			// The proposer of an update reads the current version shortly before the writer needs it.
-			r.engine.hotValues.addVersion(put.Address, &version)
-		}
+	var put record.Record
+	err = r.engine.runRead(func() (err error) {
+		version, err = r.files.loadVersion(head.Address, revision, withValue, &r.engine.hotValues, allocateOnHeap, &put)
 		return err
 	})
+	if err == nil && version.Value != nil && put.Address == head.Address {
+		// The proposer of an update reads the current version shortly before the writer needs it.
+		r.engine.hotValues.addVersion(put.Address, &version)
+	}
 	return version, err
-}
-
-// loadPut sets version to that of put, and reports whether it had to decode a value that the writer's cache lacks.
-func (r *reader) loadPut(put *record.Record, withValue bool, version *kv.KeyValue) (isDecoded bool, err error) {
-	var cached []byte
-	if withValue {
-		cached = r.engine.hotValues.getValue(put.Address)
-	}
-	isDecoded = withValue && cached == nil
-	if *version = newKeyValue(put, isDecoded, allocateOnHeap); isDecoded {
-		return true, r.files.decodeValue(put, version.Value, nil)
-	}
-	version.Value = cached
-	return false, nil
 }
 
 // Count implements storage.Reader.
@@ -160,7 +143,7 @@ func (r *reader) scanVersions(query storage.KeyQuery, isSerial bool, visit func(
 		return err
 	}
 	load := func(task *loadTask, memory *arena) (err error) {
-		task.event.Current, err = r.files.loadVersion(task.address, query.Revision, query.WithValues, memory.allocateBytes, &task.put)
+		task.event.Current, err = r.files.loadVersion(task.address, query.Revision, query.WithValues, nil, memory.allocateBytes, &task.put)
 		return err
 	}
 	return r.loadInOrder(produce, load, func(task *loadTask) bool {
@@ -181,7 +164,7 @@ func (r *reader) ScanLeasedKeys(visit func(key []byte, lease kv.LeaseID)) error 
 		return nil
 	}
 	load := func(task *loadTask, memory *arena) (err error) {
-		task.event.Current, err = r.files.loadVersion(task.address, r.GetRevision(), false, memory.allocateBytes, &task.put)
+		task.event.Current, err = r.files.loadVersion(task.address, r.GetRevision(), false, nil, memory.allocateBytes, &task.put)
 		return err
 	}
 	return r.loadInOrder(produce, load, func(task *loadTask) bool {
