@@ -149,7 +149,7 @@ func (a *app) restoreBytes(ctx context.Context, selected *target, options restor
 		return a.printResult(report, "Nothing was changed, because no planned write applies any more.\n")
 	}
 	report.Revisions = []int64{applied.GetRevision()}
-	report.Undo = a.formatBytesUndoCommand(selected, options, report)
+	report.Undo = a.formatUndoCommand(selected, options, report, false)
 	return a.printResult(report, report.formatOutcome(writtenCount))
 }
 
@@ -181,7 +181,7 @@ func (a *app) restoreObjects(ctx context.Context, selected *target, options rest
 		}
 	})
 	if writtenCount > 0 {
-		report.Undo = a.formatObjectUndoCommand(selected, options, plan, report.Revisions[0])
+		report.Undo = a.formatObjectUndoCommand(selected, options, report, plan)
 		a.printText(report.formatOutcome(writtenCount))
 	}
 	if applyErr != nil {

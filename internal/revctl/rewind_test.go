@@ -85,6 +85,28 @@ func TestUndoOfPlainKeysAppliesRulesToNewerObjects(t *testing.T) {
 	require.Contains(t, result.stdout, "Plan: 1 delete, 1 conflict.")
 }
 
+func TestUndoOfRawNamespaceRestoreLeavesItsObjects(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	putNamespace := func(team string) int64 {
+		metadata := metav1.ObjectMeta{Name: "shop", Labels: map[string]string{"team": team}}
+		return term.putValue("/registry/namespaces/shop", kubetest.Encode(&corev1.Namespace{ObjectMeta: metadata}))
+	}
+	putConfigMap := func(color string) {
+		metadata := metav1.ObjectMeta{Name: "theme", Namespace: "shop"}
+		term.putValue("/registry/configmaps/shop/theme", kubetest.Encode(&corev1.ConfigMap{ObjectMeta: metadata, Data: map[string]string{"color": color}}))
+	}
+	revision := putNamespace("first")
+	putNamespace("second")
+	putConfigMap("blue")
+	expectedNamespaces := term.listValues("/registry/namespaces/")
+	output := term.requireSuccess("restore namespace/shop --raw --object-only --revision %d --yes", revision)
+	putConfigMap("green")
+	expectedConfigMaps := term.listValues("/registry/configmaps/")
+	term.runUndoCommand(output)
+	require.Equal(t, expectedConfigMaps, term.listValues("/registry/configmaps/"))
+	require.Equal(t, expectedNamespaces, term.listValues("/registry/namespaces/"))
+}
+
 // readerFunc lets a test act while revctl waits for confirmation.
 type readerFunc func([]byte) (int, error)
 
