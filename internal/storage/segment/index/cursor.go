@@ -11,19 +11,19 @@ const (
 // Cursor is the result of a search of a Tree. It saves Tree.SetHeadAt a second search for the same key. The zero value
 // refers to no key.
 type Cursor struct {
-	leaf *node
-	// slot is nil if the leaf does not have the key.
-	slot        *slot
+	leaf        *node
+	position    int
+	isFound     bool
 	changeCount uint64
 }
 
 // GetHead returns the head of the key, which can be a tombstone, or the zero value. The tree must not have changed since
 // the search.
 func (c *Cursor) GetHead() Head {
-	if c.slot == nil {
+	if !c.isFound {
 		return Head{}
 	}
-	return c.slot.loadHead()
+	return c.leaf.heads.loadHead(c.position)
 }
 
 // FindCursors sets each cursor to the key with the same index. It is safe for concurrent use while the tree does not
@@ -45,9 +45,8 @@ func (t *Tree) FindCursors(keys [][]byte, cursors []Cursor) {
 	}
 	for position := range cursors {
 		cursor := &cursors[position]
-		if slotPosition, isFound := cursor.leaf.keys.searchKey(keys[position]); isFound {
-			cursor.slot, cursor.changeCount = &cursor.leaf.slots[slotPosition], cursor.leaf.changeCount
-		}
+		cursor.position, cursor.isFound = cursor.leaf.keys.searchKey(keys[position])
+		cursor.changeCount = cursor.leaf.changeCount
 	}
 }
 
@@ -71,9 +70,8 @@ func touchKeys(cursors []Cursor) {
 
 // SetHeadAt is SetHead with a cursor of key, which may be outdated or zero.
 func (t *Tree) SetHeadAt(cursor Cursor, key []byte, head Head) {
-	if head.IsLive && cursor.slot != nil && cursor.changeCount == cursor.leaf.changeCount && cursor.slot.loadHead().IsLive {
-		cursor.slot.storeUpdate(head)
-		return
+	isCurrent := cursor.isFound && cursor.changeCount == cursor.leaf.changeCount
+	if !head.IsLive || !isCurrent || !cursor.leaf.heads.storeUpdate(cursor.position, head) {
+		t.SetHead(key, head)
 	}
-	t.SetHead(key, head)
 }

@@ -5,6 +5,6 @@
 // fixed. An update of a live key, the common write, copies nothing: it overwrites the key's Head in place. A
 // Snapshot can therefore return a Head newer than itself, and the caller follows the record chain back from there.
 //
-// A leaf holds up to maxLeafKeys keys in three pointer-free arrays, so the garbage collector's work grows with the
+// A leaf holds up to maxLeafKeys keys in four pointer-free arrays, so the garbage collector's work grows with the
 // number of leaves and not with the number of keys.
 package index

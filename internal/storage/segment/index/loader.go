@@ -137,7 +137,7 @@ func (l *Loader) BuildTree() (*Tree, error) {
 				firstKey = getSeparator(lastKey, firstKey)
 			}
 			nodes, separators = append(nodes, leaf), append(separators, firstKey)
-			lastKey = leaf.keys.appendKey(lastKey[:0], len(leaf.slots)-1)
+			lastKey = leaf.keys.appendKey(lastKey[:0], leaf.keys.getCount()-1)
 		}
 	}
 	if len(nodes) == 0 {

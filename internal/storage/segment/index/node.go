@@ -73,16 +73,16 @@ func (s *slot) storeUpdate(head Head) {
 	atomic.StoreUint64(&s.location, packed.location)
 }
 
-// node is a leaf, with one slot per key, or an inner node, whose keys separate its children: key i is above every
+// node is a leaf, with one head per key, or an inner node, whose keys separate its children: key i is above every
 // key of child i, and at or below every key of child i+1.
 type node struct {
 	keys     keyList
 	children []*node
-	slots    []slot
+	heads    headList
 	summary
 	// generation is the Tree's generation when the node was allocated. Older nodes are shared with snapshots.
 	generation uint64
-	// changeCount grows when a leaf's slots move or other nodes replace it, which outdates its cursors. Snapshots do not
+	// changeCount grows when a leaf's keys move or other nodes replace it, which outdates its cursors. Snapshots do not
 	// read it.
 	changeCount uint64
 	// pastCounts caches the subtree's number of live keys at revisions below membershipRevision.
@@ -113,15 +113,15 @@ func (s *summary) addSummary(other summary) {
 
 // newNode returns a leaf with copies of keys and slots, or an inner node with copies of keys and children.
 func newNode(generation uint64, keys [][]byte, slots []slot, children []*node) *node {
-	n := &node{keys: newKeyList(keys), slots: slices.Clone(slots), children: slices.Clone(children), generation: generation}
+	n := &node{keys: newKeyList(keys), heads: newHeadList(slots), children: slices.Clone(children), generation: generation}
 	n.computeSummary()
 	return n
 }
 
 func (n *node) computeSummary() {
 	n.summary = summary{tombstoneRevision: noTombstone}
-	for position := range n.slots {
-		n.addSummary(summarizeHead(n.slots[position].loadHead()))
+	for position := range n.heads.getCount() {
+		n.addSummary(summarizeHead(n.heads.loadHead(position)))
 	}
 	for _, child := range n.children {
 		n.addSummary(child.summary)
@@ -130,11 +130,11 @@ func (n *node) computeSummary() {
 
 func (n *node) isLeaf() bool { return len(n.children) == 0 }
 
-func (n *node) isEmpty() bool { return len(n.children) == 0 && len(n.slots) == 0 }
+func (n *node) isEmpty() bool { return len(n.children) == 0 && n.heads.getCount() == 0 }
 
 func (n *node) isOverfull() bool {
-	return len(n.children) > maxChildren || len(n.slots) > maxLeafKeys ||
-		(len(n.slots) > 1 && len(n.keys.data) > maxLeafBytes)
+	return len(n.children) > maxChildren || n.heads.getCount() > maxLeafKeys ||
+		(n.heads.getCount() > 1 && len(n.keys.data) > maxLeafBytes)
 }
 
 // findChild returns the position of the child whose key range contains key.
@@ -146,15 +146,13 @@ func (n *node) findChild(key []byte) int {
 	return position
 }
 
-// findSlot returns the slot of key in the subtree, or nil.
-func (n *node) findSlot(key []byte) *slot {
+// findKey returns the leaf of the subtree whose key range contains key, and the position of key in it.
+func (n *node) findKey(key []byte) (leaf *node, position int, isFound bool) {
 	for !n.isLeaf() {
 		n = n.children[n.findChild(key)]
 	}
-	if position, isFound := n.keys.searchKey(key); isFound {
-		return &n.slots[position]
-	}
-	return nil
+	position, isFound = n.keys.searchKey(key)
+	return n, position, isFound
 }
 
 // splitNode returns the two halves of the node and the key that separates them.
@@ -166,6 +164,7 @@ func (n *node) splitNode() (left, right *node, separator []byte) {
 		return newNode(n.generation, keys[:middle], nil, n.children[:middle+1]),
 			newNode(n.generation, keys[middle+1:], nil, n.children[middle+1:]), keys[middle]
 	}
-	return newNode(n.generation, keys[:middle], n.slots[:middle], nil),
-		newNode(n.generation, keys[middle:], n.slots[middle:], nil), getSeparator(keys[middle-1], keys[middle])
+	slots := n.heads.expandSlots(new(slotBuffer))
+	return newNode(n.generation, keys[:middle], slots[:middle], nil),
+		newNode(n.generation, keys[middle:], slots[middle:], nil), getSeparator(keys[middle-1], keys[middle])
 }

@@ -9,8 +9,8 @@ type Snapshot struct {
 
 // GetHead returns the head of key, which can be a tombstone, or the zero value.
 func (s Snapshot) GetHead(key []byte) Head {
-	if found := s.root.findSlot(key); found != nil {
-		return found.loadHead()
+	if leaf, position, isFound := s.root.findKey(key); isFound {
+		return leaf.heads.loadHead(position)
 	}
 	return Head{}
 }
@@ -49,14 +49,14 @@ func (n *node) scanNode(keys kv.Range, revision kv.Revision, visit func(*node, i
 			if !n.children[position].scanNode(narrowRange(keys, position, start, end), revision, visit) {
 				return false
 			}
-		} else if head := n.slots[position].loadHead(); (head.IsLive || head.Revision > revision) && !visit(n, position, head) {
+		} else if head := n.heads.loadHead(position); (head.IsLive || head.Revision > revision) && !visit(n, position, head) {
 			return false
 		}
 	}
 	return true
 }
 
-// findPositions returns the half-open interval of the slots or children that overlap keys.
+// findPositions returns the half-open interval of the heads or children that overlap keys.
 func (n *node) findPositions(keys kv.Range) (start, end int) {
 	end = n.keys.getCount()
 	if len(keys.End) > 0 {
@@ -137,7 +137,7 @@ func (n *node) sumPositions(keys kv.Range, revision kv.Revision, wasLive func(He
 			liveCount += childCount
 			continue
 		}
-		head := n.slots[position].loadHead()
+		head := n.heads.loadHead(position)
 		if head.MembershipRevision > revision {
 			var err error
 			if head.IsLive, err = wasLive(head); err != nil {

@@ -30,8 +30,7 @@ func (t *Tree) Freeze() Snapshot {
 // SetHead records the newest record of key. It does not retain key.
 func (t *Tree) SetHead(key []byte, head Head) {
 	if head.IsLive {
-		if current := t.root.findSlot(key); current != nil && current.loadHead().IsLive {
-			current.storeUpdate(head)
+		if leaf, position, isFound := t.root.findKey(key); isFound && leaf.heads.storeUpdate(position, head) {
 			return
 		}
 	}
@@ -55,7 +54,7 @@ func (t *Tree) changeInLastLeaf(key []byte, head Head) (isFound bool) {
 	}
 	position, isFound := t.lastPath[0].keys.searchKey(key)
 	if isFound {
-		change := t.lastPath[0].slots[position].replaceHead(head)
+		change := t.lastPath[0].replaceHead(position, head)
 		for _, n := range t.lastPath {
 			n.addSummary(change)
 		}
@@ -63,11 +62,11 @@ func (t *Tree) changeInLastLeaf(key []byte, head Head) (isFound bool) {
 	return isFound
 }
 
-// replaceHead overwrites a slot that no snapshot shares, and returns the change of its summary.
-func (s *slot) replaceHead(head Head) summary {
+// replaceHead overwrites a head of a writable leaf, and returns the change of its summary.
+func (n *node) replaceHead(position int, head Head) summary {
 	change := summarizeHead(head)
-	change.liveCount -= summarizeHead(s.loadHead()).liveCount
-	*s = newSlot(head)
+	change.liveCount -= summarizeHead(n.heads.loadHead(position)).liveCount
+	n.heads.replaceHead(position, head, int(n.liveCount+change.liveCount))
 	return change
 }
 
@@ -75,12 +74,12 @@ func (s *slot) replaceHead(head Head) summary {
 func (t *Tree) changeMembership(n *node, key []byte, head Head) (change summary) {
 	if n.isLeaf() {
 		if position, isFound := n.keys.searchKey(key); isFound {
-			change, t.lastPath = n.slots[position].replaceHead(head), append(t.lastPath[:0], n)
+			change, t.lastPath = n.replaceHead(position, head), append(t.lastPath[:0], n)
 		} else {
 			change, t.lastPath = summarizeHead(head), t.lastPath[:0]
 			n.changeCount++
 			n.keys = n.keys.insertKey(position, key)
-			n.slots = slices.Concat(n.slots[:position], []slot{newSlot(head)}, n.slots[position:])
+			n.heads.insertHead(position, head)
 		}
 	} else {
 		position := n.findChild(key)
@@ -107,7 +106,7 @@ func (t *Tree) makeWritable(n *node) *node {
 	}
 	n.changeCount++
 	clone := &node{
-		keys: n.keys, children: slices.Clone(n.children), slots: slices.Clone(n.slots),
+		keys: n.keys, children: slices.Clone(n.children), heads: headList{slots: slices.Clone(n.heads.slots), packed: n.heads.packed},
 		summary: n.summary, generation: t.generation,
 	}
 	clone.pastCounts.Store(n.pastCounts.Load())
@@ -130,10 +129,10 @@ func (t *Tree) pruneFirstLeaf(n *node, revision kv.Revision) *node {
 	if n.isLeaf() {
 		n.changeCount++
 		keys := n.keys.expandKeys()
-		keptKeys, keptSlots := keys[:0], make([]slot, 0, len(keys))
+		keptKeys, keptSlots := keys[:0], new(slotBuffer)[:0]
 		for position, key := range keys {
-			if head := n.slots[position].loadHead(); head.IsLive || head.Revision > revision {
-				keptKeys, keptSlots = append(keptKeys, key), append(keptSlots, n.slots[position])
+			if head := n.heads.loadHead(position); head.IsLive || head.Revision > revision {
+				keptKeys, keptSlots = append(keptKeys, key), append(keptSlots, newSlot(head))
 			}
 		}
 		return newNode(t.generation, keptKeys, keptSlots, nil)

@@ -1,0 +1,67 @@
+package index_test
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
+)
+
+func TestHeadsAreExactAtAnyDistance(t *testing.T) {
+	for name, maxStep := range map[string]index.Head{
+		"near":              {Address: 1000, Revision: 2},
+		"distant addresses": {Address: 1 << 31, Revision: 2},
+		"distant revisions": {Address: 1000, Revision: 1 << 21},
+	} {
+		t.Run(name, func(t *testing.T) {
+			random, tree := rand.New(rand.NewPCG(1, 2)), index.NewTree()
+			newest, expectedHeads := index.Head{Address: 1 << 61, Revision: 1 << 62}, map[string]index.Head{}
+			for range 100 {
+				for range 50 {
+					key := formatKey(1 + random.IntN(500))
+					previous := expectedHeads[string(key)]
+					newest.Address += 1 + record.Address(random.Uint64N(uint64(maxStep.Address)))
+					newest.Revision += 1 + kv.Revision(random.Int64N(int64(maxStep.Revision)))
+					newest.IsLive, newest.MembershipRevision = !previous.IsLive || random.IntN(4) == 0, newest.Revision
+					tree.SetHead(key, newest)
+					if newest.IsLive && previous.IsLive {
+						newest.MembershipRevision = previous.MembershipRevision
+					}
+					expectedHeads[string(key)] = newest
+				}
+				actualHeads := map[string]index.Head{}
+				tree.Freeze().Scan(kv.Range{}, 0, func(key []byte, head index.Head) bool {
+					actualHeads[string(key)] = head
+					return true
+				})
+				require.Equal(t, expectedHeads, actualHeads)
+			}
+		})
+	}
+}
+
+func TestTombstonesAreSmallerThanLiveKeys(t *testing.T) {
+	const deletedKeyCount = 100_000
+	tree, revision := index.NewTree(), kv.InitialRevision
+	writeKeys := func(isLive bool) (heapBytes int64) {
+		random := rand.New(rand.NewPCG(1, 2))
+		for range deletedKeyCount {
+			revision++
+			key := binary.BigEndian.AppendUint64(nil, random.Uint64())
+			tree.SetHead(key, index.Head{Address: record.Address(revision) * 2000, Revision: revision, IsLive: isLive})
+		}
+		var memory runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&memory)
+		return int64(memory.HeapAlloc)
+	}
+	savedBytes := writeKeys(true) - writeKeys(false)
+	require.GreaterOrEqual(t, savedBytes/deletedKeyCount, int64(14))
+	require.Zero(t, tree.GetLiveCount())
+}
