@@ -20,6 +20,8 @@ var (
 	ErrConflict = errors.New("concurrent change")
 	// ErrUnsupported reports a server without the History service, such as etcd.
 	ErrUnsupported = errors.New("the server has no History service")
+	// ErrUndecodable ends a watch of a BatchWatcher that repeatedly received a response that it could not decode.
+	ErrUndecodable = errors.New("undecodable watch response")
 )
 
 const (

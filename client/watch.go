@@ -58,7 +58,7 @@ func (w *BatchWatcher) Watch(ctx context.Context, key string, options ...clientv
 	ctx, cancel := context.WithCancel(ctx)
 	stopCancellation := context.AfterFunc(w.lifetime, cancel)
 	undelivered := make(chan struct{}, 1)
-	watcher := clientv3.NewWatchFromWatchClient(batchWatchClient{watcher: w, undelivered: undelivered}, w.client.Client)
+	watcher := clientv3.NewWatchFromWatchClient(&batchWatchClient{watcher: w, undelivered: undelivered}, w.client.Client)
 	input, output := watcher.Watch(ctx, key, options...), make(chan clientv3.WatchResponse)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
