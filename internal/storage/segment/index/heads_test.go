@@ -1,9 +1,7 @@
 package index_test
 
 import (
-	"encoding/binary"
 	"math/rand/v2"
-	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,24 +42,4 @@ func TestHeadsAreExactAtAnyDistance(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestTombstonesAreSmallerThanLiveKeys(t *testing.T) {
-	const deletedKeyCount = 100_000
-	tree, revision := index.NewTree(), kv.InitialRevision
-	writeKeys := func(isLive bool) (heapBytes int64) {
-		random := rand.New(rand.NewPCG(1, 2))
-		for range deletedKeyCount {
-			revision++
-			key := binary.BigEndian.AppendUint64(nil, random.Uint64())
-			tree.SetHead(key, index.Head{Address: record.Address(revision) * 2000, Revision: revision, IsLive: isLive})
-		}
-		var memory runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&memory)
-		return int64(memory.HeapAlloc)
-	}
-	savedBytes := writeKeys(true) - writeKeys(false)
-	require.GreaterOrEqual(t, savedBytes/deletedKeyCount, int64(14))
-	require.Zero(t, tree.GetLiveCount())
 }

@@ -1,6 +1,10 @@
 package index
 
-import "github.com/voskar-cloud/revstore/internal/kv"
+import (
+	"slices"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+)
 
 // Snapshot is a fixed key set. It is safe for concurrent use.
 type Snapshot struct {
@@ -20,27 +24,37 @@ func (s Snapshot) GetLiveCount() int64 { return s.root.liveCount }
 
 // Scan visits, in ascending order, the keys in the range except those deleted at or below revision, until visit
 // returns false. The key passed to visit is valid only during that call.
+//
+// It keeps no reference to the leaves that it has passed, so a slow scan lets those that the Tree replaces be collected.
 func (s Snapshot) Scan(keys kv.Range, revision kv.Revision, visit func(key []byte, head Head) bool) {
 	var key []byte
-	s.scanSlots(keys, revision, func(leaf *node, position int, head Head) bool {
+	visitPosition := func(leaf *node, position int, head Head) bool {
 		key = leaf.keys.appendKey(key[:0], position)
 		return visit(key, head)
-	})
+	}
+	for pending := []*node{s.root}; len(pending) > 0 && !keys.IsEmpty(); {
+		n := pending[len(pending)-1]
+		pending = slices.Delete(pending, len(pending)-1, len(pending))
+		if !n.isLeaf() && !n.isDeletedAt(revision) {
+			start, end := n.findPositions(keys)
+			for _, child := range slices.Backward(n.children[start:end]) {
+				pending = append(pending, child)
+			}
+		} else if !n.scanNode(keys, revision, visitPosition) {
+			return
+		}
+	}
 }
 
-// ScanHeads is Scan without the keys, which are most of the memory of a leaf.
+// ScanHeads visits the same heads as Scan without the keys, which are most of the memory of a leaf.
 func (s Snapshot) ScanHeads(keys kv.Range, revision kv.Revision, visit func(Head) bool) {
-	s.scanSlots(keys, revision, func(_ *node, _ int, head Head) bool { return visit(head) })
-}
-
-func (s Snapshot) scanSlots(keys kv.Range, revision kv.Revision, visit func(leaf *node, position int, head Head) bool) {
 	if !keys.IsEmpty() {
-		s.root.scanNode(keys, revision, visit)
+		s.root.scanNode(keys, revision, func(_ *node, _ int, head Head) bool { return visit(head) })
 	}
 }
 
 func (n *node) scanNode(keys kv.Range, revision kv.Revision, visit func(*node, int, Head) bool) (shouldContinue bool) {
-	if n.liveCount == 0 && n.membershipRevision <= revision {
+	if n.isDeletedAt(revision) {
 		return true
 	}
 	start, end := n.findPositions(keys)
@@ -54,6 +68,11 @@ func (n *node) scanNode(keys kv.Range, revision kv.Revision, visit func(*node, i
 		}
 	}
 	return true
+}
+
+// isDeletedAt reports whether every key of the subtree was deleted at or below revision.
+func (n *node) isDeletedAt(revision kv.Revision) bool {
+	return n.liveCount == 0 && n.membershipRevision <= revision
 }
 
 // findPositions returns the half-open interval of the heads or children that overlap keys.

@@ -1,0 +1,56 @@
+package index_test
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
+	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
+)
+
+const randomKeyCount = 100_000
+
+// writeRandomKeys creates or deletes the same keys on every call.
+func writeRandomKeys(tree *index.Tree, firstRevision kv.Revision, isLive bool) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for revision := firstRevision; revision < firstRevision+randomKeyCount; revision++ {
+		key := binary.BigEndian.AppendUint64(nil, random.Uint64())
+		tree.SetHead(key, index.Head{Address: record.Address(revision) * 2000, Revision: revision, IsLive: isLive})
+	}
+}
+
+func measureHeapBytes() int64 {
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	return int64(memory.HeapAlloc)
+}
+
+func TestTombstonesAreSmallerThanLiveKeys(t *testing.T) {
+	tree := index.NewTree()
+	writeRandomKeys(tree, 2, true)
+	initialHeapBytes := measureHeapBytes()
+	writeRandomKeys(tree, 2+randomKeyCount, false)
+	require.GreaterOrEqual(t, (initialHeapBytes-measureHeapBytes())/randomKeyCount, int64(14))
+	require.Zero(t, tree.GetLiveCount())
+}
+
+func TestScanDoesNotRetainVisitedLeaves(t *testing.T) {
+	tree := index.NewTree()
+	writeRandomKeys(tree, 2, true)
+	initialHeapBytes, visitedCount := measureHeapBytes(), 0
+	tree.Freeze().Scan(kv.Range{}, 0, func([]byte, index.Head) bool {
+		if visitedCount++; visitedCount == randomKeyCount {
+			writeRandomKeys(tree, 2+randomKeyCount, false)
+			tree.PruneTombstones(2+2*randomKeyCount, randomKeyCount)
+			require.GreaterOrEqual(t, (initialHeapBytes-measureHeapBytes())/randomKeyCount, int64(30))
+		}
+		return true
+	})
+	require.Equal(t, randomKeyCount, visitedCount)
+}
