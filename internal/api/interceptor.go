@@ -31,13 +31,14 @@ var errNotServing = grpcstatus.Error(codes.Unavailable, "revstore: member is cat
 // interceptor does what every call needs: admission, response headers, error mapping and metrics.
 type interceptor struct {
 	*service
+	intake   *intakeLimiter
 	metrics  *requestMetrics
 	stopping <-chan struct{}
 }
 
 // interceptHeaders runs on a connection's reader, so a call that it refuses costs no goroutine and no decoding.
 func (i *interceptor) interceptHeaders(ctx context.Context, info *tap.Info) (context.Context, error) {
-	if !i.breaker.refusesMethod(info.FullMethodName) {
+	if i.intake.admitHeaders(info.FullMethodName) {
 		return ctx, nil
 	}
 	i.metrics.recordCall(info.FullMethodName, rpctypes.ErrGRPCRequestTooManyRequests, 0)

@@ -24,19 +24,20 @@ type kvServer struct {
 	prefetcher *pagePrefetcher
 }
 
-// registerService registers the service. Where a response can be large, the generated handler is replaced by one that can
-// return it encoded, together with its memory reservation.
-func (s *kvServer) registerService(server *grpc.Server) {
+// registerService registers the service. The frequent calls get handlers that use receiveRequest, and that can return a
+// large response encoded, together with its memory reservation.
+func (s *kvServer) registerService(server *grpc.Server, metrics *requestMetrics) {
 	description := pb.KV_ServiceDesc
 	description.Methods = slices.Clone(description.Methods)
-	replaceHandler(&description, pb.KV_Range_FullMethodName, s.handleRange)
-	replaceHandler(&description, pb.KV_DeleteRange_FullMethodName, s.handleDeleteRange)
-	replaceHandler(&description, pb.KV_Txn_FullMethodName, s.handleTxn)
+	replaceHandler(&description, metrics, pb.KV_Range_FullMethodName, s.handleRange)
+	replaceHandler(&description, metrics, pb.KV_Put_FullMethodName, s.handlePut)
+	replaceHandler(&description, metrics, pb.KV_DeleteRange_FullMethodName, s.handleDeleteRange)
+	replaceHandler(&description, metrics, pb.KV_Txn_FullMethodName, s.handleTxn)
 	server.RegisterService(&description, s)
 }
 
 func replaceHandler[Request any](
-	description *grpc.ServiceDesc, fullMethod string, handle func(context.Context, *Request) (any, error),
+	description *grpc.ServiceDesc, metrics *requestMetrics, fullMethod string, handle func(context.Context, *Request) (any, error),
 ) {
 	info := &grpc.UnaryServerInfo{FullMethod: fullMethod}
 	handleAny := func(ctx context.Context, request any) (any, error) { return handle(ctx, request.(*Request)) }
@@ -44,16 +45,16 @@ func replaceHandler[Request any](
 	description.Methods[index].Handler = func(
 		_ any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor,
 	) (any, error) {
-		growStack()
 		request := new(Request)
-		if err := decode(request); err != nil {
+		if err := receiveRequest(ctx, decode, request); err != nil {
+			metrics.recordCall(fullMethod, err, 0)
 			return nil, err
 		}
 		return intercept(ctx, request, info, handleAny)
 	}
 }
 
-func (s *kvServer) Put(ctx context.Context, request *pb.PutRequest) (*pb.PutResponse, error) {
+func (s *kvServer) handlePut(ctx context.Context, request *pb.PutRequest) (any, error) {
 	response, err := s.executeOperation(ctx, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: request}}, nil)
 	return response.GetResponsePut(), err
 }

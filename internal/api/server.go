@@ -101,9 +101,10 @@ func NewServer(config Config) *Server {
 	config = config.applyDefaults()
 	base := &service{Config: config}
 	stopping := make(chan struct{})
-	interceptor := &interceptor{service: base, metrics: newRequestMetrics(config.Registry), stopping: stopping}
+	interceptor := &interceptor{service: base, intake: newIntakeLimiter(&base.breaker), metrics: newRequestMetrics(config.Registry), stopping: stopping}
 	server := grpc.NewServer(
 		grpc.ForceServerCodecV2(wire.Codec{}),
+		grpc.Creds(interceptor.intake),
 		grpc.InTapHandle(interceptor.interceptHeaders),
 		grpc.UnaryInterceptor(interceptor.interceptUnary),
 		grpc.StreamInterceptor(interceptor.interceptStream),
@@ -118,7 +119,7 @@ func NewServer(config Config) *Server {
 
 	watches := newWatchServer(config)
 	memory := newResponseMemory(config)
-	(&kvServer{service: base, memory: memory, prefetcher: newPagePrefetcher(memory, config.Registry)}).registerService(server)
+	(&kvServer{service: base, memory: memory, prefetcher: newPagePrefetcher(memory, config.Registry)}).registerService(server, interceptor.metrics)
 	pb.RegisterWatchServer(server, watches)
 	pb.RegisterLeaseServer(server, &leaseServer{service: base})
 	pb.RegisterClusterServer(server, &clusterServer{service: base})

@@ -215,13 +215,15 @@ func (n *Node) finishApply(outcome *applyOutcome) []completion {
 	for _, confChange := range outcome.confChanges {
 		n.raft.ApplyConfChange(confChange)
 	}
-	for len(queue.responses) > 0 {
-		if entries := queue.responses[0].GetEntries(); entries[len(entries)-1].GetIndex() > outcome.state.Index {
+	dueCount := 0
+	for _, response := range queue.responses {
+		if entries := response.GetEntries(); entries[len(entries)-1].GetIndex() > outcome.state.Index {
 			break
 		}
-		n.deliverResponses(queue.responses[:1])
-		queue.responses = slices.Delete(queue.responses, 0, 1)
+		dueCount++
 	}
+	n.deliverResponses(queue.responses[:dueCount])
+	queue.responses = slices.Delete(queue.responses, 0, dueCount)
 
 	isNewTerm := outcome.state.Term != n.applied.Term
 	n.setApplied(outcome.state, outcome.isMembershipChanged)
