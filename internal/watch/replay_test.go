@@ -118,19 +118,24 @@ func TestReplayYieldsToContentionButOutpacesWrites(t *testing.T) {
 		contention      float64
 		writesPerSecond int
 		// unreadCount adds revisions without data, which the watcher takes for a backlog like its first values.
-		unreadCount     int
+		unreadCount int
+		// pauseDuration is lost before the first timed read, as when the process does not run.
+		pauseDuration   time.Duration
 		expectedSeconds float64
 	}{
-		"no contention":                  {0, 0, 0, readCount * valueBytes / 1e9},
-		"large backlog":                  {0, 0, 100_000, readCount * valueBytes / 500e6},
-		"mild contention":                {0.03, 0, 0, readCount * valueBytes / 1e9},
-		"mild contention, large backlog": {0.03, 0, 50_000, readCount * valueBytes / 64e6},
-		"contention":                     {0.1, 0, 0, readCount * valueBytes / 64e6},
-		"contention and writes":          {0.1, 400, 0, readCount / (1.5 * 400)},
+		"no contention":                  {0, 0, 0, 0, readCount * valueBytes / 1e9},
+		"large backlog":                  {0, 0, 100_000, 0, readCount * valueBytes / 500e6},
+		"mild contention":                {0.03, 0, 0, 0, readCount * valueBytes / 1e9},
+		"mild contention, large backlog": {0.03, 0, 50_000, 0, readCount * valueBytes / 64e6},
+		"contention":                     {0.1, 0, 0, 0, readCount * valueBytes / 64e6},
+		"contention and writes":          {0.1, 400, 0, 0, readCount / (1.5 * 400)},
+		"a short pause is recovered":     {0.1, 400, 0, 150 * time.Millisecond, readCount / (1.5 * 400)},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			store := newTestStore(t, watch.Config{RecentBytes: 1, TurnBytes: 1, MeasureContention: func() float64 { return test.contention }})
-			store.putValues("a", warmUpCount+readCount, valueBytes)
+			// With burstCount reads, the watcher recovers the 0.5 s at 1.5 times the write rate that it loses in the warm-up.
+			burstCount := test.writesPerSecond * 3 / 4
+			store.putValues("a", warmUpCount+burstCount+readCount, valueBytes)
 			store.putValues("b", test.unreadCount, 1)
 			stream := store.openStream(watch.StreamOptions{})
 			stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
@@ -147,7 +152,11 @@ func TestReplayYieldsToContentionButOutpacesWrites(t *testing.T) {
 				stream.pollOnce()
 				time.Sleep(50 * time.Millisecond)
 			}
+			for range burstCount {
+				stream.pollOnce()
+			}
 			start := time.Now()
+			time.Sleep(test.pauseDuration)
 			for range readCount {
 				stream.pollOnce()
 			}

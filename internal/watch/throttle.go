@@ -28,6 +28,9 @@ const (
 	maxRateDivisor         = 4
 
 	maxReplayDelay = 100 * time.Millisecond
+	// maxReplayLateness is how much lost time a watcher recovers by reading without delay. It must cover a pause of the
+	// process or a slow read, and it bounds the burst for a client that resumes reading.
+	maxReplayLateness = 500 * time.Millisecond
 	// minCatchUpRatio is the least ratio of a watcher's speed to the write rate that the limit allows. Below 1, the
 	// watcher would stay behind forever.
 	minCatchUpRatio = 1.5
@@ -99,8 +102,11 @@ func (t *throttle) recordRead(read completedRead) time.Time {
 	t.intervalBytes += read.sizeBytes
 	duration := convertSeconds(float64(read.sizeBytes) / t.bytesPerSecond)
 	delay := t.sentBytes.reserveTime(now.Sub(t.origin), duration, maxReplayDelay)
-	// The deadline follows the scheduled time, so that a late read shortens the next delay.
-	lateness := min(now.Sub(read.scheduledTime), maxBurst)
+	// The deadline follows the scheduled time, so that a late read shortens the next delays.
+	lateness := maxBurst
+	if !read.scheduledTime.IsZero() {
+		lateness = min(now.Sub(read.scheduledTime), maxReplayLateness)
+	}
 	return now.Add(min(delay, read.getMaxDuration(t.revisionsPerSecond)-lateness))
 }
 
