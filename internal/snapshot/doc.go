@@ -4,13 +4,13 @@
 // Activate replaces the live directory. Recover must run before the engine is opened at start. The two directories must
 // be on one file system, and calls on them must not overlap.
 //
-// Fetch can be interrupted anywhere, by an error or a crash of either side, and repeated with any source: files that
-// have a digest are never transferred twice, and a partial one continues at its last synced chunk. After a crash, the
-// live directory holds either the complete old state or the complete new one. The staging directory can be removed
-// whenever Recover has run and no Fetch is in progress; that only loses progress.
+// Fetch can be interrupted anywhere, by an error or a crash of either side, and repeated with any source: complete
+// files that have a digest are never transferred twice, and a partial one continues after its last chunk, unless the
+// receiver crashed or its disk failed. After a crash, the live directory holds either the complete old state or the
+// complete new one. The staging directory can be removed whenever Recover has run and no Fetch is in progress; that
+// only loses progress.
 //
-// Fetch transfers several files at once and syncs one chunk at a time. With a local source, it starts no goroutine
-// and reads no clock.
+// Fetch transfers several files at once. With a local source, it starts no goroutine and reads no clock.
 //
 // The formats are described in docs/formats/snapshot.md.
 package snapshot

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -14,8 +15,13 @@ import (
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
-// reservedBytes is the free space that a transfer leaves for the Raft log, unless the transfer is smaller than that.
-const reservedBytes = 256 << 20
+const (
+	// reservedBytes is the free space that a transfer leaves for the Raft log, unless the transfer is smaller than that.
+	reservedBytes = 256 << 20
+	// writeBackBytes is the most that a transfer queues on the device, and so bounds the delay that it adds to each
+	// request of a Raft log on the same disk. See journal/snapshot-transfer.md.
+	writeBackBytes = 384 << 10
+)
 
 // SpaceError reports that the missing files do not fit the disk. Every reusable live file is then linked into the
 // staging directory already, so the caller can close the engine, remove the live directory and repeat the Fetch.
@@ -52,8 +58,8 @@ func (p *part) formatName() string { return fmt.Sprintf("%s.%d", p.id, p.syncedB
 type fetcher struct {
 	FetchRequest
 	parts []*part
-	// syncMutex lets the device see one chunk at a time, so that a sync of the Raft log queues behind no more.
-	syncMutex sync.Mutex
+	// writeBackMutex lets only one worker at a time write to the device.
+	writeBackMutex sync.Mutex
 }
 
 // Fetch obtains a snapshot, prepares it for Activate and returns its metadata.
@@ -212,24 +218,46 @@ func (f *fetcher) completePart(ctx context.Context, p *part, session Session) er
 		return err
 	}
 	if p.syncedBytes < p.SizeBytes {
-		err = session.ReadFile(ctx, p.File, p.syncedBytes, func(chunk []byte) error { return f.appendChunk(p, file, chunk) })
+		err = f.receiveContent(ctx, p, file, session)
 	}
 	return errors.Join(err, file.Close())
 }
 
-func (f *fetcher) appendChunk(p *part, file vfs.File, chunk []byte) error {
-	if _, err := file.WriteAt(chunk, p.syncedBytes); err != nil {
-		return err
+// receiveContent appends the rest of p to file, and syncs it. If the source fails, it keeps the chunks that arrived.
+func (f *fetcher) receiveContent(ctx context.Context, p *part, file vfs.File, session Session) error {
+	var writeErr error
+	offset := p.syncedBytes
+	readErr := session.ReadFile(ctx, p.File, offset, func(chunk []byte) error {
+		writeErr = f.writeChunk(file, chunk, offset)
+		offset += int64(len(chunk))
+		return writeErr
+	})
+	// A sync can succeed after a failed write-back, without covering its bytes.
+	if writeErr != nil || offset == p.syncedBytes {
+		return readErr
 	}
-	f.syncMutex.Lock()
-	err := file.Sync()
-	f.syncMutex.Unlock()
-	if err != nil {
-		return err
+	if err := file.Sync(); err != nil {
+		return errors.Join(readErr, err)
 	}
 	previousPath := f.getPath(p)
-	p.syncedBytes += int64(len(chunk))
-	return f.FS.Rename(previousPath, f.getPath(p))
+	p.syncedBytes = offset
+	return errors.Join(readErr, f.FS.Rename(previousPath, f.getPath(p)))
+}
+
+func (f *fetcher) writeChunk(file vfs.File, chunk []byte, offset int64) error {
+	for block := range slices.Chunk(chunk, writeBackBytes) {
+		if _, err := file.WriteAt(block, offset); err != nil {
+			return err
+		}
+		f.writeBackMutex.Lock()
+		err := file.WriteBack()
+		f.writeBackMutex.Unlock()
+		if err != nil {
+			return err
+		}
+		offset += int64(len(block))
+	}
+	return nil
 }
 
 // assembleParts links the parts under their real names. The parts stay, in case the caller does not activate them.

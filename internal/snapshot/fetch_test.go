@@ -2,6 +2,7 @@ package snapshot_test
 
 import (
 	"reflect"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -84,17 +85,36 @@ func TestFetchWithoutSpaceForTwoCopiesKeepsSharedFiles(t *testing.T) {
 	require.EqualValues(t, 20_000, remote.readBytes.Load())
 }
 
-func TestFetchRewritesChunkAfterFailedSync(t *testing.T) {
-	disk, remote := memfs.New(1), &fakeProvider{files: fileSet{"a": generateContent(1, 5000)}}
+func TestFetchRewritesContentAfterDeviceError(t *testing.T) {
+	remote := &fakeProvider{files: fileSet{"a": generateContent(1, 5000)}}
+	for _, failingOperation := range []memfs.Operation{memfs.OperationSync, memfs.OperationWriteBack} {
+		for seed := range uint64(8) {
+			disk := memfs.New(seed)
+			disk.SetHook(func(operation memfs.Operation, _ string) error {
+				if operation == failingOperation {
+					disk.SetHook(nil)
+					return syscall.EIO
+				}
+				return nil
+			})
+			require.ErrorIs(t, installSnapshot(t, disk, snapshot.NewLocalSource(remote), nil), syscall.EIO)
+			require.NoError(t, installSnapshot(t, disk, snapshot.NewLocalSource(remote), nil))
+			disk.SimulatePowerLoss()
+			require.Equal(t, remote.files.computeDigests(), readLiveDigests(t, disk), "failed %s, seed %d", failingOperation, seed)
+		}
+	}
+}
+
+func TestFetchWritesBackEachBlockAndSyncsFileOnce(t *testing.T) {
+	disk, remote := memfs.New(1), &fakeProvider{files: fileSet{"a": generateContent(1, 2*mebibyte)}}
+	expected := append(slices.Repeat([]memfs.Operation{memfs.OperationWrite, memfs.OperationWriteBack}, 6), memfs.OperationSync)
+	var actual []memfs.Operation
 	disk.SetHook(func(operation memfs.Operation, _ string) error {
-		if operation == memfs.OperationSync {
-			return syscall.EIO
+		if slices.Contains(expected, operation) {
+			actual = append(actual, operation)
 		}
 		return nil
 	})
-	require.ErrorIs(t, installSnapshot(t, disk, snapshot.NewLocalSource(remote), nil), syscall.EIO)
-	disk.SetHook(nil)
 	require.NoError(t, installSnapshot(t, disk, snapshot.NewLocalSource(remote), nil))
-	disk.SimulatePowerLoss()
-	require.Equal(t, remote.files.computeDigests(), readLiveDigests(t, disk))
+	require.Equal(t, expected, actual)
 }

@@ -16,8 +16,6 @@ import (
 const (
 	formatVersion    = 1
 	frameHeaderBytes = 8
-	// chunkBytes is also the most that the receiver syncs at a time, and so bounds the delay that a transfer
-	// adds to a sync of the Raft log on the same disk.
 	chunkBytes       = 1 << 20
 	maxManifestBytes = 1 << 30
 	maxSnapshotBytes = 1 << 50

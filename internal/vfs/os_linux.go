@@ -12,19 +12,33 @@ import (
 )
 
 // Sync uses fdatasync, which needs no journal commit for a write into allocated blocks.
-func (f osFile) Sync() error {
+func (f osFile) Sync() error { return f.runSystemCall("fdatasync", unix.Fdatasync) }
+
+// WriteBack writes no metadata and does not flush the device's cache.
+func (f osFile) WriteBack() error {
+	err := f.runSystemCall("sync_file_range", func(descriptor int) error {
+		return unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	})
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}
+
+// runSystemCall repeats call while a signal interrupts it.
+func (f osFile) runSystemCall(name string, call func(descriptor int) error) error {
 	connection, err := f.SyscallConn()
 	if err != nil {
 		return err
 	}
-	var syncErr error
+	var callErr error
 	err = connection.Control(func(descriptor uintptr) {
-		for syncErr = unix.EINTR; errors.Is(syncErr, unix.EINTR); {
-			syncErr = unix.Fdatasync(int(descriptor))
+		for callErr = unix.EINTR; errors.Is(callErr, unix.EINTR); {
+			callErr = call(int(descriptor))
 		}
 	})
-	if err = errors.Join(err, syncErr); err != nil {
-		return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
+	if err = errors.Join(err, callErr); err != nil {
+		return &fs.PathError{Op: name, Path: f.Name(), Err: err}
 	}
 	return nil
 }

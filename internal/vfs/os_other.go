@@ -6,3 +6,5 @@ import "errors"
 
 // GetIdentity implements FS. Only Linux identifies a mount.
 func (OS) GetIdentity(string) (Identity, error) { return Identity{}, errors.ErrUnsupported }
+
+func (osFile) WriteBack() error { return nil }

@@ -56,6 +56,9 @@ type File interface {
 	// Sync makes the content and size durable. After an error, the state of unsynced writes is unknown, and a
 	// later success does not cover them.
 	Sync() error
+	// WriteBack sends the unsynced writes to the device and waits for it, so that a later Sync has little to do. It makes
+	// nothing durable, and does nothing on a platform without support. An error has the same meaning as one of Sync.
+	WriteBack() error
 	// Truncate sets the size of the file.
 	Truncate(sizeBytes int64) error
 	// GetSize returns the size of the file in bytes.

@@ -27,6 +27,7 @@ const (
 	OperationWrite         Operation = "write"
 	OperationTruncate      Operation = "truncate"
 	OperationSync          Operation = "sync"
+	OperationWriteBack     Operation = "write back"
 )
 
 // isMutation reports whether the operation can change the visible or the durable state.

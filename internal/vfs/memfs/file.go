@@ -81,9 +81,14 @@ func (f *file) GetSize() (sizeBytes int64, err error) {
 	return sizeBytes, err
 }
 
-func (f *file) Sync() error {
-	err := f.runOperation(OperationSync, func() error {
-		f.node.syncContent()
+func (f *file) Sync() error { return f.runDeviceWrite(OperationSync, f.node.syncContent) }
+
+func (f *file) WriteBack() error { return f.runDeviceWrite(OperationWriteBack, func() {}) }
+
+// runDeviceWrite loses a random part of the unsynced content if the operation fails.
+func (f *file) runDeviceWrite(operation Operation, execute func()) error {
+	err := f.runOperation(operation, func() error {
+		execute()
 		return nil
 	})
 	if err == nil {
