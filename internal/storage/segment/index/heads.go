@@ -9,9 +9,13 @@ import (
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
 
-// packedRevisionBits leaves 37 bits for the address, so a leaf packs the tombstones that are within 134 million revisions
-// and 128 GiB of its oldest one.
-const packedRevisionBits = 27
+const (
+	// packedRevisionBits leaves 37 bits for the address, so a leaf packs the tombstones that are within 134 million
+	// revisions and 128 GiB of its oldest one.
+	packedRevisionBits = 27
+	// maxUnpackedTombstones lets a range deletion pack each leaf only about twice.
+	maxUnpackedTombstones = 48
+)
 
 // headList holds the heads of a leaf. A tombstone stays for the whole history window, so tombstones can far outnumber
 // the live keys. Most are therefore packed into a third of the size of a slot. See journal/key-index.md.
@@ -38,37 +42,37 @@ type slotBuffer [maxLeafKeys + 1]slot
 // newHeadList packs every tombstone that it can. It does not retain slots.
 func newHeadList(slots []slot) headList {
 	packed := packedTombstones{baseAddress: math.MaxUint64, baseRevision: noTombstone}
-	for position := range slots {
-		if head := slots[position].loadHead(); !head.IsLive {
-			packed.baseAddress, packed.baseRevision = min(packed.baseAddress, head.Address), min(packed.baseRevision, head.Revision)
+	for _, entry := range slots {
+		if !entry.isLive() {
+			packed.baseAddress = min(packed.baseAddress, entry.getAddress())
+			packed.baseRevision = min(packed.baseRevision, entry.membershipRevision)
 		}
 	}
-	unpacked, offsets := make([]slot, 0, len(slotBuffer{})), make([]uint64, 0, len(slotBuffer{}))
-	for position := range slots {
-		head := slots[position].loadHead()
-		if offset := packed.packHead(head); packed.unpackHead(offset) == head {
+	if packed.baseRevision == noTombstone {
+		return headList{slots: append([]slot(nil), slots...)}
+	}
+	unpacked, offsets := new(slotBuffer)[:0], make([]uint64, 0, len(slotBuffer{}))
+	for position, entry := range slots {
+		if offset := packed.packSlot(entry); packed.unpackSlot(offset) == entry {
 			packed.positionBits[position/64] |= 1 << (position % 64)
 			offsets = append(offsets, offset)
 		} else {
-			unpacked = append(unpacked, slots[position])
+			unpacked = append(unpacked, entry)
 		}
 	}
-	list := headList{slots: append([]slot(nil), unpacked...)}
-	if len(offsets) > 0 {
-		packed.offsets = append([]uint64(nil), offsets...)
-		list.packed = new(packed)
-	}
-	return list
+	packed.offsets = append([]uint64(nil), offsets...)
+	return headList{slots: append([]slot(nil), unpacked...), packed: new(packed)}
 }
 
-// packHead loses information unless head is a tombstone near the base.
-func (p *packedTombstones) packHead(head Head) (offset uint64) {
-	return uint64(head.Address-p.baseAddress)<<packedRevisionBits | uint64(head.Revision-p.baseRevision)
+// packSlot loses information unless entry is a tombstone near the base.
+func (p *packedTombstones) packSlot(entry slot) (offset uint64) {
+	return uint64(entry.getAddress()-p.baseAddress)<<packedRevisionBits | uint64(entry.membershipRevision-p.baseRevision)
 }
 
-func (p *packedTombstones) unpackHead(offset uint64) Head {
+func (p *packedTombstones) unpackSlot(offset uint64) slot {
+	address := p.baseAddress + record.Address(offset>>packedRevisionBits)
 	revision := p.baseRevision + kv.Revision(offset%(1<<packedRevisionBits))
-	return Head{Address: p.baseAddress + record.Address(offset>>packedRevisionBits), Revision: revision, MembershipRevision: revision}
+	return slot{location: uint64(address) << flagBitCount, revision: int64(revision), membershipRevision: revision}
 }
 
 func (l *headList) getCount() int {
@@ -97,7 +101,7 @@ func (l *headList) findIndex(position int) (index int, isPacked bool) {
 func (l *headList) loadHead(position int) Head {
 	index, isPacked := l.findIndex(position)
 	if isPacked {
-		return l.packed.unpackHead(l.packed.offsets[index])
+		return l.packed.unpackSlot(l.packed.offsets[index]).getHead()
 	}
 	return l.slots[index].loadHead()
 }
@@ -105,21 +109,27 @@ func (l *headList) loadHead(position int) Head {
 // storeUpdate overwrites the head at position with a live one, unless it is a tombstone.
 func (l *headList) storeUpdate(position int, head Head) (isStored bool) {
 	index, isPacked := l.findIndex(position)
-	if isPacked || !l.slots[index].loadHead().IsLive {
+	if isPacked || !l.slots[index].isLive() {
 		return false
 	}
 	l.slots[index].storeUpdate(head)
 	return true
 }
 
-// expandSlots returns a slot for each head, in buffer.
+// expandSlots returns a slot for each head, in buffer. Only the goroutine that modifies the Tree may call it.
 func (l *headList) expandSlots(buffer *slotBuffer) []slot {
 	if l.packed == nil {
 		return append(buffer[:0], l.slots...)
 	}
 	slots := buffer[:l.getCount()]
+	packedCount := 0
 	for position := range slots {
-		slots[position] = newSlot(l.loadHead(position))
+		if l.packed.positionBits[position/64]&(1<<(position%64)) != 0 {
+			slots[position] = l.packed.unpackSlot(l.packed.offsets[packedCount])
+			packedCount++
+		} else {
+			slots[position] = l.slots[position-packedCount]
+		}
 	}
 	return slots
 }
@@ -130,9 +140,8 @@ func (l *headList) insertHead(position int, head Head) {
 }
 
 // replaceHead overwrites the head at position, in a leaf that no snapshot shares and that then has liveCount live keys.
-// It packs only when most slots hold tombstones, so that deleting all keys of a leaf takes linear time.
 func (l *headList) replaceHead(position int, head Head, liveCount int) {
-	if index, isPacked := l.findIndex(position); !isPacked && 2*liveCount >= len(l.slots) {
+	if index, isPacked := l.findIndex(position); !isPacked && liveCount > 0 && len(l.slots)-liveCount <= maxUnpackedTombstones {
 		l.slots[index] = newSlot(head)
 		return
 	}

@@ -34,10 +34,17 @@ func NewHead(newest *record.Record) Head {
 	return Head{Address: newest.Address, Revision: newest.Revision, IsLive: newest.IsPut(), HasLease: newest.Lease != 0}
 }
 
+// The lowest flagBitCount bits of slot.location are flags.
+const (
+	liveFlag     = 1
+	leaseFlag    = 2
+	flagBitCount = 2
+)
+
 // slot is a Head that can be overwritten while it is read. The writer stores revision first and readers load it
 // last, so the address that a reader gets is never newer than the revision.
 type slot struct {
-	// location is Address<<2 | HasLease<<1 | IsLive.
+	// location is the address, followed by the flags.
 	location uint64
 	revision int64
 	// membershipRevision changes only in a node that no snapshot shares.
@@ -45,26 +52,32 @@ type slot struct {
 }
 
 func newSlot(head Head) slot {
-	location := uint64(head.Address) << 2
+	location := uint64(head.Address) << flagBitCount
 	if head.HasLease {
-		location |= 2
+		location |= leaseFlag
 	}
 	if head.IsLive {
-		location |= 1
+		location |= liveFlag
 	}
 	return slot{location: location, revision: int64(head.Revision), membershipRevision: head.MembershipRevision}
 }
 
 func (s *slot) loadHead() Head {
 	location := atomic.LoadUint64(&s.location)
+	return slot{location: location, revision: atomic.LoadInt64(&s.revision), membershipRevision: s.membershipRevision}.getHead()
+}
+
+// getHead, like getAddress and isLive, is for a slot that no other goroutine overwrites.
+func (s slot) getHead() Head {
 	return Head{
-		Address:            record.Address(location >> 2),
-		Revision:           kv.Revision(atomic.LoadInt64(&s.revision)),
-		MembershipRevision: s.membershipRevision,
-		HasLease:           location&2 != 0,
-		IsLive:             location&1 != 0,
+		Address: s.getAddress(), Revision: kv.Revision(s.revision), MembershipRevision: s.membershipRevision,
+		HasLease: s.location&leaseFlag != 0, IsLive: s.isLive(),
 	}
 }
+
+func (s slot) getAddress() record.Address { return record.Address(s.location >> flagBitCount) }
+
+func (s slot) isLive() bool { return s.location&liveFlag != 0 }
 
 // storeUpdate overwrites the head of a key that stays live.
 func (s *slot) storeUpdate(head Head) {
@@ -98,11 +111,11 @@ type summary struct {
 	tombstoneRevision kv.Revision
 }
 
-func summarizeHead(head Head) summary {
-	if head.IsLive {
-		return summary{liveCount: 1, membershipRevision: head.MembershipRevision, tombstoneRevision: noTombstone}
+func summarizeSlot(entry slot) summary {
+	if entry.isLive() {
+		return summary{liveCount: 1, membershipRevision: entry.membershipRevision, tombstoneRevision: noTombstone}
 	}
-	return summary{membershipRevision: head.Revision, tombstoneRevision: head.Revision}
+	return summary{membershipRevision: kv.Revision(entry.revision), tombstoneRevision: kv.Revision(entry.revision)}
 }
 
 func (s *summary) addSummary(other summary) {
@@ -120,8 +133,10 @@ func newNode(generation uint64, keys [][]byte, slots []slot, children []*node) *
 
 func (n *node) computeSummary() {
 	n.summary = summary{tombstoneRevision: noTombstone}
-	for position := range n.heads.getCount() {
-		n.addSummary(summarizeHead(n.heads.loadHead(position)))
+	if n.isLeaf() {
+		for _, entry := range n.heads.expandSlots(new(slotBuffer)) {
+			n.addSummary(summarizeSlot(entry))
+		}
 	}
 	for _, child := range n.children {
 		n.addSummary(child.summary)

@@ -64,8 +64,8 @@ func (t *Tree) changeInLastLeaf(key []byte, head Head) (isFound bool) {
 
 // replaceHead overwrites a head of a writable leaf, and returns the change of its summary.
 func (n *node) replaceHead(position int, head Head) summary {
-	change := summarizeHead(head)
-	change.liveCount -= summarizeHead(n.heads.loadHead(position)).liveCount
+	change := summarizeSlot(newSlot(head))
+	change.liveCount -= summarizeSlot(newSlot(n.heads.loadHead(position))).liveCount
 	n.heads.replaceHead(position, head, int(n.liveCount+change.liveCount))
 	return change
 }
@@ -76,7 +76,7 @@ func (t *Tree) changeMembership(n *node, key []byte, head Head) (change summary)
 		if position, isFound := n.keys.searchKey(key); isFound {
 			change, t.lastPath = n.replaceHead(position, head), append(t.lastPath[:0], n)
 		} else {
-			change, t.lastPath = summarizeHead(head), t.lastPath[:0]
+			change, t.lastPath = summarizeSlot(newSlot(head)), t.lastPath[:0]
 			n.changeCount++
 			n.keys = n.keys.insertKey(position, key)
 			n.heads.insertHead(position, head)
@@ -128,11 +128,11 @@ func (t *Tree) PruneTombstones(revision kv.Revision, maxLeafCount int) {
 func (t *Tree) pruneFirstLeaf(n *node, revision kv.Revision) *node {
 	if n.isLeaf() {
 		n.changeCount++
-		keys := n.keys.expandKeys()
-		keptKeys, keptSlots := keys[:0], new(slotBuffer)[:0]
-		for position, key := range keys {
-			if head := n.heads.loadHead(position); head.IsLive || head.Revision > revision {
-				keptKeys, keptSlots = append(keptKeys, key), append(keptSlots, newSlot(head))
+		keys, slots := n.keys.expandKeys(), n.heads.expandSlots(new(slotBuffer))
+		keptKeys, keptSlots := keys[:0], slots[:0]
+		for position, entry := range slots {
+			if entry.isLive() || kv.Revision(entry.revision) > revision {
+				keptKeys, keptSlots = append(keptKeys, keys[position]), append(keptSlots, entry)
 			}
 		}
 		return newNode(t.generation, keptKeys, keptSlots, nil)
