@@ -29,8 +29,6 @@ type Node struct {
 	stopped chan struct{}
 	// maintenanceMutex keeps a snapshot install apart from the state machine's background work.
 	maintenanceMutex sync.Mutex
-	// requestMutex lets one client request at a time wait for mutex.
-	requestMutex sync.Mutex
 
 	// mutex guards all fields below.
 	mutex   sync.Mutex
@@ -137,14 +135,6 @@ func (n *Node) update(action func()) (isRunning bool) {
 	action()
 	n.flush()
 	return isRunning
-}
-
-// submitRequest is update for a client's request. In an overload thousands of those wait, and the workers and peer
-// messages that complete them must not queue behind them. See journal/overload.md.
-func (n *Node) submitRequest(action func()) {
-	n.requestMutex.Lock()
-	defer n.requestMutex.Unlock()
-	n.update(action)
 }
 
 // Tick advances all timers. It must be called every TickInterval.

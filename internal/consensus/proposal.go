@@ -72,7 +72,7 @@ func (n *Node) ProposeChange(change Change, callback func(error)) {
 func (n *Node) proposeRecord(proposed record, commandBytes int, callback func(value any, err error)) {
 	pending := &proposal{record: proposed, commandBytes: commandBytes, callback: callback}
 	refusal := ErrStopped
-	n.submitRequest(func() {
+	n.update(func() {
 		queue := &n.proposals
 		switch {
 		case n.isLeaderOverdue():

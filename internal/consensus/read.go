@@ -33,7 +33,7 @@ type readQueue struct {
 // applied locally, or with an error.
 func (n *Node) RequestReadBarrier(callback func(error)) {
 	refusal := ErrStopped
-	n.submitRequest(func() {
+	n.update(func() {
 		queue := &n.reads
 		switch {
 		case n.isLeaderOverdue():
