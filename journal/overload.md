@@ -83,8 +83,7 @@ We tried a limit of 2,048 concurrent writes, checked on the connection's reader,
 | 11,000 | 99,965 | 86,099 |
 | 14,000 | 99,995 | 96,142 |
 
-That is no recovery, so it was not kept, and **the defect is open**. Reading and refusing the retries may by itself fill two cores.
-Four more runs had 8,000 writes/s and the same pause:
+That is no recovery, so it was not kept. Four more runs had 8,000 writes/s and the same pause:
 
 | Variant | After the pause |
 |---|---|
@@ -93,5 +92,57 @@ Four more runs had 8,000 writes/s and the same pause:
 | At most 128 HTTP/2 streams per connection | 8,000 writes/s within 15 s. The generator drops the calls above that limit, whereas clientv3 would queue them |
 | Unchanged, but five members on 20 cores, all paused | 8,000 writes/s within 15 s |
 
-So the failure needs both a shortage of CPU and retries without backoff. A stream limit is the promising fix, but a fixed one is unsafe: watches are streams too,
+So the failure needs both a shortage of CPU and retries without backoff. A fixed stream limit is unsafe: watches are streams too,
 and enough of them on a connection would block its writes forever.
+
+### The cause
+
+Those runs measured the wrong thing. They offered the two cores' whole capacity, so a healthy member would not have reduced the backlog either, and the
+generator's progress line counts only recently scheduled writes. The member's own counters were clearer: 20,000 refusals and about 100 revisions
+a second, with up to 92,000 goroutines and 2 GB of memory.
+
+This is receive livelock. The reader of a connection with a backlog never blocks, so it uses whole 10 ms time slices, and starts thousands of goroutines in each while the breaker is
+closed. Apply and the log writer block often, and wait behind all of those each time. Every admitted write then times out and becomes another retry.
+
+### Options
+
+Two tests pull in opposite directions. **Retries** is the reproduction above at 6,000 writes/s, with 3 to 1,000 connections. **Steady** is
+`revbench run storm --nodes 1 --objects 20000 --rate 3000,10000,25000,1000 --duration 3s,8s,8s,8s` with the member on one core; the figure is the median write latency at 25,000/s.
+To yield is to call `runtime.Gosched` after a read from the socket. Most cells are one run per connection count.
+
+| Variant | Retries | Steady, s |
+|---|---|--:|
+| Unchanged | No recovery | 0.6–1.0 |
+| A second mutex, so that one client request at a time waits for the consensus mutex | No recovery | |
+| Readers wait while over 128 goroutines are runnable (at 8,000/s) | Completes 7,000–8,800/s but refuses nothing, so all of it is late | |
+| Each reader yields after 32 KB | Recovers with 30 connections, not with 3 or 300 | |
+| All readers yield together after 512 calls | Recovers with 1 to 300 | 9.2–10.5 |
+| Only when 2,048 or 4,096 goroutines have not started yet | No recovery in five of eight runs | 0.7–0.9 |
+| No yield; an overloaded member refuses what exceeds 512 writes per pass through the run queue | Completes nothing for over 10 s, then recovers | 1.9 |
+| Together after 4,096 admitted calls | Recovers with 30 and 300, not with 1,000 | 0.9–1.0 |
+| Together after 1,024 admitted or 8,192 calls; a breaker that opened during the yield starts again | Recovers with 30 and 1,000 | 4.2 |
+| **Together after 2,048 admitted or 16,384 calls; an overloaded member then refuses writes for as long as the yield took** | Recovers with 3 to 1,000 | 0.2–1.8 |
+
+The yield after 512 calls was nearly committed, until the steady test showed that it moves the queue into the sockets. The proposal queue then stays short and refuses
+little. Hence the last rule, which gives refusals about half of the time while the readers have a backlog. Counting unstarted goroutines probably failed because the count
+had to be reset at each yield, as some calls never reach a handler, and each reset raised the effective limit. The second mutex was in the chosen variant at first (commit `2d8bea7`).
+Three alternating runs on two cores and three on eight showed no difference without it.
+
+With three connections, as few as an API server may use, 90,000 goroutines waited for their requests: HTTP/2 flow control holds back data but not headers. Refusing such calls beyond 16,384
+lowered the peak memory from 1.8 to 0.84 GB, and the time to recover from over 35 s to about 20. Each connection keeps 1,024, so that one stalled client cannot exclude the others.
+
+### Result
+
+Three runs of each, side by side; `8fa0d1e` ran once with 300 connections:
+
+| | `8fa0d1e` | Chosen |
+|---|---|---|
+| Retries, 30 connections: all 6,000 writes/s are timely again after | Not in 40 s | 20–25 s |
+| The same with 300 connections | Not in 40 s | 25–40 s |
+| Peak resident memory | 1.5–2.8 GB | 0.70–0.85 GB |
+| Steady: write p50 at 25,000/s | 0.67–0.95 s | 0.24–0.66 s |
+| Write p99 | 1.9–2.6 s | 2.3–3.9 s |
+| Delivery p99 | 5.1–7.7 s | 4.5–10.0 s |
+
+The price is a longer tail in a steady overload of one core. The original reproduction, at 8,000 writes/s, recovered after 30 s. One member on eight cores at 24,000 writes/s recovered in
+10 to 15 s. Three members on four cores recovered in about 15 s with either version.
