@@ -175,7 +175,7 @@ func (f *fetcher) adoptStagedParts() error {
 	for _, name := range names {
 		id, suffix, _ := strings.Cut(name, ".")
 		syncedBytes, err := strconv.ParseInt(suffix, 10, 64)
-		if p := partsByID[id]; err == nil && p != nil && !p.exists && p.Digest != "" && f.isResumable(p, name, syncedBytes) {
+		if p := partsByID[id]; err == nil && p != nil && !p.exists && p.Digest != "" && f.tryResumePart(p, name, syncedBytes) {
 			p.syncedBytes, p.exists = syncedBytes, true
 		} else if err := f.FS.Remove(filepath.Join(directory, name)); err != nil {
 			return err
@@ -184,10 +184,19 @@ func (f *fetcher) adoptStagedParts() error {
 	return nil
 }
 
-// isResumable rejects a hard link to a live file whose size has changed since.
-func (f *fetcher) isResumable(p *part, stagedName string, syncedBytes int64) bool {
-	sizeBytes, err := f.getFileSize(filepath.Join(f.StagingDirectory, partsName, stagedName))
-	return err == nil && 0 <= syncedBytes && syncedBytes <= sizeBytes && sizeBytes <= p.SizeBytes
+// tryResumePart frees the unsynced content of a staged file, because the check of free space counts it as missing. It
+// rejects a hard link to a live file whose size has changed since.
+func (f *fetcher) tryResumePart(p *part, stagedName string, syncedBytes int64) bool {
+	file, err := f.FS.Open(filepath.Join(f.StagingDirectory, partsName, stagedName))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	sizeBytes, err := file.GetSize()
+	if err != nil || syncedBytes < 0 || sizeBytes < syncedBytes || sizeBytes > p.SizeBytes {
+		return false
+	}
+	return sizeBytes == syncedBytes || file.Truncate(syncedBytes) == nil
 }
 
 func (f *fetcher) getFileSize(path string) (int64, error) {

@@ -85,6 +85,17 @@ func TestFetchWithoutSpaceForTwoCopiesKeepsSharedFiles(t *testing.T) {
 	require.EqualValues(t, 20_000, remote.readBytes.Load())
 }
 
+func TestFetchAfterProcessKillFreesUnsyncedContent(t *testing.T) {
+	disk, remote := memfs.New(1), &fakeProvider{files: fileSet{"a": generateContent(1, 4*mebibyte)}}
+	disk.SetFreeBytes(8 * mebibyte)
+	disk.CrashAfter(15)
+	require.ErrorIs(t, installSnapshot(t, disk, snapshot.NewLocalSource(remote), nil), memfs.ErrCrashed)
+	disk.SimulateProcessKill()
+	require.NoError(t, snapshot.Recover(disk, stagingDirectory, liveDirectory))
+	require.NoError(t, installSnapshot(t, disk, snapshot.NewLocalSource(remote), nil))
+	require.Equal(t, remote.files.computeDigests(), readLiveDigests(t, disk))
+}
+
 func TestFetchRewritesContentAfterDeviceError(t *testing.T) {
 	remote := &fakeProvider{files: fileSet{"a": generateContent(1, 5000)}}
 	for _, failingOperation := range []memfs.Operation{memfs.OperationSync, memfs.OperationWriteBack} {
