@@ -165,6 +165,42 @@ func TestReplayYieldsToContentionButOutpacesWrites(t *testing.T) {
 	}
 }
 
+func TestReplayOutpacesWritesOnRepeatedlyPausedMember(t *testing.T) {
+	const valueBytes, readCount, writesPerSecond, cyclesPerSecond = 256 << 10, 600, 400, 5
+	// The member runs for runDuration of each cycle, and applies the cycle's writes applyDelay after it resumes.
+	const cycleDuration, runDuration, applyDelay = time.Second / cyclesPerSecond, 60 * time.Millisecond, time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		store := newTestStore(t, watch.Config{RecentBytes: 1, TurnBytes: 1, MeasureContention: func() float64 { return 0.1 }})
+		store.putValues("a", readCount, valueBytes)
+		var writer sync.WaitGroup
+		defer writer.Wait()
+		firstCycleStart := time.Now()
+		store.beforeRead = func() {
+			if offset := time.Since(firstCycleStart) % cycleDuration; offset > runDuration {
+				time.Sleep(cycleDuration - offset)
+			}
+		}
+		writer.Go(func() {
+			time.Sleep(applyDelay)
+			for range 10 * cyclesPerSecond {
+				time.Sleep(cycleDuration)
+				store.putValues("b", writesPerSecond/cyclesPerSecond, 1)
+			}
+		})
+		// Each read returns one value.
+		measureReadRate := func() float64 {
+			stream, start := store.openStream(watch.StreamOptions{}), time.Now()
+			stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
+			for range readCount {
+				stream.pollOnce()
+			}
+			return readCount / time.Since(start).Seconds()
+		}
+		measureReadRate() // The first watcher is the warm-up.
+		require.InEpsilon(t, 1.5*writesPerSecond, measureReadRate(), 0.25)
+	})
+}
+
 func TestManyWatchersAdvanceUnderContentionWithoutWrites(t *testing.T) {
 	const watcherCount, revisionCount, valueBytes = 100, 4000, 2000
 	synctest.Test(t, func(t *testing.T) {

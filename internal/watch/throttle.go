@@ -50,6 +50,8 @@ type throttle struct {
 	mutex              sync.Mutex
 	bytesPerSecond     float64
 	revisionsPerSecond float64
+	// meanRevisionsPerSecond is a moving average over about maxReplayLateness, and a lower bound of revisionsPerSecond.
+	meanRevisionsPerSecond float64
 	// The current interval began at intervalStart and intervalRevision, and intervalBytes were sent in it.
 	intervalStart    time.Time
 	intervalRevision kv.Revision
@@ -124,7 +126,10 @@ func (t *throttle) adjustRates(now time.Time, hubRevision kv.Revision) {
 	default:
 		t.bytesPerSecond = min(maxReplayRate/min(backlogRatio, maxRateDivisor), t.bytesPerSecond+replayRateStep/backlogRatio)
 	}
-	t.revisionsPerSecond = float64(hubRevision-t.intervalRevision) / elapsed.Seconds()
+	// A sample that ends directly after a pause lacks the revisions that the member has yet to apply.
+	sampledRate := float64(hubRevision-t.intervalRevision) / elapsed.Seconds()
+	t.meanRevisionsPerSecond += min(1, elapsed.Seconds()/maxReplayLateness.Seconds()) * (sampledRate - t.meanRevisionsPerSecond)
+	t.revisionsPerSecond = max(sampledRate, t.meanRevisionsPerSecond)
 	t.intervalStart, t.intervalRevision, t.intervalBytes, t.intervalBacklogBytes = now, hubRevision, 0, 0
 }
 
