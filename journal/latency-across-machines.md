@@ -81,3 +81,62 @@ writes/s, and acknowledged 30,000. One of them used 5.1 of its 8 cores at 40,000
 21% in the workers that load values, 18% in request handlers, 10% in gRPC's writers and 9% in garbage collection. The apply goroutine itself had
 12%, or 0.6 cores, so it waits for a third of its time, for its workers or for a core. Moving the streams to ten replicas raised the
 acknowledged rate to 35,000 to 39,000 writes/s, and apply was still saturated.
+
+## Streams that fall behind on a slow path
+
+Three later [results](real-machines.md#measurements-at-8fa0d1e) looked like defects of the store. We examined their share files again, and repeated them
+on one host, at `8fa0d1e`'s watch code. Its kernel has no netem, so a throwaway program relayed packets between TUN devices in two network namespaces, with a rate, a delay,
+a bounded queue and random stalls. TCP ran end to end, with BBR and an MTU of 60,000, as on the machines. Data was on tmpfs, and the round trip was 2 ms unless stated.
+
+### One stream after a failover
+
+The share files show a queue in the network. Each client machine ran three processes. The table has the median over 30 s of each second's highest latency, in ms:
+
+| Share | Streams | Delivery before the kill | After it | Write after it |
+|---|---|--:|--:|--:|
+| 199 | One on everything | 20 | 7,545 | 17 |
+| 99, on the same machine | Narrow | 22 | 125 | 23 |
+| 198 | One on everything | 55 | 1,044 | 23 |
+| 98, on the same machine | Narrow | 17 | 107 | 23 |
+| The other 296 | | | 41 at most | |
+
+A narrow stream of another process shares nothing with its neighbour in the member that it does not share with all other streams. It does share the
+network path. After the second fault had moved connections again, the writes of share 299, also on the first machine, took 148 ms against a median of 34.
+And the lag of share 199 grew fastest at its start, to 0.6, 1.2 and 1.7 s in successive seconds. The member holds that much in memory, where no throttle applies.
+
+| Suspect | Experiment at 8,000 writes/s, one run each | Verdict |
+|---|---|---|
+| The path carried 13.5 MB/s | On such a link, clientv3 lost 1,800 revisions a second, as the stream did, at the same rate from memory and from storage. The link was full | Reproduces it |
+| The catch-up throttle | One watcher, 40,000 revisions behind on a member that was paused half of the time beside busy loops, was current within 1 s | Not this case, but [several watchers did not converge](watch-catch-up.md#a-member-that-is-paused) |
+| clientv3's flow control, the bytes in flight, socket options | At 25 MB/s with a round trip of 18 ms, it gained 4,000 revisions a second, which is the link's rate. The receive window limited TCP for 1.5% of the time | Refuted |
+| revbench's flow control, the pacer | On a saturated link, 2 to 3 MB were unsent in the member's socket, in segments of 54 KB | Refuted |
+
+Why those two paths were so slow cannot be determined without the machines. `WatchBatches` needs half the bandwidth or less.
+
+### The storm, against the baseline
+
+8,000 writes/s, 105 streams, one link per member, alternating runs. Delivery p99 in ms:
+
+| Link | revstore | baseline |
+|---|---|---|
+| 50 MB/s, 30 µs per packet, stalled a third of the time for 5 ms on average | 74, 86, 72 | 90, 98, 86 |
+| 20 MB/s, which is too little | 2,490 | 2,417 |
+
+Both send the same bytes, within 1%. On the first link revstore sends 11 to 15% more packets, and 7,200 to 11,600 instead of 5,800 to 6,800 for 129 MB of a stream on everything.
+That does not lower the capacity: TCP merges the writes once a backlog forms, and on the second link the packet counts are within 1%. The baseline's
+advantage on the machines did not reproduce.
+
+### Broadcast, against etcd
+
+100 writes/s to 500 streams need about 110 MB/s. Five members shared 8 cores and one link, in alternating runs of 8 s. Delivery p99 in ms:
+
+| Link, MB/s | Queue, ms | revstore | etcd |
+|--:|--:|---|---|
+| 170 | 300 | 37, 36, 37 | 37, 36, 40 |
+| 170 | 10 | 98, 90, 78 | 139, 102, 104 |
+| 125 | 300 | 88, 117, 111 | 119, 84, 107 |
+| 100 | 300 | 2,884, 2,359, 2,556 | 2,884, 2,359, 2,294 |
+
+In the first row, revstore sends 2,271 bytes per event and etcd 2,273, both in 0.93 packets. The guess that revstore's faster fan-out overflows a short queue
+had no support either: it lost 36,000 to 44,000 packets in the second row and etcd 35,000 to 40,000, with no worse a p99. The link's rate alone spans the range seen on the machines, for
+both servers. etcd ran last there, so a faster tunnel at that time is the likely explanation. Nothing was changed.

@@ -182,7 +182,7 @@ three times that of the run on 300 machines. Commit, hosts and shares per core a
 p99 of 23 to 102 ms. The worst minute was the one in which four members lost 0.4 to 0.7 cores each to steal time.
 
 After the leader was killed, one stream on everything lost about 1,800 revisions a second until it was 143,000 behind, and caught up within 10 s of the end
-of the load. Its socket was not inspected. The comparison showed the same symptom with the backlog in the network, but a slow catch-up in the member is not excluded here.
+of the load. Its socket was not inspected. The share files [place the backlog in the network](latency-across-machines.md#one-stream-after-a-failover): another process on that client machine had 100 ms of added latency at the same time.
 
 ### The comparison
 
@@ -198,6 +198,7 @@ Two more alternating rounds had only that step:
 
 So there is no regression since `c8980d8`. The guess that revstore sends many more packets than the baseline was wrong: the clients of those streams received
 1,500 to 2,100 segments a second from all three. The baseline was not measured at the same steal time.
+Behind equal emulated links, [revstore is no slower](latency-across-machines.md#the-storm-against-the-baseline) than the baseline in the storm, or than etcd in the broadcast.
 
 These attempts are not in the tables:
 

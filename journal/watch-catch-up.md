@@ -144,6 +144,39 @@ After a broadcast far above its capacity, 499 streams were still 41,000 revision
 
 After `revbench run broadcast --objects 50000 --rate 24000 --duration 4s`, the slowest stream gained 1,200 revisions a second before, and 4,100 afterwards (one run each).
 
+## A member that is paused
+
+While [looking for another cause](latency-across-machines.md#one-stream-after-a-failover), we emulated steal time at 8,000 writes/s: SIGSTOP paused a follower for half of the time, for
+50 ms on average. Six clientv3 watchers of everything, with distinct prefixes so that they share no read, started 40,000 revisions behind. From second 2 to 13, the two that we followed
+went from 21,000 and 18,000 to 30,000 and 23,000. The floor of 1.5 times the write rate had two defects:
+
+- A late read shortened later delays by at most 20 ms, so the rest of each pause was lost. The bound is now 500 ms.
+- The write rate came from the last sample alone. One that ends directly after a pause lacks the revisions that are not applied yet. A moving average is now its lower bound.
+
+The first change alone made that experiment converge, in 11 s. But on a quieter host the old code converged too, in 2 to 3 s, presumably because it saw no contention.
+With the follower also confined to four cores that each ran a busy loop, the second defect showed:
+
+| Version | Revisions behind after 13 s, the worse of two watchers |
+|---|---|
+| Before | 43,000, 42,000, 15,000 |
+| Lost time is recovered (`7fe2ced`) | 29,000, 31,000, 39,000 |
+| **And the moving average** (`f238575`) | 34,000, 16,000, 0 |
+| For comparison: no throttle | 0, after 12 to 13 s |
+
+Only the first two rows alternated, and the runs are noisy, because that member has hardly enough CPU. Each defect therefore has a test on a simulated clock, which
+fails without its change. Pauses of 5 ms, or a single watcher, converged before too. A pause above 500 ms is still partly lost. The bound stays, because it is also
+the burst that every stalled client gets when it reads again.
+
+The cost, with five members and the generator on 14 cores of a shared host, 105 streams and a backlog of 600,000 events:
+
+| Version | Runs | Storm's write p99, ms | One watcher is current after, s | Write p99 with 25 lagging, ms | As a multiple of the storm's |
+|---|--:|--:|--:|--:|---|
+| Before | 5 | 3.5–5.2 | 2.7–3.6 | 10.8–17.9 | 4.7, 2.8, 3.0, 3.1, 3.1 |
+| First change | 3 | 4.7–5.2 | 3.2–3.4 | 14.6–15.1 | 3.1, 2.9, 2.9 |
+| Both | 3 | 2.9–3.8 | 2.5–2.7 | 9.2–12.8 | 3.2, 3.3, 3.4 |
+
+The host's other load moved these figures more than the changes did, so a cost of a tenth in the multiple is not excluded. No version meets the target of 2 on so few cores.
+
 ## One large revision
 
 A revision must reach the client as one gRPC message, unless the client asked for fragments, and kube-apiserver does not. The response to a deletion of 900,000 keys with `prev_kv` is 1.9 GB, and was built in one growing buffer.
