@@ -61,5 +61,92 @@ At `8fa0d1e`, two of three full-size runs had 2.1 to 2.4 times the write p99 whi
 | Afterwards | 65 | 0.14 | 18 | 2.2 |
 
 Apart from the scheduler, the largest cost was the kernel's clearing of new pages, at 0.6 cores. The first access to a page is slow in these virtual
-machines, and the two runs that missed waited longest for the host's processors. That is a likely cause, not a shown one; a regression through
-[the processor limit](processor-limit.md) is not excluded either. A lower rate limit is the next thing to try, since the return takes 3 to 8 s of the 15 and 30 allowed.
+machines, and the two runs that missed waited longest for the host's processors. We also suspected [the processor limit](processor-limit.md).
+
+### Method
+
+A temporary build selected variants at run time, and attributed each write to a phase of the return: opening the old state, fetching,
+installing, and catching up. All runs had five members on a 32-core virtual machine, 2 million objects and 8,000 writes/s, unless stated.
+
+The first run alternated whole returns of an empty member. Its virtual processors waited 4,500 s for the host's, and the p99 halved from
+the first round to the third, so it shows only large effects:
+
+| Variant | Serving after, s | Write p99, ms |
+|---|--:|---|
+| Unchanged | 6.5 | 19.2, 9.6, 8.4 |
+| No processor limit | 6.7 | 13.7, 7.9, 8.7 |
+| A limit of 400 MiB/s | 8.3 | 14.9, 10.1, 7.7 |
+| A pause after each sync, as long as the sync | 11.7 | 15.8, 11.0, 7.0 |
+| A sync every 256 KiB | 17.2 | 22.6, 11.1, 6.1 |
+| Write-back every 256 KiB, a sync every MiB | 9.4 | 11.9, 9.1, 6.6 |
+| The source does not verify (for diagnosis only) | 5.6 | 14.6, 7.4, 6.5 |
+| The receiver drops the page cache | 6.7 | 40.6, 44.7, 49.4 |
+
+Without the page cache, catching up had a p99 of 60 ms, so `O_DIRECT` was not built.
+
+### The size of a device request
+
+The next run switched variants every 0.5 s within the transfers. Write-back is `sync_file_range`, which writes no inode and flushes no cache.
+The figures are medians of 11 to 17 intervals:
+
+| Variant | MiB/s | Write p99, ms | storm-encrypted: MiB/s; p99 |
+|---|--:|--:|---|
+| Almost no transfer | 20 | 5.1 | |
+| A sync every MiB (unchanged) | 641 | 7.5 | 471; 13.8 |
+| The same, limited to 300 MiB/s | 280 | 5.7 | |
+| The source does not verify | 676 | 6.6 | |
+| The source verifies one file at a time | 668 | 6.3 | |
+| Write-back every 256 KiB, a sync every MiB | 422 | 6.3 | |
+| A sync every 16 MiB, write-back every MiB | 948 | 7.1 | |
+| Write-back every 512 KiB | 742 | 6.4 | 538; 11.8 |
+| Every 256 KiB | 532 | 5.6 | 383; 12.3 |
+| Every 256 KiB, verifying one file at a time | 536 | 6.0 | |
+| Every 128 KiB | 350 | 5.5 | |
+
+Small requests give the latency of a rate limit at almost twice its throughput. The gain of serial verification did not repeat beside them.
+We chose 384 KiB and one sync per file: 256 KiB would slow storm-encrypted by a fifth, and its returns are closest to their limits.
+The price is that a receiver that crashes fetches up to four files again. A review found that their unsynced bytes occupied the disk and also
+counted as missing, so that a transfer which had fitted could fail for good. They are now truncated first.
+
+The implementation, `36aa8b5`, in alternating returns. The late member missed 720,000 writes:
+
+| Member | Version | Serving after, s | Write p99, ms | While fetching | Before the fault |
+|---|---|--:|---|--:|--:|
+| Empty | Old | 5.4 | 8.7, 8.0, 8.9, 7.7 | 8.2 | 4.8 |
+| | New | 5.9 | 6.7, 7.5, 6.7, 6.5 | 6.3 | 4.4 |
+| Late | Old | 3.1 | 9.5, 9.6, 8.4 | 10.8 | 5.1 |
+| | New | 3.3 | 8.8, 7.9, 10.1 | 6.6 | 5.7 |
+
+This late member fetches for only 0.7 s, so its other phases decide the total. With storm-encrypted and the new version, in one run, a member
+960,000 writes behind served after 7.3 s and an empty one after 11.8 s, with write p99s of 12.2 and 7.6 ms. The p99 between the two returns was 6.0 ms.
+
+### Loading the index
+
+While eight workers merge the index, the other members' writes take up to about 20 ms, with no extra disk traffic. About 140 of them exceed 7 ms.
+A late member loads two indexes. Medians of four returns:
+
+| Variant | Write p99 while installing, ms | Installing, s |
+|---|--:|--:|
+| Unchanged | 17.3 | 0.4 |
+| `GOMAXPROCS=8` from the start | 18.5 | 0.4 |
+| No garbage collection during the load | 17.3 | 0.4 |
+| Two workers | 7.0 | 0.6 |
+
+So the cause is neither the processor limit nor the collector. We did not find why eight threads delay other processes on 32 cores. Two workers were not
+kept, because a restart with storm-encrypted already takes 2.6 to 2.9 s of its 3. Using two only for the installation gave late returns a p99 of
+8.8, 14.7 and 7.0 ms, which is no measurable gain.
+
+### Catching up from the log
+
+A member that missed 430,000 writes in 12 s still gets them from the leader's log, and that costs far more than a snapshot: a write p99 of 100 to 430 ms
+in eleven returns. In the two that were traced, writes on the other members waited up to 0.4 s, shortly after it had connected. Two of nine returns after 15 s
+had 311 and 724 ms, probably for the same reason. The leader reads and encodes up to `maxInflightBytes` under its mutex for each acknowledgement;
+in one stall of 0.9 s it read 91 MiB. With 200,000 objects, in alternating runs:
+
+| `maxInflightBytes` | Write p99, ms | Serving after, s |
+|---|---|---|
+| 8 MiB | 262, 48, 28 | 4.6, 4.2, 4.4 |
+| 2 MiB | 11.1, 11.6, 10.0 | 4.4, 4.3, 4.4 |
+
+[background-io.md](background-io.md#a-member-returns) names the price of the lower limit, and its effect on the capacity was not measured.
+Limiting only the entries that the leader must read from disk is the next thing to try.
