@@ -84,6 +84,45 @@ with a window of 20 minutes, which holds as much as an hour at 8,000; it refused
 in the second minute at 8,000 writes/s afterwards (commit `8e19214`). So the target is still missed there. The run without the change
 [collapsed](overload.md), so the change's own gain is unknown.
 
+## Smaller tombstones
+
+The run above could not be repeated: six contended cores held only 5,000 to 17,000 of the 24,000 writes/s. So a sole member got 2 million objects and 3.5 minutes of
+storm-mixed, and then an hour's 5.76 million tombstones, from Txns that each created and deleted 64 keys of the workload's form. Each run restarts from a copy of that directory with
+`--history-retention 400s`, and serves storm-mixed at 8,000 writes/s for 200 s while the earlier history expires. That is not a real hour: the window has few files, and the tombstones
+start to expire only in about the last 15 s, at 20 times the real rate.
+
+A heap profile had 389 of 589 MiB in the index, about half of that in slots. The live heap also rose briefly, by 100 to 220 MB. The paced job that writes the index file holds a snapshot,
+and so kept the old copy of every leaf that was replaced meanwhile. Two changes follow:
+
+- **Packing.** A tombstone's head never changes. It now takes 8 bytes, relative to its leaf's oldest tombstone, instead of a slot of 24. One that is too far from that keeps its slot.
+- **Releasing.** The scan for the index file drops each leaf that it has passed.
+
+Memory was sampled every 5 s. Each figure is one verified run, on cores shared with the generator.
+
+| Streams, connections | Variant | Anonymous memory, MB: median | Peak | Peak live heap | Collections | CPU per revision, µs |
+|---|---|--:|--:|--:|--:|--:|
+| 100, 60 | Before (`8fa0d1e`) | 975 | 1,192 | 836 | 222 | 441 |
+| | Packing | 885 | 964 | 630 | 174 | 439 |
+| | **Packing and releasing** | 885 | 923 | 574 | 173 | 444 |
+| | Also a heap target of 700 instead of 800 MB | 819 | 868 | 556 | 242 | 448 |
+| 500, 300 | Before | 1,064 | 1,191 | 865 | 217 | 447 |
+| | **Packing and releasing** | 920, 912 | 1,027, 959 | 606, 622 | 221, 204 | 373, 483 |
+| | Also the target of 700 MB | 890 | 971 | 585 | 232 | 449 |
+
+The 1,027 MB is a single sample, after the load had ended and during the accelerated expiry; under load that run peaked at 980. Both runs of its row were short of CPU and refused 1 to 2% of the writes.
+The lower heap target was not kept: it saves only 25 MB with all streams, and adds 40% more collections where it saves more.
+
+The first packing (`4b07323`) converted every slot to a `Head`, and packed a leaf whenever half of its slots held tombstones. The second works on slots, and packs after 48 deletions or the last one.
+Ranges of three or four runs, with the unchanged code beside each, because the host's speed varied:
+
+| | Before | First | Before | Second |
+|---|--:|--:|--:|--:|
+| `BenchmarkWindow/mixed`, scaled down, on one core: apply in the second window, µs per write | 47–49 | 53–55 | 23–32 | 18–24 |
+| Deleting 200,000 keys in one range, µs per key | 0.86–1.00 | 1.07–1.65 | 0.56–0.82 | 0.76–0.87 |
+
+Fuller leaves would save little, because their arrays have no spare capacity. Most of a tombstone is now its key. Dropping that too would make lookups and insertions
+read records, so it was not built. Memory therefore still grows with the deletions in the window, and faster with longer keys.
+
 ## Counting at a past revision
 
 Each node knows the newest creation or deletion below it. If that is not after the requested revision, its live count is the

@@ -222,6 +222,30 @@ A scattered revocation also sorts its keys, and copies one index leaf for every 
 
 The other shapes had no cliff; [testing.md](../docs/testing.md#data-shapes) has their figures.
 
+### Many comparisons in one Txn
+
+A [review](review.md) stopped all writes for 10.8 s with 128 range comparisons. They took about 100 times as long as one, because each
+read its records again. Yet all comparisons of a Txn, nested or not, see the same state. Now their bounds divide the keys into intervals, and one pass
+for each target records how an interval's keys rank among the operands. A comparison still ends its scan at the first mismatch, and the next one resumes there.
+
+`BenchmarkLargeCommand` with 200,000 objects, in three alternating runs on six cores of a contended host. The state hashes are equal.
+
+| Comparisons in one Txn | Before, s | After, s |
+|---|--:|--:|
+| 1 of all values | 0.35, 0.33, 0.43 | 0.30, 0.60, 0.29 |
+| 128 of all values | 43, 37, 28 | 0.30, 0.44, 0.22 |
+| 128 of all versions | 12.5, 9.7, 11.0 | 0.10, 0.15, 0.09 |
+| 128 of all modification revisions, which the index has | 0.49, 0.46, 0.37 | 0.13, 0.22, 0.13 |
+| 16,384 of two values of 1.4 MB | 4.5, 4.3, 3.1 | 0.09, 0.09, 0.08 |
+
+The first 128 comparisons of single keys, and the first 8 that the index can answer, keep their direct path. These options were rejected by argument:
+
+- More parallelism: each scan already loads on up to 8 cores.
+- One pass for each list of comparisons: 128 nested Txns with one comparison each would defeat it.
+- Versions and leases in the index: they cost memory for every key, and do nothing for values.
+
+What remains is one pass for each of the five targets, in proportion to the keys.
+
 ## Purge
 
 `TestPurgeErasesSecretsFromEveryFile` searches every file of five members, one of them stopped during the purge, for

@@ -244,7 +244,7 @@ Reading `3599e78` found no defect. A prefetched page answers only an identical r
 
 Left as it is:
 
-- A transaction within the limits can still stop all writes for long: the 10.8 s above, in proportion to the keys, or 6 s for 16,384 comparisons of 1.4 MB values. etcd accepts both.
+- A transaction within the limits can still stop all writes for long: the 10.8 s above, in proportion to the keys, or 6 s for 16,384 comparisons of 1.4 MB values. etcd accepts both. [Fixed later](lists-and-shapes.md#many-comparisons-in-one-txn).
 - What Apply reads for a response is bounded for each transaction, but is not charged to the response memory, so concurrent transactions add up.
 - The numbers of watchers, leases, alarms and learners have no limit.
 
