@@ -149,4 +149,13 @@ in one stall of 0.9 s it read 91 MiB. With 200,000 objects, in alternating runs:
 | 2 MiB | 11.1, 11.6, 10.0 | 4.4, 4.3, 4.4 |
 
 [background-io.md](background-io.md#a-member-returns) names the price of the lower limit, and its effect on the capacity was not measured.
-Limiting only the entries that the leader must read from disk is the next thing to try.
+So the window stays, and the leader instead reads only two messages for each acknowledgement. Three alternating runs, on 26 cores, of
+`revbench scenario return-late --objects 200000 --absence 12s --backlog-rate 36000 --warmup 1s --duration 2s`:
+
+| The leader reads at a time | Write p99, ms | Serving after, s |
+|---|---|---|
+| Up to 8 MiB | 22.0, 22.0, 18.9 | 5.1, 4.5, 4.7 |
+| Two messages of 256 KiB | 9.0, 20.5, 12.3 | 4.5, 4.5, 4.7 |
+| **Two messages of 64 KiB** | 7.3, 5.8, 6.1 | 4.8, 4.4, 4.4 |
+
+The p99 before the fault was 4.6 to 8.7 ms, and once 27.6. Raft has no such setting, so the log returns no entries for the third message, and a test checks that Raft then only stops sending.

@@ -23,21 +23,21 @@ import (
 func TestIncompleteCallsAreLimitedWithoutExcludingOtherConnections(t *testing.T) {
 	const limit, excessCount = 16384, 100
 	s := startTestServer(t, api.Config{})
-	request := &pb.PutRequest{Key: []byte("key")}
+	request := &pb.RangeRequest{Key: []byte("key")}
 	// The second round shows that the first has left nothing counted.
 	for range 2 {
 		var streams []grpc.ClientStream
 		results := make(chan error, limit+excessCount)
 		for range limit + excessCount {
-			stream, err := s.connection.NewStream(s.ctx, &grpc.StreamDesc{}, pb.KV_Put_FullMethodName)
+			stream, err := s.connection.NewStream(s.ctx, &grpc.StreamDesc{}, pb.KV_Range_FullMethodName)
 			require.NoError(t, err)
 			streams = append(streams, stream)
-			go func() { results <- stream.RecvMsg(new(pb.PutResponse)) }()
+			go func() { results <- stream.RecvMsg(new(pb.RangeResponse)) }()
 		}
 		for range excessCount {
 			require.ErrorIs(t, <-results, rpctypes.ErrGRPCRequestTooManyRequests)
 		}
-		before, err := s.client.Put(s.ctx, "key", "from another connection")
+		_, err := s.client.Put(s.ctx, "key", "from another connection")
 		require.NoError(t, err)
 
 		for _, stream := range streams {
@@ -46,7 +46,6 @@ func TestIncompleteCallsAreLimitedWithoutExcludingOtherConnections(t *testing.T)
 		for range limit {
 			require.NoError(t, <-results)
 		}
-		require.EqualValues(t, before.Header.Revision+limit, s.backend.store.GetRevision())
 	}
 }
 

@@ -56,6 +56,7 @@ type Node struct {
 	removal     removalState
 	checkpoints checkpointState
 	fetch       fetchState
+	catchUp     catchUpBurst
 	// leadership is nil unless this member leads the current term.
 	leadership *leadership
 }
@@ -131,7 +132,7 @@ func (n *Node) update(action func()) (isRunning bool) {
 	}
 	defer n.recoverLogFailure()
 	isRunning = true
-	n.now = n.config.Clock.ReadMonotonic()
+	n.now, n.catchUp = n.config.Clock.ReadMonotonic(), catchUpBurst{}
 	action()
 	n.flush()
 	return isRunning

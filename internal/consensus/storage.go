@@ -12,9 +12,11 @@ import (
 )
 
 const (
-	// maxMessageBytes and maxInflightBytes bound how much log is read, under the mutex, for a lagging follower.
-	// The in-flight limits also decide how long a follower keeps serving current data while its disk stalls.
-	maxMessageBytes     = 256 << 10
+	// maxMessageBytes and maxBurstMessages bound how much log is read, under the mutex, for a lagging follower. Two
+	// messages per acknowledgement still fill the window of a distant one.
+	maxMessageBytes  = 64 << 10
+	maxBurstMessages = 2
+	// The in-flight limits decide how long a follower keeps serving current data while its disk stalls.
 	maxInflightBytes    = 8 << 20
 	maxInflightMessages = 8192
 	// maxApplyQueueBytes bounds the committed entries that wait in memory for the state machine.
@@ -156,7 +158,15 @@ func (s *raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, erro
 }
 
 func (s *raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
-	if lead := s.node.leadership; lead != nil && lead.isAppendFutile(low) {
+	lead := s.node.leadership
+	isForFollower := lead != nil && maxBytes == maxMessageBytes
+	if isForFollower && s.node.catchUp.isExhausted(low) {
+		// Raft stops sending until the next acknowledgement or entry. A repeated call succeeds, because a read of
+		// committed entries can have the same arguments.
+		s.node.catchUp = catchUpBurst{}
+		return nil, nil
+	}
+	if lead != nil && lead.isAppendFutile(low) {
 		// Raft repeats the append after every heartbeat response, and so for every read. One entry is the minimum.
 		maxBytes = 0
 	}
@@ -164,7 +174,29 @@ func (s *raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, erro
 	if err != nil && !errors.Is(err, raft.ErrCompacted) {
 		panic(logFailure{fmt.Errorf("read log entries %d to %d: %w", low, high-1, err)})
 	}
+	if isForFollower && len(entries) > 0 {
+		s.node.catchUp.recordMessage(low, low+uint64(len(entries)))
+	}
 	return entries, err
+}
+
+// catchUpBurst counts the consecutive messages for which the leader has read its log during the current input. Raft would
+// fill a lagging follower's whole window at once, and no write advances meanwhile. See journal/snapshot-transfer.md.
+type catchUpBurst struct {
+	nextIndex    uint64
+	messageCount int
+}
+
+func (b *catchUpBurst) isExhausted(firstIndex uint64) bool {
+	return firstIndex == b.nextIndex && b.messageCount >= maxBurstMessages
+}
+
+func (b *catchUpBurst) recordMessage(firstIndex, nextIndex uint64) {
+	if firstIndex != b.nextIndex {
+		b.messageCount = 0
+	}
+	b.nextIndex = nextIndex
+	b.messageCount++
 }
 
 // Snapshot returns only the position of the last checkpoint. The follower fetches the data itself.
