@@ -102,6 +102,43 @@ interleaved keys-only requests. Counts are those of run 8.
 After a power loss of all five, members still logged the hint to attest with `unreachable: none`, in one case 0.2 s before they had a leader.
 Clocks, full and damaged disks and membership changes were not checked again.
 
+## The check of `f423841`
+
+One run of 510 s, with run 8's load and 4-core members, covered the later changes to snapshot transfer, tombstones, overload handling and replication. Its faults were:
+
+- a rolling upgrade from `8fa0d1e`;
+- 9 power losses: a follower, two members, the leader, and twice all five, once with an old and an empty directory. Two hit a snapshot's receiver, at 101 and 335 MB, and it was also killed at 231 MB;
+- 6 partitions, 2 of them one-way, and a rollback inside a bare majority;
+- a pause of the leader, and one of all five for 17 s.
+
+A new probe wrote, deleted and restored ranges among 40,000 keys, and compared every read with a model of its own. It reported one event that was removed from its record as a test. Every check passed at the first attempt.
+
+| Promise | Result |
+|---|---|
+| P1 | The checker passed, with 97,121 operations. None of the probe's 65,621 acknowledged writes was lost, and no refused one was applied |
+| P2 | Linearizable, with ten identical logs of 3,976,628 revisions. None of 36,629 default reads was stale |
+| P3 | No gap, duplicate or reordering in 1,704 checker streams and 25.6 million background events. After a purge, all five refused an earlier watch and served a later one |
+| P4 | 36,690 past reads over 212,879 deletions and 189,354 re-creations were correct. So were 10,000 more after each of the run, a further power loss of all five, and the purge. 3,194 restores had a new revision and their events |
+| P5 | No member without a majority answered a write or a default read |
+| P6 | None of 62,082 serializable reads was below a revision that the member had served. The rolled-back member and the two that lacked its writes acknowledged none. The interrupted receiver installed its snapshot 6 s after its last start |
+| Rolling upgrade | Each member was away for 1.1 to 2.5 s. `HashKV` at five revisions is equal on all members; three of them were also computed by the old version |
+| Overload with retries | The pause left 100,000 operations in flight. The members acknowledged the probe's writes 3 to 9 s after it, and the full rate within 17 s |
+
+On three other machines with 3 cores each, a follower was killed, missed about 90,000 writes and caught up from the leader's log, never from a snapshot.
+The leaders alternated, and the hashes were equal at the end. Seconds from the follower's start until `/readyz` passed:
+
+| Round trip, ms | Writes/s meanwhile | Leader `8fa0d1e` | Leader `f423841` |
+|--:|--:|---|---|
+| 2 | 0 | 2.4, 2.1 | 2.1, 2.3 |
+| 2 | 8,000 | 2.8, 2.3 | 2.6, 2.3 |
+| 50 | 0 | 2.1, 3.2 | 2.3, 2.8 |
+| 50 | 8,000 | 2.9, 3.1 | 3.5, 3.1, 2.9 |
+
+These few samples show no difference; the two leaders were different machines. Seven earlier ones at 50 ms took 1.2 to 3.7 s, and are left out because the generator overran its schedule and the backlogs varied.
+
+Streams on everything fell over 850,000 revisions behind before they caught up and verified, probably because of the client's link, as in run 1; their sockets were not inspected.
+The hint to attest with `unreachable: none` appeared once more. Clocks, leases' timing, slow, full and damaged disks, and membership changes were not checked again.
+
 ## What failed
 
 **A copied directory was never made durable.** After run 2, a power loss left one member with dozens of segment files cut to 4 MiB.
