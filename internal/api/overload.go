@@ -14,6 +14,8 @@ const (
 	breakerDuration = 50 * time.Millisecond
 	// maxBreakerDuration limits the effect of a suspension during which the whole process was paused.
 	maxBreakerDuration = 500 * time.Millisecond
+	// A suspension shorter than minSuspension shows that the member has CPU to spare.
+	minSuspension = 5 * time.Millisecond
 	// overloadDuration is how long a member counts as overloaded after the Backend has refused a write.
 	overloadDuration = 5 * time.Second
 )
@@ -34,7 +36,7 @@ func (b *overloadBreaker) recordOverload() {
 // recordSuspension gives the readers of an overloaded member as much time to refuse writes as they were suspended.
 // The queue has moved into the sockets meanwhile, where the Backend cannot see it.
 func (b *overloadBreaker) recordSuspension(duration time.Duration) {
-	if now := (clock.System{}).ReadMonotonic(); now < time.Duration(b.overloadEndNanos.Load()) {
+	if now := (clock.System{}).ReadMonotonic(); duration >= minSuspension && now < time.Duration(b.overloadEndNanos.Load()) {
 		b.refuseUntil(now + min(duration, maxBreakerDuration))
 	}
 }
