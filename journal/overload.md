@@ -146,3 +146,7 @@ Three runs of each, side by side; `8fa0d1e` ran once with 300 connections:
 
 The price is a longer tail in a steady overload of one core. The original reproduction, at 8,000 writes/s, recovered after 30 s. One member on eight cores at 24,000 writes/s recovered in
 10 to 15 s. Three members on four cores recovered in about 15 s with either version.
+
+At full size, five members then completed 45,000 to 53,000 of 80,000 writes/s, against 53,000 to 58,000 before on other hosts. Three alternating runs with 200,000 objects
+did not confirm a loss: 49,000 to 55,000 against 46,000 to 59,000. They did show 1 to 5 refusals several seconds after the overload, because even a yield of microseconds
+opened the breaker. Yields under 5 ms no longer do. Three more runs had no such refusal, and the retry test recovered in 20 to 30 s with 3 to 1,000 connections.
