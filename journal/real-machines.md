@@ -139,6 +139,9 @@ These few samples show no difference; the two leaders were different machines. S
 Streams on everything fell over 850,000 revisions behind before they caught up and verified, probably because of the client's link, as in run 1; their sockets were not inspected.
 The hint to attest with `unreachable: none` appeared once more. Clocks, leases' timing, slow, full and damaged disks, and membership changes were not checked again.
 
+The run of 510 s was repeated at `2e84201`, after a last change to the overload breaker, with the same faults. P1 to P6 held at the first attempt, with 161,136 operations
+of the checker, 103,515 acknowledged writes of the probe and ten identical logs of 4,005,942 revisions.
+
 ## What failed
 
 **A copied directory was never made durable.** After run 2, a power loss left one member with dozens of segment files cut to 4 MiB.
