@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"maps"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
+	"github.com/voskar-cloud/revstore/internal/storage/storagetest"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
@@ -52,7 +52,7 @@ type windowRun struct {
 }
 
 func measureWindows(b *testing.B, workload windowWorkload) {
-	initialHeapBytes := measureHeapBytes()
+	initialHeapBytes := storagetest.MeasureHeapBytes()
 	var writtenBytes atomic.Int64
 	engine, err := Open(countingFS{writtenBytes: &writtenBytes}, b.TempDir())
 	require.NoError(b, err)
@@ -75,7 +75,7 @@ func measureWindows(b *testing.B, workload windowWorkload) {
 			}
 		}
 		b.Logf("window %d: raw %d MB, peak disk %d MB, heap %.1f MB; per write: %d B written, apply %v, maintenance %v", window+1,
-			run.rawBytes/1e6, run.peakDiskBytes/1e6, float64(measureHeapBytes()-initialHeapBytes)/1e6, writtenBytes.Load()/int64(writeCount),
+			run.rawBytes/1e6, run.peakDiskBytes/1e6, float64(storagetest.MeasureHeapBytes()-initialHeapBytes)/1e6, writtenBytes.Load()/int64(writeCount),
 			run.applyTime/time.Duration(writeCount), run.maintenanceTime/time.Duration(writeCount))
 	}
 	b.ReportMetric(float64(run.peakDiskBytes)/1e6, "disk-MB")
@@ -101,13 +101,6 @@ func (c countingFS) Create(path string) (vfs.File, error) {
 func (c countingFile) WriteAt(data []byte, offset int64) (int, error) {
 	c.writtenBytes.Add(int64(len(data)))
 	return c.File.WriteAt(data, offset)
-}
-
-func measureHeapBytes() int64 {
-	var memory runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&memory)
-	return int64(memory.HeapAlloc)
 }
 
 // checkError avoids the cost of require on the measured path.

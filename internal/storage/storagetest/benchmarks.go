@@ -101,10 +101,7 @@ func (b *benchmark) measureShape(write shape) {
 		b.checkError(b.ScanLeasedKeys(func([]byte, kv.LeaseID) {}))
 	})
 	b.measureReads()
-	var memory runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&memory)
-	b.reporter.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
+	b.reporter.ReportMetric(float64(MeasureHeapBytes())/1e6, "heap-MB")
 	b.measurePhase("expire", b.expireHistory)
 	b.reporter.ReportMetric(float64(b.GetStats().DiskBytes)/1e6, "expired-disk-MB")
 	b.measurePhase("idle-expire", b.expireHistory)
@@ -146,4 +143,12 @@ func (b *benchmark) listPages(view storage.View, revision kv.Revision) {
 		}))
 		query.Keys.Start, expectedCount = nextKey, count
 	}
+}
+
+// MeasureHeapBytes runs the garbage collector and returns the size of the live heap.
+func MeasureHeapBytes() int64 {
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	return int64(memory.HeapAlloc)
 }

@@ -3,7 +3,6 @@ package index_test
 import (
 	"encoding/binary"
 	"math/rand/v2"
-	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +10,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
+	"github.com/voskar-cloud/revstore/internal/storage/storagetest"
 )
 
 const randomKeyCount = 100_000
@@ -24,31 +24,24 @@ func writeRandomKeys(tree *index.Tree, firstRevision kv.Revision, isLive bool) {
 	}
 }
 
-func measureHeapBytes() int64 {
-	var memory runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&memory)
-	return int64(memory.HeapAlloc)
-}
-
 func TestTombstonesAreSmallerThanLiveKeys(t *testing.T) {
 	tree := index.NewTree()
 	writeRandomKeys(tree, 2, true)
-	initialHeapBytes := measureHeapBytes()
+	initialHeapBytes := storagetest.MeasureHeapBytes()
 	writeRandomKeys(tree, 2+randomKeyCount, false)
-	require.GreaterOrEqual(t, (initialHeapBytes-measureHeapBytes())/randomKeyCount, int64(14))
+	require.GreaterOrEqual(t, (initialHeapBytes-storagetest.MeasureHeapBytes())/randomKeyCount, int64(14))
 	require.Zero(t, tree.GetLiveCount())
 }
 
 func TestScanDoesNotRetainVisitedLeaves(t *testing.T) {
 	tree := index.NewTree()
 	writeRandomKeys(tree, 2, true)
-	initialHeapBytes, visitedCount := measureHeapBytes(), 0
+	initialHeapBytes, visitedCount := storagetest.MeasureHeapBytes(), 0
 	tree.Freeze().Scan(kv.Range{}, 0, func([]byte, index.Head) bool {
 		if visitedCount++; visitedCount == randomKeyCount {
 			writeRandomKeys(tree, 2+randomKeyCount, false)
 			tree.PruneTombstones(2+2*randomKeyCount, randomKeyCount)
-			require.GreaterOrEqual(t, (initialHeapBytes-measureHeapBytes())/randomKeyCount, int64(30))
+			require.GreaterOrEqual(t, (initialHeapBytes-storagetest.MeasureHeapBytes())/randomKeyCount, int64(30))
 		}
 		return true
 	})
