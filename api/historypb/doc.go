@@ -12,4 +12,6 @@ const (
 	// MaxRestoreBytes is the largest total size of the values that one Restore call writes. Values sent in the
 	// request also count toward the server's --max-request-bytes.
 	MaxRestoreBytes = 128 << 20
+	// MaxRestoreStreamBytes is the largest total size of the messages of one RestoreStream call.
+	MaxRestoreStreamBytes = 32 << 20
 )
