@@ -40,6 +40,9 @@ func newFixtureOn(t testing.TB, engine storage.Engine) *fixture {
 	return f
 }
 
+// OmitEvent implements mvcc.Observer.
+func (*fixture) OmitEvent([]byte, kv.Revision) {}
+
 // Publish implements mvcc.Observer.
 func (f *fixture) Publish(changes []kv.Change, _, oldestWatchRevision kv.Revision) {
 	for _, change := range changes {

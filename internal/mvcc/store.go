@@ -32,6 +32,9 @@ type Result struct {
 
 // Observer is told of every change.
 type Observer interface {
+	// OmitEvent is called on the apply goroutine for each event of a change that the next Publish lists without
+	// events. key is valid only during the call.
+	OmitEvent(key []byte, revision kv.Revision)
 	// Publish is called on the apply goroutine, once changes are readable. The observer may retain the keys and
 	// values, but neither changes nor their Events.
 	Publish(changes []kv.Change, revision, oldestWatchRevision kv.Revision)
@@ -68,6 +71,7 @@ func (s *Store) Reset(engine storage.Engine, encodedState []byte) error {
 		return err
 	}
 	s.applier = applier{engine: engine, state: state, leases: &s.leases}
+	s.applier.observer = s.observer
 	engine.SetBaseRevision(state.window.baseRevision, false)
 	s.publish()
 	return nil

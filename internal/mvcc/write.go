@@ -18,7 +18,9 @@ const (
 
 // changeBuffer collects the changes of one Apply call for the observer.
 type changeBuffer struct {
-	changes []kv.Change
+	// observer may be nil.
+	observer Observer
+	changes  []kv.Change
 	// events backs the Events of changes.
 	events        []kv.Event
 	bufferedBytes int
@@ -35,20 +37,29 @@ type changeBuffer struct {
 func (b *changeBuffer) resetChanges() {
 	clear(b.changes)
 	clear(b.events)
-	*b = changeBuffer{changes: b.changes[:0], events: b.events[:0]}
+	*b = changeBuffer{observer: b.observer, changes: b.changes[:0], events: b.events[:0]}
 }
 
 func (b *changeBuffer) bufferEvent() {
 	if b.isOversized {
-		return
-	}
-	b.changeBytes += getSizeBytes(&b.event.Current) + getSizeBytes(&b.event.Previous)
-	if b.changeBytes > maxChangeBytes || b.bufferedBytes+b.changeBytes > maxBufferedBytes {
-		clear(b.events[b.firstEventIndex:])
-		b.events, b.isOversized = b.events[:b.firstEventIndex], true
+		b.omitEvent(&b.event)
 		return
 	}
 	b.events = append(b.events, b.event)
+	b.changeBytes += getSizeBytes(&b.event.Current) + getSizeBytes(&b.event.Previous)
+	if b.changeBytes > maxChangeBytes || b.bufferedBytes+b.changeBytes > maxBufferedBytes {
+		for index := b.firstEventIndex; index < len(b.events); index++ {
+			b.omitEvent(&b.events[index])
+		}
+		clear(b.events[b.firstEventIndex:])
+		b.events, b.isOversized = b.events[:b.firstEventIndex], true
+	}
+}
+
+func (b *changeBuffer) omitEvent(event *kv.Event) {
+	if b.observer != nil {
+		b.observer.OmitEvent(event.Current.Key, event.Current.ModRevision)
+	}
 }
 
 // endRevision completes the revision being written, if there is one.
@@ -99,13 +110,12 @@ func (a *applier) deleteVersion(previous *kv.KeyValue) error {
 }
 
 func (a *applier) appendEvent(current, previous *kv.KeyValue, value *putValue) error {
-	a.event = kv.Event{Current: *current, Previous: *previous}
+	a.event = kv.Event{Current: *current, Previous: *previous, Delta: value.valueDelta}
 	a.hash = hashVersion(a.hash, current, value.hash)
 	if current.Lease != previous.Lease {
 		a.leases.moveKey(current.Key, previous.Lease, current.Lease)
 	}
 	a.bufferEvent()
-	a.event.Delta = value.valueDelta
 	return a.engine.Append(&a.event)
 }
 

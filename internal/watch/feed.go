@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"slices"
 	"sort"
 	"sync/atomic"
 
@@ -14,9 +15,11 @@ const eventOverheadBytes = 512
 // feed lists the recent events of one key range for all its watchers. Hub.mutex guards every field but keys.
 type feed struct {
 	keys kv.Range
-	// events holds, in order, every event of the range above baseRevision.
+	// events holds, in order, every event of the range above baseRevision. Earlier ones remain until their eviction.
 	events       []*recentEvent
 	baseRevision kv.Revision
+	// These bound the unpublished revisions whose events Hub.OmitEvent has announced. Both are zero if there are none.
+	firstOmittedRevision, lastOmittedRevision kv.Revision
 	// idleWatchers have taken every event of the feed.
 	idleWatchers []*watcher
 	watcherCount int
@@ -34,7 +37,7 @@ func (f *feed) getEventsFrom(revision kv.Revision) []*recentEvent {
 }
 
 func (f *feed) evictOldest() {
-	f.baseRevision = f.events[0].getRevision()
+	f.baseRevision = max(f.baseRevision, f.events[0].getRevision())
 	f.events[0] = nil
 	if f.events = f.events[1:]; len(f.events) == 0 {
 		f.events = nil
@@ -62,6 +65,19 @@ type recentEvent struct {
 	previousEncoding atomic.Pointer[wire.SharedEvent]
 	// blocks start with this event. Hub.mutex guards it.
 	blocks []*block
+}
+
+// newRecentEvent drops the references of event into its command, which would retain the whole log entry. A deletion
+// and a value that was built from a delta need no copy.
+func newRecentEvent(event *kv.Event) *recentEvent {
+	recent := &recentEvent{Event: kv.Event{Current: event.Current, Previous: event.Previous}}
+	if event.IsDelete() || event.Delta != nil {
+		recent.Current.Key = event.Previous.Key
+		return recent
+	}
+	buffer, keyBytes := slices.Concat(event.Current.Key, event.Current.Value), len(event.Current.Key)
+	recent.Current.Key, recent.Current.Value = buffer[:keyBytes:keyBytes], buffer[keyBytes:]
+	return recent
 }
 
 func (e *recentEvent) getRevision() kv.Revision { return e.Current.ModRevision }

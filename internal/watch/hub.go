@@ -64,6 +64,10 @@ type Hub struct {
 	recentBytes   int
 	streamCount   int
 	watcherCount  int
+	// incompleteFeeds have omitted events in the revisions that are being applied. lastOmittedRevision is the revision
+	// of the last OmitEvent call since Publish, or zero.
+	incompleteFeeds     []*feed
+	lastOmittedRevision kv.Revision
 
 	// wokenStreams is used only by Publish.
 	wokenStreams []*Stream
@@ -94,16 +98,41 @@ func (h *Hub) SetSource(source Source) {
 	h.Publish(nil, view.GetRevision(), oldestWatchRevision)
 }
 
-// Publish announces that the store is at revision. Watchers read from storage any revision that changes omits or
-// lists without events. It retains the byte slices of the events, and is called from one goroutine at a time.
+// OmitEvent announces an event of a change that the next Publish lists without events. Only the watchers of key then
+// read from storage. It does not retain key.
+func (h *Hub) OmitEvent(key []byte, revision kv.Revision) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.lastOmittedRevision = revision
+	h.feeds.visitContaining(key, func(feed *feed) { h.markIncomplete(feed, revision) })
+}
+
+// markIncomplete records that feed may lack events from firstRevision to h.lastOmittedRevision.
+func (h *Hub) markIncomplete(feed *feed, firstRevision kv.Revision) {
+	if feed.firstOmittedRevision == 0 {
+		feed.firstOmittedRevision = firstRevision
+		h.incompleteFeeds = append(h.incompleteFeeds, feed)
+	}
+	feed.lastOmittedRevision = h.lastOmittedRevision
+}
+
+// skipOmittedEvents makes the watchers of the incomplete feeds read from storage. It runs after h.revision advances.
+func (h *Hub) skipOmittedEvents() {
+	for _, feed := range h.incompleteFeeds {
+		h.wakeWatchers(feed)
+		// After a failed apply, the store can be reset to a revision below lastOmittedRevision.
+		feed.baseRevision = max(feed.baseRevision, min(feed.lastOmittedRevision, h.revision))
+		feed.firstOmittedRevision, feed.lastOmittedRevision = 0, 0
+	}
+	h.incompleteFeeds, h.lastOmittedRevision = nil, 0
+}
+
+// Publish announces that the store is at revision. If changes lacks a revision, all watchers read it from storage.
+// Publish may retain the byte slices of the events, and is called from one goroutine at a time.
 func (h *Hub) Publish(changes []kv.Change, revision, oldestWatchRevision kv.Revision) {
 	h.mutex.Lock()
 	for index := range changes {
 		change := &changes[index]
-		if change.Events == nil {
-			h.skipTo(change.Revision)
-			continue
-		}
 		h.skipTo(change.Revision - 1)
 		for eventIndex := range change.Events {
 			h.appendEvent(&change.Events[eventIndex])
@@ -111,6 +140,7 @@ func (h *Hub) Publish(changes []kv.Change, revision, oldestWatchRevision kv.Revi
 		h.revision = change.Revision
 	}
 	h.skipTo(revision)
+	h.skipOmittedEvents()
 	h.oldestRevision = oldestWatchRevision
 	h.evictEvents(h.config.RecentBytes)
 	h.mutex.Unlock()
@@ -144,7 +174,7 @@ func (h *Hub) appendEvent(event *kv.Event) {
 	var recent *recentEvent
 	h.feeds.visitContaining(event.Current.Key, func(feed *feed) {
 		if recent == nil {
-			recent = &recentEvent{Event: *event}
+			recent = newRecentEvent(event)
 		}
 		feed.events = append(feed.events, recent)
 		h.evictionQueue = append(h.evictionQueue, feedReference{feed: feed, sizeBytes: referenceBytes})
@@ -185,11 +215,15 @@ func (h *Hub) evictEvents(maxBytes int) {
 	}
 }
 
-// wakeWatchers schedules the idle watchers of feed. It runs before h.revision advances.
+// wakeWatchers schedules the idle watchers of feed. Their next event is omitted or above h.revision.
 func (h *Hub) wakeWatchers(feed *feed) {
+	nextRevision := h.revision + 1
+	if feed.firstOmittedRevision != 0 {
+		nextRevision = min(nextRevision, feed.firstOmittedRevision)
+	}
 	for _, watcher := range feed.idleWatchers {
 		// The cursor of an idle watcher is not maintained. Left at its old value, it could appear compacted.
-		watcher.nextRevision = max(watcher.nextRevision, h.revision+1)
+		watcher.nextRevision = max(watcher.nextRevision, nextRevision)
 		watcher.idleIndex = notIdle
 		stream := watcher.stream
 		if len(stream.readyWatchers) == 0 {
@@ -207,6 +241,10 @@ func (h *Hub) attachWatcher(watcher *watcher, keys kv.Range) {
 	if watcher.feed == nil {
 		watcher.feed = &feed{keys: keys, baseRevision: h.revision}
 		h.feeds.insertFeed(watcher.feed)
+		if h.lastOmittedRevision != 0 {
+			// The feed has missed OmitEvent calls.
+			h.markIncomplete(watcher.feed, h.revision+1)
+		}
 	}
 	watcher.feed.watcherCount++
 	h.watcherCount++

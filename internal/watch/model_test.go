@@ -173,19 +173,22 @@ func applyRandomWrites(t *rapid.T, store *testStore) {
 	}
 }
 
-// publishWithGaps omits changes, as a snapshot install does, or their events, as a large revision does.
-func publishWithGaps(t *rapid.T, store *testStore) {
-	var changes []kv.Change
-	for _, change := range store.unpublished {
-		switch rapid.IntRange(0, 2).Draw(t, "omission") {
-		case 0:
+// writeWithGaps applies random writes. It omits changes, as a snapshot install does, or their events, as a large revision does.
+func writeWithGaps(t *rapid.T, store *testStore) {
+	changes := slices.Clone(store.unpublished)
+	applyRandomWrites(t, store)
+	for _, change := range store.unpublished[len(changes):] {
+		switch rapid.IntRange(0, 4).Draw(t, "omission") {
+		case 0, 1:
 			changes = append(changes, change)
-		case 1:
+		case 2, 3:
+			for _, event := range change.Events {
+				store.hub.OmitEvent(event.Current.Key, change.Revision)
+			}
 			changes = append(changes, kv.Change{RevisionHeader: change.RevisionHeader})
 		}
 	}
 	store.unpublished = changes
-	store.publishChanges()
 }
 
 func checkRandomHistory(t *rapid.T) {
@@ -205,7 +208,8 @@ func checkRandomHistory(t *rapid.T) {
 	t.Repeat(map[string]func(*rapid.T){
 		"write":           func(t *rapid.T) { applyRandomWrites(t, store) },
 		"writeAndPublish": func(t *rapid.T) { applyRandomWrites(t, store); store.publishChanges() },
-		"publishWithGaps": func(t *rapid.T) { publishWithGaps(t, store) },
+		"publishWithGaps": func(t *rapid.T) { writeWithGaps(t, store); store.publishChanges() },
+		"writeWithGaps":   func(t *rapid.T) { writeWithGaps(t, store) },
 		"create":          func(t *rapid.T) { lastWatchID++; drawStream(t).addWatcher(t, lastWatchID) },
 		"poll":            func(t *rapid.T) { drawStream(t).pollIfWoken() },
 		"drain":           func(t *rapid.T) { drawStream(t).checkCompleteDelivery() },
