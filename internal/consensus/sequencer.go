@@ -107,6 +107,19 @@ func (n *Node) sequenceRecords() {
 	}
 }
 
+// AppendForMembership appends command only if this member leads, Membership.Index is membershipIndex, and no later
+// membership change precedes the command in the log. It is never retried, and has no effect until an earlier such
+// command is applied. The caller observes the outcome in the state machine.
+func (n *Node) AppendForMembership(command []byte, membershipIndex uint64) {
+	n.update(func() {
+		lead := n.leadership
+		if lead != nil && n.applied.Index >= lead.lastChangeIndex && n.applied.Membership.Index == membershipIndex &&
+			n.appendRecords([]record{newCommandRecord(command)}) {
+			lead.lastChangeIndex = n.lastIndex + 1
+		}
+	})
+}
+
 // appendRecords appends an entry and reports whether it could, which it cannot during a leadership transfer or behind
 // an uncommitted configuration change. So every entry that is committed by counting a new voter reaches that voter
 // together with the commit index of its promotion, and a voter that a commit depends on can campaign.

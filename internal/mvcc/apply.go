@@ -121,6 +121,8 @@ func (a *applier) applyCommand(command []byte) (any, error) {
 		return applyMessage(payload, a.applyAlarm)
 	case kindPurge:
 		return applyMessage(payload, a.applyPurge)
+	case kindClusterVersion:
+		return applyMessage(payload, a.applyClusterVersion)
 	case kindPolicy:
 		return nil, a.applyPolicy(payload)
 	case kindRestore:

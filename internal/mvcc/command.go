@@ -25,6 +25,7 @@ const (
 	kindPurge
 	kindRestore
 	kindDeltaTxn
+	kindClusterVersion
 )
 
 func (k commandKind) isTxn() bool { return k == kindTxn || k == kindDeltaTxn }

@@ -11,11 +11,11 @@ import (
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
-const stateFormatVersion = 1
-
 // summary is the part of the state that is published to readers with each view.
 type summary struct {
-	revision kv.Revision
+	// clusterVersion is also the format version of the encoded state.
+	clusterVersion ClusterVersion
+	revision       kv.Revision
 	// now is the state machine's clock: the sum of the increases of Batch.Elapsed.
 	now    time.Duration
 	window window
@@ -38,9 +38,10 @@ type state struct {
 
 func newState() state {
 	return state{summary: summary{
-		revision: kv.InitialRevision,
-		window:   window{oldestRevision: kv.InitialRevision, compactRevision: -1},
-		policy:   Policy{Retention: DefaultRetention},
+		clusterVersion: ClusterVersion1,
+		revision:       kv.InitialRevision,
+		window:         window{oldestRevision: kv.InitialRevision, compactRevision: -1},
+		policy:         Policy{Retention: DefaultRetention},
 	}}
 }
 
@@ -63,7 +64,7 @@ func BuildImportState(revision kv.Revision, commitUnixNanos int64, leaseTTLs map
 }
 
 func marshalState(s *state, leases []*lease) []byte {
-	codec := stateCodec{isEncoding: true, data: []byte{stateFormatVersion}}
+	codec := stateCodec{isEncoding: true, data: []byte{byte(s.clusterVersion)}}
 	codec.codeState(s, &leases)
 	return codec.data
 }
@@ -73,9 +74,10 @@ func unmarshalState(data []byte) (state, []*lease, error) {
 	if len(data) == 0 {
 		return s, nil, nil
 	}
-	if data[0] != stateFormatVersion {
-		return s, nil, fmt.Errorf("state has format version %d, expected %d: %w",
-			data[0], stateFormatVersion, storage.ErrUnknownFormat)
+	s.clusterVersion = ClusterVersion(data[0])
+	if s.clusterVersion < ClusterVersion1 || s.clusterVersion > MaxClusterVersion {
+		return s, nil, fmt.Errorf("state has format version %d, expected 1 to %d: %w",
+			data[0], MaxClusterVersion, storage.ErrUnknownFormat)
 	}
 	var leases []*lease
 	codec := stateCodec{data: data[1:]}

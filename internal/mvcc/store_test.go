@@ -25,7 +25,7 @@ func drawCommand(t *rapid.T, f *fixture) []byte {
 	key := rapid.StringMatching("[a-e]").Draw(t, "key")
 	revision := rapid.Int64Range(1, int64(f.GetRevision())+1).Draw(t, "revision")
 	lease := rapid.Int64Range(0, 3).Draw(t, "lease")
-	switch rapid.IntRange(0, 11).Draw(t, "kind") {
+	switch rapid.IntRange(0, 12).Draw(t, "kind") {
 	case 0:
 		return encodeOperations(t, newDelete(key, "d"))
 	case 1:
@@ -47,6 +47,8 @@ func drawCommand(t *rapid.T, f *fixture) []byte {
 		return command
 	case 9:
 		return mvcc.EncodeAlarm(&pb.AlarmRequest{Action: pb.AlarmRequest_AlarmAction(lease), Alarm: pb.AlarmType_CORRUPT})
+	case 10:
+		return mvcc.EncodeClusterVersion(min(mvcc.ClusterVersion(lease), mvcc.MaxClusterVersion))
 	default:
 		return encodeOperations(t, newLeasedPut(key, strconv.FormatInt(revision, 10), lease))
 	}
@@ -128,7 +130,7 @@ func TestUnknownFormatsAreRefused(t *testing.T) {
 	f := newFixture(t)
 	state := f.MarshalState()
 	require.ErrorIs(t, f.Reset(f.engine, state[:len(state)-1]), storage.ErrCorrupt)
-	state[0]++
+	state[0] = byte(mvcc.MaxClusterVersion + 1)
 	require.ErrorIs(t, f.Reset(f.engine, state), storage.ErrUnknownFormat)
 	_, err := f.Apply([]mvcc.Batch{{Commands: [][]byte{{0x20}}}})
 	require.ErrorContains(t, err, "unknown kind")

@@ -31,6 +31,11 @@ func (r *Replica) getClusterView() clusterView {
 
 func (v clusterView) getMajority() int { return len(v.voterIDs)/2 + 1 }
 
+func (v clusterView) getCurrentReport(id uint64) (report memberReport, isCurrent bool) {
+	report, found := v.reports[id]
+	return report, found && v.now-report.receiveTime <= maxReportAge
+}
+
 // listReplaceableFullVoters returns the full voters, unless those with space are too few to elect another leader.
 func (v clusterView) listReplaceableFullVoters() []uint64 {
 	if fullIDs, spaceCount := v.classifyVotersBySpace(); spaceCount >= v.getMajority() {
@@ -48,8 +53,9 @@ func (v clusterView) isQuorumStalled() bool {
 // classifyVotersBySpace returns the running voters that are full, and the number of those that are not.
 func (v clusterView) classifyVotersBySpace() (fullIDs []uint64, spaceCount int) {
 	for _, id := range v.voterIDs {
-		switch report, found := v.reports[id]; {
-		case !found || v.now-report.receiveTime > maxReportAge:
+		report, isCurrent := v.getCurrentReport(id)
+		switch {
+		case !isCurrent:
 		case report.IsFull:
 			fullIDs = append(fullIDs, id)
 		default:

@@ -3,6 +3,8 @@ package replica
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
 // registerMetrics uses etcd's names where the meaning is the same.
@@ -24,6 +26,10 @@ func (r *Replica) registerMetrics() {
 		return freeBytes
 	})
 	addGauge("revstore_log_size_bytes", "Size of the Raft log's files.", r.log.GetDiskBytes)
+	addGauge("revstore_cluster_version", "Cluster version in force.",
+		func() int64 { return int64(r.GetStore().GetClusterVersion()) })
+	addGauge("revstore_max_cluster_version", "Highest cluster version that this build supports.",
+		func() int64 { return int64(mvcc.MaxClusterVersion) })
 	addGauge("revstore_problems", "Number of conditions that need an operator's attention.",
 		func() int64 { return int64(len(r.GetStatus().Problems)) })
 }

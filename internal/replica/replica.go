@@ -252,9 +252,6 @@ func (r *Replica) GetHub() *watch.Hub { return r.hub }
 // Receive implements transport.Handler.
 func (r *Replica) Receive(from uint64, messages [][]byte) { r.node.Receive(from, messages) }
 
-// HandleDisconnect implements transport.Handler.
-func (r *Replica) HandleDisconnect(from uint64) { r.node.HandleDisconnect(from) }
-
 // AcquireSnapshot implements snapshot.Provider. If no checkpoint has reached minIndex, it starts one and fails, and
 // the receiver asks again.
 func (r *Replica) AcquireSnapshot(_ context.Context, minIndex uint64) (storage.Snapshot, error) {

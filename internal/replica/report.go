@@ -3,6 +3,8 @@ package replica
 import (
 	"encoding/json"
 	"time"
+
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
 // maxReserveBytes is the free space below which a disk counts as full. It leaves room for deletes and expiry.
@@ -18,8 +20,12 @@ type memberReport struct {
 	IsStalled    bool         `json:"isStalled,omitempty"`
 	HashSamples  []hashSample `json:"hashSamples,omitempty"`
 	AppliedIndex uint64       `json:"appliedIndex,omitempty"`
+	// MaxClusterVersion is absent from the reports of builds that support only version 1.
+	MaxClusterVersion mvcc.ClusterVersion `json:"maxClusterVersion"`
 
 	receiveTime time.Duration
+	// isDisconnected reports that the sender's connection has closed since receiveTime.
+	isDisconnected bool
 }
 
 func (r *Replica) broadcastReport() {
@@ -30,6 +36,8 @@ func (r *Replica) broadcastReport() {
 		IsStalled:    r.fileSystem.isWaiting(),
 		HashSamples:  r.machine.listHashSamples(),
 		AppliedIndex: r.node.GetStatus().AppliedIndex,
+
+		MaxClusterVersion: mvcc.MaxClusterVersion,
 	})
 	r.receiveGossip(r.config.MemberID, payload)
 	r.node.Broadcast(payload)
@@ -60,4 +68,16 @@ func (r *Replica) receiveGossip(from uint64, payload []byte) {
 	r.supervisor.mutex.Lock()
 	defer r.supervisor.mutex.Unlock()
 	r.supervisor.reports[from] = report
+}
+
+// HandleDisconnect implements transport.Handler.
+func (r *Replica) HandleDisconnect(from uint64) {
+	r.node.HandleDisconnect(from)
+	r.supervisor.mutex.Lock()
+	defer r.supervisor.mutex.Unlock()
+	report, found := r.supervisor.reports[from]
+	if found {
+		report.isDisconnected = true
+		r.supervisor.reports[from] = report
+	}
 }

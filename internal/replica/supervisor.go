@@ -40,6 +40,9 @@ type supervisor struct {
 	// Only Tick uses the remaining fields.
 	nextReportTime      time.Duration
 	isQuarantineRemoved bool
+	loggedVersion       mvcc.ClusterVersion
+	// versionDeadline ends the wait for a higher cluster version. It is zero until this member knows a leader.
+	versionDeadline time.Duration
 }
 
 func (s *supervisor) isServing() bool { return s.startup.isServing.Load() && !s.lag.isLagging.Load() }
@@ -63,6 +66,7 @@ func (r *Replica) Tick() {
 	state.isQuorumStalled.Store(view.isQuorumStalled())
 	r.updateProblems(view)
 	r.erasePurgedData()
+	r.updateClusterVersion(view)
 	if view.LeaderID != 0 && view.IsTrusted && !state.isProposing.Load() {
 		r.proposeNextUpdate(view)
 	}
@@ -84,7 +88,11 @@ func (r *Replica) proposeNextUpdate(view clusterView) {
 	case command != nil:
 		state.isProposing.Store(true)
 		r.node.Propose(command, func(any, error) { state.isProposing.Store(false) })
-	case !state.startup.isServing.Load():
+	case state.startup.isServing.Load():
+	case r.isAwaitingVersion(view):
+		// The leader may have missed the reports that were sent before it was connected.
+		r.broadcastReport()
+	default:
 		r.advanceStartup()
 	}
 }
