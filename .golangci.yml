@@ -67,7 +67,7 @@ linters:
             - {pkg: github.com/voskar-cloud/revstore/internal/mvcc, desc: storage is below the state machine}
             - {pkg: github.com/voskar-cloud/revstore/internal/watch, desc: storage is below the state machine}
         foundation:
-          files: ["!$test", "**/internal/{clock,freelist,kv,protofield,vfs}/**"]
+          files: ["!$test", "**/internal/{clock,freelist,kv,membudget,protofield,vfs}/**"]
           allow: [github.com/voskar-cloud/revstore/internal/vfs]
           list-mode: lax
           deny:

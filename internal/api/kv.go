@@ -55,8 +55,12 @@ func replaceHandler[Request any](
 }
 
 func (s *kvServer) handlePut(ctx context.Context, request *pb.PutRequest) (any, error) {
-	response, err := s.executeOperation(ctx, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: request}}, nil)
-	return response.GetResponsePut(), err
+	budget := &reservation{memory: s.memory}
+	response, err := s.executeOperation(ctx, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: request}}, budget)
+	if err != nil {
+		return nil, err
+	}
+	return s.encodeIfReserved(response.GetResponsePut(), budget)
 }
 
 func (s *kvServer) handleDeleteRange(ctx context.Context, request *pb.DeleteRangeRequest) (any, error) {
@@ -100,7 +104,7 @@ func (s *kvServer) executeOperation(ctx context.Context, op *pb.RequestOp, budge
 	return response.Responses[0], nil
 }
 
-// executeTxn leaves budget empty if it fails. budget may be nil if request is a single put.
+// executeTxn leaves budget empty if it fails.
 func (s *kvServer) executeTxn(ctx context.Context, request *pb.TxnRequest, budget *reservation) (response *pb.TxnResponse, err error) {
 	if exceedsOperationLimit(request, s.MaxTxnOps) || exceedsReadLimit(request, s.MaxTxnOps) {
 		return nil, rpctypes.ErrGRPCTooManyOps

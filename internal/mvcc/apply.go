@@ -7,8 +7,13 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
+
+// maxDecodedCount ends the transactions that are decoded and prefetched together. It counts operations and comparisons,
+// which take up to 40 times the memory of their encoding.
+const maxDecodedCount = 8192
 
 // applier holds everything that only the apply goroutine uses.
 type applier struct {
@@ -17,23 +22,30 @@ type applier struct {
 	engine storage.Engine
 	leases *leaseTable
 	// batch is the batch being applied.
-	batch *Batch
+	batch   *Batch
+	memory  membudget.Budget
+	results resultMemory
 
-	// These are reused by each applyBatches call.
-	decoder      txnDecoder
-	txns         []txn
-	nextTxnIndex int
-	prefetcher   txnPrefetcher
+	// These are reused by each applyBatches call. txns holds the txnCommands that were decoded last, which end at
+	// nextCommandIndex.
+	txnCommands      [][]byte
+	nextCommandIndex int
+	decoder          txnDecoder
+	txns             []txn
+	nextTxnIndex     int
+	prefetcher       txnPrefetcher
 }
 
 func (a *applier) getReader() reader { return reader{a.engine, &a.window} }
 
+func (a *applier) setMemoryBudget(memory membudget.Budget) {
+	a.memory = memory
+	a.maxBufferedBytes, a.results.maxBytes = memory.GetBytes(membudget.ApplyEvents), memory.GetBytes(membudget.ApplyResults)
+}
+
 func (a *applier) applyBatches(batches []Batch) ([][]Result, error) {
 	defer a.releaseCommands()
-	if err := a.decodeTxns(batches); err != nil {
-		return nil, err
-	}
-	a.prefetcher.prefetchKeys(a.engine)
+	a.collectTxnCommands(batches)
 	results := make([][]Result, len(batches))
 	for i := range batches {
 		var err error
@@ -44,33 +56,47 @@ func (a *applier) applyBatches(batches []Batch) ([][]Result, error) {
 	return results, nil
 }
 
-// decodeTxns decodes every transaction ahead of the serial step, so that the engine can load their keys in parallel.
-func (a *applier) decodeTxns(batches []Batch) error {
+func (a *applier) collectTxnCommands(batches []Batch) {
 	for i := range batches {
 		for _, command := range batches[i].Commands {
-			if len(command) == 0 || !commandKind(command[0]).isTxn() {
-				continue
+			if len(command) > 0 && commandKind(command[0]).isTxn() {
+				a.txnCommands = append(a.txnCommands, command)
 			}
-			request, err := a.decoder.decodeTxn(command[1:])
-			if err != nil {
-				return fmt.Errorf("decode transaction in log entry %d: %w", batches[i].Index, err)
-			}
-			if commandKind(command[0]) == kindDeltaTxn && len(request.success) > 0 {
-				request.success[0].isDelta = true
-			}
-			a.txns = append(a.txns, request)
-			a.prefetcher.addTxn(&request)
 		}
 	}
+}
+
+// decodeNextTxns decodes transactions ahead of the serial step, so that the engine can load their keys in parallel.
+func (a *applier) decodeNextTxns() error {
+	a.releaseTxns()
+	for ; a.nextCommandIndex < len(a.txnCommands) && a.decoder.decodedCount < maxDecodedCount; a.nextCommandIndex++ {
+		command := a.txnCommands[a.nextCommandIndex]
+		request, err := a.decoder.decodeTxn(command[1:])
+		if err != nil {
+			return fmt.Errorf("decode transaction: %w", err)
+		}
+		if commandKind(command[0]) == kindDeltaTxn && len(request.success) > 0 {
+			request.success[0].isDelta = true
+		}
+		a.txns = append(a.txns, request)
+		a.prefetcher.addTxn(&request)
+	}
+	a.prefetcher.prefetchKeys(a.engine)
 	return nil
+}
+
+func (a *applier) releaseTxns() {
+	a.decoder.reset()
+	clear(a.txns)
+	a.prefetcher.resetKeys()
+	a.txns, a.nextTxnIndex = a.txns[:0], 0
 }
 
 // releaseCommands drops the references that would keep log entries in memory.
 func (a *applier) releaseCommands() {
-	a.decoder.reset()
-	clear(a.txns)
-	a.prefetcher.resetKeys()
-	a.batch, a.txns, a.nextTxnIndex = nil, a.txns[:0], 0
+	a.releaseTxns()
+	clear(a.txnCommands)
+	a.batch, a.txnCommands, a.nextCommandIndex = nil, a.txnCommands[:0], 0
 }
 
 func (a *applier) applyBatch(batch *Batch) ([]Result, error) {
@@ -146,13 +172,23 @@ func applyMessage[Request any, Pointer interface {
 }
 
 func (a *applier) applyTxn() (any, error) {
+	if a.nextTxnIndex == len(a.txns) {
+		err := a.decodeNextTxns()
+		if err != nil {
+			return nil, err
+		}
+	}
 	request := &a.txns[a.nextTxnIndex]
 	a.nextTxnIndex++
 	if a.isOutOfSpace() && request.hasPut() {
 		return nil, rpctypes.ErrGRPCNoSpace
 	}
 	evaluator := txnEvaluator{reader: a.getReader(), applier: a, needsResponse: a.batch.NeedsResults}
+	evaluator.inlineUsage.maxBytes, evaluator.intermediateUsage.maxBytes = a.results.getTxnLimits()
 	response, err := evaluator.evaluateTxn(request)
+	if response != nil {
+		a.results.usedBytes += evaluator.inlineUsage.sizeBytes + evaluator.intermediateUsage.sizeBytes
+	}
 	if ranges := append(evaluator.pendingRanges, evaluator.openRanges...); len(ranges) > 0 && err == nil {
 		return &PendingTxn{response: response, ranges: ranges}, nil
 	}

@@ -19,18 +19,16 @@ func newPutValue(value []byte) putValue { return putValue{value: value, hash: xx
 // noValue is the value of a deletion.
 var noValue = newPutValue(nil)
 
-// buildValue returns the value that the put op writes over previous. It remembers its last result.
-func (op *operation) buildValue(previous *kv.KeyValue) (built putValue, err error) {
+// buildValue returns the value that the put op writes over previous.
+func (op *operation) buildValue(previous *kv.KeyValue) (putValue, error) {
 	switch {
-	case op.built.value != nil && op.builtFrom == previous.ModRevision:
-		return op.built, nil
+	case op.predicted.value != nil && op.predictedFrom == previous.ModRevision:
+		return op.predicted, nil
 	case op.ignoreValue:
-		built = newPutValue(previous.Value)
+		return newPutValue(previous.Value), nil
 	case op.isDelta:
-		built, err = expandDelta(op.value, previous.Value)
+		return expandDelta(op.value, previous.Value)
 	default:
-		built = newPutValue(op.value)
+		return newPutValue(op.value), nil
 	}
-	op.built, op.builtFrom = built, previous.ModRevision
-	return built, err
 }

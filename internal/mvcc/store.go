@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
@@ -46,6 +47,8 @@ type Store struct {
 	applier   applier
 	leases    leaseTable
 	published atomic.Pointer[sharedView]
+	// deferralCount counts the callers of DeferReads that have not resumed.
+	deferralCount atomic.Int64
 }
 
 // Open returns the store that engine and state hold. state is what MarshalState returned at the engine's
@@ -56,6 +59,16 @@ func Open(engine storage.Engine, state []byte, observer Observer) (*Store, error
 		return nil, err
 	}
 	return store, nil
+}
+
+// SetMemoryBudget sizes what one Apply call retains. It affects no state, and must not run concurrently with Apply.
+func (s *Store) SetMemoryBudget(memory membudget.Budget) { s.applier.setMemoryBudget(memory) }
+
+// DeferReads makes Apply leave the reads of write transactions to CompleteTxn until resume is called. A caller that
+// must wait for the memory of a result uses it to keep further results from accumulating.
+func (s *Store) DeferReads() (resume func()) {
+	s.deferralCount.Add(1)
+	return func() { s.deferralCount.Add(-1) }
 }
 
 // Reset replaces the store's content, as Open does. Until it returns, reads see the earlier content.
@@ -70,8 +83,10 @@ func (s *Store) Reset(engine storage.Engine, encodedState []byte) error {
 	if err := s.leases.loadLeases(leases, engine); err != nil {
 		return err
 	}
+	memory := s.applier.memory
 	s.applier = applier{engine: engine, state: state, leases: &s.leases}
 	s.applier.observer = s.observer
+	s.applier.setMemoryBudget(memory)
 	engine.SetBaseRevision(state.window.baseRevision, false)
 	s.publish()
 	return nil
@@ -85,6 +100,7 @@ func (s *Store) Close() {
 // Apply applies batches in order, and returns the results of those with NeedsResults. The store retains slices of
 // the commands. After an error, which is a storage failure or an undecodable command, it must be closed or reset.
 func (s *Store) Apply(batches []Batch) ([][]Result, error) {
+	s.applier.results.resetUsage(s.deferralCount.Load() > 0)
 	results, err := s.applier.applyBatches(batches)
 	if err != nil {
 		return nil, err

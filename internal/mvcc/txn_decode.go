@@ -80,9 +80,9 @@ type operation struct {
 	withPrevious             bool
 	// isDelta reports that value is the payload of encodeDeltaTxn.
 	isDelta bool
-	// built is the result of buildValue for the version at builtFrom.
-	built     putValue
-	builtFrom kv.Revision
+	// predicted is the value that txnPrefetcher built for the version at predictedFrom.
+	predicted     putValue
+	predictedFrom kv.Revision
 
 	nested *txn
 }
@@ -99,13 +99,18 @@ func (t *txn) getBranch() []operation {
 type txnDecoder struct {
 	compares   []compare
 	operations []operation
+	// decodedCount counts the operations and comparisons since reset.
+	decodedCount int
 }
 
 // reset invalidates every transaction decoded so far.
 func (d *txnDecoder) reset() {
+	if d.decodedCount > 2*maxDecodedCount {
+		*d = txnDecoder{} // One very large transaction has grown the arenas.
+	}
 	clear(d.compares)
 	clear(d.operations)
-	d.compares, d.operations = d.compares[:0], d.operations[:0]
+	d.compares, d.operations, d.decodedCount = d.compares[:0], d.operations[:0], 0
 }
 
 // allocateSlice returns an empty slice with capacity count from the zeroed tail of arena.
@@ -125,6 +130,7 @@ func (d *txnDecoder) decodeTxn(data []byte) (txn, error) {
 			counts[fields.Number]++
 		}
 	}
+	d.decodedCount += counts[txnCompareField] + counts[txnSuccessField] + counts[txnFailureField]
 	result := txn{
 		compares: allocateSlice(&d.compares, counts[txnCompareField]),
 		success:  allocateSlice(&d.operations, counts[txnSuccessField]),

@@ -62,6 +62,8 @@ func (p *txnPrefetcher) predictPut(index int, current *kv.KeyValue) (value, valu
 	}
 	// The serial step reports an error.
 	built, _ := put.op.buildValue(current)
+	// The engine bounds the size of the predictions.
+	put.op.predicted, put.op.predictedFrom = built, current.ModRevision
 	return built.value, built.valueDelta
 }
 

@@ -15,17 +15,19 @@ import (
 // These limits apply to all reads of one write transaction together. They affect only the member that responds.
 const (
 	// Reads beyond maxInlineKeyCount or maxInlineBytes happen after Apply. The last single key may exceed maxInlineBytes,
-	// so a put or a compare-and-swap never has a PendingTxn.
+	// so a put or a compare-and-swap has a PendingTxn only if resultMemory is used up.
 	maxInlineKeyCount = 1000
 	maxInlineBytes    = 4 << 20
 	// maxIntermediateBytes limits the ranges between two writes, and maxIntermediateScanCount the keys that they sort or
 	// filter. No revision holds their state, so they must be read on the apply goroutine.
 	maxIntermediateBytes     = 64 << 20
 	maxIntermediateScanCount = 2_000_000
+	// minIntermediateBytes is granted even if resultMemory is used up. It is about what any call in progress holds.
+	minIntermediateBytes = 16 << 10
 )
 
 var errIntermediateRangeTooLarge = status.Error(codes.Unknown,
-	"revstore: the transaction was applied, but the ranges between its writes exceed 64 MiB, or sort or filter over 2,000,000 keys")
+	"revstore: the transaction was applied, but the ranges between its writes exceed 64 MiB or the available memory, or sort or filter over 2,000,000 keys")
 
 // PendingTxn is the response of a write transaction whose large ranges are still to be read, by Store.CompleteTxn.
 type PendingTxn struct {
@@ -64,10 +66,27 @@ func (r reader) readPendingRanges(ctx context.Context, ranges []pendingRange, bu
 	return nil
 }
 
+// resultMemory bounds what all transactions of one Apply call read for their responses.
+type resultMemory struct{ usedBytes, maxBytes int }
+
+func (m *resultMemory) resetUsage(defersReads bool) {
+	m.usedBytes = 0
+	if defersReads {
+		m.usedBytes = m.maxBytes
+	}
+}
+
+// getTxnLimits returns the limits of the next transaction. Half of the memory is kept for intermediate ranges, which
+// cannot be deferred.
+func (m *resultMemory) getTxnLimits() (inlineBytes, intermediateBytes int) {
+	inlineBytes = min(max(m.maxBytes/2-m.usedBytes, 0), maxInlineBytes)
+	return inlineBytes, min(max(m.maxBytes-m.usedBytes-inlineBytes, minIntermediateBytes), maxIntermediateBytes)
+}
+
 // readUsage is what a transaction has read on the apply goroutine.
 type readUsage struct {
-	keyCount  int64
-	sizeBytes int
+	keyCount            int64
+	sizeBytes, maxBytes int
 }
 
 // chargeRead calls read with what is left of maxBytes, and adds what it reserved. A refused read uses up maxBytes.
@@ -81,7 +100,7 @@ func (u *readUsage) chargeRead(maxBytes int, read func(Budget) error) error {
 }
 
 func (e *txnEvaluator) canReadInline() bool {
-	return e.inlineUsage.keyCount < maxInlineKeyCount && e.inlineUsage.sizeBytes < maxInlineBytes
+	return e.inlineUsage.keyCount < maxInlineKeyCount && e.inlineUsage.sizeBytes < e.inlineUsage.maxBytes
 }
 
 // readOrDeferRange passes the result of request to setResponse: now, or after Apply if reading it would delay other
@@ -99,7 +118,7 @@ func (e *txnEvaluator) readOrDeferRange(request *pb.RangeRequest, setResponse fu
 
 // readInlineRange returns ErrBudgetExceeded for a range that does not fit the remaining limits.
 func (e *txnEvaluator) readInlineRange(request *pb.RangeRequest) (response *pb.RangeResponse, err error) {
-	keyCount, maxBytes := int64(1), maxInlineBytes
+	keyCount, maxBytes := int64(1), e.inlineUsage.maxBytes
 	switch {
 	case e.applier == nil:
 		return e.readRange(request, e.budget)
@@ -168,7 +187,7 @@ func (e *txnEvaluator) readIntermediateRanges() error {
 	}
 	err := e.chargeIntermediateScans()
 	if err == nil {
-		err = e.intermediateUsage.chargeRead(maxIntermediateBytes, func(budget Budget) error {
+		err = e.intermediateUsage.chargeRead(e.intermediateUsage.maxBytes, func(budget Budget) error {
 			return e.readPendingRanges(context.Background(), e.openRanges, budget)
 		})
 	}

@@ -9,12 +9,12 @@ import (
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
-const (
-	// A revision is published without its events if they exceed maxChangeBytes, or if those of the same Apply call
-	// exceed maxBufferedBytes. Watchers then read them from storage.
-	maxChangeBytes   = 8 << 20
-	maxBufferedBytes = 64 << 20
-)
+// A revision is published without its events if they exceed maxChangeBytes, or if those of the same Apply call exceed
+// changeBuffer.maxBufferedBytes. Watchers then read them from storage.
+const maxChangeBytes = 8 << 20
+
+// maxRetainedEventCount bounds the memory that a large Apply call leaves for reuse.
+const maxRetainedEventCount = 8192
 
 // changeBuffer collects the changes of one Apply call for the observer.
 type changeBuffer struct {
@@ -22,8 +22,8 @@ type changeBuffer struct {
 	observer Observer
 	changes  []kv.Change
 	// events backs the Events of changes.
-	events        []kv.Event
-	bufferedBytes int
+	events                          []kv.Event
+	bufferedBytes, maxBufferedBytes int
 
 	// The revision being written.
 	isOpen          bool
@@ -35,9 +35,12 @@ type changeBuffer struct {
 }
 
 func (b *changeBuffer) resetChanges() {
+	if max(cap(b.changes), cap(b.events)) > maxRetainedEventCount {
+		b.changes, b.events = nil, nil
+	}
 	clear(b.changes)
 	clear(b.events)
-	*b = changeBuffer{observer: b.observer, changes: b.changes[:0], events: b.events[:0]}
+	*b = changeBuffer{observer: b.observer, maxBufferedBytes: b.maxBufferedBytes, changes: b.changes[:0], events: b.events[:0]}
 }
 
 func (b *changeBuffer) bufferEvent() {
@@ -47,7 +50,7 @@ func (b *changeBuffer) bufferEvent() {
 	}
 	b.events = append(b.events, b.event)
 	b.changeBytes += getSizeBytes(&b.event.Current) + getSizeBytes(&b.event.Previous)
-	if b.changeBytes > maxChangeBytes || b.bufferedBytes+b.changeBytes > maxBufferedBytes {
+	if b.changeBytes > maxChangeBytes || b.bufferedBytes+b.changeBytes > b.maxBufferedBytes {
 		for index := b.firstEventIndex; index < len(b.events); index++ {
 			b.omitEvent(&b.events[index])
 		}

@@ -2,15 +2,15 @@ package segment
 
 import (
 	"bytes"
+	"math/bits"
 	"sync/atomic"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
 
 const (
-	// A cache holds at most 2^cacheSlotBits values of at most maxCachedValueBytes.
-	cacheSlotBits       = 12
 	maxCachedValueBytes = 16 << 10
 	// A key is hot if its last two records are at most this far apart, which is about 10,000 events.
 	maxHotDistance = 2 << 20
@@ -19,7 +19,12 @@ const (
 // valueCache holds the values that are the likeliest to be the previous value of an event that comes soon: those of hot
 // keys, which also have the longest delta chains, and those of point reads. An engine never reuses an address, so no
 // entry needs invalidation. It is safe for concurrent use.
-type valueCache [1 << cacheSlotBits]atomic.Pointer[cachedValue]
+type valueCache []atomic.Pointer[cachedValue]
+
+// newValueCache returns one of an engine's two caches.
+func newValueCache(memory membudget.Budget) valueCache {
+	return make(valueCache, memory.GetBytes(membudget.ValueCaches)/2/maxCachedValueBytes)
+}
 
 type cachedValue struct {
 	address record.Address
@@ -27,7 +32,8 @@ type cachedValue struct {
 }
 
 func (c *valueCache) getSlot(address record.Address) *atomic.Pointer[cachedValue] {
-	return &c[uint64(address)*0x9E3779B97F4A7C15>>(64-cacheSlotBits)]
+	slotIndex, _ := bits.Mul64(uint64(address)*0x9E3779B97F4A7C15, uint64(len(*c)))
+	return &(*c)[slotIndex]
 }
 
 // getValue returns the immutable value of the record at address, or nil. A nil cache is empty.

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
 	"github.com/voskar-cloud/revstore/internal/vfs"
@@ -20,11 +21,18 @@ type Options struct {
 	StepBytes int
 	// MinReplayCount is the number of records after the index file that never justify writing a new one.
 	MinReplayCount int64
+	// Memory sizes the caches and buffers. It does not affect the files.
+	Memory membudget.Budget
 }
 
-// Open is the storage.OpenFunc with the production options.
+// NewOptions returns the options of a member.
+func NewOptions(memory membudget.Budget) Options {
+	return Options{FileBytes: 16 << 20, StepBytes: 256 << 10, MinReplayCount: 100_000, Memory: memory}
+}
+
+// Open is the storage.OpenFunc with the options of a member that has ample memory.
 func Open(fileSystem vfs.FS, path string) (storage.Engine, error) {
-	return Options{FileBytes: 16 << 20, StepBytes: 256 << 10, MinReplayCount: 100_000}.Open(fileSystem, path)
+	return NewOptions(0).Open(fileSystem, path)
 }
 
 // getBufferBytes returns the size of a log file's buffer, which has room for a last record of ordinary size.

@@ -4,12 +4,15 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
 
 const (
-	// maxUnwrittenFileCount bounds the log files that are held in memory. Beyond it, the writer waits for the disk.
+	// The log files that are held in memory take membudget.UnwrittenFiles, within these bounds. Beyond that, the writer
+	// waits for the disk.
+	minUnwrittenFileCount = 2
 	maxUnwrittenFileCount = 6
 	// A backlog is written this many times Options.StepBytes per sync, so that slow syncs do not cap the throughput.
 	maxFlushStepCount = 8
@@ -67,8 +70,10 @@ func (e *Engine) flushLog(limit record.Address) error {
 // limitUnwrittenFiles makes the writer wait if Maintain does not keep up, or is not called, as in an import.
 func (e *Engine) limitUnwrittenFiles() error {
 	var limit record.Address
+	fileCount := e.options.Memory.GetBytes(membudget.UnwrittenFiles) / e.options.FileBytes
 	e.mutex.Lock()
-	if excessCount := len(e.unwrittenFiles) - maxUnwrittenFileCount; excessCount > 0 {
+	excessCount := len(e.unwrittenFiles) - min(max(fileCount, minUnwrittenFileCount), maxUnwrittenFileCount)
+	if excessCount > 0 {
 		limit = e.unwrittenFiles[excessCount].start
 	}
 	e.mutex.Unlock()

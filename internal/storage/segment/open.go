@@ -27,6 +27,7 @@ func (o Options) Open(fileSystem vfs.FS, path string) (storage.Engine, error) {
 	// The engine and the writer each hold a reference to the first set.
 	e := &Engine{options: o, directory: directory{fileSystem: fileSystem, path: path}, files: &fileSet{referenceCount: 2}}
 	e.writer = writer{reader: reader{engine: e, files: e.files}}
+	e.hotValues, e.eventValues = newValueCache(o.Memory), newValueCache(o.Memory)
 	if err := catchFault(e.recoverState); err != nil {
 		_ = e.Close()
 		return nil, fmt.Errorf("open storage in %s: %w", path, err)

@@ -9,14 +9,13 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
 
 const (
-	// maxPrefetchBytes bounds the current and predicted values that Prefetch holds until the next Publish.
-	maxPrefetchBytes = 64 << 20
 	// Prefetching a key takes this many times as long as loading a version in a scan.
 	prefetchCostFactor = 3
 	// maxRetainedPrefetchCount bounds the memory that a large Prefetch leaves for reuse.
@@ -103,12 +102,12 @@ func (w *writer) Prefetch(query storage.PrefetchQuery) {
 	}
 }
 
-// prefetchKeys fills the entries in [start, end), until the table holds maxPrefetchBytes.
+// prefetchKeys fills the entries in [start, end), until the current and predicted values use up membudget.ApplyValues.
 func (w *writer) prefetchKeys(start, end int, encoder *valueEncoder) (err error) {
-	table := &w.prefetched
+	table, maxBytes := &w.prefetched, int64(w.engine.options.Memory.GetBytes(membudget.ApplyValues))
 	var cursors [touchCount]index.Cursor
 	var addresses [touchCount]record.Address
-	for position := start; position < end && table.loadedBytes.Load() < maxPrefetchBytes; position++ {
+	for position := start; position < end && table.loadedBytes.Load() < maxBytes; position++ {
 		offset := (position - start) % touchCount
 		if offset == 0 {
 			count := min(end-position, touchCount)

@@ -1,0 +1,68 @@
+// Package membudget divides the memory of a process among the components whose use depends on requests.
+//
+// Each component enforces its own share, so none can take memory from another, and the write path shares no lock with
+// reads. The shares add up to less than three quarters of the budget. The rest is for the key index, connections and
+// garbage.
+package membudget
+
+// Budget is the memory of a process in bytes. The zero value gives every share its maximum.
+type Budget int64
+
+// MinBudget is the smallest budget whose shares can return a value of the default maximum size in any response.
+const MinBudget Budget = 48 << 20
+
+// Share identifies one use of memory.
+type Share int
+
+// The shares of a Budget.
+const (
+	// SmallResponses, MediumResponses and LargeResponses hold responses from the start of their read until they are sent.
+	SmallResponses Share = iota
+	MediumResponses
+	LargeResponses
+	// PendingWrites holds the commands that this member has proposed and not applied.
+	PendingWrites
+	// PeerQueues holds the messages that wait for the other members.
+	PeerQueues
+	// LogCache holds the newest entries of the Raft log.
+	LogCache
+	// ApplyValues, ApplyEvents and ApplyResults hold what one call of Apply loads in advance, collects for watchers and
+	// reads for responses.
+	ApplyValues
+	ApplyEvents
+	ApplyResults
+	// UnwrittenFiles holds the storage files that are not on disk yet.
+	UnwrittenFiles
+	// ValueCaches holds decoded values in the storage engine.
+	ValueCaches
+	// RecentEvents holds events for current watchers, and ReplayedEvents for those that read from storage.
+	RecentEvents
+	ReplayedEvents
+
+	shareCount
+)
+
+// shares gives each Share the budget divided by divisor, up to maxBytes, beyond which more memory gains nothing.
+var shares = [shareCount]struct{ divisor, maxBytes int64 }{
+	SmallResponses:  {32, 64 << 20},
+	MediumResponses: {8, 512 << 20},
+	LargeResponses:  {4, 2<<30 - 1}, // The size limit of a gRPC message.
+	PendingWrites:   {64, 32 << 20},
+	PeerQueues:      {32, 128 << 20},
+	LogCache:        {64, 32 << 20},
+	ApplyValues:     {64, 64 << 20},
+	ApplyEvents:     {64, 64 << 20},
+	ApplyResults:    {32, 256 << 20},
+	UnwrittenFiles:  {32, 96 << 20},
+	ValueCaches:     {32, 128 << 20},
+	RecentEvents:    {32, 64 << 20},
+	ReplayedEvents:  {32, 48 << 20},
+}
+
+// GetBytes returns the size of share.
+func (b Budget) GetBytes(share Share) int {
+	if b == 0 {
+		return int(shares[share].maxBytes)
+	}
+	return int(min(int64(b)/shares[share].divisor, shares[share].maxBytes))
+}

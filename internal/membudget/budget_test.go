@@ -1,0 +1,19 @@
+package membudget
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSharesLeaveOneQuarterOfEveryBudget(t *testing.T) {
+	for budget := MinBudget; budget < 1<<40; budget += budget / 3 {
+		totalBytes := 0
+		for share := range shareCount {
+			require.Positive(t, budget.GetBytes(share))
+			require.LessOrEqual(t, budget.GetBytes(share), Budget(0).GetBytes(share))
+			totalBytes += budget.GetBytes(share)
+		}
+		require.LessOrEqual(t, Budget(totalBytes), budget/4*3)
+	}
+}
