@@ -85,6 +85,7 @@ func TestKubeadmInitAndJoin(t *testing.T) {
 	cluster.requireAcknowledgedWrites()
 }
 
+// The whole machine is replaced, so the member file is lost too.
 func TestWipedFirstMemberDoesNotServeSecondCluster(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{})
@@ -95,6 +96,11 @@ func TestWipedFirstMemberDoesNotServeSecondCluster(t *testing.T) {
 		cluster.applyToEach((*localcluster.Member).Pause, others...)
 		require.NoError(t, first.Kill())
 		require.NoError(t, os.RemoveAll(first.DataDirectory))
+		memberFiles, err := filepath.Glob(filepath.Join(filepath.Dir(first.DataDirectory), "revstore-members-*"))
+		require.NoError(t, err)
+		for _, path := range memberFiles {
+			require.NoError(t, os.Remove(path))
+		}
 		require.NoError(t, first.Start())
 		require.NoError(t, first.WaitUntilReady(cluster.ctx))
 	}

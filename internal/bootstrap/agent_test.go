@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
+	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
 // testMember is a peer URL and a data directory, with an agent that can be replaced as a restart would.
@@ -29,6 +30,18 @@ type testMember struct {
 	directory *bootstrap.Directory
 	agent     atomic.Pointer[bootstrap.Agent]
 }
+
+type testReplica struct {
+	applied, pending []*pb.Member
+	appliedIndex     uint64
+	isConfirmed      bool
+}
+
+func (r *testReplica) ListMemberVersions() (applied, pending []*pb.Member, appliedIndex uint64) {
+	return r.applied, r.pending, r.appliedIndex
+}
+
+func (r *testReplica) IsMemberIDConfirmed() bool { return r.isConfirmed }
 
 func newMembers(t *testing.T, memberCount int) []*testMember {
 	members, peers := make([]*testMember, memberCount), make([]bootstrap.Peer, memberCount)
@@ -41,7 +54,8 @@ func newMembers(t *testing.T, memberCount int) []*testMember {
 		peers[i] = bootstrap.Peer{Name: fmt.Sprint("node", i), URLs: []string{server.URL}}
 		member.config = bootstrap.Config{
 			Self: peers[i], Peers: peers, Token: bootstrap.DefaultToken,
-			Client: server.Client(), Logger: slog.New(slog.DiscardHandler),
+			MemberFileDirectories: []string{t.TempDir()}, MemberFileFS: vfs.OS{},
+			Environment: bootstrap.System{Client: server.Client()}, Logger: slog.New(slog.DiscardHandler),
 		}
 		members[i] = member
 	}
@@ -149,7 +163,7 @@ func TestFounderStatusEndsWithFirstStart(t *testing.T) {
 	require.True(t, establishAll(t, member)[0].IsFounder)
 	require.NoError(t, member.restart())
 	require.True(t, establishAll(t, member)[0].IsFounder)
-	require.NoError(t, member.agent.Load().RecordStart())
+	require.NoError(t, member.agent.Load().RecordStart(&testReplica{appliedIndex: 1}))
 	require.NoError(t, member.restart())
 	require.False(t, establishAll(t, member)[0].IsFounder)
 }
@@ -162,9 +176,8 @@ func TestCopyFromFirstPhaseIsNotFounderOnceMemberHasRun(t *testing.T) {
 	firstPhaseContent, err := os.ReadFile(identityPath)
 	require.NoError(t, err)
 	identity := establishAll(t, members...)[0]
-	members[1].agent.Load().SetMembershipSource(func() ([]*pb.Member, uint64) {
-		return []*pb.Member{{ID: identity.MemberID, PeerURLs: members[0].config.Self.URLs, ClientURLs: []string{"published"}}}, 9
-	})
+	published := &pb.Member{ID: identity.MemberID, PeerURLs: members[0].config.Self.URLs, ClientURLs: []string{"published"}}
+	require.NoError(t, members[1].agent.Load().RecordStart(&testReplica{applied: []*pb.Member{published}, appliedIndex: 9}))
 
 	require.NoError(t, os.WriteFile(identityPath, firstPhaseContent, 0o600))
 	require.NoError(t, members[0].restart())
@@ -245,7 +258,8 @@ func TestUnlistedMemberIsRejected(t *testing.T) {
 	members := newMembers(t, 2)
 	members[0].config.Peers = members[0].config.Peers[:1]
 	require.NoError(t, members[0].restart())
-	establishAll(t, members[0])
+	founders := establishAll(t, members[0])[0].Members
+	require.NoError(t, members[0].agent.Load().RecordStart(&testReplica{applied: founders, appliedIndex: 1}))
 	_, err := members[1].establishIdentity(t, time.Minute)
 	require.ErrorContains(t, err, "has no member with peer URL")
 }
@@ -271,11 +285,11 @@ func TestOnlyMajorityCanClaimMember(t *testing.T) {
 }
 
 func TestForeignDirectoriesAreRefusedUntouched(t *testing.T) {
-	payload := `{"version":2,"nonce":7}`
+	payload := `{"version":3,"nonce":7}`
 	for _, test := range []struct{ fileName, content, expectedError string }{
 		{"member", "", "etcd's data"},
 		{"notes.txt", "", `it contains "notes.txt"`},
-		{"identity", fmt.Sprintf("%s\n%x\n", payload, sha256.Sum256([]byte(payload))), "format version is 2"},
+		{"identity", fmt.Sprintf("%s\n%x\n", payload, sha256.Sum256([]byte(payload))), "format version is 3"},
 	} {
 		path := t.TempDir()
 		require.NoError(t, os.WriteFile(filepath.Join(path, test.fileName), []byte(test.content), 0o600))

@@ -41,10 +41,9 @@ func (a *Agent) checkStoredIdentity(ctx context.Context, identity *Identity) err
 		return fmt.Errorf("data directory %s: %w", a.directory.path, err)
 	}
 	// Peers that restart at the same time need this report for their own check.
-	a.publishReport(report{Cluster: &identity.Cluster, Members: identity.Members})
-	ctx, cancel := context.WithTimeout(ctx, startCheckTimeout)
-	defer cancel()
-	if conflict := a.FindConflict(ctx, a.directory.record.ClaimantURLs); conflict != nil {
+	a.publishIdentity(identity)
+	conflict := a.findConflictWithin(ctx, a.directory.record.ClaimantURLs, startCheckTimeout)
+	if conflict != nil {
 		return conflict
 	}
 	return nil
@@ -56,6 +55,10 @@ func (a *Agent) checkStoredIdentity(ctx context.Context, identity *Identity) err
 // process cannot stop it. A cluster of one has no peers to ask. It may be the product of a wiped member that lists
 // only itself, so its caller passes the peer URLs of the foreign member that made contact, whose claim suffices.
 func (a *Agent) FindConflict(ctx context.Context, claimantURLs []string) *Conflict {
+	return a.findConflictWithin(ctx, claimantURLs, requestTimeout)
+}
+
+func (a *Agent) findConflictWithin(ctx context.Context, claimantURLs []string, timeout time.Duration) *Conflict {
 	peers := a.otherPeers
 	if claimantURLs != nil {
 		peers = []Peer{{URLs: claimantURLs}}
@@ -63,7 +66,7 @@ func (a *Agent) FindConflict(ctx context.Context, claimantURLs []string) *Confli
 	clusterID := a.directory.record.Identity.Cluster.ID
 	isSameCluster := func(reply reply) bool { return reply.Cluster != nil && reply.Cluster.ID == clusterID }
 	var claims []reply
-	for _, reply := range a.pollPeers(ctx, peers, isSameCluster) {
+	for _, reply := range a.pollPeers(ctx, peers, timeout, isSameCluster) {
 		if isSameCluster(reply) {
 			return nil
 		}
@@ -81,7 +84,7 @@ func (a *Agent) FindConflict(ctx context.Context, claimantURLs []string) *Confli
 // with any failure.
 func (a *Agent) RecordConflict(conflict *Conflict) error {
 	// A peer from --initial-cluster is asked at every start anyway.
-	if conflict.claim.peer.Name != "" {
+	if conflict.claim.isFromInitialCluster() {
 		return conflict
 	}
 	updated := a.directory.record
@@ -91,7 +94,7 @@ func (a *Agent) RecordConflict(conflict *Conflict) error {
 
 // AdoptClaim discards the member's state and makes it a member of the claiming cluster. The replica must be closed.
 func (a *Agent) AdoptClaim(conflict *Conflict) error {
-	identity, err := a.adoptCluster(conflict.claim)
+	identity, err := a.adoptCluster([]reply{conflict.claim})
 	if err != nil {
 		return errors.Join(err, a.RecordConflict(conflict))
 	}

@@ -2,7 +2,6 @@ package bootstrap
 
 import (
 	"bytes"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -18,7 +17,7 @@ import (
 )
 
 const (
-	formatVersion         = 1
+	formatVersion         = 2
 	identityFileName      = "identity"
 	temporaryIdentityName = identityFileName + vfs.TemporarySuffix
 	replicaDirectoryName  = "replica"
@@ -33,50 +32,77 @@ type record struct {
 	SeedDigest string `json:"seedDigest,omitempty"`
 	// Identity is nil until the second phase is complete.
 	Identity *Identity `json:"identity,omitempty"`
+	// IsTentative is set from a start without state until a leader has confirmed Identity.MemberID.
+	IsTentative bool `json:"isTentative,omitempty"`
 	// ClaimantURLs are the peer URLs of another cluster's member that listed this member as its own.
 	ClaimantURLs []string `json:"claimantURLs,omitempty"`
 }
 
-// Directory is a locked data directory.
+// Directory is a data directory.
 type Directory struct {
 	// ReplicaPath is the subdirectory for the Raft log and the storage engine. It need not exist.
 	ReplicaPath string
 
-	path   string
-	lock   *os.File
-	record record
+	fileSystem vfs.FS
+	path       string
+	lock       *os.File
+	record     record
 }
 
-// OpenDirectory creates the directory at path if necessary, and locks it until Close or the end of the process. It
-// modifies no existing directory, and refuses one that belongs to another program or format version.
+// OpenDirectory creates the directory at path if necessary, locks it until Close or the end of the process, and loads it.
 func OpenDirectory(path string) (*Directory, error) {
-	if err := (vfs.OS{}).MakeDirectory(path); err != nil {
+	err := vfs.OS{}.MakeDirectory(path)
+	if err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
 	lock, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("open data directory: %w", err)
 	}
-	directory := &Directory{ReplicaPath: filepath.Join(path, replicaDirectoryName), path: path, lock: lock}
-	if err = directory.lockAndLoad(); err == nil {
+	err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		err = errors.New("locked by another process; each member needs its own --data-dir")
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("lock data directory %s: %w", path, err), lock.Close())
+	}
+	directory, err := LoadDirectory(vfs.OS{}, path)
+	if err != nil {
+		return nil, errors.Join(err, releaseLock(lock))
+	}
+	directory.lock = lock
+	return directory, nil
+}
+
+// LoadDirectory reads the existing directory at path without locking it. It modifies nothing, and refuses a directory
+// that belongs to another program or a later format version.
+func LoadDirectory(fileSystem vfs.FS, path string) (*Directory, error) {
+	directory := &Directory{ReplicaPath: filepath.Join(path, replicaDirectoryName), fileSystem: fileSystem, path: path}
+	err := directory.loadRecord()
+	if err == nil {
 		err = directory.syncContent()
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), directory.Close())
+		return nil, fmt.Errorf("data directory %s: %w", path, err)
 	}
 	return directory, nil
 }
 
+func (d *Directory) getIdentityPath() string { return filepath.Join(d.path, identityFileName) }
+
 // syncContent makes the existing files durable. Tools such as cp and rsync leave a copied directory in the page cache,
 // and the member would vote and acknowledge writes on top of data that a power loss erases.
 func (d *Directory) syncContent() error {
-	return errors.Join(vfs.SyncTree(vfs.OS{}, d.ReplicaPath), vfs.SyncTree(vfs.OS{}, filepath.Join(d.path, identityFileName)), d.lock.Sync())
+	return errors.Join(
+		vfs.SyncTree(d.fileSystem, d.ReplicaPath), vfs.SyncTree(d.fileSystem, d.getIdentityPath()), d.fileSystem.SyncDirectory(d.path))
 }
 
-// Close releases the lock.
-func (d *Directory) Close() error {
+// Close releases the lock of OpenDirectory.
+func (d *Directory) Close() error { return releaseLock(d.lock) }
+
+func releaseLock(lock *os.File) error {
 	// Closing alone would leave the lock with a child process that was forked and has not executed yet.
-	return errors.Join(syscall.Flock(int(d.lock.Fd()), syscall.LOCK_UN), d.lock.Close())
+	return errors.Join(syscall.Flock(int(lock.Fd()), syscall.LOCK_UN), lock.Close())
 }
 
 // SeedState makes an empty directory a founder of a cluster with an initial state, such as a restored backup. The function
@@ -90,32 +116,25 @@ func (d *Directory) SeedState(writeState func(replicaPath string) (digest string
 	if err != nil {
 		return errors.Join(err, d.removeReplicaState())
 	}
-	return d.writeNonce(digest)
-}
-
-func (d *Directory) writeNonce(seedDigest string) error {
-	return d.writeRecord(record{Nonce: rand.Text(), SeedDigest: seedDigest})
+	return d.writeRecord(record{Nonce: System{}.GenerateNonce(), SeedDigest: digest})
 }
 
 func (d *Directory) hasReplicaState() bool {
-	_, err := os.Lstat(d.ReplicaPath)
-	return !errors.Is(err, fs.ErrNotExist)
+	names, err := d.fileSystem.List(d.path)
+	return err != nil || slices.Contains(names, replicaDirectoryName)
 }
 
-func (d *Directory) lockAndLoad() error {
-	if err := syscall.Flock(int(d.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
-		return errors.New("locked by another process; each member needs its own --data-dir")
-	} else if err != nil {
-		return fmt.Errorf("lock: %w", err)
-	}
-	names, err := d.lock.Readdirnames(0)
+func (d *Directory) hasLostIdentity() bool { return d.record.Version == 0 && d.hasReplicaState() }
+
+func (d *Directory) loadRecord() error {
+	names, err := d.fileSystem.List(d.path)
 	if err != nil {
 		return err
 	}
 	if slices.Contains(names, "member") {
 		return errors.New(`it holds etcd's data ("member"); use another --data-dir, and "revctl import" to migrate`)
 	}
-	content, err := os.ReadFile(filepath.Join(d.path, identityFileName))
+	content, err := vfs.ReadFile(d.fileSystem, d.getIdentityPath())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -144,8 +163,8 @@ func decodeRecord(content []byte) (record, error) {
 	var decoded record
 	// A later version may change the types of other fields, so the version is checked before the error.
 	err := json.Unmarshal(payload, &decoded)
-	if decoded.Version != formatVersion {
-		return record{}, fmt.Errorf("format version is %d, but this build reads only version %d",
+	if decoded.Version < 1 || decoded.Version > formatVersion {
+		return record{}, fmt.Errorf("format version is %d, but this build reads only versions 1 to %d",
 			decoded.Version, formatVersion)
 	}
 	return decoded, err
@@ -158,7 +177,8 @@ func (d *Directory) writeRecord(updated record) error {
 		return err
 	}
 	content := slices.Concat(payload, []byte("\n"), encodeChecksum(payload))
-	if err := vfs.ReplaceFile(vfs.OS{}, filepath.Join(d.path, identityFileName), content); err != nil {
+	err = vfs.ReplaceFile(d.fileSystem, d.getIdentityPath(), content)
+	if err != nil {
 		return fmt.Errorf("write identity file: %w", err)
 	}
 	d.record = updated
@@ -167,8 +187,9 @@ func (d *Directory) writeRecord(updated record) error {
 
 // removeReplicaState durably removes ReplicaPath.
 func (d *Directory) removeReplicaState() error {
-	if err := os.RemoveAll(d.ReplicaPath); err != nil {
+	err := d.fileSystem.Remove(d.ReplicaPath)
+	if err != nil {
 		return err
 	}
-	return d.lock.Sync()
+	return d.fileSystem.SyncDirectory(d.path)
 }

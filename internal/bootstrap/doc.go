@@ -7,8 +7,13 @@
 // nonce after its new one, so two members cannot finalize different ids, even if a third is wiped midway.
 //
 // A member without an identity whose peers already have a cluster adopts their cluster id, and the member id that
-// their member list has for its peer URL. That covers both a new member and one that lost its disk.
+// their member list has for its peer URL. That covers both a new member and one that lost its disk. The list can be
+// stale, so the id is tentative, and follows newer lists, until a leader has confirmed it.
 //
-// An Agent's ServeHTTP and SetMembershipSource are safe for concurrent use; its other methods belong to one
-// goroutine. docs/formats/data-directory.md specifies the file and the wire format.
+// While the cluster has a member that --initial-cluster omits, a file outside the data directory lists the members.
+// With that file, a member that lost its disk waits for them and founds nothing.
+//
+// An Agent's ServeHTTP and EncodeReport are safe for concurrent use. Its other methods belong to one goroutine, which
+// calls EstablishIdentity, opens the replica, calls RecordStart, calls CheckIdentity periodically, closes the replica
+// and calls RecordStop. docs/formats/data-directory.md specifies the files and the wire format.
 package bootstrap

@@ -18,6 +18,8 @@ type Identity struct {
 	// Members are the founding members if IsFounder, and otherwise the list at the time of joining. They locate the
 	// peers until the log supplies the membership.
 	Members []*pb.Member `json:"members"`
+	// MembersIndex is the applied index of the peer that supplied Members.
+	MembersIndex uint64 `json:"membersIndex,omitempty,string"`
 	// IsFounder reports that this member founded the cluster and has never run, so it cannot have forgotten a vote
 	// or an acknowledgement.
 	IsFounder bool `json:"isFounder,omitempty"`
@@ -30,7 +32,7 @@ type Cluster struct {
 	FoundingNonces []string `json:"foundingNonces"`
 }
 
-// Peer is an element of --initial-cluster.
+// Peer is an element of --initial-cluster or, without a name, another member to poll.
 type Peer struct {
 	Name string
 	// URLs are in lower case, and sorted.
@@ -63,14 +65,27 @@ func deriveFoundingMembers(clusterID uint64, peers []Peer) []*pb.Member {
 	return members
 }
 
+// listPeerURLs returns the peer URLs of member in lower case. The Cluster API keeps the case in which they were typed.
+func listPeerURLs(member *pb.Member) (urls []string) {
+	for _, url := range member.GetPeerURLs() {
+		urls = append(urls, strings.ToLower(url))
+	}
+	return urls
+}
+
+func hasPeerURL(member *pb.Member, peerURLs []string) bool {
+	return slices.ContainsFunc(listPeerURLs(member), func(url string) bool { return slices.Contains(peerURLs, url) })
+}
+
+func isListed(member *pb.Member, peers []Peer) bool {
+	return slices.ContainsFunc(peers, func(peer Peer) bool { return hasPeerURL(member, peer.URLs) })
+}
+
 // findMember returns the member that has one of peerURLs, or nil.
 func findMember(members []*pb.Member, peerURLs []string) *pb.Member {
 	for _, member := range members {
-		for _, url := range member.GetPeerURLs() {
-			// The Cluster API keeps the case in which a host name was typed.
-			if slices.Contains(peerURLs, strings.ToLower(url)) {
-				return member
-			}
+		if hasPeerURL(member, peerURLs) {
+			return member
 		}
 	}
 	return nil

@@ -3,9 +3,7 @@ package bootstrap
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"time"
 
@@ -15,10 +13,7 @@ import (
 // Path is the path of the Agent on the peer listener. It contains the version of the wire format.
 const Path = "/revstore/bootstrap/v1"
 
-const (
-	requestTimeout = time.Second
-	maxReportBytes = 1 << 20
-)
+const requestTimeout = time.Second
 
 // report is what a member tells its peers about itself.
 type report struct {
@@ -35,6 +30,10 @@ type report struct {
 	Cluster      *Cluster     `json:"cluster,omitempty"`
 	Members      []*pb.Member `json:"members,omitempty"`
 	AppliedIndex uint64       `json:"appliedIndex,omitempty,string"`
+	// PendingMembers is the list after the changes that are logged and not applied, if there are any.
+	PendingMembers []*pb.Member `json:"pendingMembers,omitempty"`
+	// IsStarting reports that the replica is not open, so its log may hold a newer list.
+	IsStarting bool `json:"isStarting,omitempty"`
 }
 
 // reply is the outcome of asking one peer for its report. The report is zero if err is set.
@@ -44,14 +43,12 @@ type reply struct {
 	err  error
 }
 
-// MembershipSource returns the current members and the index of the last applied log entry.
-type MembershipSource func() (members []*pb.Member, appliedIndex uint64)
+func (r reply) isFromInitialCluster() bool { return r.peer.Name != "" }
 
-// SetMembershipSource supplies the member list that the agent reports while a replica is running. Nil unsets it.
-func (a *Agent) SetMembershipSource(source MembershipSource) {
+func (a *Agent) setReplica(replica Replica) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.membershipSource = source
+	a.replica, a.report.IsStarting = replica, replica == nil
 }
 
 func (a *Agent) publishReport(current report) {
@@ -61,41 +58,46 @@ func (a *Agent) publishReport(current report) {
 	a.report.Name = a.config.Self.Name
 }
 
-// ServeHTTP answers a peer's poll.
-func (a *Agent) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
-	a.mutex.Lock()
-	current := a.report
-	if a.membershipSource != nil {
-		// A replica that has applied nothing may not know the members yet.
-		if members, appliedIndex := a.membershipSource(); len(members) > 0 {
-			current.Members, current.AppliedIndex = members, appliedIndex
-		}
-	}
-	a.mutex.Unlock()
-	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(current) // The peer polls again after a failure.
+func (a *Agent) publishIdentity(identity *Identity) {
+	a.publishReport(report{Cluster: &identity.Cluster, Members: identity.Members, AppliedIndex: identity.MembersIndex, IsStarting: true})
 }
 
-// pollPeers asks peers concurrently and returns their replies in the order of arrival. It returns early with the
-// first reply for which isDecisive is true.
-func (a *Agent) pollPeers(ctx context.Context, peers []Peer, isDecisive func(reply) bool) []reply {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	arrivals := make(chan reply, len(peers))
-	for _, peer := range peers {
-		go func() {
-			result := reply{peer: peer, err: errors.New("no peer URL")}
-			for _, url := range peer.URLs {
-				if result.report, result.err = a.fetchReport(ctx, url); result.err == nil {
-					break
-				}
-			}
-			arrivals <- result
-		}()
+// refreshReport returns the current report, once the member file covers it. So a new member cannot learn its id from
+// this one before this one has recorded it.
+func (a *Agent) refreshReport() report {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.replica == nil {
+		return a.report
 	}
-	var replies []reply
-	for range peers {
-		result := <-arrivals
+	applied, pending, appliedIndex := a.replica.ListMemberVersions()
+	// A replica that is catching up can be behind the list with which the member joined.
+	if appliedIndex > 0 && appliedIndex >= a.report.AppliedIndex {
+		a.report.Members, a.report.PendingMembers, a.report.AppliedIndex = applied, pending, appliedIndex
+	}
+	a.memberFile.update(a.report)
+	return a.report
+}
+
+// EncodeReport returns the answer to a peer's poll.
+func (a *Agent) EncodeReport() ([]byte, error) { return json.Marshal(a.refreshReport()) }
+
+// ServeHTTP answers a peer's poll.
+func (a *Agent) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
+	body, err := a.EncodeReport()
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	_, _ = writer.Write(body) // The peer polls again after a failure.
+}
+
+// pollPeers returns the replies of peers in the order of arrival. It returns early with the first reply for which
+// isDecisive is true.
+func (a *Agent) pollPeers(ctx context.Context, peers []Peer, timeout time.Duration, isDecisive func(reply) bool) (replies []reply) {
+	for response := range a.config.Environment.FetchReports(ctx, peers, timeout) {
+		result := decodeReply(response)
 		replies = append(replies, result)
 		if isDecisive != nil && isDecisive(result) {
 			break
@@ -104,24 +106,14 @@ func (a *Agent) pollPeers(ctx context.Context, peers []Peer, isDecisive func(rep
 	return replies
 }
 
-func (a *Agent) fetchReport(ctx context.Context, peerURL string) (report, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, peerURL+Path, nil)
-	if err != nil {
-		return report{}, err
-	}
-	response, err := a.config.Client.Do(request)
-	if err != nil {
-		return report{}, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return report{}, fmt.Errorf("%s is not the peer URL of a revstore member: status %s", peerURL, response.Status)
+func decodeReply(response Response) reply {
+	if response.Err != nil {
+		return reply{peer: response.Peer, err: response.Err}
 	}
 	var decoded report
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxReportBytes)).Decode(&decoded); err != nil {
-		return report{}, fmt.Errorf("decode report of %s: %w", peerURL, err)
+	err := json.Unmarshal(response.Body, &decoded)
+	if err != nil {
+		return reply{peer: response.Peer, err: fmt.Errorf("decode report of %v: %w", response.Peer.URLs, err)}
 	}
-	return decoded, nil
+	return reply{report: decoded, peer: response.Peer}
 }

@@ -106,3 +106,16 @@ func (n *Node) updateAbsence() {
 	}
 	lead.changes = append(lead.changes, record{kind: recordChange, payload: mustMarshalJSON(change)})
 }
+
+// ListMemberVersions returns the members as of appliedIndex, and the members after the changes that are logged and not
+// applied, or nil if there are no such changes.
+func (n *Node) ListMemberVersions() (applied, pending []Member, appliedIndex uint64) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	membership := n.applied.Membership
+	for _, logged := range n.loggedChanges {
+		membership, _ = membership.applyChange(logged.change, logged.index)
+		pending = membership.Members
+	}
+	return n.applied.Membership.Members, pending, n.applied.Index
+}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
@@ -60,7 +59,8 @@ func (n *node) runInstance(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := n.agent.RecordStart(); err != nil {
+	err = n.agent.RecordStart(current.Replica)
+	if err != nil {
 		return errors.Join(err, current.close())
 	}
 	n.logger.Info("opened data directory", "directory", n.config.DataDirectory, "name", identity.Name,
@@ -68,10 +68,16 @@ func (n *node) runInstance(ctx context.Context) error {
 
 	conflict, err := n.serveInstance(ctx, current, n.getClientDelay(identity))
 	isEmpty := current.GetStore().GetRevision() == kv.InitialRevision && len(current.ListMembers()) == 1
-	if err := errors.Join(err, current.close()); err != nil || conflict == nil {
+	err = errors.Join(err, current.close())
+	isReplaced, stopErr := n.agent.RecordStop(ctx, errors.Is(err, replica.ErrRemoved))
+	switch {
+	case stopErr != nil:
+		return stopErr
+	case isReplaced:
+		return fmt.Errorf("%w: member id %s came from an outdated member list", replica.ErrReopen, types.ID(identity.MemberID))
+	case err != nil || conflict == nil:
 		return err
-	}
-	if !isEmpty {
+	case !isEmpty:
 		return n.agent.RecordConflict(conflict)
 	}
 	if err := n.agent.AdoptClaim(conflict); err != nil {
@@ -84,6 +90,7 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 	// Metrics refer to the replica, so each instance has its own registry.
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.agent.RegisterMetrics(registry)
 	n.clientTLS.registerMetrics(registry, "client")
 	n.peerTLS.registerMetrics(registry, "peer")
 	current := &instance{peerMux: http.NewServeMux(), grpcQueue: newConnectionQueue(), foreignContacts: make(chan []string, 1)}
@@ -150,7 +157,7 @@ func (n *node) getClientDelay(identity *bootstrap.Identity) time.Duration {
 	return 0
 }
 
-// serveInstance returns when ctx ends, the replica stops, or another cluster claims the member.
+// serveInstance returns when ctx ends, the replica stops, its id is outdated, or another cluster claims the member.
 func (n *node) serveInstance(ctx context.Context, current *instance, clientDelay time.Duration) (conflict *bootstrap.Conflict, runErr error) {
 	defer startProcessorLimiter()()
 	// The replica outlives ctx, because requests in flight need it.
@@ -162,15 +169,9 @@ func (n *node) serveInstance(ctx context.Context, current *instance, clientDelay
 		runErr = current.Run(runCtx)
 	})
 	group.Go(func() { _ = current.server.GRPC.Serve(current.grpcQueue) }) // It returns only after Shutdown.
-	n.agent.SetMembershipSource(func() ([]*pb.Member, uint64) { return current.ListMembers(), current.GetStatus().AppliedIndex })
 	n.peerInstance.Store(current)
 
-	delayCtx, cancelDelay := context.WithTimeout(serveCtx, clientDelay)
-	defer cancelDelay()
-	if conflict = n.waitForConflict(delayCtx, current); conflict == nil {
-		n.clientInstance.Store(current)
-		conflict = n.waitForConflict(serveCtx, current)
-	}
+	conflict = n.superviseIdentity(serveCtx, current, clientDelay)
 
 	// Leadership moves first, so that writes on other members do not wait for this one's clients.
 	current.ResignLeadership()
@@ -181,16 +182,23 @@ func (n *node) serveInstance(ctx context.Context, current *instance, clientDelay
 	group.Wait()
 	n.clientInstance.Store(nil)
 	n.peerInstance.Store(nil)
-	n.agent.SetMembershipSource(nil)
 	return conflict, runErr
 }
 
-// waitForConflict returns the first verified claim of another cluster, or nil when ctx ends.
-func (n *node) waitForConflict(ctx context.Context, current *instance) *bootstrap.Conflict {
+// superviseIdentity admits clients after clientDelay. It returns the first verified claim of another cluster, or nil
+// when ctx ends or the member's id is outdated.
+func (n *node) superviseIdentity(ctx context.Context, current *instance, clientDelay time.Duration) *bootstrap.Conflict {
+	admissionTimer, checkTicks := time.After(clientDelay), time.Tick(bootstrap.CheckInterval)
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-admissionTimer:
+			n.clientInstance.Store(current)
+		case <-checkTicks:
+			if !n.agent.CheckIdentity(ctx) {
+				return nil
+			}
 		case claimantURLs := <-current.foreignContacts:
 			if len(current.ListMembers()) != 1 {
 				claimantURLs = nil

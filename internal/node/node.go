@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
 	"github.com/voskar-cloud/revstore/internal/replica"
+	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
 const (
@@ -61,7 +63,12 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 		return err
 	}
 	defer n.directory.Close()
-	bootstrapConfig.Client, bootstrapConfig.Logger = n.peerClient, logger
+	bootstrapConfig.Environment, bootstrapConfig.Logger = bootstrap.System{Client: n.peerClient}, logger
+	bootstrapConfig.MemberFileFS = vfs.OS{}
+	bootstrapConfig.MemberFileDirectories, err = config.listMemberFileDirectories()
+	if err != nil {
+		return err
+	}
 	n.agent = bootstrap.NewAgent(n.directory, bootstrapConfig)
 
 	closeListeners, err := n.startListeners()
@@ -74,6 +81,22 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 		logger.Warn("cannot notify systemd", "error", err)
 	}
 	return n.runInstances(ctx)
+}
+
+// listMemberFileDirectories prefers the directory of the peer certificate to the parent of the data directory. It is the
+// only other one that kubeadm mounts from the host, and "kubeadm reset" empties it.
+func (c *Config) listMemberFileDirectories() (directories []string, err error) {
+	for _, path := range []string{c.PeerTLS.CertFile, c.DataDirectory} {
+		if path == "" {
+			continue
+		}
+		absolutePath, err := filepath.Abs(path)
+		if err != nil {
+			return nil, err
+		}
+		directories = append(directories, filepath.Dir(absolutePath))
+	}
+	return directories, nil
 }
 
 func (n *node) runInstances(ctx context.Context) error {

@@ -18,11 +18,14 @@ const leaderPollInterval = time.Millisecond
 
 // ListMembers returns the applied membership, in the order of member ids.
 func (r *Replica) ListMembers() []*pb.Member {
-	var members []*pb.Member
-	for _, member := range r.node.GetStatus().Membership.Members {
-		members = append(members, exportMember(member))
+	return exportMembers(r.node.GetStatus().Membership.Members)
+}
+
+func exportMembers(members []consensus.Member) (exported []*pb.Member) {
+	for _, member := range members {
+		exported = append(exported, exportMember(member))
 	}
-	return members
+	return exported
 }
 
 func exportMember(member consensus.Member) *pb.Member {

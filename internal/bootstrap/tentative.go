@@ -1,0 +1,91 @@
+package bootstrap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// CheckIdentity keeps the member file current, and confirms a tentative id or looks for its successor: the id that a
+// newer member list has for this member's peer URL. If it returns false, the replica must stop.
+//
+// A confirmed id is never replaced. Its peer URL may have moved to another machine, which then runs as the successor.
+func (a *Agent) CheckIdentity(ctx context.Context) (isValid bool) {
+	own := a.refreshReport()
+	if a.recordConfirmation() {
+		return true
+	}
+	// The notice of removal is not enough: it needs a majority of the voters, which can include the successor.
+	replies := a.pollKnownPeers(ctx, own.Members)
+	_, err := a.findSuccessor(replies)
+	if err != nil {
+		return true
+	}
+	a.successorReplies = replies
+	return false
+}
+
+// RecordStop must be called after the replica is closed; isRemoved tells whether it stopped for its removal. It reports
+// whether it has replaced a tentative id, in which case the member must start again. For a removed tentative id, it
+// waits until a peer lists a successor or all agree that there is none.
+func (a *Agent) RecordStop(ctx context.Context, isRemoved bool) (isReplaced bool, err error) {
+	own, isConfirmed := a.refreshReport(), a.recordConfirmation()
+	a.setReplica(nil)
+	if isConfirmed {
+		return false, nil
+	}
+	// The replica may have overtaken these replies before it stopped.
+	successor, _ := a.findSuccessor(a.successorReplies)
+	if successor == nil && isRemoved {
+		successor, err = a.repeatAttempt(ctx, "the id that this member took from its peers was removed; waiting for a new one",
+			func() (*Identity, error) { return a.findSuccessor(a.pollKnownPeers(ctx, own.Members)) })
+		if err != nil && !errors.As(err, new(rejectionError)) {
+			return false, err
+		}
+	}
+	if successor == nil {
+		return false, nil
+	}
+	return true, a.storeIdentity(successor)
+}
+
+// recordConfirmation reports whether the id is confirmed, and makes that durable.
+func (a *Agent) recordConfirmation() (isConfirmed bool) {
+	stored := a.directory.record
+	if !stored.IsTentative {
+		return true
+	}
+	if !a.replica.IsMemberIDConfirmed() {
+		return false
+	}
+	// A member with a full disk keeps running, and the next call repeats the write.
+	if a.directory.writeRecord(record{Identity: stored.Identity}) == nil {
+		a.tentativeGauge.Set(0)
+	}
+	return true
+}
+
+// findSuccessor returns the identity that replaces the stored one according to replies, or the reason why none does.
+func (a *Agent) findSuccessor(replies []reply) (*Identity, error) {
+	current := a.directory.record.Identity
+	replies = selectClusterReplies(replies, current.Cluster.ID)
+	if len(replies) == 0 {
+		return nil, errors.New("no member of the cluster has answered")
+	}
+	successor, err := a.adoptCluster(replies)
+	if err != nil {
+		return nil, err
+	}
+	hasCurrentID := func(member *pb.Member) bool { return member.GetID() == current.MemberID }
+	// Two logs can hold different pending additions. Neither replaces the other until one is applied.
+	isPending := slices.ContainsFunc(replies, func(r reply) bool {
+		return r.AppliedIndex >= successor.MembersIndex && slices.ContainsFunc(r.PendingMembers, hasCurrentID)
+	})
+	if successor.MembersIndex < max(1, a.refreshReport().AppliedIndex) || isPending || slices.ContainsFunc(successor.Members, hasCurrentID) {
+		return nil, fmt.Errorf("no peer has a newer member list without member %x", current.MemberID)
+	}
+	return successor, nil
+}
