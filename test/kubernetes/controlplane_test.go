@@ -35,6 +35,18 @@ type controlPlane struct {
 }
 
 func startControlPlane(t *testing.T, cluster *localcluster.Cluster) *controlPlane {
+	plane, certificates := startAPIServer(t, cluster), cluster.Certificates
+	plane.startProcess(t, "kube-controller-manager", "--kubeconfig="+filepath.Join(plane.directory, "kubeconfig"), "--secure-port=0",
+		"--root-ca-file="+certificates.CAFile, "--service-account-private-key-file="+certificates.KeyFile,
+		"--flex-volume-plugin-dir="+filepath.Join(plane.directory, "plugins"),
+		"--kube-api-qps=500", "--kube-api-burst=1000", "--concurrent-namespace-syncs=20")
+	admin := &operator{t: t, plane: plane}
+	admin.waitForOutput("kubectl get serviceaccount/default -o name", "serviceaccount/default")
+	return plane
+}
+
+// startAPIServer starts a control plane without controllers. extraArguments override the API server's other flags.
+func startAPIServer(t *testing.T, cluster *localcluster.Cluster, extraArguments ...string) *controlPlane {
 	for _, tool := range []string{"kube-apiserver", "kube-controller-manager", "kubectl"} {
 		clustertest.FindTool(t, tool)
 	}
@@ -57,22 +69,18 @@ func startControlPlane(t *testing.T, cluster *localcluster.Cluster) *controlPlan
 	encryption := fmt.Sprintf(`{apiVersion: apiserver.config.k8s.io/v1, kind: EncryptionConfiguration,
   resources: [{resources: [podtemplates], providers: [{aescbc: {keys: [{name: test, secret: %q}]}}]}]}`,
 		base64.StdEncoding.EncodeToString([]byte(rand.Text()[:16])))
-	plane.startProcess(t, "kube-apiserver",
-		"--etcd-servers="+endpoints, "--etcd-cafile="+certificates.CAFile,
-		"--etcd-certfile="+certificates.CertFile, "--etcd-keyfile="+certificates.KeyFile,
-		"--bind-address="+host, "--advertise-address="+host, "--secure-port="+port, "--endpoint-reconciler-type=none",
-		"--tls-cert-file="+certificates.CertFile, "--tls-private-key-file="+certificates.KeyFile,
-		"--token-auth-file="+plane.writeFile(t, "tokens", token+",admin,admin,system:masters\n"), "--authorization-mode=RBAC",
-		"--service-account-issuer=https://localhost", "--service-account-key-file="+certificates.CertFile,
-		"--service-account-signing-key-file="+certificates.KeyFile, "--service-cluster-ip-range=10.96.0.0/16",
-		"--encryption-provider-config="+plane.writeFile(t, "encryption", "# YAML\n"+encryption))
+	plane.startProcess(t, "kube-apiserver", append([]string{
+		"--etcd-servers=" + endpoints, "--etcd-cafile=" + certificates.CAFile,
+		"--etcd-certfile=" + certificates.CertFile, "--etcd-keyfile=" + certificates.KeyFile,
+		"--bind-address=" + host, "--advertise-address=" + host, "--secure-port=" + port, "--endpoint-reconciler-type=none",
+		"--tls-cert-file=" + certificates.CertFile, "--tls-private-key-file=" + certificates.KeyFile,
+		"--token-auth-file=" + plane.writeFile(t, "tokens", token+",admin,admin,system:masters\n"), "--authorization-mode=RBAC",
+		"--service-account-issuer=https://localhost", "--service-account-key-file=" + certificates.CertFile,
+		"--service-account-signing-key-file=" + certificates.KeyFile, "--service-cluster-ip-range=10.96.0.0/16",
+		"--encryption-provider-config=" + plane.writeFile(t, "encryption", "# YAML\n"+encryption),
+	}, extraArguments...)...)
 	admin := &operator{t: t, plane: plane}
 	admin.waitForOutput("kubectl get --raw /readyz", "ok")
-	plane.startProcess(t, "kube-controller-manager", "--kubeconfig="+kubeconfig, "--secure-port=0",
-		"--root-ca-file="+certificates.CAFile, "--service-account-private-key-file="+certificates.KeyFile,
-		"--flex-volume-plugin-dir="+filepath.Join(plane.directory, "plugins"),
-		"--kube-api-qps=500", "--kube-api-burst=1000", "--concurrent-namespace-syncs=20")
-	admin.waitForOutput("kubectl get serviceaccount/default -o name", "serviceaccount/default")
 	return plane
 }
 
