@@ -25,7 +25,7 @@ type changeBuffer struct {
 	events                          []kv.Event
 	bufferedBytes, maxBufferedBytes int
 
-	// The revision being written.
+	// The revision being written. isOversized is set in advance once the buffer is full: deletions then need no values.
 	isOpen          bool
 	isOversized     bool
 	firstEventIndex int
@@ -54,6 +54,9 @@ func (b *changeBuffer) bufferEvent() {
 		for index := b.firstEventIndex; index < len(b.events); index++ {
 			b.omitEvent(&b.events[index])
 		}
+		if b.bufferedBytes+b.changeBytes > b.maxBufferedBytes {
+			b.bufferedBytes = b.maxBufferedBytes
+		}
 		clear(b.events[b.firstEventIndex:])
 		b.events, b.isOversized = b.events[:b.firstEventIndex], true
 	}
@@ -71,7 +74,7 @@ func (b *changeBuffer) endRevision() {
 		b.changes[len(b.changes)-1].Events = b.events[b.firstEventIndex:len(b.events):len(b.events)]
 		b.bufferedBytes += b.changeBytes
 	}
-	b.isOpen, b.isOversized, b.changeBytes = false, false, 0
+	b.isOpen, b.isOversized, b.changeBytes = false, b.bufferedBytes == b.maxBufferedBytes, 0
 }
 
 // beginRevision starts the next revision, unless one is being written. It is called for each event, so that a
