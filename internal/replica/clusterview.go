@@ -66,23 +66,35 @@ func (v clusterView) classifyVotersBySpace() (fullIDs []uint64, spaceCount int) 
 }
 
 // getMajorityPolicy returns the lowest retention and quota that a majority of the voters allows, so that a minority
-// with wrong flags can neither expire history nor stop writes.
-func (v clusterView) getMajorityPolicy() (policy mvcc.Policy, isKnown bool) {
-	var retentions []time.Duration
+// with wrong flags can neither expire history nor stop writes. Where no value has a majority, that of current remains.
+func (v clusterView) getMajorityPolicy(current mvcc.Policy) mvcc.Policy {
+	// A retention of zero is neither shorter nor longer than a window: each discards history that the other keeps.
+	var windows []time.Duration
 	var quotas []uint64
 	for _, id := range v.voterIDs {
-		if report, found := v.reports[id]; found {
-			retentions = append(retentions, report.Retention)
-			// Zero means no quota and must sort last.
-			quotas = append(quotas, uint64(report.QuotaBytes)-1)
+		report, found := v.reports[id]
+		if !found {
+			continue
 		}
+		if report.Retention > 0 {
+			windows = append(windows, report.Retention)
+		}
+		// Zero means no quota and must sort last.
+		quotas = append(quotas, uint64(report.QuotaBytes)-1)
 	}
-	if len(retentions) < v.getMajority() {
-		return mvcc.Policy{}, false
-	}
-	slices.Sort(retentions)
+	slices.Sort(windows)
 	slices.Sort(quotas)
-	return mvcc.Policy{Retention: retentions[v.getMajority()-1], QuotaBytes: int64(quotas[v.getMajority()-1] + 1)}, true
+	policy, majority := current, v.getMajority()
+	if len(quotas) >= majority {
+		policy.QuotaBytes = int64(quotas[majority-1] + 1)
+	}
+	switch {
+	case len(windows) >= majority:
+		policy.Retention = windows[majority-1]
+	case len(quotas)-len(windows) >= majority:
+		policy.Retention = 0
+	}
+	return policy
 }
 
 // getAlarmChange returns the next change to the NOSPACE alarms, or nil. Writes are refused only while the voters

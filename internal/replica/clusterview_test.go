@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -27,4 +30,35 @@ func TestClusterVersionNeedsCurrentReportOfEveryMember(t *testing.T) {
 		version, isComplete := clusterView{Status: &consensus.Status{Membership: membership}, reports: test.reports}.getCommonVersion()
 		require.Equal(t, test.isRaised, isComplete && version == mvcc.ClusterVersion2, name)
 	}
+}
+
+func TestMinorityCannotShortenWindowOrLowerQuota(t *testing.T) {
+	// With -1 the voter has not reported.
+	values := []int64{-1, 0, 1, 2, 3}
+	rapid.Check(t, func(t *rapid.T) {
+		flags := rapid.SliceOfN(rapid.SampledFrom(values), 1, 5).Draw(t, "flags")
+		view := clusterView{reports: map[uint64]memberReport{}}
+		for id, flag := range flags {
+			view.voterIDs = append(view.voterIDs, uint64(id))
+			if flag >= 0 {
+				view.reports[uint64(id)] = memberReport{Retention: time.Duration(flag), QuotaBytes: flag}
+			}
+		}
+		hasMajority := func(matches func(flag int64) bool) bool {
+			others := slices.DeleteFunc(slices.Clone(flags), matches)
+			return len(flags)-len(others) >= view.getMajority()
+		}
+		current := mvcc.Policy{Retention: 9, QuotaBytes: 9}
+		policy := view.getMajorityPolicy(current)
+		retention, quota := int64(policy.Retention), policy.QuotaBytes
+		require.True(t, policy.Retention == current.Retention ||
+			hasMajority(func(flag int64) bool { return flag == retention || flag > 0 && flag < retention }), "retention %d", retention)
+		require.True(t, quota == current.QuotaBytes || quota == 0 ||
+			hasMajority(func(flag int64) bool { return flag > 0 && flag <= quota }), "quota %d", quota)
+		for _, value := range values[1:] {
+			if hasMajority(func(flag int64) bool { return flag == value }) {
+				require.Equal(t, mvcc.Policy{Retention: time.Duration(value), QuotaBytes: value}, policy)
+			}
+		}
+	})
 }

@@ -76,9 +76,11 @@ func (r *Replica) proposeNextUpdate(view clusterView) {
 	state := &r.supervisor
 	var command []byte
 	if view.LeaderID == r.config.MemberID {
-		if policy, isKnown := view.getMajorityPolicy(); isKnown && policy != r.GetStore().GetPolicy() {
+		current := r.GetStore().GetPolicy()
+		policy, request := view.getMajorityPolicy(current), view.getAlarmChange(r.GetStore().GetAlarms())
+		if policy != current {
 			command = mvcc.EncodePolicy(policy)
-		} else if request := view.getAlarmChange(r.GetStore().GetAlarms()); request != nil {
+		} else if request != nil {
 			r.config.Logger.Warn("changing the space alarm", "action", request.GetAction(), "member", types.ID(request.GetMemberID()).String())
 			command = mvcc.EncodeAlarm(request)
 		}
