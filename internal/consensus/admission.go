@@ -1,12 +1,15 @@
 package consensus
 
-import "time"
+import (
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/membudget"
+)
 
 const (
-	// maxPendingCount and maxPendingBytes bound the proposals of this member that are not applied yet. Because every
+	// maxPendingCount and membudget.PendingWrites bound the proposals of this member that are not applied yet. Because every
 	// member is bounded, so are the leader's queue and the uncommitted log.
 	maxPendingCount = 16384
-	maxPendingBytes = 32 << 20
 	// A queue is congested if it has minCongestedCount proposals and the oldest has waited for minCongestedDelay.
 	minCongestedCount = 2048
 	minCongestedDelay = 250 * time.Millisecond
@@ -23,7 +26,7 @@ type admission struct {
 
 // admitProposal reports whether the queue accepts another proposal at the monotonic time now.
 func (q *proposalQueue) admitProposal(now time.Duration) bool {
-	if len(q.pending) >= maxPendingCount || q.pendingBytes >= maxPendingBytes {
+	if len(q.pending) >= maxPendingCount || q.pendingBytes >= q.memory.GetBytes(membudget.PendingWrites) {
 		return false
 	}
 	if len(q.pending) < minCongestedCount || now-q.pending[0].startTime < minCongestedDelay {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/voskar-cloud/revstore/internal/clock"
+	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/wal"
 )
 
@@ -54,6 +55,8 @@ type Config struct {
 	ElectionTimeout   time.Duration
 	// RetainedLogBytes is the size of the log tail kept for members that fall behind.
 	RetainedLogBytes int64
+	// Memory bounds the pending proposals.
+	Memory membudget.Budget
 	// ReceiveGossip is called, without the Node's mutex, with the payload of a peer's Broadcast.
 	ReceiveGossip func(from uint64, payload []byte)
 	Logger        *slog.Logger

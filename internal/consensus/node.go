@@ -86,6 +86,7 @@ func New(config Config) (*Node, error) {
 		logger:            config.Logger,
 		metrics:           newMetrics(config.Registerer),
 		proposerID:        config.Random.Uint64() | 1,
+		proposals:         proposalQueue{memory: config.Memory},
 		appendSignal:      make(signal, 1),
 		applySignal:       make(signal, 1),
 		maintenanceSignal: make(signal, 1),

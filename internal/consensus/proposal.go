@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/voskar-cloud/revstore/internal/membudget"
 )
 
 const (
@@ -49,6 +51,7 @@ type proposalQueue struct {
 	// pending is ordered by sequence number. Its first element has not completed.
 	pending      []*proposal
 	pendingBytes int
+	memory       membudget.Budget
 	unsent       []*proposal
 	lastSequence uint64
 	// forwardIndex is the last log index at forwardTime, when proposals were last sent.

@@ -5,8 +5,11 @@
 // garbage.
 package membudget
 
-// Budget is the memory of a process in bytes. The zero value gives every share its maximum.
+// Budget is the memory of a process in bytes.
 type Budget int64
+
+// Ample, the zero value, gives every share its maximum.
+const Ample Budget = 0
 
 // MinBudget is the smallest budget whose shares can return a value of the default maximum size in any response.
 const MinBudget Budget = 48 << 20
@@ -22,8 +25,8 @@ const (
 	LargeResponses
 	// PendingWrites holds the commands that this member has proposed and not applied.
 	PendingWrites
-	// PeerQueues holds the messages that wait for the other members.
-	PeerQueues
+	// PeerQueue holds the messages that wait for one other member. It fills only while that member does not read.
+	PeerQueue
 	// LogCache holds the newest entries of the Raft log.
 	LogCache
 	// ApplyValues, ApplyEvents and ApplyResults hold what one call of Apply loads in advance, collects for watchers and
@@ -48,7 +51,7 @@ var shares = [shareCount]struct{ divisor, maxBytes int64 }{
 	MediumResponses: {8, 512 << 20},
 	LargeResponses:  {4, 2<<30 - 1}, // The size limit of a gRPC message.
 	PendingWrites:   {64, 32 << 20},
-	PeerQueues:      {32, 128 << 20},
+	PeerQueue:       {64, 32 << 20},
 	LogCache:        {64, 32 << 20},
 	ApplyValues:     {64, 64 << 20},
 	ApplyEvents:     {64, 64 << 20},
@@ -61,7 +64,7 @@ var shares = [shareCount]struct{ divisor, maxBytes int64 }{
 
 // GetBytes returns the size of share.
 func (b Budget) GetBytes(share Share) int {
-	if b == 0 {
+	if b == Ample {
 		return int(shares[share].maxBytes)
 	}
 	return int(min(int64(b)/shares[share].divisor, shares[share].maxBytes))

@@ -11,7 +11,7 @@ func TestSharesLeaveOneQuarterOfEveryBudget(t *testing.T) {
 		totalBytes := 0
 		for share := range shareCount {
 			require.Positive(t, budget.GetBytes(share))
-			require.LessOrEqual(t, budget.GetBytes(share), Budget(0).GetBytes(share))
+			require.LessOrEqual(t, budget.GetBytes(share), Ample.GetBytes(share))
 			totalBytes += budget.GetBytes(share)
 		}
 		require.LessOrEqual(t, Budget(totalBytes), budget/4*3)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
+	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/transport"
 )
 
@@ -22,6 +23,8 @@ const (
 	// MaxRequestBytesLimit leaves room in a peer message for the rest of a log entry. An entry that no message can
 	// carry would block the log forever.
 	MaxRequestBytesLimit = transport.MaxMessageBytes / 2
+	// minMemoryBudget leaves room for the buffers of storage files, whose size must be the same on all members.
+	minMemoryBudget = 256 << 20
 )
 
 // Config holds the settings of a member. RegisterFlags documents each and sets its default.
@@ -45,6 +48,7 @@ type Config struct {
 
 	HistoryRetention       time.Duration
 	QuotaBytes             int64
+	MemoryBudget           membudget.Budget
 	MaxRequestBytes        int
 	MaxTxnOps              int
 	ProgressNotifyInterval time.Duration
@@ -147,6 +151,7 @@ func (c *Config) validateLimits() error {
 	check(c.HistoryRetention >= 0, "history-retention", c.HistoryRetention, "0 or more")
 	check(c.MaxRequestBytes > 0 && c.MaxRequestBytes <= MaxRequestBytesLimit, "max-request-bytes", c.MaxRequestBytes,
 		fmt.Sprint("1 to ", MaxRequestBytesLimit))
+	check(c.MemoryBudget == 0 || c.MemoryBudget >= minMemoryBudget, "memory-budget", c.MemoryBudget, fmt.Sprintf("%dMiB or more", minMemoryBudget>>20))
 	check(c.MaxTxnOps > 0, "max-txn-ops", c.MaxTxnOps, "1 or more")
 	check(c.ProgressNotifyInterval >= 0, "watch-progress-notify-interval", c.ProgressNotifyInterval, "0 or more")
 	check(c.HeartbeatInterval >= time.Millisecond, "heartbeat-interval", c.HeartbeatInterval, "1ms or more")

@@ -10,15 +10,14 @@ import (
 )
 
 const (
-	// heapHeadroomBytes is the garbage that may accumulate between collections, within the limits below.
-	heapHeadroomBytes = 320 << 20
-	minGCPercent      = 50
-	maxGCPercent      = 100
-	// targetHeapBytes is the heap size at which the process has about 1 GB of anonymous memory. To stay below it, the
-	// percentage falls further, as far as minReducedGCPercent, while collections remain minGCInterval apart.
-	targetHeapBytes     = 800_000_000
-	minReducedGCPercent = 20
-	minGCInterval       = time.Second
+	// The garbage that may accumulate between collections is maxGCPercent of a live heap of up to smallHeapBytes. The
+	// percentage falls linearly, and reaches minGCPercent at twice that size.
+	smallHeapBytes = 320 << 20
+	maxGCPercent   = 100
+	minGCPercent   = 20
+	// It rises again, as far as maxBusyGCPercent, to keep collections minGCInterval apart.
+	maxBusyGCPercent = 50
+	minGCInterval    = time.Second
 	// gcPercentStep makes changes rare, because each one stops all goroutines.
 	gcPercentStep     = 10
 	heapCheckInterval = 5 * time.Second
@@ -26,7 +25,7 @@ const (
 
 // limitHeapHeadroom adjusts the garbage collector until ctx ends, unless the operator set GOGC. By default the heap
 // grows to twice its live size, but most of that is the key index, which produces little garbage and is cheap to mark.
-// Unlike a memory limit, a percentage cannot make a larger store collect continuously. See journal/key-index.md.
+// The memory that the heap leaves caches the storage files. See journal/key-index.md.
 func limitHeapHeadroom(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
@@ -51,10 +50,8 @@ func limitHeapHeadroom(ctx context.Context) {
 }
 
 func computeGCPercent(liveBytes uint64, allocatedBytesPerSecond float64) uint64 {
-	convertToPercent := func(headroomBytes float64) float64 {
-		return math.Round(100*headroomBytes/float64(max(liveBytes, 1))/gcPercentStep) * gcPercentStep
-	}
-	percent := min(max(convertToPercent(heapHeadroomBytes), minGCPercent), maxGCPercent)
-	reducedHeadroomBytes := max(targetHeapBytes-float64(liveBytes), allocatedBytesPerSecond*minGCInterval.Seconds())
-	return uint64(min(percent, max(convertToPercent(reducedHeadroomBytes), minReducedGCPercent)))
+	live := float64(max(liveBytes, 1))
+	percentBySize := maxGCPercent - (maxGCPercent-minGCPercent)*min(max(live/smallHeapBytes-1, 0), 1)
+	percentByRate := min(100*allocatedBytesPerSecond*minGCInterval.Seconds()/live, maxBusyGCPercent)
+	return uint64(math.Round(max(percentBySize, percentByRate)/gcPercentStep) * gcPercentStep)
 }

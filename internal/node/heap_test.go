@@ -12,14 +12,14 @@ func TestGCPercentFallsAsLiveHeapGrows(t *testing.T) {
 	}
 }
 
-func TestGCPercentFallsFurtherAboveTargetWhileCollectionsAreRare(t *testing.T) {
+func TestGCPercentFallsFurtherWhileCollectionsAreRare(t *testing.T) {
 	for name, test := range map[string]struct {
 		liveBytes       uint64
 		bytesPerSecond  float64
 		expectedPercent uint64
 	}{
-		"below the target":        {400e6, 0, 80},
-		"limited by the target":   {570e6, 100e6, 40},
+		"small heap":              {400e6, 0, 80},
+		"limited by the size":     {570e6, 100e6, 40},
 		"limited by the interval": {700e6, 210e6, 30},
 		"limited by the minimum":  {2e9, 100e6, 20},
 	} {

@@ -20,6 +20,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
 	"github.com/voskar-cloud/revstore/internal/clock"
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/replica"
 	"github.com/voskar-cloud/revstore/internal/snapshot"
@@ -91,6 +92,7 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n.agent.RegisterMetrics(registry)
+	registerMemoryBudget(registry, n.config.MemoryBudget)
 	n.clientTLS.registerMetrics(registry, "client")
 	n.peerTLS.registerMetrics(registry, "peer")
 	current := &instance{peerMux: http.NewServeMux(), grpcQueue: newConnectionQueue(), foreignContacts: make(chan []string, 1)}
@@ -101,6 +103,7 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 		PeerURLs:         n.config.AdvertisePeerURLs.formatSorted(),
 		GetTLSConfig:     n.peerTLS.getConfig,
 		Handler:          current,
+		QueueBytes:       n.config.MemoryBudget.GetBytes(membudget.PeerQueue),
 		Registerer:       registry,
 		OnForeignCluster: current.recordForeignContact,
 		IdleTimeout:      max(time.Second, 2*n.config.ElectionTimeout),
@@ -118,7 +121,8 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 		Directory:  n.directory.ReplicaPath,
 		FS:         vfs.OS{},
 		Clock:      clock.System{},
-		OpenEngine: segment.Open,
+		OpenEngine: segment.NewOptions(n.config.MemoryBudget).Open,
+		Memory:     n.config.MemoryBudget,
 		Network:    current.transport,
 		GetSnapshotSource: func(memberID uint64) snapshot.Source {
 			return snapshot.NewHTTPSource(n.peerClient, current.choosePeerURL(memberID), identity.Cluster.ID)

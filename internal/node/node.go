@@ -45,6 +45,10 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	config.MemoryBudget, err = applyMemoryBudget(config.MemoryBudget)
+	if err != nil {
+		return err
+	}
 	heapContext, stopHeapLimit := context.WithCancel(ctx)
 	defer stopHeapLimit()
 	go limitHeapHeadroom(heapContext)

@@ -63,6 +63,7 @@ func openMachine(config Config, dataDirectory directory, hub *watch.Hub) (*machi
 	if err != nil {
 		return nil, nil, errors.Join(err, m.close())
 	}
+	m.store.SetMemoryBudget(config.Memory)
 	hub.SetSource(m.store)
 	return m, metadata.ConsensusState, nil
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/clock"
 	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/snapshot"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -65,6 +66,7 @@ type Config struct {
 	ElectionTimeout   time.Duration
 	RetainedLogBytes  int64
 	LogSegmentBytes   int64
+	Memory            membudget.Budget
 	Watch             watch.Config
 	Random            *rand.Rand
 }
@@ -86,6 +88,8 @@ func Open(config Config) (*Replica, error) {
 	config.HeartbeatInterval = cmp.Or(config.HeartbeatInterval, DefaultHeartbeatInterval)
 	config.ElectionTimeout = cmp.Or(config.ElectionTimeout, DefaultElectionTimeout)
 	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
+	config.Watch.RecentBytes = cmp.Or(config.Watch.RecentBytes, config.Memory.GetBytes(membudget.RecentEvents))
+	config.Watch.ReplayBytes = cmp.Or(config.Watch.ReplayBytes, config.Memory.GetBytes(membudget.ReplayedEvents))
 	if config.Random == nil {
 		config.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	}
@@ -117,7 +121,7 @@ func (r *Replica) open() (err error) {
 	if err := r.directory.checkDamageMarker(); err != nil {
 		return err
 	}
-	options := wal.Options{Clock: r.config.Clock, SegmentBytes: r.config.LogSegmentBytes}
+	options := wal.Options{Clock: r.config.Clock, SegmentBytes: r.config.LogSegmentBytes, CacheBytes: int64(r.config.Memory.GetBytes(membudget.LogCache))}
 	if r.log, err = wal.Open(r.fileSystem, r.directory.getLogPath(), options); err != nil {
 		return err
 	}
@@ -146,6 +150,7 @@ func (r *Replica) open() (err error) {
 		HeartbeatInterval: r.config.HeartbeatInterval,
 		ElectionTimeout:   r.config.ElectionTimeout,
 		RetainedLogBytes:  r.config.RetainedLogBytes,
+		Memory:            r.config.Memory,
 		ReceiveGossip:     r.receiveGossip,
 		Logger:            r.config.Logger,
 		Registerer:        r.config.Registerer,

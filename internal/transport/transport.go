@@ -11,6 +11,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
+
+	"github.com/voskar-cloud/revstore/internal/membudget"
 )
 
 const (
@@ -19,7 +21,6 @@ const (
 	// MaxMessageBytes is the size of the largest message.
 	MaxMessageBytes = 64 << 20
 
-	defaultQueueBytes  = 32 << 20
 	defaultIdleTimeout = time.Second
 	// keepalivesPerTimeout is the number of keepalives that must be lost before a connection is given up.
 	keepalivesPerTimeout = 8
@@ -51,7 +52,7 @@ type Config struct {
 	OnForeignCluster func(Handshake)
 	// IdleTimeout is the silence after which a connection is replaced. The default is one second.
 	IdleTimeout time.Duration
-	// QueueBytes bounds the messages that wait for one peer, apart from the write in progress. The default is 32 MiB.
+	// QueueBytes bounds the messages that wait for one peer, apart from the write in progress.
 	QueueBytes int
 }
 
@@ -75,7 +76,7 @@ type Transport struct {
 func New(config Config) *Transport {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
-	config.QueueBytes = cmp.Or(config.QueueBytes, defaultQueueBytes)
+	config.QueueBytes = cmp.Or(config.QueueBytes, membudget.Ample.GetBytes(membudget.PeerQueue))
 	t := &Transport{
 		config: config, metrics: newMetrics(config), refusalLog: rate.Sometimes{Interval: refusalLogInterval},
 		receivers: map[uint64]*receiver{}, senders: map[uint64]*sender{},

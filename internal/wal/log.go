@@ -23,7 +23,6 @@ var (
 
 const (
 	defaultSegmentBytes = 32 << 20
-	defaultCacheBytes   = 32 << 20
 	// maxIdleBufferBytes bounds the write buffer that stays allocated after a large group.
 	maxIdleBufferBytes = 4 << 20
 	// A file is sealed when less than this fraction of it is free, so that few groups extend a file.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/clock"
+	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
@@ -22,7 +23,7 @@ func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 		options.Clock = clock.System{}
 	}
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
-	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
+	options.CacheBytes = cmp.Or(options.CacheBytes, int64(membudget.Ample.GetBytes(membudget.LogCache)))
 	opener := opener{Log: &Log{fs: fs, directory: directory, options: options, buffer: make([]byte, groupHeaderBytes)}}
 	if err := opener.openLog(); err != nil {
 		for _, file := range opener.files {

@@ -32,7 +32,7 @@ func NewOptions(memory membudget.Budget) Options {
 
 // Open is the storage.OpenFunc with the options of a member that has ample memory.
 func Open(fileSystem vfs.FS, path string) (storage.Engine, error) {
-	return NewOptions(0).Open(fileSystem, path)
+	return NewOptions(membudget.Ample).Open(fileSystem, path)
 }
 
 // getBufferBytes returns the size of a log file's buffer, which has room for a last record of ordinary size.

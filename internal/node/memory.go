@@ -1,0 +1,32 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/voskar-cloud/revstore/internal/membudget"
+)
+
+// applyMemoryBudget returns configured or, if that is zero, the limit of the cgroup or else the machine's memory. It sets
+// Go's memory limit to 90% of the result, unless the operator set GOMEMLIMIT.
+func applyMemoryBudget(configured membudget.Budget) (membudget.Budget, error) {
+	provider := memlimit.Limit(uint64(configured))
+	if configured == 0 {
+		provider = memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)
+	}
+	budgetBytes, err := provider()
+	if err != nil {
+		return 0, fmt.Errorf("determine the available memory; set --memory-budget instead: %w", err)
+	}
+	_, err = memlimit.Set(memlimit.WithProvider(memlimit.Limit(budgetBytes)))
+	return membudget.Budget(budgetBytes), err
+}
+
+func registerMemoryBudget(registry prometheus.Registerer, budget membudget.Budget) {
+	promauto.With(registry).NewGauge(prometheus.GaugeOpts{
+		Name: "revstore_memory_budget_bytes", Help: "The memory for which queues, caches and responses are sized.",
+	}).Set(float64(budget))
+}
