@@ -2,10 +2,14 @@ package client
 
 import (
 	"context"
+	"errors"
+	"io"
 	"iter"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 )
@@ -111,7 +115,8 @@ type RestoreOptions struct {
 	GuardRevision int64
 }
 
-// Restore makes keys equal to their state at revision, in one new revision: it also deletes the keys created since.
+// Restore atomically makes keys equal to their state at revision: it also deletes the keys created since. Each changed
+// key gets its own revision, from the response's FirstRevision to its Revision.
 // It copies bytes, and so applies none of the safety rules that revctl has for Kubernetes objects.
 func (c *Client) Restore(ctx context.Context, keys Keys, revision int64, options RestoreOptions) (*historypb.RestoreResponse, error) {
 	request := newRestoreRequest(keys, options)
@@ -119,7 +124,7 @@ func (c *Client) Restore(ctx context.Context, keys Keys, revision int64, options
 	return sendRequest(ctx, c, c.history.Restore, request, 1)
 }
 
-// Undelete recreates, in one new revision, each absent key whose last deletion is retained and is at or after
+// Undelete atomically recreates each absent key whose last deletion is retained and is at or after
 // minRevision.
 func (c *Client) Undelete(ctx context.Context, keys Keys, minRevision int64, options RestoreOptions) (*historypb.RestoreResponse, error) {
 	request := newRestoreRequest(keys, options)
@@ -136,11 +141,38 @@ func newRestoreRequest(keys Keys, options RestoreOptions) *historypb.RestoreRequ
 	}
 }
 
-// ApplyRestore makes writes that the caller planned, in one new revision that is recorded as a restore of
-// sourceRevision. It fails with ErrConflict unless every write's guard holds.
+// maxRestoreMessageBytes is below the default --max-request-bytes of 1.5 MiB.
+const maxRestoreMessageBytes = 1 << 20
+
+// ApplyRestore atomically makes writes that the caller planned, in their order and in consecutive revisions that are
+// recorded as a restore of sourceRevision. It fails with ErrConflict unless every write's guard holds.
 func (c *Client) ApplyRestore(ctx context.Context, sourceRevision int64, writes []*historypb.RestoreWrite) (*historypb.RestoreResponse, error) {
-	source := &historypb.RestoreRequest_Writes{Writes: &historypb.RestoreWrites{SourceRevision: sourceRevision, Writes: writes}}
-	return sendRequest(ctx, c, c.history.Restore, &historypb.RestoreRequest{Source: source}, 1)
+	last, lastBytes := &historypb.RestoreWrites{SourceRevision: sourceRevision}, 0
+	messages := []*historypb.RestoreWrites{last}
+	for _, write := range writes {
+		writeBytes := proto.Size(write)
+		if lastBytes > 0 && lastBytes+writeBytes > maxRestoreMessageBytes {
+			last, lastBytes = &historypb.RestoreWrites{}, 0
+			messages = append(messages, last)
+		}
+		last.Writes, lastBytes = append(last.Writes, write), lastBytes+writeBytes
+	}
+	if len(messages) > 1 {
+		return sendRequest(ctx, c, c.streamRestore, messages, 1)
+	}
+	return sendRequest(ctx, c, c.history.Restore, &historypb.RestoreRequest{Source: &historypb.RestoreRequest_Writes{Writes: last}}, 1)
+}
+
+func (c *Client) streamRestore(ctx context.Context, messages []*historypb.RestoreWrites, options ...grpc.CallOption) (*historypb.RestoreResponse, error) {
+	stream, err := c.history.RestoreStream(ctx, options...)
+	for index := 0; index < len(messages) && err == nil; index++ {
+		err = stream.Send(messages[index])
+	}
+	// With io.EOF the call has already ended, and the receive returns its status.
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return stream.CloseAndRecv()
 }
 
 // Purge irreversibly discards the history before revision, or before the current revision if it is zero. It returns

@@ -2,8 +2,14 @@ package api
 
 import (
 	"context"
+	"errors"
+	"io"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
@@ -15,6 +21,12 @@ type historyServer struct {
 	historypb.UnimplementedHistoryServer
 	*service
 	watches *watchServer
+	// restoreStreams admits one RestoreStream call at a time, because each holds its whole request in memory.
+	restoreStreams *semaphore.Weighted
+}
+
+func newHistoryServer(base *service, watches *watchServer) *historyServer {
+	return &historyServer{service: base, watches: watches, restoreStreams: semaphore.NewWeighted(1)}
 }
 
 func (s *historyServer) ListVersions(
@@ -53,7 +65,59 @@ func (s *historyServer) Restore(ctx context.Context, request *historypb.RestoreR
 	if proto.Size(request) > s.MaxRequestBytes {
 		return nil, rpctypes.ErrGRPCRequestTooLarge
 	}
-	if err := s.prepareRead(ctx, false); err != nil {
+	return s.executeRestore(ctx, request)
+}
+
+func (s *historyServer) RestoreStream(stream historypb.History_RestoreStreamServer) error {
+	ctx := stream.Context()
+	err := s.restoreStreams.Acquire(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer s.restoreStreams.Release(1)
+	// Only the end of the call interrupts a receive, and a paused client must not keep the semaphore.
+	writes, received := &historypb.RestoreWrites{}, make(chan error, 1)
+	go func() { received <- s.receiveWrites(stream, writes) }()
+	select {
+	case err = <-received:
+	case <-time.After(s.RequestTimeout):
+		err = grpcstatus.Errorf(codes.DeadlineExceeded, "revstore: restore stream did not end within %s", s.RequestTimeout)
+	}
+	if err != nil {
+		return err
+	}
+	response, err := s.executeRestore(ctx, &historypb.RestoreRequest{Source: &historypb.RestoreRequest_Writes{Writes: writes}})
+	if err != nil {
+		return err
+	}
+	return stream.SendAndClose(response)
+}
+
+// receiveWrites merges the messages of stream into writes, until the client closes it.
+func (s *historyServer) receiveWrites(stream historypb.History_RestoreStreamServer, writes *historypb.RestoreWrites) error {
+	for totalBytes := 0; ; {
+		message, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		messageBytes := proto.Size(message)
+		totalBytes += messageBytes
+		switch {
+		case messageBytes > s.MaxRequestBytes:
+			return rpctypes.ErrGRPCRequestTooLarge
+		case totalBytes > historypb.MaxRestoreStreamBytes || len(writes.Writes)+len(message.Writes) > historypb.MaxRestoreKeys:
+			return grpcstatus.Errorf(codes.InvalidArgument, "revstore: restore exceeds the limit of %d keys or %d MiB in one stream",
+				historypb.MaxRestoreKeys, historypb.MaxRestoreStreamBytes>>20)
+		}
+		proto.Merge(writes, message)
+	}
+}
+
+func (s *historyServer) executeRestore(ctx context.Context, request *historypb.RestoreRequest) (*historypb.RestoreResponse, error) {
+	err := s.prepareRead(ctx, false)
+	if err != nil {
 		return nil, err
 	}
 	response, command, err := s.Backend.GetStore().PlanRestore(ctx, request)

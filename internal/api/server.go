@@ -124,7 +124,7 @@ func NewServer(config Config) *Server {
 	pb.RegisterLeaseServer(server, &leaseServer{service: base})
 	pb.RegisterClusterServer(server, &clusterServer{service: base})
 	pb.RegisterMaintenanceServer(server, &maintenanceServer{service: base})
-	historypb.RegisterHistoryServer(server, &historyServer{service: base, watches: watches})
+	historypb.RegisterHistoryServer(server, newHistoryServer(base, watches))
 	grpc_health_v1.RegisterHealthServer(server, &healthServer{service: base})
 	interceptor.metrics.addMethods(server)
 	registerStoreMetrics(config.Registry, config.Backend)

@@ -9,34 +9,54 @@ import (
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
 )
 
 const (
-	// maxBatchRequestBytes leaves room below the default --max-request-bytes of 1.5 MiB for a status that has grown.
+	// maxBatchRequestBytes keeps the time between a batch's evaluation and its write short.
 	maxBatchRequestBytes = 1 << 20
 	writeOverheadBytes   = 24
-	// After a failed guard, a batch is checked and sent again. From splitAttempt on it is also halved each time, so that
-	// frequent status updates of many objects cannot defeat it indefinitely.
+	// After a failed guard, the steps are evaluated and sent again. From splitAttempt on, ApplyInBatches also halves the
+	// batch each time, so that frequent status updates of many objects cannot defeat it indefinitely.
 	splitAttempt = 3
 	maxAttempts  = 30
 )
 
-// Progress describes the writes of a plan after one of its revisions.
+// ErrNeedsBatches reports that Apply wrote nothing, because the plan is too large for one restore or its objects are
+// updated too frequently.
+var ErrNeedsBatches = errors.New("the plan cannot be applied atomically, so nothing was changed")
+
+// Progress describes the writes of a plan after one of its batches.
 type Progress struct {
 	WrittenCount, TotalCount int
-	Revision                 int64
+	// Response is that of the batch.
+	Response *historypb.RestoreResponse
 }
 
-// Apply makes the plan's writes, in as few revisions as the request limits allow, and calls reportProgress after each
-// revision. It fails with client.ErrConflict if an object has changed, in more than what controllers maintain, since
-// it was planned. After any error, a new plan for the same request covers exactly the remaining writes.
+// Apply makes all of the plan's writes or none, each in its own revision, and then calls reportProgress. It fails with
+// client.ErrConflict if an object has changed, in more than what controllers maintain, since it was planned.
 func (p *Plan) Apply(ctx context.Context, reportProgress func(Progress)) error {
+	return p.applySteps(ctx, true, reportProgress)
+}
+
+// ApplyInBatches is Apply in several atomic batches, and calls reportProgress after each. After any error, a new plan
+// for the same request covers exactly the remaining writes.
+func (p *Plan) ApplyInBatches(ctx context.Context, reportProgress func(Progress)) error {
+	return p.applySteps(ctx, false, reportProgress)
+}
+
+func (p *Plan) applySteps(ctx context.Context, isAtomic bool, reportProgress func(Progress)) error {
 	steps := p.ListSteps(Action.IsWrite)
 	for writtenCount := 0; writtenCount < len(steps); {
-		batchLength, err := p.applyBatch(ctx, p.selectBatch(steps[writtenCount:]))
+		batch := steps[writtenCount:]
+		if !isAtomic {
+			batch = p.selectBatch(batch)
+		}
+		batchLength, response, err := p.applyBatch(ctx, batch, isAtomic)
 		if errors.Is(err, rpctypes.ErrCompacted) && !p.sendsSources {
 			p.sendsSources = true
 			continue
@@ -44,7 +64,7 @@ func (p *Plan) Apply(ctx context.Context, reportProgress func(Progress)) error {
 			return err
 		}
 		writtenCount += batchLength
-		reportProgress(Progress{WrittenCount: writtenCount, TotalCount: len(steps), Revision: steps[writtenCount-1].writtenRevision})
+		reportProgress(Progress{WrittenCount: writtenCount, TotalCount: len(steps), Response: response})
 	}
 	return nil
 }
@@ -74,25 +94,31 @@ func (p *Plan) selectBatch(steps []*Step) []*Step {
 	return steps
 }
 
-// applyBatch writes a prefix of batch in one revision, and returns its length.
-func (p *Plan) applyBatch(ctx context.Context, batch []*Step) (int, error) {
+// applyBatch writes batch, or a prefix of it unless isAtomic, with one restore. It returns the number of written steps.
+func (p *Plan) applyBatch(ctx context.Context, batch []*Step, isAtomic bool) (int, *historypb.RestoreResponse, error) {
 	for attempt := 1; ; attempt++ {
 		writes, err := p.prepareWrites(ctx, batch)
 		if err != nil {
-			return 0, err
+			return 0, nil, err
 		}
 		response, err := p.store.client.ApplyRestore(ctx, p.SourceRevision, writes)
-		if err == nil {
+		isConflict := errors.Is(err, client.ErrConflict)
+		switch {
+		case err == nil:
 			for _, step := range batch {
 				step.writtenRevision = response.GetRevision()
 			}
-			return len(batch), nil
-		}
-		if !errors.Is(err, client.ErrConflict) || attempt == maxAttempts {
-			return 0, err
-		}
-		if attempt >= splitAttempt {
-			batch = batch[:max(len(batch)/2, 1)]
+			return len(batch), response, nil
+		case isConflict && attempt < maxAttempts:
+			if !isAtomic && attempt >= splitAttempt {
+				batch = batch[:max(len(batch)/2, 1)]
+			}
+		case isAtomic && len(batch) > 1 && isConflict:
+			return 0, nil, fmt.Errorf("%w: controllers updated one of its objects during each of %d attempts", ErrNeedsBatches, attempt)
+		case isAtomic && len(batch) > 1 && status.Code(err) == codes.InvalidArgument:
+			return 0, nil, fmt.Errorf("%w: %w", ErrNeedsBatches, err)
+		default:
+			return 0, nil, err
 		}
 	}
 }
@@ -117,6 +143,8 @@ func (p *Plan) prepareWrites(ctx context.Context, batch []*Step) ([]*historypb.R
 		if step.Action != planned.Action {
 			return nil, fmt.Errorf("%w: %s: %s", client.ErrConflict, step.Key, strings.Join(step.Details, "; "))
 		}
+		// The next attempt then decodes and merges only the objects that change again.
+		planned.live, planned.merged, planned.mergeErr = step.live, step.merged, step.mergeErr
 		maps.Copy(guards, step.guards)
 		writes = append(writes, step.buildWrite(p.sendsSources))
 	}

@@ -267,7 +267,7 @@ func TestInterruptedRestoreResumes(t *testing.T) {
 
 	ctx, interrupt := context.WithCancel(clustertest.NewContext(t))
 	var writtenCount int
-	err := f.makePlan(keys, request).Apply(ctx, func(progress kube.Progress) {
+	err := f.makePlan(keys, request).ApplyInBatches(ctx, func(progress kube.Progress) {
 		writtenCount = progress.WrittenCount
 		interrupt()
 	})
@@ -388,8 +388,8 @@ func TestUpdateThatValidationWouldRefuseIsConflict(t *testing.T) {
 	}
 }
 
-// TestRestoreFinishesDuringStatusUpdates imitates a controller in a rollout, which updates one object after another.
-func TestRestoreFinishesDuringStatusUpdates(t *testing.T) {
+// TestRestoreInBatchesFinishesDuringStatusUpdates imitates a controller in a rollout, which updates one object after another.
+func TestRestoreInBatchesFinishesDuringStatusUpdates(t *testing.T) {
 	f := startFixture(t)
 	const objectCount = 32
 	var revision int64
@@ -411,7 +411,8 @@ func TestRestoreFinishesDuringStatusUpdates(t *testing.T) {
 			}
 		}
 	})
-	err := f.applyPlan(f.makePlan(client.SelectKey(namespaceKey), kube.Request{Revision: revision}))
+	plan := f.makePlan(client.SelectKey(namespaceKey), kube.Request{Revision: revision})
+	err := plan.ApplyInBatches(clustertest.NewContext(t), func(kube.Progress) {})
 	stopController()
 	controller.Wait()
 	require.NoError(t, err)

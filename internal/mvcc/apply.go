@@ -151,8 +151,8 @@ func (a *applier) applyCommand(command []byte) (any, error) {
 		return applyMessage(payload, a.applyClusterVersion)
 	case kindPolicy:
 		return nil, a.applyPolicy(payload)
-	case kindRestore:
-		return a.applyRestore(payload)
+	case kindRestore, kindSingleRevisionRestore:
+		return a.applyRestore(kind, payload)
 	default:
 		// Skipping the command would make this member diverge from those that understand it.
 		return nil, fmt.Errorf("command has unknown kind %#x: a newer version wrote it", kind)

@@ -23,9 +23,11 @@ const (
 	kindAlarm
 	kindPolicy
 	kindPurge
-	kindRestore
+	// kindSingleRevisionRestore is the restore of cluster version 1, which writes all keys in one revision.
+	kindSingleRevisionRestore
 	kindDeltaTxn
 	kindClusterVersion
+	kindRestore
 )
 
 func (k commandKind) isTxn() bool { return k == kindTxn || k == kindDeltaTxn }
@@ -38,6 +40,7 @@ const (
 	restoreRequestField      = 1
 	restorePlanRevisionField = 2
 	restoreKeyField          = 3
+	restoreValueDeltaField   = 4
 )
 
 // EncodeTxn validates request and returns its command, whose response is a *pb.TxnResponse or a *PendingTxn. It

@@ -86,6 +86,12 @@ func TestFilteredListVersionsContinuesAcrossRevisionSpans(t *testing.T) {
 	require.Equal(t, 2, pageCount)
 }
 
+func (f *fixture) resolveTime(offset time.Duration) (int64, error) {
+	query := &historypb.ResolveTimeRequest_UnixNanos{UnixNanos: startTime.Add(offset).UnixNano()}
+	response, err := f.ResolveTime(&historypb.ResolveTimeRequest{Query: query})
+	return response.GetRevision(), err
+}
+
 func TestResolveTimeSelectsLastRevisionAtOrBefore(t *testing.T) {
 	f := newFixture(t)
 	for range 3 {
@@ -93,19 +99,14 @@ func TestResolveTimeSelectsLastRevisionAtOrBefore(t *testing.T) {
 		f.write(newPut("a", ""))
 		f.write(newPut("a", ""))
 	}
-	resolve := func(offset time.Duration) (int64, error) {
-		query := &historypb.ResolveTimeRequest_UnixNanos{UnixNanos: startTime.Add(offset).UnixNano()}
-		response, err := f.ResolveTime(&historypb.ResolveTimeRequest{Query: query})
-		return response.GetRevision(), err
-	}
 	for offset, expected := range map[time.Duration]int64{0: 1, 2*time.Minute - 1: 3, 2 * time.Minute: 5, time.Hour: 7} {
-		revision, err := resolve(offset)
+		revision, err := f.resolveTime(offset)
 		require.NoError(t, err)
 		require.Equal(t, expected, revision, "offset %s", offset)
 	}
 
 	f.execute(mvcc.EncodePurge(&historypb.PurgeRequest{Revision: 4}))
-	_, err := resolve(2*time.Minute - 1)
+	_, err := f.resolveTime(2*time.Minute - 1)
 	require.ErrorIs(t, err, rpctypes.ErrGRPCCompacted)
 	retention, err := f.GetRetention()
 	require.NoError(t, err)

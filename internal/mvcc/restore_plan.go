@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -20,21 +21,47 @@ type restorePlan struct {
 	keys    kv.Range
 	// minDeleteRevision is the oldest deletion that an undelete reverts.
 	minDeleteRevision kv.Revision
-	// sourceRevision is recorded in the new revision's header. For an undelete, each key can lower it.
+	// sourceRevision is recorded in the header of each new revision. For an undelete, each key can lower it.
 	sourceRevision kv.Revision
 
 	steps      []restoreStep
 	valueBytes int
 }
 
-// restoreStep replaces current with source. Either can be absent.
+// restoreTarget is a key that a restore may change.
+type restoreTarget struct {
+	key []byte
+	// write is nil in the restore of a range. valueDelta is its element of restoreCommand.valueDeltas.
+	write      *historypb.RestoreWrite
+	valueDelta []byte
+}
+
+// restoreStep replaces current with source. Either can be absent. The zero value changes nothing.
 type restoreStep struct {
-	key             []byte
+	restoreTarget
 	current, source kv.KeyValue
 	// value is that of source, which was read at sourceRevision.
 	value          putValue
 	sourceRevision kv.Revision
 	isLeaseExpired bool
+	// hasValues is false after releaseValues. Even before, a deletion can lack current.Value.
+	hasValues                 bool
+	currentBytes, sourceBytes int
+	writtenRevision           kv.Revision
+}
+
+func (s *restoreStep) setValue(value putValue) {
+	s.value, s.hasValues, s.currentBytes, s.sourceBytes = value, true, len(s.current.Value), len(value.value)
+}
+
+// releaseValues also replaces the keys of the versions, because each shares an allocation with its value.
+func (s *restoreStep) releaseValues() {
+	s.current.Key, s.current.Value, s.source.Key, s.source.Value = s.key, nil, s.key, nil
+	s.value, s.hasValues = putValue{}, false
+}
+
+func (s *restoreStep) isUnloadedPut() bool {
+	return !s.hasValues && s.source.Exists() && !s.isLeaseExpired
 }
 
 func newRestorePlan(r reader, leases *leaseTable, request *historypb.RestoreRequest) (*restorePlan, error) {
@@ -83,29 +110,52 @@ func (p *restorePlan) findLastChange(key []byte, minRevision kv.Revision) (revis
 	return revision, err
 }
 
-// addKey adds the step that makes key equal to its source, if it is not.
-func (p *restorePlan) addKey(key []byte) error {
-	current, err := p.Get(key, p.GetRevision(), p.request.GetUndelete() == nil)
-	if err != nil {
+// addTarget adds the step of target, if it has one, without its values.
+func (p *restorePlan) addTarget(target restoreTarget) error {
+	step, err := p.planCurrentStep(target)
+	if err != nil || !step.hasValues {
 		return err
 	}
-	step, err := p.planStep(key, &current)
-	if err != nil || step.key == nil {
-		return err
-	}
-	return p.addKeyStep(&step)
+	step.releaseValues()
+	return p.addStep(&step)
 }
 
-// planStep returns the step that makes key equal to its source, or the zero value if it is. It does not modify p.
-func (p *restorePlan) planStep(key []byte, current *kv.KeyValue) (_ restoreStep, err error) {
+func (p *restorePlan) planCurrentStep(target restoreTarget) (restoreStep, error) {
+	current, err := p.Get(target.key, p.GetRevision(), false)
+	if err != nil {
+		return restoreStep{}, err
+	}
+	return p.planStep(target, &current)
+}
+
+// planStep returns the step of target, whose current version may lack its value. It does not modify p, and writing the
+// steps of other keys does not change its result.
+func (p *restorePlan) planStep(target restoreTarget, current *kv.KeyValue) (restoreStep, error) {
+	step := restoreStep{restoreTarget: target, current: *current, sourceRevision: p.sourceRevision}
+	if target.write != nil {
+		return p.planWriteStep(step)
+	}
+	return p.planRangeStep(step)
+}
+
+func (p *restorePlan) loadCurrentValue(step *restoreStep) (err error) {
+	if step.current.Exists() && len(step.current.Value) == 0 {
+		step.current, err = p.Get(step.key, p.GetRevision(), true)
+	}
+	return err
+}
+
+// planRangeStep completes the step that makes its key equal to its source, or returns the zero value if it is.
+func (p *restorePlan) planRangeStep(step restoreStep) (_ restoreStep, err error) {
+	key, current := step.key, &step.current
 	isUndelete := p.request.GetUndelete() != nil
 	if isUndelete && current.Exists() {
 		return restoreStep{}, nil
 	}
-	step := restoreStep{key: key, current: *current, sourceRevision: p.sourceRevision}
 	changeRevision := current.ModRevision
 	if !current.Exists() && (isUndelete || p.request.GuardRevision > 0) {
-		if changeRevision, err = p.findLastChange(key, p.minDeleteRevision); err != nil || isUndelete && changeRevision == 0 {
+		changeRevision, err = p.findLastChange(key, p.minDeleteRevision)
+		if err != nil || isUndelete && changeRevision == 0 {
 			return restoreStep{}, err
 		}
 	}
@@ -113,71 +163,74 @@ func (p *restorePlan) planStep(key []byte, current *kv.KeyValue) (_ restoreStep,
 		step.sourceRevision = changeRevision - 1
 	}
 	step.source, err = p.Get(key, step.sourceRevision, true)
+	if err == nil && step.source.Exists() {
+		err = p.loadCurrentValue(&step)
+	}
 	if err != nil || step.source.Exists() == current.Exists() && bytes.Equal(step.source.Value, current.Value) {
 		return restoreStep{}, err
 	}
 	step.isLeaseExpired = step.source.Lease != 0 && !p.leases.hasLease(step.source.Lease)
-	if guard := kv.Revision(p.request.GuardRevision); !step.isLeaseExpired && guard > 0 && changeRevision > guard {
+	guard := kv.Revision(p.request.GuardRevision)
+	if !step.isLeaseExpired && guard > 0 && changeRevision > guard {
 		return restoreStep{}, status.Errorf(codes.Aborted, "revstore: key %q changed at revision %d, after guard revision %d",
 			key, changeRevision, guard)
 	}
-	step.value = newPutValue(step.source.Value)
+	step.setValue(newPutValue(step.source.Value))
 	return step, nil
 }
 
-// addKeyStep adds a result of planStep.
-func (p *restorePlan) addKeyStep(step *restoreStep) error {
-	if !step.isLeaseExpired {
-		p.sourceRevision = min(p.sourceRevision, step.sourceRevision)
+func listWriteTargets(writes []*historypb.RestoreWrite, valueDeltas [][]byte) ([]restoreTarget, error) {
+	if len(writes) > historypb.MaxRestoreKeys {
+		return nil, newInvalidRestoreError("has %d keys, the limit is %d", len(writes), historypb.MaxRestoreKeys)
 	}
-	return p.addStep(step)
-}
-
-// addWrites plans a restore whose steps the client chose.
-func (p *restorePlan) addWrites(request *historypb.RestoreWrites) error {
-	if len(request.Writes) > historypb.MaxRestoreKeys {
-		return newInvalidRestoreError("has %d keys, the limit is %d", len(request.Writes), historypb.MaxRestoreKeys)
-	}
-	keySet := make(map[string]struct{}, len(request.Writes))
-	for _, write := range request.Writes {
+	targets, keySet := make([]restoreTarget, len(writes)), make(map[string]bool, len(writes))
+	for index, write := range writes {
 		if len(write.GetKey()) == 0 {
-			return rpctypes.ErrGRPCEmptyKey
+			return nil, rpctypes.ErrGRPCEmptyKey
 		}
-		if _, isDuplicate := keySet[string(write.Key)]; isDuplicate {
-			return newInvalidRestoreError("names key %q twice", write.Key)
+		if keySet[string(write.Key)] {
+			return nil, newInvalidRestoreError("names key %q twice", write.Key)
 		}
-		keySet[string(write.Key)] = struct{}{}
-		if err := p.addWrite(write); err != nil {
-			return err
+		keySet[string(write.Key)] = true
+		targets[index] = restoreTarget{key: write.Key, write: write}
+		if index < len(valueDeltas) {
+			targets[index].valueDelta = valueDeltas[index]
 		}
 	}
-	return nil
+	return targets, nil
 }
 
-func (p *restorePlan) addWrite(write *historypb.RestoreWrite) error {
-	current, err := p.Get(write.Key, p.GetRevision(), write.Action != nil)
-	if err != nil {
-		return err
+// planWriteStep checks the guard of the step's write, and completes the step unless that write has no effect.
+func (p *restorePlan) planWriteStep(step restoreStep) (_ restoreStep, err error) {
+	write := step.write
+	switch {
+	case int64(step.current.ModRevision) != write.ExpectedModRevision:
+		return restoreStep{}, status.Errorf(codes.Aborted, "revstore: key %q has modification revision %d, expected %d",
+			write.Key, step.current.ModRevision, write.ExpectedModRevision)
+	case write.GetDelete() && step.current.Exists():
+		step.setValue(noValue)
+		return step, nil
 	}
-	if int64(current.ModRevision) != write.ExpectedModRevision {
-		return status.Errorf(codes.Aborted, "revstore: key %q has modification revision %d, expected %d",
-			write.Key, current.ModRevision, write.ExpectedModRevision)
+	_, hasValue := write.Action.(*historypb.RestoreWrite_Value)
+	_, isCopy := write.Action.(*historypb.RestoreWrite_CopyRevision)
+	if !hasValue && !isCopy && len(step.valueDelta) == 0 {
+		return restoreStep{}, nil
 	}
-	step := restoreStep{key: write.Key, current: current}
-	switch action := write.Action.(type) {
-	case *historypb.RestoreWrite_Value:
-		step.source = kv.KeyValue{Value: action.Value, ModRevision: p.sourceRevision, Version: 1}
-	case *historypb.RestoreWrite_CopyRevision:
-		if step.source, err = p.getCopySource(write.Key, kv.Revision(action.CopyRevision)); err != nil {
-			return err
-		}
+	err = p.loadCurrentValue(&step)
+	step.source = kv.KeyValue{ModRevision: p.sourceRevision, Version: 1}
+	var value putValue
+	switch {
+	case err != nil:
+	case isCopy:
+		step.source, err = p.getCopySource(write.Key, kv.Revision(write.GetCopyRevision()))
+		value = newPutValue(step.source.Value)
+	case hasValue:
+		value = newPutValue(write.GetValue())
 	default:
-		if !write.GetDelete() || !current.Exists() {
-			return nil
-		}
+		value, err = expandDelta(step.valueDelta, step.current.Value)
 	}
-	step.value = newPutValue(step.source.Value)
-	return p.addStep(&step)
+	step.setValue(value)
+	return step, err
 }
 
 func (p *restorePlan) getCopySource(key []byte, revision kv.Revision) (kv.KeyValue, error) {
@@ -199,8 +252,11 @@ func (p *restorePlan) getCopySource(key []byte, revision kv.Revision) (kv.KeyVal
 }
 
 func (p *restorePlan) addStep(step *restoreStep) error {
+	if !step.isLeaseExpired {
+		p.sourceRevision = min(p.sourceRevision, step.sourceRevision)
+	}
+	p.valueBytes += step.sourceBytes
 	p.steps = append(p.steps, *step)
-	p.valueBytes += len(step.source.Value)
 	if len(p.steps) > historypb.MaxRestoreKeys || p.valueBytes > historypb.MaxRestoreBytes {
 		return newInvalidRestoreError("exceeds the limit of %d keys or %d MiB of values: restore a narrower range",
 			historypb.MaxRestoreKeys, historypb.MaxRestoreBytes>>20)
@@ -216,10 +272,12 @@ func (p *restorePlan) newResponse() *historypb.RestoreResponse {
 			Key:              step.key,
 			Operation:        getOperation(step.current.Exists(), step.source.Exists()),
 			SourceRevision:   int64(step.source.ModRevision),
-			ValueSize:        int64(len(step.source.Value)),
+			ValueSize:        int64(step.sourceBytes),
 			PreviousRevision: int64(step.current.ModRevision),
 			LeaseExpired:     step.isLeaseExpired,
+			Revision:         int64(step.writtenRevision),
 		})
+		response.FirstRevision = cmp.Or(response.FirstRevision, int64(step.writtenRevision))
 	}
 	return response
 }

@@ -1,6 +1,10 @@
 package mvcc_test
 
 import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -25,6 +30,11 @@ func newRestoreWrites(writes ...*historypb.RestoreWrite) *historypb.RestoreReque
 	return &historypb.RestoreRequest{Source: &historypb.RestoreRequest_Writes{Writes: source}}
 }
 
+func (f *fixture) raiseClusterVersion() *fixture {
+	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion2))
+	return f
+}
+
 func (f *fixture) planRestore(request *historypb.RestoreRequest) []byte {
 	f.t.Helper()
 	_, command, err := f.PlanRestore(f.t.Context(), request)
@@ -37,8 +47,8 @@ func (f *fixture) restoreKeys(request *historypb.RestoreRequest) *historypb.Rest
 	return f.execute(f.planRestore(request)).(*historypb.RestoreResponse)
 }
 
-func TestRestoreMakesRangeEqualToSourceInOneRevision(t *testing.T) {
-	f := newFixture(t)
+func TestRestoreMakesRangeEqualToSourceWithOneRevisionPerKey(t *testing.T) {
+	f := newFixture(t).raiseClusterVersion()
 	source := f.write(newPut("changed", "1"), newPut("deleted", "1"), newPut("reverted", "1"), newPut("untouched", "1"))
 	f.write(newPut("changed", "2"), newDelete("deleted", ""), newPut("created", "2"), newPut("reverted", "2"))
 	current := f.write(newPut("reverted", "1"), newPut("z outside", "2"))
@@ -50,17 +60,108 @@ func TestRestoreMakesRangeEqualToSourceInOneRevision(t *testing.T) {
 	require.Nil(t, command)
 	require.Len(t, plan.Changes, 3)
 
+	f.advanceTime(time.Second)
 	response := f.restoreKeys(newRestore(source))
-	require.Equal(t, current+1, response.Revision)
+	require.Equal(t, []int64{current + 1, current + 3}, []int64{response.FirstRevision, response.Revision})
 	require.Equal(t, append(f.readAll(source), "z outside=2"), f.readAll(0))
-	change := f.changes[len(f.changes)-1]
-	require.EqualValues(t, source, change.RestoredFrom)
-	require.Len(t, change.Events, 3)
+	for index, key := range []string{"changed", "created", "deleted"} {
+		change := f.changes[len(f.changes)-3+index]
+		require.EqualValues(t, source, change.RestoredFrom)
+		require.Len(t, change.Events, 1)
+		require.Equal(t, key, string(change.Events[0].Current.Key))
+		require.EqualValues(t, change.Revision, response.Changes[index].Revision)
+	}
+	require.Equal(t, []string{"changed=1", "created=2", "reverted=1", "untouched=1", "z outside=2"}, f.readAll(current+1))
+	for offset, expected := range map[time.Duration]int64{time.Second - 1: current, time.Second: current + 3} {
+		revision, err := f.resolveTime(offset)
+		require.NoError(t, err)
+		require.Equal(t, expected, revision, "no time selects a revision inside the restore")
+	}
 	require.Nil(t, f.planRestore(newRestore(source)), "a second restore has nothing to write")
 }
 
-func TestRestoreIncludesChangesBetweenPlanAndApply(t *testing.T) {
+func TestRestoreOfSeveralKeysNeedsClusterVersion2(t *testing.T) {
 	f := newFixture(t)
+	source := f.write(newPut("a", "1"), newPut("b", "1"))
+	f.write(newPut("a", "2"))
+	command := f.planRestore(newRestore(source))
+	require.EqualValues(t, 0x18, command[0])
+	f.execute(command)
+	require.Equal(t, f.readAll(source), f.readAll(0))
+
+	f.write(newPut("a", "2"))
+	command = f.planRestore(newRestore(source))
+	f.write(newPut("b", "2"))
+	require.Equal(t, codes.Aborted, status.Code(f.applyBatch(command)[0].Err), "a second key changed after the plan")
+	_, _, err := f.PlanRestore(t.Context(), newRestore(source))
+	require.Equal(t, codes.FailedPrecondition, status.Code(err))
+	require.ErrorContains(t, err, "upgrade")
+}
+
+func TestVersion1RestoreCommandWritesOneRevision(t *testing.T) {
+	// The command and the hash are those of a build that supports only cluster version 1.
+	const command, expectedHash = "\x18\n\b\n\x01a\x12\x01z\x18\x02\x10\x03\x1a\x01a\x1a\x01b\x1a\x01c", uint64(0x654d7e6fa173a9f6)
+	f := newFixture(t)
+	f.write(newPut("a", "1"), newPut("b", "1"))
+	f.write(newPut("a", "2"), newDelete("b", ""), newPut("c", "2"))
+	f.execute([]byte(command))
+	require.EqualValues(t, 4, f.GetRevision())
+	require.Equal(t, []string{"a=1", "b=1"}, f.readAll(0))
+	require.Equal(t, expectedHash, f.GetHash())
+}
+
+func TestRestoreSendsValuesAsDeltas(t *testing.T) {
+	f := newFixture(t).raiseClusterVersion()
+	body := rand.Text() + strings.Repeat("x", 4000)
+	revision := f.putKeys("key", 3000, body+"bad", 0)
+	var writes []*historypb.RestoreWrite
+	var expected []string
+	for index := range 3000 {
+		key := fmt.Sprintf("key%06d", index)
+		expected = append(expected, key+"="+body+key)
+		writes = append(writes, &historypb.RestoreWrite{
+			Key: []byte(key), ExpectedModRevision: revision, Action: &historypb.RestoreWrite_Value{Value: []byte(body + key)},
+		})
+	}
+	command := f.planRestore(newRestoreWrites(writes...))
+	require.Less(t, len(command), 3000*100)
+	f.execute(command)
+	require.True(t, slices.Equal(expected, f.readAll(0)))
+}
+
+func TestRestoreHoldsBoundedMemory(t *testing.T) {
+	const keyCount = 1200
+	large := strings.Repeat("x", 60<<10)
+	for name, values := range map[string]struct{ source, current string }{
+		"deletes": {"", large}, "creates": {large, ""}, "shrinks": {"small", large}, "updates": {large + "1", large},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, measureApply := newMinBudgetFixture(t)
+			f.raiseClusterVersion()
+			setValues := func(value string) (revision int64) {
+				if value == "" {
+					return f.write(newDelete("a", "z"))
+				}
+				return f.putKeys("key", keyCount, value, 0)
+			}
+			source := setValues(values.source)
+			setValues(values.current)
+			f.changes = nil
+			_, growthBytes := measureApply(f.planRestore(newRestore(source)))
+			require.Less(t, growthBytes, int64(membudget.MinBudget/4))
+			require.True(t, slices.Equal(f.readAll(source), f.readAll(0)))
+			require.Len(t, f.changes, keyCount)
+			for _, change := range f.changes {
+				for _, event := range change.Events {
+					require.Len(t, event.Previous.Value, len(values.current), "revision %d", change.Revision)
+				}
+			}
+		})
+	}
+}
+
+func TestRestoreIncludesChangesBetweenPlanAndApply(t *testing.T) {
+	f := newFixture(t).raiseClusterVersion()
 	source := f.write(newPut("a", "1"), newPut("b", "1"))
 	f.write(newPut("a", "2"))
 	command := f.planRestore(newRestore(source))
@@ -71,7 +172,7 @@ func TestRestoreIncludesChangesBetweenPlanAndApply(t *testing.T) {
 
 func TestRestoreGuardRejectsLaterChanges(t *testing.T) {
 	for name, op := range map[string]*pb.RequestOp{"put": newPut("b", "3"), "delete": newDelete("b", "")} {
-		f := newFixture(t)
+		f := newFixture(t).raiseClusterVersion()
 		request := newRestore(f.write(newPut("a", "1"), newPut("b", "1")))
 		request.GuardRevision = f.write(newPut("a", "2"))
 		command := f.planRestore(request)
@@ -85,7 +186,7 @@ func TestRestoreGuardRejectsLaterChanges(t *testing.T) {
 }
 
 func TestRestoreFailsIfSourceExpiresBeforeApply(t *testing.T) {
-	f := newFixture(t)
+	f := newFixture(t).raiseClusterVersion()
 	source := f.write(newPut("a", "1"))
 	f.write(newPut("a", "2"))
 	command := f.planRestore(newRestore(source))
@@ -94,7 +195,7 @@ func TestRestoreFailsIfSourceExpiresBeforeApply(t *testing.T) {
 }
 
 func TestUndeleteUsesLastVersionAndSkipsExpiredLeases(t *testing.T) {
-	f := newFixture(t)
+	f := newFixture(t).raiseClusterVersion()
 	f.grantLease(1, 10)
 	f.grantLease(2, 100)
 	f.write(newPut("a", "1"), newLeasedPut("expired", "1", 1), newLeasedPut("leased", "1", 2), newPut("recreated", "1"))
@@ -113,7 +214,7 @@ func TestUndeleteUsesLastVersionAndSkipsExpiredLeases(t *testing.T) {
 }
 
 func TestRestoreWritesChecksEveryGuard(t *testing.T) {
-	f := newFixture(t)
+	f := newFixture(t).raiseClusterVersion()
 	f.write(newPut("copied", "1"), newPut("deleted", "1"), newPut("guarded", "1"))
 	f.write(newPut("copied", "2"))
 	request := newRestoreWrites(
@@ -130,7 +231,7 @@ func TestRestoreWritesChecksEveryGuard(t *testing.T) {
 }
 
 func TestRestoreRejectsInvalidRequests(t *testing.T) {
-	f := newFixture(t)
+	f := newFixture(t).raiseClusterVersion()
 	f.putKeys("key", historypb.MaxRestoreKeys+1, "", 0)
 	write := &historypb.RestoreWrite{Key: []byte("a")}
 	for expected, request := range map[string]*historypb.RestoreRequest{

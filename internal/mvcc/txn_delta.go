@@ -44,8 +44,7 @@ func (s *Store) encodeDeltaTxn(request *pb.TxnRequest) []byte {
 	}
 	guard, put := request.Compare[0], request.Success[0].GetRequestPut()
 	if guard.Target != pb.Compare_MOD || guard.Result != pb.Compare_EQUAL || guard.GetModRevision() == 0 ||
-		len(guard.RangeEnd) != 0 || !bytes.Equal(guard.Key, put.GetKey()) ||
-		len(put.GetValue()) < minDeltaValueBytes || len(put.GetValue()) > maxDeltaValueBytes {
+		len(guard.RangeEnd) != 0 || !bytes.Equal(guard.Key, put.GetKey()) || !isDeltaCandidate(put.GetValue()) {
 		return nil
 	}
 	view := s.acquireView()
@@ -54,11 +53,8 @@ func (s *Store) encodeDeltaTxn(request *pb.TxnRequest) []byte {
 	if err != nil || base.ModRevision != kv.Revision(guard.GetModRevision()) {
 		return nil
 	}
-	encoder := deltaEncoders.Get().(*delta.Encoder)
-	defer deltaEncoders.Put(encoder)
-	payload := binary.LittleEndian.AppendUint32(make([]byte, 0, minDeltaValueBytes), uint32(len(put.Value)))
-	payload = binary.LittleEndian.AppendUint64(payload, xxh3.Hash(put.Value))
-	if payload = encoder.Encode(payload, base.Value, put.Value); len(payload) >= len(put.Value)/2 {
+	payload := encodeValueDelta(base.Value, put.Value)
+	if payload == nil {
 		return nil
 	}
 	deltaPut := &pb.PutRequest{Key: put.Key, Value: payload, Lease: put.Lease, PrevKv: put.PrevKv, IgnoreLease: put.IgnoreLease}
@@ -69,7 +65,24 @@ func (s *Store) encodeDeltaTxn(request *pb.TxnRequest) []byte {
 	})
 }
 
-// expandDelta returns the value of a put from encodeDeltaTxn, and its delta against previousValue. It rejects the
+func isDeltaCandidate(value []byte) bool {
+	return len(value) >= minDeltaValueBytes && len(value) <= maxDeltaValueBytes
+}
+
+// encodeValueDelta returns the payload from which expandDelta builds value, or nil unless that halves its size.
+func encodeValueDelta(previousValue, value []byte) []byte {
+	encoder := deltaEncoders.Get().(*delta.Encoder)
+	defer deltaEncoders.Put(encoder)
+	payload := binary.LittleEndian.AppendUint32(make([]byte, 0, minDeltaValueBytes), uint32(len(value)))
+	payload = binary.LittleEndian.AppendUint64(payload, xxh3.Hash(value))
+	payload = encoder.Encode(payload, previousValue, value)
+	if len(payload) >= len(value)/2 {
+		return nil
+	}
+	return payload
+}
+
+// expandDelta returns the value of a put from encodeValueDelta, and its delta against previousValue. It rejects the
 // put unless the result is the value that the client sent, so a proposer with diverged state cannot spread it.
 func expandDelta(payload, previousValue []byte) (putValue, error) {
 	if len(payload) < deltaHeaderBytes || binary.LittleEndian.Uint32(payload) > maxDeltaValueBytes {

@@ -1,6 +1,7 @@
 package revctl
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -48,7 +49,7 @@ type restoreReport struct {
 	SourceRevision int64        `json:"source_revision,omitempty"`
 	IsDryRun       bool         `json:"dry_run"`
 	Steps          []stepRecord `json:"steps,omitempty"`
-	// Revisions are the revisions written.
+	// Revisions are the revisions written, one for each key, in ascending order.
 	Revisions     []int64     `json:"revisions,omitempty"`
 	Undo          string      `json:"undo,omitempty"`
 	DeletedAgain  []keyRecord `json:"deleted_again,omitempty"`
@@ -59,6 +60,13 @@ func (r *restoreReport) setRawSteps(response *historypb.RestoreResponse) {
 	r.Steps = nil
 	for _, change := range response.GetChanges() {
 		r.Steps = append(r.Steps, newRawStepRecord(change))
+	}
+}
+
+func (r *restoreReport) addRevisions(response *historypb.RestoreResponse) {
+	// A member of the previous release writes one revision, and sets no FirstRevision.
+	for revision := cmp.Or(response.GetFirstRevision(), response.GetRevision()); revision <= response.GetRevision(); revision++ {
+		r.Revisions = append(r.Revisions, revision)
 	}
 }
 
@@ -110,8 +118,8 @@ func (r *restoreReport) formatPlan() string {
 
 func (r *restoreReport) formatOutcome(writtenCount int) string {
 	revisions := fmt.Sprintf("revision %d", r.Revisions[0])
-	if count := len(r.Revisions); count > 1 {
-		revisions = fmt.Sprintf("%d revisions, from %d to %d", count, r.Revisions[0], r.Revisions[count-1])
+	if len(r.Revisions) > 1 {
+		revisions = fmt.Sprintf("revisions %d to %d", r.Revisions[0], r.Revisions[len(r.Revisions)-1])
 	}
 	return fmt.Sprintf("Applied %s in %s.\nTo undo: %s\n", formatCount(writtenCount, "change"), revisions, r.Undo)
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
@@ -16,7 +18,7 @@ import (
 
 const restoreHelp = `The plan is printed first, and applied after confirmation. Nothing is overwritten that changed in the meantime.
 Kubernetes objects are restored by rules that keep controllers from deleting them again. A Namespace or CRD includes
-its objects. Other keys are restored byte for byte, in one revision.
+its objects. Other keys are restored byte for byte. All changes are written or none, each in its own revision.
 
 ` + targetHelp + "\n\n" + timeHelp
 
@@ -24,6 +26,7 @@ type restoreOptions struct {
 	target                          targetFlags
 	request                         kube.Request
 	isRaw, isDryRun, skipsConflicts bool
+	usesBatches                     bool
 	verifyDelay                     time.Duration
 }
 
@@ -33,6 +36,7 @@ func (o *restoreOptions) registerFlags(command *cobra.Command) {
 	flags.BoolVar(&o.isDryRun, "dry-run", false, "print the whole plan and write nothing")
 	flags.BoolVar(&o.isRaw, "raw", false, "copy bytes without the Kubernetes rules; in a set named as in kubectl, only encrypted and undecodable values")
 	flags.BoolVar(&o.skipsConflicts, "skip-conflicts", false, "restore the other objects although some cannot be restored safely")
+	flags.BoolVar(&o.usesBatches, "in-batches", false, "write Kubernetes objects in several atomic batches, if they are too many or too frequently updated for one")
 	flags.BoolVar(&o.request.ObjectOnly, "object-only", false, "restore a Namespace or CRD without its objects")
 	flags.DurationVar(&o.verifyDelay, "wait", 3*time.Second, "time after which restored objects are checked for deletion by a controller")
 }
@@ -148,7 +152,7 @@ func (a *app) restoreBytes(ctx context.Context, selected *target, options restor
 	if writtenCount == 0 {
 		return a.printResult(report, "Nothing was changed, because no planned write applies any more.\n")
 	}
-	report.Revisions = []int64{applied.GetRevision()}
+	report.addRevisions(applied)
 	report.Undo = a.formatUndoCommand(selected, options, report, false)
 	return a.printResult(report, report.formatOutcome(writtenCount))
 }
@@ -156,7 +160,9 @@ func (a *app) restoreBytes(ctx context.Context, selected *target, options restor
 // printRetryNote tells how to continue after err, unless it is certain that nothing was written.
 func (a *app) printRetryNote(options restoreOptions, writtenCount int, err error) {
 	switch {
-	case writtenCount == 0 && (errors.Is(err, client.ErrConflict) || errors.Is(err, rpctypes.ErrCompacted)):
+	case errors.Is(err, kube.ErrNeedsBatches):
+		a.printNote("With --in-batches, the same command writes the plan in several batches, and can be repeated if it is interrupted.")
+	case writtenCount == 0 && (errors.Is(err, client.ErrConflict) || errors.Is(err, rpctypes.ErrCompacted) || status.Code(err) == codes.FailedPrecondition):
 	case options.request.Undelete:
 		a.printNote("The undelete may be incomplete. The same command plans and writes the remainder.")
 	default:
@@ -173,10 +179,14 @@ func (a *app) restoreObjects(ctx context.Context, selected *target, options rest
 	if isApproved, err := a.reviewPlan(ctx, selected, options, report); !isApproved {
 		return err
 	}
-	writtenCount := 0
-	applyErr := plan.Apply(ctx, func(progress kube.Progress) {
-		writtenCount, report.Revisions = progress.WrittenCount, append(report.Revisions, progress.Revision)
-		if len(report.Revisions) > 1 || progress.WrittenCount < progress.TotalCount {
+	writtenCount, applyPlan := 0, plan.Apply
+	if options.usesBatches {
+		applyPlan = plan.ApplyInBatches
+	}
+	applyErr := applyPlan(ctx, func(progress kube.Progress) {
+		writtenCount = progress.WrittenCount
+		report.addRevisions(progress.Response)
+		if options.usesBatches {
 			a.printNote("Written: %d of %d", progress.WrittenCount, progress.TotalCount)
 		}
 	})

@@ -27,6 +27,9 @@ func (a *app) formatUndoCommand(selected *target, options restoreOptions, report
 	if skipsConflicts {
 		arguments = append(arguments, "--skip-conflicts")
 	}
+	if options.usesBatches {
+		arguments = append(arguments, "--in-batches")
+	}
 	if options.request.ObjectOnly {
 		arguments = append(arguments, "--object-only")
 	}

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -181,12 +182,15 @@ func (p *historyProbe) restoreAndVerify(ctx context.Context, keys client.Keys, f
 	if err != nil {
 		return 0, err
 	}
-	if len(response.Kvs) != keyCount {
-		return 0, result.NewWrongAnswer("%d keys exist after a restore of %d", len(response.Kvs), keyCount)
+	if len(response.Kvs) != keyCount || len(restored.Changes) != keyCount {
+		return 0, result.NewWrongAnswer("%d keys exist and %d changed after a restore of %d", len(response.Kvs), len(restored.Changes), keyCount)
 	}
 	for offset, kv := range response.Kvs {
-		if _, expected := p.getRestorePair(firstIndex+offset, 1); !bytes.Equal(kv.Value, expected) || kv.ModRevision != restored.Revision {
-			return 0, result.NewWrongAnswer("key %q was not restored at revision %d", kv.Key, restored.Revision)
+		_, expected := p.getRestorePair(firstIndex+offset, 1)
+		// A member of the previous release writes all keys in one revision, and reports none for a change.
+		expectedRevision := cmp.Or(restored.Changes[offset].Revision, restored.Revision)
+		if !bytes.Equal(kv.Value, expected) || kv.ModRevision != expectedRevision {
+			return 0, result.NewWrongAnswer("key %q was not restored at revision %d", kv.Key, expectedRevision)
 		}
 	}
 	return latency, nil

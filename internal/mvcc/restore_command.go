@@ -1,0 +1,124 @@
+package mvcc
+
+import (
+	"cmp"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/protofield"
+)
+
+// maxRestoreCommandBytes bounds the time for which one log entry occupies the peer connections and the disks.
+const maxRestoreCommandBytes = 8 << 20
+
+// restoreCommand is a decoded command of kindRestore or kindSingleRevisionRestore.
+type restoreCommand struct {
+	request      *historypb.RestoreRequest
+	planRevision kv.Revision
+	// keys are those that the plan of a range found at planRevision.
+	keys [][]byte
+	// valueDeltas is empty or has an element for each write of request. One that is not empty replaces the write's
+	// action: it is a result of encodeValueDelta against the guarded version.
+	valueDeltas [][]byte
+}
+
+// encodeCommand returns the command of a plan that was made on a view.
+func (p *restorePlan) encodeCommand(version ClusterVersion) ([]byte, error) {
+	kind, command := kindRestore, restoreCommand{request: p.request, planRevision: p.GetRevision()}
+	writeCount := 0
+	for i := range p.steps {
+		if p.request.GetWrites() == nil {
+			command.keys = append(command.keys, p.steps[i].key)
+		}
+		if !p.steps[i].isLeaseExpired {
+			writeCount++
+		}
+	}
+	switch {
+	case version < ClusterVersion2 && writeCount > 1:
+		return nil, status.Errorf(codes.FailedPrecondition, "revstore: a restore of %d keys needs cluster version %d, but "+
+			"the cluster is at version %d: upgrade and start every member, or restore one key at a time",
+			writeCount, ClusterVersion2, version)
+	case version < ClusterVersion2:
+		kind = kindSingleRevisionRestore
+		if !p.keys.IsSingleKey() {
+			// Without a guard, a key that changes before the command is applied would join the same revision.
+			command.request = proto.CloneOf(p.request)
+			command.request.GuardRevision = cmp.Or(max(p.request.GuardRevision, 0), int64(command.planRevision))
+		}
+	case p.request.GetWrites() != nil:
+		err := command.replaceValuesByDeltas(p.reader)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return command.marshalCommand(kind)
+}
+
+// replaceValuesByDeltas lets a command carry the values of many Kubernetes objects, which differ little from the live
+// versions in r. It does not modify the original request.
+func (c *restoreCommand) replaceValuesByDeltas(r reader) error {
+	original := c.request.GetWrites()
+	replaced := &historypb.RestoreWrites{SourceRevision: original.SourceRevision}
+	for _, write := range original.Writes {
+		var valueDelta []byte
+		if write.ExpectedModRevision != 0 && isDeltaCandidate(write.GetValue()) {
+			current, err := r.Get(write.Key, r.GetRevision(), true)
+			if err != nil {
+				return err
+			}
+			valueDelta = encodeValueDelta(current.Value, write.GetValue())
+		}
+		if valueDelta != nil {
+			write = &historypb.RestoreWrite{Key: write.Key, ExpectedModRevision: write.ExpectedModRevision}
+		}
+		replaced.Writes, c.valueDeltas = append(replaced.Writes, write), append(c.valueDeltas, valueDelta)
+	}
+	c.request = &historypb.RestoreRequest{Source: &historypb.RestoreRequest_Writes{Writes: replaced}}
+	return nil
+}
+
+func (c *restoreCommand) marshalCommand(kind commandKind) ([]byte, error) {
+	encodedRequest, err := proto.Marshal(c.request)
+	if err != nil {
+		return nil, err
+	}
+	data := protofield.AppendBytes([]byte{byte(kind)}, restoreRequestField, encodedRequest)
+	data = protofield.AppendInteger(data, restorePlanRevisionField, int64(c.planRevision))
+	for _, key := range c.keys {
+		data = protofield.AppendBytes(data, restoreKeyField, key)
+	}
+	for _, valueDelta := range c.valueDeltas {
+		data = protofield.AppendBytes(data, restoreValueDeltaField, valueDelta)
+	}
+	if len(data) > maxRestoreCommandBytes {
+		return nil, newInvalidRestoreError("exceeds the limit of %d MiB of keys and changed bytes", maxRestoreCommandBytes>>20)
+	}
+	return data, nil
+}
+
+func decodeRestoreCommand(payload []byte) (*restoreCommand, error) {
+	command := &restoreCommand{request: &historypb.RestoreRequest{}}
+	fields := protofield.Reader{Remaining: payload}
+	for fields.ReadField() {
+		switch fields.Number {
+		case restoreRequestField:
+			fields.Err = proto.Unmarshal(fields.Bytes, command.request)
+		case restorePlanRevisionField:
+			command.planRevision = kv.Revision(fields.Integer)
+		case restoreKeyField:
+			command.keys = append(command.keys, fields.Bytes)
+		case restoreValueDeltaField:
+			command.valueDeltas = append(command.valueDeltas, fields.Bytes)
+		}
+	}
+	if fields.Err != nil {
+		return nil, fmt.Errorf("decode restore: %w", fields.Err)
+	}
+	return command, nil
+}
