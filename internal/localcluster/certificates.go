@@ -9,6 +9,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"errors"
+	"math/big"
 	"net"
 	"os"
 	"path/filepath"
@@ -34,7 +35,7 @@ type CertificateFiles struct {
 func NewAuthority() (*Authority, error) {
 	template := &x509.Certificate{
 		Subject:               pkix.Name{CommonName: "revstore local authority"},
-		KeyUsage:              x509.KeyUsageCertSign,
+		KeyUsage:              x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 		IsCA:                  true,
 		BasicConstraintsValid: true,
 	}
@@ -48,13 +49,26 @@ func NewAuthority() (*Authority, error) {
 // IssueCertificate writes a new certificate for loopback servers and clients into directory, replacing any earlier
 // one.
 func (a *Authority) IssueCertificate(directory string) (CertificateFiles, error) {
-	certificate, key, err := createCertificate(&x509.Certificate{
-		Subject:     pkix.Name{CommonName: "localhost"},
+	return a.IssueNamedCertificate(directory, "localhost", "localhost", "127.0.0.1", "::1")
+}
+
+// IssueNamedCertificate is IssueCertificate with the given subject. Each of hosts, a DNS name or an IP address,
+// becomes a subject alternative name.
+func (a *Authority) IssueNamedCertificate(directory, commonName string, hosts ...string) (CertificateFiles, error) {
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: commonName},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-		DNSNames:    []string{"localhost"},
-		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
-	}, a)
+	}
+	for _, host := range hosts {
+		address := net.ParseIP(host)
+		if address != nil {
+			template.IPAddresses = append(template.IPAddresses, address)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	certificate, key, err := createCertificate(template, a)
 	if err != nil {
 		return CertificateFiles{}, err
 	}
@@ -72,6 +86,24 @@ func (a *Authority) IssueCertificate(directory string) (CertificateFiles, error)
 		writePEM(files.CertFile, "CERTIFICATE", certificate.Raw),
 		writePEM(files.KeyFile, "PRIVATE KEY", encodedKey),
 		writePEM(files.CAFile, "CERTIFICATE", a.certificate.Raw))
+}
+
+// WriteRevocationList writes a DER certificate revocation list of the revoked certificates to path.
+func (a *Authority) WriteRevocationList(path string, revoked ...CertificateFiles) error {
+	template := &x509.RevocationList{Number: big.NewInt(1), ThisUpdate: time.Now(), NextUpdate: a.certificate.NotAfter}
+	for _, files := range revoked {
+		pair, err := tls.LoadX509KeyPair(files.CertFile, files.KeyFile)
+		if err != nil {
+			return err
+		}
+		template.RevokedCertificateEntries = append(template.RevokedCertificateEntries,
+			x509.RevocationListEntry{SerialNumber: pair.Leaf.SerialNumber, RevocationTime: template.ThisUpdate})
+	}
+	encoded, err := x509.CreateRevocationList(rand.Reader, template, a.certificate, a.key)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, encoded, 0o600)
 }
 
 // LoadClientConfig returns a configuration that presents the certificate and trusts the authority.

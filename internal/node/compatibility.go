@@ -10,7 +10,8 @@ import (
 
 // Flags of etcd that have nothing to control here. The suffix "?" marks a flag whose value is optional.
 const ignoredFlags = `auto-compaction-mode auto-compaction-retention backend-batch-interval backend-batch-limit
-	backend-bbolt-freelist-type bootstrap-defrag-threshold-megabytes compact-hash-check-time compaction-batch-limit
+	backend-bbolt-freelist-type bootstrap-defrag-threshold-megabytes client-cert-file client-key-file
+	compact-hash-check-time compaction-batch-limit
 	compaction-sleep-interval corrupt-check-time downgrade-check-time enable-grpc-gateway? enable-v2?
 	experimental-initial-corrupt-check? feature-gates
 	grpc-keepalive-interval grpc-keepalive-min-time grpc-keepalive-timeout initial-election-tick-advance? log-outputs
@@ -22,16 +23,12 @@ const ignoredFlags = `auto-compaction-mode auto-compaction-retention backend-bat
 // Flags of etcd that would weaken security or change where data is kept if they were ignored, by the advice that
 // their refusal gives.
 var refusedFlags = map[string]string{
-	"pass certificate files": "auto-tls? peer-auto-tls?",
-	"access is granted to every certificate of the trusted authority, so use a dedicated authority": `
-		client-cert-allowed-hostname client-crl-file peer-cert-allowed-cn peer-cert-allowed-hostname peer-crl-file`,
-	"a member dials its peers with --peer-cert-file":     "peer-client-cert-file peer-client-key-file",
-	"TLS 1.2 and 1.3 are served with Go's cipher suites": "cipher-suites tls-max-version tls-min-version",
-	"list the members in --initial-cluster":              "discovery discovery-endpoints discovery-srv discovery-token",
-	`recover with "revctl snapshot restore"`:             "force-new-cluster?",
-	"the log is kept in --data-dir":                      "wal-dir",
-	"--listen-client-urls serves both gRPC and HTTP":     "listen-client-http-urls",
-	"use flags or ETCD_* environment variables":          "config-file",
+	"pass certificate files":                         "auto-tls? peer-auto-tls?",
+	"list the members in --initial-cluster":          "discovery discovery-endpoints discovery-srv discovery-token",
+	`recover with "revctl snapshot restore"`:         "force-new-cluster?",
+	"the log is kept in --data-dir":                  "wal-dir",
+	"--listen-client-urls serves both gRPC and HTTP": "listen-client-http-urls",
+	"use flags or ETCD_* environment variables":      "config-file",
 }
 
 // compatibilityValue accepts any value if advice is empty, and otherwise only one that turns the flag off.
@@ -48,9 +45,9 @@ func (compatibilityValue) String() string { return "" }
 func (compatibilityValue) Type() string   { return "string" }
 
 func registerCompatibilityFlags(flags *pflag.FlagSet) {
-	// etcd 3.5 has this flag only with a prefix, and kubeadm passes that name to every image with a lower version.
+	// etcd 3.5 has these flags only with a prefix, and kubeadm passes the first to every image with a lower version.
 	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
-		if name == "experimental-watch-progress-notify-interval" {
+		if name == "experimental-watch-progress-notify-interval" || name == "experimental-"+skipSANFlag {
 			name = strings.TrimPrefix(name, "experimental-")
 		}
 		return pflag.NormalizedName(name)

@@ -37,8 +37,9 @@ type Config struct {
 	ListenPeerURLs      URLList
 	AdvertisePeerURLs   URLList
 	ListenMetricsURLs   URLList
-	ClientTLS           TLSFiles
-	PeerTLS             TLSFiles
+	ClientTLS           TLSSettings
+	PeerTLS             TLSSettings
+	TLSProtocol         TLSProtocol
 	AllowPlaintext      bool
 	EnablePprof         bool
 
@@ -124,7 +125,8 @@ func (c *Config) resolveSettings() (bootstrap.Config, error) {
 	if len(c.AdvertisePeerURLs) == 0 {
 		c.AdvertisePeerURLs = c.ListenPeerURLs
 	}
-	if err := errors.Join(c.validateLimits(), c.validateURLs(), c.validateTLS()); err != nil {
+	err := errors.Join(c.validateLimits(), c.validateURLs(), c.resolveTLS())
+	if err != nil {
 		return bootstrap.Config{}, err
 	}
 	self := bootstrap.Peer{Name: c.Name, URLs: c.AdvertisePeerURLs.formatSorted()}
@@ -167,15 +169,17 @@ func (c *Config) validateURLs() error {
 	for _, group := range []struct {
 		listenFlag, advertiseFlag, tlsPrefix string
 		listenURLs, advertiseURLs            URLList
+		trustedCAFile                        string
 	}{
-		{"--listen-client-urls", "--advertise-client-urls", "--", c.ListenClientURLs, c.AdvertiseClientURLs},
-		{"--listen-peer-urls", "--initial-advertise-peer-urls", "--peer-", c.ListenPeerURLs, c.AdvertisePeerURLs},
+		{"--listen-client-urls", "--advertise-client-urls", "--", c.ListenClientURLs, c.AdvertiseClientURLs, c.ClientTLS.TrustedCAFile},
+		{"--listen-peer-urls", "--initial-advertise-peer-urls", "--peer-", c.ListenPeerURLs, c.AdvertisePeerURLs, c.PeerTLS.TrustedCAFile},
 	} {
 		if len(group.listenURLs) == 0 {
 			errs = append(errs, fmt.Errorf("%s is empty", group.listenFlag))
 		}
 		for _, u := range group.listenURLs {
-			if u.Scheme == "http" && !isLoopback(u) && !c.AllowPlaintext {
+			isAuthenticated := u.Scheme == "https" && group.trustedCAFile != ""
+			if !isAuthenticated && !isLoopback(u) && !c.AllowPlaintext {
 				errs = append(errs, fmt.Errorf("%s: %s would accept unauthenticated requests from other hosts; use https "+
 					"with %[3]scert-file, %[3]skey-file and %[3]strusted-ca-file, or pass --allow-plaintext",
 					group.listenFlag, &u, group.tlsPrefix))
@@ -189,12 +193,6 @@ func (c *Config) validateURLs() error {
 		}
 	}
 	return errors.Join(errs...)
-}
-
-func (c *Config) validateTLS() error {
-	return errors.Join(
-		c.ClientTLS.validate("--", c.ListenClientURLs, c.ListenMetricsURLs.hasScheme("https")),
-		c.PeerTLS.validate("--peer-", c.ListenPeerURLs, false))
 }
 
 // parseInitialCluster returns the peers in value, sorted by name. An empty value lists only self.

@@ -30,7 +30,7 @@ func classifyConnection(connection net.Conn, certificates *tlsReloader, servesGR
 		tlsConnection := tls.Server(connection, &tls.Config{
 			GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 				isGRPC = isGRPC && !slices.Contains(hello.SupportedProtos, "http/1.1")
-				config := certificates.getConfig()
+				config := certificates.getServerConfig(hello.Context(), hello.Conn.RemoteAddr())
 				if servesGRPC {
 					config.NextProtos = []string{"h2", "http/1.1"}
 				}

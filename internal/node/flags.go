@@ -42,9 +42,8 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.InitialClusterState, "initial-cluster-state", "new", "new, or existing to join a cluster")
 	flags.StringVar(&c.InitialClusterToken, "initial-cluster-token", bootstrap.DefaultToken, "label that all founding members must share")
 
-	c.ClientTLS.registerFlags(flags, "", "client")
-	c.PeerTLS.registerFlags(flags, "peer-", "peer")
-	flags.BoolVar(&c.AllowPlaintext, "allow-plaintext", false, "allow http client and peer listeners on addresses other than loopback")
+	c.registerTLSFlags(flags)
+	flags.BoolVar(&c.AllowPlaintext, "allow-plaintext", false, "allow unauthenticated listeners (http, or https without a trusted CA file) on addresses other than loopback")
 
 	flags.Var((*duration)(&c.HistoryRetention), "history-retention", "how long old revisions are kept; with 0, Compact discards them as in etcd")
 	flags.Var((*byteCount)(&c.QuotaBytes), "quota-backend-bytes", "storage size at which writes are refused (default: limited only by the disk)")

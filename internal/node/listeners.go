@@ -62,9 +62,6 @@ func (n *node) startListeners() (closeAll func(), err error) {
 			router.rejectionLog.Interval = rejectionLogInterval
 			if listenURL.Scheme == "https" {
 				router.certificates = group.certificates
-				if group.certificates.files.CAFile == "" && !isLoopback(listenURL) {
-					logger.Warn("listener accepts anyone, because no trusted CA file is set", "flag", group.flagName)
-				}
 			}
 			if group.servesGRPC {
 				router.serveGRPC = n.serveGRPCConnection

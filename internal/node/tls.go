@@ -2,129 +2,195 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/spf13/pflag"
 )
 
-// TLSFiles names the PEM files of a listener.
-type TLSFiles struct {
-	CertFile string
-	KeyFile  string
-	// CAFile verifies the other side. As in etcd, setting it makes certificates mandatory.
-	CAFile            string
-	RequireClientCert bool
-}
-
-func (f *TLSFiles) registerFlags(flags *pflag.FlagSet, prefix, role string) {
-	flags.StringVar(&f.CertFile, prefix+"cert-file", "", "certificate for https "+role+" URLs")
-	flags.StringVar(&f.KeyFile, prefix+"key-file", "", "key of --"+prefix+"cert-file")
-	flags.StringVar(&f.CAFile, prefix+"trusted-ca-file", "", "authority that must have signed every "+role+"'s certificate")
-	flags.BoolVar(&f.RequireClientCert, prefix+"client-cert-auth", false, "refuse to start without --"+prefix+"trusted-ca-file")
-}
-
-func (f *TLSFiles) validate(flagPrefix string, listenURLs URLList, hasOtherHTTPSListener bool) error {
-	hasHTTPS := listenURLs.hasScheme("https") || hasOtherHTTPSListener
-	switch {
-	case (f.CertFile == "") != (f.KeyFile == ""):
-		return fmt.Errorf("%[1]scert-file and %[1]skey-file must be given together", flagPrefix)
-	case hasHTTPS && f.CertFile == "":
-		return fmt.Errorf("an https listener needs %[1]scert-file and %[1]skey-file", flagPrefix)
-	case f.RequireClientCert && f.CAFile == "":
-		return fmt.Errorf("%[1]sclient-cert-auth needs %[1]strusted-ca-file", flagPrefix)
-	case f.RequireClientCert && !listenURLs.hasScheme("https"):
-		return fmt.Errorf("%sclient-cert-auth has no effect on %s; use an https URL", flagPrefix, listenURLs)
-	}
-	return nil
-}
+// nameLookupTimeout bounds each DNS query for the names in a peer's certificate.
+const nameLookupTimeout = 2 * time.Second
 
 // tlsReloader reads a listener's files for every handshake, so replacing them takes effect without a restart. It
 // is safe for concurrent use.
 type tlsReloader struct {
-	files  TLSFiles
-	logger *slog.Logger
+	settings TLSSettings
+	logger   *slog.Logger
 
 	mutex sync.Mutex // Guards the fields below.
-	// contents holds the certificate, key and authority as last read; config is from the last valid such set.
+	// contents holds the certificates, keys and authority as last read; config is from the last valid such set.
 	contents [][]byte
 	config   *tls.Config
+	// dialCertificate is the certificate that config presents to servers. Its Leaf is nil if there is none.
+	dialCertificate *tls.Certificate
 }
 
-func newTLSReloader(files TLSFiles, logger *slog.Logger) (*tlsReloader, error) {
-	reloader := &tlsReloader{files: files, logger: logger}
+func newTLSReloader(settings TLSSettings, logger *slog.Logger) (*tlsReloader, error) {
+	reloader := &tlsReloader{settings: settings, logger: logger}
 	_, err := reloader.reloadFiles()
-	return reloader, err
+	if err != nil || settings.CRLFile == "" {
+		return reloader, err
+	}
+	return reloader, checkRevocationList(settings.CRLFile)
 }
 
-// getConfig returns a new configuration, for use by either a server or a dialer.
+// checkRevocationList reports at startup what would otherwise fail every handshake.
+func checkRevocationList(path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	_, err = x509.ParseRevocationList(content)
+	if err != nil {
+		return fmt.Errorf(`%s is not a DER revocation list (convert PEM with "openssl crl -outform DER"): %w`, path, err)
+	}
+	return nil
+}
+
+// getConfig returns a new configuration for a dialer.
 func (r *tlsReloader) getConfig() *tls.Config {
+	config, _ := r.getConfigAndDialLeaf()
+	return config
+}
+
+func (r *tlsReloader) getConfigAndDialLeaf() (*tls.Config, *x509.Certificate) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if isChanged, err := r.reloadFiles(); isChanged && err != nil {
+	isChanged, err := r.reloadFiles()
+	if err != nil {
 		// The files cannot be replaced together, so a mismatch is usually temporary.
 		r.logger.Warn("keeping the previous TLS certificates", "error", err)
 	} else if isChanged {
-		r.logger.Info("reloaded TLS certificates", "file", r.files.CertFile)
+		r.logger.Info("reloaded TLS certificates", "file", r.settings.CertFile)
 	}
-	return r.config.Clone()
+	return r.config.Clone(), r.dialCertificate.Leaf
 }
 
-// registerMetrics exports the expiry of the certificate in use, if there is one.
+// getServerConfig returns a new configuration for a connection that was accepted from remoteAddress.
+func (r *tlsReloader) getServerConfig(ctx context.Context, remoteAddress net.Addr) *tls.Config {
+	config, dialLeaf := r.getConfigAndDialLeaf()
+	if r.settings.SkipClientSANVerify || r.settings.TrustedCAFile == "" {
+		return config
+	}
+	// etcd accepts every certificate without alternative names, such as the API server's under kubeadm. That is
+	// needed only where members dial with such certificates, and safe where the common name is checked instead.
+	allowsNoSAN := !hasSAN(dialLeaf) || len(r.settings.AllowedCNs) > 0
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		leaf := state.PeerCertificates[0]
+		if allowsNoSAN && !hasSAN(leaf) {
+			return nil
+		}
+		return verifyRemoteAddress(ctx, leaf, remoteAddress)
+	}
+	r.settings.ConfigureCRLVerification(config)
+	return config
+}
+
+func hasSAN(certificate *x509.Certificate) bool {
+	return len(certificate.IPAddresses) > 0 || len(certificate.DNSNames) > 0
+}
+
+// verifyRemoteAddress returns an error unless certificate names the IP address of remoteAddress, a host that
+// resolves to it, or a host that it resolves to. etcd's transport package has this check only inside a listener
+// that cannot reload its authority.
+func verifyRemoteAddress(ctx context.Context, certificate *x509.Certificate, remoteAddress net.Addr) error {
+	address := remoteAddress.(*net.TCPAddr).IP
+	isCertified := func(host string) bool { return certificate.VerifyHostname(host) == nil }
+	resolvesToAddress := func(host string) bool {
+		lookupCtx, cancel := context.WithTimeout(ctx, nameLookupTimeout)
+		defer cancel()
+		addresses, _ := net.DefaultResolver.LookupIP(lookupCtx, "ip", host)
+		return slices.ContainsFunc(addresses, address.Equal)
+	}
+	if isCertified(address.String()) || slices.ContainsFunc(certificate.DNSNames, resolvesToAddress) {
+		return nil
+	}
+	lookupCtx, cancel := context.WithTimeout(ctx, nameLookupTimeout)
+	defer cancel()
+	hosts, _ := net.DefaultResolver.LookupAddr(lookupCtx, address.String())
+	if slices.ContainsFunc(hosts, isCertified) {
+		return nil
+	}
+	return fmt.Errorf("certificate %q names the addresses %v and the hosts %v, none of which resolves to the remote "+
+		"address %s; add that address to the certificate, or pass --%s",
+		certificate.Subject.CommonName, certificate.IPAddresses, certificate.DNSNames, address, skipSANFlag)
+}
+
+// registerMetrics exports the earliest expiry of the certificates in use, if there are any.
 func (r *tlsReloader) registerMetrics(registerer prometheus.Registerer, role string) {
-	if r.files.CertFile == "" {
+	if r.settings.CertFile == "" {
 		return
 	}
 	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "revstore_certificate_expiry_timestamp_seconds", Help: "Unix time at which the certificate in use expires.",
 		ConstLabels: prometheus.Labels{"role": role},
-	}, func() float64 { return float64(r.getConfig().Certificates[0].Leaf.NotAfter.Unix()) })
+	}, func() float64 {
+		config, dialLeaf := r.getConfigAndDialLeaf()
+		return float64(min(config.Certificates[0].Leaf.NotAfter.Unix(), dialLeaf.NotAfter.Unix()))
+	})
 }
 
 func (r *tlsReloader) reloadFiles() (isChanged bool, err error) {
-	contents := make([][]byte, 3)
-	for i, path := range []string{r.files.CertFile, r.files.KeyFile, r.files.CAFile} {
-		if path != "" {
-			var readErr error
-			contents[i], readErr = os.ReadFile(path)
-			err = errors.Join(err, readErr)
-		}
+	var contents [][]byte
+	for _, path := range []string{r.settings.CertFile, r.settings.KeyFile, r.settings.ClientCertFile, r.settings.ClientKeyFile, r.settings.TrustedCAFile} {
+		content, _ := os.ReadFile(path) // loadConfig reports the error.
+		contents = append(contents, content)
 	}
 	if slices.EqualFunc(contents, r.contents, bytes.Equal) {
 		return false, nil
 	}
 	r.contents = contents
-	if err != nil {
-		return true, err
-	}
-	return true, r.parseContents(contents[0], contents[1], contents[2])
+	return true, r.loadConfig()
 }
 
-func (r *tlsReloader) parseContents(certificatePEM, keyPEM, authorityPEM []byte) error {
+// loadConfig builds one configuration for both servers and dialers.
+func (r *tlsReloader) loadConfig() error {
+	settings := r.settings
+	serverCertificate, err := loadKeyPair(settings.CertFile, settings.KeyFile, &tls.Certificate{})
+	if err != nil {
+		return err
+	}
+	dialCertificate, err := loadKeyPair(settings.ClientCertFile, settings.ClientKeyFile, serverCertificate)
+	if err != nil {
+		return err
+	}
+	config, err := settings.ClientConfig()
+	if err != nil {
+		return fmt.Errorf("load authority %s: %w", settings.TrustedCAFile, err)
+	}
+	if config.RootCAs.Equal(x509.NewCertPool()) {
+		return fmt.Errorf("%s contains no PEM certificate", settings.TrustedCAFile)
+	}
+	if settings.TrustedCAFile != "" {
+		config.ClientCAs, config.ClientAuth = config.RootCAs, tls.RequireAndVerifyClientCert
+	}
+	settings.ConfigureCRLVerification(config)
+	// etcd's callbacks would fail every handshake between the replacement of a certificate and that of its key.
+	config.GetCertificate, config.Certificates = nil, []tls.Certificate{*serverCertificate}
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return dialCertificate, nil }
 	// A resumed session would outlive a change of the authority, and each record costs a system call.
-	config := &tls.Config{MinVersion: tls.VersionTLS12, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true}
-	if r.files.CertFile != "" {
-		certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
-		if err != nil {
-			return fmt.Errorf("load certificate %s with key %s: %w", r.files.CertFile, r.files.KeyFile, err)
-		}
-		config.Certificates = []tls.Certificate{certificate}
-	}
-	if r.files.CAFile != "" {
-		authorities := x509.NewCertPool()
-		if !authorities.AppendCertsFromPEM(authorityPEM) {
-			return fmt.Errorf("%s contains no PEM certificate", r.files.CAFile)
-		}
-		config.RootCAs, config.ClientCAs, config.ClientAuth = authorities, authorities, tls.RequireAndVerifyClientCert
-	}
-	r.config = config
+	config.SessionTicketsDisabled, config.DynamicRecordSizingDisabled = true, true
+	r.config, r.dialCertificate = config, dialCertificate
 	return nil
+}
+
+// loadKeyPair returns defaultCertificate if certFile is empty.
+func loadKeyPair(certFile, keyFile string, defaultCertificate *tls.Certificate) (*tls.Certificate, error) {
+	if certFile == "" {
+		return defaultCertificate, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
+	if err != nil {
+		return nil, fmt.Errorf("load certificate %s with key %s: %w", certFile, keyFile, err)
+	}
+	return &certificate, nil
 }
