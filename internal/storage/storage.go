@@ -14,6 +14,9 @@ import (
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
+// MarginBytes is the free space beyond Stats.ReserveBytes below which a disk counts as full.
+const MarginBytes = 256 << 20
+
 var (
 	// ErrCorrupt reports that persisted data is missing or fails its checksum.
 	ErrCorrupt = errors.New("storage is corrupt")
@@ -171,7 +174,10 @@ type Engine interface {
 
 // Stats describes an engine's resource use.
 type Stats struct {
-	DiskBytes    int64
+	DiskBytes int64
+	// ReserveBytes is the free space with which the engine can persist what was published, delete every key, and
+	// discard all history. Only puts need more.
+	ReserveBytes int64
 	LiveKeyCount int64
 	// ErasedRevision is the highest base revision, set with erase, whose discarded bytes are in no file any more.
 	ErasedRevision kv.Revision

@@ -23,11 +23,13 @@ type Options struct {
 	MinReplayCount int64
 	// Memory sizes the caches and buffers. It does not affect the files.
 	Memory membudget.Budget
+	// MarginBytes is the free space beyond the reserve that jobs avoid using, because the disk would count as full.
+	MarginBytes int64
 }
 
 // NewOptions returns the options of a member.
 func NewOptions(memory membudget.Budget) Options {
-	return Options{FileBytes: 16 << 20, StepBytes: 256 << 10, MinReplayCount: 100_000, Memory: memory}
+	return Options{FileBytes: 16 << 20, StepBytes: 256 << 10, MinReplayCount: 100_000, Memory: memory, MarginBytes: storage.MarginBytes}
 }
 
 // Open is the storage.OpenFunc with the options of a member that has ample memory.
@@ -60,10 +62,13 @@ type Engine struct {
 
 	// mutex guards the remaining fields. The writer reads the published ones, and maintenance reads persisted and
 	// isClosed, without it.
-	mutex         sync.Mutex
-	files         *fileSet
-	publishedKeys index.Snapshot
-	publishedLog  logState
+	mutex          sync.Mutex
+	files          *fileSet
+	publishedKeys  index.Snapshot
+	publishedLog   logState
+	publishedUsage keyUsage
+	// indexedCreatedBytes is keyUsage.createdBytes as of the index file.
+	indexedCreatedBytes int64
 	// persisted is the manifest on disk. Every file that it names is in files.
 	persisted *manifest
 	// unwrittenFiles are the log files that are not complete on disk, in address order. The last one is active.
@@ -92,24 +97,6 @@ func (e *Engine) runRead(read func() error) error {
 		e.corruption.CompareAndSwap(nil, &cause)
 	}
 	return err
-}
-
-// GetStats implements storage.Engine.
-func (e *Engine) GetStats() storage.Stats {
-	e.mutex.Lock()
-	files, keys, persisted := e.files, e.publishedKeys, e.persisted
-	e.mutex.Unlock()
-	stats := storage.Stats{
-		DiskBytes:    int64(len(persisted.encoded)) + persisted.Index.SizeBytes,
-		LiveKeyCount: keys.GetLiveCount(), ErasedRevision: persisted.ErasedRevision,
-	}
-	for _, file := range files.files {
-		stats.DiskBytes += max(file.sizeBytes.Load(), file.getRecordBytes())
-	}
-	for _, dictionary := range persisted.listDictionaries() {
-		stats.DiskBytes += int64(len(dictionary.encoded))
-	}
-	return stats
 }
 
 // Close implements storage.Engine.

@@ -14,6 +14,13 @@ func TestEngineOnSimulatedDisk(t *testing.T) {
 	storagetest.Run(t, storagetest.Config{Open: smallOptions.Open, InjectsCrashes: true})
 }
 
+// The margin exceeds the disk, so expiry ends inside files and revisions.
+func TestEngineWithLowSpace(t *testing.T) {
+	t.Parallel()
+	options := segment.Options{FileBytes: 16 << 10, StepBytes: 4 << 10, MinReplayCount: 100, MarginBytes: 1 << 50}
+	storagetest.Run(t, storagetest.Config{Open: options.Open, InjectsCrashes: true})
+}
+
 // Only the real file system has memory mapping and parallel reads.
 func TestEngineOnRealDisk(t *testing.T) {
 	t.Parallel()

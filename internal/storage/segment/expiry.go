@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -9,6 +10,8 @@ import (
 
 // maxSupersededCount bounds the memory of a job that expires many files, at 8 bytes each.
 const maxSupersededCount = 12 << 20
+
+var errRunIsFull = errors.New("expiring run has reached its maximum growth")
 
 // scanRecords is fileSet.scanRecords in steps.
 func (j *job) scanRecords(start, end record.Address, visit func(*record.Record) error) error {
@@ -26,7 +29,7 @@ func (j *job) scanRecords(start, end record.Address, visit func(*record.Record) 
 }
 
 // expireFiles extends the expired prefix over the records up to the expiry revision of the file at position, which
-// is the first unexpired one, and during an erasure of its successors too. Later records of the last file move to a
+// is the first unexpired one, and possibly of its successors too. The remaining records of the last file move to a
 // packed file of their own.
 func (j *job) expireFiles(position int) error {
 	// A later checkpoint, persisted while the job runs, can start another erasure.
@@ -39,7 +42,7 @@ func (j *job) expireFiles(position int) error {
 	earlierCount, _ := slices.BinarySearch(run.supersededAddresses, first.start)
 	remaining := run.supersededAddresses[earlierCount:]
 	packer := j.newPacker(run.expired.End, m.findUnerasedDictionary(last.dictionary))
-	if m.isErasing() && !m.canExpire(j.files, run.endPosition) {
+	if m.isErasing() && !run.isCut && !m.canExpire(j.files, run.endPosition) {
 		packer.erasedRevision = m.Retention.EraseRevision
 	}
 	err = packer.packRecords(first.start, run.expired.End, func(current *record.Record) bool {
@@ -60,7 +63,15 @@ func (j *job) expireFiles(position int) error {
 	if err := j.markDead(updated, run.supersededAddresses[:earlierCount]); err != nil {
 		return err
 	}
+	j.engine.maintenance.schedule.hasExpiryShrunk = sumRecordBytes(packer.files) <= sumRecordBytes(j.files.files[position:run.endPosition])
 	return j.commitDataFiles(updated, position, run.endPosition, packer.files)
+}
+
+func sumRecordBytes(files []*dataFile) (recordBytes int64) {
+	for _, file := range files {
+		recordBytes += file.getRecordBytes()
+	}
+	return recordBytes
 }
 
 // expiringRun describes the files that expire together.
@@ -68,42 +79,80 @@ type expiringRun struct {
 	// endPosition is the position after the last file.
 	endPosition int
 	expired     expiredPrefix
+	// isCut reports that the last file has further records that could expire.
+	isCut bool
 	// supersededAddresses are the predecessors of the expiring records, ascending. Each is in one of the files or in
 	// the expired prefix.
 	supersededAddresses []record.Address
+	// valueBytes is the size of the values of all records. growthBytes is that of the deltas, which expiry expands,
+	// without those among the first deductedCount of supersededAddresses.
+	valueBytes, growthBytes int64
+	deductedCount           int
 }
 
-// scanExpiringFiles takes one file, which keeps the packed files independent of timing. An erasure takes as many as
-// memory and free space allow, because a version that one of them supersedes is then never encoded again.
+// scanExpiringFiles takes one file of full size, which keeps the packed files independent of timing. An erasure takes as
+// many as memory and free space allow, because a version that one of them supersedes is then never encoded again. The
+// run ends inside a file whose expanded deltas would exceed the free space.
 func (j *job) scanExpiringFiles(m *manifest, position int) (run expiringRun, err error) {
-	revision, parent := m.getExpiryRevision(), &j.engine.directory
-	freeBytes, err := parent.fileSystem.GetFreeBytes(parent.path)
-	if err != nil {
-		return run, err
+	revision, maxGrowthBytes := m.getExpiryRevision(), j.space.getMaxGrowthBytes(j.engine.options)
+	var lastHeader kv.RevisionHeader
+	addRecord := func(current *record.Record) error {
+		err := run.deductSuperseded(j.files, maxGrowthBytes)
+		if err == nil && run.growthBytes > maxGrowthBytes {
+			run.expired, run.isCut = expiredPrefix{End: current.Address, LastHeader: lastHeader}, true
+			return errRunIsFull
+		}
+		run.addRecord(current)
+		lastHeader = current.RevisionHeader
+		return err
 	}
-	var rawBytes int64
+	var recordBytes int64
 	for hasMore := true; hasMore; {
 		file := j.files.files[position]
-		if run.expired.End, run.expired.LastHeader, err = j.files.findRevisionEnd(revision, file.getEnd()); err != nil {
+		run.expired.End, run.expired.LastHeader, err = j.files.findRevisionEnd(revision, file.getEnd())
+		if err == nil {
+			err = j.scanRecords(file.start, run.expired.End, addRecord)
+		}
+		if err != nil && !run.isCut {
 			return run, err
 		}
-		err = j.scanRecords(file.start, run.expired.End, func(current *record.Record) error {
-			if current.Kind != record.Create && current.PreviousAddress != 0 {
-				run.supersededAddresses = append(run.supersededAddresses, current.PreviousAddress)
-			}
-			rawBytes += int64(current.ValueBytes)
-			return nil
-		})
-		if err != nil {
-			return run, err
-		}
-		position, rawBytes = position+1, rawBytes+file.getRecordBytes()
-		hasMore = m.isErasing() && m.canExpireNow(j.files, position) &&
-			rawBytes < freeBytes/2 && len(run.supersededAddresses) < maxSupersededCount
+		position, recordBytes = position+1, recordBytes+file.getRecordBytes()
+		hasMore = !run.isCut && m.canExpireNow(j.files, position) && len(run.supersededAddresses) < maxSupersededCount &&
+			(recordBytes+m.Files[position].RecordBytes <= int64(j.engine.options.FileBytes) ||
+				m.isErasing() && recordBytes+run.valueBytes < maxGrowthBytes)
 	}
 	run.endPosition = position
 	slices.Sort(run.supersededAddresses)
 	return run, nil
+}
+
+func (r *expiringRun) addRecord(current *record.Record) {
+	if current.Kind != record.Create && current.PreviousAddress != 0 {
+		r.supersededAddresses = append(r.supersededAddresses, current.PreviousAddress)
+	}
+	r.valueBytes += int64(current.ValueBytes)
+	if current.Encoding == record.FromPrevious {
+		r.growthBytes += int64(current.ValueBytes)
+	}
+}
+
+// deductSuperseded lowers growthBytes toward maxGrowthBytes. With enough space, it reads no record.
+func (r *expiringRun) deductSuperseded(set *fileSet, maxGrowthBytes int64) error {
+	for ; r.growthBytes > maxGrowthBytes && r.deductedCount < len(r.supersededAddresses); r.deductedCount++ {
+		address := r.supersededAddresses[r.deductedCount]
+		if address < set.expired.End {
+			continue
+		}
+		var superseded record.Record
+		err := set.readRecord(address, &superseded)
+		if err != nil {
+			return err
+		}
+		if superseded.Encoding == record.FromPrevious {
+			r.growthBytes -= int64(superseded.ValueBytes)
+		}
+	}
+	return nil
 }
 
 // markDead sets the bits of the ascending addresses in updated, copying the bitmaps that it changes.

@@ -91,10 +91,15 @@ func TestForeignDirectoryIsRefusedUntouched(t *testing.T) {
 	}
 }
 
+// quotaFS does not report its limit as free space, like a file system with a user quota.
+type quotaFS struct{ vfs.FS }
+
+func (quotaFS) GetFreeBytes(string) (int64, error) { return math.MaxInt32, nil }
+
 func TestFullDiskIsRetryable(t *testing.T) {
 	t.Parallel()
 	disk := memfs.New(1)
-	s := newTestStore(t, disk, "/data")
+	s := newTestStore(t, quotaFS{disk}, "/data")
 	failureCount := 0
 	for round := range 40 {
 		s.writeEvents(100, 200)

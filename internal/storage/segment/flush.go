@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/voskar-cloud/revstore/internal/membudget"
-	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
 
@@ -84,7 +83,7 @@ func (e *Engine) limitUnwrittenFiles() error {
 }
 
 // persistCheckpoint makes captured the state that Open recovers. keys is the index at that state.
-func (e *Engine) persistCheckpoint(captured checkpoint, keys index.Snapshot) error {
+func (e *Engine) persistCheckpoint(captured checkpoint, keys checkpointKeys) error {
 	e.maintenanceMutex.Lock()
 	defer e.maintenanceMutex.Unlock()
 	if e.isClosed {

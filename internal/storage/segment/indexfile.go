@@ -11,10 +11,16 @@ import (
 // indexBlockBytes is the size of a frame of the index file, the unit in which Open decodes it in parallel.
 const indexBlockBytes = 256 << 10
 
+// checkpointKeys is the index at a checkpoint.
+type checkpointKeys struct {
+	index.Snapshot
+	usage keyUsage
+}
+
 // writeIndexFile writes the index as of the persisted checkpoint.
 func (j *job) writeIndexFile() error {
 	e := j.engine
-	keys := e.maintenance.checkpointKeys
+	keys, usage := e.maintenance.checkpointKeys.Snapshot, e.maintenance.checkpointKeys.usage
 	info := indexFileInfo{Log: e.persisted.Log, BaseRevision: e.persisted.Retention.BaseRevision}
 	file := &storedFile{name: fmt.Sprintf("%016x-%016x%s", info.Log.End, info.BaseRevision, indexSuffix)}
 	j.outputs = append(j.outputs, file)
@@ -24,6 +30,7 @@ func (j *job) writeIndexFile() error {
 		offset := file.sizeBytes.Load() + int64(len(j.pending))
 		j.pending = record.AppendFrame(j.pending, uint32(offset), encoder.FinishBlock())
 	}
+	var keyCount int64
 	var err error
 	keys.Scan(kv.Range{}, info.BaseRevision, func(key []byte, head index.Head) bool {
 		// Only an update overwrites a head of a frozen index, so the key has a version at the checkpoint.
@@ -35,6 +42,7 @@ func (j *job) writeIndexFile() error {
 			head.Address, head.Revision, head.HasLease = version.Address, version.Revision, version.Lease != 0
 		}
 		encoder.AddKey(key, head)
+		keyCount++
 		if encoder.GetBlockBytes() >= min(indexBlockBytes, e.options.StepBytes) {
 			finishBlock()
 			err = j.advanceStep()
@@ -55,7 +63,7 @@ func (j *job) writeIndexFile() error {
 		if set.indexFile != nil {
 			obsoleteFiles = append(obsoleteFiles, set.indexFile)
 		}
-		set.indexFile = file
+		set.indexFile, e.indexedCreatedBytes, e.maintenance.indexedKeyCount = file, usage.createdBytes, keyCount
 		return obsoleteFiles
 	})
 }

@@ -6,7 +6,7 @@ import (
 	"iter"
 	"math"
 
-	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
+	"github.com/voskar-cloud/revstore/internal/kv"
 )
 
 // stepRecordCount is the number of records after which a job ends its step, however little it wrote.
@@ -18,7 +18,10 @@ var errAborted = errors.New("maintenance job was aborted")
 type maintenance struct {
 	// checkpointKeys is the index at the persisted checkpoint. It keeps replaced index nodes in memory, so it is
 	// dropped as soon as it is clear that no index file is due.
-	checkpointKeys *index.Snapshot
+	checkpointKeys *checkpointKeys
+	// indexedKeyCount is the number of entries in the index file, including tombstones.
+	indexedKeyCount int64
+	schedule        schedule
 	// garbageNames are files that the manifest does not name and that are not removed yet.
 	garbageNames []string
 	pacer        pacer
@@ -79,12 +82,18 @@ func (e *Engine) runJobStep() (hasWorked bool, err error) {
 		m.checkpointKeys = nil
 	}
 	if m.resumeJob == nil {
-		work := e.planJob(set)
+		space, err := e.measureSpace()
+		if err != nil {
+			return false, err
+		}
+		kind, work := e.planJob(set, space)
 		if work == nil {
 			return false, nil
 		}
 		m.resumeJob, m.stopJob = iter.Pull(func(yield func(error) bool) {
-			if err := e.runJob(work, func() bool { return yield(nil) }); err != nil {
+			j := &job{engine: e, kind: kind, space: space, pause: func() bool { return yield(nil) }}
+			err := j.runWork(work)
+			if err != nil {
 				yield(err)
 			}
 		})
@@ -104,24 +113,32 @@ func (e *Engine) runJobStep() (hasWorked bool, err error) {
 // between its steps the writer can add files and checkpoints can be persisted, but no other job runs.
 type job struct {
 	engine *Engine
-	// files is the set when the job started.
-	files *fileSet
+	kind   jobKind
+	// files, space and eraseRevision are as of the start of the job.
+	files         *fileSet
+	space         diskSpace
+	eraseRevision kv.Revision
 	// pause ends the step, and returns false if the job is aborted.
-	pause       func() bool
-	recordCount int
+	pause                  func() bool
+	recordCount, stepCount int
 	// outputs are the files that the job created and has not committed. pending belongs at the end of the last one.
 	outputs []*storedFile
 	pending []byte
 }
 
-func (e *Engine) runJob(work func(*job) error, pause func() bool) error {
-	j := &job{engine: e, files: e.acquireFiles(), pause: pause}
+func (j *job) runWork(work func(*job) error) error {
+	e := j.engine
+	j.files, j.eraseRevision = e.acquireFiles(), e.persisted.Retention.EraseRevision
 	defer e.releaseFiles(j.files)
 	err := catchFault(func() error { return work(j) })
 	for _, file := range j.outputs {
 		file.closeFile()
 		e.maintenance.garbageNames = append(e.maintenance.garbageNames, file.name)
 	}
+	if errors.Is(err, errJobDoesNotFit) {
+		return nil
+	}
+	e.maintenance.schedule.finishJob(j.kind, j.stepCount+1)
 	return err
 }
 
@@ -135,7 +152,7 @@ func (j *job) advanceStep() error {
 	} else if j.recordCount < stepRecordCount {
 		return nil
 	}
-	j.recordCount = 0
+	j.recordCount, j.stepCount = 0, j.stepCount+1
 	if !j.pause() {
 		return errAborted
 	}
@@ -143,7 +160,11 @@ func (j *job) advanceStep() error {
 }
 
 func (j *job) writePending() error {
-	err := j.outputs[len(j.outputs)-1].appendDurably(&j.engine.directory, j.pending)
+	err := j.checkSpace()
+	if err != nil {
+		return err
+	}
+	err = j.outputs[len(j.outputs)-1].appendDurably(&j.engine.directory, j.pending)
 	j.engine.maintenance.pacer.burstBytes += int64(len(j.pending))
 	j.pending = j.pending[:0]
 	return err

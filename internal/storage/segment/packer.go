@@ -40,13 +40,20 @@ func (j *job) newPacker(expiredEnd record.Address, dictionary *dictionary) *pack
 }
 
 // packRecords writes the records in [start, end) that satisfy isKept. An output ends with an input file, once it has
-// the size of a log file.
+// the size of a log file, or else at twice that size, because rewriting it needs as much free space.
 func (p *packer) packRecords(start, end record.Address, isKept func(*record.Record) bool) error {
 	set, options := p.job.files, p.job.engine.options
 	outputStart := start
 	queueRecord := func(current *record.Record) error {
 		if !isKept(current) {
 			return nil
+		}
+		if p.active != nil && p.active.getRecordBytes() >= 2*int64(options.FileBytes) {
+			outputStart = current.Address
+			err := p.completeFile(outputStart)
+			if err != nil {
+				return err
+			}
 		}
 		if p.active == nil {
 			p.startFile(outputStart)

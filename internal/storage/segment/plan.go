@@ -13,36 +13,90 @@ const (
 	// at most one dead record, so this bounds its cost where records are large, as those of encrypted values are.
 	minDeadPercent              = 10
 	maxCopiedBytesPerDeadRecord = 3 << 10
+	// lowSpaceDeadPercent replaces maxDeadPercent on a nearly full disk, and is part of the reserve. A fixed size would
+	// make the cost of reclaiming a byte grow with the store.
+	lowSpaceDeadPercent = 5
 	// Open replays the records after the index file. A new one is written when they exceed 1/replayKeyRatio of the
-	// live keys, or replayBytesRatio times the size of the index file and of a log file together.
+	// keys, or replayBytesRatio times the size of the index file and of a log file together.
 	replayKeyRatio   = 4
 	replayBytesRatio = 16
 )
 
-// planJob returns the next job, or nil. Apart from the index file and an erasure, the sequence of jobs depends only on
-// the log, and not on when they run, so members write identical packed files.
-func (e *Engine) planJob(set *fileSet) func(*job) error {
-	m := e.persisted
-	if e.maintenance.checkpointKeys != nil {
-		return (*job).writeIndexFile
+type jobKind int
+
+const (
+	indexJob jobKind = iota
+	expiryJob
+	rewriteJob
+	jobKindCount
+)
+
+// schedule is what planJob knows of earlier jobs.
+type schedule struct {
+	// indexLeadSteps is the number of steps that pending jobs may take before the next index file: as many as the last
+	// one took.
+	indexLeadSteps int
+	// hasExpiryShrunk reports that the last expiry job wrote no more than it replaced.
+	hasExpiryShrunk bool
+	shortages       [jobKindCount]shortage
+}
+
+// shortage records that a job did not fit the disk. Its kind waits for more space, a new erasure, or another job.
+type shortage struct {
+	minFreeBytes  int64
+	eraseRevision kv.Revision
+}
+
+func (s *schedule) finishJob(kind jobKind, stepCount int) {
+	clear(s.shortages[:])
+	if kind == indexJob {
+		s.indexLeadSteps = stepCount
+	} else {
+		s.indexLeadSteps -= stepCount
 	}
-	expiredCount := set.getFirstUnexpiredPosition()
-	if start, end := planRewrite(m.Files[:expiredCount], int64(e.options.FileBytes)); start < end {
-		return func(j *job) error { return j.rewriteFiles(start, end) }
+}
+
+// planJob returns the next job, or nil.
+func (e *Engine) planJob(set *fileSet, space diskSpace) (jobKind, func(*job) error) {
+	kind, work := e.planDataJob(set, space)
+	schedule := &e.maintenance.schedule
+	if work == nil {
+		schedule.indexLeadSteps = 0
 	}
-	isErasing := m.isErasing()
-	if m.canExpireNow(set, expiredCount) {
-		return func(j *job) error { return j.expireFiles(expiredCount) }
+	if e.maintenance.checkpointKeys != nil && schedule.indexLeadSteps <= 0 && e.mayFit(indexJob, space) {
+		return indexJob, (*job).writeIndexFile
 	}
-	if !isErasing || m.Index.BaseRevision < m.Retention.EraseRevision || m.canExpire(set, expiredCount) {
-		return nil
+	return kind, work
+}
+
+func (e *Engine) mayFit(kind jobKind, space diskSpace) bool {
+	last := e.maintenance.schedule.shortages[kind]
+	return space.freeBytes >= last.minFreeBytes || e.persisted.Retention.EraseRevision > last.eraseRevision
+}
+
+// planDataJob returns the next job on data files, or nil. Apart from an erasure, low space and a backlog of small
+// files, their sequence depends only on the log, and not on when they run, so members write identical packed files.
+func (e *Engine) planDataJob(set *fileSet, space diskSpace) (jobKind, func(*job) error) {
+	m, expiredCount := e.persisted, set.getFirstUnexpiredPosition()
+	isErasing, isSpaceLow := m.isErasing(), space.isLow(e.options)
+	canExpire, canRewrite := m.canExpireNow(set, expiredCount) && e.mayFit(expiryJob, space), e.mayFit(rewriteJob, space)
+	// Expiry that takes no space goes first in a shortage, because rewrites would copy records that it supersedes.
+	prefersExpiry := canExpire && isSpaceLow && e.maintenance.schedule.hasExpiryShrunk
+	start, end := planRewrite(m.Files[:expiredCount], int64(e.options.FileBytes), isSpaceLow)
+	switch {
+	case start < end && canRewrite && !prefersExpiry:
+		return rewriteJob, func(j *job) error { return j.rewriteFiles(start, end) }
+	case canExpire:
+		return expiryJob, func(j *job) error { return j.expireFiles(expiredCount) }
+	case !isErasing || !canRewrite || m.Index.BaseRevision < m.Retention.EraseRevision || m.canExpire(set, expiredCount):
+		return 0, nil
 	}
 	for position, file := range m.Files {
 		if file.DeadBytes > 0 || file.Dictionary.isErasedBy(m.Retention.EraseRevision) {
-			return func(j *job) error { return j.rewriteFiles(position, position+1) }
+			return rewriteJob, func(j *job) error { return j.rewriteFiles(position, position+1) }
 		}
 	}
-	return func(j *job) error { return j.confirmErasure(m.Retention.EraseRevision) }
+	return rewriteJob, func(j *job) error { return j.confirmErasure(m.Retention.EraseRevision) }
 }
 
 func (m *manifest) isErasing() bool { return m.ErasedRevision < m.Retention.EraseRevision }
@@ -83,13 +137,17 @@ func (e *Engine) isIndexFileDue(set *fileSet) bool {
 		return true
 	}
 	replayCount, replayBytes := m.Log.RecordCount-m.Index.Log.RecordCount, int64(m.Log.End-m.Index.Log.End)
-	return replayCount > max(e.options.MinReplayCount, e.maintenance.checkpointKeys.GetLiveCount()/replayKeyRatio) ||
+	liveCount, indexedCount := e.maintenance.checkpointKeys.GetLiveCount(), e.maintenance.indexedKeyCount
+	// Without writes, nothing else would replace a file that consists mostly of expired tombstones.
+	hasExpiredTombstones := m.Index.BaseRevision < m.Index.Log.Header.Revision && m.Index.Log.Header.Revision <= m.Retention.BaseRevision
+	return hasExpiredTombstones && indexedCount > 2*(liveCount+replayCount) ||
+		replayCount > max(e.options.MinReplayCount, max(liveCount, indexedCount)/replayKeyRatio) ||
 		replayBytes > replayBytesRatio*(m.Index.SizeBytes+int64(e.options.FileBytes))
 }
 
 // planRewrite returns the interval of files, which belong to the expired prefix, to rewrite as one. It is empty if
 // no rewrite is due.
-func planRewrite(files []dataFileInfo, maxMergedBytes int64) (start, end int) {
+func planRewrite(files []dataFileInfo, maxMergedBytes int64, isSpaceLow bool) (start, end int) {
 	var totalBytes, deadBytes int64
 	worst := 0
 	for position := range files {
@@ -99,7 +157,9 @@ func planRewrite(files []dataFileInfo, maxMergedBytes int64) (start, end int) {
 			worst = position
 		}
 	}
-	if deadBytes*100 > totalBytes*maxDeadPercent || (deadBytes*100 > totalBytes*minDeadPercent && files[worst].isCheapToRewrite()) {
+	exceedsPercent := func(percent int64) bool { return deadBytes*100 > totalBytes*percent }
+	if exceedsPercent(maxDeadPercent) || exceedsPercent(minDeadPercent) && files[worst].isCheapToRewrite() ||
+		exceedsPercent(lowSpaceDeadPercent) && isSpaceLow {
 		return worst, worst + 1
 	}
 	// Merging only files of similar size, or a small one into its successor, keeps the number of times that a

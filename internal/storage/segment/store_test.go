@@ -2,6 +2,7 @@ package segment_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -48,22 +49,32 @@ func formatKey(number int) []byte { return fmt.Appendf(nil, "/registry/pods/defa
 // writeEvents publishes eventCount revisions that each create, slightly change or delete one of keyCount keys.
 func (s *testStore) writeEvents(eventCount, keyCount int) {
 	for range eventCount {
-		key, revision := formatKey(s.random.IntN(keyCount)), s.GetRevision()+1
-		previous, err := s.reference.Get(key, revision-1, true)
+		key := formatKey(s.random.IntN(keyCount))
+		previous, err := s.reference.Get(key, s.GetRevision(), true)
 		require.NoError(s.t, err)
-		event := kv.Event{Previous: previous, Current: kv.KeyValue{Key: key, ModRevision: revision}}
+		var value []byte
 		if !previous.Exists() {
-			event.Current.CreateRevision, event.Current.Version = revision, 1
-			event.Current.Value = fmt.Appendf(nil, "%16x %s %x", 0, bytes.Repeat([]byte("managedFields,"), 30), s.random.Perm(80))
+			value = fmt.Appendf(nil, "%16x %s %x", 0, bytes.Repeat([]byte("managedFields,"), 30), s.random.Perm(80))
 		} else if s.random.IntN(20) > 0 {
-			event.Current.CreateRevision, event.Current.Version = previous.CreateRevision, previous.Version+1
-			event.Current.Value = fmt.Appendf(nil, "%16x%s", s.random.Uint64(), previous.Value[16:])
+			value = fmt.Appendf(nil, "%16x%s", s.random.Uint64(), previous.Value[16:])
 		}
-		for _, engine := range []storage.Engine{s.Engine, s.reference} {
-			require.NoError(s.t, engine.BeginRevision(kv.RevisionHeader{Revision: revision, CommitUnixNanos: int64(revision)}))
-			require.NoError(s.t, engine.Append(&event))
-			require.NoError(s.t, engine.Publish())
-		}
+		s.writeKey(key, value)
+	}
+}
+
+// writeKey publishes a revision that puts value, or deletes key if value is nil.
+func (s *testStore) writeKey(key, value []byte) {
+	revision := s.GetRevision() + 1
+	previous, err := s.reference.Get(key, revision-1, true)
+	require.NoError(s.t, err)
+	event := kv.Event{Previous: previous, Current: kv.KeyValue{Key: key, Value: value, ModRevision: revision}}
+	if value != nil {
+		event.Current.CreateRevision, event.Current.Version = cmp.Or(previous.CreateRevision, revision), previous.Version+1
+	}
+	for _, engine := range []storage.Engine{s.Engine, s.reference} {
+		require.NoError(s.t, engine.BeginRevision(kv.RevisionHeader{Revision: revision, CommitUnixNanos: int64(revision)}))
+		require.NoError(s.t, engine.Append(&event))
+		require.NoError(s.t, engine.Publish())
 	}
 }
 

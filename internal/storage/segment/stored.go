@@ -25,6 +25,8 @@ type directory struct {
 
 func (d *directory) getPath(name string) string { return filepath.Join(d.path, name) }
 
+func (d *directory) getFreeBytes() (int64, error) { return d.fileSystem.GetFreeBytes(d.path) }
+
 func (d *directory) getSyncError() error {
 	if err := d.syncError.Load(); err != nil {
 		return *err

@@ -13,6 +13,8 @@ const (
 	minBufferBytes = 16 << 10
 	// A Publish prunes tombstones from one index leaf per event, or from idlePruneLeafCount if it has no events.
 	idlePruneLeafCount = 256
+	// Expiry seals no log file below this fraction of Options.FileBytes, however often the base revision advances.
+	minSealedDivisor = 16
 )
 
 // writer is the state of the apply goroutine. Its reader sees every appended event.
@@ -24,6 +26,7 @@ type writer struct {
 	// isRevisionEmpty is true from BeginRevision until the revision has a record.
 	isRevisionEmpty bool
 	retention       retention
+	usage           keyUsage
 	prefetched      prefetchTable
 	// visitedTask holds the current record of the key that ScanKeys is visiting, or is nil.
 	visitedTask *loadTask
@@ -92,6 +95,7 @@ func (w *writer) Append(event *kv.Event) error {
 	if err := w.appendRecord(&added); err != nil {
 		return err
 	}
+	w.usage.addRecord(added.Kind, len(current.Key))
 	w.tree.SetHeadAt(state.cursor, current.Key, index.NewHead(&added))
 	w.keys = w.tree.Snapshot
 	return nil
@@ -192,9 +196,13 @@ func (w *writer) SetBaseRevision(revision kv.Revision, erase bool) {
 		w.retention.EraseRevision = max(w.retention.EraseRevision, revision)
 	}
 	active := w.files.getActiveFile()
+	sealRevision := w.retention.EraseRevision
+	if active.getRecordBytes() >= int64(w.engine.options.FileBytes/minSealedDivisor) {
+		sealRevision = w.retention.BaseRevision
+	}
 	if active.dictionary.isErasedBy(w.retention.EraseRevision) {
 		w.startLogFile(emptyDictionary)
-	} else if marks := active.getMarks(); len(marks) > 0 && marks[0].revision <= w.retention.BaseRevision {
+	} else if marks := active.getMarks(); len(marks) > 0 && marks[0].revision <= sealRevision {
 		// Only sealed files expire. Without this, a store with few writes would keep its oldest events indefinitely.
 		w.startLogFile(active.dictionary)
 	}
@@ -214,7 +222,7 @@ func (w *writer) Publish() error {
 	w.keys = w.tree.Freeze()
 	w.prefetched.resetTable()
 	e.mutex.Lock()
-	e.publishedKeys, e.publishedLog = w.keys, w.log
+	e.publishedKeys, e.publishedLog, e.publishedUsage = w.keys, w.log, w.usage
 	e.mutex.Unlock()
 	w.refreshFiles()
 	return nil
@@ -226,6 +234,6 @@ func (w *writer) Checkpoint(metadata []byte) (persist func() error) {
 	captured := checkpoint{Metadata: metadata, Log: e.publishedLog, Retention: w.retention}
 	active := w.files.files[w.files.findFile(captured.Log.End)]
 	captured.Active = activeFileInfo{Start: active.start, Dictionary: dictionaryReference{active.dictionary}}
-	keys := e.publishedKeys
+	keys := checkpointKeys{Snapshot: e.publishedKeys, usage: e.publishedUsage}
 	return func() error { return e.persistCheckpoint(captured, keys) }
 }
