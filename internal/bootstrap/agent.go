@@ -175,7 +175,7 @@ func (a *Agent) repeatAttempt(ctx context.Context, waitMessage string, attempt f
 		switch {
 		case err == nil:
 			return identity, nil
-		case !errors.As(err, new(rejectionError)):
+		case !errors.As(err, new(RejectionError)):
 			lastAcceptedTime = now
 		case now-lastAcceptedTime > rejectionTimeout:
 			return nil, err

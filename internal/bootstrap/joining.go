@@ -10,8 +10,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-// rejectionError reports an existing cluster that this member cannot be part of.
-type rejectionError struct{ error }
+// RejectionError reports an existing cluster that this member cannot be part of.
+type RejectionError struct{ error }
 
 // rejoinRecordedCluster waits for a member of the cluster in the member file. It returns no identity and no error if
 // --initial-cluster suffices, or as soon as the file is removed.
@@ -80,12 +80,12 @@ func (a *Agent) adoptCluster(replies []reply) (*Identity, error) {
 	newest := replies[0]
 	err := a.checkToken(newest.Cluster)
 	if err != nil {
-		return nil, rejectionError{fmt.Errorf("peer %s: %w", newest.Name, err)}
+		return nil, RejectionError{fmt.Errorf("peer %s: %w", newest.Name, err)}
 	}
 	// Joining would discard the initial state, and serve the data that the operator meant to replace.
 	stored := a.directory.record
 	if stored.SeedDigest != "" && !slices.Contains(newest.Cluster.FoundingNonces, stored.Nonce) {
-		return nil, rejectionError{fmt.Errorf("data directory %s was restored or imported for a new cluster, but peer %s already "+
+		return nil, RejectionError{fmt.Errorf("data directory %s was restored or imported for a new cluster, but peer %s already "+
 			"belongs to cluster %x; restore or import on that peer too or, to join its cluster, empty this directory",
 			a.directory.path, newest.Name, newest.Cluster.ID)}
 	}
@@ -132,7 +132,7 @@ func (a *Agent) describeOmission(replies []reply) error {
 			return fmt.Errorf("%w, or start the member at %s, which may have a newer list", err, strings.Join(member.GetPeerURLs(), ","))
 		}
 	}
-	return rejectionError{err}
+	return RejectionError{err}
 }
 
 func (a *Agent) checkToken(cluster *Cluster) error {

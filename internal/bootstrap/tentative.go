@@ -28,26 +28,27 @@ func (a *Agent) CheckIdentity(ctx context.Context) (isValid bool) {
 	return false
 }
 
-// RecordStop must be called after the replica is closed; isRemoved tells whether it stopped for its removal. It reports
-// whether it has replaced a tentative id, in which case the member must start again. For a removed tentative id, it
-// waits until a peer lists a successor or all agree that there is none.
-func (a *Agent) RecordStop(ctx context.Context, isRemoved bool) (isReplaced bool, err error) {
+// RecordStop must be called after the replica is closed; isRemoved tells whether it stopped for its removal. It replaces
+// a tentative id by its successor. For a removed one, it waits until a peer lists a successor or all agree that there
+// is none.
+func (a *Agent) RecordStop(ctx context.Context, isRemoved bool) (shouldReopen bool, err error) {
 	own, isConfirmed := a.refreshReport(), a.recordConfirmation()
 	a.setReplica(nil)
+	isInterrupted := a.successorReplies != nil && !isRemoved
 	if isConfirmed {
-		return false, nil
+		return isInterrupted, nil
 	}
 	// The replica may have overtaken these replies before it stopped.
 	successor, _ := a.findSuccessor(a.successorReplies)
 	if successor == nil && isRemoved {
 		successor, err = a.repeatAttempt(ctx, "the id that this member took from its peers was removed; waiting for a new one",
 			func() (*Identity, error) { return a.findSuccessor(a.pollKnownPeers(ctx, own.Members)) })
-		if err != nil && !errors.As(err, new(rejectionError)) {
+		if err != nil && !errors.As(err, new(RejectionError)) {
 			return false, err
 		}
 	}
 	if successor == nil {
-		return false, nil
+		return isInterrupted, nil
 	}
 	return true, a.storeIdentity(successor)
 }

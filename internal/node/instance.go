@@ -70,11 +70,11 @@ func (n *node) runInstance(ctx context.Context) error {
 	conflict, err := n.serveInstance(ctx, current, n.getClientDelay(identity))
 	isEmpty := current.GetStore().GetRevision() == kv.InitialRevision && len(current.ListMembers()) == 1
 	err = errors.Join(err, current.close())
-	isReplaced, stopErr := n.agent.RecordStop(ctx, errors.Is(err, replica.ErrRemoved))
+	shouldReopen, stopErr := n.agent.RecordStop(ctx, errors.Is(err, replica.ErrRemoved))
 	switch {
 	case stopErr != nil:
 		return stopErr
-	case isReplaced:
+	case shouldReopen:
 		return fmt.Errorf("%w: member id %s came from an outdated member list", replica.ErrReopen, types.ID(identity.MemberID))
 	case err != nil || conflict == nil:
 		return err

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"github.com/voskar-cloud/revstore/internal/consensus"
 )
 
@@ -35,7 +33,18 @@ type Result struct {
 func Run(seed uint64, trace io.Writer) (Result, error) {
 	c := newCluster(seed, trace)
 	err := c.runScenario(func() {
-		c.foundCluster(drawElement(&c.scheduler, []int{1, 2, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5}))
+		voterCount := drawElement(&c.scheduler, []int{1, 2, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5})
+		switch choice := c.random.IntN(100); {
+		case choice < 15:
+			c.foundCluster(min(voterCount, drawElement(&c.scheduler, []int{1, 1, 2})))
+			c.growCluster(voterCount)
+		case choice < 35:
+			c.foundCluster(voterCount)
+			c.disruptFounding()
+		default:
+			c.foundCluster(voterCount)
+			c.runUntil(recoveryTimeout, c.isFounded)
+		}
 		c.runRandomFaults()
 		if c.drawPercent(30) {
 			c.checkProgressWithoutOneMember()
@@ -63,6 +72,9 @@ type cluster struct {
 	history  history
 	workload workload
 	faults   faultState
+	// The first founderCount members found the cluster. clusterID is zero until one of them has done so.
+	founderCount int
+	clusterID    uint64
 	// membership is the newest one that any member has applied.
 	membership consensus.Membership
 	leaderIDs  map[uint64]uint64 // by term
@@ -105,14 +117,13 @@ func (c *cluster) runScenario(scenario func()) (err error) {
 }
 
 func (c *cluster) foundCluster(memberCount int) {
-	var founders []*pb.Member
+	c.founderCount = memberCount
 	for range memberCount {
 		m := c.addMember()
-		founders = append(founders, &pb.Member{ID: m.id, PeerURLs: m.listPeerURLs()})
-		c.membership.Members = append(c.membership.Members, consensus.Member{ID: m.id, PeerURLs: m.listPeerURLs()})
+		c.membership.Members = append(c.membership.Members, consensus.Member{ID: m.raftID, PeerURLs: m.listPeerURLs()})
 	}
 	for _, m := range c.members {
-		m.initialMembers, m.isFounder = founders, true
+		m.extendInitialCluster()
 		m.start()
 	}
 	c.recordEvent("found cluster", "%d members, %+v", memberCount, c.settings)
@@ -147,7 +158,24 @@ func (c *cluster) recordEvent(name, format string, arguments ...any) {
 	}
 }
 
-func (c *cluster) getMember(id uint64) *member { return c.members[id-1] }
+func (c *cluster) getMember(raftID uint64) *member {
+	return c.members[slices.IndexFunc(c.members, func(m *member) bool { return m.raftID == raftID })]
+}
+
+// findHost returns the newest member at address.
+func (c *cluster) findHost(address uint64) (host *member) {
+	for _, m := range c.members {
+		if m.address == address {
+			host = m
+		}
+	}
+	return host
+}
+
+func (c *cluster) isMember(m *member) bool {
+	_, isListed := c.membership.FindMember(m.raftID)
+	return isListed
+}
 
 // listCurrentMembers returns the members that have been added and not removed.
 func (c *cluster) listCurrentMembers() (members []*member) {
@@ -167,19 +195,19 @@ func (c *cluster) findLeader() *member {
 
 // observeStatus runs whenever a member has published a new status.
 func (c *cluster) observeStatus(m *member, status *consensus.Status) {
-	if status.LeaderID == m.id {
+	if status.LeaderID == m.process.raftID {
 		switch otherID, isKnown := c.leaderIDs[status.Term]; {
 		case !isKnown:
-			c.leaderIDs[status.Term] = m.id
+			c.leaderIDs[status.Term] = status.LeaderID
 			c.recordEvent("election", "member %d leads term %d", m.id, status.Term)
-		case otherID != m.id:
-			c.reportViolation("members %d and %d both lead term %d", otherID, m.id, status.Term)
+		case otherID != status.LeaderID:
+			c.reportViolation("members %d and %d both lead term %d", c.getMember(otherID).id, m.id, status.Term)
 		}
 	}
 	if status.Membership.Index > c.membership.Index {
 		c.adoptMembership(status.Membership)
 	}
-	if status.IsTrusted && m.hasLostData {
+	if status.IsTrusted && m.hasLostData && m.process.raftID == m.raftID {
 		m.hasLostData = false
 		c.recordEvent("recovery from data loss", "member %d", m.id)
 	}

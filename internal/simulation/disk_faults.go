@@ -32,33 +32,40 @@ func (c *cluster) fillDisk(m *member) {
 
 // loseData stops m and calls destroy, if the fault model allows that in a cluster of voterCount voters.
 func (c *cluster) loseData(m *member, voterCount int, name string, destroy func()) {
-	if m.isFounder || m.downUntil == never || !c.canLoseData(m, voterCount) {
+	if m.downUntil == never || !c.canLoseData(m, voterCount) {
 		return
 	}
 	c.recordEvent(name, "member %d", m.id)
 	m.kill()
 	destroy()
-	m.hasLostData = true
+	m.hasLostData, m.hasIdentity = true, m.hasIdentity && c.isFounded()
 	m.restartAfter(c.drawFaultDuration())
 }
 
 func (c *cluster) eraseDisk(m *member) {
 	c.loseData(m, c.countStableVoters(), "wiped disk", func() {
 		m.disk.RestoreImage(memfs.New(0).CopyImage())
-		m.isCorrupted = false
+		m.isCorrupted, m.hasDamagedIdentity = false, false
 	})
 }
 
 // copyDisk returns a function that restores the copy, no sooner than minCopyAge from now.
 func (c *cluster) copyDisk(m *member) (restore func()) {
-	if m.isFounder || m.process == nil || m.isCorrupted {
+	if m.isCorrupted || m.process == nil && c.clusterID != 0 {
 		return func() {}
 	}
 	// The restored member acts on the voters that its copy lists.
-	image, imageVoterCount := m.disk.CopyImage(), len(m.process.lastStatus.Membership.ListVoterIDs())
+	image, imageVoterCount, imageClusterID := m.disk.CopyImage(), c.founderCount, c.clusterID
+	if m.process != nil {
+		imageVoterCount = len(m.process.lastStatus.Membership.ListVoterIDs())
+	}
 	return func() {
+		// A copy from a founding that started over belongs to another cluster.
+		if !c.isFounded() || imageClusterID != 0 && imageClusterID != c.clusterID {
+			return
+		}
 		c.loseData(m, min(imageVoterCount, c.countStableVoters()), "rollback", func() {
-			m.isCorrupted = false
+			m.isCorrupted, m.hasDamagedIdentity = false, false
 			// A clock that jumps back to the time of the copy hides files that were overwritten in place.
 			if c.drawPercent(50) || slices.Contains(c.faults.wrongClockIDs, m.id) {
 				m.disk.RestoreImage(image)
@@ -104,12 +111,12 @@ func (c *cluster) rollBackInsideQuorum(m *member) {
 // corruptDisk flips one bit, which the member may notice at once, later or never.
 func (c *cluster) corruptDisk(m *member) {
 	paths := m.disk.ListFiles()
-	if len(paths) == 0 || !c.canLoseData(m, c.countStableVoters()) {
+	if len(paths) == 0 || !c.isFounded() || !c.canLoseData(m, c.countStableVoters()) {
 		return
 	}
 	path := drawElement(&c.scheduler, paths)
 	if offset := c.random.Int64N(64 << c.random.IntN(7)); m.disk.CorruptByte(path, offset) == nil {
-		m.isCorrupted = true
+		m.isCorrupted, m.hasDamagedIdentity = true, m.hasDamagedIdentity || path == dataDirectory+"/identity"
 		c.recordEvent("corruption", "member %d, %s at offset %d", m.id, path, offset)
 	}
 }

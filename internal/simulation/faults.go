@@ -37,7 +37,7 @@ var faultKinds = []func(*cluster, *member){
 	(*cluster).isolateMember, (*cluster).partitionNetwork, (*cluster).stallMessages, (*cluster).degradeNetwork, (*cluster).resetConnections,
 	(*cluster).stallDisk, (*cluster).failDiskOperation, (*cluster).fillDisk, (*cluster).jumpClock,
 	(*cluster).rollBackDisk, (*cluster).rollBackInsideQuorum, (*cluster).eraseDisk, (*cluster).corruptDisk,
-	(*cluster).changeMembership, (*cluster).disruptMembershipChange, (*cluster).transferLeadership,
+	(*cluster).changeMembership, (*cluster).disruptMembershipChange, (*cluster).replaceMember, (*cluster).transferLeadership,
 }
 
 // runRandomFaults enables a random subset of the faults, because some faults mask the bugs that others expose.
@@ -121,9 +121,9 @@ func (c *cluster) endFaults() {
 	for _, m := range c.members {
 		m.failingOperation = ""
 		m.disk.CancelCrash()
-		if m.initialMembers == nil && m.hasLostData {
+		if m.initialCluster == nil && m.hasLostData {
 			// Its addition has an unknown outcome, so the others may be waiting for it.
-			m.initialMembers, m.downUntil = c.exportMembers(), 0
+			m.prepareToJoin()
 		}
 		m.startEarly()
 	}

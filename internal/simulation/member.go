@@ -9,14 +9,12 @@ import (
 	"syscall"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
+	"github.com/voskar-cloud/revstore/internal/bootstrap"
 	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/replica"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/storage/segment"
-	"github.com/voskar-cloud/revstore/internal/transport"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
 	"github.com/voskar-cloud/revstore/internal/watch"
@@ -30,17 +28,25 @@ const (
 
 var wallClockEpoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
-// member is a machine: what outlives a process.
+// member is what outlives a process.
 type member struct {
-	cluster        *cluster
-	id             uint64
-	disk           *memfs.FS
-	process        *process // nil while the member is down
-	initialMembers []*pb.Member
-	isFounder      bool
+	cluster *cluster
+	// id numbers the members of a run. raftID is the id in the cluster's membership, which the founding changes.
+	id, raftID uint64
+	// address stands for the peer URL. A member shares it with the one that it replaces.
+	address uint64
+	// disk holds the data directory, and systemDisk the member file.
+	disk, systemDisk *memfs.FS
+	// startedProcess is nil while the member is down. process is the same, but nil also while no replica is open.
+	startedProcess, process *process
+	// These are the command line. initialCluster is nil until the operator has written it.
+	initialCluster []bootstrap.Peer
+	isJoining      bool
+	// hasIdentity is set when the member first opens its replica. A loss of data clears it only during the founding.
+	hasIdentity bool
 
 	// oldMessages is indexed by a hash of the size, which keeps the rare kinds of message for longest.
-	oldMessages [oldMessageCount]func(transport.Handler)
+	oldMessages [oldMessageCount]func(*process)
 
 	// No process starts before downUntil, and none runs before pausedUntil.
 	downUntil, pausedUntil time.Duration
@@ -57,17 +63,26 @@ type member struct {
 	// hasLostData is set until the member has caught up, also if it is new.
 	// isCorrupted is set until it has noticed the damage.
 	hasLostData, isCorrupted bool
+	// hasDamagedIdentity is a corruption that outlasts a repair of the replica.
+	hasDamagedIdentity bool
 }
 
 func (c *cluster) addMember() *member {
-	m := &member{cluster: c, id: uint64(len(c.members) + 1), disk: memfs.New(c.random.Uint64())}
+	id := uint64(len(c.members) + 1)
+	m := &member{cluster: c, id: id, raftID: id, address: id, disk: memfs.New(c.random.Uint64()), systemDisk: memfs.New(c.random.Uint64())}
 	m.disk.SetClock(m)
 	m.disk.SetHook(m.interceptOperation)
 	c.members = append(c.members, m)
 	return m
 }
 
-func (m *member) listPeerURLs() []string { return []string{fmt.Sprintf("http://member%d:2380", m.id)} }
+func (m *member) listPeerURLs() []string {
+	return []string{fmt.Sprintf("http://member%d:2380", m.address)}
+}
+
+func (m *member) getPeer() bootstrap.Peer {
+	return bootstrap.Peer{Name: fmt.Sprint("member", m.address), URLs: m.listPeerURLs()}
+}
 
 // ReadWall implements clock.Clock.
 func (m *member) ReadWall() time.Time { return wallClockEpoch.Add(m.cluster.now + m.clockOffset) }
@@ -86,6 +101,10 @@ func (m *member) interceptOperation(operation memfs.Operation, name string) erro
 	if operation == memfs.OperationCreate && path.Base(name) == "repair-needed" {
 		m.observeRepair()
 	}
+	if operation == memfs.OperationRemove && name == dataDirectory+"/replica" {
+		m.hasDamagedIdentity = false
+		m.observeRepair()
+	}
 	return nil
 }
 
@@ -95,26 +114,22 @@ func (m *member) observeRepair() {
 		m.cluster.reportViolation("member %d discards its data, although its disk was not damaged", m.id)
 	}
 	m.cluster.recordEvent("repair", "member %d", m.id)
-	m.isCorrupted, m.hasLostData = false, true
+	m.isCorrupted, m.hasLostData = m.hasDamagedIdentity, true
 }
 
-// start opens the replica, unless it is running or must stay down.
+// start starts a process, unless one is running or the member must stay down.
 func (m *member) start() {
 	c := m.cluster
-	if m.process != nil || c.now < m.downUntil {
+	if m.startedProcess != nil || c.now < m.downUntil {
 		return
 	}
-	p := &process{member: m, startTime: c.now}
-	m.process, m.pausedUntil = p, 0
-	c.network.openConnections(p)
+	m.startedProcess, m.pausedUntil = &process{member: m, fileSystem: m.disk.NewProcessHandle(), startTime: c.now}, 0
+	c.network.endStalls(m)
 	c.recordEvent("start", "member %d", m.id)
-	var err error
-	if p.replica, err = replica.Open(m.buildConfig(p)); err != nil {
+	err := m.startedProcess.startAgent()
+	if err != nil {
 		m.handleExit(err)
-		return
 	}
-	m.isFounder = false
-	p.startWorkers()
 }
 
 // startEarly ends an outage, unless the member was removed or has not been added.
@@ -125,12 +140,12 @@ func (m *member) startEarly() {
 	}
 }
 
-func (m *member) buildConfig(p *process) replica.Config {
-	c := m.cluster
+func (p *process) buildConfig(identity *bootstrap.Identity, directory string) replica.Config {
+	m, c := p.member, p.member.cluster
 	return replica.Config{
-		ClusterID: 1, MemberID: m.id, Name: fmt.Sprint("member", m.id), ClientURLs: []string{"http://client"},
-		Members: m.initialMembers, IsFounder: m.isFounder, Policy: mvcc.Policy{Retention: c.retention},
-		Directory: dataDirectory, FS: m.disk.NewProcessHandle(), Clock: p, Network: p,
+		ClusterID: identity.Cluster.ID, MemberID: identity.MemberID, Name: identity.Name, ClientURLs: []string{"http://client"},
+		Members: identity.Members, IsFounder: identity.IsFounder, Policy: mvcc.Policy{Retention: c.retention},
+		Directory: directory, FS: p.fileSystem, Clock: p, Network: p,
 		GetSnapshotSource: p.getSnapshotSource, Logger: m.newLogger(),
 		OpenEngine: func(fileSystem vfs.FS, directory string) (storage.Engine, error) {
 			engine, err := segment.Options{FileBytes: 2 << 10, StepBytes: 1 << 10, MinReplayCount: 20}.Open(fileSystem, directory)
@@ -173,10 +188,10 @@ func (m *member) handleExit(err error) {
 		m.finishCrash()
 		return
 	case errors.Is(err, replica.ErrRemoved):
-		if _, isMember := c.membership.FindMember(m.id); isMember {
+		if c.isMember(m) {
 			c.reportViolation("member %d stopped as removed, but is a member", m.id)
 		}
-		m.downUntil, m.hasLostData, m.isCorrupted = never, false, false
+		m.markRemoved()
 	case errors.Is(err, consensus.ErrStateBlocksSnapshot):
 		if !c.canLoseData(m, c.countStableVoters()) {
 			c.violation = errOutsideFaultModel
@@ -184,6 +199,7 @@ func (m *member) handleExit(err error) {
 		m.hasLostData = true
 	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.ENOSPC):
 	case errors.Is(err, replica.ErrReopen) && m.hasLostData && !errors.Is(err, consensus.ErrLogRolledBack):
+	case errors.As(err, new(bootstrap.RejectionError)) && !c.isMember(m):
 	default:
 		c.reportViolation("member %d failed: %w", m.id, err)
 	}
@@ -191,21 +207,24 @@ func (m *member) handleExit(err error) {
 	m.restartAfter(restartDelay)
 }
 
+func (m *member) markRemoved() { m.downUntil, m.hasLostData, m.isCorrupted = never, false, false }
+
 // kill ends the process at once. Its peers see their connections close.
 func (m *member) kill() {
 	if m.process != nil {
 		m.cluster.network.closeConnections(m)
 	}
-	m.endProcess(m.disk.SimulateProcessKill)
+	m.endProcess((*memfs.FS).SimulateProcessKill)
 }
 
 // simulatePowerLoss ends the process without a trace on the network.
-func (m *member) simulatePowerLoss() { m.endProcess(m.disk.SimulatePowerLoss) }
+func (m *member) simulatePowerLoss() { m.endProcess((*memfs.FS).SimulatePowerLoss) }
 
-func (m *member) endProcess(crashDisk func()) {
-	p := m.process
-	m.process = nil
-	crashDisk()
+func (m *member) endProcess(crashDisk func(*memfs.FS)) {
+	p := m.startedProcess
+	m.startedProcess, m.process = nil, nil
+	crashDisk(m.disk)
+	crashDisk(m.systemDisk)
 	if p != nil {
 		p.stopWorkers()
 	}

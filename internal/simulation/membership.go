@@ -4,8 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
+	"github.com/voskar-cloud/revstore/internal/bootstrap"
 	"github.com/voskar-cloud/revstore/internal/consensus"
 )
 
@@ -13,28 +12,38 @@ const maxMemberCount = 9
 
 // adoptMembership starts the members that were added, as their operator would.
 func (c *cluster) adoptMembership(membership consensus.Membership) {
+	hasRemoval := len(membership.RemovedIDs) > len(c.membership.RemovedIDs)
 	c.membership = membership
 	c.recordEvent("membership change", "voters %v of %d members, absent %v", membership.ListVoterIDs(), len(membership.Members), membership.AbsentIDs)
 	if len(membership.AbsentIDs) > 0 {
 		c.counts["absence record"]++
 	}
 	for _, m := range c.listCurrentMembers() {
-		if m.initialMembers == nil {
-			m.downUntil = 0
+		switch {
+		case m.initialCluster == nil:
+			m.prepareToJoin()
 			m.restartAfter(c.drawFaultDuration())
-		}
-		// An operator keeps the command lines current, or a wiped member could list only removed peers.
-		if !m.isFounder {
-			m.initialMembers = c.exportMembers()
+		case hasRemoval && (m.hasIdentity || m.isJoining):
+			// An operator updates the command lines, or a member that was down could know only removed peers.
+			m.isJoining = m.extendInitialCluster() || m.isJoining
 		}
 	}
 }
 
-func (c *cluster) exportMembers() (members []*pb.Member) {
-	for _, current := range c.membership.Members {
-		members = append(members, &pb.Member{ID: current.ID, PeerURLs: current.PeerURLs, IsLearner: current.IsLearner})
+func (m *member) prepareToJoin() {
+	m.initialCluster, m.isJoining, m.downUntil = []bootstrap.Peer{m.getPeer()}, true, 0
+	m.extendInitialCluster()
+}
+
+// extendInitialCluster adds the current members to the command line of m, and reports whether any was missing.
+func (m *member) extendInitialCluster() (isChanged bool) {
+	for _, current := range m.cluster.listCurrentMembers() {
+		peer := current.getPeer()
+		if !slices.ContainsFunc(m.initialCluster, func(listed bootstrap.Peer) bool { return listed.Name == peer.Name }) {
+			m.initialCluster, isChanged = append(m.initialCluster, peer), true
+		}
 	}
-	return members
+	return isChanged
 }
 
 // changeMembership proposes a random change through m.
@@ -54,26 +63,30 @@ func (c *cluster) changeMembership(m *member) {
 }
 
 func (c *cluster) promoteMember(proposer, learner *member) {
-	c.proposeChange(proposer, consensus.OperationPromote, consensus.Member{ID: learner.id})
+	c.proposeChange(proposer, consensus.OperationPromote, consensus.Member{ID: learner.raftID})
 }
 
 func (c *cluster) removeMember(proposer, target *member) {
-	c.faults.leavingIDs = append(c.faults.leavingIDs, target.id)
-	c.proposeChange(proposer, consensus.OperationRemove, consensus.Member{ID: target.id})
+	c.faults.leavingIDs = append(c.faults.leavingIDs, target.raftID)
+	c.proposeChange(proposer, consensus.OperationRemove, consensus.Member{ID: target.raftID})
 }
 
 // addNewMember returns a member that starts once its addition is applied.
 func (c *cluster) addNewMember(proposer *member, isLearner bool) *member {
 	added := c.addMember()
-	added.downUntil, added.hasLostData = never, true
-	c.proposeChange(proposer, consensus.OperationAdd, consensus.Member{ID: added.id, PeerURLs: added.listPeerURLs(), IsLearner: isLearner})
+	c.proposeAddition(proposer, added, isLearner)
 	return added
+}
+
+func (c *cluster) proposeAddition(proposer, added *member, isLearner bool) {
+	added.downUntil, added.hasLostData = never, true
+	c.proposeChange(proposer, consensus.OperationAdd, consensus.Member{ID: added.raftID, PeerURLs: added.listPeerURLs(), IsLearner: isLearner})
 }
 
 // proposeChange requires that proposer is running.
 func (c *cluster) proposeChange(proposer *member, operation consensus.Operation, target consensus.Member) {
 	p, change := proposer.process, consensus.Change{Operation: operation, Member: target}
-	c.recordEvent("request to "+string(operation), "member %d through member %d", target.ID, proposer.id)
+	c.recordEvent("request to "+string(operation), "member %d through member %d", c.getMember(target.ID).id, proposer.id)
 	p.schedule(0, func() {
 		p.replica.GetConsensus().ProposeChange(change, func(err error) { c.observeAnswer(change, err) })
 	})
@@ -82,7 +95,7 @@ func (c *cluster) proposeChange(proposer *member, operation consensus.Operation,
 // observeAnswer releases the share of the fault model that a refused change had reserved.
 func (c *cluster) observeAnswer(change consensus.Change, err error) {
 	id := change.Member.ID
-	c.recordEvent("answer to a membership change", "%s member %d: %v", change.Operation, id, err)
+	c.recordEvent("answer to a membership change", "%s member %d: %v", change.Operation, c.getMember(id).id, err)
 	if _, isRefused := errors.AsType[consensus.Refusal](err); !isRefused && !errors.Is(err, consensus.ErrNoLeader) {
 		return
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/snapshot"
-	"github.com/voskar-cloud/revstore/internal/transport"
 )
 
 // maxMessagesPerSecond is several times what the workload needs on one link. It catches retries without a delay.
@@ -17,7 +16,7 @@ const oldMessageCount = 64
 
 var errUnreachable = errors.New("peer is unreachable")
 
-// link is one direction between two members.
+// link is one direction between two addresses.
 type link struct{ from, to uint64 }
 
 type network struct {
@@ -42,25 +41,30 @@ func (p *process) SetPeers(peerURLs map[uint64][]string) { p.peerURLs = peerURLs
 // Send implements consensus.Network. As with the real transport, one of the two members must know the other.
 func (p *process) Send(to uint64, message []byte) bool {
 	c := p.member.cluster
-	n, target := &c.network, c.getMember(to).process
-	if !p.isAlive() || p.peerURLs[to] == nil && (target == nil || target.peerURLs[p.member.id] == nil) {
+	route := link{p.member.address, c.getMember(to).address}
+	n, target := &c.network, c.findProcess(to)
+	if !p.isAlive() || p.peerURLs[to] == nil && (target == nil || target.peerURLs[p.raftID] == nil) {
 		return false
 	}
-	route := link{p.member.id, to}
 	n.recordMessage(route, len(message))
 	if target == nil || n.blockCounts[route] > 0 {
 		// The transport may or may not have noticed yet.
 		return c.drawPercent(50)
 	}
 	message = slices.Clone(message)
-	deliver := func(receiver transport.Handler) { receiver.Receive(route.from, [][]byte{slices.Clone(message)}) }
+	from := p.raftID
+	deliver := func(receiver *process) {
+		if receiver.raftID == to {
+			receiver.replica.Receive(from, [][]byte{slices.Clone(message)})
+		}
+	}
 	for _, intercept := range n.interceptors {
 		if intercept(message, func() { n.sendInOrder(route, deliver) }) {
 			return true
 		}
 	}
 	if n.replaysMessages {
-		c.getMember(to).oldMessages[(len(message)+int(route.from)*17)%oldMessageCount] = deliver
+		target.member.oldMessages[(len(message)+int(route.from)*17)%oldMessageCount] = deliver
 	}
 	if n.unreliablePercent == 0 || c.drawPercent(100-2*n.unreliablePercent) {
 		n.sendInOrder(route, deliver)
@@ -71,6 +75,15 @@ func (p *process) Send(to uint64, message []byte) bool {
 		n.sendAfter(route, c.drawDuration(c.networkLatency, 3*time.Second), deliver)
 	}
 	return true
+}
+
+// findProcess returns the process that accepts connections for raftID, or nil.
+func (c *cluster) findProcess(raftID uint64) *process {
+	p := c.findHost(c.getMember(raftID).address).process
+	if p == nil || p.raftID != raftID {
+		return nil
+	}
+	return p
 }
 
 func (n *network) recordMessage(route link, sizeBytes int) {
@@ -84,25 +97,39 @@ func (n *network) recordMessage(route link, sizeBytes int) {
 	}
 }
 
-func (n *network) sendInOrder(route link, deliver func(transport.Handler)) {
+func (n *network) sendInOrder(route link, deliver func(*process)) {
 	c := n.cluster
 	n.arrivalTimes[route] = max(n.arrivalTimes[route], c.now+c.drawDuration(c.networkLatency/2, 2*c.networkLatency))
 	n.sendAfter(route, n.arrivalTimes[route]-c.now, deliver)
 }
 
 // sendAfter delivers to whichever process runs on arrival, so a message can outlive its sender and its receiver.
-func (n *network) sendAfter(route link, delay time.Duration, deliver func(transport.Handler)) {
+func (n *network) sendAfter(route link, delay time.Duration, deliver func(*process)) {
 	n.cluster.schedule(delay, func() {
-		if target := n.cluster.getMember(route.to).process; target != nil && n.blockCounts[route] == 0 {
-			target.schedule(0, func() { deliver(target.replica) })
+		target := n.cluster.findHost(route.to).process
+		if target != nil && n.blockCounts[route] == 0 {
+			target.schedule(0, func() { deliver(target) })
 		}
 	})
 }
 
+// sendOnNewConnection delivers independently of other messages, unless the link is blocked or unreliable.
+func (n *network) sendOnNewConnection(route link, sizeBytes int, deliver func()) {
+	c := n.cluster
+	n.recordMessage(route, sizeBytes)
+	if n.blockCounts[route] == 0 && !c.drawPercent(n.unreliablePercent) {
+		c.schedule(max(0, n.arrivalTimes[route]-c.now)+c.drawDuration(c.networkLatency/2, 2*c.networkLatency), deliver)
+	}
+}
+
 func (n *network) closeConnections(m *member) {
+	from := m.raftID
+	if m.process != nil {
+		from = m.process.raftID
+	}
 	for _, peer := range n.cluster.members {
-		if peer != m {
-			n.sendInOrder(link{m.id, peer.id}, func(receiver transport.Handler) { receiver.HandleDisconnect(m.id) })
+		if peer.address != m.address {
+			n.sendInOrder(link{m.address, peer.address}, func(receiver *process) { receiver.replica.HandleDisconnect(from) })
 		}
 	}
 }
@@ -111,23 +138,26 @@ func (n *network) closeConnections(m *member) {
 func (n *network) stallLinks(senders, receivers []*member, duration time.Duration) {
 	for _, from := range senders {
 		for _, to := range receivers {
-			route := link{from.id, to.id}
+			route := link{from.address, to.address}
 			n.arrivalTimes[route] = max(n.arrivalTimes[route], n.cluster.now+duration)
 		}
 	}
 }
 
-// openConnections lets the messages of the new process p overtake those of its predecessors.
-func (n *network) openConnections(p *process) {
-	m := p.member
-	for _, deliver := range m.oldMessages {
+// replayOldMessages sends the new process p some of the messages to its predecessors.
+func (n *network) replayOldMessages(p *process) {
+	for _, deliver := range p.member.oldMessages {
 		if deliver != nil && n.cluster.drawPercent(50) {
-			p.schedule(n.cluster.drawDuration(time.Millisecond, time.Second), func() { deliver(p.replica) })
+			p.schedule(n.cluster.drawDuration(time.Millisecond, time.Second), func() { deliver(p) })
 		}
 	}
+}
+
+// endStalls lets the messages of a new process of m overtake those of its predecessors.
+func (n *network) endStalls(m *member) {
 	for _, peer := range n.cluster.members {
-		delete(n.arrivalTimes, link{m.id, peer.id})
-		delete(n.arrivalTimes, link{peer.id, m.id})
+		delete(n.arrivalTimes, link{m.address, peer.address})
+		delete(n.arrivalTimes, link{peer.address, m.address})
 	}
 }
 
@@ -136,7 +166,7 @@ func (n *network) blockLinks(senders, receivers []*member) (unblock func()) {
 	addCount := func(count int) {
 		for _, from := range senders {
 			for _, to := range receivers {
-				n.blockCounts[link{from.id, to.id}] += count
+				n.blockCounts[link{from.address, to.address}] += count
 			}
 		}
 	}
@@ -151,7 +181,7 @@ type remoteSource struct {
 }
 
 func (p *process) getSnapshotSource(id uint64) snapshot.Source {
-	return &remoteSource{receiver: p, sender: p.member.cluster.getMember(id).process}
+	return &remoteSource{receiver: p, sender: p.member.cluster.findProcess(id)}
 }
 
 func (s *remoteSource) completeRoundTrip() error {
@@ -159,7 +189,7 @@ func (s *remoteSource) completeRoundTrip() error {
 	c := m.cluster
 	c.suspendWorker(m, c.drawDuration(c.networkLatency, 4*c.networkLatency))
 	if s.sender == nil || !s.sender.isAlive() || !s.receiver.isAlive() || c.now < s.sender.member.pausedUntil ||
-		c.network.blockCounts[link{m.id, s.sender.member.id}]+c.network.blockCounts[link{s.sender.member.id, m.id}] > 0 {
+		c.network.blockCounts[link{m.address, s.sender.member.address}]+c.network.blockCounts[link{s.sender.member.address, m.address}] > 0 {
 		return errUnreachable
 	}
 	return nil

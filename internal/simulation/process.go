@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/voskar-cloud/revstore/internal/bootstrap"
 	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/replica"
+	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
 // lockConflicts lists, for a worker, the workers that can hold one of its mutexes while they are suspended. It starts
@@ -19,16 +21,24 @@ var lockConflicts = map[string][]string{
 }
 
 // suspendableWorkers take simulated time. The other workers run each step in an instant.
-var suspendableWorkers = []string{"append", "apply", "fetch", "maintenance"}
+var suspendableWorkers = []string{"append", "apply", "fetch", "maintenance", "identity"}
 
-// process is one run of a member's replica. It is that replica's clock and network.
+// process is one run of a member's agent and replica. It is their clock and network.
 type process struct {
 	member     *member
-	replica    *replica.Replica
-	startTime  time.Duration
-	workers    []*worker
-	peerURLs   map[uint64][]string
-	lastStatus *consensus.Status
+	fileSystem vfs.FS
+	agent      *bootstrap.Agent
+	// task is the agent's coroutine before and after the life of the replica.
+	task *worker
+	// raftID differs from the member's if the agent has adopted that of a predecessor.
+	raftID  uint64
+	replica *replica.Replica
+	// cancelCheck interrupts the worker that checks the identity.
+	cancelCheck context.CancelFunc
+	startTime   time.Duration
+	workers     []*worker
+	peerURLs    map[uint64][]string
+	lastStatus  *consensus.Status
 	// watchers are the clients that have a stream on this process.
 	watchers []*watcher
 }
@@ -56,14 +66,14 @@ func (p *process) ReadWall() time.Time { return p.member.ReadWall() }
 func (p *process) ReadMonotonic() time.Duration { return p.member.cluster.now - p.startTime }
 
 // isAlive is false from the instant of a crash, while the current call into the replica is still returning.
-func (p *process) isAlive() bool { return p.member.process == p && !p.member.disk.HasCrashed() }
+func (p *process) isAlive() bool { return p.member.startedProcess == p && !p.member.disk.HasCrashed() }
 
 // schedule runs action on the process after delay, or when a pause ends. It is dropped if the process has ended.
 func (p *process) schedule(delay time.Duration, action func()) {
 	m := p.member
 	m.cluster.schedule(delay, func() {
 		switch {
-		case m.process != p:
+		case m.startedProcess != p:
 		case m.cluster.now < m.pausedUntil:
 			p.schedule(m.pausedUntil-m.cluster.now+m.cluster.drawWakeDelay(), action)
 		default:
@@ -79,15 +89,19 @@ func (s *scheduler) drawWakeDelay() time.Duration {
 
 // observeEffects runs after every call into the replica.
 func (p *process) observeEffects() {
-	m, node := p.member, p.replica.GetConsensus()
-	if m.process != p {
+	m := p.member
+	if m.startedProcess != p {
 		return
 	}
 	if m.disk.HasCrashed() {
 		m.finishCrash()
 		return
 	}
-	if status := node.GetStatus(); status != p.lastStatus {
+	if m.process == nil {
+		return
+	}
+	status := p.replica.GetConsensus().GetStatus()
+	if status != p.lastStatus {
 		if last := p.lastStatus; last != nil && (status.Term != last.Term || status.LeaderID != last.LeaderID ||
 			status.IsTrusted != last.IsTrusted || status.Membership.Index != last.Membership.Index) {
 			m.cluster.observeTransition(m)
@@ -107,16 +121,20 @@ func (p *process) observeEffects() {
 
 // exitWhenIdle waits for the workers of a stopped node, as Replica.Run does.
 func (p *process) exitWhenIdle() {
+	p.cancelCheck()
 	if slices.ContainsFunc(p.workers, func(w *worker) bool { return w.isActive }) {
 		p.schedule(time.Millisecond, p.exitWhenIdle)
 		return
 	}
-	p.member.handleExit(p.replica.HandleFailure(p.replica.GetConsensus().GetFailure()))
+	p.closeReplica(p.replica.HandleFailure(p.replica.GetConsensus().GetFailure()))
 }
 
 func (p *process) startWorkers() {
 	supervisor := consensus.Worker{Name: "supervisor", Period: replica.TickInterval, Step: func() bool { p.replica.Tick(); return false }}
-	for _, definition := range append(p.replica.GetConsensus().ListWorkers(context.Background()), supervisor) {
+	ctx, cancel := context.WithCancel(context.Background())
+	p.cancelCheck = cancel
+	identity := consensus.Worker{Name: "identity", Period: bootstrap.CheckInterval, Step: func() bool { p.checkIdentity(ctx); return false }}
+	for _, definition := range append(p.replica.GetConsensus().ListWorkers(context.Background()), supervisor, identity) {
 		w := &worker{Worker: definition, process: p, isDue: true}
 		p.workers = append(p.workers, w)
 		if slices.Contains(suspendableWorkers, w.Name) {
@@ -136,8 +154,27 @@ func (p *process) startWorkers() {
 	p.observeEffects()
 }
 
+// runTask runs action as a coroutine, and then finish outside it, where it may end the process.
+func (p *process) runTask(action, finish func()) {
+	w := &worker{process: p}
+	w.Step = func() bool {
+		action()
+		p.schedule(0, func() {
+			w.stop()
+			finish()
+		})
+		return false
+	}
+	w.resume, w.stop = iter.Pull(w.runCoroutine)
+	p.task = w
+	p.schedule(0, w.continueStep)
+}
+
 // stopWorkers lets the suspended steps return. Their file operations fail, and their messages are dropped.
 func (p *process) stopWorkers() {
+	if p.task != nil {
+		p.task.stop()
+	}
 	for _, w := range p.workers {
 		if w.stop != nil {
 			w.stop()
@@ -196,7 +233,8 @@ func (w *worker) continueStep() {
 
 // suspendWorker lets delay pass if the caller is a suspendable worker of m.
 func (c *cluster) suspendWorker(m *member, delay time.Duration) {
-	if w := c.runningWorker; w != nil && w.process == m.process {
+	w := c.runningWorker
+	if w != nil && w.process == m.startedProcess {
 		w.suspend(delay)
 	}
 }

@@ -59,7 +59,7 @@ func (c *cluster) checkProgressWithoutOneMember() {
 	isExpectedToServe := func() bool {
 		// Until a change of the voters is complete, the others may know only the previous ones, and need their majority.
 		previousIDs := c.membership.PreviousVoterIDs
-		hasMajority := c.countStableVoters() >= 3 && (len(previousIDs) > 2 || !slices.Contains(previousIDs, absent.id))
+		hasMajority := c.countStableVoters() >= 3 && (len(previousIDs) > 2 || !slices.Contains(previousIDs, absent.raftID))
 		return hasMajority && c.countDataAtRisk(nil) == 0 && !slices.ContainsFunc(listOthers(), isUntrusted)
 	}
 	if !c.faults.mayRecordAbsence && c.runUntil(time.Second, isExpectedToServe) {
@@ -70,7 +70,7 @@ func (c *cluster) checkProgressWithoutOneMember() {
 
 func (m *member) describeState() string {
 	if m.process == nil {
-		return fmt.Sprintf("member %d is down", m.id)
+		return fmt.Sprintf("member %d is down or has no identity", m.id)
 	}
 	return fmt.Sprintf("member %d has status %+v", m.id, *m.process.lastStatus)
 }

@@ -149,8 +149,7 @@ func TestScenarioSoleVoterReadsRightAfterRestart(t *testing.T) {
 	runScenario(t, 1, func(c *cluster, members []*member) {
 		stopClients(c)
 		requireWrite(c, members[0])
-		members[0].kill()
-		members[0].start()
+		restartMember(members[0])
 		isAnswered := false
 		c.workload.readCurrent(members[0].process, func() { isAnswered = true })
 		requireCondition(c, "the read is answered", func() bool { return isAnswered })

@@ -40,8 +40,7 @@ func TestScenarioReturningMemberServesWhenLagStopsShrinking(t *testing.T) {
 					}
 					return false
 				})
-				returning.kill()
-				returning.start()
+				restartMember(returning)
 				// The first request, which publishes the member's client URLs, is the slowest.
 				requireCondition(c, "the member can propose", func() bool {
 					return returning.process.lastStatus.IsTrusted && returning.process.lastStatus.LeaderID != 0

@@ -46,6 +46,13 @@ func startMembers(members ...*member) {
 	}
 }
 
+// restartMember kills m, and waits until its replica is open again.
+func restartMember(m *member) {
+	m.kill()
+	m.start()
+	requireCondition(m.cluster, "the replica is open", func() bool { return m.process != nil })
+}
+
 // requireCondition runs the cluster until isTrue, so that a scenario fails if it does not reach the state it is about.
 func requireCondition(c *cluster, description string, isTrue func() bool) {
 	if !c.runUntil(10*time.Second, isTrue) {
@@ -97,7 +104,7 @@ func requireNoLeader(c *cluster, staleMembers ...*member) {
 // requireStableLeader runs for duration, throughout which expectedLeader must lead expectedTerm.
 func requireStableLeader(c *cluster, expectedLeader *member, expectedTerm uint64, duration time.Duration) {
 	if c.runUntil(duration, func() bool {
-		return expectedLeader.process.lastStatus.LeaderID != expectedLeader.id || getTerm(expectedLeader) != expectedTerm
+		return expectedLeader.process.lastStatus.LeaderID != expectedLeader.raftID || getTerm(expectedLeader) != expectedTerm
 	}) {
 		c.reportViolation("expected the leader of term %d, but %s", expectedTerm, expectedLeader.describeState())
 	}
@@ -152,11 +159,11 @@ func matchAll(*raftpb.Message) bool  { return true }
 func matchNone(*raftpb.Message) bool { return false }
 
 func isSentTo(message *raftpb.Message, receivers ...*member) bool {
-	return slices.ContainsFunc(receivers, func(m *member) bool { return m.id == message.GetTo() })
+	return slices.ContainsFunc(receivers, func(m *member) bool { return m.raftID == message.GetTo() })
 }
 
 func isSentBy(message *raftpb.Message, senders ...*member) bool {
-	return slices.ContainsFunc(senders, func(m *member) bool { return m.id == message.GetFrom() })
+	return slices.ContainsFunc(senders, func(m *member) bool { return m.raftID == message.GetFrom() })
 }
 
 // trackedChange is a configuration change. Its index is zero until a message has carried it.
