@@ -101,10 +101,11 @@ func (a *Agent) checkFounder(reply reply) error {
 func (a *Agent) newFounderIdentity(cluster Cluster) *Identity {
 	members := deriveFoundingMembers(cluster.ID, a.config.Peers)
 	return &Identity{
-		Cluster:   cluster,
-		MemberID:  findMember(members, a.config.Self.URLs).GetID(),
-		Name:      a.config.Self.Name,
-		Members:   members,
-		IsFounder: true,
+		Cluster:        cluster,
+		MemberID:       findMember(members, a.config.Self.URLs).GetID(),
+		Name:           a.config.Self.Name,
+		Members:        members,
+		IsFounder:      true,
+		IsFoundedEmpty: a.directory.record.SeedDigest == "",
 	}
 }

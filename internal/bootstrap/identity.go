@@ -23,6 +23,8 @@ type Identity struct {
 	// IsFounder reports that this member founded the cluster and has never run, so it cannot have forgotten a vote
 	// or an acknowledgement.
 	IsFounder bool `json:"isFounder,omitempty"`
+	// IsFoundedEmpty reports a founder without restored or imported data.
+	IsFoundedEmpty bool `json:"isFoundedEmpty,omitempty"`
 }
 
 // Cluster is the outcome of a founding, which all members share.

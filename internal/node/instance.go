@@ -127,6 +127,7 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 		GetSnapshotSource: func(memberID uint64) snapshot.Source {
 			return snapshot.NewHTTPSource(n.peerClient, current.choosePeerURL(memberID), identity.Cluster.ID)
 		},
+		IsFoundedEmpty:    identity.IsFoundedEmpty,
 		HeartbeatInterval: n.config.HeartbeatInterval,
 		ElectionTimeout:   n.config.ElectionTimeout,
 		Logger:            n.logger,

@@ -49,6 +49,8 @@ type Config struct {
 	Members []*pb.Member
 	// IsFounder is true only until Open has succeeded once: a founder that loses its data must not found again.
 	IsFounder bool
+	// IsFoundedEmpty lets a founder create its founding state again if that is damaged.
+	IsFoundedEmpty bool
 	// Policy is this member's vote. The cluster uses the policy that a majority supports.
 	Policy mvcc.Policy
 
@@ -160,7 +162,7 @@ func (r *Replica) open() (err error) {
 
 // quarantineData sets the damaged data aside, unless no other member can replace it.
 func (r *Replica) quarantineData(cause error) error {
-	if r.config.IsFounder {
+	if r.config.IsFounder && !r.config.IsFoundedEmpty {
 		// Reopened without its initial data, this member would found the cluster on an empty store.
 		return fmt.Errorf("the initial data is damaged; restore or import again into an empty directory: %w", cause)
 	}

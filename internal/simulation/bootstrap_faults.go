@@ -34,16 +34,19 @@ func (c *cluster) growCluster(voterCount int) {
 	}
 }
 
-// replaceMember removes m and adds it again at the same peer URL, with an empty disk. Some members miss both changes,
-// and all may fail around the successor's first start.
+// replaceMember removes m and adds it again at the same peer URL, with an empty disk. One member may miss both
+// changes and be the only one that the successor reaches, and all may fail around the successor's first start.
 func (c *cluster) replaceMember(m *member) {
 	leader := c.findLeader()
 	if leader == nil || leader.getServingProcess() == nil || !c.isMember(m) || !c.canRemove(m) {
 		return
 	}
 	stale := drawElement(&c.scheduler, c.listCurrentMembers())
+	others := slices.DeleteFunc(c.listCurrentMembers(), func(other *member) bool { return other == stale || other == m })
+	partitionEndTime := c.now
 	if stale != leader && stale != m && c.countStableVoters() > 3 {
-		c.separateMembers([]*member{stale}, []*member{leader}, c.drawDuration(500*time.Millisecond, 2*time.Second))
+		partitionEndTime += c.drawDuration(time.Second, 3*time.Second)
+		c.separateMembers([]*member{stale}, others, partitionEndTime-c.now)
 	}
 	c.removeMember(leader, m)
 	c.faults.quietUntil = c.now + c.drawDuration(200*time.Millisecond, time.Second)
@@ -55,7 +58,10 @@ func (c *cluster) replaceMember(m *member) {
 		case c.isMember(m) || len(c.membership.PreviousVoterIDs) > 0 || leader.getServingProcess() == nil || !c.canAdd():
 			c.scheduleFault(20*time.Millisecond, addWhenRemoved)
 		default:
-			c.addSuccessor(leader, m, c.drawPercent(30))
+			successor := c.addSuccessor(leader, m, c.drawPercent(30))
+			if partitionEndTime > c.now && c.drawPercent(70) {
+				c.separateMembers([]*member{successor}, others, partitionEndTime-c.now)
+			}
 			if c.drawPercent(60) {
 				c.scheduleFault(c.drawDuration(c.networkLatency, 16*(c.networkLatency+c.diskLatency)), func() { c.crashSeveralMembers(nil) })
 			}

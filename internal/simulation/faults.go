@@ -59,6 +59,8 @@ func (c *cluster) runRandomFaults() {
 		// This fault needs a working cluster and a learner that has caught up, which the other faults rarely leave.
 		kinds = append(kinds[:1], slices.Repeat([]func(*cluster, *member){(*cluster).disruptMembershipChange}, 8)...)
 		duration *= 2
+	} else if c.drawPercent(8) {
+		kinds = append(kinds[:1], (*cluster).replaceMember, (*cluster).replaceMember)
 	}
 	c.network.replaysMessages = c.drawPercent(25)
 	c.faults.kinds, c.faults.transitionPercent = kinds, drawElement(&c.scheduler, []int{0, 10, 40})

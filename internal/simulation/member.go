@@ -108,12 +108,12 @@ func (m *member) interceptOperation(operation memfs.Operation, name string) erro
 	return nil
 }
 
-// observeRepair runs when the member decides to set its data aside.
+// observeRepair runs when the member decides to set its data aside, or to start without any.
 func (m *member) observeRepair() {
 	if !m.isCorrupted && !m.hasLostData {
 		m.cluster.reportViolation("member %d discards its data, although its disk was not damaged", m.id)
 	}
-	m.cluster.recordEvent("repair", "member %d", m.id)
+	m.cluster.recordEvent("repair or join", "member %d", m.id)
 	m.isCorrupted, m.hasLostData = m.hasDamagedIdentity, true
 }
 
@@ -145,7 +145,7 @@ func (p *process) buildConfig(identity *bootstrap.Identity, directory string) re
 	return replica.Config{
 		ClusterID: identity.Cluster.ID, MemberID: identity.MemberID, Name: identity.Name, ClientURLs: []string{"http://client"},
 		Members: identity.Members, IsFounder: identity.IsFounder, Policy: mvcc.Policy{Retention: c.retention},
-		Directory: directory, FS: p.fileSystem, Clock: p, Network: p,
+		IsFoundedEmpty: identity.IsFoundedEmpty, Directory: directory, FS: p.fileSystem, Clock: p, Network: p,
 		GetSnapshotSource: p.getSnapshotSource, Logger: m.newLogger(),
 		OpenEngine: func(fileSystem vfs.FS, directory string) (storage.Engine, error) {
 			engine, err := segment.Options{FileBytes: 2 << 10, StepBytes: 1 << 10, MinReplayCount: 20}.Open(fileSystem, directory)

@@ -68,10 +68,28 @@ var randomlyCaughtBugs = []plantedBug{
 	{"expiring history early", []edit{
 		{"mvcc/window.go", "a.now-a.marks[0].time >= a.policy.Retention", "a.now-a.marks[0].time >= a.policy.Retention/2"},
 	}, "discarded within the retention"},
+	{"keeping an id from a stale member list", []edit{
+		{"bootstrap/agent.go", "stored.IsTentative || appliedIndex == 0", "stored.IsTentative && appliedIndex == 0"},
+	}, "stopped as removed, but is a member"},
+	{"founding again after the loss of a disk", []edit{
+		{"bootstrap/report.go", "a.memberFile.update(a.report)", ""},
+	}, "is in a second cluster"},
+	{"founding without the agreement of all founders", []edit{
+		{"bootstrap/founding.go", "reply.TentativeID != cluster.ID", "false"},
+	}, "is in a second cluster"},
 }
 
 // scriptedBugs remove one rule of the protocol each. The name is that of the scenario that must fail.
 var scriptedBugs = []plantedBug{
+	{"RemovedTentativeIDWaitsForSuccessor", []edit{
+		{"bootstrap/tentative.go", "successor == nil && isRemoved", "false"},
+	}, "stopped as removed, but is a member"},
+	{"SuccessorNeedsNoNoticeOfRemoval", []edit{
+		{"bootstrap/tentative.go", "if a.recordConfirmation() {", "if a.recordConfirmation() || true {"},
+	}, "no progress"},
+	{"NewVoterJoinsByPendingAddition", []edit{
+		{"consensus/reconfigure.go", "pending = membership.Members", ""},
+	}, "no progress"},
 	{"OnlyLearnerHoldsItsPromotion", []edit{
 		{"consensus/recovery.go", " && !answer.IsLearner", ""},
 	}, "no progress"},

@@ -132,12 +132,7 @@ func TestScenarioSnapshotDoesNotSpreadCorruption(t *testing.T) {
 
 func TestScenarioWaitNamesUncommittedVoter(t *testing.T) {
 	runScenario(t, 4, func(c *cluster, members []*member) {
-		unblock := c.network.blockLinks(members[1:], members[:1])
-		added := c.addNewMember(members[0], false)
-		c.runFor(200 * time.Millisecond)
-		stopMembers(members...)
-		unblock()
-		startMembers(members...)
+		added := loseCommitOfAddition(c, members)
 		c.runFor(4 * time.Second)
 		if reason := members[1].process.lastStatus.Wait.Reason; !strings.Contains(reason, fmt.Sprintf("unreachable: %x", added.id)) {
 			c.reportViolation("the wait does not name the added voter: %q", reason)
