@@ -92,6 +92,12 @@ func convertError(ctx context.Context, err error) error {
 	case codes.OK:
 		return nil
 	}
+	for _, detail := range status.Convert(err).Details() {
+		gap, isGap := detail.(*historypb.HistoryGap)
+		if isGap {
+			return &HistoryGapError{Gap: gap}
+		}
+	}
 	// rpctypes.Error converts only the errors that etcd defines. The others keep their gRPC status.
 	var etcdError rpctypes.EtcdError
 	if errors.As(rpctypes.Error(err), &etcdError) {

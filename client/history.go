@@ -7,6 +7,7 @@ import (
 	"iter"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -78,7 +79,21 @@ func (c *Client) ListVersions(ctx context.Context, keys Keys, options ListOption
 	}
 }
 
-// GetRevisionAt returns the last revision that was committed at or before the given time.
+// HistoryGapError reports a time for which the store's state is unknown: one before an import, or between a backup and
+// its restore.
+type HistoryGapError struct {
+	Gap *historypb.HistoryGap
+}
+
+func (e *HistoryGapError) Error() string { return e.Gap.DescribeBounds(historypb.FormatTime) }
+
+// Is makes a gap at the start of the window match rpctypes.ErrCompacted, like any other time before the window.
+func (e *HistoryGapError) Is(target error) bool {
+	return e.Gap.GetStartUnixNanos() == 0 && target == rpctypes.ErrCompacted
+}
+
+// GetRevisionAt returns the last revision that was committed at or before the given time. It can fail with a
+// *HistoryGapError.
 func (c *Client) GetRevisionAt(ctx context.Context, at time.Time) (int64, error) {
 	// Sub saturates, whereas UnixNano is undefined outside the years 1678 to 2262.
 	query := &historypb.ResolveTimeRequest_UnixNanos{UnixNanos: int64(at.Sub(time.Unix(0, 0)))}

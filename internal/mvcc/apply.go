@@ -101,6 +101,9 @@ func (a *applier) releaseCommands() {
 
 func (a *applier) applyBatch(batch *Batch) ([]Result, error) {
 	a.batch = batch
+	if batch.UnixNanos != 0 {
+		a.clusterStartUnixNanos = selectEarlierTime(a.clusterStartUnixNanos, batch.UnixNanos-int64(batch.Elapsed))
+	}
 	a.now += max(batch.Elapsed-a.lastElapsed, 0)
 	a.lastElapsed = batch.Elapsed
 	var results []Result

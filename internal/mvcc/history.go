@@ -212,48 +212,6 @@ func getOperation(existsBefore, existsAfter bool) historypb.Operation {
 	}
 }
 
-// ResolveTime converts a time to a revision, or a revision to its commit time.
-func (s *Store) ResolveTime(request *historypb.ResolveTimeRequest) (*historypb.ResolveTimeResponse, error) {
-	view := s.acquireView()
-	defer view.Release()
-	var revision kv.Revision
-	var err error
-	switch query := request.Query.(type) {
-	case *historypb.ResolveTimeRequest_UnixNanos:
-		revision, err = view.findRevision(query.UnixNanos)
-	case *historypb.ResolveTimeRequest_Revision:
-		revision, err = view.resolveRevision(query.Revision)
-	default:
-		err = status.Error(codes.InvalidArgument, "revstore: neither unix_nanos nor revision is set")
-	}
-	if err != nil {
-		return nil, err
-	}
-	header, err := view.GetHeader(revision)
-	if err != nil {
-		return nil, err
-	}
-	return &historypb.ResolveTimeResponse{Revision: int64(revision), CommitUnixNanos: header.CommitUnixNanos}, nil
-}
-
-// findRevision returns the last revision committed at or before unixNanos.
-func (r reader) findRevision(unixNanos int64) (kv.Revision, error) {
-	var found kv.Revision
-	for low, high := r.window.oldestRevision, r.GetRevision(); low <= high; {
-		middle := low + (high-low)/2
-		header, err := r.GetHeader(middle)
-		if err != nil {
-			return 0, err
-		}
-		if header.CommitUnixNanos <= unixNanos {
-			found, low = header.Revision, middle+1
-		} else {
-			high = middle - 1
-		}
-	}
-	return found, r.checkRevision(found)
-}
-
 // GetRetention describes the window. It leaves ErasedRevision unset, since that also depends on the log.
 func (s *Store) GetRetention() (*historypb.GetRetentionResponse, error) {
 	view := s.acquireView()

@@ -1,6 +1,7 @@
 package mvcc_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -138,4 +140,57 @@ func FuzzPageToken(f *testing.F) {
 		_, err := store.ListVersions(&historypb.ListVersionsRequest{Key: []byte("a"), RangeEnd: []byte("c"), PageToken: token})
 		require.Contains(t, []codes.Code{codes.OK, codes.InvalidArgument, codes.OutOfRange}, status.Code(err))
 	})
+}
+
+// requireGap checks the refusal of the time at offset. A bound of zero is unknown.
+func (f *fixture) requireGap(offset time.Duration, revision int64, start, end time.Duration) {
+	f.t.Helper()
+	expected := &historypb.HistoryGap{Revision: revision}
+	if start != 0 {
+		expected.StartUnixNanos = startTime.Add(start).UnixNano()
+	}
+	if end != 0 {
+		expected.EndUnixNanos = startTime.Add(end).UnixNano()
+	}
+	_, err := f.resolveTime(offset)
+	require.Equal(f.t, codes.OutOfRange, status.Code(err))
+	require.Equal(f.t, start == 0, errors.Is(rpctypes.Error(err), rpctypes.ErrCompacted))
+	require.EqualExportedValues(f.t, expected, status.Convert(err).Details()[0])
+}
+
+func TestResolveTimeRefusesTimesWithUnknownState(t *testing.T) {
+	f := newFixture(t)
+	// applyAt applies commands in a cluster that has been running for elapsed.
+	applyAt := func(offset, elapsed time.Duration, commands ...[]byte) {
+		_, err := f.Apply([]mvcc.Batch{{UnixNanos: startTime.Add(offset).UnixNano(), Elapsed: elapsed, Commands: commands}})
+		require.NoError(t, err)
+	}
+	reopenStore := func() { require.NoError(t, f.Reset(f.engine, f.MarshalState())) }
+	put := encodeOperations(t, newPut("a", ""))
+	require.NoError(t, f.engine.BeginRevision(kv.RevisionHeader{Revision: 50}))
+	require.NoError(t, f.engine.Publish())
+	require.NoError(t, f.Reset(f.engine, mvcc.BuildImportState(50, 0, nil)))
+	_, err := f.Apply([]mvcc.Batch{{Elapsed: time.Second}}) // A leader that cannot verify its clock records no time.
+	require.NoError(t, err)
+	f.requireGap(time.Hour, 50, 0, 0)
+	applyAt(3*time.Minute, time.Minute, put)
+	f.requireGap(2*time.Minute-1, 50, 0, 2*time.Minute)
+	reopenStore()
+	f.requireGap(2*time.Minute-1, 50, 0, 3*time.Minute)
+
+	require.NoError(t, f.JumpRevision(1000))
+	reopenStore()
+	applyAt(10*time.Minute-1, time.Minute, put)
+	require.NoError(t, f.JumpRevision(2000))
+	reopenStore()
+	applyAt(20*time.Minute, time.Minute)
+	f.requireGap(5*time.Minute, 1000, 3*time.Minute, 10*time.Minute-1)
+	f.requireGap(15*time.Minute, 2000, 10*time.Minute, 19*time.Minute)
+	for offset, expected := range map[time.Duration]int64{3 * time.Minute: 1000, 10 * time.Minute: 2000, 19 * time.Minute: 2000} {
+		revision, err := f.resolveTime(offset)
+		require.NoError(t, err)
+		require.Equal(t, expected, revision)
+	}
+	applyAt(21*time.Minute, 2*time.Minute, mvcc.EncodePurge(&historypb.PurgeRequest{}))
+	f.requireGap(15*time.Minute, 2000, 10*time.Minute, 19*time.Minute)
 }

@@ -34,10 +34,7 @@ func (a *applier) applyRestore(kind commandKind, payload []byte) (any, error) {
 			continue
 		}
 		if kind == kindRestore {
-			// After one omitted event the rest are omitted too, so the remaining deletions need no values.
-			wasOversized := a.isOversized
 			a.endRevision()
-			a.isOversized = wasOversized
 		}
 		err := a.writeRestoreStep(plan, step)
 		if err != nil {

@@ -25,6 +25,9 @@ type summary struct {
 	purgeIndex    uint64
 	purgeRevision kv.Revision
 	hash          uint64
+	// clusterStartUnixNanos is the earliest time at which this cluster is known to have been running, or zero. It is
+	// derived from the batches since the last Reset, so it is not replicated.
+	clusterStartUnixNanos int64
 }
 
 // state is the replicated state outside the engine and the lease table.

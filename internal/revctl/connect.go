@@ -132,9 +132,12 @@ var errorPrefixPattern = regexp.MustCompile(`rpc error: code = \w+ desc = |revst
 // explainError adds what the operator can do about an error of the cluster.
 func (a *app) explainError(ctx context.Context, err error) string {
 	message := errorPrefixPattern.ReplaceAllString(err.Error(), "")
+	gapErr, isGap := errors.AsType[*client.HistoryGapError](err)
 	switch {
 	case ctx.Err() != nil:
 		return "interrupted"
+	case isGap:
+		return strings.Replace(message, gapErr.Error(), gapErr.Gap.DescribeBounds(formatTime), 1)
 	case errors.Is(err, client.ErrUnsupported):
 		return message + ": it is probably etcd, not revstore. \"revctl import\" moves its data to revstore."
 	case errors.Is(err, client.ErrConflict):

@@ -11,6 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/voskar-cloud/revstore/client"
 )
 
 const timeHelp = `TIME is RFC 3339, "2027-01-07 10:15", "10:15:30" (both in the local zone), or an age such as 10m or -1h30m.`
@@ -141,6 +143,11 @@ func (a *app) resolveSince(ctx context.Context, text string) (int64, error) {
 		return 0, nil
 	}
 	revision, err := a.resolveTime(ctx, "--since", text)
+	gapErr, isGap := errors.AsType[*client.HistoryGapError](err)
+	if isGap {
+		a.printNote("--since %s starts after revision %d, because %s.", text, gapErr.Gap.GetRevision(), gapErr.Gap.DescribeBounds(formatTime))
+		return gapErr.Gap.GetRevision() + 1, nil
+	}
 	if errors.Is(err, rpctypes.ErrCompacted) {
 		window, err := a.getWindow(ctx)
 		a.printNote("--since %s is before the history window. %s", text, window)

@@ -1,0 +1,114 @@
+package mvcc
+
+import (
+	"cmp"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/kv"
+)
+
+// ResolveTime converts a time to a revision, or a revision to its commit time.
+func (s *Store) ResolveTime(request *historypb.ResolveTimeRequest) (*historypb.ResolveTimeResponse, error) {
+	view := s.acquireView()
+	defer view.Release()
+	var revision kv.Revision
+	var err error
+	switch query := request.Query.(type) {
+	case *historypb.ResolveTimeRequest_UnixNanos:
+		revision, err = view.findRevision(query.UnixNanos)
+	case *historypb.ResolveTimeRequest_Revision:
+		revision, err = view.resolveRevision(query.Revision)
+	default:
+		err = status.Error(codes.InvalidArgument, "revstore: neither unix_nanos nor revision is set")
+	}
+	if err != nil {
+		return nil, err
+	}
+	header, err := view.GetHeader(revision)
+	_, isTimeQuery := request.Query.(*historypb.ResolveTimeRequest_UnixNanos)
+	if err == nil && isTimeQuery {
+		err = view.checkTime(request.GetUnixNanos(), header)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &historypb.ResolveTimeResponse{Revision: int64(revision), CommitUnixNanos: header.CommitUnixNanos}, nil
+}
+
+// findRevision returns the last revision committed at or before unixNanos.
+func (r reader) findRevision(unixNanos int64) (kv.Revision, error) {
+	var found kv.Revision
+	for low, high := r.window.oldestRevision, r.GetRevision(); low <= high; {
+		middle := low + (high-low)/2
+		header, err := r.GetHeader(middle)
+		if err != nil {
+			return 0, err
+		}
+		if header.CommitUnixNanos <= unixNanos {
+			found, low = header.Revision, middle+1
+		} else {
+			high = middle - 1
+		}
+	}
+	return found, r.checkRevision(found)
+}
+
+// checkTime refuses unixNanos, which selects the revision of header, if that revision began with an import or with the
+// restore of a backup, and the time is earlier than the start of that cluster.
+//
+// Neither records its time, because each member is prepared separately and all must have the same state. The header of
+// an import has no commit time, and that of a jump has the time of the backup's last write.
+func (v *sharedView) checkTime(unixNanos int64, header kv.RevisionHeader) error {
+	gap := &historypb.HistoryGap{Revision: int64(header.Revision), EndUnixNanos: v.summary.clusterStartUnixNanos}
+	if header.Revision == kv.InitialRevision {
+		return nil
+	}
+	if header.CommitUnixNanos != 0 {
+		// Clients show a commit time rounded up to a millisecond.
+		gap.StartUnixNanos = time.Unix(0, header.CommitUnixNanos-1).Truncate(time.Millisecond).Add(time.Millisecond).UnixNano()
+		isJump, err := v.isJump(header.Revision)
+		if err != nil || !isJump || unixNanos <= gap.StartUnixNanos {
+			return err
+		}
+	}
+	if header.Revision < v.GetRevision() {
+		next, err := v.GetHeader(header.Revision + 1)
+		if err != nil {
+			return err
+		}
+		gap.EndUnixNanos = selectEarlierTime(gap.EndUnixNanos, next.CommitUnixNanos)
+	}
+	if gap.EndUnixNanos != 0 && unixNanos >= gap.EndUnixNanos {
+		return nil
+	}
+	return newHistoryGapError(gap)
+}
+
+// isJump reports whether JumpRevision began revision, which is in the window.
+func (r reader) isJump(revision kv.Revision) (bool, error) {
+	if revision >= r.window.jumpRevision || revision == r.window.baseRevision {
+		return revision == r.window.jumpRevision, nil
+	}
+	previous, err := r.GetHeader(revision - 1)
+	return previous.Revision != revision-1, err
+}
+
+// selectEarlierTime returns the lower of two times, of which knownUnixNanos is zero if it is unknown.
+func selectEarlierTime(knownUnixNanos, unixNanos int64) int64 {
+	return min(cmp.Or(knownUnixNanos, unixNanos), unixNanos)
+}
+
+func newHistoryGapError(gap *historypb.HistoryGap) error {
+	// Clients recognize a time before the window by the exact message of this error.
+	refusal := status.Convert(rpctypes.ErrGRPCCompacted)
+	if gap.StartUnixNanos != 0 {
+		refusal = status.New(codes.OutOfRange, "revstore: "+gap.DescribeBounds(historypb.FormatTime))
+	}
+	refusal, err := refusal.WithDetails(gap)
+	return cmp.Or(err, refusal.Err())
+}
