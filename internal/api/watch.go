@@ -91,7 +91,7 @@ func selectBlockFormat(ctx context.Context) wire.BlockFormat {
 	return wire.ZstdBlocks
 }
 
-// serveStream runs one stream until it fails. A client that does not read blocks only this goroutine, in SendMsg.
+// serveStream runs one stream until it fails. A client that does not read blocks only this goroutine.
 func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchProtocol) error {
 	ctx, cancel := context.WithCancelCause(connection.Context())
 	defer cancel(nil)
@@ -121,8 +121,21 @@ func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchPr
 			return err
 		}
 		if isWoken && !hasMore {
-			time.Sleep(protocol.getDelay(clock.System{}.ReadMonotonic(), stream.GetLiveEventCount()))
+			delayNextPoll(stream, protocol.getDelay(clock.System{}.ReadMonotonic(), stream.GetLiveEventCount()))
 		}
+	}
+}
+
+// delayNextPoll lets events accumulate for delay. It ends early with a read from storage, which has its own throttle.
+func delayNextPoll(stream *watch.Stream, delay time.Duration) {
+	readDone := stream.GetReadDoneChannel()
+	if readDone == nil {
+		time.Sleep(delay)
+		return
+	}
+	select {
+	case <-readDone:
+	case <-time.After(delay):
 	}
 }
 
@@ -131,23 +144,63 @@ func (s *watchServer) sendResponses(
 ) (hasMore bool, err error) {
 	responses, hasMore, err := stream.Poll()
 	if err != nil {
-		// A read that waited for its turn can outlast the stream, and find storage closed by the shutdown.
-		if connection.Context().Err() == nil {
-			s.config.Logger.Error("watch stream cannot read history", "error", err)
-		}
-		// With this code, clientv3 resumes its watchers on another member.
-		return false, grpcstatus.Error(codes.Unavailable, err.Error())
+		return false, s.reportReadError(connection, err)
 	}
 	member := s.config.Backend.GetStatus()
 	origin := wire.Origin{ClusterID: member.ClusterID, MemberID: member.MemberID, RaftTerm: member.Term}
+	encodeResponse := func(response *wire.WatchResponse) mem.BufferSlice { return protocol.encodeResponse(response, origin) }
 	for index := range responses {
-		if err := connection.SendMsg(protocol.encodeResponse(&responses[index], origin)); err != nil {
+		response := &responses[index]
+		if response.Parts == nil {
+			err = connection.SendMsg(encodeResponse(response))
+		} else {
+			err = s.sendParts(connection, response, encodeResponse)
+		}
+		if err != nil {
 			return false, err
 		}
 	}
 	// An idle stream must not retain the values of its last response.
 	clear(responses)
 	return hasMore, nil
+}
+
+// sendParts reads each part of response once flow control has accepted the last.
+func (s *watchServer) sendParts(
+	connection grpc.ServerStream, response *wire.WatchResponse, encodeResponse func(*wire.WatchResponse) mem.BufferSlice,
+) error {
+	sendFragment := func(fragment *wire.WatchResponse) error { return connection.SendMsg(encodeResponse(fragment)) }
+	if !response.Parts.AllowFragment {
+		attributes := encodeResponse(response)
+		message, err := wire.NewMessageWriter(connection.Context(), attributes.Len()+response.Parts.SizeBytes)
+		if err == nil {
+			err = message.WriteBuffers(attributes)
+		}
+		if err != nil {
+			return err
+		}
+		sendFragment = func(fragment *wire.WatchResponse) error { return message.WriteBuffers(fragment.Events) }
+	}
+	for fragment, err := range response.ReadFragments() {
+		if err != nil {
+			return s.reportReadError(connection, err)
+		}
+		err = sendFragment(fragment)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reportReadError logs an error from storage, and returns the status that ends the stream.
+func (s *watchServer) reportReadError(connection grpc.ServerStream, err error) error {
+	// A read that waited for its turn can outlast the stream, and find storage closed by the shutdown.
+	if connection.Context().Err() == nil {
+		s.config.Logger.Error("watch stream cannot read history", "error", err)
+	}
+	// With this code, clientv3 resumes its watchers on another member.
+	return grpcstatus.Error(codes.Unavailable, err.Error())
 }
 
 // forwardWatchRequests returns at the client's half-close, which leaves the stream open, and cancels ctx on an error.

@@ -103,11 +103,12 @@ func (b *sharedBuffer) releaseReference() {
 // bufferLoans holds the references of one stream until gRPC has written the buffers. The stream must list them
 // itself, because gRPC does not free the queued buffers of a broken connection. It implements mem.BufferPool.
 type bufferLoans struct {
-	mutex   sync.Mutex
+	mutex sync.Mutex
+	// buffers is nil once the stream is closed.
 	buffers map[*[]byte]*sharedBuffer
 }
 
-// borrowBuffer takes one of the references to buffer and returns its content.
+// borrowBuffer takes one of the references to buffer and returns its content, or nil if the stream is closed.
 func (l *bufferLoans) borrowBuffer(buffer *sharedBuffer) mem.BufferSlice {
 	switch {
 	case len(buffer.data) == 0:
@@ -117,6 +118,10 @@ func (l *bufferLoans) borrowBuffer(buffer *sharedBuffer) mem.BufferSlice {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.buffers == nil {
+		buffer.releaseReference()
+		return nil
+	}
 	data := new(buffer.data)
 	l.buffers[data] = buffer
 	return mem.BufferSlice{mem.NewBuffer(data, l)}
@@ -142,5 +147,5 @@ func (l *bufferLoans) abandonBuffers() {
 		buffer.isAbandoned.Store(true)
 		buffer.releaseReference()
 	}
-	clear(l.buffers)
+	l.buffers = nil
 }

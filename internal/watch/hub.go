@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -38,6 +39,8 @@ type Config struct {
 	// MeasureContention returns the fraction of goroutines that recently waited long for a processor. It affects only
 	// the speed of reads from storage. The default asks the Go runtime.
 	MeasureContention func() float64
+	// ScheduleRead must arrange for read to run after delay, without waiting for it. The default uses a new goroutine.
+	ScheduleRead func(delay time.Duration, read func())
 }
 
 // Stats describes the current load of a Hub.
@@ -86,6 +89,14 @@ func NewHub(config Config) *Hub {
 	config.TurnBytes = cmp.Or(config.TurnBytes, defaultTurnBytes)
 	if config.MeasureContention == nil {
 		config.MeasureContention = new(schedulerMonitor).measureContention
+	}
+	if config.ScheduleRead == nil {
+		config.ScheduleRead = func(delay time.Duration, read func()) {
+			go func() {
+				time.Sleep(delay)
+				read()
+			}()
+		}
 	}
 	return &Hub{config: config, replayer: newReplayer(config), revision: kv.InitialRevision}
 }

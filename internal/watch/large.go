@@ -3,142 +3,171 @@ package watch
 import (
 	"bytes"
 	"fmt"
-	"sync"
-
-	"google.golang.org/grpc/mem"
+	"slices"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
-// largeRevision sends a revision that does not fit one read from storage, without holding it in memory.
+// maxCopiedEventCount bounds the events that a large revision takes from its feed while it holds Hub.mutex.
+const maxCopiedEventCount = 256
+
+// compactedError reports that revision has left the history window.
+type compactedError struct{ revision, oldestRevision kv.Revision }
+
+func (e *compactedError) Error() string {
+	return fmt.Sprintf("replay revision %d: the oldest retained revision became %d", e.revision, e.oldestRevision)
+}
+
+// largeRevision is a cursor within a revision that is too large to hold in memory for each watcher.
 //
 // A revision must arrive as one message or as adjacent fragments, and a gRPC message starts with its length. So the
-// revision is read twice, in parts: first to measure them, and then each one when gRPC is about to write it. No view
-// is held in between, so a client that stops reading does not delay expiry.
+// revision is measured first, and the stream's goroutine then reads each part when the client has taken the last. It
+// holds no view and no recent event in between, so a client that stops reading delays neither expiry nor eviction.
 type largeRevision struct {
-	stream   *Stream
-	keys     kv.Range
-	request  replayRequest
-	maxBytes int // Of a part with several events, before compression.
+	hub      *Hub
+	feed     *feed
+	revision kv.Revision
+	format   eventFormat
+	// maxPartBytes bounds a part with several events, before compression.
+	maxPartBytes int
+	// isRecent selects the feed as the source of the events, until it evicts one of them.
+	isRecent bool
 
-	// mutex guards the part that was read last. gRPC asks for a part once for each frame that includes it.
-	mutex      sync.Mutex
-	loadedPart *revisionPart
-	loadedData []byte
+	// The cursor follows eventCount events, of which the last has lastKey, and precedes remainingBytes of parts.
+	eventCount     int
+	lastKey        []byte
+	remainingBytes int
 }
 
-// revisionPart is a mem.Buffer that reads its events on demand.
-type revisionPart struct {
-	// SliceBuffer is empty. It supplies the methods that gRPC does not need for sending, or that may do nothing. A gRPC
-	// version that splits buffers while sending would fail TestLargeRevisionArrivesInOneResponse in package api.
-	mem.SliceBuffer
-	revision  *largeRevision
-	afterKey  []byte
-	sizeBytes int
-}
-
-// addLargeRevision queues the revision at the cursor of watcher, and advances the cursor.
-func (s *Stream) addLargeRevision(watcher *watcher, hubRevision kv.Revision) error {
-	revision := &largeRevision{
-		stream: s, keys: watcher.feed.keys, request: watcher.getReplayRequest(),
-		maxBytes: min(s.hub.config.TurnBytes, s.options.FragmentBytes),
+func (w *watcher) newLargeRevision(revision kv.Revision) *largeRevision {
+	hub := w.stream.hub
+	return &largeRevision{
+		hub: hub, feed: w.feed, revision: revision, format: w.format,
+		maxPartBytes: min(hub.config.TurnBytes, w.stream.options.FragmentBytes),
 	}
-	parts, err := revision.measureParts()
+}
+
+// measureRecentRevision returns the revision that events start with. The watcher must not use blocks.
+func (w *watcher) measureRecentRevision(events []*recentEvent) *largeRevision {
+	large := w.newLargeRevision(events[0].getRevision())
+	large.isRecent = true
+	for _, event := range events {
+		if event.getRevision() != large.revision {
+			break
+		}
+		if w.format.acceptsEvent(&event.Event) {
+			large.remainingBytes += wire.GetEventSize(&event.Event, w.format.withPrevious)
+		}
+	}
+	return large
+}
+
+// startMeasurement makes read measure the revision at the cursor of its watcher.
+func (s *Stream) startMeasurement(read *storageRead) {
+	read.large = read.watcher.newLargeRevision(read.watcher.nextRevision)
+	s.hub.config.ScheduleRead(0, func() {
+		defer read.signalDone()
+		cursor := *read.large
+		for isLast := false; !isLast && read.err == nil && !read.watcher.hasEnded(); {
+			var part []byte
+			part, isLast, read.err = cursor.encodePart()
+			read.large.remainingBytes += len(part)
+		}
+	})
+}
+
+func (s *Stream) addLargeRevision(watcher *watcher, revision kv.Revision, large *largeRevision) {
+	// The filters can reject every event.
+	if large.remainingBytes == 0 {
+		return
+	}
+	watcher.hasSentEvents = true
+	parts := &wire.EventParts{SizeBytes: large.remainingBytes, AllowFragment: watcher.allowFragment, ReadPart: large.readPart}
+	s.responses = append(s.responses, wire.WatchResponse{Revision: revision, WatchID: watcher.id, Parts: parts})
+}
+
+// readPart returns the next part. It fails before the message is complete unless the parts have the measured size,
+// which changes if a compaction removes the previous versions.
+func (r *largeRevision) readPart() ([]byte, error) {
+	part, isLast, err := r.encodePart()
+	if err != nil {
+		return nil, err
+	}
+	r.remainingBytes -= len(part)
+	if r.remainingBytes < 0 || isLast != (r.remainingBytes == 0) {
+		return nil, fmt.Errorf("replay revision %d: its size changed, %d bytes remain after key %q", r.revision, r.remainingBytes, r.lastKey)
+	}
+	return part, nil
+}
+
+// encodePart returns the events at the cursor, and advances it.
+func (r *largeRevision) encodePart() (part []byte, isLast bool, err error) {
+	part, isLast = make([]byte, 0, r.maxPartBytes), true
+	err = r.scanEvents(func(event *kv.Event) bool {
+		if r.format.acceptsEvent(event) {
+			if len(part) > 0 && len(part)+wire.GetEventSize(event, r.format.withPrevious) >= r.maxPartBytes {
+				isLast = false
+				return false
+			}
+			part = wire.AppendEvent(part, event, r.format.withPrevious)
+		}
+		r.eventCount, r.lastKey = r.eventCount+1, append(r.lastKey[:0], event.Current.Key...)
+		return true
+	})
+	if r.format.blockFormat != wire.NoBlocks {
+		part = wire.AppendBlocks(nil, part, r.format.blockFormat)
+	}
+	return part, isLast, err
+}
+
+// scanEvents visits the events after the cursor. visit must advance the cursor or return false.
+func (r *largeRevision) scanEvents(visit func(*kv.Event) bool) error {
+	for events := r.copyRecentEvents(); len(events) > 0; events = r.copyRecentEvents() {
+		for _, event := range events {
+			if event.getRevision() != r.revision || !visit(&event.Event) {
+				return nil
+			}
+		}
+	}
+	if r.isRecent {
+		return nil
+	}
+	return r.scanStorage(visit)
+}
+
+// copyRecentEvents updates r.isRecent. If that is set, it returns some events of the feed from the cursor on.
+func (r *largeRevision) copyRecentEvents() []*recentEvent {
+	r.hub.mutex.Lock()
+	defer r.hub.mutex.Unlock()
+	r.isRecent = r.isRecent && r.revision > r.feed.baseRevision
+	if !r.isRecent {
+		return nil
+	}
+	events := r.feed.getEventsFrom(r.revision)[r.eventCount:]
+	return slices.Clone(events[:min(len(events), maxCopiedEventCount)])
+}
+
+func (r *largeRevision) scanStorage(visit func(*kv.Event) bool) error {
+	replayer := r.hub.replayer
+	replayer.slots <- struct{}{}
+	defer func() { <-replayer.slots }()
+	view, oldestRevision, err := replayer.acquireView(r.revision)
 	if err != nil {
 		return err
 	}
-	watcher.nextRevision++
-	if !watcher.allowFragment {
-		s.addEvents(watcher, hubRevision, parts)
-		return nil
-	}
-	for index, part := range parts {
-		watcher.hasSentEvents = true
-		s.responses = append(s.responses, wire.WatchResponse{
-			Revision: hubRevision, WatchID: watcher.id, Fragment: index < len(parts)-1, Events: mem.BufferSlice{part},
-		})
-	}
-	return nil
-}
-
-func (r *largeRevision) measureParts() (parts mem.BufferSlice, err error) {
-	var data, afterKey []byte
-	for hasMore := true; hasMore; {
-		part := &revisionPart{revision: r, afterKey: afterKey}
-		if data, afterKey, err = r.readPart(data[:0], afterKey); err != nil {
-			return nil, err
-		}
-		if part.sizeBytes, hasMore = len(data), afterKey != nil; part.sizeBytes > 0 {
-			parts = append(parts, part)
-		}
-	}
-	return parts, nil
-}
-
-// readPart encodes into the empty buffer the events that follow that of afterKey. Unless they end the revision, it
-// also returns the key of the last one.
-func (r *largeRevision) readPart(buffer, afterKey []byte) (data, lastKey []byte, err error) {
-	replayer, revision, format := r.stream.hub.replayer, r.request.firstRevision, r.request.format
-	replayer.slots <- struct{}{}
-	defer func() { <-replayer.slots }()
-	view, oldestRevision, err := replayer.acquireView(revision)
-	if err != nil {
-		return nil, nil, err
-	}
 	defer view.Release()
-	if revision < oldestRevision {
-		return nil, nil, fmt.Errorf("replay revision %d: the oldest retained revision became %d", revision, oldestRevision)
+	if r.revision < oldestRevision {
+		return &compactedError{revision: r.revision, oldestRevision: oldestRevision}
 	}
 	query := storage.EventQuery{
-		Keys: r.keys, MinRevision: revision, MaxRevision: revision, AfterKey: afterKey,
-		WithPrevious: format.withPrevious, ReadAheadBytes: r.maxBytes,
+		Keys: r.feed.keys, MinRevision: r.revision, MaxRevision: r.revision, AfterKey: bytes.Clone(r.lastKey),
+		WithPrevious: r.format.withPrevious, ReadAheadBytes: r.maxPartBytes,
 	}
-	var key []byte
-	err = view.ScanEvents(query, func(_ *kv.RevisionHeader, event *kv.Event) bool {
-		if !format.acceptsEvent(event) {
-			return true
-		}
-		previousBytes := len(buffer)
-		if buffer = wire.AppendEvent(buffer, event, format.withPrevious); previousBytes > 0 && len(buffer) >= r.maxBytes {
-			buffer, lastKey = buffer[:previousBytes], bytes.Clone(key)
-			return false
-		}
-		key = append(key[:0], event.Current.Key...)
-		return true
-	})
+	err = view.ScanEvents(query, func(_ *kv.RevisionHeader, event *kv.Event) bool { return visit(event) })
 	if err != nil {
-		return nil, nil, fmt.Errorf("replay revision %d after key %q: %w", revision, afterKey, err)
+		return fmt.Errorf("replay revision %d after key %q: %w", r.revision, query.AfterKey, err)
 	}
-	if format.blockFormat != wire.NoBlocks {
-		buffer = wire.AppendBlocks(nil, buffer, format.blockFormat)
-	}
-	return buffer, lastKey, nil
-}
-
-// Len implements mem.Buffer.
-func (p *revisionPart) Len() int { return p.sizeBytes }
-
-// ReadOnlyData implements mem.Buffer. It cannot return an error, so after one it returns zeros, which are not a valid
-// protobuf field. The client then discards the whole message, and the next Poll fails.
-func (p *revisionPart) ReadOnlyData() []byte {
-	r := p.revision
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.loadedPart == p {
-		return r.loadedData
-	}
-	// The previous part's buffer cannot be reused, because one frame can include both.
-	data, _, err := r.readPart(make([]byte, 0, p.sizeBytes+p.sizeBytes/8), p.afterKey)
-	if err == nil && len(data) != p.sizeBytes {
-		err = fmt.Errorf("replay revision %d after key %q: %d bytes, expected %d",
-			r.request.firstRevision, p.afterKey, len(data), p.sizeBytes)
-	}
-	if err != nil {
-		r.stream.failStream(err)
-		data = make([]byte, p.sizeBytes)
-	}
-	r.loadedPart, r.loadedData = p, data
-	return data
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -54,10 +55,26 @@ func convertKeyValue(message *mvccpb.KeyValue) kv.KeyValue {
 	}
 }
 
+// readQueue holds the reads from storage until the test runs them.
+type readQueue []func()
+
+func (q *readQueue) scheduleRead(_ time.Duration, read func()) { *q = append(*q, read) }
+
+func (q *readQueue) runNextRead() (hasRun bool) {
+	if len(*q) == 0 {
+		return false
+	}
+	read := (*q)[0]
+	*q = (*q)[1:]
+	read()
+	return true
+}
+
 // modelStream checks every response of a stream against the history.
 type modelStream struct {
 	*testStream
 	store    *testStore
+	reads    *readQueue
 	watchers map[int64]*modelWatcher
 }
 
@@ -122,13 +139,12 @@ func (s *modelStream) pollIfWoken() bool {
 }
 
 func (s *modelStream) pollAndCheck() {
-	responses, _ := s.pollOnce()
-	s.checkResponses(responses)
+	s.checkResponses(s.pollWithoutWaiting())
 }
 
 func (s *modelStream) checkCompleteDelivery() {
-	for isWoken := true; isWoken; {
-		isWoken = s.pollIfWoken()
+	for hasAdvanced := true; hasAdvanced; {
+		hasAdvanced = s.pollIfWoken() || s.reads.runNextRead()
 	}
 	for _, watcher := range s.watchers {
 		if !watcher.isCompacted {
@@ -192,16 +208,18 @@ func writeWithGaps(t *rapid.T, store *testStore) {
 }
 
 func checkRandomHistory(t *rapid.T) {
+	reads := new(readQueue)
 	config := watch.Config{
-		RecentBytes: rapid.SampledFrom([]int{1, 4000, 30000, 0}).Draw(t, "recentBytes"),
-		ReplayBytes: rapid.SampledFrom([]int{1, 0}).Draw(t, "replayBytes"),
-		TurnBytes:   rapid.SampledFrom([]int{1, 2000, 20000}).Draw(t, "turnBytes"),
+		ScheduleRead: reads.scheduleRead,
+		RecentBytes:  rapid.SampledFrom([]int{1, 4000, 30000, 0}).Draw(t, "recentBytes"),
+		ReplayBytes:  rapid.SampledFrom([]int{1, 0}).Draw(t, "replayBytes"),
+		TurnBytes:    rapid.SampledFrom([]int{1, 2000, 20000}).Draw(t, "turnBytes"),
 	}
 	store := newTestStore(t, config)
 	var streams []*modelStream
 	for _, format := range []wire.BlockFormat{wire.NoBlocks, wire.LZBlocks, wire.LZBlocks, wire.ZstdBlocks} {
 		stream := store.openStream(watch.StreamOptions{FragmentBytes: 1000, BlockFormat: format})
-		streams = append(streams, &modelStream{testStream: stream, store: store, watchers: map[int64]*modelWatcher{}})
+		streams = append(streams, &modelStream{testStream: stream, store: store, reads: reads, watchers: map[int64]*modelWatcher{}})
 	}
 	drawStream := func(t *rapid.T) *modelStream { return streams[rapid.IntRange(0, len(streams)-1).Draw(t, "stream")] }
 	var lastWatchID int64
@@ -212,6 +230,7 @@ func checkRandomHistory(t *rapid.T) {
 		"writeWithGaps":   func(t *rapid.T) { writeWithGaps(t, store) },
 		"create":          func(t *rapid.T) { lastWatchID++; drawStream(t).addWatcher(t, lastWatchID) },
 		"poll":            func(t *rapid.T) { drawStream(t).pollIfWoken() },
+		"read":            func(*rapid.T) { reads.runNextRead() },
 		"drain":           func(t *rapid.T) { drawStream(t).checkCompleteDelivery() },
 		"requestProgress": func(t *rapid.T) { s := drawStream(t); s.requestProgress(); s.pollAndCheck() },
 		"notifyProgress":  func(t *rapid.T) { s := drawStream(t); s.NotifyProgress(); s.pollAndCheck() },
@@ -230,7 +249,9 @@ func checkRandomHistory(t *rapid.T) {
 	store.publishChanges()
 	for _, stream := range streams {
 		stream.checkCompleteDelivery()
-		require.Zero(t, store.hub.GetStats().ReplayBytes)
+	}
+	require.Zero(t, store.hub.GetStats().ReplayBytes)
+	for _, stream := range streams {
 		stream.Close()
 	}
 	stats := store.hub.GetStats()

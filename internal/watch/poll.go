@@ -1,8 +1,6 @@
 package watch
 
 import (
-	"slices"
-
 	"google.golang.org/grpc/mem"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -12,6 +10,9 @@ import (
 // defaultTurnBytes also bounds what a stream that stops reading retains: gRPC holds about two responses.
 const defaultTurnBytes = 128 << 10
 
+// largeRecentRevisionTurns is the size, in turns, from which a revision in a feed is sent in parts.
+const largeRecentRevisionTurns = 8
+
 // minSharingWatcherCount is the number of watchers from which a feed's events keep their encodings. For fewer, those
 // cost the garbage collector more than they save. See journal/processor-limit.md.
 const minSharingWatcherCount = 8
@@ -19,11 +20,11 @@ const minSharingWatcherCount = 8
 // turn is a watcher's share of one Poll.
 type turn struct {
 	watcher *watcher
-	// At most one of events, blocks and needsReplay is set.
-	events      []*recentEvent
-	blocks      []*block
-	needsReplay bool
-	sizeBytes   int
+	// At most one of events and blocks is set. large, if set, follows events.
+	events    []*recentEvent
+	blocks    []*block
+	large     *largeRevision
+	sizeBytes int
 	// isCurrent reports that the turn includes the newest event of the feed.
 	isCurrent bool
 	// isDeferred reports that the turn leaves a few events to the block of the next interval.
@@ -32,42 +33,43 @@ type turn struct {
 	sharesEncodings bool
 }
 
-// Poll does a bounded amount of work and returns the responses to send, in order. They must be consumed before the
-// next call of any method. If work remains, the stream is woken again; hasMore reports that the work should
-// not wait for further events. After an error, which comes from storage, it must be closed.
+// Poll does a bounded amount of work, without waiting for storage or the throttle, and returns the responses to send,
+// in order. They must be consumed before the next call of any method. If work remains, the stream is woken when it
+// can continue; hasMore reports that it should then not wait for further events. After an error, which comes from
+// storage, also in the parts of a response, the stream must be closed.
 func (s *Stream) Poll() (responses []wire.WatchResponse, hasMore bool, err error) {
-	if failure := s.failure.Load(); failure != nil {
-		return nil, false, *failure
-	}
 	revision, hasMore := s.scheduleTurns()
 	for _, turn := range s.turns {
 		if turn.isDeferred {
 			s.signalWake()
 		}
-		if !turn.needsReplay {
-			turn.watcher.catchUp = catchUpProgress{}
-			s.addEvents(turn.watcher, revision, turn.encodeEvents())
-		} else if err := s.replayEvents(turn.watcher); err != nil {
-			return nil, false, err
+		turn.watcher.catchUp = catchUpProgress{}
+		s.addEvents(turn.watcher, revision, turn.encodeEvents())
+		if turn.large != nil {
+			s.addLargeRevision(turn.watcher, revision, turn.large)
 		}
 	}
 	clear(s.turns)
 	clear(s.takenEvents)
 	clear(s.takenBlocks)
+	hasAdvanced, err := s.advanceRead()
+	if err != nil {
+		return nil, false, err
+	}
 	if hasMore {
 		s.signalWake()
-	} else if s.isProgressRequested {
+	} else if s.isProgressRequested && !hasAdvanced && s.read == nil {
 		s.answerProgressRequest(revision)
 	}
 	responses, s.responses = s.responses, s.responses[:0]
-	return responses, hasMore, nil
+	return responses, hasMore || hasAdvanced, nil
 }
 
 // GetLiveEventCount returns the number of events that the last Poll took from memory, one by one.
 func (s *Stream) GetLiveEventCount() int { return len(s.takenEvents) }
 
 // scheduleTurns fills s.turns from the ready watchers. If hasMore is false, and progress is requested, these
-// turns bring every watcher to exactly revision.
+// turns bring every watcher that is not lagging to exactly revision.
 func (s *Stream) scheduleTurns() (revision kv.Revision, hasMore bool) {
 	s.turns, s.takenEvents, s.takenBlocks = s.turns[:0], s.takenEvents[:0], s.takenBlocks[:0]
 	hub := s.hub
@@ -80,7 +82,11 @@ func (s *Stream) scheduleTurns() (revision kv.Revision, hasMore bool) {
 		if watcher.feed == nil {
 			continue
 		}
-		turn := s.takeTurn(watcher)
+		if watcher.isLagging() {
+			s.laggingWatchers = append(s.laggingWatchers, watcher)
+			continue
+		}
+		turn := watcher.takeTurn()
 		s.turns = append(s.turns, turn)
 		remainingBytes -= turn.sizeBytes
 		if turn.isCurrent {
@@ -89,7 +95,7 @@ func (s *Stream) scheduleTurns() (revision kv.Revision, hasMore bool) {
 			s.readyWatchers = append(s.readyWatchers, watcher)
 		}
 	}
-	s.readyWatchers = slices.Delete(s.readyWatchers, 0, servedCount)
+	s.readyWatchers = removeFirstWatchers(s.readyWatchers, servedCount)
 	hasMore = len(s.readyWatchers) > 0
 	for _, turn := range s.turns {
 		if turn.isDeferred {
@@ -101,15 +107,13 @@ func (s *Stream) scheduleTurns() (revision kv.Revision, hasMore bool) {
 	return hub.revision, hasMore
 }
 
-func (s *Stream) takeTurn(watcher *watcher) turn {
-	switch {
-	case watcher.nextRevision <= max(watcher.feed.baseRevision, watcher.boundaryRevision):
-		return turn{watcher: watcher, needsReplay: true, sizeBytes: s.hub.config.TurnBytes}
-	case watcher.format.blockFormat != wire.NoBlocks:
-		return watcher.takeBlocks()
-	default:
-		return watcher.takeEvents()
+// removeFirstWatchers takes time in proportion to count, whatever the length of queue.
+func removeFirstWatchers(queue []*watcher, count int) []*watcher {
+	clear(queue[:count])
+	if count == len(queue) {
+		return queue[:0]
 	}
+	return queue[count:]
 }
 
 func (t *turn) encodeEvents() mem.BufferSlice {

@@ -44,24 +44,29 @@ type replayer struct {
 	waiting map[*feed][]*replay
 }
 
-// replay is one read from storage. The watcher that created it runs it.
+// replay is one read from storage.
 type replay struct {
-	outputs      []*replayOutput
-	watcherCount int
+	outputs []*replayOutput
+	// callbacks has one element for each watcher. They run when the read has ended.
+	callbacks []func()
 	// maxBytes is the lowest of the watchers' limits on the size of a read.
 	maxBytes      int
 	scheduledTime time.Time
-	// The remaining fields, and the results in outputs, are valid once done is closed.
-	done           chan struct{}
-	hubRevision    kv.Revision
+	// The remaining fields, and the results in outputs, are valid in the callbacks.
+	replayResult
 	oldestRevision kv.Revision
+	err            error
+}
+
+// replayResult describes how far a replay has read.
+type replayResult struct {
+	hubRevision kv.Revision
 	// nextRevision is the first revision that was not read.
 	nextRevision kv.Revision
 	// isNextLarge reports that the read ended because nextRevision is too large for it.
 	isNextLarge bool
 	// nextStartTime is the earliest time for the next read of the same watchers.
 	nextStartTime time.Time
-	err           error
 }
 
 // replayRequest is equal for watchers that need the same bytes.
@@ -88,47 +93,6 @@ func newReplayer(config Config) *replayer {
 	}
 }
 
-func (w *watcher) getReplayRequest() replayRequest {
-	return replayRequest{firstRevision: w.nextRevision, format: w.format}
-}
-
-// replayEvents gives watcher one turn of events from storage. The watcher is not idle, so only this goroutine
-// accesses its cursor.
-func (s *Stream) replayEvents(watcher *watcher) error {
-	replayer := s.hub.replayer
-	backlogBytes := watcher.catchUp.estimateBacklog()
-	replayer.throttle.backlogBytes.Add(backlogBytes)
-	defer replayer.throttle.backlogBytes.Add(-backlogBytes)
-	read, output, isNew := replayer.joinReplay(watcher.feed, watcher.getReplayRequest(), watcher.catchUp.readBytes/rampDivisor)
-	if isNew {
-		// More watchers can join during the wait, so a throttled member also decodes less.
-		time.Sleep(time.Until(watcher.catchUp.nextStartTime))
-		read.scheduledTime = watcher.catchUp.nextStartTime
-		replayer.runReplay(s.hub, watcher.feed, read)
-	}
-	if <-read.done; read.err != nil {
-		return read.err
-	}
-	if watcher.nextRevision < read.oldestRevision {
-		s.endWatcher(watcher)
-		s.reportCompacted(watcher, read.oldestRevision)
-		return nil
-	}
-	revisionCount := max(0, read.nextRevision-watcher.nextRevision)
-	watcher.nextRevision += revisionCount
-	watcher.catchUp = catchUpProgress{
-		readBytes:           watcher.catchUp.readBytes + len(output.buffer.data),
-		readRevisionCount:   watcher.catchUp.readRevisionCount + revisionCount,
-		unreadRevisionCount: max(0, read.hubRevision+1-watcher.nextRevision),
-		nextStartTime:       read.nextStartTime,
-	}
-	s.addEvents(watcher, read.hubRevision, s.loans.borrowBuffer(output.buffer))
-	if read.isNextLarge && watcher.nextRevision == read.nextRevision {
-		return s.addLargeRevision(watcher, read.hubRevision)
-	}
-	return nil
-}
-
 // acquireView returns a view that includes revision, and the oldest revision whose events it can supply.
 func (r *replayer) acquireView(revision kv.Revision) (storage.View, kv.Revision, error) {
 	view, oldestRevision := r.source.AcquireWatchView()
@@ -139,18 +103,26 @@ func (r *replayer) acquireView(revision kv.Revision) (storage.View, kv.Revision,
 	return view, oldestRevision, nil
 }
 
-func (r *replayer) joinReplay(feed *feed, request replayRequest, maxBytes int) (_ *replay, _ *replayOutput, isNew bool) {
+// joinReplay adds request to a read, which passes its result to takeResult. If no waiting read fits, it returns a new
+// one, which the caller must run.
+func (r *replayer) joinReplay(feed *feed, request replayRequest, maxBytes int, takeResult func(*replay, *replayOutput)) *replay {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, read := range r.waiting[feed] {
-		if output := read.addRequest(request); output != nil {
-			read.watcherCount, read.maxBytes = read.watcherCount+1, min(read.maxBytes, maxBytes)
-			return read, output, false
+	tryJoin := func(read *replay) bool {
+		output := read.addRequest(request)
+		if output != nil {
+			read.callbacks = append(read.callbacks, func() { takeResult(read, output) })
+			read.maxBytes = min(read.maxBytes, maxBytes)
 		}
+		return output != nil
 	}
-	read := &replay{watcherCount: 1, maxBytes: maxBytes, done: make(chan struct{})}
-	r.waiting[feed] = append(r.waiting[feed], read)
-	return read, read.addRequest(request), true
+	if slices.ContainsFunc(r.waiting[feed], tryJoin) {
+		return nil
+	}
+	created := &replay{maxBytes: maxBytes}
+	tryJoin(created)
+	r.waiting[feed] = append(r.waiting[feed], created)
+	return created
 }
 
 // addRequest returns the output that will answer request, or nil if request does not fit this read.
@@ -173,9 +145,13 @@ func (r *replay) addRequest(request replayRequest) *replayOutput {
 }
 
 func (r *replayer) runReplay(hub *Hub, feed *feed, read *replay) {
+	defer func() {
+		for _, callback := range read.callbacks {
+			callback()
+		}
+	}()
 	r.slots <- struct{}{}
 	defer func() { <-r.slots }()
-	defer close(read.done)
 
 	r.mutex.Lock()
 	r.waiting[feed] = slices.DeleteFunc(r.waiting[feed], func(other *replay) bool { return other == read })
@@ -212,7 +188,7 @@ func (r *replayer) runReplay(hub *Hub, feed *feed, read *replay) {
 
 func (r *replayer) newQuery(keys kv.Range, read *replay) storage.EventQuery {
 	// All watchers of a read are sent its result at once. A long burst would delay the responses to writes.
-	readBytes := r.buffers.getReadBytes(min(read.maxBytes, maxSharedReadBytes/read.watcherCount))
+	readBytes := r.buffers.getReadBytes(min(read.maxBytes, maxSharedReadBytes/len(read.callbacks)))
 	query := storage.EventQuery{Keys: keys, MinRevision: read.outputs[0].firstRevision, ReadAheadBytes: readBytes}
 	for _, output := range read.outputs {
 		query.MinRevision = min(query.MinRevision, output.firstRevision)

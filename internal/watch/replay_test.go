@@ -1,9 +1,7 @@
 package watch_test
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -29,8 +27,7 @@ func TestStalledStreamsStayWithinBudgetAndBlockNobody(t *testing.T) {
 		for range 15 {
 			stream.pollOnce()
 		}
-		responses, _, err := stream.Poll()
-		require.NoError(t, err)
+		responses, _ := stream.pollResponses()
 		stalledStreams, unsent = append(stalledStreams, stream), append(unsent, responses...)
 	}
 	unsentBytes := 0
@@ -226,39 +223,48 @@ func TestManyWatchersAdvanceUnderContentionWithoutWrites(t *testing.T) {
 	})
 }
 
-// openLargeRevision returns the response to a watcher of a revision with eventCount values of 1,000 bytes.
-func openLargeRevision(t *testing.T, eventCount int) (*testStore, *testStream, wire.WatchResponse) {
-	store := newTestStore(t, watch.Config{TurnBytes: 8000})
-	var writes []write
-	for index := range eventCount {
-		writes = append(writes, write{fmt.Sprint("a", index), strings.Repeat("v", 1000)})
+func TestCurrentWatcherDoesNotWaitForThrottle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const valueCount = 100
+		store := newTestStore(t, watch.Config{MeasureContention: func() float64 { return 0.1 }})
+		store.putValues("a", valueCount, 256<<10)
+		stream := store.watchPrefix("b")
+		stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
+		start, eventCounts := time.Now(), map[int64]int{}
+		for putCount := 1; eventCounts[1] < valueCount; putCount++ {
+			time.Sleep(time.Microsecond)
+			if stream.GetReadDoneChannel() != nil && putCount%3 == 0 {
+				<-stream.GetReadDoneChannel()
+			}
+			putTime := time.Now()
+			store.putValues("b", 1, 1)
+			for _, response := range stream.pollWithoutWaiting() {
+				eventCounts[response.WatchId] += len(response.Events)
+			}
+			require.Equal(t, putCount, eventCounts[0])
+			require.Zero(t, time.Since(putTime))
+		}
+		require.Greater(t, time.Since(start), 10*time.Millisecond, "the lagging watcher was not throttled")
+	})
+}
+
+func TestEndedWatcherReleasesItsRead(t *testing.T) {
+	for name, endWatcher := range map[string]func(*testStream, *readQueue){
+		"cancel":            func(s *testStream, q *readQueue) { s.cancelWatcher(0); q.runNextRead(); s.pollAll() },
+		"close during read": func(s *testStream, q *readQueue) { s.Close(); q.runNextRead() },
+		"close after read":  func(s *testStream, q *readQueue) { q.runNextRead(); s.Close() },
+	} {
+		reads := new(readQueue)
+		store := newTestStore(t, watch.Config{ScheduleRead: reads.scheduleRead})
+		store.putValues("a", 1, 100_000)
+		ended, other := store.openStream(watch.StreamOptions{}), store.openStream(watch.StreamOptions{})
+		for _, stream := range []*testStream{ended, other} {
+			stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
+			stream.pollWithoutWaiting()
+		}
+		endWatcher(ended, reads)
+		require.Positive(t, store.hub.GetStats().ReplayBytes, name)
+		other.requireResponses("id=0 revision=2 events=1")
+		require.Zero(t, store.hub.GetStats().ReplayBytes, name)
 	}
-	store.applyWrites(writes...)
-	store.publishChanges()
-	stream := store.openStream(watch.StreamOptions{})
-	stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), RangeEnd: []byte("b"), StartRevision: 2})
-	responses, _, err := stream.Poll()
-	require.NoError(t, err)
-	require.Len(t, responses, 2)
-	return store, stream, responses[1]
-}
-
-func TestLargeRevisionIsReadInPartsWhileItIsSent(t *testing.T) {
-	store, _, response := openLargeRevision(t, 700)
-	readCount := 0
-	store.beforeRead = func() { readCount++ }
-	message, err := response.Decode()
-	require.NoError(t, err)
-	require.Len(t, message.Events, 700)
-	require.Equal(t, 100, readCount, "7 events fit a part")
-}
-
-func TestLargeRevisionThatExpiresWhileItIsSentIsInvalid(t *testing.T) {
-	store, stream, response := openLargeRevision(t, 700)
-	store.putValues("b", 1, 1)
-	store.discardBefore(3)
-	_, err := response.Decode()
-	require.Error(t, err)
-	_, _, err = stream.Poll()
-	require.ErrorContains(t, err, "replay revision 2: the oldest retained revision became 3")
 }

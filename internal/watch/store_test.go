@@ -120,22 +120,55 @@ func (s *testStream) requestProgress() {
 	s.HandleRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: request}})
 }
 
-func (s *testStream) pollOnce() (messages []*pb.WatchResponse, hasMore bool) {
-	responses, hasMore, err := s.Poll()
-	require.NoError(s.t, err)
-	for _, response := range responses {
-		message := &pb.WatchResponse{}
-		if s.useBlocks {
-			buffers := response.EncodeBatch(wire.Origin{})
-			err = new(wire.BatchDecoder).DecodeBatch(buffers.Materialize(), math.MaxInt32, message)
-			buffers.Free()
-		} else {
-			message, err = response.Decode()
-		}
+// pollResponses polls once, and again after each read from storage that is pending.
+func (s *testStream) pollResponses() (responses []wire.WatchResponse, hasMore bool) {
+	for {
+		batch, hasMore, err := s.Poll()
 		require.NoError(s.t, err)
-		messages = append(messages, message)
+		responses = append(responses, batch...)
+		if s.GetReadDoneChannel() == nil {
+			return responses, hasMore
+		}
+		<-s.GetReadDoneChannel()
 	}
-	return messages, hasMore
+}
+
+func (s *testStream) pollOnce() (messages []*pb.WatchResponse, hasMore bool) {
+	responses, hasMore := s.pollResponses()
+	return s.decodeResponses(responses), hasMore
+}
+
+func (s *testStream) pollWithoutWaiting() []*pb.WatchResponse {
+	responses, _, err := s.Poll()
+	require.NoError(s.t, err)
+	return s.decodeResponses(responses)
+}
+
+func (s *testStream) decodeResponses(responses []wire.WatchResponse) (messages []*pb.WatchResponse) {
+	for _, response := range responses {
+		if response.Parts == nil || !response.Parts.AllowFragment {
+			messages = append(messages, s.decodeResponse(&response))
+			continue
+		}
+		for fragment, err := range response.ReadFragments() {
+			require.NoError(s.t, err)
+			messages = append(messages, s.decodeResponse(fragment))
+		}
+	}
+	return messages
+}
+
+func (s *testStream) decodeResponse(response *wire.WatchResponse) *pb.WatchResponse {
+	if !s.useBlocks {
+		message, err := response.Decode()
+		require.NoError(s.t, err)
+		return message
+	}
+	require.NoError(s.t, response.LoadParts())
+	message, buffers := &pb.WatchResponse{}, response.EncodeBatch(wire.Origin{})
+	defer buffers.Free()
+	require.NoError(s.t, new(wire.BatchDecoder).DecodeBatch(buffers.Materialize(), math.MaxInt32, message))
+	return message
 }
 
 func (s *testStream) pollAll() (messages []*pb.WatchResponse) {

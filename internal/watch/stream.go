@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -37,8 +36,6 @@ type Stream struct {
 	options StreamOptions
 	wake    chan struct{}
 	loans   bufferLoans
-	// failure is the error of a read from storage that ran while gRPC was writing a response.
-	failure atomic.Pointer[error]
 
 	// watchers includes compacted ones, whose ids stay in use until the client cancels them.
 	watchers    map[int64]*watcher
@@ -49,6 +46,9 @@ type Stream struct {
 
 	// readyWatchers have work, in the order of their turns. Hub.mutex guards it.
 	readyWatchers []*watcher
+	// laggingWatchers wait for a read from storage, in the order of their turns. read is the current one, or nil.
+	laggingWatchers []*watcher
+	read            *storageRead
 
 	// The fields below are scratch space of Poll.
 	turns       []turn
@@ -82,7 +82,7 @@ func (s *Stream) Close() {
 	s.hub.streamCount--
 }
 
-// GetWakeChannel returns a channel that becomes ready when a published change gives Poll new work.
+// GetWakeChannel returns a channel that becomes ready when Poll has work.
 func (s *Stream) GetWakeChannel() <-chan struct{} { return s.wake }
 
 func (s *Stream) signalWake() {
@@ -90,12 +90,6 @@ func (s *Stream) signalWake() {
 	case s.wake <- struct{}{}:
 	default:
 	}
-}
-
-// failStream makes the next Poll return err. Any goroutine may call it.
-func (s *Stream) failStream(err error) {
-	s.failure.CompareAndSwap(nil, &err)
-	s.signalWake()
 }
 
 // HandleRequest applies a client's request. Poll returns the answer.

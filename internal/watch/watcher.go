@@ -11,7 +11,7 @@ import (
 
 const notIdle = -1
 
-// watcher is a cursor on a feed. While attached, it is either idle, in its stream's readyWatchers, or within Poll.
+// watcher is a cursor on a feed. While attached, it is idle, ready, lagging, or the watcher of its stream's read.
 type watcher struct {
 	stream *Stream
 	id     int64
@@ -26,6 +26,8 @@ type watcher struct {
 	notifyProgress bool
 	hasSentEvents  bool
 	catchUp        catchUpProgress
+	// isNextLarge reports that nextRevision was too large for the last replay.
+	isNextLarge bool
 
 	// Hub.mutex guards the fields below.
 
@@ -71,20 +73,46 @@ func newWatcher(stream *Stream, id int64, request *etcdserverpb.WatchCreateReque
 
 func (w *watcher) isIdle() bool { return w.idleIndex != notIdle }
 
-// takeEvents takes whole revisions from the feed until they reach Config.TurnBytes. The caller holds Hub.mutex.
+// hasEnded may be called from any goroutine that does not hold Hub.mutex.
+func (w *watcher) hasEnded() bool {
+	w.stream.hub.mutex.Lock()
+	defer w.stream.hub.mutex.Unlock()
+	return w.feed == nil
+}
+
+// isLagging reports whether the next events must be read from storage. The caller holds Hub.mutex.
+func (w *watcher) isLagging() bool {
+	return w.isNextLarge || w.nextRevision <= max(w.feed.baseRevision, w.boundaryRevision)
+}
+
+// takeTurn takes events from the feed, which must have them. The caller holds Hub.mutex.
+func (w *watcher) takeTurn() turn {
+	if w.format.blockFormat != wire.NoBlocks {
+		return w.takeBlocks()
+	}
+	return w.takeEvents()
+}
+
+// takeEvents takes whole revisions from the feed until they reach Config.TurnBytes.
 func (w *watcher) takeEvents() turn {
 	stream, taken := w.stream, turn{watcher: w, isCurrent: true, sharesEncodings: w.feed.watcherCount >= minSharingWatcherCount}
-	firstIndex := len(stream.takenEvents)
-	for _, event := range w.feed.getEventsFrom(w.nextRevision) {
-		if taken.sizeBytes >= stream.hub.config.TurnBytes && event.getRevision() >= w.nextRevision {
-			taken.isCurrent = false
+	events, turnBytes := w.feed.getEventsFrom(w.nextRevision), stream.hub.config.TurnBytes
+	revisionStartIndex := 0
+	for index, event := range events {
+		if event.getRevision() >= w.nextRevision {
+			revisionStartIndex, taken.isCurrent = index, taken.sizeBytes < turnBytes
+		} else if taken.sizeBytes >= largeRecentRevisionTurns*turnBytes {
+			taken.large, taken.isCurrent = w.measureRecentRevision(events[revisionStartIndex:]), false
+		}
+		if !taken.isCurrent {
+			events = events[:revisionStartIndex]
 			break
 		}
-		stream.takenEvents = append(stream.takenEvents, event)
 		taken.sizeBytes += event.getSize(w.format.withPrevious)
 		w.nextRevision = event.getRevision() + 1
 	}
-	taken.events = stream.takenEvents[firstIndex:]
+	stream.takenEvents = append(stream.takenEvents, events...)
+	taken.events = stream.takenEvents[len(stream.takenEvents)-len(events):]
 	return taken
 }
 

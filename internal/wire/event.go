@@ -101,16 +101,26 @@ func (e *eventEncoder) finishParts() []mem.SliceBuffer {
 	return append(e.parts, e.buffer)
 }
 
-func (e *eventEncoder) encodeEvent(event *kv.Event, withPrevious bool) {
-	currentBytes, previousBytes := getKeyValueSize(&event.Current), 0
+// GetEventSize returns the number of bytes that AppendEvent appends.
+func GetEventSize(event *kv.Event, withPrevious bool) int {
+	eventBytes, _, _ := getMessageSizes(event, withPrevious)
+	return getBytesSize(eventBytes)
+}
+
+// getMessageSizes returns the size of an mvccpb.Event and those of its two versions.
+func getMessageSizes(event *kv.Event, withPrevious bool) (eventBytes, currentBytes, previousBytes int) {
+	currentBytes = getKeyValueSize(&event.Current)
 	if withPrevious && event.Previous.Exists() {
 		previousBytes = getKeyValueSize(&event.Previous)
 	}
-	eventType := protowire.EncodeBool(event.IsDelete())
-	eventBytes := getIntegerSize(eventType) + getBytesSize(currentBytes) + getBytesSize(previousBytes)
+	typeBytes := getIntegerSize(protowire.EncodeBool(event.IsDelete()))
+	return typeBytes + getBytesSize(currentBytes) + getBytesSize(previousBytes), currentBytes, previousBytes
+}
 
+func (e *eventEncoder) encodeEvent(event *kv.Event, withPrevious bool) {
+	eventBytes, currentBytes, previousBytes := getMessageSizes(event, withPrevious)
 	e.buffer = appendLength(e.buffer, fieldEvents, eventBytes)
-	e.buffer = appendInteger(e.buffer, fieldEventType, eventType)
+	e.buffer = appendBool(e.buffer, fieldEventType, event.IsDelete())
 	e.encodeKeyValue(fieldEventCurrent, &event.Current, currentBytes)
 	if previousBytes > 0 {
 		e.encodeKeyValue(fieldEventPrevious, &event.Previous, previousBytes)

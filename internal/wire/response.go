@@ -49,6 +49,8 @@ type WatchResponse struct {
 	CancelReason    string
 	// Events holds encoded events for Encode, or blocks for EncodeBatch. The response owns one reference to each buffer.
 	Events mem.BufferSlice
+	// Parts, if set, replaces Events. Encode and EncodeBatch return only the bytes that precede the parts.
+	Parts *EventParts
 }
 
 // Encode returns the etcdserverpb.WatchResponse for Codec. It consumes the response.
@@ -81,10 +83,15 @@ func (r *WatchResponse) appendAttributes(buffer []byte, origin Origin) []byte {
 
 // Decode returns the message that a client would receive. It consumes the response.
 func (r *WatchResponse) Decode() (*etcdserverpb.WatchResponse, error) {
+	err := r.LoadParts()
+	if err != nil {
+		return nil, err
+	}
 	buffers := r.Encode(Origin{})
 	defer buffers.Free()
 	message := &etcdserverpb.WatchResponse{}
-	if err := protobufCodec.Unmarshal(buffers, message); err != nil {
+	err = protobufCodec.Unmarshal(buffers, message)
+	if err != nil {
 		return nil, fmt.Errorf("decode response of watch %d: %w", r.WatchID, err)
 	}
 	return message, nil

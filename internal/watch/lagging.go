@@ -1,0 +1,141 @@
+package watch
+
+import (
+	"errors"
+	"time"
+
+	"google.golang.org/grpc/mem"
+)
+
+// storageRead is one turn of a lagging watcher. It runs outside Poll, so that the stream's current watchers do not
+// wait for it. A stream has at most one, which bounds the memory of a client that stops reading.
+type storageRead struct {
+	watcher *watcher
+	// The remaining fields are valid once done is closed.
+	done chan struct{}
+	err  error
+	// large is the result of a measurement. Otherwise result and events are set.
+	large  *largeRevision
+	result replayResult
+	events mem.BufferSlice
+}
+
+func (r *storageRead) signalDone() {
+	close(r.done)
+	r.watcher.stream.signalWake()
+}
+
+// GetReadDoneChannel returns a channel that is closed when Poll can take the result of the stream's read from storage,
+// or nil if there is no such read. The end of a read also wakes the stream.
+func (s *Stream) GetReadDoneChannel() <-chan struct{} {
+	if s.read == nil {
+		return nil
+	}
+	return s.read.done
+}
+
+// advanceRead finishes a read that is done, or starts one. It never does both, so that the next read starts only once
+// gRPC has accepted the last result.
+func (s *Stream) advanceRead() (hasAdvanced bool, err error) {
+	if s.read == nil {
+		return s.startRead(), nil
+	}
+	select {
+	case <-s.read.done:
+		read := s.read
+		s.read = nil
+		s.signalWake()
+		return true, s.finishRead(read)
+	default:
+		return false, nil
+	}
+}
+
+func (s *Stream) startRead() (hasStarted bool) {
+	for len(s.laggingWatchers) > 0 {
+		watcher := s.laggingWatchers[0]
+		s.laggingWatchers = removeFirstWatchers(s.laggingWatchers, 1)
+		if watcher.hasEnded() {
+			continue
+		}
+		s.read = &storageRead{watcher: watcher, done: make(chan struct{})}
+		if watcher.isNextLarge {
+			s.startMeasurement(s.read)
+		} else {
+			s.startReplay(s.read)
+		}
+		return true
+	}
+	return false
+}
+
+// startReplay makes read take part in a replay. Its watcher is not idle, so only this goroutine accesses the cursor.
+func (s *Stream) startReplay(read *storageRead) {
+	replayer, watcher, feed := s.hub.replayer, read.watcher, read.watcher.feed
+	backlogBytes := watcher.catchUp.estimateBacklog()
+	replayer.throttle.backlogBytes.Add(backlogBytes)
+	takeResult := func(shared *replay, output *replayOutput) {
+		defer read.signalDone()
+		replayer.throttle.backlogBytes.Add(-backlogBytes)
+		switch {
+		case shared.err != nil:
+			read.err = shared.err
+		case output.firstRevision < shared.oldestRevision:
+			read.err = &compactedError{revision: output.firstRevision, oldestRevision: shared.oldestRevision}
+		default:
+			read.result, read.events = shared.replayResult, s.loans.borrowBuffer(output.buffer)
+		}
+	}
+	request := replayRequest{firstRevision: watcher.nextRevision, format: watcher.format}
+	created := replayer.joinReplay(feed, request, watcher.catchUp.readBytes/rampDivisor, takeResult)
+	if created != nil {
+		// More watchers can join during the delay, so a throttled member also decodes less.
+		created.scheduledTime = watcher.catchUp.nextStartTime
+		s.hub.config.ScheduleRead(max(0, time.Until(created.scheduledTime)), func() { replayer.runReplay(s.hub, feed, created) })
+	}
+}
+
+// finishRead queues the result of read, and gives its watcher another turn unless it has ended.
+func (s *Stream) finishRead(read *storageRead) error {
+	hub, watcher := s.hub, read.watcher
+	if watcher.hasEnded() {
+		read.events.Free()
+		return nil
+	}
+	hub.mutex.Lock()
+	revision, oldestRevision := hub.revision, hub.oldestRevision
+	s.readyWatchers = append(s.readyWatchers, watcher)
+	hub.mutex.Unlock()
+
+	compacted, isCompacted := errors.AsType[*compactedError](read.err)
+	if isCompacted {
+		oldestRevision = max(oldestRevision, compacted.oldestRevision)
+	}
+	switch {
+	case isCompacted || read.large != nil && read.large.revision < oldestRevision:
+		s.endWatcher(watcher)
+		s.reportCompacted(watcher, oldestRevision)
+	case read.err != nil:
+		return read.err
+	case read.large != nil:
+		watcher.nextRevision, watcher.isNextLarge = read.large.revision+1, false
+		s.addLargeRevision(watcher, revision, read.large)
+	default:
+		watcher.advanceCursor(read.result, read.events.Len())
+		s.addEvents(watcher, revision, read.events)
+	}
+	return nil
+}
+
+// advanceCursor records a replay that produced sizeBytes for the watcher.
+func (w *watcher) advanceCursor(result replayResult, sizeBytes int) {
+	revisionCount := max(0, result.nextRevision-w.nextRevision)
+	w.nextRevision += revisionCount
+	w.isNextLarge = result.isNextLarge && w.nextRevision == result.nextRevision
+	w.catchUp = catchUpProgress{
+		readBytes:           w.catchUp.readBytes + sizeBytes,
+		readRevisionCount:   w.catchUp.readRevisionCount + revisionCount,
+		unreadRevisionCount: max(0, result.hubRevision+1-w.nextRevision),
+		nextStartTime:       result.nextStartTime,
+	}
+}

@@ -1,0 +1,95 @@
+package watch_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/internal/watch"
+	"github.com/voskar-cloud/revstore/internal/wire"
+)
+
+// Revision 2 of publishLargeRevision has partCount parts of eventsPerPart events.
+const partCount, eventsPerPart = 100, 7
+
+// publishLargeRevision returns a stream that has yet to poll that revision.
+func publishLargeRevision(t *testing.T, config watch.Config) (*testStore, *testStream) {
+	config.TurnBytes = 8000
+	store := newTestStore(t, config)
+	stream := store.watchPrefix("a")
+	var writes []write
+	for index := range partCount * eventsPerPart {
+		writes = append(writes, write{fmt.Sprint("a", index), strings.Repeat("v", 1000)})
+	}
+	store.applyWrites(writes...)
+	store.publishChanges()
+	return store, stream
+}
+
+func (s *testStream) pollLargeResponse() *wire.WatchResponse {
+	responses, _ := s.pollResponses()
+	if len(responses) == 0 {
+		// The first read from storage only finds that the revision is large.
+		responses, _ = s.pollResponses()
+	}
+	require.Len(s.t, responses, 1)
+	require.Empty(s.t, responses[0].Events)
+	return &responses[0]
+}
+
+func TestLargeRevisionIsReadInPartsWhileItIsSent(t *testing.T) {
+	store, stream := publishLargeRevision(t, watch.Config{RecentBytes: 1})
+	response, readCount := stream.pollLargeResponse(), 0
+	store.beforeRead = func() { readCount++ }
+	require.Len(t, stream.decodeResponse(response).Events, partCount*eventsPerPart)
+	require.Equal(t, partCount, readCount)
+}
+
+func TestLargeRecentRevisionContinuesFromStorageAfterEviction(t *testing.T) {
+	const recentPartCount = 30
+	store, stream := publishLargeRevision(t, watch.Config{RecentBytes: 2 << 20})
+	eventCount, readCount := 0, 0
+	store.beforeRead = func() { readCount++ }
+	for fragment, err := range stream.pollLargeResponse().ReadFragments() {
+		require.NoError(t, err)
+		for _, event := range stream.decodeResponse(fragment).Events {
+			require.Equal(t, fmt.Sprint("a", eventCount), string(event.Kv.Key))
+			eventCount++
+		}
+		if eventCount == recentPartCount*eventsPerPart {
+			store.putValues("a", 1, 1<<20)
+		}
+	}
+	require.Equal(t, partCount*eventsPerPart, eventCount)
+	require.Equal(t, partCount-recentPartCount, readCount)
+}
+
+func TestLargeRevisionThatExpiresBeforeItIsSentEndsWatcher(t *testing.T) {
+	for _, isMeasured := range []bool{false, true} {
+		reads := new(readQueue)
+		store, stream := publishLargeRevision(t, watch.Config{RecentBytes: 1, ScheduleRead: reads.scheduleRead})
+		for range 3 {
+			reads.runNextRead()
+			require.Empty(t, stream.pollWithoutWaiting())
+		}
+		require.Len(t, *reads, 1)
+		if isMeasured {
+			reads.runNextRead()
+		}
+		store.putValues("b", 1, 1)
+		store.discardBefore(3)
+		reads.runNextRead()
+		stream.requireResponses("id=0 revision=0 canceled(3,)")
+	}
+}
+
+func TestLargeRevisionThatExpiresWhileItIsSentFails(t *testing.T) {
+	store, stream := publishLargeRevision(t, watch.Config{RecentBytes: 1})
+	response := stream.pollLargeResponse()
+	store.putValues("b", 1, 1)
+	store.discardBefore(3)
+	_, err := response.Decode()
+	require.ErrorContains(t, err, "replay revision 2: the oldest retained revision became 3")
+}
