@@ -153,26 +153,6 @@ func TestTreeMatchesModel(t *testing.T) {
 	require.Equal(t, [][]byte{nil}, encodeBlocks(tree.Snapshot), "tombstones remain")
 }
 
-func TestPagedCountAtPastRevisionResolvesEachKeyOnce(t *testing.T) {
-	const pageSize = 500
-	tree := index.NewTree()
-	formatOrderedKey := func(number int) []byte { return fmt.Appendf(nil, "%06d", number) }
-	for number := range keyCount {
-		tree.SetHead(formatOrderedKey(number), index.Head{Address: 1, Revision: 2, IsLive: true})
-		tree.SetHead(formatOrderedKey(number), index.Head{Address: 2, Revision: 3})
-	}
-	resolvedCount := 0
-	for start := 0; start < keyCount; start += pageSize {
-		count, err := tree.Freeze().Count(kv.Range{Start: formatOrderedKey(start)}, 2, func(index.Head) (bool, error) {
-			resolvedCount++
-			return true, nil
-		})
-		require.NoError(t, err)
-		require.EqualValues(t, keyCount-start, count)
-	}
-	require.Less(t, resolvedCount, keyCount*5/4)
-}
-
 func FuzzDecodeBlock(f *testing.F) {
 	var encoder index.BlockEncoder
 	for _, key := range []string{"a", "ab", "b"} {

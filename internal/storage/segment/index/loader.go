@@ -153,5 +153,5 @@ func (l *Loader) BuildTree() (*Tree, error) {
 		}
 		nodes, separators = parents, parentSeparators
 	}
-	return &Tree{Snapshot: Snapshot{root: nodes[0]}}, nil
+	return newTreeWithRoot(nodes[0]), nil
 }

@@ -98,8 +98,6 @@ type node struct {
 	// changeCount grows when a leaf's keys move or other nodes replace it, which outdates its cursors. Snapshots do not
 	// read it.
 	changeCount uint64
-	// pastCounts caches the subtree's number of live keys at revisions below membershipRevision.
-	pastCounts atomic.Pointer[pastCounts]
 }
 
 // summary describes a subtree.

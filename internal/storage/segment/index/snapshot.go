@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -9,6 +10,8 @@ import (
 // Snapshot is a fixed key set. It is safe for concurrent use.
 type Snapshot struct {
 	root *node
+	// pastCounts is shared by all snapshots of a Tree.
+	pastCounts *pastCounts
 }
 
 // GetHead returns the head of key, which can be a tombstone, or the zero value.
@@ -101,50 +104,38 @@ func narrowRange(keys kv.Range, position, start, end int) kv.Range {
 	return keys
 }
 
-// pastCounts holds a node's counts at the revisions requested last, newest first. Every page of a list counts at
-// the same revision, and several lists can run at once.
-type pastCounts [6]struct {
-	revision  kv.Revision
-	liveCount int64
-}
-
 // Count returns the number of keys in the range that were live at revision. It calls wasLive for keys that were
-// created or deleted later, unless their subtree has a cached count for revision.
+// created or deleted later. For a later page of a list, those are only the keys of the preceding pages since the last call.
 func (s Snapshot) Count(keys kv.Range, revision kv.Revision, wasLive func(Head) (bool, error)) (int64, error) {
 	if keys.IsEmpty() || revision <= kv.InitialRevision {
 		return 0, nil
 	}
-	return s.root.countRange(keys, revision, wasLive)
-}
-
-func (n *node) countRange(keys kv.Range, revision kv.Revision, wasLive func(Head) (bool, error)) (int64, error) {
-	if len(keys.Start) > 0 || len(keys.End) > 0 {
-		return n.sumPositions(keys, revision, wasLive)
+	if s.root.membershipRevision <= revision || keys.IsSingleKey() {
+		return s.root.countRange(keys, revision, wasLive)
 	}
-	if n.membershipRevision <= revision {
-		return n.liveCount, nil
-	}
-	cached := n.pastCounts.Load()
-	if cached != nil {
-		for _, entry := range cached {
-			if entry.revision == revision {
-				return entry.liveCount, nil
-			}
+	list, countedKeys := listID{revision, string(keys.End)}, keys
+	preceding, hasPreceding := s.pastCounts.findPreceding(list, keys.Start)
+	if hasPreceding {
+		if bytes.Equal(preceding.start, keys.Start) {
+			return preceding.liveCount, nil
 		}
+		countedKeys = kv.Range{Start: preceding.start, End: keys.Start}
 	}
-	liveCount, err := n.sumPositions(keys, revision, wasLive)
+	liveCount, err := s.root.countRange(countedKeys, revision, wasLive)
 	if err != nil {
 		return 0, err
 	}
-	updated := &pastCounts{{revision, liveCount}}
-	if cached != nil {
-		copy(updated[1:], cached[:])
+	if hasPreceding {
+		liveCount = preceding.liveCount - liveCount
 	}
-	n.pastCounts.Store(updated)
+	s.pastCounts.addCount(list, keys.Start, liveCount)
 	return liveCount, nil
 }
 
-func (n *node) sumPositions(keys kv.Range, revision kv.Revision, wasLive func(Head) (bool, error)) (int64, error) {
+func (n *node) countRange(keys kv.Range, revision kv.Revision, wasLive func(Head) (bool, error)) (int64, error) {
+	if len(keys.Start) == 0 && len(keys.End) == 0 && n.membershipRevision <= revision {
+		return n.liveCount, nil
+	}
 	var liveCount int64
 	start, end := n.findPositions(keys)
 	for position := start; position < end; position++ {

@@ -16,8 +16,10 @@ type Tree struct {
 }
 
 // NewTree returns an empty tree.
-func NewTree() *Tree {
-	return &Tree{Snapshot: Snapshot{root: newNode(0, nil, nil, nil)}}
+func NewTree() *Tree { return newTreeWithRoot(newNode(0, nil, nil, nil)) }
+
+func newTreeWithRoot(root *node) *Tree {
+	return &Tree{Snapshot: Snapshot{root: root, pastCounts: new(pastCounts)}}
 }
 
 // Freeze returns a snapshot of the current key set. It takes constant time.
@@ -105,12 +107,10 @@ func (t *Tree) makeWritable(n *node) *node {
 		return n
 	}
 	n.changeCount++
-	clone := &node{
+	return &node{
 		keys: n.keys, children: slices.Clone(n.children), heads: headList{slots: slices.Clone(n.heads.slots), packed: n.heads.packed},
 		summary: n.summary, generation: t.generation,
 	}
-	clone.pastCounts.Store(n.pastCounts.Load())
-	return clone
 }
 
 // PruneTombstones removes the tombstones at or below revision from at most maxLeafCount leaves.
