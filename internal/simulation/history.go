@@ -35,6 +35,8 @@ type change struct {
 	events []version
 	// earliestTime is a time before which the revision did not exist.
 	earliestTime time.Duration
+	// restore is nil unless a restore wrote the revision.
+	restore *appliedRestore
 }
 
 // history is the reference against which every member and every answer is checked.
@@ -45,6 +47,8 @@ type history struct {
 	keys     []string             // sorted
 	writes   map[string]*write    // by value, which is unique
 	leases   map[int64]*lease
+	// unappliedRestoreCounts counts the proposed restores that were neither applied nor refused, by source revision.
+	unappliedRestoreCounts map[int64]int
 	// observedRevision is the highest revision that any client has been told.
 	observedRevision int64
 }
@@ -63,6 +67,7 @@ func newHistory(c *cluster) history {
 	return history{
 		cluster: c, changes: make([]change, kv.InitialRevision+1),
 		versions: map[string][]version{}, writes: map[string]*write{}, leases: map[int64]*lease{},
+		unappliedRestoreCounts: map[int64]int{},
 	}
 }
 
@@ -105,14 +110,15 @@ func (h *history) recordChange(id uint64, applied change) {
 		c.reportViolation("revision %d has commit time %d, expected %d to %d", revision, commitTime, previous.header.CommitUnixNanos, latestTime)
 	}
 	applied.earliestTime = previous.earliestTime
+	applied.restore = h.recordRestore(applied)
 	for _, event := range applied.events {
-		applied.earliestTime = max(applied.earliestTime, h.recordEvent(event))
+		applied.earliestTime = max(applied.earliestTime, h.recordEvent(event, applied.restore != nil))
 	}
 	h.changes = append(h.changes, applied)
 }
 
 // recordEvent returns a time before which the event was not requested.
-func (h *history) recordEvent(event version) time.Duration {
+func (h *history) recordEvent(event version, isRestored bool) time.Duration {
 	previous := h.getVersion(event.key, event.modRevision)
 	if index, isKnown := slices.BinarySearch(h.keys, event.key); !isKnown {
 		h.keys = slices.Insert(h.keys, index, event.key)
@@ -124,6 +130,9 @@ func (h *history) recordEvent(event version) time.Duration {
 			h.leases[previous.leaseID].expiryTime = h.cluster.now
 			h.checkLease(previous.leaseID)
 		}
+		return 0
+	}
+	if isRestored && event.number == previous.number+1 {
 		return 0
 	}
 	source := h.writes[event.value]
@@ -176,6 +185,9 @@ func (e *observedEngine) Publish() error {
 		m.cluster.history.recordChange(m.id, applied)
 	}
 	e.changes = nil
+	if m.cluster.history.isInsideRestore(int64(e.GetRevision())) {
+		m.cluster.reportViolation("member %d published revision %d, at which a restore is incomplete", m.id, e.GetRevision())
+	}
 	m.cluster.suspendWorker(m, max(0, m.applyStalledUntil-m.cluster.now)+m.cluster.drawDuration(10*time.Microsecond, m.cluster.diskLatency))
 	return e.Engine.Publish()
 }

@@ -9,6 +9,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
@@ -69,7 +71,7 @@ func (w *workload) sendBurst() {
 func (w *workload) sendRandomRequest(p *process) {
 	c := w.cluster
 	key := fmt.Sprint("key/", c.random.IntN(keyCount))
-	switch choice := c.random.IntN(200); {
+	switch choice := c.random.IntN(208); {
 	case choice < 60:
 		w.putValue(p, key, 0, nil)
 	case choice < 85:
@@ -90,8 +92,10 @@ func (w *workload) sendRandomRequest(p *process) {
 		// This stands in for the periodic checkpoints, of which a short run would see too few.
 		node := p.replica.GetConsensus()
 		node.RequestCheckpoint(node.GetStatus().AppliedIndex)
-	default:
+	case choice < 200:
 		w.purgeHistory(p)
+	default:
+		w.restoreKeys(p)
 	}
 }
 
@@ -114,7 +118,7 @@ func (w *workload) proposeCommand(p *process, command []byte, handleResponse fun
 			handleResponse(value.(*mvcc.Result).Response)
 		case errors.Is(err, consensus.ErrUnknownOutcome), errors.Is(err, consensus.ErrStopped):
 			c.counts["unknown outcome"]++
-		case !slices.ContainsFunc(expectedRefusals, func(refusal error) bool { return errors.Is(err, refusal) }):
+		case status.Code(err) != codes.Aborted && !slices.ContainsFunc(expectedRefusals, func(refusal error) bool { return errors.Is(err, refusal) }):
 			c.reportViolation("member %d refused a request: %w", p.member.id, err)
 		case refuse != nil:
 			refuse()
