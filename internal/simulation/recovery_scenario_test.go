@@ -123,8 +123,9 @@ func TestScenarioSnapshotEndsTermOfDeposedLeader(t *testing.T) {
 		wiped, others := members[1], members[2:]
 		isRequested := false
 		release := holdMessages(c, func(m *raftpb.Message) bool {
-			isRequested = isRequested || m.GetType() == raftpb.MsgSnap
-			return isRequested && isSentTo(m, wiped)
+			// The member ignores requests until the leader has answered its probe, which gives it a term.
+			isRequested = isRequested || m.GetType() == raftpb.MsgSnap && wiped.process != nil && getTerm(wiped) == m.GetTerm()
+			return (isRequested || m.GetType() == raftpb.MsgSnap) && isSentTo(m, wiped)
 		})
 		c.eraseDisk(wiped)
 		requireCondition(c, "a snapshot is requested", func() bool { return isRequested })
