@@ -116,9 +116,17 @@ func (f osFile) GetSize() (int64, error) {
 }
 
 func (f osFile) Map(sizeBytes int64) ([]byte, func() error, error) {
+	release, err := f.trackMapping()
+	if err != nil {
+		return nil, nil, &fs.PathError{Op: "fstat", Path: f.Name(), Err: err}
+	}
 	content, err := unix.Mmap(int(f.Fd()), 0, int(sizeBytes), unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {
+		release()
 		return nil, nil, &fs.PathError{Op: "mmap", Path: f.Name(), Err: err}
 	}
-	return content, func() error { return unix.Munmap(content) }, nil
+	return content, func() error {
+		defer release()
+		return unix.Munmap(content)
+	}, nil
 }

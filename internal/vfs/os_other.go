@@ -8,3 +8,5 @@ import "errors"
 func (OS) GetIdentity(string) (Identity, error) { return Identity{}, errors.ErrUnsupported }
 
 func (osFile) WriteBack() error { return nil }
+
+func (osFile) trackMapping() (release func(), err error) { return func() {}, nil }

@@ -64,8 +64,8 @@ type File interface {
 	// GetSize returns the size of the file in bytes.
 	GetSize() (int64, error)
 	// Map returns a read-only memory mapping of the first sizeBytes bytes, and the function that releases it. Reading
-	// it faults if the file was truncated or the device fails; see debug.SetPanicOnFault. A file system without
-	// mappings returns errors.ErrUnsupported.
+	// it faults if the file was truncated or the device fails; see debug.SetPanicOnFault. It stays valid after Close and
+	// Remove. A file system without mappings returns errors.ErrUnsupported.
 	Map(sizeBytes int64) (content []byte, unmap func() error, err error)
 }
 

@@ -128,7 +128,8 @@ func (e *Engine) detachCheckpointFile() error {
 	}
 	file := e.files.files[e.files.findFile(e.persisted.Active.Start)]
 	content := make([]byte, file.getRecordBytes())
-	if err := readExactly(file.handle, content, 0); err != nil {
+	err := readExactly(bulkReader{e, &file.storedFile}, content, 0)
+	if err != nil {
 		return err
 	}
 	file.content.Store(&content)

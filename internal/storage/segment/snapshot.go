@@ -12,7 +12,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
 
-// snapshot implements storage.Snapshot. It reads through open handles, so expiry can remove the names meanwhile.
+// snapshot implements storage.Snapshot. Its files stay mapped or open, so expiry can remove the names meanwhile.
 type snapshot struct {
 	engine   *Engine
 	manifest *manifest
@@ -50,7 +50,7 @@ func (s *snapshot) GetReader(name string) (io.ReaderAt, error) {
 		return nil, fmt.Errorf("read snapshot file %q: %w", name, fs.ErrNotExist)
 	}
 	file := stored[slices.IndexFunc(stored, func(file *storedFile) bool { return file.name == name })]
-	content := io.NewSectionReader(file.handle, 0, listed[position].SizeBytes)
+	content := io.NewSectionReader(bulkReader{s.engine, file}, 0, listed[position].SizeBytes)
 	err := s.engine.runRead(func() error {
 		if listed[position].Digest == "" {
 			return verifyRecords(content, s.manifest.Active.Start)

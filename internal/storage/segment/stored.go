@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -138,7 +139,8 @@ func (f *storedFile) completeFile() {
 
 func formatDigest(hasher hash.Hash) string { return hex.EncodeToString(hasher.Sum(nil)) }
 
-// mapContent switches reads to a mapping of the complete file, or to the handle if it cannot be mapped.
+// mapContent switches reads to a mapping of the complete file, or to the handle if it cannot be mapped. A mapped
+// file needs no descriptor, so their number does not grow with the store.
 func (f *storedFile) mapContent() {
 	content, unmap, err := f.handle.Map(f.sizeBytes.Load())
 	if err != nil {
@@ -147,6 +149,7 @@ func (f *storedFile) mapContent() {
 	}
 	f.unmap = unmap
 	f.content.Store(&content)
+	f.closeHandle()
 }
 
 // readFrame returns bytes that start with the unverified frame at offset.
@@ -185,9 +188,44 @@ func (f *storedFile) closeFile() {
 	if f.unmap != nil {
 		_ = f.unmap()
 	}
+	f.closeHandle()
+}
+
+func (f *storedFile) closeHandle() {
 	if f.handle != nil {
 		_ = f.handle.Close()
+		f.handle = nil
 	}
+}
+
+// bulkReader reads written bytes of a file with system calls while it has a name. A page fault in its mapping would
+// occupy one of the runtime's processors for as long as the disk takes.
+type bulkReader struct {
+	engine *Engine
+	file   *storedFile
+}
+
+func (r bulkReader) ReadAt(buffer []byte, offset int64) (readBytes int, err error) {
+	e, content := r.engine, r.file.content.Load()
+	if content == nil {
+		return r.file.handle.ReadAt(buffer, offset)
+	}
+	handle, err := e.directory.fileSystem.Open(e.directory.getPath(r.file.name))
+	if err == nil {
+		defer handle.Close()
+		// After Close, the name can belong to another file.
+		e.mutex.Lock()
+		isClosed := e.isClosed
+		e.mutex.Unlock()
+		if !isClosed {
+			return handle.ReadAt(buffer, offset)
+		}
+	}
+	err = catchFault(func() (err error) {
+		readBytes, err = bytes.NewReader(*content).ReadAt(buffer, offset)
+		return err
+	})
+	return readBytes, err
 }
 
 // catchFault runs read, and reports a fault in a mapping, which is how an unreadable sector or a truncated file

@@ -21,7 +21,7 @@ func (e *Engine) startWarmUp() {
 					return
 				}
 				// A read that needs these bytes reports an error again.
-				_, _ = file.handle.ReadAt(buffer, offset)
+				_, _ = bulkReader{e, &file.storedFile}.ReadAt(buffer, offset)
 			}
 		}
 	})
