@@ -22,7 +22,6 @@ func (s *testStore) writeEveryFileKind() {
 	s.writeEvents(1200, 150)
 	s.retainRevisions(700, false)
 	require.NoError(s.t, s.finishMaintenance())
-	require.NoError(s.t, s.Publish()) // The writer reads the replaced files until then.
 	suffixes := map[string]bool{}
 	for _, file := range s.listSnapshotFiles() {
 		suffixes[filepath.Ext(file.Name)] = true

@@ -130,6 +130,9 @@ func (e *Engine) replaceFiles(edit func(*fileSet) (obsoleteFiles []*storedFile))
 	// The engine and the previous set each hold a reference.
 	next := &fileSet{files: previous.files, indexFile: previous.indexFile, expired: previous.expired, referenceCount: 2}
 	previous.obsoleteFiles = edit(next)
+	for _, file := range previous.obsoleteFiles {
+		e.obsoleteBytes.Add(file.sizeBytes.Load())
+	}
 	previous.next.Store(next)
 	e.files = next
 	e.mutex.Unlock()
@@ -168,6 +171,7 @@ func (e *Engine) closeUnusedFiles() {
 	e.mutex.Unlock()
 	for _, file := range files {
 		file.closeFile()
+		e.obsoleteBytes.Add(-file.sizeBytes.Load())
 	}
 }
 

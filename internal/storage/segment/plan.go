@@ -58,6 +58,9 @@ func (s *schedule) finishJob(kind jobKind, stepCount int) {
 
 // planJob returns the next job, or nil.
 func (e *Engine) planJob(set *fileSet, space diskSpace) (jobKind, func(*job) error) {
+	if space.mustAwaitRelease(e.options) {
+		return 0, nil
+	}
 	kind, work := e.planDataJob(set, space)
 	schedule := &e.maintenance.schedule
 	if work == nil {

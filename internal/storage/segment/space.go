@@ -91,11 +91,21 @@ type diskSpace struct {
 	freeBytes int64
 	// spareBytes is what can be written before the disk counts as full. It can be negative.
 	spareBytes int64
+	// obsoleteBytes becomes free when views and snapshots are released.
+	obsoleteBytes int64
 }
 
 func (e *Engine) measureSpace() (diskSpace, error) {
 	freeBytes, err := e.directory.getFreeBytes()
-	return diskSpace{freeBytes: freeBytes, spareBytes: freeBytes - e.GetStats().ReserveBytes - e.options.MarginBytes}, err
+	spareBytes := freeBytes - e.GetStats().ReserveBytes - e.options.MarginBytes
+	return diskSpace{freeBytes: freeBytes, spareBytes: spareBytes, obsoleteBytes: e.obsoleteBytes.Load()}, err
+}
+
+// mustAwaitRelease reports whether the next job waits for the space of earlier inputs, because it would otherwise take
+// the reserve of deletions, or make the disk count as full.
+func (s diskSpace) mustAwaitRelease(options Options) bool {
+	isAlmostFull := s.spareBytes < 2*int64(options.FileBytes) && s.spareBytes+s.obsoleteBytes >= 0
+	return s.obsoleteBytes > 0 && (isAlmostFull || s.spareBytes+options.MarginBytes < 0)
 }
 
 func (s diskSpace) isLow(options Options) bool { return s.spareBytes < 4*int64(options.FileBytes) }

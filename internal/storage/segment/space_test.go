@@ -168,6 +168,21 @@ func TestJobThatDoesNotFitLeavesSpaceAndWaitsForMore(t *testing.T) {
 	s.requireExpired()
 }
 
+func TestJobsLeaveReserveWhileViewHoldsReplacedFiles(t *testing.T) {
+	t.Parallel()
+	disk := memfs.New(1)
+	s := newTestStore(t, disk, "/data")
+	s.writeDeltas(150, 1)
+	disk.SetFreeBytes(s.GetStats().ReserveBytes - int64(smallOptions.StepBytes))
+	view, createCounts := s.AcquireView(), countOperations(disk, memfs.OperationCreate)
+	s.retainRevisions(0, false)
+	require.NoError(t, s.finishMaintenance())
+	require.LessOrEqual(t, createCounts[".packed"], 2, "outputs, whose inputs a real disk does not free")
+	view.Release()
+	require.NoError(t, s.finishMaintenance())
+	s.requireExpired()
+}
+
 // Maintain gets fewer steps between two checkpoints than an index file takes.
 func TestExpiryContinuesWhileIndexFileIsAlwaysDue(t *testing.T) {
 	t.Parallel()

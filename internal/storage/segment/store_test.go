@@ -88,6 +88,7 @@ func (s *testStore) retainRevisions(revisionCount kv.Revision, erase bool) {
 func (s *testStore) finishMaintenance() error {
 	err := s.Checkpoint([]byte("metadata"))()
 	for hasMore := true; hasMore && err == nil; {
+		require.NoError(s.t, s.Publish()) // The writer holds replaced files until then.
 		hasMore, err = s.Maintain()
 	}
 	return err
