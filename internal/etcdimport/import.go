@@ -128,6 +128,10 @@ func listLiveRecords(ctx context.Context, keys *bbolt.Bucket) ([][]byte, error) 
 	seenKeys := map[string]struct{}{}
 	cursor := keys.Cursor()
 	for recordKey, record := cursor.Last(); recordKey != nil && ctx.Err() == nil; recordKey, record = cursor.Prev() {
+		// "etcdutl snapshot restore --bump-revision" sets the revision with an empty record.
+		if len(record) == 0 {
+			continue
+		}
 		var version mvccpb.KeyValue
 		if err := proto.Unmarshal(record, &version); err != nil {
 			return nil, fmt.Errorf("%w: record %x: %w", ErrDamaged, recordKey, err)
