@@ -18,10 +18,18 @@ import (
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
+// The values of Manifest.FormatVersion.
 const (
-	formatVersion   = 1
+	// CheckpointFormat holds only a checkpoint.
+	CheckpointFormat = 1
+	// RescueFormat also holds the member's log after the checkpoint.
+	RescueFormat = 2
+)
+
+const (
 	manifestName    = "revstore-backup.json"
 	storagePrefix   = "storage/"
+	logPrefix       = "log/"
 	blockBytes      = 512
 	readBufferBytes = 1 << 20
 )
@@ -41,7 +49,18 @@ type Manifest struct {
 	MemberName    string    `json:"member_name"`
 	// StoreState is the state machine's state at the checkpoint.
 	StoreState []byte `json:"store_state"`
+	// LastTerm and LastIndex are the position of the last log entry that the backup covers, or zero if unknown.
+	LastTerm  uint64 `json:"last_term"`
+	LastIndex uint64 `json:"last_index"`
+	// LogEntryCount is the number of entries after the checkpoint, which a restore applies.
+	LogEntryCount uint64 `json:"log_entry_count"`
 }
+
+// LogReader passes each chunk of a backup's log to visitChunk, in order.
+type LogReader func(visitChunk func(chunk []byte) error) error
+
+// entryVisitor receives an entry of the archive, whose name is split after storagePrefix or logPrefix.
+type entryVisitor func(prefix, name string, content io.Reader) error
 
 // Description describes a verified backup.
 type Description struct {
@@ -52,8 +71,7 @@ type Description struct {
 }
 
 // Write writes the archive, whose size is a multiple of 512 bytes. The caller appends its SHA-256.
-func Write(writer io.Writer, manifest Manifest, snapshot storage.Snapshot) error {
-	manifest.FormatVersion = formatVersion
+func Write(writer io.Writer, manifest Manifest, readLog LogReader, snapshot storage.Snapshot) error {
 	encoded, err := json.Marshal(manifest)
 	if err != nil {
 		return err
@@ -69,6 +87,15 @@ func Write(writer io.Writer, manifest Manifest, snapshot storage.Snapshot) error
 	if err := writeEntry(manifestName, bytes.NewReader(encoded), int64(len(encoded))); err != nil {
 		return err
 	}
+	// The log comes first: unlike the snapshot, it can be truncated during a long transfer.
+	chunkCount := 0
+	err = readLog(func(chunk []byte) error {
+		chunkCount++
+		return writeEntry(fmt.Sprint(logPrefix, chunkCount), bytes.NewReader(chunk), int64(len(chunk)))
+	})
+	if err != nil {
+		return fmt.Errorf("back up the log: %w", err)
+	}
 	for _, file := range snapshot.ListFiles() {
 		content, err := snapshot.GetReader(file.Name)
 		if err == nil {
@@ -83,7 +110,7 @@ func Write(writer io.Writer, manifest Manifest, snapshot storage.Snapshot) error
 
 // Verify reads the whole backup at path.
 func Verify(path string) (Description, error) {
-	return readBackup(path, func(string, io.Reader) error { return nil })
+	return readBackup(path, func(string, string, io.Reader) error { return nil })
 }
 
 // Extract durably creates the storage files of the backup at path in directory. After an error, the caller must remove
@@ -92,7 +119,10 @@ func Extract(path, directory string) (Description, error) {
 	if err := (vfs.OS{}).MakeDirectory(directory); err != nil {
 		return Description{}, err
 	}
-	description, err := readBackup(path, func(name string, content io.Reader) error {
+	description, err := readBackup(path, func(prefix, name string, content io.Reader) error {
+		if prefix != storagePrefix {
+			return nil
+		}
 		file, err := vfs.OS{}.Create(filepath.Join(directory, name))
 		if err != nil {
 			return err
@@ -106,7 +136,49 @@ func Extract(path, directory string) (Description, error) {
 	return description, vfs.OS{}.SyncDirectory(directory)
 }
 
-func readBackup(path string, visitFile func(name string, content io.Reader) error) (Description, error) {
+// NewLogReader returns a reader of the log in the backup at path. It fails, after the last chunk, unless the file still
+// has checksum.
+func NewLogReader(path string, checksum []byte) LogReader {
+	return func(visitChunk func([]byte) error) error {
+		description, err := readBackup(path, func(prefix, _ string, content io.Reader) error {
+			if prefix != logPrefix {
+				return nil
+			}
+			chunk, err := io.ReadAll(content)
+			if err != nil {
+				return err
+			}
+			return visitChunk(chunk)
+		})
+		if err == nil && !bytes.Equal(description.Checksum, checksum) {
+			return fmt.Errorf("read backup %s: the file was replaced while it was read", path)
+		}
+		return err
+	}
+}
+
+// ReadManifest returns the manifest at the start of a backup, without verifying the checksum.
+func ReadManifest(source io.Reader) (Manifest, error) {
+	input := bufio.NewReader(source)
+	err := checkSignature(input)
+	if err != nil {
+		return Manifest{}, err
+	}
+	return readManifest(tar.NewReader(input))
+}
+
+func checkSignature(input *bufio.Reader) error {
+	start, err := input.Peek(len(manifestName))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if !strings.HasPrefix(manifestName, string(start)) {
+		return ErrNotBackup
+	}
+	return nil
+}
+
+func readBackup(path string, visitEntry entryVisitor) (Description, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return Description{}, err
@@ -120,25 +192,24 @@ func readBackup(path string, visitFile func(name string, content io.Reader) erro
 	if !info.Mode().IsRegular() {
 		return Description{}, fmt.Errorf("read backup %s: not a regular file", path)
 	}
-	description, err := readArchive(file, info.Size(), visitFile)
+	description, err := readArchive(file, info.Size(), visitEntry)
 	if err != nil {
 		return Description{}, fmt.Errorf("read backup %s: %w", path, err)
 	}
 	return description, nil
 }
 
-func readArchive(source io.Reader, sizeBytes int64, visitFile func(string, io.Reader) error) (Description, error) {
+func readArchive(source io.Reader, sizeBytes int64, visitEntry entryVisitor) (Description, error) {
 	input, hash := bufio.NewReaderSize(source, readBufferBytes), sha256.New()
-	if start, err := input.Peek(len(manifestName)); err != nil && !errors.Is(err, io.EOF) {
+	err := checkSignature(input)
+	if err != nil {
 		return Description{}, err
-	} else if !strings.HasPrefix(manifestName, string(start)) {
-		return Description{}, ErrNotBackup
 	}
 	if sizeBytes%blockBytes != sha256.Size {
 		return Description{}, fmt.Errorf("%w: its size of %d bytes leaves no checksum", ErrDamaged, sizeBytes)
 	}
 	content := io.TeeReader(io.LimitReader(input, sizeBytes-sha256.Size), hash)
-	manifest, entryErr := readEntries(tar.NewReader(content), visitFile)
+	manifest, entryErr := readEntries(tar.NewReader(content), visitEntry)
 	// Damage can cause any error in an entry, so a checksum mismatch takes precedence.
 	if _, err := io.Copy(io.Discard, content); err != nil {
 		return Description{}, err
@@ -153,28 +224,41 @@ func readArchive(source io.Reader, sizeBytes int64, visitFile func(string, io.Re
 	return Description{Manifest: manifest, SizeBytes: sizeBytes, Checksum: checksum}, entryErr
 }
 
-func readEntries(archive *tar.Reader, visitFile func(string, io.Reader) error) (manifest Manifest, err error) {
-	if _, err := archive.Next(); err != nil {
+func readManifest(archive *tar.Reader) (manifest Manifest, err error) {
+	_, err = archive.Next()
+	if err != nil {
+		return manifest, err
+	}
+	encoded, err := io.ReadAll(archive)
+	if err != nil {
 		return manifest, err
 	}
 	// A later version may change the types of other fields, so the version is checked before the error.
-	err = json.NewDecoder(archive).Decode(&manifest)
-	if manifest.FormatVersion != formatVersion {
-		return manifest, fmt.Errorf("format version is %d, but this build reads only version %d", manifest.FormatVersion, formatVersion)
+	err = json.Unmarshal(encoded, &manifest)
+	if manifest.FormatVersion != CheckpointFormat && manifest.FormatVersion != RescueFormat {
+		return manifest, fmt.Errorf("format version is %d, but this build reads only versions %d and %d",
+			manifest.FormatVersion, CheckpointFormat, RescueFormat)
 	}
+	return manifest, err
+}
+
+func readEntries(archive *tar.Reader, visitEntry entryVisitor) (Manifest, error) {
+	manifest, err := readManifest(archive)
 	for err == nil {
 		var header *tar.Header
-		if header, err = archive.Next(); err != nil {
+		header, err = archive.Next()
+		if errors.Is(err, io.EOF) {
+			return manifest, nil
+		}
+		if err != nil {
 			break
 		}
-		name, isStorage := strings.CutPrefix(header.Name, storagePrefix)
-		if !isStorage || !filepath.IsLocal(name) || filepath.Base(name) != name || header.Typeflag != tar.TypeReg {
+		prefix, name := filepath.Split(header.Name)
+		isKnown := prefix == storagePrefix || prefix == logPrefix && manifest.FormatVersion == RescueFormat
+		if !isKnown || !filepath.IsLocal(name) || header.Typeflag != tar.TypeReg {
 			return manifest, fmt.Errorf("unexpected entry %q", header.Name)
 		}
-		err = visitFile(name, archive)
-	}
-	if errors.Is(err, io.EOF) {
-		return manifest, nil
+		err = visitEntry(prefix, name, archive)
 	}
 	return manifest, err
 }

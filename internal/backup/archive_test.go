@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,7 +19,8 @@ import (
 )
 
 var manifest = backup.Manifest{
-	FormatVersion: 1, CreateTime: time.Unix(1_800_000_000, 0).UTC(), ClusterID: 1 << 63, MemberName: "a", StoreState: []byte{1, 2},
+	FormatVersion: backup.RescueFormat, CreateTime: time.Unix(1_800_000_000, 0).UTC(), ClusterID: 1 << 63, MemberName: "a", StoreState: []byte{1, 2},
+	LastTerm: 2, LastIndex: 9, LogEntryCount: 2,
 }
 
 func appendChecksum(archive []byte) []byte {
@@ -32,7 +34,10 @@ func buildArchive(t testing.TB) []byte {
 	snapshot, err := engine.AcquireSnapshot()
 	require.NoError(t, err)
 	var archive bytes.Buffer
-	require.NoError(t, backup.Write(&archive, manifest, snapshot))
+	readLog := func(visitChunk func([]byte) error) error {
+		return errors.Join(visitChunk([]byte("first")), visitChunk([]byte("second")))
+	}
+	require.NoError(t, backup.Write(&archive, manifest, readLog, snapshot))
 	return archive.Bytes()
 }
 
@@ -50,6 +55,24 @@ func TestExtractRecreatesEngine(t *testing.T) {
 	engine, err := memory.Open(vfs.OS{}, directory)
 	require.NoError(t, err)
 	require.Equal(t, []byte("metadata"), engine.GetMetadata())
+}
+
+func TestLogReaderReturnsChunksOfExtractedFile(t *testing.T) {
+	content := appendChecksum(buildArchive(t))
+	path := writeFile(t, t.TempDir(), content)
+	var chunks []string
+	collectChunk := func(chunk []byte) error { chunks = append(chunks, string(chunk)); return nil }
+	require.NoError(t, backup.NewLogReader(path, content[len(content)-sha256.Size:])(collectChunk))
+	require.Equal(t, []string{"first", "second"}, chunks)
+	require.ErrorContains(t, backup.NewLogReader(path, make([]byte, sha256.Size))(collectChunk), "replaced")
+}
+
+func TestMostRecentCopyHasHighestTermThenIndex(t *testing.T) {
+	index, err := backup.FindMostRecent([]backup.Manifest{
+		{LastTerm: 2, LastIndex: 90}, {LastTerm: 3, LastIndex: 10}, {LastTerm: 3, LastIndex: 11}, {LastTerm: 2, LastIndex: 99},
+	})
+	require.NoError(t, err)
+	require.Equal(t, 2, index)
 }
 
 func TestVerifyRefusesChangedAndTruncatedFiles(t *testing.T) {
@@ -79,7 +102,8 @@ func TestVerifyDoesNotReportDeviceAsDamaged(t *testing.T) {
 
 func TestVerifyRefusesUnknownContent(t *testing.T) {
 	for _, test := range []struct{ manifest, entryName, expectedError string }{
-		{`{"format_version":2,"cluster_id":[]}`, "storage/a", "format version is 2"},
+		{`{"format_version":3,"cluster_id":[]}`, "storage/a", "format version is 3"},
+		{`{"format_version":1}`, "log/1", "unexpected entry"},
 		{`{"format_version":1}`, "storage/../a", "unexpected entry"},
 		{`{"format_version":1}`, "storage/a/b", "unexpected entry"},
 		{`{"format_version":1}`, "a", "unexpected entry"},
@@ -101,7 +125,7 @@ func FuzzVerify(f *testing.F) {
 	f.Add(buildArchive(f))
 	f.Fuzz(func(t *testing.T, archive []byte) {
 		if description, err := backup.Verify(writeFile(t, t.TempDir(), appendChecksum(archive))); err == nil {
-			require.Equal(t, 1, description.FormatVersion)
+			require.Contains(t, []int{1, 2}, description.FormatVersion)
 		}
 	})
 }

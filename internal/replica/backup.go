@@ -2,37 +2,31 @@ package replica
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 const (
-	backupReadIndexTimeout = 5 * time.Second
-	checkpointPollInterval = 10 * time.Millisecond
+	backupReadIndexTimeout  = 5 * time.Second
+	rescueCheckpointTimeout = 2 * time.Second
+	checkpointPollInterval  = 10 * time.Millisecond
 )
 
 // WriteBackup writes a backup that holds every write acknowledged before the call. If the caller accepts one without a
-// quorum, it holds what this member has applied.
+// quorum, it holds this member's checkpoint and all later log entries, which this member does not apply.
 func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer) error {
-	if !status.IsAllowedWithoutQuorum(ctx) {
-		readContext, cancel := context.WithTimeout(ctx, backupReadIndexTimeout)
-		defer cancel()
-		if err := r.WaitForReadIndex(readContext); err != nil {
-			return err
-		}
-	}
+	isRescue := status.IsAllowedWithoutQuorum(ctx)
 	createTime := r.config.Clock.ReadWall().UTC()
-	for appliedIndex := r.node.GetAppliedIndex(); !r.node.RequestCheckpoint(appliedIndex); {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-r.node.GetStopChannel():
-			return convertError(r.node.GetFailure())
-		case <-time.After(checkpointPollInterval):
-		}
+	err := r.prepareBackup(ctx, isRescue)
+	if err != nil {
+		return err
 	}
 	snapshot, err := r.machine.acquireSnapshot()
 	if err != nil {
@@ -43,7 +37,73 @@ func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer) error {
 	if err != nil {
 		return err
 	}
-	return backup.Write(writer, backup.Manifest{
-		CreateTime: createTime, ClusterID: r.config.ClusterID, MemberName: r.config.Name, StoreState: metadata.StoreState,
-	}, snapshot)
+	tail, err := consensus.NewEmptyTail(metadata.ConsensusState)
+	if err == nil && isRescue {
+		err = tail.ExtendToEnd(r.log)
+	}
+	if err != nil {
+		return err
+	}
+	manifest := backup.Manifest{
+		FormatVersion: backup.CheckpointFormat, CreateTime: createTime, ClusterID: r.config.ClusterID, MemberName: r.config.Name,
+		StoreState: metadata.StoreState, LastTerm: tail.LastTerm, LastIndex: tail.LastIndex, LogEntryCount: tail.LastIndex - tail.CheckpointIndex,
+	}
+	if isRescue {
+		manifest.FormatVersion = backup.RescueFormat
+	}
+	return backup.Write(writer, manifest, tail.ReadChunks, snapshot)
+}
+
+// prepareBackup brings the durable checkpoint up to date.
+func (r *Replica) prepareBackup(ctx context.Context, isRescue bool) error {
+	if !isRescue {
+		readContext, cancel := context.WithTimeout(ctx, backupReadIndexTimeout)
+		defer cancel()
+		err := r.WaitForReadIndex(readContext)
+		if err != nil {
+			return err
+		}
+		return r.waitForCheckpoint(ctx)
+	}
+	if r.node.GetAppliedIndex() == 0 {
+		return errors.New("this member has no data")
+	}
+	checkpointContext, cancel := context.WithTimeout(ctx, rescueCheckpointTimeout)
+	defer cancel()
+	// If the disk is full, the previous checkpoint serves, with a longer log tail.
+	_ = r.waitForCheckpoint(checkpointContext)
+	return ctx.Err()
+}
+
+// waitForCheckpoint returns once everything that is applied now is in a durable checkpoint.
+func (r *Replica) waitForCheckpoint(ctx context.Context) error {
+	for appliedIndex := r.node.GetAppliedIndex(); !r.node.RequestCheckpoint(appliedIndex); {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-r.node.GetStopChannel():
+			return convertError(r.node.GetFailure())
+		case <-time.After(checkpointPollInterval):
+		}
+	}
+	return nil
+}
+
+// ReplayLog applies the log of a rescue backup, which must end at lastIndex, to store. The store must be at the
+// checkpoint with encodedMetadata.
+func ReplayLog(store *mvcc.Store, encodedMetadata []byte, readLog backup.LogReader, lastIndex uint64) error {
+	metadata, err := decodeMetadata(encodedMetadata)
+	if err != nil {
+		return err
+	}
+	decoder, err := consensus.NewTailDecoder(metadata.ConsensusState)
+	if err != nil {
+		return err
+	}
+	stateMachine := &machine{store: store}
+	err = readLog(func(chunk []byte) error { return decoder.DecodeChunk(chunk, stateMachine.Apply) })
+	if err == nil && decoder.GetIndex() != lastIndex {
+		return fmt.Errorf("%w: its log ends at index %d, expected %d", backup.ErrDamaged, decoder.GetIndex(), lastIndex)
+	}
+	return err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -15,15 +16,18 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/time/rate"
 
+	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/backup"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/seed"
-	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
 const transferProgressInterval = 2 * time.Second
+
+// errReceiveBackup wraps an error with which the member ended the transfer.
+var errReceiveBackup = errors.New("receive backup")
 
 type backupRecord struct {
 	Time           time.Time   `json:"time"`
@@ -34,6 +38,12 @@ type backupRecord struct {
 	LeaseCount     int         `json:"lease_count"`
 	SizeBytes      int64       `json:"size_bytes"`
 	Checksum       string      `json:"sha256"`
+	LastTerm       uint64      `json:"last_term"`
+	LastIndex      uint64      `json:"last_index"`
+	LogEntryCount  uint64      `json:"log_entry_count"`
+	// File and IsMostRecent are set only if several files are compared.
+	File         string `json:"file,omitempty"`
+	IsMostRecent bool   `json:"is_most_recent,omitempty"`
 }
 
 type restoredBackupRecord struct {
@@ -51,10 +61,13 @@ func (a *app) newSnapshotCommand() *cobra.Command {
 		RunE:       func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(a.newSnapshotSaveCommand(), a.newSnapshotRestoreCommand(), &cobra.Command{
-		Use:   "status FILE",
-		Short: "Verify a backup file and describe it",
-		Args:  requireArguments(1, 1),
+		Use:   "status FILE...",
+		Short: "Verify and describe backup files, and name the most recent one",
+		Args:  requireArguments(1, math.MaxInt),
 		RunE: func(_ *cobra.Command, arguments []string) error {
+			if len(arguments) > 1 {
+				return a.compareBackups(arguments)
+			}
 			description, err := backup.Verify(arguments[0])
 			if err != nil {
 				return explainBackupError(err)
@@ -72,22 +85,42 @@ func explainBackupError(err error) error {
 	return err
 }
 
-func (a *app) printBackup(description backup.Description) error {
+func newBackupRecord(description backup.Description) (backupRecord, error) {
 	state, err := mvcc.DescribeState(description.StoreState)
-	if err != nil {
-		return err
-	}
-	record := backupRecord{
+	return backupRecord{
 		Time: description.CreateTime, ClusterID: formatID(description.ClusterID), Member: description.MemberName,
 		Revision: state.Revision, OldestRevision: state.OldestRevision, LeaseCount: state.LeaseCount,
 		SizeBytes: description.SizeBytes, Checksum: hex.EncodeToString(description.Checksum),
+		LastTerm: description.LastTerm, LastIndex: description.LastIndex, LogEntryCount: description.LogEntryCount,
+	}, err
+}
+
+func formatBackups(records ...backupRecord) string {
+	formatNonzero := func(number uint64) string {
+		if number == 0 {
+			return ""
+		}
+		return fmt.Sprint(number)
 	}
-	return a.printResult(record, formatTableRows(
-		[]string{"TIME", "CLUSTER", "MEMBER", "REVISION", "OLDEST REVISION", "LEASES", "SIZE"},
-		[][]string{{
-			formatTime(record.Time), record.ClusterID, record.Member, fmt.Sprint(record.Revision),
+	var rows [][]string
+	for _, record := range records {
+		rows = append(rows, []string{
+			record.File, formatTime(record.Time), record.ClusterID, record.Member, fmt.Sprint(record.Revision),
 			fmt.Sprint(record.OldestRevision), fmt.Sprint(record.LeaseCount), formatBytes(record.SizeBytes),
-		}}))
+			formatNonzero(record.LastTerm), formatNonzero(record.LastIndex), formatNonzero(record.LogEntryCount),
+		})
+	}
+	return formatTableRows([]string{
+		"FILE", "TIME", "CLUSTER", "MEMBER", "REVISION", "OLDEST REVISION", "LEASES", "SIZE", "LAST TERM", "LAST INDEX", "UNAPPLIED ENTRIES",
+	}, rows)
+}
+
+func (a *app) printBackup(description backup.Description) error {
+	record, err := newBackupRecord(description)
+	if err != nil {
+		return err
+	}
+	return a.printResult(record, formatBackups(record))
 }
 
 func (a *app) newSnapshotSaveCommand() *cobra.Command {
@@ -101,19 +134,17 @@ func (a *app) newSnapshotSaveCommand() *cobra.Command {
 		Args:    requireArguments(1, 1),
 	}
 	command.Flags().BoolVar(&isWithoutQuorum, "without-quorum", false,
-		"save what one member has although the majority is lost; it may lack acknowledged writes")
-	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) error {
+		"the majority is lost: save the most recent copy among --endpoints, with its uncommitted log")
+	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) (err error) {
+		var description backup.Description
 		if isWithoutQuorum {
-			if endpoints := a.connection.listEndpoints(); len(endpoints) != 1 {
-				return fmt.Errorf("--without-quorum needs one member, but --endpoints has %d", len(endpoints))
-			}
-			// The member may have lost its data, and the file may be the last good backup.
-			if _, err := os.Lstat(arguments[0]); err == nil {
-				return fmt.Errorf("%s exists, and --without-quorum replaces no file", arguments[0])
-			}
-			ctx = status.AllowWithoutQuorum(ctx)
+			description, err = a.saveRescueBackup(ctx, arguments[0])
+		} else {
+			description, err = a.saveBackup(ctx, a.client, arguments[0])
 		}
-		description, err := a.saveBackup(ctx, arguments[0])
+		if errors.Is(err, errReceiveBackup) && !isWithoutQuorum {
+			return fmt.Errorf("%w\nIf the majority is lost for good, see --without-quorum", err)
+		}
 		if errors.Is(err, backup.ErrNotBackup) {
 			return errors.New("the server is not revstore; save a snapshot of etcd with \"etcdctl snapshot save\"")
 		} else if err != nil {
@@ -124,7 +155,7 @@ func (a *app) newSnapshotSaveCommand() *cobra.Command {
 	return command
 }
 
-func (a *app) saveBackup(ctx context.Context, path string) (backup.Description, error) {
+func (a *app) saveBackup(ctx context.Context, connection *client.Client, path string) (backup.Description, error) {
 	if path == "-" {
 		return backup.Description{}, errors.New("FILE is \"-\", but a backup cannot go to standard output, because it is read again to verify it")
 	}
@@ -136,7 +167,8 @@ func (a *app) saveBackup(ctx context.Context, path string) (backup.Description, 
 		return backup.Description{}, fmt.Errorf("create %s: %w", path, errors.Unwrap(err))
 	}
 	defer os.Remove(file.Name())
-	if err := errors.Join(a.receiveBackup(ctx, file), file.Sync(), file.Close()); err != nil {
+	err = errors.Join(a.receiveBackup(ctx, connection, file), file.Sync(), file.Close())
+	if err != nil {
 		return backup.Description{}, err
 	}
 	description, err := backup.Verify(file.Name())
@@ -150,12 +182,12 @@ func (a *app) saveBackup(ctx context.Context, path string) (backup.Description, 
 }
 
 // receiveBackup applies --command-timeout to each message, because the whole transfer can take much longer.
-func (a *app) receiveBackup(ctx context.Context, writer io.Writer) error {
+func (a *app) receiveBackup(ctx context.Context, connection *client.Client, writer io.Writer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(a.connection.requestTimeout, func() { cancel(context.DeadlineExceeded) })
 	defer timer.Stop()
-	stream, err := pb.NewMaintenanceClient(a.client.ActiveConnection()).Snapshot(ctx, &pb.SnapshotRequest{})
+	stream, err := pb.NewMaintenanceClient(connection.ActiveConnection()).Snapshot(ctx, &pb.SnapshotRequest{})
 	progress := newProgressLimiter()
 	for receivedBytes := int64(0); err == nil; {
 		var response *pb.SnapshotResponse
@@ -177,7 +209,7 @@ func (a *app) receiveBackup(ctx context.Context, writer io.Writer) error {
 	case ctx.Err() != nil:
 		return fmt.Errorf("receive backup: %w", context.Cause(ctx))
 	default:
-		return fmt.Errorf("receive backup: %s\nIf the majority is lost for good, see --without-quorum", a.explainError(ctx, err))
+		return fmt.Errorf("%w: %s", errReceiveBackup, a.explainError(ctx, err))
 	}
 }
 

@@ -49,6 +49,17 @@ func RestoreBackup(path, dataDirectory string, revision kv.Revision) (restored R
 			return "", err
 		}
 		err = updateEngine(enginePath, func(engine storage.Engine) ([]byte, error) {
+			store, err := mvcc.Open(engine, description.StoreState, nil)
+			if err != nil {
+				return nil, err
+			}
+			defer store.Close()
+			if description.LogEntryCount > 0 {
+				err = replica.ReplayLog(store, engine.GetMetadata(), backup.NewLogReader(path, description.Checksum), description.LastIndex)
+				if err != nil {
+					return nil, err
+				}
+			}
 			restored = Restored{BackupRevision: engine.GetRevision(), Revision: revision, KeyCount: engine.GetStats().LiveKeyCount}
 			if revision == 0 {
 				restored.Revision = ChooseRestoreRevision(restored.BackupRevision, time.Now())
@@ -56,11 +67,6 @@ func RestoreBackup(path, dataDirectory string, revision kv.Revision) (restored R
 				return nil, fmt.Errorf("revision is %d, expected at least %d, because clients may have seen lower ones; "+
 					"it names the first revision of the new cluster, not a state to restore", revision, minRevision)
 			}
-			store, err := mvcc.Open(engine, description.StoreState, nil)
-			if err != nil {
-				return nil, err
-			}
-			defer store.Close()
 			err = store.JumpRevision(restored.Revision)
 			return store.MarshalState(), err
 		})

@@ -20,12 +20,15 @@ const leaseTTLSeconds = 600
 
 // runRevctl requires success, and returns the numeric field "revision" of the result.
 func runRevctl(t *testing.T, arguments ...string) int64 {
+	return decodeRevctlOutput[struct{ Revision int64 }](t, arguments...).Revision
+}
+
+func decodeRevctlOutput[T any](t *testing.T, arguments ...string) (result T) {
 	var stdout, stderr bytes.Buffer
 	exitCode := revctl.Run(clustertest.NewContext(t), append(arguments, "-o", "json"), strings.NewReader(""), &stdout, &stderr)
 	require.Zero(t, exitCode, stderr.String())
-	var result struct{ Revision int64 }
 	require.NoError(t, json.Unmarshal(stdout.Bytes(), &result))
-	return result.Revision
+	return result
 }
 
 func requireRevctlError(t *testing.T, expectedMessage string, arguments ...string) {
@@ -35,8 +38,11 @@ func requireRevctlError(t *testing.T, expectedMessage string, arguments ...strin
 }
 
 func saveWithEtcdctl(t *testing.T, cluster *localcluster.Cluster, path string) {
-	output, err := exec.CommandContext(clustertest.NewContext(t), clustertest.FindTool(t, "etcdctl"),
-		"--endpoints", cluster.GetEndpoints()[0], "snapshot", "save", path).CombinedOutput()
+	runTool(t, "etcdctl", "--endpoints", cluster.GetEndpoints()[0], "snapshot", "save", path)
+}
+
+func runTool(t *testing.T, name string, arguments ...string) {
+	output, err := exec.CommandContext(clustertest.NewContext(t), clustertest.FindTool(t, name), arguments...).CombinedOutput()
 	require.NoError(t, err, string(output))
 }
 

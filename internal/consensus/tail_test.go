@@ -1,0 +1,92 @@
+package consensus
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/internal/clock"
+	"github.com/voskar-cloud/revstore/internal/vfs"
+	"github.com/voskar-cloud/revstore/internal/wal"
+)
+
+// newCommandEntry returns an entry whose command repeats the entry's index commandBytes times.
+func newCommandEntry(term, index uint64, commandBytes int) *raftpb.Entry {
+	command := record{proposerID: 1, kind: recordCommand, payload: bytes.Repeat([]byte{byte(index)}, commandBytes)}
+	return &raftpb.Entry{Term: &term, Index: &index, Data: encodeEntryData(stamp{}, []record{command})}
+}
+
+// openTailLog returns a log with the entries 3 to 6 of term 2, of which two fit into a chunk.
+func openTailLog(t *testing.T) *wal.Log {
+	log, err := wal.Open(vfs.OS{}, t.TempDir(), wal.Options{Clock: clock.System{}})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, log.Close()) })
+	require.NoError(t, log.Reset(2, 2))
+	for index := uint64(3); index <= 6; index++ {
+		require.NoError(t, log.Append(nil, []*raftpb.Entry{newCommandEntry(2, index, tailChunkBytes/3)}))
+	}
+	return log
+}
+
+func TestTailHoldsEveryEntryThatContinuesCheckpoint(t *testing.T) {
+	log := openTailLog(t)
+	for name, test := range map[string]struct {
+		checkpoint, expectedLast logPosition
+		expectedIndexes          []byte
+	}{
+		"at the start of the log": {logPosition{2, 2}, logPosition{2, 6}, []byte{3, 4, 5, 6}},
+		"inside the log":          {logPosition{2, 3}, logPosition{2, 6}, []byte{4, 5, 6}},
+		"at the end of the log":   {logPosition{2, 6}, logPosition{2, 6}, nil},
+		"after the log":           {logPosition{2, 7}, logPosition{2, 7}, nil},
+		"conflicts with the log":  {logPosition{3, 4}, logPosition{3, 4}, nil},
+	} {
+		state := State{Term: test.checkpoint.Term, Index: test.checkpoint.Index}.encode()
+		tail, err := NewEmptyTail(state)
+		require.NoError(t, err)
+		require.NoError(t, tail.ExtendToEnd(log), name)
+		require.Equal(t, test.expectedLast, logPosition{tail.LastTerm, tail.LastIndex}, name)
+
+		decoder, err := NewTailDecoder(state)
+		require.NoError(t, err)
+		var indexes []byte
+		require.NoError(t, tail.ReadChunks(func(chunk []byte) error {
+			require.LessOrEqual(t, len(chunk), tailChunkBytes)
+			return decoder.DecodeChunk(chunk, func(batches []Batch) ([]any, error) {
+				indexes = append(indexes, batches[0].Commands[0][0])
+				return nil, nil
+			})
+		}), name)
+		require.Equal(t, test.expectedIndexes, indexes, name)
+	}
+}
+
+func TestTailFailsIfLogChanges(t *testing.T) {
+	for name, changeLog := range map[string]func(*wal.Log) error{
+		"shortened": func(log *wal.Log) error { return log.Append(nil, []*raftpb.Entry{newCommandEntry(3, 5, 1)}) },
+		"replaced":  func(log *wal.Log) error { return log.Append(nil, []*raftpb.Entry{newCommandEntry(3, 6, 1)}) },
+		"truncated": func(log *wal.Log) error { return log.Reset(6, 2) },
+	} {
+		log, tail := openTailLog(t), &LogTail{CheckpointIndex: 2, LastTerm: 2, LastIndex: 2}
+		require.NoError(t, tail.ExtendToEnd(log))
+		require.ErrorIs(t, tail.ReadChunks(func([]byte) error { return changeLog(log) }), ErrTailChanged, name)
+	}
+	require.ErrorIs(t, (&LogTail{CheckpointIndex: 1, LastTerm: 1, LastIndex: 1}).ExtendToEnd(openTailLog(t)), ErrTailChanged)
+}
+
+func FuzzDecodeTailChunk(f *testing.F) {
+	for index := range uint64(3) {
+		chunk, err := proto.Marshal(&raftpb.Message{Entries: []*raftpb.Entry{newCommandEntry(1, index+1, 8)}})
+		require.NoError(f, err)
+		f.Add(chunk)
+	}
+	f.Fuzz(func(t *testing.T, chunk []byte) {
+		decoder, err := NewTailDecoder(EncodeFoundingState([]Member{{ID: 1}}))
+		require.NoError(t, err)
+		expectedIndex := decoder.GetIndex()
+		_ = decoder.DecodeChunk(chunk, func([]Batch) ([]any, error) { expectedIndex++; return nil, nil })
+		require.Equal(t, expectedIndex, decoder.GetIndex())
+	})
+}

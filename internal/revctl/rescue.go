@@ -1,0 +1,92 @@
+package revctl
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/status"
+)
+
+// saveRescueBackup saves the most recent copy among the members at --endpoints. Every one of them must answer, because
+// any could be the only one that has an acknowledged write.
+func (a *app) saveRescueBackup(ctx context.Context, path string) (backup.Description, error) {
+	// The members may have lost their data, and the file may be the last good backup.
+	_, err := os.Lstat(path)
+	if err == nil {
+		return backup.Description{}, fmt.Errorf("%s exists, and --without-quorum replaces no file", path)
+	}
+	ctx = status.AllowWithoutQuorum(ctx)
+	var (
+		connections []*client.Client
+		manifests   []backup.Manifest
+		rows        [][]string
+	)
+	for _, endpoint := range a.connection.listEndpoints() {
+		var manifest backup.Manifest
+		connection, _, err := a.connection.dialEndpoints(ctx, []string{endpoint})
+		if err == nil {
+			defer connection.Close()
+			manifest, err = a.receiveManifest(ctx, connection)
+		}
+		if err != nil {
+			return backup.Description{}, fmt.Errorf("%s: %w\nIf the data of that member is lost, omit it from --endpoints", endpoint, err)
+		}
+		if manifest.FormatVersion != backup.RescueFormat {
+			return backup.Description{}, fmt.Errorf("%s runs an earlier version of revstore, whose backup would lack the last "+
+				"acknowledged writes; restart that member with the current version", endpoint)
+		}
+		connections, manifests = append(connections, connection), append(manifests, manifest)
+		rows = append(rows, []string{endpoint, manifest.MemberName, fmt.Sprint(manifest.LastTerm), fmt.Sprint(manifest.LastIndex)})
+	}
+	bestIndex, err := backup.FindMostRecent(manifests)
+	if err != nil {
+		return backup.Description{}, err
+	}
+	if len(rows) > 1 {
+		a.printText(formatTableRows([]string{"ENDPOINT", "MEMBER", "LAST TERM", "LAST INDEX"}, rows) +
+			fmt.Sprintf("Saving the most recent copy, that of member %s.\n\n", manifests[bestIndex].MemberName))
+	}
+	return a.saveBackup(ctx, connections[bestIndex], path)
+}
+
+// receiveManifest starts a backup, and aborts it once its manifest has arrived.
+func (a *app) receiveManifest(ctx context.Context, connection *client.Client) (backup.Manifest, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	go func() { writer.CloseWithError(a.receiveBackup(ctx, connection, writer)) }()
+	return backup.ReadManifest(reader)
+}
+
+// compareBackups verifies and describes the files at paths, and names the most recent one.
+func (a *app) compareBackups(paths []string) error {
+	var (
+		records   []backupRecord
+		manifests []backup.Manifest
+	)
+	for _, path := range paths {
+		description, err := backup.Verify(path)
+		if err != nil {
+			return explainBackupError(err)
+		}
+		record, err := newBackupRecord(description)
+		if err != nil {
+			return fmt.Errorf("read backup %s: %w", path, err)
+		}
+		record.File = path
+		records, manifests = append(records, record), append(manifests, description.Manifest)
+	}
+	text := formatBackups(records...)
+	bestIndex, err := backup.FindMostRecent(manifests)
+	if err == nil {
+		records[bestIndex].IsMostRecent = true
+		text += fmt.Sprintf("The most recent copy is %s, of member %s.\n", paths[bestIndex], records[bestIndex].Member)
+	}
+	return errors.Join(a.printResult(records, text), err)
+}

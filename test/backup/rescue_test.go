@@ -1,0 +1,96 @@
+package backup_test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+)
+
+type backupRecord struct {
+	Member       string
+	IsMostRecent bool `json:"is_most_recent"`
+}
+
+// startIsolated starts member with a peer port that no other member knows, and returns its revision.
+func startIsolated(t *testing.T, cluster *localcluster.Cluster, member *localcluster.Member) int64 {
+	unusedURL := clustertest.NewCluster(t, localcluster.Config{}).GetMembers()[0].PeerURL
+	require.NoError(t, member.Start("--listen-peer-urls", unusedURL))
+	return getMemberRevision(t, cluster, member)
+}
+
+func getMemberRevision(t *testing.T, cluster *localcluster.Cluster, member *localcluster.Member) int64 {
+	status, err := clustertest.NewClient(t, cluster, member).Status(clustertest.NewContext(t), member.ClientURL)
+	require.NoError(t, err)
+	return status.Header.Revision
+}
+
+func TestRescueHoldsLastAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
+	original, directory := clustertest.StartCluster(t, localcluster.Config{MemberCount: 3}), t.TempDir()
+	members := original.GetMembers()
+	// Without the first member, both others must have every acknowledged write on their disks.
+	require.NoError(t, members[0].Stop())
+	client := clustertest.NewClient(t, original, members[1])
+	lease, revision := writeData(t, client)
+	expectedKeys, expectedPastKeys := readKeys(t, client, 0), readKeys(t, client, revision/2)
+	lastWrite, err := client.Put(clustertest.NewContext(t), "~last", "value")
+	require.NoError(t, err)
+	for _, member := range members[1:] {
+		require.NoError(t, member.Kill())
+	}
+
+	var paths []string
+	for _, member := range members {
+		appliedRevision, path := startIsolated(t, original, member), filepath.Join(directory, member.Name)
+		runRevctl(t, "--endpoints", member.ClientURL, "snapshot", "save", "--without-quorum", path)
+		require.Equal(t, appliedRevision, getMemberRevision(t, original, member))
+		paths = append(paths, path)
+	}
+	requireAllWrites := func(path string) {
+		restored, restoredRevision := restoreCluster(t, path)
+		client := clustertest.NewClient(t, restored)
+		response, err := client.Get(clustertest.NewContext(t), "~last")
+		require.NoError(t, err)
+		require.Len(t, response.Kvs, 1)
+		require.Equal(t, lastWrite.Header.Revision, response.Kvs[0].ModRevision)
+		require.Equal(t, expectedKeys, readKeys(t, client, revision))
+		require.Equal(t, expectedPastKeys, readKeys(t, client, revision/2))
+		requireContinuation(t, client, restoredRevision, lease)
+		require.NoError(t, restored.Close())
+	}
+	requireAllWrites(paths[1])
+	requireAllWrites(paths[2])
+
+	records := decodeRevctlOutput[[]backupRecord](t, append([]string{"snapshot", "status"}, paths[:2]...)...)
+	require.Equal(t, []backupRecord{{members[0].Name, false}, {members[1].Name, true}}, records)
+
+	arguments := []string{"--endpoints", strings.Join(original.GetEndpoints(), ","), "snapshot", "save", "--without-quorum"}
+	bestPath := filepath.Join(directory, "best")
+	require.NotEqual(t, members[0].Name, decodeRevctlOutput[backupRecord](t, append(arguments, bestPath)...).Member)
+	requireAllWrites(bestPath)
+
+	require.NoError(t, members[2].Kill())
+	requireRevctlError(t, members[2].ClientURL, append(arguments, filepath.Join(directory, "partial"))...)
+	require.NoFileExists(t, filepath.Join(directory, "partial"))
+}
+
+func TestCopiesOfDifferentClustersAreNotRanked(t *testing.T) {
+	t.Parallel()
+	var endpoints, paths []string
+	for range 2 {
+		endpoint, path := clustertest.StartCluster(t, localcluster.Config{}).GetEndpoints()[0], filepath.Join(t.TempDir(), "backup")
+		runRevctl(t, "--endpoints", endpoint, "snapshot", "save", path)
+		endpoints, paths = append(endpoints, endpoint), append(paths, path)
+	}
+	requireRevctlError(t, "different clusters", "snapshot", "status", paths[0], paths[1])
+	requireRevctlError(t, "different clusters",
+		"--endpoints", strings.Join(endpoints, ","), "snapshot", "save", "--without-quorum", filepath.Join(t.TempDir(), "backup"))
+
+	directory, _ := extractRelease(t, "testdata/5eb274d.zip")
+	requireRevctlError(t, "no log position", "snapshot", "status", filepath.Join(directory, backupName), filepath.Join(directory, backupName))
+}
