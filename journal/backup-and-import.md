@@ -36,6 +36,29 @@ which was still catching up would replace a good backup with a nearly empty one.
 request carries the marker that `--without-quorum` sets. The marker is also needed to pass admission, because a survivor
 that was restarted does not serve.
 
+## The log tail in a rescue
+
+A backup without a quorum first held only the applied state. That lost an acknowledged put in 8 of 8 runs in which all
+three members were killed and restarted apart: the commit index reaches the log only with the next entry, so no member
+knew that its last entry was committed. The existing test hid this with one extra write before the kill.
+
+| Option | Result |
+|---|---|
+| Sync the commit index before acknowledging | A second sync for every write, and a follower still would not know |
+| The member applies its tail | It could never rejoin if the others return with a different tail |
+| The member applies the tail to a copy of its storage | Needs disk and memory for a second engine on a machine that is already in trouble |
+| `revctl snapshot save` applies it | The file would show its final revision, but saving needs a second copy on disk |
+| The file carries the entries, and the restore applies them | Chosen. The restore opens an engine anyway, and apply is deterministic, so all new members agree |
+
+The restore reads the file a second time for the log, so that it applies only entries whose checksum it has verified. Only
+rescue backups have the new format version, so that the previous release still restores the others during an upgrade. A
+rescue waits only 2 s for a new checkpoint: on a full disk it never came, and the log holds the same data.
+
+Survivors are ranked as Raft ranks candidates. The earlier advice, the highest revision, ranks what members happen to have
+applied. One case remains that no ranking of logs decides: a survivor holds an entry of term 2 that a lost leader committed
+in term 4, while another holds a conflicting entry of term 3, and neither has an entry of term 4. The same two logs arise
+if the entry of term 3 was the committed one.
+
 ## Import
 
 etcd's file holds every version since its last compaction, in revision order. The import reads it backwards to find each
@@ -44,7 +67,8 @@ not be placed in the window, and the API servers are stopped during the cut-over
 
 Two details came from etcd's source. The current revision is the maximum of the last record and the compaction markers,
 because compaction can remove a final deletion. A key can name a lease that is not in the file; etcd keeps such a key
-forever, so it is imported without a lease and a warning is printed.
+forever, so it is imported without a lease and a warning is printed. A third was missed at first:
+`etcdutl snapshot restore --bump-revision` writes a record with no content, which the import called damage.
 
 One run with etcd 3.7.4 and a real kube-apiserver, on a 32-core machine with a load average of 45 from other work:
 
@@ -56,5 +80,18 @@ One run with etcd 3.7.4 and a real kube-apiserver, on a 32-core machine with a l
 | First start until healthy | 17 s |
 | Checks | Same revision and key count; the first 3,000 keys equal in every field; `kubectl get -o json` of 72 objects identical; an update with a resource version from etcd succeeded |
 
-The way back in `docs/migration.md` (`etcdutl snapshot restore`, then `make-mirror`) was run once on a control plane of 185
-keys; the API server then read an object that had been written to revstore.
+## The way back
+
+The first procedure restored the cut-over snapshot with `--bump-revision 1000000000`, started that etcd, emptied it and
+mirrored revstore into it. It had been run once, by hand, and had three faults:
+
+- After a restore from backup, revstore's revision is about 1.8e15, so etcd came back far below it. A watch from a future
+  revision is not an error; controllers just received nothing.
+- Both stores had to run at once. With reused addresses etcd could not start, and the command that was to empty etcd would
+  have emptied revstore.
+- Equal key counts were taken as the end of the copy, but they also occur earlier while Events expire.
+
+Mirroring into an empty etcd and bumping afterwards would be shorter, but the keys would get small mod revisions, which
+clients have seen with other content. `deploy/export-to-etcd.sh` therefore bumps an empty etcd by revstore's own revision
+first. That etcd listens only on Unix sockets, and the deletion of a marker key shows that the mirror is complete. A test
+runs the code blocks of the guide against real etcd, on revstore's addresses, after two restores.
