@@ -152,6 +152,8 @@ func (a *applier) applyCommand(command []byte) (any, error) {
 		return applyMessage(payload, a.applyPurge)
 	case kindClusterVersion:
 		return applyMessage(payload, a.applyClusterVersion)
+	case kindCommitNotice:
+		return nil, a.applyCommitNotice(payload)
 	case kindPolicy:
 		return nil, a.applyPolicy(payload)
 	case kindRestore, kindSingleRevisionRestore:

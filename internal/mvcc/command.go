@@ -28,6 +28,7 @@ const (
 	kindDeltaTxn
 	kindClusterVersion
 	kindRestore
+	kindCommitNotice
 )
 
 func (k commandKind) isTxn() bool { return k == kindTxn || k == kindDeltaTxn }

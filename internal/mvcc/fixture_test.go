@@ -111,6 +111,10 @@ func (f *fixture) putKeys(prefix string, keyCount int, value string, lease int64
 func (f *fixture) grantLease(id, ttlSeconds int64) {
 	f.t.Helper()
 	f.execute(mvcc.EncodeLeaseGrant(&pb.LeaseGrantRequest{ID: id, TTL: ttlSeconds}))
+	notice := f.BuildCommitNotice()
+	if notice != nil {
+		f.execute(notice)
+	}
 }
 
 func (f *fixture) readRange(revision int64) (*pb.RangeResponse, error) {

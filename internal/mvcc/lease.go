@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -61,16 +62,26 @@ func (a *applier) applyLeaseGrant(request *pb.LeaseGrantRequest) (any, error) {
 	case a.leases.hasLease(id):
 		return nil, rpctypes.ErrGRPCLeaseExist
 	}
-	l := newLease(id, max(request.TTL, minLeaseTTLSeconds), a.now)
+	l := &lease{id: id, ttlSeconds: max(request.TTL, minLeaseTTLSeconds)}
+	l.leaseTimer = a.newLeaseTimer(l.ttlSeconds)
 	a.leases.addLease(l)
 	a.hashLease(kindLeaseGrant, l)
 	return &pb.LeaseGrantResponse{Header: a.getReader().newHeader(), ID: request.ID, TTL: l.ttlSeconds}, nil
 }
 
+func (a *applier) newLeaseTimer(ttlSeconds int64) leaseTimer {
+	if a.clusterVersion < ClusterVersion2 {
+		return startTimer(ttlSeconds, a.now)
+	}
+	a.leaseSequence++
+	return leaseTimer{deadline: math.MaxInt64, sequence: a.leaseSequence}
+}
+
 func (a *applier) applyLeaseRenew(request *pb.LeaseKeepAliveRequest) (any, error) {
 	response := &pb.LeaseKeepAliveResponse{Header: a.getReader().newHeader(), ID: request.ID}
-	if l := a.leases.byID[kv.LeaseID(request.ID)]; l != nil {
-		a.leases.renewLease(l, a.now)
+	l := a.leases.byID[kv.LeaseID(request.ID)]
+	if l != nil {
+		a.leases.setTimer(l, a.newLeaseTimer(l.ttlSeconds))
 		a.hashLease(kindLeaseRenew, l)
 		response.TTL = l.ttlSeconds
 	}
@@ -88,10 +99,22 @@ func (a *applier) applyLeaseRevoke(request *pb.LeaseRevokeRequest) (any, error) 
 	return &pb.LeaseRevokeResponse{Header: a.getReader().newHeader()}, nil
 }
 
+// findOverdueLease returns the next lease to expire, or nil if no deadline has passed.
+func (a *applier) findOverdueLease() *lease {
+	if len(a.leases.started) == 0 {
+		return nil
+	}
+	l := a.leases.started[0]
+	if l.deadline > a.now {
+		return nil
+	}
+	return l
+}
+
 func (a *applier) expireLeases() error {
-	for work := 0; work < maxExpiryWork && len(a.leases.queue) > 0; {
-		l := a.leases.queue[0]
-		if l.deadline > a.now {
+	for work := 0; work < maxExpiryWork; {
+		l := a.findOverdueLease()
+		if l == nil {
 			break
 		}
 		work += 1 + len(l.keys)

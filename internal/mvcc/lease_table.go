@@ -17,19 +17,22 @@ import (
 type lease struct {
 	id         kv.LeaseID
 	ttlSeconds int64
-	// deadline is on the state machine's clock.
-	deadline time.Duration
+	leaseTimer
 	// keys is not part of the encoded state: it is rebuilt from the engine.
 	keys       map[string]struct{}
 	queueIndex int
 }
 
-func newLease(id kv.LeaseID, ttlSeconds int64, now time.Duration) *lease {
-	return &lease{id: id, ttlSeconds: ttlSeconds, deadline: getDeadline(ttlSeconds, now)}
+// leaseTimer is the result of a grant or renewal.
+type leaseTimer struct {
+	// deadline is on the state machine's clock. It is the maximum until the timer starts.
+	deadline time.Duration
+	// sequence is the summary.leaseSequence whose commit notice starts the timer, or zero once it has started.
+	sequence int64
 }
 
-func getDeadline(ttlSeconds int64, now time.Duration) time.Duration {
-	return now + min(time.Duration(ttlSeconds)*time.Second, math.MaxInt64-now)
+func startTimer(ttlSeconds int64, now time.Duration) leaseTimer {
+	return leaseTimer{deadline: now + min(time.Duration(ttlSeconds)*time.Second, math.MaxInt64-now)}
 }
 
 func (l *lease) attachKey(key []byte) {
@@ -53,16 +56,22 @@ type leaseTable struct {
 	// mutex guards byID, and the deadline and keys of each lease.
 	mutex sync.RWMutex
 	byID  map[kv.LeaseID]*lease
-	queue leaseQueue
+	// Each lease is in one of the queues.
+	started, unstarted leaseQueue
+}
+
+func (t *leaseTable) getQueue(l *lease) *leaseQueue {
+	if l.sequence == 0 {
+		return &t.started
+	}
+	return &t.unstarted
 }
 
 // loadLeases replaces the table with leases, and attaches the leased keys of engine.
 func (t *leaseTable) loadLeases(leases []*lease, engine storage.Engine) error {
 	byID := make(map[kv.LeaseID]*lease, len(leases))
-	var queue leaseQueue
 	for _, l := range leases {
 		byID[l.id] = l
-		heap.Push(&queue, l)
 	}
 	var unknownErr error
 	err := engine.ScanLeasedKeys(func(key []byte, id kv.LeaseID) {
@@ -77,7 +86,10 @@ func (t *leaseTable) loadLeases(leases []*lease, engine storage.Engine) error {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.byID, t.queue = byID, queue
+	t.byID, t.started, t.unstarted = byID, nil, nil
+	for _, l := range leases {
+		heap.Push(t.getQueue(l), l)
+	}
 	return nil
 }
 
@@ -91,21 +103,30 @@ func (t *leaseTable) addLease(l *lease) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.byID[l.id] = l
-	heap.Push(&t.queue, l)
+	heap.Push(t.getQueue(l), l)
 }
 
 func (t *leaseTable) removeLease(l *lease) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	delete(t.byID, l.id)
-	heap.Remove(&t.queue, l.queueIndex)
+	heap.Remove(t.getQueue(l), l.queueIndex)
 }
 
-func (t *leaseTable) renewLease(l *lease, now time.Duration) {
+func (t *leaseTable) setTimer(l *lease, timer leaseTimer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	l.deadline = getDeadline(l.ttlSeconds, now)
-	heap.Fix(&t.queue, l.queueIndex)
+	heap.Remove(t.getQueue(l), l.queueIndex)
+	l.leaseTimer = timer
+	heap.Push(t.getQueue(l), l)
+}
+
+// startLeases starts the timers of the grants and renewals up to maxSequence.
+func (t *leaseTable) startLeases(maxSequence int64, now time.Duration) {
+	for len(t.unstarted) > 0 && t.unstarted[0].sequence <= maxSequence {
+		l := t.unstarted[0]
+		t.setTimer(l, startTimer(l.ttlSeconds, now))
+	}
 }
 
 // moveKey detaches key from one lease and attaches it to another. An id that is not in the table stands for none.
@@ -131,7 +152,7 @@ func (t *leaseTable) describeLease(id kv.LeaseID, withKeys bool) (description le
 	if withKeys {
 		keys = slices.AppendSeq(make([]string, 0, len(l.keys)), maps.Keys(l.keys))
 	}
-	return lease{id: id, ttlSeconds: l.ttlSeconds, deadline: l.deadline}, keys, true
+	return lease{id: id, ttlSeconds: l.ttlSeconds, leaseTimer: l.leaseTimer}, keys, true
 }
 
 func (t *leaseTable) listIDs() []kv.LeaseID {
@@ -140,13 +161,13 @@ func (t *leaseTable) listIDs() []kv.LeaseID {
 	return slices.Collect(maps.Keys(t.byID))
 }
 
-// leaseQueue is a heap in the order of expiry. Ties are broken by id, so that the order is the same on every member.
+// leaseQueue is a heap in the order of start or expiry. Ties are broken by id, so that all members agree.
 type leaseQueue []*lease
 
 func (q leaseQueue) Len() int { return len(q) }
 
 func (q leaseQueue) Less(i, j int) bool {
-	return cmp.Or(cmp.Compare(q[i].deadline, q[j].deadline), cmp.Compare(q[i].id, q[j].id)) < 0
+	return cmp.Or(cmp.Compare(q[i].sequence, q[j].sequence), cmp.Compare(q[i].deadline, q[j].deadline), cmp.Compare(q[i].id, q[j].id)) < 0
 }
 
 func (q leaseQueue) Swap(i, j int) {

@@ -28,6 +28,10 @@ type summary struct {
 	// clusterStartUnixNanos is the earliest time at which this cluster is known to have been running, or zero. It is
 	// derived from the batches since the last Reset, so it is not replicated.
 	clusterStartUnixNanos int64
+	// leaseSequence counts the grants and renewals since ClusterVersion2.
+	leaseSequence int64
+	// These are derived at each publication, and not encoded.
+	isNoticeDue, hasOverdueLeases bool
 }
 
 // state is the replicated state outside the engine and the lease table.
@@ -50,7 +54,7 @@ func newState() state {
 
 // MarshalState returns the state that belongs to the engine's published revision, for Open and Reset.
 func (s *Store) MarshalState() []byte {
-	return marshalState(&s.applier.state, s.leases.queue)
+	return marshalState(&s.applier.state, slices.Concat(s.leases.started, s.leases.unstarted))
 }
 
 // BuildImportState returns the state for an engine into which keys were imported up to revision. It has no history:
@@ -61,7 +65,7 @@ func BuildImportState(revision kv.Revision, commitUnixNanos int64, leaseTTLs map
 	imported.window.oldestRevision, imported.window.baseRevision = revision, revision
 	var leases []*lease
 	for _, id := range slices.Sorted(maps.Keys(leaseTTLs)) {
-		leases = append(leases, newLease(id, leaseTTLs[id], 0))
+		leases = append(leases, &lease{id: id, ttlSeconds: leaseTTLs[id], leaseTimer: startTimer(leaseTTLs[id], 0)})
 	}
 	return marshalState(&imported, leases)
 }
@@ -122,7 +126,13 @@ func (c *stateCodec) codeState(s *state, leases *[]*lease) {
 		codeIntegers(c, &(*element).id)
 		codeIntegers(c, &(*element).ttlSeconds)
 		codeIntegers(c, &(*element).deadline)
+		if s.clusterVersion >= ClusterVersion2 {
+			codeIntegers(c, &(*element).sequence)
+		}
 	})
+	if s.clusterVersion >= ClusterVersion2 {
+		codeIntegers(c, &s.leaseSequence)
+	}
 }
 
 func codeIntegers[T ~int32 | ~int64 | ~uint64](c *stateCodec, values ...*T) {

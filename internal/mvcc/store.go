@@ -115,6 +115,7 @@ func (s *Store) Apply(batches []Batch) ([][]Result, error) {
 // publish makes the applier's state visible to readers, and then to the observer.
 func (s *Store) publish() {
 	a := &s.applier
+	a.updateNoticeDue()
 	s.replaceView(a.engine.AcquireView())
 	if s.observer != nil {
 		s.observer.Publish(a.changes, a.revision, a.window.getOldestWatchRevision())

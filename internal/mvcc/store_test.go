@@ -25,7 +25,7 @@ func drawCommand(t *rapid.T, f *fixture) []byte {
 	key := rapid.StringMatching("[a-e]").Draw(t, "key")
 	revision := rapid.Int64Range(1, int64(f.GetRevision())+1).Draw(t, "revision")
 	lease := rapid.Int64Range(0, 3).Draw(t, "lease")
-	switch rapid.IntRange(0, 12).Draw(t, "kind") {
+	switch rapid.IntRange(0, 13).Draw(t, "kind") {
 	case 0:
 		return encodeOperations(t, newDelete(key, "d"))
 	case 1:
@@ -49,6 +49,8 @@ func drawCommand(t *rapid.T, f *fixture) []byte {
 		return mvcc.EncodeAlarm(&pb.AlarmRequest{Action: pb.AlarmRequest_AlarmAction(lease), Alarm: pb.AlarmType_CORRUPT})
 	case 10:
 		return mvcc.EncodeClusterVersion(min(mvcc.ClusterVersion(lease), mvcc.MaxClusterVersion))
+	case 11:
+		return f.BuildCommitNotice()
 	default:
 		return encodeOperations(t, newLeasedPut(key, strconv.FormatInt(revision, 10), lease))
 	}
@@ -140,6 +142,9 @@ func FuzzState(f *testing.F) {
 	seed := newFixture(f)
 	seed.grantLease(1, 5)
 	f.Add(seed.MarshalState())
+	seed.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion2))
+	seed.grantLease(2, 5)
+	f.Add(seed.MarshalState())
 	f.Fuzz(func(t *testing.T, state []byte) {
 		store := newFixture(t)
 		if store.Reset(store.engine, state) == nil {
@@ -151,6 +156,7 @@ func FuzzState(f *testing.F) {
 func FuzzCommand(f *testing.F) {
 	f.Add(encodeOperations(f, newDelete("b", "c"), wrapTxn(newCompareAndSwap("a", "2", 2))))
 	f.Add(mvcc.EncodePolicy(mvcc.Policy{Retention: 1, QuotaBytes: 2}))
+	f.Add([]byte{0x1c, 1 << 3, 2, 2 << 3, 1})
 	f.Add(mvcc.EncodeLeaseGrant(&pb.LeaseGrantRequest{ID: 1}))
 	f.Fuzz(func(t *testing.T, command []byte) {
 		store := newFixture(t)

@@ -58,7 +58,7 @@ func (v windowlessView) ScanEvents(query storage.EventQuery, visit func(*kv.Revi
 	})
 }
 
-// timeMark records that revision was current at time.
+// timeMark records that revision was committed by time.
 type timeMark struct {
 	time     time.Duration
 	revision kv.Revision
@@ -76,13 +76,22 @@ func (a *applier) advanceWindow() {
 		a.discardBefore(a.marks[0].revision)
 		a.marks = a.marks[1:]
 	}
-	isDue := a.revision > a.window.oldestRevision
-	if len(a.marks) > 0 {
-		last := a.marks[len(a.marks)-1]
-		isDue = a.revision > last.revision && a.now-last.time >= a.policy.Retention/marksPerWindow
+	if a.clusterVersion < ClusterVersion2 {
+		a.addMarkIfDue(a.revision)
 	}
-	if isDue {
-		a.marks = append(a.marks, timeMark{a.now, a.revision})
+}
+
+func (a *applier) isMarkDue(revision kv.Revision) bool {
+	if len(a.marks) == 0 {
+		return a.policy.Retention > 0 && revision > a.window.oldestRevision
+	}
+	last := a.marks[len(a.marks)-1]
+	return revision > last.revision && a.now-last.time >= a.policy.Retention/marksPerWindow
+}
+
+func (a *applier) addMarkIfDue(revision kv.Revision) {
+	if a.isMarkDue(revision) {
+		a.marks = append(a.marks, timeMark{a.now, revision})
 	}
 }
 

@@ -28,6 +28,9 @@ type supervisor struct {
 	lag     lagMonitor
 	// isProposing limits the supervisor to one proposal at a time.
 	isProposing atomic.Bool
+	// isNoticePending does the same for commit notices, which noticeCount counts.
+	isNoticePending atomic.Bool
+	noticeCount     atomic.Int64
 	// isQuorumStalled reports that too many voters wait for space for any entry to commit, even an alarm.
 	isQuorumStalled atomic.Bool
 	problems        atomic.Pointer[[]string]
@@ -67,9 +70,31 @@ func (r *Replica) Tick() {
 	r.updateProblems(view)
 	r.erasePurgedData()
 	r.updateClusterVersion(view)
+	if isReportDue && view.LeaderID == r.config.MemberID && !state.isNoticePending.Load() {
+		r.proposeCommitNotice()
+	}
 	if view.LeaderID != 0 && view.IsTrusted && !state.isProposing.Load() {
 		r.proposeNextUpdate(view)
 	}
+}
+
+// proposeCommitNotice repeats without a delay while leases are overdue, so that they expire as fast as entries commit
+// and other writes can pass between those entries.
+func (r *Replica) proposeCommitNotice() {
+	state, command := &r.supervisor, r.GetStore().BuildCommitNotice()
+	state.isNoticePending.Store(command != nil)
+	if command == nil {
+		return
+	}
+	state.noticeCount.Add(1)
+	r.node.Propose(command, func(_ any, err error) {
+		// Only the callback of a failure can run under the node's mutex.
+		if err == nil && r.GetStore().HasOverdueLeases() {
+			r.proposeCommitNotice()
+		} else {
+			state.isNoticePending.Store(false)
+		}
+	})
 }
 
 func (r *Replica) proposeNextUpdate(view clusterView) {

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
@@ -109,8 +110,8 @@ func (h *history) recordChange(id uint64, applied change) {
 	if commitTime := applied.header.CommitUnixNanos; commitTime < previous.header.CommitUnixNanos || commitTime > latestTime {
 		c.reportViolation("revision %d has commit time %d, expected %d to %d", revision, commitTime, previous.header.CommitUnixNanos, latestTime)
 	}
-	applied.earliestTime = previous.earliestTime
 	applied.restore = h.recordRestore(applied)
+	applied.earliestTime = max(applied.earliestTime, previous.earliestTime)
 	for _, event := range applied.events {
 		applied.earliestTime = max(applied.earliestTime, h.recordEvent(event, applied.restore != nil))
 	}
@@ -182,6 +183,10 @@ func (e *observedEngine) Append(event *kv.Event) error {
 func (e *observedEngine) Publish() error {
 	m := e.process.member
 	for _, applied := range e.changes {
+		// At version 1, history ages from the proposal.
+		if e.process.replica.GetStore().GetClusterVersion() >= mvcc.ClusterVersion2 {
+			applied.earliestTime = m.cluster.now
+		}
 		m.cluster.history.recordChange(m.id, applied)
 	}
 	e.changes = nil

@@ -1,0 +1,57 @@
+package mvcc
+
+import (
+	"fmt"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/protofield"
+)
+
+const (
+	noticeRevisionField      = 1
+	noticeLeaseSequenceField = 2
+)
+
+// BuildCommitNotice returns a command that names the writes applied so far, or nil if none is due. It has no response.
+//
+// An entry's time precedes its commit by an unknown delay, but the time of its notice follows the commit. So from
+// ClusterVersion2 on, history and leases age only from a notice.
+func (s *Store) BuildCommitNotice() []byte {
+	current := s.getSummary()
+	if !current.isNoticeDue {
+		return nil
+	}
+	command := protofield.AppendInteger([]byte{byte(kindCommitNotice)}, noticeRevisionField, int64(current.revision))
+	return protofield.AppendInteger(command, noticeLeaseSequenceField, current.leaseSequence)
+}
+
+// HasOverdueLeases reports whether the last batch reached its limit of expiry work. A commit notice is then due, only
+// to cause another batch.
+func (s *Store) HasOverdueLeases() bool { return s.getSummary().hasOverdueLeases }
+
+func (a *applier) updateNoticeDue() {
+	a.hasOverdueLeases = a.findOverdueLease() != nil
+	a.isNoticeDue = a.clusterVersion >= ClusterVersion2 &&
+		(a.isMarkDue(a.revision) || len(a.leases.unstarted) > 0 || a.hasOverdueLeases)
+}
+
+func (a *applier) applyCommitNotice(payload []byte) error {
+	var revision kv.Revision
+	var leaseSequence int64
+	fields := protofield.Reader{Remaining: payload}
+	for fields.ReadField() {
+		switch fields.Number {
+		case noticeRevisionField:
+			revision = min(kv.Revision(fields.Integer), a.revision)
+		case noticeLeaseSequenceField:
+			leaseSequence = fields.Integer
+		}
+	}
+	if fields.Err != nil {
+		return fmt.Errorf("decode commit notice: %w", fields.Err)
+	}
+	a.addMarkIfDue(revision)
+	a.leases.startLeases(leaseSequence, a.now)
+	a.hash = mixHash(a.hash, int64(kindCommitNotice), int64(revision), leaseSequence, int64(a.now))
+	return nil
+}
