@@ -24,12 +24,22 @@ type admission struct {
 	congestionStart, congestionEnd time.Duration
 }
 
-// admitProposal reports whether the queue accepts another proposal at the monotonic time now.
+// isUrgent reports whether a record has priority. Only small commands can, so their count also bounds their memory.
+func (n *Node) isUrgent(proposed *record) bool {
+	return proposed.kind == recordCommand && len(proposed.payload) < minCompressedBytes &&
+		n.config.StateMachine.IsUrgentCommand(proposed.payload)
+}
+
+// admitUrgentProposal has its own limit, which ordinary proposals cannot exhaust.
+func (q *proposalQueue) admitUrgentProposal() bool { return q.incompleteUrgentCount < maxPendingCount }
+
+// admitProposal reports whether the queue accepts an ordinary proposal at the monotonic time now.
 func (q *proposalQueue) admitProposal(now time.Duration) bool {
-	if len(q.pending) >= maxPendingCount || q.pendingBytes >= q.memory.GetBytes(membudget.PendingWrites) {
+	count := len(q.pending) - q.urgentCount
+	if count >= maxPendingCount || q.pendingBytes >= q.memory.GetBytes(membudget.PendingWrites) {
 		return false
 	}
-	if len(q.pending) < minCongestedCount || now-q.pending[0].startTime < minCongestedDelay {
+	if count < minCongestedCount || now-q.pending[0].startTime < minCongestedDelay {
 		return true
 	}
 	if now >= q.congestionEnd {

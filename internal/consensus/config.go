@@ -89,6 +89,8 @@ type Batch struct {
 type StateMachine interface {
 	// Apply executes batches and returns one result per command of the local batches, in order.
 	Apply(batches []Batch) ([]any, error)
+	// IsUrgentCommand reports whether command is admitted and appended ahead of others. It depends only on command.
+	IsUrgentCommand(command []byte) bool
 	// Checkpoint captures the applied state together with the encoded consensus state. It is never concurrent
 	// with Apply. The returned function makes the checkpoint durable and is never concurrent with Maintain.
 	Checkpoint(state []byte) (persist func() error)

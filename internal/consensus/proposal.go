@@ -33,6 +33,7 @@ type proposal struct {
 	sentTerm uint64
 	sentTime time.Duration
 	isUnsent bool
+	isUrgent bool
 }
 
 type proposalResult struct {
@@ -54,10 +55,12 @@ type proposalQueue struct {
 	memory       membudget.Budget
 	unsent       []*proposal
 	lastSequence uint64
+	// urgentCount is the number of urgent elements of pending, of which incompleteUrgentCount have not completed.
+	urgentCount, incompleteUrgentCount int
 	// forwardIndex is the last log index at forwardTime, when proposals were last sent.
 	forwardIndex uint64
 	forwardTime  time.Duration
-	// lastAppliedSequence is the sequence number of the proposal that was applied last, at lastAppliedTime.
+	// lastAppliedSequence is the sequence number of the ordinary proposal that was applied last, at lastAppliedTime.
 	lastAppliedSequence uint64
 	lastAppliedTime     time.Duration
 }
@@ -73,14 +76,14 @@ func (n *Node) ProposeChange(change Change, callback func(error)) {
 }
 
 func (n *Node) proposeRecord(proposed record, commandBytes int, callback func(value any, err error)) {
-	pending := &proposal{record: proposed, commandBytes: commandBytes, callback: callback}
+	pending := &proposal{record: proposed, commandBytes: commandBytes, callback: callback, isUrgent: n.isUrgent(&proposed)}
 	refusal := ErrStopped
 	n.update(func() {
 		queue := &n.proposals
 		switch {
 		case n.isLeaderOverdue():
 			refusal = ErrNoLeader
-		case !queue.admitProposal(n.now):
+		case pending.isUrgent && !queue.admitUrgentProposal(), !pending.isUrgent && !queue.admitProposal(n.now):
 			refusal = ErrOverloaded
 		default:
 			refusal = nil
@@ -89,6 +92,11 @@ func (n *Node) proposeRecord(proposed record, commandBytes int, callback func(va
 			queue.pending = append(queue.pending, pending)
 			queue.pendingBytes += commandBytes
 			queue.markUnsent(pending)
+			if pending.isUrgent {
+				queue.urgentCount++
+				queue.incompleteUrgentCount++
+				n.metrics.urgentProposals.Inc()
+			}
 		}
 	})
 	if refusal != nil {
@@ -156,10 +164,13 @@ func (n *Node) completeProposals(results []proposalResult) []completion {
 	queue := &n.proposals
 	completions := make([]completion, 0, len(results))
 	for _, result := range results {
-		queue.lastAppliedSequence, queue.lastAppliedTime = result.sequence, n.now
 		index, found := slices.BinarySearchFunc(queue.pending, result.sequence, func(p *proposal, sequence uint64) int {
 			return cmp.Compare(p.sequence, sequence)
 		})
+		// An urgent proposal overtakes others, which would then seem lost.
+		if !found || !queue.pending[index].isUrgent {
+			queue.lastAppliedSequence, queue.lastAppliedTime = result.sequence, n.now
+		}
 		if found && queue.pending[index].callback != nil {
 			n.metrics.proposalSeconds.Observe((n.now - queue.pending[index].startTime).Seconds())
 			completions = append(completions, completion{result, queue.takeCallback(queue.pending[index])})
@@ -172,12 +183,18 @@ func (n *Node) completeProposals(results []proposalResult) []completion {
 func (q *proposalQueue) takeCallback(pending *proposal) func(any, error) {
 	callback := pending.callback
 	q.pendingBytes -= pending.commandBytes
+	if pending.isUrgent {
+		q.incompleteUrgentCount--
+	}
 	pending.callback, pending.payload = nil, nil
 	return callback
 }
 
 func (q *proposalQueue) dropCompleted() {
 	for len(q.pending) > 0 && q.pending[0].callback == nil {
+		if q.pending[0].isUrgent {
+			q.urgentCount--
+		}
 		q.pending[0] = nil
 		q.pending = q.pending[1:]
 	}

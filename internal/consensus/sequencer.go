@@ -22,10 +22,33 @@ const (
 
 // sequencer is the leader's side of proposals: it drops duplicates and packs records into entries.
 type sequencer struct {
-	proposers     map[uint64]*proposerWindow
-	queue         []record
-	queueBytes    int
-	lastEntryTime time.Duration
+	proposers        map[uint64]*proposerWindow
+	urgent, ordinary recordQueue
+	lastEntryTime    time.Duration
+}
+
+type recordQueue struct {
+	records   []record
+	sizeBytes int
+}
+
+func (q *recordQueue) pushRecord(queued record) {
+	q.records = append(q.records, queued)
+	q.sizeBytes += queued.getEncodedBytes()
+}
+
+// getPrefix returns the shortest prefix that has minBytes, or all records.
+func (q *recordQueue) getPrefix(minBytes int) recordQueue {
+	count, sizeBytes := 0, 0
+	for ; count < len(q.records) && sizeBytes < minBytes; count++ {
+		sizeBytes += q.records[count].getEncodedBytes()
+	}
+	return recordQueue{q.records[:count], sizeBytes}
+}
+
+func (q *recordQueue) removePrefix(prefix recordQueue) {
+	q.records = slices.Delete(q.records, 0, len(prefix.records))
+	q.sizeBytes -= prefix.sizeBytes
 }
 
 // proposerWindow holds the sequence numbers of one proposer that this term has accepted.
@@ -65,9 +88,10 @@ func (n *Node) acceptForward(proposals forward) {
 		case !window.accept(proposed.sequence, proposals.minSequence):
 		case proposed.kind == recordChange:
 			lead.changes = append(lead.changes, proposed)
+		case n.isUrgent(&proposed):
+			lead.sequencer.urgent.pushRecord(proposed)
 		default:
-			lead.sequencer.queue = append(lead.sequencer.queue, proposed)
-			lead.sequencer.queueBytes += proposed.getEncodedBytes()
+			lead.sequencer.ordinary.pushRecord(proposed)
 		}
 	}
 }
@@ -75,13 +99,32 @@ func (n *Node) acceptForward(proposals forward) {
 // dropExpiredRecords removes the queued records for which their proposer no longer waits. While nothing commits, they
 // would otherwise accumulate without a bound.
 func (s *sequencer) dropExpiredRecords() {
-	s.queue = slices.DeleteFunc(s.queue, func(queued record) bool {
-		isExpired := queued.sequence < s.proposers[queued.proposerID].minSequence
-		if isExpired {
-			s.queueBytes -= queued.getEncodedBytes()
-		}
-		return isExpired
-	})
+	for _, queue := range []*recordQueue{&s.urgent, &s.ordinary} {
+		queue.records = slices.DeleteFunc(queue.records, func(queued record) bool {
+			isExpired := queued.sequence < s.proposers[queued.proposerID].minSequence
+			if isExpired {
+				queue.sizeBytes -= queued.getEncodedBytes()
+			}
+			return isExpired
+		})
+	}
+}
+
+// packEntry passes the records of the next entry to appendRecords, and removes them if it succeeds. Urgent records can
+// take half of an entry from ordinary ones, so that neither class starves the other.
+func (s *sequencer) packEntry(appendRecords func([]record) bool) {
+	urgent := s.urgent.getPrefix(max(maxEntryBytes/2, maxEntryBytes-s.ordinary.sizeBytes))
+	ordinary := s.ordinary.getPrefix(max(maxEntryBytes-urgent.sizeBytes, 1))
+	records := ordinary.records
+	if len(urgent.records) > 0 {
+		records = slices.Concat(urgent.records, records)
+	}
+	// The records are concurrent, so any order is valid. Grouping them by proposer yields the fewest batches.
+	slices.SortStableFunc(records, func(a, b record) int { return cmp.Compare(a.proposerID, b.proposerID) })
+	if appendRecords(records) {
+		s.urgent.removePrefix(urgent)
+		s.ordinary.removePrefix(ordinary)
+	}
 }
 
 // sequenceRecords appends one entry with the queued records, if the pipeline has room.
@@ -90,21 +133,12 @@ func (n *Node) sequenceRecords() {
 		return
 	}
 	state := &n.leadership.sequencer
-	uncommittedCount := n.lastIndex - n.commitIndex
-	if len(state.queue) == 0 || uncommittedCount >= maxUncommittedFullEntryCount ||
-		uncommittedCount >= maxUncommittedEntryCount && state.queueBytes < maxEntryBytes {
+	uncommittedCount, queuedBytes := n.lastIndex-n.commitIndex, state.urgent.sizeBytes+state.ordinary.sizeBytes
+	if queuedBytes == 0 || uncommittedCount >= maxUncommittedFullEntryCount ||
+		uncommittedCount >= maxUncommittedEntryCount && queuedBytes < maxEntryBytes {
 		return
 	}
-	count, sizeBytes := 0, 0
-	for ; count < len(state.queue) && sizeBytes < maxEntryBytes; count++ {
-		sizeBytes += state.queue[count].getEncodedBytes()
-	}
-	// The records are concurrent, so any order is valid. Grouping them by proposer yields the fewest batches.
-	slices.SortStableFunc(state.queue[:count], func(a, b record) int { return cmp.Compare(a.proposerID, b.proposerID) })
-	if n.appendRecords(state.queue[:count]) {
-		state.queue = slices.Delete(state.queue, 0, count)
-		state.queueBytes -= sizeBytes
-	}
+	state.packEntry(n.appendRecords)
 }
 
 // AppendForMembership appends command only if this member leads, Membership.Index is membershipIndex, and no later

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -32,6 +33,13 @@ const (
 )
 
 func (k commandKind) isTxn() bool { return k == kindTxn || k == kindDeltaTxn }
+
+// IsUrgentCommand reports whether command must not wait behind clients' writes: a delayed renewal loses its lease, and
+// the other commands bound the storage size.
+func IsUrgentCommand(command []byte) bool {
+	urgentKinds := []commandKind{kindLeaseRenew, kindCommitNotice, kindAlarm, kindPolicy}
+	return len(command) > 0 && slices.Contains(urgentKinds, commandKind(command[0]))
+}
 
 // Field numbers of the payloads that have no generated message.
 const (

@@ -138,6 +138,8 @@ func (m *machine) Apply(batches []consensus.Batch) ([]any, error) {
 	return values, err
 }
 
+func (*machine) IsUrgentCommand(command []byte) bool { return mvcc.IsUrgentCommand(command) }
+
 func (m *machine) addHashSample(sample hashSample) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -34,3 +34,19 @@ func TestScenarioManyLeasesExpireOnIdleCluster(t *testing.T) {
 		}
 	})
 }
+
+func TestScenarioOverloadedMemberAcceptsRenewal(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		stopClients(c)
+		grantLeases(c, 1)
+		p, isOverloaded, isRenewed := members[1].process, false, false
+		p.schedule(0, func() {
+			for !isOverloaded {
+				c.workload.proposeCommand(p, mvcc.EncodeLeaseRevoke(&pb.LeaseRevokeRequest{}), nil, func() { isOverloaded = true })
+			}
+			command := mvcc.EncodeLeaseRenew(&pb.LeaseKeepAliveRequest{ID: firstScenarioLeaseID})
+			c.workload.proposeCommand(p, command, func(response any) { isRenewed = response.(*pb.LeaseKeepAliveResponse).TTL > 0 }, nil)
+		})
+		requireCondition(c, "the lease is renewed", func() bool { return isRenewed })
+	})
+}
