@@ -148,11 +148,15 @@ func TestDamageDoesNotLeaveThroughSnapshot(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, append([]byte{original[0] + 1}, original[1:]...), 0o600))
 		snapshot, err := s.AcquireSnapshot()
 		require.NoError(t, err)
-		if reader, err := snapshot.GetReader(file.Name); err == nil { // The file is served from memory.
-			content, err := io.ReadAll(io.NewSectionReader(reader, 0, file.SizeBytes))
-			require.NoError(t, err)
+		var content []byte
+		reader, err := snapshot.GetReader(file.Name)
+		if err == nil {
+			content, err = io.ReadAll(io.NewSectionReader(reader, 0, file.SizeBytes))
+		}
+		if err == nil { // The file is served from memory.
 			require.Equal(t, original, content, file.Name)
 		} else {
+			require.Empty(t, content, file.Name)
 			require.ErrorIs(t, err, storage.ErrCorrupt)
 			_, err = s.Maintain()
 			require.ErrorIs(t, err, storage.ErrCorrupt)

@@ -28,6 +28,7 @@ func (j *job) writeIndexFile() error {
 	var encoder index.BlockEncoder
 	finishBlock := func() {
 		offset := file.sizeBytes.Load() + int64(len(j.pending))
+		info.blockOffsets = append(info.blockOffsets, offset)
 		j.pending = record.AppendFrame(j.pending, uint32(offset), encoder.FinishBlock())
 	}
 	var keyCount int64
@@ -68,8 +69,8 @@ func (j *job) writeIndexFile() error {
 	})
 }
 
-// loadIndex returns the tree in the index file, with the records from replayStart on applied.
-func (r *reader) loadIndex(replayStart record.Address) (*index.Tree, error) {
+// loadIndex returns the tree in the index file, with the later records applied. It sets info.blockOffsets.
+func (r *reader) loadIndex(info *indexFileInfo) (*index.Tree, error) {
 	var builder index.Loader
 	file := r.files.indexFile
 	for offset := int64(0); file != nil && offset < file.sizeBytes.Load(); {
@@ -80,9 +81,10 @@ func (r *reader) loadIndex(replayStart record.Address) (*index.Tree, error) {
 		if err != nil {
 			return nil, err
 		}
+		info.blockOffsets = append(info.blockOffsets, offset)
 		offset += int64(frameBytes)
 	}
-	err := r.files.scanRecords(replayStart, r.log.End, func(current *record.Record) bool {
+	err := r.files.scanRecords(info.Log.End, r.log.End, func(current *record.Record) bool {
 		if current.Kind != record.EmptyRevision {
 			builder.AddRecord(current)
 		}

@@ -77,6 +77,9 @@ type indexFileInfo struct {
 	Log logState
 	// BaseRevision is the revision at and below which the file has no tombstones.
 	BaseRevision kv.Revision
+
+	// blockOffsets holds the offset of each frame. It is collected when the file is written or loaded.
+	blockOffsets []int64
 }
 
 func newManifest() *manifest {

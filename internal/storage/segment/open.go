@@ -159,7 +159,8 @@ func (e *Engine) openActiveFile() error {
 }
 
 func (e *Engine) rebuildIndex() (err error) {
-	if e.tree, err = e.loadIndex(e.persisted.Index.Log.End); err != nil {
+	e.tree, err = e.loadIndex(&e.persisted.Index)
+	if err != nil {
 		return err
 	}
 	keys := e.tree.Freeze()

@@ -34,7 +34,8 @@ func (s *snapshot) GetMetadata() []byte { return s.manifest.Metadata }
 
 func (s *snapshot) ListFiles() []storage.SnapshotFile { return s.manifest.listFiles() }
 
-// GetReader verifies the whole file first, so that damage on this disk does not spread to other members or backups.
+// GetReader returns only verified bytes, so that damage on this disk does not spread to other members or backups. A
+// log or packed file has a bounded size, and is verified as a whole first.
 func (s *snapshot) GetReader(name string) (io.ReaderAt, error) {
 	if name == manifestName {
 		return bytes.NewReader(s.manifest.encoded), nil
@@ -51,6 +52,9 @@ func (s *snapshot) GetReader(name string) (io.ReaderAt, error) {
 	}
 	file := stored[slices.IndexFunc(stored, func(file *storedFile) bool { return file.name == name })]
 	content := io.NewSectionReader(bulkReader{s.engine, file}, 0, listed[position].SizeBytes)
+	if name == s.manifest.Index.Name {
+		return &indexReader{engine: s.engine, content: content, info: s.manifest.Index}, nil
+	}
 	err := s.engine.runRead(func() error {
 		if listed[position].Digest == "" {
 			return verifyRecords(content, s.manifest.Active.Start)
