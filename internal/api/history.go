@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -29,13 +30,16 @@ func newHistoryServer(base *service, watches *watchServer) *historyServer {
 	return &historyServer{service: base, watches: watches, restoreStreams: semaphore.NewWeighted(1)}
 }
 
-func (s *historyServer) ListVersions(
-	ctx context.Context, request *historypb.ListVersionsRequest,
-) (*historypb.ListVersionsResponse, error) {
-	if err := s.prepareRead(ctx, false); err != nil {
-		return nil, err
-	}
-	return s.Backend.GetStore().ListVersions(request)
+// registerService registers the service, with handlers that can return a response together with its memory reservation.
+func (s *historyServer) registerService(server *grpc.Server, metrics *requestMetrics) {
+	description := historypb.History_ServiceDesc
+	replaceHandler(&description, metrics, historypb.History_ListVersions_FullMethodName, s.handleListVersions)
+	replaceHandler(&description, metrics, historypb.History_Restore_FullMethodName, s.handleRestore)
+	server.RegisterService(&description, s)
+}
+
+func (s *historyServer) handleListVersions(ctx context.Context, request *historypb.ListVersionsRequest) (any, error) {
+	return s.serveRead(ctx, func(budget *reservation) (any, error) { return s.Backend.GetStore().ListVersions(request, budget) })
 }
 
 func (s *historyServer) ResolveTime(
@@ -61,7 +65,7 @@ func (s *historyServer) GetRetention(
 	return response, nil
 }
 
-func (s *historyServer) Restore(ctx context.Context, request *historypb.RestoreRequest) (*historypb.RestoreResponse, error) {
+func (s *historyServer) handleRestore(ctx context.Context, request *historypb.RestoreRequest) (any, error) {
 	if proto.Size(request) > s.MaxRequestBytes {
 		return nil, rpctypes.ErrGRPCRequestTooLarge
 	}
@@ -90,7 +94,7 @@ func (s *historyServer) RestoreStream(stream historypb.History_RestoreStreamServ
 	if err != nil {
 		return err
 	}
-	return stream.SendAndClose(response)
+	return stream.SendMsg(response)
 }
 
 // receiveWrites merges the messages of stream into writes, until the client closes it.
@@ -115,16 +119,24 @@ func (s *historyServer) receiveWrites(stream historypb.History_RestoreStreamServ
 	}
 }
 
-func (s *historyServer) executeRestore(ctx context.Context, request *historypb.RestoreRequest) (*historypb.RestoreResponse, error) {
+func (s *historyServer) executeRestore(ctx context.Context, request *historypb.RestoreRequest) (any, error) {
 	err := s.prepareRead(ctx, false)
 	if err != nil {
 		return nil, err
 	}
-	response, command, err := s.Backend.GetStore().PlanRestore(ctx, request)
-	if err != nil || command == nil {
-		return response, err
+	var command []byte
+	response, budget, err := readWithBudget(ctx, s.service, func(budget *reservation) (planned any, err error) {
+		planned, command, err = s.Backend.GetStore().PlanRestore(request, budget)
+		return planned, err
+	})
+	defer budget.releaseMemory()
+	if err == nil && command != nil {
+		response, err = s.executeCommand(ctx, command)
 	}
-	return executeCommand[historypb.RestoreResponse](ctx, s.service, command)
+	if err != nil {
+		return nil, err
+	}
+	return s.encodeIfReserved(response, budget)
 }
 
 func (s *historyServer) Purge(ctx context.Context, request *historypb.PurgeRequest) (*historypb.PurgeResponse, error) {

@@ -84,6 +84,12 @@ type limitedConnection struct {
 	net.Conn
 	limiter         *intakeLimiter
 	incompleteCount atomic.Int64
+	isClosed        atomic.Bool
+}
+
+func (c *limitedConnection) Close() error {
+	c.isClosed.Store(true)
+	return c.Conn.Close()
 }
 
 func (*limitedConnection) AuthType() string { return "listener" }

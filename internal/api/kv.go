@@ -2,8 +2,10 @@ package api
 
 import (
 	"context"
+	"errors"
 	"path"
 	"slices"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -12,23 +14,23 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
-	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
 // kvServer implements pb.KVServer.
 type kvServer struct {
 	pb.UnimplementedKVServer
 	*service
-	memory     *responseMemory
 	prefetcher *pagePrefetcher
+	// waitingResultBytes is the size of the mvcc.PendingTxn values whose reads wait.
+	waitingResultBytes atomic.Int64
 }
 
 // registerService registers the service. The frequent calls get handlers that use receiveRequest, and that can return a
 // large response encoded, together with its memory reservation.
 func (s *kvServer) registerService(server *grpc.Server, metrics *requestMetrics) {
 	description := pb.KV_ServiceDesc
-	description.Methods = slices.Clone(description.Methods)
 	replaceHandler(&description, metrics, pb.KV_Range_FullMethodName, s.handleRange)
 	replaceHandler(&description, metrics, pb.KV_Put_FullMethodName, s.handlePut)
 	replaceHandler(&description, metrics, pb.KV_DeleteRange_FullMethodName, s.handleDeleteRange)
@@ -42,6 +44,7 @@ func replaceHandler[Request any](
 	info := &grpc.UnaryServerInfo{FullMethod: fullMethod}
 	handleAny := func(ctx context.Context, request any) (any, error) { return handle(ctx, request.(*Request)) }
 	index := slices.IndexFunc(description.Methods, func(method grpc.MethodDesc) bool { return method.MethodName == path.Base(fullMethod) })
+	description.Methods = slices.Clone(description.Methods)
 	description.Methods[index].Handler = func(
 		_ any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor,
 	) (any, error) {
@@ -55,7 +58,7 @@ func replaceHandler[Request any](
 }
 
 func (s *kvServer) handlePut(ctx context.Context, request *pb.PutRequest) (any, error) {
-	budget := &reservation{memory: s.memory}
+	budget := s.reads.newReservation(ctx)
 	response, err := s.executeOperation(ctx, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: request}}, budget)
 	if err != nil {
 		return nil, err
@@ -65,7 +68,7 @@ func (s *kvServer) handlePut(ctx context.Context, request *pb.PutRequest) (any, 
 
 func (s *kvServer) handleDeleteRange(ctx context.Context, request *pb.DeleteRangeRequest) (any, error) {
 	op := &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}}
-	budget := &reservation{memory: s.memory}
+	budget := s.reads.newReservation(ctx)
 	response, err := s.executeOperation(ctx, op, budget)
 	if err != nil {
 		return nil, err
@@ -74,26 +77,12 @@ func (s *kvServer) handleDeleteRange(ctx context.Context, request *pb.DeleteRang
 }
 
 func (s *kvServer) handleTxn(ctx context.Context, request *pb.TxnRequest) (any, error) {
-	budget := &reservation{memory: s.memory}
+	budget := s.reads.newReservation(ctx)
 	response, err := s.executeTxn(ctx, request, budget)
 	if err != nil {
 		return nil, err
 	}
 	return s.encodeIfReserved(response, budget)
-}
-
-// encodeIfReserved returns response, or its encoding if that has to carry a reservation.
-func (s *kvServer) encodeIfReserved(response interface{ GetHeader() *pb.ResponseHeader }, budget *reservation) (any, error) {
-	if budget.isEmpty() {
-		return response, nil
-	}
-	defer budget.releaseMemory()
-	s.fillHeader(response.GetHeader())
-	encoded, err := wire.Codec{}.Marshal(response)
-	if err != nil {
-		return nil, err
-	}
-	return budget.transferTo(encoded), nil
 }
 
 func (s *kvServer) executeOperation(ctx context.Context, op *pb.RequestOp, budget *reservation) (*pb.ResponseOp, error) {
@@ -120,11 +109,17 @@ func (s *kvServer) executeTxn(ctx context.Context, request *pb.TxnRequest, budge
 		return nil, rpctypes.ErrGRPCRequestTooLarge
 	}
 	result, err := s.executeCommand(ctx, command)
-	if pending, isPending := result.(*mvcc.PendingTxn); isPending {
-		return s.completeTxn(ctx, pending, budget)
+	pending, isPending := result.(*mvcc.PendingTxn)
+	if !isPending {
+		response, _ = result.(*pb.TxnResponse)
+		return response, err
 	}
-	response, _ = result.(*pb.TxnResponse)
-	return response, err
+	response, err = s.completeTxn(pending, budget)
+	if err != nil {
+		return nil, grpcstatus.Errorf(codes.Unknown, "revstore: the transaction was applied, but its ranges cannot be returned: %s",
+			grpcstatus.Convert(err).Message())
+	}
+	return response, nil
 }
 
 func (s *kvServer) readTxn(
@@ -137,23 +132,31 @@ func (s *kvServer) readTxn(
 	if err := s.prepareRead(ctx, isSerializable); err != nil {
 		return nil, err
 	}
-	err = budget.runRead(ctx, func() (err error) {
+	err = budget.runRead(func() (err error) {
 		response, err = s.Backend.GetStore().ReadTxn(command, budget)
 		return err
 	})
 	return response, err
 }
 
-func (s *kvServer) completeTxn(ctx context.Context, pending *mvcc.PendingTxn, budget *reservation) (response *pb.TxnResponse, err error) {
-	err = budget.runRead(ctx, func() (err error) {
-		response, err = s.Backend.GetStore().CompleteTxn(ctx, pending, budget)
+func (s *kvServer) completeTxn(pending *mvcc.PendingTxn, budget *reservation) (response *pb.TxnResponse, err error) {
+	read := func() (err error) {
+		response, err = s.Backend.GetStore().CompleteTxn(pending, budget)
 		return err
-	})
-	if err != nil {
-		return nil, grpcstatus.Errorf(codes.Unknown, "revstore: the transaction was applied, but its ranges cannot be returned: %s",
-			grpcstatus.Convert(err).Message())
 	}
-	return response, nil
+	err = budget.tryRead(read)
+	if !errors.Is(err, mvcc.ErrBudgetExceeded) {
+		return response, err
+	}
+	// Ranges between two writes cannot be read again, so they stay in memory during the wait.
+	sizeBytes := int64(pending.GetSizeBytes())
+	otherBytes := s.waitingResultBytes.Add(sizeBytes) - sizeBytes
+	defer s.waitingResultBytes.Add(-sizeBytes)
+	if sizeBytes > mvcc.UnaccountedBytes && otherBytes >= int64(s.Memory.GetBytes(membudget.ApplyResults)) {
+		return nil, errResponseMemoryExhausted
+	}
+	err = budget.retryRead(err, read)
+	return response, err
 }
 
 // classifyTxn reports whether every operation is a range, and whether every one is a serializable range. A transaction

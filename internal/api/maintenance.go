@@ -81,11 +81,14 @@ func (s *maintenanceServer) Defragment(context.Context, *pb.DefragmentRequest) (
 }
 
 func (s *maintenanceServer) HashKV(ctx context.Context, request *pb.HashKVRequest) (*pb.HashKVResponse, error) {
-	return s.Backend.GetStore().HashKeys(ctx, request.Revision)
+	response, _, err := readWithBudget(ctx, s.service, func(budget *reservation) (*pb.HashKVResponse, error) {
+		return s.Backend.GetStore().HashKeys(request.Revision, budget)
+	})
+	return response, err
 }
 
 func (s *maintenanceServer) Hash(ctx context.Context, _ *pb.HashRequest) (*pb.HashResponse, error) {
-	response, err := s.Backend.GetStore().HashKeys(ctx, 0)
+	response, err := s.HashKV(ctx, &pb.HashKVRequest{})
 	return &pb.HashResponse{Header: response.GetHeader(), Hash: response.GetHash()}, err
 }
 

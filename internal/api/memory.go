@@ -2,194 +2,105 @@ package api
 
 import (
 	"context"
-	"errors"
-	"runtime"
 	"sync/atomic"
-	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/mem"
-	grpcstatus "google.golang.org/grpc/status"
 
-	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/membudget"
 )
+
+// sizeClass separates reads by their memory or by their work, so that none waits behind much larger ones.
+type sizeClass int
 
 const (
-	// unaccountedBytes is the size up to which a response needs no reservation, so that point reads never wait.
-	unaccountedBytes     = 64 << 10
-	reservationStepBytes = 256 << 10
-	// maxShareDivisor limits one response to that fraction of Config.ResponseMemoryBytes.
-	maxShareDivisor = 8
-	// reclaimInterval is the wait for memory after which abandoned reservations are collected.
-	reclaimInterval = time.Second
-	// minTrackedCapacityBytes exceeds the capacity up to which gRPC does not return a buffer to its pool.
-	minTrackedCapacityBytes = 2 << 10
+	smallClass sizeClass = iota
+	mediumClass
+	largeClass
+
+	classCount
 )
 
-var errResponseMemoryExhausted = grpcstatus.Error(codes.ResourceExhausted,
-	"revstore: too many large responses are in progress: retry, or set a lower limit")
+var classNames = [classCount]string{"small", "medium", "large"}
 
-// responseMemory bounds the memory of range responses, from the start of the read until gRPC has sent them.
-// Responses of up to maxShareBytes share a pool. Larger ones, up to mvcc.MaxResponseBytes, take turns.
-//
-// A read grows its reservation without waiting. If that fails, it frees everything, waits, and starts again. No
-// request waits while it holds memory or a view, so there is no deadlock.
-type responseMemory struct {
-	shared, exclusive *semaphore.Weighted
-	// readers limits the running reads that use the shared pool to half the cores, which leaves the others to writes.
-	readers       *semaphore.Weighted
-	maxShareBytes int
-	timeout       time.Duration
-	isReclaiming  atomic.Bool
+// A small or a medium response takes at most this fraction of its pool. A large one may take all of it.
+const (
+	smallResponseDivisor  = 32
+	mediumResponseDivisor = 8
+)
+
+// memoryPool is the memory of the responses of one sizeClass.
+type memoryPool struct {
+	available        *semaphore.Weighted
+	maxResponseBytes int
+	waiterCount      atomic.Int64
+	usedBytes        prometheus.Gauge
 }
 
-func newResponseMemory(config Config) *responseMemory {
-	return &responseMemory{
-		shared: semaphore.NewWeighted(int64(config.ResponseMemoryBytes)), exclusive: semaphore.NewWeighted(1),
-		readers:       semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
-		maxShareBytes: config.ResponseMemoryBytes / maxShareDivisor, timeout: config.RequestTimeout,
+func newMemoryPools(memory membudget.Budget, registry prometheus.Registerer) [classCount]*memoryPool {
+	usedBytes := promauto.With(registry).NewGaugeVec(prometheus.GaugeOpts{
+		Name: "revstore_response_memory_bytes", Help: "Memory of the responses that are being read or sent.",
+	}, []string{"size"})
+	newPool := func(class sizeClass, share membudget.Share, responseDivisor int) *memoryPool {
+		sizeBytes := memory.GetBytes(share)
+		return &memoryPool{
+			available: semaphore.NewWeighted(int64(sizeBytes)), maxResponseBytes: sizeBytes / responseDivisor,
+			usedBytes: usedBytes.WithLabelValues(classNames[class]),
+		}
+	}
+	return [classCount]*memoryPool{
+		newPool(smallClass, membudget.SmallResponses, smallResponseDivisor),
+		newPool(mediumClass, membudget.MediumResponses, mediumResponseDivisor),
+		newPool(largeClass, membudget.LargeResponses, 1),
 	}
 }
 
-// reservation is the memory of one response. It implements mvcc.Budget.
-type reservation struct {
-	memory                 *responseMemory
-	usedBytes, sharedBytes int
-	isExclusive, isReader  bool
+// allocation is memory that was taken from a pool. The zero value is empty.
+type allocation struct {
+	pool      *memoryPool
+	sizeBytes int
 }
 
-func (r *reservation) Reserve(sizeBytes int) bool {
-	r.usedBytes += sizeBytes
-	switch missingBytes := r.usedBytes - unaccountedBytes - r.sharedBytes; {
-	case r.isExclusive:
-		return r.usedBytes <= mvcc.MaxResponseBytes
-	case missingBytes <= 0:
-		return true
-	case r.usedBytes > r.memory.maxShareBytes || !r.tryBecomeReader() || !r.memory.shared.TryAcquire(int64(missingBytes+reservationStepBytes)):
+// waitForAllocation serves its callers in order.
+func (p *memoryPool) waitForAllocation(ctx context.Context, sizeBytes int) (allocation, error) {
+	p.waiterCount.Add(1)
+	defer p.waiterCount.Add(-1)
+	err := p.available.Acquire(ctx, int64(sizeBytes))
+	if err != nil {
+		return allocation{}, err
+	}
+	p.usedBytes.Add(float64(sizeBytes))
+	return allocation{p, sizeBytes}, nil
+}
+
+// tryGrow makes a an allocation of sizeBytes in pool, if that needs no wait.
+func (a *allocation) tryGrow(pool *memoryPool, sizeBytes int) bool {
+	addedBytes := sizeBytes
+	if pool == a.pool {
+		addedBytes -= a.sizeBytes
+	}
+	if !pool.available.TryAcquire(int64(addedBytes)) {
 		return false
-	default:
-		r.sharedBytes += missingBytes + reservationStepBytes
-		return true
 	}
-}
-
-func (r *reservation) tryBecomeReader() bool {
-	r.isReader = r.isReader || r.memory.readers.TryAcquire(1)
-	return r.isReader
-}
-
-func (r *reservation) releaseReader() {
-	if r.isReader {
-		r.isReader = false
-		r.memory.readers.Release(1)
+	pool.usedBytes.Add(float64(addedBytes))
+	if pool != a.pool {
+		a.shrinkTo(0)
 	}
+	*a = allocation{pool, sizeBytes}
+	return true
 }
 
-// shrinkShare returns all but sharedBytes to the pool.
-func (r *reservation) shrinkShare(sharedBytes int) {
-	if excessBytes := r.sharedBytes - max(sharedBytes, 0); excessBytes > 0 {
-		r.sharedBytes -= excessBytes
-		r.memory.shared.Release(int64(excessBytes))
+// shrinkTo returns all but sizeBytes to the pool.
+func (a *allocation) shrinkTo(sizeBytes int) {
+	excessBytes := a.sizeBytes - sizeBytes
+	if excessBytes <= 0 {
+		return
 	}
-}
-
-func (r *reservation) releaseMemory() {
-	r.shrinkShare(0)
-	if r.isExclusive {
-		r.memory.exclusive.Release(1)
+	a.pool.usedBytes.Sub(float64(excessBytes))
+	a.pool.available.Release(int64(excessBytes))
+	a.sizeBytes = sizeBytes
+	if sizeBytes == 0 {
+		a.pool = nil
 	}
-	r.usedBytes, r.isExclusive = 0, false
-}
-
-// isEmpty reports whether the response was small enough to need no reservation.
-func (r *reservation) isEmpty() bool { return r.sharedBytes == 0 && !r.isExclusive }
-
-// tryRead calls read, which uses r as its budget, once. After an error, the caller must call releaseMemory.
-func (r *reservation) tryRead(read func() error) error {
-	err := read()
-	r.releaseReader()
-	r.shrinkShare(r.usedBytes - unaccountedBytes)
-	return err
-}
-
-// runRead calls read, which uses r as its budget, until it has had enough memory. After an error, r is empty.
-func (r *reservation) runRead(ctx context.Context, read func() error) error {
-	defer r.releaseReader()
-	for {
-		err := r.tryRead(read)
-		if err == nil {
-			return nil
-		}
-		canRetry, needsExclusive := errors.Is(err, mvcc.ErrBudgetExceeded) && !r.isExclusive, r.usedBytes > r.memory.maxShareBytes
-		if r.releaseMemory(); !canRetry {
-			return err
-		}
-		if err := r.waitForMemory(ctx, needsExclusive); err != nil {
-			return err
-		}
-	}
-}
-
-// waitForMemory makes the empty reservation exclusive, or gives it the largest share.
-func (r *reservation) waitForMemory(ctx context.Context, needsExclusive bool) (err error) {
-	m := r.memory
-	boundedCtx, cancel := context.WithTimeout(ctx, m.timeout)
-	defer cancel()
-	defer time.AfterFunc(reclaimInterval, m.reclaimAbandoned).Stop()
-	if needsExclusive {
-		err = m.exclusive.Acquire(boundedCtx, 1)
-		r.isExclusive = err == nil
-	} else if err = m.readers.Acquire(boundedCtx, 1); err == nil {
-		r.isReader = true
-		if err = m.shared.Acquire(boundedCtx, int64(m.maxShareBytes)); err == nil {
-			r.sharedBytes = m.maxShareBytes
-		}
-	}
-	if err != nil && ctx.Err() == nil {
-		return errResponseMemoryExhausted
-	}
-	return err
-}
-
-// reclaimAbandoned releases the reservations of closed connections. gRPC leaves their unsent buffers to the garbage
-// collector, which on an idle member runs only every two minutes.
-func (m *responseMemory) reclaimAbandoned() {
-	if m.isReclaiming.CompareAndSwap(false, true) {
-		runtime.GC()
-		time.AfterFunc(reclaimInterval, func() { m.isReclaiming.Store(false) })
-	}
-}
-
-// transferTo moves the reservation to message, and leaves r empty. Freeing the message's last buffer releases it.
-func (r *reservation) transferTo(message mem.BufferSlice) mem.BufferSlice {
-	moved := *r
-	*r = reservation{memory: r.memory}
-	if moved.isEmpty() {
-		return message
-	}
-	last := &message[len(message)-1]
-	tracker := &bufferTracker{reservation: &moved, buffer: *last}
-	tracker.cleanup = runtime.AddCleanup(tracker, (*reservation).releaseMemory, &moved)
-	data := (*last).ReadOnlyData()
-	if cap(data) < minTrackedCapacityBytes {
-		data = append(make([]byte, 0, minTrackedCapacityBytes), data...)
-	}
-	*last = mem.NewBuffer(&data, tracker)
-	return message
-}
-
-// bufferTracker is the pool of one buffer, which tells it when gRPC frees that buffer.
-type bufferTracker struct {
-	mem.NopBufferPool
-	reservation *reservation
-	buffer      mem.Buffer
-	cleanup     runtime.Cleanup
-}
-
-// Put implements mem.BufferPool.
-func (t *bufferTracker) Put(*[]byte) {
-	t.cleanup.Stop()
-	t.buffer.Free()
-	t.reservation.releaseMemory()
 }

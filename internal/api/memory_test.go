@@ -3,10 +3,14 @@ package api_test
 import (
 	"context"
 	"fmt"
+	"math"
+	"net"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -16,24 +20,28 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/membudget"
 )
 
-// With these sizes, a range of sharedKeyCount keys uses the shared pool, and one of all keys is exclusive.
+// With these sizes, a range of mediumKeyCount keys is a medium response, and one of all keys a large one.
 const (
-	responseMemoryBytes = 8 << 20
-	storedKeyCount      = 30
-	sharedKeyCount      = 9
+	storedKeyCount = 30
+	mediumKeyCount = 9
 )
 
-func startServerWithLargeValues(t *testing.T, requestTimeout time.Duration) *testServer {
-	server := startTestServer(t, api.Config{ResponseMemoryBytes: responseMemoryBytes, RequestTimeout: requestTimeout})
+func startServerWithLargeValues(t *testing.T, config api.Config) *testServer {
+	config.Memory = membudget.MinBudget
+	server := startTestServer(t, config)
 	for index := range storedKeyCount {
 		_, err := server.client.Put(server.ctx, fmt.Sprintf("key%02d", index), strings.Repeat("v", 100<<10))
 		require.NoError(t, err)
 	}
 	return server
 }
+
+var acceptLargeResponse = grpc.MaxCallRecvMsgSize(math.MaxInt32)
 
 func newLimitedRange(limit int64) *pb.RangeRequest {
 	return &pb.RangeRequest{Key: []byte("key"), RangeEnd: []byte("kez"), Limit: limit}
@@ -64,10 +72,10 @@ func (s *testServer) waitUntilRangeSucceeds(t *testing.T, limit int64) {
 }
 
 func TestConcurrentLargeReadsTakeTurns(t *testing.T) {
-	server := startServerWithLargeValues(t, testTimeout)
+	server := startServerWithLargeValues(t, api.Config{RequestTimeout: testTimeout, StallTimeout: testTimeout})
 	var group errgroup.Group
 	for index := range 60 {
-		limit := []int{1, sharedKeyCount, storedKeyCount}[index%3]
+		limit := []int{1, mediumKeyCount, storedKeyCount}[index%3]
 		get := clientv3.OpGet("key", clientv3.WithPrefix(), clientv3.WithLimit(int64(limit)))
 		request := []clientv3.Op{
 			get, clientv3.OpTxn(nil, []clientv3.Op{get}, nil), clientv3.OpTxn(nil, []clientv3.Op{get, clientv3.OpPut("other", "")}, nil),
@@ -92,6 +100,12 @@ func TestConcurrentLargeReadsTakeTurns(t *testing.T) {
 
 func TestStalledResponsesAreBoundedUntilTheyEnd(t *testing.T) {
 	readTxn := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: newLimitedRange(0)}}}}
+	touch := &pb.TxnRequest{}
+	for index := range 4 {
+		put := &pb.PutRequest{Key: fmt.Appendf(nil, "key%02d", index), IgnoreValue: true, PrevKv: true}
+		touch.Success = append(touch.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
+	}
+	listVersions := &historypb.ListVersionsRequest{Key: []byte("key"), RangeEnd: []byte("kez"), WithValues: true}
 	for name, test := range map[string]struct {
 		method            string
 		request           any
@@ -99,20 +113,27 @@ func TestStalledResponsesAreBoundedUntilTheyEnd(t *testing.T) {
 		maxCount          int
 		closesConnections bool
 	}{
-		"shared":            {pb.KV_Range_FullMethodName, newLimitedRange(sharedKeyCount), sharedKeyCount, 10, false},
-		"stream":            {pb.KV_RangeStream_FullMethodName, newLimitedRange(sharedKeyCount), sharedKeyCount, 10, false},
-		"exclusive":         {pb.KV_Range_FullMethodName, newLimitedRange(0), storedKeyCount, 1, false},
-		"transaction":       {pb.KV_Txn_FullMethodName, readTxn, storedKeyCount, 1, false},
-		"closed connection": {pb.KV_Range_FullMethodName, newLimitedRange(0), storedKeyCount, 1, true},
+		"medium":            {pb.KV_Range_FullMethodName, newLimitedRange(mediumKeyCount), mediumKeyCount, 10, false},
+		"stream":            {pb.KV_RangeStream_FullMethodName, newLimitedRange(mediumKeyCount), mediumKeyCount, 10, false},
+		"large":             {pb.KV_Range_FullMethodName, newLimitedRange(0), storedKeyCount, 5, false},
+		"transaction":       {pb.KV_Txn_FullMethodName, readTxn, storedKeyCount, 5, false},
+		"prev_kv":           {pb.KV_Txn_FullMethodName, touch, mediumKeyCount, 20, false},
+		"history":           {historypb.History_ListVersions_FullMethodName, listVersions, storedKeyCount, 5, false},
+		"closed connection": {pb.KV_Range_FullMethodName, newLimitedRange(0), storedKeyCount, 5, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			server := startServerWithLargeValues(t, 1500*time.Millisecond)
+			server := startServerWithLargeValues(t, api.Config{RequestTimeout: 1500 * time.Millisecond, StallTimeout: time.Hour})
 			var endFunctions []func()
 			for {
 				end, closeConnection, err := server.stallResponse(t, test.method, test.request)
 				if err != nil {
-					require.Equal(t, codes.ResourceExhausted, grpcstatus.Code(err), "%v", err)
+					expectedCode := codes.ResourceExhausted
+					if test.request == touch {
+						expectedCode = codes.Unknown // The write was applied.
+					}
+					require.Equal(t, expectedCode, grpcstatus.Code(err), "%v", err)
+					require.ErrorContains(t, err, "too many large responses")
 					break
 				}
 				if test.closesConnections {
@@ -132,9 +153,91 @@ func TestStalledResponsesAreBoundedUntilTheyEnd(t *testing.T) {
 	}
 }
 
+func TestStalledClientDoesNotExcludeOthers(t *testing.T) {
+	for name, limit := range map[string]int64{"medium": mediumKeyCount, "large": storedKeyCount} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			registry := prometheus.NewRegistry()
+			server := startServerWithLargeValues(t, api.Config{RequestTimeout: testTimeout, StallTimeout: time.Second, Registry: registry})
+			// The last of these finds the pool full, and gets its response once the earlier ones are disconnected.
+			for getMetricSum(registry, "revstore_stalled_messages_total") == 0 {
+				_, _, err := server.stallResponse(t, pb.KV_Range_FullMethodName, newLimitedRange(limit))
+				require.NoError(t, err)
+			}
+			_, err := server.kv.Range(server.ctx, newLimitedRange(limit))
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestStalledClientStaysConnectedWhileNoOneWaits(t *testing.T) {
+	const stallTimeout = 20 * time.Millisecond
+	registry := prometheus.NewRegistry()
+	server := startServerWithLargeValues(t, api.Config{StallTimeout: stallTimeout, Registry: registry})
+	stream, err := server.connection.NewStream(server.ctx, &grpc.StreamDesc{}, pb.KV_Range_FullMethodName)
+	require.NoError(t, err)
+	require.NoError(t, stream.SendMsg(newLimitedRange(0)))
+	time.Sleep(20 * stallTimeout)
+	response := &pb.RangeResponse{}
+	require.NoError(t, stream.RecvMsg(response))
+	require.Len(t, response.Kvs, storedKeyCount)
+	waitForMetric(t, registry, "revstore_response_memory_bytes", 0)
+}
+
+// slowConnection reads about 1.5 MB/s.
+type slowConnection struct{ net.Conn }
+
+func (c slowConnection) Read(buffer []byte) (int, error) {
+	time.Sleep(10 * time.Millisecond)
+	return c.Conn.Read(buffer[:min(len(buffer), 16<<10)])
+}
+
+func TestSlowClientStaysConnectedWhileOthersWait(t *testing.T) {
+	t.Parallel()
+	server := startServerWithLargeValues(t, api.Config{RequestTimeout: testTimeout, StallTimeout: 2 * time.Second})
+	connection, err := grpc.NewClient(server.connection.Target(), grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithStaticStreamWindowSize(64<<10), grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			dialed, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			return slowConnection{dialed}, err
+		}))
+	require.NoError(t, err)
+	defer connection.Close()
+	// One such response of 6 MB leaves too little memory to build another.
+	get := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: newLimitedRange(0)}}
+	request := &pb.TxnRequest{Success: []*pb.RequestOp{get, get}}
+	stream, err := connection.NewStream(server.ctx, &grpc.StreamDesc{}, pb.KV_Txn_FullMethodName, acceptLargeResponse)
+	require.NoError(t, err)
+	require.NoError(t, stream.SendMsg(request))
+	_, err = stream.Header()
+	require.NoError(t, err)
+	var group errgroup.Group
+	group.Go(func() error { return stream.RecvMsg(&pb.TxnResponse{}) })
+	_, err = server.kv.Txn(server.ctx, request, acceptLargeResponse)
+	require.NoError(t, err)
+	require.NoError(t, group.Wait())
+}
+
+func TestOversizedRangeIsRefusedWithoutHoldingIt(t *testing.T) {
+	server := startTestServer(t, api.Config{Memory: membudget.MinBudget})
+	for index := range 200 {
+		_, err := server.client.Put(server.ctx, fmt.Sprint("key", index), strings.Repeat("v", 100<<10))
+		require.NoError(t, err)
+	}
+	for _, target := range []pb.RangeRequest_SortTarget{pb.RangeRequest_KEY, pb.RangeRequest_MOD, pb.RangeRequest_VALUE} {
+		request := newLimitedRange(0)
+		request.SortTarget, request.SortOrder = target, pb.RangeRequest_ASCEND
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := server.kv.Range(server.ctx, request)
+		runtime.ReadMemStats(&after)
+		require.ErrorContains(t, err, "range response needs more than 16 MiB of memory")
+		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(4<<20), "sort target %s", target)
+	}
+}
+
 func TestRangeAtAppliedRevisionStillNeedsQuorum(t *testing.T) {
-	server := startServerWithLargeValues(t, 100*time.Millisecond)
-	request := newLimitedRange(sharedKeyCount)
+	server := startServerWithLargeValues(t, api.Config{RequestTimeout: 100 * time.Millisecond})
+	request := newLimitedRange(mediumKeyCount)
 	request.Revision = 2
 	response, err := server.kv.Range(server.ctx, request)
 	require.NoError(t, err)
@@ -144,4 +247,22 @@ func TestRangeAtAppliedRevisionStillNeedsQuorum(t *testing.T) {
 	server.removeLeader()
 	_, err = server.kv.Range(server.ctx, request)
 	require.ErrorContains(t, err, "request timed out")
+}
+
+// getMetricSum returns the sum of a counter or a gauge over all its labels.
+func getMetricSum(registry *prometheus.Registry, name string) (sum int) {
+	families, _ := registry.Gather()
+	for _, family := range families {
+		for _, metric := range family.Metric {
+			if family.GetName() == name {
+				sum += int(metric.Counter.GetValue() + metric.Gauge.GetValue())
+			}
+		}
+	}
+	return sum
+}
+
+func waitForMetric(t *testing.T, registry *prometheus.Registry, name string, expected int) {
+	t.Helper()
+	require.Eventually(t, func() bool { return getMetricSum(registry, name) == expected }, testTimeout, time.Millisecond, name)
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"hash/crc32"
 	"slices"
 	"sync"
@@ -15,8 +16,10 @@ import (
 )
 
 const (
-	// maxPrefetchedPageCount limits prefetched pages to half of Config.ResponseMemoryBytes.
-	maxPrefetchedPageCount = maxShareDivisor / 2
+	// maxPrefetchedPageCount limits prefetched pages to half of membudget.MediumResponses.
+	maxPrefetchedPageCount = mediumResponseDivisor / 2
+	// A page of up to minPrefetchedPageBytes is read faster than its read index is confirmed.
+	minPrefetchedPageBytes = 64 << 10
 	// prefetchedPageTTL is how long a prefetched page is kept for its request. A mispredicted page counts toward
 	// maxPrefetchedPageCount for that long, which also limits the rate of wasted reads.
 	prefetchedPageTTL = time.Second
@@ -32,7 +35,7 @@ const (
 // client with one endpoint, and N pages for a round robin over N. A page is prefetched once a stride has repeated.
 // It answers only an identical request at an explicit revision, so a misprediction cannot change a response.
 type pagePrefetcher struct {
-	memory           *responseMemory
+	limiter          *readLimiter
 	prefetches, hits prometheus.Counter
 
 	mutex sync.Mutex // Guards the fields below.
@@ -41,10 +44,10 @@ type pagePrefetcher struct {
 	pages   []*prefetchedPage
 }
 
-func newPagePrefetcher(memory *responseMemory, registry prometheus.Registerer) *pagePrefetcher {
+func newPagePrefetcher(limiter *readLimiter, registry prometheus.Registerer) *pagePrefetcher {
 	factory := promauto.With(registry)
 	return &pagePrefetcher{
-		memory: memory,
+		limiter: limiter,
 		prefetches: factory.NewCounter(prometheus.CounterOpts{
 			Name: "revstore_range_prefetches_total", Help: "Pages of lists that were read before their request.",
 		}),
@@ -81,7 +84,7 @@ func (p *pagePrefetcher) recordPage(store *mvcc.Store, request *pb.RangeRequest,
 	}
 }
 
-// prefetchPage reads the page that starts keyCount keys after that of previous. It never waits for memory. After an
+// prefetchPage reads the page that starts keyCount keys after that of previous. It never waits. After an
 // error, the page's request repeats the read and reports the error.
 func (p *pagePrefetcher) prefetchPage(store *mvcc.Store, previous *pb.RangeRequest, keyCount int64) {
 	request, err := store.AdvanceRange(previous, keyCount)
@@ -92,7 +95,7 @@ func (p *pagePrefetcher) prefetchPage(store *mvcc.Store, previous *pb.RangeReque
 	if !p.tryAddPage(page) {
 		return
 	}
-	result := newRangeResult(p.memory)
+	result := newRangeResult(context.Background(), p.limiter)
 	if err := result.budget.tryRead(func() error { return result.readKeys(store, request) }); err != nil {
 		result.releaseMemory()
 		page.result <- nil

@@ -14,6 +14,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/membudget"
 )
 
 const (
@@ -34,7 +35,7 @@ func formatListedKey(index int) string { return fmt.Sprintf("key%02d", index) }
 
 func startListServer(t *testing.T) *listServer {
 	server := &listServer{registry: prometheus.NewRegistry()}
-	server.testServer = startTestServer(t, api.Config{ResponseMemoryBytes: responseMemoryBytes, Registry: server.registry})
+	server.testServer = startTestServer(t, api.Config{Memory: membudget.MinBudget, Registry: server.registry})
 	for index := range listedPageCount * pageKeyCount {
 		response, err := server.client.Put(server.ctx, formatListedKey(index), strings.Repeat(formatListedKey(index), 60<<10))
 		require.NoError(t, err)
@@ -61,23 +62,13 @@ func (s *listServer) checkRange(t *testing.T, request *pb.RangeRequest) {
 	require.True(t, proto.Equal(expected, actual), "response to %v differs from the store", request)
 }
 
-func (s *listServer) getCounter(name string) int {
-	families, _ := s.registry.Gather()
-	for _, family := range families {
-		if family.GetName() == name {
-			return int(family.Metric[0].Counter.GetValue())
-		}
-	}
-	return -1
-}
-
 // triggerPrefetch requests three pages at the given stride, and returns the request of the fourth once that is prefetched.
 func (s *listServer) triggerPrefetch(t *testing.T, stridePageCount int) *pb.RangeRequest {
-	expectedCount := s.getCounter(prefetchesMetric) + 1
+	expectedCount := getMetricSum(s.registry, prefetchesMetric) + 1
 	for index := range 3 {
 		s.checkRange(t, s.newPageRequest(index*stridePageCount))
 	}
-	require.Eventually(t, func() bool { return s.getCounter(prefetchesMetric) == expectedCount }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return getMetricSum(s.registry, prefetchesMetric) == expectedCount }, testTimeout, time.Millisecond)
 	return s.newPageRequest(3 * stridePageCount)
 }
 
@@ -91,7 +82,7 @@ func TestPrefetchedPageHasContentOfItsRevisionAndCurrentHeader(t *testing.T) {
 			_, err = server.client.Put(server.ctx, formatListedKey(3*endpointCount*pageKeyCount), "later")
 			require.NoError(t, err)
 			server.checkRange(t, request)
-			require.Equal(t, 1, server.getCounter(hitsMetric))
+			require.Equal(t, 1, getMetricSum(server.registry, hitsMetric))
 		})
 	}
 }
@@ -111,7 +102,7 @@ func TestPrefetchedPageAnswersOnlyIdenticalRequest(t *testing.T) {
 		proto.Merge(other, difference)
 		server.checkRange(t, other)
 	}
-	require.Zero(t, server.getCounter(hitsMetric))
+	require.Zero(t, getMetricSum(server.registry, hitsMetric))
 }
 
 func TestPrefetchedPageStillNeedsQuorum(t *testing.T) {
@@ -137,7 +128,7 @@ func TestAbandonedPrefetchesReleaseTheirMemory(t *testing.T) {
 	t.Parallel()
 	server := startListServer(t)
 	// Without expiry, prefetching would stop once the memory is full, and a range would then fail.
-	for server.getCounter(prefetchesMetric) < 12 {
+	for getMetricSum(server.registry, prefetchesMetric) < 12 {
 		for pageIndex := range 3 {
 			server.checkRange(t, server.newPageRequest(pageIndex))
 		}

@@ -18,23 +18,22 @@ func (s *kvServer) handleRange(ctx context.Context, request *pb.RangeRequest) (a
 		return nil, err
 	}
 	store := s.Backend.GetStore()
-	result := newRangeResult(s.memory)
+	result := newRangeResult(ctx, s.reads)
 	defer result.releaseMemory()
 	var err error
 	if revision := kv.Revision(request.Revision); len(request.RangeEnd) > 0 && revision > 0 && revision <= store.GetRevision() {
 		// An applied revision never changes, so a later page of a list is read while the read index is confirmed. The
 		// confirmation takes longer, so it is the read that waits for a new goroutine to be scheduled.
 		readError := make(chan error, 1)
-		go func() { readError <- s.readPage(ctx, store, request, result) }()
+		go func() { readError <- s.readPage(store, request, result) }()
 		if err = cmp.Or(s.prepareRead(ctx, request.Serializable), <-readError); err == nil {
 			err = refreshHeader(store, request, result.summary.Header)
 		}
-		// A page that needs no reservation is read faster than its read index is confirmed.
-		if err == nil && result.summary.More && !result.budget.isEmpty() {
+		if err == nil && result.summary.More && result.budget.usedBytes > minPrefetchedPageBytes {
 			s.prefetcher.recordPage(store, request, result.summary.Count)
 		}
 	} else if err = s.prepareRead(ctx, request.Serializable); err == nil {
-		err = result.readRange(ctx, store, request)
+		err = result.readRange(store, request)
 	}
 	if err != nil {
 		return nil, err
@@ -44,37 +43,44 @@ func (s *kvServer) handleRange(ctx context.Context, request *pb.RangeRequest) (a
 }
 
 // readPage is rangeResult.readRange for a request that may have been prefetched.
-func (s *kvServer) readPage(ctx context.Context, store *mvcc.Store, request *pb.RangeRequest, result *rangeResult) error {
+func (s *kvServer) readPage(store *mvcc.Store, request *pb.RangeRequest, result *rangeResult) error {
 	if prefetched := s.prefetcher.takeResult(request); prefetched != nil {
+		prefetched.budget.ctx = result.budget.ctx
 		*result = *prefetched
 		return nil
 	}
-	return result.readRange(ctx, store, request)
+	return result.readRange(store, request)
 }
 
 // rangeResult is a range response that has not been passed to gRPC.
 type rangeResult struct {
 	budget reservation
 	// encoder holds the keys, and summary the other fields.
-	encoder wire.RangeEncoder
-	summary *pb.RangeResponse
+	encoder    wire.RangeEncoder
+	summary    *pb.RangeResponse
+	isMeasured bool
 }
 
-func newRangeResult(memory *responseMemory) *rangeResult {
-	return &rangeResult{budget: reservation{memory: memory}}
+func newRangeResult(ctx context.Context, limiter *readLimiter) *rangeResult {
+	return &rangeResult{budget: *limiter.newReservation(ctx)}
 }
 
 // readRange fills the empty result, and waits for memory if necessary.
-func (r *rangeResult) readRange(ctx context.Context, store *mvcc.Store, request *pb.RangeRequest) error {
-	return r.budget.runRead(ctx, func() error { return r.readKeys(store, request) })
+func (r *rangeResult) readRange(store *mvcc.Store, request *pb.RangeRequest) error {
+	return r.budget.runRead(func() error { return r.readKeys(store, request) })
 }
 
 // readKeys is one attempt of readRange.
 func (r *rangeResult) readKeys(store *mvcc.Store, request *pb.RangeRequest) (err error) {
-	if r.budget.isExclusive {
-		// A pass that keeps nothing refuses an oversized range without allocating 2 GiB first.
-		if _, err := store.VisitRange(request, &r.budget, func(*kv.KeyValue) {}); err != nil {
+	if r.budget.isLarge() && !r.isMeasured {
+		// A pass that keeps nothing refuses an oversized range without allocating the whole pool first.
+		sizeBytes, err := store.MeasureRange(request, r.budget.limiter.getMaxResponseBytes(), &r.budget)
+		if err != nil {
 			return err
+		}
+		r.isMeasured = true
+		if !r.budget.Reserve(sizeBytes) {
+			return mvcc.ErrBudgetExceeded
 		}
 		r.budget.usedBytes = 0
 	}
@@ -112,9 +118,9 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 	}
 	s.fillHeader(summary.Header)
 	for hasMore := true; hasMore; {
-		budget := &reservation{memory: s.memory}
+		budget := s.reads.newReservation(ctx)
 		var encoder wire.RangeEncoder
-		err := budget.runRead(ctx, func() (err error) {
+		err := budget.runRead(func() (err error) {
 			if hasMore, err = scan.VisitChunk(budget, encoder.AddKey); err != nil {
 				encoder.Reset()
 			}

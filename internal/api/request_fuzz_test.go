@@ -147,7 +147,7 @@ func FuzzRequests(f *testing.F) {
 		}
 
 		store := server.backend.store
-		expected, err := store.HashKeys(server.ctx, 0)
+		expected, err := store.HashKeys(0, mvcc.NewUnsharedBudget())
 		require.NoError(t, err)
 		follower, err := mvcc.Open(memory.New(), nil, nil)
 		require.NoError(t, err)
@@ -161,7 +161,7 @@ func FuzzRequests(f *testing.F) {
 		restarted, err := mvcc.Open(engine, engine.GetMetadata(), nil)
 		require.NoError(t, err)
 		for _, member := range []*mvcc.Store{follower, restarted} {
-			actual, err := member.HashKeys(server.ctx, 0)
+			actual, err := member.HashKeys(0, mvcc.NewUnsharedBudget())
 			require.NoError(t, err)
 			require.Equal(t, expected.Hash, actual.Hash)
 			require.Equal(t, store.GetHash(), member.GetHash())

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 
-	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
@@ -29,8 +29,8 @@ const (
 	defaultNoLeaderTimeout        = 3 * time.Second
 )
 
-// defaultResponseMemoryBytes holds 25 of the largest pages that kube-apiserver requests, at 2 KB an object.
-const defaultResponseMemoryBytes = 512 << 20
+// defaultStallTimeout frees memory well before the calls that wait for it time out.
+const defaultStallTimeout = 3 * time.Second
 
 // defaultBackupSendTimeout lets a client receive a backup as slowly as 20 KB/s.
 const defaultBackupSendTimeout = time.Minute
@@ -58,8 +58,10 @@ type Config struct {
 	MaxRequestBytes        int
 	MaxTxnOps              int
 	ProgressNotifyInterval time.Duration
-	// ResponseMemoryBytes bounds the range responses in memory, apart from one that exceeds an eighth of it.
-	ResponseMemoryBytes int
+	// Memory bounds the requests and responses in memory.
+	Memory membudget.Budget
+	// StallTimeout is how long a client may stop transferring a message whose memory other calls wait for.
+	StallTimeout time.Duration
 	// RequestTimeout bounds the wait for response memory or for the administration of a member.
 	RequestTimeout time.Duration
 	// NoLeaderTimeout is how long a stream that requires a leader stays open without one.
@@ -75,7 +77,7 @@ func (c Config) applyDefaults() Config {
 	c.MaxRequestBytes = cmp.Or(c.MaxRequestBytes, DefaultMaxRequestBytes)
 	c.MaxTxnOps = cmp.Or(c.MaxTxnOps, DefaultMaxTxnOps)
 	c.ProgressNotifyInterval = max(cmp.Or(c.ProgressNotifyInterval, DefaultProgressNotifyInterval), minProgressNotifyInterval)
-	c.ResponseMemoryBytes = cmp.Or(c.ResponseMemoryBytes, defaultResponseMemoryBytes)
+	c.StallTimeout = cmp.Or(c.StallTimeout, defaultStallTimeout)
 	c.RequestTimeout = cmp.Or(c.RequestTimeout, defaultRequestTimeout)
 	c.NoLeaderTimeout = cmp.Or(c.NoLeaderTimeout, defaultNoLeaderTimeout)
 	c.BackupSendTimeout = cmp.Or(c.BackupSendTimeout, defaultBackupSendTimeout)
@@ -99,7 +101,7 @@ type Server struct {
 // NewServer returns a server with every service registered.
 func NewServer(config Config) *Server {
 	config = config.applyDefaults()
-	base := &service{Config: config}
+	base := &service{Config: config, reads: newReadLimiter(config)}
 	stopping := make(chan struct{})
 	interceptor := &interceptor{service: base, intake: newIntakeLimiter(&base.breaker), metrics: newRequestMetrics(config.Registry), stopping: stopping}
 	server := grpc.NewServer(
@@ -118,13 +120,12 @@ func NewServer(config Config) *Server {
 	)
 
 	watches := newWatchServer(config)
-	memory := newResponseMemory(config)
-	(&kvServer{service: base, memory: memory, prefetcher: newPagePrefetcher(memory, config.Registry)}).registerService(server, interceptor.metrics)
+	(&kvServer{service: base, prefetcher: newPagePrefetcher(base.reads, config.Registry)}).registerService(server, interceptor.metrics)
 	pb.RegisterWatchServer(server, watches)
 	pb.RegisterLeaseServer(server, &leaseServer{service: base})
 	pb.RegisterClusterServer(server, &clusterServer{service: base})
 	pb.RegisterMaintenanceServer(server, &maintenanceServer{service: base})
-	historypb.RegisterHistoryServer(server, newHistoryServer(base, watches))
+	newHistoryServer(base, watches).registerService(server, interceptor.metrics)
 	grpc_health_v1.RegisterHealthServer(server, &healthServer{service: base})
 	interceptor.metrics.addMethods(server)
 	registerStoreMetrics(config.Registry, config.Backend)

@@ -12,6 +12,7 @@ import (
 type service struct {
 	Config
 	breaker overloadBreaker
+	reads   *readLimiter
 }
 
 // runWithTimeout calls a Backend method that administers members, and reports RequestTimeout as etcd does.

@@ -12,7 +12,7 @@ type Budget int64
 const Ample Budget = 0
 
 // MinBudget is the smallest budget whose shares can return a value of the default maximum size in any response.
-const MinBudget Budget = 48 << 20
+const MinBudget Budget = 64 << 20
 
 // Share identifies one use of memory.
 type Share int

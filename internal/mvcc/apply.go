@@ -45,6 +45,7 @@ func (a *applier) setMemoryBudget(memory membudget.Budget) {
 
 func (a *applier) applyBatches(batches []Batch) ([][]Result, error) {
 	defer a.releaseCommands()
+	a.results.usedBytes = 0
 	a.collectTxnCommands(batches)
 	results := make([][]Result, len(batches))
 	for i := range batches {
@@ -194,7 +195,8 @@ func (a *applier) applyTxn() (any, error) {
 	if response != nil {
 		a.results.usedBytes += evaluator.inlineUsage.sizeBytes + evaluator.intermediateUsage.sizeBytes
 	}
-	if ranges := append(evaluator.pendingRanges, evaluator.openRanges...); len(ranges) > 0 && err == nil {
+	ranges := append(evaluator.pendingRanges, evaluator.openRanges...)
+	if err == nil && (len(ranges) > 0 || evaluator.hasLargeResponse()) {
 		return &PendingTxn{response: response, ranges: ranges}, nil
 	}
 	return response, err

@@ -104,7 +104,7 @@ func TestResultsBeyondTheShareOfApplyAreReadAfterwards(t *testing.T) {
 		commands = append(commands, encodeOperations(t, put, newPut("a", "1"), newRangeOperation("a", "b"), newPut("b", "")))
 	}
 	results, _ := measureApply(commands...)
-	response, err := f.CompleteTxn(t.Context(), results[keyCount-1].Response.(*mvcc.PendingTxn), &byteBudget{mvcc.MaxResponseBytes})
+	response, err := f.CompleteTxn(results[keyCount-1].Response.(*mvcc.PendingTxn), &byteBudget{mvcc.MaxResponseBytes})
 	require.NoError(t, err)
 	require.Equal(t, value, string(response.Responses[0].GetResponsePut().PrevKv.Value))
 	require.Equal(t, []string{"a=1"}, formatPairs(response.Responses[2].GetResponseRange()))

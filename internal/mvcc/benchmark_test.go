@@ -65,7 +65,7 @@ func openStormStore(b *testing.B, directory string) *stormStore {
 		}
 	}
 	// This maps every page of the files, as in a member that has been running.
-	_, err = store.HashKeys(b.Context(), 0)
+	_, err = store.HashKeys(0, mvcc.NewUnsharedBudget())
 	require.NoError(b, err)
 	return s
 }
@@ -233,7 +233,7 @@ func BenchmarkLargeCommand(b *testing.B) {
 			}
 			request := &historypb.RestoreRequest{Source: &historypb.RestoreRequest_Revision{Revision: int64(revision)}}
 			request.Key, request.RangeEnd = keyspace.GetRange(0)
-			_, command, err := s.PlanRestore(s.b.Context(), request)
+			_, command, err := s.PlanRestore(request, mvcc.NewUnsharedBudget())
 			require.NoError(s.b, err)
 			return command, keyCount
 		}},

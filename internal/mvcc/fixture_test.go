@@ -181,6 +181,8 @@ func newCompareAndSwap(key, value string, modRevision int64) *pb.TxnRequest {
 // byteBudget implements mvcc.Budget.
 type byteBudget struct{ remainingBytes int }
 
+func (*byteBudget) AddWork(int) error { return nil }
+
 func (b *byteBudget) Reserve(sizeBytes int) bool {
 	b.remainingBytes -= sizeBytes
 	return b.remainingBytes >= 0

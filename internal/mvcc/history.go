@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/binary"
 	"slices"
 
@@ -63,13 +62,16 @@ func (t *pageToken) decode(data []byte) error {
 }
 
 // ListVersions returns one page of the changes to a key or range.
-func (s *Store) ListVersions(request *historypb.ListVersionsRequest) (*historypb.ListVersionsResponse, error) {
+func (s *Store) ListVersions(request *historypb.ListVersionsRequest, budget Budget) (*historypb.ListVersionsResponse, error) {
 	if len(request.Key) == 0 {
 		return nil, rpctypes.ErrGRPCEmptyKey
 	}
 	view := s.acquireView()
 	defer view.Release()
-	page := versionPage{reader: view.reader, request: request, keys: kv.ParseRange(request.Key, request.RangeEnd)}
+	page := versionPage{
+		reader: view.newMeteredReader(budget), budget: doubledBudget{budget},
+		request: request, keys: kv.ParseRange(request.Key, request.RangeEnd),
+	}
 	var err error
 	if len(request.PageToken) == 0 {
 		page.position.revision, err = view.resolveRevision(request.MaxRevision)
@@ -82,6 +84,7 @@ func (s *Store) ListVersions(request *historypb.ListVersionsRequest) (*historypb
 	if err == nil && !page.hasMore && request.MinRevision == 0 {
 		err = page.addPredatingVersions()
 	}
+	err = cmp.Or(err, page.err)
 	if err != nil {
 		return nil, err
 	}
@@ -97,18 +100,21 @@ type versionPage struct {
 	reader
 	request *historypb.ListVersionsRequest
 	keys    kv.Range
+	budget  Budget
 
 	position  pageToken
 	versions  []*historypb.Version
 	sizeBytes int
 	scanCount int
 	hasMore   bool
+	// err is ErrBudgetExceeded once budget has refused a version.
+	err error
 }
 
 // reserveEntry counts one scanned version, or sets hasMore and returns false if the page is full.
 func (p *versionPage) reserveEntry() bool {
 	limit := min(cmp.Or(max(p.request.Limit, 0), defaultPageVersionCount), maxPageVersionCount)
-	p.hasMore = int64(len(p.versions)) >= limit || p.sizeBytes >= maxPageBytes || p.scanCount >= maxPageScanCount
+	p.hasMore = int64(len(p.versions)) >= limit || p.sizeBytes >= maxPageBytes || p.scanCount >= maxPageScanCount || p.err != nil
 	p.scanCount++
 	return !p.hasMore
 }
@@ -197,7 +203,11 @@ func (p *versionPage) addVersion(header *kv.RevisionHeader, event *kv.Event, pre
 	if p.request.WithValues {
 		version.Value = bytes.Clone(current.Value)
 	}
-	p.sizeBytes += versionOverheadBytes + len(version.Key) + len(version.Value) + len(version.PreviousValue)
+	sizeBytes := versionOverheadBytes + len(version.Key) + len(version.Value) + len(version.PreviousValue)
+	if !p.budget.Reserve(sizeBytes) {
+		p.err = ErrBudgetExceeded
+	}
+	p.sizeBytes += sizeBytes
 	p.versions = append(p.versions, version)
 }
 
@@ -232,7 +242,7 @@ func (s *Store) GetRetention() (*historypb.GetRetentionResponse, error) {
 
 // HashKeys hashes the stored keys and values as of revision, or of the current revision if that is zero. Unlike
 // GetHash it reads them from storage. The result does not depend on how much history a member retains.
-func (s *Store) HashKeys(ctx context.Context, revision int64) (*pb.HashKVResponse, error) {
+func (s *Store) HashKeys(revision int64, meter storage.Meter) (*pb.HashKVResponse, error) {
 	view := s.acquireView()
 	defer view.Release()
 	hashRevision, err := view.resolveRevision(revision)
@@ -240,11 +250,11 @@ func (s *Store) HashKeys(ctx context.Context, revision int64) (*pb.HashKVRespons
 		return nil, err
 	}
 	var hash uint64
-	err = view.ScanKeys(storage.KeyQuery{Revision: hashRevision, WithValues: true}, func(version *kv.KeyValue) bool {
+	err = view.newMeteredReader(meter).ScanKeys(storage.KeyQuery{Revision: hashRevision, WithValues: true}, func(version *kv.KeyValue) bool {
 		hash = hashVersion(hash, version, xxh3.Hash(version.Value))
-		return ctx.Err() == nil
+		return true
 	})
-	if err := cmp.Or(err, ctx.Err()); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return &pb.HashKVResponse{

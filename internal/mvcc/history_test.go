@@ -21,7 +21,7 @@ func (f *fixture) listVersions(request *historypb.ListVersionsRequest, betweenPa
 	f.t.Helper()
 	var versions []string
 	for {
-		response, err := f.ListVersions(request)
+		response, err := f.ListVersions(request, mvcc.NewUnsharedBudget())
 		require.NoError(f.t, err)
 		for _, version := range response.Versions {
 			versions = append(versions, fmt.Sprintf("%s@%d %s", version.Key, version.Revision, version.Operation))
@@ -67,7 +67,7 @@ func TestListVersionsAppliesFilters(t *testing.T) {
 	}
 	response, err := f.ListVersions(&historypb.ListVersionsRequest{
 		Key: []byte{0}, RangeEnd: []byte{0}, KeyContains: []byte("shop"), MinRevision: 3, MaxRevision: 4, WithPrevious: true,
-	})
+	}, mvcc.NewUnsharedBudget())
 	require.NoError(t, err)
 	require.Len(t, response.Versions, 2)
 	require.EqualValues(t, 3, response.Versions[0].ValueSize)
@@ -123,7 +123,7 @@ func TestHashKeysDependsOnContentOnly(t *testing.T) {
 		if isPurged {
 			f.execute(mvcc.EncodePurge(&historypb.PurgeRequest{}))
 		}
-		response, err := f.HashKeys(t.Context(), 0)
+		response, err := f.HashKeys(0, mvcc.NewUnsharedBudget())
 		require.NoError(t, err)
 		return response.Hash
 	}
@@ -137,7 +137,7 @@ func FuzzPageToken(f *testing.F) {
 	f.Fuzz(func(t *testing.T, token []byte) {
 		store := newFixture(t)
 		store.write(newPut("a", ""), newPut("b", ""))
-		_, err := store.ListVersions(&historypb.ListVersionsRequest{Key: []byte("a"), RangeEnd: []byte("c"), PageToken: token})
+		_, err := store.ListVersions(&historypb.ListVersionsRequest{Key: []byte("a"), RangeEnd: []byte("c"), PageToken: token}, mvcc.NewUnsharedBudget())
 		require.Contains(t, []codes.Code{codes.OK, codes.InvalidArgument, codes.OutOfRange}, status.Code(err))
 	})
 }

@@ -34,7 +34,7 @@ var (
 func (s *Store) Range(request *pb.RangeRequest) (*pb.RangeResponse, error) {
 	view := s.acquireView()
 	defer view.Release()
-	return view.readRange(request, &fixedBudget{MaxResponseBytes})
+	return view.readRange(request, NewUnsharedBudget())
 }
 
 // VisitRange is Range, but passes the keys to visit and leaves Kvs empty. The argument of visit, and its byte slices,
@@ -42,7 +42,10 @@ func (s *Store) Range(request *pb.RangeRequest) (*pb.RangeResponse, error) {
 func (s *Store) VisitRange(request *pb.RangeRequest, budget Budget, visit func(*kv.KeyValue)) (*pb.RangeResponse, error) {
 	view := s.acquireView()
 	defer view.Release()
-	return view.visitRange(request, budget, visit)
+	if len(request.RangeEnd) == 0 {
+		return view.visitRange(request, budget, visit) // A point read is no scan, whatever its size.
+	}
+	return view.newMeteredReader(budget).visitRange(request, budget, visit)
 }
 
 // AdvanceRange returns the request with which a paged list continues after the first keyCount keys of request's range.
@@ -108,7 +111,7 @@ func (s *Scan) VisitChunk(budget Budget, visit func(*kv.KeyValue)) (hasMore bool
 	}
 	output := rangeOutput{request: s.request, budget: budget, visit: visit}
 	var nextKey []byte
-	err = view.ScanKeys(s.query, func(version *kv.KeyValue) bool {
+	err = view.newMeteredReader(budget).ScanKeys(s.query, func(version *kv.KeyValue) bool {
 		if output.addKey(version) && output.sizeBytes >= streamChunkBytes {
 			nextKey = getNextKey(version.Key)
 		}
@@ -194,6 +197,17 @@ func (r reader) visitRange(request *pb.RangeRequest, budget Budget, visit func(*
 			return response, err
 		}
 	}
+	// Announcing the work keeps a long scan from first taking the turn of a short one.
+	if response.Count > 1 && !hasRevisionFilter(request) {
+		scanCount := response.Count
+		if stopsAtLimit(request) {
+			scanCount = min(scanCount, getLimit(request))
+		}
+		err = budget.AddWork(int(scanCount) * storage.VersionWork)
+		if err != nil {
+			return nil, err
+		}
+	}
 	output := rangeOutput{request: request, budget: budget, visit: visit}
 	if isPlainScan {
 		query.Limit, query.WithValues = max(request.Limit, 0), !request.KeysOnly
@@ -230,9 +244,7 @@ func (r reader) visitSelection(query storage.KeyQuery, output *rangeOutput) (has
 // memory is in proportion to the limit, not to the range.
 func (r reader) selectKeys(query storage.KeyQuery, output *rangeOutput) ([]kv.KeyValue, error) {
 	request := output.request
-	neededCount := getLimit(request) + 1
-	// Without an explicit order or a filter, etcd sorts only the first keys.
-	stopsEarly := isKeyOrder(request) || request.SortOrder == pb.RangeRequest_NONE && !hasRevisionFilter(request)
+	neededCount, batchSize, stopsEarly := getLimit(request)+1, getSortBatchSize(request), stopsAtLimit(request)
 	query.Filter = getRevisionFilter(request)
 	var versions []kv.KeyValue
 	heldBytes, reservedBytes := 0, 0
@@ -244,7 +256,7 @@ func (r reader) selectKeys(query storage.KeyQuery, output *rangeOutput) ([]kv.Ke
 			reservedBytes = heldBytes
 		}
 		versions = append(versions, cloneVersion(version))
-		if int64(len(versions)) >= 2*neededCount+minSortBatchSize {
+		if int64(len(versions)) >= batchSize {
 			sortVersions(versions, request)
 			for i := range versions[neededCount:] {
 				heldBytes -= getSizeBytes(&versions[neededCount:][i])
@@ -258,6 +270,17 @@ func (r reader) selectKeys(query storage.KeyQuery, output *rangeOutput) ([]kv.Ke
 	}
 	sortVersions(versions, request)
 	return versions, nil
+}
+
+// stopsAtLimit reports whether the first matching keys are the ones returned. Without an explicit order or a filter,
+// etcd sorts only those.
+func stopsAtLimit(request *pb.RangeRequest) bool {
+	return isKeyOrder(request) || request.SortOrder == pb.RangeRequest_NONE && !hasRevisionFilter(request)
+}
+
+// getSortBatchSize returns the number of keys at which selectKeys discards those beyond the limit.
+func getSortBatchSize(request *pb.RangeRequest) int64 {
+	return 2*(getLimit(request)+1) + minSortBatchSize
 }
 
 // getLimit returns the number of keys that the response may hold.

@@ -51,6 +51,13 @@ func (v *sharedView) Release() {
 	}
 }
 
+// WithMeter implements storage.View.
+func (v *sharedView) WithMeter(meter storage.Meter) storage.Reader { return v.newMeteredReader(meter) }
+
+func (v *sharedView) newMeteredReader(meter storage.Meter) reader {
+	return reader{v.engineView.WithMeter(meter), v.window}
+}
+
 // closedView is what a closed store publishes.
 type closedView struct{ revision kv.Revision }
 
@@ -63,6 +70,8 @@ func (closedView) Get([]byte, kv.Revision, bool) (kv.KeyValue, error) {
 func (closedView) Count(kv.Range, kv.Revision) (int64, error)               { return 0, errClosed }
 func (closedView) ScanKeys(storage.KeyQuery, func(*kv.KeyValue) bool) error { return errClosed }
 func (closedView) Release()                                                 {}
+
+func (v closedView) WithMeter(storage.Meter) storage.Reader { return v }
 
 func (closedView) GetHeader(kv.Revision) (kv.RevisionHeader, error) {
 	return kv.RevisionHeader{}, errClosed

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -21,18 +20,18 @@ import (
 // command names those keys. Apply plans them again, together with the keys that changed meanwhile, so the result is
 // that of a plan made at the command's position in the log.
 func (s *Store) PlanRestore(
-	ctx context.Context, request *historypb.RestoreRequest,
+	request *historypb.RestoreRequest, budget Budget,
 ) (response *historypb.RestoreResponse, command []byte, err error) {
 	view := s.acquireView()
 	defer view.Release()
-	plan, err := newRestorePlan(view.reader, &s.leases, request)
+	plan, err := newRestorePlan(view.newMeteredReader(budget), &s.leases, request)
 	if err != nil {
 		return nil, nil, err
 	}
 	if request.GetWrites() != nil {
-		err = plan.addWrites(ctx)
+		err = plan.addWrites(budget)
 	} else {
-		err = plan.addRange(ctx)
+		err = plan.addRange(budget)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -47,29 +46,44 @@ func (s *Store) PlanRestore(
 	return plan.newResponse(), command, nil
 }
 
+// stepOverheadBytes approximates the memory of a restoreStep and its change in the response, apart from the key.
+const stepOverheadBytes = 768
+
+// reserveAndAddTarget is addTarget on a view. The key is held by the set of visited keys and, if it gets a step, by that
+// step, the command and the encoded response.
+func (p *restorePlan) reserveAndAddTarget(target restoreTarget, budget Budget) error {
+	stepCount := len(p.steps)
+	err := p.addTarget(target)
+	stepBytes := (len(p.steps) - stepCount) * (stepOverheadBytes + 3*len(target.key))
+	if err == nil && !budget.Reserve(versionOverheadBytes+len(target.key)+stepBytes) {
+		return ErrBudgetExceeded
+	}
+	return err
+}
+
 // addWrites plans a restore whose steps the client chose.
-func (p *restorePlan) addWrites(ctx context.Context) error {
+func (p *restorePlan) addWrites(budget Budget) error {
 	targets, err := listWriteTargets(p.request.GetWrites().Writes, nil)
 	for index := 0; index < len(targets) && err == nil; index++ {
-		err = cmp.Or(ctx.Err(), p.addTarget(targets[index]))
+		err = p.reserveAndAddTarget(targets[index], budget)
 	}
 	return err
 }
 
 // addRange plans every key of the request's range that may differ from its source.
-func (p *restorePlan) addRange(ctx context.Context) error {
+func (p *restorePlan) addRange(budget Budget) error {
 	if p.keys.IsSingleKey() {
-		return p.addTarget(restoreTarget{key: p.keys.Start})
+		return p.reserveAndAddTarget(restoreTarget{key: p.keys.Start}, budget)
 	}
 	visited := map[string]struct{}{}
 	var visitErr error
 	visit := func(key []byte, isCandidate bool) bool {
-		if visitErr = cmp.Or(visitErr, ctx.Err()); visitErr != nil || !isCandidate {
+		if visitErr != nil || !isCandidate {
 			return visitErr == nil
 		}
 		if _, isVisited := visited[string(key)]; !isVisited {
 			visited[string(key)] = struct{}{}
-			visitErr = p.addTarget(restoreTarget{key: bytes.Clone(key)})
+			visitErr = p.reserveAndAddTarget(restoreTarget{key: bytes.Clone(key)}, budget)
 		}
 		return visitErr == nil
 	}

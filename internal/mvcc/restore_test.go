@@ -37,7 +37,7 @@ func (f *fixture) raiseClusterVersion() *fixture {
 
 func (f *fixture) planRestore(request *historypb.RestoreRequest) []byte {
 	f.t.Helper()
-	_, command, err := f.PlanRestore(f.t.Context(), request)
+	_, command, err := f.PlanRestore(request, mvcc.NewUnsharedBudget())
 	require.NoError(f.t, err)
 	return command
 }
@@ -55,7 +55,7 @@ func TestRestoreMakesRangeEqualToSourceWithOneRevisionPerKey(t *testing.T) {
 
 	dryRun := newRestore(source)
 	dryRun.DryRun = true
-	plan, command, err := f.PlanRestore(t.Context(), dryRun)
+	plan, command, err := f.PlanRestore(dryRun, mvcc.NewUnsharedBudget())
 	require.NoError(t, err)
 	require.Nil(t, command)
 	require.Len(t, plan.Changes, 3)
@@ -93,7 +93,7 @@ func TestRestoreOfSeveralKeysNeedsClusterVersion2(t *testing.T) {
 	command = f.planRestore(newRestore(source))
 	f.write(newPut("b", "2"))
 	require.Equal(t, codes.Aborted, status.Code(f.applyBatch(command)[0].Err), "a second key changed after the plan")
-	_, _, err := f.PlanRestore(t.Context(), newRestore(source))
+	_, _, err := f.PlanRestore(newRestore(source), mvcc.NewUnsharedBudget())
 	require.Equal(t, codes.FailedPrecondition, status.Code(err))
 	require.ErrorContains(t, err, "upgrade")
 }
@@ -241,7 +241,7 @@ func TestRestoreRejectsInvalidRequests(t *testing.T) {
 		"exceeds":         newRestore(1),
 		"twice":           newRestoreWrites(write, write),
 	} {
-		_, _, err := f.PlanRestore(t.Context(), request)
+		_, _, err := f.PlanRestore(request, mvcc.NewUnsharedBudget())
 		require.ErrorContains(t, err, expected)
 	}
 

@@ -47,8 +47,6 @@ type Store struct {
 	applier   applier
 	leases    leaseTable
 	published atomic.Pointer[sharedView]
-	// deferralCount counts the callers of DeferReads that have not resumed.
-	deferralCount atomic.Int64
 }
 
 // Open returns the store that engine and state hold. state is what MarshalState returned at the engine's
@@ -63,13 +61,6 @@ func Open(engine storage.Engine, state []byte, observer Observer) (*Store, error
 
 // SetMemoryBudget sizes what one Apply call retains. It affects no state, and must not run concurrently with Apply.
 func (s *Store) SetMemoryBudget(memory membudget.Budget) { s.applier.setMemoryBudget(memory) }
-
-// DeferReads makes Apply leave the reads of write transactions to CompleteTxn until resume is called. A caller that
-// must wait for the memory of a result uses it to keep further results from accumulating.
-func (s *Store) DeferReads() (resume func()) {
-	s.deferralCount.Add(1)
-	return func() { s.deferralCount.Add(-1) }
-}
 
 // Reset replaces the store's content, as Open does. Until it returns, reads see the earlier content.
 func (s *Store) Reset(engine storage.Engine, encodedState []byte) error {
@@ -100,7 +91,6 @@ func (s *Store) Close() {
 // Apply applies batches in order, and returns the results of those with NeedsResults. The store retains slices of
 // the commands. After an error, which is a storage failure or an undecodable command, it must be closed or reset.
 func (s *Store) Apply(batches []Batch) ([][]Result, error) {
-	s.applier.results.resetUsage(s.deferralCount.Load() > 0)
 	results, err := s.applier.applyBatches(batches)
 	if err != nil {
 		return nil, err

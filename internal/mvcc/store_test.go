@@ -43,7 +43,7 @@ func drawCommand(t *rapid.T, f *fixture) []byte {
 	case 7:
 		return mvcc.EncodePurge(&historypb.PurgeRequest{Revision: revision})
 	case 8:
-		_, command, _ := f.PlanRestore(t.Context(), newRestore(revision))
+		_, command, _ := f.PlanRestore(newRestore(revision), mvcc.NewUnsharedBudget())
 		return command
 	case 9:
 		return mvcc.EncodeAlarm(&pb.AlarmRequest{Action: pb.AlarmRequest_AlarmAction(lease), Alarm: pb.AlarmType_CORRUPT})

@@ -19,7 +19,7 @@ func (s *Store) ReadTxn(command []byte, budget Budget) (*pb.TxnResponse, error) 
 	}
 	view := s.acquireView()
 	defer view.Release()
-	evaluator := txnEvaluator{reader: view.reader, budget: budget, needsResponse: true}
+	evaluator := txnEvaluator{reader: view.newMeteredReader(budget), budget: budget, needsResponse: true}
 	return evaluator.evaluateTxn(&request)
 }
 

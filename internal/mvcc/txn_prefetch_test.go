@@ -36,7 +36,7 @@ func generateCommands(f *fixture, commandCount int) (commands [][]byte) {
 		value := string(keyspace.AppendBody(nil, uint64(index), current.Version))
 		switch kind := random.IntN(1000); {
 		case kind < 2:
-			_, command, err := f.PlanRestore(f.t.Context(), newRestore(1+random.Int64N(int64(f.GetRevision()))))
+			_, command, err := f.PlanRestore(newRestore(1+random.Int64N(int64(f.GetRevision()))), mvcc.NewUnsharedBudget())
 			require.NoError(f.t, err)
 			addCommand(command)
 		case kind < 4:

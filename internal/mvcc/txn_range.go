@@ -1,13 +1,15 @@
 package mvcc
 
 import (
+	"bytes"
 	"cmp"
-	"context"
 	"errors"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 )
@@ -15,72 +17,80 @@ import (
 // These limits apply to all reads of one write transaction together. They affect only the member that responds.
 const (
 	// Reads beyond maxInlineKeyCount or maxInlineBytes happen after Apply. The last single key may exceed maxInlineBytes,
-	// so a put or a compare-and-swap has a PendingTxn only if resultMemory is used up.
+	// so a put or a compare-and-swap reads after Apply only if memory is short.
 	maxInlineKeyCount = 1000
 	maxInlineBytes    = 4 << 20
 	// maxIntermediateBytes limits the ranges between two writes, and maxIntermediateScanCount the keys that they sort or
 	// filter. No revision holds their state, so they must be read on the apply goroutine.
 	maxIntermediateBytes     = 64 << 20
 	maxIntermediateScanCount = 2_000_000
-	// minIntermediateBytes is granted even if resultMemory is used up. It is about what any call in progress holds.
-	minIntermediateBytes = 16 << 10
 )
 
 var errIntermediateRangeTooLarge = status.Error(codes.Unknown,
 	"revstore: the transaction was applied, but the ranges between its writes exceed 64 MiB or the available memory, or sort or filter over 2,000,000 keys")
 
-// PendingTxn is the response of a write transaction whose large ranges are still to be read, by Store.CompleteTxn.
+// PendingTxn is the response of a write transaction that needs Store.CompleteTxn, because it is large or because some of
+// its ranges are still to be read.
 type PendingTxn struct {
 	response *pb.TxnResponse
 	ranges   []pendingRange
 }
 
+// GetSizeBytes returns the size of the part of the response that is in memory.
+func (p *PendingTxn) GetSizeBytes() int { return proto.Size(p.response) }
+
 // pendingRange is a request with an explicit revision, and the function that copies its result into the response.
 type pendingRange struct {
 	request     *pb.RangeRequest
 	setResponse func(*pb.RangeResponse)
+	// isRead reports that the response has the result, which can be discarded and read again.
+	isRead bool
 }
 
-// CompleteTxn reads the remaining ranges of a transaction. After an error it can be called again. It fails if a Compact
-// without retention, or a purge, has since discarded their revision.
-func (s *Store) CompleteTxn(ctx context.Context, pending *PendingTxn, budget Budget) (*pb.TxnResponse, error) {
+// CompleteTxn charges a transaction's response to budget, and reads its remaining ranges. After an error, pending holds
+// little more than the ranges between its writes, and the call can be repeated. It fails if a Compact without retention,
+// or a purge, has since discarded the revision of a range.
+func (s *Store) CompleteTxn(pending *PendingTxn, budget Budget) (*pb.TxnResponse, error) {
 	view := s.acquireView()
 	defer view.Release()
-	return pending.response, view.readPendingRanges(ctx, pending.ranges, budget)
+	err := ErrBudgetExceeded
+	if (doubledBudget{budget}).Reserve(pending.GetSizeBytes()) {
+		err = view.newMeteredReader(budget).readPendingRanges(pending.ranges, budget)
+	}
+	if err == nil {
+		return pending.response, nil
+	}
+	for i := range pending.ranges {
+		pending.ranges[i].setResponse(&pb.RangeResponse{})
+		pending.ranges[i].isRead = false
+	}
+	return nil, err
 }
 
 // readPendingRanges sets all responses or none.
-func (r reader) readPendingRanges(ctx context.Context, ranges []pendingRange, budget Budget) (err error) {
+func (r reader) readPendingRanges(ranges []pendingRange, budget Budget) (err error) {
 	responses := make([]*pb.RangeResponse, len(ranges))
-	for i := range ranges {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if responses[i], err = r.readRange(ranges[i].request, budget); err != nil {
-			return err
+	for i := 0; i < len(ranges) && err == nil; i++ {
+		if !ranges[i].isRead {
+			responses[i], err = r.readRange(ranges[i].request, budget)
 		}
 	}
-	for i := range ranges {
-		ranges[i].setResponse(responses[i])
+	for i := 0; i < len(ranges) && err == nil; i++ {
+		if !ranges[i].isRead {
+			ranges[i].setResponse(responses[i])
+		}
 	}
-	return nil
+	return err
 }
 
 // resultMemory bounds what all transactions of one Apply call read for their responses.
 type resultMemory struct{ usedBytes, maxBytes int }
 
-func (m *resultMemory) resetUsage(defersReads bool) {
-	m.usedBytes = 0
-	if defersReads {
-		m.usedBytes = m.maxBytes
-	}
-}
-
 // getTxnLimits returns the limits of the next transaction. Half of the memory is kept for intermediate ranges, which
 // cannot be deferred.
 func (m *resultMemory) getTxnLimits() (inlineBytes, intermediateBytes int) {
 	inlineBytes = min(max(m.maxBytes/2-m.usedBytes, 0), maxInlineBytes)
-	return inlineBytes, min(max(m.maxBytes-m.usedBytes-inlineBytes, minIntermediateBytes), maxIntermediateBytes)
+	return inlineBytes, min(max(m.maxBytes-m.usedBytes-inlineBytes, UnaccountedBytes), maxIntermediateBytes)
 }
 
 // readUsage is what a transaction has read on the apply goroutine.
@@ -110,10 +120,14 @@ func (e *txnEvaluator) readOrDeferRange(request *pb.RangeRequest, setResponse fu
 	if err == nil {
 		setResponse(response)
 	}
-	if e.applier == nil || !errors.Is(err, ErrBudgetExceeded) {
-		return err
+	if e.applier != nil && (err == nil && e.hasLargeResponse() || errors.Is(err, ErrBudgetExceeded)) {
+		return e.deferRange(pendingRange{request, setResponse, err == nil})
 	}
-	return e.deferRange(request, setResponse)
+	return err
+}
+
+func (e *txnEvaluator) hasLargeResponse() bool {
+	return e.inlineUsage.sizeBytes+e.intermediateUsage.sizeBytes > UnaccountedBytes
 }
 
 // readInlineRange returns ErrBudgetExceeded for a range that does not fit the remaining limits.
@@ -143,52 +157,57 @@ func (e *txnEvaluator) readInlineRange(request *pb.RangeRequest) (response *pb.R
 	return response, err
 }
 
-// deferRange gives request an explicit revision, and adds it to pendingRanges or openRanges.
-func (e *txnEvaluator) deferRange(request *pb.RangeRequest, setResponse func(*pb.RangeResponse)) error {
-	revision := e.GetRevision()
+// deferRange gives deferred an explicit revision, and adds it to pendingRanges or openRanges.
+func (e *txnEvaluator) deferRange(deferred pendingRange) error {
+	request, revision := deferred.request, e.GetRevision()
 	switch request.Revision = cmp.Or(max(request.Revision, 0), int64(revision)); {
 	case !e.applier.isOpen || request.Revision < int64(revision):
 	case len(request.RangeEnd) > 0:
-		e.openRanges = append(e.openRanges, pendingRange{request, setResponse})
+		e.openRanges = append(e.openRanges, deferred)
 		return nil
 	default:
 		// A key has at most one event in a revision, so its version is that of this revision or of the previous one.
 		version, err := e.Get(request.Key, revision, false)
 		if err != nil || !version.Exists() {
-			setResponse(&pb.RangeResponse{})
+			deferred.setResponse(&pb.RangeResponse{})
 			return err
 		}
 		request.Revision = int64(max(version.ModRevision, revision-1))
 	}
-	e.pendingRanges = append(e.pendingRanges, pendingRange{request, setResponse})
+	e.pendingRanges = append(e.pendingRanges, deferred)
 	return nil
 }
 
 // setPreviousVersion sets response.PrevKv to previous, which the revision being written has replaced.
 func (e *txnEvaluator) setPreviousVersion(response *pb.PutResponse, key []byte, previous *kv.KeyValue) {
-	if e.canReadInline() {
+	isRead := e.canReadInline()
+	if isRead {
 		e.inlineUsage.sizeBytes += getSizeBytes(previous)
 		response.PrevKv = newMessage(previous)
-		return
+		if !e.hasLargeResponse() {
+			return
+		}
 	}
-	// previous.Key shares its allocation with the value.
-	request := &pb.RangeRequest{Key: key, Revision: int64(e.GetRevision() - 1)}
+	// previous.Key shares its allocation with the value, and key with the command.
+	request := &pb.RangeRequest{Key: bytes.Clone(key), Revision: int64(e.GetRevision() - 1)}
 	e.pendingRanges = append(e.pendingRanges, pendingRange{request, func(result *pb.RangeResponse) {
+		response.PrevKv = nil
 		for _, version := range result.Kvs {
 			response.PrevKv = version
 		}
-	}})
+	}, isRead})
 }
 
 // readIntermediateRanges reads openRanges. It precedes each write.
 func (e *txnEvaluator) readIntermediateRanges() error {
+	e.openRanges = slices.DeleteFunc(e.openRanges, func(open pendingRange) bool { return open.isRead })
 	if len(e.openRanges) == 0 {
 		return nil
 	}
 	err := e.chargeIntermediateScans()
 	if err == nil {
 		err = e.intermediateUsage.chargeRead(e.intermediateUsage.maxBytes, func(budget Budget) error {
-			return e.readPendingRanges(context.Background(), e.openRanges, budget)
+			return e.readPendingRanges(e.openRanges, budget)
 		})
 	}
 	if e.openRanges = nil; errors.Is(err, ErrBudgetExceeded) {

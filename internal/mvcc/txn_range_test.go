@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
@@ -29,9 +30,9 @@ func TestLargeRangesOfWriteTxnSeeItsEarlierWritesOnly(t *testing.T) {
 			pending := f.execute(encodeOperations(t, getAll, newPut("keyA", ""), getAll, newPut("keyB", ""), getAll)).(*mvcc.PendingTxn)
 			f.write(newDelete("key", "kez"))
 
-			_, err := f.CompleteTxn(t.Context(), pending, &byteBudget{1000})
+			_, err := f.CompleteTxn(pending, &byteBudget{1000})
 			require.ErrorIs(t, err, mvcc.ErrBudgetExceeded)
-			response, err := f.CompleteTxn(t.Context(), pending, &byteBudget{mvcc.MaxResponseBytes})
+			response, err := f.CompleteTxn(pending, &byteBudget{mvcc.MaxResponseBytes})
 			require.NoError(t, err)
 			for writeCount := range 3 {
 				actual := response.Responses[2*writeCount].GetResponseRange()
@@ -48,7 +49,7 @@ func TestLargeDeleteReturnsPreviousVersionsAfterApply(t *testing.T) {
 	expected := f.readAll(f.putKeys("key", 1500, "value", 0))
 	deletion := newDelete("key", "kez")
 	deletion.GetRequestDeleteRange().PrevKv = true
-	response, err := f.CompleteTxn(t.Context(), f.execute(encodeOperations(t, deletion)).(*mvcc.PendingTxn), &byteBudget{mvcc.MaxResponseBytes})
+	response, err := f.CompleteTxn(f.execute(encodeOperations(t, deletion)).(*mvcc.PendingTxn), &byteBudget{mvcc.MaxResponseBytes})
 	require.NoError(t, err)
 	require.Equal(t, expected, formatPairs(&pb.RangeResponse{Kvs: response.Responses[0].GetResponseDeleteRange().PrevKvs}))
 	require.Empty(t, f.readAll(0))
@@ -98,10 +99,12 @@ func TestReadsOfWriteTxnShareOneInlineLimit(t *testing.T) {
 				operations = append(operations, wrapTxn(&pb.TxnRequest{Success: []*pb.RequestOp{newOperation(fmt.Sprintf("key%06d", index))}}))
 			}
 			pending, isPending := f.execute(encodeOperations(t, operations...)).(*mvcc.PendingTxn)
-			require.True(t, isPending, "Apply read all %d values", valueCount)
-			_, err := f.CompleteTxn(t.Context(), pending, &byteBudget{valueCount << 20})
+			require.True(t, isPending)
+			require.Less(t, pending.GetSizeBytes(), valueCount<<20/2, "bytes that Apply read")
+			_, err := f.CompleteTxn(pending, &byteBudget{valueCount << 20})
 			require.ErrorIs(t, err, mvcc.ErrBudgetExceeded)
-			response, err := f.CompleteTxn(t.Context(), pending, &byteBudget{mvcc.MaxResponseBytes})
+			require.Less(t, pending.GetSizeBytes(), mvcc.UnaccountedBytes, "size after the refusal")
+			response, err := f.CompleteTxn(pending, &byteBudget{mvcc.MaxResponseBytes})
 			require.NoError(t, err)
 			require.Equal(t, valueCount, proto.Size(response)>>20)
 		})
@@ -119,7 +122,7 @@ func TestSingleKeysBetweenWritesAreReadAfterApply(t *testing.T) {
 	require.True(t, isPending)
 	f.write(newDelete("a", "z"))
 
-	response, err := f.CompleteTxn(t.Context(), pending, &byteBudget{mvcc.MaxResponseBytes})
+	response, err := f.CompleteTxn(pending, &byteBudget{mvcc.MaxResponseBytes})
 	require.NoError(t, err)
 	var pairs []string
 	for _, op := range response.Responses[1+len(largeReads):] {
@@ -133,7 +136,11 @@ func TestSingleKeysBetweenWritesAreReadAfterApply(t *testing.T) {
 func TestFailedCompareAndSwapReturnsValueOfAnySizeFromApply(t *testing.T) {
 	f := newFixture(t)
 	f.write(newPut("a", strings.Repeat("v", 8<<20)))
-	require.Len(t, f.executeTxn(newCompareAndSwap("a", "", 1)).Responses[0].GetResponseRange().Kvs[0].Value, 8<<20)
+	pending := f.execute(f.encodeWriteTxn(newCompareAndSwap("a", "", 1))).(*mvcc.PendingTxn)
+	f.execute(mvcc.EncodePurge(&historypb.PurgeRequest{Revision: f.write(newDelete("a", ""))}))
+	response, err := f.CompleteTxn(pending, mvcc.NewUnsharedBudget())
+	require.NoError(t, err)
+	require.Len(t, response.Responses[0].GetResponseRange().Kvs[0].Value, 8<<20)
 }
 
 func TestApplyLimitsKeysThatFilteredRangesScan(t *testing.T) {
@@ -143,9 +150,7 @@ func TestApplyLimitsKeysThatFilteredRangesScan(t *testing.T) {
 	ranges := slices.Repeat([]*pb.RequestOp{filtered}, 2100)
 	pending, isPending := f.execute(encodeOperations(t, ranges...)).(*mvcc.PendingTxn)
 	require.True(t, isPending, "Apply scanned all ranges")
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	_, err := f.CompleteTxn(ctx, pending, &byteBudget{mvcc.MaxResponseBytes})
+	_, err := f.CompleteTxn(pending, newCancelingBudget(0))
 	require.ErrorIs(t, err, context.Canceled)
 
 	result := f.applyBatch(encodeOperations(t, newPut("a", "1"), wrapTxn(&pb.TxnRequest{Success: ranges}), newDelete("key", "kez")))[0]

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -35,7 +34,7 @@ func (w *workload) restoreKeys(p *process) {
 	if c.drawPercent(50) {
 		request.GuardRevision = int64(store.GetRevision())
 	}
-	_, command, err := store.PlanRestore(context.Background(), request)
+	_, command, err := store.PlanRestore(request, mvcc.NewUnsharedBudget())
 	switch {
 	case errors.Is(err, rpctypes.ErrGRPCCompacted):
 		h.checkCompacted(sourceRevision)

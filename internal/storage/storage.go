@@ -122,8 +122,19 @@ type PrefetchQuery struct {
 // and stays readable, even after the base revision advances or the engine is closed, until Release.
 type View interface {
 	Reader
+	// WithMeter returns a Reader of the view, for one goroutine, that reports its work to meter.
+	WithMeter(meter Meter) Reader
 	Release()
 }
+
+// Meter limits the work of a read, including that on versions which it skips.
+type Meter interface {
+	// AddWork takes work in bytes, of which loading a version counts its size plus VersionWork. An error ends the read.
+	AddWork(work int) error
+}
+
+// VersionWork is the number of bytes that take as long to load as finding a version does.
+const VersionWork = 512
 
 // Writer is the part of an engine that only the apply goroutine uses. Its Reader methods see every appended event,
 // published or not. The visit of ScanKeys may append an event of the visited key; no other visit may append. After any

@@ -54,6 +54,20 @@ type reader struct {
 	history      *history
 	baseRevision kv.Revision
 	revision     kv.Revision
+	// meter can be nil.
+	meter storage.Meter
+}
+
+func (r reader) WithMeter(meter storage.Meter) storage.Reader {
+	r.meter = meter
+	return r
+}
+
+func (r reader) addLoadWork(version *kv.KeyValue) error {
+	if r.meter == nil {
+		return nil
+	}
+	return r.meter.AddWork(storage.VersionWork + len(version.Key) + len(version.Value))
 }
 
 func (r reader) checkRevision(revision kv.Revision) error {
@@ -88,6 +102,7 @@ func (r reader) Get(key []byte, revision kv.Revision, withValue bool) (kv.KeyVal
 
 func (r reader) Count(keys kv.Range, revision kv.Revision) (int64, error) {
 	var count int64
+	r.meter = nil
 	err := r.ScanKeys(storage.KeyQuery{Keys: keys, Revision: revision}, func(*kv.KeyValue) bool {
 		count++
 		return true
@@ -99,12 +114,17 @@ func (r reader) ScanKeys(query storage.KeyQuery, visit func(*kv.KeyValue) bool) 
 	if err := r.checkRevision(query.Revision); err != nil {
 		return err
 	}
+	err := r.addLoadWork(&kv.KeyValue{}) // For the keys that are skipped.
+	if err != nil {
+		return err
+	}
 	for _, version := range r.listKeys(query) {
 		if !query.WithValues {
 			version.Value = nil
 		}
-		if !visit(&version) {
-			break
+		err := r.addLoadWork(&version)
+		if err != nil || !visit(&version) {
+			return err
 		}
 	}
 	return nil
@@ -166,8 +186,9 @@ func (r reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHead
 			event.Previous = h.findVersion(string(version.Key), version.ModRevision-1)
 		}
 		h.mutex.RUnlock()
-		if !visit(&header, &event) {
-			break
+		err := r.addLoadWork(&version)
+		if err != nil || !visit(&header, &event) {
+			return err
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -90,7 +91,7 @@ func (r *reader) scanLog(query storage.EventQuery, after, limit record.Address, 
 		if isDone, err := r.scanFewChains(query, start, end, output); isDone || err != nil {
 			return err
 		}
-		return r.files.scanRecords(start, end, func(current *record.Record) bool {
+		return r.scanMeteredRecords(start, end, func(current *record.Record) bool {
 			return !isMatch(current) || output.addAddress(current.Address)
 		})
 	}
@@ -99,7 +100,7 @@ func (r *reader) scanLog(query storage.EventQuery, after, limit record.Address, 
 	for hasTriedChains := false; start < end; {
 		blockStart := max(start, r.files.findLastMark(func(candidate mark) bool { return candidate.address < end }))
 		addresses = addresses[:0]
-		err := r.files.scanRecords(blockStart, end, func(current *record.Record) bool {
+		err := r.scanMeteredRecords(blockStart, end, func(current *record.Record) bool {
 			if isMatch(current) {
 				addresses = append(addresses, current.Address)
 			}
@@ -118,6 +119,16 @@ func (r *reader) scanLog(query storage.EventQuery, after, limit record.Address, 
 		}
 	}
 	return nil
+}
+
+// scanMeteredRecords is fileSet.scanRecords with each record reported to the meter.
+func (r *reader) scanMeteredRecords(start, end record.Address, visit func(*record.Record) bool) error {
+	var meterErr error
+	err := r.files.scanRecords(start, end, func(current *record.Record) bool {
+		meterErr = r.addWork(recordWork)
+		return meterErr == nil && visit(current)
+	})
+	return cmp.Or(err, meterErr)
 }
 
 func addInReverse(output *loader, addresses []record.Address) (shouldContinue bool) {
@@ -140,6 +151,7 @@ func (r *reader) scanFewChains(query storage.EventQuery, start, end record.Addre
 	r.keys.Scan(query.Keys, query.MinRevision-1, func(key []byte, head index.Head) bool {
 		var newest record.Record
 		var isFound bool
+		initialLookupCount := lookupCount
 		if isFound, err = r.files.findNewestEvent(key, head, query, &newest); isFound {
 			err = r.files.walkChain(newest, func(current *record.Record) bool {
 				if lookupCount--; current.Revision < query.MinRevision {
@@ -152,6 +164,7 @@ func (r *reader) scanFewChains(query storage.EventQuery, start, end record.Addre
 			})
 		}
 		lookupCount--
+		err = cmp.Or(err, r.addWork((initialLookupCount-lookupCount)*recordWork))
 		return err == nil && lookupCount >= 0
 	})
 	if err != nil || lookupCount < 0 {

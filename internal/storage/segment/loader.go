@@ -161,6 +161,9 @@ func (l *loader) visitTasks(tasks []loadTask) {
 			l.lateMemory.resetArena()
 			l.err = l.load(task, l.lateMemory)
 		}
+		if l.err == nil {
+			l.err = l.reader.addWork(getLoadWork(&task.event.Current) + len(task.event.Previous.Value))
+		}
 		l.isStopped = l.err != nil || !l.visit(task)
 		*task = loadTask{}
 	}

@@ -24,10 +24,36 @@ type reader struct {
 	files  *fileSet
 	keys   index.Snapshot
 	log    logState
+	// meter can be nil.
+	meter storage.Meter
+}
+
+// The work, in the unit of storage.Meter, of skipping a key in the index and a record in the log.
+const (
+	headWork   = storage.VersionWork / 32
+	recordWork = storage.VersionWork / 4
+)
+
+func (r *reader) addWork(work int) error {
+	if r.meter == nil {
+		return nil
+	}
+	return r.meter.AddWork(work)
+}
+
+func getLoadWork(version *kv.KeyValue) int {
+	return storage.VersionWork + len(version.Key) + len(version.Value)
 }
 
 // view implements storage.View.
 type view struct{ reader }
+
+// WithMeter implements storage.View.
+func (v *view) WithMeter(meter storage.Meter) storage.Reader {
+	metered := v.reader
+	metered.meter = meter
+	return &metered
+}
 
 // Release implements storage.View.
 func (v *view) Release() {
@@ -72,7 +98,7 @@ func (r *reader) Get(key []byte, revision kv.Revision, withValue bool) (version 
 	}
 	head := r.keys.GetHead(key)
 	if !head.IsLive && head.Revision <= revision {
-		return version, nil
+		return version, r.addWork(storage.VersionWork)
 	}
 	var put record.Record
 	err = r.engine.runRead(func() (err error) {
@@ -83,7 +109,10 @@ func (r *reader) Get(key []byte, revision kv.Revision, withValue bool) (version 
 		// The proposer of an update reads the current version shortly before the writer needs it.
 		r.engine.hotValues.addVersion(put.Address, &version)
 	}
-	return version, err
+	if err != nil {
+		return version, err
+	}
+	return version, r.addWork(getLoadWork(&version))
 }
 
 // Count implements storage.Reader.
@@ -102,6 +131,10 @@ func (r *reader) Count(keys kv.Range, revision kv.Revision) (count int64, err er
 func (r *reader) wasLive(head index.Head, revision kv.Revision) (bool, error) {
 	if head.MembershipRevision <= revision {
 		return head.IsLive, nil
+	}
+	err := r.addWork(storage.VersionWork)
+	if err != nil {
+		return false, err
 	}
 	var version record.Record
 	isFound, err := r.files.findVersion(head.Address, revision, &version)
@@ -133,7 +166,8 @@ func (r *reader) scanVersions(query storage.KeyQuery, isSerial bool, visit func(
 			}
 			// An imported key was created before its first record.
 			if head.Revision <= query.Revision && !query.Filter.MayMatch(head.Revision, head.MembershipRevision) {
-				return true
+				err = r.addWork(headWork)
+				return err == nil
 			}
 			if query.Limit > 0 {
 				output.batchSize = int(min(max(query.Limit-visitedCount, 1), maxBatchSize))

@@ -1,0 +1,64 @@
+package api
+
+import (
+	"context"
+	"math"
+	"runtime"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// unscheduledWork is the work, in the unit of storage.Meter, up to which a read needs no slot.
+const unscheduledWork = 128 << 10
+
+// maxClassWork is the work up to which a scan belongs to each sizeClass: a few milliseconds, and about a hundred.
+var maxClassWork = [classCount]int64{4 << 20, 128 << 20, math.MaxInt64}
+
+// scanSlots limits the running scans of each sizeClass, which leaves processors to writes and to smaller reads.
+type scanSlots [classCount]*semaphore.Weighted
+
+func newScanSlots() (slots scanSlots) {
+	for class, processorsPerScan := range [classCount]int{2, 2, 4} {
+		slots[class] = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/processorsPerScan, 1)))
+	}
+	return slots
+}
+
+// scanTicket is the claim of one read on scanSlots. The zero value needs no slot.
+type scanTicket struct {
+	// work is that of the current attempt. needsSlot and class are the highest of all attempts.
+	work      int64
+	needsSlot bool
+	class     sizeClass
+	hasSlot   bool
+}
+
+// addWork reports whether the read has, or gets without waiting, the slot that its work requires.
+func (t *scanTicket) addWork(slots *scanSlots, work int) bool {
+	t.work += int64(work)
+	t.needsSlot = t.needsSlot || t.work > unscheduledWork
+	for t.work > maxClassWork[t.class] {
+		t.releaseSlot(slots)
+		t.class++
+	}
+	if t.needsSlot && !t.hasSlot {
+		t.hasSlot = slots[t.class].TryAcquire(1)
+	}
+	return t.hasSlot == t.needsSlot
+}
+
+func (t *scanTicket) waitForSlot(ctx context.Context, slots *scanSlots) error {
+	if t.hasSlot == t.needsSlot {
+		return nil
+	}
+	err := slots[t.class].Acquire(ctx, 1)
+	t.hasSlot = err == nil
+	return err
+}
+
+func (t *scanTicket) releaseSlot(slots *scanSlots) {
+	if t.hasSlot {
+		t.hasSlot = false
+		slots[t.class].Release(1)
+	}
+}
