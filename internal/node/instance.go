@@ -144,6 +144,7 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 		Backend:                current.Replica,
 		MaxRequestBytes:        n.config.MaxRequestBytes,
 		MaxTxnOps:              n.config.MaxTxnOps,
+		Memory:                 n.config.MemoryBudget,
 		ProgressNotifyInterval: n.config.ProgressNotifyInterval,
 		Logger:                 n.logger,
 		Registry:               registry,
