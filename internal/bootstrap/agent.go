@@ -127,7 +127,7 @@ func (a *Agent) RecordStart(replica Replica) error {
 		a.tentativeGauge.Set(1)
 	}
 	a.successorReplies = nil
-	a.loadMemberFile()
+	_, _, _ = a.loadMemberFile() // An unreadable file is replaced.
 	a.setReplica(replica)
 	a.refreshReport()
 	return nil

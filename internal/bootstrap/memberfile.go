@@ -86,6 +86,10 @@ func decodeMemberList(encoded []byte) (memberList, error) {
 
 // update makes the file match current. A failure does not stop the member, whose data is intact.
 func (f *memberFile) update(current report) {
+	// A renewal of the certificates may have removed the file. An unreadable one is replaced.
+	if f.path != "" {
+		_ = f.load()
+	}
 	// A restarted replica passes through earlier lists while it replays its log.
 	isSameCluster := current.Cluster.ID == f.content.ClusterID
 	if isSameCluster && current.AppliedIndex < f.content.AppliedIndex {

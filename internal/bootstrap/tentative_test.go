@@ -1,0 +1,51 @@
+package bootstrap_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+func TestOnlyTentativeIDFollowsNewerMemberList(t *testing.T) {
+	const successorID, peerIndex = 77, 10
+	for name, test := range map[string]struct {
+		indexAtStart, indexAtCheck, indexAtStop uint64
+		isConfirmed, isStopped, isReplaced      bool
+	}{
+		"no state":                    {isStopped: true, isReplaced: true},
+		"state from before the list":  {indexAtCheck: 5, indexAtStop: 5, isStopped: true, isReplaced: true},
+		"state from after the list":   {indexAtCheck: 15, indexAtStop: 15},
+		"list overtaken during stop":  {indexAtStop: 15, isStopped: true},
+		"confirmed by a leader":       {indexAtCheck: 5, indexAtStop: 5, isConfirmed: true},
+		"state from an earlier start": {indexAtStart: 5, indexAtCheck: 5, indexAtStop: 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			members := newMembers(t, 2)
+			member, original := members[0], establishAll(t, members...)[0]
+			newerList := []*pb.Member{{ID: successorID, PeerURLs: member.config.Self.URLs}, original.Members[1]}
+			require.NoError(t, members[1].agent.Load().RecordStart(&testReplica{applied: newerList, appliedIndex: peerIndex}))
+
+			// Format version 1 does not tell whether an id is tentative.
+			payload := fmt.Sprintf(`{"version":1,"identity":{"cluster":{"id":"%d"},"memberID":"%d","name":"node0"}}`, original.Cluster.ID, original.MemberID)
+			require.NoError(t, os.WriteFile(filepath.Join(member.path, "identity"), fmt.Appendf(nil, "%s\n%x\n", payload, sha256.Sum256([]byte(payload))), 0o600))
+			require.NoError(t, member.restart())
+			establishAll(t, member)
+			agent, replica := member.agent.Load(), &testReplica{applied: original.Members, appliedIndex: test.indexAtStart}
+			require.NoError(t, agent.RecordStart(replica))
+
+			replica.appliedIndex, replica.isConfirmed = test.indexAtCheck, test.isConfirmed
+			require.Equal(t, !test.isStopped, agent.CheckIdentity(t.Context()))
+			require.Equal(t, test.indexAtStart == 0 && !test.isConfirmed, readGauge(t, member, "revstore_member_id_tentative") == 1)
+			replica.appliedIndex = test.indexAtStop
+			shouldReopen, err := agent.RecordStop(t.Context(), false)
+			require.NoError(t, err)
+			require.Equal(t, test.isStopped, shouldReopen)
+			require.Equal(t, test.isReplaced, establishAll(t, member)[0].MemberID == successorID)
+		})
+	}
+}
