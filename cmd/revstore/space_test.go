@@ -91,14 +91,19 @@ func startClusterOnSmallDisks(t *testing.T, memberCount int) *testCluster {
 	if output, err := exec.Command("sh", "-c", mountCommand+"'").CombinedOutput(); err != nil {
 		t.Skipf("cannot mount a file system in a user namespace: %v: %s", err, output)
 	}
-	wrapperPath := filepath.Join(t.TempDir(), "revstore")
-	wrapper := fmt.Sprintf("#!/bin/sh\nexec %s && exec \"$0\" \"$@\"' %s \"$@\"\n", mountCommand, clustertest.BuildProgram(t, "revstore"))
+	binary := writeScript(t, fmt.Sprintf("exec %s && exec \"$0\" \"$@\"' %s \"$@\"", mountCommand, clustertest.BuildProgram(t, "revstore")))
+	return startCluster(t, localcluster.Config{Binary: binary, MemberCount: memberCount, Directory: directory})
+}
+
+// writeScript returns the path of an executable that runs the shell command.
+func writeScript(t *testing.T, command string) string {
+	path := filepath.Join(t.TempDir(), "revstore")
 	// A child that is forked while the file is open for writing would make its execution fail with ETXTBSY.
 	syscall.ForkLock.RLock()
-	err := os.WriteFile(wrapperPath, []byte(wrapper), 0o700)
+	err := os.WriteFile(path, []byte("#!/bin/sh\n"+command+"\n"), 0o700)
 	syscall.ForkLock.RUnlock()
 	require.NoError(t, err)
-	return startCluster(t, localcluster.Config{Binary: wrapperPath, MemberCount: memberCount, Directory: directory})
+	return path
 }
 
 // fillDisk takes all but remainingBytes of the space of member's file system, and returns the function that frees it.

@@ -92,6 +92,7 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n.agent.RegisterMetrics(registry)
+	n.connections.registerMetrics(registry)
 	registerMemoryBudget(registry, n.config.MemoryBudget)
 	n.clientTLS.registerMetrics(registry, "client")
 	n.peerTLS.registerMetrics(registry, "peer")

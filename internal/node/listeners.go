@@ -34,16 +34,21 @@ func (n *node) startListeners() (closeAll func(), err error) {
 			_ = closer.Close()
 		}
 	}
+	n.connections, err = newConnectionLimits()
+	if err != nil {
+		return closeAll, err
+	}
 	for _, group := range []struct {
 		flagName     string
 		urls         URLList
 		certificates *tlsReloader
 		newHandler   func(url.URL) http.Handler
 		servesGRPC   bool
+		limit        connectionLimit
 	}{
-		{"--listen-peer-urls", n.config.ListenPeerURLs, n.peerTLS, n.newPeerHandler, false},
-		{"--listen-client-urls", n.config.ListenClientURLs, n.clientTLS, n.newClientHandler, true},
-		{"--listen-metrics-urls", n.config.ListenMetricsURLs, n.clientTLS, n.newMetricsHandler, false},
+		{"--listen-peer-urls", n.config.ListenPeerURLs, n.peerTLS, n.newPeerHandler, false, n.connections.peer},
+		{"--listen-client-urls", n.config.ListenClientURLs, n.clientTLS, n.newClientHandler, true, n.connections.client},
+		{"--listen-metrics-urls", n.config.ListenMetricsURLs, n.clientTLS, n.newMetricsHandler, false, n.connections.metrics},
 	} {
 		for _, listenURL := range group.urls {
 			listener, err := net.Listen("tcp", listenURL.Host)
@@ -58,7 +63,7 @@ func (n *node) startListeners() (closeAll func(), err error) {
 				IdleTimeout:       httpIdleTimeout,
 				ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 			}
-			router := &connectionRouter{logger: logger, httpQueue: newConnectionQueue()}
+			router := &connectionRouter{logger: logger, limit: group.limit, httpQueue: newConnectionQueue()}
 			router.rejectionLog.Interval = rejectionLogInterval
 			if listenURL.Scheme == "https" {
 				router.certificates = group.certificates
@@ -80,6 +85,7 @@ type connectionRouter struct {
 	certificates *tlsReloader   // Nil for plaintext.
 	serveGRPC    func(net.Conn) // Nil if the listener serves only HTTP.
 	httpQueue    *connectionQueue
+	limit        connectionLimit
 	logger       *slog.Logger
 	rejectionLog rate.Sometimes
 }
@@ -87,9 +93,10 @@ type connectionRouter struct {
 // acceptConnections returns when listener is closed.
 func (r *connectionRouter) acceptConnections(listener net.Listener) {
 	for {
-		switch connection, err := listener.Accept(); {
+		accepted, err := listener.Accept()
+		switch {
 		case err == nil:
-			go r.routeConnection(connection)
+			r.startConnection(accepted.(*net.TCPConn))
 		case errors.Is(err, net.ErrClosed):
 			return
 		default:
@@ -100,15 +107,28 @@ func (r *connectionRouter) acceptConnections(listener net.Listener) {
 	}
 }
 
+func (r *connectionRouter) startConnection(accepted *net.TCPConn) {
+	admitted, err := r.limit.admitConnection(accepted)
+	if err != nil {
+		r.rejectConnection(accepted, err)
+		return
+	}
+	go r.routeConnection(admitted)
+}
+
+func (r *connectionRouter) rejectConnection(accepted net.Conn, cause error) {
+	// TCP probes and balancers close connections without sending anything.
+	if !errors.Is(cause, io.EOF) {
+		r.rejectionLog.Do(func() { r.logger.Warn("rejected a connection", "from", accepted.RemoteAddr(), "error", cause) })
+	}
+	_ = accepted.Close()
+}
+
 func (r *connectionRouter) routeConnection(accepted net.Conn) {
 	connection, isGRPC, err := classifyConnection(accepted, r.certificates, r.serveGRPC != nil)
 	switch {
 	case err != nil:
-		// TCP probes and balancers close connections without sending anything.
-		if !errors.Is(err, io.EOF) {
-			r.rejectionLog.Do(func() { r.logger.Warn("rejected a connection", "from", accepted.RemoteAddr(), "error", err) })
-		}
-		_ = accepted.Close()
+		r.rejectConnection(accepted, err)
 	case isGRPC:
 		r.serveGRPC(connection)
 	default:

@@ -27,13 +27,14 @@ const (
 
 // node holds what outlives an instance.
 type node struct {
-	config     Config
-	logger     *slog.Logger
-	clientTLS  *tlsReloader
-	peerTLS    *tlsReloader
-	peerClient *http.Client
-	directory  *bootstrap.Directory
-	agent      *bootstrap.Agent
+	config      Config
+	logger      *slog.Logger
+	clientTLS   *tlsReloader
+	peerTLS     *tlsReloader
+	peerClient  *http.Client
+	directory   *bootstrap.Directory
+	agent       *bootstrap.Agent
+	connections connectionLimits
 	// These are the instances that serve peers and clients. Both are nil while the member has no open replica.
 	peerInstance, clientInstance atomic.Pointer[instance]
 }
