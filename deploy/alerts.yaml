@@ -25,6 +25,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down."
+      - alert: RevstoreMemberFileFailing
+        expr: revstore_member_file_failing == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot record its peers outside its data directory. Its log names the paths."
       - alert: RevstoreMemberNotServing
         expr: revstore_serving == 0 or revstore_log_trusted == 0
         for: 10m

@@ -54,7 +54,8 @@ spec:
         failureThreshold: 3
       volumeMounts:
         - {name: etcd-data, mountPath: /var/lib/revstore}
-        - {name: etcd-certs, mountPath: /etc/kubernetes/pki/etcd, readOnly: true}
+        # Writable, as in kubeadm's manifest: the member records its peers here, to find them after a loss of its disk.
+        - {name: etcd-certs, mountPath: /etc/kubernetes/pki/etcd}
   volumes:
     - name: etcd-data
       hostPath: {path: /var/lib/revstore, type: DirectoryOrCreate}

@@ -37,7 +37,50 @@ kubeadm's first member has no peer to ask, so it founds a second cluster. Its ol
 
 If the second cluster has had no write, the member rejoins by itself. Otherwise it stops, and records whom to ask at the next start; without that record, kubelet's restarts would serve the wrong data for a moment each time.
 
-That still left a window: a sole founder served about 160 ms after its start, and peers redial at intervals of up to a second. One list from an empty store tells an API server that every object is gone. So a new cluster of one also refuses clients for 1.5 s, except with plaintext on loopback, where tests start hundreds of them. The remaining exposure is a wiped first member whose peers are all unreachable.
+That still left a window: a sole founder served about 160 ms after its start, and peers redial at intervals of up to a second. One list from an empty store tells an API server that every object is gone. So a new cluster of one also refuses clients for 1.5 s, except with plaintext on loopback, where tests start hundreds of them. That left a wiped first member whose peers are all unreachable, which is what a power loss with one failed disk looks like under kubeadm.
+
+### Evidence outside the data directory
+
+With the peers down, a first `kubeadm init` and a lost disk have the same flags, the same empty directory and the same silence. Only something stored elsewhere can tell them apart. kubeadm's source (`phases/etcd/local.go`, `phases/reset`) shows two host mounts, both writable: the data directory and `pki/etcd`. A reset empties both.
+
+| Option | Verdict |
+|---|---|
+| A longer delay | Proves nothing, and every `kubeadm init` pays it. |
+| A flag that permits founding | kubeadm does not pass it. |
+| The age of the certificate | Wrong for certificates made in advance or renewed, and for a wiped cluster of one. |
+| An extended attribute on the data directory | Lost with the disk if that is a mount point, and survives `kubeadm reset`. |
+| A file beside the data directory | In kubeadm's pod that is the container's temporary layer. Kept as the second choice, for members without certificates. |
+| A file beside the peer certificate (chosen) | Has exactly the lifetime of the node's membership. |
+
+- The first rule was "a member that lists only itself". Two founders of a cluster that has grown to five are a minority too, and founded a second cluster in the same way. So the file exists whenever the cluster has a member that the flags omit. A cluster of one, and one with complete flags, writes nothing.
+- A periodic write alone leaves a gap after the first addition. The file is therefore also updated before each bootstrap report, which the new member needs in order to join.
+- A restart replays the log from a checkpoint that may list one member, which would delete the file. It carries an applied index for that reason.
+- The command that ends the wait is `rm`, because a member without an identity has no client API. The waiting member reads the file at each poll.
+- Still open: the loss of both places, and an old copy of the directory from the time of the cluster of one.
+
+## The id of a predecessor
+
+A member that was removed and added again at the same peer URL took its old id from a stale list, was told of its removal and exited with code 0 at every start. After a power loss the others needed its report, so the cluster stayed down. Stale lists are common: until its replica is open, a peer reports the list with which it joined.
+
+| Option | Verdict |
+|---|---|
+| Take the id only from a leader | Deadlock: after a power loss there is no leader until the new voter has reported. |
+| Wait for the lists of all peers | One dead peer blocks every join. |
+| Adopt again on the notice of removal | The notice needs a majority of the voters. If the successor is one of two, it never comes. |
+| Let any removed member take the id listed for its URL | A host name can move to a new machine. The old one would return as a second process with the new id. |
+| A tentative id that follows newer lists (chosen) | Running under a removed id is the same as that member returning with an empty disk, which recovery already handles. |
+
+A recovery barrier does not confirm an id: a new leader can commit one before it has applied the removal. The entry by which a starting member publishes its name does, because apply refuses it for an id that is not a member. Any start without state makes the id tentative, which also heals the directories that the fault left behind.
+
+The simulation used to hand each new member its id, which hid a second deadlock. An addition is in the voters' logs, the power fails before they know that it is committed, and they wait for the new voter, which no applied list names. Reports now include logged changes, which is safe only because the id is tentative.
+
+## In the simulation
+
+The agent keeps its blocking loops and runs as a coroutine on an injected clock, network and file system. A state machine would have needed a rewrite of the founding. A seed took 53 ms of one core before and 61 ms after (2,500 and 5,000 seeds on 8 cores of a busy host).
+
+- Random faults first produced a stale id 18 times in 5,000 seeds. With the successor cut off from all but one stale peer, it was 300 times in 25,000.
+- With the two faults planted again, seeds 6 and 196 caught them. Founding without the second phase survived 3,000 seeds, so it has a scripted scenario.
+- The first 5,000 seeds found one new fault. A founder crashed between writing its founding state and recording its start, a bit flipped, and it refused to start for good, taking the empty state for a damaged backup.
 
 ## One port for gRPC and HTTP
 

@@ -171,7 +171,11 @@ func decodeRecord(content []byte) (record, error) {
 }
 
 func (d *Directory) writeRecord(updated record) error {
-	updated.Version = formatVersion
+	// Version 1 keeps the way back from a rolling upgrade open.
+	updated.Version = 1
+	if updated.IsTentative {
+		updated.Version = formatVersion
+	}
 	payload, err := json.Marshal(updated)
 	if err != nil {
 		return err

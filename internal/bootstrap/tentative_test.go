@@ -1,6 +1,7 @@
 package bootstrap_test
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"os"
@@ -32,7 +33,8 @@ func TestOnlyTentativeIDFollowsNewerMemberList(t *testing.T) {
 
 			// Format version 1 does not tell whether an id is tentative.
 			payload := fmt.Sprintf(`{"version":1,"identity":{"cluster":{"id":"%d"},"memberID":"%d","name":"node0"}}`, original.Cluster.ID, original.MemberID)
-			require.NoError(t, os.WriteFile(filepath.Join(member.path, "identity"), fmt.Appendf(nil, "%s\n%x\n", payload, sha256.Sum256([]byte(payload))), 0o600))
+			identityPath := filepath.Join(member.path, "identity")
+			require.NoError(t, os.WriteFile(identityPath, fmt.Appendf(nil, "%s\n%x\n", payload, sha256.Sum256([]byte(payload))), 0o600))
 			require.NoError(t, member.restart())
 			establishAll(t, member)
 			agent, replica := member.agent.Load(), &testReplica{applied: original.Members, appliedIndex: test.indexAtStart}
@@ -40,7 +42,12 @@ func TestOnlyTentativeIDFollowsNewerMemberList(t *testing.T) {
 
 			replica.appliedIndex, replica.isConfirmed = test.indexAtCheck, test.isConfirmed
 			require.Equal(t, !test.isStopped, agent.CheckIdentity(t.Context()))
-			require.Equal(t, test.indexAtStart == 0 && !test.isConfirmed, readGauge(t, member, "revstore_member_id_tentative") == 1)
+			isTentative := test.indexAtStart == 0 && !test.isConfirmed
+			require.Equal(t, isTentative, readGauge(t, member, "revstore_member_id_tentative") == 1)
+			content, err := os.ReadFile(identityPath)
+			require.NoError(t, err)
+			require.Equal(t, !isTentative, bytes.HasPrefix(content, []byte(`{"version":1,`)))
+
 			replica.appliedIndex = test.indexAtStop
 			shouldReopen, err := agent.RecordStop(t.Context(), false)
 			require.NoError(t, err)

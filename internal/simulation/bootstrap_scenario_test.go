@@ -90,9 +90,7 @@ func TestScenarioWipedFoundersWaitForAddedMembers(t *testing.T) {
 }
 
 func TestScenarioFounderReplacesDamagedFoundingState(t *testing.T) {
-	c := newCluster(0, getTraceWriter())
-	err := c.runScenario(func() {
-		c.foundCluster(3)
+	runFoundingScenario(t, 3, func(c *cluster) {
 		m := c.members[0]
 		m.disk.SetHook(func(operation memfs.Operation, path string) error {
 			hasLog := slices.ContainsFunc(m.disk.ListFiles(), func(file string) bool { return strings.Contains(file, "/log/") })
@@ -106,5 +104,20 @@ func TestScenarioFounderReplacesDamagedFoundingState(t *testing.T) {
 		m.isCorrupted = true
 		require.NoError(t, m.disk.CorruptByte(dataDirectory+"/replica/storage/live/MANIFEST", 20))
 	})
-	require.NoError(t, err)
+}
+
+// The first founder sees the third's old nonce. The second polls the first just before that, and sees the new nonce.
+func TestScenarioFounderIsWipedBetweenTwoPolls(t *testing.T) {
+	runFoundingScenario(t, 3, func(c *cluster) {
+		first, second, third := c.members[:1], c.members[1:2], c.members[2:]
+		stopMembers(second...)
+		c.runFor(200 * time.Millisecond)
+		startMembers(second...)
+		c.network.stallLinks(second, third, 900*time.Millisecond)
+		c.runFor(500 * time.Millisecond)
+		disconnectMembers(c, first, third)
+		c.eraseDisk(third[0])
+		startMembers(third...)
+		c.runFor(2 * time.Second)
+	})
 }

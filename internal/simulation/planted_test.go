@@ -48,7 +48,7 @@ var randomlyCaughtBugs = []plantedBug{
 		{"consensus/read.go", "n.raft.ReadIndex(queue.roundContext)", "n.handleReadState(raft.ReadState{Index: n.commitIndex, RequestCtx: queue.roundContext})"},
 	}, "stale answer"},
 	{"dropping an event at the switch from history to live", []edit{
-		{"watch/poll.go", "watcher.nextRevision <= max(", "watcher.nextRevision < max("},
+		{"watch/watcher.go", "w.nextRevision <= max(", "w.nextRevision < max("},
 	}, "watch on member [0-9]+ delivered"},
 	{"voting after a rollback", []edit{
 		{"consensus/node.go", "config.Log.IsVerified() && ", ""},
@@ -74,13 +74,13 @@ var randomlyCaughtBugs = []plantedBug{
 	{"founding again after the loss of a disk", []edit{
 		{"bootstrap/report.go", "a.memberFile.update(a.report)", ""},
 	}, "is in a second cluster"},
-	{"founding without the agreement of all founders", []edit{
-		{"bootstrap/founding.go", "reply.TentativeID != cluster.ID", "false"},
-	}, "is in a second cluster"},
 }
 
 // scriptedBugs remove one rule of the protocol each. The name is that of the scenario that must fail.
 var scriptedBugs = []plantedBug{
+	{"FounderIsWipedBetweenTwoPolls", []edit{
+		{"bootstrap/founding.go", "reply.TentativeID != cluster.ID", "false"},
+	}, "is in a second cluster"},
 	{"RemovedTentativeIDWaitsForSuccessor", []edit{
 		{"bootstrap/tentative.go", "successor == nil && isRemoved", "false"},
 	}, "stopped as removed, but is a member"},

@@ -11,17 +11,24 @@ import (
 
 const scenarioSeedCount = 8
 
-// runScenario passes the leader first among the members. The usual checks and the recovery check apply.
+// runScenario waits until the cluster serves, and passes the leader first among the members.
 func runScenario(t *testing.T, memberCount int, scenario func(c *cluster, members []*member)) {
+	runFoundingScenario(t, memberCount, func(c *cluster) {
+		c.workload.startClients(80 * time.Millisecond)
+		requireProgress(c, c.members...)
+		leader := c.findLeader()
+		scenario(c, append([]*member{leader}, slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return m == leader })...))
+	})
+}
+
+// runFoundingScenario starts scenario together with the founders. The usual checks and the recovery check apply.
+func runFoundingScenario(t *testing.T, memberCount int, scenario func(c *cluster)) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+scenarioSeedCount; seed++ {
 		c := newCluster(seed, getTraceWriter())
 		err := c.runScenario(func() {
 			c.foundCluster(memberCount)
-			c.workload.startClients(80 * time.Millisecond)
-			requireProgress(c, c.members...)
-			leader := c.findLeader()
-			scenario(c, append([]*member{leader}, slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return m == leader })...))
+			scenario(c)
 		})
 		if err != nil {
 			t.Fatalf("-seed %d -replay: %v", seed, err)
