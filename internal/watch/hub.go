@@ -71,6 +71,8 @@ type Hub struct {
 	// of the last OmitEvent call since Publish, or zero.
 	incompleteFeeds     []*feed
 	lastOmittedRevision kv.Revision
+	// measurements lists the reads that wait for each running measurement of a large revision.
+	measurements map[partsKey][]*storageRead
 
 	// wokenStreams is used only by Publish.
 	wokenStreams []*Stream
@@ -98,7 +100,10 @@ func NewHub(config Config) *Hub {
 			}()
 		}
 	}
-	return &Hub{config: config, replayer: newReplayer(config), revision: kv.InitialRevision}
+	return &Hub{
+		config: config, replayer: newReplayer(config), revision: kv.InitialRevision,
+		measurements: map[partsKey][]*storageRead{},
+	}
 }
 
 // SetSource connects the hub to the store and adopts its revision. It must not run concurrently with Publish.

@@ -20,18 +20,23 @@ func (e *compactedError) Error() string {
 	return fmt.Sprintf("replay revision %d: the oldest retained revision became %d", e.revision, e.oldestRevision)
 }
 
+// partsKey is equal for the watchers that receive a large revision in the same parts.
+type partsKey struct {
+	feed     *feed
+	revision kv.Revision
+	format   eventFormat
+	// maxPartBytes bounds a part with several events, before compression.
+	maxPartBytes int
+}
+
 // largeRevision is a cursor within a revision that is too large to hold in memory for each watcher.
 //
 // A revision must arrive as one message or as adjacent fragments, and a gRPC message starts with its length. So the
 // revision is measured first, and the stream's goroutine then reads each part when the client has taken the last. It
 // holds no view and no recent event in between, so a client that stops reading delays neither expiry nor eviction.
 type largeRevision struct {
-	hub      *Hub
-	feed     *feed
-	revision kv.Revision
-	format   eventFormat
-	// maxPartBytes bounds a part with several events, before compression.
-	maxPartBytes int
+	partsKey
+	hub *Hub
 	// isRecent selects the feed as the source of the events, until it evicts one of them.
 	isRecent bool
 
@@ -43,10 +48,8 @@ type largeRevision struct {
 
 func (w *watcher) newLargeRevision(revision kv.Revision) *largeRevision {
 	hub := w.stream.hub
-	return &largeRevision{
-		hub: hub, feed: w.feed, revision: revision, format: w.format,
-		maxPartBytes: min(hub.config.TurnBytes, w.stream.options.FragmentBytes),
-	}
+	maxPartBytes := min(hub.config.TurnBytes, w.stream.options.FragmentBytes)
+	return &largeRevision{hub: hub, partsKey: partsKey{feed: w.feed, revision: revision, format: w.format, maxPartBytes: maxPartBytes}}
 }
 
 // measureRecentRevision returns the revision that events start with. The watcher must not use blocks.
@@ -62,20 +65,6 @@ func (w *watcher) measureRecentRevision(events []*recentEvent) *largeRevision {
 		}
 	}
 	return large
-}
-
-// startMeasurement makes read measure the revision at the cursor of its watcher.
-func (s *Stream) startMeasurement(read *storageRead) {
-	read.large = read.watcher.newLargeRevision(read.watcher.nextRevision)
-	s.hub.config.ScheduleRead(0, func() {
-		defer read.signalDone()
-		cursor := *read.large
-		for isLast := false; !isLast && read.err == nil && !read.watcher.hasEnded(); {
-			var part []byte
-			part, isLast, read.err = cursor.encodePart()
-			read.large.remainingBytes += len(part)
-		}
-	})
 }
 
 func (s *Stream) addLargeRevision(watcher *watcher, revision kv.Revision, large *largeRevision) {

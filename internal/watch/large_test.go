@@ -2,10 +2,12 @@ package watch_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/voskar-cloud/revstore/internal/watch"
 	"github.com/voskar-cloud/revstore/internal/wire"
@@ -92,4 +94,33 @@ func TestLargeRevisionThatExpiresWhileItIsSentFails(t *testing.T) {
 	store.discardBefore(3)
 	_, err := response.Decode()
 	require.ErrorContains(t, err, "replay revision 2: the oldest retained revision became 3")
+}
+
+func TestWatchersShareTheMeasurementOfALargeRevision(t *testing.T) {
+	for closedCount, expectedReadCount := range []int{partCount, partCount, partCount, 0} {
+		reads := new(readQueue)
+		store, _ := publishLargeRevision(t, watch.Config{RecentBytes: 1, ScheduleRead: reads.scheduleRead})
+		streams := make([]*testStream, 3)
+		for index := range streams {
+			streams[index] = store.openStream(watch.StreamOptions{})
+			streams[index].createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), RangeEnd: []byte("a\xff"), StartRevision: 2})
+			streams[index].pollWithoutWaiting()
+		}
+		reads.runNextRead()
+		for _, stream := range slices.Repeat(streams, 2) {
+			stream.pollWithoutWaiting()
+		}
+		require.Len(t, *reads, 1)
+
+		for _, stream := range streams[:closedCount] {
+			stream.Close()
+		}
+		readCount := 0
+		store.beforeRead = func() { readCount++ }
+		reads.runNextRead()
+		require.Equal(t, expectedReadCount, readCount)
+		for _, stream := range streams[closedCount:] {
+			stream.requireResponses(fmt.Sprint("id=0 revision=2 events=", partCount*eventsPerPart))
+		}
+	}
 }

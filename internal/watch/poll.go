@@ -79,7 +79,7 @@ func (s *Stream) scheduleTurns() (revision kv.Revision, hasMore bool) {
 	servedCount := 0
 	for remainingBytes := hub.config.TurnBytes; remainingBytes > 0 && servedCount < len(s.readyWatchers); servedCount++ {
 		watcher := s.readyWatchers[servedCount]
-		if watcher.feed == nil {
+		if watcher.hasEnded() {
 			continue
 		}
 		if watcher.isLagging() {

@@ -189,7 +189,7 @@ func (s *Stream) cancelWatcher(id int64) {
 func (s *Stream) endWatcher(watcher *watcher) kv.Revision {
 	s.hub.mutex.Lock()
 	defer s.hub.mutex.Unlock()
-	if watcher.feed != nil {
+	if !watcher.hasEnded() {
 		s.hub.detachWatcher(watcher)
 	}
 	return s.hub.revision
@@ -207,7 +207,7 @@ func (s *Stream) answerProgressRequest(revision kv.Revision) {
 	for _, watcher := range s.watchers {
 		// The client resumes every watcher after the reported revision. That would move a watcher with a later
 		// start backwards, and a compacted one past the events that it missed.
-		if watcher.startRevision > revision || watcher.feed == nil {
+		if watcher.startRevision > revision || watcher.hasEnded() {
 			return
 		}
 	}

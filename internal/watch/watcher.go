@@ -73,12 +73,8 @@ func newWatcher(stream *Stream, id int64, request *etcdserverpb.WatchCreateReque
 
 func (w *watcher) isIdle() bool { return w.idleIndex != notIdle }
 
-// hasEnded may be called from any goroutine that does not hold Hub.mutex.
-func (w *watcher) hasEnded() bool {
-	w.stream.hub.mutex.Lock()
-	defer w.stream.hub.mutex.Unlock()
-	return w.feed == nil
-}
+// hasEnded requires Hub.mutex, except on the stream's goroutine, which alone ends a watcher.
+func (w *watcher) hasEnded() bool { return w.feed == nil }
 
 // isLagging reports whether the next events must be read from storage. The caller holds Hub.mutex.
 func (w *watcher) isLagging() bool {
