@@ -151,8 +151,15 @@ func (p *Plan) prepareWrites(ctx context.Context, batch []*Step) ([]*historypb.R
 	for _, step := range current {
 		delete(guards, step.Key)
 	}
-	for key, modRevision := range guards {
-		writes = append(writes, &historypb.RestoreWrite{Key: []byte(key), ExpectedModRevision: modRevision})
+	for _, key := range slices.Sorted(maps.Keys(guards)) {
+		write := &historypb.RestoreWrite{Key: []byte(key), ExpectedModRevision: guards[key]}
+		value, isReservation := p.reservations[key]
+		if value != nil {
+			write.Action = &historypb.RestoreWrite_Value{Value: value}
+		} else if isReservation {
+			write.Action = &historypb.RestoreWrite_Delete{Delete: true}
+		}
+		writes = append(writes, write)
 	}
 	return writes, nil
 }

@@ -60,7 +60,7 @@ func listChangedPaths(previous, current *Object) []fieldPath {
 		for _, ignored := range []string{"managedFields", "generation"} {
 			unstructured.RemoveNestedField(contents[index], "metadata", ignored)
 		}
-		for _, ignored := range []string{corev1.LastAppliedConfigAnnotation, deploymentRevisionAnnotation} {
+		for _, ignored := range append([]string{corev1.LastAppliedConfigAnnotation}, counterAnnotations...) {
 			unstructured.RemoveNestedField(contents[index], "metadata", "annotations", ignored)
 		}
 	}

@@ -6,7 +6,7 @@
 //
 //   - It is guarded by the modification revisions of its key and of the Namespace, CustomResourceDefinition and
 //     address allocations that it depends on.
-//   - It never stores a version that has a deletionTimestamp.
+//   - It never stores a decodable version that has a deletionTimestamp.
 //   - It edits the stored encoding field by field, so fields that the linked Kubernetes libraries do not know survive.
 //
 // A Store is safe for concurrent use. A Plan is not.

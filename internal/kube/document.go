@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/types"
 
 	"github.com/voskar-cloud/revstore/internal/protofield"
 )
@@ -25,6 +26,8 @@ type field struct {
 var (
 	fieldEnvelopeRaw     = field{"raw", 2}
 	fieldMetadata        = field{"metadata", 1}
+	fieldSpec            = field{"spec", 2}
+	fieldUID             = field{"uid", 5}
 	fieldGeneration      = field{"generation", 7}
 	fieldAnnotations     = field{"annotations", 12}
 	fieldOwnerReferences = field{"ownerReferences", 13}
@@ -48,32 +51,67 @@ type document struct {
 	body, metadata message
 	// status has number zero if the object's protobuf type has no status.
 	status field
+	// err is the first failure of an edit.
+	err error
 }
 
-func openDocument(object *Object) (*document, error) {
+func openDocument(object *Object) *document {
+	opened := &document{status: field{name: "status"}}
 	if object.typed == nil {
-		body, metadata := jsonMessage{}, jsonMessage{}
-		if err := json.Unmarshal(object.value, &body); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrUndecodable, err)
-		}
-		if err := json.Unmarshal(body[fieldMetadata.name], &metadata); err != nil {
-			return nil, fmt.Errorf("%w: metadata: %w", ErrUndecodable, err)
-		}
-		return &document{body: body, metadata: metadata, status: field{name: "status"}}, nil
+		opened.body = opened.splitJSON(object.value)
+	} else {
+		opened.envelope, opened.status = opened.splitProtobuf(object.value[len(protobufPrefix):]), findStatusField(object.typed)
+		opened.body = opened.openMessage(opened.envelope, fieldEnvelopeRaw)
 	}
-	envelope, err := splitProtobuf(object.value[len(protobufPrefix):])
-	if err != nil {
-		return nil, err
+	opened.metadata = opened.openMessage(opened.body, fieldMetadata)
+	return opened
+}
+
+func (d *document) recordError(err error) {
+	if d.err == nil && err != nil {
+		d.err = fmt.Errorf("%w: %w", ErrUndecodable, err)
 	}
-	body, err := envelope.openMessage(fieldEnvelopeRaw)
-	if err != nil {
-		return nil, err
+}
+
+// openMessage splits a field of parent. An edit of the result takes effect with setMessage.
+func (d *document) openMessage(parent message, f field) message {
+	values := parent.getField(f)
+	if len(values) != 1 {
+		d.recordError(fmt.Errorf("field %s occurs %d times, expected once", f.name, len(values)))
+		return protobufMessage{}
 	}
-	metadata, err := body.openMessage(fieldMetadata)
-	if err != nil {
-		return nil, err
+	if d.envelope == nil {
+		return d.splitJSON(values[0])
 	}
-	return &document{envelope: envelope, body: body, metadata: metadata, status: findStatusField(object.typed)}, nil
+	return d.splitProtobuf(getPayload(values[0]))
+}
+
+func (d *document) setMessage(parent message, f field, child message) {
+	parent.setField(f, [][]byte{d.frameValue(f, child.encodeFields())})
+}
+
+// frameValue returns payload in the form that setField takes.
+func (d *document) frameValue(f field, payload []byte) []byte {
+	if d.envelope == nil {
+		return payload
+	}
+	return protofield.AppendBytes(nil, f.number, payload)
+}
+
+// encodeValue returns a struct of k8s.io/api in the form that setField takes.
+func (d *document) encodeValue(f field, value interface{ Marshal() ([]byte, error) }) []byte {
+	if d.envelope == nil {
+		return d.encodeJSON(value)
+	}
+	payload, err := value.Marshal()
+	d.recordError(err)
+	return d.frameValue(f, payload)
+}
+
+func (d *document) encodeJSON(value any) []byte {
+	encoded, err := json.Marshal(value)
+	d.recordError(err)
+	return encoded
 }
 
 // findStatusField reads the field number, which differs among types, from a tag such as "bytes,3,opt,name=status".
@@ -92,57 +130,68 @@ func (d *document) setGeneration(generation int64) {
 	d.metadata.setField(fieldGeneration, [][]byte{value})
 }
 
-func (d *document) removeAnnotation(name string) {
+func (d *document) setUID(uid types.UID) {
+	payload := []byte(uid)
+	if d.envelope == nil {
+		payload = d.encodeJSON(uid)
+	}
+	d.metadata.setField(fieldUID, [][]byte{d.frameValue(fieldUID, payload)})
+}
+
+// setAnnotation removes the annotation if text is empty.
+func (d *document) setAnnotation(name, text string) {
 	values := d.metadata.getField(fieldAnnotations)
 	if d.envelope != nil {
 		// A map entry is a message whose first field is the key.
 		entryStart := protofield.AppendBytes(nil, 1, []byte(name))
-		d.metadata.setField(fieldAnnotations, slices.DeleteFunc(values, func(value []byte) bool {
-			return bytes.HasPrefix(getPayload(value), entryStart)
-		}))
-		return
-	}
-	var annotations jsonMessage
-	if len(values) == 1 && json.Unmarshal(values[0], &annotations) == nil {
-		delete(annotations, name)
-		if values[0] = annotations.encodeFields(); len(annotations) == 0 {
-			values = nil
+		values = slices.DeleteFunc(values, func(value []byte) bool { return bytes.HasPrefix(getPayload(value), entryStart) })
+		if text != "" {
+			values = append(values, d.frameValue(fieldAnnotations, protofield.AppendBytes(entryStart, 2, []byte(text))))
 		}
 		d.metadata.setField(fieldAnnotations, values)
+		return
+	}
+	annotations := jsonMessage{}
+	if len(values) == 1 {
+		annotations = d.splitJSON(values[0])
+	}
+	delete(annotations, name)
+	if text != "" {
+		annotations[name] = d.encodeJSON(text)
+	}
+	d.metadata.setField(fieldAnnotations, nil)
+	if len(annotations) > 0 {
+		d.setMessage(d.metadata, fieldAnnotations, annotations)
 	}
 }
 
-func (d *document) encodeFields() []byte {
-	if d.envelope == nil {
-		d.body.setField(fieldMetadata, [][]byte{d.metadata.encodeFields()})
-		return append(d.body.encodeFields(), '\n')
+func (d *document) encodeObject() ([]byte, error) {
+	if d.err != nil {
+		return nil, d.err
 	}
-	d.body.setField(fieldMetadata, [][]byte{protofield.AppendBytes(nil, fieldMetadata.number, d.metadata.encodeFields())})
-	d.envelope.setField(fieldEnvelopeRaw, [][]byte{protofield.AppendBytes(nil, fieldEnvelopeRaw.number, d.body.encodeFields())})
-	return append([]byte(protobufPrefix), d.envelope.encodeFields()...)
+	d.setMessage(d.body, fieldMetadata, d.metadata)
+	if d.envelope == nil {
+		return append(d.body.encodeFields(), '\n'), nil
+	}
+	d.setMessage(d.envelope, fieldEnvelopeRaw, d.body)
+	return append([]byte(protobufPrefix), d.envelope.encodeFields()...), nil
 }
 
 // protobufMessage maps a field number to the field's occurrences, each with its tag.
 type protobufMessage map[protowire.Number][][]byte
 
-func splitProtobuf(encoded []byte) (protobufMessage, error) {
+func (d *document) splitProtobuf(encoded []byte) protobufMessage {
 	fields := protobufMessage{}
 	for len(encoded) > 0 {
 		number, _, length := protowire.ConsumeField(encoded)
 		if length < 0 {
-			return nil, fmt.Errorf("%w: %w", ErrUndecodable, protowire.ParseError(length))
+			d.recordError(protowire.ParseError(length))
+			break
 		}
 		fields[number] = append(fields[number], encoded[:length])
 		encoded = encoded[length:]
 	}
-	return fields, nil
-}
-
-func (m protobufMessage) openMessage(f field) (protobufMessage, error) {
-	if count := len(m[f.number]); count != 1 {
-		return nil, fmt.Errorf("%w: field %s occurs %d times, expected once", ErrUndecodable, f.name, count)
-	}
-	return splitProtobuf(getPayload(m[f.number][0]))
+	return fields
 }
 
 func (m protobufMessage) getField(f field) [][]byte         { return m[f.number] }
@@ -166,13 +215,24 @@ func getPayload(encodedField []byte) []byte {
 
 type jsonMessage map[string]json.RawMessage
 
-// getField splits only ownerReferences into elements: no other array is edited element by element.
+func (d *document) splitJSON(encoded []byte) jsonMessage {
+	var fields jsonMessage
+	d.recordError(json.Unmarshal(encoded, &fields))
+	if fields == nil {
+		return jsonMessage{}
+	}
+	return fields
+}
+
+// isEditedByElement reports whether a jsonMessage splits the field, which is then an array, into its elements.
+func (f field) isEditedByElement() bool { return f == fieldOwnerReferences || f == fieldManagedFields }
+
 func (m jsonMessage) getField(f field) [][]byte {
 	value, exists := m[f.name]
 	if !exists {
 		return nil
 	}
-	if f != fieldOwnerReferences {
+	if !f.isEditedByElement() {
 		return [][]byte{value}
 	}
 	var elements []json.RawMessage
@@ -188,7 +248,7 @@ func (m jsonMessage) setField(f field, values [][]byte) {
 	switch {
 	case len(values) == 0:
 		delete(m, f.name)
-	case f == fieldOwnerReferences:
+	case f.isEditedByElement():
 		m[f.name] = slices.Concat([]byte("["), bytes.Join(values, []byte(",")), []byte("]"))
 	default:
 		m[f.name] = values[0]

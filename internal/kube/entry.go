@@ -62,8 +62,9 @@ func (e *entry) isEquivalent(other *entry) bool {
 }
 
 // convertEntry returns the version as a T, which is empty if the version is absent or undecodable.
-func convertEntry[T any](version *entry) *T {
-	object := version.getObject()
+func convertEntry[T any](version *entry) *T { return convertObject[T](version.getObject()) }
+
+func convertObject[T any](object *Object) *T {
 	if object == nil {
 		return new(T)
 	}

@@ -2,6 +2,7 @@ package kube_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +11,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/client-go/kubernetes/scheme"
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
@@ -42,15 +44,16 @@ func newDeployment(image string, generation int64) *appsv1.Deployment {
 
 // fixture is a running store that holds the Namespace "shop".
 type fixture struct {
-	t      *testing.T
-	client *client.Client
-	store  *kube.Store
+	t            *testing.T
+	client       *client.Client
+	store        *kube.Store
+	encodeObject func(object runtime.Object, extraFields ...byte) string
 }
 
 func startFixture(t *testing.T) *fixture {
 	t.Parallel()
 	connection := client.Wrap(clustertest.NewClient(t, clustertest.StartCluster(t, localcluster.Config{})))
-	f := &fixture{t: t, client: connection, store: kube.NewStore(connection, kube.DefaultPrefix)}
+	f := &fixture{t: t, client: connection, store: kube.NewStore(connection, kube.DefaultPrefix), encodeObject: kubetest.Encode}
 	f.putObject(namespaceKey, newNamespace())
 	return f
 }
@@ -62,7 +65,7 @@ func (f *fixture) putValue(key, value string, options ...clientv3.OpOption) (rev
 }
 
 func (f *fixture) putObject(key string, object runtime.Object) (revision int64) {
-	return f.putValue(key, kubetest.Encode(object))
+	return f.putValue(key, f.encodeObject(object))
 }
 
 func (f *fixture) deletePrefix(prefix string) {
@@ -91,6 +94,35 @@ func (f *fixture) makePlan(keys client.Keys, request kube.Request) *kube.Plan {
 
 func (f *fixture) applyPlan(plan *kube.Plan) error {
 	return plan.Apply(clustertest.NewContext(f.t), func(kube.Progress) {})
+}
+
+// restoreKey requires that the plan for key writes it.
+func (f *fixture) restoreKey(key string, request kube.Request) {
+	f.t.Helper()
+	plan := f.makePlan(client.SelectKey(key), request)
+	require.True(f.t, plan.Steps[0].Action.IsWrite(), plan.Steps[0].Details)
+	require.NoError(f.t, f.applyPlan(plan))
+}
+
+// planUndelete writes and deletes an object, and plans to undelete it.
+func (f *fixture) planUndelete(key string, object runtime.Object) *kube.Plan {
+	f.putObject(key, object)
+	f.deletePrefix(key)
+	return f.makePlan(client.SelectKey(key), undelete)
+}
+
+func readObject[T runtime.Object](f *fixture, key string) T {
+	object, err := runtime.Decode(scheme.Codecs.UniversalDeserializer(), []byte(f.getValue(key)))
+	require.NoError(f.t, err)
+	return object.(T)
+}
+
+// requireDecision checks the first step of plan.
+func requireDecision(t *testing.T, plan *kube.Plan, expectedAction kube.Action, expectedDetail string) {
+	t.Helper()
+	step := plan.Steps[0]
+	require.Equal(t, expectedAction, step.Action, "%s: %s", step.Key, step.Details)
+	require.Contains(t, strings.Join(step.Details, "; "), expectedDetail)
 }
 
 func listDecisions(plan *kube.Plan) (decisions []string) {

@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -29,12 +30,20 @@ type Request struct {
 	// Revision is the revision to restore. With Undelete, deletions before it are ignored, and zero means the whole
 	// window or, for a Namespace or CRD, the moment at which its deletion began.
 	Revision int64
-	// ObjectOnly omits the content of a Namespace or CRD.
+	// ObjectOnly omits the content of a Namespace or CRD, and what the garbage collector deleted with an object.
 	ObjectOnly bool
 	// Prune deletes the objects that did not exist at Revision.
 	Prune bool
 	// CopyUndecodable restores encrypted and undecodable values byte for byte, instead of refusing them.
 	CopyUndecodable bool
+	// AllowUnchecked copies such a value even if a rule that protects other objects cannot be checked for it.
+	AllowUnchecked bool
+	// AllowUnreadable writes a value even if the API server may no longer have its encryption provider or key.
+	AllowUnreadable bool
+	// ReviveCredentials makes the tokens valid again that a deletion or change has revoked.
+	ReviveCredentials bool
+	// RepeatWork recreates a Job, CronJob or Pod with its old status, so that what it has done since is done again.
+	RepeatWork bool
 }
 
 // Plan is a restore that has been checked against the live state, but not applied.
@@ -50,6 +59,9 @@ type Plan struct {
 	sendsSources bool
 	// dependents is nil unless the plan may prune an object.
 	dependents *dependentIndex
+	// reservations holds the values that the last evaluation gives to the keys of the API server's address allocators.
+	// A nil value deletes its key. Each key is among the guards of an evaluated step.
+	reservations map[string][]byte
 }
 
 // PlanRestore decides, without writing, what restoring the selection requires.
@@ -66,8 +78,14 @@ func (s *Store) PlanRestore(ctx context.Context, request Request) (*Plan, error)
 		}
 		steps = append(steps, content...)
 	}
+	cascade, err := plan.collectCascade(ctx, steps)
+	if err != nil {
+		return nil, fmt.Errorf("find what the garbage collector deleted with the target, which --object-only omits: %w", err)
+	}
+	steps = append(steps, cascade...)
 	sortSteps(steps)
-	if err := plan.evaluateSteps(ctx, steps); err != nil {
+	err = plan.evaluateSteps(ctx, steps)
+	if err != nil {
 		return nil, err
 	}
 	if !hasObjects && !slices.ContainsFunc(steps, func(step *Step) bool { return step.live.isKubernetes() }) {
@@ -119,12 +137,17 @@ func (p *Plan) collectContent(ctx context.Context, container *Step) ([]*Step, er
 func (p *Plan) collectSteps(
 	ctx context.Context, selection Selection, byDeletion bool, revision int64, omittedKey string,
 ) (steps []*Step, hasObjects bool, err error) {
-	if steps, err = p.listChangedKeys(ctx, selection, byDeletion, revision, omittedKey); err != nil {
+	steps, err = p.listChangedKeys(ctx, selection, byDeletion, revision, func(key string) bool { return key == omittedKey })
+	if err != nil {
 		return nil, false, err
 	}
+	hasObjects, err = p.readSources(ctx, steps, byDeletion)
+	return steps, hasObjects, err
+}
+
+func (p *Plan) readSources(ctx context.Context, steps []*Step, byDeletion bool) (hasObjects bool, err error) {
 	var foundObject atomic.Bool
-	getReadRevision := func(step *Step) int64 { return step.readRevision }
-	err = p.store.readSteps(ctx, steps, getReadRevision, func(ctx context.Context, step *Step, keyValue *mvccpb.KeyValue, err error) error {
+	err = p.store.readSteps(ctx, steps, (*Step).getReadRevision, func(ctx context.Context, step *Step, keyValue *mvccpb.KeyValue, err error) error {
 		source := newEntry(keyValue)
 		if source.isKubernetes() {
 			foundObject.Store(true)
@@ -139,14 +162,13 @@ func (p *Plan) collectSteps(
 		}
 		return err
 	})
-	return steps, foundObject.Load(), err
+	return foundObject.Load(), err
 }
 
-func (p *Plan) listChangedKeys(ctx context.Context, selection Selection, byDeletion bool, revision int64, omittedKey string) ([]*Step, error) {
+func (p *Plan) listChangedKeys(
+	ctx context.Context, selection Selection, byDeletion bool, revision int64, isOmitted func(key string) bool,
+) ([]*Step, error) {
 	isNamed := selection.IsSingleKey()
-	if isNamed && !byDeletion {
-		return []*Step{{Key: selection.Keys.Key, readRevision: revision, isNamed: true}}, nil
-	}
 	minRevision := revision + 1
 	if byDeletion {
 		minRevision = max(revision, 1)
@@ -156,26 +178,37 @@ func (p *Plan) listChangedKeys(ctx context.Context, selection Selection, byDelet
 		options.PageSize = versionPageSize
 	}
 	var steps []*Step
-	isListed := map[string]bool{omittedKey: true}
+	stepsByKey := map[string]*Step{}
 	for version, err := range p.store.ListVersions(ctx, selection, options) {
 		if err != nil {
 			return nil, err
 		}
 		key := string(version.GetKey())
-		if isListed[key] || byDeletion && !isDeletion(version) {
+		if byDeletion && !isDeletion(version) || isOmitted(key) {
 			continue
 		}
-		if len(steps) == maxPlanKeys {
-			return nil, fmt.Errorf("more than %d of the selected keys have changed: restore one namespace or resource type at a time", maxPlanKeys)
+		step := stepsByKey[key]
+		if step == nil {
+			if len(steps) == maxPlanKeys {
+				return nil, fmt.Errorf("more than %d of the selected keys have changed: restore one namespace or resource type at a time", maxPlanKeys)
+			}
+			step = &Step{Key: key, readRevision: revision, isNamed: isNamed, isLastVersion: byDeletion}
+			if byDeletion {
+				step.readRevision = version.GetRevision() - 1
+			}
+			steps, stepsByKey[key] = append(steps, step), step
 		}
-		isListed[key] = true
-		step := &Step{Key: key, readRevision: revision, isNamed: isNamed}
-		if byDeletion {
-			step.readRevision = version.GetRevision() - 1
+		if isDeletion(version) {
+			step.deletionRevision = max(step.deletionRevision, version.GetRevision())
+		} else {
+			step.isModified = true
 		}
-		if steps = append(steps, step); isNamed {
+		if isNamed && byDeletion {
 			break
 		}
+	}
+	if isNamed && !byDeletion && len(steps) == 0 {
+		return []*Step{{Key: selection.Keys.Key, readRevision: revision, isNamed: true}}, nil
 	}
 	if !byDeletion && len(steps) == 0 {
 		// The list omits the changes that have left the window, and no source is read that would reveal it.
@@ -199,14 +232,30 @@ func (p *Plan) setSource(ctx context.Context, step *Step, source *entry) error {
 	if source == nil {
 		return nil
 	}
-	if reason := findEntryExclusion(step.Ref, source); reason != "" {
+	if source.object != nil {
+		step.sourceUID = source.object.metadata.GetUID()
+		for _, owner := range source.object.metadata.GetOwnerReferences() {
+			step.ownerUIDs = append(step.ownerUIDs, owner.UID)
+		}
+	}
+	reason := findEntryExclusion(step.Ref, source)
+	if reason != "" {
 		step.setAction(ActionSkip, "%s", reason)
 		step.isFinal = true
 		return nil
 	}
 	if !source.isTerminating() {
 		step.source = source
-		return nil
+		if source.object == nil || step.deletionRevision == 0 || !step.isModified {
+			return nil
+		}
+		latest, err := p.store.findLastVersion(ctx, step.Key, 0, func(version *Object) bool {
+			return !version.IsTerminating() && isSameObject(version.metadata.GetUID(), step.sourceUID)
+		})
+		if latest != nil && !bytes.Equal(latest.value, source.Value) {
+			step.latest = latest
+		}
+		return err
 	}
 	nextRevision := source.ModRevision
 	options := client.ListOptions{MaxRevision: step.readRevision, WithValues: true, PageSize: searchPageSize}
@@ -229,4 +278,19 @@ func (p *Plan) setSource(ctx context.Context, step *Step, source *entry) error {
 	step.setAction(ActionConflict, "its deletion began before the history window, and a terminating version would be deleted again")
 	step.isFinal = true
 	return nil
+}
+
+// findLastVersion returns the last retained version of key that matches, or nil. A maxRevision of zero is no bound.
+func (s *Store) findLastVersion(ctx context.Context, key string, maxRevision int64, matches func(*Object) bool) (*Object, error) {
+	options := client.ListOptions{MaxRevision: maxRevision, WithValues: true, PageSize: searchPageSize}
+	for version, err := range s.client.ListVersions(ctx, client.SelectKey(key), options) {
+		if err != nil {
+			return nil, err
+		}
+		object, _ := Decode(key, version.GetValue())
+		if object != nil && matches(object) {
+			return object, nil
+		}
+	}
+	return nil, nil
 }

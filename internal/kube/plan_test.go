@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
+	networkingv1 "k8s.io/api/networking/v1"
 	"k8s.io/apimachinery/pkg/api/resource"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
@@ -120,7 +121,9 @@ func TestNamespacePlanOrdersAndSkipsObjects(t *testing.T) {
 	require.Equal(t, markRevision-1, plan.SourceRevision)
 	require.NoError(t, f.applyPlan(plan))
 	require.Equal(t, kubetest.Encode(newNamespace()), f.getValue(namespaceKey))
-	require.Equal(t, kubetest.Encode(newDeployment("web:1", 1)), f.getValue(deploymentKey))
+	expectedDeployment := newDeployment("web:1", 1)
+	expectedDeployment.Generation = 3
+	require.Equal(t, kubetest.Encode(expectedDeployment), f.getValue(deploymentKey))
 	require.Equal(t, kubetest.Encode(&corev1.Secret{ObjectMeta: kubetest.NewMetadata("owned")}), f.getValue("/registry/secrets/shop/owned"))
 
 	f.deletePrefix("/registry/secrets/shop/db")
@@ -317,15 +320,14 @@ func TestPlanIsAppliedAfterItsSourcesLeaveWindow(t *testing.T) {
 	}
 }
 
-func TestPlanWarnsOfClaimWhoseVolumeWasRebound(t *testing.T) {
+func TestPlanRefusesClaimWhoseVolumeWasRebound(t *testing.T) {
 	f := startFixture(t)
 	const claimKey = "/registry/persistentvolumeclaims/shop/data"
 	f.putObject(claimKey, &corev1.PersistentVolumeClaim{ObjectMeta: kubetest.NewMetadata("data"), Spec: corev1.PersistentVolumeClaimSpec{VolumeName: "disk"}})
 	f.deletePrefix(claimKey)
 	user := &corev1.ObjectReference{Namespace: "shop", Name: "other", UID: "uid-other"}
 	f.putObject("/registry/persistentvolumes/disk", &corev1.PersistentVolume{Spec: corev1.PersistentVolumeSpec{ClaimRef: user}})
-	require.Equal(t, []string{"persistentvolume/disk now belongs to the claim shop/other, so this one will be Lost"},
-		f.makePlan(client.SelectKey(claimKey), undelete).Steps[0].Details)
+	requireDecision(t, f.makePlan(client.SelectKey(claimKey), undelete), kube.ActionConflict, "persistentvolume/disk now belongs to the claim shop/other")
 }
 
 func TestResolvePrefersExactName(t *testing.T) {
@@ -378,6 +380,21 @@ func TestUpdateThatValidationWouldRefuseIsConflict(t *testing.T) {
 		"/registry/persistentvolumeclaims/shop/expanded": {newClaim("1Gi"), newClaim("2Gi")},
 		"/registry/persistentvolumes/released": {
 			newVolume(corev1.PersistentVolumeReclaimDelete, corev1.VolumeBound), newVolume(corev1.PersistentVolumeReclaimRetain, corev1.VolumeReleased),
+		},
+		"/registry/minions/repaired": {
+			kubetest.Encode(&corev1.Node{Spec: corev1.NodeSpec{Taints: []corev1.Taint{{Effect: corev1.TaintEffectNoExecute}}}}), kubetest.Encode(&corev1.Node{}),
+		},
+		"/registry/configmaps/shop/immutable": {
+			kubetest.Encode(&corev1.ConfigMap{ObjectMeta: kubetest.NewMetadata("immutable")}),
+			kubetest.Encode(&corev1.ConfigMap{ObjectMeta: kubetest.NewMetadata("immutable"), Immutable: new(true)}),
+		},
+		"/registry/pods/shop/debugged": {
+			kubetest.Encode(&corev1.Pod{ObjectMeta: kubetest.NewMetadata("debugged")}),
+			kubetest.Encode(&corev1.Pod{ObjectMeta: kubetest.NewMetadata("debugged"), Spec: corev1.PodSpec{EphemeralContainers: []corev1.EphemeralContainer{{}}}}),
+		},
+		"/registry/servicecidrs/extended": {
+			kubetest.Encode(&networkingv1.ServiceCIDR{Spec: networkingv1.ServiceCIDRSpec{CIDRs: []string{"10.96.0.0/24"}}}),
+			kubetest.Encode(&networkingv1.ServiceCIDR{Spec: networkingv1.ServiceCIDRSpec{CIDRs: []string{"10.96.0.0/24", "fd00::/112"}}}),
 		},
 		"/registry/minions/node1": {kubetest.Encode(&corev1.Node{}), kubetest.Encode(&corev1.Node{Spec: corev1.NodeSpec{PodCIDR: "10.1.0.0/24"}})},
 		"/registry/apiextensions.k8s.io/customresourcedefinitions/widgets.example.com": {fmt.Sprintf(definition, "v1"), fmt.Sprintf(definition, "v2")},

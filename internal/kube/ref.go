@@ -47,6 +47,9 @@ func (r Ref) GetKey() string {
 	return key + r.Name
 }
 
+// getResourcePrefix returns the common prefix of the keys of all objects of the Ref's resource.
+func (r Ref) getResourcePrefix() string { return Ref{Prefix: r.Prefix, Path: r.Path}.GetKey() }
+
 // GetTypeName returns the name of the object's type in a form that kubectl accepts.
 func (r Ref) GetTypeName() string {
 	if resource := findResourceByPath(r.Path); resource != nil {

@@ -10,20 +10,26 @@ import (
 
 // Storage paths of the resources that have rules of their own.
 const (
-	pathCRDs         = "apiextensions.k8s.io/customresourcedefinitions"
-	pathClaims       = "persistentvolumeclaims"
-	pathConfigMaps   = "configmaps"
-	pathEndpoints    = "services/endpoints"
-	pathEvents       = "events"
-	pathIPAddresses  = "ipaddresses"
-	pathLeases       = "leases"
-	pathNamespaces   = "namespaces"
-	pathPods         = "pods"
-	pathRanges       = "ranges"
-	pathSecrets      = "secrets"
-	pathServices     = "services/specs"
-	pathStatefulSets = "statefulsets"
-	pathVolumes      = "persistentvolumes"
+	pathAPIServices        = "apiregistration.k8s.io/apiservices"
+	pathCRDs               = "apiextensions.k8s.io/customresourcedefinitions"
+	pathClaims             = "persistentvolumeclaims"
+	pathConfigMaps         = "configmaps"
+	pathEndpoints          = "services/endpoints"
+	pathEvents             = "events"
+	pathIPAddresses        = "ipaddresses"
+	pathLeases             = "leases"
+	pathMutatingWebhooks   = "mutatingwebhookconfigurations"
+	pathNamespaces         = "namespaces"
+	pathNodes              = "minions"
+	pathPods               = "pods"
+	pathRanges             = "ranges"
+	pathSecrets            = "secrets"
+	pathServiceAccounts    = "serviceaccounts"
+	pathServiceCIDRs       = "servicecidrs"
+	pathServices           = "services/specs"
+	pathStatefulSets       = "statefulsets"
+	pathValidatingWebhooks = "validatingwebhookconfigurations"
+	pathVolumes            = "persistentvolumes"
 )
 
 const (
@@ -61,14 +67,15 @@ func (r Resource) setPath(path string) Resource {
 }
 
 // builtinResources lists what kube-apiserver stores. The API server is not asked, because a rewind must work while
-// it is down. A test compares the list with a real server's discovery.
+// it is down. Tests compare the list with k8s.io/api and with a real server's discovery. Before adding a resource, ask what
+// it allocates, counts, authorizes or runs: journal/kubernetes-resources.md has the answers for these.
 var builtinResources = []Resource{
 	defineResource("", "ConfigMap", "configmaps", namespaced, "cm"),
 	defineResource("", "Endpoints", "endpoints", namespaced, "ep").setPath(pathEndpoints),
 	defineResource("", "Event", "events", namespaced, "ev"),
 	defineResource("", "LimitRange", "limitranges", namespaced, "limits"),
 	defineResource("", "Namespace", "namespaces", clusterWide, "ns"),
-	defineResource("", "Node", "nodes", clusterWide, "no").setPath("minions"),
+	defineResource("", "Node", "nodes", clusterWide, "no").setPath(pathNodes),
 	defineResource("", "PersistentVolume", "persistentvolumes", clusterWide, "pv"),
 	defineResource("", "PersistentVolumeClaim", "persistentvolumeclaims", namespaced, "pvc"),
 	defineResource("", "Pod", "pods", namespaced, "po"),
@@ -85,7 +92,7 @@ var builtinResources = []Resource{
 	defineResource(groupAdmission, "ValidatingAdmissionPolicyBinding", "validatingadmissionpolicybindings", clusterWide),
 	defineResource(groupAdmission, "ValidatingWebhookConfiguration", "validatingwebhookconfigurations", clusterWide),
 	defineResource("apiextensions.k8s.io", "CustomResourceDefinition", "customresourcedefinitions", clusterWide, "crd", "crds").setPath(pathCRDs),
-	defineResource("apiregistration.k8s.io", "APIService", "apiservices", clusterWide).setPath("apiregistration.k8s.io/apiservices"),
+	defineResource("apiregistration.k8s.io", "APIService", "apiservices", clusterWide).setPath(pathAPIServices),
 	defineResource("apps", "ControllerRevision", "controllerrevisions", namespaced),
 	defineResource("apps", "DaemonSet", "daemonsets", namespaced, "ds"),
 	defineResource("apps", "Deployment", "deployments", namespaced, "deploy"),
@@ -102,6 +109,9 @@ var builtinResources = []Resource{
 	defineResource("discovery.k8s.io", "EndpointSlice", "endpointslices", namespaced),
 	defineResource("flowcontrol.apiserver.k8s.io", "FlowSchema", "flowschemas", clusterWide),
 	defineResource("flowcontrol.apiserver.k8s.io", "PriorityLevelConfiguration", "prioritylevelconfigurations", clusterWide),
+	defineResource("internal.apiserver.k8s.io", "StorageVersion", "storageversions", clusterWide),
+	defineResource("lifecycle.k8s.io", "Eviction", "evictions", namespaced),
+	defineResource("lifecycle.k8s.io", "EvictionRequest", "evictionrequests", namespaced),
 	defineResource("networking.k8s.io", "IPAddress", "ipaddresses", clusterWide, "ip"),
 	defineResource("networking.k8s.io", "Ingress", "ingresses", namespaced, "ing").setPath("ingress"),
 	defineResource("networking.k8s.io", "IngressClass", "ingressclasses", clusterWide),
@@ -117,14 +127,19 @@ var builtinResources = []Resource{
 	defineResource("resource.k8s.io", "DeviceTaintRule", "devicetaintrules", clusterWide),
 	defineResource("resource.k8s.io", "ResourceClaim", "resourceclaims", namespaced),
 	defineResource("resource.k8s.io", "ResourceClaimTemplate", "resourceclaimtemplates", namespaced),
+	defineResource("resource.k8s.io", "ResourcePoolStatusRequest", "resourcepoolstatusrequests", clusterWide),
 	defineResource("resource.k8s.io", "ResourceSlice", "resourceslices", clusterWide),
+	defineResource("scheduling.k8s.io", "CompositePodGroup", "compositepodgroups", namespaced),
+	defineResource("scheduling.k8s.io", "PodGroup", "podgroups", namespaced),
 	defineResource("scheduling.k8s.io", "PriorityClass", "priorityclasses", clusterWide, "pc"),
+	defineResource("scheduling.k8s.io", "Workload", "workloads", namespaced),
 	defineResource("storage.k8s.io", "CSIDriver", "csidrivers", clusterWide),
 	defineResource("storage.k8s.io", "CSINode", "csinodes", clusterWide),
 	defineResource("storage.k8s.io", "CSIStorageCapacity", "csistoragecapacities", namespaced),
 	defineResource("storage.k8s.io", "StorageClass", "storageclasses", clusterWide, "sc"),
 	defineResource("storage.k8s.io", "VolumeAttachment", "volumeattachments", clusterWide),
 	defineResource("storage.k8s.io", "VolumeAttributesClass", "volumeattributesclasses", clusterWide, "vac"),
+	defineResource("storagemigration.k8s.io", "StorageVersionMigration", "storageversionmigrations", clusterWide),
 }
 
 func findBuiltinResource(matches func(*Resource) bool) *Resource {

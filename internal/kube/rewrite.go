@@ -1,58 +1,66 @@
 package kube
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"slices"
+	"strconv"
+
+	appsv1 "k8s.io/api/apps/v1"
 )
 
-// deploymentRevisionAnnotation is a counter that the Deployment controller increments after every restore.
-const deploymentRevisionAnnotation = "deployment.kubernetes.io/revision"
+// counterAnnotations are incremented by the control plane, and compared with those of ReplicaSets or Pods.
+var counterAnnotations = []string{"deployment.kubernetes.io/revision", appsv1.DeprecatedTemplateGeneration}
 
-// liveMetadataFields describe what controllers have done since the source version, so a restore leaves them alone.
-var liveMetadataFields = []field{fieldOwnerReferences, fieldFinalizers}
+var fieldDaemonSetTemplate = field{"template", 2}
 
-// mergeWithLive returns the value that restores source over live, another version of the same object. A generation
-// that went backwards would match an old observedGeneration, and report a rollout as finished before it began.
+// liveMetadataFields describe what has happened to the object since the source version, so a restore leaves them alone.
+var liveMetadataFields = []field{fieldUID, fieldOwnerReferences, fieldFinalizers}
+
+// mergeWithLive returns the value that restores source over live, a later version of the same object.
 func mergeWithLive(source, live *Object) ([]byte, error) {
 	if (source.typed == nil) != (live.typed == nil) {
 		return nil, errors.New("the storage encoding has changed between protobuf and JSON")
 	}
-	merged, err := openDocument(source)
-	if err != nil {
-		return nil, err
-	}
-	current, err := openDocument(live)
-	if err != nil {
-		return nil, err
+	merged, current := openDocument(source), openDocument(live)
+	if current.err != nil {
+		return nil, current.err
 	}
 	for _, liveField := range liveMetadataFields {
 		merged.metadata.setField(liveField, current.metadata.getField(liveField))
 	}
 	// The status of another API version can have another schema.
-	if source.kind == live.kind {
+	keepsStatus := source.kind == live.kind
+	if keepsStatus {
 		merged.body.setField(merged.status, current.body.getField(current.status))
 	}
-	if generation := live.metadata.GetGeneration(); generation > 0 {
-		merged.setGeneration(generation + 1)
-	}
-	return merged.encodeFields(), nil
+	merged.mergeManagedFields(source, live, keepsStatus)
+	merged.advanceCounters(live)
+	return merged.encodeObject()
 }
 
-// removeOwners returns the object's value without the owner references at the given indexes.
-func removeOwners(object *Object, indexes []int) ([]byte, error) {
-	edited, err := openDocument(object)
-	if err != nil {
-		return nil, err
+// advanceCounters gives the document the counters of an update of latest. A generation that went backwards would match
+// an old observedGeneration, and report a rollout as finished before it began. A DaemonSet's template generation would
+// be used twice, and the Pods of its first template would count as updated to the second.
+func (d *document) advanceCounters(latest *Object) {
+	generation, annotations := latest.metadata.GetGeneration(), latest.metadata.GetAnnotations()
+	if generation > 0 {
+		d.setGeneration(generation + 1)
 	}
-	var remaining [][]byte
-	for index, owner := range edited.metadata.getField(fieldOwnerReferences) {
-		if !slices.Contains(indexes, index) {
-			remaining = append(remaining, owner)
-		}
+	for _, name := range counterAnnotations {
+		d.setAnnotation(name, annotations[name])
 	}
-	edited.metadata.setField(fieldOwnerReferences, remaining)
-	return edited.encodeFields(), nil
+	templateGeneration, err := strconv.ParseInt(annotations[appsv1.DeprecatedTemplateGeneration], 10, 64)
+	if err != nil || latest.kind.Group != appsv1.GroupName || latest.kind.Kind != "DaemonSet" {
+		return
+	}
+	getTemplate := func(daemonSet *document) [][]byte {
+		return daemonSet.openMessage(daemonSet.body, fieldSpec).getField(fieldDaemonSetTemplate)
+	}
+	if !slices.EqualFunc(getTemplate(d), getTemplate(openDocument(latest)), bytes.Equal) {
+		d.setAnnotation(appsv1.DeprecatedTemplateGeneration, strconv.FormatInt(templateGeneration+1, 10))
+	}
 }
 
 type fingerprint [sha256.Size]byte
@@ -60,14 +68,18 @@ type fingerprint [sha256.Size]byte
 // computeFingerprint hashes the part of the object that a restore replaces. Versions that differ only in what
 // controllers maintain have equal fingerprints.
 func (o *Object) computeFingerprint() fingerprint {
-	reduced, err := openDocument(o)
-	if err != nil {
-		return sha256.Sum256(o.value)
-	}
+	reduced := openDocument(o)
 	for _, ignored := range append([]field{fieldGeneration, fieldManagedFields}, liveMetadataFields...) {
 		reduced.metadata.setField(ignored, nil)
 	}
-	reduced.removeAnnotation(deploymentRevisionAnnotation)
+	reduced.setUID(getUIDPrefix(o.metadata.GetUID()))
+	for _, name := range counterAnnotations {
+		reduced.setAnnotation(name, "")
+	}
 	reduced.body.setField(reduced.status, nil)
-	return sha256.Sum256(reduced.encodeFields())
+	encoded, err := reduced.encodeObject()
+	if err != nil {
+		return sha256.Sum256(o.value)
+	}
+	return sha256.Sum256(encoded)
 }

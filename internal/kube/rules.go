@@ -1,31 +1,34 @@
 package kube
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"slices"
-	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/runtime/schema"
-	"k8s.io/apimachinery/pkg/types"
-
-	"github.com/voskar-cloud/revstore/client"
 )
 
 // excludedResources are never restored, for the reason given.
 var excludedResources = map[string]string{
-	pathEvents:         "Events are not restored",
-	pathLeases:         "Leases are renewed by their holders",
-	"leasecandidates":  "Leases are renewed by their holders",
-	"masterleases":     "maintained by the API server",
-	"peerserverleases": "maintained by the API server",
-	pathIPAddresses:    "maintained by the API server",
-	pathRanges:         "an allocation table that all Services share",
+	pathEvents:             "Events are not restored",
+	pathLeases:             "Leases are renewed by their holders",
+	"leasecandidates":      "Leases are renewed by their holders",
+	"masterleases":         "maintained by the API server",
+	"peerserverleases":     "maintained by the API server",
+	pathIPAddresses:        "maintained by the API server",
+	pathRanges:             "an allocation table that all Services share",
+	"storageversions":      "maintained by the API server",
+	"csinodes":             "published by the kubelet",
+	"csistoragecapacities": "published by its driver",
+	"resourceslices":       "published by its driver",
+	"volumeattachments":    "rebuilt for the Pods that use the volume now",
+}
+
+// requestResources are never restored either, but users write them, so their changes are not routine.
+var requestResources = []string{
+	"certificatesigningrequests", "podcertificaterequests", "evictionrequests", "evictions", "resourcepoolstatusrequests",
+	"storageversionmigrations",
 }
 
 // dataResources hold data that no controller can rebuild, so they are restored even if a controller owns them.
@@ -56,6 +59,8 @@ const reasonSelector = "rebuilt from the selector of its Service"
 func findEntryExclusion(ref Ref, version *entry) string {
 	reason := findExclusion(ref, version.object)
 	switch {
+	case slices.Contains(requestResources, ref.Path):
+		return "a one-time request, which could be executed again; create a new one through the API"
 	case reason == "" && version.Lease != 0:
 		return "has an etcd lease, without which it would never expire"
 	case string(version.Key) == "compact_rev_key":
@@ -69,23 +74,33 @@ type evaluation struct {
 	*Plan
 	// written holds the earlier steps that create or update their key.
 	written map[string]*Step
-	// live caches current versions, and customResources and addresses the lists of one prefix each.
+	// live caches current versions, and customResources and allocators the state of one prefix each.
 	live            map[string]*entry
 	customResources map[string][]*Resource
-	addresses       map[string]*addressTable
+	allocators      map[string]*addressAllocator
+	// holders and providers describe the live objects of one resource each, under the common prefix of their keys.
+	holders   map[string]holderTable
+	providers map[string]*providerSet
 	// definitions caches decoded CRDs, which can be large and have many objects.
 	definitions map[*entry]*definition
 	// err is the first failed read. It invalidates every decision.
 	err error
 }
 
+func (p *Plan) newEvaluation() *evaluation {
+	p.reservations = map[string][]byte{}
+	return &evaluation{
+		Plan: p, written: map[string]*Step{}, live: map[string]*entry{}, customResources: map[string][]*Resource{},
+		allocators: map[string]*addressAllocator{}, holders: map[string]holderTable{}, providers: map[string]*providerSet{},
+		definitions: map[*entry]*definition{},
+	}
+}
+
 func (p *Plan) evaluateSteps(ctx context.Context, steps []*Step) error {
 	steps = slices.DeleteFunc(slices.Clone(steps), func(step *Step) bool { return step.isFinal })
 	err := p.store.readLiveVersions(ctx, steps)
-	e := &evaluation{
-		Plan: p, err: err, written: map[string]*Step{}, live: map[string]*entry{},
-		customResources: map[string][]*Resource{}, addresses: map[string]*addressTable{}, definitions: map[*entry]*definition{},
-	}
+	e := p.newEvaluation()
+	e.err = err
 	for _, step := range steps {
 		e.live[step.Key] = step.live
 		if step.source == nil && step.live != nil {
@@ -100,10 +115,15 @@ func (p *Plan) evaluateSteps(ctx context.Context, steps []*Step) error {
 		step.Action, step.Details, step.value, step.guards = ActionUnchanged, nil, nil, map[string]int64{}
 		if step.source == nil {
 			e.evaluateRemoval(step)
-		} else if e.evaluateWrite(ctx, step); step.Action.IsWrite() {
+			e.reserveAllocations(ctx, step)
+			continue
+		}
+		e.evaluateWrite(ctx, step)
+		if step.Action.IsWrite() {
 			e.written[step.Key] = step
 		}
 	}
+	e.encodeBitmaps()
 	return e.err
 }
 
@@ -118,6 +138,13 @@ func (e *evaluation) getLive(ctx context.Context, key string) *entry {
 		e.live[key] = live
 	}
 	return live
+}
+
+// scanLive visits the live versions of the keys under prefix.
+func (e *evaluation) scanLive(ctx context.Context, prefix string, visit func(*mvccpb.KeyValue)) {
+	if e.err == nil {
+		e.err = e.store.scanPrefix(ctx, prefix, visit)
+	}
 }
 
 // getResult returns the version that key will have after the earlier steps.
@@ -170,18 +197,19 @@ func (e *evaluation) refuseUndecodable(step *Step, version *entry) (isRefused bo
 
 func (e *evaluation) evaluateWrite(ctx context.Context, step *Step) {
 	source, live := step.source.object, step.live.getObject()
+	keepsLive := e.request.Undelete || step.cascadeOwner != nil
 	switch {
 	case step.live.isTerminating():
 		step.setAction(ActionConflict, "it is still terminating; wait until its deletion has finished")
-	case source != nil && live != nil && source.metadata.GetUID() != live.metadata.GetUID():
+	case source != nil && live != nil && !isSameObject(source.metadata.GetUID(), live.metadata.GetUID()):
 		action := ActionConflict
-		if e.request.Undelete {
+		if keepsLive {
 			action = ActionSkip
 		}
 		// After that deletion, an undelete would recreate the other object.
 		step.setAction(action, "the name now belongs to another object (a different UID); delete that one, then use restore --revision %d",
 			step.readRevision)
-	case step.live != nil && (e.request.Undelete || step.live.isEquivalent(step.source)):
+	case step.live != nil && (keepsLive || step.live.isEquivalent(step.source)):
 	case e.refuseUndecodable(step, step.source) || e.refuseUndecodable(step, step.live):
 	case live != nil && source == nil && !step.source.isKubernetes():
 		step.setAction(ActionConflict, "the old value is not a Kubernetes object")
@@ -189,7 +217,9 @@ func (e *evaluation) evaluateWrite(ctx context.Context, step *Step) {
 		if step.Action = ActionCreate; step.live != nil {
 			step.Action = ActionUpdate
 		}
-		for _, check := range []func(context.Context, *Step){e.checkObject, e.checkContainers, e.checkResource} {
+		for _, check := range []func(context.Context, *Step){
+			e.checkCredential, e.checkObject, e.checkContainers, e.checkResource, e.checkEncryption, e.reserveAllocations,
+		} {
 			if step.Action.IsWrite() && step.source.isKubernetes() {
 				check(ctx, step)
 			}
@@ -207,105 +237,20 @@ func (e *evaluation) checkObject(ctx context.Context, step *Step) {
 	case live != nil:
 		step.value, err = step.merged, step.mergeErr
 	default:
-		if staleIndexes := e.checkOwners(ctx, step); len(staleIndexes) > 0 {
-			step.value, err = removeOwners(source, staleIndexes)
-		}
+		step.value, err = e.recreateObject(ctx, step)
 	}
 	if err != nil {
 		step.setAction(ActionConflict, "%v", err)
 	}
+	if step.cascadeOwner != nil && step.Action.IsWrite() {
+		step.addDetail("deleted with %s", step.cascadeOwner.Ref)
+		if step.Ref.HasContent() {
+			step.addDetail("without its objects, which the target %s includes", step.Ref)
+		}
+	}
 	if !e.request.Undelete && step.readRevision < e.request.Revision && (step.isNamed || step.Ref.HasContent()) {
 		step.addDetail("terminating at revision %d, and last intact at revision %d", e.request.Revision, step.readRevision)
 	}
-}
-
-// checkOwners returns the indexes of the owner references that would make the garbage collector delete a recreated
-// object. The collector remembers the UID of a deleted owner as absent, even after that owner is restored.
-func (e *evaluation) checkOwners(ctx context.Context, step *Step) (staleIndexes []int) {
-	references := step.source.object.metadata.GetOwnerReferences()
-	var absentOwners []string
-	for index, reference := range references {
-		ownerKey := e.findOwnerKey(ctx, step.Ref, reference)
-		ownerName := strings.ToLower(reference.Kind) + "/" + reference.Name
-		owner, liveOwner := e.getResult(ctx, ownerKey), e.getLive(ctx, ownerKey)
-		if !owner.satisfiesReference(reference.UID) {
-			absentOwners = append(absentOwners, ownerName)
-		} else if liveOwner != nil && liveOwner.CreateRevision <= step.readRevision {
-			continue
-		}
-		staleIndexes = append(staleIndexes, index)
-		step.addDetail("without its owner reference to %s, which was deleted", ownerName)
-	}
-	if len(references) > 0 && len(absentOwners) == len(references) && !e.isDataOfRebuiltOwner(ctx, step) {
-		step.setAction(ActionSkip, "the garbage collector would delete it; restore its owner %s first", strings.Join(absentOwners, " or "))
-		return nil
-	}
-	return staleIndexes
-}
-
-// isDataOfRebuiltOwner reports whether the step holds data, and has an owner that can never be restored, because its
-// controller replaces it with a new UID. A Pod counts only for a named step: its replacement would not start while the
-// claim of its ephemeral volume exists without a reference to it.
-func (e *evaluation) isDataOfRebuiltOwner(ctx context.Context, step *Step) bool {
-	if !step.hasRebuiltOwner && slices.Contains(dataResources, step.Ref.Path) {
-		step.hasRebuiltOwner = slices.ContainsFunc(step.source.object.metadata.GetOwnerReferences(), func(reference metav1.OwnerReference) bool {
-			if reference.Kind == "Pod" && !step.isNamed {
-				return false
-			}
-			key := e.findOwnerKey(ctx, step.Ref, reference)
-			owner := e.findLastVersion(ctx, key, reference.UID, step.readRevision)
-			return owner != nil && findExclusion(e.store.IdentifyKey(key, owner), owner) != ""
-		})
-	}
-	return step.hasRebuiltOwner
-}
-
-// findLastVersion returns the last retained version, up to maxRevision, of the object with key and uid, or nil.
-func (e *evaluation) findLastVersion(ctx context.Context, key string, uid types.UID, maxRevision int64) *Object {
-	options := client.ListOptions{MaxRevision: maxRevision, WithValues: true, PageSize: searchPageSize}
-	for version, err := range e.store.client.ListVersions(ctx, client.SelectKey(key), options) {
-		// The oldest deletions leave the window while the plan is made, which must not fail an undelete.
-		if err != nil && (!e.request.Undelete || !errors.Is(err, rpctypes.ErrCompacted)) {
-			e.err = cmp.Or(e.err, err)
-		} else if object, _ := Decode(key, version.GetValue()); object != nil && object.metadata.GetUID() == uid {
-			return object
-		}
-	}
-	return nil
-}
-
-func (e *evaluation) findOwnerKey(ctx context.Context, dependent Ref, reference metav1.OwnerReference) string {
-	kind := schema.FromAPIVersionAndKind(reference.APIVersion, reference.Kind).GroupKind()
-	resource := findResourceByKind(kind)
-	if resource == nil {
-		resources := e.listCustomResources(ctx, dependent.Prefix)
-		index := slices.IndexFunc(resources, func(resource *Resource) bool { return resource.GroupKind == kind })
-		if index < 0 {
-			return dependent.Prefix // No object has this key.
-		}
-		resource = resources[index]
-	}
-	owner := Ref{Prefix: dependent.Prefix, Path: resource.Path, Name: reference.Name}
-	if resource.Namespaced {
-		owner.Namespace = dependent.Namespace
-	}
-	return owner.GetKey()
-}
-
-// listCustomResources includes the definitions that the plan restores.
-func (e *evaluation) listCustomResources(ctx context.Context, prefix string) []*Resource {
-	resources, isCached := e.customResources[prefix]
-	if isCached || e.err != nil {
-		return resources
-	}
-	resources, e.err = e.store.listCustomResources(ctx, prefix)
-	for _, step := range e.written {
-		if step.Ref.Path == pathCRDs {
-			resources = appendCustomResource(resources, step.source.object)
-		}
-	}
-	e.customResources[prefix] = resources
-	return resources
 }
 
 func (e *evaluation) checkContainers(ctx context.Context, step *Step) {

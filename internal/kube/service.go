@@ -1,99 +1,242 @@
 package kube
 
 import (
+	"cmp"
 	"context"
-	"fmt"
+	"math/big"
+	"net/netip"
 	"slices"
+	"strconv"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	corev1 "k8s.io/api/core/v1"
 	networkingv1 "k8s.io/api/networking/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/runtime/schema"
+	"k8s.io/apimachinery/pkg/runtime/serializer/protobuf"
+	kubenet "k8s.io/apimachinery/pkg/util/net"
+	"k8s.io/client-go/kubernetes/scheme"
 )
 
-// address is a cluster IP or a node port.
-type address struct {
-	clusterIP string
-	nodePort  int32
+// maxIPv6BitmapSize is the number of addresses after which the API server truncates the bitmap of an IPv6 range.
+const maxIPv6BitmapSize = 1<<16 - 1
+
+// addressAllocator is the stored state of the API server's allocators. Node ports are in a bitmap. Cluster IPs are in
+// bitmaps up to Kubernetes 1.32, and in IPAddress objects once ServiceCIDRs exist. 1.33 writes both, and later versions
+// leave the bitmaps of an upgraded cluster stale.
+type addressAllocator struct {
+	bitmaps []*bitmap
+	// ipAddressKind is empty without ServiceCIDRs. ranges holds the CIDRs of those that are not terminating.
+	ipAddressKind schema.GroupVersionKind
+	ranges        []netip.Prefix
+	// undecodableKeys names, for a kind of allocation, a key of that state that cannot be read.
+	undecodableKeys map[string]string
 }
 
-func (a address) String() string {
-	if a.clusterIP != "" {
-		return "cluster IP " + a.clusterIP
+// bitmap has one bit for each address of its range.
+type bitmap struct {
+	stored     *entry
+	table      corev1.RangeAllocation
+	bits       big.Int
+	isModified bool
+}
+
+// findOffset returns the index of the bit for address, or a negative number if the range does not contain it.
+func (b *bitmap) findOffset(address allocation) int {
+	if address.kind == kindNodePort {
+		port, _ := strconv.Atoi(address.value)
+		ports, err := kubenet.ParsePortRange(b.table.Range)
+		if err != nil || !ports.Contains(port) {
+			return -1
+		}
+		return port - ports.Base
 	}
-	return fmt.Sprintf("node port %d", a.nodePort)
+	ip, _ := netip.ParseAddr(address.value)
+	network, _ := netip.ParsePrefix(b.table.Range)
+	var offset, base big.Int
+	offset.Sub(offset.SetBytes(ip.AsSlice()), base.SetBytes(network.Masked().Addr().AsSlice()))
+	if !network.Contains(ip) || ip.Is6() && offset.Cmp(big.NewInt(maxIPv6BitmapSize)) > 0 {
+		return -1
+	}
+	return int(offset.Int64()) - 1 // The network address has no bit.
 }
 
-func listAddresses(version *entry) []address {
-	spec := convertEntry[corev1.Service](version).Spec
-	var addresses []address
-	add := func(added address) {
-		if added != (address{}) && added.clusterIP != corev1.ClusterIPNone && !slices.Contains(addresses, added) {
-			addresses = append(addresses, added)
+func (a *addressAllocator) findBit(address allocation) (*bitmap, int) {
+	for _, table := range a.bitmaps {
+		offset := table.findOffset(address)
+		if offset >= 0 {
+			return table, offset
 		}
 	}
-	for _, clusterIP := range append([]string{spec.ClusterIP}, spec.ClusterIPs...) {
-		add(address{clusterIP: clusterIP})
-	}
-	for _, port := range spec.Ports {
-		add(address{nodePort: port.NodePort})
-	}
-	add(address{nodePort: spec.HealthCheckNodePort})
-	return addresses
+	return nil, 0
 }
 
-// addressTable records which Service uses each address.
-type addressTable struct {
-	users map[address]Ref
-	// nodePortsRevision is the modification revision that the node port allocation table had before users was read.
-	nodePortsRevision int64
+func (a *addressAllocator) usesObject(address allocation) bool {
+	return address.kind == kindClusterIP && !a.ipAddressKind.Empty()
 }
 
-func getNodePortsKey(prefix string) string {
-	return Ref{Prefix: prefix, Path: pathRanges, Name: "servicenodeports"}.GetKey()
-}
-
-func (e *evaluation) getAddressTable(ctx context.Context, prefix string) *addressTable {
-	table := e.addresses[prefix]
-	if table != nil {
-		return table
+func listServiceRanges(serviceCIDR *entry) (ranges []netip.Prefix) {
+	for _, text := range convertEntry[networkingv1.ServiceCIDR](serviceCIDR).Spec.CIDRs {
+		network, _ := netip.ParsePrefix(text)
+		ranges = append(ranges, network)
 	}
-	table = &addressTable{users: map[address]Ref{}, nodePortsRevision: e.getLive(ctx, getNodePortsKey(prefix)).getModRevision()}
-	e.addresses[prefix] = table
-	if e.err == nil {
-		e.err = e.store.scanPrefix(ctx, Ref{Prefix: prefix, Path: pathServices}.GetKey(), func(keyValue *mvccpb.KeyValue) {
-			for _, used := range listAddresses(newEntry(keyValue)) {
-				table.users[used] = parseKey(prefix, string(keyValue.Key))
+	return ranges
+}
+
+func (a *addressAllocator) addServiceCIDR(version *entry) {
+	if version.object == nil {
+		a.undecodableKeys[kindClusterIP] = string(version.Key)
+		return
+	}
+	// Both kinds have the same API versions, and those of IPAddress have the same encoding.
+	a.ipAddressKind = version.object.kind.GroupVersion().WithKind("IPAddress")
+	if !version.isTerminating() {
+		a.ranges = append(a.ranges, listServiceRanges(version)...)
+	}
+}
+
+// bitmapNames lists the bitmaps of each kind of allocation. The first exists if the API server uses any.
+var bitmapNames = map[string][]string{kindClusterIP: {"serviceips", "secondaryserviceips"}, kindNodePort: {"servicenodeports"}}
+
+func (e *evaluation) getBitmap(ctx context.Context, prefix, name string) *entry {
+	return e.getLive(ctx, Ref{Prefix: prefix, Path: pathRanges, Name: name}.GetKey())
+}
+
+func (e *evaluation) getAllocator(ctx context.Context, prefix string) *addressAllocator {
+	allocator := e.allocators[prefix]
+	if allocator != nil {
+		return allocator
+	}
+	allocator = &addressAllocator{undecodableKeys: map[string]string{}}
+	e.allocators[prefix] = allocator
+	for kind, names := range bitmapNames {
+		for _, name := range names {
+			table := &bitmap{stored: e.getBitmap(ctx, prefix, name)}
+			if table.stored == nil {
+				continue
 			}
-		})
-	}
-	return table
-}
-
-// checkAddresses refuses a Service whose address was given to another one: the API server would let both keep it. The
-// guards cover allocations that are made between this check and the write.
-func (e *evaluation) checkAddresses(ctx context.Context, step *Step) {
-	prefix, held := step.Ref.Prefix, listAddresses(step.live)
-	claimed := slices.DeleteFunc(listAddresses(step.source), func(old address) bool { return slices.Contains(held, old) })
-	for _, old := range claimed {
-		table := e.getAddressTable(ctx, prefix)
-		user, isUsed := table.users[old]
-		if old.clusterIP == "" {
-			step.guards[getNodePortsKey(prefix)] = table.nodePortsRevision
-			step.addDetail("%s is reserved again only by the API server's next repair pass, within 3 minutes", old)
-		} else {
-			allocationKey := Ref{Prefix: prefix, Path: pathIPAddresses, Name: old.clusterIP}.GetKey()
-			allocation := e.getLive(ctx, allocationKey)
-			step.guards[allocationKey] = allocation.getModRevision()
-			if parent := convertEntry[networkingv1.IPAddress](allocation).Spec.ParentRef; parent != nil && !isUsed {
-				user, isUsed = Ref{Prefix: prefix, Path: pathServices, Namespace: parent.Namespace, Name: parent.Name}, true
+			err := runtime.DecodeInto(scheme.Codecs.UniversalDeserializer(), table.stored.Value, &table.table)
+			if err != nil {
+				allocator.undecodableKeys[kind] = string(table.stored.Key)
+				continue
 			}
+			table.bits.SetBytes(table.table.Data)
+			allocator.bitmaps = append(allocator.bitmaps, table)
 		}
-		if isUsed && user != step.Ref {
-			step.setAction(ActionConflict, "%s now belongs to %s in namespace %s", old, user, user.Namespace)
+	}
+	e.scanLive(ctx, Ref{Prefix: prefix, Path: pathServiceCIDRs}.GetKey(), func(keyValue *mvccpb.KeyValue) {
+		allocator.addServiceCIDR(newEntry(keyValue))
+	})
+	for _, step := range e.written {
+		if step.Ref.Path == pathServiceCIDRs && step.Ref.Prefix == prefix {
+			allocator.addServiceCIDR(step.source)
+		}
+	}
+	return allocator
+}
+
+// reserveAddresses allocates and releases a Service's addresses as the API server would, in the Service's own write.
+// The API server's repair pass would leave them free for another Service for up to 3 minutes.
+func (e *evaluation) reserveAddresses(ctx context.Context, step *Step, claimed, released []allocation) {
+	allocator := e.getAllocator(ctx, step.Ref.Prefix)
+	for _, address := range claimed {
+		e.checkAddress(ctx, step, allocator, address)
+		if !step.Action.IsWrite() {
 			return
 		}
+		if allocator.undecodableKeys[address.kind] == "" {
+			step.addDetail("reserves %s", address)
+		}
 	}
-	for _, old := range claimed {
-		e.addresses[prefix].users[old] = step.Ref
+	for bit, addresses := range [][]allocation{released, claimed} {
+		for _, address := range addresses {
+			table, offset := allocator.findBit(address)
+			if table != nil {
+				step.guards[string(table.stored.Key)], table.isModified = table.stored.ModRevision, true
+				table.bits.SetBit(&table.bits, offset, uint(bit))
+			}
+			if allocator.usesObject(address) {
+				e.writeIPAddress(ctx, step, allocator.ipAddressKind, address.value, bit == 1)
+			}
+		}
 	}
+}
+
+// checkAddress refuses an address that the allocator would refuse. No decodable Service has it.
+func (e *evaluation) checkAddress(ctx context.Context, step *Step, allocator *addressAllocator, address allocation) {
+	table, offset := allocator.findBit(address)
+	switch {
+	case allocator.undecodableKeys[address.kind] != "" && !e.request.AllowUnchecked:
+		step.refuseUnchecked(address.String() + " cannot be reserved, because " + allocator.undecodableKeys[address.kind] + " cannot be decoded")
+	case allocator.usesObject(address):
+		ip, _ := netip.ParseAddr(address.value)
+		_, parent := e.findIPAddressParent(ctx, step, address.value)
+		if parent != (Ref{}) && parent != step.Ref {
+			step.refuseAllocation(address, parent)
+		} else if !slices.ContainsFunc(allocator.ranges, func(network netip.Prefix) bool { return network.Contains(ip) }) {
+			step.setAction(ActionConflict, "%s is outside every ServiceCIDR; restore its ServiceCIDR first", address)
+		}
+	case table != nil && table.bits.Bit(offset) == 1:
+		step.setAction(ActionConflict, "%s is reserved for a Service that is being created; the API server releases an unused one within 10 minutes", address)
+	case table == nil && e.getBitmap(ctx, step.Ref.Prefix, bitmapNames[address.kind][0]) != nil && allocator.undecodableKeys[address.kind] == "":
+		step.setAction(ActionConflict, "%s is outside the API server's range", address)
+	}
+}
+
+// findIPAddressParent guards the key of an IPAddress, and returns what holds it after the earlier steps, or the zero Ref.
+func (e *evaluation) findIPAddressParent(ctx context.Context, step *Step, ip string) (key string, parent Ref) {
+	ref := Ref{Prefix: step.Ref.Prefix, Path: pathIPAddresses, Name: ip}
+	key = ref.GetKey()
+	live := e.getLive(ctx, key)
+	step.guards[key] = live.getModRevision()
+	value, isWritten := e.reservations[key]
+	reference := convertEntry[networkingv1.IPAddress](live).Spec.ParentRef
+	switch {
+	case live == nil || isWritten && value == nil:
+		return key, Ref{}
+	case reference == nil || reference.Group != "" || reference.Resource != "services":
+		return key, ref
+	}
+	return key, Ref{Prefix: ref.Prefix, Path: pathServices, Namespace: reference.Namespace, Name: reference.Name}
+}
+
+func (e *evaluation) writeIPAddress(ctx context.Context, step *Step, kind schema.GroupVersionKind, ip string, isClaimed bool) {
+	key, parent := e.findIPAddressParent(ctx, step, ip)
+	if isClaimed == (parent == step.Ref) {
+		return
+	}
+	e.reservations[key] = nil
+	if !isClaimed {
+		return
+	}
+	family := corev1.IPv4Protocol
+	if netip.MustParseAddr(ip).Is6() { // checkAddress has found it in a ServiceCIDR.
+		family = corev1.IPv6Protocol
+	}
+	e.encodeReservation(key, kind, &networkingv1.IPAddress{
+		ObjectMeta: metav1.ObjectMeta{
+			Name: ip, UID: renewUID(step.sourceUID), CreationTimestamp: metav1.Now(),
+			Labels: map[string]string{networkingv1.LabelIPAddressFamily: string(family), networkingv1.LabelManagedBy: "ipallocator.k8s.io"},
+		},
+		Spec: networkingv1.IPAddressSpec{ParentRef: &networkingv1.ParentReference{Resource: "services", Namespace: step.Ref.Namespace, Name: step.Ref.Name}},
+	})
+}
+
+// encodeBitmaps completes the reservations after the last step.
+func (e *evaluation) encodeBitmaps() {
+	for _, allocator := range e.allocators {
+		for _, table := range allocator.bitmaps {
+			if table.isModified {
+				table.table.Data = table.bits.Bytes()
+				e.encodeReservation(string(table.stored.Key), corev1.SchemeGroupVersion.WithKind("RangeAllocation"), &table.table)
+			}
+		}
+	}
+}
+
+func (e *evaluation) encodeReservation(key string, kind schema.GroupVersionKind, object runtime.Object) {
+	object.GetObjectKind().SetGroupVersionKind(kind)
+	value, err := runtime.Encode(protobuf.NewSerializer(scheme.Scheme, scheme.Scheme), object)
+	e.reservations[key], e.err = value, cmp.Or(e.err, err)
 }

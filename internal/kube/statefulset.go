@@ -14,7 +14,7 @@ func (e *evaluation) checkScaledClaims(ctx context.Context, step *Step) {
 	const reason = "the old version removes replicas, and its whenScaled policy would delete their claims"
 	old := convertEntry[appsv1.StatefulSet](step.source).Spec
 	policy := old.PersistentVolumeClaimRetentionPolicy
-	if policy == nil || policy.WhenScaled != appsv1.DeletePersistentVolumeClaimRetentionPolicyType || e.err != nil {
+	if policy == nil || policy.WhenScaled != appsv1.DeletePersistentVolumeClaimRetentionPolicyType {
 		return
 	}
 	oldStart, oldEnd := getOrdinalRange(old)
@@ -25,7 +25,7 @@ func (e *evaluation) checkScaledClaims(ctx context.Context, step *Step) {
 	}
 	// Pods exist outside the live ordinals during a scale-down, and after an orphan deletion.
 	podPrefix := Ref{Prefix: step.Ref.Prefix, Path: pathPods, Namespace: step.Ref.Namespace, Name: step.Ref.Name + "-"}.GetKey()
-	e.err = e.store.scanPrefix(ctx, podPrefix, func(pod *mvccpb.KeyValue) {
+	e.scanLive(ctx, podPrefix, func(pod *mvccpb.KeyValue) {
 		ordinal, err := strconv.ParseUint(string(pod.Key[len(podPrefix):]), 10, 31)
 		if err == nil && (int32(ordinal) < oldStart || int32(ordinal) >= oldEnd) {
 			step.setAction(ActionConflict, reason)

@@ -42,6 +42,20 @@ type Step struct {
 	// source is the version to restore, as read at readRevision. It is nil if the key was absent or is excluded.
 	source       *entry
 	readRevision int64
+	// sourceUID and ownerUIDs describe the version at readRevision, even if it is excluded.
+	sourceUID types.UID
+	ownerUIDs []types.UID
+	// deletionRevision is that of the key's last deletion after readRevision, or zero. isModified is true if the key may
+	// also have been put after readRevision. latest is then the object's last version before its deletion began, or nil.
+	deletionRevision int64
+	isModified       bool
+	latest           *Object
+	// isLastVersion is true if readRevision was chosen as the last one before the deletion.
+	isLastVersion bool
+	// cascadeOwner is set for a key outside the selection, and names the selected object with which it was deleted.
+	cascadeOwner *Step
+	// newUID is the UID with which the object is recreated, or empty if it keeps its own.
+	newUID types.UID
 	// isNamed marks the key that the request names: a skip of it is a conflict. isFinal marks a decision that does not
 	// depend on the live state.
 	isNamed, isFinal bool
@@ -60,6 +74,8 @@ type Step struct {
 
 // GetSourceRevision returns the revision that wrote the version to restore, or zero.
 func (s *Step) GetSourceRevision() int64 { return s.source.getModRevision() }
+
+func (s *Step) getReadRevision() int64 { return s.readRevision }
 
 // setLive does the costly part of evaluating an update, because it runs in parallel and once per live version.
 func (s *Step) setLive(live *entry) {
@@ -90,8 +106,8 @@ func (s *Step) addDetail(format string, arguments ...any) {
 // writeOrder lists the resources that others need, in the order in which they are written. The remaining ones follow.
 // ServiceAccounts come early, before the controller can create a new "default" account in a restored Namespace.
 var writeOrder = []string{
-	pathCRDs, pathNamespaces, "serviceaccounts", "clusterroles", "roles", "clusterrolebindings", "rolebindings",
-	"priorityclasses", "storageclasses", "limitranges", "resourcequotas", "networkpolicies",
+	pathCRDs, pathNamespaces, pathServiceAccounts, "clusterroles", "roles", "clusterrolebindings", "rolebindings",
+	"priorityclasses", "storageclasses", "limitranges", "resourcequotas", "networkpolicies", pathServiceCIDRs,
 	pathConfigMaps, pathSecrets, pathVolumes, pathClaims, pathServices,
 }
 

@@ -3,39 +3,119 @@ package kube
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	corev1 "k8s.io/api/core/v1"
 )
 
-// checkResource stands in for the API server's validation, where its absence does lasting harm.
+// resourceChecks stand in for the API server's validation, where its absence does lasting harm.
+var resourceChecks = map[string]func(*evaluation, context.Context, *Step){
+	pathAPIServices:        (*evaluation).checkBackends,
+	pathCRDs:               (*evaluation).checkDefinitionVersions,
+	pathClaims:             (*evaluation).checkVolume,
+	pathEndpoints:          (*evaluation).checkSelector,
+	pathMutatingWebhooks:   (*evaluation).checkBackends,
+	pathNodes:              (*evaluation).checkTaints,
+	pathStatefulSets:       (*evaluation).checkScaledClaims,
+	pathValidatingWebhooks: (*evaluation).checkBackends,
+	pathVolumes:            (*evaluation).checkReclaimPolicy,
+	"devicetaintrules":     (*evaluation).checkTaints,
+}
+
 func (e *evaluation) checkResource(ctx context.Context, step *Step) {
-	if reason := findIrreversibleChange(step.source, step.live); reason != "" {
+	source, live := step.source.object, step.live.getObject()
+	reason, check := findIrreversibleChange(step.source, step.live), resourceChecks[step.Ref.Path]
+	switch {
+	case step.Ref.Path == pathPods && source != nil && live != nil && source.metadata.GetUID() != live.metadata.GetUID():
+		step.setAction(ActionSkip, "a restore has already recreated it as a new Pod")
+	case reason != "":
 		step.setAction(ActionConflict, "%s", reason)
+	case check != nil:
+		check(e, ctx, step)
+	}
+}
+
+func (e *evaluation) checkSelector(ctx context.Context, step *Step) {
+	serviceRef := step.Ref
+	serviceRef.Path = pathServices
+	if len(convertEntry[corev1.Service](e.getResult(ctx, serviceRef.GetKey())).Spec.Selector) > 0 {
+		step.setAction(ActionSkip, reasonSelector)
+	}
+}
+
+func (e *evaluation) checkDefinitionVersions(_ context.Context, step *Step) {
+	versions := e.getDefinition(step.source).Spec.Versions
+	for _, stored := range e.getDefinition(step.live).Status.StoredVersions {
+		if !slices.Contains(versions, definitionVersion{Name: stored}) {
+			step.setAction(ActionConflict, "objects are stored as version %s, which the old definition lacks", stored)
+		}
+	}
+}
+
+type serviceReference struct {
+	Namespace string `json:"namespace"`
+	Name      string `json:"name"`
+}
+
+// listBackends returns the Services without which an APIService or a webhook configuration fails API requests.
+func listBackends(version *entry) []serviceReference {
+	object := convertEntry[struct {
+		Spec struct {
+			Service serviceReference `json:"service"`
+		} `json:"spec"`
+		Webhooks []struct {
+			FailurePolicy string `json:"failurePolicy"`
+			ClientConfig  struct {
+				Service serviceReference `json:"service"`
+			} `json:"clientConfig"`
+		} `json:"webhooks"`
+	}](version)
+	backends := []serviceReference{object.Spec.Service}
+	for _, webhook := range object.Webhooks {
+		if webhook.FailurePolicy != "Ignore" {
+			backends = append(backends, webhook.ClientConfig.Service)
+		}
+	}
+	return slices.DeleteFunc(backends, func(backend serviceReference) bool { return backend.Name == "" })
+}
+
+// checkBackends refuses to make the API server depend on an absent Service. A webhook would block writes, and an
+// APIService would block discovery, and with it the deletion of every Namespace.
+func (e *evaluation) checkBackends(ctx context.Context, step *Step) {
+	liveBackends := listBackends(step.live)
+	for _, backend := range listBackends(step.source) {
+		service := Ref{Prefix: step.Ref.Prefix, Path: pathServices, Namespace: backend.Namespace, Name: backend.Name}
+		if !slices.Contains(liveBackends, backend) && e.getResult(ctx, service.GetKey()) == nil {
+			step.setAction(ActionConflict, "API requests would fail without %s in namespace %s; restore that first", service, service.Namespace)
+		}
+	}
+}
+
+// listEvictingTaints returns the keys of the NoExecute taints of a Node or DeviceTaintRule.
+func listEvictingTaints(version *entry) (keys []string) {
+	spec := convertEntry[struct {
+		Spec struct {
+			Taint  corev1.Taint   `json:"taint"`
+			Taints []corev1.Taint `json:"taints"`
+		} `json:"spec"`
+	}](version).Spec
+	for _, taint := range append(spec.Taints, spec.Taint) {
+		if taint.Effect == corev1.TaintEffectNoExecute {
+			keys = append(keys, taint.Key)
+		}
+	}
+	return keys
+}
+
+// checkTaints refuses to repeat an eviction. No Pod has been scheduled to an absent Node, so it may keep its taints.
+func (*evaluation) checkTaints(_ context.Context, step *Step) {
+	if step.Ref.Path == pathNodes && step.live == nil {
 		return
 	}
-	switch step.Ref.Path {
-	case pathServices:
-		e.checkAddresses(ctx, step)
-	case pathEndpoints:
-		serviceRef := step.Ref
-		serviceRef.Path = pathServices
-		if service := convertEntry[corev1.Service](e.getResult(ctx, serviceRef.GetKey())); len(service.Spec.Selector) > 0 {
-			step.setAction(ActionSkip, reasonSelector)
-		}
-	case pathClaims:
-		e.checkVolume(ctx, step)
-	case pathVolumes:
-		e.checkReclaimPolicy(ctx, step)
-	case pathStatefulSets:
-		e.checkScaledClaims(ctx, step)
-	case pathCRDs:
-		versions := convertEntry[definition](step.source).Spec.Versions
-		for _, stored := range convertEntry[definition](step.live).Status.StoredVersions {
-			if !slices.Contains(versions, definitionVersion{Name: stored}) {
-				step.setAction(ActionConflict, "objects are stored as version %s, which the old definition lacks", stored)
-			}
+	liveKeys := listEvictingTaints(step.live)
+	for _, key := range listEvictingTaints(step.source) {
+		if !slices.Contains(liveKeys, key) {
+			step.setAction(ActionConflict, "the old NoExecute taint %s would evict running Pods; set it through the API", key)
 		}
 	}
 }
@@ -64,7 +144,8 @@ func (e *evaluation) getDefinition(version *entry) *definition {
 	return e.definitions[version]
 }
 
-// checkVolume warns of a claim that cannot get its volume back.
+// checkVolume refuses a claim whose volume was given to another one. An absent volume is no conflict, because a volume
+// with the reclaim policy Delete can only be restored after its claim.
 func (e *evaluation) checkVolume(ctx context.Context, step *Step) {
 	claim := convertEntry[corev1.PersistentVolumeClaim](step.source)
 	if claim.Spec.VolumeName == "" {
@@ -72,10 +153,13 @@ func (e *evaluation) checkVolume(ctx context.Context, step *Step) {
 	}
 	volumeRef := Ref{Prefix: step.Ref.Prefix, Path: pathVolumes, Name: claim.Spec.VolumeName}
 	volume := e.getResult(ctx, volumeRef.GetKey())
+	step.guards[volumeRef.GetKey()] = e.getLive(ctx, volumeRef.GetKey()).getModRevision()
+	user := convertEntry[corev1.PersistentVolume](volume).Spec.ClaimRef
 	if volume == nil {
 		step.addDetail("%s no longer exists, so the claim will be Lost", volumeRef)
-	} else if user := convertEntry[corev1.PersistentVolume](volume).Spec.ClaimRef; user != nil && user.UID != "" && user.UID != claim.UID {
-		step.addDetail("%s now belongs to the claim %s/%s, so this one will be Lost", volumeRef, user.Namespace, user.Name)
+	} else if user != nil && (user.Namespace != claim.Namespace || user.Name != claim.Name || user.UID != "" && user.UID != claim.UID) &&
+		convertEntry[corev1.PersistentVolumeClaim](step.live).Spec.VolumeName == "" {
+		step.setAction(ActionConflict, "%s now belongs to the claim %s/%s", volumeRef, user.Namespace, user.Name)
 	}
 }
 
@@ -97,61 +181,4 @@ func (e *evaluation) checkReclaimPolicy(ctx context.Context, step *Step) {
 		step.setAction(ActionConflict, "this version is Released, so the reclaim policy %s would destroy its data; restore a revision at which it was Bound",
 			spec.PersistentVolumeReclaimPolicy)
 	}
-}
-
-// findIrreversibleChange returns the reason why source must not replace live, or "".
-func findIrreversibleChange(source, live *entry) string {
-	if source.getObject() == nil || live.getObject() == nil {
-		return ""
-	}
-	switch current := live.object.typed.(type) {
-	case *corev1.Pod:
-		return describeLostBinding(convertEntry[corev1.Pod](source).Spec.NodeName, current.Spec.NodeName)
-	case *corev1.Node:
-		// A Node without its Pod CIDR would be assigned another one, and its own could go to a second Node.
-		old := convertEntry[corev1.Node](source).Spec
-		return cmp.Or(describeLostBinding(old.PodCIDR, current.Spec.PodCIDR), describeLostBinding(old.ProviderID, current.Spec.ProviderID))
-	case *corev1.PersistentVolumeClaim:
-		old := convertEntry[corev1.PersistentVolumeClaim](source).Spec
-		return cmp.Or(describeLostBinding(old.VolumeName, current.Spec.VolumeName),
-			describeLostCapacity(old.Resources.Requests, current.Spec.Resources.Requests))
-	case *corev1.PersistentVolume:
-		return findIrreversibleVolumeChange(convertEntry[corev1.PersistentVolume](source), current)
-	}
-	return ""
-}
-
-func findIrreversibleVolumeChange(old, current *corev1.PersistentVolume) string {
-	policy := old.Spec.PersistentVolumeReclaimPolicy
-	isRetained := current.Spec.PersistentVolumeReclaimPolicy == corev1.PersistentVolumeReclaimRetain
-	if current.Status.Phase == corev1.VolumeReleased && isRetained && policy != corev1.PersistentVolumeReclaimRetain {
-		return fmt.Sprintf("it is Released, so the old reclaim policy %s would destroy its data", policy)
-	}
-	if oldClaim, claim := old.Spec.ClaimRef, current.Spec.ClaimRef; oldClaim != nil && claim != nil &&
-		oldClaim.UID != "" && claim.UID != "" && oldClaim.UID != claim.UID {
-		return fmt.Sprintf("it has since been bound to %s (a different UID), which the old version would undo", getClaimName(current))
-	}
-	// A volume that lost its binding could be given, with its data, to another claim.
-	return cmp.Or(describeLostBinding(getClaimName(old), getClaimName(current)), describeLostCapacity(old.Spec.Capacity, current.Spec.Capacity))
-}
-
-func getClaimName(volume *corev1.PersistentVolume) string {
-	if claim := volume.Spec.ClaimRef; claim != nil {
-		return claim.Namespace + "/" + claim.Name
-	}
-	return ""
-}
-
-func describeLostBinding(old, current string) string {
-	if current == "" || current == old {
-		return ""
-	}
-	return fmt.Sprintf("it has since been bound to %s, which the old version would undo", current)
-}
-
-func describeLostCapacity(old, current corev1.ResourceList) string {
-	if old.Storage().Cmp(*current.Storage()) >= 0 {
-		return ""
-	}
-	return fmt.Sprintf("it has since been expanded to %s, and a volume cannot shrink", current.Storage())
 }

@@ -37,7 +37,8 @@ func (o *restoreOptions) registerFlags(command *cobra.Command) {
 	flags.BoolVar(&o.isRaw, "raw", false, "copy bytes without the Kubernetes rules; in a set named as in kubectl, only encrypted and undecodable values")
 	flags.BoolVar(&o.skipsConflicts, "skip-conflicts", false, "restore the other objects although some cannot be restored safely")
 	flags.BoolVar(&o.usesBatches, "in-batches", false, "write Kubernetes objects in several atomic batches, if they are too many or too frequently updated for one")
-	flags.BoolVar(&o.request.ObjectOnly, "object-only", false, "restore a Namespace or CRD without its objects")
+	flags.BoolVar(&o.request.ObjectOnly, "object-only", false, "omit the objects of a Namespace or CRD, and those that the garbage collector deleted with the target")
+	registerRiskFlags(flags, &o.request)
 	flags.DurationVar(&o.verifyDelay, "wait", 3*time.Second, "time after which restored objects are checked for deletion by a controller")
 }
 
@@ -103,16 +104,16 @@ func (a *app) runRestore(ctx context.Context, options restoreOptions, arguments 
 			a.printNote("The plan omits the objects in each %[1]s. The target %[1]s/NAME includes them.", typeName)
 		}
 	}
-	isOneObject := selected.IsSingleKey() && (!selected.ref.HasContent() || options.request.ObjectOnly)
-	if options.isRaw && (selected.isRawKey || isOneObject) {
-		return a.restoreBytes(ctx, selected, options, 0)
-	}
 	// An object that is written after the plan found none must not be restored as bytes.
 	window, err := a.getWindow(ctx)
 	if err != nil {
 		return fmt.Errorf("plan the restore: %w", err)
 	}
 	options.request.Selection, options.request.CopyUndecodable = selected.Selection, options.isRaw
+	isOneObject := selected.IsSingleKey() && (!selected.ref.HasContent() || options.request.ObjectOnly)
+	if options.isRaw && (selected.isRawKey || isOneObject) {
+		return a.restoreRaw(ctx, selected, options, window.Revision)
+	}
 	plan, err := a.store.PlanRestore(ctx, options.request)
 	switch {
 	case errors.Is(err, kube.ErrNoObjects) && selected.isRawKey:

@@ -107,6 +107,22 @@ func TestUndoOfRawNamespaceRestoreLeavesItsObjects(t *testing.T) {
 	require.Equal(t, expectedNamespaces, term.listValues("/registry/namespaces/"))
 }
 
+func TestUndoOfRawRestoreAcceptsSameRisks(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	const key = "/registry/services/specs/shop/web"
+	revision := term.putValue(key, "k8s:enc:aescbc:v1:first:1")
+	term.putValue(key, "k8s:enc:aescbc:v1:second:2")
+	expected := term.listValues("/")
+	for _, target := range []string{"service/web -n shop", key, "/registry/ --prefix"} {
+		command := fmt.Sprintf("restore %s --revision %d --raw --yes", target, revision)
+		require.Contains(t, term.executeCommand(nil, "%s --allow-unchecked", command).stdout, "give --allow-unreadable")
+		require.Contains(t, term.executeCommand(nil, "%s --allow-unreadable", command).stdout, "--allow-unchecked accepts")
+		require.Equal(t, expected, term.listValues("/"))
+		term.runUndoCommand(term.requireSuccess("%s --allow-unreadable --allow-unchecked", command))
+		require.Equal(t, expected, term.listValues("/"))
+	}
+}
+
 // readerFunc lets a test act while revctl waits for confirmation.
 type readerFunc func([]byte) (int, error)
 

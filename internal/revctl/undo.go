@@ -33,6 +33,7 @@ func (a *app) formatUndoCommand(selected *target, options restoreOptions, report
 	if options.request.ObjectOnly {
 		arguments = append(arguments, "--object-only")
 	}
+	arguments = append(arguments, listRiskArguments(options.request)...)
 	// A restore of plain keys does not imply --raw: the target may include Kubernetes objects by the time of the undo.
 	if options.isRaw {
 		arguments = append(arguments, "--raw")

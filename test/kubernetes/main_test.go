@@ -16,6 +16,7 @@ import (
 
 // TestControlPlane shares one control plane among its cases, because starting one dominates their time.
 func TestControlPlane(t *testing.T) {
+	t.Parallel()
 	plane := startControlPlane(t, clustertest.StartCluster(t, localcluster.Config{MemberCount: 5, TLS: true}))
 	t.Run("Rewind", func(t *testing.T) {
 		for name, test := range map[string]func(*operator){
@@ -25,6 +26,9 @@ func TestControlPlane(t *testing.T) {
 			"ReusedName": testReusedName, "TerminatingObject": testTerminatingObject, "EncryptedValue": testEncryptedValue,
 			"DeletedAgain": testDeletedAgain, "AdoptedClaim": testAdoptedClaim, "ResourceCatalog": testResourceCatalog,
 			"ScaledClaims": testScaledClaims, "IndirectlyOwnedSecret": testIndirectlyOwnedSecret, "RemovedVersion": testRemovedVersion,
+			"ReassignedPodCIDR": testReassignedPodCIDR, "DaemonSetRollout": testDaemonSetRollout, "AppliedFinalizer": testAppliedFinalizer,
+			"RevokedTokens": testRevokedTokens, "ObjectsOwnedByCustomResource": testObjectsOwnedByCustomResource,
+			"FinishedJob": testFinishedJob, "ScheduledPod": testScheduledPod, "AllocatedDevice": testAllocatedDevice,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

@@ -121,16 +121,14 @@ func testDeletedSecret(o *operator) {
 }
 
 func testDeletedService(o *operator) {
-	const manifest = `{apiVersion: v1, kind: Service, metadata: {name: %s},
-  spec: {type: NodePort, clusterIP: %s, selector: {app: web}, ports: [{port: 80, nodePort: %d}]}}`
-	o.applyManifest(fmt.Sprintf(manifest, "web", "10.96.0.10", 30010))
+	o.applyManifest(formatService("web", 30010, "10.96.0.10"))
 	uid := o.getField("service/web", uidPath)
 	o.runScript("kubectl delete service/web -n $NS")
 
-	o.applyManifest(fmt.Sprintf(manifest, "same-ip", "10.96.0.10", 30011))
+	o.applyManifest(formatService("same-ip", 30011, "10.96.0.10"))
 	o.requireFailure("revctl undelete svc/web -n $NS --yes", "cluster IP 10.96.0.10 now belongs to service/same-ip")
 	o.runScript("kubectl delete service/same-ip -n $NS")
-	o.applyManifest(fmt.Sprintf(manifest, "same-port", "10.96.0.11", 30010))
+	o.applyManifest(formatService("same-port", 30010, "10.96.0.11"))
 	o.requireFailure("revctl undelete svc/web -n $NS --yes", "node port 30010 now belongs to service/same-port")
 	o.runScript("kubectl delete service/same-port -n $NS")
 
@@ -147,8 +145,8 @@ kubectl create secret generic db -n $NS --from-literal=password=secret
 kubectl create service clusterip web -n $NS --tcp=80
 kubectl create role reader -n $NS --verb=get --resource=pods
 kubectl create configmap obsolete -n $NS && kubectl delete configmap obsolete -n $NS`)
-	const objects = "namespace/$NS deployment/web configmap/settings secret/db service/web role/reader serviceaccount/default"
-	expectedUIDs := o.getField(objects, "{.items[*].metadata.uid}")
+	const objects = "namespace/$NS deployment/web configmap/settings secret/db service/web role/reader"
+	expectedUIDs, accountUID := o.getField(objects, "{.items[*].metadata.uid}"), o.getField("serviceaccount/default", uidPath)
 	o.runScript("kubectl delete namespace $NS")
 	require.Regexp(o.t, `(?s)delete +namespace/.*delete .*secret/db.*deletion requested`, o.runScript("revctl changes -n $NS"))
 	o.requireFailure("revctl undelete secret/db -n $NS --yes", "namespace/"+o.namespace+" does not exist")
@@ -158,6 +156,7 @@ kubectl create configmap obsolete -n $NS && kubectl delete configmap obsolete -n
 	o.waitForOutput(podImagesQuery, "web:1 web:1")
 	o.waitForOutput(formatFieldQuery("configmaps", "{.items[*].metadata.name}"), "kube-root-ca.crt settings")
 	require.Equal(o.t, expectedUIDs, o.getField(objects, "{.items[*].metadata.uid}"))
+	require.NotEqual(o.t, accountUID, o.getField("serviceaccount/default", uidPath))
 	require.Equal(o.t, "Active", o.getField("namespace/$NS", "{.status.phase}"))
 	require.Contains(o.t, o.runScript("revctl undelete ns $NS --yes"), "Nothing to undelete")
 
@@ -315,7 +314,10 @@ func testTerminatingObject(o *operator) {
 }
 
 func testEncryptedValue(o *operator) {
-	o.applyManifest(`{apiVersion: v1, kind: PodTemplate, metadata: {name: web}, template: {spec: {containers: [{name: web, image: web}]}}}`)
+	const manifest = `{apiVersion: v1, kind: PodTemplate, metadata: {name: web}, template: {spec: {containers: [{name: web, image: web}]}}}`
+	o.applyManifest(manifest)
+	// A live value shows that the API server still has the encryption key.
+	(&operator{t: o.t, plane: o.plane, namespace: "default"}).applyManifest(manifest)
 	uid := o.getField("podtemplate/web", uidPath)
 	o.requireFailure("revctl get podtemplate/web -n $NS", `value is encrypted (provider "aescbc")`)
 	require.True(o.t, strings.HasPrefix(o.runScript("revctl get podtemplate/web -n $NS --raw | head -c 15"), "k8s:enc:aescbc:"))

@@ -1,0 +1,163 @@
+package kube
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	corev1 "k8s.io/api/core/v1"
+	schedulingv1 "k8s.io/api/scheduling/v1"
+)
+
+// allocation is something that only one object of a resource may hold.
+type allocation struct {
+	kind, value string
+	// network is the parsed value of a Pod CIDR, which also conflicts with those that overlap it.
+	network netip.Prefix
+}
+
+const (
+	kindClusterIP = "cluster IP"
+	kindNodePort  = "node port"
+	kindCSIVolume = "CSI volume"
+)
+
+func (a allocation) String() string { return a.kind + " " + a.value }
+
+// allocationListers call add for each allocation of a version. They may pass empty and repeated values.
+var allocationListers = map[string]func(version *entry, add func(kind string, values ...string)){
+	pathServices: func(version *entry, add func(string, ...string)) {
+		spec := convertEntry[corev1.Service](version).Spec
+		if spec.ClusterIP != corev1.ClusterIPNone {
+			add(kindClusterIP, append([]string{spec.ClusterIP}, spec.ClusterIPs...)...)
+		}
+		for _, port := range append([]corev1.ServicePort{{NodePort: spec.HealthCheckNodePort}}, spec.Ports...) {
+			if port.NodePort != 0 {
+				add(kindNodePort, fmt.Sprint(port.NodePort))
+			}
+		}
+	},
+	pathNodes: func(version *entry, add func(string, ...string)) {
+		spec := convertEntry[corev1.Node](version).Spec
+		add("Pod CIDR", append([]string{spec.PodCIDR}, spec.PodCIDRs...)...)
+		add("provider ID", spec.ProviderID)
+	},
+	pathVolumes: func(version *entry, add func(string, ...string)) {
+		source := convertEntry[corev1.PersistentVolume](version).Spec.CSI
+		if source != nil {
+			add(kindCSIVolume, source.Driver+"/"+source.VolumeHandle)
+		}
+	},
+	pathCRDs: func(version *entry, add func(string, ...string)) {
+		spec := convertEntry[definition](version).Spec
+		if spec.Names.Kind != "" {
+			add("kind", spec.Names.Kind+"."+spec.Group)
+		}
+	},
+	"priorityclasses": func(version *entry, add func(string, ...string)) {
+		if convertEntry[schedulingv1.PriorityClass](version).GlobalDefault {
+			add("setting", "globalDefault")
+		}
+	},
+}
+
+func listAllocations(path string, version *entry) (allocations []allocation) {
+	allocationListers[path](version, func(kind string, values ...string) {
+		for _, value := range values {
+			network, _ := netip.ParsePrefix(value)
+			added := allocation{kind, value, network}
+			if value != "" && !slices.Contains(allocations, added) {
+				allocations = append(allocations, added)
+			}
+		}
+	})
+	return allocations
+}
+
+func subtractAllocations(minuend, subtrahend []allocation) []allocation {
+	return slices.DeleteFunc(slices.Clone(minuend), func(held allocation) bool { return slices.Contains(subtrahend, held) })
+}
+
+type holder struct {
+	ref            Ref
+	createRevision int64
+}
+
+// holderTable lists the objects of one resource that hold each allocation.
+type holderTable map[allocation][]holder
+
+func (e *evaluation) getHolders(ctx context.Context, ref Ref) holderTable {
+	prefix := ref.getResourcePrefix()
+	table := e.holders[prefix]
+	if table == nil {
+		table = holderTable{}
+		e.holders[prefix] = table
+		e.scanLive(ctx, prefix, func(keyValue *mvccpb.KeyValue) {
+			for _, held := range listAllocations(ref.Path, newEntry(keyValue)) {
+				table[held] = append(table[held], holder{parseKey(ref.Prefix, string(keyValue.Key)), keyValue.CreateRevision})
+			}
+		})
+	}
+	return table
+}
+
+// listHolders returns the objects that hold claimed, or a part of it.
+func (t holderTable) listHolders(claimed allocation) (holders []holder) {
+	if !claimed.network.IsValid() {
+		return t[claimed]
+	}
+	for held, others := range t {
+		if held.network.Overlaps(claimed.network) {
+			holders = append(holders, others...)
+		}
+	}
+	return holders
+}
+
+// reserveAllocations refuses an object whose allocation was given to another one: Kubernetes would let both keep it.
+// It is the last check of a step, because it also records what the step claims and releases.
+func (e *evaluation) reserveAllocations(ctx context.Context, step *Step) {
+	path := step.Ref.Path
+	if allocationListers[path] == nil || !step.Action.IsWrite() {
+		return
+	}
+	old, current := listAllocations(path, step.source), listAllocations(path, step.live)
+	claimed, released := subtractAllocations(old, current), subtractAllocations(current, old)
+	if len(claimed)+len(released) == 0 {
+		return
+	}
+	table := e.getHolders(ctx, step.Ref)
+	for _, held := range claimed {
+		for _, other := range table.listHolders(held) {
+			// Volumes that existed together shared their handle on purpose.
+			if other.ref != step.Ref && (held.kind != kindCSIVolume || other.createRevision > step.readRevision) {
+				step.refuseAllocation(held, other.ref)
+				return
+			}
+		}
+	}
+	isOwn := func(other holder) bool { return other.ref == step.Ref }
+	if path == pathServices {
+		isShared := func(held allocation) bool { return len(table[held]) > 1 }
+		e.reserveAddresses(ctx, step, claimed, slices.DeleteFunc(slices.Clone(released), isShared))
+	}
+	if !step.Action.IsWrite() {
+		return
+	}
+	for _, held := range released {
+		table[held] = slices.DeleteFunc(table[held], isOwn)
+	}
+	for _, held := range claimed {
+		table[held] = append(table[held], holder{step.Ref, step.source.CreateRevision})
+	}
+}
+
+func (s *Step) refuseAllocation(claimed allocation, other Ref) {
+	name := other.String()
+	if other.Namespace != "" {
+		name += " in namespace " + other.Namespace
+	}
+	s.setAction(ActionConflict, "%s now belongs to %s", claimed, name)
+}

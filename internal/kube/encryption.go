@@ -1,0 +1,159 @@
+package kube
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/voskar-cloud/revstore/internal/protofield"
+)
+
+// identityProvider is the name that an EncryptionConfiguration gives to storage in plain text.
+const identityProvider = "identity"
+
+// kmsKeyIDField is the number of keyID in the EncryptedObject message of KMS v2.
+const kmsKeyIDField = 2
+
+// identifyProvider returns what the API server needs to read value: PROVIDER:VERSION:KEYNAME, and for KMS v2 the key ID.
+func identifyProvider(value []byte) string {
+	encrypted, isEncrypted := bytes.CutPrefix(value, []byte(encryptedPrefix))
+	if !isEncrypted {
+		return identityProvider
+	}
+	const nameCount = 3
+	parts := bytes.SplitN(encrypted, []byte(":"), nameCount+1)
+	provider := string(bytes.Join(parts[:min(len(parts), nameCount)], []byte(":")))
+	if len(parts) > nameCount && bytes.HasPrefix(encrypted, []byte("kms:v2:")) {
+		for reader := (protofield.Reader{Remaining: parts[nameCount]}); reader.ReadField(); {
+			if reader.Number == kmsKeyIDField {
+				return provider + ":" + string(reader.Bytes)
+			}
+		}
+	}
+	return provider
+}
+
+// providerSet holds the providers of a resource's live values: of the first one, or of all.
+type providerSet struct {
+	isUsed     map[string]bool
+	isComplete bool
+}
+
+// isReadable reports whether the API server can be assumed to have provider for the resource of ref. Its configuration
+// is not in the store, but no list of the resource succeeds without the providers of all live values.
+func (e *evaluation) isReadable(ctx context.Context, ref Ref, provider string) bool {
+	prefix := ref.getResourcePrefix()
+	set := e.providers[prefix]
+	if e.err != nil {
+		return false
+	}
+	if set == nil {
+		var first []*mvccpb.KeyValue
+		first, e.err = e.store.readKeys(ctx, clientv3.OpGet(prefix, clientv3.WithPrefix(), clientv3.WithLimit(1)))
+		set = &providerSet{isUsed: map[string]bool{}, isComplete: e.err != nil || first[0] == nil}
+		e.providers[prefix] = set
+		if !set.isComplete {
+			set.isUsed[identifyProvider(first[0].Value)] = true
+		}
+	}
+	if !set.isUsed[provider] && !set.isComplete {
+		e.scanLive(ctx, prefix, func(keyValue *mvccpb.KeyValue) { set.isUsed[identifyProvider(keyValue.Value)] = true })
+		set.isComplete = true
+	}
+	return set.isUsed[provider] || provider == identityProvider && len(set.isUsed) == 0
+}
+
+func (e *entry) isEncrypted() bool { return e != nil && errors.Is(e.decodeErr, ErrEncrypted) }
+
+// checkEncryption refuses a value that the API server may be unable to read, or that could do harm unseen.
+func (e *evaluation) checkEncryption(ctx context.Context, step *Step) {
+	provider := identifyProvider(step.source.Value)
+	switch {
+	case step.Ref.Path == "":
+		if step.source.isEncrypted() && (!e.request.AllowUnreadable || !e.request.AllowUnchecked) {
+			step.setAction(ActionConflict, "%v, and its key is not under --etcd-prefix %s", step.source.decodeErr, e.store.Prefix)
+		}
+		return
+	case step.live != nil && identifyProvider(step.live.Value) == provider || e.isReadable(ctx, step.Ref, provider):
+	case e.request.AllowUnreadable:
+		step.addDetail("the API server needs the encryption provider %.200q", provider)
+	default:
+		step.setAction(ActionConflict, "no live %s uses its encryption provider %.200q, without which every list of that type fails; "+
+			"give --allow-unreadable if the API servers still have it", step.Ref.GetTypeName(), provider)
+		return
+	}
+	if !e.request.AllowUnchecked && (step.source.object == nil || step.live.isEncrypted()) {
+		risk := e.findUncheckedRisk(ctx, step)
+		if risk != "" {
+			step.refuseUnchecked(risk)
+		}
+	}
+}
+
+func (s *Step) refuseUnchecked(risk string) {
+	s.setAction(ActionConflict, "%s; --allow-unchecked accepts that risk", risk)
+}
+
+// findUncheckedRisk returns the reason why the step must not be copied without decoding it, or "".
+func (e *evaluation) findUncheckedRisk(ctx context.Context, step *Step) string {
+	path, source, live := step.Ref.Path, step.source, step.live
+	// A deletion request is a put, so an object's first version is not terminating. The content of a Namespace or CRD is
+	// read before that deletion began, and the operator chooses the revision of a restore.
+	mayBeTerminating := source.Version > 1 && step.isLastVersion
+	switch {
+	case allocationListers[path] != nil:
+		return "it cannot be decoded, and another " + step.Ref.GetTypeName() + " may now hold what was allocated to it"
+	case slices.Contains(tokenResources, path) && live == nil && !e.request.ReviveCredentials:
+		return "it cannot be given a new UID, so its revoked tokens would be valid again"
+	case resourceChecks[path] != nil || recreationEdits[path] != nil:
+		return "it cannot be decoded, so the rules for a " + step.Ref.GetTypeName() + " cannot be applied"
+	case mayBeTerminating:
+		return fmt.Sprintf("its last version, of revision %d, may be terminating; use restore with a revision before its deletion began", source.ModRevision)
+	case live != nil && live.CreateRevision != source.CreateRevision:
+		return "it has been deleted and created again, and the UIDs cannot be compared"
+	case (live != nil || step.isModified && !e.request.Undelete) && path != pathSecrets && path != pathConfigMaps:
+		return "it cannot be decoded, so its generation and status would move backwards"
+	}
+	for _, container := range step.Ref.listContainers() {
+		if container.Path == pathCRDs && e.getResult(ctx, container.GetKey()).getModRevision() > step.readRevision {
+			return fmt.Sprintf("%s has changed since, and may lack the version in which it is stored", container)
+		}
+	}
+	return ""
+}
+
+// ListRawConflicts returns the keys that a restore of bytes, which follows no other rule, must not write because of
+// encryption at rest. It does not include the content of a Namespace or CRD.
+func (s *Store) ListRawConflicts(ctx context.Context, request Request) ([]*Step, error) {
+	plan := &Plan{store: s, request: request}
+	steps, err := plan.listChangedKeys(ctx, request.Selection, request.Undelete, request.Revision, func(string) bool { return false })
+	if err != nil {
+		return nil, err
+	}
+	err = s.readSteps(ctx, steps, (*Step).getReadRevision, func(_ context.Context, step *Step, keyValue *mvccpb.KeyValue, err error) error {
+		step.source = newEntry(keyValue)
+		step.Ref = s.IdentifyKey(step.Key, step.source.getObject())
+		if request.Undelete && errors.Is(err, rpctypes.ErrCompacted) {
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	plan.Steps = slices.DeleteFunc(steps, func(step *Step) bool { return !step.source.isKubernetes() })
+	e := plan.newEvaluation()
+	e.err = s.readLiveVersions(ctx, plan.Steps)
+	for _, step := range plan.Steps {
+		if step.live == nil || !request.Undelete && !bytes.Equal(step.live.Value, step.source.Value) {
+			e.checkEncryption(ctx, step)
+		}
+	}
+	return plan.ListSteps(func(action Action) bool { return action == ActionConflict }), e.err
+}

@@ -1,0 +1,90 @@
+package kube
+
+import (
+	"cmp"
+	"fmt"
+	"reflect"
+
+	corev1 "k8s.io/api/core/v1"
+	networkingv1 "k8s.io/api/networking/v1"
+	networkingv1beta1 "k8s.io/api/networking/v1beta1"
+)
+
+// findIrreversibleChange returns the reason why source must not replace live, or "".
+func findIrreversibleChange(source, live *entry) string {
+	if source.getObject() == nil || live.getObject() == nil {
+		return ""
+	}
+	switch current := live.object.typed.(type) {
+	case *corev1.Pod:
+		old := convertEntry[corev1.Pod](source).Spec
+		if len(old.EphemeralContainers) < len(current.Spec.EphemeralContainers) {
+			return "an ephemeral container has been added since, and cannot be removed"
+		}
+		return describeLostBinding(old.NodeName, current.Spec.NodeName)
+	case *corev1.ConfigMap:
+		old := convertEntry[corev1.ConfigMap](source)
+		return describeImmutableChange(current.Immutable, []any{old.Immutable, old.Data, old.BinaryData},
+			[]any{current.Immutable, current.Data, current.BinaryData})
+	case *corev1.Secret:
+		old := convertEntry[corev1.Secret](source)
+		return describeImmutableChange(current.Immutable, []any{old.Immutable, old.Data}, []any{current.Immutable, current.Data})
+	case *networkingv1.ServiceCIDR, *networkingv1beta1.ServiceCIDR:
+		if len(listServiceRanges(source)) < len(listServiceRanges(live)) {
+			return "a CIDR has been added since, in which Services may have cluster IPs"
+		}
+	case *corev1.Node:
+		// A Node without its Pod CIDR would be assigned another one, and its own could go to a second Node.
+		old := convertEntry[corev1.Node](source).Spec
+		return cmp.Or(describeLostBinding(old.PodCIDR, current.Spec.PodCIDR), describeLostBinding(old.ProviderID, current.Spec.ProviderID))
+	case *corev1.PersistentVolumeClaim:
+		old := convertEntry[corev1.PersistentVolumeClaim](source).Spec
+		return cmp.Or(describeLostBinding(old.VolumeName, current.Spec.VolumeName),
+			describeLostCapacity(old.Resources.Requests, current.Spec.Resources.Requests))
+	case *corev1.PersistentVolume:
+		return findIrreversibleVolumeChange(convertEntry[corev1.PersistentVolume](source), current)
+	}
+	return ""
+}
+
+func findIrreversibleVolumeChange(old, current *corev1.PersistentVolume) string {
+	policy := old.Spec.PersistentVolumeReclaimPolicy
+	isRetained := current.Spec.PersistentVolumeReclaimPolicy == corev1.PersistentVolumeReclaimRetain
+	if current.Status.Phase == corev1.VolumeReleased && isRetained && policy != corev1.PersistentVolumeReclaimRetain {
+		return fmt.Sprintf("it is Released, so the old reclaim policy %s would destroy its data", policy)
+	}
+	if oldClaim, claim := old.Spec.ClaimRef, current.Spec.ClaimRef; oldClaim != nil && claim != nil &&
+		oldClaim.UID != "" && claim.UID != "" && oldClaim.UID != claim.UID {
+		return fmt.Sprintf("it has since been bound to %s (a different UID), which the old version would undo", getClaimName(current))
+	}
+	// A volume that lost its binding could be given, with its data, to another claim.
+	return cmp.Or(describeLostBinding(getClaimName(old), getClaimName(current)), describeLostCapacity(old.Spec.Capacity, current.Spec.Capacity))
+}
+
+func getClaimName(volume *corev1.PersistentVolume) string {
+	if claim := volume.Spec.ClaimRef; claim != nil {
+		return claim.Namespace + "/" + claim.Name
+	}
+	return ""
+}
+
+func describeImmutableChange(isImmutable *bool, oldFields, currentFields []any) string {
+	if isImmutable == nil || !*isImmutable || reflect.DeepEqual(oldFields, currentFields) {
+		return ""
+	}
+	return "it has since been made immutable, so kubelets no longer watch it; delete it first, and restart its Pods after the restore"
+}
+
+func describeLostBinding(old, current string) string {
+	if current == "" || current == old {
+		return ""
+	}
+	return fmt.Sprintf("it has since been bound to %s, which the old version would undo", current)
+}
+
+func describeLostCapacity(old, current corev1.ResourceList) string {
+	if old.Storage().Cmp(*current.Storage()) >= 0 {
+		return ""
+	}
+	return fmt.Sprintf("it has since been expanded to %s, and a volume cannot shrink", current.Storage())
+}

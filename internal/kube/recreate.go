@@ -1,0 +1,101 @@
+package kube
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+)
+
+var (
+	fieldNodeName            = field{"nodeName", 10}
+	fieldEphemeralContainers = field{"ephemeralContainers", 34}
+)
+
+// recreationEdits adapt the objects whose old status the control plane would act on.
+var recreationEdits = map[string]func(*evaluation, *Step, *document){
+	pathPods:               (*evaluation).resetPod,
+	"cronjobs":             (*evaluation).keepProgress,
+	"jobs":                 (*evaluation).keepProgress,
+	"poddisruptionbudgets": (*evaluation).invalidateBudget,
+	"resourceclaims":       (*evaluation).releaseDevices,
+}
+
+// recreateObject returns the value for a step whose key is absent, or nil if the source needs no edit.
+func (e *evaluation) recreateObject(ctx context.Context, step *Step) ([]byte, error) {
+	owners := e.checkOwners(ctx, step)
+	edit, hasTokens := recreationEdits[step.Ref.Path], slices.Contains(tokenResources, step.Ref.Path)
+	if !step.Action.IsWrite() || len(owners) == 0 && edit == nil && !hasTokens && step.latest == nil {
+		return nil, nil
+	}
+	recreated := openDocument(step.source.object)
+	if recreated.err != nil {
+		return nil, recreated.err
+	}
+	recreated.replaceOwners(step.source.object, owners)
+	if step.latest != nil {
+		recreated.advanceCounters(step.latest)
+	}
+	if edit != nil {
+		edit(e, step, recreated)
+	}
+	if hasTokens {
+		e.revokeTokens(step, recreated)
+	}
+	return recreated.encodeObject()
+}
+
+// keepProgress gives the object its last status, which records the work that has been done since the source version.
+func (e *evaluation) keepProgress(step *Step, recreated *document) {
+	source, latest := step.source.object, step.latest
+	switch {
+	case latest == nil:
+	case e.request.RepeatWork:
+		step.addDetail("repeats the work that it has done since revision %d", step.source.ModRevision)
+	case latest.kind != source.kind || (latest.typed == nil) != (source.typed == nil):
+		recreated.err = errors.New("its last status has another API version or encoding; --repeat-work restores the old status")
+	default:
+		recreated.body.setField(recreated.status, openDocument(latest).body.getField(recreated.status))
+		step.addDetail("with its last status, so that finished work is not repeated; --repeat-work restores the old one")
+	}
+}
+
+// resetPod makes an unfinished Pod start as a new one. Its IP, and the ports and capacity of its Node, were released.
+func (e *evaluation) resetPod(step *Step, recreated *document) {
+	pod := convertObject[corev1.Pod](step.source.object)
+	phase := convertObject[corev1.Pod](cmp.Or(step.latest, step.source.object)).Status.Phase
+	if e.request.RepeatWork {
+		phase = pod.Status.Phase
+	}
+	if phase == corev1.PodSucceeded || phase == corev1.PodFailed {
+		e.keepProgress(step, recreated)
+		return
+	}
+	status := &corev1.PodStatus{Phase: corev1.PodPending, QOSClass: pod.Status.QOSClass}
+	recreated.body.setField(recreated.status, [][]byte{recreated.encodeValue(recreated.status, status)})
+	spec := recreated.openMessage(recreated.body, fieldSpec)
+	spec.setField(fieldEphemeralContainers, nil)
+	// A binding records no field manager, so a nodeName that has one was set by the Pod's creator.
+	isPinned := slices.ContainsFunc(pod.ManagedFields, func(entry metav1.ManagedFieldsEntry) bool {
+		return ownsPath(entry, fieldPath{fieldSpec.name, fieldNodeName.name})
+	})
+	if !isPinned {
+		spec.setField(fieldNodeName, nil)
+	}
+	recreated.setMessage(recreated.body, fieldSpec, spec)
+	step.addDetail("starts again as a Pending Pod")
+}
+
+// invalidateBudget makes the API server refuse evictions until the controller has counted the healthy Pods again.
+func (*evaluation) invalidateBudget(step *Step, recreated *document) {
+	recreated.advanceCounters(cmp.Or(step.latest, step.source.object))
+}
+
+// releaseDevices leaves the allocation to the scheduler, which holds its pending allocations only in memory.
+func (*evaluation) releaseDevices(step *Step, recreated *document) {
+	recreated.body.setField(recreated.status, nil)
+	step.addDetail("without its devices, which the scheduler allocates again")
+}

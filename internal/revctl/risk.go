@@ -1,0 +1,53 @@
+package revctl
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/pflag"
+
+	"github.com/voskar-cloud/revstore/internal/kube"
+)
+
+// riskFlag accepts an effect that a restore avoids or refuses by default.
+type riskFlag struct {
+	name  string
+	isSet *bool
+	usage string
+}
+
+func listRiskFlags(request *kube.Request) []riskFlag {
+	return []riskFlag{
+		{"revive-credentials", &request.ReviveCredentials, "keep all UIDs and restore token Secrets, which makes revoked tokens valid again"},
+		{"repeat-work", &request.RepeatWork, "recreate Jobs, CronJobs and Pods with their old status, so that they repeat what they have done since"},
+		{"allow-unchecked", &request.AllowUnchecked, "write encrypted values although they may be terminating, duplicate an address or break another rule"},
+		{"allow-unreadable", &request.AllowUnreadable, "write values whose encryption key the API servers may lack, which would fail every list of their type"},
+	}
+}
+
+func registerRiskFlags(flags *pflag.FlagSet, request *kube.Request) {
+	for _, flag := range listRiskFlags(request) {
+		flags.BoolVar(flag.isSet, flag.name, false, flag.usage)
+	}
+}
+
+func listRiskArguments(request kube.Request) (arguments []string) {
+	for _, flag := range listRiskFlags(&request) {
+		if *flag.isSet {
+			arguments = append(arguments, "--"+flag.name)
+		}
+	}
+	return arguments
+}
+
+// restoreRaw is restoreBytes for a target that may hold Kubernetes objects. Only the rules on encryption apply.
+func (a *app) restoreRaw(ctx context.Context, selected *target, options restoreOptions, guardRevision int64) error {
+	conflicts, err := a.store.ListRawConflicts(ctx, options.request)
+	if err != nil {
+		return fmt.Errorf("plan the restore: %w", err)
+	}
+	if len(conflicts) == 0 {
+		return a.restoreBytes(ctx, selected, options, guardRevision)
+	}
+	return a.restoreObjects(ctx, selected, options, &kube.Plan{Steps: conflicts})
+}
