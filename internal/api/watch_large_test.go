@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -68,6 +70,16 @@ func startServerWithLargeRevision(t *testing.T, duringSend func() error) (*testS
 	return server, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}
 }
 
+// startWatch sends request on a new stream, and receives the first response.
+func (s *testServer) startWatch(t *testing.T, request *pb.WatchRequest) pb.Watch_WatchClient {
+	stream, err := pb.NewWatchClient(s.connection).Watch(s.ctx)
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(request))
+	_, err = stream.Recv()
+	require.NoError(t, err)
+	return stream
+}
+
 func TestReadErrorWithinLargeRevisionEndsStreamWithStatus(t *testing.T) {
 	for _, allowFragment := range []bool{false, true} {
 		server, request := startServerWithLargeRevision(t, func() error { return errors.New("injected read error") })
@@ -101,11 +113,7 @@ func TestSlowReadWithinLargeRevisionDoesNotBlockConnection(t *testing.T) {
 	resumeRead := sync.OnceFunc(func() { close(diskIsReady) })
 	defer resumeRead()
 	server, request := startServerWithLargeRevision(t, func() error { close(isBlocked); <-diskIsReady; return nil })
-	stream, err := pb.NewWatchClient(server.connection).Watch(server.ctx)
-	require.NoError(t, err)
-	require.NoError(t, stream.Send(request))
-	_, err = stream.Recv()
-	require.NoError(t, err)
+	stream := server.startWatch(t, request)
 	responses := make(chan *pb.WatchResponse, 1)
 	go func() {
 		response, _ := stream.Recv()
@@ -113,10 +121,24 @@ func TestSlowReadWithinLargeRevisionDoesNotBlockConnection(t *testing.T) {
 	}()
 
 	<-isBlocked
-	_, err = server.kv.Put(server.ctx, &pb.PutRequest{Key: []byte("b")})
+	_, err := server.kv.Put(server.ctx, &pb.PutRequest{Key: []byte("b")})
 	require.NoError(t, err)
 	resumeRead()
 	require.Len(t, (<-responses).GetEvents(), largeRevisionKeyCount)
+}
+
+func TestPausedClientsDoNotBlockLargeRevision(t *testing.T) {
+	server, request := startServerWithLargeRevision(t, func() error { return nil })
+	// There are more streams than simultaneous reads from storage.
+	streams := make([]pb.Watch_WatchClient, runtime.GOMAXPROCS(0)+1)
+	for index := range streams {
+		streams[index] = server.startWatch(t, request)
+	}
+	for _, stream := range slices.Backward(streams) {
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		require.Len(t, response.Events, largeRevisionKeyCount)
+	}
 }
 
 func TestCurrentWatcherDoesNotWaitForReadOfLaggingOne(t *testing.T) {

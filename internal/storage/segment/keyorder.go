@@ -14,6 +14,8 @@ import (
 const (
 	// marksPerSpan makes a span about 1 MiB of a log file.
 	marksPerSpan = 64
+	// spanDivisor is the ratio between the sizes of the shorter spans that cover an incomplete one.
+	spanDivisor = 8
 	// A scan uses key orders once it has read minSampleCount records, and fewer than one in sparseRatio matched.
 	minSampleCount = 32
 	sparseRatio    = 8
@@ -63,26 +65,28 @@ func (r *reader) scanKeyRange(query storage.EventQuery, start, end record.Addres
 	return err
 }
 
-// findKeyOrder returns the key order of the span that holds address. It returns nil for a packed file, and for a span
-// that is not completely visible to the reader.
+// findKeyOrder returns the key order of the longest span that holds address and is completely visible to the reader.
+// It returns nil if there is none, and for a packed file.
 func (r *reader) findKeyOrder(file *dataFile, address record.Address) *keyOrder {
 	if file.isPacked() {
 		return nil
 	}
 	marks := file.getMarks()
-	first := sort.Search(len(marks), func(position int) bool { return marks[position].address > address }) - 1
-	first -= first % marksPerSpan
-	start, end := marks[first].address, file.getEnd()
-	if next := first + marksPerSpan; next < len(marks) {
-		end = marks[next].address
-	} else if file == r.files.getActiveFile() {
-		return nil
+	markIndex := sort.Search(len(marks), func(position int) bool { return marks[position].address > address }) - 1
+	for markCount := marksPerSpan; markCount > 0; markCount /= spanDivisor {
+		first := markIndex - markIndex%markCount
+		start, end := marks[first].address, file.getEnd()
+		if first+markCount < len(marks) {
+			end = marks[first+markCount].address
+		} else if file == r.files.getActiveFile() {
+			continue
+		}
+		if end <= r.log.End {
+			order, _ := file.keyOrders.LoadOrStore([2]record.Address{start, end}, &keyOrder{start: start, end: end})
+			return order.(*keyOrder)
+		}
 	}
-	if end > r.log.End {
-		return nil
-	}
-	order, _ := file.keyOrders.LoadOrStore(start, &keyOrder{start: start, end: end})
-	return order.(*keyOrder)
+	return nil
 }
 
 // scanKeyRange visits the span's records of keys with addresses in [start, end), in address order.
