@@ -1,20 +1,16 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/peer"
-
-	"github.com/voskar-cloud/revstore/internal/mvcc"
-	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
 const (
@@ -23,14 +19,26 @@ const (
 	stallChecksPerTimeout = 4
 )
 
-// endMarkerData is empty. Its capacity exceeds that up to which gRPC does not return a buffer to its pool.
-var endMarkerData = make([]byte, 0, 2<<10)
+// stallPolicy holds what all deliveries share.
+type stallPolicy struct {
+	timeout, checkInterval time.Duration
+	abortedMessages        prometheus.Counter
+}
 
-// delivery owns the memory of a message that is in transit. If the client stops transferring it while other calls wait
-// for that memory, it closes the connection: gRPC offers no way to withdraw one message.
+func newStallPolicy(config Config) *stallPolicy {
+	return &stallPolicy{
+		timeout: config.StallTimeout, checkInterval: min(config.StallTimeout, config.RequestTimeout) / stallChecksPerTimeout,
+		abortedMessages: promauto.With(config.Registry).NewCounter(prometheus.CounterOpts{
+			Name: "revstore_stalled_messages_total", Help: "Messages whose connection was closed, because they held memory that others needed.",
+		}),
+	}
+}
+
+// delivery owns the memory of a message that is in transit. If the client stops transferring it while other calls need
+// that memory, it closes the connection: gRPC offers no way to withdraw one message.
 type delivery struct {
 	mem.NopBufferPool
-	limiter     *readLimiter
+	policy      *stallPolicy
 	connection  net.Conn
 	hasProgress atomic.Bool
 
@@ -38,15 +46,17 @@ type delivery struct {
 	memory            allocation
 	timer             *time.Timer
 	stalledCheckCount int
+	// refusalCount is that of the pool at the last check.
+	refusalCount int64
 }
 
 // startDelivery takes over memory, and leaves it empty.
-func (l *readLimiter) startDelivery(ctx context.Context, memory *allocation) *delivery {
-	d := &delivery{limiter: l, connection: getConnection(ctx), memory: *memory}
+func (p *stallPolicy) startDelivery(ctx context.Context, memory *allocation) *delivery {
+	d := &delivery{policy: p, connection: getConnection(ctx), memory: *memory}
 	*memory = allocation{}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.timer = time.AfterFunc(d.getCheckInterval(), d.checkProgress)
+	d.timer = time.AfterFunc(d.policy.checkInterval, d.checkProgress)
 	return d
 }
 
@@ -60,17 +70,13 @@ func getConnection(ctx context.Context) net.Conn {
 	return ctx.Value(connectionKey{}).(net.Conn)
 }
 
-func (d *delivery) getCheckInterval() time.Duration {
-	return min(d.limiter.stallTimeout, d.limiter.timeout) / stallChecksPerTimeout
-}
-
 func (d *delivery) checkProgress() {
 	// gRPC does not free the unsent buffers of a closed connection.
 	connection, isLimited := d.connection.(*limitedConnection)
 	if isLimited && connection.isClosed.Load() {
 		d.releaseMemory()
 	} else if !d.scheduleNextCheck() {
-		d.limiter.closedConnections.Inc()
+		d.policy.abortedMessages.Inc()
 		_ = d.connection.Close() // It may be closed already.
 		d.releaseMemory()
 	}
@@ -87,91 +93,26 @@ func (d *delivery) scheduleNextCheck() bool {
 	if d.hasProgress.Swap(false) {
 		d.stalledCheckCount = 0
 	}
-	if time.Duration(d.stalledCheckCount)*d.getCheckInterval() >= d.limiter.stallTimeout && d.memory.pool.waiterCount.Load() > 0 {
+	refusalCount := d.memory.pool.refusalCount.Load()
+	isNeeded := d.memory.pool.waiterCount.Load() > 0 || refusalCount != d.refusalCount
+	d.refusalCount = refusalCount
+	if time.Duration(d.stalledCheckCount)*d.policy.checkInterval >= d.policy.timeout && isNeeded {
 		return false
 	}
-	d.timer.Reset(d.getCheckInterval())
+	d.timer.Reset(d.policy.checkInterval)
 	return true
 }
 
-func (d *delivery) releaseMemory() {
+// takeMemory ends the delivery.
+func (d *delivery) takeMemory() (memory allocation) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.timer.Stop()
-	d.memory.shrinkTo(0)
+	memory, d.memory = d.memory, allocation{}
+	return memory
 }
 
-// Put implements mem.BufferPool for the end marker of a response.
-func (d *delivery) Put(*[]byte) { d.releaseMemory() }
-
-// progressMarker is an empty buffer that tells its delivery when gRPC reaches it.
-type progressMarker struct {
-	mem.SliceBuffer
-	delivery *delivery
-}
-
-// ReadOnlyData implements mem.Buffer.
-func (m *progressMarker) ReadOnlyData() []byte {
-	m.delivery.hasProgress.Store(true)
-	return nil
-}
-
-// transferTo moves the memory of r to message. Freeing the result releases it.
-func (r *reservation) transferTo(message mem.BufferSlice) mem.BufferSlice {
-	r.memory.shrinkTo(message.Len())
-	if r.memory.pool == nil {
-		return message
-	}
-	marker := &progressMarker{delivery: r.limiter.startDelivery(r.ctx, &r.memory)}
-	marked, unmarkedBytes := make(mem.BufferSlice, 0, 2*len(message)+1), 0
-	addBuffer := func(buffer mem.Buffer) {
-		marked, unmarkedBytes = append(marked, buffer), unmarkedBytes+buffer.Len()
-		if unmarkedBytes >= progressStepBytes {
-			marked, unmarkedBytes = append(marked, marker), 0
-		}
-	}
-	for _, buffer := range message {
-		data := buffer.ReadOnlyData()
-		switch {
-		case cap(data)-len(data) > max(r.usedBytes, mvcc.UnaccountedBytes):
-			// gRPC's pool has no size between 32 KiB and 1 MiB, and the unused capacity is not reserved.
-			data = bytes.Clone(data)
-			buffer.Free()
-			buffer = mem.SliceBuffer(data)
-		case len(data) <= progressStepBytes:
-			addBuffer(buffer)
-			continue
-		}
-		for part := range slices.Chunk(data, progressStepBytes) {
-			addBuffer(mem.SliceBuffer(part))
-		}
-		marked = append(marked, bufferReference{buffer})
-	}
-	return append(marked, mem.NewBuffer(&endMarkerData, marker.delivery))
-}
-
-// bufferReference is an empty buffer that keeps the data of another from being reused.
-type bufferReference struct{ mem.Buffer }
-
-// Len implements mem.Buffer.
-func (bufferReference) Len() int { return 0 }
-
-// ReadOnlyData implements mem.Buffer.
-func (bufferReference) ReadOnlyData() []byte { return nil }
-
-// encodeIfReserved returns response, or its encoding if that has to carry the memory of budget.
-func (s *service) encodeIfReserved(response any, budget *reservation) (any, error) {
-	if budget.memory.pool == nil {
-		return response, nil
-	}
-	defer budget.releaseMemory()
-	message, hasHeader := response.(interface{ GetHeader() *pb.ResponseHeader })
-	if hasHeader {
-		s.fillHeader(message.GetHeader())
-	}
-	encoded, err := wire.Codec{}.Marshal(response)
-	if err != nil {
-		return nil, err
-	}
-	return budget.transferTo(encoded), nil
+func (d *delivery) releaseMemory() {
+	memory := d.takeMemory()
+	memory.shrinkTo(0)
 }

@@ -33,8 +33,8 @@ func newHistoryServer(base *service, watches *watchServer) *historyServer {
 // registerService registers the service, with handlers that can return a response together with its memory reservation.
 func (s *historyServer) registerService(server *grpc.Server, metrics *requestMetrics) {
 	description := historypb.History_ServiceDesc
-	replaceHandler(&description, metrics, historypb.History_ListVersions_FullMethodName, s.handleListVersions)
-	replaceHandler(&description, metrics, historypb.History_Restore_FullMethodName, s.handleRestore)
+	replaceHandler(s.service, &description, metrics, historypb.History_ListVersions_FullMethodName, s.handleListVersions)
+	replaceHandler(s.service, &description, metrics, historypb.History_Restore_FullMethodName, s.handleRestore)
 	server.RegisterService(&description, s)
 }
 

@@ -100,9 +100,9 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 	return c.Conn.Read(buffer)
 }
 
-// receiveRequest calls decode, which waits for the request. Flow control delays requests but not headers, so a client
+// receiveRequest calls decodeRequest, which waits for the request. Flow control delays requests but not headers, so a client
 // with a backlog starts a goroutine here for every call in it.
-func receiveRequest(ctx context.Context, decode func(any) error, request any) error {
+func (s *service) receiveRequest(ctx context.Context, request any) (allocation, error) {
 	client, _ := peer.FromContext(ctx)
 	// The other calls come through net/http, which limits the streams of a connection.
 	if connection, isLimited := client.AuthInfo.(*limitedConnection); isLimited {
@@ -110,9 +110,9 @@ func receiveRequest(ctx context.Context, decode func(any) error, request any) er
 		defer connection.limiter.incompleteCount.Add(-1)
 		defer connection.incompleteCount.Add(-1)
 		if memberCount > maxIncompleteCalls && connectionCount > maxIncompleteCallsPerConnection {
-			return rpctypes.ErrGRPCRequestTooManyRequests
+			return allocation{}, rpctypes.ErrGRPCRequestTooManyRequests
 		}
 	}
 	growStack()
-	return decode(request)
+	return s.decodeRequest(ctx, request)
 }

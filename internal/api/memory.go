@@ -22,37 +22,37 @@ const (
 	classCount
 )
 
-var classNames = [classCount]string{"small", "medium", "large"}
-
 // A small or a medium response takes at most this fraction of its pool. A large one may take all of it.
 const (
 	smallResponseDivisor  = 32
 	mediumResponseDivisor = 8
 )
 
-// memoryPool is the memory of the responses of one sizeClass.
+// memoryPool is the memory of requests, or of the responses of one sizeClass.
 type memoryPool struct {
-	available        *semaphore.Weighted
-	maxResponseBytes int
-	waiterCount      atomic.Int64
-	usedBytes        prometheus.Gauge
+	available       *semaphore.Weighted
+	maxMessageBytes int
+	// waiterCount and refusalCount tell a delivery that others need its memory.
+	waiterCount, refusalCount atomic.Int64
+	usedBytes                 prometheus.Gauge
 }
 
-func newMemoryPools(memory membudget.Budget, registry prometheus.Registerer) [classCount]*memoryPool {
-	usedBytes := promauto.With(registry).NewGaugeVec(prometheus.GaugeOpts{
-		Name: "revstore_response_memory_bytes", Help: "Memory of the responses that are being read or sent.",
-	}, []string{"size"})
-	newPool := func(class sizeClass, share membudget.Share, responseDivisor int) *memoryPool {
-		sizeBytes := memory.GetBytes(share)
-		return &memoryPool{
-			available: semaphore.NewWeighted(int64(sizeBytes)), maxResponseBytes: sizeBytes / responseDivisor,
-			usedBytes: usedBytes.WithLabelValues(classNames[class]),
-		}
+func newMemoryPool(config Config, name string, share membudget.Share, messageDivisor int) *memoryPool {
+	sizeBytes := config.Memory.GetBytes(share)
+	return &memoryPool{
+		available: semaphore.NewWeighted(int64(sizeBytes)), maxMessageBytes: sizeBytes / messageDivisor,
+		usedBytes: promauto.With(config.Registry).NewGauge(prometheus.GaugeOpts{
+			Name: "revstore_message_memory_bytes", Help: "Memory of the requests and responses in progress.",
+			ConstLabels: prometheus.Labels{"share": name},
+		}),
 	}
+}
+
+func newResponsePools(config Config) [classCount]*memoryPool {
 	return [classCount]*memoryPool{
-		newPool(smallClass, membudget.SmallResponses, smallResponseDivisor),
-		newPool(mediumClass, membudget.MediumResponses, mediumResponseDivisor),
-		newPool(largeClass, membudget.LargeResponses, 1),
+		newMemoryPool(config, "small_responses", membudget.SmallResponses, smallResponseDivisor),
+		newMemoryPool(config, "medium_responses", membudget.MediumResponses, mediumResponseDivisor),
+		newMemoryPool(config, "large_responses", membudget.LargeResponses, 1),
 	}
 }
 

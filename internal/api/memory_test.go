@@ -181,7 +181,7 @@ func TestStalledClientStaysConnectedWhileNoOneWaits(t *testing.T) {
 	response := &pb.RangeResponse{}
 	require.NoError(t, stream.RecvMsg(response))
 	require.Len(t, response.Kvs, storedKeyCount)
-	waitForMetric(t, registry, "revstore_response_memory_bytes", 0)
+	waitForMetric(t, registry, "revstore_message_memory_bytes", 0)
 }
 
 // slowConnection reads about 1.5 MB/s.
@@ -195,13 +195,7 @@ func (c slowConnection) Read(buffer []byte) (int, error) {
 func TestSlowClientStaysConnectedWhileOthersWait(t *testing.T) {
 	t.Parallel()
 	server := startServerWithLargeValues(t, api.Config{RequestTimeout: testTimeout, StallTimeout: 2 * time.Second})
-	connection, err := grpc.NewClient(server.connection.Target(), grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithStaticStreamWindowSize(64<<10), grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			dialed, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-			return slowConnection{dialed}, err
-		}))
-	require.NoError(t, err)
-	defer connection.Close()
+	connection := server.dialThrough(t, func(dialed net.Conn) net.Conn { return slowConnection{dialed} })
 	// One such response of 6 MB leaves too little memory to build another.
 	get := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: newLimitedRange(0)}}
 	request := &pb.TxnRequest{Success: []*pb.RequestOp{get, get}}

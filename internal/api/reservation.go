@@ -26,24 +26,18 @@ var errResponseMemoryExhausted = grpcstatus.Error(codes.ResourceExhausted,
 // A read takes memory and a slot as it grows, without waiting. If that fails, it frees everything, waits, and starts
 // again. So a waiting read holds neither a view nor a part of its response.
 type readLimiter struct {
-	pools                 [classCount]*memoryPool
-	slots                 scanSlots
-	timeout, stallTimeout time.Duration
-
-	waitingReads      prometheus.Gauge
-	closedConnections prometheus.Counter
+	pools        [classCount]*memoryPool
+	slots        scanSlots
+	stalls       *stallPolicy
+	timeout      time.Duration
+	waitingReads prometheus.Gauge
 }
 
-func newReadLimiter(config Config) *readLimiter {
-	factory := promauto.With(config.Registry)
+func newReadLimiter(config Config, stalls *stallPolicy) *readLimiter {
 	return &readLimiter{
-		pools: newMemoryPools(config.Memory, config.Registry), slots: newScanSlots(),
-		timeout: config.RequestTimeout, stallTimeout: config.StallTimeout,
-		waitingReads: factory.NewGauge(prometheus.GaugeOpts{
+		pools: newResponsePools(config), slots: newScanSlots(), stalls: stalls, timeout: config.RequestTimeout,
+		waitingReads: promauto.With(config.Registry).NewGauge(prometheus.GaugeOpts{
 			Name: "revstore_reads_waiting", Help: "Reads that wait for memory or for other scans.",
-		}),
-		closedConnections: factory.NewCounter(prometheus.CounterOpts{
-			Name: "revstore_stalled_messages_total", Help: "Messages whose connection was closed, because they held memory that others needed.",
 		}),
 	}
 }
@@ -88,7 +82,7 @@ func (r *reservation) Reserve(sizeBytes int) bool {
 	}
 	grownBytes := r.usedBytes + min(r.usedBytes/2, maxReservationStepBytes)
 	for _, pool := range candidates {
-		if r.usedBytes <= pool.maxResponseBytes && r.memory.tryGrow(pool, min(grownBytes, pool.maxResponseBytes)) {
+		if r.usedBytes <= pool.maxMessageBytes && r.memory.tryGrow(pool, min(grownBytes, pool.maxMessageBytes)) {
 			return true
 		}
 	}
@@ -99,14 +93,14 @@ func (r *reservation) Reserve(sizeBytes int) bool {
 // estimateAllocation returns the memory for a read that has reached usedBytes. A large one may grow by growthBytes.
 func (l *readLimiter) estimateAllocation(usedBytes, growthBytes int) allocation {
 	for _, pool := range l.pools[:largeClass] {
-		if usedBytes <= pool.maxResponseBytes {
-			return allocation{pool, pool.maxResponseBytes}
+		if usedBytes <= pool.maxMessageBytes {
+			return allocation{pool, pool.maxMessageBytes}
 		}
 	}
 	return allocation{l.pools[largeClass], min(usedBytes+growthBytes, l.getMaxResponseBytes())}
 }
 
-func (l *readLimiter) getMaxResponseBytes() int { return l.pools[largeClass].maxResponseBytes }
+func (l *readLimiter) getMaxResponseBytes() int { return l.pools[largeClass].maxMessageBytes }
 
 func (l *readLimiter) newTooLargeError() error {
 	if l.getMaxResponseBytes() == mvcc.MaxResponseBytes {

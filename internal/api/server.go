@@ -101,7 +101,7 @@ type Server struct {
 // NewServer returns a server with every service registered.
 func NewServer(config Config) *Server {
 	config = config.applyDefaults()
-	base := &service{Config: config, reads: newReadLimiter(config)}
+	base := newService(config)
 	stopping := make(chan struct{})
 	interceptor := &interceptor{service: base, intake: newIntakeLimiter(&base.breaker), metrics: newRequestMetrics(config.Registry), stopping: stopping}
 	server := grpc.NewServer(

@@ -6,13 +6,25 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/voskar-cloud/revstore/internal/membudget"
 )
 
 // service holds what the handlers of all services share.
 type service struct {
 	Config
-	breaker overloadBreaker
-	reads   *readLimiter
+	breaker       overloadBreaker
+	reads         *readLimiter
+	requestMemory *memoryPool
+	stalls        *stallPolicy
+}
+
+func newService(config Config) *service {
+	stalls := newStallPolicy(config)
+	return &service{
+		Config: config, reads: newReadLimiter(config, stalls), stalls: stalls,
+		requestMemory: newMemoryPool(config, "requests", membudget.Requests, 1),
+	}
 }
 
 // runWithTimeout calls a Backend method that administers members, and reports RequestTimeout as etcd does.

@@ -23,6 +23,8 @@ const (
 	SmallResponses Share = iota
 	MediumResponses
 	LargeResponses
+	// Requests holds requests from their first byte until they are answered.
+	Requests
 	// PendingWrites holds the commands that this member has proposed and not applied.
 	PendingWrites
 	// PeerQueue holds the messages that wait for one other member. It fills only while that member does not read.
@@ -50,6 +52,7 @@ var shares = [shareCount]struct{ divisor, maxBytes int64 }{
 	SmallResponses:  {32, 64 << 20},
 	MediumResponses: {8, 512 << 20},
 	LargeResponses:  {4, 2<<30 - 1}, // The size limit of a gRPC message.
+	Requests:        {16, 512 << 20},
 	PendingWrites:   {64, 32 << 20},
 	PeerQueue:       {64, 32 << 20},
 	LogCache:        {64, 32 << 20},
