@@ -4,7 +4,7 @@
 // Most programs use package client instead.
 package historypb
 
-//go:generate ./generate.sh
+//go:generate ../generate.sh
 
 const (
 	// MaxRestoreKeys is the largest number of keys that one Restore call changes or guards.

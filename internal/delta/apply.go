@@ -101,3 +101,23 @@ func readNumber(delta []byte, position int) (number, nextPosition int) {
 	}
 	return 0, len(delta) + 1
 }
+
+// GetTargetSize returns the length of the target of delta, or ErrInvalid if that exceeds maxBytes.
+func GetTargetSize(delta []byte, maxBytes int) (int, error) {
+	sizeBytes := 0
+	for input := 0; input < len(delta); {
+		token := int(delta[input])
+		var literalBytes, copyBytes int
+		literalBytes, input = readLength(delta, input+1, token>>4)
+		input, sizeBytes = input+literalBytes, sizeBytes+literalBytes
+		if input < len(delta) {
+			copyBytes, input = readLength(delta, input, token&maxInlineLength)
+			_, input = readNumber(delta, input)
+			sizeBytes += copyBytes + minCopyBytes
+		}
+		if input > len(delta) || sizeBytes > maxBytes {
+			return 0, ErrInvalid
+		}
+	}
+	return sizeBytes, nil
+}

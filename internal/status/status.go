@@ -10,6 +10,9 @@ import (
 // returned for a request that may have been proposed.
 var ErrWriteNotSent = grpcstatus.Error(codes.Unavailable, "there is no connection available")
 
+// ErrNotHeld reports a read of keys that a proxy has no copy of. It reaches a client only within a RangeStream.
+var ErrNotHeld = grpcstatus.Error(codes.Unavailable, "revstore: the proxy has dropped its copy of the range")
+
 // Status is the state of one member at one moment. It is immutable, including its slices.
 type Status struct {
 	ClusterID uint64
@@ -21,6 +24,8 @@ type Status struct {
 	CommitIndex  uint64
 	AppliedIndex uint64
 	IsLearner    bool
+	// HopCount is zero on a member. On a proxy, it is the number of proxies up to the member, including itself.
+	HopCount uint32
 	// IsServing is false until the member has caught up. Such a member answers only status and liveness requests.
 	IsServing bool
 	// Problems describes conditions that need attention, other than a missing leader and alarms.

@@ -19,8 +19,14 @@ func (Codec) Marshal(message any) (mem.BufferSlice, error) {
 	return protobufCodec.Marshal(message)
 }
 
-// Unmarshal implements encoding.CodecV2.
+// Unmarshal gives a *mem.BufferSlice the encoded message, with a reference to each buffer.
 func (Codec) Unmarshal(data mem.BufferSlice, message any) error {
+	buffers, isEncoded := message.(*mem.BufferSlice)
+	if isEncoded {
+		data.Ref()
+		*buffers = data
+		return nil
+	}
 	return protobufCodec.Unmarshal(data, message)
 }
 

@@ -1,8 +1,8 @@
 #!/bin/sh
-# Regenerates history.pb.go and history_grpc.pb.go from history.proto. It needs only Go.
+# Regenerates the Go code of the .proto files in this directory tree. It needs only Go.
 set -eu
-cd "$(dirname "$0")/../.."
-go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate --path api/historypb/history.proto --template '{
+cd "$(dirname "$0")/.."
+go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate --path api --template '{
   "version": "v2",
   "plugins": [
     {

@@ -1,0 +1,171 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/delta"
+	"github.com/voskar-cloud/revstore/internal/kv"
+)
+
+const (
+	// minEncodedValueBytes is the size below which neither a delta nor compression pays for its time.
+	minEncodedValueBytes = 128
+	// maxValueBytes is the size of the largest message between members, which no value can exceed.
+	maxValueBytes = 64 << 20
+)
+
+// ErrWrongBase reports an event that does not follow from the version that its receiver holds.
+var ErrWrongBase = errors.New("event does not match the held version")
+
+var deltaEncoders = sync.Pool{New: func() any { return new(delta.Encoder) }}
+
+// EncodeDeltaEvent returns the serialized deltapb.Event. It includes event.Previous unless isHeld is set. In that case
+// event may have Delta in place of both values.
+func EncodeDeltaEvent(event *kv.Event, isHeld bool) []byte {
+	message, value := newDeltaMessage(&event.Current), event.Current.Value
+	message.Key = event.Current.Key
+	if isHeld || event.Previous.Exists() {
+		message.ValueDelta = getValueDelta(event)
+	}
+	if message.ValueDelta == nil {
+		setFullValue(message, value)
+	} else if value != nil {
+		message.Checksum = new(uint32(xxh3.Hash(value)))
+	}
+	if !isHeld && event.Previous.Exists() {
+		message.Previous = newDeltaMessage(&event.Previous)
+		setFullValue(message.Previous, event.Previous.Value)
+	}
+	encoded, _ := proto.Marshal(message) // It has no field that can fail to encode.
+	return encoded
+}
+
+func newDeltaMessage(version *kv.KeyValue) *deltapb.Event {
+	return &deltapb.Event{
+		ModRevision: int64(version.ModRevision), CreateRevision: int64(version.CreateRevision),
+		Version: version.Version, Lease: int64(version.Lease),
+	}
+}
+
+// getValueDelta returns a delta that saves at least half of the event's value, or nil.
+func getValueDelta(event *kv.Event) []byte {
+	if event.Delta != nil || len(event.Previous.Value) == 0 || len(event.Current.Value) < minEncodedValueBytes {
+		return event.Delta
+	}
+	encoder := deltaEncoders.Get().(*delta.Encoder)
+	defer deltaEncoders.Put(encoder)
+	valueDelta := encoder.Encode(nil, event.Previous.Value, event.Current.Value)
+	if len(valueDelta) >= len(event.Current.Value)/2 {
+		return nil
+	}
+	return valueDelta
+}
+
+func setFullValue(message *deltapb.Event, value []byte) {
+	message.Value = value
+	if len(value) < minEncodedValueBytes {
+		return
+	}
+	compressed := getZstdEncoder().EncodeAll(value, nil)
+	if len(compressed) < len(value) {
+		message.Value, message.CompressedValue = nil, compressed
+	}
+}
+
+// DeltaEvent is a received deltapb.Event.
+type DeltaEvent struct{ deltapb.Event }
+
+// ParseDeltaEvent decodes the fields of an event. Nothing refers to encoded.
+func ParseDeltaEvent(encoded []byte) (*DeltaEvent, error) {
+	event := &DeltaEvent{}
+	err := proto.Unmarshal(encoded, &event.Event)
+	if err == nil && (len(event.Key) == 0 || event.ModRevision <= 0) {
+		err = errors.New("it has no key or no revision")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("parse event: %w", err)
+	}
+	return event, nil
+}
+
+// BuildEvent rebuilds the values. held is the key's version before the event, the zero value if it had none, or nil
+// if the key is not held. It fails with ErrWrongBase unless the event continues held.
+func (e *DeltaEvent) BuildEvent(held *kv.KeyValue) (event kv.Event, err error) {
+	switch {
+	case held != nil && !e.followsVersion(held):
+		err = ErrWrongBase
+	case held != nil:
+		event.Previous = *held
+	case e.Previous != nil:
+		event.Previous, err = buildVersion(e.Previous, e.Key, nil)
+	}
+	if err == nil {
+		event.Current, err = buildVersion(&e.Event, e.Key, &event.Previous)
+		event.Delta = e.ValueDelta
+	}
+	if err != nil {
+		return kv.Event{}, fmt.Errorf("build event of %q at revision %d: %w", e.Key, e.ModRevision, err)
+	}
+	return event, nil
+}
+
+func (e *DeltaEvent) followsVersion(previous *kv.KeyValue) bool {
+	if e.Version == 0 {
+		return previous.Exists()
+	}
+	return e.Version == previous.Version+1 && (!previous.Exists() || kv.Revision(e.CreateRevision) == previous.CreateRevision)
+}
+
+func buildVersion(message *deltapb.Event, key []byte, base *kv.KeyValue) (version kv.KeyValue, err error) {
+	version = kv.KeyValue{
+		Key: key, Value: message.Value, Version: message.Version, Lease: kv.LeaseID(message.Lease),
+		ModRevision: kv.Revision(message.ModRevision), CreateRevision: kv.Revision(message.CreateRevision),
+	}
+	switch {
+	case len(message.CompressedValue) > 0:
+		version.Value, err = decompressValue(message.CompressedValue)
+	case len(message.ValueDelta) > 0:
+		version.Value, err = applyValueDelta(message, base)
+	}
+	return version, err
+}
+
+func decompressValue(frame []byte) ([]byte, error) {
+	sizeBytes, err := getFrameContentSize(frame, maxValueBytes)
+	if err != nil {
+		return nil, err
+	}
+	return getZstdDecoder().DecodeAll(frame, make([]byte, 0, sizeBytes))
+}
+
+func getFrameContentSize(frame []byte, maxBytes uint64) (int, error) {
+	var header zstd.Header
+	err := header.Decode(frame)
+	if err == nil && (!header.HasFCS || header.FrameContentSize > maxBytes) {
+		err = fmt.Errorf("frame states no content size of at most %d bytes", maxBytes)
+	}
+	return int(header.FrameContentSize), err
+}
+
+func applyValueDelta(message *deltapb.Event, base *kv.KeyValue) ([]byte, error) {
+	if base == nil || !base.Exists() {
+		return nil, ErrWrongBase
+	}
+	sizeBytes, err := delta.GetTargetSize(message.ValueDelta, maxValueBytes)
+	if err != nil {
+		return nil, err
+	}
+	value := make([]byte, sizeBytes)
+	err = delta.Apply(value, base.Value, message.ValueDelta)
+	if err != nil || message.Checksum != nil && *message.Checksum != uint32(xxh3.Hash(value)) {
+		return nil, ErrWrongBase
+	}
+	return value, nil
+}
