@@ -79,7 +79,7 @@ func (s *Store) Reset(engine storage.Engine, encodedState []byte) error {
 	s.applier.observer = s.observer
 	s.applier.setMemoryBudget(memory)
 	engine.SetBaseRevision(state.window.baseRevision, false)
-	s.publish()
+	s.publish(s.applier.engine.AcquireView())
 	return nil
 }
 
@@ -98,15 +98,15 @@ func (s *Store) Apply(batches []Batch) ([][]Result, error) {
 	if err := s.applier.engine.Publish(); err != nil {
 		return nil, fmt.Errorf("publish revision %d: %w", s.applier.revision, err)
 	}
-	s.publish()
+	s.publish(s.applier.engine.AcquireView())
 	return results, nil
 }
 
 // publish makes the applier's state visible to readers, and then to the observer.
-func (s *Store) publish() {
+func (s *Store) publish(engineView storage.View) {
 	a := &s.applier
 	a.updateNoticeDue()
-	s.replaceView(a.engine.AcquireView())
+	s.replaceView(engineView)
 	if s.observer != nil {
 		s.observer.Publish(a.changes, a.revision, a.window.getOldestWatchRevision())
 	}

@@ -8,6 +8,9 @@ import (
 	"github.com/zeebo/xxh3"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/delta"
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -39,18 +42,14 @@ func (s *Store) EncodeWriteTxn(request *pb.TxnRequest) ([]byte, error) {
 // encodeDeltaTxn returns nil unless request is a compare-and-swap on a key's current modification revision, and the
 // delta is small. The comparison guarantees that every member has the same base if it executes the put.
 func (s *Store) encodeDeltaTxn(request *pb.TxnRequest) []byte {
-	if len(request.Compare) != 1 || len(request.Success) != 1 {
-		return nil
-	}
-	guard, put := request.Compare[0], request.Success[0].GetRequestPut()
-	if guard.Target != pb.Compare_MOD || guard.Result != pb.Compare_EQUAL || guard.GetModRevision() == 0 ||
-		len(guard.RangeEnd) != 0 || !bytes.Equal(guard.Key, put.GetKey()) || !isDeltaCandidate(put.GetValue()) {
+	put, baseRevision := findGuardedPut(request)
+	if len(put.GetValue()) < minDeltaValueBytes || len(put.GetValue()) > maxDeltaValueBytes {
 		return nil
 	}
 	view := s.acquireView()
 	base, err := view.Get(put.Key, view.GetRevision(), true)
 	view.Release()
-	if err != nil || base.ModRevision != kv.Revision(guard.GetModRevision()) {
+	if err != nil || base.ModRevision != baseRevision {
 		return nil
 	}
 	payload := encodeValueDelta(base.Value, put.Value)
@@ -80,6 +79,52 @@ func encodeValueDelta(previousValue, value []byte) []byte {
 		return nil
 	}
 	return payload
+}
+
+// findGuardedPut returns nil unless request is a compare-and-swap on the modification revision of an existing key.
+func findGuardedPut(request *pb.TxnRequest) (put *pb.PutRequest, baseRevision kv.Revision) {
+	if len(request.Compare) != 1 || len(request.Success) != 1 {
+		return nil, 0
+	}
+	guard, put := request.Compare[0], request.Success[0].GetRequestPut()
+	if guard.Target != pb.Compare_MOD || guard.Result != pb.Compare_EQUAL || guard.GetModRevision() == 0 ||
+		len(guard.RangeEnd) != 0 || !bytes.Equal(guard.Key, put.GetKey()) {
+		return nil, 0
+	}
+	return put, kv.Revision(guard.GetModRevision())
+}
+
+// CheckedTxn is a result of EncodeWriteTxn that another process has sent.
+type CheckedTxn struct {
+	Command []byte
+	// Request may have a delta in place of its value. RequestBytes is its approximate size with the value.
+	Request      *pb.TxnRequest
+	RequestBytes int
+}
+
+var errMalformedTxn = status.Error(codes.InvalidArgument, "revstore: the command is not a valid transaction")
+
+// CheckTxnCommand validates received as EncodeWriteTxn does, and encodes it again, so that no malformed command enters
+// the log. Apply checks the delta.
+func CheckTxnCommand(received []byte) (CheckedTxn, error) {
+	request := &pb.TxnRequest{}
+	if len(received) == 0 || !commandKind(received[0]).isTxn() || proto.Unmarshal(received[1:], request) != nil {
+		return CheckedTxn{}, errMalformedTxn
+	}
+	err := prepareTxn(request)
+	if err != nil {
+		return CheckedTxn{}, err
+	}
+	command := encodeCommand(commandKind(received[0]), request)
+	checked := CheckedTxn{Command: command, Request: request, RequestBytes: len(command) - 1}
+	if commandKind(received[0]) == kindDeltaTxn {
+		put, _ := findGuardedPut(request)
+		if len(put.GetValue()) < deltaHeaderBytes {
+			return CheckedTxn{}, errMalformedTxn
+		}
+		checked.RequestBytes += max(0, int(binary.LittleEndian.Uint32(put.Value))-len(put.Value))
+	}
+	return checked, nil
 }
 
 // expandDelta returns the value of a put from encodeValueDelta, and its delta against previousValue. It rejects the

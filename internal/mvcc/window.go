@@ -52,7 +52,7 @@ type windowlessView struct {
 func (v windowlessView) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHeader, *kv.Event) bool) error {
 	return v.sharedView.ScanEvents(query, func(header *kv.RevisionHeader, event *kv.Event) bool {
 		if header.Revision <= v.window.compactRevision {
-			event = &kv.Event{Current: event.Current}
+			event = &kv.Event{Current: event.Current, Delta: event.Delta}
 		}
 		return visit(header, event)
 	})

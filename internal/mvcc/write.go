@@ -43,6 +43,11 @@ func (b *changeBuffer) resetChanges() {
 	*b = changeBuffer{observer: b.observer, maxBufferedBytes: b.maxBufferedBytes, changes: b.changes[:0], events: b.events[:0]}
 }
 
+func (b *changeBuffer) openChange(header kv.RevisionHeader) {
+	b.changes = append(b.changes, kv.Change{RevisionHeader: header})
+	b.isOpen, b.firstEventIndex = true, len(b.events)
+}
+
 func (b *changeBuffer) bufferEvent() {
 	if b.isOversized {
 		b.omitEvent(&b.event)
@@ -87,8 +92,7 @@ func (a *applier) beginRevision(restoredFrom kv.Revision) error {
 	a.commitUnixNanos = max(a.commitUnixNanos, a.batch.UnixNanos)
 	header := kv.RevisionHeader{Revision: a.revision, CommitUnixNanos: a.commitUnixNanos, RestoredFrom: restoredFrom}
 	a.hash = mixHash(a.hash, int64(a.revision), a.commitUnixNanos, int64(restoredFrom))
-	a.changes = append(a.changes, kv.Change{RevisionHeader: header})
-	a.isOpen, a.firstEventIndex = true, len(a.events)
+	a.openChange(header)
 	return a.engine.BeginRevision(header)
 }
 

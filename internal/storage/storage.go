@@ -98,6 +98,9 @@ type EventQuery struct {
 	DeletionsOnly bool
 	// WithPrevious loads Event.Previous, with its value. Otherwise it is the zero value.
 	WithPrevious bool
+	// AcceptsDelta, if not nil, selects the keys whose previous version the caller has. For those, the engine may omit
+	// Event.Previous, and may set Event.Delta in place of Current.Value. Several goroutines may call it at once.
+	AcceptsDelta func(key []byte) bool
 	// ReadAheadBytes, if not zero, is the size of keys and values after which visit is expected to end the scan. It
 	// affects only speed.
 	ReadAheadBytes int

@@ -63,6 +63,8 @@ type recentEvent struct {
 	kv.Event
 	plainEncoding    atomic.Pointer[wire.SharedEvent]
 	previousEncoding atomic.Pointer[wire.SharedEvent]
+	// These are the encodings for subscribers that hold the key, and that do not.
+	heldEncoding, unheldEncoding atomic.Pointer[[]byte]
 	// blocks start with this event. Hub.mutex guards it.
 	blocks []*block
 }
@@ -70,8 +72,8 @@ type recentEvent struct {
 // newRecentEvent drops the references of event into its command, which would retain the whole log entry. A deletion
 // and a value that was built from a delta need no copy.
 func newRecentEvent(event *kv.Event) *recentEvent {
-	recent := &recentEvent{Event: kv.Event{Current: event.Current, Previous: event.Previous}}
-	if event.IsDelete() || event.Delta != nil {
+	recent := &recentEvent{Event: kv.Event{Current: event.Current, Previous: event.Previous, Delta: slices.Clone(event.Delta)}}
+	if event.Previous.Exists() && (event.IsDelete() || event.Delta != nil) {
 		recent.Current.Key = event.Previous.Key
 		return recent
 	}
@@ -84,7 +86,7 @@ func (e *recentEvent) getRevision() kv.Revision { return e.Current.ModRevision }
 
 // getSize approximates the memory that a reference to the event retains.
 func (e *recentEvent) getSize(withPrevious bool) int {
-	sizeBytes := eventOverheadBytes + len(e.Current.Key) + len(e.Current.Value)
+	sizeBytes := eventOverheadBytes + len(e.Current.Key) + len(e.Current.Value) + len(e.Delta)
 	if withPrevious {
 		sizeBytes += len(e.Previous.Key) + len(e.Previous.Value)
 	}

@@ -146,16 +146,26 @@ func (h *Hub) skipOmittedEvents() {
 // Publish announces that the store is at revision. If changes lacks a revision, all watchers read it from storage.
 // Publish may retain the byte slices of the events, and is called from one goroutine at a time.
 func (h *Hub) Publish(changes []kv.Change, revision, oldestWatchRevision kv.Revision) {
+	h.publishChanges(changes, revision, oldestWatchRevision, h.skipTo)
+}
+
+// PublishWatched is Publish for a store that receives only the changes of the watched ranges. A revision that changes
+// lacks has no event for any watcher.
+func (h *Hub) PublishWatched(changes []kv.Change, revision, oldestWatchRevision kv.Revision) {
+	h.publishChanges(changes, revision, oldestWatchRevision, func(revision kv.Revision) { h.revision = revision })
+}
+
+func (h *Hub) publishChanges(changes []kv.Change, revision, oldestWatchRevision kv.Revision, skipTo func(kv.Revision)) {
 	h.mutex.Lock()
 	for index := range changes {
 		change := &changes[index]
-		h.skipTo(change.Revision - 1)
+		skipTo(change.Revision - 1)
 		for eventIndex := range change.Events {
 			h.appendEvent(&change.Events[eventIndex])
 		}
 		h.revision = change.Revision
 	}
-	h.skipTo(revision)
+	skipTo(revision)
 	h.skipOmittedEvents()
 	h.oldestRevision = oldestWatchRevision
 	h.evictEvents(h.config.RecentBytes)
@@ -178,6 +188,14 @@ func (h *Hub) GetStats() Stats {
 		RecentBytes:  h.recentBytes,
 		ReplayBytes:  int(h.replayer.buffers.usedBytes.Load()),
 	}
+}
+
+// ListWatchedRanges returns the ranges of all watchers and subscriptions.
+func (h *Hub) ListWatchedRanges() (ranges []kv.Range) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.feeds.visitAll(func(feed *feed) { ranges = append(ranges, feed.keys) })
+	return ranges
 }
 
 func (h *Hub) getRevision() kv.Revision {
@@ -224,11 +242,24 @@ func (h *Hub) skipTo(revision kv.Revision) {
 
 func (h *Hub) evictEvents(maxBytes int) {
 	for h.recentBytes > maxBytes {
-		h.evictionQueue[0].feed.evictOldest()
-		h.recentBytes -= h.evictionQueue[0].sizeBytes
-		h.evictionQueue[0] = feedReference{}
-		h.evictionQueue = h.evictionQueue[1:]
+		h.evictOldestEvent()
 	}
+}
+
+// EvictEventsUpTo leaves the events up to revision to storage.
+func (h *Hub) EvictEventsUpTo(revision kv.Revision) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for len(h.evictionQueue) > 0 && h.evictionQueue[0].feed.events[0].getRevision() <= revision {
+		h.evictOldestEvent()
+	}
+}
+
+func (h *Hub) evictOldestEvent() {
+	h.evictionQueue[0].feed.evictOldest()
+	h.recentBytes -= h.evictionQueue[0].sizeBytes
+	h.evictionQueue[0] = feedReference{}
+	h.evictionQueue = h.evictionQueue[1:]
 }
 
 // wakeWatchers schedules the idle watchers of feed. Their next event is omitted or above h.revision.

@@ -119,12 +119,17 @@ func (s *Stream) NotifyProgress() {
 	}
 }
 
-func (s *Stream) createWatcher(request *etcdserverpb.WatchCreateRequest) {
+// ParseRange returns the keys that request watches.
+func ParseRange(request *etcdserverpb.WatchCreateRequest) kv.Range {
 	key := request.GetKey()
 	if len(key) == 0 {
 		key = []byte{0}
 	}
-	keys := kv.ParseRange(key, request.GetRangeEnd())
+	return kv.ParseRange(key, request.GetRangeEnd())
+}
+
+func (s *Stream) createWatcher(request *etcdserverpb.WatchCreateRequest) {
+	keys := ParseRange(request)
 	refusal := s.getRefusalReason(request, keys)
 
 	hub := s.hub

@@ -242,7 +242,17 @@ func (r *reader) loadEvent(task *loadTask, query *storage.EventQuery, memory *ar
 		return err
 	}
 	event := &task.event
-	task.header, event.Current = current.RevisionHeader, newKeyValue(&current, true, memory.allocateBytes)
+	task.header = current.RevisionHeader
+	if query.AcceptsDelta != nil {
+		event.Current = newKeyValue(&current, false, memory.allocateBytes)
+		acceptsDelta := query.AcceptsDelta(event.Current.Key)
+		if acceptsDelta && current.IsPut() && current.Encoding == record.FromPrevious {
+			event.Delta = current.Payload
+			return nil
+		}
+		withPrevious = withPrevious && !acceptsDelta
+	}
+	event.Current = newKeyValue(&current, true, memory.allocateBytes)
 	if withPrevious && current.Kind != record.Create && s.hasPrevious(&current) {
 		if err := s.readRecord(current.PreviousAddress, &previous); err != nil {
 			return err
