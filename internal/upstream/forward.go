@@ -1,0 +1,82 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+)
+
+// newOutgoingContext passes the metadata of an incoming call on, except what describes the client's own connection.
+func newOutgoingContext(ctx context.Context) context.Context {
+	pairs, _ := metadata.FromIncomingContext(ctx)
+	pairs.Delete("grpc-accept-encoding")
+	return metadata.NewOutgoingContext(ctx, pairs)
+}
+
+// ForwardUnary repeats an incoming call on the current session, and returns the encoded response.
+func (l *Link) ForwardUnary(ctx context.Context, method string, request any) (response mem.BufferSlice, err error) {
+	ctx = newOutgoingContext(ctx)
+	err = l.runCall(ctx, method == pb.KV_Range_FullMethodName, func(session *Session) error {
+		return session.connection.Invoke(ctx, method, request, &response)
+	})
+	return response, err
+}
+
+// ForwardRangeStream answers an incoming call of RangeStream, which clientv3 would not repeat, with ScanRange.
+func (l *Link) ForwardRangeStream(request *pb.RangeRequest, client pb.KV_RangeStreamServer) error {
+	// The last keys share their message with the summary, as they do on a member.
+	var unsent []*mvccpb.KeyValue
+	summary, err := l.ScanRange(newOutgoingContext(client.Context()), request, func(versions []*mvccpb.KeyValue) error {
+		versions, unsent = unsent, versions
+		if versions == nil {
+			return nil
+		}
+		return client.Send(&pb.RangeStreamResponse{RangeResponse: &pb.RangeResponse{Kvs: versions}})
+	})
+	if err != nil {
+		return err
+	}
+	summary.Kvs = unsent
+	return client.Send(&pb.RangeStreamResponse{RangeResponse: summary})
+}
+
+// ForwardStream repeats an incoming streaming call on the current session, without decoding its messages.
+func (l *Link) ForwardStream(method string, client grpc.ServerStream) error {
+	ctx, cancel := context.WithCancel(newOutgoingContext(client.Context()))
+	defer cancel()
+	session, err := l.acquireSession(ctx)
+	if err != nil {
+		return err
+	}
+	server, err := session.connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
+	if err == nil {
+		go func() {
+			// If a receive from the client fails, gRPC ends its call with that error, which cancels ctx.
+			if errors.Is(copyMessages(server.SendMsg, client.RecvMsg), io.EOF) {
+				_ = server.CloseSend() // It never fails.
+			}
+		}()
+		err = copyMessages(client.SendMsg, server.RecvMsg)
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return convertError(ctx, err)
+}
+
+func copyMessages(send, receive func(any) error) (err error) {
+	for err == nil {
+		var message mem.BufferSlice
+		err = receive(&message)
+		if err == nil {
+			err = send(message)
+		}
+	}
+	return err
+}

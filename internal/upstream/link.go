@@ -1,0 +1,222 @@
+package upstream
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/url"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"golang.org/x/time/rate"
+
+	"github.com/voskar-cloud/revstore/internal/status"
+)
+
+const (
+	// attemptInterval is the time after which the next endpoint is tried beside those that have not answered yet. It is
+	// also the pause after all have failed.
+	attemptInterval = 100 * time.Millisecond
+	// connectTimeout bounds the wait of a call for a session.
+	connectTimeout     = 2 * silenceTimeout
+	failureLogInterval = 5 * time.Second
+)
+
+// ErrClusterReplaced reports that most endpoints now belong to another cluster, as after a restore from a backup.
+var ErrClusterReplaced = errors.New("the endpoints belong to a new cluster")
+
+// Config configures a Link. GetTLSConfig is required only for https endpoints, and Registerer is optional.
+type Config struct {
+	ListEndpoints func() []url.URL
+	GetTLSConfig  func() *tls.Config
+	// ClusterID, if zero, becomes that of the first server.
+	ClusterID  uint64
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Link keeps a session with one of the endpoints.
+type Link struct {
+	config       Config
+	current      atomic.Pointer[sessionSlot]
+	sessionCount prometheus.Counter
+}
+
+// sessionSlot holds the newest session, which may have ended, or nil before the first.
+type sessionSlot struct {
+	session  *Session
+	replaced chan struct{}
+}
+
+// NewLink returns a link that connects while Run runs.
+func NewLink(config Config) *Link {
+	link := &Link{config: config, sessionCount: promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
+		Name: "revstore_upstream_sessions_total", Help: "Times that an upstream server was selected.",
+	})}
+	link.current.Store(&sessionSlot{replaced: make(chan struct{})})
+	return link
+}
+
+// Run replaces failed sessions. It returns ErrClusterReplaced, or the error of ctx.
+func (l *Link) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	failureLog := rate.Sometimes{Interval: failureLogInterval}
+	for ctx.Err() == nil {
+		previous := l.current.Load().session
+		next, err := l.selectSession(ctx, previous)
+		switch {
+		case next != nil:
+			l.replaceSession(next)
+			waitForFailure(next)
+		case previous.isOpen():
+			waitForFailure(previous)
+		case errors.Is(err, ErrClusterReplaced):
+			return err
+		case ctx.Err() == nil:
+			failureLog.Do(func() { l.config.Logger.Warn("no upstream endpoint is available", "error", err) })
+			time.Sleep(attemptInterval)
+		}
+	}
+	return ctx.Err()
+}
+
+func (l *Link) replaceSession(next *Session) {
+	previous := l.current.Swap(&sessionSlot{session: next, replaced: make(chan struct{})})
+	close(previous.replaced)
+	logger := l.config.Logger
+	if previous.session != nil {
+		previous.session.endSession(errors.New("it has no leader"))
+		logger = logger.With("previous", previous.session.endpoint.String(), "cause", context.Cause(previous.session.Context))
+	}
+	l.config.ClusterID = next.state.Load().GetClusterId()
+	l.sessionCount.Inc()
+	logger.Info("selected an upstream endpoint", "endpoint", next.endpoint.String(), "cluster", types.ID(l.config.ClusterID).String())
+}
+
+// waitForFailure returns when session has ended, or had no leader at two consecutive checks.
+func waitForFailure(session *Session) {
+	ticker := time.NewTicker(silenceTimeout / 2)
+	defer ticker.Stop()
+	for hadLeader := true; ; hadLeader = session.hasLeader() {
+		select {
+		case <-session.Context.Done():
+			return
+		case <-ticker.C:
+			if !hadLeader && !session.hasLeader() {
+				return
+			}
+		}
+	}
+}
+
+// attempt is the result of openSession.
+type attempt struct {
+	session *Session
+	err     error
+}
+
+// selectSession returns the first session whose server has a leader. Unless previous is open, it falls back to any
+// session of the cluster.
+func (l *Link) selectSession(ctx context.Context, previous *Session) (selected *Session, err error) {
+	endpoints := l.orderEndpoints(previous)
+	attempts, done := make(chan attempt), make(chan struct{})
+	defer close(done)
+	foreignCounts := map[uint64]int{}
+	for startedCount, finishedCount := 0, 0; finishedCount < len(endpoints); {
+		if startedCount < len(endpoints) {
+			go l.runAttempt(ctx, endpoints[startedCount], attempts, done, &selected)
+			startedCount++
+		}
+		var result attempt
+		select {
+		case result = <-attempts:
+			finishedCount++
+		case <-time.After(attemptInterval):
+			continue
+		}
+		if result.err != nil {
+			err = errors.Join(err, result.err)
+			continue
+		}
+		switch clusterID := result.session.state.Load().GetClusterId(); {
+		case l.config.ClusterID != 0 && clusterID != l.config.ClusterID:
+			err = errors.Join(err, fmt.Errorf("%s: cluster is %s, expected %s", &result.session.endpoint, types.ID(clusterID), types.ID(l.config.ClusterID)))
+			foreignCounts[clusterID]++
+			if foreignCounts[clusterID] == len(endpoints)/2+1 {
+				err = errors.Join(ErrClusterReplaced, err)
+			}
+		case previous.hasLeader():
+			return nil, nil
+		case result.session.hasLeader():
+			return result.session, nil
+		case !previous.isOpen():
+			selected = result.session
+		}
+	}
+	return selected, err
+}
+
+// runAttempt opens a session, and ends it unless it is *selected when done is closed.
+func (l *Link) runAttempt(ctx context.Context, endpoint url.URL, attempts chan<- attempt, done <-chan struct{}, selected **Session) {
+	session, err := l.openSession(ctx, endpoint)
+	if err != nil {
+		err = fmt.Errorf("%s: %w", &endpoint, err)
+	}
+	select {
+	case attempts <- attempt{session, err}:
+		<-done
+	case <-done:
+	}
+	if session != nil && session != *selected {
+		session.endSession(nil)
+	}
+}
+
+// orderEndpoints spreads links over the servers, and leaves the server that has just failed for last.
+func (l *Link) orderEndpoints(previous *Session) []url.URL {
+	endpoints := slices.Clone(l.config.ListEndpoints())
+	rand.Shuffle(len(endpoints), func(a, b int) { endpoints[a], endpoints[b] = endpoints[b], endpoints[a] })
+	index := slices.IndexFunc(endpoints, func(endpoint url.URL) bool { return previous != nil && endpoint == previous.endpoint })
+	return slices.Concat(endpoints[index+1:], endpoints[:index+1])
+}
+
+// WaitForSession returns an open session, or the error of ctx.
+func (l *Link) WaitForSession(ctx context.Context) (*Session, error) {
+	for {
+		slot := l.current.Load()
+		if slot.session.isOpen() {
+			return slot.session, nil
+		}
+		select {
+		case <-slot.replaced:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// GetStatus describes the member behind the newest session. It has no leader while no session is open, and is not
+// serving before the first.
+func (l *Link) GetStatus() status.Status {
+	session := l.current.Load().session
+	if session == nil {
+		return status.Status{}
+	}
+	state := session.state.Load()
+	result := status.Status{
+		ClusterID: state.GetClusterId(), MemberID: state.GetMemberId(), Term: state.GetRaftTerm(),
+		HopCount: state.GetHopCount() + 1, IsServing: true,
+	}
+	if session.isOpen() {
+		result.LeaderID = state.GetLeaderId()
+	}
+	return result
+}

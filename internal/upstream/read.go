@@ -1,0 +1,73 @@
+package upstream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/kv"
+)
+
+// ReadEvents calls that method of the Delta service.
+func (l *Link) ReadEvents(ctx context.Context, request *deltapb.ReadEventsRequest) (response *deltapb.ReadEventsResponse, err error) {
+	err = l.runCall(ctx, true, func(session *Session) (err error) {
+		response, err = session.ReadEvents(ctx, request)
+		return err
+	})
+	return response, err
+}
+
+// ScanRange calls RangeStream, passes the keys of each chunk to visit, and returns the other fields of the response. If
+// the server fails, it continues on another at the same revision.
+func (l *Link) ScanRange(ctx context.Context, request *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error) (*pb.RangeResponse, error) {
+	// A stream names its revision only at its end, which is too late for a resumption.
+	countRequest := &pb.RangeRequest{
+		Key: request.Key, RangeEnd: request.RangeEnd, Revision: request.Revision, Serializable: request.Serializable, CountOnly: true,
+	}
+	var summary *pb.RangeResponse
+	err := l.runCall(ctx, true, func(session *Session) (err error) {
+		summary, err = pb.NewKVClient(session.connection).Range(ctx, countRequest)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	summary.More = !request.CountOnly && request.Limit > 0 && request.Limit < summary.Count
+	remaining := proto.CloneOf(request)
+	remaining.Revision = cmp.Or(max(request.Revision, 0), summary.Header.Revision)
+	return summary, l.runCall(ctx, true, func(session *Session) error { return session.scanRange(ctx, remaining, visit) })
+}
+
+// scanRange removes the visited keys from remaining.
+func (s *Session) scanRange(ctx context.Context, remaining *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := pb.NewKVClient(s.connection).RangeStream(ctx, remaining)
+	for err == nil {
+		var chunk *pb.RangeStreamResponse
+		chunk, err = stream.Recv()
+		versions := chunk.GetRangeResponse().GetKvs()
+		if len(versions) == 0 {
+			continue
+		}
+		err = visit(versions)
+		if remaining.Limit == int64(len(versions)) {
+			return err
+		}
+		remaining.Limit = max(0, remaining.Limit-int64(len(versions)))
+		if len(remaining.RangeEnd) == 0 {
+			return err
+		}
+		remaining.Key = kv.NewKeyRange(versions[len(versions)-1].Key).End
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}

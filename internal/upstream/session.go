@@ -1,0 +1,123 @@
+package upstream
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/wire"
+)
+
+const (
+	// silenceTimeout is the time without a received byte after which a server counts as failed.
+	silenceTimeout = 4 * deltapb.HeartbeatInterval
+	// drainTimeout lets the calls of an ended session finish, if its server still runs.
+	drainTimeout = 2 * time.Second
+	// maxHopCount ends a cycle of proxies, in which the count rises without bound.
+	maxHopCount = 8
+
+	// Fixed flow control windows turn off gRPC's bandwidth estimation, which sends a ping for most responses.
+	streamWindowBytes     = 1 << 20
+	connectionWindowBytes = 8 << 20
+)
+
+// Session is the use of one server.
+type Session struct {
+	deltapb.DeltaClient
+	// Context ends with the session.
+	Context context.Context
+
+	endpoint   url.URL
+	connection *grpc.ClientConn
+	endSession context.CancelCauseFunc
+	state      atomic.Pointer[deltapb.ServerState]
+	txns       txnStream
+}
+
+// openSession returns once the server has reported its state. The session ends at the latest with ctx.
+func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, error) {
+	transportCredentials := insecure.NewCredentials()
+	if endpoint.Scheme == "https" {
+		transportCredentials = credentials.NewTLS(l.config.GetTLSConfig())
+	}
+	connection, err := grpc.NewClient("passthrough:///"+endpoint.Host,
+		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithContextDialer(dialServer),
+		grpc.WithStaticStreamWindowSize(streamWindowBytes),
+		grpc.WithStaticConnWindowSize(connectionWindowBytes),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.ForceCodecV2(wire.Codec{})),
+	)
+	if err != nil {
+		return nil, err
+	}
+	session := &Session{DeltaClient: deltapb.NewDeltaClient(connection), endpoint: endpoint, connection: connection}
+	session.Context, session.endSession = context.WithCancelCause(ctx)
+	context.AfterFunc(session.Context, func() {
+		select {
+		case <-time.After(drainTimeout):
+		case <-ctx.Done():
+		}
+		_ = connection.Close() // It fails only if it is closed already.
+	})
+	heartbeats, err := session.Subscribe(session.Context)
+	if err == nil {
+		_ = heartbeats.Send(&deltapb.SubscribeRequest{}) // The receive reports the cause of a failure.
+		err = session.receiveHeartbeat(heartbeats)
+	}
+	if err != nil {
+		session.endSession(err)
+		return nil, err
+	}
+	go func() {
+		var err error
+		for err == nil {
+			err = session.receiveHeartbeat(heartbeats)
+		}
+		session.endSession(err)
+	}()
+	return session, nil
+}
+
+func (s *Session) receiveHeartbeat(heartbeats deltapb.Delta_SubscribeClient) error {
+	response, err := heartbeats.Recv()
+	switch state := response.GetState(); {
+	case state.GetHopCount() >= maxHopCount:
+		return fmt.Errorf("the server is %d proxies away from a member; check the endpoints for a cycle", state.HopCount)
+	case state != nil:
+		s.state.Store(state)
+	}
+	return err
+}
+
+func (s *Session) isOpen() bool { return s != nil && s.Context.Err() == nil }
+
+func (s *Session) hasLeader() bool { return s.isOpen() && s.state.Load().GetLeaderId() != 0 }
+
+func dialServer(ctx context.Context, address string) (net.Conn, error) {
+	connection, err := (&net.Dialer{Timeout: silenceTimeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return monitoredConnection{connection}, nil
+}
+
+// monitoredConnection fails after silenceTimeout. It times bytes and not heartbeats, because on a slow link a
+// heartbeat waits behind the other streams' data.
+type monitoredConnection struct{ net.Conn }
+
+func (c monitoredConnection) Read(buffer []byte) (int, error) {
+	err := c.SetReadDeadline(time.Now().Add(silenceTimeout))
+	if err != nil {
+		return 0, err
+	}
+	return c.Conn.Read(buffer)
+}
