@@ -1,0 +1,126 @@
+package mirror
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/wire"
+)
+
+// StartSubscription returns the first request of a subscription that replaces the last one. With isCompacted, which
+// means that the server no longer has the next revision, it skips to the current one.
+func (c *Cache) StartSubscription(isCompacted bool) *deltapb.SubscribeRequest {
+	c.applyMutex.Lock()
+	defer c.applyMutex.Unlock()
+	c.isContiguous = c.isContiguous && !isCompacted
+	// An engine cannot undo the beginning of a revision.
+	c.dropMirrors(func(m *mirror) bool { return !c.isContiguous || m.isRetired() || slices.Contains(c.changedMirrors, m) })
+	c.follower.DiscardEvents()
+	c.changedMirrors, c.eventRevision = nil, c.revision
+	request := c.requests.repeatRequests()
+	if c.isContiguous {
+		request.StartRevision = int64(c.revision + 1)
+	}
+	return request
+}
+
+// ApplyResponse applies the next response of the subscription. After an error, the subscription must be replaced.
+func (c *Cache) ApplyResponse(response *deltapb.SubscribeResponse) error {
+	c.applyMutex.Lock()
+	defer c.applyMutex.Unlock()
+	if response.State != nil {
+		c.adoptState(response.State)
+	}
+	err := c.applyEvents(response.Events, kv.Revision(response.Revision))
+	if err != nil {
+		c.metrics.rejectedResponses.Inc()
+		c.dropMirrors(isAnyMirror)
+		return err
+	}
+	if c.isContiguous && c.requests.completeRequests(response.SyncId, response.BarrierId) {
+		c.dropMirrors(func(m *mirror) bool { return m.isRetired() && m.retirementSyncID.Load() <= response.SyncId })
+	}
+	return nil
+}
+
+func (c *Cache) applyEvents(events [][]byte, completeRevision kv.Revision) error {
+	for _, encoded := range events {
+		err := c.applyEvent(encoded, completeRevision)
+		if err != nil {
+			return err
+		}
+	}
+	if c.eventRevision > completeRevision {
+		return nil
+	}
+	return c.publishRevision(completeRevision)
+}
+
+// adoptState keeps the higher boundaries, because another server can be behind the last.
+func (c *Cache) adoptState(state *deltapb.ServerState) {
+	b := &c.boundaries
+	b.OldestRevision = max(b.OldestRevision, kv.Revision(state.OldestRevision))
+	b.OldestWatchRevision = max(b.OldestWatchRevision, kv.Revision(state.OldestWatchRevision))
+	if kv.Revision(state.PurgeRevision) > b.PurgeRevision {
+		b.PurgeRevision = kv.Revision(state.PurgeRevision)
+		c.retireMirrors(isAnyMirror)
+	}
+}
+
+func (c *Cache) applyEvent(encoded []byte, completeRevision kv.Revision) error {
+	received, err := wire.ParseDeltaEvent(encoded)
+	if err != nil {
+		return err
+	}
+	switch revision := kv.Revision(received.ModRevision); {
+	case revision <= c.revision && !c.isContiguous:
+		return nil // The server is behind the one that reported the compaction.
+	case revision <= c.revision || revision < c.eventRevision:
+		return fmt.Errorf("event of %q has revision %d, expected one above %d", received.Key, revision, max(c.revision, c.eventRevision-1))
+	case revision > c.eventRevision:
+		if !c.isContiguous || revision > completeRevision || c.follower.IsPublishDue() {
+			err = c.publishRevision(revision - 1)
+		}
+		if err != nil {
+			return err
+		}
+		c.eventRevision = revision
+	}
+	var event kv.Event
+	holder := c.mirrors.Load().findMirror(received.Key)
+	if holder == nil {
+		c.metrics.unheldEvents.addEvent(encoded)
+		event, err = received.BuildEvent(nil)
+	} else {
+		c.metrics.heldEvents.addEvent(encoded)
+		if holder.engine.GetRevision() <= c.revision {
+			c.changedMirrors = append(c.changedMirrors, holder)
+		}
+		event, err = holder.appendEvent(received)
+	}
+	if err == nil {
+		c.follower.AddEvent(&event)
+	}
+	return err
+}
+
+// publishRevision requires that every event up to revision is applied, and no later one.
+func (c *Cache) publishRevision(revision kv.Revision) error {
+	for _, changed := range c.changedMirrors {
+		err := changed.engine.Publish()
+		if err != nil {
+			return err
+		}
+	}
+	clear(c.changedMirrors)
+	c.changedMirrors, c.revision, c.eventRevision = c.changedMirrors[:0], revision, revision
+	// The server can have discarded revisions that are still on their way. A new watcher must not start in those.
+	boundaries := c.boundaries
+	boundaries.OldestRevision = min(boundaries.OldestRevision, revision)
+	boundaries.OldestWatchRevision = min(boundaries.OldestWatchRevision, revision+1)
+	c.follower.Publish(view{cache: c, revision: revision, oldestRevision: boundaries.OldestRevision}, boundaries)
+	c.isContiguous = true
+	return nil
+}

@@ -1,0 +1,104 @@
+package mirror
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+)
+
+const (
+	// A mirror keeps between one and two historyIntervals of history.
+	historyInterval = 5 * time.Minute
+	// The hub keeps at most two evictionIntervals of events, so that the memory of a proxy follows their rate.
+	evictionInterval = time.Second
+)
+
+// revisionMark records that revision was current at a monotonic time.
+type revisionMark struct {
+	revision kv.Revision
+	time     time.Duration
+}
+
+// Maintain does one bounded step of the work on files, and reports whether more is pending. It expects a call every
+// 100 ms otherwise. It retires a mirror that fails, and the largest while they exceed the budget.
+func (c *Cache) Maintain() (hasMore bool, err error) {
+	c.evictRecentEvents()
+	err = c.removeDroppedMirrors()
+	active := slices.DeleteFunc(slices.Clone(c.mirrors.Load().mirrors), (*mirror).isRetired)
+	var total usage
+	for _, m := range active {
+		mirrorHasMore, mirrorErr := c.maintainMirror(m)
+		hasMore, total = hasMore || mirrorHasMore, total.addUsage(m.measureUsage())
+		if mirrorErr != nil {
+			err = errors.Join(err, c.retireFailedMirror(m, mirrorErr))
+		}
+	}
+	if !c.isWithinBudget(total) {
+		largest := slices.MaxFunc(active, func(a, b *mirror) int { return cmp.Compare(a.measureUsage().diskBytes, b.measureUsage().diskBytes) })
+		err = errors.Join(err, c.retireFailedMirror(largest, errNoSpace))
+	}
+	return hasMore, err
+}
+
+func (c *Cache) evictRecentEvents() {
+	now := c.config.Clock.ReadMonotonic()
+	if now-c.evictionMark.time >= evictionInterval {
+		c.hub.EvictEventsUpTo(c.evictionMark.revision)
+		c.evictionMark = revisionMark{c.GetStore().GetRevision(), now}
+	}
+}
+
+func (c *Cache) retireFailedMirror(failed *mirror, cause error) error {
+	c.applyMutex.Lock()
+	defer c.applyMutex.Unlock()
+	c.retireMirrors(func(m *mirror) bool { return m == failed })
+	return fmt.Errorf("drop the copy of range %s: %w", formatRange(failed.keys), cause)
+}
+
+func (c *Cache) maintainMirror(m *mirror) (hasMore bool, err error) {
+	now := c.config.Clock.ReadMonotonic()
+	if now-m.nextBase.time >= historyInterval {
+		var persist func() error
+		persist, err = c.advanceBaseRevision(m, now)
+		if persist != nil {
+			err = persist()
+		}
+	}
+	if err != nil {
+		return false, err
+	}
+	return m.engine.Maintain()
+}
+
+// advanceBaseRevision returns the checkpoint after which the engine expires history, or nil if m is not between revisions.
+func (c *Cache) advanceBaseRevision(m *mirror, now time.Duration) (persist func() error, err error) {
+	c.applyMutex.Lock()
+	defer c.applyMutex.Unlock()
+	if c.eventRevision != c.revision || slices.Contains(c.droppedMirrors, m) {
+		return nil, nil
+	}
+	baseRevision := min(max(m.nextBase.revision, c.boundaries.OldestRevision), m.engine.GetRevision())
+	m.nextBase = revisionMark{c.revision, now}
+	m.baseRevision.Store(int64(baseRevision))
+	m.engine.SetBaseRevision(baseRevision, false)
+	err = m.engine.Publish()
+	if err != nil {
+		return nil, err
+	}
+	return m.engine.Checkpoint(nil), nil
+}
+
+func (c *Cache) removeDroppedMirrors() (err error) {
+	c.applyMutex.Lock()
+	dropped := c.droppedMirrors
+	c.droppedMirrors = nil
+	c.applyMutex.Unlock()
+	for _, m := range dropped {
+		err = errors.Join(err, m.removeFiles(c.config.FS))
+	}
+	return err
+}

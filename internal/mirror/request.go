@@ -1,0 +1,202 @@
+package mirror
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/wire"
+)
+
+// idleTimeout keeps a range without watchers through the restart of its client.
+const idleTimeout = 5 * time.Minute
+
+// requestState holds what the cache asks of its subscription.
+type requestState struct {
+	// wake becomes ready when TakeRequest has a new result.
+	wake chan struct{}
+
+	mutex                   sync.Mutex
+	demands                 map[rangeKey]*demand
+	selection               wire.Selection
+	isSelectionSent         bool
+	issued, sent, completed Ticket
+	// progress is closed and replaced when completed rises.
+	progress chan struct{}
+}
+
+// Ticket identifies a request by its ids in deltapb.SubscribeRequest.
+type Ticket struct{ syncID, barrierID uint64 }
+
+type rangeKey struct{ start, end string }
+
+func newRangeKey(keys kv.Range) rangeKey { return rangeKey{string(keys.Start), string(keys.End)} }
+
+// demand is a range that the subscription must select.
+type demand struct {
+	keys     kv.Range
+	pinCount int
+	// useTime is the last monotonic time at which the range was known to have a watcher.
+	useTime time.Duration
+}
+
+// GetRequestChannel returns a channel that becomes ready when the result of TakeRequest should be sent.
+func (c *Cache) GetRequestChannel() <-chan struct{} { return c.requests.wake }
+
+// TakeRequest returns the next request of the subscription. It combines all calls since the last one, and is nil
+// if there were none.
+func (c *Cache) TakeRequest() *deltapb.SubscribeRequest { return c.requests.takeRequest() }
+
+func (r *requestState) takeRequest() *deltapb.SubscribeRequest {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isSelectionSent && r.sent == r.issued {
+		return nil
+	}
+	r.sent = r.issued
+	request := &deltapb.SubscribeRequest{SyncId: r.issued.syncID, BarrierId: r.issued.barrierID}
+	if !r.isSelectionSent {
+		request.Selection, r.isSelectionSent = wire.EncodeSelection(r.selection), true
+	}
+	return request
+}
+
+func (r *requestState) repeatRequests() *deltapb.SubscribeRequest {
+	r.updateRequests(func() { r.isSelectionSent = false })
+	return r.takeRequest()
+}
+
+// updateRequests runs update under the mutex, and has the result sent.
+func (r *requestState) updateRequests(update func()) {
+	r.mutex.Lock()
+	update()
+	r.mutex.Unlock()
+	select {
+	case r.wake <- struct{}{}:
+	default:
+	}
+}
+
+// RequestBarrier returns a ticket that is complete once the store reflects every write acknowledged before the call.
+func (c *Cache) RequestBarrier() (ticket Ticket) {
+	r := &c.requests
+	r.updateRequests(func() {
+		r.issued.barrierID++
+		ticket.barrierID = r.issued.barrierID
+	})
+	return ticket
+}
+
+// Synchronize returns a ticket that is complete once the store has reached the upstream server's present revision.
+// From then until release, the caller may create watchers of ranges.
+func (c *Cache) Synchronize(ranges ...kv.Range) (ticket Ticket, release func()) {
+	return c.requests.pinRanges(ranges, c.config.Clock.ReadMonotonic())
+}
+
+func (r *requestState) pinRanges(ranges []kv.Range, useTime time.Duration) (ticket Ticket, release func()) {
+	pinned := make([]*demand, len(ranges))
+	r.updateRequests(func() {
+		for index, keys := range ranges {
+			pinned[index] = r.recordUse(keys, useTime)
+			pinned[index].pinCount++
+		}
+		if slices.ContainsFunc(ranges, func(keys kv.Range) bool { return !r.selection.Keys.ContainsRange(keys) }) {
+			r.selectKeys(slices.Concat(r.selection.Keys, ranges))
+		}
+		r.issued.syncID++
+		ticket.syncID = r.issued.syncID
+	})
+	return ticket, func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		for _, released := range pinned {
+			released.pinCount--
+		}
+	}
+}
+
+// recordUse requires r.mutex.
+func (r *requestState) recordUse(keys kv.Range, useTime time.Duration) *demand {
+	key := newRangeKey(keys)
+	used := r.demands[key]
+	if used == nil {
+		used = &demand{keys: keys, useTime: useTime}
+		r.demands[key] = used
+	}
+	used.useTime = max(used.useTime, useTime)
+	return used
+}
+
+// selectKeys requires r.mutex. For too many ranges, it also selects the keys between them.
+func (r *requestState) selectKeys(ranges []kv.Range) {
+	keys := kv.NewRangeSet(ranges...)
+	if len(keys) > deltapb.MaxRangeCount {
+		keys = kv.RangeSet{keys.GetBounds()}
+	}
+	if !slices.EqualFunc(keys, r.selection.Keys, kv.Range.IsEqual) {
+		r.selection.Keys, r.isSelectionSent = keys, false
+	}
+}
+
+// expireDemands stops selecting the ranges that have neither a recent watcher nor a mirror, and returns those with such
+// a watcher. The caller holds applyMutex.
+func (c *Cache) expireDemands() kv.RangeSet {
+	r, now := &c.requests, c.config.Clock.ReadMonotonic()
+	var demanded []kv.Range
+	r.updateRequests(func() {
+		// Under the mutex, no range can get a watcher and lose its pin between these two loops.
+		for _, keys := range c.hub.ListWatchedRanges() {
+			r.recordUse(keys, now)
+		}
+		for key, candidate := range r.demands {
+			// A single key has no mirror that would be worth keeping.
+			isIdle := now-candidate.useTime >= idleTimeout || candidate.useTime < now && candidate.keys.IsSingleKey()
+			if isIdle && candidate.pinCount == 0 {
+				delete(r.demands, key)
+			} else {
+				demanded = append(demanded, candidate.keys)
+			}
+		}
+		r.selectKeys(slices.Concat(demanded, c.mirrors.Load().keys))
+	})
+	return kv.NewRangeSet(demanded...)
+}
+
+// completeRequests reports whether a request was completed.
+func (r *requestState) completeRequests(syncID, barrierID uint64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	completed := Ticket{max(r.completed.syncID, syncID), max(r.completed.barrierID, barrierID)}
+	if completed == r.completed {
+		return false
+	}
+	close(r.progress)
+	r.completed, r.progress = completed, make(chan struct{})
+	return true
+}
+
+// CheckTicket reports whether ticket is complete. If not, progress is closed when that may have changed.
+func (c *Cache) CheckTicket(ticket Ticket) (isComplete bool, progress <-chan struct{}) {
+	r := &c.requests
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.completed.syncID >= ticket.syncID && r.completed.barrierID >= ticket.barrierID, r.progress
+}
+
+// WaitForTicket returns once ticket is complete, or with the cause of the end of ctx.
+func (c *Cache) WaitForTicket(ctx context.Context, ticket Ticket) error {
+	for {
+		isComplete, progress := c.CheckTicket(ticket)
+		if isComplete {
+			return nil
+		}
+		select {
+		case <-progress:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}

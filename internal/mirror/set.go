@@ -1,0 +1,78 @@
+package mirror
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+)
+
+// mirrorSet is an immutable list of mirrors in key order. keys has the range of each; unlike those of other sets, they
+// can touch.
+type mirrorSet struct {
+	mirrors []*mirror
+	keys    kv.RangeSet
+}
+
+func (s *mirrorSet) findMirror(key []byte) *mirror {
+	index := s.keys.FindRange(key)
+	if index < 0 {
+		return nil
+	}
+	return s.mirrors[index]
+}
+
+func isAnyMirror(*mirror) bool { return true }
+
+// replaceMirrors removes the mirrors that isDropped selects and inserts added. The server must send no further delta of
+// a key that loses its mirror. The caller holds applyMutex.
+func (c *Cache) replaceMirrors(isDropped func(*mirror) bool, added ...*mirror) {
+	next := &mirrorSet{mirrors: added}
+	for _, m := range c.mirrors.Load().mirrors {
+		if isDropped(m) {
+			c.droppedMirrors = append(c.droppedMirrors, m)
+		} else {
+			next.mirrors = append(next.mirrors, m)
+		}
+	}
+	slices.SortFunc(next.mirrors, func(a, b *mirror) int { return bytes.Compare(a.keys.Start, b.keys.Start) })
+	for _, m := range next.mirrors {
+		next.keys = append(next.keys, m.keys)
+	}
+	c.mirrors.Store(next)
+	c.requests.updateRequests(c.announceMirrors)
+}
+
+// dropMirrors is replaceMirrors without additions.
+func (c *Cache) dropMirrors(isDropped func(*mirror) bool) {
+	if slices.ContainsFunc(c.mirrors.Load().mirrors, isDropped) {
+		c.replaceMirrors(isDropped)
+	}
+}
+
+// retireMirrors asks for the whole values of the mirrors that isRetired selects, and has them dropped when the server
+// has confirmed that. The caller holds applyMutex.
+func (c *Cache) retireMirrors(isRetired func(*mirror) bool) {
+	retired := slices.DeleteFunc(slices.Clone(c.mirrors.Load().mirrors), func(m *mirror) bool { return m.isRetired() || !isRetired(m) })
+	if len(retired) == 0 {
+		return
+	}
+	c.requests.updateRequests(func() {
+		c.requests.issued.syncID++
+		for _, m := range retired {
+			m.retirementSyncID.Store(c.requests.issued.syncID)
+		}
+		c.announceMirrors()
+	})
+}
+
+// announceMirrors requires requests.mutex.
+func (c *Cache) announceMirrors() {
+	var held []kv.Range
+	for _, m := range c.mirrors.Load().mirrors {
+		if !m.isRetired() {
+			held = append(held, m.keys)
+		}
+	}
+	c.requests.selection.HeldKeys, c.requests.isSelectionSent = kv.NewRangeSet(held...), false
+}
