@@ -1,7 +1,7 @@
 // Revstore is a replicated key-value store with the etcd v3 API that keeps a time window of history.
 //
-// "revstore serve" runs one member, and "revstore dev" runs a local cluster. Flags without a subcommand mean serve,
-// so the program can replace etcd in an existing command line.
+// "revstore serve" runs one member, "revstore proxy" a proxy and "revstore dev" a local cluster. Flags without a
+// subcommand mean serve, so the program can replace etcd in an existing command line.
 package main
 
 import (
@@ -45,7 +45,7 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w\nRun \"%s --help\" for the flags.", err, command.CommandPath()) //nolint:revive,staticcheck // Shown as is.
 	})
-	root.AddCommand(newServeCommand(), newDevCommand())
+	root.AddCommand(newServeCommand(), newProxyCommand(), newDevCommand())
 	return root
 }
 
@@ -71,12 +71,7 @@ func newServeCommand() *cobra.Command {
 		Short: "Run one member of a cluster",
 		Long: "Run one member of a cluster.\n\nThe flags are etcd's. Each can also be set by an environment variable, " +
 			"such as ETCD_DATA_DIR for --data-dir.\nOther tuning flags of etcd are accepted, and logged as having no effect.",
-		Args: func(_ *cobra.Command, arguments []string) error {
-			if len(arguments) > 0 {
-				return fmt.Errorf("unexpected argument %q; write the value of a boolean flag as --flag=value", arguments[0])
-			}
-			return nil
-		},
+		Args: refuseArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			unknownNames, err := node.ApplyEnvironment(command.Flags(), os.Environ())
 			if err != nil {
@@ -92,6 +87,30 @@ func newServeCommand() *cobra.Command {
 			// Libraries create files with their own default modes.
 			syscall.Umask(0o077)
 			return node.Run(command.Context(), config, logger)
+		},
+	}
+	config.RegisterFlags(command.Flags())
+	return command
+}
+
+func refuseArguments(_ *cobra.Command, arguments []string) error {
+	if len(arguments) > 0 {
+		return fmt.Errorf("unexpected argument %q; write the value of a boolean flag as --flag=value", arguments[0])
+	}
+	return nil
+}
+
+func newProxyCommand() *cobra.Command {
+	var config node.ProxyConfig
+	command := &cobra.Command{
+		Use:   "proxy",
+		Short: "Serve a cluster's APIs beside a client",
+		Long: "Serve a cluster's APIs beside a client.\n\nThe proxy keeps a copy of the watched ranges and exchanges only deltas " +
+			"with the cluster.\nIt is no member, and can be stopped or wiped at any time.",
+		Example: "  revstore proxy --endpoints http://127.0.0.1:2379 --listen-client-urls http://127.0.0.1:23790",
+		Args:    refuseArguments,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return node.RunProxy(command.Context(), config, config.NewLogger(command.ErrOrStderr()))
 		},
 	}
 	config.RegisterFlags(command.Flags())

@@ -24,8 +24,11 @@ type Backend interface {
 	GetHub() *watch.Hub
 	// GetStatus is called for every request, so it must not block.
 	GetStatus() status.Status
-	GetUsage() status.Usage
+}
 
+// Member completes the Backend of a server that is a member.
+type Member interface {
+	GetUsage() status.Usage
 	// ListMembers returns the applied membership, in the order of member ids.
 	ListMembers() []*pb.Member
 	// AddMember receives validated peerURLs. Like the other membership changes, it returns once this member has

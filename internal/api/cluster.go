@@ -23,7 +23,7 @@ func (s *clusterServer) MemberList(ctx context.Context, request *pb.MemberListRe
 	if err := s.prepareRead(ctx, !request.Linearizable); err != nil {
 		return nil, err
 	}
-	return &pb.MemberListResponse{Header: &pb.ResponseHeader{}, Members: s.Backend.ListMembers()}, nil
+	return &pb.MemberListResponse{Header: &pb.ResponseHeader{}, Members: s.Member.ListMembers()}, nil
 }
 
 func (s *clusterServer) MemberAdd(ctx context.Context, request *pb.MemberAddRequest) (*pb.MemberAddResponse, error) {
@@ -33,10 +33,10 @@ func (s *clusterServer) MemberAdd(ctx context.Context, request *pb.MemberAddRequ
 	}
 	var member *pb.Member
 	err = s.runWithTimeout(ctx, func(ctx context.Context) (err error) {
-		member, err = s.Backend.AddMember(ctx, peerURLs, request.IsLearner)
+		member, err = s.Member.AddMember(ctx, peerURLs, request.IsLearner)
 		return err
 	})
-	return &pb.MemberAddResponse{Header: &pb.ResponseHeader{}, Member: member, Members: s.Backend.ListMembers()}, err
+	return &pb.MemberAddResponse{Header: &pb.ResponseHeader{}, Member: member, Members: s.Member.ListMembers()}, err
 }
 
 func (s *clusterServer) MemberUpdate(ctx context.Context, request *pb.MemberUpdateRequest) (*pb.MemberUpdateResponse, error) {
@@ -44,18 +44,18 @@ func (s *clusterServer) MemberUpdate(ctx context.Context, request *pb.MemberUpda
 	if err != nil {
 		return nil, err
 	}
-	err = s.runWithTimeout(ctx, func(ctx context.Context) error { return s.Backend.UpdateMember(ctx, request.ID, peerURLs) })
-	return &pb.MemberUpdateResponse{Header: &pb.ResponseHeader{}, Members: s.Backend.ListMembers()}, err
+	err = s.runWithTimeout(ctx, func(ctx context.Context) error { return s.Member.UpdateMember(ctx, request.ID, peerURLs) })
+	return &pb.MemberUpdateResponse{Header: &pb.ResponseHeader{}, Members: s.Member.ListMembers()}, err
 }
 
 func (s *clusterServer) MemberPromote(ctx context.Context, request *pb.MemberPromoteRequest) (*pb.MemberPromoteResponse, error) {
-	err := s.runWithTimeout(ctx, func(ctx context.Context) error { return s.Backend.PromoteMember(ctx, request.ID) })
-	return &pb.MemberPromoteResponse{Header: &pb.ResponseHeader{}, Members: s.Backend.ListMembers()}, err
+	err := s.runWithTimeout(ctx, func(ctx context.Context) error { return s.Member.PromoteMember(ctx, request.ID) })
+	return &pb.MemberPromoteResponse{Header: &pb.ResponseHeader{}, Members: s.Member.ListMembers()}, err
 }
 
 func (s *clusterServer) MemberRemove(ctx context.Context, request *pb.MemberRemoveRequest) (*pb.MemberRemoveResponse, error) {
-	err := s.runWithTimeout(ctx, func(ctx context.Context) error { return s.Backend.RemoveMember(ctx, request.ID) })
-	return &pb.MemberRemoveResponse{Header: &pb.ResponseHeader{}, Members: s.Backend.ListMembers()}, err
+	err := s.runWithTimeout(ctx, func(ctx context.Context) error { return s.Member.RemoveMember(ctx, request.ID) })
+	return &pb.MemberRemoveResponse{Header: &pb.ResponseHeader{}, Members: s.Member.ListMembers()}, err
 }
 
 func normalizePeerURLs(peerURLs []string) ([]string, error) {

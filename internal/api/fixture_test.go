@@ -29,10 +29,10 @@ const testTimeout = time.Minute
 
 // localBackend applies commands directly. A test sets its status.
 type localBackend struct {
-	api.Backend // The membership methods are tested on real clusters.
-	store       *mvcc.Store
-	hub         *watch.Hub
-	backup      []byte
+	api.Member // The membership methods are tested on real clusters.
+	store      *mvcc.Store
+	hub        *watch.Hub
+	backup     []byte
 	// failedBackupCount counts the calls of WriteBackup that have returned an error.
 	failedBackupCount atomic.Int64
 	// refusalCount counts the commands that were refused because of isOverloaded.
@@ -119,7 +119,7 @@ func startTestServerOn(t *testing.T, config api.Config, engine storage.Engine) *
 	backend.store, err = mvcc.Open(engine, nil, backend.hub)
 	require.NoError(t, err)
 	backend.hub.SetSource(backend.store)
-	config.Backend = backend
+	config.Backend, config.Member = backend, backend
 	server := api.NewServer(config)
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

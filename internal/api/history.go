@@ -61,7 +61,7 @@ func (s *historyServer) GetRetention(
 	if err != nil {
 		return nil, err
 	}
-	response.ErasedRevision = s.Backend.GetUsage().ErasedRevision
+	response.ErasedRevision = s.Member.GetUsage().ErasedRevision
 	return response, nil
 }
 
@@ -144,7 +144,7 @@ func (s *historyServer) Purge(ctx context.Context, request *historypb.PurgeReque
 }
 
 func (s *historyServer) Attest(ctx context.Context, request *historypb.AttestRequest) (*historypb.AttestResponse, error) {
-	err := s.runWithTimeout(ctx, func(ctx context.Context) error { return s.Backend.Attest(ctx, request) })
+	err := s.runWithTimeout(ctx, func(ctx context.Context) error { return s.Member.Attest(ctx, request) })
 	return &historypb.AttestResponse{MemberId: s.Backend.GetStatus().MemberID}, err
 }
 

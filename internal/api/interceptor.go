@@ -15,6 +15,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
+	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
@@ -50,7 +51,7 @@ func (i *interceptor) interceptUnary(
 ) (response any, err error) {
 	start := time.Now()
 	if err = i.admitCall(ctx, info.FullMethod); err == nil {
-		response, err = handler(ctx, request)
+		response, err = i.routeUnary(ctx, info.FullMethod, request, handler)
 	}
 	if err != nil {
 		response, err = nil, i.convertError(info.FullMethod, err)
@@ -68,7 +69,7 @@ func (i *interceptor) interceptStream(
 	if err == nil {
 		// The handler may be blocked in a send or a receive, which only the end of the stream interrupts.
 		done := make(chan error, 1)
-		go func() { done <- handler(server, stream) }()
+		go func() { done <- i.routeStream(server, stream, info.FullMethod, handler) }()
 		err = i.superviseStream(stream.Context(), info.FullMethod, done)
 	}
 	if err != nil {
@@ -104,7 +105,7 @@ func (i *interceptor) checkAdmission(ctx context.Context, method string) error {
 		}
 		return nil
 	}
-	if isWriteMethod(method) {
+	if isWriteMethod(method) || method == deltapb.Delta_ExecuteTxns_FullMethodName {
 		return status.ErrWriteNotSent
 	}
 	return errNotServing
@@ -112,6 +113,9 @@ func (i *interceptor) checkAdmission(ctx context.Context, method string) error {
 
 // superviseStream returns the handler's result, or earlier the reason why this member cannot serve the stream.
 func (i *interceptor) superviseStream(ctx context.Context, method string, done <-chan error) error {
+	if method == deltapb.Delta_ExecuteTxns_FullMethodName {
+		return <-done // Ending it here would lose the results of applied writes.
+	}
 	ticker := time.NewTicker(streamCheckInterval)
 	defer ticker.Stop()
 	needsLeader, lastLeaderTime := requiresLeader(ctx), time.Now()

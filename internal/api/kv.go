@@ -98,7 +98,7 @@ func (s *kvServer) executeOperation(ctx context.Context, op *pb.RequestOp, budge
 
 // executeTxn leaves budget empty if it fails.
 func (s *kvServer) executeTxn(ctx context.Context, request *pb.TxnRequest, budget *reservation) (response *pb.TxnResponse, err error) {
-	if exceedsOperationLimit(request, s.MaxTxnOps) || exceedsReadLimit(request, s.MaxTxnOps) {
+	if s.exceedsTxnLimits(request) {
 		return nil, rpctypes.ErrGRPCTooManyOps
 	}
 	if isReadOnly, isSerializable := classifyTxn(request); isReadOnly {
@@ -108,7 +108,15 @@ func (s *kvServer) executeTxn(ctx context.Context, request *pb.TxnRequest, budge
 	if err != nil {
 		return nil, err
 	}
-	if proto.Size(request) >= s.MaxRequestBytes {
+	return s.executeWriteTxn(ctx, command, proto.Size(request), budget)
+}
+
+func (s *kvServer) exceedsTxnLimits(request *pb.TxnRequest) bool {
+	return exceedsOperationLimit(request, s.MaxTxnOps) || exceedsReadLimit(request, s.MaxTxnOps)
+}
+
+func (s *kvServer) executeWriteTxn(ctx context.Context, command []byte, requestBytes int, budget *reservation) (response *pb.TxnResponse, err error) {
+	if requestBytes >= s.MaxRequestBytes {
 		return nil, rpctypes.ErrGRPCRequestTooLarge
 	}
 	result, err := s.executeCommand(ctx, command)

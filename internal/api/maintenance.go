@@ -34,7 +34,7 @@ type maintenanceServer struct {
 }
 
 func (s *maintenanceServer) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
-	member, usage, store := s.Backend.GetStatus(), s.Backend.GetUsage(), s.Backend.GetStore()
+	member, usage, store := s.Backend.GetStatus(), s.Member.GetUsage(), s.Backend.GetStore()
 	var problems []string
 	if member.LeaderID == 0 {
 		problems = append(problems, rpctypes.ErrNoLeader.Error())
@@ -96,7 +96,7 @@ func (s *maintenanceServer) MoveLeader(ctx context.Context, request *pb.MoveLead
 	if member := s.Backend.GetStatus(); member.LeaderID != member.MemberID {
 		return nil, rpctypes.ErrGRPCNotLeader
 	}
-	err := s.runWithTimeout(ctx, func(ctx context.Context) error { return s.Backend.MoveLeader(ctx, request.TargetID) })
+	err := s.runWithTimeout(ctx, func(ctx context.Context) error { return s.Member.MoveLeader(ctx, request.TargetID) })
 	return &pb.MoveLeaderResponse{Header: s.newHeader()}, err
 }
 
@@ -104,7 +104,7 @@ func (s *maintenanceServer) MoveLeader(ctx context.Context, request *pb.MoveLead
 func (s *maintenanceServer) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
 	sender := &backupSender{stream: stream, header: s.fillHeader(s.newHeader()), checksum: sha256.New(), timeout: s.BackupSendTimeout}
 	writer := bufio.NewWriterSize(sender, backupChunkBytes)
-	if err := s.Backend.WriteBackup(stream.Context(), writer); err != nil {
+	if err := s.Member.WriteBackup(stream.Context(), writer); err != nil {
 		return err
 	}
 	sizeBytes := sender.sentBytes + int64(writer.Buffered())

@@ -105,6 +105,9 @@ func refreshHeader(store *mvcc.Store, request *pb.RangeRequest, header *pb.Respo
 }
 
 func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
+	if s.Proxy != nil && !s.isHandledByProxy(request) {
+		return s.Proxy.ForwardRangeStream(request, stream)
+	}
 	ctx := stream.Context()
 	if err := mvcc.ValidateRange(request); err != nil {
 		return err

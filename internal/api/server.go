@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -52,9 +53,11 @@ const (
 	connectionWindowBytes = 8 << 20
 )
 
-// Config configures a Server. Only Backend is required.
+// Config configures a Server. It requires Backend, and either Member or Proxy.
 type Config struct {
 	Backend                Backend
+	Member                 Member
+	Proxy                  Proxy
 	MaxRequestBytes        int
 	MaxTxnOps              int
 	ProgressNotifyInterval time.Duration
@@ -120,7 +123,9 @@ func NewServer(config Config) *Server {
 	)
 
 	watches := newWatchServer(config)
-	(&kvServer{service: base, prefetcher: newPagePrefetcher(base.reads, config.Registry)}).registerService(server, interceptor.metrics)
+	keys := &kvServer{service: base, prefetcher: newPagePrefetcher(base.reads, config.Registry)}
+	keys.registerService(server, interceptor.metrics)
+	deltapb.RegisterDeltaServer(server, &deltaServer{interceptor: interceptor, keys: keys, pacer: &watches.pacer})
 	pb.RegisterWatchServer(server, watches)
 	pb.RegisterLeaseServer(server, &leaseServer{service: base})
 	pb.RegisterClusterServer(server, &clusterServer{service: base})

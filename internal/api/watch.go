@@ -2,8 +2,6 @@ package api
 
 import (
 	"context"
-	"errors"
-	"io"
 	"math/rand/v2"
 	"net"
 	"time"
@@ -19,6 +17,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/clock"
+	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/watch"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -95,8 +94,7 @@ func selectBlockFormat(ctx context.Context) wire.BlockFormat {
 func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchProtocol) error {
 	ctx, cancel := context.WithCancelCause(connection.Context())
 	defer cancel(nil)
-	requests := make(chan *pb.WatchRequest)
-	go forwardWatchRequests(ctx, cancel, protocol.receiveRequest, requests)
+	requests := receiveWatchRequests(ctx, cancel, s.config.Proxy, protocol.receiveWatchRequest)
 
 	stream := s.config.Backend.GetHub().OpenStream(protocol.options)
 	defer stream.Close()
@@ -109,8 +107,9 @@ func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchPr
 		select {
 		case <-stream.GetWakeChannel():
 			isWoken = true
-		case request := <-requests:
-			stream.HandleRequest(request)
+		case received := <-requests:
+			stream.HandleRequest(received.request)
+			received.release()
 		case <-progressTicker.C:
 			stream.NotifyProgress()
 		case <-ctx.Done():
@@ -203,23 +202,12 @@ func (s *watchServer) reportReadError(connection grpc.ServerStream, err error) e
 	return grpcstatus.Error(codes.Unavailable, err.Error())
 }
 
-// forwardWatchRequests returns at the client's half-close, which leaves the stream open, and cancels ctx on an error.
-func forwardWatchRequests(
-	ctx context.Context, cancel context.CancelCauseFunc,
-	receiveRequest func() (*pb.WatchRequest, error), requests chan<- *pb.WatchRequest,
-) {
-	for {
-		request, err := receiveRequest()
-		if err != nil {
-			if !errors.Is(err, io.EOF) {
-				cancel(err)
-			}
-			return
-		}
-		select {
-		case requests <- request:
-		case <-ctx.Done():
-			return
-		}
+// receiveWatchRequest is the argument of receiveWatchRequests.
+func (p watchProtocol) receiveWatchRequest() (watchRequest[*pb.WatchRequest], error) {
+	request, err := p.receiveRequest()
+	received := watchRequest[*pb.WatchRequest]{request: request, needsSync: true}
+	if request.GetCreateRequest() != nil {
+		received.ranges = kv.NewRangeSet(watch.ParseRange(request.GetCreateRequest()))
 	}
+	return received, err
 }

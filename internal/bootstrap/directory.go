@@ -45,13 +45,27 @@ type Directory struct {
 
 	fileSystem vfs.FS
 	path       string
-	lock       *os.File
+	unlock     func() error
 	record     record
 }
 
 // OpenDirectory creates the directory at path if necessary, locks it until Close or the end of the process, and loads it.
 func OpenDirectory(path string) (*Directory, error) {
-	err := vfs.OS{}.MakeDirectory(path)
+	unlock, err := LockDirectory(path)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := LoadDirectory(vfs.OS{}, path)
+	if err != nil {
+		return nil, errors.Join(err, unlock())
+	}
+	directory.unlock = unlock
+	return directory, nil
+}
+
+// LockDirectory creates the directory at path if necessary, and locks it until unlock or the end of the process.
+func LockDirectory(path string) (unlock func() error, err error) {
+	err = vfs.OS{}.MakeDirectory(path)
 	if err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
@@ -61,17 +75,13 @@ func OpenDirectory(path string) (*Directory, error) {
 	}
 	err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 	if errors.Is(err, syscall.EWOULDBLOCK) {
-		err = errors.New("locked by another process; each member needs its own --data-dir")
+		err = errors.New("locked by another process; each member or proxy needs its own --data-dir")
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("lock data directory %s: %w", path, err), lock.Close())
 	}
-	directory, err := LoadDirectory(vfs.OS{}, path)
-	if err != nil {
-		return nil, errors.Join(err, releaseLock(lock))
-	}
-	directory.lock = lock
-	return directory, nil
+	// Closing alone would leave the lock with a child process that was forked and has not executed yet.
+	return func() error { return errors.Join(syscall.Flock(int(lock.Fd()), syscall.LOCK_UN), lock.Close()) }, nil
 }
 
 // LoadDirectory reads the existing directory at path without locking it. It modifies nothing, and refuses a directory
@@ -98,12 +108,7 @@ func (d *Directory) syncContent() error {
 }
 
 // Close releases the lock of OpenDirectory.
-func (d *Directory) Close() error { return releaseLock(d.lock) }
-
-func releaseLock(lock *os.File) error {
-	// Closing alone would leave the lock with a child process that was forked and has not executed yet.
-	return errors.Join(syscall.Flock(int(lock.Fd()), syscall.LOCK_UN), lock.Close())
-}
+func (d *Directory) Close() error { return d.unlock() }
 
 // SeedState makes an empty directory a founder of a cluster with an initial state, such as a restored backup. The function
 // writeState must durably write that state under replicaPath and return a digest of it. Only members with equal

@@ -125,7 +125,8 @@ func (c *Config) resolveSettings() (bootstrap.Config, error) {
 	if len(c.AdvertisePeerURLs) == 0 {
 		c.AdvertisePeerURLs = c.ListenPeerURLs
 	}
-	err := errors.Join(c.validateLimits(), c.validateURLs(), c.resolveTLS())
+	err := errors.Join(c.validateLimits(), c.validateServingLimits(minMemoryBudget), c.validateURLs(),
+		c.resolveTLS(&c.PeerTLS), c.PeerTLS.validate("--peer-", "peer", c.ListenPeerURLs, false))
 	if err != nil {
 		return bootstrap.Config{}, err
 	}
@@ -141,58 +142,67 @@ func (c *Config) resolveSettings() (bootstrap.Config, error) {
 	return bootstrap.Config{Self: self, Peers: peers, Token: c.InitialClusterToken, IsJoining: state == "existing"}, nil
 }
 
-func (c *Config) validateLimits() error {
-	var errs []error
-	check := func(isValid bool, flagName string, value any, expected string) {
-		if !isValid {
-			errs = append(errs, fmt.Errorf("--%s is %v, expected %s", flagName, value, expected))
-		}
+// checkFlag returns nil if isValid is set.
+func checkFlag(isValid bool, flagName string, value any, expected string) error {
+	if isValid {
+		return nil
 	}
-	check(c.Name != "" && !strings.ContainsAny(c.Name, "=,/ "), "name", strconv.Quote(c.Name),
-		`a nonempty name without "=", ",", "/" or spaces`)
-	check(c.HistoryRetention >= 0, "history-retention", c.HistoryRetention, "0 or more")
-	check(c.MaxRequestBytes > 0 && c.MaxRequestBytes <= MaxRequestBytesLimit, "max-request-bytes", c.MaxRequestBytes,
-		fmt.Sprint("1 to ", MaxRequestBytesLimit))
-	check(c.MemoryBudget == 0 || c.MemoryBudget >= minMemoryBudget, "memory-budget", c.MemoryBudget, fmt.Sprintf("%dMiB or more", minMemoryBudget>>20))
-	check(c.MaxTxnOps > 0, "max-txn-ops", c.MaxTxnOps, "1 or more")
-	check(c.ProgressNotifyInterval >= 0, "watch-progress-notify-interval", c.ProgressNotifyInterval, "0 or more")
-	check(c.HeartbeatInterval >= time.Millisecond, "heartbeat-interval", c.HeartbeatInterval, "1ms or more")
-	check(c.ElectionTimeout/minElectionHeartbeats >= c.HeartbeatInterval && c.ElectionTimeout <= maxElectionTimeout,
-		"election-timeout", c.ElectionTimeout,
-		fmt.Sprintf("at least %d times --heartbeat-interval (%s) and at most %s",
-			minElectionHeartbeats, c.HeartbeatInterval, maxElectionTimeout))
-	return errors.Join(errs...)
+	return fmt.Errorf("--%s is %v, expected %s", flagName, value, expected)
+}
+
+func (c *Config) validateLimits() error {
+	return errors.Join(
+		checkFlag(c.Name != "" && !strings.ContainsAny(c.Name, "=,/ "), "name", strconv.Quote(c.Name),
+			`a nonempty name without "=", ",", "/" or spaces`),
+		checkFlag(c.HistoryRetention >= 0, "history-retention", c.HistoryRetention, "0 or more"),
+		checkFlag(c.HeartbeatInterval >= time.Millisecond, "heartbeat-interval", c.HeartbeatInterval, "1ms or more"),
+		checkFlag(c.ElectionTimeout/minElectionHeartbeats >= c.HeartbeatInterval && c.ElectionTimeout <= maxElectionTimeout,
+			"election-timeout", c.ElectionTimeout,
+			fmt.Sprintf("at least %d times --heartbeat-interval (%s) and at most %s",
+				minElectionHeartbeats, c.HeartbeatInterval, maxElectionTimeout)))
+}
+
+func (c *Config) validateServingLimits(minBudget membudget.Budget) error {
+	return errors.Join(
+		checkFlag(c.MaxRequestBytes > 0 && c.MaxRequestBytes <= MaxRequestBytesLimit, "max-request-bytes", c.MaxRequestBytes,
+			fmt.Sprint("1 to ", MaxRequestBytesLimit)),
+		checkFlag(c.MemoryBudget == 0 || c.MemoryBudget >= minBudget, "memory-budget", c.MemoryBudget, fmt.Sprintf("%dMiB or more", minBudget>>20)),
+		checkFlag(c.MaxTxnOps > 0, "max-txn-ops", c.MaxTxnOps, "1 or more"),
+		checkFlag(c.ProgressNotifyInterval >= 0, "watch-progress-notify-interval", c.ProgressNotifyInterval, "0 or more"))
 }
 
 func (c *Config) validateURLs() error {
-	var errs []error
-	for _, group := range []struct {
-		listenFlag, advertiseFlag, tlsPrefix string
-		listenURLs, advertiseURLs            URLList
-		trustedCAFile                        string
-	}{
-		{"--listen-client-urls", "--advertise-client-urls", "--", c.ListenClientURLs, c.AdvertiseClientURLs, c.ClientTLS.TrustedCAFile},
-		{"--listen-peer-urls", "--initial-advertise-peer-urls", "--peer-", c.ListenPeerURLs, c.AdvertisePeerURLs, c.PeerTLS.TrustedCAFile},
-	} {
-		if len(group.listenURLs) == 0 {
-			errs = append(errs, fmt.Errorf("%s is empty", group.listenFlag))
-		}
-		for _, u := range group.listenURLs {
-			isAuthenticated := u.Scheme == "https" && group.trustedCAFile != ""
-			if !isAuthenticated && !isLoopback(u) && !c.AllowPlaintext {
-				errs = append(errs, fmt.Errorf("%s: %s would accept unauthenticated requests from other hosts; use https "+
-					"with %[3]scert-file, %[3]skey-file and %[3]strusted-ca-file, or pass --allow-plaintext",
-					group.listenFlag, &u, group.tlsPrefix))
-			}
-		}
-		for _, u := range group.advertiseURLs {
-			if u.Hostname() == "" || net.ParseIP(u.Hostname()).IsUnspecified() {
-				errs = append(errs, fmt.Errorf("%s: %s names no host; set the flag to an address that others can reach",
-					group.advertiseFlag, &u))
-			}
+	return errors.Join(
+		c.validateListener("--listen-client-urls", "--", c.ListenClientURLs, c.ClientTLS),
+		validateAdvertisedURLs("--advertise-client-urls", c.AdvertiseClientURLs),
+		c.validateListener("--listen-peer-urls", "--peer-", c.ListenPeerURLs, c.PeerTLS),
+		validateAdvertisedURLs("--initial-advertise-peer-urls", c.AdvertisePeerURLs))
+}
+
+func (s *TLSSettings) authenticatesListener(listenURL url.URL) bool {
+	return listenURL.Scheme == "https" && s.TrustedCAFile != ""
+}
+
+func (c *Config) validateListener(flagName, tlsPrefix string, urls URLList, settings TLSSettings) (err error) {
+	if len(urls) == 0 {
+		return fmt.Errorf("%s is empty", flagName)
+	}
+	for _, u := range urls {
+		if !settings.authenticatesListener(u) && !isLoopback(u) && !c.AllowPlaintext {
+			err = errors.Join(err, fmt.Errorf("%s: %s would accept unauthenticated requests from other hosts; use https "+
+				"with %[3]scert-file, %[3]skey-file and %[3]strusted-ca-file, or pass --allow-plaintext", flagName, &u, tlsPrefix))
 		}
 	}
-	return errors.Join(errs...)
+	return err
+}
+
+func validateAdvertisedURLs(flagName string, urls URLList) (err error) {
+	for _, u := range urls {
+		if u.Hostname() == "" || net.ParseIP(u.Hostname()).IsUnspecified() {
+			err = errors.Join(err, fmt.Errorf("%s: %s names no host; set the flag to an address that others can reach", flagName, &u))
+		}
+	}
+	return err
 }
 
 // parseInitialCluster returns the peers in value, sorted by name. An empty value lists only self.

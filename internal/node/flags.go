@@ -23,41 +23,47 @@ const environmentPrefix = "ETCD_"
 // RegisterFlags defines the flags of "revstore serve" and sets c to their defaults.
 func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	*c = Config{
-		ListenClientURLs:  URLList{{Scheme: "http", Host: "localhost:2379"}},
 		ListenPeerURLs:    URLList{{Scheme: "http", Host: "localhost:2380"}},
 		HeartbeatInterval: replica.DefaultHeartbeatInterval,
 		ElectionTimeout:   replica.DefaultElectionTimeout,
 		HistoryRetention:  time.Hour,
-		LogFormat:         "text",
 	}
 	flags.SortFlags = false
 	flags.StringVar(&c.Name, "name", "default", "name of this member")
 	flags.StringVar(&c.DataDirectory, "data-dir", "", `data directory (default "<name>.revstore")`)
-	flags.Var(&c.ListenClientURLs, "listen-client-urls", "URLs on which to serve clients")
 	flags.Var(&c.AdvertiseClientURLs, "advertise-client-urls", "client URLs in the member list (default: the listen URLs)")
 	flags.Var(&c.ListenPeerURLs, "listen-peer-urls", "URLs on which to serve other members")
 	flags.Var(&c.AdvertisePeerURLs, "initial-advertise-peer-urls", "peer URLs in the member list (default: the listen URLs)")
-	flags.Var(&c.ListenMetricsURLs, "listen-metrics-urls", "additional URLs that serve only metrics and health checks")
 	flags.StringVar(&c.InitialCluster, "initial-cluster", "", "name=peerURL of every member (default: only this one)")
 	flags.StringVar(&c.InitialClusterState, "initial-cluster-state", "new", "new, or existing to join a cluster")
 	flags.StringVar(&c.InitialClusterToken, "initial-cluster-token", bootstrap.DefaultToken, "label that all founding members must share")
 
-	c.registerTLSFlags(flags)
-	flags.BoolVar(&c.AllowPlaintext, "allow-plaintext", false, "allow unauthenticated listeners (http, or https without a trusted CA file) on addresses other than loopback")
+	c.registerPeerTLSFlags(flags)
+	c.registerServingFlags(flags)
 
 	flags.Var((*duration)(&c.HistoryRetention), "history-retention", "how long old revisions are kept; with 0, Compact discards them as in etcd")
 	flags.Var((*byteCount)(&c.QuotaBytes), "quota-backend-bytes", "storage size at which writes are refused (default: limited only by the disk)")
+	flags.Var((*milliseconds)(&c.HeartbeatInterval), "heartbeat-interval", "interval of the leader's heartbeats")
+	flags.Var((*milliseconds)(&c.ElectionTimeout), "election-timeout", "time without a heartbeat after which a member may start an election")
+
+	registerCompatibilityFlags(flags)
+}
+
+// registerServingFlags defines the flags that members and proxies have in common, and sets their defaults.
+func (c *Config) registerServingFlags(flags *pflag.FlagSet) {
+	c.ListenClientURLs, c.LogFormat = URLList{{Scheme: "http", Host: "localhost:2379"}}, "text"
+	flags.Var(&c.ListenClientURLs, "listen-client-urls", "URLs on which to serve clients")
+	flags.Var(&c.ListenMetricsURLs, "listen-metrics-urls", "additional URLs that serve only metrics and health checks")
+	c.ClientTLS.registerFlags(flags, "", "client")
+	c.TLSProtocol.registerFlags(flags)
+	flags.BoolVar(&c.AllowPlaintext, "allow-plaintext", false, "allow unauthenticated listeners (http, or https without a trusted CA file) on addresses other than loopback")
 	flags.Var((*byteCount)(&c.MemoryBudget), "memory-budget", "memory for which queues, caches and responses are sized (default: the cgroup's limit, or the machine's memory)")
 	flags.IntVar(&c.MaxRequestBytes, "max-request-bytes", api.DefaultMaxRequestBytes, "largest write request")
 	flags.IntVar(&c.MaxTxnOps, "max-txn-ops", api.DefaultMaxTxnOps, "most operations in a transaction")
 	flags.DurationVar(&c.ProgressNotifyInterval, "watch-progress-notify-interval", api.DefaultProgressNotifyInterval, "interval of progress notifications on idle watches")
-	flags.Var((*milliseconds)(&c.HeartbeatInterval), "heartbeat-interval", "interval of the leader's heartbeats")
-	flags.Var((*milliseconds)(&c.ElectionTimeout), "election-timeout", "time without a heartbeat after which a member may start an election")
-
 	flags.Var((*logLevel)(&c.LogLevel), "log-level", "debug, info, warn or error")
 	flags.Var((*logFormat)(&c.LogFormat), "log-format", "text or json")
 	flags.BoolVar(&c.EnablePprof, "enable-pprof", false, "serve /debug/pprof/ on client URLs and loopback metrics URLs")
-	registerCompatibilityFlags(flags)
 }
 
 // ApplyEnvironment sets each flag that the command line omitted from its ETCD_* variable in environment, which has

@@ -13,9 +13,6 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
 	"github.com/voskar-cloud/revstore/internal/clock"
@@ -89,12 +86,8 @@ func (n *node) runInstance(ctx context.Context) error {
 
 func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 	// Metrics refer to the replica, so each instance has its own registry.
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry := n.newRegistry()
 	n.agent.RegisterMetrics(registry)
-	n.connections.registerMetrics(registry)
-	registerMemoryBudget(registry, n.config.MemoryBudget)
-	n.clientTLS.registerMetrics(registry, "client")
 	n.peerTLS.registerMetrics(registry, "peer")
 	current := &instance{peerMux: http.NewServeMux(), grpcQueue: newConnectionQueue(), foreignContacts: make(chan []string, 1)}
 	// The transport calls its handler only for connections from peerMux, which is not served before Open returns.
@@ -141,15 +134,7 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 	current.snapshots = snapshot.NewHandler(current.Replica, snapshot.HandlerConfig{ClusterID: identity.Cluster.ID, Logger: n.logger})
 	current.peerMux.Handle(transport.Path, current.transport)
 	current.peerMux.Handle(snapshot.Path, current.snapshots)
-	current.server = api.NewServer(api.Config{
-		Backend:                current.Replica,
-		MaxRequestBytes:        n.config.MaxRequestBytes,
-		MaxTxnOps:              n.config.MaxTxnOps,
-		Memory:                 n.config.MemoryBudget,
-		ProgressNotifyInterval: n.config.ProgressNotifyInterval,
-		Logger:                 n.logger,
-		Registry:               registry,
-	})
+	current.server = n.newAPIServer(api.Config{Backend: current.Replica, Member: current.Replica, Registry: registry})
 	return current, nil
 }
 

@@ -13,7 +13,10 @@ import (
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
 	"github.com/voskar-cloud/revstore/internal/replica"
 	"github.com/voskar-cloud/revstore/internal/vfs"
@@ -46,7 +49,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	config.MemoryBudget, err = applyMemoryBudget(config.MemoryBudget)
+	n, err := newNode(config, logger)
 	if err != nil {
 		return err
 	}
@@ -54,10 +57,6 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	defer stopHeapLimit()
 	go limitHeapHeadroom(heapContext)
 
-	n := &node{config: config, logger: logger}
-	if n.clientTLS, err = newTLSReloader(config.ClientTLS, logger); err != nil {
-		return fmt.Errorf("client TLS: %w", err)
-	}
 	if n.peerTLS, err = newTLSReloader(config.PeerTLS, logger); err != nil {
 		return fmt.Errorf("peer TLS: %w", err)
 	}
@@ -81,11 +80,47 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	// Readiness needs other members, which an init system may start only after this one has reported.
-	if _, err := daemon.SdNotify(false, daemon.SdNotifyReady); err != nil {
-		logger.Warn("cannot notify systemd", "error", err)
-	}
+	n.notifyInitSystem()
 	return n.runInstances(ctx)
+}
+
+// newNode prepares what members and proxies have in common.
+func newNode(config Config, logger *slog.Logger) (n *node, err error) {
+	config.MemoryBudget, err = applyMemoryBudget(config.MemoryBudget)
+	if err != nil {
+		return nil, err
+	}
+	n = &node{config: config, logger: logger}
+	n.clientTLS, err = newTLSReloader(config.ClientTLS, logger)
+	if err != nil {
+		return nil, fmt.Errorf("client TLS: %w", err)
+	}
+	return n, nil
+}
+
+// notifyInitSystem does not wait for readiness. That needs other processes, which may be started only after this one.
+func (n *node) notifyInitSystem() {
+	_, err := daemon.SdNotify(false, daemon.SdNotifyReady)
+	if err != nil {
+		n.logger.Warn("cannot notify systemd", "error", err)
+	}
+}
+
+// newRegistry returns the registry of one instance, with the metrics of the process.
+func (n *node) newRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.connections.registerMetrics(registry)
+	registerMemoryBudget(registry, n.config.MemoryBudget)
+	n.clientTLS.registerMetrics(registry, "client")
+	return registry
+}
+
+// newAPIServer completes config with the node's settings.
+func (n *node) newAPIServer(config api.Config) *api.Server {
+	config.MaxRequestBytes, config.MaxTxnOps, config.Memory = n.config.MaxRequestBytes, n.config.MaxTxnOps, n.config.MemoryBudget
+	config.ProgressNotifyInterval, config.Logger = n.config.ProgressNotifyInterval, n.logger
+	return api.NewServer(config)
 }
 
 // listMemberFileDirectories prefers the directory of the peer certificate to the parent of the data directory. It is the

@@ -23,14 +23,12 @@ type TLSProtocol struct {
 	CipherSuiteNames       []string
 }
 
-func (c *Config) registerTLSFlags(flags *pflag.FlagSet) {
-	c.ClientTLS.registerFlags(flags, "", "client")
+func (c *Config) registerPeerTLSFlags(flags *pflag.FlagSet) {
 	c.PeerTLS.registerFlags(flags, "peer-", "peer")
 	flags.Var((*nameList)(&c.PeerTLS.AllowedCNs), "peer-cert-allowed-cn", "common names, one of which every peer's certificate must have")
 	flags.StringVar(&c.PeerTLS.ClientCertFile, "peer-client-cert-file", "", "certificate for dialing peers (default: --peer-cert-file)")
 	flags.StringVar(&c.PeerTLS.ClientKeyFile, "peer-client-key-file", "", "key of --peer-client-cert-file")
 	flags.BoolVar(&c.PeerTLS.SkipClientSANVerify, skipSANFlag, false, "accept a peer's certificate from an address that it does not name")
-	c.TLSProtocol.registerFlags(flags)
 }
 
 func (s *TLSSettings) registerFlags(flags *pflag.FlagSet, prefix, role string) {
@@ -51,12 +49,11 @@ func (p *TLSProtocol) registerFlags(flags *pflag.FlagSet) {
 	flags.Var((*nameList)(&p.CipherSuiteNames), "cipher-suites", "cipher suites for TLS 1.2 (default: Go's)")
 }
 
-// resolveTLS copies TLSProtocol into the client and peer settings, and validates all three.
-func (c *Config) resolveTLS() error {
+// resolveTLS copies TLSProtocol into ClientTLS and other, and validates the first two.
+func (c *Config) resolveTLS(other *TLSSettings) error {
 	return errors.Join(
-		c.TLSProtocol.applyTo(&c.ClientTLS, &c.PeerTLS),
-		c.ClientTLS.validate("--", "client", c.ListenClientURLs, c.ListenMetricsURLs.hasScheme("https")),
-		c.PeerTLS.validate("--peer-", "peer", c.ListenPeerURLs, false))
+		c.TLSProtocol.applyTo(&c.ClientTLS, other),
+		c.ClientTLS.validate("--", "client", c.ListenClientURLs, c.ListenMetricsURLs.hasScheme("https")))
 }
 
 func (p *TLSProtocol) applyTo(targets ...*TLSSettings) error {

@@ -88,7 +88,7 @@ func (m *member) start() {
 	require.NoError(c.t, err)
 	listener, err := net.Listen("tcp", m.address)
 	require.NoError(c.t, err)
-	server := api.NewServer(api.Config{Backend: opened, Logger: logger})
+	server := api.NewServer(api.Config{Backend: opened, Member: opened, Logger: logger})
 	m.hasStarted = true
 	m.replica.Store(opened)
 

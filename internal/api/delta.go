@@ -1,0 +1,220 @@
+package api
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/clock"
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/watch"
+	"github.com/voskar-cloud/revstore/internal/wire"
+)
+
+// barrierRetryDelay separates the attempts of a subscription's barrier, which fail at once without a leader.
+const barrierRetryDelay = 50 * time.Millisecond
+
+// deltaServer implements deltapb.DeltaServer.
+type deltaServer struct {
+	deltapb.UnimplementedDeltaServer
+	*interceptor
+	keys  *kvServer
+	pacer *watch.Pacer
+}
+
+func (s *deltaServer) ReadEvents(ctx context.Context, request *deltapb.ReadEventsRequest) (*deltapb.ReadEventsResponse, error) {
+	selection, err := wire.DecodeSelection(request.Selection)
+	if err == nil && kv.Revision(request.MaxRevision) > s.Backend.GetStore().GetRevision() {
+		// The client has that revision from a server that is ahead of this one.
+		err = s.Backend.WaitForReadIndex(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	page, err := s.Backend.GetHub().ReadPage(ctx, watch.PageQuery{
+		Selection: selection, MinRevision: kv.Revision(request.MinRevision), MaxRevision: kv.Revision(request.MaxRevision),
+		AfterKey: request.AfterKey, MaxBytes: int(request.MaxBytes),
+	})
+	if err != nil {
+		return nil, err
+	}
+	if page.Revision < kv.Revision(request.MaxRevision) {
+		time.Sleep(time.Until(page.NextReadTime))
+	}
+	return &deltapb.ReadEventsResponse{Events: page.Events, Revision: int64(page.Revision)}, nil
+}
+
+// subscriber is the state of one call of Subscribe.
+type subscriber struct {
+	*deltaServer
+	stream       deltapb.Delta_SubscribeServer
+	subscription *watch.Subscription
+	// The ids in ready are complete after the next current poll. Those in completed are.
+	ready, completed struct{ syncID, barrierID uint64 }
+	sentState        serverState
+
+	// runBarriers confirms requestedBarrierID after each element of barrierRequests.
+	requestedBarrierID atomic.Uint64
+	barrierRequests    chan struct{}
+	confirmedBarriers  chan uint64
+}
+
+// subscribeRequest is a deltapb.SubscribeRequest with its selection, which is nil if absent.
+type subscribeRequest struct {
+	*deltapb.SubscribeRequest
+	selection *wire.Selection
+}
+
+func (s *deltaServer) Subscribe(stream deltapb.Delta_SubscribeServer) error {
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	current := &subscriber{deltaServer: s, stream: stream, barrierRequests: make(chan struct{}, 1), confirmedBarriers: make(chan uint64)}
+	defer func() {
+		if current.subscription != nil {
+			current.subscription.Close()
+		}
+	}()
+	go current.runBarriers(ctx)
+	requests := receiveWatchRequests(ctx, cancel, s.Proxy, newSubscribeReceiver(stream))
+	heartbeats := time.NewTicker(deltapb.HeartbeatInterval)
+	defer heartbeats.Stop()
+
+	var wake <-chan struct{}
+	var err error
+	for err == nil {
+		isHeartbeatDue := false
+		select {
+		case <-wake:
+		case received := <-requests:
+			err = current.handleRequest(received.request)
+			received.release()
+		case current.ready.barrierID = <-current.confirmedBarriers:
+		case <-heartbeats.C:
+			isHeartbeatDue = true
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+		if err == nil && current.subscription != nil {
+			wake, err = current.sendEvents(ctx, isHeartbeatDue)
+		}
+	}
+	return err
+}
+
+func newSubscribeReceiver(stream deltapb.Delta_SubscribeServer) func() (watchRequest[subscribeRequest], error) {
+	var previous *deltapb.SubscribeRequest
+	return func() (received watchRequest[subscribeRequest], err error) {
+		request, err := stream.Recv()
+		if err != nil {
+			return received, err
+		}
+		received.request.SubscribeRequest = request
+		received.needsSync = previous == nil || request.SyncId > previous.SyncId || request.Selection != nil
+		previous = request
+		if request.Selection != nil {
+			var selection wire.Selection
+			selection, err = wire.DecodeSelection(request.Selection)
+			received.request.selection, received.ranges = &selection, selection.Keys
+		}
+		return received, err
+	}
+}
+
+func (s *subscriber) handleRequest(request subscribeRequest) (err error) {
+	if s.subscription == nil {
+		s.subscription, err = s.Backend.GetHub().OpenSubscription(kv.Revision(request.StartRevision))
+		if err != nil {
+			return err
+		}
+	}
+	if request.selection != nil {
+		s.subscription.SetSelection(*request.selection)
+	}
+	s.ready.syncID = max(s.ready.syncID, request.SyncId)
+	if request.BarrierId > s.requestedBarrierID.Load() {
+		s.requestedBarrierID.Store(request.BarrierId)
+		select {
+		case s.barrierRequests <- struct{}{}:
+		default:
+		}
+	}
+	return nil
+}
+
+func (s *subscriber) runBarriers(ctx context.Context) {
+	for {
+		select {
+		case <-s.barrierRequests:
+		case <-ctx.Done():
+			return
+		}
+		barrierID := s.requestedBarrierID.Load()
+		for s.Backend.WaitForReadIndex(ctx) != nil {
+			select {
+			case <-time.After(barrierRetryDelay):
+			case <-ctx.Done():
+				return
+			}
+		}
+		select {
+		case s.confirmedBarriers <- barrierID:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// closedChannel is always ready.
+var closedChannel = func() <-chan struct{} {
+	channel := make(chan struct{})
+	close(channel)
+	return channel
+}()
+
+// sendEvents sends at most one response, and returns the channel that is ready when the next call has work.
+func (s *subscriber) sendEvents(ctx context.Context, isHeartbeatDue bool) (wake <-chan struct{}, err error) {
+	page, isCurrent, err := s.subscription.Poll(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &deltapb.SubscribeResponse{Events: page.Events, Revision: int64(page.Revision), State: s.takeStateChange()}
+	isDue := isHeartbeatDue || len(page.Events) > 0 || response.State != nil || isCurrent && s.completed != s.ready
+	if isCurrent {
+		s.completed = s.ready
+	}
+	if isDue {
+		response.SyncId, response.BarrierId = s.completed.syncID, s.completed.barrierID
+		err = s.stream.Send(response)
+	}
+	switch {
+	case page.HasMore:
+		time.Sleep(time.Until(page.NextReadTime))
+		return closedChannel, err
+	case len(page.Events) > 0:
+		time.Sleep(s.pacer.ReserveSend(clock.System{}.ReadMonotonic(), len(page.Events)))
+	}
+	return s.subscription.GetWakeChannel(), err
+}
+
+// serverState is a comparable deltapb.ServerState.
+type serverState struct {
+	clusterID, memberID, leaderID, term uint64
+	hopCount                            uint32
+	mvcc.Boundaries
+}
+
+// takeStateChange returns nil if the client has the current state.
+func (s *subscriber) takeStateChange() *deltapb.ServerState {
+	member := s.Backend.GetStatus()
+	state := serverState{member.ClusterID, member.MemberID, member.LeaderID, member.Term, member.HopCount, s.Backend.GetStore().GetBoundaries()}
+	if state == s.sentState {
+		return nil
+	}
+	s.sentState = state
+	return &deltapb.ServerState{
+		ClusterId: state.clusterID, MemberId: state.memberID, LeaderId: state.leaderID, RaftTerm: state.term, HopCount: state.hopCount,
+		OldestRevision: int64(state.OldestRevision), OldestWatchRevision: int64(state.OldestWatchRevision), PurgeRevision: int64(state.PurgeRevision),
+	}
+}

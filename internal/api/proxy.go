@@ -1,0 +1,91 @@
+package api
+
+import (
+	"context"
+	"errors"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/mem"
+	grpcstatus "google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/status"
+)
+
+var errAttestOnProxy = grpcstatus.Error(codes.FailedPrecondition, "revstore: this endpoint is a proxy; send the attestation to the member itself")
+
+// Forwarder repeats calls on another server. See upstream.Link.
+type Forwarder interface {
+	ForwardUnary(ctx context.Context, method string, request any) (mem.BufferSlice, error)
+	ForwardRangeStream(request *pb.RangeRequest, client pb.KV_RangeStreamServer) error
+	ForwardStream(method string, client grpc.ServerStream) error
+}
+
+// Proxy completes the Backend of a server that is no member. That Backend's store has only some keys, and its Execute
+// receives only what deltapb.Txn allows.
+type Proxy interface {
+	Forwarder
+	// HoldsRange reports whether the store can probably read keys at revision, or at the current one if that is zero.
+	HoldsRange(keys kv.Range, revision kv.Revision) bool
+	// Synchronize returns once the hub has reached the upstream server's present revision. Until release is called, the
+	// caller may create watchers of ranges.
+	Synchronize(ctx context.Context, ranges []kv.Range) (release func(), err error)
+}
+
+// routeUnary passes an admitted call to handler or to the upstream server.
+func (s *service) routeUnary(ctx context.Context, method string, request any, handler grpc.UnaryHandler) (any, error) {
+	switch {
+	case s.Proxy == nil:
+		return handler(ctx, request)
+	case method == historypb.History_Attest_FullMethodName:
+		return nil, errAttestOnProxy
+	case s.isHandledByProxy(request):
+		response, err := handler(ctx, request)
+		// The second error rejects a delta against a wrong base. Nothing was written.
+		if !errors.Is(err, status.ErrNotHeld) && !errors.Is(err, rpctypes.ErrGRPCCorrupt) {
+			return response, err
+		}
+	}
+	return s.Proxy.ForwardUnary(ctx, method, request)
+}
+
+func (s *service) isHandledByProxy(request any) bool {
+	var isBatched bool
+	switch request := request.(type) {
+	case *pb.RangeRequest:
+		// Without a barrier, the local store could miss a write that this proxy has just acknowledged.
+		return !request.Serializable && s.Proxy.HoldsRange(kv.ParseRange(request.Key, request.RangeEnd), kv.Revision(request.Revision))
+	case *deltapb.ReadEventsRequest, *grpc_health_v1.HealthCheckRequest:
+		return true
+	case *pb.PutRequest:
+		isBatched = true
+	case *pb.DeleteRangeRequest:
+		isBatched = len(request.RangeEnd) == 0
+	case *pb.TxnRequest:
+		isBatched = isSingleKeyWrite(request)
+	}
+	return isBatched && proto.Size(request.(proto.Message)) <= maxBatchedRequestBytes
+}
+
+// maxBatchedRequestBytes keeps a batch of ExecuteTxns below the receive limit of every server.
+const maxBatchedRequestBytes = receiveMarginBytes / 4
+
+// routeStream is routeUnary for a stream. RangeStream decides by itself, when it has its request.
+func (s *service) routeStream(server any, stream grpc.ServerStream, method string, handler grpc.StreamHandler) error {
+	switch method {
+	case pb.KV_RangeStream_FullMethodName, pb.Watch_Watch_FullMethodName, historypb.History_WatchBatches_FullMethodName,
+		deltapb.Delta_Subscribe_FullMethodName, deltapb.Delta_ExecuteTxns_FullMethodName:
+	default:
+		if s.Proxy != nil {
+			return s.Proxy.ForwardStream(method, stream)
+		}
+	}
+	return handler(server, stream)
+}

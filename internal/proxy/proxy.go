@@ -1,0 +1,103 @@
+// Package proxy joins an upstream.Link and a mirror.Cache into the backend of a server that is no member.
+//
+// A proxy has no durable state and acknowledges nothing itself, so it can be killed or wiped at any time. It answers a
+// default read only after a barrier that a member has confirmed with a majority.
+package proxy
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/mirror"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/upstream"
+)
+
+const (
+	// barrierTimeout is etcd's request timeout.
+	barrierTimeout = 7 * time.Second
+	// backgroundInterval separates the steps of loading and of maintenance while they have no work.
+	backgroundInterval = 100 * time.Millisecond
+)
+
+// Proxy implements api.Backend and api.Proxy.
+type Proxy struct {
+	*upstream.Link
+	*mirror.Cache
+	config mirror.Config
+}
+
+// Open returns a proxy that works while Run runs. It sets the Source of cacheConfig.
+func Open(linkConfig upstream.Config, cacheConfig mirror.Config) (*Proxy, error) {
+	link := upstream.NewLink(linkConfig)
+	cacheConfig.Source = link
+	cache, err := mirror.Open(cacheConfig)
+	if err != nil {
+		return nil, err
+	}
+	return &Proxy{Link: link, Cache: cache, config: cacheConfig}, nil
+}
+
+// Run returns upstream.ErrClusterReplaced or the error of ctx, after removing the proxy's files.
+func (p *Proxy) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return p.Link.Run(ctx) })
+	group.Go(func() error { return p.runSubscriptions(ctx) })
+	group.Go(func() error { return p.repeatStep(ctx, func() (bool, error) { return p.LoadRange(ctx) }) })
+	group.Go(func() error { return p.repeatStep(ctx, p.Maintain) })
+	return errors.Join(group.Wait(), p.Close())
+}
+
+// repeatStep logs the errors of step, which cost bandwidth and no answer.
+func (p *Proxy) repeatStep(ctx context.Context, step func() (hasMore bool, err error)) error {
+	ticker := time.NewTicker(backgroundInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		hasMore, err := step()
+		if err != nil && ctx.Err() == nil {
+			p.config.Logger.Warn("serving a range without a local copy", "cause", err)
+		}
+		if !hasMore {
+			select {
+			case <-ticker.C:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// Execute has a member execute a transaction command.
+func (p *Proxy) Execute(ctx context.Context, command []byte) (mvcc.Result, error) {
+	encoded, err := p.ExecuteTxn(ctx, command)
+	if err != nil {
+		return mvcc.Result{}, err
+	}
+	response := &pb.TxnResponse{}
+	return mvcc.Result{Response: response}, proto.Unmarshal(encoded, response)
+}
+
+// WaitForReadIndex returns once the store reflects every write that was acknowledged before the call.
+func (p *Proxy) WaitForReadIndex(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, barrierTimeout, rpctypes.ErrGRPCTimeout)
+	defer cancel()
+	return p.WaitForTicket(ctx, p.RequestBarrier())
+}
+
+// Synchronize implements api.Proxy.
+func (p *Proxy) Synchronize(ctx context.Context, ranges []kv.Range) (release func(), err error) {
+	ticket, release := p.Cache.Synchronize(ranges...)
+	err = p.WaitForTicket(ctx, ticket)
+	if err != nil {
+		release()
+		return nil, err
+	}
+	return release, nil
+}

@@ -1,0 +1,67 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/upstream"
+)
+
+// resubscribeDelay separates the subscriptions on one session, so that a recurring error is no busy loop.
+const resubscribeDelay = 100 * time.Millisecond
+
+// runSubscriptions keeps the cache subscribed until ctx ends.
+func (p *Proxy) runSubscriptions(ctx context.Context) error {
+	for isCompacted := false; ; {
+		session, err := p.WaitForSession(ctx)
+		if err != nil {
+			return err
+		}
+		err = p.runSubscription(session, isCompacted)
+		isCompacted = errors.Is(err, rpctypes.ErrGRPCCompacted)
+		select {
+		case <-session.Context.Done():
+		case <-time.After(resubscribeDelay):
+			p.config.Logger.Warn("restarting the delta stream", "cause", err)
+		}
+	}
+}
+
+func (p *Proxy) runSubscription(session *upstream.Session, isCompacted bool) error {
+	// The sender must not take a request that belongs to the next subscription.
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	ctx, cancel := context.WithCancel(session.Context)
+	defer cancel()
+	stream, err := session.Subscribe(ctx)
+	if err != nil {
+		return err
+	}
+	first := p.StartSubscription(isCompacted)
+	sender.Go(func() { p.sendRequests(stream, first) })
+	for err == nil {
+		var response *deltapb.SubscribeResponse
+		response, err = stream.Recv()
+		if err == nil {
+			err = p.ApplyResponse(response)
+		}
+	}
+	return err
+}
+
+// sendRequests returns when the stream has ended. Its receiver gets the cause.
+func (p *Proxy) sendRequests(stream deltapb.Delta_SubscribeClient, request *deltapb.SubscribeRequest) {
+	for request == nil || stream.Send(request) == nil {
+		select {
+		case <-p.GetRequestChannel():
+			request = p.TakeRequest()
+		case <-stream.Context().Done():
+			return
+		}
+	}
+}
