@@ -13,9 +13,9 @@ import (
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
-// maxConcurrentRenewals bounds the renewals of one stream that are in the log at once. One at a time, a client with
-// many leases would be limited to one renewal per commit.
-const maxConcurrentRenewals = 256
+// maxConcurrentRenewals bounds the renewals of one stream that are in the log at once. A client renews at most that
+// many leases per write latency, which reaches a second in an overload.
+const maxConcurrentRenewals = 4096
 
 // leaseServer implements pb.LeaseServer.
 type leaseServer struct {
