@@ -60,6 +60,12 @@ func (s *maintenanceServer) Status(context.Context, *pb.StatusRequest) (*pb.Stat
 }
 
 func (s *maintenanceServer) Alarm(ctx context.Context, request *pb.AlarmRequest) (*pb.AlarmResponse, error) {
+	if request.Action == pb.AlarmRequest_DEACTIVATE && request.Alarm == pb.AlarmType_NOSPACE {
+		err := s.waitForSpace(ctx)
+		if err != nil {
+			return nil, err
+		}
+	}
 	if request.Action != pb.AlarmRequest_GET {
 		return executeCommand[pb.AlarmResponse](ctx, s.service, mvcc.EncodeAlarm(request))
 	}
@@ -75,9 +81,9 @@ func (s *maintenanceServer) Alarm(ctx context.Context, request *pb.AlarmRequest)
 	return response, nil
 }
 
-// Defragment has nothing to do: storage returns the space of expired history by itself.
-func (s *maintenanceServer) Defragment(context.Context, *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
-	return &pb.DefragmentResponse{Header: s.newHeader()}, nil
+// Defragment only waits: storage returns the space of expired history by itself.
+func (s *maintenanceServer) Defragment(ctx context.Context, _ *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
+	return &pb.DefragmentResponse{Header: s.newHeader()}, s.waitForSpace(ctx)
 }
 
 func (s *maintenanceServer) HashKV(ctx context.Context, request *pb.HashKVRequest) (*pb.HashKVResponse, error) {

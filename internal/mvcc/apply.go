@@ -129,6 +129,7 @@ func (a *applier) applyBatch(batch *Batch) ([]Result, error) {
 		return nil, err
 	}
 	a.advanceWindow()
+	a.discardPredecessors()
 	return results, nil
 }
 

@@ -156,6 +156,9 @@ func (s *Store) GetAlarms() []Alarm { return slices.Clone(s.getSummary().alarms)
 // GetPurgeIndex returns the log index of the last purge, or zero. Entries up to it can hold purged values.
 func (s *Store) GetPurgeIndex() uint64 { return s.getSummary().purgeIndex }
 
+// GetPurgeRevision returns the argument of the last purge, or zero.
+func (s *Store) GetPurgeRevision() kv.Revision { return s.getSummary().purgeRevision }
+
 // GetHash returns a rolling hash of every applied change, including those of leases and of the window. Members that
 // have applied the same batches have the same hash.
 func (s *Store) GetHash() uint64 { return s.getSummary().hash }

@@ -33,7 +33,7 @@ type window struct {
 	// oldestRevision is the oldest readable revision.
 	oldestRevision kv.Revision
 	// baseRevision is the engine's. It is oldestRevision - 1, which keeps the predecessors of the events at
-	// oldestRevision, or oldestRevision after a purge or an import.
+	// oldestRevision, or oldestRevision after a purge, an import or a NOSPACE alarm.
 	baseRevision kv.Revision
 	// compactRevision is the argument of the last successful Compact, or -1.
 	compactRevision kv.Revision
@@ -79,6 +79,19 @@ func (a *applier) advanceWindow() {
 	if a.clusterVersion < ClusterVersion2 {
 		a.addMarkIfDue(a.revision)
 	}
+}
+
+// discardPredecessors gives up the events at the oldest revision while puts are refused. If that revision deleted keys,
+// their values are its predecessors, and no later revision may ever move the window past them.
+func (a *applier) discardPredecessors() {
+	revision := a.window.oldestRevision
+	if a.clusterVersion < ClusterVersion2 || !a.isOutOfSpace() || revision <= max(a.window.baseRevision, kv.InitialRevision) {
+		return
+	}
+	a.window.baseRevision = revision
+	// Ordinary expiry leaves some dead bytes. An erasure leaves none, but costs too much to repeat while the window moves.
+	a.engine.SetBaseRevision(revision, revision == a.revision || a.policy.Retention <= 0)
+	a.hash = mixHash(a.hash, int64(kindAlarm), int64(revision))
 }
 
 func (a *applier) isMarkDue(revision kv.Revision) bool {

@@ -156,3 +156,17 @@ func TestImportStateKeepsRevisionAndLeases(t *testing.T) {
 	require.Equal(t, []string{"a="}, f.readAll(50))
 	require.Empty(t, f.readAll(51))
 }
+
+func TestNoSpaceAlarmDiscardsPredecessorsOfOldestRevision(t *testing.T) {
+	f := newFixture(t)
+	f.write(newPut("a", "1"))
+	f.execute(mvcc.EncodeAlarm(&pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_NOSPACE}))
+	revision := f.write(newDelete("a", ""))
+	f.advanceTime(time.Second)
+	f.advanceTime(mvcc.DefaultRetention)
+	require.EqualValues(t, revision, f.oldestWatchRevision, "members that support only version 1 keep them")
+
+	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion2))
+	require.EqualValues(t, revision+1, f.oldestWatchRevision)
+	require.Empty(t, f.readAll(revision))
+}

@@ -115,5 +115,6 @@ func (r *Replica) GetUsage() status.Usage {
 		StorageBytes:   r.machine.getStats().DiskBytes,
 		LogBytes:       r.log.GetDiskBytes(),
 		ErasedRevision: r.supervisor.erasedRevision.Load(),
+		IsClusterFull:  r.getClusterView().isClusterFull(),
 	}
 }

@@ -44,6 +44,11 @@ func (v clusterView) listReplaceableFullVoters() []uint64 {
 	return nil
 }
 
+func (v clusterView) isClusterFull() bool {
+	fullIDs, spaceCount := v.classifyVotersBySpace()
+	return len(fullIDs) > 0 && spaceCount < v.getMajority()
+}
+
 func (v clusterView) isQuorumStalled() bool {
 	fullIDs, spaceCount := v.classifyVotersBySpace()
 	stalledIDs := slices.DeleteFunc(slices.Clone(fullIDs), func(id uint64) bool { return !v.reports[id].IsStalled })

@@ -172,7 +172,8 @@ func (r *Replica) erasePurgedData() {
 		state.isQuarantineRemoved = r.fileSystem.Remove(r.directory.getPath(quarantineName)) == nil
 	}
 	// The revision is read first: a purge between the two reads then has a log index that is still checked.
-	erasedRevision := int64(r.machine.getStats().ErasedRevision)
+	// The engine also erases for a NOSPACE alarm, which leaves the log as it is.
+	erasedRevision := int64(min(r.machine.getStats().ErasedRevision, r.GetStore().GetPurgeRevision()))
 	if purgeIndex := r.GetStore().GetPurgeIndex(); purgeIndex != 0 && r.node.EraseLog(purgeIndex) && erasedRevision != state.erasedRevision.Load() {
 		// The files of an interrupted snapshot transfer may hold purged versions until they expire.
 		if names, err := r.fileSystem.List(r.directory.getStagingPath()); err == nil && len(names) == 0 || errors.Is(err, fs.ErrNotExist) {

@@ -40,4 +40,6 @@ type Usage struct {
 	LogBytes int64
 	// ErasedRevision is the highest purge revision whose discarded versions are in neither storage nor log.
 	ErasedRevision int64
+	// IsClusterFull reports that too few voters have space, which is the cause of the NOSPACE alarm.
+	IsClusterFull bool
 }

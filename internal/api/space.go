@@ -1,0 +1,45 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+)
+
+const (
+	// spaceTimeout is below etcdctl's default timeout of 5 s, which would hide the error.
+	spaceTimeout      = 4 * time.Second
+	spacePollInterval = 20 * time.Millisecond
+)
+
+// waitForSpace returns once enough voters have space to accept puts, or fails with the command that frees it. Without
+// it, the last steps of etcd's runbook for NOSPACE would report success and have no effect.
+func (s *maintenanceServer) waitForSpace(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, spaceTimeout)
+	defer cancel()
+	for s.Member.GetUsage().IsClusterFull {
+		select {
+		case <-time.After(spacePollInterval):
+		case <-ctx.Done():
+			return s.newSpaceError()
+		}
+	}
+	return nil
+}
+
+func (s *maintenanceServer) newSpaceError() error {
+	store := s.Backend.GetStore()
+	revision, retention := store.GetRevision(), store.GetPolicy().Retention
+	advice := "To free more, delete keys and then run: revctl purge --all"
+	if store.GetOldestRevision() < revision {
+		advice = fmt.Sprint("To discard all remaining history, which cannot be undone, run: revctl purge --revision ", revision)
+	}
+	if retention > 0 {
+		advice = fmt.Sprintf("Deleted and compacted versions keep their space for --history-retention=%s. %s", retention, advice)
+	}
+	return grpcstatus.Error(codes.FailedPrecondition, "revstore: the quota is still exceeded or the disks are full. "+
+		"Discarded history is freed in the background, and the alarm then clears itself. "+advice)
+}
