@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,6 +35,11 @@ func requireDefragmentAndDisarmEnableWrites(t *testing.T, cluster *testCluster) 
 			return err
 		})
 	}
+	// A put also succeeds in the moment before a cluster that is still full raises the alarm again.
+	require.True(t, slices.ContainsFunc(cluster.members, func(member *localcluster.Member) bool {
+		status, err := operator.Status(cluster.ctx, member.ClientURL)
+		return err == nil && status.DbSize < status.DbSizeQuota
+	}))
 	_, err := operator.AlarmDisarm(cluster.ctx, &clientv3.AlarmMember{})
 	require.NoError(t, err)
 	_, err = operator.Put(cluster.ctx, "key", "")

@@ -1,0 +1,144 @@
+package upgrade
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+)
+
+// mixedCluster is a cluster whose members can run different builds.
+type mixedCluster struct {
+	*localcluster.Cluster
+	t   *testing.T
+	ctx context.Context
+	// linkPath is a symbolic link to the build with which the next member starts.
+	linkPath string
+}
+
+func startMixedCluster(ctx context.Context, t *testing.T, binary string) *mixedCluster {
+	c := &mixedCluster{t: t, ctx: ctx, linkPath: filepath.Join(t.TempDir(), "revstore")}
+	require.NoError(t, os.Symlink(binary, c.linkPath))
+	c.Cluster = clustertest.StartCluster(t,
+		localcluster.Config{Binary: c.linkPath, MemberCount: 3, TLS: true, ExtraFlags: []string{"--history-retention=5s"}})
+	_, err := c.AddMember(ctx, true)
+	require.NoError(t, err)
+	return c
+}
+
+func (c *mixedCluster) newClient(members ...*localcluster.Member) *client.Client {
+	return client.Wrap(clustertest.NewClient(c.t, c.Cluster, members...))
+}
+
+func (c *mixedCluster) waitUntil(description string, isTrue func() bool) {
+	c.t.Helper()
+	for ; !isTrue(); time.Sleep(50 * time.Millisecond) {
+		require.NoError(c.t, context.Cause(c.ctx), "waiting until %s", description)
+	}
+}
+
+// getMetric returns the empty string if member does not answer or lacks the metric.
+func (c *mixedCluster) getMetric(member *localcluster.Member, name string) string {
+	request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, member.MetricsURL+"/metrics", nil)
+	require.NoError(c.t, err)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return ""
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	match := regexp.MustCompile("(?m)^" + name + " (.+)$").FindSubmatch(text)
+	if err != nil || match == nil {
+		return ""
+	}
+	return string(match[1])
+}
+
+// restartMember returns once member serves with binary.
+func (c *mixedCluster) restartMember(member *localcluster.Member, binary string) {
+	c.t.Helper()
+	c.requireNoFailure()
+	require.NoError(c.t, member.Stop())
+	require.NoError(c.t, os.Remove(c.linkPath))
+	require.NoError(c.t, os.Symlink(binary, c.linkPath))
+	require.NoError(c.t, member.Start())
+	c.waitUntilServing(member)
+}
+
+func (c *mixedCluster) waitUntilServing(member *localcluster.Member) {
+	c.t.Helper()
+	c.waitUntil(member.Name+" serves", func() bool {
+		c.requireNoFailure()
+		return c.getMetric(member, "revstore_serving") == "1"
+	})
+}
+
+// restartFromSnapshot is restartMember after sources, which are all other running members, have erased their logs.
+func (c *mixedCluster) restartFromSnapshot(member *localcluster.Member, binary string, sources ...*localcluster.Member) {
+	c.t.Helper()
+	operator := c.newClient(sources...)
+	revision := c.writeRevision(operator)
+	require.NoError(c.t, member.Stop())
+	// A purge of a revision that is about to expire gives watchers nearly the whole window to resume.
+	var purgeRevision int64
+	c.waitUntil("a purge succeeds", func() bool {
+		window, err := operator.GetRetention(c.ctx)
+		if err == nil {
+			purgeRevision, err = operator.Purge(c.ctx, window.OldestRevision+max(revision-window.OldestRevision, 0)/10)
+		}
+		return err == nil
+	})
+	for _, source := range sources {
+		reader := c.newClient(source)
+		c.waitUntil(source.Name+" has erased its log", func() bool {
+			window, _ := reader.GetRetention(c.ctx)
+			return window.GetErasedRevision() >= purgeRevision
+		})
+	}
+	c.restartMember(member, binary)
+	require.Regexp(c.t, "^[1-9]", c.getMetric(member, "revstore_snapshots_installed_total"))
+}
+
+func (c *mixedCluster) writeRevision(writer *client.Client) int64 {
+	c.t.Helper()
+	response, err := writer.Put(c.ctx, "/marker", "")
+	require.NoError(c.t, err)
+	return response.Header.Revision
+}
+
+func (c *mixedCluster) moveLeader(target *localcluster.Member) {
+	c.t.Helper()
+	status, err := target.GetStatus(c.ctx)
+	require.NoError(c.t, err)
+	c.waitUntil(target.Name+" leads", func() bool {
+		leader, err := c.FindLeader(c.ctx)
+		if err == nil && leader != target {
+			_, err = c.newClient(leader).MoveLeader(c.ctx, status.Header.MemberId)
+		}
+		return err == nil
+	})
+}
+
+// requireNoFailure reads the logs, because a member that has diverged repairs itself from the others.
+func (c *mixedCluster) requireNoFailure() {
+	c.t.Helper()
+	for _, member := range c.GetMembers() {
+		log, err := os.ReadFile(member.LogPath)
+		require.NoError(c.t, err)
+		require.NotRegexp(c.t, "hash differs|damaged|malformed", string(log), member.Name)
+		process := member.GetProcess()
+		if process != nil && !process.IsRunning() {
+			require.NoError(c.t, process.DescribeExit())
+		}
+	}
+}
