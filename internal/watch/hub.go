@@ -7,12 +7,11 @@ import (
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
 const (
-	defaultRecentBytes = 64 << 20
-	defaultReplayBytes = 48 << 20
 	// coresPerReplay leaves most cores to the write path, however many watchers lag.
 	coresPerReplay = 8
 	// referenceBytes is the memory that a feed and the eviction queue need to list one event.
@@ -85,8 +84,8 @@ type feedReference struct {
 
 // NewHub returns a hub that needs SetSource before its first stream.
 func NewHub(config Config) *Hub {
-	config.RecentBytes = cmp.Or(config.RecentBytes, defaultRecentBytes)
-	config.ReplayBytes = cmp.Or(config.ReplayBytes, defaultReplayBytes)
+	config.RecentBytes = cmp.Or(config.RecentBytes, membudget.Ample.GetBytes(membudget.RecentEvents))
+	config.ReplayBytes = cmp.Or(config.ReplayBytes, membudget.Ample.GetBytes(membudget.ReplayedEvents))
 	config.ReplayConcurrency = cmp.Or(config.ReplayConcurrency, max(1, runtime.GOMAXPROCS(0)/coresPerReplay))
 	config.TurnBytes = cmp.Or(config.TurnBytes, defaultTurnBytes)
 	if config.MeasureContention == nil {
