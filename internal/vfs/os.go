@@ -91,10 +91,11 @@ func (OS) SyncDirectory(path string) error {
 // GetFreeBytes implements FS.
 func (OS) GetFreeBytes(path string) (int64, error) {
 	var statistics unix.Statfs_t
-	if err := unix.Statfs(path, &statistics); err != nil {
+	err := unix.Statfs(path, &statistics)
+	if err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: path, Err: err}
 	}
-	return int64(statistics.Bavail * uint64(statistics.Bsize)), nil
+	return getAvailableBytes(&statistics), nil
 }
 
 type osFile struct{ *os.File }

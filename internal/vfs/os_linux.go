@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -43,11 +44,16 @@ func (f osFile) runSystemCall(name string, call func(descriptor int) error) erro
 	return nil
 }
 
+// getAvailableBytes uses Frsize, the unit of the block counts. Bsize is the preferred size of a transfer.
+func getAvailableBytes(statistics *unix.Statfs_t) int64 {
+	return int64(statistics.Bavail * uint64(statistics.Frsize))
+}
+
 // GetIdentity implements FS.
 func (OS) GetIdentity(path string) (Identity, error) {
-	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	bootID, err := readBootID("/proc/sys/kernel/random/boot_id")
 	if err != nil {
-		return Identity{}, errors.Join(errors.ErrUnsupported, err)
+		return Identity{}, err
 	}
 	absolutePath, err := filepath.Abs(path)
 	if err != nil {
@@ -61,33 +67,68 @@ func (OS) GetIdentity(path string) (Identity, error) {
 	if err := unix.Stat(resolvedPath, &status); err != nil {
 		return Identity{}, &fs.PathError{Op: "stat", Path: path, Err: err}
 	}
+	mount, err := describeMount(resolvedPath, status.Dev)
+	if err != nil {
+		return Identity{}, err
+	}
 	moveTime, err := getMoveTime(absolutePath, resolvedPath)
 	return Identity{
-		Location: fmt.Sprintf("boot %.36s, device %d, %s, path %s, inode %d",
-			bootID, status.Dev, describeMount(resolvedPath, status.Dev), resolvedPath, status.Ino),
+		Location:   fmt.Sprintf("boot %s, device %d, %s, path %s, inode %d", bootID, status.Dev, mount, resolvedPath, status.Ino),
 		ChangeTime: time.Unix(status.Ctim.Unix()),
 		MoveTime:   moveTime,
 	}, err
 }
 
-// describeMount returns a value that changes when the file system that holds path is mounted again.
-func describeMount(path string, device uint64) string {
+// readBootID returns errors.ErrUnsupported also for an empty file, by which a container runtime masks a path.
+func readBootID(path string) (string, error) {
+	content, err := os.ReadFile(path)
+	bootID := strings.TrimSpace(string(content))
+	if err != nil || bootID == "" {
+		return "", errors.Join(errors.ErrUnsupported, err)
+	}
+	return bootID, nil
+}
+
+// describeMount returns a value that changes when the file system that holds path is mounted again, or
+// errors.ErrUnsupported if there is none.
+func describeMount(path string, device uint64) (string, error) {
 	// ext4 and XFS create a sysfs directory for each mount of a device, and sysfs does not reuse inode numbers.
 	// Unlike a mount id, this also stays the same across the restarts of a container.
-	if target, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(device), unix.Minor(device))); err == nil {
+	target, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(device), unix.Minor(device)))
+	if err == nil {
 		for _, driver := range []string{"ext4", "xfs"} {
 			var status unix.Stat_t
 			if unix.Stat(filepath.Join("/sys/fs", driver, filepath.Base(target)), &status) == nil {
-				return fmt.Sprintf("superblock %d", status.Ino)
+				return fmt.Sprintf("superblock %d", status.Ino), nil
 			}
 		}
 	}
-	// Before Linux 6.8 this is an id that a later mount may reuse.
-	var status unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID_UNIQUE, &status); err != nil {
-		return "unknown mount"
+	var (
+		fileSystem unix.Statfs_t
+		status     unix.Statx_t
+	)
+	err = errors.Join(unix.Statfs(path, &fileSystem), unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID_UNIQUE, &status))
+	if err != nil {
+		return "", errors.Join(errors.ErrUnsupported, err)
 	}
-	return fmt.Sprintf("mount %d", status.Mnt_id)
+	return describeMountID(&fileSystem, &status)
+}
+
+func describeMountID(fileSystem *unix.Statfs_t, status *unix.Statx_t) (string, error) {
+	isEvidence := false
+	// Other file systems may return to a snapshot, with its change times, while mounted: ZFS, Btrfs and remote ones do.
+	switch fileSystem.Type {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.OVERLAYFS_SUPER_MAGIC:
+		// Before Linux 6.8, statx succeeds with no id, or with one that a later mount may reuse.
+		isEvidence = status.Mask&unix.STATX_MNT_ID_UNIQUE != 0
+	case unix.TMPFS_MAGIC:
+		// It has no device that could be mounted again.
+		isEvidence = true
+	}
+	if !isEvidence {
+		return "", errors.ErrUnsupported
+	}
+	return fmt.Sprintf("mount %d", status.Mnt_id), nil
 }
 
 // getMoveTime returns the latest time at which a directory on one of paths was renamed, or a symbolic link on it was

@@ -2,7 +2,11 @@
 
 package vfs
 
-import "errors"
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
 
 // GetIdentity implements FS. Only Linux identifies a mount.
 func (OS) GetIdentity(string) (Identity, error) { return Identity{}, errors.ErrUnsupported }
@@ -10,3 +14,8 @@ func (OS) GetIdentity(string) (Identity, error) { return Identity{}, errors.ErrU
 func (osFile) WriteBack() error { return nil }
 
 func (osFile) trackMapping() (release func(), err error) { return func() {}, nil }
+
+// getAvailableBytes uses Bsize, which on macOS is the unit of the block counts.
+func getAvailableBytes(statistics *unix.Statfs_t) int64 {
+	return int64(statistics.Bavail) * int64(statistics.Bsize)
+}

@@ -7,7 +7,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"runtime"
 	"testing"
 	"time"
 
@@ -151,8 +150,9 @@ func (c *recordingClock) ReadWall() time.Time {
 }
 
 func TestVerificationOnRealFileSystem(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux identifies a mount")
+	_, err := vfs.OS{}.GetIdentity(t.TempDir())
+	if errors.Is(err, errors.ErrUnsupported) {
+		t.Skip("the mount of the temporary directory cannot be identified")
 	}
 	for name, change := range map[string]func(data string) error{
 		"unchanged": nil,
