@@ -1,0 +1,40 @@
+package failuremodes
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/seed"
+	"github.com/voskar-cloud/revstore/internal/status"
+)
+
+func TestRescueOfFullDiskHoldsAcknowledgedWrite(t *testing.T) {
+	c := startCluster(t, 2, time.Hour)
+	leader, survivor := c.findLeader()
+	leader.putValue("key", "value")
+	// The log is preallocated, so it still takes entries, but no checkpoint completes.
+	survivor.disk.SetFreeBytes(0)
+	deleted, err := leader.Delete(c.ctx, "key")
+	require.NoError(t, err)
+	leader.kill()
+
+	stream, err := survivor.SnapshotWithVersion(status.AllowWithoutQuorum(c.ctx))
+	require.NoError(t, err)
+	content, err := io.ReadAll(stream.Snapshot)
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	description, err := backup.Verify(path)
+	require.NoError(t, err)
+	require.NotZero(t, description.LogEntryCount)
+	restored, err := seed.RestoreBackup(path, t.TempDir(), 0)
+	require.NoError(t, err)
+	require.EqualValues(t, deleted.Header.Revision, restored.BackupRevision)
+	require.Zero(t, restored.KeyCount)
+}
