@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"os"
@@ -18,6 +19,7 @@ import (
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
 func startMember(member *localcluster.Member) error { return member.Start() }
@@ -57,6 +59,10 @@ func TestRollingRestartUnderWrites(t *testing.T) {
 
 func TestBareMajoritySurvivesRestartOfEachMember(t *testing.T) {
 	t.Parallel()
+	_, err := vfs.OS{}.GetIdentity(t.TempDir())
+	if errors.Is(err, errors.ErrUnsupported) {
+		t.Skip("the mount of the temporary directory cannot be identified, so no disk is verified")
+	}
 	cluster := startCluster(t, localcluster.Config{MemberCount: 5})
 	majority := cluster.members[:3]
 	cluster.applyToEach((*localcluster.Member).Kill, cluster.members[3:]...)
