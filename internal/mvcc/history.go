@@ -237,6 +237,7 @@ func (s *Store) GetRetention() (*historypb.GetRetentionResponse, error) {
 		OldestRevision:        int64(view.window.oldestRevision),
 		OldestCommitUnixNanos: oldest.CommitUnixNanos,
 		RetentionNanos:        int64(view.summary.policy.Retention),
+		ClusterVersion:        int32(view.summary.clusterVersion),
 	}, nil
 }
 

@@ -30,6 +30,8 @@ type windowRecord struct {
 	OldestTime     time.Time `json:"oldest_time,omitzero"`
 	Revision       int64     `json:"revision"`
 	Time           time.Time `json:"time,omitzero"`
+
+	clusterVersion int32
 }
 
 func (w windowRecord) String() string {
@@ -49,6 +51,7 @@ func (a *app) getWindow(ctx context.Context) (windowRecord, error) {
 		Retention:      time.Duration(response.GetRetentionNanos()).String(),
 		OldestRevision: response.GetOldestRevision(), OldestTime: client.ConvertUnixNanos(response.GetOldestCommitUnixNanos()),
 		Revision: response.GetRevision(), Time: client.ConvertUnixNanos(response.GetCommitUnixNanos()),
+		clusterVersion: max(response.GetClusterVersion(), 1),
 	}, err
 }
 
@@ -70,8 +73,9 @@ type memberStatusRecord struct {
 
 type statusRecord struct {
 	Members []memberStatusRecord `json:"members"`
-	// History is absent if the cluster cannot serve a linearizable read.
-	History windowRecord `json:"history,omitzero"`
+	// History and ClusterVersion are absent if the cluster cannot serve a linearizable read.
+	History        windowRecord `json:"history,omitzero"`
+	ClusterVersion int32        `json:"cluster_version,omitempty"`
 }
 
 func (a *app) newStatusCommand() *cobra.Command {
@@ -98,7 +102,8 @@ func (a *app) newStatusCommand() *cobra.Command {
 			}
 			text := formatTableRows([]string{"NAME", "ID", "ENDPOINT", "ROLE", "REVISION", "TERM", "DISK", "PROBLEMS"}, rows)
 			if windowErr == nil {
-				return a.printResult(record, text+record.History.String()+"\n")
+				record.ClusterVersion = record.History.clusterVersion
+				return a.printResult(record, fmt.Sprintf("%s%s\nThe cluster version is %d.\n", text, record.History, record.ClusterVersion))
 			}
 			if errors.Is(windowErr, context.DeadlineExceeded) {
 				windowErr = fmt.Errorf("no linearizable read within %s: no majority of the members is reachable and able to vote", a.client.RequestTimeout)
