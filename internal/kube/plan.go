@@ -1,7 +1,6 @@
 package kube
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -246,16 +245,7 @@ func (p *Plan) setSource(ctx context.Context, step *Step, source *entry) error {
 	}
 	if !source.isTerminating() {
 		step.source = source
-		if source.object == nil || step.deletionRevision == 0 || !step.isModified {
-			return nil
-		}
-		latest, err := p.store.findLastVersion(ctx, step.Key, 0, func(version *Object) bool {
-			return !version.IsTerminating() && isSameObject(version.metadata.GetUID(), step.sourceUID)
-		})
-		if latest != nil && !bytes.Equal(latest.value, source.Value) {
-			step.latest = latest
-		}
-		return err
+		return nil
 	}
 	nextRevision := source.ModRevision
 	options := client.ListOptions{MaxRevision: step.readRevision, WithValues: true, PageSize: searchPageSize}

@@ -1,11 +1,13 @@
 package kube
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 )
@@ -22,6 +24,28 @@ var recreationEdits = map[string]func(*evaluation, *Step, *document){
 	"jobs":                 (*evaluation).keepProgress,
 	"poddisruptionbudgets": (*evaluation).invalidateBudget,
 	"resourceclaims":       (*evaluation).releaseDevices,
+}
+
+// readLatestVersions sets latest for each step that recreates an object from an earlier version than its last.
+func (s *Store) readLatestVersions(ctx context.Context, steps []*Step) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentRequests)
+	for _, step := range steps {
+		if step.live != nil || step.source.getObject() == nil || !step.isModified || step.isLatestRead {
+			continue
+		}
+		group.Go(func() error {
+			latest, err := s.findLastVersion(ctx, step.Key, 0, func(version *Object) bool {
+				return !version.IsTerminating() && isSameObject(version.metadata.GetUID(), step.sourceUID)
+			})
+			if latest != nil && !bytes.Equal(latest.value, step.source.Value) {
+				step.latest = latest
+			}
+			step.isLatestRead = err == nil
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 // recreateObject returns the value for a step whose key is absent, or nil if the source needs no edit.

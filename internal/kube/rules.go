@@ -98,9 +98,11 @@ func (p *Plan) newEvaluation() *evaluation {
 
 func (p *Plan) evaluateSteps(ctx context.Context, steps []*Step) error {
 	steps = slices.DeleteFunc(slices.Clone(steps), func(step *Step) bool { return step.isFinal })
-	err := p.store.readLiveVersions(ctx, steps)
 	e := p.newEvaluation()
-	e.err = err
+	e.err = p.store.readLiveVersions(ctx, steps)
+	if e.err == nil {
+		e.err = p.store.readLatestVersions(ctx, steps)
+	}
 	for _, step := range steps {
 		e.live[step.Key] = step.live
 		if step.source == nil && step.live != nil {

@@ -46,10 +46,12 @@ type Step struct {
 	sourceUID types.UID
 	ownerUIDs []types.UID
 	// deletionRevision is that of the key's last deletion after readRevision, or zero. isModified is true if the key may
-	// also have been put after readRevision. latest is then the object's last version before its deletion began, or nil.
+	// also have been put after readRevision.
 	deletionRevision int64
 	isModified       bool
-	latest           *Object
+	// latest is the last version of an absent object before its deletion began, or nil if that is the source.
+	latest       *Object
+	isLatestRead bool
 	// isLastVersion is true if readRevision was chosen as the last one before the deletion.
 	isLastVersion bool
 	// cascadeOwner is set for a key outside the selection, and names the selected object with which it was deleted.

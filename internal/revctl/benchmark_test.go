@@ -76,11 +76,14 @@ func writeAll(b *testing.B, connection *clientv3.Client, count int, newOperation
 // 10 minutes at 2,000 writes/s.
 func loadStore(b *testing.B, connection *clientv3.Client, objectCount int) (since string) {
 	newNamespacePut := func(index int) clientv3.Op {
-		namespace := &corev1.Namespace{ObjectMeta: metav1.ObjectMeta{Name: fmt.Sprint("team-", index)}}
+		namespace := &corev1.Namespace{ObjectMeta: kubetest.NewMetadata(fmt.Sprint("team-", index))}
+		namespace.Namespace = metav1.NamespaceNone
 		return clientv3.OpPut("/registry/namespaces/"+namespace.Name, kubetest.Encode(namespace))
 	}
 	writeAll(b, connection, objectCount/objectsPerNamespace, newNamespacePut)
 	writeAll(b, connection, objectCount, func(index int) clientv3.Op { return newBenchmarkPut(index, 0) })
+	deletedKeys := []string{"/registry/configmaps/team-1/object-10002", "/registry/namespaces/team-2"}
+	writeAll(b, connection, len(deletedKeys), func(index int) clientv3.Op { return clientv3.OpDelete(deletedKeys[index]) })
 	since = time.Now().Format(time.RFC3339Nano)
 	const stride = 1_000_003 // A prime, which spreads the updates over all namespaces.
 	writeAll(b, connection, objectCount*6/10, func(index int) clientv3.Op { return newBenchmarkPut(index*stride%objectCount, 1) })
@@ -118,6 +121,8 @@ func BenchmarkLargeStore(b *testing.B) {
 		{"UnknownName", "get absent", "not found", nil},
 		{"Changes", "changes -n team-7 --since " + since, "metadata.labels.version", nil},
 		{"PlanNamespace", "restore ns/team-7 --dry-run --at " + since, " update, 1 unchanged", nil},
+		{"PlanOldObjectUndelete", "undelete cm/object-10002 -n team-1 --dry-run", "Plan: ", nil},
+		{"PlanOldNamespaceUndelete", "undelete ns/team-2 --dry-run", "Plan: 1 create", nil},
 		{"UndeleteNamespace", "undelete ns/team-0 --wait 0", "Applied 10001 changes", deleteNamespace},
 		{"RestoreNamespace", "restore ns/team-0 --wait 0 --at " + since, "Applied 10000 changes", updateNamespace},
 	} {
