@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"pgregory.net/rapid"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -80,22 +79,29 @@ func TestMeasureRangeIsLowerBoundAndExactWithoutLimit(t *testing.T) {
 	for index, prefix := range []string{"c", "a", "b"} {
 		f.putKeys(prefix, 50, strings.Repeat(prefix, 500*index), 0)
 	}
-	rapid.Check(t, func(t *rapid.T) {
-		request := &pb.RangeRequest{
-			Key: []byte("a"), RangeEnd: []byte("z"), Limit: rapid.Int64Range(0, 200).Draw(t, "limit"),
-			KeysOnly: rapid.Bool().Draw(t, "keysOnly"), MinModRevision: rapid.Int64Range(0, 4).Draw(t, "minModRevision"),
-			SortTarget: pb.RangeRequest_SortTarget(rapid.IntRange(0, 4).Draw(t, "sortTarget")),
-			SortOrder:  pb.RangeRequest_SortOrder(rapid.IntRange(0, 2).Draw(t, "sortOrder")),
+	var requests []*pb.RangeRequest
+	for _, limit := range []int64{0, 1, 42, 50, 100, 149, 150, 200} {
+		for target := range pb.RangeRequest_VALUE + 1 {
+			for order := range pb.RangeRequest_DESCEND + 1 {
+				for variant := range int64(4) {
+					requests = append(requests, &pb.RangeRequest{
+						Key: []byte("a"), RangeEnd: []byte("z"), Limit: limit, SortTarget: target, SortOrder: order,
+						KeysOnly: variant%2 == 1, MinModRevision: variant / 2 * 3,
+					})
+				}
+			}
 		}
+	}
+	for _, request := range requests {
 		budget := &byteBudget{mvcc.MaxResponseBytes}
 		measuredBytes, err := f.MeasureRange(request, mvcc.MaxResponseBytes, budget)
 		require.NoError(t, err)
 		_, err = f.VisitRange(request, budget, func(*kv.KeyValue) {})
 		require.NoError(t, err)
 		reservedBytes := mvcc.MaxResponseBytes - budget.remainingBytes
-		require.LessOrEqual(t, measuredBytes, reservedBytes)
+		require.LessOrEqual(t, measuredBytes, reservedBytes, "%v", request)
 		if request.Limit == 0 {
-			require.Equal(t, reservedBytes, measuredBytes)
+			require.Equal(t, reservedBytes, measuredBytes, "%v", request)
 		}
-	})
+	}
 }

@@ -21,6 +21,8 @@ func (s *Store) MeasureRange(request *pb.RangeRequest, maxBytes int, meter stora
 	query.Filter, query.Limit, query.WithValues = getRevisionFilter(request), getLimit(request), sortsValues || !request.KeysOnly
 	if !stopsAtLimit(request) {
 		query.Limit = getSortBatchSize(request)
+	} else if !isKeyOrder(request) {
+		query.Limit++ // The key after the limit is sorted too.
 	}
 	var selectionBytes, outputBytes int
 	var keyCount int64
@@ -33,7 +35,7 @@ func (s *Store) MeasureRange(request *pb.RangeRequest, maxBytes int, meter stora
 		if keyCount > getLimit(request) {
 			outputBytes = 0 // The sort decides which keys are returned.
 		}
-		isOutputCertain := stopsAtLimit(request) || request.Limit <= 0
+		isOutputCertain := isKeyOrder(request) || request.Limit <= 0
 		return selectionBytes <= maxBytes && (!isOutputCertain || selectionBytes+outputBytes <= maxBytes)
 	})
 	return selectionBytes + outputBytes, err
