@@ -83,23 +83,3 @@ func (s *leaseServer) receiveRenewals(stream pb.Lease_LeaseKeepAliveServer, pend
 		}()
 	}
 }
-
-func (s *leaseServer) LeaseTimeToLive(
-	ctx context.Context, request *pb.LeaseTimeToLiveRequest,
-) (*pb.LeaseTimeToLiveResponse, error) {
-	if err := s.prepareRead(ctx, false); err != nil {
-		return nil, err
-	}
-	return s.Backend.GetStore().GetLease(request), nil
-}
-
-func (s *leaseServer) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
-	if err := s.prepareRead(ctx, false); err != nil {
-		return nil, err
-	}
-	response := &pb.LeaseLeasesResponse{Header: s.newHeader()}
-	for _, id := range s.Backend.GetStore().ListLeases() {
-		response.Leases = append(response.Leases, &pb.LeaseStatus{ID: int64(id)})
-	}
-	return response, nil
-}

@@ -184,6 +184,23 @@ func TestStalledClientStaysConnectedWhileNoOneWaits(t *testing.T) {
 	waitForMetric(t, registry, "revstore_message_memory_bytes", 0)
 }
 
+func TestKeysOfLeaseAreChargedUntilTheyAreSent(t *testing.T) {
+	const keyCount, keyBytes = 10, 100 << 10
+	registry := prometheus.NewRegistry()
+	server := startTestServer(t, api.Config{Registry: registry})
+	lease, err := server.client.Grant(server.ctx, 3600)
+	require.NoError(t, err)
+	for index := range keyCount {
+		_, err = server.client.Put(server.ctx, strings.Repeat(fmt.Sprint(index), keyBytes), "", clientv3.WithLease(lease.ID))
+		require.NoError(t, err)
+	}
+	cancel, _, err := server.stallResponse(t, pb.Lease_LeaseTimeToLive_FullMethodName, &pb.LeaseTimeToLiveRequest{ID: int64(lease.ID), Keys: true})
+	require.NoError(t, err)
+	require.Greater(t, getMetricSum(registry, "revstore_message_memory_bytes"), keyCount*keyBytes)
+	cancel()
+	waitForMetric(t, registry, "revstore_message_memory_bytes", 0)
+}
+
 // slowConnection reads about 1.5 MB/s.
 type slowConnection struct{ net.Conn }
 

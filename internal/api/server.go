@@ -127,7 +127,7 @@ func NewServer(config Config) *Server {
 	keys.registerService(server, interceptor.metrics)
 	deltapb.RegisterDeltaServer(server, &deltaServer{interceptor: interceptor, keys: keys, pacer: &watches.pacer})
 	pb.RegisterWatchServer(server, watches)
-	pb.RegisterLeaseServer(server, &leaseServer{service: base})
+	(&leaseServer{service: base}).registerService(server, interceptor.metrics)
 	pb.RegisterClusterServer(server, &clusterServer{service: base})
 	pb.RegisterMaintenanceServer(server, &maintenanceServer{service: base})
 	newHistoryServer(base, watches).registerService(server, interceptor.metrics)

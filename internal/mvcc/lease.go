@@ -43,6 +43,24 @@ func (s *Store) GetLease(request *pb.LeaseTimeToLiveRequest) *pb.LeaseTimeToLive
 	return response
 }
 
+// CountLeaseKeys returns the number of keys that are attached to a lease.
+func (s *Store) CountLeaseKeys(id kv.LeaseID) int {
+	s.leases.mutex.RLock()
+	defer s.leases.mutex.RUnlock()
+	l := s.leases.byID[id]
+	if l == nil {
+		return 0
+	}
+	return len(l.keys)
+}
+
+// CountLeases returns the number of leases.
+func (s *Store) CountLeases() int {
+	s.leases.mutex.RLock()
+	defer s.leases.mutex.RUnlock()
+	return len(s.leases.byID)
+}
+
 // ListLeases returns the ids of all leases in ascending order.
 func (s *Store) ListLeases() []kv.LeaseID {
 	ids := s.leases.listIDs()

@@ -1,0 +1,60 @@
+package api
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/storage"
+)
+
+// leaseEntryOverheadBytes approximates the memory of a listed key or lease, apart from its encoding.
+const leaseEntryOverheadBytes = 64
+
+// registerService registers the service, with handlers that can return a response together with its memory reservation.
+func (s *leaseServer) registerService(server *grpc.Server, metrics *requestMetrics) {
+	description := pb.Lease_ServiceDesc
+	replaceHandler(s.service, &description, metrics, pb.Lease_LeaseTimeToLive_FullMethodName, s.handleTimeToLive)
+	replaceHandler(s.service, &description, metrics, pb.Lease_LeaseLeases_FullMethodName, s.handleLeases)
+	server.RegisterService(&description, s)
+}
+
+func (s *leaseServer) handleTimeToLive(ctx context.Context, request *pb.LeaseTimeToLiveRequest) (any, error) {
+	return s.serveRead(ctx, func(budget *reservation) (any, error) {
+		store := s.Backend.GetStore()
+		if !request.Keys {
+			return store.GetLease(request), nil
+		}
+		return buildLeaseResponse(budget, store.CountLeaseKeys(kv.LeaseID(request.ID)), func() proto.Message { return store.GetLease(request) })
+	})
+}
+
+func (s *leaseServer) handleLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (any, error) {
+	return s.serveRead(ctx, func(budget *reservation) (any, error) {
+		store := s.Backend.GetStore()
+		return buildLeaseResponse(budget, store.CountLeases(), func() proto.Message {
+			response := &pb.LeaseLeasesResponse{Header: s.newHeader()}
+			for _, id := range store.ListLeases() {
+				response.Leases = append(response.Leases, &pb.LeaseStatus{ID: int64(id)})
+			}
+			return response
+		})
+	})
+}
+
+// buildLeaseResponse charges budget for build, which sorts and returns entryCount keys or leases.
+func buildLeaseResponse(budget *reservation, entryCount int, build func() proto.Message) (any, error) {
+	err := budget.AddWork(entryCount * storage.VersionWork)
+	if err != nil {
+		return nil, err
+	}
+	response := build()
+	if !budget.Reserve(entryCount*leaseEntryOverheadBytes + 2*proto.Size(response)) { // Decoded and encoded.
+		return nil, mvcc.ErrBudgetExceeded
+	}
+	return response, nil
+}
