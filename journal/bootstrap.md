@@ -85,3 +85,4 @@ The agent keeps its blocking loops and runs as a coroutine on an injected clock,
 ## One port for gRPC and HTTP
 
 kubeadm fetches `/version` from the client URL. grpc-go's `ServeHTTP` would serve both, but bypasses its own transport. Sniffing the first HTTP/2 header block means answering with SETTINGS before knowing the server, and hiding the extra acknowledgement from it. We route on what the handshake already says: gRPC clients offer only `h2`, and HTTP clients also offer `http/1.1`. Those go to `net/http`, which passes any gRPC request to `ServeHTTP`, so an unusual client is slower but works. Without that offer, the first three bytes decide. The one client that fails is plain HTTP with HTTP/2 prior knowledge, or with `h2` as its only offer.
+- One failure in the next 65,000 was a bug of the harness. It confused a machine number with a Raft id, requested one removal twice, and then wiped one of two remaining voters.

@@ -134,5 +134,5 @@ func (c *cluster) canAdd() bool {
 
 func (c *cluster) canRemove(m *member) bool {
 	remainingCount := c.countStableVoters() - 1
-	return c.canLoseData(nil, remainingCount) && 2*len(c.faults.wrongClockIDs) < remainingCount && !slices.Contains(c.faults.leavingIDs, m.id)
+	return c.canLoseData(nil, remainingCount) && 2*len(c.faults.wrongClockIDs) < remainingCount && !slices.Contains(c.faults.leavingIDs, m.raftID)
 }
