@@ -40,6 +40,8 @@ type ListOptions struct {
 	MaxRevision int64
 	// KeyContains, if not empty, omits the keys that do not contain it. The server applies it.
 	KeyContains string
+	// DeletionsOnly omits all other versions. A member of an earlier release ignores it.
+	DeletionsOnly bool
 	// WithValues loads each version's value, and WithPrevious the value that it replaced.
 	WithValues   bool
 	WithPrevious bool
@@ -52,14 +54,15 @@ type ListOptions struct {
 func (c *Client) ListVersions(ctx context.Context, keys Keys, options ListOptions) iter.Seq2[*historypb.Version, error] {
 	return func(yield func(*historypb.Version, error) bool) {
 		request := &historypb.ListVersionsRequest{
-			Key:          []byte(keys.Key),
-			RangeEnd:     []byte(keys.RangeEnd),
-			MinRevision:  options.MinRevision,
-			MaxRevision:  options.MaxRevision,
-			KeyContains:  []byte(options.KeyContains),
-			WithValues:   options.WithValues,
-			WithPrevious: options.WithPrevious,
-			Limit:        options.PageSize,
+			Key:           []byte(keys.Key),
+			RangeEnd:      []byte(keys.RangeEnd),
+			MinRevision:   options.MinRevision,
+			MaxRevision:   options.MaxRevision,
+			KeyContains:   []byte(options.KeyContains),
+			DeletionsOnly: options.DeletionsOnly,
+			WithValues:    options.WithValues,
+			WithPrevious:  options.WithPrevious,
+			Limit:         options.PageSize,
 		}
 		for {
 			page, err := sendRequest(ctx, c, c.history.ListVersions, request, maxReadAttempts)

@@ -172,7 +172,7 @@ func (p *Plan) listChangedKeys(
 	if byDeletion {
 		minRevision = max(revision, 1)
 	}
-	options := client.ListOptions{MinRevision: minRevision}
+	options := client.ListOptions{MinRevision: minRevision, DeletionsOnly: byDeletion}
 	if !isNamed {
 		options.PageSize = versionPageSize
 	}

@@ -23,7 +23,7 @@ const (
 	maxPageVersionCount     = 10_000
 	maxPageBytes            = 4 << 20
 	maxPageScanCount        = 100_000
-	// maxPageRevisionSpan applies with key_contains, because the engine skips other keys' events without a visit.
+	// maxPageRevisionSpan applies with a filter, because the engine skips the other events without a visit.
 	maxPageRevisionSpan = 250_000
 )
 
@@ -81,7 +81,7 @@ func (s *Store) ListVersions(request *historypb.ListVersionsRequest, budget Budg
 	if err == nil && len(page.position.nextKey) == 0 {
 		err = page.addChanges()
 	}
-	if err == nil && !page.hasMore && request.MinRevision == 0 {
+	if err == nil && !page.hasMore && request.MinRevision == 0 && !request.DeletionsOnly {
 		err = page.addPredatingVersions()
 	}
 	err = cmp.Or(err, page.err)
@@ -123,17 +123,18 @@ func (p *versionPage) addChanges() error {
 	start := p.position
 	minRevision := max(kv.Revision(p.request.MinRevision), p.window.oldestRevision+1)
 	pageMinRevision := minRevision
-	if len(p.request.KeyContains) > 0 {
+	if len(p.request.KeyContains) > 0 || p.request.DeletionsOnly {
 		pageMinRevision = max(minRevision, start.revision-maxPageRevisionSpan)
 	}
 	err := p.ScanEvents(storage.EventQuery{
-		Keys:         p.keys,
-		KeyContains:  p.request.KeyContains,
-		MinRevision:  pageMinRevision,
-		MaxRevision:  start.revision,
-		Descending:   true,
-		BeforeKey:    start.lastKey,
-		WithPrevious: p.request.WithPrevious,
+		Keys:          p.keys,
+		KeyContains:   p.request.KeyContains,
+		DeletionsOnly: p.request.DeletionsOnly,
+		MinRevision:   pageMinRevision,
+		MaxRevision:   start.revision,
+		Descending:    true,
+		BeforeKey:     start.lastKey,
+		WithPrevious:  p.request.WithPrevious,
 	}, func(header *kv.RevisionHeader, event *kv.Event) bool {
 		if header.Revision != p.position.revision {
 			p.position = pageToken{revision: header.Revision}

@@ -88,6 +88,15 @@ func TestFilteredListVersionsContinuesAcrossRevisionSpans(t *testing.T) {
 	require.Equal(t, 2, pageCount)
 }
 
+func TestListVersionsPagesThroughDeletionsOnly(t *testing.T) {
+	f := newFixture(t)
+	f.write(newPut("a", ""), newPut("c", ""))
+	f.write(newDelete("a", ""), newPut("b", ""), newDelete("c", ""))
+	f.write(newPut("a", ""))
+	request := &historypb.ListVersionsRequest{Key: []byte{0}, RangeEnd: []byte{0}, DeletionsOnly: true, Limit: 1}
+	require.Equal(t, []string{"c@3 OPERATION_DELETE", "a@3 OPERATION_DELETE"}, f.listVersions(request, func() {}))
+}
+
 func (f *fixture) resolveTime(offset time.Duration) (int64, error) {
 	query := &historypb.ResolveTimeRequest_UnixNanos{UnixNanos: startTime.Add(offset).UnixNano()}
 	response, err := f.ResolveTime(&historypb.ResolveTimeRequest{Query: query})
