@@ -44,6 +44,29 @@ The benchmark's source does not verify files, so it understates the gain. One fi
 Across machines, during the storm, 3.1 GB took 19.3 s: 83% of the rate of a plain TCP stream between the same pair. The source is not
 chosen by its speed, and one transfer of ten took 81 s from a member with a slow link.
 
+## The first byte of a large file
+
+The source verified a file's SHA-256 before its first byte, and again for each retry, while the receiver gives up after 5 s of silence. The index file
+grows with the store: 273 MB for 10 million keys. From the page cache it is hashed in 0.2 s, which is why no earlier run failed.
+
+| Option | Verdict |
+|---|---|
+| A timeout in proportion to the size, or empty frames as a keepalive | Rejected on paper. Released receivers have the fixed timeout, and refuse empty frames |
+| Hash while sending, and withhold the last chunk on a mismatch | Rejected on paper. The receiver keeps the damaged prefix, and could complete it from a healthy source |
+| Hash all files before the manifest | Rejected on paper. It moves the problem to the manifest's timeout |
+| **Verify each block of the index by its own checksum** | Chosen. No unverified byte leaves, and the protocol is unchanged. The engine remembers the offsets of the blocks, so a resumed request reads nothing before its own block |
+
+A transfer of those 10 million keys (860 MB) over loopback, with the source's reads limited to emulate a disk without a page cache, one run each:
+
+| Disk, MB/s | Whole file first (a0e6e88) | Block by block |
+|--:|---|---|
+| 125 | 13.7 s | 11.5 s |
+| 50 | Fails at the index file | 28.6 s |
+| 20 | Not run | 71.6 s |
+
+Without a limit, the first MiB of the index takes 1.3 ms instead of 215. Log and packed files keep the whole-file check, because their size does not grow
+with the store. By calculation, four of them exceed the timeout on a disk below about 13 MB/s, unless the page cache keeps them for the retry.
+
 ## After the transfer
 
 Applying a second of storm takes about a quarter of a second, and copying its files a hundredth. So a transfer that took 3 s or

@@ -187,7 +187,7 @@ A revision must reach the client as one gRPC message, unless the client asked fo
 | Fragments only | Does not help the clients that matter |
 | Compress it in memory | A constant factor, and none for encrypted values |
 | A mapped temporary file | Needs the disk space for each watcher, and gRPC does not report when it drops the buffers of a broken connection |
-| **Buffers that read on demand** | Chosen. One pass measures parts of 128 KiB. Each part is a `mem.Buffer` that reads its events again when gRPC's writer asks for its bytes |
+| Buffers that read on demand | Chosen first, and replaced below. One pass measures parts of 128 KiB. Each part is a `mem.Buffer` that reads its events again when gRPC's writer asks for its bytes |
 
 One member on 8 contended cores, one run each:
 
@@ -196,4 +196,50 @@ One member on 8 contended cores, one run each:
 | Built in memory (5eb274d) | 293, 8,630 | 30, 13 |
 | Read on demand | 329, 389 | 24, 21 |
 
-The price is a second decoding, which watchers do not share, and an unusual error path: `ReadOnlyData` cannot fail. If the revision expires in between, the part is filled with zeros, which no protobuf parser accepts, so a client never sees half a revision. Holding a view instead would let a stalled client block expiry and purges. The design does not depend on the order in which gRPC asks for parts; only its speed does.
+That version (a0e6e88) had three faults. `ReadOnlyData` cannot fail, so after an error it returned zeros to make the client's parser fail. It ran in gRPC's connection writer, so a slow disk stopped every stream of the connection: in a test, a Put on it timed out. And each watcher measured the revision for itself.
+
+### Writing one message in parts
+
+| Option | Verdict |
+|---|---|
+| Build it once in memory under a budget, and end clients that pause | Rejected on paper. One response can be 2 GiB. Ending the stream frees nothing, because gRPC queues the trailers behind the data |
+| Read ahead on another goroutine for the lazy buffers | Rejected on paper. The writer still waits when the disk is slower than the network, and still has no error path |
+| Complete a failed message with padding and `fragment`, then send the compacted error | Rejected on paper. clientv3 would cope, but a client that did not ask for fragments would apply half a revision |
+| **Call the transport stream's `Write` for each part** | Chosen. HTTP/2 does not care where a message is cut, and `Write` waits for the stream's flow control. The stream's own goroutine reads, and returns an ordinary status |
+
+`Write` is exported, but its options type is internal to gRPC, so the call uses reflection. The tests of package `api` fail if a gRPC upgrade changes it. Such a message bypasses gRPC's compressors and stats handlers. After an error the trailers carry the cause, though grpc-go's client reports the truncated message instead. No view is held between parts, because a stalled client would block expiry and purges.
+
+Two more faults showed only when we measured with paused clients. A revision just below 8 MiB stays in its feed, and each watcher held a whole response, a full copy if it allowed fragments. It is now sent in parts too, from the feed until that evicts it and then from storage. And with a separate measurement for each watcher, nobody received a byte until all had finished, so they now share one.
+
+One member with `GOMAXPROCS=8` on a busy host, values of 2 KiB with `prev_kv`, one reading client, one run each:
+
+| Deleted keys | Paused clients | Version | Delivered after, s | Peak anonymous memory, MB |
+|--:|--:|---|--:|--:|
+| 3,000 | 200, with fragments | a0e6e88 | 0.4 | 1,281 |
+| | | Parts from the feed | 0.1 | 109 |
+| 30,000 | 100 | a0e6e88 | Not within 25 | 125 |
+| | | Written in parts (4be7630) | Not within 25 | 140 |
+| | | Shared measurement | 1.0 | 137 |
+| 300,000 | 100 | The same | 5.9 | 261 |
+| 30,000 | 1,000 | The same | 3.6 | 449 |
+
+Clients that do read still decode the parts separately.
+
+## Reads outside Poll
+
+`Poll` slept for the throttle, up to 100 ms, and then waited for a slot and for the disk. clientv3 puts many watchers on one stream, so a current watcher waited for all of that at every turn of a lagging one.
+
+| Option | Verdict |
+|---|---|
+| Return the throttle's deadline, and only try to take a slot | Rejected on paper. The read itself still blocks, and watchers that do not queue cannot share reads |
+| A goroutine for each lagging watcher | Rejected on paper. A stream with 100,000 watchers that stops reading would hold 100,000 results |
+| **One background read for each stream** | Chosen. `Poll` starts it, and a later `Poll` takes the result. The simulation schedules the read as a seeded step |
+
+The pacer's delay ends when a read does. Otherwise a busy current watcher would limit a lagging one to one read in 10 or 20 ms.
+
+The hand-off has no measurable cost. `revbench scenario catch-up` with one member, `GOMAXPROCS=4` and 80,000 events, three alternating runs on a busy host:
+
+| Version | One watcher is current after, s | Ten, s |
+|---|---|---|
+| a0e6e88 | 0.71, 0.73, 0.65 | 3.8, 3.0, 4.0 |
+| Background reads | 0.85, 0.65, 0.51 | 3.5, 3.0, 2.7 |

@@ -86,3 +86,34 @@ Three attempts to lower the cost per delivery left the pacer as it was. Storm wi
 What remains per send is gRPC's hand-off to its writer and the kernel's TCP path. Removing the former means writing HTTP/2 frames ourselves.
 
 The broadcast through the etcd API, on the same host and commit, has a delivery p99 of 13 ms at 6,000 writes/s, 18 ms at 8,000 and 51 ms at 10,000 (one run; 28 ms at 8,000 in another). Its path on the member is unchanged, so the difference from the earlier failure at 8,000/s lies in the generator, the write path or the host; we did not separate them.
+
+## Revisions that are published without events
+
+Apply keeps no events of a revision above 8 MiB. The hub did not know its keys, so it emptied every feed and sent every watcher to storage.
+
+| Option | Verdict |
+|---|---|
+| Publish the lowest and highest key | Rejected on paper. Two range deletes, or the keys of a lease, can span every watcher |
+| Publish all keys, or a bounded set of ranges | Rejected on paper. The first has no bound, and the second is inexact for scattered keys |
+| Scan the revision once in the background | Rejected on paper. No watcher could pass that revision until the scan ends |
+| **Apply announces each key as it writes it** | Chosen. It is the tree lookup that a published event costs anyway. It is exact, and needs memory only for each touched feed. A feed that is created between an announcement and its `Publish` counts as touched |
+
+Prefix watchers on 100 streams, one member with `GOMAXPROCS=8` on a busy host, one run each:
+
+| Case | Version | 10,000 watchers, s | 100,000, s |
+|---|---|--:|--:|
+| An unrelated deletion of 20 MB, then 10,000 watched puts | a0e6e88 | 16.9 | |
+| | Announced keys | 0.9 | 0.7 |
+| The same puts without the deletion | | 1.0 | 0.9 |
+| One deletion of a key of every watcher | Announced keys | 11.0 | 19% after 25 |
+| | And short key orders | 1.4 | 21.4 |
+
+In the last case each watcher must read storage. Two thirds of the CPU decoded the newest part of the log, which had no key order until it reached 1 MiB. Orders of 128 and 16 KiB now cover it. What remains is about 0.2 ms for each watcher, on one read slot.
+
+## Events that retained their commands
+
+An event's key and value were slices of its log entry, but only their lengths were charged. With 5,000 transactions of a watched counter and an unwatched value of 512 KiB, a member held 2,944 MiB against a bound of 64.
+
+Charging the whole entry would need no copy, but unwatched writes would then evict everybody's events, and the hub cannot see what else shares an entry's buffer. So the hub copies the key and value of a watched put, and the member holds 30 MiB. A deletion and a compare-and-swap that was sent as a delta need no copy: the value has its own buffer, and the key is the previous version's. Creations and encrypted values pay one copy, whose cost we did not measure separately.
+
+The storm with one member, `GOMAXPROCS=4`, 20,000 objects, 4,000 writes/s and 500 streams, in three alternating runs on a busy host, took 303, 294 and 305 µs of CPU per write before these changes and [those to lagging watchers](watch-catch-up.md#reads-outside-poll), and 298, 281 and 314 µs afterwards.

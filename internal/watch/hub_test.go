@@ -48,10 +48,14 @@ func (m *stateMachine) AcquireWatchView() (storage.View, kv.Revision) {
 func (m *stateMachine) applyOperations(operations ...*pb.RequestOp) weak.Pointer[byte] {
 	command, err := m.store.EncodeWriteTxn(&pb.TxnRequest{Success: operations})
 	require.NoError(m.t, err)
-	m.index++
-	_, err = m.store.Apply([]mvcc.Batch{{Index: m.index, Commands: [][]byte{command}}})
-	require.NoError(m.t, err)
+	m.applyCommand(command)
 	return weak.Make(&command[0])
+}
+
+func (m *stateMachine) applyCommand(command []byte) {
+	m.index++
+	_, err := m.store.Apply([]mvcc.Batch{{Index: m.index, Commands: [][]byte{command}}})
+	require.NoError(m.t, err)
 }
 
 func newPut(key string, valueBytes int) *pb.RequestOp {

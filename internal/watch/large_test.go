@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/watch"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -94,6 +95,22 @@ func TestLargeRevisionThatExpiresWhileItIsSentFails(t *testing.T) {
 	store.discardBefore(3)
 	_, err := response.Decode()
 	require.ErrorContains(t, err, "replay revision 2: the oldest retained revision became 3")
+}
+
+// Without a history window, a compaction at a revision removes the previous versions from its events.
+func TestLargeRevisionThatShrinksWhileItIsSentFails(t *testing.T) {
+	machine := newStateMachine(t)
+	machine.applyCommand(mvcc.EncodePolicy(mvcc.Policy{Retention: 0}))
+	machine.applyOperations(newPut("a1", 1<<20), newPut("a2", 1<<20))
+	machine.applyOperations(newPrefixDeletion("a"))
+	stream := machine.openStream(watch.StreamOptions{})
+	stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), RangeEnd: []byte("b"), StartRevision: 3, PrevKv: true})
+	stream.pollWithoutWaiting()
+	<-stream.GetReadDoneChannel()
+	response := stream.pollLargeResponse()
+	machine.applyCommand(mvcc.EncodeCompact(&pb.CompactionRequest{Revision: 3}))
+	_, err := response.Decode()
+	require.ErrorContains(t, err, "replay revision 3: its size changed")
 }
 
 func TestWatchersShareTheMeasurementOfALargeRevision(t *testing.T) {

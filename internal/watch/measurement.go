@@ -18,10 +18,11 @@ func (s *Stream) startMeasurement(read *storageRead) {
 
 func (h *Hub) runMeasurement(cursor *largeRevision) {
 	var err error
-	sizeBytes, isLast := 0, false
+	sizeBytes := 0
 	reads := h.endMeasurement(cursor.partsKey, false)
 	for reads == nil {
 		var part []byte
+		var isLast bool
 		part, isLast, err = cursor.encodePart()
 		sizeBytes += len(part)
 		reads = h.endMeasurement(cursor.partsKey, isLast || err != nil)

@@ -35,7 +35,7 @@ type dataFile struct {
 	nextMarkOffset int64
 	// lastHeader is the header of the last record. Only the writer reads it before the file is sealed.
 	lastHeader kv.RevisionHeader
-	// keyOrders maps the first address of a span to its *keyOrder.
+	// keyOrders maps the start and end address of a span to its *keyOrder.
 	keyOrders sync.Map
 
 	// table is set only in a packed file. In a log file, a record's offset is its address minus start.
