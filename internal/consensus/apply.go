@@ -79,6 +79,7 @@ type applyOutcome struct {
 	confChanges                      []*raftpb.ConfChange
 	isMembershipChanged, hasCommands bool
 	results                          []proposalResult
+	entryBytes                       int64
 
 	// batches are decoded and not applied yet. commandBytes is their size, which compression hides from the queue's
 	// bound, and commandSequences are the sequence numbers of their local commands.
@@ -157,6 +158,7 @@ func (o *applyOutcome) addEntry(entry *raftpb.Entry, localProposerID uint64) err
 	if err != nil {
 		return err
 	}
+	o.entryBytes += int64(len(entry.GetData()))
 	o.state.advance(getPosition(entry), entryStamp.leaderUptime)
 	batch := Batch{Index: o.state.Index, UnixNanos: entryStamp.unixNanos, Elapsed: o.state.Elapsed}
 	for index := range records {
@@ -228,6 +230,7 @@ func (n *Node) finishApply(outcome *applyOutcome) []completion {
 	isNewTerm := outcome.state.Term != n.applied.Term
 	n.setApplied(outcome.state, outcome.isMembershipChanged)
 	n.checkpoints.hasChanges = n.checkpoints.hasChanges || outcome.isMembershipChanged || outcome.hasCommands
+	n.checkpoints.appliedBytes += outcome.entryBytes
 	completions := n.completeProposals(outcome.results)
 	if isNewTerm {
 		n.proposals.retryEarlierTerms(outcome.state.Term)

@@ -26,6 +26,8 @@ type checkpointState struct {
 	persist     func() error
 	// hasChanges reports that more than time has changed since captureTime.
 	hasChanges bool
+	// appliedBytes is the size of the entries that were applied since captureTime.
+	appliedBytes int64
 	// requestedIndex asks for a checkpoint as soon as that index is applied.
 	requestedIndex uint64
 	// eraseIndex asks for the log up to that index to be removed, whoever still needs it.
@@ -77,7 +79,9 @@ func (n *Node) isCheckpointDue() bool {
 		return false
 	}
 	age := n.now - state.captureTime
-	return age >= idleCheckpointInterval || state.hasChanges && age >= checkpointInterval ||
+	// The log is truncated only up to a checkpoint, so its size would otherwise depend on the rate of requests.
+	isLogFull := state.appliedBytes >= n.config.RetainedLogBytes
+	return age >= idleCheckpointInterval || state.hasChanges && age >= checkpointInterval || isLogFull ||
 		state.captured.Index < state.requestedIndex && state.requestedIndex <= n.applied.Index
 }
 
@@ -95,7 +99,7 @@ func (n *Node) tickCheckpoints() {
 func (n *Node) queuePersist(persist func() error) {
 	state := &n.checkpoints
 	state.captured = logPosition{Term: n.applied.Term, Index: n.applied.Index}
-	state.captureTime, state.persist, state.hasChanges = n.now, persist, false
+	state.captureTime, state.persist, state.hasChanges, state.appliedBytes = n.now, persist, false, 0
 	n.maintenanceSignal.notify()
 }
 

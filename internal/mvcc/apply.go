@@ -156,6 +156,8 @@ func (a *applier) applyCommand(command []byte) (any, error) {
 		return applyMessage(payload, a.applyClusterVersion)
 	case kindCommitNotice:
 		return nil, a.applyCommitNotice(payload)
+	case kindPutLimit:
+		return applyMessage(payload, a.applyPutLimit)
 	case kindPolicy:
 		return nil, a.applyPolicy(payload)
 	case kindRestore, kindSingleRevisionRestore:

@@ -30,6 +30,7 @@ const (
 	kindClusterVersion
 	kindRestore
 	kindCommitNotice
+	kindPutLimit
 )
 
 func (k commandKind) isTxn() bool { return k == kindTxn || k == kindDeltaTxn }

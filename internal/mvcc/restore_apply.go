@@ -21,6 +21,9 @@ func (a *applier) applyRestore(kind commandKind, payload []byte) (any, error) {
 		return nil, rpctypes.ErrGRPCNoSpace
 	}
 	plan, err := a.planRestoreCommand(payload)
+	if err == nil {
+		err = a.putUsage.chargePuts(plan.sumPutBytes())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -51,6 +54,16 @@ func (a *applier) applyRestore(kind commandKind, payload []byte) (any, error) {
 		return nil, nil
 	}
 	return plan.newResponse(), nil
+}
+
+func (p *restorePlan) sumPutBytes() (putBytes int64) {
+	for index := range p.steps {
+		step := &p.steps[index]
+		if step.source.Exists() {
+			putBytes += computePutBytes(step.key, step.sourceBytes)
+		}
+	}
+	return putBytes
 }
 
 func (a *applier) writeRestoreStep(plan *restorePlan, step *restoreStep) (err error) {

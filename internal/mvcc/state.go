@@ -17,9 +17,10 @@ type summary struct {
 	clusterVersion ClusterVersion
 	revision       kv.Revision
 	// now is the state machine's clock: the sum of the increases of Batch.Elapsed.
-	now    time.Duration
-	window window
-	policy Policy
+	now      time.Duration
+	window   window
+	policy   Policy
+	putUsage PutUsage
 	// alarms is replaced, never modified, because published copies share it.
 	alarms        []Alarm
 	purgeIndex    uint64
@@ -131,7 +132,7 @@ func (c *stateCodec) codeState(s *state, leases *[]*lease) {
 		}
 	})
 	if s.clusterVersion >= ClusterVersion2 {
-		codeIntegers(c, &s.leaseSequence)
+		codeIntegers(c, &s.leaseSequence, &s.putUsage.ChargedBytes, &s.putUsage.LimitBytes)
 	}
 }
 

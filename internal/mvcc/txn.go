@@ -44,6 +44,8 @@ type txnEvaluator struct {
 
 	// request is the outermost transaction.
 	request txn
+	// putBytes is the charge for the puts of the selected branches.
+	putBytes int64
 	// compareTables is indexed by target. A table is built when the first comparison needs it.
 	compareTables                                [pb.Compare_LEASE + 1]*compareTable
 	directKeyCompareCount, indexScanCompareCount int
@@ -51,7 +53,11 @@ type txnEvaluator struct {
 
 func (e *txnEvaluator) evaluateTxn(request *txn) (*pb.TxnResponse, error) {
 	e.request = *request
-	if err := e.resolveTxn(request); err != nil {
+	err := e.resolveTxn(request)
+	if err == nil && e.applier != nil {
+		err = e.applier.putUsage.chargePuts(e.putBytes)
+	}
+	if err != nil {
 		return nil, err
 	}
 	response, err := e.executeTxn(request)
@@ -82,6 +88,9 @@ func (e *txnEvaluator) resolveTxn(request *txn) error {
 }
 
 func (e *txnEvaluator) checkOperation(op *operation) error {
+	if op.kind == operationPut {
+		e.putBytes += computePutBytes(op.key, op.getValueBytes())
+	}
 	switch {
 	case op.kind == operationTxn:
 		return e.resolveTxn(op.nested)
@@ -93,6 +102,9 @@ func (e *txnEvaluator) checkOperation(op *operation) error {
 		current, err := e.getCurrent(op.key)
 		if err == nil && !current.Exists() {
 			return rpctypes.ErrGRPCKeyNotFound
+		}
+		if op.ignoreValue {
+			e.putBytes += int64(len(current.Value))
 		}
 		return err
 	}

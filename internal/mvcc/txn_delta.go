@@ -127,6 +127,14 @@ func CheckTxnCommand(received []byte) (CheckedTxn, error) {
 	return checked, nil
 }
 
+// getValueBytes returns the size of the value that the client sent with the put op.
+func (op *operation) getValueBytes() int {
+	if op.isDelta && len(op.value) >= deltaHeaderBytes {
+		return int(binary.LittleEndian.Uint32(op.value))
+	}
+	return len(op.value)
+}
+
 // expandDelta returns the value of a put from encodeValueDelta, and its delta against previousValue. It rejects the
 // put unless the result is the value that the client sent, so a proposer with diverged state cannot spread it.
 func expandDelta(payload, previousValue []byte) (putValue, error) {

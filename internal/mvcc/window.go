@@ -170,8 +170,8 @@ func (s *Store) JumpRevision(revision kv.Revision) error {
 		return fmt.Errorf("jump to revision %d: %w", revision, err)
 	}
 	a.revision, a.window.jumpRevision = revision, revision
-	// Member ids and log indexes of the earlier cluster mean nothing in the new one.
-	a.alarms, a.purgeIndex = nil, 0
+	// Member ids, log indexes and the free space of the earlier cluster mean nothing in the new one.
+	a.alarms, a.purgeIndex, a.putUsage = nil, 0, PutUsage{}
 	_, err := s.Apply(nil)
 	return err
 }

@@ -60,6 +60,16 @@ func awaitResult(ctx context.Context, start func(callback func(any, error))) (an
 
 // Execute appends command to the log and returns its result once this member has applied it.
 func (r *Replica) Execute(ctx context.Context, command []byte) (mvcc.Result, error) {
+	for {
+		limitBytes := r.GetStore().GetPutUsage().LimitBytes
+		result, err := r.executeOnce(ctx, command)
+		if !errors.Is(result.Err, mvcc.ErrPutLimit) || !r.awaitPutLimit(ctx, limitBytes) {
+			return result, err
+		}
+	}
+}
+
+func (r *Replica) executeOnce(ctx context.Context, command []byte) (mvcc.Result, error) {
 	isStalled := r.fileSystem.isWaiting()
 	switch {
 	case r.supervisor.isQuorumStalled.Load(), isStalled && len(r.GetStore().GetAlarms()) > 0:

@@ -28,6 +28,12 @@ func (r *Replica) registerMetrics() {
 		freeBytes, _ := r.fileSystem.GetFreeBytes(r.config.Directory)
 		return freeBytes
 	})
+	addGauge("revstore_disk_reserve_bytes", "Free space that the deletion of all keys and the expiry of all history need.",
+		func() int64 { return r.machine.getStats().ReserveBytes })
+	addGauge("revstore_put_limit_remaining_bytes", "Uncompressed size of the puts that the put limit still allows.", func() int64 {
+		usage := r.GetStore().GetPutUsage()
+		return max(0, usage.LimitBytes-usage.ChargedBytes)
+	})
 	addGauge("revstore_log_size_bytes", "Size of the Raft log's files.", r.log.GetDiskBytes)
 	addGauge("revstore_cluster_version", "Cluster version in force.",
 		func() int64 { return int64(r.GetStore().GetClusterVersion()) })

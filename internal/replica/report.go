@@ -7,15 +7,11 @@ import (
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
-// maxReserveBytes is the free space below which a disk counts as full. It leaves room for deletes and expiry.
-const maxReserveBytes = 256 << 20
-
 // memberReport is what each member regularly tells all others, outside the log.
 type memberReport struct {
 	Retention  time.Duration `json:"retention"`
 	QuotaBytes int64         `json:"quotaBytes"`
-	// IsFull reports that the storage exceeds the quota or that the disk is nearly full.
-	IsFull bool `json:"isFull,omitempty"`
+	spaceReport
 	// IsStalled reports that a write waits for space.
 	IsStalled    bool         `json:"isStalled,omitempty"`
 	HashSamples  []hashSample `json:"hashSamples,omitempty"`
@@ -29,10 +25,15 @@ type memberReport struct {
 }
 
 func (r *Replica) broadcastReport() {
+	space := r.measureSpace(r.getClusterView().reports[r.config.MemberID].spaceReport)
+	if space.IsFull {
+		// Expiry acts on the last checkpoint, and an idle member takes few.
+		r.node.RequestCheckpoint(r.node.GetAppliedIndex())
+	}
 	payload, _ := json.Marshal(memberReport{ // The type has no field that can fail to encode.
 		Retention:    r.config.Policy.Retention,
 		QuotaBytes:   r.config.Policy.QuotaBytes,
-		IsFull:       r.isFull(r.getClusterView().reports[r.config.MemberID].IsFull),
+		spaceReport:  space,
 		IsStalled:    r.fileSystem.isWaiting(),
 		HashSamples:  r.machine.listHashSamples(),
 		AppliedIndex: r.node.GetStatus().AppliedIndex,
@@ -41,21 +42,6 @@ func (r *Replica) broadcastReport() {
 	})
 	r.receiveGossip(r.config.MemberID, payload)
 	r.node.Broadcast(payload)
-}
-
-// isFull has hysteresis, so that the alarm does not flap.
-func (r *Replica) isFull(wasFull bool) bool {
-	storageBytes, quotaBytes := r.machine.getStats().DiskBytes, r.GetStore().GetPolicy().QuotaBytes
-	freeBytes, err := r.fileSystem.GetFreeBytes(r.config.Directory)
-	if err != nil {
-		return wasFull
-	}
-	reserveBytes := min(maxReserveBytes, (freeBytes+storageBytes+r.log.GetDiskBytes())/8)
-	if wasFull {
-		reserveBytes += reserveBytes / 2
-		quotaBytes -= quotaBytes / 20
-	}
-	return r.fileSystem.isWaiting() || freeBytes < reserveBytes || quotaBytes > 0 && storageBytes > quotaBytes
 }
 
 func (r *Replica) receiveGossip(from uint64, payload []byte) {

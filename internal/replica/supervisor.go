@@ -26,8 +26,8 @@ const (
 type supervisor struct {
 	startup startupState
 	lag     lagMonitor
-	// isProposing limits the supervisor to one proposal at a time.
-	isProposing atomic.Bool
+	// isProposing limits the supervisor to one proposal at a time, apart from one of a put limit.
+	isProposing, isProposingPutLimit atomic.Bool
 	// isNoticePending does the same for commit notices, which noticeCount counts.
 	isNoticePending atomic.Bool
 	noticeCount     atomic.Int64
@@ -70,6 +70,7 @@ func (r *Replica) Tick() {
 	r.updateProblems(view)
 	r.erasePurgedData()
 	r.updateClusterVersion(view)
+	r.updatePutLimit(view)
 	if isReportDue && view.LeaderID == r.config.MemberID && !state.isNoticePending.Load() {
 		r.proposeCommitNotice()
 	}

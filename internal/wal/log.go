@@ -27,6 +27,8 @@ const (
 	maxIdleBufferBytes = 4 << 20
 	// A file is sealed when less than this fraction of it is free, so that few groups extend a file.
 	sealFractionDivisor = 16
+	// Sync prepares the next file itself once the active one has this multiple of Options.SegmentBytes.
+	maxGrowthFactor = 2
 )
 
 // Options configures a Log. A zero field selects its default.
@@ -157,7 +159,11 @@ func (l *Log) Sync() error {
 	if l.failure != nil || !l.isDirty {
 		return l.failure
 	}
-	// Without a spare file the active one grows, which is slower than sealing it but never waits for Maintain.
+	// Without a spare file the active one grows, which is slower than sealing it but does not wait for Maintain. Only
+	// sealed files can be truncated, so that growth has a bound.
+	if l.writeOffset > maxGrowthFactor*l.options.SegmentBytes {
+		_ = l.Maintain() // The periodic call reports an error that persists.
+	}
 	var successor *logFile
 	l.mutex.RLock()
 	if sizeBytes := l.activeFile.sizeBytes; l.writeOffset+int64(len(l.buffer)) >= sizeBytes-sizeBytes/sealFractionDivisor {

@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/storage"
+)
+
+const (
+	// On a small disk, the margin is this fraction of the usable space.
+	marginDivisor = 8
+	// The put limit leaves this fraction of the margin to the Raft log.
+	logMarginDivisor = 4
+	// A charged byte can take space in the storage and in the Raft log.
+	diskBytesPerChargedByte = 2
+	// putLimitTimeout is the time for which a rejected command waits for a higher put limit.
+	putLimitTimeout = 4 * reportInterval
+)
+
+// spaceReport is the part of a memberReport that concerns the disk.
+type spaceReport struct {
+	// IsFull reports that the storage exceeds the quota or that the disk is nearly full.
+	IsFull bool `json:"isFull,omitempty"`
+	// PutLimitBytes is the highest put limit that leaves this member's reserve intact. It is absolute, so it holds
+	// however far this member's apply step lags.
+	PutLimitBytes int64 `json:"putLimitBytes,omitempty"`
+}
+
+// measureSpace has hysteresis, so that the alarm does not flap.
+func (r *Replica) measureSpace(previous spaceReport) spaceReport {
+	// In this order, a concurrent put is counted twice rather than never.
+	chargedBytes, stats := r.GetStore().GetPutUsage().ChargedBytes, r.machine.getStats()
+	freeBytes, err := r.fileSystem.GetFreeBytes(r.config.Directory)
+	if err != nil {
+		return previous
+	}
+	spareBytes, quotaBytes := freeBytes-stats.ReserveBytes, r.GetStore().GetPolicy().QuotaBytes
+	marginBytes := min(storage.MarginBytes, (freeBytes+stats.DiskBytes+r.log.GetDiskBytes())/marginDivisor)
+	limitBytes := chargedBytes + max(1, (spareBytes-marginBytes/logMarginDivisor)/diskBytesPerChargedByte)
+	if previous.IsFull {
+		marginBytes += marginBytes / 2
+		quotaBytes -= quotaBytes / 20
+	}
+	return spaceReport{
+		IsFull:        r.fileSystem.isWaiting() || spareBytes < marginBytes || quotaBytes > 0 && stats.DiskBytes > quotaBytes,
+		PutLimitBytes: limitBytes,
+	}
+}
+
+// getMajorityPutLimit returns the highest put limit for which a majority of the voters has space, or zero if too few
+// have reported one.
+func (v clusterView) getMajorityPutLimit() int64 {
+	var limits []int64
+	for _, id := range v.voterIDs {
+		report, isCurrent := v.getCurrentReport(id)
+		if isCurrent {
+			limits = append(limits, report.PutLimitBytes)
+		}
+	}
+	if len(limits) < v.getMajority() {
+		return 0
+	}
+	slices.Sort(limits)
+	return limits[len(limits)-v.getMajority()]
+}
+
+// updatePutLimit proposes the majority's put limit if this member leads, and if that changes the remaining bytes by
+// more than a quarter.
+func (r *Replica) updatePutLimit(view clusterView) {
+	if view.LeaderID != r.config.MemberID || r.GetStore().GetClusterVersion() < mvcc.ClusterVersion2 {
+		return
+	}
+	usage, limitBytes, isProposing := r.GetStore().GetPutUsage(), view.getMajorityPutLimit(), &r.supervisor.isProposingPutLimit
+	changeBytes := max(limitBytes-usage.LimitBytes, usage.LimitBytes-limitBytes)
+	if limitBytes > 0 && changeBytes > max(0, limitBytes-usage.ChargedBytes)/4 && isProposing.CompareAndSwap(false, true) {
+		r.node.Propose(mvcc.EncodePutLimit(limitBytes), func(any, error) { isProposing.Store(false) })
+	}
+}
+
+// awaitPutLimit reports whether the put limit exceeds previousBytes within putLimitTimeout. Values that compress well
+// use up a limit long before they fill the disk.
+func (r *Replica) awaitPutLimit(ctx context.Context, previousBytes int64) (isRaised bool) {
+	ctx, cancel := context.WithTimeout(ctx, putLimitTimeout)
+	defer cancel()
+	for r.GetStore().GetPutUsage().LimitBytes <= previousBytes {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(TickInterval):
+		}
+	}
+	return true
+}
