@@ -37,3 +37,18 @@ One number is not enough.
 ## Readers
 
 A reader needs a view and the boundary that belongs to it. Reading them separately can pair a view with a boundary above its revision, and a lock around the engine's publish step would make reads wait for writes. The apply goroutine instead publishes both in one reference-counted object. That also keeps reads working while the engine is closed for a snapshot install.
+
+## An alarm that never cleared
+
+Under a NOSPACE alarm the operator deletes keys in revision R, and no put can follow. The window then stops at R, and the engine keeps R - 1 with every deleted value, forever.
+
+| Option | Objection |
+|---|---|
+| Always drop R - 1 once R is the only revision left | A client that reads an idle store and watches from the header's revision would get the compacted error |
+| The leader writes an empty revision | Every revision has an event, in etcd and in our checks |
+| Compact discards history during the alarm | A routine script would destroy the window that a restore needs |
+| **Drop R - 1 only during the alarm** | A watch from exactly R is refused then |
+
+Ordinary expiry skips the active file and tolerates some dead bytes, either of which can keep a store above its quota. So the last step is an erasure, as in a purge. With a quota of 400 MB and a window of 20 s, three members accepted puts again 22.0 to 22.5 s after the delete (three rounds).
+
+Defragment and disarm used to report success while nothing had changed. They now wait for space, and otherwise fail with the purge command. A fixed wait of 4 s, below etcdctl's timeout, was wrong: with a window of 2 s it failed although the space was about to return. The wait now follows the caller's deadline. The first test of the runbook passed on the old build too, because a put succeeded between the disarm and the next alarm.

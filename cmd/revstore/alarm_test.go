@@ -1,15 +1,19 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
 
 // fillDeleteAndCompact exceeds the quota and takes the first two steps of etcd's runbook. It returns the last revision.
@@ -59,12 +63,16 @@ func TestEtcdRunbookClearsAlarmWithoutWindow(t *testing.T) {
 func TestEtcdRunbookNamesPurgeWithinWindow(t *testing.T) {
 	cluster, revision := fillDeleteAndCompact(t, "1h")
 	operator, expected := client.Wrap(cluster.newClient()), fmt.Sprint("revctl purge --revision ", revision)
-	_, err := operator.Defragment(cluster.ctx, cluster.members[0].ClientURL)
-	require.ErrorContains(t, err, expected)
-	_, err = operator.AlarmDisarm(cluster.ctx, &clientv3.AlarmMember{})
-	require.ErrorContains(t, err, expected)
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		ctx, cancel := context.WithTimeout(cluster.ctx, 2*time.Second)
+		defer cancel()
+		_, err := operator.Defragment(ctx, cluster.members[0].ClientURL)
+		assert.ErrorContains(collector, err, expected)
+		_, err = operator.AlarmDisarm(ctx, &clientv3.AlarmMember{})
+		assert.ErrorContains(collector, err, expected)
+	}, clustertest.Timeout, time.Millisecond)
 
-	_, err = operator.Purge(cluster.ctx, revision)
+	_, err := operator.Purge(cluster.ctx, revision)
 	require.NoError(t, err)
 	requireDefragmentAndDisarmEnableWrites(t, cluster)
 }

@@ -10,15 +10,20 @@ import (
 )
 
 const (
-	// spaceTimeout is below etcdctl's default timeout of 5 s, which would hide the error.
-	spaceTimeout      = 4 * time.Second
+	maxSpaceTimeout   = time.Minute
 	spacePollInterval = 20 * time.Millisecond
 )
 
 // waitForSpace returns once enough voters have space to accept puts, or fails with the command that frees it. Without
 // it, the last steps of etcd's runbook for NOSPACE would report success and have no effect.
 func (s *maintenanceServer) waitForSpace(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, spaceTimeout)
+	timeout := maxSpaceTimeout
+	deadline, hasDeadline := ctx.Deadline()
+	if hasDeadline {
+		// The error must reach the client before its deadline.
+		timeout = min(timeout, time.Until(deadline)/5*4)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for s.Member.GetUsage().IsClusterFull {
 		select {
