@@ -51,4 +51,4 @@ Under a NOSPACE alarm the operator deletes keys in revision R, and no put can fo
 
 Ordinary expiry skips the active file and tolerates some dead bytes, either of which can keep a store above its quota. So the last step is an erasure, as in a purge. With a quota of 400 MB and a window of 20 s, three members accepted puts again 22.0 to 22.5 s after the delete (three rounds).
 
-Defragment and disarm used to report success while nothing had changed. They now wait for space, and otherwise fail with the purge command. A fixed wait of 4 s, below etcdctl's timeout, was wrong: with a window of 2 s it failed although the space was about to return. The wait now follows the caller's deadline. The first test of the runbook passed on the old build too, because a put succeeded between the disarm and the next alarm.
+Defragment and disarm used to report success while nothing had changed. They now wait for space, and otherwise fail with the purge command. A fixed wait of 4 s, below etcdctl's timeout, was wrong: with a window of 2 s it failed before the space could return. The wait now follows the caller's deadline. That case still took over a minute, until a full member also requested checkpoints: the engine acts on the last one, and an idle member takes one a minute. The first test of the runbook passed on the old build too, because a put succeeded between the disarm and the next alarm.
