@@ -53,6 +53,10 @@ func TestRestoreReportsAndUndoesRangeOfRevisions(t *testing.T) {
 			output := term.requireSuccess("restore %s --revision %d --yes --wait 0", target, goodRevision)
 			require.Contains(t, output, fmt.Sprintf("Applied 3 changes in revisions %d to %d.", revision+1, revision+3))
 			require.Contains(t, term.runUndoCommand(strings.TrimSpace(output)+" --wait 0"), "Applied 3 changes")
+			for offset, isInside := range []bool{false, true, true, false} {
+				result := term.executeCommand(nil, "restore %s --revision %d --dry-run", target, revision+int64(offset))
+				require.Equal(t, isInside, strings.Contains(result.stderr, fmt.Sprintf("before that restore is revision %d.", revision)))
+			}
 			var report struct{ Revisions []int64 }
 			term.decodeOutput(&report, "restore %s --revision %d --yes --wait 0", target, goodRevision)
 			require.Equal(t, []int64{revision + 7, revision + 8, revision + 9}, report.Revisions)

@@ -63,6 +63,10 @@ func (a *app) newRestoreCommand() *cobra.Command {
 		if options.request.Revision == 0 {
 			return errors.New("give --revision N or --at TIME; \"revctl history\" lists both, and \"revctl undelete\" needs neither")
 		}
+		err = a.reportEnclosingRestore(ctx, options.request.Revision)
+		if err != nil {
+			return err
+		}
 		return a.runRestore(ctx, options, arguments)
 	})
 	return command

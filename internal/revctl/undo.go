@@ -1,12 +1,15 @@
 package revctl
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
 
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
 )
 
@@ -56,3 +59,35 @@ func (a *app) formatObjectUndoCommand(selected *target, options restoreOptions, 
 }
 
 func isCreation(action kube.Action) bool { return action == kube.ActionCreate }
+
+// reportEnclosingRestore names the revision before a restore that had written only some of its keys at revision. The
+// history of one key suggests such a revision as the one that undoes the restore.
+func (a *app) reportEnclosingRestore(ctx context.Context, revision int64) error {
+	window, err := a.getWindow(ctx)
+	if err != nil || revision >= window.Revision {
+		return err
+	}
+	var first *historypb.Version
+	// The first listing has only two revisions, and is usually the last.
+	for _, minRevision := range []int64{revision, max(revision-historypb.MaxRestoreKeys, 1)} {
+		first = nil
+		for version, err := range a.client.ListVersions(ctx, client.SelectPrefix(""), client.ListOptions{MinRevision: minRevision, MaxRevision: revision + 1}) {
+			if err != nil {
+				return err
+			}
+			if version.GetRestoredFrom() == 0 || first != nil && !isSameRestore(first, version) {
+				break
+			}
+			first = version
+		}
+		if first == nil || first.GetRevision() > revision {
+			return nil
+		}
+	}
+	a.printNote("Revision %d is in the middle of an earlier restore. The state before that restore is revision %d.", revision, first.GetRevision()-1)
+	return nil
+}
+
+func isSameRestore(a, b *historypb.Version) bool {
+	return a.GetRestoredFrom() == b.GetRestoredFrom() && a.GetCommitUnixNanos() == b.GetCommitUnixNanos()
+}
