@@ -129,3 +129,63 @@ Pod that ended in the window.
 
 Left as it is: the printed `kubectl delete` also deletes content that the restore did not write, such as the objects of a CRD
 whose finalizer was removed by hand. The manual now says so. Reading found no defect in `history`, `changes` or `purge`.
+
+## Restores that reported success and did harm
+
+Running revctl under a real control plane found the faults below, and an [audit of all built-in resources](kubernetes-resources.md)
+found more of their kinds. Each test ran against a real API server, and failed at a0e6e88.
+
+| Fault | Test |
+|---|---|
+| Two Nodes had one Pod CIDR | `testReassignedPodCIDR` |
+| Another Service could take a restored cluster IP (1.32) or node port (1.33, 1.34) | `TestAddressAllocators` |
+| After a DaemonSet's restore, the next rollout kept the bad Pod | `testDaemonSetRollout` |
+| Server-side apply could not remove a kept finalizer | `testAppliedFinalizer` |
+| A revoked token authenticated again | `testRevokedTokens` |
+| A CRD came back without its objects' Secrets and ConfigMaps | `testObjectsOwnedByCustomResource` |
+| `--raw` wrote a duplicate cluster IP, a terminating Secret, and a value under a dropped key | `TestEncryptionChanges` |
+| A finished Job became unfinished; a Pod kept its IP, and a ResourceClaim its device | `testFinishedJob`, `testScheduledPod`, `testAllocatedDevice` |
+
+**Addresses are reserved in the restore's own write.** Waiting for the repair pass leaves them free for up to 3 minutes, and a
+create through the API needs a running API server. The allocator is identified from the store and not from a version number:
+if ServiceCIDRs exist, IPAddress objects decide, and a set bit is no conflict, because an upgraded cluster no longer clears
+bits. The test emulates 1.32 and 1.33 with the 1.34 program, and its first case also passed once on a real 1.32.3. Its first
+version failed for a wrong reason: when the second address of a dual-stack Service is refused, the API server leaks the first.
+
+**Pod CIDRs are refused, while devices and Pod bindings are dropped.** Their allocators keep state in memory, so no guard covers
+them. Dropping an allocation has no race, and the scheduler makes a new one. But a Node's running Pods still use its old CIDR.
+
+**A new UID shares its first 74 random bits with the old one.** The earlier objection to new UIDs was that a rerun could not
+recognize its own writes. An annotation with the old UID would solve that too, but is copied with manifests and lost on a
+replace. A UID derived from the old one would be the same in a second restore, and revive the tokens of the first. Refusing
+ServiceAccounts would refuse every Namespace. Secrets keep their UID, as the manual has promised: the store does not show
+whether a token was ever bound to one. Removing the token from a token Secret is not enough in general, because a legacy token
+has no time in its claims, and an RSA key signs the same claims to the same token.
+
+**Counters and progress come from the last version, also of an absent object.** The first implementation looked that version up
+for every key with a deletion in the period, even if it was live again. A restore of 10,000 objects across an earlier undelete
+then took 3.4 and 6.1 s instead of 1.6 s. The lookup now runs only for absent keys.
+
+**Dependents are found among the later deletions.** Reading only Secrets, ConfigMaps and claims would miss the chains through
+other owners, and a time limit would miss a garbage collector that was down. For a cluster-scoped owner, listing 600,000 later
+changes took 2.1 s, so `ListVersions` gained `deletions_only`. The table is `BenchmarkLargeStore` with 1 million objects, three
+alternating runs at a load average of 37 to 63.
+
+| Command | Before | After |
+|---|---|---|
+| Restore of one object | 11, 10, 15 ms | 13, 11, 13 ms |
+| Plan to undelete an object, 600,000 updates later | 5, 6, 6 ms | 97, 111, 123 ms |
+| The same for a Namespace | 158, 159, 185 ms | 453, 436, 516 ms |
+| Undelete of 10,000 objects | 0.70, 0.83, 0.96 s | 0.73, 0.69, 0.87 s |
+| Restore of 10,000 objects, across that undelete | 1.48, 1.49, 1.92 s | 1.73, 1.72, 1.75 s |
+
+**A live value is the only evidence of an encryption key.** If a live value of the resource has the same prefix, either the key is
+configured or lists fail already. The newest write in the history was rejected as evidence: a key can be dropped without any
+write. So the last object of a type needs `--allow-unreadable`. The same fault exists without `--raw`, for plain text after
+`identity` was removed. There, a type without live values passes, or every unencrypted cluster would need the flag.
+
+**An encrypted last version is refused unless it is also the first.** A deletion request is a put that looks like any other.
+Choosing the version by its growth in size was rejected, because padding hides a few bytes and a label can add as many. The cost
+is that `undelete --raw` refuses a Secret that was merely updated, and the operator must choose a revision.
+
+Not checked: a built-in object in an API version that an upgrade inside the window has removed.
