@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
@@ -20,9 +21,9 @@ type appendQueue struct {
 	inProgress []*raftpb.Message
 	// durableTerm, durableCommit and durableLast describe the synced log.
 	durableTerm, durableCommit uint64
-	durableLast                logPosition
+	durableLast                logentry.Position
 	// lastAcknowledged is the last position acknowledged to a leader, at lastAcknowledgedTime.
-	lastAcknowledged     logPosition
+	lastAcknowledged     logentry.Position
 	lastAcknowledgedTime time.Duration
 }
 
@@ -49,19 +50,19 @@ func (q *appendQueue) isIdle() bool { return !q.isBusy && len(q.pending.writes) 
 
 // queueAppend handles a MsgStorageAppend. A change of only the commit index is not written; it reaches the log with
 // the next entries.
-func (n *Node) queueAppend(request *raftpb.Message, mustSync bool) {
+func (n *Node) queueAppend(entries []*raftpb.Entry, responses []*raftpb.Message, mustSync bool) {
 	queue := &n.appends
 	if mustSync {
-		queue.pending.writes = append(queue.pending.writes, logWrite{n.getHardState(), request.GetEntries()})
+		queue.pending.writes = append(queue.pending.writes, logWrite{n.getHardState(), entries})
 		n.appendSignal.notify()
 	}
 	switch {
 	case len(queue.pending.writes) > 0:
-		queue.pending.responses = append(queue.pending.responses, request.GetResponses()...)
+		queue.pending.responses = append(queue.pending.responses, responses...)
 	case queue.isBusy:
-		queue.inProgress = append(queue.inProgress, request.GetResponses()...)
+		queue.inProgress = append(queue.inProgress, responses...)
 	default:
-		n.deliverResponses(request.GetResponses())
+		n.deliverResponses(responses)
 	}
 }
 
@@ -124,7 +125,7 @@ func (n *Node) finishAppend(work appendWork) {
 	for _, write := range work.writes {
 		queue.durableTerm, queue.durableCommit = write.hardState.GetTerm(), write.hardState.GetCommit()
 		if len(write.entries) > 0 {
-			queue.durableLast = getPosition(write.entries[len(write.entries)-1])
+			queue.durableLast = logentry.GetPosition(write.entries[len(write.entries)-1])
 		}
 	}
 	// Raft itself delivers durable entries once they are committed.
@@ -142,38 +143,4 @@ func (n *Node) finishAppend(work appendWork) {
 	}
 	n.deliverResponses(responses)
 	n.checkCaughtUp()
-}
-
-// deliverResponses delivers messages that waited for the log to be durable.
-func (n *Node) deliverResponses(responses []*raftpb.Message) {
-	for index, response := range responses {
-		switch {
-		case response.GetTo() == n.id:
-			// The only error is a response from this member after its removal.
-			_ = n.raft.Step(response)
-		case !n.isRedundantAcknowledgement(response, responses[index+1:]):
-			n.sendRaft(response)
-		}
-	}
-}
-
-// isRedundantAcknowledgement reports whether response tells the leader nothing that a later or a just-sent
-// acknowledgement does not. Raft acknowledges every message, including those that only advance the commit index.
-func (n *Node) isRedundantAcknowledgement(response *raftpb.Message, later []*raftpb.Message) bool {
-	isAcknowledgement := func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgAppResp && !m.GetReject() }
-	if !isAcknowledgement(response) || response.GetIndex() == 0 {
-		return false
-	}
-	position := logPosition{Term: response.GetTerm(), Index: response.GetIndex()}
-	queue := &n.appends
-	if position == queue.lastAcknowledged && n.now-queue.lastAcknowledgedTime < TickInterval {
-		return true
-	}
-	if slices.ContainsFunc(later, func(m *raftpb.Message) bool {
-		return isAcknowledgement(m) && m.GetTerm() == position.Term && m.GetIndex() > position.Index
-	}) {
-		return true
-	}
-	queue.lastAcknowledged, queue.lastAcknowledgedTime = position, n.now
-	return false
 }

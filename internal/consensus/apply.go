@@ -6,6 +6,10 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
+	"github.com/voskar-cloud/revstore/internal/consensus/proposal"
 )
 
 // maxApplyRunBytes ends the run of entries that one stepApply call applies. Watchers and clients hear of a run only
@@ -55,30 +59,12 @@ func (q *applyQueue) takeRun() []*raftpb.Entry {
 	return run
 }
 
-// queueCommittedUnstableEntries queues entries that a majority has made durable before this member has. Raft would
-// hold them back, which adds the slowest disk's latency to the clients of its member.
-func (n *Node) queueCommittedUnstableEntries() {
-	queue := &n.applies
-	count := 0
-	for _, entry := range queue.unstable {
-		if entry.GetIndex() > queue.queuedIndex {
-			if entry.GetIndex() > min(n.commitIndex, queue.queuedIndex+1) || queue.sizeBytes > maxApplyQueueBytes ||
-				entry.GetType() != raftpb.EntryNormal {
-				break
-			}
-			n.queueApply(queue.unstable[count:count+1], nil)
-		}
-		count++
-	}
-	queue.unstable = slices.Delete(queue.unstable, 0, count)
-}
-
 // applyOutcome is the effect of applying a run of entries.
 type applyOutcome struct {
 	state                            State
 	confChanges                      []*raftpb.ConfChange
 	isMembershipChanged, hasCommands bool
-	results                          []proposalResult
+	results                          []proposal.Result
 	entryBytes                       int64
 
 	// batches are decoded and not applied yet. commandBytes is their size, which compression hides from the queue's
@@ -118,15 +104,17 @@ func (n *Node) stepApply() bool {
 	if isCheckpointDue {
 		persist = n.config.StateMachine.Checkpoint(outcome.state.encode())
 	}
-	var completions []completion
 	isRunning := n.update(func() {
-		completions = n.finishApply(outcome)
+		n.finishApply(outcome)
 		if isCheckpointDue {
 			n.queuePersist(persist)
 		}
 	})
-	for _, completed := range completions {
-		completed.callback(completed.value, completed.err)
+	for _, result := range outcome.results {
+		if result.Callback != nil {
+			n.metrics.proposalSeconds.Observe(result.Duration.Seconds())
+			result.Callback(result.Value, result.Err)
+		}
 	}
 	return isRunning
 }
@@ -145,7 +133,7 @@ func (n *Node) applyEntries(state State, entries []*raftpb.Entry) (*applyOutcome
 			return nil, fmt.Errorf("apply entries up to %d: %w", entry.GetIndex(), err)
 		}
 		for position, sequence := range outcome.commandSequences {
-			outcome.results = append(outcome.results, proposalResult{sequence: sequence, value: values[position]})
+			outcome.results = append(outcome.results, proposal.Result{Sequence: sequence, Value: values[position]})
 		}
 		outcome.hasCommands = outcome.hasCommands || outcome.commandBytes > 0
 		outcome.batches, outcome.commandSequences, outcome.commandBytes = nil, nil, 0
@@ -154,52 +142,52 @@ func (n *Node) applyEntries(state State, entries []*raftpb.Entry) (*applyOutcome
 }
 
 func (o *applyOutcome) addEntry(entry *raftpb.Entry, localProposerID uint64) error {
-	entryStamp, records, err := decodeEntry(entry)
+	entryStamp, records, err := logentry.DecodeEntry(entry)
 	if err != nil {
 		return err
 	}
 	o.entryBytes += int64(len(entry.GetData()))
-	o.state.advance(getPosition(entry), entryStamp.leaderUptime)
-	batch := Batch{Index: o.state.Index, UnixNanos: entryStamp.unixNanos, Elapsed: o.state.Elapsed}
+	o.state.advance(logentry.GetPosition(entry), entryStamp.LeaderUptime)
+	batch := Batch{Index: o.state.Index, UnixNanos: entryStamp.UnixNanos, Elapsed: o.state.Elapsed}
 	for index := range records {
 		current := &records[index]
-		if index > 0 && current.proposerID != records[index-1].proposerID {
+		if index > 0 && current.ProposerID != records[index-1].ProposerID {
 			o.batches = append(o.batches, batch)
 			batch.Commands = nil
 		}
-		batch.IsLocal = current.proposerID == localProposerID
-		if current.kind == recordChange {
+		batch.IsLocal = current.ProposerID == localProposerID
+		if current.Kind == logentry.KindChange {
 			if err := o.addChange(current, batch.IsLocal); err != nil {
 				return err
 			}
 			continue
 		}
-		command, err := current.decodeCommand()
+		command, err := current.DecodeCommand()
 		if err != nil {
 			return err
 		}
 		batch.Commands = append(batch.Commands, command)
 		o.commandBytes += len(command)
 		if batch.IsLocal {
-			o.commandSequences = append(o.commandSequences, current.sequence)
+			o.commandSequences = append(o.commandSequences, current.Sequence)
 		}
 	}
 	o.batches = append(o.batches, batch)
 	return nil
 }
 
-func (o *applyOutcome) addChange(changeRecord *record, isLocal bool) error {
-	change, err := changeRecord.decodeChange()
+func (o *applyOutcome) addChange(changeRecord *logentry.Record, isLocal bool) error {
+	change, err := membership.DecodeChange(changeRecord)
 	if err != nil {
 		return err
 	}
-	membership, refusal := o.state.Membership.applyChange(change, o.state.Index)
-	result := proposalResult{sequence: changeRecord.sequence}
+	changed, refusal := o.state.Membership.ApplyChange(change, o.state.Index)
+	result := proposal.Result{Sequence: changeRecord.Sequence}
 	if refusal != "" {
-		result.err = refusal
+		result.Err = refusal
 	} else {
-		o.state.Membership, o.isMembershipChanged = membership, true
-		if confChange := change.getConfChange(); confChange != nil {
+		o.state.Membership, o.isMembershipChanged = changed, true
+		if confChange := change.GetConfChange(); confChange != nil {
 			o.confChanges = append(o.confChanges, confChange)
 		}
 	}
@@ -209,8 +197,8 @@ func (o *applyOutcome) addChange(changeRecord *record, isLocal bool) error {
 	return nil
 }
 
-// finishApply publishes outcome and returns the callbacks to run once the mutex is released.
-func (n *Node) finishApply(outcome *applyOutcome) []completion {
+// finishApply publishes outcome and adds to its results the callbacks to run once the mutex is released.
+func (n *Node) finishApply(outcome *applyOutcome) {
 	queue := &n.applies
 	queue.isBusy = false
 	n.metrics.applySeconds.Observe((n.now - queue.busySince).Seconds())
@@ -231,13 +219,11 @@ func (n *Node) finishApply(outcome *applyOutcome) []completion {
 	n.setApplied(outcome.state, outcome.isMembershipChanged)
 	n.checkpoints.hasChanges = n.checkpoints.hasChanges || outcome.isMembershipChanged || outcome.hasCommands
 	n.checkpoints.appliedBytes += outcome.entryBytes
-	completions := n.completeProposals(outcome.results)
+	n.proposals.CompleteProposals(n.now, outcome.results)
 	if isNewTerm {
-		n.proposals.retryEarlierTerms(outcome.state.Term)
+		n.proposals.RetryEarlierTerms(outcome.state.Term)
 	}
-	n.completeReads()
 	if len(outcome.confChanges) > 0 {
 		n.finishConfChanges()
 	}
-	return completions
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 )
 
 const (
@@ -19,9 +21,9 @@ const (
 
 type checkpointState struct {
 	// durable is the position of the newest persisted checkpoint.
-	durable logPosition
+	durable logentry.Position
 	// captured is the position of the newest checkpoint, captured at captureTime. persist is set until it is durable.
-	captured    logPosition
+	captured    logentry.Position
 	captureTime time.Duration
 	persist     func() error
 	// hasChanges reports that more than time has changed since captureTime.
@@ -37,7 +39,7 @@ type checkpointState struct {
 }
 
 func (c *checkpointState) reset(state State, now time.Duration) {
-	position := logPosition{Term: state.Term, Index: state.Index}
+	position := state.getLastPosition()
 	*c = checkpointState{durable: position, captured: position, captureTime: now, rotatedIndex: c.rotatedIndex}
 }
 
@@ -98,7 +100,7 @@ func (n *Node) tickCheckpoints() {
 // queuePersist takes the checkpoint that was just captured at the applied index.
 func (n *Node) queuePersist(persist func() error) {
 	state := &n.checkpoints
-	state.captured = logPosition{Term: n.applied.Term, Index: n.applied.Index}
+	state.captured = n.applied.getLastPosition()
 	state.captureTime, state.persist, state.hasChanges, state.appliedBytes = n.now, persist, false, 0
 	n.maintenanceSignal.notify()
 }
@@ -139,7 +141,8 @@ func (n *Node) getObsoleteIndex() uint64 {
 	index := log.GetRetentionIndex(n.config.RetainedLogBytes)
 	if n.leadership != nil {
 		for _, member := range n.applied.Membership.Members {
-			if progress := n.getProgress(member.ID); n.isActive(member.ID, pinTimeout) {
+			if n.leadership.followers.IsActive(member.ID, n.now, pinTimeout) {
+				progress := n.getProgress(member.ID)
 				if progress.State == tracker.StateSnapshot {
 					progress.Match = progress.PendingSnapshot
 				}

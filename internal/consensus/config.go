@@ -10,6 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/voskar-cloud/revstore/internal/clock"
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
+	"github.com/voskar-cloud/revstore/internal/consensus/request"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/wal"
 )
@@ -17,15 +19,15 @@ import (
 // TickInterval is the period at which Node.Tick must be called.
 const TickInterval = 10 * time.Millisecond
 
+// The errors of proposals and read barriers.
 var (
-	// ErrOverloaded reports that a request was refused before proposal, because too many are pending.
-	ErrOverloaded = errors.New("too many pending requests")
-	// ErrNoLeader reports that a request was not executed, because this member has known no leader for too long.
-	ErrNoLeader = errors.New("no leader")
-	// ErrUnknownOutcome reports that a proposal may or may not be applied, or that a read barrier timed out.
-	ErrUnknownOutcome = errors.New("request timed out")
-	// ErrStopped reports that the node stopped. A pending proposal may still be applied by other members.
-	ErrStopped = errors.New("node stopped")
+	ErrOverloaded     = request.ErrOverloaded
+	ErrNoLeader       = request.ErrNoLeader
+	ErrUnknownOutcome = request.ErrUnknownOutcome
+	ErrStopped        = request.ErrStopped
+)
+
+var (
 	// ErrRemoved reports that this member was removed from the cluster.
 	ErrRemoved = errors.New("this member was removed from the cluster")
 	// ErrLogRolledBack reports that the leader holds an acknowledgement for entries that the local log lacks.
@@ -44,7 +46,7 @@ type Config struct {
 	// State is the encoded State of the state machine's checkpoint, or nil if the state machine is empty.
 	State []byte
 	// Peers are the members to contact while State is nil.
-	Peers        []Member
+	Peers        []membership.Member
 	Log          *wal.Log
 	StateMachine StateMachine
 	Network      Network

@@ -6,7 +6,13 @@
 //     and applied locally. Proposals survive a leader change without an error.
 //   - A read barrier completes only after every entry that was committed before the request is applied locally.
 //   - A member that cannot prove that its disk is the one it last wrote takes no part in Raft until it has learned
-//     which log it may vote for (see recovery.go).
+//     which log it may vote for (see package rejoin).
+//
+// # Structure
+//
+// The protocol's decisions are made by the subpackages membership, rejoin, election, proposal and readindex. Each owns
+// its state, has no lock, clock or network, and never calls Raft. Node connects them with Raft, the log, the network
+// and the state machine. intercept.go lists every deviation from plain Raft.
 //
 // # Concurrency
 //

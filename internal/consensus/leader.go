@@ -4,8 +4,11 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/election"
+	"github.com/voskar-cloud/revstore/internal/consensus/proposal"
+	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
 )
 
 // transferRetryTimeoutCount is the number of election timeouts between transfers. A failed one blocks writes for one.
@@ -13,64 +16,40 @@ const transferRetryTimeoutCount = 5
 
 // leadership is the state that lasts for one term of this member as the leader.
 type leadership struct {
-	startTime time.Duration
-	// firstIndex is the index of the term's first entry.
-	firstIndex    uint64
-	heartbeatTime time.Duration
-	followers     map[uint64]*follower
-	sequencer     sequencer
-	// isQuorumLate reports that, at the last heartbeat, no majority had answered for half an election timeout.
-	isQuorumLate bool
+	startTime, heartbeatTime, lastEntryTime time.Duration
+
+	followers *election.Followers
+	barriers  rejoin.Barriers
+	sequencer *proposal.Sequencer
+	// futileIndexes holds, by follower, the first entry of an append that it rejects until it has installed a snapshot.
+	futileIndexes map[uint64]uint64
 	// transferRetryTime is the earliest time at which transferIfImpaired repeats a transfer that has failed.
 	transferRetryTime time.Duration
-	// changes are the membership changes that wait for the previous one, at lastChangeIndex, to be applied.
-	changes         []record
+	// lastChangeIndex must be applied before the next membership change is appended.
 	lastChangeIndex uint64
 }
 
-type follower struct {
-	// lastResponseTime is valid if hasResponded.
-	lastResponseTime time.Duration
-	hasResponded     bool
-	isDisconnected   bool
-	// barrierIndex is the entry that was appended for the follower's recovery with barrierNonce.
-	barrierNonce, barrierIndex uint64
-	// futileIndex is the first entry of an append that the follower rejects until it has installed a snapshot.
-	futileIndex uint64
-}
-
-func newLeadership(now time.Duration, firstIndex uint64) *leadership {
-	return &leadership{
-		startTime:       now,
-		firstIndex:      firstIndex,
-		heartbeatTime:   now,
-		followers:       map[uint64]*follower{},
-		sequencer:       sequencer{proposers: map[uint64]*proposerWindow{}, lastEntryTime: now},
-		lastChangeIndex: firstIndex,
+func (n *Node) startLeadership() {
+	n.leadership = &leadership{
+		startTime:       n.now,
+		heartbeatTime:   n.now,
+		lastEntryTime:   n.now,
+		followers:       election.NewFollowers(n.id, n.now),
+		barriers:        rejoin.Barriers{},
+		futileIndexes:   map[uint64]uint64{},
+		sequencer:       proposal.NewSequencer(n.config.StateMachine.IsUrgentCommand),
+		lastChangeIndex: n.lastIndex,
 	}
-}
-
-func (l *leadership) getFollower(id uint64) *follower {
-	if l.followers[id] == nil {
-		l.followers[id] = new(follower)
-	}
-	return l.followers[id]
 }
 
 // isAppendFutile reports whether a follower is known to reject an append that starts at index.
 func (l *leadership) isAppendFutile(index uint64) bool {
-	for _, state := range l.followers {
-		if state.futileIndex == index {
+	for _, futileIndex := range l.futileIndexes {
+		if futileIndex == index {
 			return true
 		}
 	}
 	return false
-}
-
-// isActive reports whether a member is this leader, or is connected and has answered it within window.
-func (n *Node) isActive(id uint64, window time.Duration) bool {
-	state := n.leadership.getFollower(id)
-	return id == n.id || state.hasResponded && !state.isDisconnected && n.now-state.lastResponseTime <= window
 }
 
 func (n *Node) getProgress(id uint64) (progress tracker.Progress) {
@@ -82,32 +61,12 @@ func (n *Node) getProgress(id uint64) (progress tracker.Progress) {
 	return progress
 }
 
-// checkFollowerResponse reports whether Raft may see a response to an append or a heartbeat.
-func (n *Node) checkFollowerResponse(response *raftpb.Message) bool {
-	if n.leadership == nil || response.GetTerm() != n.term {
-		return true
-	}
-	id := response.GetFrom()
-	state := n.leadership.getFollower(id)
-	state.lastResponseTime, state.hasResponded, state.isDisconnected = n.now, true, false
-	if response.GetReject() {
-		// Raft never lowers a match index within a term, so a follower that lost entries must jump past it.
-		if matchIndex := n.getProgress(id).Match; response.GetIndex() <= matchIndex {
-			n.requestSnapshotFetch(id, matchIndex)
-			state.futileIndex = matchIndex + 1
-			// Raft would repeat the rejected append at once, in a loop that lasts as long as the transfer.
-			return false
-		}
-	}
-	return n.admitResponse(id)
-}
-
 func (n *Node) tickLeader() {
 	lead := n.leadership
 	// The time after a term's last entry is never counted. Intervals that double from the start of the term keep that
 	// to half of it, so leases expire however short the terms are.
-	idleInterval := min(max(lead.sequencer.lastEntryTime-lead.startTime, n.config.HeartbeatInterval), idleEntryInterval)
-	if n.now-lead.sequencer.lastEntryTime >= idleInterval && n.commitIndex == n.lastIndex {
+	idleInterval := min(max(lead.lastEntryTime-lead.startTime, n.config.HeartbeatInterval), idleEntryInterval)
+	if n.now-lead.lastEntryTime >= idleInterval && n.commitIndex == n.lastIndex {
 		n.appendRecords(nil)
 	}
 	if n.now-lead.heartbeatTime < n.config.HeartbeatInterval-TickInterval/2 {
@@ -119,7 +78,7 @@ func (n *Node) tickLeader() {
 			n.requestSnapshotFetch(member.ID, progress.PendingSnapshot)
 		}
 	}
-	lead.sequencer.dropExpiredRecords()
+	lead.sequencer.DropExpiredRecords()
 	n.updateAbsence()
 	n.transferIfImpaired()
 	n.sendHeartbeats()
@@ -129,7 +88,7 @@ func (n *Node) tickLeader() {
 // quorum commits without it. Without such a quorum no successor could start its term, and reads would stop too.
 func (n *Node) transferIfImpaired() {
 	isLogStalled := n.appends.isBusy && n.now-n.appends.busySince >= n.config.ElectionTimeout
-	if !isLogStalled && !n.isUnfit(n.id) {
+	if !isLogStalled && !n.election.IsUnfit(n.id) {
 		return
 	}
 	// Without this delay, voters that are all impaired would pass leadership around continuously.
@@ -146,7 +105,7 @@ func (n *Node) transferIfImpaired() {
 func (n *Node) findSuccessor() (successorID uint64) {
 	var matchIndex uint64
 	for _, id := range n.applied.Membership.ListVoterIDs() {
-		if id == n.id || !n.isActive(id, 3*n.config.HeartbeatInterval) || n.isUnfit(id) {
+		if id == n.id || !n.leadership.followers.IsActive(id, n.now, 3*n.config.HeartbeatInterval) || n.election.IsUnfit(id) {
 			continue
 		}
 		if progress := n.getProgress(id); progress.State == tracker.StateReplicate && progress.Match > matchIndex {
@@ -168,7 +127,7 @@ func (n *Node) TransferLeadership(id uint64) error {
 		if id == raft.None {
 			id = n.findSuccessor()
 		}
-		if !n.applied.Membership.isVoter(id) {
+		if !n.applied.Membership.IsVoter(id) {
 			err = ErrBadTransferee
 			return
 		}

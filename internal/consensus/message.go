@@ -7,6 +7,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
+	"github.com/voskar-cloud/revstore/internal/consensus/proposal"
+	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
 )
 
 // The byte layouts in this file are specified in docs/formats/consensus.md.
@@ -30,34 +34,26 @@ type message struct {
 	// unixNanos is the sender's wall clock.
 	unixNanos int64
 	raft      *raftpb.Message
-	forward   forward
+	forward   proposal.Forward
 	control   control
 	gossip    []byte
 }
 
-// forward carries proposals of one proposer to the leader of one term.
-type forward struct {
-	term uint64
-	// minSequence is the proposer's lowest pending sequence number. It will never resend a lower one.
-	minSequence uint64
-	records     []record
-}
-
 // control is a rare message, of which one field is set.
 type control struct {
-	Probe  *probe  `json:"probe,omitempty"`
-	Report *report `json:"report,omitempty"`
+	Probe  *rejoin.Probe  `json:"probe,omitempty"`
+	Report *rejoin.Report `json:"report,omitempty"`
 	// ResignedTerm announces that the sender has stopped leading that term.
 	ResignedTerm uint64 `json:"resignedTerm,omitempty"`
 	// RemainingVoterIDs tells the receiver that the sender has durably learned of the receiver's removal.
 	RemainingVoterIDs []uint64 `json:"remainingVoterIDs,omitempty"`
 	// Committed is the last entry that the sender has applied, after its removal or another change of the voters.
-	Committed *logPosition `json:"committed,omitempty"`
+	Committed *logentry.Position `json:"committed,omitempty"`
 }
 
 func decodeMessage(data []byte) (message, error) {
 	if len(data) < messageHeaderBytes {
-		return message{}, errTruncated
+		return message{}, logentry.ErrTruncated
 	}
 	decoded := message{kind: messageKind(data[0]), unixNanos: int64(binary.LittleEndian.Uint64(data[1:]))}
 	body := data[messageHeaderBytes:]
@@ -68,11 +64,11 @@ func decodeMessage(data []byte) (message, error) {
 		err = proto.Unmarshal(body, decoded.raft)
 	case messageForward:
 		if len(body) < forwardHeaderBytes {
-			return message{}, errTruncated
+			return message{}, logentry.ErrTruncated
 		}
-		decoded.forward.term = binary.LittleEndian.Uint64(body)
-		decoded.forward.minSequence = binary.LittleEndian.Uint64(body[8:])
-		decoded.forward.records, err = decodeRecords(body[forwardHeaderBytes:])
+		decoded.forward.Term = binary.LittleEndian.Uint64(body)
+		decoded.forward.MinSequence = binary.LittleEndian.Uint64(body[8:])
+		decoded.forward.Records, err = logentry.DecodeRecords(body[forwardHeaderBytes:])
 	case messageControl:
 		err = json.Unmarshal(body, &decoded.control)
 	case messageGossip:
@@ -104,13 +100,19 @@ func (n *Node) sendRaft(raftMessage *raftpb.Message) {
 	}
 }
 
-func (n *Node) sendForward(to uint64, proposals forward) bool {
-	buffer := binary.LittleEndian.AppendUint64(n.beginMessage(messageForward), proposals.term)
-	buffer = binary.LittleEndian.AppendUint64(buffer, proposals.minSequence)
-	for index := range proposals.records {
-		buffer = appendRecord(buffer, &proposals.records[index])
+func (n *Node) sendForward(forward proposal.Forward) {
+	buffer := binary.LittleEndian.AppendUint64(n.beginMessage(messageForward), forward.Term)
+	buffer = binary.LittleEndian.AppendUint64(buffer, forward.MinSequence)
+	for index := range forward.Records {
+		buffer = logentry.AppendRecord(buffer, &forward.Records[index])
 	}
-	return n.sendMessage(to, buffer)
+	n.sendMessage(n.leaderID, buffer)
+}
+
+func (n *Node) broadcastControl(content control) {
+	for _, id := range n.listPeerIDs() {
+		n.sendControl(id, content)
+	}
 }
 
 func (n *Node) sendControl(to uint64, content control) {

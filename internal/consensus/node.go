@@ -10,8 +10,13 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
-
 	"go.etcd.io/raft/v3"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/election"
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
+	"github.com/voskar-cloud/revstore/internal/consensus/proposal"
+	"github.com/voskar-cloud/revstore/internal/consensus/readindex"
+	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
 )
 
 // Node is one member's instance of the consensus protocol.
@@ -40,19 +45,18 @@ type Node struct {
 	term, vote, commitIndex, lastIndex, leaderID uint64
 	role                                         raft.StateType
 	applied                                      State
-	loggedChanges                                []loggedChange
-	admittedAbsentIDs                            []uint64
-	ignoresAbsence                               bool
 	peers                                        map[uint64]*peer
 	sendBuffer                                   []byte
 
+	proposals *proposal.Queue
+	reads     *readindex.Queue
+	quorums   *membership.Tracker
+	election  *election.Timer
+	detector  *election.Detector
+	recovery  *rejoin.Recovery
+
 	appends     appendQueue
 	applies     applyQueue
-	proposals   proposalQueue
-	reads       readQueue
-	election    electionTimer
-	silence     silenceDetector
-	recovery    recoveryState
 	removal     removalState
 	checkpoints checkpointState
 	fetch       fetchState
@@ -86,7 +90,6 @@ func New(config Config) (*Node, error) {
 		logger:            config.Logger,
 		metrics:           newMetrics(config.Registerer),
 		proposerID:        config.Random.Uint64() | 1,
-		proposals:         proposalQueue{memory: config.Memory},
 		appendSignal:      make(signal, 1),
 		applySignal:       make(signal, 1),
 		maintenanceSignal: make(signal, 1),
@@ -95,7 +98,7 @@ func New(config Config) (*Node, error) {
 		now:               config.Clock.ReadMonotonic(),
 		peers:             map[uint64]*peer{},
 	}
-	state := State{Membership: newMembership(config.Peers)}
+	state := State{Membership: membership.New(config.Peers)}
 	if config.State != nil {
 		var err error
 		if state, err = decodeState(config.State); err != nil {
@@ -115,11 +118,16 @@ func New(config Config) (*Node, error) {
 	// The log removes its truncated files when it is opened.
 	firstIndex, _ := config.Log.FirstIndex()
 	n.checkpoints.rotatedIndex = firstIndex - 1
-	n.election.leaderlessSince = n.now
-	n.update(func() {
-		n.startRaft(state, loaded)
-		n.startRecovery(isTrusted)
-	})
+	timing := election.Config{
+		MemberID: n.id, HeartbeatInterval: config.HeartbeatInterval, ElectionTimeout: config.ElectionTimeout, Random: config.Random,
+	}
+	n.proposals, n.reads = proposal.NewQueue(timing, n.proposerID, config.Memory), readindex.NewQueue(timing, n.proposerID)
+	n.election, n.detector = election.NewTimer(timing, n.now), election.NewDetector(timing)
+	n.quorums, n.recovery = membership.NewTracker(n.id), rejoin.New(timing, n.now, isTrusted)
+	if !isTrusted {
+		n.logger.Info("log is new or unverified: this member votes after it has heard from its peers")
+	}
+	n.update(func() { n.startRaft(state, loaded) })
 	return n, n.GetFailure()
 }
 
@@ -142,8 +150,8 @@ func (n *Node) update(action func()) (isRunning bool) {
 // Tick advances all timers. It must be called every TickInterval.
 func (n *Node) Tick() {
 	n.update(func() {
-		n.tickProposals()
-		n.tickReads()
+		n.metrics.failedProposals.Add(float64(n.proposals.CheckTimeouts(n.now, n.term, n.isLeaderOverdue())))
+		n.reads.CheckTimeouts(n.now, n.isLeaderOverdue())
 		n.tickCheckpoints()
 		n.tickFetch()
 		n.announceAppliedPosition()
@@ -175,7 +183,7 @@ func (n *Node) Receive(from uint64, encodedMessages [][]byte) {
 		}
 	}
 	n.update(func() {
-		if n.isRemoved(from) {
+		if n.applied.Membership.IsRemoved(from) {
 			n.answerRemovedMember(from, messages)
 			return
 		}
@@ -204,7 +212,7 @@ func (n *Node) handleMessage(from uint64, received *message) {
 	case received.control.Probe != nil:
 		n.handleProbe(from, *received.control.Probe)
 	case received.control.Report != nil:
-		n.handleReport(from, *received.control.Report)
+		n.executeDecision(n.recovery.HandleReport(n.now, from, *received.control.Report, n.buildReport()))
 	case received.control.Committed != nil:
 		n.handleCommitted(from, *received.control.Committed)
 	case received.control.ResignedTerm == n.term && from == n.leaderID:
@@ -221,16 +229,16 @@ func (n *Node) listPeerIDs() []uint64 {
 	}
 	slices.Sort(ids)
 	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool {
-		return id == n.id || n.isRemoved(id)
+		return id == n.id || n.applied.Membership.IsRemoved(id)
 	})
 }
 
 // setApplied records that the state machine has reached state.
 func (n *Node) setApplied(state State, isMembershipChanged bool) {
 	n.applied = state
-	n.loggedChanges = slices.DeleteFunc(n.loggedChanges, func(logged loggedChange) bool {
-		return logged.index <= state.Index
-	})
+	n.quorums.SetApplied(state.Membership, state.Index, isMembershipChanged)
+	// A read barrier must find the new membership in the status.
+	defer n.reads.SetApplied(state.getLastPosition())
 	if !isMembershipChanged {
 		return
 	}
@@ -241,9 +249,6 @@ func (n *Node) setApplied(state State, isMembershipChanged bool) {
 		}
 	}
 	n.config.Network.SetPeers(peerURLs)
-	if len(state.Membership.AbsentIDs) == 0 {
-		n.ignoresAbsence = false
-	}
 	n.publishStatus()
 }
 
@@ -274,6 +279,6 @@ func (n *Node) fail(reason error) {
 	if !errors.Is(reason, ErrStopped) && !errors.Is(reason, ErrRemoved) {
 		n.logger.Error("consensus stopped", "error", reason)
 	}
-	n.proposals.failMatching(func(*proposal) error { return ErrStopped })
-	n.reads.failMatching(func(*read) error { return ErrStopped })
+	n.proposals.FailAll(ErrStopped)
+	n.reads.FailAll(ErrStopped)
 }

@@ -5,7 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 )
 
 // A voter that does not know that a removal is committed still counts the removed member in its quorums. If that
@@ -17,13 +18,11 @@ type removalState struct {
 	announceTime  time.Duration
 }
 
-func (n *Node) isRemoved(id uint64) bool { return slices.Contains(n.applied.Membership.RemovedIDs, id) }
-
 // finishConfChanges makes the commit index durable, so that a restart does not fall back to the previous voters.
 func (n *Node) finishConfChanges() {
 	n.drainReady()
-	n.queueAppend(&raftpb.Message{}, true)
-	if n.isRemoved(n.leaderID) {
+	n.queueAppend(nil, nil, true)
+	if n.applied.Membership.IsRemoved(n.leaderID) {
 		n.suspectLeader()
 	}
 }
@@ -41,7 +40,7 @@ func (n *Node) handleRemovalConfirmation(from uint64, voterIDs []uint64) {
 	if !slices.Contains(state.confirmingIDs, from) {
 		state.confirmingIDs = append(state.confirmingIDs, from)
 	}
-	majority := getMajority(len(voterIDs))
+	majority := membership.GetMajority(len(voterIDs))
 	if len(slices.DeleteFunc(voterIDs, func(id uint64) bool { return !slices.Contains(state.confirmingIDs, id) })) >= majority {
 		n.fail(ErrRemoved)
 	}
@@ -50,25 +49,9 @@ func (n *Node) handleRemovalConfirmation(from uint64, voterIDs []uint64) {
 // announceAppliedPosition runs on a removed member, and on a leaderless one after any change of the voters: a new
 // voter with the longest log refuses every vote, and can campaign only if it knows of its promotion.
 func (n *Node) announceAppliedPosition() {
-	isAnnouncing := n.isRemoved(n.id) || n.leaderID == raft.None && len(n.applied.Membership.PreviousVoterIDs) > 0
+	isAnnouncing := n.applied.Membership.IsRemoved(n.id) || n.leaderID == raft.None && len(n.applied.Membership.PreviousVoterIDs) > 0
 	if isAnnouncing && n.now >= n.removal.announceTime {
 		n.removal.announceTime = n.now + n.config.HeartbeatInterval
-		for _, id := range n.listPeerIDs() {
-			n.sendControl(id, control{Committed: &logPosition{Term: n.applied.Term, Index: n.applied.Index}})
-		}
+		n.broadcastControl(control{Committed: new(n.applied.getLastPosition())})
 	}
-}
-
-// handleCommitted advances the commit index of a member that has no leader to learn it from.
-func (n *Node) handleCommitted(from uint64, position logPosition) {
-	n.drainReady()
-	term, err := n.config.Log.Term(position.Index)
-	if n.leaderID != raft.None || position.Index <= n.commitIndex || err != nil || term != position.Term {
-		return
-	}
-	// Raft takes a commit index only from a leader. The acknowledgement is true, should the sender lead by then.
-	_ = n.raft.Step(&raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), From: &from, Term: new(n.term), Index: &position.Index, LogTerm: &term, Commit: &position.Index,
-	})
-	n.suspectLeader()
 }

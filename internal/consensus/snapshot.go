@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
-
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -34,38 +32,6 @@ type fetchState struct {
 	// staged is the state of a fetched snapshot. While it is set, Raft gets no input.
 	staged       *State
 	isInstalling bool
-}
-
-// requestSnapshotFetch asks a follower to obtain the state at or after minIndex.
-func (n *Node) requestSnapshotFetch(id, minIndex uint64) {
-	firstIndex, _ := n.config.Log.FirstIndex()
-	index := max(minIndex, firstIndex-1)
-	logTerm, err := n.config.Log.Term(index)
-	if err != nil {
-		// The log changed meanwhile. The request is repeated with every heartbeat.
-		return
-	}
-	n.sendRaft(&raftpb.Message{
-		Type: raftpb.MsgSnap.Enum(), From: &n.id, To: &id, Term: new(n.term), Index: &index, LogTerm: &logTerm,
-	})
-}
-
-func (n *Node) handleSnapshotRequest(request *raftpb.Message) {
-	n.drainReady()
-	if request.GetTerm() < n.term {
-		return
-	}
-	logTerm, err := n.config.Log.Term(request.GetIndex())
-	if n.commitIndex >= request.GetIndex() || err == nil && logTerm == request.GetLogTerm() {
-		// As an empty append, the request makes Raft acknowledge the position.
-		request.Type = raftpb.MsgApp.Enum()
-		n.stepRaft(request)
-		return
-	}
-	if n.fetch.minIndex == 0 {
-		n.logger.Info("fetching a snapshot", "minIndex", request.GetIndex(), "commitIndex", n.commitIndex)
-	}
-	n.fetch.minIndex = request.GetIndex()
 }
 
 func (n *Node) tickFetch() {
@@ -154,17 +120,10 @@ func (n *Node) installSnapshot(state State) bool {
 		n.logger.Info("installed a snapshot", "index", state.Index, "source", types.ID(n.fetch.sourceID).String())
 		n.metrics.installedSnapshots.Inc()
 		n.fetch = fetchState{}
-		// The snapshot may contain these proposals, without their results.
-		n.proposals.failMatching(func(pending *proposal) error {
-			if pending.sentTerm != 0 {
-				return ErrUnknownOutcome
-			}
-			return nil
-		})
+		n.proposals.HandleSnapshot()
 		n.startRaft(state, loaded)
-		n.election.leaderlessSince, n.election.campaignTime = n.now, n.now+n.config.ElectionTimeout
-		n.completeReads()
-		if n.recovery.phase == phaseTrusted {
+		n.election.HandleSnapshot(n.now)
+		if n.recovery.IsTrusted() {
 			n.markTrusted()
 		}
 		n.checkCaughtUp()

@@ -4,6 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"time"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 )
 
 const stateFormatVersion = 1
@@ -20,17 +23,17 @@ type State struct {
 	Term  uint64 `json:"term"`
 	// MinTerm is a term by which the entry at Index was known to be committed. A member that starts from this
 	// state must not acknowledge Index to a leader of a lower term, whose log may differ there.
-	MinTerm    uint64        `json:"minTerm"`
-	Membership Membership    `json:"membership"`
-	Elapsed    time.Duration `json:"elapsed"`
+	MinTerm    uint64                `json:"minTerm"`
+	Membership membership.Membership `json:"membership"`
+	Elapsed    time.Duration         `json:"elapsed"`
 	// LeaderUptime is the stamp of the last applied entry, or zero at the start of a term.
 	LeaderUptime time.Duration `json:"leaderUptime"`
 }
 
 // EncodeFoundingState returns the state from which the founding members of a cluster start. It occupies log index
 // 1, so that every later member receives it in a snapshot.
-func EncodeFoundingState(members []Member) []byte {
-	return State{Index: 1, Term: 1, MinTerm: 1, Membership: newMembership(members)}.encode()
+func EncodeFoundingState(members []membership.Member) []byte {
+	return State{Index: 1, Term: 1, MinTerm: 1, Membership: membership.New(members)}.encode()
 }
 
 // IsSoleMember reports whether the encoded state lists exactly one member.
@@ -56,8 +59,12 @@ func decodeState(encoded []byte) (State, error) {
 	return state, nil
 }
 
+func (s State) getLastPosition() logentry.Position {
+	return logentry.Position{Term: s.Term, Index: s.Index}
+}
+
 // advance moves the state to the next entry. leaderUptime is zero for an entry without a stamp.
-func (s *State) advance(position logPosition, leaderUptime time.Duration) {
+func (s *State) advance(position logentry.Position, leaderUptime time.Duration) {
 	// A skipped or repeated entry would make this member's state differ from the other members'.
 	if position.Index != s.Index+1 {
 		panic(fmt.Sprintf("advance applied index: entry index %d, expected %d", position.Index, s.Index+1))
@@ -70,16 +77,6 @@ func (s *State) advance(position logPosition, leaderUptime time.Duration) {
 		s.Elapsed += min(leaderUptime-s.LeaderUptime, maxElapsedStep)
 		s.LeaderUptime = leaderUptime
 	}
-}
-
-// logPosition identifies a log entry. The position of its last entry tells how recent a log is.
-type logPosition struct {
-	Term  uint64 `json:"term"`
-	Index uint64 `json:"index"`
-}
-
-func (p logPosition) isBefore(other logPosition) bool {
-	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
 }
 
 func mustMarshalJSON(value any) []byte {

@@ -1,11 +1,6 @@
 package consensus
 
-import (
-	"cmp"
-	"strings"
-
-	"go.etcd.io/etcd/client/pkg/v3/types"
-)
+import "github.com/voskar-cloud/revstore/internal/consensus/membership"
 
 // Status is an immutable summary of a Node. Its indexes are up to one TickInterval old.
 type Status struct {
@@ -14,7 +9,7 @@ type Status struct {
 	Term         uint64
 	CommitIndex  uint64
 	AppliedIndex uint64
-	Membership   Membership
+	Membership   membership.Membership
 	// IsTrusted reports that the log is known to hold everything that this member has promised.
 	IsTrusted bool
 	IsStopped bool
@@ -45,21 +40,12 @@ func (n *Node) publishStatus() {
 		CommitIndex:  n.commitIndex,
 		AppliedIndex: n.applied.Index,
 		Membership:   n.applied.Membership,
-		IsTrusted:    n.recovery.phase == phaseTrusted,
+		IsTrusted:    n.recovery.IsTrusted(),
 		IsStopped:    n.failure != nil,
 	}
 	if n.isLeaderOverdue() {
 		status.Wait = n.describeWait()
 	}
 	n.status.Store(status)
-	n.metrics.recordStatus(status, n.id, len(n.proposals.pending))
-}
-
-func (n *Node) formatMembers(ids []uint64) string {
-	names := make([]string, len(ids))
-	for index, id := range ids {
-		member, _ := n.applied.Membership.FindMember(id)
-		names[index] = cmp.Or(member.Name, types.ID(id).String())
-	}
-	return strings.Join(names, ", ")
+	n.metrics.recordStatus(status, n.id, n.proposals.GetPendingCount())
 }

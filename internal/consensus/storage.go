@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 	"github.com/voskar-cloud/revstore/internal/wal"
 )
 
@@ -25,8 +27,8 @@ const (
 
 // loadedLog describes a log that continues from a checkpoint.
 type loadedLog struct {
-	last    logPosition
-	changes []loggedChange
+	last    logentry.Position
+	changes []membership.LoggedChange
 	// hasLostEntries reports that the log began after the checkpoint and had to be dropped.
 	hasLostEntries bool
 }
@@ -36,7 +38,7 @@ type loadedLog struct {
 func alignLog(log *wal.Log, state State) (loadedLog, error) {
 	firstIndex, _ := log.FirstIndex()
 	loaded := loadedLog{
-		last:           logPosition{Term: state.Term, Index: state.Index},
+		last:           state.getLastPosition(),
 		hasLostEntries: firstIndex > state.Index+1,
 	}
 	hardState := log.GetHardState()
@@ -63,32 +65,13 @@ func alignLog(log *wal.Log, state State) (loadedLog, error) {
 		if err != nil {
 			return loaded, err
 		}
-		if loaded.changes, err = appendLoggedChanges(loaded.changes, entries); err != nil {
+		loaded.changes, err = membership.AppendLoggedChanges(loaded.changes, entries)
+		if err != nil {
 			return loaded, err
 		}
-		loaded.last = getPosition(entries[len(entries)-1])
+		loaded.last = logentry.GetPosition(entries[len(entries)-1])
 	}
 	return loaded, nil
-}
-
-func appendLoggedChanges(changes []loggedChange, entries []*raftpb.Entry) ([]loggedChange, error) {
-	for _, entry := range entries {
-		if entry.GetType() != raftpb.EntryConfChange {
-			continue
-		}
-		_, records, err := decodeEntry(entry)
-		if err != nil {
-			return nil, fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
-		}
-		for index := range records {
-			change, err := records[index].decodeChange()
-			if err != nil {
-				return nil, fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
-			}
-			changes = append(changes, loggedChange{index: entry.GetIndex(), change: change})
-		}
-	}
-	return changes, nil
 }
 
 // startRaft creates the Raft instance, at process start and after a snapshot install.
@@ -96,13 +79,13 @@ func (n *Node) startRaft(state State, loaded loadedLog) {
 	stored := n.config.Log.GetHardState()
 	n.term, n.vote, n.lastIndex = stored.GetTerm(), stored.GetVote(), loaded.last.Index
 	n.commitIndex = min(max(stored.GetCommit(), state.Index), n.lastIndex)
-	confState := Membership{}.getConfState()
+	confState := membership.Membership{}.GetConfState()
 	if state.Index > 0 {
-		confState = state.Membership.getConfState()
+		confState = state.Membership.GetConfState()
 	}
 	rawNode, err := raft.NewRawNode(&raft.Config{
 		ID: n.id,
-		// Only a leader is ticked, at most once per heartbeat, by sendHeartbeats. Followers use electionTimer.
+		// Only a leader is ticked, at most once per heartbeat, by sendHeartbeats. Followers use election.Timer.
 		HeartbeatTick: 1,
 		ElectionTick:  max(2, int(n.config.ElectionTimeout/n.config.HeartbeatInterval)),
 		Storage: &raftStorage{
@@ -133,7 +116,7 @@ func (n *Node) startRaft(state State, loaded loadedLog) {
 	n.appends = appendQueue{durableTerm: n.term, durableCommit: n.commitIndex, durableLast: loaded.last}
 	n.applies = applyQueue{queuedIndex: state.Index}
 	n.checkpoints.reset(state, n.now)
-	n.loggedChanges = loaded.changes
+	n.quorums.SetLoggedChanges(loaded.changes)
 	n.setRole(raft.StateFollower, raft.None)
 	n.setApplied(state, true)
 }

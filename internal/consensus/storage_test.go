@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
 	"github.com/voskar-cloud/revstore/internal/wal"
 )
@@ -25,7 +26,7 @@ func TestCheckpointRaisesTermAndKeepsCommitIndex(t *testing.T) {
 
 	loaded, err := alignLog(log, State{Index: 1, Term: 2, MinTerm: 5})
 	require.NoError(t, err)
-	require.Equal(t, logPosition{Term: 2, Index: 4}, loaded.last)
+	require.Equal(t, logentry.Position{Term: 2, Index: 4}, loaded.last)
 	require.Equal(t, uint64(5), log.GetHardState().GetTerm())
 	require.Equal(t, uint64(3), log.GetHardState().GetCommit())
 }

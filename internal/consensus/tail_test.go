@@ -9,14 +9,16 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/clock"
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 	"github.com/voskar-cloud/revstore/internal/wal"
 )
 
 // newCommandEntry returns an entry whose command repeats the entry's index commandBytes times.
 func newCommandEntry(term, index uint64, commandBytes int) *raftpb.Entry {
-	command := record{proposerID: 1, kind: recordCommand, payload: bytes.Repeat([]byte{byte(index)}, commandBytes)}
-	return &raftpb.Entry{Term: &term, Index: &index, Data: encodeEntryData(stamp{}, []record{command})}
+	command := logentry.Record{ProposerID: 1, Kind: logentry.KindCommand, Payload: bytes.Repeat([]byte{byte(index)}, commandBytes)}
+	return &raftpb.Entry{Term: &term, Index: &index, Data: logentry.EncodeData(logentry.Stamp{}, []logentry.Record{command})}
 }
 
 // openTailLog returns a log with the entries 3 to 6 of term 2, of which two fit into a chunk.
@@ -34,20 +36,20 @@ func openTailLog(t *testing.T) *wal.Log {
 func TestTailHoldsEveryEntryThatContinuesCheckpoint(t *testing.T) {
 	log := openTailLog(t)
 	for name, test := range map[string]struct {
-		checkpoint, expectedLast logPosition
+		checkpoint, expectedLast logentry.Position
 		expectedIndexes          []byte
 	}{
-		"at the start of the log": {logPosition{2, 2}, logPosition{2, 6}, []byte{3, 4, 5, 6}},
-		"inside the log":          {logPosition{2, 3}, logPosition{2, 6}, []byte{4, 5, 6}},
-		"at the end of the log":   {logPosition{2, 6}, logPosition{2, 6}, nil},
-		"after the log":           {logPosition{2, 7}, logPosition{2, 7}, nil},
-		"conflicts with the log":  {logPosition{3, 4}, logPosition{3, 4}, nil},
+		"at the start of the log": {logentry.Position{Term: 2, Index: 2}, logentry.Position{Term: 2, Index: 6}, []byte{3, 4, 5, 6}},
+		"inside the log":          {logentry.Position{Term: 2, Index: 3}, logentry.Position{Term: 2, Index: 6}, []byte{4, 5, 6}},
+		"at the end of the log":   {logentry.Position{Term: 2, Index: 6}, logentry.Position{Term: 2, Index: 6}, nil},
+		"after the log":           {logentry.Position{Term: 2, Index: 7}, logentry.Position{Term: 2, Index: 7}, nil},
+		"conflicts with the log":  {logentry.Position{Term: 3, Index: 4}, logentry.Position{Term: 3, Index: 4}, nil},
 	} {
 		state := State{Term: test.checkpoint.Term, Index: test.checkpoint.Index}.encode()
 		tail, err := NewEmptyTail(state)
 		require.NoError(t, err)
 		require.NoError(t, tail.ExtendToEnd(log), name)
-		require.Equal(t, test.expectedLast, logPosition{tail.LastTerm, tail.LastIndex}, name)
+		require.Equal(t, test.expectedLast, logentry.Position{Term: tail.LastTerm, Index: tail.LastIndex}, name)
 
 		decoder, err := NewTailDecoder(state)
 		require.NoError(t, err)
@@ -83,7 +85,7 @@ func FuzzDecodeTailChunk(f *testing.F) {
 		f.Add(chunk)
 	}
 	f.Fuzz(func(t *testing.T, chunk []byte) {
-		decoder, err := NewTailDecoder(EncodeFoundingState([]Member{{ID: 1}}))
+		decoder, err := NewTailDecoder(EncodeFoundingState([]membership.Member{{ID: 1}}))
 		require.NoError(t, err)
 		expectedIndex := decoder.GetIndex()
 		_ = decoder.DecodeChunk(chunk, func([]Batch) ([]any, error) { expectedIndex++; return nil, nil })

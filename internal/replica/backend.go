@@ -9,6 +9,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
@@ -17,19 +18,19 @@ var errReadStalled = grpcstatus.Error(codes.Unavailable, "revstore: member has f
 
 // clientErrors maps the errors of consensus to those that etcd clients recognize.
 var clientErrors = map[error]error{
-	consensus.ErrOverloaded:       rpctypes.ErrGRPCRequestTooManyRequests,
-	consensus.ErrNoLeader:         rpctypes.ErrGRPCNoLeader,
-	consensus.ErrUnknownOutcome:   rpctypes.ErrGRPCTimeout,
-	consensus.ErrStopped:          rpctypes.ErrGRPCStopped,
-	consensus.ErrNotLeader:        rpctypes.ErrGRPCNotLeader,
-	consensus.ErrBadTransferee:    rpctypes.ErrGRPCBadLeaderTransferee,
-	consensus.ErrMemberNotFound:   rpctypes.ErrGRPCMemberNotFound,
-	consensus.ErrMemberExists:     rpctypes.ErrGRPCMemberExist,
-	consensus.ErrPeerURLExists:    rpctypes.ErrGRPCPeerURLExist,
-	consensus.ErrNotLearner:       rpctypes.ErrGRPCMemberNotLearner,
-	consensus.ErrLearnerBehind:    rpctypes.ErrGRPCLearnerNotReady,
-	consensus.ErrQuorumEndangered: rpctypes.ErrGRPCMemberNotEnoughStarted,
-	consensus.ErrTooManyVoters:    grpcstatus.Error(codes.FailedPrecondition, consensus.ErrTooManyVoters.Error()),
+	consensus.ErrOverloaded:        rpctypes.ErrGRPCRequestTooManyRequests,
+	consensus.ErrNoLeader:          rpctypes.ErrGRPCNoLeader,
+	consensus.ErrUnknownOutcome:    rpctypes.ErrGRPCTimeout,
+	consensus.ErrStopped:           rpctypes.ErrGRPCStopped,
+	consensus.ErrNotLeader:         rpctypes.ErrGRPCNotLeader,
+	consensus.ErrBadTransferee:     rpctypes.ErrGRPCBadLeaderTransferee,
+	membership.ErrMemberNotFound:   rpctypes.ErrGRPCMemberNotFound,
+	membership.ErrMemberExists:     rpctypes.ErrGRPCMemberExist,
+	membership.ErrPeerURLExists:    rpctypes.ErrGRPCPeerURLExist,
+	membership.ErrNotLearner:       rpctypes.ErrGRPCMemberNotLearner,
+	membership.ErrLearnerBehind:    rpctypes.ErrGRPCLearnerNotReady,
+	membership.ErrQuorumEndangered: rpctypes.ErrGRPCMemberNotEnoughStarted,
+	membership.ErrTooManyVoters:    grpcstatus.Error(codes.FailedPrecondition, membership.ErrTooManyVoters.Error()),
 }
 
 func convertError(err error) error {

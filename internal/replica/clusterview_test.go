@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -26,7 +27,7 @@ func TestClusterVersionNeedsCurrentReportOfEveryMember(t *testing.T) {
 		"stale":        {map[uint64]memberReport{1: upgraded, 2: {MaxClusterVersion: 2, receiveTime: -maxReportAge - 1}}, false},
 		"disconnected": {map[uint64]memberReport{1: upgraded, 2: {MaxClusterVersion: 2, isDisconnected: true}}, false},
 	} {
-		membership := consensus.Membership{Members: []consensus.Member{{ID: 1}, {ID: 2, IsLearner: true}}}
+		membership := membership.Membership{Members: []membership.Member{{ID: 1}, {ID: 2, IsLearner: true}}}
 		version, isComplete := clusterView{Status: &consensus.Status{Membership: membership}, reports: test.reports}.getCommonVersion()
 		require.Equal(t, test.isRaised, isComplete && version == mvcc.ClusterVersion2, name)
 	}

@@ -11,7 +11,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
-	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 )
 
 const leaderPollInterval = time.Millisecond
@@ -21,40 +21,40 @@ func (r *Replica) ListMembers() []*pb.Member {
 	return exportMembers(r.node.GetStatus().Membership.Members)
 }
 
-func exportMembers(members []consensus.Member) (exported []*pb.Member) {
+func exportMembers(members []membership.Member) (exported []*pb.Member) {
 	for _, member := range members {
 		exported = append(exported, exportMember(member))
 	}
 	return exported
 }
 
-func exportMember(member consensus.Member) *pb.Member {
+func exportMember(member membership.Member) *pb.Member {
 	return &pb.Member{
 		ID: member.ID, Name: member.Name, PeerURLs: member.PeerURLs, ClientURLs: member.ClientURLs, IsLearner: member.IsLearner,
 	}
 }
 
 // importMembers leaves out the client URLs, which founders cannot know of each other and must not differ in.
-func importMembers(members []*pb.Member) []consensus.Member {
-	var imported []consensus.Member
+func importMembers(members []*pb.Member) []membership.Member {
+	var imported []membership.Member
 	for _, member := range members {
 		imported = append(imported,
-			consensus.Member{ID: member.GetID(), Name: member.GetName(), PeerURLs: member.GetPeerURLs(), IsLearner: member.GetIsLearner()})
+			membership.Member{ID: member.GetID(), Name: member.GetName(), PeerURLs: member.GetPeerURLs(), IsLearner: member.GetIsLearner()})
 	}
 	return imported
 }
 
-func (r *Replica) changeMembership(ctx context.Context, operation consensus.Operation, member consensus.Member) error {
+func (r *Replica) changeMembership(ctx context.Context, operation membership.Operation, member membership.Member) error {
 	_, err := awaitResult(ctx, func(callback func(any, error)) {
-		r.node.ProposeChange(consensus.Change{Operation: operation, Member: member}, func(err error) { callback(nil, err) })
+		r.node.ProposeChange(membership.Change{Operation: operation, Member: member}, func(err error) { callback(nil, err) })
 	})
 	return err
 }
 
 // AddMember adds a member that has not started yet.
 func (r *Replica) AddMember(ctx context.Context, peerURLs []string, isLearner bool) (*pb.Member, error) {
-	member := consensus.Member{ID: rand.Uint64()>>1 | 1, PeerURLs: peerURLs, IsLearner: isLearner}
-	if err := r.changeMembership(ctx, consensus.OperationAdd, member); err != nil {
+	member := membership.Member{ID: rand.Uint64()>>1 | 1, PeerURLs: peerURLs, IsLearner: isLearner}
+	if err := r.changeMembership(ctx, membership.OperationAdd, member); err != nil {
 		return nil, err
 	}
 	return exportMember(member), nil
@@ -62,7 +62,7 @@ func (r *Replica) AddMember(ctx context.Context, peerURLs []string, isLearner bo
 
 // PromoteMember makes a learner that has caught up a voter.
 func (r *Replica) PromoteMember(ctx context.Context, memberID uint64) error {
-	return r.changeMembership(ctx, consensus.OperationPromote, consensus.Member{ID: memberID})
+	return r.changeMembership(ctx, membership.OperationPromote, membership.Member{ID: memberID})
 }
 
 // RemoveMember removes a member, whose id is never used again.
@@ -71,7 +71,7 @@ func (r *Replica) RemoveMember(ctx context.Context, memberID uint64) error {
 		// A leader's removal of itself would cost an election. This has no effect on a follower.
 		r.ResignLeadership()
 	}
-	err := r.changeMembership(ctx, consensus.OperationRemove, consensus.Member{ID: memberID})
+	err := r.changeMembership(ctx, membership.OperationRemove, membership.Member{ID: memberID})
 	// The notice of this member's removal can stop it before it has applied the change.
 	if memberID == r.config.MemberID && errors.Is(r.node.GetFailure(), ErrRemoved) {
 		return nil
@@ -81,7 +81,7 @@ func (r *Replica) RemoveMember(ctx context.Context, memberID uint64) error {
 
 // UpdateMember replaces a member's peer URLs.
 func (r *Replica) UpdateMember(ctx context.Context, memberID uint64, peerURLs []string) error {
-	return r.changeMembership(ctx, consensus.OperationUpdate, consensus.Member{ID: memberID, PeerURLs: peerURLs})
+	return r.changeMembership(ctx, membership.OperationUpdate, membership.Member{ID: memberID, PeerURLs: peerURLs})
 }
 
 // MoveLeader returns once the member with targetID leads, or any other member if targetID is zero.

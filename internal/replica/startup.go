@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 )
 
 // maxServingLag is the delay behind the leader's log below which a starting member serves.
@@ -41,6 +41,6 @@ func (r *Replica) advanceStartup() {
 		r.node.RequestReadBarrier(finishRequest)
 		return
 	}
-	member := consensus.Member{ID: r.config.MemberID, Name: r.config.Name, ClientURLs: r.config.ClientURLs}
-	r.node.ProposeChange(consensus.Change{Operation: consensus.OperationPublish, Member: member}, finishRequest)
+	member := membership.Member{ID: r.config.MemberID, Name: r.config.Name, ClientURLs: r.config.ClientURLs}
+	r.node.ProposeChange(membership.Change{Operation: membership.OperationPublish, Member: member}, finishRequest)
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 )
 
 // recoveryTimeout bounds the time from the end of the faults until every member serves.
@@ -76,7 +77,7 @@ type cluster struct {
 	founderCount int
 	clusterID    uint64
 	// membership is the newest one that any member has applied.
-	membership consensus.Membership
+	membership membership.Membership
 	leaderIDs  map[uint64]uint64 // by term
 	// runningWorker is the coroutine that is executing, or nil.
 	runningWorker *worker
@@ -120,7 +121,7 @@ func (c *cluster) foundCluster(memberCount int) {
 	c.founderCount = memberCount
 	for range memberCount {
 		m := c.addMember()
-		c.membership.Members = append(c.membership.Members, consensus.Member{ID: m.raftID, PeerURLs: m.listPeerURLs()})
+		c.membership.Members = append(c.membership.Members, membership.Member{ID: m.raftID, PeerURLs: m.listPeerURLs()})
 	}
 	for _, m := range c.members {
 		m.extendInitialCluster()

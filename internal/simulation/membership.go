@@ -6,12 +6,13 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
 	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 )
 
 const maxMemberCount = 9
 
 // adoptMembership starts the members that were added, as their operator would.
-func (c *cluster) adoptMembership(membership consensus.Membership) {
+func (c *cluster) adoptMembership(membership membership.Membership) {
 	hasRemoval := len(membership.RemovedIDs) > len(c.membership.RemovedIDs)
 	c.membership = membership
 	c.recordEvent("membership change", "voters %v of %d members, absent %v", membership.ListVoterIDs(), len(membership.Members), membership.AbsentIDs)
@@ -63,12 +64,12 @@ func (c *cluster) changeMembership(m *member) {
 }
 
 func (c *cluster) promoteMember(proposer, learner *member) {
-	c.proposeChange(proposer, consensus.OperationPromote, consensus.Member{ID: learner.raftID})
+	c.proposeChange(proposer, membership.OperationPromote, membership.Member{ID: learner.raftID})
 }
 
 func (c *cluster) removeMember(proposer, target *member) {
 	c.faults.leavingIDs = append(c.faults.leavingIDs, target.raftID)
-	c.proposeChange(proposer, consensus.OperationRemove, consensus.Member{ID: target.raftID})
+	c.proposeChange(proposer, membership.OperationRemove, membership.Member{ID: target.raftID})
 }
 
 // addNewMember returns a member that starts once its addition is applied.
@@ -80,12 +81,12 @@ func (c *cluster) addNewMember(proposer *member, isLearner bool) *member {
 
 func (c *cluster) proposeAddition(proposer, added *member, isLearner bool) {
 	added.downUntil, added.hasLostData = never, true
-	c.proposeChange(proposer, consensus.OperationAdd, consensus.Member{ID: added.raftID, PeerURLs: added.listPeerURLs(), IsLearner: isLearner})
+	c.proposeChange(proposer, membership.OperationAdd, membership.Member{ID: added.raftID, PeerURLs: added.listPeerURLs(), IsLearner: isLearner})
 }
 
 // proposeChange requires that proposer is running.
-func (c *cluster) proposeChange(proposer *member, operation consensus.Operation, target consensus.Member) {
-	p, change := proposer.process, consensus.Change{Operation: operation, Member: target}
+func (c *cluster) proposeChange(proposer *member, operation membership.Operation, target membership.Member) {
+	p, change := proposer.process, membership.Change{Operation: operation, Member: target}
 	c.recordEvent("request to "+string(operation), "member %d through member %d", c.getMember(target.ID).id, proposer.id)
 	p.schedule(0, func() {
 		p.replica.GetConsensus().ProposeChange(change, func(err error) { c.observeAnswer(change, err) })
@@ -93,16 +94,16 @@ func (c *cluster) proposeChange(proposer *member, operation consensus.Operation,
 }
 
 // observeAnswer releases the share of the fault model that a refused change had reserved.
-func (c *cluster) observeAnswer(change consensus.Change, err error) {
+func (c *cluster) observeAnswer(change membership.Change, err error) {
 	id := change.Member.ID
 	c.recordEvent("answer to a membership change", "%s member %d: %v", change.Operation, c.getMember(id).id, err)
-	if _, isRefused := errors.AsType[consensus.Refusal](err); !isRefused && !errors.Is(err, consensus.ErrNoLeader) {
+	if _, isRefused := errors.AsType[membership.Refusal](err); !isRefused && !errors.Is(err, consensus.ErrNoLeader) {
 		return
 	}
 	switch change.Operation {
-	case consensus.OperationAdd:
+	case membership.OperationAdd:
 		c.getMember(id).hasLostData = false
-	case consensus.OperationRemove:
+	case membership.OperationRemove:
 		c.faults.leavingIDs = slices.DeleteFunc(c.faults.leavingIDs, func(leavingID uint64) bool { return leavingID == id })
 	}
 }

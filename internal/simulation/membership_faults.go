@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 )
 
 // disruptMembershipChange changes the voters and lets each member learn a different part of that change and of the
@@ -48,7 +48,7 @@ func (c *cluster) disruptMembershipChange(victim *member) {
 // changeVoters proposes a promotion or a removal, and reports whether it did. Otherwise it may add a learner, for a
 // later call to promote.
 func (c *cluster) changeVoters(leader *member) bool {
-	learnerIndex := slices.IndexFunc(c.membership.Members, func(listed consensus.Member) bool { return listed.IsLearner })
+	learnerIndex := slices.IndexFunc(c.membership.Members, func(listed membership.Member) bool { return listed.IsLearner })
 	switch target := drawElement(&c.scheduler, c.listCurrentMembers()); {
 	case learnerIndex >= 0:
 		c.promoteMember(leader, c.listCurrentMembers()[learnerIndex])

@@ -32,20 +32,20 @@ var randomlyCaughtBugs = []plantedBug{
 		{"consensus/append.go", "log := n.config.Log\n", "log := n.config.Log\nif err := log.Sync(); err != nil { return err }\n"},
 	}, "revision [0-9]+ changed"},
 	{"matching by log index", []edit{
-		{"consensus/sequencer.go", "n.leadership.sequencer.lastEntryTime = n.now", `n.leadership.sequencer.lastEntryTime = n.now
+		{"consensus/sequencer.go", "n.leadership.lastEntryTime = n.now", `n.leadership.lastEntryTime = n.now
 			proposedRecords.Store([2]uint64{n.proposerID, n.lastIndex + 1}, slices.Clone(records))`},
 		{"consensus/node.go", "type signal chan struct{}", "type signal chan struct{}\nvar proposedRecords sync.Map"},
 		{"consensus/apply.go", "o.state.advance(", `if value, found := proposedRecords.LoadAndDelete([2]uint64{localProposerID, entry.GetIndex()}); found {
-				for i, proposed := range value.([]record)[:min(len(records), len(value.([]record)))] {
-					if proposed.kind != recordChange && records[i].kind != recordChange {
-						records[i].proposerID, records[i].sequence = proposed.proposerID, proposed.sequence
+				for i, proposed := range value.([]logentry.Record)[:min(len(records), len(value.([]logentry.Record)))] {
+					if proposed.Kind != logentry.KindChange && records[i].Kind != logentry.KindChange {
+						records[i].ProposerID, records[i].Sequence = proposed.ProposerID, proposed.Sequence
 					}
 				}
 			}
 			o.state.advance(`},
 	}, "answered a write with"},
 	{"skipping ReadIndex", []edit{
-		{"consensus/read.go", "n.raft.ReadIndex(queue.roundContext)", "n.handleReadState(raft.ReadState{Index: n.commitIndex, RequestCtx: queue.roundContext})"},
+		{"consensus/read.go", "n.raft.ReadIndex(roundContext)", "n.reads.ConfirmRound(n.term, raft.ReadState{Index: n.commitIndex, RequestCtx: roundContext})"},
 	}, "stale answer"},
 	{"dropping an event at the switch from history to live", []edit{
 		{"watch/watcher.go", "w.nextRevision <= max(", "w.nextRevision < max("},
@@ -54,10 +54,10 @@ var randomlyCaughtBugs = []plantedBug{
 		{"consensus/node.go", "config.Log.IsVerified() && ", ""},
 	}, "revision [0-9]+ changed"},
 	{"voting below the recovery floor", []edit{
-		{"consensus/election.go", "return !candidateLast.isBefore(n.recovery.floor)", "return !candidateLast.isBefore(logPosition{})"},
+		{"consensus/intercept.go", "n.recovery.CanVoteFor(candidateLast)", "n.recovery.CanVoteFor(candidateLast) || true"},
 	}, "revision [0-9]+ changed"},
 	{"applying a resent proposal twice", []edit{
-		{"consensus/sequencer.go", "if isDuplicate || sequence < w.minSequence {", "if isDuplicate && false {"},
+		{"consensus/proposal/sequencer.go", "if isDuplicate || sequence < w.minSequence {", "if isDuplicate && false {"},
 	}, "applied twice"},
 	{"trusting the leader's clock", []edit{
 		{"consensus/sequencer.go", "result.unixNanos = int64(n.now + offset)", "result.unixNanos = int64(n.now + ownOffset)"},
@@ -88,40 +88,40 @@ var scriptedBugs = []plantedBug{
 		{"bootstrap/tentative.go", "if a.recordConfirmation() {", "if a.recordConfirmation() || true {"},
 	}, "no progress"},
 	{"NewVoterJoinsByPendingAddition", []edit{
-		{"consensus/reconfigure.go", "pending = membership.Members", ""},
+		{"consensus/reconfigure.go", "n.quorums.ListPendingMembers()", "nil"},
 	}, "no progress"},
 	{"OnlyLearnerHoldsItsPromotion", []edit{
-		{"consensus/recovery.go", " && !answer.IsLearner", ""},
+		{"consensus/rejoin/recovery.go", " && !answer.IsLearner", ""},
 	}, "no progress"},
 	{"LearnerIsNotCountedBeforeItKnowsOfPromotion", []edit{
-		{"consensus/sequencer.go", "n.loggedChanges[count-1].index > n.commitIndex", "false"},
+		{"consensus/sequencer.go", "n.quorums.HasChangeAfter(n.commitIndex)", "false"},
 	}, "revision [0-9]+ changed"},
 	{"RecoveryCoversVotersBeforeRemoval", []edit{
-		{"consensus/quorum.go", "return remaining != 0 &&", "return removedCount == 0 && remaining != 0 &&"},
+		{"consensus/membership/quorum.go", "return remaining != 0 &&", "return removedCount == 0 && remaining != 0 &&"},
 	}, "lacks a committed write"},
 	{"RecoveryCoversVotersBeforePromotion", []edit{
-		{"consensus/quorum.go", "return remaining != 0 &&", "return removedCount != 0 && remaining != 0 &&"},
+		{"consensus/membership/quorum.go", "return remaining != 0 &&", "return removedCount != 0 && remaining != 0 &&"},
 	}, "lacks a committed write"},
 	{"NewVoterLearnsOfPromotionWithoutLeader", []edit{
 		{"consensus/removal.go", "len(n.applied.Membership.PreviousVoterIDs) > 0", "false"},
 	}, "no progress"},
 	{"FenceIsAboveUnreportedCampaign", []edit{
-		{"consensus/recovery.go", "maxTerm+2", "maxTerm+1"},
+		{"consensus/rejoin/recovery.go", "maxTerm+2", "maxTerm+1"},
 	}, "both lead term"},
 	{"PreVotesBoundUnreportedCampaign", []edit{
-		{"consensus/election.go", "request.GetTerm() > n.term+1", "false"},
+		{"consensus/intercept.go", "request.GetTerm() > n.term+1", "false"},
 	}, "lacks a committed write"},
 	{"BarrierEndsTermOfDeposedLeader", []edit{
-		{"consensus/recovery.go", "n.raiseTerm(answer.Barrier.Term)", ""},
+		{"consensus/rejoin/recovery.go", "MinTerm: answer.Barrier.Term, ", ""},
 	}, "stale answer"},
 	{"ReportsOfSuccessiveLossesDoNotCover", []edit{
-		{"consensus/recovery.go", "ProcessID:   n.proposerID,", ""},
+		{"consensus/recovery.go", "ProcessID: n.proposerID,", ""},
 	}, "lacks a committed write"},
 	{"SnapshotEndsTermOfDeposedLeader", []edit{
 		{"consensus/apply.go", "state.MinTerm = max(state.MinTerm, n.term)", ""},
 	}, "with a snapshot of term"},
 	{"SoleVoterReadsRightAfterRestart", []edit{
-		{"consensus/read.go", " || n.applied.Term < pending.required.Term", ""},
+		{"consensus/readindex/queue.go", " || q.applied.Term < pending.required.Term", ""},
 	}, "stale answer"},
 	{"ReturningMemberServesWhenLagStopsShrinking", []edit{
 		{"replica/startup.go", "if lag <= maxServingLag ||", "if true ||"},
@@ -130,7 +130,7 @@ var scriptedBugs = []plantedBug{
 		{"replica/machine.go", ">= minRefetchAge", ">= minRefetchAge && false"},
 	}, "until a snapshot transfer starts"},
 	{"ProbeOfErasedFollowerCarriesOneEntry", []edit{
-		{"consensus/leader.go", "state.futileIndex = matchIndex + 1", ""},
+		{"consensus/intercept.go", "n.leadership.futileIndexes[id] = matchIndex + 1", ""},
 	}, "a probe of member [0-9]+ has"},
 	{"LaggingLeaderTransfersToCurrentVoter", []edit{
 		{"replica/lag.go", ">= maxSuccessorLag", ">= maxLag"},
@@ -142,10 +142,10 @@ var scriptedBugs = []plantedBug{
 		{"consensus/leader.go", " || n.now < n.leadership.transferRetryTime", ""},
 	}, "the last transfer attempt"},
 	{"BareMajorityKeepsLeaderWhileFollowerStalls", []edit{
-		{"consensus/silence.go", " || n.isBareMajority()", ""},
+		{"consensus/election/detector.go", " || isBareMajority", " || isBareMajority && false"},
 	}, "expected the leader of term"},
 	{"LateMessagesExtendTimeouts", []edit{
-		{"consensus/silence.go", "return n.now < n.silence.extensionEndTime", "return false"},
+		{"consensus/election/detector.go", "return now < d.extensionEndTime", "return false"},
 	}, "expected the leader of term"},
 }
 

@@ -1,4 +1,4 @@
-package consensus
+package proposal
 
 import (
 	"slices"
@@ -10,7 +10,7 @@ import (
 
 // queueModel offers and completes proposals in steps of one millisecond.
 type queueModel struct {
-	proposalQueue
+	Queue
 	now time.Duration
 }
 
@@ -18,7 +18,7 @@ func (m *queueModel) countRefusals(duration time.Duration, offeredPerStep, compl
 	for end := m.now + duration; m.now < end; m.now += time.Millisecond {
 		for range offeredPerStep {
 			if m.admitProposal(m.now) {
-				m.pending = append(m.pending, &proposal{startTime: m.now})
+				m.pending = append(m.pending, pendingProposal{startTime: m.now})
 			} else {
 				refusalCount++
 			}
@@ -49,6 +49,6 @@ func TestAdmissionKeepsQueueShortInOverload(t *testing.T) {
 
 func TestAdmissionAcceptsManyFastProposals(t *testing.T) {
 	var model queueModel
-	model.pending = slices.Repeat([]*proposal{{}}, 2*minCongestedCount)
+	model.pending = slices.Repeat([]pendingProposal{{}}, 2*minCongestedCount)
 	require.Zero(t, model.countRefusals(5*time.Second, 40, 40))
 }

@@ -1,14 +1,21 @@
-package consensus
+// Package membership holds the replicated list of members, the rules for changing it, and the quorums that follow from
+// it. It has no clock and sends no messages.
+package membership
 
 import (
 	"cmp"
+	"encoding/json"
 	"slices"
+	"strings"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 )
 
-// maxVoterCount bounds the enumeration of quorums during recovery.
-const maxVoterCount = 9
+// MaxVoterCount bounds the enumeration of quorums during recovery.
+const MaxVoterCount = 9
 
 // Member is one member of the cluster.
 type Member struct {
@@ -27,9 +34,9 @@ type Membership struct {
 	// Members is sorted by ID.
 	Members    []Member `json:"members"`
 	RemovedIDs []uint64 `json:"removedIDs,omitempty"`
-	// AbsentIDs lists the other voters while the cluster runs on a bare majority (see quorumRule).
+	// AbsentIDs lists the other voters while the cluster runs on a bare majority (see QuorumRule).
 	AbsentIDs []uint64 `json:"absentIDs,omitempty"`
-	// PreviousVoterIDs lists the voters before the change at Index, if that changed them (see quorumRule).
+	// PreviousVoterIDs lists the voters before the change at Index, if that changed them (see QuorumRule).
 	PreviousVoterIDs []uint64 `json:"previousVoterIDs,omitempty"`
 }
 
@@ -72,7 +79,8 @@ const (
 
 func (r Refusal) Error() string { return string(r) }
 
-func newMembership(members []Member) Membership {
+// New returns the Membership that consists of members.
+func New(members []Member) Membership {
 	return Membership{Members: slices.SortedFunc(slices.Values(members), compareMemberIDs)}
 }
 
@@ -91,14 +99,29 @@ func (m Membership) findIndex(id uint64) int {
 }
 
 // ListVoterIDs returns the ids of the voters in ascending order.
-func (m Membership) ListVoterIDs() []uint64 { return m.getConfState().GetVoters() }
+func (m Membership) ListVoterIDs() []uint64 { return m.GetConfState().GetVoters() }
 
-func (m Membership) isVoter(id uint64) bool {
+// IsVoter reports whether id is a member and not a learner.
+func (m Membership) IsVoter(id uint64) bool {
 	member, found := m.FindMember(id)
 	return found && !member.IsLearner
 }
 
-func (m Membership) getConfState() *raftpb.ConfState {
+// IsRemoved reports whether id was a member and is none any more.
+func (m Membership) IsRemoved(id uint64) bool { return slices.Contains(m.RemovedIDs, id) }
+
+// FormatMembers returns the names of ids, or the id where a member has no name, separated by commas.
+func (m Membership) FormatMembers(ids []uint64) string {
+	names := make([]string, len(ids))
+	for index, id := range ids {
+		member, _ := m.FindMember(id)
+		names[index] = cmp.Or(member.Name, types.ID(id).String())
+	}
+	return strings.Join(names, ", ")
+}
+
+// GetConfState returns the voters and learners in Raft's form.
+func (m Membership) GetConfState() *raftpb.ConfState {
 	state := &raftpb.ConfState{AutoLeave: new(false)}
 	for _, member := range m.Members {
 		if member.IsLearner {
@@ -110,12 +133,12 @@ func (m Membership) getConfState() *raftpb.ConfState {
 	return state
 }
 
-func (m Membership) getQuorumRule() quorumRule {
-	return quorumRule{Index: m.Index, VoterIDs: m.ListVoterIDs(), AbsentIDs: m.AbsentIDs, PreviousVoterIDs: m.PreviousVoterIDs}
+func (m Membership) getQuorumRule() QuorumRule {
+	return QuorumRule{Index: m.Index, VoterIDs: m.ListVoterIDs(), AbsentIDs: m.AbsentIDs, PreviousVoterIDs: m.PreviousVoterIDs}
 }
 
-// applyChange returns the membership after the change at logIndex, or m and the reason for refusing it.
-func (m Membership) applyChange(change Change, logIndex uint64) (Membership, Refusal) {
+// ApplyChange returns the membership after the change at logIndex, or m and the reason for refusing it.
+func (m Membership) ApplyChange(change Change, logIndex uint64) (Membership, Refusal) {
 	if refusal := cmp.Or(change.Refusal, m.validateChange(change)); refusal != "" {
 		return m, refusal
 	}
@@ -135,7 +158,7 @@ func (m Membership) applyChange(change Change, logIndex uint64) (Membership, Ref
 	case OperationPublish:
 		m.Members[index].Name, m.Members[index].ClientURLs = change.Member.Name, change.Member.ClientURLs
 	}
-	if change.getConfChange() != nil {
+	if change.GetConfChange() != nil {
 		m.Index, m.AbsentIDs, m.PreviousVoterIDs = logIndex, change.AbsentIDs, nil
 		if !slices.Equal(voterIDs, m.ListVoterIDs()) {
 			m.PreviousVoterIDs = voterIDs
@@ -168,8 +191,8 @@ func (m Membership) validateChange(change Change) Refusal {
 	return ""
 }
 
-// getConfChange returns the Raft configuration change that carries c, or nil if c leaves the quorums unchanged.
-func (c Change) getConfChange() *raftpb.ConfChange {
+// GetConfChange returns the Raft configuration change that carries c, or nil if c leaves the quorums unchanged.
+func (c Change) GetConfChange() *raftpb.ConfChange {
 	var changeType raftpb.ConfChangeType
 	switch {
 	case c.Refusal != "":
@@ -186,4 +209,17 @@ func (c Change) getConfChange() *raftpb.ConfChange {
 		return nil
 	}
 	return &raftpb.ConfChange{Type: &changeType, NodeId: &c.Member.ID}
+}
+
+// EncodeRecord returns the record that carries c.
+func (c Change) EncodeRecord() logentry.Record {
+	payload, _ := json.Marshal(c) // Every field is a string, a number, a boolean or a list of them.
+	return logentry.Record{Kind: logentry.KindChange, Payload: payload}
+}
+
+// DecodeChange returns the change in a record of kind logentry.KindChange.
+func DecodeChange(record *logentry.Record) (Change, error) {
+	var change Change
+	err := json.Unmarshal(record.Payload, &change)
+	return change, err
 }

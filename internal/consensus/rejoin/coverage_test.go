@@ -1,9 +1,11 @@
-package consensus
+package rejoin
 
 import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 )
 
 func TestQuorumCoverage(t *testing.T) {
@@ -29,7 +31,7 @@ func TestQuorumCoverage(t *testing.T) {
 		"uutaa": false,
 	} {
 		rule, reports := parseVoters(voters)
-		require.Equal(t, expected, rule.isCoveredBy(reports), "voters %q", voters)
+		require.Equal(t, expected, isCoveredBy(rule, reports), "voters %q", voters)
 	}
 }
 
@@ -50,22 +52,22 @@ func TestQuorumCoverageIncludesPreviousVoters(t *testing.T) {
 	} {
 		rule, reports := parseVoters(test.voters)
 		rule.PreviousVoterIDs = test.previousVoterIDs
-		require.Equal(t, test.expected, rule.isCoveredBy(reports), "%+v", test)
+		require.Equal(t, test.expected, isCoveredBy(rule, reports), "%+v", test)
 	}
 }
 
 // parseVoters numbers the voters from 1. Each character describes one: t trusted, u unverified, e empty,
 // - unreachable, a absent and unreachable.
-func parseVoters(voters string) (rule quorumRule, reports map[uint64]report) {
-	reports = map[uint64]report{}
+func parseVoters(voters string) (rule membership.QuorumRule, reports map[uint64]Report) {
+	reports = map[uint64]Report{}
 	for index, state := range voters {
 		id := uint64(index + 1)
 		rule.VoterIDs = append(rule.VoterIDs, id)
 		switch state {
 		case 't', 'u':
-			reports[id] = report{IsTrusted: state == 't', Rules: []quorumRule{{}}}
+			reports[id] = Report{IsTrusted: state == 't', Rules: []membership.QuorumRule{{}}}
 		case 'e':
-			reports[id] = report{}
+			reports[id] = Report{}
 		case 'a':
 			rule.AbsentIDs = append(rule.AbsentIDs, id)
 		}

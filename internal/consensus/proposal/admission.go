@@ -1,4 +1,4 @@
-package consensus
+package proposal
 
 import (
 	"time"
@@ -24,17 +24,11 @@ type admission struct {
 	congestionStart, congestionEnd time.Duration
 }
 
-// isUrgent reports whether a record has priority. Only small commands can, so their count also bounds their memory.
-func (n *Node) isUrgent(proposed *record) bool {
-	return proposed.kind == recordCommand && len(proposed.payload) < minCompressedBytes &&
-		n.config.StateMachine.IsUrgentCommand(proposed.payload)
-}
-
 // admitUrgentProposal has its own limit, which ordinary proposals cannot exhaust.
-func (q *proposalQueue) admitUrgentProposal() bool { return q.incompleteUrgentCount < maxPendingCount }
+func (q *Queue) admitUrgentProposal() bool { return q.incompleteUrgentCount < maxPendingCount }
 
 // admitProposal reports whether the queue accepts an ordinary proposal at the monotonic time now.
-func (q *proposalQueue) admitProposal(now time.Duration) bool {
+func (q *Queue) admitProposal(now time.Duration) bool {
 	count := len(q.pending) - q.urgentCount
 	if count >= maxPendingCount || q.pendingBytes >= q.memory.GetBytes(membudget.PendingWrites) {
 		return false

@@ -1,0 +1,103 @@
+// Package election decides when a member suspects its leader, when it campaigns, and when a leader has lost its quorum.
+// It replaces Raft's own follower timer, which has neither a fast path nor a seedable random source. Its decisions
+// affect only liveness. Every time is a parameter, read from the monotonic clock.
+package election
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// minCampaignDelay lets the other voters notice the loss of the leader too, or they would ignore the pre-vote.
+	minCampaignDelay = 2 * time.Millisecond
+	// campaignStagger separates the campaigns of the voters after a leader is lost, which avoids split votes.
+	campaignStagger = 20 * time.Millisecond
+	// leaderlessTimeoutCount is the number of election timeouts for which requests wait for a leader.
+	leaderlessTimeoutCount = 5
+)
+
+// Config identifies a member and holds its timing parameters.
+type Config struct {
+	MemberID          uint64
+	HeartbeatInterval time.Duration
+	ElectionTimeout   time.Duration
+	Random            *rand.Rand
+}
+
+// Timer schedules the campaigns of one member. It is not safe for concurrent use.
+type Timer struct {
+	config          Config
+	leaderID        uint64
+	leaderlessSince time.Duration
+	campaignTime    time.Duration
+	// backoff is the base delay after a campaign or a vote. It doubles until a leader is known.
+	backoff time.Duration
+	// unfitIDs are the members that would be poor leaders.
+	unfitIDs []uint64
+}
+
+// NewTimer returns the Timer of a member that starts at now, without a leader.
+func NewTimer(config Config, now time.Duration) *Timer {
+	return &Timer{config: config, leaderlessSince: now}
+}
+
+// SetUnfitIDs names the members that should not lead. If this member is one, it campaigns only after the others.
+func (t *Timer) SetUnfitIDs(ids []uint64) { t.unfitIDs = ids }
+
+// IsUnfit reports whether id was passed to SetUnfitIDs.
+func (t *Timer) IsUnfit(id uint64) bool { return slices.Contains(t.unfitIDs, id) }
+
+// SetLeader records a change of the leader. leaderID is zero if it was lost. voterIDs is sorted.
+func (t *Timer) SetLeader(now time.Duration, leaderID uint64, voterIDs []uint64) {
+	previousLeaderID := t.leaderID
+	t.leaderID = leaderID
+	if leaderID != 0 {
+		t.backoff, t.campaignTime = 0, 0
+		return
+	}
+	t.leaderlessSince = now
+	// The voters campaign in a fixed order, starting after the lost leader.
+	rank := slices.Index(voterIDs, t.config.MemberID) - slices.Index(voterIDs, previousLeaderID) - 1
+	if rank < 0 {
+		rank += len(voterIDs)
+	}
+	t.campaignTime = max(t.campaignTime, now+minCampaignDelay+time.Duration(rank)*campaignStagger)
+}
+
+// GetLeaderlessDuration returns the time for which this member has waited for a leader, or zero if it has one.
+func (t *Timer) GetLeaderlessDuration(now time.Duration) time.Duration {
+	if t.leaderID != 0 {
+		return 0
+	}
+	return now - t.leaderlessSince
+}
+
+// IsLeaderOverdue reports whether requests should no longer wait for a leader.
+func (t *Timer) IsLeaderOverdue(now time.Duration) bool {
+	return t.GetLeaderlessDuration(now) >= leaderlessTimeoutCount*t.config.ElectionTimeout
+}
+
+// IsCampaignDue reports whether this member should campaign, provided that it is a trusted voter.
+func (t *Timer) IsCampaignDue(now time.Duration) bool {
+	return t.leaderID == 0 && now >= t.campaignTime &&
+		(!t.IsUnfit(t.config.MemberID) || now-t.leaderlessSince >= t.config.ElectionTimeout)
+}
+
+// PostponeCampaign gives the campaign that this member started or voted for the time to finish.
+func (t *Timer) PostponeCampaign(now time.Duration) {
+	t.backoff = min(max(2*t.backoff, t.config.ElectionTimeout/8), 2*t.config.ElectionTimeout)
+	t.campaignTime = now + t.backoff + time.Duration(t.config.Random.Int64N(int64(t.backoff)))
+}
+
+// HandleRejoin restarts the wait for a leader. Members that rejoin together must not campaign together.
+func (t *Timer) HandleRejoin(now time.Duration) {
+	t.leaderlessSince = now
+	t.PostponeCampaign(now)
+}
+
+// HandleSnapshot restarts the wait for a leader, which Raft has only forgotten by restarting from a snapshot.
+func (t *Timer) HandleSnapshot(now time.Duration) {
+	t.leaderlessSince, t.campaignTime = now, now+t.config.ElectionTimeout
+}

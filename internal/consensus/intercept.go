@@ -1,0 +1,288 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
+)
+
+// This file holds every interception of Raft: each function that drops, edits or forges one of its messages, with the
+// invariant that it establishes or must preserve. No other file calls RawNode.Step. Dropping a message is always safe,
+// because Raft tolerates a lossy network.
+
+// handleRaftMessage passes a peer's message to Raft, unless one of the checks below drops it.
+//
+// Invariants: a member without a rejoin floor takes no part in Raft. Only a member that may campaign obeys
+// MsgTimeoutNow. Peers cannot inject local messages or proposals that bypass the sequencer.
+func (n *Node) handleRaftMessage(from uint64, raftMessage *raftpb.Message) {
+	if raftMessage.GetFrom() != from || raftMessage.GetTo() != n.id || n.recovery.IsProbing() {
+		return
+	}
+	messageType := raftMessage.GetType()
+	isFromLeader := messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgSnap
+	if isFromLeader && raftMessage.GetTerm() >= n.term {
+		n.detector.RecordLeaderContact(n.now, raftMessage.GetTerm())
+	}
+	isAdmitted := false
+	switch messageType {
+	case raftpb.MsgApp, raftpb.MsgReadIndexResp:
+		isAdmitted = true
+	case raftpb.MsgHeartbeat:
+		isAdmitted = n.checkHeartbeat(raftMessage)
+	case raftpb.MsgSnap:
+		n.handleSnapshotRequest(raftMessage)
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		isAdmitted = n.checkVoteRequest(raftMessage)
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		isAdmitted = n.checkVoteResponse(raftMessage)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		isAdmitted = n.checkFollowerResponse(raftMessage)
+	case raftpb.MsgTimeoutNow:
+		isAdmitted = n.canCampaign()
+	case raftpb.MsgReadIndex:
+		// Raft would forward the request, and two members with stale leaders would pass it back and forth.
+		isAdmitted = n.leadership != nil
+	}
+	if isAdmitted {
+		n.stepRaft(raftMessage)
+	}
+}
+
+// stepRaft passes a message to Raft. Unless the message is routine traffic of the current leader or its followers,
+// it also updates the mirror of Raft's state, on which the checks of the next message depend.
+func (n *Node) stepRaft(raftMessage *raftpb.Message) {
+	err := n.raft.Step(raftMessage)
+	if err != nil {
+		n.logger.Debug("Raft ignored a message", "type", raftMessage.GetType(), "error", err)
+	}
+	if raftMessage.GetTerm() != n.term || n.leaderID == raft.None {
+		n.drainReady()
+	}
+}
+
+// checkHeartbeat reports whether Raft may see a heartbeat. Its commit index rests on this member's earlier
+// acknowledgements, which a rolled-back log no longer backs.
+//
+// Invariant: a heartbeat commits entries only in a trusted log.
+func (n *Node) checkHeartbeat(heartbeat *raftpb.Message) bool {
+	if !n.recovery.IsTrusted() {
+		heartbeat.Commit = nil
+		return true
+	}
+	n.drainReady()
+	if heartbeat.GetTerm() >= n.term && heartbeat.GetCommit() > n.lastIndex {
+		n.fail(fmt.Errorf("heartbeat has commit index %d, last log index is %d: %w",
+			heartbeat.GetCommit(), n.lastIndex, ErrLogRolledBack))
+		return false
+	}
+	return true
+}
+
+// checkVoteRequest reports whether Raft may consider a request for a vote or a pre-vote.
+//
+// Invariants: a pre-vote for term T is granted only from term T-1, so no campaign is more than one term ahead of a
+// quorum. No vote goes to a log below the rejoin floor.
+func (n *Node) checkVoteRequest(request *raftpb.Message) bool {
+	if request.GetType() == raftpb.MsgPreVote && request.GetTerm() > n.term+1 {
+		n.drainReady()
+		if n.leaderID != raft.None {
+			return false
+		}
+		n.raiseTerm(request.GetTerm() - 1)
+	}
+	candidateLast := logentry.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}
+	return n.recovery.CanVoteFor(candidateLast)
+}
+
+// checkVoteResponse reports whether Raft may count a vote or a pre-vote.
+//
+// Invariant: a campaign counts only its own grants, and only from a quorum of membership.QuorumRule.
+func (n *Node) checkVoteResponse(response *raftpb.Message) bool {
+	if response.GetReject() {
+		return true
+	}
+	if response.GetType() == raftpb.MsgPreVoteResp {
+		// Raft would also count a delayed grant from the previous campaign.
+		return n.role == raft.StatePreCandidate && response.GetTerm() == n.term+1 && n.quorums.AdmitResponse(response.GetFrom())
+	}
+	return n.role == raft.StateCandidate && response.GetTerm() == n.term && n.quorums.AdmitResponse(response.GetFrom())
+}
+
+// checkFollowerResponse reports whether Raft may see a response to an append or a heartbeat.
+//
+// Invariant: entries are committed, and reads confirmed, only by a quorum of membership.QuorumRule.
+func (n *Node) checkFollowerResponse(response *raftpb.Message) bool {
+	if n.leadership == nil || response.GetTerm() != n.term {
+		return true
+	}
+	id := response.GetFrom()
+	n.leadership.followers.RecordResponse(id, n.now)
+	if response.GetReject() {
+		// Raft never lowers a match index within a term, so a follower that lost entries must jump past it.
+		matchIndex := n.getProgress(id).Match
+		if response.GetIndex() <= matchIndex {
+			n.requestSnapshotFetch(id, matchIndex)
+			n.leadership.futileIndexes[id] = matchIndex + 1
+			// Raft would repeat the rejected append at once, in a loop that lasts as long as the transfer.
+			return false
+		}
+	}
+	return n.quorums.AdmitResponse(id)
+}
+
+// routeMessage distributes one message of a Ready. It drops MsgSnap, for which tickLeader calls requestSnapshotFetch.
+func (n *Node) routeMessage(raftMessage *raftpb.Message, mustSync bool) {
+	switch raftMessage.GetType() {
+	case raftpb.MsgStorageAppend:
+		n.queueAppend(raftMessage.GetEntries(), raftMessage.GetResponses(), mustSync)
+	case raftpb.MsgStorageApply:
+		n.queueApply(raftMessage.GetEntries(), raftMessage.GetResponses())
+	case raftpb.MsgSnap:
+	default:
+		n.sendRaft(raftMessage)
+	}
+}
+
+// requestSnapshotFetch asks a follower to obtain the state at or after minIndex.
+//
+// Invariant: the forged MsgSnap names a position in this leader's log.
+func (n *Node) requestSnapshotFetch(id, minIndex uint64) {
+	firstIndex, _ := n.config.Log.FirstIndex()
+	index := max(minIndex, firstIndex-1)
+	logTerm, err := n.config.Log.Term(index)
+	if err != nil {
+		// The log changed meanwhile. The request is repeated with every heartbeat.
+		return
+	}
+	n.sendRaft(&raftpb.Message{
+		Type: raftpb.MsgSnap.Enum(), From: &n.id, To: &id, Term: new(n.term), Index: &index, LogTerm: &logTerm,
+	})
+}
+
+// handleSnapshotRequest starts a fetch, or turns the request into an append if the log already has its position.
+//
+// Invariant: Raft never sees a snapshot, and checks the append like any other.
+func (n *Node) handleSnapshotRequest(request *raftpb.Message) {
+	n.drainReady()
+	if request.GetTerm() < n.term {
+		return
+	}
+	logTerm, err := n.config.Log.Term(request.GetIndex())
+	if n.commitIndex >= request.GetIndex() || err == nil && logTerm == request.GetLogTerm() {
+		// As an empty append, the request makes Raft acknowledge the position.
+		request.Type = raftpb.MsgApp.Enum()
+		n.stepRaft(request)
+		return
+	}
+	if n.fetch.minIndex == 0 {
+		n.logger.Info("fetching a snapshot", "minIndex", request.GetIndex(), "commitIndex", n.commitIndex)
+	}
+	n.fetch.minIndex = request.GetIndex()
+}
+
+// deliverResponses delivers messages that waited for the log to be durable.
+func (n *Node) deliverResponses(responses []*raftpb.Message) {
+	for index, response := range responses {
+		switch {
+		case response.GetTo() == n.id:
+			// The only error is a response from this member after its removal.
+			_ = n.raft.Step(response)
+		case !n.isRedundantAcknowledgement(response, responses[index+1:]):
+			n.sendRaft(response)
+		}
+	}
+}
+
+// isRedundantAcknowledgement reports whether response tells the leader nothing that a later or a just-sent
+// acknowledgement does not. Raft acknowledges every message, including those that only advance the commit index.
+//
+// Invariant: the highest acknowledgement is always sent, and is repeated if the leader asks again a tick later.
+func (n *Node) isRedundantAcknowledgement(response *raftpb.Message, later []*raftpb.Message) bool {
+	isAcknowledgement := func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgAppResp && !m.GetReject() }
+	if !isAcknowledgement(response) || response.GetIndex() == 0 {
+		return false
+	}
+	position := logentry.Position{Term: response.GetTerm(), Index: response.GetIndex()}
+	queue := &n.appends
+	if position == queue.lastAcknowledged && n.now-queue.lastAcknowledgedTime < TickInterval {
+		return true
+	}
+	if slices.ContainsFunc(later, func(m *raftpb.Message) bool {
+		return isAcknowledgement(m) && m.GetTerm() == position.Term && m.GetIndex() > position.Index
+	}) {
+		return true
+	}
+	queue.lastAcknowledged, queue.lastAcknowledgedTime = position, n.now
+	return false
+}
+
+// queueCommittedUnstableEntries queues entries that a majority has made durable before this member has. Raft would
+// hold them back, which adds the slowest disk's latency to the clients of its member.
+//
+// Invariant: only committed entries are applied, in order, and a configuration change only once Raft delivers it.
+func (n *Node) queueCommittedUnstableEntries() {
+	queue := &n.applies
+	count := 0
+	for _, entry := range queue.unstable {
+		if entry.GetIndex() > queue.queuedIndex {
+			if entry.GetIndex() > min(n.commitIndex, queue.queuedIndex+1) || queue.sizeBytes > maxApplyQueueBytes ||
+				entry.GetType() != raftpb.EntryNormal {
+				break
+			}
+			n.queueApply(queue.unstable[count:count+1], nil)
+		}
+		count++
+	}
+	queue.unstable = slices.Delete(queue.unstable, 0, count)
+}
+
+// raiseTerm makes this member a follower without a leader in term, if that is above its own.
+//
+// Invariant: the forged message has the effect of any message of a higher term, and grants nothing.
+func (n *Node) raiseTerm(term uint64) {
+	if term > n.term {
+		n.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+	}
+}
+
+// suspectLeader makes a follower forget its leader, so that it grants pre-votes.
+//
+// Invariant: no read relies on a leader lease, which this would break.
+func (n *Node) suspectLeader() {
+	n.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+}
+
+// sendHeartbeats also advances Raft's check for a quorum, unless the leader should wait longer for a late one.
+//
+// Invariant: skipping a tick only postpones stepping down, on which safety does not depend.
+func (n *Node) sendHeartbeats() {
+	shouldWait := n.detector.CheckQuorum(n.now, n.leadership.followers, n.applied.Membership.ListVoterIDs())
+	// Raft's ticks also end a leadership transfer that has failed.
+	if shouldWait && n.raft.BasicStatus().LeadTransferee == raft.None {
+		// Raft accepts a local message only from a local sender. A leader never refuses this one.
+		_ = n.raft.Step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+	} else {
+		n.raft.Tick()
+	}
+}
+
+// handleCommitted advances the commit index of a member that has no leader to learn it from.
+//
+// Invariant: the sender has applied position and the local log holds it, so the forged append commits only committed
+// entries.
+func (n *Node) handleCommitted(from uint64, position logentry.Position) {
+	n.drainReady()
+	term, err := n.config.Log.Term(position.Index)
+	if n.leaderID != raft.None || position.Index <= n.commitIndex || err != nil || term != position.Term {
+		return
+	}
+	// Raft takes a commit index only from a leader. The acknowledgement is true, should the sender lead by then.
+	_ = n.raft.Step(&raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: &from, Term: new(n.term), Index: &position.Index, LogTerm: &term, Commit: &position.Index,
+	})
+	n.suspectLeader()
+}

@@ -1,0 +1,164 @@
+// Package logentry encodes the content of Raft entries: a time stamp and the records of proposals.
+package logentry
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/minio/minlz"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// The byte layouts in this file are specified in docs/formats/consensus.md.
+const (
+	entryFormatVersion = 1
+	entryHeaderBytes   = 1 + 8 + 8
+	recordHeaderBytes  = 8 + 8 + 1 + 4
+
+	// MinCompressedBytes is the command size below which compression saves too little to pay for itself.
+	MinCompressedBytes = 256
+)
+
+// ErrTruncated reports input that ends inside a header or a payload.
+var ErrTruncated = errors.New("input is truncated")
+
+// Kind is the encoding of a record's payload.
+type Kind byte
+
+// The kinds of records.
+const (
+	KindCommand Kind = iota + 1
+	KindCompressedCommand
+	KindChange
+)
+
+// Record is one proposal, as it is forwarded to the leader and stored in an entry.
+type Record struct {
+	// ProposerID is random per process, so that a restarted member never takes an old result for its own.
+	ProposerID uint64
+	Sequence   uint64
+	Kind       Kind
+	Payload    []byte
+}
+
+// Stamp is the leader's reading of time when it created an entry.
+type Stamp struct {
+	UnixNanos    int64
+	LeaderUptime time.Duration
+}
+
+// NewCommandRecord returns a record for command, compressed if that makes it smaller.
+func NewCommandRecord(command []byte) Record {
+	if len(command) >= MinCompressedBytes && len(command) <= minlz.MaxBlockSize {
+		if compressed := minlz.TryEncode(nil, command, minlz.LevelFastest); compressed != nil {
+			return Record{Kind: KindCompressedCommand, Payload: compressed}
+		}
+	}
+	return Record{Kind: KindCommand, Payload: command}
+}
+
+// DecodeCommand returns a copy, because the state machine retains parts of a command, which would keep its whole entry
+// in memory.
+func (r *Record) DecodeCommand() ([]byte, error) {
+	if r.Kind == KindCompressedCommand {
+		return minlz.Decode(nil, r.Payload)
+	}
+	return bytes.Clone(r.Payload), nil
+}
+
+// GetEncodedBytes returns the number of bytes that AppendRecord appends.
+func (r *Record) GetEncodedBytes() int { return recordHeaderBytes + len(r.Payload) }
+
+// AppendRecord appends the encoding of r to buffer.
+func AppendRecord(buffer []byte, r *Record) []byte {
+	buffer = binary.LittleEndian.AppendUint64(buffer, r.ProposerID)
+	buffer = binary.LittleEndian.AppendUint64(buffer, r.Sequence)
+	buffer = append(buffer, byte(r.Kind))
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(r.Payload)))
+	return append(buffer, r.Payload...)
+}
+
+// DecodeRecords returns the records in data. Their payloads alias data.
+func DecodeRecords(data []byte) ([]Record, error) {
+	var records []Record
+	for len(data) > 0 {
+		if len(data) < recordHeaderBytes {
+			return nil, ErrTruncated
+		}
+		end := recordHeaderBytes + int(binary.LittleEndian.Uint32(data[17:]))
+		if end > len(data) {
+			return nil, ErrTruncated
+		}
+		kind := Kind(data[16])
+		if kind < KindCommand || kind > KindChange {
+			return nil, fmt.Errorf("unknown record kind %d", kind)
+		}
+		records = append(records, Record{
+			ProposerID: binary.LittleEndian.Uint64(data),
+			Sequence:   binary.LittleEndian.Uint64(data[8:]),
+			Kind:       kind,
+			Payload:    data[recordHeaderBytes:end:end],
+		})
+		data = data[end:]
+	}
+	return records, nil
+}
+
+// EncodeData returns the data of an entry.
+func EncodeData(entryStamp Stamp, records []Record) []byte {
+	sizeBytes := entryHeaderBytes
+	for index := range records {
+		sizeBytes += records[index].GetEncodedBytes()
+	}
+	data := append(make([]byte, 0, sizeBytes), entryFormatVersion)
+	data = binary.LittleEndian.AppendUint64(data, uint64(entryStamp.UnixNanos))
+	data = binary.LittleEndian.AppendUint64(data, uint64(entryStamp.LeaderUptime))
+	for index := range records {
+		data = AppendRecord(data, &records[index])
+	}
+	return data
+}
+
+// DecodeEntry returns the content of an entry. The empty entry that starts a term has a zero stamp.
+func DecodeEntry(entry *raftpb.Entry) (Stamp, []Record, error) {
+	data := entry.GetData()
+	if entry.GetType() == raftpb.EntryConfChange {
+		var confChange raftpb.ConfChange
+		if err := proto.Unmarshal(data, &confChange); err != nil {
+			return Stamp{}, nil, err
+		}
+		data = confChange.GetContext()
+	}
+	switch {
+	case len(data) == 0:
+		return Stamp{}, nil, nil
+	case data[0] != entryFormatVersion:
+		return Stamp{}, nil, fmt.Errorf("entry format version %d, expected %d", data[0], entryFormatVersion)
+	case len(data) < entryHeaderBytes:
+		return Stamp{}, nil, ErrTruncated
+	}
+	records, err := DecodeRecords(data[entryHeaderBytes:])
+	return Stamp{
+		UnixNanos:    int64(binary.LittleEndian.Uint64(data[1:])),
+		LeaderUptime: time.Duration(binary.LittleEndian.Uint64(data[9:])),
+	}, records, err
+}
+
+// GetPosition returns the term and index of entry.
+func GetPosition(entry *raftpb.Entry) Position {
+	return Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+}
+
+// Position identifies a log entry. The position of its last entry tells how recent a log is.
+type Position struct {
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+func (p Position) IsBefore(other Position) bool {
+	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
+}

@@ -1,0 +1,52 @@
+package logentry
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"pgregory.net/rapid"
+)
+
+func TestEntryRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var commands [][]byte
+		var records []Record
+		for _, pattern := range rapid.SliceOf(rapid.SliceOfN(rapid.Byte(), 1, 20)).Draw(t, "patterns") {
+			commands = append(commands, bytes.Repeat(pattern, rapid.IntRange(1, 100).Draw(t, "repeatCount")))
+			records = append(records, NewCommandRecord(commands[len(commands)-1]))
+		}
+		expectedStamp := Stamp{rapid.Int64().Draw(t, "unixNanos"), time.Duration(rapid.Int64().Draw(t, "uptime"))}
+		actualStamp, decoded, err := DecodeEntry(&raftpb.Entry{Data: EncodeData(expectedStamp, records)})
+		require.NoError(t, err)
+		require.Equal(t, expectedStamp, actualStamp)
+		require.Len(t, decoded, len(commands))
+		for index := range decoded {
+			command, err := decoded[index].DecodeCommand()
+			require.NoError(t, err)
+			require.Equal(t, commands[index], command)
+		}
+	})
+}
+
+func FuzzDecodeEntry(f *testing.F) {
+	f.Add(EncodeData(Stamp{1, 2}, []Record{NewCommandRecord(make([]byte, 1000))}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if entryStamp, records, err := DecodeEntry(&raftpb.Entry{Data: data}); err == nil && len(data) > 0 {
+			require.Equal(t, data, EncodeData(entryStamp, records))
+		}
+	})
+}
+
+// Watchers keep recent events and count only their size. An event must not keep the other commands of its entry alive.
+func TestDecodedCommandSharesNoMemoryWithEntry(t *testing.T) {
+	data := EncodeData(Stamp{}, []Record{NewCommandRecord([]byte("command"))})
+	_, records, err := DecodeEntry(&raftpb.Entry{Data: data})
+	require.NoError(t, err)
+	command, err := records[0].DecodeCommand()
+	require.NoError(t, err)
+	clear(data)
+	require.Equal(t, "command", string(command))
+}

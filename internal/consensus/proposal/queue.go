@@ -1,0 +1,273 @@
+// Package proposal takes commands from the member that received them into the leader's entries, at most once each.
+// Queue is the proposer's side and Sequencer the leader's. Neither is safe for concurrent use.
+//
+// A proposal is valid only in the term for which it was sent, and that term's Sequencer drops duplicates. So it can be
+// resent freely within the term, and once an entry of a later term is applied without it, it can never commit and is
+// sent again. The state machine needs no deduplication state.
+package proposal
+
+import (
+	"slices"
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/election"
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
+	"github.com/voskar-cloud/revstore/internal/consensus/request"
+	"github.com/voskar-cloud/revstore/internal/membudget"
+)
+
+const (
+	maxForwardBytes = 1 << 20
+	// A member with minBusyPendingCount pending proposals lets new ones accumulate for about maxForwardDelay at most.
+	minBusyPendingCount = 24
+	maxForwardDelay     = 2 * time.Millisecond
+)
+
+// Proposal is a record whose proposer waits for the result.
+type Proposal struct {
+	logentry.Record
+	// CommandBytes is the size before compression, which is what the request and its application hold in memory.
+	CommandBytes int
+	IsUrgent     bool
+	Callback     func(value any, err error)
+}
+
+// IsUrgent reports whether record has priority. Only small commands can, so their count also bounds their memory.
+func IsUrgent(record *logentry.Record, isUrgentCommand func([]byte) bool) bool {
+	return record.Kind == logentry.KindCommand && len(record.Payload) < logentry.MinCompressedBytes && isUrgentCommand(record.Payload)
+}
+
+// pendingProposal has a nil Callback once it has completed.
+type pendingProposal struct {
+	Proposal
+	startTime time.Duration
+	// sentTerm is the term in which the proposal may commit, or zero if it cannot.
+	sentTerm uint64
+	sentTime time.Duration
+	isUnsent bool
+}
+
+// Forward carries proposals of one proposer to the leader of one term.
+type Forward struct {
+	Term uint64
+	// MinSequence is the proposer's lowest pending sequence number. It will never resend a lower one.
+	MinSequence uint64
+	Records     []logentry.Record
+}
+
+// Result is the outcome of applying a local proposal.
+type Result struct {
+	Sequence uint64
+	Value    any
+	Err      error
+	// Callback and Duration are set by Queue.CompleteProposals, unless the proposal has already failed.
+	Callback func(value any, err error)
+	Duration time.Duration
+}
+
+// Queue holds the proposals of one process until they are applied or fail.
+type Queue struct {
+	admission
+	config     election.Config
+	proposerID uint64
+	memory     membudget.Budget
+	// pending has consecutive sequence numbers up to lastSequence. Its first element has not completed. It is a
+	// subslice of buffer.
+	pending, buffer []pendingProposal
+	pendingBytes    int
+	lastSequence    uint64
+	unsentSequences []uint64
+	// records is the reused Forward.Records.
+	records []logentry.Record
+	// urgentCount is the number of urgent elements of pending, of which incompleteUrgentCount have not completed.
+	urgentCount, incompleteUrgentCount int
+	// forwardIndex is the last log index at forwardTime, when proposals were last sent.
+	forwardIndex uint64
+	forwardTime  time.Duration
+	// lastAppliedSequence is the sequence number of the ordinary proposal that was applied last, at lastAppliedTime.
+	lastAppliedSequence uint64
+	lastAppliedTime     time.Duration
+}
+
+// NewQueue returns an empty Queue. proposerID must be random per process.
+func NewQueue(config election.Config, proposerID uint64, memory membudget.Budget) *Queue {
+	return &Queue{config: config, proposerID: proposerID, memory: memory}
+}
+
+// GetPendingCount returns the number of proposals from the oldest incomplete one on.
+func (q *Queue) GetPendingCount() int { return len(q.pending) }
+
+// AddProposal queues proposed, or returns request.ErrOverloaded without calling its callback.
+func (q *Queue) AddProposal(now time.Duration, proposed Proposal) error {
+	if proposed.IsUrgent && !q.admitUrgentProposal() || !proposed.IsUrgent && !q.admitProposal(now) {
+		return request.ErrOverloaded
+	}
+	count := len(q.pending)
+	if count == cap(q.pending) {
+		if 2*count >= len(q.buffer) {
+			q.buffer = make([]pendingProposal, 4*count+1)
+		}
+		q.pending = q.buffer[:copy(q.buffer, q.pending)]
+		clear(q.buffer[count:])
+	}
+	q.lastSequence++
+	proposed.ProposerID, proposed.Sequence = q.proposerID, q.lastSequence
+	q.pending = append(q.pending, pendingProposal{Proposal: proposed, startTime: now})
+	q.pendingBytes += proposed.CommandBytes
+	q.markUnsent(&q.pending[count])
+	if proposed.IsUrgent {
+		q.urgentCount++
+		q.incompleteUrgentCount++
+	}
+	return nil
+}
+
+// findIncomplete returns nil if the proposal with sequence has completed.
+func (q *Queue) findIncomplete(sequence uint64) *pendingProposal {
+	index := len(q.pending) - 1 - int(q.lastSequence-sequence)
+	if index < 0 || q.pending[index].Callback == nil {
+		return nil
+	}
+	return &q.pending[index]
+}
+
+func (q *Queue) markUnsent(pending *pendingProposal) {
+	if !pending.isUnsent {
+		pending.isUnsent = true
+		q.unsentSequences = append(q.unsentSequences, pending.Sequence)
+	}
+}
+
+// ShouldDelayForward limits a busy follower, whose log ends at lastIndex, to one message per entry that it receives. The
+// leader creates entries no faster than that, and each message costs both members a system call and a wake-up.
+func (q *Queue) ShouldDelayForward(now time.Duration, lastIndex uint64) bool {
+	return len(q.pending) >= minBusyPendingCount && q.forwardIndex == lastIndex && now-q.forwardTime < maxForwardDelay
+}
+
+// SendForwards passes the unsent proposals to send, for the leader of term. send must not retain Forward.Records.
+func (q *Queue) SendForwards(now time.Duration, term, lastIndex uint64, send func(Forward)) {
+	if len(q.unsentSequences) == 0 {
+		return
+	}
+	q.forwardIndex, q.forwardTime = lastIndex, now
+	sizeBytes := 0
+	for index, sequence := range q.unsentSequences {
+		pending := q.findIncomplete(sequence)
+		if pending != nil {
+			pending.isUnsent = false
+		}
+		if pending != nil && (pending.sentTerm == 0 || pending.sentTerm == term) {
+			pending.sentTerm, pending.sentTime = term, now
+			q.records = append(q.records, pending.Record)
+			sizeBytes += pending.GetEncodedBytes()
+		}
+		if len(q.records) > 0 && (sizeBytes >= maxForwardBytes || index == len(q.unsentSequences)-1) {
+			send(Forward{Term: term, MinSequence: q.pending[0].Sequence, Records: q.records})
+			clear(q.records)
+			q.records, sizeBytes = q.records[:0], 0
+		}
+	}
+	q.unsentSequences = q.unsentSequences[:0]
+}
+
+// RetryEarlierTerms queues again the proposals that can no longer commit, now that an entry of term is applied.
+func (q *Queue) RetryEarlierTerms(term uint64) {
+	for index := range q.pending {
+		pending := &q.pending[index]
+		if pending.Callback != nil && pending.sentTerm != 0 && pending.sentTerm < term {
+			pending.sentTerm = 0
+			q.markUnsent(pending)
+		}
+	}
+}
+
+// CompleteProposals removes the proposals of results and moves their callbacks into results, for the caller to run.
+func (q *Queue) CompleteProposals(now time.Duration, results []Result) {
+	for index := range results {
+		result := &results[index]
+		pending := q.findIncomplete(result.Sequence)
+		// An urgent proposal overtakes others, which would then seem lost.
+		if pending == nil || !pending.IsUrgent {
+			q.lastAppliedSequence, q.lastAppliedTime = result.Sequence, now
+		}
+		if pending != nil {
+			result.Callback, result.Duration = q.takeCallback(pending), now-pending.startTime
+		}
+	}
+	q.dropCompleted()
+}
+
+func (q *Queue) takeCallback(pending *pendingProposal) func(any, error) {
+	callback := pending.Callback
+	q.pendingBytes -= pending.CommandBytes
+	if pending.IsUrgent {
+		q.incompleteUrgentCount--
+	}
+	pending.Callback, pending.Payload = nil, nil
+	return callback
+}
+
+func (q *Queue) dropCompleted() {
+	for len(q.pending) > 0 && q.pending[0].Callback == nil {
+		if q.pending[0].IsUrgent {
+			q.urgentCount--
+		}
+		q.pending = q.pending[1:]
+	}
+}
+
+// failMatching completes every proposal for which getError returns an error, and returns their number.
+func (q *Queue) failMatching(getError func(*pendingProposal) error) (failedCount int) {
+	for index := range q.pending {
+		pending := &q.pending[index]
+		if pending.Callback == nil {
+			continue
+		}
+		err := getError(pending)
+		if err != nil {
+			q.takeCallback(pending)(nil, err)
+			failedCount++
+		}
+	}
+	q.dropCompleted()
+	q.unsentSequences = slices.DeleteFunc(q.unsentSequences, func(sequence uint64) bool { return q.findIncomplete(sequence) == nil })
+	return failedCount
+}
+
+// FailAll completes every proposal with err.
+func (q *Queue) FailAll(err error) { q.failMatching(func(*pendingProposal) error { return err }) }
+
+// HandleSnapshot fails the proposals that an installed snapshot may contain without their results.
+func (q *Queue) HandleSnapshot() {
+	q.failMatching(func(pending *pendingProposal) error {
+		if pending.sentTerm != 0 {
+			return request.ErrUnknownOutcome
+		}
+		return nil
+	})
+}
+
+// CheckTimeouts fails the proposals that have waited too long, and returns their number. It queues again those of term
+// that the network seems to have lost.
+func (q *Queue) CheckTimeouts(now time.Duration, term uint64, isLeaderOverdue bool) (failedCount int) {
+	resendInterval := 2 * q.config.HeartbeatInterval
+	if len(q.pending) == 0 || now-q.pending[0].startTime < resendInterval {
+		return 0
+	}
+	// While proposals complete in order, the rest are only slow, and resending them would add to an overload.
+	isStalled := now-q.lastAppliedTime >= q.config.ElectionTimeout
+	return q.failMatching(func(pending *pendingProposal) error {
+		switch {
+		case pending.sentTerm == 0 && isLeaderOverdue:
+			return request.ErrNoLeader
+		case now-pending.startTime >= request.Timeout:
+			return request.ErrUnknownOutcome
+		}
+		// The interval grows with the proposal's age.
+		isDue := now-pending.sentTime >= max(resendInterval, pending.sentTime-pending.startTime)
+		if pending.sentTerm == term && isDue && (isStalled || pending.Sequence < q.lastAppliedSequence) {
+			q.markUnsent(pending)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,148 @@
+package proposal
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
+)
+
+const (
+	// maxUncommittedEntryCount makes batches form while earlier ones are in flight, with no delay when idle.
+	maxUncommittedEntryCount = 2
+	// maxEntryBytes ends an entry. A full entry is appended without waiting, up to maxUncommittedFullEntryCount.
+	maxEntryBytes                = 256 << 10
+	maxUncommittedFullEntryCount = 16
+)
+
+// Sequencer is the leader's side of proposals during one term: it drops duplicates and packs records into entries.
+type Sequencer struct {
+	isUrgentCommand  func([]byte) bool
+	proposers        map[uint64]*proposerWindow
+	urgent, ordinary recordQueue
+	// changes are the membership changes, which the caller appends one at a time.
+	changes []logentry.Record
+}
+
+// NewSequencer returns the Sequencer of a new term. isUrgentCommand selects the commands that overtake others.
+func NewSequencer(isUrgentCommand func([]byte) bool) *Sequencer {
+	return &Sequencer{isUrgentCommand: isUrgentCommand, proposers: map[uint64]*proposerWindow{}}
+}
+
+// AcceptForward queues the records of forward, which must be of this term, unless they were accepted before.
+func (s *Sequencer) AcceptForward(forward Forward) {
+	for _, record := range forward.Records {
+		window := s.proposers[record.ProposerID]
+		if window == nil {
+			window = new(proposerWindow)
+			s.proposers[record.ProposerID] = window
+		}
+		switch {
+		case !window.accept(record.Sequence, forward.MinSequence):
+		case record.Kind == logentry.KindChange:
+			s.PushChange(record)
+		case IsUrgent(&record, s.isUrgentCommand):
+			s.urgent.pushRecord(record)
+		default:
+			s.ordinary.pushRecord(record)
+		}
+	}
+}
+
+// PushChange queues a membership change.
+func (s *Sequencer) PushChange(record logentry.Record) { s.changes = append(s.changes, record) }
+
+// GetNextChange returns the oldest queued membership change, or nil.
+func (s *Sequencer) GetNextChange() *logentry.Record {
+	if len(s.changes) == 0 {
+		return nil
+	}
+	return &s.changes[0]
+}
+
+// PopChange removes the result of GetNextChange.
+func (s *Sequencer) PopChange() { s.changes = s.changes[1:] }
+
+// IsEntryDue reports whether commands are queued and the pipeline, with uncommittedCount entries, has room for them.
+func (s *Sequencer) IsEntryDue(uncommittedCount uint64) bool {
+	queuedBytes := s.urgent.sizeBytes + s.ordinary.sizeBytes
+	return queuedBytes > 0 && uncommittedCount < maxUncommittedEntryCount ||
+		queuedBytes >= maxEntryBytes && uncommittedCount < maxUncommittedFullEntryCount
+}
+
+type recordQueue struct {
+	records   []logentry.Record
+	sizeBytes int
+}
+
+func (q *recordQueue) pushRecord(queued logentry.Record) {
+	q.records = append(q.records, queued)
+	q.sizeBytes += queued.GetEncodedBytes()
+}
+
+// getPrefix returns the shortest prefix that has minBytes, or all records.
+func (q *recordQueue) getPrefix(minBytes int) recordQueue {
+	count, sizeBytes := 0, 0
+	for ; count < len(q.records) && sizeBytes < minBytes; count++ {
+		sizeBytes += q.records[count].GetEncodedBytes()
+	}
+	return recordQueue{q.records[:count], sizeBytes}
+}
+
+func (q *recordQueue) removePrefix(prefix recordQueue) {
+	q.records = slices.Delete(q.records, 0, len(prefix.records))
+	q.sizeBytes -= prefix.sizeBytes
+}
+
+// proposerWindow holds the sequence numbers of one proposer that this term has accepted.
+type proposerWindow struct {
+	// minSequence is the lowest sequence number that can still be accepted.
+	minSequence uint64
+	// accepted is sorted and has no element below minSequence.
+	accepted []uint64
+}
+
+func (w *proposerWindow) accept(sequence, minSequence uint64) bool {
+	if minSequence > w.minSequence {
+		w.minSequence = minSequence
+		obsoleteCount, _ := slices.BinarySearch(w.accepted, minSequence)
+		w.accepted = w.accepted[obsoleteCount:]
+	}
+	index, isDuplicate := slices.BinarySearch(w.accepted, sequence)
+	if isDuplicate || sequence < w.minSequence {
+		return false
+	}
+	w.accepted = slices.Insert(w.accepted, index, sequence)
+	return true
+}
+
+// DropExpiredRecords removes the queued records for which their proposer no longer waits. While nothing commits, they
+// would otherwise accumulate without a bound.
+func (s *Sequencer) DropExpiredRecords() {
+	for _, queue := range []*recordQueue{&s.urgent, &s.ordinary} {
+		queue.records = slices.DeleteFunc(queue.records, func(queued logentry.Record) bool {
+			isExpired := queued.Sequence < s.proposers[queued.ProposerID].minSequence
+			if isExpired {
+				queue.sizeBytes -= queued.GetEncodedBytes()
+			}
+			return isExpired
+		})
+	}
+}
+
+// PackEntry passes the records of the next entry to appendRecords, and removes them if it succeeds. Urgent records can
+// take half of an entry from ordinary ones, so that neither class starves the other.
+func (s *Sequencer) PackEntry(appendRecords func([]logentry.Record) bool) {
+	urgent := s.urgent.getPrefix(max(maxEntryBytes/2, maxEntryBytes-s.ordinary.sizeBytes))
+	ordinary := s.ordinary.getPrefix(max(maxEntryBytes-urgent.sizeBytes, 1))
+	records := ordinary.records
+	if len(urgent.records) > 0 {
+		records = slices.Concat(urgent.records, records)
+	}
+	// The records are concurrent, so any order is valid. Grouping them by proposer yields the fewest batches.
+	slices.SortStableFunc(records, func(a, b logentry.Record) int { return cmp.Compare(a.ProposerID, b.ProposerID) })
+	if appendRecords(records) {
+		s.urgent.removePrefix(urgent)
+		s.ordinary.removePrefix(ordinary)
+	}
+}

@@ -1,0 +1,53 @@
+package proposal
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
+)
+
+func TestUrgentRecordsOvertakeButDoNotStarveOthers(t *testing.T) {
+	const backlogCount = 30_000
+	sequencer := NewSequencer(func(command []byte) bool { return string(command) == "renewal" })
+	var sequence uint64
+	forwardCommands := func(command string, count int) {
+		for range count {
+			sequence++
+			sequencer.AcceptForward(Forward{Records: []logentry.Record{{Sequence: sequence, Kind: logentry.KindCommand, Payload: []byte(command)}}})
+		}
+	}
+	countNextEntry := func() map[string]int {
+		counts := map[string]int{}
+		sequencer.PackEntry(func(records []logentry.Record) bool {
+			for _, packed := range records {
+				counts[string(packed.Payload)]++
+			}
+			return true
+		})
+		return counts
+	}
+	forwardCommands("put key", backlogCount)
+	forwardCommands("renewal", 1)
+	require.Equal(t, 1, countNextEntry()["renewal"])
+
+	forwardCommands("renewal", backlogCount)
+	counts := countNextEntry()
+	require.InEpsilon(t, counts["renewal"], counts["put key"], 0.01)
+}
+
+func TestProposerWindowAcceptsEachSequenceAtMostOnce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var window proposerWindow
+		accepted := map[uint64]bool{}
+		var highestMinSequence uint64
+		for _, sequence := range rapid.SliceOf(rapid.Uint64Range(1, 30)).Draw(t, "sequences") {
+			minSequence := rapid.Uint64Range(1, sequence).Draw(t, "minSequence")
+			highestMinSequence = max(highestMinSequence, minSequence)
+			require.Equal(t, !accepted[sequence] && sequence >= highestMinSequence, window.accept(sequence, minSequence))
+			accepted[sequence] = true
+		}
+	})
+}

@@ -1,0 +1,45 @@
+// Package rejoin returns a member to Raft whose disk is not provably the one it last wrote. Such a member may have
+// forgotten votes, acknowledgements and membership changes, and messages of its old process may still be in flight.
+//
+// # Protocol
+//
+// The member drops all Raft messages and probes its peers until it has a term and a floor, which is a log position. It
+// then replicates, votes only for logs at or after the floor, and does not campaign. It is trusted again when its own
+// durable log reaches the floor. Nothing is persisted before that, so a member that restarts midway starts over.
+//
+// # Safety argument
+//
+// The fault model is that at most a minority of the voters lacks data at any instant, and that data is lost only across
+// a restart. Raft stays safe if the new process X keeps two promises of the old one:
+//
+//  1. X takes part in no term in which a forgotten vote could still count, and follows no leader that the old process
+//     helped to depose.
+//  2. X votes for no log that lacks an entry which is, or can still become, committed by a forgotten acknowledgement.
+//
+// Barrier. If there is a leader, it appends an entry after the probe has arrived, which the probe's random nonce
+// proves, and reports the entry once it is committed. X was silent, so a quorum without X holds an entry that is newer
+// than the log of any candidate for which the old process voted, and refuses that candidate. X adopts the leader's term,
+// which gives (1). Every entry that a forgotten acknowledgement can commit precedes the barrier, which is the floor (2).
+//
+// Fence. Without a leader, the peers report their durable terms and logs. The reports cover X if every quorum contains a
+// reporter that has lost nothing. A trusted reporter is one. So is one of any set of unverified reporters that is larger
+// than the minority that may have lost data, less the reporters that are known to be empty.
+//
+// A pre-vote for term T is granted only from term T-1, so no campaign is more than one term ahead of a quorum, and
+// therefore of an intact reporter. The old process thus never took part in the highest reported term plus two, the
+// fence term (1). The reporters durably move to it and report again. They now reject every older leader, and they
+// intersect every quorum, so an entry of an older term can be committed only if one of them already has it. The most
+// recent log among the voters is the floor (2).
+//
+// The argument rests on three further rules:
+//
+//   - The covered quorums are those of the newest applied membership in any report, of every later change in any
+//     reporter's log, and of the voters before the last change, which members that have not applied it still use.
+//   - The first report of each untrusted process renews the nonce. All counted reporters were then running when the nonce
+//     was chosen, so those that lack data lacked it at one instant, and are a minority.
+//   - A leader appends nothing behind an uncommitted configuration change. So a member that does not know of its
+//     promotion was never counted in a commit, and its log, with which it cannot campaign, is left out of the floor.
+//
+// The consensus package's intercept.go enforces the rules on Raft's messages. journal/rejoin-protocol.md has the
+// alternatives and their counterexamples.
+package rejoin

@@ -1,0 +1,53 @@
+package rejoin
+
+import (
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
+)
+
+// Probe asks a peer for a Report, after moving to FenceTerm if it knows no leader.
+type Probe struct {
+	Nonce     uint64 `json:"nonce"`
+	FenceTerm uint64 `json:"fenceTerm,omitempty"`
+}
+
+// Report answers the Probe with the same Nonce.
+type Report struct {
+	Nonce uint64 `json:"nonce"`
+	// ProcessID changes at every start of the reporter.
+	ProcessID uint64 `json:"processID,omitempty"`
+	// Term and Last describe the reporter's durable log.
+	Term      uint64            `json:"term"`
+	Last      logentry.Position `json:"last"`
+	IsTrusted bool              `json:"isTrusted,omitempty"`
+	HasLeader bool              `json:"hasLeader,omitempty"`
+	// IsLearner reports that the reporter is not a voter as of its commit index. No entry was then committed by
+	// counting its acknowledgement, so its log, with which it could not campaign, is no floor.
+	IsLearner bool `json:"isLearner,omitempty"`
+	// Rules is the result of membership.Tracker.ListQuorumRules.
+	Rules []membership.QuorumRule `json:"rules,omitempty"`
+	// Barrier is set by a leader once the entry that it appended for Nonce is committed.
+	Barrier *logentry.Position `json:"barrier,omitempty"`
+
+	receiveTime time.Duration
+}
+
+// Barriers is a leader's side of the protocol. It holds, by member, the entry that was appended for its last Probe.
+type Barriers map[uint64]barrier
+
+type barrier struct{ nonce, index uint64 }
+
+// HandleProbe returns the index of the barrier for a probe, or zero if there is none yet. It calls appendEntry, which
+// returns the index of a new entry or zero, until that has succeeded once for the probe's nonce.
+func (b Barriers) HandleProbe(from uint64, probe Probe, appendEntry func() uint64) uint64 {
+	if b[from].nonce != probe.Nonce {
+		index := appendEntry()
+		if index == 0 {
+			return 0
+		}
+		b[from] = barrier{probe.Nonce, index}
+	}
+	return b[from].index
+}
