@@ -273,7 +273,7 @@ func (n *Node) sendHeartbeats() {
 // handleCommitted advances the commit index of a member that has no leader to learn it from.
 //
 // Invariant: the sender has applied position and the local log holds it, so the forged append commits only committed
-// entries.
+// entries. Their acknowledgement completes no quorum, so even a member without a rejoin floor may send it.
 func (n *Node) handleCommitted(from uint64, position logentry.Position) {
 	n.drainReady()
 	term, err := n.config.Log.Term(position.Index)

@@ -91,6 +91,7 @@ func (n *Node) sendMessage(to uint64, buffer []byte) bool {
 }
 
 func (n *Node) sendRaft(raftMessage *raftpb.Message) {
+	n.checkSentMessage(raftMessage)
 	buffer, err := proto.MarshalOptions{}.MarshalAppend(n.beginMessage(messageRaft), raftMessage)
 	if err != nil {
 		panic(fmt.Sprintf("marshal %s: %v", raftMessage.GetType(), err))

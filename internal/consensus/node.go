@@ -61,6 +61,7 @@ type Node struct {
 	checkpoints checkpointState
 	fetch       fetchState
 	catchUp     catchUpBurst
+	checked     checkedState
 	// leadership is nil unless this member leads the current term.
 	leadership *leadership
 }
@@ -144,6 +145,7 @@ func (n *Node) update(action func()) (isRunning bool) {
 	n.now, n.catchUp = n.config.Clock.ReadMonotonic(), catchUpBurst{}
 	action()
 	n.flush()
+	n.checkInvariants()
 	return isRunning
 }
 

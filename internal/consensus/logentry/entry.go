@@ -159,6 +159,7 @@ type Position struct {
 	Index uint64 `json:"index"`
 }
 
+// IsBefore reports whether a log that ends at p is less recent than one that ends at other.
 func (p Position) IsBefore(other Position) bool {
 	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
 }

@@ -20,6 +20,7 @@ type QuorumRule struct {
 	PreviousVoterIDs []uint64 `json:"previousVoterIDs,omitempty"`
 }
 
+// GetMajority returns the smallest majority of count voters.
 func GetMajority(count int) int { return count/2 + 1 }
 
 // getMaxAbsentCount returns how many absent voters a quorum of minimum size can contain.

@@ -7,6 +7,7 @@
 package proposal
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -270,4 +271,25 @@ func (q *Queue) CheckTimeouts(now time.Duration, term uint64, isLeaderOverdue bo
 		}
 		return nil
 	})
+}
+
+// CheckInvariants compares the counters and the sequence numbers with the pending proposals.
+func (q *Queue) CheckInvariants() error {
+	pendingBytes, unsentCount := 0, 0
+	for index, pending := range q.pending {
+		if pending.Sequence+uint64(len(q.pending)-1-index) != q.lastSequence {
+			return fmt.Errorf("proposal %d of %d has sequence %d, the last has %d", index, len(q.pending), pending.Sequence, q.lastSequence)
+		}
+		if pending.Callback != nil {
+			pendingBytes += pending.CommandBytes
+		}
+		if pending.Callback != nil && pending.sentTerm == 0 {
+			unsentCount++
+		}
+	}
+	if pendingBytes != q.pendingBytes || unsentCount > len(q.unsentSequences) {
+		return fmt.Errorf("pending proposals have %d bytes and %d are unsent, the queue counts %d and %d",
+			pendingBytes, unsentCount, q.pendingBytes, len(q.unsentSequences))
+	}
+	return nil
 }

@@ -1,0 +1,33 @@
+package election
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/scripttest"
+)
+
+func TestScripts(t *testing.T) { scripttest.RunScripts(t, newScriptHandler) }
+
+func newScriptHandler() func(scripttest.Command) any {
+	config := Config{MemberID: 3, HeartbeatInterval: 50 * time.Millisecond, ElectionTimeout: 400 * time.Millisecond, Random: rand.New(rand.NewPCG(1, 1))}
+	timer, voterIDs := NewTimer(config, 0), []uint64{1, 2, 3, 4, 5}
+	return func(c scripttest.Command) any {
+		switch c.Cmd {
+		case "set-leader":
+			timer.SetLeader(c.Now, c.GetNumber("id"), voterIDs)
+		case "set-unfit":
+			timer.SetUnfitIDs(c.GetNumbers("ids"))
+		case "postpone":
+			timer.PostponeCampaign(c.Now)
+		case "is-campaign-due":
+			return timer.IsCampaignDue(c.Now)
+		case "is-leader-overdue":
+			return timer.IsLeaderOverdue(c.Now)
+		default:
+			c.RejectCommand()
+		}
+		return nil
+	}
+}
