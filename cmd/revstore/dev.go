@@ -22,6 +22,7 @@ import (
 const (
 	defaultBasePort   = 2379
 	maxDevNodeCount   = 9
+	maxDevProxyCount  = 9
 	devStartTimeout   = 2 * time.Minute
 	devLayoutFileName = "dev.json"
 )
@@ -30,6 +31,8 @@ const (
 type devLayout struct {
 	NodeCount int `json:"nodes"`
 	BasePort  int `json:"basePort"`
+	// ProxyCount may differ between runs. The proxies' ports follow the nodes'.
+	ProxyCount int `json:"-"`
 }
 
 func newDevCommand() *cobra.Command {
@@ -39,7 +42,8 @@ func newDevCommand() *cobra.Command {
 		Use:   "dev [flags] [-- flags of serve]",
 		Short: "Run a local cluster until Ctrl-C",
 		Long: "Run a cluster of separate processes on loopback, with real fsyncs, until Ctrl-C.\n\n" +
-			"The data is kept for the next run. Each node takes three consecutive ports: client, peer and metrics.",
+			"The data is kept for the next run. Each node takes three consecutive ports: client, peer and metrics.\n" +
+			"Each proxy takes two further ports: client and metrics.",
 		Example: "  revstore dev --nodes 3 -- --history-retention 10m",
 		RunE: func(command *cobra.Command, serveFlags []string) error {
 			if len(serveFlags) > 0 && command.ArgsLenAtDash() != 0 {
@@ -52,6 +56,7 @@ func newDevCommand() *cobra.Command {
 		},
 	}
 	command.Flags().IntVar(&layout.NodeCount, "nodes", 5, "number of nodes")
+	command.Flags().IntVar(&layout.ProxyCount, "proxies", 0, "number of proxies")
 	command.Flags().StringVar(&directory, "data-dir", "revstore-data", "directory for the data and logs of all nodes")
 	command.Flags().IntVar(&layout.BasePort, "base-port", defaultBasePort, "client port of the first node")
 	return command
@@ -62,7 +67,11 @@ func (l *devLayout) adoptStoredLayout(directory string, isFlagSet func(name stri
 	if l.NodeCount < 1 || l.NodeCount > maxDevNodeCount {
 		return fmt.Errorf("--nodes is %d, expected 1 to %d", l.NodeCount, maxDevNodeCount)
 	}
-	if maxBasePort := math.MaxUint16 + 1 - localcluster.PortsPerMember*l.NodeCount; l.BasePort < 1 || l.BasePort > maxBasePort {
+	if l.ProxyCount < 0 || l.ProxyCount > maxDevProxyCount {
+		return fmt.Errorf("--proxies is %d, expected 0 to %d", l.ProxyCount, maxDevProxyCount)
+	}
+	maxBasePort := math.MaxUint16 + 1 - localcluster.PortsPerMember*l.NodeCount - localcluster.PortsPerProxy*l.ProxyCount
+	if l.BasePort < 1 || l.BasePort > maxBasePort {
 		return fmt.Errorf("--base-port is %d, expected 1 to %d", l.BasePort, maxBasePort)
 	}
 	path := filepath.Join(directory, devLayoutFileName)
@@ -80,7 +89,7 @@ func (l *devLayout) adoptStoredLayout(directory string, isFlagSet func(name stri
 		return fmt.Errorf("%s holds a cluster with --nodes %d --base-port %d; use those values or another --data-dir",
 			directory, stored.NodeCount, stored.BasePort)
 	}
-	*l = stored
+	l.NodeCount, l.BasePort = stored.NodeCount, stored.BasePort
 	return nil
 }
 
@@ -102,6 +111,10 @@ func runDevCluster(ctx context.Context, output io.Writer, directory string, layo
 	cluster, err := localcluster.Start(startCtx, localcluster.Config{
 		Binary: binary, MemberCount: layout.NodeCount, Directory: directory, BasePort: layout.BasePort, ExtraFlags: serveFlags,
 	})
+	if err == nil {
+		defer cluster.Close()
+		err = startDevProxies(startCtx, cluster, layout.ProxyCount)
+	}
 	switch {
 	case errors.Is(err, localcluster.ErrPortUnavailable):
 		return fmt.Errorf(`%w; stop the program that uses it (etcd or another "revstore dev"?), or pass --base-port`, err)
@@ -110,25 +123,25 @@ func runDevCluster(ctx context.Context, output io.Writer, directory string, layo
 	case err != nil:
 		return err
 	}
-	defer cluster.Close()
 	if err := layout.saveLayout(directory); err != nil {
 		return err
 	}
 	printDevCluster(output, cluster, directory, layout)
 
 	// A killed node is left down, so that failover can be tried.
-	exited := make(chan *localcluster.Member, layout.NodeCount)
-	for _, member := range cluster.GetMembers() {
-		process := member.GetProcess()
+	servers := cluster.GetServers()
+	exited := make(chan *localcluster.Server, len(servers))
+	for _, server := range servers {
+		process := server.GetProcess()
 		go func() {
 			<-process.Exited
-			exited <- member
+			exited <- server
 		}()
 	}
-	for range layout.NodeCount {
+	for range servers {
 		select {
-		case member := <-exited:
-			fmt.Fprintf(output, "\n%s has exited; its log is %s\n", member.Name, member.LogPath)
+		case server := <-exited:
+			fmt.Fprintf(output, "\n%s has exited; its log is %s\n", server.Name, server.LogPath)
 		case <-ctx.Done():
 			fmt.Fprintf(output, "\nStopping. The data stays in %s.\n", directory)
 			return cluster.Stop()
@@ -137,12 +150,30 @@ func runDevCluster(ctx context.Context, output io.Writer, directory string, layo
 	return errors.New("all nodes have exited")
 }
 
+func startDevProxies(ctx context.Context, cluster *localcluster.Cluster, proxyCount int) error {
+	for range proxyCount {
+		proxy, err := cluster.PrepareProxy(localcluster.ProxyConfig{})
+		if err != nil {
+			return err
+		}
+		err = proxy.Start()
+		if err != nil {
+			return err
+		}
+		err = proxy.WaitUntilReady(ctx)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func printDevCluster(output io.Writer, cluster *localcluster.Cluster, directory string, layout devLayout) {
 	fmt.Fprintf(output, "revstore is ready. Data and logs are in %s.\n\n", directory)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "  NODE\tENDPOINT\tPID")
-	for _, member := range cluster.GetMembers() {
-		fmt.Fprintf(table, "  %s\t%s\t%d\n", member.Name, member.ClientURL, member.GetPID())
+	for _, server := range cluster.GetServers() {
+		fmt.Fprintf(table, "  %s\t%s\t%d\n", server.Name, server.ClientURL, server.GetPID())
 	}
 	_ = table.Flush()
 	endpointsFlag := ""

@@ -89,10 +89,26 @@ func TestDevLifecycle(t *testing.T) {
 	}
 }
 
+func TestDevStartsProxies(t *testing.T) {
+	t.Parallel()
+	process, outputPath := startRevstore(t, nil, "dev", "--nodes", "1", "--proxies", "2",
+		"--data-dir", t.TempDir(), "--base-port", strconv.Itoa(findFreeBasePort(t)))
+	waitUntilLogged(t, outputPath, "Ctrl-C")
+	match := regexp.MustCompile(`proxy2 +(\S+)`).FindStringSubmatch(localcluster.ReadLogTail(outputPath, 4096))
+	require.NotNil(t, match)
+	client, err := clientv3.New(clientv3.Config{Endpoints: match[1:], Logger: zap.NewNop()})
+	require.NoError(t, err)
+	defer client.Close()
+	_, err = client.Put(clustertest.NewContext(t), "key", "value")
+	require.NoError(t, err)
+	require.NoError(t, process.Stop())
+}
+
 func TestDevRefusesInvalidFlags(t *testing.T) {
 	t.Parallel()
 	for expectedError, flags := range map[string][]string{
 		"--nodes is 0":         {"--nodes", "0"},
+		"--proxies is -1":      {"--proxies", "-1"},
 		"--base-port is 65535": {"--base-port", "65535"},
 		"unexpected argument":  {"3"},
 		"unknown flag: --typo": {"--", "--typo"},

@@ -39,7 +39,7 @@ type Config struct {
 	GetAdvertisedPeerAddress func(memberIndex int, listenAddress string) (string, error)
 }
 
-// Cluster is a set of member processes.
+// Cluster is a set of member and proxy processes.
 type Cluster struct {
 	// Authority signed the certificates of all members. It is nil without Config.TLS.
 	Authority *Authority
@@ -55,6 +55,7 @@ type Cluster struct {
 	mutex     sync.Mutex // Guards the fields below.
 	members   []*Member
 	nextIndex int
+	proxies   []*Proxy
 }
 
 // New prepares a cluster without starting its members. The caller must Close it.
@@ -134,13 +135,17 @@ func (c *Cluster) appendMember() (*Member, error) {
 	}
 	name := fmt.Sprintf("node%d", index+1)
 	member := &Member{
+		Server: Server{
+			Name:          name,
+			ClientURL:     scheme + addresses[0],
+			MetricsURL:    "http://" + addresses[2],
+			DataDirectory: filepath.Join(c.config.Directory, name),
+			LogPath:       filepath.Join(c.config.Directory, name+".log"),
+			binary:        c.config.Binary,
+			environment:   c.config.Environment,
+		},
 		Index:         index,
-		Name:          name,
-		ClientURL:     scheme + addresses[0],
 		PeerURL:       scheme + advertisedPeerAddress,
-		MetricsURL:    "http://" + addresses[2],
-		DataDirectory: filepath.Join(c.config.Directory, name),
-		LogPath:       filepath.Join(c.config.Directory, name+".log"),
 		listenPeerURL: scheme + addresses[1],
 		cluster:       c,
 	}
@@ -291,20 +296,32 @@ func (c *Cluster) FindLeader(ctx context.Context) (*Member, error) {
 	}
 }
 
-// Stop stops all members gracefully and concurrently. They can be started again.
+// GetServers returns all members, followed by all proxies.
+func (c *Cluster) GetServers() []*Server {
+	var servers []*Server
+	for _, member := range c.GetMembers() {
+		servers = append(servers, &member.Server)
+	}
+	for _, proxy := range c.GetProxies() {
+		servers = append(servers, &proxy.Server)
+	}
+	return servers
+}
+
+// Stop stops all members and proxies gracefully and concurrently. They can be started again.
 func (c *Cluster) Stop() error {
 	var group errgroup.Group
-	for _, member := range c.GetMembers() {
-		group.Go(member.Stop)
+	for _, server := range c.GetServers() {
+		group.Go(server.Stop)
 	}
 	return group.Wait()
 }
 
-// Close kills all members and releases their ports. It keeps Config.Directory.
+// Close kills all members and proxies and releases their ports. It keeps Config.Directory.
 func (c *Cluster) Close() error {
 	var errs []error
-	for _, member := range c.GetMembers() {
-		errs = append(errs, member.Kill())
+	for _, server := range c.GetServers() {
+		errs = append(errs, server.Kill())
 	}
 	c.ports.releaseAll()
 	return errors.Join(errs...)

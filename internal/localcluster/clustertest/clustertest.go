@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/voskar-cloud/revstore/internal/linkemu"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 )
 
@@ -117,7 +118,7 @@ func NewContext(t testing.TB) context.Context {
 }
 
 // NewCluster prepares a cluster without starting it, and closes it when the test ends. The defaults are one member
-// of this repository's revstore in a temporary directory. A failed test prints the end of each member's log.
+// of this repository's revstore in a temporary directory. A failed test prints the end of each server's log.
 func NewCluster(t testing.TB, config localcluster.Config) *localcluster.Cluster {
 	t.Helper()
 	if config.Binary == "" {
@@ -132,8 +133,8 @@ func NewCluster(t testing.TB, config localcluster.Config) *localcluster.Cluster 
 	t.Cleanup(func() {
 		require.NoError(t, cluster.Close())
 		if t.Failed() {
-			for _, member := range cluster.GetMembers() {
-				t.Logf("log of %s:\n%s", member.Name, localcluster.ReadLogTail(member.LogPath, failureLogBytes))
+			for _, server := range cluster.GetServers() {
+				t.Logf("log of %s:\n%s", server.Name, localcluster.ReadLogTail(server.LogPath, failureLogBytes))
 			}
 		}
 	})
@@ -158,4 +159,33 @@ func NewClient(t testing.TB, cluster *localcluster.Cluster, members ...*localclu
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = client.Close() })
 	return client
+}
+
+// AddProxy starts a proxy of cluster and waits until it is ready. Cluster.PrepareProxy describes the defaults.
+func AddProxy(t testing.TB, cluster *localcluster.Cluster, config localcluster.ProxyConfig) *localcluster.Proxy {
+	t.Helper()
+	proxy, err := cluster.PrepareProxy(config)
+	require.NoError(t, err)
+	require.NoError(t, proxy.Start())
+	require.NoError(t, proxy.WaitUntilReady(NewContext(t)))
+	return proxy
+}
+
+// NewProxyClient returns a client of proxy, and closes it when the test ends.
+func NewProxyClient(t testing.TB, proxy *localcluster.Proxy) *clientv3.Client {
+	t.Helper()
+	client, err := proxy.NewClient()
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+// StartLink returns a link that is closed when the test ends, and the URLs that reach serverURLs through it.
+func StartLink(t testing.TB, config linkemu.Config, serverURLs ...string) (link *linkemu.Link, relayURLs []string) {
+	t.Helper()
+	link = linkemu.New(config)
+	t.Cleanup(link.Close)
+	relayURLs, err := link.StartRelays(serverURLs...)
+	require.NoError(t, err)
+	return link, relayURLs
 }
