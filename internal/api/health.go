@@ -76,9 +76,10 @@ func newCheckHandler(checks ...healthCheck) http.HandlerFunc {
 	}
 }
 
-// checkLocalRead passes while the member is catching up: restarting it then would only delay its return.
+// checkLocalRead passes while the member is catching up: restarting it then would only delay its return. A proxy
+// holds only the watched ranges, so it has no key that it can always read.
 func (s *service) checkLocalRead(context.Context) error {
-	if !s.Backend.GetStatus().IsServing {
+	if s.Proxy != nil || !s.Backend.GetStatus().IsServing {
 		return nil
 	}
 	_, err := s.Backend.GetStore().Range(&pb.RangeRequest{Key: []byte{0}, CountOnly: true})
