@@ -44,9 +44,9 @@ type Config struct {
 
 // Link keeps a session with one of the endpoints.
 type Link struct {
-	config       Config
-	current      atomic.Pointer[sessionSlot]
-	sessionCount prometheus.Counter
+	config                      Config
+	current                     atomic.Pointer[sessionSlot]
+	sessionCount, receivedBytes prometheus.Counter
 }
 
 // sessionSlot holds the newest session, which may have ended, or nil before the first.
@@ -60,6 +60,9 @@ func NewLink(config Config) *Link {
 	link := &Link{config: config, sessionCount: promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "revstore_upstream_sessions_total", Help: "Times that an upstream server was selected.",
 	})}
+	link.receivedBytes = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
+		Name: "revstore_upstream_received_bytes_total", Help: "Bytes read from the connections to upstream servers.",
+	})
 	link.current.Store(&sessionSlot{replaced: make(chan struct{})})
 	return link
 }

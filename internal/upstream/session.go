@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
@@ -51,7 +52,7 @@ func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, err
 	}
 	connection, err := grpc.NewClient("passthrough:///"+endpoint.Host,
 		grpc.WithTransportCredentials(transportCredentials),
-		grpc.WithContextDialer(dialServer),
+		grpc.WithContextDialer(l.dialServer),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.ForceCodecV2(wire.Codec{})),
@@ -102,22 +103,27 @@ func (s *Session) isOpen() bool { return s != nil && s.Context.Err() == nil }
 
 func (s *Session) hasLeader() bool { return s.isOpen() && s.state.Load().GetLeaderId() != 0 }
 
-func dialServer(ctx context.Context, address string) (net.Conn, error) {
+func (l *Link) dialServer(ctx context.Context, address string) (net.Conn, error) {
 	connection, err := (&net.Dialer{Timeout: silenceTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return monitoredConnection{connection}, nil
+	return monitoredConnection{connection, l.receivedBytes}, nil
 }
 
 // monitoredConnection fails after silenceTimeout. It times bytes and not heartbeats, because on a slow link a
 // heartbeat waits behind the other streams' data.
-type monitoredConnection struct{ net.Conn }
+type monitoredConnection struct {
+	net.Conn
+	receivedBytes prometheus.Counter
+}
 
 func (c monitoredConnection) Read(buffer []byte) (int, error) {
 	err := c.SetReadDeadline(time.Now().Add(silenceTimeout))
 	if err != nil {
 		return 0, err
 	}
-	return c.Conn.Read(buffer)
+	byteCount, err := c.Conn.Read(buffer)
+	c.receivedBytes.Add(float64(byteCount))
+	return byteCount, err
 }
