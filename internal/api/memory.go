@@ -1,8 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -34,7 +36,9 @@ type memoryPool struct {
 	maxMessageBytes int
 	// waiterCount and refusalCount tell a delivery that others need its memory.
 	waiterCount, refusalCount atomic.Int64
-	usedBytes                 prometheus.Gauge
+	// grantCount tells a waiter that the queue advances.
+	grantCount atomic.Int64
+	usedBytes  prometheus.Gauge
 }
 
 func newMemoryPool(config Config, name string, share membudget.Share, messageDivisor int) *memoryPool {
@@ -62,14 +66,27 @@ type allocation struct {
 	sizeBytes int
 }
 
-// waitForAllocation serves its callers in order.
-func (p *memoryPool) waitForAllocation(ctx context.Context, sizeBytes int) (allocation, error) {
+// waitForAllocation serves its callers in order. It fails if none of them was served during a period of timeout.
+func (p *memoryPool) waitForAllocation(ctx context.Context, sizeBytes int, timeout time.Duration) (allocation, error) {
 	p.waiterCount.Add(1)
 	defer p.waiterCount.Add(-1)
-	err := p.available.Acquire(ctx, int64(sizeBytes))
+	waitCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for seenCount := int64(-1); waitCtx.Err() == nil && seenCount != p.grantCount.Load(); {
+			seenCount = p.grantCount.Load()
+			select {
+			case <-waitCtx.Done():
+			case <-time.After(timeout):
+			}
+		}
+	}()
+	err := p.available.Acquire(waitCtx, int64(sizeBytes))
 	if err != nil {
-		return allocation{}, err
+		return allocation{}, cmp.Or(ctx.Err(), errResponseMemoryExhausted)
 	}
+	p.grantCount.Add(1)
 	p.usedBytes.Add(float64(sizeBytes))
 	return allocation{p, sizeBytes}, nil
 }

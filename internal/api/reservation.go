@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -160,11 +159,9 @@ func (r *reservation) waitForResources() (err error) {
 		}
 	}
 	if r.required.pool != nil {
-		boundedCtx, cancel := context.WithTimeout(r.ctx, r.limiter.timeout)
-		defer cancel()
-		r.memory, err = r.required.pool.waitForAllocation(boundedCtx, r.required.sizeBytes)
+		r.memory, err = r.required.pool.waitForAllocation(r.ctx, r.required.sizeBytes, r.limiter.timeout)
 		if err != nil {
-			return cmp.Or(r.ctx.Err(), errResponseMemoryExhausted)
+			return err
 		}
 	}
 	return r.scan.waitForSlot(r.ctx, &r.limiter.slots)

@@ -65,7 +65,7 @@ type Config struct {
 	Memory membudget.Budget
 	// StallTimeout is how long a client may stop transferring a message whose memory other calls wait for.
 	StallTimeout time.Duration
-	// RequestTimeout bounds the wait for response memory or for the administration of a member.
+	// RequestTimeout bounds a wait for response memory without progress, and the administration of a member.
 	RequestTimeout time.Duration
 	// NoLeaderTimeout is how long a stream that requires a leader stays open without one.
 	NoLeaderTimeout time.Duration

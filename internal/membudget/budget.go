@@ -8,7 +8,7 @@ package membudget
 // Budget is the memory of a process in bytes.
 type Budget int64
 
-// Ample, the zero value, gives every share its maximum.
+// Ample is the zero value, which gives every share its maximum.
 const Ample Budget = 0
 
 // MinBudget is the smallest budget whose shares can return a value of the default maximum size in any response.
