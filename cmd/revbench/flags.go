@@ -22,8 +22,32 @@ func addTargetFlags(flags *pflag.FlagSet, config *target.Config) {
 	flags.IntVar(&config.Local.MemberCount, "nodes", 5, "voting members of the local cluster")
 	flags.BoolVar(&config.Local.TLS, "tls", false, "use mutual TLS in the local cluster")
 	flags.StringArrayVar(&config.Local.ExtraFlags, "server-flag", nil, "flag for every local member, such as --server-flag=--history-retention=5m; repeatable")
-	flags.StringVar(&config.Local.Directory, "data-dir", "", "parent of the local cluster's directory (default: the temporary directory)")
-	flags.BoolVar(&config.KeepsData, "keep-data", false, "keep the local cluster's data and logs")
+	flags.StringVar(&config.Local.Directory, "data-dir", "", "parent of the directory of the local cluster and the proxies (default: the temporary directory)")
+	flags.BoolVar(&config.KeepsData, "keep-data", false, "keep the data and logs of the local cluster and the proxies")
+}
+
+func addRouteFlags(flags *pflag.FlagSet, config *target.Config) {
+	flags.StringSliceVar(&config.WatchEndpoints, "watch-endpoints", nil, "client URLs that serve the watches (default: --endpoints)")
+	flags.IntVar(&config.ReplicaCount, "replicas", 0, "non-voting members of the local cluster, which then serve all watches")
+	flags.IntVar(&config.ProxyCount, "proxies", 0, "proxies that this process starts, and sends all its writes and watches through")
+	flags.StringVar(&config.ProxyBinary, "proxy-program", "", "program of the proxies (default: --server, or revstore)")
+	flags.StringArrayVar(&config.ProxyFlags, "proxy-flag", nil, "flag for every proxy; repeatable")
+	addLinkFlags(flags, &config.Links, "")
+}
+
+func addLinkFlags(flags *pflag.FlagSet, config *target.LinkConfig, scope string) {
+	flags.StringVar(&config.Scope, "link", scope, "emulate a link between clients and members, one per: "+strings.Join(target.LinkScopes, ", "))
+	flags.IntVar(&config.MegabitsPerSecond, "link-mbit", 0, "rate of each direction of a link in Mbit/s (default: unlimited)")
+	flags.DurationVar(&config.Delay, "link-delay", 0, "one-way delay of a link")
+	flags.IntVar(&config.QueueBytes, "link-queue-bytes", 256<<10, "queue of each direction of a link")
+}
+
+func addShareFlags(flags *pflag.FlagSet, config *load.Config) {
+	flags.IntVar(&config.ShareCount, "shares", 1, "number of processes of a distributed run")
+	flags.IntVar(&config.ShareIndex, "share", 0, "index of this process, from 0")
+	flags.StringVar(&config.RunID, "run-id", "", "unused name that all shares have in common; they start when the last one is ready")
+	flags.IntSliceVar(&config.EverythingShares, "everything-shares", nil, "indexes of the shares that take the streams on everything")
+	flags.DurationVar(&config.ReadyTimeout, "ready-timeout", 15*time.Minute, "limit of each wait for a proxy's warm-up or for other shares before the start")
 }
 
 func addLoadFlags(flags *pflag.FlagSet, config *load.Config, objectCount int) {
@@ -48,14 +72,15 @@ func addStepFlags(flags *pflag.FlagSet, options *scenario.Options, duration time
 }
 
 func addScenarioFlags(flags *pflag.FlagSet, options *scenario.Options) {
-	flags.IntVar(&options.RepeatCount, "repeat", 3, "repetitions in restart, return-empty, failover and list")
+	flags.IntVar(&options.RepeatCount, "repeat", 3, "repetitions of a fault, a list, a burst or a latency probe")
 	flags.IntVar(&options.Capacity, "capacity", 0, "overload, peak-failover: the capacity in writes per second (default: search, starting at --rate)")
+	flags.DurationVar(&options.OverloadDuration, "overload-duration", 0, "overload: time at twice the capacity (default: --duration)")
 	flags.Int64Var(&options.FillCount, "fill", 7_200_000, "fill: revisions to write")
-	flags.Int64Var(&options.BacklogCount, "backlog", 1_000_000, "catch-up: events that the watchers are behind")
-	flags.IntVar(&options.BacklogRate, "backlog-rate", 0, "fill, catch-up, return-late: rate at which the history or backlog is written (default: --rate)")
+	flags.Int64Var(&options.BacklogCount, "backlog", 1_000_000, "catch-up, resume: events that the watchers are behind")
+	flags.IntVar(&options.BacklogRate, "backlog-rate", 0, "fill, catch-up, resume, return-late: rate at which the history or backlog is written (default: --rate)")
 	flags.IntVar(&options.LaggingCount, "lagging", 50, "catch-up: watchers that catch up at once")
 	flags.IntVar(&options.StalledCount, "stalled", 500, "catch-up: watchers that stop reading")
-	flags.DurationVar(&options.CatchUpTimeout, "catch-up-timeout", time.Minute, "catch-up, reconnect: time after which watchers are reported as not current")
+	flags.DurationVar(&options.CatchUpTimeout, "catch-up-timeout", time.Minute, "time after which a catch-up or a relist is reported as unfinished")
 	flags.DurationVar(&options.Absence, "absence", 0, "time for which the follower (return-late, default 20m) or the streams (reconnect, default 10s) are away")
 }
 

@@ -42,7 +42,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newRunCommand(), newScenarioCommand(), newFaultsCommand(), newMergeCommand(), newPlotCommand(), newTableCommand())
+	root.AddCommand(newRunCommand(), newScenarioCommand(), newFaultsCommand(), newLinkCommand(), newMergeCommand(), newPlotCommand(), newTableCommand())
 	return root
 }
 

@@ -26,17 +26,20 @@ type benchmark struct {
 	options     scenario.Options
 	report      report
 	profilePath string
+	startTime   string
 }
 
 func newBenchmark(command *cobra.Command, stepDuration time.Duration) *benchmark {
 	b, flags := new(benchmark), command.Flags()
-	b.load.ShareCount = 1
 	flags.SortFlags = false
 	addTargetFlags(flags, &b.target)
-	flags.StringSliceVar(&b.target.WatchEndpoints, "watch-endpoints", nil, "client URLs that serve the watches (default: --endpoints)")
-	flags.IntVar(&b.target.ReplicaCount, "replicas", 0, "non-voting members of the local cluster, which then serve all watches")
+	addRouteFlags(flags, &b.target)
 	addStepFlags(flags, &b.options, stepDuration)
 	addLoadFlags(flags, &b.load, 2_000_000)
+	flags.StringVar(&b.load.Client, "client", load.LeanClient, "client of the writes and watches: one of "+strings.Join(load.Clients, ", "))
+	flags.BoolVar(&b.load.AcceptsGzip, "gzip", false, "advertise gzip, as kube-apiserver does")
+	addShareFlags(flags, &b.load)
+	flags.StringVar(&b.startTime, "start-time", "", "fixed start of a distributed run, instead of --run-id: RFC 3339 or Unix seconds")
 	flags.DurationVar(&b.load.CompactInterval, "compact-interval", 5*time.Minute, "interval of Compact, which affects the whole cluster; 0 disables it")
 	b.report.addFlags(flags)
 	flags.StringVar(&b.profilePath, "cpu-profile", "", "write a CPU profile of the generator to this file")
@@ -54,18 +57,9 @@ func newRunCommand() *cobra.Command {
 	b, flags := newBenchmark(command, 30*time.Second), command.Flags()
 	isSearch := flags.Bool("search", false, "search for the capacity, starting at --rate")
 	flags.DurationVar(&b.options.StopAbove, "stop-above", 0, "skip the remaining values of --rate after a step whose delivery p99 exceeds this")
-	flags.IntVar(&b.load.ShareCount, "shares", 1, "number of processes of a distributed run")
-	flags.IntVar(&b.load.ShareIndex, "share", 0, "index of this process, from 0")
-	startTime := flags.String("start-time", "", "common start of a distributed run: RFC 3339 or Unix seconds")
 	command.MarkFlagsMutuallyExclusive("search", "stop-above")
-	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+	command.RunE = func(command *cobra.Command, arguments []string) error {
 		b.load.Workload = arguments[0]
-		if b.load.StartTime, err = parseStartTime(*startTime); err != nil {
-			return err
-		}
-		if b.load.ShareCount > 1 && (*isSearch || len(b.target.Endpoints) == 0 || b.report.outputPath == "") {
-			return errors.New("a distributed run needs --endpoints and --output, and cannot --search")
-		}
 		if *isSearch {
 			return b.runWorkload(command, scenario.CapacitySearch)
 		}
@@ -98,10 +92,25 @@ func newScenarioCommand() *cobra.Command {
 	return command
 }
 
-func (b *benchmark) runWorkload(command *cobra.Command, script scenario.Script) (err error) {
-	b.load.Workload = normalizeName(b.load.Workload)
-	if err := errors.Join(script.Validate(b.options, &b.load, b.target.Local.Binary != ""), b.report.checkOutputPath()); err != nil {
+func (b *benchmark) resolveFlags(script scenario.Script) (err error) {
+	b.load.Workload, b.load.Client, b.target.Links.Scope = normalizeName(b.load.Workload), normalizeName(b.load.Client), normalizeName(b.target.Links.Scope)
+	b.load.StartTime, err = parseStartTime(b.startTime)
+	if err != nil {
 		return err
+	}
+	if b.load.ShareCount > 1 && (len(b.target.Endpoints) == 0 || b.report.outputPath == "") {
+		return errors.New("a distributed run needs --endpoints and --output")
+	}
+	return errors.Join(script.Validate(b.options, &b.load, &b.target), b.report.checkOutputPath())
+}
+
+func (b *benchmark) runWorkload(command *cobra.Command, script scenario.Script) error {
+	err := b.resolveFlags(script)
+	if err != nil {
+		return err
+	}
+	if b.load.AcceptsGzip && b.load.Client == load.StockClient {
+		load.RegisterGzip()
 	}
 	b.load.Logger = newLogger(command)
 	b.target.Logger = b.load.Logger

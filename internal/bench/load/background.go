@@ -5,12 +5,13 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"syscall"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/voskar-cloud/revstore/internal/bench/dataset"
+	"github.com/voskar-cloud/revstore/internal/bench/result"
 	"github.com/voskar-cloud/revstore/internal/bench/rpc"
 )
 
@@ -40,8 +41,9 @@ func (s *Session) startBackgroundTasks() {
 			cacheWatchers = append(cacheWatchers, w)
 		}
 		// The API servers list in turn, the first early enough to be part of a short run.
-		if server := config.StreamCount - 1 - w.record.Index; server < apiServerCount && config.ListInterval > 0 && w.record.Resource == dataset.AllResources {
-			s.startPeriodicTask(config.ListInterval/30+config.ListInterval*time.Duration(server)/apiServerCount, config.ListInterval, s.listLikeAPIServer)
+		if w.isAPIServer() && config.ListInterval > 0 {
+			server := config.StreamCount - 1 - w.record.Index
+			s.startPeriodicTask(config.ListInterval/30+config.ListInterval*time.Duration(server)/apiServerCount, config.ListInterval, w.listLikeAPIServer)
 		}
 	}
 	if len(cacheWatchers) > 0 {
@@ -78,11 +80,32 @@ func (s *Session) startPeriodicTask(firstTime, interval time.Duration, task func
 	})
 }
 
+// readTotals returns the totals since Open, without the bytes that proxies have received.
+func (s *Session) readTotals() result.Totals {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only for invalid arguments.
+	totals := result.Totals{
+		GeneratorCPUMillis:  time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Milliseconds(),
+		CompletedWriteCount: s.recorder.completedWriteCount.Load(), ReceivedBytes: s.writerReceivedBytes.Load(),
+	}
+	for _, w := range s.watchers {
+		w.mutex.Lock()
+		totals.EventCount += int64(w.record.Digest.EventCount)
+		totals.RawEventBytes += w.rawEventBytes
+		w.mutex.Unlock()
+		totals.ReceivedBytes += w.receivedBytes.Load()
+	}
+	if s.config.Routes[0].Proxy != nil {
+		totals.ReceivedBytes = 0
+	}
+	return totals
+}
+
 // sampleUsage records resource use at the end of every second of the run, and logs the progress.
 func (s *Session) sampleUsage() {
 	const progressSeconds = int(progressInterval / time.Second)
 	for second := 0; rpc.Sleep(s.ctx, time.Duration(second)*time.Second-s.getElapsed()) == nil; second++ {
-		s.recorder.recordUsage(time.Duration(second-1)*time.Second, s.config.SampleNodes)
+		s.recorder.recordUsage(time.Duration(second-1)*time.Second, s.readTotals(), s.config.SampleUsage)
 		s.sampledSecondCount.Store(int64(second))
 		// The latest second is left out, because most of its slow operations have not ended.
 		switch step := s.currentStep.Load(); {

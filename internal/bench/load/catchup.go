@@ -3,7 +3,6 @@ package load
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/voskar-cloud/revstore/internal/bench/dataset"
@@ -12,26 +11,45 @@ import (
 
 // suspension keeps the workload's streams disconnected.
 type suspension struct {
-	ended    chan struct{}
-	endpoint string // Where all streams resume.
+	started              context.Context // Is done once the suspension has started.
+	start                context.CancelFunc
+	ended                chan struct{}
+	resumesOnOneEndpoint bool // Valid once the suspension has ended.
 }
 
-// SuspendStreams disconnects the workload's streams, as a restart of the API servers would. The
-// returned function resumes them all on one endpoint, and waits until they are current.
-func (s *Session) SuspendStreams(endpoint string) (resume func(context.Context) error, err error) {
-	if s.config.UsesBatches {
-		return nil, errors.New("WatchBatches streams cannot be suspended")
+func newSuspension() *suspension {
+	started, start := context.WithCancel(context.Background())
+	return &suspension{started: started, start: start, ended: make(chan struct{})}
+}
+
+// SuspendStreams disconnects the workload's streams, as a restart of the API servers would, until resume is called.
+// With resumesOnOneEndpoint, the streams of LeanClient then all connect to the first endpoint of their route.
+func (s *Session) SuspendStreams(resumesOnOneEndpoint bool) (resume func()) {
+	current := s.nextSuspension.Load()
+	current.resumesOnOneEndpoint = resumesOnOneEndpoint
+	current.start()
+	return func() {
+		s.nextSuspension.Store(newSuspension())
+		close(current.ended)
 	}
-	suspended := &suspension{make(chan struct{}), endpoint}
-	s.suspension.Store(suspended)
+}
+
+// WaitUntilCurrent returns when the workload's streams have caught up with the acknowledged writes.
+func (s *Session) WaitUntilCurrent(ctx context.Context) error {
+	return s.waitUntilCurrent(ctx, s.watchers)
+}
+
+// WaitUntilPast returns when each of the workload's streams is past revision.
+func (s *Session) WaitUntilPast(ctx context.Context, revision int64) error {
+	return s.waitForWatchers(ctx, "continue", s.watchers, func(w *watcher) bool { return w.getPosition().revision > revision })
+}
+
+// CountBacklog returns the number of revisions by which the workload's slowest stream trails the acknowledged writes.
+func (s *Session) CountBacklog() (revisionCount int64) {
 	for _, w := range s.watchers {
-		w.conn.Load().Close()
+		revisionCount = max(revisionCount, s.acknowledgedRevision.Load()-w.getPosition().revision)
 	}
-	return func(ctx context.Context) error {
-		s.suspension.Store(nil)
-		close(suspended.ended)
-		return s.waitUntilCurrent(ctx, s.watchers)
-	}, nil
+	return revisionCount
 }
 
 // waitUntilCurrent returns when each watcher has been at most one poll interval behind the acknowledged writes.
@@ -105,7 +123,7 @@ func (s *Session) CatchUp(ctx context.Context, point CatchUpPoint, count int) er
 
 func (s *Session) startExtraWatchers(ctx context.Context, point CatchUpPoint, count int, isStalled bool) (watchers []*watcher) {
 	for index := range count {
-		w := s.newWatcher(result.StreamRecord{Index: s.config.StreamCount + index, Resource: dataset.AllResources, HasPrevious: true})
+		w := s.newWatcher(result.StreamRecord{Index: s.config.StreamCount + index, Resource: dataset.AllResources, HasPrevious: true}, s.config.getRoute(index))
 		w.isStalled = isStalled
 		if point.revision > w.revision {
 			w.revision, w.eventRevision, w.record.Digest.Revisions = point.revision, point.revision, point.digest

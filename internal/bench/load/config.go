@@ -14,6 +14,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/bench/dataset"
 	"github.com/voskar-cloud/revstore/internal/bench/result"
+	"github.com/voskar-cloud/revstore/internal/bench/target"
 )
 
 // The workloads.
@@ -30,18 +31,33 @@ const (
 	maxConnectionCount = 100_000
 )
 
+// The clients, through which the measured writes and streams go.
+const (
+	// LeanClient is package rpc, and the default.
+	LeanClient = "lean"
+	// StockClient is clientv3 on grpc-go.
+	StockClient = "clientv3"
+)
+
+// Clients lists the valid values of Settings.Client.
+var Clients = []string{LeanClient, StockClient}
+
 // Workloads lists the valid values of Settings.Workload.
 var Workloads = []string{Storm, StormMixed, StormEncrypted, Broadcast, Trace}
 
-// Config describes one share of a run. A zero Settings.StartTime, allowed only with one share, starts
-// the run after the preload.
+// Config describes one share of a run. With a zero Settings.StartTime, the run starts when all shares are ready.
 type Config struct {
 	result.Settings
-	ShareIndex      int
+	ShareIndex int
+	RunID      string // Names a run of several shares that has no StartTime.
+	// EverythingShares are the shares among which the streams on everything are dealt. By default, all streams are dealt alike.
+	EverythingShares []int
+	ReadyTimeout     time.Duration // Of each wait for proxies or other shares before the start; default waitTimeout.
+	// Endpoints and TLS are for the requests that are not measured.
 	Endpoints       []string
-	WatchEndpoints  []string // Default: Endpoints.
 	TLS             *tls.Config
-	Prefix          string // All keys of the run start with it.
+	Routes          []target.Route // Default: directly to Endpoints.
+	Prefix          string         // All keys of the run start with it.
 	TracePath       string
 	Seed            uint64
 	CompactInterval time.Duration // 0 disables Compact.
@@ -50,8 +66,8 @@ type Config struct {
 	RequestTimeout  time.Duration
 	MaxInFlight     int
 	Logger          *slog.Logger
-	// SampleNodes, if set, returns each server's resource use since the previous call.
-	SampleNodes func() []result.NodeSample
+	// SampleUsage, if set, returns the resource use since its previous call.
+	SampleUsage func() result.Usage
 }
 
 // Validate returns an error that names the first invalid field. It ignores the endpoints.
@@ -63,8 +79,12 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("share count %d is not between 1 and %d", c.ShareCount, math.MaxUint16)
 	case c.ShareIndex < 0 || c.ShareIndex >= c.ShareCount:
 		return fmt.Errorf("share index %d is not between 0 and %d", c.ShareIndex, c.ShareCount-1)
-	case c.ShareCount > 1 && c.StartTime.IsZero():
-		return errors.New("a run with several shares needs a common start time")
+	case c.ShareCount > 1 && c.StartTime.IsZero() && c.RunID == "":
+		return errors.New("a run with several shares needs a common --run-id or --start-time")
+	case slices.ContainsFunc(c.EverythingShares, func(index int) bool { return index < 0 || index >= c.ShareCount }):
+		return fmt.Errorf("--everything-shares %v has an index that is not between 0 and %d", c.EverythingShares, c.ShareCount-1)
+	case c.Client != "" && !slices.Contains(Clients, c.Client):
+		return fmt.Errorf("unknown client %q, expected one of %s", c.Client, strings.Join(Clients, ", "))
 	case c.ObjectCount < c.ShareCount || c.ObjectCount > maxObjectCount:
 		return fmt.Errorf("object count %d is not between the share count %d and %d", c.ObjectCount, c.ShareCount, maxObjectCount)
 	case c.ResourceCount < 1 || c.ResourceCount > dataset.MaxResourceCount:
@@ -104,4 +124,24 @@ func (c *Config) countPollLoops() int {
 // countOwned returns how many of totalCount items, dealt round-robin, belong to this share.
 func (c *Config) countOwned(totalCount int) int {
 	return (totalCount - c.ShareIndex + c.ShareCount - 1) / c.ShareCount
+}
+
+// watchesEverything reports whether stream index of the workload covers all resources.
+func (c *Config) watchesEverything(index int) bool {
+	return c.Workload == Broadcast || index >= c.StreamCount-wholeKeyspaceStreamCount
+}
+
+// getStreamShare returns the share that owns stream index of the workload.
+func (c *Config) getStreamShare(index int) int {
+	if len(c.EverythingShares) > 0 && c.watchesEverything(index) {
+		return c.EverythingShares[index%len(c.EverythingShares)]
+	}
+	return index % c.ShareCount
+}
+
+// getRoute returns the route of this share's stream or client with the given local index.
+func (c *Config) getRoute(localIndex int) *target.Route { return &c.Routes[localIndex%len(c.Routes)] }
+
+func (c *Config) getReadyTimeout() time.Duration {
+	return max(cmp.Or(c.ReadyTimeout, waitTimeout), time.Until(c.StartTime))
 }

@@ -9,26 +9,31 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
 
-	"github.com/voskar-cloud/revstore/internal/bench/dataset"
 	"github.com/voskar-cloud/revstore/internal/bench/result"
 	"github.com/voskar-cloud/revstore/internal/bench/rpc"
 )
 
+var errUnverifiableList = errors.New("a list can be verified only in a generated workload, by a share with a stream on everything")
+
 // ListPoint is a revision at which the content of the keyspace can be verified.
 type ListPoint struct {
 	position watcherPosition
+	pool     *rpc.Pool
 }
 
 // GetListPoint returns the position of a stream on everything. This is how kube-apiserver picks the
 // revision at which it compares its cache with the store.
 func (s *Session) GetListPoint() (ListPoint, error) {
-	index := slices.IndexFunc(s.watchers, func(w *watcher) bool { return w.record.Resource == dataset.AllResources })
+	index := slices.IndexFunc(s.watchers, (*watcher).isAPIServer)
 	if index < 0 || s.config.Workload == Trace {
-		return ListPoint{}, errors.New("a list can be verified only in a generated workload, by a share with a stream on everything")
+		return ListPoint{}, errUnverifiableList
 	}
-	return ListPoint{s.watchers[index].getPosition()}, nil
+	return s.watchers[index].getListPoint(), nil
 }
+
+func (w *watcher) getListPoint() ListPoint { return ListPoint{w.getPosition(), w.lists} }
 
 // List reads the given resources, which must cover the keyspace, at point in pages of pageSize keys.
 // It verifies order, counts and checksums; result.Merger verifies the content. It returns the key count.
@@ -37,7 +42,8 @@ func (s *Session) List(ctx context.Context, point ListPoint, pageSize int64, res
 	for _, resource := range resources {
 		request := &pb.RangeRequest{Revision: point.position.revision, Limit: pageSize}
 		request.Key, request.RangeEnd = s.keyspace.GetRange(resource)
-		if err := s.listRange(ctx, request, &state); err != nil {
+		err := s.listRange(ctx, point.pool, request, &state)
+		if err != nil {
 			return 0, fmt.Errorf("list at revision %d: %w", request.Revision, err)
 		}
 	}
@@ -49,10 +55,10 @@ func (s *Session) List(ctx context.Context, point ListPoint, pageSize int64, res
 	return keyCount, nil
 }
 
-func (s *Session) listRange(ctx context.Context, request *pb.RangeRequest, state *result.State) error {
+func (s *Session) listRange(ctx context.Context, pool *rpc.Pool, request *pb.RangeRequest, state *result.State) error {
 	for expectedCount := int64(-1); expectedCount != 0; {
 		var page *pageVerifier
-		remainder, err := s.control.CallWithConsumer(ctx, pb.KV_Range_FullMethodName, request, func() rpc.Consumer {
+		remainder, err := pool.CallWithConsumer(ctx, pb.KV_Range_FullMethodName, request, func() rpc.Consumer {
 			page = &pageVerifier{keyspace: s.keyspace, nextKey: bytes.Clone(request.Key), rangeEnd: request.RangeEnd}
 			return page.consumeFields
 		})
@@ -69,12 +75,9 @@ func (s *Session) listRange(ctx context.Context, request *pb.RangeRequest, state
 }
 
 // listLikeAPIServer repeats kube-apiserver's cache consistency check.
-func (s *Session) listLikeAPIServer(ctx context.Context) error {
+func (w *watcher) listLikeAPIServer(ctx context.Context) error {
 	const pageSize = 10000
-	point, err := s.GetListPoint()
-	if err != nil {
-		return err
-	}
+	s, point := w.session, w.getListPoint()
 	resources := make([]int, s.config.ResourceCount)
 	for resource := range resources {
 		resources[resource] = resource
@@ -85,4 +88,18 @@ func (s *Session) listLikeAPIServer(ctx context.Context) error {
 		s.config.Logger.Info("listed", "keys", keyCount, "duration", time.Since(startTime).Round(time.Millisecond))
 	}
 	return err
+}
+
+// Relist has this share's API servers list everything at once.
+func (s *Session) Relist(ctx context.Context) error {
+	if s.config.Workload == Trace {
+		return errUnverifiableList
+	}
+	var group errgroup.Group
+	for _, w := range s.watchers {
+		if w.isAPIServer() {
+			group.Go(func() error { return w.listLikeAPIServer(ctx) })
+		}
+	}
+	return group.Wait()
 }

@@ -144,7 +144,8 @@ func TestWorkloadsVerifyOnNewAndReusedObjects(t *testing.T) {
 			t.Run(workload, func(t *testing.T) {
 				config := newConfig(t, endpoint, workload)
 				config.TracePath = writeTrace(t)
-				for _, config.UsesBatches = range []bool{false, true} {
+				for index, client := range []string{load.LeanClient, load.LeanClient, load.StockClient} {
+					config.Client, config.UsesBatches = client, index == 1
 					actual, err := runLoad(t, config, func() bool { return true })
 					require.NoError(t, err)
 					step := actual.Steps[0]

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -21,11 +20,12 @@ const (
 
 // recorder collects the timeline, at 13 KB per second of the run.
 type recorder struct {
-	seconds       [MaxDuration / time.Second]atomic.Pointer[result.SecondRecord]
-	lastWriteTime atomic.Int64 // Of the latest acknowledgement, or the start of the load after a pause.
+	seconds             [MaxDuration / time.Second]atomic.Pointer[result.SecondRecord]
+	lastWriteTime       atomic.Int64 // Of the latest acknowledgement, or the start of the load after a pause.
+	completedWriteCount atomic.Int64
 
-	mutex         sync.Mutex // Guards the records' fields other than histograms.
-	cpuTimeBefore time.Duration
+	mutex        sync.Mutex // Guards the records' fields other than histograms.
+	totalsBefore result.Totals
 }
 
 func (r *recorder) getSecond(at time.Duration) *result.SecondRecord {
@@ -45,6 +45,7 @@ func (r *recorder) getSeconds(startSecond, endSecond int) (records []*result.Sec
 
 func (r *recorder) recordWrite(at schedule, endTime time.Duration) {
 	r.getSecond(at.time).Write.Record(endTime-at.time, 1)
+	r.completedWriteCount.Add(1)
 	if stall := endTime - time.Duration(result.StoreMax(&r.lastWriteTime, int64(endTime))); stall >= time.Millisecond {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -77,21 +78,22 @@ func (r *recorder) recordFailedAttempt(step *result.StepRecord, endpoint string,
 }
 
 // recordUsage attributes the resource use since its previous call to the second that contains at.
-func (r *recorder) recordUsage(at time.Duration, sampleNodes func() []result.NodeSample) {
-	var nodes []result.NodeSample
-	if sampleNodes != nil {
-		nodes = sampleNodes()
+func (r *recorder) recordUsage(at time.Duration, totals result.Totals, sampleUsage func() result.Usage) {
+	var usage result.Usage
+	if sampleUsage != nil {
+		usage = sampleUsage()
 	}
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only for invalid arguments.
-	cpuTime := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if at >= 0 {
 		second := r.getSecond(at)
-		second.Nodes, second.GeneratorCPUMillis = nodes, cpuTime.Milliseconds()-r.cpuTimeBefore.Milliseconds()
+		second.Usage, second.Totals = usage, totals
+		second.AddMultiple(r.totalsBefore, -1)
+		for _, proxy := range usage.Proxies {
+			second.ReceivedBytes += proxy.ReceivedBytes
+		}
 	}
-	r.cpuTimeBefore = cpuTime
+	r.totalsBefore = totals
 }
 
 func (r *recorder) setMeasurements(step *result.StepRecord, measurements Measurements) {

@@ -16,6 +16,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/bench/dataset"
 	"github.com/voskar-cloud/revstore/internal/bench/result"
 	"github.com/voskar-cloud/revstore/internal/bench/rpc"
+	"github.com/voskar-cloud/revstore/internal/bench/target"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	waitTimeout = 5 * time.Minute
 	// minProcessorCount leaves the runtime a processor for responses while a sender sleeps in a system call.
 	minProcessorCount = 4
+	// singleShareStartDelay separates the first step from the creation of the streams.
+	singleShareStartDelay = time.Second
 )
 
 var (
@@ -37,11 +40,12 @@ type Session struct {
 	keyspace dataset.Keyspace
 	workload workload
 	poller   *rpc.Poller // Reads the writers and the timed streams.
-	writers  *rpc.Pool
+	writers  caller
 	control  *rpc.Pool // Preload, lists, leases, compaction and barriers, which must not delay timed responses.
 	leases   leasePool
 	watchers []*watcher
-	epoch    time.Time // Start of second 0.
+	openTime time.Time
+	epoch    atomic.Int64 // Start of second 0, in nanoseconds after openTime.
 
 	ctx            context.Context // Its cause is the first failure.
 	fail           context.CancelCauseFunc
@@ -49,15 +53,17 @@ type Session struct {
 	backgroundCtx  context.Context
 	stopBackground context.CancelFunc
 	background     sync.WaitGroup // End with backgroundCtx.
+	failureReport  sync.Once
 
 	recorder             recorder
 	checkpoints          checkpointTable
 	currentStep          atomic.Pointer[result.StepRecord]
-	suspension           atomic.Pointer[suspension]
+	nextSuspension       atomic.Pointer[suspension]
 	nextStepSecond       int
 	sampledSecondCount   atomic.Int64
 	inFlightCount        atomic.Int64
 	reconnectCount       atomic.Int64
+	writerReceivedBytes  atomic.Int64
 	acknowledgedRevision atomic.Int64
 
 	mutex           sync.Mutex // Guards latestRevisions, share.Written and share.ListedStates.
@@ -70,13 +76,13 @@ func Open(ctx context.Context, config Config) (*Session, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	if len(config.WatchEndpoints) == 0 {
-		config.WatchEndpoints = config.Endpoints
+	if len(config.Routes) == 0 {
+		config.Routes = []target.Route{target.NewDirectRoute(config.Endpoints, nil, config.TLS)}
 	}
 	if runtime.GOMAXPROCS(0) < minProcessorCount {
 		runtime.GOMAXPROCS(minProcessorCount)
 	}
-	s := &Session{config: config, keyspace: config.getKeyspace(), latestRevisions: make([]int64, config.ResourceCount)}
+	s := &Session{config: config, openTime: time.Now(), keyspace: config.getKeyspace(), latestRevisions: make([]int64, config.ResourceCount)}
 	s.share = &result.Share{
 		Version: result.FormatVersion, Settings: config.Settings, Index: config.ShareIndex,
 		Written: make([]result.Digest, config.ResourceCount),
@@ -87,27 +93,27 @@ func Open(ctx context.Context, config Config) (*Session, error) {
 	}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	s.backgroundCtx, s.stopBackground = context.WithCancel(s.ctx)
+	s.nextSuspension.Store(newSuspension())
 	s.leases.session, s.leases.ttl = s, config.LeaseTTL
 	err := s.prepareData()
 	if err == nil {
 		err = s.startRun()
 	}
 	if err != nil {
+		s.fail(err)
 		s.Close()
-		return nil, err
+		return nil, context.Cause(s.ctx)
 	}
 	return s, nil
 }
 
-func (s *Session) newPool(ctx context.Context, connCount int, poller *rpc.Poller) (*rpc.Pool, error) {
-	config := &s.config
-	firstIndex := config.ShareIndex + config.ShareIndex/config.ResourceCount
-	return rpc.NewPool(ctx, config.Endpoints, firstIndex, connCount, rpc.Options{TLS: config.TLS, Timeout: config.RequestTimeout, Poller: poller})
-}
-
 func (s *Session) prepareData() (err error) {
 	config := &s.config
-	if s.control, err = s.newPool(s.ctx, max(1, 2*len(config.Endpoints)/config.ShareCount), nil); err != nil {
+	s.control, err = s.newControlPool(s.ctx)
+	if err == nil && config.RunID != "" {
+		err = s.checkRunIsNew()
+	}
+	if err != nil {
 		return err
 	}
 	if config.Workload != Trace {
@@ -130,44 +136,56 @@ func (s *Session) prepareData() (err error) {
 
 func (s *Session) startRun() (err error) {
 	config := &s.config
-	if s.share.StartRevision, err = s.waitForShares("loaded", max(waitTimeout, time.Until(config.StartTime))); err != nil {
+	last, err := s.waitForShares(loadedPhase, nil, config.getReadyTimeout())
+	if err != nil {
 		return err
 	}
+	s.share.StartRevision = last.CreateRevision
 	s.acknowledgedRevision.Store(s.share.StartRevision)
 	if s.poller, err = rpc.NewPoller(s.ctx, config.countPollLoops()); err != nil {
 		return err
 	}
-	if s.writers, err = s.newPool(s.ctx, max(1, config.countOwned(config.ConnectionCount)), s.poller); err != nil {
+	sharedClients, err := s.openWriters()
+	if err != nil {
 		return err
 	}
-	if config.isMixed() || config.Workload == Trace {
-		if err := s.leases.rotateLease(); err != nil {
-			return err
-		}
+	err = s.openStreams(sharedClients)
+	if err == nil {
+		err = s.chooseEpoch()
 	}
-	// The epoch keeps a monotonic reading, so that a clock step during the run changes no latency.
-	if s.epoch = time.Now(); !config.StartTime.IsZero() {
-		s.epoch = s.epoch.Add(time.Until(config.StartTime))
+	if err == nil && (config.isMixed() || config.Workload == Trace) {
+		err = s.leases.rotateLease()
 	}
-	for index := config.ShareIndex; index < config.StreamCount; index += config.ShareCount {
-		w := s.newWorkloadWatcher(index)
-		s.watchers = append(s.watchers, w)
-		s.startTask(func() error { return w.run(s.ctx) })
-	}
-	if err := s.waitForWatchers(s.ctx, "are created", s.watchers, func(w *watcher) bool { return w.isCreated.Load() }); err != nil {
+	if err != nil {
 		return err
-	}
-	if config.StartTime.IsZero() {
-		s.skipToNextSecond()
-	} else if lateness := s.getElapsed(); lateness > 0 {
-		return fmt.Errorf("the shares were ready %s after the start time; choose a later one", lateness.Round(time.Millisecond))
 	}
 	s.tasks.Go(s.sampleUsage)
 	s.startBackgroundTasks()
 	return nil
 }
 
-func (s *Session) getElapsed() time.Duration { return time.Since(s.epoch) }
+func (s *Session) chooseEpoch() error {
+	switch delay := time.Until(s.config.StartTime); {
+	case s.config.StartTime.IsZero() && s.config.ShareCount > 1:
+		return s.agreeOnStartTime()
+	case s.config.StartTime.IsZero():
+		s.setEpochAfter(singleShareStartDelay)
+	case delay < 0:
+		return fmt.Errorf("the shares were ready %s after the start time; choose a later one, or use --run-id", -delay.Round(time.Millisecond))
+	default:
+		s.setEpochAfter(delay)
+	}
+	return nil
+}
+
+func (s *Session) setEpochAfter(delay time.Duration) {
+	s.epoch.Store(int64(time.Since(s.openTime) + delay))
+}
+
+// getElapsed reads the monotonic clock, so that a clock step during the run changes no latency.
+func (s *Session) getElapsed() time.Duration {
+	return time.Since(s.openTime) - time.Duration(s.epoch.Load())
+}
 
 // GetKeyspace returns the names of the run's keys.
 func (s *Session) GetKeyspace() dataset.Keyspace { return s.keyspace }
@@ -234,34 +252,6 @@ func (s *Session) waitForWatchers(ctx context.Context, condition string, watcher
 	return err
 }
 
-// waitForShares is a barrier through the store under test, so shares need no other channel. It
-// returns the revision at which the last share arrived.
-func (s *Session) waitForShares(phase string, timeout time.Duration) (revision int64, err error) {
-	config := &s.config
-	prefix := fmt.Appendf(nil, "%s/runs/%d/%s/", config.GetPrefix(), s.share.Settings.StartTime.UnixNano(), phase)
-	put := &pb.PutRequest{Key: fmt.Append(slices.Clip(prefix), config.ShareIndex)}
-	if _, err := s.control.CallRaw(s.ctx, pb.KV_Put_FullMethodName, put); err != nil {
-		return 0, err
-	}
-	request := &pb.RangeRequest{Key: prefix, RangeEnd: dataset.GetRangeEnd(prefix), CountOnly: true}
-	for deadline := time.Now().Add(timeout); revision == 0; {
-		var response pb.RangeResponse
-		if err := s.control.Call(s.ctx, pb.KV_Range_FullMethodName, request, &response); err != nil {
-			return 0, err
-		}
-		for _, kv := range response.Kvs {
-			revision = max(revision, kv.CreateRevision)
-		}
-		if request.CountOnly = response.Count < int64(config.ShareCount); request.CountOnly {
-			if time.Now().After(deadline) {
-				return 0, fmt.Errorf("only %d of %d shares are %s after %s", response.Count, config.ShareCount, phase, timeout.Round(time.Second))
-			}
-			_ = rpc.Sleep(s.ctx, 500*time.Millisecond) // The next call reports a failure.
-		}
-	}
-	return revision, nil
-}
-
 // Finish waits until every stream has received the writes of all shares, and returns the record.
 // It closes the session.
 func (s *Session) Finish() (*result.Share, error) {
@@ -276,7 +266,8 @@ func (s *Session) Finish() (*result.Share, error) {
 			return nil, err
 		}
 	}
-	if _, err := s.waitForShares("done", waitTimeout); err != nil {
+	_, err := s.waitForShares(donePhase, nil, waitTimeout)
+	if err != nil {
 		return nil, err
 	}
 	if s.config.ShareIndex == 0 {
@@ -305,4 +296,5 @@ func (s *Session) Close() {
 	s.fail(errClosed)
 	s.background.Wait()
 	s.tasks.Wait()
+	s.failureReport.Do(s.reportFailure)
 }

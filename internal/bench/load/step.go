@@ -29,6 +29,8 @@ type Step struct {
 	Rate     int           // Writes per second of all shares together; may be 0.
 	Duration time.Duration // Rounded up to whole seconds.
 	Action   Action        // Optional. It starts with the step and prolongs it until it returns.
+	// HasFixedDuration keeps Action from prolonging the step.
+	HasFixedDuration bool
 }
 
 // Validate returns an error that names the first invalid field.
@@ -63,6 +65,9 @@ func (s *Session) RunStep(step Step) error {
 	}
 	var endTime atomic.Int64
 	endTime.Store(math.MaxInt64)
+	if step.HasFixedDuration {
+		endTime.Store(int64(endSecond) * int64(time.Second))
+	}
 	waitForSenders := s.startSenders(record, &endTime)
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
@@ -72,7 +77,9 @@ func (s *Session) RunStep(step Step) error {
 			s.fail(fmt.Errorf("step %s: %w", step.Name, err))
 		}
 		s.recorder.setMeasurements(record, measurements)
-		endSecond = max(endSecond, countSeconds(s.getElapsed()+maxSleep))
+		if !step.HasFixedDuration {
+			endSecond = max(endSecond, countSeconds(s.getElapsed()+maxSleep))
+		}
 	}
 	endTime.Store(int64(endSecond) * int64(time.Second))
 	waitForSenders()

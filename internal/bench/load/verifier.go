@@ -62,6 +62,7 @@ type verifier struct {
 	stateChange   result.State // From the start revision to revision.
 	hasEnded      bool         // The end key was received.
 	receiveTime   time.Duration
+	rawEventBytes int64
 }
 
 // beginResponse must precede the events of each response.
@@ -112,6 +113,7 @@ func (v *verifier) verifyEvent(e *event) error {
 		return result.NewWrongAnswer("the events of revisions %d to %d differ from another stream's", interval*checkpointRevisionCount, revision-1)
 	}
 	v.eventRevision = revision
+	v.rawEventBytes += int64(len(key) + len(e.current.value) + len(e.previous.key) + len(e.previous.value))
 	digest, err := v.verifyContent(e, class)
 	digest.Revisions = dataset.MixHash(digest.Content, uint64(revision))
 	v.record.Digest.Add(digest)

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -10,9 +11,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/bench/dataset"
 	"github.com/voskar-cloud/revstore/internal/bench/result"
 	"github.com/voskar-cloud/revstore/internal/bench/rpc"
+	"github.com/voskar-cloud/revstore/internal/bench/target"
 )
 
 const (
@@ -20,12 +23,15 @@ const (
 	stalledWindowBytes       = 64 << 10 // That of an idle grpc-go client.
 )
 
-// watcher is one watch stream on its own connection. After a failure it resumes on another endpoint.
+// watcher is one watch stream. After a failure it resumes on another endpoint.
 type watcher struct {
-	isStalled bool // It stops reading at its first event.
-	isCreated atomic.Bool
-	conn      atomic.Pointer[rpc.Conn]
-	stream    atomic.Pointer[rpc.Stream]
+	isStalled           bool // It stops reading at its first event.
+	isCreated           atomic.Bool
+	route               *target.Route
+	sharedClient        *client.Client // Optional, for StockClient.
+	lists               *rpc.Pool      // Of an API server.
+	receivedBytes       atomic.Int64
+	sendProgressRequest atomic.Pointer[func()]
 
 	mutex sync.Mutex // Guards the fields below; held while a response is read.
 	verifier
@@ -39,17 +45,17 @@ type watcherPosition struct {
 	hasEnded    bool
 }
 
-func (s *Session) newWatcher(record result.StreamRecord) *watcher {
-	return &watcher{verifier: verifier{session: s, record: record, revision: s.share.StartRevision}}
+func (s *Session) newWatcher(record result.StreamRecord, route *target.Route) *watcher {
+	return &watcher{route: route, verifier: verifier{session: s, record: record, revision: s.share.StartRevision}}
 }
 
 // newWorkloadWatcher returns stream index of the workload: three in five have prev_kv, and the last
 // five watch everything.
-func (s *Session) newWorkloadWatcher(index int) *watcher {
+func (s *Session) newWorkloadWatcher(index int, route *target.Route) *watcher {
 	config := &s.config
-	w := s.newWatcher(result.StreamRecord{Index: index, Resource: dataset.AllResources})
+	w := s.newWatcher(result.StreamRecord{Index: index, Resource: dataset.AllResources}, route)
 	w.latencyWeight = uint64(config.ShareCount)
-	if config.Workload != Broadcast && index < config.StreamCount-wholeKeyspaceStreamCount {
+	if !config.watchesEverything(index) {
 		w.record.Resource, w.record.HasPrevious = index%config.ResourceCount, index < config.StreamCount*3/5
 		// Objects are dealt to resources and to shares round-robin, so a resource has only this many writers.
 		w.latencyWeight /= uint64(getGreatestCommonDivisor(config.ShareCount, config.ResourceCount))
@@ -75,23 +81,53 @@ func (w *watcher) getFirstEndpointIndex() int {
 	return w.record.Index + w.record.Index/w.session.config.ResourceCount
 }
 
-// run follows the stream until ctx ends.
+// isAPIServer reports whether this is one of the workload's last streams, whose owners also list everything.
+func (w *watcher) isAPIServer() bool {
+	return w.record.Index >= w.session.config.StreamCount-apiServerCount
+}
+
+// run follows the stream until ctx ends, except during suspensions.
 func (w *watcher) run(ctx context.Context) error {
-	s := w.session
-	if s.config.UsesBatches && !w.isStalled {
-		return w.followBatches(ctx)
-	}
-	endpoints, deadline := s.config.WatchEndpoints, time.Now().Add(rpc.RetryTimeout)
-	for index := w.getFirstEndpointIndex(); ; index++ {
-		endpoint := endpoints[index%len(endpoints)]
-		if suspended := s.suspension.Load(); suspended != nil {
-			select {
-			case <-suspended.ended:
-			case <-ctx.Done():
-			}
-			endpoint, deadline = suspended.endpoint, time.Now().Add(rpc.RetryTimeout)
+	firstIndex := w.getFirstEndpointIndex()
+	for ctx.Err() == nil {
+		next := w.session.nextSuspension.Load()
+		followCtx, cancel := context.WithCancel(ctx)
+		stop := context.AfterFunc(next.started, cancel)
+		err := w.followStream(followCtx, firstIndex)
+		stop()
+		cancel()
+		if err != nil {
+			return fmt.Errorf("stream %d: %w", w.record.Index, err)
 		}
-		err := w.followEndpoint(ctx, endpoint)
+		select {
+		case <-next.ended:
+			w.session.reconnectCount.Add(1)
+			firstIndex = w.getFirstEndpointIndex()
+			if next.resumesOnOneEndpoint {
+				firstIndex = 0
+			}
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (w *watcher) followStream(ctx context.Context, firstIndex int) error {
+	switch config := &w.session.config; {
+	case config.UsesBatches && !w.isStalled:
+		return w.followBatches(ctx)
+	case config.Client == StockClient && !w.isStalled:
+		return w.followStockClient(ctx)
+	default:
+		return w.followEndpoints(ctx, firstIndex)
+	}
+}
+
+// followEndpoints follows the stream on its own connection until ctx ends.
+func (w *watcher) followEndpoints(ctx context.Context, firstIndex int) error {
+	s, endpoints, deadline := w.session, w.route.WatchEndpoints, time.Now().Add(rpc.RetryTimeout)
+	for index := firstIndex; ; index++ {
+		err := w.followEndpoint(ctx, endpoints[index%len(endpoints)])
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -102,7 +138,7 @@ func (w *watcher) run(ctx context.Context) error {
 			deadline = time.Now().Add(rpc.RetryTimeout)
 		}
 		if err != nil && !rpc.IsTransient(err) || time.Now().After(deadline) {
-			return fmt.Errorf("stream %d: %w", w.record.Index, err)
+			return cmp.Or(err, errWaitTimeout)
 		}
 		_ = rpc.Sleep(ctx, rpc.RetryDelay)
 	}
@@ -110,7 +146,7 @@ func (w *watcher) run(ctx context.Context) error {
 
 // followEndpoint returns when the stream has ended and no response is being read.
 func (w *watcher) followEndpoint(ctx context.Context, endpoint string) error {
-	options := rpc.Options{TLS: w.session.config.TLS}
+	options := rpc.Options{TLS: w.route.WatchTLS, AcceptsGzip: w.session.config.AcceptsGzip, ReceivedBytes: &w.receivedBytes}
 	if w.isStalled {
 		options.WindowBytes = stalledWindowBytes
 	} else if w.latencyWeight > 0 { // A catch-up would delay the timed streams.
@@ -121,7 +157,6 @@ func (w *watcher) followEndpoint(ctx context.Context, endpoint string) error {
 		return err
 	}
 	defer conn.Close()
-	w.conn.Store(conn)
 	defer context.AfterFunc(ctx, conn.Close)()
 	create := &pb.WatchCreateRequest{StartRevision: w.getPosition().revision + 1, PrevKv: w.record.HasPrevious, ProgressNotify: w.record.HasPrevious}
 	create.Key, create.RangeEnd = w.session.keyspace.GetRange(w.record.Resource)
@@ -140,7 +175,9 @@ func (w *watcher) followEndpoint(ctx context.Context, endpoint string) error {
 	if err != nil {
 		return err
 	}
-	w.stream.Store(stream)
+	w.setProgressRequester(func() {
+		stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
+	})
 	return <-ended
 }
 
@@ -167,8 +204,11 @@ func (w *watcher) handleResponse(encoded []byte) error {
 	}
 }
 
+func (w *watcher) setProgressRequester(send func()) { w.sendProgressRequest.Store(&send) }
+
 func (w *watcher) requestProgress() {
-	if stream := w.stream.Load(); stream != nil {
-		stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
+	send := w.sendProgressRequest.Load()
+	if send != nil {
+		(*send)()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -17,8 +18,9 @@ func NewWrongAnswer(format string, arguments ...any) error {
 
 // Merger adds up the shares of one run, one at a time. The zero value is ready for use.
 type Merger struct {
-	total   *Share
-	indexes map[int]bool
+	total      *Share
+	indexes    map[int]bool
+	shareUsage map[int][]ShareUsage // By step index.
 }
 
 // Add adds share and takes ownership of it.
@@ -28,7 +30,8 @@ func (m *Merger) Add(share *Share) error {
 		return fmt.Errorf("share %d is malformed", share.Index)
 	}
 	if m.total == nil {
-		m.total, m.indexes = share, map[int]bool{share.Index: true}
+		m.total, m.indexes, m.shareUsage = share, map[int]bool{}, map[int][]ShareUsage{}
+		m.recordShare(share)
 		return nil
 	}
 	total := m.total
@@ -45,14 +48,21 @@ func (m *Merger) Add(share *Share) error {
 	case share.StartRevision != total.StartRevision:
 		return NewWrongAnswer("share %d started at revision %d, share %d at %d", share.Index, share.StartRevision, total.Index, total.StartRevision)
 	}
-	m.indexes[share.Index] = true
+	m.recordShare(share)
 	total.addShare(share)
 	return nil
 }
 
+func (m *Merger) recordShare(share *Share) {
+	m.indexes[share.Index] = true
+	for index, step := range share.Steps {
+		m.shareUsage[index] = append(m.shareUsage[index], summarizeShare(share, step))
+	}
+}
+
 func (s *Share) isWellFormed() bool {
 	return s.Index >= 0 && s.Index < s.Settings.ShareCount && len(s.Written) == s.Settings.ResourceCount &&
-		!slices.Contains(s.Timeline, nil) &&
+		!slices.ContainsFunc(s.Timeline, func(second *SecondRecord) bool { return second == nil || len(second.Proxies) != len(s.Proxies) }) &&
 		!slices.ContainsFunc(s.Streams, func(stream StreamRecord) bool { return stream.Resource >= len(s.Written) }) &&
 		!slices.ContainsFunc(s.Steps, func(step *StepRecord) bool {
 			return step == nil || step.StartSecond < 0 || step.EndSecond <= step.StartSecond || step.EndSecond > len(s.Timeline)
@@ -64,6 +74,7 @@ func (s *Share) addShare(other *Share) {
 		s.Written[resource].Add(digest)
 	}
 	s.Streams = append(s.Streams, other.Streams...)
+	s.Proxies = append(s.Proxies, other.Proxies...)
 	s.InitialState.Add(other.InitialState)
 	s.ListedStates = append(s.ListedStates, other.ListedStates...)
 	s.ReconnectCount += other.ReconnectCount
@@ -73,23 +84,29 @@ func (s *Share) addShare(other *Share) {
 		// The cluster was stalled only while every share was, so this is an upper bound.
 		step.StallMillis = min(step.StallMillis, other.Steps[index].StallMillis)
 		step.Errors = addCounts(step.Errors, other.Steps[index].Errors)
+		step.Measurements = mergeMaps(step.Measurements, other.Steps[index].Measurements, math.Max)
 	}
 	for index, second := range s.Timeline {
 		addend := other.Timeline[index]
 		second.Write.Add(&addend.Write)
 		second.Delivery.Add(&addend.Delivery)
 		second.ErrorCount += addend.ErrorCount
-		second.GeneratorCPUMillis += addend.GeneratorCPUMillis
+		second.AddMultiple(addend.Totals, 1)
 	}
 }
 
 func addCounts(first, second map[string]uint64) map[string]uint64 {
-	sum := map[string]uint64{}
-	maps.Copy(sum, first)
-	for name, count := range second {
-		sum[name] += count
+	return mergeMaps(first, second, func(a, b uint64) uint64 { return a + b })
+}
+
+// mergeMaps returns a new map. combine receives the zero value for a name that first lacks.
+func mergeMaps[Value any](first, second map[string]Value, combine func(a, b Value) Value) map[string]Value {
+	merged := map[string]Value{}
+	maps.Copy(merged, first)
+	for name, value := range second {
+		merged[name] = combine(merged[name], value)
 	}
-	return sum
+	return merged
 }
 
 // Finish verifies the shares against each other and summarizes them.
@@ -114,7 +131,7 @@ func (m *Merger) Finish() (*Result, error) {
 			return nil, NewWrongAnswer("a list implies the initial state %+v, expected %+v", state, m.total.InitialState)
 		}
 	}
-	return summarizeRun(m.total), nil
+	return summarizeRun(m.total, m.shareUsage), nil
 }
 
 func (s *Share) verifyStreams() error {

@@ -22,12 +22,14 @@ type Result struct {
 	Label    string   `json:"label"`
 	Settings Settings `json:"settings"`
 	// Capacity is the highest rate of a load step that was held, or 0.
-	Capacity           int      `json:"capacity"`
-	VerifiedEventCount uint64   `json:"verified_event_count"`
-	VerifiedListCount  int      `json:"verified_list_count"`
-	ReconnectCount     int64    `json:"watch_reconnect_count"`
-	Steps              []Step   `json:"steps"`
-	Timeline           []Second `json:"timeline"`
+	Capacity           int    `json:"capacity"`
+	VerifiedEventCount uint64 `json:"verified_event_count"`
+	VerifiedListCount  int    `json:"verified_list_count"`
+	ReconnectCount     int64  `json:"watch_reconnect_count"`
+	// Proxies is in the order of the proxies of Step.Shares.
+	Proxies  []ProxyRecord `json:"proxies,omitempty"`
+	Steps    []Step        `json:"steps"`
+	Timeline []Second      `json:"timeline"`
 }
 
 // Step summarizes a period with one target rate.
@@ -46,6 +48,11 @@ type Step struct {
 	Errors                       map[string]uint64  `json:"errors,omitempty"`
 	GeneratorLag                 Latency            `json:"generator_lag"`
 	GeneratorCPUMicrosPerWrite   float64            `json:"generator_cpu_us_per_write"`
+	CompletedRate                float64            `json:"completed_rate"`
+	ReceivedBytesPerSecond       float64            `json:"received_bytes_per_second"`
+	ReceivedBytesPerEvent        float64            `json:"received_bytes_per_event"`
+	RawBytesPerEvent             float64            `json:"raw_bytes_per_event"`
+	Shares                       []ShareUsage       `json:"shares,omitempty"`
 	Nodes                        []NodeUsage        `json:"nodes,omitempty"`
 	Measurements                 map[string]float64 `json:"measurements,omitempty"`
 }
@@ -69,6 +76,7 @@ func (s *Step) getMaxUsage() (usage NodeUsage) {
 // NodeUsage is one server's resource use during a step.
 type NodeUsage struct {
 	CPUMicrosPerWrite    float64 `json:"cpu_us_per_write"`
+	CPUPercent           float64 `json:"cpu_percent"` // Of one core.
 	WrittenBytesPerWrite float64 `json:"written_bytes_per_write"`
 	MaxAnonymousBytes    int64   `json:"max_anonymous_bytes"`
 	FinalDiskBytes       int64   `json:"final_disk_bytes"`
@@ -95,16 +103,18 @@ func ReadResult(path string) (*Result, error) {
 	return result, nil
 }
 
-func summarizeRun(total *Share) *Result {
+// summarizeRun takes the usage of the shares by step index.
+func summarizeRun(total *Share, shareUsage map[int][]ShareUsage) *Result {
 	result := &Result{
 		Version: FormatVersion, Settings: total.Settings,
-		VerifiedListCount: len(total.ListedStates), ReconnectCount: total.ReconnectCount,
+		VerifiedListCount: len(total.ListedStates), ReconnectCount: total.ReconnectCount, Proxies: total.Proxies,
 	}
 	for _, stream := range total.Streams {
 		result.VerifiedEventCount += stream.Digest.EventCount
 	}
-	for _, record := range total.Steps {
+	for index, record := range total.Steps {
 		step := SummarizeStep(record, total.Timeline[record.StartSecond:record.EndSecond])
+		step.Shares = shareUsage[index]
 		if step.Name == LoadStepName && step.IsHeld() {
 			result.Capacity = max(result.Capacity, step.Rate)
 		}
@@ -124,27 +134,46 @@ func SummarizeStep(record *StepRecord, seconds []*SecondRecord) Step {
 		Errors: addCounts(record.Errors, nil), Measurements: record.Measurements,
 	}
 	var write, delivery Histogram
+	var totals Totals
 	for _, second := range seconds {
 		write.Add(&second.Write)
 		delivery.Add(&second.Delivery)
 		step.WorstSecondWriteP99Millis = max(step.WorstSecondWriteP99Millis, second.Write.Summarize().P99Millis)
 		step.WorstSecondDeliveryP99Millis = max(step.WorstSecondDeliveryP99Millis, second.Delivery.Summarize().P99Millis)
 		step.ErrorCount += second.ErrorCount
+		totals.AddMultiple(second.Totals, 1)
 	}
 	step.Write, step.Delivery = write.Summarize(), delivery.Summarize()
-	writeCount := float64(max(step.Write.Count, 1))
+	step.GeneratorCPUMicrosPerWrite = getMean(totals.GeneratorCPUMillis*microsPerMilli, step.Write.Count)
+	step.CompletedRate = getMean(totals.CompletedWriteCount, len(seconds))
+	step.ReceivedBytesPerSecond = getMean(totals.ReceivedBytes, len(seconds))
+	step.ReceivedBytesPerEvent = getMean(totals.ReceivedBytes, totals.EventCount)
+	step.RawBytesPerEvent = getMean(totals.RawEventBytes, totals.EventCount)
 	for _, second := range seconds {
-		step.GeneratorCPUMicrosPerWrite += float64(second.GeneratorCPUMillis*microsPerMilli) / writeCount
-		for index, sample := range second.Nodes {
-			if index == len(step.Nodes) {
-				step.Nodes = append(step.Nodes, NodeUsage{})
-			}
-			node := &step.Nodes[index]
-			node.CPUMicrosPerWrite += float64(sample.CPUMillis*microsPerMilli) / writeCount
-			node.WrittenBytesPerWrite += float64(sample.WrittenBytes) / writeCount
-			node.MaxAnonymousBytes = max(node.MaxAnonymousBytes, sample.AnonymousBytes)
-			node.FinalDiskBytes = sample.DiskBytes
-		}
+		step.Nodes = step.addSamples(step.Nodes, second.Nodes)
 	}
 	return step
+}
+
+func getMean[Count int | int64 | uint64](sum int64, count Count) float64 {
+	if count == 0 {
+		return 0
+	}
+	return float64(sum) / float64(count)
+}
+
+// addSamples adds the samples of one of the step's seconds to the usage of the same servers.
+func (s *Step) addSamples(usage []NodeUsage, samples []NodeSample) []NodeUsage {
+	for index, sample := range samples {
+		if index == len(usage) {
+			usage = append(usage, NodeUsage{})
+		}
+		node := &usage[index]
+		node.CPUMicrosPerWrite += getMean(sample.CPUMillis*microsPerMilli, s.Write.Count)
+		node.CPUPercent += getMean(sample.CPUMillis, s.DurationSeconds) / 10
+		node.WrittenBytesPerWrite += getMean(sample.WrittenBytes, s.Write.Count)
+		node.MaxAnonymousBytes = max(node.MaxAnonymousBytes, sample.AnonymousBytes)
+		node.FinalDiskBytes = sample.DiskBytes
+	}
+	return usage
 }

@@ -23,6 +23,8 @@ type Settings struct {
 	StreamCount     int       `json:"stream_count"`
 	UsesBatches     bool      `json:"uses_watch_batches,omitempty"`
 	UsesTLS         bool      `json:"uses_tls,omitempty"`
+	Client          string    `json:"client,omitempty"`
+	AcceptsGzip     bool      `json:"accepts_gzip,omitempty"`
 	ShareCount      int       `json:"share_count"`
 	StartTime       time.Time `json:"start_time"`
 }
@@ -70,15 +72,42 @@ type NodeSample struct {
 	WrittenBytes   int64 `json:"written_bytes"`
 	AnonymousBytes int64 `json:"anonymous_bytes"`
 	DiskBytes      int64 `json:"disk_bytes"`
+	ReceivedBytes  int64 `json:"received_bytes,omitempty"` // By a proxy, from members.
+}
+
+// Usage is the resource use of a share's machine and local processes over an interval.
+type Usage struct {
+	Nodes             []NodeSample `json:"n,omitempty"`
+	Proxies           []NodeSample `json:"p,omitempty"`
+	HostBusyPermille  int          `json:"busy,omitempty"`
+	HostStealPermille int          `json:"steal,omitempty"`
+}
+
+// Totals count what has happened in an interval, whenever it was scheduled.
+type Totals struct {
+	GeneratorCPUMillis  int64 `json:"c,omitempty"`
+	CompletedWriteCount int64 `json:"completed,omitempty"`
+	EventCount          int64 `json:"events,omitempty"`
+	RawEventBytes       int64 `json:"raw,omitempty"`      // Keys and values, with those of prev_kv.
+	ReceivedBytes       int64 `json:"received,omitempty"` // From members, by the measured clients or their proxies.
+}
+
+// AddMultiple adds factor times other.
+func (t *Totals) AddMultiple(other Totals, factor int64) {
+	t.GeneratorCPUMillis += factor * other.GeneratorCPUMillis
+	t.CompletedWriteCount += factor * other.CompletedWriteCount
+	t.EventCount += factor * other.EventCount
+	t.RawEventBytes += factor * other.RawEventBytes
+	t.ReceivedBytes += factor * other.ReceivedBytes
 }
 
 // SecondRecord covers the operations that were scheduled in one second of the run.
 type SecondRecord struct {
-	Write              Histogram    `json:"w"`
-	Delivery           Histogram    `json:"d"`
-	ErrorCount         uint64       `json:"e,omitempty"`
-	GeneratorCPUMillis int64        `json:"c,omitempty"`
-	Nodes              []NodeSample `json:"n,omitempty"`
+	Write      Histogram `json:"w"`
+	Delivery   Histogram `json:"d"`
+	ErrorCount uint64    `json:"e,omitempty"`
+	Totals
+	Usage
 }
 
 // StepRecord covers the seconds [StartSecond, EndSecond), which have one target rate.
@@ -109,6 +138,7 @@ type Share struct {
 	// the events in between.
 	ListedStates   []State         `json:"listed_states,omitempty"`
 	ReconnectCount int64           `json:"reconnect_count"`
+	Proxies        []ProxyRecord   `json:"proxies,omitempty"`
 	Steps          []*StepRecord   `json:"steps"`
 	Timeline       []*SecondRecord `json:"timeline"`
 }

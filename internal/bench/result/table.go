@@ -29,6 +29,8 @@ func (r *Result) WriteTable(output io.Writer) error {
 			step.Name, step.Rate, step.DurationSeconds, step.Write, step.Delivery, step.WorstSecondDeliveryP99Millis,
 			step.LongestStallMillis, step.ErrorCount, step.GeneratorLag.P99Millis, step.GeneratorCPUMicrosPerWrite, nodeColumns)
 	}
+	r.writeClientRows(table)
+	r.writeProxyRows(table)
 	_ = table.Flush() // A strings.Builder cannot fail.
 	for _, step := range r.Steps {
 		for _, name := range slices.Sorted(maps.Keys(step.Measurements)) {

@@ -31,10 +31,12 @@ var ErrNotSent = status.Error(codes.Unavailable, "no connection is ready")
 
 // Options configure a connection.
 type Options struct {
-	TLS         *tls.Config   // nil selects plaintext.
-	Timeout     time.Duration // Of a unary call; default 15 s.
-	WindowBytes int           // Receive window of a stream; default 4 MiB.
-	Poller      *Poller       // Optional. Callbacks must then not block.
+	TLS           *tls.Config   // nil selects plaintext.
+	Timeout       time.Duration // Of a unary call; default 15 s.
+	WindowBytes   int           // Receive window of a stream; default 4 MiB.
+	Poller        *Poller       // Optional. Callbacks must then not block.
+	AcceptsGzip   bool
+	ReceivedBytes *atomic.Int64 // Optional counter of the bytes that are read from the socket.
 }
 
 // Conn is one HTTP/2 connection to a gRPC server.
@@ -134,6 +136,9 @@ func (c *Conn) startStream(stream *Stream, method string, request proto.Message)
 		{"te", "trailers"},
 	} {
 		_ = c.headerEncoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
+	}
+	if c.options.AcceptsGzip {
+		_ = c.headerEncoder.WriteField(hpack.HeaderField{Name: "grpc-accept-encoding", Value: "gzip"})
 	}
 	if !stream.isUnary() {
 		_ = c.headerEncoder.WriteField(hpack.HeaderField{Name: "hasleader", Value: "true"})

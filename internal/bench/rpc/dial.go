@@ -9,6 +9,7 @@ import (
 	"math"
 	"net"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -35,7 +36,7 @@ func Dial(ctx context.Context, endpoint string, options Options) (*Conn, error) 
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", endpoint, err)
 	}
-	socket, err := newSocket(conn.(*net.TCPConn))
+	socket, err := newSocket(conn.(*net.TCPConn), cmp.Or(options.ReceivedBytes, new(atomic.Int64)))
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", endpoint, err)
 	}

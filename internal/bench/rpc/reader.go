@@ -132,8 +132,12 @@ func (r *frameReader) handleData(frame *http2.DataFrame) {
 	}
 	r.flushFrames()
 	r.mutex.Unlock()
-	if stream != nil {
-		stream.receiveData(frame.Data())
+	if stream == nil {
+		return
+	}
+	err := stream.receiveData(frame.Data())
+	if err != nil {
+		r.failStreams(err, func(other *Stream) bool { return other == stream })
 	}
 }
 
@@ -163,26 +167,51 @@ func (s *Stream) runConsumer() {
 }
 
 // receiveData delivers complete messages. Only a message that spans frames is copied.
-func (s *Stream) receiveData(data []byte) {
-	isBuffered := len(s.input) > 0 || s.isUnary()
+func (s *Stream) receiveData(data []byte) error {
+	if s.isUnary() {
+		return s.receiveUnaryData(data)
+	}
+	isBuffered := len(s.input) > 0
 	if isBuffered {
 		s.input = append(s.input, data...)
 		data = s.input
 	}
-	if s.consume != nil {
-		s.runConsumer()
-		return
-	}
-	for end := getMessageEnd(data); end <= len(data) && !s.isUnary(); end = getMessageEnd(data) {
-		s.handleMessage(data[messagePrefixBytes:end])
+	for end := getMessageEnd(data); end <= len(data); end = getMessageEnd(data) {
+		err := decodeMessage(data[:end], s.handleMessage)
+		if err != nil {
+			return err
+		}
 		data = data[end:]
 	}
 	if !isBuffered || len(data) < len(s.input) {
 		s.input = append(s.input[:0], data...)
 	}
-	if missingBytes := getMessageEnd(s.input) - len(s.input); missingBytes > 0 {
-		s.input = slices.Grow(s.input, missingBytes)
+	s.reserveMessage()
+	return nil
+}
+
+// receiveUnaryData leaves the message in s.input, and decompresses it there once it is complete.
+func (s *Stream) receiveUnaryData(data []byte) error {
+	s.input = append(s.input, data...)
+	if isCompressed(s.input) && getMessageEnd(s.input) == len(s.input) {
+		err := decodeMessage(s.input, func(content []byte) {
+			s.input = append(binary.BigEndian.AppendUint32(append(s.input[:0], 0), uint32(len(content))), content...)
+		})
+		if err != nil {
+			return err
+		}
 	}
+	if s.consume != nil && !isCompressed(s.input) {
+		s.runConsumer()
+	} else {
+		s.reserveMessage()
+	}
+	return nil
+}
+
+// reserveMessage gives s.input the capacity for the message with which it starts.
+func (s *Stream) reserveMessage() {
+	s.input = slices.Grow(s.input, max(0, getMessageEnd(s.input)-len(s.input)))
 }
 
 func (r *frameReader) handleHeaders(streamID uint32, fragment []byte, isLastFragment bool) error {

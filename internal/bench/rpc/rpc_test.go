@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -36,6 +38,7 @@ type echoServer struct {
 }
 
 func (echoServer) Put(ctx context.Context, request *pb.PutRequest) (*pb.PutResponse, error) {
+	_ = grpc.SetSendCompressor(ctx, gzip.Name) // It fails unless the client accepts gzip.
 	switch string(request.Key) {
 	case "reject":
 		return nil, rpctypes.ErrGRPCRequestTooManyRequests
@@ -48,6 +51,7 @@ func (echoServer) Put(ctx context.Context, request *pb.PutRequest) (*pb.PutRespo
 }
 
 func (echoServer) Watch(stream pb.Watch_WatchServer) error {
+	_ = grpc.SetSendCompressor(stream.Context(), gzip.Name)
 	request, err := stream.Recv()
 	for _, size := range request.GetCreateRequest().GetKey() {
 		err = errors.Join(err, stream.Send(&pb.WatchResponse{CancelReason: string(bytes.Repeat([]byte{'x'}, int(size)*int(size)))}))
@@ -72,7 +76,7 @@ func startServer(t *testing.T, address string, options ...grpc.ServerOption) (*g
 	return server, listener.Addr().String()
 }
 
-// runWithEachTransport runs test in plaintext and over TLS, each with and without a Poller.
+// runWithEachTransport runs test in plaintext and over TLS, each with and without a Poller, and with gzip.
 func runWithEachTransport(t *testing.T, test func(t *testing.T, endpoint string, options rpc.Options)) {
 	authority, err := localcluster.NewAuthority()
 	require.NoError(t, err)
@@ -90,6 +94,12 @@ func runWithEachTransport(t *testing.T, test func(t *testing.T, endpoint string,
 		options.TLS = config
 		t.Run(fmt.Sprintf("TLS,poller=%t", poller != nil), func(t *testing.T) { test(t, "https://"+secure, options) })
 	}
+	t.Run("gzip", func(t *testing.T) {
+		var receivedBytes atomic.Int64
+		test(t, plaintext, rpc.Options{Timeout: clustertest.Timeout, AcceptsGzip: true, ReceivedBytes: &receivedBytes})
+		require.Positive(t, receivedBytes.Load())
+		require.Less(t, receivedBytes.Load(), int64(100_000))
+	})
 }
 
 func TestConcurrentCallsExceedFlowControlWindows(t *testing.T) {

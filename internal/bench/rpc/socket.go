@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,8 +21,9 @@ const maxReadsPerPoll = 16
 // Write never blocks, because a paused server must not block the goroutine that schedules requests
 // for all servers. The callers' in-flight limit bounds the backlog.
 type socket struct {
-	net.Conn   // Closed once a Poller reads the socket.
-	descriptor int
+	net.Conn      // Closed once a Poller reads the socket.
+	descriptor    int
+	receivedBytes *atomic.Int64
 
 	// waitReadable is set by a Poller. It precedes a read, so that none is wasted on EAGAIN, unless
 	// the last fullReadCount reads have filled their buffer. Both are owned by the reader.
@@ -36,8 +38,8 @@ type socket struct {
 }
 
 // newSocket takes over conn. The reader must call release.
-func newSocket(conn *net.TCPConn) (*socket, error) {
-	s := &socket{Conn: conn}
+func newSocket(conn *net.TCPConn, receivedBytes *atomic.Int64) (*socket, error) {
+	s := &socket{Conn: conn, receivedBytes: receivedBytes}
 	raw, err := conn.SyscallConn()
 	if err == nil {
 		controlError := raw.Control(func(descriptor uintptr) { s.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
@@ -58,6 +60,12 @@ func (s *socket) leaveRuntimePoller(waitReadable func()) {
 func isRetryable(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) }
 
 func (s *socket) Read(buffer []byte) (int, error) {
+	byteCount, err := s.readBytes(buffer)
+	s.receivedBytes.Add(int64(byteCount))
+	return byteCount, err
+}
+
+func (s *socket) readBytes(buffer []byte) (int, error) {
 	// A goroutine that waits in poll(2) holds its processor until the runtime retakes it. Dozens of
 	// them delay the senders by tens of milliseconds.
 	if s.waitReadable == nil {

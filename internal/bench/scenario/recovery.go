@@ -11,7 +11,6 @@ import (
 	"github.com/voskar-cloud/revstore/internal/bench/load"
 	"github.com/voskar-cloud/revstore/internal/bench/result"
 	"github.com/voskar-cloud/revstore/internal/bench/rpc"
-	"github.com/voskar-cloud/revstore/internal/bench/target"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 )
 
@@ -49,19 +48,27 @@ func (o *outage) recordFaultedNode(measurements load.Measurements) {
 	o.faultedEndpoints[o.member.Index] = o.member.ClientURL
 }
 
+func (o *outage) checkRedundancy() error {
+	voterCount := len(o.target.Endpoints)
+	if voterCount < 3 {
+		return fmt.Errorf("a cluster of %d nodes cannot lose one", voterCount)
+	}
+	return nil
+}
+
 // newFaultAction applies fault to the leader or to a follower.
 func (o *outage) newFaultAction(isLeader bool, fault func(*localcluster.Member) error) load.Action {
 	return func(ctx context.Context, measurements load.Measurements) (err error) {
-		voterCount := len(o.target.Endpoints)
-		if voterCount < 3 {
-			return fmt.Errorf("a cluster of %d nodes cannot lose one", voterCount)
+		err = o.checkRedundancy()
+		if err != nil {
+			return err
 		}
 		if o.member, err = o.target.Cluster.FindLeader(ctx); err != nil {
 			return err
 		}
 		if !isLeader {
 			members := o.target.Cluster.GetMembers()
-			o.member = members[(slices.Index(members, o.member)+1)%voterCount]
+			o.member = members[(slices.Index(members, o.member)+1)%len(o.target.Endpoints)]
 		}
 		o.recordFaultedNode(measurements)
 		if err := rpc.Sleep(ctx, faultDelay); err != nil {
@@ -106,7 +113,7 @@ func (r *runner) runReturnEmpty() error {
 	if r.target.IsEtcd {
 		start, repeatCount = o.replaceMember, 1
 	}
-	wipe := r.newStep("wipe", o.newFaultAction(false, target.WipeMember))
+	wipe := r.newStep("wipe", o.newFaultAction(false, (*localcluster.Member).Wipe))
 	return r.runAfterBaseline(repeatCount, wipe, o.newReturnStep("return-empty", start), r.newStep("after", nil))
 }
 
@@ -154,32 +161,4 @@ func (r *runner) runPeakFailover() error {
 		r.newStepAtRate(result.BaselineStepName, capacity, nil),
 		r.newStepAtRate("leader-killed", capacity, o.newFaultAction(true, (*localcluster.Member).Kill)),
 		o.newReturnStep("peak-rejoin", o.startMember), r.newStep("after", nil))
-}
-
-func (r *runner) runOverload() error {
-	capacity, err := r.getCapacity()
-	if err != nil {
-		return err
-	}
-	connection, err := target.NewClient(r.target.Endpoints, r.target.TLS)
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
-	var firstTerm uint64
-	// countElections reports the terms since its first call.
-	countElections := func(ctx context.Context, measurements load.Measurements) error {
-		response, err := connection.Get(ctx, "health")
-		if err == nil && firstTerm == 0 {
-			firstTerm = response.Header.RaftTerm
-		} else if err == nil {
-			measurements["elections_since_baseline"] = float64(response.Header.RaftTerm - firstTerm)
-		}
-		return err
-	}
-	return r.runSteps(
-		r.newStepAtRate(result.BaselineStepName, capacity/2, countElections),
-		r.newStepAtRate("overload", 2*capacity, nil),
-		r.newStepAtRate("recovery", capacity/2, nil),
-		r.newStepAtRate("after", capacity/2, countElections))
 }

@@ -23,15 +23,16 @@ type Options struct {
 	Warmup    time.Duration
 	StopAbove time.Duration // FixedRates ends after a step whose delivery p99 exceeds it; 0 disables that.
 
-	RepeatCount    int
-	CatchUpTimeout time.Duration // After it, a catch-up is reported as timed out.
-	Capacity       int           // 0 makes the overload scenario search for it.
-	FillCount      int64
-	BacklogCount   int64
-	BacklogRate    int // Default: the first rate.
-	LaggingCount   int
-	StalledCount   int
-	Absence        time.Duration // 0 selects the scenario's default.
+	RepeatCount      int
+	CatchUpTimeout   time.Duration // After it, a catch-up is reported as timed out.
+	Capacity         int           // 0 makes the overload scenario search for it.
+	OverloadDuration time.Duration // Default: the first duration.
+	FillCount        int64
+	BacklogCount     int64
+	BacklogRate      int // Default: the first rate.
+	LaggingCount     int
+	StalledCount     int
+	Absence          time.Duration // 0 selects the scenario's default.
 }
 
 // getLoadSteps returns one step per rate.
@@ -50,11 +51,16 @@ type Script struct {
 	NeedsLocalCluster bool
 	// KeepsHistory disables Compact, because the script reads revisions that etcd would discard.
 	KeepsHistory bool
-	run          func(*runner) error
+	// IsDistributable says that the script has the same schedule in every share of a run.
+	IsDistributable bool
+	// pausesProxies makes the writers bypass the proxies.
+	pausesProxies bool
+	needsProxy    bool
+	run           func(*runner) error
 }
 
-// FixedRates runs one step per rate. Its schedule is the same in every share.
-var FixedRates = Script{run: func(r *runner) error {
+// FixedRates runs one step per rate.
+var FixedRates = Script{IsDistributable: true, run: func(r *runner) error {
 	for _, step := range r.getLoadSteps() {
 		if err := r.session.RunStep(step); err != nil {
 			return err
@@ -67,7 +73,7 @@ var FixedRates = Script{run: func(r *runner) error {
 }}
 
 // CapacitySearch finds the highest rate that is held, starting at the first rate.
-var CapacitySearch = Script{run: func(r *runner) error {
+var CapacitySearch = Script{Name: "--search", run: func(r *runner) error {
 	_, err := r.searchCapacity()
 	return err
 }}
@@ -77,6 +83,13 @@ var Scenarios = []Script{
 	{Name: "fill", Description: "writes history for the scenarios that follow", run: func(r *runner) error { return r.writeHistory("fill", r.FillCount) }},
 	{Name: "catch-up", Description: "one watcher far behind, then many, then many that stop reading", KeepsHistory: true, run: (*runner).runCatchUp},
 	{Name: "reconnect", Description: "all streams disconnect, then resume on one node", KeepsHistory: true, run: (*runner).runReconnect},
+	{
+		Name: "resume", Description: "all streams, or their proxies, stop for --backlog revisions, then resume",
+		KeepsHistory: true, IsDistributable: true, pausesProxies: true, run: (*runner).runResume,
+	},
+	{Name: "relist", Description: "all API servers list everything at once", KeepsHistory: true, IsDistributable: true, run: (*runner).runRelist},
+	{Name: "proxy-latency", Description: "the latency that a proxy adds", needsProxy: true, run: (*runner).runProxyLatency},
+	{Name: "member-loss", Description: "a member that serves streams is paused, and with --link member also cut off", NeedsLocalCluster: true, run: (*runner).runMemberLoss},
 	{Name: "return-late", Description: "a follower returns after a long absence", NeedsLocalCluster: true, run: (*runner).runReturnLate},
 	{Name: "return-empty", Description: "a follower returns without its data", NeedsLocalCluster: true, run: (*runner).runReturnEmpty},
 	{Name: "restart", Description: "a follower is killed and restarted", NeedsLocalCluster: true, run: (*runner).runRestart},
@@ -84,15 +97,20 @@ var Scenarios = []Script{
 	{Name: "peak-failover", Description: "the leader is killed while the load is at the capacity", NeedsLocalCluster: true, run: (*runner).runPeakFailover},
 	{Name: "list", Description: "paged lists of all objects, at a current and a past revision", KeepsHistory: true, run: (*runner).runList},
 	{Name: "history", Description: "history of a key, read at a time, and restore (revstore only)", run: (*runner).runHistory},
-	{Name: "overload", Description: "twice the capacity, and the recovery from it", run: (*runner).runOverload},
+	{Name: "burst", Description: "one second at five times the rate", IsDistributable: true, run: (*runner).runBurst},
+	{Name: "overload", Description: "twice the capacity, and the recovery from it", IsDistributable: true, run: (*runner).runOverload},
 }
 
 // CombineScripts returns a script that runs scripts in order, after one preload.
 func CombineScripts(scripts []Script) (combined Script) {
+	combined.IsDistributable = true
 	for _, script := range scripts {
 		combined.Name = strings.TrimSpace(combined.Name + " " + script.Name)
 		combined.NeedsLocalCluster = combined.NeedsLocalCluster || script.NeedsLocalCluster
 		combined.KeepsHistory = combined.KeepsHistory || script.KeepsHistory
+		combined.IsDistributable = combined.IsDistributable && script.IsDistributable
+		combined.pausesProxies = combined.pausesProxies || script.pausesProxies
+		combined.needsProxy = combined.needsProxy || script.needsProxy
 	}
 	combined.run = func(r *runner) error {
 		for _, script := range scripts {
@@ -107,19 +125,20 @@ func CombineScripts(scripts []Script) (combined Script) {
 
 type runner struct {
 	Options
-	session     *load.Session
-	target      *target.Target
-	logger      *slog.Logger
-	prefix      string
-	objectCount int
-	seed        uint64
-	startTime   time.Time
+	session       *load.Session
+	target        *target.Target
+	logger        *slog.Logger
+	prefix        string
+	objectCount   int
+	isDistributed bool
+	seed          uint64
+	startTime     time.Time
 	// faultedEndpoints holds the client URL of each member that had a fault, by its index.
 	faultedEndpoints map[int]string
 }
 
 // Validate returns an error that names the first option that is invalid for the script.
-func (s Script) Validate(options Options, config *load.Config, isLocal bool) error {
+func (s Script) Validate(options Options, config *load.Config, cluster *target.Config) error {
 	switch {
 	case len(options.Rates) == 0:
 		return errors.New("no rate is given")
@@ -127,10 +146,16 @@ func (s Script) Validate(options Options, config *load.Config, isLocal bool) err
 		return fmt.Errorf("%d durations are given for %d rates", len(options.Durations), len(options.Rates))
 	case options.StopAbove < 0 || options.StopAbove > 0 && config.ShareCount > 1:
 		return fmt.Errorf("--stop-above %s must not be negative, and needs a single share", options.StopAbove)
-	case s.NeedsLocalCluster && !isLocal:
+	case config.ShareCount > 1 && !s.IsDistributable:
+		return fmt.Errorf("%s is not possible in a distributed run", s.Name)
+	case config.ShareCount > 1 && options.Capacity == 0 && slices.Contains(strings.Fields(s.Name), "overload"):
+		return errors.New("overload needs --capacity in a distributed run")
+	case s.needsProxy && cluster.ProxyCount == 0:
+		return fmt.Errorf("scenario %s needs --proxies", s.Name)
+	case s.NeedsLocalCluster && cluster.Local.Binary == "":
 		return fmt.Errorf("scenario %s stops processes, so it needs --server", s.Name)
-	case options.Warmup < 0 || options.Absence < 0 || options.BacklogRate < 0 || options.LaggingCount < 0 || options.StalledCount < 0:
-		return errors.New("the warm-up, the absence, the backlog rate and the watcher counts must not be negative")
+	case options.Warmup < 0 || options.Absence < 0 || options.OverloadDuration < 0 || options.BacklogRate < 0 || options.LaggingCount < 0 || options.StalledCount < 0:
+		return errors.New("the warm-up, the absence, the overload duration, the backlog rate and the watcher counts must not be negative")
 	}
 	for _, step := range options.getLoadSteps() {
 		if err := step.Validate(); err != nil {
@@ -142,8 +167,13 @@ func (s Script) Validate(options Options, config *load.Config, isLocal bool) err
 
 // Run runs the script on one share and returns its unverified record.
 func (s Script) Run(ctx context.Context, cluster *target.Target, config load.Config, options Options) (*result.Share, error) {
-	config.Endpoints, config.WatchEndpoints, config.TLS = cluster.Endpoints, cluster.WatchEndpoints, cluster.TLS
-	config.SampleNodes = cluster.SampleNodes
+	config.Endpoints, config.TLS, config.Routes = cluster.Endpoints, cluster.TLS, slices.Clone(cluster.Routes)
+	config.SampleUsage = cluster.SampleUsage
+	if s.pausesProxies {
+		for index := range config.Routes {
+			config.Routes[index].WriteEndpoints, config.Routes[index].WriteTLS = cluster.DirectRoute.WriteEndpoints, cluster.TLS
+		}
+	}
 	if s.KeepsHistory {
 		config.CompactInterval = 0
 	}
@@ -155,6 +185,7 @@ func (s Script) Run(ctx context.Context, cluster *target.Target, config load.Con
 	r := &runner{
 		Options: options, session: session, target: cluster, logger: config.Logger, prefix: config.GetPrefix(),
 		objectCount: config.ObjectCount, seed: config.Seed, startTime: time.Now(), faultedEndpoints: map[int]string{},
+		isDistributed: config.ShareCount > 1,
 	}
 	if options.Warmup > 0 {
 		err = session.RunStep(load.Step{Name: result.WarmupStepName, Rate: options.Rates[0], Duration: options.Warmup})
@@ -178,7 +209,7 @@ func (r *runner) newStep(name string, action load.Action) load.Step {
 }
 
 func (r *runner) newStepAtRate(name string, rate int, action load.Action) load.Step {
-	return load.Step{Name: name, Rate: rate, Duration: r.Durations[0], Action: action}
+	return load.Step{Name: name, Rate: rate, Duration: r.Durations[0], Action: action, HasFixedDuration: r.isDistributed}
 }
 
 // newActionStep returns a step that ends with the second in which its action does, so that less than

@@ -22,6 +22,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/bench/rpc"
+	"github.com/voskar-cloud/revstore/internal/linkemu"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 )
 
@@ -42,7 +43,12 @@ type Config struct {
 	Local        localcluster.Config
 	ReplicaCount int  // Non-voting members, which then serve all watches.
 	KeepsData    bool // Keep the new directory.
-	Logger       *slog.Logger
+
+	ProxyCount  int    // Proxies through which all measured clients connect.
+	ProxyBinary string // Default: Local.Binary, or revstore on the PATH.
+	ProxyFlags  []string
+	Links       LinkConfig
+	Logger      *slog.Logger
 }
 
 // Target is the cluster under test.
@@ -52,23 +58,33 @@ type Target struct {
 	TLS            *tls.Config
 	Cluster        *localcluster.Cluster // nil for running endpoints.
 	IsEtcd         bool                  // Known only for a local cluster.
+	// Routes has one route per proxy, or else only DirectRoute. Unlike Endpoints, they pass through the links.
+	Routes      []Route
+	DirectRoute Route
+	// MemberLinks has the link of each of Endpoints, if the scope of the links is MemberLinks.
+	MemberLinks []*linkemu.Link
 
 	config    Config
 	directory string
-	counters  map[int]processCounters // By process id, at the previous sample.
+	cleanups  []func()
+	sampler   sampler
 }
 
 // Open starts the local cluster, if one is configured. The caller must call Close.
 func Open(ctx context.Context, config Config) (*Target, error) {
-	t := &Target{config: config}
-	var err error
+	t := &Target{config: config, sampler: sampler{processes: map[int]processCounters{}, receivedBytes: map[int]int64{}}}
+	err := config.validateRoutes()
 	switch {
+	case err != nil:
 	case (config.Local.Binary == "") == (len(config.Endpoints) == 0):
 		err = errors.New("give either --endpoints of a running cluster or a --server program to start")
 	case config.Local.Binary == "":
 		err = t.useEndpoints()
 	default:
 		err = t.startCluster(ctx)
+	}
+	if err == nil {
+		err = t.startRoutes(ctx)
 	}
 	if err != nil {
 		return nil, errors.Join(err, t.Close())
@@ -114,7 +130,8 @@ func (t *Target) startCluster(ctx context.Context) (err error) {
 	if t.IsEtcd = strings.HasPrefix(filepath.Base(local.Binary), "etcd"); t.IsEtcd {
 		local.ExtraFlags = append([]string{etcdQuotaFlag}, local.ExtraFlags...)
 	}
-	if t.directory, err = os.MkdirTemp(local.Directory, "revbench-"); err != nil {
+	err = t.createDirectory()
+	if err != nil {
 		return err
 	}
 	local.Directory = t.directory
@@ -135,20 +152,53 @@ func (t *Target) startCluster(ctx context.Context) (err error) {
 		t.WatchEndpoints = append(t.WatchEndpoints, member.ClientURL)
 	}
 	for _, member := range t.Cluster.GetMembers() {
-		t.config.Logger.Info("started node", "pid", member.GetPID(), "endpoint", member.ClientURL, "metrics", member.MetricsURL, "log", member.LogPath)
+		t.logServer("started node", &member.Server)
 	}
 	return nil
 }
 
-// Close stops a local cluster and removes its directory. It reports members that exited by themselves.
-func (t *Target) Close() (err error) {
+func (t *Target) createDirectory() (err error) {
+	t.directory, err = os.MkdirTemp(t.config.Local.Directory, "revbench-")
+	return err
+}
+
+func (t *Target) logServer(message string, server *localcluster.Server) {
+	t.config.Logger.Info(message, "pid", server.GetPID(), "endpoint", server.ClientURL, "metrics", server.MetricsURL, "log", server.LogPath)
+}
+
+func (t *Target) getMemberServers() (servers []*localcluster.Server) {
 	if t.Cluster != nil {
 		for _, member := range t.Cluster.GetMembers() {
-			if process := member.GetProcess(); process != nil && !process.IsRunning() {
-				err = errors.Join(err, process.DescribeExit())
-			}
+			servers = append(servers, &member.Server)
 		}
+	}
+	return servers
+}
+
+// GetProxyServers returns the proxies of t.Routes.
+func (t *Target) GetProxyServers() (servers []*localcluster.Server) {
+	for _, route := range t.Routes {
+		if route.Proxy != nil {
+			servers = append(servers, &route.Proxy.Server)
+		}
+	}
+	return servers
+}
+
+// Close stops the local processes and removes their directory. It reports those that exited by themselves.
+func (t *Target) Close() (err error) {
+	for _, server := range append(t.GetProxyServers(), t.getMemberServers()...) {
+		process := server.GetProcess()
+		if process != nil && !process.IsRunning() {
+			err = errors.Join(err, process.DescribeExit())
+		}
+		err = errors.Join(err, server.Kill())
+	}
+	if t.Cluster != nil {
 		err = errors.Join(err, t.Cluster.Close())
+	}
+	for _, cleanup := range t.cleanups {
+		cleanup()
 	}
 	if t.directory != "" && t.config.KeepsData {
 		t.config.Logger.Info("kept the data and logs", "directory", t.directory)
@@ -202,5 +252,5 @@ func (t *Target) KeepData() { t.config.KeepsData = true }
 
 // WipeMember kills member and removes its data directory.
 func WipeMember(member *localcluster.Member) error {
-	return errors.Join(member.Kill(), os.RemoveAll(member.DataDirectory))
+	return member.Wipe()
 }

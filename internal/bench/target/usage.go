@@ -1,38 +1,93 @@
 package target
 
 import (
+	"context"
 	"io/fs"
 	"path/filepath"
+	"sync"
 	"syscall"
 
 	"github.com/prometheus/procfs"
 
 	"github.com/voskar-cloud/revstore/internal/bench/result"
+	"github.com/voskar-cloud/revstore/internal/localcluster"
 )
 
 type processCounters struct {
 	cpuMillis, writtenBytes int64
 }
 
-// SampleNodes returns each local member's resource use since the previous call. Without a proc file
-// system, and for a stopped member, only the disk size is set.
-func (t *Target) SampleNodes() (samples []result.NodeSample) {
-	if t.Cluster == nil {
-		return nil
+// sampler holds the counters at the previous sample.
+type sampler struct {
+	host procfs.CPUStat
+
+	mutex         sync.Mutex // Guards the maps, whose keys are process ids.
+	processes     map[int]processCounters
+	receivedBytes map[int]int64
+}
+
+// SampleUsage returns the resource use of this machine and of the local processes since the previous call. Without a
+// proc file system, and for a stopped process, only the disk size is set.
+func (t *Target) SampleUsage() (usage result.Usage) {
+	usage.HostBusyPermille, usage.HostStealPermille = t.sampler.sampleHost()
+	for _, server := range t.getMemberServers() {
+		usage.Nodes = append(usage.Nodes, t.sampler.sampleServer(server))
 	}
-	previous := t.counters
-	t.counters = map[int]processCounters{}
-	for _, member := range t.Cluster.GetMembers() {
-		sample, pid := result.NodeSample{DiskBytes: getAllocatedBytes(member.DataDirectory)}, member.GetPID()
-		if counters, anonymousBytes, isRunning := readProcess(pid); isRunning {
-			t.counters[pid] = counters
-			sample.CPUMillis = counters.cpuMillis - previous[pid].cpuMillis
-			sample.WrittenBytes = counters.writtenBytes - previous[pid].writtenBytes
-			sample.AnonymousBytes = anonymousBytes
-		}
-		samples = append(samples, sample)
+	usage.Proxies = make([]result.NodeSample, t.config.ProxyCount)
+	var group sync.WaitGroup
+	for index := range usage.Proxies {
+		group.Go(func() { usage.Proxies[index] = t.sampler.sampleProxy(t.Routes[index].Proxy) })
 	}
-	return samples
+	group.Wait()
+	return usage
+}
+
+func (s *sampler) sampleHost() (busyPermille, stealPermille int) {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, 0
+	}
+	stat, err := fileSystem.Stat()
+	if err != nil {
+		return 0, 0
+	}
+	getBusySeconds := func(cpu procfs.CPUStat) float64 { return cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ }
+	previous, current := s.host, stat.CPUTotal
+	s.host = current
+	busySeconds, stealSeconds := getBusySeconds(current)-getBusySeconds(previous), current.Steal-previous.Steal
+	totalSeconds := busySeconds + stealSeconds + (current.Idle - previous.Idle) + (current.Iowait - previous.Iowait)
+	if totalSeconds <= 0 {
+		return 0, 0
+	}
+	return int(1000 * busySeconds / totalSeconds), int(1000 * stealSeconds / totalSeconds)
+}
+
+func (s *sampler) sampleServer(server *localcluster.Server) result.NodeSample {
+	pid := server.GetPID()
+	counters, anonymousBytes, isRunning := readProcess(pid)
+	sample := result.NodeSample{DiskBytes: getAllocatedBytes(server.DataDirectory)}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isRunning {
+		sample.CPUMillis = counters.cpuMillis - s.processes[pid].cpuMillis
+		sample.WrittenBytes = counters.writtenBytes - s.processes[pid].writtenBytes
+		sample.AnonymousBytes = anonymousBytes
+		s.processes[pid] = counters
+	}
+	return sample
+}
+
+// sampleProxy leaves the received bytes to a later sample if the proxy does not answer.
+func (s *sampler) sampleProxy(proxy *localcluster.Proxy) result.NodeSample {
+	sample, pid := s.sampleServer(&proxy.Server), proxy.GetPID()
+	metrics, err := ReadProxyMetrics(context.Background(), proxy)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err == nil {
+		sample.ReceivedBytes = metrics.ReceivedBytes - s.receivedBytes[pid]
+		s.receivedBytes[pid] = metrics.ReceivedBytes
+	}
+	return sample
 }
 
 func readProcess(pid int) (counters processCounters, anonymousBytes int64, isRunning bool) {
