@@ -52,6 +52,22 @@ func (r Range) ContainsRange(other Range) bool {
 	return r.Contains(other.Start) && (len(r.End) == 0 || len(other.End) != 0 && bytes.Compare(other.End, r.End) <= 0)
 }
 
+// ShortenBounds returns the smallest range that contains r and has bounds of at most maxBytes.
+func (r Range) ShortenBounds(maxBytes int) Range {
+	r.Start = r.Start[:min(len(r.Start), maxBytes)]
+	if len(r.End) <= maxBytes {
+		return r
+	}
+	for r.End = bytes.Clone(r.End[:maxBytes]); len(r.End) > 0; r.End = r.End[:len(r.End)-1] {
+		lastByte := &r.End[len(r.End)-1]
+		*lastByte++
+		if *lastByte != 0 {
+			break
+		}
+	}
+	return r
+}
+
 // IsEqual reports whether both ranges have the same bounds.
 func (r Range) IsEqual(other Range) bool {
 	return bytes.Equal(r.Start, other.Start) && bytes.Equal(r.End, other.End)

@@ -9,21 +9,29 @@ import (
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
-// StartSubscription returns the first request of a subscription that replaces the last one. With isCompacted, which
+// StartSubscription returns the first request of a subscription that follows EndSubscription. With isCompacted, which
 // means that the server no longer has the next revision, it skips to the current one.
 func (c *Cache) StartSubscription(isCompacted bool) *deltapb.SubscribeRequest {
 	c.applyMutex.Lock()
 	defer c.applyMutex.Unlock()
 	c.isContiguous = c.isContiguous && !isCompacted
 	// An engine cannot undo the beginning of a revision.
-	c.dropMirrors(func(m *mirror) bool { return !c.isContiguous || m.isRetired() || slices.Contains(c.changedMirrors, m) })
+	c.dropMirrors(func(m *mirror) bool { return !c.isContiguous || slices.Contains(c.changedMirrors, m) })
 	c.follower.DiscardEvents()
+	c.truncateTail()
 	c.changedMirrors, c.eventRevision = nil, c.revision
 	request := c.requests.repeatRequests()
 	if c.isContiguous {
 		request.StartRevision = int64(c.revision + 1)
 	}
 	return request
+}
+
+// EndSubscription drops the retired mirrors, so that purged values do not stay until a server is in reach again.
+func (c *Cache) EndSubscription() {
+	c.applyMutex.Lock()
+	defer c.applyMutex.Unlock()
+	c.dropMirrors((*mirror).isRetired)
 }
 
 // ApplyResponse applies the next response of the subscription. After an error, the subscription must be replaced.
@@ -102,6 +110,7 @@ func (c *Cache) applyEvent(encoded []byte, completeRevision kv.Revision) error {
 	}
 	if err == nil {
 		c.follower.AddEvent(&event)
+		c.extendTail(received, len(encoded))
 	}
 	return err
 }

@@ -27,7 +27,7 @@ type Source interface {
 	ScanRange(ctx context.Context, request *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error) (*pb.RangeResponse, error)
 }
 
-// Config configures a Cache. Registerer is optional.
+// Config configures a Cache. MinFileBytes and Registerer are optional.
 type Config struct {
 	Source Source
 	FS     vfs.FS
@@ -35,6 +35,8 @@ type Config struct {
 	// Directory belongs to the cache, which removes it at Open and Close.
 	Directory    string
 	MaxDiskBytes int64
+	// MinFileBytes is the file size of the smallest mirrors.
+	MinFileBytes int64
 	Memory       membudget.Budget
 	Watch        watch.Config
 	Logger       *slog.Logger
@@ -60,10 +62,12 @@ type Cache struct {
 	isContiguous bool
 	// changedMirrors have unpublished events. droppedMirrors wait for Maintain to remove their files.
 	changedMirrors, droppedMirrors []*mirror
+	// tail is nil unless a load is collecting events, and has all of them.
+	tail *eventTail
 
 	// evictionMark is the next argument of Hub.EvictEventsUpTo. Only Maintain uses it.
 	evictionMark revisionMark
-	// Only LoadRange uses these. retryTimes holds the monotonic time before which a failed load is not repeated.
+	// Only PlanLoad and its result use these. retryTimes holds the monotonic time before which a failed load is not repeated.
 	loadCount  int
 	retryTimes map[rangeKey]time.Duration
 }

@@ -12,6 +12,6 @@
 //   - The ranges of the mirrors are disjoint, and each has every event up to the revision of the store.
 //   - An event that does not continue the held version is never published. It drops all mirrors.
 //
-// Nothing is durable. The package starts no goroutine: one caller applies responses, one calls LoadRange, and one
+// Nothing is durable. The package starts no goroutine: one caller applies responses, one plans and runs loads, and one
 // calls Maintain. The other methods are safe for concurrent use.
 package mirror

@@ -11,8 +11,12 @@ import (
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
-// idleTimeout keeps a range without watchers through the restart of its client.
-const idleTimeout = 5 * time.Minute
+const (
+	// idleTimeout keeps a range without watchers through the restart of its client.
+	idleTimeout = 5 * time.Minute
+	// maxBoundBytes keeps a selection of the most ranges below 512 KiB, which every server receives.
+	maxBoundBytes = 120
+)
 
 // requestState holds what the cache asks of its subscription.
 type requestState struct {
@@ -130,8 +134,11 @@ func (r *requestState) recordUse(keys kv.Range, useTime time.Duration) *demand {
 	return used
 }
 
-// selectKeys requires r.mutex. For too many ranges, it also selects the keys between them.
+// selectKeys requires r.mutex. It modifies ranges, and selects further keys if they are too many or their bounds too long.
 func (r *requestState) selectKeys(ranges []kv.Range) {
+	for index, keys := range ranges {
+		ranges[index] = keys.ShortenBounds(maxBoundBytes)
+	}
 	keys := kv.NewRangeSet(ranges...)
 	if len(keys) > deltapb.MaxRangeCount {
 		keys = kv.RangeSet{keys.GetBounds()}
@@ -141,8 +148,8 @@ func (r *requestState) selectKeys(ranges []kv.Range) {
 	}
 }
 
-// expireDemands stops selecting the ranges that have neither a recent watcher nor a mirror, and returns those with such
-// a watcher. The caller holds applyMutex.
+// expireDemands stops selecting the ranges that have neither a recent watcher nor a mirror, and returns those that
+// should have a mirror. The caller holds applyMutex.
 func (c *Cache) expireDemands() kv.RangeSet {
 	r, now := &c.requests, c.config.Clock.ReadMonotonic()
 	var demanded []kv.Range
@@ -162,7 +169,9 @@ func (c *Cache) expireDemands() kv.RangeSet {
 		}
 		r.selectKeys(slices.Concat(demanded, c.mirrors.Load().keys))
 	})
-	return kv.NewRangeSet(demanded...)
+	return kv.NewRangeSet(slices.DeleteFunc(demanded, func(keys kv.Range) bool {
+		return keys.IsSingleKey() || max(len(keys.Start), len(keys.End)) > maxBoundBytes
+	})...)
 }
 
 // completeRequests reports whether a request was completed.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/kv"
 )
 
@@ -20,6 +21,15 @@ func (s *mirrorSet) findMirror(key []byte) *mirror {
 		return nil
 	}
 	return s.mirrors[index]
+}
+
+// acceptsMirror reports whether a new mirror of keys would improve the set, and fit a selection.
+func (s *mirrorSet) acceptsMirror(keys kv.Range) bool {
+	holder := s.findMirror(keys.Start)
+	if holder != nil && holder.keys.IsEqual(keys) {
+		return holder.isOutgrown()
+	}
+	return len(s.keys) < deltapb.MaxRangeCount || slices.ContainsFunc(s.keys, keys.ContainsRange)
 }
 
 func isAnyMirror(*mirror) bool { return true }

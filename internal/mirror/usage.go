@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -21,18 +22,18 @@ const (
 
 	// A new mirror's files are sized so that it has about targetFileCount, assuming typicalRecordBytes for each key. At
 	// maxFileCount it is loaded again.
-	targetFileCount    = 16
-	maxFileCount       = 512
-	typicalRecordBytes = 1 << 10
-	minFileBytes       = 256 << 10
+	targetFileCount     = 16
+	maxFileCount        = 512
+	typicalRecordBytes  = 1 << 10
+	defaultMinFileBytes = 256 << 10
 )
 
 // maxFileBytes is the size of a member's files.
 var maxFileBytes = int64(segment.NewOptions(membudget.Ample).FileBytes)
 
-func chooseOptions(keyCount, diskBytes int64) segment.Options {
-	fileBytes := min(max(max(keyCount*typicalRecordBytes, diskBytes)/targetFileCount, minFileBytes), maxFileBytes)
-	options := segment.NewOptions(membudget.Budget(budgetFileCount * fileBytes))
+func (c *Cache) chooseOptions(keyCount, diskBytes int64) segment.Options {
+	fileBytes := min(max(max(keyCount*typicalRecordBytes, diskBytes)/targetFileCount, cmp.Or(c.config.MinFileBytes, defaultMinFileBytes)), maxFileBytes)
+	options := segment.NewOptions(membudget.Budget(budgetFileCount * max(fileBytes, defaultMinFileBytes)))
 	// A mirror is never reopened, so it needs an index file only where expiry does.
 	options.FileBytes, options.MinReplayCount = int(fileBytes), math.MaxInt64
 	return options

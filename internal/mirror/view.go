@@ -2,6 +2,8 @@ package mirror
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
@@ -41,7 +43,12 @@ func (v view) readMirror(keys kv.Range, revision kv.Revision, read func(storage.
 		return status.ErrNotHeld
 	}
 	defer held.Release()
-	return read(held.WithMeter(v.meter), min(revision, held.GetRevision()))
+	err := read(held.WithMeter(v.meter), min(revision, held.GetRevision()))
+	if errors.Is(err, storage.ErrCorrupt) {
+		// The next Maintain retires the mirror.
+		return fmt.Errorf("%w: %w", status.ErrNotHeld, err)
+	}
+	return err
 }
 
 func (v view) GetRevision() kv.Revision { return v.revision }
@@ -86,19 +93,26 @@ func (v view) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHeader
 	query.MaxRevision = min(query.MaxRevision, v.revision)
 	// Only a member knows whether the events of the oldest revision still show their predecessors.
 	if query.MinRevision > v.oldestRevision {
-		isHeld := false
+		var lastKey []byte
 		err := v.readMirror(query.Keys, query.MinRevision-1, func(held storage.Reader, _ kv.Revision) error {
-			isHeld = true
-			return held.ScanEvents(query, visit)
+			return held.ScanEvents(query, func(header *kv.RevisionHeader, event *kv.Event) bool {
+				// If the mirror is damaged, the Source continues from here.
+				lastKey = append(lastKey[:0], event.Current.Key...)
+				query.MinRevision, query.AfterKey = header.Revision, lastKey
+				return visit(header, event)
+			})
 		})
-		if isHeld {
+		if !errors.Is(err, status.ErrNotHeld) {
 			return err
 		}
 	}
-	request := newPageRequest(wire.Selection{Keys: kv.RangeSet{query.Keys}}, query.MinRevision, query.MaxRevision)
+	request := newPageRequest(wire.Selection{Keys: kv.RangeSet{query.Keys.ShortenBounds(maxBoundBytes)}}, query.MinRevision, query.MaxRevision)
 	// A received event is compressed to less than half of what the consumer counts.
 	request.AfterKey, request.MaxBytes = query.AfterKey, int64(query.ReadAheadBytes/4)
 	return v.cache.readEvents(context.Background(), request, func(received *wire.DeltaEvent) (bool, error) {
+		if !query.Keys.Contains(received.Key) {
+			return true, nil
+		}
 		event, err := received.BuildEvent(nil)
 		return err == nil && visit(&kv.RevisionHeader{Revision: event.Current.ModRevision}, &event), err
 	})

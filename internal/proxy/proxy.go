@@ -50,9 +50,17 @@ func (p *Proxy) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return p.Link.Run(ctx) })
 	group.Go(func() error { return p.runSubscriptions(ctx) })
-	group.Go(func() error { return p.repeatStep(ctx, func() (bool, error) { return p.LoadRange(ctx) }) })
+	group.Go(func() error { return p.repeatStep(ctx, func() (bool, error) { return p.loadRange(ctx) }) })
 	group.Go(func() error { return p.repeatStep(ctx, p.Maintain) })
 	return errors.Join(group.Wait(), p.Close())
+}
+
+func (p *Proxy) loadRange(ctx context.Context) (hasMore bool, err error) {
+	load := p.PlanLoad()
+	if load == nil {
+		return false, nil
+	}
+	return true, load.Run(ctx)
 }
 
 // repeatStep logs the errors of step, which cost bandwidth and no answer.

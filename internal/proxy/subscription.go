@@ -43,6 +43,7 @@ func (p *Proxy) runSubscription(session *upstream.Session, isCompacted bool) err
 		return err
 	}
 	first := p.StartSubscription(isCompacted)
+	defer p.EndSubscription()
 	sender.Go(func() { p.sendRequests(stream, first) })
 	for err == nil {
 		var response *deltapb.SubscribeResponse

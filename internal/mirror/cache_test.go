@@ -1,0 +1,197 @@
+package mirror_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/membudget"
+	"github.com/voskar-cloud/revstore/internal/mirror"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/watch"
+)
+
+var allKeys = kv.Range{Start: []byte("key/"), End: []byte("key0")}
+
+// fixture is one member with one proxy.
+type fixture struct {
+	*proxy
+	reference *reference
+	clock     manualClock
+}
+
+func newFixture(t *testing.T, maxDiskBytes int64) *fixture {
+	f := &fixture{reference: newReference()}
+	f.proxy = newProxy(t, newMember(t, watch.Config{}, membudget.Ample), mirror.Config{Clock: &f.clock, MaxDiskBytes: maxDiskBytes, MinFileBytes: 4 << 10})
+	return f
+}
+
+// writeRandomValues writes 1 KiB that does not compress to each of the first keyCount keys.
+func (f *fixture) writeRandomValues(keyCount int) {
+	for index := range keyCount {
+		value := make([]byte, 1<<10)
+		_, _ = rand.Read(value)
+		f.putValue(formatKey(index), string(value))
+	}
+}
+
+func (f *fixture) putValue(key, value string) {
+	f.member.applyCommands(f.t, f.reference.putValues([2]string{key, value}))
+}
+
+func (f *fixture) requireLoads(expectedCount int) {
+	loadCount, err := f.loadRanges()
+	require.NoError(f.t, err)
+	require.Equal(f.t, expectedCount, loadCount)
+	require.NoError(f.t, f.finishMaintenance())
+}
+
+func TestWatchersOfMoreRangesThanOneSelectionHolds(t *testing.T) {
+	const rangeCount = deltapb.MaxRangeCount + 10
+	f := newFixture(t, 1<<30)
+	var ranges []kv.Range
+	for index := range rangeCount {
+		ranges = append(ranges, kv.Range{Start: []byte(formatKey(2 * index)), End: []byte(formatKey(2*index + 1))})
+	}
+	f.selectRanges(ranges...)
+	var watchers []*watcher
+	for _, keys := range ranges {
+		watchers = append(watchers, f.startWatcher(f.reference, keys, 0))
+	}
+	loadCount, err := f.loadRanges()
+	require.NoError(t, err)
+	require.Equal(t, deltapb.MaxRangeCount, loadCount)
+	f.writeRandomValues(2 * rangeCount)
+	require.NoError(t, f.exchangeMessages())
+	for _, w := range watchers {
+		w.receiveAllEvents()
+		require.Equal(t, 1, w.eventCount)
+	}
+
+	// A range that replaces mirrors needs no further one.
+	f.selectRanges(allKeys)
+	f.requireLoads(1)
+	require.NoError(t, f.readRange(f.reference, allKeys, 0))
+}
+
+func TestRequestsStaySmallWithLongKeys(t *testing.T) {
+	for keyBytes, keyCount := range map[int]int{1 << 20: 2, 2 << 10: 500, 250: 1000} {
+		f := newFixture(t, 1<<30)
+		var ranges []kv.Range
+		for index := range keyCount {
+			key := formatKey(index) + strings.Repeat("\xff", keyBytes)
+			ranges = append(ranges, kv.Range{Start: []byte(key), End: []byte(fmt.Sprint(key, index%2))})
+			f.putValue(key, "past")
+			f.putValue(key[:len(key)-1], "outside")
+		}
+		f.selectRanges(ranges...)
+		w := f.startWatcher(f.reference, ranges[0], 1)
+		w.receiveAllEvents()
+		_, err := f.loadRanges()
+		require.NoError(t, err)
+		f.putValue(string(ranges[0].Start), "current")
+		require.NoError(t, f.exchangeMessages())
+		w.receiveAllEvents()
+		require.Equal(t, 2, w.eventCount)
+	}
+}
+
+func TestAdjacentSingleKeyCausesNoLoad(t *testing.T) {
+	f := newFixture(t, 1<<30)
+	f.selectRanges(allKeys)
+	f.requireLoads(1)
+	f.selectRanges(kv.NewKeyRange(allKeys.End))
+	f.requireLoads(0)
+}
+
+func TestEventsAreDeliveredDuringEveryCallOfLoad(t *testing.T) {
+	f := newFixture(t, 1<<30)
+	f.writeRandomValues(10)
+	f.selectRanges(allKeys)
+	w := f.startWatcher(f.reference, allKeys, 0)
+	f.interceptCall = func() error {
+		f.writeRandomValues(3)
+		err := f.exchangeMessages()
+		w.receiveAllEvents()
+		return err
+	}
+	f.requireLoads(1)
+	require.NoError(t, f.readRange(f.reference, allKeys, 0))
+}
+
+func TestPurgedValueLeavesDisk(t *testing.T) {
+	for name, receivePurge := range map[string]func(*fixture){
+		"connected":   func(f *fixture) { require.NoError(f.t, f.exchangeMessages()) },
+		"reconnected": func(f *fixture) { f.resubscribe(false); require.NoError(f.t, f.exchangeMessages()) },
+		"disconnected right after the notice": func(f *fixture) {
+			f.pollServer(true)
+			require.NoError(f.t, f.receiveResponse())
+			f.EndSubscription()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1<<30)
+			f.writeRandomValues(50)
+			secret := []byte(f.reference.versions[formatKey(0)].value[100:150])
+			f.selectRanges(allKeys)
+			f.requireLoads(1)
+			require.True(t, f.hasBytesOnDisk(secret))
+			f.putValue(formatKey(0), "public")
+			f.member.applyCommands(t, mvcc.EncodePurge(&historypb.PurgeRequest{Revision: f.reference.revision}))
+			receivePurge(f)
+			require.NoError(t, f.finishMaintenance())
+			require.False(t, f.hasBytesOnDisk(secret))
+		})
+	}
+}
+
+// A subscription reports a purge before it reaches that revision, and the server of the load can be behind.
+func TestLoadDoesNotStartBelowPurge(t *testing.T) {
+	f := newFixture(t, 1<<30)
+	f.writeRandomValues(50)
+	f.selectRanges(allKeys)
+	notice := &deltapb.SubscribeResponse{Revision: f.reference.revision, State: &deltapb.ServerState{PurgeRevision: f.reference.revision + 1}}
+	require.NoError(t, f.ApplyResponse(notice))
+	_, err := f.loadRanges()
+	require.ErrorContains(t, err, "purge")
+	require.Empty(t, f.disk.ListFiles())
+}
+
+func TestHistoryOfMirrorExpires(t *testing.T) {
+	f := newFixture(t, 400<<10)
+	f.selectRanges(allKeys)
+	f.requireLoads(1)
+	for range 40 {
+		f.writeRandomValues(50)
+		f.clock.now += 5 * time.Minute
+		f.requireLoads(0)
+	}
+	require.NoError(t, f.readRange(f.reference, allKeys, f.reference.revision-50))
+	require.False(t, f.HoldsRange(allKeys, kv.Revision(f.reference.revision-51)))
+	f.startWatcher(f.reference, allKeys, 1).receiveAllEvents()
+}
+
+func TestRangeAboveDiskBudgetIsWatchedWithoutCopy(t *testing.T) {
+	f := newFixture(t, 100<<10)
+	f.selectRanges(allKeys)
+	f.requireLoads(1)
+	w := f.startWatcher(f.reference, allKeys, 0)
+	f.writeRandomValues(200)
+	require.NoError(t, f.exchangeMessages())
+	require.ErrorContains(t, f.finishMaintenance(), "budget")
+	require.NoError(t, f.exchangeMessages())
+	_, err := f.loadRanges()
+	require.ErrorContains(t, err, "budget")
+	f.clock.now += time.Minute
+	f.writeRandomValues(10)
+	f.requireLoads(0)
+	require.Empty(t, f.disk.ListFiles())
+	w.receiveAllEvents()
+}
