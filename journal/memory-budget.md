@@ -74,6 +74,10 @@ The common paths, in three alternating runs. The differences are within the spre
 | Apply, µs per key in batches of 1 | 11.4, 13.2, 13.1 | 11.9, 12.0, 14.4 |
 | In batches of 200 | 9.9, 11.1, 11.5 | 9.2, 9.3, 10.9 |
 
+A sole member with 2 million objects and 4,000 writes/s of storm-mixed had 691 MB before and 675 MB after. Its delivery p99 was 6.9 and 18.9 ms, but the
+generator's own lag had grown fivefold in between. Three pairs of simultaneous runs with 200,000 objects gave 24.6, 18.9 and 9.2 ms before, and 27.6, 20.5 and 9.7 ms
+after, with equal medians and CPU time within 2%. The later build also has other changes. Whether those 5 to 12% are real needs a quiet host.
+
 ## Not covered
 
 Messages of up to 16 KiB are not charged, and the number of calls whose response a client does not read has no limit. Requests on streams and
