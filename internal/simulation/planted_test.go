@@ -60,7 +60,7 @@ var randomlyCaughtBugs = []plantedBug{
 		{"consensus/proposal/sequencer.go", "if isDuplicate || sequence < w.minSequence {", "if isDuplicate && false {"},
 	}, "applied twice"},
 	{"trusting the leader's clock", []edit{
-		{"consensus/sequencer.go", "result.unixNanos = int64(n.now + offset)", "result.unixNanos = int64(n.now + ownOffset)"},
+		{"consensus/sequencer.go", "result.UnixNanos = int64(n.now + offset)", "result.UnixNanos = int64(n.now + ownOffset)"},
 	}, "has commit time"},
 	{"expiring a lease early", []edit{
 		{"mvcc/lease.go", "l.deadline > a.now", "l.deadline > a.now+time.Second/4"},
