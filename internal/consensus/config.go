@@ -67,8 +67,10 @@ type Config struct {
 
 // Network delivers messages to other members. It may drop, delay, duplicate and reorder them.
 type Network interface {
-	// Send copies message and does not block. It returns false if it dropped the message.
+	// Send queues a copy of message and does not block. It returns false if it dropped the message.
 	Send(to uint64, message []byte) bool
+	// Flush transmits the messages that Send has queued. It does not block, and is called without the Node's mutex.
+	Flush()
 	// SetPeers sets the peer URLs of all other members.
 	SetPeers(peerURLs map[uint64][]string)
 }

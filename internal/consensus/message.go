@@ -86,7 +86,7 @@ func (n *Node) beginMessage(kind messageKind) []byte {
 }
 
 func (n *Node) sendMessage(to uint64, buffer []byte) bool {
-	n.sendBuffer = buffer
+	n.sendBuffer, n.hasSent = buffer, true
 	return n.config.Network.Send(to, buffer)
 }
 

@@ -47,6 +47,8 @@ type Node struct {
 	applied                                      State
 	peers                                        map[uint64]*peer
 	sendBuffer                                   []byte
+	// hasSent reports that the current input has queued a message.
+	hasSent bool
 
 	proposals *proposal.Queue
 	reads     *readindex.Queue
@@ -136,7 +138,7 @@ func New(config Config) (*Node, error) {
 // running action, if the Node has stopped.
 func (n *Node) update(action func()) (isRunning bool) {
 	n.mutex.Lock()
-	defer n.mutex.Unlock()
+	defer n.unlockAndFlush()
 	if n.failure != nil {
 		return false
 	}
@@ -147,6 +149,15 @@ func (n *Node) update(action func()) (isRunning bool) {
 	n.flush()
 	n.checkInvariants()
 	return isRunning
+}
+
+func (n *Node) unlockAndFlush() {
+	hasSent := n.hasSent
+	n.hasSent = false
+	n.mutex.Unlock()
+	if hasSent {
+		n.config.Network.Flush()
+	}
 }
 
 // Tick advances all timers. It must be called every TickInterval.

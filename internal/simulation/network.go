@@ -38,6 +38,9 @@ type network struct {
 // SetPeers implements consensus.Network.
 func (p *process) SetPeers(peerURLs map[uint64][]string) { p.peerURLs = peerURLs }
 
+// Flush implements consensus.Network. Send has already scheduled the delivery.
+func (*process) Flush() {}
+
 // Send implements consensus.Network. As with the real transport, one of the two members must know the other.
 func (p *process) Send(to uint64, message []byte) bool {
 	c := p.member.cluster

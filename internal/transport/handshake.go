@@ -80,19 +80,23 @@ func (t *Transport) checkHandshake(header http.Header) (handshake Handshake, sta
 }
 
 // connectPeer returns an upgraded connection, which is closed when ctx ends.
-func (t *Transport) connectPeer(ctx context.Context, id uint64, peerURL string) (net.Conn, error) {
+func (t *Transport) connectPeer(ctx context.Context, id uint64, peerURL string) (*link, error) {
 	target, err := url.Parse(peerURL)
 	if err != nil || target.Scheme != "http" && target.Scheme != "https" || target.Port() == "" {
 		return nil, fmt.Errorf("peer URL %q, expected http://host:port or https://host:port", peerURL)
 	}
-	socket, err := dialStaggered(ctx, target.Host)
+	dialed, err := dialStaggered(ctx, target.Host)
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	connection := socket
+	context.AfterFunc(ctx, func() { _ = dialed.Close() })
+	socket, err := newSocket(dialed.(*net.TCPConn))
+	if err != nil {
+		return nil, err
+	}
+	connection := &link{Conn: socket, socket: socket, sentBytes: t.metrics.sentBytes.WithLabelValues(strconv.FormatUint(id, 16))}
 	if target.Scheme == "https" {
-		connection = tls.Client(socket, t.newTLSConfig(target.Hostname()))
+		connection.Conn = tls.Client(socket, t.newTLSConfig(target.Hostname()))
 	}
 	handshake := Handshake{t.config.ClusterID, t.config.MemberID, id, t.config.PeerURLs}
 	request := &http.Request{Method: http.MethodGet, URL: &url.URL{Host: target.Host, Path: Path}, Header: handshake.encodeHeader()}

@@ -1,16 +1,16 @@
 package transport
 
 import (
-	"go.etcd.io/etcd/client/pkg/v3/types"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 )
 
-// metrics uses etcd's names. Each has the peer's hexadecimal id as a label.
+// metrics uses etcd's names. Each vector has the peer's hexadecimal id as a label.
 type metrics struct {
 	activePeers                            *prometheus.GaugeVec
 	sentBytes, receivedBytes, droppedSends *prometheus.CounterVec
+	deferredWrites                         prometheus.Counter
 }
 
 func newMetrics(config Config) metrics {
@@ -19,6 +19,9 @@ func newMetrics(config Config) metrics {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
 	}
 	return metrics{
+		deferredWrites: factory.NewCounter(prometheus.CounterOpts{
+			Name: "revstore_peer_deferred_writes_total", Help: "Writes to peers that were left to a writer goroutine.",
+		}),
 		activePeers: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "etcd_network_active_peers", Help: "1 if this member is connected to the peer.",
 			ConstLabels: prometheus.Labels{"Local": types.ID(config.MemberID).String()},

@@ -39,7 +39,7 @@ type sender struct {
 	fullBuffers [][]byte   // encoded frames that precede queue
 	queue       []byte     // encoded frames
 	queuedBytes int
-	isConnected bool
+	link        *link // nil without a connection
 }
 
 func (t *Transport) startSender(id uint64) *sender {
@@ -54,8 +54,7 @@ func (t *Transport) startSender(id uint64) *sender {
 
 func (s *sender) enqueueMessage(message []byte) bool {
 	s.mutex.Lock()
-	wasEmpty := s.queuedBytes == 0
-	isAccepted := s.isConnected && (wasEmpty || s.queuedBytes+len(message) <= s.transport.config.QueueBytes)
+	isAccepted := s.link != nil && (s.queuedBytes == 0 || s.queuedBytes+len(message) <= s.transport.config.QueueBytes)
 	if isAccepted {
 		if len(s.queue) >= minFullBufferBytes && len(s.queue)+len(message) > cap(s.queue) {
 			s.fullBuffers, s.queue = append(s.fullBuffers, s.queue), nil
@@ -67,18 +66,16 @@ func (s *sender) enqueueMessage(message []byte) bool {
 	s.mutex.Unlock()
 	if !isAccepted {
 		s.transport.metrics.droppedSends.WithLabelValues(types.ID(s.id).String()).Inc()
-	} else if wasEmpty {
-		notify(s.writeSignal)
 	}
 	return isAccepted
 }
 
-func (s *sender) setConnected(isConnected bool) {
+func (s *sender) setLink(current *link) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isConnected, s.fullBuffers, s.queue, s.queuedBytes = isConnected, nil, nil, 0
+	s.link, s.fullBuffers, s.queue, s.queuedBytes = current, nil, nil, 0
 	activeValue := 0.0
-	if isConnected {
+	if current != nil {
 		activeValue = 1
 	}
 	s.transport.metrics.activePeers.WithLabelValues(types.ID(s.id).String()).Set(activeValue)
@@ -90,7 +87,7 @@ func (s *sender) keepConnected(ctx context.Context) {
 	disconnectTime := time.Now()
 	// A removed peer must not look like an unreachable one.
 	defer s.transport.metrics.activePeers.DeleteLabelValues(types.ID(s.id).String())
-	s.setConnected(false)
+	s.setLink(nil)
 	for attempt, delay := 0, minRetryDelay; ; attempt++ {
 		wasConnected, err := s.runConnection(ctx, attempt)
 		if ctx.Err() != nil {
@@ -134,10 +131,8 @@ func (s *sender) runConnection(ctx context.Context, attempt int) (wasConnected b
 		return false, err
 	}
 	s.logger.Info("connected to peer", "url", peerURL)
-	s.setConnected(true)
-	defer s.setConnected(false)
 	s.transport.goroutines.Go(func() { cancel(s.readKeepalives(connection)) })
-	cancel(s.writeQueue(ctx, connection))
+	cancel(s.runWriter(ctx, connection))
 	return true, context.Cause(ctx)
 }
 
@@ -146,39 +141,6 @@ func (s *sender) readKeepalives(connection net.Conn) error {
 	for buffer := make([]byte, 64); ; {
 		if _, err := readWithTimeout(connection, buffer, s.transport.config.IdleTimeout); err != nil {
 			return err
-		}
-	}
-}
-
-// writeQueue writes everything that was queued during the previous write, with one call unless it is a burst.
-func (s *sender) writeQueue(ctx context.Context, connection net.Conn) error {
-	ticker := time.NewTicker(s.transport.getKeepaliveInterval())
-	defer ticker.Stop()
-	notify(s.writeSignal) // The first frame completes the handshake.
-	sentBytes := s.transport.metrics.sentBytes.WithLabelValues(types.ID(s.id).String())
-	var batch []byte
-	for {
-		select {
-		case <-s.writeSignal:
-		case <-ticker.C:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		if cap(batch) > maxIdleBufferBytes {
-			batch = nil
-		}
-		s.mutex.Lock()
-		buffers := s.fullBuffers
-		batch, s.fullBuffers, s.queue, s.queuedBytes = s.queue, nil, batch[:0], 0
-		s.mutex.Unlock()
-		if len(batch) == 0 {
-			batch = appendFrame(batch, nil)
-		}
-		for _, buffer := range append(buffers, batch) {
-			if _, err := connection.Write(buffer); err != nil {
-				return err
-			}
-			sentBytes.Add(float64(len(buffer)))
 		}
 	}
 }

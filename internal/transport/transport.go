@@ -85,13 +85,23 @@ func New(config Config) *Transport {
 	return t
 }
 
-// Send queues a copy of message and never blocks. It returns false, and drops the message, if the peer is not
+// Send queues a copy of message for the next Flush. It returns false, and drops the message, if the peer is not
 // connected, its queue is full, or the message is empty or above MaxMessageBytes.
 func (t *Transport) Send(to uint64, message []byte) bool {
 	t.mutex.RLock()
 	sender := t.senders[to]
 	t.mutex.RUnlock()
 	return sender != nil && len(message) > 0 && len(message) <= MaxMessageBytes && sender.enqueueMessage(message)
+}
+
+// Flush writes the queued messages of all peers and never blocks. It makes the system calls itself where it can, which
+// costs less than waking a goroutine per peer. See journal/replication-cost.md.
+func (t *Transport) Flush() {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for _, sender := range t.senders {
+		sender.flushQueue()
+	}
 }
 
 // SetPeers replaces the peers, ignoring this member's own id. An established connection outlives a change of URLs.

@@ -39,6 +39,11 @@ func (m *member) Receive(_ uint64, messages [][]byte) {
 	}
 }
 
+func (m *member) Send(to uint64, message []byte) bool {
+	defer m.Flush()
+	return m.Transport.Send(to, message)
+}
+
 func (m *member) HandleDisconnect(from uint64) { m.disconnects <- from }
 
 func startMember(t testing.TB, config transport.Config, usesTLS bool) *member {

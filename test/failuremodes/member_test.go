@@ -190,6 +190,8 @@ func (m *member) Send(to uint64, data []byte) bool {
 // SetPeers implements consensus.Network.
 func (m *member) SetPeers(map[uint64][]string) {}
 
+func (*member) Flush() {}
+
 // AcquireSnapshot implements snapshot.Provider.
 func (m *member) AcquireSnapshot(ctx context.Context, minIndex uint64) (storage.Snapshot, error) {
 	opened := m.replica.Load()

@@ -1,0 +1,115 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// maxDirectWriteBytes bounds what Flush writes itself. Copying and encrypting more takes longer than waking the
+// peers' writer goroutines, which work in parallel.
+const maxDirectWriteBytes = 64 << 10
+
+// link is an upgraded outbound connection.
+type link struct {
+	// Conn is socket, or a TLS connection over it.
+	net.Conn
+	socket    *socket
+	sentBytes prometheus.Counter
+
+	// writeMutex is held from taking the sender's queue until it is written, and guards the fields below.
+	writeMutex sync.Mutex
+	// spareBuffer alternates with the sender's queue.
+	spareBuffer []byte
+	// hasWritten reports a write since the last keepalive was due.
+	hasWritten bool
+}
+
+// flushQueue writes the queue on the calling goroutine, or wakes the writer goroutine for whatever would block.
+func (s *sender) flushQueue() {
+	s.mutex.Lock()
+	current, queuedBytes := s.link, s.queuedBytes
+	s.mutex.Unlock()
+	if queuedBytes == 0 {
+		return
+	}
+	isWritten := false
+	if queuedBytes <= maxDirectWriteBytes && current.writeMutex.TryLock() {
+		// The only errors are those of TLS, which returns them again for the next write.
+		_ = s.writeQueue(current)
+		isWritten = !current.socket.hasUnsentBytes()
+		current.writeMutex.Unlock()
+	}
+	if !isWritten {
+		s.transport.metrics.deferredWrites.Inc()
+		notify(s.writeSignal)
+	}
+}
+
+// runWriter does the writes that can block, and sends keepalives on an idle link.
+func (s *sender) runWriter(ctx context.Context, current *link) error {
+	ticker := time.NewTicker(s.transport.getKeepaliveInterval())
+	defer ticker.Stop()
+	// The first frame completes the handshake.
+	err := s.writeBlocking(current, true)
+	s.setLink(current)
+	defer s.setLink(nil)
+	for err == nil {
+		select {
+		case <-s.writeSignal:
+			err = s.writeBlocking(current, false)
+		case <-ticker.C:
+			err = s.writeBlocking(current, true)
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+func (s *sender) writeBlocking(current *link, isKeepaliveDue bool) error {
+	current.writeMutex.Lock()
+	defer current.writeMutex.Unlock()
+	err := current.socket.setBlocking(true)
+	if err == nil {
+		err = s.writeQueue(current)
+	}
+	if err == nil && isKeepaliveDue && !current.hasWritten {
+		err = current.writeFrames(appendFrame(nil, nil))
+	}
+	current.hasWritten = current.hasWritten && !isKeepaliveDue
+	return cmp.Or(err, current.socket.setBlocking(false))
+}
+
+// writeQueue writes everything that is queued, with one call unless it is a burst. The caller holds current.writeMutex.
+func (s *sender) writeQueue(current *link) error {
+	if cap(current.spareBuffer) > maxIdleBufferBytes {
+		current.spareBuffer = nil
+	}
+	s.mutex.Lock()
+	if s.link != current || s.queuedBytes == 0 {
+		s.mutex.Unlock()
+		return nil
+	}
+	fullBuffers := s.fullBuffers
+	current.spareBuffer, s.fullBuffers, s.queue, s.queuedBytes = s.queue, nil, current.spareBuffer[:0], 0
+	s.mutex.Unlock()
+	for _, buffer := range fullBuffers {
+		err := current.writeFrames(buffer)
+		if err != nil {
+			return err
+		}
+	}
+	return current.writeFrames(current.spareBuffer)
+}
+
+func (l *link) writeFrames(frames []byte) error {
+	byteCount, err := l.Write(frames)
+	l.sentBytes.Add(float64(byteCount))
+	l.hasWritten = true
+	return err
+}

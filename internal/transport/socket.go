@@ -1,0 +1,59 @@
+package transport
+
+import (
+	"net"
+	"sync"
+	"syscall"
+)
+
+// socket is an outbound TCP connection whose Write does not block unless setBlocking allows it. It lies below TLS,
+// which cannot continue after a partial write.
+type socket struct {
+	*net.TCPConn
+	raw syscall.RawConn
+
+	mutex      sync.Mutex // guards the fields below; TLS also writes while it reads
+	isBlocking bool
+	// unsent holds the bytes that Write has accepted and the kernel has not.
+	unsent []byte
+}
+
+func newSocket(connection *net.TCPConn) (*socket, error) {
+	raw, err := connection.SyscallConn()
+	return &socket{TCPConn: connection, raw: raw, isBlocking: true}, err
+}
+
+// Write implements net.Conn. If it must not block, it leaves any error to the next call of setBlocking.
+func (s *socket) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isBlocking {
+		return s.TCPConn.Write(data)
+	}
+	sentBytes := 0
+	if len(s.unsent) == 0 {
+		_ = s.raw.Write(func(descriptor uintptr) (isDone bool) {
+			sentBytes, _ = syscall.Write(int(descriptor), data)
+			return true
+		})
+	}
+	s.unsent = append(s.unsent, data[max(0, sentBytes):]...)
+	return len(data), nil
+}
+
+func (s *socket) hasUnsentBytes() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.unsent) > 0
+}
+
+// setBlocking selects whether Write may block. It first writes the unsent bytes, and can block for that.
+func (s *socket) setBlocking(isBlocking bool) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.unsent) > 0 {
+		_, err = s.TCPConn.Write(s.unsent)
+	}
+	s.isBlocking, s.unsent = isBlocking, nil
+	return err
+}
