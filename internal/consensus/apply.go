@@ -26,6 +26,8 @@ type applyQueue struct {
 	queuedIndex uint64
 	// unstable holds the entries of Raft's log that are neither queued nor locally durable.
 	unstable []*raftpb.Entry
+	// preparations also covers entries that are not committed yet.
+	preparations preparationQueue
 	// isBusy reports that stepApply is working, since busySince.
 	isBusy    bool
 	busySince time.Duration
@@ -90,12 +92,14 @@ func (n *Node) stepApply() bool {
 		return false
 	}
 	entries, state := queue.takeRun(), n.applied
+	preparations := queue.preparations.takeStarted(entries)
+	n.wakePrepareWorker()
 	queue.isBusy, queue.busySince = true, n.config.Clock.ReadMonotonic()
 	isCheckpointDue := n.isCheckpointDue()
 	state.MinTerm = max(state.MinTerm, n.term)
 	n.mutex.Unlock()
 
-	outcome, err := n.applyEntries(state, entries)
+	outcome, err := n.applyEntries(state, entries, preparations)
 	if err != nil {
 		n.Stop(err)
 		return false
@@ -119,10 +123,11 @@ func (n *Node) stepApply() bool {
 	return isRunning
 }
 
-func (n *Node) applyEntries(state State, entries []*raftpb.Entry) (*applyOutcome, error) {
+func (n *Node) applyEntries(state State, entries []*raftpb.Entry, preparations []*preparation) (*applyOutcome, error) {
 	outcome := &applyOutcome{state: state}
 	for index, entry := range entries {
-		if err := outcome.addEntry(entry, n.proposerID); err != nil {
+		err := outcome.addEntry(entry, preparations, n.proposerID)
+		if err != nil {
 			return nil, fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
 		}
 		if outcome.commandBytes < maxApplyQueueBytes && index < len(entries)-1 {
@@ -141,19 +146,21 @@ func (n *Node) applyEntries(state State, entries []*raftpb.Entry) (*applyOutcome
 	return outcome, nil
 }
 
-func (o *applyOutcome) addEntry(entry *raftpb.Entry, localProposerID uint64) error {
-	entryStamp, records, err := logentry.DecodeEntry(entry)
+func (o *applyOutcome) addEntry(entry *raftpb.Entry, preparations []*preparation, localProposerID uint64) error {
+	decoded, err := waitForDecodedEntry(entry, preparations)
 	if err != nil {
 		return err
 	}
+	entryStamp, records := decoded.stamp, decoded.records
 	o.entryBytes += int64(len(entry.GetData()))
 	o.state.advance(logentry.GetPosition(entry), entryStamp.LeaderUptime)
-	batch := Batch{Index: o.state.Index, UnixNanos: entryStamp.UnixNanos, Elapsed: o.state.Elapsed}
+	batch := Batch{Index: o.state.Index, UnixNanos: entryStamp.UnixNanos, Elapsed: o.state.Elapsed, Prepared: decoded.prepared}
+	batch.Commands = decoded.commands[:0] // The batches share this array, from which the changes are removed in place.
 	for index := range records {
 		current := &records[index]
 		if index > 0 && current.ProposerID != records[index-1].ProposerID {
 			o.batches = append(o.batches, batch)
-			batch.Commands = nil
+			batch.Commands = batch.Commands[len(batch.Commands):]
 		}
 		batch.IsLocal = current.ProposerID == localProposerID
 		if current.Kind == logentry.KindChange {
@@ -162,10 +169,7 @@ func (o *applyOutcome) addEntry(entry *raftpb.Entry, localProposerID uint64) err
 			}
 			continue
 		}
-		command, err := current.DecodeCommand()
-		if err != nil {
-			return err
-		}
+		command := decoded.commands[index]
 		batch.Commands = append(batch.Commands, command)
 		o.commandBytes += len(command)
 		if batch.IsLocal {

@@ -87,12 +87,17 @@ type Batch struct {
 	Commands [][]byte
 	// IsLocal reports whether this process proposed the commands and waits for their results.
 	IsLocal bool
+	// Prepared is nil, or the result of StateMachine.PrepareCommands for the whole entry.
+	Prepared any
 }
 
 // StateMachine is the replicated application. Any error but one from FetchSnapshot stops the Node.
 type StateMachine interface {
 	// Apply executes batches and returns one result per command of the local batches, in order.
 	Apply(batches []Batch) ([]any, error)
+	// PrepareCommands does work on the commands of one entry, which may never commit, to shorten Apply. Empty commands are
+	// placeholders. The result takes about maxBytes at most. It can be concurrent with every method, and with itself.
+	PrepareCommands(commands [][]byte, maxBytes int) any
 	// IsUrgentCommand reports whether command is admitted and appended ahead of others. It depends only on command.
 	IsUrgentCommand(command []byte) bool
 	// Checkpoint captures the applied state together with the encoded consensus state. It is never concurrent
@@ -103,6 +108,6 @@ type StateMachine interface {
 	// FetchSnapshot durably stages a checkpoint of member source at or after minIndex and returns its consensus
 	// state. It can be concurrent with every method but InstallSnapshot.
 	FetchSnapshot(ctx context.Context, source, minIndex uint64) (state []byte, err error)
-	// InstallSnapshot durably replaces the state with the staged checkpoint. No other method is concurrent with it.
+	// InstallSnapshot durably replaces the state with the staged checkpoint. Only PrepareCommands is concurrent with it.
 	InstallSnapshot() error
 }

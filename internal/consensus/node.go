@@ -29,7 +29,7 @@ type Node struct {
 	// proposerID identifies this process in records and read requests.
 	proposerID uint64
 
-	appendSignal, applySignal, maintenanceSignal, fetchSignal signal
+	appendSignal, applySignal, prepareSignal, maintenanceSignal, fetchSignal signal
 	// stopped is closed when failure is set.
 	stopped chan struct{}
 	// maintenanceMutex keeps a snapshot install apart from the state machine's background work.
@@ -95,6 +95,7 @@ func New(config Config) (*Node, error) {
 		proposerID:        config.Random.Uint64() | 1,
 		appendSignal:      make(signal, 1),
 		applySignal:       make(signal, 1),
+		prepareSignal:     make(signal, 1),
 		maintenanceSignal: make(signal, 1),
 		fetchSignal:       make(signal, 1),
 		stopped:           make(chan struct{}),

@@ -66,6 +66,8 @@ func (n *Node) trackEntries(entries []*raftpb.Entry) {
 	}
 	n.lastIndex = entries[len(entries)-1].GetIndex()
 	n.applies.unstable = append(n.applies.unstable, entries...)
+	n.applies.preparations.addEntries(entries)
+	n.wakePrepareWorker()
 	err := n.quorums.TrackEntries(entries)
 	if err != nil {
 		n.fail(err)

@@ -22,7 +22,7 @@ type Worker struct {
 
 // ListWorkers returns the activities that Run, or a simulation, must drive. Cancelling ctx ends a snapshot fetch.
 func (n *Node) ListWorkers(ctx context.Context) []Worker {
-	return []Worker{
+	workers := []Worker{
 		{"append", n.appendSignal, 0, n.stepAppend},
 		{"apply", n.applySignal, 0, n.stepApply},
 		{"fetch", n.fetchSignal, 0, func() bool { return n.stepFetch(ctx) }},
@@ -30,6 +30,10 @@ func (n *Node) ListWorkers(ctx context.Context) []Worker {
 		{"log maintenance", nil, maintenanceInterval, func() bool { n.stepLogMaintenance(); return false }},
 		{"tick", nil, TickInterval, func() bool { n.Tick(); return false }},
 	}
+	for range prepareWorkerCount {
+		workers = append(workers, Worker{"prepare", n.prepareSignal, 0, n.stepPrepare})
+	}
+	return workers
 }
 
 // Run drives the Node in real time until it stops, and returns the reason. It returns only after all of its disk

@@ -98,7 +98,7 @@ func (d *TailDecoder) DecodeChunk(chunk []byte, applyBatches func([]Batch) ([]an
 		}
 		outcome := applyOutcome{state: d.state}
 		// Proposer ids are odd, so no batch is local.
-		err = outcome.addEntry(entry, 0)
+		err = outcome.addEntry(entry, nil, 0)
 		if err == nil {
 			_, err = applyBatches(outcome.batches)
 		}

@@ -36,6 +36,8 @@ const (
 	ApplyValues
 	ApplyEvents
 	ApplyResults
+	// PreparedEntries holds the commands and values of the entries that are prepared before they are applied.
+	PreparedEntries
 	// UnwrittenFiles holds the storage files that are not on disk yet.
 	UnwrittenFiles
 	// ValueCaches holds decoded values in the storage engine.
@@ -59,6 +61,7 @@ var shares = [shareCount]struct{ divisor, maxBytes int64 }{
 	ApplyValues:     {64, 64 << 20},
 	ApplyEvents:     {64, 64 << 20},
 	ApplyResults:    {32, 256 << 20},
+	PreparedEntries: {64, 64 << 20},
 	UnwrittenFiles:  {32, 96 << 20},
 	ValueCaches:     {32, 128 << 20},
 	RecentEvents:    {32, 64 << 20},

@@ -11,10 +11,6 @@ import (
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
-// maxDecodedCount ends the transactions that are decoded and prefetched together. It counts operations and comparisons,
-// which take up to 40 times the memory of their encoding.
-const maxDecodedCount = 8192
-
 // applier holds everything that only the apply goroutine uses.
 type applier struct {
 	state
@@ -25,15 +21,7 @@ type applier struct {
 	batch   *Batch
 	memory  membudget.Budget
 	results resultMemory
-
-	// These are reused by each applyBatches call. txns holds the txnCommands that were decoded last, which end at
-	// nextCommandIndex.
-	txnCommands      [][]byte
-	nextCommandIndex int
-	decoder          txnDecoder
-	txns             []txn
-	nextTxnIndex     int
-	prefetcher       txnPrefetcher
+	txns    txnQueue
 }
 
 func (a *applier) getReader() reader { return reader{a.engine, &a.window} }
@@ -44,60 +32,26 @@ func (a *applier) setMemoryBudget(memory membudget.Budget) {
 }
 
 func (a *applier) applyBatches(batches []Batch) ([][]Result, error) {
-	defer a.releaseCommands()
+	defer func() {
+		a.txns.releaseCommands(a.engine)
+		a.batch = nil
+	}()
 	a.results.usedBytes = 0
-	a.collectTxnCommands(batches)
 	results := make([][]Result, len(batches))
-	for i := range batches {
+	for i, queuedCount := 0, 0; i < len(batches); i++ {
+		if i == queuedCount {
+			for queuedCount < len(batches) && batches[queuedCount].Prepared == batches[i].Prepared {
+				queuedCount++
+			}
+			a.txns.startBatches(a.engine, batches[i:queuedCount])
+		}
 		var err error
-		if results[i], err = a.applyBatch(&batches[i]); err != nil {
+		results[i], err = a.applyBatch(&batches[i])
+		if err != nil {
 			return nil, fmt.Errorf("apply log entry %d: %w", batches[i].Index, err)
 		}
 	}
 	return results, nil
-}
-
-func (a *applier) collectTxnCommands(batches []Batch) {
-	for i := range batches {
-		for _, command := range batches[i].Commands {
-			if len(command) > 0 && commandKind(command[0]).isTxn() {
-				a.txnCommands = append(a.txnCommands, command)
-			}
-		}
-	}
-}
-
-// decodeNextTxns decodes transactions ahead of the serial step, so that the engine can load their keys in parallel.
-func (a *applier) decodeNextTxns() error {
-	a.releaseTxns()
-	for ; a.nextCommandIndex < len(a.txnCommands) && a.decoder.decodedCount < maxDecodedCount; a.nextCommandIndex++ {
-		command := a.txnCommands[a.nextCommandIndex]
-		request, err := a.decoder.decodeTxn(command[1:])
-		if err != nil {
-			return fmt.Errorf("decode transaction: %w", err)
-		}
-		if commandKind(command[0]) == kindDeltaTxn && len(request.success) > 0 {
-			request.success[0].isDelta = true
-		}
-		a.txns = append(a.txns, request)
-		a.prefetcher.addTxn(&request)
-	}
-	a.prefetcher.prefetchKeys(a.engine)
-	return nil
-}
-
-func (a *applier) releaseTxns() {
-	a.decoder.reset()
-	clear(a.txns)
-	a.prefetcher.resetKeys()
-	a.txns, a.nextTxnIndex = a.txns[:0], 0
-}
-
-// releaseCommands drops the references that would keep log entries in memory.
-func (a *applier) releaseCommands() {
-	a.releaseTxns()
-	clear(a.txnCommands)
-	a.batch, a.txnCommands, a.nextCommandIndex = nil, a.txnCommands[:0], 0
 }
 
 func (a *applier) applyBatch(batch *Batch) ([]Result, error) {
@@ -181,14 +135,10 @@ func applyMessage[Request any, Pointer interface {
 }
 
 func (a *applier) applyTxn() (any, error) {
-	if a.nextTxnIndex == len(a.txns) {
-		err := a.decodeNextTxns()
-		if err != nil {
-			return nil, err
-		}
+	request, err := a.txns.takeTxn(a.engine)
+	if err != nil {
+		return nil, err
 	}
-	request := &a.txns[a.nextTxnIndex]
-	a.nextTxnIndex++
 	if a.isOutOfSpace() && request.hasPut() {
 		return nil, rpctypes.ErrGRPCNoSpace
 	}

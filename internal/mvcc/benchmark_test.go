@@ -149,6 +149,20 @@ func BenchmarkApply(b *testing.B) {
 			require.Equal(b, expectedHash, s.GetHash())
 		})
 	}
+	b.Run("prepared", func(b *testing.B) {
+		s := openStormStore(b, directory)
+		var serialTime time.Duration
+		s.measureItems(len(commands), func() {
+			prepareConcurrently(s.Store, commands, 32, func(batch mvcc.Batch) {
+				startTime := time.Now()
+				_, err := s.Apply([]mvcc.Batch{batch})
+				serialTime += time.Since(startTime)
+				require.NoError(b, err)
+			})
+		})
+		b.ReportMetric(float64(serialTime)/float64(len(commands)), "serial-ns/key")
+		require.Equal(b, expectedHash, s.GetHash())
+	})
 }
 
 func BenchmarkList(b *testing.B) {

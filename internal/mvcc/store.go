@@ -23,6 +23,9 @@ type Batch struct {
 	Commands [][]byte
 	// NeedsResults is set on the member that proposed the batch. Other members build no responses.
 	NeedsResults bool
+	// Prepared is nil, or the result of PrepareCommands for the commands of the consecutive batches that share it, all in
+	// one Apply call. It affects only speed.
+	Prepared *PreparedCommands
 }
 
 // Result is the outcome of one command. Each Encode function names its type of Response.

@@ -43,10 +43,8 @@ func (p *txnPrefetcher) addTxn(request *txn) {
 	}
 }
 
-func (p *txnPrefetcher) prefetchKeys(engine storage.Writer) {
-	if len(p.keys) > 0 {
-		engine.Prefetch(storage.PrefetchQuery{Keys: p.keys, WithValues: true, PredictPut: p.predictPut})
-	}
+func (p *txnPrefetcher) getQuery() storage.PrefetchQuery {
+	return storage.PrefetchQuery{Keys: p.keys, WithValues: true, PredictPut: p.predictPut}
 }
 
 // predictPut implements storage.PrefetchQuery.PredictPut.

@@ -62,17 +62,44 @@ func generateCommands(f *fixture, commandCount int) (commands [][]byte) {
 	return commands
 }
 
+// prepareConcurrently passes commands to apply in batches of batchSize, while other goroutines prepare the next ones.
+func prepareConcurrently(store *mvcc.Store, commands [][]byte, batchSize int, apply func(mvcc.Batch)) {
+	chunks := slices.Collect(slices.Chunk(commands, batchSize))
+	var outputs [4]chan mvcc.Batch
+	for worker := range outputs {
+		outputs[worker] = make(chan mvcc.Batch, 1)
+		go func() {
+			for index := worker; index < len(chunks); index += len(outputs) {
+				outputs[worker] <- mvcc.Batch{Commands: chunks[index], Prepared: store.PrepareCommands(chunks[index], 400<<10)}
+			}
+		}()
+	}
+	for index := range chunks {
+		apply(<-outputs[index%len(outputs)])
+	}
+}
+
 func TestParallelPrefetchChangesNeitherStateNorFiles(t *testing.T) {
 	reference := newFixture(t)
 	commands := generateCommands(reference, 6000)
-	listFiles := func(batchSize int) []storage.SnapshotFile {
+	listFiles := func(batchSize int, isPrepared bool) []storage.SnapshotFile {
 		engine, err := segment.Options{FileBytes: 64 << 10, StepBytes: 64 << 10}.Open(vfs.OS{}, t.TempDir())
 		require.NoError(t, err)
 		defer engine.Close()
 		f := newFixtureOn(t, engine)
 		defer f.Close()
-		for batch := range slices.Chunk(commands, batchSize) {
-			f.applyBatch(batch...)
+		if isPrepared {
+			prepareConcurrently(f.Store, commands, batchSize, func(batch mvcc.Batch) {
+				batch.UnixNanos = startTime.UnixNano()
+				first, second := batch, batch
+				first.Commands, second.Commands = batch.Commands[:1], batch.Commands[1:]
+				_, err := f.Apply([]mvcc.Batch{first, second})
+				require.NoError(t, err)
+			})
+		} else {
+			for batch := range slices.Chunk(commands, batchSize) {
+				f.applyBatch(batch...)
+			}
 		}
 		require.Equal(t, reference.GetHash(), f.GetHash())
 		require.Equal(t, reference.changes, f.changes)
@@ -83,5 +110,8 @@ func TestParallelPrefetchChangesNeitherStateNorFiles(t *testing.T) {
 		defer snapshot.Release()
 		return snapshot.ListFiles()
 	}
-	require.Equal(t, listFiles(1), listFiles(200))
+	expected := listFiles(1, false)
+	require.Equal(t, expected, listFiles(200, false))
+	require.Equal(t, expected, listFiles(10, true))
+	require.Equal(t, expected, listFiles(200, true), "batches beyond the limits of PrepareCommands")
 }

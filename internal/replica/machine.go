@@ -126,16 +126,22 @@ func (m *machine) Apply(batches []consensus.Batch) ([]any, error) {
 			m.addHashSample(hashSample{Index: batch.Index, Hash: m.store.GetHash()})
 		}
 		m.lastElapsed = batch.Elapsed
+		prepared, _ := batch.Prepared.(*mvcc.PreparedCommands)
 		run = append(run, mvcc.Batch{
 			Index:        batch.Index,
 			UnixNanos:    batch.UnixNanos,
 			Elapsed:      batch.Elapsed,
 			Commands:     batch.Commands,
 			NeedsResults: batch.IsLocal,
+			Prepared:     prepared,
 		})
 	}
 	err := applyRun()
 	return values, err
+}
+
+func (m *machine) PrepareCommands(commands [][]byte, maxBytes int) any {
+	return m.store.PrepareCommands(commands, maxBytes)
 }
 
 func (*machine) IsUrgentCommand(command []byte) bool { return mvcc.IsUrgentCommand(command) }

@@ -111,7 +111,8 @@ func (q *EventQuery) MatchesKey(key []byte) bool {
 	return q.Keys.Contains(key) && bytes.Contains(key, q.KeyContains)
 }
 
-// PrefetchQuery is the argument of Writer.Prefetch. The engine retains the keys until the next Publish.
+// PrefetchQuery is the argument of Writer.Prefetch. The engine retains the keys until the announcement is
+// replaced, or until the next Publish.
 type PrefetchQuery struct {
 	Keys       [][]byte
 	WithValues bool
@@ -120,6 +121,16 @@ type PrefetchQuery struct {
 	// Prefetch calls it at most once for each index, possibly from several goroutines. It may call Get and ScanEvents.
 	PredictPut func(index int, current *kv.KeyValue) (value, valueDelta []byte)
 }
+
+// KeyPreparer is implemented by the views of an engine that gains from Writer.Prefetch.
+type KeyPreparer interface {
+	// PrepareKeys does the work of Writer.Prefetch concurrently with the writer, for about maxValueBytes of values at
+	// most. The versions that it passes to the callbacks of query can be newer than the view, and outdated when it returns.
+	PrepareKeys(query PrefetchQuery, maxValueBytes int) PreparedKeys
+}
+
+// PreparedKeys is opaque. It can be passed to Writer.AdoptKeys once.
+type PreparedKeys any
 
 // View is an immutable Reader of one published revision. It is safe for concurrent use, never blocks the writer,
 // and stays readable, even after the base revision advances or the engine is closed, until Release.
@@ -147,6 +158,9 @@ type Writer interface {
 	// Prefetch announces that the current versions of keys will be read or replaced before the next Publish, so that
 	// the engine can load them in parallel. It replaces the last announcement, and affects only speed.
 	Prefetch(query PrefetchQuery)
+	// AdoptKeys is Prefetch for the query of prepared. It ignores the keys that have changed since, and all keys if
+	// prepared is nil or from another engine.
+	AdoptKeys(prepared PreparedKeys)
 	// BeginRevision starts a revision above GetRevision. Only imports and backup restores skip revisions or
 	// leave one without events.
 	BeginRevision(header kv.RevisionHeader) error

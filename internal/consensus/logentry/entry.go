@@ -19,6 +19,10 @@ const (
 	entryHeaderBytes   = 1 + 8 + 8
 	recordHeaderBytes  = 8 + 8 + 1 + 4
 
+	// typicalRecordBytes is below the size of most compare-and-swap records.
+	typicalRecordBytes         = 192
+	maxPreallocatedRecordCount = 256
+
 	// MinCompressedBytes is the command size below which compression saves too little to pay for itself.
 	MinCompressedBytes = 256
 )
@@ -61,13 +65,32 @@ func NewCommandRecord(command []byte) Record {
 	return Record{Kind: KindCommand, Payload: command}
 }
 
-// DecodeCommand returns a copy, because the state machine retains parts of a command, which would keep its whole entry
-// in memory.
-func (r *Record) DecodeCommand() ([]byte, error) {
-	if r.Kind == KindCompressedCommand {
-		return minlz.Decode(nil, r.Payload)
+// DecodeCommands returns the command of each record, or nil for a membership change. The commands are copies, because
+// the state machine retains parts of them, which would keep the whole entry in memory.
+func DecodeCommands(records []Record) (commands [][]byte, err error) {
+	commands = make([][]byte, len(records))
+	for index := 0; index < len(records) && err == nil; index++ {
+		switch records[index].Kind {
+		case KindCompressedCommand:
+			commands[index], err = minlz.Decode(nil, records[index].Payload)
+		case KindCommand:
+			commands[index] = bytes.Clone(records[index].Payload)
+		case KindChange:
+		}
 	}
-	return bytes.Clone(r.Payload), nil
+	return commands, err
+}
+
+// SumCommandBytes returns the size of the result of DecodeCommands, unless that fails.
+func SumCommandBytes(records []Record) (totalBytes int) {
+	for index := range records {
+		sizeBytes := len(records[index].Payload)
+		if records[index].Kind == KindCompressedCommand {
+			sizeBytes, _ = minlz.DecodedLen(records[index].Payload)
+		}
+		totalBytes += sizeBytes
+	}
+	return totalBytes
 }
 
 // GetEncodedBytes returns the number of bytes that AppendRecord appends.
@@ -84,7 +107,7 @@ func AppendRecord(buffer []byte, r *Record) []byte {
 
 // DecodeRecords returns the records in data. Their payloads alias data.
 func DecodeRecords(data []byte) ([]Record, error) {
-	var records []Record
+	records := make([]Record, 0, min(len(data)/typicalRecordBytes+1, maxPreallocatedRecordCount))
 	for len(data) > 0 {
 		if len(data) < recordHeaderBytes {
 			return nil, ErrTruncated

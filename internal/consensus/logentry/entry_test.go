@@ -2,6 +2,7 @@ package logentry
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,11 +24,10 @@ func TestEntryRoundTrip(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expectedStamp, actualStamp)
 		require.Len(t, decoded, len(commands))
-		for index := range decoded {
-			command, err := decoded[index].DecodeCommand()
-			require.NoError(t, err)
-			require.Equal(t, commands[index], command)
-		}
+		actual, err := DecodeCommands(decoded)
+		require.NoError(t, err)
+		require.True(t, slices.EqualFunc(commands, actual, bytes.Equal))
+		require.Equal(t, len(bytes.Join(commands, nil)), SumCommandBytes(decoded))
 	})
 }
 
@@ -45,8 +45,8 @@ func TestDecodedCommandSharesNoMemoryWithEntry(t *testing.T) {
 	data := EncodeData(Stamp{}, []Record{NewCommandRecord([]byte("command"))})
 	_, records, err := DecodeEntry(&raftpb.Entry{Data: data})
 	require.NoError(t, err)
-	command, err := records[0].DecodeCommand()
+	commands, err := DecodeCommands(records)
 	require.NoError(t, err)
 	clear(data)
-	require.Equal(t, "command", string(command))
+	require.Equal(t, "command", string(commands[0]))
 }

@@ -63,6 +63,8 @@ func newEngine(fileSystem vfs.FS, directory string, state checkpoint, content []
 
 func (e *engine) Prefetch(storage.PrefetchQuery) {}
 
+func (e *engine) AdoptKeys(storage.PreparedKeys) {}
+
 func (e *engine) BeginRevision(header kv.RevisionHeader) error {
 	if header.Revision <= e.revision {
 		return fmt.Errorf("begin revision %d: not above current revision %d", header.Revision, e.revision)

@@ -145,6 +145,11 @@ func (s *fileSet) loadVersion(
 	if isFound, err := s.findVersion(address, revision, put); !isFound || !put.IsPut() {
 		return kv.KeyValue{}, err
 	}
+	return s.loadPut(put, withValue, cache, allocate)
+}
+
+// loadPut returns the version that put describes. cache can be nil.
+func (s *fileSet) loadPut(put *record.Record, withValue bool, cache *valueCache, allocate func(int) []byte) (kv.KeyValue, error) {
 	var cached []byte
 	if withValue {
 		cached = cache.getValue(put.Address)

@@ -13,7 +13,7 @@ import (
 type keyState struct {
 	// newest is the record that the event links to, or the zero value. Only the fields that are not slices may be used.
 	newest record.Record
-	// These are zero unless the key was prefetched.
+	// These can be zero.
 	cursor    index.Cursor
 	predicted predictedPut
 }
@@ -25,19 +25,11 @@ func allocateOnHeap(sizeBytes int) []byte { return make([]byte, sizeBytes) }
 
 // getLinkAddress returns the address to which the next record of head's key links, or zero. A tombstone at or below the
 // base revision is ignored, so the link does not depend on whether it is pruned yet.
-func (w *writer) getLinkAddress(head index.Head) record.Address {
-	if head.IsLive || head.Revision > w.retention.BaseRevision {
+func getLinkAddress(head index.Head, baseRevision kv.Revision) record.Address {
+	if head.IsLive || head.Revision > baseRevision {
 		return head.Address
 	}
 	return 0
-}
-
-// loadCurrent decodes the record at address, unless that is zero, into newest. If it is a put, it returns its version.
-func (w *writer) loadCurrent(address record.Address, withValue bool, newest *record.Record) (kv.KeyValue, error) {
-	if address == 0 {
-		return kv.KeyValue{}, nil
-	}
-	return w.files.loadVersion(address, w.GetRevision(), withValue, &w.hotValues, allocateOnHeap, newest)
 }
 
 // Get implements storage.Reader.
@@ -45,20 +37,26 @@ func (w *writer) Get(key []byte, revision kv.Revision, withValue bool) (kv.KeyVa
 	if revision != w.GetRevision() {
 		return w.reader.Get(key, revision, withValue)
 	}
-	entry := w.prefetched.findEntry(key)
+	entry := w.findPrefetchedKey(key)
 	if entry == nil || withValue && len(entry.version.Value) != entry.newest.ValueBytes {
-		var version kv.KeyValue
-		err := w.engine.runRead(func() (err error) {
-			version, err = w.loadCurrent(w.getLinkAddress(w.keys.GetHead(key)), withValue, new(record.Record))
-			return err
-		})
-		return version, err
+		return w.loadCurrent(key, withValue)
 	}
 	version := entry.version
 	if !withValue {
 		version.Value = nil
 	}
 	return version, nil
+}
+
+func (w *writer) loadCurrent(key []byte, withValue bool) (version kv.KeyValue, err error) {
+	head := w.keys.GetHead(key)
+	if head.IsLive {
+		err = w.engine.runRead(func() (err error) {
+			version, err = w.files.loadVersion(head.Address, head.Revision, withValue, &w.hotValues, allocateOnHeap, new(record.Record))
+			return err
+		})
+	}
+	return version, err
 }
 
 // ScanKeys implements storage.Reader. It reads a snapshot, so that workers can load later keys while visit appends.
@@ -74,19 +72,20 @@ func (w *writer) ScanKeys(query storage.KeyQuery, visit func(*kv.KeyValue) bool)
 	})
 }
 
-// takeKeyState returns the state of key, which is valid until the next call, and forgets what its next event outdates.
-func (w *writer) takeKeyState(key []byte) (state *keyState, err error) {
-	if entry := w.prefetched.findEntry(key); entry != nil {
-		entry.key = nil
-		// The base revision can pass a tombstone after Prefetch.
-		if w.getLinkAddress(index.NewHead(&entry.newest)) != 0 || entry.newest.Address == 0 {
-			return &entry.keyState, nil
-		}
+// getKeyState returns the state of key, which is valid until the next call.
+func (w *writer) getKeyState(key []byte) (state *keyState, err error) {
+	entry := w.findPrefetchedKey(key)
+	if entry != nil {
+		return &entry.keyState, nil
 	}
 	w.loaded = keyState{}
-	if task := w.visitedTask; task != nil && bytes.Equal(task.event.Current.Key, key) {
-		w.loaded.newest, w.visitedTask = task.put, nil
-	} else if address := w.getLinkAddress(w.keys.GetHead(key)); address != 0 {
+	if w.visitedTask != nil && bytes.Equal(w.visitedTask.event.Current.Key, key) {
+		w.loaded.newest, w.visitedTask = w.visitedTask.put, nil
+		return &w.loaded, nil
+	}
+	w.tree.RefreshCursor(&w.loaded.cursor, key)
+	address := getLinkAddress(w.loaded.cursor.GetHead(), w.retention.BaseRevision)
+	if address != 0 {
 		err = w.engine.runRead(func() error { return w.files.readRecord(address, &w.loaded.newest) })
 	}
 	return &w.loaded, err

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"sync"
 
 	"github.com/voskar-cloud/revstore/internal/delta"
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -22,9 +23,25 @@ type encodedValue struct {
 type valueEncoder struct {
 	codec   delta.Encoder
 	payload []byte
-	// dictionaryBase is the index of indexedDictionary.
-	dictionaryBase    delta.Dictionary
-	indexedDictionary *record.Dictionary
+	// indexes can be shared by several encoders. If it is nil, the encoder allocates its own.
+	indexes *dictionaryIndexCache
+}
+
+// dictionaryIndexCache holds the index of the dictionary that was used last. It is safe for concurrent use.
+type dictionaryIndexCache struct {
+	mutex      sync.Mutex
+	dictionary *record.Dictionary
+	index      *delta.Dictionary
+}
+
+func (c *dictionaryIndexCache) getIndex(dictionary *record.Dictionary) *delta.Dictionary {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.dictionary != dictionary {
+		c.dictionary, c.index = dictionary, new(delta.Dictionary)
+		c.index.Reset(dictionary.Values)
+	}
+	return c.index
 }
 
 // computeDeltaDepth returns the DeltaDepth of a delta against previous, which is a key's newest record or the zero
@@ -63,25 +80,14 @@ func (e *valueEncoder) encodePut(event *kv.Event, deltaDepth uint64, dictionary 
 
 // encodeValue stores value so that it depends on nothing but put.Dictionary.
 func (e *valueEncoder) encodeValue(put *record.Record, value []byte) {
-	e.indexDictionary(put.Dictionary)
-	e.payload = e.codec.EncodeWithDictionary(e.payload[:0], &e.dictionaryBase, value)
+	if e.indexes == nil {
+		e.indexes = new(dictionaryIndexCache)
+	}
+	e.payload = e.codec.EncodeWithDictionary(e.payload[:0], e.indexes.getIndex(put.Dictionary), value)
 	put.Encoding, put.Payload, put.ValueBytes = record.FromDictionary, e.payload, len(value)
 	if len(e.payload) >= len(value)-len(value)/16 {
 		put.Encoding, put.Payload = record.Raw, value
 	}
-}
-
-func (e *valueEncoder) indexDictionary(dictionary *record.Dictionary) {
-	if e.indexedDictionary != dictionary {
-		e.dictionaryBase.Reset(dictionary.Values)
-		e.indexedDictionary = dictionary
-	}
-}
-
-// shareDictionary makes e read the index of owner's dictionary. e must not be used with any other dictionary, or after
-// owner has indexed another.
-func (e *valueEncoder) shareDictionary(owner *valueEncoder) {
-	e.dictionaryBase, e.indexedDictionary = owner.dictionaryBase, owner.indexedDictionary
 }
 
 // detachPayload returns payload, or a copy if the next call would overwrite it.

@@ -55,7 +55,7 @@ func (e *Engine) recoverState() error {
 	if err := e.loadManifest(); err != nil {
 		return err
 	}
-	e.canReadInParallel = d.canMapFiles()
+	e.canReadInParallel, e.encoder.indexes = d.canMapFiles(), new(dictionaryIndexCache)
 	if err := e.openSealedFiles(); err != nil {
 		return err
 	}

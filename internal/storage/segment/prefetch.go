@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,8 +25,7 @@ const (
 
 // prefetchedKey is the state of one key, with its current version if it is live.
 type prefetchedKey struct {
-	// key is nil if the rest was not loaded, or is outdated by an event.
-	key []byte
+	isLoaded bool
 	keyState
 	version kv.KeyValue
 }
@@ -44,98 +44,171 @@ func (p *predictedPut) matchesEvent(event *kv.Event, deltaDepth uint64, dictiona
 		bytes.Equal(p.value, event.Current.Value) && bytes.Equal(p.valueDelta, event.Delta)
 }
 
-// prefetchTable holds the result of the last Prefetch until the next Publish.
+// prefetchTable is the result of Prefetch or PrepareKeys.
 type prefetchTable struct {
-	query storage.PrefetchQuery
+	engine *Engine
+	query  storage.PrefetchQuery
 	// entries has an element for each key of query.
-	entries []prefetchedKey
-	// positions maps the hash of a key to its entry. A key whose hash is taken is not prefetched.
-	positions   map[uint64]int
-	loadedBytes atomic.Int64
+	entries        []prefetchedKey
+	remainingBytes atomic.Int64
+	// lastPosition is that of the last key that findPosition found.
+	lastPosition int
+	// positions maps the hash of a key to its entry. It is built when a key is first used out of order.
+	positions map[uint64]int
 }
 
-func (t *prefetchTable) resetTable() {
-	if len(t.entries) > maxRetainedPrefetchCount || t.positions == nil {
-		t.entries, t.positions = nil, map[uint64]int{}
+var (
+	prefetchTables   = sync.Pool{New: func() any { return new(prefetchTable) }}
+	prefetchEncoders = sync.Pool{New: func() any { return new(valueEncoder) }}
+)
+
+// findPosition returns an index of key in the query, or -1.
+func (t *prefetchTable) findPosition(key []byte) int {
+	keys := t.query.Keys
+	for position := t.lastPosition; position < min(t.lastPosition+2, len(keys)); position++ {
+		if bytes.Equal(keys[position], key) {
+			t.lastPosition = position
+			return position
+		}
 	}
-	clear(t.entries)
-	clear(t.positions)
-	t.query, t.entries = storage.PrefetchQuery{}, t.entries[:0]
-	t.loadedBytes.Store(0)
+	if t.positions == nil {
+		t.positions = make(map[uint64]int, len(keys))
+		for position, announced := range slices.Backward(keys) {
+			t.positions[xxh3.Hash(announced)] = position
+		}
+	}
+	position, isFound := t.positions[xxh3.Hash(key)]
+	if !isFound || !bytes.Equal(keys[position], key) {
+		return -1
+	}
+	t.lastPosition = position
+	return position
 }
 
-// findEntry returns the entry of key, or nil.
-func (t *prefetchTable) findEntry(key []byte) *prefetchedKey {
-	if len(t.positions) == 0 || len(key) == 0 {
+// findPrefetchedKey returns nil unless key is prefetched and its next record still links to the prefetched one.
+func (w *writer) findPrefetchedKey(key []byte) *prefetchedKey {
+	if w.prefetched == nil {
 		return nil
 	}
-	if position, isFound := t.positions[xxh3.Hash(key)]; isFound && bytes.Equal(t.entries[position].key, key) {
-		return &t.entries[position]
+	position := w.prefetched.findPosition(key)
+	if position < 0 || !w.prefetched.entries[position].isLoaded {
+		return nil
 	}
-	return nil
+	entry := &w.prefetched.entries[position]
+	w.tree.RefreshCursor(&entry.cursor, key)
+	if getLinkAddress(entry.cursor.GetHead(), w.retention.BaseRevision) != entry.newest.Address {
+		return nil
+	}
+	return entry
 }
 
-var prefetchEncoders = sync.Pool{New: func() any { return new(valueEncoder) }}
+func (w *writer) releasePrefetchTable() {
+	table := w.prefetched
+	w.prefetched = nil
+	if table != nil && cap(table.entries) <= maxRetainedPrefetchCount {
+		clear(table.entries)
+		*table = prefetchTable{entries: table.entries[:0]}
+		prefetchTables.Put(table)
+	}
+}
 
 // Prefetch implements storage.Writer.
 func (w *writer) Prefetch(query storage.PrefetchQuery) {
-	table, keyCount := &w.prefetched, len(query.Keys)
-	table.resetTable()
-	table.query, table.entries = query, slices.Grow(table.entries, keyCount)[:keyCount]
-	var err error
-	if workerCount := w.countWorkers(prefetchCostFactor * keyCount); workerCount == 1 {
-		err = catchFault(func() error { return w.prefetchKeys(0, keyCount, &w.encoder) })
-	} else {
-		w.encoder.indexDictionary(w.getDictionary())
-		err = runClaims(workerCount, keyCount, func(start, end int) error {
-			encoder := prefetchEncoders.Get().(*valueEncoder)
-			defer prefetchEncoders.Put(encoder)
-			encoder.shareDictionary(&w.encoder)
-			return w.prefetchKeys(start, end, encoder)
-		})
-	}
-	if err != nil {
-		return // Get reports it.
-	}
-	for position, key := range slices.Backward(query.Keys) {
-		table.positions[xxh3.Hash(key)] = position
-	}
+	w.releasePrefetchTable()
+	w.prefetched = w.loadTable(query, w.engine.options.Memory.GetBytes(membudget.ApplyValues), w.countWorkers(prefetchCostFactor*len(query.Keys)))
 }
 
-// prefetchKeys fills the entries in [start, end), until the current and predicted values use up membudget.ApplyValues.
-func (w *writer) prefetchKeys(start, end int, encoder *valueEncoder) (err error) {
-	table, maxBytes := &w.prefetched, int64(w.engine.options.Memory.GetBytes(membudget.ApplyValues))
+// PrepareKeys implements storage.KeyPreparer. It uses fewer workers than Prefetch, because the writer does not wait yet.
+func (v *view) PrepareKeys(query storage.PrefetchQuery, maxValueBytes int) storage.PreparedKeys {
+	return v.loadTable(query, maxValueBytes, v.countWorkers(len(query.Keys)))
+}
+
+// AdoptKeys implements storage.Writer.
+func (w *writer) AdoptKeys(prepared storage.PreparedKeys) {
+	w.releasePrefetchTable()
+	table, isTable := prepared.(*prefetchTable)
+	if !isTable || table.engine != w.engine {
+		return
+	}
+	w.prefetched = table
+	// The index slots are in another core's cache. These loads overlap, whereas each would stall the write of its key.
+	var sum record.Address
+	for position := range table.entries {
+		sum += table.entries[position].cursor.GetHead().Address
+	}
+	runtime.KeepAlive(sum)
+}
+
+// loadTable loads the newest versions of the keys of query, which can be newer than r.
+func (r *reader) loadTable(query storage.PrefetchQuery, maxValueBytes, workerCount int) *prefetchTable {
+	table, keyCount := prefetchTables.Get().(*prefetchTable), len(query.Keys)
+	table.engine, table.query, table.entries = r.engine, query, slices.Grow(table.entries, keyCount)[:keyCount]
+	table.remainingBytes.Store(int64(maxValueBytes))
+	// The writer repeats a failed read, and reports its error.
+	if workerCount == 1 {
+		_ = catchFault(func() error { return r.loadEntries(table, 0, keyCount) })
+	} else {
+		_ = runClaims(workerCount, keyCount, func(start, end int) error { return r.loadEntries(table, start, end) })
+	}
+	return table
+}
+
+// loadEntries fills the entries in [start, end), until the current and predicted values use up table.remainingBytes.
+func (r *reader) loadEntries(table *prefetchTable, start, end int) error {
+	encoder := prefetchEncoders.Get().(*valueEncoder)
+	defer prefetchEncoders.Put(encoder)
+	encoder.indexes = r.engine.encoder.indexes
+	baseRevision := kv.Revision(r.engine.sharedBaseRevision.Load())
 	var cursors [touchCount]index.Cursor
 	var addresses [touchCount]record.Address
-	for position := start; position < end && table.loadedBytes.Load() < maxBytes; position++ {
-		offset := (position - start) % touchCount
-		if offset == 0 {
-			count := min(end-position, touchCount)
-			w.tree.FindCursors(table.query.Keys[position:position+count], cursors[:count])
-			for i := range count {
-				addresses[i] = w.getLinkAddress(cursors[i].GetHead())
+	for ; start < end && table.remainingBytes.Load() > 0; start += touchCount {
+		count := min(end-start, touchCount)
+		r.keys.FindCursors(table.query.Keys[start:start+count], cursors[:count])
+		for offset := range count {
+			table.entries[start+offset].cursor = cursors[offset]
+			addresses[offset] = getLinkAddress(cursors[offset].GetHead(), baseRevision)
+		}
+		r.files.touchRecords(addresses[:count])
+		for offset, address := range addresses[:count] {
+			err := r.loadEntry(table, start+offset, address)
+			if err != nil || !table.entries[start+offset].isLoaded {
+				return err
 			}
-			w.files.touchRecords(addresses[:count])
+			r.predictPut(table, start+offset, baseRevision, encoder)
 		}
-		entry := &table.entries[position]
-		if entry.version, err = w.loadCurrent(addresses[offset], table.query.WithValues, &entry.newest); err != nil {
-			return err
-		}
-		entry.key, entry.cursor = table.query.Keys[position], cursors[offset]
-		if table.query.PredictPut != nil {
-			if value, valueDelta := table.query.PredictPut(position, &entry.version); value != nil {
-				entry.predicted = w.encodePrediction(entry, value, valueDelta, encoder)
-			}
-		}
-		table.loadedBytes.Add(int64(len(entry.version.Value) + len(entry.predicted.value)))
 	}
 	return nil
 }
 
-func (w *writer) encodePrediction(entry *prefetchedKey, value, valueDelta []byte, encoder *valueEncoder) predictedPut {
+// loadEntry loads the record at address, which can be zero, unless its value exceeds table.remainingBytes.
+func (r *reader) loadEntry(table *prefetchTable, position int, address record.Address) (err error) {
+	entry, withValue := &table.entries[position], table.query.WithValues
+	if address != 0 {
+		err = r.files.readRecord(address, &entry.newest)
+	}
+	if err != nil || withValue && table.remainingBytes.Add(-int64(entry.newest.ValueBytes)) < 0 {
+		return err
+	}
+	if isLive(&entry.newest) {
+		entry.version, err = r.files.loadPut(&entry.newest, withValue, &r.engine.hotValues, allocateOnHeap)
+	}
+	entry.isLoaded = err == nil
+	return err
+}
+
+func (r *reader) predictPut(table *prefetchTable, position int, baseRevision kv.Revision, encoder *valueEncoder) {
+	if table.query.PredictPut == nil {
+		return
+	}
+	entry := &table.entries[position]
+	value, valueDelta := table.query.PredictPut(position, &entry.version)
+	if value == nil {
+		return
+	}
+	table.remainingBytes.Add(-int64(len(value)))
 	event := kv.Event{Current: kv.KeyValue{Value: value}, Previous: entry.version, Delta: valueDelta}
-	deltaDepth, dictionary := computeDeltaDepth(&entry.newest, w.retention.BaseRevision), w.getDictionary()
+	deltaDepth, dictionary := computeDeltaDepth(&entry.newest, baseRevision), r.getDictionary()
 	encoded := encoder.encodePut(&event, deltaDepth, dictionary)
 	encoded.payload = encoder.detachPayload(encoded.payload)
-	return predictedPut{value: value, valueDelta: valueDelta, deltaDepth: deltaDepth, dictionary: dictionary, encoded: encoded}
+	entry.predicted = predictedPut{value: value, valueDelta: valueDelta, deltaDepth: deltaDepth, dictionary: dictionary, encoded: encoded}
 }

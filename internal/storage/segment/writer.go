@@ -3,6 +3,7 @@ package segment
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
@@ -27,10 +28,13 @@ type writer struct {
 	isRevisionEmpty bool
 	retention       retention
 	usage           keyUsage
-	prefetched      prefetchTable
+	// sharedBaseRevision is retention.BaseRevision for other goroutines.
+	sharedBaseRevision atomic.Int64
+	// prefetched can be nil.
+	prefetched *prefetchTable
 	// visitedTask holds the current record of the key that ScanKeys is visiting, or is nil.
 	visitedTask *loadTask
-	// loaded is the result of takeKeyState for a key that is not prefetched.
+	// loaded is the result of getKeyState for a key that is not prefetched.
 	loaded keyState
 	// hotValues is shared with the Get of every view.
 	hotValues valueCache
@@ -65,7 +69,7 @@ func (w *writer) finishRevision() error {
 // Append implements storage.Writer.
 func (w *writer) Append(event *kv.Event) error {
 	current := &event.Current
-	state, err := w.takeKeyState(current.Key)
+	state, err := w.getKeyState(current.Key)
 	if err != nil {
 		return err
 	}
@@ -120,8 +124,8 @@ func (w *writer) setValue(put *record.Record, state *keyState, event *kv.Event) 
 	return nil
 }
 
-func (w *writer) getDictionary() *record.Dictionary {
-	return &w.files.getActiveFile().dictionary.Dictionary
+func (r *reader) getDictionary() *record.Dictionary {
+	return &r.files.getActiveFile().dictionary.Dictionary
 }
 
 // appendRecord copies added to the buffer of the active log file.
@@ -192,6 +196,7 @@ func (w *writer) refreshFiles() {
 // SetBaseRevision implements storage.Writer.
 func (w *writer) SetBaseRevision(revision kv.Revision, erase bool) {
 	w.retention.BaseRevision = max(w.retention.BaseRevision, revision)
+	w.sharedBaseRevision.Store(int64(w.retention.BaseRevision))
 	if erase {
 		w.retention.EraseRevision = max(w.retention.EraseRevision, revision)
 	}
@@ -220,7 +225,7 @@ func (w *writer) Publish() error {
 	}
 	w.tree.PruneTombstones(w.retention.BaseRevision, min(pruneLeafCount, idlePruneLeafCount))
 	w.keys = w.tree.Freeze()
-	w.prefetched.resetTable()
+	w.releasePrefetchTable()
 	e.mutex.Lock()
 	e.publishedKeys, e.publishedLog, e.publishedUsage = w.keys, w.log, w.usage
 	e.mutex.Unlock()

@@ -8,17 +8,27 @@ const (
 	offsetBytes = 4
 )
 
-// Cursor is the result of a search of a Tree. It saves Tree.SetHeadAt a second search for the same key. The zero value
-// refers to no key.
+// Cursor is the result of a search of a Tree or of one of its snapshots. It saves the Tree another search for the same
+// key. The zero value refers to no key.
 type Cursor struct {
-	leaf        *node
-	position    int
-	isFound     bool
-	changeCount uint64
+	leaf     *node
+	position int
+	isFound  bool
+	// keyCount is that of leaf during the search. A leaf that is not replaced can only gain keys.
+	keyCount int
 }
 
-// GetHead returns the head of the key, which can be a tombstone, or the zero value. The tree must not have changed since
-// the search.
+func newCursor(leaf *node, key []byte) Cursor {
+	position, isFound := leaf.keys.searchKey(key)
+	return Cursor{leaf: leaf, position: position, isFound: isFound, keyCount: leaf.keys.getCount()}
+}
+
+func (c *Cursor) isCurrent() bool {
+	return c.leaf != nil && !c.leaf.isReplaced && c.leaf.keys.getCount() == c.keyCount
+}
+
+// GetHead returns the head of the key, which can be a tombstone, or the zero value. After a change of the tree, it
+// requires RefreshCursor.
 func (c *Cursor) GetHead() Head {
 	if !c.isFound {
 		return Head{}
@@ -26,14 +36,14 @@ func (c *Cursor) GetHead() Head {
 	return c.leaf.heads.loadHead(c.position)
 }
 
-// FindCursors sets each cursor to the key with the same index. It is safe for concurrent use while the tree does not
-// change.
+// FindCursors sets each cursor to the key with the same index. On a Tree, it is safe for concurrent use while that does
+// not change.
 //
 // A search takes several dependent cache misses at each of the lowest levels. The keys therefore descend together, and
 // each node is touched before it is searched, so that the misses overlap.
-func (t *Tree) FindCursors(keys [][]byte, cursors []Cursor) {
+func (s Snapshot) FindCursors(keys [][]byte, cursors []Cursor) {
 	for position := range cursors {
-		cursors[position] = Cursor{leaf: t.root}
+		cursors[position] = Cursor{leaf: s.root}
 	}
 	// All leaves are at the same depth.
 	for len(cursors) > 0 && !cursors[0].leaf.isLeaf() {
@@ -44,9 +54,7 @@ func (t *Tree) FindCursors(keys [][]byte, cursors []Cursor) {
 		touchKeys(cursors)
 	}
 	for position := range cursors {
-		cursor := &cursors[position]
-		cursor.position, cursor.isFound = cursor.leaf.keys.searchKey(keys[position])
-		cursor.changeCount = cursor.leaf.changeCount
+		cursors[position] = newCursor(cursors[position].leaf, keys[position])
 	}
 }
 
@@ -68,10 +76,20 @@ func touchKeys(cursors []Cursor) {
 	runtime.KeepAlive(sum)
 }
 
+// RefreshCursor repeats the search for key if its cursor is outdated or zero.
+func (t *Tree) RefreshCursor(cursor *Cursor, key []byte) {
+	if !cursor.isCurrent() {
+		*cursor = newCursor(t.root.findLeaf(key), key)
+	}
+}
+
 // SetHeadAt is SetHead with a cursor of key, which may be outdated or zero.
 func (t *Tree) SetHeadAt(cursor Cursor, key []byte, head Head) {
-	isCurrent := cursor.isFound && cursor.changeCount == cursor.leaf.changeCount
-	if !head.IsLive || !isCurrent || !cursor.leaf.heads.storeUpdate(cursor.position, head) {
-		t.SetHead(key, head)
+	if head.IsLive {
+		t.RefreshCursor(&cursor, key)
+		if cursor.isFound && cursor.leaf.heads.storeUpdate(cursor.position, head) {
+			return
+		}
 	}
+	t.setMembership(key, head)
 }

@@ -89,15 +89,14 @@ func (s *slot) storeUpdate(head Head) {
 // node is a leaf, with one head per key, or an inner node, whose keys separate its children: key i is above every
 // key of child i, and at or below every key of child i+1.
 type node struct {
-	keys     keyList
-	children []*node
-	heads    headList
+	// isReplaced is set when other nodes replace a leaf, which outdates its cursors. Snapshots do not read it.
+	isReplaced bool
+	keys       keyList
+	children   []*node
+	heads      headList
 	summary
 	// generation is the Tree's generation when the node was allocated. Older nodes are shared with snapshots.
 	generation uint64
-	// changeCount grows when a leaf's keys move or other nodes replace it, which outdates its cursors. Snapshots do not
-	// read it.
-	changeCount uint64
 }
 
 // summary describes a subtree.
@@ -159,18 +158,17 @@ func (n *node) findChild(key []byte) int {
 	return position
 }
 
-// findKey returns the leaf of the subtree whose key range contains key, and the position of key in it.
-func (n *node) findKey(key []byte) (leaf *node, position int, isFound bool) {
+// findLeaf returns the leaf of the subtree whose key range contains key.
+func (n *node) findLeaf(key []byte) *node {
 	for !n.isLeaf() {
 		n = n.children[n.findChild(key)]
 	}
-	position, isFound = n.keys.searchKey(key)
-	return n, position, isFound
+	return n
 }
 
 // splitNode returns the two halves of the node and the key that separates them.
 func (n *node) splitNode() (left, right *node, separator []byte) {
-	n.changeCount++
+	n.isReplaced = true
 	keys := n.keys.expandKeys()
 	middle := len(keys) / 2
 	if !n.isLeaf() {

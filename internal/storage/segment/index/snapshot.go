@@ -16,10 +16,8 @@ type Snapshot struct {
 
 // GetHead returns the head of key, which can be a tombstone, or the zero value.
 func (s Snapshot) GetHead(key []byte) Head {
-	if leaf, position, isFound := s.root.findKey(key); isFound {
-		return leaf.heads.loadHead(position)
-	}
-	return Head{}
+	cursor := newCursor(s.root.findLeaf(key), key)
+	return cursor.GetHead()
 }
 
 // GetLiveCount returns the number of live keys.

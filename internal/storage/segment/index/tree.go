@@ -30,12 +30,10 @@ func (t *Tree) Freeze() Snapshot {
 }
 
 // SetHead records the newest record of key. It does not retain key.
-func (t *Tree) SetHead(key []byte, head Head) {
-	if head.IsLive {
-		if leaf, position, isFound := t.root.findKey(key); isFound && leaf.heads.storeUpdate(position, head) {
-			return
-		}
-	}
+func (t *Tree) SetHead(key []byte, head Head) { t.SetHeadAt(Cursor{}, key, head) }
+
+// setMembership is SetHead for a creation or a deletion.
+func (t *Tree) setMembership(key []byte, head Head) {
 	head.MembershipRevision = head.Revision
 	if t.changeInLastLeaf(key, head) {
 		return
@@ -79,7 +77,6 @@ func (t *Tree) changeMembership(n *node, key []byte, head Head) (change summary)
 			change, t.lastPath = n.replaceHead(position, head), append(t.lastPath[:0], n)
 		} else {
 			change, t.lastPath = summarizeSlot(newSlot(head)), t.lastPath[:0]
-			n.changeCount++
 			n.keys = n.keys.insertKey(position, key)
 			n.heads.insertHead(position, head)
 		}
@@ -106,7 +103,7 @@ func (t *Tree) makeWritable(n *node) *node {
 	if n.generation == t.generation {
 		return n
 	}
-	n.changeCount++
+	n.isReplaced = true
 	return &node{
 		keys: n.keys, children: slices.Clone(n.children), heads: headList{slots: slices.Clone(n.heads.slots), packed: n.heads.packed},
 		summary: n.summary, generation: t.generation,
@@ -127,7 +124,7 @@ func (t *Tree) PruneTombstones(revision kv.Revision, maxLeafCount int) {
 // pruneFirstLeaf returns the replacement of n, in which the first leaf that may have such tombstones is pruned.
 func (t *Tree) pruneFirstLeaf(n *node, revision kv.Revision) *node {
 	if n.isLeaf() {
-		n.changeCount++
+		n.isReplaced = true
 		keys, slots := n.keys.expandKeys(), n.heads.expandSlots(new(slotBuffer))
 		keptKeys, keptSlots := keys[:0], slots[:0]
 		for position, entry := range slots {
