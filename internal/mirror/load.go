@@ -26,8 +26,9 @@ const (
 )
 
 var (
-	errNoSpace     = errors.New("the range exceeds the memory or disk budget")
-	errInterrupted = errors.New("a purge or too many changes interrupted the load")
+	errNoSpace = errors.New("the range exceeds the memory or disk budget")
+	// ErrInterrupted reports a load that is repeated soon.
+	ErrInterrupted = errors.New("a purge or too many changes interrupted the load")
 )
 
 // Load builds one mirror.
@@ -99,7 +100,7 @@ func (l *Load) buildMirror(ctx context.Context) error {
 	l.purgeRevision, l.revision = c.GetStore().GetPurgeRevision(), c.GetStore().GetRevision()
 	if l.revision < l.purgeRevision {
 		// A server that is behind would return the purged values.
-		return errInterrupted
+		return ErrInterrupted
 	}
 	request := wire.NewRangeRequest(l.keys)
 	request.Revision, request.Serializable, request.CountOnly = int64(l.revision), true, true
@@ -165,7 +166,7 @@ func (l *Load) finishStep() error {
 	case err != nil:
 		return err
 	case l.cache.GetStore().GetBoundaries().PurgeRevision != l.purgeRevision:
-		return errInterrupted
+		return ErrInterrupted
 	case !l.cache.isWithinBudget(kept.addUsage(l.measureUsage())):
 		return errNoSpace
 	default:

@@ -73,11 +73,11 @@ func (l *Load) catchUp(ctx context.Context) error {
 			return err
 		}
 		err = l.drainTail()
-		if !errors.Is(err, errInterrupted) {
+		if !errors.Is(err, ErrInterrupted) {
 			return err
 		}
 	}
-	return errInterrupted
+	return ErrInterrupted
 }
 
 func (l *Load) copyEvents(ctx context.Context, maxRevision kv.Revision) error {
@@ -112,7 +112,7 @@ func (l *Load) takeTailOrActivate(previousCount int) (events []*wire.DeltaEvent,
 	c.applyMutex.Lock()
 	defer c.applyMutex.Unlock()
 	if c.tail == nil || max(c.eventRevision, l.revision) != c.revision || c.boundaries.PurgeRevision != l.purgeRevision {
-		return nil, 0, errInterrupted
+		return nil, 0, ErrInterrupted
 	}
 	events, c.tail = c.tail.events, &eventTail{keys: l.keys, revision: c.revision}
 	if len(events) > 0 && len(events) < previousCount {

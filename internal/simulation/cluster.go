@@ -17,6 +17,9 @@ import (
 // recoveryTimeout bounds the time from the end of the faults until every member serves.
 const recoveryTimeout = 20 * time.Second
 
+// proxySeedInterval separates the seeds that have proxies.
+const proxySeedInterval = 3
+
 // errOutsideFaultModel ends a run, without a verdict, in which a member had to drop its data at the wrong moment.
 var errOutsideFaultModel = errors.New("more than a minority has lost data")
 
@@ -46,6 +49,9 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 			c.foundCluster(voterCount)
 			c.runUntil(recoveryTimeout, c.isFounded)
 		}
+		if seed%proxySeedInterval == 0 {
+			c.startProxies(1 + c.random.IntN(3))
+		}
 		c.runRandomFaults()
 		if c.drawPercent(30) {
 			c.checkProgressWithoutOneMember()
@@ -69,6 +75,7 @@ type cluster struct {
 	violation error
 
 	members  []*member // members[i] has id i+1
+	proxies  []*proxy
 	network  network
 	history  history
 	workload workload
@@ -106,6 +113,9 @@ func (c *cluster) runScenario(scenario func()) (err error) {
 		for _, m := range c.members {
 			m.kill()
 		}
+		for _, x := range c.proxies {
+			x.kill()
+		}
 		if err = c.violation; errors.Is(err, errOutsideFaultModel) {
 			c.counts["run outside the fault model"]++
 			err = nil
@@ -114,6 +124,9 @@ func (c *cluster) runScenario(scenario func()) (err error) {
 	scenario()
 	c.endFaults()
 	c.workload.checkProgress(c.listCurrentMembers, recoveryTimeout)
+	for _, x := range c.proxies {
+		x.checkProgress()
+	}
 	return nil
 }
 

@@ -15,5 +15,6 @@
 // # Fault model
 //
 // Any number of members can be killed, paused, cut off or powered off. Those that have lost data and not yet caught
-// up are a minority of the voters, and so are those with a wrong wall clock.
+// up are a minority of the voters, and so are those with a wrong wall clock. Any number of proxies, which can follow each
+// other, can be killed, wiped, paused or cut off. Their clients get the same checks.
 package simulation

@@ -65,6 +65,7 @@ func (c *cluster) runRandomFaults() {
 	c.network.replaysMessages = c.drawPercent(25)
 	c.faults.kinds, c.faults.transitionPercent = kinds, drawElement(&c.scheduler, []int{0, 10, 40})
 	c.workload.startClients(requestInterval)
+	c.exerciseProxies()
 	for endTime := c.now + duration; c.now < endTime && c.violation == nil; {
 		c.runFor(time.Duration(c.random.Int64N(int64(2 * meanInterval))))
 		// A fault is most likely to expose a bug while requests are in flight.

@@ -17,7 +17,6 @@ import (
 	"github.com/voskar-cloud/revstore/internal/storage/segment"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
-	"github.com/voskar-cloud/revstore/internal/watch"
 )
 
 const (
@@ -155,11 +154,7 @@ func (p *process) buildConfig(identity *bootstrap.Identity, directory string) re
 			return &observedEngine{Engine: engine, process: p}, nil
 		},
 		RetainedLogBytes: c.retainedLogBytes, LogSegmentBytes: 4 << 10,
-		Watch: watch.Config{
-			RecentBytes: 512 << c.random.IntN(8), TurnBytes: 128 << c.random.IntN(6),
-			// The throttle's delay depends on real time.
-			ScheduleRead: func(_ time.Duration, read func()) { p.schedule(c.drawWakeDelay(), read) },
-		},
+		Watch:  c.drawWatchConfig(p),
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)),
 	}
 }

@@ -39,8 +39,6 @@ type process struct {
 	workers     []*worker
 	peerURLs    map[uint64][]string
 	lastStatus  *consensus.Status
-	// watchers are the clients that have a stream on this process.
-	watchers []*watcher
 }
 
 // worker stands in for one goroutine of the replica.
@@ -114,9 +112,7 @@ func (p *process) observeEffects() {
 	for _, w := range p.workers {
 		w.startIfDue()
 	}
-	for _, w := range p.watchers {
-		w.pollIfWoken()
-	}
+	m.cluster.pollWokenClients(p)
 }
 
 // exitWhenIdle waits for the workers of a stopped node, as Replica.Run does.

@@ -18,39 +18,39 @@ type watcher struct {
 	// nextRevision is the first revision that the client has not seen.
 	nextRevision int64
 
-	process *process // nil without a stream
-	stream  *watch.Stream
+	server server // nil without a stream
+	stream *watch.Stream
 	// maxPollDelay models flow control. A slow client falls out of the recent events and is served from storage.
 	maxPollDelay    time.Duration
 	isPollScheduled bool
 }
 
 // exerciseStream rewinds the watcher, moves it to p, or asks for progress.
-func (w *watcher) exerciseStream(p *process) {
+func (w *watcher) exerciseStream(p server) {
 	c := w.cluster
 	if c.drawPercent(25) {
 		w.closeStream()
 		w.nextRevision = max(1, w.nextRevision-c.random.Int64N(60))
 	}
 	w.maxPollDelay = c.drawDuration(time.Millisecond, time.Second)
-	if w.process != nil && w.process.isAlive() && c.drawPercent(70) {
-		p = w.process
+	if w.server != nil && w.server.isAlive() && c.drawPercent(70) {
+		p = w.server
 	}
 	w.requestProgress(p)
 }
 
 // resumeStream makes the watcher a fast client of p.
-func (w *watcher) resumeStream(p *process) {
+func (w *watcher) resumeStream(p server) {
 	w.maxPollDelay, w.isPollScheduled = time.Millisecond, false
 	w.requestProgress(p)
 }
 
-func (w *watcher) requestProgress(p *process) {
-	if w.process != p {
+func (w *watcher) requestProgress(p server) {
+	if w.server != p {
 		w.closeStream()
 		w.nextRevision = max(1, w.nextRevision)
 		request := &pb.WatchCreateRequest{Key: []byte(w.prefix), RangeEnd: []byte(w.prefix + "\xff"), StartRevision: w.nextRevision, PrevKv: true}
-		w.process, w.stream, p.watchers = p, p.replica.GetHub().OpenStream(watch.StreamOptions{}), append(p.watchers, w)
+		w.server, w.stream = p, p.getHub().OpenStream(watch.StreamOptions{})
 		w.stream.HandleRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
 	}
 	w.stream.HandleRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
@@ -58,10 +58,9 @@ func (w *watcher) requestProgress(p *process) {
 }
 
 func (w *watcher) closeStream() {
-	if w.process != nil {
+	if w.server != nil {
 		w.stream.Close()
-		w.process.watchers = slices.DeleteFunc(w.process.watchers, func(other *watcher) bool { return other == w })
-		w.process, w.stream, w.isPollScheduled = nil, nil, false
+		w.server, w.stream, w.isPollScheduled = nil, nil, false
 	}
 }
 
@@ -75,7 +74,7 @@ func (w *watcher) pollIfWoken() {
 func (w *watcher) schedulePoll() {
 	if stream := w.stream; !w.isPollScheduled {
 		w.isPollScheduled = true
-		w.process.schedule(w.cluster.drawDuration(100*time.Microsecond, w.maxPollDelay), func() {
+		w.server.schedule(w.cluster.drawDuration(100*time.Microsecond, w.maxPollDelay), func() {
 			if w.stream == stream {
 				w.pollStream()
 			}
@@ -95,7 +94,7 @@ func (w *watcher) pollStream() {
 		}
 	}
 	if err != nil {
-		w.process.checkReadError(err)
+		w.server.checkReadError(err)
 	}
 	if err != nil || isCanceled {
 		w.closeStream()
@@ -131,8 +130,8 @@ func (w *watcher) checkEvents(events []*mvccpb.Event, lastRevision int64) {
 		actual = append(actual, [2]version{importVersion(event.GetKv()), importVersion(event.GetPrevKv())})
 	}
 	if !slices.Equal(actual, expected) || w.nextRevision != lastRevision+1 {
-		w.cluster.reportViolation("watch on member %d delivered %v up to revision %d, expected %v up to %d",
-			w.process.member.id, actual, lastRevision, expected, w.nextRevision-1)
+		w.cluster.reportViolation("watch on %v delivered %v up to revision %d, expected %v up to %d",
+			w.server, actual, lastRevision, expected, w.nextRevision-1)
 	}
 	w.cluster.counts["watch event"] += len(events)
 	h.observedRevision = max(h.observedRevision, lastRevision)

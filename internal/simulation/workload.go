@@ -147,10 +147,10 @@ func (w *workload) proposeTxn(p *process, request *pb.TxnRequest, handleResponse
 	}, refuse)
 }
 
-func (w *workload) checkRevision(p *process, revision, minRevision int64) (isValid bool) {
+func (w *workload) checkRevision(p server, revision, minRevision int64) (isValid bool) {
 	h := &w.cluster.history
 	if revision < minRevision || revision > h.getRevision() {
-		w.cluster.reportViolation("stale answer: member %d is at revision %d, expected %d to %d", p.member.id, revision, minRevision, h.getRevision())
+		w.cluster.reportViolation("stale answer: %v is at revision %d, expected %d to %d", p, revision, minRevision, h.getRevision())
 		return false
 	}
 	h.observedRevision = max(h.observedRevision, revision)
@@ -227,7 +227,7 @@ func (w *workload) readCurrent(p *process, onSuccess func()) {
 			return
 		}
 		p.schedule(0, func() {
-			if revision := w.readKeys(p, 0); revision != 0 && w.checkRevision(p, revision, minRevision) && onSuccess != nil {
+			if revision := w.readKeys(p, "", 0); revision != 0 && w.checkRevision(p, revision, minRevision) && onSuccess != nil {
 				onSuccess()
 			}
 		})
@@ -237,13 +237,13 @@ func (w *workload) readCurrent(p *process, onSuccess func()) {
 func (w *workload) readPast(p *process) {
 	store := p.replica.GetStore()
 	lowestRevision := max(1, int64(store.GetOldestRevision())-3)
-	w.readKeys(p, lowestRevision+w.cluster.random.Int64N(int64(store.GetRevision())-lowestRevision+1))
+	w.readKeys(p, "", lowestRevision+w.cluster.random.Int64N(int64(store.GetRevision())-lowestRevision+1))
 }
 
 // readKeys reads at revision, or at the current one if that is zero. It returns the revision read, or zero.
-func (w *workload) readKeys(p *process, revision int64) int64 {
-	c := w.cluster
-	response, err := p.replica.GetStore().Range(&pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Revision: revision})
+func (w *workload) readKeys(p server, prefix string, revision int64) int64 {
+	c, keys := w.cluster, newPrefixRange(prefix)
+	response, err := p.getStore().Range(&pb.RangeRequest{Key: keys.Start, RangeEnd: keys.End, Revision: revision})
 	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
 		c.history.checkCompacted(revision)
 		return 0
@@ -259,8 +259,9 @@ func (w *workload) readKeys(p *process, revision int64) int64 {
 	for _, keyValue := range response.GetKvs() {
 		actual = append(actual, importVersion(keyValue))
 	}
-	if expected := c.history.listVersions(revision); !slices.Equal(actual, expected) || response.GetCount() != int64(len(expected)) {
-		c.reportViolation("member %d read %v at revision %d, expected %v", p.member.id, actual, revision, expected)
+	expected := slices.DeleteFunc(c.history.listVersions(revision), func(v version) bool { return !strings.HasPrefix(v.key, prefix) })
+	if !slices.Equal(actual, expected) || response.GetCount() != int64(len(expected)) {
+		c.reportViolation("%v read %v at revision %d, expected %v", p, actual, revision, expected)
 	}
 	c.counts["read"]++
 	return revision
