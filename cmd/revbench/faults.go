@@ -27,6 +27,7 @@ func newFaultsCommand() *cobra.Command {
 	flags.SortFlags = false
 	addTargetFlags(flags, &config.Target)
 	flags.StringSliceVar(&config.FaultNames, "faults", nil, "any of "+strings.Join(fault.GetFaultNames(), ", ")+" (default: all; for etcd, those that keep the disk)")
+	flags.IntVar(&config.ProxyCount, "proxies", 0, "proxies, in chains of three, through which all clients connect")
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "duration of the load")
 	flags.IntVar(&config.Rate, "rate", 1000, "writes per second of the background load")
 	flags.StringVar(&config.Load.Workload, "workload", load.StormMixed, "background load: one of "+strings.Join(load.Workloads, ", "))

@@ -30,8 +30,10 @@ type round struct {
 	members []member // In random order; in half of the rounds the leader is first.
 	// faulted is a random minority of members, and others is the rest.
 	faulted, others []member
-	duration        time.Duration
-	isVariant       bool // Selects between the two forms that some faults have.
+	// faultedProxies are some or all of the proxies.
+	faultedProxies []proxy
+	duration       time.Duration
+	isVariant      bool // Selects between the two forms that some faults have.
 }
 
 type faultKind struct {
@@ -55,16 +57,16 @@ var faultKinds = []faultKind{
 
 // GetFaultNames lists the faults that Run can inject.
 func GetFaultNames() (names []string) {
-	for _, kind := range faultKinds {
+	for _, kind := range slices.Concat(faultKinds, proxyFaultKinds) {
 		names = append(names, kind.name)
 	}
 	return names
 }
 
-func applyToAll(members []member, action func(member) error) error {
+func applyToAll[Server any](servers []Server, action func(Server) error) error {
 	var group errgroup.Group
-	for _, member := range members {
-		group.Go(func() error { return action(member) })
+	for _, server := range servers {
+		group.Go(func() error { return action(server) })
 	}
 	return group.Wait()
 }
@@ -137,6 +139,7 @@ func startMember(m member) error { return m.Start() }
 type injector struct {
 	target  *target.Target
 	network *network
+	proxies []proxy
 	kinds   []faultKind
 	random  *rand.Rand
 	epoch   time.Time
@@ -175,6 +178,11 @@ func (i *injector) newRound(ctx context.Context) (*round, error) {
 		index := slices.Index(r.members, leader)
 		r.members[0], r.members[index] = leader, r.members[0]
 	}
+	if len(i.proxies) > 0 {
+		for _, index := range i.random.Perm(len(i.proxies))[i.random.IntN(len(i.proxies)):] {
+			r.faultedProxies = append(r.faultedProxies, i.proxies[index])
+		}
+	}
 	return r, nil
 }
 
@@ -190,24 +198,38 @@ func (i *injector) runRound(ctx context.Context, kind faultKind) (Injection, err
 		injection.Members = append(injection.Members, m.Name)
 	}
 	injection.FaultedCount = len(r.faulted)
-	i.logger.Info("injecting", "fault", kind.name, "members", injection.Members, "faulted", len(r.faulted), "variant", r.isVariant, "duration", r.duration.Round(time.Millisecond))
+	if isProxyFault(kind.name) {
+		injection.Members, injection.FaultedCount = nil, len(r.faultedProxies)
+		for _, faulted := range r.faultedProxies {
+			injection.Members = append(injection.Members, faulted.Name)
+		}
+	}
+	i.logger.Info("injecting", "fault", kind.name, "members", injection.Members, "faulted", injection.FaultedCount, "variant", r.isVariant, "duration", r.duration.Round(time.Millisecond))
 	if err := errors.Join(kind.inject(r), r.waitForDuration()); err != nil {
 		return injection, err
 	}
 	healTime := time.Now()
 	i.network.unblockLinks()
-	err = applyToAll(r.members, func(m member) (err error) {
-		if m.GetProcess() == nil {
-			err = m.Start()
-		} else {
-			err = m.Resume()
-		}
-		if err != nil {
-			return err
-		}
-		// Readiness includes the vote, without which the next fault could exceed a minority.
-		return m.WaitUntilReady(ctx)
-	})
+	for _, healed := range i.proxies {
+		healed.link.Heal()
+	}
+	err = applyToAll(r.members, func(m member) error { return recoverServer(ctx, &m.Server) })
+	if err == nil {
+		err = applyToAll(i.proxies, func(p proxy) error { return recoverServer(ctx, &p.Server) })
+	}
 	injection.RecoveryTime = time.Since(healTime)
 	return injection, err
+}
+
+func recoverServer(ctx context.Context, server *localcluster.Server) (err error) {
+	if server.GetProcess() == nil {
+		err = server.Start()
+	} else {
+		err = server.Resume()
+	}
+	if err != nil {
+		return err
+	}
+	// A member's readiness includes the vote, without which the next fault could exceed a minority.
+	return server.WaitUntilReady(ctx)
 }

@@ -31,6 +31,8 @@ type Config struct {
 	Duration time.Duration
 	// FaultNames default to all that the server is meant to survive. Running endpoints get none.
 	FaultNames []string
+	// ProxyCount, if not zero, makes all clients connect to that many proxies.
+	ProxyCount int
 }
 
 func (c *Config) validate() error {
@@ -48,7 +50,7 @@ func (c *Config) validate() error {
 	case isLocal && runtime.GOOS != "linux":
 		return errors.New("injecting faults needs Linux")
 	}
-	return errors.Join(c.Load.Validate(), load.Step{Rate: c.Rate, Duration: c.Duration}.Validate())
+	return errors.Join(c.validateProxies(), c.Load.Validate(), load.Step{Rate: c.Rate, Duration: c.Duration}.Validate())
 }
 
 // Run records a history under faults and checks it. The record is returned even with an error,
@@ -71,12 +73,23 @@ func Run(ctx context.Context, config Config) (_ *Record, err error) {
 		err = errors.Join(err, cluster.Close())
 	}()
 	config.Load.Endpoints, config.Load.TLS, config.Load.CompactInterval = cluster.Endpoints, cluster.TLS, 0
+	if config.ProxyCount > 0 && cluster.IsEtcd {
+		return nil, errors.New("--proxies needs a revstore cluster")
+	}
+	proxies, err := startProxies(ctx, cluster.Cluster, config.ProxyCount)
+	defer closeProxyLinks(proxies)
+	if err != nil {
+		return nil, err
+	}
+	if len(proxies) > 0 {
+		config.Load.Endpoints = listProxyEndpoints(proxies)
+	}
 	session, err := load.Open(ctx, config.Load)
 	if err != nil {
 		return nil, err
 	}
 	defer session.Close()
-	r := &run{config: config, target: cluster, network: network, session: session}
+	r := &run{config: config, target: cluster, network: network, proxies: proxies, session: session}
 	defer r.close()
 	if err := r.startClients(ctx); err != nil {
 		return nil, err
@@ -98,6 +111,7 @@ type run struct {
 	config  Config
 	target  *target.Target
 	network *network
+	proxies []proxy
 	session *load.Session
 
 	balanced    node // Connected to all endpoints.
@@ -116,10 +130,10 @@ func (r *run) startClients(ctx context.Context) (err error) {
 	r.watchCtx, r.stopWatches = context.WithCancel(ctx)
 	r.epoch = time.Now()
 	r.prefix = fmt.Sprintf("%s/faults/%d/", r.config.Load.GetPrefix(), r.epoch.UnixNano())
-	if r.balanced, err = r.newNode(r.target.Endpoints...); err != nil {
+	if r.balanced, err = r.newNode(r.config.Load.Endpoints...); err != nil {
 		return err
 	}
-	for _, endpoint := range r.target.Endpoints {
+	for _, endpoint := range r.config.Load.Endpoints {
 		node, err := r.newNode(endpoint)
 		if err != nil {
 			return err
@@ -218,13 +232,13 @@ func (r *run) runLoad(ctx context.Context) error {
 
 func (r *run) injectFaults(ctx context.Context) (err error) {
 	r.network.setMembers(r.target.Cluster.GetMembers())
-	kinds := slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool {
+	kinds := slices.DeleteFunc(slices.Concat(faultKinds, proxyFaultKinds), func(kind faultKind) bool {
 		if len(r.config.FaultNames) > 0 {
 			return !slices.Contains(r.config.FaultNames, kind.name)
 		}
-		return kind.losesDisk && r.target.IsEtcd
+		return kind.losesDisk && r.target.IsEtcd || isProxyFault(kind.name) && len(r.proxies) == 0
 	})
-	injector := injector{r.target, r.network, kinds, r.newRandom(0), r.epoch, r.config.Load.Logger}
+	injector := injector{r.target, r.network, r.proxies, kinds, r.newRandom(0), r.epoch, r.config.Load.Logger}
 	r.record.Injections, err = injector.runRounds(ctx, time.Now().Add(r.config.Duration))
 	return err
 }

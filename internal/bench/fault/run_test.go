@@ -22,9 +22,11 @@ func TestGuaranteesHoldUnderFaults(t *testing.T) {
 	binary := clustertest.BuildProgram(t, "revstore")
 	var subtests sync.WaitGroup // They mostly sleep, so the limit of t.Parallel would only slow them.
 	defer subtests.Wait()
+	proxyCounts := map[string]int{"proxies": 3}
 	for name, faultNames := range map[string][]string{
 		"processes":         {"kill", "kill-all", "stop", "pause"},
 		"network and disks": {"partition", "wipe", "rollback-in-quorum"},
+		"proxies":           {"kill", "proxy-wipe", "proxy-pause", "proxy-partition"},
 	} {
 		subtests.Go(func() {
 			t.Run(name, func(t *testing.T) {
@@ -38,7 +40,7 @@ func TestGuaranteesHoldUnderFaults(t *testing.T) {
 						Prefix: "/test", Seed: 1, ListInterval: 5 * time.Second, LeaseTTL: time.Hour,
 						RequestTimeout: 15 * time.Second, MaxInFlight: 10000, Logger: logger,
 					},
-					Rate: 50, Duration: time.Second, FaultNames: faultNames,
+					Rate: 50, Duration: time.Second, FaultNames: faultNames, ProxyCount: proxyCounts[name],
 				})
 				require.NoError(t, err)
 				require.GreaterOrEqual(t, len(record.Injections), len(faultNames))
