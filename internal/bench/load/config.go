@@ -29,6 +29,8 @@ const (
 const (
 	maxObjectCount     = 200_000_000 // 8 GB of generator state.
 	maxConnectionCount = 100_000
+	// ratePerPollLoop keeps a loop, which reads the responses and events of that many writes, near half a core.
+	ratePerPollLoop = 10_000
 )
 
 // The clients, through which the measured writes and streams go.
@@ -65,6 +67,7 @@ type Config struct {
 	LeaseTTL        time.Duration
 	RequestTimeout  time.Duration
 	MaxInFlight     int
+	PeakRate        int // The highest rate that steps are expected to have, for which the readers are sized.
 	Logger          *slog.Logger
 	// SampleUsage, if set, returns the resource use since its previous call.
 	SampleUsage func() result.Usage
@@ -118,7 +121,7 @@ func (c *Config) countPollLoops() int {
 	if c.Workload == Broadcast {
 		return max(1, runtime.NumCPU()/3)
 	}
-	return max(1, runtime.NumCPU()/8)
+	return max(1, runtime.NumCPU()/8, min(runtime.NumCPU()/3, c.PeakRate/c.ShareCount/ratePerPollLoop))
 }
 
 // countOwned returns how many of totalCount items, dealt round-robin, belong to this share.

@@ -5,15 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/bench/rpc"
 )
 
 // caller sends the measured requests. rpc.Pool.StartCall documents the contract.
 type caller interface {
-	StartCall(method string, request proto.Message, handleEnd func(endpoint string, response []byte, err error)) error
+	StartCall(method string, request rpc.Message, handleEnd func(endpoint string, response []byte, err error)) error
 }
 
 func (s *Session) newPool(ctx context.Context, endpoints []string, connCount int, options rpc.Options) (*rpc.Pool, error) {

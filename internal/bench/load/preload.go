@@ -72,8 +72,8 @@ func (s *Session) preloadBatch(ctx context.Context, items []preloadItem) (create
 	for index, item := range items {
 		w := newPut(schedule{}, item.object, item.key)
 		defer writePool.Put(w)
-		w.put.Value, checksums[index] = dataset.AppendTrailer(item.appendBody(w.put.Value), item.key, 1, dataset.Trailer{})
-		puts[index] = w.request.Success[0]
+		w.value, checksums[index] = dataset.AppendTrailer(item.appendBody(w.value), item.key, 1, dataset.Trailer{})
+		puts[index] = newPutOperation(item.key, w.value, 0)
 	}
 	var response pb.TxnResponse
 	if err := s.control.Call(ctx, pb.KV_Txn_FullMethodName, newCompareAndSwap(items[0].key, 0, puts...), &response); err != nil {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/bench/result"
+	"github.com/voskar-cloud/revstore/internal/bench/rpc"
 )
 
 // startRead reads an acquired object and releases it. With useConflict, it does so through a
@@ -28,7 +29,8 @@ func (s *Session) startRead(at schedule, object *object, key []byte, useConflict
 		s.inFlightCount.Add(-1)
 	}
 	s.inFlightCount.Add(1)
-	if err := s.writers.StartCall(method, request, handleEnd); err != nil {
+	err := s.writers.StartCall(method, rpc.EncodeMessage(request), handleEnd)
+	if err != nil {
 		handleEnd("", nil, err)
 	}
 }

@@ -73,11 +73,11 @@ func (s *Session) newStockPool(clientCount int) (*stockPool, error) {
 }
 
 // StartCall implements caller for a Txn or a Range.
-func (p *stockPool) StartCall(_ string, request proto.Message, handleEnd func(endpoint string, response []byte, err error)) error {
+func (p *stockPool) StartCall(method string, request rpc.Message, handleEnd func(endpoint string, response []byte, err error)) error {
 	connection := p.clients[p.nextIndex.Add(1)%uint64(len(p.clients))]
 	go func() {
 		var server peer.Peer
-		encoded, err := p.sendRequest(clientv3.RetryKVClient(connection.Client), request, &server)
+		encoded, err := p.sendRequest(clientv3.RetryKVClient(connection.Client), method, request, &server)
 		endpoint := ""
 		if server.Addr != nil {
 			endpoint = p.endpoints[server.Addr.String()]
@@ -88,21 +88,31 @@ func (p *stockPool) StartCall(_ string, request proto.Message, handleEnd func(en
 }
 
 // sendRequest makes the call that clientv3.KV makes after it has built request.
-func (p *stockPool) sendRequest(remote pb.KVClient, request proto.Message, server *peer.Peer) (encoded []byte, err error) {
+func (p *stockPool) sendRequest(remote pb.KVClient, method string, request rpc.Message, server *peer.Peer) (encoded []byte, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), p.session.config.RequestTimeout)
 	defer cancel()
 	options := []grpc.CallOption{grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.Peer(server)}
 	var response proto.Message
-	switch request := request.(type) {
-	case *pb.TxnRequest:
-		response, err = remote.Txn(ctx, request, options...)
-	case *pb.RangeRequest:
-		response, err = remote.Range(ctx, request, options...)
+	if method == pb.KV_Txn_FullMethodName {
+		response, err = invokeMethod(ctx, remote.Txn, request, new(pb.TxnRequest), options)
+	} else {
+		response, err = invokeMethod(ctx, remote.Range, request, new(pb.RangeRequest), options)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return proto.Marshal(response)
+}
+
+func invokeMethod[Request, Response proto.Message](
+	ctx context.Context, method func(context.Context, Request, ...grpc.CallOption) (Response, error),
+	encoded rpc.Message, request Request, options []grpc.CallOption,
+) (proto.Message, error) {
+	err := proto.Unmarshal(encoded.GetContent(), request)
+	if err != nil {
+		return nil, err
+	}
+	return method(ctx, request, options...)
 }
 
 // followClient follows the stream through a client library, whose cost and resumption on another endpoint are part of

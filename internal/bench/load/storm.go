@@ -95,7 +95,7 @@ func (w *stormWorkload) tryStartWrite(at schedule, index int, random *rand.Rand)
 		}
 	}
 	update := newPut(at, object, key)
-	update.put.Value = w.appendBody(update.put.Value, uint64(index), object.version+1)
+	update.value = w.appendBody(update.value, uint64(index), object.version+1)
 	s.startWrite(update)
 	return true
 }
@@ -112,9 +112,9 @@ func (w *stormWorkload) startTransientWrite(at schedule, resource, percentile in
 	id := rand.Uint64()
 	created := &transientObject{key: s.keyspace.GetTransientKey(resource, id)}
 	create := newPut(at, &created.object, created.key)
-	create.put.Value = w.appendBody(create.put.Value, id, 1)
+	create.value = w.appendBody(create.value, id, 1)
 	if percentile < leasedCreatePercent {
-		create.put.Lease, create.isExpired = s.leases.getLease(), true
+		create.lease, create.isExpired = s.leases.getLease(), true
 	} else {
 		create.onApplied = func() {
 			w.mutex.Lock()

@@ -112,8 +112,9 @@ func (w *traceWorkload) tryStartWrite(at schedule, index int, _ *rand.Rand) bool
 	switch {
 	case !event.IsDelete():
 		next := newPut(at, object, replay.getKey(event))
-		if next.put.Value = append(next.put.Value, event.Value...); event.HasLease {
-			next.put.Lease = s.leases.getLease()
+		next.value = append(next.value, event.Value...)
+		if event.HasLease {
+			next.lease = s.leases.getLease()
 		}
 		s.startWrite(next)
 	case object.version > 0:

@@ -162,7 +162,7 @@ func (w *watcher) followEndpoint(ctx context.Context, endpoint string) error {
 	create.Key, create.RangeEnd = w.session.keyspace.GetRange(w.record.Resource)
 	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}
 	ended := make(chan error, 1)
-	stream, err := conn.OpenStream(pb.Watch_Watch_FullMethodName, request, func(encoded []byte) {
+	stream, err := conn.OpenStream(pb.Watch_Watch_FullMethodName, rpc.EncodeMessage(request), func(encoded []byte) {
 		if w.isStalled && w.isCreated.Load() {
 			<-ctx.Done()
 			conn.Close() // Before the reader reopens the window.
@@ -176,7 +176,7 @@ func (w *watcher) followEndpoint(ctx context.Context, endpoint string) error {
 		return err
 	}
 	w.setProgressRequester(func() {
-		stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
+		stream.Send(rpc.EncodeMessage(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}))
 	})
 	return <-ended
 }

@@ -26,13 +26,14 @@ type write struct {
 	schedule
 	object    *object
 	key       []byte
+	value     []byte // The workload appends the body, and startWrite the trailer.
+	lease     int64
 	isDelete  bool
 	isExpired bool   // The key will be deleted by its lease before the run ends.
 	onApplied func() // Optional.
 
 	session        *Session
-	request        *pb.TxnRequest
-	put            *pb.PutRequest // Part of request. The workload sets Value, without the trailer, and Lease.
+	request        rpc.Message
 	checksum       uint64
 	revisionBefore int64 // The highest acknowledged revision when the write began.
 	isRetry        bool  // An earlier attempt has an unknown outcome.
@@ -40,57 +41,29 @@ type write struct {
 
 // writePool recycles value buffers and request messages. Fresh memory costs page faults, which
 // dominated the cost of a write.
-var writePool = sync.Pool{New: func() any {
-	operation := newPutOperation(nil, nil, 0)
-	return &write{request: newCompareAndSwap(nil, 0, operation), put: operation.GetRequestPut()}
-}}
+var writePool = sync.Pool{New: func() any { return new(write) }}
 
 func newPut(at schedule, object *object, key []byte) *write {
 	w := writePool.Get().(*write)
-	*w = write{schedule: at, object: object, key: key, request: w.request, put: w.put}
-	w.put.Value, w.put.Lease = w.put.Value[:0], 0
-	w.put.Key, w.request.Compare[0].Key, w.request.Failure[0].GetRequestRange().Key = key, key, key
-	w.request.Compare[0].TargetUnion.(*pb.Compare_ModRevision).ModRevision = object.modRevision
+	*w = write{schedule: at, object: object, key: key, request: w.request, value: w.value[:0]}
 	return w
 }
 
 func newDelete(at schedule, object *object, key []byte) *write {
-	return &write{schedule: at, object: object, key: key, isDelete: true, request: newCompareAndSwap(key, object.modRevision, newDeleteOperation(key, nil))}
-}
-
-func newRangeOperation(key []byte) *pb.RequestOp {
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}
-}
-
-func newPutOperation(key, value []byte, lease int64) *pb.RequestOp {
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value, Lease: lease}}}
-}
-
-func newDeleteOperation(key, rangeEnd []byte) *pb.RequestOp {
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key, RangeEnd: rangeEnd}}}
-}
-
-// newCompareAndSwap returns the Txn that kube-apiserver sends to change a key.
-func newCompareAndSwap(key []byte, modRevision int64, operations ...*pb.RequestOp) *pb.TxnRequest {
-	return &pb.TxnRequest{
-		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: modRevision}}},
-		Success: operations,
-		Failure: []*pb.RequestOp{newRangeOperation(key)},
-	}
-}
-
-// getOnlyResponse returns the response of a Txn with one operation, or nil.
-func getOnlyResponse(response *pb.TxnResponse) *pb.ResponseOp {
-	if len(response.Responses) != 1 {
-		return nil
-	}
-	return response.Responses[0]
+	w := newPut(at, object, key)
+	w.isDelete = true
+	return w
 }
 
 func (s *Session) startWrite(w *write) {
-	if !w.isDelete {
+	if w.isDelete {
+		w.request = rpc.EncodeMessage(newCompareAndSwap(w.key, w.object.modRevision, newDeleteOperation(w.key, nil)))
+	} else {
 		trailer := dataset.Trailer{ScheduledTime: w.time, Share: uint16(s.config.ShareIndex), PreviousHash: w.object.hash}
-		w.put.Value, w.checksum = dataset.AppendTrailer(w.put.Value, w.key, w.object.version+1, trailer)
+		w.value, w.checksum = dataset.AppendTrailer(w.value, w.key, w.object.version+1, trailer)
+		w.request = rpc.BuildMessage(w.request, func(buffer []byte) []byte {
+			return appendGuardedPut(buffer, w.key, w.value, w.object.modRevision, w.lease)
+		})
 	}
 	w.session, w.revisionBefore = s, s.acknowledgedRevision.Load()
 	s.inFlightCount.Add(1)
@@ -106,9 +79,7 @@ func (w *write) sendRequest() {
 func (w *write) finishWrite() {
 	w.object.release()
 	w.session.inFlightCount.Add(-1)
-	if !w.isDelete {
-		writePool.Put(w)
-	}
+	writePool.Put(w)
 }
 
 func (w *write) handleEnd(endpoint string, encoded []byte, err error) {
@@ -116,11 +87,8 @@ func (w *write) handleEnd(endpoint string, encoded []byte, err error) {
 		w.handleError(endpoint, err)
 		return
 	}
-	s, response := w.session, new(pb.TxnResponse)
-	endTime := s.getElapsed()
-	if err = proto.Unmarshal(encoded, response); err == nil {
-		err = w.applyResponse(response)
-	}
+	s, endTime := w.session, w.session.getElapsed()
+	err = w.applyResponse(encoded)
 	if err != nil {
 		s.fail(fmt.Errorf("write to %s: %w", endpoint, err))
 		return
@@ -154,21 +122,29 @@ func (w *write) handleError(endpoint string, err error) {
 	}
 }
 
-func (w *write) applyResponse(response *pb.TxnResponse) error {
-	revision, err := w.getAppliedRevision(response)
-	if err != nil {
-		return err
+func (w *write) applyResponse(encoded []byte) error {
+	revision, hasSucceeded := decodePutResponse(encoded)
+	if w.isDelete || !hasSucceeded {
+		response := new(pb.TxnResponse)
+		err := proto.Unmarshal(encoded, response)
+		if err == nil {
+			revision, err = w.getAppliedRevision(response)
+		}
+		if err != nil {
+			return err
+		}
+		hasSucceeded = response.Succeeded
 	}
 	if revision <= w.revisionBefore {
 		return result.NewWrongAnswer("write of key %q got revision %d after revision %d was acknowledged", w.key, revision, w.revisionBefore)
 	}
 	if w.isDelete {
 		// After a retry, revision may be later than the delete's, which no stream would then reach.
-		w.session.recordApplied(w.key, getDeleteDigest(w.key, w.object.hash), revision, response.Succeeded)
+		w.session.recordApplied(w.key, getDeleteDigest(w.key, w.object.hash), revision, hasSucceeded)
 		w.object.objectVersion = objectVersion{}
 		return nil
 	}
-	w.object.objectVersion = w.object.getSuccessor(revision, w.checksum, w.put.Lease)
+	w.object.objectVersion = w.object.getSuccessor(revision, w.checksum, w.lease)
 	digest := result.Digest{EventCount: 1, Content: w.object.hash}
 	if w.isExpired {
 		digest.Add(getDeleteDigest(w.key, w.object.hash))
@@ -193,7 +169,7 @@ func (w *write) getAppliedRevision(response *pb.TxnResponse) (int64, error) {
 		return 0, err
 	case w.isRetry && w.isDelete && actual.version == 0:
 		return response.Header.GetRevision(), nil
-	case w.isRetry && !w.isDelete && actual == w.object.getSuccessor(actual.modRevision, w.checksum, w.put.Lease):
+	case w.isRetry && !w.isDelete && actual == w.object.getSuccessor(actual.modRevision, w.checksum, w.lease):
 		return actual.modRevision, nil
 	}
 	return 0, result.NewWrongAnswer("Txn on key %q failed: the key is %+v, but %+v was acknowledged", w.key, actual, w.object.objectVersion)

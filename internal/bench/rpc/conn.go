@@ -1,10 +1,9 @@
 package rpc
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/tls"
-	"encoding/binary"
-	"fmt"
 	"math"
 	"net"
 	"sync"
@@ -12,14 +11,13 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 )
 
 const (
 	messagePrefixBytes = 5
+	frameHeaderBytes   = 9
 	maxFrameBytes      = 16 << 10
 	initialWindowBytes = 65535
 	connWindowBytes    = 1 << 30
@@ -44,7 +42,8 @@ type Conn struct {
 	endpoint  string
 	options   Options
 	socket    *socket
-	transport net.Conn // The socket, or TLS on top of it.
+	transport net.Conn      // The socket, or TLS on top of it.
+	input     *bufio.Reader // Of transport. It holds at least one frame.
 	framer    *http2.Framer
 	hasInput  atomic.Bool   // A frame arrived since the last keepalive check.
 	closed    chan struct{} // Closed when the reader goroutine has failed all calls.
@@ -52,9 +51,7 @@ type Conn struct {
 
 	mutex            sync.Mutex // Guards the fields below and the write side of framer.
 	output           bytes.Buffer
-	headerBlock      bytes.Buffer
-	headerEncoder    *hpack.Encoder
-	scratch          []byte
+	headers          headerEncoder
 	streams          map[uint32]*Stream
 	blockedStreams   []*Stream // Streams with unsent bytes, oldest first.
 	nextStreamID     uint32
@@ -87,87 +84,55 @@ type Stream struct {
 func (c *Conn) Close() { _ = c.socket.Close() }
 
 // StartCall sends a unary request. Unless it returns an error, handleEnd is called exactly once. consume may be nil.
-func (c *Conn) StartCall(method string, request proto.Message, consume Consumer, handleEnd func(response []byte, err error)) error {
+func (c *Conn) StartCall(method string, request Message, consume Consumer, handleEnd func(response []byte, err error)) error {
 	return c.startStream(&Stream{deadline: time.Now().Add(c.options.Timeout), consume: consume, handleEnd: handleEnd}, method, request)
 }
 
 // OpenStream starts a bidirectional call that requires a leader, and sends its first request.
 // Unless it returns an error, handleEnd is called exactly once, after the last handleMessage.
-func (c *Conn) OpenStream(method string, request proto.Message, handleMessage func([]byte), handleEnd func(error)) (*Stream, error) {
+func (c *Conn) OpenStream(method string, request Message, handleMessage func([]byte), handleEnd func(error)) (*Stream, error) {
 	stream := &Stream{handleMessage: handleMessage, handleEnd: func(_ []byte, err error) { handleEnd(err) }}
 	return stream, c.startStream(stream, method, request)
 }
 
 // Send sends a further request. It does nothing if the stream has ended.
-func (s *Stream) Send(request proto.Message) {
+func (s *Stream) Send(request Message) {
 	c := s.conn
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.streams[s.id] == s && c.encodeMessage(request) == nil {
-		c.sendMessage(s)
+	if c.streams[s.id] == s {
+		c.sendMessage(s, request)
 	}
 }
 
-func (c *Conn) startStream(stream *Stream, method string, request proto.Message) error {
+func (c *Conn) startStream(stream *Stream, method string, request Message) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isDraining || uint32(len(c.streams)) >= c.maxStreamCount {
 		return ErrNotSent
-	}
-	if err := c.encodeMessage(request); err != nil {
-		return err
 	}
 	stream.conn, stream.id, stream.sendWindow = c, c.nextStreamID, c.streamSendWindow
 	c.streams[stream.id] = stream
 	if c.nextStreamID += 2; c.nextStreamID >= math.MaxInt32 {
 		c.startDraining()
 	}
-	scheme := "http"
-	if c.options.TLS != nil {
-		scheme = "https"
-	}
-	c.headerBlock.Reset()
-	for _, field := range [...][2]string{
-		{":method", "POST"},
-		{":scheme", scheme},
-		{":path", method},
-		{":authority", GetAddress(c.endpoint)},
-		{"content-type", "application/grpc"},
-		{"te", "trailers"},
-	} {
-		_ = c.headerEncoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
-	}
-	if c.options.AcceptsGzip {
-		_ = c.headerEncoder.WriteField(hpack.HeaderField{Name: "grpc-accept-encoding", Value: "gzip"})
-	}
-	if !stream.isUnary() {
-		_ = c.headerEncoder.WriteField(hpack.HeaderField{Name: "hasleader", Value: "true"})
-	}
-	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: stream.id, BlockFragment: c.headerBlock.Bytes(), EndHeaders: true})
-	c.sendMessage(stream)
+	block := c.headers.encodeHeaders(method, !stream.isUnary())
+	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: stream.id, BlockFragment: block, EndHeaders: true})
+	c.sendMessage(stream, request)
 	return nil
 }
 
 func (s *Stream) isUnary() bool { return s.handleMessage == nil }
 
-// encodeMessage leaves the length-prefixed message in c.scratch. The caller holds c.mutex.
-func (c *Conn) encodeMessage(message proto.Message) (err error) {
-	c.scratch, err = proto.MarshalOptions{}.MarshalAppend(append(c.scratch[:0], 0, 0, 0, 0, 0), message)
-	if err != nil {
-		return fmt.Errorf("encode request: %w", err)
+// sendMessage queues what flow control holds back. The caller holds c.mutex.
+func (c *Conn) sendMessage(stream *Stream, message Message) {
+	if len(stream.unsent) == 0 {
+		message = c.writeData(stream, message)
+		if len(message) > 0 {
+			c.blockedStreams = append(c.blockedStreams, stream)
+		}
 	}
-	binary.BigEndian.PutUint32(c.scratch[1:], uint32(len(c.scratch)-messagePrefixBytes))
-	return nil
-}
-
-// sendMessage sends c.scratch, and queues what flow control holds back. The caller holds c.mutex.
-func (c *Conn) sendMessage(stream *Stream) {
-	if len(stream.unsent) > 0 {
-		stream.unsent = append(stream.unsent, c.scratch...)
-	} else if rest := c.writeData(stream, c.scratch); len(rest) > 0 {
-		stream.unsent = bytes.Clone(rest)
-		c.blockedStreams = append(c.blockedStreams, stream)
-	}
+	stream.unsent = append(stream.unsent, message...)
 	c.flushFrames()
 }
 

@@ -64,15 +64,17 @@ func newConn(endpoint string, socket *socket, options Options) *Conn {
 		streams: map[uint32]*Stream{}, nextStreamID: 1, maxStreamCount: math.MaxUint32,
 		sendWindow: initialWindowBytes, streamSendWindow: initialWindowBytes,
 	}
-	readBufferBytes := min(maxReadBufferBytes, options.WindowBytes/4)
+	c.headers = headerEncoder{scheme: "http", authority: GetAddress(endpoint), acceptsGzip: options.AcceptsGzip, encoder: hpack.NewEncoder(&c.headers.block)}
+	readBufferBytes := max(min(maxReadBufferBytes, options.WindowBytes/4), frameHeaderBytes+maxFrameBytes)
 	if options.TLS != nil {
+		c.headers.scheme = "https"
 		config := options.TLS.Clone()
 		config.NextProtos = []string{http2.NextProtoTLS}
 		config.ServerName, _, _ = net.SplitHostPort(GetAddress(endpoint))
 		c.transport = tls.Client(bufferedConn{socket, bufio.NewReaderSize(socket, readBufferBytes)}, config)
 	}
-	c.headerEncoder = hpack.NewEncoder(&c.headerBlock)
-	c.framer = http2.NewFramer(&c.output, bufio.NewReaderSize(c.transport, readBufferBytes))
+	c.input = bufio.NewReaderSize(c.transport, readBufferBytes)
+	c.framer = http2.NewFramer(&c.output, c.input)
 	c.framer.SetReuseFrames()
 	c.framer.SetMaxReadFrameSize(maxFrameBytes)
 	return c

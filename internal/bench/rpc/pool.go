@@ -88,14 +88,14 @@ func maintainConn(ctx context.Context, slot *atomic.Pointer[Conn], endpoints []s
 // StartCall sends a unary request on the next ready connection, and on further ones while servers
 // refuse it unprocessed or are unavailable for a Range. Unless it returns an error, handleEnd is called
 // exactly once; request must stay unchanged until then.
-func (p *Pool) StartCall(method string, request proto.Message, handleEnd func(endpoint string, response []byte, err error)) error {
+func (p *Pool) StartCall(method string, request Message, handleEnd func(endpoint string, response []byte, err error)) error {
 	return p.startFirstAttempt(call{method: method, request: request, handleEnd: handleEnd})
 }
 
 // call holds what the attempts of a unary call share.
 type call struct {
 	method      string
-	request     proto.Message
+	request     Message
 	newConsumer func() Consumer // Optional.
 	handleEnd   func(endpoint string, response []byte, err error)
 }
@@ -158,11 +158,12 @@ func (p *Pool) CallWithConsumer(ctx context.Context, method string, request prot
 		response []byte
 		err      error
 	}
+	encoded := EncodeMessage(request)
 	for deadline := time.Now().Add(RetryTimeout); ; {
 		outcomes := make(chan outcome, 1)
 		// A unary response has its own buffer, so it stays valid after the callback.
 		handleEnd := func(_ string, response []byte, err error) { outcomes <- outcome{response, err} }
-		err := p.startFirstAttempt(call{method: method, request: request, newConsumer: newConsumer, handleEnd: handleEnd})
+		err := p.startFirstAttempt(call{method: method, request: encoded, newConsumer: newConsumer, handleEnd: handleEnd})
 		if err == nil {
 			select {
 			case <-ctx.Done():

@@ -3,6 +3,7 @@ package rpc
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"net/url"
 	"slices"
 	"strconv"
@@ -51,15 +52,34 @@ func (r *frameReader) readFrames() {
 	close(r.closed)
 }
 
+// readFrame handles an unpadded DATA frame in the read buffer, from which the framer would copy it.
 func (r *frameReader) readFrame() error {
-	frame, err := r.framer.ReadFrame()
+	header, err := r.input.Peek(frameHeaderBytes)
 	if err != nil {
 		return err
 	}
 	r.hasInput.Store(true)
+	payloadBytes, streamID := int(binary.BigEndian.Uint32(header)>>8), binary.BigEndian.Uint32(header[5:])&math.MaxInt32
+	if http2.FrameType(header[3]) != http2.FrameData || http2.Flags(header[4]).Has(http2.FlagDataPadded) || payloadBytes > maxFrameBytes {
+		return r.readOtherFrame()
+	}
+	frame, err := r.input.Peek(frameHeaderBytes + payloadBytes)
+	if err != nil {
+		return err
+	}
+	r.handleData(streamID, payloadBytes, frame[frameHeaderBytes:])
+	_, err = r.input.Discard(len(frame))
+	return err
+}
+
+func (r *frameReader) readOtherFrame() error {
+	frame, err := r.framer.ReadFrame()
+	if err != nil {
+		return err
+	}
 	switch frame := frame.(type) {
 	case *http2.DataFrame:
-		r.handleData(frame)
+		r.handleData(frame.StreamID, int(frame.Length), frame.Data())
 	case *http2.HeadersFrame:
 		r.isTrailer, r.statusCode, r.statusMessage = frame.StreamEnded(), "", ""
 		return r.handleHeaders(frame.StreamID, frame.HeaderBlockFragment(), frame.HeadersEnded())
@@ -118,24 +138,24 @@ func (r *frameReader) applySettings(frame *http2.SettingsFrame) {
 		r.maxStreamCount = value
 	}
 	if value, isSet := frame.Value(http2.SettingHeaderTableSize); isSet {
-		r.headerEncoder.SetMaxDynamicTableSize(value)
+		r.headers.setTableSize(value)
 	}
 	_ = r.framer.WriteSettingsAck()
 }
 
-func (r *frameReader) handleData(frame *http2.DataFrame) {
+func (r *frameReader) handleData(streamID uint32, payloadBytes int, data []byte) {
 	r.mutex.Lock()
-	stream := r.streams[frame.StreamID]
-	r.acknowledgeBytes(0, &r.unacknowledgedBytes, int(frame.Length), connWindowBytes)
+	stream := r.streams[streamID]
+	r.acknowledgeBytes(0, &r.unacknowledgedBytes, payloadBytes, connWindowBytes)
 	if stream != nil {
-		r.acknowledgeBytes(stream.id, &stream.unacknowledgedBytes, int(frame.Length), r.options.WindowBytes)
+		r.acknowledgeBytes(stream.id, &stream.unacknowledgedBytes, payloadBytes, r.options.WindowBytes)
 	}
 	r.flushFrames()
 	r.mutex.Unlock()
 	if stream == nil {
 		return
 	}
-	err := stream.receiveData(frame.Data())
+	err := stream.receiveData(data)
 	if err != nil {
 		r.failStreams(err, func(other *Stream) bool { return other == stream })
 	}

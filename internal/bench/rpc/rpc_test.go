@@ -159,14 +159,14 @@ func TestStreamDeliversMessagesAndStatus(t *testing.T) {
 		}
 		ended := make(chan error, 1)
 		request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: sizes}}}
-		stream, err := conn.OpenStream(pb.Watch_Watch_FullMethodName, request, func(message []byte) {
+		stream, err := conn.OpenStream(pb.Watch_Watch_FullMethodName, rpc.EncodeMessage(request), func(message []byte) {
 			var response pb.WatchResponse
 			if proto.Unmarshal(message, &response) == nil {
 				actual = append(actual, len(response.CancelReason))
 			}
 		}, func(err error) { ended <- err })
 		require.NoError(t, err)
-		stream.Send(&pb.WatchRequest{})
+		stream.Send(rpc.EncodeMessage(&pb.WatchRequest{}))
 		require.ErrorIs(t, <-ended, rpctypes.ErrGRPCNoLeader)
 		require.Equal(t, expected, actual)
 	})
@@ -177,7 +177,7 @@ func callOnce(t *testing.T, endpoint, key string, timeout time.Duration) error {
 	require.NoError(t, err)
 	defer conn.Close()
 	ended := make(chan error, 1)
-	require.NoError(t, conn.StartCall(pb.KV_Put_FullMethodName, &pb.PutRequest{Key: []byte(key)}, nil, func(_ []byte, err error) { ended <- err }))
+	require.NoError(t, conn.StartCall(pb.KV_Put_FullMethodName, rpc.EncodeMessage(&pb.PutRequest{Key: []byte(key)}), nil, func(_ []byte, err error) { ended <- err }))
 	return <-ended
 }
 
@@ -210,7 +210,7 @@ func TestPoolRepeatsUnprocessedCallOnAnotherEndpoint(t *testing.T) {
 	require.NoError(t, err)
 	ended := make(chan error)
 	for range 4 {
-		require.NoError(t, pool.StartCall(pb.KV_Put_FullMethodName, &pb.PutRequest{}, func(_ string, _ []byte, err error) { ended <- err }))
+		require.NoError(t, pool.StartCall(pb.KV_Put_FullMethodName, rpc.EncodeMessage(&pb.PutRequest{}), func(_ string, _ []byte, err error) { ended <- err }))
 		require.NoError(t, <-ended)
 	}
 }
@@ -228,7 +228,7 @@ func TestPoolRepeatsOnlyRangeAfterOtherUnavailableError(t *testing.T) {
 	} {
 		endpoints := make(chan string, 2)
 		for range 2 {
-			require.NoError(t, pool.StartCall(method, &pb.PutRequest{}, func(endpoint string, _ []byte, _ error) { endpoints <- endpoint }))
+			require.NoError(t, pool.StartCall(method, rpc.EncodeMessage(&pb.PutRequest{}), func(endpoint string, _ []byte, _ error) { endpoints <- endpoint }))
 		}
 		require.ElementsMatch(t, expected, []string{<-endpoints, <-endpoints}, method)
 	}
@@ -257,10 +257,10 @@ func TestStartCallDoesNotBlockOnPausedServer(t *testing.T) {
 	var ended sync.WaitGroup
 	for range callCount {
 		ended.Add(1)
-		require.NoError(t, conn.StartCall(pb.KV_Put_FullMethodName, &pb.PutRequest{Value: make([]byte, valueBytes)}, nil, func([]byte, error) { ended.Done() }))
+		require.NoError(t, conn.StartCall(pb.KV_Put_FullMethodName, rpc.EncodeMessage(&pb.PutRequest{Value: make([]byte, valueBytes)}), nil, func([]byte, error) { ended.Done() }))
 	}
 	close(resume)
 	require.EqualValues(t, callCount*valueBytes, <-receivedBytes)
 	ended.Wait()
-	require.ErrorIs(t, conn.StartCall(pb.KV_Put_FullMethodName, &pb.PutRequest{}, nil, nil), rpc.ErrNotSent)
+	require.ErrorIs(t, conn.StartCall(pb.KV_Put_FullMethodName, rpc.EncodeMessage(&pb.PutRequest{}), nil, nil), rpc.ErrNotSent)
 }

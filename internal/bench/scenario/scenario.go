@@ -56,7 +56,9 @@ type Script struct {
 	// pausesProxies makes the writers bypass the proxies.
 	pausesProxies bool
 	needsProxy    bool
-	run           func(*runner) error
+	// peakRateFactor is the highest multiple of the rate that the script is expected to reach.
+	peakRateFactor int
+	run            func(*runner) error
 }
 
 // FixedRates runs one step per rate.
@@ -73,7 +75,7 @@ var FixedRates = Script{IsDistributable: true, run: func(r *runner) error {
 }}
 
 // CapacitySearch finds the highest rate that is held, starting at the first rate.
-var CapacitySearch = Script{Name: "--search", run: func(r *runner) error {
+var CapacitySearch = Script{Name: "--search", peakRateFactor: 4, run: func(r *runner) error {
 	_, err := r.searchCapacity()
 	return err
 }}
@@ -97,7 +99,7 @@ var Scenarios = []Script{
 	{Name: "peak-failover", Description: "the leader is killed while the load is at the capacity", NeedsLocalCluster: true, run: (*runner).runPeakFailover},
 	{Name: "list", Description: "paged lists of all objects, at a current and a past revision", KeepsHistory: true, run: (*runner).runList},
 	{Name: "history", Description: "history of a key, read at a time, and restore (revstore only)", run: (*runner).runHistory},
-	{Name: "burst", Description: "one second at five times the rate", IsDistributable: true, run: (*runner).runBurst},
+	{Name: "burst", Description: "one second at five times the rate", IsDistributable: true, peakRateFactor: burstFactor, run: (*runner).runBurst},
 	{Name: "overload", Description: "twice the capacity, and the recovery from it", IsDistributable: true, run: (*runner).runOverload},
 }
 
@@ -110,6 +112,7 @@ func CombineScripts(scripts []Script) (combined Script) {
 		combined.KeepsHistory = combined.KeepsHistory || script.KeepsHistory
 		combined.IsDistributable = combined.IsDistributable && script.IsDistributable
 		combined.pausesProxies = combined.pausesProxies || script.pausesProxies
+		combined.peakRateFactor = max(combined.peakRateFactor, script.peakRateFactor)
 		combined.needsProxy = combined.needsProxy || script.needsProxy
 	}
 	combined.run = func(r *runner) error {
@@ -168,6 +171,7 @@ func (s Script) Validate(options Options, config *load.Config, cluster *target.C
 // Run runs the script on one share and returns its unverified record.
 func (s Script) Run(ctx context.Context, cluster *target.Target, config load.Config, options Options) (*result.Share, error) {
 	config.Endpoints, config.TLS, config.Routes = cluster.Endpoints, cluster.TLS, slices.Clone(cluster.Routes)
+	config.PeakRate = max(slices.Max(options.Rates)*max(s.peakRateFactor, 1), options.BacklogRate, options.Capacity)
 	config.SampleUsage = cluster.SampleUsage
 	if s.pausesProxies {
 		for index := range config.Routes {
