@@ -110,6 +110,7 @@ func runDevCluster(ctx context.Context, output io.Writer, directory string, layo
 	defer cancel()
 	cluster, err := localcluster.Start(startCtx, localcluster.Config{
 		Binary: binary, MemberCount: layout.NodeCount, Directory: directory, BasePort: layout.BasePort, ExtraFlags: serveFlags,
+		Environment: localcluster.DivideProcessors(layout.NodeCount),
 	})
 	if err == nil {
 		defer cluster.Close()

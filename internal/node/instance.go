@@ -151,7 +151,6 @@ func (n *node) getClientDelay(identity *bootstrap.Identity) time.Duration {
 
 // serveInstance returns when ctx ends, the replica stops, its id is outdated, or another cluster claims the member.
 func (n *node) serveInstance(ctx context.Context, current *instance, clientDelay time.Duration) (conflict *bootstrap.Conflict, runErr error) {
-	defer startProcessorLimiter()()
 	// The replica outlives ctx, because requests in flight need it.
 	runCtx, stopReplica := context.WithCancel(context.WithoutCancel(ctx))
 	serveCtx, stopServing := context.WithCancel(ctx)

@@ -134,7 +134,7 @@ func (t *Target) startCluster(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	local.Directory = t.directory
+	local.Directory, local.Environment = t.directory, localcluster.DivideProcessors(local.MemberCount+t.config.ReplicaCount)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	if t.Cluster, err = localcluster.Start(ctx, local); err != nil {
