@@ -45,6 +45,10 @@ func TestAlertsAndManualNameOnlyExportedMetrics(t *testing.T) {
 		require.NotEmpty(t, rule.Expr, rule.Alert)
 		text += " " + rule.Expr
 	}
+	requireMetricsExported(t, text, exported)
+}
+
+func requireMetricsExported(t *testing.T, text, exported string) {
 	for _, name := range regexp.MustCompile(`\b(etcd|revstore|grpc_server)_\w+`).FindAllString(text, -1) {
 		require.Regexp(t, `(?m)^(# TYPE )?`+name+`[ {]`, exported)
 	}
@@ -87,17 +91,11 @@ func (e deploymentExample) startMembers(t *testing.T, extraVariables ...string) 
 			"="+e.namePrefix+"1", fmt.Sprint("=", e.namePrefix, index+1), "/var/lib/revstore", t.TempDir())
 		localize := func(settings []string) (localized []string) {
 			for _, setting := range settings {
-				switch name, _, _ := strings.Cut(setting, "="); {
-				case strings.HasSuffix(setting, "ca.crt"):
-					setting = name + "=" + files.CAFile
-				case strings.HasSuffix(setting, ".crt"):
-					setting = name + "=" + files.CertFile
-				case strings.HasSuffix(setting, ".key"):
-					setting = name + "=" + files.KeyFile
-				case name == "--initial-cluster" || name == "ETCD_INITIAL_CLUSTER":
+				switch name, _, _ := strings.Cut(setting, "="); name {
+				case "--initial-cluster", "ETCD_INITIAL_CLUSTER":
 					setting = strings.NewReplacer(peerAddresses...).Replace(setting)
 				default:
-					setting = ownSettings.Replace(setting)
+					setting = replaceCertificatePath(ownSettings.Replace(setting), files)
 				}
 				require.NotContains(t, setting, "10.0.0.")
 				localized = append(localized, setting)
@@ -107,6 +105,19 @@ func (e deploymentExample) startMembers(t *testing.T, extraVariables ...string) 
 		startRevstore(t, append(localize(e.environment), extraVariables...), localize(e.arguments)...)
 	}
 	return metricsURLs
+}
+
+func replaceCertificatePath(setting string, files localcluster.CertificateFiles) string {
+	switch name, _, _ := strings.Cut(setting, "="); {
+	case strings.HasSuffix(setting, "ca.crt"):
+		return name + "=" + files.CAFile
+	case strings.HasSuffix(setting, ".crt"):
+		return name + "=" + files.CertFile
+	case strings.HasSuffix(setting, ".key"):
+		return name + "=" + files.KeyFile
+	default:
+		return setting
+	}
 }
 
 func TestDeploymentExamplesBecomeReady(t *testing.T) {
