@@ -105,14 +105,16 @@ func refreshHeader(store *mvcc.Store, request *pb.RangeRequest, header *pb.Respo
 }
 
 func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
+	err := mvcc.ValidateScan(request)
+	if err != nil {
+		return err
+	}
 	if s.Proxy != nil && !s.isHandledByProxy(request) {
 		return s.Proxy.ForwardRangeStream(request, stream)
 	}
 	ctx := stream.Context()
-	if err := mvcc.ValidateRange(request); err != nil {
-		return err
-	}
-	if err := s.prepareRead(ctx, request.Serializable); err != nil {
+	err = s.prepareRead(ctx, request.Serializable)
+	if err != nil {
 		return err
 	}
 	scan, summary, err := s.Backend.GetStore().StartScan(request)

@@ -77,14 +77,22 @@ type Scan struct {
 	query storage.KeyQuery
 }
 
-// StartScan returns a scan of a request that passed ValidateRange, and its response without Kvs.
-func (s *Store) StartScan(request *pb.RangeRequest) (*Scan, *pb.RangeResponse, error) {
-	switch {
+// ValidateScan is ValidateRange for a request of RangeStream.
+func ValidateScan(request *pb.RangeRequest) error {
+	switch err := ValidateRange(request); {
+	case err != nil:
+		return err
 	case !isKeyOrder(request):
-		return nil, nil, errStreamSort
+		return errStreamSort
 	case hasRevisionFilter(request):
-		return nil, nil, errStreamFilter
+		return errStreamFilter
+	default:
+		return nil
 	}
+}
+
+// StartScan returns a scan of a request that passed ValidateScan, and its response without Kvs.
+func (s *Store) StartScan(request *pb.RangeRequest) (*Scan, *pb.RangeResponse, error) {
 	response, err := s.Range(&pb.RangeRequest{
 		Key: request.Key, RangeEnd: request.RangeEnd, Revision: request.Revision, CountOnly: true,
 	})

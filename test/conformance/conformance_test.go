@@ -36,18 +36,21 @@ func TestMain(m *testing.M) {
 type arrangement struct {
 	keepsHistory bool
 	usesCache    bool
+	usesProxy    bool
 }
 
 var arrangements = map[string]arrangement{
-	"retention=0":             {},
-	"retention=0,cache":       {usesCache: true},
-	"retention=default":       {keepsHistory: true},
-	"retention=default,cache": {keepsHistory: true, usesCache: true},
+	"retention=0":                   {},
+	"retention=0,cache":             {usesCache: true},
+	"retention=default":             {keepsHistory: true},
+	"retention=default,cache":       {keepsHistory: true, usesCache: true},
+	"retention=0,proxy":             {usesProxy: true},
+	"retention=default,cache,proxy": {keepsHistory: true, usesCache: true, usesProxy: true},
 }
 
 func (a arrangement) supportsCase(c testCase) bool {
 	switch {
-	case a.keepsHistory && (*useEtcd || c.hasRequirement(needsDiscard)):
+	case a.keepsHistory && (*useEtcd || c.hasRequirement(needsDiscard)), a.usesProxy && *useEtcd:
 		return false
 	case a.usesCache:
 		return !c.hasRequirement(needsNoCache)
@@ -66,10 +69,17 @@ func (a arrangement) runCase(t *testing.T, c testCase) {
 	} else if !a.keepsHistory {
 		config.ExtraFlags = append(config.ExtraFlags, "--history-retention=0")
 	}
+	var proxyConfig localcluster.ProxyConfig
 	if c.hasRequirement(needsFastProgress) {
-		config.ExtraFlags = append(config.ExtraFlags, "--watch-progress-notify-interval=1s")
+		proxyConfig.ExtraFlags = []string{"--watch-progress-notify-interval=1s"}
+		config.ExtraFlags = append(config.ExtraFlags, proxyConfig.ExtraFlags...)
 	}
-	f := startFixture(t, config)
+	cluster := clustertest.StartCluster(t, config)
+	client := clustertest.NewClient(t, cluster)
+	if a.usesProxy {
+		client = clustertest.NewProxyClient(t, clustertest.AddProxy(t, cluster, proxyConfig))
+	}
+	f := startFixture(t, client)
 	if a.usesCache {
 		// Without progress requests, the cache would pass consistent lists to the store.
 		require.Eventually(t, func() bool {

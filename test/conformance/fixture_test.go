@@ -27,7 +27,6 @@ import (
 	"k8s.io/apiserver/pkg/storage/value"
 	"k8s.io/utils/clock"
 
-	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
 
@@ -59,20 +58,19 @@ type fixture struct {
 	transformer  *replaceableTransformer
 }
 
-func startFixture(t *testing.T, config localcluster.Config) *fixture {
+func startFixture(t *testing.T, client *clientv3.Client) *fixture {
 	scheme := runtime.NewScheme()
 	metav1.AddToGroupVersion(scheme, metav1.SchemeGroupVersion)
 	require.NoError(t, errors.Join(example.AddToScheme(scheme), examplev1.AddToScheme(scheme)))
 
-	cluster := clustertest.StartCluster(t, config)
 	f := &fixture{
-		client:   clustertest.NewClient(t, cluster),
+		client:   client,
 		codec:    apitesting.TestCodec(serializer.NewCodecFactory(scheme), examplev1.SchemeGroupVersion),
 		prefixer: storagetesting.NewPrefixTransformer([]byte(valuePrefix), false),
 	}
 	f.transformer = &replaceableTransformer{delegate: f.prefixer}
 
-	recordedClient, err := kubernetes.New(clientv3.Config{Endpoints: cluster.GetEndpoints(), Logger: zap.NewNop()})
+	recordedClient, err := kubernetes.New(clientv3.Config{Endpoints: client.Endpoints(), Logger: zap.NewNop()})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = recordedClient.Close() })
 	f.listRecorder = storagetesting.NewKubernetesRecorder(recordedClient.Kubernetes)

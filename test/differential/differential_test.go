@@ -22,7 +22,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed")
-	seedCount = flag.Uint64("seeds", 4, "the number of seeds")
+	seedCount = flag.Uint64("seeds", 12, "the number of seeds")
 	stepCount = flag.Int("steps", 1500, "the number of requests per seed")
 )
 
@@ -42,7 +42,7 @@ type comparison struct {
 	maxStartRevision int64
 }
 
-func startComparison(t *testing.T, seed uint64, memberCount int, hasWindow bool) *comparison {
+func startComparison(t *testing.T, seed uint64, memberCount, proxyCount int, hasWindow bool) *comparison {
 	etcdConfig := localcluster.Config{Binary: clustertest.FindTool(t, "etcd"), ExtraFlags: []string{"--unsafe-no-fsync"}}
 	config := localcluster.Config{MemberCount: memberCount}
 	if !hasWindow {
@@ -50,7 +50,7 @@ func startComparison(t *testing.T, seed uint64, memberCount int, hasWindow bool)
 	}
 	c := &comparison{
 		generator: generator{Rand: rand.New(rand.NewPCG(seed, 0)), revision: 1},
-		t:         t, revstore: startServer(t, config), etcd: startServer(t, etcdConfig), hasWindow: hasWindow,
+		t:         t, revstore: startServer(t, config, proxyCount), etcd: startServer(t, etcdConfig, 0), hasWindow: hasWindow,
 	}
 	c.createWatcher(&pb.WatchCreateRequest{Key: []byte{0}, RangeEnd: []byte{0}, PrevKv: true})
 	c.watcherIDs = nil
@@ -59,10 +59,10 @@ func startComparison(t *testing.T, seed uint64, memberCount int, hasWindow bool)
 
 func TestRandomRequests(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		memberCount, hasWindow := 1+2*int(seed%2), seed%4 == 0
-		t.Run(fmt.Sprintf("seed=%d,members=%d,window=%t", seed, memberCount, hasWindow), func(t *testing.T) {
+		memberCount, proxyCount, hasWindow := 1+2*int(seed%2), int((seed-1)/4%3), seed%4 == 0
+		t.Run(fmt.Sprintf("seed=%d,members=%d,proxies=%d,window=%t", seed, memberCount, proxyCount, hasWindow), func(t *testing.T) {
 			t.Parallel()
-			c := startComparison(t, seed, memberCount, hasWindow)
+			c := startComparison(t, seed, memberCount, proxyCount, hasWindow)
 			for range *stepCount {
 				c.runStep()
 			}
@@ -199,9 +199,17 @@ func (c *comparison) compareWatches() {
 	clear(c.revstore.watches.transcripts)
 }
 
-func TestLimits(t *testing.T) {
+// compareWithAndWithoutProxy runs compare on one member, and through a proxy of one member.
+func compareWithAndWithoutProxy(t *testing.T, compare func(*comparison)) {
 	t.Parallel()
-	c := startComparison(t, 0, 1, false)
+	for proxyCount := range 2 {
+		t.Run(fmt.Sprint("proxies=", proxyCount), func(t *testing.T) { compare(startComparison(t, 0, 1, proxyCount, false)) })
+	}
+}
+
+func TestLimits(t *testing.T) { compareWithAndWithoutProxy(t, compareLimits) }
+
+func compareLimits(c *comparison) {
 	for _, sizeBytes := range []int{1535 << 10, 1537 << 10, 3 << 20} {
 		c.compareCall(&pb.PutRequest{Key: []byte("a"), Value: make([]byte, sizeBytes)})
 	}
@@ -222,16 +230,16 @@ func TestLimits(t *testing.T) {
 	}
 }
 
-func TestLeaseExpiry(t *testing.T) {
-	t.Parallel()
-	c := startComparison(t, 0, 1, false)
+func TestLeaseExpiry(t *testing.T) { compareWithAndWithoutProxy(t, compareLeaseExpiry) }
+
+func compareLeaseExpiry(c *comparison) {
 	c.compareCall(&pb.LeaseGrantRequest{ID: 1, TTL: 5})
 	txn := &pb.TxnRequest{}
 	for _, key := range []string{"c", "a", "b"} {
 		put := &pb.PutRequest{Key: []byte(key), Lease: 1}
 		txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
 	}
-	require.True(t, c.compareCall(txn))
+	require.True(c.t, c.compareCall(txn))
 	c.revision++
 	c.compareWatches()
 	c.compareCall(&pb.LeaseKeepAliveRequest{ID: 1})

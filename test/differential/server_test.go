@@ -30,14 +30,18 @@ type server struct {
 	watches *watchStream
 }
 
-// startServer starts a cluster and connects to a follower, if it has one.
-func startServer(t *testing.T, config localcluster.Config) *server {
+// startServer starts a cluster and connects to a follower, if it has one, through a chain of proxyCount proxies.
+func startServer(t *testing.T, config localcluster.Config, proxyCount int) *server {
 	ctx := clustertest.NewContext(t)
 	cluster := clustertest.StartCluster(t, config)
 	leader, err := cluster.FindLeader(ctx)
 	require.NoError(t, err)
 	members := cluster.GetMembers()
-	address := strings.TrimPrefix(members[(leader.Index+1)%len(members)].ClientURL, "http://")
+	endpoint := members[(leader.Index+1)%len(members)].ClientURL
+	for range proxyCount {
+		endpoint = clustertest.AddProxy(t, cluster, localcluster.ProxyConfig{Endpoints: []string{endpoint}}).ClientURL
+	}
+	address := strings.TrimPrefix(endpoint, "http://")
 	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })

@@ -46,6 +46,7 @@ func startControlPlane(t *testing.T, cluster *localcluster.Cluster) *controlPlan
 }
 
 // startAPIServer starts a control plane without controllers. extraArguments override the API server's other flags.
+// If the cluster has proxies, the API server and revctl use only the last.
 func startAPIServer(t *testing.T, cluster *localcluster.Cluster, extraArguments ...string) *controlPlane {
 	for _, tool := range []string{"kube-apiserver", "kube-controller-manager", "kubectl"} {
 		clustertest.FindTool(t, tool)
@@ -57,6 +58,9 @@ func startAPIServer(t *testing.T, cluster *localcluster.Cluster, extraArguments 
 	host, port, err := net.SplitHostPort(address)
 	require.NoError(t, err)
 	certificates, endpoints, token := plane.cluster.Certificates, strings.Join(plane.cluster.GetEndpoints(), ","), rand.Text()
+	for _, proxy := range cluster.GetProxies() {
+		endpoints = proxy.ClientURL
+	}
 	kubeconfig := plane.writeFile(t, "kubeconfig", fmt.Sprintf(`{apiVersion: v1, kind: Config, current-context: test,
   clusters: [{name: test, cluster: {server: "https://%s", certificate-authority: %q}}],
   users: [{name: test, user: {token: %q}}], contexts: [{name: test, context: {cluster: test, user: test}}]}`,

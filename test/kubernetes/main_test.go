@@ -14,10 +14,21 @@ import (
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
 
-// TestControlPlane shares one control plane among its cases, because starting one dominates their time.
 func TestControlPlane(t *testing.T) {
 	t.Parallel()
-	plane := startControlPlane(t, clustertest.StartCluster(t, localcluster.Config{MemberCount: 5, TLS: true}))
+	testControlPlane(t, clustertest.StartCluster(t, localcluster.Config{MemberCount: 5, TLS: true}))
+}
+
+func TestControlPlaneThroughProxy(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, localcluster.Config{MemberCount: 5, TLS: true})
+	clustertest.AddProxy(t, cluster, localcluster.ProxyConfig{})
+	testControlPlane(t, cluster)
+}
+
+// testControlPlane shares one control plane among its cases, because starting one dominates their time.
+func testControlPlane(t *testing.T, cluster *localcluster.Cluster) {
+	plane := startControlPlane(t, cluster)
 	t.Run("Rewind", func(t *testing.T) {
 		for name, test := range map[string]func(*operator){
 			"BadUpdate": testBadUpdate, "DeletedConfigMap": testDeletedConfigMap, "DeletedDeployment": testDeletedDeployment,
