@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
@@ -110,7 +112,7 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 		return err
 	}
 	if s.Proxy != nil && !s.isHandledByProxy(request) {
-		return s.Proxy.ForwardRangeStream(request, stream)
+		return s.forwardRangeStream(request, stream)
 	}
 	ctx := stream.Context()
 	err = s.prepareRead(ctx, request.Serializable)
@@ -118,6 +120,9 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 		return err
 	}
 	scan, summary, err := s.Backend.GetStore().StartScan(request)
+	if errors.Is(err, status.ErrNotHeld) {
+		return s.forwardRangeStream(request, stream)
+	}
 	if err != nil {
 		return err
 	}
@@ -131,6 +136,9 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 			}
 			return err
 		})
+		if errors.Is(err, status.ErrNotHeld) {
+			return s.forwardRangeStream(scan.BuildRemainingRequest(), continuedRangeStream{stream, summary})
+		}
 		if err != nil {
 			return err
 		}

@@ -135,6 +135,13 @@ func (s *Scan) VisitChunk(budget Budget, visit func(*kv.KeyValue)) (hasMore bool
 	return s.query.Limit > 0, nil
 }
 
+// BuildRemainingRequest returns the request for the keys that VisitChunk has yet to visit, of which there must be some.
+func (s *Scan) BuildRemainingRequest() *pb.RangeRequest {
+	return &pb.RangeRequest{
+		Key: s.query.Keys.Start, RangeEnd: s.request.RangeEnd, Limit: s.query.Limit, Revision: int64(s.query.Revision), KeysOnly: s.request.KeysOnly,
+	}
+}
+
 // rangeOutput passes the keys of one message to visit.
 type rangeOutput struct {
 	request   *pb.RangeRequest

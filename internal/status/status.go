@@ -10,7 +10,7 @@ import (
 // returned for a request that may have been proposed.
 var ErrWriteNotSent = grpcstatus.Error(codes.Unavailable, "there is no connection available")
 
-// ErrNotHeld reports a read of keys that a proxy has no copy of. It reaches a client only within a RangeStream.
+// ErrNotHeld reports a read of keys that a proxy has no copy of. The proxy then forwards the read.
 var ErrNotHeld = grpcstatus.Error(codes.Unavailable, "revstore: the proxy has dropped its copy of the range")
 
 // Status is the state of one member at one moment. It is immutable, including its slices.

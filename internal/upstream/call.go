@@ -3,6 +3,7 @@ package upstream
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -56,8 +57,13 @@ func (l *Link) acquireSession(ctx context.Context) (*Session, error) {
 
 // convertError keeps a closed connection from looking like a cancellation by the caller, which clientv3 never retries.
 func convertError(ctx context.Context, err error) error {
-	if grpcstatus.Code(err) == codes.Canceled && ctx.Err() == nil {
+	switch code := grpcstatus.Code(err); {
+	case code == codes.Canceled && ctx.Err() == nil:
 		return errSessionEnded
+	case code == codes.Unavailable && strings.Contains(err.Error(), errSecondConnection.Error()):
+		// gRPC needs a new connection only for a call that it has not sent, or that a stopping server has not accepted.
+		return status.ErrWriteNotSent
+	default:
+		return err
 	}
-	return err
 }

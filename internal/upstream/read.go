@@ -31,7 +31,9 @@ func (l *Link) ScanRange(ctx context.Context, request *pb.RangeRequest, visit fu
 		Key: request.Key, RangeEnd: request.RangeEnd, Revision: request.Revision, Serializable: request.Serializable, CountOnly: true,
 	}
 	var summary *pb.RangeResponse
+	var countSession *Session
 	err := l.runCall(ctx, true, func(session *Session) (err error) {
+		countSession = session
 		summary, err = pb.NewKVClient(session.connection).Range(ctx, countRequest)
 		return err
 	})
@@ -41,7 +43,11 @@ func (l *Link) ScanRange(ctx context.Context, request *pb.RangeRequest, visit fu
 	summary.More = !request.CountOnly && request.Limit > 0 && request.Limit < summary.Count
 	remaining := proto.CloneOf(request)
 	remaining.Revision = cmp.Or(max(request.Revision, 0), summary.Header.Revision)
-	return summary, l.runCall(ctx, true, func(session *Session) error { return session.scanRange(ctx, remaining, visit) })
+	return summary, l.runCall(ctx, true, func(session *Session) error {
+		// Another server may not have applied that revision yet.
+		remaining.Serializable = request.Serializable && session == countSession
+		return session.scanRange(ctx, remaining, visit)
+	})
 }
 
 // scanRange removes the visited keys from remaining.

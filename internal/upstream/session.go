@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -11,8 +12,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/wire"
@@ -29,6 +32,11 @@ const (
 	// Fixed flow control windows turn off gRPC's bandwidth estimation, which sends a ping for most responses.
 	streamWindowBytes     = 1 << 20
 	connectionWindowBytes = 8 << 20
+)
+
+var (
+	errSecondConnection = errors.New("a session has only one connection")
+	errNoDeltaService   = errors.New("the server has no Delta service; it is etcd, or a revstore that needs an upgrade")
 )
 
 // Session is the use of one server.
@@ -52,7 +60,7 @@ func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, err
 	}
 	connection, err := grpc.NewClient("passthrough:///"+endpoint.Host,
 		grpc.WithTransportCredentials(transportCredentials),
-		grpc.WithContextDialer(l.dialServer),
+		grpc.WithContextDialer(l.newSingleDialer()),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.ForceCodecV2(wire.Codec{})),
@@ -73,6 +81,9 @@ func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, err
 	if err == nil {
 		_ = heartbeats.Send(&deltapb.SubscribeRequest{}) // The receive reports the cause of a failure.
 		err = session.receiveHeartbeat(heartbeats)
+	}
+	if status.Code(err) == codes.Unimplemented {
+		err = errNoDeltaService
 	}
 	if err != nil {
 		session.endSession(err)
@@ -102,6 +113,17 @@ func (s *Session) receiveHeartbeat(heartbeats deltapb.Delta_SubscribeClient) err
 func (s *Session) isOpen() bool { return s != nil && s.Context.Err() == nil }
 
 func (s *Session) hasLeader() bool { return s.isOpen() && s.state.Load().GetLeaderId() != 0 }
+
+// newSingleDialer keeps gRPC from reconnecting, perhaps to a server of another cluster, while a session drains.
+func (l *Link) newSingleDialer() func(context.Context, string) (net.Conn, error) {
+	var hasDialed atomic.Bool
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		if hasDialed.Swap(true) {
+			return nil, errSecondConnection
+		}
+		return l.dialServer(ctx, address)
+	}
+}
 
 func (l *Link) dialServer(ctx context.Context, address string) (net.Conn, error) {
 	connection, err := (&net.Dialer{Timeout: silenceTimeout}).DialContext(ctx, "tcp", address)

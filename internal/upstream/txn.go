@@ -92,7 +92,7 @@ func (s *txnStream) runStream(session *Session) {
 		s.deliverResults(response.GetResults())
 	}
 	session.endSession(err)
-	s.failPending(err)
+	s.failPending(convertError(session.Context, err))
 }
 
 func (s *txnStream) sendBatches(stream deltapb.Delta_ExecuteTxnsClient) {

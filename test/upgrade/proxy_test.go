@@ -1,0 +1,39 @@
+package upgrade
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+)
+
+func TestProxySkipsReleasedMembers(t *testing.T) {
+	ctx, current := clustertest.NewContext(t), clustertest.BuildProgram(t, "revstore")
+	cluster := startMixedCluster(ctx, t, clustertest.FindTool(t, "revstore-released"))
+	proxy, err := cluster.PrepareProxy(localcluster.ProxyConfig{Binary: current})
+	require.NoError(t, err)
+	require.NoError(t, proxy.Start())
+	cluster.waitUntil("the proxy names the cause", func() bool {
+		return strings.Contains(localcluster.ReadLogTail(proxy.LogPath, 1<<20), "has no Delta service")
+	})
+	cluster.restartMember(cluster.GetMembers()[0], current)
+	require.NoError(t, proxy.WaitUntilReady(ctx))
+
+	client, value := clustertest.NewProxyClient(t, proxy), strings.Repeat("value", 200)
+	responses := client.Watch(ctx, "/test/", clientv3.WithPrefix(), clientv3.WithRev(1))
+	for index, revision := 0, int64(0); index < 300; index++ {
+		value += "!"
+		_, err = client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision("/test/a"), "=", revision)).Then(clientv3.OpPut("/test/a", value)).Commit()
+		require.NoError(t, err)
+		written := (<-responses).Events[0].Kv
+		require.Equal(t, value, string(written.Value))
+		revision = written.ModRevision
+	}
+	response, err := cluster.newClient(cluster.GetMembers()[1]).Get(ctx, "/test/a")
+	require.NoError(t, err)
+	require.Equal(t, value, string(response.Kvs[0].Value))
+}
