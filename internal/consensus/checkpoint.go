@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"go.etcd.io/raft/v3/tracker"
-
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 )
 
@@ -142,11 +140,7 @@ func (n *Node) getObsoleteIndex() uint64 {
 	if n.leadership != nil {
 		for _, member := range n.applied.Membership.Members {
 			if n.leadership.followers.IsActive(member.ID, n.now, pinTimeout) {
-				progress := n.getProgress(member.ID)
-				if progress.State == tracker.StateSnapshot {
-					progress.Match = progress.PendingSnapshot
-				}
-				index = min(index, progress.Match)
+				index = min(index, n.getNeededIndex(member.ID))
 			}
 		}
 		index = max(index, log.GetRetentionIndex(maxPinnedLogFactor*n.config.RetainedLogBytes))

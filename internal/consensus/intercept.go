@@ -6,7 +6,10 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/internal/consensus/catchup"
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 )
 
@@ -122,16 +125,65 @@ func (n *Node) checkFollowerResponse(response *raftpb.Message) bool {
 	id := response.GetFrom()
 	n.leadership.followers.RecordResponse(id, n.now)
 	if response.GetReject() {
+		delete(n.leadership.catchUps, id)
 		// Raft never lowers a match index within a term, so a follower that lost entries must jump past it.
 		matchIndex := n.getProgress(id).Match
 		if response.GetIndex() <= matchIndex {
 			n.requestSnapshotFetch(id, matchIndex)
-			n.leadership.futileIndexes[id] = matchIndex + 1
 			// Raft would repeat the rejected append at once, in a loop that lasts as long as the transfer.
 			return false
 		}
 	}
-	return n.quorums.AdmitResponse(id)
+	isAcknowledgement := response.GetType() == raftpb.MsgAppResp && !response.GetReject()
+	return n.quorums.AdmitResponse(id) && (!isAcknowledgement || !n.divertAcknowledgement(id, response.GetIndex()))
+}
+
+// divertAcknowledgement reports whether it has passed a lagging follower's acknowledgement to a catchup.Stream.
+//
+// Invariant: only an index below the commit index is withheld from Raft, so no commit waits for it.
+func (n *Node) divertAcknowledgement(id, index uint64) bool {
+	streams := n.leadership.catchUps
+	// A distant follower always trails by many entries.
+	isFinished := streams[id] != nil && streams[id].IsFinishedBy(index) && index >= n.config.Log.GetRetentionIndex(maxRaftBacklogBytes)
+	if isFinished || !n.isBacklogLarge(index) {
+		delete(streams, id)
+		return false
+	}
+	if streams[id] == nil {
+		progress, sentIndex := n.getProgress(id), index
+		if progress.State == tracker.StateReplicate {
+			sentIndex = progress.Next - 1
+		}
+		if index < progress.Match || !n.isBacklogLarge(sentIndex) {
+			return false
+		}
+		// This makes Raft send only probes.
+		n.raft.ReportUnreachable(id)
+		streams[id] = catchup.NewStream(sentIndex, tracker.NewInflights(maxInflightMessages, maxInflightBytes), n.config.ElectionTimeout)
+	}
+	streams[id].HandleAcknowledgement(n.now, index, func(previousIndex uint64) (uint64, uint64) {
+		return n.sendCommittedEntries(id, previousIndex)
+	})
+	return true
+}
+
+// sendCommittedEntries is the catchup.SendFunc of follower id.
+//
+// Invariant: the forged append is one that Raft could have sent. It carries only entries up to
+// getStableCommitIndex, at which the log on disk equals Raft's.
+func (n *Node) sendCommittedEntries(id, previousIndex uint64) (lastIndex, sizeBytes uint64) {
+	entries, _ := n.readEntries(previousIndex+1, n.getStableCommitIndex()+1, maxCatchUpMessageBytes)
+	previousTerm, err := n.config.Log.Term(previousIndex)
+	if err != nil || len(entries) == 0 {
+		return 0, 0
+	}
+	raftMessage := &raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: &n.id, To: &id, Term: new(n.term),
+		Index: &previousIndex, LogTerm: &previousTerm, Entries: entries, Commit: new(n.commitIndex),
+	}
+	n.sendRaft(raftMessage)
+	n.metrics.catchUpEntries.Add(float64(len(entries)))
+	return previousIndex + uint64(len(entries)), uint64(proto.Size(raftMessage))
 }
 
 // routeMessage distributes one message of a Ready. It drops MsgSnap, for which tickLeader calls requestSnapshotFetch.

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/voskar-cloud/revstore/internal/consensus/catchup"
 	"github.com/voskar-cloud/revstore/internal/consensus/election"
 	"github.com/voskar-cloud/revstore/internal/consensus/proposal"
 	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
@@ -21,8 +22,8 @@ type leadership struct {
 	followers *election.Followers
 	barriers  rejoin.Barriers
 	sequencer *proposal.Sequencer
-	// futileIndexes holds, by follower, the first entry of an append that it rejects until it has installed a snapshot.
-	futileIndexes map[uint64]uint64
+	// catchUps holds the followers whose acknowledgements are withheld from Raft.
+	catchUps map[uint64]*catchup.Stream
 	// transferRetryTime is the earliest time at which transferIfImpaired repeats a transfer that has failed.
 	transferRetryTime time.Duration
 	// lastChangeIndex must be applied before the next membership change is appended.
@@ -36,20 +37,10 @@ func (n *Node) startLeadership() {
 		lastEntryTime:   n.now,
 		followers:       election.NewFollowers(n.id, n.now),
 		barriers:        rejoin.Barriers{},
-		futileIndexes:   map[uint64]uint64{},
+		catchUps:        map[uint64]*catchup.Stream{},
 		sequencer:       proposal.NewSequencer(n.config.StateMachine.IsUrgentCommand),
 		lastChangeIndex: n.lastIndex,
 	}
-}
-
-// isAppendFutile reports whether a follower is known to reject an append that starts at index.
-func (l *leadership) isAppendFutile(index uint64) bool {
-	for _, futileIndex := range l.futileIndexes {
-		if futileIndex == index {
-			return true
-		}
-	}
-	return false
 }
 
 func (n *Node) getProgress(id uint64) (progress tracker.Progress) {
@@ -59,6 +50,35 @@ func (n *Node) getProgress(id uint64) (progress tracker.Progress) {
 		}
 	})
 	return progress
+}
+
+// getStableCommitIndex returns an index up to which the log on disk holds only committed entries.
+func (n *Node) getStableCommitIndex() uint64 {
+	if n.appends.durableLast.Term == n.term {
+		return min(n.commitIndex, n.appends.durableLast.Index)
+	}
+	// A queued write can still replace later entries.
+	return n.raft.BasicStatus().Applied
+}
+
+// isBacklogLarge reports whether the log after index holds more committed entries than Raft may send at once.
+func (n *Node) isBacklogLarge(index uint64) bool {
+	stableIndex := n.getStableCommitIndex()
+	return index < stableIndex &&
+		(stableIndex-index > maxRaftBacklogCount || index < n.config.Log.GetRetentionIndex(maxRaftBacklogBytes))
+}
+
+// getNeededIndex returns the index after which a follower needs the log.
+func (n *Node) getNeededIndex(id uint64) uint64 {
+	progress, stream := n.getProgress(id), n.leadership.catchUps[id]
+	switch {
+	case stream != nil:
+		return stream.GetMatchIndex()
+	case progress.State == tracker.StateSnapshot:
+		return progress.PendingSnapshot
+	default:
+		return progress.Match
+	}
 }
 
 func (n *Node) tickLeader() {
@@ -74,8 +94,9 @@ func (n *Node) tickLeader() {
 	}
 	lead.heartbeatTime = n.now
 	for _, member := range n.applied.Membership.Members {
-		if progress := n.getProgress(member.ID); progress.State == tracker.StateSnapshot {
-			n.requestSnapshotFetch(member.ID, progress.PendingSnapshot)
+		if n.getProgress(member.ID).State == tracker.StateSnapshot {
+			// A follower with a catchup.Stream is ahead of what Raft knows, and only acknowledges the request.
+			n.requestSnapshotFetch(member.ID, n.getNeededIndex(member.ID))
 		}
 	}
 	lead.sequencer.DropExpiredRecords()

@@ -62,7 +62,6 @@ type Node struct {
 	removal     removalState
 	checkpoints checkpointState
 	fetch       fetchState
-	catchUp     catchUpBurst
 	checked     checkedState
 	// leadership is nil unless this member leads the current term.
 	leadership *leadership
@@ -145,7 +144,7 @@ func (n *Node) update(action func()) (isRunning bool) {
 	}
 	defer n.recoverLogFailure()
 	isRunning = true
-	n.now, n.catchUp = n.config.Clock.ReadMonotonic(), catchUpBurst{}
+	n.now = n.config.Clock.ReadMonotonic()
 	action()
 	n.flush()
 	n.checkInvariants()

@@ -51,6 +51,10 @@ func (n *Node) sequenceChange() bool {
 
 func (n *Node) getLiveness(id uint64) membership.Liveness {
 	followers, matchIndex := n.leadership.followers, n.getProgress(id).Match
+	stream := n.leadership.catchUps[id]
+	if stream != nil {
+		matchIndex = stream.GetMatchIndex()
+	}
 	isActive := followers.IsActive(id, n.now, n.config.ElectionTimeout)
 	return membership.Liveness{
 		IsActive:     isActive,

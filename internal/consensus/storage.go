@@ -14,10 +14,11 @@ import (
 )
 
 const (
-	// maxMessageBytes and maxBurstMessages bound how much log is read, under the mutex, for a lagging follower. Two
-	// messages per acknowledgement still fill the window of a distant one.
-	maxMessageBytes  = 64 << 10
-	maxBurstMessages = 2
+	// maxCatchUpMessageBytes bounds how much log is read for one message to a lagging follower.
+	maxCatchUpMessageBytes = 64 << 10
+	// Raft itself serves a follower whose backlog is within both limits. It sends all of it at once, one entry a message.
+	maxRaftBacklogCount = 64
+	maxRaftBacklogBytes = 1 << 20
 	// The in-flight limits decide how long a follower keeps serving current data while its disk stalls.
 	maxInflightBytes    = 8 << 20
 	maxInflightMessages = 8192
@@ -94,9 +95,10 @@ func (n *Node) startRaft(state State, loaded loadedLog) {
 			hardState: n.getHardState(),
 			confState: confState,
 		},
-		Applied:                   state.Index,
-		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             maxMessageBytes,
+		Applied:            state.Index,
+		AsyncStorageWrites: true,
+		// Raft repeats a probe after every heartbeat response, and so for every read. Zero limits it to one entry.
+		MaxSizePerMsg:             0,
 		MaxCommittedSizePerReady:  maxApplyQueueBytes,
 		MaxUncommittedEntriesSize: math.MaxUint64,
 		MaxInflightMsgs:           maxInflightMessages,
@@ -141,45 +143,16 @@ func (s *raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, erro
 }
 
 func (s *raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
-	lead := s.node.leadership
-	isForFollower := lead != nil && maxBytes == maxMessageBytes
-	if isForFollower && s.node.catchUp.isExhausted(low) {
-		// Raft stops sending until the next acknowledgement or entry. A repeated call succeeds, because a read of
-		// committed entries can have the same arguments.
-		s.node.catchUp = catchUpBurst{}
-		return nil, nil
-	}
-	if lead != nil && lead.isAppendFutile(low) {
-		// Raft repeats the append after every heartbeat response, and so for every read. One entry is the minimum.
-		maxBytes = 0
-	}
-	entries, err := s.Log.Entries(low, high, maxBytes)
+	return s.node.readEntries(low, high, maxBytes)
+}
+
+// readEntries returns no error but raft.ErrCompacted. Any other stops the Node, through recoverLogFailure.
+func (n *Node) readEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	entries, err := n.config.Log.Entries(low, high, maxBytes)
 	if err != nil && !errors.Is(err, raft.ErrCompacted) {
 		panic(logFailure{fmt.Errorf("read log entries %d to %d: %w", low, high-1, err)})
 	}
-	if isForFollower && len(entries) > 0 {
-		s.node.catchUp.recordMessage(low, low+uint64(len(entries)))
-	}
 	return entries, err
-}
-
-// catchUpBurst counts the consecutive messages for which the leader has read its log during the current input. Raft would
-// fill a lagging follower's whole window at once, and no write advances meanwhile. See journal/snapshot-transfer.md.
-type catchUpBurst struct {
-	nextIndex    uint64
-	messageCount int
-}
-
-func (b *catchUpBurst) isExhausted(firstIndex uint64) bool {
-	return firstIndex == b.nextIndex && b.messageCount >= maxBurstMessages
-}
-
-func (b *catchUpBurst) recordMessage(firstIndex, nextIndex uint64) {
-	if firstIndex != b.nextIndex {
-		b.messageCount = 0
-	}
-	b.nextIndex = nextIndex
-	b.messageCount++
 }
 
 // Snapshot returns only the position of the last checkpoint. The follower fetches the data itself.

@@ -130,8 +130,11 @@ var scriptedBugs = []plantedBug{
 		{"replica/machine.go", ">= minRefetchAge", ">= minRefetchAge && false"},
 	}, "until a snapshot transfer starts"},
 	{"ProbeOfErasedFollowerCarriesOneEntry", []edit{
-		{"consensus/intercept.go", "n.leadership.futileIndexes[id] = matchIndex + 1", ""},
+		{"consensus/storage.go", "MaxSizePerMsg:             0", "MaxSizePerMsg: 1 << 16"},
 	}, "a probe of member [0-9]+ has"},
+	{"LaggingFollowerReceivesItsBacklogInBursts", []edit{
+		{"consensus/intercept.go", "!n.isBacklogLarge(index)", "true"},
+	}, "messages at once"},
 	{"LaggingLeaderTransfersToCurrentVoter", []edit{
 		{"replica/lag.go", ">= maxSuccessorLag", ">= maxLag"},
 	}, "expected the leader of term"},

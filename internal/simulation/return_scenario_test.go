@@ -125,3 +125,39 @@ func TestScenarioProbeOfErasedFollowerCarriesOneEntry(t *testing.T) {
 		release(matchNone)
 	})
 }
+
+func TestScenarioLaggingFollowerReceivesItsBacklogInBursts(t *testing.T) {
+	runFoundingScenario(t, 3, func(c *cluster) {
+		const writeCount, maxBurstCount = 200, 70
+		c.retainedLogBytes = 4 << 10
+		minimizeLatencies(c)
+		c.workload.startClients(80 * time.Millisecond)
+		requireProgress(c, c.members...)
+		stopClients(c)
+		leader := c.findLeader()
+		follower := c.members[leader.id%3]
+		// The follower still answers heartbeats, so the leader keeps the log for it.
+		release := holdMessages(c, func(message *raftpb.Message) bool {
+			return message.GetType() == raftpb.MsgApp && isSentTo(message, follower)
+		})
+		for range writeCount {
+			requireWrite(c, leader)
+			c.runFor(5 * time.Millisecond)
+		}
+		release(matchNone)
+		transferCount, expectedIndex := c.counts["snapshot transfer"], leader.process.lastStatus.AppliedIndex
+		burstCounts := map[time.Duration]int{}
+		holdMessages(c, func(message *raftpb.Message) bool {
+			if isSentTo(message, follower) {
+				burstCounts[c.now]++
+			}
+			if burstCounts[c.now] > maxBurstCount {
+				c.reportViolation("member %d was sent more than %d messages at once", follower.id, maxBurstCount)
+			}
+			return false
+		})
+		requireCondition(c, "the follower has caught up from the log", func() bool {
+			return follower.process.lastStatus.AppliedIndex >= expectedIndex && c.counts["snapshot transfer"] == transferCount
+		})
+	})
+}

@@ -1,0 +1,65 @@
+// Package catchup paces the committed entries that a leader sends to a follower which is far behind.
+//
+// Raft would fill that follower's whole window at once, reading megabytes of log while no write advances, and has no
+// setting that paces it. So the leader withholds the follower's acknowledgements from Raft, and answers each with a few
+// messages of its own, until the backlog is small. See journal/consensus-structure.md.
+package catchup
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// messagesPerAcknowledgement still fills the window of a distant follower, by doubling in every round trip.
+const messagesPerAcknowledgement = 2
+
+// SendFunc sends one append that continues after previousIndex. It returns the last index and the size of its entries,
+// or a lastIndex of zero if it sent nothing.
+type SendFunc func(previousIndex uint64) (lastIndex, sizeBytes uint64)
+
+// Stream is the progress of one follower.
+type Stream struct {
+	matchIndex, sentIndex uint64
+	inflights             *tracker.Inflights
+	// progressTime is the time at which matchIndex last advanced, or at which the messages after it were repeated.
+	progressTime  time.Duration
+	resendTimeout time.Duration
+	// hasSentAll reports that the last acknowledgement left nothing to send.
+	hasSentAll bool
+}
+
+// NewStream returns the Stream of a follower to which the entries up to sentIndex are in flight. inflights bounds the
+// unacknowledged messages, which count as lost after resendTimeout without progress.
+func NewStream(sentIndex uint64, inflights *tracker.Inflights, resendTimeout time.Duration) *Stream {
+	return &Stream{sentIndex: sentIndex, inflights: inflights, resendTimeout: resendTimeout}
+}
+
+// GetMatchIndex returns the highest acknowledged index.
+func (s *Stream) GetMatchIndex() uint64 { return s.matchIndex }
+
+// IsFinishedBy reports whether an acknowledgement of index leaves only the entries of about one round trip.
+func (s *Stream) IsFinishedBy(index uint64) bool { return s.hasSentAll && index > s.matchIndex }
+
+// HandleAcknowledgement sends the next messages. A Stream needs no timer: Raft probes the follower after every
+// heartbeat, which yields another acknowledgement.
+func (s *Stream) HandleAcknowledgement(now time.Duration, index uint64, send SendFunc) {
+	if index <= s.matchIndex {
+		if now-s.progressTime < s.resendTimeout {
+			return
+		}
+		s.inflights.FreeLE(s.sentIndex)
+		index, s.sentIndex = s.matchIndex, s.matchIndex
+	}
+	s.matchIndex, s.sentIndex, s.progressTime = index, max(s.sentIndex, index), now
+	s.inflights.FreeLE(index)
+	for count := 0; count < messagesPerAcknowledgement && !s.inflights.Full(); count++ {
+		lastIndex, sizeBytes := send(s.sentIndex)
+		s.hasSentAll = lastIndex == 0
+		if s.hasSentAll {
+			return
+		}
+		s.sentIndex = lastIndex
+		s.inflights.Add(lastIndex, sizeBytes)
+	}
+}
