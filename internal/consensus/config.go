@@ -16,7 +16,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/wal"
 )
 
-// TickInterval is the period at which Node.Tick must be called.
+// TickInterval is the period at which a Node that is not idle checks its timeouts and publishes its status.
 const TickInterval = 10 * time.Millisecond
 
 // The errors of proposals and read barriers.

@@ -46,9 +46,8 @@ func (n *Node) canCampaign() bool {
 }
 
 func (n *Node) tickElection() {
-	timeout, isSilent := n.detector.CheckLeader(n.now)
-	if n.leaderID != raft.None && isSilent {
-		n.logger.Warn("leader is silent", "leader", types.ID(n.leaderID).String(), "timeout", timeout)
+	if n.leaderID != raft.None && n.now >= n.detector.GetSuspicionTime(n.now) {
+		n.logger.Warn("leader is silent", "leader", types.ID(n.leaderID).String(), "isOverloaded", n.detector.IsOverloaded(n.now))
 		n.suspectLeader()
 	}
 	if !n.election.IsCampaignDue(n.now) {

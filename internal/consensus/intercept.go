@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/consensus/catchup"
+	"github.com/voskar-cloud/revstore/internal/consensus/election"
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 )
 
@@ -28,7 +29,7 @@ func (n *Node) handleRaftMessage(from uint64, raftMessage *raftpb.Message) {
 	messageType := raftMessage.GetType()
 	isFromLeader := messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgSnap
 	if isFromLeader && raftMessage.GetTerm() >= n.term {
-		n.detector.RecordLeaderContact(n.now, raftMessage.GetTerm())
+		n.detector.RecordContact(n.now, raftMessage.GetTerm())
 	}
 	isAdmitted := false
 	switch messageType {
@@ -308,16 +309,26 @@ func (n *Node) suspectLeader() {
 	n.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 }
 
-// sendHeartbeats also advances Raft's check for a quorum, unless the leader should wait longer for a late one.
+// sendHeartbeats makes the leader step down instead if it has lost its quorum. Raft's own check takes between one and two
+// election timeouts, which is too long for a failure and too short for an overload.
 //
-// Invariant: skipping a tick only postpones stepping down, on which safety does not depend.
+// Invariant: only the time of stepping down changes, on which safety does not depend.
 func (n *Node) sendHeartbeats() {
-	shouldWait := n.detector.CheckQuorum(n.now, n.leadership.followers, n.applied.Membership.ListVoterIDs())
-	// Raft's ticks also end a leadership transfer that has failed.
-	if shouldWait && n.raft.BasicStatus().LeadTransferee == raft.None {
-		// Raft accepts a local message only from a local sender. A leader never refuses this one.
-		_ = n.raft.Step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
-	} else {
+	stepLocalMessage := func(messageType raftpb.MessageType) {
+		// Raft accepts a local message only from a local sender. It never refuses these.
+		_ = n.raft.Step(&raftpb.Message{Type: &messageType, From: new(raft.LocalAppendThread)})
+	}
+	state := n.detector.CheckQuorum(n.now, n.term, n.leadership.followers, n.applied.Membership.ListVoterIDs())
+	switch {
+	case state == election.QuorumLost:
+		n.logger.Warn("stepping down: no majority answers", "term", n.term)
+		// The first check marks every follower as inactive.
+		stepLocalMessage(raftpb.MsgCheckQuorum)
+		stepLocalMessage(raftpb.MsgCheckQuorum)
+	case state == election.QuorumLate && n.raft.BasicStatus().LeadTransferee == raft.None:
+		stepLocalMessage(raftpb.MsgBeat)
+	default:
+		// Raft's ticks also end a leadership transfer that has failed.
 		n.raft.Tick()
 	}
 }

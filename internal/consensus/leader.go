@@ -89,7 +89,7 @@ func (n *Node) tickLeader() {
 	if n.now-lead.lastEntryTime >= idleInterval && n.commitIndex == n.lastIndex {
 		n.appendRecords(nil)
 	}
-	if n.now-lead.heartbeatTime < n.config.HeartbeatInterval-TickInterval/2 {
+	if n.now-lead.heartbeatTime < n.config.HeartbeatInterval {
 		return
 	}
 	lead.heartbeatTime = n.now

@@ -12,6 +12,7 @@ type metrics struct {
 	urgentProposals, catchUpEntries, preparedCommands             prometheus.Counter
 	hasLeader, isLeader, isLearner, isTrusted                     prometheus.Gauge
 	commitIndex, appliedIndex, pendingProposals                   prometheus.Gauge
+	isOverloaded                                                  prometheus.Gauge
 	lastLeaderTerm                                                uint64
 }
 
@@ -42,6 +43,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		isLeader:           newGauge("etcd_server_is_leader", "1 if this member is the leader."),
 		isLearner:          newGauge("etcd_server_is_learner", "1 if this member is a learner."),
 		isTrusted:          newGauge("revstore_log_trusted", "1 if this member's log is known to be complete."),
+		isOverloaded:       newGauge("revstore_election_timeouts_extended", "1 while this member is overloaded and waits longer for its peers."),
 		commitIndex:        newGauge("etcd_server_proposals_committed_total", "Index of the last committed log entry."),
 		appliedIndex:       newGauge("etcd_server_proposals_applied_total", "Index of the last applied log entry."),
 		pendingProposals:   newGauge("etcd_server_proposals_pending", "Local proposals that are not applied yet."),
@@ -55,7 +57,7 @@ func (m *metrics) recordLeader(term uint64) {
 	}
 }
 
-func (m *metrics) recordStatus(status *Status, memberID uint64, pendingCount int) {
+func (m *metrics) recordStatus(status *Status, memberID uint64, pendingCount int, isOverloaded bool) {
 	setFlag := func(gauge prometheus.Gauge, isSet bool) {
 		if isSet {
 			gauge.Set(1)
@@ -68,6 +70,7 @@ func (m *metrics) recordStatus(status *Status, memberID uint64, pendingCount int
 	setFlag(m.isLeader, status.LeaderID == memberID)
 	setFlag(m.isLearner, member.IsLearner)
 	setFlag(m.isTrusted, status.IsTrusted)
+	setFlag(m.isOverloaded, isOverloaded)
 	m.commitIndex.Set(float64(status.CommitIndex))
 	m.appliedIndex.Set(float64(status.AppliedIndex))
 	m.pendingProposals.Set(float64(pendingCount))

@@ -29,7 +29,7 @@ type Node struct {
 	// proposerID identifies this process in records and read requests.
 	proposerID uint64
 
-	appendSignal, applySignal, prepareSignal, maintenanceSignal, fetchSignal signal
+	appendSignal, applySignal, prepareSignal, maintenanceSignal, fetchSignal, tickSignal signal
 	// stopped is closed when failure is set.
 	stopped chan struct{}
 	// maintenanceMutex keeps a snapshot install apart from the state machine's background work.
@@ -62,6 +62,7 @@ type Node struct {
 	removal     removalState
 	checkpoints checkpointState
 	fetch       fetchState
+	ticks       tickState
 	checked     checkedState
 	// leadership is nil unless this member leads the current term.
 	leadership *leadership
@@ -97,6 +98,7 @@ func New(config Config) (*Node, error) {
 		prepareSignal:     make(signal, 1),
 		maintenanceSignal: make(signal, 1),
 		fetchSignal:       make(signal, 1),
+		tickSignal:        make(signal, 1),
 		stopped:           make(chan struct{}),
 		now:               config.Clock.ReadMonotonic(),
 		peers:             map[uint64]*peer{},
@@ -147,6 +149,7 @@ func (n *Node) update(action func()) (isRunning bool) {
 	n.now = n.config.Clock.ReadMonotonic()
 	action()
 	n.flush()
+	n.scheduleTick()
 	n.checkInvariants()
 	return isRunning
 }
@@ -158,26 +161,6 @@ func (n *Node) unlockAndFlush() {
 	if hasSent {
 		n.config.Network.Flush()
 	}
-}
-
-// Tick advances all timers. It must be called every TickInterval.
-func (n *Node) Tick() {
-	n.update(func() {
-		n.metrics.failedProposals.Add(float64(n.proposals.CheckTimeouts(n.now, n.term, n.isLeaderOverdue())))
-		n.reads.CheckTimeouts(n.now, n.isLeaderOverdue())
-		n.tickCheckpoints()
-		n.tickFetch()
-		n.announceAppliedPosition()
-		if n.fetch.staged == nil {
-			n.tickRecovery()
-			if n.leadership != nil {
-				n.tickLeader()
-			} else {
-				n.tickElection()
-			}
-		}
-		n.publishStatus()
-	})
 }
 
 // Receive handles messages from another member.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -18,20 +19,22 @@ type Worker struct {
 	Wake   <-chan struct{}
 	Period time.Duration
 	Step   func() bool
+	// GetDelay, unless it is nil, returns after each Step the delay until the next one is due.
+	GetDelay func() time.Duration
 }
 
 // ListWorkers returns the activities that Run, or a simulation, must drive. Cancelling ctx ends a snapshot fetch.
 func (n *Node) ListWorkers(ctx context.Context) []Worker {
 	workers := []Worker{
-		{"append", n.appendSignal, 0, n.stepAppend},
-		{"apply", n.applySignal, 0, n.stepApply},
-		{"fetch", n.fetchSignal, 0, func() bool { return n.stepFetch(ctx) }},
-		{"maintenance", n.maintenanceSignal, maintenanceInterval, n.stepMaintenance},
-		{"log maintenance", nil, maintenanceInterval, func() bool { n.stepLogMaintenance(); return false }},
-		{"tick", nil, TickInterval, func() bool { n.Tick(); return false }},
+		{"append", n.appendSignal, 0, n.stepAppend, nil},
+		{"apply", n.applySignal, 0, n.stepApply, nil},
+		{"fetch", n.fetchSignal, 0, func() bool { return n.stepFetch(ctx) }, nil},
+		{"maintenance", n.maintenanceSignal, maintenanceInterval, n.stepMaintenance, nil},
+		{"log maintenance", nil, maintenanceInterval, func() bool { n.stepLogMaintenance(); return false }, nil},
+		{"tick", n.tickSignal, 0, n.stepTick, n.getTickDelay},
 	}
 	for range prepareWorkerCount {
-		workers = append(workers, Worker{"prepare", n.prepareSignal, 0, n.stepPrepare})
+		workers = append(workers, Worker{"prepare", n.prepareSignal, 0, n.stepPrepare, nil})
 	}
 	return workers
 }
@@ -43,10 +46,15 @@ func (n *Node) Run() error {
 	var group sync.WaitGroup
 	for _, worker := range n.ListWorkers(ctx) {
 		group.Go(func() {
+			timer := time.NewTimer(math.MaxInt64)
 			for ticks := time.Tick(worker.Period); ; {
 				for worker.Step() {
 				}
+				if worker.GetDelay != nil {
+					timer.Reset(worker.GetDelay())
+				}
 				select {
+				case <-timer.C:
 				case <-worker.Wake:
 				case <-ticks:
 				case <-n.stopped:

@@ -47,5 +47,5 @@ func (n *Node) publishStatus() {
 		status.Wait = n.describeWait()
 	}
 	n.status.Store(status)
-	n.metrics.recordStatus(status, n.id, n.proposals.GetPendingCount())
+	n.metrics.recordStatus(status, n.id, n.proposals.GetPendingCount(), n.detector.IsOverloaded(n.now))
 }

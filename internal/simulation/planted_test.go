@@ -147,8 +147,14 @@ var scriptedBugs = []plantedBug{
 	{"BareMajorityKeepsLeaderWhileFollowerStalls", []edit{
 		{"consensus/election/detector.go", " || isBareMajority", " || isBareMajority && false"},
 	}, "expected the leader of term"},
-	{"LateMessagesExtendTimeouts", []edit{
-		{"consensus/election/detector.go", "return now < d.extensionEndTime", "return false"},
+	{"OverloadExtendsTimeouts", []edit{
+		{"consensus/election/detector.go", "now < d.lateMessageExpiry", "false"},
+	}, "expected the leader of term"},
+	{"FailoverAfterLateMessages", []edit{
+		{"consensus/election/detector.go", "d.isStarved(now) && ", ""},
+	}, "a write stalled"},
+	{"PauseOfAllMembersKeepsLeader", []edit{
+		{"consensus/election/detector.go", "d.contactTime = min(now, d.contactTime+delay)", ""},
 	}, "expected the leader of term"},
 }
 

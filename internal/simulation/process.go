@@ -48,6 +48,8 @@ type worker struct {
 	conflicts []*worker
 	// isDue requests a step. isActive is set from the scheduling of a step until its end.
 	isDue, isActive bool
+	// timerCount counts the results of GetDelay, of which only the last is valid.
+	timerCount int
 
 	// These are nil unless the worker is suspendable. The coroutine yields a delay, or stepFinished.
 	resume  func() (time.Duration, bool)
@@ -188,6 +190,11 @@ func (w *worker) runCoroutine(suspend func(time.Duration) bool) {
 func (w *worker) runStep() {
 	if w.Step() {
 		w.isDue = true
+	}
+	if w.GetDelay != nil {
+		w.timerCount++
+		timerNumber := w.timerCount
+		w.process.schedule(w.GetDelay(), func() { w.isDue = w.isDue || w.timerCount == timerNumber })
 	}
 }
 

@@ -1,7 +1,7 @@
 package simulation
 
 import (
-	"slices"
+	"fmt"
 	"testing"
 	"time"
 )
@@ -10,12 +10,6 @@ import (
 func stallMessages(c *cluster, senders, receivers []*member, duration time.Duration) {
 	c.network.stallLinks(senders, receivers, duration)
 	c.runFor(duration + 200*time.Millisecond)
-}
-
-func requireFailoverWithin(c *cluster, timeout time.Duration, followers []*member) {
-	if !c.runUntil(timeout, func() bool { return slices.Contains(followers, c.findLeader()) }) {
-		c.reportViolation("no follower was elected within %v", timeout)
-	}
 }
 
 // setLowLatencies keeps the duration of an election small against the timeouts.
@@ -35,11 +29,28 @@ func TestScenarioBareMajorityKeepsLeaderWhileFollowerStalls(t *testing.T) {
 	})
 }
 
-func TestScenarioLateMessagesExtendTimeouts(t *testing.T) {
+// starveMembers delays every goroutine of members by up to 60 ms, as a long run queue does, until stop is called.
+func starveMembers(c *cluster, members []*member) (stop func()) {
+	isStopped := false
+	var pauseMembers func()
+	pauseMembers = func() {
+		for _, m := range members {
+			m.pausedUntil = c.now + 60*time.Millisecond
+		}
+		if !isStopped {
+			c.schedule(70*time.Millisecond, pauseMembers)
+		}
+	}
+	pauseMembers()
+	return func() { isStopped = true }
+}
+
+func TestScenarioOverloadExtendsTimeouts(t *testing.T) {
 	runScenario(t, 5, func(c *cluster, members []*member) {
 		setLowLatencies(c)
 		expectedTerm := getTerm(members[0])
 		stallMessages(c, members, members, 300*time.Millisecond)
+		defer starveMembers(c, members)()
 		for range 3 {
 			stallMessages(c, members[:1], members[1:], 650*time.Millisecond)
 			stallMessages(c, members[1:], members[:1], 1500*time.Millisecond)
@@ -48,27 +59,44 @@ func TestScenarioLateMessagesExtendTimeouts(t *testing.T) {
 	})
 }
 
+func TestScenarioPauseOfAllMembersKeepsLeader(t *testing.T) {
+	runScenario(t, 5, func(c *cluster, members []*member) {
+		for _, m := range members {
+			m.pausedUntil = c.now + 2*time.Second
+		}
+		requireStableLeader(c, members[0], getTerm(members[0]), 3*time.Second)
+	})
+}
+
 func TestScenarioFailoverAfterLateMessages(t *testing.T) {
-	for name, test := range map[string]struct {
-		failureDelay, failoverTimeout time.Duration
-		canLeaderSend                 bool
-	}{
-		"silent leader, extended timeout":    {0, time.Second, false},
-		"silent leader, normal timeout":      {5 * time.Second, 600 * time.Millisecond, false},
-		"send-only leader, extended timeout": {0, 2500 * time.Millisecond, true},
-		"send-only leader, normal timeout":   {5 * time.Second, time.Second, true},
+	for name, test := range map[string]struct{ canSend, canReceive, isPaused bool }{
+		"paused":       {canSend: true, canReceive: true, isPaused: true},
+		"cut off":      {},
+		"send-only":    {canSend: true},
+		"receive-only": {canReceive: true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, 5, func(c *cluster, members []*member) {
-				setLowLatencies(c)
-				stallMessages(c, members, members, 300*time.Millisecond)
-				c.runFor(test.failureDelay)
-				defer c.network.blockLinks(members[1:], members[:1])()
-				if !test.canLeaderSend {
-					defer c.network.blockLinks(members[:1], members[1:])()
-				}
-				requireFailoverWithin(c, test.failoverTimeout, members[1:])
+		for _, lateCount := range []int{0, 1, 4} {
+			t.Run(fmt.Sprintf("%s leader after %d late heartbeats", name, lateCount), func(t *testing.T) {
+				runScenario(t, 5, func(c *cluster, members []*member) {
+					setLowLatencies(c)
+					for range lateCount {
+						stallMessages(c, members, members, 300*time.Millisecond)
+					}
+					if test.isPaused {
+						members[0].pausedUntil = c.now + 2*time.Second
+					}
+					if !test.canReceive {
+						defer c.network.blockLinks(members[1:], members[:1])()
+					}
+					if !test.canSend {
+						defer c.network.blockLinks(members[:1], members[1:])()
+					}
+					isAcknowledged := startWrite(c, members[1])
+					if !c.runUntil(600*time.Millisecond, func() bool { return *isAcknowledged }) {
+						c.reportViolation("a write stalled for more than 600 ms")
+					}
+				})
 			})
-		})
+		}
 	}
 }

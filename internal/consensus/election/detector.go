@@ -1,67 +1,109 @@
 package election
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
+)
 
 // These are multiples of the election timeout. See journal/leader-under-overload.md.
 const (
-	// extendedLeaderTimeoutCount keeps the failover from a silent leader below a second, with the default timeout.
 	extendedLeaderTimeoutCount = 2
 	// extendedQuorumTimeoutCount can be larger, because it delays only the failover from a leader that still sends.
-	extendedQuorumTimeoutCount = 4
-	// extensionTimeoutCount is how long both stay extended after a late message.
-	extensionTimeoutCount = 12
+	extendedQuorumTimeoutCount = 5
+	// lateMessageTimeoutCount and lateTickTimeoutCount are how long a late message and a late tick count as evidence.
+	lateMessageTimeoutCount = 12
+	lateTickTimeoutCount    = 5
+	// A tick is late by at least the election timeout divided by lateTickDivisor.
+	lateTickDivisor = 20
 )
 
-// Detector distinguishes overloaded members from failed ones. On a member without idle CPU, each message waits
-// in Go's run queue behind the goroutines of all clients, and a round trip can exceed the election timeout. A silence
-// of half the timeout that ends by itself is evidence of that, and extends the timeouts for a while.
+// Detector distinguishes overloaded members from failed ones. On a member without idle CPU, each message waits in Go's
+// run queue behind the goroutines of all clients, and a round trip can exceed the election timeout. So the timeouts are
+// extended while there is evidence of both: a silence of half the timeout has ended by itself, and this member's own
+// ticks are repeatedly late. A member with idle CPU never waits longer, because it would be the better leader.
 type Detector struct {
 	config Config
-	// lastLeaderContact is the time of the last message from the leader of contactTerm.
-	lastLeaderContact time.Duration
-	contactTerm       uint64
-	extensionEndTime  time.Duration
+	// contactTime is when a follower last heard from the leader of contactTerm, or that leader from a majority. It is
+	// advanced by the time for which this member did not run.
+	contactTime time.Duration
+	contactTerm uint64
+	// lateMessageExpiry and lateTickExpiries, oldest first, are the times until which that evidence counts.
+	lateMessageExpiry time.Duration
+	lateTickExpiries  [3]time.Duration
 }
 
 // NewDetector returns a Detector that has observed nothing.
 func NewDetector(config Config) *Detector { return &Detector{config: config} }
 
-func (d *Detector) extendTimeouts(now time.Duration) {
-	d.extensionEndTime = now + extensionTimeoutCount*d.config.ElectionTimeout
+func (d *Detector) isStarved(now time.Duration) bool { return now < d.lateTickExpiries[0] }
+
+// IsOverloaded reports whether the timeouts are extended.
+func (d *Detector) IsOverloaded(now time.Duration) bool {
+	return d.isStarved(now) && now < d.lateMessageExpiry
 }
 
-func (d *Detector) areTimeoutsExtended(now time.Duration) bool { return now < d.extensionEndTime }
-
-// RecordLeaderContact records a message from the leader of term, which is not below this member's term.
-func (d *Detector) RecordLeaderContact(now time.Duration, term uint64) {
-	if term == d.contactTerm && now-d.lastLeaderContact >= d.config.ElectionTimeout/2 {
-		d.extendTimeouts(now)
+// RecordTick records a tick that ran delay after it was due. Messages from that time may still be unread, so it does
+// not count as silence.
+func (d *Detector) RecordTick(now, delay time.Duration) {
+	if delay < d.config.ElectionTimeout/lateTickDivisor {
+		return
 	}
-	d.lastLeaderContact, d.contactTerm = now, term
+	if d.isStarved(now) {
+		// A member whose ticks are all late must still detect a failure.
+		delay /= 2
+	}
+	d.contactTime = min(now, d.contactTime+delay)
+	lastIndex := copy(d.lateTickExpiries[:], d.lateTickExpiries[1:])
+	d.lateTickExpiries[lastIndex] = now + lateTickTimeoutCount*d.config.ElectionTimeout
 }
 
-// CheckLeader returns the silence after which a follower suspects its leader, and whether it has passed.
-func (d *Detector) CheckLeader(now time.Duration) (timeout time.Duration, isSilent bool) {
-	timeout = d.config.ElectionTimeout
-	if d.areTimeoutsExtended(now) {
-		timeout *= extendedLeaderTimeoutCount
+// RecordContact records that, at contactTime, a follower heard from the leader of term, or that leader from a majority.
+func (d *Detector) RecordContact(contactTime time.Duration, term uint64) {
+	if term == d.contactTerm && contactTime-d.contactTime >= d.config.ElectionTimeout/2 {
+		d.lateMessageExpiry = contactTime + lateMessageTimeoutCount*d.config.ElectionTimeout
 	}
-	return timeout, now-d.lastLeaderContact >= timeout
+	d.contactTime, d.contactTerm = max(d.contactTime, contactTime), term
 }
 
-// CheckQuorum is called by a leader once per heartbeat. It reports whether the leader should wait for a late quorum
-// instead of advancing Raft's own check.
-func (d *Detector) CheckQuorum(now time.Duration, followers *Followers, voterIDs []uint64) (shouldWait bool) {
-	timeout := d.config.ElectionTimeout
-	isQuorumSilent := func(window time.Duration) bool {
-		return now-followers.startTime >= window && followers.countSpareVoters(voterIDs, now, window) < 0
+// GetSuspicionTime returns the time at which a follower suspects its leader, unless it hears from it first.
+func (d *Detector) GetSuspicionTime(now time.Duration) time.Duration {
+	if d.IsOverloaded(now) {
+		return d.contactTime + extendedLeaderTimeoutCount*d.config.ElectionTimeout
 	}
-	isQuorumLate := isQuorumSilent(timeout / 2)
-	if followers.wasQuorumLate && !isQuorumLate {
-		d.extendTimeouts(now)
+	return d.contactTime + d.config.ElectionTimeout
+}
+
+// QuorumState tells how long a leader has not heard from a majority.
+type QuorumState string
+
+// A quorum is late after half an election timeout. A leader that has lost it steps down.
+const (
+	QuorumActive QuorumState = "active"
+	QuorumLate   QuorumState = "late"
+	QuorumLost   QuorumState = "lost"
+)
+
+// CheckQuorum is called by the leader of term once per heartbeat.
+func (d *Detector) CheckQuorum(now time.Duration, term uint64, followers *Followers, voterIDs []uint64) QuorumState {
+	silences := make([]time.Duration, len(voterIDs))
+	for index, id := range voterIDs {
+		silences[index] = followers.GetSilence(id, now)
 	}
-	followers.wasQuorumLate = isQuorumLate
-	// If the running followers are too few to elect a leader without this member, it gains nothing by stepping down.
-	isBareMajority := followers.countSpareVoters(voterIDs, now, extensionTimeoutCount*timeout) <= 0
-	return isQuorumLate && (d.areTimeoutsExtended(now) || isBareMajority) && !isQuorumSilent(extendedQuorumTimeoutCount*timeout)
+	slices.Sort(silences)
+	majority, timeout := membership.GetMajority(len(voterIDs)), d.config.ElectionTimeout
+	d.RecordContact(now-silences[majority-1], term)
+	if now-d.contactTime < timeout/2 {
+		return QuorumActive
+	}
+	// If the followers that answered until the end cannot elect a leader by themselves, stepping down gains nothing.
+	isBareMajority := len(silences) == majority || silences[majority]-silences[majority-1] > timeout
+	if d.IsOverloaded(now) || isBareMajority {
+		timeout *= extendedQuorumTimeoutCount
+	}
+	if now-d.contactTime < timeout {
+		return QuorumLate
+	}
+	return QuorumLost
 }

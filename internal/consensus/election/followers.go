@@ -1,18 +1,12 @@
 package election
 
-import (
-	"time"
-
-	"github.com/voskar-cloud/revstore/internal/consensus/membership"
-)
+import "time"
 
 // Followers records when each member last answered the leader of one term.
 type Followers struct {
 	leaderID  uint64
 	startTime time.Duration
 	responses map[uint64]response
-	// wasQuorumLate reports that, at the last heartbeat, no majority had answered for half an election timeout.
-	wasQuorumLate bool
 }
 
 type response struct {
@@ -46,15 +40,4 @@ func (f *Followers) GetSilence(id uint64, now time.Duration) time.Duration {
 		return 0
 	}
 	return now - max(f.startTime, f.responses[id].time)
-}
-
-// countSpareVoters returns the number of voters that were active within window, minus a majority.
-func (f *Followers) countSpareVoters(voterIDs []uint64, now, window time.Duration) int {
-	count := -membership.GetMajority(len(voterIDs))
-	for _, id := range voterIDs {
-		if f.IsActive(id, now, window) {
-			count++
-		}
-	}
-	return count
 }

@@ -79,6 +79,9 @@ func (t *Timer) IsLeaderOverdue(now time.Duration) bool {
 	return t.GetLeaderlessDuration(now) >= leaderlessTimeoutCount*t.config.ElectionTimeout
 }
 
+// GetCampaignTime returns the earliest time at which IsCampaignDue can be true.
+func (t *Timer) GetCampaignTime() time.Duration { return t.campaignTime }
+
 // IsCampaignDue reports whether this member should campaign, provided that it is a trusted voter.
 func (t *Timer) IsCampaignDue(now time.Duration) bool {
 	return t.leaderID == 0 && now >= t.campaignTime &&
