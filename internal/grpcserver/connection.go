@@ -1,0 +1,146 @@
+package grpcserver
+
+import (
+	"bytes"
+	"container/list"
+	"context"
+	"math"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/peer"
+)
+
+// closeTimeout bounds each wait for the client at the end of a connection.
+const closeTimeout = time.Second
+
+// drainPing follows the first GOAWAY. Its acknowledgement shows that no more calls are in transit.
+var drainPing = [8]byte{'d', 'r', 'a', 'i', 'n'}
+
+type connectionState int
+
+const (
+	stateOpen connectionState = iota
+	// stateAnnounced has sent a GOAWAY that still admits calls.
+	stateAnnounced
+	// stateDraining has sent the final GOAWAY, and ignores new calls.
+	stateDraining
+	// stateDrained has sent everything, and waits for the client to close. Closing first could discard that output.
+	stateDrained
+	stateClosed
+)
+
+// connection is one client's HTTP/2 connection. Its methods, and the unexported ones of its streams, require mutex
+// unless they take it.
+type connection struct {
+	server   *Server
+	accepted net.Conn
+	socket   *Socket
+	ctx      context.Context
+
+	// Only the reader uses these fields.
+	lastMetadata    []hpack.HeaderField
+	inlineExcess    time.Duration
+	settingsRate    *rate.Limiter
+	unreturnedBytes int // The received bytes for which no WINDOW_UPDATE was sent.
+
+	mutex   sync.Mutex // Guards the fields below, and those of the streams.
+	state   connectionState
+	streams map[uint32]*Stream
+	// lastStreamID is the highest that the client has used. callCount is limited by maxCallCount.
+	lastStreamID                        uint32
+	callCount                           int
+	unaryHandlerCount, httpHandlerCount int
+	incompleteCalls, input              quota
+	pings                               pingState
+
+	// output holds the frames for the next write. framer appends to it.
+	output        outputQueue
+	framer        *http2.Framer
+	headerEncoder *hpack.Encoder
+	headerBlock   bytes.Buffer
+	// isWriting is set while a goroutine is responsible for writing output, including what is added meanwhile.
+	isWriting   bool
+	outputTaken sync.Cond
+	// sendQueue lists, in the order of their turns, the streams whose messages wait for sendWindow or room in output.
+	sendQueue                       list.List
+	sendWindow, initialStreamWindow int
+	// backlogBytes covers the queues of all streams, and a blocked write.
+	backlogBytes int
+}
+
+func newConnection(server *Server, accepted net.Conn) *connection {
+	c := &connection{
+		server: server, accepted: accepted, socket: adoptSocket(accepted), streams: map[uint32]*Stream{},
+		ctx:             peer.NewContext(context.Background(), &peer.Peer{Addr: accepted.RemoteAddr(), LocalAddr: accepted.LocalAddr()}),
+		settingsRate:    rate.NewLimiter(maxSettingsPerSecond, maxSettingsBurst),
+		incompleteCalls: quota{total: &server.incompleteCallCount, limit: maxIncompleteCalls, guaranteed: guaranteedIncompleteCalls},
+		input:           quota{total: &server.inputBytes, limit: maxInputBytes, guaranteed: guaranteedInputBytes},
+		sendWindow:      defaultWindowBytes, initialStreamWindow: defaultWindowBytes,
+	}
+	c.outputTaken.L = &c.mutex
+	c.framer, c.headerEncoder = http2.NewFramer(&c.output, nil), hpack.NewEncoder(&c.headerBlock)
+	// Here and elsewhere, framer cannot fail: its arguments are valid, and it writes to memory.
+	_ = c.framer.WriteSettings(
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxCallCount},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderListBytes},
+	)
+	_ = c.framer.WriteWindowUpdate(0, connectionWindowBytes-defaultWindowBytes)
+	c.pings.keepaliveTimer = time.AfterFunc(keepaliveInterval, c.checkKeepalive)
+	return c
+}
+
+// closeConnection takes the mutex, and cancels all calls.
+func (c *connection) closeConnection() {
+	_ = c.socket.Close() // It may be closed already.
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.state = stateClosed
+	c.pings.keepaliveTimer.Stop()
+	for _, stream := range c.streams {
+		stream.closeStream()
+	}
+	c.outputTaken.Signal()
+}
+
+// startDrain takes the mutex, and begins the graceful shutdown of RFC 9113, section 6.8.
+func (c *connection) startDrain() {
+	c.mutex.Lock()
+	defer c.flushAndUnlock()
+	if c.state != stateOpen {
+		return
+	}
+	c.state = stateAnnounced
+	_ = c.framer.WriteGoAway(math.MaxInt32, http2.ErrCodeNo, nil)
+	_ = c.framer.WritePing(false, drainPing)
+	time.AfterFunc(closeTimeout, func() {
+		c.mutex.Lock()
+		defer c.flushAndUnlock()
+		c.refuseNewCalls()
+	})
+}
+
+func (c *connection) refuseNewCalls() {
+	if c.state == stateAnnounced {
+		c.state = stateDraining
+		_ = c.framer.WriteGoAway(c.lastStreamID, http2.ErrCodeNo, nil)
+	}
+}
+
+// endIfDrained runs when all output is written.
+func (c *connection) endIfDrained() {
+	if c.state != stateDraining || len(c.streams) > 0 {
+		return
+	}
+	c.state = stateDrained
+	time.AfterFunc(closeTimeout, c.closeConnection)
+	duplex, canHalfClose := c.socket.Conn.(interface{ CloseWrite() error })
+	if canHalfClose {
+		_ = duplex.CloseWrite() // The reader notices a broken connection.
+	}
+}

@@ -1,0 +1,77 @@
+package grpcserver
+
+import (
+	"bytes"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/mem"
+)
+
+// openHTTPRequest starts the Server's HTTPHandler. ALPN does not tell a gRPC client from one such as curl.
+func (s *Stream) openHTTPRequest(frame *http2.MetaHeadersFrame) error {
+	c := s.connection
+	target, err := url.ParseRequestURI(frame.PseudoValue("path"))
+	if err != nil || frame.Truncated || frame.PseudoValue("method") == "" {
+		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeProtocol}
+	}
+	if s.chargeFields(frame.Fields) != nil || c.httpHandlerCount >= maxHTTPHandlerCount {
+		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeRefusedStream}
+	}
+	s.httpRequest = &http.Request{
+		Method: frame.PseudoValue("method"), URL: target, RequestURI: frame.PseudoValue("path"), Host: frame.PseudoValue("authority"),
+		Proto: "HTTP/2.0", ProtoMajor: 2, Header: http.Header{}, Body: http.NoBody, RemoteAddr: c.accepted.RemoteAddr().String(),
+	}
+	for _, field := range frame.RegularFields() {
+		s.httpRequest.Header.Add(field.Name, field.Value)
+	}
+	c.httpHandlerCount++
+	s.startStreamHandler()
+	return nil
+}
+
+// serveHTTP takes the mutex.
+func (s *Stream) serveHTTP() {
+	c, writer := s.connection, &responseWriter{stream: s, header: http.Header{}}
+	c.server.HTTPHandler.ServeHTTP(writer, s.httpRequest.WithContext(s.Context()))
+	writer.WriteHeader(http.StatusOK)
+	c.mutex.Lock()
+	c.httpHandlerCount--
+	c.mutex.Unlock()
+	s.Respond(nil, nil, nil)
+}
+
+// responseWriter implements http.ResponseWriter.
+type responseWriter struct {
+	stream *Stream
+	header http.Header
+}
+
+func (w *responseWriter) Header() http.Header { return w.header }
+
+func (w *responseWriter) WriteHeader(statusCode int) {
+	s, c := w.stream, w.stream.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if s.hasSentHeaders || s.isFinished {
+		return
+	}
+	s.hasSentHeaders = true
+	c.encodeField(":status", strconv.Itoa(statusCode))
+	c.encodeMetadata(w.header)
+	s.appendHeaderBlock(false)
+}
+
+func (w *responseWriter) Write(data []byte) (int, error) {
+	w.WriteHeader(http.StatusOK)
+	if w.stream.httpRequest.Method == http.MethodHead {
+		return len(data), nil
+	}
+	err := w.stream.ContinueMessage(mem.BufferSlice{mem.SliceBuffer(bytes.Clone(data))})
+	if err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}

@@ -1,0 +1,23 @@
+package grpcserver
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	writes, blockedWrites, inlineCalls, deferredPings, protocolErrors prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer) metrics {
+	newCounter := func(name, help string) prometheus.Counter {
+		return promauto.With(registerer).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	return metrics{
+		writes:         newCounter("revstore_grpc_socket_writes_total", "Writes to the sockets of clients."),
+		blockedWrites:  newCounter("revstore_grpc_blocked_writes_total", "Writes that had to wait for a client."),
+		inlineCalls:    newCounter("revstore_grpc_inline_calls_total", "Calls that were served without a goroutine."),
+		deferredPings:  newCounter("revstore_grpc_deferred_pings_total", "Bandwidth estimation pings whose acknowledgement was deferred."),
+		protocolErrors: newCounter("revstore_grpc_protocol_errors_total", "Connections that were closed for violating HTTP/2 or a limit."),
+	}
+}

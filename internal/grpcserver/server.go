@@ -1,0 +1,158 @@
+package grpcserver
+
+import (
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+)
+
+// Config configures a Server. Only the interceptors and Registerer are optional.
+type Config struct {
+	Codec             encoding.CodecV2
+	MaxReceiveBytes   int
+	UnaryInterceptor  grpc.UnaryServerInterceptor
+	StreamInterceptor grpc.StreamServerInterceptor
+	// AdmitCall runs on the connection's reader when the headers of a call arrive. An error refuses the call.
+	AdmitCall func(method string) error
+	// ReserveRequest runs before memory is allocated for a large unary request. It must not block or call the stream.
+	ReserveRequest func(stream *Stream, sizeBytes int) (release func(), err error)
+	// RecordRefusal reports a call that ends with err before it reaches an interceptor. It must not block.
+	RecordRefusal func(method string, err error)
+	// OverloadError is the status of a call that exceeds a limit on all connections together.
+	OverloadError error
+	Registerer    prometheus.Registerer
+}
+
+// InlineHandler runs on a connection's reader with a small unary request, which it must not retain. If it returns true,
+// it must arrange for one call of stream.Respond. Otherwise the method's ordinary handler gets the call.
+type InlineHandler func(stream *Stream, request []byte) (isHandled bool)
+
+// method has either handleUnary or handleStream.
+type method struct {
+	info         grpc.StreamServerInfo
+	service      any
+	handleUnary  grpc.MethodHandler
+	handleInline InlineHandler
+	handleStream grpc.StreamHandler
+}
+
+// Server implements grpc.ServiceRegistrar. All handlers must be set before the first call of Serve.
+type Server struct {
+	// HTTPHandler receives the requests that are not gRPC calls, without their bodies.
+	HTTPHandler http.Handler
+
+	config  Config
+	metrics metrics
+	methods map[string]*method
+	runner  handlerRunner
+
+	incompleteCallCount, inputBytes atomic.Int64
+	readers                         sync.WaitGroup
+
+	mutex       sync.Mutex // Guards the fields below.
+	listeners   []net.Listener
+	connections map[*connection]struct{}
+	isStopping  bool
+}
+
+// NewServer returns a server without services.
+func NewServer(config Config) *Server {
+	return &Server{
+		HTTPHandler: http.NotFoundHandler(), config: config, metrics: newMetrics(config.Registerer),
+		methods: map[string]*method{}, connections: map[*connection]struct{}{}, runner: handlerRunner{calls: make(chan *Stream)},
+	}
+}
+
+// RegisterService implements grpc.ServiceRegistrar.
+func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
+	addMethod := func(name string, added *method) {
+		added.service, added.info.FullMethod = service, "/"+description.ServiceName+"/"+name
+		s.methods[added.info.FullMethod] = added
+	}
+	for _, unary := range description.Methods {
+		addMethod(unary.MethodName, &method{handleUnary: unary.Handler})
+	}
+	for _, stream := range description.Streams {
+		info := grpc.StreamServerInfo{IsClientStream: stream.ClientStreams, IsServerStream: stream.ServerStreams}
+		addMethod(stream.StreamName, &method{info: info, handleStream: stream.Handler})
+	}
+}
+
+// SetInlineHandler adds handler to a registered unary method. The calls that it handles bypass the interceptor.
+func (s *Server) SetInlineHandler(fullMethod string, handler InlineHandler) {
+	s.methods[fullMethod].handleInline = handler
+}
+
+// ListMethods describes the registered methods.
+func (s *Server) ListMethods() (methods []grpc.StreamServerInfo) {
+	for _, registered := range s.methods {
+		methods = append(methods, registered.info)
+	}
+	return methods
+}
+
+// Serve accepts connections until listener fails or the server stops, which closes it. A TLS connection should be
+// built on a Socket; otherwise each of its writes takes a goroutine.
+func (s *Server) Serve(listener net.Listener) error {
+	s.mutex.Lock()
+	s.listeners = append(s.listeners, listener)
+	if s.isStopping {
+		_ = listener.Close() // Accept reports it.
+	}
+	s.mutex.Unlock()
+	for {
+		accepted, err := listener.Accept()
+		if err != nil {
+			return err
+		}
+		s.startConnection(accepted)
+	}
+}
+
+func (s *Server) startConnection(accepted net.Conn) {
+	added := newConnection(s, accepted)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isStopping {
+		added.closeConnection()
+		return
+	}
+	s.connections[added] = struct{}{}
+	s.readers.Go(func() {
+		added.runReader()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.connections, added)
+	})
+}
+
+// Stop closes all listeners and connections, which cancels the calls.
+func (s *Server) Stop() { s.endConnections((*connection).closeConnection) }
+
+// GracefulStop closes the listeners, tells clients to start no more calls, and waits for the others and their handlers.
+func (s *Server) GracefulStop() {
+	s.endConnections((*connection).startDrain)
+	s.runner.goroutines.Wait()
+}
+
+func (s *Server) endConnections(end func(*connection)) {
+	s.mutex.Lock()
+	s.isStopping = true
+	listeners, connections := s.listeners, slices.Collect(maps.Keys(s.connections))
+	s.mutex.Unlock()
+	for _, listener := range listeners {
+		_ = listener.Close() // It may be closed already.
+	}
+	for _, open := range connections {
+		end(open)
+	}
+	s.readers.Wait()
+	s.runner.stopIdleGoroutines()
+}

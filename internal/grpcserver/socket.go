@@ -1,0 +1,110 @@
+package grpcserver
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+)
+
+var errUnreadRecords = errors.New("too many TLS control records are unsent")
+
+// Socket is the layer below TLS that lets a Server write without blocking, which crypto/tls cannot do. Until a Server
+// has the connection, it passes everything through.
+type Socket struct {
+	net.Conn
+	// raw is nil if Conn has no descriptor.
+	raw syscall.RawConn
+	// encrypter is the TLS connection above this one, once a Server has it.
+	encrypter *tls.Conn
+
+	// unwritten is the argument and the result of writeDescriptor, which is allocated once.
+	unwritten       []byte
+	writeDescriptor func(descriptor uintptr) bool
+
+	// mutex guards the fields below, because TLS also writes during a read, to answer a key update.
+	mutex sync.Mutex
+	// records receives the output of encrypter during encryptOutput, and controlRecords at other times.
+	records        *outputBuffer
+	controlRecords []byte
+}
+
+// NewSocket wraps a connection. Any wrapper around the result must have the method NetConn, as tls.Conn has.
+func NewSocket(accepted net.Conn) *Socket {
+	s := &Socket{Conn: accepted}
+	system, hasDescriptor := accepted.(syscall.Conn)
+	if hasDescriptor {
+		s.raw, _ = system.SyscallConn() // After an error, reads fail too.
+	}
+	s.writeDescriptor = func(descriptor uintptr) bool {
+		writtenBytes, _ := syscall.Write(int(descriptor), s.unwritten)
+		s.unwritten = s.unwritten[max(0, writtenBytes):]
+		return true
+	}
+	return s
+}
+
+// adoptSocket returns the Socket below accepted, or a new one around it.
+func adoptSocket(accepted net.Conn) *Socket {
+	var encrypter *tls.Conn
+	for layer := accepted; ; {
+		switch current := layer.(type) {
+		case *Socket:
+			current.encrypter = encrypter
+			return current
+		case *tls.Conn:
+			encrypter, layer = current, current.NetConn()
+		case interface{ NetConn() net.Conn }:
+			layer = current.NetConn()
+		default:
+			return NewSocket(accepted)
+		}
+	}
+}
+
+// Write implements net.Conn.
+func (s *Socket) Write(data []byte) (int, error) {
+	if s.encrypter == nil {
+		return s.Conn.Write(data)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case s.records != nil:
+		s.records.data = append(s.records.data, data...)
+	case len(s.controlRecords) < writeBytes:
+		s.controlRecords = append(s.controlRecords, data...)
+	default:
+		return 0, errUnreadRecords
+	}
+	return len(data), nil
+}
+
+// encryptOutput consumes frames, and returns the bytes for the network.
+func (s *Socket) encryptOutput(frames *outputBuffer) (*outputBuffer, error) {
+	if s.encrypter == nil {
+		return frames, nil
+	}
+	defer frames.recycleBuffer()
+	records := newOutputBuffer()
+	s.mutex.Lock()
+	records.data = append(records.data, s.controlRecords...)
+	s.records, s.controlRecords = records, nil
+	s.mutex.Unlock()
+	_, err := s.encrypter.Write(frames.data)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.records = nil
+	return records, err
+}
+
+// tryWrite returns the part of data that needs a blocking write, which also reports any error.
+func (s *Socket) tryWrite(data []byte) (unwritten []byte) {
+	s.unwritten = data
+	if s.raw != nil {
+		_ = s.raw.Write(s.writeDescriptor)
+	}
+	unwritten, s.unwritten = s.unwritten, nil
+	return unwritten
+}
