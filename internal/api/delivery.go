@@ -1,16 +1,15 @@
 package api
 
 import (
-	"context"
-	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/peer"
+
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
 )
 
 const (
@@ -34,25 +33,38 @@ func newStallPolicy(config Config) *stallPolicy {
 	}
 }
 
+// reserveRequest takes the memory of a large unary request. One that does not fit is refused: during a wait, the
+// connection would have to buffer it all the same.
+func (s *service) reserveRequest(stream *grpcserver.Stream, sizeBytes int) (release func(), err error) {
+	var memory allocation
+	if !memory.tryGrow(s.requestMemory, min(sizeBytes, s.requestMemory.maxMessageBytes)) {
+		s.requestMemory.refusalCount.Add(1)
+		return nil, rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	return s.stalls.startDelivery(stream, &memory).Free, nil
+}
+
 // delivery owns the memory of a message that is in transit. If the client stops transferring it while other calls need
-// that memory, it closes the connection: gRPC offers no way to withdraw one message.
+// that memory, it closes the connection, which frees the client's other messages too.
+//
+// As a mem.Buffer it is empty, and ends a response.
 type delivery struct {
-	mem.NopBufferPool
-	policy      *stallPolicy
-	connection  net.Conn
-	hasProgress atomic.Bool
+	mem.SliceBuffer
+	policy *stallPolicy
+	stream *grpcserver.Stream
 
 	mutex             sync.Mutex // Guards the fields below.
 	memory            allocation
 	timer             *time.Timer
 	stalledCheckCount int
-	// refusalCount is that of the pool at the last check.
+	// stepCount is the progress of the stream, and refusalCount that of the pool, at the last check.
+	stepCount    int
 	refusalCount int64
 }
 
 // startDelivery takes over memory, and leaves it empty.
-func (p *stallPolicy) startDelivery(ctx context.Context, memory *allocation) *delivery {
-	d := &delivery{policy: p, connection: getConnection(ctx), memory: *memory}
+func (p *stallPolicy) startDelivery(stream *grpcserver.Stream, memory *allocation) *delivery {
+	d := &delivery{policy: p, stream: stream, memory: *memory}
 	*memory = allocation{}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -60,38 +72,24 @@ func (p *stallPolicy) startDelivery(ctx context.Context, memory *allocation) *de
 	return d
 }
 
-// getConnection returns the connection of the call with ctx.
-func getConnection(ctx context.Context) net.Conn {
-	client, _ := peer.FromContext(ctx)
-	connection, isLimited := client.AuthInfo.(*limitedConnection)
-	if isLimited {
-		return connection
-	}
-	return ctx.Value(connectionKey{}).(net.Conn)
-}
-
 func (d *delivery) checkProgress() {
-	// gRPC does not free the unsent buffers of a closed connection.
-	connection, isLimited := d.connection.(*limitedConnection)
-	if isLimited && connection.isClosed.Load() {
-		d.releaseMemory()
-	} else if !d.scheduleNextCheck() {
+	if !d.scheduleNextCheck(d.stream.GetProgress()) {
 		d.policy.abortedMessages.Inc()
-		_ = d.connection.Close() // It may be closed already.
-		d.releaseMemory()
+		d.stream.CloseConnection()
+		d.Free()
 	}
 }
 
 // scheduleNextCheck returns false instead if the delivery must be aborted.
-func (d *delivery) scheduleNextCheck() bool {
+func (d *delivery) scheduleNextCheck(transferredBytes int, isWaitingForClient bool) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.memory.pool == nil {
 		return true
 	}
 	d.stalledCheckCount++
-	if d.hasProgress.Swap(false) {
-		d.stalledCheckCount = 0
+	if !isWaitingForClient || transferredBytes/progressStepBytes != d.stepCount {
+		d.stalledCheckCount, d.stepCount = 0, transferredBytes/progressStepBytes
 	}
 	refusalCount := d.memory.pool.refusalCount.Load()
 	isNeeded := d.memory.pool.waiterCount.Load() > 0 || refusalCount != d.refusalCount
@@ -103,16 +101,10 @@ func (d *delivery) scheduleNextCheck() bool {
 	return true
 }
 
-// takeMemory ends the delivery.
-func (d *delivery) takeMemory() (memory allocation) {
+// Free ends the delivery, and releases its memory.
+func (d *delivery) Free() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.timer.Stop()
-	memory, d.memory = d.memory, allocation{}
-	return memory
-}
-
-func (d *delivery) releaseMemory() {
-	memory := d.takeMemory()
-	memory.shrinkTo(0)
+	d.memory.shrinkTo(0)
 }

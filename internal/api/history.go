@@ -31,10 +31,10 @@ func newHistoryServer(base *service, watches *watchServer) *historyServer {
 }
 
 // registerService registers the service, with handlers that can return a response together with its memory reservation.
-func (s *historyServer) registerService(server *grpc.Server, metrics *requestMetrics) {
+func (s *historyServer) registerService(server grpc.ServiceRegistrar) {
 	description := historypb.History_ServiceDesc
-	replaceHandler(s.service, &description, metrics, historypb.History_ListVersions_FullMethodName, s.handleListVersions)
-	replaceHandler(s.service, &description, metrics, historypb.History_Restore_FullMethodName, s.handleRestore)
+	replaceHandler(&description, historypb.History_ListVersions_FullMethodName, s.handleListVersions)
+	replaceHandler(&description, historypb.History_Restore_FullMethodName, s.handleRestore)
 	server.RegisterService(&description, s)
 }
 

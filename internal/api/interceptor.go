@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	grpcstatus "google.golang.org/grpc/status"
-	"google.golang.org/grpc/tap"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
@@ -38,12 +37,11 @@ type interceptor struct {
 }
 
 // interceptHeaders runs on a connection's reader, so a call that it refuses costs no goroutine and no decoding.
-func (i *interceptor) interceptHeaders(ctx context.Context, info *tap.Info) (context.Context, error) {
-	if i.intake.admitHeaders(info.FullMethodName) {
-		return ctx, nil
+func (i *interceptor) interceptHeaders(method string) error {
+	if i.intake.admitHeaders(method) {
+		return nil
 	}
-	i.metrics.recordCall(info.FullMethodName, rpctypes.ErrGRPCRequestTooManyRequests, 0)
-	return ctx, rpctypes.ErrGRPCRequestTooManyRequests
+	return rpctypes.ErrGRPCRequestTooManyRequests
 }
 
 func (i *interceptor) interceptUnary(

@@ -27,35 +27,30 @@ type kvServer struct {
 	waitingResultBytes atomic.Int64
 }
 
-// registerService registers the service. The frequent calls get handlers that use receiveRequest, and that can return a
-// large response encoded, together with its memory reservation.
-func (s *kvServer) registerService(server *grpc.Server, metrics *requestMetrics) {
+// registerService registers the service, with handlers that can return a large response encoded, together with its
+// memory reservation.
+func (s *kvServer) registerService(server grpc.ServiceRegistrar) {
 	description := pb.KV_ServiceDesc
-	replaceHandler(s.service, &description, metrics, pb.KV_Range_FullMethodName, s.handleRange)
-	replaceHandler(s.service, &description, metrics, pb.KV_Put_FullMethodName, s.handlePut)
-	replaceHandler(s.service, &description, metrics, pb.KV_DeleteRange_FullMethodName, s.handleDeleteRange)
-	replaceHandler(s.service, &description, metrics, pb.KV_Txn_FullMethodName, s.handleTxn)
+	replaceHandler(&description, pb.KV_Range_FullMethodName, s.handleRange)
+	replaceHandler(&description, pb.KV_Put_FullMethodName, s.handlePut)
+	replaceHandler(&description, pb.KV_DeleteRange_FullMethodName, s.handleDeleteRange)
+	replaceHandler(&description, pb.KV_Txn_FullMethodName, s.handleTxn)
 	server.RegisterService(&description, s)
 }
 
-func replaceHandler[Request any](
-	s *service, description *grpc.ServiceDesc, metrics *requestMetrics, fullMethod string,
-	handle func(context.Context, *Request) (any, error),
-) {
+func replaceHandler[Request any](description *grpc.ServiceDesc, fullMethod string, handle func(context.Context, *Request) (any, error)) {
 	info := &grpc.UnaryServerInfo{FullMethod: fullMethod}
 	handleAny := func(ctx context.Context, request any) (any, error) { return handle(ctx, request.(*Request)) }
 	index := slices.IndexFunc(description.Methods, func(method grpc.MethodDesc) bool { return method.MethodName == path.Base(fullMethod) })
 	description.Methods = slices.Clone(description.Methods)
 	description.Methods[index].Handler = func(
-		_ any, ctx context.Context, _ func(any) error, intercept grpc.UnaryServerInterceptor,
+		_ any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor,
 	) (any, error) {
 		request := new(Request)
-		memory, err := s.receiveRequest(ctx, request)
+		err := decode(request)
 		if err != nil {
-			metrics.recordCall(fullMethod, err, 0)
 			return nil, err
 		}
-		defer memory.shrinkTo(0)
 		return intercept(ctx, request, info, handleAny)
 	}
 }

@@ -16,10 +16,10 @@ import (
 const leaseEntryOverheadBytes = 64
 
 // registerService registers the service, with handlers that can return a response together with its memory reservation.
-func (s *leaseServer) registerService(server *grpc.Server, metrics *requestMetrics) {
+func (s *leaseServer) registerService(server grpc.ServiceRegistrar) {
 	description := pb.Lease_ServiceDesc
-	replaceHandler(s.service, &description, metrics, pb.Lease_LeaseTimeToLive_FullMethodName, s.handleTimeToLive)
-	replaceHandler(s.service, &description, metrics, pb.Lease_LeaseLeases_FullMethodName, s.handleLeases)
+	replaceHandler(&description, pb.Lease_LeaseTimeToLive_FullMethodName, s.handleTimeToLive)
+	replaceHandler(&description, pb.Lease_LeaseLeases_FullMethodName, s.handleLeases)
 	server.RegisterService(&description, s)
 }
 

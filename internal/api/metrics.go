@@ -1,6 +1,7 @@
 package api
 
 import (
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -41,23 +42,22 @@ func newRequestMetrics(registry prometheus.Registerer) *requestMetrics {
 	}
 }
 
-func (m *requestMetrics) addMethods(server *grpc.Server) {
-	for serviceName, info := range server.GetServiceInfo() {
-		for _, method := range info.Methods {
-			labels := prometheus.Labels{"grpc_type": "unary", "grpc_service": serviceName, "grpc_method": method.Name}
-			metrics := &methodMetrics{}
-			switch {
-			case method.IsClientStream:
-				labels["grpc_type"] = "bidi_stream"
-			case method.IsServerStream:
-				labels["grpc_type"] = "server_stream"
-			default:
-				metrics.duration = m.duration.With(labels)
-			}
-			metrics.handled = m.handled.MustCurryWith(labels)
-			metrics.succeeded = metrics.handled.WithLabelValues(codes.OK.String())
-			m.methods["/"+serviceName+"/"+method.Name] = metrics
+func (m *requestMetrics) addMethods(methods []grpc.StreamServerInfo) {
+	for _, method := range methods {
+		serviceName, methodName, _ := strings.Cut(method.FullMethod[1:], "/")
+		labels := prometheus.Labels{"grpc_type": "unary", "grpc_service": serviceName, "grpc_method": methodName}
+		metrics := &methodMetrics{}
+		switch {
+		case method.IsClientStream:
+			labels["grpc_type"] = "bidi_stream"
+		case method.IsServerStream:
+			labels["grpc_type"] = "server_stream"
+		default:
+			metrics.duration = m.duration.With(labels)
 		}
+		metrics.handled = m.handled.MustCurryWith(labels)
+		metrics.succeeded = metrics.handled.WithLabelValues(codes.OK.String())
+		m.methods[method.FullMethod] = metrics
 	}
 }
 

@@ -4,19 +4,17 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"math"
-	"net"
 	"net/http"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/keepalive"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -40,17 +38,6 @@ const (
 	minProgressNotifyInterval = 100 * time.Millisecond
 	// receiveMarginBytes lets a slightly oversized request reach the handler, whose error clients recognize.
 	receiveMarginBytes = 512 << 10
-
-	// gRPC's default minimum of 5 minutes would disconnect kube-apiserver and etcdctl.
-	minClientPingInterval = 5 * time.Second
-	serverPingInterval    = 2 * time.Hour
-	serverPingTimeout     = 20 * time.Second
-	// handshakeTimeout bounds the HTTP/2 handshake, for which gRPC waits even in a forced stop: by default 2 minutes.
-	handshakeTimeout = 5 * time.Second
-
-	// Fixed flow control windows turn off gRPC's bandwidth estimation, which sends a ping for most requests.
-	streamWindowBytes     = 1 << 20
-	connectionWindowBytes = 8 << 20
 )
 
 // Config configures a Server. It requires Backend, and either Member or Proxy.
@@ -91,14 +78,11 @@ func (c Config) applyDefaults() Config {
 
 // Server holds the handlers of one member. The caller supplies the listeners.
 type Server struct {
-	GRPC *grpc.Server
+	GRPC *grpcserver.Server
 	// HTTP serves /livez, /readyz, /health, /version and /metrics.
 	HTTP http.Handler
 
 	endStreams func()
-	// httpCallsCtx ends when the connections of the calls in ServeGRPCOverHTTP must close.
-	httpCallsCtx    context.Context
-	cancelHTTPCalls context.CancelFunc
 }
 
 // NewServer returns a server with every service registered.
@@ -106,54 +90,32 @@ func NewServer(config Config) *Server {
 	config = config.applyDefaults()
 	base := newService(config)
 	stopping := make(chan struct{})
-	interceptor := &interceptor{service: base, intake: newIntakeLimiter(&base.breaker), metrics: newRequestMetrics(config.Registry), stopping: stopping}
-	server := grpc.NewServer(
-		grpc.ForceServerCodecV2(wire.Codec{}),
-		grpc.Creds(interceptor.intake),
-		grpc.InTapHandle(interceptor.interceptHeaders),
-		grpc.UnaryInterceptor(interceptor.interceptUnary),
-		grpc.StreamInterceptor(interceptor.interceptStream),
-		grpc.MaxRecvMsgSize(config.MaxRequestBytes+receiveMarginBytes),
-		grpc.MaxSendMsgSize(math.MaxInt32),
-		grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.StaticStreamWindowSize(streamWindowBytes),
-		grpc.StaticConnWindowSize(connectionWindowBytes),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minClientPingInterval}),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: serverPingInterval, Timeout: serverPingTimeout}),
-	)
+	interceptor := &interceptor{service: base, intake: &intakeLimiter{breaker: &base.breaker}, metrics: newRequestMetrics(config.Registry), stopping: stopping}
+	server := grpcserver.NewServer(grpcserver.Config{
+		Codec:             wire.Codec{},
+		MaxReceiveBytes:   config.MaxRequestBytes + receiveMarginBytes,
+		UnaryInterceptor:  interceptor.interceptUnary,
+		StreamInterceptor: interceptor.interceptStream,
+		AdmitCall:         interceptor.interceptHeaders,
+		ReserveRequest:    base.reserveRequest,
+		RecordRefusal:     func(method string, err error) { interceptor.metrics.recordCall(method, err, 0) },
+		OverloadError:     rpctypes.ErrGRPCRequestTooManyRequests,
+		Registerer:        config.Registry,
+	})
 
 	watches := newWatchServer(config)
 	keys := &kvServer{service: base, prefetcher: newPagePrefetcher(base.reads, config.Registry)}
-	keys.registerService(server, interceptor.metrics)
+	keys.registerService(server)
 	deltapb.RegisterDeltaServer(server, &deltaServer{interceptor: interceptor, keys: keys, pacer: &watches.pacer})
 	pb.RegisterWatchServer(server, watches)
-	(&leaseServer{service: base}).registerService(server, interceptor.metrics)
+	(&leaseServer{service: base}).registerService(server)
 	pb.RegisterClusterServer(server, &clusterServer{service: base})
 	pb.RegisterMaintenanceServer(server, &maintenanceServer{service: base})
-	newHistoryServer(base, watches).registerService(server, interceptor.metrics)
+	newHistoryServer(base, watches).registerService(server)
 	grpc_health_v1.RegisterHealthServer(server, &healthServer{service: base})
-	interceptor.metrics.addMethods(server)
+	interceptor.metrics.addMethods(server.ListMethods())
 	registerStoreMetrics(config.Registry, config.Backend)
-	httpCallsCtx, cancelHTTPCalls := context.WithCancel(context.Background())
-	return &Server{
-		GRPC: server, HTTP: base.newHTTPHandler(), endStreams: sync.OnceFunc(func() { close(stopping) }),
-		httpCallsCtx: httpCallsCtx, cancelHTTPCalls: cancelHTTPCalls,
-	}
-}
-
-type connectionKey struct{}
-
-// AddConnectionToContext is the ConnContext of an http.Server whose handler calls ServeGRPCOverHTTP.
-func AddConnectionToContext(ctx context.Context, connection net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, connection)
-}
-
-// ServeGRPCOverHTTP serves a gRPC call that arrived through net/http.
-func (s *Server) ServeGRPCOverHTTP(writer http.ResponseWriter, request *http.Request) {
-	// gRPC waits for this call even in a forced stop, but cannot interrupt a write to a client that does not read.
-	connection := request.Context().Value(connectionKey{}).(net.Conn)
-	defer context.AfterFunc(s.httpCallsCtx, func() { _ = connection.Close() })()
-	s.GRPC.ServeHTTP(writer, request)
+	return &Server{GRPC: server, HTTP: base.newHTTPHandler(), endStreams: sync.OnceFunc(func() { close(stopping) })}
 }
 
 // Shutdown ends all streams with an error that makes clients resume on another member, and waits for the other
@@ -161,6 +123,5 @@ func (s *Server) ServeGRPCOverHTTP(writer http.ResponseWriter, request *http.Req
 func (s *Server) Shutdown(ctx context.Context) {
 	s.endStreams()
 	defer context.AfterFunc(ctx, s.GRPC.Stop)()
-	defer context.AfterFunc(ctx, s.cancelHTTPCalls)()
 	s.GRPC.GracefulStop()
 }

@@ -214,16 +214,14 @@ func TestShutdownDoesNotWaitForStalledHandshake(t *testing.T) {
 	require.Less(t, time.Since(startTime), time.Minute)
 }
 
-func TestShutdownDoesNotWaitForStalledClientOfHTTPServer(t *testing.T) {
+func TestShutdownDoesNotWaitForStalledClient(t *testing.T) {
 	s := startTestServer(t, api.Config{})
 	s.backend.backup = make([]byte, 16<<20)
-	httpServer := httptest.NewUnstartedServer(http.HandlerFunc(s.ServeGRPCOverHTTP))
-	httpServer.EnableHTTP2, httpServer.Config.ConnContext = true, api.AddConnectionToContext
-	httpServer.StartTLS()
-	defer httpServer.Close()
-	httpServer.Client().Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10}
+	transport := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10}}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	client := &http.Client{Transport: transport}
 	emptyMessage := bytes.NewReader(make([]byte, 5))
-	response, err := httpServer.Client().Post(httpServer.URL+pb.Maintenance_Snapshot_FullMethodName, "application/grpc", emptyMessage)
+	response, err := client.Post("http://"+s.connection.Target()+pb.Maintenance_Snapshot_FullMethodName, "application/grpc", emptyMessage)
 	require.NoError(t, err)
 	defer response.Body.Close()
 	// The first message exceeds the receive buffer, so its write has begun and cannot end.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/clock"
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/watch"
 	"github.com/voskar-cloud/revstore/internal/wire"
@@ -171,14 +172,12 @@ func (s *watchServer) sendParts(
 	sendFragment := func(fragment *wire.WatchResponse) error { return connection.SendMsg(encodeResponse(fragment)) }
 	if !response.Parts.AllowFragment {
 		attributes := encodeResponse(response)
-		message, err := wire.NewMessageWriter(connection.Context(), attributes.Len()+response.Parts.SizeBytes)
-		if err == nil {
-			err = message.WriteBuffers(attributes)
-		}
+		stream := grpcserver.GetStream(connection.Context())
+		err := stream.StartMessage(attributes.Len()+response.Parts.SizeBytes, attributes)
 		if err != nil {
 			return err
 		}
-		sendFragment = func(fragment *wire.WatchResponse) error { return message.WriteBuffers(fragment.Events) }
+		sendFragment = func(fragment *wire.WatchResponse) error { return stream.ContinueMessage(fragment.Events) }
 	}
 	for fragment, err := range response.ReadFragments() {
 		if err != nil {

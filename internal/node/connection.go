@@ -4,9 +4,10 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"time"
+
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
 )
 
 const (
@@ -16,35 +17,22 @@ const (
 	http2Prefix = "PRI"
 )
 
-// classifyConnection completes the TLS handshake if certificates is not nil, and reports whether the connection is
-// for gRPC's own HTTP/2 transport, which is faster than net/http's.
-//
-// gRPC clients offer only h2 in ALPN. A client that also offers http/1.1 goes to net/http, which serves both
-// protocols and passes any gRPC request on.
-func classifyConnection(connection net.Conn, certificates *tlsReloader, servesGRPC bool) (net.Conn, bool, error) {
-	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return nil, false, err
+// classifyConnection completes the TLS handshake, if any, and reports whether the connection is for the gRPC server.
+// That takes all HTTP/2 connections of a client listener, and passes requests such as those of curl on.
+func (r *connectionRouter) classifyConnection(accepted net.Conn) (connection net.Conn, isGRPC bool, err error) {
+	connection, isGRPC = grpcserver.NewSocket(accepted), r.grpcInstance != nil
+	err = connection.SetDeadline(time.Now().Add(handshakeTimeout))
+	if err == nil && r.certificates != nil {
+		tlsConnection := tls.Server(connection, &tls.Config{GetConfigForClient: r.getTLSConfig})
+		connection, err = tlsConnection, tlsConnection.Handshake()
 	}
-	isGRPC := servesGRPC
-	if certificates != nil {
-		tlsConnection := tls.Server(connection, &tls.Config{
-			GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-				isGRPC = isGRPC && !slices.Contains(hello.SupportedProtos, "http/1.1")
-				config := certificates.getServerConfig(hello.Context(), hello.Conn.RemoteAddr())
-				if servesGRPC {
-					config.NextProtos = []string{"h2", "http/1.1"}
-				}
-				return config, nil
-			},
-		})
-		if err := tlsConnection.Handshake(); err != nil {
-			return nil, false, err
-		}
-		connection = tlsConnection
+	if err != nil {
+		return nil, false, err
 	}
 	if isGRPC {
 		prefix := make([]byte, len(http2Prefix))
-		if _, err := io.ReadFull(connection, prefix); err != nil {
+		_, err = io.ReadFull(connection, prefix)
+		if err != nil {
 			return nil, false, err
 		}
 		isGRPC = string(prefix) == http2Prefix
@@ -53,11 +41,27 @@ func classifyConnection(connection net.Conn, certificates *tlsReloader, servesGR
 	return connection, isGRPC, connection.SetDeadline(time.Time{})
 }
 
+func (r *connectionRouter) getTLSConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	config := r.certificates.getServerConfig(hello.Context(), hello.Conn.RemoteAddr())
+	switch {
+	case r.grpcInstance == nil:
+	case r.grpcInstance.Load() == nil:
+		// Until there is a gRPC server, only net/http answers /livez.
+		config.NextProtos = []string{"http/1.1", "h2"}
+	default:
+		config.NextProtos = []string{"h2", "http/1.1"}
+	}
+	return config, nil
+}
+
 // prefixedConnection returns the bytes that were already read from Conn before reading further.
 type prefixedConnection struct {
 	net.Conn
 	prefix []byte
 }
+
+// NetConn lets the gRPC server find its Socket.
+func (c *prefixedConnection) NetConn() net.Conn { return c.Conn }
 
 func (c *prefixedConnection) Read(buffer []byte) (int, error) {
 	if len(c.prefix) == 0 {

@@ -9,13 +9,11 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/url"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
 )
 
@@ -58,7 +56,6 @@ func (n *node) startListeners() (closeAll func(), err error) {
 			logger := n.logger.With("url", listenURL.String())
 			server := &http.Server{
 				Handler:           group.newHandler(listenURL),
-				ConnContext:       api.AddConnectionToContext,
 				ReadHeaderTimeout: handshakeTimeout,
 				IdleTimeout:       httpIdleTimeout,
 				ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
@@ -69,7 +66,7 @@ func (n *node) startListeners() (closeAll func(), err error) {
 				router.certificates = group.certificates
 			}
 			if group.servesGRPC {
-				router.serveGRPC = n.serveGRPCConnection
+				router.grpcInstance = &n.clientInstance
 			}
 			closers = append(closers, listener, router.httpQueue, server)
 			go router.acceptConnections(listener)
@@ -82,8 +79,8 @@ func (n *node) startListeners() (closeAll func(), err error) {
 
 // connectionRouter passes the connections of one listener to net/http or to gRPC.
 type connectionRouter struct {
-	certificates *tlsReloader   // Nil for plaintext.
-	serveGRPC    func(net.Conn) // Nil if the listener serves only HTTP.
+	certificates *tlsReloader              // Nil for plaintext.
+	grpcInstance *atomic.Pointer[instance] // Nil if the listener serves only HTTP.
 	httpQueue    *connectionQueue
 	limit        connectionLimit
 	logger       *slog.Logger
@@ -125,19 +122,20 @@ func (r *connectionRouter) rejectConnection(accepted net.Conn, cause error) {
 }
 
 func (r *connectionRouter) routeConnection(accepted net.Conn) {
-	connection, isGRPC, err := classifyConnection(accepted, r.certificates, r.serveGRPC != nil)
+	connection, isGRPC, err := r.classifyConnection(accepted)
 	switch {
 	case err != nil:
 		r.rejectConnection(accepted, err)
 	case isGRPC:
-		r.serveGRPC(connection)
+		r.serveGRPCConnection(connection)
 	default:
 		r.httpQueue.push(connection)
 	}
 }
 
-func (n *node) serveGRPCConnection(connection net.Conn) {
-	if current := n.clientInstance.Load(); current != nil {
+func (r *connectionRouter) serveGRPCConnection(connection net.Conn) {
+	current := r.grpcInstance.Load()
+	if current != nil {
 		current.grpcQueue.push(connection)
 	} else {
 		_ = connection.Close()
@@ -146,11 +144,11 @@ func (n *node) serveGRPCConnection(connection net.Conn) {
 
 // delegateToInstance returns a handler that passes requests to the one that getHandler selects from the instance in
 // source. Without an instance, the member is live but not ready.
-func delegateToInstance(source *atomic.Pointer[instance], getHandler func(*instance, *http.Request) http.Handler) http.Handler {
+func delegateToInstance(source *atomic.Pointer[instance], getHandler func(*instance) http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch current := source.Load(); {
 		case current != nil:
-			getHandler(current, request).ServeHTTP(writer, request)
+			getHandler(current).ServeHTTP(writer, request)
 		case request.URL.Path == "/livez":
 			_, _ = io.WriteString(writer, "ok\n")
 		default:
@@ -162,25 +160,23 @@ func delegateToInstance(source *atomic.Pointer[instance], getHandler func(*insta
 func (n *node) newPeerHandler(url.URL) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+bootstrap.Path, n.agent)
-	mux.Handle("/", delegateToInstance(&n.peerInstance, func(current *instance, _ *http.Request) http.Handler { return current.peerMux }))
+	mux.Handle("/", delegateToInstance(&n.peerInstance, func(current *instance) http.Handler { return current.peerMux }))
 	return mux
 }
 
 func (n *node) newClientHandler(url.URL) http.Handler {
-	return n.addProfiling(delegateToInstance(&n.clientInstance, func(current *instance, request *http.Request) http.Handler {
-		if request.ProtoMajor == 2 && strings.HasPrefix(request.Header.Get("Content-Type"), "application/grpc") {
-			return http.HandlerFunc(current.server.ServeGRPCOverHTTP)
-		}
-		return current.server.HTTP
-	}))
+	return n.addProfiling(n.newStatusHandler())
 }
 
 func (n *node) newMetricsHandler(listenURL url.URL) http.Handler {
-	handler := delegateToInstance(&n.clientInstance, func(current *instance, _ *http.Request) http.Handler { return current.server.HTTP })
 	if !isLoopback(listenURL) {
-		return handler
+		return n.newStatusHandler()
 	}
-	return n.addProfiling(handler)
+	return n.newClientHandler(listenURL)
+}
+
+func (n *node) newStatusHandler() http.Handler {
+	return delegateToInstance(&n.clientInstance, func(current *instance) http.Handler { return current.server.HTTP })
 }
 
 func (n *node) addProfiling(handler http.Handler) http.Handler {

@@ -120,7 +120,9 @@ func (n *node) newRegistry() *prometheus.Registry {
 func (n *node) newAPIServer(config api.Config) *api.Server {
 	config.MaxRequestBytes, config.MaxTxnOps, config.Memory = n.config.MaxRequestBytes, n.config.MaxTxnOps, n.config.MemoryBudget
 	config.ProgressNotifyInterval, config.Logger = n.config.ProgressNotifyInterval, n.logger
-	return api.NewServer(config)
+	server := api.NewServer(config)
+	server.GRPC.HTTPHandler = n.addProfiling(server.HTTP)
+	return server
 }
 
 // listMemberFileDirectories prefers the directory of the peer certificate to the parent of the data directory. It is the

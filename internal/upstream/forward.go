@@ -12,10 +12,9 @@ import (
 	"google.golang.org/grpc/metadata"
 )
 
-// newOutgoingContext passes the metadata of an incoming call on, except what describes the client's own connection.
+// newOutgoingContext passes the metadata of an incoming call on.
 func newOutgoingContext(ctx context.Context) context.Context {
 	pairs, _ := metadata.FromIncomingContext(ctx)
-	pairs.Delete("grpc-accept-encoding")
 	return metadata.NewOutgoingContext(ctx, pairs)
 }
 
