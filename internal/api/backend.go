@@ -28,6 +28,8 @@ type Backend interface {
 
 // Member completes the Backend of a server that is a member.
 type Member interface {
+	// Propose is Backend.Execute without waiting. It calls callback exactly once, and that must not block.
+	Propose(command []byte, callback func(mvcc.Result, error))
 	GetUsage() status.Usage
 	// ListMembers returns the applied membership, in the order of member ids.
 	ListMembers() []*pb.Member

@@ -7,6 +7,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/clock"
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/watch"
@@ -19,8 +20,7 @@ const barrierRetryDelay = 50 * time.Millisecond
 // deltaServer implements deltapb.DeltaServer.
 type deltaServer struct {
 	deltapb.UnimplementedDeltaServer
-	*interceptor
-	keys  *kvServer
+	*inlineWriter
 	pacer *watch.Pacer
 }
 
@@ -46,10 +46,10 @@ func (s *deltaServer) ReadEvents(ctx context.Context, request *deltapb.ReadEvent
 	return &deltapb.ReadEventsResponse{Events: page.Events, Revision: int64(page.Revision)}, nil
 }
 
-// subscriber is the state of one call of Subscribe.
+// subscriber is the state of one call of Subscribe. The mutex of its liveStream guards it, apart from the barrier requests.
 type subscriber struct {
 	*deltaServer
-	stream       deltapb.Delta_SubscribeServer
+	*liveStream
 	subscription *watch.Subscription
 	// The ids in ready are complete after the next current poll. Those in completed are.
 	ready, completed struct{ syncID, barrierID uint64 }
@@ -70,7 +70,8 @@ type subscribeRequest struct {
 func (s *deltaServer) Subscribe(stream deltapb.Delta_SubscribeServer) error {
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
-	current := &subscriber{deltaServer: s, stream: stream, barrierRequests: make(chan struct{}, 1), confirmedBarriers: make(chan uint64)}
+	current := &subscriber{deltaServer: s, barrierRequests: make(chan struct{}, 1), confirmedBarriers: make(chan uint64)}
+	current.liveStream = s.dispatcher.newLiveStream(ctx, current.queueResponse)
 	defer func() {
 		if current.subscription != nil {
 			current.subscription.Close()
@@ -84,17 +85,24 @@ func (s *deltaServer) Subscribe(stream deltapb.Delta_SubscribeServer) error {
 	var wake <-chan struct{}
 	var err error
 	for err == nil {
+		var received watchRequest[subscribeRequest]
+		var confirmedBarrierID uint64
 		isHeartbeatDue := false
+		current.mutex.Unlock()
 		select {
 		case <-wake:
-		case received := <-requests:
-			err = current.handleRequest(received.request)
-			received.release()
-		case current.ready.barrierID = <-current.confirmedBarriers:
-		case <-heartbeats.C:
-			isHeartbeatDue = true
+		case <-current.handlerWake:
+		case received = <-requests:
+		case confirmedBarrierID = <-current.confirmedBarriers:
+		case _, isHeartbeatDue = <-heartbeats.C:
 		case <-ctx.Done():
 			err = context.Cause(ctx)
+		}
+		current.mutex.Lock()
+		current.ready.barrierID = max(current.ready.barrierID, confirmedBarrierID)
+		if received.release != nil {
+			err = current.handleRequest(received.request)
+			received.release()
 		}
 		if err == nil && current.subscription != nil {
 			wake, err = current.sendEvents(ctx, isHeartbeatDue)
@@ -124,7 +132,7 @@ func newSubscribeReceiver(stream deltapb.Delta_SubscribeServer) func() (watchReq
 
 func (s *subscriber) handleRequest(request subscribeRequest) (err error) {
 	if s.subscription == nil {
-		s.subscription, err = s.Backend.GetHub().OpenSubscription(kv.Revision(request.StartRevision))
+		s.subscription, err = s.Backend.GetHub().OpenSubscription(kv.Revision(request.StartRevision), s.notifyEvents)
 		if err != nil {
 			return err
 		}
@@ -173,29 +181,53 @@ var closedChannel = func() <-chan struct{} {
 	return channel
 }()
 
-// sendEvents sends at most one response, and returns the channel that is ready when the next call has work.
+// sendEvents sends at most one response, and returns a channel that is ready if the next call has work.
 func (s *subscriber) sendEvents(ctx context.Context, isHeartbeatDue bool) (wake <-chan struct{}, err error) {
 	page, isCurrent, err := s.subscription.Poll(ctx)
 	if err != nil {
 		return nil, err
 	}
-	response := &deltapb.SubscribeResponse{Events: page.Events, Revision: int64(page.Revision), State: s.takeStateChange()}
-	isDue := isHeartbeatDue || len(page.Events) > 0 || response.State != nil || isCurrent && s.completed != s.ready
+	response := s.buildResponse(page, isCurrent, isHeartbeatDue)
+	if response != nil {
+		err = s.connection.SendMsg(response)
+	}
+	if !page.HasMore {
+		return nil, err
+	}
+	time.Sleep(time.Until(page.NextReadTime))
+	return closedChannel, err
+}
+
+// queueResponse is the queueEvents of the liveStream.
+func (s *subscriber) queueResponse(batch *grpcserver.Batch) (delay time.Duration) {
+	page, isCurrent, needsStorage := s.subscription.PollMemory()
+	if needsStorage || page.HasMore {
+		s.wakeHandler()
+	}
+	if needsStorage {
+		return 0
+	}
+	response := s.buildResponse(page, isCurrent, false)
+	if response == nil {
+		return 0
+	}
+	_ = s.connection.QueueMessage(batch, response) // It fails only if the call has ended.
+	return s.pacer.ReserveSend(clock.System{}.ReadMonotonic(), len(page.Events))
+}
+
+// buildResponse returns what must be sent for the result of a poll, or nil.
+func (s *subscriber) buildResponse(page watch.Page, isCurrent, isHeartbeatDue bool) *deltapb.SubscribeResponse {
+	state := s.takeStateChange()
+	isDue := isHeartbeatDue || len(page.Events) > 0 || state != nil || isCurrent && s.completed != s.ready
 	if isCurrent {
 		s.completed = s.ready
 	}
-	if isDue {
-		response.SyncId, response.BarrierId = s.completed.syncID, s.completed.barrierID
-		err = s.stream.Send(response)
+	if !isDue {
+		return nil
 	}
-	switch {
-	case page.HasMore:
-		time.Sleep(time.Until(page.NextReadTime))
-		return closedChannel, err
-	case len(page.Events) > 0:
-		time.Sleep(s.pacer.ReserveSend(clock.System{}.ReadMonotonic(), len(page.Events)))
+	return &deltapb.SubscribeResponse{
+		Events: page.Events, Revision: int64(page.Revision), State: state, SyncId: s.completed.syncID, BarrierId: s.completed.barrierID,
 	}
-	return s.subscription.GetWakeChannel(), err
 }
 
 // serverState is a comparable deltapb.ServerState.

@@ -38,10 +38,29 @@ func isSingleKeyWrite(request *pb.TxnRequest) bool {
 	return !isReadOnly
 }
 
+// txnCall is the state of one call of ExecuteTxns. As with an inlineWriter, the usual transaction needs no goroutine.
+type txnCall struct {
+	*deltaServer
+	ctx context.Context
+	// applied has room for all running transactions.
+	applied chan *streamedTxn
+	// results carries an encoded ExecuteTxnsResponse from each transaction that has a goroutine.
+	results chan mem.BufferSlice
+}
+
+// streamedTxn is a running transaction of a txnCall.
+type streamedTxn struct {
+	id        uint64
+	startTime time.Time
+	response  any
+	err       error
+}
+
 // ExecuteTxns ends by itself at a shutdown, after the results of the transactions that it has started.
 func (s *deltaServer) ExecuteTxns(stream deltapb.Delta_ExecuteTxnsServer) error {
 	ctx := stream.Context()
-	batches, results := make(chan []*deltapb.Txn), make(chan mem.BufferSlice)
+	call := &txnCall{deltaServer: s, ctx: ctx, applied: make(chan *streamedTxn, maxRunningTxnCount), results: make(chan mem.BufferSlice)}
+	batches := make(chan []*deltapb.Txn)
 	receiveError := make(chan error, 1)
 	go func() { receiveError <- receiveTxnBatches(stream, batches) }()
 
@@ -50,26 +69,34 @@ func (s *deltaServer) ExecuteTxns(stream deltapb.Delta_ExecuteTxnsServer) error 
 	for runningCount, stopping := 0, s.stopping; endErr == nil || runningCount+len(unstarted) > 0; {
 		for ; len(unstarted) > 0 && runningCount < maxRunningTxnCount; unstarted = unstarted[1:] {
 			runningCount++
-			go s.runTxn(ctx, unstarted[0], results)
+			call.startTxn(unstarted[0])
 		}
 		nextBatches := batches
 		if len(unstarted) > 0 || endErr != nil {
 			nextBatches = nil
 		}
+		var response mem.BufferSlice
+		resultCount := 0
 		select {
 		case unstarted = <-nextBatches:
-		case first := <-results:
-			response, resultCount := combineResults(first, results)
-			runningCount -= resultCount
-			err := stream.SendMsg(response)
-			if err != nil {
-				return err
-			}
+		case first := <-call.applied:
+			response, resultCount = call.takeAppliedResults(first)
+		case response = <-call.results:
+			resultCount = 1
 		case endErr = <-receiveError:
 		case <-stopping:
 			unstarted, stopping, receiveError, endErr = nil, nil, nil, status.ErrWriteNotSent
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+		if resultCount == 0 {
+			continue
+		}
+		response, resultCount = call.appendWaitingResults(response, resultCount)
+		runningCount -= resultCount
+		err := stream.SendMsg(response)
+		if err != nil {
+			return err
 		}
 	}
 	if errors.Is(endErr, io.EOF) {
@@ -92,55 +119,101 @@ func receiveTxnBatches(stream deltapb.Delta_ExecuteTxnsServer, batches chan<- []
 	}
 }
 
-// combineResults appends the waiting results to response. Concatenated messages parse as one.
-func combineResults(response mem.BufferSlice, results <-chan mem.BufferSlice) (_ mem.BufferSlice, resultCount int) {
-	for resultCount = 1; ; resultCount++ {
-		select {
-		case next := <-results:
-			response = append(response, next...)
-		default:
-			return response, resultCount
-		}
+func (c *txnCall) startTxn(received *deltapb.Txn) {
+	txn := &streamedTxn{id: received.Id, startTime: time.Now()}
+	checked, err := c.checkTxn(received.Command)
+	switch {
+	case err != nil:
+		txn.err = err
+		c.applied <- txn
+	case c.canProposeAtOnce() && checked.RequestBytes < c.MaxRequestBytes:
+		c.Member.Propose(checked.Command, func(result mvcc.Result, err error) {
+			txn.response, txn.err = c.unpackResult(result, err)
+			c.applied <- txn
+		})
+	default:
+		go c.runTxn(txn, func(budget *reservation) (*pb.TxnResponse, error) {
+			err := c.admitCall(c.ctx, pb.KV_Txn_FullMethodName)
+			if err != nil {
+				return nil, err
+			}
+			return c.keys.executeWriteTxn(c.ctx, checked.Command, checked.RequestBytes, budget)
+		})
 	}
 }
 
-// runTxn sends results an encoded ExecuteTxnsResponse with the result of txn.
-func (s *deltaServer) runTxn(ctx context.Context, txn *deltapb.Txn, results chan<- mem.BufferSlice) {
-	const method = pb.KV_Txn_FullMethodName
-	start, budget, result := time.Now(), s.reads.newReservation(ctx), &deltapb.TxnResult{Id: txn.Id}
-	response, err := s.executeTxnCommand(ctx, txn.Command, budget)
+func (c *txnCall) checkTxn(command []byte) (checked mvcc.CheckedTxn, err error) {
+	err = c.interceptHeaders(pb.KV_Txn_FullMethodName)
 	if err == nil {
-		s.fillHeader(response.Header)
-		result.Response, err = proto.Marshal(response)
+		checked, err = mvcc.CheckTxnCommand(command)
 	}
-	if err != nil {
-		err = s.convertError(method, err)
-		result.ErrorCode, result.ErrorMessage = uint32(grpcstatus.Code(err)), grpcstatus.Convert(err).Message()
+	switch {
+	case err != nil:
+	case !isSingleKeyWrite(checked.Request):
+		err = errNotSingleKeyWrite
+	case c.keys.exceedsTxnLimits(checked.Request):
+		err = rpctypes.ErrGRPCTooManyOps
 	}
-	s.metrics.recordCall(method, err, time.Since(start))
-	encoded, _ := proto.Marshal(&deltapb.ExecuteTxnsResponse{Results: []*deltapb.TxnResult{result}}) // Error messages are valid UTF-8.
-	message := budget.transferTo(mem.BufferSlice{mem.SliceBuffer(encoded)})
+	return checked, err
+}
+
+// takeAppliedResults encodes the results of first and of the transactions that wait in c.applied.
+func (c *txnCall) takeAppliedResults(first *streamedTxn) (response mem.BufferSlice, resultCount int) {
+	waitingCount := len(c.applied)
+	results := c.appendResult(make([]*deltapb.TxnResult, 0, 1+waitingCount), first)
+	for range waitingCount {
+		results = c.appendResult(results, <-c.applied)
+	}
+	return encodeTxnResults(results...), len(results)
+}
+
+// appendResult passes a transaction with reads to complete to a goroutine instead.
+func (c *txnCall) appendResult(results []*deltapb.TxnResult, txn *streamedTxn) []*deltapb.TxnResult {
+	pending, isPending := txn.response.(*mvcc.PendingTxn)
+	if !isPending {
+		return append(results, c.finishTxn(txn))
+	}
+	go c.runTxn(txn, func(budget *reservation) (*pb.TxnResponse, error) { return c.keys.completeTxn(pending, budget) })
+	return results
+}
+
+// runTxn sends the result of execute, which may wait, to c.results.
+func (c *txnCall) runTxn(txn *streamedTxn, execute func(*reservation) (*pb.TxnResponse, error)) {
+	budget := c.reads.newReservation(c.ctx)
+	txn.response, txn.err = execute(budget)
+	message := budget.transferTo(encodeTxnResults(c.finishTxn(txn)))
 	select {
-	case results <- message:
-	case <-ctx.Done():
+	case c.results <- message:
+	case <-c.ctx.Done():
 		message.Free()
 	}
 }
 
-func (s *deltaServer) executeTxnCommand(ctx context.Context, received []byte, budget *reservation) (*pb.TxnResponse, error) {
-	err := s.admitCall(ctx, pb.KV_Txn_FullMethodName)
-	if err != nil {
-		return nil, err
+func (c *txnCall) finishTxn(txn *streamedTxn) *deltapb.TxnResult {
+	result := &deltapb.TxnResult{Id: txn.id}
+	response, err := c.finishUnary(pb.KV_Txn_FullMethodName, txn.startTime, txn.response, txn.err)
+	if err == nil {
+		result.Response, err = proto.Marshal(response.(*pb.TxnResponse))
 	}
-	checked, err := mvcc.CheckTxnCommand(received)
-	switch {
-	case err != nil:
-		return nil, err
-	case !isSingleKeyWrite(checked.Request):
-		return nil, errNotSingleKeyWrite
-	case s.keys.exceedsTxnLimits(checked.Request):
-		return nil, rpctypes.ErrGRPCTooManyOps
-	default:
-		return s.keys.executeWriteTxn(ctx, checked.Command, checked.RequestBytes, budget)
+	if err != nil {
+		result.ErrorCode, result.ErrorMessage = uint32(grpcstatus.Code(err)), grpcstatus.Convert(err).Message()
+	}
+	return result
+}
+
+func encodeTxnResults(results ...*deltapb.TxnResult) mem.BufferSlice {
+	encoded, _ := proto.Marshal(&deltapb.ExecuteTxnsResponse{Results: results}) // Error messages are valid UTF-8.
+	return mem.BufferSlice{mem.SliceBuffer(encoded)}
+}
+
+// appendWaitingResults appends those in c.results to response, which has resultCount. Concatenated messages parse as one.
+func (c *txnCall) appendWaitingResults(response mem.BufferSlice, resultCount int) (mem.BufferSlice, int) {
+	for ; ; resultCount++ {
+		select {
+		case next := <-c.results:
+			response = append(response, next...)
+		default:
+			return response, resultCount
+		}
 	}
 }

@@ -83,6 +83,10 @@ func (b *localBackend) Execute(ctx context.Context, command []byte) (mvcc.Result
 	return results[0][0], nil
 }
 
+func (b *localBackend) Propose(command []byte, callback func(mvcc.Result, error)) {
+	go func() { callback(b.Execute(context.Background(), command)) }()
+}
+
 func (b *localBackend) WriteBackup(_ context.Context, writer io.Writer) error {
 	_, err := writer.Write(b.backup)
 	if err != nil {

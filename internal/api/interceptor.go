@@ -48,15 +48,22 @@ func (i *interceptor) interceptUnary(
 	ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
 ) (response any, err error) {
 	start := time.Now()
-	if err = i.admitCall(ctx, info.FullMethod); err == nil {
+	err = i.admitCall(ctx, info.FullMethod)
+	if err == nil {
 		response, err = i.routeUnary(ctx, info.FullMethod, request, handler)
 	}
+	return i.finishUnary(info.FullMethod, start, response, err)
+}
+
+// finishUnary records the result of a call, and returns it as the client must receive it.
+func (i *interceptor) finishUnary(method string, startTime time.Time, response any, err error) (any, error) {
+	message, hasHeader := response.(interface{ GetHeader() *pb.ResponseHeader })
 	if err != nil {
-		response, err = nil, i.convertError(info.FullMethod, err)
-	} else if message, hasHeader := response.(interface{ GetHeader() *pb.ResponseHeader }); hasHeader {
+		response, err = nil, i.convertError(method, err)
+	} else if hasHeader {
 		i.fillHeader(message.GetHeader())
 	}
-	i.metrics.recordCall(info.FullMethod, err, time.Since(start))
+	i.metrics.recordCall(method, err, time.Since(startTime))
 	return response, err
 }
 

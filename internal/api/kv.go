@@ -120,7 +120,11 @@ func (s *kvServer) executeWriteTxn(ctx context.Context, command []byte, requestB
 		response, _ = result.(*pb.TxnResponse)
 		return response, err
 	}
-	response, err = s.completeTxn(pending, budget)
+	return s.completeTxn(pending, budget)
+}
+
+func (s *kvServer) completeTxn(pending *mvcc.PendingTxn, budget *reservation) (*pb.TxnResponse, error) {
+	response, err := s.readPendingRanges(pending, budget)
 	if err != nil {
 		return nil, grpcstatus.Errorf(codes.Unknown, "revstore: the transaction was applied, but its ranges cannot be returned: %s",
 			grpcstatus.Convert(err).Message())
@@ -145,7 +149,7 @@ func (s *kvServer) readTxn(
 	return response, err
 }
 
-func (s *kvServer) completeTxn(pending *mvcc.PendingTxn, budget *reservation) (response *pb.TxnResponse, err error) {
+func (s *kvServer) readPendingRanges(pending *mvcc.PendingTxn, budget *reservation) (response *pb.TxnResponse, err error) {
 	read := func() (err error) {
 		response, err = s.Backend.GetStore().CompleteTxn(pending, budget)
 		return err

@@ -83,6 +83,7 @@ type Server struct {
 	HTTP http.Handler
 
 	endStreams func()
+	dispatcher *dispatcher
 }
 
 // NewServer returns a server with every service registered.
@@ -103,10 +104,13 @@ func NewServer(config Config) *Server {
 		Registerer:        config.Registry,
 	})
 
-	watches := newWatchServer(config)
+	dispatcher := startDispatcher()
+	watches := &watchServer{config: config, dispatcher: dispatcher}
 	keys := &kvServer{service: base, prefetcher: newPagePrefetcher(base.reads, config.Registry)}
 	keys.registerService(server)
-	deltapb.RegisterDeltaServer(server, &deltaServer{interceptor: interceptor, keys: keys, pacer: &watches.pacer})
+	writer := &inlineWriter{interceptor: interceptor, keys: keys, dispatcher: dispatcher}
+	writer.registerHandlers(server)
+	deltapb.RegisterDeltaServer(server, &deltaServer{inlineWriter: writer, pacer: &watches.pacer})
 	pb.RegisterWatchServer(server, watches)
 	(&leaseServer{service: base}).registerService(server)
 	pb.RegisterClusterServer(server, &clusterServer{service: base})
@@ -115,7 +119,7 @@ func NewServer(config Config) *Server {
 	grpc_health_v1.RegisterHealthServer(server, &healthServer{service: base})
 	interceptor.metrics.addMethods(server.ListMethods())
 	registerStoreMetrics(config.Registry, config.Backend)
-	return &Server{GRPC: server, HTTP: base.newHTTPHandler(), endStreams: sync.OnceFunc(func() { close(stopping) })}
+	return &Server{GRPC: server, HTTP: base.newHTTPHandler(), dispatcher: dispatcher, endStreams: sync.OnceFunc(func() { close(stopping) })}
 }
 
 // Shutdown ends all streams with an error that makes clients resume on another member, and waits for the other
@@ -124,4 +128,5 @@ func (s *Server) Shutdown(ctx context.Context) {
 	s.endStreams()
 	defer context.AfterFunc(ctx, s.GRPC.Stop)()
 	s.GRPC.GracefulStop()
+	s.dispatcher.stopWorkers()
 }

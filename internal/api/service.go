@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/voskar-cloud/revstore/internal/membudget"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
 // service holds what the handlers of all services share.
@@ -48,7 +49,10 @@ func (s *service) prepareRead(ctx context.Context, isSerializable bool) error {
 
 // executeCommand passes command through the log and returns its response.
 func (s *service) executeCommand(ctx context.Context, command []byte) (response any, err error) {
-	result, err := s.Backend.Execute(ctx, command)
+	return s.unpackResult(s.Backend.Execute(ctx, command))
+}
+
+func (s *service) unpackResult(result mvcc.Result, err error) (response any, _ error) {
 	if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
 		s.breaker.recordOverload()
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net"
@@ -33,19 +34,16 @@ const (
 // watchServer serves etcd's Watch and the History service's WatchBatches.
 type watchServer struct {
 	pb.UnimplementedWatchServer
-	config Config
-	pacer  watch.Pacer
+	config     Config
+	pacer      watch.Pacer
+	dispatcher *dispatcher
 }
-
-func newWatchServer(config Config) *watchServer { return &watchServer{config: config} }
 
 // watchProtocol holds what differs between Watch and WatchBatches.
 type watchProtocol struct {
 	options        watch.StreamOptions
 	receiveRequest func() (*pb.WatchRequest, error)
 	encodeResponse func(*wire.WatchResponse, wire.Origin) mem.BufferSlice
-	// getDelay returns how long a stream accumulates events after a send.
-	getDelay func(now time.Duration, eventCount int) time.Duration
 }
 
 // Watch implements pb.WatchServer.
@@ -54,7 +52,6 @@ func (s *watchServer) Watch(stream pb.Watch_WatchServer) error {
 		options:        watch.StreamOptions{FragmentBytes: s.config.MaxRequestBytes + fragmentMarginBytes},
 		receiveRequest: stream.Recv,
 		encodeResponse: (*wire.WatchResponse).Encode,
-		getDelay:       s.pacer.ReserveSend,
 	})
 }
 
@@ -74,7 +71,6 @@ func (s *watchServer) WatchBatches(stream historypb.History_WatchBatchesServer) 
 			return request, nil
 		},
 		encodeResponse: (*wire.WatchResponse).EncodeBatch,
-		getDelay:       watch.GetBlockDelay,
 	})
 }
 
@@ -91,37 +87,66 @@ func selectBlockFormat(ctx context.Context) wire.BlockFormat {
 	return wire.ZstdBlocks
 }
 
+// watchCall is the state of one call. Its methods require the mutex of its liveStream.
+type watchCall struct {
+	*watchServer
+	*liveStream
+	protocol watchProtocol
+	stream   *watch.Stream
+	// unsent and pollError are what remains of the last Poll.
+	unsent    []wire.WatchResponse
+	pollError error
+}
+
 // serveStream runs one stream until it fails. A client that does not read blocks only this goroutine.
 func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchProtocol) error {
 	ctx, cancel := context.WithCancelCause(connection.Context())
 	defer cancel(nil)
 	requests := receiveWatchRequests(ctx, cancel, s.config.Proxy, protocol.receiveWatchRequest)
 
-	stream := s.config.Backend.GetHub().OpenStream(protocol.options)
-	defer stream.Close()
+	call := &watchCall{watchServer: s, protocol: protocol}
+	call.liveStream = s.dispatcher.newLiveStream(ctx, call.queueResponses)
+	// Compressing a block would delay the other streams of a worker.
+	usesBlocks := protocol.options.BlockFormat != wire.NoBlocks
+	if !usesBlocks {
+		protocol.options.NotifyEvents = call.notifyEvents
+	}
+	call.stream = s.config.Backend.GetHub().OpenStream(protocol.options)
+	defer call.stream.Close()
 	interval := s.config.ProgressNotifyInterval
 	progressTicker := time.NewTicker(interval + rand.N(interval/progressJitterDivisor+1))
 	defer progressTicker.Stop()
 
 	for {
-		isWoken := false
+		var received watchRequest[*pb.WatchRequest]
+		var isWoken, isProgressDue bool
+		call.mutex.Unlock()
 		select {
-		case <-stream.GetWakeChannel():
-			isWoken = true
-		case received := <-requests:
-			stream.HandleRequest(received.request)
-			received.release()
-		case <-progressTicker.C:
-			stream.NotifyProgress()
+		case <-call.handlerWake:
+		case _, isWoken = <-call.stream.GetWakeChannel():
+		case received = <-requests:
+		case _, isProgressDue = <-progressTicker.C:
 		case <-ctx.Done():
-			return context.Cause(ctx)
 		}
-		hasMore, err := s.sendResponses(connection, stream, protocol)
+		call.mutex.Lock()
+		err := cmp.Or(context.Cause(ctx), call.sendUnsent())
+		if received.release != nil {
+			call.stream.HandleRequest(received.request)
+			received.release()
+		}
 		if err != nil {
 			return err
 		}
-		if isWoken && !hasMore {
-			delayNextPoll(stream, protocol.getDelay(clock.System{}.ReadMonotonic(), stream.GetLiveEventCount()))
+		if isProgressDue {
+			call.stream.NotifyProgress()
+		}
+		hasMore := call.pollStream()
+		err = call.sendUnsent()
+		if err != nil {
+			return err
+		}
+		if usesBlocks && isWoken && !hasMore {
+			delayNextPoll(call.stream, watch.GetBlockDelay(clock.System{}.ReadMonotonic()))
 		}
 	}
 }
@@ -139,49 +164,71 @@ func delayNextPoll(stream *watch.Stream, delay time.Duration) {
 	}
 }
 
-func (s *watchServer) sendResponses(
-	connection grpc.ServerStream, stream *watch.Stream, protocol watchProtocol,
-) (hasMore bool, err error) {
-	responses, hasMore, err := stream.Poll()
-	if err != nil {
-		return false, s.reportReadError(connection, err)
+func (c *watchCall) pollStream() (hasMore bool) {
+	c.unsent, hasMore, c.pollError = c.stream.Poll()
+	return hasMore
+}
+
+// queueResponses is the queueEvents of the liveStream.
+func (c *watchCall) queueResponses(batch *grpcserver.Batch) (delay time.Duration) {
+	if len(c.unsent) > 0 || c.pollError != nil {
+		return 0 // The handler is about to run, and polls again.
 	}
-	member := s.config.Backend.GetStatus()
-	origin := wire.Origin{ClusterID: member.ClusterID, MemberID: member.MemberID, RaftTerm: member.Term}
-	encodeResponse := func(response *wire.WatchResponse) mem.BufferSlice { return protocol.encodeResponse(response, origin) }
-	for index := range responses {
-		response := &responses[index]
-		if response.Parts == nil {
-			err = connection.SendMsg(encodeResponse(response))
+	hasMore := c.pollStream()
+	for len(c.unsent) > 0 && c.unsent[0].Parts == nil {
+		_ = c.connection.QueueMessage(batch, c.encodeResponse(&c.unsent[0])) // It fails only if the call has ended.
+		c.removeSentResponse()
+	}
+	if len(c.unsent) > 0 || c.pollError != nil {
+		c.wakeHandler()
+	}
+	if hasMore {
+		return 0
+	}
+	return c.pacer.ReserveSend(clock.System{}.ReadMonotonic(), c.stream.GetLiveEventCount())
+}
+
+func (c *watchCall) sendUnsent() (err error) {
+	if c.pollError != nil {
+		return c.reportReadError(c.pollError)
+	}
+	for len(c.unsent) > 0 && err == nil {
+		if c.unsent[0].Parts == nil {
+			err = c.sendResponse(&c.unsent[0])
 		} else {
-			err = s.sendParts(connection, response, encodeResponse)
+			err = c.sendParts(&c.unsent[0])
 		}
-		if err != nil {
-			return false, err
-		}
+		c.removeSentResponse()
 	}
-	// An idle stream must not retain the values of its last response.
-	clear(responses)
-	return hasMore, nil
+	return err
+}
+
+// removeSentResponse also keeps an idle stream from retaining the values of its last response.
+func (c *watchCall) removeSentResponse() { c.unsent[0], c.unsent = wire.WatchResponse{}, c.unsent[1:] }
+
+func (c *watchCall) encodeResponse(response *wire.WatchResponse) mem.BufferSlice {
+	member := c.config.Backend.GetStatus()
+	return c.protocol.encodeResponse(response, wire.Origin{ClusterID: member.ClusterID, MemberID: member.MemberID, RaftTerm: member.Term})
+}
+
+func (c *watchCall) sendResponse(response *wire.WatchResponse) error {
+	return c.connection.SendMsg(c.encodeResponse(response))
 }
 
 // sendParts reads each part of response once flow control has accepted the last.
-func (s *watchServer) sendParts(
-	connection grpc.ServerStream, response *wire.WatchResponse, encodeResponse func(*wire.WatchResponse) mem.BufferSlice,
-) error {
-	sendFragment := func(fragment *wire.WatchResponse) error { return connection.SendMsg(encodeResponse(fragment)) }
+func (c *watchCall) sendParts(response *wire.WatchResponse) error {
+	sendFragment := c.sendResponse
 	if !response.Parts.AllowFragment {
-		attributes := encodeResponse(response)
-		stream := grpcserver.GetStream(connection.Context())
-		err := stream.StartMessage(attributes.Len()+response.Parts.SizeBytes, attributes)
+		attributes := c.encodeResponse(response)
+		err := c.connection.StartMessage(attributes.Len()+response.Parts.SizeBytes, attributes)
 		if err != nil {
 			return err
 		}
-		sendFragment = func(fragment *wire.WatchResponse) error { return stream.ContinueMessage(fragment.Events) }
+		sendFragment = func(fragment *wire.WatchResponse) error { return c.connection.ContinueMessage(fragment.Events) }
 	}
 	for fragment, err := range response.ReadFragments() {
 		if err != nil {
-			return s.reportReadError(connection, err)
+			return c.reportReadError(err)
 		}
 		err = sendFragment(fragment)
 		if err != nil {
@@ -192,10 +239,10 @@ func (s *watchServer) sendParts(
 }
 
 // reportReadError logs an error from storage, and returns the status that ends the stream.
-func (s *watchServer) reportReadError(connection grpc.ServerStream, err error) error {
+func (c *watchCall) reportReadError(err error) error {
 	// A read that waited for its turn can outlast the stream, and find storage closed by the shutdown.
-	if connection.Context().Err() == nil {
-		s.config.Logger.Error("watch stream cannot read history", "error", err)
+	if c.connection.Context().Err() == nil {
+		c.config.Logger.Error("watch stream cannot read history", "error", err)
 	}
 	// With this code, clientv3 resumes its watchers on another member.
 	return grpcstatus.Error(codes.Unavailable, err.Error())

@@ -9,8 +9,8 @@ import (
 const (
 	// maxIdleGoroutines wait for the next call, which then need not grow a new stack.
 	maxIdleGoroutines = 64
-	// A reader spends at most inlineTimePerCall in inline handlers on average. Slower calls, such as those that wait for
-	// a disk, get goroutines and so run concurrently.
+	// A reader spends at most inlineTimePerCall on the work of RecordInlineTime, on average. Slower calls, such as those
+	// that wait for a disk, get goroutines and so run concurrently.
 	inlineTimePerCall = 200 * time.Microsecond
 	// Calls get goroutines while the excess time is above inlineExcessThreshold. maxInlineExcess limits the effect of a
 	// pause of the whole process.
@@ -72,11 +72,14 @@ func (s *Stream) tryInlineHandler(request []byte) (isHandled bool) {
 	}
 	c.mutex.Unlock()
 	defer c.mutex.Lock()
-	startTime := time.Now()
 	isHandled = s.method.handleInline(s, request)
-	c.inlineExcess = min(c.inlineExcess+time.Since(startTime), maxInlineExcess)
 	if isHandled {
 		c.server.metrics.inlineCalls.Inc()
 	}
 	return isHandled
+}
+
+// RecordInlineTime tells how long an InlineHandler, which is the caller, took for work that goroutines could overlap.
+func (s *Stream) RecordInlineTime(duration time.Duration) {
+	s.connection.inlineExcess = min(s.connection.inlineExcess+duration, maxInlineExcess)
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -13,6 +14,9 @@ import (
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
+
+// proposalRetryTimeout bounds the repetitions of a write, whose client may have given up.
+const proposalRetryTimeout = 5 * time.Second
 
 var errReadStalled = grpcstatus.Error(codes.Unavailable, "revstore: member has fallen behind, because its disk is full")
 
@@ -40,50 +44,72 @@ func convertError(err error) error {
 	return err
 }
 
-// awaitResult starts an asynchronous request of consensus and waits for its callback.
-func awaitResult(ctx context.Context, start func(callback func(any, error))) (any, error) {
+// awaitResult starts an asynchronous request and waits for its callback.
+func awaitResult[Value any](ctx context.Context, start func(callback func(Value, error))) (value Value, err error) {
 	type result struct {
-		value any
+		value Value
 		err   error
 	}
 	results := make(chan result, 1)
-	start(func(value any, err error) { results <- result{value, err} })
+	start(func(value Value, err error) { results <- result{value, err} })
 	select {
 	case received := <-results:
 		return received.value, convertError(received.err)
 	case <-ctx.Done():
 		if errors.Is(context.Cause(ctx), errReadStalled) {
-			return nil, errReadStalled
+			return value, errReadStalled
 		}
-		return nil, ctx.Err()
+		return value, ctx.Err()
 	}
 }
 
 // Execute appends command to the log and returns its result once this member has applied it.
 func (r *Replica) Execute(ctx context.Context, command []byte) (mvcc.Result, error) {
-	for {
-		limitBytes := r.GetStore().GetPutUsage().LimitBytes
-		result, err := r.executeOnce(ctx, command)
-		if !errors.Is(result.Err, mvcc.ErrPutLimit) || !r.awaitPutLimit(ctx, limitBytes) {
-			return result, err
-		}
-	}
+	return awaitResult(ctx, func(callback func(mvcc.Result, error)) { r.Propose(command, callback) })
 }
 
-func (r *Replica) executeOnce(ctx context.Context, command []byte) (mvcc.Result, error) {
+// Propose is Execute without waiting. It calls callback exactly once, and that must not block.
+func (r *Replica) Propose(command []byte, callback func(mvcc.Result, error)) {
+	r.proposeUntil(r.config.Clock.ReadMonotonic()+proposalRetryTimeout, command, callback)
+}
+
+// proposeUntil repeats a command that the put limit has refused, if the limit rises before the monotonic deadline.
+func (r *Replica) proposeUntil(deadline time.Duration, command []byte, callback func(mvcc.Result, error)) {
+	err := r.checkWritable()
+	if err != nil {
+		callback(mvcc.Result{}, err)
+		return
+	}
+	limitBytes := r.GetStore().GetPutUsage().LimitBytes
+	r.node.Propose(command, func(value any, err error) {
+		result, _ := value.(*mvcc.Result)
+		switch {
+		case err != nil:
+			callback(mvcc.Result{}, convertError(err))
+		case errors.Is(result.Err, mvcc.ErrPutLimit):
+			go func(refusal mvcc.Result) {
+				if r.config.Clock.ReadMonotonic() < deadline && r.awaitPutLimit(context.Background(), limitBytes) {
+					r.proposeUntil(deadline, command, callback)
+				} else {
+					callback(refusal, nil)
+				}
+			}(*result)
+		default:
+			callback(*result, nil)
+		}
+	})
+}
+
+func (r *Replica) checkWritable() error {
 	isStalled := r.fileSystem.isWaiting()
 	switch {
 	case r.supervisor.isQuorumStalled.Load(), isStalled && len(r.GetStore().GetAlarms()) > 0:
-		return mvcc.Result{}, rpctypes.ErrGRPCNoSpace
+		return rpctypes.ErrGRPCNoSpace
 	case isStalled:
-		// The other members can still write.
-		return mvcc.Result{}, status.ErrWriteNotSent
+		return status.ErrWriteNotSent // The other members can still write.
+	default:
+		return nil
 	}
-	value, err := awaitResult(ctx, func(callback func(any, error)) { r.node.Propose(command, callback) })
-	if err != nil {
-		return mvcc.Result{}, err
-	}
-	return *value.(*mvcc.Result), nil
 }
 
 // WaitForReadIndex returns once the store reflects every write that was acknowledged before the call.

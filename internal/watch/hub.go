@@ -171,7 +171,7 @@ func (h *Hub) publishChanges(changes []kv.Change, revision, oldestWatchRevision 
 	h.mutex.Unlock()
 
 	for _, stream := range h.wokenStreams {
-		stream.signalWake()
+		stream.signalEvents()
 	}
 	clear(h.wokenStreams)
 	h.wokenStreams = h.wokenStreams[:0]

@@ -55,6 +55,6 @@ func (s *schedule) reserveTime(now, duration, maxDelay time.Duration) time.Durat
 
 // GetBlockDelay is ReserveSend for streams that use blocks. They all resume at the same instants, because staggered
 // streams would each end a block, and small blocks compress badly.
-func GetBlockDelay(now time.Duration, _ int) time.Duration {
+func GetBlockDelay(now time.Duration) time.Duration {
 	return blockInterval - now%blockInterval
 }

@@ -28,6 +28,8 @@ type StreamOptions struct {
 	FragmentBytes int
 	// BlockFormat, if set, makes responses carry compressed blocks, for wire.WatchResponse.EncodeBatch.
 	BlockFormat wire.BlockFormat
+	// NotifyEvents, if set, announces newly published events in place of the wake channel. It must not block.
+	NotifyEvents func()
 }
 
 // Stream multiplexes the watchers of one client stream. It is not safe for concurrent use.
@@ -84,6 +86,14 @@ func (s *Stream) Close() {
 
 // GetWakeChannel returns a channel that becomes ready when Poll has work.
 func (s *Stream) GetWakeChannel() <-chan struct{} { return s.wake }
+
+func (s *Stream) signalEvents() {
+	if s.options.NotifyEvents == nil {
+		s.signalWake()
+	} else {
+		s.options.NotifyEvents()
+	}
+}
 
 func (s *Stream) signalWake() {
 	select {

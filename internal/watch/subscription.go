@@ -25,8 +25,8 @@ type Subscription struct {
 }
 
 // OpenSubscription returns a subscription to no keys, which the caller must close. A startRevision of zero means the
-// one after the current revision.
-func (h *Hub) OpenSubscription(startRevision kv.Revision) (*Subscription, error) {
+// one after the current revision. notifyEvents is as in StreamOptions.
+func (h *Hub) OpenSubscription(startRevision kv.Revision, notifyEvents func()) (*Subscription, error) {
 	h.mutex.Lock()
 	startRevision = cmp.Or(startRevision, h.revision+1)
 	isCompacted := startRevision < h.oldestRevision
@@ -34,7 +34,7 @@ func (h *Hub) OpenSubscription(startRevision kv.Revision) (*Subscription, error)
 	if isCompacted {
 		return nil, rpctypes.ErrGRPCCompacted
 	}
-	return &Subscription{stream: h.OpenStream(StreamOptions{}), nextRevision: startRevision}, nil
+	return &Subscription{stream: h.OpenStream(StreamOptions{NotifyEvents: notifyEvents}), nextRevision: startRevision}, nil
 }
 
 // Close ends the subscription.
@@ -46,6 +46,17 @@ func (s *Subscription) GetWakeChannel() <-chan struct{} { return s.stream.wake }
 // Poll returns the next events, from memory or from storage. isCurrent reports that they reach the hub's revision, and
 // that this is not below the start of the subscription. After an error, the subscription must be closed.
 func (s *Subscription) Poll(ctx context.Context) (page Page, isCurrent bool, err error) {
+	page, isCurrent, needsStorage := s.PollMemory()
+	if needsStorage {
+		hub := s.stream.hub
+		page, err = hub.ReadPage(ctx, PageQuery{Selection: s.pageSelection, MinRevision: s.nextRevision, MaxRevision: page.Revision, AfterKey: s.afterKey})
+		s.nextRevision, s.afterKey, page.HasMore = page.Revision+1, page.lastKey, true
+	}
+	return page, isCurrent, err
+}
+
+// PollMemory is Poll, unless that needs storage. Then page has only the hub's revision.
+func (s *Subscription) PollMemory() (page Page, isCurrent, needsStorage bool) {
 	hub := s.stream.hub
 	hub.mutex.Lock()
 	hubRevision := hub.revision
@@ -55,9 +66,7 @@ func (s *Subscription) Poll(ctx context.Context) (page Page, isCurrent bool, err
 	}
 	if s.afterKey != nil || slices.ContainsFunc(s.stream.readyWatchers, (*watcher).isLagging) {
 		hub.mutex.Unlock()
-		page, err = hub.ReadPage(ctx, PageQuery{Selection: s.pageSelection, MinRevision: s.nextRevision, MaxRevision: hubRevision, AfterKey: s.afterKey})
-		s.nextRevision, s.afterKey, page.HasMore = page.Revision+1, page.lastKey, true
-		return page, false, err
+		return Page{Revision: hubRevision}, false, true
 	}
 	events, revision := s.takeEvents()
 	hub.mutex.Unlock()
@@ -67,7 +76,7 @@ func (s *Subscription) Poll(ctx context.Context) (page Page, isCurrent bool, err
 		page.Events[index] = event.getDeltaEncoding(s.selection.HeldKeys.Contains(event.Current.Key))
 	}
 	clear(s.stream.takenEvents)
-	return page, s.nextRevision == hubRevision+1, nil
+	return page, s.nextRevision == hubRevision+1, false
 }
 
 // skipIdleRevisions moves the cursor to the first revision that can have an event. The caller holds Hub.mutex.

@@ -160,7 +160,7 @@ func (s *Subscriber) Poll(isHeartbeatDue bool) (response *deltapb.SubscribeRespo
 func (s *Subscriber) handleRequest(next request) (err error) {
 	defer next.release()
 	if s.subscription == nil {
-		s.subscription, err = s.hub.OpenSubscription(kv.Revision(next.StartRevision))
+		s.subscription, err = s.hub.OpenSubscription(kv.Revision(next.StartRevision), nil)
 		if err != nil {
 			return err
 		}

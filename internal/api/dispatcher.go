@@ -1,0 +1,97 @@
+package api
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
+)
+
+// tasksPerBatch is how many tasks share their socket writes. A longer queue wakes another worker.
+const tasksPerBatch = 16
+
+// task sends something to a client. It must not wait for the client or for storage.
+type task interface {
+	runTask(*grpcserver.Batch)
+}
+
+// dispatcher sends the responses and events of an applied batch from a few goroutines, usually one, because waking a
+// goroutine costs more than a send. See journal/grpc-server.md.
+type dispatcher struct {
+	// wakeups has room for an element for each worker.
+	wakeups chan struct{}
+
+	mutex sync.Mutex // Guards the fields below, and the scheduling state of each liveStream.
+	// The tasks from nextIndex on have not started.
+	tasks       []task
+	nextIndex   int
+	activeCount int
+	isStopped   bool
+	// pausedStreams let events accumulate until resumeTimer fires.
+	pausedStreams []*liveStream
+	resumeTimer   *time.Timer
+}
+
+func startDispatcher() *dispatcher {
+	d := &dispatcher{wakeups: make(chan struct{}, runtime.GOMAXPROCS(0))}
+	d.resumeTimer = time.AfterFunc(0, d.resumeStreams)
+	for range cap(d.wakeups) {
+		go d.runWorker()
+	}
+	return d
+}
+
+// stopWorkers abandons later tasks, so all connections must be closed.
+func (d *dispatcher) stopWorkers() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !d.isStopped {
+		d.isStopped = true
+		close(d.wakeups)
+	}
+}
+
+func (d *dispatcher) addTask(added task) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.addTaskLocked(added)
+}
+
+func (d *dispatcher) addTaskLocked(added task) {
+	d.tasks = append(d.tasks, added)
+	if len(d.tasks)-d.nextIndex > d.activeCount*tasksPerBatch && d.activeCount < cap(d.wakeups) && !d.isStopped {
+		d.activeCount++
+		d.wakeups <- struct{}{}
+	}
+}
+
+func (d *dispatcher) runWorker() {
+	var batch grpcserver.Batch
+	var taken [tasksPerBatch]task
+	for range d.wakeups {
+		for taskCount := d.takeTasks(taken[:]); taskCount > 0; taskCount = d.takeTasks(taken[:]) {
+			for _, current := range taken[:taskCount] {
+				current.runTask(&batch)
+			}
+			batch.Flush()
+			clear(taken[:taskCount])
+		}
+	}
+}
+
+// takeTasks makes the calling worker inactive if it returns zero.
+func (d *dispatcher) takeTasks(taken []task) (taskCount int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	taskCount = copy(taken, d.tasks[d.nextIndex:])
+	d.nextIndex += taskCount
+	if 2*d.nextIndex >= len(d.tasks) {
+		d.tasks, d.nextIndex = slices.Delete(d.tasks, 0, d.nextIndex), 0
+	}
+	if taskCount == 0 {
+		d.activeCount--
+	}
+	return taskCount
+}

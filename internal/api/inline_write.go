@@ -1,0 +1,103 @@
+package api
+
+import (
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+)
+
+// inlineWriter proposes the usual Txn or Put on the connection's reader, and answers it from the dispatcher. It leaves
+// a call that could wait or fail before its proposal to the ordinary handler.
+type inlineWriter struct {
+	*interceptor
+	keys       *kvServer
+	dispatcher *dispatcher
+}
+
+func (w *inlineWriter) registerHandlers(server *grpcserver.Server) {
+	server.SetInlineHandler(pb.KV_Txn_FullMethodName, func(stream *grpcserver.Stream, encoded []byte) bool {
+		request := new(pb.TxnRequest)
+		return w.canProposeAtOnce() && proto.Unmarshal(encoded, request) == nil &&
+			w.tryPropose(stream, pb.KV_Txn_FullMethodName, request, len(encoded))
+	})
+	server.SetInlineHandler(pb.KV_Put_FullMethodName, func(stream *grpcserver.Stream, encoded []byte) bool {
+		put := new(pb.PutRequest)
+		request := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}}}
+		return w.canProposeAtOnce() && proto.Unmarshal(encoded, put) == nil &&
+			w.tryPropose(stream, pb.KV_Put_FullMethodName, request, proto.Size(request))
+	})
+}
+
+// canProposeAtOnce reports whether this is a member whose state admits every write.
+func (s *service) canProposeAtOnce() bool {
+	member := s.Backend.GetStatus()
+	return s.Proxy == nil && member.IsServing && member.LeaderID != 0
+}
+
+func (w *inlineWriter) tryPropose(stream *grpcserver.Stream, method string, request *pb.TxnRequest, requestBytes int) bool {
+	isReadOnly, _ := classifyTxn(request)
+	if isReadOnly || requestBytes >= w.MaxRequestBytes || w.keys.exceedsTxnLimits(request) {
+		return false
+	}
+	write := &inlineWrite{writer: w, stream: stream, method: method, startTime: time.Now()}
+	command, err := w.Backend.GetStore().EncodeWriteTxn(request)
+	stream.RecordInlineTime(time.Since(write.startTime)) // It may have read the old value from disk.
+	if err != nil {
+		return false
+	}
+	w.Member.Propose(command, write.handleResult)
+	return true
+}
+
+// inlineWrite is a proposed call.
+type inlineWrite struct {
+	writer    *inlineWriter
+	stream    *grpcserver.Stream
+	method    string
+	startTime time.Time
+	response  any
+	err       error
+}
+
+func (w *inlineWrite) handleResult(result mvcc.Result, err error) {
+	w.response, w.err = w.writer.unpackResult(result, err)
+	w.writer.dispatcher.addTask(w)
+}
+
+func (w *inlineWrite) runTask(batch *grpcserver.Batch) {
+	switch response := w.response.(type) {
+	case *mvcc.PendingTxn:
+		go w.completeReads(response)
+	case *pb.TxnResponse:
+		w.sendResponse(batch, w.selectResponse(response), w.err)
+	default:
+		w.sendResponse(batch, nil, w.err)
+	}
+}
+
+// completeReads can wait for memory and for storage.
+func (w *inlineWrite) completeReads(pending *mvcc.PendingTxn) {
+	budget := w.writer.reads.newReservation(w.stream.Context())
+	completed, err := w.writer.keys.completeTxn(pending, budget)
+	var response any
+	if err == nil {
+		response, err = w.writer.encodeIfReserved(w.selectResponse(completed), budget)
+	}
+	w.sendResponse(nil, response, err)
+}
+
+func (w *inlineWrite) selectResponse(response *pb.TxnResponse) any {
+	if w.method == pb.KV_Put_FullMethodName && w.err == nil {
+		return response.Responses[0].GetResponsePut()
+	}
+	return response
+}
+
+func (w *inlineWrite) sendResponse(batch *grpcserver.Batch, response any, err error) {
+	response, err = w.writer.finishUnary(w.method, w.startTime, response, err)
+	w.stream.Respond(batch, response, err)
+}
