@@ -11,7 +11,7 @@ import (
 var errUnreadRecords = errors.New("too many TLS control records are unsent")
 
 // Socket is the layer below TLS that lets a Server write without blocking, which crypto/tls cannot do. Until a Server
-// has the connection, it passes everything through.
+// has the connection, it passes everything through. The TLS handshake must be complete by then.
 type Socket struct {
 	net.Conn
 	// raw is nil if Conn has no descriptor.

@@ -1,0 +1,238 @@
+package grpcserver
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	grpcgzip "google.golang.org/grpc/encoding/gzip"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+)
+
+type tlsListener struct {
+	net.Listener
+	config *tls.Config
+}
+
+func (l tlsListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	connection := tls.Server(NewSocket(accepted), l.config)
+	return connection, connection.Handshake()
+}
+
+// startServingTLS returns the configuration of a client.
+func (s *testServer) startServingTLS(t *testing.T) *tls.Config {
+	certificates := httptest.NewTLSServer(nil)
+	certificates.Close()
+	config := &tls.Config{Certificates: certificates.TLS.Certificates, NextProtos: []string{"h2"}}
+	s.startServing(tlsListener{listenOnLoopback(t), config})
+	return certificates.Client().Transport.(*http.Transport).TLSClientConfig
+}
+
+func TestConcurrentCallsOfAllSizesAreEchoed(t *testing.T) {
+	content := make([]byte, 2<<20+100)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	for name, connect := range map[string]func(*testing.T, *testServer) *grpc.ClientConn{
+		"plaintext": func(t *testing.T, s *testServer) *grpc.ClientConn { return s.connectClient(t) },
+		"small windows": func(t *testing.T, s *testServer) *grpc.ClientConn {
+			return s.connectClient(t, grpc.WithStaticStreamWindowSize(defaultWindowBytes))
+		},
+		"gzip": func(t *testing.T, s *testServer) *grpc.ClientConn {
+			return s.connectClient(t, grpc.WithDefaultCallOptions(grpc.UseCompressor(grpcgzip.Name)))
+		},
+		"TLS": func(t *testing.T, s *testServer) *grpc.ClientConn {
+			return s.connectClient(t, grpc.WithTransportCredentials(credentials.NewTLS(s.startServingTLS(t))))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			client := connect(t, newTestServer(t))
+			stream := openStream(t, client)
+			var group errgroup.Group
+			for index, sizeBytes := range []int{0, 1, maxFrameBytes - messagePrefixBytes, smallMessageBytes, smallMessageBytes + 1, 100_000, 2 << 20, 7} {
+				expected := content[index:][:sizeBytes]
+				for _, method := range []string{unaryMethod, inlineMethod} {
+					group.Go(func() error {
+						actual, err := invokeMethod(t.Context(), client, method, expected)
+						if err == nil && !bytes.Equal(expected, actual) {
+							err = fmt.Errorf("%s changed a message of %d bytes", method, sizeBytes)
+						}
+						return err
+					})
+				}
+				var actual mem.BufferSlice
+				require.NoError(t, stream.SendMsg(wrapBytes(expected)))
+				require.NoError(t, stream.RecvMsg(&actual))
+				require.True(t, bytes.Equal(expected, actual.Materialize()))
+			}
+			require.NoError(t, group.Wait())
+			require.NoError(t, stream.CloseSend())
+			require.ErrorIs(t, stream.RecvMsg(new(mem.BufferSlice)), io.EOF)
+		})
+	}
+}
+
+func TestOversizedRequestIsRefusedAlsoIfCompressed(t *testing.T) {
+	client := newTestServer(t).connectClient(t)
+	for _, encoding := range []string{"identity", grpcgzip.Name} {
+		_, err := invokeMethod(t.Context(), client, unaryMethod, make([]byte, maxRequestBytes+1), grpc.UseCompressor(encoding))
+		require.Equal(t, codes.ResourceExhausted, status.Code(err))
+		stream := openStream(t, client, grpc.UseCompressor(encoding))
+		require.NoError(t, stream.SendMsg(wrapBytes(make([]byte, maxRequestBytes+1))))
+		require.ErrorContains(t, stream.RecvMsg(new(mem.BufferSlice)), "larger than max (3145729 vs. 3145728)")
+	}
+}
+
+func TestMetadataDeadlineAndStatusArriveUnchanged(t *testing.T) {
+	expected, err := status.New(codes.NotFound, " 100% \n ü"+strings.Repeat("~", 2*maxFrameBytes)).WithDetails(wrapperspb.Int32(7))
+	require.NoError(t, err)
+	s := newTestServer(t)
+	s.handleStream = func(stream *Stream) error {
+		pairs, _ := metadata.FromIncomingContext(stream.Context())
+		deadline, _ := stream.Context().Deadline()
+		stream.SetTrailer(metadata.Pairs("timeout", time.Until(deadline).Round(time.Hour).String()))
+		_ = stream.SendHeader(metadata.MD{"key-bin": pairs["key-bin"]})
+		return expected.Err()
+	}
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), "key-bin", "\x00\xff", "key-bin", "b"), 5*time.Hour)
+	defer cancel()
+	var header, trailer metadata.MD
+	_, err = invokeMethod(ctx, s.connectClient(t, grpc.WithMaxHeaderListSize(1<<20)), streamMethod, nil, grpc.Header(&header), grpc.Trailer(&trailer))
+	require.ErrorIs(t, err, expected.Err())
+	require.Equal(t, []string{"\x00\xff", "b"}, header["key-bin"])
+	require.Equal(t, []string{"5h0m0s"}, trailer["timeout"])
+}
+
+func compressBytes(content []byte) []byte {
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, _ = writer.Write(content)
+	_ = writer.Close()
+	return compressed.Bytes()
+}
+
+func TestOnlyClientsThatAcceptGzipGetCompressedMessages(t *testing.T) {
+	s := newTestServer(t)
+	s.handleUnary = func(ctx context.Context, request mem.BufferSlice) (any, error) {
+		if !GetStream(ctx).EnableGzip() {
+			return nil, status.Error(codes.Aborted, "no gzip")
+		}
+		return Compressed(wrapBytes(compressBytes(request.Materialize()))), nil
+	}
+	response, err := invokeMethod(t.Context(), s.connectClient(t), unaryMethod, []byte("content"))
+	require.NoError(t, err)
+	require.Equal(t, "content", string(response))
+	client := s.connectFrameClient(t)
+	client.sendRequest(unaryMethod, 1)
+	require.Equal(t, "10 no gzip", client.readStatus())
+}
+
+func TestClientWithFullSocketDelaysNoOtherInBatch(t *testing.T) {
+	s := newTestServer(t)
+	calls := make(chan *Stream)
+	s.SetInlineHandler(inlineMethod, func(stream *Stream, _ []byte) bool { calls <- stream; return true })
+	config := s.startServingTLS(t)
+	var batch Batch
+	sendResponse := func(sizeBytes int) (*frameClient, *Stream) {
+		connection, err := tls.Dial("tcp", s.address, config)
+		require.NoError(t, err)
+		client := newFrameClient(t, connection, http2.Setting{ID: http2.SettingInitialWindowSize, Val: math.MaxInt32})
+		require.NoError(t, client.WriteWindowUpdate(0, 1<<30))
+		client.sendRequest(inlineMethod, 0)
+		stream := <-calls
+		stream.Respond(&batch, wrapBytes(make([]byte, sizeBytes)), nil)
+		return client, stream
+	}
+	slowClient, slowStream := sendResponse(32 << 20)
+	require.Eventually(t, func() bool { return s.getCounter("blocked_writes") > 0 }, testTimeout, time.Millisecond)
+	slowClient.sendRequest(inlineMethod, 0)
+	(<-calls).Respond(&batch, wrapBytes(nil), nil)
+	otherClient, _ := sendResponse(1)
+	batch.Flush()
+	require.Equal(t, "0", otherClient.readStatus())
+	require.Positive(t, slowStream.GetBacklogBytes())
+	require.Equal(t, "0", slowClient.readStatus())
+	require.Positive(t, slowStream.GetBacklogBytes(), "the small response must not wait for the large one")
+	require.Equal(t, "0", slowClient.readStatus())
+}
+
+func TestSlowInlineCallsGetGoroutines(t *testing.T) {
+	s := newTestServer(t)
+	s.SetInlineHandler(inlineMethod, func(stream *Stream, _ []byte) bool {
+		stream.RecordInlineTime(10 * inlineTimePerCall)
+		stream.Respond(nil, wrapBytes(nil), nil)
+		return true
+	})
+	client := s.connectClient(t)
+	for range 100 {
+		_, err := invokeMethod(t.Context(), client, inlineMethod, nil)
+		require.NoError(t, err)
+	}
+	require.InDelta(t, 11, s.getCounter("inline_calls"), 1)
+}
+
+func TestGracefulStopCompletesCalls(t *testing.T) {
+	runWithPipe(t, func(t *testing.T, s *testServer, client *frameClient) {
+		readUntil[*http2.SettingsFrame](client)
+		var group errgroup.Group
+		group.Go(func() error { s.GracefulStop(); return nil })
+		// This call is in transit during the first GOAWAY.
+		streamID := client.startCall(unaryMethod)
+		require.EqualValues(t, math.MaxInt32, readUntil[*http2.GoAwayFrame](client).LastStreamID)
+		require.NoError(t, client.WritePing(true, readUntil[*http2.PingFrame](client).Data))
+		require.Equal(t, streamID, readUntil[*http2.GoAwayFrame](client).LastStreamID)
+		client.sendRequest(unaryMethod, 1)
+		require.NoError(t, client.WriteData(streamID, true, encodeZeroMessage(1)))
+		require.Equal(t, streamID, readUntil[*http2.DataFrame](client).StreamID)
+		require.Equal(t, "0", client.readStatus())
+		_, err := client.ReadFrame()
+		require.ErrorIs(t, err, io.EOF)
+		require.NoError(t, group.Wait())
+	})
+}
+
+func TestOtherRequestsReachHTTPHandler(t *testing.T) {
+	s := newTestServer(t)
+	padding := strings.Repeat("x", 1<<20)
+	s.HTTPHandler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Type", request.Header.Get("Accept"))
+		writer.WriteHeader(http.StatusTeapot)
+		_, _ = io.WriteString(writer, request.FormValue("name")+padding)
+	})
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: s.startServingTLS(t), ForceAttemptHTTP2: true}}
+	for method, expected := range map[string]string{http.MethodGet: "a b" + padding, http.MethodHead: ""} {
+		request, err := http.NewRequest(method, "https://"+s.address+"/path?name=a+b", nil)
+		require.NoError(t, err)
+		request.Header.Set("Accept", "text/plain")
+		response, err := client.Do(request)
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusTeapot, response.StatusCode)
+		require.Equal(t, "text/plain", response.Header.Get("Content-Type"))
+		require.True(t, expected == string(body))
+	}
+}
