@@ -154,7 +154,7 @@ func parseTimeout(text string) (timeout time.Duration, isValid bool) {
 	if err != nil || unit == 0 {
 		return 0, false
 	}
-	return min(time.Duration(count), math.MaxInt64/unit) * unit, true
+	return time.Duration(min(count, uint64(math.MaxInt64/unit))) * unit, true
 }
 
 // decodeMetadata omits a binary value that is not valid base64.
