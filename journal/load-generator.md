@@ -93,6 +93,55 @@ A rehearsal found a delivery p99 of 12 ms, against 4.7 ms at best, in steps long
 write took 12 ms. All streams of that node had moved to the next endpoint, and twice the usual streams exceed the rate
 above which a member coalesces sends for up to 10 ms. They now spread over the surviving nodes.
 
+## Toward 100,000 writes a second
+
+A third profile, at 30,000 writes/s with five nodes, put a write at 115 µs: 24 in `read`, 21 in `write`, 8 in `nanosleep` and
+`epoll_wait`, 12 in building, encoding and decoding generated protobuf messages, 3 in HPACK's table search, and 6 in decoding and
+verifying ten events. The readers had 52 µs of it, so the four poll loops of a 32-core host would saturate near 80,000 writes/s.
+
+The Txn is now encoded and its response decoded field by field, a header block that consists of indexes is reused, and DATA frames
+are verified in the read buffer. The poll loops follow the highest rate of the run, one per 10,000 writes/s, so that runs at low rates
+keep their cost.
+
+Alternating runs could not show the gain: the old code took 96 to 124 µs and the new 85 to 110, following the host's other load.
+Two generators at once, against the same three nodes at 20,000 writes/s each, did: 142, 119 and 104 µs before, and 130, 109 and 94 µs
+after. That is 9%; the three changes were not measured apart. I had expected 15 to 20%. The profile is now flat apart from system calls
+(44%), and its next entries are copies, locks and map lookups, which suggests that cache misses on 800 connections had been
+attributed to the protobuf code.
+
+Rejected without a trial: sending the writes that are due together on one connection. It would save system calls on both sides, and so
+measure an easier workload.
+
+The preload is not the generator's cost. Of all samples during a preload of 300,000 objects (10 s), 5% were the generator's and 95% the
+five members', and 44% were in the dictionary encoding of the new values. Later runs reuse the objects instead.
+
+## Proxies on many machines
+
+A share must not start before every proxy has loaded its ranges, or the loads would be measured. That takes 0.4 s for one resource and
+4 s for everything at 100,000 objects, and grows with the data, so a fixed start time either wastes hundreds of machines or loses the run.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| When is a proxy warm? | It reports no pending load and holds as many keys as the members count in its ranges | No pending load alone: that is also true just before the first load |
+| What if the ranges do not fit? | Run, and name the proxy in the result | Failing: a proxy without a copy is a valid configuration |
+| When do the shares start? | At the time that the last one to arrive at a barrier proposes. A share waits at most 2 s for it, whatever its clock says, and a late one starts late | Failing a late share, as a fixed start time does. Latencies use one clock, so a shifted schedule only blurs the steps' edges |
+| How are bytes from members counted? | At the socket, by the generator or by a metric of the proxy | The proxy's count of event bytes, which omits framing, TLS and heartbeats |
+
+A rehearsal with 100 shares and 100 proxies on one host verified. Members sent about 150 bytes per delivered event of 2,770 raw bytes; on
+the trace, with 10 proxies, 279 of 5,196. In both layouts the five streams of a resource share one proxy, which alone accounts for a factor
+of about 1.7.
+
+grpc-go advertises every registered compressor on every call, and its gzip package registers itself when imported. `AcceptCompressors`
+cannot express an empty list. So revbench registers its own wrapper of the same library only for `--gzip`, and a test checks the header
+of both clients.
+
+## Emulated links
+
+`tc netem` in network namespaces is more faithful, but needs root. A relay in user space needs none, and also gives tests a partition.
+A plain relay would hide the backlog from the sender, because the kernel grows a receive buffer to megabytes, and the server decides from
+its backlog. So the relay fixes its receive buffers at 32 KiB and stops reading while the link's queue is full. A virtual clock per
+direction keeps the rate exact although timers are not: a saturated link of 400 Mbit/s carried 49.9 MB/s.
+
 ## Hot keys
 
 With a Zipf exponent of 1.1 the hottest key draws 6% of all writes, or 2,400/s at the target. A compare-and-swap chain at

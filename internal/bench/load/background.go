@@ -28,6 +28,10 @@ func (s *Session) startBackgroundTasks() {
 	if config.ShareIndex == 0 && config.CompactInterval > 0 {
 		s.startCompactor()
 	}
+	if config.ShareCount > 1 {
+		offset := failureCheckInterval * time.Duration(config.ShareIndex) / time.Duration(config.ShareCount)
+		s.startPeriodicTask(offset, failureCheckInterval, func(context.Context) error { return s.checkOtherShares() })
+	}
 	if config.isMixed() || config.Workload == Trace {
 		// It starts now, because the epoch may be more than a TTL away.
 		s.startPeriodicTask(s.getElapsed(), leaseCheckInterval, func(context.Context) error { return s.leases.rotateLease() })

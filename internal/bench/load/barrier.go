@@ -27,6 +27,7 @@ const (
 	barrierPollInterval = 500 * time.Millisecond
 	// startDelay lets every share learn the start time before it has passed.
 	startDelay           = 4 * barrierPollInterval
+	failureCheckInterval = 10 * time.Second
 	failureReportTimeout = 5 * time.Second
 )
 
@@ -116,7 +117,7 @@ func (s *Session) agreeOnStartTime() error {
 	return err
 }
 
-// reportFailure ends the other shares' wait at their next barrier.
+// reportFailure ends the other shares, whose run can no longer be verified.
 func (s *Session) reportFailure() {
 	cause := context.Cause(s.ctx)
 	if s.config.ShareCount == 1 || errors.Is(cause, errClosed) || errors.Is(cause, errOtherShareFailed) {

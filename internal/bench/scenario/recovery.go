@@ -46,6 +46,10 @@ type outage struct {
 func (o *outage) recordFaultedNode(measurements load.Measurements) {
 	measurements[faultedNodeMeasurement] = float64(o.member.Index)
 	o.faultedEndpoints[o.member.Index] = o.member.ClientURL
+	index := slices.Index(o.target.Endpoints, o.member.ClientURL)
+	if index >= 0 {
+		o.faultedEndpoints[o.member.Index] = o.target.DirectRoute.WriteEndpoints[index]
+	}
 }
 
 func (o *outage) checkRedundancy() error {
