@@ -31,10 +31,10 @@ func connectThroughLink(t *testing.T, config Config) (link *Link, client, server
 
 func TestTransmissionsShareRateAndQueue(t *testing.T) {
 	direction, start := newDirection(Config{BitsPerSecond: 8000, Delay: time.Minute, QueueBytes: 2000}), time.Now()
-	for index := range time.Duration(4) {
+	for index := range 4 {
 		admissionTime, arrivalTime := direction.reserveTransmission(start, 1000)
-		require.Equal(t, (index-1)*time.Second, admissionTime.Sub(start))
-		require.Equal(t, time.Minute+(index+1)*time.Second, arrivalTime.Sub(start))
+		require.Equal(t, time.Duration(index-1)*time.Second, admissionTime.Sub(start))
+		require.Equal(t, time.Minute+time.Duration(index+1)*time.Second, arrivalTime.Sub(start))
 	}
 	_, arrivalTime := direction.reserveTransmission(start.Add(time.Hour), 1000)
 	require.Equal(t, time.Hour+time.Minute+time.Second, arrivalTime.Sub(start), "an idle link must accumulate no credit")
