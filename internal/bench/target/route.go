@@ -86,6 +86,7 @@ func (t *Target) buildProxyConfig() (config localcluster.ProxyConfig, err error)
 	}
 	if t.Cluster != nil {
 		config.Certificates = t.Cluster.Certificates
+		config.Environment = localcluster.DivideProcessors(len(t.Endpoints) + t.config.ProxyCount)
 	} else {
 		err = t.createDirectory()
 	}
