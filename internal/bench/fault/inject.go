@@ -50,7 +50,7 @@ var faultKinds = []faultKind{
 	{"pause", false, func(r *round) error { return applyToAll(r.faulted, member.Pause) }},
 	{"partition", false, func(r *round) error { r.network.partitionMembers(r.faulted, r.others); return nil }},
 	{"one-way-partition", false, (*round).partitionOneWay},
-	{"wipe", true, func(r *round) error { return applyToAll(r.faulted, target.WipeMember) }},
+	{"wipe", true, func(r *round) error { return applyToAll(r.faulted, (*localcluster.Member).Wipe) }},
 	{"rollback", true, (*round).rollBackMinority},
 	{"rollback-in-quorum", true, (*round).rollBackInQuorum},
 }

@@ -249,8 +249,3 @@ func (t *Target) WaitForDefaultRead(ctx context.Context, member *localcluster.Me
 
 // KeepData makes Close keep the local cluster's directory.
 func (t *Target) KeepData() { t.config.KeepsData = true }
-
-// WipeMember kills member and removes its data directory.
-func WipeMember(member *localcluster.Member) error {
-	return member.Wipe()
-}
