@@ -109,6 +109,11 @@ after. That is 9%; the three changes were not measured apart. I had expected 15 
 (44%), and its next entries are copies, locks and map lookups, which suggests that cache misses on 800 connections had been
 attributed to the protobuf code.
 
+With five members on a host that other work shared, one run offered 100,000 writes/s, of which 83,700 completed and verified. The
+generator took 85 µs per write, or 7 cores, and its lag had a p99 of 6 ms; in the step before, at 80,000/s, that was 47 ms. So it fits, but
+whether it stays on time at that rate remains to be seen on an idle host. Reading alone has headroom: broadcast at 3,000 writes/s, which is
+1.5 million deliveries and 3.2 GB a second, took 3.5 cores at a delivery p99 of 11 ms.
+
 Rejected without a trial: sending the writes that are due together on one connection. It would save system calls on both sides, and so
 measure an easier workload.
 
