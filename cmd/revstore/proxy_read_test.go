@@ -4,11 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/localcluster"
@@ -67,4 +71,67 @@ func TestProxyCompletesInterruptedRangeStream(t *testing.T) {
 		clustertest.NewProxyClient(t, proxy.Proxy).Watch(cluster.ctx, "/", clientv3.WithPrefix())
 		proxy.waitForMetric(fmt.Sprint("revstore_proxy_held_keys ", keyCount+1))
 	})
+}
+
+func TestForwardedResponsesStayWithinMemoryBudget(t *testing.T) {
+	t.Parallel()
+	const keyCount, pageKeyCount = 300, 100
+	cluster := startCluster(t, localcluster.Config{})
+	config := localcluster.ProxyConfig{ExtraFlags: []string{"--memory-budget=64MiB"}}
+	proxy, ctx := cluster.addProxy(config), cluster.ctx
+	proxy.putLargeValues(keyCount)
+	keys, all := pb.NewKVClient(proxy.connection), &pb.RangeRequest{Key: []byte("/test/"), RangeEnd: []byte("/test0")}
+	page := &pb.RangeRequest{Key: all.Key, RangeEnd: all.RangeEnd, Limit: pageKeyCount}
+
+	var group sync.WaitGroup
+	for range 8 {
+		group.Go(func() {
+			response, err := keys.Range(ctx, page)
+			assert.NoError(t, err)
+			assert.Equal(t, pageKeyCount, len(response.GetKvs()))
+		})
+		group.Go(func() {
+			response := &pb.RangeResponse{}
+			stream, err := keys.RangeStream(ctx, page)
+			if assert.NoError(t, err) && assert.NoError(t, receiveChunks(stream, response)) {
+				assert.Equal(t, pageKeyCount, len(response.Kvs))
+			}
+		})
+	}
+	group.Wait()
+	_, err := keys.Range(ctx, all)
+	require.ErrorContains(t, err, "needs more than 16 MiB")
+	_, err = proxy.Txn(ctx).Then(clientv3.OpPut("other", ""), clientv3.OpGet("/test/", clientv3.WithPrefix())).Commit()
+	require.ErrorContains(t, err, "the transaction was applied")
+
+	// A client that stops reading loses its connection once another needs the memory.
+	write := &pb.TxnRequest{Success: []*pb.RequestOp{
+		{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("other")}}},
+		{Request: &pb.RequestOp_RequestRange{RequestRange: page}},
+	}}
+	for method, request := range map[string]proto.Message{
+		pb.KV_Range_FullMethodName: page, pb.KV_Txn_FullMethodName: write,
+		pb.KV_RangeStream_FullMethodName: all, pb.Maintenance_Snapshot_FullMethodName: &pb.SnapshotRequest{},
+	} {
+		group.Go(func() {
+			t.Run(method, func(t *testing.T) { requireStallIsEnded(t, cluster.addProxy(config), method, request) })
+		})
+	}
+	group.Wait()
+	written, err := proxy.Get(ctx, "other")
+	require.NoError(t, err)
+	require.EqualValues(t, 2, written.Kvs[0].Version)
+}
+
+func requireStallIsEnded(t *testing.T, proxy *testProxy, method string, request proto.Message) {
+	ctx := proxy.cluster.ctx
+	stream, err := proxy.cluster.dialURL(proxy.ClientURL, insecure.NewCredentials()).NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, method)
+	require.NoError(t, err)
+	require.NoError(t, stream.SendMsg(request))
+	_, err = stream.Header()
+	require.NoError(t, err)
+	_, err = proxy.Get(ctx, "/test/", clientv3.WithPrefix(), clientv3.WithLimit(230))
+	require.NoError(t, err)
+	proxy.waitForMetric("revstore_stalled_messages_total 1")
+	proxy.waitForMetric(`revstore_message_memory_bytes{share="large_responses"} 0`)
 }

@@ -141,7 +141,7 @@ func TestPurgeErasesSecretsFromProxies(t *testing.T) {
 	connected.putValue("/test/c", newRandomText(300<<10))
 	waitForSecrets := func(isExpected bool) {
 		for _, proxy := range proxies {
-			hasSecret := func() bool { return len(findSecrets(t, &localcluster.Member{Server: localcluster.Server{DataDirectory: proxy.DataDirectory}}, secrets)) > 0 }
+			hasSecret := func() bool { return len(findSecrets(t, proxy.DataDirectory, secrets)) > 0 }
 			require.Eventually(t, func() bool { return hasSecret() == isExpected }, clustertest.Timeout, 10*time.Millisecond, proxy.Name)
 		}
 	}

@@ -28,11 +28,11 @@ func newRandomText(sizeBytes int) string {
 	return string(data)
 }
 
-// findSecrets returns the names of the secrets of which a part is in some file of member, by path.
-func findSecrets(t *testing.T, member *localcluster.Member, secrets map[string]string) map[string][]string {
+// findSecrets returns the names of the secrets of which a part is in some file below directory, by path.
+func findSecrets(t *testing.T, directory string, secrets map[string]string) map[string][]string {
 	const partBytes = 16
 	namesByPath := map[string][]string{}
-	require.NoError(t, filepath.WalkDir(member.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		var content []byte
 		if err == nil && !entry.IsDir() {
 			content, err = os.ReadFile(path)
@@ -89,7 +89,7 @@ func TestPurgeErasesSecretsFromEveryFile(t *testing.T) {
 	cluster.applyToEach((*localcluster.Member).Stop, absent, restarted)
 	require.NoError(t, restarted.Start())
 	for name, secret := range secrets {
-		require.NotEmpty(t, findSecrets(t, absent, map[string]string{name: secret}), "secret %s before the purge", name)
+		require.NotEmpty(t, findSecrets(t, absent.DataDirectory, map[string]string{name: secret}), "secret %s before the purge", name)
 	}
 
 	cluster.writeKeys(cluster.members[0], 1)
@@ -109,13 +109,13 @@ func TestPurgeErasesSecretsFromEveryFile(t *testing.T) {
 	require.Error(t, err, "%s", output)
 	require.Contains(t, string(output), "may still be in the files of "+absent.Name+", until")
 	for _, member := range cluster.members[:4] {
-		require.Empty(t, findSecrets(t, member, secrets), "files of %s", member.Name)
+		require.Empty(t, findSecrets(t, member.DataDirectory, secrets), "files of %s", member.Name)
 	}
 
 	require.NoError(t, absent.Start())
 	returned := client.Wrap(cluster.newClient(absent))
 	waitUntilSucceeds(t, func() error { return checkErased(cluster.ctx, returned, revoked.Header.Revision) })
-	require.Empty(t, findSecrets(t, absent, secrets), "files of the member that was absent")
+	require.Empty(t, findSecrets(t, absent.DataDirectory, secrets), "files of the member that was absent")
 	cluster.requireAcknowledgedWrites()
 	current, err := returned.Get(cluster.ctx, "/edited")
 	require.NoError(t, err)
@@ -137,7 +137,7 @@ func TestErasureIsNotConfirmedWhileTransferFilesRemain(t *testing.T) {
 	_, err = operator.Purge(cluster.ctx, deleted.Header.Revision)
 	require.NoError(t, err)
 
-	require.Eventually(t, func() bool { return len(findSecrets(t, member, secrets)) == 0 }, clustertest.Timeout, 100*time.Millisecond)
+	require.Eventually(t, func() bool { return len(findSecrets(t, member.DataDirectory, secrets)) == 0 }, clustertest.Timeout, 100*time.Millisecond)
 	time.Sleep(2 * time.Second)
 	if checkErased(cluster.ctx, operator, deleted.Header.Revision) == nil {
 		require.NoDirExists(t, stagingDirectory)

@@ -2,19 +2,14 @@ package api
 
 import (
 	"context"
-	"errors"
 	"path"
 	"slices"
-	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -23,8 +18,6 @@ type kvServer struct {
 	pb.UnimplementedKVServer
 	*service
 	prefetcher *pagePrefetcher
-	// waitingResultBytes is the size of the mvcc.PendingTxn values whose reads wait.
-	waitingResultBytes atomic.Int64
 }
 
 // registerService registers the service, with handlers that can return a large response encoded, together with its
@@ -118,18 +111,21 @@ func (s *kvServer) executeWriteTxn(ctx context.Context, command []byte, requestB
 	pending, isPending := result.(*mvcc.PendingTxn)
 	if !isPending {
 		response, _ = result.(*pb.TxnResponse)
+		if err == nil && s.Proxy != nil {
+			err = budget.reserveResult(proto.Size(response))
+		}
 		return response, err
 	}
 	return s.completeTxn(pending, budget)
 }
 
-func (s *kvServer) completeTxn(pending *mvcc.PendingTxn, budget *reservation) (*pb.TxnResponse, error) {
-	response, err := s.readPendingRanges(pending, budget)
-	if err != nil {
-		return nil, grpcstatus.Errorf(codes.Unknown, "revstore: the transaction was applied, but its ranges cannot be returned: %s",
-			grpcstatus.Convert(err).Message())
-	}
-	return response, nil
+func (s *kvServer) completeTxn(pending *mvcc.PendingTxn, budget *reservation) (response *pb.TxnResponse, err error) {
+	// Ranges between two writes cannot be read again.
+	err = budget.completeWrite(pending.GetSizeBytes, func() (err error) {
+		response, err = s.Backend.GetStore().CompleteTxn(pending, budget)
+		return err
+	})
+	return response, err
 }
 
 func (s *kvServer) readTxn(
@@ -146,26 +142,6 @@ func (s *kvServer) readTxn(
 		response, err = s.Backend.GetStore().ReadTxn(command, budget)
 		return err
 	})
-	return response, err
-}
-
-func (s *kvServer) readPendingRanges(pending *mvcc.PendingTxn, budget *reservation) (response *pb.TxnResponse, err error) {
-	read := func() (err error) {
-		response, err = s.Backend.GetStore().CompleteTxn(pending, budget)
-		return err
-	}
-	err = budget.tryRead(read)
-	if !errors.Is(err, mvcc.ErrBudgetExceeded) {
-		return response, err
-	}
-	// Ranges between two writes cannot be read again, so they stay in memory during the wait.
-	sizeBytes := int64(pending.GetSizeBytes())
-	otherBytes := s.waitingResultBytes.Add(sizeBytes) - sizeBytes
-	defer s.waitingResultBytes.Add(-sizeBytes)
-	if sizeBytes > mvcc.UnaccountedBytes && otherBytes >= int64(s.Memory.GetBytes(membudget.ApplyResults)) {
-		return nil, errResponseMemoryExhausted
-	}
-	err = budget.retryRead(err, read)
 	return response, err
 }
 

@@ -23,7 +23,7 @@ var errAttestOnProxy = grpcstatus.Error(codes.FailedPrecondition, "revstore: thi
 
 // Forwarder repeats calls on another server. See upstream.Link.
 type Forwarder interface {
-	ForwardUnary(ctx context.Context, method string, request any) (mem.BufferSlice, error)
+	ForwardUnary(ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int) (mem.BufferSlice, error)
 	ForwardRangeStream(request *pb.RangeRequest, client pb.KV_RangeStreamServer) error
 	ForwardStream(method string, client grpc.ServerStream) error
 }
@@ -53,7 +53,7 @@ func (s *service) routeUnary(ctx context.Context, method string, request any, ha
 			return response, err
 		}
 	}
-	return s.Proxy.ForwardUnary(ctx, method, request)
+	return s.forwardUnary(ctx, method, request)
 }
 
 func (s *service) isHandledByProxy(request any) bool {
@@ -84,7 +84,7 @@ func (s *service) routeStream(server any, stream grpc.ServerStream, method strin
 		deltapb.Delta_Subscribe_FullMethodName, deltapb.Delta_ExecuteTxns_FullMethodName:
 	default:
 		if s.Proxy != nil {
-			return s.Proxy.ForwardStream(method, stream)
+			return s.forwardStream(method, stream)
 		}
 	}
 	return handler(server, stream)

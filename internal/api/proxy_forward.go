@@ -1,22 +1,172 @@
 package api
 
 import (
+	"context"
+	"errors"
+	"slices"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
-func (s *service) forwardRangeStream(request *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
-	return s.Proxy.ForwardRangeStream(request, stream)
+const (
+	// The memory of a forwarded response is reserved before its size is known. A read that needs more than these
+	// assumptions give it is repeated with its actual size.
+	assumedKeyValueBytes = 8 << 10
+	assumedKeyCount      = 1024
+	// minForwardedCallCount is the number of assumed responses that fit the largest response.
+	minForwardedCallCount = 4
+	// forwardedStreamBytes covers the upstream flow control window, and the chunks that are being decoded and sent.
+	forwardedStreamBytes = 5 << 20
+)
+
+// forwardUnary has the upstream server answer request, within the memory budget.
+func (s *service) forwardUnary(ctx context.Context, method string, request any) (any, error) {
+	maxBytes, isRead := s.reads.getMaxResponseBytes(), isReadRequest(request)
+	reservedBytes := max(mvcc.UnaccountedBytes, min(estimateResponseBytes(request), maxBytes/minForwardedCallCount))
+	budget := s.reads.newReservation(ctx)
+	defer budget.releaseMemory()
+	for {
+		err := budget.runRead(budget.newFixedRead(reservedBytes))
+		if err != nil {
+			return nil, err
+		}
+		limitBytes := maxBytes
+		if isRead {
+			limitBytes = reservedBytes
+		}
+		response, err := s.Proxy.ForwardUnary(ctx, method, request, isRead, limitBytes)
+		if err == nil {
+			err = budget.reserveResult(response.Len())
+		}
+		oversized, isOversized := errors.AsType[status.ResponseSizeError](err)
+		switch {
+		case err == nil:
+			return budget.transferTo(response), nil
+		case !isOversized:
+			return nil, err
+		case !isRead:
+			return nil, newUnreturnedResultError(s.reads.newTooLargeError())
+		}
+		// The margin lets the range grow until the next attempt.
+		reservedBytes = max(oversized.SizeBytes, min(oversized.SizeBytes+oversized.SizeBytes/16, maxBytes))
+	}
 }
 
-// continuedRangeStream ends with the summary of the whole range, of which the upstream server reads only the rest.
-type continuedRangeStream struct {
+// reserveResult makes r hold exactly a response that the upstream server has sent.
+func (r *reservation) reserveResult(sizeBytes int) error {
+	return r.completeWrite(func() int { return sizeBytes }, r.newFixedRead(sizeBytes))
+}
+
+// newFixedRead returns a read that only reserves sizeBytes.
+func (r *reservation) newFixedRead(sizeBytes int) func() error {
+	return func() error {
+		if r.Reserve(sizeBytes) {
+			return nil
+		}
+		return mvcc.ErrBudgetExceeded
+	}
+}
+
+// isReadRequest reports whether request may be executed twice.
+func isReadRequest(request any) bool {
+	switch request := request.(type) {
+	case *pb.TxnRequest:
+		isReadOnly, _ := classifyTxn(request)
+		return isReadOnly
+	case *pb.AlarmRequest:
+		return request.Action == pb.AlarmRequest_GET
+	case *pb.RangeRequest, *pb.LeaseTimeToLiveRequest, *pb.LeaseLeasesRequest, *pb.MemberListRequest, *pb.StatusRequest, *pb.HashKVRequest,
+		*historypb.ListVersionsRequest, *historypb.ResolveTimeRequest, *historypb.GetRetentionRequest:
+		return true
+	default:
+		return false
+	}
+}
+
+// estimateResponseBytes is zero unless the response can list the keys of a range.
+func estimateResponseBytes(request any) (sizeBytes int) {
+	switch request := request.(type) {
+	case *pb.RangeRequest:
+		if len(request.GetRangeEnd()) == 0 || request.CountOnly {
+			return 0
+		}
+		if request.Limit > 0 {
+			return int(min(request.Limit, mvcc.MaxResponseBytes/assumedKeyValueBytes)) * assumedKeyValueBytes
+		}
+	case *pb.DeleteRangeRequest:
+		if len(request.GetRangeEnd()) == 0 || !request.PrevKv {
+			return 0
+		}
+	case *pb.TxnRequest:
+		for _, op := range slices.Concat(request.GetSuccess(), request.GetFailure()) {
+			sizeBytes += estimateResponseBytes(op.GetRequestRange()) + estimateResponseBytes(op.GetRequestDeleteRange()) + estimateResponseBytes(op.GetRequestTxn())
+		}
+		return sizeBytes
+	case *historypb.ListVersionsRequest, *historypb.RestoreRequest:
+	default:
+		return 0
+	}
+	return assumedKeyCount * assumedKeyValueBytes
+}
+
+// reserveStream returns the memory of a forwarded stream with large responses. The caller must free it.
+func (s *service) reserveStream(ctx context.Context) (*delivery, error) {
+	budget := s.reads.newReservation(ctx)
+	err := budget.runRead(budget.newFixedRead(min(forwardedStreamBytes, s.reads.getMaxResponseBytes())))
+	if err != nil {
+		return nil, err
+	}
+	return s.stalls.startDelivery(grpcserver.GetStream(ctx), &budget.memory), nil
+}
+
+func (s *service) forwardStream(method string, stream grpc.ServerStream) error {
+	if method == pb.Maintenance_Snapshot_FullMethodName {
+		memory, err := s.reserveStream(stream.Context())
+		if err != nil {
+			return err
+		}
+		defer memory.Free()
+	}
+	return s.Proxy.ForwardStream(method, stream)
+}
+
+// forwardRangeStream takes a summary if request is the rest of a range whose first keys were sent.
+func (s *service) forwardRangeStream(request *pb.RangeRequest, stream pb.KV_RangeStreamServer, summary *pb.RangeResponse) error {
+	memory, err := s.reserveStream(stream.Context())
+	if err != nil {
+		return err
+	}
+	err = s.Proxy.ForwardRangeStream(request, forwardedRangeStream{stream, summary, memory})
+	if err != nil {
+		memory.Free()
+	}
+	return err
+}
+
+// forwardedRangeStream adds summary, unless that is nil, and memory to the last chunk.
+type forwardedRangeStream struct {
 	pb.KV_RangeStreamServer
 	summary *pb.RangeResponse
+	memory  *delivery
 }
 
-func (s continuedRangeStream) Send(chunk *pb.RangeStreamResponse) error {
-	if chunk.RangeResponse.Header != nil {
+func (s forwardedRangeStream) Send(chunk *pb.RangeStreamResponse) error {
+	if chunk.RangeResponse.Header == nil {
+		return s.SendMsg(chunk)
+	}
+	if s.summary != nil {
 		s.summary.Kvs, chunk.RangeResponse = chunk.RangeResponse.Kvs, s.summary
 	}
-	return s.KV_RangeStreamServer.Send(chunk)
+	encoded, err := wire.Codec{}.Marshal(chunk)
+	if err != nil {
+		return err
+	}
+	return s.SendMsg(append(encoded, s.memory))
 }

@@ -112,7 +112,7 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 		return err
 	}
 	if s.Proxy != nil && !s.isHandledByProxy(request) {
-		return s.forwardRangeStream(request, stream)
+		return s.forwardRangeStream(request, stream, nil)
 	}
 	ctx := stream.Context()
 	err = s.prepareRead(ctx, request.Serializable)
@@ -121,7 +121,7 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 	}
 	scan, summary, err := s.Backend.GetStore().StartScan(request)
 	if errors.Is(err, status.ErrNotHeld) {
-		return s.forwardRangeStream(request, stream)
+		return s.forwardRangeStream(request, stream, nil)
 	}
 	if err != nil {
 		return err
@@ -137,7 +137,7 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 			return err
 		})
 		if errors.Is(err, status.ErrNotHeld) {
-			return s.forwardRangeStream(scan.BuildRemainingRequest(), continuedRangeStream{stream, summary})
+			return s.forwardRangeStream(scan.BuildRemainingRequest(), stream, summary)
 		}
 		if err != nil {
 			return err

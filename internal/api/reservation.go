@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -30,11 +32,15 @@ type readLimiter struct {
 	stalls       *stallPolicy
 	timeout      time.Duration
 	waitingReads prometheus.Gauge
+	// waitingResultBytes is the size of the results of writes that wait for a reservation.
+	waitingResultBytes    atomic.Int64
+	maxWaitingResultBytes int
 }
 
 func newReadLimiter(config Config, stalls *stallPolicy) *readLimiter {
 	return &readLimiter{
 		pools: newResponsePools(config), slots: newScanSlots(), stalls: stalls, timeout: config.RequestTimeout,
+		maxWaitingResultBytes: config.Memory.GetBytes(membudget.ApplyResults),
 		waitingReads: promauto.With(config.Registry).NewGauge(prometheus.GaugeOpts{
 			Name: "revstore_reads_waiting", Help: "Reads that wait for memory or for other scans.",
 		}),
@@ -145,6 +151,28 @@ func (r *reservation) retryRead(err error, read func() error) error {
 		err = r.tryRead(read)
 	}
 	return err
+}
+
+// completeWrite is runRead for the response of an applied write. getHeldBytes returns what stays in memory during a wait.
+func (r *reservation) completeWrite(getHeldBytes func() int, read func() error) error {
+	err := r.tryRead(read)
+	if errors.Is(err, mvcc.ErrBudgetExceeded) {
+		heldBytes := getHeldBytes()
+		otherBytes := int(r.limiter.waitingResultBytes.Add(int64(heldBytes))) - heldBytes
+		defer r.limiter.waitingResultBytes.Add(-int64(heldBytes))
+		if heldBytes > mvcc.UnaccountedBytes && otherBytes >= r.limiter.maxWaitingResultBytes {
+			err = errResponseMemoryExhausted
+		}
+		err = r.retryRead(err, read)
+	}
+	if err != nil {
+		return newUnreturnedResultError(err)
+	}
+	return nil
+}
+
+func newUnreturnedResultError(cause error) error {
+	return grpcstatus.Errorf(codes.Unknown, "revstore: the transaction was applied, but its ranges cannot be returned: %s", grpcstatus.Convert(cause).Message())
 }
 
 // waitForResources acquires in one order, which rules out a deadlock: the large pool, the slots of longer scans, the

@@ -2,6 +2,8 @@
 package status
 
 import (
+	"fmt"
+
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 )
@@ -9,6 +11,13 @@ import (
 // ErrWriteNotSent has the only text after which clientv3 repeats a write on another member. It must never be
 // returned for a request that may have been proposed.
 var ErrWriteNotSent = grpcstatus.Error(codes.Unavailable, "there is no connection available")
+
+// ResponseSizeError reports that the response of a forwarded call was discarded for its size.
+type ResponseSizeError struct{ SizeBytes int }
+
+func (e ResponseSizeError) Error() string {
+	return fmt.Sprintf("response of %d bytes exceeds its limit", e.SizeBytes)
+}
 
 // ErrNotHeld reports a read of keys that a proxy has no copy of. The proxy then forwards the read.
 var ErrNotHeld = grpcstatus.Error(codes.Unavailable, "revstore: the proxy has dropped its copy of the range")

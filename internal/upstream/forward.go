@@ -3,13 +3,18 @@ package upstream
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
+	grpcstatus "google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 // newOutgoingContext passes the metadata of an incoming call on.
@@ -18,13 +23,23 @@ func newOutgoingContext(ctx context.Context) context.Context {
 	return metadata.NewOutgoingContext(ctx, pairs)
 }
 
-// ForwardUnary repeats an incoming call on the current session, and returns the encoded response.
-func (l *Link) ForwardUnary(ctx context.Context, method string, request any) (response mem.BufferSlice, err error) {
+// ForwardUnary repeats an incoming call on the current session, and returns the encoded response. If that exceeds
+// maxResponseBytes, it fails with a status.ResponseSizeError without receiving it.
+func (l *Link) ForwardUnary(ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int) (response mem.BufferSlice, err error) {
 	ctx = newOutgoingContext(ctx)
-	err = l.runCall(ctx, method == pb.KV_Range_FullMethodName, func(session *Session) error {
-		return session.connection.Invoke(ctx, method, request, &response)
+	err = l.runCall(ctx, isIdempotent, func(session *Session) error {
+		return session.connection.Invoke(ctx, method, request, &response, grpc.MaxCallRecvMsgSize(maxResponseBytes))
 	})
-	return response, err
+	if grpcstatus.Code(err) != codes.ResourceExhausted {
+		return response, err
+	}
+	// gRPC reveals the length prefix of a message only in this text.
+	var sizeBytes, limitBytes int
+	_, _ = fmt.Sscanf(grpcstatus.Convert(err).Message(), "grpc: received message larger than max (%d vs. %d)", &sizeBytes, &limitBytes)
+	if limitBytes == maxResponseBytes {
+		return nil, status.ResponseSizeError{SizeBytes: sizeBytes}
+	}
+	return nil, err
 }
 
 // ForwardRangeStream answers an incoming call of RangeStream, which clientv3 would not repeat, with ScanRange.
