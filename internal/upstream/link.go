@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -46,6 +47,7 @@ type Config struct {
 type Link struct {
 	config                      Config
 	current                     atomic.Pointer[sessionSlot]
+	connectError                atomic.Pointer[error]
 	sessionCount, receivedBytes prometheus.Counter
 }
 
@@ -84,6 +86,7 @@ func (l *Link) Run(ctx context.Context) error {
 		case errors.Is(err, ErrClusterReplaced):
 			return err
 		case ctx.Err() == nil:
+			l.connectError.Store(&err)
 			failureLog.Do(func() { l.config.Logger.Warn("no upstream endpoint is available", "error", err) })
 			time.Sleep(attemptInterval)
 		}
@@ -205,6 +208,9 @@ func (l *Link) WaitForSession(ctx context.Context) (*Session, error) {
 		}
 	}
 }
+
+// GetConnectError returns the cause of the last failure to reach any endpoint, or nil.
+func (l *Link) GetConnectError() error { return *cmp.Or(l.connectError.Load(), new(error)) }
 
 // GetStatus describes the member behind the newest session. It has no leader while no session is open, and is not
 // serving before the first.

@@ -1,0 +1,165 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/upstream"
+	"github.com/voskar-cloud/revstore/internal/wire"
+)
+
+// cacheFollower is the state of the goroutine that writes a Cache.
+type cacheFollower struct {
+	*Cache
+	linkConfig upstream.Config
+	updates    chan<- CacheUpdate
+	// undelivered has more than one update only after a barrier.
+	undelivered []CacheUpdate
+	// loadCause is set while the range must be listed. loaded is closed after the first list.
+	loadCause error
+	loaded    chan struct{}
+	lastError error
+}
+
+// followClusters returns when the cache is closed.
+func (f *cacheFollower) followClusters(link *upstream.Link) {
+	for f.lifetime.Err() == nil {
+		group, ctx := errgroup.WithContext(f.lifetime)
+		group.Go(func() error { return link.Run(ctx) })
+		f.followCluster(ctx, link)
+		err := group.Wait()
+		if !errors.Is(f.loadCause, ErrNotLoaded) {
+			f.loadCause = err
+		}
+		link = upstream.NewLink(f.linkConfig)
+	}
+	if f.updates != nil {
+		close(f.updates)
+	}
+	close(f.stopped)
+}
+
+func (f *cacheFollower) followCluster(ctx context.Context, link *upstream.Link) {
+	for ctx.Err() == nil {
+		runStep := f.runSubscription
+		if f.loadCause != nil {
+			runStep = f.loadRange
+		}
+		err := rpctypes.Error(runStep(ctx, link))
+		if errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, ErrCacheMismatch) {
+			f.loadCause = err
+		}
+		if err != nil && ctx.Err() == nil {
+			f.lastError = err
+			f.linkConfig.Logger.Warn("retrying the cache's list or subscription", "cause", err)
+			time.Sleep(readRetryDelay)
+		}
+	}
+}
+
+func (f *cacheFollower) loadRange(ctx context.Context, link *upstream.Link) error {
+	var versions []*mvccpb.KeyValue
+	summary, err := link.ScanRange(ctx, wire.NewRangeRequest(f.keys), func(chunk []*mvccpb.KeyValue) error {
+		versions = append(versions, chunk...)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	replaced := f.store.replaceVersions(versions, summary.Header.Revision)
+	if f.updates != nil {
+		events := diffVersions(replaced, versions, summary.Header.Revision)
+		f.undelivered = append(f.undelivered, CacheUpdate{Revision: summary.Header.Revision, Events: events, LoadCause: f.loadCause})
+	}
+	if errors.Is(f.loadCause, ErrNotLoaded) {
+		close(f.loaded)
+	}
+	f.loadCause = nil
+	return nil
+}
+
+func (f *cacheFollower) runSubscription(ctx context.Context, link *upstream.Link) error {
+	session, err := link.WaitForSession(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(session.Context)
+	defer cancel()
+	stream, err := session.Subscribe(ctx)
+	if err != nil {
+		return err
+	}
+	keys := kv.NewRangeSet(f.keys)
+	go f.sendRequests(stream, &deltapb.SubscribeRequest{
+		StartRevision: f.store.startSubscription(), Selection: wire.EncodeSelection(wire.Selection{Keys: keys, HeldKeys: keys}),
+	})
+	for err == nil {
+		err = f.deliverUpdates(ctx)
+		if err == nil {
+			err = f.receiveResponse(stream)
+		}
+	}
+	return err
+}
+
+// sendRequests returns when the stream has ended. Its receiver gets the cause.
+func (c *Cache) sendRequests(stream deltapb.Delta_SubscribeClient, request *deltapb.SubscribeRequest) {
+	for stream.Send(request) == nil {
+		ids, changed := c.barriers.getIDs()
+		for ; ids.requestedID == max(ids.completedID, request.BarrierId); ids, changed = c.barriers.getIDs() {
+			select {
+			case <-changed:
+			case <-stream.Context().Done():
+				return
+			}
+		}
+		request = &deltapb.SubscribeRequest{BarrierId: ids.requestedID}
+	}
+}
+
+func (f *cacheFollower) receiveResponse(stream deltapb.Delta_SubscribeClient) error {
+	response, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	update, err := f.store.applyResponse(response)
+	if err != nil {
+		return err
+	}
+	if f.updates != nil && update.Revision != 0 {
+		f.undelivered = append(f.undelivered, update)
+	}
+	f.barriers.completeBarriers(response.BarrierId)
+	return nil
+}
+
+// deliverUpdates waits for the application, unless a barrier needs further responses.
+func (f *cacheFollower) deliverUpdates(ctx context.Context) error {
+	for len(f.undelivered) > 0 {
+		select {
+		case f.updates <- f.undelivered[0]:
+		default:
+			ids, changed := f.barriers.getIDs()
+			if ids.completedID < ids.requestedID {
+				return nil
+			}
+			select {
+			case f.updates <- f.undelivered[0]:
+			case <-changed:
+				continue
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}
+		f.undelivered[0] = CacheUpdate{}
+		f.undelivered = f.undelivered[1:]
+	}
+	return nil
+}
