@@ -13,6 +13,8 @@ const (
 	// maxEntryBytes ends an entry. A full entry is appended without waiting, up to maxUncommittedFullEntryCount.
 	maxEntryBytes                = 256 << 10
 	maxUncommittedFullEntryCount = 16
+	// maxExpansionFactor bounds the memory that every member needs for the decompressed commands of one entry.
+	maxExpansionFactor = 16
 )
 
 // Sequencer is the leader's side of proposals during one term: it drops duplicates and packs records into entries.
@@ -70,6 +72,11 @@ func (s *Sequencer) IsEntryDue(uncommittedCount uint64) bool {
 		queuedBytes >= maxEntryBytes && uncommittedCount < maxUncommittedFullEntryCount
 }
 
+// getChargedBytes returns the size by which record counts toward maxEntryBytes.
+func getChargedBytes(record logentry.Record) int {
+	return max(record.GetEncodedBytes(), logentry.SumCommandBytes([]logentry.Record{record})/maxExpansionFactor)
+}
+
 type recordQueue struct {
 	records   []logentry.Record
 	sizeBytes int
@@ -77,14 +84,14 @@ type recordQueue struct {
 
 func (q *recordQueue) pushRecord(queued logentry.Record) {
 	q.records = append(q.records, queued)
-	q.sizeBytes += queued.GetEncodedBytes()
+	q.sizeBytes += getChargedBytes(queued)
 }
 
 // getPrefix returns the shortest prefix that has minBytes, or all records.
 func (q *recordQueue) getPrefix(minBytes int) recordQueue {
 	count, sizeBytes := 0, 0
 	for ; count < len(q.records) && sizeBytes < minBytes; count++ {
-		sizeBytes += q.records[count].GetEncodedBytes()
+		sizeBytes += getChargedBytes(q.records[count])
 	}
 	return recordQueue{q.records[:count], sizeBytes}
 }
@@ -123,7 +130,7 @@ func (s *Sequencer) DropExpiredRecords() {
 		queue.records = slices.DeleteFunc(queue.records, func(queued logentry.Record) bool {
 			isExpired := queued.Sequence < s.proposers[queued.ProposerID].minSequence
 			if isExpired {
-				queue.sizeBytes -= queued.GetEncodedBytes()
+				queue.sizeBytes -= getChargedBytes(queued)
 			}
 			return isExpired
 		})

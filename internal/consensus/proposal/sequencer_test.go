@@ -51,3 +51,14 @@ func TestProposerWindowAcceptsEachSequenceAtMostOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestEntryIsBoundedAfterDecompression(t *testing.T) {
+	sequencer, record := NewSequencer(nil), logentry.NewCommandRecord(make([]byte, 1<<20))
+	for range 100 {
+		record.Sequence++
+		sequencer.AcceptForward(Forward{Records: []logentry.Record{record}})
+	}
+	var commandBytes int
+	sequencer.PackEntry(func(records []logentry.Record) bool { commandBytes = logentry.SumCommandBytes(records); return true })
+	require.Equal(t, 4<<20, commandBytes)
+}
