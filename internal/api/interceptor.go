@@ -52,6 +52,11 @@ func (i *interceptor) interceptUnary(
 	if err == nil {
 		response, err = i.routeUnary(ctx, info.FullMethod, request, handler)
 	}
+	if i.isForwardable(info.FullMethod, err) {
+		refusal := err
+		response, err = i.forwardUnary(ctx, info.FullMethod, request)
+		err = keepRefusal(refusal, err)
+	}
 	return i.finishUnary(info.FullMethod, start, response, err)
 }
 
@@ -76,6 +81,8 @@ func (i *interceptor) interceptStream(
 		done := make(chan error, 1)
 		go func() { done <- i.routeStream(server, stream, info.FullMethod, handler) }()
 		err = i.superviseStream(stream.Context(), info.FullMethod, done)
+	} else if i.isForwardable(info.FullMethod, err) {
+		err = keepRefusal(err, i.forwardRefusedStream(stream, info))
 	}
 	if err != nil {
 		err = i.convertError(info.FullMethod, err)
@@ -118,29 +125,38 @@ func (i *interceptor) checkAdmission(ctx context.Context, method string) error {
 
 // superviseStream returns the handler's result, or earlier the reason why this member cannot serve the stream.
 func (i *interceptor) superviseStream(ctx context.Context, method string, done <-chan error) error {
-	if method == deltapb.Delta_ExecuteTxns_FullMethodName {
-		return <-done // Ending it here would lose the results of applied writes.
+	if method == deltapb.Delta_ExecuteTxns_FullMethodName || method == pb.KV_RangeStream_FullMethodName {
+		return <-done // These end by themselves, and their clients cannot resume them.
 	}
+	needsLeader, lastLeaderTime := requiresLeader(ctx), time.Now()
+	return i.waitForStream(done, func(now time.Time) error {
+		switch member := i.Backend.GetStatus(); {
+		case !member.IsServing && requiresServing(ctx, method):
+			return errNotServing
+		case member.LeaderID != 0:
+			lastLeaderTime = now
+		case needsLeader && now.Sub(lastLeaderTime) >= i.NoLeaderTimeout:
+			return rpctypes.ErrGRPCNoLeader
+		}
+		return nil
+	})
+}
+
+// waitForStream returns the result from done, or earlier the first error of checkMember or that of a shutdown.
+func (i *interceptor) waitForStream(done <-chan error, checkMember func(now time.Time) error) (err error) {
 	ticker := time.NewTicker(streamCheckInterval)
 	defer ticker.Stop()
-	needsLeader, lastLeaderTime := requiresLeader(ctx), time.Now()
-	for {
+	for err == nil {
 		select {
 		case err := <-done:
 			return err
 		case <-i.stopping:
 			return rpctypes.ErrGRPCStopped
 		case now := <-ticker.C:
-			switch member := i.Backend.GetStatus(); {
-			case !member.IsServing && requiresServing(ctx, method):
-				return errNotServing
-			case member.LeaderID != 0:
-				lastLeaderTime = now
-			case needsLeader && now.Sub(lastLeaderTime) >= i.NoLeaderTimeout:
-				return rpctypes.ErrGRPCNoLeader
-			}
+			err = checkMember(now)
 		}
 	}
+	return err
 }
 
 // requiresServing is false for the calls that diagnose or recover a member that cannot catch up.

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/mem"
 	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -21,17 +20,9 @@ import (
 
 var errAttestOnProxy = grpcstatus.Error(codes.FailedPrecondition, "revstore: this endpoint is a proxy; send the attestation to the member itself")
 
-// Forwarder repeats calls on another server. See upstream.Link.
-type Forwarder interface {
-	ForwardUnary(ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int) (mem.BufferSlice, error)
-	ForwardRangeStream(request *pb.RangeRequest, client pb.KV_RangeStreamServer) error
-	ForwardStream(method string, client grpc.ServerStream) error
-}
-
 // Proxy completes the Backend of a server that is no member. That Backend's store has only some keys, and its Execute
 // receives only what deltapb.Txn allows.
 type Proxy interface {
-	Forwarder
 	// HoldsRange reports whether the store can probably read keys at revision, or at the current one if that is zero.
 	HoldsRange(keys kv.Range, revision kv.Revision) bool
 	// Synchronize returns once the hub has reached the upstream server's present revision. Until release is called, the

@@ -42,9 +42,11 @@ const (
 
 // Config configures a Server. It requires Backend, and either Member or Proxy.
 type Config struct {
-	Backend                Backend
-	Member                 Member
-	Proxy                  Proxy
+	Backend Backend
+	Member  Member
+	Proxy   Proxy
+	// Forwarder is required with Proxy. A member uses it, if it is set, for the calls that it cannot serve.
+	Forwarder              Forwarder
 	MaxRequestBytes        int
 	MaxTxnOps              int
 	ProgressNotifyInterval time.Duration

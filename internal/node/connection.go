@@ -20,7 +20,7 @@ const (
 // classifyConnection completes the TLS handshake, if any, and reports whether the connection is for the gRPC server.
 // That takes all HTTP/2 connections of a client listener, and passes requests such as those of curl on.
 func (r *connectionRouter) classifyConnection(accepted net.Conn) (connection net.Conn, isGRPC bool, err error) {
-	connection, isGRPC = grpcserver.NewSocket(accepted), r.grpcInstance != nil
+	connection, isGRPC = grpcserver.NewSocket(accepted), r.grpcPrefix != ""
 	err = connection.SetDeadline(time.Now().Add(handshakeTimeout))
 	if err == nil && r.certificates != nil {
 		tlsConnection := tls.Server(connection, &tls.Config{GetConfigForClient: r.getTLSConfig})
@@ -30,12 +30,15 @@ func (r *connectionRouter) classifyConnection(accepted net.Conn) (connection net
 		return nil, false, err
 	}
 	if isGRPC {
-		prefix := make([]byte, len(http2Prefix))
+		prefix := make([]byte, len(r.grpcPrefix))
 		_, err = io.ReadFull(connection, prefix)
 		if err != nil {
 			return nil, false, err
 		}
-		isGRPC = string(prefix) == http2Prefix
+		isGRPC = string(prefix) == r.grpcPrefix
+		if isGRPC && r.grpcPrefix == forwardingPrefix {
+			prefix = nil
+		}
 		connection = &prefixedConnection{Conn: connection, prefix: prefix}
 	}
 	return connection, isGRPC, connection.SetDeadline(time.Time{})
@@ -44,7 +47,7 @@ func (r *connectionRouter) classifyConnection(accepted net.Conn) (connection net
 func (r *connectionRouter) getTLSConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	config := r.certificates.getServerConfig(hello.Context(), hello.Conn.RemoteAddr())
 	switch {
-	case r.grpcInstance == nil:
+	case r.grpcPrefix != http2Prefix:
 	case r.grpcInstance.Load() == nil:
 		// Until there is a gRPC server, only net/http answers /livez.
 		config.NextProtos = []string{"http/1.1", "h2"}

@@ -134,7 +134,7 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 	current.snapshots = snapshot.NewHandler(current.Replica, snapshot.HandlerConfig{ClusterID: identity.Cluster.ID, Logger: n.logger})
 	current.peerMux.Handle(transport.Path, current.transport)
 	current.peerMux.Handle(snapshot.Path, current.snapshots)
-	current.server = n.newAPIServer(api.Config{Backend: current.Replica, Member: current.Replica, Registry: registry})
+	current.server = n.newAPIServer(api.Config{Backend: current.Replica, Member: current.Replica, Forwarder: n.newStandby(current, identity), Registry: registry})
 	return current, nil
 }
 

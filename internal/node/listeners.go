@@ -37,16 +37,16 @@ func (n *node) startListeners() (closeAll func(), err error) {
 		return closeAll, err
 	}
 	for _, group := range []struct {
-		flagName     string
-		urls         URLList
-		certificates *tlsReloader
-		newHandler   func(url.URL) http.Handler
-		servesGRPC   bool
-		limit        connectionLimit
+		flagName         string
+		urls             URLList
+		certificates     *tlsReloader
+		newHandler       func(url.URL) http.Handler
+		selectGRPCPrefix func(url.URL) string
+		limit            connectionLimit
 	}{
-		{"--listen-peer-urls", n.config.ListenPeerURLs, n.peerTLS, n.newPeerHandler, false, n.connections.peer},
-		{"--listen-client-urls", n.config.ListenClientURLs, n.clientTLS, n.newClientHandler, true, n.connections.client},
-		{"--listen-metrics-urls", n.config.ListenMetricsURLs, n.clientTLS, n.newMetricsHandler, false, n.connections.metrics},
+		{"--listen-peer-urls", n.config.ListenPeerURLs, n.peerTLS, n.newPeerHandler, n.config.selectForwardingPrefix, n.connections.peer},
+		{"--listen-client-urls", n.config.ListenClientURLs, n.clientTLS, n.newClientHandler, func(url.URL) string { return http2Prefix }, n.connections.client},
+		{"--listen-metrics-urls", n.config.ListenMetricsURLs, n.clientTLS, n.newMetricsHandler, func(url.URL) string { return "" }, n.connections.metrics},
 	} {
 		for _, listenURL := range group.urls {
 			listener, err := net.Listen("tcp", listenURL.Host)
@@ -65,9 +65,7 @@ func (n *node) startListeners() (closeAll func(), err error) {
 			if listenURL.Scheme == "https" {
 				router.certificates = group.certificates
 			}
-			if group.servesGRPC {
-				router.grpcInstance = &n.clientInstance
-			}
+			router.grpcInstance, router.grpcPrefix = &n.clientInstance, group.selectGRPCPrefix(listenURL)
 			closers = append(closers, listener, router.httpQueue, server)
 			go router.acceptConnections(listener)
 			go server.Serve(router.httpQueue) //nolint:errcheck // It returns only when the queue is closed.
@@ -79,8 +77,9 @@ func (n *node) startListeners() (closeAll func(), err error) {
 
 // connectionRouter passes the connections of one listener to net/http or to gRPC.
 type connectionRouter struct {
-	certificates *tlsReloader              // Nil for plaintext.
-	grpcInstance *atomic.Pointer[instance] // Nil if the listener serves only HTTP.
+	certificates *tlsReloader // Nil for plaintext.
+	grpcInstance *atomic.Pointer[instance]
+	grpcPrefix   string // Starts a connection for the gRPC server. Empty if the listener serves only HTTP.
 	httpQueue    *connectionQueue
 	limit        connectionLimit
 	logger       *slog.Logger

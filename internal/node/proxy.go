@@ -77,7 +77,7 @@ func (n *node) runProxyInstance(ctx context.Context, config ProxyConfig, upstrea
 	if err != nil {
 		return err
 	}
-	current := &instance{grpcQueue: newConnectionQueue(), server: n.newAPIServer(api.Config{Backend: backend, Proxy: backend, Registry: registry})}
+	current := &instance{grpcQueue: newConnectionQueue(), server: n.newAPIServer(api.Config{Backend: backend, Proxy: backend, Forwarder: backend, Registry: registry})}
 
 	// The backend outlives ctx, because requests in flight need it.
 	runCtx, stopBackend := context.WithCancel(context.WithoutCancel(ctx))

@@ -18,8 +18,6 @@ import (
 // proposalRetryTimeout bounds the repetitions of a write, whose client may have given up.
 const proposalRetryTimeout = 5 * time.Second
 
-var errReadStalled = grpcstatus.Error(codes.Unavailable, "revstore: member has fallen behind, because its disk is full")
-
 // clientErrors maps the errors of consensus to those that etcd clients recognize.
 var clientErrors = map[error]error{
 	consensus.ErrOverloaded:        rpctypes.ErrGRPCRequestTooManyRequests,
@@ -56,8 +54,8 @@ func awaitResult[Value any](ctx context.Context, start func(callback func(Value,
 	case received := <-results:
 		return received.value, convertError(received.err)
 	case <-ctx.Done():
-		if errors.Is(context.Cause(ctx), errReadStalled) {
-			return value, errReadStalled
+		if errors.Is(context.Cause(ctx), status.ErrReadStalled) {
+			return value, status.ErrReadStalled
 		}
 		return value, ctx.Err()
 	}
@@ -117,7 +115,7 @@ func (r *Replica) WaitForReadIndex(ctx context.Context) error {
 	if r.fileSystem.isWaiting() {
 		// Apply may be waiting for space too. The client then retries on another member.
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, r.config.ElectionTimeout, errReadStalled)
+		ctx, cancel = context.WithTimeoutCause(ctx, r.config.ElectionTimeout, status.ErrReadStalled)
 		defer cancel()
 	}
 	_, err := awaitResult(ctx, func(callback func(any, error)) {
@@ -137,6 +135,7 @@ func (r *Replica) GetStatus() status.Status {
 		Term:         current.Term,
 		CommitIndex:  current.CommitIndex,
 		AppliedIndex: current.AppliedIndex,
+		IsStalled:    r.fileSystem.isWaiting(),
 		IsLearner:    member.IsLearner,
 		IsServing:    r.supervisor.isServing() && isMember && !current.IsStopped,
 	}

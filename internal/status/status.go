@@ -19,6 +19,9 @@ func (e ResponseSizeError) Error() string {
 	return fmt.Sprintf("response of %d bytes exceeds its limit", e.SizeBytes)
 }
 
+// ErrReadStalled refuses a default read that another member can answer.
+var ErrReadStalled = grpcstatus.Error(codes.Unavailable, "revstore: member has fallen behind, because its disk is full")
+
 // ErrNotHeld reports a read of keys that a proxy has no copy of. The proxy then forwards the read.
 var ErrNotHeld = grpcstatus.Error(codes.Unavailable, "revstore: the proxy has dropped its copy of the range")
 
@@ -37,6 +40,8 @@ type Status struct {
 	HopCount uint32
 	// IsServing is false until the member has caught up. Such a member answers only status and liveness requests.
 	IsServing bool
+	// IsStalled reports that a write to the member's disk waits for space, so that it can propose nothing.
+	IsStalled bool
 	// Problems describes conditions that need attention, other than a missing leader and alarms.
 	Problems []string
 }

@@ -18,15 +18,18 @@ import (
 )
 
 // newOutgoingContext passes the metadata of an incoming call on.
-func newOutgoingContext(ctx context.Context) context.Context {
+func (l *Link) newOutgoingContext(ctx context.Context) context.Context {
 	pairs, _ := metadata.FromIncomingContext(ctx)
+	if l.marksCalls {
+		pairs = metadata.Join(pairs, metadata.Pairs(forwardedKey, "true"))
+	}
 	return metadata.NewOutgoingContext(ctx, pairs)
 }
 
 // ForwardUnary repeats an incoming call on the current session, and returns the encoded response. If that exceeds
 // maxResponseBytes, it fails with a status.ResponseSizeError without receiving it.
 func (l *Link) ForwardUnary(ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int) (response mem.BufferSlice, err error) {
-	ctx = newOutgoingContext(ctx)
+	ctx = l.newOutgoingContext(ctx)
 	err = l.runCall(ctx, isIdempotent, func(session *Session) error {
 		return session.connection.Invoke(ctx, method, request, &response, grpc.MaxCallRecvMsgSize(maxResponseBytes))
 	})
@@ -46,7 +49,7 @@ func (l *Link) ForwardUnary(ctx context.Context, method string, request any, isI
 func (l *Link) ForwardRangeStream(request *pb.RangeRequest, client pb.KV_RangeStreamServer) error {
 	// The last keys share their message with the summary, as they do on a member.
 	var unsent []*mvccpb.KeyValue
-	summary, err := l.ScanRange(newOutgoingContext(client.Context()), request, func(versions []*mvccpb.KeyValue) error {
+	summary, err := l.ScanRange(l.newOutgoingContext(client.Context()), request, func(versions []*mvccpb.KeyValue) error {
 		versions, unsent = unsent, versions
 		if versions == nil {
 			return nil
@@ -62,7 +65,7 @@ func (l *Link) ForwardRangeStream(request *pb.RangeRequest, client pb.KV_RangeSt
 
 // ForwardStream repeats an incoming streaming call on the current session, without decoding its messages.
 func (l *Link) ForwardStream(method string, client grpc.ServerStream) error {
-	ctx, cancel := context.WithCancel(newOutgoingContext(client.Context()))
+	ctx, cancel := context.WithCancel(l.newOutgoingContext(client.Context()))
 	defer cancel()
 	session, err := l.acquireSession(ctx)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/url"
 	"slices"
 	"sync/atomic"
@@ -37,6 +38,8 @@ var ErrClusterReplaced = errors.New("the endpoints belong to a new cluster")
 type Config struct {
 	ListEndpoints func() []url.URL
 	GetTLSConfig  func() *tls.Config
+	// Dial, if not nil, returns a connection that is ready for HTTP/2. GetTLSConfig is then not used.
+	Dial func(ctx context.Context, endpoint url.URL) (net.Conn, error)
 	// ClusterID, if zero, becomes that of the first server.
 	ClusterID  uint64
 	Logger     *slog.Logger
@@ -45,6 +48,8 @@ type Config struct {
 
 // Link keeps a session with one of the endpoints.
 type Link struct {
+	// marksCalls adds forwardedKey to the forwarded calls.
+	marksCalls                  bool
 	config                      Config
 	current                     atomic.Pointer[sessionSlot]
 	connectError                atomic.Pointer[error]

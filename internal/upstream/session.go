@@ -55,12 +55,12 @@ type Session struct {
 // openSession returns once the server has reported its state. The session ends at the latest with ctx.
 func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, error) {
 	transportCredentials := insecure.NewCredentials()
-	if endpoint.Scheme == "https" {
+	if endpoint.Scheme == "https" && l.config.Dial == nil {
 		transportCredentials = credentials.NewTLS(l.config.GetTLSConfig())
 	}
 	connection, err := grpc.NewClient("passthrough:///"+endpoint.Host,
 		grpc.WithTransportCredentials(transportCredentials),
-		grpc.WithContextDialer(l.newSingleDialer()),
+		grpc.WithContextDialer(l.newSingleDialer(endpoint)),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.ForceCodecV2(wire.Codec{})),
@@ -115,18 +115,24 @@ func (s *Session) isOpen() bool { return s != nil && s.Context.Err() == nil }
 func (s *Session) hasLeader() bool { return s.isOpen() && s.state.Load().GetLeaderId() != 0 }
 
 // newSingleDialer keeps gRPC from reconnecting, perhaps to a server of another cluster, while a session drains.
-func (l *Link) newSingleDialer() func(context.Context, string) (net.Conn, error) {
+func (l *Link) newSingleDialer(endpoint url.URL) func(context.Context, string) (net.Conn, error) {
 	var hasDialed atomic.Bool
-	return func(ctx context.Context, address string) (net.Conn, error) {
+	return func(ctx context.Context, _ string) (net.Conn, error) {
 		if hasDialed.Swap(true) {
 			return nil, errSecondConnection
 		}
-		return l.dialServer(ctx, address)
+		return l.dialServer(ctx, endpoint)
 	}
 }
 
-func (l *Link) dialServer(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := (&net.Dialer{Timeout: silenceTimeout}).DialContext(ctx, "tcp", address)
+func (l *Link) dialServer(ctx context.Context, endpoint url.URL) (connection net.Conn, err error) {
+	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
+	defer cancel()
+	if l.config.Dial != nil {
+		connection, err = l.config.Dial(ctx, endpoint)
+	} else {
+		connection, err = new(net.Dialer).DialContext(ctx, "tcp", endpoint.Host)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -220,7 +220,7 @@ func NewClient(endpoints []string, tlsConfig *tls.Config, options ...grpc.DialOp
 	})
 }
 
-// WaitForDefaultRead returns when member answers a linearizable read, or has exited.
+// WaitForDefaultRead returns when member answers a linearizable read from its own data, or has exited.
 func (t *Target) WaitForDefaultRead(ctx context.Context, member *localcluster.Member) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -238,7 +238,8 @@ func (t *Target) WaitForDefaultRead(ctx context.Context, member *localcluster.Me
 		if err == nil {
 			_, err = pool.CallRaw(ctx, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte("health")})
 		}
-		if err == nil || !rpc.IsTransient(err) {
+		// A member that is not ready has forwarded the read.
+		if err == nil && member.CheckReady(ctx) == nil || err != nil && !rpc.IsTransient(err) {
 			return err
 		}
 		if err := rpc.Sleep(ctx, 10*time.Millisecond); err != nil {

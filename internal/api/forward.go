@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
@@ -26,6 +27,13 @@ const (
 	forwardedStreamBytes = 5 << 20
 )
 
+// Forwarder repeats calls on another server. See upstream.Link.
+type Forwarder interface {
+	ForwardUnary(ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int) (mem.BufferSlice, error)
+	ForwardRangeStream(request *pb.RangeRequest, client pb.KV_RangeStreamServer) error
+	ForwardStream(method string, client grpc.ServerStream) error
+}
+
 // forwardUnary has the upstream server answer request, within the memory budget.
 func (s *service) forwardUnary(ctx context.Context, method string, request any) (any, error) {
 	maxBytes, isRead := s.reads.getMaxResponseBytes(), isReadRequest(request)
@@ -41,7 +49,7 @@ func (s *service) forwardUnary(ctx context.Context, method string, request any) 
 		if isRead {
 			limitBytes = reservedBytes
 		}
-		response, err := s.Proxy.ForwardUnary(ctx, method, request, isRead, limitBytes)
+		response, err := s.Forwarder.ForwardUnary(ctx, method, request, isRead, limitBytes)
 		if err == nil {
 			err = budget.reserveResult(response.Len())
 		}
@@ -134,7 +142,7 @@ func (s *service) forwardStream(method string, stream grpc.ServerStream) error {
 		}
 		defer memory.Free()
 	}
-	return s.Proxy.ForwardStream(method, stream)
+	return s.Forwarder.ForwardStream(method, stream)
 }
 
 // forwardRangeStream takes a summary if request is the rest of a range whose first keys were sent.
@@ -143,7 +151,7 @@ func (s *service) forwardRangeStream(request *pb.RangeRequest, stream pb.KV_Rang
 	if err != nil {
 		return err
 	}
-	err = s.Proxy.ForwardRangeStream(request, forwardedRangeStream{stream, summary, memory})
+	err = s.Forwarder.ForwardRangeStream(request, forwardedRangeStream{stream, summary, memory})
 	if err != nil {
 		memory.Free()
 	}

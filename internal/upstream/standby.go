@@ -1,0 +1,114 @@
+package upstream
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/voskar-cloud/revstore/internal/status"
+)
+
+const (
+	// standbyConnectTimeout bounds the wait for the first session. Later calls do not wait, because their clients may
+	// have a better endpoint.
+	standbyConnectTimeout = 5 * attemptInterval
+	standbyIdleTimeout    = 10 * time.Second
+	// forwardedKey is the metadata that keeps a call from circulating among members that have just stopped serving.
+	forwardedKey = "revstore-forwarded"
+)
+
+// Standby runs a Link only while calls need it. A member uses it to reach the others while it cannot serve.
+type Standby struct {
+	// Config must have no Registerer, because it configures many links.
+	Config Config
+
+	mutex sync.Mutex
+	// link is nil while it is stopped. connecting ends standbyConnectTimeout after its start.
+	link       *Link
+	connecting context.Context
+	stopLink   func()
+	// userCount counts the last user until standbyIdleTimeout after its release.
+	userCount int
+}
+
+// ForwardUnary is that method of Link.
+func (s *Standby) ForwardUnary(ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int) (response mem.BufferSlice, err error) {
+	err = s.useLink(ctx, func(link *Link) (err error) {
+		response, err = link.ForwardUnary(ctx, method, request, isIdempotent, maxResponseBytes)
+		return err
+	})
+	return response, err
+}
+
+// ForwardRangeStream is that method of Link.
+func (s *Standby) ForwardRangeStream(request *pb.RangeRequest, client pb.KV_RangeStreamServer) error {
+	return s.useLink(client.Context(), func(link *Link) error { return link.ForwardRangeStream(request, client) })
+}
+
+// ForwardStream is that method of Link.
+func (s *Standby) ForwardStream(method string, client grpc.ServerStream) error {
+	return s.useLink(client.Context(), func(link *Link) error { return link.ForwardStream(method, client) })
+}
+
+// useLink returns status.ErrWriteNotSent if no session is open, or if another member has already forwarded the call.
+func (s *Standby) useLink(ctx context.Context, forward func(*Link) error) error {
+	if len(metadata.ValueFromIncomingContext(ctx, forwardedKey)) > 0 {
+		return status.ErrWriteNotSent
+	}
+	s.mutex.Lock()
+	if s.link == nil {
+		s.startLink()
+	}
+	s.userCount++
+	link, connecting := s.link, s.connecting
+	s.mutex.Unlock()
+	defer s.releaseLink()
+
+	_, err := link.WaitForSession(connecting)
+	if err != nil {
+		return status.ErrWriteNotSent
+	}
+	return forward(link)
+}
+
+// startLink requires s.mutex.
+func (s *Standby) startLink() {
+	ctx, cancel := context.WithCancel(context.Background())
+	connecting, cancelConnecting := context.WithTimeout(ctx, standbyConnectTimeout)
+	s.link, s.connecting = NewLink(s.Config), connecting
+	s.link.marksCalls = true
+	s.stopLink = func() {
+		cancelConnecting()
+		cancel()
+		s.link = nil
+	}
+	go func(link *Link) {
+		// Peers of another cluster are no reason to give up: the member decides what to do about them.
+		for ctx.Err() == nil {
+			_ = link.Run(ctx)
+			time.Sleep(attemptInterval)
+		}
+	}(s.link)
+}
+
+func (s *Standby) releaseLink() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.userCount > 1 {
+		s.userCount--
+		return
+	}
+	time.AfterFunc(standbyIdleTimeout, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.userCount--
+		if s.userCount == 0 {
+			s.stopLink()
+		}
+	})
+}
