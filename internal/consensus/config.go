@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/clock"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 	"github.com/voskar-cloud/revstore/internal/consensus/request"
@@ -57,8 +58,9 @@ type Config struct {
 	ElectionTimeout   time.Duration
 	// RetainedLogBytes is the size of the log tail kept for members that fall behind.
 	RetainedLogBytes int64
-	// Memory bounds the pending proposals.
-	Memory membudget.Budget
+	// Memory and Admission bound the pending proposals.
+	Memory    membudget.Budget
+	Admission *admission.Controller
 	// ReceiveGossip is called, without the Node's mutex, with the payload of a peer's Broadcast.
 	ReceiveGossip func(from uint64, payload []byte)
 	Logger        *slog.Logger

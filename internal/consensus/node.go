@@ -126,7 +126,7 @@ func New(config Config) (*Node, error) {
 	timing := election.Config{
 		MemberID: n.id, HeartbeatInterval: config.HeartbeatInterval, ElectionTimeout: config.ElectionTimeout, Random: config.Random,
 	}
-	n.proposals, n.reads = proposal.NewQueue(timing, n.proposerID, config.Memory), readindex.NewQueue(timing, n.proposerID)
+	n.proposals, n.reads = proposal.NewQueue(timing, n.proposerID, config.Memory, config.Admission), readindex.NewQueue(timing, n.proposerID)
 	n.election, n.detector = election.NewTimer(timing, n.now), election.NewDetector(timing)
 	n.quorums, n.recovery = membership.NewTracker(n.id), rejoin.New(timing, n.now, isTrusted)
 	if !isTrusted {

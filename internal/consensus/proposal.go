@@ -19,7 +19,7 @@ func (n *Node) ProposeChange(change membership.Change, callback func(error)) {
 }
 
 func (n *Node) addProposal(proposed proposal.Proposal) {
-	proposed.IsUrgent = proposal.IsUrgent(&proposed.Record, n.config.StateMachine.IsUrgentCommand)
+	proposed.IsUrgent = proposed.Kind == logentry.KindChange || proposal.IsUrgent(&proposed.Record, n.config.StateMachine.IsUrgentCommand)
 	refusal := ErrStopped
 	n.update(func() {
 		refusal = ErrNoLeader

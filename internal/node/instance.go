@@ -131,7 +131,9 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 		current.transport.Close()
 		return nil, err
 	}
-	current.snapshots = snapshot.NewHandler(current.Replica, snapshot.HandlerConfig{ClusterID: identity.Cluster.ID, Logger: n.logger})
+	current.snapshots = snapshot.NewHandler(current.Replica, snapshot.HandlerConfig{
+		ClusterID: identity.Cluster.ID, Admission: current.GetAdmission(), Logger: n.logger,
+	})
 	current.peerMux.Handle(transport.Path, current.transport)
 	current.peerMux.Handle(snapshot.Path, current.snapshots)
 	current.server = n.newAPIServer(api.Config{Backend: current.Replica, Member: current.Replica, Forwarder: n.newStandby(current, identity), Registry: registry})

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/clock"
 	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/membudget"
@@ -69,6 +70,7 @@ type Config struct {
 	RetainedLogBytes  int64
 	LogSegmentBytes   int64
 	Memory            membudget.Budget
+	Admission         *admission.Controller
 	Watch             watch.Config
 	Random            *rand.Rand
 }
@@ -92,6 +94,9 @@ func Open(config Config) (*Replica, error) {
 	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
 	config.Watch.RecentBytes = cmp.Or(config.Watch.RecentBytes, config.Memory.GetBytes(membudget.RecentEvents))
 	config.Watch.ReplayBytes = cmp.Or(config.Watch.ReplayBytes, config.Memory.GetBytes(membudget.ReplayedEvents))
+	if config.Admission == nil {
+		config.Admission = admission.NewController(admission.Config{Clock: config.Clock, Registerer: config.Registerer})
+	}
 	if config.Random == nil {
 		config.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	}
@@ -153,6 +158,7 @@ func (r *Replica) open() (err error) {
 		ElectionTimeout:   r.config.ElectionTimeout,
 		RetainedLogBytes:  r.config.RetainedLogBytes,
 		Memory:            r.config.Memory,
+		Admission:         r.config.Admission,
 		ReceiveGossip:     r.receiveGossip,
 		Logger:            r.config.Logger,
 		Registerer:        r.config.Registerer,
@@ -252,6 +258,9 @@ func (r *Replica) GetConsensus() *consensus.Node { return r.node }
 
 // GetStore returns the state machine, for reads.
 func (r *Replica) GetStore() *mvcc.Store { return r.machine.store }
+
+// GetAdmission returns the controller of all work on this member.
+func (r *Replica) GetAdmission() *admission.Controller { return r.config.Admission }
 
 // GetHub returns the source of watch events.
 func (r *Replica) GetHub() *watch.Hub { return r.hub }

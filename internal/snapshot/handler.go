@@ -14,15 +14,14 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
-	"golang.org/x/time/rate"
+	"github.com/voskar-cloud/revstore/internal/admission"
 )
 
 // Path is where a Handler is mounted on the peer listener.
 const Path = "/revstore/snapshot"
 
 const (
-	defaultBytesPerSecond = 1 << 30
-	defaultIdleTimeout    = 30 * time.Second
+	defaultIdleTimeout = 30 * time.Second
 	// maxSessionCount bounds the number of pinned snapshots.
 	maxSessionCount = 16
 )
@@ -30,8 +29,8 @@ const (
 // HandlerConfig configures a Handler. Only ClusterID is required.
 type HandlerConfig struct {
 	ClusterID uint64
-	// BytesPerSecond limits the sum of all transfers. The default is 1 GiB/s.
-	BytesPerSecond int
+	// Admission paces all transfers. The default is a controller that sees no writes.
+	Admission *admission.Controller
 	// IdleTimeout releases the snapshot of a receiver that makes no progress. The default is 30 s.
 	IdleTimeout time.Duration
 	Logger      *slog.Logger
@@ -39,9 +38,8 @@ type HandlerConfig struct {
 
 // Handler serves the snapshots of a provider to HTTP sources.
 type Handler struct {
-	source  Source
-	config  HandlerConfig
-	limiter *rate.Limiter
+	source Source
+	config HandlerConfig
 
 	mutex    sync.Mutex
 	sessions map[string]*servedSession // nil after Close
@@ -59,10 +57,12 @@ type servedSession struct {
 func NewHandler(provider Provider, config HandlerConfig) *Handler {
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.Admission == nil {
+		config.Admission = admission.NewController(admission.Config{})
+	}
 	return &Handler{
 		source:   NewLocalSource(provider),
 		config:   config,
-		limiter:  rate.NewLimiter(rate.Limit(cmp.Or(config.BytesPerSecond, defaultBytesPerSecond)), 4*chunkBytes),
 		sessions: map[string]*servedSession{},
 	}
 }
@@ -129,9 +129,7 @@ func (h *Handler) serveFile(response http.ResponseWriter, request *http.Request)
 		return
 	}
 	err = session.ReadFile(request.Context(), files[fileIndex], offset, func(chunk []byte) error {
-		if err := h.limiter.WaitN(request.Context(), len(chunk)); err != nil {
-			return err
-		}
+		h.config.Admission.WaitToSend(admission.Snapshot, len(chunk))
 		session.idleTimer.Reset(h.config.IdleTimeout)
 		return h.sendFrame(response, chunk)
 	})

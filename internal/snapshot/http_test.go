@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/voskar-cloud/revstore/internal/admission/admissiontest"
 	"github.com/voskar-cloud/revstore/internal/snapshot"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
@@ -98,12 +99,13 @@ func TestHandlerReleasesIdleSession(t *testing.T) {
 	require.ErrorContains(t, err, "session has ended")
 }
 
-func TestHandlerLimitsRate(t *testing.T) {
+func TestHandlerYieldsToDelayedWrites(t *testing.T) {
 	remote := &fakeProvider{files: fileSet{"a": make([]byte, 12*mebibyte)}}
-	source := startServer(t, remote, snapshot.HandlerConfig{ClusterID: clusterID, BytesPerSecond: 16 * mebibyte}, nil)
-	start := time.Now()
+	controller, clock := admissiontest.NewCongestedController()
+	source := startServer(t, remote, snapshot.HandlerConfig{ClusterID: clusterID, Admission: controller}, nil)
+	startTime := clock.ReadMonotonic()
 	require.NoError(t, installSnapshot(t, memfs.New(1), source, nil))
-	require.Greater(t, time.Since(start), 400*time.Millisecond) // 8 MiB beyond the burst
+	require.InDelta(t, 12*mebibyte/250e6, (clock.ReadMonotonic() - startTime).Seconds(), 0.02)
 }
 
 // BenchmarkFetch moves 1 GiB to the real disk, and reports the latency of a concurrent log's syncs.

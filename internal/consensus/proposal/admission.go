@@ -3,42 +3,58 @@ package proposal
 import (
 	"time"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 )
 
-const (
-	// maxPendingCount and membudget.PendingWrites bound the proposals of this member that are not applied yet. Because every
-	// member is bounded, so are the leader's queue and the uncommitted log.
-	maxPendingCount = 16384
-	// A queue is congested if it has minCongestedCount proposals and the oldest has waited for minCongestedDelay.
-	minCongestedCount = 2048
-	minCongestedDelay = 250 * time.Millisecond
-	// maxBurstDuration outlasts a failover. Congestion that continues, or recurs within that time, is an overload.
-	maxBurstDuration = 1500 * time.Millisecond
-)
-
-// admission lets the proposal queue absorb a burst, and keeps it short in an overload. A long queue would add only
-// delay there, and its goroutines and buffers would slow the member further. See journal/overload.md.
-type admission struct {
-	// Each proposal that finds the queue congested moves congestionEnd to maxBurstDuration after its arrival.
-	congestionStart, congestionEnd time.Duration
+// admissionState is what a Queue counts for its admission.Controller.
+type admissionState struct {
+	controller *admission.Controller
+	// ordinary and urgentCount cover the incomplete proposals.
+	ordinary    admission.QueueState
+	urgentCount int
+	// No proposal up to releasedSequence waits for the window.
+	releasedSequence uint64
 }
 
-// admitUrgentProposal has its own limit, which ordinary proposals cannot exhaust.
-func (q *Queue) admitUrgentProposal() bool { return q.incompleteUrgentCount < maxPendingCount }
-
-// admitProposal reports whether the queue accepts an ordinary proposal at the monotonic time now.
-func (q *Queue) admitProposal(now time.Duration) bool {
-	count := len(q.pending) - q.urgentCount
-	if count >= maxPendingCount || q.pendingBytes >= q.memory.GetBytes(membudget.PendingWrites) {
+// admitProposal reports whether the queue accepts proposed, and counts it if so.
+func (q *Queue) admitProposal(now time.Duration, proposed *Proposal) bool {
+	switch {
+	case proposed.IsUrgent && q.controller.AdmitCritical(q.urgentCount):
+		q.urgentCount++
+	case !proposed.IsUrgent && q.controller.AdmitForeground(now, q.ordinary, q.pendingBytes < q.memory.GetBytes(membudget.PendingWrites)):
+		q.ordinary.PendingCount++
+	default:
 		return false
 	}
-	if count < minCongestedCount || now-q.pending[0].startTime < minCongestedDelay {
-		return true
+	q.pendingBytes += proposed.CommandBytes
+	return true
+}
+
+// releaseProposals passes the oldest held proposals to SendForwards, while the window has space.
+func (q *Queue) releaseProposals() {
+	for q.releasedSequence < q.lastSequence && q.controller.HasWindowSpace(q.ordinary) {
+		q.releasedSequence++
+		pending := q.findIncomplete(q.releasedSequence)
+		if pending != nil && pending.isHeld {
+			pending.isHeld = false
+			q.ordinary.ReleasedCount++
+			q.ordinary.ReleasedBytes += pending.CommandBytes
+			q.markUnsent(pending)
+		}
 	}
-	if now >= q.congestionEnd {
-		q.congestionStart = now
+}
+
+// subtractProposal removes a proposal that completes from the counts.
+func (q *Queue) subtractProposal(pending *pendingProposal) {
+	q.pendingBytes -= pending.CommandBytes
+	if pending.IsUrgent {
+		q.urgentCount--
+		return
 	}
-	q.congestionEnd = now + maxBurstDuration
-	return now-q.congestionStart < maxBurstDuration
+	q.ordinary.PendingCount--
+	if !pending.isHeld {
+		q.ordinary.ReleasedCount--
+		q.ordinary.ReleasedBytes -= pending.CommandBytes
+	}
 }

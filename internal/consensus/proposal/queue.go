@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/consensus/election"
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/consensus/request"
@@ -46,6 +47,8 @@ type pendingProposal struct {
 	sentTerm uint64
 	sentTime time.Duration
 	isUnsent bool
+	// isHeld is set while the proposal waits for the admission window.
+	isHeld bool
 }
 
 // Forward carries proposals of one proposer to the leader of one term.
@@ -68,7 +71,7 @@ type Result struct {
 
 // Queue holds the proposals of one process until they are applied or fail.
 type Queue struct {
-	admission
+	admissionState
 	config     election.Config
 	proposerID uint64
 	memory     membudget.Budget
@@ -80,8 +83,6 @@ type Queue struct {
 	unsentSequences []uint64
 	// records is the reused Forward.Records.
 	records []logentry.Record
-	// urgentCount is the number of urgent elements of pending, of which incompleteUrgentCount have not completed.
-	urgentCount, incompleteUrgentCount int
 	// forwardIndex is the last log index at forwardTime, when proposals were last sent.
 	forwardIndex uint64
 	forwardTime  time.Duration
@@ -91,8 +92,8 @@ type Queue struct {
 }
 
 // NewQueue returns an empty Queue. proposerID must be random per process.
-func NewQueue(config election.Config, proposerID uint64, memory membudget.Budget) *Queue {
-	return &Queue{config: config, proposerID: proposerID, memory: memory}
+func NewQueue(config election.Config, proposerID uint64, memory membudget.Budget, controller *admission.Controller) *Queue {
+	return &Queue{admissionState: admissionState{controller: controller}, config: config, proposerID: proposerID, memory: memory}
 }
 
 // GetPendingCount returns the number of proposals from the oldest incomplete one on.
@@ -100,7 +101,7 @@ func (q *Queue) GetPendingCount() int { return len(q.pending) }
 
 // AddProposal queues proposed, or returns request.ErrOverloaded without calling its callback.
 func (q *Queue) AddProposal(now time.Duration, proposed Proposal) error {
-	if proposed.IsUrgent && !q.admitUrgentProposal() || !proposed.IsUrgent && !q.admitProposal(now) {
+	if !q.admitProposal(now, &proposed) {
 		return request.ErrOverloaded
 	}
 	count := len(q.pending)
@@ -113,12 +114,9 @@ func (q *Queue) AddProposal(now time.Duration, proposed Proposal) error {
 	}
 	q.lastSequence++
 	proposed.ProposerID, proposed.Sequence = q.proposerID, q.lastSequence
-	q.pending = append(q.pending, pendingProposal{Proposal: proposed, startTime: now})
-	q.pendingBytes += proposed.CommandBytes
-	q.markUnsent(&q.pending[count])
+	q.pending = append(q.pending, pendingProposal{Proposal: proposed, startTime: now, isHeld: !proposed.IsUrgent})
 	if proposed.IsUrgent {
-		q.urgentCount++
-		q.incompleteUrgentCount++
+		q.markUnsent(&q.pending[count])
 	}
 	return nil
 }
@@ -147,6 +145,7 @@ func (q *Queue) ShouldDelayForward(now time.Duration, lastIndex uint64) bool {
 
 // SendForwards passes the unsent proposals to send, for the leader of term. send must not retain Forward.Records.
 func (q *Queue) SendForwards(now time.Duration, term, lastIndex uint64, send func(Forward)) {
+	q.releaseProposals()
 	if len(q.unsentSequences) == 0 {
 		return
 	}
@@ -184,35 +183,35 @@ func (q *Queue) RetryEarlierTerms(term uint64) {
 
 // CompleteProposals removes the proposals of results and moves their callbacks into results, for the caller to run.
 func (q *Queue) CompleteProposals(now time.Duration, results []Result) {
+	var totalLatency time.Duration
+	previousCount := q.ordinary.PendingCount
 	for index := range results {
 		result := &results[index]
 		pending := q.findIncomplete(result.Sequence)
-		// An urgent proposal overtakes others, which would then seem lost.
-		if pending == nil || !pending.IsUrgent {
-			q.lastAppliedSequence, q.lastAppliedTime = result.Sequence, now
-		}
 		if pending != nil {
 			result.Callback, result.Duration = q.takeCallback(pending), now-pending.startTime
 		}
+		// An urgent proposal overtakes others, which would then seem lost.
+		if pending == nil || !pending.IsUrgent {
+			q.lastAppliedSequence, q.lastAppliedTime = result.Sequence, now
+			totalLatency += result.Duration
+		}
 	}
 	q.dropCompleted()
+	if q.ordinary.PendingCount < previousCount {
+		q.controller.RecordDepartures(q.ordinary.PendingCount, previousCount-q.ordinary.PendingCount, totalLatency)
+	}
 }
 
 func (q *Queue) takeCallback(pending *pendingProposal) func(any, error) {
 	callback := pending.Callback
-	q.pendingBytes -= pending.CommandBytes
-	if pending.IsUrgent {
-		q.incompleteUrgentCount--
-	}
+	q.subtractProposal(pending)
 	pending.Callback, pending.Payload = nil, nil
 	return callback
 }
 
 func (q *Queue) dropCompleted() {
 	for len(q.pending) > 0 && q.pending[0].Callback == nil {
-		if q.pending[0].IsUrgent {
-			q.urgentCount--
-		}
 		q.pending = q.pending[1:]
 	}
 }
@@ -231,6 +230,7 @@ func (q *Queue) failMatching(getError func(*pendingProposal) error) (failedCount
 		}
 	}
 	q.dropCompleted()
+	q.controller.RecordDepartures(q.ordinary.PendingCount, 0, 0)
 	q.unsentSequences = slices.DeleteFunc(q.unsentSequences, func(sequence uint64) bool { return q.findIncomplete(sequence) == nil })
 	return failedCount
 }
@@ -275,7 +275,7 @@ func (q *Queue) CheckTimeouts(now time.Duration, term uint64, isLeaderOverdue bo
 
 // CheckInvariants compares the counters and the sequence numbers with the pending proposals.
 func (q *Queue) CheckInvariants() error {
-	pendingBytes, unsentCount := 0, 0
+	pendingBytes, unsentCount, heldCount := 0, 0, 0
 	for index, pending := range q.pending {
 		if pending.Sequence+uint64(len(q.pending)-1-index) != q.lastSequence {
 			return fmt.Errorf("proposal %d of %d has sequence %d, the last has %d", index, len(q.pending), pending.Sequence, q.lastSequence)
@@ -283,9 +283,15 @@ func (q *Queue) CheckInvariants() error {
 		if pending.Callback != nil {
 			pendingBytes += pending.CommandBytes
 		}
-		if pending.Callback != nil && pending.sentTerm == 0 {
+		if pending.Callback != nil && pending.sentTerm == 0 && !pending.isHeld {
 			unsentCount++
 		}
+		if pending.Callback != nil && pending.isHeld && pending.Sequence > q.releasedSequence {
+			heldCount++
+		}
+	}
+	if heldCount != q.ordinary.PendingCount-q.ordinary.ReleasedCount {
+		return fmt.Errorf("%d proposals wait for the window, the queue counts %+v", heldCount, q.ordinary)
 	}
 	if pendingBytes != q.pendingBytes || unsentCount > len(q.unsentSequences) {
 		return fmt.Errorf("pending proposals have %d bytes and %d are unsent, the queue counts %d and %d",

@@ -5,16 +5,20 @@ import (
 	"testing"
 	"time"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/consensus/election"
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/consensus/scripttest"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 )
 
+const scriptWindowCount = 4
+
 func TestScripts(t *testing.T) { scripttest.RunScripts(t, newScriptHandler) }
 
 func newScriptHandler() func(scripttest.Command) any {
-	queue := NewQueue(election.Config{HeartbeatInterval: 50 * time.Millisecond, ElectionTimeout: 400 * time.Millisecond}, 1, membudget.Ample)
+	queue := NewQueue(election.Config{HeartbeatInterval: 50 * time.Millisecond, ElectionTimeout: 400 * time.Millisecond}, 1, membudget.Ample,
+		admission.NewController(admission.Config{WindowCount: scriptWindowCount}))
 	sequencer := NewSequencer(func([]byte) bool { return false })
 	var outcomes []string
 	return func(c scripttest.Command) any {
@@ -23,6 +27,7 @@ func newScriptHandler() func(scripttest.Command) any {
 			sequence := queue.lastSequence + 1
 			return queue.AddProposal(c.Now, Proposal{
 				Record:   logentry.NewCommandRecord([]byte("command")),
+				IsUrgent: c.HasArg("urgent"),
 				Callback: func(_ any, err error) { outcomes = append(outcomes, fmt.Sprintf("%d: %v", sequence, err)) },
 			})
 		case "forward":

@@ -1,0 +1,195 @@
+package admission
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/voskar-cloud/revstore/internal/clock"
+)
+
+const (
+	defaultWindowCount = 1024
+	// windowBytes is to large commands what Config.WindowCount is to small ones.
+	windowBytes = 4 << 20
+	// A queue of up to toleratedWindows is never an overload. maxWindows bounds the pending proposals of each class.
+	toleratedWindows = 2
+	maxWindows       = 16
+)
+
+// Config configures a Controller. A zero field selects its default.
+type Config struct {
+	Clock clock.Clock
+	// Sleep suspends a background step. The default is time.Sleep.
+	Sleep func(time.Duration)
+	// WindowCount is the number of foreground writes that a member has in the log at most. The limits on its queue
+	// are multiples of it.
+	WindowCount int
+	Registerer  prometheus.Registerer
+}
+
+// Controller is the admission controller of one server. It is safe for concurrent use. Every parameter named now is a
+// monotonic time of Config.Clock, and every pendingCount the number of incomplete proposals of the method's class.
+type Controller struct {
+	config  Config
+	metrics metrics
+	// isQueueFull and hasRefused let AdmitHeaders work without the mutex. hasRefused covers the current interval.
+	isQueueFull, hasRefused atomic.Bool
+
+	mutex      sync.Mutex // Guards the fields below.
+	signal     delaySignal
+	overload   overloadDetector
+	background backgroundShare
+}
+
+// NewController returns a Controller without load.
+func NewController(config Config) *Controller {
+	config.Clock = cmp.Or[clock.Clock](config.Clock, clock.System{})
+	config.WindowCount = cmp.Or(config.WindowCount, defaultWindowCount)
+	if config.Sleep == nil {
+		config.Sleep = time.Sleep
+	}
+	now := config.Clock.ReadMonotonic()
+	c := &Controller{
+		config: config, signal: delaySignal{intervalStart: now}, overload: overloadDetector{windowCount: config.WindowCount},
+		background: backgroundShare{share: initialShare, endTime: now},
+	}
+	c.registerMetrics()
+	return c
+}
+
+// AdmitHeaders reports whether a write is worth decoding. It takes no lock.
+func (c *Controller) AdmitHeaders() bool {
+	if !c.isQueueFull.Load() {
+		return true
+	}
+	c.recordRefusal()
+	return false
+}
+
+func (c *Controller) recordRefusal() {
+	c.hasRefused.Store(true)
+	c.metrics.foreground.refused.Inc()
+}
+
+// AdmitCritical reports whether a critical proposal may join the queue.
+func (c *Controller) AdmitCritical(pendingCount int) bool {
+	if pendingCount >= maxWindows*c.config.WindowCount {
+		c.metrics.critical.refused.Inc()
+		return false
+	}
+	c.metrics.critical.admitted.Inc()
+	return true
+}
+
+// QueueState describes the incomplete foreground proposals of a member.
+type QueueState struct {
+	PendingCount int
+	// ReleasedCount and ReleasedBytes cover those that no longer wait for the window.
+	ReleasedCount, ReleasedBytes int
+}
+
+// HasWindowSpace reports whether another foreground proposal may be sent to the leader.
+func (c *Controller) HasWindowSpace(queue QueueState) bool {
+	return queue.ReleasedCount < c.config.WindowCount && queue.ReleasedBytes < windowBytes
+}
+
+// AdmitForeground reports whether a write may join queue. hasMemory is false if the queue's memory budget is exhausted.
+func (c *Controller) AdmitForeground(now time.Duration, queue QueueState, hasMemory bool) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.advanceTime(now)
+	c.setPendingCount(now, queue.PendingCount)
+	switch {
+	case c.isQueueFull.Load() || !hasMemory:
+		c.isQueueFull.Store(queue.PendingCount > 0) // RecordDepartures clears it.
+		c.recordRefusal()
+		return false
+	case c.HasWindowSpace(queue):
+		c.metrics.foreground.admitted.Inc()
+	default:
+		c.metrics.foreground.delayed.Inc()
+	}
+	return true
+}
+
+// RecordDepartures is called after foreground proposals have left the queue. appliedCount of them were applied, with
+// latencies that add up to totalLatency.
+func (c *Controller) RecordDepartures(pendingCount, appliedCount int, totalLatency time.Duration) {
+	now := c.config.Clock.ReadMonotonic()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.advanceTime(now)
+	c.signal.appliedCount += appliedCount
+	c.signal.totalLatency += totalLatency
+	c.setPendingCount(now, pendingCount)
+}
+
+func (c *Controller) setPendingCount(now time.Duration, pendingCount int) {
+	c.overload.recordPendingCount(now, pendingCount)
+	isFull := pendingCount >= c.overload.getLimit(&c.signal)
+	if isFull != c.isQueueFull.Load() { // A store would invalidate the cache line of every connection's reader.
+		c.isQueueFull.Store(isFull)
+	}
+}
+
+// advanceTime ends the current interval if it is due.
+func (c *Controller) advanceTime(now time.Duration) {
+	if now-c.signal.intervalStart < sampleInterval {
+		return
+	}
+	ended := c.signal.endInterval(now)
+	c.overload.addSample(ended, &c.signal, c.hasRefused.Swap(false))
+	hadBackgroundWork := c.background.addSample(ended, c.signal.baseLatency)
+	if !c.overload.isOverloaded {
+		c.signal.updateBaseLatency(ended, hadBackgroundWork)
+	}
+}
+
+// GetBackgroundDelay returns the time until the next step of background work may start.
+func (c *Controller) GetBackgroundDelay() time.Duration {
+	now := c.config.Clock.ReadMonotonic()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return max(0, c.background.endTime-now)
+}
+
+// Step is a piece of background work in progress.
+type Step struct {
+	controller *Controller
+	activity   Activity
+	startTime  time.Duration
+}
+
+// StartStep waits until the background share allows more work, for at most maxBackgroundDelay. The caller limits the
+// number of its concurrent steps.
+func (c *Controller) StartStep(activity Activity) Step {
+	delay := c.GetBackgroundDelay()
+	if delay > 0 {
+		c.metrics.background.delayed.Inc()
+		c.config.Sleep(delay)
+	} else {
+		c.metrics.background.admitted.Inc()
+	}
+	return Step{controller: c, activity: activity, startTime: c.config.Clock.ReadMonotonic()}
+}
+
+// FinishStep charges the step's duration to the background share, and the sending of its sentBytes of output.
+func (s Step) FinishStep(sentBytes int) {
+	c := s.controller
+	now := c.config.Clock.ReadMonotonic()
+	cost := now - s.startTime + time.Duration(sentBytes)*sendTimePerByte
+	c.metrics.backgroundSeconds.WithLabelValues(string(s.activity)).Add(cost.Seconds())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.advanceTime(now)
+	c.background.chargeCost(s.startTime, now, cost)
+}
+
+// WaitToSend is a step that only sends. The time for which a slow receiver then blocks the caller is no load.
+func (c *Controller) WaitToSend(activity Activity, sizeBytes int) {
+	c.StartStep(activity).FinishStep(sizeBytes)
+}

@@ -1,0 +1,64 @@
+package admission
+
+import "time"
+
+const (
+	// A queue is long if it takes more than burstDelay to serve. In an overload it is held at targetDelay.
+	burstDelay  = 350 * time.Millisecond
+	targetDelay = 60 * time.Millisecond
+	// A long queue is an overload once it has grown by 1/growthDivisor, and has grown in growthIntervalCount intervals. The
+	// queue behind a stall shrinks as soon as it is served, and that of a client with bounded concurrency is constant.
+	growthDivisor       = 8
+	growthIntervalCount = 2
+	// An overload ends after recoveryDuration without a refusal.
+	recoveryDuration = 500 * time.Millisecond
+	// The limit in an overload is at least the window divided by minLimitDivisor, which still fills batches.
+	minLimitDivisor = 4
+)
+
+// overloadDetector sets the limit on pending foreground writes.
+type overloadDetector struct {
+	windowCount int
+	// pendingCount is the current length of the queue, and peakCount the highest in this interval.
+	pendingCount, peakCount int
+	// A congestion is a run of intervals in which writes are applied and the queue exceeds the window. initialCount is the
+	// peak of its first interval, or zero without a congestion. growthCount later intervals have raised highestCount.
+	initialCount, highestCount, growthCount int
+
+	isOverloaded    bool
+	lastRefusalTime time.Duration
+}
+
+func (d *overloadDetector) recordPendingCount(now time.Duration, pendingCount int) {
+	d.pendingCount, d.peakCount = pendingCount, max(d.peakCount, pendingCount)
+	if pendingCount >= maxWindows*d.windowCount {
+		d.isOverloaded, d.lastRefusalTime = true, now
+	}
+}
+
+func (d *overloadDetector) addSample(ended sample, signal *delaySignal, hasRefused bool) {
+	switch {
+	case d.isOverloaded || ended.appliedCount == 0 || d.peakCount <= d.windowCount:
+		d.initialCount, d.growthCount = 0, 0
+	case d.initialCount == 0:
+		d.initialCount, d.highestCount = d.peakCount, d.peakCount
+	case d.peakCount > d.highestCount:
+		d.highestCount = d.peakCount
+		d.growthCount++
+	}
+	d.peakCount = d.pendingCount
+	isLong := d.pendingCount > max(toleratedWindows*d.windowCount, signal.countWritesIn(signal.baseLatency+burstDelay))
+	isGrowing := d.growthCount >= growthIntervalCount && d.pendingCount > d.initialCount+d.initialCount/growthDivisor
+	if isLong && isGrowing || d.isOverloaded && hasRefused {
+		d.isOverloaded, d.lastRefusalTime = true, ended.endTime-ended.duration+sampleInterval
+	}
+	d.isOverloaded = d.isOverloaded && (ended.endTime-d.lastRefusalTime < recoveryDuration || d.pendingCount >= d.getLimit(signal))
+}
+
+func (d *overloadDetector) getLimit(signal *delaySignal) int {
+	maxCount := maxWindows * d.windowCount
+	if !d.isOverloaded {
+		return maxCount
+	}
+	return min(max(signal.countWritesIn(signal.baseLatency+targetDelay), d.windowCount/minLimitDivisor, 1), maxCount)
+}
