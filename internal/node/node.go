@@ -53,10 +53,6 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	heapContext, stopHeapLimit := context.WithCancel(ctx)
-	defer stopHeapLimit()
-	go limitHeapHeadroom(heapContext)
-
 	if n.peerTLS, err = newTLSReloader(config.PeerTLS, logger); err != nil {
 		return fmt.Errorf("peer TLS: %w", err)
 	}
