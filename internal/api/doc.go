@@ -6,7 +6,7 @@
 // accepts stale state. A learner answers everything that a voter does.
 //
 // Range responses reserve memory from the start of the read until gRPC has sent them, so neither large ranges nor
-// stalled clients can exhaust it. The prefetched pages of lists use the same memory.
+// stalled clients can exhaust it.
 //
 // The Auth service is not registered, so it is Unimplemented.
 package api

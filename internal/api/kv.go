@@ -17,7 +17,6 @@ import (
 type kvServer struct {
 	pb.UnimplementedKVServer
 	*service
-	prefetcher *pagePrefetcher
 }
 
 // registerService registers the service, with handlers that can return a large response encoded, together with its

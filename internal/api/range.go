@@ -27,12 +27,9 @@ func (s *kvServer) handleRange(ctx context.Context, request *pb.RangeRequest) (a
 		// An applied revision never changes, so a later page of a list is read while the read index is confirmed. The
 		// confirmation takes longer, so it is the read that waits for a new goroutine to be scheduled.
 		readError := make(chan error, 1)
-		go func() { readError <- s.readPage(store, request, result) }()
+		go func() { readError <- result.readRange(store, request) }()
 		if err = cmp.Or(s.prepareRead(ctx, request.Serializable), <-readError); err == nil {
 			err = refreshHeader(store, request, result.summary.Header)
-		}
-		if err == nil && result.summary.More && result.budget.usedBytes > minPrefetchedPageBytes {
-			s.prefetcher.recordPage(store, request, result.summary.Count)
 		}
 	} else if err = s.prepareRead(ctx, request.Serializable); err == nil {
 		err = result.readRange(store, request)
@@ -42,16 +39,6 @@ func (s *kvServer) handleRange(ctx context.Context, request *pb.RangeRequest) (a
 	}
 	s.fillHeader(result.summary.Header)
 	return result.budget.transferTo(result.encoder.Encode(result.summary)), nil
-}
-
-// readPage is rangeResult.readRange for a request that may have been prefetched.
-func (s *kvServer) readPage(store *mvcc.Store, request *pb.RangeRequest, result *rangeResult) error {
-	if prefetched := s.prefetcher.takeResult(request); prefetched != nil {
-		prefetched.budget.ctx = result.budget.ctx
-		*result = *prefetched
-		return nil
-	}
-	return result.readRange(store, request)
 }
 
 // rangeResult is a range response that has not been passed to gRPC.

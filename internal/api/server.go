@@ -108,7 +108,7 @@ func NewServer(config Config) *Server {
 
 	dispatcher := startDispatcher()
 	watches := &watchServer{config: config, dispatcher: dispatcher}
-	keys := &kvServer{service: base, prefetcher: newPagePrefetcher(base.reads, config.Registry)}
+	keys := &kvServer{service: base}
 	keys.registerService(server)
 	writer := &inlineWriter{interceptor: interceptor, keys: keys, dispatcher: dispatcher}
 	writer.registerHandlers(server)

@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -46,24 +45,6 @@ func (s *Store) VisitRange(request *pb.RangeRequest, budget Budget, visit func(*
 		return view.visitRange(request, budget, visit) // A point read is no scan, whatever its size.
 	}
 	return view.newMeteredReader(budget).visitRange(request, budget, visit)
-}
-
-// AdvanceRange returns the request with which a paged list continues after the first keyCount keys of request's range.
-// Like Kubernetes, it starts at the lowest key above those. keyCount is between 1 and the range's count.
-func (s *Store) AdvanceRange(request *pb.RangeRequest, keyCount int64) (*pb.RangeRequest, error) {
-	view := s.acquireView()
-	defer view.Release()
-	revision, err := view.resolveRevision(request.Revision)
-	if err != nil {
-		return nil, err
-	}
-	query := newKeyQuery(request.Key, request.RangeEnd, revision)
-	query.Offset, query.Limit = keyCount-1, 1
-	advanced := proto.CloneOf(request)
-	return advanced, view.ScanKeys(query, func(version *kv.KeyValue) bool {
-		advanced.Key = getNextKey(version.Key)
-		return false
-	})
 }
 
 // Scan reads a range in chunks, at one revision.
