@@ -128,7 +128,7 @@ func (c *txnCall) startTxn(received *deltapb.Txn) {
 		c.applied <- txn
 	case c.canProposeAtOnce() && checked.RequestBytes < c.MaxRequestBytes:
 		c.Member.Propose(checked.Command, func(result mvcc.Result, err error) {
-			txn.response, txn.err = c.unpackResult(result, err)
+			txn.response, txn.err = unpackResult(result, err)
 			c.applied <- txn
 		})
 	default:

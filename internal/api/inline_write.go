@@ -64,7 +64,7 @@ type inlineWrite struct {
 }
 
 func (w *inlineWrite) handleResult(result mvcc.Result, err error) {
-	w.response, w.err = w.writer.unpackResult(result, err)
+	w.response, w.err = unpackResult(result, err)
 	w.writer.dispatcher.addTask(w)
 }
 

@@ -4,53 +4,67 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/voskar-cloud/revstore/internal/admission"
 )
 
+// The readers yield after workPerYield. A refused call counts as one unit, and an admitted one as admissionWork.
 const (
-	// The readers yield after callsPerYield calls, or admissionsPerYield admitted ones. Lower values move an overload's
-	// queue into the sockets, where nothing can refuse it.
-	callsPerYield      = 16384
-	admissionsPerYield = 2048
+	workPerYield  = 16384
+	admissionWork = 8
 )
 
-// intakeLimiter bounds the CPU and memory that calls take before the Backend can refuse them. See journal/overload.md.
+// intakeLimiter admits calls on the readers of all connections. See journal/overload.md.
 type intakeLimiter struct {
-	breaker *overloadBreaker
-	// callCount and admissionCount cover all connections, since the last yield.
-	callCount, admissionCount atomic.Int64
-	yieldMutex                sync.Mutex
+	controller *admission.Controller
+	yields     prometheus.Counter
+	// work covers the calls since the last yield.
+	work       atomic.Int64
+	yieldMutex sync.Mutex
+}
+
+func newIntakeLimiter(config Config) *intakeLimiter {
+	return &intakeLimiter{controller: config.Admission, yields: promauto.With(config.Registry).NewCounter(prometheus.CounterOpts{
+		Name: "revstore_reader_yields_total", Help: "Times that the readers of all connections let the other goroutines run.",
+	})}
 }
 
 // admitHeaders reports whether a new call of method is admitted.
 func (l *intakeLimiter) admitHeaders(method string) bool {
 	l.yieldIfDue()
-	l.callCount.Add(1)
-	if l.breaker.refusesMethod(method) {
+	if isWriteMethod(method) && !l.controller.AdmitHeaders() {
+		l.work.Add(1)
 		return false
 	}
-	l.admissionCount.Add(1)
+	l.work.Add(admissionWork)
 	return true
 }
 
-func (l *intakeLimiter) isYieldDue() bool {
-	return l.callCount.Load() >= callsPerYield || l.admissionCount.Load() >= admissionsPerYield
-}
-
 // yieldIfDue suspends the readers of all connections until the runnable goroutines have had a turn. A reader with a
-// backlog never blocks, so it starts thousands of goroutines in each time slice, and apply would wait behind them all.
+// backlog never blocks, so it uses whole time slices, and apply would wait behind them all.
 func (l *intakeLimiter) yieldIfDue() {
-	if !l.isYieldDue() {
+	if l.work.Load() < workPerYield {
 		return
 	}
 	l.yieldMutex.Lock()
 	defer l.yieldMutex.Unlock()
-	if !l.isYieldDue() {
-		return
+	if l.work.Load() >= workPerYield {
+		runtime.Gosched()
+		l.yields.Inc()
+		l.work.Store(0)
 	}
-	start := time.Now()
-	runtime.Gosched()
-	l.breaker.recordSuspension(time.Since(start))
-	l.callCount.Store(0)
-	l.admissionCount.Store(0)
+}
+
+// isWriteMethod reports whether method is a KV call that can write.
+func isWriteMethod(method string) bool {
+	switch method {
+	case pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName, pb.KV_Compact_FullMethodName:
+		return true
+	default:
+		return false
+	}
 }

@@ -92,9 +92,6 @@ func (i *interceptor) interceptStream(
 }
 
 func (i *interceptor) admitCall(ctx context.Context, method string) error {
-	if i.breaker.refusesMethod(method) {
-		return rpctypes.ErrGRPCRequestTooManyRequests
-	}
 	member := i.Backend.GetStatus()
 	if member.IsServing && member.LeaderID != 0 {
 		return nil

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
@@ -29,6 +30,7 @@ var errResponseMemoryExhausted = grpcstatus.Error(codes.ResourceExhausted,
 type readLimiter struct {
 	pools        [classCount]*memoryPool
 	slots        scanSlots
+	controller   *admission.Controller
 	stalls       *stallPolicy
 	timeout      time.Duration
 	waitingReads prometheus.Gauge
@@ -39,8 +41,8 @@ type readLimiter struct {
 
 func newReadLimiter(config Config, stalls *stallPolicy) *readLimiter {
 	return &readLimiter{
-		pools: newResponsePools(config), slots: newScanSlots(), stalls: stalls, timeout: config.RequestTimeout,
 		maxWaitingResultBytes: config.Memory.GetBytes(membudget.ApplyResults),
+		pools:                 newResponsePools(config), slots: newScanSlots(), controller: config.Admission, stalls: stalls, timeout: config.RequestTimeout,
 		waitingReads: promauto.With(config.Registry).NewGauge(prometheus.GaugeOpts{
 			Name: "revstore_reads_waiting", Help: "Reads that wait for memory or for other scans.",
 		}),
@@ -72,6 +74,7 @@ func (r *reservation) AddWork(work int) error {
 	if r.scan.work/unscheduledWork == previousWork/unscheduledWork {
 		return nil
 	}
+	r.scan.advanceStep(r.limiter.controller)
 	return r.ctx.Err()
 }
 
@@ -124,6 +127,7 @@ func (r *reservation) releaseMemory() { r.memory.shrinkTo(0) }
 func (r *reservation) tryRead(read func() error) error {
 	r.usedBytes, r.scan.work = 0, 0
 	err := read()
+	r.scan.finishSteps()
 	r.scan.releaseSlot(&r.limiter.slots)
 	r.memory.shrinkTo(r.usedBytes)
 	if err != nil {

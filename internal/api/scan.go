@@ -6,6 +6,8 @@ import (
 	"runtime"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/voskar-cloud/revstore/internal/admission"
 )
 
 // unscheduledWork is the work, in the unit of storage.Meter, up to which a read needs no slot.
@@ -31,6 +33,9 @@ type scanTicket struct {
 	needsSlot bool
 	class     sizeClass
 	hasSlot   bool
+	// step is the current step of background work, if stepIndex is positive.
+	step      admission.Step
+	stepIndex int64
 }
 
 // addWork reports whether the read has, or gets without waiting, the slot that its work requires.
@@ -45,6 +50,22 @@ func (t *scanTicket) addWork(slots *scanSlots, work int) bool {
 		t.hasSlot = slots[t.class].TryAcquire(1)
 	}
 	return t.hasSlot == t.needsSlot
+}
+
+// advanceStep makes the work beyond that of a small scan background work, in steps of that size.
+func (t *scanTicket) advanceStep(controller *admission.Controller) {
+	stepIndex := t.work / maxClassWork[smallClass]
+	if stepIndex > t.stepIndex {
+		t.finishSteps()
+		t.step, t.stepIndex = controller.StartStep(admission.Scan), stepIndex
+	}
+}
+
+func (t *scanTicket) finishSteps() {
+	if t.stepIndex > 0 {
+		t.step.FinishStep(0)
+		t.stepIndex = 0
+	}
 }
 
 func (t *scanTicket) waitForSlot(ctx context.Context, slots *scanSlots) error {

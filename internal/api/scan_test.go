@@ -16,6 +16,8 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/admission/admissiontest"
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -100,4 +102,20 @@ func TestLongScansTakeTurnsAndEndWithTheirCalls(t *testing.T) {
 			require.Eventually(t, func() bool { return engine.runningScanCount.Load() == 0 }, testTimeout, time.Millisecond)
 		})
 	}
+}
+
+func TestOnlyLongScansWaitForTheBackgroundShare(t *testing.T) {
+	controller, _ := admissiontest.NewCongestedController()
+	server := startTestServer(t, api.Config{Admission: controller})
+	for index := range 6 {
+		_, err := server.client.Put(server.ctx, fmt.Sprint("key", index), strings.Repeat("v", 1<<20))
+		require.NoError(t, err)
+	}
+	controller.WaitToSend(admission.Backup, 1e9)
+	_, err := server.kv.Range(server.ctx, newLimitedRange(2), acceptLargeResponse)
+	require.NoError(t, err)
+	require.Positive(t, controller.GetBackgroundDelay())
+	_, err = server.kv.Range(server.ctx, newLimitedRange(6), acceptLargeResponse)
+	require.NoError(t, err)
+	require.Zero(t, controller.GetBackgroundDelay())
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/wire"
@@ -52,6 +53,8 @@ type Config struct {
 	ProgressNotifyInterval time.Duration
 	// Memory bounds the requests and responses in memory.
 	Memory membudget.Budget
+	// Admission is the controller of the Backend. The default is one that sees no writes.
+	Admission *admission.Controller
 	// StallTimeout is how long a client may stop transferring a message whose memory other calls wait for.
 	StallTimeout time.Duration
 	// RequestTimeout bounds a wait for response memory without progress, and the administration of a member.
@@ -75,6 +78,7 @@ func (c Config) applyDefaults() Config {
 	c.BackupSendTimeout = cmp.Or(c.BackupSendTimeout, defaultBackupSendTimeout)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.Registry = cmp.Or(c.Registry, prometheus.NewRegistry())
+	c.Admission = cmp.Or(c.Admission, admission.NewController(admission.Config{}))
 	return c
 }
 
@@ -93,7 +97,7 @@ func NewServer(config Config) *Server {
 	config = config.applyDefaults()
 	base := newService(config)
 	stopping := make(chan struct{})
-	interceptor := &interceptor{service: base, intake: &intakeLimiter{breaker: &base.breaker}, metrics: newRequestMetrics(config.Registry), stopping: stopping}
+	interceptor := &interceptor{service: base, intake: newIntakeLimiter(config), metrics: newRequestMetrics(config.Registry), stopping: stopping}
 	server := grpcserver.NewServer(grpcserver.Config{
 		Codec:             wire.Codec{},
 		MaxReceiveBytes:   config.MaxRequestBytes + receiveMarginBytes,

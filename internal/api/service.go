@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"errors"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -14,7 +13,6 @@ import (
 // service holds what the handlers of all services share.
 type service struct {
 	Config
-	breaker       overloadBreaker
 	reads         *readLimiter
 	requestMemory *memoryPool
 	stalls        *stallPolicy
@@ -49,13 +47,10 @@ func (s *service) prepareRead(ctx context.Context, isSerializable bool) error {
 
 // executeCommand passes command through the log and returns its response.
 func (s *service) executeCommand(ctx context.Context, command []byte) (response any, err error) {
-	return s.unpackResult(s.Backend.Execute(ctx, command))
+	return unpackResult(s.Backend.Execute(ctx, command))
 }
 
-func (s *service) unpackResult(result mvcc.Result, err error) (response any, _ error) {
-	if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
-		s.breaker.recordOverload()
-	}
+func unpackResult(result mvcc.Result, err error) (response any, _ error) {
 	if err != nil {
 		return nil, err
 	}

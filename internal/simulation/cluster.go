@@ -17,6 +17,9 @@ import (
 // recoveryTimeout bounds the time from the end of the faults until every member serves.
 const recoveryTimeout = 20 * time.Second
 
+// windowCounts gives some seeds an admission window that a few clients fill, so that writes wait and are refused.
+var windowCounts = [...]int{0, 0, 0, 0, 1, 2, 4}
+
 // proxySeedInterval separates the seeds that have proxies.
 const proxySeedInterval = 3
 
@@ -36,6 +39,7 @@ type Result struct {
 // members' logs.
 func Run(seed uint64, trace io.Writer) (Result, error) {
 	c := newCluster(seed, trace)
+	c.windowCount = windowCounts[seed%uint64(len(windowCounts))]
 	err := c.runScenario(func() {
 		voterCount := drawElement(&c.scheduler, []int{1, 2, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5})
 		switch choice := c.random.IntN(100); {
@@ -65,6 +69,7 @@ type settings struct {
 	networkLatency, diskLatency time.Duration
 	retention                   time.Duration
 	retainedLogBytes            int64
+	windowCount                 int
 }
 
 type cluster struct {

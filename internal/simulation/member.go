@@ -154,8 +154,9 @@ func (p *process) buildConfig(identity *bootstrap.Identity, directory string) re
 			return &observedEngine{Engine: engine, process: p}, nil
 		},
 		RetainedLogBytes: c.retainedLogBytes, LogSegmentBytes: 4 << 10,
-		Watch:  c.drawWatchConfig(p),
-		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)),
+		Admission: c.newAdmissionController(p),
+		Watch:     c.drawWatchConfig(p),
+		Random:    rand.New(rand.NewPCG(c.random.Uint64(), 0)),
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/clock"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mirror/mirrortest"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -27,6 +29,11 @@ func (p *process) String() string        { return fmt.Sprint("member ", p.member
 func (p *process) isServing() bool       { return p.member.getServingProcess() == p }
 func (p *process) getStore() *mvcc.Store { return p.replica.GetStore() }
 func (p *process) getHub() *watch.Hub    { return p.replica.GetHub() }
+
+// newAdmissionController returns a controller that never sleeps. Its delays reach the simulation through ScheduleRead.
+func (c *cluster) newAdmissionController(source clock.Clock) *admission.Controller {
+	return admission.NewController(admission.Config{Clock: source, Sleep: func(time.Duration) {}, WindowCount: c.windowCount})
+}
 
 func (c *cluster) drawWatchConfig(s server) watch.Config {
 	return watch.Config{

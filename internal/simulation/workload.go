@@ -112,6 +112,8 @@ func (w *workload) proposeCommand(p *process, command []byte, handleResponse fun
 		}
 		if err == nil {
 			err = value.(*mvcc.Result).Err
+		} else if errors.Is(err, consensus.ErrOverloaded) {
+			c.counts["refused write"]++
 		}
 		switch {
 		case err == nil:

@@ -57,9 +57,7 @@ type servedSession struct {
 func NewHandler(provider Provider, config HandlerConfig) *Handler {
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	if config.Admission == nil {
-		config.Admission = admission.NewController(admission.Config{})
-	}
+	config.Admission = cmp.Or(config.Admission, admission.NewController(admission.Config{}))
 	return &Handler{
 		source:   NewLocalSource(provider),
 		config:   config,
