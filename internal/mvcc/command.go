@@ -38,7 +38,7 @@ func (k commandKind) isTxn() bool { return k == kindTxn || k == kindDeltaTxn }
 // IsUrgentCommand reports whether command must not wait behind clients' writes: a delayed renewal loses its lease, and
 // the other commands bound the storage size.
 func IsUrgentCommand(command []byte) bool {
-	urgentKinds := []commandKind{kindLeaseRenew, kindCommitNotice, kindAlarm, kindPolicy, kindPutLimit}
+	urgentKinds := []commandKind{kindLeaseRenew, kindCommitNotice, kindAlarm, kindPolicy}
 	return len(command) > 0 && slices.Contains(urgentKinds, commandKind(command[0]))
 }
 

@@ -136,7 +136,9 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 	})
 	current.peerMux.Handle(transport.Path, current.transport)
 	current.peerMux.Handle(snapshot.Path, current.snapshots)
-	current.server = n.newAPIServer(api.Config{Backend: current.Replica, Member: current.Replica, Admission: current.GetAdmission(), Forwarder: n.newStandby(current, identity), Registry: registry})
+	current.server = n.newAPIServer(api.Config{
+		Backend: current.Replica, Member: current.Replica, Admission: current.GetAdmission(), Forwarder: n.newStandby(current, identity), Registry: registry,
+	})
 	return current, nil
 }
 

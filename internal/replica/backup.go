@@ -7,7 +7,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/backup"
 	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -52,18 +51,7 @@ func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer) error {
 	if isRescue {
 		manifest.FormatVersion = backup.RescueFormat
 	}
-	return backup.Write(backupWriter{writer, r.config.Admission}, manifest, tail.ReadChunks, snapshot)
-}
-
-// backupWriter makes a backup background work.
-type backupWriter struct {
-	output     io.Writer
-	controller *admission.Controller
-}
-
-func (w backupWriter) Write(data []byte) (int, error) {
-	w.controller.WaitToSend(admission.Backup, len(data))
-	return w.output.Write(data)
+	return backup.Write(writer, manifest, tail.ReadChunks, snapshot)
 }
 
 // prepareBackup brings the durable checkpoint up to date.
