@@ -55,7 +55,7 @@ type connection struct {
 	lastStreamID                        uint32
 	callCount                           int
 	unaryHandlerCount, httpHandlerCount int
-	incompleteCalls, input              quota
+	incompleteCalls, input, queued      quota
 	pings                               pingState
 
 	// output holds the frames for the next write. framer appends to it.
@@ -80,6 +80,7 @@ func newConnection(server *Server, accepted net.Conn) *connection {
 		settingsRate:    rate.NewLimiter(maxSettingsPerSecond, maxSettingsBurst),
 		incompleteCalls: quota{total: &server.incompleteCallCount, limit: maxIncompleteCalls, guaranteed: guaranteedIncompleteCalls},
 		input:           quota{total: &server.inputBytes, limit: maxInputBytes, guaranteed: guaranteedInputBytes},
+		queued:          quota{total: &server.queuedBytes, limit: maxQueuedBytes, guaranteed: guaranteedQueuedBytes},
 		sendWindow:      defaultWindowBytes, initialStreamWindow: defaultWindowBytes,
 	}
 	c.outputTaken.L = &c.mutex

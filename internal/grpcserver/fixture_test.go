@@ -96,6 +96,7 @@ func newTestServer(t *testing.T) *testServer {
 		s.GracefulStop() // It waits for the handlers.
 		require.Zero(t, s.reservedBytes.Load())
 		require.Zero(t, s.inputBytes.Load())
+		require.Zero(t, s.queuedBytes.Load())
 		require.Zero(t, s.incompleteCallCount.Load())
 	})
 	return s

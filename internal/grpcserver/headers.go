@@ -63,6 +63,9 @@ func (s *Stream) openCall(frame *http2.MetaHeadersFrame) error {
 	if s.method == nil {
 		return status.Errorf(codes.Unimplemented, "unknown service or method %.200q", path)
 	}
+	if c.queued.isExceeded() {
+		return c.server.config.OverloadError
+	}
 	c.mutex.Unlock()
 	err := c.server.config.AdmitCall(s.method.info.FullMethod)
 	c.mutex.Lock()

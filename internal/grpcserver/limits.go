@@ -58,7 +58,11 @@ const (
 	guaranteedIncompleteCalls = 1024
 	// Input is metadata, and the messages without a reservation that no handler has taken.
 	maxInputBytes        = 64 << 20
-	guaranteedInputBytes = 256 << 10
+	guaranteedInputBytes = 2 * streamWindowBytes
+	// Above these amounts of queued messages, a connection's new calls are refused. A stream counts with at most
+	// smallMessageBytes, since the handler of a larger response reserves its memory.
+	maxQueuedBytes        = 64 << 20
+	guaranteedQueuedBytes = 2 << 20
 )
 
 // quota is one connection's use of a limit on all connections.
@@ -70,15 +74,18 @@ type quota struct {
 func (q *quota) tryAcquire(amount int) bool {
 	q.used += amount
 	if q.total.Add(int64(amount)) > int64(q.limit) && q.used > q.guaranteed {
-		q.releaseAmount(amount)
+		q.addAmount(-amount)
 		return false
 	}
 	return true
 }
 
-func (q *quota) releaseAmount(amount int) {
+func (q *quota) isExceeded() bool { return q.used > q.guaranteed && q.total.Load() > int64(q.limit) }
+
+// addAmount ignores the limit. amount may be negative.
+func (q *quota) addAmount(amount int) {
 	if amount != 0 {
-		q.used -= amount
-		q.total.Add(-int64(amount))
+		q.used += amount
+		q.total.Add(int64(amount))
 	}
 }

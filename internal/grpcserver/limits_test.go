@@ -130,6 +130,18 @@ func TestUnreadRequestsAreBounded(t *testing.T) {
 	})
 }
 
+func TestUnreadResponsesRefuseCallsOfTheirConnectionOnly(t *testing.T) {
+	runWithPipe(t, func(t *testing.T, s *testServer, otherClient *frameClient) {
+		client := newFrameClient(t, s.connectPipe(), http2.Setting{ID: http2.SettingInitialWindowSize})
+		for range maxQueuedBytes/maxFrameBytes + 2 {
+			client.sendRequest(inlineMethod, maxFrameBytes-messagePrefixBytes)
+		}
+		require.Equal(t, "8 overloaded", client.readStatus())
+		otherClient.sendRequest(inlineMethod, 1)
+		require.Equal(t, "0", otherClient.readStatus())
+	})
+}
+
 func TestUnreadRepliesStopReader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		connection := newTestServer(t).connectPipe()

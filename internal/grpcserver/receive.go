@@ -216,7 +216,7 @@ func (s *Stream) takeMessage() (message incomingMessage, err error) {
 	message, s.received = removeFirst(s.received)
 	if s.method.handleStream != nil {
 		s.chargedBytes -= len(message.data) + messageOverheadBytes
-		c.input.releaseAmount(len(message.data) + messageOverheadBytes)
+		c.input.addAmount(-len(message.data) - messageOverheadBytes)
 		s.returnWindow()
 		c.flushOutput()
 	}

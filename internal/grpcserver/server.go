@@ -53,8 +53,8 @@ type Server struct {
 	methods map[string]*method
 	runner  handlerRunner
 
-	incompleteCallCount, inputBytes atomic.Int64
-	readers                         sync.WaitGroup
+	incompleteCallCount, inputBytes, queuedBytes atomic.Int64
+	readers                                      sync.WaitGroup
 
 	mutex       sync.Mutex // Guards the fields below.
 	listeners   []net.Listener

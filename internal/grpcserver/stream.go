@@ -114,7 +114,7 @@ func (s *Stream) startUnaryHandler(request incomingMessage, isBorrowed bool) {
 func (s *Stream) endIncompleteState() {
 	if s.isIncomplete {
 		s.isIncomplete = false
-		s.connection.incompleteCalls.releaseAmount(1)
+		s.connection.incompleteCalls.addAmount(-1)
 	}
 }
 
@@ -179,7 +179,7 @@ func (s *Stream) releaseResources() {
 	}
 	s.releaseReservation()
 	if s.isClosed {
-		s.connection.input.releaseAmount(s.chargedBytes)
+		s.connection.input.addAmount(-s.chargedBytes)
 		s.connection.callCount--
 	}
 }

@@ -10,7 +10,8 @@ const maxInlineWriteCount = 4
 
 type outputBuffer struct{ data []byte }
 
-var outputBuffers = sync.Pool{New: func() any { return new(outputBuffer) }}
+// outputBuffers have room for the frame that crosses writeBytes, and for the overhead of TLS.
+var outputBuffers = sync.Pool{New: func() any { return &outputBuffer{make([]byte, 0, writeBytes+2*maxFrameBytes)} }}
 
 func newOutputBuffer() *outputBuffer { return outputBuffers.Get().(*outputBuffer) }
 
