@@ -271,3 +271,16 @@ func TestProxyShutdownEndsStreamsAndRemovesCopies(t *testing.T) {
 	}
 	cluster.requireAcknowledgedWrites()
 }
+
+func TestProxyRefusesChainAboveHopLimit(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{})
+	endpoints := cluster.GetEndpoints()
+	for range 8 {
+		endpoints = []string{cluster.addProxyOf(endpoints...).ClientURL}
+	}
+	refused, err := cluster.PrepareProxy(localcluster.ProxyConfig{Endpoints: endpoints})
+	require.NoError(t, err)
+	require.NoError(t, refused.Start())
+	waitUntilLogged(t, refused.LogPath, "check the endpoints for a cycle")
+}
