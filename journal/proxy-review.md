@@ -63,7 +63,7 @@ A write cannot be repeated, so its response is received up to the largest respon
 - The model passed 1,600 further seeds of 4,000 steps.
 - Of 12,000 simulated seeds, 4,000 with proxies, two failed. Both concern the members' space alarm, and pass without `discardPredecessors`.
 - Three fault runs passed: 3 members and 4 proxies, 5 and 6 with TLS, and 3 and 3 with the race detector. They had 82 faults and 117,752 recorded operations.
-- After its member was paused, a stream through two proxies continued in 0.98 s, and in 0.42 s in a second trial.
+- After its member was paused, a stream through two proxies continued in 0.97 to 0.99 s in 16 trials, in half of which that member led.
 
 ## Open
 

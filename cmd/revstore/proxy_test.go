@@ -36,7 +36,10 @@ func TestProxyStreamsContinueAfterMemberGoesSilent(t *testing.T) {
 	proxy := cluster.addProxyOf(cluster.addProxyOf().ClientURL)
 	stream := proxy.holdTestKeys()
 	for _, isLeader := range []bool{false, true} {
-		memberID := proxy.putValue("/test/a", "before").MemberId
+		// The header of a forwarded read is the member's own. The proxy's can be a heartbeat behind.
+		forwarded, err := proxy.Get(cluster.ctx, "other")
+		require.NoError(t, err)
+		memberID := forwarded.Header.MemberId
 		index := slices.IndexFunc(cluster.members, func(member *localcluster.Member) bool { return cluster.getMemberID(member) == memberID })
 		silent, other := cluster.members[index], cluster.members[(index+1)%3]
 		cluster.moveLeader(map[bool]*localcluster.Member{true: silent, false: other}[isLeader])
