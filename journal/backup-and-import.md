@@ -57,10 +57,13 @@ rescue waits only 2 s for a new checkpoint: on a full disk it cannot complete, a
 As a check, five members were killed under 32 writers and three random ones rescued, 20 times. Every one of the 8,209 to
 32,258 acknowledged puts of each run was restored with its revision. The tails had one or two entries.
 
-Survivors are ranked as Raft ranks candidates. The earlier advice, the highest revision, ranks what members happen to have
+Survivors were first ranked as Raft ranks candidates. The earlier advice, the highest revision, ranks what members happen to have
 applied. One case remains that no ranking of logs decides: a survivor holds an entry of term 2 that a lost leader committed
 in term 4, while another holds a conflicting entry of term 3, and neither has an entry of term 4. The same two logs arise
-if the entry of term 3 was the committed one.
+if the entry of term 3 was the committed one. That ranking silently chose the second survivor. The manifest now has the end
+of each term in the tail, and a copy is chosen only if it holds each other copy's last entry, or has a checkpoint that
+proves that entry uncommitted. Otherwise the tool refuses. Appending one tail to the other was rejected: the writes would
+get other revisions than their clients saw, and comparisons could have other results.
 
 ## Import
 

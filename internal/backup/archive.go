@@ -54,6 +54,8 @@ type Manifest struct {
 	LastIndex uint64 `json:"last_index"`
 	// LogEntryCount is the number of entries after the checkpoint, which a restore applies.
 	LogEntryCount uint64 `json:"log_entry_count"`
+	// EarlierTermEnds maps each term before LastTerm, from that of the checkpoint on, to the index of its last entry.
+	EarlierTermEnds map[uint64]uint64 `json:"earlier_term_ends,omitempty"`
 }
 
 // LogReader passes each chunk of a backup's log to visitChunk, in order.

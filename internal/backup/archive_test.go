@@ -129,3 +129,28 @@ func FuzzVerify(f *testing.F) {
 		}
 	})
 }
+
+// The leader of term 3 replaced entry 11 of term 2 on one member. A lost leader of term 4 may have committed either.
+func TestDivergingCopiesAreNotRanked(t *testing.T) {
+	later := backup.Manifest{MemberName: "later", LastTerm: 3, LastIndex: 12, LogEntryCount: 4, EarlierTermEnds: map[uint64]uint64{2: 10}}
+	for name, test := range map[string]struct {
+		other          backup.Manifest
+		expectedMember string
+	}{
+		"conflicting entry":          {backup.Manifest{LastTerm: 2, LastIndex: 11, LogEntryCount: 3}, ""},
+		"longer conflicting log":     {backup.Manifest{LastTerm: 2, LastIndex: 20, LogEntryCount: 12}, ""},
+		"prefix":                     {backup.Manifest{LastTerm: 2, LastIndex: 10, LogEntryCount: 2}, "later"},
+		"term before the checkpoint": {backup.Manifest{LastTerm: 1, LastIndex: 20, LogEntryCount: 18}, "later"},
+		"applied conflicting entry":  {backup.Manifest{MemberName: "other", LastTerm: 2, LastIndex: 12}, "other"},
+	} {
+		for _, manifests := range [][]backup.Manifest{{later, test.other}, {test.other, later}} {
+			index, err := backup.FindMostRecent(manifests)
+			if test.expectedMember == "" {
+				require.ErrorContains(t, err, "diverge", name)
+				continue
+			}
+			require.NoError(t, err, name)
+			require.Equal(t, test.expectedMember, manifests[index].MemberName, name)
+		}
+	}
+}

@@ -23,6 +23,8 @@ type LogTail struct {
 	// CheckpointIndex is the index before the first entry. LastTerm and LastIndex are the position of the last entry, or
 	// of the checkpoint if the tail is empty.
 	CheckpointIndex, LastTerm, LastIndex uint64
+	// EarlierTermEnds maps each term before LastTerm, from that of the checkpoint on, to the index of its last entry.
+	EarlierTermEnds map[uint64]uint64
 
 	log *wal.Log
 }
@@ -42,9 +44,23 @@ func (t *LogTail) ExtendToEnd(log *wal.Log) error {
 		return ErrTailChanged
 	}
 	// As in alignLog, a checkpoint supersedes a log that ends before it or that has another entry at its index.
-	if err == nil && checkpointTerm == t.LastTerm && lastIndex > t.CheckpointIndex {
-		t.LastTerm, t.LastIndex, t.log = lastTerm, lastIndex, log
+	isContinued := err == nil && checkpointTerm == t.LastTerm && lastIndex > t.CheckpointIndex
+	if !isContinued {
+		return nil
 	}
+	termEnds := map[uint64]uint64{}
+	for index := t.CheckpointIndex; index <= lastIndex; index++ {
+		term, err := log.Term(index)
+		if err != nil {
+			return ErrTailChanged
+		}
+		termEnds[term] = index
+	}
+	if termEnds[lastTerm] != lastIndex {
+		return ErrTailChanged
+	}
+	delete(termEnds, lastTerm)
+	t.LastTerm, t.LastIndex, t.EarlierTermEnds, t.log = lastTerm, lastIndex, termEnds, log
 	return nil
 }
 

@@ -92,3 +92,12 @@ func FuzzDecodeTailChunk(f *testing.F) {
 		require.Equal(t, expectedIndex, decoder.GetIndex())
 	})
 }
+
+func TestTailListsEndsOfEarlierTerms(t *testing.T) {
+	log := openTailLog(t)
+	require.NoError(t, log.Append(nil, []*raftpb.Entry{newCommandEntry(4, 7, 1), newCommandEntry(4, 8, 1), newCommandEntry(5, 9, 1)}))
+	tail, err := NewEmptyTail(State{Term: 2, Index: 6}.encode())
+	require.NoError(t, err)
+	require.NoError(t, tail.ExtendToEnd(log))
+	require.Equal(t, map[uint64]uint64{2: 6, 4: 8}, tail.EarlierTermEnds)
+}

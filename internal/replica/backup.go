@@ -49,7 +49,7 @@ func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer) error {
 		StoreState: metadata.StoreState, LastTerm: tail.LastTerm, LastIndex: tail.LastIndex, LogEntryCount: tail.LastIndex - tail.CheckpointIndex,
 	}
 	if isRescue {
-		manifest.FormatVersion = backup.RescueFormat
+		manifest.FormatVersion, manifest.EarlierTermEnds = backup.RescueFormat, tail.EarlierTermEnds
 	}
 	return backup.Write(writer, manifest, tail.ReadChunks, snapshot)
 }
