@@ -6,6 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 )
 
@@ -22,6 +25,7 @@ type task interface {
 type dispatcher struct {
 	// wakeups has room for an element for each worker.
 	wakeups chan struct{}
+	polls   prometheus.Counter
 
 	mutex sync.Mutex // Guards the fields below, and the scheduling state of each liveStream.
 	// The tasks from nextIndex on have not started.
@@ -34,8 +38,11 @@ type dispatcher struct {
 	resumeTimer   *time.Timer
 }
 
-func startDispatcher() *dispatcher {
+func startDispatcher(registerer prometheus.Registerer) *dispatcher {
 	d := &dispatcher{wakeups: make(chan struct{}, runtime.GOMAXPROCS(0))}
+	d.polls = promauto.With(registerer).NewCounter(prometheus.CounterOpts{
+		Name: "revstore_watch_dispatched_polls_total", Help: "Times that a stream's events were sent without waking its goroutine.",
+	})
 	d.resumeTimer = time.AfterFunc(0, d.resumeStreams)
 	for range cap(d.wakeups) {
 		go d.runWorker()

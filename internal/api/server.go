@@ -110,7 +110,7 @@ func NewServer(config Config) *Server {
 		Registerer:        config.Registry,
 	})
 
-	dispatcher := startDispatcher()
+	dispatcher := startDispatcher(config.Registry)
 	watches := &watchServer{config: config, dispatcher: dispatcher}
 	keys := &kvServer{service: base}
 	keys.registerService(server)
