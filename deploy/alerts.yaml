@@ -68,11 +68,11 @@ groups:
         annotations:
           summary: "The p99 of log syncs on {{ $labels.instance }} is over 50 ms."
       - alert: RevstoreDiskFilling
-        expr: predict_linear(revstore_disk_free_bytes[15m], 3600) < 0 or revstore_disk_free_bytes < 2^30
+        expr: predict_linear(revstore_disk_free_bytes[15m], 3600) < revstore_disk_reserve_bytes or revstore_disk_free_bytes < revstore_disk_reserve_bytes + 2^30
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The disk of {{ $labels.instance }} has under 1 GiB free, or will be full within an hour."
+          summary: "The disk of {{ $labels.instance }} has under 1 GiB free beyond its reserve, or will be full within an hour."
       - alert: RevstoreQuotaNearlyReached
         expr: etcd_mvcc_db_total_size_in_bytes{job=~".*revstore.*"} / (etcd_server_quota_backend_bytes > 0) > 0.85
         for: 5m

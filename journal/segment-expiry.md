@@ -74,6 +74,29 @@ paced runs. No gain in the p99 was shown: both variants have one stall of 25 to 
 [background-io.md](background-io.md) traces such stalls to the removal of files, and describes how a purge differs.
 In the later steps of the second row, both had a p99 of 8 to 13 ms.
 
+## Starvation by index files
+
+An index file always went first, and was due after a quarter as many records as there are live keys. Under create and delete
+churn there are no live keys, while the file holds a window of tombstones. So one index file followed the other and nothing
+expired: 2,353 MiB of log files where a window is 561 MiB.
+
+| Change | Its test in the engine, before and after both changes |
+|---|---|
+| The threshold counts the entries of the last file, tombstones included | Ten times the churn took 94 times as many index writes. Now it takes under 20 times |
+| Pending jobs get as many steps as the last index file took | With retention 0, expiry itself needs an index file per checkpoint, so no threshold helps. 91 files' worth of log remained; now fewer than 10 |
+
+Giving expiry strict priority was not built: a lasting backlog would then make a restart replay without bound. One member at
+70,000 records/s with a window of 40 s now stays between 574 and 658 MiB.
+
+## Small files
+
+Each advance of the base revision into the active file sealed it, so a client that compacted after each put made one file per
+put. Each expired in its own job, whose manifest lists all the others. Now only a purge seals a file below 1 MiB, and files that
+together fit 16 MiB expire in one job. After 154,704 compactions in 180 s the directory had 4 files. A backlog of 500 files took
+1,164 manifests, and now takes fewer than 10. A minimum age instead of a size would not have released an idle store either.
+
+[disk-reserve.md](disk-reserve.md) describes expiry on a full disk.
+
 ## Mistakes that tests found
 
 - Views outlive `Close`, and the next `Open` truncates the log file in which the checkpoint ends. A view that had mapped that file

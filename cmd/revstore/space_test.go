@@ -176,3 +176,29 @@ func TestClientsWriteAroundOneFullDisk(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+// No alarm protects a minority, so the log fills this member's disk, and the purge is behind entries that do not fit.
+func TestMemberWithSmallerDiskRecoversAfterPurge(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterOnSmallDisks(t, 3)
+	small, healthy := cluster.members[0], cluster.members[1]
+	cluster.moveLeader(healthy)
+	fillDisk(t, small, 4<<20)
+	operator := client.Wrap(cluster.newClient(healthy))
+	for range 12 {
+		require.NoError(t, putLargeValue(cluster.ctx, operator.Client, 1<<20))
+	}
+	waitUntilSucceeds(t, func() error {
+		freeBytes, err := vfs.OS{}.GetFreeBytes(fmt.Sprintf("/proc/%d/root%s", small.GetPID(), small.DataDirectory))
+		if freeBytes > 0 {
+			return fmt.Errorf("%d bytes are free", freeBytes)
+		}
+		return err
+	})
+	_, err := operator.Delete(cluster.ctx, "/large/", clientv3.WithPrefix())
+	require.NoError(t, err)
+	_, err = operator.Purge(cluster.ctx, 0)
+	require.NoError(t, err)
+	cluster.writeKeys(small, 3)
+	cluster.requireAcknowledgedWrites()
+}

@@ -10,11 +10,12 @@ import (
 )
 
 const (
-	// On a small disk, the margin is this fraction of the usable space.
+	// On a small disk, the margin and the Raft log get these fractions of the usable space.
 	marginDivisor = 8
-	// The put limit leaves this fraction of the margin to the Raft log.
-	logMarginDivisor = 4
-	// A charged byte can take space in the storage and in the Raft log.
+	logDivisor    = 2
+	// The put limit leaves this fraction of the margin free.
+	unusedMarginDivisor = 4
+	// A charged byte can add to the storage and to the reserve.
 	diskBytesPerChargedByte = 2
 	// putLimitTimeout is the time for which a rejected command waits for a higher put limit.
 	putLimitTimeout = 4 * reportInterval
@@ -37,9 +38,11 @@ func (r *Replica) measureSpace(previous spaceReport) spaceReport {
 	if err != nil {
 		return previous
 	}
-	spareBytes, quotaBytes := freeBytes-stats.ReserveBytes, r.GetStore().GetPolicy().QuotaBytes
-	marginBytes := min(storage.MarginBytes, (freeBytes+stats.DiskBytes+r.log.GetDiskBytes())/marginDivisor)
-	limitBytes := chargedBytes + max(1, (spareBytes-marginBytes/logMarginDivisor)/diskBytesPerChargedByte)
+	logBytes, quotaBytes := r.log.GetDiskBytes(), r.GetStore().GetPolicy().QuotaBytes
+	usableBytes := freeBytes + stats.DiskBytes + logBytes
+	spareBytes := freeBytes - stats.ReserveBytes - max(0, min(storage.MaxLogBytes, usableBytes/logDivisor)-logBytes)
+	marginBytes := min(storage.MarginBytes, usableBytes/marginDivisor)
+	limitBytes := chargedBytes + max(1, (spareBytes-marginBytes/unusedMarginDivisor)/diskBytesPerChargedByte)
 	if previous.IsFull {
 		marginBytes += marginBytes / 2
 		quotaBytes -= quotaBytes / 20

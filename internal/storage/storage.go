@@ -14,8 +14,13 @@ import (
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
-// MarginBytes is the free space beyond Stats.ReserveBytes below which a disk counts as full.
-const MarginBytes = 256 << 20
+// A disk counts as full with less free space than Stats.ReserveBytes, MarginBytes, and the difference between
+// MaxLogBytes and the size of the Raft log.
+const (
+	MarginBytes = 256 << 20
+	// MaxLogBytes covers the retained entries, those of the next checkpoint, and preallocated files.
+	MaxLogBytes = 448 << 20
+)
 
 var (
 	// ErrCorrupt reports that persisted data is missing or fails its checksum.

@@ -30,7 +30,7 @@ var reclaimSlots = make(chan struct{}, maxReclaimCount)
 type inodeID struct{ device, number uint64 }
 
 // mappedFile is a file with mappings, which outlive its handles. A write lease cannot replace this record, because
-// overlayfs grants one despite a mapping.
+// on a stacked file system such as overlayfs, a mapping holds only the underlying file.
 type mappedFile struct {
 	mappingCount int
 	// reclaim is set once the file is removed.

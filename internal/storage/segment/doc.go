@@ -20,6 +20,11 @@
 // without locks. Engine.mutex is held only to exchange pointers, never during I/O. Reads of many records use several
 // goroutines, but only on a file system with memory mappings, so that a simulated one sees a fixed order of calls.
 //
+// # Space
+//
+// Stats.ReserveBytes bounds what deletions and background jobs write. A job is sized for the free space, and ends
+// without an error before it would fill the disk. A mapped file holds no descriptor.
+//
 // # Durability
 //
 // The manifest is the only mutable file and is replaced atomically. Everything it names was synced before, and Open

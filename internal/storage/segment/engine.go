@@ -23,13 +23,16 @@ type Options struct {
 	MinReplayCount int64
 	// Memory sizes the caches and buffers. It does not affect the files.
 	Memory membudget.Budget
-	// MarginBytes is the free space beyond the reserve that jobs avoid using, because the disk would count as full.
+	// MarginBytes is the free space beyond the reserve that jobs avoid using, because the disk could count as full.
 	MarginBytes int64
 }
 
 // NewOptions returns the options of a member.
 func NewOptions(memory membudget.Budget) Options {
-	return Options{FileBytes: 16 << 20, StepBytes: 256 << 10, MinReplayCount: 100_000, Memory: memory, MarginBytes: storage.MarginBytes}
+	return Options{
+		FileBytes: 16 << 20, StepBytes: 256 << 10, MinReplayCount: 100_000, Memory: memory,
+		MarginBytes: storage.MarginBytes + storage.MaxLogBytes,
+	}
 }
 
 // Open is the storage.OpenFunc with the options of a member that has ample memory.

@@ -69,10 +69,11 @@ func (j *job) writeIndexFile() error {
 	})
 }
 
-// loadIndex returns the tree in the index file, with the later records applied. It sets info.blockOffsets.
-func (r *reader) loadIndex(info *indexFileInfo) (*index.Tree, error) {
+// loadIndex returns the tree in the index file, with the later records applied. It sets info.blockOffsets, and
+// accounts for the keys.
+func (e *Engine) loadIndex(info *indexFileInfo) (*index.Tree, error) {
 	var builder index.Loader
-	file := r.files.indexFile
+	file := e.files.indexFile
 	for offset := int64(0); file != nil && offset < file.sizeBytes.Load(); {
 		body, frameBytes, err := file.readFrameBody(offset, uint32(offset))
 		if err == nil {
@@ -84,7 +85,7 @@ func (r *reader) loadIndex(info *indexFileInfo) (*index.Tree, error) {
 		info.blockOffsets = append(info.blockOffsets, offset)
 		offset += int64(frameBytes)
 	}
-	err := r.files.scanRecords(info.Log.End, r.log.End, func(current *record.Record) bool {
+	err := e.files.scanRecords(info.Log.End, e.log.End, func(current *record.Record) bool {
 		if current.Kind != record.EmptyRevision {
 			builder.AddRecord(current)
 		}
@@ -93,9 +94,21 @@ func (r *reader) loadIndex(info *indexFileInfo) (*index.Tree, error) {
 	if err != nil {
 		return nil, err
 	}
-	partCount := builder.GetPartCount()
-	if err := runWorkers(r.countWorkers(partCount*minTasksPerWorker), partCount, builder.MergePart); err != nil {
+	parts := make([]loadedKeys, builder.GetPartCount())
+	err = runWorkers(e.countWorkers(len(parts)*minTasksPerWorker), len(parts), func(position int) error {
+		err := builder.MergePart(position)
+		var part loadedKeys
+		builder.ScanPart(position, func(keyBytes int, head index.Head) { part.addKey(keyBytes, head, info.Log.Header.Revision) })
+		parts[position] = part
+		return err
+	})
+	if err != nil {
 		return nil, err
+	}
+	for _, part := range parts {
+		e.usage.tombstoneBytes += part.usage.tombstoneBytes
+		e.usage.createdBytes += part.usage.createdBytes
+		e.maintenance.indexedKeyCount += part.indexedCount
 	}
 	return builder.BuildTree()
 }

@@ -164,7 +164,6 @@ func (e *Engine) rebuildIndex() (err error) {
 		return err
 	}
 	keys := e.tree.Freeze()
-	e.usage, e.maintenance.indexedKeyCount = measureKeys(keys, e.persisted)
 	e.keys, e.publishedKeys, e.publishedLog, e.publishedUsage = keys, keys, e.log, e.usage
 	e.maintenance.checkpointKeys = &checkpointKeys{Snapshot: keys, usage: e.usage}
 	return nil

@@ -15,6 +15,8 @@ const (
 	indexOverheadBytes     = 20
 	// A job leaves this fraction of Options.FileBytes free, for the log and for other users of the disk.
 	minFreeDivisor = 16
+	// Space is low if fewer than lowSpaceFileCount log files fit before the disk can count as full.
+	lowSpaceFileCount = 4
 )
 
 // errJobDoesNotFit ends a job before it fills the disk. The owner's file system would wait for space instead of
@@ -40,20 +42,22 @@ func (u *keyUsage) addRecord(kind record.Kind, keyBytes int) {
 	}
 }
 
-// measureKeys returns the usage of the index at the checkpoint of m, and the number of its keys that the index file has.
-func measureKeys(keys index.Snapshot, m *manifest) (usage keyUsage, indexedCount int64) {
-	keys.Scan(kv.Range{}, 0, func(key []byte, head index.Head) bool {
-		if head.IsLive {
-			usage.tombstoneBytes += int64(len(key) + tombstoneOverheadBytes)
-		}
-		if head.MembershipRevision > m.Index.Log.Header.Revision {
-			usage.createdBytes += int64(len(key) + indexOverheadBytes)
-		} else {
-			indexedCount++
-		}
-		return true
-	})
-	return usage, indexedCount
+// loadedKeys describes the keys that Open has loaded.
+type loadedKeys struct {
+	usage keyUsage
+	// indexedCount is the number of those that were not created or deleted after the index file.
+	indexedCount int64
+}
+
+func (k *loadedKeys) addKey(keyBytes int, head index.Head, indexRevision kv.Revision) {
+	if head.IsLive {
+		k.usage.tombstoneBytes += int64(keyBytes + tombstoneOverheadBytes)
+	}
+	if head.MembershipRevision > indexRevision {
+		k.usage.createdBytes += int64(keyBytes + indexOverheadBytes)
+	} else {
+		k.indexedCount++
+	}
 }
 
 // GetStats implements storage.Engine.
@@ -77,7 +81,7 @@ func (e *Engine) GetStats() storage.Stats {
 		replacedBytes += int64(len(dictionary.encoded))
 	}
 	// A job copies a file and expands some of its deltas, whose bases then remain as dead records.
-	jobBytes := largestBytes + min(dataBytes, int64(e.options.FileBytes)) + max(0, dataBytes*lowSpaceDeadPercent/100-deadBytes)
+	jobBytes := min(dataBytes, largestBytes+int64(e.options.FileBytes)) + max(0, dataBytes*lowSpaceDeadPercent/100-deadBytes)
 	return storage.Stats{
 		DiskBytes: dataBytes + replacedBytes,
 		// A new key takes space in the next index file, and in the one that replaces it.
@@ -89,7 +93,7 @@ func (e *Engine) GetStats() storage.Stats {
 // diskSpace is the state of the disk when a job is planned.
 type diskSpace struct {
 	freeBytes int64
-	// spareBytes is what can be written before the disk counts as full. It can be negative.
+	// spareBytes is what can be written before the disk can count as full. It can be negative.
 	spareBytes int64
 	// obsoleteBytes becomes free when views and snapshots are released.
 	obsoleteBytes int64
@@ -101,14 +105,16 @@ func (e *Engine) measureSpace() (diskSpace, error) {
 	return diskSpace{freeBytes: freeBytes, spareBytes: spareBytes, obsoleteBytes: e.obsoleteBytes.Load()}, err
 }
 
-// mustAwaitRelease reports whether the next job waits for the space of earlier inputs, because it would otherwise take
-// the reserve of deletions, or make the disk count as full.
+// mustAwaitRelease reports whether the next job waits for the space of earlier inputs, because successive jobs would
+// otherwise make the disk count as full, or take the reserve of deletions.
 func (s diskSpace) mustAwaitRelease(options Options) bool {
-	isAlmostFull := s.spareBytes < 2*int64(options.FileBytes) && s.spareBytes+s.obsoleteBytes >= 0
-	return s.obsoleteBytes > 0 && (isAlmostFull || s.spareBytes+options.MarginBytes < 0)
+	return s.isLow(options) && s.obsoleteBytes > lowSpaceFileCount*int64(options.FileBytes) ||
+		s.spareBytes+options.MarginBytes < 0 && s.obsoleteBytes > 0
 }
 
-func (s diskSpace) isLow(options Options) bool { return s.spareBytes < 4*int64(options.FileBytes) }
+func (s diskSpace) isLow(options Options) bool {
+	return s.spareBytes < lowSpaceFileCount*int64(options.FileBytes)
+}
 
 // getMaxGrowthBytes returns the size by which the outputs of a job may exceed its first input file.
 func (s diskSpace) getMaxGrowthBytes(options Options) int64 {

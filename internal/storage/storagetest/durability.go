@@ -172,6 +172,7 @@ func (m *machine) checkErasure(t *rapid.T) error {
 		}
 		for stepCount, hasMore := 0, true; hasMore && err == nil; stepCount++ {
 			require.Less(t, stepCount, maxMaintenanceSteps, "Maintain always reports more work")
+			require.NoError(t, m.engine.Publish()) // The writer holds replaced files until then.
 			hasMore, err = m.engine.Maintain()
 		}
 		if err != nil {
