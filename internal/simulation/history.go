@@ -52,6 +52,8 @@ type history struct {
 	unappliedRestoreCounts map[int64]int
 	// observedRevision is the highest revision that any client has been told.
 	observedRevision int64
+	// hasAlarmed reports that a member has applied a NOSPACE alarm.
+	hasAlarmed bool
 }
 
 // write is a client's attempt to store a value.
@@ -160,6 +162,24 @@ func (h *history) checkCompacted(revision int64) {
 	}
 }
 
+// checkCompactedWatch checks that the events of revision may have been discarded. After an alarm, they last only as
+// long as the state before them.
+func (h *history) checkCompactedWatch(revision int64) {
+	for _, m := range h.cluster.members {
+		if m.process != nil {
+			h.observeAlarms(m.process)
+		}
+	}
+	if h.hasAlarmed {
+		revision--
+	}
+	h.checkCompacted(revision)
+}
+
+func (h *history) observeAlarms(p *process) {
+	h.hasAlarmed = h.hasAlarmed || len(p.replica.GetStore().GetAlarms()) > 0
+}
+
 // observedEngine reports each revision that a member applies.
 type observedEngine struct {
 	storage.Engine
@@ -182,6 +202,7 @@ func (e *observedEngine) Append(event *kv.Event) error {
 // Publish also gives applying a duration, during which the member receives messages and writes its log.
 func (e *observedEngine) Publish() error {
 	m := e.process.member
+	m.cluster.history.observeAlarms(e.process)
 	for _, applied := range e.changes {
 		// At version 1, history ages from the proposal.
 		if e.process.replica.GetStore().GetClusterVersion() >= mvcc.ClusterVersion2 {
