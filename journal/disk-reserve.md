@@ -79,10 +79,15 @@ while it had no successor. It now gets one at twice its normal size.
 The margin was then expected to cover the log. On 1 GiB of tmpfs, 24 clients that repeated refused puts of 1 MiB left 35 MiB free,
 less than the reserve. With the log's growth counted separately, they leave 149 MiB.
 
+## A minority with smaller disks
+
+The alarm and the limit protect only a majority, so other members fill their disks. We expected a purge to make them fetch a
+snapshot. The test failed in its second run: probably the member's preallocated log had held every entry, so it needed none, while its
+storage waited to write what the purge had discarded. A member that has waited for 5 s now drops its storage, if a majority is
+running, is at least as current, and has storage that fits.
+
 ## Limits
 
-- The alarm and the limit protect a majority. A minority with smaller disks fills them. It recovers when a purge frees its log or
-  makes it fetch a snapshot.
 - A user quota that `statfs` does not report is noticed only when a write fails.
 - A purge encodes values against a new dictionary, and the reserve assumes that they do not grow much.
 - The limit bounds bytes, not time. 200 clients with transactions of 128 `ignore_value` puts on 1 MiB values queued over a minute

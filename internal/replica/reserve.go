@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
@@ -19,6 +20,8 @@ const (
 	diskBytesPerChargedByte = 2
 	// putLimitTimeout is the time for which a rejected command waits for a higher put limit.
 	putLimitTimeout = 4 * reportInterval
+	// stallTimeout is the time for which a write waits for space before the storage may be replaced.
+	stallTimeout = 5 * time.Second
 )
 
 // spaceReport is the part of a memberReport that concerns the disk.
@@ -28,6 +31,8 @@ type spaceReport struct {
 	// PutLimitBytes is the highest put limit that leaves this member's reserve intact. It is absolute, so it holds
 	// however far this member's apply step lags.
 	PutLimitBytes int64 `json:"putLimitBytes,omitempty"`
+	// RequiredBytes is the size of the storage with its reserve.
+	RequiredBytes int64 `json:"requiredBytes,omitempty"`
 }
 
 // measureSpace has hysteresis, so that the alarm does not flap.
@@ -50,6 +55,7 @@ func (r *Replica) measureSpace(previous spaceReport) spaceReport {
 	return spaceReport{
 		IsFull:        r.fileSystem.isWaiting() || spareBytes < marginBytes || quotaBytes > 0 && stats.DiskBytes > quotaBytes,
 		PutLimitBytes: limitBytes,
+		RequiredBytes: stats.DiskBytes + stats.ReserveBytes,
 	}
 }
 
@@ -96,4 +102,36 @@ func (r *Replica) awaitPutLimit(ctx context.Context, previousBytes int64) (isRai
 		}
 	}
 	return true
+}
+
+// stallStart is the last observation at which no write waited for space.
+type stallStart struct {
+	time         time.Duration
+	appliedIndex uint64
+}
+
+// replaceStalledStorage makes this member fetch a snapshot if it waits for space while a majority has newer storage that
+// is smaller. No alarm protects a minority, and it would have to write its backlog before it could expire or purge.
+func (r *Replica) replaceStalledStorage(view clusterView) {
+	start := &r.supervisor.stallStart
+	if !r.fileSystem.isWaiting() || start.time == 0 {
+		*start = stallStart{time: view.now, appliedIndex: view.AppliedIndex}
+	}
+	if view.now-start.time >= stallTimeout && view.hasSmallerMajority(r.machine.getStats().DiskBytes, start.appliedIndex) {
+		r.node.Stop(consensus.ErrStateBlocksSnapshot)
+	}
+}
+
+// hasSmallerMajority reports whether a majority of the voters is not full, has applied minIndex, and has storage that
+// fits availableBytes with a margin.
+func (v clusterView) hasSmallerMajority(availableBytes int64, minIndex uint64) bool {
+	smallerCount := 0
+	for _, id := range v.voterIDs {
+		report, isCurrent := v.getCurrentReport(id)
+		if isCurrent && !report.isDisconnected && !report.IsFull && report.AppliedIndex >= minIndex &&
+			report.RequiredBytes > 0 && report.RequiredBytes < availableBytes-availableBytes/marginDivisor {
+			smallerCount++
+		}
+	}
+	return smallerCount >= v.getMajority()
 }

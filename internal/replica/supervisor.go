@@ -43,6 +43,7 @@ type supervisor struct {
 	// Only Tick uses the remaining fields.
 	nextReportTime      time.Duration
 	isQuarantineRemoved bool
+	stallStart          stallStart
 	loggedVersion       mvcc.ClusterVersion
 	// versionDeadline ends the wait for a higher cluster version. It is zero until this member knows a leader.
 	versionDeadline time.Duration
@@ -71,6 +72,7 @@ func (r *Replica) Tick() {
 	r.erasePurgedData()
 	r.updateClusterVersion(view)
 	r.updatePutLimit(view)
+	r.replaceStalledStorage(view)
 	if isReportDue && view.LeaderID == r.config.MemberID && !state.isNoticePending.Load() {
 		r.proposeCommitNotice()
 	}

@@ -46,6 +46,8 @@ type member struct {
 	isIsolated   atomic.Bool
 	// snapshotCount counts the snapshots that other members have started to fetch from this one.
 	snapshotCount atomic.Int64
+	// isFailureExpected leaves the check of the replica's failure to the test.
+	isFailureExpected atomic.Bool
 
 	replica     atomic.Pointer[replica.Replica]
 	hasStarted  bool
@@ -97,7 +99,8 @@ func (m *member) start() {
 	goroutines.Go(func() { _ = server.GRPC.Serve(listener) })
 	goroutines.Go(func() { m.deliverMessages(ctx, opened) })
 	goroutines.Go(func() {
-		if err := opened.Run(ctx); m.replica.Load() == opened {
+		err := opened.Run(ctx)
+		if m.replica.Load() == opened && !m.isFailureExpected.Load() {
 			assert.NoError(c.t, err, "member %d failed", m.id)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
 )
 
 const smallDiskBytes = 16 << 20
@@ -35,7 +38,7 @@ func (m *member) limitDisk(freeBytes int64) {
 	})
 }
 
-// commitUntilFull commits the results of buildOperations until a transaction is refused for lack of space.
+// commitUntilFull commits the results of buildOperation until a transaction is refused for lack of space.
 func (m *member) commitUntilFull(operationCount int, buildOperation func(index int) clientv3.Op) {
 	var err error
 	for err == nil {
@@ -130,4 +133,24 @@ func TestCompressibleWritesBeyondPutLimitSucceed(t *testing.T) {
 	for range 2 * smallDiskBytes >> 20 {
 		m.putValue("key", strings.Repeat("v", 1<<20))
 	}
+}
+
+func TestStalledStorageIsDroppedOnlyForSmallerOne(t *testing.T) {
+	c := startCluster(t, 3, time.Hour)
+	leader, follower := c.findLeader()
+	follower.isFailureExpected.Store(true)
+	node := follower.replica.Load().GetConsensus()
+	follower.disk.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationWrite && strings.HasSuffix(path, ".segment") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	leader.putValue("key", generateText(100<<10))
+	leader.putValue("key", "")
+	require.Never(t, func() bool { return node.GetFailure() != nil }, 6*time.Second, pollInterval)
+
+	leader.purgeHistory()
+	c.waitUntil("the follower stops", func() bool { return node.GetFailure() != nil })
+	require.ErrorIs(t, node.GetFailure(), consensus.ErrStateBlocksSnapshot)
 }
