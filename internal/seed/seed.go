@@ -44,35 +44,43 @@ func RestoreBackup(path, dataDirectory string, revision kv.Revision) (restored R
 		return restored, fmt.Errorf("revision is %d, expected a positive number of at most %d", revision, MaxRestoreRevision)
 	}
 	err = seedDirectory(dataDirectory, func(enginePath string) (string, error) {
-		description, err := backup.Extract(path, enginePath)
-		if err != nil {
-			return "", err
-		}
-		err = updateEngine(enginePath, func(engine storage.Engine) ([]byte, error) {
-			store, err := mvcc.Open(engine, description.StoreState, nil)
-			if err != nil {
-				return nil, err
-			}
-			defer store.Close()
-			if description.LogEntryCount > 0 {
-				err = replica.ReplayLog(store, engine.GetMetadata(), backup.NewLogReader(path, description.Checksum), description.LastIndex)
-				if err != nil {
-					return nil, err
-				}
-			}
+		description, err := ReadBackup(path, enginePath, func(engine storage.Engine, store *mvcc.Store) error {
 			restored = Restored{BackupRevision: engine.GetRevision(), Revision: revision, KeyCount: engine.GetStats().LiveKeyCount}
 			if revision == 0 {
 				restored.Revision = ChooseRestoreRevision(restored.BackupRevision, time.Now())
 			} else if minRevision := restored.BackupRevision + minRevisionJump; revision < minRevision {
-				return nil, fmt.Errorf("revision is %d, expected at least %d, because clients may have seen lower ones; "+
+				return fmt.Errorf("revision is %d, expected at least %d, because clients may have seen lower ones; "+
 					"it names the first revision of the new cluster, not a state to restore", revision, minRevision)
 			}
-			err = store.JumpRevision(restored.Revision)
-			return store.MarshalState(), err
+			return store.JumpRevision(restored.Revision)
 		})
 		return fmt.Sprintf("backup %.16x with --revision %d", description.Checksum, restored.Revision), err
 	})
 	return restored, err
+}
+
+// ReadBackup extracts the backup at path to enginePath, applies its log, and calls use. Afterwards enginePath holds a
+// checkpoint of the store.
+func ReadBackup(path, enginePath string, use func(storage.Engine, *mvcc.Store) error) (backup.Description, error) {
+	description, err := backup.Extract(path, enginePath)
+	if err != nil {
+		return description, err
+	}
+	return description, updateEngine(enginePath, func(engine storage.Engine) ([]byte, error) {
+		store, err := mvcc.Open(engine, description.StoreState, nil)
+		if err != nil {
+			return nil, err
+		}
+		defer store.Close()
+		if description.LogEntryCount > 0 {
+			err = replica.ReplayLog(store, engine.GetMetadata(), backup.NewLogReader(path, description.Checksum), description.LastIndex)
+			if err != nil {
+				return nil, err
+			}
+		}
+		err = use(engine, store)
+		return store.MarshalState(), err
+	})
 }
 
 // ImportEtcd prepares dataDirectory with the keys and leases of the etcd snapshot at path.

@@ -45,19 +45,20 @@ func TestImportAcceptsEtcdThatWasRestoredWithRevisionBump(t *testing.T) {
 	}
 }
 
-// runDocumentedCommands runs the shell code in one section of the migration guide, with the values of member.
-func runDocumentedCommands(t *testing.T, heading, directory string, member *localcluster.Member) (dataDirectory string) {
+// runDocumentedCommands runs the shell code of the migration guide's way back, with the values of member.
+func runDocumentedCommands(t *testing.T, sourceFlags string, member *localcluster.Member) (dataDirectory string) {
 	repository, err := filepath.Abs("../..")
 	require.NoError(t, err)
 	guide, err := os.ReadFile(filepath.Join(repository, "docs", "migration.md"))
 	require.NoError(t, err)
-	_, section, _ := strings.Cut(string(guide), "\n### "+heading+"\n")
+	_, section, _ := strings.Cut(string(guide), "\n## The way back\n")
 	section, _, _ = strings.Cut(section, "\n##")
 	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(section, -1)
 	require.NotEmpty(t, blocks)
-	dataDirectory = filepath.Join(t.TempDir(), "etcd")
-	placeholders := strings.NewReplacer("deploy/", repository+"/deploy/", "/var/lib/etcd-new", dataDirectory,
-		"REVSTORE", member.ClientURL, "NAME", member.Name, "LIST", member.Name+"="+member.PeerURL, "URL", member.PeerURL)
+	directory := t.TempDir()
+	dataDirectory = filepath.Join(directory, "etcd")
+	placeholders := strings.NewReplacer("revctl", clustertest.BuildProgram(t, "revctl"), "/var/lib/etcd-new", dataDirectory,
+		"--endpoints REVSTORE", sourceFlags, "NAME", member.Name, "LIST", member.Name+"="+member.PeerURL, "URL", member.PeerURL)
 	for _, block := range blocks {
 		command := exec.CommandContext(clustertest.NewContext(t), "sh", "-ec", placeholders.Replace(block[1]))
 		command.Dir = directory
@@ -67,61 +68,50 @@ func runDocumentedCommands(t *testing.T, heading, directory string, member *loca
 	return dataDirectory
 }
 
-func readValues(t *testing.T, client *clientv3.Client, options ...clientv3.OpOption) map[string]string {
-	response, err := client.Get(clustertest.NewContext(t), "", append(options, clientv3.WithPrefix())...)
-	require.NoError(t, err)
-	values := map[string]string{}
-	for _, version := range response.Kvs {
-		values[string(version.Key)] = string(version.Value)
-	}
-	return values
-}
-
 func TestDocumentedReturnToEtcdReusesNoRevision(t *testing.T) {
 	t.Parallel()
 	clustertest.FindTool(t, "etcdutl")
 	ctx, directory, etcdPath := clustertest.NewContext(t), t.TempDir(), clustertest.FindTool(t, "etcd")
-	etcd := clustertest.StartCluster(t, localcluster.Config{Binary: etcdPath})
-	client := clustertest.NewClient(t, etcd)
+	cluster := clustertest.StartCluster(t, localcluster.Config{})
+	client := clustertest.NewClient(t, cluster)
 	lease, _ := writeData(t, client)
-	cutOverValues := readValues(t, client)
-	saveWithEtcdctl(t, etcd, filepath.Join(directory, "etcd.db"))
-	cluster := clustertest.NewCluster(t, localcluster.Config{})
-	runRevctl(t, "import", filepath.Join(directory, "etcd.db"), "--data-dir", cluster.GetMembers()[0].DataDirectory)
+	backupKeys := readKeys(t, client, 0)
 	// The first restore raises the revision to the time in microseconds, and the second one above it.
-	for range 2 {
-		startMember(t, cluster)
-		runRevctl(t, "--endpoints", cluster.GetEndpoints()[0], "snapshot", "save", filepath.Join(directory, "backup"))
+	for _, name := range []string{"first", "second"} {
+		runRevctl(t, "--endpoints", cluster.GetEndpoints()[0], "snapshot", "save", filepath.Join(directory, name))
 		cluster = clustertest.NewCluster(t, localcluster.Config{})
-		runRevctl(t, "snapshot", "restore", filepath.Join(directory, "backup"), "--data-dir", cluster.GetMembers()[0].DataDirectory)
+		runRevctl(t, "snapshot", "restore", filepath.Join(directory, name), "--data-dir", cluster.GetMembers()[0].DataDirectory)
+		client = startMember(t, cluster)
 	}
 	member := cluster.GetMembers()[0]
-	client = startMember(t, cluster)
-	_, err := client.Txn(ctx).Then(clientv3.OpPut("/later", "value"), clientv3.OpDelete("/key/01")).Commit()
+	written, err := client.Txn(ctx).Then(clientv3.OpPut("/later", "value"), clientv3.OpDelete("/key/01")).Commit()
 	require.NoError(t, err)
-	currentValues := readValues(t, client)
-	event, err := client.Put(ctx, "/registry/events/default/a", "value", clientv3.WithLease(lease))
-	require.NoError(t, err)
-	seenRevision := event.Header.Revision
+	seenRevision := written.Header.Revision
 
 	// etcd takes over the addresses of revstore.
-	checkEtcd := func(heading string, expectedValues map[string]string, minModRevision int64) {
-		dataDirectory := runDocumentedCommands(t, heading, directory, member)
+	checkEtcd := func(sourceFlags string, expectedKeys []string) {
+		dataDirectory := runDocumentedCommands(t, sourceFlags, member)
 		require.NoError(t, member.Stop())
 		process := exec.CommandContext(ctx, etcdPath, append(member.GetFlags(), "--data-dir", dataDirectory)...)
 		require.NoError(t, process.Start())
 		client := clustertest.NewClient(t, cluster)
-		require.Equal(t, expectedValues, readValues(t, client))
-		require.Equal(t, expectedValues, readValues(t, client, clientv3.WithMinModRev(minModRevision)))
-		require.Greater(t, getMemberRevision(t, cluster, member), seenRevision)
+		require.Equal(t, expectedKeys, readKeys(t, client, 0))
+		revision := getMemberRevision(t, cluster, member)
+		require.Greater(t, revision, seenRevision)
 		resumed := <-client.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(seenRevision+1))
 		require.ErrorContains(t, resumed.Err(), "compacted")
+		requireLeaseRevocation(t, client, revision, lease)
+		_, err := client.Compact(ctx, revision+1, clientv3.WithCompactPhysical())
+		require.NoError(t, err)
+		require.Equal(t, expectedKeys[0], readKeys(t, client, 0)[0])
 		require.NoError(t, process.Process.Kill())
 		require.Error(t, process.Wait())
 	}
-	checkEtcd("With the current data", currentValues, seenRevision+1)
-	checkEtcd("With the data of the cut-over", cutOverValues, 0)
+	checkEtcd("--endpoints "+member.ClientURL, readKeys(t, client, 0))
+	checkEtcd("--from-backup "+filepath.Join(directory, "first"), backupKeys)
 
-	currentValues["/registry/events/default/a"] = "value"
-	require.Equal(t, currentValues, readValues(t, startMember(t, cluster)), "the procedure changed the keys of revstore")
+	requireRevctlError(t, "does not exist", "export", filepath.Join(directory, "second"), "--from-backup", filepath.Join(directory, "first"))
+	emptyDirectory := t.TempDir()
+	requireRevctlError(t, "no such file", "export", filepath.Join(emptyDirectory, "etcd.db"), "--from-backup", filepath.Join(directory, "third"))
+	require.NoError(t, os.Remove(emptyDirectory), "a failed export left files")
 }

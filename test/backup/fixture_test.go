@@ -100,7 +100,12 @@ func requireContinuation(t *testing.T, client *clientv3.Client, revision int64, 
 	ctx := clustertest.NewContext(t)
 	refused := <-client.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(revision))
 	require.ErrorContains(t, refused.Err(), "compacted")
+	requireLeaseRevocation(t, client, revision, lease)
+}
 
+// requireLeaseRevocation checks that lease has its TTL and keys, and that their deletion follows revision.
+func requireLeaseRevocation(t *testing.T, client *clientv3.Client, revision int64, lease clientv3.LeaseID) {
+	ctx := clustertest.NewContext(t)
 	status, err := client.TimeToLive(ctx, lease, clientv3.WithAttachedKeys())
 	require.NoError(t, err)
 	require.EqualValues(t, leaseTTLSeconds, status.GrantedTTL)
