@@ -53,9 +53,13 @@ func (c *Cache) ApplyResponse(response *deltapb.SubscribeResponse) error {
 	return nil
 }
 
-func (c *Cache) applyEvents(events [][]byte, completeRevision kv.Revision) error {
-	for _, encoded := range events {
-		err := c.applyEvent(encoded, completeRevision)
+func (c *Cache) applyEvents(encodedEvents [][]byte, completeRevision kv.Revision) error {
+	events, err := c.mirrors.Load().parseEvents(encodedEvents)
+	if err != nil {
+		return err
+	}
+	for index, received := range events {
+		err := c.applyEvent(received, len(encodedEvents[index]), completeRevision)
 		if err != nil {
 			return err
 		}
@@ -77,11 +81,7 @@ func (c *Cache) adoptState(state *deltapb.ServerState) {
 	}
 }
 
-func (c *Cache) applyEvent(encoded []byte, completeRevision kv.Revision) error {
-	received, err := wire.ParseDeltaEvent(encoded)
-	if err != nil {
-		return err
-	}
+func (c *Cache) applyEvent(received *wire.DeltaEvent, encodedBytes int, completeRevision kv.Revision) (err error) {
 	switch revision := kv.Revision(received.ModRevision); {
 	case revision <= c.revision && !c.isContiguous:
 		return nil // The server is behind the one that reported the compaction.
@@ -99,10 +99,10 @@ func (c *Cache) applyEvent(encoded []byte, completeRevision kv.Revision) error {
 	var event kv.Event
 	holder := c.mirrors.Load().findMirror(received.Key)
 	if holder == nil {
-		c.metrics.unheldEvents.addEvent(encoded)
+		c.metrics.unheldEvents.addEvent(encodedBytes)
 		event, err = received.BuildEvent(nil)
 	} else {
-		c.metrics.heldEvents.addEvent(encoded)
+		c.metrics.heldEvents.addEvent(encodedBytes)
 		if holder.engine.GetRevision() <= c.revision {
 			c.changedMirrors = append(c.changedMirrors, holder)
 		}
@@ -110,7 +110,7 @@ func (c *Cache) applyEvent(encoded []byte, completeRevision kv.Revision) error {
 	}
 	if err == nil {
 		c.follower.AddEvent(&event)
-		c.extendTail(received, len(encoded))
+		c.extendTail(received, encodedBytes)
 	}
 	return err
 }

@@ -139,12 +139,9 @@ func (l *Load) openEngine(keyCount int64) error {
 
 func (l *Load) copyKeys(ctx context.Context, request *pb.RangeRequest) error {
 	_, err := l.cache.config.Source.ScanRange(ctx, request, func(versions []*mvccpb.KeyValue) error {
-		for _, version := range versions {
-			l.keyBytes.Add(int64(len(version.Key)))
-			err := l.engine.LoadVersion(wire.ConvertKeyValue(version))
-			if err != nil {
-				return err
-			}
+		err := l.loadVersions(versions)
+		if err != nil {
+			return err
 		}
 		return l.finishStep()
 	})

@@ -15,9 +15,9 @@ type metrics struct {
 
 type eventMetrics struct{ eventCount, sizeBytes prometheus.Counter }
 
-func (m eventMetrics) addEvent(encoded []byte) {
+func (m eventMetrics) addEvent(encodedBytes int) {
 	m.eventCount.Inc()
-	m.sizeBytes.Add(float64(len(encoded)))
+	m.sizeBytes.Add(float64(encodedBytes))
 }
 
 func (c *Cache) registerMetrics() {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -55,9 +56,16 @@ func (s *Session) scanRange(ctx context.Context, remaining *pb.RangeRequest, vis
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := pb.NewKVClient(s.connection).RangeStream(ctx, remaining)
+	var nextChunk func() (*pb.RangeStreamResponse, error)
+	if err == nil {
+		nextChunk = startReceive(stream)
+	}
 	for err == nil {
 		var chunk *pb.RangeStreamResponse
-		chunk, err = stream.Recv()
+		chunk, err = nextChunk()
+		if err == nil {
+			nextChunk = startReceive(stream)
+		}
 		versions := chunk.GetRangeResponse().GetKvs()
 		if len(versions) == 0 {
 			continue
@@ -76,4 +84,11 @@ func (s *Session) scanRange(ctx context.Context, remaining *pb.RangeRequest, vis
 		return nil
 	}
 	return err
+}
+
+// startReceive inflates and decodes the next chunk while the caller works on the last.
+func startReceive(stream pb.KV_RangeStreamClient) (waitForChunk func() (*pb.RangeStreamResponse, error)) {
+	waitForChunk = sync.OnceValues(stream.Recv)
+	go waitForChunk() //nolint:errcheck // The caller gets the same result.
+	return waitForChunk
 }

@@ -80,7 +80,11 @@ func setFullValue(message *deltapb.Event, value []byte) {
 }
 
 // DeltaEvent is a received deltapb.Event.
-type DeltaEvent struct{ deltapb.Event }
+type DeltaEvent struct {
+	deltapb.Event
+	// prepared is the result of PrepareEvent, or nil.
+	prepared *kv.Event
+}
 
 // ParseDeltaEvent decodes the fields of an event. Nothing refers to encoded.
 func ParseDeltaEvent(encoded []byte) (*DeltaEvent, error) {
@@ -95,10 +99,29 @@ func ParseDeltaEvent(encoded []byte) (*DeltaEvent, error) {
 	return event, nil
 }
 
+// PrepareEvent does the work of the next BuildEvent in advance, if that receives the same version. It returns the zero
+// value if the event does not continue held, as when its key has an earlier event that is not applied yet.
+func (e *DeltaEvent) PrepareEvent(held *kv.KeyValue) kv.Event {
+	if !e.followsVersion(held) {
+		return kv.Event{}
+	}
+	event, err := e.BuildEvent(held)
+	if err == nil {
+		e.prepared = &event
+	}
+	return event
+}
+
 // BuildEvent rebuilds the values. held is the key's version before the event, the zero value if it had none, or nil
 // if the key is not held. It fails with ErrWrongBase unless the event continues held.
 func (e *DeltaEvent) BuildEvent(held *kv.KeyValue) (event kv.Event, err error) {
+	prepared := e.prepared
+	if prepared != nil {
+		e.prepared = nil
+	}
 	switch {
+	case held != nil && prepared != nil && prepared.Previous.ModRevision == held.ModRevision:
+		return *prepared, nil
 	case held != nil && !e.followsVersion(held):
 		err = ErrWrongBase
 	case held != nil:
