@@ -1,0 +1,88 @@
+# The delta stream and the proxy
+
+## Problem
+
+On one host the store held 40,000 writes/s. With five 8-core members and 300 client machines it held 8,000: at 12,000 the write
+p99 was 39 ms and the delivery p99 2.6 s, while a member used a fifth of its cores. A write is about 300 bytes in the log and
+27 KB to its ten watchers. Learners on the clients' own machines, which receive only the log, held 32,000/s. So the bytes were the cause.
+
+## Where the previous version lives
+
+A delta is useless without its base, so something near the client must hold every watched value.
+
+| Option | Bytes per event of the storm | Objection |
+|---|--:|---|
+| Plain etcd responses | 2,776 | The problem |
+| Compressed blocks, no base | 576 to 988 | Three to five times, and only for the Go client |
+| A cache of the values seen since the stream began | At best half of plain | Half of the writes go to uniformly chosen keys, which such a cache meets for the first time. Not built |
+| A learner beside each client | The whole log, whatever it watches | Each is a member, takes its log from the leader and stores everything |
+| **A proxy that loads the watched ranges** | **148** | Chosen. It costs a warm-up, and a process per client |
+
+## One stream, one hub
+
+The first sketch gave each range its own subscription, store and hub, and passed a new watch straight through until its range was
+loaded. Two things made that hard. A watcher had to be handed from the upstream stream to the local hub without a gap or a repeat.
+And a progress response covers all watchers of a client's stream, whose ranges would be at different revisions: the lowest can be
+below an event that was already delivered, and clientv3 then receives that event again after a reconnect.
+
+So the proxy has one subscription with one cursor for all ranges, and one hub. Whether a range is held changes only the encoding of
+its events. A copy can appear or vanish at any time, and no watcher notices. The hub reads past events through the storage
+interface, behind which are the local copy or `ReadEvents` upstream. `watch`, `mvcc`'s range reads and the handlers of `api` run unchanged.
+
+The price is a round trip for each watch creation, until the server has confirmed the new selection, and that one slow range delays the others.
+
+Each range has its own engine, because an engine's log is in revision order and a range that is loaded later has older revisions.
+One engine for the hull of all ranges would make a controller of two distant resources hold everything between them.
+
+## Loading in key order
+
+A list arrives in key order, and the engine appends in revision order.
+
+| Option | Cost |
+|---|---|
+| Sort in the proxy | A spool of the raw values, 4 GB for everything |
+| List in bands of revisions | One scan of the member's index for each band |
+| **Let the engine take its base state in any order** | Ten lines. The log is searched only for revisions above the base, for which it is still ordered |
+
+## The checksum of a stored delta
+
+A current event carries a checksum of its result. A stored record has only a checksum of its own bytes, and computing the other
+means rebuilding the value, which is what catch-up should avoid. Storing it would change the file format and add 4 bytes to each
+record. Instead the subscriber checks that the event continues its version and creation revision, both sides' records are
+checksummed, and the key's next current event checks the value.
+
+## Failure detection
+
+gRPC's keepalive cannot be shorter than 10 s. A timeout on heartbeats would misfire during a warm-up: with 300 proxies on one
+200 MB/s link, a heartbeat waits 1.5 s behind a flow control window of list data. So the timeout is on bytes: a connection that
+receives nothing for a second is closed. Streams continue 0.97 to 0.99 s after their member is paused.
+
+Writes that were sent in that second fail with an unknown outcome. Repeating them needs deduplication in the state machine, which
+[was rejected](proposals.md) for its eviction problem. A graceful stop loses none: the member answers what it has started, and
+ends the stream with a status that means that the rest was not executed.
+
+## The first run on machines, and the next bottleneck
+
+Five 8-core members, 100 client machines with a proxy each, 2 million objects, one verified run of 10 s steps:
+
+| Writes/s | MB/s from members | Write p99, ms | Delivery p99, ms | Cores of a proxy for everything |
+|--:|--:|--:|--:|--:|
+| 8,000 | 12 | 25 | 25 | 0.7 |
+| 24,000 | 35 | 42 | 41 | 1.1 |
+| 40,000 | 58 | 50 | 74 | 1.3 |
+| 60,000 | 77 | 88 | 2,608 | 1.6 |
+
+The network was no longer the limit. The five proxies for everything were, and they took 110 s to load. Both were serial: 42% of the
+profile loaded the previous value, and a load encoded each value on the goroutine that also inflated the list. The member's
+parallel prefetch now does both. One member and a proxy on 4 cores of a busy host, 200,000 objects, two alternating runs:
+
+| | Load, s | Median delivery at 60,000/s offered, ms |
+|---|---|---|
+| Serial | 7.4, 7.6 | 1,114, 1,278 |
+| Prefetched, and the next chunk received meanwhile | 2.7, 2.8 | 18, 22 |
+
+## Members that forward
+
+A member that is catching up uses the proxy's link to pass calls on. It has no client certificate, so it dials peer URLs. Serving
+plain gRPC there was the first attempt; revctl's test for a mistyped port then failed, because the peer port had become a working
+client port. The connection now starts with a prefix of its own. One member's restart failed 21 of 1,044 `RangeStream` calls before, and none of 999 after.
