@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"net"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -12,7 +11,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/peer"
 	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -57,8 +55,11 @@ func (s *watchServer) Watch(stream pb.Watch_WatchServer) error {
 
 // WatchBatches implements that method of historypb.HistoryServer.
 func (s *watchServer) WatchBatches(stream historypb.History_WatchBatchesServer) error {
+	if len(metadata.ValueFromIncomingContext(stream.Context(), wire.AcceptsZstdKey)) == 0 {
+		return grpcstatus.Errorf(codes.FailedPrecondition, "WatchBatches sends Zstandard blocks: set the metadata %s", wire.AcceptsZstdKey)
+	}
 	return s.serveStream(stream, watchProtocol{
-		options: watch.StreamOptions{BlockFormat: selectBlockFormat(stream.Context())},
+		options: watch.StreamOptions{UsesBlocks: true},
 		receiveRequest: func() (*pb.WatchRequest, error) {
 			envelope, err := stream.Recv()
 			if err != nil {
@@ -72,19 +73,6 @@ func (s *watchServer) WatchBatches(stream historypb.History_WatchBatchesServer) 
 		},
 		encodeResponse: (*wire.WatchResponse).EncodeBatch,
 	})
-}
-
-// selectBlockFormat saves bandwidth, unless the client is on this host, where decoding is the larger cost.
-func selectBlockFormat(ctx context.Context) wire.BlockFormat {
-	if client, isKnown := peer.FromContext(ctx); isKnown {
-		if address, isTCP := client.Addr.(*net.TCPAddr); isTCP && address.IP.IsLoopback() {
-			return wire.LZBlocks
-		}
-	}
-	if len(metadata.ValueFromIncomingContext(ctx, wire.AcceptsZstdKey)) == 0 {
-		return wire.LZBlocks
-	}
-	return wire.ZstdBlocks
 }
 
 // watchCall is the state of one call. Its methods require the mutex of its liveStream.
@@ -107,7 +95,7 @@ func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchPr
 	call := &watchCall{watchServer: s, protocol: protocol}
 	call.liveStream = s.dispatcher.newLiveStream(ctx, call.queueResponses)
 	// Compressing a block would delay the other streams of a worker.
-	usesBlocks := protocol.options.BlockFormat != wire.NoBlocks
+	usesBlocks := protocol.options.UsesBlocks
 	if !usesBlocks {
 		protocol.options.NotifyEvents = call.notifyEvents
 	}

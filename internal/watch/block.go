@@ -78,7 +78,7 @@ func (b *block) getEncoding() *mem.SliceBuffer {
 				buffer.events = wire.AppendEvent(buffer.events, &event.Event, b.key.format.withPrevious)
 			}
 		}
-		buffer.blocks = wire.AppendBlocks(buffer.blocks[:0], buffer.events, b.key.format.blockFormat)
+		buffer.blocks = wire.AppendBlocks(buffer.blocks[:0], buffer.events)
 		b.events, b.encoding = nil, slices.Clone(buffer.blocks)
 	})
 	return &b.encoding

@@ -15,7 +15,6 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/watch"
-	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
 var keyGenerator = rapid.StringMatching(`[a-d][ab]?`)
@@ -217,8 +216,8 @@ func checkRandomHistory(t *rapid.T) {
 	}
 	store := newTestStore(t, config)
 	var streams []*modelStream
-	for _, format := range []wire.BlockFormat{wire.NoBlocks, wire.LZBlocks, wire.LZBlocks, wire.ZstdBlocks} {
-		stream := store.openStream(watch.StreamOptions{FragmentBytes: 1000, BlockFormat: format})
+	for _, usesBlocks := range []bool{false, true, true, true} {
+		stream := store.openStream(watch.StreamOptions{FragmentBytes: 1000, UsesBlocks: usesBlocks})
 		streams = append(streams, &modelStream{testStream: stream, store: store, reads: reads, watchers: map[int64]*modelWatcher{}})
 	}
 	drawStream := func(t *rapid.T) *modelStream { return streams[rapid.IntRange(0, len(streams)-1).Draw(t, "stream")] }

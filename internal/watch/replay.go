@@ -210,10 +210,10 @@ func (r *replayer) fillOutputs(view storage.View, query storage.EventQuery, read
 		if read.isNextLarge {
 			output.buffer.data = output.buffer.data[:output.revisionOffset]
 		}
-		if blockFormat := output.format.blockFormat; blockFormat != wire.NoBlocks {
+		if output.format.usesBlocks {
 			events := output.buffer
 			output.buffer = r.buffers.acquireBuffer(query.ReadAheadBytes)
-			output.buffer.data = wire.AppendBlocks(output.buffer.data, events.data, blockFormat)
+			output.buffer.data = wire.AppendBlocks(output.buffer.data, events.data)
 			r.buffers.recycleBuffer(events)
 		}
 		output.buffer = r.buffers.shareBuffer(output.buffer, output.watcherCount)

@@ -78,7 +78,7 @@ func TestWaitingWatchersShareOneRead(t *testing.T) {
 		var readers sync.WaitGroup
 		for index := range eventCounts {
 			readers.Go(func() {
-				stream := store.openStream(watch.StreamOptions{BlockFormat: wire.BlockFormat(index % 2)})
+				stream := store.openStream(watch.StreamOptions{UsesBlocks: index%2 == 1})
 				stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: int64(2 + index%4), PrevKv: index%3 == 0})
 				for _, response := range stream.pollAll() {
 					eventCounts[index] += len(response.Events)

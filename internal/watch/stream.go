@@ -26,8 +26,8 @@ const (
 type StreamOptions struct {
 	// FragmentBytes is the size from which a response is split for watchers that allow it.
 	FragmentBytes int
-	// BlockFormat, if set, makes responses carry compressed blocks, for wire.WatchResponse.EncodeBatch.
-	BlockFormat wire.BlockFormat
+	// UsesBlocks makes responses carry compressed blocks, for wire.WatchResponse.EncodeBatch.
+	UsesBlocks bool
 	// NotifyEvents, if set, announces newly published events in place of the wake channel. It must not block.
 	NotifyEvents func()
 }

@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
-	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
 const notIdle = -1
@@ -44,7 +43,7 @@ type eventFormat struct {
 	withPrevious bool
 	omitPuts     bool
 	omitDeletes  bool
-	blockFormat  wire.BlockFormat
+	usesBlocks   bool
 }
 
 func (f eventFormat) acceptsEvent(event *kv.Event) bool {
@@ -62,10 +61,10 @@ func newWatcher(stream *Stream, id int64, request *etcdserverpb.WatchCreateReque
 			withPrevious: request.GetPrevKv(),
 			omitPuts:     slices.Contains(request.GetFilters(), etcdserverpb.WatchCreateRequest_NOPUT),
 			omitDeletes:  slices.Contains(request.GetFilters(), etcdserverpb.WatchCreateRequest_NODELETE),
-			blockFormat:  stream.options.BlockFormat,
+			usesBlocks:   stream.options.UsesBlocks,
 		},
 		startRevision:  kv.Revision(request.GetStartRevision()),
-		allowFragment:  request.GetFragment() && stream.options.BlockFormat == wire.NoBlocks,
+		allowFragment:  request.GetFragment() && !stream.options.UsesBlocks,
 		notifyProgress: request.GetProgressNotify(),
 		idleIndex:      notIdle,
 	}
@@ -83,7 +82,7 @@ func (w *watcher) isLagging() bool {
 
 // takeTurn takes events from the feed, which must have them. The caller holds Hub.mutex.
 func (w *watcher) takeTurn() turn {
-	if w.format.blockFormat != wire.NoBlocks {
+	if w.format.usesBlocks {
 		return w.takeBlocks()
 	}
 	return w.takeEvents()

@@ -7,22 +7,16 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
-
-	"github.com/voskar-cloud/revstore/internal/lz"
 )
 
-// BlockFormat is the first byte of a block, and selects the compression of the remainder.
-type BlockFormat byte
-
-// The block formats. A Zstandard block is a third to a half smaller, and takes four times as long to decode
-// (journal/watch-batches.md).
 const (
-	NoBlocks BlockFormat = iota
-	LZBlocks
-	ZstdBlocks
+	// zstdBlockFormat is the first byte of a block.
+	zstdBlockFormat = 2
+	// MaxBlockBytes bounds the data of a block before compression.
+	MaxBlockBytes = 8 << 20
 )
 
-// AcceptsZstdKey is the request metadata by which a client of WatchBatches announces that it decodes ZstdBlocks.
+// AcceptsZstdKey is the request metadata by which a client of WatchBatches announces that it decodes Zstandard.
 const AcceptsZstdKey = "accepts-zstd-blocks"
 
 // maxBlockPrefixBytes bounds the tag, length and format byte before a block's data.
@@ -49,17 +43,13 @@ var (
 )
 
 // AppendBlocks compresses encoded events and appends them as elements of WatchBatchesResponse.blocks.
-func AppendBlocks(buffer, events []byte, format BlockFormat) []byte {
-	for chunk := range slices.Chunk(events, lz.MaxBlockBytes) {
+func AppendBlocks(buffer, events []byte) []byte {
+	for chunk := range slices.Chunk(events, MaxBlockBytes) {
 		// The length precedes the data, so compress after a gap and then move the data down.
 		start := len(buffer)
-		if buffer = append(buffer, make([]byte, maxBlockPrefixBytes)...); format == ZstdBlocks {
-			buffer = getZstdEncoder().EncodeAll(chunk, buffer)
-		} else {
-			buffer = lz.AppendBlock(buffer, chunk)
-		}
+		buffer = getZstdEncoder().EncodeAll(chunk, append(buffer, make([]byte, maxBlockPrefixBytes)...))
 		data := buffer[start+maxBlockPrefixBytes:]
-		buffer = append(appendLength(buffer[:start], fieldBatchBlocks, 1+len(data)), byte(format))
+		buffer = append(appendLength(buffer[:start], fieldBatchBlocks, 1+len(data)), zstdBlockFormat)
 		buffer = append(buffer, data...)
 	}
 	return buffer
@@ -81,12 +71,8 @@ func decompressBlocks(events []byte, blocks [][]byte, maxBytes int) ([]byte, err
 	events = slices.Grow(events, totalBytes)
 	for index, block := range blocks {
 		var err error
-		if BlockFormat(block[0]) == ZstdBlocks {
-			// The decoder does not exceed the capacity of events.
-			events, err = getZstdDecoder().DecodeAll(block[1:], events)
-		} else {
-			events, err = lz.AppendDecoded(events, block[1:])
-		}
+		// The decoder does not exceed the capacity of events.
+		events, err = getZstdDecoder().DecodeAll(block[1:], events)
 		if err != nil {
 			return nil, fmt.Errorf("block %d: %w", index, err)
 		}
@@ -98,19 +84,8 @@ func getDecodedSize(block []byte) (int, error) {
 	if len(block) == 0 {
 		return 0, errors.New("no format byte")
 	}
-	switch BlockFormat(block[0]) {
-	case LZBlocks:
-		return lz.GetDecodedSize(block[1:])
-	case ZstdBlocks:
-		var header zstd.Header
-		if err := header.Decode(block[1:]); err != nil {
-			return 0, err
-		}
-		if !header.HasFCS || header.FrameContentSize > lz.MaxBlockBytes {
-			return 0, fmt.Errorf("frame states no content size of at most %d bytes", lz.MaxBlockBytes)
-		}
-		return int(header.FrameContentSize), nil
-	default:
-		return 0, fmt.Errorf("unknown format %d", block[0])
+	if block[0] != zstdBlockFormat {
+		return 0, fmt.Errorf("format is %d, expected %d", block[0], zstdBlockFormat)
 	}
+	return getFrameContentSize(block[1:], MaxBlockBytes)
 }
