@@ -189,7 +189,7 @@ func (s *subscriber) sendEvents(ctx context.Context, isHeartbeatDue bool) (wake 
 	}
 	response := s.buildResponse(page, isCurrent, isHeartbeatDue)
 	if response != nil {
-		err = s.connection.SendMsg(response)
+		err = s.connection.SendMsg(compressResponse(s.connection, response))
 	}
 	if !page.HasMore {
 		return nil, err

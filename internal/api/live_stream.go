@@ -9,7 +9,7 @@ import (
 )
 
 // liveStream lets the dispatcher send the new events of a call of Watch or Subscribe. Anything that can wait stays on
-// the handler's goroutine: requests, reads from storage, and a client that does not keep up.
+// the handler's goroutine: requests, reads from storage, compression, and a client that does not keep up.
 type liveStream struct {
 	dispatcher *dispatcher
 	connection *grpcserver.Stream
@@ -57,7 +57,7 @@ func (s *liveStream) scheduleIfDue() {
 
 func (s *liveStream) runTask(batch *grpcserver.Batch) {
 	var delay time.Duration
-	if s.connection.IsWritable() && s.mutex.TryLock() {
+	if s.connection.IsWritable() && !s.connection.IsCompressing() && s.mutex.TryLock() {
 		s.dispatcher.polls.Inc()
 		delay = s.queueEvents(batch)
 		s.mutex.Unlock()

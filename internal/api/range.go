@@ -38,7 +38,7 @@ func (s *kvServer) handleRange(ctx context.Context, request *pb.RangeRequest) (a
 		return nil, err
 	}
 	s.fillHeader(result.summary.Header)
-	return result.budget.transferTo(result.encoder.Encode(result.summary)), nil
+	return result.budget.compressAndTransfer(result.encoder.Encode(result.summary)), nil
 }
 
 // rangeResult is a range response that has not been passed to gRPC.
@@ -135,7 +135,7 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 		} else {
 			chunk = encoder.EncodeChunk(summary)
 		}
-		if err := stream.SendMsg(budget.transferTo(chunk)); err != nil {
+		if err := stream.SendMsg(budget.compressAndTransfer(chunk)); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,28 @@ import (
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
+// compressResponse returns what stream must send for response, which it consumes.
+func compressResponse(stream *grpcserver.Stream, response any) any {
+	message, err := wire.Codec{}.Marshal(response)
+	if err != nil {
+		return response // The send reports err.
+	}
+	return markMessage(stream.CompressMessage(message))
+}
+
+// compressAndTransfer is compressResponse and transferTo.
+func (r *reservation) compressAndTransfer(message mem.BufferSlice) any {
+	message, isCompressed := grpcserver.GetStream(r.ctx).CompressMessage(message)
+	return markMessage(r.transferTo(message), isCompressed)
+}
+
+func markMessage(message mem.BufferSlice, isCompressed bool) any {
+	if isCompressed {
+		return grpcserver.Compressed(message)
+	}
+	return message
+}
+
 // transferTo moves the memory of r to message. Freeing the result releases it.
 func (r *reservation) transferTo(message mem.BufferSlice) mem.BufferSlice {
 	r.memory.shrinkTo(message.Len())

@@ -135,6 +135,8 @@ func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchPr
 		}
 		if usesBlocks && isWoken && !hasMore {
 			delayNextPoll(call.stream, watch.GetBlockDelay(clock.System{}.ReadMonotonic()))
+		} else if !hasMore && call.connection.IsCompressing() {
+			delayNextPoll(call.stream, s.pacer.ReserveSend(clock.System{}.ReadMonotonic(), call.stream.GetLiveEventCount()))
 		}
 	}
 }
@@ -200,7 +202,10 @@ func (c *watchCall) encodeResponse(response *wire.WatchResponse) mem.BufferSlice
 }
 
 func (c *watchCall) sendResponse(response *wire.WatchResponse) error {
-	return c.connection.SendMsg(c.encodeResponse(response))
+	if c.protocol.options.UsesBlocks {
+		return c.connection.SendMsg(c.encodeResponse(response))
+	}
+	return c.connection.SendMsg(compressResponse(c.connection, c.encodeResponse(response)))
 }
 
 // sendParts reads each part of response once flow control has accepted the last.

@@ -57,6 +57,7 @@ type connection struct {
 	unaryHandlerCount, httpHandlerCount int
 	incompleteCalls, input, queued      quota
 	pings                               pingState
+	congestion                          congestionState
 
 	// output holds the frames for the next write. framer appends to it.
 	output        outputQueue

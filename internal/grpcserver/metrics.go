@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	writes, blockedWrites, inlineCalls, deferredPings, protocolErrors prometheus.Counter
+	writes, blockedWrites, inlineCalls, deferredPings, protocolErrors, gzipSavedBytes prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -18,6 +18,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		blockedWrites:  newCounter("revstore_grpc_blocked_writes_total", "Writes that had to wait for a client."),
 		inlineCalls:    newCounter("revstore_grpc_inline_calls_total", "Calls that were served without a goroutine."),
 		deferredPings:  newCounter("revstore_grpc_deferred_pings_total", "Bandwidth estimation pings whose acknowledgement was deferred."),
+		gzipSavedBytes: newCounter("revstore_grpc_gzip_saved_bytes_total", "Bytes saved by compressing responses on congested links."),
 		protocolErrors: newCounter("revstore_grpc_protocol_errors_total", "Connections that were closed for violating HTTP/2 or a limit."),
 	}
 }

@@ -21,6 +21,9 @@ func (s *Stream) EnableGzip() bool {
 	if !s.hasSentHeaders {
 		s.sendsGzip = s.acceptsGzip || s.receivesGzip
 	}
+	if s.sendsGzip && s.connection.socket.raw != nil {
+		s.connection.congestion.isMonitored = true
+	}
 	return s.sendsGzip
 }
 

@@ -48,10 +48,11 @@ type Server struct {
 	// HTTPHandler receives the requests that are not gRPC calls, without their bodies.
 	HTTPHandler http.Handler
 
-	config  Config
-	metrics metrics
-	methods map[string]*method
-	runner  handlerRunner
+	config     Config
+	metrics    metrics
+	methods    map[string]*method
+	runner     handlerRunner
+	compressor gzipCompressor
 
 	incompleteCallCount, inputBytes, queuedBytes atomic.Int64
 	readers                                      sync.WaitGroup

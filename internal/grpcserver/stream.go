@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"net/http"
-	"syscall"
 	"time"
 
 	"golang.org/x/net/http2/hpack"
@@ -84,9 +83,6 @@ func (s *Stream) GetBacklogBytes() int {
 	defer s.connection.mutex.Unlock()
 	return s.connection.backlogBytes
 }
-
-// GetRawConnection gives access to the options of the call's socket. It returns nil if that has no descriptor.
-func (s *Stream) GetRawConnection() syscall.RawConn { return s.connection.socket.raw }
 
 // CloseConnection cancels all calls of the stream's connection, and frees their unsent messages.
 func (s *Stream) CloseConnection() { s.connection.closeConnection() }

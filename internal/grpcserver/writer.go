@@ -93,6 +93,7 @@ func (c *connection) writeOutput(isOwnWriter bool) {
 			return
 		}
 		buffer, unwritten := c.tryWriteOutput()
+		c.startProbeIfDue()
 		if len(unwritten) > 0 {
 			c.server.metrics.blockedWrites.Inc()
 			c.backlogBytes += len(unwritten)

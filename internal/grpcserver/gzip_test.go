@@ -1,0 +1,45 @@
+package grpcserver
+
+import (
+	"bytes"
+	"compress/gzip"
+	"crypto/rand"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/mem"
+)
+
+func TestMessagesWithEqualBodiesShareOneCompression(t *testing.T) {
+	var compressor gzipCompressor
+	var bodies []mem.Buffer
+	for _, private := range []string{"", "watch 1", "watch 22"} {
+		message := mem.BufferSlice{mem.SliceBuffer(private), mem.SliceBuffer(bytes.Repeat([]byte("event"), 50_000))}
+		compressed := compressor.compressMessage(message)
+		reader, err := gzip.NewReader(bytes.NewReader(compressed.Materialize()))
+		require.NoError(t, err)
+		reader.Multistream(false)
+		decompressed, err := io.ReadAll(reader)
+		require.NoError(t, err)
+		require.Equal(t, message.Materialize(), decompressed)
+		bodies = append(bodies, compressed[1])
+		require.Same(t, bodies[0], compressed[1])
+	}
+	random := make(mem.SliceBuffer, 10_000)
+	_, _ = rand.Read(random)
+	require.Nil(t, compressor.compressMessage(mem.BufferSlice{random}))
+}
+
+func TestHoldTimeDoublesOnlyIfCongestionReturnsSoon(t *testing.T) {
+	var state congestionState
+	now := time.Now()
+	for _, step := range []struct{ elapsed, expectedHoldTime time.Duration }{
+		{0, minHoldTime}, {time.Second, minHoldTime}, {minHoldTime + time.Second, 2 * minHoldTime}, {time.Hour, minHoldTime},
+	} {
+		now = now.Add(step.elapsed)
+		state.recordCongestion(now)
+		require.Equal(t, step.expectedHoldTime, state.endTime.Sub(now))
+	}
+}

@@ -1,0 +1,3 @@
+package proxy
+
+import _ "google.golang.org/grpc/encoding/gzip" // Makes the upstream connections advertise gzip.
