@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"strings"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -45,6 +46,8 @@ type CacheConfig struct {
 	Updates chan<- CacheUpdate
 	// Logger receives changes of the server, and failures that the cache retries.
 	Logger *slog.Logger
+	// Registerer receives the revstore_upstream metrics. Each cache needs its own, or one with a distinct label.
+	Registerer prometheus.Registerer
 }
 
 // CacheUpdate is the difference between two states of a Cache.
@@ -90,7 +93,14 @@ func OpenCache(ctx context.Context, config CacheConfig) (*Cache, error) {
 		GetTLSConfig:  func() *tls.Config { return config.TLS },
 		Logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}
-	link := upstream.NewLink(follower.linkConfig)
+	link := follower.createLink()
+	if config.Registerer != nil {
+		err = config.Registerer.Register(follower)
+		if err != nil {
+			return nil, fmt.Errorf("register cache metrics: %w", err)
+		}
+		follower.registerer = config.Registerer
+	}
 	go follower.followClusters(link)
 	select {
 	case <-follower.loaded:

@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
@@ -26,6 +28,25 @@ type cacheFollower struct {
 	loadCause error
 	loaded    chan struct{}
 	lastError error
+	// linkMetrics are those of the current link.
+	linkMetrics atomic.Pointer[prometheus.Registry]
+	registerer  prometheus.Registerer
+}
+
+// Describe implements prometheus.Collector.
+func (f *cacheFollower) Describe(descriptions chan<- *prometheus.Desc) {
+	f.linkMetrics.Load().Describe(descriptions)
+}
+
+// Collect implements prometheus.Collector.
+func (f *cacheFollower) Collect(metrics chan<- prometheus.Metric) {
+	f.linkMetrics.Load().Collect(metrics)
+}
+
+func (f *cacheFollower) createLink() *upstream.Link {
+	f.linkMetrics.Store(prometheus.NewRegistry())
+	f.linkConfig.Registerer = f.linkMetrics.Load()
+	return upstream.NewLink(f.linkConfig)
 }
 
 // followClusters returns when the cache is closed.
@@ -38,7 +59,10 @@ func (f *cacheFollower) followClusters(link *upstream.Link) {
 		if !errors.Is(f.loadCause, ErrNotLoaded) {
 			f.loadCause = err
 		}
-		link = upstream.NewLink(f.linkConfig)
+		link = f.createLink()
+	}
+	if f.registerer != nil {
+		f.registerer.Unregister(f)
 	}
 	if f.updates != nil {
 		close(f.updates)

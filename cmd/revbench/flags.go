@@ -57,6 +57,7 @@ func addLoadFlags(flags *pflag.FlagSet, config *load.Config, objectCount int) {
 	flags.IntVar(&config.ConnectionCount, "connections", 300, "writer connections of all shares together")
 	flags.IntVar(&config.StreamCount, "streams", 500, "watch streams of all shares together")
 	flags.BoolVar(&config.UsesBatches, "watch-batches", false, "watch through WatchBatches (revstore only)")
+	flags.BoolVar(&config.UsesCache, "watch-cache", false, "watch through the Go client's cache; each stream holds its range in memory (revstore only)")
 	flags.StringVar(&config.TracePath, "trace", "", "trace file of the trace workload (zstd-compressed JSON Lines)")
 	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the arrival times and key choices")
 	flags.DurationVar(&config.ListInterval, "list-interval", 5*time.Minute, "interval of each API server's list in the mixed workloads; 0 disables it")

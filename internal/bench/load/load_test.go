@@ -144,8 +144,8 @@ func TestWorkloadsVerifyOnNewAndReusedObjects(t *testing.T) {
 			t.Run(workload, func(t *testing.T) {
 				config := newConfig(t, endpoint, workload)
 				config.TracePath = writeTrace(t)
-				for index, client := range []string{load.LeanClient, load.LeanClient, load.StockClient} {
-					config.Client, config.UsesBatches = client, index == 1
+				for index, client := range []string{load.LeanClient, load.LeanClient, load.StockClient, load.LeanClient} {
+					config.Client, config.UsesBatches, config.UsesCache = client, index == 1, index == 3
 					actual, err := runLoad(t, config, func() bool { return true })
 					require.NoError(t, err)
 					step := actual.Steps[0]

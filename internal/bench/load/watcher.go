@@ -30,6 +30,7 @@ type watcher struct {
 	route               *target.Route
 	sharedClient        *client.Client // Optional, for StockClient.
 	lists               *rpc.Pool      // Of an API server.
+	cache               *watchedCache
 	receivedBytes       atomic.Int64
 	sendProgressRequest atomic.Pointer[func()]
 
@@ -114,6 +115,8 @@ func (w *watcher) run(ctx context.Context) error {
 
 func (w *watcher) followStream(ctx context.Context, firstIndex int) error {
 	switch config := &w.session.config; {
+	case config.UsesCache && w.latencyWeight > 0: // The streams of a catch-up start in the past, which a cache cannot.
+		return w.followCache(ctx)
 	case config.UsesBatches && !w.isStalled:
 		return w.followBatches(ctx)
 	case config.Client == StockClient && !w.isStalled:

@@ -22,6 +22,7 @@ type Settings struct {
 	ConnectionCount int       `json:"connection_count"`
 	StreamCount     int       `json:"stream_count"`
 	UsesBatches     bool      `json:"uses_watch_batches,omitempty"`
+	UsesCache       bool      `json:"uses_watch_cache,omitempty"`
 	UsesTLS         bool      `json:"uses_tls,omitempty"`
 	Client          string    `json:"client,omitempty"`
 	AcceptsGzip     bool      `json:"accepts_gzip,omitempty"`
