@@ -26,6 +26,7 @@ type compressionCounter struct{ atomic.Int64 }
 func (*compressionCounter) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context {
 	return ctx
 }
+
 func (*compressionCounter) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
 	return ctx
 }

@@ -7,7 +7,8 @@ import (
 
 // See journal/response-compression.md.
 const (
-	// A probe starts with a write, at most once per probeInterval.
+	// A probe starts with the first write after probeInterval or probeBytes.
+	probeBytes    = 32 << 10
 	probeInterval = 100 * time.Millisecond
 	// The link is congested if, in congestedSampleCount consecutive samples, bytes have waited for maxQueueDelay.
 	maxQueueDelay        = 5 * time.Millisecond
@@ -15,6 +16,8 @@ const (
 	// Compression removes the queue that has caused it, so it continues for a hold time. That doubles if the queue returns.
 	minHoldTime = 5 * time.Second
 	maxHoldTime = 5 * time.Minute
+	// maxCompressionRatio estimates the output without compression.
+	maxCompressionRatio = 8
 )
 
 // socketSample is the state of a socket's output. The byte counts are totals.
@@ -34,9 +37,14 @@ type congestionState struct {
 	isMonitored, isProbing bool
 	probeTime, endTime     time.Time
 	holdTime               time.Duration
+	unprobedBytes          int
+	// heldBytes were written since congestionTime, when the connection delivered bytesPerSecond.
+	congestionTime            time.Time
+	heldBytes, bytesPerSecond float64
 }
 
-func (s *congestionState) recordCongestion(now time.Time) {
+func (s *congestionState) recordCongestion(now time.Time, bytesPerSecond float64) {
+	s.congestionTime, s.heldBytes, s.bytesPerSecond = now, 0, bytesPerSecond
 	switch {
 	case now.After(s.endTime.Add(s.holdTime)):
 		s.holdTime = minHoldTime
@@ -47,30 +55,44 @@ func (s *congestionState) recordCongestion(now time.Time) {
 	s.isCongested.Store(true)
 }
 
-// startProbeIfDue runs after each write.
-func (c *connection) startProbeIfDue() {
-	state := &c.congestion
-	if !state.isMonitored || state.isProbing || time.Since(state.probeTime) < probeInterval {
-		return
-	}
-	state.isProbing, state.probeTime = true, time.Now()
-	state.isCongested.Store(state.probeTime.Before(state.endTime))
-	// The first sample follows the other writes of a large message.
-	time.AfterFunc(maxQueueDelay, func() { c.continueProbe(socketSample{}, 0) })
+// isHolding extends the hold time, up to maxHoldTime, while the uncompressed output would not fit the link.
+func (s *congestionState) isHolding(now time.Time) bool {
+	elapsed := now.Sub(s.congestionTime)
+	return now.Before(s.endTime) ||
+		s.isCongested.Load() && elapsed < maxHoldTime && s.heldBytes*maxCompressionRatio > s.bytesPerSecond*elapsed.Seconds()
 }
 
-// continueProbe takes the mutex. previous is the last of sampleCount samples.
-func (c *connection) continueProbe(previous socketSample, sampleCount int) {
+// startProbeIfDue runs after each write.
+func (c *connection) startProbeIfDue(writtenBytes int) {
+	state := &c.congestion
+	state.unprobedBytes += writtenBytes
+	state.heldBytes += float64(writtenBytes)
+	if !state.isMonitored || state.isProbing || state.unprobedBytes < probeBytes && time.Since(state.probeTime) < probeInterval {
+		return
+	}
+	state.isProbing, state.probeTime, state.unprobedBytes = true, time.Now(), 0
+	state.isCongested.Store(state.isHolding(state.probeTime))
+	// The first sample follows the other writes of a large message.
+	time.AfterFunc(maxQueueDelay, func() { c.continueProbe(socketSample{}, socketSample{}, 0) })
+}
+
+// continueProbe takes the mutex. first and previous are the ends of sampleCount samples.
+func (c *connection) continueProbe(first, previous socketSample, sampleCount int) {
 	sample := sampleSocket(c.socket.raw)
+	if sampleCount == 0 {
+		first = sample
+	}
 	isQueued := sample.hasBacklog && (sampleCount == 0 || sample.acknowledgedBytes < previous.writtenBytes)
 	if isQueued && sampleCount < congestedSampleCount {
-		time.AfterFunc(sample.minRoundTrip+maxQueueDelay, func() { c.continueProbe(sample, sampleCount+1) })
+		time.AfterFunc(sample.minRoundTrip+maxQueueDelay, func() { c.continueProbe(first, sample, sampleCount+1) })
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.congestion.isProbing = false
-	if isQueued {
-		c.congestion.recordCongestion(time.Now())
+	// A client that has not run at all receives nothing, whereas a slow link delivers some bytes.
+	deliveredBytes := sample.acknowledgedBytes - first.acknowledgedBytes
+	if isQueued && deliveredBytes > 0 {
+		c.congestion.recordCongestion(time.Now(), float64(deliveredBytes)/time.Since(c.congestion.probeTime).Seconds())
 	}
 }

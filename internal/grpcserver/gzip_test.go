@@ -39,7 +39,17 @@ func TestHoldTimeDoublesOnlyIfCongestionReturnsSoon(t *testing.T) {
 		{0, minHoldTime}, {time.Second, minHoldTime}, {minHoldTime + time.Second, 2 * minHoldTime}, {time.Hour, minHoldTime},
 	} {
 		now = now.Add(step.elapsed)
-		state.recordCongestion(now)
+		state.recordCongestion(now, 1)
 		require.Equal(t, step.expectedHoldTime, state.endTime.Sub(now))
 	}
+}
+
+func TestCompressionContinuesWhileTheOutputWouldNotFit(t *testing.T) {
+	var state congestionState
+	now := time.Now()
+	state.recordCongestion(now, 1000)
+	require.False(t, state.isHolding(now.Add(time.Minute)))
+	state.heldBytes = 50_000
+	require.True(t, state.isHolding(now.Add(time.Minute)))
+	require.False(t, state.isHolding(now.Add(maxHoldTime)))
 }

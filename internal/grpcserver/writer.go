@@ -93,7 +93,7 @@ func (c *connection) writeOutput(isOwnWriter bool) {
 			return
 		}
 		buffer, unwritten := c.tryWriteOutput()
-		c.startProbeIfDue()
+		c.startProbeIfDue(len(buffer.data))
 		if len(unwritten) > 0 {
 			c.server.metrics.blockedWrites.Inc()
 			c.backlogBytes += len(unwritten)

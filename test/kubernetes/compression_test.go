@@ -17,7 +17,8 @@ func TestAPIServerOnASlowLinkReceivesCompressedResponses(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.StartCluster(t, localcluster.Config{TLS: true})
 	_, endpoints := clustertest.StartLink(t, linkemu.Config{BitsPerSecond: 20e6}, cluster.GetEndpoints()...)
-	plane := startAPIServer(t, cluster, "--etcd-servers="+endpoints[0])
+	cluster.GetMembers()[0].ClientURL = endpoints[0] // A second --etcd-servers flag would add to the direct endpoint.
+	plane := startAPIServer(t, cluster)
 	admin, value := &operator{t: t, plane: plane}, strings.Repeat("value", 150_000)
 	admin.runScript("kubectl create namespace large; kubectl -n large create configmap large --from-file=" + plane.writeFile(t, "key", value))
 	admin.runScript("for step in 1 2 3; do kubectl -n large label --overwrite configmap large step=$step; done")
