@@ -70,7 +70,10 @@ func decodeMessage(data []byte) (message, error) {
 		decoded.forward.MinSequence = binary.LittleEndian.Uint64(body[8:])
 		decoded.forward.Records, err = logentry.DecodeRecords(body[forwardHeaderBytes:])
 	case messageControl:
-		err = json.Unmarshal(body, &decoded.control)
+		// Decoding into decoded would move every message to the heap.
+		var content control
+		err = json.Unmarshal(body, &content)
+		decoded.control = content
 	case messageGossip:
 		decoded.gossip = body
 	default:

@@ -165,7 +165,8 @@ func (n *Node) unlockAndFlush() {
 
 // Receive handles messages from another member.
 func (n *Node) Receive(from uint64, encodedMessages [][]byte) {
-	messages := make([]message, 0, len(encodedMessages))
+	// A constant capacity keeps the messages of a usual read on the stack.
+	messages := make([]message, 0, 4)
 	for _, encoded := range encodedMessages {
 		switch decoded, err := decodeMessage(encoded); {
 		case err != nil:

@@ -21,7 +21,8 @@ func appendFrame(buffer, message []byte) []byte {
 
 // frameDecoder splits a byte stream into messages.
 type frameDecoder struct {
-	pending []byte // an incomplete frame, followed by the free capacity of its slab
+	pending  []byte   // an incomplete frame, followed by the free capacity of its slab
+	messages [][]byte // the reused result of decodeMessages
 }
 
 // getReadBuffer returns the space for the next read.
@@ -36,9 +37,11 @@ func (d *frameDecoder) getReadBuffer() []byte {
 	return d.pending[len(d.pending):cap(d.pending)]
 }
 
-// decodeMessages returns the messages that byteCount more bytes in the read buffer complete.
+// decodeMessages returns the messages that byteCount more bytes in the read buffer complete. The next call
+// overwrites the list.
 func (d *frameDecoder) decodeMessages(byteCount int) (messages [][]byte, err error) {
-	d.pending = d.pending[:len(d.pending)+byteCount]
+	clear(d.messages)
+	d.pending, messages = d.pending[:len(d.pending)+byteCount], d.messages[:0]
 	for len(d.pending) >= frameHeaderBytes {
 		messageBytes := binary.LittleEndian.Uint32(d.pending)
 		if messageBytes > MaxMessageBytes {
@@ -53,6 +56,7 @@ func (d *frameDecoder) decodeMessages(byteCount int) (messages [][]byte, err err
 		}
 		d.pending = d.pending[end:]
 	}
+	d.messages = messages
 	return messages, nil
 }
 
