@@ -47,8 +47,7 @@ type Node struct {
 	applied                                      State
 	peers                                        map[uint64]*peer
 	sendBuffer                                   []byte
-	// hasSent reports that the current input has queued a message.
-	hasSent bool
+	outbox                                       outboxState
 
 	proposals *proposal.Queue
 	reads     *readindex.Queue
@@ -152,15 +151,6 @@ func (n *Node) update(action func()) (isRunning bool) {
 	n.scheduleTick()
 	n.checkInvariants()
 	return isRunning
-}
-
-func (n *Node) unlockAndFlush() {
-	hasSent := n.hasSent
-	n.hasSent = false
-	n.mutex.Unlock()
-	if hasSent {
-		n.config.Network.Flush()
-	}
 }
 
 // Receive handles messages from another member.

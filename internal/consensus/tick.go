@@ -26,6 +26,9 @@ func (n *Node) stepTick() bool {
 		n.reads.CheckTimeouts(n.now, n.isLeaderOverdue())
 		n.tickCheckpoints()
 		n.tickFetch()
+		if n.outbox == outboxDeferred {
+			n.outbox = outboxDue
+		}
 		n.announceAppliedPosition()
 		if n.fetch.staged == nil {
 			n.tickRecovery()
@@ -62,7 +65,7 @@ func (n *Node) scheduleTick() {
 
 // isIdle reports whether a tick would neither retry anything soon nor change the status.
 func (n *Node) isIdle() bool {
-	return n.leaderID != raft.None && n.recovery.IsTrusted() && n.fetch.minIndex == 0 &&
+	return n.leaderID != raft.None && n.recovery.IsTrusted() && n.fetch.minIndex == 0 && n.outbox != outboxDeferred &&
 		n.proposals.GetPendingCount() == 0 && n.GetStatus().AppliedIndex == n.lastIndex
 }
 
