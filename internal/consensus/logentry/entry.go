@@ -105,10 +105,6 @@ func AppendRecord(buffer []byte, r *Record) []byte {
 	return append(buffer, r.Payload...)
 }
 
-func getRecordBytes(header []byte) int {
-	return recordHeaderBytes + int(binary.LittleEndian.Uint32(header[17:]))
-}
-
 // DecodeRecords returns the records in data. Their payloads alias data.
 func DecodeRecords(data []byte) ([]Record, error) {
 	records := make([]Record, 0, min(len(data)/typicalRecordBytes+1, maxPreallocatedRecordCount))
@@ -116,7 +112,7 @@ func DecodeRecords(data []byte) ([]Record, error) {
 		if len(data) < recordHeaderBytes {
 			return nil, ErrTruncated
 		}
-		end := getRecordBytes(data)
+		end := recordHeaderBytes + int(binary.LittleEndian.Uint32(data[17:]))
 		if end > len(data) {
 			return nil, ErrTruncated
 		}
