@@ -10,23 +10,39 @@ import (
 
 // Propose replicates command and calls callback exactly once, with the state machine's result or an error.
 func (n *Node) Propose(command []byte, callback func(value any, err error)) {
+	n.QueueProposal(command, callback)
+	n.FlushProposals()
+}
+
+// FlushProposals sends the proposals that are queued to the leader, together.
+func (n *Node) FlushProposals() { n.update(func() {}) }
+
+// QueueProposal is Propose for a caller with many commands, which calls FlushProposals after the last. It allocates only
+// to compress command.
+func (n *Node) QueueProposal(command []byte, callback func(value any, err error)) {
 	n.addProposal(proposal.Proposal{Record: logentry.NewCommandRecord(command), CommandBytes: len(command), Callback: callback})
 }
 
 // ProposeChange replicates a membership change and calls callback exactly once. The error can be a membership.Refusal.
 func (n *Node) ProposeChange(change membership.Change, callback func(error)) {
 	n.addProposal(proposal.Proposal{Record: change.EncodeRecord(), Callback: func(_ any, err error) { callback(err) }})
+	n.FlushProposals()
 }
 
 func (n *Node) addProposal(proposed proposal.Proposal) {
 	proposed.IsUrgent = proposed.Kind == logentry.KindChange || proposal.IsUrgent(&proposed.Record, n.config.StateMachine.IsUrgentCommand)
-	refusal := ErrStopped
-	n.update(func() {
+	var refusal error
+	n.mutex.Lock()
+	n.now = n.config.Clock.ReadMonotonic()
+	switch {
+	case n.failure != nil:
+		refusal = ErrStopped
+	case n.isLeaderOverdue():
 		refusal = ErrNoLeader
-		if !n.isLeaderOverdue() {
-			refusal = n.proposals.AddProposal(n.now, proposed)
-		}
-	})
+	default:
+		refusal = n.proposals.AddProposal(n.now, proposed)
+	}
+	n.mutex.Unlock()
 	if refusal != nil {
 		n.metrics.failedProposals.Inc()
 		proposed.Callback(nil, refusal)

@@ -1,0 +1,108 @@
+package consensus
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
+	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
+	"github.com/voskar-cloud/revstore/internal/wal"
+)
+
+// testFollower is member 2 of three, whose leader is member 1. It is its own clock, network and state machine.
+type testFollower struct {
+	StateMachine
+	node   *Node
+	now    time.Duration
+	queued []message
+	// packets holds the messages of each Flush.
+	packets [][]message
+}
+
+func (f *testFollower) ReadWall() time.Time          { return time.Unix(1, 0) }
+func (f *testFollower) ReadMonotonic() time.Duration { return f.now }
+func (f *testFollower) SetPeers(map[uint64][]string) {}
+func (f *testFollower) IsUrgentCommand([]byte) bool  { return false }
+func (f *testFollower) Flush()                       { f.packets, f.queued = append(f.packets, f.queued), nil }
+
+func (f *testFollower) Send(_ uint64, encoded []byte) bool {
+	decoded, err := decodeMessage(slices.Clone(encoded))
+	f.queued = append(f.queued, decoded)
+	return err == nil
+}
+
+func startTestFollower(t *testing.T) *testFollower {
+	log, err := wal.Open(memfs.New(0), "/log", wal.Options{})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, log.Close()) })
+	f := new(testFollower)
+	f.node, err = New(Config{
+		MemberID: 2, State: EncodeFoundingState([]membership.Member{{ID: 1}, {ID: 2}, {ID: 3}}),
+		Log: log, StateMachine: f, Network: f, Clock: f, Random: rand.New(rand.NewPCG(1, 1)),
+		HeartbeatInterval: 50 * time.Millisecond, ElectionTimeout: 400 * time.Millisecond,
+		Logger: slog.New(slog.DiscardHandler), Admission: admission.NewController(admission.Config{}),
+	})
+	require.NoError(t, err)
+	f.node.update(f.node.markTrusted)
+	f.receiveAppend(t, 1, 1)
+	f.node.stepAppend()
+	f.runNextTick()
+	f.packets = nil
+	return f
+}
+
+func (f *testFollower) receiveAppend(t *testing.T, previousIndex, commitIndex uint64, entries ...*raftpb.Entry) {
+	header := [messageHeaderBytes]byte{byte(messageRaft)}
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(header[:], &raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: new(uint64(1)), To: new(uint64(2)), Term: new(uint64(1)),
+		Index: &previousIndex, LogTerm: new(uint64(1)), Commit: &commitIndex, Entries: entries,
+	})
+	require.NoError(t, err)
+	f.node.Receive(1, [][]byte{encoded})
+}
+
+func (f *testFollower) runNextTick() {
+	f.now += f.node.getTickDelay()
+	f.node.stepTick()
+}
+
+func TestQueuedProposalsAllocateNothingAndShareOneMessage(t *testing.T) {
+	f, command := startTestFollower(t), []byte("command")
+	require.Zero(t, testing.AllocsPerRun(99, func() { f.node.QueueProposal(command, func(any, error) {}) }))
+	require.Empty(t, f.packets)
+	f.node.FlushProposals()
+	require.Len(t, f.packets, 1)
+	require.Len(t, f.packets[0][0].forward.Records, 100)
+}
+
+func TestOnlyAcknowledgementOfCommittedEntryIsDeferred(t *testing.T) {
+	f := startTestFollower(t)
+	f.receiveAppend(t, 1, 1, newCommandEntry(1, 2, 1))
+	f.node.stepAppend()
+	require.Len(t, f.packets, 1)
+
+	f.receiveAppend(t, 2, 2, newCommandEntry(1, 3, 1))
+	f.receiveAppend(t, 3, 3)
+	f.node.stepAppend()
+	require.Len(t, f.packets, 1)
+	require.Equal(t, TickInterval, f.node.getTickDelay())
+	f.runNextTick()
+	require.Equal(t, uint64(3), f.packets[1][0].raft.GetIndex())
+}
+
+func TestIdleFollowerTicksRarelyAndSuspectsLeaderOnTime(t *testing.T) {
+	f, tickCount := startTestFollower(t), 0
+	for ; f.node.GetStatus().LeaderID != 0; tickCount++ {
+		f.runNextTick()
+	}
+	require.Equal(t, f.node.config.ElectionTimeout, f.now)
+	require.Equal(t, 8, tickCount)
+}
