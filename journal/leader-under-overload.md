@@ -90,7 +90,7 @@ The generator was still 2 to 11 s late, so neither table shows an effect on late
 down, and the suspicions fell from 15 and 10 to 3 and 2. They matter too: a member that knows no leader for 100 ms refuses calls that require one.
 
 The price is paid only within 4.8 s of a late message: in the simulation, a silent leader is then replaced within 1 s instead of 0.6 s, and one
-that sends but does not receive within 2.5 s instead of 1 s.
+that sends but does not receive within 2.5 s instead of 1 s. [A later rule](failure-detector.md#every-silent-loss-within-600-ms) limits that to members whose own timers are late.
 
 ## An election when 5,000 streams opened
 

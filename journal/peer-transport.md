@@ -7,7 +7,7 @@ A round trip of 4 KiB out and 32 bytes back takes 62 µs on loopback and 65 µs 
 | Option | Why not |
 |---|---|
 | gRPC streams | Each hop passes through more goroutines and two flow-control windows, and heartbeats would queue behind them. |
-| Writing from the caller, without a writer goroutine | It saves one wake-up, but the leader would make four system calls in a row while it holds the consensus mutex, and messages would not coalesce. It does not work through `crypto/tls` without blocking. |
+| Writing from the caller, without a writer goroutine | It saves one wake-up, but the leader would make four system calls in a row while it holds the consensus mutex, and messages would not coalesce. It does not work through `crypto/tls` without blocking. [That was wrong](replication-cost.md): it is how members write now. |
 | One connection for both directions | It saves bare TCP acknowledgements, but needs a rule for who dials, and a new member must be able to dial peers that do not know it. |
 | TCP keepalive or `TCP_USER_TIMEOUT` | They do not see a paused process or a stalled proxy. |
 

@@ -181,4 +181,4 @@ So the window stays, and the leader instead reads only two messages for each ack
 | Two messages of 256 KiB | 9.0, 20.5, 12.3 | 4.5, 4.5, 4.7 |
 | **Two messages of 64 KiB** | 7.3, 5.8, 6.1 | 4.8, 4.4, 4.4 |
 
-The p99 before the fault was 4.6 to 8.7 ms, and once 27.6. Raft has no such setting, so the log returns no entries for the third message, and a test checks that Raft then only stops sending.
+The p99 before the fault was 4.6 to 8.7 ms, and once 27.6. Raft has no such setting, so [the leader sends that backlog itself](consensus-structure.md#pacing-a-lagging-follower-within-rafts-contract).
