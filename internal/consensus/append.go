@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
@@ -143,12 +142,5 @@ func (n *Node) finishAppend(work appendWork) {
 		return
 	}
 	n.deliverResponses(responses)
-	// If a quorum was faster than this write, nothing waits for the acknowledgement. It then shares the packet, and the
-	// leader's wake-up, with the next message.
-	wasOvertaken := queue.durableCommit < queue.durableLast.Index && queue.durableLast.Index <= n.commitIndex
-	if wasOvertaken && n.leaderID != raft.None && n.outbox == outboxDue {
-		n.outbox = outboxDeferred
-		n.metrics.deferredAcks.Inc()
-	}
 	n.checkCaughtUp()
 }

@@ -82,25 +82,6 @@ func decodeMessage(data []byte) (message, error) {
 	return decoded, err
 }
 
-// outboxState tells when the messages that the Network has queued are flushed.
-type outboxState int
-
-const (
-	outboxEmpty outboxState = iota
-	// outboxDeferred waits for the next message or tick.
-	outboxDeferred
-	// outboxDue waits for the end of the current input.
-	outboxDue
-)
-
-func (n *Node) unlockAndFlush() {
-	if n.outbox == outboxDue {
-		n.outbox = outboxEmpty
-		defer n.config.Network.Flush()
-	}
-	n.mutex.Unlock()
-}
-
 // beginMessage returns the reused send buffer, holding a message header.
 func (n *Node) beginMessage(kind messageKind) []byte {
 	buffer := append(n.sendBuffer[:0], byte(kind))
@@ -108,7 +89,7 @@ func (n *Node) beginMessage(kind messageKind) []byte {
 }
 
 func (n *Node) sendMessage(to uint64, buffer []byte) bool {
-	n.sendBuffer, n.outbox = buffer, outboxDue
+	n.sendBuffer, n.hasSent = buffer, true
 	return n.config.Network.Send(to, buffer)
 }
 

@@ -47,7 +47,8 @@ type Node struct {
 	applied                                      State
 	peers                                        map[uint64]*peer
 	sendBuffer                                   []byte
-	outbox                                       outboxState
+	// hasSent reports that the current input has queued a message.
+	hasSent bool
 
 	proposals *proposal.Queue
 	reads     *readindex.Queue
@@ -151,6 +152,15 @@ func (n *Node) update(action func()) (isRunning bool) {
 	n.scheduleTick()
 	n.checkInvariants()
 	return isRunning
+}
+
+func (n *Node) unlockAndFlush() {
+	hasSent := n.hasSent
+	n.hasSent = false
+	n.mutex.Unlock()
+	if hasSent {
+		n.config.Network.Flush()
+	}
 }
 
 // Receive handles messages from another member.

@@ -83,21 +83,6 @@ func TestQueuedProposalsAllocateNothingAndShareOneMessage(t *testing.T) {
 	require.Len(t, f.packets[0][0].forward.Records, 100)
 }
 
-func TestOnlyAcknowledgementOfCommittedEntryIsDeferred(t *testing.T) {
-	f := startTestFollower(t)
-	f.receiveAppend(t, 1, 1, newCommandEntry(1, 2, 1))
-	f.node.stepAppend()
-	require.Len(t, f.packets, 1)
-
-	f.receiveAppend(t, 2, 2, newCommandEntry(1, 3, 1))
-	f.receiveAppend(t, 3, 3)
-	f.node.stepAppend()
-	require.Len(t, f.packets, 1)
-	require.Equal(t, TickInterval, f.node.getTickDelay())
-	f.runNextTick()
-	require.Equal(t, uint64(3), f.packets[1][0].raft.GetIndex())
-}
-
 func TestIdleFollowerTicksRarelyAndSuspectsLeaderOnTime(t *testing.T) {
 	f, tickCount := startTestFollower(t), 0
 	for ; f.node.GetStatus().LeaderID != 0; tickCount++ {

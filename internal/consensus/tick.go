@@ -26,9 +26,6 @@ func (n *Node) stepTick() bool {
 		n.reads.CheckTimeouts(n.now, n.isLeaderOverdue())
 		n.tickCheckpoints()
 		n.tickFetch()
-		if n.outbox == outboxDeferred {
-			n.outbox = outboxDue
-		}
 		n.announceAppliedPosition()
 		if n.fetch.staged == nil {
 			n.tickRecovery()
@@ -65,7 +62,7 @@ func (n *Node) scheduleTick() {
 
 // isIdle reports whether a tick would neither retry anything soon nor change the status.
 func (n *Node) isIdle() bool {
-	return n.leaderID != raft.None && n.recovery.IsTrusted() && n.fetch.minIndex == 0 && n.outbox != outboxDeferred &&
+	return n.leaderID != raft.None && n.recovery.IsTrusted() && n.fetch.minIndex == 0 &&
 		n.proposals.GetPendingCount() == 0 && n.GetStatus().AppliedIndex == n.lastIndex
 }
 
