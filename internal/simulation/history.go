@@ -9,6 +9,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -52,8 +54,8 @@ type history struct {
 	unappliedRestoreCounts map[int64]int
 	// observedRevision is the highest revision that any client has been told.
 	observedRevision int64
-	// hasAlarmed reports that a member has applied a NOSPACE alarm.
-	hasAlarmed bool
+	// alarmRevisions lists the revisions that were the oldest one during a NOSPACE alarm.
+	alarmRevisions []int64
 }
 
 // write is a client's attempt to store a value.
@@ -162,22 +164,29 @@ func (h *history) checkCompacted(revision int64) {
 	}
 }
 
-// checkCompactedWatch checks that the events of revision may have been discarded. After an alarm, they last only as
-// long as the state before them.
-func (h *history) checkCompactedWatch(revision int64) {
+// checkCompactedWatch checks that the events of revision may have been discarded. Those of the oldest revision during a
+// NOSPACE alarm last only as long as the state before them.
+func (h *history) checkCompactedWatch(revision, oldestWatchRevision int64) {
 	for _, m := range h.cluster.members {
 		if m.process != nil {
-			h.observeAlarms(m.process)
+			h.observeOldestRevision(m.process)
 		}
 	}
-	if h.hasAlarmed {
+	if oldestWatchRevision == revision+1 && slices.Contains(h.alarmRevisions, revision) {
 		revision--
 	}
 	h.checkCompacted(revision)
 }
 
-func (h *history) observeAlarms(p *process) {
-	h.hasAlarmed = h.hasAlarmed || len(p.replica.GetStore().GetAlarms()) > 0
+func (h *history) observeOldestRevision(p *process) {
+	h.recordIfOutOfSpace(p, p.replica.GetStore().GetBoundaries().OldestRevision)
+}
+
+func (h *history) recordIfOutOfSpace(p *process, revision kv.Revision) {
+	isNoSpace := func(alarm mvcc.Alarm) bool { return alarm.Type == pb.AlarmType_NOSPACE }
+	if slices.ContainsFunc(p.replica.GetStore().GetAlarms(), isNoSpace) && !slices.Contains(h.alarmRevisions, int64(revision)) {
+		h.alarmRevisions = append(h.alarmRevisions, int64(revision))
+	}
 }
 
 // observedEngine reports each revision that a member applies.
@@ -199,10 +208,18 @@ func (e *observedEngine) Append(event *kv.Event) error {
 	return e.Engine.Append(event)
 }
 
+// SetBaseRevision observes a move of the window in an apply step that goes on to clear the alarm.
+func (e *observedEngine) SetBaseRevision(revision kv.Revision, erase bool) {
+	if e.process.replica != nil {
+		e.process.member.cluster.history.recordIfOutOfSpace(e.process, revision)
+	}
+	e.Engine.SetBaseRevision(revision, erase)
+}
+
 // Publish also gives applying a duration, during which the member receives messages and writes its log.
 func (e *observedEngine) Publish() error {
 	m := e.process.member
-	m.cluster.history.observeAlarms(e.process)
+	m.cluster.history.observeOldestRevision(e.process)
 	for _, applied := range e.changes {
 		// At version 1, history ages from the proposal.
 		if e.process.replica.GetStore().GetClusterVersion() >= mvcc.ClusterVersion2 {

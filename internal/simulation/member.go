@@ -60,7 +60,7 @@ type member struct {
 	finishCrash func()
 
 	// hasLostData is set until the member has caught up, also if it is new.
-	// isCorrupted is set until it has noticed the damage.
+	// isCorrupted is set until it has set the damaged files aside.
 	hasLostData, isCorrupted bool
 	// hasDamagedIdentity is a corruption that outlasts a repair of the replica.
 	hasDamagedIdentity bool
@@ -100,9 +100,13 @@ func (m *member) interceptOperation(operation memfs.Operation, name string) erro
 	if operation == memfs.OperationCreate && path.Base(name) == "repair-needed" {
 		m.observeRepair()
 	}
+	// Until the marker is removed, a power loss can bring the damaged files back.
+	if operation == memfs.OperationRemove && path.Base(name) == "repair-needed" {
+		m.isCorrupted = m.hasDamagedIdentity
+	}
 	if operation == memfs.OperationRemove && name == dataDirectory+"/replica" {
-		m.hasDamagedIdentity = false
 		m.observeRepair()
+		m.isCorrupted, m.hasDamagedIdentity = false, false
 	}
 	return nil
 }
@@ -113,7 +117,7 @@ func (m *member) observeRepair() {
 		m.cluster.reportViolation("member %d discards its data, although its disk was not damaged", m.id)
 	}
 	m.cluster.recordEvent("repair or join", "member %d", m.id)
-	m.isCorrupted, m.hasLostData = m.hasDamagedIdentity, true
+	m.hasLostData = true
 }
 
 // start starts a process, unless one is running or the member must stay down.

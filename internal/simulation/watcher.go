@@ -106,7 +106,7 @@ func (w *watcher) checkResponse(response *pb.WatchResponse) {
 	switch {
 	case response.GetCreated():
 	case response.GetCanceled():
-		h.checkCompactedWatch(w.nextRevision)
+		h.checkCompactedWatch(w.nextRevision, response.GetCompactRevision())
 		w.nextRevision = max(w.nextRevision, response.GetCompactRevision())
 	case len(events) == 0:
 		w.checkEvents(nil, response.GetHeader().GetRevision())
