@@ -405,10 +405,28 @@ func TestUpdateThatValidationWouldRefuseIsConflict(t *testing.T) {
 	}
 }
 
-// TestRestoreInBatchesFinishesDuringStatusUpdates imitates a controller in a rollout, which updates one object after another.
 func TestRestoreInBatchesFinishesDuringStatusUpdates(t *testing.T) {
+	restoredCount, err := restoreDuringStatusUpdates(t, 32, (*kube.Plan).ApplyInBatches)
+	require.NoError(t, err)
+	require.Equal(t, 32, restoredCount)
+}
+
+func TestAtomicRestoreDuringStatusUpdatesWritesAllOrNothing(t *testing.T) {
+	restoredCount, err := restoreDuringStatusUpdates(t, 32, (*kube.Plan).Apply)
+	if err == nil {
+		require.Equal(t, 32, restoredCount)
+		return
+	}
+	t.Log(err)
+	require.ErrorIs(t, err, kube.ErrNeedsBatches)
+	require.Zero(t, restoredCount)
+}
+
+// restoreDuringStatusUpdates imitates a controller in a rollout, which updates one object after another.
+func restoreDuringStatusUpdates(
+	t *testing.T, objectCount int, applyPlan func(*kube.Plan, context.Context, func(kube.Progress)) error,
+) (restoredCount int, err error) {
 	f := startFixture(t)
-	const objectCount = 32
 	var revision int64
 	for generation, image := range []string{"web:1", "web:2"} {
 		revision = f.putValue("marker", "")
@@ -429,11 +447,13 @@ func TestRestoreInBatchesFinishesDuringStatusUpdates(t *testing.T) {
 		}
 	})
 	plan := f.makePlan(client.SelectKey(namespaceKey), kube.Request{Revision: revision})
-	err := plan.ApplyInBatches(clustertest.NewContext(t), func(kube.Progress) {})
+	err = applyPlan(plan, clustertest.NewContext(t), func(kube.Progress) {})
 	stopController()
 	controller.Wait()
-	require.NoError(t, err)
 	for index := range objectCount {
-		require.Contains(t, f.getValue(fmt.Sprint(deploymentKey, index)), "web:1")
+		if strings.Contains(f.getValue(fmt.Sprint(deploymentKey, index)), "web:1") {
+			restoredCount++
+		}
 	}
+	return restoredCount, err
 }
