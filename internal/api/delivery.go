@@ -101,6 +101,9 @@ func (d *delivery) scheduleNextCheck(transferredBytes int, isWaitingForClient bo
 	return true
 }
 
+// MarkReservedEnd implements grpcserver.ReservedEnd.
+func (*delivery) MarkReservedEnd() {}
+
 // Free ends the delivery, and releases its memory.
 func (d *delivery) Free() {
 	d.mutex.Lock()

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
@@ -22,7 +23,7 @@ import (
 const maxRunningTxnCount = 4096
 
 var errNotSingleKeyWrite = grpcstatus.Error(codes.InvalidArgument,
-	"revstore: a transaction of ExecuteTxns must write, and have at most one single-key operation in each branch")
+	"revstore: a transaction of ExecuteTxns must write, and have at most one single-key operation in each branch, without ignore_value")
 
 // isSingleKeyWrite reports whether ExecuteTxns accepts request. The response of such a request cannot delay the others
 // of its stream for long.
@@ -35,7 +36,7 @@ func isSingleKeyWrite(request *pb.TxnRequest) bool {
 		}
 	}
 	isReadOnly, _ := classifyTxn(request)
-	return !isReadOnly
+	return !isReadOnly && countValueCopies(request) == 0
 }
 
 // txnCall is the state of one call of ExecuteTxns. As with an inlineWriter, the usual transaction needs no goroutine.
@@ -66,8 +67,11 @@ func (s *deltaServer) ExecuteTxns(stream deltapb.Delta_ExecuteTxnsServer) error 
 
 	var unstarted []*deltapb.Txn
 	var endErr error
+	// isBlocked is set while transactions are running although the client is behind.
+	isBlocked, connection := false, grpcserver.GetStream(ctx)
+	var output grpcserver.Batch
 	for runningCount, stopping := 0, s.stopping; endErr == nil || runningCount+len(unstarted) > 0; {
-		for ; len(unstarted) > 0 && runningCount < maxRunningTxnCount; unstarted = unstarted[1:] {
+		for ; len(unstarted) > 0 && runningCount < maxRunningTxnCount && !isBlocked; unstarted = unstarted[1:] {
 			runningCount++
 			call.startTxn(unstarted[0])
 		}
@@ -94,7 +98,15 @@ func (s *deltaServer) ExecuteTxns(stream deltapb.Delta_ExecuteTxnsServer) error 
 		}
 		response, resultCount = call.appendWaitingResults(response, resultCount)
 		runningCount -= resultCount
-		err := stream.SendMsg(response)
+		var err error
+		isBlocked = runningCount > 0 && !connection.IsWritable()
+		if isBlocked {
+			// During a wait, the other results would accumulate where nothing counts their memory.
+			err = connection.QueueMessage(&output, response)
+			output.Flush()
+		} else {
+			err = stream.SendMsg(response)
+		}
 		if err != nil {
 			return err
 		}
@@ -137,7 +149,7 @@ func (c *txnCall) startTxn(received *deltapb.Txn) {
 			if err != nil {
 				return nil, err
 			}
-			return c.keys.executeWriteTxn(c.ctx, checked.Command, checked.RequestBytes, budget)
+			return c.keys.executeWriteTxn(c.ctx, checked.Command, checked.RequestBytes, 0, budget)
 		})
 	}
 }

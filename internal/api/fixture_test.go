@@ -38,6 +38,8 @@ type localBackend struct {
 	// refusalCount counts the commands that were refused because of isOverloaded.
 	isOverloaded atomic.Bool
 	refusalCount atomic.Int64
+	// commitMutex delays all commands while a test holds it.
+	commitMutex sync.Mutex
 
 	// mutex guards the fields below and makes its holder the apply goroutine.
 	mutex    sync.Mutex
@@ -73,6 +75,8 @@ func (b *localBackend) Execute(ctx context.Context, command []byte) (mvcc.Result
 	if err := b.WaitForReadIndex(ctx); err != nil {
 		return mvcc.Result{}, err
 	}
+	b.commitMutex.Lock()
+	defer b.commitMutex.Unlock()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.commands = append(b.commands, command)

@@ -131,7 +131,9 @@ func (s *service) reserveStream(ctx context.Context) (*delivery, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.stalls.startDelivery(grpcserver.GetStream(ctx), &budget.memory), nil
+	stream := grpcserver.GetStream(ctx)
+	stream.MarkReserved()
+	return s.stalls.startDelivery(stream, &budget.memory), nil
 }
 
 func (s *service) forwardStream(method string, stream grpc.ServerStream) error {

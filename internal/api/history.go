@@ -81,7 +81,12 @@ func (s *historyServer) RestoreStream(stream historypb.History_RestoreStreamServ
 	defer s.restoreStreams.Release(1)
 	// Only the end of the call interrupts a receive, and a paused client must not keep the semaphore.
 	writes, received := &historypb.RestoreWrites{}, make(chan error, 1)
-	go func() { received <- s.receiveWrites(stream, writes) }()
+	go func() {
+		var memory allocation
+		received <- s.receiveWrites(stream, writes, &memory)
+		<-ctx.Done()
+		memory.shrinkTo(0)
+	}()
 	select {
 	case err = <-received:
 	case <-time.After(s.RequestTimeout):
@@ -97,8 +102,9 @@ func (s *historyServer) RestoreStream(stream historypb.History_RestoreStreamServ
 	return stream.SendMsg(response)
 }
 
-// receiveWrites merges the messages of stream into writes, until the client closes it.
-func (s *historyServer) receiveWrites(stream historypb.History_RestoreStreamServer, writes *historypb.RestoreWrites) error {
+// receiveWrites merges the messages of stream into writes and charges them to memory, until the client closes it.
+func (s *historyServer) receiveWrites(stream historypb.History_RestoreStreamServer, writes *historypb.RestoreWrites, memory *allocation) error {
+	maxBytes := min(historypb.MaxRestoreStreamBytes, s.requestMemory.maxMessageBytes)
 	for totalBytes := 0; ; {
 		message, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
@@ -111,9 +117,12 @@ func (s *historyServer) receiveWrites(stream historypb.History_RestoreStreamServ
 		switch {
 		case messageBytes > s.MaxRequestBytes:
 			return rpctypes.ErrGRPCRequestTooLarge
-		case totalBytes > historypb.MaxRestoreStreamBytes || len(writes.Writes)+len(message.Writes) > historypb.MaxRestoreKeys:
+		case totalBytes > maxBytes || len(writes.Writes)+len(message.Writes) > historypb.MaxRestoreKeys:
 			return grpcstatus.Errorf(codes.InvalidArgument, "revstore: restore exceeds the limit of %d keys or %d MiB in one stream",
-				historypb.MaxRestoreKeys, historypb.MaxRestoreStreamBytes>>20)
+				historypb.MaxRestoreKeys, maxBytes>>20)
+		case !memory.tryGrow(s.requestMemory, totalBytes):
+			s.requestMemory.refusalCount.Add(1)
+			return rpctypes.ErrGRPCRequestTooManyRequests
 		}
 		proto.Merge(writes, message)
 	}

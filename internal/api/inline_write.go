@@ -40,7 +40,7 @@ func (s *service) canProposeAtOnce() bool {
 
 func (w *inlineWriter) tryPropose(stream *grpcserver.Stream, method string, request *pb.TxnRequest, requestBytes int) bool {
 	isReadOnly, _ := classifyTxn(request)
-	if isReadOnly || requestBytes >= w.MaxRequestBytes || w.keys.exceedsTxnLimits(request) {
+	if isReadOnly || requestBytes >= w.MaxRequestBytes || w.keys.exceedsTxnLimits(request) || countValueCopies(request) > 0 {
 		return false
 	}
 	write := &inlineWrite{writer: w, stream: stream, method: method, startTime: time.Now()}

@@ -95,18 +95,25 @@ func (s *kvServer) executeTxn(ctx context.Context, request *pb.TxnRequest, budge
 	if err != nil {
 		return nil, err
 	}
-	return s.executeWriteTxn(ctx, command, proto.Size(request), budget)
+	return s.executeWriteTxn(ctx, command, proto.Size(request), countValueCopies(request), budget)
 }
 
 func (s *kvServer) exceedsTxnLimits(request *pb.TxnRequest) bool {
 	return exceedsOperationLimit(request, s.MaxTxnOps) || exceedsReadLimit(request, s.MaxTxnOps)
 }
 
-func (s *kvServer) executeWriteTxn(ctx context.Context, command []byte, requestBytes int, budget *reservation) (response *pb.TxnResponse, err error) {
+func (s *kvServer) executeWriteTxn(
+	ctx context.Context, command []byte, requestBytes, copyCount int, budget *reservation,
+) (response *pb.TxnResponse, err error) {
 	if requestBytes >= s.MaxRequestBytes {
 		return nil, rpctypes.ErrGRPCRequestTooLarge
 	}
-	result, err := s.executeCommand(ctx, command)
+	var result any
+	if copyCount > 0 {
+		result, err = s.copies.executeCommand(ctx, command, copyCount)
+	} else {
+		result, err = s.executeCommand(ctx, command)
+	}
 	pending, isPending := result.(*mvcc.PendingTxn)
 	if !isPending {
 		response, _ = result.(*pb.TxnResponse)

@@ -22,6 +22,8 @@ const (
 	etcdVersion        = "3.7.4"
 	etcdClusterVersion = "3.7.0"
 
+	// maxBackupCount bounds the concurrent backups. Each holds several chunks, and removed storage files with their descriptors.
+	maxBackupCount   = 3
 	backupChunkBytes = 1 << 20
 	// etcdctl accepts a backup only if its size without the checksum is a multiple of backupAlignmentBytes.
 	backupAlignmentBytes = 512
@@ -31,6 +33,8 @@ const (
 type maintenanceServer struct {
 	pb.UnimplementedMaintenanceServer
 	*service
+	// backups has an element for each backup in progress.
+	backups chan struct{}
 }
 
 func (s *maintenanceServer) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
@@ -108,6 +112,14 @@ func (s *maintenanceServer) MoveLeader(ctx context.Context, request *pb.MoveLead
 
 // Snapshot streams a backup, its padding and, as a message of its own, the SHA-256 of both.
 func (s *maintenanceServer) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
+	select {
+	case s.backups <- struct{}{}:
+		defer func() { <-s.backups }()
+	case <-stream.Context().Done():
+		return stream.Context().Err()
+	case <-time.After(s.RequestTimeout):
+		return grpcstatus.Errorf(codes.ResourceExhausted, "revstore: %d backups of this member are in progress: retry later", maxBackupCount)
+	}
 	sender := &backupSender{stream: stream, header: s.fillHeader(s.newHeader()), checksum: sha256.New(), timeout: s.BackupSendTimeout}
 	writer := bufio.NewWriterSize(sender, backupChunkBytes)
 	if err := s.Member.WriteBackup(stream.Context(), writer); err != nil {

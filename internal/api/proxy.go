@@ -56,7 +56,7 @@ func (s *service) isHandledByProxy(request any) bool {
 	case *deltapb.ReadEventsRequest, *grpc_health_v1.HealthCheckRequest:
 		return true
 	case *pb.PutRequest:
-		isBatched = true
+		isBatched = !request.IgnoreValue
 	case *pb.DeleteRangeRequest:
 		isBatched = len(request.RangeEnd) == 0
 	case *pb.TxnRequest:

@@ -107,6 +107,8 @@ func NewServer(config Config) *Server {
 		ReserveRequest:    base.reserveRequest,
 		RecordRefusal:     func(method string, err error) { interceptor.metrics.recordCall(method, err, 0) },
 		OverloadError:     rpctypes.ErrGRPCRequestTooManyRequests,
+		Memory:            config.Memory,
+		StallTimeout:      config.StallTimeout,
 		Registerer:        config.Registry,
 	})
 
@@ -120,7 +122,7 @@ func NewServer(config Config) *Server {
 	pb.RegisterWatchServer(server, watches)
 	(&leaseServer{service: base}).registerService(server)
 	pb.RegisterClusterServer(server, &clusterServer{service: base})
-	pb.RegisterMaintenanceServer(server, &maintenanceServer{service: base})
+	pb.RegisterMaintenanceServer(server, &maintenanceServer{service: base, backups: make(chan struct{}, maxBackupCount)})
 	newHistoryServer(base, watches).registerService(server)
 	grpc_health_v1.RegisterHealthServer(server, &healthServer{service: base})
 	interceptor.metrics.addMethods(server.ListMethods())

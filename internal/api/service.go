@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -16,12 +17,15 @@ type service struct {
 	reads         *readLimiter
 	requestMemory *memoryPool
 	stalls        *stallPolicy
+	copies        *copyLimiter
+	// forwardedStreamCount covers the open-ended streams that a member forwards.
+	forwardedStreamCount atomic.Int64
 }
 
 func newService(config Config) *service {
 	stalls := newStallPolicy(config)
 	return &service{
-		Config: config, reads: newReadLimiter(config, stalls), stalls: stalls,
+		Config: config, reads: newReadLimiter(config, stalls), stalls: stalls, copies: newCopyLimiter(config),
 		requestMemory: newMemoryPool(config, "requests", membudget.Requests, 1),
 	}
 }

@@ -16,6 +16,9 @@ import (
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
+// openStreamBytes is the upstream flow control window, which fills if the client of a forwarded stream does not read.
+const openStreamBytes = 1 << 20
+
 var errServingAgain = grpcstatus.Error(codes.Unavailable, "revstore: member has caught up and no longer forwards this stream")
 
 // isForwardable reports whether another member should answer a call that has failed on this one with err.
@@ -49,6 +52,14 @@ func (i *interceptor) forwardRefusedStream(stream grpc.ServerStream, info *grpc.
 	if !info.IsClientStream || !info.IsServerStream {
 		return i.forwardStream(info.FullMethod, stream)
 	}
+	// Half of the pool remains for forwarded reads. The client of a refused stream tries another member.
+	var memory allocation
+	pool := i.reads.pools[largeClass]
+	defer i.forwardedStreamCount.Add(-1)
+	if int(i.forwardedStreamCount.Add(1))*openStreamBytes > pool.maxMessageBytes/2 || !memory.tryGrow(pool, openStreamBytes) {
+		return status.ErrWriteNotSent
+	}
+	defer memory.shrinkTo(0)
 	done := make(chan error, 1)
 	go func() { done <- i.forwardStream(info.FullMethod, stream) }()
 	return i.waitForStream(done, func(time.Time) error {

@@ -13,6 +13,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/peer"
+
+	"github.com/voskar-cloud/revstore/internal/membudget"
 )
 
 // closeTimeout bounds each wait for the client at the end of a connection.
@@ -56,6 +58,7 @@ type connection struct {
 	callCount                           int
 	unaryHandlerCount, httpHandlerCount int
 	incompleteCalls, input, queued      quota
+	unaryCalls, streamCalls             quota
 	pings                               pingState
 	congestion                          congestionState
 
@@ -71,17 +74,21 @@ type connection struct {
 	sendQueue                       list.List
 	sendWindow, initialStreamWindow int
 	// backlogBytes covers the queues of all streams, and a blocked write.
-	backlogBytes int
+	backlogBytes      int
+	hasSentSinceSweep bool
 }
 
 func newConnection(server *Server, accepted net.Conn) *connection {
+	memory := server.config.Memory
 	c := &connection{
 		server: server, accepted: accepted, socket: adoptSocket(accepted), streams: map[uint32]*Stream{},
 		ctx:             peer.NewContext(context.Background(), &peer.Peer{Addr: accepted.RemoteAddr(), LocalAddr: accepted.LocalAddr()}),
 		settingsRate:    rate.NewLimiter(maxSettingsPerSecond, maxSettingsBurst),
 		incompleteCalls: quota{total: &server.incompleteCallCount, limit: maxIncompleteCalls, guaranteed: guaranteedIncompleteCalls},
-		input:           quota{total: &server.inputBytes, limit: maxInputBytes, guaranteed: guaranteedInputBytes},
-		queued:          quota{total: &server.queuedBytes, limit: maxQueuedBytes, guaranteed: guaranteedQueuedBytes},
+		input:           quota{total: &server.inputBytes, limit: min(maxInputBytes, memory.GetBytes(membudget.Requests)), guaranteed: guaranteedInputBytes},
+		queued:          quota{total: &server.queuedBytes, limit: min(maxQueuedBytes, memory.GetBytes(membudget.UnreadMessages)), guaranteed: guaranteedQueuedBytes},
+		unaryCalls:      quota{total: &server.unaryCallCount, limit: memory.GetMaxCallCount(), guaranteed: guaranteedHandlerCount},
+		streamCalls:     quota{total: &server.streamCount, limit: memory.GetMaxCallCount(), guaranteed: guaranteedHandlerCount},
 		sendWindow:      defaultWindowBytes, initialStreamWindow: defaultWindowBytes,
 	}
 	c.outputTaken.L = &c.mutex

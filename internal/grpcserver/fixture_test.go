@@ -66,7 +66,7 @@ func newTestServer(t *testing.T) *testServer {
 	s.handleUnary = func(_ context.Context, request mem.BufferSlice) (any, error) { return request, nil }
 	s.Server = NewServer(Config{
 		Codec: wire.Codec{}, MaxReceiveBytes: maxRequestBytes, OverloadError: errOverloaded, Registerer: s.registry,
-		AdmitCall: func(string) error { return nil }, RecordRefusal: func(string, error) {},
+		AdmitCall: func(string) error { return nil }, RecordRefusal: func(string, error) {}, StallTimeout: 3 * time.Second,
 		ReserveRequest: func(_ *Stream, sizeBytes int) (func(), error) {
 			s.reservedBytes.Add(int64(sizeBytes))
 			return func() { s.reservedBytes.Add(-int64(sizeBytes)) }, nil
@@ -97,6 +97,9 @@ func newTestServer(t *testing.T) *testServer {
 		require.Zero(t, s.reservedBytes.Load())
 		require.Zero(t, s.inputBytes.Load())
 		require.Zero(t, s.queuedBytes.Load())
+		require.Zero(t, s.unreadBytes.Load())
+		require.Zero(t, s.unaryCallCount.Load())
+		require.Zero(t, s.streamCount.Load())
 		require.Zero(t, s.incompleteCallCount.Load())
 	})
 	return s

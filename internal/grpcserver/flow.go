@@ -16,6 +16,8 @@ type outgoingMessage struct {
 	// The offsets are those of the next byte in prefix and in the first of buffers.
 	prefixOffset, bufferOffset int
 	remainingBytes             int
+	// unreadBytes is the charge of chargeUnread.
+	unreadBytes int
 }
 
 // moveBytes appends the next sizeBytes to output, and frees the buffers that this completes.
@@ -70,6 +72,7 @@ func (s *Stream) addMessage(message outgoingMessage) error {
 			return nil
 		}
 	}
+	s.chargeUnread(&message)
 	s.unsent = append(s.unsent, message)
 	s.addUnsentBytes(message.remainingBytes)
 	s.scheduleOutput()
@@ -97,7 +100,7 @@ func (s *Stream) appendDataFrame(message *outgoingMessage) int {
 	c.sendWindow -= sizeBytes
 	s.windowOffset -= sizeBytes
 	s.transferredBytes += sizeBytes
-	c.pings.hasResponded = true
+	c.pings.hasResponded, c.hasSentSinceSweep = true, true
 	return sizeBytes
 }
 
@@ -125,6 +128,7 @@ func (c *connection) appendQueuedMessages() {
 		s := c.sendQueue.Front().Value.(*Stream)
 		s.addUnsentBytes(-s.appendDataFrame(&s.unsent[0]))
 		if s.unsent[0].remainingBytes == 0 {
+			s.releaseUnread(&s.unsent[0])
 			_, s.unsent = removeFirst(s.unsent)
 		}
 		if s.hasQueueCapacity() {
@@ -147,6 +151,7 @@ func (s *Stream) leaveSendQueue() {
 
 func (s *Stream) discardOutput() {
 	for _, message := range s.unsent {
+		s.releaseUnread(&message)
 		message.buffers.Free()
 	}
 	s.unsent = nil

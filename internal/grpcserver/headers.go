@@ -76,8 +76,11 @@ func (s *Stream) openCall(frame *http2.MetaHeadersFrame) error {
 	switch {
 	case err != nil:
 		return err
-	case s.method.handleUnary == nil:
+	case s.method.handleUnary == nil && s.tryCountHandler(&c.streamCalls):
 		s.startStreamHandler()
+	case s.method.handleUnary == nil:
+		// With any other code, clientv3 would end its watchers instead of trying again.
+		return status.Error(codes.Unavailable, "grpc: the server's memory budget allows no more streams")
 	case s.isInputEnded:
 		return errIncompleteRequest
 	case c.incompleteCalls.tryAcquire(1):

@@ -63,6 +63,8 @@ const (
 	// smallMessageBytes, since the handler of a larger response reserves its memory.
 	maxQueuedBytes        = 64 << 20
 	guaranteedQueuedBytes = 2 << 20
+	// guaranteedHandlerCount applies to streams, and to unary calls with a goroutine.
+	guaranteedHandlerCount = 16
 )
 
 // quota is one connection's use of a limit on all connections.

@@ -7,6 +7,7 @@ import (
 
 type metrics struct {
 	writes, blockedWrites, inlineCalls, deferredPings, protocolErrors, gzipSavedBytes prometheus.Counter
+	unreadCalls                                                                       prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -16,6 +17,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 	return metrics{
 		writes:         newCounter("revstore_grpc_socket_writes_total", "Writes to the sockets of clients."),
 		blockedWrites:  newCounter("revstore_grpc_blocked_writes_total", "Writes that had to wait for a client."),
+		unreadCalls:    newCounter("revstore_grpc_unread_calls_total", "Calls that were ended to free the messages that their client did not read."),
 		inlineCalls:    newCounter("revstore_grpc_inline_calls_total", "Calls that were served without a goroutine."),
 		deferredPings:  newCounter("revstore_grpc_deferred_pings_total", "Bandwidth estimation pings whose acknowledgement was deferred."),
 		gzipSavedBytes: newCounter("revstore_grpc_gzip_saved_bytes_total", "Bytes saved by compressing responses on congested links."),

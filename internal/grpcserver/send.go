@@ -109,7 +109,12 @@ func (s *Stream) Respond(batch *Batch, response any, err error) {
 func (s *Stream) sendWhenWritable(message outgoingMessage) error {
 	s.connection.mutex.Lock()
 	defer s.connection.flushAndUnlock()
+	if s.hasQueueCapacity() {
+		return s.addMessage(message)
+	}
+	s.chargeUnread(&message)
 	err := s.waitUntil(s.writable, s.hasQueueCapacity)
+	s.releaseUnread(&message)
 	if err != nil {
 		message.buffers.Free()
 		return err

@@ -7,10 +7,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
+
+	"github.com/voskar-cloud/revstore/internal/membudget"
 )
 
 // Config configures a Server. Only the interceptors and Registerer are optional.
@@ -27,7 +30,11 @@ type Config struct {
 	RecordRefusal func(method string, err error)
 	// OverloadError is the status of a call that exceeds a limit on all connections together.
 	OverloadError error
-	Registerer    prometheus.Registerer
+	// Memory sizes those limits. StallTimeout is how long a client may stop reading a call while unread messages exceed
+	// their share.
+	Memory       membudget.Budget
+	StallTimeout time.Duration
+	Registerer   prometheus.Registerer
 }
 
 // InlineHandler runs on a connection's reader with a small unary request, which it must not retain. If it returns true,
@@ -55,6 +62,8 @@ type Server struct {
 	compressor gzipCompressor
 
 	incompleteCallCount, inputBytes, queuedBytes atomic.Int64
+	unaryCallCount, streamCount, unreadBytes     atomic.Int64
+	isSweepScheduled                             atomic.Bool
 	readers                                      sync.WaitGroup
 
 	mutex       sync.Mutex // Guards the fields below.

@@ -32,6 +32,8 @@ type Stream struct {
 	// isIncomplete is set while a unary call waits for its request, and hasHandler from then until Respond.
 	isIncomplete, hasHandler bool
 	isInputEnded             bool
+	// handlerQuota counts the call while it has a goroutine.
+	handlerQuota *quota
 	// isFinished is set once the call accepts no more messages, and isClosed once it will send no more frames.
 	isFinished, isClosed bool
 	transferredBytes     int
@@ -40,6 +42,7 @@ type Stream struct {
 	cancel context.CancelFunc
 	streamInput
 	streamOutput
+	unreadState
 }
 
 type streamKey struct{}
@@ -100,11 +103,25 @@ func (s *Stream) startUnaryHandler(request incomingMessage, isBorrowed bool) {
 	if s.method.handleInline != nil && !request.isCompressed && s.releaseRequest == nil && s.tryInlineHandler(request.data) {
 		return
 	}
+	if !s.tryCountHandler(&s.connection.unaryCalls) {
+		s.connection.unaryHandlerCount--
+		s.failCall(s.connection.server.config.OverloadError)
+		s.hasHandler = false
+		s.releaseResources()
+		return
+	}
 	if isBorrowed {
 		request.data = bytes.Clone(request.data)
 	}
 	s.received = append(s.received, request)
 	s.connection.server.runner.startCall(s)
+}
+
+func (s *Stream) tryCountHandler(handlers *quota) bool {
+	if handlers.tryAcquire(1) {
+		s.handlerQuota = handlers
+	}
+	return s.handlerQuota != nil
 }
 
 func (s *Stream) endIncompleteState() {
@@ -174,6 +191,10 @@ func (s *Stream) releaseResources() {
 		return
 	}
 	s.releaseReservation()
+	if s.handlerQuota != nil {
+		s.handlerQuota.addAmount(-1)
+		s.handlerQuota = nil
+	}
 	if s.isClosed {
 		s.connection.input.addAmount(-s.chargedBytes)
 		s.connection.callCount--

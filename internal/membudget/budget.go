@@ -1,9 +1,11 @@
 // Package membudget divides the memory of a process among the components whose use depends on requests.
 //
 // Each component enforces its own share, so none can take memory from another, and the write path shares no lock with
-// reads. The shares add up to less than three quarters of the budget. The rest is for the key index, connections and
+// reads. The shares add up to at most three quarters of the budget. The rest is for the key index, connections and
 // garbage.
 package membudget
+
+import "math"
 
 // Budget is the memory of a process in bytes.
 type Budget int64
@@ -25,6 +27,8 @@ const (
 	LargeResponses
 	// Requests holds requests from their first byte until they are answered.
 	Requests
+	// UnreadMessages holds the other messages that wait for their client, such as those of watch streams.
+	UnreadMessages
 	// PendingWrites holds the commands that this member has proposed and not applied.
 	PendingWrites
 	// PeerQueue holds the messages that wait for one other member. It fills only while that member does not read.
@@ -55,6 +59,7 @@ var shares = [shareCount]struct{ divisor, maxBytes int64 }{
 	MediumResponses: {8, 512 << 20},
 	LargeResponses:  {4, 2<<30 - 1}, // The size limit of a gRPC message.
 	Requests:        {16, 512 << 20},
+	UnreadMessages:  {32, 1 << 30},
 	PendingWrites:   {64, 32 << 20},
 	PeerQueue:       {64, 32 << 20},
 	LogCache:        {64, 32 << 20},
@@ -74,4 +79,14 @@ func (b Budget) GetBytes(share Share) int {
 		return int(shares[share].maxBytes)
 	}
 	return int(min(int64(b)/shares[share].divisor, shares[share].maxBytes))
+}
+
+// GetMaxCallCount returns the limit on streams, and that on unary calls with a goroutine. A call's stacks and buffers take
+// about a tenth of its part of the budget.
+func (b Budget) GetMaxCallCount() int {
+	const bytesPerCall, minCallCount = 512 << 10, 1024
+	if b == Ample {
+		return math.MaxInt32
+	}
+	return int(max(b/bytesPerCall, minCallCount))
 }

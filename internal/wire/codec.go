@@ -1,10 +1,18 @@
 package wire
 
 import (
+	"fmt"
+
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+	protobuf "google.golang.org/protobuf/proto"
 )
+
+const maxPooledBytes = 1 << 20
+
+// messageBuffers replaces gRPC's pool, in which every message above 32 KiB retains at least 1 MiB.
+var messageBuffers = mem.NewTieredBufferPool(2<<10, 4<<10, 8<<10, 16<<10, 32<<10, 64<<10, 128<<10, 256<<10, 512<<10, maxPooledBytes)
 
 var protobufCodec = encoding.GetCodecV2(proto.Name)
 
@@ -16,7 +24,18 @@ func (Codec) Marshal(message any) (mem.BufferSlice, error) {
 	if buffers, isEncoded := message.(mem.BufferSlice); isEncoded {
 		return buffers, nil
 	}
-	return protobufCodec.Marshal(message)
+	decoded, isProtobuf := message.(protobuf.Message)
+	if !isProtobuf {
+		return nil, fmt.Errorf("message has type %T, expected a protobuf message", message)
+	}
+	sizeBytes, options := protobuf.Size(decoded), protobuf.MarshalOptions{UseCachedSize: true}
+	if mem.IsBelowBufferPoolingThreshold(sizeBytes) || sizeBytes > maxPooledBytes {
+		encoded, err := options.Marshal(decoded)
+		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
+	}
+	buffer := messageBuffers.Get(sizeBytes)
+	_, err := options.MarshalAppend((*buffer)[:0], decoded)
+	return mem.BufferSlice{mem.NewBuffer(buffer, messageBuffers)}, err
 }
 
 // Unmarshal gives a *mem.BufferSlice the encoded message, with a reference to each buffer.

@@ -1,0 +1,106 @@
+package grpcserver
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/internal/membudget"
+)
+
+// A call is aborted after it has not advanced in maxStalledSweepCount sweeps, or in proportionally fewer the further the
+// unread messages exceed their share. See journal/resource-limits.md.
+const maxStalledSweepCount = 12
+
+// With this code, clientv3 resumes its watchers and repeats its reads.
+var errUnread = status.Error(codes.Unavailable, "grpc: the client has stopped reading this call, and the server needs its memory")
+
+// ReservedEnd is the last buffer of a message whose sender accounts for its memory.
+type ReservedEnd interface {
+	mem.Buffer
+	MarkReservedEnd()
+}
+
+// unreadState is what a stream holds for a client that may have stopped reading.
+type unreadState struct {
+	// unreadBytes covers the messages without a ReservedEnd that are queued, or that a handler waits to queue.
+	unreadBytes int
+	// sweptBytes is the stream's progress at the last sweep.
+	sweptBytes, stalledSweepCount int
+	isReserved                    bool
+}
+
+// MarkReserved declares that the handler accounts for the memory of all messages of the call.
+func (s *Stream) MarkReserved() {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	s.isReserved = true
+}
+
+// chargeUnread counts message until releaseUnread.
+func (s *Stream) chargeUnread(message *outgoingMessage) {
+	if s.isReserved || len(message.buffers) == 0 {
+		return
+	}
+	_, isReserved := message.buffers[len(message.buffers)-1].(ReservedEnd)
+	if isReserved {
+		return
+	}
+	message.unreadBytes = message.buffers.Len()
+	s.unreadBytes += message.unreadBytes
+	server := s.connection.server
+	server.unreadBytes.Add(int64(message.unreadBytes))
+	server.scheduleSweepIfDue()
+}
+
+func (s *Stream) releaseUnread(message *outgoingMessage) {
+	s.unreadBytes -= message.unreadBytes
+	s.connection.server.unreadBytes.Add(-int64(message.unreadBytes))
+	message.unreadBytes = 0
+}
+
+// countUnreadShares returns how many times the unread messages fill their share.
+func (s *Server) countUnreadShares() int {
+	return int(s.unreadBytes.Load()) / s.config.Memory.GetBytes(membudget.UnreadMessages)
+}
+
+func (s *Server) scheduleSweepIfDue() {
+	if s.countUnreadShares() > 0 && s.isSweepScheduled.CompareAndSwap(false, true) {
+		time.AfterFunc(s.config.StallTimeout/maxStalledSweepCount, s.sweepConnections)
+	}
+}
+
+func (s *Server) sweepConnections() {
+	s.mutex.Lock()
+	connections := slices.Collect(maps.Keys(s.connections))
+	s.mutex.Unlock()
+	for _, open := range connections {
+		open.abortStalledCalls()
+	}
+	s.isSweepScheduled.Store(false)
+	s.scheduleSweepIfDue()
+}
+
+// abortStalledCalls takes the mutex. It spares a call that only waits for its turn on a slow connection.
+func (c *connection) abortStalledCalls() {
+	c.mutex.Lock()
+	defer c.flushAndUnlock()
+	for _, s := range c.streams {
+		s.stalledSweepCount++
+		if s.unreadBytes == 0 || s.transferredBytes != s.sweptBytes || c.hasSentSinceSweep && s.getSendWindow() > 0 {
+			s.sweptBytes, s.stalledSweepCount = s.transferredBytes, 0
+		}
+		if s.stalledSweepCount*c.server.countUnreadShares() >= maxStalledSweepCount {
+			c.server.metrics.unreadCalls.Inc()
+			s.discardOutput()
+			s.result = errUnread
+			s.stopMessages()
+			s.scheduleOutput()
+		}
+	}
+	c.hasSentSinceSweep = false
+}
