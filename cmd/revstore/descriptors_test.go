@@ -34,7 +34,7 @@ func exhaustListener(t *testing.T, listenURL string) {
 
 func TestIdleConnectionsLeaveDescriptorsToFilesAndOtherListeners(t *testing.T) {
 	t.Parallel()
-	binary := writeScript(t, fmt.Sprintf("ulimit -n %d && exec %s \"$@\"", descriptorLimit, clustertest.BuildProgram(t, "revstore")))
+	binary := clustertest.WriteScript(t, fmt.Sprintf("ulimit -n %d && exec %s \"$@\"", descriptorLimit, clustertest.BuildProgram(t, "revstore")))
 	cluster := startCluster(t, localcluster.Config{Binary: binary, MemberCount: 2})
 	first, second := cluster.members[0], cluster.members[1]
 	exhaustListener(t, first.ClientURL)

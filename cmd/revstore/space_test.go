@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -87,23 +85,8 @@ func requireRecoveryByPurge(t *testing.T, cluster *testCluster) {
 // startClusterOnSmallDisks gives each member its own 128 MiB file system, in a private mount namespace.
 func startClusterOnSmallDisks(t *testing.T, memberCount int) *testCluster {
 	directory := t.TempDir()
-	mountCommand := fmt.Sprintf("unshare --map-root-user --mount sh -c 'mount -t tmpfs -o size=128m tmpfs %s", directory)
-	if output, err := exec.Command("sh", "-c", mountCommand+"'").CombinedOutput(); err != nil {
-		t.Skipf("cannot mount a file system in a user namespace: %v: %s", err, output)
-	}
-	binary := writeScript(t, fmt.Sprintf("exec %s && exec \"$0\" \"$@\"' %s \"$@\"", mountCommand, clustertest.BuildProgram(t, "revstore")))
+	binary := clustertest.WrapWithSmallDisk(t, directory, 128<<20)
 	return startCluster(t, localcluster.Config{Binary: binary, MemberCount: memberCount, Directory: directory})
-}
-
-// writeScript returns the path of an executable that runs the shell command.
-func writeScript(t *testing.T, command string) string {
-	path := filepath.Join(t.TempDir(), "revstore")
-	// A child that is forked while the file is open for writing would make its execution fail with ETXTBSY.
-	syscall.ForkLock.RLock()
-	err := os.WriteFile(path, []byte("#!/bin/sh\n"+command+"\n"), 0o700)
-	syscall.ForkLock.RUnlock()
-	require.NoError(t, err)
-	return path
 }
 
 // fillDisk takes all but remainingBytes of the space of member's file system, and returns the function that frees it.
