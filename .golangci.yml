@@ -30,22 +30,22 @@ linters:
           files:
             - "!$test"
             - "**/cmd/revstore/**"
-            - "**/internal/{api,bootstrap,clock,consensus,delta,kv,mvcc,node,replica,snapshot,storage,transport,vfs,wal,watch,wire}/**"
+            - "**/internal/{api,bootstrap,clock,consensus,delta,grpcserver,kv,mvcc,node,replica,snapshot,storage,transport,vfs,wal,watch,wire}/**"
           deny:
             - {pkg: k8s.io, desc: Kubernetes libraries are linked only into revctl}
             - {pkg: github.com/voskar-cloud/revstore/internal/kube, desc: kube is linked only into revctl}
             - {pkg: github.com/voskar-cloud/revstore/internal/revctl, desc: the server does not import its tools}
             - {pkg: github.com/voskar-cloud/revstore/internal/bench, desc: the server does not import its tools}
         below-node:
-          files: ["!$test", "**/internal/{api,bootstrap,clock,consensus,delta,kv,mvcc,replica,snapshot,storage,transport,vfs,wal,watch,wire}/**"]
+          files: ["!$test", "**/internal/{api,bootstrap,clock,consensus,delta,grpcserver,kv,mvcc,replica,snapshot,storage,transport,vfs,wal,watch,wire}/**"]
           deny:
             - {pkg: github.com/voskar-cloud/revstore/internal/node, desc: node wires the other packages}
         below-replica:
-          files: ["!$test", "**/internal/{api,bootstrap,clock,consensus,delta,kv,mvcc,snapshot,storage,transport,vfs,wal,watch,wire}/**"]
+          files: ["!$test", "**/internal/{api,bootstrap,clock,consensus,delta,grpcserver,kv,mvcc,snapshot,storage,transport,vfs,wal,watch,wire}/**"]
           deny:
             - {pkg: github.com/voskar-cloud/revstore/internal/replica, desc: replica joins consensus and the state machine}
         below-api:
-          files: ["!$test", "**/internal/{bootstrap,clock,consensus,delta,kv,mvcc,snapshot,storage,transport,vfs,wal,watch,wire}/**"]
+          files: ["!$test", "**/internal/{bootstrap,clock,consensus,delta,grpcserver,kv,mvcc,snapshot,storage,transport,vfs,wal,watch,wire}/**"]
           deny:
             - {pkg: github.com/voskar-cloud/revstore/internal/api, desc: api is the top of the request path}
         replication:
