@@ -165,6 +165,8 @@ func (c *txnCall) checkTxn(command []byte) (checked mvcc.CheckedTxn, err error) 
 		err = errNotSingleKeyWrite
 	case c.keys.exceedsTxnLimits(checked.Request):
 		err = rpctypes.ErrGRPCTooManyOps
+	default:
+		c.Backend.GetStore().CertifyTxn(&checked)
 	}
 	return checked, err
 }

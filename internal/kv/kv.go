@@ -36,7 +36,12 @@ type Event struct {
 	// Delta optionally tells the storage engine how package delta turns Previous.Value into Current.Value. If it is
 	// set, Current.Value is not part of a larger buffer.
 	Delta []byte
+	// ValueHash is the XXH3 of the new value, or zero if it is not known.
+	ValueHash uint64
 }
+
+// OmitsValues reports whether Delta stands in place of both values.
+func (e *Event) OmitsValues() bool { return len(e.Delta) > 0 && e.Current.Value == nil }
 
 // IsDelete reports whether the event deletes its key.
 func (e *Event) IsDelete() bool { return !e.Current.Exists() }

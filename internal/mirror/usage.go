@@ -13,7 +13,7 @@ const (
 	// memoryDivisor gives the mirrors what a member has for its index, its log and the engine's buffers.
 	memoryDivisor = 3
 	// indexBytesPerKey is the memory of a key in the index, apart from its own bytes.
-	indexBytesPerKey = 48
+	indexBytesPerKey = 56
 	// An engine's buffers and caches take bufferedFileCount times the size of a file, once it has written that much.
 	bufferedFileCount = 6
 	minEngineBytes    = 64 << 10

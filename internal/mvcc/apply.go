@@ -135,7 +135,7 @@ func applyMessage[Request any, Pointer interface {
 }
 
 func (a *applier) applyTxn() (any, error) {
-	request, err := a.txns.takeTxn(a.engine)
+	request, err := a.txns.takeTxn(a.engine, a.observer)
 	if err != nil {
 		return nil, err
 	}

@@ -26,6 +26,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/storage/segment"
 	"github.com/voskar-cloud/revstore/internal/vfs"
+	"github.com/voskar-cloud/revstore/internal/watch"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
@@ -43,19 +44,27 @@ type stormStore struct {
 	*mvcc.Store
 	b      *testing.B
 	engine storage.Engine
+	hub    *watch.Hub
 }
 
 func openStormStore(b *testing.B, directory string) *stormStore {
 	engine, err := segment.Open(vfs.OS{}, directory)
 	require.NoError(b, err)
-	store, err := mvcc.Open(engine, engine.GetMetadata(), nil)
+	hub := watch.NewHub(watch.Config{})
+	store, err := mvcc.Open(engine, engine.GetMetadata(), hub)
 	require.NoError(b, err)
-	s := &stormStore{Store: store, b: b, engine: engine}
+	hub.SetSource(store)
+	s := &stormStore{Store: store, b: b, engine: engine, hub: hub}
 	b.Cleanup(s.closeStore)
 	if engine.GetMetadata() == nil {
 		s.applyCommands(mvcc.EncodePolicy(mvcc.Policy{Retention: time.Hour}))
+		var commands [][]byte
 		for index := range *objectCount {
-			s.applyCommands(s.encodeUpdate(index))
+			commands = append(commands, s.encodeUpdate(index))
+			if len(commands) == 1000 || index == *objectCount-1 {
+				s.applyCommands(commands...)
+				commands = commands[:0]
+			}
 		}
 		s.writeStorm(*objectCount/2, 1)
 		require.NoError(b, engine.Checkpoint(store.MarshalState())())
@@ -132,37 +141,57 @@ func (s *stormStore) measureItems(itemCount int, run func()) {
 	s.b.Logf("state hash %016x", s.GetHash())
 }
 
+// subscribeToResources adds a subscription, which is never polled, to each resource and to all of them.
+func (s *stormStore) subscribeToResources(isHeld bool) {
+	for resource := dataset.AllResources; resource < keyspace.ResourceCount; resource++ {
+		subscription, err := s.hub.OpenSubscription(0, nil)
+		require.NoError(s.b, err)
+		selection := wire.Selection{Keys: kv.NewRangeSet(kv.ParseRange(keyspace.GetRange(resource)))}
+		if isHeld {
+			selection.HeldKeys = selection.Keys
+		}
+		subscription.SetSelection(selection)
+	}
+}
+
+// BenchmarkApply updates keys that it has updated once since the store was opened. With "values" the watchers need
+// both values of an event, and with "deltas" neither.
 func BenchmarkApply(b *testing.B) {
 	directory := getStoreDirectory(b)
 	recorder := openStormStore(b, directory)
-	commands := recorder.writeStorm(100_000, 2)
+	earlierCommands, commands := recorder.writeStorm(100_000, 2), recorder.writeStorm(100_000, 2)
 	expectedHash := recorder.GetHash()
 	recorder.closeStore()
-	for _, batchSize := range []int{1, 3, 16, 200} {
-		b.Run(fmt.Sprintf("batch=%d", batchSize), func(b *testing.B) {
-			s := openStormStore(b, directory)
-			s.measureItems(len(commands), func() {
-				for batch := range slices.Chunk(commands, batchSize) {
-					s.applyCommands(batch...)
-				}
+	for _, watchers := range []string{"values", "deltas"} {
+		runVariant := func(name string, applyAll func(*stormStore)) {
+			b.Run(watchers+"/"+name, func(b *testing.B) {
+				s := openStormStore(b, directory)
+				s.subscribeToResources(watchers == "deltas")
+				s.applyInBatches(earlierCommands, 200)
+				s.measureItems(len(commands), func() { applyAll(s) })
+				require.Equal(b, expectedHash, s.GetHash())
 			})
-			require.Equal(b, expectedHash, s.GetHash())
-		})
-	}
-	b.Run("prepared", func(b *testing.B) {
-		s := openStormStore(b, directory)
-		var serialTime time.Duration
-		s.measureItems(len(commands), func() {
+		}
+		for _, batchSize := range []int{1, 3, 16, 200} {
+			runVariant(fmt.Sprintf("batch=%d", batchSize), func(s *stormStore) { s.applyInBatches(commands, batchSize) })
+		}
+		runVariant("prepared", func(s *stormStore) {
+			var serialTime time.Duration
 			prepareConcurrently(s.Store, commands, 32, func(batch mvcc.Batch) {
 				startTime := time.Now()
 				_, err := s.Apply([]mvcc.Batch{batch})
 				serialTime += time.Since(startTime)
-				require.NoError(b, err)
+				require.NoError(s.b, err)
 			})
+			s.b.ReportMetric(float64(serialTime)/float64(len(commands)), "serial-ns/key")
 		})
-		b.ReportMetric(float64(serialTime)/float64(len(commands)), "serial-ns/key")
-		require.Equal(b, expectedHash, s.GetHash())
-	})
+	}
+}
+
+func (s *stormStore) applyInBatches(commands [][]byte, batchSize int) {
+	for batch := range slices.Chunk(commands, batchSize) {
+		s.applyCommands(batch...)
+	}
 }
 
 func BenchmarkList(b *testing.B) {

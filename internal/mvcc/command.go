@@ -113,7 +113,7 @@ func decodePolicy(payload []byte) (Policy, error) {
 }
 
 func encodeCommand(kind commandKind, message proto.Message) []byte {
-	command := append(make([]byte, 0, 1+proto.Size(message)), byte(kind))
+	command := append(make([]byte, 0, 1+proto.Size(message)+maxCertificateBytes), byte(kind))
 	command, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(command, message)
 	if err != nil {
 		// Only a string field with invalid UTF-8 fails to encode, and no command has a string field.

@@ -26,6 +26,7 @@ type fixture struct {
 	index   uint64
 	elapsed time.Duration
 
+	acceptsDeltas       bool
 	changes             []kv.Change
 	oldestWatchRevision kv.Revision
 }
@@ -39,6 +40,9 @@ func newFixtureOn(t testing.TB, engine storage.Engine) *fixture {
 	require.NoError(t, err)
 	return f
 }
+
+// NeedsValues implements mvcc.Observer.
+func (f *fixture) NeedsValues([]byte) bool { return !f.acceptsDeltas }
 
 // OmitEvent implements mvcc.Observer.
 func (*fixture) OmitEvent([]byte, kv.Revision) {}

@@ -27,7 +27,7 @@ type Follower struct {
 
 // NewFollower returns a follower whose reads fail until the first Publish.
 func NewFollower(observer Observer, memory membudget.Budget) Follower {
-	store := &Store{observer: observer, applier: applier{state: newState()}}
+	store := &Store{observer: observer, applier: applier{state: newState()}, isFollower: true}
 	store.applier.observer, store.applier.leases = observer, &store.leases
 	store.SetMemoryBudget(memory)
 	store.Close()

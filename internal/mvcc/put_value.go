@@ -22,7 +22,7 @@ var noValue = newPutValue(nil)
 // buildValue returns the value that the put op writes over previous.
 func (op *operation) buildValue(previous *kv.KeyValue) (putValue, error) {
 	switch {
-	case op.predicted.value != nil && op.predictedFrom == previous.ModRevision:
+	case (op.predicted.value != nil || op.omitsValues) && op.predictedFrom == previous.ModRevision:
 		return op.predicted, nil
 	case op.ignoreValue:
 		return newPutValue(previous.Value), nil

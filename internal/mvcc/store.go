@@ -36,6 +36,9 @@ type Result struct {
 
 // Observer is told of every change.
 type Observer interface {
+	// NeedsValues reports whether the events of key should have values where a delta could stand in their place. It is
+	// called concurrently, and well before the Publish of such an event.
+	NeedsValues(key []byte) bool
 	// OmitEvent is called on the apply goroutine for each event of a change that the next Publish lists without
 	// events. key is valid only during the call.
 	OmitEvent(key []byte, revision kv.Revision)
@@ -50,6 +53,9 @@ type Store struct {
 	applier   applier
 	leases    leaseTable
 	published atomic.Pointer[sharedView]
+	// isFollower is set in the store of a Follower.
+	isFollower        bool
+	omittedValueCount atomic.Int64
 }
 
 // Open returns the store that engine and state hold. state is what MarshalState returned at the engine's
@@ -113,6 +119,7 @@ func (s *Store) publish(engineView storage.View) {
 	if s.observer != nil {
 		s.observer.Publish(a.changes, a.revision, a.window.getOldestWatchRevision())
 	}
+	s.omittedValueCount.Add(a.omittedValueCount)
 	a.resetChanges()
 }
 

@@ -39,8 +39,9 @@ type txnEvaluator struct {
 	inlineUsage, intermediateUsage readUsage
 
 	// cached is the version of cachedKey before the transaction. It saves the second lookup of a compare-and-swap.
-	cachedKey []byte
-	cached    kv.KeyValue
+	cachedKey      []byte
+	cached         kv.KeyValue
+	hasCachedValue bool
 
 	// request is the outermost transaction.
 	request txn
@@ -99,7 +100,7 @@ func (e *txnEvaluator) checkOperation(op *operation) error {
 	case op.lease != 0 && !e.applier.leases.hasLease(kv.LeaseID(op.lease)):
 		return rpctypes.ErrGRPCLeaseNotFound
 	case op.ignoreValue || op.ignoreLease:
-		current, err := e.getCurrent(op.key)
+		current, err := e.getCurrent(op.key, true)
 		if err == nil && !current.Exists() {
 			return rpctypes.ErrGRPCKeyNotFound
 		}
@@ -111,15 +112,15 @@ func (e *txnEvaluator) checkOperation(op *operation) error {
 	return nil
 }
 
-// getCurrent returns key with its value. The transaction must not have written key, which validation guarantees
+// getCurrent returns the version of key. The transaction must not have written key, which validation guarantees
 // for the key of a put.
-func (e *txnEvaluator) getCurrent(key []byte) (kv.KeyValue, error) {
-	if e.cachedKey == nil || !bytes.Equal(key, e.cachedKey) {
-		current, err := e.Get(key, e.GetRevision(), true)
+func (e *txnEvaluator) getCurrent(key []byte, withValue bool) (kv.KeyValue, error) {
+	if e.cachedKey == nil || !bytes.Equal(key, e.cachedKey) || withValue && !e.hasCachedValue {
+		current, err := e.Get(key, e.GetRevision(), withValue)
 		if err != nil {
 			return kv.KeyValue{}, err
 		}
-		e.cachedKey, e.cached = key, current
+		e.cachedKey, e.cached, e.hasCachedValue = key, current, withValue
 	}
 	return e.cached, nil
 }
@@ -179,7 +180,8 @@ func (e *txnEvaluator) executePut(op *operation) (*pb.ResponseOp, error) {
 	if err := e.readIntermediateRanges(); err != nil {
 		return nil, err
 	}
-	previous, err := e.getCurrent(op.key)
+	// If op omits its values, its comparison has shown that the key is at op.predictedFrom.
+	previous, err := e.getCurrent(op.key, !op.omitsValues)
 	if err != nil {
 		return nil, err
 	}

@@ -55,6 +55,8 @@ type txn struct {
 	failure  []operation
 	// isSuccess is the outcome of compares. It is set by resolveTxn.
 	isSuccess bool
+	// certificate is the value of txnCertificateField.
+	certificate uint64
 }
 
 type compare struct {
@@ -79,10 +81,13 @@ type operation struct {
 	ignoreValue, ignoreLease bool
 	withPrevious             bool
 	// isDelta reports that value is the payload of encodeDeltaTxn.
-	isDelta bool
+	isDelta     bool
+	certificate uint64
 	// predicted is the value that txnPrefetcher built for the version at predictedFrom.
 	predicted     putValue
 	predictedFrom kv.Revision
+	// omitsValues reports that predicted has only a delta, which certificate shows to be valid.
+	omitsValues bool
 
 	nested *txn
 }
@@ -146,6 +151,8 @@ func (d *txnDecoder) decodeTxn(data []byte) (txn, error) {
 			result.success, fields.Err = d.appendOperation(result.success, fields.Bytes)
 		case txnFailureField:
 			result.failure, fields.Err = d.appendOperation(result.failure, fields.Bytes)
+		case txnCertificateField:
+			result.certificate = uint64(fields.Integer)
 		}
 	}
 	return result, fields.Err

@@ -46,22 +46,32 @@ func (s *Store) encodeDeltaTxn(request *pb.TxnRequest) []byte {
 	if len(put.GetValue()) < minDeltaValueBytes || len(put.GetValue()) > maxDeltaValueBytes {
 		return nil
 	}
-	view := s.acquireView()
-	base, err := view.Get(put.Key, view.GetRevision(), true)
-	view.Release()
-	if err != nil || base.ModRevision != baseRevision {
+	base, isCurrent := s.loadBase(put.Key, baseRevision)
+	if !isCurrent {
 		return nil
 	}
-	payload := encodeValueDelta(base.Value, put.Value)
+	payload := encodeValueDelta(base, put.Value)
 	if payload == nil {
 		return nil
 	}
 	deltaPut := &pb.PutRequest{Key: put.Key, Value: payload, Lease: put.Lease, PrevKv: put.PrevKv, IgnoreLease: put.IgnoreLease}
-	return encodeCommand(kindDeltaTxn, &pb.TxnRequest{
+	command := encodeCommand(kindDeltaTxn, &pb.TxnRequest{
 		Compare: request.Compare,
 		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: deltaPut}}},
 		Failure: request.Failure,
 	})
+	if s.isFollower {
+		return command // The member that receives it accepts no certificate.
+	}
+	return appendCertificate(command, payload, base)
+}
+
+// loadBase returns the value of key if its current version is the one of baseRevision.
+func (s *Store) loadBase(key []byte, baseRevision kv.Revision) (value []byte, isCurrent bool) {
+	view := s.acquireView()
+	defer view.Release()
+	base, err := view.Get(key, view.GetRevision(), true)
+	return base.Value, err == nil && base.ModRevision == baseRevision
 }
 
 func isDeltaCandidate(value []byte) bool {
@@ -138,13 +148,19 @@ func (op *operation) getValueBytes() int {
 // expandDelta returns the value of a put from encodeValueDelta, and its delta against previousValue. It rejects the
 // put unless the result is the value that the client sent, so a proposer with diverged state cannot spread it.
 func expandDelta(payload, previousValue []byte) (putValue, error) {
+	return expandDeltaInto(nil, payload, previousValue)
+}
+
+// expandDeltaInto is expandDelta with a buffer of maxDeltaValueBytes for the value, or nil.
+func expandDeltaInto(buffer, payload, previousValue []byte) (putValue, error) {
 	if len(payload) < deltaHeaderBytes || binary.LittleEndian.Uint32(payload) > maxDeltaValueBytes {
 		return putValue{}, rpctypes.ErrGRPCCorrupt
 	}
-	expanded := putValue{
-		value: make([]byte, binary.LittleEndian.Uint32(payload)), valueDelta: payload[deltaHeaderBytes:],
-		hash: binary.LittleEndian.Uint64(payload[4:]),
+	valueBytes := binary.LittleEndian.Uint32(payload)
+	if buffer == nil {
+		buffer = make([]byte, valueBytes)
 	}
+	expanded := putValue{value: buffer[:valueBytes], valueDelta: payload[deltaHeaderBytes:], hash: binary.LittleEndian.Uint64(payload[4:])}
 	if delta.Apply(expanded.value, previousValue, expanded.valueDelta) != nil || xxh3.Hash(expanded.value) != expanded.hash {
 		return putValue{}, rpctypes.ErrGRPCCorrupt
 	}

@@ -10,7 +10,9 @@ import (
 // txnPrefetcher moves the work of transactions ahead of the serial step: loading the current versions of their keys,
 // building their new values, and encoding those. The serial step uses a result only if its key has not changed since.
 type txnPrefetcher struct {
-	keys [][]byte
+	// observer can be nil.
+	observer Observer
+	keys     [][]byte
 	// puts has an element for each key.
 	puts []guardedPut
 }
@@ -44,7 +46,7 @@ func (p *txnPrefetcher) addTxn(request *txn) {
 }
 
 func (p *txnPrefetcher) getQuery() storage.PrefetchQuery {
-	return storage.PrefetchQuery{Keys: p.keys, WithValues: true, PredictPut: p.predictPut}
+	return storage.PrefetchQuery{Keys: p.keys, WithValues: true, PredictPut: p.predictPut, OmitValues: p.omitValues}
 }
 
 // predictPut implements storage.PrefetchQuery.PredictPut.
@@ -68,5 +70,5 @@ func (p *txnPrefetcher) predictPut(index int, current *kv.KeyValue) (value, valu
 func (p *txnPrefetcher) resetKeys() {
 	clear(p.keys)
 	clear(p.puts)
-	p.keys, p.puts = p.keys[:0], p.puts[:0]
+	p.observer, p.keys, p.puts = nil, p.keys[:0], p.puts[:0]
 }

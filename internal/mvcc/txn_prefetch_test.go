@@ -82,12 +82,13 @@ func prepareConcurrently(store *mvcc.Store, commands [][]byte, batchSize int, ap
 func TestParallelPrefetchChangesNeitherStateNorFiles(t *testing.T) {
 	reference := newFixture(t)
 	commands := generateCommands(reference, 6000)
-	listFiles := func(batchSize int, isPrepared bool) []storage.SnapshotFile {
+	listFiles := func(batchSize int, isPrepared, acceptsDeltas bool) []storage.SnapshotFile {
 		engine, err := segment.Options{FileBytes: 64 << 10, StepBytes: 64 << 10}.Open(vfs.OS{}, t.TempDir())
 		require.NoError(t, err)
 		defer engine.Close()
 		f := newFixtureOn(t, engine)
 		defer f.Close()
+		f.acceptsDeltas = acceptsDeltas
 		if isPrepared {
 			prepareConcurrently(f.Store, commands, batchSize, func(batch mvcc.Batch) {
 				batch.UnixNanos = startTime.UnixNano()
@@ -102,6 +103,15 @@ func TestParallelPrefetchChangesNeitherStateNorFiles(t *testing.T) {
 			}
 		}
 		require.Equal(t, reference.GetHash(), f.GetHash())
+		require.Equal(t, acceptsDeltas, f.GetOmittedValueCount() > 1000)
+		for changeIndex, change := range f.changes {
+			for index := range change.Events {
+				event, complete := &change.Events[index], reference.changes[changeIndex].Events[index]
+				if acceptsDeltas && event.OmitsValues() {
+					event.Current.Value, event.Previous.Value = complete.Current.Value, complete.Previous.Value
+				}
+			}
+		}
 		require.Equal(t, reference.changes, f.changes)
 		require.Equal(t, reference.readAll(0), f.readAll(0))
 		require.NoError(t, engine.Checkpoint([]byte{0})())
@@ -110,8 +120,10 @@ func TestParallelPrefetchChangesNeitherStateNorFiles(t *testing.T) {
 		defer snapshot.Release()
 		return snapshot.ListFiles()
 	}
-	expected := listFiles(1, false)
-	require.Equal(t, expected, listFiles(200, false))
-	require.Equal(t, expected, listFiles(10, true))
-	require.Equal(t, expected, listFiles(200, true), "batches beyond the limits of PrepareCommands")
+	expected := listFiles(1, false, false)
+	require.Equal(t, expected, listFiles(200, false, false))
+	require.Equal(t, expected, listFiles(1, false, true))
+	require.Equal(t, expected, listFiles(10, true, true))
+	require.Equal(t, expected, listFiles(10, true, false))
+	require.Equal(t, expected, listFiles(200, true, false), "batches beyond the limits of PrepareCommands")
 }

@@ -25,8 +25,9 @@ type txnGroup struct {
 var txnGroups = sync.Pool{New: func() any { return new(txnGroup) }}
 
 // decodeTxnGroup decodes the transactions among commands until they have maxCount operations and comparisons.
-func decodeTxnGroup(commands [][]byte, maxCount int) (*txnGroup, error) {
+func decodeTxnGroup(commands [][]byte, maxCount int, observer Observer) (*txnGroup, error) {
 	group := txnGroups.Get().(*txnGroup)
+	group.prefetcher.observer = observer
 	for _, command := range commands {
 		if group.decoder.decodedCount >= maxCount {
 			break
@@ -39,7 +40,7 @@ func decodeTxnGroup(commands [][]byte, maxCount int) (*txnGroup, error) {
 			return nil, fmt.Errorf("decode transaction: %w", err)
 		}
 		if commandKind(command[0]) == kindDeltaTxn && len(request.success) > 0 {
-			request.success[0].isDelta = true
+			request.success[0].isDelta, request.success[0].certificate = true, request.certificate
 		}
 		group.txns = append(group.txns, request)
 		group.prefetcher.addTxn(&request)
@@ -74,7 +75,7 @@ func (s *Store) PrepareCommands(commands [][]byte, maxBytes int) *PreparedComman
 	if !canPrepare {
 		return nil
 	}
-	group, err := decodeTxnGroup(commands, min(maxBytes/2/decodedItemBytes, maxDecodedCount))
+	group, err := decodeTxnGroup(commands, min(maxBytes/2/decodedItemBytes, maxDecodedCount), s.observer)
 	if err != nil {
 		return nil // Apply reports it.
 	}
@@ -109,10 +110,10 @@ func (q *txnQueue) startBatches(engine storage.Writer, batches []Batch) {
 }
 
 // takeTxn returns the next transaction, which is valid until the next call.
-func (q *txnQueue) takeTxn(engine storage.Writer) (*txn, error) {
+func (q *txnQueue) takeTxn(engine storage.Writer, observer Observer) (*txn, error) {
 	if q.group == nil || q.nextTxnIndex == len(q.group.txns) {
 		q.releaseGroup(engine)
-		group, err := decodeTxnGroup(q.commands[q.nextCommandIndex:], maxDecodedCount)
+		group, err := decodeTxnGroup(q.commands[q.nextCommandIndex:], maxDecodedCount, observer)
 		if err != nil {
 			return nil, err
 		}

@@ -24,6 +24,7 @@ type changeBuffer struct {
 	// events backs the Events of changes.
 	events                          []kv.Event
 	bufferedBytes, maxBufferedBytes int
+	omittedValueCount               int64
 
 	// The revision being written. isOversized is set in advance once the buffer is full: deletions then need no values.
 	isOpen          bool
@@ -121,6 +122,12 @@ func (a *applier) deleteVersion(previous *kv.KeyValue) error {
 
 func (a *applier) appendEvent(current, previous *kv.KeyValue, value *putValue) error {
 	a.event = kv.Event{Current: *current, Previous: *previous, Delta: value.valueDelta}
+	if current.Exists() {
+		a.event.ValueHash = value.hash
+	}
+	if a.event.OmitsValues() {
+		a.omittedValueCount++
+	}
 	a.hash = hashVersion(a.hash, current, value.hash)
 	if current.Lease != previous.Lease {
 		a.leases.moveKey(current.Key, previous.Lease, current.Lease)

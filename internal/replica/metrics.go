@@ -16,6 +16,9 @@ func (r *Replica) registerMetrics() {
 	promauto.With(r.config.Registerer).NewCounterFunc(
 		prometheus.CounterOpts{Name: "revstore_commit_notices_total", Help: "Commit notices that this member has proposed."},
 		func() float64 { return float64(r.supervisor.noticeCount.Load()) })
+	promauto.With(r.config.Registerer).NewCounterFunc(
+		prometheus.CounterOpts{Name: "revstore_omitted_values_total", Help: "Puts that were applied without rebuilding a value."},
+		func() float64 { return float64(r.GetStore().GetOmittedValueCount()) })
 	addGauge("etcd_mvcc_db_total_size_in_bytes", "Size of the storage engine's files.",
 		func() int64 { return r.machine.getStats().DiskBytes })
 	addGauge("etcd_debugging_mvcc_keys_total", "Number of live keys.",

@@ -125,6 +125,9 @@ type PrefetchQuery struct {
 	// the current version of Keys[index], and returns Current.Value and Delta of the key's probable next event, or nil.
 	// Prefetch calls it at most once for each index, possibly from several goroutines. It may call Get and ScanEvents.
 	PredictPut func(index int, current *kv.KeyValue) (value, valueDelta []byte)
+	// OmitValues is optional. If the engine still has the Event.ValueHash of the current version of Keys[index], it may
+	// call it before PredictPut. True means that the current value is not needed, and that the next event may omit its values.
+	OmitValues func(index int, modRevision kv.Revision, valueHash uint64) bool
 }
 
 // KeyPreparer is implemented by the views of an engine that gains from Writer.Prefetch.

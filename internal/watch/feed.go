@@ -23,6 +23,17 @@ type feed struct {
 	// idleWatchers have taken every event of the feed.
 	idleWatchers []*watcher
 	watcherCount int
+	// valueWatcherCount counts the watchers that do not accept deltas. For them, the feed has only the events above
+	// lastDeltaRevision, which is that of the last event that omits its values.
+	valueWatcherCount int
+	lastDeltaRevision kv.Revision
+}
+
+func (f *feed) appendEvent(event *recentEvent) {
+	f.events = append(f.events, event)
+	if event.OmitsValues() {
+		f.lastDeltaRevision = event.getRevision()
+	}
 }
 
 // getEventsFrom returns the events at and above revision, which must be above baseRevision.
@@ -72,14 +83,25 @@ type recentEvent struct {
 // newRecentEvent drops the references of event into its command, which would retain the whole log entry. A deletion
 // and a value that was built from a delta need no copy.
 func newRecentEvent(event *kv.Event) *recentEvent {
-	recent := &recentEvent{Event: kv.Event{Current: event.Current, Previous: event.Previous, Delta: slices.Clone(event.Delta)}}
+	recent := &recentEvent{Event: *event}
+	if event.OmitsValues() {
+		recent.Current.Key, recent.Delta = clonePair(event.Current.Key, event.Delta)
+		recent.Previous.Key, recent.Previous.Value = recent.Current.Key, nil
+		return recent
+	}
+	recent.Delta = slices.Clone(event.Delta)
 	if event.Previous.Exists() && (event.IsDelete() || event.Delta != nil) {
 		recent.Current.Key = event.Previous.Key
 		return recent
 	}
-	buffer, keyBytes := slices.Concat(event.Current.Key, event.Current.Value), len(event.Current.Key)
-	recent.Current.Key, recent.Current.Value = buffer[:keyBytes:keyBytes], buffer[keyBytes:]
+	recent.Current.Key, recent.Current.Value = clonePair(event.Current.Key, event.Current.Value)
 	return recent
+}
+
+// clonePair copies both arguments with one allocation.
+func clonePair(first, second []byte) (firstClone, secondClone []byte) {
+	buffer := slices.Concat(first, second)
+	return slices.Clip(buffer[:len(first)]), buffer[len(first):]
 }
 
 func (e *recentEvent) getRevision() kv.Revision { return e.Current.ModRevision }

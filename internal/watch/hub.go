@@ -61,6 +61,7 @@ type Hub struct {
 	revision       kv.Revision
 	oldestRevision kv.Revision
 	feeds          feedTree
+	demand         valueDemand
 	// evictionQueue has one element for each element of each feed, oldest first.
 	evictionQueue []feedReference
 	recentBytes   int
@@ -166,6 +167,7 @@ func (h *Hub) publishChanges(changes []kv.Change, revision, oldestWatchRevision 
 	}
 	skipTo(revision)
 	h.skipOmittedEvents()
+	h.updateDemand(len(changes))
 	h.oldestRevision = oldestWatchRevision
 	h.evictEvents(h.config.RecentBytes)
 	h.mutex.Unlock()
@@ -209,7 +211,7 @@ func (h *Hub) appendEvent(event *kv.Event) {
 		if recent == nil {
 			recent = newRecentEvent(event)
 		}
-		feed.events = append(feed.events, recent)
+		feed.appendEvent(recent)
 		h.evictionQueue = append(h.evictionQueue, feedReference{feed: feed, sizeBytes: referenceBytes})
 		h.recentBytes += referenceBytes
 		h.wakeWatchers(feed)
@@ -294,6 +296,7 @@ func (h *Hub) attachWatcher(watcher *watcher, keys kv.Range) {
 	}
 	watcher.feed.watcherCount++
 	h.watcherCount++
+	h.demand.addWatcher(watcher)
 }
 
 // detachWatcher reverses attachWatcher. The caller holds h.mutex.
@@ -302,6 +305,7 @@ func (h *Hub) detachWatcher(watcher *watcher) {
 	if watcher.isIdle() {
 		feed.removeIdleWatcher(watcher)
 	}
+	h.demand.removeWatcher(watcher)
 	watcher.feed = nil
 	h.watcherCount--
 	if feed.watcherCount--; feed.watcherCount == 0 {

@@ -100,7 +100,7 @@ func (s *Subscription) SetSelection(selection wire.Selection) {
 	s.selection = selection
 	stream.watchers, stream.readyWatchers = map[int64]*watcher{}, nil
 	for index, keys := range s.selection.Keys {
-		added := &watcher{stream: stream, nextRevision: s.nextRevision, idleIndex: notIdle}
+		added := &watcher{stream: stream, nextRevision: s.nextRevision, idleIndex: notIdle, acceptsDeltas: selection.HeldKeys.ContainsRange(keys)}
 		stream.hub.attachWatcher(added, keys)
 		stream.watchers[int64(index)], stream.readyWatchers = added, append(stream.readyWatchers, added)
 	}

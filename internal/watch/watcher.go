@@ -21,6 +21,8 @@ type watcher struct {
 	// the feed has it, because the source decides whether its events still have predecessors.
 	boundaryRevision kv.Revision
 	allowFragment    bool
+	// acceptsDeltas is set for a range that a subscriber holds.
+	acceptsDeltas bool
 	// notifyProgress requests periodic progress; hasSentEvents suppresses it for the current interval.
 	notifyProgress bool
 	hasSentEvents  bool
@@ -77,7 +79,8 @@ func (w *watcher) hasEnded() bool { return w.feed == nil }
 
 // isLagging reports whether the next events must be read from storage. The caller holds Hub.mutex.
 func (w *watcher) isLagging() bool {
-	return w.isNextLarge || w.nextRevision <= max(w.feed.baseRevision, w.boundaryRevision)
+	return w.isNextLarge || w.nextRevision <= max(w.feed.baseRevision, w.boundaryRevision) ||
+		!w.acceptsDeltas && w.nextRevision <= w.feed.lastDeltaRevision
 }
 
 // takeTurn takes events from the feed, which must have them. The caller holds Hub.mutex.

@@ -34,9 +34,12 @@ func EncodeDeltaEvent(event *kv.Event, isHeld bool) []byte {
 	if isHeld || event.Previous.Exists() {
 		message.ValueDelta = getValueDelta(event)
 	}
-	if message.ValueDelta == nil {
+	switch {
+	case message.ValueDelta == nil:
 		setFullValue(message, value)
-	} else if value != nil {
+	case event.ValueHash != 0:
+		message.Checksum = new(uint32(event.ValueHash))
+	case value != nil:
 		message.Checksum = new(uint32(xxh3.Hash(value)))
 	}
 	if !isHeld && event.Previous.Exists() {

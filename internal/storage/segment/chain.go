@@ -121,12 +121,15 @@ func applyDelta(target, base, payload []byte, address record.Address) error {
 	return nil
 }
 
+// describeVersion returns the version that stored describes, without its key and value.
+func describeVersion(stored *record.Record) kv.KeyValue {
+	return kv.KeyValue{CreateRevision: stored.CreateRevision, ModRevision: stored.Revision, Version: stored.Version, Lease: stored.Lease}
+}
+
 // newKeyValue returns the version that stored describes, with the key and, if withValue, room for the value in one
 // allocation.
 func newKeyValue(stored *record.Record, withValue bool, allocate func(sizeBytes int) []byte) kv.KeyValue {
-	version := kv.KeyValue{
-		CreateRevision: stored.CreateRevision, ModRevision: stored.Revision, Version: stored.Version, Lease: stored.Lease,
-	}
+	version := describeVersion(stored)
 	keyBytes := stored.GetKeyBytes()
 	if !withValue || !stored.IsPut() {
 		version.Key = stored.AppendKey(allocate(keyBytes)[:0])

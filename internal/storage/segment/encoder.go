@@ -60,6 +60,8 @@ func computeDeltaDepth(previous *record.Record, baseRevision kv.Revision) uint64
 	}
 }
 
+func isSmallDelta(payload []byte, valueBytes int) bool { return len(payload) < valueBytes/2 }
+
 // encodePut encodes the value of event as a delta against the previous value, if deltaDepth is not zero and that saves
 // at least half of it.
 func (e *valueEncoder) encodePut(event *kv.Event, deltaDepth uint64, dictionary *record.Dictionary) encodedValue {
@@ -69,7 +71,7 @@ func (e *valueEncoder) encodePut(event *kv.Event, deltaDepth uint64, dictionary 
 			e.payload = e.codec.Encode(e.payload[:0], event.Previous.Value, event.Current.Value)
 			payload = e.payload
 		}
-		if len(payload) < len(event.Current.Value)/2 {
+		if isSmallDelta(payload, len(event.Current.Value)) {
 			return encodedValue{encoding: record.FromPrevious, deltaDepth: deltaDepth, payload: payload}
 		}
 	}

@@ -25,7 +25,7 @@ const (
 
 // prefetchedKey is the state of one key, with its current version if it is live.
 type prefetchedKey struct {
-	isLoaded bool
+	isLoaded, omitsValue bool
 	keyState
 	version kv.KeyValue
 }
@@ -46,8 +46,9 @@ func (p *predictedPut) matchesEvent(event *kv.Event, deltaDepth uint64, dictiona
 
 // prefetchTable is the result of Prefetch or PrepareKeys.
 type prefetchTable struct {
-	engine *Engine
-	query  storage.PrefetchQuery
+	engine       *Engine
+	query        storage.PrefetchQuery
+	baseRevision kv.Revision
 	// entries has an element for each key of query.
 	entries        []prefetchedKey
 	remainingBytes atomic.Int64
@@ -143,6 +144,7 @@ func (w *writer) AdoptKeys(prepared storage.PreparedKeys) {
 func (r *reader) loadTable(query storage.PrefetchQuery, maxValueBytes, workerCount int) *prefetchTable {
 	table, keyCount := prefetchTables.Get().(*prefetchTable), len(query.Keys)
 	table.engine, table.query, table.entries = r.engine, query, slices.Grow(table.entries, keyCount)[:keyCount]
+	table.baseRevision = kv.Revision(r.engine.sharedBaseRevision.Load())
 	table.remainingBytes.Store(int64(maxValueBytes))
 	// The writer repeats a failed read, and reports its error.
 	if workerCount == 1 {
@@ -158,7 +160,6 @@ func (r *reader) loadEntries(table *prefetchTable, start, end int) error {
 	encoder := prefetchEncoders.Get().(*valueEncoder)
 	defer prefetchEncoders.Put(encoder)
 	encoder.indexes = r.engine.encoder.indexes
-	baseRevision := kv.Revision(r.engine.sharedBaseRevision.Load())
 	var cursors [touchCount]index.Cursor
 	var addresses [touchCount]record.Address
 	for ; start < end && table.remainingBytes.Load() > 0; start += touchCount {
@@ -166,7 +167,7 @@ func (r *reader) loadEntries(table *prefetchTable, start, end int) error {
 		r.keys.FindCursors(table.query.Keys[start:start+count], cursors[:count])
 		for offset := range count {
 			table.entries[start+offset].cursor = cursors[offset]
-			addresses[offset] = getLinkAddress(cursors[offset].GetHead(), baseRevision)
+			addresses[offset] = getLinkAddress(cursors[offset].GetHead(), table.baseRevision)
 		}
 		r.files.touchRecords(addresses[:count])
 		for offset, address := range addresses[:count] {
@@ -174,7 +175,7 @@ func (r *reader) loadEntries(table *prefetchTable, start, end int) error {
 			if err != nil || !table.entries[start+offset].isLoaded {
 				return err
 			}
-			r.predictPut(table, start+offset, baseRevision, encoder)
+			r.predictPut(table, start+offset, encoder)
 		}
 	}
 	return nil
@@ -186,6 +187,11 @@ func (r *reader) loadEntry(table *prefetchTable, position int, address record.Ad
 	if address != 0 {
 		err = r.files.readRecord(address, &entry.newest)
 	}
+	if err == nil && table.canOmitValue(position) {
+		entry.version, entry.isLoaded, entry.omitsValue = describeVersion(&entry.newest), true, true
+		entry.version.Key = table.query.Keys[position]
+		return nil
+	}
 	if err != nil || withValue && table.remainingBytes.Add(-int64(entry.newest.ValueBytes)) < 0 {
 		return err
 	}
@@ -196,18 +202,26 @@ func (r *reader) loadEntry(table *prefetchTable, position int, address record.Ad
 	return err
 }
 
-func (r *reader) predictPut(table *prefetchTable, position int, baseRevision kv.Revision, encoder *valueEncoder) {
-	if table.query.PredictPut == nil {
+// canOmitValue asks the query, if the next record of the key at position can be a delta.
+func (t *prefetchTable) canOmitValue(position int) bool {
+	entry := &t.entries[position]
+	head := entry.cursor.GetHead()
+	return t.query.OmitValues != nil && head.ValueHash != 0 && head.Address == entry.newest.Address &&
+		computeDeltaDepth(&entry.newest, t.baseRevision) > 0 && t.query.OmitValues(position, entry.newest.Revision, head.ValueHash)
+}
+
+func (r *reader) predictPut(table *prefetchTable, position int, encoder *valueEncoder) {
+	entry := &table.entries[position]
+	if table.query.PredictPut == nil || entry.omitsValue {
 		return
 	}
-	entry := &table.entries[position]
 	value, valueDelta := table.query.PredictPut(position, &entry.version)
 	if value == nil {
 		return
 	}
 	table.remainingBytes.Add(-int64(len(value)))
 	event := kv.Event{Current: kv.KeyValue{Value: value}, Previous: entry.version, Delta: valueDelta}
-	deltaDepth, dictionary := computeDeltaDepth(&entry.newest, baseRevision), r.getDictionary()
+	deltaDepth, dictionary := computeDeltaDepth(&entry.newest, table.baseRevision), r.getDictionary()
 	encoded := encoder.encodePut(&event, deltaDepth, dictionary)
 	encoded.payload = encoder.detachPayload(encoded.payload)
 	entry.predicted = predictedPut{value: value, valueDelta: valueDelta, deltaDepth: deltaDepth, dictionary: dictionary, encoded: encoded}

@@ -2,9 +2,11 @@ package segment
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 
+	"github.com/voskar-cloud/revstore/internal/delta"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
@@ -86,6 +88,8 @@ func (w *writer) Append(event *kv.Event) error {
 		added.LinkTo(&state.newest)
 	}
 	switch {
+	case event.OmitsValues():
+		err = w.setDelta(&added, state, event)
 	case !event.IsDelete():
 		err = w.setValue(&added, state, event)
 	case isLive(&state.newest):
@@ -100,9 +104,36 @@ func (w *writer) Append(event *kv.Event) error {
 		return err
 	}
 	w.usage.addRecord(added.Kind, len(current.Key))
-	w.tree.SetHeadAt(state.cursor, current.Key, index.NewHead(&added))
+	head := index.NewHead(&added)
+	if head.IsLive {
+		head.ValueHash = event.ValueHash
+	}
+	w.tree.SetHeadAt(state.cursor, current.Key, head)
 	w.keys = w.tree.Snapshot
 	return nil
+}
+
+// setDelta is setValue for an event that omits its values. It rebuilds them only if the record cannot be a delta.
+func (w *writer) setDelta(put *record.Record, state *keyState, event *kv.Event) (err error) {
+	put.ValueBytes, err = delta.GetTargetSize(event.Delta, math.MaxInt32)
+	if err != nil {
+		return fmt.Errorf("append update of %q at revision %d: %w", event.Current.Key, put.Revision, err)
+	}
+	deltaDepth := computeDeltaDepth(&state.newest, w.retention.BaseRevision)
+	if deltaDepth > 0 && isSmallDelta(event.Delta, put.ValueBytes) {
+		put.Kind, put.Encoding, put.DeltaDepth, put.Payload = record.Update, record.FromPrevious, deltaDepth, event.Delta
+		return nil
+	}
+	complete := *event
+	complete.Current.Value = make([]byte, put.ValueBytes)
+	complete.Previous, err = w.loadCurrent(event.Current.Key, true)
+	if err == nil {
+		err = applyDelta(complete.Current.Value, complete.Previous.Value, event.Delta, put.Address)
+	}
+	if err != nil {
+		return err
+	}
+	return w.setValue(put, state, &complete)
 }
 
 // setValue completes the record of a put.

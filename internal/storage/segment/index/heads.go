@@ -18,7 +18,7 @@ const (
 )
 
 // headList holds the heads of a leaf. A tombstone stays for the whole history window, so tombstones can far outnumber
-// the live keys. Most are therefore packed into a third of the size of a slot. See journal/key-index.md.
+// the live keys. Most are therefore packed into a quarter of the size of a slot. See journal/key-index.md.
 type headList struct {
 	// slots holds the heads that are not packed, in key order.
 	slots []slot

@@ -27,6 +27,8 @@ type Head struct {
 	MembershipRevision kv.Revision
 	IsLive             bool
 	HasLease           bool
+	// ValueHash is kv.Event.ValueHash. It is not persisted, so it is zero until the first put since the engine was opened.
+	ValueHash uint64
 }
 
 // NewHead returns the head that describes newest.
@@ -41,12 +43,13 @@ const (
 	flagBitCount = 2
 )
 
-// slot is a Head that can be overwritten while it is read. The writer stores revision first and readers load it
-// last, so the address that a reader gets is never newer than the revision.
+// slot is a Head that can be overwritten while it is read. The writer stores location last and readers load it
+// first, so the address that a reader gets is never newer than the other fields.
 type slot struct {
 	// location is the address, followed by the flags.
-	location uint64
-	revision int64
+	location  uint64
+	revision  int64
+	valueHash uint64
 	// membershipRevision changes only in a node that no snapshot shares.
 	membershipRevision kv.Revision
 }
@@ -59,19 +62,20 @@ func newSlot(head Head) slot {
 	if head.IsLive {
 		location |= liveFlag
 	}
-	return slot{location: location, revision: int64(head.Revision), membershipRevision: head.MembershipRevision}
+	return slot{location: location, revision: int64(head.Revision), valueHash: head.ValueHash, membershipRevision: head.MembershipRevision}
 }
 
 func (s *slot) loadHead() Head {
 	location := atomic.LoadUint64(&s.location)
-	return slot{location: location, revision: atomic.LoadInt64(&s.revision), membershipRevision: s.membershipRevision}.getHead()
+	revision, valueHash := atomic.LoadInt64(&s.revision), atomic.LoadUint64(&s.valueHash)
+	return slot{location: location, revision: revision, valueHash: valueHash, membershipRevision: s.membershipRevision}.getHead()
 }
 
 // getHead, like getAddress and isLive, is for a slot that no other goroutine overwrites.
 func (s slot) getHead() Head {
 	return Head{
 		Address: s.getAddress(), Revision: kv.Revision(s.revision), MembershipRevision: s.membershipRevision,
-		HasLease: s.location&leaseFlag != 0, IsLive: s.isLive(),
+		HasLease: s.location&leaseFlag != 0, IsLive: s.isLive(), ValueHash: s.valueHash,
 	}
 }
 
@@ -83,6 +87,7 @@ func (s slot) isLive() bool { return s.location&liveFlag != 0 }
 func (s *slot) storeUpdate(head Head) {
 	packed := newSlot(head)
 	atomic.StoreInt64(&s.revision, packed.revision)
+	atomic.StoreUint64(&s.valueHash, packed.valueHash)
 	atomic.StoreUint64(&s.location, packed.location)
 }
 

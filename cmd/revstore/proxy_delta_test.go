@@ -1,0 +1,33 @@
+package main
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+)
+
+func TestMemberOfProxiesRebuildsNoValues(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{MemberCount: 1})
+	proxy := cluster.addProxyOf()
+	stream, value := proxy.holdTestKeys(), strings.Repeat("abcdefgh", 100)
+	revision := proxy.putValue("/test/key", value).Revision
+	stream.receiveEvents(revision)
+	for hasOmitted := false; !hasOmitted; {
+		value = value[1:] + value[:1]
+		guard := clientv3.Compare(clientv3.ModRevision("/test/key"), "=", revision)
+		response, err := proxy.Txn(cluster.ctx).If(guard).Then(clientv3.OpPut("/test/key", value)).Commit()
+		require.NoError(t, err)
+		revision = response.Header.Revision
+		require.Less(t, revision, int64(1000), "every update has rebuilt its values")
+		require.Equal(t, value, string(stream.receiveEvents(revision)[0].Kv.Value))
+		metrics, err := fetchURL(http.DefaultClient, cluster.members[0].MetricsURL+"/metrics")
+		require.NoError(t, err)
+		hasOmitted = strings.Contains(metrics, "\nrevstore_omitted_values_total 1\n")
+	}
+}
