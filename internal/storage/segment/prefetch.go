@@ -16,12 +16,8 @@ import (
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
 
-const (
-	// Prefetching a key takes this many times as long as loading a version in a scan.
-	prefetchCostFactor = 3
-	// maxRetainedPrefetchCount bounds the memory that a large Prefetch leaves for reuse.
-	maxRetainedPrefetchCount = 1024
-)
+// maxRetainedPrefetchCount bounds the memory that a large Prefetch leaves for reuse.
+const maxRetainedPrefetchCount = 1024
 
 // prefetchedKey is the state of one key, with its current version if it is live.
 type prefetchedKey struct {
@@ -116,12 +112,12 @@ func (w *writer) releasePrefetchTable() {
 // Prefetch implements storage.Writer.
 func (w *writer) Prefetch(query storage.PrefetchQuery) {
 	w.releasePrefetchTable()
-	w.prefetched = w.loadTable(query, w.engine.options.Memory.GetBytes(membudget.ApplyValues), w.countWorkers(prefetchCostFactor*len(query.Keys)))
+	w.prefetched = w.loadTable(query, w.engine.options.Memory.GetBytes(membudget.ApplyValues))
 }
 
-// PrepareKeys implements storage.KeyPreparer. It uses fewer workers than Prefetch, because the writer does not wait yet.
+// PrepareKeys implements storage.KeyPreparer.
 func (v *view) PrepareKeys(query storage.PrefetchQuery, maxValueBytes int) storage.PreparedKeys {
-	return v.loadTable(query, maxValueBytes, v.countWorkers(len(query.Keys)))
+	return v.loadTable(query, maxValueBytes)
 }
 
 // AdoptKeys implements storage.Writer.
@@ -141,11 +137,12 @@ func (w *writer) AdoptKeys(prepared storage.PreparedKeys) {
 }
 
 // loadTable loads the newest versions of the keys of query, which can be newer than r.
-func (r *reader) loadTable(query storage.PrefetchQuery, maxValueBytes, workerCount int) *prefetchTable {
+func (r *reader) loadTable(query storage.PrefetchQuery, maxValueBytes int) *prefetchTable {
 	table, keyCount := prefetchTables.Get().(*prefetchTable), len(query.Keys)
 	table.engine, table.query, table.entries = r.engine, query, slices.Grow(table.entries, keyCount)[:keyCount]
 	table.baseRevision = kv.Revision(r.engine.sharedBaseRevision.Load())
 	table.remainingBytes.Store(int64(maxValueBytes))
+	workerCount := r.countWorkers(keyCount)
 	// The writer repeats a failed read, and reports its error.
 	if workerCount == 1 {
 		_ = catchFault(func() error { return r.loadEntries(table, 0, keyCount) })
