@@ -89,6 +89,8 @@ thresholds in between.
 
 ## What remains
 
+[apply-pipeline.md](apply-pipeline.md) continues from here, and reverses two of the decisions above.
+
 At 200 writes a batch, 3.8 of the 8.3 µs are the preparation (22 µs of CPU over 8 workers, plus waking them). By a profile of only 44 samples, the 4.4 serial µs are mostly
 first accesses to lines that a worker wrote or that are in no cache: the index slot (0.9), the command (0.8), the prepared entry (0.5), the
 search for the key's dictionary prefix (0.4) and the log buffer (0.4). Creations and deletions still copy their index path in the serial step. Ten million
