@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/voskar-cloud/revstore/internal/delta"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -203,8 +205,12 @@ func (e *observedEngine) BeginRevision(header kv.RevisionHeader) error {
 
 func (e *observedEngine) Append(event *kv.Event) error {
 	v, current := &event.Current, &e.changes[len(e.changes)-1]
+	value := v.Value
+	if event.OmitsValues() {
+		value = e.expandDelta(event)
+	}
 	current.events = append(current.events,
-		version{string(v.Key), string(v.Value), int64(v.CreateRevision), int64(v.ModRevision), v.Version, int64(v.Lease)})
+		version{string(v.Key), string(value), int64(v.CreateRevision), int64(v.ModRevision), v.Version, int64(v.Lease)})
 	return e.Engine.Append(event)
 }
 
@@ -214,6 +220,25 @@ func (e *observedEngine) SetBaseRevision(revision kv.Revision, erase bool) {
 		e.process.member.cluster.history.recordIfOutOfSpace(e.process, revision)
 	}
 	e.Engine.SetBaseRevision(revision, erase)
+}
+
+// expandDelta returns the value of event. Its base is the reference's, or is not published yet.
+func (e *observedEngine) expandDelta(event *kv.Event) []byte {
+	c, key := e.process.member.cluster, string(event.Current.Key)
+	base := c.history.getVersion(key, int64(event.Previous.ModRevision))
+	for _, unpublished := range e.changes {
+		for _, written := range unpublished.events {
+			if written.key == key {
+				base = written
+			}
+		}
+	}
+	valueBytes, err := delta.GetTargetSize(event.Delta, math.MaxInt32)
+	value := make([]byte, valueBytes)
+	if err != nil || delta.Apply(value, []byte(base.value), event.Delta) != nil {
+		c.reportViolation("member %d stored a delta that does not apply to %v", e.process.member.id, base)
+	}
+	return value
 }
 
 // Publish also gives applying a duration, during which the member receives messages and writes its log.
