@@ -27,15 +27,24 @@ const (
 	forwardedStreamBytes = 5 << 20
 )
 
-// Forwarder repeats calls on another server. See upstream.Link.
-type Forwarder interface {
+// CallForwarder repeats calls on another server, without decoding the responses. See upstream.Etcd.
+type CallForwarder interface {
 	ForwardUnary(ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int) (mem.BufferSlice, error)
-	ForwardRangeStream(request *pb.RangeRequest, client pb.KV_RangeStreamServer) error
 	ForwardStream(method string, client grpc.ServerStream) error
+}
+
+// Forwarder repeats calls on another revstore server. See upstream.Link.
+type Forwarder interface {
+	CallForwarder
+	ForwardRangeStream(request *pb.RangeRequest, client pb.KV_RangeStreamServer) error
 }
 
 // forwardUnary has the upstream server answer request, within the memory budget.
 func (s *service) forwardUnary(ctx context.Context, method string, request any) (any, error) {
+	return s.forwardUnaryTo(ctx, s.Forwarder, method, request)
+}
+
+func (s *service) forwardUnaryTo(ctx context.Context, forwarder CallForwarder, method string, request any) (any, error) {
 	maxBytes, isRead := s.reads.getMaxResponseBytes(), isReadRequest(request)
 	reservedBytes := max(mvcc.UnaccountedBytes, min(estimateResponseBytes(request), maxBytes/minForwardedCallCount))
 	budget := s.reads.newReservation(ctx)
@@ -49,7 +58,7 @@ func (s *service) forwardUnary(ctx context.Context, method string, request any) 
 		if isRead {
 			limitBytes = reservedBytes
 		}
-		response, err := s.Forwarder.ForwardUnary(ctx, method, request, isRead, limitBytes)
+		response, err := forwarder.ForwardUnary(ctx, method, request, isRead, limitBytes)
 		if err == nil {
 			err = budget.reserveResult(response.Len())
 		}

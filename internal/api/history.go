@@ -2,12 +2,8 @@ package api
 
 import (
 	"context"
-	"errors"
-	"io"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
@@ -22,12 +18,10 @@ type historyServer struct {
 	historypb.UnimplementedHistoryServer
 	*service
 	watches *watchServer
-	// restoreStreams admits one RestoreStream call at a time, because each holds its whole request in memory.
-	restoreStreams *semaphore.Weighted
 }
 
 func newHistoryServer(base *service, watches *watchServer) *historyServer {
-	return &historyServer{service: base, watches: watches, restoreStreams: semaphore.NewWeighted(1)}
+	return &historyServer{service: base, watches: watches}
 }
 
 // registerService registers the service, with handlers that can return a response together with its memory reservation.
@@ -73,58 +67,22 @@ func (s *historyServer) handleRestore(ctx context.Context, request *historypb.Re
 }
 
 func (s *historyServer) RestoreStream(stream historypb.History_RestoreStreamServer) error {
-	ctx := stream.Context()
-	err := s.restoreStreams.Acquire(ctx, 1)
-	if err != nil {
-		return err
-	}
-	defer s.restoreStreams.Release(1)
-	// Only the end of the call interrupts a receive, and a paused client must not keep the semaphore.
-	writes, received := &historypb.RestoreWrites{}, make(chan error, 1)
-	go func() {
-		var memory allocation
-		received <- s.receiveWrites(stream, writes, &memory)
-		<-ctx.Done()
-		memory.shrinkTo(0)
-	}()
-	select {
-	case err = <-received:
-	case <-time.After(s.RequestTimeout):
-		err = grpcstatus.Errorf(codes.DeadlineExceeded, "revstore: restore stream did not end within %s", s.RequestTimeout)
-	}
-	if err != nil {
-		return err
-	}
-	response, err := s.executeRestore(ctx, &historypb.RestoreRequest{Source: &historypb.RestoreRequest_Writes{Writes: writes}})
-	if err != nil {
-		return err
-	}
-	return stream.SendMsg(response)
+	writes := &historypb.RestoreWrites{}
+	return serveMergedRequest(s.service, stream, "restore", writes, s.checkRestoreSize, func() (any, error) {
+		return s.executeRestore(stream.Context(), &historypb.RestoreRequest{Source: &historypb.RestoreRequest_Writes{Writes: writes}})
+	})
 }
 
-// receiveWrites merges the messages of stream into writes and charges them to memory, until the client closes it.
-func (s *historyServer) receiveWrites(stream historypb.History_RestoreStreamServer, writes *historypb.RestoreWrites, memory *allocation) error {
+func (s *historyServer) checkRestoreSize(merged, message *historypb.RestoreWrites, totalBytes int) error {
 	maxBytes := min(historypb.MaxRestoreStreamBytes, s.requestMemory.maxMessageBytes)
-	for totalBytes := 0; ; {
-		message, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		messageBytes := proto.Size(message)
-		totalBytes += messageBytes
-		switch {
-		case messageBytes > s.MaxRequestBytes:
-			return rpctypes.ErrGRPCRequestTooLarge
-		case totalBytes > maxBytes || len(writes.Writes)+len(message.Writes) > historypb.MaxRestoreKeys:
-			return grpcstatus.Errorf(codes.InvalidArgument, "revstore: restore exceeds the limit of %d keys or %d MiB in one stream",
-				historypb.MaxRestoreKeys, maxBytes>>20)
-		case !memory.tryGrow(s.requestMemory, totalBytes):
-			s.requestMemory.refusalCount.Add(1)
-			return rpctypes.ErrGRPCRequestTooManyRequests
-		}
-		proto.Merge(writes, message)
+	switch {
+	case proto.Size(message) > s.MaxRequestBytes:
+		return rpctypes.ErrGRPCRequestTooLarge
+	case totalBytes > maxBytes || len(merged.Writes)+len(message.Writes) > historypb.MaxRestoreKeys:
+		return grpcstatus.Errorf(codes.InvalidArgument, "revstore: restore exceeds the limit of %d keys or %d MiB in one stream",
+			historypb.MaxRestoreKeys, maxBytes>>20)
+	default:
+		return nil
 	}
 }
 

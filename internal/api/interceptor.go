@@ -16,6 +16,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -50,7 +51,7 @@ func (i *interceptor) interceptUnary(
 	start := time.Now()
 	err = i.admitCall(ctx, info.FullMethod)
 	if err == nil {
-		response, err = i.routeUnary(ctx, info.FullMethod, request, handler)
+		response, err = i.serveUnary(ctx, info.FullMethod, request, handler)
 	}
 	if i.isForwardable(info.FullMethod, err) {
 		refusal := err
@@ -79,7 +80,7 @@ func (i *interceptor) interceptStream(
 	if err == nil {
 		// The handler may be blocked in a send or a receive, which only the end of the stream interrupts.
 		done := make(chan error, 1)
-		go func() { done <- i.routeStream(server, stream, info.FullMethod, handler) }()
+		go func() { done <- i.serveStream(server, stream, info, handler) }()
 		err = i.superviseStream(stream.Context(), info.FullMethod, done)
 	} else if i.isForwardable(info.FullMethod, err) {
 		err = keepRefusal(err, i.forwardRefusedStream(stream, info))
@@ -92,6 +93,9 @@ func (i *interceptor) interceptStream(
 }
 
 func (i *interceptor) admitCall(ctx context.Context, method string) error {
+	if i.isRefusedByMigration(method) {
+		return mvcc.ErrMigrating
+	}
 	member := i.Backend.GetStatus()
 	if member.IsServing && member.LeaderID != 0 {
 		return nil
@@ -130,6 +134,8 @@ func (i *interceptor) superviseStream(ctx context.Context, method string, done <
 		switch member := i.Backend.GetStatus(); {
 		case !member.IsServing && requiresServing(ctx, method):
 			return errNotServing
+		case i.isRefusedByMigration(method):
+			return mvcc.ErrMigrating
 		case member.LeaderID != 0:
 			lastLeaderTime = now
 		case needsLeader && now.Sub(lastLeaderTime) >= i.NoLeaderTimeout:

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/membudget"
@@ -46,6 +47,8 @@ type Config struct {
 	Backend Backend
 	Member  Member
 	Proxy   Proxy
+	// Etcd receives a member's calls during a migration.
+	Etcd CallForwarder
 	// Forwarder is required with Proxy. A member uses it, if it is set, for the calls that it cannot serve.
 	Forwarder              Forwarder
 	MaxRequestBytes        int
@@ -124,6 +127,7 @@ func NewServer(config Config) *Server {
 	pb.RegisterClusterServer(server, &clusterServer{service: base})
 	pb.RegisterMaintenanceServer(server, &maintenanceServer{service: base, backups: make(chan struct{}, maxBackupCount)})
 	newHistoryServer(base, watches).registerService(server)
+	migrationpb.RegisterMigrationServer(server, &migrationServer{service: base})
 	grpc_health_v1.RegisterHealthServer(server, &healthServer{service: base})
 	interceptor.metrics.addMethods(server.ListMethods())
 	registerStoreMetrics(config.Registry, config.Backend)

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -16,8 +17,10 @@ type service struct {
 	Config
 	reads         *readLimiter
 	requestMemory *memoryPool
-	stalls        *stallPolicy
-	copies        *copyLimiter
+	// mergedRequests admits one call of serveMergedRequest at a time, because each holds its whole request in memory.
+	mergedRequests *semaphore.Weighted
+	stalls         *stallPolicy
+	copies         *copyLimiter
 	// forwardedStreamCount covers the open-ended streams that a member forwards.
 	forwardedStreamCount atomic.Int64
 }
@@ -26,7 +29,7 @@ func newService(config Config) *service {
 	stalls := newStallPolicy(config)
 	return &service{
 		Config: config, reads: newReadLimiter(config, stalls), stalls: stalls, copies: newCopyLimiter(config),
-		requestMemory: newMemoryPool(config, "requests", membudget.Requests, 1),
+		requestMemory: newMemoryPool(config, "requests", membudget.Requests, 1), mergedRequests: semaphore.NewWeighted(1),
 	}
 }
 

@@ -51,14 +51,18 @@ type Result struct {
 // left at zero.
 func Import(ctx context.Context, path string, engine storage.Writer, options Options) (Result, error) {
 	i := importer{Options: options, engine: engine}
-	var err error
-	if i.result.Checksum, err = verifyFile(path, options.AllowMissingChecksum); err == nil {
-		err = readDatabase(path, func(transaction *bbolt.Tx) error { return i.importDatabase(ctx, transaction) })
-	}
+	err := i.readFile(ctx, path, func(records [][]byte) error { return i.importRecords(ctx, records) })
 	if err != nil {
 		return Result{}, fmt.Errorf("import %s: %w", path, err)
 	}
 	return i.result, nil
+}
+
+// ReadSnapshot calls use with the revision of the snapshot at path, and with the encoded mvccpb.KeyValue of every live
+// key in revision order. The records are valid only during that call.
+func ReadSnapshot(ctx context.Context, path string, use func(revision int64, records [][]byte) error) error {
+	var i importer
+	return i.readFile(ctx, path, func(records [][]byte) error { return use(int64(i.result.Revision), records) })
 }
 
 type importer struct {
@@ -67,7 +71,15 @@ type importer struct {
 	result Result
 }
 
-func (i *importer) importDatabase(ctx context.Context, transaction *bbolt.Tx) (err error) {
+func (i *importer) readFile(ctx context.Context, path string, use func(records [][]byte) error) (err error) {
+	i.result.Checksum, err = verifyFile(path, i.AllowMissingChecksum)
+	if err != nil {
+		return err
+	}
+	return readDatabase(path, func(transaction *bbolt.Tx) error { return i.readBuckets(ctx, transaction, use) })
+}
+
+func (i *importer) readBuckets(ctx context.Context, transaction *bbolt.Tx, use func(records [][]byte) error) (err error) {
 	keys, meta := transaction.Bucket([]byte("key")), transaction.Bucket([]byte("meta"))
 	if keys == nil || meta == nil {
 		return ErrNotSnapshot
@@ -87,6 +99,10 @@ func (i *importer) importDatabase(ctx context.Context, transaction *bbolt.Tx) (e
 		return err
 	}
 	i.result.KeyCount = len(records)
+	return use(records)
+}
+
+func (i *importer) importRecords(ctx context.Context, records [][]byte) error {
 	if err := i.appendRecords(ctx, records); err != nil {
 		return err
 	}

@@ -91,6 +91,9 @@ func (a *applier) applyCommand(command []byte) (any, error) {
 	if len(command) == 0 {
 		return nil, errors.New("command is empty")
 	}
+	if a.isRefusedByMigration(commandKind(command[0])) {
+		return nil, ErrMigrating
+	}
 	switch kind, payload := commandKind(command[0]), command[1:]; kind {
 	case kindTxn, kindDeltaTxn:
 		return a.applyTxn()
@@ -112,6 +115,8 @@ func (a *applier) applyCommand(command []byte) (any, error) {
 		return nil, a.applyCommitNotice(payload)
 	case kindPutLimit:
 		return applyMessage(payload, a.applyPutLimit)
+	case kindMigrationStep:
+		return applyMessage(payload, a.applyMigrationStep)
 	case kindPolicy:
 		return nil, a.applyPolicy(payload)
 	case kindRestore, kindSingleRevisionRestore:
@@ -138,6 +143,9 @@ func (a *applier) applyTxn() (any, error) {
 	request, err := a.txns.takeTxn(a.engine, a.observer)
 	if err != nil {
 		return nil, err
+	}
+	if a.migration.Phase.IsForwarding() {
+		return nil, ErrMigrating
 	}
 	if a.isOutOfSpace() && request.hasPut() {
 		return nil, rpctypes.ErrGRPCNoSpace

@@ -12,7 +12,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/protofield"
 )
 
-// commandKind is the first byte of a command. Its high four bits are the format version.
+// commandKind is the first byte of a command.
 type commandKind byte
 
 const (
@@ -31,6 +31,8 @@ const (
 	kindRestore
 	kindCommitNotice
 	kindPutLimit
+
+	kindMigrationStep commandKind = 0x20
 )
 
 func (k commandKind) isTxn() bool { return k == kindTxn || k == kindDeltaTxn }

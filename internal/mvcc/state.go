@@ -31,6 +31,7 @@ type summary struct {
 	clusterStartUnixNanos int64
 	// leaseSequence counts the grants and renewals since ClusterVersion2.
 	leaseSequence int64
+	migration     Migration
 	// These are derived at each publication, and not encoded.
 	isNoticeDue, hasOverdueLeases bool
 }
@@ -133,10 +134,14 @@ func (c *stateCodec) codeState(s *state, leases *[]*lease) {
 	})
 	if s.clusterVersion >= ClusterVersion2 {
 		codeIntegers(c, &s.leaseSequence, &s.putUsage.ChargedBytes, &s.putUsage.LimitBytes)
+		codeIntegers(c, &s.migration.Phase)
+		codeIntegers(c, &s.migration.Epoch)
+		codeIntegers(c, &s.migration.ClusterID)
+		codeList(c, &s.migration.Endpoints, func(character *byte) { codeIntegers(c, character) })
 	}
 }
 
-func codeIntegers[T ~int32 | ~int64 | ~uint64](c *stateCodec, values ...*T) {
+func codeIntegers[T ~uint8 | ~uint32 | ~int32 | ~int64 | ~uint64](c *stateCodec, values ...*T) {
 	for _, value := range values {
 		if c.isEncoding {
 			c.data = binary.AppendVarint(c.data, int64(*value))

@@ -134,7 +134,7 @@ func TestUnknownFormatsAreRefused(t *testing.T) {
 	require.ErrorIs(t, f.Reset(f.engine, state[:len(state)-1]), storage.ErrCorrupt)
 	state[0] = byte(mvcc.MaxClusterVersion + 1)
 	require.ErrorIs(t, f.Reset(f.engine, state), storage.ErrUnknownFormat)
-	_, err := f.Apply([]mvcc.Batch{{Commands: [][]byte{{0x20}}}})
+	_, err := f.Apply([]mvcc.Batch{{Commands: [][]byte{{0xff}}}})
 	require.ErrorContains(t, err, "unknown kind")
 }
 

@@ -39,6 +39,7 @@ type Config struct {
 	ListenMetricsURLs   URLList
 	ClientTLS           TLSSettings
 	PeerTLS             TLSSettings
+	EtcdTLS             TLSSettings
 	TLSProtocol         TLSProtocol
 	AllowPlaintext      bool
 	EnablePprof         bool

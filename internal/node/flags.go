@@ -39,6 +39,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.InitialClusterToken, "initial-cluster-token", bootstrap.DefaultToken, "label that all founding members must share")
 
 	c.registerPeerTLSFlags(flags)
+	c.registerEtcdTLSFlags(flags)
 	c.registerServingFlags(flags)
 
 	flags.Var((*duration)(&c.HistoryRetention), "history-retention", "how long old revisions are kept; with 0, Compact discards them as in etcd")

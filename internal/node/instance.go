@@ -23,6 +23,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/snapshot"
 	"github.com/voskar-cloud/revstore/internal/storage/segment"
 	"github.com/voskar-cloud/revstore/internal/transport"
+	"github.com/voskar-cloud/revstore/internal/upstream"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
@@ -39,6 +40,7 @@ const (
 type instance struct {
 	*replica.Replica
 	transport *transport.Transport
+	etcd      *upstream.Etcd
 	snapshots *snapshot.Handler
 	server    *api.Server
 	peerMux   *http.ServeMux
@@ -136,8 +138,10 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 	})
 	current.peerMux.Handle(transport.Path, current.transport)
 	current.peerMux.Handle(snapshot.Path, current.snapshots)
+	current.etcd = &upstream.Etcd{GetEndpoints: func() []byte { return current.GetStore().GetMigration().Endpoints }, GetTLSConfig: n.etcdTLS.getConfig}
 	current.server = n.newAPIServer(api.Config{
 		Backend: current.Replica, Member: current.Replica, Admission: current.GetAdmission(), Forwarder: n.newStandby(current, identity), Registry: registry,
+		Etcd: current.etcd,
 	})
 	return current, nil
 }
@@ -225,5 +229,6 @@ func (i *instance) choosePeerURL(memberID uint64) string {
 func (i *instance) close() error {
 	i.transport.Close()
 	i.snapshots.Close()
+	i.etcd.Close()
 	return i.Close()
 }

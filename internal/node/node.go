@@ -34,6 +34,7 @@ type node struct {
 	logger      *slog.Logger
 	clientTLS   *tlsReloader
 	peerTLS     *tlsReloader
+	etcdTLS     *tlsReloader
 	peerClient  *http.Client
 	directory   *bootstrap.Directory
 	agent       *bootstrap.Agent
@@ -55,6 +56,10 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	}
 	if n.peerTLS, err = newTLSReloader(config.PeerTLS, logger); err != nil {
 		return fmt.Errorf("peer TLS: %w", err)
+	}
+	n.etcdTLS, err = newTLSReloader(config.EtcdTLS, logger)
+	if err != nil {
+		return fmt.Errorf("TLS for etcd: %w", err)
 	}
 	n.peerClient = newPeerClient(n.peerTLS)
 	defer n.peerClient.CloseIdleConnections()

@@ -31,6 +31,13 @@ func (c *Config) registerPeerTLSFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.PeerTLS.SkipClientSANVerify, skipSANFlag, false, "accept a peer's certificate from an address that it does not name")
 }
 
+// registerEtcdTLSFlags uses the names of kube-apiserver.
+func (c *Config) registerEtcdTLSFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&c.EtcdTLS.TrustedCAFile, "etcd-cafile", "", `authority of the etcd that "revctl migrate" replaces (default: the system's)`)
+	flags.StringVar(&c.EtcdTLS.CertFile, "etcd-certfile", "", "client certificate for that etcd")
+	flags.StringVar(&c.EtcdTLS.KeyFile, "etcd-keyfile", "", "key of --etcd-certfile")
+}
+
 func (s *TLSSettings) registerFlags(flags *pflag.FlagSet, prefix, role string) {
 	// Only a peer's certificate must name the address that it connects from.
 	s.SkipClientSANVerify = role != "peer"

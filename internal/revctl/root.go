@@ -105,7 +105,7 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newHistoryCommand(), a.newChangesCommand(), a.newGetCommand(), a.newDiffCommand(),
 		a.newRestoreCommand(), a.newUndeleteCommand(), a.newPutCommand(), a.newDeleteCommand(),
 		a.newStatusCommand(), a.newMemberCommand(), a.newPurgeCommand(), a.newSnapshotCommand(), a.newImportCommand(),
-		a.newExportCommand(),
+		a.newExportCommand(), a.newMigrateCommand(),
 	)
 	return root
 }

@@ -78,6 +78,9 @@ func ReadBackup(path, enginePath string, use func(storage.Engine, *mvcc.Store) e
 				return nil, err
 			}
 		}
+		if store.IsMigrating() {
+			return nil, errors.New("the backup was saved before the cutover of a migration, when only etcd had all writes; use a snapshot of etcd")
+		}
 		err = use(engine, store)
 		return store.MarshalState(), err
 	})

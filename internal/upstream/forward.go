@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,13 +18,17 @@ import (
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
-// newOutgoingContext passes the metadata of an incoming call on.
-func (l *Link) newOutgoingContext(ctx context.Context) context.Context {
+// passMetadata passes the metadata of an incoming call on.
+func passMetadata(ctx context.Context) context.Context {
 	pairs, _ := metadata.FromIncomingContext(ctx)
-	if l.marksCalls {
-		pairs = metadata.Join(pairs, metadata.Pairs(forwardedKey, "true"))
-	}
 	return metadata.NewOutgoingContext(ctx, pairs)
+}
+
+func (l *Link) newOutgoingContext(ctx context.Context) context.Context {
+	if l.marksCalls {
+		return metadata.AppendToOutgoingContext(passMetadata(ctx), forwardedKey, "true")
+	}
+	return passMetadata(ctx)
 }
 
 // ForwardUnary repeats an incoming call on the current session, and returns the encoded response. If that exceeds
@@ -33,16 +38,20 @@ func (l *Link) ForwardUnary(ctx context.Context, method string, request any, isI
 	err = l.runCall(ctx, isIdempotent, func(session *Session) error {
 		return session.connection.Invoke(ctx, method, request, &response, grpc.MaxCallRecvMsgSize(maxResponseBytes))
 	})
+	return response, convertSizeError(err, maxResponseBytes)
+}
+
+func convertSizeError(err error, maxResponseBytes int) error {
 	if grpcstatus.Code(err) != codes.ResourceExhausted {
-		return response, err
+		return err
 	}
 	// gRPC reveals the length prefix of a message only in this text.
 	var sizeBytes, limitBytes int
 	_, _ = fmt.Sscanf(grpcstatus.Convert(err).Message(), "grpc: received message larger than max (%d vs. %d)", &sizeBytes, &limitBytes)
 	if limitBytes == maxResponseBytes {
-		return nil, status.ResponseSizeError{SizeBytes: sizeBytes}
+		return status.ResponseSizeError{SizeBytes: sizeBytes}
 	}
-	return nil, err
+	return err
 }
 
 // ForwardRangeStream answers an incoming call of RangeStream, which clientv3 would not repeat, with ScanRange.
@@ -65,18 +74,25 @@ func (l *Link) ForwardRangeStream(request *pb.RangeRequest, client pb.KV_RangeSt
 
 // ForwardStream repeats an incoming streaming call on the current session, without decoding its messages.
 func (l *Link) ForwardStream(method string, client grpc.ServerStream) error {
-	ctx, cancel := context.WithCancel(l.newOutgoingContext(client.Context()))
-	defer cancel()
+	ctx := l.newOutgoingContext(client.Context())
 	session, err := l.acquireSession(ctx)
 	if err != nil {
 		return err
 	}
-	server, err := session.connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
+	return relayStream(ctx, session.connection, method, client)
+}
+
+func relayStream(ctx context.Context, connection *grpc.ClientConn, method string, client grpc.ServerStream) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	server, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
 	if err == nil {
 		go func() {
-			// If a receive from the client fails, gRPC ends its call with that error, which cancels ctx.
-			if errors.Is(copyMessages(server.SendMsg, client.RecvMsg), io.EOF) {
+			err := copyMessages(server.SendMsg, client.RecvMsg)
+			if errors.Is(err, io.EOF) {
 				_ = server.CloseSend() // It never fails.
+			} else {
+				cancel(err)
 			}
 		}()
 		err = copyMessages(client.SendMsg, server.RecvMsg)
@@ -84,7 +100,7 @@ func (l *Link) ForwardStream(method string, client grpc.ServerStream) error {
 	if errors.Is(err, io.EOF) {
 		return nil
 	}
-	return convertError(ctx, err)
+	return cmp.Or(context.Cause(ctx), convertError(ctx, err))
 }
 
 func copyMessages(send, receive func(any) error) (err error) {

@@ -3,8 +3,10 @@ package kubernetes
 import (
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/voskar-cloud/revstore/internal/localcluster"
@@ -45,4 +47,84 @@ func TestMigrationFromEtcd(t *testing.T) {
 
 	o.runScript("kubectl scale deployment/web -n $NS --replicas 3")
 	o.waitForOutput(podImagesQuery, "web:1 web:1 web:1")
+}
+
+// TestLiveMigrationAndReturnToEtcd requires that no process of the control plane exits, as every test here does.
+func TestLiveMigrationAndReturnToEtcd(t *testing.T) {
+	const stateQuery = "kubectl get configmaps -n $NS -o json"
+	etcdutl, etcdConfig := clustertest.FindTool(t, "etcdutl"), localcluster.Config{Binary: clustertest.FindTool(t, "etcd"), TLS: true}
+	clustertest.FindTool(t, "kube-apiserver")
+	snapshotPath := filepath.Join(t.TempDir(), "etcd.db")
+	var namespace, state string
+	require.True(t, t.Run("Cutover", func(t *testing.T) {
+		etcd := clustertest.StartCluster(t, etcdConfig)
+		o, cutoverCommand := startForwardedControlPlane(t, etcd)
+		o.createDeployment()
+		o.runScript("kubectl create configmap counter -n $NS")
+		initializationCount := o.countCacheInitializations()
+
+		// The writer fails the script at its first error.
+		lastValue := o.runScript(`i=0
+			while [ ! -e done ]; do
+				i=$((i + 1))
+				kubectl patch configmap/counter -n $NS -p "{\"data\": {\"value\": \"$i\"}}" >/dev/null
+				if [ $i = 1 ]; then (trap 'touch done' EXIT; ` + cutoverCommand + ` >&2) & fi
+			done
+			wait $!; echo $i`)
+		require.Equal(t, lastValue, o.getField("configmap/counter", "{.data.value}"))
+		o.runScript("kubectl scale deployment/web -n $NS --replicas 1")
+		o.waitForOutput(podImagesQuery, "web:1")
+		require.NoError(t, etcd.GetMembers()[0].Kill())
+		o.runScript("kubectl scale deployment/web -n $NS --replicas 4")
+		o.waitForOutput(podImagesQuery, "web:1 web:1 web:1 web:1")
+		// A list waits until its watch cache is current, so a cache that lost its watch has listed again by now.
+		o.runScript("kubectl get -A $(kubectl api-resources --verbs watch -o name | paste -sd,) >/dev/null")
+		require.Equal(t, initializationCount, o.countCacheInitializations())
+
+		namespace, state = o.namespace, o.runScript(stateQuery)
+		o.runScript("revctl export " + snapshotPath)
+	}))
+
+	etcd := clustertest.NewCluster(t, etcdConfig)
+	member := etcd.GetMembers()[0]
+	output, err := exec.CommandContext(t.Context(), etcdutl, "snapshot", "restore", snapshotPath, "--data-dir", member.DataDirectory,
+		"--name", member.Name, "--initial-cluster", member.Name+"="+member.PeerURL, "--initial-advertise-peer-urls", member.PeerURL).CombinedOutput()
+	require.NoError(t, err, string(output))
+	require.NoError(t, member.Start())
+	o := &operator{t: t, plane: startAPIServer(t, etcd), namespace: namespace}
+	require.Equal(t, state, o.runScript(stateQuery))
+	// Without the earlier controller manager's lease, the next one starts at once.
+	o.runScript("kubectl delete lease kube-controller-manager -n kube-system")
+	o.plane = startControlPlane(t, etcd)
+	o.runScript("kubectl scale deployment/web -n $NS --replicas 3")
+	o.waitForOutput(podImagesQuery, "web:1 web:1 web:1")
+}
+
+// startForwardedControlPlane starts a control plane on a new cluster that follows etcd, under another authority.
+func startForwardedControlPlane(t *testing.T, etcd *localcluster.Cluster) (o *operator, cutoverCommand string) {
+	cluster := clustertest.StartCluster(t, localcluster.Config{MemberCount: 3, TLS: true, ExtraFlags: []string{
+		"--etcd-cafile", etcd.Certificates.CAFile, "--etcd-certfile", etcd.Certificates.CertFile, "--etcd-keyfile", etcd.Certificates.KeyFile,
+	}})
+	flags := []string{
+		"--from", etcd.GetEndpoints()[0], "--from-cacert", etcd.Certificates.CAFile, "--from-cert", etcd.Certificates.CertFile,
+		"--from-key", etcd.Certificates.KeyFile, "--endpoints", cluster.GetEndpoints()[0], "--cacert", cluster.Certificates.CAFile,
+		"--cert", cluster.Certificates.CertFile, "--key", cluster.Certificates.KeyFile, "--work-dir", t.TempDir(),
+	}
+	logPath := filepath.Join(t.TempDir(), "follow.log")
+	follower, err := localcluster.StartProcess(localcluster.ProcessConfig{
+		Binary: clustertest.BuildProgram(t, "revctl"), Arguments: append([]string{"migrate", "follow"}, flags...), LogPath: logPath,
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, follower.Kill()) })
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		require.Contains(collect, localcluster.ReadLogTail(logPath, failureLogBytes), "Following etcd")
+	}, clustertest.Timeout, pollInterval)
+	return startControlPlane(t, cluster).newOperator(t), "revctl migrate cutover " + strings.Join(flags, " ")
+}
+
+// countCacheInitializations returns how often the API server has filled a watch cache from a list.
+func (o *operator) countCacheInitializations() string {
+	count := o.runScript("kubectl get --raw /metrics | awk '/^apiserver_watch_cache_initializations_total/ { sum += $2 } END { print sum }'")
+	require.NotEmpty(o.t, count)
+	return count
 }

@@ -1,0 +1,168 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+	grpcstatus "google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/api/migrationpb"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/status"
+)
+
+const (
+	cutoverPollInterval = 10 * time.Millisecond
+	// fencedRetryInterval separates the attempts of a write on a fenced etcd, which succeed if the cutover is aborted.
+	fencedRetryInterval = 500 * time.Millisecond
+)
+
+var (
+	errCutOver = grpcstatus.Error(codes.Unavailable, "revstore: the migration is completed, and etcd no longer serves this stream")
+	errFenced  = grpcstatus.Error(codes.Unavailable,
+		`revstore: nothing was written, because etcd has a CORRUPT alarm; if "revctl migrate cutover" has failed, repeat or abort it`)
+)
+
+// migrationServer implements migrationpb.MigrationServer.
+type migrationServer struct {
+	migrationpb.UnimplementedMigrationServer
+	*service
+}
+
+func (s *migrationServer) GetState(ctx context.Context, _ *migrationpb.GetStateRequest) (*migrationpb.State, error) {
+	err := s.prepareRead(ctx, false)
+	return s.Backend.GetStore().GetMigrationState(), err
+}
+
+func (s *migrationServer) ApplyStep(stream migrationpb.Migration_ApplyStepServer) error {
+	if s.Backend.GetStore().GetClusterVersion() < mvcc.ClusterVersion2 {
+		return grpcstatus.Error(codes.Unavailable, "revstore: a migration needs cluster version 2, for which every member must be running")
+	}
+	step, maxBytes := &migrationpb.Step{}, min(migrationpb.MaxStepBytes, s.requestMemory.maxMessageBytes)
+	checkSize := func(_, _ *migrationpb.Step, totalBytes int) error {
+		if totalBytes > maxBytes {
+			return grpcstatus.Errorf(codes.InvalidArgument, "revstore: migration step exceeds %d MiB", maxBytes>>20)
+		}
+		return nil
+	}
+	return serveMergedRequest(s.service, stream, "migration", step, checkSize, func() (any, error) {
+		return s.executeCommand(stream.Context(), mvcc.EncodeMigrationStep(step))
+	})
+}
+
+// isServedByEtcd reports whether a migration is in progress and the call belongs to etcd's KV, Watch or Lease service.
+func (s *service) isServedByEtcd(ctx context.Context, method string) bool {
+	if !s.Backend.GetStore().IsMigrating() {
+		return false
+	}
+	switch method[:strings.LastIndexByte(method, '/')] {
+	case "/etcdserverpb.KV", "/etcdserverpb.Watch", "/etcdserverpb.Lease":
+		return len(metadata.ValueFromIncomingContext(ctx, migrationpb.LocalReadKey)) == 0
+	default:
+		return false
+	}
+}
+
+// isRefusedByMigration selects the calls that would fill a client's cache from the store while that lags behind etcd.
+func (s *service) isRefusedByMigration(method string) bool {
+	return s.Backend.GetStore().IsMigrating() &&
+		(method == historypb.History_WatchBatches_FullMethodName || strings.HasPrefix(method, "/"+deltapb.Delta_ServiceDesc.ServiceName))
+}
+
+// confirmMigration returns errCutOver if the migration was completed before the call. A fenced etcd still answers
+// reads and lease renewals, so a member that has not applied the cutover must not rely on its own state.
+func (s *service) confirmMigration(ctx context.Context) error {
+	err := s.Backend.WaitForReadIndex(ctx)
+	switch {
+	case !s.Backend.GetStore().IsMigrating():
+		return errCutOver
+	case err != nil && ctx.Err() == nil:
+		return status.ErrWriteNotSent
+	default:
+		return err
+	}
+}
+
+// waitForCutover returns once this member has applied the cutover, or ctx has ended.
+func (s *service) waitForCutover(ctx context.Context) {
+	for s.Backend.GetStore().IsMigrating() && ctx.Err() == nil {
+		time.Sleep(cutoverPollInterval)
+	}
+}
+
+// serveUnary is routeUnary for a store that can be a copy of etcd. A write that etcd refuses during the cutover waits
+// for its end.
+func (s *service) serveUnary(ctx context.Context, method string, request any, handler grpc.UnaryHandler) (any, error) {
+	for waited := time.Duration(0); s.isServedByEtcd(ctx, method); waited += fencedRetryInterval {
+		err := s.confirmMigration(ctx)
+		switch {
+		case errors.Is(err, errCutOver):
+			continue
+		case err != nil:
+			return nil, err
+		case waited >= s.RequestTimeout:
+			return nil, errFenced
+		}
+		response, err := s.forwardUnaryTo(ctx, s.Etcd, method, request)
+		if !errors.Is(err, rpctypes.ErrGRPCCorrupt) {
+			return response, err
+		}
+		waitCtx, cancel := context.WithTimeout(ctx, fencedRetryInterval)
+		s.waitForCutover(waitCtx)
+		cancel()
+	}
+	response, err := s.routeUnary(ctx, method, request, handler)
+	if err == nil && s.isServedByEtcd(ctx, method) {
+		encoded, _ := response.(mem.BufferSlice)
+		encoded.Free()
+		return nil, mvcc.ErrMigrating // This member has applied the start of the migration during the call.
+	}
+	return response, err
+}
+
+// forwardStreamToEtcd ends a watch or renewal stream at the cutover, so that its client resumes on the store.
+func (s *service) forwardStreamToEtcd(stream grpc.ServerStream, info *grpc.StreamServerInfo) error {
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	if info.IsClientStream {
+		go func() {
+			s.waitForCutover(ctx)
+			cancel(errCutOver)
+		}()
+	}
+	return s.Etcd.ForwardStream(info.FullMethod, migratingStream{stream, ctx, s})
+}
+
+// serveStream is serveUnary for a stream.
+func (s *service) serveStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if s.isServedByEtcd(stream.Context(), info.FullMethod) {
+		return s.forwardStreamToEtcd(stream, info)
+	}
+	return s.routeStream(server, stream, info.FullMethod, handler)
+}
+
+// migratingStream passes only those requests to etcd that were sent before the cutover.
+type migratingStream struct {
+	grpc.ServerStream
+	ctx     context.Context
+	service *service
+}
+
+func (s migratingStream) Context() context.Context { return s.ctx }
+
+func (s migratingStream) RecvMsg(message any) error {
+	err := s.ServerStream.RecvMsg(message)
+	if err != nil {
+		return err
+	}
+	return s.service.confirmMigration(s.ctx)
+}

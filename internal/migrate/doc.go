@@ -1,0 +1,9 @@
+// Package migrate copies a running etcd into a new revstore cluster, and makes that cluster replace it.
+//
+// The package keeps no state of its own, so its process can be killed at any time. Three rules keep the two stores from
+// both accepting writes:
+//
+//   - revstore accepts none until a step completes the migration, and applies only the steps of its current epoch.
+//   - That step is sent only while etcd has the epoch's fence, a CORRUPT alarm, and revstore has etcd's last revision.
+//   - A fence is removed only after a later epoch has started.
+package migrate

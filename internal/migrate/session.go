@@ -1,0 +1,149 @@
+package migrate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/voskar-cloud/revstore/api/migrationpb"
+)
+
+const (
+	// A step ends at the first revision after stepBytes. Only a single version makes a message exceed messageBytes.
+	stepBytes    = 2 << 20
+	messageBytes = 256 << 10
+)
+
+// connection gives each unary call a timeout, and names the server in its error.
+type connection struct {
+	grpc.ClientConnInterface
+	name    string
+	timeout time.Duration
+}
+
+func (c connection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	return c.wrapError(c.ClientConnInterface.Invoke(ctx, method, request, response, append(options, grpc.MaxCallRecvMsgSize(math.MaxInt32))...))
+}
+
+func (c connection) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", c.name, err)
+}
+
+// readHeader returns the header of a linearizable read.
+func (c connection) readHeader(ctx context.Context) (*pb.ResponseHeader, error) {
+	response, err := pb.NewKVClient(c).Range(ctx, &pb.RangeRequest{Key: []byte{0}, CountOnly: true})
+	return response.GetHeader(), err
+}
+
+// withLocalReads keeps the members from forwarding reads to etcd.
+func withLocalReads(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, migrationpb.LocalReadKey, "true")
+}
+
+// session is one epoch.
+type session struct {
+	*Migrator
+	etcd, store connection
+	// stepMutex serializes steps. state is the result of the last one.
+	stepMutex sync.Mutex
+	state     atomic.Pointer[migrationpb.State]
+	// copiedLeases holds the ids of the leases whose TTL the store has.
+	copiedLeases map[int64]bool
+}
+
+func (s *session) getState() *migrationpb.State { return s.state.Load() }
+
+func (s *session) startEpoch(ctx context.Context) error {
+	etcdHeader, err := s.etcd.readHeader(ctx)
+	if err != nil {
+		return err
+	}
+	storeHeader, err := s.store.readHeader(withLocalReads(ctx))
+	if err != nil {
+		return err
+	}
+	if storeHeader.ClusterId == etcdHeader.ClusterId {
+		return errors.New("the endpoints of etcd and of the new cluster belong to the same cluster")
+	}
+	s.fencePrefix, s.epoch = storeHeader.ClusterId&^math.MaxUint32, s.getState().Epoch+1
+	err = s.applyStep(ctx, &migrationpb.Step{
+		Source: &migrationpb.Source{ClusterId: etcdHeader.ClusterId, Endpoints: []byte(strings.Join(s.EtcdEndpoints, ","))},
+	})
+	if err != nil {
+		return err
+	}
+	return s.removeEarlierFences(ctx)
+}
+
+// applyStep keeps the revision and the phase if step has none.
+func (s *session) applyStep(ctx context.Context, step *migrationpb.Step) error {
+	s.stepMutex.Lock()
+	defer s.stepMutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, s.RequestTimeout)
+	defer cancel()
+	stream, err := migrationpb.NewMigrationClient(s.store).ApplyStep(ctx)
+	if err != nil {
+		return s.store.wrapError(err)
+	}
+	state := s.getState()
+	message, sizeBytes := &migrationpb.Step{
+		Source: step.Source, Epoch: state.Epoch, PreviousRevision: state.Revision, Leases: step.Leases,
+		Revision: cmp.Or(step.Revision, state.Revision), Phase: cmp.Or(step.Phase, state.Phase),
+	}, 0
+	for _, version := range step.Versions {
+		if sizeBytes+len(version) > messageBytes {
+			_ = stream.Send(message) // A failure ends the stream, and CloseAndRecv returns its cause.
+			message, sizeBytes = &migrationpb.Step{}, 0
+		}
+		message.Versions = append(message.Versions, version)
+		sizeBytes += len(version)
+	}
+	_ = stream.Send(message)
+	state, err = stream.CloseAndRecv()
+	if err == nil {
+		s.state.Store(state)
+	}
+	return s.store.wrapError(err)
+}
+
+// stepWriter groups versions, in revision order, into steps of whole revisions.
+type stepWriter struct {
+	session   *session
+	versions  [][]byte
+	revision  int64
+	sizeBytes int
+}
+
+func (w *stepWriter) addVersion(ctx context.Context, revision int64, encoded []byte) error {
+	if w.sizeBytes >= stepBytes && revision != w.revision {
+		err := w.flushStep(ctx)
+		if err != nil {
+			return err
+		}
+	}
+	w.versions, w.revision = append(w.versions, encoded), revision
+	w.sizeBytes += len(encoded)
+	return nil
+}
+
+// flushStep requires that the last revision is complete.
+func (w *stepWriter) flushStep(ctx context.Context) error {
+	step := &migrationpb.Step{Versions: w.versions, Revision: w.revision}
+	w.versions, w.sizeBytes = nil, 0
+	return w.session.applyStep(ctx, step)
+}

@@ -1,0 +1,239 @@
+package mvcc
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/api/migrationpb"
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/storage"
+)
+
+// ErrMigrating rejects what only a store that has replaced etcd can do.
+var ErrMigrating = status.Error(codes.Unavailable, `revstore: the store is a copy of etcd until "revctl migrate cutover"`)
+
+// Migration is the replicated state of a migration from etcd. See migration.proto.
+type Migration struct {
+	Phase     migrationpb.Phase
+	Epoch     uint32
+	ClusterID uint64
+	// Endpoints is replaced, never modified, because published copies share it.
+	Endpoints []byte
+}
+
+// GetMigration returns the applied state of the migration.
+func (s *Store) GetMigration() Migration { return s.getSummary().migration }
+
+// IsMigrating reports whether etcd, and not this store, must answer clients.
+func (s *Store) IsMigrating() bool { return s.getSummary().migration.Phase.IsForwarding() }
+
+// GetMigrationState returns the phase and epoch together with their revision.
+func (s *Store) GetMigrationState() *migrationpb.State { return s.getSummary().newMigrationState() }
+
+func (s *summary) newMigrationState() *migrationpb.State {
+	return &migrationpb.State{Phase: s.migration.Phase, Epoch: s.migration.Epoch, Revision: int64(s.revision)}
+}
+
+// EncodeMigrationStep returns a command whose response is a *migrationpb.State. It requires ClusterVersion2.
+func EncodeMigrationStep(step *migrationpb.Step) []byte {
+	return encodeCommand(kindMigrationStep, step)
+}
+
+// isRefusedByMigration omits transactions, which must first be taken from their queue.
+func (a *applier) isRefusedByMigration(kind commandKind) bool {
+	return a.migration.Phase.IsForwarding() && slices.Contains([]commandKind{
+		kindCompact, kindLeaseGrant, kindLeaseRevoke, kindLeaseRenew, kindRestore, kindSingleRevisionRestore,
+	}, kind)
+}
+
+func (a *applier) applyMigrationStep(step *migrationpb.Step) (_ any, err error) {
+	switch {
+	case a.migration.Phase == migrationpb.Phase_PHASE_COMPLETED:
+		err = status.Error(codes.Aborted, "revstore: the migration is completed")
+	case step.Epoch != a.migration.Epoch:
+		err = status.Errorf(codes.Aborted, "revstore: migration step has epoch %d, expected %d", step.Epoch, a.migration.Epoch)
+	case step.Source != nil:
+		err = a.startEpoch(step.Source)
+	default:
+		err = a.advanceMigration(step)
+	}
+	if err != nil {
+		return nil, err
+	}
+	a.hash = mixHash(a.hash, int64(kindMigrationStep), int64(a.migration.Phase), int64(a.migration.Epoch))
+	return a.newMigrationState(), nil
+}
+
+func (a *applier) startEpoch(source *migrationpb.Source) error {
+	switch isFirst := a.migration.Epoch == 0; {
+	case isFirst && (a.revision != kv.InitialRevision || len(a.leases.byID) > 0):
+		return status.Errorf(codes.FailedPrecondition,
+			"revstore: the store has revision %d and %d leases, but a migration needs a cluster that no client has written to",
+			a.revision, len(a.leases.byID))
+	case !isFirst && source.ClusterId != a.migration.ClusterID:
+		return status.Errorf(codes.FailedPrecondition,
+			"revstore: etcd has cluster id %x, but the store is a copy of cluster %x", source.ClusterId, a.migration.ClusterID)
+	}
+	a.migration = Migration{
+		Phase: cmp.Or(a.migration.Phase, migrationpb.Phase_PHASE_LOADING), Epoch: a.migration.Epoch + 1,
+		ClusterID: source.ClusterId, Endpoints: source.Endpoints,
+	}
+	return nil
+}
+
+func (a *applier) advanceMigration(step *migrationpb.Step) error {
+	wasLoading := a.migration.Phase == migrationpb.Phase_PHASE_LOADING
+	isCompletion := step.Phase == migrationpb.Phase_PHASE_COMPLETED && !wasLoading
+	switch {
+	case step.PreviousRevision != int64(a.revision):
+		return status.Errorf(codes.Aborted, "revstore: migration step follows revision %d, expected %d", step.PreviousRevision, a.revision)
+	case !a.migration.Phase.IsForwarding() || !step.Phase.IsForwarding() && !isCompletion:
+		return status.Errorf(codes.InvalidArgument, "revstore: migration cannot go from %s to %s", a.migration.Phase, step.Phase)
+	}
+	versions, err := a.checkVersions(step, wasLoading || step.Phase == migrationpb.Phase_PHASE_LOADING)
+	if err == nil {
+		err = a.copyVersions(versions)
+	}
+	if err == nil {
+		err = a.skipToRevision(kv.Revision(step.Revision))
+	}
+	if err != nil {
+		return err
+	}
+	for _, update := range step.Leases {
+		a.copyLease(kv.LeaseID(update.Id), update.TtlSeconds)
+	}
+	if wasLoading && step.Phase == migrationpb.Phase_PHASE_FOLLOWING {
+		// Earlier revisions lack the versions that were overwritten before etcd's snapshot.
+		a.window.oldestRevision, a.window.baseRevision = a.revision, a.revision
+		a.engine.SetBaseRevision(a.revision, false)
+	}
+	if isCompletion {
+		// As after a change of etcd's leader, every lease starts again with its full TTL.
+		for _, id := range slices.Sorted(slices.Values(a.leases.listIDs())) {
+			l := a.leases.byID[id]
+			a.leases.setTimer(l, a.newLeaseTimer(l.ttlSeconds))
+		}
+	}
+	a.migration.Phase = step.Phase
+	return nil
+}
+
+// checkVersions decodes the versions of step and charges their space, or rejects the step.
+func (a *applier) checkVersions(step *migrationpb.Step, allowsGaps bool) ([]kv.KeyValue, error) {
+	versions, newestByKey := make([]kv.KeyValue, len(step.Versions)), make(map[string]*kv.KeyValue, len(step.Versions))
+	revision, putBytes := a.revision, int64(0)
+	for index, encoded := range step.Versions {
+		var decoded mvccpb.KeyValue
+		err := proto.Unmarshal(encoded, &decoded)
+		if err != nil || len(decoded.Key) == 0 {
+			return nil, status.Errorf(codes.InvalidArgument, "revstore: version %d of the migration step is malformed", index)
+		}
+		version := &versions[index]
+		*version = kv.KeyValue{Key: decoded.Key, ModRevision: kv.Revision(decoded.ModRevision), Version: decoded.Version}
+		if version.Exists() {
+			version.Value, version.CreateRevision, version.Lease = decoded.Value, kv.Revision(decoded.CreateRevision), kv.LeaseID(decoded.Lease)
+			putBytes += computePutBytes(version.Key, len(version.Value))
+		}
+		previous := newestByKey[string(version.Key)]
+		if previous == nil {
+			stored, err := a.engine.Get(version.Key, a.revision, false)
+			if err != nil {
+				return nil, err
+			}
+			previous = &stored
+		}
+		isInOrder := version.ModRevision > a.revision && version.ModRevision >= revision && (allowsGaps || version.ModRevision <= revision+1)
+		if !isInOrder || !canFollowVersion(version, previous, allowsGaps) {
+			return nil, status.Errorf(codes.InvalidArgument, "revstore: version %d of %q at revision %d cannot follow its version %d at revision %d",
+				version.Version, version.Key, version.ModRevision, previous.Version, revision)
+		}
+		newestByKey[string(version.Key)], revision = version, version.ModRevision
+	}
+	switch target := kv.Revision(step.Revision); {
+	case target < revision || target > revision && !allowsGaps:
+		return nil, status.Errorf(codes.InvalidArgument, "revstore: migration step ends at revision %d, expected %d", target, revision)
+	case putBytes > 0 && a.isOutOfSpace():
+		return nil, rpctypes.ErrGRPCNoSpace
+	}
+	return versions, a.putUsage.chargePuts(putBytes)
+}
+
+func canFollowVersion(version, previous *kv.KeyValue, allowsGaps bool) bool {
+	switch {
+	case version.ModRevision == previous.ModRevision:
+		return false
+	case !version.Exists():
+		return previous.Exists()
+	case allowsGaps:
+		return version.Version > 0 && version.CreateRevision > 0 && version.CreateRevision <= version.ModRevision
+	case previous.Exists():
+		return version.Version == previous.Version+1 && version.CreateRevision == previous.CreateRevision
+	default:
+		return version.Version == 1 && version.CreateRevision == version.ModRevision
+	}
+}
+
+func (a *applier) copyVersions(versions []kv.KeyValue) error {
+	keys := make([][]byte, len(versions))
+	for index := range versions {
+		keys[index] = versions[index].Key
+	}
+	a.engine.Prefetch(storage.PrefetchQuery{Keys: keys, WithValues: true, PredictPut: func(index int, _ *kv.KeyValue) (_, _ []byte) {
+		return versions[index].Value, nil
+	}})
+	for index := range versions {
+		version := &versions[index]
+		previous, err := a.engine.Get(version.Key, a.revision, true)
+		if err == nil {
+			err = a.skipToRevision(version.ModRevision)
+		}
+		if err != nil {
+			return err
+		}
+		if !a.leases.hasLease(version.Lease) {
+			// If etcd never reports a TTL, it has lost the lease and would never expire the key.
+			a.copyLease(version.Lease, maxLeaseTTLSeconds)
+		}
+		value := newPutValue(version.Value)
+		err = a.appendEvent(version, &previous, &value)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// skipToRevision begins revision, unless it is the current one.
+func (a *applier) skipToRevision(revision kv.Revision) error {
+	if revision == a.revision {
+		return nil
+	}
+	a.endRevision()
+	a.revision = revision - 1
+	return a.beginRevision(0)
+}
+
+// copyLease applies a migrationpb.Lease. The lease has no deadline until the migration is completed.
+func (a *applier) copyLease(id kv.LeaseID, ttlSeconds int64) {
+	copied := &lease{id: id, ttlSeconds: min(ttlSeconds, maxLeaseTTLSeconds), leaseTimer: leaseTimer{deadline: math.MaxInt64}}
+	replaced := a.leases.byID[id]
+	if id == 0 || ttlSeconds <= 0 && (replaced == nil || len(replaced.keys) > 0) {
+		return
+	}
+	if replaced != nil {
+		copied.keys = replaced.keys
+		a.leases.removeLease(replaced)
+	}
+	if ttlSeconds > 0 {
+		a.leases.addLease(copied)
+	}
+	a.hashLease(kindMigrationStep, copied)
+}

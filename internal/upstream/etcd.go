@@ -1,0 +1,107 @@
+package upstream
+
+import (
+	"context"
+	"crypto/tls"
+	"math"
+	"strings"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/peer"
+	grpcstatus "google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/wire"
+)
+
+const (
+	// etcdPingInterval is the shortest that gRPC allows.
+	etcdPingInterval    = 10 * time.Second
+	etcdPingTimeout     = 5 * time.Second
+	etcdConnectInterval = time.Second
+)
+
+// DialEtcd returns a client that detects a silent member, and reconnects soon after a member's restart.
+func DialEtcd(endpoints []string, tlsConfig *tls.Config) (*clientv3.Client, error) {
+	return clientv3.New(clientv3.Config{
+		Endpoints: endpoints, TLS: tlsConfig, Logger: zap.NewNop(), DialKeepAliveTime: etcdPingInterval, DialKeepAliveTimeout: etcdPingTimeout,
+		DialOptions: []grpc.DialOption{
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.ForceCodecV2(wire.Codec{})),
+			grpc.WithConnectParams(grpc.ConnectParams{
+				Backoff: backoff.Config{BaseDelay: etcdConnectInterval, Multiplier: 1, MaxDelay: etcdConnectInterval}, MinConnectTimeout: etcdPingTimeout,
+			}),
+			// After the cutover, this ends the attempts to reconnect.
+			grpc.WithIdleTimeout(time.Minute),
+		},
+	})
+}
+
+// Etcd forwards a member's calls to the etcd cluster that it is a copy of. It connects at the first call, and is safe
+// for concurrent use.
+type Etcd struct {
+	// GetEndpoints returns client URLs, separated by commas.
+	GetEndpoints func() []byte
+	GetTLSConfig func() *tls.Config
+
+	mutex     sync.Mutex // Guards the fields below.
+	endpoints string
+	client    *clientv3.Client
+}
+
+func (e *Etcd) getConnection() (*grpc.ClientConn, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	endpoints := string(e.GetEndpoints())
+	if e.client == nil || endpoints != e.endpoints {
+		client, err := DialEtcd(strings.Split(endpoints, ","), e.GetTLSConfig())
+		if err != nil {
+			return nil, err
+		}
+		e.closeClient()
+		e.client, e.endpoints = client, endpoints
+	}
+	return e.client.ActiveConnection(), nil
+}
+
+// Close ends the calls in flight.
+func (e *Etcd) Close() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.closeClient()
+}
+
+func (e *Etcd) closeClient() {
+	if e.client != nil {
+		_ = e.client.Close() // It fails only if it is closed already.
+	}
+}
+
+// ForwardUnary is Link.ForwardUnary with one attempt.
+func (e *Etcd) ForwardUnary(ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int) (response mem.BufferSlice, err error) {
+	connection, err := e.getConnection()
+	if err != nil {
+		return nil, err
+	}
+	var receiver peer.Peer
+	err = connection.Invoke(passMetadata(ctx), method, request, &response, grpc.MaxCallRecvMsgSize(maxResponseBytes), grpc.Peer(&receiver))
+	if !isIdempotent && receiver.Addr == nil && grpcstatus.Code(err) == codes.Unavailable {
+		return nil, status.ErrWriteNotSent
+	}
+	return response, convertSizeError(convertError(ctx, err), maxResponseBytes)
+}
+
+// ForwardStream is like Link.ForwardStream.
+func (e *Etcd) ForwardStream(method string, client grpc.ServerStream) error {
+	connection, err := e.getConnection()
+	if err != nil {
+		return err
+	}
+	return relayStream(passMetadata(client.Context()), connection, method, client)
+}
