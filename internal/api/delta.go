@@ -183,6 +183,10 @@ var closedChannel = func() <-chan struct{} {
 
 // sendEvents sends at most one response, and returns a channel that is ready if the next call has work.
 func (s *subscriber) sendEvents(ctx context.Context, isHeartbeatDue bool) (wake <-chan struct{}, err error) {
+	err = s.connection.WaitUntilWritable()
+	if err != nil {
+		return nil, err
+	}
 	page, isCurrent, err := s.subscription.Poll(ctx)
 	if err != nil {
 		return nil, err

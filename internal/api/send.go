@@ -1,13 +1,10 @@
 package api
 
 import (
-	"bytes"
-
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/mem"
 
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
-	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
@@ -38,14 +35,6 @@ func (r *reservation) transferTo(message mem.BufferSlice) mem.BufferSlice {
 	r.memory.shrinkTo(message.Len())
 	if r.memory.pool == nil {
 		return message
-	}
-	for index, buffer := range message {
-		data := buffer.ReadOnlyData()
-		// The codec's pool has no size between 32 KiB and 1 MiB, and the unused capacity is not reserved.
-		if cap(data)-len(data) > max(r.usedBytes, mvcc.UnaccountedBytes) {
-			message[index] = mem.SliceBuffer(bytes.Clone(data))
-			buffer.Free()
-		}
 	}
 	return append(message, r.limiter.stalls.startDelivery(grpcserver.GetStream(r.ctx), &r.memory))
 }

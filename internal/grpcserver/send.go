@@ -59,6 +59,13 @@ func (s *Stream) IsWritable() bool {
 	return s.hasQueueCapacity()
 }
 
+// WaitUntilWritable lets a handler build its next message only when that can be queued.
+func (s *Stream) WaitUntilWritable() error {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	return s.waitUntil(s.writable, s.hasQueueCapacity)
+}
+
 func (s *Stream) hasQueueCapacity() bool { return s.unsentBytes < maxUnsentBytes }
 
 // QueueMessage is SendMsg as a part of batch. It never waits, so the caller must bound the queue with IsWritable.
