@@ -84,14 +84,17 @@ func (r *Replica) proposeUntil(deadline time.Duration, command []byte, callback 
 		switch {
 		case err != nil:
 			callback(mvcc.Result{}, convertError(err))
-		case errors.Is(result.Err, mvcc.ErrPutLimit):
-			go func(refusal mvcc.Result) {
-				if r.config.Clock.ReadMonotonic() < deadline && r.awaitPutLimit(context.Background(), limitBytes) {
+		case errors.Is(result.Err, mvcc.ErrPutLimit) && r.config.Clock.ReadMonotonic() < deadline:
+			resume := func(isRaised bool) {
+				if isRaised {
 					r.proposeUntil(deadline, command, callback)
 				} else {
-					callback(refusal, nil)
+					callback(mvcc.Result{Err: mvcc.ErrPutLimit}, nil)
 				}
-			}(*result)
+			}
+			if !r.putRetries.tryAdd(refusedPut{limitBytes: limitBytes, commandBytes: len(command), resume: resume}) {
+				callback(mvcc.Result{}, rpctypes.ErrGRPCRequestTooManyRequests)
+			}
 		default:
 			callback(*result, nil)
 		}

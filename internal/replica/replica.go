@@ -85,6 +85,7 @@ type Replica struct {
 	hub        *watch.Hub
 	node       *consensus.Node
 	supervisor supervisor
+	putRetries putRetryQueue
 }
 
 // Open opens the replica in config.Directory. Damaged data is set aside, and fetched again from the other members.
@@ -102,6 +103,8 @@ func Open(config Config) (*Replica, error) {
 	}
 	fileSystem := &spaceWaitingFS{FS: config.FS}
 	r := &Replica{config: config, fileSystem: fileSystem, directory: directory{fileSystem, config.Directory}}
+	r.putRetries.getLimitBytes = func() int64 { return r.GetStore().GetPutUsage().LimitBytes }
+	r.putRetries.maxBytes = config.Memory.GetBytes(membudget.PendingWrites)
 	err := r.open()
 	if isDamage(err) {
 		if err = r.quarantineData(err); err == nil {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -87,21 +86,6 @@ func (r *Replica) updatePutLimit(view clusterView) {
 	if limitBytes > 0 && changeBytes > max(0, limitBytes-usage.ChargedBytes)/4 && isProposing.CompareAndSwap(false, true) {
 		r.node.Propose(mvcc.EncodePutLimit(limitBytes), func(any, error) { isProposing.Store(false) })
 	}
-}
-
-// awaitPutLimit reports whether the put limit exceeds previousBytes within putLimitTimeout. Values that compress well
-// use up a limit long before they fill the disk.
-func (r *Replica) awaitPutLimit(ctx context.Context, previousBytes int64) (isRaised bool) {
-	ctx, cancel := context.WithTimeout(ctx, putLimitTimeout)
-	defer cancel()
-	for r.GetStore().GetPutUsage().LimitBytes <= previousBytes {
-		select {
-		case <-ctx.Done():
-			return false
-		case <-time.After(TickInterval):
-		}
-	}
-	return true
 }
 
 // stallStart is the last observation at which no write waited for space.
