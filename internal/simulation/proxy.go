@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mirror"
 	"github.com/voskar-cloud/revstore/internal/mirror/mirrortest"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -208,7 +209,10 @@ func checkUpstreamError(upstream server, err error) error {
 	if err == nil || errors.Is(err, rpctypes.ErrGRPCCompacted) {
 		return err
 	}
-	if !errors.Is(err, rpctypes.ErrGRPCFutureRev) {
+	// The store of a proxy is closed until its first response from upstream.
+	_, isProxy := upstream.(*proxyProcess)
+	isStarting := isProxy && errors.Is(err, rpctypes.ErrGRPCStopped) && upstream.getStore().GetRevision() == kv.InitialRevision
+	if !errors.Is(err, rpctypes.ErrGRPCFutureRev) && !isStarting {
 		upstream.checkReadError(err)
 	}
 	return errUnreachable
