@@ -62,7 +62,7 @@ One member on 8 cores of a host with a load average of 40 to 70. One run each; m
 | 4,000 concurrent puts of 1.5 MB with a budget of 1 GiB; only the charge for requests differs | 2,012 MB, 51 CPU-s | 460 MB, 4.4 CPU-s |
 | 100 abandoned sorted Ranges over a million keys: the 5 s after their deadline | 32.2 CPU-s; p99 of writes 490 ms | 0.9 CPU-s; 6 ms |
 | A paused client with three Ranges of 100 MB | Other large reads fail | They take 0.3 to 0.4 s |
-| 300 and 3,000 random requests with a budget of 256 MiB (`test/memory`; 4 and 3 runs) | | 188 to 220, and 221 to 227 MiB |
+| 300 and 3,000 random requests with a budget of 256 MiB (one member, a predecessor of `test/resources`; 4 and 3 runs) | | 188 to 220, and 221 to 227 MiB |
 
 The common paths, in three alternating runs. The differences are within the spread.
 
