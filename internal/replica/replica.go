@@ -199,6 +199,7 @@ func (r *Replica) Run(ctx context.Context) error {
 		select {
 		case <-ticker.C:
 			r.Tick()
+			ticker.Reset(r.getTickDelay())
 		case <-r.node.GetStopChannel():
 			isRunning = false
 		case <-ctx.Done():

@@ -51,6 +51,14 @@ type supervisor struct {
 
 func (s *supervisor) isServing() bool { return s.startup.isServing.Load() && !s.lag.isLagging.Load() }
 
+// getTickDelay skips the calls of Tick that would do nothing.
+func (r *Replica) getTickDelay() time.Duration {
+	if !r.supervisor.startup.isServing.Load() {
+		return TickInterval
+	}
+	return max(TickInterval, r.supervisor.nextReportTime-r.config.Clock.ReadMonotonic())
+}
+
 // Tick does the replica's periodic supervision. It is called from one goroutine.
 func (r *Replica) Tick() {
 	state := &r.supervisor

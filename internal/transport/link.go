@@ -52,8 +52,8 @@ func (s *sender) flushQueue() {
 
 // runWriter does the writes that can block, and sends keepalives on an idle link.
 func (s *sender) runWriter(ctx context.Context, current *link) error {
-	ticker := time.NewTicker(s.transport.getKeepaliveInterval())
-	defer ticker.Stop()
+	timer := time.NewTimer(s.transport.getKeepaliveDelay())
+	defer timer.Stop()
 	// The first frame completes the handshake.
 	err := s.writeBlocking(current, true)
 	s.setLink(current)
@@ -62,7 +62,8 @@ func (s *sender) runWriter(ctx context.Context, current *link) error {
 		select {
 		case <-s.writeSignal:
 			err = s.writeBlocking(current, false)
-		case <-ticker.C:
+		case <-timer.C:
+			timer.Reset(s.transport.getKeepaliveDelay())
 			err = s.writeBlocking(current, true)
 		case <-ctx.Done():
 			err = ctx.Err()

@@ -106,14 +106,15 @@ func (t *Transport) removeReceiver(current *receiver) {
 
 // writeKeepalives has its own goroutine, so that a Handler that blocks does not look like a partition.
 func (t *Transport) writeKeepalives(ctx context.Context, connection net.Conn) {
-	ticker := time.NewTicker(t.getKeepaliveInterval())
-	defer ticker.Stop()
+	timer := time.NewTimer(t.getKeepaliveDelay())
+	defer timer.Stop()
 	for keepalive := appendFrame(nil, nil); ; {
 		if _, err := connection.Write(keepalive); err != nil {
 			return
 		}
 		select {
-		case <-ticker.C:
+		case <-timer.C:
+			timer.Reset(t.getKeepaliveDelay())
 		case <-ctx.Done():
 			return
 		}

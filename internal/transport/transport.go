@@ -157,8 +157,12 @@ func (t *Transport) Close() {
 	t.goroutines.Wait()
 }
 
-func (t *Transport) getKeepaliveInterval() time.Duration {
-	return t.config.IdleTimeout / keepalivesPerTimeout
+// getKeepaliveDelay returns the time until the next multiple of the keepalive interval on the wall clock, so that one
+// wake-up serves the keepalives of all connections.
+func (t *Transport) getKeepaliveDelay() time.Duration {
+	interval := t.config.IdleTimeout / keepalivesPerTimeout
+	now := time.Now()
+	return interval - now.Sub(now.Truncate(interval))
 }
 
 // notify wakes the goroutine that waits on signal, a channel of capacity 1.
