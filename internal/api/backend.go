@@ -28,8 +28,10 @@ type Backend interface {
 
 // Member completes the Backend of a server that is a member.
 type Member interface {
-	// Propose is Backend.Execute without waiting. It calls callback exactly once, and that must not block.
-	Propose(command []byte, callback func(mvcc.Result, error))
+	// QueueProposal starts what Backend.Execute does. It calls callback exactly once, and that must not block.
+	QueueProposal(command []byte, callback func(mvcc.Result, error))
+	// FlushProposals must follow the last QueueProposal of a batch.
+	FlushProposals()
 	GetUsage() status.Usage
 	// ListMembers returns the applied membership, in the order of member ids.
 	ListMembers() []*pb.Member

@@ -71,9 +71,13 @@ func (s *deltaServer) ExecuteTxns(stream deltapb.Delta_ExecuteTxnsServer) error 
 	isBlocked, connection := false, grpcserver.GetStream(ctx)
 	var output grpcserver.Batch
 	for runningCount, stopping := 0, s.stopping; endErr == nil || runningCount+len(unstarted) > 0; {
+		previousCount := runningCount
 		for ; len(unstarted) > 0 && runningCount < maxRunningTxnCount && !isBlocked; unstarted = unstarted[1:] {
 			runningCount++
 			call.startTxn(unstarted[0])
+		}
+		if runningCount > previousCount && s.Proxy == nil {
+			s.Member.FlushProposals()
 		}
 		nextBatches := batches
 		if len(unstarted) > 0 || endErr != nil {
@@ -139,7 +143,7 @@ func (c *txnCall) startTxn(received *deltapb.Txn) {
 		txn.err = err
 		c.applied <- txn
 	case c.canProposeAtOnce() && checked.RequestBytes < c.MaxRequestBytes:
-		c.Member.Propose(checked.Command, func(result mvcc.Result, err error) {
+		c.Member.QueueProposal(checked.Command, func(result mvcc.Result, err error) {
 			txn.response, txn.err = unpackResult(result, err)
 			c.applied <- txn
 		})

@@ -87,7 +87,9 @@ func (b *localBackend) Execute(ctx context.Context, command []byte) (mvcc.Result
 	return results[0][0], nil
 }
 
-func (b *localBackend) Propose(command []byte, callback func(mvcc.Result, error)) {
+func (*localBackend) FlushProposals() {}
+
+func (b *localBackend) QueueProposal(command []byte, callback func(mvcc.Result, error)) {
 	go func() { callback(b.Execute(context.Background(), command)) }()
 }
 

@@ -49,7 +49,8 @@ func (w *inlineWriter) tryPropose(stream *grpcserver.Stream, method string, requ
 	if err != nil {
 		return false
 	}
-	w.Member.Propose(command, write.handleResult)
+	w.Member.QueueProposal(command, write.handleResult)
+	w.Member.FlushProposals()
 	return true
 }
 

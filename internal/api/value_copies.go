@@ -57,11 +57,12 @@ func (l *copyLimiter) executeCommand(ctx context.Context, command []byte, copyCo
 	}
 	var response any
 	applied := make(chan error, 1)
-	l.member.Propose(command, func(result mvcc.Result, err error) {
+	l.member.QueueProposal(command, func(result mvcc.Result, err error) {
 		l.available.Release(weight)
 		response, err = unpackResult(result, err)
 		applied <- err
 	})
+	l.member.FlushProposals()
 	select {
 	case err = <-applied:
 		return response, err

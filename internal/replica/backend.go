@@ -63,11 +63,17 @@ func awaitResult[Value any](ctx context.Context, start func(callback func(Value,
 
 // Execute appends command to the log and returns its result once this member has applied it.
 func (r *Replica) Execute(ctx context.Context, command []byte) (mvcc.Result, error) {
-	return awaitResult(ctx, func(callback func(mvcc.Result, error)) { r.Propose(command, callback) })
+	return awaitResult(ctx, func(callback func(mvcc.Result, error)) {
+		r.QueueProposal(command, callback)
+		r.FlushProposals()
+	})
 }
 
-// Propose is Execute without waiting. It calls callback exactly once, and that must not block.
-func (r *Replica) Propose(command []byte, callback func(mvcc.Result, error)) {
+// FlushProposals sends the commands of QueueProposal to the leader, together.
+func (r *Replica) FlushProposals() { r.node.FlushProposals() }
+
+// QueueProposal starts what Execute does. It calls callback exactly once, and that must not block.
+func (r *Replica) QueueProposal(command []byte, callback func(mvcc.Result, error)) {
 	r.proposeUntil(r.config.Clock.ReadMonotonic()+proposalRetryTimeout, command, callback)
 }
 
@@ -79,7 +85,7 @@ func (r *Replica) proposeUntil(deadline time.Duration, command []byte, callback 
 		return
 	}
 	limitBytes := r.GetStore().GetPutUsage().LimitBytes
-	r.node.Propose(command, func(value any, err error) {
+	r.node.QueueProposal(command, func(value any, err error) {
 		result, _ := value.(*mvcc.Result)
 		switch {
 		case err != nil:
@@ -88,6 +94,7 @@ func (r *Replica) proposeUntil(deadline time.Duration, command []byte, callback 
 			resume := func(isRaised bool) {
 				if isRaised {
 					r.proposeUntil(deadline, command, callback)
+					r.FlushProposals()
 				} else {
 					callback(mvcc.Result{Err: mvcc.ErrPutLimit}, nil)
 				}
