@@ -25,7 +25,10 @@ linters:
           files: ["!$test", "!**/test/**"]
           deny:
             - {pkg: go.etcd.io/etcd/server, desc: no package of etcd's server is linked into the product}
-            - {pkg: k8s.io/apiserver, desc: tests against Kubernetes have their own modules}
+        transformers:
+          files: ["!$test", "!**/test/**", "!**/internal/kube/*.go"]
+          deny:
+            - {pkg: k8s.io/apiserver, desc: only revctl holds encryption keys through package kube}
         server:
           files:
             - "!$test"

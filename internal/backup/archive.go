@@ -112,8 +112,13 @@ func Write(writer io.Writer, manifest Manifest, readLog LogReader, snapshot stor
 
 // Verify reads the whole backup at path.
 func Verify(path string) (Description, error) {
-	return readBackup(path, func(string, string, io.Reader) error { return nil })
+	return readBackup(path, skipEntry)
 }
+
+// VerifyStream reads a whole backup from source.
+func VerifyStream(source io.Reader) (Description, error) { return readArchive(source, skipEntry) }
+
+func skipEntry(string, string, io.Reader) error { return nil }
 
 // Extract durably creates the storage files of the backup at path in directory. After an error, the caller must remove
 // them: the checksum is verified last.
@@ -190,27 +195,41 @@ func readBackup(path string, visitEntry entryVisitor) (Description, error) {
 	if err != nil {
 		return Description{}, err
 	}
-	// The position of the checksum follows from the size, which a pipe does not have.
+	// The log of a rescue backup is read in a second pass, which a pipe does not permit.
 	if !info.Mode().IsRegular() {
 		return Description{}, fmt.Errorf("read backup %s: not a regular file", path)
 	}
-	description, err := readArchive(file, info.Size(), visitEntry)
+	description, err := readArchive(file, visitEntry)
 	if err != nil {
 		return Description{}, fmt.Errorf("read backup %s: %w", path, err)
 	}
 	return description, nil
 }
 
-func readArchive(source io.Reader, sizeBytes int64, visitEntry entryVisitor) (Description, error) {
+// contentReader reads all of input but its trailing checksum.
+type contentReader struct {
+	input     *bufio.Reader
+	readBytes int64
+}
+
+func (r *contentReader) Read(buffer []byte) (int, error) {
+	_, err := r.input.Peek(sha256.Size + 1)
+	if err != nil {
+		return 0, err
+	}
+	count, err := r.input.Read(buffer[:min(len(buffer), r.input.Buffered()-sha256.Size)])
+	r.readBytes += int64(count)
+	return count, err
+}
+
+func readArchive(source io.Reader, visitEntry entryVisitor) (Description, error) {
 	input, hash := bufio.NewReaderSize(source, readBufferBytes), sha256.New()
 	err := checkSignature(input)
 	if err != nil {
 		return Description{}, err
 	}
-	if sizeBytes%blockBytes != sha256.Size {
-		return Description{}, fmt.Errorf("%w: its size of %d bytes leaves no checksum", ErrDamaged, sizeBytes)
-	}
-	content := io.TeeReader(io.LimitReader(input, sizeBytes-sha256.Size), hash)
+	counter := &contentReader{input: input}
+	content := io.TeeReader(counter, hash)
 	manifest, entryErr := readEntries(tar.NewReader(content), visitEntry)
 	// Damage can cause any error in an entry, so a checksum mismatch takes precedence.
 	if _, err := io.Copy(io.Discard, content); err != nil {
@@ -219,6 +238,10 @@ func readArchive(source io.Reader, sizeBytes int64, visitEntry entryVisitor) (De
 	checksum, err := io.ReadAll(input)
 	if err != nil {
 		return Description{}, err
+	}
+	sizeBytes := counter.readBytes + int64(len(checksum))
+	if sizeBytes%blockBytes != sha256.Size {
+		return Description{}, fmt.Errorf("%w: its size of %d bytes leaves no checksum", ErrDamaged, sizeBytes)
 	}
 	if !bytes.Equal(checksum, hash.Sum(nil)) {
 		return Description{}, fmt.Errorf("%w: SHA-256 mismatch", ErrDamaged)

@@ -95,7 +95,7 @@ func (e *evaluation) getHolders(ctx context.Context, ref Ref) holderTable {
 		table = holderTable{}
 		e.holders[prefix] = table
 		e.scanLive(ctx, prefix, func(keyValue *mvccpb.KeyValue) {
-			for _, held := range listAllocations(ref.Path, newEntry(keyValue)) {
+			for _, held := range listAllocations(ref.Path, e.store.newEntry(ctx, keyValue)) {
 				table[held] = append(table[held], holder{parseKey(ref.Prefix, string(keyValue.Key)), keyValue.CreateRevision})
 			}
 		})

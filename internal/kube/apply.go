@@ -83,7 +83,7 @@ func (p *Plan) selectBatch(steps []*Step) []*Step {
 		requestBytes += len(step.value)
 		if step.source != nil {
 			valueBytes += len(step.source.Value)
-			if p.sendsSources && step.value == nil {
+			if (p.sendsSources || p.store.transformers != nil) && step.value == nil {
 				requestBytes += len(step.source.Value)
 			}
 		}
@@ -146,7 +146,11 @@ func (p *Plan) prepareWrites(ctx context.Context, batch []*Step) ([]*historypb.R
 		// The next attempt then decodes and merges only the objects that change again.
 		planned.live, planned.merged, planned.mergeErr = step.live, step.merged, step.mergeErr
 		maps.Copy(guards, step.guards)
-		writes = append(writes, step.buildWrite(p.sendsSources))
+		write, err := p.buildWrite(ctx, step)
+		if err != nil {
+			return nil, err
+		}
+		writes = append(writes, write)
 	}
 	for _, step := range current {
 		delete(guards, step.Key)
@@ -155,7 +159,11 @@ func (p *Plan) prepareWrites(ctx context.Context, batch []*Step) ([]*historypb.R
 		write := &historypb.RestoreWrite{Key: []byte(key), ExpectedModRevision: guards[key]}
 		value, isReservation := p.reservations[key]
 		if value != nil {
-			write.Action = &historypb.RestoreWrite_Value{Value: value}
+			encrypted, err := p.store.encryptValue(ctx, key, value)
+			if err != nil {
+				return nil, err
+			}
+			write.Action = &historypb.RestoreWrite_Value{Value: encrypted}
 		} else if isReservation {
 			write.Action = &historypb.RestoreWrite_Delete{Delete: true}
 		}
@@ -164,19 +172,24 @@ func (p *Plan) prepareWrites(ctx context.Context, batch []*Step) ([]*historypb.R
 	return writes, nil
 }
 
-func (s *Step) buildWrite(sendsSource bool) *historypb.RestoreWrite {
-	write := &historypb.RestoreWrite{Key: []byte(s.Key), ExpectedModRevision: s.live.getModRevision()}
-	switch {
-	case s.Action == ActionDelete:
+func (p *Plan) buildWrite(ctx context.Context, step *Step) (write *historypb.RestoreWrite, err error) {
+	write = &historypb.RestoreWrite{Key: []byte(step.Key), ExpectedModRevision: step.live.getModRevision()}
+	if step.Action == ActionDelete {
 		write.Action = &historypb.RestoreWrite_Delete{Delete: true}
-	case s.value != nil:
-		write.Action = &historypb.RestoreWrite_Value{Value: s.value}
-	case sendsSource:
-		write.Action = &historypb.RestoreWrite_Value{Value: s.source.Value}
-	default:
-		write.Action = &historypb.RestoreWrite_CopyRevision{CopyRevision: s.readRevision}
+		return write, nil
 	}
-	return write
+	value := step.source.Value
+	if step.value != nil {
+		value, err = p.store.encryptValue(ctx, step.Key, step.value)
+	} else if step.source.object != nil {
+		value, err = p.store.encryptValue(ctx, step.Key, step.source.object.value)
+	}
+	write.Action = &historypb.RestoreWrite_Value{Value: value}
+	// A copy does not count toward the size limit of the request.
+	if step.value == nil && !p.sendsSources && identifyProvider(value) == identifyProvider(step.source.Value) {
+		write.Action = &historypb.RestoreWrite_CopyRevision{CopyRevision: step.readRevision}
+	}
+	return write, err
 }
 
 // Finding reports a restored object that something has changed since.

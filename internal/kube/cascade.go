@@ -18,7 +18,7 @@ func (p *Plan) collectCascade(ctx context.Context, selected []*Step) ([]*Step, e
 		return nil, nil
 	}
 	scope := selectOwnerScope(owners)
-	if scope == p.request.Selection {
+	if scope == p.request.Selection && len(p.request.Filter.Labels) == 0 {
 		return nil, nil
 	}
 	isSelected := make(map[string]bool, len(selected))
@@ -77,7 +77,7 @@ func listUndecodableDependents(owners, candidates []*Step) (skipped []*Step) {
 			return (owner.Ref.Namespace == "" || owner.Ref.Namespace == candidate.Ref.Namespace) && candidate.deletionRevision > owner.readRevision
 		})
 		if index >= 0 {
-			candidate.setAction(ActionSkip, "may have been deleted with %s, but its owners cannot be read; undelete it with --raw", owners[index].Ref)
+			candidate.setAction(ActionSkip, "may have been deleted with %s, but its owners cannot be read; give --encryption-config, or undelete it with --raw", owners[index].Ref)
 			candidate.isFinal = true
 			skipped = append(skipped, candidate)
 		}

@@ -18,9 +18,9 @@ func TestUndeleteCoversWhatGarbageCollectorDeleted(t *testing.T) {
 	f.putOwnerChain()
 	f.putObject(secretPrefix+"earlier", &corev1.Secret{ObjectMeta: newDependentMetadata("earlier", deploymentOwner)})
 	f.deletePrefix(secretPrefix)
+	f.putValue(secretPrefix+"encrypted", "k8s:enc:aescbc:v1:first:1")
 	f.putObject(secretPrefix+"owned", &corev1.Secret{ObjectMeta: newDependentMetadata("owned", deploymentOwner)})
 	f.putObject(secretPrefix+"unrelated", &corev1.Secret{ObjectMeta: newDependentMetadata("unrelated")})
-	f.putValue(secretPrefix+"encrypted", "k8s:enc:aescbc:v1:first:1")
 	revision := f.putClaim(statefulSetOwner)
 	for _, prefix := range []string{deploymentKey, statefulSetKey, podKey, ownedClaimKey, secretPrefix} {
 		f.deletePrefix(prefix)

@@ -87,8 +87,8 @@ func (d *dependentIndex) readChanges(ctx context.Context) error {
 		return err
 	}
 	var mutex sync.Mutex
-	err = d.store.readSteps(ctx, changed, func(*Step) int64 { return 0 }, func(_ context.Context, step *Step, live *mvccpb.KeyValue, err error) error {
-		object := d.newDependent(step.Key, newEntry(live))
+	err = d.store.readSteps(ctx, changed, func(*Step) int64 { return 0 }, func(ctx context.Context, step *Step, live *mvccpb.KeyValue, err error) error {
+		object := d.newDependent(step.Key, d.store.newEntry(ctx, live))
 		mutex.Lock()
 		defer mutex.Unlock()
 		if object != nil {
@@ -118,7 +118,7 @@ func (d *dependentIndex) listChangedKeys(ctx context.Context) ([]*Step, error) {
 	var changed []*Step
 	isListed := map[string]bool{}
 	options := client.ListOptions{MinRevision: d.indexedRevision + 1, PageSize: versionPageSize}
-	for version, err := range d.store.ListVersions(ctx, d.selection, options) {
+	for version, err := range d.store.listChanges(ctx, d.selection, options) {
 		if err != nil {
 			return nil, err
 		}
@@ -128,7 +128,7 @@ func (d *dependentIndex) listChangedKeys(ctx context.Context) ([]*Step, error) {
 		}
 	}
 	// The list omits the changes that have left the window.
-	_, err := d.store.client.GetCommitTime(ctx, d.indexedRevision)
+	_, err := d.store.GetClient(d.indexedRevision).GetCommitTime(ctx, d.indexedRevision)
 	return changed, err
 }
 

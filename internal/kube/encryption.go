@@ -73,14 +73,21 @@ func (e *entry) isEncrypted() bool { return e != nil && errors.Is(e.decodeErr, E
 
 // checkEncryption refuses a value that the API server may be unable to read, or that could do harm unseen.
 func (e *evaluation) checkEncryption(ctx context.Context, step *Step) {
+	isEncryptedAnew := step.source.object != nil && e.store.findTransformer(step.Key) != nil
 	provider := identifyProvider(step.source.Value)
 	switch {
+	case isEncryptedAnew:
+		e.checkConfiguration(ctx, step)
 	case step.Ref.Path == "":
 		if step.source.isEncrypted() && (!e.request.AllowUnreadable || !e.request.AllowUnchecked) {
 			step.setAction(ActionConflict, "%v, and its key is not under --etcd-prefix %s", step.source.decodeErr, e.store.Prefix)
 		}
 		return
 	case step.live != nil && identifyProvider(step.live.Value) == provider || e.isReadable(ctx, step.Ref, provider):
+		// Secrets in plain text stay readable while they are migrated to encryption.
+		if provider == identityProvider && step.Ref.Path == pathSecrets {
+			e.checkConfiguration(ctx, step)
+		}
 	case e.request.AllowUnreadable:
 		step.addDetail("the API server needs the encryption provider %.200q", provider)
 	default:
@@ -131,13 +138,14 @@ func (e *evaluation) findUncheckedRisk(ctx context.Context, step *Step) string {
 // ListRawConflicts returns the keys that a restore of bytes, which follows no other rule, must not write because of
 // encryption at rest. It does not include the content of a Namespace or CRD.
 func (s *Store) ListRawConflicts(ctx context.Context, request Request) ([]*Step, error) {
-	plan := &Plan{store: s, request: request}
+	s = NewStore(s.client, s.Prefix) // Stored bytes are copied, so no key applies.
+	plan := s.newPlan(request)
 	steps, err := plan.listChangedKeys(ctx, request.Selection, request.Undelete, request.Revision, func(string) bool { return false })
 	if err != nil {
 		return nil, err
 	}
-	err = s.readSteps(ctx, steps, (*Step).getReadRevision, func(_ context.Context, step *Step, keyValue *mvccpb.KeyValue, err error) error {
-		step.source = newEntry(keyValue)
+	err = s.readSteps(ctx, steps, (*Step).getReadRevision, func(ctx context.Context, step *Step, keyValue *mvccpb.KeyValue, err error) error {
+		step.source = s.newEntry(ctx, keyValue)
 		step.Ref = s.IdentifyKey(step.Key, step.source.getObject())
 		if request.Undelete && errors.Is(err, rpctypes.ErrCompacted) {
 			return nil

@@ -1,16 +1,20 @@
 package kube
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"k8s.io/apimachinery/pkg/types"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
 )
 
 // entry is one immutable version of a key. A nil *entry is an absent key.
 type entry struct {
+	// KeyValue has the stored value, which may be encrypted.
 	*mvccpb.KeyValue
 	// Exactly one of object and decodeErr is set.
 	object         *Object
@@ -18,11 +22,15 @@ type entry struct {
 	getFingerprint func() fingerprint
 }
 
-func newEntry(keyValue *mvccpb.KeyValue) *entry {
+func (s *Store) newVersionEntry(ctx context.Context, version *historypb.Version) *entry {
+	return s.newEntry(ctx, &mvccpb.KeyValue{Key: version.GetKey(), Value: version.GetValue(), ModRevision: version.GetRevision()})
+}
+
+func (s *Store) newEntry(ctx context.Context, keyValue *mvccpb.KeyValue) *entry {
 	if keyValue == nil {
 		return nil
 	}
-	object, err := Decode(string(keyValue.Key), keyValue.Value)
+	object, err := s.DecodeValue(ctx, string(keyValue.Key), keyValue.Value)
 	return &entry{KeyValue: keyValue, object: object, decodeErr: err, getFingerprint: sync.OnceValue(func() fingerprint {
 		if object == nil {
 			return sha256.Sum256(keyValue.Value)

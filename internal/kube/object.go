@@ -47,7 +47,7 @@ func Decode(key string, value []byte) (*Object, error) {
 		return decodeProtobuf(value)
 	case bytes.HasPrefix(value, []byte(encryptedPrefix)):
 		provider, _, _ := bytes.Cut(value[len(encryptedPrefix):], []byte(":"))
-		return nil, fmt.Errorf("%w (provider %.16q)", ErrEncrypted, provider)
+		return nil, fmt.Errorf("%w (provider %.16q) and needs --encryption-config", ErrEncrypted, provider)
 	case bytes.HasPrefix(value, []byte(cborPrefix)) && bytes.Contains(value, []byte("apiVersion")):
 		return nil, fmt.Errorf("%w: CBOR storage is not supported", ErrUndecodable)
 	case bytes.HasPrefix(value, []byte("{")):

@@ -24,6 +24,7 @@ var ErrNoObjects = errors.New("no Kubernetes object is affected")
 // Request describes a restore.
 type Request struct {
 	Selection Selection
+	Filter    Filter
 	// Undelete recreates deleted objects, and leaves live ones as they are.
 	Undelete bool
 	// Revision is the revision to restore. With Undelete, deletions before it are ignored, and zero means the whole
@@ -61,16 +62,25 @@ type Plan struct {
 	// reservations holds the values that the last evaluation gives to the keys of the API server's address allocators.
 	// A nil value deletes its key. Each key is among the guards of an evaluated step.
 	reservations map[string][]byte
+	// newestVersions caches readNewestVersion, under the common prefix of a resource's keys.
+	newestVersions map[string]*entry
 }
+
+func (s *Store) newPlan(request Request) *Plan {
+	return &Plan{SourceRevision: request.Revision, store: s, request: request, sendsSources: s.backup != nil, newestVersions: map[string]*entry{}}
+}
+
+// NeedsPlan reports whether the server's own restore cannot execute request, even for plain keys.
+func (s *Store) NeedsPlan(request Request) bool { return s.backup != nil || !request.Filter.IsEmpty() }
 
 // PlanRestore decides, without writing, what restoring the selection requires.
 func (s *Store) PlanRestore(ctx context.Context, request Request) (*Plan, error) {
-	plan := &Plan{SourceRevision: request.Revision, store: s, request: request}
+	plan := s.newPlan(request)
 	steps, hasObjects, err := plan.collectSteps(ctx, request.Selection, request.Undelete, request.Revision, "")
 	if err != nil {
 		return nil, err
 	}
-	if request.Selection.IsSingleKey() && !request.ObjectOnly {
+	if request.Selection.IsSingleKey() && !request.ObjectOnly && len(steps) > 0 {
 		content, err := plan.collectContent(ctx, steps[0])
 		if err != nil {
 			return nil, err
@@ -88,10 +98,14 @@ func (s *Store) PlanRestore(ctx context.Context, request Request) (*Plan, error)
 		return nil, err
 	}
 	if !hasObjects && !slices.ContainsFunc(steps, func(step *Step) bool { return step.live.isKubernetes() }) {
-		return nil, ErrNoObjects
+		if !s.NeedsPlan(request) {
+			return nil, ErrNoObjects
+		}
+		plan.request.Prune = !request.Undelete // As in the server's restore.
+		err = plan.evaluateSteps(ctx, steps)
 	}
 	plan.setSteps(steps)
-	return plan, nil
+	return plan, err
 }
 
 func (p *Plan) setSteps(steps []*Step) {
@@ -136,7 +150,12 @@ func (p *Plan) collectContent(ctx context.Context, container *Step) ([]*Step, er
 func (p *Plan) collectSteps(
 	ctx context.Context, selection Selection, byDeletion bool, revision int64, omittedKey string,
 ) (steps []*Step, hasObjects bool, err error) {
-	steps, err = p.listChangedKeys(ctx, selection, byDeletion, revision, func(key string) bool { return key == omittedKey })
+	steps, err = p.listChangedKeys(ctx, selection, byDeletion, revision, func(key string) bool {
+		return key == omittedKey || len(p.request.Filter.Labels) > 0 && excludedResources[parseKey(p.store.Prefix, key).Path] != ""
+	})
+	if err == nil {
+		steps, err = p.filterByLabels(ctx, steps, 0)
+	}
 	if err != nil {
 		return nil, false, err
 	}
@@ -147,7 +166,7 @@ func (p *Plan) collectSteps(
 func (p *Plan) readSources(ctx context.Context, steps []*Step, byDeletion bool) (hasObjects bool, err error) {
 	var foundObject atomic.Bool
 	err = p.store.readSteps(ctx, steps, (*Step).getReadRevision, func(ctx context.Context, step *Step, keyValue *mvccpb.KeyValue, err error) error {
-		source := newEntry(keyValue)
+		source := p.store.newEntry(ctx, keyValue)
 		if source.isKubernetes() {
 			foundObject.Store(true)
 		}
@@ -155,19 +174,27 @@ func (p *Plan) readSources(ctx context.Context, steps []*Step, byDeletion bool) 
 		if err == nil {
 			err = p.setSource(ctx, step, source)
 		}
-		// The oldest deletions of a set leave the window while the plan is made. They count as never listed.
-		if byDeletion && !step.isNamed && errors.Is(err, rpctypes.ErrCompacted) {
-			return nil
-		}
-		return err
+		return step.ignoreExpiry(byDeletion, err)
 	})
 	return foundObject.Load(), err
+}
+
+// ignoreExpiry returns nil for the oldest deletions of a set, which leave the window while the plan is made. They count
+// as never listed.
+func (s *Step) ignoreExpiry(byDeletion bool, readErr error) error {
+	if byDeletion && !s.isNamed && errors.Is(readErr, rpctypes.ErrCompacted) {
+		return nil
+	}
+	return readErr
 }
 
 func (p *Plan) listChangedKeys(
 	ctx context.Context, selection Selection, byDeletion bool, revision int64, isOmitted func(key string) bool,
 ) ([]*Step, error) {
 	isNamed := selection.IsSingleKey()
+	if isNamed && p.request.Filter.ExcludesKey(selection.Keys.Key) {
+		return nil, fmt.Errorf("the target %s is itself excluded", selection.Keys.Key)
+	}
 	minRevision := revision + 1
 	if byDeletion {
 		minRevision = max(revision, 1)
@@ -178,18 +205,18 @@ func (p *Plan) listChangedKeys(
 	}
 	var steps []*Step
 	stepsByKey := map[string]*Step{}
-	for version, err := range p.store.ListVersions(ctx, selection, options) {
+	for version, err := range p.store.listChanges(ctx, selection, options) {
 		if err != nil {
 			return nil, err
 		}
 		key := string(version.GetKey())
-		if byDeletion && !isDeletion(version) || isOmitted(key) {
+		if byDeletion && !isDeletion(version) || isOmitted(key) || p.request.Filter.ExcludesKey(key) {
 			continue
 		}
 		step := stepsByKey[key]
 		if step == nil {
 			if len(steps) == maxPlanKeys {
-				return nil, fmt.Errorf("more than %d of the selected keys have changed: restore one namespace or resource type at a time", maxPlanKeys)
+				return nil, fmt.Errorf("more than %d of the selected keys have changed: select one namespace or resource type at a time", maxPlanKeys)
 			}
 			step = &Step{Key: key, readRevision: revision, isNamed: isNamed, isLastVersion: byDeletion}
 			if byDeletion {
@@ -211,7 +238,7 @@ func (p *Plan) listChangedKeys(
 	}
 	if !byDeletion && len(steps) == 0 {
 		// The list omits the changes that have left the window, and no source is read that would reveal it.
-		_, err := p.store.client.GetCommitTime(ctx, revision)
+		_, err := p.store.GetClient(revision).GetCommitTime(ctx, revision)
 		return nil, err
 	}
 	if isNamed && len(steps) == 0 {
@@ -249,12 +276,12 @@ func (p *Plan) setSource(ctx context.Context, step *Step, source *entry) error {
 	}
 	nextRevision := source.ModRevision
 	options := client.ListOptions{MaxRevision: step.readRevision, WithValues: true, PageSize: searchPageSize}
-	for version, err := range p.store.client.ListVersions(ctx, client.SelectKey(step.Key), options) {
+	for version, err := range p.store.GetClient(step.readRevision).ListVersions(ctx, client.SelectKey(step.Key), options) {
 		if err != nil {
 			return err
 		}
 		if !isDeletion(version) {
-			earlier := newEntry(&mvccpb.KeyValue{Key: version.GetKey(), Value: version.GetValue(), ModRevision: version.GetRevision()})
+			earlier := p.store.newVersionEntry(ctx, version)
 			if earlier.object == nil || earlier.object.metadata.GetUID() != source.object.metadata.GetUID() {
 				break
 			}
@@ -273,11 +300,11 @@ func (p *Plan) setSource(ctx context.Context, step *Step, source *entry) error {
 // findLastVersion returns the last retained version of key that matches, or nil. A maxRevision of zero is no bound.
 func (s *Store) findLastVersion(ctx context.Context, key string, maxRevision int64, matches func(*Object) bool) (*Object, error) {
 	options := client.ListOptions{MaxRevision: maxRevision, WithValues: true, PageSize: searchPageSize}
-	for version, err := range s.client.ListVersions(ctx, client.SelectKey(key), options) {
+	for version, err := range s.GetClient(maxRevision).ListVersions(ctx, client.SelectKey(key), options) {
 		if err != nil {
 			return nil, err
 		}
-		object, _ := Decode(key, version.GetValue())
+		object, _ := s.DecodeValue(ctx, key, version.GetValue())
 		if object != nil && matches(object) {
 			return object, nil
 		}

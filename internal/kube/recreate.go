@@ -2,7 +2,6 @@ package kube
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -31,14 +30,20 @@ func (s *Store) readLatestVersions(ctx context.Context, steps []*Step) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentRequests)
 	for _, step := range steps {
-		if step.live != nil || step.source.getObject() == nil || !step.isModified || step.isLatestRead {
+		isDeletedAfterBackup := s.backup != nil && step.deletionRevision > s.backupRevision
+		if step.live != nil || step.source.getObject() == nil || !step.isModified && !isDeletedAfterBackup || step.isLatestRead {
 			continue
 		}
 		group.Go(func() error {
-			latest, err := s.findLastVersion(ctx, step.Key, 0, func(version *Object) bool {
+			isIntact := func(version *Object) bool {
 				return !version.IsTerminating() && isSameObject(version.metadata.GetUID(), step.sourceUID)
-			})
-			if latest != nil && !bytes.Equal(latest.value, step.source.Value) {
+			}
+			latest, err := s.findLastVersion(ctx, step.Key, 0, isIntact)
+			if latest == nil && err == nil && s.backup != nil {
+				step.isLatestExpired = isDeletedAfterBackup
+				latest, err = s.findLastVersion(ctx, step.Key, s.backupRevision, isIntact)
+			}
+			if latest != nil && !bytes.Equal(latest.value, step.source.object.value) {
 				step.latest = latest
 			}
 			step.isLatestRead = err == nil
@@ -90,11 +95,11 @@ func (e *evaluation) keepProgress(step *Step, recreated *document) {
 // resetPod makes an unfinished Pod start as a new one. Its IP, and the ports and capacity of its Node, were released.
 func (e *evaluation) resetPod(step *Step, recreated *document) {
 	pod := convertObject[corev1.Pod](step.source.object)
-	phase := convertObject[corev1.Pod](cmp.Or(step.latest, step.source.object)).Status.Phase
+	phase := convertObject[corev1.Pod](step.getLatest()).Status.Phase
 	if e.request.RepeatWork {
 		phase = pod.Status.Phase
 	}
-	if phase == corev1.PodSucceeded || phase == corev1.PodFailed {
+	if isFinalPhase(phase) {
 		e.keepProgress(step, recreated)
 		return
 	}
@@ -113,9 +118,13 @@ func (e *evaluation) resetPod(step *Step, recreated *document) {
 	step.addDetail("starts again as a Pending Pod")
 }
 
+func isFinalPhase(phase corev1.PodPhase) bool {
+	return phase == corev1.PodSucceeded || phase == corev1.PodFailed
+}
+
 // invalidateBudget makes the API server refuse evictions until the controller has counted the healthy Pods again.
 func (*evaluation) invalidateBudget(step *Step, recreated *document) {
-	recreated.advanceCounters(cmp.Or(step.latest, step.source.object))
+	recreated.advanceCounters(step.getLatest())
 }
 
 // releaseDevices leaves the allocation to the scheduler, which holds its pending allocations only in memory.

@@ -77,6 +77,18 @@ func (s *Store) FindResource(ctx context.Context, typeName string) (*Resource, e
 			return nil, fmt.Errorf("resource type %q is ambiguous: use one of %s", typeName, strings.Join(names, ", "))
 		}
 	}
+	if s.backup != nil {
+		return s.backup.FindResource(ctx, typeName)
+	}
+	for version, err := range s.ListVersions(ctx, selectRef(Ref{Prefix: s.Prefix, Path: pathCRDs}), client.ListOptions{WithValues: true, PageSize: searchPageSize}) {
+		if err == nil && !isDeletion(version) {
+			newest := s.newVersionEntry(ctx, version)
+			if newest.isEncrypted() {
+				return nil, fmt.Errorf("%w %q: CustomResourceDefinitions cannot be read: %w", ErrUnknownType, typeName, newest.decodeErr)
+			}
+			break
+		}
+	}
 	return nil, fmt.Errorf("%w %q", ErrUnknownType, typeName)
 }
 
@@ -94,6 +106,9 @@ func (s *Store) ListNamespaces(ctx context.Context, ref Ref, limit int) ([]strin
 				break
 			}
 		}
+	}
+	if len(namespaces) == 0 && s.backup != nil {
+		return s.backup.ListNamespaces(ctx, ref, limit)
 	}
 	return namespaces, nil
 }
@@ -139,7 +154,7 @@ func appendCustomResource(resources []*Resource, object *Object) []*Resource {
 func (s *Store) listCustomResources(ctx context.Context, prefix string) ([]*Resource, error) {
 	var resources []*Resource
 	err := s.scanPrefix(ctx, Ref{Prefix: prefix, Path: pathCRDs}.GetKey(), func(keyValue *mvccpb.KeyValue) {
-		resources = appendCustomResource(resources, newEntry(keyValue).object)
+		resources = appendCustomResource(resources, s.newEntry(ctx, keyValue).object)
 	})
 	return resources, err
 }
@@ -154,7 +169,7 @@ func (s *Store) listDeletedCustomResources(ctx context.Context, prefix string) (
 		}
 		if key := string(version.GetKey()); isDeletion(version) && !isListed[key] {
 			isListed[key] = true
-			object, _ := Decode(key, version.GetPreviousValue())
+			object, _ := s.DecodeValue(ctx, key, version.GetPreviousValue())
 			resources = appendCustomResource(resources, object)
 		}
 	}

@@ -136,7 +136,7 @@ func (e *evaluation) getLive(ctx context.Context, key string) *entry {
 	}
 	var keyValues []*mvccpb.KeyValue
 	if keyValues, e.err = e.store.readKeys(ctx, clientv3.OpGet(key)); e.err == nil {
-		live = newEntry(keyValues[0])
+		live = e.store.newEntry(ctx, keyValues[0])
 		e.live[key] = live
 	}
 	return live
@@ -187,6 +187,10 @@ func needsFinalization(ref Ref, object *Object) bool {
 // refuseUndecodable marks a conflict if the rules cannot be checked for version. A Namespace or CRD is never copied
 // unseen, because its last version is terminating.
 func (e *evaluation) refuseUndecodable(step *Step, version *entry) (isRefused bool) {
+	if step.labelMatch.isUnreadable && version.isKubernetes() && version.object == nil {
+		step.setAction(ActionConflict, "its labels cannot be read: %v; --exclude omits it", version.decodeErr)
+		return true
+	}
 	if !version.isKubernetes() || version.object != nil || e.request.CopyUndecodable && !step.Ref.HasContent() {
 		return false
 	}
@@ -220,7 +224,7 @@ func (e *evaluation) evaluateWrite(ctx context.Context, step *Step) {
 			step.Action = ActionUpdate
 		}
 		for _, check := range []func(context.Context, *Step){
-			e.checkCredential, e.checkObject, e.checkContainers, e.checkResource, e.checkEncryption, e.reserveAllocations,
+			e.checkCredential, e.checkObject, e.checkUnknownProgress, e.checkContainers, e.checkResource, e.checkEncryption, e.reserveAllocations,
 		} {
 			if step.Action.IsWrite() && step.source.isKubernetes() {
 				check(ctx, step)

@@ -126,7 +126,7 @@ func (e *evaluation) getAllocator(ctx context.Context, prefix string) *addressAl
 		}
 	}
 	e.scanLive(ctx, Ref{Prefix: prefix, Path: pathServiceCIDRs}.GetKey(), func(keyValue *mvccpb.KeyValue) {
-		allocator.addServiceCIDR(newEntry(keyValue))
+		allocator.addServiceCIDR(e.store.newEntry(ctx, keyValue))
 	})
 	for _, step := range e.written {
 		if step.Ref.Path == pathServiceCIDRs && step.Ref.Prefix == prefix {

@@ -52,6 +52,9 @@ type Step struct {
 	// latest is the last version of an absent object before its deletion began, or nil if that is the source.
 	latest       *Object
 	isLatestRead bool
+	// isLatestExpired is true if the object was deleted after the backup and before the cluster's window.
+	isLatestExpired bool
+	labelMatch      labelMatch
 	// isLastVersion is true if readRevision was chosen as the last one before the deletion.
 	isLastVersion bool
 	// cascadeOwner is set for a key outside the selection, and names the selected object with which it was deleted.
@@ -78,6 +81,8 @@ type Step struct {
 func (s *Step) GetSourceRevision() int64 { return s.source.getModRevision() }
 
 func (s *Step) getReadRevision() int64 { return s.readRevision }
+
+func (s *Step) getLatest() *Object { return cmp.Or(s.latest, s.source.object) }
 
 // setLive does the costly part of evaluating an update, because it runs in parallel and once per live version.
 func (s *Step) setLive(live *entry) {

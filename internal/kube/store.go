@@ -3,7 +3,6 @@ package kube
 import (
 	"context"
 	"errors"
-	"iter"
 	"slices"
 	"strings"
 
@@ -11,8 +10,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	storagevalue "k8s.io/apiserver/pkg/storage/value"
 
-	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
 )
 
@@ -35,6 +34,11 @@ type Store struct {
 	client *client.Client
 	// Prefix is the API server's --etcd-prefix, with a trailing slash.
 	Prefix string
+	// transformers is nil without an EncryptionConfiguration.
+	transformers storagevalue.ResourceTransformers
+	// backup, if not nil, holds the revisions up to backupRevision.
+	backup         *Store
+	backupRevision int64
 }
 
 // NewStore returns a Store for API servers whose --etcd-prefix is prefix.
@@ -54,69 +58,13 @@ func (s *Store) IdentifyKey(key string, object *Object) Ref {
 	return ref
 }
 
-// Selection is a set of keys.
-type Selection struct {
-	Keys client.Keys
-	// Namespace, if not empty, narrows Keys, which is then the API server's prefix, to that Namespace and its content.
-	Namespace string
-}
-
-// SelectNamespace selects a Namespace object and the objects in it.
-func SelectNamespace(prefix, namespace string) Selection {
-	return Selection{Keys: client.SelectPrefix(prefix), Namespace: namespace}
-}
-
-func selectRef(ref Ref) Selection {
-	if ref.Name == "" {
-		return Selection{Keys: client.SelectPrefix(ref.GetKey())}
-	}
-	return Selection{Keys: client.SelectKey(ref.GetKey())}
-}
-
-// IsSingleKey reports whether the selection names one key.
-func (s Selection) IsSingleKey() bool { return s.Keys.RangeEnd == "" }
-
-// ListVersions iterates over the changes to the selected keys, newest first.
-func (s *Store) ListVersions(ctx context.Context, selection Selection, options client.ListOptions) iter.Seq2[*historypb.Version, error] {
-	if selection.Namespace == "" {
-		return s.client.ListVersions(ctx, selection.Keys, options)
-	}
-	// Keys are ordered by resource first, so a Namespace is no range. The server filters by substring instead, which
-	// also finds resources that this build does not know. The Namespace's own key lacks the trailing slash.
-	prefix := selection.Keys.Key
-	ownKey := GetNamespaceRef(prefix, selection.Namespace).GetKey()
-	contentOptions := options
-	contentOptions.KeyContains = "/" + selection.Namespace + "/"
-	return func(yield func(*historypb.Version, error) bool) {
-		getNextOwn, stop := iter.Pull2(s.client.ListVersions(ctx, client.SelectKey(ownKey), options))
-		defer stop()
-		own, ownErr, hasOwn := getNextOwn()
-		yieldOwnAbove := func(revision int64) bool {
-			for ; hasOwn && (ownErr != nil || own.GetRevision() > revision); own, ownErr, hasOwn = getNextOwn() {
-				if !yield(own, ownErr) || ownErr != nil {
-					return false
-				}
-			}
-			return true
-		}
-		for version, err := range s.client.ListVersions(ctx, selection.Keys, contentOptions) {
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			isContent := parseKey(prefix, string(version.GetKey())).Namespace == selection.Namespace
-			if isContent && (!yieldOwnAbove(version.GetRevision()) || !yield(version, nil)) {
-				return
-			}
-		}
-		yieldOwnAbove(0)
-	}
-}
-
-// HasHistory reports whether a selected key exists, or has existed in the window.
+// HasHistory reports whether a selected key exists, or has existed in the window or the backup.
 func (s *Store) HasHistory(ctx context.Context, selection Selection) (bool, error) {
 	for _, err := range s.ListVersions(ctx, selection, client.ListOptions{PageSize: 1}) {
 		return err == nil, err
+	}
+	if s.backup != nil {
+		return s.backup.HasHistory(ctx, selection)
 	}
 	return false, nil
 }
@@ -141,7 +89,8 @@ func (s *Store) readKeys(ctx context.Context, reads ...clientv3.Op) ([]*mvccpb.K
 // stepVisitor receives the version of a step's key, which is nil if the key was absent, or the error of reading it.
 type stepVisitor func(ctx context.Context, step *Step, keyValue *mvccpb.KeyValue, readErr error) error
 
-// readSteps reads each step's key as of getRevision, where zero means now, and calls visit concurrently.
+// readSteps reads each step's key as of getRevision, where zero means now, and calls visit concurrently. A backup must
+// hold all of those revisions or none.
 func (s *Store) readSteps(ctx context.Context, steps []*Step, getRevision func(*Step) int64, visit stepVisitor) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentRequests)
@@ -156,7 +105,7 @@ func (s *Store) readChunk(ctx context.Context, chunk []*Step, getRevision func(*
 	for index, step := range chunk {
 		reads[index] = clientv3.OpGet(step.Key, clientv3.WithRev(getRevision(step)))
 	}
-	keyValues, chunkErr := s.readKeys(ctx, reads...)
+	keyValues, chunkErr := s.selectStore(getRevision(chunk[0])).readKeys(ctx, reads...)
 	for index, step := range chunk {
 		var err error
 		switch {
@@ -177,9 +126,9 @@ func (s *Store) readChunk(ctx context.Context, chunk []*Step, getRevision func(*
 
 // readLiveVersions brings each step's live version, and the merge that depends on it, up to date.
 func (s *Store) readLiveVersions(ctx context.Context, steps []*Step) error {
-	return s.readSteps(ctx, steps, func(*Step) int64 { return 0 }, func(_ context.Context, step *Step, live *mvccpb.KeyValue, err error) error {
+	return s.readSteps(ctx, steps, func(*Step) int64 { return 0 }, func(ctx context.Context, step *Step, live *mvccpb.KeyValue, err error) error {
 		if err == nil && live.GetModRevision() != step.live.getModRevision() {
-			step.setLive(newEntry(live))
+			step.setLive(s.newEntry(ctx, live))
 		}
 		return err
 	})
@@ -187,8 +136,13 @@ func (s *Store) readLiveVersions(ctx context.Context, steps []*Step) error {
 
 // scanPrefix visits the live keys under prefix.
 func (s *Store) scanPrefix(ctx context.Context, prefix string, visit func(*mvccpb.KeyValue)) error {
-	options := []clientv3.OpOption{clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(listPageSize)}
-	for startKey := prefix; ; {
+	return s.scanKeys(ctx, client.SelectPrefix(prefix), visit, clientv3.WithLimit(listPageSize))
+}
+
+// scanKeys visits the live keys, in pages of the limit in options.
+func (s *Store) scanKeys(ctx context.Context, keys client.Keys, visit func(*mvccpb.KeyValue), options ...clientv3.OpOption) error {
+	options = append(options, clientv3.WithRange(keys.RangeEnd))
+	for startKey := keys.Key; ; {
 		requestContext, cancel := s.client.LimitContext(ctx)
 		page, err := s.client.Get(requestContext, startKey, options...)
 		cancel()

@@ -2,9 +2,14 @@ package revctl_test
 
 import (
 	"bytes"
+	"context"
+	"crypto/aes"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +21,8 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apiserver/pkg/storage/value"
+	aestransformer "k8s.io/apiserver/pkg/storage/value/encrypt/aes"
 
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
@@ -23,7 +30,14 @@ import (
 	"github.com/voskar-cloud/revstore/internal/revctl"
 )
 
-var benchmarkObjectCount = flag.Int("revctl.objects", 100_000, "number of objects in BenchmarkLargeStore")
+var (
+	benchmarkObjectCount = flag.Int("revctl.objects", 100_000, "number of objects in BenchmarkLargeStore")
+	isBenchmarkEncrypted = flag.Bool("revctl.encrypted", false, "encrypt the objects in BenchmarkLargeStore")
+)
+
+const benchmarkEncryptionConfig = `apiVersion: apiserver.config.k8s.io/v1
+kind: EncryptionConfiguration
+resources: [{resources: ["*.*"], providers: [{aesgcm: {keys: [{name: zero, secret: AAAAAAAAAAAAAAAAAAAAAA==}]}}]}]`
 
 const (
 	objectsPerNamespace = 1000
@@ -36,7 +50,7 @@ const (
 func newBenchmarkPut(index, version int) clientv3.Op {
 	metadata := kubetest.NewMetadata(fmt.Sprint("object-", index))
 	metadata.Namespace = fmt.Sprint("team-", max(index/objectsPerNamespace-largeNamespaceCount+1, 0))
-	metadata.Labels = map[string]string{"version": fmt.Sprint(version)}
+	metadata.Labels = map[string]string{"version": fmt.Sprint(version), "release": fmt.Sprint(index % 10)}
 	metadata.Annotations = map[string]string{"text": strings.Repeat(fmt.Sprintf("%x ", rand.NewPCG(uint64(index), 0).Uint64()), 110)}
 	var path string
 	var object runtime.Object
@@ -52,7 +66,18 @@ func newBenchmarkPut(index, version int) clientv3.Op {
 		metadata.Generation = int64(version + 1)
 		path, object = "deployments", &appsv1.Deployment{ObjectMeta: metadata}
 	}
-	return clientv3.OpPut(fmt.Sprintf("/registry/%s/%s/%s", path, metadata.Namespace, metadata.Name), kubetest.Encode(object))
+	return newObjectPut(fmt.Sprintf("/registry/%s/%s/%s", path, metadata.Namespace, metadata.Name), object)
+}
+
+func newObjectPut(key string, object runtime.Object) clientv3.Op {
+	if !*isBenchmarkEncrypted {
+		return clientv3.OpPut(key, kubetest.Encode(object))
+	}
+	// These calls fail only for an invalid key size.
+	block, _ := aes.NewCipher(make([]byte, aes.BlockSize))
+	transformer, _ := aestransformer.NewGCMTransformer(block)
+	ciphertext, _ := transformer.TransformToStorage(context.Background(), []byte(kubetest.Encode(object)), value.DefaultContext(key))
+	return clientv3.OpPut(key, "k8s:enc:aesgcm:v1:zero:"+string(ciphertext))
 }
 
 func writeAll(b *testing.B, connection *clientv3.Client, count int, newOperation func(index int) clientv3.Op) {
@@ -78,7 +103,7 @@ func loadStore(b *testing.B, connection *clientv3.Client, objectCount int) (sinc
 	newNamespacePut := func(index int) clientv3.Op {
 		namespace := &corev1.Namespace{ObjectMeta: kubetest.NewMetadata(fmt.Sprint("team-", index))}
 		namespace.Namespace = metav1.NamespaceNone
-		return clientv3.OpPut("/registry/namespaces/"+namespace.Name, kubetest.Encode(namespace))
+		return newObjectPut("/registry/namespaces/"+namespace.Name, namespace)
 	}
 	writeAll(b, connection, objectCount/objectsPerNamespace, newNamespacePut)
 	writeAll(b, connection, objectCount, func(index int) clientv3.Op { return newBenchmarkPut(index, 0) })
@@ -95,6 +120,12 @@ func BenchmarkLargeStore(b *testing.B) {
 	cluster := clustertest.StartCluster(b, localcluster.Config{})
 	connection := clustertest.NewClient(b, cluster)
 	since := loadStore(b, connection, *benchmarkObjectCount)
+	backupPath, configPath := filepath.Join(b.TempDir(), "backup"), filepath.Join(b.TempDir(), "encryption")
+	require.Zero(b, revctl.Run(b.Context(), []string{"snapshot", "save", backupPath, "--endpoints", cluster.GetEndpoints()[0]}, nil, b.Output(), io.Discard))
+	if *isBenchmarkEncrypted {
+		require.NoError(b, os.WriteFile(configPath, []byte(benchmarkEncryptionConfig), 0o600))
+		b.Setenv("REVCTL_ENCRYPTION_CONFIG", configPath)
+	}
 	deleteNamespace := func() {
 		var deletes []clientv3.Op
 		for _, path := range []string{"deployments", "services/specs", "configmaps", "secrets"} {
@@ -121,6 +152,10 @@ func BenchmarkLargeStore(b *testing.B) {
 		{"UnknownName", "get absent", "not found", nil},
 		{"Changes", "changes -n team-7 --since " + since, "metadata.labels.version", nil},
 		{"PlanNamespace", "restore ns/team-7 --dry-run --at " + since, " update, 1 unchanged", nil},
+		{"ReleaseChanges", "changes -n team-7 -l release=3 --since " + since, "metadata.labels.version", nil},
+		{"PlanRelease", "restore -n team-7 -l release=3 --dry-run --at " + since, " update.", nil},
+		{"GetFromBackup", "get cm/object-3 -n team-0 --from-backup " + backupPath, "kind: ConfigMap", nil},
+		{"PlanFromBackup", "restore ns/team-7 --dry-run --from-backup " + backupPath + " --at " + since, " update, 1 unchanged", nil},
 		{"PlanOldObjectUndelete", "undelete cm/object-10002 -n team-1 --dry-run", "Plan: ", nil},
 		{"PlanOldNamespaceUndelete", "undelete ns/team-2 --dry-run", "Plan: 1 create", nil},
 		{"UndeleteNamespace", "undelete ns/team-0 --wait 0", "Applied 10001 changes", deleteNamespace},

@@ -25,6 +25,7 @@ type connectionOptions struct {
 	endpoints                   []string
 	tls                         transport.TLSInfo
 	dialTimeout, requestTimeout time.Duration
+	encryptionConfigPath        string
 	kubePrefix                  string
 	// tlsConfig is loaded from tls by openConnection. It is nil without certificate flags.
 	tlsConfig *tls.Config
@@ -147,6 +148,7 @@ func (a *app) explainError(ctx context.Context, err error) string {
 			message, a.connection.requestTimeout)
 	case errors.Is(err, rpctypes.ErrNoLeader):
 		return message + ": no majority of the members is available"
+	case a.getHistoryClient() == nil:
 	case errors.Is(err, rpctypes.ErrCompacted), errors.Is(err, rpctypes.ErrFutureRev):
 		message = strings.Replace(message, "required revision has been compacted", "outside the history window (compacted)", 1)
 		message = strings.Replace(message, "required revision is a future revision", "a future revision", 1)

@@ -2,13 +2,10 @@ package revctl
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"strings"
-	"unicode/utf8"
 
-	"github.com/rogpeppe/go-internal/diff"
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -26,13 +23,6 @@ type valueRecord struct {
 	Lease          int64   `json:"lease,omitempty"`
 }
 
-type diffRecord struct {
-	keyRecord
-	FromRevision int64  `json:"from_revision"`
-	ToRevision   int64  `json:"to_revision"`
-	Diff         string `json:"diff"`
-}
-
 func registerDisplayFlags(command *cobra.Command, options *kube.DisplayOptions) {
 	command.Flags().BoolVar(&options.ShowManagedFields, "show-managed-fields", false, "show metadata.managedFields")
 	command.Flags().BoolVar(&options.ShowSecrets, "show-secrets", false, "show the data of a Secret")
@@ -40,9 +30,10 @@ func registerDisplayFlags(command *cobra.Command, options *kube.DisplayOptions) 
 
 // readKey returns the key as of revision, or nil if it was absent, and the revision read. Zero means now.
 func (a *app) readKey(ctx context.Context, key string, revision int64) (*mvccpb.KeyValue, int64, error) {
-	ctx, cancel := a.client.LimitContext(ctx)
+	connection := a.store.GetClient(revision)
+	ctx, cancel := connection.LimitContext(ctx)
 	defer cancel()
-	response, err := a.client.Get(ctx, key, clientv3.WithRev(revision))
+	response, err := connection.Get(ctx, key, clientv3.WithRev(revision))
 	if err != nil {
 		return nil, 0, fmt.Errorf("read %q: %w", key, err)
 	}
@@ -56,8 +47,8 @@ func (a *app) readKey(ctx context.Context, key string, revision int64) (*mvccpb.
 }
 
 // decodeValue returns nil without an error for an absent key or a value that is not a Kubernetes object.
-func decodeValue(keyValue *mvccpb.KeyValue) (*kube.Object, error) {
-	object, err := kube.Decode(string(keyValue.GetKey()), keyValue.GetValue())
+func (a *app) decodeValue(ctx context.Context, keyValue *mvccpb.KeyValue) (*kube.Object, error) {
+	object, err := a.store.DecodeValue(ctx, string(keyValue.GetKey()), keyValue.GetValue())
 	if err != nil && !errors.Is(err, kube.ErrNotObject) {
 		return nil, fmt.Errorf("%q at revision %d: %w; \"revctl get --raw\" prints its %d bytes",
 			keyValue.Key, keyValue.ModRevision, err, len(keyValue.Value))
@@ -83,7 +74,7 @@ func (a *app) newGetCommand() *cobra.Command {
 	revision.registerFlags(command, "read as of")
 	registerDisplayFlags(command, &display)
 	command.Flags().BoolVar(&isRaw, "raw", false, "print exactly the stored bytes, also of a Secret")
-	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) error {
+	a.runOnHistory(command, func() bool { return false }, func(ctx context.Context, arguments []string) error {
 		selected, err := a.resolveSingleTarget(ctx, flags, arguments)
 		if err != nil {
 			return err
@@ -102,7 +93,7 @@ func (a *app) newGetCommand() *cobra.Command {
 			_, err = a.stdout.Write(keyValue.Value)
 			return err
 		default:
-			return a.printValue(keyValue, display)
+			return a.printValue(ctx, keyValue, display)
 		}
 	})
 	return command
@@ -115,8 +106,8 @@ func (a *app) explainAbsence(ctx context.Context, selected *target, moment strin
 	return fmt.Errorf("%s does not exist %s; \"revctl history %s\" shows when it did", selected, moment, selected)
 }
 
-func (a *app) printValue(keyValue *mvccpb.KeyValue, display kube.DisplayOptions) error {
-	object, err := decodeValue(keyValue)
+func (a *app) printValue(ctx context.Context, keyValue *mvccpb.KeyValue, display kube.DisplayOptions) error {
+	object, err := a.decodeValue(ctx, keyValue)
 	if err != nil {
 		return err
 	}
@@ -143,98 +134,4 @@ func (a *app) printValue(keyValue *mvccpb.KeyValue, display kube.DisplayOptions)
 		return err
 	}
 	return a.printResult(content, text)
-}
-
-func (a *app) newDiffCommand() *cobra.Command {
-	var (
-		flags    targetFlags
-		from, to string
-		display  kube.DisplayOptions
-	)
-	command := &cobra.Command{
-		Use:     "diff TARGET --from N|TIME [--to N|TIME]",
-		Short:   "Compare two versions of a key or object",
-		Long:    "Compare two versions of a key or object. N is a revision.\n\n" + targetHelp + "\n\n" + timeHelp,
-		Example: "  revctl diff deploy/web -n shop --from 10m\n  revctl diff /config/app --from 41 --to 42",
-		Args:    requireArguments(1, 2),
-	}
-	flags.registerFlags(command, false)
-	registerDisplayFlags(command, &display)
-	command.Flags().StringVar(&from, "from", "", "the older version: `N|TIME`")
-	command.Flags().StringVar(&to, "to", "now", "the newer version: `N|TIME`")
-	_ = command.MarkFlagRequired("from")
-	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) error {
-		selected, err := a.resolveSingleTarget(ctx, flags, arguments)
-		if err != nil {
-			return err
-		}
-		record := diffRecord{keyRecord: newKeyRecord(selected.Keys.Key, selected.ref)}
-		if record.FromRevision, err = a.resolveRevisionOrTime(ctx, "--from", from); err != nil {
-			return err
-		}
-		if to != "now" {
-			if record.ToRevision, err = a.resolveRevisionOrTime(ctx, "--to", to); err != nil {
-				return err
-			}
-		}
-		return a.printDiff(ctx, selected, record, display)
-	})
-	return command
-}
-
-func (a *app) printDiff(ctx context.Context, selected *target, record diffRecord, display kube.DisplayOptions) error {
-	var (
-		labels, texts [2]string
-		keyValues     [2]*mvccpb.KeyValue
-		objects       [2]*kube.Object
-	)
-	for side, revision := range []*int64{&record.FromRevision, &record.ToRevision} {
-		keyValue, readRevision, err := a.readKey(ctx, selected.Keys.Key, *revision)
-		if err != nil {
-			return err
-		}
-		*revision, labels[side] = readRevision, fmt.Sprintf("%s at revision %d", selected, readRevision)
-		if keyValues[side] = keyValue; keyValue == nil {
-			labels[side] += " (absent)"
-		}
-		if objects[side], err = decodeValue(keyValue); err != nil {
-			return err
-		}
-		if objects[side] != nil {
-			display.OtherVersions = append(display.OtherVersions, objects[side])
-		}
-	}
-	if keyValues[0] == nil && keyValues[1] == nil {
-		return a.explainAbsence(ctx, selected, fmt.Sprintf("at revision %d or %d", record.FromRevision, record.ToRevision))
-	}
-	for side, baseline := range []*kube.Object{nil, objects[0]} {
-		var err error
-		if texts[side], err = formatForDiff(keyValues[side], objects[side], baseline, display); err != nil {
-			return err
-		}
-	}
-	// The first line of the library's output repeats the labels.
-	_, record.Diff, _ = strings.Cut(string(diff.Diff(labels[0], []byte(texts[0]), labels[1], []byte(texts[1]))), "\n")
-	if record.Diff == "" {
-		a.printNote("No differences between revisions %d and %d.", record.FromRevision, record.ToRevision)
-	}
-	return a.printResult(record, record.Diff)
-}
-
-// formatForDiff returns the text of keyValue, which is nil if absent. object is its decoded value, or nil.
-func formatForDiff(keyValue *mvccpb.KeyValue, object, baseline *kube.Object, display kube.DisplayOptions) (string, error) {
-	switch {
-	case keyValue == nil:
-		return "", nil
-	case object == nil && !utf8.Valid(keyValue.Value):
-		return hex.Dump(keyValue.Value), nil
-	case object == nil:
-		// Always adding a newline keeps a difference in the value's own last newline visible.
-		return string(keyValue.Value) + "\n", nil
-	}
-	content, err := object.GetContent(display, baseline)
-	if err != nil {
-		return "", err
-	}
-	return encodeYAML(content)
 }

@@ -20,8 +20,9 @@ import (
 
 const (
 	// maxListedFields is the number of changed fields in a table cell. JSON and YAML have all of them.
-	maxListedFields  = 3
-	versionsPerGroup = 128
+	maxListedFields   = 3
+	versionsPerGroup  = 128
+	defaultChangesAge = 10 * time.Minute
 )
 
 // keyRecord names a key in JSON and YAML output.
@@ -62,7 +63,7 @@ type versionRecord struct {
 	Fields       []string `json:"fields,omitempty"`
 	Notes        []string `json:"notes,omitempty"`
 
-	isRoutine bool
+	isRoutine, isFilteredOut bool
 }
 
 type listOptions struct {
@@ -73,6 +74,7 @@ type listOptions struct {
 
 func (o *listOptions) registerFlags(command *cobra.Command, defaultSince string) {
 	o.target.registerFlags(command, true)
+	o.target.registerFilterFlags(command)
 	command.Flags().StringVar(&o.since, "since", defaultSince, "list only the changes after `TIME`")
 	command.Flags().IntVar(&o.limit, "limit", 0, "list at most `N` changes (default: all)")
 }
@@ -88,7 +90,7 @@ func (a *app) newHistoryCommand() *cobra.Command {
 		Args:    requireArguments(0, 2),
 	}
 	options.registerFlags(command, "")
-	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) error {
+	a.runOnHistory(command, func() bool { return false }, func(ctx context.Context, arguments []string) error {
 		selected, err := a.resolveTarget(ctx, options.target, arguments)
 		if err != nil {
 			return err
@@ -109,11 +111,14 @@ func (a *app) newChangesCommand() *cobra.Command {
 		Example: "  revctl changes -n shop --since 10m\n  revctl changes secrets",
 		Args:    requireArguments(0, 2),
 	}
-	options.registerFlags(command, "10m")
+	options.registerFlags(command, fmt.Sprint(defaultChangesAge.Minutes(), "m"))
 	command.Flags().BoolVar(&showsAll, "all", false, "also show the control plane's routine writes")
 	command.Flags().BoolP("all-namespaces", "A", false, "show all namespaces, which is the default without --namespace")
 	command.MarkFlagsMutuallyExclusive("all-namespaces", "namespace")
-	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) error {
+	a.runOnHistory(command, func() bool { return false }, func(ctx context.Context, arguments []string) error {
+		if a.backup != nil && !command.Flags().Changed("since") {
+			options.since = formatTime(a.backup.manifest.CreateTime.Add(-defaultChangesAge))
+		}
 		if len(arguments) == 0 && options.target.namespace == "" {
 			arguments, options.target.isPrefix = []string{a.store.Prefix}, true
 		}
@@ -137,9 +142,12 @@ func (a *app) printVersions(ctx context.Context, selected *target, options listO
 	printer := &listPrinter{app: a, header: buildRow([]string{"REVISION", "TIME", "OPERATION"}, keyHeader, "SIZE", "MANAGER", "CHANGES")}
 	hiddenCount := 0
 	query := client.ListOptions{MinRevision: minRevision, WithValues: true, WithPrevious: true}
-	for record, err := range a.describeVersions(a.store.ListVersions(ctx, selected.Selection, query), hidesRoutine) {
+	for record, err := range a.describeVersions(ctx, selected, query, hidesRoutine) {
 		if err != nil {
 			return err
+		}
+		if record.isFilteredOut {
+			continue
 		}
 		if record.isRoutine {
 			hiddenCount++
@@ -186,20 +194,20 @@ func buildRow(first, keyCells []string, last ...string) []string {
 }
 
 // describeVersions describes groups of versions in parallel, because decoding takes longer than listing.
-func (a *app) describeVersions(versions iter.Seq2[*historypb.Version, error], detectsRoutine bool) iter.Seq2[versionRecord, error] {
+func (a *app) describeVersions(ctx context.Context, selected *target, query client.ListOptions, detectsRoutine bool) iter.Seq2[versionRecord, error] {
 	return func(yield func(versionRecord, error) bool) {
 		var pending []*historypb.Version
 		flushPending := func() bool {
 			records := make([]versionRecord, len(pending))
 			var group sync.WaitGroup
 			for index, version := range pending {
-				group.Go(func() { records[index] = a.describeVersion(version, detectsRoutine) })
+				group.Go(func() { records[index] = a.describeVersion(ctx, selected, version, detectsRoutine) })
 			}
 			group.Wait()
 			pending = pending[:0]
 			return !slices.ContainsFunc(records, func(record versionRecord) bool { return !yield(record, nil) })
 		}
-		for version, err := range versions {
+		for version, err := range a.store.ListVersions(ctx, selected.Selection, query) {
 			if err != nil {
 				yield(versionRecord{}, err)
 				return
@@ -213,10 +221,14 @@ func (a *app) describeVersions(versions iter.Seq2[*historypb.Version, error], de
 }
 
 // describeVersion returns only isRoutine for a routine write if detectsRoutine, which saves comparing its fields.
-func (a *app) describeVersion(version *historypb.Version, detectsRoutine bool) versionRecord {
+func (a *app) describeVersion(ctx context.Context, selected *target, version *historypb.Version, detectsRoutine bool) versionRecord {
 	key := string(version.GetKey())
-	current, currentErr := kube.Decode(key, version.GetValue())
-	previous, previousErr := kube.Decode(key, version.GetPreviousValue())
+	current, currentErr := a.store.DecodeValue(ctx, key, version.GetValue())
+	previous, previousErr := a.store.DecodeValue(ctx, key, version.GetPreviousValue())
+	if selected.filter.ExcludesKey(key) ||
+		!selected.filter.MayMatchChange(selected.Selection, [2]*kube.Object{previous, current}, [2]error{previousErr, currentErr}) {
+		return versionRecord{isFilteredOut: true}
+	}
 	var ref kube.Ref
 	if !errors.Is(currentErr, kube.ErrNotObject) || !errors.Is(previousErr, kube.ErrNotObject) {
 		ref = a.store.IdentifyKey(key, cmp.Or(current, previous))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 
 	"github.com/voskar-cloud/revstore/client"
@@ -14,10 +13,12 @@ import (
 
 // saveRescueBackup saves the most recent copy among the members at --endpoints. Every one of them must answer, because
 // any could be the only one that has an acknowledged write.
-func (a *app) saveRescueBackup(ctx context.Context, path string) (backup.Description, error) {
+func (a *app) saveRescueBackup(
+	ctx context.Context, path string, save func(context.Context, *client.Client) (backup.Description, error),
+) (backup.Description, error) {
 	// The members may have lost their data, and the file may be the last good backup.
 	_, err := os.Lstat(path)
-	if err == nil {
+	if err == nil && path != standardOutputPath {
 		return backup.Description{}, fmt.Errorf("%s exists, and --without-quorum replaces no file", path)
 	}
 	ctx = status.AllowWithoutQuorum(ctx)
@@ -51,16 +52,13 @@ func (a *app) saveRescueBackup(ctx context.Context, path string) (backup.Descrip
 		a.printText(formatTableRows([]string{"ENDPOINT", "MEMBER", "LAST TERM", "LAST INDEX"}, rows) +
 			fmt.Sprintf("Saving the most recent copy, that of member %s.\n\n", manifests[bestIndex].MemberName))
 	}
-	return a.saveBackup(ctx, connections[bestIndex], path)
+	return save(ctx, connections[bestIndex])
 }
 
 // receiveManifest starts a backup, and aborts it once its manifest has arrived.
 func (a *app) receiveManifest(ctx context.Context, connection *client.Client) (backup.Manifest, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	reader, writer := io.Pipe()
-	defer reader.Close()
-	go func() { writer.CloseWithError(a.receiveBackup(ctx, connection, writer)) }()
+	reader, abortTransfer := a.startTransfer(ctx, connection)
+	defer abortTransfer()
 	return backup.ReadManifest(reader)
 }
 

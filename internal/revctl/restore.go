@@ -32,6 +32,7 @@ type restoreOptions struct {
 
 func (o *restoreOptions) registerFlags(command *cobra.Command) {
 	o.target.registerFlags(command, true)
+	o.target.registerFilterFlags(command)
 	flags := command.Flags()
 	flags.BoolVar(&o.isDryRun, "dry-run", false, "print the whole plan and write nothing")
 	flags.BoolVar(&o.isRaw, "raw", false, "copy bytes without the Kubernetes rules; in a set named as in kubectl, only encrypted and undecodable values")
@@ -56,11 +57,14 @@ func (a *app) newRestoreCommand() *cobra.Command {
 	options.registerFlags(command)
 	revision.registerFlags(command, "restore the state as of")
 	command.Flags().BoolVar(&options.request.Prune, "prune", false, "delete the Kubernetes objects that were created since")
-	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) (err error) {
+	command.Flags().StringVar(&options.target.writtenRevisions, "written-in", "", "only the keys that were written in the revisions `FIRST-LAST`")
+	a.runOnHistory(command, func() bool { return true }, func(ctx context.Context, arguments []string) (err error) {
 		if options.request.Revision, err = revision.resolveRevision(ctx, a); err != nil {
 			return err
 		}
-		if options.request.Revision == 0 {
+		if options.request.Revision == 0 && a.backup != nil {
+			options.request.Revision = a.backup.getRevision()
+		} else if options.request.Revision == 0 {
 			return errors.New("give --revision N or --at TIME; \"revctl history\" lists both, and \"revctl undelete\" needs neither")
 		}
 		err = a.reportEnclosingRestore(ctx, options.request.Revision)
@@ -84,7 +88,7 @@ func (a *app) newUndeleteCommand() *cobra.Command {
 	}
 	options.registerFlags(command)
 	command.Flags().StringVar(&since, "since", "", "undo only the deletions after `TIME` (default: the whole history window)")
-	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) (err error) {
+	a.runOnHistory(command, func() bool { return true }, func(ctx context.Context, arguments []string) (err error) {
 		if options.request.Revision, err = a.resolveSince(ctx, since); err != nil {
 			return err
 		}
@@ -109,13 +113,13 @@ func (a *app) runRestore(ctx context.Context, options restoreOptions, arguments 
 		}
 	}
 	// An object that is written after the plan found none must not be restored as bytes.
-	window, err := a.getWindow(ctx)
+	window, err := a.client.GetRetention(ctx)
 	if err != nil {
 		return fmt.Errorf("plan the restore: %w", err)
 	}
-	options.request.Selection, options.request.CopyUndecodable = selected.Selection, options.isRaw
+	options.request.Selection, options.request.Filter, options.request.CopyUndecodable = selected.Selection, selected.filter, options.isRaw
 	isOneObject := selected.IsSingleKey() && (!selected.ref.HasContent() || options.request.ObjectOnly)
-	if options.isRaw && (selected.isRawKey || isOneObject) {
+	if options.isRaw && (selected.isRawKey || isOneObject) && !a.store.NeedsPlan(options.request) {
 		return a.restoreRaw(ctx, selected, options, window.Revision)
 	}
 	plan, err := a.store.PlanRestore(ctx, options.request)

@@ -38,6 +38,8 @@ type app struct {
 	// client and store are nil before openConnection.
 	client *client.Client
 	store  *kube.Store
+	// backup is nil without --from-backup.
+	backup *backupServer
 }
 
 // Run executes the command line in arguments, which excludes the program name, and returns the exit code.
@@ -50,6 +52,9 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	err := root.ExecuteContext(ctx)
 	if err != nil {
 		a.printNote("Error: %s", a.explainError(ctx, err))
+	}
+	if a.backup != nil {
+		a.backup.stopServer()
 	}
 	if a.client != nil {
 		_ = a.client.Close() // Every request has ended.
@@ -98,6 +103,7 @@ func (a *app) newRootCommand() *cobra.Command {
 	flags.DurationVar(&options.dialTimeout, "dial-timeout", 3*time.Second, "timeout for connecting")
 	flags.DurationVar(&options.requestTimeout, "command-timeout", 15*time.Second, "timeout for each request")
 	flags.StringVar(&options.kubePrefix, "etcd-prefix", kube.DefaultPrefix, "the --etcd-prefix of kube-apiserver")
+	flags.StringVar(&options.encryptionConfigPath, "encryption-config", "", "the `FILE` in --encryption-provider-config of kube-apiserver")
 	a.connectionFlags = flags
 	root.PersistentFlags().AddFlagSet(flags)
 
@@ -129,10 +135,18 @@ func (a *app) completeGlobalFlags() error {
 	return errors.Join(errs...)
 }
 
-// checkFilterFlags refuses an empty value, as from an unset shell variable, for the flags whose absence selects more keys.
+// checkFilterFlags refuses an empty value, as from an unset shell variable, for the flags whose absence selects other keys or versions.
 func checkFilterFlags(flags *pflag.FlagSet) error {
-	for _, name := range []string{"namespace", "since"} {
-		if flags.Changed(name) && strings.TrimSpace(flags.Lookup(name).Value.String()) == "" {
+	for _, name := range []string{"namespace", "since", "selector", "exclude", "written-in", "from-backup", "encryption-config"} {
+		if !flags.Changed(name) {
+			continue
+		}
+		values := []string{flags.Lookup(name).Value.String()}
+		list, isList := flags.Lookup(name).Value.(pflag.SliceValue)
+		if isList {
+			values = list.GetSlice()
+		}
+		if len(values) == 0 || slices.ContainsFunc(values, func(value string) bool { return strings.TrimSpace(value) == "" }) {
 			return fmt.Errorf("--%s is empty; give it a value or omit it", name)
 		}
 	}

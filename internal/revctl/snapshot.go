@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/term"
 	"golang.org/x/time/rate"
 
 	"github.com/voskar-cloud/revstore/client"
@@ -24,7 +25,10 @@ import (
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
-const transferProgressInterval = 2 * time.Second
+const (
+	transferProgressInterval = 2 * time.Second
+	standardOutputPath       = "-"
+)
 
 // errReceiveBackup wraps an error with which the member ended the transfer.
 var errReceiveBackup = errors.New("receive backup")
@@ -129,7 +133,7 @@ func (a *app) newSnapshotSaveCommand() *cobra.Command {
 		Use:   "save FILE",
 		Short: "Save a backup of a running cluster",
 		Long: "Save a backup that holds every write acknowledged before the command started, and the history window.\n" +
-			"FILE is replaced only once the new backup is complete and verified.",
+			"FILE is replaced only once the new backup is complete and verified. \"-\" is standard output.",
 		Example: "  revctl snapshot save revstore.backup",
 		Args:    requireArguments(1, 1),
 	}
@@ -137,10 +141,24 @@ func (a *app) newSnapshotSaveCommand() *cobra.Command {
 		"the majority is lost: save the most recent copy among --endpoints, with its uncommitted log")
 	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) (err error) {
 		var description backup.Description
+		path, output := arguments[0], a.stdout
+		save := func(ctx context.Context, source *client.Client) (backup.Description, error) {
+			if path == standardOutputPath {
+				return a.streamBackup(ctx, source, output)
+			}
+			return a.saveBackup(ctx, source, path)
+		}
+		if path == standardOutputPath {
+			file, isFile := output.(*os.File)
+			if isFile && term.IsTerminal(int(file.Fd())) {
+				return errors.New("FILE is \"-\", but standard output is a terminal; redirect it to a file or a pipe")
+			}
+			a.stdout = a.stderr
+		}
 		if isWithoutQuorum {
-			description, err = a.saveRescueBackup(ctx, arguments[0])
+			description, err = a.saveRescueBackup(ctx, path, save)
 		} else {
-			description, err = a.saveBackup(ctx, a.client, arguments[0])
+			description, err = save(ctx, a.client)
 		}
 		if errors.Is(err, errReceiveBackup) && !isWithoutQuorum {
 			return fmt.Errorf("%w\nIf the majority is lost for good, see --without-quorum", err)
@@ -156,9 +174,6 @@ func (a *app) newSnapshotSaveCommand() *cobra.Command {
 }
 
 func (a *app) saveBackup(ctx context.Context, connection *client.Client, path string) (backup.Description, error) {
-	if path == "-" {
-		return backup.Description{}, errors.New("FILE is \"-\", but a backup cannot go to standard output, because it is read again to verify it")
-	}
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return backup.Description{}, fmt.Errorf("%s exists and is not a regular file", path)
 	}
@@ -167,11 +182,8 @@ func (a *app) saveBackup(ctx context.Context, connection *client.Client, path st
 		return backup.Description{}, fmt.Errorf("create %s: %w", path, errors.Unwrap(err))
 	}
 	defer os.Remove(file.Name())
-	err = errors.Join(a.receiveBackup(ctx, connection, file), file.Sync(), file.Close())
-	if err != nil {
-		return backup.Description{}, err
-	}
-	description, err := backup.Verify(file.Name())
+	description, err := a.streamBackup(ctx, connection, file)
+	err = errors.Join(err, file.Sync(), file.Close())
 	if err == nil {
 		err = os.Rename(file.Name(), path)
 	}
@@ -179,6 +191,23 @@ func (a *app) saveBackup(ctx context.Context, connection *client.Client, path st
 		err = vfs.OS{}.SyncDirectory(filepath.Dir(path))
 	}
 	return description, err
+}
+
+// streamBackup copies a backup to output, and verifies it in the same pass.
+func (a *app) streamBackup(ctx context.Context, connection *client.Client, output io.Writer) (backup.Description, error) {
+	reader, abortTransfer := a.startTransfer(ctx, connection)
+	defer abortTransfer()
+	return backup.VerifyStream(io.TeeReader(reader, output))
+}
+
+func (a *app) startTransfer(ctx context.Context, connection *client.Client) (content io.Reader, abortTransfer func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	reader, writer := io.Pipe()
+	go func() { writer.CloseWithError(a.receiveBackup(ctx, connection, writer)) }()
+	return reader, func() {
+		cancel()
+		_, _ = io.Copy(io.Discard, reader) // Waits for receiveBackup, which prints progress.
+	}
 }
 
 // receiveBackup applies --command-timeout to each message, because the whole transfer can take much longer.
@@ -230,9 +259,10 @@ func (a *app) newSnapshotRestoreCommand() *cobra.Command {
 	var (
 		dataDirectory string
 		revision      int64
+		atText        string
 	)
 	command := &cobra.Command{
-		Use:   "restore FILE --data-dir DIR [--revision N]",
+		Use:   "restore FILE --data-dir DIR [--at TIME] [--revision N]",
 		Short: "Prepare one member of a new cluster from a backup",
 		Long: "Prepare one member of a new cluster from a backup. The revision jumps past any that clients may have seen, so\n" +
 			"their watches are refused and they list again. The first run chooses that revision and prints the command for\n" +
@@ -242,17 +272,26 @@ func (a *app) newSnapshotRestoreCommand() *cobra.Command {
 	}
 	registerDataDirectoryFlag(command, &dataDirectory)
 	command.Flags().Int64Var(&revision, "revision", 0, "revision of the new cluster, as printed for its first member")
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		restored, err := seed.RestoreBackup(arguments[0], dataDirectory, kv.Revision(revision))
+	command.Flags().StringVar(&atText, "at", "", "restore the state as of `TIME`, inside the backup's history window (default: its last state)")
+	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
+		var at *time.Time
+		nextCommand := []string{"revctl", "snapshot", "restore", arguments[0]}
+		if command.Flags().Changed("at") {
+			instant, err := parseTimeFlag("--at", atText)
+			if err != nil {
+				return err
+			}
+			at, nextCommand = &instant, append(nextCommand, "--at", instant.UTC().Format(time.RFC3339Nano))
+		}
+		restored, err := seed.RestoreBackupAt(arguments[0], dataDirectory, kv.Revision(revision), at)
 		if err != nil {
 			return explainBackupError(err)
 		}
 		text := fmt.Sprintf("Restored %s as of revision %d into %s. The new cluster starts at revision %d.\n",
 			formatCount(int(restored.KeyCount), "key"), restored.BackupRevision, dataDirectory, restored.Revision)
 		if revision == 0 {
-			text += "Prepare every other member with the same file and revision, then start them all:\n  " + formatCommand([]string{
-				"revctl", "snapshot", "restore", arguments[0], "--revision", strconv.FormatInt(int64(restored.Revision), 10), "--data-dir", "DIR",
-			}) + "\n"
+			text += "Prepare every other member with the same file and revision, then start them all:\n  " +
+				formatCommand(append(nextCommand, "--revision", strconv.FormatInt(int64(restored.Revision), 10), "--data-dir", "DIR")) + "\n"
 		}
 		return a.printResult(restoredBackupRecord(restored), text)
 	}

@@ -46,7 +46,7 @@ func (w windowRecord) String() string {
 }
 
 func (a *app) getWindow(ctx context.Context) (windowRecord, error) {
-	response, err := a.client.GetRetention(ctx)
+	response, err := a.getHistoryClient().GetRetention(ctx)
 	return windowRecord{
 		Retention:      time.Duration(response.GetRetentionNanos()).String(),
 		OldestRevision: response.GetOldestRevision(), OldestTime: client.ConvertUnixNanos(response.GetOldestCommitUnixNanos()),

@@ -22,10 +22,15 @@ const (
 	maxSuggestedNamespaces = 5
 )
 
+var errNotFound = errors.New("not found, now or in the history window")
+
 // targetFlags modify the TARGET arguments.
 type targetFlags struct {
 	namespace string
 	isPrefix  bool
+	// The remaining flags narrow the target.
+	selectors, exclusions []string
+	writtenRevisions      string
 }
 
 func (f *targetFlags) registerFlags(command *cobra.Command, allowsPrefix bool) {
@@ -44,6 +49,7 @@ func (f *targetFlags) registerFlags(command *cobra.Command, allowsPrefix bool) {
 // target is what a command acts on.
 type target struct {
 	kube.Selection
+	filter kube.Filter
 	// isRawKey is true if the operator gave a key or prefix. Otherwise ref is set, unless only -n was given.
 	isRawKey bool
 	ref      kube.Ref
@@ -53,7 +59,7 @@ type target struct {
 
 func (t *target) String() string { return formatCommand(t.arguments) }
 
-func (a *app) resolveTarget(ctx context.Context, flags targetFlags, arguments []string) (*target, error) {
+func (a *app) resolveScope(ctx context.Context, flags targetFlags, arguments []string) (*target, error) {
 	namespace := strings.ToLower(strings.TrimSpace(flags.namespace))
 	switch {
 	case strings.Contains(namespace, "/"):
@@ -152,5 +158,5 @@ func (a *app) requireHistory(ctx context.Context, selected *target) error {
 			hint = "\nDid you mean -n " + strings.Join(namespaces, " or -n ") + "?"
 		}
 	}
-	return fmt.Errorf("%s: not found, now or in the history window%s", selected, hint)
+	return fmt.Errorf("%s: %w%s", selected, errNotFound, hint)
 }

@@ -116,20 +116,30 @@ func formatTime(instant time.Time) string {
 	return instant.Add(time.Millisecond - time.Nanosecond).Local().Format(timeLayout)
 }
 
-// resolveTime returns the revision that was current at the TIME in a flag, and echoes both.
-func (a *app) resolveTime(ctx context.Context, flagName, text string) (int64, error) {
-	if _, err := strconv.ParseInt(strings.TrimSpace(text), 10, 64); err == nil {
-		return 0, fmt.Errorf("%s %s is a number without a unit. %s", flagName, text, timeHelp)
+// parseTimeFlag returns the TIME in a flag, which must not be in the future.
+func parseTimeFlag(flagName, text string) (time.Time, error) {
+	_, err := strconv.ParseInt(strings.TrimSpace(text), 10, 64)
+	if err == nil {
+		return time.Time{}, fmt.Errorf("%s %s is a number without a unit. %s", flagName, text, timeHelp)
 	}
 	now := time.Now()
 	instant, err := parseTime(text, now)
 	if err != nil {
-		return 0, fmt.Errorf("%s: %w", flagName, err)
+		return instant, fmt.Errorf("%s: %w", flagName, err)
 	}
 	if instant.Sub(now) > maxClockSkew {
-		return 0, fmt.Errorf("%s %s is in the future: the time is %s", flagName, formatTime(instant), formatTime(now))
+		return instant, fmt.Errorf("%s %s is in the future: the time is %s", flagName, formatTime(instant), formatTime(now))
 	}
-	revision, err := a.client.GetRevisionAt(ctx, instant)
+	return instant, nil
+}
+
+// resolveTime returns the revision that was current at the TIME in a flag, and echoes both.
+func (a *app) resolveTime(ctx context.Context, flagName, text string) (int64, error) {
+	instant, err := parseTimeFlag(flagName, text)
+	if err != nil {
+		return 0, err
+	}
+	revision, err := a.getHistoryClient().GetRevisionAt(ctx, instant)
 	if err != nil {
 		return 0, fmt.Errorf("%s %s: %w", flagName, formatTime(instant), err)
 	}
@@ -162,7 +172,7 @@ func (a *app) resolveRevision(ctx context.Context, flagName, text string) (int64
 	if err != nil || revision < 1 {
 		return 0, fmt.Errorf("%s is %q, expected a positive revision number or, with --at, a time", flagName, text)
 	}
-	if _, err := a.client.GetCommitTime(ctx, revision); err != nil {
+	if _, err := a.getHistoryClient().GetCommitTime(ctx, revision); err != nil {
 		return 0, fmt.Errorf("%s %d: %w", flagName, revision, err)
 	}
 	return revision, nil

@@ -23,6 +23,10 @@ func (a *app) formatUndoCommand(selected *target, options restoreOptions, report
 			command = append(command, "--"+flag.Name+"="+flag.Value.String())
 		}
 	})
+	if !selected.filter.IsEmpty() {
+		// The same filter would select other keys once labels change, and would miss the recreated dependents.
+		selected = &target{arguments: []string{"--written-in", formatRevisionRanges(report.Revisions)}}
+	}
 	arguments := slices.Concat(selected.arguments, []string{"--revision", fmt.Sprint(report.Revisions[0] - 1)})
 	if report.countSteps(isCreation) > 0 {
 		arguments = append(arguments, "--prune")
@@ -71,7 +75,7 @@ func (a *app) reportEnclosingRestore(ctx context.Context, revision int64) error 
 	// The first listing has only two revisions, and is usually the last.
 	for _, minRevision := range []int64{revision, max(revision-historypb.MaxRestoreKeys, 1)} {
 		first = nil
-		for version, err := range a.client.ListVersions(ctx, client.SelectPrefix(""), client.ListOptions{MinRevision: minRevision, MaxRevision: revision + 1}) {
+		for version, err := range a.getHistoryClient().ListVersions(ctx, client.SelectPrefix(""), client.ListOptions{MinRevision: minRevision, MaxRevision: revision + 1}) {
 			if err != nil {
 				return err
 			}

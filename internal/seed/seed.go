@@ -39,22 +39,41 @@ type Restored struct {
 
 // RestoreBackup prepares dataDirectory with the content and history of the backup at path, and makes revision the
 // current one. With zero, it uses ChooseRestoreRevision.
-func RestoreBackup(path, dataDirectory string, revision kv.Revision) (restored Restored, err error) {
+func RestoreBackup(path, dataDirectory string, revision kv.Revision) (Restored, error) {
+	return RestoreBackupAt(path, dataDirectory, revision, nil)
+}
+
+// RestoreBackupAt is RestoreBackup with the content as of at, unless that is nil.
+func RestoreBackupAt(path, dataDirectory string, revision kv.Revision, at *time.Time) (restored Restored, err error) {
 	if revision < 0 || revision > MaxRestoreRevision {
 		return restored, fmt.Errorf("revision is %d, expected a positive number of at most %d", revision, MaxRestoreRevision)
 	}
 	err = seedDirectory(dataDirectory, func(enginePath string) (string, error) {
-		description, err := ReadBackup(path, enginePath, func(engine storage.Engine, store *mvcc.Store) error {
-			restored = Restored{BackupRevision: engine.GetRevision(), Revision: revision, KeyCount: engine.GetStats().LiveKeyCount}
+		description, err := ReadBackup(path, enginePath, func(engine storage.Engine, store *mvcc.Store) (err error) {
+			restored = Restored{BackupRevision: engine.GetRevision(), Revision: revision}
 			if revision == 0 {
 				restored.Revision = ChooseRestoreRevision(restored.BackupRevision, time.Now())
 			} else if minRevision := restored.BackupRevision + minRevisionJump; revision < minRevision {
 				return fmt.Errorf("revision is %d, expected at least %d, because clients may have seen lower ones; "+
 					"it names the first revision of the new cluster, not a state to restore", revision, minRevision)
 			}
+			if at != nil {
+				restored.BackupRevision, err = findRevision(store, *at)
+			}
+			if err == nil {
+				err = rewindStore(engine, store, restored.BackupRevision, restored.Revision)
+			}
+			if err != nil {
+				return err
+			}
+			restored.KeyCount = engine.GetStats().LiveKeyCount
 			return store.JumpRevision(restored.Revision)
 		})
-		return fmt.Sprintf("backup %.16x with --revision %d", description.Checksum, restored.Revision), err
+		digest := fmt.Sprintf("backup %.16x with --revision %d", description.Checksum, restored.Revision)
+		if at != nil && err == nil {
+			return fmt.Sprintf("%s as of revision %d", digest, restored.BackupRevision), CheckBackupTime(description.Manifest, *at)
+		}
+		return digest, err
 	})
 	return restored, err
 }

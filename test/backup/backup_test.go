@@ -81,7 +81,7 @@ func TestRestoreRefusesInvalidInput(t *testing.T) {
 	requireRevctlError(t, "truncated or damaged", "snapshot", "restore", damagedPath, "--data-dir", dataDirectory)
 	requireRevctlError(t, "clients may have seen", "snapshot", "restore", path, "--data-dir", dataDirectory, "--revision", "1000")
 	requireRevctlError(t, "revctl snapshot restore", "import", path, "--data-dir", dataDirectory)
-	requireRevctlError(t, "standard output", "--endpoints", cluster.GetEndpoints()[0], "snapshot", "save", "-")
+	requireRevctlError(t, "not a regular file", "--endpoints", cluster.GetEndpoints()[0], "snapshot", "save", t.TempDir())
 	requireRevctlError(t, "locked", "snapshot", "restore", path, "--data-dir", cluster.GetMembers()[0].DataDirectory)
 	runRevctl(t, "snapshot", "restore", path, "--data-dir", dataDirectory)
 	requireRevctlError(t, "not empty", "snapshot", "restore", path, "--data-dir", dataDirectory)

@@ -34,8 +34,8 @@ type controlPlane struct {
 	environment []string
 }
 
-func startControlPlane(t *testing.T, cluster *localcluster.Cluster) *controlPlane {
-	plane, certificates := startAPIServer(t, cluster), cluster.Certificates
+func startControlPlane(t *testing.T, cluster *localcluster.Cluster, extraArguments ...string) *controlPlane {
+	plane, certificates := startAPIServer(t, cluster, extraArguments...), cluster.Certificates
 	plane.startProcess(t, "kube-controller-manager", "--kubeconfig="+filepath.Join(plane.directory, "kubeconfig"), "--secure-port=0",
 		"--root-ca-file="+certificates.CAFile, "--service-account-private-key-file="+certificates.KeyFile,
 		"--flex-volume-plugin-dir="+filepath.Join(plane.directory, "plugins"),

@@ -3,6 +3,7 @@ package kubernetes
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"path"
 	"strings"
 	"testing"
@@ -29,25 +30,33 @@ func TestControlPlaneThroughProxy(t *testing.T) {
 // testControlPlane shares one control plane among its cases, because starting one dominates their time.
 func testControlPlane(t *testing.T, cluster *localcluster.Cluster) {
 	plane := startControlPlane(t, cluster)
+	runRewindCases(t, plane, map[string]func(*operator){"EncryptedValue": testEncryptedValue})
+	t.Run("LeaderKilled", func(t *testing.T) { testLeaderKilled(plane.newOperator(t)) })
+}
+
+// runRewindCases runs cases and commonRewindCases in parallel, each in its own namespace.
+func runRewindCases(t *testing.T, plane *controlPlane, cases map[string]func(*operator)) {
+	maps.Copy(cases, commonRewindCases)
 	t.Run("Rewind", func(t *testing.T) {
-		for name, test := range map[string]func(*operator){
-			"BadUpdate": testBadUpdate, "DeletedConfigMap": testDeletedConfigMap, "DeletedDeployment": testDeletedDeployment,
-			"DeletedSecret": testDeletedSecret, "DeletedService": testDeletedService, "DeletedNamespace": testDeletedNamespace,
-			"DeletedCRD": testDeletedCRD, "DeletedClaim": testDeletedClaim, "OwnedSecret": testOwnedSecret,
-			"ReusedName": testReusedName, "TerminatingObject": testTerminatingObject, "EncryptedValue": testEncryptedValue,
-			"DeletedAgain": testDeletedAgain, "AdoptedClaim": testAdoptedClaim, "ResourceCatalog": testResourceCatalog,
-			"ScaledClaims": testScaledClaims, "IndirectlyOwnedSecret": testIndirectlyOwnedSecret, "RemovedVersion": testRemovedVersion,
-			"ReassignedPodCIDR": testReassignedPodCIDR, "DaemonSetRollout": testDaemonSetRollout, "AppliedFinalizer": testAppliedFinalizer,
-			"RevokedTokens": testRevokedTokens, "ObjectsOwnedByCustomResource": testObjectsOwnedByCustomResource,
-			"FinishedJob": testFinishedJob, "ScheduledPod": testScheduledPod, "AllocatedDevice": testAllocatedDevice,
-		} {
+		for name, test := range cases {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				test(plane.newOperator(t))
 			})
 		}
 	})
-	t.Run("LeaderKilled", func(t *testing.T) { testLeaderKilled(plane.newOperator(t)) })
+}
+
+var commonRewindCases = map[string]func(*operator){
+	"BadUpdate": testBadUpdate, "DeletedConfigMap": testDeletedConfigMap, "DeletedDeployment": testDeletedDeployment,
+	"DeletedSecret": testDeletedSecret, "DeletedService": testDeletedService, "DeletedNamespace": testDeletedNamespace,
+	"DeletedCRD": testDeletedCRD, "DeletedClaim": testDeletedClaim, "OwnedSecret": testOwnedSecret,
+	"ReusedName": testReusedName, "TerminatingObject": testTerminatingObject, "BadRelease": testBadRelease,
+	"DeletedAgain": testDeletedAgain, "AdoptedClaim": testAdoptedClaim, "ResourceCatalog": testResourceCatalog,
+	"ScaledClaims": testScaledClaims, "IndirectlyOwnedSecret": testIndirectlyOwnedSecret, "RemovedVersion": testRemovedVersion,
+	"ReassignedPodCIDR": testReassignedPodCIDR, "DaemonSetRollout": testDaemonSetRollout, "AppliedFinalizer": testAppliedFinalizer,
+	"RevokedTokens": testRevokedTokens, "ObjectsOwnedByCustomResource": testObjectsOwnedByCustomResource,
+	"FinishedJob": testFinishedJob, "ScheduledPod": testScheduledPod, "AllocatedDevice": testAllocatedDevice,
 }
 
 // testLeaderKilled requires that no request fails, that a watch stays open and that controllers keep working.

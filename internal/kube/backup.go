@@ -1,0 +1,122 @@
+package kube
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+	batchv1 "k8s.io/api/batch/v1"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/client"
+)
+
+// SetBackup makes the Store read the revisions up to lastRevision from connection, which serves a backup of its cluster.
+func (s *Store) SetBackup(connection *client.Client, lastRevision int64) {
+	s.backup, s.backupRevision = &Store{client: connection, Prefix: s.Prefix, transformers: s.transformers}, lastRevision
+}
+
+// selectStore returns the Store that holds revision, where zero means now.
+func (s *Store) selectStore(revision int64) *Store {
+	if revision > 0 && revision <= s.backupRevision {
+		return s.backup
+	}
+	return s
+}
+
+// GetClient returns the connection that serves revision, where zero means now.
+func (s *Store) GetClient(revision int64) *client.Client { return s.selectStore(revision).client }
+
+// HasForeignBackup reports whether the backup is that of another Kubernetes cluster, as identified by the Namespace
+// kube-system, which cannot be deleted.
+func (s *Store) HasForeignBackup(ctx context.Context) (bool, error) {
+	var identities [2][]byte
+	for index, store := range []*Store{s, s.backup} {
+		found, err := store.readKeys(ctx, clientv3.OpGet(GetNamespaceRef(s.Prefix, metav1.NamespaceSystem).GetKey()))
+		if err != nil {
+			return false, err
+		}
+		identities[index] = found[0].GetValue()
+		namespace := s.newEntry(ctx, found[0]).getObject()
+		if namespace != nil {
+			identities[index] = []byte(namespace.metadata.GetUID())
+		}
+	}
+	return !bytes.Equal(identities[0], identities[1]), nil
+}
+
+// listChanges is ListVersions without values, and with a MinRevision. If that reaches back into the backup, the later
+// changes are derived from the difference between the backup's last state and the live one, because the history in
+// between may have expired. They all have the revision after the backup's last.
+func (s *Store) listChanges(ctx context.Context, selection Selection, options client.ListOptions) iter.Seq2[*historypb.Version, error] {
+	if s.backup == nil || options.MinRevision > s.backupRevision+1 {
+		return s.ListVersions(ctx, selection, options)
+	}
+	return func(yield func(*historypb.Version, error) bool) {
+		differences, err := s.listDifferences(ctx, selection)
+		if err != nil {
+			yield(nil, err)
+		} else if !slices.ContainsFunc(differences, func(version *historypb.Version) bool { return !yield(version, nil) }) {
+			s.backup.ListVersions(ctx, selection, options)(yield)
+		}
+	}
+}
+
+func (s *Store) listDifferences(ctx context.Context, selection Selection) (differences []*historypb.Version, err error) {
+	type keyRevisions struct{ createRevision, modRevision int64 }
+	saved, live := map[string]keyRevisions{}, map[string]keyRevisions{}
+	group, ctx := errgroup.WithContext(ctx)
+	for store, revisions := range map[*Store]map[string]keyRevisions{s.backup: saved, s: live} {
+		group.Go(func() error {
+			return store.scanKeys(ctx, selection.Keys, func(keyValue *mvccpb.KeyValue) {
+				if selection.containsKey(string(keyValue.Key)) {
+					revisions[string(keyValue.Key)] = keyRevisions{keyValue.CreateRevision, keyValue.ModRevision}
+				}
+			}, clientv3.WithKeysOnly(), clientv3.WithLimit(versionPageSize))
+		})
+	}
+	err = group.Wait()
+	addDifference := func(key string, operation historypb.Operation) {
+		differences = append(differences, &historypb.Version{Key: []byte(key), Revision: s.backupRevision + 1, Operation: operation})
+	}
+	for key, revisions := range live {
+		if saved[key] != revisions {
+			addDifference(key, historypb.Operation_OPERATION_UPDATE)
+		}
+	}
+	for key, revisions := range saved {
+		if live[key].createRevision != revisions.createRevision {
+			addDifference(key, historypb.Operation_OPERATION_DELETE)
+		}
+	}
+	return differences, err
+}
+
+// checkUnknownProgress skips work that was unfinished in the backup, and whose later versions have expired.
+func (e *evaluation) checkUnknownProgress(_ context.Context, step *Step) {
+	if !step.isLatestExpired || step.live != nil || e.request.RepeatWork {
+		return
+	}
+	var mayHaveFinished bool
+	switch step.Ref.Path {
+	case "jobs":
+		conditions := convertObject[batchv1.Job](step.getLatest()).Status.Conditions
+		mayHaveFinished = !slices.ContainsFunc(conditions, func(condition batchv1.JobCondition) bool {
+			return (condition.Type == batchv1.JobComplete || condition.Type == batchv1.JobFailed) && condition.Status == corev1.ConditionTrue
+		})
+	case pathPods:
+		pod := convertObject[corev1.Pod](step.getLatest())
+		mayHaveFinished = pod.Spec.RestartPolicy != corev1.RestartPolicyAlways && !isFinalPhase(pod.Status.Phase)
+	case "cronjobs":
+		step.addDetail("may repeat its last run, because its status is that of the backup")
+	}
+	if mayHaveFinished {
+		step.setAction(ActionSkip, "it may have finished after the backup was saved; --repeat-work runs it again")
+	}
+}

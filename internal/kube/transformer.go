@@ -1,0 +1,148 @@
+package kube
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync"
+
+	"k8s.io/apimachinery/pkg/runtime/schema"
+	"k8s.io/apiserver/pkg/server/options/encryptionconfig"
+	storagevalue "k8s.io/apiserver/pkg/storage/value"
+	"k8s.io/klog/v2"
+
+	"github.com/voskar-cloud/revstore/client"
+)
+
+// discardLibraryLog disables the log of the transformers, which repeats the errors that they return.
+var discardLibraryLog = sync.OnceFunc(func() { klog.SetSlogLogger(slog.New(slog.DiscardHandler)) })
+
+// LoadEncryptionConfig makes the Store decrypt and encrypt values as an API server with the EncryptionConfiguration at
+// path does. The connections to KMS plugins stay open until ctx ends.
+func (s *Store) LoadEncryptionConfig(ctx context.Context, path string) error {
+	discardLibraryLog()
+	config, err := encryptionconfig.LoadEncryptionConfig(ctx, path, false, "revctl")
+	if err != nil {
+		// The error for a missing kind or apiVersion quotes the whole file, with its keys.
+		message, _, _ := strings.Cut(err.Error(), " in '")
+		return errors.New(message)
+	}
+	for _, plugin := range config.HealthChecks {
+		err = plugin.Check(new(http.Request).WithContext(ctx))
+		if err != nil {
+			return fmt.Errorf("a KMS plugin is unavailable; run revctl on a machine that has its socket: %w", err)
+		}
+	}
+	s.transformers = encryptionconfig.StaticTransformers(config.Transformers)
+	return nil
+}
+
+// findTransformer returns nil without an EncryptionConfiguration, for a key that is not the API server's, and for the
+// allocation tables, which the API server reads as plain text even if it encrypts "*.*".
+func (s *Store) findTransformer(key string) storagevalue.Transformer {
+	path := parseKey(s.Prefix, key).Path
+	if s.transformers == nil || path == "" || path == pathRanges {
+		return nil
+	}
+	groupResource := schema.ParseGroupResource(Ref{Path: path}.GetTypeName())
+	builtin := findResourceByPath(path)
+	if builtin != nil {
+		groupResource = schema.GroupResource{Group: builtin.Group, Resource: builtin.Plural}
+	}
+	return s.transformers.TransformerForResource(groupResource)
+}
+
+// DecodeValue is Decode for a stored value, which it decrypts first.
+func (s *Store) DecodeValue(ctx context.Context, key string, value []byte) (*Object, error) {
+	if s.transformers == nil || !bytes.HasPrefix(value, []byte(encryptedPrefix)) {
+		return Decode(key, value)
+	}
+	transformer := s.findTransformer(key)
+	if transformer == nil {
+		return nil, fmt.Errorf("%w, and --encryption-config applies only to objects under --etcd-prefix %s", ErrEncrypted, s.Prefix)
+	}
+	plaintext, _, err := transformer.TransformFromStorage(ctx, value, storagevalue.DefaultContext(key))
+	if err == nil {
+		var object *Object
+		object, err = Decode(key, plaintext)
+		// aescbc is not authenticated, so a wrong key can yield random bytes without an error.
+		if !errors.Is(err, ErrNotObject) {
+			return object, err
+		}
+	}
+	return nil, fmt.Errorf("%w with %.200q, and that key is missing or wrong in --encryption-config (%s)",
+		ErrEncrypted, identifyProvider(value), err.Error())
+}
+
+// encryptValue returns what the API server would store for plaintext now.
+func (s *Store) encryptValue(ctx context.Context, key string, plaintext []byte) ([]byte, error) {
+	transformer := s.findTransformer(key)
+	if transformer == nil {
+		return plaintext, nil
+	}
+	value, err := transformer.TransformToStorage(ctx, plaintext, storagevalue.DefaultContext(key))
+	if err != nil {
+		return nil, fmt.Errorf("encrypt %s: %w", key, err)
+	}
+	return value, nil
+}
+
+// readNewestVersion returns the cluster's last put of the resource of ref, which shows how the API servers store it, or nil.
+func (e *evaluation) readNewestVersion(ctx context.Context, ref Ref) *entry {
+	prefix := ref.getResourcePrefix()
+	newest, isCached := e.newestVersions[prefix]
+	if isCached || e.err != nil {
+		return newest
+	}
+	options := client.ListOptions{WithValues: true, PageSize: readsPerRequest}
+	for version, err := range e.store.client.ListVersions(ctx, client.SelectPrefix(prefix), options) {
+		if err != nil {
+			e.err = err
+			return nil
+		}
+		if !isDeletion(version) && version.GetRestoredFrom() == 0 {
+			newest = e.store.newVersionEntry(ctx, version)
+			break
+		}
+	}
+	e.newestVersions[prefix] = newest
+	return newest
+}
+
+// checkConfiguration refuses to write a decoded object if stored values show that the EncryptionConfiguration is not
+// the one that the API servers use now.
+func (e *evaluation) checkConfiguration(ctx context.Context, step *Step) {
+	sample, err := e.store.encryptValue(ctx, step.Key, []byte(protobufPrefix))
+	if err != nil {
+		e.err = err
+		return
+	}
+	newest := e.readNewestVersion(ctx, step.Ref)
+	if newest == nil {
+		newest = step.source
+	}
+	provider, newestProvider := identifyProvider(sample), identifyProvider(newest.Value)
+	var mismatch string
+	switch {
+	case newest.isEncrypted() && e.store.transformers != nil:
+		mismatch = "cannot decrypt it"
+	case provider == newestProvider:
+		return
+	case provider == identityProvider:
+		mismatch = "would write plain text"
+	case provider == identifyProvider(step.source.Value) && !e.isReadable(ctx, step.Ref, provider):
+		mismatch = fmt.Sprintf("would write with the earlier key %.200q", provider)
+	default:
+		return
+	}
+	reason := fmt.Sprintf("the last %s was written with %.200q, but revctl %s", step.Ref.GetTypeName(), newestProvider, mismatch)
+	if e.request.AllowUnreadable {
+		step.addDetail("%s", reason)
+	} else {
+		step.setAction(ActionConflict, "%s; give the API servers' current file as --encryption-config or, if you did, --allow-unreadable", reason)
+	}
+}

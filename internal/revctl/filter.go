@@ -1,0 +1,130 @@
+package revctl
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"k8s.io/apimachinery/pkg/labels"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+)
+
+func (f *targetFlags) registerFilterFlags(command *cobra.Command) {
+	command.Flags().StringArrayVarP(&f.selectors, "selector", "l", nil,
+		"only the objects that match the label `SELECTOR` before or after their change; with -n alone, also cluster-scoped ones")
+	command.Flags().StringArrayVar(&f.exclusions, "exclude", nil, "omit each `TYPE[/NAME]`, NAMESPACE/TYPE/NAME, /KEY or /PREFIX/")
+}
+
+// resolveTarget returns the keys that the TARGET arguments and their flags select.
+func (a *app) resolveTarget(ctx context.Context, flags targetFlags, arguments []string) (selected *target, err error) {
+	switch hasScope := len(arguments) > 0 || flags.namespace != "" || flags.isPrefix; {
+	case !hasScope && flags.writtenRevisions != "":
+		selected = &target{Selection: kube.Selection{Keys: client.SelectPrefix("")}}
+	case !hasScope && len(flags.selectors) > 0:
+		selected = &target{Selection: kube.Selection{Keys: client.SelectPrefix(a.store.Prefix)}}
+	default:
+		selected, err = a.resolveScope(ctx, flags, arguments)
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, selector := range flags.selectors {
+		requirements, err := labels.ParseToRequirements(selector)
+		if err != nil {
+			return nil, fmt.Errorf("--selector %q: %w", selector, err)
+		}
+		selected.filter.Labels = append(selected.filter.Labels, requirements...)
+		selected.WithClusterScoped, selected.arguments = selected.Namespace != "", append(selected.arguments, "-l", selector)
+	}
+	for _, list := range flags.exclusions {
+		for exclusion := range strings.SplitSeq(list, ",") {
+			err = a.addExclusion(ctx, &selected.filter, strings.TrimSpace(exclusion))
+			if err != nil {
+				return nil, fmt.Errorf("--exclude %q: %w", exclusion, err)
+			}
+		}
+	}
+	if flags.writtenRevisions != "" {
+		selected.arguments = append(selected.arguments, "--written-in", flags.writtenRevisions)
+		selected.filter.OnlyKeys, err = a.listWrittenKeys(ctx, flags.writtenRevisions)
+	}
+	return selected, err
+}
+
+// addExclusion fails unless text names something that has existed, because a mistyped name would protect nothing.
+func (a *app) addExclusion(ctx context.Context, filter *kube.Filter, text string) error {
+	if text == "" {
+		return errNotFound
+	}
+	keys := newKeyTarget(text, strings.HasSuffix(text, "/"))
+	isKey, err := a.store.HasHistory(ctx, keys.Selection)
+	if isKey || err != nil {
+		filter.ExcludedKeys = append(filter.ExcludedKeys, text)
+		return err
+	}
+	if strings.HasPrefix(text, "/") {
+		return errNotFound
+	}
+	var name kube.Name
+	if strings.Count(text, "/") > 1 {
+		name.Namespace, text, _ = strings.Cut(text, "/")
+	}
+	name.Namespace = strings.ToLower(name.Namespace)
+	name.Type, name.Object, _ = strings.Cut(text, "/")
+	selection, ref, err := a.store.Resolve(ctx, name)
+	isFound := true
+	switch {
+	case err != nil || ref.Name == "":
+	case ref.Namespace != "" && name.Namespace == "":
+		var namespaces []string
+		namespaces, err = a.store.ListNamespaces(ctx, ref, 1)
+		ref.Namespace, isFound = "", len(namespaces) > 0
+	default:
+		isFound, err = a.store.HasHistory(ctx, selection)
+	}
+	if err == nil && !isFound {
+		return errNotFound
+	}
+	filter.ExcludedRefs = append(filter.ExcludedRefs, ref)
+	return err
+}
+
+// listWrittenKeys returns the keys that were written in revisions, which is FIRST-LAST ranges that commas separate.
+func (a *app) listWrittenKeys(ctx context.Context, revisions string) (map[string]bool, error) {
+	keys := map[string]bool{}
+	for revisionRange := range strings.SplitSeq(revisions, ",") {
+		firstText, lastText, isRange := strings.Cut(revisionRange, "-")
+		first, err := a.resolveRevision(ctx, "--written-in", firstText)
+		last := first
+		if isRange && err == nil {
+			last, err = a.resolveRevision(ctx, "--written-in", lastText)
+		}
+		if err != nil {
+			return nil, err
+		}
+		options := client.ListOptions{MinRevision: min(first, last), MaxRevision: max(first, last)}
+		for version, err := range a.getHistoryClient().ListVersions(ctx, client.SelectPrefix(""), options) {
+			if err != nil {
+				return nil, err
+			}
+			keys[string(version.GetKey())] = true
+		}
+	}
+	return keys, nil
+}
+
+// formatRevisionRanges returns the argument of --written-in for ascending revisions.
+func formatRevisionRanges(revisions []int64) (text string) {
+	for index, revision := range revisions {
+		if index == 0 || revisions[index-1] != revision-1 {
+			text += "," + strconv.FormatInt(revision, 10)
+		} else if index == len(revisions)-1 || revisions[index+1] != revision+1 {
+			text += "-" + strconv.FormatInt(revision, 10)
+		}
+	}
+	return strings.TrimPrefix(text, ",")
+}

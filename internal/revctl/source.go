@@ -1,0 +1,82 @@
+package revctl
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+)
+
+// runOnHistory makes run the body of a command that reads history, from the cluster or from --from-backup, and that
+// decrypts it with --encryption-config. With a backup, it connects to the cluster only if readsLiveState.
+func (a *app) runOnHistory(command *cobra.Command, readsLiveState func() bool, run func(ctx context.Context, arguments []string) error) {
+	backupPath := command.Flags().String("from-backup", "", "read earlier versions from the backup `FILE` instead of the cluster's history")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		ctx, closeKMSConnections := context.WithCancel(command.Context())
+		defer closeKMSConnections()
+		err := a.openSources(ctx, *backupPath, *backupPath == "" || readsLiveState())
+		if err != nil {
+			return err
+		}
+		return run(ctx, arguments)
+	}
+}
+
+func (a *app) openSources(ctx context.Context, backupPath string, usesCluster bool) (err error) {
+	if usesCluster {
+		err = a.openConnection(ctx)
+		if err != nil && backupPath != "" {
+			return fmt.Errorf("%w\nThis command compares the backup with the live state. history, changes, get and diff --to need no cluster", err)
+		}
+	}
+	if err == nil && backupPath != "" {
+		a.backup, err = startBackupServer(ctx, backupPath)
+	}
+	if err != nil {
+		return err
+	}
+	if !usesCluster {
+		a.store = kube.NewStore(a.backup.client, a.connection.kubePrefix)
+	}
+	if a.connection.encryptionConfigPath != "" {
+		err = a.store.LoadEncryptionConfig(ctx, a.connection.encryptionConfigPath)
+		if err != nil {
+			return fmt.Errorf("--encryption-config %s: %w", a.connection.encryptionConfigPath, err)
+		}
+	}
+	if a.backup == nil || !usesCluster {
+		return nil
+	}
+	a.store.SetBackup(a.backup.client, a.backup.getRevision())
+	return a.checkBackupOrigin(ctx, backupPath)
+}
+
+// checkBackupOrigin refuses a backup that is not an earlier state of the cluster. "snapshot restore" changes the cluster id.
+func (a *app) checkBackupOrigin(ctx context.Context, backupPath string) error {
+	ctx, cancel := a.client.LimitContext(ctx)
+	defer cancel()
+	live, err := a.client.Get(ctx, a.store.Prefix)
+	if err != nil {
+		return err
+	}
+	isForeign := live.Header.GetRevision() < a.backup.getRevision()
+	if !isForeign && live.Header.GetClusterId() != a.backup.manifest.ClusterID {
+		isForeign, err = a.store.HasForeignBackup(ctx)
+	}
+	if isForeign {
+		return fmt.Errorf("%s holds cluster %s at revision %d, which is no earlier state of cluster %s at revision %d; check --endpoints",
+			backupPath, formatID(a.backup.manifest.ClusterID), a.backup.getRevision(), formatID(live.Header.GetClusterId()), live.Header.GetRevision())
+	}
+	return err
+}
+
+// getHistoryClient returns the connection to whose history the times and revisions in flags refer, or nil.
+func (a *app) getHistoryClient() *client.Client {
+	if a.backup != nil {
+		return a.backup.client
+	}
+	return a.client
+}
