@@ -111,7 +111,6 @@ func (n *Node) sendForward(forward proposal.Forward) {
 		buffer = logentry.AppendRecord(buffer, &forward.Records[index])
 	}
 	n.sendMessage(n.leaderID, buffer)
-	n.metrics.forwards.Inc()
 }
 
 func (n *Node) broadcastControl(content control) {

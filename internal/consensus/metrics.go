@@ -10,7 +10,6 @@ type metrics struct {
 	syncSeconds, applySeconds, proposalSeconds, checkpointSeconds prometheus.Histogram
 	failedProposals, leaderChanges, installedSnapshots            prometheus.Counter
 	urgentProposals, catchUpEntries, preparedCommands             prometheus.Counter
-	forwards                                                      prometheus.Counter
 	hasLeader, isLeader, isLearner, isTrusted                     prometheus.Gauge
 	commitIndex, appliedIndex, pendingProposals                   prometheus.Gauge
 	isOverloaded                                                  prometheus.Gauge
@@ -38,7 +37,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		urgentProposals:    newCounter("revstore_urgent_proposals_total", "Proposals that were admitted with priority."),
 		preparedCommands:   newCounter("revstore_prepared_commands_total", "Commands that were prepared before the serial apply step."),
 		catchUpEntries:     newCounter("revstore_catch_up_entries_total", "Entries that were sent to followers far behind."),
-		forwards:           newCounter("revstore_forward_messages_total", "Messages in which proposals were forwarded to the leader."),
 		leaderChanges:      newCounter("etcd_server_leader_changes_seen_total", "Terms in which this member has known a leader."),
 		installedSnapshots: newCounter("revstore_snapshots_installed_total", "Snapshots installed from other members."),
 		hasLeader:          newGauge("etcd_server_has_leader", "1 if this member knows a leader."),

@@ -51,7 +51,6 @@ type Node struct {
 	hasSent bool
 
 	proposals *proposal.Queue
-	forwards  proposal.ForwardPacer
 	reads     *readindex.Queue
 	quorums   *membership.Tracker
 	election  *election.Timer

@@ -55,8 +55,8 @@ func (n *Node) addProposal(proposed proposal.Proposal) {
 func (n *Node) sendProposals() {
 	switch {
 	case n.leaderID == n.id:
-		n.proposals.SendForwards(n.now, n.term, n.acceptForward)
-	case n.leaderID != raft.None && !n.forwards.ShouldHold(n.lastIndex, n.appends.durableLast.Index, n.commitIndex):
-		n.proposals.SendForwards(n.now, n.term, n.sendForward)
+		n.proposals.SendForwards(n.now, n.term, n.lastIndex, n.acceptForward)
+	case n.leaderID != raft.None && !n.proposals.ShouldDelayForward(n.now, n.lastIndex):
+		n.proposals.SendForwards(n.now, n.term, n.lastIndex, n.sendForward)
 	}
 }

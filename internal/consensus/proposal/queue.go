@@ -18,7 +18,12 @@ import (
 	"github.com/voskar-cloud/revstore/internal/membudget"
 )
 
-const maxForwardBytes = 1 << 20
+const (
+	maxForwardBytes = 1 << 20
+	// A member with minBusyPendingCount pending proposals lets new ones accumulate for about maxForwardDelay at most.
+	minBusyPendingCount = 24
+	maxForwardDelay     = 2 * time.Millisecond
+)
 
 // Proposal is a record whose proposer waits for the result.
 type Proposal struct {
@@ -78,6 +83,9 @@ type Queue struct {
 	unsentSequences []uint64
 	// records is the reused Forward.Records.
 	records []logentry.Record
+	// forwardIndex is the last log index at forwardTime, when proposals were last sent.
+	forwardIndex uint64
+	forwardTime  time.Duration
 	// lastAppliedSequence is the sequence number of the ordinary proposal that was applied last, at lastAppliedTime.
 	lastAppliedSequence uint64
 	lastAppliedTime     time.Duration
@@ -129,12 +137,19 @@ func (q *Queue) markUnsent(pending *pendingProposal) {
 	}
 }
 
+// ShouldDelayForward limits a busy follower, whose log ends at lastIndex, to one message per entry that it receives. The
+// leader creates entries no faster than that, and each message costs both members a system call and a wake-up.
+func (q *Queue) ShouldDelayForward(now time.Duration, lastIndex uint64) bool {
+	return len(q.pending) >= minBusyPendingCount && q.forwardIndex == lastIndex && now-q.forwardTime < maxForwardDelay
+}
+
 // SendForwards passes the unsent proposals to send, for the leader of term. send must not retain Forward.Records.
-func (q *Queue) SendForwards(now time.Duration, term uint64, send func(Forward)) {
+func (q *Queue) SendForwards(now time.Duration, term, lastIndex uint64, send func(Forward)) {
 	q.releaseProposals()
 	if len(q.unsentSequences) == 0 {
 		return
 	}
+	q.forwardIndex, q.forwardTime = lastIndex, now
 	sizeBytes := 0
 	for index, sequence := range q.unsentSequences {
 		pending := q.findIncomplete(sequence)

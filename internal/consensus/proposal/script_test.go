@@ -20,7 +20,6 @@ func newScriptHandler() func(scripttest.Command) any {
 	queue := NewQueue(election.Config{HeartbeatInterval: 50 * time.Millisecond, ElectionTimeout: 400 * time.Millisecond}, 1, membudget.Ample,
 		admission.NewController(admission.Config{WindowCount: scriptWindowCount}))
 	sequencer := NewSequencer(func([]byte) bool { return false })
-	var pacer ForwardPacer
 	var outcomes []string
 	return func(c scripttest.Command) any {
 		switch c.Cmd {
@@ -33,15 +32,13 @@ func newScriptHandler() func(scripttest.Command) any {
 			})
 		case "forward":
 			var sequences []uint64
-			queue.SendForwards(c.Now, c.GetNumber("term"), func(forward Forward) {
+			queue.SendForwards(c.Now, c.GetNumber("term"), 0, func(forward Forward) {
 				sequences = listSequences(forward.Records)
 				if !c.HasArg("lost") {
 					sequencer.AcceptForward(forward)
 				}
 			})
 			return sequences
-		case "should-hold":
-			return pacer.ShouldHold(c.GetNumber("last"), c.GetNumber("durable"), c.GetNumber("commit"))
 		case "pack":
 			var sequences []uint64
 			sequencer.PackEntry(func(records []logentry.Record) bool { sequences = listSequences(records); return true })
