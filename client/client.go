@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	memberstatus "github.com/voskar-cloud/revstore/internal/status"
 )
 
 var (
@@ -61,6 +62,10 @@ func (c *Client) LimitContext(ctx context.Context) (context.Context, context.Can
 	}
 	return context.WithTimeout(ctx, c.RequestTimeout)
 }
+
+// WithHistory returns a context in which clientv3's Get and read-only Txn can read every retained revision, even if the
+// cluster runs with --hide-compacted-revisions.
+func WithHistory(ctx context.Context) context.Context { return memberstatus.AllowHistory(ctx) }
 
 type unaryMethod[Request, Response any] func(context.Context, Request, ...grpc.CallOption) (Response, error)
 

@@ -78,7 +78,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} uses over 85% of --quota-backend-bytes."
+          summary: "{{ $labels.instance }} uses over 85% of --quota-backend-bytes or, without one, of its disk."
       - alert: RevstoreCertificateExpiring
         expr: revstore_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}

@@ -420,9 +420,11 @@ type ServerState struct {
 	// The argument of the last purge. When it changes, a client must erase the past versions that it has stored.
 	PurgeRevision int64 `protobuf:"varint,7,opt,name=purge_revision,json=purgeRevision,proto3" json:"purge_revision,omitempty"`
 	// The number of proxies between the client and the member.
-	HopCount      uint32 `protobuf:"varint,8,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HopCount uint32 `protobuf:"varint,8,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
+	// The revision below which the etcd API reports retained revisions as compacted, or zero.
+	OldestVisibleRevision int64 `protobuf:"varint,9,opt,name=oldest_visible_revision,json=oldestVisibleRevision,proto3" json:"oldest_visible_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ServerState) Reset() {
@@ -507,6 +509,13 @@ func (x *ServerState) GetPurgeRevision() int64 {
 func (x *ServerState) GetHopCount() uint32 {
 	if x != nil {
 		return x.HopCount
+	}
+	return 0
+}
+
+func (x *ServerState) GetOldestVisibleRevision() int64 {
+	if x != nil {
+		return x.OldestVisibleRevision
 	}
 	return 0
 }
@@ -893,7 +902,7 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\async_id\x18\x03 \x01(\x04R\x06syncId\x12\x1d\n" +
 	"\n" +
 	"barrier_id\x18\x04 \x01(\x04R\tbarrierId\x124\n" +
-	"\x05state\x18\x05 \x01(\v2\x1e.revstore.delta.v1.ServerStateR\x05state\"\xa4\x02\n" +
+	"\x05state\x18\x05 \x01(\v2\x1e.revstore.delta.v1.ServerStateR\x05state\"\xdc\x02\n" +
 	"\vServerState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1b\n" +
@@ -903,7 +912,8 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\x0foldest_revision\x18\x05 \x01(\x03R\x0eoldestRevision\x122\n" +
 	"\x15oldest_watch_revision\x18\x06 \x01(\x03R\x13oldestWatchRevision\x12%\n" +
 	"\x0epurge_revision\x18\a \x01(\x03R\rpurgeRevision\x12\x1b\n" +
-	"\thop_count\x18\b \x01(\rR\bhopCount\"\xcf\x01\n" +
+	"\thop_count\x18\b \x01(\rR\bhopCount\x126\n" +
+	"\x17oldest_visible_revision\x18\t \x01(\x03R\x15oldestVisibleRevision\"\xcf\x01\n" +
 	"\x11ReadEventsRequest\x12:\n" +
 	"\tselection\x18\x01 \x01(\v2\x1c.revstore.delta.v1.SelectionR\tselection\x12!\n" +
 	"\fmin_revision\x18\x02 \x01(\x03R\vminRevision\x12!\n" +

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
+	"regexp"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -16,6 +18,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/node"
 )
 
@@ -24,8 +27,9 @@ func main() {
 	// A second signal ends the process at once.
 	context.AfterFunc(ctx, restoreSignals)
 	root := newRootCommand()
-	root.SetArgs(insertDefaultSubcommand(os.Args[1:], os.Environ()))
-	if err := root.ExecuteContext(ctx); err != nil {
+	root.SetArgs(insertDefaultSubcommand(node.NormalizeArguments(newServeCommand().Flags(), os.Args[1:]), os.Environ()))
+	err := root.ExecuteContext(ctx)
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "revstore:", err)
 		os.Exit(1)
 	}
@@ -42,6 +46,8 @@ func newRootCommand() *cobra.Command {
 	if info, isAvailable := debug.ReadBuildInfo(); isAvailable {
 		root.Version = info.Main.Version
 	}
+	// Scripts that start etcd check the second line.
+	root.SetVersionTemplate("revstore version {{.Version}}\netcd Version: " + api.EtcdVersion + "\n")
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w\nRun \"%s --help\" for the flags.", err, command.CommandPath()) //nolint:revive,staticcheck // Shown as is.
 	})
@@ -49,11 +55,10 @@ func newRootCommand() *cobra.Command {
 	return root
 }
 
-// insertDefaultSubcommand turns etcd's invocations, by flags or by ETCD_* variables alone, into "serve".
+// insertDefaultSubcommand turns etcd's invocations, by flags, by ETCD_* variables or by its name alone, into "serve".
 func insertDefaultSubcommand(arguments, environment []string) []string {
-	isServe := slices.ContainsFunc(environment, func(entry string) bool {
-		return strings.HasPrefix(entry, "ETCD_NAME=") || strings.HasPrefix(entry, "ETCD_DATA_DIR=")
-	})
+	isServe := filepath.Base(os.Args[0]) == "etcd" ||
+		slices.ContainsFunc(environment, regexp.MustCompile(`^ETCD_(NAME|DATA_DIR|CONFIG_FILE|LISTEN_\w+)=`).MatchString)
 	if len(arguments) > 0 {
 		isServe = strings.HasPrefix(arguments[0], "-") &&
 			!slices.Contains([]string{"-h", "--help", "-v", "--version"}, arguments[0])
@@ -77,11 +82,22 @@ func newServeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			logger := config.NewLogger(command.ErrOrStderr())
+			unusedNames, err := config.ApplyConfigFile(command.Flags())
+			if err != nil {
+				return err
+			}
+			logger, err := config.NewLogger()
+			if err != nil {
+				return err
+			}
+			if unusedNames != nil {
+				logger.Warn("ignoring the flags beside --config-file, and its keys that match no flag", "names", unusedNames)
+			}
 			if unknownNames != nil {
 				logger.Warn("ignoring environment variables that match no flag", "names", unknownNames)
 			}
-			if ignoredFlags := node.ListIgnoredFlags(command.Flags()); ignoredFlags != nil {
+			ignoredFlags := node.ListIgnoredFlags(command.Flags())
+			if ignoredFlags != nil {
 				logger.Info("accepted flags of etcd that have no effect", "flags", ignoredFlags)
 			}
 			// Libraries create files with their own default modes.
@@ -110,7 +126,11 @@ func newProxyCommand() *cobra.Command {
 		Example: "  revstore proxy --endpoints http://127.0.0.1:2379 --listen-client-urls http://127.0.0.1:23790",
 		Args:    refuseArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return node.RunProxy(command.Context(), config, config.NewLogger(command.ErrOrStderr()))
+			logger, err := config.NewLogger()
+			if err != nil {
+				return err
+			}
+			return node.RunProxy(command.Context(), config, logger)
 		},
 	}
 	config.RegisterFlags(command.Flags())

@@ -53,7 +53,7 @@ func TestInvalidFlagsAreRefusedBeforeAnyWrite(t *testing.T) {
 		"--max-request-bytes=0":                             "--max-request-bytes is 0",
 		"--log-level=loud":                                  "expected debug, info, warn or error",
 		"--force-new-cluster":                               "revctl snapshot restore",
-		"--peer-auto-tls":                                   "does not support this flag",
+		"--wal-dir=log":                                     "does not support this flag",
 	} {
 		process, _ := startRevstore(t, nil, slices.Concat(member.GetFlags(), strings.Fields(flags))...)
 		requireExit(t, process, 1, expectedError)

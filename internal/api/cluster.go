@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -31,12 +33,26 @@ func (s *clusterServer) MemberAdd(ctx context.Context, request *pb.MemberAddRequ
 	if err != nil {
 		return nil, err
 	}
+	if request.IsLearner && s.MaxLearnerCount > 0 {
+		err = cmp.Or(s.prepareRead(ctx, false), s.checkLearnerCount())
+	}
+	if err != nil {
+		return nil, err
+	}
 	var member *pb.Member
 	err = s.runWithTimeout(ctx, func(ctx context.Context) (err error) {
 		member, err = s.Member.AddMember(ctx, peerURLs, request.IsLearner)
 		return err
 	})
 	return &pb.MemberAddResponse{Header: &pb.ResponseHeader{}, Member: member, Members: s.Member.ListMembers()}, err
+}
+
+func (s *clusterServer) checkLearnerCount() error {
+	learners := slices.DeleteFunc(slices.Clone(s.Member.ListMembers()), func(member *pb.Member) bool { return !member.IsLearner })
+	if len(learners) >= s.MaxLearnerCount {
+		return rpctypes.ErrGRPCTooManyLearners
+	}
+	return nil
 }
 
 func (s *clusterServer) MemberUpdate(ctx context.Context, request *pb.MemberUpdateRequest) (*pb.MemberUpdateResponse, error) {

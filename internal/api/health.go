@@ -42,7 +42,7 @@ func (s *service) newHTTPHandler() http.Handler {
 	}
 	mux.HandleFunc("GET /health", s.serveHealth)
 	mux.HandleFunc("GET /version", func(writer http.ResponseWriter, _ *http.Request) {
-		writeJSON(writer, http.StatusOK, version.Versions{Server: etcdVersion, Cluster: etcdClusterVersion, Storage: etcdClusterVersion})
+		writeJSON(writer, http.StatusOK, version.Versions{Server: EtcdVersion, Cluster: etcdClusterVersion, Storage: etcdClusterVersion})
 	})
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{}))
 	return mux

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
@@ -40,7 +41,8 @@ func (s *service) canProposeAtOnce() bool {
 
 func (w *inlineWriter) tryPropose(stream *grpcserver.Stream, method string, request *pb.TxnRequest, requestBytes int) bool {
 	isReadOnly, _ := classifyTxn(request)
-	if isReadOnly || requestBytes >= w.MaxRequestBytes || w.keys.exceedsTxnLimits(request) || countValueCopies(request) > 0 {
+	needsLeader := stream.HasMetadata(rpctypes.MetadataRequireLeaderKey)
+	if isReadOnly || needsLeader || requestBytes >= w.MaxRequestBytes || w.keys.exceedsTxnLimits(request) || countValueCopies(request) > 0 {
 		return false
 	}
 	write := &inlineWrite{writer: w, stream: stream, method: method, startTime: time.Now()}

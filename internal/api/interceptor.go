@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -35,6 +36,8 @@ type interceptor struct {
 	intake   *intakeLimiter
 	metrics  *requestMetrics
 	stopping <-chan struct{}
+	// slowCallUnixSeconds is the time of the last slow call.
+	slowCallUnixSeconds atomic.Int64
 }
 
 // interceptHeaders runs on a connection's reader, so a call that it refuses costs no goroutine and no decoding.
@@ -51,7 +54,7 @@ func (i *interceptor) interceptUnary(
 	start := time.Now()
 	err = i.admitCall(ctx, info.FullMethod)
 	if err == nil {
-		response, err = i.serveUnary(ctx, info.FullMethod, request, handler)
+		response, err = i.superviseUnary(ctx, info.FullMethod, request, handler)
 	}
 	if i.isForwardable(info.FullMethod, err) {
 		refusal := err
@@ -69,13 +72,26 @@ func (i *interceptor) finishUnary(method string, startTime time.Time, response a
 	} else if hasHeader {
 		i.fillHeader(message.GetHeader())
 	}
-	i.metrics.recordCall(method, err, time.Since(startTime))
+	duration := time.Since(startTime)
+	i.metrics.recordCall(method, err, duration)
+	if i.SlowCallDuration > 0 && duration > i.SlowCallDuration {
+		i.logSlowCall(method, duration)
+	}
 	return response, err
+}
+
+// logSlowCall logs only the first call of each second.
+func (i *interceptor) logSlowCall(method string, duration time.Duration) {
+	unixSeconds := time.Now().Unix()
+	if i.slowCallUnixSeconds.Swap(unixSeconds) != unixSeconds {
+		i.Logger.Warn("slow request", "method", method, "duration", duration)
+	}
 }
 
 func (i *interceptor) interceptStream(
 	server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler,
 ) error {
+	i.metrics.recordStreamStart(info.FullMethod)
 	err := i.admitCall(stream.Context(), info.FullMethod)
 	if err == nil {
 		// The handler may be blocked in a send or a receive, which only the end of the stream interrupts.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"path"
 	"slices"
@@ -146,7 +147,7 @@ func (s *kvServer) readTxn(
 	}
 	err = budget.runRead(func() (err error) {
 		response, err = s.Backend.GetStore().ReadTxn(command, budget)
-		return err
+		return cmp.Or(err, s.checkBranchVisible(ctx, request, response.GetSucceeded()))
 	})
 	return response, err
 }

@@ -15,11 +15,12 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 const (
-	// etcdVersion is the release whose API is implemented. kube-apiserver and kubeadm enable features by it.
-	etcdVersion        = "3.7.4"
+	// EtcdVersion is the release whose API is implemented. kube-apiserver and kubeadm enable features by it.
+	EtcdVersion        = "3.7.4"
 	etcdClusterVersion = "3.7.0"
 
 	// maxBackupCount bounds the concurrent backups. Each holds several chunks, and removed storage files with their descriptors.
@@ -37,7 +38,11 @@ type maintenanceServer struct {
 	backups chan struct{}
 }
 
-func (s *maintenanceServer) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
+func (s *maintenanceServer) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
+	err := s.waitUntilCaughtUp(ctx)
+	if err != nil {
+		return nil, err
+	}
 	member, usage, store := s.Backend.GetStatus(), s.Member.GetUsage(), s.Backend.GetStore()
 	var problems []string
 	if member.LeaderID == 0 {
@@ -48,7 +53,7 @@ func (s *maintenanceServer) Status(context.Context, *pb.StatusRequest) (*pb.Stat
 	}
 	return &pb.StatusResponse{
 		Header:           s.newHeader(),
-		Version:          etcdVersion,
+		Version:          EtcdVersion,
 		StorageVersion:   etcdClusterVersion,
 		DbSize:           usage.StorageBytes,
 		DbSizeInUse:      usage.StorageBytes,
@@ -61,6 +66,18 @@ func (s *maintenanceServer) Status(context.Context, *pb.StatusRequest) (*pb.Stat
 		Errors:           append(problems, member.Problems...),
 		DowngradeInfo:    &pb.DowngradeInfo{},
 	}, nil
+}
+
+// waitUntilCaughtUp keeps Status from reporting less than this member did before its restart.
+func (s *maintenanceServer) waitUntilCaughtUp(ctx context.Context) error {
+	deadline := time.Now().Add(s.RequestTimeout)
+	for s.Backend.GetStatus().IsStarting && !status.IsAllowedWithoutQuorum(ctx) && ctx.Err() == nil {
+		if time.Now().After(deadline) {
+			return errNotServing
+		}
+		time.Sleep(admissionPollInterval)
+	}
+	return ctx.Err()
 }
 
 func (s *maintenanceServer) Alarm(ctx context.Context, request *pb.AlarmRequest) (*pb.AlarmResponse, error) {
@@ -91,6 +108,10 @@ func (s *maintenanceServer) Defragment(ctx context.Context, _ *pb.DefragmentRequ
 }
 
 func (s *maintenanceServer) HashKV(ctx context.Context, request *pb.HashKVRequest) (*pb.HashKVResponse, error) {
+	err := s.checkVisible(ctx, request.Revision)
+	if err != nil {
+		return nil, err
+	}
 	response, _, err := readWithBudget(ctx, s.service, func(budget *reservation) (*pb.HashKVResponse, error) {
 		return s.Backend.GetStore().HashKeys(request.Revision, budget)
 	})

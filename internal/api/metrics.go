@@ -15,15 +15,15 @@ import (
 
 // requestMetrics counts calls under etcd's metric names.
 type requestMetrics struct {
-	handled  *prometheus.CounterVec
-	duration *prometheus.HistogramVec
+	started, handled *prometheus.CounterVec
+	duration         *prometheus.HistogramVec
 	// methods is complete before the server starts. It saves hashing the labels of each successful call.
 	methods map[string]*methodMetrics
 }
 
 type methodMetrics struct {
-	handled   *prometheus.CounterVec
-	succeeded prometheus.Counter
+	handled            *prometheus.CounterVec
+	started, succeeded prometheus.Counter
 	// duration is nil for a stream.
 	duration prometheus.Observer
 }
@@ -31,6 +31,9 @@ type methodMetrics struct {
 func newRequestMetrics(registry prometheus.Registerer) *requestMetrics {
 	factory := promauto.With(registry)
 	return &requestMetrics{
+		started: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "grpc_server_started_total", Help: "Started streams and completed unary calls.",
+		}, []string{"grpc_type", "grpc_service", "grpc_method"}),
 		handled: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "grpc_server_handled_total", Help: "Completed calls.",
 		}, []string{"grpc_type", "grpc_service", "grpc_method", "grpc_code"}),
@@ -55,10 +58,25 @@ func (m *requestMetrics) addMethods(methods []grpc.StreamServerInfo) {
 		default:
 			metrics.duration = m.duration.With(labels)
 		}
-		metrics.handled = m.handled.MustCurryWith(labels)
+		metrics.started, metrics.handled = m.started.With(labels), m.handled.MustCurryWith(labels)
+		// Without a series of failures, a dashboard shows no data instead of zero.
+		metrics.handled.WithLabelValues(codes.Unavailable.String())
 		metrics.succeeded = metrics.handled.WithLabelValues(codes.OK.String())
 		m.methods[method.FullMethod] = metrics
 	}
+}
+
+func (m *requestMetrics) recordStreamStart(method string) {
+	metrics := m.methods[method]
+	if metrics != nil && metrics.duration == nil {
+		metrics.started.Inc()
+	}
+}
+
+// recordRefusal counts a call that has reached no interceptor.
+func (m *requestMetrics) recordRefusal(method string, err error) {
+	m.recordStreamStart(method)
+	m.recordCall(method, err, 0)
 }
 
 func (m *requestMetrics) recordCall(method string, err error, duration time.Duration) {
@@ -72,6 +90,7 @@ func (m *requestMetrics) recordCall(method string, err error, duration time.Dura
 		metrics.handled.WithLabelValues(grpcstatus.Code(err).String()).Inc()
 	}
 	if metrics.duration != nil {
+		metrics.started.Inc()
 		metrics.duration.Observe(duration.Seconds())
 	}
 }
@@ -85,6 +104,8 @@ func registerStoreMetrics(registry prometheus.Registerer, backend Backend) {
 	store, hub := backend.GetStore(), backend.GetHub()
 	addGauge("etcd_debugging_mvcc_compact_revision", "The oldest readable revision.",
 		func() int64 { return int64(store.GetOldestRevision()) })
+	addGauge("revstore_oldest_visible_revision", "The revision below which Compact has hidden history from the etcd API, or 0.",
+		func() int64 { return int64(store.GetOldestVisibleRevision()) })
 	addGauge("revstore_history_retention_seconds", "Configured length of the history window that is in force.",
 		func() int64 { return int64(store.GetPolicy().Retention / time.Second) })
 	addGauge("revstore_serving", "1 if this member has caught up and answers clients.", func() int64 {
@@ -97,7 +118,7 @@ func registerStoreMetrics(registry prometheus.Registerer, backend Backend) {
 		promauto.With(registry).NewGauge(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{label: value}}).Set(1)
 	}
 	addLabel("etcd_server_id", "1, with this member's id as a label.", "server_id", types.ID(backend.GetStatus().MemberID).String())
-	addLabel("etcd_server_version", "1, with the implemented etcd release as a label.", "server_version", etcdVersion)
+	addLabel("etcd_server_version", "1, with the implemented etcd release as a label.", "server_version", EtcdVersion)
 	addGauge("revstore_migration_phase", "Migration from etcd: 0 none, 1 loading, 2 following, 3 completed.",
 		func() int64 { return int64(store.GetMigration().Phase) })
 	addGauge("revstore_alarms", "Active alarms of all members.",

@@ -28,10 +28,10 @@ func (s *kvServer) handleRange(ctx context.Context, request *pb.RangeRequest) (a
 		// confirmation takes longer, so it is the read that waits for a new goroutine to be scheduled.
 		readError := make(chan error, 1)
 		go func() { readError <- result.readRange(store, request) }()
-		if err = cmp.Or(s.prepareRead(ctx, request.Serializable), <-readError); err == nil {
+		if err = cmp.Or(s.prepareRange(ctx, request), <-readError); err == nil {
 			err = refreshHeader(store, request, result.summary.Header)
 		}
-	} else if err = s.prepareRead(ctx, request.Serializable); err == nil {
+	} else if err = s.prepareRange(ctx, request); err == nil {
 		err = result.readRange(store, request)
 	}
 	if err != nil {
@@ -102,7 +102,7 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 		return s.forwardRangeStream(request, stream, nil)
 	}
 	ctx := stream.Context()
-	err = s.prepareRead(ctx, request.Serializable)
+	err = s.prepareRange(ctx, request)
 	if err != nil {
 		return err
 	}

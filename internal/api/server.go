@@ -42,8 +42,18 @@ const (
 	receiveMarginBytes = 512 << 10
 )
 
+// Tuning holds etcd's optional settings. The zero value selects the defaults.
+type Tuning struct {
+	grpcserver.ConnectionOptions
+	MaxLearnerCount int
+	// SlowCallDuration is the duration above which a unary call is logged.
+	SlowCallDuration   time.Duration
+	OmitsCallDurations bool
+}
+
 // Config configures a Server. It requires Backend, and either Member or Proxy.
 type Config struct {
+	Tuning
 	Backend Backend
 	Member  Member
 	Proxy   Proxy
@@ -90,9 +100,12 @@ type Server struct {
 	GRPC *grpcserver.Server
 	// HTTP serves /livez, /readyz, /health, /version and /metrics.
 	HTTP http.Handler
+	// Gateway serves the etcd API as JSON, so it needs the access control of GRPC.
+	Gateway http.Handler
 
-	endStreams func()
-	dispatcher *dispatcher
+	closeGateway func() error
+	endStreams   func()
+	dispatcher   *dispatcher
 }
 
 // NewServer returns a server with every service registered.
@@ -102,13 +115,14 @@ func NewServer(config Config) *Server {
 	stopping := make(chan struct{})
 	interceptor := &interceptor{service: base, intake: newIntakeLimiter(config), metrics: newRequestMetrics(config.Registry), stopping: stopping}
 	server := grpcserver.NewServer(grpcserver.Config{
+		ConnectionOptions: config.ConnectionOptions,
 		Codec:             wire.Codec{},
 		MaxReceiveBytes:   config.MaxRequestBytes + receiveMarginBytes,
-		UnaryInterceptor:  interceptor.interceptUnary,
-		StreamInterceptor: interceptor.interceptStream,
+		UnaryInterceptor:  interceptor.auditUnary,
+		StreamInterceptor: interceptor.auditStream,
 		AdmitCall:         interceptor.interceptHeaders,
 		ReserveRequest:    base.reserveRequest,
-		RecordRefusal:     func(method string, err error) { interceptor.metrics.recordCall(method, err, 0) },
+		RecordRefusal:     interceptor.metrics.recordRefusal,
 		OverloadError:     rpctypes.ErrGRPCRequestTooManyRequests,
 		Memory:            config.Memory,
 		StallTimeout:      config.StallTimeout,
@@ -125,13 +139,21 @@ func NewServer(config Config) *Server {
 	pb.RegisterWatchServer(server, watches)
 	(&leaseServer{service: base}).registerService(server)
 	pb.RegisterClusterServer(server, &clusterServer{service: base})
+	pb.RegisterAuthServer(server, &authServer{service: base})
 	pb.RegisterMaintenanceServer(server, &maintenanceServer{service: base, backups: make(chan struct{}, maxBackupCount)})
 	newHistoryServer(base, watches).registerService(server)
 	migrationpb.RegisterMigrationServer(server, &migrationServer{service: base})
 	grpc_health_v1.RegisterHealthServer(server, &healthServer{service: base})
 	interceptor.metrics.addMethods(server.ListMethods())
+	if config.OmitsCallDurations {
+		config.Registry.Unregister(interceptor.metrics.duration)
+	}
 	registerStoreMetrics(config.Registry, config.Backend)
-	return &Server{GRPC: server, HTTP: base.newHTTPHandler(), dispatcher: dispatcher, endStreams: sync.OnceFunc(func() { close(stopping) })}
+	gateway, closeGateway := newGateway(server, config.MaxRequestBytes+receiveMarginBytes)
+	return &Server{
+		GRPC: server, HTTP: base.newHTTPHandler(), Gateway: gateway, closeGateway: closeGateway,
+		dispatcher: dispatcher, endStreams: sync.OnceFunc(func() { close(stopping) }),
+	}
 }
 
 // Shutdown ends all streams with an error that makes clients resume on another member, and waits for the other
@@ -140,5 +162,6 @@ func (s *Server) Shutdown(ctx context.Context) {
 	s.endStreams()
 	defer context.AfterFunc(ctx, s.GRPC.Stop)()
 	s.GRPC.GracefulStop()
+	_ = s.closeGateway() // It fails only if it is repeated.
 	s.dispatcher.stopWorkers()
 }

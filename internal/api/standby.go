@@ -28,7 +28,7 @@ func (s *service) isForwardable(method string, err error) bool {
 	}
 	switch method {
 	case pb.Maintenance_Hash_FullMethodName, pb.Maintenance_HashKV_FullMethodName, pb.Maintenance_Defragment_FullMethodName,
-		historypb.History_GetRetention_FullMethodName:
+		pb.Maintenance_Status_FullMethodName, historypb.History_GetRetention_FullMethodName:
 		return false // The answer describes one member's own data.
 	}
 	// A client of the Delta service selects a serving member by itself.

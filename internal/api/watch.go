@@ -47,7 +47,9 @@ type watchProtocol struct {
 // Watch implements pb.WatchServer.
 func (s *watchServer) Watch(stream pb.Watch_WatchServer) error {
 	return s.serveStream(stream, watchProtocol{
-		options:        watch.StreamOptions{FragmentBytes: s.config.MaxRequestBytes + fragmentMarginBytes},
+		options: watch.StreamOptions{
+			FragmentBytes: s.config.MaxRequestBytes + fragmentMarginBytes, GetOldestVisibleRevision: s.config.Backend.GetStore().GetOldestVisibleRevision,
+		},
 		receiveRequest: stream.Recv,
 		encodeResponse: (*wire.WatchResponse).Encode,
 	})

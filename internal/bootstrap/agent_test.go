@@ -288,7 +288,6 @@ func TestForeignDirectoriesAreRefusedUntouched(t *testing.T) {
 	payload := `{"version":3,"nonce":7}`
 	for _, test := range []struct{ fileName, content, expectedError string }{
 		{"member", "", "etcd's data"},
-		{"notes.txt", "", `it contains "notes.txt"`},
 		{"identity", fmt.Sprintf("%s\n%x\n", payload, sha256.Sum256([]byte(payload))), "format version is 3"},
 	} {
 		path := t.TempDir()

@@ -10,17 +10,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
 const (
-	formatVersion         = 2
-	identityFileName      = "identity"
-	temporaryIdentityName = identityFileName + vfs.TemporarySuffix
-	replicaDirectoryName  = "replica"
+	formatVersion        = 2
+	identityFileName     = "identity"
+	replicaDirectoryName = "replica"
 )
 
 // record is the content of the identity file.
@@ -85,7 +83,7 @@ func LockDirectory(path string) (unlock func() error, err error) {
 }
 
 // LoadDirectory reads the existing directory at path without locking it. It modifies nothing, and refuses a directory
-// that belongs to another program or a later format version.
+// that belongs to etcd or a later format version.
 func LoadDirectory(fileSystem vfs.FS, path string) (*Directory, error) {
 	directory := &Directory{ReplicaPath: filepath.Join(path, replicaDirectoryName), fileSystem: fileSystem, path: path}
 	err := directory.loadRecord()
@@ -143,17 +141,8 @@ func (d *Directory) loadRecord() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if d.record, err = decodeRecord(content); err != nil || d.record.Version != 0 {
-		return err
-	}
-	ownNames := []string{identityFileName, temporaryIdentityName, replicaDirectoryName, "lost+found"}
-	slices.Sort(names)
-	for _, name := range names {
-		if !slices.Contains(ownNames, name) && !strings.HasPrefix(name, ".") {
-			return fmt.Errorf("it is neither empty nor a revstore data directory: it contains %q", name)
-		}
-	}
-	return nil
+	d.record, err = decodeRecord(content)
+	return err
 }
 
 // encodeChecksum returns the line that follows payload in the file.

@@ -7,13 +7,14 @@ import (
 
 // metrics uses etcd's names where the meaning is the same.
 type metrics struct {
-	syncSeconds, applySeconds, proposalSeconds, checkpointSeconds prometheus.Histogram
-	failedProposals, leaderChanges, installedSnapshots            prometheus.Counter
-	urgentProposals, catchUpEntries, preparedCommands             prometheus.Counter
-	hasLeader, isLeader, isLearner, isTrusted                     prometheus.Gauge
-	commitIndex, appliedIndex, pendingProposals                   prometheus.Gauge
-	isOverloaded                                                  prometheus.Gauge
-	lastLeaderTerm                                                uint64
+	applySeconds                                       prometheus.Observer
+	syncSeconds, proposalSeconds, checkpointSeconds    prometheus.Histogram
+	failedProposals, leaderChanges, installedSnapshots prometheus.Counter
+	urgentProposals, catchUpEntries, preparedCommands  prometheus.Counter
+	hasLeader, isLeader, isLearner, isTrusted          prometheus.Gauge
+	commitIndex, appliedIndex, pendingProposals        prometheus.Gauge
+	isOverloaded                                       prometheus.Gauge
+	lastLeaderTerm                                     uint64
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -28,10 +29,17 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	newGauge := func(name, help string) prometheus.Gauge {
 		return factory.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
 	}
+	// etcd's commit delays writes, as applying does here. A checkpoint does not, and would trigger etcd's alert.
+	commitSeconds := newHistogram("etcd_disk_backend_commit_duration_seconds", "The same as revstore_apply_duration_seconds.")
+	applySeconds := newHistogram("revstore_apply_duration_seconds", "Time to apply one run of committed entries.")
+	observeApply := func(seconds float64) {
+		applySeconds.Observe(seconds)
+		commitSeconds.Observe(seconds)
+	}
 	return &metrics{
 		syncSeconds:        newHistogram("etcd_disk_wal_fsync_duration_seconds", "Time to write and sync one group of log entries."),
 		checkpointSeconds:  newHistogram("revstore_checkpoint_duration_seconds", "Time to persist one checkpoint."),
-		applySeconds:       newHistogram("revstore_apply_duration_seconds", "Time to apply one run of committed entries."),
+		applySeconds:       prometheus.ObserverFunc(observeApply),
 		proposalSeconds:    newHistogram("revstore_proposal_duration_seconds", "Time from a local proposal to its application."),
 		failedProposals:    newCounter("etcd_server_proposals_failed_total", "Proposals that were refused or timed out."),
 		urgentProposals:    newCounter("revstore_urgent_proposals_total", "Proposals that were admitted with priority."),

@@ -13,7 +13,9 @@ type Status struct {
 	// IsTrusted reports that the log is known to hold everything that this member has promised.
 	IsTrusted bool
 	IsStopped bool
-	Wait      Wait
+	// IsLeaderOverdue reports that requests are refused for lack of a leader.
+	IsLeaderOverdue bool
+	Wait            Wait
 }
 
 // Wait describes a wait for other members that Node.Attest can end. It is the zero value if there is none.
@@ -44,7 +46,7 @@ func (n *Node) publishStatus() {
 		IsStopped:    n.failure != nil,
 	}
 	if n.isLeaderOverdue() {
-		status.Wait = n.describeWait()
+		status.IsLeaderOverdue, status.Wait = true, n.describeWait()
 	}
 	n.status.Store(status)
 	n.metrics.recordStatus(status, n.id, n.proposals.GetPendingCount(), n.detector.IsOverloaded(n.now))

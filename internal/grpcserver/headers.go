@@ -35,7 +35,7 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	switch {
 	case c.state >= stateDraining:
 		return nil
-	case c.callCount >= maxCallCount:
+	case c.callCount >= c.server.config.MaxCallCount:
 		return http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeRefusedStream}
 	}
 	stream := &Stream{connection: c, id: frame.StreamID, isInputEnded: frame.StreamEnded()}

@@ -2,6 +2,7 @@ package grpcserver
 
 import (
 	"bytes"
+	"io"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -22,7 +23,10 @@ func (s *Stream) openHTTPRequest(frame *http2.MetaHeadersFrame) error {
 	}
 	s.httpRequest = &http.Request{
 		Method: frame.PseudoValue("method"), URL: target, RequestURI: frame.PseudoValue("path"), Host: frame.PseudoValue("authority"),
-		Proto: "HTTP/2.0", ProtoMajor: 2, Header: http.Header{}, Body: http.NoBody, RemoteAddr: c.accepted.RemoteAddr().String(),
+		Proto: "HTTP/2.0", ProtoMajor: 2, Header: http.Header{}, Body: http.NoBody, RemoteAddr: c.accepted.RemoteAddr().String(), TLS: s.GetTLSState(),
+	}
+	if !s.isInputEnded {
+		s.httpRequest.Body, s.httpRequest.ContentLength = io.NopCloser(&bodyReader{stream: s}), -1
 	}
 	for _, field := range frame.RegularFields() {
 		s.httpRequest.Header.Add(field.Name, field.Value)
@@ -43,6 +47,29 @@ func (s *Stream) serveHTTP() {
 	s.Respond(nil, nil, nil)
 }
 
+func (s *Stream) queueBodyPart(data []byte) error {
+	err := s.chargeInput(len(data) + messageOverheadBytes)
+	if err == nil {
+		s.received = append(s.received, incomingMessage{data: bytes.Clone(data)})
+	}
+	return err
+}
+
+// bodyReader reads the parts that queueBodyPart has added.
+type bodyReader struct {
+	stream *Stream
+	unread incomingMessage
+}
+
+func (r *bodyReader) Read(buffer []byte) (byteCount int, err error) {
+	if len(r.unread.data) == 0 {
+		r.unread, err = r.stream.takeMessage()
+	}
+	byteCount = copy(buffer, r.unread.data)
+	r.unread.data = r.unread.data[byteCount:]
+	return byteCount, err
+}
+
 // responseWriter implements http.ResponseWriter.
 type responseWriter struct {
 	stream *Stream
@@ -50,6 +77,9 @@ type responseWriter struct {
 }
 
 func (w *responseWriter) Header() http.Header { return w.header }
+
+// Flush implements http.Flusher. Write buffers nothing.
+func (w *responseWriter) Flush() { w.WriteHeader(http.StatusOK) }
 
 func (w *responseWriter) WriteHeader(statusCode int) {
 	s, c := w.stream, w.stream.connection

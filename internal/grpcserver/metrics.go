@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	writes, blockedWrites, inlineCalls, deferredPings, protocolErrors, gzipSavedBytes prometheus.Counter
 	unreadCalls                                                                       prometheus.Counter
+	sentBytes, receivedBytes                                                          prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -21,6 +22,8 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		inlineCalls:    newCounter("revstore_grpc_inline_calls_total", "Calls that were served without a goroutine."),
 		deferredPings:  newCounter("revstore_grpc_deferred_pings_total", "Bandwidth estimation pings whose acknowledgement was deferred."),
 		gzipSavedBytes: newCounter("revstore_grpc_gzip_saved_bytes_total", "Bytes saved by compressing responses on congested links."),
+		sentBytes:      newCounter("etcd_network_client_grpc_sent_bytes_total", "Bytes of HTTP/2 frames sent to clients."),
+		receivedBytes:  newCounter("etcd_network_client_grpc_received_bytes_total", "Bytes of messages received from clients."),
 		protocolErrors: newCounter("revstore_grpc_protocol_errors_total", "Connections that were closed for violating HTTP/2 or a limit."),
 	}
 }

@@ -84,12 +84,12 @@ func (c *connection) checkKeepalive() {
 	case c.state == stateClosed:
 	case pings.hasReceived:
 		pings.hasReceived, pings.isProbing = false, false
-		pings.keepaliveTimer.Reset(keepaliveInterval)
+		pings.keepaliveTimer.Reset(c.server.config.KeepaliveInterval)
 	case pings.isProbing:
 		go c.closeConnection()
 	default:
 		pings.isProbing = true
 		_ = c.framer.WritePing(false, [8]byte{})
-		pings.keepaliveTimer.Reset(keepaliveTimeout)
+		pings.keepaliveTimer.Reset(c.server.config.KeepaliveTimeout)
 	}
 }

@@ -46,6 +46,7 @@ func (c *connection) handleData(frame *http2.DataFrame) error {
 		_ = c.framer.WriteWindowUpdate(0, uint32(c.unreturnedBytes))
 		c.unreturnedBytes = 0
 	}
+	c.server.metrics.receivedBytes.Add(float64(frame.Length))
 	s := c.streams[frame.StreamID]
 	switch {
 	case s == nil:
@@ -76,7 +77,7 @@ func (c *connection) handleData(frame *http2.DataFrame) error {
 }
 
 func (s *Stream) expectsMessage() bool {
-	return !s.isFinished && s.method != nil && (s.isIncomplete || s.method.handleStream != nil)
+	return !s.isFinished && (s.isIncomplete || s.readable != nil)
 }
 
 // returnWindow lets the client send more, unless the handler has yet to take a message.
@@ -89,6 +90,9 @@ func (s *Stream) returnWindow() {
 
 // consumeData takes the part of data that belongs to the arriving message.
 func (s *Stream) consumeData(data []byte) (remaining []byte, err error) {
+	if s.httpRequest != nil {
+		return nil, s.queueBodyPart(data)
+	}
 	copiedBytes := copy(s.prefix[s.prefixBytes:], data)
 	s.prefixBytes, data = s.prefixBytes+uint8(copiedBytes), data[copiedBytes:]
 	if s.prefixBytes < messagePrefixBytes {
@@ -214,7 +218,7 @@ func (s *Stream) takeMessage() (message incomingMessage, err error) {
 		return message, io.EOF
 	}
 	message, s.received = removeFirst(s.received)
-	if s.method.handleStream != nil {
+	if s.readable != nil {
 		s.chargedBytes -= len(message.data) + messageOverheadBytes
 		c.input.addAmount(-len(message.data) - messageOverheadBytes)
 		s.returnWindow()

@@ -1,6 +1,7 @@
 package grpcserver
 
 import (
+	"cmp"
 	"maps"
 	"net"
 	"net/http"
@@ -16,8 +17,21 @@ import (
 	"github.com/voskar-cloud/revstore/internal/membudget"
 )
 
+// ConnectionOptions holds the settings of each connection. A field that is not positive selects its default.
+type ConnectionOptions struct {
+	MaxCallCount                        int
+	KeepaliveInterval, KeepaliveTimeout time.Duration
+}
+
+func (o *ConnectionOptions) applyDefaults() {
+	o.MaxCallCount = min(cmp.Or(max(0, o.MaxCallCount), maxCallCount), maxCallCount)
+	o.KeepaliveInterval = cmp.Or(max(0, o.KeepaliveInterval), keepaliveInterval)
+	o.KeepaliveTimeout = cmp.Or(max(0, o.KeepaliveTimeout), keepaliveTimeout)
+}
+
 // Config configures a Server. Only the interceptors and Registerer are optional.
 type Config struct {
+	ConnectionOptions
 	Codec             encoding.CodecV2
 	MaxReceiveBytes   int
 	UnaryInterceptor  grpc.UnaryServerInterceptor
@@ -52,7 +66,7 @@ type method struct {
 
 // Server implements grpc.ServiceRegistrar. All handlers must be set before the first call of Serve.
 type Server struct {
-	// HTTPHandler receives the requests that are not gRPC calls, without their bodies.
+	// HTTPHandler receives the requests that are not gRPC calls.
 	HTTPHandler http.Handler
 
 	config     Config
@@ -74,6 +88,7 @@ type Server struct {
 
 // NewServer returns a server without services.
 func NewServer(config Config) *Server {
+	config.applyDefaults()
 	return &Server{
 		HTTPHandler: http.NotFoundHandler(), config: config, metrics: newMetrics(config.Registerer),
 		methods: map[string]*method{}, connections: map[*connection]struct{}{}, runner: handlerRunner{calls: make(chan *Stream)},

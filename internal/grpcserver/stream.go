@@ -3,7 +3,9 @@ package grpcserver
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/net/http2/hpack"
@@ -71,6 +73,19 @@ func (s *Stream) getContext() context.Context {
 		s.cancel()
 	}
 	return s.ctx
+}
+
+// HasMetadata reports whether the call has metadata with key. Unlike Context, it allocates nothing.
+func (s *Stream) HasMetadata(key string) bool {
+	return slices.ContainsFunc(s.metadata, func(field hpack.HeaderField) bool { return field.Name == key })
+}
+
+// GetTLSState returns nil if the call's connection is plaintext.
+func (s *Stream) GetTLSState() *tls.ConnectionState {
+	if s.connection.socket.encrypter == nil {
+		return nil
+	}
+	return new(s.connection.socket.encrypter.ConnectionState())
 }
 
 // GetProgress returns the message bytes that the call has received and sent, and whether a message waits for the client.

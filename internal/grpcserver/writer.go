@@ -112,6 +112,7 @@ func (c *connection) tryWriteOutput() (buffer *outputBuffer, unwritten []byte) {
 	c.mutex.Unlock()
 	defer c.mutex.Lock()
 	c.server.metrics.writes.Inc()
+	c.server.metrics.sentBytes.Add(float64(len(buffer.data)))
 	buffer, err := c.socket.encryptOutput(buffer)
 	if err != nil {
 		c.closeConnection()

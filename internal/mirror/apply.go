@@ -75,6 +75,10 @@ func (c *Cache) adoptState(state *deltapb.ServerState) {
 	b := &c.boundaries
 	b.OldestRevision = max(b.OldestRevision, kv.Revision(state.OldestRevision))
 	b.OldestWatchRevision = max(b.OldestWatchRevision, kv.Revision(state.OldestWatchRevision))
+	// Zero means that the cluster no longer hides revisions.
+	if state.OldestVisibleRevision == 0 || kv.Revision(state.OldestVisibleRevision) > b.OldestVisibleRevision {
+		b.OldestVisibleRevision = kv.Revision(state.OldestVisibleRevision)
+	}
 	if kv.Revision(state.PurgeRevision) > b.PurgeRevision {
 		b.PurgeRevision = kv.Revision(state.PurgeRevision)
 		c.retireMirrors(isAnyMirror)

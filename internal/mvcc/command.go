@@ -46,8 +46,9 @@ func IsUrgentCommand(command []byte) bool {
 
 // Field numbers of the payloads that have no generated message.
 const (
-	policyRetentionField = 1
-	policyQuotaField     = 2
+	policyRetentionField      = 1
+	policyQuotaField          = 2
+	policyHidesCompactedField = 3
 
 	restoreRequestField      = 1
 	restorePlanRevisionField = 2
@@ -97,6 +98,9 @@ func EncodePurge(request *historypb.PurgeRequest) []byte {
 // EncodePolicy returns a command that replaces the policy. It has no response.
 func EncodePolicy(policy Policy) []byte {
 	command := protofield.AppendInteger([]byte{byte(kindPolicy)}, policyRetentionField, int64(policy.Retention))
+	if policy.HidesCompacted {
+		command = protofield.AppendInteger(command, policyHidesCompactedField, int64(1))
+	}
 	return protofield.AppendInteger(command, policyQuotaField, policy.QuotaBytes)
 }
 
@@ -107,6 +111,8 @@ func decodePolicy(payload []byte) (Policy, error) {
 		switch fields.Number {
 		case policyRetentionField:
 			policy.Retention = time.Duration(fields.Integer)
+		case policyHidesCompactedField:
+			policy.HidesCompacted = fields.Integer != 0
 		case policyQuotaField:
 			policy.QuotaBytes = fields.Integer
 		}

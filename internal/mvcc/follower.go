@@ -11,12 +11,14 @@ type Boundaries struct {
 	OldestRevision, OldestWatchRevision kv.Revision
 	// PurgeRevision is the argument of the last purge, or zero.
 	PurgeRevision kv.Revision
+	// OldestVisibleRevision is the result of Store.GetOldestVisibleRevision.
+	OldestVisibleRevision kv.Revision
 }
 
 // GetBoundaries returns those of the current revision.
 func (s *Store) GetBoundaries() Boundaries {
 	current := s.getSummary()
-	return Boundaries{current.window.oldestRevision, current.window.getOldestWatchRevision(), current.purgeRevision}
+	return Boundaries{current.window.oldestRevision, current.window.getOldestWatchRevision(), current.purgeRevision, current.getOldestVisibleRevision()}
 }
 
 // Follower publishes events that another store has applied. Its Store reads keys from the caller's views, and must
@@ -60,5 +62,6 @@ func (f Follower) Publish(view storage.View, boundaries Boundaries) {
 	a.endRevision()
 	a.revision, a.purgeRevision = view.GetRevision(), boundaries.PurgeRevision
 	a.window.oldestRevision, a.window.baseRevision = boundaries.OldestRevision, boundaries.OldestWatchRevision-1
+	a.policy.HidesCompacted, a.window.compactRevision = true, boundaries.OldestVisibleRevision
 	f.Store.publish(view)
 }

@@ -138,6 +138,7 @@ func (c *stateCodec) codeState(s *state, leases *[]*lease) {
 		codeIntegers(c, &s.migration.Epoch)
 		codeIntegers(c, &s.migration.ClusterID)
 		codeList(c, &s.migration.Endpoints, func(character *byte) { codeIntegers(c, character) })
+		c.codeBoolean(&s.policy.HidesCompacted)
 	}
 }
 
@@ -154,6 +155,15 @@ func codeIntegers[T ~uint8 | ~uint32 | ~int32 | ~int64 | ~uint64](c *stateCodec,
 		}
 		*value, c.data = T(decoded), c.data[size:]
 	}
+}
+
+func (c *stateCodec) codeBoolean(value *bool) {
+	var encoded int64
+	if *value {
+		encoded = 1
+	}
+	codeIntegers(c, &encoded)
+	*value = encoded != 0
 }
 
 func codeList[T any](c *stateCodec, list *[]T, codeElement func(*T)) {

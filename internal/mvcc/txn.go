@@ -96,6 +96,10 @@ func (e *txnEvaluator) checkOperation(op *operation) error {
 	case op.kind == operationTxn:
 		return e.resolveTxn(op.nested)
 	case op.kind == operationRange && op.revision != 0:
+		// The API checks a transaction that only reads, because its client can be exempt.
+		if e.applier != nil && kv.Revision(op.revision) < e.applier.getOldestVisibleRevision() {
+			return rpctypes.ErrGRPCCompacted
+		}
 		return e.checkRevision(kv.Revision(op.revision))
 	case op.lease != 0 && !e.applier.leases.hasLease(kv.LeaseID(op.lease)):
 		return rpctypes.ErrGRPCLeaseNotFound

@@ -26,6 +26,20 @@ type Policy struct {
 	Retention time.Duration
 	// QuotaBytes is the storage size above which a member raises the NOSPACE alarm. Zero means no quota.
 	QuotaBytes int64
+	// HidesCompacted makes the etcd API refuse the revisions below the last Compact. It requires ClusterVersion2.
+	HidesCompacted bool
+}
+
+// GetOldestVisibleRevision returns the revision below which Policy.HidesCompacted hides history, or zero.
+func (s *Store) GetOldestVisibleRevision() kv.Revision {
+	return s.getSummary().getOldestVisibleRevision()
+}
+
+func (s *summary) getOldestVisibleRevision() kv.Revision {
+	if !s.policy.HidesCompacted {
+		return 0
+	}
+	return max(0, s.window.compactRevision)
 }
 
 // window holds the boundaries of the retained history. None of them decreases.
@@ -138,8 +152,12 @@ func (a *applier) applyPolicy(payload []byte) error {
 	if err != nil {
 		return fmt.Errorf("decode policy: %w", err)
 	}
+	policy.HidesCompacted = policy.HidesCompacted && a.clusterVersion >= ClusterVersion2
 	a.policy = policy
 	a.hash = mixHash(a.hash, int64(kindPolicy), int64(policy.Retention), policy.QuotaBytes)
+	if policy.HidesCompacted {
+		a.hash = mixHash(a.hash, int64(kindPolicy), policyHidesCompactedField)
+	}
 	return nil
 }
 

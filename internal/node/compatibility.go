@@ -9,33 +9,36 @@ import (
 )
 
 // Flags of etcd that have nothing to control here. The suffix "?" marks a flag whose value is optional.
-const ignoredFlags = `auto-compaction-mode auto-compaction-retention backend-batch-interval backend-batch-limit
-	backend-bbolt-freelist-type bootstrap-defrag-threshold-megabytes client-cert-file client-key-file
-	compact-hash-check-time compaction-batch-limit
-	compaction-sleep-interval corrupt-check-time downgrade-check-time enable-grpc-gateway? enable-v2?
-	experimental-initial-corrupt-check? feature-gates
-	grpc-keepalive-interval grpc-keepalive-min-time grpc-keepalive-timeout initial-election-tick-advance? log-outputs
-	logger max-concurrent-streams max-learners max-snapshots max-wals memory-mlock? metrics pre-vote?
+const ignoredFlags = `auth-token auth-token-ttl backend-batch-interval backend-batch-limit backend-bbolt-freelist-type bcrypt-cost
+	bootstrap-defrag-threshold-megabytes client-cert-file client-key-file compact-hash-check-enabled?
+	compact-hash-check-time compaction-batch-limit compaction-sleep-interval corrupt-check-time discovery-cacert
+	discovery-cert discovery-dial-timeout discovery-fallback discovery-insecure-skip-tls-verify?
+	discovery-insecure-transport? discovery-keepalive-time discovery-keepalive-timeout discovery-key
+	discovery-password discovery-proxy discovery-request-timeout discovery-srv-name discovery-user
+	distributed-tracing-address distributed-tracing-instance-id distributed-tracing-sampling-rate
+	distributed-tracing-service-name downgrade-check-time enable-distributed-tracing? enable-lease-checkpoint?
+	enable-lease-checkpoint-persist? enable-v2? enable-v2v3 feature-gates grpc-keepalive-min-time
+	initial-corrupt-check? initial-election-tick-advance? logger max-snapshots max-wals memory-mlock? pre-vote?
+	proxy-dial-timeout proxy-failure-wait proxy-read-timeout proxy-refresh-interval proxy-write-timeout
 	raft-read-timeout raft-write-timeout snapshot-catchup-entries snapshot-count socket-reuse-address?
-	socket-reuse-port? strict-reconfig-check? unsafe-no-fsync? v2-deprecation warning-apply-duration
-	warning-unary-request-duration`
+	stop-grpc-service-on-defrag? strict-reconfig-check? txn-mode-write-with-shared-buffer? unsafe-no-fsync?
+	v2-deprecation warning-apply-duration`
 
 // Flags of etcd that would weaken security or change where data is kept if they were ignored, by the advice that
 // their refusal gives.
 var refusedFlags = map[string]string{
-	"pass certificate files":                         "auto-tls? peer-auto-tls?",
-	"list the members in --initial-cluster":          "discovery discovery-endpoints discovery-srv discovery-token",
-	`recover with "revctl snapshot restore"`:         "force-new-cluster?",
-	"the log is kept in --data-dir":                  "wal-dir",
-	"--listen-client-urls serves both gRPC and HTTP": "listen-client-http-urls",
-	"use flags or ETCD_* environment variables":      "config-file",
+	`run "revstore proxy"`:                   "proxy",
+	"list the members in --initial-cluster":  "discovery discovery-endpoints discovery-srv discovery-token",
+	`recover with "revctl snapshot restore"`: "force-new-cluster?",
+	"the log is kept in --data-dir":          "wal-dir",
 }
 
 // compatibilityValue accepts any value if advice is empty, and otherwise only one that turns the flag off.
 type compatibilityValue struct{ advice string }
 
 func (v compatibilityValue) Set(value string) error {
-	if isOn, err := strconv.ParseBool(value); v.advice == "" || value == "" || (err == nil && !isOn) {
+	isOn, err := strconv.ParseBool(value)
+	if v.advice == "" || value == "" || value == "off" || (err == nil && !isOn) {
 		return nil
 	}
 	return errors.New("revstore does not support this flag of etcd: " + v.advice)
@@ -45,12 +48,9 @@ func (compatibilityValue) String() string { return "" }
 func (compatibilityValue) Type() string   { return "string" }
 
 func registerCompatibilityFlags(flags *pflag.FlagSet) {
-	// etcd 3.5 has these flags only with a prefix, and kubeadm passes the first to every image with a lower version.
+	// etcd 3.5 has many flags only with this prefix.
 	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
-		if name == "experimental-watch-progress-notify-interval" || name == "experimental-"+skipSANFlag {
-			name = strings.TrimPrefix(name, "experimental-")
-		}
-		return pflag.NormalizedName(name)
+		return pflag.NormalizedName(strings.TrimPrefix(name, "experimental-"))
 	})
 	register := func(names, advice string) {
 		for _, name := range strings.Fields(names) {

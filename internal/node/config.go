@@ -3,23 +3,25 @@ package node
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
-	"net"
 	"net/url"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
 	"github.com/voskar-cloud/revstore/internal/membudget"
+	"github.com/voskar-cloud/revstore/internal/replica"
 	"github.com/voskar-cloud/revstore/internal/transport"
 )
 
 const (
 	minElectionHeartbeats = 5
-	maxElectionTimeout    = 50 * time.Second
+	// etcdElectionHeartbeats is the ratio of etcd's default election timeout and heartbeat interval.
+	etcdElectionHeartbeats = 10
+	maxElectionTimeout     = 50 * time.Second
 	// MaxRequestBytesLimit leaves room in a peer message for the rest of a log entry. An entry that no message can
 	// carry would block the log forever.
 	MaxRequestBytesLimit = transport.MaxMessageBytes / 2
@@ -32,84 +34,42 @@ type Config struct {
 	Name          string
 	DataDirectory string
 
-	ListenClientURLs    URLList
-	AdvertiseClientURLs URLList
-	ListenPeerURLs      URLList
-	AdvertisePeerURLs   URLList
-	ListenMetricsURLs   URLList
-	ClientTLS           TLSSettings
-	PeerTLS             TLSSettings
-	EtcdTLS             TLSSettings
-	TLSProtocol         TLSProtocol
-	AllowPlaintext      bool
-	EnablePprof         bool
+	ListenClientURLs     URLList
+	AdvertiseClientURLs  URLList
+	ListenPeerURLs       URLList
+	AdvertisePeerURLs    URLList
+	ListenClientHTTPURLs URLList
+	ListenMetricsURLs    URLList
+	ClientTLS            TLSSettings
+	PeerTLS              TLSSettings
+	EtcdTLS              TLSSettings
+	TLSProtocol          TLSProtocol
+	AllowPlaintext       bool
+	ReusePort            bool
+	Gateway              GatewaySettings
+	SelfSignedYears      uint
+	EnablePprof          bool
 
 	InitialCluster      string
 	InitialClusterState string
 	InitialClusterToken string
 
 	HistoryRetention       time.Duration
+	HideCompactedRevisions bool
+	AutoCompaction         AutoCompaction
 	QuotaBytes             int64
 	MemoryBudget           membudget.Budget
 	MaxRequestBytes        int
+	Tuning                 api.Tuning
 	MaxTxnOps              int
 	ProgressNotifyInterval time.Duration
 	HeartbeatInterval      time.Duration
 	ElectionTimeout        time.Duration
 
-	LogLevel  slog.Level
-	LogFormat string
+	LogSettings
 }
 
-// URLList is a comma-separated flag value of http and https URLs with a host and a port, in canonical spelling.
-type URLList []url.URL
-
-// Set implements pflag.Value.
-func (l *URLList) Set(value string) error {
-	*l = nil
-	for text := range strings.FieldsFuncSeq(value, func(r rune) bool { return r == ',' || r == ' ' }) {
-		parsed, err := url.Parse(strings.ToLower(text))
-		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-			return fmt.Errorf("%q is not a URL of the form http://host:port or https://host:port", text)
-		}
-		if port, err := strconv.ParseUint(parsed.Port(), 10, 16); err != nil || port == 0 {
-			return fmt.Errorf("URL %q needs a port from 1 to 65535", text)
-		}
-		canonical := url.URL{Scheme: parsed.Scheme, Host: parsed.Host}
-		if strings.TrimSuffix(parsed.String(), "/") != canonical.String() {
-			return fmt.Errorf("URL %q must have only a scheme, a host and a port", text)
-		}
-		if !slices.Contains(*l, canonical) {
-			*l = append(*l, canonical)
-		}
-	}
-	return nil
-}
-
-// String implements pflag.Value.
-func (l URLList) String() string { return strings.Join(l.formatSorted(), ",") }
-
-// Type implements pflag.Value.
-func (URLList) Type() string { return "urls" }
-
-func (l URLList) formatSorted() []string {
-	texts := make([]string, len(l))
-	for i := range l {
-		texts[i] = l[i].String()
-	}
-	slices.Sort(texts)
-	return texts
-}
-
-func (l URLList) hasScheme(scheme string) bool {
-	return slices.ContainsFunc(l, func(u url.URL) bool { return u.Scheme == scheme })
-}
-
-func isLoopback(u url.URL) bool {
-	return u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback()
-}
-
-// Validate checks the settings as Run does, without touching files or the network.
+// Validate checks the settings as Run does, without touching files or listening.
 func (c Config) Validate() error {
 	_, err := c.resolveSettings()
 	return err
@@ -121,18 +81,22 @@ func (c *Config) resolveSettings() (bootstrap.Config, error) {
 		c.DataDirectory = c.Name + ".revstore"
 	}
 	if len(c.AdvertiseClientURLs) == 0 {
-		c.AdvertiseClientURLs = c.ListenClientURLs
+		c.AdvertiseClientURLs = c.ListenClientURLs.replaceWildcards()
 	}
+	// A wildcard listener accepts whichever address --initial-cluster lists for this member.
+	acceptsListedURLs := len(c.AdvertisePeerURLs) == 0 && slices.ContainsFunc(c.ListenPeerURLs, isWildcard)
 	if len(c.AdvertisePeerURLs) == 0 {
-		c.AdvertisePeerURLs = c.ListenPeerURLs
+		c.AdvertisePeerURLs = c.ListenPeerURLs.replaceWildcards()
 	}
-	err := errors.Join(c.validateLimits(), c.validateServingLimits(minMemoryBudget), c.validateURLs(),
+	if c.ElectionTimeout == 0 {
+		c.ElectionTimeout = computeElectionTimeout(c.HeartbeatInterval)
+	}
+	err := errors.Join(c.validateLimits(), c.validateServingLimits(minMemoryBudget), c.validateURLs(), c.AutoCompaction.parseRetention(),
 		c.resolveTLS(&c.PeerTLS), c.PeerTLS.validate("--peer-", "peer", c.ListenPeerURLs, false))
 	if err != nil {
 		return bootstrap.Config{}, err
 	}
-	self := bootstrap.Peer{Name: c.Name, URLs: c.AdvertisePeerURLs.formatSorted()}
-	peers, err := parseInitialCluster(c.InitialCluster, self)
+	peers, err := c.resolvePeers(acceptsListedURLs)
 	if err != nil {
 		return bootstrap.Config{}, fmt.Errorf("--initial-cluster: %w", err)
 	}
@@ -140,7 +104,15 @@ func (c *Config) resolveSettings() (bootstrap.Config, error) {
 	if state != "new" && state != "existing" {
 		return bootstrap.Config{}, fmt.Errorf("--initial-cluster-state is %q, expected new or existing", c.InitialClusterState)
 	}
+	self := bootstrap.Peer{Name: c.Name, URLs: c.AdvertisePeerURLs.formatSorted()}
 	return bootstrap.Config{Self: self, Peers: peers, Token: c.InitialClusterToken, IsJoining: state == "existing"}, nil
+}
+
+func computeElectionTimeout(heartbeatInterval time.Duration) time.Duration {
+	if heartbeatInterval <= replica.DefaultElectionTimeout/minElectionHeartbeats {
+		return replica.DefaultElectionTimeout
+	}
+	return min(etcdElectionHeartbeats*heartbeatInterval, maxElectionTimeout)
 }
 
 // checkFlag returns nil if isValid is set.
@@ -172,8 +144,11 @@ func (c *Config) validateServingLimits(minBudget membudget.Budget) error {
 		checkFlag(c.ProgressNotifyInterval >= 0, "watch-progress-notify-interval", c.ProgressNotifyInterval, "0 or more"))
 }
 
-func (c *Config) validateURLs() error {
-	return errors.Join(
+func (c *Config) validateURLs() (err error) {
+	if len(c.ListenClientHTTPURLs) > 0 {
+		err = c.validateListener("--listen-client-http-urls", "--", c.ListenClientHTTPURLs, c.ClientTLS)
+	}
+	return errors.Join(err,
 		c.validateListener("--listen-client-urls", "--", c.ListenClientURLs, c.ClientTLS),
 		validateAdvertisedURLs("--advertise-client-urls", c.AdvertiseClientURLs),
 		c.validateListener("--listen-peer-urls", "--peer-", c.ListenPeerURLs, c.PeerTLS),
@@ -181,7 +156,7 @@ func (c *Config) validateURLs() error {
 }
 
 func (s *TLSSettings) authenticatesListener(listenURL url.URL) bool {
-	return listenURL.Scheme == "https" && s.TrustedCAFile != ""
+	return usesTLS(listenURL) && s.TrustedCAFile != ""
 }
 
 func (c *Config) validateListener(flagName, tlsPrefix string, urls URLList, settings TLSSettings) (err error) {
@@ -199,15 +174,14 @@ func (c *Config) validateListener(flagName, tlsPrefix string, urls URLList, sett
 
 func validateAdvertisedURLs(flagName string, urls URLList) (err error) {
 	for _, u := range urls {
-		if u.Hostname() == "" || net.ParseIP(u.Hostname()).IsUnspecified() {
+		if isWildcard(u) {
 			err = errors.Join(err, fmt.Errorf("%s: %s names no host; set the flag to an address that others can reach", flagName, &u))
 		}
 	}
 	return err
 }
 
-// parseInitialCluster returns the peers in value, sorted by name. An empty value lists only self.
-func parseInitialCluster(value string, self bootstrap.Peer) ([]bootstrap.Peer, error) {
+func parseInitialCluster(value string) (map[string]URLList, error) {
 	urlsByName, namesByURL := map[string]URLList{}, map[url.URL]string{}
 	for pair := range strings.SplitSeq(value, ",") {
 		if strings.TrimSpace(pair) == "" {
@@ -216,7 +190,8 @@ func parseInitialCluster(value string, self bootstrap.Peer) ([]bootstrap.Peer, e
 		name, text, _ := strings.Cut(pair, "=")
 		name = strings.TrimSpace(name)
 		var urls URLList
-		if err := urls.Set(text); err != nil {
+		err := urls.Set(text)
+		if err != nil {
 			return nil, err
 		}
 		if len(urls) != 1 {
@@ -227,17 +202,33 @@ func parseInitialCluster(value string, self bootstrap.Peer) ([]bootstrap.Peer, e
 		}
 		namesByURL[urls[0]], urlsByName[name] = name, append(urlsByName[name], urls[0])
 	}
+	return urlsByName, nil
+}
+
+// resolvePeers returns the peers of InitialCluster, sorted by name; if that is empty, only this member. AdvertisePeerURLs
+// takes the spelling of InitialCluster, by which the other members identify this one.
+func (c *Config) resolvePeers(acceptsListedURLs bool) ([]bootstrap.Peer, error) {
+	urlsByName, err := parseInitialCluster(c.InitialCluster)
+	if err != nil {
+		return nil, err
+	}
 	if len(urlsByName) == 0 {
-		return []bootstrap.Peer{self}, nil
+		urlsByName[c.Name] = c.AdvertisePeerURLs
 	}
-	if ownURLs, isListed := urlsByName[self.Name]; !isListed {
-		return nil, fmt.Errorf("no member has the --name %q", self.Name)
-	} else if !slices.Equal(ownURLs.formatSorted(), self.URLs) {
-		return nil, fmt.Errorf("member %q has URL %s, but --initial-advertise-peer-urls is %s",
-			self.Name, ownURLs, strings.Join(self.URLs, ","))
+	ownURLs, isListed := urlsByName[c.Name]
+	if !isListed {
+		return nil, fmt.Errorf("no member has the --name %q", c.Name)
 	}
+	isEquivalent := acceptsListedURLs || ownURLs.isCoveredBy(c.AdvertisePeerURLs) && c.AdvertisePeerURLs.isCoveredBy(ownURLs)
+	if !isEquivalent {
+		return nil, fmt.Errorf("member %q has URL %s, but --initial-advertise-peer-urls is %s", c.Name, ownURLs, c.AdvertisePeerURLs)
+	}
+	c.AdvertisePeerURLs = ownURLs
 	var peers []bootstrap.Peer
 	for _, name := range slices.Sorted(maps.Keys(urlsByName)) {
+		if len(urlsByName) > 1 && slices.ContainsFunc(urlsByName[name], isListenOnly) {
+			return nil, fmt.Errorf("member %q has URL %s, but other members can dial only a TCP port above 0", name, urlsByName[name])
+		}
 		peers = append(peers, bootstrap.Peer{Name: name, URLs: urlsByName[name].formatSorted()})
 	}
 	return peers, nil

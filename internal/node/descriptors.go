@@ -54,21 +54,27 @@ func (l connectionLimits) registerMetrics(registerer prometheus.Registerer) {
 type connectionLimit chan struct{}
 
 // admitConnection returns a connection that counts toward the limit until it is closed.
-func (l connectionLimit) admitConnection(accepted *net.TCPConn) (net.Conn, error) {
+func (l connectionLimit) admitConnection(accepted systemConnection) (net.Conn, error) {
 	select {
 	case l <- struct{}{}:
-		return &countedConnection{TCPConn: accepted, release: sync.OnceFunc(func() { <-l })}, nil
+		return &countedConnection{systemConnection: accepted, release: sync.OnceFunc(func() { <-l })}, nil
 	default:
 		return nil, fmt.Errorf("%d connections are open, which is this listener's share of the limit on open files (ulimit -n)", cap(l))
 	}
 }
 
+// systemConnection is a TCP or Unix connection.
+type systemConnection interface {
+	net.Conn
+	syscall.Conn
+}
+
 type countedConnection struct {
-	*net.TCPConn
+	systemConnection
 	release func()
 }
 
 func (c *countedConnection) Close() error {
 	defer c.release()
-	return c.TCPConn.Close()
+	return c.systemConnection.Close()
 }

@@ -3,8 +3,6 @@ package node
 import (
 	"errors"
 	"fmt"
-	"io"
-	"log/slog"
 	"math"
 	"strconv"
 	"strings"
@@ -18,20 +16,19 @@ import (
 	"github.com/voskar-cloud/revstore/internal/replica"
 )
 
-const environmentPrefix = "ETCD_"
-
 // RegisterFlags defines the flags of "revstore serve" and sets c to their defaults.
 func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	*c = Config{
 		ListenPeerURLs:    URLList{{Scheme: "http", Host: "localhost:2380"}},
 		HeartbeatInterval: replica.DefaultHeartbeatInterval,
-		ElectionTimeout:   replica.DefaultElectionTimeout,
 		HistoryRetention:  time.Hour,
 	}
 	flags.SortFlags = false
+	flags.String(configFileFlag, "", "etcd's YAML configuration, which replaces its flags and environment variables")
 	flags.StringVar(&c.Name, "name", "default", "name of this member")
 	flags.StringVar(&c.DataDirectory, "data-dir", "", `data directory (default "<name>.revstore")`)
 	flags.Var(&c.AdvertiseClientURLs, "advertise-client-urls", "client URLs in the member list (default: the listen URLs)")
+	flags.Var(&c.ListenClientHTTPURLs, "listen-client-http-urls", "additional client URLs that serve no gRPC")
 	flags.Var(&c.ListenPeerURLs, "listen-peer-urls", "URLs on which to serve other members")
 	flags.Var(&c.AdvertisePeerURLs, "initial-advertise-peer-urls", "peer URLs in the member list (default: the listen URLs)")
 	flags.StringVar(&c.InitialCluster, "initial-cluster", "", "name=peerURL of every member (default: only this one)")
@@ -43,18 +40,25 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	c.registerServingFlags(flags)
 
 	flags.Var((*duration)(&c.HistoryRetention), "history-retention", "how long old revisions are kept; with 0, Compact discards them as in etcd")
+	// This is off because etcd clients should read the whole window. Kubernetes' conformance test of expired continue
+	// tokens needs it. See journal/etcd-behaviour.md.
+	flags.BoolVar(&c.HideCompactedRevisions, "hide-compacted-revisions", false, "let Compact hide revisions from the etcd API; the History service and revctl keep them")
+	c.AutoCompaction.registerFlags(flags)
 	flags.Var((*byteCount)(&c.QuotaBytes), "quota-backend-bytes", "storage size at which writes are refused (default: limited only by the disk)")
+	flags.IntVar(&c.Tuning.MaxLearnerCount, "max-learners", 0, "most learners (default: no limit)")
 	flags.Var((*milliseconds)(&c.HeartbeatInterval), "heartbeat-interval", "interval of the leader's heartbeats")
-	flags.Var((*milliseconds)(&c.ElectionTimeout), "election-timeout", "time without a heartbeat after which a member may start an election")
+	flags.Var((*milliseconds)(&c.ElectionTimeout), "election-timeout", "time without a heartbeat after which a member may start an election (default: 400, or 10 heartbeats if that is fewer than 5)")
 
 	registerCompatibilityFlags(flags)
 }
 
 // registerServingFlags defines the flags that members and proxies have in common, and sets their defaults.
 func (c *Config) registerServingFlags(flags *pflag.FlagSet) {
-	c.ListenClientURLs, c.LogFormat = URLList{{Scheme: "http", Host: "localhost:2379"}}, "text"
+	c.ListenClientURLs = URLList{{Scheme: "http", Host: "localhost:2379"}}
 	flags.Var(&c.ListenClientURLs, "listen-client-urls", "URLs on which to serve clients")
 	flags.Var(&c.ListenMetricsURLs, "listen-metrics-urls", "additional URLs that serve only metrics and health checks")
+	flags.BoolVar(&c.ReusePort, "socket-reuse-port", false, "set SO_REUSEPORT on the listeners")
+	c.Gateway.registerFlags(flags)
 	c.ClientTLS.registerFlags(flags, "", "client")
 	c.TLSProtocol.registerFlags(flags)
 	flags.BoolVar(&c.AllowPlaintext, "allow-plaintext", false, "allow unauthenticated listeners (http, or https without a trusted CA file) on addresses other than loopback")
@@ -62,40 +66,16 @@ func (c *Config) registerServingFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.MaxRequestBytes, "max-request-bytes", api.DefaultMaxRequestBytes, "largest write request")
 	flags.IntVar(&c.MaxTxnOps, "max-txn-ops", api.DefaultMaxTxnOps, "most operations in a transaction")
 	flags.DurationVar(&c.ProgressNotifyInterval, "watch-progress-notify-interval", api.DefaultProgressNotifyInterval, "interval of progress notifications on idle watches")
-	flags.Var((*logLevel)(&c.LogLevel), "log-level", "debug, info, warn or error")
-	flags.Var((*logFormat)(&c.LogFormat), "log-format", "text or json")
+	flags.IntVar(&c.Tuning.MaxCallCount, "max-concurrent-streams", 0, "most calls on one connection (default and maximum: 65536)")
+	flags.DurationVar(&c.Tuning.KeepaliveInterval, "grpc-keepalive-interval", 0, "silence after which a client is pinged (default 2h)")
+	flags.DurationVar(&c.Tuning.KeepaliveTimeout, "grpc-keepalive-timeout", 0, "time in which a client must answer that ping (default 20s)")
+	flags.DurationVar(&c.Tuning.SlowCallDuration, "warning-unary-request-duration", 0, "duration above which a call is logged (default: none)")
+	flags.Func("metrics", "extensive (default), or basic to omit the histograms of call durations", func(value string) error {
+		c.Tuning.OmitsCallDurations = strings.EqualFold(strings.TrimSpace(value), "basic")
+		return nil
+	})
+	c.registerLogFlags(flags)
 	flags.BoolVar(&c.EnablePprof, "enable-pprof", false, "serve /debug/pprof/ on client URLs and loopback metrics URLs")
-}
-
-// ApplyEnvironment sets each flag that the command line omitted from its ETCD_* variable in environment, which has
-// the format of os.Environ. It returns the names of the ETCD_* variables that match no flag.
-func ApplyEnvironment(flags *pflag.FlagSet, environment []string) (unknownNames []string, err error) {
-	for _, entry := range environment {
-		name, value, _ := strings.Cut(entry, "=")
-		suffix, hasPrefix := strings.CutPrefix(name, environmentPrefix)
-		if !hasPrefix || value == "" {
-			continue
-		}
-		flag := flags.Lookup(strings.ReplaceAll(strings.ToLower(suffix), "_", "-"))
-		// Container images set ETCD_VERSION to a release number.
-		if flag == nil || flag.Name == "version" || flag.Name == "help" {
-			unknownNames = append(unknownNames, name)
-		} else if !flag.Changed {
-			if err := flags.Set(flag.Name, value); err != nil {
-				return nil, fmt.Errorf("environment variable %s: %w", name, err)
-			}
-		}
-	}
-	return unknownNames, nil
-}
-
-// NewLogger returns a logger with the configured level and format.
-func (c *Config) NewLogger(output io.Writer) *slog.Logger {
-	options := &slog.HandlerOptions{Level: c.LogLevel}
-	if c.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(output, options))
-	}
-	return slog.New(slog.NewTextHandler(output, options))
 }
 
 // duration is a flag value that accepts Go's durations in any letter case.
@@ -148,34 +128,3 @@ func (m *milliseconds) Set(value string) error {
 
 func (m *milliseconds) String() string { return fmt.Sprint(time.Duration(*m).Milliseconds()) }
 func (*milliseconds) Type() string     { return "milliseconds" }
-
-type logLevel slog.Level
-
-func (l *logLevel) Set(value string) error {
-	level, isKnown := map[string]slog.Level{
-		"debug": slog.LevelDebug, "info": slog.LevelInfo, "warn": slog.LevelWarn, "warning": slog.LevelWarn,
-		"error": slog.LevelError, "panic": slog.LevelError, "fatal": slog.LevelError,
-	}[strings.ToLower(strings.TrimSpace(value))]
-	if !isKnown {
-		return errors.New("expected debug, info, warn or error")
-	}
-	*l = logLevel(level)
-	return nil
-}
-
-func (l *logLevel) String() string { return strings.ToLower(slog.Level(*l).String()) }
-func (*logLevel) Type() string     { return "level" }
-
-type logFormat string
-
-func (f *logFormat) Set(value string) error {
-	switch value = strings.ToLower(strings.TrimSpace(value)); value {
-	case "json", "text", "console":
-		*f = logFormat(value)
-		return nil
-	}
-	return errors.New("expected text or json")
-}
-
-func (f *logFormat) String() string { return string(*f) }
-func (*logFormat) Type() string     { return "format" }

@@ -113,7 +113,7 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 		ClientURLs: n.config.AdvertiseClientURLs.formatSorted(),
 		Members:    identity.Members,
 		IsFounder:  identity.IsFounder,
-		Policy:     mvcc.Policy{Retention: n.config.HistoryRetention, QuotaBytes: max(n.config.QuotaBytes, 0)},
+		Policy:     mvcc.Policy{Retention: n.config.HistoryRetention, QuotaBytes: max(n.config.QuotaBytes, 0), HidesCompacted: n.config.HideCompactedRevisions},
 		Directory:  n.directory.ReplicaPath,
 		FS:         vfs.OS{},
 		Clock:      clock.System{},
@@ -168,6 +168,7 @@ func (n *node) serveInstance(ctx context.Context, current *instance, clientDelay
 		runErr = current.Run(runCtx)
 	})
 	group.Go(func() { _ = current.server.GRPC.Serve(current.grpcQueue) }) // It returns only after Shutdown.
+	group.Go(func() { n.config.AutoCompaction.runCompactor(serveCtx, current.Replica, n.logger) })
 	n.peerInstance.Store(current)
 
 	conflict = n.superviseIdentity(serveCtx, current, clientDelay)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,9 +10,12 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/url"
+	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
@@ -46,33 +50,66 @@ func (n *node) startListeners() (closeAll func(), err error) {
 	}{
 		{"--listen-peer-urls", n.config.ListenPeerURLs, n.peerTLS, n.newPeerHandler, n.config.selectForwardingPrefix, n.connections.peer},
 		{"--listen-client-urls", n.config.ListenClientURLs, n.clientTLS, n.newClientHandler, func(url.URL) string { return http2Prefix }, n.connections.client},
+		{"--listen-client-http-urls", n.config.ListenClientHTTPURLs, n.clientTLS, n.newClientHandler, func(url.URL) string { return "" }, n.connections.client},
 		{"--listen-metrics-urls", n.config.ListenMetricsURLs, n.clientTLS, n.newMetricsHandler, func(url.URL) string { return "" }, n.connections.metrics},
 	} {
 		for _, listenURL := range group.urls {
-			listener, err := net.Listen("tcp", listenURL.Host)
+			listener, err := n.openListener(listenURL)
 			if err != nil {
 				return closeAll, fmt.Errorf("%s: %w", group.flagName, err)
 			}
 			logger := n.logger.With("url", listenURL.String())
 			server := &http.Server{
 				Handler:           group.newHandler(listenURL),
+				ConnContext:       addTLSState,
 				ReadHeaderTimeout: handshakeTimeout,
 				IdleTimeout:       httpIdleTimeout,
 				ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 			}
 			router := &connectionRouter{logger: logger, limit: group.limit, httpQueue: newConnectionQueue()}
 			router.rejectionLog.Interval = rejectionLogInterval
-			if listenURL.Scheme == "https" {
+			if usesTLS(listenURL) {
 				router.certificates = group.certificates
 			}
 			router.grpcInstance, router.grpcPrefix = &n.clientInstance, group.selectGRPCPrefix(listenURL)
 			closers = append(closers, listener, router.httpQueue, server)
 			go router.acceptConnections(listener)
 			go server.Serve(router.httpQueue) //nolint:errcheck // It returns only when the queue is closed.
-			logger.Info("listening", "flag", group.flagName)
+			logger.Info("listening", "flag", group.flagName, "address", listener.Addr().String())
 		}
 	}
 	return closeAll, nil
+}
+
+func (n *node) openListener(listenURL url.URL) (net.Listener, error) {
+	if isUnixSocket(listenURL) {
+		removeStaleSocket(getSocketPath(listenURL))
+		return net.Listen("unix", getSocketPath(listenURL))
+	}
+	var config net.ListenConfig
+	if n.config.ReusePort {
+		config.Control = func(_, _ string, socket syscall.RawConn) (optionErr error) {
+			err := socket.Control(func(descriptor uintptr) {
+				optionErr = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+			})
+			return errors.Join(err, optionErr)
+		}
+	}
+	return config.Listen(context.Background(), "tcp", listenURL.Host)
+}
+
+// removeStaleSocket removes the socket of a killed process. Listen reports any other file at path.
+func removeStaleSocket(path string) {
+	info, err := os.Lstat(path)
+	if err != nil || info.Mode().Type() != os.ModeSocket {
+		return
+	}
+	connection, err := net.Dial("unix", path)
+	if err == nil {
+		_ = connection.Close()
+	} else if errors.Is(err, syscall.ECONNREFUSED) {
+		_ = os.Remove(path)
+	}
 }
 
 // connectionRouter passes the connections of one listener to net/http or to gRPC.
@@ -92,7 +129,7 @@ func (r *connectionRouter) acceptConnections(listener net.Listener) {
 		accepted, err := listener.Accept()
 		switch {
 		case err == nil:
-			r.startConnection(accepted.(*net.TCPConn))
+			r.startConnection(accepted.(systemConnection))
 		case errors.Is(err, net.ErrClosed):
 			return
 		default:
@@ -103,7 +140,7 @@ func (r *connectionRouter) acceptConnections(listener net.Listener) {
 	}
 }
 
-func (r *connectionRouter) startConnection(accepted *net.TCPConn) {
+func (r *connectionRouter) startConnection(accepted systemConnection) {
 	admitted, err := r.limit.admitConnection(accepted)
 	if err != nil {
 		r.rejectConnection(accepted, err)
@@ -164,14 +201,15 @@ func (n *node) newPeerHandler(url.URL) http.Handler {
 }
 
 func (n *node) newClientHandler(url.URL) http.Handler {
-	return n.addProfiling(n.newStatusHandler())
+	gateway := delegateToInstance(&n.clientInstance, func(current *instance) http.Handler { return current.server.Gateway })
+	return n.config.Gateway.newHandler(gateway, n.addProfiling(n.newStatusHandler()))
 }
 
 func (n *node) newMetricsHandler(listenURL url.URL) http.Handler {
 	if !isLoopback(listenURL) {
 		return n.newStatusHandler()
 	}
-	return n.newClientHandler(listenURL)
+	return n.addProfiling(n.newStatusHandler())
 }
 
 func (n *node) newStatusHandler() http.Handler {

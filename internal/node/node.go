@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -50,11 +51,16 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	n, err := newNode(config, logger)
+	certifiedConfig, err := config.generateCertificates()
 	if err != nil {
 		return err
 	}
-	if n.peerTLS, err = newTLSReloader(config.PeerTLS, logger); err != nil {
+	n, err := newNode(certifiedConfig, logger)
+	if err != nil {
+		return err
+	}
+	n.peerTLS, err = newTLSReloader(n.config.PeerTLS, logger)
+	if err != nil {
 		return fmt.Errorf("peer TLS: %w", err)
 	}
 	n.etcdTLS, err = newTLSReloader(config.EtcdTLS, logger)
@@ -120,9 +126,9 @@ func (n *node) newRegistry() *prometheus.Registry {
 // newAPIServer completes config with the node's settings.
 func (n *node) newAPIServer(config api.Config) *api.Server {
 	config.MaxRequestBytes, config.MaxTxnOps, config.Memory = n.config.MaxRequestBytes, n.config.MaxTxnOps, n.config.MemoryBudget
-	config.ProgressNotifyInterval, config.Logger = n.config.ProgressNotifyInterval, n.logger
+	config.Tuning, config.ProgressNotifyInterval, config.Logger = n.config.Tuning, n.config.ProgressNotifyInterval, n.logger
 	server := api.NewServer(config)
-	server.GRPC.HTTPHandler = n.addProfiling(server.HTTP)
+	server.GRPC.HTTPHandler = n.newClientHandler(url.URL{})
 	return server
 }
 

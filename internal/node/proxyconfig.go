@@ -64,8 +64,8 @@ func (c *ProxyConfig) resolveSettings() error {
 
 // resolveEndpoints accepts host:port, as etcdctl does.
 func (c *ProxyConfig) resolveEndpoints() error {
-	usesTLS, scheme := c.UpstreamTLS.TrustedCAFile != "" || c.UpstreamTLS.CertFile != "", "http://"
-	if usesTLS {
+	hasTLSFiles, scheme := c.UpstreamTLS.TrustedCAFile != "" || c.UpstreamTLS.CertFile != "", "http://"
+	if hasTLSFiles {
 		scheme = "https://"
 	}
 	names := slices.Clone(c.EndpointNames)
@@ -79,7 +79,9 @@ func (c *ProxyConfig) resolveEndpoints() error {
 		return fmt.Errorf("--endpoints: %w", err)
 	case len(c.Endpoints) == 0:
 		return errors.New("--endpoints is required")
-	case usesTLS && c.Endpoints.hasScheme("http"):
+	case slices.ContainsFunc(c.Endpoints, isListenOnly):
+		return fmt.Errorf("--endpoints is %s, expected only TCP ports above 0", c.Endpoints)
+	case hasTLSFiles && c.Endpoints.hasScheme("http"):
 		return fmt.Errorf("--cacert and --cert have no effect on the http URLs of --endpoints %s", c.Endpoints)
 	default:
 		return nil

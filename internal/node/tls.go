@@ -17,7 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-// nameLookupTimeout bounds each DNS query for the names in a peer's certificate.
+// nameLookupTimeout bounds each DNS query.
 const nameLookupTimeout = 2 * time.Second
 
 // tlsReloader reads a listener's files for every handshake, so replacing them takes effect without a restart. It
@@ -78,7 +78,7 @@ func (r *tlsReloader) getConfigAndDialLeaf() (*tls.Config, *x509.Certificate) {
 // getServerConfig returns a new configuration for a connection that was accepted from remoteAddress.
 func (r *tlsReloader) getServerConfig(ctx context.Context, remoteAddress net.Addr) *tls.Config {
 	config, dialLeaf := r.getConfigAndDialLeaf()
-	if r.settings.SkipClientSANVerify || r.settings.TrustedCAFile == "" {
+	if r.settings.SkipClientSANVerify || remoteAddress.Network() == "unix" || r.settings.TrustedCAFile == "" {
 		return config
 	}
 	// etcd accepts every certificate without alternative names, such as the API server's under kubeadm. That is
@@ -105,12 +105,7 @@ func hasSAN(certificate *x509.Certificate) bool {
 func verifyRemoteAddress(ctx context.Context, certificate *x509.Certificate, remoteAddress net.Addr) error {
 	address := remoteAddress.(*net.TCPAddr).IP
 	isCertified := func(host string) bool { return certificate.VerifyHostname(host) == nil }
-	resolvesToAddress := func(host string) bool {
-		lookupCtx, cancel := context.WithTimeout(ctx, nameLookupTimeout)
-		defer cancel()
-		addresses, _ := net.DefaultResolver.LookupIP(lookupCtx, "ip", host)
-		return slices.ContainsFunc(addresses, address.Equal)
-	}
+	resolvesToAddress := func(host string) bool { return slices.ContainsFunc(resolveHost(ctx, host), address.Equal) }
 	if isCertified(address.String()) || slices.ContainsFunc(certificate.DNSNames, resolvesToAddress) {
 		return nil
 	}

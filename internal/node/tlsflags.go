@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -15,7 +16,11 @@ const skipSANFlag = "peer-skip-client-san-verification"
 
 // TLSSettings holds the files and access rules of the client listeners, or of the peer listeners and dialers. As in
 // etcd, setting TrustedCAFile makes certificates mandatory.
-type TLSSettings struct{ etcdtransport.TLSInfo }
+type TLSSettings struct {
+	etcdtransport.TLSInfo
+	// IsSelfSigned replaces a missing CertFile by a generated certificate.
+	IsSelfSigned bool
+}
 
 // TLSProtocol holds the settings that apply to both clients and peers. A zero value selects the default.
 type TLSProtocol struct {
@@ -25,7 +30,9 @@ type TLSProtocol struct {
 
 func (c *Config) registerPeerTLSFlags(flags *pflag.FlagSet) {
 	c.PeerTLS.registerFlags(flags, "peer-", "peer")
-	flags.Var((*nameList)(&c.PeerTLS.AllowedCNs), "peer-cert-allowed-cn", "common names, one of which every peer's certificate must have")
+	flags.UintVar(&c.SelfSignedYears, "self-signed-cert-validity", 1, "years for which a generated certificate is valid")
+	flags.BoolVar(&c.ClientTLS.IsSelfSigned, "auto-tls", false, "generate a self-signed certificate for clients, unless --cert-file is given")
+	flags.BoolVar(&c.PeerTLS.IsSelfSigned, "peer-auto-tls", false, "generate a self-signed certificate for peers, unless --peer-cert-file is given")
 	flags.StringVar(&c.PeerTLS.ClientCertFile, "peer-client-cert-file", "", "certificate for dialing peers (default: --peer-cert-file)")
 	flags.StringVar(&c.PeerTLS.ClientKeyFile, "peer-client-key-file", "", "key of --peer-client-cert-file")
 	flags.BoolVar(&c.PeerTLS.SkipClientSANVerify, skipSANFlag, false, "accept a peer's certificate from an address that it does not name")
@@ -46,6 +53,7 @@ func (s *TLSSettings) registerFlags(flags *pflag.FlagSet, prefix, role string) {
 	flags.StringVar(&s.TrustedCAFile, prefix+"trusted-ca-file", "", "authority that must have signed every "+role+"'s certificate")
 	flags.BoolVar(&s.ClientCertAuth, prefix+"client-cert-auth", false, "refuse to start without --"+prefix+"trusted-ca-file")
 	flags.StringVar(&s.CRLFile, role+"-crl-file", "", "DER list of revoked "+role+" certificates")
+	flags.Var((*nameList)(&s.AllowedCNs), role+"-cert-allowed-cn", "common names, one of which every "+role+"'s certificate must have")
 	flags.Var((*nameList)(&s.AllowedHostnames), role+"-cert-allowed-hostname", "hosts, for one of which every "+role+"'s certificate must be valid")
 }
 
@@ -60,7 +68,7 @@ func (p *TLSProtocol) registerFlags(flags *pflag.FlagSet) {
 func (c *Config) resolveTLS(other *TLSSettings) error {
 	return errors.Join(
 		c.TLSProtocol.applyTo(&c.ClientTLS, other),
-		c.ClientTLS.validate("--", "client", c.ListenClientURLs, c.ListenMetricsURLs.hasScheme("https")))
+		c.ClientTLS.validate("--", "client", slices.Concat(c.ListenClientURLs, c.ListenClientHTTPURLs), c.ListenMetricsURLs.hasTLS()))
 }
 
 func (p *TLSProtocol) applyTo(targets ...*TLSSettings) error {
@@ -80,13 +88,13 @@ func (p *TLSProtocol) applyTo(targets ...*TLSSettings) error {
 }
 
 func (s *TLSSettings) validate(flagPrefix, role string, listenURLs URLList, hasOtherHTTPSListener bool) error {
-	hasHTTPS := listenURLs.hasScheme("https")
+	hasHTTPS := listenURLs.hasTLS()
 	switch {
 	case (s.CertFile == "") != (s.KeyFile == ""):
 		return fmt.Errorf("%[1]scert-file and %[1]skey-file must be given together", flagPrefix)
 	case (s.ClientCertFile == "") != (s.ClientKeyFile == ""):
 		return fmt.Errorf("%[1]sclient-cert-file and %[1]sclient-key-file must be given together", flagPrefix)
-	case (hasHTTPS || hasOtherHTTPSListener) && s.CertFile == "":
+	case (hasHTTPS || hasOtherHTTPSListener) && s.CertFile == "" && !s.IsSelfSigned:
 		return fmt.Errorf("an https listener needs %[1]scert-file and %[1]skey-file", flagPrefix)
 	case len(s.AllowedCNs) > 0 && len(s.AllowedHostnames) > 0:
 		return fmt.Errorf("--%[1]s-cert-allowed-cn and --%[1]s-cert-allowed-hostname cannot be given together", role)

@@ -17,6 +17,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mirror"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
@@ -60,7 +61,7 @@ func (p *Proxy) loadRange(ctx context.Context) (hasMore bool, err error) {
 	if load == nil {
 		return false, nil
 	}
-	return true, load.Run(ctx)
+	return true, load.Run(status.AllowHistory(ctx))
 }
 
 // repeatStep logs the errors of step, which cost bandwidth and no answer.

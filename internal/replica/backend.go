@@ -145,6 +145,7 @@ func (r *Replica) GetStatus() status.Status {
 		Term:         current.Term,
 		CommitIndex:  current.CommitIndex,
 		AppliedIndex: current.AppliedIndex,
+		IsStarting:   !r.supervisor.startup.isServing.Load() && !current.IsLeaderOverdue,
 		IsStalled:    r.fileSystem.isWaiting(),
 		IsLearner:    member.IsLearner,
 		IsServing:    r.supervisor.isServing() && isMember && !current.IsStopped,

@@ -76,6 +76,7 @@ func (v clusterView) getMajorityPolicy(current mvcc.Policy) mvcc.Policy {
 	// A retention of zero is neither shorter nor longer than a window: each discards history that the other keeps.
 	var windows []time.Duration
 	var quotas []uint64
+	dissentCount := 0
 	for _, id := range v.voterIDs {
 		report, found := v.reports[id]
 		if !found {
@@ -84,12 +85,18 @@ func (v clusterView) getMajorityPolicy(current mvcc.Policy) mvcc.Policy {
 		if report.Retention > 0 {
 			windows = append(windows, report.Retention)
 		}
+		if report.HidesCompacted != current.HidesCompacted {
+			dissentCount++
+		}
 		// Zero means no quota and must sort last.
 		quotas = append(quotas, uint64(report.QuotaBytes)-1)
 	}
 	slices.Sort(windows)
 	slices.Sort(quotas)
 	policy, majority := current, v.getMajority()
+	if dissentCount >= majority {
+		policy.HidesCompacted = !current.HidesCompacted
+	}
 	if len(quotas) >= majority {
 		policy.QuotaBytes = int64(quotas[majority-1] + 1)
 	}

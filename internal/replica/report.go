@@ -9,8 +9,9 @@ import (
 
 // memberReport is what each member regularly tells all others, outside the log.
 type memberReport struct {
-	Retention  time.Duration `json:"retention"`
-	QuotaBytes int64         `json:"quotaBytes"`
+	Retention      time.Duration `json:"retention"`
+	QuotaBytes     int64         `json:"quotaBytes"`
+	HidesCompacted bool          `json:"hidesCompacted,omitempty"`
 	spaceReport
 	// IsStalled reports that a write waits for space.
 	IsStalled    bool         `json:"isStalled,omitempty"`
@@ -38,6 +39,7 @@ func (r *Replica) broadcastReport() {
 		HashSamples:  r.machine.listHashSamples(),
 		AppliedIndex: r.node.GetStatus().AppliedIndex,
 
+		HidesCompacted:    r.config.Policy.HidesCompacted,
 		MaxClusterVersion: mvcc.MaxClusterVersion,
 	})
 	r.receiveGossip(r.config.MemberID, payload)

@@ -114,6 +114,7 @@ func (r *Replica) proposeNextUpdate(view clusterView) {
 	if view.LeaderID == r.config.MemberID {
 		current := r.GetStore().GetPolicy()
 		policy, request := view.getMajorityPolicy(current), view.getAlarmChange(r.GetStore().GetAlarms())
+		policy.HidesCompacted = policy.HidesCompacted && r.GetStore().GetClusterVersion() >= mvcc.ClusterVersion2
 		if policy != current {
 			command = mvcc.EncodePolicy(policy)
 		} else if request != nil {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	memberstatus "github.com/voskar-cloud/revstore/internal/status"
 )
 
 type connectionOptions struct {
@@ -80,7 +81,7 @@ func (o *connectionOptions) dialEndpoints(ctx context.Context, endpoints []strin
 	// as every endpoint has failed, with the reason.
 	ctx, cancel := context.WithTimeout(ctx, o.dialTimeout)
 	defer cancel()
-	memberStatus, err := pb.NewMaintenanceClient(connection.ActiveConnection()).Status(ctx, &pb.StatusRequest{})
+	memberStatus, err := pb.NewMaintenanceClient(connection.ActiveConnection()).Status(memberstatus.AllowWithoutQuorum(ctx), &pb.StatusRequest{})
 	if err != nil {
 		_ = connection.Close()
 		if errors.Is(ctx.Err(), context.DeadlineExceeded) {

@@ -49,7 +49,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
-	err := root.ExecuteContext(ctx)
+	err := root.ExecuteContext(client.WithHistory(ctx))
 	if err != nil {
 		a.printNote("Error: %s", a.explainError(ctx, err))
 	}

@@ -8,7 +8,7 @@ import (
 
 const withoutQuorumKey = "revstore-backup-without-quorum"
 
-// AllowWithoutQuorum marks an outgoing Snapshot or MemberList call as one that accepts whatever state the member has.
+// AllowWithoutQuorum marks an outgoing Snapshot, MemberList or Status call as one that accepts whatever state the member has.
 func AllowWithoutQuorum(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, withoutQuorumKey, "true")
 }

@@ -40,6 +40,8 @@ type Status struct {
 	HopCount uint32
 	// IsServing is false until the member has caught up. Such a member answers only status and liveness requests.
 	IsServing bool
+	// IsStarting is set until the member first serves, except while it has known no leader for several election timeouts.
+	IsStarting bool
 	// IsStalled reports that a write to the member's disk waits for space, so that it can propose nothing.
 	IsStalled bool
 	// Problems describes conditions that need attention, other than a missing leader and alarms.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 )
 
 // maxDirectWriteBytes bounds what Flush writes itself. Copying and encrypting more takes longer than waking the
@@ -52,6 +53,7 @@ func (s *sender) flushQueue() {
 
 // runWriter does the writes that can block, and sends keepalives on an idle link.
 func (s *sender) runWriter(ctx context.Context, current *link) error {
+	roundTripSeconds := s.transport.metrics.roundTripSeconds.WithLabelValues(types.ID(s.id).String())
 	timer := time.NewTimer(s.transport.getKeepaliveDelay())
 	defer timer.Stop()
 	// The first frame completes the handshake.
@@ -65,6 +67,7 @@ func (s *sender) runWriter(ctx context.Context, current *link) error {
 		case <-timer.C:
 			timer.Reset(s.transport.getKeepaliveDelay())
 			err = s.writeBlocking(current, true)
+			current.socket.sampleRoundTrip(roundTripSeconds)
 		case <-ctx.Done():
 			err = ctx.Err()
 		}

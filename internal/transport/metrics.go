@@ -10,6 +10,7 @@ import (
 type metrics struct {
 	activePeers                            *prometheus.GaugeVec
 	sentBytes, receivedBytes, droppedSends *prometheus.CounterVec
+	roundTripSeconds                       *prometheus.HistogramVec
 	deferredWrites                         prometheus.Counter
 }
 
@@ -22,6 +23,10 @@ func newMetrics(config Config) metrics {
 		deferredWrites: factory.NewCounter(prometheus.CounterOpts{
 			Name: "revstore_peer_deferred_writes_total", Help: "Writes to peers that were left to a writer goroutine.",
 		}),
+		roundTripSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "etcd_network_peer_round_trip_time_seconds", Help: "Samples of TCP's smoothed round-trip time to the peer.",
+			Buckets: prometheus.ExponentialBuckets(0.0001, 2, 16),
+		}, []string{"To"}),
 		activePeers: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "etcd_network_active_peers", Help: "1 if this member is connected to the peer.",
 			ConstLabels: prometheus.Labels{"Local": types.ID(config.MemberID).String()},

@@ -30,6 +30,8 @@ type StreamOptions struct {
 	UsesBlocks bool
 	// NotifyEvents, if set, announces newly published events in place of the wake channel. It must not block.
 	NotifyEvents func()
+	// GetOldestVisibleRevision, if set, further limits explicit start revisions. It must not block.
+	GetOldestVisibleRevision func() kv.Revision
 }
 
 // Stream multiplexes the watchers of one client stream. It is not safe for concurrent use.
@@ -156,8 +158,12 @@ func (s *Stream) createWatcher(request *etcdserverpb.WatchCreateRequest) {
 	s.watchers[watcher.id] = watcher
 	s.responses = append(s.responses, wire.WatchResponse{Revision: hub.revision, WatchID: watcher.id, Created: true})
 	// The feed may still hold discarded revisions, but every member must refuse the same start revisions.
-	if watcher.nextRevision < hub.oldestRevision {
-		s.reportCompacted(watcher, hub.oldestRevision)
+	oldestRevision := hub.oldestRevision
+	if watcher.startRevision != 0 && s.options.GetOldestVisibleRevision != nil {
+		oldestRevision = max(oldestRevision, s.options.GetOldestVisibleRevision())
+	}
+	if watcher.nextRevision < oldestRevision {
+		s.reportCompacted(watcher, oldestRevision)
 		return
 	}
 	if watcher.startRevision == hub.oldestRevision && watcher.startRevision <= hub.revision {

@@ -94,6 +94,7 @@ func TestEtcdctl(t *testing.T) {
 		run  func(*testing.T, etcdctl)
 	}{
 		{"keys", checkKeys},
+		{"authentication", checkAuthentication},
 		{"leases", checkLeases},
 		{"concurrency", checkConcurrency},
 		{"endpoints", checkEndpoints},
@@ -119,7 +120,15 @@ func checkKeys(t *testing.T, e etcdctl) {
 	require.Equal(t, "compacted revision 5\n", e.runCommand("compaction 5 --physical"))
 	require.Equal(t, "1\n", e.runCommand("get a --rev 2 --print-value-only"), "the window outlasts a compaction")
 	e.requireFailure("get a --rev 100", "future revision")
-	e.requireFailure("user list", "Unimplemented")
+}
+
+func checkAuthentication(t *testing.T, e etcdctl) {
+	require.Equal(t, "Authentication Status: false\nAuthRevision: 1\n", e.runCommand("auth status"))
+	require.Contains(t, e.runCommand("--user root:password put authenticated 1"), "OK\n")
+	require.Equal(t, "Authentication Disabled\n", e.runCommand("auth disable"))
+	require.Empty(t, e.runCommand("user list")+e.runCommand("role list"))
+	e.requireFailure("user add root:password", "Unimplemented")
+	e.requireFailure("auth enable", "mutual TLS")
 }
 
 func checkLeases(t *testing.T, e etcdctl) {

@@ -1,0 +1,156 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"path"
+	"strings"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	grpcstatus "google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
+)
+
+const (
+	// forwardedForKey is the metadata to which each forwarder of an audited call appends its client.
+	forwardedForKey = "revstore-forwarded-for-bin"
+	// These bound the description of a request in an audit line.
+	maxAuditedKeyCount     = 10
+	maxAuditedRequestBytes = 4 << 10
+)
+
+func isAuditedMethod(method string) bool {
+	switch method {
+	case historypb.History_Restore_FullMethodName, historypb.History_RestoreStream_FullMethodName,
+		historypb.History_Purge_FullMethodName, historypb.History_Attest_FullMethodName, pb.Maintenance_Snapshot_FullMethodName,
+		pb.Cluster_MemberAdd_FullMethodName, pb.Cluster_MemberPromote_FullMethodName,
+		pb.Cluster_MemberRemove_FullMethodName, pb.Cluster_MemberUpdate_FullMethodName:
+		return true
+	default:
+		return false
+	}
+}
+
+// auditUnary is interceptUnary with an audit line for each administrative call.
+func (i *interceptor) auditUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	restore, _ := request.(*historypb.RestoreRequest)
+	if !isAuditedMethod(info.FullMethod) || restore.GetDryRun() {
+		return i.interceptUnary(ctx, request, info, handler)
+	}
+	call := newAuditedCall(ctx)
+	call.recordRequest(request)
+	response, err := i.interceptUnary(call.ctx, request, info, handler)
+	call.writeLine(i.Logger, info.FullMethod, err)
+	return response, err
+}
+
+// auditStream is auditUnary for a stream.
+func (i *interceptor) auditStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if !isAuditedMethod(info.FullMethod) {
+		return i.interceptStream(server, stream, info, handler)
+	}
+	call := newAuditedCall(stream.Context())
+	err := i.interceptStream(server, auditedStream{stream, call}, info, handler)
+	call.writeLine(i.Logger, info.FullMethod, err)
+	return err
+}
+
+// auditedCall collects one audit line.
+type auditedCall struct {
+	// ctx has this call's client in its incoming metadata, which a Forwarder passes on.
+	ctx              context.Context
+	address, subject string
+	forwardedFor     []string
+
+	// mutex guards the fields below, because the handler of a stream can outlive the call.
+	mutex     sync.Mutex
+	request   string
+	keyCount  int
+	firstKeys [][]byte
+}
+
+func newAuditedCall(ctx context.Context) *auditedCall {
+	client, _ := peer.FromContext(ctx)
+	pairs, _ := metadata.FromIncomingContext(ctx)
+	call := &auditedCall{
+		address: client.Addr.String(), subject: getSubject(grpcserver.GetStream(ctx).GetTLSState()), forwardedFor: pairs.Get(forwardedForKey),
+	}
+	call.ctx = metadata.NewIncomingContext(ctx, metadata.Join(pairs, describeClient(call.address, call.subject)))
+	return call
+}
+
+func describeClient(address, subject string) metadata.MD {
+	return metadata.Pairs(forwardedForKey, strings.TrimSpace(address+" "+subject))
+}
+
+// getSubject returns "" unless state, which may be nil, has a verified client certificate.
+func getSubject(state *tls.ConnectionState) string {
+	if state == nil || len(state.VerifiedChains) == 0 {
+		return ""
+	}
+	return state.VerifiedChains[0][0].Subject.String()
+}
+
+// recordRequest omits values, and the undecoded messages of a forwarded stream.
+func (c *auditedCall) recordRequest(request any) {
+	restore, _ := request.(*historypb.RestoreRequest)
+	if restore.GetWrites() != nil {
+		request = restore.GetWrites()
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch request := request.(type) {
+	case *historypb.RestoreWrites:
+		c.keyCount += len(request.Writes)
+		for _, write := range request.Writes[:min(len(request.Writes), maxAuditedKeyCount-len(c.firstKeys))] {
+			c.firstKeys = append(c.firstKeys, write.Key)
+		}
+		if c.request == "" {
+			c.request = fmt.Sprint("source_revision:", request.SourceRevision)
+		}
+	case proto.Message:
+		c.request = fmt.Sprint(request)
+	}
+}
+
+// writeLine ignores the level of logger.
+func (c *auditedCall) writeLine(logger *slog.Logger, method string, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	request := c.request
+	if c.keyCount > 0 {
+		request += fmt.Sprintf(" key_count:%d first_keys:%.*q", c.keyCount, maxAuditedRequestBytes, c.firstKeys)
+	}
+	record := slog.NewRecord(time.Now(), slog.LevelInfo, "audit", 0)
+	record.Add("method", path.Base(method), "subject", c.subject, "address", c.address)
+	if c.forwardedFor != nil {
+		record.Add("forwarded_for", c.forwardedFor)
+	}
+	record.Add("request", request[:min(len(request), maxAuditedRequestBytes)], "code", grpcstatus.Code(err).String())
+	_ = logger.Handler().Handle(c.ctx, record) // There is no other log for the error.
+}
+
+type auditedStream struct {
+	grpc.ServerStream
+	call *auditedCall
+}
+
+func (s auditedStream) Context() context.Context { return s.call.ctx }
+
+func (s auditedStream) RecvMsg(request any) error {
+	err := s.ServerStream.RecvMsg(request)
+	if err == nil {
+		s.call.recordRequest(request)
+	}
+	return err
+}

@@ -1,0 +1,36 @@
+package node
+
+import (
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.uber.org/zap"
+
+	"github.com/voskar-cloud/revstore/internal/vfs"
+)
+
+// generateCertificates returns c with the certificates of --auto-tls and --peer-auto-tls, which are kept where etcd keeps them.
+func (c Config) generateCertificates() (Config, error) {
+	err := errors.Join(c.generateCertificate(&c.ClientTLS, "client", c.ListenClientURLs), c.generateCertificate(&c.PeerTLS, "peer", c.ListenPeerURLs))
+	return c, err
+}
+
+func (c *Config) generateCertificate(settings *TLSSettings, role string, listenURLs URLList) error {
+	if !settings.IsSelfSigned || settings.CertFile != "" {
+		return nil
+	}
+	var hosts []string
+	for _, listenURL := range listenURLs {
+		hosts = append(hosts, listenURL.Host)
+	}
+	directory := filepath.Join(c.DataDirectory, "fixtures", role)
+	generated, err := etcdtransport.SelfCert(zap.NewNop(), directory, hosts, c.SelfSignedYears, x509.ExtKeyUsageClientAuth)
+	if err != nil {
+		return fmt.Errorf("generate the %s certificate in %s: %w", role, directory, err)
+	}
+	settings.CertFile, settings.KeyFile, settings.InsecureSkipVerify = generated.CertFile, generated.KeyFile, settings.TrustedCAFile == ""
+	return vfs.SyncTree(vfs.OS{}, directory)
+}
