@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
@@ -18,10 +19,13 @@ type historyServer struct {
 	historypb.UnimplementedHistoryServer
 	*service
 	watches *watchServer
+	// restores admits one restore at a time, from its plan until it is applied. The apply step reads every revision after
+	// the plan, so the work of concurrent restores would be quadratic.
+	restores *semaphore.Weighted
 }
 
 func newHistoryServer(base *service, watches *watchServer) *historyServer {
-	return &historyServer{service: base, watches: watches}
+	return &historyServer{service: base, watches: watches, restores: semaphore.NewWeighted(1)}
 }
 
 // registerService registers the service, with handlers that can return a response together with its memory reservation.
@@ -91,6 +95,14 @@ func (s *historyServer) executeRestore(ctx context.Context, request *historypb.R
 	if err != nil {
 		return nil, err
 	}
+	release := func() {}
+	if !request.DryRun {
+		err = s.restores.Acquire(ctx, 1)
+		release = func() { s.restores.Release(1) }
+	}
+	if err != nil {
+		return nil, err
+	}
 	var command []byte
 	response, budget, err := readWithBudget(ctx, s.service, func(budget *reservation) (planned any, err error) {
 		planned, command, err = s.Backend.GetStore().PlanRestore(request, budget)
@@ -98,7 +110,9 @@ func (s *historyServer) executeRestore(ctx context.Context, request *historypb.R
 	})
 	defer budget.releaseMemory()
 	if err == nil && command != nil {
-		response, err = s.executeCommand(ctx, command)
+		response, err = executeAndRelease(ctx, s.Member, command, release)
+	} else {
+		release()
 	}
 	if err != nil {
 		return nil, err

@@ -75,3 +75,28 @@ func TestRestoreStreamIsChargedToRequestMemory(t *testing.T) {
 	require.ErrorContains(t, err, "4 MiB in one stream")
 	waitForMetric(t, registry, "revstore_message_memory_bytes", 0)
 }
+
+func TestRestoreWaitsUntilAbandonedRestoreIsApplied(t *testing.T) {
+	server := startTestServer(t, api.Config{})
+	_, err := server.client.Put(server.ctx, "key", "value")
+	require.NoError(t, err)
+	restoreKey := func(timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(server.ctx, timeout)
+		defer cancel()
+		_, err := historypb.NewHistoryClient(server.connection).Restore(ctx,
+			&historypb.RestoreRequest{Key: []byte("key"), Source: &historypb.RestoreRequest_Revision{Revision: 1}})
+		return err
+	}
+	func() {
+		server.backend.commitMutex.Lock()
+		defer server.backend.commitMutex.Unlock()
+		for range 8 {
+			require.Error(t, restoreKey(50*time.Millisecond))
+		}
+	}()
+	require.NoError(t, restoreKey(testTimeout))
+	server.backend.mutex.Lock()
+	defer server.backend.mutex.Unlock()
+	// The put, the first and the last restore, and one whose cancellation may have been in transit.
+	require.LessOrEqual(t, len(server.backend.commands), 4)
+}

@@ -55,16 +55,21 @@ func (l *copyLimiter) executeCommand(ctx context.Context, command []byte, copyCo
 	if err != nil {
 		return nil, err
 	}
+	return executeAndRelease(ctx, l.member, command, func() { l.available.Release(weight) })
+}
+
+// executeAndRelease calls release when command has been applied or has failed, which can be after ctx has ended.
+func executeAndRelease(ctx context.Context, member Member, command []byte, release func()) (any, error) {
 	var response any
 	applied := make(chan error, 1)
-	l.member.QueueProposal(command, func(result mvcc.Result, err error) {
-		l.available.Release(weight)
+	member.QueueProposal(command, func(result mvcc.Result, err error) {
+		release()
 		response, err = unpackResult(result, err)
 		applied <- err
 	})
-	l.member.FlushProposals()
+	member.FlushProposals()
 	select {
-	case err = <-applied:
+	case err := <-applied:
 		return response, err
 	case <-ctx.Done():
 		return nil, ctx.Err()
