@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	cutoverPollInterval = 10 * time.Millisecond
+	cutoverPollInterval = 50 * time.Millisecond
 	// fencedRetryInterval separates the attempts of a write on a fenced etcd, which succeed if the cutover is aborted.
 	fencedRetryInterval = 500 * time.Millisecond
 )

@@ -37,6 +37,7 @@ func DialEtcd(endpoints []string, tlsConfig *tls.Config) (*clientv3.Client, erro
 			grpc.WithConnectParams(grpc.ConnectParams{
 				Backoff: backoff.Config{BaseDelay: etcdConnectInterval, Multiplier: 1, MaxDelay: etcdConnectInterval}, MinConnectTimeout: etcdPingTimeout,
 			}),
+			grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithStaticConnWindowSize(connectionWindowBytes),
 			// After the cutover, this ends the attempts to reconnect.
 			grpc.WithIdleTimeout(time.Minute),
 		},

@@ -27,8 +27,8 @@ type fixture struct {
 	ctx                       context.Context
 	etcdCluster, storeCluster *localcluster.Cluster
 	etcd, store               *clientv3.Client
-	// etcdEndpoints is the value of --from.
-	etcdEndpoints string
+	// These are the values of --from and --endpoints.
+	etcdEndpoints, storeEndpoints string
 }
 
 func newFixture(t *testing.T, memberCount int) *fixture {
@@ -39,6 +39,7 @@ func newFixture(t *testing.T, memberCount int) *fixture {
 	f.storeCluster = clustertest.StartCluster(t, localcluster.Config{MemberCount: memberCount})
 	f.etcd, f.store = clustertest.NewClient(t, f.etcdCluster), clustertest.NewClient(t, f.storeCluster)
 	f.ctx, f.etcdEndpoints = clustertest.NewContext(t), strings.Join(f.etcdCluster.GetEndpoints(), ",")
+	f.storeEndpoints = strings.Join(f.storeCluster.GetEndpoints(), ",")
 	return f
 }
 
@@ -49,7 +50,7 @@ type process struct {
 
 func (f *fixture) startCommand(name string) *process {
 	p := &process{Cmd: exec.CommandContext(f.ctx, clustertest.BuildProgram(f, "revctl"), "migrate", name, "--from", f.etcdEndpoints,
-		"--endpoints", strings.Join(f.storeCluster.GetEndpoints(), ","), "--work-dir", f.TempDir())}
+		"--endpoints", f.storeEndpoints, "--work-dir", f.TempDir())}
 	p.Stdout, p.Stderr = &p.output, &p.output
 	require.NoError(f, p.Start())
 	return p

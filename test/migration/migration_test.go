@@ -1,7 +1,10 @@
 package migration_test
 
 import (
+	"errors"
 	"fmt"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -11,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
@@ -42,12 +46,32 @@ func TestCutoverUnderLoadFailsNoRequest(t *testing.T) {
 }
 
 func TestCopyContinuesAfterEtcdHasCompactedItsEvents(t *testing.T) {
+	testOutdatedCopy(t, (*fixture).copyOnce)
+}
+
+func TestInterruptedLoadContinuesFromNewerSnapshot(t *testing.T) {
+	testOutdatedCopy(t, func(f *fixture) {
+		f.storeEndpoints = clustertest.StartProxy(t, f.storeEndpoints, clustertest.ProxyHooks{
+			FilterResponse: func(response proto.Message) ([]proto.Message, error) {
+				state, _ := response.(*migrationpb.State)
+				if state.GetPhase() == migrationpb.Phase_PHASE_LOADING && state.Revision > 1 {
+					return nil, errors.New("injected failure")
+				}
+				return []proto.Message{response}, nil
+			},
+		})
+		f.requireFailure("follow", "injected failure")
+		f.storeEndpoints = f.storeCluster.GetEndpoints()[0]
+	})
+}
+
+func testOutdatedCopy(t *testing.T, startCopy func(*fixture)) {
 	f := newFixture(t, 1)
 	revokedLease := f.grantLease(600)
 	for _, key := range []string{"/deleted", "/recreated", "/updated", "/unchanged"} {
 		f.commitOperations(f.etcd, clientv3.OpPut(key, strings.Repeat(key, 100_000)), clientv3.OpPut(key+"/leased", "", clientv3.WithLease(revokedLease)))
 	}
-	f.copyOnce()
+	startCopy(f)
 	skippedRevision := f.commitOperations(f.store, clientv3.OpDelete("/deleted"), clientv3.OpDelete("/recreated"), clientv3.OpPut("/updated", "1"))
 	f.commitOperations(f.store, clientv3.OpPut("/recreated", "2", clientv3.WithLease(f.grantLease(700))), clientv3.OpPut("/updated", "2"))
 	f.grantLease(800)
@@ -56,7 +80,7 @@ func TestCopyContinuesAfterEtcdHasCompactedItsEvents(t *testing.T) {
 	_, err = f.store.Compact(f.ctx, revoked.Header.Revision)
 	require.NoError(t, err)
 
-	require.Contains(t, f.runCommand("cutover"), "compacted")
+	require.Contains(t, f.runCommand("cutover"), "Saving a snapshot")
 	expected := f.readState(f.etcd)
 	require.NoError(t, f.etcdCluster.GetMembers()[0].Kill())
 	require.Equal(t, expected, f.readState(f.store))
@@ -132,26 +156,30 @@ func TestCutoverRefusesCopyThatDiffers(t *testing.T) {
 
 func TestMigrationRefusesWrongClusters(t *testing.T) {
 	f := newFixture(t, 1)
-	etcdEndpoints, firstCluster := f.etcdEndpoints, f.storeCluster
+	etcdEndpoint, storeEndpoint := f.etcdEndpoints, f.storeEndpoints
 	f.requireFailure("abort", "no migration")
-	f.etcdEndpoints = f.storeCluster.GetEndpoints()[0]
+	f.etcdEndpoints = storeEndpoint
 	f.requireFailure("follow", "the same cluster")
-	f.etcdEndpoints, f.storeCluster = etcdEndpoints, f.etcdCluster
+	f.etcdEndpoints, f.storeEndpoints = etcdEndpoint, etcdEndpoint
 	f.requireFailure("follow", "it is etcd")
 
-	f.storeCluster = clustertest.StartCluster(t, localcluster.Config{})
-	usedEndpoint := f.storeCluster.GetEndpoints()[0]
-	f.commitOperations(clustertest.NewClient(t, f.storeCluster), clientv3.OpPut("/key", ""))
+	usedCluster := clustertest.StartCluster(t, localcluster.Config{})
+	f.commitOperations(clustertest.NewClient(t, usedCluster), clientv3.OpPut("/key", ""))
+	f.storeEndpoints = usedCluster.GetEndpoints()[0]
 	f.requireFailure("follow", "no client has written to")
 
-	f.storeCluster = firstCluster
+	f.storeEndpoints = storeEndpoint
 	f.copyOnce()
-	f.etcdEndpoints = usedEndpoint
+	output, err := exec.CommandContext(f.ctx, clustertest.BuildProgram(t, "revctl"),
+		"export", filepath.Join(t.TempDir(), "etcd.db"), "--endpoints", storeEndpoint).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "before the cutover")
+	f.etcdEndpoints = usedCluster.GetEndpoints()[0]
 	f.requireFailure("cutover", "is a copy of cluster")
-	f.etcdEndpoints = fmt.Sprintf(" %s, ", strings.TrimPrefix(etcdEndpoints, "http://"))
+	f.etcdEndpoints = fmt.Sprintf(" %s, ", strings.TrimPrefix(etcdEndpoint, "http://"))
 	f.runCommand("cutover")
 
-	f.storeCluster = clustertest.StartCluster(t, localcluster.Config{})
+	f.storeEndpoints = clustertest.StartCluster(t, localcluster.Config{}).GetEndpoints()[0]
 	f.requireFailure("cutover", "was migrated to another cluster")
 	f.requireFence()
 }
