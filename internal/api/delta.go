@@ -40,9 +40,6 @@ func (s *deltaServer) ReadEvents(ctx context.Context, request *deltapb.ReadEvent
 	if err != nil {
 		return nil, err
 	}
-	if page.Revision < kv.Revision(request.MaxRevision) {
-		time.Sleep(time.Until(page.NextReadTime))
-	}
 	return &deltapb.ReadEventsResponse{Events: page.Events, Revision: int64(page.Revision)}, nil
 }
 
@@ -198,7 +195,6 @@ func (s *subscriber) sendEvents(ctx context.Context, isHeartbeatDue bool) (wake 
 	if !page.HasMore {
 		return nil, err
 	}
-	time.Sleep(time.Until(page.NextReadTime))
 	return closedChannel, err
 }
 

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"path/filepath"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
 	"github.com/voskar-cloud/revstore/internal/clock"
@@ -65,19 +66,24 @@ func RunProxy(ctx context.Context, config ProxyConfig, logger *slog.Logger) erro
 func (n *node) runProxyInstance(ctx context.Context, config ProxyConfig, upstreamTLS *tlsReloader) error {
 	memory, registry := n.config.MemoryBudget, n.newRegistry()
 	upstreamTLS.registerMetrics(registry, "upstream")
+	controller := admission.NewController(admission.Config{Registerer: registry})
 	backend, err := proxy.Open(upstream.Config{
 		ListEndpoints: func() []url.URL { return config.Endpoints }, GetTLSConfig: upstreamTLS.getConfig,
 		Logger: n.logger, Registerer: registry,
 	}, mirror.Config{
 		FS: vfs.OS{}, Clock: clock.System{}, Directory: filepath.Join(config.DataDirectory, mirrorDirectoryName),
 		MaxDiskBytes: config.DiskBudgetBytes, Memory: memory,
-		Watch:  watch.Config{RecentBytes: memory.GetBytes(membudget.RecentEvents), ReplayBytes: memory.GetBytes(membudget.ReplayedEvents)},
+		Watch: watch.Config{
+			RecentBytes: memory.GetBytes(membudget.RecentEvents), ReplayBytes: memory.GetBytes(membudget.ReplayedEvents), Admission: controller,
+		},
 		Logger: n.logger, Registerer: registry,
 	})
 	if err != nil {
 		return err
 	}
-	current := &instance{grpcQueue: newConnectionQueue(), server: n.newAPIServer(api.Config{Backend: backend, Proxy: backend, Forwarder: backend, Registry: registry})}
+	current := &instance{grpcQueue: newConnectionQueue(), server: n.newAPIServer(api.Config{
+		Backend: backend, Proxy: backend, Forwarder: backend, Admission: controller, Registry: registry,
+	})}
 
 	// The backend outlives ctx, because requests in flight need it.
 	runCtx, stopBackend := context.WithCancel(context.WithoutCancel(ctx))

@@ -98,6 +98,7 @@ func Open(config Config) (*Replica, error) {
 	if config.Admission == nil {
 		config.Admission = admission.NewController(admission.Config{Clock: config.Clock, Registerer: config.Registerer})
 	}
+	config.Watch.Admission = config.Admission
 	if config.Random == nil {
 		config.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	}

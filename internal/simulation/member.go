@@ -145,6 +145,7 @@ func (m *member) startEarly() {
 
 func (p *process) buildConfig(identity *bootstrap.Identity, directory string) replica.Config {
 	m, c := p.member, p.member.cluster
+	watchConfig := c.drawWatchConfig(p)
 	return replica.Config{
 		ClusterID: identity.Cluster.ID, MemberID: identity.MemberID, Name: identity.Name, ClientURLs: []string{"http://client"},
 		Members: identity.Members, IsFounder: identity.IsFounder, Policy: mvcc.Policy{Retention: c.retention},
@@ -158,8 +159,8 @@ func (p *process) buildConfig(identity *bootstrap.Identity, directory string) re
 			return &observedEngine{Engine: engine, process: p}, nil
 		},
 		RetainedLogBytes: c.retainedLogBytes, LogSegmentBytes: 4 << 10,
-		Admission: c.newAdmissionController(p),
-		Watch:     c.drawWatchConfig(p),
+		Admission: watchConfig.Admission,
+		Watch:     watchConfig,
 		Random:    rand.New(rand.NewPCG(c.random.Uint64(), 0)),
 	}
 }

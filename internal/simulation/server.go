@@ -15,6 +15,7 @@ import (
 // server is what reads, watchers and proxies use of the process of a member or of a proxy.
 type server interface {
 	fmt.Stringer
+	clock.Clock
 	isAlive() bool
 	isServing() bool
 	schedule(delay time.Duration, action func())
@@ -38,8 +39,8 @@ func (c *cluster) newAdmissionController(source clock.Clock) *admission.Controll
 func (c *cluster) drawWatchConfig(s server) watch.Config {
 	return watch.Config{
 		RecentBytes: 512 << c.random.IntN(8), TurnBytes: 128 << c.random.IntN(6),
-		// The throttle's delay depends on real time.
-		ScheduleRead: func(_ time.Duration, read func()) { s.schedule(c.drawWakeDelay(), read) },
+		Admission:    c.newAdmissionController(s),
+		ScheduleRead: func(delay time.Duration, read func()) { s.schedule(delay+c.drawWakeDelay(), read) },
 	}
 }
 

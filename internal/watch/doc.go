@@ -10,7 +10,7 @@
 //   - A revision is never split between responses, except into adjacent fragments on request.
 //   - A progress response at revision R follows every event up to R of the watchers that it covers, and no later one.
 //   - The watchers of a stream take turns, and each turn is bounded in bytes, apart from its last revision.
-//   - A current watcher does not wait for the throttle or for the replay of a lagging one.
+//   - A current watcher does not wait for the admission or the replay of a lagging one.
 //   - A large revision is encoded in parts while it is sent.
 //
 // Reads from storage run through Config.ScheduleRead, and no result depends on time. The Hub is safe for concurrent

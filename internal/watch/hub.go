@@ -6,14 +6,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
 const (
-	// coresPerReplay leaves most cores to the write path, however many watchers lag.
-	coresPerReplay = 8
+	// coresPerReplay leaves cores to the write path, however many watchers lag.
+	coresPerReplay = 2
 	// referenceBytes is the memory that a feed and the eviction queue need to list one event.
 	referenceBytes = 48
 )
@@ -35,9 +36,8 @@ type Config struct {
 	ReplayConcurrency int
 	// TurnBytes is the size at which a response ends with its current revision.
 	TurnBytes int
-	// MeasureContention returns the fraction of goroutines that recently waited long for a processor. It affects only
-	// the speed of reads from storage. The default asks the Go runtime.
-	MeasureContention func() float64
+	// Admission paces the reads from storage. The default is a controller that sees no writes.
+	Admission *admission.Controller
 	// ScheduleRead must arrange for read to run after delay, without waiting for it. The default uses a new goroutine.
 	ScheduleRead func(delay time.Duration, read func())
 }
@@ -89,9 +89,7 @@ func NewHub(config Config) *Hub {
 	config.ReplayBytes = cmp.Or(config.ReplayBytes, membudget.Ample.GetBytes(membudget.ReplayedEvents))
 	config.ReplayConcurrency = cmp.Or(config.ReplayConcurrency, max(1, runtime.GOMAXPROCS(0)/coresPerReplay))
 	config.TurnBytes = cmp.Or(config.TurnBytes, defaultTurnBytes)
-	if config.MeasureContention == nil {
-		config.MeasureContention = new(schedulerMonitor).measureContention
-	}
+	config.Admission = cmp.Or(config.Admission, admission.NewController(admission.Config{}))
 	if config.ScheduleRead == nil {
 		config.ScheduleRead = func(delay time.Duration, read func()) {
 			go func() {

@@ -2,7 +2,6 @@ package watch
 
 import (
 	"errors"
-	"time"
 
 	"google.golang.org/grpc/mem"
 )
@@ -72,11 +71,8 @@ func (s *Stream) startRead() (hasStarted bool) {
 // startReplay makes read take part in a replay. Its watcher is not idle, so only this goroutine accesses the cursor.
 func (s *Stream) startReplay(read *storageRead) {
 	replayer, watcher, feed := s.hub.replayer, read.watcher, read.watcher.feed
-	backlogBytes := watcher.catchUp.estimateBacklog()
-	replayer.throttle.backlogBytes.Add(backlogBytes)
 	takeResult := func(shared *replay, output *replayOutput) {
 		defer read.signalDone()
-		replayer.throttle.backlogBytes.Add(-backlogBytes)
 		switch {
 		case shared.err != nil:
 			read.err = shared.err
@@ -87,11 +83,10 @@ func (s *Stream) startReplay(read *storageRead) {
 		}
 	}
 	request := replayRequest{firstRevision: watcher.nextRevision, format: watcher.format}
-	created := replayer.joinReplay(feed, request, watcher.catchUp.readBytes/rampDivisor, takeResult)
+	created := replayer.joinReplay(feed, request, watcher.replayedBytes/rampDivisor, takeResult)
 	if created != nil {
 		// More watchers can join during the delay, so a throttled member also decodes less.
-		created.scheduledTime = watcher.catchUp.nextStartTime
-		s.hub.config.ScheduleRead(max(0, time.Until(created.scheduledTime)), func() { replayer.runReplay(s.hub, feed, created) })
+		s.hub.config.ScheduleRead(replayer.controller.GetBackgroundDelay(), func() { replayer.runReplay(s.hub, feed, created) })
 	}
 }
 
@@ -129,13 +124,7 @@ func (s *Stream) finishRead(read *storageRead) error {
 
 // advanceCursor records a replay that produced sizeBytes for the watcher.
 func (w *watcher) advanceCursor(result replayResult, sizeBytes int) {
-	revisionCount := max(0, result.nextRevision-w.nextRevision)
-	w.nextRevision += revisionCount
+	w.nextRevision = max(w.nextRevision, result.nextRevision)
 	w.isNextLarge = result.isNextLarge && w.nextRevision == result.nextRevision
-	w.catchUp = catchUpProgress{
-		readBytes:           w.catchUp.readBytes + sizeBytes,
-		readRevisionCount:   w.catchUp.readRevisionCount + revisionCount,
-		unreadRevisionCount: max(0, result.hubRevision+1-w.nextRevision),
-		nextStartTime:       result.nextStartTime,
-	}
+	w.replayedBytes += sizeBytes
 }

@@ -3,10 +3,10 @@ package watch
 import (
 	"bytes"
 	"context"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/wire"
@@ -32,8 +32,6 @@ type Page struct {
 	Revision kv.Revision
 	// HasMore is set by Subscription.Poll if the next call should not wait for an event.
 	HasMore bool
-	// NextReadTime is set by a read from storage. The same client must not start another before it.
-	NextReadTime time.Time
 	// lastKey is set if the page ends within the revision after Revision.
 	lastKey []byte
 }
@@ -48,6 +46,8 @@ func (h *Hub) ReadPage(ctx context.Context, query PageQuery) (Page, error) {
 		return Page{}, ctx.Err()
 	}
 	defer func() { <-replayer.slots }()
+	step, sentBytes := replayer.controller.StartStep(admission.WatchCatchUp), 0
+	defer func() { step.FinishStep(sentBytes) }()
 	view, oldestRevision := replayer.source.AcquireWatchView()
 	defer view.Release()
 	switch {
@@ -62,15 +62,8 @@ func (h *Hub) ReadPage(ctx context.Context, query PageQuery) (Page, error) {
 	if query.MaxBytes > 0 {
 		maxBytes = min(maxBytes, query.MaxBytes)
 	}
-	page, sizeBytes, err := scanPage(view, query, maxBytes)
-	if err != nil {
-		return Page{}, err
-	}
-	page.NextReadTime = replayer.throttle.recordRead(completedRead{
-		hubRevision: view.GetRevision(), revisionCount: page.Revision + 1 - query.MinRevision,
-		sizeBytes: sizeBytes + eventOverheadBytes*len(page.Events), watcherCount: 1,
-	})
-	return page, nil
+	page, sentBytes, err := scanPage(view, query, maxBytes)
+	return page, err
 }
 
 func scanPage(view storage.View, query PageQuery, maxBytes int) (page Page, sizeBytes int, err error) {

@@ -33,7 +33,7 @@ type turn struct {
 	sharesEncodings bool
 }
 
-// Poll does a bounded amount of work, without waiting for storage or the throttle, and returns the responses to send,
+// Poll does a bounded amount of work, without waiting for storage or admission, and returns the responses to send,
 // in order. They must be consumed before the next call of any method. If work remains, the stream is woken when it
 // can continue; hasMore reports that it should then not wait for further events. After an error, which comes from
 // storage, also in the parts of a response, the stream must be closed.
@@ -43,7 +43,7 @@ func (s *Stream) Poll() (responses []wire.WatchResponse, hasMore bool, err error
 		if turn.isDeferred {
 			s.signalWake()
 		}
-		turn.watcher.catchUp = catchUpProgress{}
+		turn.watcher.replayedBytes = 0
 		s.addEvents(turn.watcher, revision, turn.encodeEvents())
 		if turn.large != nil {
 			s.addLargeRevision(turn.watcher, revision, turn.large)

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/wire"
@@ -36,8 +36,8 @@ type replayer struct {
 	// largeRevisionBytes is the least size of a large revision.
 	largeRevisionBytes int
 	// slots is a semaphore. Its waiters are served in order of arrival.
-	slots    chan struct{}
-	throttle throttle
+	slots      chan struct{}
+	controller *admission.Controller
 
 	mutex sync.Mutex
 	// waiting holds the reads that have no slot yet, and can therefore be joined.
@@ -50,8 +50,7 @@ type replay struct {
 	// callbacks has one element for each watcher. They run when the read has ended.
 	callbacks []func()
 	// maxBytes is the lowest of the watchers' limits on the size of a read.
-	maxBytes      int
-	scheduledTime time.Time
+	maxBytes int
 	// The remaining fields, and the results in outputs, are valid in the callbacks.
 	replayResult
 	oldestRevision kv.Revision
@@ -65,8 +64,6 @@ type replayResult struct {
 	nextRevision kv.Revision
 	// isNextLarge reports that the read ended because nextRevision is too large for it.
 	isNextLarge bool
-	// nextStartTime is the earliest time for the next read of the same watchers.
-	nextStartTime time.Time
 }
 
 // replayRequest is equal for watchers that need the same bytes.
@@ -88,7 +85,7 @@ func newReplayer(config Config) *replayer {
 		buffers:            newBufferPool(config),
 		largeRevisionBytes: largeRevisionTurns * config.TurnBytes,
 		slots:              make(chan struct{}, config.ReplayConcurrency),
-		throttle:           throttle{measureContention: config.MeasureContention},
+		controller:         config.Admission,
 		waiting:            map[*feed][]*replay{},
 	}
 }
@@ -152,6 +149,8 @@ func (r *replayer) runReplay(hub *Hub, feed *feed, read *replay) {
 	}()
 	r.slots <- struct{}{}
 	defer func() { <-r.slots }()
+	step, sentBytes := r.controller.StartStep(admission.WatchCatchUp), 0
+	defer func() { step.FinishStep(sentBytes) }()
 
 	r.mutex.Lock()
 	r.waiting[feed] = slices.DeleteFunc(r.waiting[feed], func(other *replay) bool { return other == read })
@@ -174,16 +173,10 @@ func (r *replayer) runReplay(hub *Hub, feed *feed, read *replay) {
 	if len(read.outputs) == 0 {
 		return
 	}
-	query, completed := r.newQuery(feed.keys, read), completedRead{scheduledTime: read.scheduledTime, hubRevision: read.hubRevision}
-	if read.err = r.fillOutputs(view, query, read); read.err != nil {
-		return
-	}
-	completed.revisionCount = read.nextRevision - query.MinRevision
+	read.err = r.fillOutputs(view, r.newQuery(feed.keys, read), read)
 	for _, output := range read.outputs {
-		completed.watcherCount += output.watcherCount
-		completed.sizeBytes += output.watcherCount * len(output.buffer.data)
+		sentBytes += output.watcherCount * len(output.buffer.data)
 	}
-	read.nextStartTime = r.throttle.recordRead(completed)
 }
 
 func (r *replayer) newQuery(keys kv.Range, read *replay) storage.EventQuery {

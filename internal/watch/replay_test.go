@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/admission/admissiontest"
 	"github.com/voskar-cloud/revstore/internal/watch"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -109,124 +111,31 @@ func TestReadsGrowWithTheHistoryThatWasTaken(t *testing.T) {
 	require.Greater(t, slices.Max(eventCounts)*500, 10*turnBytes)
 }
 
-func TestReplayYieldsToContentionButOutpacesWrites(t *testing.T) {
-	const valueBytes, warmUpCount, readCount = 256 << 10, 10, 150
-	for name, test := range map[string]struct {
-		contention      float64
-		writesPerSecond int
-		// unreadCount adds revisions without data, which the watcher takes for a backlog like its first values.
-		unreadCount int
-		// pauseDuration is lost before the first timed read, as when the process does not run.
-		pauseDuration   time.Duration
-		expectedSeconds float64
-	}{
-		"no contention":                  {0, 0, 0, 0, readCount * valueBytes / 1e9},
-		"large backlog":                  {0, 0, 100_000, 0, readCount * valueBytes / 500e6},
-		"mild contention":                {0.03, 0, 0, 0, readCount * valueBytes / 1e9},
-		"mild contention, large backlog": {0.03, 0, 50_000, 0, readCount * valueBytes / 64e6},
-		"contention":                     {0.1, 0, 0, 0, readCount * valueBytes / 64e6},
-		"contention and writes":          {0.1, 400, 0, 0, readCount / (1.5 * 400)},
-		"a short pause is recovered":     {0.1, 400, 0, 150 * time.Millisecond, readCount / (1.5 * 400)},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			store := newTestStore(t, watch.Config{RecentBytes: 1, TurnBytes: 1, MeasureContention: func() float64 { return test.contention }})
-			// With burstCount reads, the watcher recovers the 0.5 s at 1.5 times the write rate that it loses in the warm-up.
-			burstCount := test.writesPerSecond * 3 / 4
-			store.putValues("a", warmUpCount+burstCount+readCount, valueBytes)
-			store.putValues("b", test.unreadCount, 1)
-			stream := store.openStream(watch.StreamOptions{})
-			stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
-			var writer sync.WaitGroup
-			defer writer.Wait()
-			writer.Go(func() {
-				for range test.writesPerSecond {
-					time.Sleep(time.Second / time.Duration(test.writesPerSecond))
-					store.putValues("b", 1, 1)
-				}
-			})
-			// Each read returns one value.
-			for range warmUpCount {
-				stream.pollOnce()
-				time.Sleep(50 * time.Millisecond)
-			}
-			for range burstCount {
-				stream.pollOnce()
-			}
-			start := time.Now()
-			time.Sleep(test.pauseDuration)
-			for range readCount {
-				stream.pollOnce()
-			}
-			require.InDelta(t, test.expectedSeconds, time.Since(start).Seconds(), 0.04, name)
-		})
-	}
+func TestReplayKeepsTheMinimumShareBesideDelayedWrites(t *testing.T) {
+	const valueCount, valueBytes = 80, 256 << 10
+	controller, clock := admissiontest.NewCongestedController()
+	store := newTestStore(t, watch.Config{RecentBytes: 1, TurnBytes: valueBytes, ReplayBytes: 1, Admission: controller})
+	store.putValues("a", valueCount, valueBytes)
+	stream, startTime := store.openStream(watch.StreamOptions{}), clock.ReadMonotonic()
+	stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
+	require.Len(t, stream.pollAll(), 1+valueCount)
+	require.InDelta(t, valueCount*valueBytes/250e6, (clock.ReadMonotonic() - startTime).Seconds(), 0.02)
 }
 
-func TestReplayOutpacesWritesOnRepeatedlyPausedMember(t *testing.T) {
-	const valueBytes, readCount, writesPerSecond, cyclesPerSecond = 256 << 10, 600, 400, 5
-	// The member runs for runDuration of each cycle, and applies the cycle's writes applyDelay after it resumes.
-	const cycleDuration, runDuration, applyDelay = time.Second / cyclesPerSecond, 60 * time.Millisecond, time.Millisecond
-	synctest.Test(t, func(t *testing.T) {
-		store := newTestStore(t, watch.Config{RecentBytes: 1, TurnBytes: 1, MeasureContention: func() float64 { return 0.1 }})
-		store.putValues("a", readCount, valueBytes)
-		var writer sync.WaitGroup
-		defer writer.Wait()
-		firstCycleStart := time.Now()
-		store.beforeRead = func() {
-			if offset := time.Since(firstCycleStart) % cycleDuration; offset > runDuration {
-				time.Sleep(cycleDuration - offset)
-			}
-		}
-		writer.Go(func() {
-			time.Sleep(applyDelay)
-			for range 10 * cyclesPerSecond {
-				time.Sleep(cycleDuration)
-				store.putValues("b", writesPerSecond/cyclesPerSecond, 1)
-			}
-		})
-		// Each read returns one value.
-		measureReadRate := func() float64 {
-			stream, start := store.openStream(watch.StreamOptions{}), time.Now()
-			stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
-			for range readCount {
-				stream.pollOnce()
-			}
-			return readCount / time.Since(start).Seconds()
-		}
-		measureReadRate() // The first watcher is the warm-up.
-		require.InEpsilon(t, 1.5*writesPerSecond, measureReadRate(), 0.25)
-	})
-}
-
-func TestManyWatchersAdvanceUnderContentionWithoutWrites(t *testing.T) {
-	const watcherCount, revisionCount, valueBytes = 100, 4000, 2000
-	synctest.Test(t, func(t *testing.T) {
-		store := newTestStore(t, watch.Config{RecentBytes: 1, MeasureContention: func() float64 { return 0.1 }})
-		store.putValues("a", revisionCount, valueBytes)
-		start := time.Now()
-		var readers sync.WaitGroup
-		for range watcherCount {
-			stream := store.openStream(watch.StreamOptions{})
-			stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
-			readers.Go(func() {
-				for eventCount := 0; eventCount < revisionCount; {
-					responses, _ := stream.pollOnce()
-					for _, response := range responses {
-						eventCount += len(response.Events)
-					}
-				}
-			})
-		}
-		readers.Wait()
-		// At the lowest limit, 64 MB/s, these 800 MB would take over 10 simulated seconds.
-		require.InDelta(t, 1, time.Since(start).Seconds(), 0.5)
-	})
+func TestPageOfDeltaStreamIsBackgroundWork(t *testing.T) {
+	controller, _ := admissiontest.NewCongestedController()
+	store := newTestStore(t, watch.Config{Admission: controller})
+	store.putValues("a", 1, 100)
+	controller.WaitToSend(admission.Backup, 1e9)
+	_, err := store.hub.ReadPage(t.Context(), watch.PageQuery{MinRevision: 2, MaxRevision: 2})
+	require.NoError(t, err)
+	require.Zero(t, controller.GetBackgroundDelay(), "the page has not waited")
 }
 
 func TestCurrentWatcherDoesNotWaitForThrottle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const valueCount = 100
-		store := newTestStore(t, watch.Config{MeasureContention: func() float64 { return 0.1 }})
+		store := newTestStore(t, watch.Config{})
 		store.putValues("a", valueCount, 256<<10)
 		stream := store.watchPrefix("b")
 		stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})

@@ -26,7 +26,8 @@ type watcher struct {
 	// notifyProgress requests periodic progress; hasSentEvents suppresses it for the current interval.
 	notifyProgress bool
 	hasSentEvents  bool
-	catchUp        catchUpProgress
+	// replayedBytes were read from storage since the watcher last took events from its feed.
+	replayedBytes int
 	// isNextLarge reports that nextRevision was too large for the last replay.
 	isNextLarge bool
 
