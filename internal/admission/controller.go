@@ -13,6 +13,8 @@ import (
 
 const (
 	defaultWindowCount = 1024
+	// The window holds the writes that are applied in burstDelay, between minWindowCount and Config.WindowCount.
+	minWindowCount = 128
 	// windowBytes is to large commands what Config.WindowCount is to small ones.
 	windowBytes = 4 << 20
 	// A queue of up to toleratedWindows is never an overload. maxWindows bounds the pending proposals of each class.
@@ -38,6 +40,7 @@ type Controller struct {
 	metrics metrics
 	// isQueueFull and hasRefused let AdmitHeaders work without the mutex. hasRefused covers the current interval.
 	isQueueFull, hasRefused atomic.Bool
+	windowCount             atomic.Int64
 
 	mutex      sync.Mutex // Guards the fields below.
 	signal     delaySignal
@@ -57,6 +60,7 @@ func NewController(config Config) *Controller {
 		config: config, signal: delaySignal{intervalStart: now}, overload: overloadDetector{windowCount: config.WindowCount},
 		background: backgroundShare{share: initialShare, endTime: now},
 	}
+	c.updateWindow()
 	c.registerMetrics()
 	return c
 }
@@ -94,7 +98,7 @@ type QueueState struct {
 
 // HasWindowSpace reports whether another foreground proposal may be sent to the leader.
 func (c *Controller) HasWindowSpace(queue QueueState) bool {
-	return queue.ReleasedCount < c.config.WindowCount && queue.ReleasedBytes < windowBytes
+	return queue.ReleasedCount < int(c.windowCount.Load()) && queue.ReleasedBytes < windowBytes
 }
 
 // AdmitForeground reports whether a write may join queue. hasMemory is false if the queue's memory budget is exhausted.
@@ -144,9 +148,14 @@ func (c *Controller) advanceTime(now time.Duration) {
 	ended := c.signal.endInterval(now)
 	c.overload.addSample(ended, &c.signal, c.hasRefused.Swap(false))
 	hadBackgroundWork := c.background.addSample(ended, c.signal.baseLatency)
-	if !c.overload.isOverloaded {
+	if !c.overload.isCongested() {
 		c.signal.updateBaseLatency(ended, hadBackgroundWork)
 	}
+	c.updateWindow()
+}
+
+func (c *Controller) updateWindow() {
+	c.windowCount.Store(int64(min(max(c.signal.countWritesIn(burstDelay), minWindowCount), c.config.WindowCount)))
 }
 
 // GetBackgroundDelay returns the time until the next step of background work may start.

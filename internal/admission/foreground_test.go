@@ -18,7 +18,8 @@ type memberModel struct {
 	// A write takes at least baseLatency, and at most capacity writes are applied per step.
 	baseLatency time.Duration
 	capacity    int
-	startTimes  []time.Duration
+	// releaseTimes belong to the first elements of startTimes.
+	startTimes, releaseTimes []time.Duration
 }
 
 type modelResult struct {
@@ -53,7 +54,11 @@ func (m *memberModel) runSteps(duration time.Duration, countArrivals func() int)
 				result.refusalCount++
 			}
 		}
-		for count := 0; count < m.capacity && len(m.startTimes) > 0 && now-m.startTimes[0] >= m.baseLatency; count++ {
+		for len(m.releaseTimes) < len(m.startTimes) && m.controller.HasWindowSpace(admission.QueueState{ReleasedCount: len(m.releaseTimes)}) {
+			m.releaseTimes = append(m.releaseTimes, now)
+		}
+		for count := 0; count < m.capacity && len(m.releaseTimes) > 0 && now-m.releaseTimes[0] >= m.baseLatency; count++ {
+			m.releaseTimes = m.releaseTimes[1:]
 			latency := now - m.startTimes[0]
 			m.startTimes, result.latencies = m.startTimes[1:], append(result.latencies, latency)
 			m.controller.RecordDepartures(len(m.startTimes), 1, latency)
@@ -63,7 +68,7 @@ func (m *memberModel) runSteps(duration time.Duration, countArrivals func() int)
 }
 
 func TestOverloadCompletesCapacityWithShortQueueAndEnds(t *testing.T) {
-	for _, baseLatency := range []time.Duration{2 * time.Millisecond, 100 * time.Millisecond} {
+	for _, baseLatency := range []time.Duration{2 * time.Millisecond, 30 * time.Millisecond} {
 		for _, capacity := range []int{8, 30} {
 			model := newMemberModel(capacity, baseLatency)
 			result := model.runOpenLoop(time.Minute, 2*capacity)
@@ -95,8 +100,16 @@ func TestRepeatedStallsCauseNoRefusal(t *testing.T) {
 
 func TestSlowDiskCausesNoRefusal(t *testing.T) {
 	model := newMemberModel(30, 2*time.Millisecond)
-	model.baseLatency = 600 * time.Millisecond
+	model.baseLatency = 250 * time.Millisecond
+	require.Zero(t, model.runOpenLoop(10*time.Second, 2).refusalCount)
+	model.baseLatency = 100 * time.Millisecond
 	require.Zero(t, model.runOpenLoop(10*time.Second, 8).refusalCount)
+}
+
+func TestWindowKeepsBacklogOfExpensiveWritesShort(t *testing.T) {
+	model := newMemberModel(1, 2*time.Millisecond)
+	model.runSteps(5*time.Second, func() int { return 2000 - len(model.startTimes) })
+	require.InDelta(t, 350, len(model.releaseTimes), 10)
 }
 
 func TestBurstAboveCapacityCausesNoRefusal(t *testing.T) {

@@ -40,6 +40,8 @@ func (c *Controller) registerMetrics() {
 		func() float64 { return c.signal.queueingDelay.Seconds() })
 	addGauge("revstore_admission_base_latency_seconds", "Usual latency of writes.",
 		func() float64 { return c.signal.baseLatency.Seconds() })
+	addGauge("revstore_admission_write_window", "Writes in the log from which new ones wait.",
+		func() float64 { return float64(c.windowCount.Load()) })
 	addGauge("revstore_admission_write_limit", "Pending writes from which new ones are refused.",
 		func() float64 { return float64(c.overload.getLimit(&c.signal)) })
 	addGauge("revstore_admission_background_share", "Seconds of background work that are allowed per second.",

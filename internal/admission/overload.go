@@ -55,6 +55,8 @@ func (d *overloadDetector) addSample(ended sample, signal *delaySignal, hasRefus
 	d.isOverloaded = d.isOverloaded && (ended.endTime-d.lastRefusalTime < recoveryDuration || d.pendingCount >= d.getLimit(signal))
 }
 
+func (d *overloadDetector) isCongested() bool { return d.isOverloaded || d.initialCount > 0 }
+
 func (d *overloadDetector) getLimit(signal *delaySignal) int {
 	maxCount := maxWindows * d.windowCount
 	if !d.isOverloaded {
