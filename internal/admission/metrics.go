@@ -28,6 +28,9 @@ func (c *Controller) registerMetrics() {
 			Name: "revstore_admission_background_seconds_total", Help: "Time that was charged to the background share.",
 		}, []string{"activity"}),
 	}
+	for _, activity := range []Activity{WatchCatchUp, Snapshot, Backup, Scan} {
+		c.metrics.backgroundSeconds.WithLabelValues(string(activity))
+	}
 	addGauge := func(name, help string, getValue func() float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
 			c.mutex.Lock()

@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/backup"
 	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -51,7 +52,18 @@ func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer) error {
 	if isRescue {
 		manifest.FormatVersion, manifest.EarlierTermEnds = backup.RescueFormat, tail.EarlierTermEnds
 	}
-	return backup.Write(writer, manifest, tail.ReadChunks, snapshot)
+	return backup.Write(backupWriter{writer, r.config.Admission}, manifest, tail.ReadChunks, snapshot)
+}
+
+// backupWriter makes a backup background work.
+type backupWriter struct {
+	output     io.Writer
+	controller *admission.Controller
+}
+
+func (w backupWriter) Write(data []byte) (int, error) {
+	w.controller.WaitToSend(admission.Backup, len(data))
+	return w.output.Write(data)
 }
 
 // prepareBackup brings the durable checkpoint up to date.
