@@ -75,7 +75,7 @@ func TestEveryDecisionIsCounted(t *testing.T) {
 	for _, pendingCount := range []int{0, 1, 16} {
 		controller.AdmitCritical(pendingCount)
 		controller.AdmitForeground(0, admission.QueueState{PendingCount: pendingCount, ReleasedCount: min(pendingCount, 1)}, true)
-		controller.AdmitHeaders()
+		controller.AdmitHeaders(true)
 		controller.WaitToSend(admission.Backup, 1000)
 	}
 	families, err := registry.Gather()

@@ -20,6 +20,8 @@ const (
 	// A queue of up to toleratedWindows is never an overload. maxWindows bounds the pending proposals of each class.
 	toleratedWindows = 2
 	maxWindows       = 16
+	// One of excessPerAdmission excess unread calls is admitted, so that writes complete even if the readers never catch up.
+	excessPerAdmission = 8
 )
 
 // Config configures a Controller. A zero field selects its default.
@@ -38,14 +40,17 @@ type Config struct {
 type Controller struct {
 	config  Config
 	metrics metrics
-	// isQueueFull and hasRefused let AdmitHeaders work without the mutex. hasRefused covers the current interval.
+	// These let AdmitHeaders and HasWindowSpace work without the mutex. hasRefused covers the current interval.
 	isQueueFull, hasRefused atomic.Bool
 	windowCount             atomic.Int64
+	// unreadCount is the number of calls that are known to wait in sockets. Writes are refused while it exceeds maxUnreadCount.
+	unreadCount, maxUnreadCount atomic.Int64
 
-	mutex      sync.Mutex // Guards the fields below.
-	signal     delaySignal
-	overload   overloadDetector
-	background backgroundShare
+	mutex        sync.Mutex // Guards the fields below.
+	pendingCount int
+	signal       delaySignal
+	overload     overloadDetector
+	background   backgroundShare
 }
 
 // NewController returns a Controller without load.
@@ -65,9 +70,23 @@ func NewController(config Config) *Controller {
 	return c
 }
 
-// AdmitHeaders reports whether a write is worth decoding. It takes no lock.
-func (c *Controller) AdmitHeaders() bool {
-	if !c.isQueueFull.Load() {
+// SetUnreadCount reports the calls that wait in the sockets. A member that is short of processors has its queue there.
+func (c *Controller) SetUnreadCount(unreadCount int) {
+	now := c.config.Clock.ReadMonotonic()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.unreadCount.Store(int64(unreadCount))
+	c.setPendingCount(now, c.pendingCount)
+}
+
+// AdmitHeaders is called for every call, and reports whether it is worth decoding. It takes no lock.
+func (c *Controller) AdmitHeaders(isWrite bool) bool {
+	isExcess := false
+	if c.unreadCount.Load() > 0 {
+		remainingCount := c.unreadCount.Add(-1)
+		isExcess = remainingCount > c.maxUnreadCount.Load() && remainingCount%excessPerAdmission != 0
+	}
+	if !isWrite || !isExcess && !c.isQueueFull.Load() {
 		return true
 	}
 	c.recordRefusal()
@@ -133,8 +152,14 @@ func (c *Controller) RecordDepartures(pendingCount, appliedCount int, totalLaten
 }
 
 func (c *Controller) setPendingCount(now time.Duration, pendingCount int) {
-	c.overload.recordPendingCount(now, pendingCount)
-	isFull := pendingCount >= c.overload.getLimit(&c.signal)
+	unreadCount := int(c.unreadCount.Load())
+	c.pendingCount = pendingCount
+	c.overload.recordQueueLength(now, pendingCount+unreadCount)
+	limit := c.overload.getLimit(&c.signal)
+	if unreadCount > 0 {
+		c.maxUnreadCount.Store(int64(limit))
+	}
+	isFull := pendingCount >= limit
 	if isFull != c.isQueueFull.Load() { // A store would invalidate the cache line of every connection's reader.
 		c.isQueueFull.Store(isFull)
 	}

@@ -48,7 +48,7 @@ func (m *memberModel) runSteps(duration time.Duration, countArrivals func() int)
 		m.clock.Sleep(time.Millisecond)
 		now := m.clock.ReadMonotonic()
 		for range countArrivals() {
-			if m.controller.AdmitHeaders() && m.controller.AdmitForeground(now, admission.QueueState{PendingCount: len(m.startTimes)}, true) {
+			if m.controller.AdmitHeaders(true) && m.controller.AdmitForeground(now, admission.QueueState{PendingCount: len(m.startTimes)}, true) {
 				m.startTimes = append(m.startTimes, now)
 			} else {
 				result.refusalCount++
@@ -135,13 +135,30 @@ func TestQueueIsBoundedWithoutProgress(t *testing.T) {
 	require.True(t, model.controller.AdmitCritical(16383))
 	require.False(t, model.controller.AdmitCritical(16384))
 	model.controller.RecordDepartures(0, 0, 0)
-	require.True(t, model.controller.AdmitHeaders(), "all writes have timed out")
+	require.True(t, model.controller.AdmitHeaders(true), "all writes have timed out")
 }
 
 func TestExhaustedMemoryRefusesHeadersUntilDeparture(t *testing.T) {
 	controller := admission.NewController(admission.Config{Clock: new(admissiontest.Clock)})
 	require.False(t, controller.AdmitForeground(0, admission.QueueState{PendingCount: 2}, false))
-	require.False(t, controller.AdmitHeaders())
+	require.False(t, controller.AdmitHeaders(true))
 	controller.RecordDepartures(1, 1, time.Millisecond)
-	require.True(t, controller.AdmitHeaders())
+	require.True(t, controller.AdmitHeaders(true))
+}
+
+func TestGrowingQueueInSocketsIsRefusedInPart(t *testing.T) {
+	model := newMemberModel(8, 2*time.Millisecond)
+	countRefusals := func(unreadCount int) int {
+		model.controller.SetUnreadCount(unreadCount)
+		return model.runOpenLoop(100*time.Millisecond, 8).refusalCount
+	}
+	for range 20 {
+		require.Zero(t, countRefusals(4000), "a constant queue is no overload")
+	}
+	for _, unreadCount := range []int{5000, 6000, 7000} {
+		countRefusals(unreadCount)
+	}
+	require.Equal(t, 700, countRefusals(8000))
+	require.True(t, model.controller.AdmitHeaders(false))
+	require.Zero(t, countRefusals(0))
 }

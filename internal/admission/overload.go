@@ -19,8 +19,8 @@ const (
 // overloadDetector sets the limit on pending foreground writes.
 type overloadDetector struct {
 	windowCount int
-	// pendingCount is the current length of the queue, and peakCount the highest in this interval.
-	pendingCount, peakCount int
+	// queueLength counts the pending writes and the unread calls, and peakCount the highest in this interval.
+	queueLength, peakCount int
 	// A congestion is a run of intervals in which writes are applied and the queue exceeds the window. initialCount is the
 	// peak of its first interval, or zero without a congestion. growthCount later intervals have raised highestCount.
 	initialCount, highestCount, growthCount int
@@ -29,9 +29,9 @@ type overloadDetector struct {
 	lastRefusalTime time.Duration
 }
 
-func (d *overloadDetector) recordPendingCount(now time.Duration, pendingCount int) {
-	d.pendingCount, d.peakCount = pendingCount, max(d.peakCount, pendingCount)
-	if pendingCount >= maxWindows*d.windowCount {
+func (d *overloadDetector) recordQueueLength(now time.Duration, queueLength int) {
+	d.queueLength, d.peakCount = queueLength, max(d.peakCount, queueLength)
+	if queueLength >= maxWindows*d.windowCount {
 		d.isOverloaded, d.lastRefusalTime = true, now
 	}
 }
@@ -46,13 +46,13 @@ func (d *overloadDetector) addSample(ended sample, signal *delaySignal, hasRefus
 		d.highestCount = d.peakCount
 		d.growthCount++
 	}
-	d.peakCount = d.pendingCount
-	isLong := d.pendingCount > max(toleratedWindows*d.windowCount, signal.countWritesIn(signal.baseLatency+burstDelay))
-	isGrowing := d.growthCount >= growthIntervalCount && d.pendingCount > d.initialCount+d.initialCount/growthDivisor
+	d.peakCount = d.queueLength
+	isLong := d.queueLength > max(toleratedWindows*d.windowCount, signal.countWritesIn(signal.baseLatency+burstDelay))
+	isGrowing := d.growthCount >= growthIntervalCount && d.queueLength > d.initialCount+d.initialCount/growthDivisor
 	if isLong && isGrowing || d.isOverloaded && hasRefused {
 		d.isOverloaded, d.lastRefusalTime = true, ended.endTime-ended.duration+sampleInterval
 	}
-	d.isOverloaded = d.isOverloaded && (ended.endTime-d.lastRefusalTime < recoveryDuration || d.pendingCount >= d.getLimit(signal))
+	d.isOverloaded = d.isOverloaded && (ended.endTime-d.lastRefusalTime < recoveryDuration || d.queueLength >= d.getLimit(signal))
 }
 
 func (d *overloadDetector) isCongested() bool { return d.isOverloaded || d.initialCount > 0 }

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -15,16 +16,21 @@ import (
 // The readers yield after workPerYield. A refused call counts as one unit, and an admitted one as admissionWork.
 const (
 	workPerYield  = 16384
-	admissionWork = 8
+	admissionWork = 16
 )
+
+// The sockets are examined only after a reader has waited minReaderDelay, which shows a shortage of processors.
+const minReaderDelay = time.Millisecond
 
 // intakeLimiter admits calls on the readers of all connections. See journal/overload.md.
 type intakeLimiter struct {
-	controller *admission.Controller
-	yields     prometheus.Counter
+	controller          *admission.Controller
+	yields              prometheus.Counter
+	estimateUnreadCalls func() int
 	// work covers the calls since the last yield.
-	work       atomic.Int64
-	yieldMutex sync.Mutex
+	work             atomic.Int64
+	yieldMutex       sync.Mutex // Guards wasReaderDelayed.
+	wasReaderDelayed bool
 }
 
 func newIntakeLimiter(config Config) *intakeLimiter {
@@ -36,7 +42,7 @@ func newIntakeLimiter(config Config) *intakeLimiter {
 // admitHeaders reports whether a new call of method is admitted.
 func (l *intakeLimiter) admitHeaders(method string) bool {
 	l.yieldIfDue()
-	if isWriteMethod(method) && !l.controller.AdmitHeaders() {
+	if !l.controller.AdmitHeaders(isWriteMethod(method)) {
 		l.work.Add(1)
 		return false
 	}
@@ -50,12 +56,19 @@ func (l *intakeLimiter) yieldIfDue() {
 	if l.work.Load() < workPerYield {
 		return
 	}
+	startTime := time.Now()
 	l.yieldMutex.Lock()
 	defer l.yieldMutex.Unlock()
-	if l.work.Load() >= workPerYield {
+	isDue := l.work.Load() >= workPerYield
+	if isDue {
 		runtime.Gosched()
 		l.yields.Inc()
 		l.work.Store(0)
+	}
+	l.wasReaderDelayed = l.wasReaderDelayed || time.Since(startTime) >= minReaderDelay
+	if isDue && l.wasReaderDelayed {
+		l.wasReaderDelayed = false
+		l.controller.SetUnreadCount(l.estimateUnreadCalls())
 	}
 }
 

@@ -144,6 +144,7 @@ func NewServer(config Config) *Server {
 	newHistoryServer(base, watches).registerService(server)
 	migrationpb.RegisterMigrationServer(server, &migrationServer{service: base})
 	grpc_health_v1.RegisterHealthServer(server, &healthServer{service: base})
+	interceptor.intake.estimateUnreadCalls = server.EstimateUnreadCalls
 	interceptor.metrics.addMethods(server.ListMethods())
 	if config.OmitsCallDurations {
 		config.Registry.Unregister(interceptor.metrics.duration)

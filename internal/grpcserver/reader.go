@@ -133,6 +133,7 @@ func (c *connection) handleFrame(frame http2.Frame) error {
 	}
 	switch frame := frame.(type) {
 	case *http2.MetaHeadersFrame:
+		c.socket.input.callCount.Add(1)
 		return c.handleHeaders(frame)
 	case *http2.DataFrame:
 		return c.handleData(frame)

@@ -18,6 +18,7 @@ type Socket struct {
 	raw syscall.RawConn
 	// encrypter is the TLS connection above this one, once a Server has it.
 	encrypter *tls.Conn
+	input     inputCounters
 
 	// unwritten is the argument and the result of writeDescriptor, which is allocated once.
 	unwritten       []byte

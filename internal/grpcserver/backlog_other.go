@@ -1,0 +1,5 @@
+//go:build !linux
+
+package grpcserver
+
+func getUnreadBytes(int) int { return 0 }
