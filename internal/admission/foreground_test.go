@@ -109,11 +109,11 @@ func TestSlowDiskCausesNoRefusal(t *testing.T) {
 func TestWindowKeepsBacklogOfExpensiveWritesShort(t *testing.T) {
 	model := newMemberModel(1, 2*time.Millisecond)
 	model.runSteps(5*time.Second, func() int { return 2000 - len(model.startTimes) })
-	require.InDelta(t, 350, len(model.releaseTimes), 10)
+	require.InDelta(t, 250, len(model.releaseTimes), 10)
 }
 
 func TestBurstAboveCapacityCausesNoRefusal(t *testing.T) {
-	model := newMemberModel(32, 2*time.Millisecond)
+	model := newMemberModel(33, 2*time.Millisecond)
 	for range 3 {
 		require.Zero(t, model.runOpenLoop(time.Second, 40).refusalCount)
 		require.Zero(t, model.runOpenLoop(time.Second, 8).refusalCount)

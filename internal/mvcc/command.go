@@ -40,7 +40,7 @@ func (k commandKind) isTxn() bool { return k == kindTxn || k == kindDeltaTxn }
 // IsUrgentCommand reports whether command must not wait behind clients' writes: a delayed renewal loses its lease, and
 // the other commands bound the storage size.
 func IsUrgentCommand(command []byte) bool {
-	urgentKinds := []commandKind{kindLeaseRenew, kindCommitNotice, kindAlarm, kindPolicy}
+	urgentKinds := []commandKind{kindLeaseRenew, kindCommitNotice, kindAlarm, kindPolicy, kindPutLimit}
 	return len(command) > 0 && slices.Contains(urgentKinds, commandKind(command[0]))
 }
 

@@ -135,7 +135,7 @@ func (r reader) ScanKeys(query storage.KeyQuery, visit func(*kv.KeyValue) bool) 
 	switch {
 	case query.Keys.IsEmpty():
 		return nil
-	case query.Keys.IsSingleKey() && query.Offset == 0:
+	case query.Keys.IsSingleKey():
 		version, err := r.Get(query.Keys.Start, query.Revision, query.WithValues)
 		if err == nil && version.Exists() && query.Filter.Matches(version.ModRevision, version.CreateRevision) {
 			visit(&version)

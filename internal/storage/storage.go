@@ -59,8 +59,6 @@ type KeyQuery struct {
 	Keys     kv.Range
 	Revision kv.Revision
 	Filter   RevisionFilter
-	// Offset skips that many live keys, whether or not they match Filter, without loading them.
-	Offset int64
 	// Limit ends the scan after that many visits, and bounds read-ahead. Zero means no limit.
 	Limit int64
 	// WithValues loads Value. Every other field is always set.

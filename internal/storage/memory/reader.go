@@ -140,9 +140,7 @@ func (r reader) listKeys(query storage.KeyQuery) []kv.KeyValue {
 			break
 		}
 		version := r.history.findVersion(key, query.Revision)
-		if version.Exists() && query.Offset > 0 {
-			query.Offset--
-		} else if version.Exists() && query.Filter.Matches(version.ModRevision, version.CreateRevision) {
+		if version.Exists() && query.Filter.Matches(version.ModRevision, version.CreateRevision) {
 			matches = append(matches, version)
 		}
 	}

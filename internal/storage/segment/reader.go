@@ -151,19 +151,12 @@ func (r *reader) scanVersions(query storage.KeyQuery, isSerial bool, visit func(
 	if err := r.checkRevision(query.Revision); err != nil {
 		return err
 	}
-	var skippedCount, visitedCount int64
+	var visitedCount int64
 	produce := func(output *loader) (err error) {
 		if output.isSerial = isSerial; !isSerial && !query.WithValues {
 			output.batchSizeLimit = maxKeysOnlyBatchSize
 		}
 		r.keys.ScanHeads(query.Keys, query.Revision, func(head index.Head) bool {
-			if skippedCount < query.Offset {
-				var isLive bool
-				if isLive, err = r.wasLive(head, query.Revision); isLive {
-					skippedCount++
-				}
-				return err == nil
-			}
 			// An imported key was created before its first record.
 			if head.Revision <= query.Revision && !query.Filter.MayMatch(head.Revision, head.MembershipRevision) {
 				err = r.addWork(headWork)

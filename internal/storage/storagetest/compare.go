@@ -94,9 +94,6 @@ func (p readerPair) compareRandomReads(t *rapid.T) error {
 			Keys: keys, Revision: revision, Limit: rapid.Int64Range(0, 40).Draw(t, "limit"), WithValues: withValues,
 			Filter: drawRevisionFilter(t, revision),
 		}, stopCount),
-		newKeyRead(storage.KeyQuery{
-			Keys: keys, Revision: revision, Offset: rapid.Int64Range(1, 40).Draw(t, "offset"), Filter: drawRevisionFilter(t, revision),
-		}, stopCount),
 	}
 	if revision > p.baseRevision {
 		query := storage.EventQuery{
