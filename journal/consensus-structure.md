@@ -12,7 +12,7 @@ Compared by argument.
 | Option | Result |
 |---|---|
 | A mutex or goroutine for each part | Almost every input touches several parts, and each hand-off [costs a wake-up](replication-cost.md). |
-| Parts that call back into the Node through an interface | The interface had to expose most of the Node, and every test needed a fake of it. |
+| Parts that call back into the Node through an interface | The interface would expose most of the Node, and every test would need a fake of it. |
 | **Parts as plain state machines: the time is a parameter, and the result says what to do** | Chosen. The Node keeps one mutex and only connects them. A script of inputs and expected outputs tests each. |
 
 The log, apply, checkpoint and snapshot queues stayed in the Node: they consist of little but its locking and I/O.
@@ -36,6 +36,9 @@ its contract forbids. It guessed from its arguments that the caller was sending 
 | A window of 2 MiB | Measured earlier: a p99 of 10 to 12 ms instead of 6, and a follower with a stalled disk serves for a quarter of the time. |
 | Entries without data, filled in when they are sent | The window then counts no bytes, and apply needs the same trick. |
 | **Withhold the follower's acknowledgements from Raft, and send the committed backlog ourselves** | Chosen (6616506). An acknowledgement below the commit index commits nothing. Raft's probes stand in for a retransmission timer. |
+
+In three alternating runs of `revbench scenario return-late --objects 100000 --absence 9s --backlog-rate 30000`, the write p99 during the return was
+27.1 (with steal time), 6.1 and 6.1 ms before, and 4.9, 4.9 and 5.6 ms after. The member served after 2.5 to 3.5 s before, and 3.0 to 3.1 s after.
 
 Two mistakes in the first version were found by reading. Raft's own position for the follower goes stale, so once the log was truncated past
 it, the leader would have demanded a needless snapshot. And a distant follower always trails by many entries, so it would never have returned to Raft.
