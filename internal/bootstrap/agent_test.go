@@ -299,3 +299,16 @@ func TestForeignDirectoriesAreRefusedUntouched(t *testing.T) {
 		require.Len(t, entries, 1)
 	}
 }
+
+func TestStrayFileIsRefusedOnlyBesideNamesThatAStartReplaces(t *testing.T) {
+	for _, name := range []string{"identity", "replica"} {
+		path := t.TempDir()
+		require.NoError(t, os.WriteFile(filepath.Join(path, "notes.txt"), nil, 0o600))
+		directory, err := bootstrap.OpenDirectory(path)
+		require.NoError(t, err)
+		require.NoError(t, directory.Close())
+		require.NoError(t, os.WriteFile(filepath.Join(path, name), []byte("foreign"), 0o600))
+		_, err = bootstrap.OpenDirectory(path)
+		require.ErrorContains(t, err, `it contains "notes.txt"`)
+	}
+}

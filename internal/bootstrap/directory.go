@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/voskar-cloud/revstore/internal/vfs"
@@ -20,6 +21,9 @@ const (
 	identityFileName     = "identity"
 	replicaDirectoryName = "replica"
 )
+
+// CertificateDirectoryName is the subdirectory for self-signed certificates. The name is etcd's.
+const CertificateDirectoryName = "fixtures"
 
 // record is the content of the identity file.
 type record struct {
@@ -83,7 +87,7 @@ func LockDirectory(path string) (unlock func() error, err error) {
 }
 
 // LoadDirectory reads the existing directory at path without locking it. It modifies nothing, and refuses a directory
-// that belongs to etcd or a later format version.
+// that belongs to another program or a later format version.
 func LoadDirectory(fileSystem vfs.FS, path string) (*Directory, error) {
 	directory := &Directory{ReplicaPath: filepath.Join(path, replicaDirectoryName), fileSystem: fileSystem, path: path}
 	err := directory.loadRecord()
@@ -142,7 +146,19 @@ func (d *Directory) loadRecord() error {
 		return err
 	}
 	d.record, err = decodeRecord(content)
-	return err
+	if err != nil || d.record.Version != 0 || len(content) == 0 && !slices.Contains(names, replicaDirectoryName) {
+		return err
+	}
+	// A start would replace these two names, which can belong to another program if there are foreign ones too.
+	ownNames := []string{identityFileName, identityFileName + vfs.TemporarySuffix, replicaDirectoryName, CertificateDirectoryName, "lost+found"}
+	slices.Sort(names)
+	for _, name := range names {
+		if !slices.Contains(ownNames, name) && !strings.HasPrefix(name, ".") {
+			return fmt.Errorf("it has no intact identity file, and it contains %q, so its %q or %q may belong to another program",
+				name, identityFileName, replicaDirectoryName)
+		}
+	}
+	return nil
 }
 
 // encodeChecksum returns the line that follows payload in the file.

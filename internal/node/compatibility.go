@@ -22,7 +22,9 @@ const ignoredFlags = `auth-token auth-token-ttl backend-batch-interval backend-b
 	proxy-dial-timeout proxy-failure-wait proxy-read-timeout proxy-refresh-interval proxy-write-timeout
 	raft-read-timeout raft-write-timeout snapshot-catchup-entries snapshot-count socket-reuse-address?
 	stop-grpc-service-on-defrag? strict-reconfig-check? txn-mode-write-with-shared-buffer? unsafe-no-fsync?
-	v2-deprecation warning-apply-duration`
+	v2-deprecation warning-apply-duration
+	cluster-active-size? cluster-remove-delay? cluster-sync-interval? config? force? max-result-buffer?
+	max-retry-attempts? peer-election-timeout? peer-heartbeat-interval? retry-interval? snapshot? v? vv?`
 
 // Flags of etcd that would weaken security or change where data is kept if they were ignored, by the advice that
 // their refusal gives.

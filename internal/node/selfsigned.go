@@ -9,10 +9,11 @@ import (
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.uber.org/zap"
 
+	"github.com/voskar-cloud/revstore/internal/bootstrap"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
-// generateCertificates returns c with the certificates of --auto-tls and --peer-auto-tls, which are kept where etcd keeps them.
+// generateCertificates returns c with the certificates of --auto-tls and --peer-auto-tls.
 func (c Config) generateCertificates() (Config, error) {
 	err := errors.Join(c.generateCertificate(&c.ClientTLS, "client", c.ListenClientURLs), c.generateCertificate(&c.PeerTLS, "peer", c.ListenPeerURLs))
 	return c, err
@@ -26,7 +27,7 @@ func (c *Config) generateCertificate(settings *TLSSettings, role string, listenU
 	for _, listenURL := range listenURLs {
 		hosts = append(hosts, listenURL.Host)
 	}
-	directory := filepath.Join(c.DataDirectory, "fixtures", role)
+	directory := filepath.Join(c.DataDirectory, bootstrap.CertificateDirectoryName, role)
 	generated, err := etcdtransport.SelfCert(zap.NewNop(), directory, hosts, c.SelfSignedYears, x509.ExtKeyUsageClientAuth)
 	if err != nil {
 		return fmt.Errorf("generate the %s certificate in %s: %w", role, directory, err)
