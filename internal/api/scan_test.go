@@ -72,7 +72,7 @@ func TestLongScansTakeTurnsAndEndWithTheirCalls(t *testing.T) {
 		pb.Maintenance_HashKV_FullMethodName:          &pb.HashKVRequest{},
 		historypb.History_ListVersions_FullMethodName: &historypb.ListVersionsRequest{Key: all, RangeEnd: all},
 		historypb.History_Restore_FullMethodName: &historypb.RestoreRequest{
-			Key: all, RangeEnd: all, Source: &historypb.RestoreRequest_Revision{Revision: 1},
+			Key: all, RangeEnd: all, DryRun: true, Source: &historypb.RestoreRequest_Revision{Revision: 1},
 		},
 	} {
 		t.Run(method, func(t *testing.T) {
