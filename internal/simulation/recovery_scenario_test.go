@@ -94,6 +94,8 @@ func TestScenarioBarrierEndsTermOfDeposedLeader(t *testing.T) {
 		deposed, restored, successor := members[0], members[1], members[2]
 		restore := c.copyDisk(restored)
 		stopClients(c)
+		// Only successor may campaign, so no idle entry may reach the other follower alone. This write postpones the next.
+		requireWrite(c, successor)
 		*restrictCampaigns(c) = successor
 		reconnect := disconnectMembers(c, members[:1], members[1:2])
 		disconnectMembers(c, members[:1], members[2:])

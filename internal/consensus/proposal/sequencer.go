@@ -3,16 +3,18 @@ package proposal
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 )
 
 const (
-	// maxUncommittedEntryCount makes batches form while earlier ones are in flight, with no delay when idle.
-	maxUncommittedEntryCount = 2
-	// maxEntryBytes ends an entry. A full entry is appended without waiting, up to maxUncommittedFullEntryCount.
-	maxEntryBytes                = 256 << 10
-	maxUncommittedFullEntryCount = 16
+	// Batches form while batchingEntryCount earlier ones are in flight, so an idle cluster adds no delay. An entry that
+	// has maxEntryBytes, or follows the last by maxBatchingDelay, waits only for maxUncommittedEntryCount.
+	batchingEntryCount       = 2
+	maxUncommittedEntryCount = 16
+	maxEntryBytes            = 256 << 10
+	maxBatchingDelay         = 2 * time.Millisecond
 	// maxExpansionFactor bounds the memory that every member needs for the decompressed commands of one entry.
 	maxExpansionFactor = 16
 )
@@ -66,10 +68,10 @@ func (s *Sequencer) GetNextChange() *logentry.Record {
 func (s *Sequencer) PopChange() { s.changes = s.changes[1:] }
 
 // IsEntryDue reports whether commands are queued and the pipeline, with uncommittedCount entries, has room for them.
-func (s *Sequencer) IsEntryDue(uncommittedCount uint64) bool {
+func (s *Sequencer) IsEntryDue(uncommittedCount uint64, sinceLastEntry time.Duration) bool {
 	queuedBytes := s.urgent.sizeBytes + s.ordinary.sizeBytes
-	return queuedBytes > 0 && uncommittedCount < maxUncommittedEntryCount ||
-		queuedBytes >= maxEntryBytes && uncommittedCount < maxUncommittedFullEntryCount
+	return queuedBytes > 0 && uncommittedCount < maxUncommittedEntryCount &&
+		(uncommittedCount < batchingEntryCount || queuedBytes >= maxEntryBytes || sinceLastEntry >= maxBatchingDelay)
 }
 
 // getChargedBytes returns the size by which record counts toward maxEntryBytes.

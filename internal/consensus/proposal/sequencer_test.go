@@ -2,6 +2,7 @@ package proposal
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -61,4 +62,16 @@ func TestEntryIsBoundedAfterDecompression(t *testing.T) {
 	var commandBytes int
 	sequencer.PackEntry(func(records []logentry.Record) bool { commandBytes = logentry.SumCommandBytes(records); return true })
 	require.Equal(t, 4<<20, commandBytes)
+}
+
+func TestSlowCommitsDelayAnEntryOnlyUntilThePipelineIsFull(t *testing.T) {
+	sequencer := NewSequencer(func([]byte) bool { return false })
+	require.False(t, sequencer.IsEntryDue(0, time.Second))
+	record := logentry.NewCommandRecord([]byte("command"))
+	record.ProposerID, record.Sequence = 1, 1
+	sequencer.AcceptForward(Forward{MinSequence: 1, Records: []logentry.Record{record}})
+	require.True(t, sequencer.IsEntryDue(batchingEntryCount-1, 0))
+	require.False(t, sequencer.IsEntryDue(batchingEntryCount, maxBatchingDelay/2))
+	require.True(t, sequencer.IsEntryDue(maxUncommittedEntryCount-1, maxBatchingDelay))
+	require.False(t, sequencer.IsEntryDue(maxUncommittedEntryCount, time.Second))
 }
