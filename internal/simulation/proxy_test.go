@@ -22,7 +22,7 @@ var proxyBugs = []plantedBug{
 		{"mirror/apply.go", "return !c.isContiguous || ", "return "},
 	}, "proxy [0-9] read"},
 	{"losing the events during a load", []edit{
-		{"mirror/apply.go", "c.extendTail(received, len(encoded))", ""},
+		{"mirror/apply.go", "c.extendTail(received, encodedBytes)", ""},
 	}, "proxy [0-9] read"},
 	{"losing the selection at a new subscription", []edit{
 		{"mirror/request.go", "r.updateRequests(func() { r.isSelectionSent = false })", "r.updateRequests(func() { r.issued.syncID++ })"},
