@@ -80,6 +80,18 @@ With stock watchers of all keys on every member, as in the storm, nothing is gai
 
 The hub tells the workers which ranges need values through an immutable set. A watcher that arrives after that decision, or starts in the past, reads those events from storage.
 
+Three members behind one proxy, 50,000 objects, 20,000 writes/s, one profile of 3 s each on an overloaded host. 98% of the updates omitted their values.
+
+| CPU, µs per write | With values | Without |
+|---|--:|--:|
+| Preparation and apply, on the three members | 27, 24, 19 | 13, 10, 9 |
+| The two members that the proxy does not use, in all | 62, 47 | 32, 30 |
+| The member that it uses, in all | 101 | 93 |
+| Of that, the goroutine of its `ExecuteTxns` stream | 21 | 36 |
+
+The last row was a mistake: the check had moved from parallel workers to one goroutine, which it would saturate at 28,000 writes/s. A stream with more than 32 running
+transactions now starts them on several goroutines. Its median write took 36 and 737 ms against 754 and 1,507, but at a load average of 70, so that gain is not established.
+
 ## The state machine alone
 
 ```sh

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 )
@@ -29,5 +31,28 @@ func TestMemberOfProxiesRebuildsNoValues(t *testing.T) {
 		metrics, err := fetchURL(http.DefaultClient, cluster.members[0].MetricsURL+"/metrics")
 		require.NoError(t, err)
 		hasOmitted = strings.Contains(metrics, "\nrevstore_omitted_values_total 1\n")
+	}
+}
+
+func TestConcurrentWritesOfOneProxyGetTheirOwnResults(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{MemberCount: 1})
+	proxy, revisions := cluster.addProxyOf(), make([]int64, 500)
+	var group errgroup.Group
+	for index := range revisions {
+		group.Go(func() error {
+			response, err := proxy.Txn(cluster.ctx).Then(clientv3.OpPut(fmt.Sprintf("/test/%03d", index), "value")).Commit()
+			if err == nil {
+				revisions[index] = response.Header.Revision
+			}
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	listed, err := proxy.Get(cluster.ctx, "/test/", clientv3.WithPrefix())
+	require.NoError(t, err)
+	require.Len(t, listed.Kvs, len(revisions))
+	for index, stored := range listed.Kvs {
+		require.Equal(t, []int64{revisions[index], 1}, []int64{stored.ModRevision, stored.Version})
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"runtime"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -21,6 +23,13 @@ import (
 
 // maxRunningTxnCount bounds the transactions of one stream whose result is not sent. Flow control holds the others back.
 const maxRunningTxnCount = 4096
+
+// Checking a delta takes tens of microseconds, so a stream with more than maxInlineTxnCount running transactions starts
+// them on several goroutines, in chunks of txnChunkSize.
+const (
+	maxInlineTxnCount = 32
+	txnChunkSize      = 16
+)
 
 var errNotSingleKeyWrite = grpcstatus.Error(codes.InvalidArgument,
 	"revstore: a transaction of ExecuteTxns must write, and have at most one single-key operation in each branch, without ignore_value")
@@ -47,6 +56,8 @@ type txnCall struct {
 	applied chan *streamedTxn
 	// results carries an encoded ExecuteTxnsResponse from each transaction that has a goroutine.
 	results chan mem.BufferSlice
+	// starterSlots has an element for each goroutine of startTxns.
+	starterSlots chan struct{}
 }
 
 // streamedTxn is a running transaction of a txnCall.
@@ -61,6 +72,7 @@ type streamedTxn struct {
 func (s *deltaServer) ExecuteTxns(stream deltapb.Delta_ExecuteTxnsServer) error {
 	ctx := stream.Context()
 	call := &txnCall{deltaServer: s, ctx: ctx, applied: make(chan *streamedTxn, maxRunningTxnCount), results: make(chan mem.BufferSlice)}
+	call.starterSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
 	batches := make(chan []*deltapb.Txn)
 	receiveError := make(chan error, 1)
 	go func() { receiveError <- receiveTxnBatches(stream, batches) }()
@@ -71,13 +83,11 @@ func (s *deltaServer) ExecuteTxns(stream deltapb.Delta_ExecuteTxnsServer) error 
 	isBlocked, connection := false, grpcserver.GetStream(ctx)
 	var output grpcserver.Batch
 	for runningCount, stopping := 0, s.stopping; endErr == nil || runningCount+len(unstarted) > 0; {
-		previousCount := runningCount
-		for ; len(unstarted) > 0 && runningCount < maxRunningTxnCount && !isBlocked; unstarted = unstarted[1:] {
-			runningCount++
-			call.startTxn(unstarted[0])
-		}
-		if runningCount > previousCount && s.Proxy == nil {
-			s.Member.FlushProposals()
+		if !isBlocked {
+			count := min(len(unstarted), maxRunningTxnCount-runningCount)
+			runningCount += count
+			call.startTxns(unstarted[:count], runningCount > maxInlineTxnCount)
+			unstarted = unstarted[count:]
 		}
 		nextBatches := batches
 		if len(unstarted) > 0 || endErr != nil {
@@ -132,6 +142,30 @@ func receiveTxnBatches(stream deltapb.Delta_ExecuteTxnsServer, batches chan<- []
 		case <-stream.Context().Done():
 			return stream.Context().Err()
 		}
+	}
+}
+
+// startTxns waits only for a free slot if isParallel is set.
+func (c *txnCall) startTxns(txns []*deltapb.Txn, isParallel bool) {
+	for chunk := range slices.Chunk(txns, txnChunkSize) {
+		if !isParallel {
+			c.startChunk(chunk)
+			continue
+		}
+		c.starterSlots <- struct{}{}
+		go func() {
+			c.startChunk(chunk)
+			<-c.starterSlots
+		}()
+	}
+}
+
+func (c *txnCall) startChunk(txns []*deltapb.Txn) {
+	for _, txn := range txns {
+		c.startTxn(txn)
+	}
+	if c.Proxy == nil {
+		c.Member.FlushProposals()
 	}
 }
 
