@@ -94,7 +94,7 @@ func (s *Step) setLive(live *entry) {
 	if merged, err := Decode(s.Key, s.merged); err == nil && s.Fields == nil {
 		s.Fields = DescribeChange(live.object, merged).Fields
 	}
-	if bytes.Equal(s.merged, s.source.Value) {
+	if bytes.Equal(s.merged, s.source.object.value) {
 		s.merged = nil
 	}
 }
