@@ -6,7 +6,6 @@ import (
 	"crypto/aes"
 	"flag"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -121,7 +120,9 @@ func BenchmarkLargeStore(b *testing.B) {
 	connection := clustertest.NewClient(b, cluster)
 	since := loadStore(b, connection, *benchmarkObjectCount)
 	backupPath, configPath := filepath.Join(b.TempDir(), "backup"), filepath.Join(b.TempDir(), "encryption")
-	require.Zero(b, revctl.Run(b.Context(), []string{"snapshot", "save", backupPath, "--endpoints", cluster.GetEndpoints()[0]}, nil, b.Output(), io.Discard))
+	var saveOutput bytes.Buffer
+	exitCode := revctl.Run(b.Context(), []string{"snapshot", "save", backupPath, "--endpoints", cluster.GetEndpoints()[0]}, nil, &saveOutput, &saveOutput)
+	require.Zero(b, exitCode, saveOutput.String())
 	if *isBenchmarkEncrypted {
 		require.NoError(b, os.WriteFile(configPath, []byte(benchmarkEncryptionConfig), 0o600))
 		b.Setenv("REVCTL_ENCRYPTION_CONFIG", configPath)

@@ -85,6 +85,9 @@ func (a *app) printDiff(ctx context.Context, selected *target, record diffRecord
 // printSetDiff compares each selected key at the revisions in template.
 func (a *app) printSetDiff(ctx context.Context, selected *target, template diffRecord, display kube.DisplayOptions) error {
 	keys, err := a.store.ListChangedKeys(ctx, selected.Selection, selected.filter, template.FromRevision, template.ToRevision)
+	if err == nil && len(keys) == 0 {
+		err = a.checkEmptyList(ctx, selected, template.FromRevision)
+	}
 	if err != nil {
 		return err
 	}

@@ -142,4 +142,5 @@ func TestUnusableFiltersAreRefused(t *testing.T) {
 	} {
 		term.requireFailure(expectedText, "undelete -n shop --yes %s", filter)
 	}
+	term.requireFailure("namespace/typo: not found", "diff -n typo -l app=web --from 1")
 }
