@@ -104,6 +104,7 @@ func OpenCache(ctx context.Context, config CacheConfig) (*Cache, error) {
 	go follower.followClusters(link)
 	select {
 	case <-follower.loaded:
+		follower.wasReturned = true
 		return cache, nil
 	case <-ctx.Done():
 		err = errors.Join(context.Cause(ctx), link.GetConnectError())

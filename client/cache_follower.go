@@ -22,6 +22,8 @@ type cacheFollower struct {
 	*Cache
 	linkConfig upstream.Config
 	updates    chan<- CacheUpdate
+	// wasReturned is set if OpenCache has succeeded. Otherwise its caller still owns updates.
+	wasReturned bool
 	// undelivered has more than one update only after a barrier.
 	undelivered []CacheUpdate
 	// loadCause is set while the range must be listed. loaded is closed after the first list.
@@ -64,7 +66,7 @@ func (f *cacheFollower) followClusters(link *upstream.Link) {
 	if f.registerer != nil {
 		f.registerer.Unregister(f)
 	}
-	if f.updates != nil {
+	if f.updates != nil && f.wasReturned {
 		close(f.updates)
 	}
 	close(f.stopped)
@@ -77,7 +79,7 @@ func (f *cacheFollower) followCluster(ctx context.Context, link *upstream.Link) 
 			runStep = f.loadRange
 		}
 		err := rpctypes.Error(runStep(ctx, link))
-		if errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, ErrCacheMismatch) {
+		if f.loadCause == nil && (errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, ErrCacheMismatch)) {
 			f.loadCause = err
 		}
 		if err != nil && ctx.Err() == nil {

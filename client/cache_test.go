@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
@@ -269,5 +270,35 @@ func TestOpenCacheNamesTheCauseOfAFailure(t *testing.T) {
 		_, err = client.OpenCache(ctx, config)
 		cancel()
 		require.ErrorContains(t, err, expectedText)
+	}
+}
+
+func TestOpenCacheRepeatsAListWhoseRevisionWasCompacted(t *testing.T) {
+	t.Parallel()
+	var hasFailed atomic.Bool
+	cluster := clustertest.StartCluster(t, localcluster.Config{})
+	openCacheFixture(t, cluster, clustertest.StartProxy(t, cluster.GetEndpoints()[0], clustertest.ProxyHooks{
+		FilterResponse: func(message proto.Message) ([]proto.Message, error) {
+			_, isChunk := message.(*etcdserverpb.RangeStreamResponse)
+			if isChunk && !hasFailed.Swap(true) {
+				return nil, rpctypes.ErrGRPCCompacted
+			}
+			return []proto.Message{message}, nil
+		},
+	}))
+	require.True(t, hasFailed.Load())
+}
+
+func TestFailedOpenCacheCanBeRepeatedWithTheSameChannel(t *testing.T) {
+	t.Parallel()
+	closedAddress, release, err := localcluster.ReserveAddress()
+	require.NoError(t, err)
+	defer release()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	config := client.CacheConfig{Endpoints: []string{closedAddress}, Keys: client.SelectPrefix(""), Updates: make(chan client.CacheUpdate)}
+	for range 2 {
+		_, err = client.OpenCache(ctx, config)
+		require.ErrorIs(t, err, context.Canceled)
 	}
 }
