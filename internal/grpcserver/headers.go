@@ -108,7 +108,7 @@ func (s *Stream) parseFields(fields []hpack.HeaderField) error {
 				return status.Errorf(codes.Internal, "malformed grpc-timeout %.20q", field.Value)
 			}
 			if timeout == 0 {
-				return status.Error(codes.DeadlineExceeded, "context deadline exceeded")
+				return errDeadlineExceeded
 			}
 			s.deadline = time.Now().Add(timeout)
 		case "grpc-encoding":

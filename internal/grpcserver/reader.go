@@ -100,7 +100,7 @@ func convertFramerError(err error) error {
 func (c *connection) processFrame(frame http2.Frame, err error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for c.output.getSize() >= maxOutputBytes && c.state != stateClosed {
+	for c.output.getSize() >= maxOutputBytes && c.state < stateDrained {
 		if c.isWriting {
 			c.outputTaken.Wait()
 		} else {
@@ -109,6 +109,9 @@ func (c *connection) processFrame(frame http2.Frame, err error) error {
 	}
 	if c.state == stateClosed {
 		return net.ErrClosed
+	}
+	if c.state == stateDrained {
+		return err // No reply can be sent.
 	}
 	if err == nil {
 		c.pings.hasReceived = true

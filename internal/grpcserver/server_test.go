@@ -12,7 +12,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
@@ -235,4 +237,50 @@ func TestOtherRequestsReachHTTPHandler(t *testing.T) {
 		require.Equal(t, "text/plain", response.Header.Get("Content-Type"))
 		require.True(t, expected == string(body))
 	}
+}
+
+// halfClosedConnection stops accepting writes at CloseWrite, as a TCP connection does.
+type halfClosedConnection struct {
+	net.Conn
+	isWriteClosed, isClosed atomic.Bool
+}
+
+func (c *halfClosedConnection) CloseWrite() error {
+	c.isWriteClosed.Store(true)
+	return c.SetWriteDeadline(time.Now())
+}
+
+func (c *halfClosedConnection) Close() error {
+	c.isClosed.Store(true)
+	return c.Conn.Close()
+}
+
+// A closed socket answers the client's next frame with a reset, which discards the responses that it has not delivered.
+func TestFramesAfterTheLastResponseDoNotCloseTheSocket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestServer(t)
+		clientEnd, serverEnd := net.Pipe()
+		accepted := &halfClosedConnection{Conn: serverEnd}
+		s.startConnection(accepted)
+		client := newFrameClient(t, clientEnd)
+		go s.GracefulStop()
+		require.NoError(t, client.WritePing(true, readUntil[*http2.PingFrame](client).Data))
+		go func() { _, _ = io.Copy(io.Discard, clientEnd) }()
+		synctest.Wait()
+		require.True(t, accepted.isWriteClosed.Load())
+		require.NoError(t, client.WritePing(false, [8]byte{}))
+		synctest.Wait()
+		require.False(t, accepted.isClosed.Load())
+	})
+}
+
+func TestRequestThatArrivesAfterItsDeadlineIsNotHandled(t *testing.T) {
+	runWithPipe(t, func(t *testing.T, _ *testServer, client *frameClient) {
+		for _, method := range []string{inlineMethod, unaryMethod} {
+			streamID := client.startCall(method, "grpc-timeout", "1S")
+			time.Sleep(2 * time.Second)
+			require.NoError(t, client.WriteData(streamID, true, encodeZeroMessage(1)))
+			require.Equal(t, "4 context deadline exceeded", client.readStatus())
+		}
+	})
 }

@@ -13,7 +13,10 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-var errStreamEnded = status.FromContextError(context.Canceled).Err()
+var (
+	errStreamEnded      = status.FromContextError(context.Canceled).Err()
+	errDeadlineExceeded = status.FromContextError(context.DeadlineExceeded).Err()
+)
 
 // Stream is one call. It implements grpc.ServerStream. One goroutine at a time may send, and one may receive. Both fail
 // once the call has ended.
@@ -75,6 +78,8 @@ func (s *Stream) getContext() context.Context {
 	return s.ctx
 }
 
+func (s *Stream) isExpired() bool { return !s.deadline.IsZero() && time.Until(s.deadline) <= 0 }
+
 // HasMetadata reports whether the call has metadata with key. Unlike Context, it allocates nothing.
 func (s *Stream) HasMetadata(key string) bool {
 	return slices.ContainsFunc(s.metadata, func(field hpack.HeaderField) bool { return field.Name == key })
@@ -112,6 +117,10 @@ func (s *Stream) startStreamHandler() {
 
 // startUnaryHandler may release the mutex. If isBorrowed is set, the next frame overwrites request.
 func (s *Stream) startUnaryHandler(request incomingMessage, isBorrowed bool) {
+	if s.isExpired() {
+		s.failCall(errDeadlineExceeded)
+		return
+	}
 	s.endIncompleteState()
 	s.hasHandler = true
 	s.connection.unaryHandlerCount++

@@ -81,7 +81,7 @@ func (c *connection) flushOutput() {
 // writeOutput is called by the goroutine that has set isWriting. Unless that is the connection's own writer, it starts
 // one when the socket is full or the output is long. It releases the mutex during each write.
 func (c *connection) writeOutput(isOwnWriter bool) {
-	for writeCount := 0; c.state != stateClosed; writeCount++ {
+	for writeCount := 0; c.state < stateDrained; writeCount++ {
 		c.appendQueuedMessages()
 		c.acknowledgePingIfDue()
 		if c.output.getSize() == 0 {
