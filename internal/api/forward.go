@@ -19,8 +19,9 @@ import (
 const (
 	// The memory of a forwarded response is reserved before its size is known. A read that needs more than these
 	// assumptions give it is repeated with its actual size.
-	assumedKeyValueBytes = 8 << 10
-	assumedKeyCount      = 1024
+	assumedKeyValueBytes    = 8 << 10
+	assumedKeyCount         = 1024
+	assumedCompressionRatio = 8
 	// minForwardedCallCount is the number of assumed responses that fit the largest response.
 	minForwardedCallCount = 4
 	// forwardedStreamBytes covers the upstream flow control window, and the chunks that are being decoded and sent.
@@ -72,7 +73,11 @@ func (s *service) forwardUnaryTo(ctx context.Context, forwarder CallForwarder, m
 			return nil, newUnreturnedResultError(s.reads.newTooLargeError())
 		}
 		// The margin lets the range grow until the next attempt.
-		reservedBytes = max(oversized.SizeBytes, min(oversized.SizeBytes+oversized.SizeBytes/16, maxBytes))
+		estimatedBytes := oversized.SizeBytes + oversized.SizeBytes/16
+		if oversized.IsLowerBound {
+			estimatedBytes = oversized.SizeBytes * assumedCompressionRatio
+		}
+		reservedBytes = max(oversized.SizeBytes, min(estimatedBytes, maxBytes))
 	}
 }
 

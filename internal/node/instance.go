@@ -41,6 +41,7 @@ type instance struct {
 	*replica.Replica
 	transport *transport.Transport
 	etcd      *upstream.Etcd
+	standby   *upstream.Standby
 	snapshots *snapshot.Handler
 	server    *api.Server
 	peerMux   *http.ServeMux
@@ -139,8 +140,9 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 	current.peerMux.Handle(transport.Path, current.transport)
 	current.peerMux.Handle(snapshot.Path, current.snapshots)
 	current.etcd = &upstream.Etcd{GetEndpoints: func() []byte { return current.GetStore().GetMigration().Endpoints }, GetTLSConfig: n.etcdTLS.getConfig}
+	current.standby = n.newStandby(current, identity)
 	current.server = n.newAPIServer(api.Config{
-		Backend: current.Replica, Member: current.Replica, Admission: current.GetAdmission(), Forwarder: n.newStandby(current, identity), Registry: registry,
+		Backend: current.Replica, Member: current.Replica, Admission: current.GetAdmission(), Forwarder: current.standby, Registry: registry,
 		Etcd: current.etcd,
 	})
 	return current, nil
@@ -228,6 +230,7 @@ func (i *instance) choosePeerURL(memberID uint64) string {
 }
 
 func (i *instance) close() error {
+	i.standby.Close()
 	i.transport.Close()
 	i.snapshots.Close()
 	i.etcd.Close()

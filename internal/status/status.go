@@ -13,7 +13,11 @@ import (
 var ErrWriteNotSent = grpcstatus.Error(codes.Unavailable, "there is no connection available")
 
 // ResponseSizeError reports that the response of a forwarded call was discarded for its size.
-type ResponseSizeError struct{ SizeBytes int }
+type ResponseSizeError struct {
+	SizeBytes int
+	// IsLowerBound is set for a compressed response, whose decompression has stopped at the limit.
+	IsLowerBound bool
+}
 
 func (e ResponseSizeError) Error() string {
 	return fmt.Sprintf("response of %d bytes exceeds its limit", e.SizeBytes)

@@ -45,9 +45,13 @@ func convertSizeError(err error, maxResponseBytes int) error {
 	if grpcstatus.Code(err) != codes.ResourceExhausted {
 		return err
 	}
-	// gRPC reveals the length prefix of a message only in this text.
+	// gRPC reveals the size of a message only in these texts.
+	message := grpcstatus.Convert(err).Message()
+	if message == fmt.Sprint("grpc: received message after decompression larger than max ", maxResponseBytes) {
+		return status.ResponseSizeError{SizeBytes: maxResponseBytes + 1, IsLowerBound: true}
+	}
 	var sizeBytes, limitBytes int
-	_, _ = fmt.Sscanf(grpcstatus.Convert(err).Message(), "grpc: received message larger than max (%d vs. %d)", &sizeBytes, &limitBytes)
+	_, _ = fmt.Sscanf(message, "grpc: received message larger than max (%d vs. %d)", &sizeBytes, &limitBytes)
 	if limitBytes == maxResponseBytes {
 		return status.ResponseSizeError{SizeBytes: sizeBytes}
 	}

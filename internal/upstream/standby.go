@@ -34,6 +34,7 @@ type Standby struct {
 	stopLink   func()
 	// userCount counts the last user until standbyIdleTimeout after its release.
 	userCount int
+	isClosed  bool
 }
 
 // ForwardUnary is that method of Link.
@@ -61,6 +62,10 @@ func (s *Standby) useLink(ctx context.Context, forward func(*Link) error) error 
 		return status.ErrWriteNotSent
 	}
 	s.mutex.Lock()
+	if s.isClosed {
+		s.mutex.Unlock()
+		return status.ErrWriteNotSent
+	}
 	if s.link == nil {
 		s.startLink()
 	}
@@ -111,4 +116,14 @@ func (s *Standby) releaseLink() {
 			s.stopLink()
 		}
 	})
+}
+
+// Close ends the link and its calls, and refuses later calls.
+func (s *Standby) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosed = true
+	if s.link != nil {
+		s.stopLink()
+	}
 }
