@@ -140,3 +140,20 @@ advantage on the machines did not reproduce.
 In the first row, revstore sends 2,271 bytes per event and etcd 2,273, both in 0.93 packets. The guess that revstore's faster fan-out overflows a short queue
 had no support either: it lost 36,000 to 44,000 packets in the second row and etcd 35,000 to 40,000, with no worse a p99. The link's rate alone spans the range seen on the machines, for
 both servers. etcd ran last there, so a faster tunnel at that time is the likely explanation. Nothing was changed.
+
+## The pipeline again, with proxies
+
+With deltas on the wire, 40,000 writes/s still had a median delivery of 27 ms, while members were half idle. The leader appended
+200 entries a second with two uncommitted, so a commit took 10 ms: a round trip of 5 ms, a sync of 1.3 ms, and 60 KB to each
+follower. A write waited about 3 ms for its entry. A throwaway build switched the rule every 3 s within one verified run with 100 proxies and
+200,000 objects. Medians of 6 to 8 seconds, delivery p50 / p99 in ms:
+
+| Next entry | 8,000/s | 40,000/s |
+|---|---|---|
+| With fewer than two uncommitted | 12.0 / 22.5 | 23.6 / 50.2 |
+| With fewer than four | 11.5 / 21.8 | 23.3 / 52.2 |
+| 2.5 ms after the last | 11.3 / 22.3 | 18.9 / 41.0 |
+| 1 ms after the last | 10.9 / 21.2 | 18.9 / 47.1 |
+
+A larger count gains nothing, probably because the extra entries leave together after each commit. A delay spreads them. So the
+earlier verdict held only at 8,000/s. The rule is now two uncommitted entries or 2 ms, which leaves one host, where a commit is faster, as it was.

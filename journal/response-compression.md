@@ -50,3 +50,17 @@ The relay acknowledges about 64 KiB of each connection early, so behind it compr
 Streams differ in the first bytes of a response. Two gzip members would be simplest, but a gRPC implementation need not decode
 more than one. A response is therefore one member: a stored block with those bytes, then deflate blocks that are found by the
 hash of the events. The gain of the sharing by itself was not measured.
+
+## A link that many connections share
+
+On machines, only the one stream on everything had a backlog at each member. The other 99 kept sending plain events through the
+same full link. Five 8-core members, 100 client machines, 200,000 objects, one verified run each; delivery p99 in ms, with bytes per event:
+
+| Rule | 8,000/s | 12,000/s | 16,000/s | 20,000/s |
+|---|---|---|---|---|
+| Only a connection's own backlog | 36 (2,226) | 279 (2,076) | 2,818 (2,109) | |
+| Always compress (not kept) | 28 (877) | 37 (856) | 88 (843) | 410 (823) |
+| **While any connection is congested, so are those with a round trip of 1 ms** | 26 (2,104) | 34 (1,312) | 40 (910) | 48 (825) |
+
+The last row is from other machines, so only its bytes compare exactly. In the first row, and in a first run of the last rule
+with a p99 of 22 s, one member had fallen behind during the preload. It then forwarded a hundred new streams through its slow link, and never caught up.

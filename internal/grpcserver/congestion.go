@@ -18,12 +18,15 @@ const (
 	maxHoldTime = 5 * time.Minute
 	// maxCompressionRatio estimates the output without compression.
 	maxCompressionRatio = 8
+	// Only the busiest connection of a full link has a backlog. So while any is congested, those with a round trip of
+	// minSharedRoundTrip compress too. Compression adds a twentieth of that to an event.
+	minSharedRoundTrip = time.Millisecond
 )
 
 // socketSample is the state of a socket's output. The byte counts are totals.
 type socketSample struct {
 	writtenBytes, acknowledgedBytes uint64
-	minRoundTrip                    time.Duration
+	roundTrip, minRoundTrip         time.Duration
 	// hasBacklog is set unless a delayed acknowledgement can explain the unacknowledged bytes.
 	hasBacklog bool
 }
@@ -31,8 +34,8 @@ type socketSample struct {
 // congestionState detects a standing queue between the socket and the client's kernel. It ignores HTTP/2 flow control,
 // which is what holds back the output for a client that is short of CPU.
 type congestionState struct {
-	// isCongested does not need the connection's mutex.
-	isCongested atomic.Bool
+	// These do not need the connection's mutex.
+	isCongested, mayShareCongestedLink atomic.Bool
 	// isMonitored is set once a call could have used compression.
 	isMonitored, isProbing bool
 	probeTime, endTime     time.Time
@@ -60,6 +63,18 @@ func (s *congestionState) isHolding(now time.Time) bool {
 	elapsed := now.Sub(s.congestionTime)
 	return now.Before(s.endTime) ||
 		s.isCongested.Load() && elapsed < maxHoldTime && s.heldBytes*maxCompressionRatio > s.bytesPerSecond*elapsed.Seconds()
+}
+
+// linkState combines the congestion of a server's connections.
+type linkState struct{ congestionEndTime atomic.Pointer[time.Time] }
+
+// shareCongestion passes the congestion of s to link, or that of link to s.
+func (s *congestionState) shareCongestion(link *linkState, now time.Time, roundTrip time.Duration) {
+	if s.isCongested.Load() {
+		link.congestionEndTime.Store(new(now.Add(minHoldTime)))
+	}
+	endTime := link.congestionEndTime.Load()
+	s.mayShareCongestedLink.Store(endTime != nil && now.Before(*endTime) && roundTrip >= minSharedRoundTrip)
 }
 
 // startProbeIfDue runs after each write.
@@ -95,4 +110,5 @@ func (c *connection) continueProbe(first, previous socketSample, sampleCount int
 	if isQueued && deliveredBytes > 0 {
 		c.congestion.recordCongestion(time.Now(), float64(deliveredBytes)/time.Since(c.congestion.probeTime).Seconds())
 	}
+	c.congestion.shareCongestion(&c.server.link, time.Now(), sample.roundTrip)
 }

@@ -23,8 +23,8 @@ func sampleSocket(socket syscall.RawConn) (sample socketSample) {
 		roundTrip, minRoundTrip := time.Duration(info.Rtt)*time.Microsecond, time.Duration(min(info.Min_rtt, info.Rtt))*time.Microsecond
 		sample = socketSample{
 			writtenBytes: info.Bytes_sent - info.Bytes_retrans + uint64(info.Notsent_bytes), acknowledgedBytes: info.Bytes_acked,
-			minRoundTrip: minRoundTrip,
-			hasBacklog:   info.Notsent_bytes > 0 || info.Unacked > maxDelayedSegments || roundTrip > minRoundTrip+maxAcknowledgementDelay,
+			roundTrip: roundTrip, minRoundTrip: minRoundTrip,
+			hasBacklog: info.Notsent_bytes > 0 || info.Unacked > maxDelayedSegments || roundTrip > minRoundTrip+maxAcknowledgementDelay,
 		}
 	})
 	return sample

@@ -26,7 +26,8 @@ const (
 
 // IsCompressing reports whether the client accepts gzip and its link is congested.
 func (s *Stream) IsCompressing() bool {
-	return (s.acceptsGzip || s.receivesGzip) && s.connection.congestion.isCongested.Load()
+	state := &s.connection.congestion
+	return (s.acceptsGzip || s.receivesGzip) && (state.isCongested.Load() || state.mayShareCongestedLink.Load())
 }
 
 // CompressMessage returns message, or frees it and returns what must be sent as Compressed. A call that uses it must

@@ -74,6 +74,7 @@ type Server struct {
 	methods    map[string]*method
 	runner     handlerRunner
 	compressor gzipCompressor
+	link       linkState
 
 	incompleteCallCount, inputBytes, queuedBytes atomic.Int64
 	unaryCallCount, streamCount, unreadBytes     atomic.Int64
