@@ -1,5 +1,7 @@
 # Overload, and members that fall behind
 
+The congestion rule and the breaker below were replaced by [one admission controller](admission.md).
+
 ## The problem
 
 At twice its capacity the store kept its leader, but the p99 was 2.8 s and took over 5 s to recover. Each member admitted 16,384 pending writes, and a queue that is always full adds only delay. It also slowed the member: with a goroutine per pending write, stack scanning took 5% of the CPU, and one run at 36,000 writes/s fell to 20,000 completed writes/s.

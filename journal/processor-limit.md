@@ -1,5 +1,7 @@
 # Headroom at 40,000 writes/s: processors and garbage collection
 
+The processor limit below was deleted in favor of `GOMAXPROCS` and [one admission controller](admission.md).
+
 ## Problem
 
 The storm held 40,000 writes/s only on a quiet host. Each core that another process used added about 25 ms to the delivery p99 at 46,000 writes/s. The host's kernel leaves 5 to 7 of its 32 processors idle even with 70 runnable threads, so five members and the generator can use about 25 cores, not 32: 625 µs per write at 40,000 writes/s, of which they needed all.

@@ -1,5 +1,7 @@
 # Lagging watchers
 
+The rate limit below was replaced by [one admission controller](admission.md).
+
 ## Problem
 
 A cursor that has left its feed reads storage. One watcher a million events behind must be current in 5 s. Hundreds of them are the normal case after a failover, and must neither exhaust memory nor starve writes.

@@ -10,7 +10,7 @@ type metrics struct {
 	applySeconds                                       prometheus.Observer
 	syncSeconds, proposalSeconds, checkpointSeconds    prometheus.Histogram
 	failedProposals, leaderChanges, installedSnapshots prometheus.Counter
-	urgentProposals, catchUpEntries, preparedCommands  prometheus.Counter
+	catchUpEntries, preparedCommands                   prometheus.Counter
 	hasLeader, isLeader, isLearner, isTrusted          prometheus.Gauge
 	commitIndex, appliedIndex, pendingProposals        prometheus.Gauge
 	isOverloaded                                       prometheus.Gauge
@@ -42,7 +42,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		applySeconds:       prometheus.ObserverFunc(observeApply),
 		proposalSeconds:    newHistogram("revstore_proposal_duration_seconds", "Time from a local proposal to its application."),
 		failedProposals:    newCounter("etcd_server_proposals_failed_total", "Proposals that were refused or timed out."),
-		urgentProposals:    newCounter("revstore_urgent_proposals_total", "Proposals that were admitted with priority."),
 		preparedCommands:   newCounter("revstore_prepared_commands_total", "Commands that were prepared before the serial apply step."),
 		catchUpEntries:     newCounter("revstore_catch_up_entries_total", "Entries that were sent to followers far behind."),
 		leaderChanges:      newCounter("etcd_server_leader_changes_seen_total", "Terms in which this member has known a leader."),

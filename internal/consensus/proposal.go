@@ -46,8 +46,6 @@ func (n *Node) addProposal(proposed proposal.Proposal) {
 	if refusal != nil {
 		n.metrics.failedProposals.Inc()
 		proposed.Callback(nil, refusal)
-	} else if proposed.IsUrgent {
-		n.metrics.urgentProposals.Inc()
 	}
 }
 

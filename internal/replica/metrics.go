@@ -21,6 +21,9 @@ func (r *Replica) registerMetrics() {
 	promauto.With(r.config.Registerer).NewCounterFunc(
 		prometheus.CounterOpts{Name: "revstore_omitted_values_total", Help: "Puts that were applied without rebuilding a value."},
 		func() float64 { return float64(r.GetStore().GetOmittedValueCount()) })
+	promauto.With(r.config.Registerer).NewCounterFunc(
+		prometheus.CounterOpts{Name: "revstore_expiry_pauses_total", Help: "Times that the expiry of history has paused for writes."},
+		func() float64 { return float64(r.machine.getStats().PauseCount) })
 	addGauge("etcd_mvcc_db_total_size_in_bytes", "Size of the storage engine's files.",
 		func() int64 { return r.machine.getStats().DiskBytes })
 	addGauge("etcd_debugging_mvcc_keys_total", "Number of live keys.",

@@ -215,6 +215,8 @@ type Stats struct {
 	LiveKeyCount int64
 	// ErasedRevision is the highest base revision, set with erase, whose discarded bytes are in no file any more.
 	ErasedRevision kv.Revision
+	// PauseCount is how often background jobs have paused for the writer.
+	PauseCount int64
 }
 
 // Snapshot is a set of immutable files. A directory that holds exactly these files opens at the checkpoint.

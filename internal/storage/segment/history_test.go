@@ -179,6 +179,7 @@ func TestExpiryPausesOnlyWhileWriterIsActive(t *testing.T) {
 			require.Less(t, pauseCount, 1000, "expiry does not finish")
 		}
 		require.NoError(t, s.compareContent())
+		require.Equal(t, isWriterActive, s.GetStats().PauseCount > 0)
 		return pauseCount
 	}
 	require.Zero(t, countPauses(false))

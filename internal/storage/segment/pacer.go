@@ -1,5 +1,7 @@
 package segment
 
+import "sync/atomic"
+
 const (
 	// minBurstSteps is the least that jobs write between two pauses: 10 MB/s if a pause lasts 50 ms.
 	minBurstSteps = 2
@@ -18,6 +20,7 @@ type pacer struct {
 	// backlogScore is the excess of the burst size over the minimum, in units of 1/burstGrowthPauses steps.
 	backlogScore int64
 	isPauseDue   bool
+	pauseCount   atomic.Int64
 }
 
 // finishStep is called after a step of a job during which the writer appended.
@@ -29,6 +32,7 @@ func (p *pacer) finishStep(stepBytes int64) {
 func (p *pacer) startPause() {
 	if p.isPauseDue {
 		p.backlogScore++
+		p.pauseCount.Add(1)
 	} else {
 		p.backlogScore = max(0, p.backlogScore-idleShrinkFactor)
 	}

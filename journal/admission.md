@@ -1,0 +1,126 @@
+# One admission controller
+
+## Problem
+
+Each missed target had gained its own governor, with its own definition of "busy". Several were fitted to the benchmark, and a review
+disabled five without failing a test. Together they still left a write p99 of 2 to 3 s in an overload, and lost short leases in it.
+
+| Mechanism | Its signal | Now |
+|---|---|---|
+| Processor limiter | CPU time, major faults | Deleted |
+| Heap curve | Live heap, allocation rate | Deleted |
+| Page prefetch | A repeated stride | Deleted |
+| Stack growth | None | Deleted with [grpc-go's server](grpc-server.md) |
+| Congestion episodes of the proposal queue | Count and age | The controller's overload |
+| Breaker, and its extension by a suspension | A recent refusal; the duration of a yield | The controller's full queue |
+| Replay throttle with backlog scaling, and its floors | Scheduler latency, backlog bytes, write rate | The background share |
+| Snapshot limit of 1 GiB/s | None | The background share, which backups and long scans now use too |
+| Readers' yield | Calls | Stays: without it `TestRetriesAfterPauseDoNotSustainOverload` had 958 timeouts |
+| Scan slots, replay slots and sizes, incomplete calls | Counts, bytes | Stay: they bound a resource |
+| Expiry pacer | Pending jobs | Stays, see below |
+| Send pacer, forward delay, entry batching | Sends, pending proposals | Stay: they form batches and refuse nothing |
+| Paced truncation, catch-up pacing, lag monitor, extended election timeouts | Their own | Not changed |
+
+## The signal
+
+The signal is the latency of the member's own writes. The scheduler's latency needs no baseline, but it does not show disks, network or the
+other members, and a simulation cannot reproduce it. The price is a baseline, and that a learner or a proxy without writes has no signal.
+
+## What is an overload
+
+A failover, a bulk load and an overload all make a long queue. The old rule told them apart by waiting 1.5 s. At twice the capacity that alone
+delays about 4% of a minute's writes beyond 250 ms. The direction tells them apart sooner: while it is served, the queue behind a stall shrinks, that of a closed
+loop is constant, and only an overload's grows. The limit is then Little's law, from the completion rate.
+
+One expectation failed. In the model, 12,000 closed-loop writers are never refused. On three real members they are, as before, probably because they take
+longer than one interval to start and drift to the slowest member. Only 2,048 per member are promised.
+
+## The window
+
+Lease renewals overtook writes in the leader's queue, but not in the log. Writes now wait at their proposer instead. Three members on one processor
+each, 12,000 writers whose transactions compare about 1,000 keys, leases of 3 s, one run each:
+
+| Version | Surviving leases |
+|---|---|
+| No window | 0 of 3,000; `a0e6e88` 0 of 300 |
+| 1,024 writes (`0b4a3df`) | 181 of 3,000 |
+| **The writes of 350 ms** (now 250), from 128 to 1,024 | 300 of 300 |
+
+Holding entries at the leader was rejected by argument: its apply would set the speed of the cluster. The price of the window is that one
+member completes at most 1,024 writes per commit latency, and only 128 if that latency stays above 250 ms.
+
+## The queue in the sockets
+
+The first version was far worse than the release on one processor. Writes are now proposed on the connection's reader, so a shortage of
+CPU leaves the queue in the sockets and the proposal queue short. `revbench run storm --nodes 1 --objects 20000 --rate 20000`, member at `GOMAXPROCS=1`, busy host:
+
+| Version | Write p50, s | p99, s |
+|---|--:|--:|
+| `a0e6e88`, three steps | 0.3 to 2.3 | 1.2 to 3.7 |
+| Proposal queue only (`0b4a3df`), two runs; the second refused nothing | 1.2, 3.7 | 3.3, 9.4 |
+| Yield only every 16,384 writes, so that the readers empty the sockets | 2.8 | 5.0 |
+| The same, resuming all readers at once | 5.1 | 8.3 |
+| **Count unread calls**, from `SIOCINQ` and each connection's mean call size, three steps | 1.2, 0.27, 0.20 | 3.1, 2.1, 0.51 |
+
+The first two of those steps belong to one run, in which detection took seconds. The sockets were then examined only after a slow yield. Now any delayed reader causes it;
+that change was not measured by itself. A backlog in the client, or behind one saturated reader on an otherwise idle member, is still not seen.
+
+## Background work
+
+`revbench scenario resume relist burst --objects 200000 --backlog 450000` on an idle 32-core host, one run each. 500 streams resume 490,000 revisions behind.
+
+| Variant | Current after, s | Write p99 before and during, ms | p99.9, ms |
+|---|--:|---|--:|
+| The replay throttle (`0b4a3df`; this run had the most steal time) | 6.3 | 9.5, 385 | 467 |
+| **Background share** | 5.6 | 5.1, 21.5 | 36 |
+| One read at a time instead of three | 5.2 | 4.9, 22.0 | 44 |
+| No parallel decoding | 6.7 | 4.9, 42.0 | 70 |
+| The same, with shared reads of 1 instead of 8 MiB | 6.7 | 5.1, 22.5 | 56 |
+| No parallel decoding, one read at a time | 9.4 | 4.6, 10.2 | 45 |
+
+No variant keeps the p99 within twice its baseline and takes under 10 s for a million revisions. The p99.9 hardly follows the rate, so part of the tail is
+probably the 500 reconnections, which no share controls.
+
+Expiry keeps its pacer, by argument. It should run at the lowest rate that suffices, in bursts of a few milliseconds, because all members expire the same
+file at once. The share allows the highest rate that the mean of 100 ms tolerates, and expiry shares a goroutine with the flush, which must not wait.
+
+## Overload
+
+Five members at `GOMAXPROCS=2`, so that the generator can offer twice their capacity; storm with 100,000 objects on an idle host. The release completes
+41,000 to 44,000 writes/s there, and the new code about 50,000. With a tolerance of 350 ms, three runs of 24 s at 100,000/s completed 40,700 to 44,700 a second with
+a p99 of 344 to 377 ms. The first second had 520 to 570 ms, and nearly all others 140 to 220. The tolerance is therefore 250 ms.
+
+Then alternating runs at 95,000 writes/s:
+
+| Version | Seconds | Steal time, % | Completed/s | Write p50, ms | p99, ms | Memory, MB |
+|---|--:|--:|--:|--:|--:|--:|
+| `a0e6e88` | 8 | 7.9 | 28,100 | 385 | 3,801 | 722 |
+| `8759121` | 8 | 10.2 | 32,100 | 82 | 1,114 | 457 |
+| `a0e6e88` | 8 | 0.2 | 37,900 | 385 | 2,294 | 705 |
+| `8759121` | 8 | 0.0 | 38,700 | 72 | 320 | 428 |
+| `a0e6e88` | 8 | 0.1 | 39,800 | 336 | 2,425 | 706 |
+| `8759121` | 60 | 5.7 | 29,500 | 74 | 213 | 422 |
+
+The latency target is met over a minute. That of 90% of the capacity is not: the earlier runs completed 81 to 89%, and these, on another host whose capacity
+was not measured, less. On two processors, reading a refused request competes with apply. A larger target delay, for larger batches, was not tried.
+
+## At full size
+
+One run of `revbench scenario list relist return-empty resume` at `8759121`, with 2 million objects, on a host with steal time:
+
+| Step | Seconds | Write p99 before and during, ms | Memory, MB |
+|---|--:|---|--:|
+| List, current and past | 12.5, 11.6 | 12.8; 9.2, 7.6 | 707 |
+| Relist by three API servers | 9.4 | 5.5, 9.5 | 829 |
+| An empty member returns | 4.0 | 7.2, 9.5 | 840 |
+| 500 streams resume 1,032,000 revisions behind | 11.3 | 5.2, 287 | 838 |
+
+The resume's p99 was not profiled. The first narrow reads build the key orders of the log, which is the first thing to check.
+
+## What the deletions cost
+
+| Deletion | Cost |
+|---|---|
+| Processor limiter | None where a member has its own cgroup or machine. revbench and `revstore dev` divide the cores through `GOMAXPROCS` |
+| Heap curve | The heap grows to twice its live size unless the memory budget is lower: 840 MB above. A full window was not measured |
+| Page prefetch | It had gained [230 to 510 µs a page](lists-and-shapes.md#prefetching-pages), or 1 to 2 s of a full list. The list above is 5 to 6 s slower than the release was on another host; the rest is unexplained |
