@@ -49,6 +49,8 @@ each, 12,000 writers whose transactions compare about 1,000 keys, leases of 3 s,
 Holding entries at the leader was rejected by argument: its apply would set the speed of the cluster. The price of the window is that one
 member completes at most 1,024 writes per commit latency, and only 128 if that latency stays above 250 ms.
 
+On a busy host that constant queue once took over 7 s, and 5,694 writes timed out without a refusal. A write that is held for 5 s is now refused.
+
 ## The queue in the sockets
 
 The first version was far worse than the release on one processor. Writes are now proposed on the connection's reader, so a shortage of

@@ -110,7 +110,7 @@ func TestLeasesSurviveOverloadOfExpensiveWrites(t *testing.T) {
 		renewals, err := client.KeepAlive(t.Context(), lease.ID)
 		require.NoError(t, err)
 		go func() {
-			for range renewals { //nolint:revive // Only the end of the channel matters.
+			for range renewals { // Only the end of the channel matters.
 			}
 			lostCount.Add(1)
 		}()

@@ -4,8 +4,12 @@ import (
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/consensus/request"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 )
+
+// maxHeldDuration leaves a released proposal the time to be applied before it times out.
+const maxHeldDuration = request.Timeout - 2*time.Second
 
 // admissionState is what a Queue counts for its admission.Controller.
 type admissionState struct {

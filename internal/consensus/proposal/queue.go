@@ -261,6 +261,8 @@ func (q *Queue) CheckTimeouts(now time.Duration, term uint64, isLeaderOverdue bo
 		switch {
 		case pending.sentTerm == 0 && isLeaderOverdue:
 			return request.ErrNoLeader
+		case pending.isHeld && now-pending.startTime >= maxHeldDuration:
+			return request.ErrOverloaded
 		case now-pending.startTime >= request.Timeout:
 			return request.ErrUnknownOutcome
 		}
