@@ -29,7 +29,7 @@ type Backend interface {
 // Member completes the Backend of a server that is a member.
 type Member interface {
 	// QueueProposal starts what Backend.Execute does. It calls callback exactly once, and that must not block.
-	QueueProposal(command []byte, callback func(mvcc.Result, error))
+	QueueProposal(caller status.Caller, command []byte, callback func(mvcc.Result, error))
 	// FlushProposals must follow the last QueueProposal of a batch.
 	FlushProposals()
 	GetUsage() status.Usage

@@ -177,7 +177,7 @@ func (c *txnCall) startTxn(received *deltapb.Txn) {
 		txn.err = err
 		c.applied <- txn
 	case c.canProposeAtOnce() && checked.RequestBytes < c.MaxRequestBytes:
-		c.Member.QueueProposal(checked.Command, func(result mvcc.Result, err error) {
+		c.Member.QueueProposal(c.ctx, checked.Command, func(result mvcc.Result, err error) {
 			txn.response, txn.err = unpackResult(result, err)
 			c.applied <- txn
 		})

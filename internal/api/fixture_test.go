@@ -89,7 +89,7 @@ func (b *localBackend) Execute(ctx context.Context, command []byte) (mvcc.Result
 
 func (*localBackend) FlushProposals() {}
 
-func (b *localBackend) QueueProposal(command []byte, callback func(mvcc.Result, error)) {
+func (b *localBackend) QueueProposal(_ status.Caller, command []byte, callback func(mvcc.Result, error)) {
 	go func() { callback(b.Execute(context.Background(), command)) }()
 }
 

@@ -51,7 +51,7 @@ func (w *inlineWriter) tryPropose(stream *grpcserver.Stream, method string, requ
 	if err != nil {
 		return false
 	}
-	w.Member.QueueProposal(command, write.handleResult)
+	w.Member.QueueProposal(stream, command, write.handleResult)
 	w.Member.FlushProposals()
 	return true
 }

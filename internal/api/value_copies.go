@@ -62,7 +62,7 @@ func (l *copyLimiter) executeCommand(ctx context.Context, command []byte, copyCo
 func executeAndRelease(ctx context.Context, member Member, command []byte, release func()) (any, error) {
 	var response any
 	applied := make(chan error, 1)
-	member.QueueProposal(command, func(result mvcc.Result, err error) {
+	member.QueueProposal(ctx, command, func(result mvcc.Result, err error) {
 		release()
 		response, err = unpackResult(result, err)
 		applied <- err

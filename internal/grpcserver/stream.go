@@ -78,6 +78,9 @@ func (s *Stream) getContext() context.Context {
 	return s.ctx
 }
 
+// Err is that method of Context, which an InlineHandler thus need not create in advance.
+func (s *Stream) Err() error { return s.Context().Err() }
+
 func (s *Stream) isExpired() bool { return !s.deadline.IsZero() && time.Until(s.deadline) <= 0 }
 
 // HasMetadata reports whether the call has metadata with key. Unlike Context, it allocates nothing.

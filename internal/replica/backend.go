@@ -15,7 +15,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
-// proposalRetryTimeout bounds the repetitions of a write, whose client may have given up.
+// proposalRetryTimeout bounds the repetitions of a write.
 const proposalRetryTimeout = 5 * time.Second
 
 // clientErrors maps the errors of consensus to those that etcd clients recognize.
@@ -64,7 +64,7 @@ func awaitResult[Value any](ctx context.Context, start func(callback func(Value,
 // Execute appends command to the log and returns its result once this member has applied it.
 func (r *Replica) Execute(ctx context.Context, command []byte) (mvcc.Result, error) {
 	return awaitResult(ctx, func(callback func(mvcc.Result, error)) {
-		r.QueueProposal(command, callback)
+		r.QueueProposal(ctx, command, callback)
 		r.FlushProposals()
 	})
 }
@@ -73,12 +73,12 @@ func (r *Replica) Execute(ctx context.Context, command []byte) (mvcc.Result, err
 func (r *Replica) FlushProposals() { r.node.FlushProposals() }
 
 // QueueProposal starts what Execute does. It calls callback exactly once, and that must not block.
-func (r *Replica) QueueProposal(command []byte, callback func(mvcc.Result, error)) {
-	r.proposeUntil(r.config.Clock.ReadMonotonic()+proposalRetryTimeout, command, callback)
+func (r *Replica) QueueProposal(caller status.Caller, command []byte, callback func(mvcc.Result, error)) {
+	r.proposeUntil(r.config.Clock.ReadMonotonic()+proposalRetryTimeout, caller, command, callback)
 }
 
 // proposeUntil repeats a command that the put limit has refused, if the limit rises before the monotonic deadline.
-func (r *Replica) proposeUntil(deadline time.Duration, command []byte, callback func(mvcc.Result, error)) {
+func (r *Replica) proposeUntil(deadline time.Duration, caller status.Caller, command []byte, callback func(mvcc.Result, error)) {
 	err := r.checkWritable()
 	if err != nil {
 		callback(mvcc.Result{}, err)
@@ -92,10 +92,13 @@ func (r *Replica) proposeUntil(deadline time.Duration, command []byte, callback 
 			callback(mvcc.Result{}, convertError(err))
 		case errors.Is(result.Err, mvcc.ErrPutLimit) && r.config.Clock.ReadMonotonic() < deadline:
 			resume := func(isRaised bool) {
-				if isRaised {
-					r.proposeUntil(deadline, command, callback)
+				switch callerErr := caller.Err(); {
+				case callerErr != nil:
+					callback(mvcc.Result{}, callerErr)
+				case isRaised:
+					r.proposeUntil(deadline, caller, command, callback)
 					r.FlushProposals()
-				} else {
+				default:
 					callback(mvcc.Result{Err: mvcc.ErrPutLimit}, nil)
 				}
 			}

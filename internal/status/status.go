@@ -12,6 +12,12 @@ import (
 // returned for a request that may have been proposed.
 var ErrWriteNotSent = grpcstatus.Error(codes.Unavailable, "there is no connection available")
 
+// Caller waits for the result of a command. A context.Context is one.
+type Caller interface {
+	// Err returns nil until the caller has cancelled or its deadline has passed.
+	Err() error
+}
+
 // ResponseSizeError reports that the response of a forwarded call was discarded for its size.
 type ResponseSizeError struct {
 	SizeBytes int
