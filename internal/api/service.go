@@ -23,6 +23,8 @@ type service struct {
 	copies         *copyLimiter
 	// forwardedStreamCount covers the open-ended streams that a member forwards.
 	forwardedStreamCount atomic.Int64
+	// excessWatchCount counts the attempts to watch beyond unconditionalStreamCount.
+	excessWatchCount atomic.Int64
 }
 
 func newService(config Config) *service {

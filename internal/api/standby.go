@@ -19,6 +19,13 @@ import (
 // openStreamBytes is the upstream flow control window, which fills if the client of a forwarded stream does not read.
 const openStreamBytes = 1 << 20
 
+// Forwarded watches share the link on which the member catches up. Beyond unconditionalStreamCount streams, it forwards
+// one watch in attemptsPerForwardedWatch: clientv3 retries at once, on another member if it has one.
+const (
+	unconditionalStreamCount  = 16
+	attemptsPerForwardedWatch = 8
+)
+
 var errServingAgain = grpcstatus.Error(codes.Unavailable, "revstore: member has caught up and no longer forwards this stream")
 
 // isForwardable reports whether another member should answer a call that has failed on this one with err.
@@ -56,7 +63,12 @@ func (i *interceptor) forwardRefusedStream(stream grpc.ServerStream, info *grpc.
 	var memory allocation
 	pool := i.reads.pools[largeClass]
 	defer i.forwardedStreamCount.Add(-1)
-	if int(i.forwardedStreamCount.Add(1))*openStreamBytes > pool.maxMessageBytes/2 || !memory.tryGrow(pool, openStreamBytes) {
+	streamCount := int(i.forwardedStreamCount.Add(1))
+	isWatch := info.FullMethod == pb.Watch_Watch_FullMethodName || info.FullMethod == historypb.History_WatchBatches_FullMethodName
+	if isWatch && streamCount > unconditionalStreamCount && i.excessWatchCount.Add(1)%attemptsPerForwardedWatch != 0 {
+		return status.ErrWriteNotSent
+	}
+	if streamCount*openStreamBytes > pool.maxMessageBytes/2 || !memory.tryGrow(pool, openStreamBytes) {
 		return status.ErrWriteNotSent
 	}
 	defer memory.shrinkTo(0)

@@ -9,6 +9,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/status"
@@ -55,4 +58,23 @@ func TestForwardedWriteWithAnUnknownOutcomeIsNotReportedAsUnsent(t *testing.T) {
 	err := <-result
 	require.Error(t, err)
 	require.NotErrorIs(t, err, status.ErrWriteNotSent)
+}
+
+func TestMostFurtherWatchStreamsAreRefusedAndARetryIsForwarded(t *testing.T) {
+	const unconditionalCount, attemptCount = 16, 8
+	forwarding, _ := startForwardingServer(t, startTestServer(t, api.Config{}).client.Endpoints()[0])
+	for range unconditionalCount {
+		forwarding.openWatchStream(forwarding.ctx, t)
+	}
+	for range 2 {
+		for range attemptCount - 1 {
+			stream, err := pb.NewWatchClient(forwarding.connection).Watch(forwarding.ctx)
+			require.NoError(t, err)
+			_, err = stream.Recv()
+			require.Equal(t, codes.Unavailable, grpcstatus.Code(err))
+		}
+		forwarding.openWatchStream(forwarding.ctx, t)
+	}
+	// clientv3 has only this endpoint.
+	require.True(t, (<-forwarding.client.Watch(forwarding.ctx, "a", clientv3.WithCreatedNotify())).Created)
 }
