@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"syscall"
+
+	"github.com/voskar-cloud/revstore/internal/rawsocket"
 )
 
 var errUnreadRecords = errors.New("too many TLS control records are unsent")
@@ -19,10 +21,7 @@ type Socket struct {
 	// encrypter is the TLS connection above this one, once a Server has it.
 	encrypter *tls.Conn
 	input     inputCounters
-
-	// unwritten is the argument and the result of writeDescriptor, which is allocated once.
-	unwritten       []byte
-	writeDescriptor func(descriptor uintptr) bool
+	writer    *rawsocket.Writer
 
 	// mutex guards the fields below, because TLS also writes during a read, to answer a key update.
 	mutex sync.Mutex
@@ -38,11 +37,7 @@ func NewSocket(accepted net.Conn) *Socket {
 	if hasDescriptor {
 		s.raw, _ = system.SyscallConn() // After an error, reads fail too.
 	}
-	s.writeDescriptor = func(descriptor uintptr) bool {
-		writtenBytes, _ := syscall.Write(int(descriptor), s.unwritten)
-		s.unwritten = s.unwritten[max(0, writtenBytes):]
-		return true
-	}
+	s.writer = rawsocket.NewWriter(s.raw)
 	return s
 }
 
@@ -98,14 +93,4 @@ func (s *Socket) encryptOutput(frames *outputBuffer) (*outputBuffer, error) {
 	defer s.mutex.Unlock()
 	s.records = nil
 	return records, err
-}
-
-// tryWrite returns the part of data that needs a blocking write, which also reports any error.
-func (s *Socket) tryWrite(data []byte) (unwritten []byte) {
-	s.unwritten = data
-	if s.raw != nil {
-		_ = s.raw.Write(s.writeDescriptor)
-	}
-	unwritten, s.unwritten = s.unwritten, nil
-	return unwritten
 }

@@ -118,7 +118,7 @@ func (c *connection) tryWriteOutput() (buffer *outputBuffer, unwritten []byte) {
 		c.closeConnection()
 		return buffer, nil
 	}
-	return buffer, c.socket.tryWrite(buffer.data)
+	return buffer, c.socket.writer.TryWrite(buffer.data)
 }
 
 // runWriter takes over isWriting. It waits until the socket has accepted unwritten, a part of buffer, and then takes the

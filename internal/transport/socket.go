@@ -4,13 +4,16 @@ import (
 	"net"
 	"sync"
 	"syscall"
+
+	"github.com/voskar-cloud/revstore/internal/rawsocket"
 )
 
 // socket is an outbound TCP connection whose Write does not block unless setBlocking allows it. It lies below TLS,
 // which cannot continue after a partial write.
 type socket struct {
 	*net.TCPConn
-	raw syscall.RawConn
+	raw    syscall.RawConn
+	writer *rawsocket.Writer
 
 	mutex      sync.Mutex // guards the fields below; TLS also writes while it reads
 	isBlocking bool
@@ -20,7 +23,7 @@ type socket struct {
 
 func newSocket(connection *net.TCPConn) (*socket, error) {
 	raw, err := connection.SyscallConn()
-	return &socket{TCPConn: connection, raw: raw, isBlocking: true}, err
+	return &socket{TCPConn: connection, raw: raw, writer: rawsocket.NewWriter(raw), isBlocking: true}, err
 }
 
 // Write implements net.Conn. If it must not block, it leaves any error to the next call of setBlocking.
@@ -30,14 +33,11 @@ func (s *socket) Write(data []byte) (int, error) {
 	if s.isBlocking {
 		return s.TCPConn.Write(data)
 	}
-	sentBytes := 0
+	unwritten := data
 	if len(s.unsent) == 0 {
-		_ = s.raw.Write(func(descriptor uintptr) (isDone bool) {
-			sentBytes, _ = syscall.Write(int(descriptor), data)
-			return true
-		})
+		unwritten = s.writer.TryWrite(data)
 	}
-	s.unsent = append(s.unsent, data[max(0, sentBytes):]...)
+	s.unsent = append(s.unsent, unwritten...)
 	return len(data), nil
 }
 
