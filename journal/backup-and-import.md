@@ -100,4 +100,5 @@ mirrored revstore into it. It had been run once, by hand, and had three faults:
 Mirroring into an empty etcd and bumping afterwards would be shorter, but the keys would get small mod revisions, which
 clients have seen with other content. `deploy/export-to-etcd.sh` therefore bumps an empty etcd by revstore's own revision
 first. That etcd listens only on Unix sockets, and the deletion of a marker key shows that the mirror is complete. A test
-runs the code blocks of the guide against real etcd, on revstore's addresses, after two restores.
+runs the code blocks of the guide against real etcd, on revstore's addresses, after two restores. `revctl export` has since
+replaced the script; see [live-migration.md](live-migration.md).

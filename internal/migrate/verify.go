@@ -1,12 +1,14 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -38,30 +40,40 @@ func (s *session) scanStore(ctx context.Context, request *pb.RangeRequest, visit
 	}
 }
 
-// verifyKeys compares every field of every key at the store's revision. It asks etcd for exact ranges, because etcd
-// counts all remaining keys for each page with a limit.
+// verifyKeys compares every field of every key at the store's revision.
 func (s *session) verifyKeys(ctx context.Context) error {
 	revision, keyCount := s.getState().Revision, 0
 	s.ReportProgress("Comparing both stores at revision %d.", revision)
+	// The store reads its next page while etcd, which also serves clients, reads one.
+	comparisons, ctx := errgroup.WithContext(ctx)
+	comparisons.SetLimit(1)
 	err := s.scanStore(ctx, &pb.RangeRequest{Revision: revision}, func(key, rangeEnd []byte, page []*mvccpb.KeyValue) error {
-		expected, err := pb.NewKVClient(s.etcd).Range(ctx, &pb.RangeRequest{Key: key, RangeEnd: rangeEnd, Revision: revision, Limit: maxPageKeyCount})
-		if err != nil {
-			return err
-		}
-		if expected.Count != int64(len(page)) {
-			return fmt.Errorf("the copy differs at revision %d: it has %d keys from %q to %q, and %s has %d",
-				revision, len(page), key, rangeEnd, s.etcd.name, expected.Count)
-		}
-		for index, version := range expected.Kvs {
-			if !proto.Equal(version, page[index]) {
-				return fmt.Errorf("the copy differs at revision %d from key %q of %s", revision, version.Key, s.etcd.name)
-			}
-		}
 		keyCount += len(page)
+		// An exact range is cheaper, because etcd counts all keys after a limit too.
+		request := &pb.RangeRequest{Key: key, RangeEnd: rangeEnd, Revision: revision, Limit: maxPageKeyCount}
+		comparisons.Go(func() error { return s.comparePage(ctx, request, page) })
 		return nil
 	})
+	err = cmp.Or(comparisons.Wait(), err)
 	if err == nil {
 		s.ReportProgress("All %d keys are equal.", keyCount)
 	}
 	return err
+}
+
+func (s *session) comparePage(ctx context.Context, request *pb.RangeRequest, page []*mvccpb.KeyValue) error {
+	expected, err := pb.NewKVClient(s.etcd).Range(ctx, request)
+	if err != nil {
+		return err
+	}
+	if expected.Count != int64(len(page)) {
+		return fmt.Errorf("the copy differs at revision %d: it has %d keys from %q to %q, and %s has %d",
+			request.Revision, len(page), request.Key, request.RangeEnd, s.etcd.name, expected.Count)
+	}
+	for index, version := range expected.Kvs {
+		if !proto.Equal(version, page[index]) {
+			return fmt.Errorf("the copy differs at revision %d from key %q of %s", request.Revision, version.Key, s.etcd.name)
+		}
+	}
+	return nil
 }
