@@ -97,7 +97,7 @@ The review read every change since the release (`5eb274d`) to storage, apply, wa
 | Defect | How it was found | Fix | Test |
 |---|---|---|---|
 | A Range of one key ignored the four revision filters, from `0aa2ca4` to `30d374a`. | All four seeds of `test/differential` failed. The filters had moved from the caller into the engine's scan, but `mvcc.reader.ScanKeys` answers a single key with `Get`. The engine's model tests cover only the engine, and the only filter test in `mvcc` used a range. | The shortcut applies the filter. | `TestRangeOfOneKeyAppliesRevisionFilters` |
-| In a module under `test/`, the documented `go test .` could report a cached pass for a changed server. | It printed "(cached)" after changes to `internal/watch`. The helper that lists the sources for the cache has no effect outside the test's module. `.ci/run` was not affected. | The commands have `-count=1`. | None |
+| In a module under `test/`, the documented `go test .` could report a cached pass for a changed server. | It printed "(cached)" after changes to `internal/watch`. The function that lists the sources for the cache has no effect outside the test's module. `.ci/run` was not affected. | The commands have `-count=1`. | None |
 
 ### What was run
 

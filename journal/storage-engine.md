@@ -8,7 +8,7 @@ behind `storage.Engine`, and both passed the same property test against the refe
   [value-encoding.md](value-encoding.md) and [segment-expiry.md](segment-expiry.md).
 
 **B won, and A was removed.** Commit `1eff0fa` holds A in its best form and as the default engine; `d2f1754` holds it
-without deltas. The `baseline` tag runs on A.
+without deltas. [The baseline](baseline.md), commit `18e74074a82ecb6b1095aad3e629ce2e16d35614`, runs on A.
 
 ## Making A a fair opponent
 

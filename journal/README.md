@@ -1,0 +1,80 @@
+# Journal
+
+Each entry records a design decision: the problem, the options with their measurements, and the failures. An entry describes the code of its time; [the documentation](../README.md#documentation) describes the current product.
+
+## Results and checks
+
+- [scorecard](scorecard.md): Every target with its measured result.
+- [baseline](baseline.md): The commit that later measurements are compared with.
+- [real-machines](real-machines.md): The promises under power loss and partitions on separate machines.
+- [simulation](simulation.md): The deterministic simulation, and the bugs that it found.
+- [load-generator](load-generator.md): Offering and verifying load at a low cost.
+- [review](review.md): Defects that independent reviews found.
+- [proxy-review](proxy-review.md): Four levels of tests for the proxy, and their findings.
+
+## Replication and membership
+
+- [write-path](write-path.md): The roofline of a write, and each tuning step.
+- [replication-cost](replication-cost.md): CPU time from a proposal to its commit.
+- [latency-across-machines](latency-across-machines.md): Where delivery latency arises between machines.
+- [write-ahead-log](write-ahead-log.md): The cost of a sync, and telling a restart from a rollback.
+- [peer-transport](peer-transport.md): The connections between members.
+- [proposals](proposals.md): Holding a write through an election without applying it twice.
+- [failure-detector](failure-detector.md): Replacing a lost leader quickly, without needless elections.
+- [rejoin-protocol](rejoin-protocol.md): Returning with an empty, old or damaged disk.
+- [bootstrap](bootstrap.md): Founding a cluster, and the identity of a wiped member.
+- [snapshot-transfer](snapshot-transfer.md): Resumable copying of a member's storage.
+- [consensus-structure](consensus-structure.md): The packages of consensus, and their invariant checks.
+- [cluster-version](cluster-version.md): Changing commands and formats in a rolling upgrade.
+
+## State machine
+
+- [command-encoding](command-encoding.md): Decoding commands, and the cost of ranges and restores.
+- [apply-step](apply-step.md): Shortening the serial apply step.
+- [apply-pipeline](apply-pipeline.md): Preparing entries before their commit, and updates without values.
+- [leases](leases.md): Renewals and expiry through the log.
+- [retention-boundary](retention-boundary.md): Moving the window identically on all members.
+- [commit-notice](commit-notice.md): Ageing history and leases from the commit.
+- [restore-revisions](restore-revisions.md): One revision for each restored key.
+- [history-gaps](history-gaps.md): Times before an import or the restore of a backup.
+
+## Storage
+
+- [storage-engine](storage-engine.md): Segment files against Pebble.
+- [key-index](key-index.md): The in-memory index of keys and versions.
+- [value-encoding](value-encoding.md): Deltas, dictionaries and codecs.
+- [segment-expiry](segment-expiry.md): Removing old files without pausing writes.
+- [past-counts](past-counts.md): The exact count in each page of a list.
+- [lists-and-shapes](lists-and-shapes.md): Paged lists, large responses and extreme data.
+- [background-io](background-io.md): The effect of background disk work on tail latency.
+
+## Watches and the network
+
+- [watch-fan-out](watch-fan-out.md): Shared events and coalesced sends.
+- [send-pacing](send-pacing.md): Pacing streams that merge few events.
+- [watch-catch-up](watch-catch-up.md): Serving lagging watchers from storage.
+- [watch-batches](watch-batches.md): Compressed blocks for many subscribers.
+- [response-compression](response-compression.md): gzip only on congested links.
+- [proxy](proxy.md): The delta stream and the proxy.
+- [grpc-server](grpc-server.md): Replacing grpc-go's server.
+
+## Overload and limits
+
+- [admission](admission.md): One controller in place of the separate throttles.
+- [overload](overload.md): The earlier admission rules, and members that fall behind.
+- [leader-under-overload](leader-under-overload.md): Lagging leaders and needless elections.
+- [processor-limit](processor-limit.md): The limit on processors and the heap tuning, both since removed.
+- [memory-budget](memory-budget.md): One memory budget, and slots for scans.
+- [resource-limits](resource-limits.md): Random legal requests against members with few resources.
+- [disk-reserve](disk-reserve.md): Recovering from a full disk.
+- [file-descriptors](file-descriptors.md): Dividing descriptors between storage and connections.
+
+## Kubernetes and operations
+
+- [kubernetes-restore](kubernetes-restore.md): Why old bytes are often the wrong restore.
+- [kubernetes-resources](kubernetes-resources.md): What each built-in resource allocates, counts, authorizes or runs.
+- [rewind-sources](rewind-sources.md): Rewinding encrypted objects, from backups and by label.
+- [backup-and-import](backup-and-import.md): Backups, rescue without a quorum, and importing from etcd.
+- [live-migration](live-migration.md): Replacing a running etcd, and the export back to it.
+- [access-control](access-control.md): Checks of client and peer certificates.
+- [etcd-behaviour](etcd-behaviour.md): etcd's flags, gateway and monitoring, and hidden revisions.
