@@ -220,7 +220,7 @@ the key's dictionary prefix, 5% the state hash, and the rest is passing versions
 next revision's records, so a stall that does not grow with the range takes a range tombstone and a new disk format, which members of the first release could not receive in a snapshot.
 A scattered revocation also sorts its keys, and copies one index leaf for every few of them.
 
-The other shapes had no cliff; [testing.md](../docs/testing.md#data-shapes) has their figures.
+The other shapes had no cliff; [the last section](#all-shapes) has their figures.
 
 ### Many comparisons in one Txn
 
@@ -255,3 +255,39 @@ repeated often enough for a dictionary. It first checks that the search finds ea
 Reading the code found what it missed: an interrupted snapshot transfer keeps its files for a minute, and the member
 confirmed the erasure meanwhile. It now waits for them to expire. Removing them early would race with the activation of
 a finished transfer. The test checks files, not the disk blocks that the file system has freed.
+
+## All shapes
+
+These are the results of `test/shapes` up to the second release, before the memory budget and the new gRPC server.
+
+One run of each on a shared 32-core AMD EPYC virtual machine, with little other load for the first three shapes and a load average of 15 to 75 for the others. Values have 2 KiB unless stated.
+
+| Data | Request | Duration | Longest concurrent write |
+|---|---|---|---|
+| A million keys | List, 500 a page, at the current or a past revision | 7.6 s, 7.6 s | 6 ms, 5 ms |
+| | RangeStream | 2.8 s | 10 ms |
+| | One Range without values | 1.5 s | 6 ms |
+| | First key in a sorted order | 0.5 s | 5 ms |
+| | 100 concurrent Ranges of 10,000 keys | 2.1 s | 17 ms |
+| | Range of 100,000 keys in a Txn that writes | 0.9 s | 4 ms |
+| | Comparison of the modification revisions of all keys in a Txn that writes. One of versions, leases or values reads every record, at 0.35 s or more | 35 ms | 30 ms |
+| | History or restore of one key | 2 ms | 2 ms |
+| | Restore of the range, in which 10,000 keys differ | 0.5 s | 29 ms |
+| | Delete of all in one revision | 0.74 s | 742 ms |
+| A million tombstones | Range | 1 ms | 2 ms |
+| | First page of a list at the revision before | 0.5 s | 6 ms |
+| | Watch of that revision | 1.6 s | 10 ms |
+| | First 100 pages of that revision's history | 0.31 s | 3 ms |
+| | Undelete of 10,000 keys | 0.18 s | 59 ms |
+| A lease with 100,000 consecutive keys | Revocation. Scattered keys take four times as long | 0.11 s | 104 ms |
+| 1,400 values of 1.5 MiB | RangeStream | 2.9 s | 12 ms |
+| | 8 concurrent Ranges of all, each refused | 1.5 s | 19 ms |
+| | Delete of all | 0.12 s | 120 ms |
+| One key with a million versions | Read or restore of the first version; the newest or oldest page of its history | 9 to 24 ms | 9 ms |
+| | Watch of all versions, with `prev_kv` | 11.7 s | 33 ms |
+| | Undelete in a range that contains it | 0.7 s | 13 ms |
+| 250,000 incompressible values | List, 500 a page | 3.0 s | 18 ms |
+| Keys that are never reused, 2 s window | Four rounds that create and delete 500,000 keys of 256 bytes; memory peaks at 181 to 197 MiB in each | 17 to 26 s each | 93 ms |
+| 250,000 keys, idle for longer than the window | First write and read | 10 ms | 11 ms |
+| 20 million keys of 64 bytes, in 1.6 to 1.8 GiB of memory | First page at a past revision; history or restore of one key | 2 to 7 ms | 7 ms |
+| | RangeStream | 14 s | 21 ms |
