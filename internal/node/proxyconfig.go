@@ -11,7 +11,11 @@ import (
 	"github.com/voskar-cloud/revstore/internal/membudget"
 )
 
-const defaultDiskBudgetBytes = 16 << 30
+const (
+	defaultDiskBudgetBytes = 16 << 30
+	// minDiskBudgetBytes detects a missing unit, with which the proxy would keep no copy.
+	minDiskBudgetBytes = 1_000_000
+)
 
 // ProxyConfig holds the settings of a proxy. Of Config, it uses those that concern clients.
 type ProxyConfig struct {
@@ -47,8 +51,8 @@ func (c *ProxyConfig) resolveSettings() error {
 	if (c.UpstreamTLS.CertFile == "") != (c.UpstreamTLS.KeyFile == "") {
 		errs = append(errs, errors.New("--cert and --key must be given together"))
 	}
-	if c.DiskBudgetBytes < 0 {
-		errs = append(errs, fmt.Errorf("--disk-budget is %d, expected 0 or more", c.DiskBudgetBytes))
+	if c.DiskBudgetBytes != 0 && c.DiskBudgetBytes < minDiskBudgetBytes {
+		errs = append(errs, fmt.Errorf("--disk-budget is %d bytes, expected 0, or 1MB or more, such as 16GiB", c.DiskBudgetBytes))
 	}
 	for _, listenURL := range c.ListenClientURLs {
 		if slices.Contains(c.Endpoints, listenURL) {

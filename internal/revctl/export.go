@@ -45,8 +45,11 @@ func (a *app) newExportCommand() *cobra.Command {
 
 // exportSnapshot saves a backup first if backupPath is empty. The file at path appears only once it is complete.
 func (a *app) exportSnapshot(ctx context.Context, backupPath, path string) (exported seed.Restored, err error) {
+	if path == "-" {
+		return exported, fmt.Errorf("FILE is %q, but an etcd snapshot cannot be written to standard output", path)
+	}
 	_, err = os.Lstat(path)
-	if err == nil || path == "-" || path == "" {
+	if err == nil || path == "" {
 		return exported, fmt.Errorf("FILE is %q, expected the name of a file that does not exist", path)
 	}
 	workDirectory, err := os.MkdirTemp(filepath.Dir(path), filepath.Base(path)+".*.part")

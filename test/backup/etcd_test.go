@@ -111,6 +111,7 @@ func TestDocumentedReturnToEtcdReusesNoRevision(t *testing.T) {
 	checkEtcd("--from-backup "+filepath.Join(directory, "first"), backupKeys)
 
 	requireRevctlError(t, "does not exist", "export", filepath.Join(directory, "second"), "--from-backup", filepath.Join(directory, "first"))
+	requireRevctlError(t, "standard output", "export", "-", "--from-backup", filepath.Join(directory, "first"))
 	emptyDirectory := t.TempDir()
 	requireRevctlError(t, "no such file", "export", filepath.Join(emptyDirectory, "etcd.db"), "--from-backup", filepath.Join(directory, "third"))
 	require.NoError(t, os.Remove(emptyDirectory), "a failed export left files")
