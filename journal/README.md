@@ -11,6 +11,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [load-generator](load-generator.md): Offering and verifying load at a low cost.
 - [review](review.md): Defects that independent reviews found.
 - [proxy-review](proxy-review.md): Four levels of tests for the proxy, and their findings.
+- [data-path-review](data-path-review.md): An independent review of the new data path.
 
 ## Replication and membership
 
