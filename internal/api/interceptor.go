@@ -148,6 +148,7 @@ func (i *interceptor) superviseStream(ctx context.Context, method string, done <
 	needsLeader, lastLeaderTime := requiresLeader(ctx), time.Now()
 	return i.waitForStream(done, func(now time.Time) error {
 		switch member := i.Backend.GetStatus(); {
+		case method == pb.Maintenance_Snapshot_FullMethodName: // Its content is fixed at its start, which has a timeout.
 		case !member.IsServing && requiresServing(ctx, method):
 			return errNotServing
 		case i.isRefusedByMigration(method):

@@ -241,3 +241,22 @@ func TestShutdownDoesNotWaitForStalledClient(t *testing.T) {
 		t.Fatal("Shutdown has not returned")
 	}
 }
+
+// The files of a backup are fixed at its start, and its own load can make the member lag.
+func TestBackupContinuesAfterMemberStopsServing(t *testing.T) {
+	s := startTestServer(t, api.Config{})
+	s.backend.backup = make([]byte, 64<<20)
+	response, err := s.client.SnapshotWithVersion(s.ctx)
+	require.NoError(t, err)
+	// The second watch ends a whole check interval after the first.
+	for range 2 {
+		s.setServing(true)
+		watch := s.openWatchStream(s.ctx, t)
+		s.setServing(false)
+		_, err = watch.Recv()
+		require.Equal(t, codes.Unavailable, grpcstatus.Code(err))
+	}
+	sizeBytes, err := io.Copy(io.Discard, response.Snapshot)
+	require.NoError(t, err)
+	require.EqualValues(t, len(s.backend.backup)+sha256.Size, sizeBytes)
+}

@@ -210,12 +210,16 @@ func readBackup(path string, visitEntry entryVisitor) (Description, error) {
 type contentReader struct {
 	input     *bufio.Reader
 	readBytes int64
+	// err is permanent, because input may have lost bytes with it.
+	err error
 }
 
 func (r *contentReader) Read(buffer []byte) (int, error) {
-	_, err := r.input.Peek(sha256.Size + 1)
-	if err != nil {
-		return 0, err
+	if r.err == nil {
+		_, r.err = r.input.Peek(sha256.Size + 1)
+	}
+	if r.err != nil {
+		return 0, r.err
 	}
 	count, err := r.input.Read(buffer[:min(len(buffer), r.input.Buffered()-sha256.Size)])
 	r.readBytes += int64(count)

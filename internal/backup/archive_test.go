@@ -5,10 +5,12 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -153,4 +155,12 @@ func TestDivergingCopiesAreNotRanked(t *testing.T) {
 			require.Equal(t, test.expectedMember, manifests[index].MemberName, name)
 		}
 	}
+}
+
+// The source of "snapshot save" fails if a write of the copy fails, and a full disk can accept the next write.
+func TestTransientReadErrorIsNotReportedAsDamage(t *testing.T) {
+	content := appendChecksum(buildArchive(t))
+	source := io.MultiReader(bytes.NewReader(content[:1024]), bytes.NewReader(content[1536:]))
+	_, err := backup.VerifyStream(iotest.TimeoutReader(source))
+	require.ErrorIs(t, err, iotest.ErrTimeout)
 }
