@@ -28,6 +28,10 @@ A restored cluster must not reuse a revision that a client has seen.
 The third is the default. The engine property test therefore draws revision gaps of up to 2^52. A real kube-apiserver
 accepted the 16-digit resource versions.
 
+The minimum jump of a billion exceeded the clock for 17 minutes after a restore, so two restores of a backup from that period
+got the same revision. The minimum now grows at half the clock's rate. A backup whose revision is itself ahead of the clock, as
+within a day of an export, still gets the fixed jump.
+
 ## A backup without a quorum
 
 The first version of `WriteBackup` was going to fall back silently to the local state when the read index timed out, so

@@ -27,7 +27,9 @@ const (
 // ChooseRestoreRevision returns a revision that no client of the backup's cluster has seen, nor a client of an earlier
 // restore: the Unix time in microseconds, which grows faster than any cluster's revision.
 func ChooseRestoreRevision(backupRevision kv.Revision, now time.Time) kv.Revision {
-	return max(backupRevision+minRevisionJump, kv.Revision(now.Truncate(time.Second).UnixMicro()))
+	clockRevision := kv.Revision(now.Truncate(time.Second).UnixMicro())
+	// Soon after a restore, the minimum exceeds the clock. It must advance too, but more slowly, so that the clock passes it.
+	return max(backupRevision+minRevisionJump+max(0, clockRevision-backupRevision)/2, clockRevision)
 }
 
 // Restored describes a restored backup.

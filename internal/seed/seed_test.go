@@ -18,3 +18,14 @@ func TestRestoreRevisionExceedsThoseOfAnEarlierRestore(t *testing.T) {
 	require.Greater(t, seed.ChooseRestoreRevision(backupRevision, now.Add(time.Hour)), first+writesPerHour)
 	require.Greater(t, seed.ChooseRestoreRevision(first, time.Unix(0, 0)), first+kv.Revision(writesPerHour), "clock is far behind")
 }
+
+func TestRepeatedRestoreOfRecentlyRestoredClusterReusesNoRevision(t *testing.T) {
+	const writesPerMinute = 100_000 * 60
+	now := time.Unix(1_800_000_000, 0)
+	backupRevision := seed.ChooseRestoreRevision(5000, now)
+	for previous, age := backupRevision, time.Minute; age <= time.Hour; age += time.Minute {
+		revision := seed.ChooseRestoreRevision(backupRevision, now.Add(age))
+		require.Greater(t, revision, previous+writesPerMinute, "age %s", age)
+		previous = revision
+	}
+}
