@@ -61,3 +61,9 @@ lower priority than the generator, at a load average of up to 100. In the first,
 durations accounted for it. In the second, etcd was behind before the command started and then completed almost no write. The
 comparison adds to the load of an etcd that is near its limit, so it sends etcd one request at a time. The third run gave the servers the
 generator's priority and overlapped the two stores' reads; the two changes were not measured separately.
+
+## Two clusters that copy one etcd
+
+Foreign alarms were checked only at the start of an epoch, so two cutovers that overlapped during the comparison both completed.
+The alarms are now read again after the fence, which adds one request to the outage. etcd orders the two fences, so at most one
+cutover completes.

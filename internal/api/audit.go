@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 )
 
@@ -34,7 +35,7 @@ func isAuditedMethod(method string) bool {
 	case historypb.History_Restore_FullMethodName, historypb.History_RestoreStream_FullMethodName,
 		historypb.History_Purge_FullMethodName, historypb.History_Attest_FullMethodName, pb.Maintenance_Snapshot_FullMethodName,
 		pb.Cluster_MemberAdd_FullMethodName, pb.Cluster_MemberPromote_FullMethodName,
-		pb.Cluster_MemberRemove_FullMethodName, pb.Cluster_MemberUpdate_FullMethodName:
+		pb.Cluster_MemberRemove_FullMethodName, pb.Cluster_MemberUpdate_FullMethodName, migrationpb.Migration_ApplyStep_FullMethodName:
 		return true
 	default:
 		return false
@@ -118,6 +119,10 @@ func (c *auditedCall) recordRequest(request any) {
 		if c.request == "" {
 			c.request = fmt.Sprint("source_revision:", request.SourceRevision)
 		}
+	case *migrationpb.Step:
+		if request.Source != nil || request.Phase == migrationpb.Phase_PHASE_COMPLETED {
+			c.request = fmt.Sprint(&migrationpb.Step{Source: request.Source, Epoch: request.Epoch, Revision: request.Revision, Phase: request.Phase})
+		}
 	case proto.Message:
 		c.request = fmt.Sprint(request)
 	}
@@ -128,6 +133,9 @@ func (c *auditedCall) writeLine(logger *slog.Logger, method string, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	request := c.request
+	if request == "" && method == migrationpb.Migration_ApplyStep_FullMethodName {
+		return // The steps that only copy are as frequent as etcd's writes.
+	}
 	if c.keyCount > 0 {
 		request += fmt.Sprintf(" key_count:%d first_keys:%.*q", c.keyCount, maxAuditedRequestBytes, c.firstKeys)
 	}

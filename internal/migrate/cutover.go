@@ -76,11 +76,16 @@ func (s *session) getFenceID() uint64 { return s.fencePrefix | uint64(s.getState
 
 // raiseFence makes etcd reject every later change of keys and leases, expiry included, also after a restart.
 func (s *session) raiseFence(ctx context.Context) error {
-	s.mayBeFenced = true
 	_, err := s.sendAlarmRequest(ctx, pb.AlarmRequest_ACTIVATE, s.getFenceID())
+	if err == nil {
+		// Of two clusters that fence the same etcd, at least the later one finds the other's alarm.
+		err = s.removeEarlierFences(ctx)
+	}
+	s.mayBeFenced = true
 	return err
 }
 
+// removeEarlierFences also fails if etcd has a CORRUPT alarm that is no fence of this cluster.
 func (s *session) removeEarlierFences(ctx context.Context) error {
 	response, err := s.sendAlarmRequest(ctx, pb.AlarmRequest_GET, 0)
 	if err != nil {

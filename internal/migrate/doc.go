@@ -4,6 +4,6 @@
 // both accepting writes:
 //
 //   - revstore accepts none until a step completes the migration, and applies only the steps of its current epoch.
-//   - That step is sent only while etcd has the epoch's fence, a CORRUPT alarm, and revstore has etcd's last revision.
+//   - That step is sent only while etcd has the epoch's fence as its only CORRUPT alarm, and revstore has etcd's last revision.
 //   - A fence is removed only after a later epoch has started.
 package migrate

@@ -1,10 +1,13 @@
 package migration_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -182,4 +185,48 @@ func TestMigrationRefusesWrongClusters(t *testing.T) {
 	f.storeEndpoints = clustertest.StartCluster(t, localcluster.Config{}).GetEndpoints()[0]
 	f.requireFailure("cutover", "was migrated to another cluster")
 	f.requireFence()
+}
+
+func TestConcurrentCutoversToTwoClustersCompleteOnlyOne(t *testing.T) {
+	f := newFixture(t, 1)
+	etcdEndpoint := f.etcdEndpoints
+	resumed, resume := context.WithCancel(f.ctx)
+	defer resume()
+	verified, signalVerified := context.WithCancel(f.ctx)
+	defer signalVerified()
+	f.etcdEndpoints = clustertest.StartProxy(t, etcdEndpoint, clustertest.ProxyHooks{BeforeCall: func(method string) error {
+		if method == pb.Lease_LeaseLeases_FullMethodName {
+			signalVerified()
+			<-resumed.Done()
+		}
+		return nil
+	}})
+	delayedCutover := f.startCommand("cutover")
+	<-verified.Done()
+	f.etcdEndpoints, f.storeEndpoints = etcdEndpoint, clustertest.StartCluster(t, localcluster.Config{}).GetEndpoints()[0]
+	f.runCommand("cutover")
+	resume()
+
+	require.Error(t, delayedCutover.Wait())
+	require.Contains(t, delayedCutover.output.String(), "was migrated to another cluster")
+	state, err := migrationpb.NewMigrationClient(f.store.ActiveConnection()).GetState(f.ctx, &migrationpb.GetStateRequest{})
+	require.NoError(t, err)
+	require.Equal(t, migrationpb.Phase_PHASE_FOLLOWING, state.Phase)
+	alarms, err := f.etcd.AlarmList(f.ctx)
+	require.NoError(t, err)
+	require.Len(t, alarms.Alarms, 1)
+	f.requireFence()
+}
+
+func TestStartAndCompletionAreAuditedWithoutValues(t *testing.T) {
+	f := newFixture(t, 1)
+	f.commitOperations(f.etcd, clientv3.OpPut("/key", "secret"))
+	f.runCommand("cutover")
+	log, err := os.ReadFile(f.storeCluster.GetMembers()[0].LogPath)
+	require.NoError(t, err)
+	lines := regexp.MustCompile(`msg=audit method=ApplyStep .*`).FindAllString(string(log), -1)
+	require.Len(t, lines, 2)
+	require.Contains(t, lines[0], f.etcdEndpoints)
+	require.Regexp(t, `revision:2 +phase:PHASE_COMPLETED" code=OK`, lines[1])
+	require.NotContains(t, string(log), "secret")
 }
