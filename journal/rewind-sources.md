@@ -19,6 +19,10 @@ start from 28-33 to 44-50 ms.
   version under the current key is copied by the server instead.
 - The old rule, that a live value must use the same key, would refuse the first restore after every rotation. The evidence is now
   the API servers' last write of the type, deleted or not. Until there is one under the new key, an outdated file is undetectable.
+- Review found two errors in that evidence. Versions before the window are listed in key order, so the first one is not the last
+  write: a partly migrated type got plain text from a backup. And the file of a rotation's first step, `[old, new]`, decrypts
+  everything but writes with the retired key. It looks like a rotation with no write yet, so both are now refused: one costs a
+  flag, the other every list of the type.
 - aescbc is unauthenticated, so a wrong key can yield random bytes without an error. They must not count as a plain value.
 - The library's error for a file without `kind` quotes the file, keys included, so it is truncated.
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -20,23 +21,31 @@ const identityProvider = "identity"
 // kmsKeyIDField is the number of keyID in the EncryptedObject message of KMS v2.
 const kmsKeyIDField = 2
 
+// providerNameCount counts the names in PROVIDER:VERSION:KEYNAME.
+const providerNameCount = 3
+
 // identifyProvider returns what the API server needs to read value: PROVIDER:VERSION:KEYNAME, and for KMS v2 the key ID.
 func identifyProvider(value []byte) string {
 	encrypted, isEncrypted := bytes.CutPrefix(value, []byte(encryptedPrefix))
 	if !isEncrypted {
 		return identityProvider
 	}
-	const nameCount = 3
-	parts := bytes.SplitN(encrypted, []byte(":"), nameCount+1)
-	provider := string(bytes.Join(parts[:min(len(parts), nameCount)], []byte(":")))
-	if len(parts) > nameCount && bytes.HasPrefix(encrypted, []byte("kms:v2:")) {
-		for reader := (protofield.Reader{Remaining: parts[nameCount]}); reader.ReadField(); {
+	parts := bytes.SplitN(encrypted, []byte(":"), providerNameCount+1)
+	provider := string(bytes.Join(parts[:min(len(parts), providerNameCount)], []byte(":")))
+	if len(parts) > providerNameCount && bytes.HasPrefix(encrypted, []byte("kms:v2:")) {
+		for reader := (protofield.Reader{Remaining: parts[providerNameCount]}); reader.ReadField(); {
 			if reader.Number == kmsKeyIDField {
 				return provider + ":" + string(reader.Bytes)
 			}
 		}
 	}
 	return provider
+}
+
+// trimKeyID removes the KMS v2 key ID from a result of identifyProvider.
+func trimKeyID(provider string) string {
+	parts := strings.Split(provider, ":")
+	return strings.Join(parts[:min(len(parts), providerNameCount)], ":")
 }
 
 // providerSet holds the providers of a resource's live values: of the first one, or of all.

@@ -15,8 +15,12 @@ import (
 	storagevalue "k8s.io/apiserver/pkg/storage/value"
 	"k8s.io/klog/v2"
 
+	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
 )
+
+// newestPutPageSize suits both a search that ends at the first version, and one that lists every key of a resource.
+const newestPutPageSize = 1000
 
 // discardLibraryLog disables the log of the transformers, which repeats the errors that they return.
 var discardLibraryLog = sync.OnceFunc(func() { klog.SetSlogLogger(slog.New(slog.DiscardHandler)) })
@@ -98,19 +102,38 @@ func (e *evaluation) readNewestVersion(ctx context.Context, ref Ref) *entry {
 	if isCached || e.err != nil {
 		return newest
 	}
-	options := client.ListOptions{WithValues: true, PageSize: readsPerRequest}
-	for version, err := range e.store.client.ListVersions(ctx, client.SelectPrefix(prefix), options) {
-		if err != nil {
-			e.err = err
-			return nil
-		}
-		if !isDeletion(version) && version.GetRestoredFrom() == 0 {
-			newest = e.store.newVersionEntry(ctx, version)
-			break
-		}
-	}
+	newest, e.err = e.store.readNewestPut(ctx, prefix)
 	e.newestVersions[prefix] = newest
 	return newest
+}
+
+// readNewestPut ignores the puts of restores, and returns nil if prefix has no other.
+func (s *Store) readNewestPut(ctx context.Context, prefix string) (*entry, error) {
+	var newest *historypb.Version
+	for version, err := range s.client.ListVersions(ctx, client.SelectPrefix(prefix), client.ListOptions{PageSize: newestPutPageSize}) {
+		if err != nil {
+			return nil, err
+		}
+		if !isDeletion(version) && version.GetRestoredFrom() == 0 && version.GetRevision() > newest.GetRevision() {
+			newest = version
+			// The versions that predate the window are in key order, so all of them must be compared.
+			if !version.GetPredatesWindow() {
+				break
+			}
+		}
+	}
+	if newest == nil {
+		return nil, nil
+	}
+	for version, err := range s.client.ListVersions(ctx, client.SelectKey(string(newest.GetKey())), client.ListOptions{WithValues: true, PageSize: readsPerRequest}) {
+		if err != nil {
+			return nil, err
+		}
+		if version.GetRevision() == newest.GetRevision() {
+			return s.newVersionEntry(ctx, version), nil
+		}
+	}
+	return s.readNewestPut(ctx, prefix) // The version has expired since it was listed.
 }
 
 // checkConfiguration refuses to write a decoded object if stored values show that the EncryptionConfiguration is not
@@ -134,8 +157,9 @@ func (e *evaluation) checkConfiguration(ctx context.Context, step *Step) {
 		return
 	case provider == identityProvider:
 		mismatch = "would write plain text"
-	case provider == identifyProvider(step.source.Value) && !e.isReadable(ctx, step.Ref, provider):
-		mismatch = fmt.Sprintf("would write with the earlier key %.200q", provider)
+	// The plugin, which revctl shares with the API servers, chooses a new KMS key ID.
+	case (provider == identifyProvider(step.source.Value) || trimKeyID(provider) != trimKeyID(newestProvider)) && !e.isReadable(ctx, step.Ref, provider):
+		mismatch = fmt.Sprintf("would write with %.200q, which no live one uses", provider)
 	default:
 		return
 	}

@@ -2,12 +2,9 @@ package revctl_test
 
 import (
 	"bytes"
-	"context"
-	"crypto/aes"
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -20,8 +17,6 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
-	"k8s.io/apiserver/pkg/storage/value"
-	aestransformer "k8s.io/apiserver/pkg/storage/value/encrypt/aes"
 
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
@@ -33,10 +28,6 @@ var (
 	benchmarkObjectCount = flag.Int("revctl.objects", 100_000, "number of objects in BenchmarkLargeStore")
 	isBenchmarkEncrypted = flag.Bool("revctl.encrypted", false, "encrypt the objects in BenchmarkLargeStore")
 )
-
-const benchmarkEncryptionConfig = `apiVersion: apiserver.config.k8s.io/v1
-kind: EncryptionConfiguration
-resources: [{resources: ["*.*"], providers: [{aesgcm: {keys: [{name: zero, secret: AAAAAAAAAAAAAAAAAAAAAA==}]}}]}]`
 
 const (
 	objectsPerNamespace = 1000
@@ -72,11 +63,7 @@ func newObjectPut(key string, object runtime.Object) clientv3.Op {
 	if !*isBenchmarkEncrypted {
 		return clientv3.OpPut(key, kubetest.Encode(object))
 	}
-	// These calls fail only for an invalid key size.
-	block, _ := aes.NewCipher(make([]byte, aes.BlockSize))
-	transformer, _ := aestransformer.NewGCMTransformer(block)
-	ciphertext, _ := transformer.TransformToStorage(context.Background(), []byte(kubetest.Encode(object)), value.DefaultContext(key))
-	return clientv3.OpPut(key, "k8s:enc:aesgcm:v1:zero:"+string(ciphertext))
+	return clientv3.OpPut(key, encryptValue("zero", key, kubetest.Encode(object)))
 }
 
 func writeAll(b *testing.B, connection *clientv3.Client, count int, newOperation func(index int) clientv3.Op) {
@@ -119,13 +106,12 @@ func BenchmarkLargeStore(b *testing.B) {
 	cluster := clustertest.StartCluster(b, localcluster.Config{})
 	connection := clustertest.NewClient(b, cluster)
 	since := loadStore(b, connection, *benchmarkObjectCount)
-	backupPath, configPath := filepath.Join(b.TempDir(), "backup"), filepath.Join(b.TempDir(), "encryption")
+	backupPath := filepath.Join(b.TempDir(), "backup")
 	var saveOutput bytes.Buffer
 	exitCode := revctl.Run(b.Context(), []string{"snapshot", "save", backupPath, "--endpoints", cluster.GetEndpoints()[0]}, nil, &saveOutput, &saveOutput)
 	require.Zero(b, exitCode, saveOutput.String())
 	if *isBenchmarkEncrypted {
-		require.NoError(b, os.WriteFile(configPath, []byte(benchmarkEncryptionConfig), 0o600))
-		b.Setenv("REVCTL_ENCRYPTION_CONFIG", configPath)
+		b.Setenv("REVCTL_ENCRYPTION_CONFIG", writeEncryptionConfig(b, "zero"))
 	}
 	deleteNamespace := func() {
 		var deletes []clientv3.Op

@@ -1,0 +1,91 @@
+package revctl_test
+
+import (
+	"context"
+	"crypto/aes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apiserver/pkg/storage/value"
+	aestransformer "k8s.io/apiserver/pkg/storage/value/encrypt/aes"
+
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+)
+
+// writeEncryptionConfig writes a file with aesgcm keys that differ only in their names.
+func writeEncryptionConfig(t testing.TB, keyNames ...string) (path string) {
+	var keys []string
+	for _, name := range keyNames {
+		keys = append(keys, "{name: "+name+", secret: AAAAAAAAAAAAAAAAAAAAAA==}")
+	}
+	path = filepath.Join(t.TempDir(), "encryption")
+	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `apiVersion: apiserver.config.k8s.io/v1
+kind: EncryptionConfiguration
+resources: [{resources: ["*.*"], providers: [{aesgcm: {keys: [%s]}}]}]`, strings.Join(keys, ", ")), 0o600))
+	return path
+}
+
+func encryptValue(keyName, key, plaintext string) string {
+	// These calls fail only for an invalid key size.
+	block, _ := aes.NewCipher(make([]byte, aes.BlockSize))
+	transformer, _ := aestransformer.NewGCMTransformer(block)
+	ciphertext, _ := transformer.TransformToStorage(context.Background(), []byte(plaintext), value.DefaultContext(key))
+	return "k8s:enc:aesgcm:v1:" + keyName + ":" + string(ciphertext)
+}
+
+// putSecret writes plain text if keyName is empty.
+func (term *terminal) putSecret(name, keyName string) (revision int64) {
+	key, stored := "/registry/secrets/shop/"+name, kubetest.Encode(&corev1.Secret{ObjectMeta: kubetest.NewMetadata(name)})
+	if keyName != "" {
+		stored = encryptValue(keyName, key, stored)
+	}
+	return term.putValue(key, stored)
+}
+
+func TestRestoreRefusesKeyThatNoStoredValueUses(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{ExtraFlags: []string{"--hide-compacted-revisions"}})
+	term.putNamespace("shop", "shop")
+	term.putSecret("db", "current")
+	term.deletePrefix("/registry/secrets/")
+	_, err := term.client.Compact(clustertest.NewContext(t), term.putSecret("other", "current"))
+	require.NoError(t, err)
+
+	const command = "undelete secret/db -n shop --yes --wait 0 --encryption-config %s"
+	// The first step of a rotation has this order.
+	outdatedPath := writeEncryptionConfig(t, "retired", "current")
+	term.requireFailure("cannot be restored safely", command, outdatedPath)
+	require.Contains(t, term.requireSuccess(command+" --dry-run --allow-unreadable", outdatedPath), `would write with "aesgcm:v1:retired"`)
+	term.requireSuccess(command, writeEncryptionConfig(t, "current", "retired"))
+	require.Contains(t, term.listValues("/registry/secrets/")["/registry/secrets/shop/db"], "k8s:enc:aesgcm:v1:current:")
+}
+
+func TestRestoreFromBackupFindsLastWriteBeforeWindow(t *testing.T) {
+	for name, oldKeyName := range map[string]string{"PlainText": "", "RetiredKey": "retired"} {
+		t.Run(name, func(t *testing.T) {
+			term := startTerminal(t, localcluster.Config{ExtraFlags: []string{"--hide-compacted-revisions"}})
+			term.putNamespace("shop", "shop")
+			term.putSecret("a-unmigrated", oldKeyName)
+			term.putSecret("db", oldKeyName)
+			term.putSecret("z-unmigrated", oldKeyName)
+			command := "undelete secret/db -n shop --yes --wait 0 --from-backup " + term.saveBackup()
+			term.putSecret("newest", "current")
+			term.deletePrefix("/registry/secrets/shop/db")
+			term.expireHistory()
+
+			if oldKeyName == "" {
+				term.requireFailure("cannot be restored safely", "%s", command)
+			} else {
+				term.requireFailure("cannot be restored safely", "%s --encryption-config %s", command, writeEncryptionConfig(t, oldKeyName))
+			}
+			term.requireSuccess("%s --encryption-config %s", command, writeEncryptionConfig(t, "current", "retired"))
+			require.Contains(t, term.listValues("/registry/secrets/")["/registry/secrets/shop/db"], "k8s:enc:aesgcm:v1:current:")
+		})
+	}
+}
