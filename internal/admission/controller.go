@@ -193,6 +193,7 @@ func (c *Controller) GetBackgroundDelay() time.Duration {
 
 // Step is a piece of background work in progress.
 type Step struct {
+	// controller is nil if the step is exempt.
 	controller *Controller
 	activity   Activity
 	startTime  time.Duration
@@ -211,9 +212,18 @@ func (c *Controller) StartStep(activity Activity) Step {
 	return Step{controller: c, activity: activity, startTime: c.config.Clock.ReadMonotonic()}
 }
 
+// StartExemptStep returns a step that has not waited and is not charged, for work that must keep up with the writes.
+func (c *Controller) StartExemptStep() Step {
+	c.metrics.exemptSteps.Inc()
+	return Step{}
+}
+
 // FinishStep charges the step's duration to the background share, and the sending of its sentBytes of output.
 func (s Step) FinishStep(sentBytes int) {
 	c := s.controller
+	if c == nil {
+		return
+	}
 	now := c.config.Clock.ReadMonotonic()
 	cost := now - s.startTime + time.Duration(sentBytes)*sendTimePerByte
 	c.metrics.backgroundSeconds.WithLabelValues(string(s.activity)).Add(cost.Seconds())

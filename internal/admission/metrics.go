@@ -10,12 +10,13 @@ type decisionCounters struct{ admitted, delayed, refused prometheus.Counter }
 type metrics struct {
 	critical, foreground, background decisionCounters
 	backgroundSeconds                *prometheus.CounterVec
+	exemptSteps                      prometheus.Counter
 }
 
 func (c *Controller) registerMetrics() {
 	factory := promauto.With(c.config.Registerer)
 	decisions := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "revstore_admission_decisions_total", Help: "Proposals and background steps that were admitted at once, delayed or refused.",
+		Name: "revstore_admission_decisions_total", Help: "Proposals and background steps that were admitted at once, delayed, refused or exempt.",
 	}, []string{"class", "decision"})
 	newCounters := func(class string) decisionCounters {
 		return decisionCounters{
@@ -24,6 +25,7 @@ func (c *Controller) registerMetrics() {
 	}
 	c.metrics = metrics{
 		critical: newCounters("critical"), foreground: newCounters("foreground"), background: newCounters("background"),
+		exemptSteps: decisions.WithLabelValues("background", "exempt"),
 		backgroundSeconds: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "revstore_admission_background_seconds_total", Help: "Time that was charged to the background share.",
 		}, []string{"activity"}),

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"errors"
+	"time"
 
 	"google.golang.org/grpc/mem"
 )
@@ -84,10 +85,16 @@ func (s *Stream) startReplay(read *storageRead) {
 	}
 	request := replayRequest{firstRevision: watcher.nextRevision, format: watcher.format}
 	created := replayer.joinReplay(feed, request, watcher.replayedBytes/rampDivisor, takeResult)
-	if created != nil {
-		// More watchers can join during the delay, so a throttled member also decodes less.
-		s.hub.config.ScheduleRead(replayer.controller.GetBackgroundDelay(), func() { replayer.runReplay(s.hub, feed, created) })
+	isExempt := watcher.deficit.recordRead(s.hub.getRevision(), request.firstRevision)
+	if created == nil {
+		return
 	}
+	var delay time.Duration
+	if !isExempt {
+		// More watchers can join during the delay, so a throttled member also decodes less.
+		delay = replayer.controller.GetBackgroundDelay()
+	}
+	s.hub.config.ScheduleRead(delay, func() { replayer.runReplay(s.hub, feed, created, isExempt) })
 }
 
 // finishRead queues the result of read, and gives its watcher another turn unless it has ended.

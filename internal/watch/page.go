@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/wire"
@@ -23,6 +22,8 @@ type PageQuery struct {
 	AfterKey                 []byte
 	// MaxBytes, if positive, lowers the size of the page.
 	MaxBytes int
+	// isExempt is the result of catchUpDeficit.recordRead.
+	isExempt bool
 }
 
 // Page holds consecutive events of the delta stream, from wire.EncodeDeltaEvent.
@@ -46,7 +47,7 @@ func (h *Hub) ReadPage(ctx context.Context, query PageQuery) (Page, error) {
 		return Page{}, ctx.Err()
 	}
 	defer func() { <-replayer.slots }()
-	step, sentBytes := replayer.controller.StartStep(admission.WatchCatchUp), 0
+	step, sentBytes := replayer.startStep(query.isExempt), 0
 	defer func() { step.FinishStep(sentBytes) }()
 	view, oldestRevision := replayer.source.AcquireWatchView()
 	defer view.Release()

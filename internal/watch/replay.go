@@ -141,7 +141,14 @@ func (r *replay) addRequest(request replayRequest) *replayOutput {
 	return output
 }
 
-func (r *replayer) runReplay(hub *Hub, feed *feed, read *replay) {
+func (r *replayer) startStep(isExempt bool) admission.Step {
+	if isExempt {
+		return r.controller.StartExemptStep()
+	}
+	return r.controller.StartStep(admission.WatchCatchUp)
+}
+
+func (r *replayer) runReplay(hub *Hub, feed *feed, read *replay, isExempt bool) {
 	defer func() {
 		for _, callback := range read.callbacks {
 			callback()
@@ -149,7 +156,7 @@ func (r *replayer) runReplay(hub *Hub, feed *feed, read *replay) {
 	}()
 	r.slots <- struct{}{}
 	defer func() { <-r.slots }()
-	step, sentBytes := r.controller.StartStep(admission.WatchCatchUp), 0
+	step, sentBytes := r.startStep(isExempt), 0
 	defer func() { step.FinishStep(sentBytes) }()
 
 	r.mutex.Lock()

@@ -134,19 +134,23 @@ func TestPageOfDeltaStreamIsBackgroundWork(t *testing.T) {
 
 func TestCurrentWatcherDoesNotWaitForThrottle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const valueCount = 100
+		// More frequent puts would exempt the lagging watcher from the background share.
+		const valueCount, pollsPerPut = 100, 500
 		store := newTestStore(t, watch.Config{})
 		store.putValues("a", valueCount, 256<<10)
 		stream := store.watchPrefix("b")
 		stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
 		start, eventCounts := time.Now(), map[int64]int{}
-		for putCount := 1; eventCounts[1] < valueCount; putCount++ {
+		for pollCount, putCount := 1, 0; eventCounts[1] < valueCount; pollCount++ {
 			time.Sleep(time.Microsecond)
-			if stream.GetReadDoneChannel() != nil && putCount%3 == 0 {
+			if stream.GetReadDoneChannel() != nil && pollCount%3 == 0 {
 				<-stream.GetReadDoneChannel()
 			}
 			putTime := time.Now()
-			store.putValues("b", 1, 1)
+			if pollCount%pollsPerPut == 0 {
+				store.putValues("b", 1, 1)
+				putCount++
+			}
 			for _, response := range stream.pollWithoutWaiting() {
 				eventCounts[response.WatchId] += len(response.Events)
 			}

@@ -22,6 +22,7 @@ type Subscription struct {
 	// The cursor is after the event of afterKey in nextRevision, or before that revision if afterKey is nil.
 	nextRevision kv.Revision
 	afterKey     []byte
+	deficit      catchUpDeficit
 }
 
 // OpenSubscription returns a subscription to no keys, which the caller must close. A startRevision of zero means the
@@ -49,7 +50,10 @@ func (s *Subscription) Poll(ctx context.Context) (page Page, isCurrent bool, err
 	page, isCurrent, needsStorage := s.PollMemory()
 	if needsStorage {
 		hub := s.stream.hub
-		page, err = hub.ReadPage(ctx, PageQuery{Selection: s.pageSelection, MinRevision: s.nextRevision, MaxRevision: page.Revision, AfterKey: s.afterKey})
+		page, err = hub.ReadPage(ctx, PageQuery{
+			Selection: s.pageSelection, MinRevision: s.nextRevision, MaxRevision: page.Revision, AfterKey: s.afterKey,
+			isExempt: s.deficit.recordRead(page.Revision, s.nextRevision),
+		})
 		s.nextRevision, s.afterKey, page.HasMore = page.Revision+1, page.lastKey, true
 	}
 	return page, isCurrent, err
@@ -70,6 +74,7 @@ func (s *Subscription) PollMemory() (page Page, isCurrent, needsStorage bool) {
 	}
 	events, revision := s.takeEvents()
 	hub.mutex.Unlock()
+	s.deficit = catchUpDeficit{}
 
 	page = Page{Events: make([][]byte, len(events)), Revision: revision, HasMore: revision < hubRevision}
 	for index, event := range events {

@@ -28,6 +28,7 @@ type watcher struct {
 	hasSentEvents  bool
 	// replayedBytes were read from storage since the watcher last took events from its feed.
 	replayedBytes int
+	deficit       catchUpDeficit
 	// isNextLarge reports that nextRevision was too large for the last replay.
 	isNextLarge bool
 

@@ -1,0 +1,70 @@
+package watch_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/voskar-cloud/revstore/internal/admission/admissiontest"
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/watch"
+	"github.com/voskar-cloud/revstore/internal/wire"
+)
+
+func TestLaggingClientConvergesWhenWritesExceedTheBackgroundShare(t *testing.T) {
+	// The minimum share sends one value in 66 microseconds.
+	const backlogCount, valueBytes, writeInterval = 500, 16 << 10, 30 * time.Microsecond
+	for name, openClient := range map[string]func(*testing.T, *testStore) (countNextEvents func() int){
+		"watcher": func(_ *testing.T, store *testStore) func() int {
+			stream := store.openStream(watch.StreamOptions{})
+			stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
+			return func() (eventCount int) {
+				responses, _ := stream.pollOnce()
+				for _, response := range responses {
+					eventCount += len(response.Events)
+				}
+				return eventCount
+			}
+		},
+		"subscription": func(t *testing.T, store *testStore) func() int {
+			subscription, err := store.hub.OpenSubscription(2, nil)
+			require.NoError(t, err)
+			t.Cleanup(subscription.Close)
+			subscription.SetSelection(wire.Selection{Keys: kv.RangeSet{{}}})
+			return func() int {
+				page, _, err := subscription.Poll(t.Context())
+				require.NoError(t, err)
+				return len(page.Events)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			controller, clock := admissiontest.NewCongestedController()
+			store := newTestStore(t, watch.Config{RecentBytes: 1, ReplayBytes: 1, Admission: controller, ScheduleRead: func(delay time.Duration, read func()) {
+				clock.Sleep(delay)
+				go read()
+			}})
+			random, value := rand.NewChaCha8([32]byte{}), make([]byte, valueBytes)
+			putRandomValues := func(count int) {
+				for range count {
+					_, _ = random.Read(value)
+					store.applyWrites(write{"a", string(value)})
+					store.publishChanges()
+				}
+			}
+			putRandomValues(backlogCount)
+			countNextEvents, startTime, writeCount := openClient(t, store), clock.ReadMonotonic(), 0
+			for eventCount := countNextEvents(); eventCount < backlogCount+writeCount; eventCount += countNextEvents() {
+				dueCount := int((clock.ReadMonotonic()-startTime)/writeInterval) - writeCount
+				putRandomValues(dueCount)
+				controller.RecordDepartures(0, dueCount, time.Duration(dueCount)*10*time.Millisecond)
+				writeCount += dueCount
+				require.LessOrEqual(t, writeCount, 2*backlogCount, "the client has received only %d events", eventCount)
+			}
+			require.Greater(t, writeCount, backlogCount/2, "the background share did not apply")
+		})
+	}
+}
