@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"slices"
 	"sync"
@@ -158,11 +159,12 @@ func (s *Server) WaitUntilReady(ctx context.Context) error {
 	}
 }
 
-// CheckReady probes the server's /readyz endpoint once.
-func (s *Server) CheckReady(ctx context.Context) error {
+// CheckReady probes the server's /readyz endpoint once, without the checks named in excludedChecks.
+func (s *Server) CheckReady(ctx context.Context, excludedChecks ...string) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.MetricsURL+"/readyz", nil)
+	query := url.Values{"exclude": excludedChecks}.Encode()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.MetricsURL+"/readyz?"+query, nil)
 	if err != nil {
 		return err
 	}

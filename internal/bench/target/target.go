@@ -239,7 +239,7 @@ func (t *Target) WaitForDefaultRead(ctx context.Context, member *localcluster.Me
 			_, err = pool.CallRaw(ctx, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte("health")})
 		}
 		// A member that is not ready has forwarded the read.
-		if err == nil && member.CheckReady(ctx) == nil || err != nil && !rpc.IsTransient(err) {
+		if err == nil && member.CheckReady(ctx, "non_learner") == nil || err != nil && !rpc.IsTransient(err) {
 			return err
 		}
 		if err := rpc.Sleep(ctx, 10*time.Millisecond); err != nil {
