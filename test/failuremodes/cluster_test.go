@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -29,8 +28,10 @@ type cluster struct {
 	members   []*member
 	// deliveryInterval is a pause after each message, in nanoseconds.
 	deliveryInterval atomic.Int64
-	// Locking transferGate delays snapshot transfers after their snapshot is chosen.
-	transferGate sync.RWMutex
+	// fetchCount counts the calls of FetchSnapshot that started a transfer. After a slow transfer, a call makes a second.
+	fetchCount atomic.Int64
+	// transferHook, if it is set, is called by each snapshot transfer after its snapshot is chosen.
+	transferHook atomic.Pointer[func(context.Context)]
 }
 
 func startCluster(t *testing.T, memberCount uint64, retention time.Duration) *cluster {
@@ -117,13 +118,6 @@ func (c *cluster) truncateLogs(writer *member, key string) (revision int64) {
 		}
 	}
 	return writer.putValue(key, "")
-}
-
-func (c *cluster) countSnapshots() (count int64) {
-	for _, m := range c.members {
-		count += m.snapshotCount.Load()
-	}
-	return count
 }
 
 // openWatch returns the channel of a watcher that the member has created.

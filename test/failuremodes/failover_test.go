@@ -3,6 +3,7 @@ package failuremodes
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -93,21 +94,29 @@ func TestLogOutlastsSlowSnapshotTransfer(t *testing.T) {
 	lagging.isIsolated.Store(true)
 	c.truncateLogs(leader, "a")
 
-	c.transferGate.Lock()
-	finishTransfer := sync.OnceFunc(c.transferGate.Unlock)
-	defer finishTransfer()
+	// Every transfer lasts until the leader has written several times the log that it normally retains.
+	var startedCount, finishedCount atomic.Int64
+	c.transferHook.Store(new(func(ctx context.Context) {
+		for number := startedCount.Add(1); finishedCount.Load() < number && ctx.Err() == nil; {
+			time.Sleep(pollInterval)
+		}
+	}))
 	lagging.isIsolated.Store(false)
-	c.waitUntil("a transfer starts", func() bool { return c.countSnapshots() > 0 })
+	c.waitUntil("a transfer starts", func() bool { return startedCount.Load() > 0 })
 	term := leader.getKeys("a").Header.RaftTerm
 	var revision int64
-	for range 4 {
-		revision = leader.putRandomValues("a", 2*retainedLogBytes)
-		leader.saveCheckpoint()
+	for finishedCount.Load() < startedCount.Load() {
+		for range 4 {
+			revision = leader.putRandomValues("a", 2*retainedLogBytes)
+			leader.saveCheckpoint()
+		}
+		finishedCount.Add(1)
+		c.waitUntil("the member has caught up or starts another transfer", func() bool {
+			return finishedCount.Load() < startedCount.Load() || int64(lagging.replica.Load().GetStore().GetRevision()) >= revision
+		})
+		// Only the leader that started the transfer is bound to keep its log.
+		require.LessOrEqual(t, c.fetchCount.Load(), 1+int64(leader.getKeys("a").Header.RaftTerm-term))
+		require.LessOrEqual(t, startedCount.Load(), 2*c.fetchCount.Load())
 	}
-	finishTransfer()
-
-	response := lagging.getKeys("a")
-	require.Equal(t, revision, response.Kvs[0].ModRevision)
-	// Only the leader that started the transfer is bound to keep its log.
-	require.LessOrEqual(t, c.countSnapshots(), 1+int64(response.Header.RaftTerm-term))
+	require.Equal(t, revision, lagging.getKeys("a").Kvs[0].ModRevision)
 }

@@ -44,8 +44,6 @@ type member struct {
 	// Locking deliveryGate holds back incoming messages. With isIsolated, messages are lost in both directions.
 	deliveryGate sync.RWMutex
 	isIsolated   atomic.Bool
-	// snapshotCount counts the snapshots that other members have started to fetch from this one.
-	snapshotCount atomic.Int64
 	// isFailureExpected leaves the check of the replica's failure to the test.
 	isFailureExpected atomic.Bool
 
@@ -81,9 +79,11 @@ func (m *member) start() {
 		ClusterID: 1, MemberID: m.id, Name: fmt.Sprint("member", m.id), ClientURLs: []string{"http://" + m.address},
 		Members: founders, IsFounder: !m.hasStarted, Policy: mvcc.Policy{Retention: c.retention},
 		Directory: "/data", FS: m.disk.NewProcessHandle(), Clock: clock.System{}, Network: m,
-		OpenEngine:        segment.Options{FileBytes: 256 << 10, StepBytes: 64 << 10}.Open,
-		GetSnapshotSource: func(id uint64) snapshot.Source { return snapshot.NewLocalSource(c.members[id-1]) },
-		Logger:            logger, Registerer: prometheus.NewRegistry(),
+		OpenEngine: segment.Options{FileBytes: 256 << 10, StepBytes: 64 << 10}.Open,
+		GetSnapshotSource: func(id uint64) snapshot.Source {
+			return snapshot.NewLocalSource(&fetchProvider{source: c.members[id-1]})
+		},
+		Logger: logger, Registerer: prometheus.NewRegistry(),
 		RetainedLogBytes: retainedLogBytes, LogSegmentBytes: retainedLogBytes / 4,
 		Watch: watch.Config{RecentBytes: 64 << 10, ReplayBytes: 1 << 20, TurnBytes: 16 << 10},
 	})
@@ -195,17 +195,25 @@ func (m *member) SetPeers(map[uint64][]string) {}
 
 func (*member) Flush() {}
 
-// AcquireSnapshot implements snapshot.Provider.
-func (m *member) AcquireSnapshot(ctx context.Context, minIndex uint64) (storage.Snapshot, error) {
-	opened := m.replica.Load()
+// fetchProvider is the snapshot.Provider of one call of FetchSnapshot.
+type fetchProvider struct {
+	source    *member
+	countOnce sync.Once
+}
+
+func (p *fetchProvider) AcquireSnapshot(ctx context.Context, minIndex uint64) (storage.Snapshot, error) {
+	c, opened := p.source.cluster, p.source.replica.Load()
 	if opened == nil {
 		return nil, errors.New("the member is down")
 	}
 	acquired, err := opened.AcquireSnapshot(ctx, minIndex)
-	if err == nil {
-		m.snapshotCount.Add(1)
-		m.cluster.transferGate.RLock()
-		defer m.cluster.transferGate.RUnlock()
+	if err != nil {
+		return nil, err
 	}
-	return acquired, err
+	p.countOnce.Do(func() { c.fetchCount.Add(1) })
+	hook := c.transferHook.Load()
+	if hook != nil {
+		(*hook)(ctx)
+	}
+	return acquired, nil
 }

@@ -3,16 +3,17 @@ package failuremodes
 import (
 	"bytes"
 	"crypto/rand"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
 )
@@ -73,9 +74,12 @@ func TestLeaderDropsQueuedWritesThatTimedOut(t *testing.T) {
 		time.Sleep(quietPeriod)
 		return done
 	}
-	// The first writes fill the pipeline of uncommitted entries.
-	for index := range 2 {
-		propose(fmt.Sprint("logged", index))
+	// These commands overfill the pipeline of uncommitted entries. The pause gives each an entry of its own.
+	emptyTxn, err := mvcc.EncodeTxn(&pb.TxnRequest{})
+	require.NoError(t, err)
+	for range 32 {
+		time.Sleep(pollInterval)
+		m.replica.Load().GetConsensus().Propose(emptyTxn, func(any, error) {})
 	}
 	require.ErrorIs(t, <-propose("queued"), rpctypes.ErrTimeout)
 	time.Sleep(quietPeriod)

@@ -127,7 +127,7 @@ func TestOpenWatchContinuesAcrossSnapshotInstall(t *testing.T) {
 	last := c.truncateLogs(leader, "a")
 	lagging.isIsolated.Store(false)
 	requireEvents(t, responses, first+1, last)
-	require.Positive(t, c.countSnapshots())
+	require.Positive(t, c.fetchCount.Load())
 	requireEvents(t, responses, last+1, leader.putValue("a", ""))
 }
 
