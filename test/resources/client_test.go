@@ -20,9 +20,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 )
@@ -33,6 +33,8 @@ const (
 	maxBurstBytes = 64 << 20
 	// messageOverheadBytes is the client's cost of sending any message.
 	messageOverheadBytes = 1 << 10
+	// maxCallResponseBytes detects a finite call that the member never ends.
+	maxCallResponseBytes = 2 * diskBytes
 	// probeTimeout is how long the well-behaved client waits for each answer.
 	probeTimeout = 15 * time.Second
 )
@@ -56,7 +58,7 @@ func getAddress(member *localcluster.Member) string {
 // dialMember returns a connection with the smallest stream window, so that unread responses stay in the server.
 func dialMember(t *testing.T, member *localcluster.Member, options ...grpc.DialOption) *grpc.ClientConn {
 	connection, err := grpc.NewClient(getAddress(member), append(options, grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithStaticStreamWindowSize(64<<10), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))...)
+		grpc.WithStaticStreamWindowSize(64<<10), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.ForceCodecV2(sizeCodec{})))...)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	return connection
@@ -97,45 +99,80 @@ func openIdleConnections(t *testing.T, member *localcluster.Member, count int) (
 	return connections
 }
 
-// runCall returns nil if request gets a response. A paused call reads no response.
-func runCall(ctx context.Context, connection *grpc.ClientConn, request call, isPaused bool) error {
-	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, request.method)
-	if err != nil {
-		return err
+// sizeCodec sends encoded requests without a copy, and decodes only the size of a response, into an *int.
+type sizeCodec struct{}
+
+func (sizeCodec) Name() string { return "proto" }
+
+func (sizeCodec) Marshal(request any) (mem.BufferSlice, error) {
+	return mem.BufferSlice{request.(mem.SliceBuffer)}, nil
+}
+
+func (sizeCodec) Unmarshal(response mem.BufferSlice, sizeBytes any) error {
+	*sizeBytes.(*int) = response.Len()
+	return nil
+}
+
+// encodeRequests lets all calls of a burst share one encoding. gRPC would keep a copy per call, of up to 32 times the size.
+func encodeRequests(request call) (sizeBytes int) {
+	for index, message := range request.requests {
+		encoded, _ := proto.Marshal(message.(proto.Message)) // The message is valid.
+		request.requests[index] = mem.SliceBuffer(encoded)
+		sizeBytes += messageOverheadBytes + len(encoded)
 	}
+	return sizeBytes
+}
+
+// runCall returns nil if request gets a response. A paused call reads no response, and stays open until its context ends.
+func (w *workload) runCall(stream grpc.ClientStream, request call, isPaused bool) error {
 	for _, message := range request.requests {
-		_ = stream.SendMsg(message) // RecvMsg returns the status.
+		if stream.SendMsg(message) != nil {
+			break // RecvMsg returns the status.
+		}
 	}
 	if !request.isEndless {
 		_ = stream.CloseSend()
 	}
 	if isPaused {
-		<-ctx.Done()
 		return status.FromContextError(context.Canceled).Err()
 	}
-	err = stream.RecvMsg(&emptypb.Empty{})
-	for nextErr := err; nextErr == nil; {
-		nextErr = stream.RecvMsg(&emptypb.Empty{})
+	var responseBytes int
+	err := stream.RecvMsg(&responseBytes)
+	for nextErr, totalBytes := err, 0; nextErr == nil; nextErr = stream.RecvMsg(&responseBytes) {
+		totalBytes += responseBytes
+		if !request.isEndless && !assert.Less(w.t, totalBytes, maxCallResponseBytes, request.method) {
+			break
+		}
 	}
 	return err
 }
 
 // runBurst sends concurrent copies of request, and waits until they have ended.
 func (w *workload) runBurst(ctx context.Context, connection *grpc.ClientConn, request call, callCount int, isPaused bool) {
-	sizeBytes := 0
-	for _, message := range request.requests {
-		sizeBytes += messageOverheadBytes + proto.Size(message.(proto.Message))
-	}
 	var calls sync.WaitGroup
-	for range min(callCount, maxBurstBytes/sizeBytes) {
-		calls.Go(func() {
-			err := runCall(ctx, connection, request, isPaused)
-			w.mutex.Lock()
-			defer w.mutex.Unlock()
-			w.resultCounts[fmt.Sprint(request.method, " ", status.Code(err))]++
-		})
+	results := make([]error, min(callCount, maxBurstBytes/encodeRequests(request)))
+	for index := range results {
+		// NewStream waits at the member's limit on streams. Thousands of waiting goroutines would starve the probes.
+		stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, request.method)
+		if err != nil {
+			results[index] = err
+			continue
+		}
+		calls.Go(func() { results[index] = w.runCall(stream, request, isPaused) })
 	}
 	calls.Wait()
+	w.countResults(request.method, results)
+	if isPaused {
+		<-ctx.Done()
+	}
+}
+
+func (w *workload) countResults(method string, results []error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, err := range results {
+		w.resultCounts[method+" "+status.Code(err).String()]++
+	}
 }
 
 // runActiveClient sends bursts, and cancels each at a random time. It leaves some unread.
