@@ -14,7 +14,7 @@ const (
 	fieldRangeKeyValues = 2 // Of etcdserverpb.RangeResponse.
 	fieldRangeResponse  = 1 // Of etcdserverpb.RangeStreamResponse.
 
-	// rangeBufferBytes is the largest size class of gRPC's pool below 1 MiB.
+	// rangeBufferBytes is the size to which the buffers of small values grow.
 	rangeBufferBytes = 32 << 10
 )
 
@@ -32,7 +32,7 @@ func (e *RangeEncoder) AddKey(version *kv.KeyValue) {
 	fieldBytes := getBytesSize(versionBytes)
 	if e.current == nil || cap(*e.current)-len(*e.current) < fieldBytes {
 		e.finishBuffer()
-		e.current = mem.DefaultBufferPool().Get(max(fieldBytes, min(e.sizeBytes, rangeBufferBytes)))
+		e.current = messageBuffers.Get(max(fieldBytes, min(e.sizeBytes, rangeBufferBytes)))
 		*e.current = (*e.current)[:0]
 	}
 	encoder := eventEncoder{buffer: *e.current}
@@ -43,7 +43,7 @@ func (e *RangeEncoder) AddKey(version *kv.KeyValue) {
 
 func (e *RangeEncoder) finishBuffer() {
 	if e.current != nil {
-		e.filled, e.current = append(e.filled, mem.NewBuffer(e.current, mem.DefaultBufferPool())), nil
+		e.filled, e.current = append(e.filled, mem.NewBuffer(e.current, messageBuffers)), nil
 	}
 }
 

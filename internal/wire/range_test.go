@@ -31,3 +31,18 @@ func TestRangeEncoderMatchesProtobuf(t *testing.T) {
 		require.True(t, proto.Equal(expected, actual.RangeResponse))
 	})
 }
+
+func TestRangeEncoderRetainsAtMostTwiceItsSize(t *testing.T) {
+	for valueBytes := 4 << 10; valueBytes < 2<<20; valueBytes += valueBytes / 4 {
+		var encoder wire.RangeEncoder
+		for range 8 {
+			encoder.AddKey(&kv.KeyValue{Value: make([]byte, valueBytes)})
+		}
+		buffers, retainedBytes := encoder.Encode(nil), 0
+		for _, buffer := range buffers {
+			retainedBytes += cap(buffer.ReadOnlyData())
+		}
+		require.LessOrEqual(t, retainedBytes, 2*buffers.Len(), "values of %d bytes", valueBytes)
+		buffers.Free()
+	}
+}
