@@ -24,6 +24,9 @@ import (
 // maxRunningTxnCount bounds the transactions of one stream whose result is not sent. Flow control holds the others back.
 const maxRunningTxnCount = 4096
 
+// decodedTxnBytes is the memory of a deltapb.Txn besides its command.
+const decodedTxnBytes = 96
+
 // Checking a delta takes tens of microseconds, so a stream with more than maxInlineTxnCount running transactions starts
 // them on several goroutines, in chunks of txnChunkSize.
 const (
@@ -31,21 +34,22 @@ const (
 	txnChunkSize      = 16
 )
 
-var errNotSingleKeyWrite = grpcstatus.Error(codes.InvalidArgument,
-	"revstore: a transaction of ExecuteTxns must write, and have at most one single-key operation in each branch, without ignore_value")
+var errNotSingleKeyWrite = grpcstatus.Errorf(codes.InvalidArgument,
+	"revstore: a transaction of ExecuteTxns must write, and have at most %d single-key comparisons and one single-key operation in each branch, without ignore_value",
+	maxOrdinaryCost-1)
 
 // isSingleKeyWrite reports whether ExecuteTxns accepts request. The response of such a request cannot delay the others
 // of its stream for long.
 func isSingleKeyWrite(request *pb.TxnRequest) bool {
 	for _, branch := range [][]*pb.RequestOp{request.Success, request.Failure} {
 		for index, op := range branch {
-			if index > 0 || op.GetRequestTxn() != nil || len(op.GetRequestRange().GetRangeEnd())+len(op.GetRequestDeleteRange().GetRangeEnd()) > 0 {
+			if index > 0 || op.GetRequestTxn() != nil {
 				return false
 			}
 		}
 	}
 	isReadOnly, _ := classifyTxn(request)
-	return !isReadOnly && countValueCopies(request) == 0
+	return !isReadOnly && estimateCost(request) <= maxOrdinaryCost
 }
 
 // txnCall is the state of one call of ExecuteTxns. As with an inlineWriter, the usual transaction needs no goroutine.
@@ -73,24 +77,28 @@ func (s *deltaServer) ExecuteTxns(stream deltapb.Delta_ExecuteTxnsServer) error 
 	ctx := stream.Context()
 	call := &txnCall{deltaServer: s, ctx: ctx, applied: make(chan *streamedTxn, maxRunningTxnCount), results: make(chan mem.BufferSlice)}
 	call.starterSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
-	batches := make(chan []*deltapb.Txn)
+	batches := make(chan txnBatch)
 	receiveError := make(chan error, 1)
-	go func() { receiveError <- receiveTxnBatches(stream, batches) }()
+	go func() { receiveError <- s.receiveTxnBatches(stream, batches) }()
 
-	var unstarted []*deltapb.Txn
+	var unstarted txnBatch
+	defer unstarted.releaseTxns()
 	var endErr error
 	// isBlocked is set while transactions are running although the client is behind.
 	isBlocked, connection := false, grpcserver.GetStream(ctx)
 	var output grpcserver.Batch
-	for runningCount, stopping := 0, s.stopping; endErr == nil || runningCount+len(unstarted) > 0; {
+	for runningCount, stopping := 0, s.stopping; endErr == nil || runningCount+len(unstarted.txns) > 0; {
 		if !isBlocked {
-			count := min(len(unstarted), maxRunningTxnCount-runningCount)
+			count := min(len(unstarted.txns), maxRunningTxnCount-runningCount)
 			runningCount += count
-			call.startTxns(unstarted[:count], runningCount > maxInlineTxnCount)
-			unstarted = unstarted[count:]
+			call.startTxns(unstarted.txns[:count], runningCount > maxInlineTxnCount)
+			unstarted.txns = unstarted.txns[count:]
+		}
+		if len(unstarted.txns) == 0 {
+			unstarted.releaseTxns()
 		}
 		nextBatches := batches
-		if len(unstarted) > 0 || endErr != nil {
+		if len(unstarted.txns) > 0 || endErr != nil {
 			nextBatches = nil
 		}
 		var response mem.BufferSlice
@@ -103,7 +111,8 @@ func (s *deltaServer) ExecuteTxns(stream deltapb.Delta_ExecuteTxnsServer) error 
 			resultCount = 1
 		case endErr = <-receiveError:
 		case <-stopping:
-			unstarted, stopping, receiveError, endErr = nil, nil, nil, status.ErrWriteNotSent
+			unstarted.releaseTxns()
+			stopping, receiveError, endErr = nil, nil, status.ErrWriteNotSent
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -131,15 +140,32 @@ func (s *deltaServer) ExecuteTxns(stream deltapb.Delta_ExecuteTxnsServer) error 
 	return endErr
 }
 
-func receiveTxnBatches(stream deltapb.Delta_ExecuteTxnsServer, batches chan<- []*deltapb.Txn) error {
+// txnBatch holds the transactions of a request that have not started.
+type txnBatch struct {
+	txns   []*deltapb.Txn
+	memory allocation
+}
+
+func (b *txnBatch) releaseTxns() {
+	b.txns = nil
+	b.memory.shrinkTo(0)
+}
+
+func (s *deltaServer) receiveTxnBatches(stream deltapb.Delta_ExecuteTxnsServer, batches chan<- txnBatch) error {
 	for {
 		request, err := stream.Recv()
 		if err != nil {
 			return err
 		}
+		batch, sizeBytes := txnBatch{txns: request.Txns}, proto.Size(request)+len(request.Txns)*decodedTxnBytes
+		if sizeBytes > mvcc.UnaccountedBytes && !batch.memory.tryGrow(s.requestMemory, sizeBytes) {
+			s.requestMemory.refusalCount.Add(1)
+			return status.ErrWriteNotSent // After any other error, a proxy must report an unknown outcome.
+		}
 		select {
-		case batches <- request.Txns:
+		case batches <- batch:
 		case <-stream.Context().Done():
+			batch.releaseTxns()
 			return stream.Context().Err()
 		}
 	}

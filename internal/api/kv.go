@@ -96,7 +96,7 @@ func (s *kvServer) executeTxn(ctx context.Context, request *pb.TxnRequest, budge
 	if err != nil {
 		return nil, err
 	}
-	return s.executeWriteTxn(ctx, command, proto.Size(request), countValueCopies(request), budget)
+	return s.executeWriteTxn(ctx, command, proto.Size(request), estimateCost(request), budget)
 }
 
 func (s *kvServer) exceedsTxnLimits(request *pb.TxnRequest) bool {
@@ -104,14 +104,14 @@ func (s *kvServer) exceedsTxnLimits(request *pb.TxnRequest) bool {
 }
 
 func (s *kvServer) executeWriteTxn(
-	ctx context.Context, command []byte, requestBytes, copyCount int, budget *reservation,
+	ctx context.Context, command []byte, requestBytes, cost int, budget *reservation,
 ) (response *pb.TxnResponse, err error) {
 	if requestBytes >= s.MaxRequestBytes {
 		return nil, rpctypes.ErrGRPCRequestTooLarge
 	}
 	var result any
-	if copyCount > 0 {
-		result, err = s.copies.executeCommand(ctx, command, copyCount)
+	if cost > maxOrdinaryCost {
+		result, err = s.expensiveWrites.executeCommand(ctx, command, cost)
 	} else {
 		result, err = s.executeCommand(ctx, command)
 	}

@@ -77,9 +77,11 @@ func (s *leaseServer) receiveRenewals(stream pb.Lease_LeaseKeepAliveServer, pend
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		go func() {
-			response, err := executeCommand[pb.LeaseKeepAliveResponse](ctx, s.service, mvcc.EncodeLeaseRenew(request))
+		s.Member.QueueProposal(ctx, mvcc.EncodeLeaseRenew(request), func(result mvcc.Result, err error) {
+			unpacked, err := unpackResult(result, err)
+			response, _ := unpacked.(*pb.LeaseKeepAliveResponse)
 			done <- renewal{response, err}
-		}()
+		})
+		s.Member.FlushProposals()
 	}
 }

@@ -3,6 +3,7 @@ package api_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,30 +13,72 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/membudget"
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
-func TestPutsThatCopyValuesWaitOutsideLog(t *testing.T) {
-	const putCount, expectedPendingCount = 100, 64
+func TestExpensiveWritesWaitOutsideLog(t *testing.T) {
+	const txnCount = 100
+	var puts []clientv3.Op
+	for index := range 128 {
+		puts = append(puts, clientv3.OpPut(fmt.Sprint(index), "value"))
+	}
+	for name, test := range map[string]struct {
+		compares             []clientv3.Cmp
+		ops                  []clientv3.Op
+		expectedPendingCount int
+	}{
+		"ignore_value":     {nil, []clientv3.Op{clientv3.OpPut("key", "", clientv3.WithIgnoreValue())}, 64},
+		"many puts":        {nil, puts, 32},
+		"nested puts":      {nil, []clientv3.Op{clientv3.OpTxn(nil, nil, puts[:64])}, 64},
+		"range deletion":   {nil, []clientv3.Op{clientv3.OpDelete("a", clientv3.WithPrefix())}, 16},
+		"range read":       {nil, []clientv3.Op{clientv3.OpGet("a", clientv3.WithPrefix()), puts[0]}, 15},
+		"range comparison": {[]clientv3.Cmp{clientv3.Compare(clientv3.Version("a"), "=", 0).WithPrefix()}, puts[:1], 15},
+	} {
+		t.Run(name, func(t *testing.T) {
+			registry := prometheus.NewRegistry()
+			server := startTestServer(t, api.Config{Registry: registry})
+			_, err := server.client.Put(server.ctx, "key", "value")
+			require.NoError(t, err)
+			var txns errgroup.Group
+			func() {
+				server.backend.commitMutex.Lock()
+				defer server.backend.commitMutex.Unlock()
+				for range txnCount {
+					txns.Go(func() error {
+						_, err := server.client.Txn(server.ctx).If(test.compares...).Then(test.ops...).Commit()
+						return err
+					})
+				}
+				waitForMetric(t, registry, "revstore_expensive_writes_waiting", txnCount-test.expectedPendingCount)
+			}()
+			require.NoError(t, txns.Wait())
+		})
+	}
+}
+
+func TestExecuteTxnsChargesDecodedBatches(t *testing.T) {
 	registry := prometheus.NewRegistry()
-	server := startTestServer(t, api.Config{Registry: registry})
-	_, err := server.client.Put(server.ctx, "key", "value")
+	server := startTestServer(t, api.Config{Registry: registry, Memory: membudget.MinBudget})
+	stream, err := deltapb.NewDeltaClient(server.connection).ExecuteTxns(server.ctx)
 	require.NoError(t, err)
-	var puts errgroup.Group
-	func() {
-		server.backend.commitMutex.Lock()
-		defer server.backend.commitMutex.Unlock()
-		for range putCount {
-			puts.Go(func() error {
-				_, err := server.client.Put(server.ctx, "key", "", clientv3.WithIgnoreValue())
-				return err
-			})
+	executeBatch := func(txnCount int) error {
+		err := stream.Send(&deltapb.ExecuteTxnsRequest{Txns: slices.Repeat([]*deltapb.Txn{{}}, txnCount)})
+		for txnCount > 0 && err == nil {
+			var response *deltapb.ExecuteTxnsResponse
+			response, err = stream.Recv()
+			txnCount -= len(response.GetResults())
 		}
-		waitForMetric(t, registry, "revstore_copying_writes_waiting", putCount-expectedPendingCount)
-	}()
-	require.NoError(t, puts.Wait())
+		return err
+	}
+	for range 8 {
+		require.NoError(t, executeBatch(10_000))
+	}
+	waitForMetric(t, registry, "revstore_message_memory_bytes", 0)
+	require.ErrorIs(t, executeBatch(100_000), status.ErrWriteNotSent)
 }
 
 func TestConcurrentBackupsAreLimited(t *testing.T) {

@@ -18,9 +18,9 @@ type service struct {
 	reads         *readLimiter
 	requestMemory *memoryPool
 	// mergedRequests admits one call of serveMergedRequest at a time, because each holds its whole request in memory.
-	mergedRequests *semaphore.Weighted
-	stalls         *stallPolicy
-	copies         *copyLimiter
+	mergedRequests  *semaphore.Weighted
+	stalls          *stallPolicy
+	expensiveWrites *costLimiter
 	// forwardedStreamCount covers the open-ended streams that a member forwards.
 	forwardedStreamCount atomic.Int64
 	// excessWatchCount counts the attempts to watch beyond unconditionalStreamCount.
@@ -30,7 +30,7 @@ type service struct {
 func newService(config Config) *service {
 	stalls := newStallPolicy(config)
 	return &service{
-		Config: config, reads: newReadLimiter(config, stalls), stalls: stalls, copies: newCopyLimiter(config),
+		Config: config, reads: newReadLimiter(config, stalls), stalls: stalls, expensiveWrites: newCostLimiter(config),
 		requestMemory: newMemoryPool(config, "requests", membudget.Requests, 1), mergedRequests: semaphore.NewWeighted(1),
 	}
 }
