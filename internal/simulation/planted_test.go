@@ -135,6 +135,9 @@ var scriptedBugs = []plantedBug{
 	{"LaggingFollowerReceivesItsBacklogInBursts", []edit{
 		{"consensus/intercept.go", "!n.isBacklogLarge(index)", "true"},
 	}, "messages at once"},
+	{"LaggingFollowerReceivesFewLargeEntriesInBursts", []edit{
+		{"consensus/leader.go", " || index < n.config.Log.GetRetentionIndex(maxRaftBacklogBytes)", ""},
+	}, "messages at once"},
 	{"LaggingLeaderTransfersToCurrentVoter", []edit{
 		{"replica/lag.go", ">= maxSuccessorLag", ">= maxLag"},
 	}, "expected the leader of term"},

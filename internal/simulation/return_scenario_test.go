@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -127,9 +129,23 @@ func TestScenarioProbeOfErasedFollowerCarriesOneEntry(t *testing.T) {
 }
 
 func TestScenarioLaggingFollowerReceivesItsBacklogInBursts(t *testing.T) {
+	runCatchUpScenario(t, 4<<10, 200, 70, requireWrite)
+}
+
+func TestScenarioLaggingFollowerReceivesFewLargeEntriesInBursts(t *testing.T) {
+	compare := &pb.Compare_Value{Value: make([]byte, 384<<10)}
+	_, _ = rand.NewChaCha8([32]byte{}).Read(compare.Value)
+	runCatchUpScenario(t, 16<<20, 20, 4, func(c *cluster, leader *member) {
+		p, isApplied := leader.process, false
+		request := &pb.TxnRequest{Compare: []*pb.Compare{{Key: []byte("scenario"), Target: pb.Compare_VALUE, TargetUnion: compare}}}
+		p.schedule(0, func() { c.workload.proposeTxn(p, request, func(*pb.TxnResponse) { isApplied = true }, nil) })
+		requireCondition(c, "a large command is applied", func() bool { return isApplied })
+	})
+}
+
+func runCatchUpScenario(t *testing.T, retainedLogBytes int64, writeCount, maxBurstCount int, appendEntry func(*cluster, *member)) {
 	runFoundingScenario(t, 3, func(c *cluster) {
-		const writeCount, maxBurstCount = 200, 70
-		c.retainedLogBytes = 4 << 10
+		c.retainedLogBytes = retainedLogBytes
 		minimizeLatencies(c)
 		c.workload.startClients(80 * time.Millisecond)
 		requireProgress(c, c.members...)
@@ -141,7 +157,7 @@ func TestScenarioLaggingFollowerReceivesItsBacklogInBursts(t *testing.T) {
 			return message.GetType() == raftpb.MsgApp && isSentTo(message, follower)
 		})
 		for range writeCount {
-			requireWrite(c, leader)
+			appendEntry(c, leader)
 			c.runFor(5 * time.Millisecond)
 		}
 		release(matchNone)
