@@ -67,6 +67,10 @@ CPU leaves the queue in the sockets and the proposal queue short. `revbench run 
 The first two of those steps belong to one run, in which detection took seconds. The sockets were then examined only after a slow yield. Now any delayed reader causes it;
 that change was not measured by itself. A backlog in the client, or behind one saturated reader on an otherwise idle member, is still not seen.
 
+At first only arriving calls reduced that count, so after too high an estimate an idle member refused 7 of 8 writes until that many calls had come.
+`TestIncompleteCallsAreLimitedWithoutExcludingOtherConnections` showed it in 20 of 41 runs on a busy host. Its estimates reached 470 million, because with a plain listener
+the reads bypassed the byte counter. Large values after small calls inflate the estimate too. The count now expires after 1 s.
+
 ## Background work
 
 `revbench scenario resume relist burst --objects 200000 --backlog 450000` on an idle 32-core host, one run each. 500 streams resume 490,000 revisions behind.

@@ -22,6 +22,8 @@ const (
 	maxWindows       = 16
 	// One of excessPerAdmission excess unread calls is admitted, so that writes complete even if the readers never catch up.
 	excessPerAdmission = 8
+	// A count of unread calls expires after maxUnreadAge: it may be too high, or their client may have disconnected.
+	maxUnreadAge = time.Second
 )
 
 // Config configures a Controller. A zero field selects its default.
@@ -45,6 +47,8 @@ type Controller struct {
 	windowCount             atomic.Int64
 	// unreadCount is the number of calls that are known to wait in sockets. Writes are refused while it exceeds maxUnreadCount.
 	unreadCount, maxUnreadCount atomic.Int64
+	// unreadExpiry is the monotonic time from which unreadCount is invalid.
+	unreadExpiry atomic.Int64
 
 	mutex        sync.Mutex // Guards the fields below.
 	pendingCount int
@@ -75,6 +79,7 @@ func (c *Controller) SetUnreadCount(unreadCount int) {
 	now := c.config.Clock.ReadMonotonic()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.unreadExpiry.Store(int64(now + maxUnreadAge))
 	c.unreadCount.Store(int64(unreadCount))
 	c.setPendingCount(now, c.pendingCount)
 }
@@ -82,7 +87,7 @@ func (c *Controller) SetUnreadCount(unreadCount int) {
 // AdmitHeaders is called for every call, and reports whether it is worth decoding. It takes no lock.
 func (c *Controller) AdmitHeaders(isWrite bool) bool {
 	isExcess := false
-	if c.unreadCount.Load() > 0 {
+	if c.unreadCount.Load() > 0 && !c.hasUnreadCountExpired(c.config.Clock.ReadMonotonic()) {
 		remainingCount := c.unreadCount.Add(-1)
 		isExcess = remainingCount > c.maxUnreadCount.Load() && remainingCount%excessPerAdmission != 0
 	}
@@ -91,6 +96,10 @@ func (c *Controller) AdmitHeaders(isWrite bool) bool {
 	}
 	c.recordRefusal()
 	return false
+}
+
+func (c *Controller) hasUnreadCountExpired(now time.Duration) bool {
+	return int64(now) >= c.unreadExpiry.Load()
 }
 
 func (c *Controller) recordRefusal() {
@@ -152,6 +161,9 @@ func (c *Controller) RecordDepartures(pendingCount, appliedCount int, totalLaten
 }
 
 func (c *Controller) setPendingCount(now time.Duration, pendingCount int) {
+	if c.hasUnreadCountExpired(now) && c.unreadCount.Load() > 0 {
+		c.unreadCount.Store(0)
+	}
 	unreadCount := int(c.unreadCount.Load())
 	c.pendingCount = pendingCount
 	c.overload.recordQueueLength(now, pendingCount+unreadCount)

@@ -162,3 +162,12 @@ func TestGrowingQueueInSocketsIsRefusedInPart(t *testing.T) {
 	require.True(t, model.controller.AdmitHeaders(false))
 	require.Zero(t, countRefusals(0))
 }
+
+func TestUnreadCallsThatNeverArriveExpire(t *testing.T) {
+	model := newMemberModel(8, 2*time.Millisecond)
+	model.controller.SetUnreadCount(100_000)
+	require.False(t, model.controller.AdmitHeaders(true))
+	model.clock.Sleep(time.Second)
+	require.Zero(t, model.runOpenLoop(time.Second, 1).refusalCount)
+	require.Zero(t, model.runOpenLoop(time.Millisecond, 2000).refusalCount, "the overload has ended")
+}

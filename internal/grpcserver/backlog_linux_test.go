@@ -19,15 +19,17 @@ func TestUnreadCallsAreEstimatedFromTheSizeOfEarlierOnes(t *testing.T) {
 	defer client.Close()
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
-	socket := NewSocket(accepted)
-	server := &Server{connections: map[*connection]struct{}{{socket: socket}: {}}}
+	server := NewServer(Config{})
+	c := newConnection(server, accepted)
+	defer c.closeConnection()
+	server.connections[c] = struct{}{}
 
 	_, err = client.Write(make([]byte, 12*callBytes))
 	require.NoError(t, err)
-	_, err = io.ReadFull(socket, make([]byte, 2*callBytes))
+	_, err = io.ReadFull(c.accepted, make([]byte, 2*callBytes))
 	require.NoError(t, err)
-	socket.input.callCount.Store(2)
+	c.socket.input.callCount.Store(2)
 	require.Eventually(t, func() bool { return server.EstimateUnreadCalls() == 10 }, time.Minute, time.Millisecond)
-	require.NoError(t, socket.Close())
+	require.NoError(t, c.socket.Close())
 	require.Zero(t, server.EstimateUnreadCalls())
 }

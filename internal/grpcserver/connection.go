@@ -80,8 +80,9 @@ type connection struct {
 
 func newConnection(server *Server, accepted net.Conn) *connection {
 	memory := server.config.Memory
+	accepted, socket := adoptSocket(accepted)
 	c := &connection{
-		server: server, accepted: accepted, socket: adoptSocket(accepted), streams: map[uint32]*Stream{},
+		server: server, accepted: accepted, socket: socket, streams: map[uint32]*Stream{},
 		ctx:             peer.NewContext(context.Background(), &peer.Peer{Addr: accepted.RemoteAddr(), LocalAddr: accepted.LocalAddr()}),
 		settingsRate:    rate.NewLimiter(maxSettingsPerSecond, maxSettingsBurst),
 		incompleteCalls: quota{total: &server.incompleteCallCount, limit: maxIncompleteCalls, guaranteed: guaranteedIncompleteCalls},

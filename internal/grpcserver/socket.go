@@ -41,20 +41,21 @@ func NewSocket(accepted net.Conn) *Socket {
 	return s
 }
 
-// adoptSocket returns the Socket below accepted, or a new one around it.
-func adoptSocket(accepted net.Conn) *Socket {
+// adoptSocket returns the Socket below accepted, or a new one around it. Reads from outermost pass through socket.
+func adoptSocket(accepted net.Conn) (outermost net.Conn, socket *Socket) {
 	var encrypter *tls.Conn
 	for layer := accepted; ; {
 		switch current := layer.(type) {
 		case *Socket:
 			current.encrypter = encrypter
-			return current
+			return accepted, current
 		case *tls.Conn:
 			encrypter, layer = current, current.NetConn()
 		case interface{ NetConn() net.Conn }:
 			layer = current.NetConn()
 		default:
-			return NewSocket(accepted)
+			socket = NewSocket(accepted)
+			return socket, socket
 		}
 	}
 }
