@@ -40,12 +40,14 @@ type Session struct {
 	keyspace dataset.Keyspace
 	workload workload
 	poller   *rpc.Poller // Reads the writers and the timed streams.
-	writers  caller
-	control  *rpc.Pool // Preload, lists, leases, compaction and barriers, which must not delay timed responses.
-	leases   leasePool
-	watchers []*watcher
-	openTime time.Time
-	epoch    atomic.Int64 // Start of second 0, in nanoseconds after openTime.
+	// resumedPoller reads the streams after a suspension. In poller, their history would delay the responses to writes.
+	resumedPoller *rpc.Poller
+	writers       caller
+	control       *rpc.Pool // Preload, lists, leases, compaction and barriers, which must not delay timed responses.
+	leases        leasePool
+	watchers      []*watcher
+	openTime      time.Time
+	epoch         atomic.Int64 // Start of second 0, in nanoseconds after openTime.
 
 	ctx            context.Context // Its cause is the first failure.
 	fail           context.CancelCauseFunc
@@ -143,6 +145,10 @@ func (s *Session) startRun() (err error) {
 	s.share.StartRevision = last.CreateRevision
 	s.acknowledgedRevision.Store(s.share.StartRevision)
 	if s.poller, err = rpc.NewPoller(s.ctx, config.countPollLoops()); err != nil {
+		return err
+	}
+	s.resumedPoller, err = rpc.NewPoller(s.ctx, config.countPollLoops())
+	if err != nil {
 		return err
 	}
 	sharedClients, err := s.openWriters()

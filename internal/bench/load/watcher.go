@@ -28,6 +28,7 @@ type watcher struct {
 	isStalled           bool // It stops reading at its first event.
 	isCreated           atomic.Bool
 	route               *target.Route
+	poller              *rpc.Poller
 	sharedClient        *client.Client // Optional, for StockClient.
 	lists               *rpc.Pool      // Of an API server.
 	cache               *watchedCache
@@ -47,7 +48,7 @@ type watcherPosition struct {
 }
 
 func (s *Session) newWatcher(record result.StreamRecord, route *target.Route) *watcher {
-	return &watcher{route: route, verifier: verifier{session: s, record: record, revision: s.share.StartRevision}}
+	return &watcher{route: route, poller: s.poller, verifier: verifier{session: s, record: record, revision: s.share.StartRevision}}
 }
 
 // newWorkloadWatcher returns stream index of the workload: three in five have prev_kv, and the last
@@ -103,7 +104,7 @@ func (w *watcher) run(ctx context.Context) error {
 		select {
 		case <-next.ended:
 			w.session.reconnectCount.Add(1)
-			firstIndex = w.getFirstEndpointIndex()
+			firstIndex, w.poller = w.getFirstEndpointIndex(), w.session.resumedPoller
 			if next.resumesOnOneEndpoint {
 				firstIndex = 0
 			}
@@ -153,7 +154,7 @@ func (w *watcher) followEndpoint(ctx context.Context, endpoint string) error {
 	if w.isStalled {
 		options.WindowBytes = stalledWindowBytes
 	} else if w.latencyWeight > 0 { // A catch-up would delay the timed streams.
-		options.Poller = w.session.poller
+		options.Poller = w.poller
 	}
 	conn, err := rpc.Dial(ctx, endpoint, options)
 	if err != nil {
