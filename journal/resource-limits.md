@@ -23,9 +23,35 @@ The first five changes were measured only together: the three failing seeds then
 - **Ending a stream as soon as unread messages exceed their share.** Streams share encoded events, so one large event for 1,000 healthy watchers counts 1,000 times. Hence only calls without progress end.
 - **Charging copied values to the admission window.** Its queue is in order, so ordinary writes would wait behind the copies. Waiting outside the queue also lets a canceled call leave.
 
+## Ten times the clients
+
+The test process first grew above 20 GB and hung. No response was involved: 86% of its heap was gRPC's copy of each unsent request. Without those it still hung, with 156,000 goroutines and a garbage collection that did not end. A burst now shares one encoding and opens its streams in sequence, and the process stays below 4 GB.
+
+Members then still exceeded their budget. The two largest causes were not among those that had been guessed:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Each lease renewal had a goroutine | 20,145 goroutines with 199 MB of stacks | A callback |
+| Ranges still used gRPC's pool, so a value of 128 KiB retained 1 MiB | 180 MB of one heap | The pool with powers of two |
+| Decoded batches of `ExecuteTxns` | 56 MB | Charged to the requests |
+
+The limit on value copies became one on the estimated cost of a write, which also counts operations and ranges. An ordinary write never touches its semaphore. A queue per connection was not built: it would put more work on every write, and would not shorten what is already in the log.
+
+The host had a load average of 50 to 150, and each member three or four processors. Each figure is the maximum of one run. The changes were measured only together.
+
+| | Before | After |
+|---|---|---|
+| Peak at ten times the clients, MiB | 521, 535, 562, and one run below 512 | 456, 457 (both without the pool), 455, 461, 478 |
+| A read, a put and its event at that size, s | 6.9, and up to 15 | 6.2, 6.2, 6.9, 7.3, 7.8 |
+| The same at the default size, seed 1 | 2.4, 3.2 | 0.9, 1.7, 2.4, 2.7 |
+| Seed 2 | 5.8 | 1.6, 3.7, 4.4 |
+| A put behind 200 callers that compare 51,200 keys | 0.60, 0.73 | 0.23, 0.25, 0.25, 0.36 |
+| Behind 200 callers that copy 128 values of 1 MiB | 1.3, 1.8 | 1.4, 1.6, 1.6, 1.7 |
+
 ## What remains
 
-- With ten times the clients and three processors per member, three runs of 15 to 20 s kept all members up, and they recovered in 9 to 14 s. But two had peaks above the budget (535 and 562 MiB), and the well-behaved client waited up to 15 s. Three later runs of 30 s gave no valid result: the test process itself grew above 20 GB and did not finish, for an unknown reason.
-- The proposal queue is not fair between clients: a put waited up to 7 s behind another client's burst.
-- Comparisons over large ranges, and deltas against large values, also cost the apply step more than their size suggests. The test does not send them.
-- The keys of watchers, and a stream request that its handler has taken, are not charged.
+- At ten times the clients, reads wait as long as writes. A member got 0.7 processors, and apply was 12% of that. The proposal queue is also not fair between clients that send only ordinary writes.
+- Seed 4 at that size failed once, because the well-behaved client's read got `too many requests`. The cause is unknown. A candidate is that all forwarded calls share one connection's quota on the other member.
+- A transaction is applied as a whole, so a put waits for one of the largest from each member.
+- Deltas against large values cost the apply step more than their estimate.
+- Watchers and their keys are not charged.
