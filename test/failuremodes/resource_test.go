@@ -31,8 +31,9 @@ func TestPurgeWaitsForSpaceOnFullDisk(t *testing.T) {
 	leader, follower := c.findLeader()
 	follower.disk.SetFreeBytes(0)
 	// These writes seal the follower's active log file, so that it has no spare one to remove.
+	// Their keys differ: if the purge made the storage smaller, a follower that stalls for long would replace its own.
 	for range 300 {
-		leader.putValue("key", rand.Text())
+		leader.putValue(rand.Text(), "")
 	}
 	purged, err := historypb.NewHistoryClient(leader.ActiveConnection()).Purge(c.ctx, &historypb.PurgeRequest{})
 	require.NoError(t, err)
