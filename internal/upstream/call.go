@@ -26,7 +26,9 @@ func (l *Link) runCall(ctx context.Context, isIdempotent bool, call func(*Sessio
 		if err != nil {
 			return err
 		}
+		session.callCount.Add(1)
 		err = convertError(ctx, call(session))
+		session.callCount.Add(-1)
 		switch {
 		case attemptCount == maxCallAttempts:
 			return err

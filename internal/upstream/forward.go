@@ -83,6 +83,8 @@ func (l *Link) ForwardStream(method string, client grpc.ServerStream) error {
 	if err != nil {
 		return err
 	}
+	session.callCount.Add(1)
+	defer session.callCount.Add(-1)
 	return relayStream(ctx, session.connection, method, client)
 }
 

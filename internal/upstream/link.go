@@ -41,7 +41,10 @@ type Config struct {
 	// Dial, if not nil, returns a connection that is ready for HTTP/2. GetTLSConfig is then not used.
 	Dial func(ctx context.Context, endpoint url.URL) (net.Conn, error)
 	// ClusterID, if zero, becomes that of the first server.
-	ClusterID  uint64
+	ClusterID uint64
+	// Probation is the least time for which the preferred endpoint must answer before the link returns to it. With zero, a
+	// link changes its endpoint only after a failure.
+	Probation  time.Duration
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -49,11 +52,12 @@ type Config struct {
 // Link keeps a session with one of the endpoints.
 type Link struct {
 	// marksCalls adds forwardedKey to the forwarded calls.
-	marksCalls                  bool
-	config                      Config
-	current                     atomic.Pointer[sessionSlot]
-	connectError                atomic.Pointer[error]
-	sessionCount, receivedBytes prometheus.Counter
+	marksCalls                               bool
+	config                                   Config
+	current                                  atomic.Pointer[sessionSlot]
+	connectError                             atomic.Pointer[error]
+	preference                               int
+	sessionCount, returnCount, receivedBytes prometheus.Counter
 }
 
 // sessionSlot holds the newest session, which may have ended, or nil before the first.
@@ -64,9 +68,12 @@ type sessionSlot struct {
 
 // NewLink returns a link that connects while Run runs.
 func NewLink(config Config) *Link {
-	link := &Link{config: config, sessionCount: promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
+	link := &Link{config: config, preference: rand.Int(), sessionCount: promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "revstore_upstream_sessions_total", Help: "Times that an upstream server was selected.",
 	})}
+	link.returnCount = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
+		Name: "revstore_upstream_returns_total", Help: "Times that a working upstream server was left for the preferred one.",
+	})
 	link.receivedBytes = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "revstore_upstream_received_bytes_total", Help: "Bytes read from the connections to upstream servers.",
 	})
@@ -85,9 +92,9 @@ func (l *Link) Run(ctx context.Context) error {
 		switch {
 		case next != nil:
 			l.replaceSession(next)
-			waitForFailure(next)
+			l.useSession(ctx, next)
 		case previous.isOpen():
-			waitForFailure(previous)
+			l.useSession(ctx, previous)
 		case errors.Is(err, ErrClusterReplaced):
 			return err
 		case ctx.Err() == nil:
@@ -112,13 +119,15 @@ func (l *Link) replaceSession(next *Session) {
 	logger.Info("selected an upstream endpoint", "endpoint", next.endpoint.String(), "cluster", types.ID(l.config.ClusterID).String())
 }
 
-// waitForFailure returns when session has ended, or had no leader at two consecutive checks.
-func waitForFailure(session *Session) {
+// waitForFailure returns when session has ended, or had no leader at two consecutive checks, or stop is closed.
+func waitForFailure(session *Session, stop <-chan struct{}) {
 	ticker := time.NewTicker(silenceTimeout / 2)
 	defer ticker.Stop()
 	for hadLeader := true; ; hadLeader = session.hasLeader() {
 		select {
 		case <-session.Context.Done():
+			return
+		case <-stop:
 			return
 		case <-ticker.C:
 			if !hadLeader && !session.hasLeader() {
@@ -186,17 +195,25 @@ func (l *Link) runAttempt(ctx context.Context, endpoint url.URL, attempts chan<-
 		<-done
 	case <-done:
 	}
-	if session != nil && session != *selected {
-		session.endSession(nil)
+	if session != *selected {
+		session.discard()
 	}
 }
 
-// orderEndpoints spreads links over the servers, and leaves the server that has just failed for last.
+// orderEndpoints spreads links over the servers. It starts a new link with the preferred endpoint, and otherwise leaves
+// the server that has just failed for last.
 func (l *Link) orderEndpoints(previous *Session) []url.URL {
-	endpoints := slices.Clone(l.config.ListEndpoints())
+	listed := l.config.ListEndpoints()
+	endpoints := slices.Clone(listed)
 	rand.Shuffle(len(endpoints), func(a, b int) { endpoints[a], endpoints[b] = endpoints[b], endpoints[a] })
-	index := slices.IndexFunc(endpoints, func(endpoint url.URL) bool { return previous != nil && endpoint == previous.endpoint })
-	return slices.Concat(endpoints[index+1:], endpoints[:index+1])
+	firstIndex := 0
+	switch {
+	case previous != nil:
+		firstIndex = slices.Index(endpoints, previous.endpoint) + 1
+	case len(endpoints) > 0:
+		firstIndex = slices.Index(endpoints, l.getPreferredEndpoint(listed))
+	}
+	return slices.Concat(endpoints[firstIndex:], endpoints[:firstIndex])
 }
 
 // WaitForSession returns an open session, or the error of ctx.

@@ -50,6 +50,8 @@ type Session struct {
 	endSession context.CancelCauseFunc
 	state      atomic.Pointer[deltapb.ServerState]
 	txns       txnStream
+	// callCount is the number of forwarded calls in progress.
+	callCount atomic.Int64
 }
 
 // openSession returns once the server has reported its state. The session ends at the latest with ctx.
@@ -70,14 +72,9 @@ func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, err
 	}
 	session := &Session{DeltaClient: deltapb.NewDeltaClient(connection), endpoint: endpoint, connection: connection}
 	session.Context, session.endSession = context.WithCancelCause(ctx)
-	context.AfterFunc(session.Context, func() {
-		select {
-		case <-time.After(drainTimeout):
-		case <-ctx.Done():
-		}
-		_ = connection.Close() // It fails only if it is closed already.
-	})
-	heartbeats, err := session.Subscribe(session.Context)
+	context.AfterFunc(session.Context, func() { session.drainConnection(ctx) })
+	// The heartbeats continue during the drain, which silence would end.
+	heartbeats, err := session.Subscribe(ctx)
 	if err == nil {
 		_ = heartbeats.Send(&deltapb.SubscribeRequest{}) // The receive reports the cause of a failure.
 		err = session.receiveHeartbeat(heartbeats)
@@ -97,6 +94,27 @@ func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, err
 		session.endSession(err)
 	}()
 	return session, nil
+}
+
+// drainConnection closes the connection after drainTimeout or, if its server has not failed, after its last call.
+func (s *Session) drainConnection(ctx context.Context) {
+	hasFailed := !errors.Is(context.Cause(s.Context), errPreferredEndpointReturned)
+	for isDrained := false; !isDrained; {
+		select {
+		case <-time.After(drainTimeout):
+			isDrained = hasFailed || s.callCount.Load() == 0
+		case <-ctx.Done():
+			isDrained = true
+		}
+	}
+	_ = s.connection.Close() // It fails only if it is closed already.
+}
+
+// discard ends a session that was never used. s may be nil.
+func (s *Session) discard() {
+	if s != nil {
+		s.endSession(nil)
+	}
 }
 
 func (s *Session) receiveHeartbeat(heartbeats deltapb.Delta_SubscribeClient) error {
