@@ -13,7 +13,7 @@ disabled five without failing a test. Together they still left a write p99 of 2 
 | Stack growth | None | Deleted with [grpc-go's server](grpc-server.md) |
 | Congestion episodes of the proposal queue | Count and age | The controller's overload |
 | Breaker, and its extension by a suspension | A recent refusal; the duration of a yield | The controller's full queue |
-| Replay throttle with backlog scaling, and its floors | Scheduler latency, backlog bytes, write rate | The background share |
+| Replay throttle with backlog scaling, and its floors | Scheduler latency, backlog bytes, write rate | The background share, with [one floor](#convergence) |
 | Snapshot limit of 1 GiB/s | None | The background share, which backups and long scans now use too |
 | Readers' yield | Calls | Stays: without it `TestRetriesAfterPauseDoNotSustainOverload` had 958 timeouts |
 | Scan slots, replay slots and sizes, incomplete calls | Counts, bytes | Stay: they bound a resource |
@@ -121,7 +121,73 @@ One run of `revbench scenario list relist return-empty resume` at `8759121`, wit
 | An empty member returns | 4.0 | 7.2, 9.5 | 840 |
 | 500 streams resume 1,032,000 revisions behind | 11.3 | 5.2, 287 | 838 |
 
-The resume's p99 was not profiled. The first narrow reads build the key orders of the log, which is the first thing to check.
+The next three sections examine these misses. Their runs had a shared host with a load average of 50 to 160, and mostly data in memory. The same run varied by a factor of five, so
+only the counts, the profiles and the comparisons within one run are reliable.
+
+## Convergence
+
+Deleting the floor of 1.5 times the write rate was a mistake. The minimum share is a constant, so some write rate exceeds it. In
+`TestLaggingClientConvergesWhenWritesExceedTheBackgroundShare` a watcher received 612 events while 1,001 were written. On the saturated host, where steps take longer, the
+floor alone set the pace of one resume for a minute.
+
+| Option | Result |
+|---|---|
+| A higher minimum share | Only moves the rate at which a watcher diverges |
+| The old floor | Needs an estimate of the write rate, a schedule and five constants |
+| **A deficit in revisions for each cursor; reads are exempt while it is positive** | Needs no clock. At 20,000 writes/s and 200,000 revisions behind, one watcher on everything is current in 3.2 s, and ten in 11.8 s |
+| The same, but charging exempt reads | Rejected by argument: each chunk of a snapshot would then wait 250 ms |
+
+One watcher 152,000 revisions behind takes 0.74 and 0.78 s, and 0.63 s with `a0e6e88`. A million would take about 5 s, with no margin.
+
+**Whether 50 watchers only double the write p99 is open, and the evidence is against it.** All runs, with 50,000 objects:
+
+| Version | Write p99 before and during, ms | Host busy before and during, % |
+|---|---|---|
+| `a0e6e88` | 3.1, 4.9; 16.9, 58.4; 16.1, 7.9 | 47, 69; 92, 86; 92, 70 |
+| Share without the floor | 19.5, 44.0; 13.6, 26.1 | 88, 94; 87, 88 |
+| Share with the floor | 3.0, 15.9; 2.7, 25.1; 17.4, 53.2 | 61, 82; 60, 84; 81, 88 |
+
+Other processes caused part of each rise in the last row. But about 60% of the reads were exempt, and those start at once, so fewer watchers may join them than under the old schedule.
+If an idle host confirms the miss, try one exempt read at a time for each feed.
+
+## The resume
+
+The generator caused most of the write p99. It read the responses to writes on the same four epoll threads as the resumed streams, which receive up to 2 GB/s. Those streams now have their own.
+The members' figures are from `revstore_proposal_duration_seconds`, which omits the wait in their sockets. One run each:
+
+| Generator | Its write p99 before and during, ms | Proposals above 16, 32 and 64 ms, % |
+|---|---|---|
+| Shared threads | 15, 113 | 1.5, 0.07, 0 |
+| Separate threads, host saturated | 17, 86 | 24, 5.3, 0.6 |
+| Separate threads, host quieter, 151,000 revisions | 2.8, 9.2 (`a0e6e88`: 3.0, 11.5) | Not recorded |
+
+So the p99 still triples. That last run took 3.6 s (`a0e6e88`: 3.0 s). In the first two seconds of a resume, the CPU time of replay divides thus:
+
+| Part | % |
+|---|--:|
+| Loading events, mostly cache misses and copies along delta chains | 59 |
+| Building key orders, which was the first guess | 13 |
+| Searching key orders | 5 |
+| Finding the addresses of revisions | 4 |
+| Encoding | 4 |
+
+Each member rebuilds every value once for its resource's stream and once for its stream on everything. No small change removes that.
+
+Fifty caches on everything (`resume --workload broadcast --streams 50 --watch-cache`), 191,000 revisions behind, were not current after 20 s. The generator used 7.5 cores and
+was already 8 s late before the interruption; each member used 0.2 cores for these streams. That target needs separate client machines.
+
+## The list
+
+The memory budget and the scan meter are not among the 50 costliest functions of a page: 75% is loading versions, and 12% encoding. Clusters that ran at the same time:
+
+| Version | Median list of 100,000 objects, s | Of 50,000, s | Median page through clientv3 in those two runs, ms |
+|---|--:|--:|---|
+| `a0e6e88` | 2.09 | 0.63 | 11.7, 17.2 |
+| `a0e6e88` without its prefetch | | 0.71 | not run, 17.3 |
+| Now | 2.51 | 0.73 | 11.6, 21.3 |
+
+The difference of 16 to 20% is about that of the prefetch, and would turn 7.9 to 8.6 s into 9.2 to 10.3 s. No other cause was found. Two runs in succession had differed by a factor
+of three, so the 12.5 s above, beside a write p99 of 12.8 ms before the list, probably measured its host.
 
 ## What the deletions cost
 
@@ -129,4 +195,4 @@ The resume's p99 was not profiled. The first narrow reads build the key orders o
 |---|---|
 | Processor limiter | None where a member has its own cgroup or machine. revbench and `revstore dev` divide the cores through `GOMAXPROCS` |
 | Heap curve | The heap grows to twice its live size unless the memory budget is lower: 840 MB above. A full window was not measured |
-| Page prefetch | It had gained [230 to 510 µs a page](lists-and-shapes.md#prefetching-pages), or 1 to 2 s of a full list. The list above is 5 to 6 s slower than the release was on another host; the rest is unexplained |
+| Page prefetch | It had gained [230 to 510 µs a page](lists-and-shapes.md#prefetching-pages), or 1 to 2 s of a full list. The list above is 5 to 6 s slower than the release was on another host; [side by side](#the-list) it is a fifth slower |
