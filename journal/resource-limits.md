@@ -48,6 +48,10 @@ The host had a load average of 50 to 150, and each member three or four processo
 | A put behind 200 callers that compare 51,200 keys | 0.60, 0.73 | 0.23, 0.25, 0.25, 0.36 |
 | Behind 200 callers that copy 128 values of 1 MiB | 1.3, 1.8 | 1.4, 1.6, 1.6, 1.7 |
 
+## Processors
+
+With 32 processors per member, four of four runs failed at the default size, with peaks of 590 to 840 MiB. One heap had 110 MB of the storage engine's arenas. Eight processors gave 457 and 511 MiB, and four gave 456 to 458. So the budget limits GOMAXPROCS. Limiting only the scan slots was not measured.
+
 ## What remains
 
 - At ten times the clients, reads wait as long as writes. A member got 0.7 processors, and apply was 12% of that. The proposal queue is also not fair between clients that send only ordinary writes.

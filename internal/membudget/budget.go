@@ -90,3 +90,13 @@ func (b Budget) GetMaxCallCount() int {
 	}
 	return int(max(b/bytesPerCall, minCallCount))
 }
+
+// GetMaxProcessorCount returns the limit on GOMAXPROCS. Scan buffers, pooled buffers and the garbage that is allocated
+// during a collection grow with it, and have no share. See journal/resource-limits.md.
+func (b Budget) GetMaxProcessorCount() int {
+	const bytesPerProcessor, minProcessorCount = 128 << 20, 4
+	if b == Ample {
+		return math.MaxInt32
+	}
+	return int(max(b/bytesPerProcessor, minProcessorCount))
+}

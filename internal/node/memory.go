@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"runtime"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/client_golang/prometheus"
@@ -11,7 +12,7 @@ import (
 )
 
 // applyMemoryBudget returns configured or, if that is zero, the limit of the cgroup or else the machine's memory. It sets
-// Go's memory limit to 90% of the result, unless the operator set GOMEMLIMIT.
+// Go's memory limit to 90% of the result, unless the operator set GOMEMLIMIT. It lowers GOMAXPROCS to what the result supports.
 func applyMemoryBudget(configured membudget.Budget) (membudget.Budget, error) {
 	provider := memlimit.Limit(uint64(configured))
 	if configured == 0 {
@@ -20,6 +21,10 @@ func applyMemoryBudget(configured membudget.Budget) (membudget.Budget, error) {
 	budgetBytes, err := provider()
 	if err != nil {
 		return 0, fmt.Errorf("determine the available memory; set --memory-budget instead: %w", err)
+	}
+	maxProcessorCount := membudget.Budget(budgetBytes).GetMaxProcessorCount()
+	if runtime.GOMAXPROCS(0) > maxProcessorCount {
+		runtime.GOMAXPROCS(maxProcessorCount)
 	}
 	_, err = memlimit.Set(memlimit.WithProvider(memlimit.Limit(budgetBytes)))
 	return membudget.Budget(budgetBytes), err

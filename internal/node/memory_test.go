@@ -1,6 +1,7 @@
 package node
 
 import (
+	"runtime"
 	"runtime/debug"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 func TestGoMemoryLimitFollowsBudget(t *testing.T) {
 	t.Setenv("GOMEMLIMIT", "")
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(32))
 	detected, err := applyMemoryBudget(0)
 	require.NoError(t, err)
 	require.InEpsilon(t, 0.9*float64(detected), debug.SetMemoryLimit(-1), 0.001)
@@ -19,6 +21,7 @@ func TestGoMemoryLimitFollowsBudget(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 2e9, configured)
 	require.EqualValues(t, 1.8e9, debug.SetMemoryLimit(-1))
+	require.LessOrEqual(t, runtime.GOMAXPROCS(0), 14)
 }
 
 func TestMemoryBudgetFlagHasMinimum(t *testing.T) {
