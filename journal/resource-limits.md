@@ -50,10 +50,11 @@ The host had a load average of 50 to 150, and each member three or four processo
 
 ## Processors
 
-With 32 processors per member, four of four runs failed at the default size, with peaks of 590 to 840 MiB. One heap had 110 MB of the storage engine's arenas. Eight processors gave 457 and 511 MiB, and four gave 456 to 458. So the budget limits GOMAXPROCS. Limiting only the scan slots was not measured.
+On a host with 32 processors and without GOMAXPROCS, four of four runs failed at the default size, with peaks of 590 to 840 MiB. One heap had 110 MB of the storage engine's arenas. Eight processors gave 457 and 511 MiB, and four gave 456 to 458. So the budget limits GOMAXPROCS. That is not sufficient: four of the next seven runs failed, at 606 to 773 MiB. The earlier comparison had also limited the clients' processors, so the gain of this limit alone is not established.
 
 ## What remains
 
+- **Fast clients exceed the budget at the default size.** Hundreds of streams each build a message before anything charges it. One heap each had 343 MB in parts of a large revision for `Watch`, 390 MB in responses of `Subscribe`, and 194 MB in scans of `RangeStream`. Each needs a reservation before it reads or encodes.
 - At ten times the clients, reads wait as long as writes. A member got 0.7 processors, and apply was 12% of that. The proposal queue is also not fair between clients that send only ordinary writes.
 - Seed 4 at that size failed once, because the well-behaved client's read got `too many requests`. The cause is unknown. A candidate is that all forwarded calls share one connection's quota on the other member.
 - A transaction is applied as a whole, so a put waits for one of the largest from each member.
