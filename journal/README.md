@@ -5,6 +5,7 @@ Each entry records a design decision: the problem, the options with their measur
 ## Results and checks
 
 - [scorecard](scorecard.md): Every target with its measured result.
+- [first-release-one-host](first-release-one-host.md), [first-release-across-machines](first-release-across-machines.md): The earlier figures, with the baseline, etcd and the hour-long runs.
 - [baseline](baseline.md): The commit that later measurements are compared with.
 - [real-machines](real-machines.md): The promises under power loss and partitions on separate machines.
 - [simulation](simulation.md): The deterministic simulation, and the bugs that it found.

@@ -24,7 +24,7 @@ Three cases need more than a timer:
 
 ## Measured
 
-`revbench scenario failover --objects 100000` at 8,000 writes/s, on a host with a load average near 100, which makes it a test of false alarms too. In the last of three rounds the longest write stall was 166 ms after a kill, 407 ms after a pause and 21 ms after a graceful stop. No client of a surviving member got an error in any round; [proposals.md](proposals.md) explains why. [Performance](../docs/performance.md) has the figures of an idle host.
+`revbench scenario failover --objects 100000` at 8,000 writes/s, on a host with a load average near 100, which makes it a test of false alarms too. In the last of three rounds the longest write stall was 166 ms after a kill, 407 ms after a pause and 21 ms after a graceful stop. No client of a surviving member got an error in any round; [proposals.md](proposals.md) explains why. [Performance](first-release-one-host.md) has the figures of an idle host.
 
 ## Every silent loss within 600 ms
 

@@ -157,3 +157,18 @@ follower. A write waited about 3 ms for its entry. A throwaway build switched th
 
 A larger count gains nothing, probably because the extra entries leave together after each commit. A delay spreads them. So the
 earlier verdict held only at 8,000/s. The rule is now two uncommitted entries or 2 ms, which leaves one host, where a commit is faster, as it was.
+
+## Fewer packets to the proxies
+
+With 300 proxies a member sends many small packets, and each passes through the machine's tunnel process. The guess was that merging
+them would shorten the tunnel's queue, and with it the round trips between members. A throwaway build delayed each stream's sends, and switched the delay
+every 3 s within one verified run with 300 client machines and 200,000 objects. Delivery p50 / p99 in ms:
+
+| Delay between sends | 24,000/s | 40,000/s |
+|---|---|---|
+| The default pacing | 13.6 / 39.4 | 24.8 / 46.6 |
+| 5 ms | 14.2 / 38.9 | 25.6 / 52.7 |
+| 10 ms | 19.2 / 43.5 | 26.6 / 48.1 |
+| 15 ms | 19.7 / 42.5 | 26.9 / 46.1 |
+
+No delay lowers the p99 beyond the noise, and each raises the median. Nothing was changed.

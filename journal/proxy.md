@@ -86,3 +86,19 @@ parallel prefetch now does both. One member and a proxy on 4 cores of a busy hos
 A member that is catching up uses the proxy's link to pass calls on. It has no client certificate, so it dials peer URLs. Serving
 plain gRPC there was the first attempt; revctl's test for a mistyped port then failed, because the peer port had become a working
 client port. The connection now starts with a prefix of its own. One member's restart failed 21 of 1,044 `RangeStream` calls before, and none of 999 after.
+
+## Returning to a preferred member
+
+A proxy first stayed on a member until that failed. In the run with 10 million objects, three members lagged during the bulk load,
+and all 100 proxies moved to the other two. Minutes later those two used 3.3 and 3.6 cores, and one had refused 1.7 million writes, while
+the three others used 1.1 to 1.6 cores and served almost nobody. A rolling restart would do the same.
+
+| Option | Objection |
+|---|---|
+| Members report their load, and proxies choose the least loaded | All proxies see the same report and move together, unless a second mechanism damps that |
+| Choose again at random every few minutes | Healthy proxies move for ever, and each move restarts a stream |
+| **Each proxy draws one preferred endpoint, and returns to it** | Chosen. The spread is only as even as a random draw, and ignores what a proxy watches |
+
+The preferred endpoint must keep a session open for 10 to 20 s first, so a member in a crash loop attracts nobody. The old connection stays
+open until its last call ends; with the 2 s drain of a failover, a slow write failed in the test. A proxy never returns to an endpoint
+with more hops, because two proxies that list each other would form a cycle.

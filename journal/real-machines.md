@@ -4,7 +4,7 @@
 
 The simulation and the local fault runs share one kernel and one page cache, and their authors also wrote the store. They cannot
 show what a real power loss does to a real file system. This check was made independently of the code, on five virtual
-machines whose power can be cut, with clients on a sixth. [Performance across machines](../docs/performance-cluster.md) describes
+machines whose power can be cut, with clients on a sixth. [Performance across machines](first-release-across-machines.md) describes
 the hardware and has the figures of the runs with 300 clients.
 
 ## Recorded histories
@@ -94,7 +94,7 @@ interleaved keys-only requests. Counts are those of run 8.
 | Leases and commit times | The earliest of 3,938 leases of 5 s expired after 5.007 s. Commit times never decreased, and were within 18 ms of the call |
 | Rolling upgrade | Each member was away for 0.6 to 1.1 s, and the others had no gap of 0.3 s |
 | A majority or all lose power | Writes resumed within 2 s of the last start. An empty member served after 11 to 14 s |
-| Failover | [Within the documented bounds](../docs/performance-cluster.md#failover). With extended timeouts, provoked by a pause of 270 ms, one case exceeds the target of 1 s |
+| Failover | [Within the documented bounds](first-release-across-machines.md#failover). With extended timeouts, provoked by a pause of 270 ms, one case exceeds the target of 1 s |
 | A leader with a slow disk hands over | After 1 s. The other members had no gap of 0.3 s, nor had any member with a slow follower |
 | A lagging leader hands over | It shared one core with two busy loops. It stopped serving after 4.1 s, and 41 ms later another member led. Until then the others' writes took up to 0.9 s |
 | Two down for 30 s, the leader reboots (run 9) | One election, and writes resumed 1.3 s after its start. Run 5's instability did not recur, but these members had twice the cores |
@@ -213,7 +213,7 @@ The first soak, at `b49b808`, had a storm every 13th minute and ended with 4.9 G
 
 ## Measurements at `8fa0d1e`
 
-[Performance across machines](../docs/performance-cluster.md) has the figures. The runs below overlapped in time, on separate virtual machines.
+[Performance across machines](first-release-across-machines.md) has the figures. The runs below overlapped in time, on separate virtual machines.
 
 ### The storm on 100 machines
 

@@ -1,7 +1,7 @@
-# Performance across machines
+# Figures of the first release across machines
 
-These figures come from [`revbench`](revbench.md) on up to 300 client machines, at commit `8fa0d1e` unless another is named. The comparison
-gives the lowest and highest of three runs; every other figure is from **one run**. [Performance](performance.md) has the figures for one
+These figures come from [`revbench`](../docs/revbench.md) on up to 300 client machines, at commit `8fa0d1e` unless another is named. The comparison
+gives the lowest and highest of three runs; every other figure is from **one run**. [Performance](first-release-one-host.md) has the figures for one
 host and the definitions.
 
 ## Hardware
@@ -53,18 +53,18 @@ In the run on 100 machines:
 
 - A member used 1.5 to 1.6 cores, at most 672 MiB of anonymous memory and 4.9 GB of disk. There was no election before the kill.
 - The five streams on everything take half of all deliveries, at 17.5 MB/s each. Three of their clients reported a lag at times, mostly in the minutes with the most steal time.
-- After the kill, writes stalled for at most 261 ms, and none took over 0.56 s. One stream then received less than the write rate until the load ended, which sets the p99 of both fault periods. [Its network path was congested](../journal/latency-across-machines.md#one-stream-after-a-failover).
+- After the kill, writes stalled for at most 261 ms, and none took over 0.56 s. One stream then received less than the write rate until the load ended, which sets the p99 of both fault periods. [Its network path was congested](latency-across-machines.md#one-stream-after-a-failover).
 - The killed member served 1.8 s after its start, and the one that lost power after 6.3 s. Each was down for 10 s.
 
 In both runs, all errors came from connections to the failed member, or from clients without another connection. After a power loss, some
 streams resume only after 10 s: a client that only reads gets no reset from that machine, and waits for its keepalive.
-[Two thirds of the median are network round trips](../journal/latency-across-machines.md).
+[Two thirds of the median are network round trips](latency-across-machines.md).
 
 In a separate run at `8caf614`, a follower's disk at 20 IOPS for 22 of 30 s raised the delivery p99 from 31.7 to 32.8 ms.
 
 ## Comparison with etcd and the baseline
 
-revstore, the `baseline` tag and etcd 3.7.4 ran in turn on the same machines, each time as a new cluster with 200,000 objects and 25 client
+revstore, the baseline (`18e7407`) and etcd 3.7.4 ran in turn on the same machines, each time as a new cluster with 200,000 objects and 25 client
 machines. The tables give the **delivery p99 in ms**; † marks errors in at least one run. The warm-up is 10 s for storm and 2 s for broadcast.
 
 ```sh
@@ -87,7 +87,7 @@ revbench run "$WORKLOAD" --endpoints "$ENDPOINTS" --objects 200000 --rate "$RATE
 | etcd | 41–52 | 53–63 | 82–92 | 250–3,932 |
 
 One member lost 0.9 cores or more to steal time in every run. At 8,000 writes/s, revstore's delivery p99 was worse than the baseline's in two of three
-rounds, because streams on everything fell behind; that follows the steal time, and [equal emulated links show no such difference](../journal/latency-across-machines.md#the-storm-against-the-baseline). The write p99
+rounds, because streams on everything fell behind; that follows the steal time, and [equal emulated links show no such difference](latency-across-machines.md#the-storm-against-the-baseline). The write p99
 at that rate was 44–55 ms for revstore, 72–180 ms for the baseline and 852–5,505 ms for etcd.
 
 ### Five members on one machine
@@ -105,18 +105,18 @@ at that rate was 44–55 ms for revstore, 72–180 ms for the baseline and 852�
 | etcd | 23–29 | 32–34 | 50–63 |
 
 All events pass through the machine's one tunnel: about 100 MB/s at 100 broadcast or 4,000 storm writes/s. etcd has the lowest p99 at that
-broadcast rate, but [the two are equal behind the same emulated link](../journal/latency-across-machines.md#broadcast-against-etcd). etcd's runs did not alternate with the others, so the tunnel's rate may have differed. They came
+broadcast rate, but [the two are equal behind the same emulated link](latency-across-machines.md#broadcast-against-etcd). etcd's runs did not alternate with the others, so the tunnel's rate may have differed. They came
 last, with lower storm rates: two runs with steps of 4,000 and 8,000 writes/s had not finished a minute after the load ended, and have no result.
 
 ## Failover
 
-The longest pause between acknowledged writes on the surviving members, during [storm-mixed at 8,000 writes/s](../journal/real-machines.md#the-release-check).
+The longest pause between acknowledged writes on the surviving members, during [storm-mixed at 8,000 writes/s](real-machines.md#the-release-check).
 
 | The leader | Pause, s |
 |---|--:|
 | Loses power, is paused or cut off, or cannot send | 0.47–0.59 |
 | Cannot receive | 0.66–0.71 |
-| Is paused after a late heartbeat, which [extends the timeouts](guarantees.md#failover) | 0.84–0.97 |
+| Is paused after a late heartbeat, which [extends the timeouts](../docs/guarantees.md#failover) | 0.84–0.97 |
 | Cannot receive after a late heartbeat | 1.01–1.15 |
 
 ## Ten million objects
@@ -139,7 +139,7 @@ tunnels of the busiest member and replica take 0.8 of their one core. No process
 began with a silent leader, an election and writes of up to 7 s, for an unknown reason; its first step includes the recovery from that.
 
 Under a bulk load that saturates the cluster, the slowest member falls behind and refuses requests until it has caught up, which took over
-2 minutes here. A leader that lags [transfers leadership](guarantees.md#failover). Give clients the endpoints of all members.
+2 minutes here. A leader that lags [transfers leadership](../docs/guarantees.md#failover). Give clients the endpoints of all members.
 
 ## Replicas and snapshots
 
@@ -166,7 +166,7 @@ a client machine was lost, so the streams were checked only against each other.
 
 Commit `e99421f`, five 4-core members, ten 2-core clients. `storm-mixed --list-interval 0` ran for 85 minutes on 2 million objects with the
 default window, at 2,000 writes/s and for three single minutes at 8,000. Its 11.3 million writes had no error, and 124 million events were
-verified. One member was down from minute 55 to minute 75. The [journal](../journal/real-machines.md#the-soak) has the course over time.
+verified. One member was down from minute 55 to minute 75. The [journal](real-machines.md#the-soak) has the course over time.
 
 | Measure | Result |
 |---|---|
@@ -191,4 +191,4 @@ revbench run storm --server revstore --nodes 1 --streams 1 --connections 30 --li
 | Highest anonymous memory so far, MiB | 649 | 649 | 674 | 674 | 674 | 703 |
 
 **storm-mixed failed in the same setup.** It kept the machine near saturation, and from minute 42 on, retries sustained an overload. The current version
-[recovers in a reproduction of that](../journal/overload.md#result), but has not run for the whole hour.
+[recovers in a reproduction of that](overload.md#result), but has not run for the whole hour.

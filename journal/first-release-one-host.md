@@ -1,9 +1,9 @@
-# Performance
+# Figures of the first release on one host
 
-All figures come from [`revbench`](revbench.md), which verifies every answer and gives no result for a wrong one.
+All figures come from [`revbench`](../docs/revbench.md), which verifies every answer and gives no result for a wrong one.
 Load is open loop, and latency counts from a write's scheduled start. Delivery latency ends when a watcher receives
 the event. Capacity is the highest rate held with a delivery p99 of at most 50 ms and no errors.
-[Performance across machines](performance-cluster.md) has the figures for separate hosts.
+[Performance across machines](first-release-across-machines.md) has the figures for separate hosts.
 
 ## Method
 
@@ -39,16 +39,16 @@ of history, the baseline 1.5 million and etcd 0.06 million. An empty cell was no
 | | `WatchBatches` at 8,000/s: p99 at most 100 ms | 28–56 ms | | 2.2–2.8 s | Met | |
 | T5 | A watcher a million events behind is current in 5 s | 4.2–4.4 s | 6.8–7.7 s for 32,000 events | Not in 15 s | Met | `window` |
 | | 500 stalled: at most 256 MB more, write p99 doubled | 6–13 MB, 1.0–1.2 times | 0.9–1.1 GB, 173–1,077 times; errors | 155–171 MB, 9–19 times | Met | |
-| | 50 lagging, first 15 s: the same | 12–19 MB, 1.2–1.3 times | 1.5–1.6 GB, 142–867 times; errors | 168–349 MB, 24–103 times | Met; they [take minutes](watch.md#limits) | |
+| | 50 lagging, first 15 s: the same | 12–19 MB, 1.2–1.3 times | 1.5–1.6 GB, 142–867 times; errors | 168–349 MB, 24–103 times | Met; they [take minutes](../docs/watch.md#limits) | |
 | T6 | Disk for an hour at 2,000/s at most 4 GB | 3.2–3.3 GB; [more with expiry](#a-full-window) | 7.8–7.9 GB | 3.2 GB | Met | `window` |
-| | An hour at 8,000/s at most 12 GB | [One run on one member](performance-cluster.md#an-hour-of-storm) | | | Met | |
+| | An hour at 8,000/s at most 12 GB | [One run on one member](first-release-across-machines.md#an-hour-of-storm) | | | Met | |
 | T7 | Memory with a full window at most 1 GB | 0.70–0.81 GB | 1.2–2.7 GB | 0.9–1.7 GB | Met, [without a margin after an hour of storm-mixed](#misses) | `window` |
 | T8 | A node 2.4 million writes behind serves in 15 s | 3.3–4.1 s | 52–59 s for 30,000 | 21–25 s for 600,000 | Met | `window` |
 | | An empty node serves in 30 s | 6.5–7.5 s | 35–38 s | 14–16 s | Met | |
 | | Write p99 at most doubled | 1.3–1.7 times | 28–46 times (empty node) | 30–120 times | Met | |
 | T9 | Restart after a kill in 3 s: a follower, the leader | 1.5–1.6, 2.0–2.4 s | The leader: 55–85 s | 4.0–4.7, 6.1–7.5 s | Met | `window` |
 | T10 | Leader killed: writes stall at most 250 ms | 102–105 ms | 950–1,228 ms | 135–164 ms | Met | `window` |
-| | Paused: 1 s | 412–460 ms | 988–1,244 ms | 415–418 ms | Met; [one partition is slower](performance-cluster.md#failover) | |
+| | Paused: 1 s | 412–460 ms | 988–1,244 ms | 415–418 ms | Met; [one partition is slower](first-release-across-machines.md#failover) | |
 | | Stopped gracefully: 50 ms | 3–4 ms | 8–29 ms | 4–10 ms | Met | |
 | | No error on surviving nodes after the kill | 0 | 1,826–2,165 | 0 | Met | |
 | | No election in an overload | 0 | | | Met | |
@@ -56,15 +56,15 @@ of history, the baseline 1.5 million and etcd 0.06 million. An empty cell was no
 | | 5 times faster than etcd, at 200,000 objects and 2,000/s | 0.45–0.75 s | 18–21 s | 1.7–3.8 s | Met | `list` |
 | T12 | p99 of a key's latest 100 versions at most 10 ms | 4.7–6.5 ms | | 23–25 ms | Met | `window` |
 | | Read at a time, 10 ms; restore of one key, 20 ms | 4.9–5.3, 6.3–6.4 ms | | 15–22, 27–40 ms | Met | |
-| | Restore of 10,000 keys in 2 s | 0.16–0.23 s; [longer](../journal/kubernetes-restore.md) as Kubernetes objects | | 0.53–0.86 s | Met | |
-| T13 | 300 client machines | [See the other page](performance-cluster.md) | | | **Missed** | |
+| | Restore of 10,000 keys in 2 s | 0.16–0.23 s; [longer](kubernetes-restore.md) as Kubernetes objects | | 0.53–0.86 s | Met | |
+| T13 | 300 client machines | [See the other page](first-release-across-machines.md) | | | **Missed** | |
 
 etcd's list time grows with the square of the object count, so its list was not run at full size. For the same reason, and because the baseline's
 list outlasts T3's window, T3 compares the servers at 200,000 objects. Its window is 30 s at full size and 15 s otherwise.
 
 ## Storm
 
-![Delivery latency against load](latency.svg)
+![Delivery latency against load](first-release-latency.svg)
 
 The step at 8,000 writes/s lasts 30 s (etcd: 15 s), and the others 5 to 8 s.
 
@@ -87,7 +87,7 @@ The step at 8,000 writes/s lasts 30 s (etcd: 15 s), and the others 5 to 8 s.
 | etcd | 5,000 | 5.4–12.8 | 60.4–100 | 88.1–160 | 86.0–152 | 0 | 772–817 |
 | etcd | 8,000 | 303–4,325 | 1,606–15,991 | 2,490–17,302 | 2,425–17,826 | 25,791–83,883 | 624–635 |
 
-Capacity ends with [the host's CPU](../journal/processor-limit.md), so other load on the host lowers it. T2 has little margin: late in the group `window`, 4 s at 40,000 writes/s had a p99 of 22–70 ms. Every latency includes the generator's
+Capacity ends with [the host's CPU](processor-limit.md), so other load on the host lowers it. T2 has little margin: late in the group `window`, 4 s at 40,000 writes/s had a p99 of 22–70 ms. Every latency includes the generator's
 scheduling lag, whose p99 was 0.4–0.7 ms in revstore's step at 8,000 writes/s.
 
 | Variant (group `variants`) | Delivery p99 at 8,000/s, ms | At 16,000/s | At 24,000/s | At 32,000/s |
@@ -98,7 +98,7 @@ scheduling lag, whose p99 was 0.4–0.7 ms in revstore's step at 8,000 writes/s.
 ## A full window
 
 The group `window` first writes the 7.2 million versions of an hour at 2,000 writes/s in 200 s, so nothing expires in it.
-T8's 20 minutes of absence are likewise 2.4 million writes in 67 s. A [real hour on separate machines](performance-cluster.md#a-full-window),
+T8's 20 minutes of absence are likewise 2.4 million writes in 67 s. A [real hour on separate machines](first-release-across-machines.md#a-full-window),
 with expiry, needs more disk and stays just below 4 GB.
 
 The group `encrypted` runs storm-encrypted on revstore alone, with 1.7 million writes of history, because five nodes share the disk:
@@ -130,11 +130,11 @@ The group `encrypted` runs storm-encrypted on revstore alone, with 1.7 million w
 **Overload.** At 80,000 writes/s for 4 s, the cluster completes 45,000–53,000 of each second's writes and refuses the rest. The delivery
 p99 is 2.0–2.8 s, memory reaches 0.98 GB, and there is no election. At 20,000 writes/s afterwards, the p99 is 0.3–0.5 s
 with some refusals in the first 4 s, and 13–18 ms in the next. A sole member on two cores whose clients retry 100,000 timed-out operations
-[recovers in 20 to 40 s](../journal/overload.md#result).
+[recovers in 20 to 40 s](overload.md#result).
 
 ## Misses
 
 | Target | Figure and cause |
 |---|---|
-| T11 through clientv3 | 13.1–14.2 s in five lists, before `f423841`. The table's figure is that of revbench, which verifies a page while it arrives. clientv3 [unmarshals it afterwards](../journal/lists-and-shapes.md#prefetching-pages), and the 4,000 pages are sequential |
-| T7 after an hour of storm-mixed at 8,000/s | Not run for a whole hour. With that hour's tombstones, [two accelerated runs](../journal/key-index.md#smaller-tombstones) of a sole member had medians of 0.91 and 0.92 GB and at most 0.98 GB under load; one sample afterwards had 1.03 GB. Each deleted key stays in the index for the window |
+| T11 through clientv3 | 13.1–14.2 s in five lists, before `f423841`. The table's figure is that of revbench, which verifies a page while it arrives. clientv3 [unmarshals it afterwards](lists-and-shapes.md#prefetching-pages), and the 4,000 pages are sequential |
+| T7 after an hour of storm-mixed at 8,000/s | Not run for a whole hour. With that hour's tombstones, [two accelerated runs](key-index.md#smaller-tombstones) of a sole member had medians of 0.91 and 0.92 GB and at most 0.98 GB under load; one sample afterwards had 1.03 GB. Each deleted key stays in the index for the window |
