@@ -118,6 +118,7 @@ func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchPr
 		case _, isProgressDue = <-progressTicker.C:
 		case <-ctx.Done():
 		}
+		call.connection.WaitForMemory()
 		call.mutex.Lock()
 		err := cmp.Or(context.Cause(ctx), call.sendUnsent())
 		if received.release != nil {
@@ -221,6 +222,7 @@ func (c *watchCall) sendParts(response *wire.WatchResponse) error {
 		}
 		sendFragment = func(fragment *wire.WatchResponse) error { return c.connection.ContinueMessage(fragment.Events) }
 	}
+	c.connection.WaitForMemory()
 	for fragment, err := range response.ReadFragments() {
 		if err != nil {
 			return c.reportReadError(err)
@@ -229,6 +231,7 @@ func (c *watchCall) sendParts(response *wire.WatchResponse) error {
 		if err != nil {
 			return err
 		}
+		c.connection.WaitForMemory()
 	}
 	return nil
 }

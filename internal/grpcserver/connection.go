@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -76,6 +77,8 @@ type connection struct {
 	// backlogBytes covers the queues of all streams, and a blocked write.
 	backlogBytes      int
 	hasSentSinceSweep bool
+	// unreadBytes is the sum over the streams.
+	unreadBytes atomic.Int64
 }
 
 func newConnection(server *Server, accepted net.Conn) *connection {

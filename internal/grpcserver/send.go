@@ -52,15 +52,16 @@ func (s *Stream) ContinueMessage(part mem.BufferSlice) error {
 	return s.sendWhenWritable(outgoingMessage{prefixOffset: messagePrefixBytes, buffers: part, remainingBytes: part.Len()})
 }
 
-// IsWritable reports whether SendMsg would return without waiting.
+// IsWritable reports whether WaitUntilWritable would return without waiting.
 func (s *Stream) IsWritable() bool {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
-	return s.hasQueueCapacity()
+	return s.hasQueueCapacity() && s.connection.hasMemory()
 }
 
 // WaitUntilWritable lets a handler build its next message only when that can be queued.
 func (s *Stream) WaitUntilWritable() error {
+	s.WaitForMemory()
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	return s.waitUntil(s.writable, s.hasQueueCapacity)

@@ -16,6 +16,14 @@ import (
 // unread messages exceed their share. See journal/resource-limits.md.
 const maxStalledSweepCount = 12
 
+// While the unread messages fill their share maxUnreadShareCount times, a connection with more than
+// exemptUnreadBytes of them gets no new ones. Handlers would otherwise build them faster than the sweeps free them.
+const (
+	maxUnreadShareCount = 3
+	exemptUnreadBytes   = 1 << 20
+	memoryPollInterval  = 20 * time.Millisecond
+)
+
 // With this code, clientv3 resumes its watchers and repeats its reads.
 var errUnread = status.Error(codes.Unavailable, "grpc: the client has stopped reading this call, and the server needs its memory")
 
@@ -52,6 +60,7 @@ func (s *Stream) chargeUnread(message *outgoingMessage) {
 	}
 	message.unreadBytes = message.buffers.Len()
 	s.unreadBytes += message.unreadBytes
+	s.connection.unreadBytes.Add(int64(message.unreadBytes))
 	server := s.connection.server
 	server.unreadBytes.Add(int64(message.unreadBytes))
 	server.scheduleSweepIfDue()
@@ -59,8 +68,22 @@ func (s *Stream) chargeUnread(message *outgoingMessage) {
 
 func (s *Stream) releaseUnread(message *outgoingMessage) {
 	s.unreadBytes -= message.unreadBytes
+	s.connection.unreadBytes.Add(-int64(message.unreadBytes))
 	s.connection.server.unreadBytes.Add(-int64(message.unreadBytes))
 	message.unreadBytes = 0
+}
+
+// hasMemory does not need the mutex.
+func (c *connection) hasMemory() bool {
+	return c.unreadBytes.Load() <= exemptUnreadBytes || c.server.countUnreadShares() < maxUnreadShareCount
+}
+
+// WaitForMemory returns when the handler may build another message, or its call has ended.
+func (s *Stream) WaitForMemory() {
+	for !s.connection.hasMemory() && s.Context().Err() == nil {
+		s.connection.server.metrics.memoryWaitSeconds.Add(memoryPollInterval.Seconds())
+		time.Sleep(memoryPollInterval)
+	}
 }
 
 // countUnreadShares returns how many times the unread messages fill their share.

@@ -50,6 +50,29 @@ func TestUnreadStreamsEndOnlyAboveTheirShare(t *testing.T) {
 	})
 }
 
+func TestUnreadMessagesPauseOnlyTheirOwnConnection(t *testing.T) {
+	runWithSmallBudget(t, func(t *testing.T, s *testServer, client *frameClient) {
+		s.handleStream = func(stream *Stream) (err error) {
+			for err == nil {
+				stream.WaitForMemory()
+				err = stream.SendMsg(wrapBytes(make([]byte, unreadMessageBytes)))
+			}
+			return err
+		}
+		limitBytes := maxUnreadShareCount * membudget.MinBudget.GetBytes(membudget.UnreadMessages)
+		for range limitBytes / unreadMessageBytes {
+			startEndlessStreams(client, 1)
+		}
+		pausedBytes := int(s.unreadBytes.Load())
+		require.InDelta(t, limitBytes, pausedBytes, unreadMessageBytes)
+
+		startEndlessStreams(newFrameClient(t, s.connectPipe()), 1)
+		require.Greater(t, int(s.unreadBytes.Load()), pausedBytes)
+		time.Sleep(10 * s.config.StallTimeout)
+		require.Positive(t, s.getCounter("memory_wait_seconds"))
+	})
+}
+
 func TestStreamsOfSlowConnectionAreNotAborted(t *testing.T) {
 	runWithSmallBudget(t, func(t *testing.T, s *testServer, client *frameClient) {
 		startEndlessStreams(client, 100)

@@ -140,8 +140,13 @@ func (l *loader) runBatch() {
 func (l *loader) visitWhileLoading(workerCount int) {
 	// Concurrent scans divide the cores, and leave one for writes.
 	scanCount := &l.reader.engine.parallelScanCount
-	workerCount = max(1, min(workerCount, (runtime.GOMAXPROCS(0)-1)/int(scanCount.Add(1))))
+	workerCount = min(workerCount, (runtime.GOMAXPROCS(0)-1)/int(scanCount.Add(1)))
 	defer scanCount.Add(-1)
+	if workerCount == 0 {
+		// Waiting for a worker would let any number of scans hold their arenas at once.
+		l.visitTasks(l.tasks)
+		return
+	}
 	group := startWorkers(workerCount, len(l.tasks), l.loadAhead)
 	defer group.stopWorkers()
 	for index := 0; index < len(group.claims) && !l.isStopped; index++ {
