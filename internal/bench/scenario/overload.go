@@ -10,7 +10,10 @@ import (
 	"github.com/voskar-cloud/revstore/internal/bench/target"
 )
 
-const burstFactor = 5
+const (
+	burstFactor    = 5
+	overloadFactor = 2
+)
 
 func (r *runner) runBurst() error {
 	burst := load.Step{Name: "burst", Rate: burstFactor * r.Rates[0], Duration: time.Second}
@@ -40,7 +43,7 @@ func (r *runner) runOverload() error {
 	}
 	return r.runSteps(
 		r.newStepAtRate(result.BaselineStepName, capacity/2, countElections),
-		load.Step{Name: "overload", Rate: 2 * capacity, Duration: cmp.Or(r.OverloadDuration, r.Durations[0])},
+		load.Step{Name: "overload", Rate: overloadFactor * capacity, Duration: cmp.Or(r.OverloadDuration, r.Durations[0])},
 		r.newStepAtRate("recovery", capacity/2, nil),
 		r.newStepAtRate("after", capacity/2, countElections))
 }

@@ -56,9 +56,9 @@ type Script struct {
 	// pausesProxies makes the writers bypass the proxies.
 	pausesProxies bool
 	needsProxy    bool
-	// peakRateFactor is the highest multiple of the rate that the script is expected to reach.
-	peakRateFactor int
-	run            func(*runner) error
+	// These are the highest multiples of the rate and of Options.Capacity that the script is expected to reach.
+	peakRateFactor, peakCapacityFactor int
+	run                                func(*runner) error
 }
 
 // FixedRates runs one step per rate.
@@ -100,7 +100,7 @@ var Scenarios = []Script{
 	{Name: "list", Description: "paged lists of all objects, at a current and a past revision", KeepsHistory: true, run: (*runner).runList},
 	{Name: "history", Description: "history of a key, read at a time, and restore (revstore only)", run: (*runner).runHistory},
 	{Name: "burst", Description: "one second at five times the rate", IsDistributable: true, peakRateFactor: burstFactor, run: (*runner).runBurst},
-	{Name: "overload", Description: "twice the capacity, and the recovery from it", IsDistributable: true, run: (*runner).runOverload},
+	{Name: "overload", Description: "twice the capacity, and the recovery from it", IsDistributable: true, peakCapacityFactor: overloadFactor, run: (*runner).runOverload},
 }
 
 // CombineScripts returns a script that runs scripts in order, after one preload.
@@ -113,6 +113,7 @@ func CombineScripts(scripts []Script) (combined Script) {
 		combined.IsDistributable = combined.IsDistributable && script.IsDistributable
 		combined.pausesProxies = combined.pausesProxies || script.pausesProxies
 		combined.peakRateFactor = max(combined.peakRateFactor, script.peakRateFactor)
+		combined.peakCapacityFactor = max(combined.peakCapacityFactor, script.peakCapacityFactor)
 		combined.needsProxy = combined.needsProxy || script.needsProxy
 	}
 	combined.run = func(r *runner) error {
@@ -168,10 +169,15 @@ func (s Script) Validate(options Options, config *load.Config, cluster *target.C
 	return config.Validate()
 }
 
+// getPeakRate returns the write rate for which the generator's readers are sized.
+func (s Script) getPeakRate(options Options) int {
+	return max(slices.Max(options.Rates)*max(s.peakRateFactor, 1), options.BacklogRate, options.Capacity*max(s.peakCapacityFactor, 1))
+}
+
 // Run runs the script on one share and returns its unverified record.
 func (s Script) Run(ctx context.Context, cluster *target.Target, config load.Config, options Options) (*result.Share, error) {
 	config.Endpoints, config.TLS, config.Routes = cluster.Endpoints, cluster.TLS, slices.Clone(cluster.Routes)
-	config.PeakRate = max(slices.Max(options.Rates)*max(s.peakRateFactor, 1), options.BacklogRate, options.Capacity)
+	config.PeakRate = s.getPeakRate(options)
 	config.SampleUsage = cluster.SampleUsage
 	if s.pausesProxies {
 		for index := range config.Routes {
