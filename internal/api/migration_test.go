@@ -39,6 +39,8 @@ func TestMemberWithoutMajorityForwardsNothingToEtcd(t *testing.T) {
 	require.EqualValues(t, 600, renewed.TTL)
 	_, err = deltapb.NewDeltaClient(s.connection).ReadEvents(s.ctx, &deltapb.ReadEventsRequest{})
 	require.ErrorIs(t, err, mvcc.ErrMigrating)
+	_, err = s.client.SnapshotWithVersion(s.ctx)
+	require.ErrorContains(t, err, "save a snapshot of etcd")
 
 	s.removeLeader()
 	require.NoError(t, renewals.Send(&pb.LeaseKeepAliveRequest{ID: int64(lease.ID)}))

@@ -2,6 +2,7 @@ package revctl
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -58,7 +59,7 @@ func (a *app) resolveTarget(ctx context.Context, flags targetFlags, arguments []
 // addExclusion fails unless text names something that has existed, because a mistyped name would protect nothing.
 func (a *app) addExclusion(ctx context.Context, filter *kube.Filter, text string) error {
 	if text == "" {
-		return errNotFound
+		return errors.New("the list has an empty item; remove the extra comma")
 	}
 	keys := newKeyTarget(text, strings.HasSuffix(text, "/"))
 	isKey, err := a.store.HasHistory(ctx, keys.Selection)

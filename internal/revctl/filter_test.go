@@ -137,6 +137,7 @@ func TestUnusableFiltersAreRefused(t *testing.T) {
 	term.deletePrefix("/registry/secrets/")
 	for filter, expectedText := range map[string]string{
 		"--selector=": "--selector is empty", "--exclude=cm --exclude=": "--exclude is empty", "-l app=(": `--selector "app=("`,
+		"--exclude cm,":     "empty item",
 		"--exclude cm/typo": "not found", "--exclude /typo": "not found", "--exclude typo": "unknown resource type",
 		"-l app=web": "cannot be restored safely", "-l app=web --raw --allow-unreadable": "cannot be restored safely",
 	} {
