@@ -196,3 +196,36 @@ of three, so the 12.5 s above, beside a write p99 of 12.8 ms before the list, pr
 | Processor limiter | None where a member has its own cgroup or machine. revbench and `revstore dev` divide the cores through `GOMAXPROCS` |
 | Heap curve | The heap grows to twice its live size unless the memory budget is lower: 840 MB above. A full window was not measured |
 | Page prefetch | It had gained [230 to 510 µs a page](lists-and-shapes.md#prefetching-pages), or 1 to 2 s of a full list. The list above is 5 to 6 s slower than the release was on another host; [side by side](#the-list) it is a fifth slower |
+
+## Delivery in a long overload
+
+At full size on one 32-core host, `90a58aa` completed 77,000 of 112,000 writes/s for a minute. The delivery p99 was 61 s, a member reached 1.4 GB, and there was one election.
+
+The reproduction had 100,000 objects, with five members and the generator pinned to 12 cores of a busy host, and 20 s at 48,000 writes/s. Each figure is one run:
+
+| Version | Generator's poll loops | Completed/s | Write p99, s | Delivery p99, s | Delivery p99 in the next 2 s, s | Memory, MB |
+|---|---|--:|--:|--:|--:|--:|
+| `a0e6e88` | 2 | 13,300 | 4.7 | 10.0 | 4.3 | 685 |
+| `90a58aa` | 2 | 22,800 | 0.64 | 13.9 | 6.3 | 451 |
+| With exempt reads | 2 | 38,600, 23,200, 23,200 | 0.38, 0.67, 0.70 | 3.6, 6.6, 6.9 | 1.3, 3.9, 3.5 | 474, 466, 470 |
+| `90a58aa` | 2, on separate cores | 36,700 | 0.29 | 0.29 | 0.08 | 445 |
+| With exempt reads | 2, on separate cores | 27,600 | 1.6 | 1.6 | 0.05 | 538 |
+| `a0e6e88` | 4 | 23,300 | 2.9 | 3.0 | 0.34 | 590 |
+| `90a58aa` | 4 | 25,500 | 0.36 | 0.42 | 0.06 | 432 |
+| With exempt reads | 4 | 27,500, 24,700 | 0.45, 0.57 | 0.69, 0.84 | 0.07, 0.09 | 446, 429 |
+
+Four or five streams lagged persistently, at most one per member. Their reads covered about 930 revisions per 2 MiB, so they were the streams on everything. There were two causes:
+
+- **The generator's readers.** revbench sized its poll loops for `--capacity`, although the step offers twice that rate. A saturated loop empties the sockets of narrow streams in
+  each round, but takes at most 2 MiB from any socket, so the whole deficit falls on the streams on everything. Up to 4 MB waited unread in one socket of the generator. A member spent
+  21 ms on a read from storage, and then 20 ms waiting to queue it. revbench now sizes the loops for the offered rate: 4 in place of 2 here, and 10 in place of 5 at full size.
+- **The background share.** Once such a stream was behind the recent events, `90a58aa` made 7 to 9 reads a second for it, a third of the write rate. With
+  [exempt reads](#convergence) a member made 28 to 49 in the first run, and delayed none.
+
+Apply lag was not a cause: no sample had more than 115 committed entries unapplied. Slowing the writes to the delivery rate was rejected, because a slow client could then slow all writes.
+
+At 112,000 writes/s on the same 12 cores, over four times the completed rate, the generator itself is 2.3 s late and leaves 8 to 26 MB per member unread. The delivery p99 is then 23 s after 30 s.
+So delivery under overload is a property of the server only if the generator has processors to spare. The full-size run was not repeated.
+
+The election and the 1.4 GB are unexplained: none of these 13 runs had an election, and the new code stayed below 550 MB. Only `a0e6e88` suspected its leader, twice in one run. To classify a
+recurrence, pass `--keep-data`: a follower logs `leader is silent` before it campaigns on a timeout, whereas a transfer is logged only at debug level.
