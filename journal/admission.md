@@ -228,4 +228,4 @@ At 112,000 writes/s on the same 12 cores, over four times the completed rate, th
 So delivery under overload is a property of the server only if the generator has processors to spare. The full-size run was not repeated.
 
 The election and the 1.4 GB are unexplained: none of these 13 runs had an election, and the new code stayed below 550 MB. Only `a0e6e88` suspected its leader, twice in one run. To classify a
-recurrence, pass `--keep-data`: a follower logs `leader is silent` before it campaigns on a timeout, whereas a transfer is logged only at debug level.
+recurrence, pass `--keep-data`: a follower logs `leader is silent` before it campaigns on a timeout, whereas a leader that transfers because of its apply lag logs `this member has fallen behind the others`.
