@@ -161,6 +161,35 @@ Unmarshaling alone costs it 4 to 5 s per 2 million objects. Large fixed flow con
 A client that has several endpoints and sends other calls between its pages has no constant stride, and should gain little; we did not measure one. A wrong
 prediction occupies one of the four slots until it expires, so a member wastes at most four reads a second.
 
+### Pages without the prefetch
+
+After the prefetch was removed, the list took 10.2 to 11.3 s on an idle host. We took timestamps again, with variants drawn at random for each page: five members
+with 7 processors each during the storm, 200,000 objects, 4,000 to 4,800 pages a run, load average 35 to 75. Differences of medians in the first run:
+
+| Stage | µs |
+|---|--:|
+| Starting the scan's goroutine | 45 |
+| Count and index walk | 115 |
+| Loading and encoding: 2,200 µs of loading on 6 workers, and 350 µs of serial encoding | 705 |
+| Returning to the handler. The read index, 585 µs, ran meanwhile | 40 |
+| The request, and the response's first byte | 375 |
+| Transfer and verification | 435 |
+| Total | 1,715 |
+
+| Change | Gain in median µs per page, for each run | Kept |
+|---|---|---|
+| A worker takes contiguous chunks of the arena, not one value at a time | 60 (prototype), 98 | Yes |
+| Queueing a task writes only its address | 30 | Yes |
+| Writes of 192 instead of 64 KiB for the remainder of a large message | 54 and 118 (176 KiB), 133 | Yes |
+| The handler's goroutine writes the whole response, and does not start another after four writes | 21, 20, 26 | Yes |
+| Response buffers that are not zeroed | 21, 23, 0 | No |
+| 14 workers | 52, -11 | No |
+| Claims of 8 tasks; polling for a claim for 40 µs before taking another; zeroing a chunk first | 15; 15; 8 | No |
+
+A variant without any effect showed up to 30 µs, so the two small gains are not measurable alone. Together, the four took a page from 2,323 to 1,985 µs (15%, 300 pages each)
+and, in their final form, from 2,668 to 2,357 µs (12%, 1,200 pages each). We discarded one run in which other load tripled the page's time. The full size, an idle host, TLS and clientv3 were not measured.
+Larger writes had given mixed results with grpc-go's server. Their cost is that a connection that blocks within a large message holds a buffer of 224 instead of 96 KiB.
+
 ## Memory of responses
 
 ### Problem

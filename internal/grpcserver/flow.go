@@ -123,8 +123,12 @@ func (s *Stream) scheduleOutput() {
 }
 
 // appendQueuedMessages fills the output with one frame of each waiting stream in turn.
-func (c *connection) appendQueuedMessages() {
-	for c.sendQueue.Len() > 0 && c.sendWindow > 0 && c.output.getSize() < writeBytes {
+func (c *connection) appendQueuedMessages(isOwnWriter bool) {
+	limitBytes := writeBytes
+	if isOwnWriter && c.output.buffer == nil && c.getSendableMessageBytes() > writeBytes {
+		c.output.buffer, limitBytes = newBulkBuffer(), bulkWriteBytes
+	}
+	for c.sendQueue.Len() > 0 && c.sendWindow > 0 && c.output.getSize() < limitBytes {
 		s := c.sendQueue.Front().Value.(*Stream)
 		s.addUnsentBytes(-s.appendDataFrame(&s.unsent[0]))
 		if s.unsent[0].remainingBytes == 0 {
@@ -140,6 +144,15 @@ func (c *connection) appendQueuedMessages() {
 		}
 		s.scheduleOutput()
 	}
+}
+
+// getSendableMessageBytes returns how much of the next queued message flow control allows.
+func (c *connection) getSendableMessageBytes() int {
+	if c.sendQueue.Len() == 0 {
+		return 0
+	}
+	s := c.sendQueue.Front().Value.(*Stream)
+	return min(s.unsent[0].remainingBytes, c.sendWindow, s.getSendWindow())
 }
 
 func (s *Stream) leaveSendQueue() {

@@ -55,7 +55,7 @@ func (s *Stream) runHandler() {
 		s.serveHTTP()
 	case method.handleUnary != nil:
 		response, err := method.handleUnary(method.service, s.Context(), s.RecvMsg, config.UnaryInterceptor)
-		s.Respond(nil, response, err)
+		s.sendResponse(nil, response, err, true)
 	case config.StreamInterceptor != nil:
 		s.Respond(nil, nil, config.StreamInterceptor(method.service, s, &method.info, method.handleStream))
 	default:

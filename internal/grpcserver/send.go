@@ -84,6 +84,11 @@ func (s *Stream) QueueMessage(batch *Batch, response any) error {
 // Respond ends a call with err, or else with response, which may be nil. It never waits for the client. If batch is
 // nil, it writes to the socket itself.
 func (s *Stream) Respond(batch *Batch, response any, err error) {
+	s.sendResponse(batch, response, err, false)
+}
+
+// sendResponse is Respond. A caller that serves no other call sets isOwnWriter, and so writes long output itself.
+func (s *Stream) sendResponse(batch *Batch, response any, err error, isOwnWriter bool) {
 	var message outgoingMessage
 	if err == nil && response != nil {
 		message, err = s.encodeMessage(response)
@@ -107,9 +112,10 @@ func (s *Stream) Respond(batch *Batch, response any, err error) {
 		c.mutex.Unlock()
 		runtime.Gosched()
 		c.mutex.Lock()
-		c.writeOutput(false)
-	default:
-		c.flushOutput()
+		c.writeOutput(isOwnWriter)
+	case !c.isWriting:
+		c.isWriting = true
+		c.writeOutput(isOwnWriter)
 	}
 }
 

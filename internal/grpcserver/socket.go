@@ -84,7 +84,11 @@ func (s *Socket) encryptOutput(frames *outputBuffer) (*outputBuffer, error) {
 		return frames, nil
 	}
 	defer frames.recycleBuffer()
-	records := newOutputBuffer()
+	newBuffer := newOutputBuffer
+	if frames.isBulk() {
+		newBuffer = newBulkBuffer
+	}
+	records := newBuffer()
 	s.mutex.Lock()
 	records.data = append(records.data, s.controlRecords...)
 	s.records, s.controlRecords = records, nil

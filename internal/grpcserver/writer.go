@@ -3,6 +3,8 @@ package grpcserver
 import (
 	"slices"
 	"sync"
+
+	"github.com/voskar-cloud/revstore/internal/freelist"
 )
 
 // maxInlineWriteCount bounds the work that one connection can take from a goroutine that serves others too.
@@ -15,9 +17,24 @@ var outputBuffers = sync.Pool{New: func() any { return &outputBuffer{make([]byte
 
 func newOutputBuffer() *outputBuffer { return outputBuffers.Get().(*outputBuffer) }
 
+var bulkBuffers freelist.List[outputBuffer]
+
+// newBulkBuffer is newOutputBuffer for bulkWriteBytes.
+func newBulkBuffer() *outputBuffer {
+	buffer := bulkBuffers.TakeItem()
+	buffer.data = slices.Grow(buffer.data, bulkWriteBytes+2*maxFrameBytes)
+	return buffer
+}
+
+func (b *outputBuffer) isBulk() bool { return cap(b.data) > bulkWriteBytes }
+
 func (b *outputBuffer) recycleBuffer() {
 	b.data = b.data[:0]
-	outputBuffers.Put(b)
+	if b.isBulk() {
+		bulkBuffers.AddItem(b)
+	} else {
+		outputBuffers.Put(b)
+	}
 }
 
 // outputQueue has a buffer only while it is not empty.
@@ -82,7 +99,7 @@ func (c *connection) flushOutput() {
 // one when the socket is full or the output is long. It releases the mutex during each write.
 func (c *connection) writeOutput(isOwnWriter bool) {
 	for writeCount := 0; c.state < stateDrained; writeCount++ {
-		c.appendQueuedMessages()
+		c.appendQueuedMessages(isOwnWriter)
 		c.acknowledgePingIfDue()
 		if c.output.getSize() == 0 {
 			c.endIfDrained()

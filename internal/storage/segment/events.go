@@ -44,7 +44,7 @@ func (r *reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHea
 		}
 		return r.scanLog(query, after, limit, output)
 	}
-	load := func(task *loadTask, memory *arena) error {
+	load := func(task *loadTask, memory *chunkAllocator) error {
 		if task.address <= after || task.address >= limit {
 			return nil
 		}
@@ -235,7 +235,7 @@ func (s *fileSet) walkChain(current record.Record, visit func(*record.Record) bo
 }
 
 // loadEvent fills task with the event at its address, unless query omits it.
-func (r *reader) loadEvent(task *loadTask, query *storage.EventQuery, memory *arena) (err error) {
+func (r *reader) loadEvent(task *loadTask, query *storage.EventQuery, memory *chunkAllocator) (err error) {
 	s, cache, withPrevious := r.files, &r.engine.eventValues, query.WithPrevious
 	var current, previous record.Record
 	if err := s.readRecord(task.address, &current); err != nil || query.DeletionsOnly && current.IsPut() {

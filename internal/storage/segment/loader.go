@@ -2,7 +2,10 @@ package segment
 
 import (
 	"runtime"
+	"slices"
 	"sync/atomic"
+
+	"golang.org/x/sys/cpu"
 
 	"github.com/voskar-cloud/revstore/internal/freelist"
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -17,6 +20,8 @@ const (
 	maxKeysOnlyBatchSize = 2048
 	// maxArenaBytes bounds the keys and values that a batch loads ahead.
 	maxArenaBytes = 2500 << 10
+	// maxChunkBytes bounds what a chunkAllocator takes from its arena for several allocations.
+	maxChunkBytes = 32 << 10
 
 	// touchRecords reads touchBytes of touchCount records.
 	touchCount     = 16
@@ -45,6 +50,28 @@ func (a *arena) resetArena() {
 	}
 }
 
+// chunkAllocator serves one goroutine from contiguous chunks of an arena, so that workers rarely share its counter or
+// adjacent cache lines.
+type chunkAllocator struct {
+	source *arena
+	unused []byte
+	// remainingTaskCount includes the current task. Each is assumed to allocate as much as that one.
+	remainingTaskCount int
+	_                  cpu.CacheLinePad
+}
+
+func (a *chunkAllocator) allocateBytes(count int) []byte {
+	if count > len(a.unused) {
+		if a.remainingTaskCount <= 1 || count > maxChunkBytes/4 {
+			return a.source.allocateBytes(count)
+		}
+		a.unused = a.source.allocateBytes(min(count*a.remainingTaskCount, maxChunkBytes))
+	}
+	allocated := a.unused[:count:count]
+	a.unused = a.unused[count:]
+	return allocated
+}
+
 // loadTask is one result of a scan.
 type loadTask struct {
 	address  record.Address
@@ -59,7 +86,7 @@ type loadTask struct {
 type loader struct {
 	reader *reader
 	// load fills a task from its address.
-	load  func(*loadTask, *arena) error
+	load  func(*loadTask, *chunkAllocator) error
 	visit func(*loadTask) bool
 
 	tasks                                    []loadTask
@@ -67,7 +94,8 @@ type loader struct {
 	// readAheadBytes, while positive, is the size of the events that may still be added to the first batches.
 	readAheadBytes int
 	// memory holds what is loaded ahead, and lateMemory the one task that is loaded when it is visited.
-	memory, lateMemory *arena
+	memory     *arena
+	lateMemory *chunkAllocator
 	// isSerial is set for tasks that take less time than passing their results between cores.
 	isSerial  bool
 	isStopped bool
@@ -78,11 +106,11 @@ var loaders freelist.List[loader]
 
 // loadInOrder calls load and then visit for each address that produce adds, until visit returns false.
 func (r *reader) loadInOrder(produce func(*loader) error,
-	load func(*loadTask, *arena) error, visit func(*loadTask) bool,
+	load func(*loadTask, *chunkAllocator) error, visit func(*loadTask) bool,
 ) error {
 	l := loaders.TakeItem()
 	if l.memory == nil {
-		l.memory, l.lateMemory = new(arena), new(arena)
+		l.memory, l.lateMemory = new(arena), &chunkAllocator{source: new(arena)}
 	}
 	*l = loader{
 		reader: r, load: load, visit: visit, tasks: l.tasks[:0], memory: l.memory, lateMemory: l.lateMemory,
@@ -104,7 +132,9 @@ func (r *reader) loadInOrder(produce func(*loader) error,
 
 // addAddress queues a task, and reports whether the scan continues.
 func (l *loader) addAddress(address record.Address) bool {
-	l.tasks = append(l.tasks, loadTask{address: address})
+	// The unused tasks are zero, and append would write all cache lines of one again.
+	l.tasks = slices.Grow(l.tasks, 1)[:len(l.tasks)+1]
+	l.tasks[len(l.tasks)-1].address = address
 	if len(l.tasks) >= l.batchSize {
 		l.runBatch()
 		l.batchSize = l.nextBatchSize
@@ -163,7 +193,7 @@ func (l *loader) visitTasks(tasks []loadTask) {
 			if position%touchCount == 0 {
 				l.touchRecords(tasks[position:])
 			}
-			l.lateMemory.resetArena()
+			l.lateMemory.source.resetArena()
 			l.err = l.load(task, l.lateMemory)
 		}
 		if l.err == nil {
@@ -176,13 +206,14 @@ func (l *loader) visitTasks(tasks []loadTask) {
 
 // loadAhead loads the tasks in [start, end) until the arena is full. The others are loaded when they are visited.
 func (l *loader) loadAhead(start, end int) (err error) {
-	tasks := l.tasks[start:end]
+	tasks, memory := l.tasks[start:end], &chunkAllocator{source: l.memory}
 	for position := 0; position < len(tasks) && err == nil && l.memory.usedBytes.Load() < maxArenaBytes; position++ {
 		if position%touchCount == 0 {
 			l.touchRecords(tasks[position:])
 		}
 		tasks[position].isLoaded = true
-		err = l.load(&tasks[position], l.memory)
+		memory.remainingTaskCount = len(tasks) - position
+		err = l.load(&tasks[position], memory)
 	}
 	return err
 }

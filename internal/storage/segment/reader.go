@@ -169,7 +169,7 @@ func (r *reader) scanVersions(query storage.KeyQuery, isSerial bool, visit func(
 		})
 		return err
 	}
-	load := func(task *loadTask, memory *arena) (err error) {
+	load := func(task *loadTask, memory *chunkAllocator) (err error) {
 		task.event.Current, err = r.files.loadVersion(task.address, query.Revision, query.WithValues, nil, memory.allocateBytes, &task.put)
 		return err
 	}
@@ -190,7 +190,7 @@ func (r *reader) ScanLeasedKeys(visit func(key []byte, lease kv.LeaseID)) error 
 		})
 		return nil
 	}
-	load := func(task *loadTask, memory *arena) (err error) {
+	load := func(task *loadTask, memory *chunkAllocator) (err error) {
 		task.event.Current, err = r.files.loadVersion(task.address, r.GetRevision(), false, nil, memory.allocateBytes, &task.put)
 		return err
 	}
