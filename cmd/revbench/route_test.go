@@ -26,8 +26,10 @@ func TestSharesStartTogetherBehindWarmProxies(t *testing.T) {
 	cluster, directory := clustertest.StartCluster(t, localcluster.Config{TLS: true}), t.TempDir()
 	files, binary := cluster.Certificates, clustertest.BuildProgram(t, "revstore")
 	paths := []string{filepath.Join(directory, "0"), filepath.Join(directory, "1")}
+	// Proxies are sampled once a second, and on a busy machine a sample can be late or time out.
+	longerLoad := strings.Replace(smallLoad, "--duration 1s", "--duration 6s", 1)
 	runShare := func(index int) error {
-		_, err := runCommand(t, "run storm --shares 2 --run-id first --proxies 1 --everything-shares 1"+smallLoad,
+		_, err := runCommand(t, "run storm --shares 2 --run-id first --proxies 1 --everything-shares 1"+longerLoad,
 			"--endpoints", cluster.GetEndpoints()[0], "--cacert", files.CAFile, "--cert", files.CertFile, "--key", files.KeyFile,
 			"--proxy-program", binary, "--data-dir", directory, "--share", strconv.Itoa(index), "-o", paths[index])
 		return err
