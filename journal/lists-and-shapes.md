@@ -190,6 +190,9 @@ A variant without any effect showed up to 30 µs, so the two small gains are not
 and, in their final form, from 2,668 to 2,357 µs (12%, 1,200 pages each). We discarded one run in which other load tripled the page's time. The full size, an idle host, TLS and clientv3 were not measured.
 Larger writes had given mixed results with grpc-go's server. Their cost is that a connection that blocks within a large message holds a buffer of 224 instead of 96 KiB.
 
+Separate builds, run alternately, did not confirm the gain: in six runs each, a list of 200,000 objects took 1.50 to 3.42 s before and 1.45 to 2.59 s after.
+Another process was using 21 cores, and the steady runs of both builds took about 4 ms a page, so we suspect that the kernel's scheduling decided these times.
+
 ## Memory of responses
 
 ### Problem
