@@ -252,9 +252,17 @@ func (r *reader) loadEvent(task *loadTask, query *storage.EventQuery, memory *ch
 		}
 		withPrevious = withPrevious && !acceptsDelta
 	}
+	err = r.addValueWork(task, &current)
+	if err != nil {
+		return err
+	}
 	event.Current = newKeyValue(&current, true, memory.allocateBytes)
 	if withPrevious && current.Kind != record.Create && s.hasPrevious(&current) {
 		if err := s.readRecord(current.PreviousAddress, &previous); err != nil {
+			return err
+		}
+		err = r.addValueWork(task, &previous)
+		if err != nil {
 			return err
 		}
 		event.Previous = newKeyValue(&previous, true, memory.allocateBytes)

@@ -22,6 +22,8 @@ const (
 	maxArenaBytes = 2500 << 10
 	// maxChunkBytes bounds what a chunkAllocator takes from its arena for several allocations.
 	maxChunkBytes = 32 << 10
+	// A value below largeValueBytes is reported after its load, which saves a call of the meter.
+	largeValueBytes = 16 << 10
 
 	// touchRecords reads touchBytes of touchCount records.
 	touchCount     = 16
@@ -80,6 +82,18 @@ type loadTask struct {
 	event    kv.Event
 	// put is the record of event.Current in a scan of keys.
 	put record.Record
+	// reportedWork is the part of the task's work that addValueWork has reported.
+	reportedWork int
+}
+
+// addValueWork reports a large value before it is allocated, so that any number of scans that their meters refuse
+// allocate little. It skips a task that is loaded ahead, because a worker must not use the meter.
+func (r *reader) addValueWork(task *loadTask, stored *record.Record) error {
+	if stored.ValueBytes < largeValueBytes || task.isLoaded || !stored.IsPut() {
+		return nil
+	}
+	task.reportedWork += stored.ValueBytes
+	return r.addWork(stored.ValueBytes)
 }
 
 // loader loads the results of a scan in parallel batches, and visits them in order.
@@ -197,7 +211,7 @@ func (l *loader) visitTasks(tasks []loadTask) {
 			l.err = l.load(task, l.lateMemory)
 		}
 		if l.err == nil {
-			l.err = l.reader.addWork(getLoadWork(&task.event.Current) + len(task.event.Previous.Value))
+			l.err = l.reader.addWork(getLoadWork(&task.event.Current) + len(task.event.Previous.Value) - task.reportedWork)
 		}
 		l.isStopped = l.err != nil || !l.visit(task)
 		*task = loadTask{}

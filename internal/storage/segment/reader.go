@@ -169,8 +169,17 @@ func (r *reader) scanVersions(query storage.KeyQuery, isSerial bool, visit func(
 		})
 		return err
 	}
-	load := func(task *loadTask, memory *chunkAllocator) (err error) {
-		task.event.Current, err = r.files.loadVersion(task.address, query.Revision, query.WithValues, nil, memory.allocateBytes, &task.put)
+	load := func(task *loadTask, memory *chunkAllocator) error {
+		isFound, err := r.files.findVersion(task.address, query.Revision, &task.put)
+		if !isFound || !task.put.IsPut() {
+			return err
+		}
+		if query.WithValues {
+			err = r.addValueWork(task, &task.put)
+		}
+		if err == nil {
+			task.event.Current, err = r.files.loadPut(&task.put, query.WithValues, nil, memory.allocateBytes)
+		}
 		return err
 	}
 	return r.loadInOrder(produce, load, func(task *loadTask) bool {
