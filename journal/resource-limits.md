@@ -52,11 +52,26 @@ The host had a load average of 50 to 150, and each member three or four processo
 
 On a host with 32 processors and without GOMAXPROCS, four of four runs failed at the default size, with peaks of 590 to 840 MiB. One heap had 110 MB of the storage engine's arenas. Eight processors gave 457 and 511 MiB, and four gave 456 to 458. So the budget limits GOMAXPROCS. That is not sufficient: four of the next seven runs failed, at 606 to 773 MiB. The earlier comparison had also limited the clients' processors, so the gain of this limit alone is not established.
 
+## Messages built faster than they are freed
+
+The larger cause was that hundreds of streams each built a message before stalled calls were ended. One heap each had 343 MB in parts of a large revision for `Watch`, 390 MB in responses of `Subscribe`, and 194 MB in scans of `RangeStream`.
+
+From three times the share of unread messages, streams now pause on each connection that has over 1 MiB unread. The pause is per connection, since a server-wide pause would let slow readers stall other clients' watches. It ends because the sweep runs whenever it applies: unread messages are either read or discarded. Scans that get no worker load serially, and so hold no arena for a batch.
+
+Seven of seven runs then passed at the default size, at 449 to 458 MiB. At ten times the clients, two of eight runs still exceeded the budget, at 562 and 766 MiB.
+
+## Values allocated before the meter
+
+No heap profile caught the peak of 766 MiB. The allocation profiles of the 5 s in which it probably occurred differ by 2,118 MB, of which 1,026 MB are `ListVersions`. A scan loaded a version, with its previous value, before it reported that work. So any number of scans could each allocate 3 MB, and only then be refused a slot. That this caused the peak is inferred.
+
+A value of 16 KiB or more is now reported before it is allocated. Smaller ones keep one call of the meter per version. Five runs at ten times the clients then peaked at 449 to 476 MiB, on a host with a load average of 50 to 100. That is too few runs to show that the peak is gone.
+
 ## What remains
 
-- **Fast clients exceed the budget at the default size.** Hundreds of streams each build a message before anything charges it. One heap each had 343 MB in parts of a large revision for `Watch`, 390 MB in responses of `Subscribe`, and 194 MB in scans of `RangeStream`. Each needs a reservation before it reads or encodes.
+- The pause is a check, not a reservation. Streams that already wait for a read from storage still build their message, and one heap had 107 MB in parts of large revisions. It also delays healthy watches that share a connection with unread ones.
+- A point read still allocates its value before it reports the work.
 - At ten times the clients, reads wait as long as writes. A member got 0.7 processors, and apply was 12% of that. The proposal queue is also not fair between clients that send only ordinary writes.
-- Seed 4 at that size failed once, because the well-behaved client's read got `too many requests`. The cause is unknown. A candidate is that all forwarded calls share one connection's quota on the other member.
+- **The test does not pass reliably at that size.** The well-behaved client failed in five of the last eleven runs, which ran three at a time: its read got `too many requests` in three, its watch ended as compacted in two, and its put timed out in one. The causes are unknown. Candidates for the read are that all forwarded calls share one connection's quota on the other member, and that canceled reads stay in the read index queue.
 - A transaction is applied as a whole, so a put waits for one of the largest from each member.
 - Deltas against large values cost the apply step more than their estimate.
 - Watchers and their keys are not charged.
