@@ -256,3 +256,71 @@ It had reported no wrong answer, but the final checks did not run.
 
 **This is open.** There is no profile, and revbench removed the member's log and wrote no timeline. The member should shed [an overload](overload.md) and go on
 answering promptly; whether it or the generator's retries sustained this one is unknown. A repeat needs `--keep-data` and `--server-flag=--enable-pprof`.
+
+## The check of `6103c6b`, with proxies
+
+Eleven 8-core machines ran five members, three proxies (two of them in a chain) and the clients. Two `revbench faults` processes wrote 4,000 times a second each, on
+100,000 objects and 105 streams: one directly, the other through the three proxies and one member. A new probe used all eight servers and two Go caches. It also ran
+against a second, lightly loaded set of members and proxies on the same machines, with a retention of 60 s. In a rehearsal, it reported an event that was removed from its record.
+
+Run A lasted 510 s, with these faults:
+
+- a rolling upgrade from `a0e6e88`, during which that release's revbench supplied half of the load;
+- 14 power losses: a follower, the leader, two members, each member silently, two proxies, one return with an empty and one with an old directory, and twice all five, once with both;
+- 4 partitions, 3 of them one-way, and pauses of the leader, of proxies and of all five members;
+- clocks 2 h ahead and 2 h behind on the leader, a follower and two proxies;
+- a full disk on the leader and a proxy, then on three members;
+- the leader removed, added again and promoted.
+
+The probe then crashed on an idle connection before its final checks. Those were made against each member's stored history instead, which lacks the times of lease grants
+and what the probe's watchers had received. Run B, of 170 s, repeated most kinds of fault for these two. Its load through the proxies [failed](#a-create-that-was-applied-late).
+
+| Promise | Result, in run A unless stated |
+|---|---|
+| P1 | Both checkers passed, with 479,728 operations. The probe's 150,245 acknowledged writes are on every member at their revisions |
+| P2 | Linearizable, also across proxies and a member. Ten identical logs of 4,424,475 revisions, and equal hashes. None of 145,565 default reads was stale |
+| P3 | No gap, duplicate or reordering in 2,940 checker streams and 24.8 million background events. In run B, all eight servers refused a watch from before the 60 s window |
+| P4 | 53,878 range reads equal the log. 884 restores of 100 keys have consecutive revisions, and no current read showed part of one, on a member or a proxy. In run B, every watcher saw all of 530 restores |
+| P5 | No member or proxy without a majority answered a write or a default read |
+| P6 | Empty and old members were ready after 4.7 to 8.3 s, and answered no serializable read below an earlier one |
+| At most once, and never if refused | Held, with 6,564 refusals of the probe |
+| Rolling upgrade | Each member was away for under 1 s, the old revbench verified, and the cluster version rose by itself |
+| A proxy's member silently loses power | Streams continued after 1.01 to 1.04 s in seven cases, also through the chain. The Go cache took up to 1.06 s |
+| A proxy returns to its preferred member | 12 returns under the full load, without a failed write of the probe or a gap of 0.6 s |
+| Go cache | In run B, its events equal the watchers', it never listed again, and none of 16,470 barriers was stale |
+| Commit times | Never decreasing, and within 5 ms of the call, also during the clock jumps |
+| Retention | No revision expired early, with clock jumps and with power losses during expiry |
+| Leases | In run B, the earliest of 3,135 leases of 5 s expired 5.009 s after its grant or renewal, and the latest after 11.6 s |
+| Full disks | The leader handed over in 30 ms, and the proxy served without its copy. With three full members puts were refused, until 0.5 s after space returned |
+| Backup | Three backups, saved during a power loss of two members, a partition and a full disk (that one through a proxy), restored with every earlier write of the probe. A fourth lost its member, failed and left no file |
+
+Eight local runs of `revbench faults --server` at `4bc6487`, five of them with proxies, passed with 175 faults. A watcher whose proxy was paused for longer than the window got the compacted error there.
+
+Not covered: TLS across machines, slow and damaged disks, failed syncs, a purge, rescue backups, attestation, a proxy whose cluster is replaced, migration, and 2 million objects.
+The proxies' live logs were compared with a member's, but the checker was built without their final replay of the whole store, for the reason [below](#slow-recoveries).
+
+### A create that was applied late
+
+Run B's load through the proxies ended with `stream 0 received 11767 events, expected 11766`. Its recorded history and the direct checker passed. The stored history has at least 15 keys,
+one in that stream's resource, that were created, deleted and created again with the same value:
+
+| Second | Event |
+|--:|---|
+| 51.4 | The leader stops hearing its peers. It holds the creates that a proxy sends |
+| 52.8 | The proxy moves to another member. It closes the old connection 2 s later, so those creates fail with an unknown outcome |
+| 55.3 | revbench repeats them, guarded by `mod_revision = 0`, and they succeed. The old leader has no peer connection |
+| 57.1 | revbench deletes the keys |
+| 57.6 | The partition has healed, and the old leader proposes the first attempts again. Their comparisons hold once more |
+
+Each request was applied once, and the guarantees allow a write with an unknown outcome to be applied later. But they advised that any comparison makes a repetition safe,
+which is false for "the key is absent". They now say so. **Two things are open.** revbench makes the same wrong assumption, so it can report a legal history as wrong, and the
+background streams of that load are unverified. And a member could drop a held write whose caller has disconnected, which would have prevented this case, though not every one. The run was not repeated.
+
+### Slow recoveries
+
+History that a proxy lacks comes from the cluster one page at a time, with each value compressed and inflated in turn. On a busy host at `4bc6487`, one run gave 126,000 events/s
+from a member, 12,000 through a proxy and 4,600 through two. After run A's second power loss of all five, four streams of the load through proxies stayed up to 198,000 revisions
+behind for 95 s, while the direct ones were current within 15 s. That case was not profiled.
+
+In run B, a member that had been cut off for 6 s forwarded calls until 22 s after the partition had healed. When it returned to its own data, its serializable reads went back by 4,220
+revisions, as another's did by 75 in run A. The guarantees allow that, but before members forwarded, no check had seen one endpoint's serializable reads go back.
