@@ -71,3 +71,9 @@ The final check had a blind spot too: it restarted every member first, so it cou
 Its first version asked for too much. In seed 1021162 two voters became three, and the leader failed while it alone knew that the promotion was committed. The other voter still needed both of the previous two. Any Raft that changes its configuration on apply has this window, and the cluster tolerates no less in it than before the change. We documented it, and the check now exempts exactly that case.
 
 That seed was the only failure among 60,000 at commit `4d707dd`. Another 40,000 at `fa53433` found none. Together they had 131,566 disrupted changes, and 15 runs ended outside the fault model.
+
+## A proxy on a removed member
+
+Of the 100,000 seeds from 3,000,000, one failed. In seed 3053814 a member missed its own removal, and a proxy stayed subscribed to it.
+The real link leaves a server that has had no leader for a second; the simulation has its own model of the link, which lacked that
+rule. The model now has it. This changes the random draws, so that seed no longer reaches the same state.

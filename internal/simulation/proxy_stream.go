@@ -24,12 +24,14 @@ type deltaStream struct {
 	isPollScheduled    bool
 	toServer, toClient []func()
 	receiveTime        time.Duration
+	leaderlessDuration time.Duration
 }
 
 // replaceFailedStream subscribes on a member or an earlier proxy, unless the stream works.
 func (p *proxyProcess) replaceFailedStream() {
 	c := p.cluster
 	if p.stream != nil && c.now-p.stream.receiveTime < silenceTimeout && (p.stream.server.isAlive() || c.drawPercent(50)) {
+		p.replaceLeaderlessStream()
 		return
 	}
 	p.endStream()
@@ -41,6 +43,25 @@ func (p *proxyProcess) replaceFailedStream() {
 		next = m.process
 	}
 	if next != nil && next.isServing() && c.now >= p.partitionedUntil {
+		p.subscribe(next, false)
+	}
+}
+
+// replaceLeaderlessStream moves to a member that has a leader, as upstream.Link does. A member that has missed its
+// removal never gets one.
+func (p *proxyProcess) replaceLeaderlessStream() {
+	current, isMember := p.stream.server.(*process)
+	if !isMember || current.replica.GetStatus().LeaderID != 0 {
+		p.stream.leaderlessDuration = 0
+		return
+	}
+	p.stream.leaderlessDuration += proxyTickInterval
+	if p.stream.leaderlessDuration < silenceTimeout {
+		return
+	}
+	next := drawElement(&p.cluster.scheduler, p.cluster.listCurrentMembers()).getServingProcess()
+	if next != nil && next.replica.GetStatus().LeaderID != 0 && p.cluster.now >= p.partitionedUntil {
+		p.endStream()
 		p.subscribe(next, false)
 	}
 }
