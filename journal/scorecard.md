@@ -62,7 +62,7 @@ Old and new alternated three times, unless fewer figures are given. Steal time w
 | T8 | Late in 15 s; empty in 30 s | Times met, with 1 million missed writes; write p99 **missed** | 2.8 s, 2.07 times; 4.9 s, 1.4 times | | `6103c6b` |
 | T9 | Restart in 3 s | Met | 1.7 to 2.6 s | 1.9 to 2.5 s | `90a58aa` |
 | T10 | Stall after a kill; pause; stop | Met | 81 to 111; 405 to 445; 2 to 4 | 85 to 94; 412 to 418; 2 to 4 | `90a58aa` |
-| | No needless election | **Open** | One election in a minute of overload, [cause unknown](admission.md) | Not run for a minute | `90a58aa` |
+| | No needless election | **Open** | One election in a minute of overload, [cause unknown](admission.md). None in three later overloads | Not run for a minute | `90a58aa` |
 | T11 | List in 10 s | **Regressed** | 10.2 to 11.3 s | 8.6, 8.9 s | `90a58aa` |
 | T12 | History; read; restore; 10,000 keys | Met | At most 5.3; 5.4; 7.2 ms; 0.19 s | 8.5; 5.0; 8.1 ms; 0.20 s | `90a58aa` |
 | T18 | 500 streams resume in 10 s, write p99 doubled at most | **Missed** | 10.6, 10.2 s; 3.4, 2.5 times | 10.2 s; 5.4 times | `6103c6b` |
@@ -72,12 +72,13 @@ Old and new alternated three times, unless fewer figures are given. Steal time w
 | T21 | 80,000/s, twice old's; 3 ms | **Missed** | 1.6, 1.3, 1.0 times; see T1 and T2 | | `4bc6487` |
 | T22 | A burst in 25 ms | **Missed** in one run, 4 s after the preload | 76, 17, 12 | 168, 19, 22 | `90a58aa` |
 | | Overload: 90% completes; write p99 250 ms | Rate met; p99 **missed** | 77,000 to 86,000/s; 524, 3,670, 401 | 49,000 to 56,000/s; 1,311 to 1,638 | `90a58aa` |
+| | The same, with enough readers in the generator | p99 **missed** | 287, 229, 250; delivery 2.2 to 9.2 s | 1,638; delivery 1.6 s | `8fad864` |
 | T23 | Kill at capacity, 150 ms | **Missed** in one run | 139, 147, 156 at 56,000/s | 143, 129, 131 at 40,000/s | `90a58aa` |
 
 ### What limits them
 
-- **T4.** The fixed-token block format is gone, and one process now decodes Zstandard for 500 streams, [a cost that was predicted](watch-batches.md). The members use less CPU than before. It was not profiled again.
+- **T4.** The fixed-token block format is gone, and one process now decodes Zstandard for 500 streams, [a cost that was predicted](watch-batches.md). The members use less CPU than before. Decoding takes half of the generator's CPU.
 - **T5.** The likely cause is that lagging watchers may now always read 1.5 times the write rate, without which they [might never become current](admission.md). One exempt read at a time has not been tried.
-- **T11.** The page prefetch was removed. [A page's profile](lists-and-shapes.md) has what remains.
+- **T11.** The page prefetch was removed. [A page's profile](lists-and-shapes.md) has what remains. `19c9288` gained 12% per page in a small run, and nothing at full size.
 - **T18.** Replay spends 59% of its time loading events.
 - **T20, T21.** The host is 80% busy where either version saturates, and the generator takes 6.5 cores. The entries on [replication](replication-cost.md), [apply](apply-pipeline.md) and [the gRPC server](grpc-server.md) have the profiles and each change's gain.

@@ -16,6 +16,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
@@ -77,4 +78,25 @@ func TestLinkReturnsToPreferredEndpointWithoutFailingCalls(t *testing.T) {
 	allowCommit()
 	require.NoError(t, <-blockedResult)
 	require.Equal(t, initialRevision+1, other.backend.store.GetRevision())
+}
+
+func TestLinkLeavesServerWithoutLeader(t *testing.T) {
+	servers := map[uint64]*testServer{}
+	var endpoints []url.URL
+	for _, memberID := range []uint64{11, 12} {
+		server := startTestServer(t, api.Config{})
+		server.backend.updateStatus(func(member *status.Status) { member.MemberID = memberID })
+		servers[memberID], endpoints = server, append(endpoints, url.URL{Scheme: "http", Host: server.client.Endpoints()[0]})
+	}
+	link := upstream.NewLink(upstream.Config{ListEndpoints: func() []url.URL { return endpoints }, Logger: slog.New(slog.DiscardHandler)})
+	var runner sync.WaitGroup
+	runner.Go(func() { _ = link.Run(t.Context()) })
+	t.Cleanup(runner.Wait)
+	_, err := link.WaitForSession(t.Context())
+	require.NoError(t, err)
+
+	firstID := link.GetStatus().MemberID
+	servers[firstID].removeLeader()
+	require.Eventually(t, func() bool { return link.GetStatus().MemberID != firstID }, testTimeout, time.Millisecond)
+	require.NotZero(t, link.GetStatus().LeaderID)
 }
