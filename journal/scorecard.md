@@ -52,13 +52,14 @@ Old and new alternated three times, unless fewer figures are given. Steal time w
 |---|---|---|---|---|---|
 | T1 | 10 ms at 8,000/s | Met; the ratio to etcd was not rerun at full size | 7.2, 4.5, 5.9 | 8.7, 4.6, 4.5 | `4bc6487` |
 | T2 | Capacity 40,000/s | The same | 64,000 (51 ms at 56,000), 64,000, 48,000 | 40,000, 48,000, 48,000 | `4bc6487` |
-| T3 | Mixed and encrypted, 20 ms | Met with 200,000 objects | 6.8; 7.4 | | `6103c6b` |
+| T3 | Mixed and encrypted, 20 ms | Met; encrypted with 200,000 objects | 7.0; 7.4 | | `8fad864`; `6103c6b` |
 | T4 | Broadcast through the etcd API | No worse; etcd not rerun | At 11,000/s: 143, 40, 39 | 287, 78, 48 | `6906a79` |
 | | `WatchBatches`, 100 ms | **Regressed** | 1,278, 786, 606 | 33, 33 | `6906a79` |
 | T5 | One watcher in 5 s | Met | 4.4, 4.4 s | 4.1 s | `6103c6b` |
 | | 500 stalled: write p99 doubled at most | Met | 1.4, 1.3 times | 1.4 | `6103c6b` |
 | | 50 lagging: the same | **Regressed** | 2.6, 2.4 times | 1.3 | `6103c6b` |
-| T6, T7 | Disk and memory with a full window | Not rerun | The storm used 20 to 70 MB more memory | | |
+| T6 | Disk with a full window | Not rerun | | | |
+| T7 | 1 GB of memory | Met with accelerated history | 839 to 852 MB; 1,397 MB in one overload at `90a58aa` | 861 MB | `8fad864` |
 | T8 | Late in 15 s; empty in 30 s | Times met, with 1 million missed writes; write p99 **missed** | 2.8 s, 2.07 times; 4.9 s, 1.4 times | | `6103c6b` |
 | T9 | Restart in 3 s | Met | 1.7 to 2.6 s | 1.9 to 2.5 s | `90a58aa` |
 | T10 | Stall after a kill; pause; stop | Met | 81 to 111; 405 to 445; 2 to 4 | 85 to 94; 412 to 418; 2 to 4 | `90a58aa` |
