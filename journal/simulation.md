@@ -77,3 +77,9 @@ That seed was the only failure among 60,000 at commit `4d707dd`. Another 40,000 
 Of the 100,000 seeds from 3,000,000, one failed. In seed 3053814 a member missed its own removal, and a proxy stayed subscribed to it.
 The real link leaves a server that has had no leader for a second; the simulation has its own model of the link, which lacked that
 rule. The model now has it. This changes the random draws, so that seed no longer reaches the same state.
+
+## Open: a burst of messages to a wiped member
+
+With that model, one of the 100,000 seeds from 4,000,000 fails. In seed 4065271, with `-tags invariants`, member 1 exceeds the limit
+of 1,000 messages a second to member 5, at the instant at which member 5 starts with a wiped disk. No check of data or answers had
+failed until then. The cause is not diagnosed.
