@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/url"
-	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -117,19 +116,11 @@ func parseEndpoints(endpoints []string, usesTLS bool) ([]url.URL, error) {
 	if len(endpoints) == 0 {
 		return nil, errors.New("CacheConfig.Endpoints is empty")
 	}
-	defaultScheme := "http://"
-	if usesTLS {
-		defaultScheme = "https://"
-	}
 	var urls []url.URL
-	for _, endpoint := range endpoints {
-		text := strings.TrimSpace(endpoint)
-		if !strings.Contains(text, "://") {
-			text = defaultScheme + text
-		}
+	for index, text := range upstream.AddDefaultSchemes(endpoints, usesTLS) {
 		parsed, err := url.Parse(text)
 		if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Port() == "" {
-			return nil, fmt.Errorf("endpoint is %q, expected host:port, http://host:port or https://host:port", endpoint)
+			return nil, fmt.Errorf("endpoint is %q, expected host:port, http://host:port or https://host:port", endpoints[index])
 		}
 		urls = append(urls, *parsed)
 	}

@@ -162,7 +162,9 @@ func (f *cacheFollower) receiveResponse(stream deltapb.Delta_SubscribeClient) er
 	if f.updates != nil && update.Revision != 0 {
 		f.undelivered = append(f.undelivered, update)
 	}
-	f.barriers.completeBarriers(response.BarrierId)
+	if f.store.revision >= response.Revision {
+		f.barriers.completeBarriers(response.BarrierId)
+	}
 	return nil
 }
 

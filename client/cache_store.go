@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -22,8 +23,10 @@ type cacheStore struct {
 	mutex    sync.RWMutex
 	revision int64
 	*cacheIndex
-	// incomplete holds the received events of a revision whose end has not arrived. Only the writer uses it.
+	// incomplete holds the received events of a revision or a restore whose end has not arrived. Only the writer uses it.
 	incomplete [][]byte
+	// withheldBytes were received since the last update.
+	withheldBytes int
 }
 
 // cacheIndex has each entry twice, so that an update of a key costs only a hash lookup.
@@ -84,7 +87,7 @@ func (s *cacheStore) replaceVersions(versions []*mvccpb.KeyValue, revision int64
 
 // startSubscription discards an incomplete revision, and returns the first revision to receive.
 func (s *cacheStore) startSubscription() (startRevision int64) {
-	s.incomplete = nil
+	s.incomplete, s.withheldBytes = nil, 0
 	return s.revision + 1
 }
 
@@ -95,9 +98,15 @@ func (s *cacheStore) applyResponse(response *deltapb.SubscribeResponse) (CacheUp
 	} else {
 		s.incomplete = append(s.incomplete, response.Events...)
 	}
-	if response.Revision <= s.revision {
+	for _, encoded := range response.Events {
+		s.withheldBytes += len(encoded)
+	}
+	// The limits leave room for a backlog as large as a restore. A longer one is replayed like any history.
+	canWithhold := len(s.incomplete) <= 2*historypb.MaxRestoreKeys && s.withheldBytes <= 2*historypb.MaxRestoreBytes
+	if response.Revision <= s.revision || response.IsIntermediate && canWithhold {
 		return CacheUpdate{}, nil
 	}
+	s.withheldBytes = 0
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	events, err := s.applyEvents(response.Revision)

@@ -302,3 +302,31 @@ func TestFailedOpenCacheCanBeRepeatedWithTheSameChannel(t *testing.T) {
 		require.ErrorIs(t, err, context.Canceled)
 	}
 }
+
+func TestCacheShowsNoIntermediateRevision(t *testing.T) {
+	t.Parallel()
+	var isIntermediate atomic.Bool
+	cluster := clustertest.StartCluster(t, localcluster.Config{})
+	f := openCacheFixture(t, cluster, clustertest.StartProxy(t, cluster.GetEndpoints()[0], clustertest.ProxyHooks{
+		FilterResponse: func(message proto.Message) ([]proto.Message, error) {
+			response, isSubscription := message.(*deltapb.SubscribeResponse)
+			if isSubscription {
+				response.IsIntermediate = isIntermediate.Load()
+			}
+			return []proto.Message{message}, nil
+		},
+	}))
+	_, expectedRevision, err := f.List(client.SelectPrefix(cachedPrefix))
+	require.NoError(t, err)
+	isIntermediate.Store(true)
+	f.writeRound()
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, f.WaitForBarrier(ctx), context.DeadlineExceeded)
+	_, revision, err := f.List(client.SelectPrefix(cachedPrefix))
+	require.NoError(t, err)
+	require.Equal(t, expectedRevision, revision)
+
+	isIntermediate.Store(false)
+	f.requireWatchEvents()
+}

@@ -8,6 +8,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [first-release-one-host](first-release-one-host.md), [first-release-across-machines](first-release-across-machines.md): The earlier figures, with the baseline, etcd and the hour-long runs.
 - [baseline](baseline.md): The commit that later measurements are compared with.
 - [real-machines](real-machines.md): The promises under power loss and partitions on separate machines.
+- [local-promise-check](local-promise-check.md): The promises under mutual TLS, damage, purges and migration, and a partial restore through a proxy.
 - [simulation](simulation.md): The deterministic simulation, and the bugs that it found.
 - [load-generator](load-generator.md): Offering and verifying load at a low cost.
 - [review](review.md): Defects that independent reviews found.
@@ -19,12 +20,15 @@ Each entry records a design decision: the problem, the options with their measur
 - [write-path](write-path.md): The roofline of a write, and each tuning step.
 - [replication-cost](replication-cost.md): CPU time from a proposal to its commit.
 - [latency-across-machines](latency-across-machines.md): Where delivery latency arises between machines.
+- [garbage-collection](garbage-collection.md): Mark phases and needless compression in the tail across machines.
+- [leader-placement](leader-placement.md): Moving leadership and proxies off a slow machine.
 - [write-ahead-log](write-ahead-log.md): The cost of a sync, and telling a restart from a rollback.
 - [peer-transport](peer-transport.md): The connections between members.
 - [proposals](proposals.md): Holding a write through an election without applying it twice.
 - [failure-detector](failure-detector.md): Replacing a lost leader quickly, without needless elections.
 - [rejoin-protocol](rejoin-protocol.md): Returning with an empty, old or damaged disk.
 - [bootstrap](bootstrap.md): Founding a cluster, and the identity of a wiped member.
+- [forwarding](forwarding.md): Why a member that forwards calls can fail to catch up.
 - [snapshot-transfer](snapshot-transfer.md): Resumable copying of a member's storage.
 - [consensus-structure](consensus-structure.md): The packages of consensus, and their invariant checks.
 - [cluster-version](cluster-version.md): Changing commands and formats in a rolling upgrade.
@@ -48,6 +52,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [segment-expiry](segment-expiry.md): Removing old files without pausing writes.
 - [past-counts](past-counts.md): The exact count in each page of a list.
 - [lists-and-shapes](lists-and-shapes.md): Paged lists, large responses and extreme data.
+- [page-pipeline](page-pipeline.md): Cheaper value loads, and sending a page while it is read.
 - [background-io](background-io.md): The effect of background disk work on tail latency.
 
 ## Watches and the network
@@ -58,16 +63,19 @@ Each entry records a design decision: the problem, the options with their measur
 - [watch-batches](watch-batches.md): Compressed blocks for many subscribers.
 - [response-compression](response-compression.md): gzip only on congested links.
 - [proxy](proxy.md): The delta stream and the proxy.
+- [proxy-cost](proxy-cost.md): The cost of an event in a proxy, and history that it lacks.
 - [grpc-server](grpc-server.md): Replacing grpc-go's server.
 
 ## Overload and limits
 
 - [admission](admission.md): One controller in place of the separate throttles.
+- [overload-tail](overload-tail.md): Late deliveries, a missed detection and an election in a long overload.
 - [overload](overload.md): The earlier admission rules, and members that fall behind.
 - [leader-under-overload](leader-under-overload.md): Lagging leaders and needless elections.
 - [processor-limit](processor-limit.md): The limit on processors and the heap tuning, both since removed.
 - [memory-budget](memory-budget.md): One memory budget, and slots for scans.
 - [resource-limits](resource-limits.md): Random legal requests against members with few resources.
+- [client-fairness](client-fairness.md): Keeping a flood from delaying or refusing other connections.
 - [disk-reserve](disk-reserve.md): Recovering from a full disk.
 - [file-descriptors](file-descriptors.md): Dividing descriptors between storage and connections.
 

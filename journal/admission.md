@@ -148,7 +148,7 @@ One watcher 152,000 revisions behind takes 0.74 and 0.78 s, and 0.63 s with `a0e
 | Share with the floor | 3.0, 15.9; 2.7, 25.1; 17.4, 53.2 | 61, 82; 60, 84; 81, 88 |
 
 Other processes caused part of each rise in the last row. But about 60% of the reads were exempt, and those start at once, so fewer watchers may join them than under the old schedule.
-If an idle host confirms the miss, try one exempt read at a time for each feed.
+An idle host confirmed the miss, and [a guaranteed slot](watch-catch-up.md#a-guaranteed-slot) replaced the exemption.
 
 ## The resume
 
@@ -227,5 +227,5 @@ Apply lag was not a cause: no sample had more than 115 committed entries unappli
 At 112,000 writes/s on the same 12 cores, over four times the completed rate, the generator itself is 2.3 s late and leaves 8 to 26 MB per member unread. The delivery p99 is then 23 s after 30 s.
 So delivery under overload is a property of the server only if the generator has processors to spare. The full-size run was not repeated.
 
-The election and the 1.4 GB are unexplained: none of these 13 runs had an election, and the new code stayed below 550 MB. Only `a0e6e88` suspected its leader, twice in one run. To classify a
+The election and the 1.4 GB were [reproduced only later](overload-tail.md): none of these 13 runs had an election, and the new code stayed below 550 MB. Only `a0e6e88` suspected its leader, twice in one run. To classify a
 recurrence, pass `--keep-data`: a follower logs `leader is silent` before it campaigns on a timeout, whereas a leader that transfers because of its apply lag logs `this member has fallen behind the others`.

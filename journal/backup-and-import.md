@@ -28,9 +28,25 @@ A restored cluster must not reuse a revision that a client has seen.
 The third is the default. The engine property test therefore draws revision gaps of up to 2^52. A real kube-apiserver
 accepted the 16-digit resource versions.
 
-The minimum jump of a billion exceeded the clock for 17 minutes after a restore, so two restores of a backup from that period
-got the same revision. The minimum now grows at half the clock's rate. A backup whose revision is itself ahead of the clock, as
-within a day of an export, still gets the fixed jump.
+Two safety margins then broke that order, because each put a cluster ahead of the clock: a minimum jump of a billion, which is
+17 minutes, and a day that an export added. A backup from such a cluster got the fixed jump, so a second restore started 61
+revisions below the first one's last write (`test/backup/revision_test.go`).
+
+| Option | Result |
+|---|---|
+| Let the minimum grow at half the clock's rate | Built first. It does nothing until the clock has passed the backup's revision |
+| Add the backup's age to its revision | Fails as above: a newer backup gives a lower revision than an older one did |
+| Add a random number | Half of the restores go backwards |
+| Wait for the clock | Up to a day in a disaster |
+| No margins, and a replicated offset | Chosen |
+
+The state holds the largest amount by which the revision has exceeded the clock. It is constant after a cluster's first entries, and
+a restored cluster inherits it, so all related backups use one clock. Without margins it stays zero unless an operator, a wrong
+clock or a bumped etcd chose the revision. A backup at cluster version 1 has no offset, and uses its own excess.
+
+The billion had been meant for a clock that is behind. Such a clock cannot order two restores, so if it is behind the backup's
+time and does not clear the backup's revision by a billion, the restore now fails. One case cannot be closed: a backup cannot know
+of a later restore with a `--revision` or a clock in the future.
 
 ## A backup without a quorum
 
@@ -68,6 +84,18 @@ if the entry of term 3 was the committed one. That ranking silently chose the se
 of each term in the tail, and a copy is chosen only if it holds each other copy's last entry, or has a checkpoint that
 proves that entry uncommitted. Otherwise the tool refuses. Appending one tail to the other was rejected: the writes would
 get other revisions than their clients saw, and comparisons could have other results.
+
+## A save that failed once
+
+One `snapshot save` of 2 million objects failed, and its message was not kept. **The cause is unknown.** Two candidates were removed: a
+member that lagged ended its backup, and a full output disk was reported as damage. A reading of the path for races found none:
+
+- The manifest and its file set are taken under one lock, and a set keeps its replaced files mapped until it is released.
+- A file is read by name, but no name is reused for other content. If the name is gone, the read uses the mapping.
+- The buffer of a log file is reused only after every set that can reach it is released.
+
+223 saves, three at a time, of 300,000 objects under a storm with a window of 3 s and a purge every 40 s all succeeded.
+`test/backup/concurrent_test.go` keeps a small form of that run. A save can still fail by its timeouts on an overloaded host.
 
 ## Import
 

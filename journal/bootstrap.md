@@ -56,7 +56,23 @@ With the peers down, a first `kubeadm init` and a lost disk have the same flags,
 - A periodic write alone leaves a gap after the first addition. The file is therefore also updated before each bootstrap report, which the new member needs in order to join.
 - A restart replays the log from a checkpoint that may list one member, which would delete the file. It carries an applied index for that reason.
 - The command that ends the wait is `rm`, because a member without an identity has no client API. The waiting member reads the file at each poll.
-- Still open: the loss of both places, and an old copy of the directory from the time of the cluster of one.
+- Still open: an old copy of the directory from the time of the cluster of one.
+
+### When both places are lost
+
+With silent peers, no input distinguishes that from a first start, so no rule can close it. But the guard also failed in five cases
+in which evidence existed. They were found by listing what each step of the guard assumes.
+
+| Case | Before | Now |
+|---|---|---|
+| Two founders of a cluster that has grown to five | No delay, and they asked only each other, so both clusters served for good | One member's claim suffices if it lists all of them as a minority of its voters, and they started empty. A restored cluster, or a majority that started again on purpose, still ignores it |
+| A restart during or after the delay | Served after 0.1 s | The delay applies until the first write |
+| A peer connects, and the call back fails, as with a new machine's firewall | Served after 1.5 s | Each such contact starts the delay again |
+| A claim arrives while a restarted member replays its log | The store looked empty, so its writes would have been erased (from reading the code) | It counts as empty only after the member has served |
+| The systemd unit | Neither directory was writable, so the file never existed | A second state directory |
+
+A client that watches from a far higher revision is evidence too. It was rejected: etcd permits such a watch, so any client could
+stop a new cluster.
 
 ## The id of a predecessor
 

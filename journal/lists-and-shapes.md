@@ -192,6 +192,7 @@ Larger writes had given mixed results with grpc-go's server. Their cost is that 
 
 Separate builds, run alternately, did not confirm the gain: in six runs each, a list of 200,000 objects took 1.50 to 3.42 s before and 1.45 to 2.59 s after.
 Another process was using 21 cores, and the steady runs of both builds took about 4 ms a page, so we suspect that the kernel's scheduling decided these times.
+[Later measurements](page-pipeline.md) kept the larger writes and removed the chunks.
 
 ## Memory of responses
 

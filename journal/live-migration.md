@@ -42,6 +42,18 @@ use it.
 It saves a backup and reads that, so a running cluster and a backup share one path, and leases are consistent with keys. Keys are
 sorted by revision, because bbolt then only appends. Values are read one at a time.
 
+The export at first only told the operator to stop all writers. Our own test under a control plane did not, and lost the later writes.
+
+| Option | Result |
+|---|---|
+| Compare the revision at the end | Misses a write between the export and the start of etcd, as from an API server that the kubelet restarts. Expiring Events would fail every export |
+| Only fence the cluster | Loses nothing, but a rehearsal would stop a control plane |
+| Judge by the time of the last write | Depends on the operator's clock |
+| Watch for puts, then fence | Chosen. It costs 12 s, because an idle API server writes every 10 s |
+
+The fence is an alarm, so it needed no new command, `etcdctl alarm list` shows it, and a restore clears it. Only a reserved range
+of member ids fences, because a CORRUPT alarm of an earlier release must not stop a cluster at its upgrade.
+
 ## Measurements
 
 One run each, on a 32-core virtual machine with a load average of 30 to 100 from other work.

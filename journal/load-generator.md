@@ -120,6 +120,25 @@ measure an easier workload.
 The preload is not the generator's cost. Of all samples during a preload of 300,000 objects (10 s), 5% were the generator's and 95% the
 five members', and 44% were in the dictionary encoding of the new values. Later runs reuse the objects instead.
 
+## A fourth profile
+
+At capacity the generator takes 6.5 of the host's cores. `perf` at 20,000 writes/s gave 22% to `read` (10% to the acknowledgements that it sends),
+19% to `write`, 11% to `nanosleep`, 4% to the runtime's monitor thread and 6% to decoding and verifying events. One run at 32,000 writes/s on
+20 cores switched the variant every second; medians of eight seconds:
+
+| Variant | CPU per write, µs | Lag p50, ms | Decision |
+|---|--:|--:|---|
+| Unchanged | 118 | 0.11 | |
+| Senders sleep at least 500 µs | 112 | 0.35 | **Kept** above 10,000 writes/s, growing to 1 ms at 60,000. The lag counts as latency |
+| `TCP_QUICKACK` off, for fewer acknowledgements | 120 | 0.11 | No gain |
+| A request is framed in one pooled buffer, without the framer's copy | 119 | 0.10 | No gain |
+| A poll loop with under 16 ready sockets waits 300 µs | 120 | 0.11 | No gain |
+
+Writing outside a connection's mutex was meant to keep a preempted sender from blocking the others. In an overload the lag's p99 was 35 and 639 ms with it and
+78 and 51 ms without, and the mutex profile showed only 2% of the senders' time there. It was dropped. So the generator stays at about 100 µs a write;
+only a separate machine takes that from the members. They already get equal shares of the host through `GOMAXPROCS`, as etcd does, which
+[lowered the p99 near capacity by a third to a half](processor-limit.md#fewer-processors).
+
 ## Proxies on many machines
 
 A share must not start before every proxy has loaded its ranges, or the loads would be measured. That takes 0.4 s for one resource and
@@ -173,7 +192,7 @@ gives all shares the same revisions, so one digest per stream suffices, and a fi
 latencies; 36 MB for 300). Interval digests remain inside a process, where they locate a fault early.
 
 A write with an unknown outcome is sent again: the compare lets one attempt apply, and the failure branch returns the
-revision. Created keys are never reused, so a delayed duplicate cannot succeed after a delete. One gap remains: a delete's
+revision. A delayed attempt of a create [can succeed after the delete](real-machines.md#a-create-that-was-applied-late), which this design first overlooked. One gap remains: a delete's
 revision is compared between streams but not with its Txn. The fault mode checks that.
 
 Tests put a proxy before a real server and plant 17 kinds of wrong answer, one per run. Each fails the run, while losing

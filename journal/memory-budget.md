@@ -78,8 +78,21 @@ A sole member with 2 million objects and 4,000 writes/s of storm-mixed had 691 M
 generator's own lag had grown fivefold in between. Three pairs of simultaneous runs with 200,000 objects gave 24.6, 18.9 and 9.2 ms before, and 27.6, 20.5 and 9.7 ms
 after, with equal medians and CPU time within 2%. The later build also has other changes. Whether those 5 to 12% are real needs a quiet host.
 
+## Watchers and deltas
+
+A watcher with a feed of its own takes less than 512 bytes besides its keys, which a test checks against the live heap. The shares already take three quarters
+of the budget, so watchers get 1/16 of it from the quarter that they shared with the key index. A refusal cancels only the new watcher: ending its stream
+would make clientv3 create all its watchers again, without end.
+
+A delta command counts with the value that it builds, if that exceeds 16 KiB. Its base is not in the command, so bases above 64 KiB get no delta.
+Sending those through the limit on expensive writes would have needed a goroutine for each.
+
+## The timeout for memory
+
+`TestForwardedResponsesStayWithinMemoryBudget` passed 32 runs with four copies per processor, and failed 4 of 14 with all on one. One error was the timeout of
+a put. The other 22 were this timeout: no read got memory for 7 s, in a test that took 17 times as long as usual. Counting transferred bytes as progress was rejected,
+because a client that reads 21 KB/s would then make others wait for hours instead of failing. The test repeats a read that has waited the whole timeout.
+
 ## Not covered
 
-Messages of up to 16 KiB are not charged, and the number of calls whose response a client does not read has no limit. Requests on streams and
-of the rare unary calls are not charged. One log entry can expand to the pending writes of all members, because the leader limits it by its
-compressed size. A client that reads just fast enough can hold a share for long.
+A client that reads just fast enough can hold a share for long. [Random requests](resource-limits.md) found the other gaps.

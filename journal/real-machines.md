@@ -313,8 +313,17 @@ one in that stream's resource, that were created, deleted and created again with
 | 57.6 | The partition has healed, and the old leader proposes the first attempts again. Their comparisons hold once more |
 
 Each request was applied once, and the guarantees allow a write with an unknown outcome to be applied later. But they advised that any comparison makes a repetition safe,
-which is false for "the key is absent". They now say so. **Two things are open.** revbench makes the same wrong assumption, so it can report a legal history as wrong, and the
-background streams of that load are unverified. And a member could drop a held write whose caller has disconnected, which would have prevented this case, though not every one. The run was not repeated.
+which is false for "the key is absent". They now say so. revbench made the same wrong assumption, so the background streams of that load are unverified.
+
+| Fix for revbench | Verdict |
+|---|---|
+| Never delete a key whose create had an unknown outcome | Changes the workload, and the trace must delete |
+| Streams tolerate a repeated create | Needs memory per key, and would accept a request that is applied twice |
+| **The writer counts each create's unknown attempts, and reads its key if it is absent at the end** | A late version is accepted once per attempt, with its exact content, and every stream must then have its event |
+
+A late attempt of a preload batch of the trace, or one that lands between two Txns of end keys, would still be reported as wrong.
+
+A member now also drops a write whose caller has left, unless it may already be in the log. That would have prevented this case, though not every one.
 
 ### Slow recoveries
 
@@ -322,5 +331,64 @@ History that a proxy lacks comes from the cluster one page at a time, with each 
 from a member, 12,000 through a proxy and 4,600 through two. After run A's second power loss of all five, four streams of the load through proxies stayed up to 198,000 revisions
 behind for 95 s, while the direct ones were current within 15 s. That case was not profiled.
 
-In run B, a member that had been cut off for 6 s forwarded calls until 22 s after the partition had healed. When it returned to its own data, its serializable reads went back by 4,220
+In run B, a member that had been cut off for 6 s forwarded calls until 22 s after the partition had healed; [forwarding.md](forwarding.md) looks for the cause. When it returned to its own data, its serializable reads went back by 4,220
 revisions, as another's did by 75 in run A. The guarantees allow that, but before members forwarded, no check had seen one endpoint's serializable reads go back.
+
+## The release check of `d1817c9`
+
+The machines, loads and probe were as in the check of `6103c6b`, now with mutual TLS on every connection and with the proxies' final replay. Each run was made once.
+**No check found a wrong answer or a lost write. One cutover failed, reads on a lagging proxy timed out, and some recoveries were slow**; [these are open](#open-defects-of-d1817c9).
+
+The main run lasted 470 s, with these faults:
+
+- a rolling upgrade from `a0e6e88`, during which that release's revbench supplied half of the load;
+- 8 power losses: a follower, the leader, a proxy, two members during a purge, the leader silently, two members that returned damaged, and twice all five;
+- 4 partitions of the leader, 2 of them one-way, and pauses of the leader, of two proxies and of all five members;
+- clocks 2 h ahead and 2 h behind on the leader, a follower and two proxies, and replaced certificates;
+- a disk at 20 IOPS on the leader, and a full disk on the leader and a proxy;
+- an overwritten log, truncated storage, and overwritten storage under the running leader and a proxy;
+- three returns with an empty directory, one with a copy that was 5 minutes old, and the leader removed, added again and promoted.
+
+| Promise | Result, on the cluster with 1 h of history unless stated |
+|---|---|
+| P1 | Both checkers passed, with 267,919 operations. None of the probe's 92,143 acknowledged writes was lost, nor of 114,713 on the second cluster |
+| P2 | Linearizable. Ten identical logs of 3,571,534 revisions, eight of 3,161,100 through the proxies and a member, and equal hashes. None of 87,465 default reads or 16,123 barriers of the Go cache was stale |
+| P3 | No gap, duplicate or reordering in 2,514 checker streams and 20.5 million background events. All eight servers of the second cluster refused a watch from before its window |
+| P4 | 30,322 range reads equal the log, and 39,768 past reads of the probe were correct. Every watcher saw all of 671 restores, and none of 75,200 reads showed part of one |
+| P5 | No member without a majority answered a write or a default read that began over 1.5 s into a partition. Earlier calls were not counted |
+| P6 | Empty, old and damaged members were ready after 8 to 35 s. One serializable regression, of 6,123 revisions, was on a member: an intact one that ended forwarding. A proxy's went back by up to 53,728 when it returned to a member whose partition had just healed |
+| At most once, and never if refused | Held, with 1,470 refusals of the probe |
+| Rolling upgrade | Each member was ready 0.8 s after its start, and its clients' longest gap was 1.2 s. The old revbench verified, and the cluster version rose by itself |
+| Commit times | Never decreasing, and within 9 ms of the call, also during the clock jumps |
+| Leases and retention | The earliest of 4,016 leases of 5 s expired after 5.010 s. No revision of the second cluster expired early |
+| Only three of five return | They waited, named the other two, and served within 4 s of the attestation |
+| All five return, one old and one empty | Writes resumed within 3 s of the start |
+| A slow or full leader hands over | After 0.8 s, and after 24 ms |
+| Purge, on the second cluster | It waited for the two members that were down. A marked value was in the files of all five before, and of none afterwards |
+| Backup | The first lost its member to the next planned power loss, failed and left no file; the plan had allowed it too little time. Repeated through the chain after the load, it restored with all 92,143 writes |
+
+A second run, of 136 s, migrated from three etcd members at 1,000 writes/s on 40,000 objects. Its faults were a killed `follow`, power losses of an etcd member and of three single members,
+an emptied member, a partition during the cutover, and a power loss of all five after it. The checker passed with 26,351 operations, and none of the probe's 9,884 writes was lost.
+The first cutover failed, and the script started a second. That one held writes for 137 ms, and etcd refused a write afterwards. An exported backup had exactly the 46,142 keys of its revision,
+and a rescue backup from two survivors had all 1,243 writes of a later probe.
+
+These ran on one host:
+
+| Check | Result |
+|---|---|
+| The documented commands, extracted from the pages, with smaller loads | All 298 assertions held. `go test ./...`, `.ci/run` and one capacity search were skipped |
+| Mixed builds: snapshots in both directions, two members back on `a0e6e88`, then an upgrade | Passed, with 64,967 operations |
+| The committed data directory and backup of `a0e6e88` | Both open whole |
+| [Continuous restores through paused proxies](local-promise-check.md#defects) | None of 20,985 reads showed part of one, but 40 timed out and were retried. In 2 of 10 repeats on fewer cores, the Go cache behind the chain was within a restore for 10 reads. By reading, only its documented limit of 20,000 withheld events allows that |
+
+Not covered: latency and memory figures, 2 million objects, failed syncs, NOSPACE on a majority, the memory limit of the index, a compaction of etcd during a migration, KMS, systemd, Docker and kubeadm.
+
+### Open defects of `d1817c9`
+
+| Defect | Evidence | Cause |
+|---|---|---|
+| An earlier `follow` ended a cutover, with `another "revctl migrate" has taken over`. The manual promises the opposite order | Both were retrying, because one member was cut off and another lost power. The audit log has three requests for epoch 5, and 0.6 s later `follow` started epoch 6 | By reading: an epoch has no owner, and `startEpoch` records its number before the step succeeds. The command that lost takes the winner's epoch for its own |
+| Default reads that wait on a proxy when it begins to lag fail after 7 s, although it is only 2 to 3 s behind. clientv3's retry succeeds. The Go cache's barrier took up to 15 s | The run of continuous restores, and 9 of 10 repeats on 1 to 6 cores; not a repeat on 12 | `buildResponse` completes a barrier only at a poll that is fully current. Reaching the revision at its confirmation would suffice |
+| Streams through proxies fell behind at nearly the full write rate: for 50 s, to 429,000 revisions, and for 35 s, to 252,000 | The first began at a proxy's power loss, and the second after that of all five. Further faults overlapped both. Direct streams were at most 114,000 behind | Not profiled. In the second case one proxy was replaying from the cluster, because a disk that was full for 8 s leaves it without a copy for 10 minutes |
+| During that second case, the Go cache on the proxies had no update for 13 s, and then for 12 s | The probe's watchers on the proxies were at most 1.8 s behind | Inferred: every response of a lagging proxy is intermediate, so the cache withholds them all |
+| The member with the old copy was ready after 35 s, and the empty one that started with it after 14 s | It lost 3 s by asking the empty member first, and forwarded calls meanwhile | Not profiled. Later, its source sent a client only 37 MB/s with a full send queue, so the link may be the limit |

@@ -64,3 +64,13 @@ same full link. Five 8-core members, 100 client machines, 200,000 objects, one v
 
 The last row is from other machines, so only its bytes compare exactly. In the first row, and in a first run of the last rule
 with a p99 of 22 s, one member had fallen behind during the preload. It then forwarded a hundred new streams through its slow link, and never caught up.
+
+## A client without a processor
+
+A client that did not run for 50 ms counted as a congested link: its kernel acknowledged what filled the socket, which passed for delivery. It then got a costlier encoding, for up to five minutes.
+[WatchBatches](watch-batches.md#lz4-in-place-of-the-fixed-tokens) showed it, and gzip had the same detector.
+
+| Option | Verdict |
+|---|---|
+| Ignore a connection that its receive window limits | Rejected on paper. A relay or a sidecar before a slow link looks the same |
+| **The queue must advance in five samples without ever emptying** | A client that runs again takes the whole queue at once. A link that advances in every sample is detected as early as before |

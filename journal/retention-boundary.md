@@ -49,6 +49,11 @@ Under a NOSPACE alarm the operator deletes keys in revision R, and no put can fo
 | Compact discards history during the alarm | A routine script would destroy the window that a restore needs |
 | **Drop R - 1 only during the alarm** | A watch from exactly R is refused then |
 
+That rule first applied at every position of the window, although it is needed only where the window has stopped at a deletion. It is now
+limited to that case. A window that stops at a put is erased up to R - 1. The remaining refusal could be removed only by
+delivering the deletions without `prev_kv`, which needs tombstones below the engine's base revision, and makes kube-apiserver list again
+just as the compacted error does. The cost of the narrower rule: a deletion's values are freed only when the next revision leaves the window.
+
 Ordinary expiry skips the active file and tolerates some dead bytes, either of which can keep a store above its quota. So the last step is an erasure, as in a purge. With a quota of 400 MB and a window of 20 s, three members accepted puts again 22.0 to 22.5 s after the delete (three rounds).
 
 Defragment and disarm used to report success while nothing had changed. They now wait for space, and otherwise fail with the purge command. A fixed wait of 4 s, below etcdctl's timeout, was wrong: with a window of 2 s it failed before the space could return. The wait now follows the caller's deadline. That case still took over a minute, until a full member also requested checkpoints: the engine acts on the last one, and an idle member takes one a minute. The first test of the runbook passed on the old build too, because a put succeeded between the disarm and the next alarm.

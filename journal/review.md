@@ -263,3 +263,51 @@ Suspicions that were wrong:
 - Reusing a key's prefix cannot make members' files differ. The packer searches again whenever it changes a record's dictionary.
 - The limits on a transaction's reads apply before the proposal or only to the response, so no entry of an existing log changes its meaning.
 - A leader that waits longer for a majority serves no stale read, because reads use ReadIndex and no lease. 8,000 new simulation seeds passed, from 7,000,000 on.
+
+## Eighth review: the product code since `a0e6e88`
+
+This review read the changed product packages, without `bench` and `simulation`. It found no loss of data, crash or deadlock. Commands of cluster version 1 have the results and limits of `a0e6e88`.
+
+| Defect | Fix | Test that failed before |
+|---|---|---|
+| After a restore from backup, `revctl restore --revision` reported the backup's last revision as compacted. It listed the next revision, which the restore had skipped. | It tolerates a skipped revision. | `TestRestoredClusterRewindsToLastRevisionOfBackup` |
+| A watch or renewal stream that was open when a migration started stayed on the copy, so its renewals never reached etcd. | The stream ends with Unavailable. | `TestStartOfMigrationEndsStreamsThatBelongToEtcd` |
+
+Five rules existed two or three times, among them the default scheme of an endpoint. The package comment of `api` and a sentence on the limits of watchers were false.
+
+Of 24 guards that were disabled together, the tests of their packages, of migration and of backups noticed 12. Eleven of the others now have a test that fails without them. The last, `minRefetchAge`, already had one in the simulation, which that run had omitted.
+
+Smaller defects, all found by reading:
+
+| Defect | Fix | Test that failed before |
+|---|---|---|
+| An aborted HTTP/2 response of a plain HTTP handler ended like a complete one. | Its stream is reset. | `TestAbortedHTTPResponseResetsItsStream` |
+| With `--history-retention=0`, a copy of etcd discarded no history before the cutover, because Compact goes to etcd. | `follow` polls etcd's compact revision and passes it in a step. Repeating each forwarded Compact would miss the clients that still use etcd. A temporary window could keep more than the disk was sized for. | `TestCopyWithoutWindowDiscardsWhatEtcdHasCompacted` |
+| `--auto-tls` wrote its certificates before the data directory was locked. | The lock comes first. | `TestAutoTLSWritesNothingToLockedDataDirectory` |
+| The Alarm calls that fence a cluster for an export left no audit line. | Every Alarm call but a listing is audited. | `TestChangesOfExportFenceAreAudited` |
+| During a migration, a member read its TLS configuration for etcd only when it first connected. | It is read for each handshake. | `TestReconnectionToEtcdUsesCurrentTLSConfig` |
+| Through a proxy, the header of a page at an explicit revision could have a revision within a restore. | The header comes from a point read after the barrier, and the page is forwarded if that is refused. `MayBeIntermediate` would forward more, because it is also true while any revision is being published. | `TestLaterPageOfProxyHasNoHeaderWithinRestore` |
+
+Left as it is, all from reading:
+
+- The Go client's `BatchWatcher` cannot decode the block format that a member of `a0e6e88` sends over loopback. That member must be upgraded first. Keeping the format would have kept a whole codec.
+- The Go cache can show part of a restore while it replays a backlog of more than two largest restores.
+- All clients of the JSON gateway share the quota and the turns of one connection.
+
+Of the tests that changed from `b848b8a` to `e46a7ab`, two gained a retry. `TestForwardedResponsesStayWithinMemoryBudget` repeats a read that is refused after the documented wait of 7 s, and `TestPurgeErasesSecretsFromEveryFile` repeats a purge whose `--wait` of 3 s was too short. Their checks of memory and of files are unchanged.
+
+## Ninth review: the changes from `a97234a` to `d1817c9`
+
+This review read the product and test changes that followed the eighth. It found no defect in them, and no weakened test: existing tests only gained cases or a parameter.
+
+| Suspicion | Why it was wrong |
+|---|---|
+| The incremental `memoryBytes` of the index drifts, and eventually raises NOSPACE | A throwaway test compared it with the recomputed sum at every node, after each of 12,000 random batches of writes, deletions, snapshots and pruning. They were equal |
+| The memory limit makes old and new members diverge | It only sets `IsFull` in a report, which `a0e6e88` reads too. The alarm still goes through the log |
+| `Release` and `Maintain` close one file twice | Each takes the list of unused files under the engine's mutex |
+| `readCompactRevision` watches a member of etcd that has not compacted yet | A session uses one member for the read and the watch |
+
+Left as it is, both from reading:
+
+- A stalled backup on a nearly full disk is also ended if only a view holds the removed files.
+- While the free space cannot be read, `measureSpace` repeats its previous report, so the memory limit is not checked either.

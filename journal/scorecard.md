@@ -7,79 +7,135 @@ The steps are short, and fixes landed between the runs, so no build has every fi
 
 ## Across machines
 
-`46afbf7`. The four storm rows alternated three times on the same 305 machines, with all three clusters running throughout. etcd had a tenth of the objects.
+`3ebc7b3`, with 300 client machines. The four columns of the first campaign each ran three times on the same members, with all three clusters running throughout. Rounds two and three alternated; the
+first round's direct, old and etcd runs came last. etcd had a tenth of the objects. The second campaign had other members, of which one lost up to 3 of its 8 cores to steal time in the first two runs.
+A separate cluster on the same network was under load during each.
 
-| Writes/s | Proxies | Direct, gzip | Old | etcd 3.7.4 |
-|--:|---|---|---|---|
-| 3,000 | | | | 27, 35, 27 |
-| 4,000 | | | 29, 31, 19 | 35, 66, 31 |
-| 6,000 | | | | 483, 88, 80 |
-| 8,000 | 21, 21, 24 | 107, 29, 25 | 92, 47, 34 | |
-| 12,000 | | 42, 35, 36 | 1,770, 1,409, 737 | |
-| 16,000 | not run, 28, 25 | 74, 46, 41 | | |
-| 20,000 | | 295, 115, 45 | | |
-| 24,000 | 53, 61, 32 | | | |
-| 32,000 | 59, 61, 48 | | | |
-| 40,000 | 143, 78, 68 | | | |
-| 48,000 | 184, 117, 139 | | | |
+| Writes/s | Proxies | Direct, gzip | Old | etcd 3.7.4 | Proxies, second campaign |
+|--:|---|---|---|---|---|
+| 3,000 | | | | 44, 88, 44 | |
+| 4,000 | | | 27, 35, 30 | 66, 59, 967 | |
+| 6,000 | | | | 7,995, 688, 6,685 | |
+| 8,000 | 24, 25, 29 | 34, 160, 49 | 2,294, 90, 148 | | 43, 37, 16 |
+| 12,000 | | 60, 51, 68 | 7,733, 2,425, 3,932 | | |
+| 16,000 | 30, 30, 38 | 92, 121, 98 | | | 36, 31, 24 |
+| 24,000 | 49, 42, 65 | | | | 125, 65, 34 |
+| 32,000 | 139, 72, 76 | | | | 135, 168, 70 |
+| 40,000 | 221, 127, 193 | | | | 246, 135, 221 |
+
+One run refused writes at 32,000/s, and four at 40,000/s.
 
 | # | Target | Result | Figure |
 |---|---|---|---|
-| T14 | An eighth of the raw bytes with deltas; a third with gzip | Met | Trace: 215 to 228 of 4,190 bytes. gzip on an emulated link: 1,692 of 5,874 |
-| T15 | One 8-core machine: 8,000/s for 10 minutes at 50 ms | **Missed** | 53 and 59, with 100 client machines; 39 in a run of one minute. Old: 7 to 10 s |
-| T16 | 25 ms at 8,000/s | Met | 21, 21, 24; 24 over 90 s. With clientv3, 25.6 |
-| | 40,000/s through proxies | **Missed** | Highest step held: 8,000, 16,000, 32,000 |
-| | 16,000/s directly | **Missed** in one run | 74, 46, 41 |
-| | Ten times etcd | **Missed** | etcd held 4,000, 3,000, 4,000. The ratios are 2 (no step between 8,000 and 24,000), 5.3 and 8 |
-| T17 | Broadcast at 8,000/s in 100 ms | **Missed** in one run | 221, 63, 60 through proxies, with 200,000 objects. Go cache: 164 |
-| T19 | A proxy for one resource: 64 MB, 5% of a core | Memory met; CPU at the median only | 25 MB (highest 35); 4.5% (highest 12%) |
-| | For everything: 1 GB, half a core | Memory met; CPU **missed** | 490 MB; 0.70, 0.77, 0.67 cores |
+| T14 | An eighth of the raw bytes with deltas; a third with gzip | Met | Storm: 203 of 2,775 bytes, and 824 to 885 with gzip at 16,000/s. Trace, at `46afbf7`: 215 to 228 of 4,190 |
+| T15 | One 8-core machine: 8,000/s for 10 minutes at 50 ms | **Missed** | 803, on a machine with 29% steal time just before the run. At `57b72d3`, with 100 clients and 1% steal time: 27 over 40 s. Old: 7 to 10 s |
+| T16 | 25 ms at 8,000/s | **Missed** in four runs of six | 16 to 43 |
+| | 40,000/s through proxies | **Missed** | Highest step held: 24,000, 24,000, 16,000; then 16,000, 16,000, 24,000 |
+| | 16,000/s directly | **Missed** | 92, 121, 98 |
+| | Ten times etcd | **Missed** | etcd held 3,000, no step, 3,000. The ratios are 8, over 8, and 5.3 |
+| T17 | Broadcast at 8,000/s in 100 ms | **Missed** in one run of two | 115, 72 through proxies, with 200,000 objects. In a third, 71 proxies had not loaded after the run's limit of 90 s |
+| T19 | A proxy for one resource: 64 MB, 5% of a core | Memory met; CPU at the median only | 21 MB (highest 30); 4.2% (highest 12.5%) |
+| | For everything: 1 GB, half a core | Memory met; CPU **missed** in four runs of six | 500 MB; medians of 0.45 to 0.57 cores |
 | | Adds 1 ms; streams continue in 2 s | Met on one host | 0.58 to 0.64 ms; 1.04 s after a pause. `6906a79`, 200,000 objects |
-| T24 | 10 million objects at 80,000/s in 100 ms | **Missed** | 49 s, in a step of 30 s with 100 client machines. 78,000 writes/s completed. A run of 5 minutes, with [all proxies on two members](proxy.md#returning-to-a-preferred-member), completed 55,000 |
+| T24 | 10 million objects at 80,000/s in 100 ms | **Missed** | One run with 100 clients: 29 at 20,000/s, 104 at 40,000, 623 at 60,000. Over 5 minutes at 80,000, 69,800/s completed with a write p99 of 193 ms, and delivery took 63 s |
 
 ### What limits them
 
-- **T15.** The machine is 77% busy. System calls take 27% of the members' time and scheduling 13%, and the tunnel takes 0.55 cores. Spreading the proxies over five members instead of two did not help.
-- **T16.** At 48,000/s the members are 40 to 60% idle. The median write takes 12 ms at 8,000/s and 24 to 30 ms at 40,000/s, because round trips through the tunnels grow with the load. [A shorter pipeline helped, and fewer packets did not](latency-across-machines.md#the-pipeline-again-with-proxies).
-- **T17.** The busiest one-core client is 80 to 85% busy, and some have up to 31% steal time.
-- **T19, T24.** A proxy for everything spends 43% of its time loading previous values. With 10 million objects it lags from 20,000/s on. Its member then serves it from storage under the background share, where it falls further behind. `940a11f` exempts such a stream from the share, but has not run at this size.
+- **T15.** Streams on one resource mostly had a p99 of 35 to 130 ms, and the five on everything set the total. That run has no profile. With 100 clients the machine is 70% busy, and half of that is in the kernel.
+- **T16.** Members use 2 to 2.5 of their 8 cores. With 300 proxies, [the leader's round trips double](leader-placement.md#a-leader-without-proxies), and [the slowest machine](leader-placement.md) sets the tail. With 100 proxies,
+  single runs had 42 ms at 32,000/s and 70 to 107 at 40,000. [Compression](garbage-collection.md) and [fewer packets to proxies](latency-across-machines.md#the-pipeline-again-with-proxies) do not move the p99.
+- **T17.** The members send 575 MB/s. The proxies took a median of 50 s to load, against 14 to 17 s on the earlier campaign's machines. The cause is unknown: behind an emulated link, 60 proxies loaded in 15 s with today's code and in 19 s with the earlier.
+- **T24.** A proxy for everything uses 2.7 of its 4 cores; [its entry](proxy-cost.md) has the profile. The apply goroutine of the slowest serving member is 82 to 86% busy. That member spends 20% of its CPU in subscription handlers, 18% in preparation
+  and 13% on certificates. Another member applied only 58,000 writes/s and stopped serving. The first ten seconds after the proxies' five-minute load also had delays of up to 10 s, which are unexplained.
+
+### An earlier campaign
+
+`46afbf7`, on other machines, where the unchanged old release and etcd were also faster. The two builds were not compared side by side with 300 clients; [with 100, the later code won](garbage-collection.md#result).
+
+| Writes/s | Proxies | Direct, gzip | Old | etcd 3.7.4 | Proxies, clientv3 | Go cache |
+|--:|---|---|---|---|--:|--:|
+| 4,000 | | | 29, 31, 19 | 35, 66, 31 | | |
+| 6,000 | | | | 483, 88, 80 | | |
+| 8,000 | 21, 21, 24 | 107, 29, 25 | 92, 47, 34 | | 26 | 19 |
+| 12,000 | | 42, 35, 36 | 1,770, 1,409, 737 | | | |
+| 16,000 | not run, 28, 25 | 74, 46, 41 | | | 38 | 42 |
+| 24,000 | 53, 61, 32 | | | | 44 | 90 |
+| 32,000 | 59, 61, 48 | | | | 65 | 127 |
+| 40,000 | 143, 78, 68 | | | | | |
+
+Broadcast had 221, 63 and 60. With 100 clients at 8,000/s, T15 had 53 and 59, the trace 29, and encrypted values with 500,000 objects 29. Ten million objects had 803 at 20,000/s and 9,699 at 40,000.
 
 ## One host
 
-Old and new alternated three times, unless fewer figures are given. Steal time was mostly below 4%; it reached 21% in old's first storm run, and 12% in the step that ended new's third.
+Full size, unless stated. Each build ran on another 32-core virtual machine. A figure with † had 9 to 20% steal time, and the others at most 5%.
+
+- `a97234a` alternated with old three times.
+- `82ccbc7` ran three times, without steal time. Old's figures beside it are single runs. Its run of T5, T8 and T18 exceeded our timeout on a contended host and has no result.
+- `7793388` ran once, and so did etcd on the same machine. The ratios to etcd therefore compare two machines.
 
 | # | Target | Result | New | Old | Build |
 |---|---|---|---|---|---|
-| T1 | 10 ms at 8,000/s | Met; the ratio to etcd was not rerun at full size | 7.2, 4.5, 5.9 | 8.7, 4.6, 4.5 | `4bc6487` |
-| T2 | Capacity 40,000/s | The same | 64,000 (51 ms at 56,000), 64,000, 48,000 | 40,000, 48,000, 48,000 | `4bc6487` |
-| T3 | Mixed and encrypted, 20 ms | Met; encrypted with 200,000 objects | 7.0; 7.4 | | `8fad864`; `6103c6b` |
-| T4 | Broadcast through the etcd API | No worse; etcd not rerun | At 11,000/s: 143, 40, 39 | 287, 78, 48 | `6906a79` |
-| | `WatchBatches`, 100 ms | **Regressed** | 1,278, 786, 606 | 33, 33 | `6906a79` |
-| T5 | One watcher in 5 s | Met | 4.4, 4.4 s | 4.1 s | `6103c6b` |
-| | 500 stalled: write p99 doubled at most | Met | 1.4, 1.3 times | 1.4 | `6103c6b` |
-| | 50 lagging: the same | **Regressed** | 2.6, 2.4 times | 1.3 | `6103c6b` |
-| T6 | Disk with a full window | Not rerun | | | |
-| T7 | 1 GB of memory | Met with accelerated history | 839 to 852 MB; 1,397 MB in one overload at `90a58aa` | 861 MB | `8fad864` |
-| T8 | Late in 15 s; empty in 30 s | Times met, with 1 million missed writes; write p99 **missed** | 2.8 s, 2.07 times; 4.9 s, 1.4 times | | `6103c6b` |
-| T9 | Restart in 3 s | Met | 1.7 to 2.6 s | 1.9 to 2.5 s | `90a58aa` |
-| T10 | Stall after a kill; pause; stop | Met | 81 to 111; 405 to 445; 2 to 4 | 85 to 94; 412 to 418; 2 to 4 | `90a58aa` |
-| | No needless election | **Open** | One election in a minute of overload, [cause unknown](admission.md). None in three later overloads | Not run for a minute | `90a58aa` |
-| T11 | List in 10 s | **Regressed** | 10.2 to 11.3 s | 8.6, 8.9 s | `90a58aa` |
-| T12 | History; read; restore; 10,000 keys | Met | At most 5.3; 5.4; 7.2 ms; 0.19 s | 8.5; 5.0; 8.1 ms; 0.20 s | `90a58aa` |
-| T18 | 500 streams resume in 10 s, write p99 doubled at most | **Missed** | 10.6, 10.2 s; 3.4, 2.5 times | 10.2 s; 5.4 times | `6103c6b` |
-| | 50 delta streams in 30 s | **Missed** | Not current after 20 s at a fifth of the size, where the generator saturates | | `940a11f` |
-| T20 | 300, 110, 45 µs | **Missed** | 644 to 656; 239 to 251; 62 to 79 | 698 to 722; 274 to 275; 85 to 91 | `4bc6487` |
-| | With clientv3 and TLS, at 8,000/s | | 204, 228, 237 | 300, 307, 307 | `6906a79` |
-| T21 | 80,000/s, twice old's; 3 ms | **Missed** | 1.6, 1.3, 1.0 times; see T1 and T2 | | `4bc6487` |
-| T22 | A burst in 25 ms | **Missed** in one run, 4 s after the preload | 76, 17, 12 | 168, 19, 22 | `90a58aa` |
-| | Overload: 90% completes; write p99 250 ms | Rate met; p99 **missed** | 77,000 to 86,000/s; 524, 3,670, 401 | 49,000 to 56,000/s; 1,311 to 1,638 | `90a58aa` |
-| | The same, with enough readers in the generator | p99 **missed** | 287, 229, 250; delivery 2.2 to 9.2 s | 1,638; delivery 1.6 s | `8fad864` |
-| T23 | Kill at capacity, 150 ms | **Missed** in one run | 139, 147, 156 at 56,000/s | 143, 129, 131 at 40,000/s | `90a58aa` |
+| T1 | 10 ms at 8,000/s; a tenth of etcd's | Met. etcd: 4,325, with errors | 5.4, 4.6, 5.1 | 5.5, 4.2, 6.0 | `a97234a` |
+| T2 | Capacity 40,000/s; five times etcd's | Met. etcd: 4,000 | 64,000, 72,000, 48,000† | 48,000, 48,000, 40,000† | `a97234a` |
+| T3 | Mixed; encrypted: 20 ms, worst second 100 | Met, with a window of 30 s | 7.2, worst second 9; 7.6, 10 | | `7793388` |
+| T4 | Broadcast through the etcd API: four times etcd's capacity | **Missed** in one run. etcd held 2,000/s with 100,000 objects | At 8,000/s: 26, 55†, 26†. At 10,000/s: 52, not run, 66 | 24, 24, 37†; 76, 50.2, 623† | `a97234a` |
+| | `WatchBatches`, 100 ms | **Missed** in one run | 43, 164†, 39 | 33, 36, 37; steal time not recorded | `a97234a` |
+| T5 | One watcher in 5 s | Met | 3.9, 4.3, 4.3 s | | `82ccbc7` |
+| | 500 stalled: write p99 doubled and 256 MB more at most | Met | 1.2, 1.0, 1.1 times; no more memory | | `82ccbc7` |
+| | 50 lagging: the same | Met in their first 12 s | 1.5, 1.4, 1.4 times; 16 to 18 MB | | `82ccbc7` |
+| T6 | 4 GB for an hour at 2,000/s | Met; 8,000/s and incompressible values not rerun | 3.25 GB. 3% of the 7.2 million writes, offered at 56,000/s, failed | | `7793388` |
+| T7 | 1 GB of memory | Met with accelerated history | 780 MB in that run; at most 829 MB in any | 908 MB in overload | `7793388` |
+| T8 | 2.4 million writes behind in 15 s, write p99 doubled at most | Met | 3.8, 3.3, 4.2 s; 1.2, 1.1, 1.2 times | | `82ccbc7` |
+| | Empty in 30 s | Met | 4.6, 4.9, 5.1 s; 1.3, 1.2, 1.1 times | | `82ccbc7` |
+| T9 | Restart in 3 s: a follower; the leader | Met at 8,000/s | 1.9, 2.0, 1.8 s; 2.4, 2.5, 2.6 s | Leader: 1.1 s, with a tenth of the history | `82ccbc7` |
+| | The leader, killed at capacity | **Missed** | 3.4, 3.3, 3.2 s at 64,000/s | 2.85 s at 48,000/s | `82ccbc7` |
+| T10 | Stall after a kill; pause; stop | Met, without errors on the survivors | 108, 87, 91; 405, 405, 405; 2, 3, 6 | 88; 414; 3 | `82ccbc7` |
+| | No needless election | Met | None in three overloads of a minute | None | `82ccbc7` |
+| T11 | List in 10 s: current; past | Met with 1.3 million writes of history; clientv3 and etcd not rerun | 8.3, 8.5, 8.3 s; 8.3, 8.6, 8.2 s | 7.6; 7.7 s, with 0.2 million | `82ccbc7` |
+| | With a full window, 5 s after a restart of all members | **Missed** | 10.4; 11.1 s, with the storm through clientv3 | | `7793388` |
+| T12 | History; read; restore; 10,000 keys | Met | At most 5.5; 5.3; 6.0 ms; 0.17 s | 4.6; 4.6; 5.4 ms; 0.15 s | `82ccbc7` |
+| T18 | 500 streams resume in 10 s, write p99 doubled at most | Met | 8.4, 9.4, 8.8 s; 1.9, 1.4, 1.7 times | | `82ccbc7` |
+| | 50 delta streams in 30 s | **Missed**, and not rerun | Not current after 32 s with 50,000 objects, where the generator saturates | | `48c140d` |
+| T20 | 300 µs at 2,000/s | **Missed** | 647, 638, 635 | 733, 686, 735 | `a97234a` |
+| | 110 µs at 8,000/s | **Missed**; 0.87 to 0.88 of old's | 244, 239, 242 | 282, 273, 276 | `a97234a` |
+| | 45 µs at capacity | **Missed** | 66, 60, 77† | 90, 89, 92† | `a97234a` |
+| | With 10 clientv3 clients and mutual TLS, at 8,000/s | **Missed**; 0.69 to 0.77 of old's | 237, 233, 232; p99 10.5, 10.8, 9.5 | 326, 338, 301†; 11.5, 9.2, 15.1† | `a97234a` |
+| T21 | 80,000/s, twice old's; 3 ms | **Missed** | 1.3, 1.5, 1.2† times; see T1 and T2 | | `a97234a` |
+| T22 | A burst in 25 ms | Met | 13, 12, 14 | 20 | `82ccbc7` |
+| | Overload: 90% completes; write p99 250 ms | Met | Of 128,000/s: 72,000, 77,000, 79,000; 143, 121, 131 | Of 96,000/s: 55,000; 1,475 | `82ccbc7` |
+| T23 | Kill at capacity, 150 ms | **Missed** in one run | 143, 172, 135 at 64,000/s | 147 at 48,000/s | `82ccbc7` |
+| | Silent loss, a stall of 600 ms | Met at 56,000/s, with relays between the members | 398 to 441 in 3 pauses and 9 partitions | | `82ccbc7` |
+
+T5 to T9 were not rerun with storm-encrypted. The storm's higher steps, of 4 s each:
+
+| Writes/s | New | Old |
+|--:|---|---|
+| 40,000 | 19, 11, 22† | 22, 15, 37† |
+| 48,000 | 16, 13, 44† | 36, 28, 213† |
+| 56,000 | 16, 15, 55† | 78, 279 |
+| 64,000 | 38, 38, 96† | |
+| 72,000 | 55, 48 | |
+| 80,000 | 184, 176, with errors | |
+
+etcd had 11, 40, 28, 311 and 4,325 ms at 2,000, 3,000, 4,000, 6,000 and 8,000 writes/s.
 
 ### What limits them
 
-- **T4.** The fixed-token block format is gone, and one process now decodes Zstandard for 500 streams, [a cost that was predicted](watch-batches.md). The members use less CPU than before. Decoding takes half of the generator's CPU.
-- **T5.** The likely cause is that lagging watchers may now always read 1.5 times the write rate, without which they [might never become current](admission.md). One exempt read at a time has not been tried.
-- **T11.** The page prefetch was removed. [A page's profile](lists-and-shapes.md) has what remains. `19c9288` gained 12% per page in a small run, and nothing at full size.
-- **T18.** Replay spends 59% of its time loading events.
+- **T4.** Both misses are consecutive steps with 20 and 10% steal time. [Five other runs](watch-batches.md#lz4-in-place-of-the-fixed-tokens) of `WatchBatches`, with 100,000 objects, had 35 to 39 ms. The ratio through the etcd API has no margin: neither version held 10,000/s, and etcd had 51 ms at 2,500/s.
+- **T9.** The restart after a kill at capacity was not profiled. At `90a58aa`, with 56,000/s and less history, it took 2.5 to 2.6 s.
+- **T11.** The 4,000 pages are sequential, so [the latency of one page](page-pipeline.md) decides. We do not know whether the window, the restart or the host caused the miss. A run with a full window and no restart exceeded our timeout on a host with over 60% steal time.
+- **T18.** The write p99 has little margin. [Two earlier resumes](watch-catch-up.md#result-of-these-changes), at `48c140d`, multiplied it by 3.1 and 2.04.
 - **T20, T21.** The host is 80% busy where either version saturates, and the generator takes 6.5 cores. The entries on [replication](replication-cost.md), [apply](apply-pipeline.md) and [the gRPC server](grpc-server.md) have the profiles and each change's gain.
+- **T23.** The stall alone takes 95 to 111 ms.
+- **Unexplained.** The step of 3 s in which T9's follower is killed had a p99 of 100, 68 and 94 ms. The step in which T8's follower is killed and wiped had 7, 7 and 14 ms.
+
+### Regressions that an earlier campaign found
+
+| # | Then | Old, then | Cause and fix |
+|---|---|---|---|
+| T4 | `WatchBatches`: 1,278, 786, 606 at `6906a79` | 33, 33 | One process decoded Zstandard for 500 streams. [They now get LZ4](watch-batches.md#lz4-in-place-of-the-fixed-tokens) |
+| T5 | 50 lagging: write p99 2.6, 2.4 times at `6103c6b` | 1.3 times | The background share used all the write delay that it tolerated. [The tolerance now shrinks with the backlog](watch-catch-up.md#a-guaranteed-slot) |
+| T11 | 10.2 to 11.3 s at `90a58aa` | 8.6, 8.9 s | The page prefetch was removed. [A pipeline](page-pipeline.md) replaced it |
+| T10, T22 | Overload: delivery in 2.2 to 9.2 s and write p99 229 to 287 at `8fad864`; one election and 1,397 MB at `90a58aa` | 1.6 s; 1,638 | [The generator's readers, and a member that never detected the overload](overload-tail.md). Delivery now takes 156 to 172 ms |
+
+In that campaign, old took 4.1 s for T5's watcher, and 10.2 s for T18's streams at 5.4 times the write p99.

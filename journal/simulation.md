@@ -78,8 +78,15 @@ Of the 100,000 seeds from 3,000,000, one failed. In seed 3053814 a member missed
 The real link leaves a server that has had no leader for a second; the simulation has its own model of the link, which lacked that
 rule. The model now has it. This changes the random draws, so that seed no longer reaches the same state.
 
-## Open: a burst of messages to a wiped member
+## A burst of appends to a stopped member
 
-With that model, one of the 100,000 seeds from 4,000,000 fails. In seed 4065271, with `-tags invariants`, member 1 exceeds the limit
-of 1,000 messages a second to member 5, at the instant at which member 5 starts with a wiped disk. No check of data or answers had
-failed until then. The cause is not diagnosed.
+With that model, one of the 100,000 seeds from 4,000,000 failed. In seed 4065271 the leader sent 955 appends to one member in one
+instant. We first blamed that member's start with a wiped disk, which has the same timestamp but follows the violation. A trace of the
+messages showed the cause. The member had stopped, and 33 of its acknowledgements arrived afterwards from a stalled link. Each made Raft send
+all later entries, the failed sends returned the member to probing, and the next acknowledgement started over. A follower whose send queue
+is full causes the same quadratic work in production.
+
+Ignoring acknowledgements from an unreachable member would delay commits. Instead the leader drops the appends that follow a refused one, which the
+follower would reject anyway. In a unit test with a backlog of 20 entries, that leaves 20 of 210 messages. The change also alters the seed's later draws.
+
+Afterwards 60,000 seeds from 5,000,000 passed at `3ebc7b3`, and 100,000 from 6,000,000 at `d1817c9`, both with the invariant checks.

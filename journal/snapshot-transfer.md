@@ -159,6 +159,22 @@ So the cause is neither the processor limit nor the collector. We did not find w
 kept, because a restart with storm-encrypted already takes 2.6 to 2.9 s of its 3. Using two only for the installation gave late returns a p99 of
 8.8, 14.7 and 7.0 ms, which is no measurable gain.
 
+### Forwarded writes during the installation
+
+Since a starting member forwards calls, its clients no longer move to the others, and a late return had 2.07 and 2.4 times the quiet write p99. We counted the writes above 6 ms
+for each endpoint and 100 ms. In the 0.3 s of the installation, 243 of 322 were on the returning member, and the slowest took 45 ms. Merging the index ran on all seven of its processors.
+It now takes half of them (`c7ec9fb`). One run each, on different 32-core hosts, with 2 million objects:
+
+| Workers | Missed writes | Serving after, s | Write p99, ms | Afterwards | Longest write while installing, ms |
+|--:|--:|--:|--:|--:|--:|
+| 7 | 1 million | 3.5 | 11.8 | 5.1 | 45 |
+| 3 | 770,000 | 4.0 | 6.9 | 4.7 | 11 |
+
+A restart pays for it too: opening such a store took 0.49 to 0.54 s instead of 0.38, in three alternating runs.
+
+After 2.43 million missed writes, on ten cores of a loaded host and with ten streams, the member served after 4.0 s. That run's p99 says nothing: writes
+stalled for 70 to 100 ms every five seconds, before and after the return too.
+
 ### Catching up from the log
 
 A member that missed 430,000 writes in 12 s still gets them from the leader's log, and that costs far more than a snapshot: a write p99 of 100 to 430 ms

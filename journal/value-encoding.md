@@ -59,6 +59,9 @@ values are two thirds of all bytes. Re-anchoring, checkpoints and the lag of exp
 
 The margin for storm-mixed is 1%, and each further million writes in the window add 0.29 GB.
 
+A later check found no growth since `a0e6e88`. After `revbench scenario fill --objects 200000 --fill 720000`, a member of that release had 402.5 bytes of
+storage for each revision, and one of `b848b8a` 400.8. The Raft log took 235 MB in both.
+
 ## What was changed
 
 None of these changes the format, so members of both versions read each other's files. Each row adds to those above it.

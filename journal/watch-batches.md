@@ -100,3 +100,46 @@ Across machines, a member's link of 200 to 330 MB/s was the limit. 100 subscribe
 - A fixed copy of 128 bytes per token instead of 64 was no faster on the trace, and 23% slower on generated events.
 
 Zstandard is the better format for a real subscriber, to whom 2 µs per event is under 2% of a core. For 500 subscribers on one host it would cost 5 more cores, which that host does not have. So both stay, and nobody configures it: a client on loopback gets fixed tokens, and a remote one gets Zstandard if it announces support. On generated values, 8,000 writes/s still need 460 MB/s per member, so on those links the target needs replicas; the sizes predict about 4,000/s without them.
+
+## LZ4 in place of the fixed tokens
+
+`aa2f708` deleted the fixed-token format, a codec of our own. With only Zstandard, the p99 at 8,000 writes/s rose from 33 ms to 606–1,278, and decoding took half of the generator.
+Library codecs on one goroutine, 60 distinct blocks of 160 events, two runs on a busy host:
+
+| Codec | Generated: bytes of 2,127 | Encode, µs | Decode, ns | Trace: bytes of 3,196 | Decode, ns |
+|---|--:|--:|--:|--:|--:|
+| Fixed tokens | 775 | 7.2–7.6 | 460–630 | 529 | 490–680 |
+| Zstandard, fastest | 544 | 7.7–8.6 | 1,490–1,710 | 238 | 1,040–1,400 |
+| The same without entropy coding of literals | 675 | 9.3–9.6 | 1,630–1,660 | 272 | 690–950 |
+| S2 | 736 | 4.1–4.2 | 1,610–1,680 | 325 | 1,160–1,220 |
+| MinLZ, lowest level | 754 | 3.2–3.9 | 1,350–1,460 | 348 | 830–840 |
+| Package `delta` without a base | 718 | 15 | 2,640–2,780 | 301 | 930–1,120 |
+| **LZ4** (`pierrec/lz4`) | 819 | 8.1–9.1 | 660–800 | 481 | 690–700 |
+| **LZ4, 8 match candidates** | 666 | 16 | 710 | 378 | 560–570 |
+
+The first table of this entry had not included LZ4, which would have saved us writing a codec. Checksums were already off, and decoding already reused its buffers.
+A stream gets LZ4 unless its own connection is [congested](response-compression.md), so the client's address no longer matters.
+
+LZ4 alone did not help: the p99 was 508, 1,737 and 754 ms on an idle 32-core host. The sizes of 690 to 740 bytes per event showed that about half of the streams had changed to Zstandard.
+The generator stalls for 200 ms at its start, the detector took that for a full link, and the costlier format then kept the generator behind. Two changes ended that: a connection does
+not inherit the congestion of others here, and [the detector is stricter](response-compression.md#a-client-without-a-processor).
+
+Five members and 350 streams on 20 cores, 20,000 objects, 8,000 writes/s, three alternating runs of 4 s:
+
+| Version | Bytes per event | Generator, µs per write | Member, µs per write | Delivery p99, ms |
+|---|--:|---|---|---|
+| `a0e6e88` | | 1,009, 938, 995 | 247, 222, 236 | 55, 43, 76 |
+| LZ4 and the stricter detector | 880 | 942, 921, 946 | 226, 214, 235 | 44, 42, 52 |
+| **And 8 candidates from 32 subscribers on** | 717 | 874, 871, 841 | 244, 233, 252 | 50, 57, 44 |
+| And a pooled read buffer of 128 KiB, and a fast path for protobuf tags (not kept) | 717 | 880, 839, 797 | 222, 245, 232 | 53, 58, 45 |
+
+With 500 streams and 100,000 objects on an idle 32-core host, `48c140d` had a p99 of 1,081, 44 and 38 ms in steps of 4 s after a warm-up of 1 s. In the first run, on a new machine with 3% steal time,
+the generator itself was 295 ms late, and the warm-up left a backlog; its median was 33 ms, and no stream changed its format noticeably.
+With the default warm-up of 3 s and steps of 6 s, five runs had 37, 39, 35, 36 and 35 ms. Their warm-ups had 135 to 737 ms.
+
+## Why 500 caches do not keep up
+
+`--watch-cache` in this workload has a p99 of 6 to 7.6 s, which is the backlog of a saturated generator. A cache of 100,000 objects takes 5.4 µs of CPU per event, with garbage collection,
+or 4% of a core at 8,000 writes/s. 500 of them need 21 cores before verification and gRPC. A batch is decoded into one reused buffer, whereas a cache must find the key, read a previous value
+that has left the processor's caches, and allocate a new one that outlives the response. Applying the delta is 3% of the generator's profile, and marking 17%.
+Touching the entries and values of 16 events in advance gave 4.7 to 5.2 µs against 5.4 to 5.9, and was not kept.

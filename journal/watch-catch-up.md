@@ -1,6 +1,6 @@
 # Lagging watchers
 
-The rate limit below was replaced by [one admission controller](admission.md).
+The rate limit below was replaced by [one admission controller](admission.md). [The last sections](#a-guaranteed-slot) have the present design.
 
 ## Problem
 
@@ -245,3 +245,57 @@ The hand-off has no measurable cost. `revbench scenario catch-up` with one membe
 |---|---|---|
 | a0e6e88 | 0.71, 0.73, 0.65 | 3.8, 3.0, 4.0 |
 | Background reads | 0.85, 0.65, 0.51 | 3.5, 3.0, 2.7 |
+
+## A guaranteed slot
+
+With [the exemption](admission.md#convergence) of `940a11f`, 50 lagging watchers multiplied the write p99 by 2.4 to 2.6. Exempt reads started at once on every slot, so they came in bursts, and watchers had no time to join them.
+
+| Option | Verdict |
+|---|---|
+| Raise the share while a cursor falls behind | Rejected on paper. One slow client would lift the limit for all background work |
+| Overdue reads queue only for one additional slot | Rejected on paper. Nearer cursors could starve a distant one, even of the share |
+| Decide between the share and that slot when the read is planned | Built. A test showed that a read which is slightly early then waits in the share's queue, however long that is |
+| **A read waits for both, and claims the additional slot from its due time on, smallest backlog first** | Chosen. Reads are evenly spaced. In a test, 20 cursors that need twice the slot's capacity become current in turn |
+
+The exemption was not the main cause. A throwaway build changed its settings between steps of 3 s: full size, 32 cores, 1 to 3% steal time, one step each, write p99 5.5 to 5.8 ms without lagging watchers.
+
+| With the guaranteed slot | Write p50, p99, ms | Member, µs per write |
+|---|---|--:|
+| The share rises until the mean latency is 1.5 times the base | 4.2, 15.1 | 440 |
+| The same with 3 loading goroutines in place of 6 | 3.8, 12.0 | 464 |
+| 3 goroutines, until 1.125 times | 3.1, 8.4 | 404 |
+| The share fixed at its minimum | 3.1, 8.1 | 390 |
+| The same with serial reads of 128 KiB | 2.9, 7.0 | 375 |
+
+A controller uses all the delay that it tolerates, so a higher charge for sending would change nothing. A tolerance of a fifth for all work slowed a smaller resume from 4.6 to 8.2 s, and 3 goroutines slowed one watcher from
+4.5 to 5.4 s. So the tolerance now shrinks with the backlog in bytes, from a half at 10 GB to an eighth at 40 GB. `a0e6e88` had the same rule in its own governor, and we had dropped it with that.
+
+## Less work in a resume
+
+- **Serial reads.** While other reads wait, one read no longer starts workers. They occupied all processors in bursts, and the share did not count their time. Three members, 400,000 revisions, one run each on a shared host: 5.6 s at a write p99 of 16.4 ms became 4.6 s at 11.0.
+- **Shared pages.** Each delta stream read, compressed and encoded every event itself. Subscriptions of one selection now share pages. Weak pointers held them at first, but then page boundaries depended on the collector, and a simulation must be repeatable. A cursor between two boundaries reads up to the next one, and follows the others from there. One member, ten caches, 400,000 revisions, two alternating runs: not current in 18 s at 413 and 401 µs per write before, and current in 11.0 and 11.8 s at 261 and 297 afterwards.
+
+What remains is flat. Of a member's CPU time in a serial resume, rebuilding values takes 27%, and sending 18%.
+
+| Not done | Reason |
+|---|---|
+| No copies of hot values into the cache during a replay | No gain: 505 against 549 µs per write in one run, and a write p99 of 13.1 against 12.0 ms |
+| Reads of 512 KiB | Within the noise: 10.2 against 12.0 ms |
+| Let narrow streams take their events from the read of a stream on everything | On paper it halves the loads, but needs such a stream at the same revision, which an API server does not have |
+
+## Result of these changes
+
+`revbench scenario resume catch-up resume catch-up --backlog-rate 48000 --duration 2s --warmup 1s --catch-up-timeout 12s`, `48c140d`, full size, an idle 32-core host. It includes the cheaper loads of `9b9828d`.
+The steps without a lagging watcher had a write p99 of 4.4 to 5.2 ms, and once 6.9.
+
+| Step | Current after, s | Write p99, ms | Before, s | Before, ms |
+|---|---|---|---|---|
+| One watcher | 4.0, 4.1 | 5.2, 5.2 | 4.4, 4.4 | |
+| 500 stalled | | 6.4, 4.7 | | 6.4, 5.8 |
+| 50 lagging, first 12 s | | 7.2, 7.2 | | 11.8, 11.0 |
+| 500 streams resume | 9.6, 8.9 | 13.8, 9.2 | 10.6, 10.2 | 15.1, 10.8 |
+
+So a resume still multiplies the write p99 by 3.1 and 2.04. A lower tolerance would trade that for its time.
+
+Fifty caches of 50,000 objects, 1.05 million revisions behind, were not current after 32 s. The generator used 17 cores for 1.3 million events a second, and its write p99 was 107 ms. The members had
+252 µs per write against 225 before. [A cache's cost per event](watch-batches.md#why-500-caches-do-not-keep-up) is the limit, so that case needs the clients on their own machines, where it has not run.

@@ -336,9 +336,12 @@ type SubscribeResponse struct {
 	SyncId    uint64 `protobuf:"varint,3,opt,name=sync_id,json=syncId,proto3" json:"sync_id,omitempty"`
 	BarrierId uint64 `protobuf:"varint,4,opt,name=barrier_id,json=barrierId,proto3" json:"barrier_id,omitempty"`
 	// Present in the first response, and whenever it has changed.
-	State         *ServerState `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	State *ServerState `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	// The revision may lie within a restore, which is atomic but has a revision for each key. A read of several keys of the
+	// copy should wait for a response without this flag.
+	IsIntermediate bool `protobuf:"varint,6,opt,name=is_intermediate,json=isIntermediate,proto3" json:"is_intermediate,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubscribeResponse) Reset() {
@@ -406,6 +409,13 @@ func (x *SubscribeResponse) GetState() *ServerState {
 	return nil
 }
 
+func (x *SubscribeResponse) GetIsIntermediate() bool {
+	if x != nil {
+		return x.IsIntermediate
+	}
+	return false
+}
+
 type ServerState struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -423,8 +433,10 @@ type ServerState struct {
 	HopCount uint32 `protobuf:"varint,8,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
 	// The revision below which the etcd API reports retained revisions as compacted, or zero.
 	OldestVisibleRevision int64 `protobuf:"varint,9,opt,name=oldest_visible_revision,json=oldestVisibleRevision,proto3" json:"oldest_visible_revision,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The server is a member that is persistently slower than a majority. A client should prefer another one.
+	IsSlow        bool `protobuf:"varint,10,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerState) Reset() {
@@ -520,6 +532,13 @@ func (x *ServerState) GetOldestVisibleRevision() int64 {
 	return 0
 }
 
+func (x *ServerState) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
+	}
+	return false
+}
+
 type ReadEventsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Selection *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
@@ -529,9 +548,13 @@ type ReadEventsRequest struct {
 	// Omits the events of min_revision up to and including that of this key.
 	AfterKey []byte `protobuf:"bytes,4,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
 	// The size of keys and values after which the page ends. Zero, or more than the server's limit, means that limit.
-	MaxBytes      int64 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxBytes int64 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// The event of a key that is not held has its whole value, and no previous version.
+	OmitPrevious bool `protobuf:"varint,6,opt,name=omit_previous,json=omitPrevious,proto3" json:"omit_previous,omitempty"`
+	// No event has a compressed_value. That is faster, unless the network is the limit and the client does not accept gzip.
+	OmitCompression bool `protobuf:"varint,7,opt,name=omit_compression,json=omitCompression,proto3" json:"omit_compression,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadEventsRequest) Reset() {
@@ -597,6 +620,20 @@ func (x *ReadEventsRequest) GetMaxBytes() int64 {
 		return x.MaxBytes
 	}
 	return 0
+}
+
+func (x *ReadEventsRequest) GetOmitPrevious() bool {
+	if x != nil {
+		return x.OmitPrevious
+	}
+	return false
+}
+
+func (x *ReadEventsRequest) GetOmitCompression() bool {
+	if x != nil {
+		return x.OmitCompression
+	}
+	return false
 }
 
 // ReadEventsResponse has the meaning of the same fields in SubscribeResponse.
@@ -895,14 +932,15 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\tselection\x18\x02 \x01(\v2\x1c.revstore.delta.v1.SelectionR\tselection\x12\x17\n" +
 	"\async_id\x18\x03 \x01(\x04R\x06syncId\x12\x1d\n" +
 	"\n" +
-	"barrier_id\x18\x04 \x01(\x04R\tbarrierId\"\xb5\x01\n" +
+	"barrier_id\x18\x04 \x01(\x04R\tbarrierId\"\xde\x01\n" +
 	"\x11SubscribeResponse\x12\x16\n" +
 	"\x06events\x18\x01 \x03(\fR\x06events\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x17\n" +
 	"\async_id\x18\x03 \x01(\x04R\x06syncId\x12\x1d\n" +
 	"\n" +
 	"barrier_id\x18\x04 \x01(\x04R\tbarrierId\x124\n" +
-	"\x05state\x18\x05 \x01(\v2\x1e.revstore.delta.v1.ServerStateR\x05state\"\xdc\x02\n" +
+	"\x05state\x18\x05 \x01(\v2\x1e.revstore.delta.v1.ServerStateR\x05state\x12'\n" +
+	"\x0fis_intermediate\x18\x06 \x01(\bR\x0eisIntermediate\"\xf5\x02\n" +
 	"\vServerState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1b\n" +
@@ -913,13 +951,17 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\x15oldest_watch_revision\x18\x06 \x01(\x03R\x13oldestWatchRevision\x12%\n" +
 	"\x0epurge_revision\x18\a \x01(\x03R\rpurgeRevision\x12\x1b\n" +
 	"\thop_count\x18\b \x01(\rR\bhopCount\x126\n" +
-	"\x17oldest_visible_revision\x18\t \x01(\x03R\x15oldestVisibleRevision\"\xcf\x01\n" +
+	"\x17oldest_visible_revision\x18\t \x01(\x03R\x15oldestVisibleRevision\x12\x17\n" +
+	"\ais_slow\x18\n" +
+	" \x01(\bR\x06isSlow\"\x9f\x02\n" +
 	"\x11ReadEventsRequest\x12:\n" +
 	"\tselection\x18\x01 \x01(\v2\x1c.revstore.delta.v1.SelectionR\tselection\x12!\n" +
 	"\fmin_revision\x18\x02 \x01(\x03R\vminRevision\x12!\n" +
 	"\fmax_revision\x18\x03 \x01(\x03R\vmaxRevision\x12\x1b\n" +
 	"\tafter_key\x18\x04 \x01(\fR\bafterKey\x12\x1b\n" +
-	"\tmax_bytes\x18\x05 \x01(\x03R\bmaxBytes\"H\n" +
+	"\tmax_bytes\x18\x05 \x01(\x03R\bmaxBytes\x12#\n" +
+	"\romit_previous\x18\x06 \x01(\bR\fomitPrevious\x12)\n" +
+	"\x10omit_compression\x18\a \x01(\bR\x0fomitCompression\"H\n" +
 	"\x12ReadEventsResponse\x12\x16\n" +
 	"\x06events\x18\x01 \x03(\fR\x06events\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\"@\n" +

@@ -295,10 +295,13 @@ type Step struct {
 	// Applied after versions.
 	Leases []*Lease `protobuf:"bytes,5,rep,name=leases,proto3" json:"leases,omitempty"`
 	// The state after the step. Revisions and versions can be skipped only by a step from or to PHASE_LOADING.
-	Revision      int64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
-	Phase         Phase `protobuf:"varint,7,opt,name=phase,proto3,enum=revstore.migration.v1.Phase" json:"phase,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revision int64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	Phase    Phase `protobuf:"varint,7,opt,name=phase,proto3,enum=revstore.migration.v1.Phase" json:"phase,omitempty"`
+	// The revision at which etcd was last compacted, or zero. In PHASE_FOLLOWING it is applied like a Compact call whose
+	// error is ignored.
+	CompactRevision int64 `protobuf:"varint,8,opt,name=compact_revision,json=compactRevision,proto3" json:"compact_revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -380,6 +383,13 @@ func (x *Step) GetPhase() Phase {
 	return Phase_PHASE_UNSPECIFIED
 }
 
+func (x *Step) GetCompactRevision() int64 {
+	if x != nil {
+		return x.CompactRevision
+	}
+	return 0
+}
+
 var File_api_migrationpb_migration_proto protoreflect.FileDescriptor
 
 const file_api_migrationpb_migration_proto_rawDesc = "" +
@@ -397,7 +407,7 @@ const file_api_migrationpb_migration_proto_rawDesc = "" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x1f\n" +
 	"\vttl_seconds\x18\x02 \x01(\x03R\n" +
-	"ttlSeconds\"\xa2\x02\n" +
+	"ttlSeconds\"\xcd\x02\n" +
 	"\x04Step\x125\n" +
 	"\x06source\x18\x01 \x01(\v2\x1d.revstore.migration.v1.SourceR\x06source\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12+\n" +
@@ -405,7 +415,8 @@ const file_api_migrationpb_migration_proto_rawDesc = "" +
 	"\bversions\x18\x04 \x03(\fR\bversions\x124\n" +
 	"\x06leases\x18\x05 \x03(\v2\x1c.revstore.migration.v1.LeaseR\x06leases\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x03R\brevision\x122\n" +
-	"\x05phase\x18\a \x01(\x0e2\x1c.revstore.migration.v1.PhaseR\x05phase*[\n" +
+	"\x05phase\x18\a \x01(\x0e2\x1c.revstore.migration.v1.PhaseR\x05phase\x12)\n" +
+	"\x10compact_revision\x18\b \x01(\x03R\x0fcompactRevision*[\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_LOADING\x10\x01\x12\x13\n" +

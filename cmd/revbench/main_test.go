@@ -109,6 +109,7 @@ func TestScenariosReportMeasurements(t *testing.T) {
 		"failover --nodes 3":                                                    "leader-stopped: errors_on_surviving_nodes",
 		"peak-failover --nodes 3 --capacity 200":                                "leader-killed: errors_on_surviving_nodes",
 		"fill return-late --nodes 3 --fill 300 --backlog-rate 200 --absence 1s": "return-late: seconds_until_default_read",
+		"silent-leader --nodes 3 --capacity 200":                                "leader-cannot-receive: errors_on_surviving_nodes",
 		"restart return-empty --nodes 3":                                        "return-empty: seconds_until_default_read",
 	} {
 		subtests.Go(func() {

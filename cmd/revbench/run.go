@@ -113,7 +113,7 @@ func (b *benchmark) runWorkload(command *cobra.Command, script scenario.Script) 
 		load.RegisterGzip()
 	}
 	b.load.Logger = newLogger(command)
-	b.target.Logger = b.load.Logger
+	b.target.Logger, b.target.RelaysPeers = b.load.Logger, script.PartitionsPeers
 	if b.profilePath != "" {
 		file, err := os.Create(b.profilePath)
 		if err != nil {

@@ -8,11 +8,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
 type auditLine struct {
@@ -104,4 +106,20 @@ func TestCallForwardedByAMemberIsAudited(t *testing.T) {
 	require.NotEmpty(t, lines)
 	origin := readAuditLines(t, c.members[0].LogPath)[0]
 	require.Equal(t, []string{origin.Address + " " + origin.Subject}, lines[0].ForwardedFor)
+}
+
+func TestChangesOfExportFenceAreAudited(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{ExtraFlags: []string{"--log-format=json"}})
+	maintenance, fence := pb.NewMaintenanceClient(c.newClient().ActiveConnection()), mvcc.NewExportFence(1)
+	for _, action := range []pb.AlarmRequest_AlarmAction{pb.AlarmRequest_ACTIVATE, pb.AlarmRequest_GET, pb.AlarmRequest_DEACTIVATE} {
+		_, err := maintenance.Alarm(c.ctx, &pb.AlarmRequest{Action: action, MemberID: fence.MemberID, Alarm: fence.Type})
+		require.NoError(t, err)
+	}
+	lines := readAuditLines(t, c.members[0].LogPath)
+	require.Len(t, lines, 2)
+	for index, expected := range []string{"action:ACTIVATE", "action:DEACTIVATE"} {
+		require.Equal(t, "Alarm", lines[index].Method)
+		require.Contains(t, lines[index].Request, expected)
+	}
 }

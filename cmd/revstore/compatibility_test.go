@@ -72,8 +72,8 @@ func TestCommandLinesOfEtcdStartAMember(t *testing.T) {
 			directory, err := os.MkdirTemp("", "data")
 			require.NoError(t, err)
 			t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
-			strayPath := filepath.Join(directory, "notes.txt")
-			require.NoError(t, os.WriteFile(strayPath, nil, 0o600))
+			unrelatedPath := filepath.Join(directory, "notes.txt")
+			require.NoError(t, os.WriteFile(unrelatedPath, nil, 0o600))
 			values := map[string]string{"client": reserveAddress(t), "peer": reserveAddress(t), "directory": directory}
 			_, values["peerPort"], _ = strings.Cut(values["peer"], ":")
 			getValue := func(name string) string { return values[name] }
@@ -87,7 +87,7 @@ func TestCommandLinesOfEtcdStartAMember(t *testing.T) {
 				requireWritable(t, process, os.Expand(test.endpoint, getValue), tlsConfig)
 				require.NoError(t, process.Kill())
 			}
-			require.FileExists(t, strayPath)
+			require.FileExists(t, unrelatedPath)
 		})
 	}
 }

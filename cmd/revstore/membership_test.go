@@ -94,13 +94,7 @@ func TestWipedFirstMemberDoesNotServeSecondCluster(t *testing.T) {
 	cluster.writeKeys(first, 3)
 	restartWiped := func() {
 		cluster.applyToEach((*localcluster.Member).Pause, others...)
-		require.NoError(t, first.Kill())
-		require.NoError(t, os.RemoveAll(first.DataDirectory))
-		memberFiles, err := filepath.Glob(filepath.Join(filepath.Dir(first.DataDirectory), "revstore-members-*"))
-		require.NoError(t, err)
-		for _, path := range memberFiles {
-			require.NoError(t, os.Remove(path))
-		}
+		cluster.replaceMachines(first)
 		require.NoError(t, first.Start())
 		require.NoError(t, first.WaitUntilReady(cluster.ctx))
 	}
@@ -132,9 +126,9 @@ func TestStrayMemberCannotStopCluster(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{MemberCount: 3})
 	single := startCluster(t, localcluster.Config{})
-	stray := startCluster(t, localcluster.Config{})
+	foreign := startCluster(t, localcluster.Config{})
 	for _, target := range []*testCluster{cluster, single} {
-		_, err := stray.newClient().MemberAddAsLearner(stray.ctx, []string{target.members[0].PeerURL})
+		_, err := foreign.newClient().MemberAddAsLearner(foreign.ctx, []string{target.members[0].PeerURL})
 		require.NoError(t, err)
 		waitUntilLogged(t, target.members[0].LogPath, "cluster id mismatch")
 		target.writeKeys(target.members[0], 20)

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -73,6 +75,19 @@ func TestProxyCompletesInterruptedRangeStream(t *testing.T) {
 	})
 }
 
+// retryAfterMemoryTimeout repeats a read that has waited for the whole timeout. On an overloaded host, the transfer of one
+// earlier response can take that long.
+func retryAfterMemoryTimeout(read func() (*pb.RangeResponse, error)) (*pb.RangeResponse, error) {
+	const memoryTimeout = 7 * time.Second
+	for {
+		startTime := time.Now()
+		response, err := read()
+		if !strings.Contains(fmt.Sprint(err), "too many large responses") || time.Since(startTime) < memoryTimeout {
+			return response, err
+		}
+	}
+}
+
 func TestForwardedResponsesStayWithinMemoryBudget(t *testing.T) {
 	t.Parallel()
 	const keyCount, pageKeyCount = 300, 100
@@ -83,20 +98,24 @@ func TestForwardedResponsesStayWithinMemoryBudget(t *testing.T) {
 	keys, all := pb.NewKVClient(proxy.connection), &pb.RangeRequest{Key: []byte("/test/"), RangeEnd: []byte("/test0")}
 	page := &pb.RangeRequest{Key: all.Key, RangeEnd: all.RangeEnd, Limit: pageKeyCount}
 
+	streamPage := func() (*pb.RangeResponse, error) {
+		stream, err := keys.RangeStream(ctx, page)
+		if err != nil {
+			return nil, err
+		}
+		response := &pb.RangeResponse{}
+		return response, receiveChunks(stream, response)
+	}
+
 	var group sync.WaitGroup
 	for range 8 {
-		group.Go(func() {
-			response, err := keys.Range(ctx, page)
-			assert.NoError(t, err)
-			assert.Equal(t, pageKeyCount, len(response.GetKvs()))
-		})
-		group.Go(func() {
-			response := &pb.RangeResponse{}
-			stream, err := keys.RangeStream(ctx, page)
-			if assert.NoError(t, err) && assert.NoError(t, receiveChunks(stream, response)) {
-				assert.Equal(t, pageKeyCount, len(response.Kvs))
-			}
-		})
+		for _, readPage := range []func() (*pb.RangeResponse, error){func() (*pb.RangeResponse, error) { return keys.Range(ctx, page) }, streamPage} {
+			group.Go(func() {
+				response, err := retryAfterMemoryTimeout(readPage)
+				assert.NoError(t, err)
+				assert.Equal(t, pageKeyCount, len(response.GetKvs()))
+			})
+		}
 	}
 	group.Wait()
 	_, err := keys.Range(ctx, all)

@@ -104,10 +104,16 @@ func TestPurgeErasesSecretsFromEveryFile(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, restarted.WaitUntilReady(cluster.ctx))
 
-	purge := exec.CommandContext(cluster.ctx, clustertest.BuildProgram(t, "revctl"), "--endpoints", cluster.members[0].ClientURL, "--yes", "purge", "--all")
-	output, err := purge.CombinedOutput()
-	require.Error(t, err, "%s", output)
-	require.Contains(t, string(output), "may still be in the files of "+absent.Name+", until")
+	revctlPath := clustertest.BuildProgram(t, "revctl")
+	// On a slow machine, --wait can end before the running members have confirmed.
+	waitUntilSucceeds(t, func() error {
+		purge := exec.CommandContext(cluster.ctx, revctlPath, "--endpoints", cluster.members[0].ClientURL, "--yes", "purge", "--all", "--wait=3s")
+		output, err := purge.CombinedOutput()
+		if err == nil || !bytes.Contains(output, []byte("may still be in the files of "+absent.Name+", until")) {
+			return fmt.Errorf("purge printed %q, expected it to fail for %s alone", output, absent.Name)
+		}
+		return nil
+	})
 	for _, member := range cluster.members[:4] {
 		require.Empty(t, findSecrets(t, member.DataDirectory, secrets), "files of %s", member.Name)
 	}

@@ -6,12 +6,19 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
@@ -45,6 +52,36 @@ func TestQuotaRefusesWritesUntilDataIsPurged(t *testing.T) {
 	requireRecoveryByPurge(t, cluster)
 }
 
+func TestIndexMemoryRefusesWritesUntilKeysArePurged(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{MemberCount: 1, ExtraFlags: []string{"--memory-budget=256MiB"}})
+	member := cluster.members[0]
+	cluster.writeKeys(member, 3)
+	writer := cluster.newClient()
+	lease, err := writer.Grant(cluster.ctx, 3600)
+	require.NoError(t, err)
+	// The index and the lease each hold up to 50 MiB of keys, so only their sum exceeds the limit of 85 MiB.
+	suffix := make([]byte, 256<<10)
+	for keyCount := 0; keyCount < 200 && err == nil; keyCount++ {
+		_, _ = rand.Read(suffix)
+		_, err = writer.Put(cluster.ctx, "/large/"+string(suffix), "", clientv3.WithLease(lease.ID))
+	}
+	const cause = "share of the memory budget"
+	waitUntilSucceeds(t, func() error {
+		ctx, cancel := context.WithTimeout(cluster.ctx, time.Second)
+		defer cancel()
+		_, grantErr := writer.Grant(ctx, 3600)
+		_, defragmentErr := writer.Defragment(ctx, member.ClientURL)
+		response, _ := writer.Status(cluster.ctx, member.ClientURL)
+		if !errors.Is(grantErr, rpctypes.ErrNoSpace) || !strings.Contains(fmt.Sprint(defragmentErr), cause) || !strings.Contains(fmt.Sprint(response), cause) {
+			return fmt.Errorf("expected no space for lack of memory: grant: %w; defragment: %w; status: %v", grantErr, defragmentErr, response)
+		}
+		return nil
+	})
+	requireRecoveryByPurge(t, cluster)
+	require.Contains(t, localcluster.ReadLogTail(member.LogPath, 1<<20), cause)
+}
+
 func TestNearlyFullDisksRefuseWritesUntilDataIsPurged(t *testing.T) {
 	t.Parallel()
 	cluster := startClusterOnSmallDisks(t, 3)
@@ -66,6 +103,46 @@ func TestNearlyFullDisksRefuseWritesUntilDataIsPurged(t *testing.T) {
 		return err
 	})
 	requireRecoveryByPurge(t, cluster)
+}
+
+func TestStalledBackupEndsWhenItsFilesFillTheDisk(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterOnSmallDisks(t, 1)
+	member := cluster.members[0]
+	cluster.writeKeys(member, 3)
+	writer := cluster.newClient()
+	var err error
+	for err == nil {
+		err = putLargeValue(cluster.ctx, writer, 1<<20)
+	}
+	require.ErrorIs(t, err, rpctypes.ErrNoSpace)
+	connection, err := grpc.NewClient(strings.TrimPrefix(member.ClientURL, "http://"),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
+	require.NoError(t, err)
+	defer connection.Close()
+	backup, err := pb.NewMaintenanceClient(connection).Snapshot(cluster.ctx, &pb.SnapshotRequest{})
+	require.NoError(t, err)
+	_, err = backup.Recv()
+	require.NoError(t, err)
+	requireRecoveryByPurge(t, cluster)
+
+	// The backup keeps the purged files open, so these puts fill the disk again.
+	waitUntilSucceeds(t, func() error {
+		_ = putLargeValue(cluster.ctx, writer, 256<<10)
+		if !strings.Contains(localcluster.ReadLogTail(member.LogPath, 1<<20), "method=Snapshot") {
+			return errors.New("the backup has not ended")
+		}
+		return nil
+	})
+	// Refused puts can have filled the disk with log entries. Nothing commits until the backup's files are closed.
+	waitUntilSucceeds(t, func() error {
+		_, err := writer.Delete(cluster.ctx, "/large/", clientv3.WithPrefix())
+		return err
+	})
+	for err == nil {
+		_, err = backup.Recv()
+	}
+	require.Equal(t, codes.ResourceExhausted, status.Code(err), err)
 }
 
 func requireRecoveryByPurge(t *testing.T, cluster *testCluster) {

@@ -44,11 +44,14 @@ type Controller struct {
 	metrics metrics
 	// These let AdmitHeaders and HasWindowSpace work without the mutex. hasRefused covers the current interval.
 	isQueueFull, hasRefused atomic.Bool
-	windowCount             atomic.Int64
-	// unreadCount is the number of calls that are known to wait in sockets. Writes are refused while it exceeds maxUnreadCount.
-	unreadCount, maxUnreadCount atomic.Int64
+	windowCount, limit      atomic.Int64
+	// unreadCount is the number of calls that are known to wait in sockets. Writes are refused while it exceeds limit.
+	unreadCount atomic.Int64
 	// unreadExpiry is the monotonic time from which unreadCount is invalid.
 	unreadExpiry atomic.Int64
+
+	guaranteedSlot guaranteedSlot
+	fairness       fairnessState
 
 	mutex        sync.Mutex // Guards the fields below.
 	pendingCount int
@@ -89,7 +92,7 @@ func (c *Controller) AdmitHeaders(isWrite bool) bool {
 	isExcess := false
 	if c.unreadCount.Load() > 0 && !c.hasUnreadCountExpired(c.config.Clock.ReadMonotonic()) {
 		remainingCount := c.unreadCount.Add(-1)
-		isExcess = remainingCount > c.maxUnreadCount.Load() && remainingCount%excessPerAdmission != 0
+		isExcess = remainingCount > c.limit.Load() && remainingCount%excessPerAdmission != 0
 	}
 	if !isWrite || !isExcess && !c.isQueueFull.Load() {
 		return true
@@ -128,6 +131,14 @@ type QueueState struct {
 func (c *Controller) HasWindowSpace(queue QueueState) bool {
 	return queue.ReleasedCount < int(c.windowCount.Load()) && queue.ReleasedBytes < windowBytes
 }
+
+// HasExcess reports whether queue exceeds the limit of an overload, and has a proposal that waits for the window.
+func (c *Controller) HasExcess(queue QueueState) bool {
+	return queue.PendingCount > max(queue.ReleasedCount, int(c.limit.Load()))
+}
+
+// RecordDrop counts an admitted proposal that was removed as excess, or because its caller has cancelled.
+func (c *Controller) RecordDrop() { c.metrics.droppedProposals.Inc() }
 
 // AdmitForeground reports whether a write may join queue. hasMemory is false if the queue's memory budget is exhausted.
 func (c *Controller) AdmitForeground(now time.Duration, queue QueueState, hasMemory bool) bool {
@@ -168,11 +179,12 @@ func (c *Controller) setPendingCount(now time.Duration, pendingCount int) {
 	c.pendingCount = pendingCount
 	c.overload.recordQueueLength(now, pendingCount+unreadCount)
 	limit := c.overload.getLimit(&c.signal)
-	if unreadCount > 0 {
-		c.maxUnreadCount.Store(int64(limit))
+	// A store would invalidate the cache line of every connection's reader.
+	if int64(limit) != c.limit.Load() {
+		c.limit.Store(int64(limit))
 	}
 	isFull := pendingCount >= limit
-	if isFull != c.isQueueFull.Load() { // A store would invalidate the cache line of every connection's reader.
+	if isFull != c.isQueueFull.Load() {
 		c.isQueueFull.Store(isFull)
 	}
 }
@@ -205,10 +217,12 @@ func (c *Controller) GetBackgroundDelay() time.Duration {
 
 // Step is a piece of background work in progress.
 type Step struct {
-	// controller is nil if the step is exempt.
+	// controller is nil if the step runs in the guaranteed slot, which is not charged.
 	controller *Controller
 	activity   Activity
 	startTime  time.Duration
+	// releaseSlot is set by StartRead.
+	releaseSlot func()
 }
 
 // StartStep waits until the background share allows more work, for at most maxBackgroundDelay. The caller limits the
@@ -224,14 +238,11 @@ func (c *Controller) StartStep(activity Activity) Step {
 	return Step{controller: c, activity: activity, startTime: c.config.Clock.ReadMonotonic()}
 }
 
-// StartExemptStep returns a step that has not waited and is not charged, for work that must keep up with the writes.
-func (c *Controller) StartExemptStep() Step {
-	c.metrics.exemptSteps.Inc()
-	return Step{}
-}
-
 // FinishStep charges the step's duration to the background share, and the sending of its sentBytes of output.
 func (s Step) FinishStep(sentBytes int) {
+	if s.releaseSlot != nil {
+		defer s.releaseSlot()
+	}
 	c := s.controller
 	if c == nil {
 		return

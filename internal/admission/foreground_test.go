@@ -86,6 +86,21 @@ func TestSlightOverloadIsDetected(t *testing.T) {
 	require.Less(t, model.runOpenLoop(5*time.Second, 11).getP99(), 100*time.Millisecond)
 }
 
+// A member whose apply is behind finds its whole window in a few adjacent entries.
+func TestOverloadIsDetectedIfWritesAreAppliedInRareBatches(t *testing.T) {
+	for _, period := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond} {
+		model := newMemberModel(20, 2*time.Millisecond)
+		refusalCount := 0
+		for range 5 {
+			model.capacity = 0
+			refusalCount += model.runOpenLoop(period, 10).refusalCount
+			model.capacity = 1024
+			model.runOpenLoop(time.Millisecond, 10)
+		}
+		require.Positive(t, refusalCount, "period %s", period)
+	}
+}
+
 func TestRepeatedStallsCauseNoRefusal(t *testing.T) {
 	for _, capacity := range []int{9, 30} {
 		model := newMemberModel(capacity, 2*time.Millisecond)

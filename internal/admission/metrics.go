@@ -8,15 +8,15 @@ import (
 type decisionCounters struct{ admitted, delayed, refused prometheus.Counter }
 
 type metrics struct {
-	critical, foreground, background decisionCounters
-	backgroundSeconds                *prometheus.CounterVec
-	exemptSteps                      prometheus.Counter
+	critical, foreground, background                      decisionCounters
+	backgroundSeconds                                     *prometheus.CounterVec
+	guaranteedSteps, expeditedProposals, droppedProposals prometheus.Counter
 }
 
 func (c *Controller) registerMetrics() {
 	factory := promauto.With(c.config.Registerer)
 	decisions := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "revstore_admission_decisions_total", Help: "Proposals and background steps that were admitted at once, delayed, refused or exempt.",
+		Name: "revstore_admission_decisions_total", Help: "Proposals and background steps that were admitted at once, expedited, delayed, refused, dropped or guaranteed.",
 	}, []string{"class", "decision"})
 	newCounters := func(class string) decisionCounters {
 		return decisionCounters{
@@ -25,7 +25,9 @@ func (c *Controller) registerMetrics() {
 	}
 	c.metrics = metrics{
 		critical: newCounters("critical"), foreground: newCounters("foreground"), background: newCounters("background"),
-		exemptSteps: decisions.WithLabelValues("background", "exempt"),
+		expeditedProposals: decisions.WithLabelValues("foreground", "expedited"),
+		droppedProposals:   decisions.WithLabelValues("foreground", "dropped"),
+		guaranteedSteps:    decisions.WithLabelValues("background", "guaranteed"),
 		backgroundSeconds: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "revstore_admission_background_seconds_total", Help: "Time that was charged to the background share.",
 		}, []string{"activity"}),

@@ -5,7 +5,7 @@ import "time"
 const (
 	// A queue is long if it takes more than burstDelay to serve. In an overload it is held at targetDelay.
 	burstDelay  = 250 * time.Millisecond
-	targetDelay = 60 * time.Millisecond
+	targetDelay = 30 * time.Millisecond
 	// A long queue is an overload once it has grown by 1/growthDivisor, and has grown in growthIntervalCount intervals. The
 	// queue behind a stall shrinks as soon as it is served, and that of a client with bounded concurrency is constant.
 	growthDivisor       = 8
@@ -21,8 +21,9 @@ type overloadDetector struct {
 	windowCount int
 	// queueLength counts the pending writes and the unread calls, and peakCount the highest in this interval.
 	queueLength, peakCount int
-	// A congestion is a run of intervals in which writes are applied and the queue exceeds the window. initialCount is the
-	// peak of its first interval, or zero without a congestion. growthCount later intervals have raised highestCount.
+	// A congestion is a run of intervals in which the queue exceeds the window. Only those in which writes are applied count,
+	// so a stall is at most one step of growth. initialCount is the peak of the first, or zero without a congestion.
+	// growthCount later ones have raised highestCount.
 	initialCount, highestCount, growthCount int
 
 	isOverloaded    bool
@@ -38,8 +39,9 @@ func (d *overloadDetector) recordQueueLength(now time.Duration, queueLength int)
 
 func (d *overloadDetector) addSample(ended sample, signal *delaySignal, hasRefused bool) {
 	switch {
-	case d.isOverloaded || ended.appliedCount == 0 || d.peakCount <= d.windowCount:
+	case d.isOverloaded || d.peakCount <= d.windowCount:
 		d.initialCount, d.growthCount = 0, 0
+	case ended.appliedCount == 0:
 	case d.initialCount == 0:
 		d.initialCount, d.highestCount = d.peakCount, d.peakCount
 	case d.peakCount > d.highestCount:

@@ -34,7 +34,7 @@ func isAuditedMethod(method string) bool {
 	switch method {
 	case historypb.History_Restore_FullMethodName, historypb.History_RestoreStream_FullMethodName,
 		historypb.History_Purge_FullMethodName, historypb.History_Attest_FullMethodName, pb.Maintenance_Snapshot_FullMethodName,
-		pb.Cluster_MemberAdd_FullMethodName, pb.Cluster_MemberPromote_FullMethodName,
+		pb.Maintenance_Alarm_FullMethodName, pb.Cluster_MemberAdd_FullMethodName, pb.Cluster_MemberPromote_FullMethodName,
 		pb.Cluster_MemberRemove_FullMethodName, pb.Cluster_MemberUpdate_FullMethodName, migrationpb.Migration_ApplyStep_FullMethodName:
 		return true
 	default:
@@ -42,10 +42,16 @@ func isAuditedMethod(method string) bool {
 	}
 }
 
+// isExemptFromAudit selects a dry run of a restore and a listing of alarms.
+func isExemptFromAudit(request any) bool {
+	restore, _ := request.(*historypb.RestoreRequest)
+	alarm, isAlarm := request.(*pb.AlarmRequest)
+	return restore.GetDryRun() || isAlarm && alarm.Action == pb.AlarmRequest_GET
+}
+
 // auditUnary is interceptUnary with an audit line for each administrative call.
 func (i *interceptor) auditUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	restore, _ := request.(*historypb.RestoreRequest)
-	if !isAuditedMethod(info.FullMethod) || restore.GetDryRun() {
+	if !isAuditedMethod(info.FullMethod) || isExemptFromAudit(request) {
 		return i.interceptUnary(ctx, request, info, handler)
 	}
 	call := newAuditedCall(ctx)

@@ -75,7 +75,7 @@ func (p *stallPolicy) startDelivery(stream *grpcserver.Stream, memory *allocatio
 func (d *delivery) checkProgress() {
 	if !d.scheduleNextCheck(d.stream.GetProgress()) {
 		d.policy.abortedMessages.Inc()
-		d.stream.CloseConnection()
+		d.stream.DisconnectClient()
 		d.Free()
 	}
 }

@@ -5,6 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/clock"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
@@ -35,7 +38,7 @@ func (s *deltaServer) ReadEvents(ctx context.Context, request *deltapb.ReadEvent
 	}
 	page, err := s.Backend.GetHub().ReadPage(ctx, watch.PageQuery{
 		Selection: selection, MinRevision: kv.Revision(request.MinRevision), MaxRevision: kv.Revision(request.MaxRevision),
-		AfterKey: request.AfterKey, MaxBytes: int(request.MaxBytes),
+		AfterKey: request.AfterKey, MaxBytes: int(request.MaxBytes), OmitPrevious: request.OmitPrevious, OmitCompression: request.OmitCompression,
 	})
 	if err != nil {
 		return nil, err
@@ -48,6 +51,8 @@ type subscriber struct {
 	*deltaServer
 	*liveStream
 	subscription *watch.Subscription
+	// selectionBytes is the charge for the current selection.
+	selectionBytes int
 	// The ids in ready are complete after the next current poll. Those in completed are.
 	ready, completed struct{ syncID, barrierID uint64 }
 	sentState        serverState
@@ -135,6 +140,11 @@ func (s *subscriber) handleRequest(request subscribeRequest) (err error) {
 		}
 	}
 	if request.selection != nil {
+		sizeBytes := watch.EstimateWatcherBytes(request.selection.Keys...) + watch.EstimateWatcherBytes(request.selection.HeldKeys...)
+		if !s.connection.ChargeWatchers(sizeBytes - s.selectionBytes) {
+			return grpcstatus.Error(codes.Unavailable, watch.ReasonNoMemory) // A proxy then tries another server.
+		}
+		s.selectionBytes = sizeBytes
 		s.subscription.SetSelection(*request.selection)
 	}
 	s.ready.syncID = max(s.ready.syncID, request.SyncId)
@@ -198,7 +208,7 @@ func (s *subscriber) sendEvents(ctx context.Context, isHeartbeatDue bool) (wake 
 	return closedChannel, err
 }
 
-// queueResponse is the queueEvents of the liveStream.
+// queueResponse is the queueEvents of the liveStream. It never compresses, because a few deltas hardly shrink.
 func (s *subscriber) queueResponse(batch *grpcserver.Batch) (delay time.Duration) {
 	page, isCurrent, needsStorage := s.subscription.PollMemory()
 	if needsStorage || page.HasMore {
@@ -227,6 +237,7 @@ func (s *subscriber) buildResponse(page watch.Page, isCurrent, isHeartbeatDue bo
 	}
 	return &deltapb.SubscribeResponse{
 		Events: page.Events, Revision: int64(page.Revision), State: state, SyncId: s.completed.syncID, BarrierId: s.completed.barrierID,
+		IsIntermediate: page.HasMore || s.Proxy != nil && s.Proxy.MayBeIntermediate(page.Revision),
 	}
 }
 
@@ -234,13 +245,14 @@ func (s *subscriber) buildResponse(page watch.Page, isCurrent, isHeartbeatDue bo
 type serverState struct {
 	clusterID, memberID, leaderID, term uint64
 	hopCount                            uint32
+	isSlow                              bool
 	mvcc.Boundaries
 }
 
 // takeStateChange returns nil if the client has the current state.
 func (s *subscriber) takeStateChange() *deltapb.ServerState {
 	member := s.Backend.GetStatus()
-	state := serverState{member.ClusterID, member.MemberID, member.LeaderID, member.Term, member.HopCount, s.Backend.GetStore().GetBoundaries()}
+	state := serverState{member.ClusterID, member.MemberID, member.LeaderID, member.Term, member.HopCount, member.IsSlow, s.Backend.GetStore().GetBoundaries()}
 	if state == s.sentState {
 		return nil
 	}
@@ -248,6 +260,6 @@ func (s *subscriber) takeStateChange() *deltapb.ServerState {
 	return &deltapb.ServerState{
 		ClusterId: state.clusterID, MemberId: state.memberID, LeaderId: state.leaderID, RaftTerm: state.term, HopCount: state.hopCount,
 		OldestRevision: int64(state.OldestRevision), OldestWatchRevision: int64(state.OldestWatchRevision), PurgeRevision: int64(state.PurgeRevision),
-		OldestVisibleRevision: int64(state.OldestVisibleRevision),
+		OldestVisibleRevision: int64(state.OldestVisibleRevision), IsSlow: state.isSlow,
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
@@ -23,6 +24,9 @@ import (
 
 // maxRunningTxnCount bounds the transactions of one stream whose result is not sent. Flow control holds the others back.
 const maxRunningTxnCount = 4096
+
+// maxTxnResponseBytes is the size at which a response takes no more results.
+const maxTxnResponseBytes = 256 << 10
 
 // decodedTxnBytes is the memory of a deltapb.Txn besides its command.
 const decodedTxnBytes = 96
@@ -219,7 +223,10 @@ func (c *txnCall) startTxn(received *deltapb.Txn) {
 }
 
 func (c *txnCall) checkTxn(command []byte) (checked mvcc.CheckedTxn, err error) {
-	err = c.interceptHeaders(pb.KV_Txn_FullMethodName)
+	err = c.interceptHeaders(pb.KV_Txn_FullMethodName, admission.GetClient(c.ctx))
+	if err == nil && !c.Backend.GetStatus().IsServing {
+		err = status.ErrWriteNotSent // A goroutine for each refusal would delay the member that is catching up.
+	}
 	if err == nil {
 		checked, err = mvcc.CheckTxnCommand(command)
 	}
@@ -230,29 +237,53 @@ func (c *txnCall) checkTxn(command []byte) (checked mvcc.CheckedTxn, err error) 
 	case c.keys.exceedsTxnLimits(checked.Request):
 		err = rpctypes.ErrGRPCTooManyOps
 	default:
-		c.Backend.GetStore().CertifyTxn(&checked)
+		err = c.Backend.GetStore().CertifyTxn(&checked)
 	}
 	return checked, err
 }
 
-// takeAppliedResults encodes the results of first and of the transactions that wait in c.applied.
+// takeAppliedResults encodes the results of first and of transactions that wait in c.applied. Those with reads to
+// complete share one goroutine instead.
 func (c *txnCall) takeAppliedResults(first *streamedTxn) (response mem.BufferSlice, resultCount int) {
-	waitingCount := len(c.applied)
-	results := c.appendResult(make([]*deltapb.TxnResult, 0, 1+waitingCount), first)
-	for range waitingCount {
-		results = c.appendResult(results, <-c.applied)
+	waitingCount, sizeBytes := len(c.applied), 0
+	results := make([]*deltapb.TxnResult, 0, 1+waitingCount)
+	var incomplete []*streamedTxn
+	addTxn := func(txn *streamedTxn) {
+		_, isPending := txn.response.(*mvcc.PendingTxn)
+		if isPending {
+			incomplete = append(incomplete, txn)
+			return
+		}
+		result := c.finishTxn(txn)
+		results, sizeBytes = append(results, result), sizeBytes+len(result.Response)
+	}
+	for addTxn(first); waitingCount > 0 && sizeBytes < maxTxnResponseBytes; waitingCount-- {
+		addTxn(<-c.applied)
+	}
+	if len(incomplete) > 0 {
+		go c.completeTxns(incomplete)
 	}
 	return encodeTxnResults(results...), len(results)
 }
 
-// appendResult passes a transaction with reads to complete to a goroutine instead.
-func (c *txnCall) appendResult(results []*deltapb.TxnResult, txn *streamedTxn) []*deltapb.TxnResult {
-	pending, isPending := txn.response.(*mvcc.PendingTxn)
-	if !isPending {
-		return append(results, c.finishTxn(txn))
+// completeTxns discards the results of the later transactions before a wait, since nothing counts their memory.
+func (c *txnCall) completeTxns(txns []*streamedTxn) {
+	discardIndex := 0
+	for index, txn := range txns {
+		if c.ctx.Err() != nil {
+			return
+		}
+		txns[index] = nil // Its response is garbage once it is sent.
+		pending := txn.response.(*mvcc.PendingTxn)
+		c.runTxn(txn, func(budget *reservation) (*pb.TxnResponse, error) {
+			return c.keys.completeTxn(pending, budget, func() {
+				for _, next := range txns[max(index+1, discardIndex):] {
+					next.response.(*mvcc.PendingTxn).DiscardRanges()
+				}
+				discardIndex = len(txns)
+			})
+		})
 	}
-	go c.runTxn(txn, func(budget *reservation) (*pb.TxnResponse, error) { return c.keys.completeTxn(pending, budget) })
-	return results
 }
 
 // runTxn sends the result of execute, which may wait, to c.results.
@@ -286,12 +317,13 @@ func encodeTxnResults(results ...*deltapb.TxnResult) mem.BufferSlice {
 
 // appendWaitingResults appends those in c.results to response, which has resultCount. Concatenated messages parse as one.
 func (c *txnCall) appendWaitingResults(response mem.BufferSlice, resultCount int) (mem.BufferSlice, int) {
-	for ; ; resultCount++ {
+	for sizeBytes := response.Len(); sizeBytes < maxTxnResponseBytes; resultCount++ {
 		select {
 		case next := <-c.results:
-			response = append(response, next...)
+			response, sizeBytes = append(response, next...), sizeBytes+next.Len()
 		default:
 			return response, resultCount
 		}
 	}
+	return response, resultCount
 }

@@ -38,8 +38,12 @@ type localBackend struct {
 	// refusalCount counts the commands that were refused because of isOverloaded.
 	isOverloaded atomic.Bool
 	refusalCount atomic.Int64
+	// appliesInline makes QueueProposal wait for the result.
+	appliesInline atomic.Bool
 	// commitMutex delays all commands while a test holds it.
 	commitMutex sync.Mutex
+	// catchUp, if set, runs in the next call of WaitForReadIndex.
+	catchUp atomic.Pointer[func()]
 
 	// mutex guards the fields below and makes its holder the apply goroutine.
 	mutex    sync.Mutex
@@ -61,6 +65,10 @@ func (b *localBackend) GetStatus() status.Status {
 
 // WaitForReadIndex times out without a leader.
 func (b *localBackend) WaitForReadIndex(context.Context) error {
+	catchUp := b.catchUp.Swap(nil)
+	if catchUp != nil {
+		(*catchUp)()
+	}
 	if b.GetStatus().LeaderID == 0 {
 		return rpctypes.ErrGRPCTimeout
 	}
@@ -90,7 +98,12 @@ func (b *localBackend) Execute(ctx context.Context, command []byte) (mvcc.Result
 func (*localBackend) FlushProposals() {}
 
 func (b *localBackend) QueueProposal(_ status.Caller, command []byte, callback func(mvcc.Result, error)) {
-	go func() { callback(b.Execute(context.Background(), command)) }()
+	execute := func() { callback(b.Execute(context.Background(), command)) }
+	if b.appliesInline.Load() {
+		execute()
+	} else {
+		go execute()
+	}
 }
 
 func (b *localBackend) WriteBackup(_ context.Context, writer io.Writer) error {
@@ -141,10 +154,17 @@ func startTestServerOn(t *testing.T, config api.Config, engine storage.Engine) *
 	t.Cleanup(func() { _ = client.Close() })
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	s := &testServer{Server: server, ctx: ctx, backend: backend, client: client}
+	s.connection = s.dialServer(t)
+	s.kv = pb.NewKVClient(s.connection)
+	return s
+}
+
+func (s *testServer) dialServer(t *testing.T) *grpc.ClientConn {
+	connection, err := grpc.NewClient(s.client.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
-	return &testServer{server, ctx, backend, client, connection, pb.NewKVClient(connection)}
+	return connection
 }
 
 func (s *testServer) removeLeader() {

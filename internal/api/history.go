@@ -4,13 +4,13 @@ import (
 	"context"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -21,11 +21,11 @@ type historyServer struct {
 	watches *watchServer
 	// restores admits one restore at a time, from its plan until it is applied. The apply step reads every revision after
 	// the plan, so the work of concurrent restores would be quadratic.
-	restores *semaphore.Weighted
+	restores *admission.FairSemaphore
 }
 
 func newHistoryServer(base *service, watches *watchServer) *historyServer {
-	return &historyServer{service: base, watches: watches, restores: semaphore.NewWeighted(1)}
+	return &historyServer{service: base, watches: watches, restores: admission.NewFairSemaphore(1)}
 }
 
 // registerService registers the service, with handlers that can return a response together with its memory reservation.

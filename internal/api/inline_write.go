@@ -85,7 +85,7 @@ func (w *inlineWrite) runTask(batch *grpcserver.Batch) {
 // completeReads can wait for memory and for storage.
 func (w *inlineWrite) completeReads(pending *mvcc.PendingTxn) {
 	budget := w.writer.reads.newReservation(w.stream.Context())
-	completed, err := w.writer.keys.completeTxn(pending, budget)
+	completed, err := w.writer.keys.completeTxn(pending, budget, func() {})
 	var response any
 	if err == nil {
 		response, err = w.writer.encodeIfReserved(w.selectResponse(completed), budget)

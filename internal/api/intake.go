@@ -40,9 +40,9 @@ func newIntakeLimiter(config Config) *intakeLimiter {
 }
 
 // admitHeaders reports whether a new call of method is admitted.
-func (l *intakeLimiter) admitHeaders(method string) bool {
+func (l *intakeLimiter) admitHeaders(method string, client *admission.Client) bool {
 	l.yieldIfDue()
-	if !l.controller.AdmitHeaders(isWriteMethod(method)) {
+	if !l.controller.AdmitHeaders(isWriteMethod(method) && !l.controller.IsExemptFromEarlyRefusal(client)) {
 		l.work.Add(1)
 		return false
 	}

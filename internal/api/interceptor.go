@@ -17,6 +17,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
@@ -33,16 +34,17 @@ var errNotServing = grpcstatus.Error(codes.Unavailable, "revstore: member is cat
 // interceptor does what every call needs: admission, response headers, error mapping and metrics.
 type interceptor struct {
 	*service
-	intake   *intakeLimiter
-	metrics  *requestMetrics
-	stopping <-chan struct{}
+	intake             *intakeLimiter
+	metrics            *requestMetrics
+	stopping           <-chan struct{}
+	forwardedCallCount atomic.Int64
 	// slowCallUnixSeconds is the time of the last slow call.
 	slowCallUnixSeconds atomic.Int64
 }
 
 // interceptHeaders runs on a connection's reader, so a call that it refuses costs no goroutine and no decoding.
-func (i *interceptor) interceptHeaders(method string) error {
-	if i.intake.admitHeaders(method) {
+func (i *interceptor) interceptHeaders(method string, client *admission.Client) error {
+	if i.intake.admitHeaders(method, client) {
 		return nil
 	}
 	return rpctypes.ErrGRPCRequestTooManyRequests
@@ -57,9 +59,7 @@ func (i *interceptor) interceptUnary(
 		response, err = i.superviseUnary(ctx, info.FullMethod, request, handler)
 	}
 	if i.isForwardable(info.FullMethod, err) {
-		refusal := err
-		response, err = i.forwardUnary(ctx, info.FullMethod, request)
-		err = keepRefusal(refusal, err)
+		response, err = i.forwardRefusedUnary(ctx, info.FullMethod, request, err)
 	}
 	return i.finishUnary(info.FullMethod, start, response, err)
 }
@@ -95,9 +95,9 @@ func (i *interceptor) interceptStream(
 	err := i.admitCall(stream.Context(), info.FullMethod)
 	if err == nil {
 		// The handler may be blocked in a send or a receive, which only the end of the stream interrupts.
-		done := make(chan error, 1)
+		done, isLocal := make(chan error, 1), !i.isServedByEtcd(stream.Context(), info.FullMethod)
 		go func() { done <- i.serveStream(server, stream, info, handler) }()
-		err = i.superviseStream(stream.Context(), info.FullMethod, done)
+		err = i.superviseStream(stream.Context(), info.FullMethod, isLocal, done)
 	} else if i.isForwardable(info.FullMethod, err) {
 		err = keepRefusal(err, i.forwardRefusedStream(stream, info))
 	}
@@ -141,7 +141,8 @@ func (i *interceptor) checkAdmission(ctx context.Context, method string) error {
 }
 
 // superviseStream returns the handler's result, or earlier the reason why this member cannot serve the stream.
-func (i *interceptor) superviseStream(ctx context.Context, method string, done <-chan error) error {
+// isLocal is false for a stream that is forwarded to etcd.
+func (i *interceptor) superviseStream(ctx context.Context, method string, isLocal bool, done <-chan error) error {
 	if method == deltapb.Delta_ExecuteTxns_FullMethodName || method == pb.KV_RangeStream_FullMethodName {
 		return <-done // These end by themselves, and their clients cannot resume them.
 	}
@@ -151,7 +152,7 @@ func (i *interceptor) superviseStream(ctx context.Context, method string, done <
 		case method == pb.Maintenance_Snapshot_FullMethodName: // Its content is fixed at its start, which has a timeout.
 		case !member.IsServing && requiresServing(ctx, method):
 			return errNotServing
-		case i.isRefusedByMigration(method):
+		case i.isRefusedByMigration(method), isLocal && i.isServedByEtcd(ctx, method):
 			return mvcc.ErrMigrating
 		case member.LeaderID != 0:
 			lastLeaderTime = now

@@ -123,12 +123,15 @@ func (s *kvServer) executeWriteTxn(
 		}
 		return response, err
 	}
-	return s.completeTxn(pending, budget)
+	return s.completeTxn(pending, budget, func() {})
 }
 
-func (s *kvServer) completeTxn(pending *mvcc.PendingTxn, budget *reservation) (response *pb.TxnResponse, err error) {
-	// Ranges between two writes cannot be read again.
-	err = budget.completeWrite(pending.GetSizeBytes, func() (err error) {
+func (s *kvServer) completeTxn(pending *mvcc.PendingTxn, budget *reservation, prepareWait func()) (response *pb.TxnResponse, err error) {
+	getHeldBytes := func() int {
+		prepareWait()
+		return pending.GetSizeBytes() // Ranges between two writes cannot be read again.
+	}
+	err = budget.completeWrite(getHeldBytes, func() (err error) {
 		response, err = s.Backend.GetStore().CompleteTxn(pending, budget)
 		return err
 	})

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -142,4 +143,40 @@ func TestRestoreWaitsUntilAbandonedRestoreIsApplied(t *testing.T) {
 	defer server.backend.mutex.Unlock()
 	// The put, the first and the last restore, and one whose cancellation may have been in transit.
 	require.LessOrEqual(t, len(server.backend.commands), 4)
+}
+
+func TestWatchersAndTheirKeysAreChargedToTheBudget(t *testing.T) {
+	server := startTestServer(t, api.Config{Memory: membudget.MinBudget})
+	keyBytes := membudget.MinBudget.GetMaxWatcherBytes() / 4
+	keys := &deltapb.KeyRange{Start: []byte("a"), End: bytes.Repeat([]byte("b"), keyBytes)}
+	ctx, closeStream := context.WithCancel(server.ctx)
+	defer closeStream()
+	stream := server.openWatchStream(ctx, t)
+	exchangeMessages := func(request *pb.WatchRequest) *pb.WatchResponse {
+		require.NoError(t, stream.Send(request))
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		return response
+	}
+	create := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: keys.Start, RangeEnd: keys.End}}}
+	for range 3 {
+		require.False(t, exchangeMessages(create).Canceled)
+	}
+	require.Contains(t, exchangeMessages(create).CancelReason, "allows no more watchers")
+	created := <-server.client.Watch(server.ctx, "key", clientv3.WithCreatedNotify())
+	require.NoError(t, created.Err(), "another connection has its guaranteed amount")
+	exchangeMessages(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: 1}}})
+	require.False(t, exchangeMessages(create).Canceled)
+
+	subscribeToKeys := func() error {
+		subscription, err := deltapb.NewDeltaClient(server.connection).Subscribe(server.ctx)
+		if err == nil {
+			_ = subscription.Send(&deltapb.SubscribeRequest{Selection: &deltapb.Selection{Ranges: []*deltapb.KeyRange{keys}}}) // Recv returns the status.
+			_, err = subscription.Recv()
+		}
+		return err
+	}
+	require.ErrorContains(t, subscribeToKeys(), "allows no more watchers")
+	closeStream()
+	require.Eventually(t, func() bool { return subscribeToKeys() == nil }, testTimeout, time.Millisecond)
 }

@@ -144,28 +144,31 @@ func (s *maintenanceServer) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 	case <-time.After(s.RequestTimeout):
 		return grpcstatus.Errorf(codes.ResourceExhausted, "revstore: %d backups of this member are in progress: retry later", maxBackupCount)
 	}
-	sender := &backupSender{stream: stream, header: s.fillHeader(s.newHeader()), checksum: sha256.New(), timeout: s.BackupSendTimeout}
+	sender := &backupSender{server: s, stream: stream, header: s.fillHeader(s.newHeader()), checksum: sha256.New()}
 	writer := bufio.NewWriterSize(sender, backupChunkBytes)
-	if err := s.Member.WriteBackup(stream.Context(), writer); err != nil {
+	err := s.Member.WriteBackup(stream.Context(), writer)
+	if err != nil {
 		return err
 	}
 	sizeBytes := sender.sentBytes + int64(writer.Buffered())
-	if _, err := writer.Write(make([]byte, -sizeBytes&(backupAlignmentBytes-1))); err != nil {
+	_, err = writer.Write(make([]byte, -sizeBytes&(backupAlignmentBytes-1)))
+	if err != nil {
 		return err
 	}
-	if err := writer.Flush(); err != nil {
+	err = writer.Flush()
+	if err != nil {
 		return err
 	}
-	_, err := sender.Write(sender.checksum.Sum(nil))
+	_, err = sender.Write(sender.checksum.Sum(nil))
 	return err
 }
 
 // backupSender is an io.Writer onto a Snapshot stream.
 type backupSender struct {
+	server    *maintenanceServer
 	stream    pb.Maintenance_SnapshotServer
 	header    *pb.ResponseHeader
 	checksum  hash.Hash
-	timeout   time.Duration
 	sentBytes int64
 }
 
@@ -179,16 +182,24 @@ func (b *backupSender) Write(data []byte) (int, error) {
 	return b.checksum.Write(data)
 }
 
-// sendChunk has a timeout, because no file that storage removes during a backup returns its space until the backup ends.
-// After the timeout, the end of the stream interrupts Send.
+// sendChunk has timeouts, because no file that storage removes during a backup returns its space until the backup ends.
+// After a timeout, the end of the stream interrupts Send.
 func (b *backupSender) sendChunk(chunk []byte) error {
 	response := &pb.SnapshotResponse{Header: b.header, Blob: chunk, Version: etcdClusterVersion}
 	sendError := make(chan error, 1)
 	go func() { sendError <- b.stream.Send(response) }()
-	select {
-	case err := <-sendError:
-		return err
-	case <-time.After(b.timeout):
-		return grpcstatus.Errorf(codes.DeadlineExceeded, "revstore: the client accepted no message of the backup for %s", b.timeout)
+	sendTimeout := time.After(b.server.BackupSendTimeout)
+	for {
+		select {
+		case err := <-sendError:
+			return err
+		case <-sendTimeout:
+			return grpcstatus.Errorf(codes.DeadlineExceeded, "revstore: the client accepted no message of the backup for %s", b.server.BackupSendTimeout)
+		case <-time.After(b.server.StallTimeout):
+			if b.server.Member.GetUsage().NeedsObsoleteSpace {
+				return grpcstatus.Errorf(codes.ResourceExhausted,
+					"revstore: the client accepted no message of the backup for %s, and the member needs the disk space of its files", b.server.StallTimeout)
+			}
+		}
 	}
 }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 )
 
@@ -32,7 +32,7 @@ const (
 
 // memoryPool is the memory of requests, or of the responses of one sizeClass.
 type memoryPool struct {
-	available       *semaphore.Weighted
+	available       *admission.FairSemaphore
 	maxMessageBytes int
 	// waiterCount and refusalCount tell a delivery that others need its memory.
 	waiterCount, refusalCount atomic.Int64
@@ -44,7 +44,7 @@ type memoryPool struct {
 func newMemoryPool(config Config, name string, share membudget.Share, messageDivisor int) *memoryPool {
 	sizeBytes := config.Memory.GetBytes(share)
 	return &memoryPool{
-		available: semaphore.NewWeighted(int64(sizeBytes)), maxMessageBytes: sizeBytes / messageDivisor,
+		available: admission.NewFairSemaphore(int64(sizeBytes)), maxMessageBytes: sizeBytes / messageDivisor,
 		usedBytes: promauto.With(config.Registry).NewGauge(prometheus.GaugeOpts{
 			Name: "revstore_message_memory_bytes", Help: "Memory of the requests and responses in progress.",
 			ConstLabels: prometheus.Labels{"share": name},
@@ -66,7 +66,7 @@ type allocation struct {
 	sizeBytes int
 }
 
-// waitForAllocation serves its callers in order. It fails if none of them was served during a period of timeout.
+// waitForAllocation serves clients in turn. It fails if no caller was served during a period of timeout.
 func (p *memoryPool) waitForAllocation(ctx context.Context, sizeBytes int, timeout time.Duration) (allocation, error) {
 	p.waiterCount.Add(1)
 	defer p.waiterCount.Add(-1)

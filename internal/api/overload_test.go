@@ -24,3 +24,22 @@ func TestOverloadRefusesWritesBeforeTheBackend(t *testing.T) {
 	_, err = s.client.Put(s.ctx, "a", "")
 	require.NoError(t, err)
 }
+
+func TestOverloadByAnotherClientRefusesNoWrite(t *testing.T) {
+	controller := admission.NewController(admission.Config{})
+	s := startTestServer(t, api.Config{Admission: controller})
+	controller.AddCharge(controller.NewCharge(admission.NewClient(), 1<<20, false))
+	controller.RecordDepartures(1_000_000, 0, 0)
+	_, err := s.client.Put(s.ctx, "a", "")
+	require.NoError(t, err)
+}
+
+func TestUnreadCallsOfOtherClientsRefuseNoWrite(t *testing.T) {
+	controller := admission.NewController(admission.Config{})
+	s := startTestServer(t, api.Config{Admission: controller})
+	for range 3 {
+		controller.SetUnreadCount(1_000_000)
+		_, err := s.client.Put(s.ctx, "a", "")
+		require.NoError(t, err)
+	}
+}

@@ -25,6 +25,8 @@ var errAttestOnProxy = grpcstatus.Error(codes.FailedPrecondition, "revstore: thi
 type Proxy interface {
 	// HoldsRange reports whether the store can probably read keys at revision, or at the current one if that is zero.
 	HoldsRange(keys kv.Range, revision kv.Revision) bool
+	// MayBeIntermediate returns deltapb.SubscribeResponse.IsIntermediate for a revision of the hub.
+	MayBeIntermediate(revision kv.Revision) bool
 	// Synchronize returns once the hub has reached the upstream server's present revision. Until release is called, the
 	// caller may create watchers of ranges.
 	Synchronize(ctx context.Context, ranges []kv.Range) (release func(), err error)

@@ -1,17 +1,25 @@
 package api_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/storage/memory"
 )
 
 const (
@@ -39,7 +47,8 @@ func startListServer(t *testing.T) *listServer {
 
 func (s *listServer) newPageRequest(pageIndex int) *pb.RangeRequest {
 	request := newLimitedRange(pageKeyCount)
-	if request.Revision = s.revision; pageIndex > 0 {
+	request.Revision = s.revision
+	if pageIndex > 0 {
 		request.Key = []byte(formatListedKey(pageIndex*pageKeyCount-1) + "\x00")
 	}
 	return request
@@ -77,4 +86,53 @@ func TestLaterPageIsRefusedAfterPurge(t *testing.T) {
 	require.NoError(t, err)
 	_, err = server.kv.Range(server.ctx, server.newPageRequest(1))
 	require.ErrorIs(t, err, rpctypes.ErrGRPCCompacted)
+}
+
+// laggingProxy holds every range until isIntermediate is set. Its upstream server is at upstreamRevision.
+type laggingProxy struct {
+	api.Proxy
+	api.Forwarder
+	storage.Engine
+	isIntermediate atomic.Bool
+}
+
+const upstreamRevision = 100
+
+func (*laggingProxy) HoldsRange(kv.Range, kv.Revision) bool { return true }
+
+func (*laggingProxy) ForwardUnary(context.Context, string, any, bool, int) (mem.BufferSlice, error) {
+	encoded, err := proto.Marshal(&pb.RangeResponse{Header: &pb.ResponseHeader{Revision: upstreamRevision}})
+	return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
+}
+
+func (p *laggingProxy) AcquireView() storage.View {
+	if p.isIntermediate.Load() {
+		return intermediateView{p.Engine.AcquireView()}
+	}
+	return p.Engine.AcquireView()
+}
+
+// intermediateView refuses only single keys, so that a concurrent read of a page succeeds as if it had come first.
+type intermediateView struct{ storage.View }
+
+func (intermediateView) Get([]byte, kv.Revision, bool) (kv.KeyValue, error) {
+	return kv.KeyValue{}, status.ErrNotHeld
+}
+
+func TestLaterPageOfProxyHasNoHeaderWithinRestore(t *testing.T) {
+	for isIntermediate, expectedRevision := range map[bool]int64{false: 2, true: upstreamRevision} {
+		proxy := &laggingProxy{Engine: memory.New()}
+		s := startTestServerOn(t, api.Config{Proxy: proxy, Forwarder: proxy}, proxy)
+		command, err := mvcc.EncodeTxn(&pb.TxnRequest{Success: []*pb.RequestOp{
+			{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("a")}}},
+		}})
+		require.NoError(t, err)
+		s.backend.catchUp.Store(new(func() {
+			proxy.isIntermediate.Store(isIntermediate)
+			_, _ = s.backend.Execute(s.ctx, command)
+		}))
+		response, err := s.kv.Range(s.ctx, &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("z"), Revision: 1})
+		require.NoError(t, err)
+		require.Equal(t, expectedRevision, response.Header.Revision)
+	}
 }

@@ -28,12 +28,14 @@ var errResponseMemoryExhausted = grpcstatus.Error(codes.ResourceExhausted,
 // A read takes memory and a slot as it grows, without waiting. If that fails, it frees everything, waits, and starts
 // again. So a waiting read holds neither a view nor a part of its response.
 type readLimiter struct {
-	pools        [classCount]*memoryPool
-	slots        scanSlots
-	controller   *admission.Controller
-	stalls       *stallPolicy
-	timeout      time.Duration
-	waitingReads prometheus.Gauge
+	pools          [classCount]*memoryPool
+	slots          scanSlots
+	controller     *admission.Controller
+	backpressure   *backpressure
+	stalls         *stallPolicy
+	timeout        time.Duration
+	waitingReads   prometheus.Gauge
+	pipelinedPages prometheus.Counter
 	// waitingResultBytes is the size of the results of writes that wait for a reservation.
 	waitingResultBytes    atomic.Int64
 	maxWaitingResultBytes int
@@ -43,6 +45,10 @@ func newReadLimiter(config Config, stalls *stallPolicy) *readLimiter {
 	return &readLimiter{
 		maxWaitingResultBytes: config.Memory.GetBytes(membudget.ApplyResults),
 		pools:                 newResponsePools(config), slots: newScanSlots(), controller: config.Admission, stalls: stalls, timeout: config.RequestTimeout,
+		backpressure: newBackpressure(config.Registry, config.Backend.GetStatus),
+		pipelinedPages: promauto.With(config.Registry).NewCounter(prometheus.CounterOpts{
+			Name: "revstore_pipelined_pages_total", Help: "Range responses whose transfer started during their read.",
+		}),
 		waitingReads: promauto.With(config.Registry).NewGauge(prometheus.GaugeOpts{
 			Name: "revstore_reads_waiting", Help: "Reads that wait for memory or for other scans.",
 		}),
@@ -74,6 +80,7 @@ func (r *reservation) AddWork(work int) error {
 	if r.scan.work/unscheduledWork == previousWork/unscheduledWork {
 		return nil
 	}
+	r.limiter.backpressure.pauseIfDue()
 	r.scan.advanceStep(r.limiter.controller)
 	return r.ctx.Err()
 }

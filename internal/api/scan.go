@@ -5,8 +5,6 @@ import (
 	"math"
 	"runtime"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/voskar-cloud/revstore/internal/admission"
 )
 
@@ -17,11 +15,11 @@ const unscheduledWork = 128 << 10
 var maxClassWork = [classCount]int64{4 << 20, 128 << 20, math.MaxInt64}
 
 // scanSlots limits the running scans of each sizeClass, which leaves processors to writes and to smaller reads.
-type scanSlots [classCount]*semaphore.Weighted
+type scanSlots [classCount]*admission.FairSemaphore
 
 func newScanSlots() (slots scanSlots) {
 	for class, processorsPerScan := range [classCount]int{2, 2, 4} {
-		slots[class] = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/processorsPerScan, 1)))
+		slots[class] = admission.NewFairSemaphore(int64(max(runtime.GOMAXPROCS(0)/processorsPerScan, 1)))
 	}
 	return slots
 }

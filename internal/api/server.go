@@ -68,7 +68,7 @@ type Config struct {
 	Memory membudget.Budget
 	// Admission is the controller of the Backend. The default is one that sees no writes.
 	Admission *admission.Controller
-	// StallTimeout is how long a client may stop transferring a message whose memory other calls wait for.
+	// StallTimeout is how long a client may stop transferring a message whose memory or disk space other calls need.
 	StallTimeout time.Duration
 	// RequestTimeout bounds a wait for response memory without progress, and the administration of a member.
 	RequestTimeout time.Duration
@@ -121,6 +121,7 @@ func NewServer(config Config) *Server {
 		UnaryInterceptor:  interceptor.auditUnary,
 		StreamInterceptor: interceptor.auditStream,
 		AdmitCall:         interceptor.interceptHeaders,
+		PaceReader:        base.reads.backpressure.pauseIfDue,
 		ReserveRequest:    base.reserveRequest,
 		RecordRefusal:     interceptor.metrics.recordRefusal,
 		OverloadError:     rpctypes.ErrGRPCRequestTooManyRequests,
@@ -130,7 +131,7 @@ func NewServer(config Config) *Server {
 	})
 
 	dispatcher := startDispatcher(config.Registry)
-	watches := &watchServer{config: config, dispatcher: dispatcher}
+	watches := newWatchServer(config, dispatcher)
 	keys := &kvServer{service: base}
 	keys.registerService(server)
 	writer := &inlineWriter{interceptor: interceptor, keys: keys, dispatcher: dispatcher}

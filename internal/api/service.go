@@ -6,8 +6,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
@@ -18,7 +18,7 @@ type service struct {
 	reads         *readLimiter
 	requestMemory *memoryPool
 	// mergedRequests admits one call of serveMergedRequest at a time, because each holds its whole request in memory.
-	mergedRequests  *semaphore.Weighted
+	mergedRequests  *admission.FairSemaphore
 	stalls          *stallPolicy
 	expensiveWrites *costLimiter
 	// forwardedStreamCount covers the open-ended streams that a member forwards.
@@ -31,7 +31,7 @@ func newService(config Config) *service {
 	stalls := newStallPolicy(config)
 	return &service{
 		Config: config, reads: newReadLimiter(config, stalls), stalls: stalls, expensiveWrites: newCostLimiter(config),
-		requestMemory: newMemoryPool(config, "requests", membudget.Requests, 1), mergedRequests: semaphore.NewWeighted(1),
+		requestMemory: newMemoryPool(config, "requests", membudget.Requests, 1), mergedRequests: admission.NewFairSemaphore(1),
 	}
 }
 

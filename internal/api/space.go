@@ -45,6 +45,10 @@ func (s *maintenanceServer) newSpaceError() error {
 	if retention > 0 {
 		advice = fmt.Sprintf("Deleted and compacted versions keep their space for --history-retention=%s. %s", retention, advice)
 	}
-	return grpcstatus.Error(codes.FailedPrecondition, "revstore: the quota is still exceeded or the disks are full. "+
+	cause := "the quota is still exceeded or the disks are full. "
+	if s.Member.GetUsage().IsMemoryFull {
+		cause = "keys and leases still exceed their share of the memory budget. Raise --memory-budget, revoke leases or delete keys. "
+	}
+	return grpcstatus.Error(codes.FailedPrecondition, "revstore: "+cause+
 		"Discarded history is freed in the background, and the alarm then clears itself. "+advice)
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
@@ -26,7 +28,14 @@ const (
 	attemptsPerForwardedWatch = 8
 )
 
-var errServingAgain = grpcstatus.Error(codes.Unavailable, "revstore: member has caught up and no longer forwards this stream")
+// maxForwardedCallCount bounds the unary calls that a member forwards at once. They bypass its admission, and take the
+// memory and the processors that it needs to catch up. One call of each client is guaranteed.
+const maxForwardedCallCount = 512
+
+var (
+	errServingAgain = grpcstatus.Error(codes.Unavailable, "revstore: member has caught up and no longer forwards this stream")
+	errLinkNeeded   = grpcstatus.Error(codes.Unavailable, "revstore: member needs its network link to catch up, and forwards no watch or list")
+)
 
 // isForwardable reports whether another member should answer a call that has failed on this one with err.
 func (s *service) isForwardable(method string, err error) bool {
@@ -51,6 +60,19 @@ func keepRefusal(refusal, err error) error {
 	return err
 }
 
+func (i *interceptor) forwardRefusedUnary(ctx context.Context, method string, request any, refusal error) (any, error) {
+	rangeRequest, _ := request.(*pb.RangeRequest)
+	if len(rangeRequest.GetRangeEnd()) > 0 && !rangeRequest.CountOnly && i.Backend.GetStatus().NeedsLink {
+		return nil, errLinkNeeded
+	}
+	defer i.forwardedCallCount.Add(-1)
+	if i.forwardedCallCount.Add(1) > maxForwardedCallCount && !grpcserver.GetStream(ctx).IsOnlyCallOfItsKind() {
+		return nil, refusal
+	}
+	response, err := i.forwardUnary(ctx, method, request)
+	return response, keepRefusal(refusal, err)
+}
+
 // forwardRefusedStream ends an open-ended stream once this member serves, so that its client resumes here.
 func (i *interceptor) forwardRefusedStream(stream grpc.ServerStream, info *grpc.StreamServerInfo) error {
 	if info.FullMethod == pb.KV_RangeStream_FullMethodName {
@@ -65,24 +87,36 @@ func (i *interceptor) forwardRefusedStream(stream grpc.ServerStream, info *grpc.
 	defer i.forwardedStreamCount.Add(-1)
 	streamCount := int(i.forwardedStreamCount.Add(1))
 	isWatch := info.FullMethod == pb.Watch_Watch_FullMethodName || info.FullMethod == historypb.History_WatchBatches_FullMethodName
+	if isWatch && i.Backend.GetStatus().NeedsLink {
+		return errLinkNeeded
+	}
 	if isWatch && streamCount > unconditionalStreamCount && i.excessWatchCount.Add(1)%attemptsPerForwardedWatch != 0 {
 		return status.ErrWriteNotSent
 	}
-	if streamCount*openStreamBytes > pool.maxMessageBytes/2 || !memory.tryGrow(pool, openStreamBytes) {
+	hasMemory := streamCount*openStreamBytes <= pool.maxMessageBytes/2 && memory.tryGrow(pool, openStreamBytes)
+	// One stream of each client is guaranteed, so that the streams of others cannot keep it from resuming its watchers.
+	if !hasMemory && !grpcserver.GetStream(stream.Context()).IsOnlyCallOfItsKind() {
 		return status.ErrWriteNotSent
 	}
 	defer memory.shrinkTo(0)
 	done := make(chan error, 1)
 	go func() { done <- i.forwardStream(info.FullMethod, stream) }()
 	return i.waitForStream(done, func(time.Time) error {
-		if i.Backend.GetStatus().IsServing {
+		member := i.Backend.GetStatus()
+		switch {
+		case member.IsServing:
 			return errServingAgain
+		case isWatch && member.NeedsLink:
+			return errLinkNeeded
 		}
 		return nil
 	})
 }
 
 func (s *service) forwardRefusedRangeStream(stream pb.KV_RangeStreamServer) error {
+	if s.Backend.GetStatus().NeedsLink {
+		return errLinkNeeded
+	}
 	request := &pb.RangeRequest{}
 	err := stream.RecvMsg(request)
 	if err == nil {

@@ -6,8 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -58,13 +58,13 @@ func estimateOperationCost(op *pb.RequestOp) int {
 // costLimiter makes expensive writes wait outside the proposal queue, so that other writes overtake them.
 type costLimiter struct {
 	member        Member
-	available     *semaphore.Weighted
+	available     *admission.FairSemaphore
 	waitingWrites prometheus.Gauge
 }
 
 func newCostLimiter(config Config) *costLimiter {
 	return &costLimiter{
-		member: config.Member, available: semaphore.NewWeighted(maxPendingCost),
+		member: config.Member, available: admission.NewFairSemaphore(maxPendingCost),
 		waitingWrites: promauto.With(config.Registry).NewGauge(prometheus.GaugeOpts{
 			Name: "revstore_expensive_writes_waiting", Help: "Expensive writes that wait for earlier ones to be applied.",
 		}),

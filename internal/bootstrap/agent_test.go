@@ -86,6 +86,11 @@ func (m *testMember) establishIdentity(t *testing.T, timeout time.Duration) (*bo
 	return m.agent.Load().EstablishIdentity(ctx)
 }
 
+func (m *testMember) findConflict(t *testing.T, contactURLs ...string) *bootstrap.Conflict {
+	conflict, _ := m.agent.Load().FindConflict(t.Context(), contactURLs)
+	return conflict
+}
+
 func establishAll(t *testing.T, members ...*testMember) []*bootstrap.Identity {
 	identities := make([]*bootstrap.Identity, len(members))
 	var group errgroup.Group
@@ -276,12 +281,30 @@ func TestOnlyMajorityCanClaimMember(t *testing.T) {
 
 	members[0].path = oldPath
 	require.NoError(t, members[0].restart())
-	require.NotNil(t, members[0].agent.Load().FindConflict(t.Context(), nil))
+	require.NotNil(t, members[0].findConflict(t))
 
 	members[2].eraseDirectory(t)
-	require.Nil(t, members[0].agent.Load().FindConflict(t.Context(), nil))
+	require.Nil(t, members[0].findConflict(t))
 	_, _ = members[0].establishIdentity(t, time.Minute)
-	require.Nil(t, members[1].agent.Load().FindConflict(t.Context(), nil))
+	require.Nil(t, members[1].findConflict(t))
+}
+
+func TestSingleContactCanClaimOnlyMinorityOfItsCluster(t *testing.T) {
+	members, claimant := newMembers(t, 2), newMembers(t, 1)[0]
+	founders := establishAll(t, members...)[0].Members
+	establishAll(t, claimant)
+	voter, learner := &pb.Member{}, &pb.Member{IsLearner: true}
+	for index, test := range []struct {
+		listed     []*pb.Member
+		isConflict bool
+	}{
+		{[]*pb.Member{founders[0], founders[1], voter, voter, voter}, true},
+		{[]*pb.Member{founders[0], founders[1], voter, voter, learner}, false},
+		{[]*pb.Member{founders[0], {Name: "other", PeerURLs: founders[1].PeerURLs}, voter, voter, voter}, false},
+	} {
+		require.NoError(t, claimant.agent.Load().RecordStart(&testReplica{applied: test.listed, appliedIndex: 1}))
+		require.Equal(t, test.isConflict, members[0].findConflict(t, claimant.config.Self.URLs...) != nil, "case %d", index)
+	}
 }
 
 func TestForeignDirectoriesAreRefusedUntouched(t *testing.T) {

@@ -6,6 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 )
 
 // startCheckTimeout bounds the delay that unresponsive peers add to a restart. A conflict that is missed at start is
@@ -42,23 +46,60 @@ func (a *Agent) checkStoredIdentity(ctx context.Context, identity *Identity) err
 	}
 	// Peers that restart at the same time need this report for their own check.
 	a.publishIdentity(identity)
-	conflict := a.findConflictWithin(ctx, a.directory.record.ClaimantURLs, startCheckTimeout)
+	conflict, _ := a.findConflictWithin(ctx, a.directory.record.ClaimantURLs, startCheckTimeout)
 	if conflict != nil {
 		return conflict
 	}
 	return nil
 }
 
-// FindConflict asks peers whether this member runs on the data of the wrong cluster, and returns nil if not.
-//
-// Without claimantURLs, at least half of --initial-cluster must claim the member for another cluster, so a stray
-// process cannot stop it. A cluster of one has no peers to ask. It may be the product of a wiped member that lists
-// only itself, so its caller passes the peer URLs of the foreign member that made contact, whose claim suffices.
-func (a *Agent) FindConflict(ctx context.Context, claimantURLs []string) *Conflict {
-	return a.findConflictWithin(ctx, claimantURLs, requestTimeout)
+// CanBeSecondCluster reports whether the members of another cluster could have founded this one after losing their
+// data: a single member, or a minority that started empty.
+func (i *Identity) CanBeSecondCluster() bool {
+	return len(i.Members) == 1 || i.IsFoundedEmpty && 2*len(i.Members) < membership.MaxVoterCount
 }
 
-func (a *Agent) findConflictWithin(ctx context.Context, claimantURLs []string, timeout time.Duration) *Conflict {
+// FindConflict asks peers whether this member runs on the data of the wrong cluster, and returns nil if not. It is
+// called when a member of another cluster, at contactURLs, has tried to connect. isConclusive is false if that member
+// could have a claim and did not answer.
+//
+// An unrelated process must not stop a cluster. So a claim needs most of the others in --initial-cluster, unless the
+// contacting member lists all members of this cluster, and that could be the product of their lost disks.
+func (a *Agent) FindConflict(ctx context.Context, contactURLs []string) (conflict *Conflict, isConclusive bool) {
+	members := a.refreshReport().Members
+	isConclusive = true
+	isOutsider := contactURLs != nil && findMember(members, contactURLs) == nil
+	if isOutsider && (len(members) == 1 || a.directory.record.Identity.IsFoundedEmpty) {
+		conflict, isConclusive = a.findConflictWithin(ctx, contactURLs, requestTimeout)
+		if conflict != nil && (len(members) == 1 || isMinorityOf(members, conflict.claim.Members)) {
+			return conflict, true
+		}
+	}
+	conflict, _ = a.findConflictWithin(ctx, nil, requestTimeout)
+	return conflict, isConclusive
+}
+
+// isMinorityOf reports whether all members are among others, and leave a majority of the voters there.
+func isMinorityOf(members, others []*pb.Member) bool {
+	majorityMargin, matchCount := 0, 0
+	for _, other := range others {
+		match := findMember(members, listPeerURLs(other))
+		vote := 1
+		if match != nil && match.GetName() == other.GetName() {
+			vote, matchCount = -1, matchCount+1
+		}
+		if !other.GetIsLearner() {
+			majorityMargin += vote
+		}
+	}
+	return matchCount == len(members) && majorityMargin > 0
+}
+
+// CoversCluster reports whether the other cluster lists all members of this one, and not only this member.
+func (c *Conflict) CoversCluster() bool { return !c.claim.isFromInitialCluster() }
+
+// findConflictWithin asks the peer at claimantURLs or, if that is nil, the others in --initial-cluster.
+func (a *Agent) findConflictWithin(ctx context.Context, claimantURLs []string, timeout time.Duration) (conflict *Conflict, hasAnswer bool) {
 	peers := a.otherPeers
 	if claimantURLs != nil {
 		peers = []Peer{{URLs: claimantURLs}}
@@ -68,16 +109,19 @@ func (a *Agent) findConflictWithin(ctx context.Context, claimantURLs []string, t
 	var claims []reply
 	for _, reply := range a.pollPeers(ctx, peers, timeout, isSameCluster) {
 		if isSameCluster(reply) {
-			return nil
+			return nil, true
 		}
-		if reply.Cluster != nil && findMember(reply.Members, a.config.Self.URLs).GetName() == a.config.Self.Name {
+		hasAnswer = hasAnswer || reply.err == nil
+		isClaim := reply.Cluster != nil && findMember(reply.Members, a.config.Self.URLs).GetName() == a.config.Self.Name
+		// The remaining members of a second cluster must not claim one that has already left it.
+		if isClaim && !isMinorityOf(reply.Members, a.refreshReport().Members) {
 			claims = append(claims, reply)
 		}
 	}
 	if len(claims) <= len(peers)/2 {
-		return nil
+		return nil, hasAnswer
 	}
-	return &Conflict{claim: claims[0], directory: a.directory.path, clusterID: clusterID}
+	return &Conflict{claim: claims[0], directory: a.directory.path, clusterID: clusterID}, true
 }
 
 // RecordConflict makes the next start ask the claimant again before the member serves. It returns conflict, joined

@@ -17,19 +17,26 @@ func TestOnlyTentativeIDFollowsNewerMemberList(t *testing.T) {
 	for name, test := range map[string]struct {
 		indexAtStart, indexAtCheck, indexAtStop uint64
 		isConfirmed, isStopped, isReplaced      bool
+		// isPending means that the peer's log has an unapplied addition of the tentative id.
+		isPending bool
 	}{
 		"no state":                    {isStopped: true, isReplaced: true},
 		"state from before the list":  {indexAtCheck: 5, indexAtStop: 5, isStopped: true, isReplaced: true},
 		"state from after the list":   {indexAtCheck: 15, indexAtStop: 15},
 		"list overtaken during stop":  {indexAtStop: 15, isStopped: true},
 		"confirmed by a leader":       {indexAtCheck: 5, indexAtStop: 5, isConfirmed: true},
+		"addition still pending":      {isPending: true},
 		"state from an earlier start": {indexAtStart: 5, indexAtCheck: 5, indexAtStop: 5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			members := newMembers(t, 2)
 			member, original := members[0], establishAll(t, members...)[0]
 			newerList := []*pb.Member{{ID: successorID, PeerURLs: member.config.Self.URLs}, original.Members[1]}
-			require.NoError(t, members[1].agent.Load().RecordStart(&testReplica{applied: newerList, appliedIndex: peerIndex}))
+			peerReplica := &testReplica{applied: newerList, appliedIndex: peerIndex}
+			if test.isPending {
+				peerReplica.pending = original.Members
+			}
+			require.NoError(t, members[1].agent.Load().RecordStart(peerReplica))
 
 			// Format version 1 does not tell whether an id is tentative.
 			payload := fmt.Sprintf(`{"version":1,"identity":{"cluster":{"id":"%d"},"memberID":"%d","name":"node0"}}`, original.Cluster.ID, original.MemberID)

@@ -191,7 +191,8 @@ func (o *applyOutcome) addChange(changeRecord *logentry.Record, isLocal bool) er
 		result.Err = refusal
 	} else {
 		o.state.Membership, o.isMembershipChanged = changed, true
-		if confChange := change.GetConfChange(); confChange != nil {
+		confChange := change.GetConfChange()
+		if confChange != nil {
 			o.confChanges = append(o.confChanges, confChange)
 		}
 	}

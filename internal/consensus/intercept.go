@@ -187,16 +187,28 @@ func (n *Node) sendCommittedEntries(id, previousIndex uint64) (lastIndex, sizeBy
 	return previousIndex + uint64(len(entries)), uint64(proto.Size(raftMessage))
 }
 
-// routeMessage distributes one message of a Ready. It drops MsgSnap, for which tickLeader calls requestSnapshotFetch.
-func (n *Node) routeMessage(raftMessage *raftpb.Message, mustSync bool) {
-	switch raftMessage.GetType() {
-	case raftpb.MsgStorageAppend:
-		n.queueAppend(raftMessage.GetEntries(), raftMessage.GetResponses(), mustSync)
-	case raftpb.MsgStorageApply:
-		n.queueApply(raftMessage.GetEntries(), raftMessage.GetResponses())
-	case raftpb.MsgSnap:
-	default:
-		n.sendRaft(raftMessage)
+// routeMessages distributes the messages of a Ready. It drops MsgSnap, for which tickLeader calls requestSnapshotFetch,
+// and the appends that follow one which the network has refused, because the follower would reject them.
+//
+// Invariant: after a refused append Raft probes that follower, so it sends the dropped entries again.
+func (n *Node) routeMessages(raftMessages []*raftpb.Message, mustSync bool) {
+	var unreachableIDs []uint64
+	for _, raftMessage := range raftMessages {
+		switch raftMessage.GetType() {
+		case raftpb.MsgStorageAppend:
+			n.queueAppend(raftMessage.GetEntries(), raftMessage.GetResponses(), mustSync)
+		case raftpb.MsgStorageApply:
+			n.queueApply(raftMessage.GetEntries(), raftMessage.GetResponses())
+		case raftpb.MsgApp:
+			if slices.Contains(unreachableIDs, raftMessage.GetTo()) {
+				n.metrics.droppedAppends.Inc()
+			} else if !n.sendRaft(raftMessage) {
+				unreachableIDs = append(unreachableIDs, raftMessage.GetTo())
+			}
+		case raftpb.MsgSnap:
+		default:
+			n.sendRaft(raftMessage)
+		}
 	}
 }
 

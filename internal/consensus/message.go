@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -68,7 +69,7 @@ func decodeMessage(data []byte) (message, error) {
 		}
 		decoded.forward.Term = binary.LittleEndian.Uint64(body)
 		decoded.forward.MinSequence = binary.LittleEndian.Uint64(body[8:])
-		decoded.forward.Records, err = logentry.DecodeRecords(body[forwardHeaderBytes:])
+		decoded.forward.Records, err = logentry.DecodeRecords(bytes.Clone(body[forwardHeaderBytes:]))
 	case messageControl:
 		// Decoding into decoded would move every message to the heap.
 		var content control
@@ -93,15 +94,17 @@ func (n *Node) sendMessage(to uint64, buffer []byte) bool {
 	return n.config.Network.Send(to, buffer)
 }
 
-func (n *Node) sendRaft(raftMessage *raftpb.Message) {
+func (n *Node) sendRaft(raftMessage *raftpb.Message) (isSent bool) {
 	n.checkSentMessage(raftMessage)
 	buffer, err := proto.MarshalOptions{}.MarshalAppend(n.beginMessage(messageRaft), raftMessage)
 	if err != nil {
 		panic(fmt.Sprintf("marshal %s: %v", raftMessage.GetType(), err))
 	}
-	if !n.sendMessage(raftMessage.GetTo(), buffer) && raftMessage.GetType() == raftpb.MsgApp {
+	isSent = n.sendMessage(raftMessage.GetTo(), buffer)
+	if !isSent && raftMessage.GetType() == raftpb.MsgApp {
 		n.raft.ReportUnreachable(raftMessage.GetTo())
 	}
+	return isSent
 }
 
 func (n *Node) sendForward(forward proposal.Forward) {

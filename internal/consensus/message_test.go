@@ -11,7 +11,8 @@ func FuzzDecodeMessage(f *testing.F) {
 		f.Add(append([]byte{byte(kind)}, make([]byte, 24)...))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if decoded, err := decodeMessage(data); err == nil {
+		decoded, err := decodeMessage(data)
+		if err == nil {
 			require.Equal(t, messageKind(data[0]), decoded.kind)
 			require.Equal(t, decoded.kind == messageRaft, decoded.raft != nil)
 		}

@@ -10,7 +10,7 @@ type metrics struct {
 	applySeconds                                       prometheus.Observer
 	syncSeconds, proposalSeconds, checkpointSeconds    prometheus.Histogram
 	failedProposals, leaderChanges, installedSnapshots prometheus.Counter
-	catchUpEntries, preparedCommands                   prometheus.Counter
+	catchUpEntries, droppedAppends, preparedCommands   prometheus.Counter
 	hasLeader, isLeader, isLearner, isTrusted          prometheus.Gauge
 	commitIndex, appliedIndex, pendingProposals        prometheus.Gauge
 	isOverloaded                                       prometheus.Gauge
@@ -44,6 +44,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		failedProposals:    newCounter("etcd_server_proposals_failed_total", "Proposals that were refused or timed out."),
 		preparedCommands:   newCounter("revstore_prepared_commands_total", "Commands that were prepared before the serial apply step."),
 		catchUpEntries:     newCounter("revstore_catch_up_entries_total", "Entries that were sent to followers far behind."),
+		droppedAppends:     newCounter("revstore_dropped_appends_total", "Appends that were dropped because an earlier one could not be sent."),
 		leaderChanges:      newCounter("etcd_server_leader_changes_seen_total", "Terms in which this member has known a leader."),
 		installedSnapshots: newCounter("revstore_snapshots_installed_total", "Snapshots installed from other members."),
 		hasLeader:          newGauge("etcd_server_has_leader", "1 if this member knows a leader."),

@@ -25,6 +25,8 @@ type testFollower struct {
 	queued []message
 	// packets holds the messages of each Flush.
 	packets [][]message
+	// unreachableID is the member to which Send fails.
+	unreachableID uint64
 }
 
 func (f *testFollower) ReadWall() time.Time          { return time.Unix(1, 0) }
@@ -33,10 +35,10 @@ func (f *testFollower) SetPeers(map[uint64][]string) {}
 func (f *testFollower) IsUrgentCommand([]byte) bool  { return false }
 func (f *testFollower) Flush()                       { f.packets, f.queued = append(f.packets, f.queued), nil }
 
-func (f *testFollower) Send(_ uint64, encoded []byte) bool {
+func (f *testFollower) Send(to uint64, encoded []byte) bool {
 	decoded, err := decodeMessage(slices.Clone(encoded))
 	f.queued = append(f.queued, decoded)
-	return err == nil
+	return err == nil && to != f.unreachableID
 }
 
 func startTestFollower(t *testing.T) *testFollower {
@@ -60,13 +62,18 @@ func startTestFollower(t *testing.T) *testFollower {
 }
 
 func (f *testFollower) receiveAppend(t *testing.T, previousIndex, commitIndex uint64, entries ...*raftpb.Entry) {
-	header := [messageHeaderBytes]byte{byte(messageRaft)}
-	encoded, err := proto.MarshalOptions{}.MarshalAppend(header[:], &raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), From: new(uint64(1)), To: new(uint64(2)), Term: new(uint64(1)),
+	f.receiveMessage(t, &raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: new(uint64(1)), Term: new(uint64(1)),
 		Index: &previousIndex, LogTerm: new(uint64(1)), Commit: &commitIndex, Entries: entries,
 	})
+}
+
+func (f *testFollower) receiveMessage(t *testing.T, raftMessage *raftpb.Message) {
+	raftMessage.To = &f.node.id
+	header := [messageHeaderBytes]byte{byte(messageRaft)}
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(header[:], raftMessage)
 	require.NoError(t, err)
-	f.node.Receive(1, [][]byte{encoded})
+	f.node.Receive(raftMessage.GetFrom(), [][]byte{encoded})
 }
 
 func (f *testFollower) runNextTick() {
@@ -76,7 +83,7 @@ func (f *testFollower) runNextTick() {
 
 func TestQueuedProposalsAllocateNothingAndShareOneMessage(t *testing.T) {
 	f, command := startTestFollower(t), []byte("command")
-	require.Zero(t, testing.AllocsPerRun(99, func() { f.node.QueueProposal(command, func(any, error) {}) }))
+	require.Zero(t, testing.AllocsPerRun(99, func() { f.node.QueueProposal(nil, command, len(command), func(any, error) {}) }))
 	require.Empty(t, f.packets)
 	f.node.FlushProposals()
 	require.Len(t, f.packets, 1)
@@ -90,4 +97,31 @@ func TestIdleFollowerTicksRarelyAndSuspectsLeaderOnTime(t *testing.T) {
 	}
 	require.Equal(t, f.node.config.ElectionTimeout, f.now)
 	require.Equal(t, 8, tickCount)
+}
+
+func TestLeaderSendsNoAppendsAfterDroppedAppend(t *testing.T) {
+	f := startTestFollower(t)
+	receiveResponse := func(messageType raftpb.MessageType, from, index uint64) {
+		f.receiveMessage(t, &raftpb.Message{Type: &messageType, From: &from, Term: new(f.node.term), Index: &index})
+		f.node.stepAppend()
+	}
+	receiveResponse(raftpb.MsgTimeoutNow, 1, 0)
+	receiveResponse(raftpb.MsgVoteResp, 1, 0)
+	require.NotNil(t, f.node.leadership)
+	firstIndex := f.node.lastIndex
+	for range 20 {
+		f.node.update(func() { f.node.appendRecords(nil) })
+	}
+	f.node.stepAppend()
+
+	// Each acknowledgement makes Raft send all later entries.
+	f.unreachableID, f.packets = 3, nil
+	for index := firstIndex; index < f.node.lastIndex; index++ {
+		receiveResponse(raftpb.MsgAppResp, 3, index)
+	}
+	require.Equal(t, 20, len(slices.Concat(f.packets...)))
+
+	f.unreachableID, f.packets = 0, nil
+	receiveResponse(raftpb.MsgHeartbeatResp, 3, 0)
+	require.Equal(t, f.node.lastIndex, f.packets[0][0].raft.GetEntries()[0].GetIndex())
 }

@@ -6,11 +6,12 @@ import (
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 	"github.com/voskar-cloud/revstore/internal/consensus/proposal"
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 // Propose replicates command and calls callback exactly once, with the state machine's result or an error.
 func (n *Node) Propose(command []byte, callback func(value any, err error)) {
-	n.QueueProposal(command, callback)
+	n.QueueProposal(nil, command, len(command), callback)
 	n.FlushProposals()
 }
 
@@ -18,9 +19,9 @@ func (n *Node) Propose(command []byte, callback func(value any, err error)) {
 func (n *Node) FlushProposals() { n.update(func() {}) }
 
 // QueueProposal is Propose for a caller with many commands, which calls FlushProposals after the last. It allocates only
-// to compress command.
-func (n *Node) QueueProposal(command []byte, callback func(value any, err error)) {
-	n.addProposal(proposal.Proposal{Record: logentry.NewCommandRecord(command), CommandBytes: len(command), Callback: callback})
+// to compress command. caller may be nil, and sizeBytes is the memory that command and its application need.
+func (n *Node) QueueProposal(caller status.Caller, command []byte, sizeBytes int, callback func(value any, err error)) {
+	n.addProposal(proposal.Proposal{Record: logentry.NewCommandRecord(command), CommandBytes: sizeBytes, Caller: caller, Callback: callback})
 }
 
 // ProposeChange replicates a membership change and calls callback exactly once. The error can be a membership.Refusal.

@@ -39,9 +39,7 @@ func (n *Node) drainReady() {
 		for _, readState := range ready.ReadStates {
 			n.reads.ConfirmRound(n.term, readState)
 		}
-		for _, raftMessage := range ready.Messages {
-			n.routeMessage(raftMessage, ready.MustSync)
-		}
+		n.routeMessages(ready.Messages, ready.MustSync)
 	}
 }
 

@@ -118,11 +118,14 @@ func (n *Node) describeWait() Wait {
 	isNeededVoterSilent := n.election.GetLeaderlessDuration(n.now) >= silenceTimeout &&
 		slices.ContainsFunc(silentIDs, func(id uint64) bool { return !slices.Contains(current.AbsentIDs, id) })
 	silent := " (unreachable: " + cmp.Or(current.FormatMembers(silentIDs), "none") + ")"
+	hearsAllVoters := len(silentIDs) == 0
 	switch {
 	case n.recovery.IsProbing() && n.applied.Index == 0:
-		return Wait{Reason: "this member has no data, and too few members with intact logs have answered" + silent}
+		return Wait{Reason: "this member has no data, and too few members with intact logs have answered" + silent, HearsAllVoters: hearsAllVoters}
 	case n.recovery.IsProbing():
-		return Wait{Reason: "this member's disk is unverified, and too few verified members have answered" + silent, IsForDisk: true}
+		return Wait{
+			Reason: "this member's disk is unverified, and too few verified members have answered" + silent, IsForDisk: true, HearsAllVoters: hearsAllVoters,
+		}
 	case n.quorums.IsAbsenceEnforced() && isNeededVoterSilent:
 		return Wait{Reason: "the cluster last ran without " + current.FormatMembers(current.AbsentIDs) +
 			" and needs a majority of the other voters" + silent}

@@ -78,7 +78,8 @@ func (n *Node) readStamp() logentry.Stamp {
 		}
 	}
 	result := logentry.Stamp{LeaderUptime: n.now - n.leadership.startTime}
-	if majority := membership.GetMajority(voterCount); len(offsets) >= majority {
+	majority := membership.GetMajority(voterCount)
+	if len(offsets) >= majority {
 		slices.Sort(offsets)
 		offset := offsets[len(offsets)-majority]
 		if (ownOffset - offset).Abs() <= maxClockSkew {

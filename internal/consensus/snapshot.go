@@ -68,7 +68,7 @@ func (n *Node) stepFetch(ctx context.Context) bool {
 	return n.update(func() { n.finishFetch(fetched, err) })
 }
 
-// chooseSource prefers a follower, to spare the leader. It returns zero if no member is available.
+// chooseSource prefers a follower, to keep the load off the leader. It returns zero if no member is available.
 func (n *Node) chooseSource() uint64 {
 	ids := slices.DeleteFunc(n.listPeerIDs(), func(id uint64) bool {
 		return id == n.leaderID || slices.Contains(n.fetch.failedIDs, id) ||

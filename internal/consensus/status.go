@@ -23,6 +23,8 @@ type Wait struct {
 	Reason string
 	// IsForDisk reports that a statement about this member's disk suffices.
 	IsForDisk bool
+	// HearsAllVoters reports that no voter is silent, so the wait may be about to end by itself.
+	HearsAllVoters bool
 }
 
 // GetStatus returns the current status without locking.

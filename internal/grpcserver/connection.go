@@ -3,19 +3,14 @@ package grpcserver
 import (
 	"bytes"
 	"container/list"
-	"context"
 	"math"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc/peer"
-
-	"github.com/voskar-cloud/revstore/internal/membudget"
 )
 
 // closeTimeout bounds each wait for the client at the end of a connection.
@@ -43,12 +38,14 @@ type connection struct {
 	server   *Server
 	accepted net.Conn
 	socket   *Socket
-	ctx      context.Context
+	// directClient owns the calls that are not forwarded.
+	directClient *client
 
 	// Only the reader uses these fields.
 	lastMetadata    []hpack.HeaderField
 	inlineExcess    time.Duration
 	settingsRate    *rate.Limiter
+	unpacedBytes    int
 	unreturnedBytes int // The received bytes for which no WINDOW_UPDATE was sent.
 
 	mutex   sync.Mutex // Guards the fields below, and those of the streams.
@@ -58,8 +55,7 @@ type connection struct {
 	lastStreamID                        uint32
 	callCount                           int
 	unaryHandlerCount, httpHandlerCount int
-	incompleteCalls, input, queued      quota
-	unaryCalls, streamCalls             quota
+	forwardedClients                    map[string]*client
 	pings                               pingState
 	congestion                          congestionState
 
@@ -77,24 +73,16 @@ type connection struct {
 	// backlogBytes covers the queues of all streams, and a blocked write.
 	backlogBytes      int
 	hasSentSinceSweep bool
-	// unreadBytes is the sum over the streams.
-	unreadBytes atomic.Int64
 }
 
 func newConnection(server *Server, accepted net.Conn) *connection {
-	memory := server.config.Memory
 	accepted, socket := adoptSocket(accepted)
 	c := &connection{
 		server: server, accepted: accepted, socket: socket, streams: map[uint32]*Stream{},
-		ctx:             peer.NewContext(context.Background(), &peer.Peer{Addr: accepted.RemoteAddr(), LocalAddr: accepted.LocalAddr()}),
-		settingsRate:    rate.NewLimiter(maxSettingsPerSecond, maxSettingsBurst),
-		incompleteCalls: quota{total: &server.incompleteCallCount, limit: maxIncompleteCalls, guaranteed: guaranteedIncompleteCalls},
-		input:           quota{total: &server.inputBytes, limit: min(maxInputBytes, memory.GetBytes(membudget.Requests)), guaranteed: guaranteedInputBytes},
-		queued:          quota{total: &server.queuedBytes, limit: min(maxQueuedBytes, memory.GetBytes(membudget.UnreadMessages)), guaranteed: guaranteedQueuedBytes},
-		unaryCalls:      quota{total: &server.unaryCallCount, limit: memory.GetMaxCallCount(), guaranteed: guaranteedHandlerCount},
-		streamCalls:     quota{total: &server.streamCount, limit: memory.GetMaxCallCount(), guaranteed: guaranteedHandlerCount},
-		sendWindow:      defaultWindowBytes, initialStreamWindow: defaultWindowBytes,
+		settingsRate: rate.NewLimiter(maxSettingsPerSecond, maxSettingsBurst),
+		sendWindow:   defaultWindowBytes, initialStreamWindow: defaultWindowBytes,
 	}
+	c.directClient, c.forwardedClients = c.newClient(""), map[string]*client{}
 	c.outputTaken.L = &c.mutex
 	c.framer, c.headerEncoder = http2.NewFramer(&c.output, nil), hpack.NewEncoder(&c.headerBlock)
 	// Here and elsewhere, framer cannot fail: its arguments are valid, and it writes to memory.

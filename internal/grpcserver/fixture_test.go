@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
@@ -66,7 +67,8 @@ func newTestServer(t *testing.T) *testServer {
 	s.handleUnary = func(_ context.Context, request mem.BufferSlice) (any, error) { return request, nil }
 	s.Server = NewServer(Config{
 		Codec: wire.Codec{}, MaxReceiveBytes: maxRequestBytes, OverloadError: errOverloaded, Registerer: s.registry,
-		AdmitCall: func(string) error { return nil }, RecordRefusal: func(string, error) {}, StallTimeout: 3 * time.Second,
+		AdmitCall: func(string, *admission.Client) error { return nil }, RecordRefusal: func(string, error) {}, StallTimeout: 3 * time.Second,
+		PaceReader: func() {},
 		ReserveRequest: func(_ *Stream, sizeBytes int) (func(), error) {
 			s.reservedBytes.Add(int64(sizeBytes))
 			return func() { s.reservedBytes.Add(-int64(sizeBytes)) }, nil
@@ -95,6 +97,7 @@ func newTestServer(t *testing.T) *testServer {
 		s.Stop()
 		s.GracefulStop() // It waits for the handlers.
 		require.Zero(t, s.reservedBytes.Load())
+		require.Zero(t, s.watcherBytes.Load())
 		require.Zero(t, s.inputBytes.Load())
 		require.Zero(t, s.queuedBytes.Load())
 		require.Zero(t, s.unreadBytes.Load())

@@ -80,7 +80,7 @@ func (s *Stream) addMessage(message outgoingMessage) error {
 }
 
 func (s *Stream) addUnsentBytes(sizeBytes int) {
-	s.connection.queued.addAmount(min(s.unsentBytes+sizeBytes, smallMessageBytes) - min(s.unsentBytes, smallMessageBytes))
+	s.client.queued.addAmount(min(s.unsentBytes+sizeBytes, smallMessageBytes) - min(s.unsentBytes, smallMessageBytes))
 	s.unsentBytes += sizeBytes
 	s.connection.backlogBytes += sizeBytes
 }

@@ -38,9 +38,8 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	case c.callCount >= c.server.config.MaxCallCount:
 		return http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeRefusedStream}
 	}
-	stream := &Stream{connection: c, id: frame.StreamID, isInputEnded: frame.StreamEnded()}
+	stream := &Stream{connection: c, client: c.acquireClient(frame.Fields), id: frame.StreamID, isInputEnded: frame.StreamEnded()}
 	c.streams[stream.id] = stream
-	c.callCount++
 	isCall := frame.PseudoValue("method") == http.MethodPost && slices.ContainsFunc(frame.Fields, isGRPCContentType)
 	if !isCall {
 		return stream.openHTTPRequest(frame)
@@ -63,11 +62,11 @@ func (s *Stream) openCall(frame *http2.MetaHeadersFrame) error {
 	if s.method == nil {
 		return status.Errorf(codes.Unimplemented, "unknown service or method %.200q", path)
 	}
-	if c.queued.isExceeded() {
+	if s.client.queued.isExceeded() {
 		return c.server.config.OverloadError
 	}
 	c.mutex.Unlock()
-	err := c.server.config.AdmitCall(s.method.info.FullMethod)
+	err := c.server.config.AdmitCall(s.method.info.FullMethod, s.client.identity)
 	c.mutex.Lock()
 	if err != nil || s.isClosed {
 		return err
@@ -76,14 +75,14 @@ func (s *Stream) openCall(frame *http2.MetaHeadersFrame) error {
 	switch {
 	case err != nil:
 		return err
-	case s.method.handleUnary == nil && s.tryCountHandler(&c.streamCalls):
+	case s.method.handleUnary == nil && s.tryCountHandler(&s.client.streamCalls):
 		s.startStreamHandler()
 	case s.method.handleUnary == nil:
 		// With any other code, clientv3 would end its watchers instead of trying again.
 		return status.Error(codes.Unavailable, "grpc: the server's memory budget allows no more streams")
 	case s.isInputEnded:
 		return errIncompleteRequest
-	case c.incompleteCalls.tryAcquire(1):
+	case s.client.incompleteCalls.tryAcquire(1):
 		s.isIncomplete = true
 	default:
 		return c.server.config.OverloadError

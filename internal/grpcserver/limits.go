@@ -46,8 +46,9 @@ const (
 	maxUnsentBytes = 64 << 10
 	// writeBytes is the size of the output buffer from which messages stay in the queues of their streams.
 	writeBytes = 64 << 10
-	// bulkWriteBytes replaces writeBytes while a connection's own writer sends a large message.
-	bulkWriteBytes = 192 << 10
+	// bulkWriteBytes replaces writeBytes while a connection's own writer sends a large message. It stays one frame below
+	// a multiple of the kernel's 64 KiB packets, because the frame headers would otherwise take another packet.
+	bulkWriteBytes = 3*writeBytes - maxFrameBytes
 	// maxOutputBytes is the size of the output buffer from which the reader waits, since most frames cause a reply.
 	maxOutputBytes = 4 * writeBytes
 )
@@ -58,7 +59,7 @@ const (
 	// An incomplete call is a unary one whose request has not arrived. Flow control delays requests, but not headers.
 	maxIncompleteCalls        = 16384
 	guaranteedIncompleteCalls = 1024
-	// Input is metadata, and the messages without a reservation that no handler has taken.
+	// Input is metadata, and each message without a reservation until its handler asks for the next.
 	maxInputBytes        = 64 << 20
 	guaranteedInputBytes = 2 * streamWindowBytes
 	// Above these amounts of queued messages, a connection's new calls are refused. A stream counts with at most
@@ -67,9 +68,10 @@ const (
 	guaranteedQueuedBytes = 2 << 20
 	// guaranteedHandlerCount applies to streams, and to unary calls with a goroutine.
 	guaranteedHandlerCount = 16
+	guaranteedWatcherBytes = 64 << 10
 )
 
-// quota is one connection's use of a limit on all connections.
+// quota is one client's use of a limit on all connections.
 type quota struct {
 	total                   *atomic.Int64
 	limit, guaranteed, used int

@@ -7,7 +7,7 @@ import (
 
 type metrics struct {
 	writes, blockedWrites, inlineCalls, deferredPings, protocolErrors, gzipSavedBytes prometheus.Counter
-	unreadCalls, memoryWaitSeconds                                                    prometheus.Counter
+	unreadCalls, memoryWaitSeconds, refusedWatchers                                   prometheus.Counter
 	sentBytes, receivedBytes                                                          prometheus.Counter
 }
 
@@ -20,6 +20,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		blockedWrites:     newCounter("revstore_grpc_blocked_writes_total", "Writes that had to wait for a client."),
 		unreadCalls:       newCounter("revstore_grpc_unread_calls_total", "Calls that were ended to free the messages that their client did not read."),
 		memoryWaitSeconds: newCounter("revstore_grpc_memory_wait_seconds_total", "Time that streams waited for unread messages to be freed."),
+		refusedWatchers:   newCounter("revstore_grpc_refused_watchers_total", "Watchers and selections that exceeded the memory for watchers."),
 		inlineCalls:       newCounter("revstore_grpc_inline_calls_total", "Calls that were served without a goroutine."),
 		deferredPings:     newCounter("revstore_grpc_deferred_pings_total", "Bandwidth estimation pings whose acknowledgement was deferred."),
 		gzipSavedBytes:    newCounter("revstore_grpc_gzip_saved_bytes_total", "Bytes saved by compressing responses on congested links."),

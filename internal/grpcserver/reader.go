@@ -12,7 +12,13 @@ import (
 	"golang.org/x/net/http2/hpack"
 )
 
-const readBufferBytes = 32 << 10
+const (
+	readBufferBytes = 32 << 10
+	// pacingBytes is the input between two calls of Config.PaceReader, which a connection with little input thus seldom makes.
+	pacingBytes = 32 << 10
+	// A read of minBacklogBytes shows that requests have accumulated in the socket.
+	minBacklogBytes = 4 << 10
+)
 
 // protocolError ends a connection with a GOAWAY frame.
 type protocolError struct {
@@ -28,7 +34,14 @@ type flushingReader struct{ *connection }
 func (r flushingReader) Read(buffer []byte) (int, error) {
 	r.mutex.Lock()
 	r.flushAndUnlock()
-	return r.accepted.Read(buffer)
+	if r.unpacedBytes >= pacingBytes && !r.socket.IsFromMember {
+		r.unpacedBytes = 0
+		r.server.config.PaceReader()
+	}
+	readBytes, err := r.accepted.Read(buffer)
+	r.unpacedBytes += readBytes
+	r.directClient.identity.HasInputBacklog.Store(readBytes >= minBacklogBytes)
+	return readBytes, err
 }
 
 // runReader serves the connection until it is closed. It takes the mutex.

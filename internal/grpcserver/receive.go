@@ -33,8 +33,9 @@ type streamInput struct {
 	received []incomingMessage
 	// unreturnedBytes is the part of the stream's window that the client has used.
 	unreturnedBytes int
-	// chargedBytes is the stream's part of the connection's input quota.
-	chargedBytes int
+	// chargedBytes is the stream's part of its client's input quota. It includes takenBytes, for the last message that the
+	// handler has taken, and may hold during a wait.
+	chargedBytes, takenBytes int
 	// releaseRequest is set while the call has a reservation.
 	releaseRequest func()
 }
@@ -168,7 +169,7 @@ func (s *Stream) appendPart(part []byte) error {
 }
 
 func (s *Stream) chargeInput(sizeBytes int) error {
-	if !s.connection.input.tryAcquire(sizeBytes) {
+	if !s.client.input.tryAcquire(sizeBytes) {
 		return s.connection.server.config.OverloadError
 	}
 	s.chargedBytes += sizeBytes
@@ -210,6 +211,10 @@ func (s *Stream) takeMessage() (message incomingMessage, err error) {
 	c := s.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if !s.isFinished { // Otherwise releaseResources returns the charge.
+		s.client.input.addAmount(-s.takenBytes)
+		s.chargedBytes, s.takenBytes = s.chargedBytes-s.takenBytes, 0
+	}
 	err = s.waitUntil(s.readable, func() bool { return len(s.received) > 0 || s.isInputEnded })
 	if err != nil {
 		return message, err
@@ -219,8 +224,7 @@ func (s *Stream) takeMessage() (message incomingMessage, err error) {
 	}
 	message, s.received = removeFirst(s.received)
 	if s.readable != nil {
-		s.chargedBytes -= len(message.data) + messageOverheadBytes
-		c.input.addAmount(-len(message.data) - messageOverheadBytes)
+		s.takenBytes = len(message.data) + messageOverheadBytes
 		s.returnWindow()
 		c.flushOutput()
 	}

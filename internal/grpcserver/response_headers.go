@@ -65,6 +65,11 @@ func (s *Stream) encodeResponseHeaders() {
 func (s *Stream) appendTrailers() {
 	c := s.connection
 	if s.httpRequest != nil {
+		if s.result != nil {
+			// Without a status in trailers, only a reset tells the client that the body is incomplete.
+			_ = c.framer.WriteRSTStream(s.id, http2.ErrCodeInternal)
+			return
+		}
 		_ = c.framer.WriteData(s.id, true, nil)
 	} else {
 		if !s.hasSentHeaders {

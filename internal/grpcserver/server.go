@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 )
 
@@ -37,7 +38,9 @@ type Config struct {
 	UnaryInterceptor  grpc.UnaryServerInterceptor
 	StreamInterceptor grpc.StreamServerInterceptor
 	// AdmitCall runs on the connection's reader when the headers of a call arrive. An error refuses the call.
-	AdmitCall func(method string) error
+	AdmitCall func(method string, client *admission.Client) error
+	// PaceReader runs on a reader after each pacingBytes of input, and may block it. It does not for a forwarding member.
+	PaceReader func()
 	// ReserveRequest runs before memory is allocated for a large unary request. It must not block or call the stream.
 	ReserveRequest func(stream *Stream, sizeBytes int) (release func(), err error)
 	// RecordRefusal reports a call that ends with err before it reaches an interceptor. It must not block.
@@ -78,6 +81,7 @@ type Server struct {
 
 	incompleteCallCount, inputBytes, queuedBytes atomic.Int64
 	unaryCallCount, streamCount, unreadBytes     atomic.Int64
+	watcherBytes                                 atomic.Int64
 	isSweepScheduled                             atomic.Bool
 	readers                                      sync.WaitGroup
 

@@ -239,6 +239,27 @@ func TestOtherRequestsReachHTTPHandler(t *testing.T) {
 	}
 }
 
+func TestAbortedHTTPResponseResetsItsStream(t *testing.T) {
+	s := newTestServer(t)
+	streams := make(chan *Stream, 1)
+	s.HTTPHandler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.WriteString(writer, "first part")
+		streams <- GetStream(request.Context())
+		<-request.Context().Done()
+	})
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: s.startServingTLS(t), ForceAttemptHTTP2: true}}
+	response, err := client.Get("https://" + s.address)
+	require.NoError(t, err)
+	defer response.Body.Close()
+
+	stream := <-streams
+	stream.connection.mutex.Lock()
+	stream.abortUnreadCall()
+	stream.connection.flushAndUnlock()
+	_, err = io.ReadAll(response.Body)
+	require.ErrorContains(t, err, "INTERNAL_ERROR")
+}
+
 // halfClosedConnection stops accepting writes at CloseWrite, as a TCP connection does.
 type halfClosedConnection struct {
 	net.Conn

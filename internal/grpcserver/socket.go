@@ -3,6 +3,7 @@ package grpcserver
 import (
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"syscall"
@@ -16,11 +17,14 @@ var errUnreadRecords = errors.New("too many TLS control records are unsent")
 // has the connection, it passes everything through. The TLS handshake must be complete by then.
 type Socket struct {
 	net.Conn
+	// IsFromMember, if set before a Server has the connection, gives each value of ForwardedKey its own quotas.
+	IsFromMember bool
 	// raw is nil if Conn has no descriptor.
 	raw syscall.RawConn
 	// encrypter is the TLS connection above this one, once a Server has it.
 	encrypter *tls.Conn
 	input     inputCounters
+	reader    io.Reader
 	writer    *rawsocket.Writer
 
 	// mutex guards the fields below, because TLS also writes during a read, to answer a key update.
@@ -32,13 +36,8 @@ type Socket struct {
 
 // NewSocket wraps a connection. Any wrapper around the result must have the method NetConn, as tls.Conn has.
 func NewSocket(accepted net.Conn) *Socket {
-	s := &Socket{Conn: accepted}
-	system, hasDescriptor := accepted.(syscall.Conn)
-	if hasDescriptor {
-		s.raw, _ = system.SyscallConn() // After an error, reads fail too.
-	}
-	s.writer = rawsocket.NewWriter(s.raw)
-	return s
+	raw := rawsocket.GetRawConn(accepted)
+	return &Socket{Conn: accepted, raw: raw, reader: rawsocket.NewReader(accepted), writer: rawsocket.NewWriter(raw)}
 }
 
 // adoptSocket returns the Socket below accepted, or a new one around it. Reads from outermost pass through socket.

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2/hpack"
@@ -23,6 +24,7 @@ var (
 type Stream struct {
 	// These fields are constant once the call has a handler. Either method or httpRequest is set then.
 	connection                *connection
+	client                    *client
 	method                    *method
 	httpRequest               *http.Request
 	metadata                  []hpack.HeaderField
@@ -31,6 +33,8 @@ type Stream struct {
 	receivesGzip, acceptsGzip bool
 	// readable and writable wake the handler of a stream. They are nil for a unary call.
 	readable, writable chan struct{}
+	// isCancelled is a copy of isFinished for Err.
+	isCancelled atomic.Bool
 
 	// The connection's mutex guards the fields below.
 
@@ -39,6 +43,8 @@ type Stream struct {
 	isInputEnded             bool
 	// handlerQuota counts the call while it has a goroutine.
 	handlerQuota *quota
+	// watcherBytes is the sum of the charges of ChargeWatchers.
+	watcherBytes int
 	// isFinished is set once the call accepts no more messages, and isClosed once it will send no more frames.
 	isFinished, isClosed bool
 	transferredBytes     int
@@ -66,7 +72,7 @@ func (s *Stream) getContext() context.Context {
 	if s.ctx != nil {
 		return s.ctx
 	}
-	ctx := context.WithValue(metadata.NewIncomingContext(s.connection.ctx, decodeMetadata(s.metadata)), streamKey{}, s)
+	ctx := context.WithValue(metadata.NewIncomingContext(s.client.ctx, decodeMetadata(s.metadata)), streamKey{}, s)
 	if s.deadline.IsZero() {
 		s.ctx, s.cancel = context.WithCancel(ctx)
 	} else {
@@ -78,8 +84,17 @@ func (s *Stream) getContext() context.Context {
 	return s.ctx
 }
 
-// Err is that method of Context, which an InlineHandler thus need not create in advance.
-func (s *Stream) Err() error { return s.Context().Err() }
+// Err is that method of Context, which an InlineHandler thus need not create. It takes no lock.
+func (s *Stream) Err() error {
+	switch {
+	case s.isExpired():
+		return context.DeadlineExceeded
+	case s.isCancelled.Load():
+		return context.Canceled
+	default:
+		return nil
+	}
+}
 
 func (s *Stream) isExpired() bool { return !s.deadline.IsZero() && time.Until(s.deadline) <= 0 }
 
@@ -110,9 +125,6 @@ func (s *Stream) GetBacklogBytes() int {
 	return s.connection.backlogBytes
 }
 
-// CloseConnection cancels all calls of the stream's connection, and frees their unsent messages.
-func (s *Stream) CloseConnection() { s.connection.closeConnection() }
-
 func (s *Stream) startStreamHandler() {
 	s.hasHandler, s.readable, s.writable = true, make(chan struct{}, 1), make(chan struct{}, 1)
 	s.connection.server.runner.startCall(s)
@@ -130,7 +142,7 @@ func (s *Stream) startUnaryHandler(request incomingMessage, isBorrowed bool) {
 	if s.method.handleInline != nil && !request.isCompressed && s.releaseRequest == nil && s.tryInlineHandler(request.data) {
 		return
 	}
-	if !s.tryCountHandler(&s.connection.unaryCalls) {
+	if !s.tryCountHandler(&s.client.unaryCalls) {
 		s.connection.unaryHandlerCount--
 		s.failCall(s.connection.server.config.OverloadError)
 		s.hasHandler = false
@@ -154,7 +166,7 @@ func (s *Stream) tryCountHandler(handlers *quota) bool {
 func (s *Stream) endIncompleteState() {
 	if s.isIncomplete {
 		s.isIncomplete = false
-		s.connection.incompleteCalls.addAmount(-1)
+		s.client.incompleteCalls.addAmount(-1)
 	}
 }
 
@@ -197,6 +209,7 @@ func (s *Stream) finishCall(err error) {
 
 func (s *Stream) stopMessages() {
 	s.isFinished, s.prefixBytes, s.partial, s.received = true, 0, nil, nil
+	s.isCancelled.Store(true)
 	s.endIncompleteState()
 	if s.cancel != nil {
 		s.cancel()
@@ -218,13 +231,15 @@ func (s *Stream) releaseResources() {
 		return
 	}
 	s.releaseReservation()
+	s.client.watchers.addAmount(-s.watcherBytes)
+	s.watcherBytes = 0
 	if s.handlerQuota != nil {
 		s.handlerQuota.addAmount(-1)
 		s.handlerQuota = nil
 	}
 	if s.isClosed {
-		s.connection.input.addAmount(-s.chargedBytes)
-		s.connection.callCount--
+		s.client.input.addAmount(-s.chargedBytes)
+		s.connection.releaseClient(s.client)
 	}
 }
 

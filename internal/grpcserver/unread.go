@@ -60,7 +60,7 @@ func (s *Stream) chargeUnread(message *outgoingMessage) {
 	}
 	message.unreadBytes = message.buffers.Len()
 	s.unreadBytes += message.unreadBytes
-	s.connection.unreadBytes.Add(int64(message.unreadBytes))
+	s.client.unreadBytes.Add(int64(message.unreadBytes))
 	server := s.connection.server
 	server.unreadBytes.Add(int64(message.unreadBytes))
 	server.scheduleSweepIfDue()
@@ -68,19 +68,19 @@ func (s *Stream) chargeUnread(message *outgoingMessage) {
 
 func (s *Stream) releaseUnread(message *outgoingMessage) {
 	s.unreadBytes -= message.unreadBytes
-	s.connection.unreadBytes.Add(-int64(message.unreadBytes))
+	s.client.unreadBytes.Add(-int64(message.unreadBytes))
 	s.connection.server.unreadBytes.Add(-int64(message.unreadBytes))
 	message.unreadBytes = 0
 }
 
 // hasMemory does not need the mutex.
-func (c *connection) hasMemory() bool {
-	return c.unreadBytes.Load() <= exemptUnreadBytes || c.server.countUnreadShares() < maxUnreadShareCount
+func (s *Stream) hasMemory() bool {
+	return s.client.unreadBytes.Load() <= exemptUnreadBytes || s.connection.server.countUnreadShares() < maxUnreadShareCount
 }
 
 // WaitForMemory returns when the handler may build another message, or its call has ended.
 func (s *Stream) WaitForMemory() {
-	for !s.connection.hasMemory() && s.Context().Err() == nil {
+	for !s.hasMemory() && s.Context().Err() == nil {
 		s.connection.server.metrics.memoryWaitSeconds.Add(memoryPollInterval.Seconds())
 		time.Sleep(memoryPollInterval)
 	}
@@ -108,7 +108,7 @@ func (s *Server) sweepConnections() {
 	s.scheduleSweepIfDue()
 }
 
-// abortStalledCalls takes the mutex. It spares a call that only waits for its turn on a slow connection.
+// abortStalledCalls takes the mutex. It skips a call that only waits for its turn on a slow connection.
 func (c *connection) abortStalledCalls() {
 	c.mutex.Lock()
 	defer c.flushAndUnlock()
@@ -119,11 +119,15 @@ func (c *connection) abortStalledCalls() {
 		}
 		if s.stalledSweepCount*c.server.countUnreadShares() >= maxStalledSweepCount {
 			c.server.metrics.unreadCalls.Inc()
-			s.discardOutput()
-			s.result = errUnread
-			s.stopMessages()
-			s.scheduleOutput()
+			s.abortUnreadCall()
 		}
 	}
 	c.hasSentSinceSweep = false
+}
+
+func (s *Stream) abortUnreadCall() {
+	s.discardOutput()
+	s.result = errUnread
+	s.stopMessages()
+	s.scheduleOutput()
 }

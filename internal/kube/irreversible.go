@@ -53,7 +53,8 @@ func findIrreversibleVolumeChange(old, current *corev1.PersistentVolume) string 
 	if current.Status.Phase == corev1.VolumeReleased && isRetained && policy != corev1.PersistentVolumeReclaimRetain {
 		return fmt.Sprintf("it is Released, so the old reclaim policy %s would destroy its data", policy)
 	}
-	if oldClaim, claim := old.Spec.ClaimRef, current.Spec.ClaimRef; oldClaim != nil && claim != nil &&
+	oldClaim, claim := old.Spec.ClaimRef, current.Spec.ClaimRef
+	if oldClaim != nil && claim != nil &&
 		oldClaim.UID != "" && claim.UID != "" && oldClaim.UID != claim.UID {
 		return fmt.Sprintf("it has since been bound to %s (a different UID), which the old version would undo", getClaimName(current))
 	}
@@ -62,7 +63,8 @@ func findIrreversibleVolumeChange(old, current *corev1.PersistentVolume) string 
 }
 
 func getClaimName(volume *corev1.PersistentVolume) string {
-	if claim := volume.Spec.ClaimRef; claim != nil {
+	claim := volume.Spec.ClaimRef
+	if claim != nil {
 		return claim.Namespace + "/" + claim.Name
 	}
 	return ""

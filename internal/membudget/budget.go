@@ -91,6 +91,26 @@ func (b Budget) GetMaxCallCount() int {
 	return int(max(b/bytesPerCall, minCallCount))
 }
 
+// GetMaxWatcherBytes returns the limit on the memory of watchers and their keys. Like the key index, they are outside the
+// shares, which hold only transient data.
+func (b Budget) GetMaxWatcherBytes() int {
+	const divisor = 16
+	if b == Ample {
+		return math.MaxInt
+	}
+	return int(b / divisor)
+}
+
+// GetMaxIndexBytes returns the memory of the key index and the leases above which a member is full. A checkpoint can
+// retain a second copy of the index. See journal/resource-limits.md.
+func (b Budget) GetMaxIndexBytes() int64 {
+	const divisor = 3
+	if b == Ample {
+		return math.MaxInt64
+	}
+	return int64(b / divisor)
+}
+
 // GetMaxProcessorCount returns the limit on GOMAXPROCS. Scan buffers, pooled buffers and the garbage that is allocated
 // during a collection grow with it, and have no share. See journal/resource-limits.md.
 func (b Budget) GetMaxProcessorCount() int {

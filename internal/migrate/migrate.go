@@ -54,11 +54,7 @@ func (m *Migrator) FollowEtcd(ctx context.Context) error {
 				return err
 			}
 			m.ReportProgress(`Following etcd at revision %d. Move its clients to revstore, then run "revctl migrate cutover".`, s.getState().Revision)
-			for err == nil {
-				time.Sleep(retryInterval)
-				err = s.applyStep(ctx, &migrationpb.Step{}) // It detects a later epoch while etcd is idle.
-			}
-			return err
+			return s.copyCompactions(ctx)
 		})
 	})
 	if errors.Is(err, errSuperseded) || errors.Is(err, ErrCompleted) && m.epoch != 0 {

@@ -103,7 +103,7 @@ func (s *session) applyStep(ctx context.Context, step *migrationpb.Step) error {
 	state := s.getState()
 	message, sizeBytes := &migrationpb.Step{
 		Source: step.Source, Epoch: state.Epoch, PreviousRevision: state.Revision, Leases: step.Leases,
-		Revision: cmp.Or(step.Revision, state.Revision), Phase: cmp.Or(step.Phase, state.Phase),
+		Revision: cmp.Or(step.Revision, state.Revision), Phase: cmp.Or(step.Phase, state.Phase), CompactRevision: step.CompactRevision,
 	}, 0
 	for _, version := range step.Versions {
 		if sizeBytes+len(version) > messageBytes {

@@ -35,13 +35,13 @@ func (c *Cache) EndSubscription() {
 }
 
 // ApplyResponse applies the next response of the subscription. After an error, the subscription must be replaced.
-func (c *Cache) ApplyResponse(response *deltapb.SubscribeResponse) error {
+func (c *Cache) ApplyResponse(response *PreparedResponse) error {
 	c.applyMutex.Lock()
 	defer c.applyMutex.Unlock()
 	if response.State != nil {
 		c.adoptState(response.State)
 	}
-	err := c.applyEvents(response.Events, kv.Revision(response.Revision))
+	err := c.applyEvents(response)
 	if err != nil {
 		c.metrics.rejectedResponses.Inc()
 		c.dropMirrors(isAnyMirror)
@@ -53,19 +53,27 @@ func (c *Cache) ApplyResponse(response *deltapb.SubscribeResponse) error {
 	return nil
 }
 
-func (c *Cache) applyEvents(encodedEvents [][]byte, completeRevision kv.Revision) error {
-	events, err := c.mirrors.Load().parseEvents(encodedEvents)
-	if err != nil {
-		return err
+func (c *Cache) applyEvents(response *PreparedResponse) error {
+	if response.err != nil {
+		return response.err
 	}
-	for index, received := range events {
-		err := c.applyEvent(received, len(encodedEvents[index]), completeRevision)
+	for holder, keys := range response.keys {
+		if c.mirrors.Load().findMirror(holder.keys.Start) == holder {
+			holder.engine.AdoptKeys(keys)
+		}
+	}
+	completeRevision := kv.Revision(response.Revision)
+	for index, received := range response.events {
+		err := c.applyEvent(received, len(response.Events[index]), completeRevision)
 		if err != nil {
 			return err
 		}
 	}
 	if c.eventRevision > completeRevision {
 		return nil
+	}
+	if !response.IsIntermediate {
+		c.memberRevision.Store(response.Revision)
 	}
 	return c.publishRevision(completeRevision)
 }
@@ -133,7 +141,8 @@ func (c *Cache) publishRevision(revision kv.Revision) error {
 	boundaries := c.boundaries
 	boundaries.OldestRevision = min(boundaries.OldestRevision, revision)
 	boundaries.OldestWatchRevision = min(boundaries.OldestWatchRevision, revision+1)
-	c.follower.Publish(view{cache: c, revision: revision, oldestRevision: boundaries.OldestRevision}, boundaries)
+	published := view{cache: c, revision: revision, oldestRevision: boundaries.OldestRevision, isIntermediate: c.MayBeIntermediate(revision)}
+	c.follower.Publish(published, boundaries)
 	c.isContiguous = true
 	return nil
 }

@@ -27,11 +27,13 @@ type Source interface {
 	ScanRange(ctx context.Context, request *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error) (*pb.RangeResponse, error)
 }
 
-// Config configures a Cache. MinFileBytes and Registerer are optional.
+// Config configures a Cache. StartReadAhead, MinFileBytes and Registerer are optional.
 type Config struct {
 	Source Source
-	FS     vfs.FS
-	Clock  clock.Clock
+	// StartReadAhead runs read, which calls the Source, on another goroutine.
+	StartReadAhead func(read func())
+	FS             vfs.FS
+	Clock          clock.Clock
 	// Directory belongs to the cache, which removes it at Open and Close.
 	Directory    string
 	MaxDiskBytes int64
@@ -49,9 +51,12 @@ type Cache struct {
 	hub      *watch.Hub
 	follower mvcc.Follower
 	requests requestState
+	scans    suspendedScans
 	metrics  metrics
 	// mirrors is replaced under applyMutex.
 	mirrors atomic.Pointer[mirrorSet]
+	// memberRevision is the last received revision that is known to have been current on a member.
+	memberRevision atomic.Int64
 
 	// applyMutex guards the fields below, follower, and the writers of the mirrors. It is taken before requests.mutex.
 	applyMutex sync.Mutex
@@ -81,6 +86,7 @@ func Open(config Config) (*Cache, error) {
 	}
 	c := &Cache{config: config, hub: watch.NewHub(config.Watch), retryTimes: map[rangeKey]time.Duration{}}
 	c.requests = requestState{demands: map[rangeKey]*demand{}, wake: make(chan struct{}, 1), progress: make(chan struct{})}
+	c.scans.scans = map[scanKey]*historyScan{}
 	c.mirrors.Store(&mirrorSet{})
 	c.follower = mvcc.NewFollower(watchedObserver{c.hub, c}, config.Memory)
 	c.hub.SetSource(c.follower.Store)

@@ -15,6 +15,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mirror"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/watch"
 )
 
@@ -158,7 +159,7 @@ func TestLoadDoesNotStartBelowPurge(t *testing.T) {
 	f.writeRandomValues(50)
 	f.selectRanges(allKeys)
 	notice := &deltapb.SubscribeResponse{Revision: f.reference.revision, State: &deltapb.ServerState{PurgeRevision: f.reference.revision + 1}}
-	require.NoError(t, f.ApplyResponse(notice))
+	require.NoError(t, f.ApplyResponse(f.PrepareResponse(notice)))
 	_, err := f.loadRanges()
 	require.ErrorContains(t, err, "purge")
 	require.Empty(t, f.disk.ListFiles())
@@ -194,4 +195,44 @@ func TestRangeAboveDiskBudgetIsWatchedWithoutCopy(t *testing.T) {
 	f.requireLoads(0)
 	require.Empty(t, f.disk.ListFiles())
 	w.receiveAllEvents()
+}
+
+// A restore is one step of apply with a revision for each key.
+func TestRangeReadNeverShowsPartOfOneApplyStep(t *testing.T) {
+	const keyCount = 1000
+	f := newFixture(t, 1<<30)
+	f.writeRandomValues(keyCount)
+	f.selectRanges(allKeys)
+	f.requireLoads(1)
+	child := newProxy(t, f.member, mirror.Config{Clock: &f.clock, MaxDiskBytes: 1 << 30})
+	child.selectRanges(allKeys)
+	_, err := child.loadRanges()
+	require.NoError(t, err)
+	child.parent = f.proxy
+	child.resubscribe(false)
+	require.NoError(t, f.exchangeMessages())
+	require.NoError(t, child.exchangeMessages())
+
+	var commands [][]byte
+	for index := range keyCount {
+		commands = append(commands, f.reference.putValues([2]string{formatKey(index), "restored"}))
+	}
+	f.member.applyCommands(t, commands...)
+	partialCount := 0
+	for f.pollServer(false) {
+		require.NoError(t, f.receiveResponse())
+		require.NoError(t, child.exchangeMessages())
+		for _, p := range []*proxy{f.proxy, child} {
+			require.ErrorIs(t, p.readRange(f.reference, allKeys, 0), status.ErrNotHeld)
+			// The headers of these would have a revision within the step.
+			require.ErrorIs(t, p.readRange(f.reference, kv.NewKeyRange([]byte(formatKey(0))), 0), status.ErrNotHeld)
+			require.ErrorIs(t, p.readRange(f.reference, allKeys, keyCount+1), status.ErrNotHeld)
+		}
+		partialCount++
+	}
+	require.Positive(t, partialCount)
+	for _, p := range []*proxy{f.proxy, child} {
+		require.NoError(t, p.exchangeMessages())
+		require.NoError(t, p.readRange(f.reference, allKeys, 0))
+	}
 }

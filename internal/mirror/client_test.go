@@ -20,14 +20,16 @@ type watcher struct {
 	// nextRevision is the first revision that the client has not seen.
 	nextRevision int64
 	eventCount   int
+	withPrevious bool
 	isCompacted  bool
 }
 
-// startWatcher requires that the subscription selects keys.
+// startWatcher requires that the subscription selects keys. One start revision in four omits prev_kv.
 func (p *proxy) startWatcher(r *reference, keys kv.Range, startRevision int64) *watcher {
 	w := &watcher{proxy: p, reference: r, keys: keys, stream: p.GetHub().OpenStream(watch.StreamOptions{}), nextRevision: startRevision}
+	w.withPrevious = startRevision%4 != 3
 	bounds := wire.NewRangeRequest(keys)
-	request := &pb.WatchCreateRequest{Key: bounds.Key, RangeEnd: bounds.RangeEnd, StartRevision: startRevision, PrevKv: true}
+	request := &pb.WatchCreateRequest{Key: bounds.Key, RangeEnd: bounds.RangeEnd, StartRevision: startRevision, PrevKv: w.withPrevious}
 	w.stream.HandleRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
 	if startRevision == 0 {
 		w.nextRevision = int64(p.GetStore().GetRevision()) + 1
@@ -78,6 +80,9 @@ func (w *watcher) checkResponse(response *pb.WatchResponse) {
 	}
 	expected := w.reference.listEvents(w.keys, w.nextRevision, lastRevision)
 	isEqual := slices.EqualFunc(actual, expected, func(a, e event) bool {
+		if !w.withPrevious {
+			return a == event{current: e.current}
+		}
 		// As in etcd, the events of a compacted revision may lack their predecessors.
 		return a == e || a == event{current: e.current} && e.current.modRevision <= int64(boundaries.OldestRevision)
 	})

@@ -11,6 +11,7 @@
 //   - A watcher is created only between Synchronize and its release, so the stream selects its range from then on.
 //   - The ranges of the mirrors are disjoint, and each has every event up to the revision of the store.
 //   - An event that does not continue the held version is never published. It drops all mirrors.
+//   - No key is read while the revision of the store may lie within a restore.
 //
 // Nothing is durable. The package starts no goroutine: one caller applies responses, one plans and runs loads, and one
 // calls Maintain. The other methods are safe for concurrent use.

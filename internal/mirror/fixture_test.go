@@ -77,11 +77,13 @@ type proxy struct {
 	parent *proxy
 	member *member
 	// interceptCall runs before each call of the Source and each chunk of a scan, and can fail it.
-	interceptCall func() error
+	interceptCall  func() error
+	readAheadCount int
 
 	subscriber *mirrortest.Subscriber
-	// responses are in transit. streamErr follows them.
+	// responses are in transit. streamErr follows them. prepared has some of them.
 	responses []*deltapb.SubscribeResponse
+	prepared  map[*deltapb.SubscribeResponse]*mirror.PreparedResponse
 	streamErr error
 }
 
@@ -89,6 +91,10 @@ func newProxy(t *testing.T, upstream *member, config mirror.Config) *proxy {
 	p := &proxy{t: t, disk: memfs.New(0), member: upstream, interceptCall: func() error { return nil }}
 	config.Source, config.FS, config.Directory, config.Logger = p, p.disk, "/proxy", slog.New(slog.DiscardHandler)
 	config.Watch.ScheduleRead = func(_ time.Duration, read func()) { read() }
+	config.StartReadAhead = func(read func()) {
+		p.readAheadCount++
+		read()
+	}
 	var err error
 	p.Cache, err = mirror.Open(config)
 	require.NoError(t, err)
@@ -124,7 +130,7 @@ func (p *proxy) resubscribe(isCompacted bool) {
 		p.subscriber.Close()
 		p.EndSubscription()
 	}
-	p.responses, p.streamErr = nil, nil
+	p.responses, p.prepared, p.streamErr = nil, map[*deltapb.SubscribeResponse]*mirror.PreparedResponse{}, nil
 	if p.parent != nil {
 		p.subscriber = mirrortest.NewProxySubscriber(p.parent.Cache)
 	} else {
@@ -153,11 +159,19 @@ func (p *proxy) pollServer(isHeartbeatDue bool) (hasMore bool) {
 	return hasMore || err != nil
 }
 
+func (p *proxy) prepareResponse(response *deltapb.SubscribeResponse) {
+	if p.prepared[response] == nil {
+		p.prepared[response] = p.PrepareResponse(response)
+	}
+}
+
 // receiveResponse returns the error of ApplyResponse. It replaces a subscription that has failed.
 func (p *proxy) receiveResponse() (err error) {
 	if len(p.responses) > 0 {
 		response := p.responses[0]
-		p.responses, err = p.responses[1:], p.ApplyResponse(response)
+		p.prepareResponse(response)
+		p.responses, err = p.responses[1:], p.ApplyResponse(p.prepared[response])
+		delete(p.prepared, response)
 	} else if p.streamErr != nil {
 		p.resubscribe(errors.Is(p.streamErr, rpctypes.ErrGRPCCompacted))
 	}

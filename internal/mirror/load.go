@@ -33,7 +33,7 @@ var (
 
 // Load builds one mirror.
 type Load struct {
-	// Ticket is the only thing, apart from the Source, for which Run waits. It also completes the retirement of every
+	// Run waits only for the Source and for Ticket, which also completes the retirement of every
 	// mirror that overlaps the range without being part of it.
 	Ticket       Ticket
 	releaseRange func()

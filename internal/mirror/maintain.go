@@ -27,6 +27,7 @@ type revisionMark struct {
 // 100 ms otherwise. It retires a mirror that fails, and the largest while they exceed the budget.
 func (c *Cache) Maintain() (hasMore bool, err error) {
 	c.evictRecentEvents()
+	c.scans.expireScans(c.config.Clock.ReadMonotonic())
 	err = c.removeDroppedMirrors()
 	active := slices.DeleteFunc(slices.Clone(c.mirrors.Load().mirrors), (*mirror).isRetired)
 	var total usage

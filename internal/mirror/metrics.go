@@ -10,6 +10,7 @@ import (
 type metrics struct {
 	heldEvents, unheldEvents       eventMetrics
 	rejectedResponses, failedLoads prometheus.Counter
+	resumedScans                   prometheus.Counter
 	pendingLoads                   prometheus.Gauge
 }
 
@@ -37,6 +38,7 @@ func (c *Cache) registerMetrics() {
 		unheldEvents:      addEventMetrics("false"),
 		rejectedResponses: addCounter("revstore_proxy_rejected_responses_total", "Responses that could not be applied, which drops all copies.", nil),
 		failedLoads:       addCounter("revstore_proxy_failed_loads_total", "Loads of a range that failed or exceeded the budget.", nil),
+		resumedScans:      addCounter("revstore_proxy_resumed_scans_total", "Reads of upstream history that continued with events that were read ahead.", nil),
 		pendingLoads:      factory.NewGauge(prometheus.GaugeOpts{Name: "revstore_proxy_pending_loads", Help: "Watched ranges that are being loaded, or wait for that."}),
 	}
 	addGauge := func(name, help string, getValue func(usage) int64) {

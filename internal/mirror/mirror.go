@@ -23,8 +23,6 @@ type mirror struct {
 	baseRevision atomic.Int64
 	// retirementSyncID is not zero once the mirror is being dropped. Deltas can arrive until that id is complete.
 	retirementSyncID atomic.Uint64
-	// keyBytes is the total length of the live keys.
-	keyBytes atomic.Int64
 
 	// nextBase is the next base revision. Only Maintain uses it.
 	nextBase revisionMark
@@ -46,13 +44,8 @@ func (m *mirror) appendEvent(received *wire.DeltaEvent) (kv.Event, error) {
 	if err == nil && event.Current.ModRevision != m.engine.GetRevision() {
 		err = m.engine.BeginRevision(kv.RevisionHeader{Revision: event.Current.ModRevision})
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return event, err
-	case event.IsDelete():
-		m.keyBytes.Add(-int64(len(received.Key)))
-	case !previous.Exists():
-		m.keyBytes.Add(int64(len(received.Key)))
 	}
 	return event, m.engine.Append(&event)
 }

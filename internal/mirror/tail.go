@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/wire"
@@ -16,6 +17,8 @@ const (
 	maxCatchUpAttempts = 16
 	// tailEventBytes is the memory of a parsed event, apart from its encoding.
 	tailEventBytes = 384
+	// prefetchEventCount is small enough that few of those events share a key, whose later ones are built serially.
+	prefetchEventCount = 512
 )
 
 // eventTail collects the subscription's events for a load that is about to finish. With it, the load becomes current
@@ -82,12 +85,20 @@ func (l *Load) catchUp(ctx context.Context) error {
 
 func (l *Load) copyEvents(ctx context.Context, maxRevision kv.Revision) error {
 	keys := kv.RangeSet{l.keys}
-	request := newPageRequest(wire.Selection{Keys: keys, HeldKeys: keys}, l.revision+1, maxRevision)
+	reader := pageReader{config: &l.cache.config, request: &deltapb.ReadEventsRequest{
+		Selection: wire.EncodeSelection(wire.Selection{Keys: keys, HeldKeys: keys}), MinRevision: int64(l.revision + 1), MaxRevision: int64(maxRevision),
+	}}
+	for reader.hasMorePages() {
+		events, err := reader.readPage(ctx)
+		if err == nil {
+			err = l.storeEvents(events)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	l.revision = max(l.revision, maxRevision)
-	return l.cache.readEvents(ctx, request, func(received *wire.DeltaEvent) (bool, error) {
-		_, err := l.appendEvent(received)
-		return err == nil, err
-	})
+	return nil
 }
 
 // drainTail appends the tail without applyMutex for as long as it gets shorter, and activates the mirror with the rest.
@@ -128,15 +139,24 @@ func (l *Load) takeTailOrActivate(previousCount int) (events []*wire.DeltaEvent,
 
 // appendEvents advances the mirror to revision. It skips the events that an earlier attempt has read from the Source.
 func (l *Load) appendEvents(events []*wire.DeltaEvent, revision kv.Revision) error {
-	for _, received := range events {
-		if kv.Revision(received.ModRevision) <= l.revision {
-			continue
-		}
-		_, err := l.appendEvent(received)
-		if err != nil {
-			return err
-		}
+	err := l.storeEvents(slices.DeleteFunc(events, func(received *wire.DeltaEvent) bool { return kv.Revision(received.ModRevision) <= l.revision }))
+	if err != nil {
+		return err
 	}
 	l.revision = revision
 	return l.engine.Publish()
+}
+
+// storeEvents appends events, whose values the engine builds in parallel.
+func (l *Load) storeEvents(events []*wire.DeltaEvent) error {
+	for chunk := range slices.Chunk(events, prefetchEventCount) {
+		l.engine.Prefetch(newPrefetchQuery(chunk))
+		for _, received := range chunk {
+			_, err := l.appendEvent(received)
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

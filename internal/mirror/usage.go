@@ -12,7 +12,7 @@ import (
 const (
 	// memoryDivisor gives the mirrors what a member has for its index, its log and the engine's buffers.
 	memoryDivisor = 3
-	// indexBytesPerKey is the memory of a key in the index, apart from its own bytes.
+	// indexBytesPerKey predicts the index of a range before it is loaded.
 	indexBytesPerKey = 56
 	// An engine's buffers and caches take bufferedFileCount times the size of a file, once it has written that much.
 	bufferedFileCount = 6
@@ -54,7 +54,7 @@ func (u usage) addUsage(other usage) usage {
 func (m *mirror) measureUsage() usage {
 	stats := m.engine.GetStats()
 	bufferBytes := minEngineBytes + bufferedFileCount*min(int64(m.options.FileBytes), stats.DiskBytes)
-	return usage{stats.LiveKeyCount, bufferBytes + stats.LiveKeyCount*indexBytesPerKey + m.keyBytes.Load(), stats.DiskBytes}
+	return usage{stats.LiveKeyCount, bufferBytes + stats.IndexBytes, stats.DiskBytes}
 }
 
 // measureUsage returns the sizes of the mirrors outside and inside of keys.

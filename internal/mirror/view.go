@@ -1,35 +1,42 @@
 package mirror
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
-	"time"
 
-	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/storage"
-	"github.com/voskar-cloud/revstore/internal/wire"
 )
-
-// pageTimeout bounds one call of Source.ReadEvents.
-const pageTimeout = 30 * time.Second
 
 // view implements storage.View for one revision of the cache. It pins nothing: each read uses the mirror that has its
 // keys at that time.
 type view struct {
 	cache                    *Cache
 	revision, oldestRevision kv.Revision
+	isIntermediate           bool
 	meter                    storage.Meter
 }
 
 // HoldsRange reports whether keys can be read at revision, or at the current revision if that is zero.
 func (c *Cache) HoldsRange(keys kv.Range, revision kv.Revision) bool {
-	if revision <= 0 {
-		revision = c.GetStore().GetRevision()
+	current := view{cache: c, revision: c.GetStore().GetRevision()}
+	current.isIntermediate = c.MayBeIntermediate(current.revision)
+	return current.readKeys(keys, cmp.Or(max(revision, 0), current.revision), func(storage.Reader, kv.Revision) error { return nil }) == nil
+}
+
+// MayBeIntermediate returns false only for a revision that does not lie within a restore.
+func (c *Cache) MayBeIntermediate(revision kv.Revision) bool {
+	return revision != kv.Revision(c.memberRevision.Load())
+}
+
+// readKeys is readMirror for a response, of which neither the keys nor the header may show part of a restore.
+func (v view) readKeys(keys kv.Range, revision kv.Revision, read func(storage.Reader, kv.Revision) error) error {
+	if v.isIntermediate {
+		return status.ErrNotHeld
 	}
-	return view{cache: c}.readMirror(keys, revision, func(storage.Reader, kv.Revision) error { return nil }) == nil
+	return v.readMirror(keys, revision, read)
 }
 
 // readMirror calls read with a view that has keys, and with the revision at which that view shows them as of revision.
@@ -66,7 +73,7 @@ func (view) GetHeader(kv.Revision) (kv.RevisionHeader, error) {
 }
 
 func (v view) Get(key []byte, revision kv.Revision, withValue bool) (version kv.KeyValue, err error) {
-	err = v.readMirror(kv.NewKeyRange(key), revision, func(held storage.Reader, revision kv.Revision) (err error) {
+	err = v.readKeys(kv.NewKeyRange(key), revision, func(held storage.Reader, revision kv.Revision) (err error) {
 		version, err = held.Get(key, revision, withValue)
 		return err
 	})
@@ -74,7 +81,7 @@ func (v view) Get(key []byte, revision kv.Revision, withValue bool) (version kv.
 }
 
 func (v view) Count(keys kv.Range, revision kv.Revision) (keyCount int64, err error) {
-	err = v.readMirror(keys, revision, func(held storage.Reader, revision kv.Revision) (err error) {
+	err = v.readKeys(keys, revision, func(held storage.Reader, revision kv.Revision) (err error) {
 		keyCount, err = held.Count(keys, revision)
 		return err
 	})
@@ -82,7 +89,7 @@ func (v view) Count(keys kv.Range, revision kv.Revision) (keyCount int64, err er
 }
 
 func (v view) ScanKeys(query storage.KeyQuery, visit func(*kv.KeyValue) bool) error {
-	return v.readMirror(query.Keys, query.Revision, func(held storage.Reader, revision kv.Revision) error {
+	return v.readKeys(query.Keys, query.Revision, func(held storage.Reader, revision kv.Revision) error {
 		query.Revision = revision
 		return held.ScanKeys(query, visit)
 	})
@@ -91,8 +98,7 @@ func (v view) ScanKeys(query storage.KeyQuery, visit func(*kv.KeyValue) bool) er
 // ScanEvents supports the ascending scans of package watch.
 func (v view) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHeader, *kv.Event) bool) error {
 	query.MaxRevision = min(query.MaxRevision, v.revision)
-	// Only a member knows whether the events of the oldest revision still show their predecessors.
-	if query.MinRevision > v.oldestRevision {
+	if v.canUseCopies(query) {
 		var lastKey []byte
 		err := v.readMirror(query.Keys, query.MinRevision-1, func(held storage.Reader, _ kv.Revision) error {
 			return held.ScanEvents(query, func(header *kv.RevisionHeader, event *kv.Event) bool {
@@ -106,47 +112,10 @@ func (v view) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHeader
 			return err
 		}
 	}
-	request := newPageRequest(wire.Selection{Keys: kv.RangeSet{query.Keys.ShortenBounds(maxBoundBytes)}}, query.MinRevision, query.MaxRevision)
-	// A received event is compressed to less than half of what the consumer counts.
-	request.AfterKey, request.MaxBytes = query.AfterKey, int64(query.ReadAheadBytes/4)
-	return v.cache.readEvents(context.Background(), request, func(received *wire.DeltaEvent) (bool, error) {
-		if !query.Keys.Contains(received.Key) {
-			return true, nil
-		}
-		event, err := received.BuildEvent(nil)
-		return err == nil && visit(&kv.RevisionHeader{Revision: event.Current.ModRevision}, &event), err
-	})
+	return v.scanSource(query, visit)
 }
 
-func newPageRequest(selection wire.Selection, minRevision, maxRevision kv.Revision) *deltapb.ReadEventsRequest {
-	return &deltapb.ReadEventsRequest{Selection: wire.EncodeSelection(selection), MinRevision: int64(minRevision), MaxRevision: int64(maxRevision)}
-}
-
-// readEvents visits the events of every page of request, which it modifies.
-func (c *Cache) readEvents(
-	ctx context.Context, request *deltapb.ReadEventsRequest, visit func(*wire.DeltaEvent) (shouldContinue bool, err error),
-) error {
-	for request.MinRevision <= request.MaxRevision {
-		pageCtx, cancel := context.WithTimeout(ctx, pageTimeout)
-		page, err := c.config.Source.ReadEvents(pageCtx, request)
-		cancel()
-		if err != nil {
-			return err
-		}
-		request.MinRevision, request.AfterKey = page.Revision+1, nil
-		for _, encoded := range page.Events {
-			received, err := wire.ParseDeltaEvent(encoded)
-			if err != nil {
-				return err
-			}
-			shouldContinue, err := visit(received)
-			if !shouldContinue {
-				return err
-			}
-			if received.ModRevision > page.Revision {
-				request.AfterKey = received.Key
-			}
-		}
-	}
-	return nil
+// canUseCopies is false for the events of the oldest revision. Only a member knows whether they still show their predecessors.
+func (v view) canUseCopies(query storage.EventQuery) bool {
+	return query.MinRevision > v.oldestRevision
 }

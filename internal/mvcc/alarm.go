@@ -4,13 +4,40 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
+// exportFencePrefix is the upper half of the member id of an export fence: "expo" in ASCII.
+const exportFencePrefix = 0x6578706f
+
+// ErrExported rejects a write that the exported etcd snapshot would lack.
+var ErrExported = status.Error(codes.FailedPrecondition,
+	`revstore: the cluster was exported to etcd and refuses writes; to keep using it instead, run "revctl export --abort"`)
+
 // Alarm is an active alarm of one member. While any member has a NOSPACE alarm, puts, lease grants and restores are
-// rejected. A CORRUPT alarm does not affect the state machine.
+// rejected. A CORRUPT alarm does not affect the state machine, unless it is an export fence.
 type Alarm struct {
 	MemberID uint64
 	Type     pb.AlarmType
+}
+
+// NewExportFence returns an alarm under which clients change no key, and grant or revoke no lease. Leases still expire.
+// It requires ClusterVersion2.
+func NewExportFence(id uint32) Alarm {
+	return Alarm{MemberID: exportFencePrefix<<32 | uint64(id), Type: pb.AlarmType_CORRUPT}
+}
+
+// IsExportFence reports whether a is a result of NewExportFence.
+func (a Alarm) IsExportFence() bool { return a == NewExportFence(uint32(a.MemberID)) }
+
+func (a *applier) isExported() bool {
+	return a.clusterVersion >= ClusterVersion2 && slices.ContainsFunc(a.alarms, Alarm.IsExportFence)
+}
+
+// isRefusedByExport omits transactions, which must first be taken from their queue.
+func (a *applier) isRefusedByExport(kind commandKind) bool {
+	return a.isExported() && slices.Contains([]commandKind{kindLeaseGrant, kindLeaseRevoke, kindRestore, kindSingleRevisionRestore}, kind)
 }
 
 func (a *applier) isOutOfSpace() bool {

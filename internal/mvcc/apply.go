@@ -83,8 +83,8 @@ func (a *applier) applyBatch(batch *Batch) ([]Result, error) {
 		return nil, err
 	}
 	a.advanceWindow()
-	a.discardPredecessors()
-	return results, nil
+	a.updateRevisionOffset()
+	return results, a.eraseExpiredHistory()
 }
 
 func (a *applier) applyCommand(command []byte) (any, error) {
@@ -93,6 +93,9 @@ func (a *applier) applyCommand(command []byte) (any, error) {
 	}
 	if a.isRefusedByMigration(commandKind(command[0])) {
 		return nil, ErrMigrating
+	}
+	if a.isRefusedByExport(commandKind(command[0])) {
+		return nil, ErrExported
 	}
 	switch kind, payload := commandKind(command[0]), command[1:]; kind {
 	case kindTxn, kindDeltaTxn:
@@ -146,6 +149,9 @@ func (a *applier) applyTxn() (any, error) {
 	}
 	if a.migration.Phase.IsForwarding() {
 		return nil, ErrMigrating
+	}
+	if a.isExported() {
+		return nil, ErrExported
 	}
 	if a.isOutOfSpace() && request.hasPut() {
 		return nil, rpctypes.ErrGRPCNoSpace

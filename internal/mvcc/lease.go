@@ -61,6 +61,13 @@ func (s *Store) CountLeases() int {
 	return len(s.leases.byID)
 }
 
+// GetLeaseBytes estimates the memory of the leases and of their copies of keys.
+func (s *Store) GetLeaseBytes() int64 {
+	s.leases.mutex.RLock()
+	defer s.leases.mutex.RUnlock()
+	return int64(s.leases.memoryBytes)
+}
+
 // ListLeases returns the ids of all leases in ascending order.
 func (s *Store) ListLeases() []kv.LeaseID {
 	ids := s.leases.listIDs()

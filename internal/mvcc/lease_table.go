@@ -14,6 +14,15 @@ import (
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
+// Estimates of memory.
+const (
+	// leaseBytes covers a lease, its entries in the table, and its encoding in a checkpoint.
+	leaseBytes = 256
+	// keySetBytes is the size of the smallest lease.keys, and keyOverheadBytes that of an entry without its key.
+	keySetBytes      = 256
+	keyOverheadBytes = 48
+)
+
 type lease struct {
 	id         kv.LeaseID
 	ttlSeconds int64
@@ -35,11 +44,24 @@ func startTimer(ttlSeconds int64, now time.Duration) leaseTimer {
 	return leaseTimer{deadline: now + min(time.Duration(ttlSeconds)*time.Second, math.MaxInt64-now)}
 }
 
-func (l *lease) attachKey(key []byte) {
+// attachKey takes a key that is not attached, and returns the growth of measureMemory.
+func (l *lease) attachKey(key []byte) (addedBytes int) {
 	if l.keys == nil {
-		l.keys = map[string]struct{}{}
+		l.keys, addedBytes = map[string]struct{}{}, keySetBytes
 	}
 	l.keys[string(key)] = struct{}{}
+	return addedBytes + keyOverheadBytes + len(key)
+}
+
+func (l *lease) measureMemory() int {
+	totalBytes := leaseBytes
+	if l.keys != nil {
+		totalBytes += keySetBytes
+	}
+	for key := range l.keys {
+		totalBytes += keyOverheadBytes + len(key)
+	}
+	return totalBytes
 }
 
 // getKeySpan returns the smallest range that contains the lease's keys, of which there is at least one.
@@ -53,9 +75,11 @@ func (l *lease) getKeySpan() kv.Range {
 
 // leaseTable holds the leases. Only the apply goroutine modifies it, so that goroutine reads it without the mutex.
 type leaseTable struct {
-	// mutex guards byID, and the deadline and keys of each lease.
+	// mutex guards byID, memoryBytes, and the deadline and keys of each lease.
 	mutex sync.RWMutex
 	byID  map[kv.LeaseID]*lease
+	// memoryBytes is the sum of measureMemory.
+	memoryBytes int
 	// Each lease is in one of the queues.
 	started, unstarted leaseQueue
 }
@@ -86,8 +110,9 @@ func (t *leaseTable) loadLeases(leases []*lease, engine storage.Engine) error {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.byID, t.started, t.unstarted = byID, nil, nil
+	t.byID, t.started, t.unstarted, t.memoryBytes = byID, nil, nil, 0
 	for _, l := range leases {
+		t.memoryBytes += l.measureMemory()
 		heap.Push(t.getQueue(l), l)
 	}
 	return nil
@@ -103,6 +128,7 @@ func (t *leaseTable) addLease(l *lease) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.byID[l.id] = l
+	t.memoryBytes += l.measureMemory()
 	heap.Push(t.getQueue(l), l)
 }
 
@@ -110,6 +136,7 @@ func (t *leaseTable) removeLease(l *lease) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	delete(t.byID, l.id)
+	t.memoryBytes -= l.measureMemory()
 	heap.Remove(t.getQueue(l), l.queueIndex)
 }
 
@@ -133,11 +160,13 @@ func (t *leaseTable) startLeases(maxSequence int64, now time.Duration) {
 func (t *leaseTable) moveKey(key []byte, fromID, toID kv.LeaseID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if from := t.byID[fromID]; from != nil {
+	from, to := t.byID[fromID], t.byID[toID]
+	if from != nil {
 		delete(from.keys, string(key))
+		t.memoryBytes -= keyOverheadBytes + len(key)
 	}
-	if to := t.byID[toID]; to != nil {
-		to.attachKey(key)
+	if to != nil {
+		t.memoryBytes += to.attachKey(key)
 	}
 }
 

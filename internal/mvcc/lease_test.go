@@ -41,6 +41,23 @@ func TestExpiryDeletesKeysOfEachLeaseInOneRevision(t *testing.T) {
 	require.EqualValues(t, -1, f.GetLease(&pb.LeaseTimeToLiveRequest{ID: 1}).TTL)
 }
 
+func TestLeaseBytesFollowLeasesAndTheirKeys(t *testing.T) {
+	f := newFixture(t)
+	f.grantLease(1, 10)
+	f.grantLease(2, 10)
+	emptyBytes := f.GetLeaseBytes()
+	require.Positive(t, emptyBytes)
+	f.write(newLeasedPut("a", "", 1), newLeasedPut("b", "", 2))
+	attachedBytes := f.GetLeaseBytes()
+	require.Greater(t, attachedBytes, emptyBytes)
+	f.write(newLeasedPut("a", "", 2), newLeasedPut("b", "", 2))
+	require.Equal(t, attachedBytes, f.GetLeaseBytes())
+	f.write(newPut("a", ""))
+	require.Less(t, f.GetLeaseBytes(), attachedBytes)
+	f.advanceTime(10 * time.Second)
+	require.Zero(t, f.GetLeaseBytes())
+}
+
 func TestRenewalInOverdueBatchKeepsLease(t *testing.T) {
 	f := newFixture(t)
 	f.grantLease(1, 10)

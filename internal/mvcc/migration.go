@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -114,6 +115,10 @@ func (a *applier) advanceMigration(step *migrationpb.Step) error {
 		// Earlier revisions lack the versions that were overwritten before etcd's snapshot.
 		a.window.oldestRevision, a.window.baseRevision = a.revision, a.revision
 		a.engine.SetBaseRevision(a.revision, false)
+	}
+	if !wasLoading && step.CompactRevision > 0 {
+		// A repeated revision is rejected, and so is a future one, which a later step repeats.
+		_, _ = a.applyCompact(&pb.CompactionRequest{Revision: step.CompactRevision})
 	}
 	if isCompletion {
 		// As after a change of etcd's leader, every lease starts again with its full TTL.

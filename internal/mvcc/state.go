@@ -30,8 +30,9 @@ type summary struct {
 	// derived from the batches since the last Reset, so it is not replicated.
 	clusterStartUnixNanos int64
 	// leaseSequence counts the grants and renewals since ClusterVersion2.
-	leaseSequence int64
-	migration     Migration
+	leaseSequence  int64
+	migration      Migration
+	revisionOffset kv.Revision
 	// These are derived at each publication, and not encoded.
 	isNoticeDue, hasOverdueLeases bool
 }
@@ -139,6 +140,9 @@ func (c *stateCodec) codeState(s *state, leases *[]*lease) {
 		codeIntegers(c, &s.migration.ClusterID)
 		codeList(c, &s.migration.Endpoints, func(character *byte) { codeIntegers(c, character) })
 		c.codeBoolean(&s.policy.HidesCompacted)
+		if s.revisionOffset != 0 || !c.isEncoding && len(c.data) > 0 {
+			codeIntegers(c, &s.revisionOffset)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/protofield"
@@ -36,16 +37,21 @@ func appendCertificate(command, payload, base []byte) []byte {
 	return protofield.AppendInteger(command, txnCertificateField, int64(computeCertificate(payload, xxh3.Hash(base))))
 }
 
-// CertifyTxn adds a certificate to checked.Command if that has a valid delta against the key's current version.
-func (s *Store) CertifyTxn(checked *CheckedTxn) {
+// CertifyTxn adds a certificate to checked.Command if that has a valid delta against the key's current version. It
+// rejects a delta against a base above maxDeltaValueBytes like a wrong one, so its sender repeats the write in full.
+func (s *Store) CertifyTxn(checked *CheckedTxn) error {
 	if s.isFollower || commandKind(checked.Command[0]) != kindDeltaTxn {
-		return
+		return nil
 	}
 	put, baseRevision := findGuardedPut(checked.Request)
 	base, isCurrent := s.loadBase(put.Key, baseRevision)
+	if isCurrent && len(base) > maxDeltaValueBytes {
+		return rpctypes.ErrGRPCCorrupt
+	}
 	if isCurrent {
 		checked.Command = appendCertificate(checked.Command, put.Value, base)
 	}
+	return nil
 }
 
 // GetOmittedValueCount returns the number of puts that were applied without rebuilding a value.

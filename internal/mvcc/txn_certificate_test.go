@@ -41,7 +41,7 @@ func (f *fixture) requireValue(expected string) {
 func (f *fixture) receiveCommand(command []byte) []byte {
 	checked, err := mvcc.CheckTxnCommand(command)
 	require.NoError(f.t, err)
-	f.CertifyTxn(&checked)
+	require.NoError(f.t, f.CertifyTxn(&checked))
 	return checked.Command
 }
 

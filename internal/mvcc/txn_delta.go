@@ -14,12 +14,13 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/delta"
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/protofield"
 )
 
 const (
 	// minDeltaValueBytes is the value size below which a delta saves too little to pay for reading its base.
 	minDeltaValueBytes = 256
-	// maxDeltaValueBytes bounds the memory into which a queue of small commands can expand.
+	// maxDeltaValueBytes bounds the base and the result of a delta, and so the memory into which a small command expands.
 	maxDeltaValueBytes = 64 << 10
 	// deltaHeaderBytes holds the length and the hash of the value.
 	deltaHeaderBytes = 4 + 8
@@ -43,11 +44,11 @@ func (s *Store) EncodeWriteTxn(request *pb.TxnRequest) ([]byte, error) {
 // delta is small. The comparison guarantees that every member has the same base if it executes the put.
 func (s *Store) encodeDeltaTxn(request *pb.TxnRequest) []byte {
 	put, baseRevision := findGuardedPut(request)
-	if len(put.GetValue()) < minDeltaValueBytes || len(put.GetValue()) > maxDeltaValueBytes {
+	if !isDeltaCandidate(put.GetValue()) {
 		return nil
 	}
 	base, isCurrent := s.loadBase(put.Key, baseRevision)
-	if !isCurrent {
+	if !isCurrent || len(base) > maxDeltaValueBytes {
 		return nil
 	}
 	payload := encodeValueDelta(base, put.Value)
@@ -135,6 +136,27 @@ func CheckTxnCommand(received []byte) (CheckedTxn, error) {
 		checked.RequestBytes += max(0, int(binary.LittleEndian.Uint32(put.Value))-len(put.Value))
 	}
 	return checked, nil
+}
+
+// EstimateCommandBytes returns the size of command, plus that of a value above UnaccountedBytes which it has as a delta.
+func EstimateCommandBytes(command []byte) int {
+	if len(command) == 0 || commandKind(command[0]) != kindDeltaTxn {
+		return len(command)
+	}
+	// TxnRequest.success, RequestOp.request_put and PutRequest.value have the same field number.
+	const valuePathField, valuePathLength = 2, 3
+	reader := protofield.Reader{Remaining: command[1:]}
+	for depth := 0; depth < valuePathLength && reader.ReadField(); {
+		if reader.Number == valuePathField {
+			reader.Remaining = reader.Bytes
+			depth++
+		}
+	}
+	valueBytes := (&operation{isDelta: true, value: reader.Remaining}).getValueBytes()
+	if valueBytes <= UnaccountedBytes {
+		return len(command)
+	}
+	return len(command) + min(valueBytes, maxDeltaValueBytes)
 }
 
 // getValueBytes returns the size of the value that the client sent with the put op.

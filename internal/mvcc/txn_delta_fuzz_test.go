@@ -24,6 +24,7 @@ func FuzzCheckedTxnCommand(f *testing.F) {
 	f.Add(encodeOperations(f, newDelete("b", "c"), wrapTxn(newCompareAndSwap("a", "2", 2))))
 	f.Add(mvcc.EncodePolicy(mvcc.Policy{Retention: 1}))
 	f.Fuzz(func(t *testing.T, received []byte) {
+		require.InDelta(t, len(received), mvcc.EstimateCommandBytes(received), 64<<10)
 		checked, err := mvcc.CheckTxnCommand(received)
 		if err != nil {
 			return

@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
+
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
 func (f *fixture) encodeWriteTxn(request *pb.TxnRequest) []byte {
@@ -68,4 +70,24 @@ func TestDeltaTxnFromADivergedProposerIsRejected(t *testing.T) {
 	revision := diverged.write(newPut("key", value))
 	intact.write(newPut("key", strings.ToUpper(value)))
 	intact.requireRejected(diverged.encodeWriteTxn(newCompareAndSwap("key", value+"b", revision)), rpctypes.ErrGRPCCorrupt)
+}
+
+func TestDeltaTxnIsChargedForALargeValue(t *testing.T) {
+	for valueBytes, expectedExcessBytes := range map[int]int{4 << 10: 0, 64 << 10: 64 << 10, 128 << 10: 0} {
+		f, value := newFixture(t), strings.Repeat("a", valueBytes)
+		command := f.encodeWriteTxn(newCompareAndSwap("key", value, f.write(newPut("key", value))))
+		require.Equal(t, len(command)+expectedExcessBytes, mvcc.EstimateCommandBytes(command))
+	}
+}
+
+func TestDeltaTxnNeverHasALargeBase(t *testing.T) {
+	small, large := newFixture(t), newFixture(t)
+	value := strings.Repeat("abcdefgh", 100)
+	request := newCompareAndSwap("key", value, small.write(newPut("key", value)))
+	large.write(newPut("key", strings.Repeat(value, 100)))
+	require.Greater(t, len(large.encodeWriteTxn(request)), len(value))
+	checked, err := mvcc.CheckTxnCommand(small.encodeWriteTxn(request))
+	require.NoError(t, err)
+	require.NoError(t, small.CertifyTxn(&checked))
+	require.ErrorIs(t, large.CertifyTxn(&checked), rpctypes.ErrGRPCCorrupt)
 }

@@ -39,6 +39,14 @@ type PendingTxn struct {
 // GetSizeBytes returns the size of the part of the response that is in memory.
 func (p *PendingTxn) GetSizeBytes() int { return proto.Size(p.response) }
 
+// DiscardRanges frees the results that Store.CompleteTxn can read again.
+func (p *PendingTxn) DiscardRanges() {
+	for i := range p.ranges {
+		p.ranges[i].setResponse(&pb.RangeResponse{})
+		p.ranges[i].isRead = false
+	}
+}
+
 // pendingRange is a request with an explicit revision, and the function that copies its result into the response.
 type pendingRange struct {
 	request     *pb.RangeRequest
@@ -60,10 +68,7 @@ func (s *Store) CompleteTxn(pending *PendingTxn, budget Budget) (*pb.TxnResponse
 	if err == nil {
 		return pending.response, nil
 	}
-	for i := range pending.ranges {
-		pending.ranges[i].setResponse(&pb.RangeResponse{})
-		pending.ranges[i].isRead = false
-	}
+	pending.DiscardRanges()
 	return nil, err
 }
 

@@ -95,17 +95,29 @@ func (a *applier) advanceWindow() {
 	}
 }
 
-// discardPredecessors gives up the events at the oldest revision while puts are refused. If that revision deleted keys,
-// their values are its predecessors, and no later revision may ever move the window past them.
-func (a *applier) discardPredecessors() {
+// eraseExpiredHistory frees all expired versions once puts are refused and the window has stopped. Ordinary expiry
+// leaves some dead bytes. An erasure leaves none, but costs too much to repeat while the window moves.
+//
+// If the oldest revision deleted keys, its events are given up too: the deleted values are their predecessors, and no
+// later revision may ever move the window past them.
+func (a *applier) eraseExpiredHistory() error {
 	revision := a.window.oldestRevision
-	if a.clusterVersion < ClusterVersion2 || !a.isOutOfSpace() || revision <= max(a.window.baseRevision, kv.InitialRevision) {
-		return
+	isWindowMoving := revision < a.revision && a.policy.Retention > 0
+	if a.clusterVersion < ClusterVersion2 || !a.isOutOfSpace() || isWindowMoving || revision <= max(a.window.baseRevision, kv.InitialRevision) {
+		return nil
 	}
-	a.window.baseRevision = revision
-	// Ordinary expiry leaves some dead bytes. An erasure leaves none, but costs too much to repeat while the window moves.
-	a.engine.SetBaseRevision(revision, revision == a.revision || a.policy.Retention <= 0)
-	a.hash = mixHash(a.hash, int64(kindAlarm), int64(revision))
+	hasDeletion := false
+	query := storage.EventQuery{MinRevision: revision, MaxRevision: revision, DeletionsOnly: true}
+	err := a.engine.ScanEvents(query, func(*kv.RevisionHeader, *kv.Event) bool {
+		hasDeletion = true
+		return false
+	})
+	if hasDeletion {
+		a.window.baseRevision = revision
+		a.hash = mixHash(a.hash, int64(kindAlarm), int64(revision))
+	}
+	a.engine.SetBaseRevision(a.window.baseRevision, true)
+	return err
 }
 
 func (a *applier) isMarkDue(revision kv.Revision) bool {

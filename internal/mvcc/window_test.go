@@ -170,3 +170,24 @@ func TestNoSpaceAlarmDiscardsPredecessorsOfOldestRevision(t *testing.T) {
 	require.EqualValues(t, revision+1, f.oldestWatchRevision)
 	require.Empty(t, f.readAll(revision))
 }
+
+func TestNoSpaceAlarmKeepsOldestRevisionWatchableUnlessItsDeletionsHoldTheSpace(t *testing.T) {
+	f := newFixture(t)
+	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion2))
+	f.write(newPut("a", "1"), newPut("b", "1"))
+	startAging := func(operation *pb.RequestOp) int64 {
+		revision := f.write(operation)
+		f.execute(f.BuildCommitNotice())
+		f.advanceTime(mvcc.DefaultRetention / 2)
+		return revision
+	}
+	putRevision := startAging(newPut("a", "2"))
+	f.execute(mvcc.EncodeAlarm(&pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_NOSPACE}))
+	f.advanceTime(mvcc.DefaultRetention)
+	require.EqualValues(t, putRevision, f.oldestWatchRevision, "the current revision deleted nothing")
+
+	firstDeletion, lastDeletion := startAging(newDelete("a", "")), startAging(newDelete("b", ""))
+	require.EqualValues(t, firstDeletion, f.oldestWatchRevision, "the window still moves")
+	f.advanceTime(mvcc.DefaultRetention / 2)
+	require.EqualValues(t, lastDeletion+1, f.oldestWatchRevision)
+}

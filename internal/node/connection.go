@@ -20,7 +20,9 @@ const (
 // classifyConnection completes the TLS handshake, if any, and reports whether the connection is for the gRPC server.
 // That takes all HTTP/2 connections of a client listener, and passes requests such as those of curl on.
 func (r *connectionRouter) classifyConnection(accepted net.Conn) (connection net.Conn, isGRPC bool, err error) {
-	connection, isGRPC = grpcserver.NewSocket(accepted), r.grpcPrefix != ""
+	socket := grpcserver.NewSocket(accepted)
+	socket.IsFromMember = r.grpcPrefix == forwardingPrefix
+	connection, isGRPC = socket, r.grpcPrefix != ""
 	err = connection.SetDeadline(time.Now().Add(handshakeTimeout))
 	if err == nil && r.certificates != nil {
 		tlsConnection := tls.Server(connection, &tls.Config{GetConfigForClient: r.getTLSConfig})
@@ -36,7 +38,7 @@ func (r *connectionRouter) classifyConnection(accepted net.Conn) (connection net
 			return nil, false, err
 		}
 		isGRPC = string(prefix) == r.grpcPrefix
-		if isGRPC && r.grpcPrefix == forwardingPrefix {
+		if isGRPC && socket.IsFromMember {
 			prefix = nil
 		}
 		connection = &prefixedConnection{Conn: connection, prefix: prefix}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	"golang.org/x/time/rate"
 
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
@@ -67,8 +68,9 @@ func (n *node) runInstance(ctx context.Context) error {
 	n.logger.Info("opened data directory", "directory", n.config.DataDirectory, "name", identity.Name,
 		"cluster", types.ID(identity.Cluster.ID).String(), "member", types.ID(identity.MemberID).String())
 
-	conflict, err := n.serveInstance(ctx, current, n.getClientDelay(identity))
-	isEmpty := current.GetStore().GetRevision() == kv.InitialRevision && len(current.ListMembers()) == 1
+	conflict, err := n.serveInstance(ctx, current, n.getClientDelay(current, identity))
+	// Until a restarted member has served, its log can hold acknowledged writes that its store lacks.
+	isEmpty := current.hasInitialRevision() && (identity.IsFounder || current.IsMemberIDConfirmed())
 	err = errors.Join(err, current.close())
 	shouldReopen, stopErr := n.agent.RecordStop(ctx, errors.Is(err, replica.ErrRemoved))
 	switch {
@@ -78,7 +80,7 @@ func (n *node) runInstance(ctx context.Context) error {
 		return fmt.Errorf("%w: member id %s came from an outdated member list", replica.ErrReopen, types.ID(identity.MemberID))
 	case err != nil || conflict == nil:
 		return err
-	case !isEmpty:
+	case !isEmpty || !conflict.CoversCluster():
 		return n.agent.RecordConflict(conflict)
 	}
 	if err := n.agent.AdoptClaim(conflict); err != nil {
@@ -148,12 +150,14 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 	return current, nil
 }
 
-// getClientDelay returns how long the member refuses clients after opening. A new cluster of one may be a wiped
-// member whose old peers are about to claim it, and an API server must not see its empty store meanwhile. Plaintext
-// on loopback is a development setup, where a quick start matters more.
-func (n *node) getClientDelay(identity *bootstrap.Identity) time.Duration {
+func (i *instance) hasInitialRevision() bool { return i.GetStore().GetRevision() == kv.InitialRevision }
+
+// getClientDelay returns how long the member refuses clients after opening. A new cluster may consist of wiped members
+// whose old peers are about to claim them, and an API server must not see its empty store meanwhile. Plaintext on
+// loopback is a development setup, where a quick start matters more.
+func (n *node) getClientDelay(current *instance, identity *bootstrap.Identity) time.Duration {
 	isDevelopment := !slices.ContainsFunc(n.config.AdvertisePeerURLs, func(u url.URL) bool { return u.Scheme == "https" || !isLoopback(u) })
-	if identity.IsFounder && len(identity.Members) == 1 && !isDevelopment {
+	if (identity.IsFounder || identity.IsFoundedEmpty && current.hasInitialRevision()) && identity.CanBeSecondCluster() && !isDevelopment {
 		return claimTimeout
 	}
 	return 0
@@ -187,10 +191,11 @@ func (n *node) serveInstance(ctx context.Context, current *instance, clientDelay
 	return conflict, runErr
 }
 
-// superviseIdentity admits clients after clientDelay. It returns the first verified claim of another cluster, or nil
-// when ctx ends or the member's id is outdated.
+// superviseIdentity admits clients after clientDelay, which starts again at each claim that it cannot verify. It returns
+// the first verified claim of another cluster, or nil when ctx ends or the member's id is outdated.
 func (n *node) superviseIdentity(ctx context.Context, current *instance, clientDelay time.Duration) *bootstrap.Conflict {
 	admissionTimer, checkTicks := time.After(clientDelay), time.Tick(bootstrap.CheckInterval)
+	delayLog := rate.Sometimes{Interval: 10 * time.Second}
 	for {
 		select {
 		case <-ctx.Done():
@@ -201,15 +206,30 @@ func (n *node) superviseIdentity(ctx context.Context, current *instance, clientD
 			if !n.agent.CheckIdentity(ctx) {
 				return nil
 			}
-		case claimantURLs := <-current.foreignContacts:
-			if len(current.ListMembers()) != 1 {
-				claimantURLs = nil
-			}
-			if conflict := n.agent.FindConflict(ctx, claimantURLs); conflict != nil {
+		case contactURLs := <-current.foreignContacts:
+			conflict, isConclusive := n.agent.FindConflict(ctx, contactURLs)
+			if conflict != nil {
+				current.waitForReplay(ctx)
 				return conflict
+			}
+			if !isConclusive && clientDelay > 0 && n.clientInstance.Load() == nil {
+				delayLog.Do(func() {
+					n.logger.Warn("refusing clients: a member of another cluster, which may list this one, connects but cannot be reached; "+
+						"make it reachable or stop it", "peerURLs", contactURLs)
+				})
+				admissionTimer = time.After(clientDelay)
 			}
 			time.Sleep(conflictCheckInterval)
 		}
+	}
+}
+
+// waitForReplay gives a member that has just started claimTimeout to learn whether its cluster has had a write.
+func (i *instance) waitForReplay(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
+	defer cancel()
+	for ctx.Err() == nil && i.hasInitialRevision() && !i.IsMemberIDConfirmed() {
+		time.Sleep(replica.TickInterval)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -51,11 +52,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	certifiedConfig, err := config.generateCertificates()
-	if err != nil {
-		return err
-	}
-	n, err := newNode(certifiedConfig, logger)
+	n, err := newNode(config, logger)
 	if err != nil {
 		return err
 	}
@@ -67,13 +64,18 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	if err != nil {
 		return fmt.Errorf("TLS for etcd: %w", err)
 	}
-	n.peerClient = newPeerClient(n.peerTLS)
-	defer n.peerClient.CloseIdleConnections()
 
-	if n.directory, err = bootstrap.OpenDirectory(config.DataDirectory); err != nil {
+	n.directory, err = bootstrap.OpenDirectory(config.DataDirectory)
+	if err != nil {
 		return err
 	}
 	defer n.directory.Close()
+	err = n.generateCertificates()
+	if err != nil {
+		return err
+	}
+	n.peerClient = newPeerClient(n.peerTLS)
+	defer n.peerClient.CloseIdleConnections()
 	bootstrapConfig.Environment, bootstrapConfig.Logger = bootstrap.System{Client: n.peerClient}, logger
 	bootstrapConfig.MemberFileFS = vfs.OS{}
 	bootstrapConfig.MemberFileDirectories, err = config.listMemberFileDirectories()
@@ -133,7 +135,8 @@ func (n *node) newAPIServer(config api.Config) *api.Server {
 }
 
 // listMemberFileDirectories prefers the directory of the peer certificate to the parent of the data directory. It is the
-// only other one that kubeadm mounts from the host, and "kubeadm reset" empties it.
+// only other one that kubeadm mounts from the host, and "kubeadm reset" empties it. Under systemd, a service can write
+// only to its state directories.
 func (c *Config) listMemberFileDirectories() (directories []string, err error) {
 	for _, path := range []string{c.PeerTLS.CertFile, c.DataDirectory} {
 		if path == "" {
@@ -144,6 +147,11 @@ func (c *Config) listMemberFileDirectories() (directories []string, err error) {
 			return nil, err
 		}
 		directories = append(directories, filepath.Dir(absolutePath))
+	}
+	for _, directory := range filepath.SplitList(os.Getenv("STATE_DIRECTORY")) {
+		if directory != filepath.Clean(c.DataDirectory) {
+			directories = append(directories, directory)
+		}
 	}
 	return directories, nil
 }

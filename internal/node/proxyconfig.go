@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/voskar-cloud/revstore/internal/membudget"
+	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
 const (
@@ -68,17 +69,9 @@ func (c *ProxyConfig) resolveSettings() error {
 
 // resolveEndpoints accepts host:port, as etcdctl does.
 func (c *ProxyConfig) resolveEndpoints() error {
-	hasTLSFiles, scheme := c.UpstreamTLS.TrustedCAFile != "" || c.UpstreamTLS.CertFile != "", "http://"
-	if hasTLSFiles {
-		scheme = "https://"
-	}
-	names := slices.Clone(c.EndpointNames)
-	for index, name := range names {
-		if !strings.Contains(name, "://") {
-			names[index] = scheme + name
-		}
-	}
-	switch err := c.Endpoints.Set(strings.Join(names, ",")); {
+	hasTLSFiles := c.UpstreamTLS.TrustedCAFile != "" || c.UpstreamTLS.CertFile != ""
+	err := c.Endpoints.Set(strings.Join(upstream.AddDefaultSchemes(c.EndpointNames, hasTLSFiles), ","))
+	switch {
 	case err != nil:
 		return fmt.Errorf("--endpoints: %w", err)
 	case len(c.Endpoints) == 0:

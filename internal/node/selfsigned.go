@@ -13,10 +13,18 @@ import (
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
-// generateCertificates returns c with the certificates of --auto-tls and --peer-auto-tls.
-func (c Config) generateCertificates() (Config, error) {
+// generateCertificates makes n use the certificates of --auto-tls and --peer-auto-tls. The data directory must be locked.
+func (n *node) generateCertificates() error {
+	c := &n.config
 	err := errors.Join(c.generateCertificate(&c.ClientTLS, "client", c.ListenClientURLs), c.generateCertificate(&c.PeerTLS, "peer", c.ListenPeerURLs))
-	return c, err
+	if err != nil {
+		return err
+	}
+	n.clientTLS, err = newTLSReloader(c.ClientTLS, n.logger)
+	if err == nil {
+		n.peerTLS, err = newTLSReloader(c.PeerTLS, n.logger)
+	}
+	return err
 }
 
 func (c *Config) generateCertificate(settings *TLSSettings, role string, listenURLs URLList) error {

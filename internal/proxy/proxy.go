@@ -35,10 +35,10 @@ type Proxy struct {
 	config mirror.Config
 }
 
-// Open returns a proxy that works while Run runs. It sets the Source of cacheConfig.
+// Open returns a proxy that works while Run runs. It sets Source and StartReadAhead of cacheConfig.
 func Open(linkConfig upstream.Config, cacheConfig mirror.Config) (*Proxy, error) {
 	link := upstream.NewLink(linkConfig)
-	cacheConfig.Source = link
+	cacheConfig.Source, cacheConfig.StartReadAhead = link, func(read func()) { go read() }
 	cache, err := mirror.Open(cacheConfig)
 	if err != nil {
 		return nil, err

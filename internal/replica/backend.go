@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -85,7 +86,7 @@ func (r *Replica) proposeUntil(deadline time.Duration, caller status.Caller, com
 		return
 	}
 	limitBytes := r.GetStore().GetPutUsage().LimitBytes
-	r.node.QueueProposal(command, func(value any, err error) {
+	r.node.QueueProposal(caller, command, mvcc.EstimateCommandBytes(command), func(value any, err error) {
 		result, _ := value.(*mvcc.Result)
 		switch {
 		case err != nil:
@@ -102,7 +103,7 @@ func (r *Replica) proposeUntil(deadline time.Duration, caller status.Caller, com
 					callback(mvcc.Result{Err: mvcc.ErrPutLimit}, nil)
 				}
 			}
-			if !r.putRetries.tryAdd(refusedPut{limitBytes: limitBytes, commandBytes: len(command), resume: resume}) {
+			if !r.putRetries.tryAdd(refusedPut{client: admission.GetClient(caller), limitBytes: limitBytes, commandBytes: len(command), resume: resume}) {
 				callback(mvcc.Result{}, rpctypes.ErrGRPCRequestTooManyRequests)
 			}
 		default:
@@ -150,6 +151,8 @@ func (r *Replica) GetStatus() status.Status {
 		AppliedIndex: current.AppliedIndex,
 		IsStarting:   !r.supervisor.startup.isServing.Load() && !current.IsLeaderOverdue,
 		IsStalled:    r.fileSystem.isWaiting(),
+		NeedsLink:    r.supervisor.link.isNeeded.Load(),
+		IsSlow:       r.supervisor.slowness.isSlow.Load(),
 		IsLearner:    member.IsLearner,
 		IsServing:    r.supervisor.isServing() && isMember && !current.IsStopped,
 	}
@@ -161,10 +164,14 @@ func (r *Replica) GetStatus() status.Status {
 
 // GetUsage describes the member's files.
 func (r *Replica) GetUsage() status.Usage {
+	view := r.getClusterView()
 	return status.Usage{
 		StorageBytes:   r.machine.getStats().DiskBytes,
 		LogBytes:       r.log.GetDiskBytes(),
 		ErasedRevision: r.supervisor.erasedRevision.Load(),
-		IsClusterFull:  r.getClusterView().isClusterFull(),
+		IsClusterFull:  view.isClusterFull(),
+		IsMemoryFull:   view.isAnyVoterMemoryFull(),
+
+		NeedsObsoleteSpace: r.supervisor.needsObsoleteSpace.Load(),
 	}
 }

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -29,11 +30,28 @@ func (r *Replica) getClusterView() clusterView {
 	return clusterView{current, r.config.Clock.ReadMonotonic(), maps.Clone(r.supervisor.reports), current.Membership.ListVoterIDs()}
 }
 
-func (v clusterView) getMajority() int { return len(v.voterIDs)/2 + 1 }
+func (v clusterView) getMajority() int { return membership.GetMajority(len(v.voterIDs)) }
 
 func (v clusterView) getCurrentReport(id uint64) (report memberReport, isCurrent bool) {
 	report, found := v.reports[id]
 	return report, found && v.now-report.receiveTime <= maxReportAge
+}
+
+// getMajorityValue returns the best value that a majority of the voters achieves according to their current reports, or
+// zero if fewer have a value. compare sorts better values first.
+func getMajorityValue[T ~int64](view clusterView, getValue func(memberReport) (T, bool), compare func(a, b T) int) T {
+	var values []T
+	for _, id := range view.voterIDs {
+		report, isCurrent := view.getCurrentReport(id)
+		if value, hasValue := getValue(report); isCurrent && hasValue {
+			values = append(values, value)
+		}
+	}
+	if len(values) < view.getMajority() {
+		return 0
+	}
+	slices.SortFunc(values, compare)
+	return values[view.getMajority()-1]
 }
 
 // listReplaceableFullVoters returns the full voters, unless those with space are too few to elect another leader.
@@ -47,6 +65,11 @@ func (v clusterView) listReplaceableFullVoters() []uint64 {
 func (v clusterView) isClusterFull() bool {
 	fullIDs, spaceCount := v.classifyVotersBySpace()
 	return len(fullIDs) > 0 && spaceCount < v.getMajority()
+}
+
+func (v clusterView) isAnyVoterMemoryFull() bool {
+	fullIDs, _ := v.classifyVotersBySpace()
+	return slices.ContainsFunc(fullIDs, func(id uint64) bool { return v.reports[id].IsMemoryFull })
 }
 
 func (v clusterView) isQuorumStalled() bool {

@@ -54,7 +54,8 @@ func (r *Replica) changeMembership(ctx context.Context, operation membership.Ope
 // AddMember adds a member that has not started yet.
 func (r *Replica) AddMember(ctx context.Context, peerURLs []string, isLearner bool) (*pb.Member, error) {
 	member := membership.Member{ID: rand.Uint64()>>1 | 1, PeerURLs: peerURLs, IsLearner: isLearner}
-	if err := r.changeMembership(ctx, membership.OperationAdd, member); err != nil {
+	err := r.changeMembership(ctx, membership.OperationAdd, member)
+	if err != nil {
 		return nil, err
 	}
 	return exportMember(member), nil

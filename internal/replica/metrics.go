@@ -15,15 +15,20 @@ func (r *Replica) registerMetrics() {
 		promauto.With(r.config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help},
 			func() float64 { return float64(getValue()) })
 	}
-	promauto.With(r.config.Registerer).NewCounterFunc(
-		prometheus.CounterOpts{Name: "revstore_commit_notices_total", Help: "Commit notices that this member has proposed."},
-		func() float64 { return float64(r.supervisor.noticeCount.Load()) })
-	promauto.With(r.config.Registerer).NewCounterFunc(
-		prometheus.CounterOpts{Name: "revstore_omitted_values_total", Help: "Puts that were applied without rebuilding a value."},
-		func() float64 { return float64(r.GetStore().GetOmittedValueCount()) })
-	promauto.With(r.config.Registerer).NewCounterFunc(
-		prometheus.CounterOpts{Name: "revstore_expiry_pauses_total", Help: "Times that the expiry of history has paused for writes."},
-		func() float64 { return float64(r.machine.getStats().PauseCount) })
+	addCounter := func(name, help string, getValue func() int64) {
+		promauto.With(r.config.Registerer).NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help},
+			func() float64 { return float64(getValue()) })
+	}
+	addCounter("revstore_slow_leader_handovers_total", "Times that this member was too slow to lead.",
+		r.supervisor.slowness.handoverCount.Load)
+	addCounter("revstore_commit_notices_total", "Commit notices that this member has proposed.",
+		r.supervisor.noticeCount.Load)
+	addCounter("revstore_omitted_values_total", "Puts that were applied without rebuilding a value.",
+		func() int64 { return r.GetStore().GetOmittedValueCount() })
+	addCounter("revstore_expiry_pauses_total", "Times that the expiry of history has paused for writes.",
+		func() int64 { return r.machine.getStats().PauseCount })
+	addCounter("revstore_forwarding_pauses_total", "Times that the member has refused watches and lists in order to catch up.",
+		r.supervisor.link.needCount.Load)
 	addGauge("etcd_mvcc_db_total_size_in_bytes", "Size of the storage engine's files.",
 		func() int64 { return r.machine.getStats().DiskBytes })
 	addGauge("etcd_debugging_mvcc_keys_total", "Number of live keys.",
@@ -43,6 +48,9 @@ func (r *Replica) registerMetrics() {
 	})
 	addGauge("revstore_disk_reserve_bytes", "Free space that the deletion of all keys and the expiry of all history need.",
 		func() int64 { return r.machine.getStats().ReserveBytes })
+	addGauge("revstore_index_memory_bytes", "Memory of the key index and the leases.", r.getIndexBytes)
+	addGauge("revstore_index_memory_limit_bytes", "Memory of the key index and the leases above which the member is full.",
+		r.config.Memory.GetMaxIndexBytes)
 	addGauge("revstore_put_limit_remaining_bytes", "Uncompressed size of the puts that the put limit still allows.", func() int64 {
 		usage := r.GetStore().GetPutUsage()
 		return max(0, usage.LimitBytes-usage.ChargedBytes)
@@ -52,6 +60,12 @@ func (r *Replica) registerMetrics() {
 		func() int64 { return int64(r.GetStore().GetClusterVersion()) })
 	addGauge("revstore_max_cluster_version", "Highest cluster version that this build supports.",
 		func() int64 { return int64(mvcc.MaxClusterVersion) })
+	addGauge("revstore_member_slow", "1 while this member syncs its log more slowly than a majority.", func() int64 {
+		if r.supervisor.slowness.isSlow.Load() {
+			return 1
+		}
+		return 0
+	})
 	addGauge("revstore_problems", "Number of conditions that need an operator's attention.",
 		func() int64 { return int64(len(r.GetStatus().Problems)) })
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/internal/admission"
 )
 
 func TestRefusedPutsAreBoundedAndResumeOnce(t *testing.T) {
@@ -28,5 +30,19 @@ func TestRefusedPutsAreBoundedAndResumeOnce(t *testing.T) {
 		require.False(t, <-results)
 		time.Sleep(putLimitTimeout)
 		require.Empty(t, results)
+	})
+}
+
+func TestFullRetryQueueAcceptsAnotherClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := &putRetryQueue{getLimitBytes: func() int64 { return 0 }, maxBytes: 1 << 20}
+		flood := refusedPut{client: admission.NewClient(), commandBytes: 1 << 20, resume: func(bool) {}}
+		require.True(t, queue.tryAdd(flood))
+		require.False(t, queue.tryAdd(flood))
+		require.True(t, queue.tryAdd(refusedPut{client: admission.NewClient(), resume: flood.resume}))
+		time.Sleep(2 * putLimitTimeout)
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		require.Empty(t, queue.clientBytes)
 	})
 }

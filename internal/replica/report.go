@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"time"
 
+	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -17,6 +18,11 @@ type memberReport struct {
 	IsStalled    bool         `json:"isStalled,omitempty"`
 	HashSamples  []hashSample `json:"hashSamples,omitempty"`
 	AppliedIndex uint64       `json:"appliedIndex,omitempty"`
+	Revision     kv.Revision  `json:"revision,omitempty"`
+	// SyncDuration is the mean of the log syncs since the previous report, or zero if there were too few.
+	SyncDuration time.Duration `json:"syncDuration,omitempty"`
+	// HasHandedOver reports that the sender has decided, within handoverInterval, that it is too slow to lead.
+	HasHandedOver bool `json:"hasHandedOver,omitempty"`
 	// MaxClusterVersion is absent from the reports of builds that support only version 1.
 	MaxClusterVersion mvcc.ClusterVersion `json:"maxClusterVersion"`
 
@@ -27,7 +33,8 @@ type memberReport struct {
 
 func (r *Replica) broadcastReport() {
 	space := r.measureSpace(r.getClusterView().reports[r.config.MemberID].spaceReport)
-	if space.IsFull {
+	r.supervisor.needsObsoleteSpace.Store(space.needsObsoleteSpace)
+	if space.IsDiskFull {
 		// Expiry acts on the last checkpoint, and an idle member takes few.
 		r.node.RequestCheckpoint(r.node.GetAppliedIndex())
 	}
@@ -38,7 +45,10 @@ func (r *Replica) broadcastReport() {
 		IsStalled:    r.fileSystem.isWaiting(),
 		HashSamples:  r.machine.listHashSamples(),
 		AppliedIndex: r.node.GetStatus().AppliedIndex,
+		Revision:     r.GetStore().GetRevision(),
+		SyncDuration: r.node.TakeSyncDuration(),
 
+		HasHandedOver:     r.supervisor.slowness.hasDecidedWithin(handoverInterval, r.config.Clock.ReadMonotonic()),
 		HidesCompacted:    r.config.Policy.HidesCompacted,
 		MaxClusterVersion: mvcc.MaxClusterVersion,
 	})

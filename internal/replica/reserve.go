@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/consensus"
@@ -15,6 +15,8 @@ const (
 	logDivisor    = 2
 	// The put limit leaves this fraction of the margin free.
 	unusedMarginDivisor = 4
+	// A full member must fall below its quota or its index limit by this fraction.
+	hysteresisDivisor = 20
 	// A charged byte can add to the storage and to the reserve.
 	diskBytesPerChargedByte = 2
 	// putLimitTimeout is the time for which a rejected command waits for a higher put limit.
@@ -23,15 +25,21 @@ const (
 	stallTimeout = 5 * time.Second
 )
 
-// spaceReport is the part of a memberReport that concerns the disk.
+// spaceReport is the part of a memberReport that concerns the disk and the memory.
 type spaceReport struct {
-	// IsFull reports that the storage exceeds the quota or that the disk is nearly full.
+	// IsFull reports that IsDiskFull or IsMemoryFull holds. Builds that support only version 1 send neither of those.
 	IsFull bool `json:"isFull,omitempty"`
+	// IsDiskFull reports that the storage exceeds the quota or that the disk is nearly full.
+	IsDiskFull bool `json:"isDiskFull,omitempty"`
+	// IsMemoryFull reports that the key index and the leases exceed their share of the memory budget.
+	IsMemoryFull bool `json:"isMemoryFull,omitempty"`
 	// PutLimitBytes is the highest put limit that leaves this member's reserve intact. It is absolute, so it holds
 	// however far this member's apply step lags.
 	PutLimitBytes int64 `json:"putLimitBytes,omitempty"`
 	// RequiredBytes is the size of the storage with its reserve.
 	RequiredBytes int64 `json:"requiredBytes,omitempty"`
+	// needsObsoleteSpace is status.Usage.NeedsObsoleteSpace. It is not sent.
+	needsObsoleteSpace bool
 }
 
 // measureSpace has hysteresis, so that the alarm does not flap.
@@ -47,32 +55,37 @@ func (r *Replica) measureSpace(previous spaceReport) spaceReport {
 	spareBytes := freeBytes - stats.ReserveBytes - max(0, min(storage.MaxLogBytes, usableBytes/logDivisor)-logBytes)
 	marginBytes := min(storage.MarginBytes, usableBytes/marginDivisor)
 	limitBytes := chargedBytes + max(1, (spareBytes-marginBytes/unusedMarginDivisor)/diskBytesPerChargedByte)
-	if previous.IsFull {
+	if previous.IsDiskFull {
 		marginBytes += marginBytes / 2
-		quotaBytes -= quotaBytes / 20
+		quotaBytes -= quotaBytes / hysteresisDivisor
 	}
+	maxIndexBytes := r.config.Memory.GetMaxIndexBytes()
+	if previous.IsMemoryFull {
+		maxIndexBytes -= maxIndexBytes / hysteresisDivisor
+	}
+	isDiskFull := r.fileSystem.isWaiting() || spareBytes < marginBytes || quotaBytes > 0 && stats.DiskBytes > quotaBytes
+	isMemoryFull := r.getIndexBytes() > maxIndexBytes
 	return spaceReport{
-		IsFull:        r.fileSystem.isWaiting() || spareBytes < marginBytes || quotaBytes > 0 && stats.DiskBytes > quotaBytes,
+		IsFull:        isDiskFull || isMemoryFull,
+		IsDiskFull:    isDiskFull,
+		IsMemoryFull:  isMemoryFull,
 		PutLimitBytes: limitBytes,
 		RequiredBytes: stats.DiskBytes + stats.ReserveBytes,
+
+		needsObsoleteSpace: spareBytes < marginBytes && stats.ObsoleteBytes > 0,
 	}
+}
+
+// getIndexBytes returns the memory of the key index and the leases.
+func (r *Replica) getIndexBytes() int64 {
+	return r.machine.getStats().IndexBytes + r.GetStore().GetLeaseBytes()
 }
 
 // getMajorityPutLimit returns the highest put limit for which a majority of the voters has space, or zero if too few
 // have reported one.
 func (v clusterView) getMajorityPutLimit() int64 {
-	var limits []int64
-	for _, id := range v.voterIDs {
-		report, isCurrent := v.getCurrentReport(id)
-		if isCurrent {
-			limits = append(limits, report.PutLimitBytes)
-		}
-	}
-	if len(limits) < v.getMajority() {
-		return 0
-	}
-	slices.Sort(limits)
-	return limits[len(limits)-v.getMajority()]
+	getLimit := func(report memberReport) (int64, bool) { return report.PutLimitBytes, true }
+	return getMajorityValue(v, getLimit, func(a, b int64) int { return cmp.Compare(b, a) })
 }
 
 // updatePutLimit proposes the majority's put limit if this member leads, and if that changes the remaining bytes by

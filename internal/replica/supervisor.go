@@ -20,12 +20,17 @@ const (
 	TickInterval = 25 * time.Millisecond
 
 	reportInterval = 250 * time.Millisecond
+	// adviceTimeoutCount is the number of election timeouts for which a member that hears all voters waits before it
+	// suggests an attestation. A false one can lose writes, and most such waits end by themselves.
+	adviceTimeoutCount = 25
 )
 
 // supervisor is the state of Replica.Tick.
 type supervisor struct {
-	startup startupState
-	lag     lagMonitor
+	startup  startupState
+	lag      lagMonitor
+	link     linkMonitor
+	slowness slownessMonitor
 	// isProposing limits the supervisor to one proposal at a time, apart from one of a put limit.
 	isProposing, isProposingPutLimit atomic.Bool
 	// isNoticePending does the same for commit notices, which noticeCount counts.
@@ -35,6 +40,8 @@ type supervisor struct {
 	isQuorumStalled atomic.Bool
 	problems        atomic.Pointer[[]string]
 	erasedRevision  atomic.Int64
+	// needsObsoleteSpace is that field of the last spaceReport.
+	needsObsoleteSpace atomic.Bool
 
 	// mutex guards reports, which includes this member's own.
 	mutex   sync.Mutex
@@ -42,6 +49,7 @@ type supervisor struct {
 
 	// Only Tick uses the remaining fields.
 	nextReportTime      time.Duration
+	adviceTime          time.Duration
 	isQuarantineRemoved bool
 	stallStart          stallStart
 	loggedVersion       mvcc.ClusterVersion
@@ -73,8 +81,14 @@ func (r *Replica) Tick() {
 	view := r.getClusterView()
 	if isReportDue {
 		state.lag.updateLag(view)
+		state.link.updateNeed(view, r.config.MemberID, &state.lag)
+		state.slowness.updateSlowness(view, r.config.MemberID)
+		if state.slowness.decideHandover(view, r.config.MemberID) {
+			r.config.Logger.Warn("transferring leadership: this member syncs its log more slowly than a majority",
+				"duration", view.reports[r.config.MemberID].SyncDuration, "majorityDuration", view.getMajoritySyncDuration())
+		}
 	}
-	r.node.SetUnfitLeaders(state.lag.listUnfitLeaders(view, r.config.MemberID))
+	r.node.SetUnfitLeaders(slices.Concat(state.lag.listUnfitLeaders(view, r.config.MemberID), state.slowness.listSlowVoters(view, r.config.MemberID)))
 	state.isQuorumStalled.Store(view.isQuorumStalled())
 	r.updateProblems(view)
 	r.erasePurgedData()
@@ -153,12 +167,24 @@ func (r *Replica) updateProblems(view clusterView) {
 	if r.supervisor.lag.isLagging.Load() && r.supervisor.startup.isServing.Load() {
 		problems = append(problems, "this member has fallen behind the others, and serves again when it has caught up")
 	}
-	if own.IsFull {
+	if own.IsMemoryFull {
+		problems = append(problems, "keys and leases exceed their share of the memory budget; "+
+			"raise --memory-budget, revoke leases, or delete keys and then run: revctl purge --all")
+	}
+	if own.IsDiskFull {
 		problems = append(problems, "the storage quota is exceeded or the disk is full")
 	}
-	if wait := view.Wait; wait.Reason != "" && view.AppliedIndex == 0 && len(view.voterIDs) == 1 {
+	wait := view.Wait
+	if !wait.HearsAllVoters {
+		r.supervisor.adviceTime = view.now + adviceTimeoutCount*r.config.ElectionTimeout
+	}
+	switch {
+	case wait.Reason == "":
+	case view.AppliedIndex == 0 && len(view.voterIDs) == 1:
 		problems = append(problems, "this member has no data and knows no other member; if it was the only one, restore a backup")
-	} else if wait.Reason != "" {
+	case wait.HearsAllVoters && view.now < r.supervisor.adviceTime:
+		problems = append(problems, wait.Reason)
+	default:
 		condition, flag := "they are lost for good", "--members-lost"
 		if wait.IsForDisk {
 			condition, flag = "its disk was not restored from a copy", "--disk-not-restored"

@@ -4,14 +4,18 @@ import (
 	"errors"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+	"github.com/voskar-cloud/revstore/internal/revctl"
 )
 
 func TestMemberCommands(t *testing.T) {
@@ -83,6 +87,52 @@ func TestPurgeNamesMemberThatCannotConfirm(t *testing.T) {
 	term.cluster.ForgetMember(added)
 	term.putValue("key", "value")
 	term.requireFailure("it has published no client URL", "purge --all --yes")
+}
+
+// noteTrigger is a standard error that calls a function when it receives a text.
+type noteTrigger struct {
+	text string
+	run  func()
+}
+
+func (n noteTrigger) Write(data []byte) (int, error) {
+	if strings.Contains(string(data), n.text) {
+		n.run()
+	}
+	return len(data), nil
+}
+
+func TestPurgeWaitsForMemberThatIsDownUntilItIsRemoved(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{MemberCount: 3})
+	member := term.cluster.GetMembers()[2]
+	term.putValue("key", "value")
+	require.NoError(t, member.Kill())
+	term.requireFailure("not finished within 1s (--wait)", "purge --all --yes --wait 1s")
+
+	var stdout strings.Builder
+	arguments := []string{"purge", "--all", "--yes", "--dial-timeout=1m", "--endpoints", strings.Join(term.cluster.GetEndpoints(), ",")}
+	stderr := noteTrigger{member.Name + " has not answered", func() { assert.NoError(t, member.Start()) }}
+	require.Zero(t, revctl.Run(clustertest.NewContext(t), arguments, nil, &stdout, stderr))
+	require.Contains(t, stdout.String(), "Every member has erased")
+
+	require.NoError(t, member.Kill())
+	term.requireSuccess("member remove %s --yes", member.Name)
+	require.Contains(t, term.requireSuccess("purge --all --yes"), "Every member has erased")
+}
+
+func TestConnectionSurvivesFailureOfOneEndpoint(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	var callCount atomic.Int32
+	hooks := clustertest.ProxyHooks{BeforeCall: func(string) error {
+		if callCount.Add(1) == 1 {
+			return status.Error(codes.Unavailable, "error reading from server: EOF")
+		}
+		return nil
+	}}
+	member := term.cluster.GetEndpoints()[0]
+	endpoints := []string{clustertest.StartProxy(t, member, hooks), clustertest.StartProxy(t, member, hooks)}
+	require.Zero(t, term.executeOnEndpoints(endpoints, nil, "put key value").exitCode)
+	require.Equal(t, map[string]string{"key": "value"}, term.listValues(""))
 }
 
 // Members on different machines share a client URL if each advertises its loopback address.

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/client"
@@ -81,7 +82,14 @@ func (o *connectionOptions) dialEndpoints(ctx context.Context, endpoints []strin
 	// as every endpoint has failed, with the reason.
 	ctx, cancel := context.WithTimeout(ctx, o.dialTimeout)
 	defer cancel()
-	memberStatus, err := pb.NewMaintenanceClient(connection.ActiveConnection()).Status(memberstatus.AllowWithoutQuorum(ctx), &pb.StatusRequest{})
+	var memberStatus *pb.StatusResponse
+	// A member can also fail during the call, and the next attempt then goes to another.
+	for range endpoints {
+		memberStatus, err = pb.NewMaintenanceClient(connection.ActiveConnection()).Status(memberstatus.AllowWithoutQuorum(ctx), &pb.StatusRequest{})
+		if status.Code(err) != codes.Unavailable {
+			break
+		}
+	}
 	if err != nil {
 		_ = connection.Close()
 		if errors.Is(ctx.Err(), context.DeadlineExceeded) {

@@ -9,41 +9,67 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/seed"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
+type exportAbortRecord struct {
+	IsExported bool `json:"is_exported"`
+}
+
 func (a *app) newExportCommand() *cobra.Command {
-	var backupPath string
+	var (
+		backupPath string
+		isAbort    bool
+	)
 	command := &cobra.Command{
-		Use:   "export FILE [--from-backup FILE]",
+		Use:   "export (FILE [--from-backup FILE] | --abort)",
 		Short: "Write an etcd snapshot of a running cluster or of a backup",
 		Long: "Write a file for \"etcdutl snapshot restore\". Keys keep their revisions, versions and leases. etcd continues above\n" +
-			"every revision that clients may have seen, so their watches are refused and they list again. Stop all writers\n" +
-			"first: the file lacks later writes.",
+			"every revision that clients may have seen, so their watches are refused and they list again.\n\n" +
+			"A running cluster is exported only if no client writes to it. It then refuses writes, which etcd would lack, until\n" +
+			"--abort. To copy a cluster that stays in use, export one of its backups.",
 		Example: "  revctl export etcd.db",
-		Args:    requireArguments(1, 1),
+		Args: func(command *cobra.Command, arguments []string) error {
+			if isAbort {
+				return requireArguments(0, 0)(command, arguments)
+			}
+			return requireArguments(1, 1)(command, arguments)
+		},
 	}
 	command.Flags().StringVar(&backupPath, "from-backup", "", "export this backup instead of a running cluster")
+	command.Flags().BoolVar(&isAbort, "abort", false, "make an exported cluster accept writes again")
+	command.MarkFlagsMutuallyExclusive("from-backup", "abort")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if backupPath == "" && command.Flags().Changed("from-backup") {
-			return errors.New("--from-backup is empty, expected a file")
+		if isAbort {
+			return a.runConnected(a.abortExport)(command, arguments)
 		}
 		exported, err := a.exportSnapshot(command.Context(), backupPath, arguments[0])
-		if errors.Is(err, backup.ErrNotBackup) && backupPath == "" {
-			return errors.New("the server is not revstore")
-		} else if err != nil {
+		if err != nil {
 			return explainBackupError(err)
 		}
-		return a.printResult(restoredBackupRecord(exported), fmt.Sprintf(
+		text := fmt.Sprintf(
 			"Exported %s as of revision %d to %s. etcd starts at revision %d.\nRestore this file on every member with \"etcdutl snapshot restore\".\n",
-			formatCount(int(exported.KeyCount), "key"), exported.BackupRevision, arguments[0], exported.Revision))
+			formatCount(int(exported.KeyCount), "key"), exported.BackupRevision, arguments[0], exported.Revision)
+		if backupPath == "" {
+			text += exportFenceText
+		}
+		return a.printResult(restoredBackupRecord(exported), text)
 	}
 	return command
 }
 
-// exportSnapshot saves a backup first if backupPath is empty. The file at path appears only once it is complete.
+func (a *app) abortExport(ctx context.Context, _ []string) error {
+	err := a.removeExportFences(ctx)
+	if err != nil {
+		return err
+	}
+	return a.printResult(exportAbortRecord{}, "The cluster accepts writes. Delete the exported file, which lacks them.\n")
+}
+
+// exportSnapshot fences the cluster and saves a backup first if backupPath is empty. The file at path appears only once
+// it is complete.
 func (a *app) exportSnapshot(ctx context.Context, backupPath, path string) (exported seed.Restored, err error) {
 	if path == "-" {
 		return exported, fmt.Errorf("FILE is %q, but an etcd snapshot cannot be written to standard output", path)
@@ -57,23 +83,38 @@ func (a *app) exportSnapshot(ctx context.Context, backupPath, path string) (expo
 		return exported, fmt.Errorf("create %s: %w", path, errors.Unwrap(err))
 	}
 	defer os.RemoveAll(workDirectory)
-	if backupPath == "" {
-		backupPath = filepath.Join(workDirectory, "backup")
-		err = a.openConnection(ctx)
-		if err == nil {
-			_, err = a.saveBackup(ctx, a.client, backupPath)
-		}
-		if err != nil {
-			return exported, err
-		}
-	}
 	snapshotPath := filepath.Join(workDirectory, "snapshot")
-	exported, err = seed.ExportBackup(ctx, backupPath, filepath.Join(workDirectory, "engine"), snapshotPath)
-	if err == nil {
-		err = os.Rename(snapshotPath, path)
+	convertBackup := func() (err error) {
+		exported, err = seed.ExportBackup(ctx, backupPath, filepath.Join(workDirectory, "engine"), snapshotPath)
+		return err
 	}
+	publishFile := func() error {
+		return errors.Join(os.Rename(snapshotPath, path), vfs.OS{}.SyncDirectory(filepath.Dir(path)))
+	}
+	if backupPath != "" {
+		err = convertBackup()
+		if err == nil {
+			err = publishFile()
+		}
+		return exported, err
+	}
+	backupPath = filepath.Join(workDirectory, "backup")
+	err = a.openConnection(ctx)
 	if err != nil {
 		return exported, err
 	}
-	return exported, vfs.OS{}.SyncDirectory(filepath.Dir(path))
+	err = a.runFenced(ctx, func(fence mvcc.Alarm) error {
+		_, err := a.saveBackup(ctx, a.client, backupPath)
+		if err == nil {
+			err = convertBackup()
+		}
+		if err == nil {
+			err = a.checkFence(ctx, fence)
+		}
+		if err == nil {
+			err = publishFile()
+		}
+		return err
+	})
+	return exported, err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/voskar-cloud/revstore/internal/migrate"
+	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
 type migrationRecord struct {
@@ -73,17 +74,9 @@ func (a *app) configureMigrator(ctx context.Context, migrator *migrate.Migrator,
 	if err != nil {
 		return fmt.Errorf("certificates for --from: %w", err)
 	}
-	endpoints, scheme := source.listEndpoints(), "https://"
+	endpoints := upstream.AddDefaultSchemes(source.listEndpoints(), source.tlsConfig != nil)
 	if len(endpoints) == 0 {
 		return errors.New("--from is empty, expected at least one HOST:PORT of etcd")
-	}
-	if source.tlsConfig == nil {
-		scheme = "http://"
-	}
-	for index, endpoint := range endpoints {
-		if !strings.Contains(endpoint, "://") {
-			endpoints[index] = scheme + endpoint
-		}
 	}
 	etcd, _, err := source.dialEndpoints(ctx, endpoints)
 	if err != nil {

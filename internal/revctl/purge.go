@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -76,16 +77,20 @@ func (a *app) purgeHistory(ctx context.Context, revision int64, eraseTimeout tim
 	if err != nil {
 		return errors.Join(a.printResult(record, ""), fmt.Errorf("no member has confirmed the erasure: %w", err))
 	}
-	statuses := a.listMemberStatuses(ctx, members)
+	// Each member has a record with its id. One without is an unreachable endpoint, such as that of a removed member.
+	statuses := slices.DeleteFunc(a.listMemberStatuses(ctx, members), func(member memberStatusRecord) bool { return member.ID == "" })
 	eraseErrors := make([]error, len(statuses))
 	var group sync.WaitGroup
 	for index, member := range statuses {
+		if member.Role == roleUnreachable {
+			a.printNote("%s has not answered yet.", cmp.Or(member.Name, member.ID))
+		}
 		group.Go(func() { eraseErrors[index] = a.waitUntilErased(ctx, member, revision, eraseTimeout) })
 	}
 	group.Wait()
 	for index, member := range statuses {
 		if eraseErrors[index] != nil {
-			record.PendingMembers = append(record.PendingMembers, cmp.Or(member.Name, member.ID, member.Endpoint))
+			record.PendingMembers = append(record.PendingMembers, cmp.Or(member.Name, member.ID))
 			a.printNote("%s: %v", record.PendingMembers[len(record.PendingMembers)-1], eraseErrors[index])
 		}
 	}
@@ -101,18 +106,25 @@ func (a *app) waitUntilErased(ctx context.Context, record memberStatusRecord, re
 		// A member receives data before it publishes its client URLs.
 		return errors.New("it has published no client URL; start or remove it")
 	}
-	member, memberStatus, err := a.connection.dialEndpoints(ctx, []string{record.Endpoint})
-	if err != nil {
-		return err
-	}
-	defer member.Close()
-	if err := checkMemberID(record.Endpoint, formatID(memberStatus.Header.GetMemberId()), record.ID); err != nil {
-		return err
-	}
-	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(erasePollInterval) {
-		if retention, err := member.GetRetention(ctx); err != nil || retention.GetErasedRevision() >= revision {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(erasePollInterval) {
+		memberID, erasedRevision, readErr := a.readErasedRevision(ctx, record.Endpoint)
+		err := cmp.Or(ctx.Err(), checkMemberID(record.Endpoint, memberID, record.ID))
+		switch {
+		case err != nil || erasedRevision >= revision:
 			return err
+		case time.Now().After(deadline):
+			return errors.Join(fmt.Errorf("not finished within %s (--wait)", timeout), readErr)
 		}
 	}
-	return fmt.Errorf("not finished within %s (--wait)", timeout)
+}
+
+// readErasedRevision connects for each call, because the member may have restarted. memberID is empty if it did not answer.
+func (a *app) readErasedRevision(ctx context.Context, endpoint string) (memberID string, erasedRevision int64, err error) {
+	member, memberStatus, err := a.connection.dialEndpoints(ctx, []string{endpoint})
+	if err != nil {
+		return "", 0, err
+	}
+	defer member.Close()
+	retention, err := member.GetRetention(ctx)
+	return formatID(memberStatus.Header.GetMemberId()), retention.GetErasedRevision(), err
 }

@@ -100,18 +100,12 @@ func newBackupRecord(description backup.Description) (backupRecord, error) {
 }
 
 func formatBackups(records ...backupRecord) string {
-	formatNonzero := func(number uint64) string {
-		if number == 0 {
-			return ""
-		}
-		return fmt.Sprint(number)
-	}
 	var rows [][]string
 	for _, record := range records {
 		rows = append(rows, []string{
 			record.File, formatTime(record.Time), record.ClusterID, record.Member, fmt.Sprint(record.Revision),
 			fmt.Sprint(record.OldestRevision), fmt.Sprint(record.LeaseCount), formatBytes(record.SizeBytes),
-			formatNonzero(record.LastTerm), formatNonzero(record.LastIndex), formatNonzero(record.LogEntryCount),
+			formatNumber(record.LastTerm), formatNumber(record.LastIndex), formatNumber(record.LogEntryCount),
 		})
 	}
 	return formatTableRows([]string{
@@ -283,7 +277,7 @@ func (a *app) newSnapshotRestoreCommand() *cobra.Command {
 			}
 			at, nextCommand = &instant, append(nextCommand, "--at", instant.UTC().Format(time.RFC3339Nano))
 		}
-		restored, err := seed.RestoreBackupAt(arguments[0], dataDirectory, kv.Revision(revision), at)
+		restored, err := seed.RestoreBackup(arguments[0], dataDirectory, kv.Revision(revision), at)
 		if err != nil {
 			return explainBackupError(err)
 		}

@@ -13,7 +13,9 @@ import (
 	"github.com/spf13/cobra"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -71,11 +73,76 @@ type memberStatusRecord struct {
 	appliedIndex uint64
 }
 
+// migrationStatusRecord describes a migration from etcd before its cutover.
+type migrationStatusRecord struct {
+	Phase          string `json:"phase"`
+	CopiedRevision int64  `json:"copied_revision"`
+	// EtcdRevision is absent if the member could not read it, for the reason in EtcdError.
+	EtcdRevision int64  `json:"etcd_revision,omitempty"`
+	EtcdError    string `json:"etcd_error,omitempty"`
+}
+
+func (m *migrationStatusRecord) String() string {
+	etcdState := fmt.Sprint("is at revision ", m.EtcdRevision)
+	if m.EtcdError != "" {
+		etcdState = "does not answer: " + m.EtcdError
+	}
+	return fmt.Sprintf("A migration from etcd is in phase %q: the copy is at revision %d, and etcd %s.\n"+
+		"The members forward their clients' requests to etcd until \"revctl migrate cutover\".\n", m.Phase, m.CopiedRevision, etcdState)
+}
+
 type statusRecord struct {
 	Members []memberStatusRecord `json:"members"`
-	// History and ClusterVersion are absent if the cluster cannot serve a linearizable read.
-	History        windowRecord `json:"history,omitzero"`
-	ClusterVersion int32        `json:"cluster_version,omitempty"`
+	// The other fields are absent if the cluster cannot serve a linearizable read.
+	History        windowRecord           `json:"history,omitzero"`
+	ClusterVersion int32                  `json:"cluster_version,omitempty"`
+	Migration      *migrationStatusRecord `json:"migration,omitempty"`
+	IsExported     bool                   `json:"is_exported,omitempty"`
+}
+
+// readClusterState returns a statusRecord without members.
+func (a *app) readClusterState(ctx context.Context) (statusRecord, error) {
+	window, err := a.getWindow(ctx)
+	record := statusRecord{History: window, ClusterVersion: window.clusterVersion}
+	if err != nil || record.ClusterVersion < int32(mvcc.ClusterVersion2) {
+		return record, err
+	}
+	fences, err := a.listExportFences(ctx)
+	if err != nil {
+		return record, err
+	}
+	record.IsExported = len(fences) > 0
+	record.Migration, err = a.readMigrationStatus(ctx)
+	return record, err
+}
+
+// readMigrationStatus returns nil unless a migration awaits its cutover.
+func (a *app) readMigrationStatus(ctx context.Context) (*migrationStatusRecord, error) {
+	ctx, cancel := context.WithTimeout(ctx, a.client.RequestTimeout)
+	defer cancel()
+	state, err := migrationpb.NewMigrationClient(a.client.ActiveConnection()).GetState(ctx, &migrationpb.GetStateRequest{})
+	if !state.GetPhase().IsForwarding() {
+		return nil, err
+	}
+	record := &migrationStatusRecord{Phase: strings.ToLower(strings.TrimPrefix(state.Phase.String(), "PHASE_")), CopiedRevision: state.Revision}
+	// The member forwards this read to etcd.
+	response, err := pb.NewKVClient(a.client.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte{0}, CountOnly: true})
+	record.EtcdRevision = response.GetHeader().GetRevision()
+	if err != nil {
+		record.EtcdError = errorPrefixPattern.ReplaceAllString(err.Error(), "")
+	}
+	return record, nil
+}
+
+func (r *statusRecord) formatClusterState() string {
+	text := fmt.Sprintf("%s\nThe cluster version is %d.\n", r.History, r.ClusterVersion)
+	if r.Migration != nil {
+		text += r.Migration.String()
+	}
+	if r.IsExported {
+		text += exportFenceText
+	}
+	return text
 }
 
 func (a *app) newStatusCommand() *cobra.Command {
@@ -88,11 +155,12 @@ func (a *app) newStatusCommand() *cobra.Command {
 			// A status is asked for when something is wrong, so it must not wait long for a quorum.
 			a.client.RequestTimeout = a.connection.dialTimeout
 			var record statusRecord
-			var windowErr error
+			var stateErr error
 			var group sync.WaitGroup
-			group.Go(func() { record.History, windowErr = a.getWindow(ctx) })
-			record.Members = a.listMemberStatuses(ctx, nil)
+			group.Go(func() { record, stateErr = a.readClusterState(ctx) })
+			members := a.listMemberStatuses(ctx, nil)
 			group.Wait()
+			record.Members = members
 			var rows [][]string
 			for _, member := range record.Members {
 				rows = append(rows, []string{
@@ -101,14 +169,13 @@ func (a *app) newStatusCommand() *cobra.Command {
 				})
 			}
 			text := formatTableRows([]string{"NAME", "ID", "ENDPOINT", "ROLE", "REVISION", "TERM", "DISK", "PROBLEMS"}, rows)
-			if windowErr == nil {
-				record.ClusterVersion = record.History.clusterVersion
-				return a.printResult(record, fmt.Sprintf("%s%s\nThe cluster version is %d.\n", text, record.History, record.ClusterVersion))
+			if stateErr == nil {
+				return a.printResult(record, text+record.formatClusterState())
 			}
-			if errors.Is(windowErr, context.DeadlineExceeded) {
-				windowErr = fmt.Errorf("no linearizable read within %s: no majority of the members is reachable and able to vote", a.client.RequestTimeout)
+			if errors.Is(stateErr, context.DeadlineExceeded) {
+				stateErr = fmt.Errorf("no linearizable read within %s: no majority of the members is reachable and able to vote", a.client.RequestTimeout)
 			}
-			return errors.Join(a.printResult(statusRecord{Members: record.Members}, text), windowErr)
+			return errors.Join(a.printResult(statusRecord{Members: record.Members}, text), stateErr)
 		}),
 	}
 }

@@ -172,7 +172,8 @@ func (a *app) resolveRevision(ctx context.Context, flagName, text string) (int64
 	if err != nil || revision < 1 {
 		return 0, fmt.Errorf("%s is %q, expected a positive revision number or, with --at, a time", flagName, text)
 	}
-	if _, err := a.getHistoryClient().GetCommitTime(ctx, revision); err != nil {
+	_, err = a.getHistoryClient().GetCommitTime(ctx, revision)
+	if err != nil {
 		return 0, fmt.Errorf("%s %d: %w", flagName, revision, err)
 	}
 	return revision, nil

@@ -2,11 +2,13 @@ package revctl
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
@@ -76,6 +78,9 @@ func (a *app) reportEnclosingRestore(ctx context.Context, revision int64) error 
 	for _, minRevision := range []int64{revision, max(revision-historypb.MaxRestoreKeys, 1)} {
 		first = nil
 		for version, err := range a.getHistoryClient().ListVersions(ctx, client.SelectPrefix(""), client.ListOptions{MinRevision: minRevision, MaxRevision: revision + 1}) {
+			if errors.Is(err, rpctypes.ErrCompacted) {
+				return nil // The restore of a backup has skipped the next revision.
+			}
 			if err != nil {
 				return err
 			}

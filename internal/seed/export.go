@@ -6,21 +6,22 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/voskar-cloud/revstore/internal/backup"
 	"github.com/voskar-cloud/revstore/internal/etcdimport"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
-// exportTimeMargin covers a cluster that was restored after the backup, by a wrong clock or several times in a row.
-const exportTimeMargin = 24 * time.Hour
-
 // ExportBackup writes the keys and leases of the backup at backupPath as an etcd snapshot to the new file at
 // snapshotPath. It extracts the backup to enginePath, which the caller removes.
 func ExportBackup(ctx context.Context, backupPath, enginePath, snapshotPath string) (exported Restored, err error) {
-	_, err = ReadBackup(backupPath, enginePath, func(engine storage.Engine, store *mvcc.Store) error {
+	_, err = ReadBackup(backupPath, enginePath, func(manifest backup.Manifest, engine storage.Engine, store *mvcc.Store) (err error) {
 		exported = Restored{BackupRevision: engine.GetRevision(), KeyCount: engine.GetStats().LiveKeyCount}
-		exported.Revision = ChooseRestoreRevision(exported.BackupRevision, time.Now().Add(exportTimeMargin))
+		exported.Revision, err = newRevisionClock(manifest, store).chooseRevision(0, time.Now())
+		if err != nil {
+			return err
+		}
 		leaseTTLs := map[kv.LeaseID]int64{}
 		for _, id := range store.ListLeases() {
 			leaseTTLs[id] = store.GetLease(&pb.LeaseTimeToLiveRequest{ID: int64(id)}).GrantedTTL

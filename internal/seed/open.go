@@ -25,7 +25,7 @@ func OpenBackup(ctx context.Context, path string) (opened *mvcc.Store, descripti
 		return nil, description, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = os.RemoveAll(directory) })()
-	description, err = ReadBackup(path, directory, func(engine storage.Engine, store *mvcc.Store) (err error) {
+	description, err = ReadBackup(path, directory, func(_ backup.Manifest, engine storage.Engine, store *mvcc.Store) (err error) {
 		// The view of this second store keeps the files readable after ReadBackup has closed the engine.
 		opened, err = mvcc.Open(engine, store.MarshalState(), nil)
 		return err

@@ -17,21 +17,6 @@ import (
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
-const (
-	// MaxRestoreRevision keeps revisions exact in JSON, and far from overflow.
-	MaxRestoreRevision kv.Revision = 1 << 53
-	// minRevisionJump protects against a clock that is far behind, and against a revision that an operator chose.
-	minRevisionJump = 1_000_000_000
-)
-
-// ChooseRestoreRevision returns a revision that no client of the backup's cluster has seen, nor a client of an earlier
-// restore: the Unix time in microseconds, which grows faster than any cluster's revision.
-func ChooseRestoreRevision(backupRevision kv.Revision, now time.Time) kv.Revision {
-	clockRevision := kv.Revision(now.Truncate(time.Second).UnixMicro())
-	// Soon after a restore, the minimum exceeds the clock. It must advance too, but more slowly, so that the clock passes it.
-	return max(backupRevision+minRevisionJump+max(0, clockRevision-backupRevision)/2, clockRevision)
-}
-
 // Restored describes a restored backup.
 type Restored struct {
 	BackupRevision kv.Revision
@@ -40,26 +25,16 @@ type Restored struct {
 }
 
 // RestoreBackup prepares dataDirectory with the content and history of the backup at path, and makes revision the
-// current one. With zero, it uses ChooseRestoreRevision.
-func RestoreBackup(path, dataDirectory string, revision kv.Revision) (Restored, error) {
-	return RestoreBackupAt(path, dataDirectory, revision, nil)
-}
-
-// RestoreBackupAt is RestoreBackup with the content as of at, unless that is nil.
-func RestoreBackupAt(path, dataDirectory string, revision kv.Revision, at *time.Time) (restored Restored, err error) {
-	if revision < 0 || revision > MaxRestoreRevision {
-		return restored, fmt.Errorf("revision is %d, expected a positive number of at most %d", revision, MaxRestoreRevision)
+// current one. With zero, it chooses one that no client has seen. The content is that as of at, unless at is nil.
+func RestoreBackup(path, dataDirectory string, revision kv.Revision, at *time.Time) (restored Restored, err error) {
+	if revision < 0 || revision > maxRestoreRevision {
+		return restored, fmt.Errorf("revision is %d, expected a positive number of at most %d", revision, maxRestoreRevision)
 	}
 	err = seedDirectory(dataDirectory, func(enginePath string) (string, error) {
-		description, err := ReadBackup(path, enginePath, func(engine storage.Engine, store *mvcc.Store) (err error) {
-			restored = Restored{BackupRevision: engine.GetRevision(), Revision: revision}
-			if revision == 0 {
-				restored.Revision = ChooseRestoreRevision(restored.BackupRevision, time.Now())
-			} else if minRevision := restored.BackupRevision + minRevisionJump; revision < minRevision {
-				return fmt.Errorf("revision is %d, expected at least %d, because clients may have seen lower ones; "+
-					"it names the first revision of the new cluster, not a state to restore", revision, minRevision)
-			}
-			if at != nil {
+		description, err := ReadBackup(path, enginePath, func(manifest backup.Manifest, engine storage.Engine, store *mvcc.Store) (err error) {
+			restored.BackupRevision = engine.GetRevision()
+			restored.Revision, err = newRevisionClock(manifest, store).chooseRevision(revision, time.Now())
+			if err == nil && at != nil {
 				restored.BackupRevision, err = findRevision(store, *at)
 			}
 			if err == nil {
@@ -82,7 +57,7 @@ func RestoreBackupAt(path, dataDirectory string, revision kv.Revision, at *time.
 
 // ReadBackup extracts the backup at path to enginePath, applies its log, and calls use. Afterwards enginePath holds a
 // checkpoint of the store.
-func ReadBackup(path, enginePath string, use func(storage.Engine, *mvcc.Store) error) (backup.Description, error) {
+func ReadBackup(path, enginePath string, use func(backup.Manifest, storage.Engine, *mvcc.Store) error) (backup.Description, error) {
 	description, err := backup.Extract(path, enginePath)
 	if err != nil {
 		return description, err
@@ -102,7 +77,7 @@ func ReadBackup(path, enginePath string, use func(storage.Engine, *mvcc.Store) e
 		if store.IsMigrating() {
 			return nil, errors.New("the backup was saved before the cutover of a migration, when only etcd had all writes; use a snapshot of etcd")
 		}
-		err = use(engine, store)
+		err = use(description.Manifest, engine, store)
 		return store.MarshalState(), err
 	})
 }

@@ -1,31 +1,44 @@
-package seed_test
+package seed
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/voskar-cloud/revstore/internal/kv"
-	"github.com/voskar-cloud/revstore/internal/seed"
+	"github.com/voskar-cloud/revstore/api/migrationpb"
+	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/storage/segment"
+	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
-func TestRestoreRevisionExceedsThoseOfAnEarlierRestore(t *testing.T) {
-	const backupRevision, writesPerHour = 5000, 100_000 * 3600
-	now := time.Unix(1_800_000_000, 0)
-	first := seed.ChooseRestoreRevision(backupRevision, now)
-	require.Less(t, first, seed.MaxRestoreRevision)
-	require.Greater(t, seed.ChooseRestoreRevision(backupRevision, now.Add(time.Hour)), first+writesPerHour)
-	require.Greater(t, seed.ChooseRestoreRevision(first, time.Unix(0, 0)), first+kv.Revision(writesPerHour), "clock is far behind")
-}
+func TestBackupFromBeforeCutoverIsRefused(t *testing.T) {
+	engine, err := segment.Open(vfs.OS{}, t.TempDir())
+	require.NoError(t, err)
+	defer engine.Close()
+	store, err := mvcc.Open(engine, nil, nil)
+	require.NoError(t, err)
+	defer store.Close()
+	_, err = store.Apply([]mvcc.Batch{{Commands: [][]byte{
+		mvcc.EncodeClusterVersion(mvcc.ClusterVersion2), mvcc.EncodeMigrationStep(&migrationpb.Step{Source: &migrationpb.Source{}}),
+	}}})
+	require.NoError(t, err)
+	require.NoError(t, engine.Checkpoint([]byte("metadata"))())
+	snapshot, err := engine.AcquireSnapshot()
+	require.NoError(t, err)
+	defer snapshot.Release()
 
-func TestRepeatedRestoreOfRecentlyRestoredClusterReusesNoRevision(t *testing.T) {
-	const writesPerMinute = 100_000 * 60
-	now := time.Unix(1_800_000_000, 0)
-	backupRevision := seed.ChooseRestoreRevision(5000, now)
-	for previous, age := backupRevision, time.Minute; age <= time.Hour; age += time.Minute {
-		revision := seed.ChooseRestoreRevision(backupRevision, now.Add(age))
-		require.Greater(t, revision, previous+writesPerMinute, "age %s", age)
-		previous = revision
-	}
+	var archive bytes.Buffer
+	manifest := backup.Manifest{FormatVersion: backup.CheckpointFormat, CreateTime: time.Now(), StoreState: store.MarshalState()}
+	require.NoError(t, backup.Write(&archive, manifest, func(func([]byte) error) error { return nil }, snapshot))
+	path, checksum := filepath.Join(t.TempDir(), "backup"), sha256.Sum256(archive.Bytes())
+	require.NoError(t, os.WriteFile(path, append(archive.Bytes(), checksum[:]...), 0o600))
+
+	_, err = RestoreBackup(path, t.TempDir(), 0, nil)
+	require.ErrorContains(t, err, "before the cutover of a migration")
 }

@@ -97,7 +97,8 @@ func (c *cluster) proposeChange(proposer *member, operation membership.Operation
 func (c *cluster) observeAnswer(change membership.Change, err error) {
 	id := change.Member.ID
 	c.recordEvent("answer to a membership change", "%s member %d: %v", change.Operation, c.getMember(id).id, err)
-	if _, isRefused := errors.AsType[membership.Refusal](err); !isRefused && !errors.Is(err, consensus.ErrNoLeader) {
+	_, isRefused := errors.AsType[membership.Refusal](err)
+	if !isRefused && !errors.Is(err, consensus.ErrNoLeader) {
 		return
 	}
 	switch change.Operation {

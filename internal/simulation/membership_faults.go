@@ -9,12 +9,12 @@ import (
 
 // disruptMembershipChange changes the voters and lets each member learn a different part of that change and of the
 // writes around it. Then one member loses its data, and the others fail or are cut off.
-func (c *cluster) disruptMembershipChange(victim *member) {
+func (c *cluster) disruptMembershipChange(target *member) {
 	leader := c.findLeader()
 	if leader == nil || leader.getServingProcess() == nil {
 		return
 	}
-	restore := c.copyDisk(victim)
+	restore := c.copyDisk(target)
 	if !c.changeVoters(leader) {
 		return
 	}
@@ -41,7 +41,7 @@ func (c *cluster) disruptMembershipChange(victim *member) {
 			}
 		})
 	}
-	c.scheduleFault(failureTime, func() { c.failAfterMembershipChange(victim, restore) })
+	c.scheduleFault(failureTime, func() { c.failAfterMembershipChange(target, restore) })
 	c.faults.quietUntil = c.now + failureTime + c.drawDuration(200*time.Millisecond, 2*time.Second)
 }
 
@@ -62,21 +62,21 @@ func (c *cluster) changeVoters(leader *member) bool {
 	return false
 }
 
-func (c *cluster) failAfterMembershipChange(victim *member, restore func()) {
+func (c *cluster) failAfterMembershipChange(target *member, restore func()) {
 	if c.drawPercent(50) {
 		restore()
 	} else {
-		c.eraseDisk(victim)
+		c.eraseDisk(target)
 	}
 	crashPercent := drawElement(&c.scheduler, []int{0, 30, 100})
 	for _, m := range c.members {
-		if m != victim && c.drawPercent(crashPercent) {
+		if m != target && c.drawPercent(crashPercent) {
 			c.crashMember(m)
 		}
 		if c.drawPercent(80) {
 			m.startEarly()
 		}
-		if m != victim && c.drawPercent(25) {
+		if m != target && c.drawPercent(25) {
 			c.separateMembers([]*member{m}, c.members, c.drawDuration(time.Second, 2*time.Second))
 		}
 	}

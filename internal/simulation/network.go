@@ -58,7 +58,9 @@ func (p *process) Send(to uint64, message []byte) bool {
 	from := p.raftID
 	deliver := func(receiver *process) {
 		if receiver.raftID == to {
-			receiver.replica.Receive(from, [][]byte{slices.Clone(message)})
+			readBuffer := slices.Clone(message)
+			receiver.replica.Receive(from, [][]byte{readBuffer})
+			clear(readBuffer)
 		}
 	}
 	for _, intercept := range n.interceptors {

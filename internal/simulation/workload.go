@@ -229,7 +229,8 @@ func (w *workload) readCurrent(p *process, onSuccess func()) {
 			return
 		}
 		p.schedule(0, func() {
-			if revision := w.readKeys(p, "", 0); revision != 0 && w.checkRevision(p, revision, minRevision) && onSuccess != nil {
+			revision := w.readKeys(p, "", 0)
+			if revision != 0 && w.checkRevision(p, revision, minRevision) && onSuccess != nil {
 				onSuccess()
 			}
 		})

@@ -16,6 +16,8 @@ var ErrWriteNotSent = grpcstatus.Error(codes.Unavailable, "there is no connectio
 type Caller interface {
 	// Err returns nil until the caller has cancelled or its deadline has passed.
 	Err() error
+	// Value is that method of context.Context. It identifies the client.
+	Value(key any) any
 }
 
 // ResponseSizeError reports that the response of a forwarded call was discarded for its size.
@@ -46,6 +48,8 @@ type Status struct {
 	CommitIndex  uint64
 	AppliedIndex uint64
 	IsLearner    bool
+	// IsSlow is set on a member that is persistently slower than a majority of the voters.
+	IsSlow bool
 	// HopCount is zero on a member. On a proxy, it is the number of proxies up to the member, including itself.
 	HopCount uint32
 	// IsServing is false until the member has caught up. Such a member answers only status and liveness requests.
@@ -54,6 +58,8 @@ type Status struct {
 	IsStarting bool
 	// IsStalled reports that a write to the member's disk waits for space, so that it can propose nothing.
 	IsStalled bool
+	// NeedsLink reports that the member catches up only while it forwards no watches and lists.
+	NeedsLink bool
 	// Problems describes conditions that need attention, other than a missing leader and alarms.
 	Problems []string
 }
@@ -68,4 +74,8 @@ type Usage struct {
 	ErasedRevision int64
 	// IsClusterFull reports that too few voters have space, which is the cause of the NOSPACE alarm.
 	IsClusterFull bool
+	// IsMemoryFull reports that a voter is full because of the memory of its keys and leases.
+	IsMemoryFull bool
+	// NeedsObsoleteSpace reports that the disk is nearly full, and that removed files which are still open occupy part of it.
+	NeedsObsoleteSpace bool
 }

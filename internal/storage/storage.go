@@ -107,6 +107,8 @@ type EventQuery struct {
 	// ReadAheadBytes, if not zero, is the size of keys and values after which visit is expected to end the scan. It
 	// affects only speed.
 	ReadAheadBytes int
+	// IsSerial keeps the scan on the caller's goroutine, where it takes longer but uses less CPU time.
+	IsSerial bool
 }
 
 // MatchesKey reports whether the query selects the events of key.
@@ -126,6 +128,13 @@ type PrefetchQuery struct {
 	// OmitValues is optional. If the engine still has the Event.ValueHash of the current version of Keys[index], it may
 	// call it before PredictPut. True means that the current value is not needed, and that the next event may omit its values.
 	OmitValues func(index int, modRevision kv.Revision, valueHash uint64) bool
+}
+
+// SizeScanner is implemented by the readers of an engine that finds the size of a value much faster than the value.
+type SizeScanner interface {
+	// ScanSizes is ScanKeys with the size of each value in place of it. It need not verify checksums, so its result can
+	// be wrong where ScanKeys returns ErrCorrupt.
+	ScanSizes(keys kv.Range, revision kv.Revision, visit func(version *kv.KeyValue, valueBytes int) bool) error
 }
 
 // KeyPreparer is implemented by the views of an engine that gains from Writer.Prefetch.
@@ -212,7 +221,11 @@ type Stats struct {
 	// ReserveBytes is the free space with which the engine can persist what was published, delete every key, and
 	// discard all history. Only puts need more.
 	ReserveBytes int64
-	LiveKeyCount int64
+	// ObsoleteBytes is the size of the removed files that views and snapshots keep on the disk.
+	ObsoleteBytes int64
+	LiveKeyCount  int64
+	// IndexBytes is the memory of the current key index, including tombstones.
+	IndexBytes int64
 	// ErasedRevision is the highest base revision, set with erase, whose discarded bytes are in no file any more.
 	ErasedRevision kv.Revision
 	// PauseCount is how often background jobs have paused for the writer.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"math"
+	"net"
 	"strings"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/peer"
 	grpcstatus "google.golang.org/grpc/status"
@@ -29,10 +31,10 @@ const (
 )
 
 // DialEtcd returns a client that detects a silent member, and reconnects soon after a member's restart.
-func DialEtcd(endpoints []string, tlsConfig *tls.Config) (*clientv3.Client, error) {
+func DialEtcd(endpoints []string, tlsConfig *tls.Config, options ...grpc.DialOption) (*clientv3.Client, error) {
 	return clientv3.New(clientv3.Config{
 		Endpoints: endpoints, TLS: tlsConfig, Logger: zap.NewNop(), DialKeepAliveTime: etcdPingInterval, DialKeepAliveTimeout: etcdPingTimeout,
-		DialOptions: []grpc.DialOption{
+		DialOptions: append([]grpc.DialOption{
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.ForceCodecV2(wire.Codec{})),
 			grpc.WithConnectParams(grpc.ConnectParams{
 				Backoff: backoff.Config{BaseDelay: etcdConnectInterval, Multiplier: 1, MaxDelay: etcdConnectInterval}, MinConnectTimeout: etcdPingTimeout,
@@ -40,7 +42,7 @@ func DialEtcd(endpoints []string, tlsConfig *tls.Config) (*clientv3.Client, erro
 			grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithStaticConnWindowSize(connectionWindowBytes),
 			// After the cutover, this ends the attempts to reconnect.
 			grpc.WithIdleTimeout(time.Minute),
-		},
+		}, options...),
 	})
 }
 
@@ -49,6 +51,7 @@ func DialEtcd(endpoints []string, tlsConfig *tls.Config) (*clientv3.Client, erro
 type Etcd struct {
 	// GetEndpoints returns client URLs, separated by commas.
 	GetEndpoints func() []byte
+	// GetTLSConfig is called for each handshake.
 	GetTLSConfig func() *tls.Config
 
 	mutex     sync.Mutex // Guards the fields below.
@@ -61,7 +64,13 @@ func (e *Etcd) getConnection() (*grpc.ClientConn, error) {
 	defer e.mutex.Unlock()
 	endpoints := string(e.GetEndpoints())
 	if e.client == nil || endpoints != e.endpoints {
-		client, err := DialEtcd(strings.Split(endpoints, ","), e.GetTLSConfig())
+		var options []grpc.DialOption
+		tlsConfig := e.GetTLSConfig()
+		// As in clientv3, the first endpoint decides whether TLS is used.
+		if tlsConfig != nil && !strings.HasPrefix(strings.ToLower(endpoints), "http://") {
+			options = append(options, grpc.WithTransportCredentials(reloadingCredentials{credentials.NewTLS(tlsConfig), e.GetTLSConfig}))
+		}
+		client, err := DialEtcd(strings.Split(endpoints, ","), tlsConfig, options...)
 		if err != nil {
 			return nil, err
 		}
@@ -70,6 +79,18 @@ func (e *Etcd) getConnection() (*grpc.ClientConn, error) {
 	}
 	return e.client.ActiveConnection(), nil
 }
+
+// reloadingCredentials uses the result of getConfig at the time of each handshake.
+type reloadingCredentials struct {
+	credentials.TransportCredentials
+	getConfig func() *tls.Config
+}
+
+func (c reloadingCredentials) ClientHandshake(ctx context.Context, authority string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return credentials.NewTLS(c.getConfig()).ClientHandshake(ctx, authority, connection)
+}
+
+func (c reloadingCredentials) Clone() credentials.TransportCredentials { return c }
 
 // Close ends the calls in flight.
 func (e *Etcd) Close() {

@@ -15,6 +15,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -26,7 +28,7 @@ func passMetadata(ctx context.Context) context.Context {
 
 func (l *Link) newOutgoingContext(ctx context.Context) context.Context {
 	if l.marksCalls {
-		return metadata.AppendToOutgoingContext(passMetadata(ctx), forwardedKey, "true")
+		return metadata.AppendToOutgoingContext(passMetadata(ctx), grpcserver.ForwardedKey, fmt.Sprint(admission.GetClient(ctx).ID))
 	}
 	return passMetadata(ctx)
 }

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -98,7 +97,7 @@ func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, err
 
 // drainConnection closes the connection after drainTimeout or, if its server has not failed, after its last call.
 func (s *Session) drainConnection(ctx context.Context) {
-	hasFailed := !errors.Is(context.Cause(s.Context), errPreferredEndpointReturned)
+	hasFailed := !errors.Is(context.Cause(s.Context), errEndpointPreferred)
 	for isDrained := false; !isDrained; {
 		select {
 		case <-time.After(drainTimeout):
@@ -154,22 +153,5 @@ func (l *Link) dialServer(ctx context.Context, endpoint url.URL) (connection net
 	if err != nil {
 		return nil, err
 	}
-	return monitoredConnection{connection, l.receivedBytes}, nil
-}
-
-// monitoredConnection fails after silenceTimeout. It times bytes and not heartbeats, because on a slow link a
-// heartbeat waits behind the other streams' data.
-type monitoredConnection struct {
-	net.Conn
-	receivedBytes prometheus.Counter
-}
-
-func (c monitoredConnection) Read(buffer []byte) (int, error) {
-	err := c.SetReadDeadline(time.Now().Add(silenceTimeout))
-	if err != nil {
-		return 0, err
-	}
-	byteCount, err := c.Conn.Read(buffer)
-	c.receivedBytes.Add(float64(byteCount))
-	return byteCount, err
+	return newMonitoredConnection(connection, l.receivedBytes), nil
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -18,8 +19,6 @@ const (
 	// have a better endpoint.
 	standbyConnectTimeout = 5 * attemptInterval
 	standbyIdleTimeout    = 10 * time.Second
-	// forwardedKey is the metadata that keeps a call from circulating among members that have just stopped serving.
-	forwardedKey = "revstore-forwarded"
 )
 
 // Standby runs a Link only while calls need it. A member uses it to reach the others while it cannot serve.
@@ -58,7 +57,7 @@ func (s *Standby) ForwardStream(method string, client grpc.ServerStream) error {
 
 // useLink returns status.ErrWriteNotSent if no session is open, or if another member has already forwarded the call.
 func (s *Standby) useLink(ctx context.Context, forward func(*Link) error) error {
-	if len(metadata.ValueFromIncomingContext(ctx, forwardedKey)) > 0 {
+	if len(metadata.ValueFromIncomingContext(ctx, grpcserver.ForwardedKey)) > 0 {
 		return status.ErrWriteNotSent
 	}
 	s.mutex.Lock()

@@ -2,7 +2,6 @@ package watch
 
 import (
 	"errors"
-	"time"
 
 	"google.golang.org/grpc/mem"
 )
@@ -84,17 +83,12 @@ func (s *Stream) startReplay(read *storageRead) {
 		}
 	}
 	request := replayRequest{firstRevision: watcher.nextRevision, format: watcher.format}
-	created := replayer.joinReplay(feed, request, watcher.replayedBytes/rampDivisor, takeResult)
-	isExempt := watcher.deficit.recordRead(s.hub.getRevision(), request.firstRevision)
-	if created == nil {
-		return
-	}
-	var delay time.Duration
-	if !isExempt {
+	created := replayer.joinReplay(watcher, request, takeResult)
+	plan := replayer.controller.PlanRead(&watcher.catchUp, int64(s.hub.getRevision()), int64(request.firstRevision))
+	if created != nil {
 		// More watchers can join during the delay, so a throttled member also decodes less.
-		delay = replayer.controller.GetBackgroundDelay()
+		s.hub.config.ScheduleRead(plan.Delay, func() { replayer.runReplay(s, feed, created, plan) })
 	}
-	s.hub.config.ScheduleRead(delay, func() { replayer.runReplay(s.hub, feed, created, isExempt) })
 }
 
 // finishRead queues the result of read, and gives its watcher another turn unless it has ended.
@@ -106,8 +100,13 @@ func (s *Stream) finishRead(read *storageRead) error {
 	}
 	hub.mutex.Lock()
 	revision, oldestRevision := hub.revision, hub.oldestRevision
-	s.readyWatchers = append(s.readyWatchers, watcher)
 	hub.mutex.Unlock()
+	// The hub reads the cursor of a ready watcher, so that must be advanced first.
+	defer func() {
+		hub.mutex.Lock()
+		defer hub.mutex.Unlock()
+		s.readyWatchers = append(s.readyWatchers, watcher)
+	}()
 
 	compacted, isCompacted := errors.AsType[*compactedError](read.err)
 	if isCompacted {
@@ -133,5 +132,5 @@ func (s *Stream) finishRead(read *storageRead) error {
 func (w *watcher) advanceCursor(result replayResult, sizeBytes int) {
 	w.nextRevision = max(w.nextRevision, result.nextRevision)
 	w.isNextLarge = result.isNextLarge && w.nextRevision == result.nextRevision
-	w.replayedBytes += sizeBytes
+	w.catchUp.ReadBytes += sizeBytes
 }

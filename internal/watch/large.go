@@ -36,7 +36,8 @@ type partsKey struct {
 // holds no view and no recent event in between, so a client that stops reading delays neither expiry nor eviction.
 type largeRevision struct {
 	partsKey
-	hub *Hub
+	hub    *Hub
+	stream *Stream
 	// isRecent selects the feed as the source of the events, until it evicts one of them.
 	isRecent bool
 
@@ -49,7 +50,7 @@ type largeRevision struct {
 func (w *watcher) newLargeRevision(revision kv.Revision) *largeRevision {
 	hub := w.stream.hub
 	maxPartBytes := min(hub.config.TurnBytes, w.stream.options.FragmentBytes)
-	return &largeRevision{hub: hub, partsKey: partsKey{feed: w.feed, revision: revision, format: w.format, maxPartBytes: maxPartBytes}}
+	return &largeRevision{hub: hub, stream: w.stream, partsKey: partsKey{feed: w.feed, revision: revision, format: w.format, maxPartBytes: maxPartBytes}}
 }
 
 // measureRecentRevision returns the revision that events start with. The watcher must not use blocks.
@@ -105,8 +106,8 @@ func (r *largeRevision) encodePart() (part []byte, isLast bool, err error) {
 		r.eventCount, r.lastKey = r.eventCount+1, append(r.lastKey[:0], event.Current.Key...)
 		return true
 	})
-	if r.format.usesBlocks {
-		part = wire.AppendBlocks(nil, part)
+	if r.format.usesBlocks() {
+		part = wire.AppendBlocks(nil, part, r.format.blockFormat)
 	}
 	return part, isLast, err
 }
@@ -140,8 +141,8 @@ func (r *largeRevision) copyRecentEvents() []*recentEvent {
 
 func (r *largeRevision) scanStorage(visit func(*kv.Event) bool) error {
 	replayer := r.hub.replayer
-	replayer.slots <- struct{}{}
-	defer func() { <-replayer.slots }()
+	_ = replayer.slots.Acquire(r.stream.clientCtx, 1) // The context never ends.
+	defer replayer.slots.Release(1)
 	view, oldestRevision, err := replayer.acquireView(r.revision)
 	if err != nil {
 		return err

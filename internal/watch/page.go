@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/wire"
@@ -22,8 +23,12 @@ type PageQuery struct {
 	AfterKey                 []byte
 	// MaxBytes, if positive, lowers the size of the page.
 	MaxBytes int
-	// isExempt is the result of catchUpDeficit.recordRead.
-	isExempt bool
+	// These have the meaning of the same fields in deltapb.ReadEventsRequest.
+	OmitPrevious, OmitCompression bool
+
+	// These are set by a Subscription.
+	plan     admission.ReadPlan
+	isShared bool
 }
 
 // Page holds consecutive events of the delta stream, from wire.EncodeDeltaEvent.
@@ -41,13 +46,11 @@ type Page struct {
 // etcd's errors for a revision that is compacted or in the future.
 func (h *Hub) ReadPage(ctx context.Context, query PageQuery) (Page, error) {
 	replayer := h.replayer
-	select {
-	case replayer.slots <- struct{}{}:
-	case <-ctx.Done():
-		return Page{}, ctx.Err()
+	step, err := replayer.controller.StartRead(ctx, replayer.slots, query.plan)
+	if err != nil {
+		return Page{}, err
 	}
-	defer func() { <-replayer.slots }()
-	step, sentBytes := replayer.startStep(query.isExempt), 0
+	sentBytes := 0
 	defer func() { step.FinishStep(sentBytes) }()
 	view, oldestRevision := replayer.source.AcquireWatchView()
 	defer view.Release()
@@ -63,16 +66,26 @@ func (h *Hub) ReadPage(ctx context.Context, query PageQuery) (Page, error) {
 	if query.MaxBytes > 0 {
 		maxBytes = min(maxBytes, query.MaxBytes)
 	}
-	page, sentBytes, err := scanPage(view, query, maxBytes)
+	var page Page
+	// The events of the oldest revision may have lost their predecessors since another subscription read them.
+	if query.isShared && query.AfterKey == nil && query.MinRevision > oldestRevision {
+		page, sentBytes, err = replayer.pages.readPage(view, query, maxBytes, h.getRevision())
+	} else {
+		page, sentBytes, err = scanPage(view, query, maxBytes)
+	}
 	return page, err
 }
 
 func scanPage(view storage.View, query PageQuery, maxBytes int) (page Page, sizeBytes int, err error) {
 	page.Revision = min(query.MaxRevision, query.MinRevision+maxReplayRevisions-1)
+	encodeEvent := wire.EncodeDeltaEvent
+	if query.OmitCompression {
+		encodeEvent = wire.EncodeUncompressedDeltaEvent
+	}
 	var revision kv.Revision
 	err = view.ScanEvents(storage.EventQuery{
 		Keys: query.Keys.GetBounds(), MinRevision: query.MinRevision, MaxRevision: page.Revision, AfterKey: query.AfterKey,
-		WithPrevious: true, ReadAheadBytes: maxBytes,
+		WithPrevious: !query.OmitPrevious, ReadAheadBytes: maxBytes,
 		AcceptsDelta: func(key []byte) bool { return query.HeldKeys.Contains(key) || !query.Keys.Contains(key) },
 	}, func(header *kv.RevisionHeader, event *kv.Event) bool {
 		key := event.Current.Key
@@ -83,7 +96,7 @@ func scanPage(view storage.View, query PageQuery, maxBytes int) (page Page, size
 			page.Revision = header.Revision - 1
 			return false
 		}
-		encoded := wire.EncodeDeltaEvent(event, query.HeldKeys.Contains(key))
+		encoded := encodeEvent(event, query.HeldKeys.Contains(key))
 		page.Events, sizeBytes = append(page.Events, encoded), sizeBytes+len(encoded)
 		if header.Revision == revision && sizeBytes >= 2*maxBytes {
 			page.Revision, page.lastKey = revision-1, bytes.Clone(key)

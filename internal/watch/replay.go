@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -33,11 +34,11 @@ const (
 type replayer struct {
 	source  Source
 	buffers *bufferPool
+	pages   sharedPages
 	// largeRevisionBytes is the least size of a large revision.
 	largeRevisionBytes int
-	// slots is a semaphore. Its waiters are served in order of arrival.
-	slots      chan struct{}
-	controller *admission.Controller
+	slots              *admission.FairSemaphore
+	controller         *admission.Controller
 
 	mutex sync.Mutex
 	// waiting holds the reads that have no slot yet, and can therefore be joined.
@@ -49,8 +50,11 @@ type replay struct {
 	outputs []*replayOutput
 	// callbacks has one element for each watcher. They run when the read has ended.
 	callbacks []func()
+	watchers  []*watcher
 	// maxBytes is the lowest of the watchers' limits on the size of a read.
 	maxBytes int
+	// isSerial is set if other reads wait. They already use the cores that writes can spare.
+	isSerial bool
 	// The remaining fields, and the results in outputs, are valid in the callbacks.
 	replayResult
 	oldestRevision kv.Revision
@@ -83,8 +87,9 @@ type replayOutput struct {
 func newReplayer(config Config) *replayer {
 	return &replayer{
 		buffers:            newBufferPool(config),
+		pages:              sharedPages{maxBytes: config.ReplayBytes / sharedPageBudgetDivisor},
 		largeRevisionBytes: largeRevisionTurns * config.TurnBytes,
-		slots:              make(chan struct{}, config.ReplayConcurrency),
+		slots:              admission.NewFairSemaphore(int64(config.ReplayConcurrency)),
 		controller:         config.Admission,
 		waiting:            map[*feed][]*replay{},
 	}
@@ -102,13 +107,15 @@ func (r *replayer) acquireView(revision kv.Revision) (storage.View, kv.Revision,
 
 // joinReplay adds request to a read, which passes its result to takeResult. If no waiting read fits, it returns a new
 // one, which the caller must run.
-func (r *replayer) joinReplay(feed *feed, request replayRequest, maxBytes int, takeResult func(*replay, *replayOutput)) *replay {
+func (r *replayer) joinReplay(watcher *watcher, request replayRequest, takeResult func(*replay, *replayOutput)) *replay {
+	feed, maxBytes := watcher.feed, watcher.catchUp.ReadBytes/rampDivisor
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	tryJoin := func(read *replay) bool {
 		output := read.addRequest(request)
 		if output != nil {
 			read.callbacks = append(read.callbacks, func() { takeResult(read, output) })
+			read.watchers = append(read.watchers, watcher)
 			read.maxBytes = min(read.maxBytes, maxBytes)
 		}
 		return output != nil
@@ -141,30 +148,34 @@ func (r *replay) addRequest(request replayRequest) *replayOutput {
 	return output
 }
 
-func (r *replayer) startStep(isExempt bool) admission.Step {
-	if isExempt {
-		return r.controller.StartExemptStep()
-	}
-	return r.controller.StartStep(admission.WatchCatchUp)
-}
-
-func (r *replayer) runReplay(hub *Hub, feed *feed, read *replay, isExempt bool) {
-	defer func() {
-		for _, callback := range read.callbacks {
-			callback()
-		}
-	}()
-	r.slots <- struct{}{}
-	defer func() { <-r.slots }()
-	step, sentBytes := r.startStep(isExempt), 0
-	defer func() { step.FinishStep(sentBytes) }()
-
+// closeReplay removes read from the waiting ones, and reports whether any of its watchers has not ended.
+func (r *replayer) closeReplay(hub *Hub, feed *feed, read *replay) (isNeeded bool) {
 	r.mutex.Lock()
 	r.waiting[feed] = slices.DeleteFunc(r.waiting[feed], func(other *replay) bool { return other == read })
 	if len(r.waiting[feed]) == 0 {
 		delete(r.waiting, feed)
 	}
+	read.isSerial = len(r.waiting) > 0
 	r.mutex.Unlock()
+	hub.mutex.Lock()
+	defer hub.mutex.Unlock()
+	return slices.ContainsFunc(read.watchers, func(joined *watcher) bool { return !joined.hasEnded() })
+}
+
+func (r *replayer) runReplay(stream *Stream, feed *feed, read *replay, plan admission.ReadPlan) {
+	hub := stream.hub
+	defer func() {
+		for _, callback := range read.callbacks {
+			callback()
+		}
+	}()
+	step, _ := r.controller.StartRead(stream.clientCtx, r.slots, plan) // The context never ends.
+	sentBytes := 0
+	defer func() { step.FinishStep(sentBytes) }()
+	if !r.closeReplay(hub, feed, read) {
+		read.err = context.Canceled
+		return
+	}
 
 	// The read continues into revisions that the feed also has. If it ended at the feed's base revision, which
 	// advances meanwhile, the watcher would never get back to the feed.
@@ -189,7 +200,7 @@ func (r *replayer) runReplay(hub *Hub, feed *feed, read *replay, isExempt bool) 
 func (r *replayer) newQuery(keys kv.Range, read *replay) storage.EventQuery {
 	// All watchers of a read are sent its result at once. A long burst would delay the responses to writes.
 	readBytes := r.buffers.getReadBytes(min(read.maxBytes, maxSharedReadBytes/len(read.callbacks)))
-	query := storage.EventQuery{Keys: keys, MinRevision: read.outputs[0].firstRevision, ReadAheadBytes: readBytes}
+	query := storage.EventQuery{Keys: keys, MinRevision: read.outputs[0].firstRevision, ReadAheadBytes: readBytes, IsSerial: read.isSerial}
 	for _, output := range read.outputs {
 		query.MinRevision = min(query.MinRevision, output.firstRevision)
 		query.WithPrevious = query.WithPrevious || output.format.withPrevious
@@ -210,10 +221,10 @@ func (r *replayer) fillOutputs(view storage.View, query storage.EventQuery, read
 		if read.isNextLarge {
 			output.buffer.data = output.buffer.data[:output.revisionOffset]
 		}
-		if output.format.usesBlocks {
+		if output.format.usesBlocks() {
 			events := output.buffer
 			output.buffer = r.buffers.acquireBuffer(query.ReadAheadBytes)
-			output.buffer.data = wire.AppendBlocks(output.buffer.data, events.data)
+			output.buffer.data = wire.AppendBlocks(output.buffer.data, events.data, output.format.blockFormat)
 			r.buffers.recycleBuffer(events)
 		}
 		output.buffer = r.buffers.shareBuffer(output.buffer, output.watcherCount)

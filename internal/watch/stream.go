@@ -2,12 +2,14 @@ package watch
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -26,12 +28,17 @@ const (
 type StreamOptions struct {
 	// FragmentBytes is the size from which a response is split for watchers that allow it.
 	FragmentBytes int
-	// UsesBlocks makes responses carry compressed blocks, for wire.WatchResponse.EncodeBatch.
-	UsesBlocks bool
+	// BlockFormat, if set, makes responses carry compressed blocks, for wire.WatchResponse.EncodeBatch.
+	BlockFormat wire.BlockFormat
 	// NotifyEvents, if set, announces newly published events in place of the wake channel. It must not block.
 	NotifyEvents func()
 	// GetOldestVisibleRevision, if set, further limits explicit start revisions. It must not block.
 	GetOldestVisibleRevision func() kv.Revision
+	// Client takes turns with other clients in reading from storage.
+	Client *admission.Client
+	// ChargeMemory, if set, reports whether a new watcher of sizeBytes is allowed. It receives the negated size of a
+	// canceled one, but nothing from Close.
+	ChargeMemory func(sizeBytes int) bool
 }
 
 // Stream multiplexes the watchers of one client stream. It is not safe for concurrent use.
@@ -40,6 +47,8 @@ type Stream struct {
 	options StreamOptions
 	wake    chan struct{}
 	loans   bufferLoans
+	// clientCtx has options.Client, and never ends.
+	clientCtx context.Context
 
 	// watchers includes compacted ones, whose ids stay in use until the client cancels them.
 	watchers    map[int64]*watcher
@@ -63,16 +72,22 @@ type Stream struct {
 // OpenStream returns a stream without watchers. The caller must close it.
 func (h *Hub) OpenStream(options StreamOptions) *Stream {
 	options.FragmentBytes = cmp.Or(options.FragmentBytes, defaultFragmentBytes)
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.streamCount++
-	return &Stream{
+	if options.ChargeMemory == nil {
+		options.ChargeMemory = func(int) bool { return true }
+	}
+	stream := &Stream{
 		hub:      h,
 		options:  options,
 		wake:     make(chan struct{}, 1),
 		loans:    bufferLoans{buffers: map[*[]byte]*sharedBuffer{}},
 		watchers: map[int64]*watcher{},
+
+		clientCtx: admission.WithClient(context.Background(), options.Client),
 	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.streams[stream] = struct{}{}
+	return stream
 }
 
 // Close ends every watcher and returns the stream's share of the replay budget.
@@ -83,7 +98,19 @@ func (s *Stream) Close() {
 	s.loans.abandonBuffers()
 	s.hub.mutex.Lock()
 	defer s.hub.mutex.Unlock()
-	s.hub.streamCount--
+	delete(s.hub.streams, s)
+}
+
+// SetBlockFormat replaces StreamOptions.BlockFormat of a stream that uses blocks.
+func (s *Stream) SetBlockFormat(format wire.BlockFormat) (hasChanged bool) {
+	if format == s.options.BlockFormat {
+		return false
+	}
+	s.options.BlockFormat = format
+	for _, watcher := range s.watchers {
+		watcher.format.blockFormat = format
+	}
+	return true
 }
 
 // GetWakeChannel returns a channel that becomes ready when Poll has work.
@@ -143,6 +170,10 @@ func ParseRange(request *etcdserverpb.WatchCreateRequest) kv.Range {
 func (s *Stream) createWatcher(request *etcdserverpb.WatchCreateRequest) {
 	keys := ParseRange(request)
 	refusal := s.getRefusalReason(request, keys)
+	sizeBytes := EstimateWatcherBytes(keys)
+	if refusal == "" && !s.options.ChargeMemory(sizeBytes) {
+		refusal = ReasonNoMemory
+	}
 
 	hub := s.hub
 	hub.mutex.Lock()
@@ -155,6 +186,7 @@ func (s *Stream) createWatcher(request *etcdserverpb.WatchCreateRequest) {
 	}
 	watcher := newWatcher(s, s.assignWatchID(request.GetWatchId()), request)
 	watcher.nextRevision = cmp.Or(watcher.startRevision, hub.revision+1)
+	watcher.chargedBytes = sizeBytes
 	s.watchers[watcher.id] = watcher
 	s.responses = append(s.responses, wire.WatchResponse{Revision: hub.revision, WatchID: watcher.id, Created: true})
 	// The feed may still hold discarded revisions, but every member must refuse the same start revisions.
@@ -203,6 +235,7 @@ func (s *Stream) cancelWatcher(id int64) {
 		return
 	}
 	delete(s.watchers, id)
+	s.options.ChargeMemory(-watcher.chargedBytes)
 	s.responses = append(s.responses, wire.WatchResponse{Revision: s.endWatcher(watcher), WatchID: id, Canceled: true})
 }
 

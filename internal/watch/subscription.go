@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -22,7 +23,8 @@ type Subscription struct {
 	// The cursor is after the event of afterKey in nextRevision, or before that revision if afterKey is nil.
 	nextRevision kv.Revision
 	afterKey     []byte
-	deficit      catchUpDeficit
+	catchUp      admission.CatchUp
+	isLagging    bool
 }
 
 // OpenSubscription returns a subscription to no keys, which the caller must close. A startRevision of zero means the
@@ -39,7 +41,17 @@ func (h *Hub) OpenSubscription(startRevision kv.Revision, notifyEvents func()) (
 }
 
 // Close ends the subscription.
-func (s *Subscription) Close() { s.stream.Close() }
+func (s *Subscription) Close() {
+	s.endCatchUp()
+	s.stream.Close()
+}
+
+func (s *Subscription) endCatchUp() {
+	if s.isLagging {
+		s.isLagging, s.catchUp = false, admission.CatchUp{}
+		s.stream.hub.replayer.pages.addReaders(-1)
+	}
+}
 
 // GetWakeChannel returns a channel that becomes ready when a Poll that was current has been outdated by an event.
 func (s *Subscription) GetWakeChannel() <-chan struct{} { return s.stream.wake }
@@ -50,11 +62,18 @@ func (s *Subscription) Poll(ctx context.Context) (page Page, isCurrent bool, err
 	page, isCurrent, needsStorage := s.PollMemory()
 	if needsStorage {
 		hub := s.stream.hub
+		if !s.isLagging {
+			s.isLagging = true
+			hub.replayer.pages.addReaders(1)
+		}
 		page, err = hub.ReadPage(ctx, PageQuery{
 			Selection: s.pageSelection, MinRevision: s.nextRevision, MaxRevision: page.Revision, AfterKey: s.afterKey,
-			isExempt: s.deficit.recordRead(page.Revision, s.nextRevision),
+			plan: hub.config.Admission.PlanRead(&s.catchUp, int64(page.Revision), int64(s.nextRevision)), isShared: true,
 		})
 		s.nextRevision, s.afterKey, page.HasMore = page.Revision+1, page.lastKey, true
+		for _, encoded := range page.Events {
+			s.catchUp.ReadBytes += len(encoded)
+		}
 	}
 	return page, isCurrent, err
 }
@@ -74,7 +93,7 @@ func (s *Subscription) PollMemory() (page Page, isCurrent, needsStorage bool) {
 	}
 	events, revision := s.takeEvents()
 	hub.mutex.Unlock()
-	s.deficit = catchUpDeficit{}
+	s.endCatchUp()
 
 	page = Page{Events: make([][]byte, len(events)), Revision: revision, HasMore: revision < hubRevision}
 	for index, event := range events {

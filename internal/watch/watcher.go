@@ -5,7 +5,9 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
 const notIdle = -1
@@ -26,11 +28,12 @@ type watcher struct {
 	// notifyProgress requests periodic progress; hasSentEvents suppresses it for the current interval.
 	notifyProgress bool
 	hasSentEvents  bool
-	// replayedBytes were read from storage since the watcher last took events from its feed.
-	replayedBytes int
-	deficit       catchUpDeficit
+	// catchUp covers the reads from storage since the watcher last took events from its feed.
+	catchUp admission.CatchUp
 	// isNextLarge reports that nextRevision was too large for the last replay.
 	isNextLarge bool
+	// chargedBytes is what StreamOptions.ChargeMemory has allowed.
+	chargedBytes int
 
 	// Hub.mutex guards the fields below.
 
@@ -47,8 +50,10 @@ type eventFormat struct {
 	withPrevious bool
 	omitPuts     bool
 	omitDeletes  bool
-	usesBlocks   bool
+	blockFormat  wire.BlockFormat
 }
+
+func (f eventFormat) usesBlocks() bool { return f.blockFormat != wire.NoBlocks }
 
 func (f eventFormat) acceptsEvent(event *kv.Event) bool {
 	if event.IsDelete() {
@@ -65,10 +70,10 @@ func newWatcher(stream *Stream, id int64, request *etcdserverpb.WatchCreateReque
 			withPrevious: request.GetPrevKv(),
 			omitPuts:     slices.Contains(request.GetFilters(), etcdserverpb.WatchCreateRequest_NOPUT),
 			omitDeletes:  slices.Contains(request.GetFilters(), etcdserverpb.WatchCreateRequest_NODELETE),
-			usesBlocks:   stream.options.UsesBlocks,
+			blockFormat:  stream.options.BlockFormat,
 		},
 		startRevision:  kv.Revision(request.GetStartRevision()),
-		allowFragment:  request.GetFragment() && !stream.options.UsesBlocks,
+		allowFragment:  request.GetFragment() && stream.options.BlockFormat == wire.NoBlocks,
 		notifyProgress: request.GetProgressNotify(),
 		idleIndex:      notIdle,
 	}
@@ -87,7 +92,7 @@ func (w *watcher) isLagging() bool {
 
 // takeTurn takes events from the feed, which must have them. The caller holds Hub.mutex.
 func (w *watcher) takeTurn() turn {
-	if w.format.usesBlocks {
+	if w.format.usesBlocks() {
 		return w.takeBlocks()
 	}
 	return w.takeEvents()

@@ -29,6 +29,15 @@ var deltaEncoders = sync.Pool{New: func() any { return new(delta.Encoder) }}
 // EncodeDeltaEvent returns the serialized deltapb.Event. It includes event.Previous unless isHeld is set. In that case
 // event may have Delta in place of both values.
 func EncodeDeltaEvent(event *kv.Event, isHeld bool) []byte {
+	return encodeDeltaEvent(event, isHeld, setCompressedValue)
+}
+
+// EncodeUncompressedDeltaEvent is EncodeDeltaEvent without any compressed_value.
+func EncodeUncompressedDeltaEvent(event *kv.Event, isHeld bool) []byte {
+	return encodeDeltaEvent(event, isHeld, func(message *deltapb.Event, value []byte) { message.Value = value })
+}
+
+func encodeDeltaEvent(event *kv.Event, isHeld bool, setFullValue func(*deltapb.Event, []byte)) []byte {
 	message, value := newDeltaMessage(&event.Current), event.Current.Value
 	message.Key = event.Current.Key
 	if isHeld || event.Previous.Exists() {
@@ -71,7 +80,8 @@ func getValueDelta(event *kv.Event) []byte {
 	return valueDelta
 }
 
-func setFullValue(message *deltapb.Event, value []byte) {
+// setCompressedValue leaves a value uncompressed that would not shrink.
+func setCompressedValue(message *deltapb.Event, value []byte) {
 	message.Value = value
 	if len(value) < minEncodedValueBytes {
 		return
@@ -87,19 +97,6 @@ type DeltaEvent struct {
 	deltapb.Event
 	// prepared is the result of PrepareEvent, or nil.
 	prepared *kv.Event
-}
-
-// ParseDeltaEvent decodes the fields of an event. Nothing refers to encoded.
-func ParseDeltaEvent(encoded []byte) (*DeltaEvent, error) {
-	event := &DeltaEvent{}
-	err := proto.Unmarshal(encoded, &event.Event)
-	if err == nil && (len(event.Key) == 0 || event.ModRevision <= 0) {
-		err = errors.New("it has no key or no revision")
-	}
-	if err != nil {
-		return nil, fmt.Errorf("parse event: %w", err)
-	}
-	return event, nil
 }
 
 // PrepareEvent does the work of the next BuildEvent in advance, if that receives the same version. It returns the zero

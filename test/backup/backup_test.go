@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -37,6 +38,22 @@ func TestRestoreKeepsHistoryAndSkipsSeenRevisions(t *testing.T) {
 	refused := <-client.Watch(ctx, "/lost", clientv3.WithRev(lostWrite.Header.Revision+1))
 	require.ErrorContains(t, refused.Err(), "compacted")
 	requireContinuation(t, client, revision, lease)
+}
+
+func TestRestoredClusterRewindsToLastRevisionOfBackup(t *testing.T) {
+	t.Parallel()
+	original, path := clustertest.StartCluster(t, localcluster.Config{}), filepath.Join(t.TempDir(), "backup")
+	_, backupRevision := writeData(t, clustertest.NewClient(t, original))
+	runRevctl(t, "--endpoints", original.GetEndpoints()[0], "snapshot", "save", path)
+	restored, _ := restoreCluster(t, path)
+	client := clustertest.NewClient(t, restored)
+	written, err := client.Put(clustertest.NewContext(t), "/key/01", "overwritten", clientv3.WithPrevKV())
+	require.NoError(t, err)
+
+	runRevctl(t, "--endpoints", restored.GetEndpoints()[0], "restore", "/key/01", "--revision", fmt.Sprint(backupRevision), "--yes")
+	current, err := client.Get(clustertest.NewContext(t), "/key/01")
+	require.NoError(t, err)
+	require.Equal(t, written.PrevKv.Value, current.Kvs[0].Value)
 }
 
 func TestRecoveryFromLostMajority(t *testing.T) {

@@ -104,6 +104,9 @@ func checkLibrary(t *testing.T, interpreter, script, mode string) {
 			newCall(t, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l")}),
 			newCall(t, pb.KV_Put_FullMethodName, &pb.PutRequest{}),
 			newCall(t, pb.KV_Put_FullMethodName, &pb.PutRequest{Value: make([]byte, 3<<20)}),
+		}, {
+			// The transfer of a page with a revision and a limit starts during its read.
+			newCall(t, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l"), Revision: int64(1 + len(puts)), Limit: 500}),
 		}},
 	}
 	if mode == "tls" {
@@ -114,16 +117,18 @@ func checkLibrary(t *testing.T, interpreter, script, mode string) {
 	for _, put := range results[0] {
 		put.decodeResponse(t, new(pb.PutResponse))
 	}
-	var list pb.RangeResponse
-	results[1][0].decodeResponse(t, &list)
-	require.Len(t, list.Kvs, len(values))
-	for index, expected := range values {
-		require.True(t, bytes.Equal(expected, list.Kvs[index].Value), "value %d", index)
+	for _, received := range []result{results[1][0], results[2][0]} {
+		var list pb.RangeResponse
+		received.decodeResponse(t, &list)
+		require.Len(t, list.Kvs, len(values))
+		for index, expected := range values {
+			require.True(t, bytes.Equal(expected, list.Kvs[index].Value), "value %d", index)
+		}
 	}
 	require.Equal(t, "3 etcdserver: key is not provided", results[1][1].Error)
 	require.Contains(t, results[1][2].Error, "8 grpc: received message larger than max")
-	require.Len(t, results[2], streamCount)
-	for _, received := range results[2] {
+	require.Len(t, results[3], streamCount)
+	for _, received := range results[3] {
 		var response pb.WatchResponse
 		received.decodeResponse(t, &response)
 		require.Equal(t, values[100], response.Events[0].Kv.Value)

@@ -33,7 +33,7 @@ func TestRescueOfFullDiskHoldsAcknowledgedWrite(t *testing.T) {
 	description, err := backup.Verify(path)
 	require.NoError(t, err)
 	require.NotZero(t, description.LogEntryCount)
-	restored, err := seed.RestoreBackup(path, t.TempDir(), 0)
+	restored, err := seed.RestoreBackup(path, t.TempDir(), 0, nil)
 	require.NoError(t, err)
 	require.EqualValues(t, deleted.Header.Revision, restored.BackupRevision)
 	require.Zero(t, restored.KeyCount)

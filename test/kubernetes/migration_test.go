@@ -56,9 +56,12 @@ func TestLiveMigrationAndReturnToEtcd(t *testing.T) {
 	clustertest.FindTool(t, "kube-apiserver")
 	snapshotPath := filepath.Join(t.TempDir(), "etcd.db")
 	var namespace, state string
+	etcd := clustertest.StartCluster(t, etcdConfig)
+	cluster, cutoverCommand := startFollowingCluster(t, etcd)
+	exporter := &operator{t: t}
 	require.True(t, t.Run("Cutover", func(t *testing.T) {
-		etcd := clustertest.StartCluster(t, etcdConfig)
-		o, cutoverCommand := startForwardedControlPlane(t, etcd)
+		exporter.plane = startControlPlane(t, cluster)
+		o := exporter.plane.newOperator(t)
 		o.createDeployment()
 		o.runScript("kubectl create configmap counter -n $NS")
 		initializationCount := o.countCacheInitializations()
@@ -82,10 +85,12 @@ func TestLiveMigrationAndReturnToEtcd(t *testing.T) {
 		require.Equal(t, initializationCount, o.countCacheInitializations())
 
 		namespace, state = o.namespace, o.runScript(stateQuery)
-		o.runScript("revctl export " + snapshotPath)
+		o.requireFailure("revctl export "+snapshotPath, "stop every API server")
 	}))
+	exporter.plane.directory = t.TempDir() // The subtest has removed its own.
+	exporter.runScript("revctl export " + snapshotPath)
 
-	etcd := clustertest.NewCluster(t, etcdConfig)
+	etcd = clustertest.NewCluster(t, etcdConfig)
 	member := etcd.GetMembers()[0]
 	output, err := exec.CommandContext(t.Context(), etcdutl, "snapshot", "restore", snapshotPath, "--data-dir", member.DataDirectory,
 		"--name", member.Name, "--initial-cluster", member.Name+"="+member.PeerURL, "--initial-advertise-peer-urls", member.PeerURL).CombinedOutput()
@@ -100,9 +105,9 @@ func TestLiveMigrationAndReturnToEtcd(t *testing.T) {
 	o.waitForOutput(podImagesQuery, "web:1 web:1 web:1")
 }
 
-// startForwardedControlPlane starts a control plane on a new cluster that follows etcd, under another authority.
-func startForwardedControlPlane(t *testing.T, etcd *localcluster.Cluster) (o *operator, cutoverCommand string) {
-	cluster := clustertest.StartCluster(t, localcluster.Config{MemberCount: 3, TLS: true, ExtraFlags: []string{
+// startFollowingCluster starts a new cluster that follows etcd, under another authority.
+func startFollowingCluster(t *testing.T, etcd *localcluster.Cluster) (cluster *localcluster.Cluster, cutoverCommand string) {
+	cluster = clustertest.StartCluster(t, localcluster.Config{MemberCount: 3, TLS: true, ExtraFlags: []string{
 		"--etcd-cafile", etcd.Certificates.CAFile, "--etcd-certfile", etcd.Certificates.CertFile, "--etcd-keyfile", etcd.Certificates.KeyFile,
 	}})
 	flags := []string{
@@ -119,7 +124,7 @@ func startForwardedControlPlane(t *testing.T, etcd *localcluster.Cluster) (o *op
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		require.Contains(collect, localcluster.ReadLogTail(logPath, failureLogBytes), "Following etcd")
 	}, clustertest.Timeout, pollInterval)
-	return startControlPlane(t, cluster).newOperator(t), "revctl migrate cutover " + strings.Join(flags, " ")
+	return cluster, "revctl migrate cutover " + strings.Join(flags, " ")
 }
 
 // countCacheInitializations returns how often the API server has filled a watch cache from a list.

@@ -31,12 +31,12 @@ type fixture struct {
 	etcdEndpoints, storeEndpoints string
 }
 
-func newFixture(t *testing.T, memberCount int) *fixture {
+func newFixture(t *testing.T, memberCount int, storeFlags ...string) *fixture {
 	t.Parallel()
 	f := &fixture{T: t}
 	clustertest.BuildProgram(t, "revctl")
 	f.etcdCluster = clustertest.StartCluster(t, localcluster.Config{Binary: clustertest.FindTool(t, "etcd"), MemberCount: memberCount})
-	f.storeCluster = clustertest.StartCluster(t, localcluster.Config{MemberCount: memberCount})
+	f.storeCluster = clustertest.StartCluster(t, localcluster.Config{MemberCount: memberCount, ExtraFlags: storeFlags})
 	f.etcd, f.store = clustertest.NewClient(t, f.etcdCluster), clustertest.NewClient(t, f.storeCluster)
 	f.ctx, f.etcdEndpoints = clustertest.NewContext(t), strings.Join(f.etcdCluster.GetEndpoints(), ",")
 	f.storeEndpoints = strings.Join(f.storeCluster.GetEndpoints(), ",")

@@ -15,6 +15,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/migrationpb"
@@ -46,6 +49,30 @@ func TestCutoverUnderLoadFailsNoRequest(t *testing.T) {
 	require.Contains(t, f.runCommand("cutover"), "is completed")
 	f.requireFailure("abort", "is completed")
 	f.requireFence()
+}
+
+func TestCopyWithoutWindowDiscardsWhatEtcdHasCompacted(t *testing.T) {
+	f := newFixture(t, 1, "--history-retention=0")
+	follower := f.startCommand("follow")
+	f.waitForCopy()
+	localCtx := metadata.AppendToOutgoingContext(f.ctx, migrationpb.LocalReadKey, "true")
+	for range 2 {
+		f.commitOperations(f.etcd, clientv3.OpPut("/key", "discarded"))
+		revision := f.commitOperations(f.etcd, clientv3.OpPut("/key", "retained"))
+		f.commitOperations(f.etcd, clientv3.OpPut("/key", "current"))
+		f.waitForCopy()
+		_, err := f.etcd.Compact(f.ctx, revision)
+		require.NoError(t, err)
+		require.Eventually(t, func() bool {
+			_, err := f.store.Get(localCtx, "/key", clientv3.WithRev(revision-1))
+			return errors.Is(err, rpctypes.ErrCompacted)
+		}, clustertest.Timeout, pollInterval)
+		response, err := f.store.Get(localCtx, "/key", clientv3.WithRev(revision))
+		require.NoError(t, err)
+		require.Equal(t, "retained", string(response.Kvs[0].Value))
+	}
+	f.runCommand("cutover")
+	require.NotContains(t, f.waitForSuccess(follower), "cannot be copied")
 }
 
 func TestCopyContinuesAfterEtcdHasCompactedItsEvents(t *testing.T) {
@@ -157,6 +184,42 @@ func TestCutoverRefusesCopyThatDiffers(t *testing.T) {
 	f.commitOperations(f.etcd, clientv3.OpPut("/key", "not fenced"))
 }
 
+// This is an etcd that was restored from an older snapshot.
+func TestCutoverRefusesEtcdBehindItsCopy(t *testing.T) {
+	f := newFixture(t, 1)
+	f.commitOperations(f.etcd, clientv3.OpPut("/key", "value"))
+	f.copyOnce()
+	f.etcdEndpoints = clustertest.StartProxy(t, f.etcdEndpoints, clustertest.ProxyHooks{
+		FilterResponse: func(response proto.Message) ([]proto.Message, error) {
+			page, isPage := response.(*pb.RangeResponse)
+			if isPage {
+				page.Header.Revision--
+			}
+			return []proto.Message{response}, nil
+		},
+	})
+	f.requireFailure("cutover", "etcd is at revision 1, below its copy at 2")
+}
+
+func TestComparisonShortensPagesThatMemberRefuses(t *testing.T) {
+	f := newFixture(t, 1)
+	for index := range 10 {
+		f.commitOperations(f.etcd, clientv3.OpPut(fmt.Sprint("/key", index), "value"))
+	}
+	expectedState := f.readState(f.etcd)
+	f.storeEndpoints = clustertest.StartProxy(t, f.storeEndpoints, clustertest.ProxyHooks{
+		FilterResponse: func(response proto.Message) ([]proto.Message, error) {
+			page, _ := response.(*pb.RangeResponse)
+			if len(page.GetKvs()) > 3 {
+				return nil, status.Error(codes.ResourceExhausted, "the response is too large")
+			}
+			return []proto.Message{response}, nil
+		},
+	})
+	f.runCommand("cutover")
+	require.Equal(t, expectedState, f.readState(f.store))
+}
+
 func TestMigrationRefusesWrongClusters(t *testing.T) {
 	f := newFixture(t, 1)
 	etcdEndpoint, storeEndpoint := f.etcdEndpoints, f.storeEndpoints
@@ -185,6 +248,27 @@ func TestMigrationRefusesWrongClusters(t *testing.T) {
 	f.storeEndpoints = clustertest.StartCluster(t, localcluster.Config{}).GetEndpoints()[0]
 	f.requireFailure("cutover", "was migrated to another cluster")
 	f.requireFence()
+}
+
+func TestStatusShowsMigrationUntilCutover(t *testing.T) {
+	f := newFixture(t, 1)
+	readStatus := func() string {
+		output, err := exec.CommandContext(f.ctx, clustertest.BuildProgram(t, "revctl"),
+			"status", "--endpoints", f.storeEndpoints, "--dial-timeout=1m").CombinedOutput()
+		require.NoError(t, err, string(output))
+		return string(output)
+	}
+	require.NotContains(t, readStatus(), "migration")
+	copiedRevision := f.commitOperations(f.etcd, clientv3.OpPut("/copied", ""))
+	f.copyOnce()
+	etcdRevision := f.commitOperations(f.etcd, clientv3.OpPut("/pending", ""))
+	require.Contains(t, readStatus(), fmt.Sprintf(`"following": the copy is at revision %d, and etcd is at revision %d.`, copiedRevision, etcdRevision))
+	require.NoError(t, f.etcdCluster.GetMembers()[0].Kill())
+	require.Contains(t, readStatus(), "etcd does not answer")
+	require.NoError(t, f.etcdCluster.GetMembers()[0].Start())
+	require.NoError(t, f.etcdCluster.WaitUntilReady(f.ctx))
+	f.runCommand("cutover")
+	require.NotContains(t, readStatus(), "migration")
 }
 
 func TestConcurrentCutoversToTwoClustersCompleteOnlyOne(t *testing.T) {

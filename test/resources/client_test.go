@@ -56,7 +56,7 @@ func getAddress(member *localcluster.Member) string {
 }
 
 // dialMember returns a connection with the smallest stream window, so that unread responses stay in the server.
-func dialMember(t *testing.T, member *localcluster.Member, options ...grpc.DialOption) *grpc.ClientConn {
+func dialMember(t testing.TB, member *localcluster.Member, options ...grpc.DialOption) *grpc.ClientConn {
 	connection, err := grpc.NewClient(getAddress(member), append(options, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithStaticStreamWindowSize(64<<10), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.ForceCodecV2(sizeCodec{})))...)
 	require.NoError(t, err)
@@ -88,7 +88,7 @@ func newPausedDialer(ctx context.Context) grpc.DialOption {
 }
 
 // openIdleConnections opens count HTTP/2 connections that start no call. The member may close any of them.
-func openIdleConnections(t *testing.T, member *localcluster.Member, count int) (connections []net.Conn) {
+func openIdleConnections(t testing.TB, member *localcluster.Member, count int) (connections []net.Conn) {
 	const prefaceAndSettings = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00"
 	for range count {
 		connection, err := net.Dial("tcp", getAddress(member))

@@ -42,16 +42,20 @@ func startLimitedCluster(t *testing.T) *localcluster.Cluster {
 	})
 }
 
-// monitorMemory checks the member's anonymous memory until ctx ends.
-func monitorMemory(ctx context.Context, t *testing.T, member *localcluster.Member) {
+// measurePeakMemory samples the member's anonymous memory until ctx ends.
+func measurePeakMemory(ctx context.Context, t testing.TB, member *localcluster.Member) (peakBytes uint64) {
 	var status procfs.ProcStatus
-	var peakBytes uint64
 	process, err := procfs.NewProc(member.GetPID())
 	for ; ctx.Err() == nil && err == nil; time.Sleep(5 * time.Millisecond) {
 		status, err = process.NewStatus()
 		peakBytes = max(peakBytes, status.RssAnon)
 	}
 	assert.NoError(t, err, member.Name)
+	return peakBytes
+}
+
+func monitorMemory(ctx context.Context, t *testing.T, member *localcluster.Member) {
+	peakBytes := measurePeakMemory(ctx, t, member)
 	assert.Less(t, peakBytes, *budgetBytes, member.Name)
 	t.Logf("%s: peak of %d MiB", member.Name, peakBytes>>20)
 }

@@ -58,8 +58,7 @@ func (k Keyspace) getApplication(index uint64) uint64 {
 	return index/(resourceCount*applicationObjectCount)*resourceCount + index%resourceCount
 }
 
-// GetTransientKey returns the key of an object that is written once and then deleted. Such keys
-// are never reused, so a delayed duplicate of a create cannot succeed after the delete.
+// GetTransientKey returns the key of an object that is written once and then deleted. Such keys are never reused.
 func (k Keyspace) GetTransientKey(resource int, id uint64) []byte {
 	return fmt.Appendf(k.GetEndKey(resource), "generated/%016x", id)
 }

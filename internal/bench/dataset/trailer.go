@@ -39,6 +39,9 @@ func AppendTrailer(body, key []byte, version int64, trailer Trailer) (value []by
 	return binary.LittleEndian.AppendUint64(value, checksum), checksum
 }
 
+// TrimTrailer returns the body of a value that AppendTrailer returned.
+func TrimTrailer(value []byte) []byte { return value[:len(value)-trailerBytes] }
+
 // ParseTrailer reports whether value is intact and was written as that version of key.
 func ParseTrailer(value, key []byte, version int64) (trailer Trailer, checksum uint64, isValid bool) {
 	if len(value) < trailerBytes {

@@ -26,7 +26,7 @@ type member = *localcluster.Member
 // round is one fault. It may leave members stopped or paused and the network partitioned.
 type round struct {
 	ctx     context.Context
-	network *network
+	network *target.PeerNetwork
 	members []member // In random order; in half of the rounds the leader is first.
 	// faulted is a random minority of members, and others is the rest.
 	faulted, others []member
@@ -48,7 +48,7 @@ var faultKinds = []faultKind{
 	{"kill-all", false, func(r *round) error { return applyToAll(r.members, member.Kill) }},
 	{"stop", false, func(r *round) error { return applyToAll(r.faulted, member.Stop) }},
 	{"pause", false, func(r *round) error { return applyToAll(r.faulted, member.Pause) }},
-	{"partition", false, func(r *round) error { r.network.partitionMembers(r.faulted, r.others); return nil }},
+	{"partition", false, func(r *round) error { r.network.PartitionMembers(r.faulted, r.others); return nil }},
 	{"one-way-partition", false, (*round).partitionOneWay},
 	{"wipe", true, func(r *round) error { return applyToAll(r.faulted, (*localcluster.Member).Wipe) }},
 	{"rollback", true, (*round).rollBackMinority},
@@ -75,9 +75,9 @@ func (r *round) waitForDuration() error { return rpc.Sleep(r.ctx, r.duration) }
 
 func (r *round) partitionOneWay() error {
 	if r.isVariant {
-		r.network.blockLinks(r.faulted, r.others)
+		r.network.BlockLinks(r.faulted, r.others)
 	} else {
-		r.network.blockLinks(r.others, r.faulted)
+		r.network.BlockLinks(r.others, r.faulted)
 	}
 	return nil
 }
@@ -121,7 +121,7 @@ func (r *round) rollBackMinority() error {
 func (r *round) rollBackInQuorum() error {
 	middle := len(r.members) / 2
 	holders, restored, outsiders := r.members[:middle], r.members[middle], r.members[middle+1:]
-	r.network.partitionMembers(r.members[:middle+1], outsiders)
+	r.network.PartitionMembers(r.members[:middle+1], outsiders)
 	if err := errors.Join(saveCopy(restored), r.waitForDuration(), applyToAll(holders, member.Pause), r.restoreCopy(restored)); err != nil {
 		return err
 	}
@@ -129,7 +129,7 @@ func (r *round) rollBackInQuorum() error {
 	if err := applyToAll(outsiders, member.Kill); err != nil {
 		return err
 	}
-	r.network.unblockLinks()
+	r.network.UnblockLinks()
 	return errors.Join(applyToAll(r.members[middle:], startMember), r.waitForDuration())
 }
 
@@ -138,7 +138,6 @@ func startMember(m member) error { return m.Start() }
 // injector injects one fault after another into a local cluster.
 type injector struct {
 	target  *target.Target
-	network *network
 	proxies []proxy
 	kinds   []faultKind
 	random  *rand.Rand
@@ -165,7 +164,7 @@ func (i *injector) runRounds(ctx context.Context, deadline time.Time) (injection
 
 func (i *injector) newRound(ctx context.Context) (*round, error) {
 	const minDuration, durationSpan = 200 * time.Millisecond, 3 * time.Second
-	r := &round{ctx: ctx, network: i.network, members: slices.Clone(i.target.Cluster.GetMembers()), isVariant: i.random.IntN(2) == 0}
+	r := &round{ctx: ctx, network: i.target.Peers, members: slices.Clone(i.target.Cluster.GetMembers()), isVariant: i.random.IntN(2) == 0}
 	r.duration = minDuration + time.Duration(i.random.Int64N(int64(durationSpan)))
 	i.random.Shuffle(len(r.members), func(a, b int) { r.members[a], r.members[b] = r.members[b], r.members[a] })
 	faultedCount := 1 + i.random.IntN((len(r.members)-1)/2)
@@ -209,7 +208,7 @@ func (i *injector) runRound(ctx context.Context, kind faultKind) (Injection, err
 		return injection, err
 	}
 	healTime := time.Now()
-	i.network.unblockLinks()
+	i.target.Peers.UnblockLinks()
 	for _, healed := range i.proxies {
 		healed.link.Heal()
 	}

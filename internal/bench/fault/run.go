@@ -59,9 +59,7 @@ func Run(ctx context.Context, config Config) (_ *Record, err error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	network := newNetwork()
-	defer network.close()
-	config.Target.Local.GetAdvertisedPeerAddress = network.startProxy
+	config.Target.RelaysPeers = true
 	cluster, err := target.Open(ctx, config.Target)
 	if err != nil {
 		return nil, err
@@ -89,7 +87,7 @@ func Run(ctx context.Context, config Config) (_ *Record, err error) {
 		return nil, err
 	}
 	defer session.Close()
-	r := &run{config: config, target: cluster, network: network, proxies: proxies, session: session}
+	r := &run{config: config, target: cluster, proxies: proxies, session: session}
 	defer r.close()
 	if err := r.startClients(ctx); err != nil {
 		return nil, err
@@ -110,7 +108,6 @@ type run struct {
 	recorder
 	config  Config
 	target  *target.Target
-	network *network
 	proxies []proxy
 	session *load.Session
 
@@ -130,7 +127,8 @@ func (r *run) startClients(ctx context.Context) (err error) {
 	r.watchCtx, r.stopWatches = context.WithCancel(ctx)
 	r.epoch = time.Now()
 	r.prefix = fmt.Sprintf("%s/faults/%d/", r.config.Load.GetPrefix(), r.epoch.UnixNano())
-	if r.balanced, err = r.newNode(r.config.Load.Endpoints...); err != nil {
+	r.balanced, err = r.newNode(r.config.Load.Endpoints...)
+	if err != nil {
 		return err
 	}
 	for _, endpoint := range r.config.Load.Endpoints {
@@ -231,14 +229,13 @@ func (r *run) runLoad(ctx context.Context) error {
 }
 
 func (r *run) injectFaults(ctx context.Context) (err error) {
-	r.network.setMembers(r.target.Cluster.GetMembers())
 	kinds := slices.DeleteFunc(slices.Concat(faultKinds, proxyFaultKinds), func(kind faultKind) bool {
 		if len(r.config.FaultNames) > 0 {
 			return !slices.Contains(r.config.FaultNames, kind.name)
 		}
 		return kind.losesDisk && r.target.IsEtcd || isProxyFault(kind.name) && len(r.proxies) == 0
 	})
-	injector := injector{r.target, r.network, r.proxies, kinds, r.newRandom(0), r.epoch, r.config.Load.Logger}
+	injector := injector{r.target, r.proxies, kinds, r.newRandom(0), r.epoch, r.config.Load.Logger}
 	r.record.Injections, err = injector.runRounds(ctx, time.Now().Add(r.config.Duration))
 	return err
 }

@@ -23,8 +23,6 @@ const (
 	pollInterval = 20 * time.Millisecond
 	// waitTimeout bounds the wait for streams and other shares; what is missing after it is lost.
 	waitTimeout = 5 * time.Minute
-	// minProcessorCount leaves the runtime a processor for responses while a sender sleeps in a system call.
-	minProcessorCount = 4
 	// singleShareStartDelay separates the first step from the creation of the streams.
 	singleShareStartDelay = time.Second
 )
@@ -40,6 +38,8 @@ type Session struct {
 	keyspace dataset.Keyspace
 	workload workload
 	poller   *rpc.Poller // Reads the writers and the timed streams.
+	// everythingPoller reads the streams on everything. A loop's round over hundreds of other sockets can outlast their buffers.
+	everythingPoller *rpc.Poller
 	// resumedPoller reads the streams after a suspension. In poller, their history would delay the responses to writes.
 	resumedPoller *rpc.Poller
 	writers       caller
@@ -59,6 +59,7 @@ type Session struct {
 
 	recorder             recorder
 	checkpoints          checkpointTable
+	pendingCreates       pendingCreates
 	currentStep          atomic.Pointer[result.StepRecord]
 	nextSuspension       atomic.Pointer[suspension]
 	nextStepSecond       int
@@ -81,9 +82,7 @@ func Open(ctx context.Context, config Config) (*Session, error) {
 	if len(config.Routes) == 0 {
 		config.Routes = []target.Route{target.NewDirectRoute(config.Endpoints, nil, config.TLS)}
 	}
-	if runtime.GOMAXPROCS(0) < minProcessorCount {
-		runtime.GOMAXPROCS(minProcessorCount)
-	}
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), config.countProcessors()))
 	s := &Session{config: config, openTime: time.Now(), keyspace: config.getKeyspace(), latestRevisions: make([]int64, config.ResourceCount)}
 	s.share = &result.Share{
 		Version: result.FormatVersion, Settings: config.Settings, Index: config.ShareIndex,
@@ -146,6 +145,13 @@ func (s *Session) startRun() (err error) {
 	s.acknowledgedRevision.Store(s.share.StartRevision)
 	if s.poller, err = rpc.NewPoller(s.ctx, config.countPollLoops()); err != nil {
 		return err
+	}
+	s.everythingPoller = s.poller
+	if config.Workload != Broadcast {
+		s.everythingPoller, err = rpc.NewPoller(s.ctx, config.countEverythingLoops())
+		if err != nil {
+			return err
+		}
 	}
 	s.resumedPoller, err = rpc.NewPoller(s.ctx, config.countPollLoops())
 	if err != nil {
@@ -283,6 +289,10 @@ func (s *Session) Finish() (*result.Share, error) {
 		}
 	}
 	if err := s.waitForWatchers(s.ctx, "have received the end key", s.watchers, func(w *watcher) bool { return w.getPosition().hasEnded }); err != nil {
+		return nil, err
+	}
+	err = s.resolvePendingCreates()
+	if err != nil {
 		return nil, err
 	}
 	s.Close()

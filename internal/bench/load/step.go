@@ -97,13 +97,12 @@ func (s *Session) sleepUntilSecond(second int) error {
 
 func (s *Session) startSenders(record *result.StepRecord, endTime *atomic.Int64) (wait func()) {
 	var senders sync.WaitGroup
-	divisor := ratePerSender * s.config.ShareCount
-	senderCount := (record.Rate + divisor - 1) / divisor
+	senderCount := s.config.countSenders(record.Rate)
 	for index := range senderCount {
 		stream := dataset.MixHash(dataset.MixHash(uint64(s.config.ShareIndex), uint64(len(s.share.Steps))), uint64(index))
 		// The start revision keeps a run on reused objects from repeating the previous run's keys.
 		random := rand.New(rand.NewPCG(dataset.MixHash(s.config.Seed, uint64(s.share.StartRevision)), stream))
-		senders.Go(func() { s.runSender(record, float64(record.Rate)/float64(senderCount), endTime, random) })
+		senders.Go(func() { s.runSender(record, senderCount, endTime, random) })
 	}
 	return senders.Wait
 }

@@ -36,7 +36,9 @@ type write struct {
 	request        rpc.Message
 	checksum       uint64
 	revisionBefore int64 // The highest acknowledged revision when the write began.
-	isRetry        bool  // An earlier attempt has an unknown outcome.
+	isRetry        bool  // The write is counted as failed.
+	// unknownAttemptCount is the number of attempts of request that may have been applied, or may still be.
+	unknownAttemptCount int
 }
 
 // writePool recycles value buffers and request messages. Fresh memory costs page faults, which
@@ -56,6 +58,13 @@ func newDelete(at schedule, object *object, key []byte) *write {
 }
 
 func (s *Session) startWrite(w *write) {
+	w.session = s
+	s.inFlightCount.Add(1)
+	w.sendFirstAttempt()
+}
+
+func (w *write) sendFirstAttempt() {
+	s := w.session
 	if w.isDelete {
 		w.request = rpc.EncodeMessage(newCompareAndSwap(w.key, w.object.modRevision, newDeleteOperation(w.key, nil)))
 	} else {
@@ -65,8 +74,7 @@ func (s *Session) startWrite(w *write) {
 			return appendGuardedPut(buffer, w.key, w.value, w.object.modRevision, w.lease)
 		})
 	}
-	w.session, w.revisionBefore = s, s.acknowledgedRevision.Load()
-	s.inFlightCount.Add(1)
+	w.revisionBefore, w.unknownAttemptCount = s.acknowledgedRevision.Load(), 0
 	w.sendRequest()
 }
 
@@ -88,9 +96,14 @@ func (w *write) handleEnd(endpoint string, encoded []byte, err error) {
 		return
 	}
 	s, endTime := w.session, w.session.getElapsed()
-	err = w.applyResponse(encoded)
+	isApplied, err := w.applyResponse(encoded)
 	if err != nil {
 		s.fail(fmt.Errorf("write to %s: %w", endpoint, err))
+		return
+	}
+	if !isApplied { // The create becomes an update.
+		w.value = dataset.TrimTrailer(w.value)
+		go w.sendFirstAttempt()
 		return
 	}
 	s.recorder.recordWrite(w.schedule, endTime)
@@ -100,15 +113,17 @@ func (w *write) handleEnd(endpoint string, encoded []byte, err error) {
 	w.finishWrite()
 }
 
-// handleError repeats a write whose outcome is unknown. The compare lets at most one attempt
-// apply, and the first definite answer says which revision it received.
+// handleError repeats a write whose outcome is unknown. The first definite answer says which revision it received.
 func (w *write) handleError(endpoint string, err error) {
 	s := w.session
+	if !rpc.IsRefused(err) && !errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
+		w.unknownAttemptCount++
+	}
 	if w.isRetry {
 		s.recorder.recordFailedAttempt(w.step, endpoint, err)
 	} else {
 		s.recorder.recordError(w.schedule, endpoint, err)
-		if rpc.IsRefused(err) || errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
+		if w.unknownAttemptCount == 0 {
 			w.finishWrite() // If the server applied it nevertheless, the digests will differ.
 			return
 		}
@@ -122,55 +137,69 @@ func (w *write) handleError(endpoint string, err error) {
 	}
 }
 
-func (w *write) applyResponse(encoded []byte) error {
-	revision, hasSucceeded := decodePutResponse(encoded)
-	if w.isDelete || !hasSucceeded {
-		response := new(pb.TxnResponse)
-		err := proto.Unmarshal(encoded, response)
-		if err == nil {
-			revision, err = w.getAppliedRevision(response)
-		}
-		if err != nil {
-			return err
-		}
-		hasSucceeded = response.Succeeded
+// applyResponse verifies and records the answer. It reports false if a late create has made the comparison fail.
+func (w *write) applyResponse(encoded []byte) (isApplied bool, err error) {
+	revision, isAppliedPut := decodePutResponse(encoded)
+	if isAppliedPut && !w.isDelete {
+		return true, w.recordApplied(revision, true)
 	}
+	response := new(pb.TxnResponse)
+	err = proto.Unmarshal(encoded, response)
+	if err != nil {
+		return false, err
+	}
+	if !response.Succeeded {
+		return w.applyConflict(response)
+	}
+	operation := getOnlyResponse(response)
+	if w.isDelete && operation.GetResponseDeleteRange().GetDeleted() != 1 || !w.isDelete && operation.GetResponsePut() == nil {
+		return false, result.NewWrongAnswer("Txn on key %q succeeded with the responses %q", w.key, response.Responses)
+	}
+	return true, w.recordApplied(response.Header.GetRevision(), true)
+}
+
+// applyConflict is applyResponse for a failed comparison.
+func (w *write) applyConflict(response *pb.TxnResponse) (isApplied bool, err error) {
+	actual, err := parseVersion(w.key, getOnlyResponse(response).GetResponseRange().GetKvs())
+	switch {
+	case err != nil:
+		return false, err
+	case w.unknownAttemptCount > 0 && !w.isDelete && actual == w.object.getSuccessor(actual.modRevision, w.checksum, w.lease):
+		w.unknownAttemptCount--
+		return true, w.recordApplied(actual.modRevision, true)
+	case w.unknownAttemptCount > 0 && w.isDelete:
+		err = w.recordApplied(response.Header.GetRevision(), false)
+		if err != nil || actual.version == 0 {
+			return true, err
+		}
+	default:
+		w.session.pendingCreates.addAttempts(w)
+	}
+	return w.isDelete, w.session.adoptLateCreate(w.object, w.key, actual)
+}
+
+// recordApplied records the write at revision. For a delete that an earlier attempt applied, that is an upper bound.
+func (w *write) recordApplied(revision int64, isRevisionExact bool) error {
+	s := w.session
 	if revision <= w.revisionBefore {
 		return result.NewWrongAnswer("write of key %q got revision %d after revision %d was acknowledged", w.key, revision, w.revisionBefore)
 	}
 	if w.isDelete {
-		// After a retry, revision may be later than the delete's, which no stream would then reach.
-		w.session.recordApplied(w.key, getDeleteDigest(w.key, w.object.hash), revision, hasSucceeded)
+		minRevision := w.revisionBefore + 1
+		if isRevisionExact {
+			minRevision = revision
+		}
+		s.pendingCreates.recordDelete(w.object, minRevision)
+		s.recordApplied(w.key, getDeleteDigest(w.key, w.object.hash), revision, isRevisionExact)
 		w.object.objectVersion = objectVersion{}
 		return nil
 	}
+	s.pendingCreates.addAttempts(w)
 	w.object.objectVersion = w.object.getSuccessor(revision, w.checksum, w.lease)
 	digest := result.Digest{EventCount: 1, Content: w.object.hash}
 	if w.isExpired {
 		digest.Add(getDeleteDigest(w.key, w.object.hash))
 	}
-	w.session.recordApplied(w.key, digest, revision, true)
+	s.recordApplied(w.key, digest, revision, true)
 	return nil
-}
-
-// getAppliedRevision verifies response and returns the revision of the write. For a delete that an
-// earlier attempt applied, it returns an upper bound.
-func (w *write) getAppliedRevision(response *pb.TxnResponse) (int64, error) {
-	operation := getOnlyResponse(response)
-	if response.Succeeded {
-		if w.isDelete && operation.GetResponseDeleteRange().GetDeleted() != 1 || !w.isDelete && operation.GetResponsePut() == nil {
-			return 0, result.NewWrongAnswer("Txn on key %q succeeded with the responses %q", w.key, response.Responses)
-		}
-		return response.Header.GetRevision(), nil
-	}
-	actual, err := parseVersion(w.key, operation.GetResponseRange().GetKvs())
-	switch {
-	case err != nil:
-		return 0, err
-	case w.isRetry && w.isDelete && actual.version == 0:
-		return response.Header.GetRevision(), nil
-	case w.isRetry && !w.isDelete && actual == w.object.getSuccessor(actual.modRevision, w.checksum, w.lease):
-		return actual.modRevision, nil
-	}
-	return 0, result.NewWrongAnswer("Txn on key %q failed: the key is %+v, but %+v was acknowledged", w.key, actual, w.object.objectVersion)
 }

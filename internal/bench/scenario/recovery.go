@@ -166,3 +166,30 @@ func (r *runner) runPeakFailover() error {
 		r.newStepAtRate("leader-killed", capacity, o.newFaultAction(true, (*localcluster.Member).Kill)),
 		o.newReturnStep("peak-rejoin", o.startMember), r.newStep("after", nil))
 }
+
+func (r *runner) runSilentLeader() error {
+	capacity, err := r.getCapacity()
+	if err != nil {
+		return err
+	}
+	o, peers := &outage{runner: r}, r.target.Peers
+	newPartition := func(block func(leader, others []*localcluster.Member)) func(*localcluster.Member) error {
+		return func(leader *localcluster.Member) error {
+			others := slices.DeleteFunc(r.target.Cluster.GetMembers(), func(member *localcluster.Member) bool { return member == leader })
+			block([]*localcluster.Member{leader}, others)
+			return nil
+		}
+	}
+	steps := []load.Step{r.newStepAtRate(result.BaselineStepName, capacity, nil)}
+	addFault := func(name string, fault func(*localcluster.Member) error) {
+		steps = append(steps, r.newStepAtRate(name, capacity, o.newFaultAction(true, fault)), o.newReturnStep("heal", func(context.Context) error {
+			peers.UnblockLinks()
+			return o.member.Resume()
+		}), r.newStep("after", func(ctx context.Context, _ load.Measurements) error { return r.session.WaitUntilCurrent(ctx) }))
+	}
+	addFault("leader-paused", (*localcluster.Member).Pause)
+	addFault("leader-isolated", newPartition(peers.PartitionMembers))
+	addFault("leader-cannot-send", newPartition(peers.BlockLinks))
+	addFault("leader-cannot-receive", newPartition(func(leader, others []*localcluster.Member) { peers.BlockLinks(others, leader) }))
+	return r.runSteps(steps...)
+}

@@ -49,6 +49,8 @@ type Script struct {
 	Description string
 	// NeedsLocalCluster says that the script stops processes.
 	NeedsLocalCluster bool
+	// PartitionsPeers says that the script needs target.Config.RelaysPeers.
+	PartitionsPeers bool
 	// KeepsHistory disables Compact, because the script reads revisions that etcd would discard.
 	KeepsHistory bool
 	// IsDistributable says that the script has the same schedule in every share of a run.
@@ -96,7 +98,14 @@ var Scenarios = []Script{
 	{Name: "return-empty", Description: "a follower returns without its data", NeedsLocalCluster: true, run: (*runner).runReturnEmpty},
 	{Name: "restart", Description: "a follower is killed and restarted", NeedsLocalCluster: true, run: (*runner).runRestart},
 	{Name: "failover", Description: "the leader is killed, paused and stopped gracefully", NeedsLocalCluster: true, run: (*runner).runFailover},
-	{Name: "peak-failover", Description: "the leader is killed while the load is at the capacity", NeedsLocalCluster: true, run: (*runner).runPeakFailover},
+	{
+		Name: "peak-failover", Description: "the leader is killed while the load is at the capacity",
+		NeedsLocalCluster: true, peakCapacityFactor: 1, run: (*runner).runPeakFailover,
+	},
+	{
+		Name: "silent-leader", Description: "the leader is paused, and partitioned in each direction, at the capacity",
+		NeedsLocalCluster: true, PartitionsPeers: true, peakCapacityFactor: 1, run: (*runner).runSilentLeader,
+	},
 	{Name: "list", Description: "paged lists of all objects, at a current and a past revision", KeepsHistory: true, run: (*runner).runList},
 	{Name: "history", Description: "history of a key, read at a time, and restore (revstore only)", run: (*runner).runHistory},
 	{Name: "burst", Description: "one second at five times the rate", IsDistributable: true, peakRateFactor: burstFactor, run: (*runner).runBurst},
@@ -109,6 +118,7 @@ func CombineScripts(scripts []Script) (combined Script) {
 	for _, script := range scripts {
 		combined.Name = strings.TrimSpace(combined.Name + " " + script.Name)
 		combined.NeedsLocalCluster = combined.NeedsLocalCluster || script.NeedsLocalCluster
+		combined.PartitionsPeers = combined.PartitionsPeers || script.PartitionsPeers
 		combined.KeepsHistory = combined.KeepsHistory || script.KeepsHistory
 		combined.IsDistributable = combined.IsDistributable && script.IsDistributable
 		combined.pausesProxies = combined.pausesProxies || script.pausesProxies

@@ -43,6 +43,7 @@ type Config struct {
 	Local        localcluster.Config
 	ReplicaCount int  // Non-voting members, which then serve all watches.
 	KeepsData    bool // Keep the new directory.
+	RelaysPeers  bool // Create Target.Peers.
 
 	ProxyCount  int    // Proxies through which all measured clients connect.
 	ProxyBinary string // Default: Local.Binary, or revstore on the PATH.
@@ -63,6 +64,7 @@ type Target struct {
 	DirectRoute Route
 	// MemberLinks has the link of each of Endpoints, if the scope of the links is MemberLinks.
 	MemberLinks []*linkemu.Link
+	Peers       *PeerNetwork
 
 	config    Config
 	directory string
@@ -135,6 +137,11 @@ func (t *Target) startCluster(ctx context.Context) (err error) {
 		return err
 	}
 	local.Directory, local.Environment = t.directory, localcluster.DivideProcessors(local.MemberCount+t.config.ReplicaCount)
+	if t.config.RelaysPeers {
+		t.Peers = newPeerNetwork()
+		local.GetAdvertisedPeerAddress, t.cleanups = t.Peers.startProxy, append(t.cleanups, t.Peers.close)
+		defer func() { t.Peers.setMembers(t.getMembers()) }()
+	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	if t.Cluster, err = localcluster.Start(ctx, local); err != nil {
@@ -166,11 +173,16 @@ func (t *Target) logServer(message string, server *localcluster.Server) {
 	t.config.Logger.Info(message, "pid", server.GetPID(), "endpoint", server.ClientURL, "metrics", server.MetricsURL, "log", server.LogPath)
 }
 
+func (t *Target) getMembers() []*localcluster.Member {
+	if t.Cluster == nil {
+		return nil
+	}
+	return t.Cluster.GetMembers()
+}
+
 func (t *Target) getMemberServers() (servers []*localcluster.Server) {
-	if t.Cluster != nil {
-		for _, member := range t.Cluster.GetMembers() {
-			servers = append(servers, &member.Server)
-		}
+	for _, member := range t.getMembers() {
+		servers = append(servers, &member.Server)
 	}
 	return servers
 }

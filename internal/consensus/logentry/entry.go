@@ -58,7 +58,8 @@ type Stamp struct {
 // NewCommandRecord returns a record for command, compressed if that makes it smaller.
 func NewCommandRecord(command []byte) Record {
 	if len(command) >= MinCompressedBytes && len(command) <= minlz.MaxBlockSize {
-		if compressed := minlz.TryEncode(nil, command, minlz.LevelFastest); compressed != nil {
+		compressed := minlz.TryEncode(nil, command, minlz.LevelFastest)
+		if compressed != nil {
 			return Record{Kind: KindCompressedCommand, Payload: compressed}
 		}
 	}
@@ -151,7 +152,8 @@ func DecodeEntry(entry *raftpb.Entry) (Stamp, []Record, error) {
 	data := entry.GetData()
 	if entry.GetType() == raftpb.EntryConfChange {
 		var confChange raftpb.ConfChange
-		if err := proto.Unmarshal(data, &confChange); err != nil {
+		err := proto.Unmarshal(data, &confChange)
+		if err != nil {
 			return Stamp{}, nil, err
 		}
 		data = confChange.GetContext()

@@ -34,7 +34,8 @@ func TestEntryRoundTrip(t *testing.T) {
 func FuzzDecodeEntry(f *testing.F) {
 	f.Add(EncodeData(Stamp{1, 2}, []Record{NewCommandRecord(make([]byte, 1000))}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if entryStamp, records, err := DecodeEntry(&raftpb.Entry{Data: data}); err == nil && len(data) > 0 {
+		entryStamp, records, err := DecodeEntry(&raftpb.Entry{Data: data})
+		if err == nil && len(data) > 0 {
 			require.Equal(t, data, EncodeData(entryStamp, records))
 		}
 	})

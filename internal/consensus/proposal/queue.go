@@ -16,6 +16,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/consensus/request"
 	"github.com/voskar-cloud/revstore/internal/membudget"
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 const (
@@ -31,7 +32,9 @@ type Proposal struct {
 	// CommandBytes is the size before compression, which is what the request and its application hold in memory.
 	CommandBytes int
 	IsUrgent     bool
-	Callback     func(value any, err error)
+	// Caller is nil for the server's own proposals.
+	Caller   status.Caller
+	Callback func(value any, err error)
 }
 
 // IsUrgent reports whether record has priority. Only small commands can, so their count also bounds their memory.
@@ -42,6 +45,7 @@ func IsUrgent(record *logentry.Record, isUrgentCommand func([]byte) bool) bool {
 // pendingProposal has a nil Callback once it has completed.
 type pendingProposal struct {
 	Proposal
+	charge    admission.Charge
 	startTime time.Duration
 	// sentTerm is the term in which the proposal may commit, or zero if it cannot.
 	sentTerm uint64
@@ -101,7 +105,8 @@ func (q *Queue) GetPendingCount() int { return len(q.pending) }
 
 // AddProposal queues proposed, or returns request.ErrOverloaded without calling its callback.
 func (q *Queue) AddProposal(now time.Duration, proposed Proposal) error {
-	if !q.admitProposal(now, &proposed) {
+	charge, isAdmitted := q.admitProposal(now, &proposed)
+	if !isAdmitted {
 		return request.ErrOverloaded
 	}
 	count := len(q.pending)
@@ -114,8 +119,8 @@ func (q *Queue) AddProposal(now time.Duration, proposed Proposal) error {
 	}
 	q.lastSequence++
 	proposed.ProposerID, proposed.Sequence = q.proposerID, q.lastSequence
-	q.pending = append(q.pending, pendingProposal{Proposal: proposed, startTime: now, isHeld: !proposed.IsUrgent})
-	if proposed.IsUrgent {
+	q.pending = append(q.pending, pendingProposal{Proposal: proposed, charge: charge, startTime: now, isHeld: !proposed.IsUrgent && !charge.IsExpedited})
+	if !q.pending[count].isHeld {
 		q.markUnsent(&q.pending[count])
 	}
 	return nil
@@ -145,7 +150,10 @@ func (q *Queue) ShouldDelayForward(now time.Duration, lastIndex uint64) bool {
 
 // SendForwards passes the unsent proposals to send, for the leader of term. send must not retain Forward.Records.
 func (q *Queue) SendForwards(now time.Duration, term, lastIndex uint64, send func(Forward)) {
-	q.releaseProposals()
+	q.refuseExcessProposals()
+	for q.releaseProposals(); q.dropCancelledProposals(now); {
+		q.releaseProposals()
+	}
 	if len(q.unsentSequences) == 0 {
 		return
 	}
@@ -170,6 +178,34 @@ func (q *Queue) SendForwards(now time.Duration, term, lastIndex uint64, send fun
 	q.unsentSequences = q.unsentSequences[:0]
 }
 
+// dropCancelledProposals fails the unsent proposals that cannot commit and have lost their caller, and reports whether there
+// were any. The caller may have repeated such a write on another member long ago.
+func (q *Queue) dropCancelledProposals(now time.Duration) (hasDropped bool) {
+	q.unsentSequences = slices.DeleteFunc(q.unsentSequences, func(sequence uint64) bool {
+		pending := q.findIncomplete(sequence)
+		// The age limit saves the usual write a cache miss.
+		if pending == nil || pending.sentTerm != 0 || now-pending.startTime < q.config.HeartbeatInterval || pending.Caller == nil {
+			return false
+		}
+		err := pending.Caller.Err()
+		if err != nil {
+			q.takeCallback(pending)(nil, err)
+			q.controller.RecordDrop()
+			hasDropped = true
+		}
+		return err != nil
+	})
+	if hasDropped {
+		q.recordFailures()
+	}
+	return hasDropped
+}
+
+func (q *Queue) recordFailures() {
+	q.dropCompleted()
+	q.controller.RecordDepartures(q.ordinary.PendingCount, 0, 0)
+}
+
 // RetryEarlierTerms queues again the proposals that can no longer commit, now that an entry of term is applied.
 func (q *Queue) RetryEarlierTerms(term uint64) {
 	for index := range q.pending {
@@ -191,9 +227,11 @@ func (q *Queue) CompleteProposals(now time.Duration, results []Result) {
 		if pending != nil {
 			result.Callback, result.Duration = q.takeCallback(pending), now-pending.startTime
 		}
-		// An urgent proposal overtakes others, which would then seem lost.
-		if pending == nil || !pending.IsUrgent {
+		// An urgent or expedited proposal overtakes others, which would then seem lost.
+		if pending == nil || !pending.IsUrgent && !pending.charge.IsExpedited {
 			q.lastAppliedSequence, q.lastAppliedTime = result.Sequence, now
+		}
+		if pending == nil || !pending.IsUrgent {
 			totalLatency += result.Duration
 		}
 	}
@@ -206,7 +244,7 @@ func (q *Queue) CompleteProposals(now time.Duration, results []Result) {
 func (q *Queue) takeCallback(pending *pendingProposal) func(any, error) {
 	callback := pending.Callback
 	q.subtractProposal(pending)
-	pending.Callback, pending.Payload = nil, nil
+	pending.Callback, pending.Payload, pending.Caller = nil, nil, nil
 	return callback
 }
 
@@ -229,8 +267,7 @@ func (q *Queue) failMatching(getError func(*pendingProposal) error) (failedCount
 			failedCount++
 		}
 	}
-	q.dropCompleted()
-	q.controller.RecordDepartures(q.ordinary.PendingCount, 0, 0)
+	q.recordFailures()
 	q.unsentSequences = slices.DeleteFunc(q.unsentSequences, func(sequence uint64) bool { return q.findIncomplete(sequence) == nil })
 	return failedCount
 }

@@ -1,6 +1,7 @@
 package proposal
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -21,11 +22,15 @@ func newScriptHandler() func(scripttest.Command) any {
 		admission.NewController(admission.Config{WindowCount: scriptWindowCount}))
 	sequencer := NewSequencer(func([]byte) bool { return false })
 	var outcomes []string
+	cancels := map[uint64]context.CancelFunc{}
 	return func(c scripttest.Command) any {
 		switch c.Cmd {
 		case "propose":
 			sequence := queue.lastSequence + 1
+			var caller context.Context
+			caller, cancels[sequence] = context.WithCancel(context.Background())
 			return queue.AddProposal(c.Now, Proposal{
+				Caller:   caller,
 				Record:   logentry.NewCommandRecord([]byte("command")),
 				IsUrgent: c.HasArg("urgent"),
 				Callback: func(_ any, err error) { outcomes = append(outcomes, fmt.Sprintf("%d: %v", sequence, err)) },
@@ -39,6 +44,8 @@ func newScriptHandler() func(scripttest.Command) any {
 				}
 			})
 			return sequences
+		case "cancel":
+			cancels[c.GetNumber("sequence")]()
 		case "pack":
 			var sequences []uint64
 			sequencer.PackEntry(func(records []logentry.Record) bool { sequences = listSequences(records); return true })

@@ -20,6 +20,8 @@ import (
 type ProxyHooks struct {
 	// BeforeCall runs before the server receives a call of method, which is a full gRPC method name.
 	BeforeCall func(method string) error
+	// EditRequest may change request before the server receives it. Its calls may overlap.
+	EditRequest func(request proto.Message)
 	// FilterResponse returns the messages to send instead of response. Its calls do not overlap.
 	FilterResponse func(response proto.Message) ([]proto.Message, error)
 }
@@ -63,8 +65,13 @@ func (p *proxy) forwardCall(_ any, stream grpc.ServerStream) error {
 		return err
 	}
 	go func() {
-		for request := newMessage(method.Input()); stream.RecvMsg(request) == nil && call.SendMsg(request) == nil; {
-			request = newMessage(method.Input())
+		for request := newMessage(method.Input()); stream.RecvMsg(request) == nil; request = newMessage(method.Input()) {
+			if p.hooks.EditRequest != nil {
+				p.hooks.EditRequest(request)
+			}
+			if call.SendMsg(request) != nil {
+				break
+			}
 		}
 		_ = call.CloseSend()
 	}()

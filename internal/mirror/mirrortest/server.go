@@ -27,7 +27,7 @@ func ReadEvents(ctx context.Context, hub *watch.Hub, request *deltapb.ReadEvents
 	}
 	page, err := hub.ReadPage(ctx, watch.PageQuery{
 		Selection: selection, MinRevision: kv.Revision(request.MinRevision), MaxRevision: kv.Revision(request.MaxRevision),
-		AfterKey: request.AfterKey, MaxBytes: int(request.MaxBytes),
+		AfterKey: request.AfterKey, MaxBytes: int(request.MaxBytes), OmitPrevious: request.OmitPrevious, OmitCompression: request.OmitCompression,
 	})
 	return &deltapb.ReadEventsResponse{Events: page.Events, Revision: int64(page.Revision)}, err
 }
@@ -154,6 +154,7 @@ func (s *Subscriber) Poll(isHeartbeatDue bool) (response *deltapb.SubscribeRespo
 	}
 	return &deltapb.SubscribeResponse{
 		Events: page.Events, Revision: int64(page.Revision), State: state, SyncId: s.completed.syncID, BarrierId: s.completed.barrierID,
+		IsIntermediate: page.HasMore || s.cache != nil && s.cache.MayBeIntermediate(page.Revision),
 	}, page.HasMore, nil
 }
 

@@ -213,7 +213,7 @@ func (j *job) chooseDictionary(position int) (*dictionary, error) {
 	return j.files.trainDictionary(file, eraseRevision+1, j.engine.options)
 }
 
-// findUnerasedDictionary returns preferred, unless the erasure affects it and spares another dictionary.
+// findUnerasedDictionary returns preferred, unless the erasure affects it and does not affect another dictionary.
 func (m *manifest) findUnerasedDictionary(preferred *dictionary) *dictionary {
 	for _, candidate := range append([]*dictionary{preferred}, m.listDictionaries()...) {
 		if !candidate.isErasedBy(m.Retention.EraseRevision) {

@@ -100,19 +100,33 @@ func (r *reader) Get(key []byte, revision kv.Revision, withValue bool) (version 
 	if !head.IsLive && head.Revision <= revision {
 		return version, r.addWork(storage.VersionWork)
 	}
-	var put record.Record
-	err = r.engine.runRead(func() (err error) {
-		version, err = r.files.loadVersion(head.Address, revision, withValue, &r.engine.hotValues, allocateOnHeap, &put)
-		return err
-	})
-	if err == nil && version.Value != nil && put.Address == head.Address {
-		// The proposer of an update reads the current version shortly before the writer needs it.
-		r.engine.hotValues.addVersion(put.Address, &version)
-	}
+	task := loadTask{address: head.Address}
+	err = r.engine.runRead(func() error { return r.loadVersion(&task, revision, withValue, &r.engine.hotValues, allocateOnHeap) })
 	if err != nil {
 		return version, err
 	}
-	return version, r.addWork(getLoadWork(&version))
+	version = task.event.Current
+	if version.Value != nil && task.put.Address == head.Address {
+		// The proposer of an update reads the current version shortly before the writer needs it.
+		r.engine.hotValues.addVersion(head.Address, &version)
+	}
+	return version, r.addWork(getLoadWork(&version) - task.reportedWork)
+}
+
+// loadVersion fills task with the newest version at or below revision of the chain that ends at its address. It leaves
+// task.event zero if the key was not live. cache can be nil.
+func (r *reader) loadVersion(task *loadTask, revision kv.Revision, withValue bool, cache *valueCache, allocate func(int) []byte) error {
+	isFound, err := r.files.findVersion(task.address, revision, &task.put)
+	if !isFound || !task.put.IsPut() {
+		return err
+	}
+	if withValue {
+		err = r.addValueWork(task, &task.put)
+	}
+	if err == nil {
+		task.event.Current, err = r.files.loadPut(&task.put, withValue, cache, allocate)
+	}
+	return err
 }
 
 // Count implements storage.Reader.
@@ -143,19 +157,24 @@ func (r *reader) wasLive(head index.Head, revision kv.Revision) (bool, error) {
 
 // ScanKeys implements storage.Reader.
 func (r *reader) ScanKeys(query storage.KeyQuery, visit func(*kv.KeyValue) bool) error {
-	// Without values, workers would save a third of the time for twice the CPU, which only the writer should pay.
-	return r.scanVersions(query, !query.WithValues, func(task *loadTask) bool { return visit(&task.event.Current) })
+	workerLimit := maxListWorkerCount
+	if !query.WithValues {
+		workerLimit = 1 // Workers would save a third of the time for twice the CPU, which only the writer should pay.
+	}
+	return r.scanVersions(query, workerLimit, func(task *loadTask) bool { return visit(&task.event.Current) })
 }
 
-func (r *reader) scanVersions(query storage.KeyQuery, isSerial bool, visit func(*loadTask) bool) error {
+func (r *reader) scanVersions(query storage.KeyQuery, workerLimit int, visit func(*loadTask) bool) error {
 	if err := r.checkRevision(query.Revision); err != nil {
 		return err
 	}
 	var visitedCount int64
 	produce := func(output *loader) (err error) {
-		if output.isSerial = isSerial; !isSerial && !query.WithValues {
+		output.workerLimit = workerLimit
+		if workerLimit > 1 && !query.WithValues {
 			output.batchSizeLimit = maxKeysOnlyBatchSize
 		}
+		output.decodesValues = query.WithValues
 		r.keys.ScanHeads(query.Keys, query.Revision, func(head index.Head) bool {
 			// An imported key was created before its first record.
 			if head.Revision <= query.Revision && !query.Filter.MayMatch(head.Revision, head.MembershipRevision) {
@@ -169,18 +188,8 @@ func (r *reader) scanVersions(query storage.KeyQuery, isSerial bool, visit func(
 		})
 		return err
 	}
-	load := func(task *loadTask, memory *chunkAllocator) error {
-		isFound, err := r.files.findVersion(task.address, query.Revision, &task.put)
-		if !isFound || !task.put.IsPut() {
-			return err
-		}
-		if query.WithValues {
-			err = r.addValueWork(task, &task.put)
-		}
-		if err == nil {
-			task.event.Current, err = r.files.loadPut(&task.put, query.WithValues, nil, memory.allocateBytes)
-		}
-		return err
+	load := func(task *loadTask, memory *arena) error {
+		return r.loadVersion(task, query.Revision, query.WithValues, nil, memory.allocateBytes)
 	}
 	return r.loadInOrder(produce, load, func(task *loadTask) bool {
 		if version := &task.event.Current; !version.Exists() || !query.Filter.Matches(version.ModRevision, version.CreateRevision) {
@@ -199,9 +208,8 @@ func (r *reader) ScanLeasedKeys(visit func(key []byte, lease kv.LeaseID)) error 
 		})
 		return nil
 	}
-	load := func(task *loadTask, memory *chunkAllocator) (err error) {
-		task.event.Current, err = r.files.loadVersion(task.address, r.GetRevision(), false, nil, memory.allocateBytes, &task.put)
-		return err
+	load := func(task *loadTask, memory *arena) error {
+		return r.loadVersion(task, r.GetRevision(), false, nil, memory.allocateBytes)
 	}
 	return r.loadInOrder(produce, load, func(task *loadTask) bool {
 		visit(task.event.Current.Key, task.event.Current.Lease)

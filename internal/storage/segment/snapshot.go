@@ -93,4 +93,6 @@ func verifyRecords(content *io.SectionReader, start record.Address) error {
 func (s *snapshot) Release() {
 	s.engine.releaseFiles(s.files)
 	s.files = nil
+	// Maintain would close them, but it may be waiting for their space.
+	s.engine.closeUnusedFiles()
 }

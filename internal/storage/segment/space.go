@@ -84,10 +84,10 @@ func (e *Engine) GetStats() storage.Stats {
 	jobBytes := min(dataBytes, largestBytes+int64(e.options.FileBytes)) + max(0, dataBytes*lowSpaceDeadPercent/100-deadBytes)
 	return storage.Stats{
 		PauseCount: e.maintenance.pacer.pauseCount.Load(),
-		DiskBytes:  dataBytes + replacedBytes,
+		DiskBytes:  dataBytes + replacedBytes, ObsoleteBytes: e.obsoleteBytes.Load(),
 		// A new key takes space in the next index file, and in the one that replaces it.
 		ReserveBytes: unwrittenBytes + usage.tombstoneBytes + replacedBytes + 2*unindexedBytes + jobBytes,
-		LiveKeyCount: keys.GetLiveCount(), ErasedRevision: persisted.ErasedRevision,
+		LiveKeyCount: keys.GetLiveCount(), IndexBytes: keys.GetMemoryBytes(), ErasedRevision: persisted.ErasedRevision,
 	}
 }
 

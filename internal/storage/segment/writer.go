@@ -236,9 +236,10 @@ func (w *writer) SetBaseRevision(revision kv.Revision, erase bool) {
 	if active.getRecordBytes() >= int64(w.engine.options.FileBytes/minSealedDivisor) {
 		sealRevision = w.retention.BaseRevision
 	}
+	marks := active.getMarks()
 	if active.dictionary.isErasedBy(w.retention.EraseRevision) {
 		w.startLogFile(emptyDictionary)
-	} else if marks := active.getMarks(); len(marks) > 0 && marks[0].revision <= sealRevision {
+	} else if len(marks) > 0 && marks[0].revision <= sealRevision {
 		// Only sealed files expire. Without this, a store with few writes would keep its oldest events indefinitely.
 		w.startLogFile(active.dictionary)
 	}

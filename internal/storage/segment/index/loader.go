@@ -96,11 +96,9 @@ func (l *Loader) MergePart(position int) error {
 
 // ScanPart visits the length and the head of each key of a merged part. It can run concurrently like MergePart.
 func (l *Loader) ScanPart(position int, visit func(keyBytes int, head Head)) {
-	var key []byte
 	for _, leaf := range l.parts[position].leaves {
 		for keyPosition := range leaf.keys.getCount() {
-			key = leaf.keys.appendKey(key[:0], keyPosition)
-			visit(len(key), leaf.heads.loadHead(keyPosition))
+			visit(len(leaf.keys.getPrefix())+len(leaf.keys.getSuffix(keyPosition)), leaf.heads.loadHead(keyPosition))
 		}
 	}
 }

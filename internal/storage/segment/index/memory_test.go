@@ -33,6 +33,16 @@ func TestTombstonesAreSmallerThanLiveKeys(t *testing.T) {
 	require.Zero(t, tree.GetLiveCount())
 }
 
+func TestMemoryBytesFollowHeap(t *testing.T) {
+	initialHeapBytes, tree := storagetest.MeasureHeapBytes(), index.NewTree()
+	for round, isLive := range []bool{true, false, true, false} {
+		writeRandomKeys(tree, kv.Revision(2+round*randomKeyCount), isLive)
+		require.InEpsilon(t, storagetest.MeasureHeapBytes()-initialHeapBytes, tree.Freeze().GetMemoryBytes(), 0.15)
+	}
+	tree.PruneTombstones(2+4*randomKeyCount, randomKeyCount)
+	require.Equal(t, index.NewTree().GetMemoryBytes(), tree.GetMemoryBytes())
+}
+
 func TestScanDoesNotRetainVisitedLeaves(t *testing.T) {
 	tree := index.NewTree()
 	writeRandomKeys(tree, 2, true)

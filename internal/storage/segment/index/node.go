@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
@@ -107,6 +108,8 @@ type node struct {
 // summary describes a subtree.
 type summary struct {
 	liveCount int64
+	// memoryBytes is the sum of getOwnBytes.
+	memoryBytes int64
 	// membershipRevision is the highest MembershipRevision.
 	membershipRevision kv.Revision
 	// tombstoneRevision is at or below the revision of every tombstone.
@@ -122,6 +125,7 @@ func summarizeSlot(entry slot) summary {
 
 func (s *summary) addSummary(other summary) {
 	s.liveCount += other.liveCount
+	s.memoryBytes += other.memoryBytes
 	s.membershipRevision = max(s.membershipRevision, other.membershipRevision)
 	s.tombstoneRevision = min(s.tombstoneRevision, other.tombstoneRevision)
 }
@@ -134,7 +138,7 @@ func newNode(generation uint64, keys [][]byte, slots []slot, children []*node) *
 }
 
 func (n *node) computeSummary() {
-	n.summary = summary{tombstoneRevision: noTombstone}
+	n.summary = summary{memoryBytes: n.getOwnBytes(), tombstoneRevision: noTombstone}
 	if n.isLeaf() {
 		for _, entry := range n.heads.expandSlots(new(slotBuffer)) {
 			n.addSummary(summarizeSlot(entry))
@@ -144,6 +148,17 @@ func (n *node) computeSummary() {
 		n.addSummary(child.summary)
 	}
 }
+
+// getOwnBytes returns the memory of the node without its children, and without the allocator's rounding.
+func (n *node) getOwnBytes() int64 {
+	ownBytes := int(unsafe.Sizeof(*n)) + len(n.keys.data) + getSliceBytes(n.keys.offsets) + getSliceBytes(n.children) + getSliceBytes(n.heads.slots)
+	if n.heads.packed != nil {
+		ownBytes += int(unsafe.Sizeof(*n.heads.packed)) + getSliceBytes(n.heads.packed.offsets)
+	}
+	return int64(ownBytes)
+}
+
+func getSliceBytes[T any](elements []T) int { return len(elements) * int(unsafe.Sizeof(elements[0])) }
 
 func (n *node) isLeaf() bool { return len(n.children) == 0 }
 

@@ -23,6 +23,9 @@ func (s Snapshot) GetHead(key []byte) Head {
 // GetLiveCount returns the number of live keys.
 func (s Snapshot) GetLiveCount() int64 { return s.root.liveCount }
 
+// GetMemoryBytes returns the size of the nodes, including tombstones.
+func (s Snapshot) GetMemoryBytes() int64 { return s.root.memoryBytes }
+
 // Scan visits, in ascending order, the keys in the range except those deleted at or below revision, until visit
 // returns false. The key passed to visit is valid only during that call.
 //

@@ -67,6 +67,7 @@ func (n *node) replaceHead(position int, head Head) summary {
 	change := summarizeSlot(newSlot(head))
 	change.liveCount -= summarizeSlot(newSlot(n.heads.loadHead(position))).liveCount
 	n.heads.replaceHead(position, head, int(n.liveCount+change.liveCount))
+	change.memoryBytes = n.getOwnBytes() - n.memoryBytes
 	return change
 }
 
@@ -79,6 +80,7 @@ func (t *Tree) changeMembership(n *node, key []byte, head Head) (change summary)
 			change, t.lastPath = summarizeSlot(newSlot(head)), t.lastPath[:0]
 			n.keys = n.keys.insertKey(position, key)
 			n.heads.insertHead(position, head)
+			change.memoryBytes = n.getOwnBytes() - n.memoryBytes
 		}
 	} else {
 		position := n.findChild(key)
@@ -86,9 +88,11 @@ func (t *Tree) changeMembership(n *node, key []byte, head Head) (change summary)
 		n.children[position] = child
 		change = t.changeMembership(child, key, head)
 		if child.isOverfull() {
+			previousBytes := n.getOwnBytes() + child.memoryBytes
 			left, right, separator := child.splitNode()
 			n.keys = n.keys.insertKey(position, separator)
 			n.children = slices.Replace(n.children, position, position+1, left, right)
+			change.memoryBytes += n.getOwnBytes() + left.memoryBytes + right.memoryBytes - previousBytes
 			t.lastPath = t.lastPath[:0]
 		} else if len(t.lastPath) > 0 {
 			t.lastPath = append(t.lastPath, n)

@@ -1,4 +1,4 @@
-package fault
+package target
 
 import (
 	"fmt"
@@ -11,24 +11,26 @@ import (
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 )
 
-// network forwards all peer traffic of a local cluster, and holds it back between partitioned
+// PeerNetwork forwards all peer traffic of a local cluster, and holds it back between partitioned
 // members. Like packet loss under TCP, a partition delays bytes and closes silently until it heals.
-type network struct {
+type PeerNetwork struct {
 	mutex     sync.Mutex
 	unblocked sync.Cond       // On mutex.
 	blocked   map[[2]int]bool // By member indexes: sender, receiver.
 	members   []*localcluster.Member
 	listeners []net.Listener
+	// hasMembers is closed by setMembers, which the first connections precede.
+	hasMembers chan struct{}
 }
 
-func newNetwork() *network {
-	n := &network{blocked: map[[2]int]bool{}}
+func newPeerNetwork() *PeerNetwork {
+	n := &PeerNetwork{blocked: map[[2]int]bool{}, hasMembers: make(chan struct{})}
 	n.unblocked.L = &n.mutex
 	return n
 }
 
 // startProxy implements localcluster.Config.GetAdvertisedPeerAddress.
-func (n *network) startProxy(memberIndex int, listenAddress string) (string, error) {
+func (n *PeerNetwork) startProxy(memberIndex int, listenAddress string) (string, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return "", fmt.Errorf("start peer proxy: %w", err)
@@ -48,15 +50,19 @@ func (n *network) startProxy(memberIndex int, listenAddress string) (string, err
 	return listener.Addr().String(), nil
 }
 
-func (n *network) setMembers(members []*localcluster.Member) {
+func (n *PeerNetwork) setMembers(members []*localcluster.Member) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.members = members
+	close(n.hasMembers)
 }
 
-func (n *network) forwardConnection(dialerConn net.Conn, listenerIndex int, address string) {
-	// The dialer is looked up at the first partition, because connections precede setMembers.
-	getDialerIndex := sync.OnceValue(func() int { return n.findOwner(dialerConn) })
+func (n *PeerNetwork) forwardConnection(dialerConn net.Conn, listenerIndex int, address string) {
+	getDialerIndex := sync.OnceValue(func() int {
+		<-n.hasMembers
+		return n.findOwner(dialerConn)
+	})
+	go getDialerIndex() // At the start of a partition, the lookup would delay the links that remain.
 	waitForward := func() { n.waitUntilConnected(func() [2]int { return [2]int{getDialerIndex(), listenerIndex} }) }
 	waitBackward := func() { n.waitUntilConnected(func() [2]int { return [2]int{listenerIndex, getDialerIndex()} }) }
 	defer dialerConn.Close()
@@ -83,7 +89,7 @@ func copyBytes(destination, source net.Conn, wait func()) {
 	}
 }
 
-func (n *network) waitUntilConnected(getLink func() [2]int) {
+func (n *PeerNetwork) waitUntilConnected(getLink func() [2]int) {
 	n.mutex.Lock()
 	isPartitioned := len(n.blocked) > 0
 	n.mutex.Unlock()
@@ -100,7 +106,7 @@ func (n *network) waitUntilConnected(getLink func() [2]int) {
 
 // findOwner returns the index of the member that holds the other end of conn, or -1 if it has been
 // closed. The proc file system identifies it for any peer protocol, also under TLS.
-func (n *network) findOwner(conn net.Conn) int {
+func (n *PeerNetwork) findOwner(conn net.Conn) int {
 	fileSystem, err := procfs.NewDefaultFS()
 	if err != nil {
 		return -1
@@ -125,8 +131,8 @@ func (n *network) findOwner(conn net.Conn) int {
 	return -1
 }
 
-// blockLinks holds back what senders send to receivers.
-func (n *network) blockLinks(senders, receivers []*localcluster.Member) {
+// BlockLinks holds back what senders send to receivers.
+func (n *PeerNetwork) BlockLinks(senders, receivers []*localcluster.Member) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, sender := range senders {
@@ -136,20 +142,22 @@ func (n *network) blockLinks(senders, receivers []*localcluster.Member) {
 	}
 }
 
-func (n *network) partitionMembers(first, second []*localcluster.Member) {
-	n.blockLinks(first, second)
-	n.blockLinks(second, first)
+// PartitionMembers is BlockLinks in both directions.
+func (n *PeerNetwork) PartitionMembers(first, second []*localcluster.Member) {
+	n.BlockLinks(first, second)
+	n.BlockLinks(second, first)
 }
 
-func (n *network) unblockLinks() {
+// UnblockLinks heals all partitions.
+func (n *PeerNetwork) UnblockLinks() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	clear(n.blocked)
 	n.unblocked.Broadcast()
 }
 
-func (n *network) close() {
-	n.unblockLinks()
+func (n *PeerNetwork) close() {
+	n.UnblockLinks()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, listener := range n.listeners {

@@ -1,0 +1,87 @@
+package proposal
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/consensus/election"
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
+	"github.com/voskar-cloud/revstore/internal/consensus/request"
+	"github.com/voskar-cloud/revstore/internal/membudget"
+)
+
+const fairnessWindowCount = 64
+
+func newFairnessQueue() *Queue {
+	return NewQueue(election.Config{HeartbeatInterval: time.Millisecond, ElectionTimeout: time.Minute}, 1, membudget.MinBudget,
+		admission.NewController(admission.Config{WindowCount: fairnessWindowCount}))
+}
+
+func newClientProposal(sizeBytes int, isUrgent bool) Proposal {
+	return Proposal{
+		Record: logentry.NewCommandRecord([]byte("command")), CommandBytes: sizeBytes, IsUrgent: isUrgent,
+		Caller: admission.WithClient(context.Background(), admission.NewClient()), Callback: func(any, error) {},
+	}
+}
+
+// fillQueue adds proposals in turn until all are refused.
+func fillQueue(queue *Queue, proposals ...Proposal) (addedCount int) {
+	for previousCount := -1; addedCount > previousCount; {
+		previousCount = addedCount
+		for _, proposed := range proposals {
+			if queue.AddProposal(0, proposed) == nil {
+				addedCount++
+			}
+		}
+	}
+	return addedCount
+}
+
+func sendForwards(queue *Queue, now time.Duration) (sequences []uint64) {
+	queue.SendForwards(now, 1, 0, func(forward Forward) { sequences = append(sequences, listSequences(forward.Records)...) })
+	return sequences
+}
+
+func TestFloodNeitherRefusesNorHoldsAnotherClient(t *testing.T) {
+	for name, flood := range map[string]Proposal{
+		"small writes": newClientProposal(10, false), "large writes": newClientProposal(1<<20, false), "renewals": newClientProposal(10, true),
+	} {
+		t.Run(name, func(t *testing.T) {
+			queue := newFairnessQueue()
+			fillQueue(queue, flood)
+			for range 3 {
+				fillQueue(queue, newClientProposal(10, flood.IsUrgent))
+			}
+			sendForwards(queue, 0)
+			for other := newClientProposal(2000, flood.IsUrgent); queue.lastSequence < 2000; {
+				require.NoError(t, queue.AddProposal(0, other))
+				require.Equal(t, []uint64{queue.lastSequence}, sendForwards(queue, 0))
+				queue.CompleteProposals(0, []Result{{Sequence: queue.lastSequence}})
+			}
+			require.Zero(t, fillQueue(queue, flood))
+			require.Zero(t, queue.CheckTimeouts(time.Second, 1, false))
+			require.Empty(t, sendForwards(queue, time.Second), "overtaken proposals are not lost")
+			require.NoError(t, queue.CheckInvariants())
+
+			queue.FailAll(request.ErrStopped)
+			require.False(t, queue.controller.IsLowVolume(admission.NewClient(), 0))
+		})
+	}
+}
+
+func TestManyClientsCannotBypassTheLimit(t *testing.T) {
+	var proposals []Proposal
+	for range 2000 {
+		proposals = append(proposals, newClientProposal(10, false))
+	}
+	queue := newFairnessQueue()
+	limitCount := fillQueue(queue, proposals[0])
+	require.Equal(t, fairnessWindowCount/2, fillQueue(queue, proposals...))
+	for _, clientCount := range []int{2, 60, 2000} {
+		require.Equal(t, limitCount, fillQueue(newFairnessQueue(), proposals[:clientCount]...))
+	}
+}

@@ -1,0 +1,116 @@
+package grpcserver
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/peer"
+
+	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/membudget"
+)
+
+// ForwardedKey is the metadata of a call that another member has forwarded. Its value identifies that member's client.
+const ForwardedKey = "revstore-forwarded"
+
+// client is the owner of quotas: a connection, or one client of a member that forwards calls. The connection's mutex
+// guards it.
+type client struct {
+	// ctx has the peer and identity.
+	ctx      context.Context
+	identity *admission.Client
+	// forwardedID is the value of ForwardedKey, or empty. callCount is the client's part of connection.callCount.
+	forwardedID string
+	callCount   int
+
+	incompleteCalls, input, queued    quota
+	unaryCalls, streamCalls, watchers quota
+	// unreadBytes is the sum over the client's streams.
+	unreadBytes atomic.Int64
+}
+
+func (c *connection) newClient(forwardedID string) *client {
+	server, memory, identity := c.server, c.server.config.Memory, admission.NewClient()
+	ctx := peer.NewContext(context.Background(), &peer.Peer{Addr: c.accepted.RemoteAddr(), LocalAddr: c.accepted.LocalAddr()})
+	return &client{
+		ctx: admission.WithClient(ctx, identity), identity: identity, forwardedID: forwardedID,
+		incompleteCalls: quota{total: &server.incompleteCallCount, limit: maxIncompleteCalls, guaranteed: guaranteedIncompleteCalls},
+		input:           quota{total: &server.inputBytes, limit: min(maxInputBytes, memory.GetBytes(membudget.Requests)), guaranteed: guaranteedInputBytes},
+		queued:          quota{total: &server.queuedBytes, limit: min(maxQueuedBytes, memory.GetBytes(membudget.UnreadMessages)), guaranteed: guaranteedQueuedBytes},
+		unaryCalls:      quota{total: &server.unaryCallCount, limit: memory.GetMaxCallCount(), guaranteed: guaranteedHandlerCount},
+		streamCalls:     quota{total: &server.streamCount, limit: memory.GetMaxCallCount(), guaranteed: guaranteedHandlerCount},
+		watchers:        quota{total: &server.watcherBytes, limit: memory.GetMaxWatcherBytes(), guaranteed: guaranteedWatcherBytes},
+	}
+}
+
+// acquireClient counts a new call with fields. Only a member may name the client: others would multiply their quotas.
+func (c *connection) acquireClient(fields []hpack.HeaderField) *client {
+	owner, index := c.directClient, -1
+	if c.socket.IsFromMember {
+		index = slices.IndexFunc(fields, func(field hpack.HeaderField) bool { return field.Name == ForwardedKey && field.Value != "" })
+	}
+	if index >= 0 {
+		forwardedID := fields[index].Value
+		if c.forwardedClients[forwardedID] == nil {
+			c.forwardedClients[forwardedID] = c.newClient(forwardedID)
+		}
+		owner = c.forwardedClients[forwardedID]
+	}
+	c.callCount++
+	owner.callCount++
+	return owner
+}
+
+func (c *connection) releaseClient(owner *client) {
+	c.callCount--
+	owner.callCount--
+	if owner.callCount == 0 {
+		delete(c.forwardedClients, owner.forwardedID)
+	}
+}
+
+// Value is that method of Context for the values that all calls of a client share. It allocates nothing.
+func (s *Stream) Value(key any) any { return s.client.ctx.Value(key) }
+
+// DisconnectClient cancels all calls of the stream's client, and frees their unsent messages.
+func (s *Stream) DisconnectClient() {
+	c := s.connection
+	if s.client == c.directClient {
+		c.closeConnection()
+		return
+	}
+	c.mutex.Lock()
+	defer c.flushAndUnlock()
+	for _, other := range c.streams {
+		if other.client == s.client {
+			other.abortUnreadCall()
+		}
+	}
+}
+
+// ChargeWatchers adds sizeBytes to the memory of the call's watchers, until its handler returns, and reports whether
+// the quota allows that. A negative sizeBytes always succeeds.
+func (s *Stream) ChargeWatchers(sizeBytes int) bool {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	switch {
+	case !s.hasHandler: // An interceptor has returned before the handler that it started.
+		return sizeBytes <= 0
+	case sizeBytes <= 0:
+		s.client.watchers.addAmount(sizeBytes)
+	case !s.client.watchers.tryAcquire(sizeBytes):
+		s.connection.server.metrics.refusedWatchers.Inc()
+		return false
+	}
+	s.watcherBytes += sizeBytes
+	return true
+}
+
+// IsOnlyCallOfItsKind reports whether this is its client's only stream, or its only unary call with a goroutine.
+func (s *Stream) IsOnlyCallOfItsKind() bool {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	return s.handlerQuota != nil && s.handlerQuota.used == 1
+}

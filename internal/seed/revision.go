@@ -1,0 +1,55 @@
+package seed
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+)
+
+const (
+	// maxRestoreRevision keeps revisions exact in JSON, and far from overflow.
+	maxRestoreRevision kv.Revision = 1 << 53
+	// minRevisionJump applies to a revision that the clock had already passed when the backup was saved.
+	minRevisionJump = 1_000_000_000
+)
+
+// revisionClock is the Unix time in microseconds plus an offset. It advances faster than any cluster's revision, and a
+// restored cluster inherits the offset. So it exceeds the revisions of a backup's cluster, and those of every earlier
+// restore or export of any of its backups.
+type revisionClock struct {
+	backupRevision, offset kv.Revision
+	backupTime             time.Time
+}
+
+func newRevisionClock(manifest backup.Manifest, store *mvcc.Store) revisionClock {
+	// A store at cluster version 1 has recorded no offset.
+	offset := max(store.GetRevisionOffset(), store.GetRevision()-kv.Revision(manifest.CreateTime.UnixMicro()))
+	return revisionClock{backupRevision: store.GetRevision(), offset: offset, backupTime: manifest.CreateTime}
+}
+
+func (c revisionClock) getRevision(now time.Time) kv.Revision {
+	return kv.Revision(now.UnixMicro()) + c.offset
+}
+
+func (c revisionClock) getMinRevision() kv.Revision {
+	return min(c.getRevision(c.backupTime)+1, c.backupRevision+minRevisionJump)
+}
+
+// chooseRevision returns the first revision of the store that continues the backup: requested, unless that is zero.
+func (c revisionClock) chooseRevision(requested kv.Revision, now time.Time) (kv.Revision, error) {
+	switch {
+	case requested >= c.getMinRevision():
+		return requested, nil
+	case requested != 0:
+		return 0, fmt.Errorf("revision is %d, expected at least %d, because clients may have seen lower ones; "+
+			"it names the first revision of the new cluster, not a state to restore", requested, c.getMinRevision())
+	case c.getRevision(now) < c.getMinRevision():
+		return 0, fmt.Errorf("the backup was saved at %s, but this machine's clock shows %s; correct the clock, "+
+			"from which the new revision is derived", historypb.FormatTime(c.backupTime), historypb.FormatTime(now))
+	}
+	return c.getRevision(now), nil
+}

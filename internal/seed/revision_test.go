@@ -1,0 +1,50 @@
+package seed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/storage/memory"
+)
+
+var backupTime = time.Unix(1_800_000_000, 0)
+
+// newClockAt returns the clock of a backup at cluster version 1.
+func newClockAt(t *testing.T, backupRevision kv.Revision) revisionClock {
+	store, err := mvcc.Open(memory.New(), nil, nil)
+	require.NoError(t, err)
+	require.NoError(t, store.JumpRevision(backupRevision))
+	return newRevisionClock(backup.Manifest{CreateTime: backupTime}, store)
+}
+
+func TestRepeatedRestoreReusesNoRevision(t *testing.T) {
+	const writesPerMinute = 100_000 * 60
+	for _, backupRevision := range []int64{5000, backupTime.UnixMicro(), backupTime.Add(24 * time.Hour).UnixMicro(), 1 << 52} {
+		clock := newClockAt(t, kv.Revision(backupRevision))
+		for previous, age := clock.backupRevision, time.Minute; age <= 48*time.Hour; age += time.Minute {
+			revision, err := clock.chooseRevision(0, backupTime.Add(age))
+			require.NoError(t, err)
+			require.Greater(t, revision, previous+writesPerMinute, "age %s", age)
+			require.Less(t, revision, maxRestoreRevision)
+			previous, err = clock.chooseRevision(revision, time.Unix(0, 0))
+			require.NoError(t, err)
+			require.Equal(t, revision, previous, "another member's clock changed the revision")
+		}
+	}
+}
+
+func TestClockBehindBackupIsRefusedUnlessItsRevisionIsFarAhead(t *testing.T) {
+	now := backupTime.Add(-time.Minute)
+	revision, err := newClockAt(t, 5000).chooseRevision(0, now)
+	require.NoError(t, err)
+	require.EqualValues(t, now.UnixMicro(), revision)
+	for _, backupRevision := range []int64{now.UnixMicro() - minRevisionJump + 1, backupTime.UnixMicro(), 1 << 52} {
+		_, err = newClockAt(t, kv.Revision(backupRevision)).chooseRevision(0, now)
+		require.ErrorContains(t, err, "correct the clock")
+	}
+}
