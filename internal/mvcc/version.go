@@ -13,8 +13,9 @@ type ClusterVersion int32
 const (
 	ClusterVersion1 ClusterVersion = 1
 	ClusterVersion2 ClusterVersion = 2
+	ClusterVersion3 ClusterVersion = 3
 	// MaxClusterVersion is the highest version that this build supports.
-	MaxClusterVersion = ClusterVersion2
+	MaxClusterVersion = ClusterVersion3
 )
 
 // GetClusterVersion returns the applied cluster version. A command proposed afterwards is applied at that version or a

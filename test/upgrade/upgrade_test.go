@@ -156,7 +156,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	t.Log("the last upgrade raises the cluster version")
 	f.restartMember(learner, current)
 	for _, member := range members {
-		f.waitUntil("the cluster version is 2", func() bool { return f.getMetric(member, "revstore_cluster_version") == "2" })
+		f.waitUntil("the cluster version is 3", func() bool { return f.getMetric(member, "revstore_cluster_version") == "3" })
 		restored, err := f.restoreTwoKeys(member)
 		require.NoError(t, err)
 		require.Equal(t, restored.FirstRevision+1, restored.Revision)
