@@ -433,10 +433,8 @@ type ServerState struct {
 	HopCount uint32 `protobuf:"varint,8,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
 	// The revision below which the etcd API reports retained revisions as compacted, or zero.
 	OldestVisibleRevision int64 `protobuf:"varint,9,opt,name=oldest_visible_revision,json=oldestVisibleRevision,proto3" json:"oldest_visible_revision,omitempty"`
-	// The server is a member that is persistently slower than a majority. A client should prefer another one.
-	IsSlow        bool `protobuf:"varint,10,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ServerState) Reset() {
@@ -530,13 +528,6 @@ func (x *ServerState) GetOldestVisibleRevision() int64 {
 		return x.OldestVisibleRevision
 	}
 	return 0
-}
-
-func (x *ServerState) GetIsSlow() bool {
-	if x != nil {
-		return x.IsSlow
-	}
-	return false
 }
 
 type ReadEventsRequest struct {
@@ -940,7 +931,7 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\n" +
 	"barrier_id\x18\x04 \x01(\x04R\tbarrierId\x124\n" +
 	"\x05state\x18\x05 \x01(\v2\x1e.revstore.delta.v1.ServerStateR\x05state\x12'\n" +
-	"\x0fis_intermediate\x18\x06 \x01(\bR\x0eisIntermediate\"\xf5\x02\n" +
+	"\x0fis_intermediate\x18\x06 \x01(\bR\x0eisIntermediate\"\xdc\x02\n" +
 	"\vServerState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1b\n" +
@@ -951,9 +942,7 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\x15oldest_watch_revision\x18\x06 \x01(\x03R\x13oldestWatchRevision\x12%\n" +
 	"\x0epurge_revision\x18\a \x01(\x03R\rpurgeRevision\x12\x1b\n" +
 	"\thop_count\x18\b \x01(\rR\bhopCount\x126\n" +
-	"\x17oldest_visible_revision\x18\t \x01(\x03R\x15oldestVisibleRevision\x12\x17\n" +
-	"\ais_slow\x18\n" +
-	" \x01(\bR\x06isSlow\"\x9f\x02\n" +
+	"\x17oldest_visible_revision\x18\t \x01(\x03R\x15oldestVisibleRevision\"\x9f\x02\n" +
 	"\x11ReadEventsRequest\x12:\n" +
 	"\tselection\x18\x01 \x01(\v2\x1c.revstore.delta.v1.SelectionR\tselection\x12!\n" +
 	"\fmin_revision\x18\x02 \x01(\x03R\vminRevision\x12!\n" +

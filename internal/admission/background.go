@@ -15,17 +15,13 @@ const (
 
 const (
 	// A share is the time of background steps per unit of time. It is multiplied by shareFactor after an interval in which
-	// the queueing delay exceeded the tolerated one. Otherwise it rises by shareStep, as far as initialShare above what was used.
-	minShare     = 0.25
-	initialShare = 1
-	shareFactor  = 0.7
-	shareStep    = 0.25
-
-	// The tolerated delay is maxDelayRatio of the base latency. Once the backlog of the lagging cursors takes longer than
-	// briefSendTime to send, it shrinks in proportion, down to minDelayRatio: writes would suffer it for that much longer.
-	maxDelayRatio = 0.5
-	minDelayRatio = 0.125
-	briefSendTime = 10 * time.Second
+	// the queueing delay exceeded the base latency divided by toleratedDelayDivisor. Otherwise it rises by shareStep, as
+	// far as initialShare above what was used.
+	minShare              = 0.25
+	initialShare          = 1
+	shareFactor           = 0.7
+	shareStep             = 0.25
+	toleratedDelayDivisor = 2
 
 	// sendTimePerByte is about what a sender and its kernel spend outside the step.
 	sendTimePerByte = time.Nanosecond
@@ -42,9 +38,6 @@ type backgroundShare struct {
 	endTime time.Duration
 	// intervalCost is the cost of the steps that finished in this interval.
 	intervalCost time.Duration
-	// backlogBytes remain to be sent to the cursors that have read in this interval.
-	backlogBytes   float64
-	intervalNumber int
 }
 
 func (b *backgroundShare) chargeCost(startTime, now, cost time.Duration) {
@@ -54,13 +47,11 @@ func (b *backgroundShare) chargeCost(startTime, now, cost time.Duration) {
 
 func (b *backgroundShare) addSample(ended sample, baseLatency time.Duration) (hadWork bool) {
 	usedShare := b.intervalCost.Seconds() / ended.duration.Seconds()
-	delayRatio := max(minDelayRatio, maxDelayRatio/max(1, b.backlogBytes/float64(briefSendTime/sendTimePerByte)))
-	b.intervalCost, b.backlogBytes = 0, 0
-	b.intervalNumber++
+	b.intervalCost = 0
 	switch {
 	case ended.appliedCount == 0:
 		b.share = usedShare + initialShare
-	case float64(ended.meanLatency) > float64(baseLatency)*(1+delayRatio):
+	case ended.meanLatency > baseLatency+baseLatency/toleratedDelayDivisor:
 		b.share = max(minShare, min(b.share, max(usedShare, initialShare))*shareFactor)
 	default:
 		b.share = min(b.share+shareStep, usedShare+initialShare)

@@ -78,13 +78,6 @@ func TestEveryDecisionIsCounted(t *testing.T) {
 		controller.AdmitHeaders(true)
 		controller.WaitToSend(admission.Backup, 1000)
 	}
-	require.Equal(t, map[string]float64{
-		"critical admitted": 2, "critical refused": 1, "foreground admitted": 1, "foreground delayed": 1, "foreground refused": 2,
-		"background admitted": 1, "background delayed": 2,
-	}, countDecisions(t, registry))
-}
-
-func countDecisions(t *testing.T, registry *prometheus.Registry) map[string]float64 {
 	families, err := registry.Gather()
 	require.NoError(t, err)
 	counts := map[string]float64{}
@@ -95,23 +88,8 @@ func countDecisions(t *testing.T, registry *prometheus.Registry) map[string]floa
 			}
 		}
 	}
-	return counts
-}
-
-func TestLargeBacklogMayDelayWritesLess(t *testing.T) {
-	const baseLatency, backlogRevisions, eventBytes = 2 * time.Millisecond, 1e6, 5000
-	getLatency := func(share float64) time.Duration { return time.Duration(float64(baseLatency) * (1 + share/4)) }
-	for cursorCount, expectedShare := range map[int]float64{1: 2, 4: 1, 100: 0.5} {
-		model, catchUps := backgroundModel{memberModel: newMemberModel(1, baseLatency)}, make([]admission.CatchUp, cursorCount)
-		var nextRevision int64
-		share := model.measureShare(5*time.Second, func(share float64) time.Duration {
-			for index := range catchUps {
-				model.controller.PlanRead(&catchUps[index], backlogRevisions, nextRevision)
-				catchUps[index].ReadBytes += eventBytes
-			}
-			nextRevision++
-			return getLatency(share)
-		})
-		require.InEpsilon(t, expectedShare, share, 0.25, "%d cursors", cursorCount)
-	}
+	require.Equal(t, map[string]float64{
+		"critical admitted": 2, "critical refused": 1, "foreground admitted": 1, "foreground delayed": 1, "foreground refused": 2,
+		"background admitted": 1, "background delayed": 2,
+	}, counts)
 }

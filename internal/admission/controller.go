@@ -50,8 +50,7 @@ type Controller struct {
 	// unreadExpiry is the monotonic time from which unreadCount is invalid.
 	unreadExpiry atomic.Int64
 
-	guaranteedSlot guaranteedSlot
-	fairness       fairnessState
+	fairness fairnessState
 
 	mutex        sync.Mutex // Guards the fields below.
 	pendingCount int
@@ -132,12 +131,7 @@ func (c *Controller) HasWindowSpace(queue QueueState) bool {
 	return queue.ReleasedCount < int(c.windowCount.Load()) && queue.ReleasedBytes < windowBytes
 }
 
-// HasExcess reports whether queue exceeds the limit of an overload, and has a proposal that waits for the window.
-func (c *Controller) HasExcess(queue QueueState) bool {
-	return queue.PendingCount > max(queue.ReleasedCount, int(c.limit.Load()))
-}
-
-// RecordDrop counts an admitted proposal that was removed as excess, or because its caller has cancelled.
+// RecordDrop counts an admitted proposal that was removed because its caller has cancelled.
 func (c *Controller) RecordDrop() { c.metrics.droppedProposals.Inc() }
 
 // AdmitForeground reports whether a write may join queue. hasMemory is false if the queue's memory budget is exhausted.
@@ -217,12 +211,10 @@ func (c *Controller) GetBackgroundDelay() time.Duration {
 
 // Step is a piece of background work in progress.
 type Step struct {
-	// controller is nil if the step runs in the guaranteed slot, which is not charged.
+	// controller is nil if the step is exempt.
 	controller *Controller
 	activity   Activity
 	startTime  time.Duration
-	// releaseSlot is set by StartRead.
-	releaseSlot func()
 }
 
 // StartStep waits until the background share allows more work, for at most maxBackgroundDelay. The caller limits the
@@ -238,11 +230,14 @@ func (c *Controller) StartStep(activity Activity) Step {
 	return Step{controller: c, activity: activity, startTime: c.config.Clock.ReadMonotonic()}
 }
 
+// StartExemptStep returns a step that has not waited and is not charged, for work that must keep up with the writes.
+func (c *Controller) StartExemptStep() Step {
+	c.metrics.exemptSteps.Inc()
+	return Step{}
+}
+
 // FinishStep charges the step's duration to the background share, and the sending of its sentBytes of output.
 func (s Step) FinishStep(sentBytes int) {
-	if s.releaseSlot != nil {
-		defer s.releaseSlot()
-	}
 	c := s.controller
 	if c == nil {
 		return

@@ -8,7 +8,6 @@
 //   - Foreground writes wait at their proposer while its window is full, so that the log has no long backlog for
 //     critical proposals to wait behind. They are refused only in an overload: a long queue that grows while it is served.
 //   - Background work is never refused. It gets a share of time that shrinks while writes are delayed, down to a minimum.
-//     Beside it, one read at a time is guaranteed to the lagging cursors that the share would not keep faster than the writes.
 //
-// The Controller starts no goroutine and needs no timer on a single goroutine, so that a simulation can run it.
+// The Controller starts no goroutine and has no timer, so that a simulation can run it.
 package admission

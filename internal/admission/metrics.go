@@ -8,15 +8,15 @@ import (
 type decisionCounters struct{ admitted, delayed, refused prometheus.Counter }
 
 type metrics struct {
-	critical, foreground, background                      decisionCounters
-	backgroundSeconds                                     *prometheus.CounterVec
-	guaranteedSteps, expeditedProposals, droppedProposals prometheus.Counter
+	critical, foreground, background                  decisionCounters
+	backgroundSeconds                                 *prometheus.CounterVec
+	exemptSteps, expeditedProposals, droppedProposals prometheus.Counter
 }
 
 func (c *Controller) registerMetrics() {
 	factory := promauto.With(c.config.Registerer)
 	decisions := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "revstore_admission_decisions_total", Help: "Proposals and background steps that were admitted at once, expedited, delayed, refused, dropped or guaranteed.",
+		Name: "revstore_admission_decisions_total", Help: "Proposals and background steps that were admitted at once, expedited, delayed, refused, dropped or exempt.",
 	}, []string{"class", "decision"})
 	newCounters := func(class string) decisionCounters {
 		return decisionCounters{
@@ -27,7 +27,7 @@ func (c *Controller) registerMetrics() {
 		critical: newCounters("critical"), foreground: newCounters("foreground"), background: newCounters("background"),
 		expeditedProposals: decisions.WithLabelValues("foreground", "expedited"),
 		droppedProposals:   decisions.WithLabelValues("foreground", "dropped"),
-		guaranteedSteps:    decisions.WithLabelValues("background", "guaranteed"),
+		exemptSteps:        decisions.WithLabelValues("background", "exempt"),
 		backgroundSeconds: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "revstore_admission_background_seconds_total", Help: "Time that was charged to the background share.",
 		}, []string{"activity"}),

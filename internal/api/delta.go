@@ -208,7 +208,7 @@ func (s *subscriber) sendEvents(ctx context.Context, isHeartbeatDue bool) (wake 
 	return closedChannel, err
 }
 
-// queueResponse is the queueEvents of the liveStream. It never compresses, because a few deltas hardly shrink.
+// queueResponse is the queueEvents of the liveStream.
 func (s *subscriber) queueResponse(batch *grpcserver.Batch) (delay time.Duration) {
 	page, isCurrent, needsStorage := s.subscription.PollMemory()
 	if needsStorage || page.HasMore {
@@ -245,14 +245,13 @@ func (s *subscriber) buildResponse(page watch.Page, isCurrent, isHeartbeatDue bo
 type serverState struct {
 	clusterID, memberID, leaderID, term uint64
 	hopCount                            uint32
-	isSlow                              bool
 	mvcc.Boundaries
 }
 
 // takeStateChange returns nil if the client has the current state.
 func (s *subscriber) takeStateChange() *deltapb.ServerState {
 	member := s.Backend.GetStatus()
-	state := serverState{member.ClusterID, member.MemberID, member.LeaderID, member.Term, member.HopCount, member.IsSlow, s.Backend.GetStore().GetBoundaries()}
+	state := serverState{member.ClusterID, member.MemberID, member.LeaderID, member.Term, member.HopCount, s.Backend.GetStore().GetBoundaries()}
 	if state == s.sentState {
 		return nil
 	}
@@ -260,6 +259,6 @@ func (s *subscriber) takeStateChange() *deltapb.ServerState {
 	return &deltapb.ServerState{
 		ClusterId: state.clusterID, MemberId: state.memberID, LeaderId: state.leaderID, RaftTerm: state.term, HopCount: state.hopCount,
 		OldestRevision: int64(state.OldestRevision), OldestWatchRevision: int64(state.OldestWatchRevision), PurgeRevision: int64(state.PurgeRevision),
-		OldestVisibleRevision: int64(state.OldestVisibleRevision), IsSlow: state.isSlow,
+		OldestVisibleRevision: int64(state.OldestVisibleRevision),
 	}
 }

@@ -3,7 +3,6 @@ package api_test
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,12 +14,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	_ "google.golang.org/grpc/encoding/gzip"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/stats"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
-	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/linkemu"
@@ -128,7 +124,7 @@ func TestForwardedReadsAcceptCompressedResponses(t *testing.T) {
 	}
 }
 
-func TestSubscriptionCompressesOnlyItsBacklogAndLosesNoEvent(t *testing.T) {
+func TestSubscriptionLosesNoEventWhenCompressionStarts(t *testing.T) {
 	server := startTestServer(t, api.Config{})
 	var compressedCount compressionCounter
 	connection, err := grpc.NewClient(startSlowLink(t, server), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStatsHandler(&compressedCount))
@@ -142,9 +138,9 @@ func TestSubscriptionCompressesOnlyItsBacklogAndLosesNoEvent(t *testing.T) {
 	}))
 	// An event compresses its value by itself, but not its key.
 	key := slowLinkValue[:50_000]
-	putAndReceive := func(putCount int) {
+	for compressedCount.Load() == 0 {
 		var lastRevision int64
-		for range putCount {
+		for range len(slowLinkValue) / len(key) {
 			response, err := server.client.Put(server.ctx, key, "")
 			require.NoError(t, err)
 			lastRevision = response.Header.Revision
@@ -161,49 +157,4 @@ func TestSubscriptionCompressesOnlyItsBacklogAndLosesNoEvent(t *testing.T) {
 			}
 		}
 	}
-	for compressedCount.Swap(0) == 0 {
-		putAndReceive(len(slowLinkValue) / len(key))
-	}
-	// An event that coincides with a heartbeat is still compressed.
-	const currentEventCount = 10
-	for range currentEventCount {
-		putAndReceive(1)
-	}
-	require.Less(t, compressedCount.Load(), int64(currentEventCount))
-}
-
-func TestBlockFormatFollowsTheClientAndItsLink(t *testing.T) {
-	registry := prometheus.NewRegistry()
-	server := startTestServer(t, api.Config{Registry: registry})
-	connection, err := grpc.NewClient(startSlowLink(t, server), grpc.WithTransportCredentials(insecure.NewCredentials()))
-	require.NoError(t, err)
-	defer connection.Close()
-	openWatch := func(key string, headers ...string) (receiveFormat func(value []byte) wire.BlockFormat) {
-		stream, err := historypb.NewHistoryClient(connection).WatchBatches(metadata.AppendToOutgoingContext(server.ctx, headers...))
-		require.NoError(t, err)
-		create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte(key)}}
-		request, err := proto.Marshal(&pb.WatchRequest{RequestUnion: create})
-		require.NoError(t, err)
-		require.NoError(t, stream.Send(&historypb.WatchBatchesRequest{WatchRequest: request}))
-		_, err = stream.Recv()
-		require.NoError(t, err)
-		return func(value []byte) wire.BlockFormat {
-			_, err := server.client.Put(server.ctx, key, string(value))
-			require.NoError(t, err)
-			response, err := stream.Recv()
-			require.NoError(t, err)
-			return wire.BlockFormat(response.Blocks[0][0])
-		}
-	}
-	require.Equal(t, wire.ZstdBlocks, openWatch("a", wire.AcceptsZstdKey, "true")(nil))
-	receiveFormat := openWatch("b", wire.AcceptsZstdKey, "true", wire.AcceptsLZ4Key, "true")
-	require.Equal(t, wire.LZ4Blocks, receiveFormat(nil))
-	require.Zero(t, getMetricSum(registry, "revstore_watch_batches_congestions_total"))
-
-	incompressibleValue := make([]byte, len(slowLinkValue)/2)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(incompressibleValue)
-	for receiveFormat(nil) != wire.ZstdBlocks {
-		receiveFormat(incompressibleValue)
-	}
-	require.Positive(t, getMetricSum(registry, "revstore_watch_batches_congestions_total"))
 }

@@ -57,7 +57,7 @@ func (s *liveStream) scheduleIfDue() {
 
 func (s *liveStream) runTask(batch *grpcserver.Batch) {
 	var delay time.Duration
-	if s.connection.IsWritable() && s.mutex.TryLock() {
+	if s.connection.IsWritable() && !s.connection.IsCompressing() && s.mutex.TryLock() {
 		s.dispatcher.polls.Inc()
 		delay = s.queueEvents(batch)
 		s.mutex.Unlock()

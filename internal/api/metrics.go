@@ -131,7 +131,4 @@ func registerStoreMetrics(registry prometheus.Registerer, backend Backend) {
 		func() int64 { return int64(hub.GetStats().RecentBytes) })
 	addGauge("revstore_watch_replay_bytes", "Memory of events that were read from storage and are not yet sent.",
 		func() int64 { return int64(hub.GetStats().ReplayBytes) })
-	promauto.With(registry).NewCounterFunc(prometheus.CounterOpts{
-		Name: "revstore_watch_shared_pages_total", Help: "Pages of history that a delta stream took from the read of another.",
-	}, func() float64 { return float64(hub.GetStats().SharedPageCount) })
 }

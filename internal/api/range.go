@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/mem"
 
-	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
@@ -24,58 +23,24 @@ func (s *kvServer) handleRange(ctx context.Context, request *pb.RangeRequest) (a
 	result := newRangeResult(ctx, s.reads)
 	defer result.releaseMemory()
 	var err error
-	revision := kv.Revision(request.Revision)
-	if len(request.RangeEnd) > 0 && revision > 0 && revision <= store.GetRevision() {
-		err = s.readLaterPage(ctx, request, result)
-	} else {
-		err = s.prepareRange(ctx, request)
-		if err == nil {
-			err = result.readRange(store, request)
+	if revision := kv.Revision(request.Revision); len(request.RangeEnd) > 0 && revision > 0 && revision <= store.GetRevision() {
+		// An applied revision never changes, so a later page of a list is read while the read index is confirmed. The
+		// confirmation takes longer, so it is the read that waits for a new goroutine to be scheduled.
+		readError := make(chan error, 1)
+		go func() { readError <- result.readRange(store, request) }()
+		if err = cmp.Or(s.prepareRange(ctx, request), <-readError); err == nil && s.Proxy != nil {
+			err = refreshProxyHeader(store, request, result.summary.Header)
+		} else if err == nil {
+			err = refreshHeader(store, request, result.summary.Header)
 		}
-	}
-	if err == nil {
-		s.fillHeader(result.summary.Header)
-	}
-	switch {
-	case result.pipeline.hasStarted():
-		if s.isForwardable(pb.KV_Range_FullMethodName, err) {
-			err = errPageInterrupted
-		}
-		return nil, result.pipeline.finishResponse(&result.budget, result.summary, err)
-	case err != nil:
-		return nil, err
-	default:
-		return result.budget.compressAndTransfer(result.encoder.Encode(result.summary)), nil
-	}
-}
-
-// readLaterPage reads at an applied revision. That never changes, so the read index is confirmed meanwhile. The task on
-// the critical path takes this goroutine, because a new one must wait for a thread.
-func (s *kvServer) readLaterPage(ctx context.Context, request *pb.RangeRequest, result *rangeResult) error {
-	store := s.Backend.GetStore()
-	var err error
-	concurrentError := make(chan error, 1)
-	if s.canPipelinePage(ctx, request) {
-		pipeline := newPagePipeline(grpcserver.GetStream(ctx), &result.encoder, s.reads)
-		result.pipeline = pipeline
-		go pipeline.sendKeys(store, request)
-		go func() { concurrentError <- s.prepareRange(ctx, request) }()
+	} else if err = s.prepareRange(ctx, request); err == nil {
 		err = result.readRange(store, request)
-		if len(concurrentError) == 0 {
-			pipeline.sendPart(true)
-		}
-		err = cmp.Or(<-concurrentError, err)
-	} else {
-		go func() { concurrentError <- result.readRange(store, request) }()
-		err = cmp.Or(s.prepareRange(ctx, request), <-concurrentError)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if s.Proxy != nil {
-		return refreshProxyHeader(store, request, result.summary.Header)
-	}
-	return refreshHeader(store, request, result.summary.Header)
+	s.fillHeader(result.summary.Header)
+	return result.budget.compressAndTransfer(result.encoder.Encode(result.summary)), nil
 }
 
 // rangeResult is a range response that has not been passed to gRPC.
@@ -85,8 +50,6 @@ type rangeResult struct {
 	encoder    wire.RangeEncoder
 	summary    *pb.RangeResponse
 	isMeasured bool
-	// pipeline, unless it is nil, takes keys from encoder during the read.
-	pipeline *pagePipeline
 }
 
 func newRangeResult(ctx context.Context, limiter *readLimiter) *rangeResult {
@@ -112,13 +75,7 @@ func (r *rangeResult) readKeys(store *mvcc.Store, request *pb.RangeRequest) (err
 		}
 		r.budget.usedBytes = 0
 	}
-	if r.pipeline != nil {
-		r.summary, err = store.VisitRange(request, &r.budget, r.pipeline.addKey)
-		r.pipeline.endAttempt(err)
-		return err
-	}
-	r.summary, err = store.VisitRange(request, &r.budget, r.encoder.AddKey)
-	if err != nil {
+	if r.summary, err = store.VisitRange(request, &r.budget, r.encoder.AddKey); err != nil {
 		r.encoder.Reset()
 	}
 	return err
@@ -188,8 +145,7 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 		} else {
 			chunk = encoder.EncodeChunk(summary)
 		}
-		err = stream.SendMsg(budget.compressAndTransfer(chunk))
-		if err != nil {
+		if err := stream.SendMsg(budget.compressAndTransfer(chunk)); err != nil {
 			return err
 		}
 	}

@@ -80,8 +80,7 @@ func TestLinkReturnsToPreferredEndpointWithoutFailingCalls(t *testing.T) {
 	require.Equal(t, initialRevision+1, other.backend.store.GetRevision())
 }
 
-// startLinkToTwoServers also returns the servers by member id.
-func startLinkToTwoServers(t *testing.T, probation time.Duration) (*upstream.Link, map[uint64]*testServer) {
+func TestLinkLeavesServerWithoutLeader(t *testing.T) {
 	servers := map[uint64]*testServer{}
 	var endpoints []url.URL
 	for _, memberID := range []uint64{11, 12} {
@@ -89,33 +88,13 @@ func startLinkToTwoServers(t *testing.T, probation time.Duration) (*upstream.Lin
 		server.backend.updateStatus(func(member *status.Status) { member.MemberID = memberID })
 		servers[memberID], endpoints = server, append(endpoints, url.URL{Scheme: "http", Host: server.client.Endpoints()[0]})
 	}
-	link := upstream.NewLink(upstream.Config{
-		ListEndpoints: func() []url.URL { return endpoints }, Probation: probation, Logger: slog.New(slog.DiscardHandler),
-	})
+	link := upstream.NewLink(upstream.Config{ListEndpoints: func() []url.URL { return endpoints }, Logger: slog.New(slog.DiscardHandler)})
 	var runner sync.WaitGroup
 	runner.Go(func() { _ = link.Run(t.Context()) })
 	t.Cleanup(runner.Wait)
 	_, err := link.WaitForSession(t.Context())
 	require.NoError(t, err)
-	return link, servers
-}
 
-func TestLinkAvoidsServerWhileThatIsSlow(t *testing.T) {
-	link, servers := startLinkToTwoServers(t, 20*time.Millisecond)
-	preferredID := link.GetStatus().MemberID
-	usesPreferred := func() bool { return link.GetStatus().MemberID == preferredID }
-	servers[preferredID].backend.updateStatus(func(member *status.Status) { member.IsSlow = true })
-	require.Eventually(t, func() bool { return !usesPreferred() }, testTimeout, time.Millisecond)
-	require.Never(t, usesPreferred, 300*time.Millisecond, time.Millisecond)
-
-	for id, server := range servers {
-		server.backend.updateStatus(func(member *status.Status) { member.IsSlow = id != preferredID })
-	}
-	require.Eventually(t, usesPreferred, testTimeout, time.Millisecond)
-}
-
-func TestLinkLeavesServerWithoutLeader(t *testing.T) {
-	link, servers := startLinkToTwoServers(t, 0)
 	firstID := link.GetStatus().MemberID
 	servers[firstID].removeLeader()
 	require.Eventually(t, func() bool { return link.GetStatus().MemberID != firstID }, testTimeout, time.Millisecond)

@@ -28,14 +28,13 @@ var errResponseMemoryExhausted = grpcstatus.Error(codes.ResourceExhausted,
 // A read takes memory and a slot as it grows, without waiting. If that fails, it frees everything, waits, and starts
 // again. So a waiting read holds neither a view nor a part of its response.
 type readLimiter struct {
-	pools          [classCount]*memoryPool
-	slots          scanSlots
-	controller     *admission.Controller
-	backpressure   *backpressure
-	stalls         *stallPolicy
-	timeout        time.Duration
-	waitingReads   prometheus.Gauge
-	pipelinedPages prometheus.Counter
+	pools        [classCount]*memoryPool
+	slots        scanSlots
+	controller   *admission.Controller
+	backpressure *backpressure
+	stalls       *stallPolicy
+	timeout      time.Duration
+	waitingReads prometheus.Gauge
 	// waitingResultBytes is the size of the results of writes that wait for a reservation.
 	waitingResultBytes    atomic.Int64
 	maxWaitingResultBytes int
@@ -46,9 +45,6 @@ func newReadLimiter(config Config, stalls *stallPolicy) *readLimiter {
 		maxWaitingResultBytes: config.Memory.GetBytes(membudget.ApplyResults),
 		pools:                 newResponsePools(config), slots: newScanSlots(), controller: config.Admission, stalls: stalls, timeout: config.RequestTimeout,
 		backpressure: newBackpressure(config.Registry, config.Backend.GetStatus),
-		pipelinedPages: promauto.With(config.Registry).NewCounter(prometheus.CounterOpts{
-			Name: "revstore_pipelined_pages_total", Help: "Range responses whose transfer started during their read.",
-		}),
 		waitingReads: promauto.With(config.Registry).NewGauge(prometheus.GaugeOpts{
 			Name: "revstore_reads_waiting", Help: "Reads that wait for memory or for other scans.",
 		}),

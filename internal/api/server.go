@@ -131,7 +131,7 @@ func NewServer(config Config) *Server {
 	})
 
 	dispatcher := startDispatcher(config.Registry)
-	watches := newWatchServer(config, dispatcher)
+	watches := &watchServer{config: config, dispatcher: dispatcher}
 	keys := &kvServer{service: base}
 	keys.registerService(server)
 	writer := &inlineWriter{interceptor: interceptor, keys: keys, dispatcher: dispatcher}

@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -35,27 +33,17 @@ const (
 // watchServer serves etcd's Watch and the History service's WatchBatches.
 type watchServer struct {
 	pb.UnimplementedWatchServer
-	config      Config
-	pacer       watch.Pacer
-	dispatcher  *dispatcher
-	congestions prometheus.Counter
-}
-
-func newWatchServer(config Config, dispatcher *dispatcher) *watchServer {
-	return &watchServer{config: config, dispatcher: dispatcher, congestions: promauto.With(config.Registry).NewCounter(prometheus.CounterOpts{
-		Name: "revstore_watch_batches_congestions_total", Help: "Changes of a WatchBatches stream from LZ4 to Zstandard, because its link was congested.",
-	})}
+	config     Config
+	pacer      watch.Pacer
+	dispatcher *dispatcher
 }
 
 // watchProtocol holds what differs between Watch and WatchBatches.
 type watchProtocol struct {
 	options        watch.StreamOptions
-	acceptsLZ4     bool
 	receiveRequest func() (*pb.WatchRequest, error)
 	encodeResponse func(*wire.WatchResponse, wire.Origin) mem.BufferSlice
 }
-
-func (p watchProtocol) usesBlocks() bool { return p.options.BlockFormat != wire.NoBlocks }
 
 // Watch implements pb.WatchServer.
 func (s *watchServer) Watch(stream pb.Watch_WatchServer) error {
@@ -74,8 +62,7 @@ func (s *watchServer) WatchBatches(stream historypb.History_WatchBatchesServer) 
 		return grpcstatus.Errorf(codes.FailedPrecondition, "WatchBatches sends Zstandard blocks: set the metadata %s", wire.AcceptsZstdKey)
 	}
 	return s.serveStream(stream, watchProtocol{
-		options:    watch.StreamOptions{BlockFormat: wire.ZstdBlocks},
-		acceptsLZ4: len(metadata.ValueFromIncomingContext(stream.Context(), wire.AcceptsLZ4Key)) > 0,
+		options: watch.StreamOptions{UsesBlocks: true},
 		receiveRequest: func() (*pb.WatchRequest, error) {
 			envelope, err := stream.Recv()
 			if err != nil {
@@ -111,12 +98,9 @@ func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchPr
 	call := &watchCall{watchServer: s, protocol: protocol}
 	call.liveStream = s.dispatcher.newLiveStream(ctx, call.queueResponses)
 	// Compressing a block would delay the other streams of a worker.
-	usesBlocks := protocol.usesBlocks()
+	usesBlocks := protocol.options.UsesBlocks
 	if !usesBlocks {
 		protocol.options.NotifyEvents = call.notifyEvents
-	}
-	if protocol.acceptsLZ4 {
-		call.connection.MonitorLink()
 	}
 	protocol.options.Client, protocol.options.ChargeMemory = admission.GetClient(ctx), call.connection.ChargeWatchers
 	call.stream = s.config.Backend.GetHub().OpenStream(protocol.options)
@@ -175,29 +159,13 @@ func delayNextPoll(stream *watch.Stream, delay time.Duration) {
 	}
 }
 
-// selectBlockFormat uses the smaller blocks only while the link is the limit, because the client decodes LZ4 faster.
-func (c *watchCall) selectBlockFormat() {
-	if !c.connection.IsLinkCongested() {
-		c.stream.SetBlockFormat(wire.LZ4Blocks)
-	} else if c.stream.SetBlockFormat(wire.ZstdBlocks) {
-		c.congestions.Inc()
-	}
-}
-
 func (c *watchCall) pollStream() (hasMore bool) {
-	if c.protocol.acceptsLZ4 {
-		c.selectBlockFormat()
-	}
 	c.unsent, hasMore, c.pollError = c.stream.Poll()
 	return hasMore
 }
 
 // queueResponses is the queueEvents of the liveStream.
 func (c *watchCall) queueResponses(batch *grpcserver.Batch) (delay time.Duration) {
-	if c.connection.IsCompressing() {
-		c.wakeHandler()
-		return 0
-	}
 	if len(c.unsent) > 0 || c.pollError != nil {
 		return 0 // The handler is about to run, and polls again.
 	}
@@ -239,7 +207,7 @@ func (c *watchCall) encodeResponse(response *wire.WatchResponse) mem.BufferSlice
 }
 
 func (c *watchCall) sendResponse(response *wire.WatchResponse) error {
-	if c.protocol.usesBlocks() {
+	if c.protocol.options.UsesBlocks {
 		return c.connection.SendMsg(c.encodeResponse(response))
 	}
 	return c.connection.SendMsg(compressResponse(c.connection, c.encodeResponse(response)))

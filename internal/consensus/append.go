@@ -11,9 +11,6 @@ import (
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
-// minMeasuredSyncCount excludes an almost idle cluster, in which all followers appear equally near to the leader.
-const minMeasuredSyncCount = 5
-
 // appendQueue holds the work for the log. Only stepAppend writes the log.
 type appendQueue struct {
 	pending appendWork
@@ -28,9 +25,6 @@ type appendQueue struct {
 	// lastAcknowledged is the last position acknowledged to a leader, at lastAcknowledgedTime.
 	lastAcknowledged     logentry.Position
 	lastAcknowledgedTime time.Duration
-	// These cover the syncs since TakeSyncDuration.
-	syncCount    int
-	syncDuration time.Duration
 }
 
 // appendWork is what one stepAppend call does, with a single sync.
@@ -127,8 +121,6 @@ func (n *Node) finishAppend(work appendWork) {
 	queue.isBusy = false
 	if len(work.writes) > 0 {
 		n.metrics.syncSeconds.Observe((n.now - queue.busySince).Seconds())
-		queue.syncCount++
-		queue.syncDuration += n.now - queue.busySince
 	}
 	for _, write := range work.writes {
 		queue.durableTerm, queue.durableCommit = write.hardState.GetTerm(), write.hardState.GetCommit()
@@ -151,16 +143,4 @@ func (n *Node) finishAppend(work appendWork) {
 	}
 	n.deliverResponses(responses)
 	n.checkCaughtUp()
-}
-
-// TakeSyncDuration returns the mean duration of the log's syncs since the last call, or zero if there were too few.
-func (n *Node) TakeSyncDuration() (mean time.Duration) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	queue := &n.appends
-	if queue.syncCount >= minMeasuredSyncCount {
-		mean = queue.syncDuration / time.Duration(queue.syncCount)
-	}
-	queue.syncCount, queue.syncDuration = 0, 0
-	return mean
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -69,7 +68,7 @@ func decodeMessage(data []byte) (message, error) {
 		}
 		decoded.forward.Term = binary.LittleEndian.Uint64(body)
 		decoded.forward.MinSequence = binary.LittleEndian.Uint64(body[8:])
-		decoded.forward.Records, err = logentry.DecodeRecords(bytes.Clone(body[forwardHeaderBytes:]))
+		decoded.forward.Records, err = logentry.DecodeRecords(body[forwardHeaderBytes:])
 	case messageControl:
 		// Decoding into decoded would move every message to the heap.
 		var content control

@@ -163,7 +163,7 @@ func (n *Node) unlockAndFlush() {
 	}
 }
 
-// Receive handles messages from another member. It does not retain them.
+// Receive handles messages from another member.
 func (n *Node) Receive(from uint64, encodedMessages [][]byte) {
 	// A constant capacity keeps the messages of a usual read on the stack.
 	messages := make([]message, 0, 4)

@@ -11,7 +11,7 @@ type inputCounters struct{ readBytes, callCount atomic.Int64 }
 
 // Read implements net.Conn.
 func (s *Socket) Read(buffer []byte) (int, error) {
-	readBytes, err := s.reader.Read(buffer)
+	readBytes, err := s.Conn.Read(buffer)
 	s.input.readBytes.Add(int64(readBytes))
 	return readBytes, err
 }

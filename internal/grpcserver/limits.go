@@ -46,9 +46,8 @@ const (
 	maxUnsentBytes = 64 << 10
 	// writeBytes is the size of the output buffer from which messages stay in the queues of their streams.
 	writeBytes = 64 << 10
-	// bulkWriteBytes replaces writeBytes while a connection's own writer sends a large message. It stays one frame below
-	// a multiple of the kernel's 64 KiB packets, because the frame headers would otherwise take another packet.
-	bulkWriteBytes = 3*writeBytes - maxFrameBytes
+	// bulkWriteBytes replaces writeBytes while a connection's own writer sends a large message.
+	bulkWriteBytes = 192 << 10
 	// maxOutputBytes is the size of the output buffer from which the reader waits, since most frames cause a reply.
 	maxOutputBytes = 4 * writeBytes
 )

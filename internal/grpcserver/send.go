@@ -49,36 +49,7 @@ func (s *Stream) StartMessage(sizeBytes int, part mem.BufferSlice) error {
 
 // ContinueMessage sends another part of the message of StartMessage.
 func (s *Stream) ContinueMessage(part mem.BufferSlice) error {
-	return s.sendWhenWritable(newContinuation(part))
-}
-
-func newContinuation(part mem.BufferSlice) outgoingMessage {
-	return outgoingMessage{prefixOffset: messagePrefixBytes, buffers: part, remainingBytes: part.Len()}
-}
-
-// StartResponse is StartMessage for a unary call, but only queues part. The handler must pass the remainder to
-// ContinueResponse, also if it fails, and return no response.
-func (s *Stream) StartResponse(sizeBytes int32, part mem.BufferSlice) {
-	message, _ := newMessage(int(sizeBytes), part) // Every int32 is within the limit.
-	s.queuePart(message)
-}
-
-// ContinueResponse queues another part of the message of StartResponse. The caller must bound the queue with IsWritable.
-func (s *Stream) ContinueResponse(part mem.BufferSlice) { s.queuePart(newContinuation(part)) }
-
-func (s *Stream) queuePart(part outgoingMessage) {
-	s.connection.mutex.Lock()
-	defer s.connection.mutex.Unlock()
-	_ = s.addMessage(part) // It fails only if the call has ended.
-}
-
-// FlushResponse writes the queued parts before the call's end would. It never waits for the client, and may overlap
-// with that end.
-func (s *Stream) FlushResponse() {
-	c := s.connection
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.writeOutputIfIdle(true)
+	return s.sendWhenWritable(outgoingMessage{prefixOffset: messagePrefixBytes, buffers: part, remainingBytes: part.Len()})
 }
 
 // IsWritable reports whether WaitUntilWritable would return without waiting.
@@ -142,8 +113,9 @@ func (s *Stream) sendResponse(batch *Batch, response any, err error, isOwnWriter
 		runtime.Gosched()
 		c.mutex.Lock()
 		c.writeOutput(isOwnWriter)
-	default:
-		c.writeOutputIfIdle(isOwnWriter)
+	case !c.isWriting:
+		c.isWriting = true
+		c.writeOutput(isOwnWriter)
 	}
 }
 

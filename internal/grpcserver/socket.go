@@ -3,7 +3,6 @@ package grpcserver
 import (
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"sync"
 	"syscall"
@@ -24,7 +23,6 @@ type Socket struct {
 	// encrypter is the TLS connection above this one, once a Server has it.
 	encrypter *tls.Conn
 	input     inputCounters
-	reader    io.Reader
 	writer    *rawsocket.Writer
 
 	// mutex guards the fields below, because TLS also writes during a read, to answer a key update.
@@ -36,8 +34,13 @@ type Socket struct {
 
 // NewSocket wraps a connection. Any wrapper around the result must have the method NetConn, as tls.Conn has.
 func NewSocket(accepted net.Conn) *Socket {
-	raw := rawsocket.GetRawConn(accepted)
-	return &Socket{Conn: accepted, raw: raw, reader: rawsocket.NewReader(accepted), writer: rawsocket.NewWriter(raw)}
+	s := &Socket{Conn: accepted}
+	system, hasDescriptor := accepted.(syscall.Conn)
+	if hasDescriptor {
+		s.raw, _ = system.SyscallConn() // After an error, reads fail too.
+	}
+	s.writer = rawsocket.NewWriter(s.raw)
+	return s
 }
 
 // adoptSocket returns the Socket below accepted, or a new one around it. Reads from outermost pass through socket.

@@ -88,13 +88,10 @@ func (c *connection) flushAndUnlock() {
 }
 
 // flushOutput makes sure that the output will be written. It may release the mutex, but never waits for the client.
-func (c *connection) flushOutput() { c.writeOutputIfIdle(false) }
-
-// writeOutputIfIdle sets isWriting and calls writeOutput, unless another goroutine is writing.
-func (c *connection) writeOutputIfIdle(isOwnWriter bool) {
+func (c *connection) flushOutput() {
 	if !c.isWriting {
 		c.isWriting = true
-		c.writeOutput(isOwnWriter)
+		c.writeOutput(false)
 	}
 }
 

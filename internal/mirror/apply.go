@@ -35,7 +35,7 @@ func (c *Cache) EndSubscription() {
 }
 
 // ApplyResponse applies the next response of the subscription. After an error, the subscription must be replaced.
-func (c *Cache) ApplyResponse(response *PreparedResponse) error {
+func (c *Cache) ApplyResponse(response *deltapb.SubscribeResponse) error {
 	c.applyMutex.Lock()
 	defer c.applyMutex.Unlock()
 	if response.State != nil {
@@ -53,18 +53,14 @@ func (c *Cache) ApplyResponse(response *PreparedResponse) error {
 	return nil
 }
 
-func (c *Cache) applyEvents(response *PreparedResponse) error {
-	if response.err != nil {
-		return response.err
+func (c *Cache) applyEvents(response *deltapb.SubscribeResponse) error {
+	encodedEvents, completeRevision := response.Events, kv.Revision(response.Revision)
+	events, err := c.mirrors.Load().parseEvents(encodedEvents)
+	if err != nil {
+		return err
 	}
-	for holder, keys := range response.keys {
-		if c.mirrors.Load().findMirror(holder.keys.Start) == holder {
-			holder.engine.AdoptKeys(keys)
-		}
-	}
-	completeRevision := kv.Revision(response.Revision)
-	for index, received := range response.events {
-		err := c.applyEvent(received, len(response.Events[index]), completeRevision)
+	for index, received := range events {
+		err := c.applyEvent(received, len(encodedEvents[index]), completeRevision)
 		if err != nil {
 			return err
 		}

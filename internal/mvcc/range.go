@@ -186,7 +186,7 @@ func (r reader) visitRange(request *pb.RangeRequest, budget Budget, visit func(*
 	if query.Keys.IsEmpty() {
 		return response, nil
 	}
-	isPlainScan := IsPlainScan(request)
+	isPlainScan := isKeyOrder(request) && !hasRevisionFilter(request) && !request.CountOnly
 	// A scan that visits every key of the range also counts them.
 	if visitsAll := isPlainScan && (request.Limit <= 0 || query.Keys.IsSingleKey()); !visitsAll {
 		if response.Count, err = r.Count(query.Keys, revision); err != nil || request.CountOnly {
@@ -305,11 +305,6 @@ func sortVersions(versions []kv.KeyValue, request *pb.RangeRequest) {
 			return bytes.Compare(a.Key, b.Key)
 		}
 	})
-}
-
-// IsPlainScan reports whether request returns the first keys of its range, in key order.
-func IsPlainScan(request *pb.RangeRequest) bool {
-	return isKeyOrder(request) && !hasRevisionFilter(request) && !request.CountOnly
 }
 
 func isKeyOrder(request *pb.RangeRequest) bool {

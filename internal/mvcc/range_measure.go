@@ -1,8 +1,6 @@
 package mvcc
 
 import (
-	"errors"
-
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -41,27 +39,6 @@ func (s *Store) MeasureRange(request *pb.RangeRequest, maxBytes int, meter stora
 		return selectionBytes <= maxBytes && (!isOutputCertain || selectionBytes+outputBytes <= maxBytes)
 	})
 	return selectionBytes + outputBytes, err
-}
-
-// VisitValueSizes is VisitRange for a request that satisfies IsPlainScan, with the size of each value in place of it.
-// It returns errors.ErrUnsupported unless the store reads from a storage.SizeScanner.
-func (s *Store) VisitValueSizes(request *pb.RangeRequest, meter storage.Meter, visit func(version *kv.KeyValue, valueBytes int)) error {
-	view := s.acquireView()
-	defer view.Release()
-	scanner, isScanner := view.engineView.WithMeter(meter).(storage.SizeScanner)
-	if !isScanner {
-		return errors.ErrUnsupported
-	}
-	revision, err := view.resolveRevision(request.Revision)
-	if err != nil {
-		return err
-	}
-	remainingCount := getLimit(request)
-	return scanner.ScanSizes(kv.ParseRange(request.Key, request.RangeEnd), revision, func(version *kv.KeyValue, valueBytes int) bool {
-		visit(version, valueBytes)
-		remainingCount--
-		return remainingCount > 0
-	})
 }
 
 func getPartialSizeBytes(version *kv.KeyValue, withValue bool) int {

@@ -1,19 +1,7 @@
 // Package rawsocket has the operations on a socket's descriptor that net.Conn lacks.
 package rawsocket
 
-import (
-	"net"
-	"syscall"
-)
-
-// GetRawConn returns nil if connection has no descriptor.
-func GetRawConn(connection net.Conn) (raw syscall.RawConn) {
-	system, hasDescriptor := connection.(syscall.Conn)
-	if hasDescriptor {
-		raw, _ = system.SyscallConn() // After an error, reads fail too.
-	}
-	return raw
-}
+import "syscall"
 
 // Writer writes without blocking or allocating. It is not safe for concurrent use.
 type Writer struct {
@@ -27,7 +15,7 @@ type Writer struct {
 func NewWriter(raw syscall.RawConn) *Writer {
 	w := &Writer{raw: raw}
 	w.writeDescriptor = func(descriptor uintptr) bool {
-		writtenBytes, _ := writeDescriptor(int(descriptor), w.unwritten)
+		writtenBytes, _ := syscall.Write(int(descriptor), w.unwritten)
 		w.unwritten = w.unwritten[max(0, writtenBytes):]
 		return true
 	}

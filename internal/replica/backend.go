@@ -152,7 +152,6 @@ func (r *Replica) GetStatus() status.Status {
 		IsStarting:   !r.supervisor.startup.isServing.Load() && !current.IsLeaderOverdue,
 		IsStalled:    r.fileSystem.isWaiting(),
 		NeedsLink:    r.supervisor.link.isNeeded.Load(),
-		IsSlow:       r.supervisor.slowness.isSlow.Load(),
 		IsLearner:    member.IsLearner,
 		IsServing:    r.supervisor.isServing() && isMember && !current.IsStopped,
 	}

@@ -19,8 +19,6 @@ func (r *Replica) registerMetrics() {
 		promauto.With(r.config.Registerer).NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help},
 			func() float64 { return float64(getValue()) })
 	}
-	addCounter("revstore_slow_leader_handovers_total", "Times that this member was too slow to lead.",
-		r.supervisor.slowness.handoverCount.Load)
 	addCounter("revstore_commit_notices_total", "Commit notices that this member has proposed.",
 		r.supervisor.noticeCount.Load)
 	addCounter("revstore_omitted_values_total", "Puts that were applied without rebuilding a value.",
@@ -60,12 +58,6 @@ func (r *Replica) registerMetrics() {
 		func() int64 { return int64(r.GetStore().GetClusterVersion()) })
 	addGauge("revstore_max_cluster_version", "Highest cluster version that this build supports.",
 		func() int64 { return int64(mvcc.MaxClusterVersion) })
-	addGauge("revstore_member_slow", "1 while this member syncs its log more slowly than a majority.", func() int64 {
-		if r.supervisor.slowness.isSlow.Load() {
-			return 1
-		}
-		return 0
-	})
 	addGauge("revstore_problems", "Number of conditions that need an operator's attention.",
 		func() int64 { return int64(len(r.GetStatus().Problems)) })
 }

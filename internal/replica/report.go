@@ -19,10 +19,6 @@ type memberReport struct {
 	HashSamples  []hashSample `json:"hashSamples,omitempty"`
 	AppliedIndex uint64       `json:"appliedIndex,omitempty"`
 	Revision     kv.Revision  `json:"revision,omitempty"`
-	// SyncDuration is the mean of the log syncs since the previous report, or zero if there were too few.
-	SyncDuration time.Duration `json:"syncDuration,omitempty"`
-	// HasHandedOver reports that the sender has decided, within handoverInterval, that it is too slow to lead.
-	HasHandedOver bool `json:"hasHandedOver,omitempty"`
 	// MaxClusterVersion is absent from the reports of builds that support only version 1.
 	MaxClusterVersion mvcc.ClusterVersion `json:"maxClusterVersion"`
 
@@ -46,9 +42,7 @@ func (r *Replica) broadcastReport() {
 		HashSamples:  r.machine.listHashSamples(),
 		AppliedIndex: r.node.GetStatus().AppliedIndex,
 		Revision:     r.GetStore().GetRevision(),
-		SyncDuration: r.node.TakeSyncDuration(),
 
-		HasHandedOver:     r.supervisor.slowness.hasDecidedWithin(handoverInterval, r.config.Clock.ReadMonotonic()),
 		HidesCompacted:    r.config.Policy.HidesCompacted,
 		MaxClusterVersion: mvcc.MaxClusterVersion,
 	})

@@ -27,10 +27,9 @@ const (
 
 // supervisor is the state of Replica.Tick.
 type supervisor struct {
-	startup  startupState
-	lag      lagMonitor
-	link     linkMonitor
-	slowness slownessMonitor
+	startup startupState
+	lag     lagMonitor
+	link    linkMonitor
 	// isProposing limits the supervisor to one proposal at a time, apart from one of a put limit.
 	isProposing, isProposingPutLimit atomic.Bool
 	// isNoticePending does the same for commit notices, which noticeCount counts.
@@ -82,13 +81,8 @@ func (r *Replica) Tick() {
 	if isReportDue {
 		state.lag.updateLag(view)
 		state.link.updateNeed(view, r.config.MemberID, &state.lag)
-		state.slowness.updateSlowness(view, r.config.MemberID)
-		if state.slowness.decideHandover(view, r.config.MemberID) {
-			r.config.Logger.Warn("transferring leadership: this member syncs its log more slowly than a majority",
-				"duration", view.reports[r.config.MemberID].SyncDuration, "majorityDuration", view.getMajoritySyncDuration())
-		}
 	}
-	r.node.SetUnfitLeaders(slices.Concat(state.lag.listUnfitLeaders(view, r.config.MemberID), state.slowness.listSlowVoters(view, r.config.MemberID)))
+	r.node.SetUnfitLeaders(state.lag.listUnfitLeaders(view, r.config.MemberID))
 	state.isQuorumStalled.Store(view.isQuorumStalled())
 	r.updateProblems(view)
 	r.erasePurgedData()

@@ -92,30 +92,3 @@ func TestScenarioFailedTransferIsRepeatedAfterDelay(t *testing.T) {
 		requireLeader(c, members[1:]...)
 	})
 }
-
-func TestScenarioSlowLeaderHandsOverOnce(t *testing.T) {
-	runScenario(t, 5, func(c *cluster, members []*member) {
-		useLowLatency(c)
-		stopClients(c)
-		writeFor := func(duration time.Duration) {
-			for endTime := c.now + duration; c.now < endTime; c.runFor(20 * time.Millisecond) {
-				startWrite(c, members[4])
-			}
-		}
-		initialTerm := getTerm(members[0])
-		members[0].extraDiskLatency, members[1].extraDiskLatency = 5*time.Millisecond, 5*time.Millisecond
-		writeFor(8 * time.Second)
-		requireStableLeader(c, members[0], initialTerm, 0)
-		writeFor(5 * time.Second)
-		successor := requireLeader(c, members[2:]...)
-		for index, m := range members {
-			if m.process.replica.GetStatus().IsSlow != (index < 2) {
-				c.reportViolation("member %d has IsSlow %v", m.id, index >= 2)
-			}
-		}
-
-		members[0].extraDiskLatency, successor.extraDiskLatency = 0, 5*time.Millisecond
-		writeFor(13 * time.Second)
-		requireStableLeader(c, successor, initialTerm+1, 0)
-	})
-}

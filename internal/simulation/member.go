@@ -51,7 +51,6 @@ type member struct {
 	downUntil, pausedUntil time.Duration
 	// diskStalledUntil delays every sync that starts before it.
 	diskStalledUntil time.Duration
-	extraDiskLatency time.Duration
 	// applyStalledUntil delays the end of every apply step that starts before it.
 	applyStalledUntil time.Duration
 	clockOffset       time.Duration
@@ -91,7 +90,7 @@ func (m *member) ReadWall() time.Time { return wallClockEpoch.Add(m.cluster.now 
 func (m *member) interceptOperation(operation memfs.Operation, name string) error {
 	c := m.cluster
 	if operation == memfs.OperationSync || operation == memfs.OperationSyncDirectory {
-		c.suspendWorker(m, max(0, m.diskStalledUntil-c.now)+m.extraDiskLatency+c.drawDuration(c.diskLatency/2, 4*c.diskLatency))
+		c.suspendWorker(m, max(0, m.diskStalledUntil-c.now)+c.drawDuration(c.diskLatency/2, 4*c.diskLatency))
 	}
 	if operation == m.failingOperation {
 		m.failingOperation = ""

@@ -58,9 +58,7 @@ func (p *process) Send(to uint64, message []byte) bool {
 	from := p.raftID
 	deliver := func(receiver *process) {
 		if receiver.raftID == to {
-			readBuffer := slices.Clone(message)
-			receiver.replica.Receive(from, [][]byte{readBuffer})
-			clear(readBuffer)
+			receiver.replica.Receive(from, [][]byte{slices.Clone(message)})
 		}
 	}
 	for _, intercept := range n.interceptors {

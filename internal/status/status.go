@@ -48,8 +48,6 @@ type Status struct {
 	CommitIndex  uint64
 	AppliedIndex uint64
 	IsLearner    bool
-	// IsSlow is set on a member that is persistently slower than a majority of the voters.
-	IsSlow bool
 	// HopCount is zero on a member. On a proxy, it is the number of proxies up to the member, including itself.
 	HopCount uint32
 	// IsServing is false until the member has caught up. Such a member answers only status and liveness requests.

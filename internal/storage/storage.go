@@ -107,8 +107,6 @@ type EventQuery struct {
 	// ReadAheadBytes, if not zero, is the size of keys and values after which visit is expected to end the scan. It
 	// affects only speed.
 	ReadAheadBytes int
-	// IsSerial keeps the scan on the caller's goroutine, where it takes longer but uses less CPU time.
-	IsSerial bool
 }
 
 // MatchesKey reports whether the query selects the events of key.
@@ -128,13 +126,6 @@ type PrefetchQuery struct {
 	// OmitValues is optional. If the engine still has the Event.ValueHash of the current version of Keys[index], it may
 	// call it before PredictPut. True means that the current value is not needed, and that the next event may omit its values.
 	OmitValues func(index int, modRevision kv.Revision, valueHash uint64) bool
-}
-
-// SizeScanner is implemented by the readers of an engine that finds the size of a value much faster than the value.
-type SizeScanner interface {
-	// ScanSizes is ScanKeys with the size of each value in place of it. It need not verify checksums, so its result can
-	// be wrong where ScanKeys returns ErrCorrupt.
-	ScanSizes(keys kv.Range, revision kv.Revision, visit func(version *kv.KeyValue, valueBytes int) bool) error
 }
 
 // KeyPreparer is implemented by the views of an engine that gains from Writer.Prefetch.

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"encoding/binary"
 	"testing"
 
@@ -31,10 +30,7 @@ func FuzzFrameDecoder(f *testing.F) {
 			require.Positive(t, byteCount)
 			var messages [][]byte
 			messages, err = decoder.decodeMessages(byteCount)
-			for _, message := range messages {
-				actual = append(actual, bytes.Clone(message))
-			}
-			stream = stream[byteCount:]
+			actual, stream = append(actual, messages...), stream[byteCount:]
 		}
 		require.Equal(t, expected, actual)
 		require.Equal(t, isOversized, err != nil)

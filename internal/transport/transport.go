@@ -29,7 +29,8 @@ const (
 
 // Handler receives the events of inbound connections, on the goroutine that reads the connection.
 type Handler interface {
-	// Receive delivers the messages of one read, and must not retain them. While it blocks, the sender's queue fills.
+	// Receive delivers the messages of one read, and owns them, but not their list. While it blocks, the sender's
+	// queue fills.
 	Receive(from uint64, messages [][]byte)
 	// HandleDisconnect reports that the peer closed or reset its connection, as happens when its process ends.
 	// A connection that merely falls silent is not reported.

@@ -33,7 +33,7 @@ type member struct {
 func (m *member) Receive(_ uint64, messages [][]byte) {
 	for _, message := range messages {
 		select {
-		case m.messages <- bytes.Clone(message):
+		case m.messages <- message:
 		case <-m.ctx.Done():
 		}
 	}

@@ -2,28 +2,22 @@ package upstream
 
 import (
 	"errors"
-	"io"
 	"net"
 	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/voskar-cloud/revstore/internal/rawsocket"
 )
 
 // monitoredConnection fails after silenceTimeout. It times bytes and not heartbeats, because on a slow link a
-// heartbeat waits behind the other streams' data. It allows one Read and one Write at a time.
+// heartbeat waits behind the other streams' data.
 type monitoredConnection struct {
 	net.Conn
-	reader        io.Reader
-	writer        *rawsocket.Writer
 	receivedBytes prometheus.Counter
 }
 
 func newMonitoredConnection(connection net.Conn, receivedBytes prometheus.Counter) *monitoredConnection {
-	raw := rawsocket.GetRawConn(connection)
-	return &monitoredConnection{connection, rawsocket.NewReader(connection), rawsocket.NewWriter(raw), receivedBytes}
+	return &monitoredConnection{connection, receivedBytes}
 }
 
 // Read waits twice, because a deadline that passes during a pause of this process fails a read although data has arrived.
@@ -40,16 +34,7 @@ func (c *monitoredConnection) readWithTimeout(buffer []byte, timeout time.Durati
 	if err != nil {
 		return 0, err
 	}
-	byteCount, err := c.reader.Read(buffer)
+	byteCount, err := c.Conn.Read(buffer)
 	c.receivedBytes.Add(float64(byteCount))
 	return byteCount, err
-}
-
-func (c *monitoredConnection) Write(data []byte) (int, error) {
-	unwritten := c.writer.TryWrite(data)
-	if len(unwritten) == 0 {
-		return len(data), nil
-	}
-	byteCount, err := c.Conn.Write(unwritten)
-	return len(data) - len(unwritten) + byteCount, err
 }

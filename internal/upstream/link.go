@@ -72,7 +72,7 @@ func NewLink(config Config) *Link {
 		Name: "revstore_upstream_sessions_total", Help: "Times that an upstream server was selected.",
 	})}
 	link.returnCount = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
-		Name: "revstore_upstream_returns_total", Help: "Times that a working upstream server was left for a preferred one.",
+		Name: "revstore_upstream_returns_total", Help: "Times that a working upstream server was left for the preferred one.",
 	})
 	link.receivedBytes = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "revstore_upstream_received_bytes_total", Help: "Bytes read from the connections to upstream servers.",
@@ -119,20 +119,19 @@ func (l *Link) replaceSession(next *Session) {
 	logger.Info("selected an upstream endpoint", "endpoint", next.endpoint.String(), "cluster", types.ID(l.config.ClusterID).String())
 }
 
-// waitForFailure returns nil when session has ended, or had no leader at two consecutive checks. If preferred delivers a
-// session first, it returns that.
-func waitForFailure(session *Session, preferred <-chan *Session) *Session {
+// waitForFailure returns when session has ended, or had no leader at two consecutive checks, or stop is closed.
+func waitForFailure(session *Session, stop <-chan struct{}) {
 	ticker := time.NewTicker(silenceTimeout / 2)
 	defer ticker.Stop()
 	for hadLeader := true; ; hadLeader = session.hasLeader() {
 		select {
 		case <-session.Context.Done():
-			return nil
-		case next := <-preferred:
-			return next
+			return
+		case <-stop:
+			return
 		case <-ticker.C:
 			if !hadLeader && !session.hasLeader() {
-				return nil
+				return
 			}
 		}
 	}

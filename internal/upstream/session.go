@@ -97,7 +97,7 @@ func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, err
 
 // drainConnection closes the connection after drainTimeout or, if its server has not failed, after its last call.
 func (s *Session) drainConnection(ctx context.Context) {
-	hasFailed := !errors.Is(context.Cause(s.Context), errEndpointPreferred)
+	hasFailed := !errors.Is(context.Cause(s.Context), errPreferredEndpointReturned)
 	for isDrained := false; !isDrained; {
 		select {
 		case <-time.After(drainTimeout):

@@ -22,9 +22,8 @@ type blockKey struct {
 // block is a sequence of whole revisions of a feed, compressed once for all watchers with its key. The first watcher
 // that reaches an event decides where the block ends, and the others follow the same boundaries.
 type block struct {
-	key          blockKey
-	eventCount   int
-	watcherCount int
+	key        blockKey
+	eventCount int
 	// sizeBytes is the size before compression.
 	sizeBytes int
 
@@ -51,7 +50,7 @@ func (h *Hub) acquireBlock(key blockKey, events []*recentEvent) *block {
 	if existing := events[0].findBlock(key); existing != nil {
 		return existing
 	}
-	created := &block{key: key, watcherCount: key.feed.watcherCount}
+	created := &block{key: key}
 	for index, event := range events {
 		// A watcher that starts within a block gets a short one that ends at the next shared boundary.
 		startsRevision := index > 0 && event.getRevision() != events[index-1].getRevision()
@@ -79,7 +78,7 @@ func (b *block) getEncoding() *mem.SliceBuffer {
 				buffer.events = wire.AppendEvent(buffer.events, &event.Event, b.key.format.withPrevious)
 			}
 		}
-		buffer.blocks = wire.AppendSharedBlocks(buffer.blocks[:0], buffer.events, b.key.format.blockFormat, b.watcherCount)
+		buffer.blocks = wire.AppendBlocks(buffer.blocks[:0], buffer.events)
 		b.events, b.encoding = nil, slices.Clone(buffer.blocks)
 	})
 	return &b.encoding

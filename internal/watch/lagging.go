@@ -2,6 +2,7 @@ package watch
 
 import (
 	"errors"
+	"time"
 
 	"google.golang.org/grpc/mem"
 )
@@ -84,11 +85,16 @@ func (s *Stream) startReplay(read *storageRead) {
 	}
 	request := replayRequest{firstRevision: watcher.nextRevision, format: watcher.format}
 	created := replayer.joinReplay(watcher, request, takeResult)
-	plan := replayer.controller.PlanRead(&watcher.catchUp, int64(s.hub.getRevision()), int64(request.firstRevision))
-	if created != nil {
-		// More watchers can join during the delay, so a throttled member also decodes less.
-		s.hub.config.ScheduleRead(plan.Delay, func() { replayer.runReplay(s, feed, created, plan) })
+	isExempt := watcher.deficit.recordRead(s.hub.getRevision(), request.firstRevision)
+	if created == nil {
+		return
 	}
+	var delay time.Duration
+	if !isExempt {
+		// More watchers can join during the delay, so a throttled member also decodes less.
+		delay = replayer.controller.GetBackgroundDelay()
+	}
+	s.hub.config.ScheduleRead(delay, func() { replayer.runReplay(s, feed, created, isExempt) })
 }
 
 // finishRead queues the result of read, and gives its watcher another turn unless it has ended.
@@ -100,13 +106,8 @@ func (s *Stream) finishRead(read *storageRead) error {
 	}
 	hub.mutex.Lock()
 	revision, oldestRevision := hub.revision, hub.oldestRevision
+	s.readyWatchers = append(s.readyWatchers, watcher)
 	hub.mutex.Unlock()
-	// The hub reads the cursor of a ready watcher, so that must be advanced first.
-	defer func() {
-		hub.mutex.Lock()
-		defer hub.mutex.Unlock()
-		s.readyWatchers = append(s.readyWatchers, watcher)
-	}()
 
 	compacted, isCompacted := errors.AsType[*compactedError](read.err)
 	if isCompacted {
@@ -132,5 +133,5 @@ func (s *Stream) finishRead(read *storageRead) error {
 func (w *watcher) advanceCursor(result replayResult, sizeBytes int) {
 	w.nextRevision = max(w.nextRevision, result.nextRevision)
 	w.isNextLarge = result.isNextLarge && w.nextRevision == result.nextRevision
-	w.catchUp.ReadBytes += sizeBytes
+	w.replayedBytes += sizeBytes
 }

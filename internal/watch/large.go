@@ -106,8 +106,8 @@ func (r *largeRevision) encodePart() (part []byte, isLast bool, err error) {
 		r.eventCount, r.lastKey = r.eventCount+1, append(r.lastKey[:0], event.Current.Key...)
 		return true
 	})
-	if r.format.usesBlocks() {
-		part = wire.AppendBlocks(nil, part, r.format.blockFormat)
+	if r.format.usesBlocks {
+		part = wire.AppendBlocks(nil, part)
 	}
 	return part, isLast, err
 }

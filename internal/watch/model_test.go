@@ -15,7 +15,6 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/watch"
-	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
 var keyGenerator = rapid.StringMatching(`[a-d][ab]?`)
@@ -217,8 +216,8 @@ func checkRandomHistory(t *rapid.T) {
 	}
 	store := newTestStore(t, config)
 	var streams []*modelStream
-	for _, format := range []wire.BlockFormat{wire.NoBlocks, wire.ZstdBlocks, wire.LZ4Blocks, wire.LZ4Blocks, wire.LZ4Blocks} {
-		stream := store.openStream(watch.StreamOptions{FragmentBytes: 1000, BlockFormat: format})
+	for _, usesBlocks := range []bool{false, true, true, true} {
+		stream := store.openStream(watch.StreamOptions{FragmentBytes: 1000, UsesBlocks: usesBlocks})
 		streams = append(streams, &modelStream{testStream: stream, store: store, reads: reads, watchers: map[int64]*modelWatcher{}})
 	}
 	drawStream := func(t *rapid.T) *modelStream { return streams[rapid.IntRange(0, len(streams)-1).Draw(t, "stream")] }
@@ -234,9 +233,6 @@ func checkRandomHistory(t *rapid.T) {
 		"drain":           func(t *rapid.T) { drawStream(t).checkCompleteDelivery() },
 		"requestProgress": func(t *rapid.T) { s := drawStream(t); s.requestProgress(); s.pollAndCheck() },
 		"notifyProgress":  func(t *rapid.T) { s := drawStream(t); s.NotifyProgress(); s.pollAndCheck() },
-		"changeBlockFormat": func(t *rapid.T) {
-			streams[1].SetBlockFormat(rapid.SampledFrom([]wire.BlockFormat{wire.ZstdBlocks, wire.LZ4Blocks}).Draw(t, "format"))
-		},
 		"cancel": func(t *rapid.T) {
 			stream := drawStream(t)
 			id := rapid.SampledFrom(append(slices.Sorted(maps.Keys(stream.watchers)), -7)).Draw(t, "id")

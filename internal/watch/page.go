@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/wire"
@@ -25,10 +24,8 @@ type PageQuery struct {
 	MaxBytes int
 	// These have the meaning of the same fields in deltapb.ReadEventsRequest.
 	OmitPrevious, OmitCompression bool
-
-	// These are set by a Subscription.
-	plan     admission.ReadPlan
-	isShared bool
+	// isExempt is the result of catchUpDeficit.recordRead.
+	isExempt bool
 }
 
 // Page holds consecutive events of the delta stream, from wire.EncodeDeltaEvent.
@@ -46,11 +43,12 @@ type Page struct {
 // etcd's errors for a revision that is compacted or in the future.
 func (h *Hub) ReadPage(ctx context.Context, query PageQuery) (Page, error) {
 	replayer := h.replayer
-	step, err := replayer.controller.StartRead(ctx, replayer.slots, query.plan)
+	err := replayer.slots.Acquire(ctx, 1)
 	if err != nil {
 		return Page{}, err
 	}
-	sentBytes := 0
+	defer replayer.slots.Release(1)
+	step, sentBytes := replayer.startStep(query.isExempt), 0
 	defer func() { step.FinishStep(sentBytes) }()
 	view, oldestRevision := replayer.source.AcquireWatchView()
 	defer view.Release()
@@ -66,13 +64,7 @@ func (h *Hub) ReadPage(ctx context.Context, query PageQuery) (Page, error) {
 	if query.MaxBytes > 0 {
 		maxBytes = min(maxBytes, query.MaxBytes)
 	}
-	var page Page
-	// The events of the oldest revision may have lost their predecessors since another subscription read them.
-	if query.isShared && query.AfterKey == nil && query.MinRevision > oldestRevision {
-		page, sentBytes, err = replayer.pages.readPage(view, query, maxBytes, h.getRevision())
-	} else {
-		page, sentBytes, err = scanPage(view, query, maxBytes)
-	}
+	page, sentBytes, err := scanPage(view, query, maxBytes)
 	return page, err
 }
 

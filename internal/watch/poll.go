@@ -3,7 +3,6 @@ package watch
 import (
 	"google.golang.org/grpc/mem"
 
-	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -44,7 +43,7 @@ func (s *Stream) Poll() (responses []wire.WatchResponse, hasMore bool, err error
 		if turn.isDeferred {
 			s.signalWake()
 		}
-		turn.watcher.catchUp = admission.CatchUp{}
+		turn.watcher.replayedBytes, turn.watcher.deficit = 0, catchUpDeficit{}
 		s.addEvents(turn.watcher, revision, turn.encodeEvents())
 		if turn.large != nil {
 			s.addLargeRevision(turn.watcher, revision, turn.large)

@@ -34,7 +34,6 @@ const (
 type replayer struct {
 	source  Source
 	buffers *bufferPool
-	pages   sharedPages
 	// largeRevisionBytes is the least size of a large revision.
 	largeRevisionBytes int
 	slots              *admission.FairSemaphore
@@ -53,8 +52,6 @@ type replay struct {
 	watchers  []*watcher
 	// maxBytes is the lowest of the watchers' limits on the size of a read.
 	maxBytes int
-	// isSerial is set if other reads wait. They already use the cores that writes can spare.
-	isSerial bool
 	// The remaining fields, and the results in outputs, are valid in the callbacks.
 	replayResult
 	oldestRevision kv.Revision
@@ -87,7 +84,6 @@ type replayOutput struct {
 func newReplayer(config Config) *replayer {
 	return &replayer{
 		buffers:            newBufferPool(config),
-		pages:              sharedPages{maxBytes: config.ReplayBytes / sharedPageBudgetDivisor},
 		largeRevisionBytes: largeRevisionTurns * config.TurnBytes,
 		slots:              admission.NewFairSemaphore(int64(config.ReplayConcurrency)),
 		controller:         config.Admission,
@@ -108,7 +104,7 @@ func (r *replayer) acquireView(revision kv.Revision) (storage.View, kv.Revision,
 // joinReplay adds request to a read, which passes its result to takeResult. If no waiting read fits, it returns a new
 // one, which the caller must run.
 func (r *replayer) joinReplay(watcher *watcher, request replayRequest, takeResult func(*replay, *replayOutput)) *replay {
-	feed, maxBytes := watcher.feed, watcher.catchUp.ReadBytes/rampDivisor
+	feed, maxBytes := watcher.feed, watcher.replayedBytes/rampDivisor
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	tryJoin := func(read *replay) bool {
@@ -148,6 +144,13 @@ func (r *replay) addRequest(request replayRequest) *replayOutput {
 	return output
 }
 
+func (r *replayer) startStep(isExempt bool) admission.Step {
+	if isExempt {
+		return r.controller.StartExemptStep()
+	}
+	return r.controller.StartStep(admission.WatchCatchUp)
+}
+
 // closeReplay removes read from the waiting ones, and reports whether any of its watchers has not ended.
 func (r *replayer) closeReplay(hub *Hub, feed *feed, read *replay) (isNeeded bool) {
 	r.mutex.Lock()
@@ -155,22 +158,22 @@ func (r *replayer) closeReplay(hub *Hub, feed *feed, read *replay) (isNeeded boo
 	if len(r.waiting[feed]) == 0 {
 		delete(r.waiting, feed)
 	}
-	read.isSerial = len(r.waiting) > 0
 	r.mutex.Unlock()
 	hub.mutex.Lock()
 	defer hub.mutex.Unlock()
 	return slices.ContainsFunc(read.watchers, func(joined *watcher) bool { return !joined.hasEnded() })
 }
 
-func (r *replayer) runReplay(stream *Stream, feed *feed, read *replay, plan admission.ReadPlan) {
+func (r *replayer) runReplay(stream *Stream, feed *feed, read *replay, isExempt bool) {
 	hub := stream.hub
 	defer func() {
 		for _, callback := range read.callbacks {
 			callback()
 		}
 	}()
-	step, _ := r.controller.StartRead(stream.clientCtx, r.slots, plan) // The context never ends.
-	sentBytes := 0
+	_ = r.slots.Acquire(stream.clientCtx, 1) // The context never ends.
+	defer r.slots.Release(1)
+	step, sentBytes := r.startStep(isExempt), 0
 	defer func() { step.FinishStep(sentBytes) }()
 	if !r.closeReplay(hub, feed, read) {
 		read.err = context.Canceled
@@ -200,7 +203,7 @@ func (r *replayer) runReplay(stream *Stream, feed *feed, read *replay, plan admi
 func (r *replayer) newQuery(keys kv.Range, read *replay) storage.EventQuery {
 	// All watchers of a read are sent its result at once. A long burst would delay the responses to writes.
 	readBytes := r.buffers.getReadBytes(min(read.maxBytes, maxSharedReadBytes/len(read.callbacks)))
-	query := storage.EventQuery{Keys: keys, MinRevision: read.outputs[0].firstRevision, ReadAheadBytes: readBytes, IsSerial: read.isSerial}
+	query := storage.EventQuery{Keys: keys, MinRevision: read.outputs[0].firstRevision, ReadAheadBytes: readBytes}
 	for _, output := range read.outputs {
 		query.MinRevision = min(query.MinRevision, output.firstRevision)
 		query.WithPrevious = query.WithPrevious || output.format.withPrevious
@@ -221,10 +224,10 @@ func (r *replayer) fillOutputs(view storage.View, query storage.EventQuery, read
 		if read.isNextLarge {
 			output.buffer.data = output.buffer.data[:output.revisionOffset]
 		}
-		if output.format.usesBlocks() {
+		if output.format.usesBlocks {
 			events := output.buffer
 			output.buffer = r.buffers.acquireBuffer(query.ReadAheadBytes)
-			output.buffer.data = wire.AppendBlocks(output.buffer.data, events.data, output.format.blockFormat)
+			output.buffer.data = wire.AppendBlocks(output.buffer.data, events.data)
 			r.buffers.recycleBuffer(events)
 		}
 		output.buffer = r.buffers.shareBuffer(output.buffer, output.watcherCount)

@@ -12,8 +12,6 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/admission/admissiontest"
-	"github.com/voskar-cloud/revstore/internal/kv"
-	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/watch"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -82,7 +80,7 @@ func TestWaitingWatchersShareOneRead(t *testing.T) {
 		var readers sync.WaitGroup
 		for index := range eventCounts {
 			readers.Go(func() {
-				stream := store.openStream(watch.StreamOptions{BlockFormat: blockFormats[index%2]})
+				stream := store.openStream(watch.StreamOptions{UsesBlocks: index%2 == 1})
 				stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: int64(2 + index%4), PrevKv: index%3 == 0})
 				for _, response := range stream.pollAll() {
 					eventCounts[index] += len(response.Events)
@@ -136,7 +134,7 @@ func TestPageOfDeltaStreamIsBackgroundWork(t *testing.T) {
 
 func TestCurrentWatcherDoesNotWaitForThrottle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// More frequent puts would make the reads of the lagging watcher due without a delay.
+		// More frequent puts would exempt the lagging watcher from the background share.
 		const valueCount, pollsPerPut = 100, 500
 		store := newTestStore(t, watch.Config{})
 		store.putValues("a", valueCount, 256<<10)
@@ -182,38 +180,4 @@ func TestEndedWatcherReleasesItsRead(t *testing.T) {
 		other.requireResponses("id=0 revision=2 events=1")
 		require.Zero(t, store.hub.GetStats().ReplayBytes, name)
 	}
-}
-
-func TestReadIsSerialWhileAnotherWaits(t *testing.T) {
-	reads := new(readQueue)
-	store := newTestStore(t, watch.Config{ScheduleRead: reads.scheduleRead})
-	store.putValues("a", 1, 1)
-	source := &queryRecorder{store: store}
-	store.hub.SetSource(source)
-	for _, key := range []string{"a", "b"} {
-		stream := store.openStream(watch.StreamOptions{})
-		stream.createWatcher(&pb.WatchCreateRequest{Key: []byte(key), StartRevision: 2})
-		stream.pollWithoutWaiting()
-	}
-	reads.runNextRead()
-	require.True(t, source.lastQuery.IsSerial)
-	reads.runNextRead()
-	require.False(t, source.lastQuery.IsSerial)
-}
-
-// queryRecorder is a watch.Source, and its only view.
-type queryRecorder struct {
-	storage.View
-	store     *testStore
-	lastQuery storage.EventQuery
-}
-
-func (r *queryRecorder) AcquireWatchView() (view storage.View, oldestRevision kv.Revision) {
-	r.View, oldestRevision = r.store.AcquireWatchView()
-	return r, oldestRevision
-}
-
-func (r *queryRecorder) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHeader, *kv.Event) bool) error {
-	r.lastQuery = query
-	return r.View.ScanEvents(query, visit)
 }

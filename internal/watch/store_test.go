@@ -103,7 +103,7 @@ type testStream struct {
 }
 
 func (s *testStore) openStream(options watch.StreamOptions) *testStream {
-	return &testStream{Stream: s.hub.OpenStream(options), t: s.t, useBlocks: options.BlockFormat != wire.NoBlocks}
+	return &testStream{Stream: s.hub.OpenStream(options), t: s.t, useBlocks: options.UsesBlocks}
 }
 
 func (s *testStream) createWatcher(request *pb.WatchCreateRequest) {
@@ -188,5 +188,3 @@ func (s *testStream) consumeWake() bool {
 		return false
 	}
 }
-
-var blockFormats = []wire.BlockFormat{wire.NoBlocks, wire.ZstdBlocks}

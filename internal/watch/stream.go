@@ -28,8 +28,8 @@ const (
 type StreamOptions struct {
 	// FragmentBytes is the size from which a response is split for watchers that allow it.
 	FragmentBytes int
-	// BlockFormat, if set, makes responses carry compressed blocks, for wire.WatchResponse.EncodeBatch.
-	BlockFormat wire.BlockFormat
+	// UsesBlocks makes responses carry compressed blocks, for wire.WatchResponse.EncodeBatch.
+	UsesBlocks bool
 	// NotifyEvents, if set, announces newly published events in place of the wake channel. It must not block.
 	NotifyEvents func()
 	// GetOldestVisibleRevision, if set, further limits explicit start revisions. It must not block.
@@ -75,7 +75,10 @@ func (h *Hub) OpenStream(options StreamOptions) *Stream {
 	if options.ChargeMemory == nil {
 		options.ChargeMemory = func(int) bool { return true }
 	}
-	stream := &Stream{
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.streamCount++
+	return &Stream{
 		hub:      h,
 		options:  options,
 		wake:     make(chan struct{}, 1),
@@ -84,10 +87,6 @@ func (h *Hub) OpenStream(options StreamOptions) *Stream {
 
 		clientCtx: admission.WithClient(context.Background(), options.Client),
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.streams[stream] = struct{}{}
-	return stream
 }
 
 // Close ends every watcher and returns the stream's share of the replay budget.
@@ -98,19 +97,7 @@ func (s *Stream) Close() {
 	s.loans.abandonBuffers()
 	s.hub.mutex.Lock()
 	defer s.hub.mutex.Unlock()
-	delete(s.hub.streams, s)
-}
-
-// SetBlockFormat replaces StreamOptions.BlockFormat of a stream that uses blocks.
-func (s *Stream) SetBlockFormat(format wire.BlockFormat) (hasChanged bool) {
-	if format == s.options.BlockFormat {
-		return false
-	}
-	s.options.BlockFormat = format
-	for _, watcher := range s.watchers {
-		watcher.format.blockFormat = format
-	}
-	return true
+	s.hub.streamCount--
 }
 
 // GetWakeChannel returns a channel that becomes ready when Poll has work.

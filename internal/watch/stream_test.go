@@ -12,7 +12,6 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/watch"
-	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
 func formatResponses(responses []*pb.WatchResponse) (lines []string) {
@@ -160,7 +159,7 @@ func TestOnlyManyWatchersOfARangeShareEncodings(t *testing.T) {
 func TestSubscribersShareBlocks(t *testing.T) {
 	store := newTestStore(t, watch.Config{})
 	streams := []*testStream{
-		store.openStream(watch.StreamOptions{BlockFormat: wire.ZstdBlocks}), store.openStream(watch.StreamOptions{BlockFormat: wire.ZstdBlocks}),
+		store.openStream(watch.StreamOptions{UsesBlocks: true}), store.openStream(watch.StreamOptions{UsesBlocks: true}),
 	}
 	for _, stream := range streams {
 		stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a")})
@@ -178,7 +177,7 @@ func TestSubscribersShareBlocks(t *testing.T) {
 
 func TestLateSubscriberLeavesFewEventsToTheNextBlock(t *testing.T) {
 	store := newTestStore(t, watch.Config{})
-	options := watch.StreamOptions{BlockFormat: wire.ZstdBlocks}
+	options := watch.StreamOptions{UsesBlocks: true}
 	early, late := store.openStream(options), store.openStream(options)
 	for _, stream := range []*testStream{early, late} {
 		stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a")})
@@ -200,7 +199,7 @@ func TestConcurrentStreamsReceiveEveryRevisionInOrder(t *testing.T) {
 	var readers sync.WaitGroup
 	for index := range revisions {
 		readers.Go(func() {
-			stream := store.openStream(watch.StreamOptions{BlockFormat: blockFormats[index%2]})
+			stream := store.openStream(watch.StreamOptions{UsesBlocks: index%2 == 1})
 			defer stream.Close()
 			stream.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 1, PrevKv: index < 4})
 			for {

@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -23,8 +22,7 @@ type Subscription struct {
 	// The cursor is after the event of afterKey in nextRevision, or before that revision if afterKey is nil.
 	nextRevision kv.Revision
 	afterKey     []byte
-	catchUp      admission.CatchUp
-	isLagging    bool
+	deficit      catchUpDeficit
 }
 
 // OpenSubscription returns a subscription to no keys, which the caller must close. A startRevision of zero means the
@@ -41,17 +39,7 @@ func (h *Hub) OpenSubscription(startRevision kv.Revision, notifyEvents func()) (
 }
 
 // Close ends the subscription.
-func (s *Subscription) Close() {
-	s.endCatchUp()
-	s.stream.Close()
-}
-
-func (s *Subscription) endCatchUp() {
-	if s.isLagging {
-		s.isLagging, s.catchUp = false, admission.CatchUp{}
-		s.stream.hub.replayer.pages.addReaders(-1)
-	}
-}
+func (s *Subscription) Close() { s.stream.Close() }
 
 // GetWakeChannel returns a channel that becomes ready when a Poll that was current has been outdated by an event.
 func (s *Subscription) GetWakeChannel() <-chan struct{} { return s.stream.wake }
@@ -62,18 +50,11 @@ func (s *Subscription) Poll(ctx context.Context) (page Page, isCurrent bool, err
 	page, isCurrent, needsStorage := s.PollMemory()
 	if needsStorage {
 		hub := s.stream.hub
-		if !s.isLagging {
-			s.isLagging = true
-			hub.replayer.pages.addReaders(1)
-		}
 		page, err = hub.ReadPage(ctx, PageQuery{
 			Selection: s.pageSelection, MinRevision: s.nextRevision, MaxRevision: page.Revision, AfterKey: s.afterKey,
-			plan: hub.config.Admission.PlanRead(&s.catchUp, int64(page.Revision), int64(s.nextRevision)), isShared: true,
+			isExempt: s.deficit.recordRead(page.Revision, s.nextRevision),
 		})
 		s.nextRevision, s.afterKey, page.HasMore = page.Revision+1, page.lastKey, true
-		for _, encoded := range page.Events {
-			s.catchUp.ReadBytes += len(encoded)
-		}
 	}
 	return page, isCurrent, err
 }
@@ -93,7 +74,7 @@ func (s *Subscription) PollMemory() (page Page, isCurrent, needsStorage bool) {
 	}
 	events, revision := s.takeEvents()
 	hub.mutex.Unlock()
-	s.endCatchUp()
+	s.deficit = catchUpDeficit{}
 
 	page = Page{Events: make([][]byte, len(events)), Revision: revision, HasMore: revision < hubRevision}
 	for index, event := range events {

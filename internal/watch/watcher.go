@@ -5,9 +5,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/kv"
-	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
 const notIdle = -1
@@ -28,8 +26,9 @@ type watcher struct {
 	// notifyProgress requests periodic progress; hasSentEvents suppresses it for the current interval.
 	notifyProgress bool
 	hasSentEvents  bool
-	// catchUp covers the reads from storage since the watcher last took events from its feed.
-	catchUp admission.CatchUp
+	// replayedBytes were read from storage since the watcher last took events from its feed.
+	replayedBytes int
+	deficit       catchUpDeficit
 	// isNextLarge reports that nextRevision was too large for the last replay.
 	isNextLarge bool
 	// chargedBytes is what StreamOptions.ChargeMemory has allowed.
@@ -50,10 +49,8 @@ type eventFormat struct {
 	withPrevious bool
 	omitPuts     bool
 	omitDeletes  bool
-	blockFormat  wire.BlockFormat
+	usesBlocks   bool
 }
-
-func (f eventFormat) usesBlocks() bool { return f.blockFormat != wire.NoBlocks }
 
 func (f eventFormat) acceptsEvent(event *kv.Event) bool {
 	if event.IsDelete() {
@@ -70,10 +67,10 @@ func newWatcher(stream *Stream, id int64, request *etcdserverpb.WatchCreateReque
 			withPrevious: request.GetPrevKv(),
 			omitPuts:     slices.Contains(request.GetFilters(), etcdserverpb.WatchCreateRequest_NOPUT),
 			omitDeletes:  slices.Contains(request.GetFilters(), etcdserverpb.WatchCreateRequest_NODELETE),
-			blockFormat:  stream.options.BlockFormat,
+			usesBlocks:   stream.options.UsesBlocks,
 		},
 		startRevision:  kv.Revision(request.GetStartRevision()),
-		allowFragment:  request.GetFragment() && stream.options.BlockFormat == wire.NoBlocks,
+		allowFragment:  request.GetFragment() && !stream.options.UsesBlocks,
 		notifyProgress: request.GetProgressNotify(),
 		idleIndex:      notIdle,
 	}
@@ -92,7 +89,7 @@ func (w *watcher) isLagging() bool {
 
 // takeTurn takes events from the feed, which must have them. The caller holds Hub.mutex.
 func (w *watcher) takeTurn() turn {
-	if w.format.usesBlocks() {
+	if w.format.usesBlocks {
 		return w.takeBlocks()
 	}
 	return w.takeEvents()

@@ -21,10 +21,9 @@ const (
 // RangeEncoder copies the keys of a range response into pooled buffers as they are read, so that a list leaves no
 // garbage. The zero value is ready. It is not safe for concurrent use.
 type RangeEncoder struct {
-	filled  mem.BufferSlice
-	current *[]byte
-	// sizeBytes includes takenBytes, which TakeKeys has returned.
-	sizeBytes, takenBytes int
+	filled    mem.BufferSlice
+	current   *[]byte
+	sizeBytes int
 }
 
 // AddKey appends version to the response's kvs.
@@ -42,21 +41,6 @@ func (e *RangeEncoder) AddKey(version *kv.KeyValue) {
 	e.sizeBytes += fieldBytes
 }
 
-// GetHeldBytes returns the size of the result of TakeKeys.
-func (e *RangeEncoder) GetHeldBytes() int { return e.sizeBytes - e.takenBytes }
-
-// GetRangeKeySize returns what AddKey would add to GetHeldBytes, if version, which has no value, had one of valueBytes.
-func GetRangeKeySize(version *kv.KeyValue, valueBytes int) int {
-	return getBytesSize(getKeyValueSize(version) + getBytesSize(valueBytes))
-}
-
-// TakeKeys removes the added keys and returns them. They are a prefix of the response.
-func (e *RangeEncoder) TakeKeys() (keys mem.BufferSlice) {
-	e.finishBuffer()
-	keys, e.filled, e.takenBytes = e.filled, nil, e.sizeBytes
-	return keys
-}
-
 func (e *RangeEncoder) finishBuffer() {
 	if e.current != nil {
 		e.filled, e.current = append(e.filled, mem.NewBuffer(e.current, messageBuffers)), nil
@@ -66,7 +50,8 @@ func (e *RangeEncoder) finishBuffer() {
 // Encode returns a RangeResponse for Codec, with the added keys and the other fields of summary, which may be nil. It
 // resets the encoder.
 func (e *RangeEncoder) Encode(summary *etcdserverpb.RangeResponse) mem.BufferSlice {
-	buffers := e.TakeKeys()
+	e.finishBuffer()
+	buffers := e.filled
 	if encodedSummary, _ := proto.Marshal(summary); len(encodedSummary) > 0 { // It has no field that can fail to encode.
 		buffers = append(buffers, mem.SliceBuffer(encodedSummary))
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
@@ -30,43 +29,6 @@ func TestRangeEncoderMatchesProtobuf(t *testing.T) {
 		actual := &etcdserverpb.RangeStreamResponse{}
 		require.NoError(t, proto.Unmarshal(buffers.Materialize(), actual))
 		require.True(t, proto.Equal(expected, actual.RangeResponse))
-	})
-}
-
-func TestRangePartsHaveAnnouncedSizeAndMatchProtobuf(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		var encoder wire.RangeEncoder
-		var buffers mem.BufferSlice
-		integers := rapid.SliceOfN(rapid.Uint64(), 5, 5).Draw(t, "integers")
-		expected := &etcdserverpb.RangeResponse{Count: int64(integers[0]), More: rapid.Bool().Draw(t, "more"), Header: &etcdserverpb.ResponseHeader{
-			ClusterId: integers[1], MemberId: integers[2], Revision: int64(integers[3]), RaftTerm: integers[4],
-		}}
-		expectedBytes := wire.FixedSummaryBytes
-		for index, valueBytes := range rapid.SliceOfN(rapid.IntRange(0, 70_000), 0, 20).Draw(t, "valueSizes") {
-			version := kv.KeyValue{Key: []byte{byte(index)}, ModRevision: 2}
-			expectedBytes += wire.GetRangeKeySize(&version, valueBytes)
-			version.Value = bytes.Repeat(version.Key, valueBytes)
-			encoder.AddKey(&version)
-			expected.Kvs = append(expected.Kvs, &mvccpb.KeyValue{Key: version.Key, Value: version.Value, ModRevision: 2})
-			if rapid.Bool().Draw(t, "endsPart") {
-				buffers = append(buffers, encoder.TakeKeys()...)
-			}
-			require.Equal(t, expectedBytes-wire.FixedSummaryBytes-buffers.Len(), encoder.GetHeldBytes())
-		}
-		buffers = append(append(buffers, encoder.TakeKeys()...), wire.EncodeFixedSummary(expected))
-		require.Equal(t, expectedBytes, buffers.Len())
-		actual := &etcdserverpb.RangeResponse{}
-		require.NoError(t, proto.Unmarshal(buffers.Materialize(), actual))
-		require.True(t, proto.Equal(expected, actual))
-	})
-}
-
-func TestRangePaddingIsValidMessageOfRequestedSize(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		sizeBytes := rapid.IntRange(wire.FixedSummaryBytes, 100_000).Draw(t, "sizeBytes")
-		padding := wire.EncodeRangePadding(sizeBytes).Materialize()
-		require.Len(t, padding, sizeBytes)
-		require.NoError(t, proto.Unmarshal(padding, &etcdserverpb.RangeResponse{}))
 	})
 }
 

@@ -31,8 +31,6 @@ const (
 	maxConnectionCount = 100_000
 	// ratePerPollLoop keeps a loop, which reads the responses and events of that many writes, near half a core.
 	ratePerPollLoop = 10_000
-	// ratePerEverythingLoop does the same for the streams on everything, whose reads are large.
-	ratePerEverythingLoop = 25_000
 )
 
 // The clients, through which the measured writes and streams go.
@@ -124,22 +122,6 @@ func (c *Config) countPollLoops() int {
 		return max(1, runtime.NumCPU()/3)
 	}
 	return max(1, runtime.NumCPU()/8, min(runtime.NumCPU()/3, c.PeakRate/c.ShareCount/ratePerPollLoop))
-}
-
-func (c *Config) countEverythingLoops() int {
-	return min(1+c.PeakRate/ratePerEverythingLoop, wholeKeyspaceStreamCount, runtime.NumCPU())
-}
-
-func (c *Config) countSenders(rate int) int {
-	divisor := ratePerSender * c.ShareCount
-	return (rate + divisor - 1) / divisor
-}
-
-// countProcessors returns the lowest GOMAXPROCS. A sender or a poll loop keeps its processor while it sleeps in a system
-// call, until the runtime retakes it.
-func (c *Config) countProcessors() int {
-	const spareCount, maxCount = 2, 256
-	return min(c.countSenders(c.PeakRate)+c.countPollLoops()+c.countEverythingLoops()+spareCount, maxCount)
 }
 
 // countOwned returns how many of totalCount items, dealt round-robin, belong to this share.

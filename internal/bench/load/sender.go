@@ -14,11 +14,6 @@ const (
 	// ratePerSender keeps a sender, whose cost is mostly the write system call, under a third of a core.
 	ratePerSender = 5000
 	maxSleep      = 50 * time.Millisecond
-	// Each sender beyond exactSenderCount lengthens the shortest sleep of all by minSleepPerSender, up to maxMinSleep. That
-	// bounds their wake-ups at high rates. The delay counts as latency.
-	exactSenderCount  = 2
-	minSleepPerSender = 100 * time.Microsecond
-	maxMinSleep       = time.Millisecond
 	// A sender that draws this many busy slots in a row waits for busyDelay.
 	maxBusyDrawCount = 32
 	busyDelay        = 200 * time.Microsecond
@@ -36,13 +31,11 @@ type workload interface {
 	tryStartWrite(at schedule, slot int, random *rand.Rand) bool
 }
 
-// runSender issues a Poisson process with one sender's part of the rate over all slots, of which it executes those
+// runSender issues a Poisson process of the given rate over all slots, of which it executes those
 // of its own share. The shares together thus produce the global key distribution without
 // communicating. It returns at endTime, which may be lowered meanwhile.
-func (s *Session) runSender(step *result.StepRecord, senderCount int, endTime *atomic.Int64, random *rand.Rand) {
+func (s *Session) runSender(step *result.StepRecord, rate float64, endTime *atomic.Int64, random *rand.Rand) {
 	defer timing.ReduceWakeupDelay()()
-	rate := float64(step.Rate) / float64(senderCount)
-	minSleep := min(time.Duration(senderCount-exactSenderCount)*minSleepPerSender, maxMinSleep)
 	pickSlot := s.workload.newSlotPicker(random)
 	at := schedule{step, time.Duration(step.StartSecond) * time.Second}
 	for {
@@ -51,7 +44,7 @@ func (s *Session) runSender(step *result.StepRecord, senderCount int, endTime *a
 		if slot%s.config.ShareCount != s.config.ShareIndex {
 			continue
 		}
-		if !s.sleepUntil(at.time, minSleep, endTime) {
+		if !s.sleepUntil(at.time, endTime) {
 			return
 		}
 		if s.inFlightCount.Load() >= int64(s.config.MaxInFlight) {
@@ -70,13 +63,13 @@ func (s *Session) runSender(step *result.StepRecord, senderCount int, endTime *a
 }
 
 // sleepUntil reports whether target was reached before endTime and without a failure.
-func (s *Session) sleepUntil(target, minSleep time.Duration, endTime *atomic.Int64) bool {
+func (s *Session) sleepUntil(target time.Duration, endTime *atomic.Int64) bool {
 	for int64(target) < endTime.Load() && s.ctx.Err() == nil {
 		delay := target - s.getElapsed()
 		if delay <= 0 {
 			return true
 		}
-		timing.Sleep(min(max(delay, minSleep), maxSleep))
+		timing.Sleep(min(delay, maxSleep))
 	}
 	return false
 }

@@ -23,6 +23,8 @@ const (
 	pollInterval = 20 * time.Millisecond
 	// waitTimeout bounds the wait for streams and other shares; what is missing after it is lost.
 	waitTimeout = 5 * time.Minute
+	// minProcessorCount leaves the runtime a processor for responses while a sender sleeps in a system call.
+	minProcessorCount = 4
 	// singleShareStartDelay separates the first step from the creation of the streams.
 	singleShareStartDelay = time.Second
 )
@@ -38,8 +40,6 @@ type Session struct {
 	keyspace dataset.Keyspace
 	workload workload
 	poller   *rpc.Poller // Reads the writers and the timed streams.
-	// everythingPoller reads the streams on everything. A loop's round over hundreds of other sockets can outlast their buffers.
-	everythingPoller *rpc.Poller
 	// resumedPoller reads the streams after a suspension. In poller, their history would delay the responses to writes.
 	resumedPoller *rpc.Poller
 	writers       caller
@@ -82,7 +82,9 @@ func Open(ctx context.Context, config Config) (*Session, error) {
 	if len(config.Routes) == 0 {
 		config.Routes = []target.Route{target.NewDirectRoute(config.Endpoints, nil, config.TLS)}
 	}
-	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), config.countProcessors()))
+	if runtime.GOMAXPROCS(0) < minProcessorCount {
+		runtime.GOMAXPROCS(minProcessorCount)
+	}
 	s := &Session{config: config, openTime: time.Now(), keyspace: config.getKeyspace(), latestRevisions: make([]int64, config.ResourceCount)}
 	s.share = &result.Share{
 		Version: result.FormatVersion, Settings: config.Settings, Index: config.ShareIndex,
@@ -145,13 +147,6 @@ func (s *Session) startRun() (err error) {
 	s.acknowledgedRevision.Store(s.share.StartRevision)
 	if s.poller, err = rpc.NewPoller(s.ctx, config.countPollLoops()); err != nil {
 		return err
-	}
-	s.everythingPoller = s.poller
-	if config.Workload != Broadcast {
-		s.everythingPoller, err = rpc.NewPoller(s.ctx, config.countEverythingLoops())
-		if err != nil {
-			return err
-		}
 	}
 	s.resumedPoller, err = rpc.NewPoller(s.ctx, config.countPollLoops())
 	if err != nil {

@@ -97,12 +97,13 @@ func (s *Session) sleepUntilSecond(second int) error {
 
 func (s *Session) startSenders(record *result.StepRecord, endTime *atomic.Int64) (wait func()) {
 	var senders sync.WaitGroup
-	senderCount := s.config.countSenders(record.Rate)
+	divisor := ratePerSender * s.config.ShareCount
+	senderCount := (record.Rate + divisor - 1) / divisor
 	for index := range senderCount {
 		stream := dataset.MixHash(dataset.MixHash(uint64(s.config.ShareIndex), uint64(len(s.share.Steps))), uint64(index))
 		// The start revision keeps a run on reused objects from repeating the previous run's keys.
 		random := rand.New(rand.NewPCG(dataset.MixHash(s.config.Seed, uint64(s.share.StartRevision)), stream))
-		senders.Go(func() { s.runSender(record, senderCount, endTime, random) })
+		senders.Go(func() { s.runSender(record, float64(record.Rate)/float64(senderCount), endTime, random) })
 	}
 	return senders.Wait
 }

@@ -57,9 +57,7 @@ func (s *Session) newWorkloadWatcher(index int, route *target.Route) *watcher {
 	config := &s.config
 	w := s.newWatcher(result.StreamRecord{Index: index, Resource: dataset.AllResources}, route)
 	w.latencyWeight = uint64(config.ShareCount)
-	if config.watchesEverything(index) {
-		w.poller = s.everythingPoller
-	} else {
+	if !config.watchesEverything(index) {
 		w.record.Resource, w.record.HasPrevious = index%config.ResourceCount, index < config.StreamCount*3/5
 		// Objects are dealt to resources and to shares round-robin, so a resource has only this many writers.
 		w.latencyWeight /= uint64(getGreatestCommonDivisor(config.ShareCount, config.ResourceCount))

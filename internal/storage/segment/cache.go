@@ -47,14 +47,6 @@ func (c *valueCache) getValue(address record.Address) []byte {
 	return nil
 }
 
-// getIfHot is getValue for a cache that addIfHot fills. For other records it avoids the lookup's two cache misses.
-func (c *valueCache) getIfHot(put *record.Record) []byte {
-	if !isHot(put) {
-		return nil
-	}
-	return c.getValue(put.Address)
-}
-
 // addIfHot stores the value of put. It copies it, because the caller's slice can be part of a much larger buffer.
 func (c *valueCache) addIfHot(put *record.Record, value []byte) {
 	if isHot(put) {

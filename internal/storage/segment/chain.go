@@ -19,14 +19,14 @@ func (s *fileSet) hasPrevious(current *record.Record) bool {
 
 // rewindChain replaces current, which satisfies isAfter, by the oldest record of its chain that does. isAfter is
 // true for a suffix of the chain, and false at and below the base revision. If a record precedes that one,
-// rewindChain decodes it into before and returns true. isAfter takes a copy, so that before can stay on the stack.
-func (s *fileSet) rewindChain(current, before *record.Record, isAfter func(record.Record) bool) (hasBefore bool, err error) {
+// rewindChain decodes it into before and returns true.
+func (s *fileSet) rewindChain(current, before *record.Record, isAfter func(*record.Record) bool) (hasBefore bool, err error) {
 	for level := len(current.SkipAddresses) - 1; level >= 0; level-- {
 		for current.SkipAddresses[level] >= s.expired.End {
 			if err := s.readRecord(current.SkipAddresses[level], before); err != nil {
 				return false, err
 			}
-			if !isAfter(*before) {
+			if !isAfter(before) {
 				break
 			}
 			*current = *before
@@ -36,7 +36,7 @@ func (s *fileSet) rewindChain(current, before *record.Record, isAfter func(recor
 		if err := s.readRecord(current.PreviousAddress, before); err != nil {
 			return false, err
 		}
-		if !isAfter(*before) {
+		if !isAfter(before) {
 			return true, nil
 		}
 		*current = *before
@@ -51,7 +51,7 @@ func (s *fileSet) findVersion(address record.Address, revision kv.Revision, outp
 		return err == nil, err
 	}
 	current := *output
-	return s.rewindChain(&current, output, func(candidate record.Record) bool { return candidate.Revision > revision })
+	return s.rewindChain(&current, output, func(candidate *record.Record) bool { return candidate.Revision > revision })
 }
 
 // valueDecoder holds the buffers for rebuilding values from delta chains.
@@ -100,8 +100,7 @@ func (s *fileSet) decodeValue(put *record.Record, output []byte, cache *valueCac
 // collectDeltas appends to decoder.deltas those that lead to current, newest first, and returns the oldest one's base.
 func (s *fileSet) collectDeltas(current record.Record, decoder *valueDecoder, cache *valueCache) (base []byte, err error) {
 	for current.Encoding != record.Raw {
-		cached := cache.getIfHot(&current)
-		if cached != nil {
+		if cached := cache.getValue(current.Address); cached != nil {
 			return cached, nil
 		}
 		decoder.deltas = append(decoder.deltas, pendingDelta{payload: current.Payload, valueBytes: current.ValueBytes})
@@ -139,6 +138,17 @@ func newKeyValue(stored *record.Record, withValue bool, allocate func(sizeBytes 
 	buffer := allocate(keyBytes + stored.ValueBytes)
 	version.Key, version.Value = stored.AppendKey(buffer[:0:keyBytes]), buffer[keyBytes:]
 	return version
+}
+
+// loadVersion returns the newest version at or below revision of the chain that ends at address, and decodes its
+// record, which can be a tombstone, into put. It returns the zero value if the key was not live. cache can be nil.
+func (s *fileSet) loadVersion(
+	address record.Address, revision kv.Revision, withValue bool, cache *valueCache, allocate func(int) []byte, put *record.Record,
+) (kv.KeyValue, error) {
+	if isFound, err := s.findVersion(address, revision, put); !isFound || !put.IsPut() {
+		return kv.KeyValue{}, err
+	}
+	return s.loadPut(put, withValue, cache, allocate)
 }
 
 // loadPut returns the version that put describes. cache can be nil.

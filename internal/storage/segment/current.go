@@ -48,13 +48,15 @@ func (w *writer) Get(key []byte, revision kv.Revision, withValue bool) (kv.KeyVa
 	return version, nil
 }
 
-func (w *writer) loadCurrent(key []byte, withValue bool) (_ kv.KeyValue, err error) {
+func (w *writer) loadCurrent(key []byte, withValue bool) (version kv.KeyValue, err error) {
 	head := w.keys.GetHead(key)
-	task := loadTask{address: head.Address}
 	if head.IsLive {
-		err = w.engine.runRead(func() error { return w.loadVersion(&task, head.Revision, withValue, &w.hotValues, allocateOnHeap) })
+		err = w.engine.runRead(func() (err error) {
+			version, err = w.files.loadVersion(head.Address, head.Revision, withValue, &w.hotValues, allocateOnHeap, new(record.Record))
+			return err
+		})
 	}
-	return task.event.Current, err
+	return version, err
 }
 
 // ScanKeys implements storage.Reader. It reads a snapshot, so that workers can load later keys while visit appends.
@@ -62,7 +64,7 @@ func (w *writer) ScanKeys(query storage.KeyQuery, visit func(*kv.KeyValue) bool)
 	snapshot := &view{reader{engine: w.engine, files: w.engine.acquireFiles(), keys: w.tree.Freeze(), log: w.log}}
 	defer snapshot.Release()
 	defer func() { w.visitedTask = nil }()
-	return snapshot.scanVersions(query, maxWorkerCount, func(task *loadTask) bool {
+	return snapshot.scanVersions(query, false, func(task *loadTask) bool {
 		if query.Revision == snapshot.GetRevision() {
 			w.visitedTask = task
 		}

@@ -35,10 +35,6 @@ func (r *reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHea
 		if limit, err = r.findEventAddress(query.BeforeKey, query.MaxRevision, r.log.End); err != nil {
 			return err
 		}
-		output.decodesValues = query.AcceptsDelta == nil && !query.DeletionsOnly
-		if query.IsSerial {
-			output.workerLimit = 1
-		}
 		output.readAheadBytes = query.ReadAheadBytes
 		if query.WithPrevious {
 			output.readAheadBytes /= 2
@@ -48,7 +44,7 @@ func (r *reader) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHea
 		}
 		return r.scanLog(query, after, limit, output)
 	}
-	load := func(task *loadTask, memory *arena) error {
+	load := func(task *loadTask, memory *chunkAllocator) error {
 		if task.address <= after || task.address >= limit {
 			return nil
 		}
@@ -197,10 +193,10 @@ func (r *reader) scanChain(query storage.EventQuery, output *loader) error {
 	if isFound, err := r.files.findNewestEvent(query.Keys.Start, r.keys.GetHead(query.Keys.Start), query, &newest); !isFound {
 		return err
 	}
-	isInRange := func(candidate record.Record) bool { return candidate.Revision >= query.MinRevision }
+	isInRange := func(candidate *record.Record) bool { return candidate.Revision >= query.MinRevision }
 	if query.Descending {
 		return r.files.walkChain(newest, func(current *record.Record) bool {
-			return isInRange(*current) && output.addAddress(current.Address)
+			return isInRange(current) && output.addAddress(current.Address)
 		})
 	}
 	var before record.Record
@@ -211,7 +207,7 @@ func (r *reader) scanChain(query storage.EventQuery, output *loader) error {
 	var addresses []record.Address
 	for firstSequence := oldest.Sequence; firstSequence <= newest.Sequence; firstSequence += chainChunkSize {
 		last, lastSequence := newest, min(firstSequence+chainChunkSize-1, newest.Sequence)
-		isAtOrAfterLast := func(candidate record.Record) bool { return candidate.Sequence >= lastSequence }
+		isAtOrAfterLast := func(candidate *record.Record) bool { return candidate.Sequence >= lastSequence }
 		if _, err := r.files.rewindChain(&last, &before, isAtOrAfterLast); err != nil {
 			return err
 		}
@@ -239,7 +235,7 @@ func (s *fileSet) walkChain(current record.Record, visit func(*record.Record) bo
 }
 
 // loadEvent fills task with the event at its address, unless query omits it.
-func (r *reader) loadEvent(task *loadTask, query *storage.EventQuery, memory *arena) (err error) {
+func (r *reader) loadEvent(task *loadTask, query *storage.EventQuery, memory *chunkAllocator) (err error) {
 	s, cache, withPrevious := r.files, &r.engine.eventValues, query.WithPrevious
 	var current, previous record.Record
 	if err := s.readRecord(task.address, &current); err != nil || query.DeletionsOnly && current.IsPut() {

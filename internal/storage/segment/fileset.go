@@ -59,6 +59,22 @@ func (s *fileSet) readRecord(address record.Address, output *record.Record) erro
 	return fmt.Errorf("no file holds address %d: %w", address, storage.ErrCorrupt)
 }
 
+// findMappedFrame returns the unverified bytes from the record at address on, or nil if they are not mapped.
+func (s *fileSet) findMappedFrame(address record.Address) []byte {
+	position := s.findFile(address)
+	// The writer appends to the buffer of the active file.
+	if position < 0 || position == len(s.files)-1 {
+		return nil
+	}
+	file := s.files[position]
+	offset, err := file.findOffset(address)
+	content := file.content.Load()
+	if err != nil || content == nil {
+		return nil
+	}
+	return (*content)[min(offset, int64(len(*content))):]
+}
+
 // scanRecords visits the records with addresses in [start, end), until visit returns false.
 func (s *fileSet) scanRecords(start, end record.Address, visit func(*record.Record) bool) error {
 	for _, file := range s.files[max(s.findFile(start), 0):] {

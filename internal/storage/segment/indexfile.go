@@ -2,7 +2,6 @@ package segment
 
 import (
 	"fmt"
-	"runtime"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
@@ -70,12 +69,6 @@ func (j *job) writeIndexFile() error {
 	})
 }
 
-// countMergeWorkers leaves half of the processors free, because a member forwards calls while it installs a snapshot.
-// If all were busy, each step of a call would wait for a worker's preemption.
-func (e *Engine) countMergeWorkers(partCount int) int {
-	return min(e.countWorkers(partCount*minTasksPerWorker), max(1, runtime.GOMAXPROCS(0)/2))
-}
-
 // loadIndex returns the tree in the index file, with the later records applied. It sets info.blockOffsets, and
 // accounts for the keys.
 func (e *Engine) loadIndex(info *indexFileInfo) (*index.Tree, error) {
@@ -102,7 +95,7 @@ func (e *Engine) loadIndex(info *indexFileInfo) (*index.Tree, error) {
 		return nil, err
 	}
 	parts := make([]loadedKeys, builder.GetPartCount())
-	err = runWorkers(e.countMergeWorkers(len(parts)), len(parts), func(position int) error {
+	err = runWorkers(e.countWorkers(len(parts)*minTasksPerWorker), len(parts), func(position int) error {
 		err := builder.MergePart(position)
 		var part loadedKeys
 		builder.ScanPart(position, func(keyBytes int, head index.Head) { part.addKey(keyBytes, head, info.Log.Header.Revision) })

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/voskar-cloud/revstore/internal/freelist"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
@@ -18,8 +20,15 @@ const (
 	maxKeysOnlyBatchSize = 2048
 	// maxArenaBytes bounds the keys and values that a batch loads ahead.
 	maxArenaBytes = 2500 << 10
+	// maxChunkBytes bounds what a chunkAllocator takes from its arena for several allocations.
+	maxChunkBytes = 32 << 10
 	// A value below largeValueBytes is reported after its load, which saves a call of the meter.
 	largeValueBytes = 16 << 10
+
+	// touchRecords reads touchBytes of touchCount records.
+	touchCount     = 16
+	touchBytes     = 512
+	cacheLineBytes = 64
 )
 
 // arena allocates the keys and values of a batch. allocateBytes is safe for concurrent use.
@@ -41,6 +50,28 @@ func (a *arena) resetArena() {
 	if requiredBytes := min(a.usedBytes.Swap(0), maxArenaBytes); requiredBytes > int64(len(a.buffer)) {
 		a.buffer = make([]byte, min(2*requiredBytes, maxArenaBytes))
 	}
+}
+
+// chunkAllocator serves one goroutine from contiguous chunks of an arena, so that workers rarely share its counter or
+// adjacent cache lines.
+type chunkAllocator struct {
+	source *arena
+	unused []byte
+	// remainingTaskCount includes the current task. Each is assumed to allocate as much as that one.
+	remainingTaskCount int
+	_                  cpu.CacheLinePad
+}
+
+func (a *chunkAllocator) allocateBytes(count int) []byte {
+	if count > len(a.unused) {
+		if a.remainingTaskCount <= 1 || count > maxChunkBytes/4 {
+			return a.source.allocateBytes(count)
+		}
+		a.unused = a.source.allocateBytes(min(count*a.remainingTaskCount, maxChunkBytes))
+	}
+	allocated := a.unused[:count:count]
+	a.unused = a.unused[count:]
+	return allocated
 }
 
 // loadTask is one result of a scan.
@@ -69,7 +100,7 @@ func (r *reader) addValueWork(task *loadTask, stored *record.Record) error {
 type loader struct {
 	reader *reader
 	// load fills a task from its address.
-	load  func(*loadTask, *arena) error
+	load  func(*loadTask, *chunkAllocator) error
 	visit func(*loadTask) bool
 
 	tasks                                    []loadTask
@@ -77,27 +108,27 @@ type loader struct {
 	// readAheadBytes, while positive, is the size of the events that may still be added to the first batches.
 	readAheadBytes int
 	// memory holds what is loaded ahead, and lateMemory the one task that is loaded when it is visited.
-	memory, lateMemory *arena
-	// decodesValues is set if most tasks follow their delta chain.
-	decodesValues bool
-	workerLimit   int
-	isStopped     bool
-	err           error
+	memory     *arena
+	lateMemory *chunkAllocator
+	// isSerial is set for tasks that take less time than passing their results between cores.
+	isSerial  bool
+	isStopped bool
+	err       error
 }
 
 var loaders freelist.List[loader]
 
 // loadInOrder calls load and then visit for each address that produce adds, until visit returns false.
 func (r *reader) loadInOrder(produce func(*loader) error,
-	load func(*loadTask, *arena) error, visit func(*loadTask) bool,
+	load func(*loadTask, *chunkAllocator) error, visit func(*loadTask) bool,
 ) error {
 	l := loaders.TakeItem()
 	if l.memory == nil {
-		l.memory, l.lateMemory = new(arena), new(arena)
+		l.memory, l.lateMemory = new(arena), &chunkAllocator{source: new(arena)}
 	}
 	*l = loader{
 		reader: r, load: load, visit: visit, tasks: l.tasks[:0], memory: l.memory, lateMemory: l.lateMemory,
-		batchSize: minBatchSize, nextBatchSize: minBatchSize, batchSizeLimit: maxBatchSize, workerLimit: maxWorkerCount,
+		batchSize: minBatchSize, nextBatchSize: minBatchSize, batchSizeLimit: maxBatchSize,
 	}
 	defer func() {
 		clear(l.tasks)
@@ -139,8 +170,7 @@ func (l *loader) addEvent(event *record.Record) bool {
 }
 
 func (l *loader) runBatch() {
-	workerCount := min(l.reader.countWorkers(len(l.tasks)), l.workerLimit)
-	if workerCount > 1 && !l.isStopped {
+	if workerCount := l.reader.countWorkers(len(l.tasks)); workerCount > 1 && !l.isSerial && !l.isStopped {
 		l.visitWhileLoading(workerCount)
 	} else {
 		l.visitTasks(l.tasks)
@@ -177,7 +207,7 @@ func (l *loader) visitTasks(tasks []loadTask) {
 			if position%touchCount == 0 {
 				l.touchRecords(tasks[position:])
 			}
-			l.lateMemory.resetArena()
+			l.lateMemory.source.resetArena()
 			l.err = l.load(task, l.lateMemory)
 		}
 		if l.err == nil {
@@ -190,13 +220,14 @@ func (l *loader) visitTasks(tasks []loadTask) {
 
 // loadAhead loads the tasks in [start, end) until the arena is full. The others are loaded when they are visited.
 func (l *loader) loadAhead(start, end int) (err error) {
-	tasks := l.tasks[start:end]
+	tasks, memory := l.tasks[start:end], &chunkAllocator{source: l.memory}
 	for position := 0; position < len(tasks) && err == nil && l.memory.usedBytes.Load() < maxArenaBytes; position++ {
 		if position%touchCount == 0 {
 			l.touchRecords(tasks[position:])
 		}
 		tasks[position].isLoaded = true
-		err = l.load(&tasks[position], l.memory)
+		memory.remainingTaskCount = len(tasks) - position
+		err = l.load(&tasks[position], memory)
 	}
 	return err
 }
@@ -207,5 +238,23 @@ func (l *loader) touchRecords(tasks []loadTask) {
 	for position := range min(len(tasks), touchCount) {
 		addresses[position] = tasks[position].address
 	}
-	l.reader.files.touchRecords(addresses[:min(len(tasks), touchCount)], l.decodesValues)
+	l.reader.files.touchRecords(addresses[:min(len(tasks), touchCount)])
+}
+
+// touchRecords reads the first cache lines of at most touchCount records. Neighboring keys have records anywhere in the
+// files, and these loads overlap, whereas each would stall the decoding of its record.
+func (s *fileSet) touchRecords(addresses []record.Address) {
+	var frames [touchCount][]byte
+	for position, address := range addresses {
+		frames[position] = s.findMappedFrame(address)
+	}
+	var sum byte
+	for offset := 0; offset < touchBytes; offset += cacheLineBytes {
+		for _, frame := range frames[:len(addresses)] {
+			if offset < len(frame) {
+				sum += frame[offset]
+			}
+		}
+	}
+	runtime.KeepAlive(sum)
 }

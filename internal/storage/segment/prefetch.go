@@ -166,7 +166,7 @@ func (r *reader) loadEntries(table *prefetchTable, start, end int) error {
 			table.entries[start+offset].cursor = cursors[offset]
 			addresses[offset] = getLinkAddress(cursors[offset].GetHead(), table.baseRevision)
 		}
-		r.files.touchRecords(addresses[:count], table.query.WithValues && table.query.OmitValues == nil)
+		r.files.touchRecords(addresses[:count])
 		for offset, address := range addresses[:count] {
 			err := r.loadEntry(table, start+offset, address)
 			if err != nil || !table.entries[start+offset].isLoaded {

@@ -100,33 +100,29 @@ func (r *reader) Get(key []byte, revision kv.Revision, withValue bool) (version 
 	if !head.IsLive && head.Revision <= revision {
 		return version, r.addWork(storage.VersionWork)
 	}
-	task := loadTask{address: head.Address}
-	err = r.engine.runRead(func() error { return r.loadVersion(&task, revision, withValue, &r.engine.hotValues, allocateOnHeap) })
+	var task loadTask
+	put := &task.put
+	err = r.engine.runRead(func() error {
+		isFound, err := r.files.findVersion(head.Address, revision, put)
+		if !isFound || !put.IsPut() {
+			return err
+		}
+		if withValue {
+			err = r.addValueWork(&task, put)
+		}
+		if err == nil {
+			version, err = r.files.loadPut(put, withValue, &r.engine.hotValues, allocateOnHeap)
+		}
+		return err
+	})
+	if err == nil && version.Value != nil && put.Address == head.Address {
+		// The proposer of an update reads the current version shortly before the writer needs it.
+		r.engine.hotValues.addVersion(put.Address, &version)
+	}
 	if err != nil {
 		return version, err
 	}
-	version = task.event.Current
-	if version.Value != nil && task.put.Address == head.Address {
-		// The proposer of an update reads the current version shortly before the writer needs it.
-		r.engine.hotValues.addVersion(head.Address, &version)
-	}
 	return version, r.addWork(getLoadWork(&version) - task.reportedWork)
-}
-
-// loadVersion fills task with the newest version at or below revision of the chain that ends at its address. It leaves
-// task.event zero if the key was not live. cache can be nil.
-func (r *reader) loadVersion(task *loadTask, revision kv.Revision, withValue bool, cache *valueCache, allocate func(int) []byte) error {
-	isFound, err := r.files.findVersion(task.address, revision, &task.put)
-	if !isFound || !task.put.IsPut() {
-		return err
-	}
-	if withValue {
-		err = r.addValueWork(task, &task.put)
-	}
-	if err == nil {
-		task.event.Current, err = r.files.loadPut(&task.put, withValue, cache, allocate)
-	}
-	return err
 }
 
 // Count implements storage.Reader.
@@ -157,24 +153,19 @@ func (r *reader) wasLive(head index.Head, revision kv.Revision) (bool, error) {
 
 // ScanKeys implements storage.Reader.
 func (r *reader) ScanKeys(query storage.KeyQuery, visit func(*kv.KeyValue) bool) error {
-	workerLimit := maxListWorkerCount
-	if !query.WithValues {
-		workerLimit = 1 // Workers would save a third of the time for twice the CPU, which only the writer should pay.
-	}
-	return r.scanVersions(query, workerLimit, func(task *loadTask) bool { return visit(&task.event.Current) })
+	// Without values, workers would save a third of the time for twice the CPU, which only the writer should pay.
+	return r.scanVersions(query, !query.WithValues, func(task *loadTask) bool { return visit(&task.event.Current) })
 }
 
-func (r *reader) scanVersions(query storage.KeyQuery, workerLimit int, visit func(*loadTask) bool) error {
+func (r *reader) scanVersions(query storage.KeyQuery, isSerial bool, visit func(*loadTask) bool) error {
 	if err := r.checkRevision(query.Revision); err != nil {
 		return err
 	}
 	var visitedCount int64
 	produce := func(output *loader) (err error) {
-		output.workerLimit = workerLimit
-		if workerLimit > 1 && !query.WithValues {
+		if output.isSerial = isSerial; !isSerial && !query.WithValues {
 			output.batchSizeLimit = maxKeysOnlyBatchSize
 		}
-		output.decodesValues = query.WithValues
 		r.keys.ScanHeads(query.Keys, query.Revision, func(head index.Head) bool {
 			// An imported key was created before its first record.
 			if head.Revision <= query.Revision && !query.Filter.MayMatch(head.Revision, head.MembershipRevision) {
@@ -188,8 +179,18 @@ func (r *reader) scanVersions(query storage.KeyQuery, workerLimit int, visit fun
 		})
 		return err
 	}
-	load := func(task *loadTask, memory *arena) error {
-		return r.loadVersion(task, query.Revision, query.WithValues, nil, memory.allocateBytes)
+	load := func(task *loadTask, memory *chunkAllocator) error {
+		isFound, err := r.files.findVersion(task.address, query.Revision, &task.put)
+		if !isFound || !task.put.IsPut() {
+			return err
+		}
+		if query.WithValues {
+			err = r.addValueWork(task, &task.put)
+		}
+		if err == nil {
+			task.event.Current, err = r.files.loadPut(&task.put, query.WithValues, nil, memory.allocateBytes)
+		}
+		return err
 	}
 	return r.loadInOrder(produce, load, func(task *loadTask) bool {
 		if version := &task.event.Current; !version.Exists() || !query.Filter.Matches(version.ModRevision, version.CreateRevision) {
@@ -208,8 +209,9 @@ func (r *reader) ScanLeasedKeys(visit func(key []byte, lease kv.LeaseID)) error 
 		})
 		return nil
 	}
-	load := func(task *loadTask, memory *arena) error {
-		return r.loadVersion(task, r.GetRevision(), false, nil, memory.allocateBytes)
+	load := func(task *loadTask, memory *chunkAllocator) (err error) {
+		task.event.Current, err = r.files.loadVersion(task.address, r.GetRevision(), false, nil, memory.allocateBytes, &task.put)
+		return err
 	}
 	return r.loadInOrder(produce, load, func(task *loadTask) bool {
 		visit(task.event.Current.Key, task.event.Current.Lease)

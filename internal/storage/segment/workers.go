@@ -11,8 +11,6 @@ const (
 	// 70 microseconds in a virtual machine.
 	minTasksPerWorker = 24
 	maxWorkerCount    = 8
-	// maxListWorkerCount workers load values as fast as one goroutine sends them. More would take its processor.
-	maxListWorkerCount = 4
 )
 
 // countWorkers returns the number of goroutines for loading taskCount versions.

@@ -52,24 +52,6 @@ func newKeyRead(query storage.KeyQuery, stopCount int) readFunc {
 	}
 }
 
-// newSizeRead uses ScanKeys for a reader that is no storage.SizeScanner.
-func newSizeRead(keys kv.Range, revision kv.Revision, stopCount int) readFunc {
-	return func(reader storage.Reader) (rows []string, err error) {
-		visit := func(version *kv.KeyValue, valueBytes int) bool {
-			rows = append(rows, fmt.Sprint(formatRequestedFields(*version, false), " value bytes ", valueBytes))
-			return len(rows) != stopCount
-		}
-		scanner, isScanner := reader.(storage.SizeScanner)
-		if isScanner {
-			err = scanner.ScanSizes(keys, revision, visit)
-		} else {
-			query := storage.KeyQuery{Keys: keys, Revision: revision, WithValues: true}
-			err = reader.ScanKeys(query, func(version *kv.KeyValue) bool { return visit(version, len(version.Value)) })
-		}
-		return rows, err
-	}
-}
-
 func newEventRead(query storage.EventQuery, stopCount int) readFunc {
 	return func(reader storage.Reader) (rows []string, err error) {
 		err = reader.ScanEvents(query, func(header *kv.RevisionHeader, event *kv.Event) bool {
@@ -112,7 +94,6 @@ func (p readerPair) compareRandomReads(t *rapid.T) error {
 			Keys: keys, Revision: revision, Limit: rapid.Int64Range(0, 40).Draw(t, "limit"), WithValues: withValues,
 			Filter: drawRevisionFilter(t, revision),
 		}, stopCount),
-		newSizeRead(keys, revision, stopCount),
 	}
 	if revision > p.baseRevision {
 		query := storage.EventQuery{
@@ -150,8 +131,7 @@ func (p readerPair) compareContent(t *rapid.T) error {
 	newestRevision := p.expected.GetRevision()
 	var reads []readFunc
 	for _, revision := range []kv.Revision{max(p.baseRevision, kv.InitialRevision), newestRevision} {
-		reads = append(reads, newGetRead([]byte{'a'}, revision, true), newKeyRead(storage.KeyQuery{Revision: revision, WithValues: true}, 0),
-			newSizeRead(kv.Range{}, revision, 0))
+		reads = append(reads, newGetRead([]byte{'a'}, revision, true), newKeyRead(storage.KeyQuery{Revision: revision, WithValues: true}, 0))
 	}
 	if newestRevision > p.baseRevision {
 		reads = append(reads, newEventRead(storage.EventQuery{MinRevision: p.baseRevision + 1, MaxRevision: newestRevision, WithPrevious: true}, 0))

@@ -96,9 +96,11 @@ func (l *Loader) MergePart(position int) error {
 
 // ScanPart visits the length and the head of each key of a merged part. It can run concurrently like MergePart.
 func (l *Loader) ScanPart(position int, visit func(keyBytes int, head Head)) {
+	var key []byte
 	for _, leaf := range l.parts[position].leaves {
 		for keyPosition := range leaf.keys.getCount() {
-			visit(len(leaf.keys.getPrefix())+len(leaf.keys.getSuffix(keyPosition)), leaf.heads.loadHead(keyPosition))
+			key = leaf.keys.appendKey(key[:0], keyPosition)
+			visit(len(key), leaf.heads.loadHead(keyPosition))
 		}
 	}
 }

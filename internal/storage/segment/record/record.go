@@ -160,15 +160,14 @@ func (r *Record) Decode(data []byte, address Address, dictionary *Dictionary) (f
 	if err != nil {
 		return 0, err
 	}
-	return frameBytes, r.DecodeBody(body, address, dictionary)
-}
-
-// DecodeBody is Decode for the body of a frame, which it does not verify.
-func (r *Record) DecodeBody(body []byte, address Address, dictionary *Dictionary) error {
 	decoder := NewDecoder(body)
 	flags := decoder.ReadUvarint()
 	*r = Record{Address: address, Kind: Kind(flags & kindMask), Encoding: Encoding(flags >> encodingShift & encodingMask)}
-	r.Dictionary, r.RevisionHeader = dictionary, decoder.readHeader(flags)
+	r.Dictionary, r.Revision = dictionary, kv.Revision(decoder.ReadUvarint())
+	r.CommitUnixNanos = decoder.ReadInt64()
+	if flags&isRestoredFlag != 0 {
+		r.RestoredFrom = kv.Revision(decoder.ReadUvarint())
+	}
 	if r.Sequence = decoder.ReadUvarint(); r.Sequence > 0 {
 		r.PreviousAddress = decoder.readLink(address)
 	}
@@ -190,7 +189,7 @@ func (r *Record) DecodeBody(body []byte, address Address, dictionary *Dictionary
 	if flags&hasKeyPrefixFlag != 0 {
 		r.keyNumber, r.keyPrefixBytes = decoder.ReadUvarint(), decoder.ReadUvarint()
 		if r.keyNumber >= uint64(len(dictionary.Keys)) || r.keyPrefixBytes > uint64(len(dictionary.Keys[r.keyNumber])) {
-			return fmt.Errorf("dictionary has no key %d of %d bytes: %w", r.keyNumber, r.keyPrefixBytes, storage.ErrCorrupt)
+			return 0, fmt.Errorf("dictionary has no key %d of %d bytes: %w", r.keyNumber, r.keyPrefixBytes, storage.ErrCorrupt)
 		}
 	}
 	r.keySuffix = decoder.ReadBytes(decoder.ReadUvarint())
@@ -198,31 +197,10 @@ func (r *Record) DecodeBody(body []byte, address Address, dictionary *Dictionary
 	r.ValueBytes = int(valueBytes)
 	if r.Encoding > FromPrevious || valueBytes > math.MaxInt32 || (!r.IsPut() && r.Encoding != Raw) ||
 		(r.Encoding == Raw && r.ValueBytes != len(r.Payload)) {
-		return fmt.Errorf("record has kind %d, encoding %d, value length %d and payload length %d: %w",
+		return 0, fmt.Errorf("record has kind %d, encoding %d, value length %d and payload length %d: %w",
 			r.Kind, r.Encoding, valueBytes, len(r.Payload), storage.ErrCorrupt)
 	}
-	return decoder.GetError()
-}
-
-// PeekDeltaDistance returns Address - PreviousAddress if the record with the unverified body has the encoding
-// FromPrevious, and otherwise zero.
-func PeekDeltaDistance(body []byte) Address {
-	decoder := NewDecoder(body)
-	flags := decoder.ReadUvarint()
-	if Encoding(flags>>encodingShift&encodingMask) != FromPrevious {
-		return 0
-	}
-	decoder.readHeader(flags)
-	decoder.ReadUvarint() // Sequence
-	return Address(decoder.ReadUvarint())
-}
-
-func (d *Decoder) readHeader(flags uint64) kv.RevisionHeader {
-	header := kv.RevisionHeader{Revision: kv.Revision(d.ReadUvarint()), CommitUnixNanos: d.ReadInt64()}
-	if flags&isRestoredFlag != 0 {
-		header.RestoredFrom = kv.Revision(d.ReadUvarint())
-	}
-	return header
+	return frameBytes, decoder.GetError()
 }
 
 // readLink reads an address that is stored as a positive distance below origin.

@@ -49,15 +49,6 @@ func TestRecordRoundTrip(t *testing.T) {
 	}
 }
 
-func TestPeekDeltaDistanceReturnsLinkOfDelta(t *testing.T) {
-	expectedDistances := map[string]record.Address{"/registry/pods/default/web": testAddress - 900}
-	for key, original := range buildRecords() {
-		frame := original.AppendTo(nil)
-		bodyOffset, _ := record.MeasureFrame(frame)
-		require.Equal(t, expectedDistances[key], record.PeekDeltaDistance(frame[bodyOffset:]))
-	}
-}
-
 func TestReusedKeyPrefixEqualsSearchedPrefix(t *testing.T) {
 	for key, previous := range buildRecords() {
 		var expected, actual record.Record
@@ -92,16 +83,12 @@ func FuzzDecodeRecord(f *testing.F) {
 		f.Add(body)
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		distance := record.PeekDeltaDistance(body)
 		var first, second record.Record
 		if _, err := first.Decode(record.AppendFrame(nil, 0, body), testAddress, testDictionary); err != nil {
 			require.ErrorIs(t, err, storage.ErrCorrupt)
 			return
 		}
 		require.Less(t, first.PreviousAddress, first.Address, "a chain must not have a cycle")
-		if first.Encoding == record.FromPrevious && first.Sequence > 0 {
-			require.Equal(t, first.Address-first.PreviousAddress, distance)
-		}
 		_, err := second.Decode(first.AppendTo(nil), testAddress, testDictionary)
 		require.NoError(t, err)
 		require.Equal(t, first.AppendKey(nil), second.AppendKey(nil))
