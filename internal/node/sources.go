@@ -20,10 +20,13 @@ const (
 )
 
 // ownFlags do not exist in etcd, so a configuration file that was written for it does not replace them.
-var ownFlags = []string{"allow-plaintext", "etcd-cafile", "etcd-certfile", "etcd-keyfile", "hide-compacted-revisions", "history-retention", "memory-budget"}
+var ownFlags = []string{
+	"allow-plaintext", "client-cert-allowed-cn", "etcd-cafile", "etcd-certfile", "etcd-keyfile", "hide-compacted-revisions", "history-retention", "memory-budget",
+}
 
 // flagNamesOfKeys turns the path of a key in etcd's configuration file into the name of its flag.
 var flagNamesOfKeys = strings.NewReplacer(
+	"client-transport-security.crl-file", "client-crl-file",
 	"client-transport-security.allowed-", "client-cert-allowed-", "client-transport-security.", "",
 	"peer-transport-security.allowed-", "peer-cert-allowed-", "peer-transport-security.", "peer-",
 	"socket-options.", "socket-", "discovery-config.discovery-", "discovery-", "discovery-config.", "discovery-")
@@ -59,40 +62,46 @@ func ApplyEnvironment(flags *pflag.FlagSet, environment []string) (unknownNames 
 		flag := flags.Lookup(strings.ReplaceAll(strings.ToLower(suffix), "_", "-"))
 		// Container images set ETCD_VERSION to a release number.
 		if flag == nil || flag.Name == "version" || flag.Name == "help" {
-			unknownNames = append(unknownNames, name)
+			unknownNames, err = append(unknownNames, name), checkUnknownName(name, value)
 		} else if !flag.Changed {
-			err := flags.Set(flag.Name, value)
-			if err != nil {
-				return nil, fmt.Errorf("environment variable %s: %w", name, err)
-			}
+			err = flags.Set(flag.Name, value)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("environment variable %s: %w", name, err)
 		}
 	}
 	return unknownNames, nil
 }
 
 // ApplyConfigFile replaces c, which flags has set, by the content of --config-file, if that is given. It returns the
-// flags that the file has overridden, and the keys that match no flag.
+// flags that the file has overridden, and the keys that match no flag. It fails if one of those restricts access.
 func (c *Config) ApplyConfigFile(flags *pflag.FlagSet) (unusedNames []string, err error) {
 	path := flags.Lookup(configFileFlag).Value.String()
 	if path == "" {
 		return nil, nil
 	}
-	ownValues := map[string]any{}
+	ownValues, discardedRestrictions := map[string]any{}, map[string]string{}
 	flags.Visit(func(flag *pflag.Flag) {
 		if slices.Contains(ownFlags, flag.Name) {
 			ownValues[flag.Name] = flag.Value.String()
 		} else if flag.Name != configFileFlag {
 			unusedNames = append(unusedNames, "--"+flag.Name)
+			if restrictsAccess(flag) {
+				discardedRestrictions[flag.Name] = flag.Value.String()
+			}
 		}
 	})
 	content, err := os.ReadFile(path)
 	var values map[string]any
 	if err == nil {
-		err = yaml.Unmarshal(content, &values)
+		err = yaml.UnmarshalStrict(content, &values) // A repeated section would replace the first.
 	}
 	*flags = *pflag.NewFlagSet(flags.Name(), pflag.ContinueOnError)
 	c.RegisterFlags(flags)
 	err = errors.Join(err, applyValues(flags, "", values, &unusedNames), applyValues(flags, "", ownValues, &unusedNames))
+	for _, name := range slices.Sorted(maps.Keys(discardedRestrictions)) {
+		err = errors.Join(err, checkDiscardedFlag(flags, name, discardedRestrictions[name]))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("--config-file %s: %w", path, err)
 	}
@@ -110,8 +119,9 @@ func applyValues(flags *pflag.FlagSet, prefix string, values map[string]any, unk
 			err = errors.Join(err, applyValues(flags, prefix+key+".", nested, unknownKeys))
 		case flag == nil:
 			*unknownKeys = append(*unknownKeys, prefix+key)
+			err = errors.Join(err, checkUnknownName(prefix+key, fmt.Sprint(values[key])))
 		default:
-			err = errors.Join(err, flags.Set(flag.Name, formatValue(values[key], flag)))
+			err = errors.Join(err, setFlagOnce(flags, flag, formatValue(values[key], flag)))
 		}
 	}
 	return err

@@ -47,3 +47,41 @@ func FuzzConfigurationSources(f *testing.F) {
 		require.Equal(t, 2*time.Hour, config.HistoryRetention)
 	})
 }
+
+func TestAccessRestrictionTakesEffectOrPreventsStart(t *testing.T) {
+	for name, test := range map[string]struct{ arguments, variable, content, expectedError, expectedSetting string }{
+		"own flag":           {arguments: "--client-cert-allowed-cn=a,b", content: "name: n", expectedSetting: "client-cert-allowed-cn=a,b"},
+		"own variable":       {variable: "ETCD_CLIENT_CERT_ALLOWED_CN=a", content: "name: n", expectedSetting: "client-cert-allowed-cn=a"},
+		"own flag conflicts": {arguments: "--client-cert-allowed-cn=a", content: "client-transport-security: {allowed-cn: [b]}", expectedError: `both "b" and "a"`},
+		"discarded flag":     {arguments: "--client-crl-file=revoked", content: "name: n", expectedError: "--client-crl-file=revoked"},
+		"discarded variable": {variable: "ETCD_PEER_CLIENT_CERT_AUTH=true", content: "name: n", expectedError: "--peer-client-cert-auth=true"},
+		"discarded switch":   {arguments: "--enable-grpc-gateway=false", content: "name: n", expectedError: "--enable-grpc-gateway=false"},
+		"discarded listener": {arguments: "--listen-client-urls=http://127.0.0.1:1", content: "listen-client-urls: http://0.0.0.0:1", expectedError: "--listen-client-urls"},
+		"repeated in file":   {arguments: "--trusted-ca-file=ca", content: "client-transport-security: {trusted-ca-file: ca}", expectedSetting: "trusted-ca-file=ca"},
+		"no restriction":     {arguments: "--client-cert-auth=false", content: "client-cert-auth: true", expectedSetting: "client-cert-auth=true"},
+		"client list":        {content: "client-transport-security: {crl-file: revoked, skip-client-san-verification: true}", expectedSetting: "client-crl-file=revoked"},
+		"misspelled key":     {content: "peer-transport-security: {allowed_cn: [a]}", expectedError: "peer-transport-security.allowed_cn matches no flag"},
+		"misspelled section": {content: "client_transport_security: {client-cert-auth: true}", expectedError: "matches no flag"},
+		"obsolete variable":  {variable: "ETCD_CA_FILE=ca", content: "name: n", expectedError: "ETCD_CA_FILE matches no flag"},
+		"conflicting keys":   {content: "client-cert-auth: true\nclient-transport-security: {client-cert-auth: false}", expectedError: `both "true" and "false"`},
+		"repeated section":   {content: "client-transport-security: {trusted-ca-file: ca}\nclient-transport-security: {key-file: key}", expectedError: "already set"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "etcd.yaml")
+			require.NoError(t, os.WriteFile(path, []byte(test.content), 0o600))
+			config, flags, err := parseArguments(append(strings.Fields(test.arguments), "--config-file", path)...)
+			require.NoError(t, err)
+			_, err = ApplyEnvironment(flags, []string{test.variable})
+			if err == nil {
+				_, err = config.ApplyConfigFile(flags)
+			}
+			if test.expectedError != "" {
+				require.ErrorContains(t, err, test.expectedError)
+				return
+			}
+			require.NoError(t, err)
+			flagName, expectedValue, _ := strings.Cut(test.expectedSetting, "=")
+			require.Equal(t, expectedValue, flags.Lookup(flagName).Value.String())
+		})
+	}
+}
