@@ -23,7 +23,7 @@ type Alarm struct {
 }
 
 // NewExportFence returns an alarm under which clients change no key, and grant or revoke no lease. Leases still expire.
-// It requires ClusterVersion2.
+// It requires ClusterVersion3.
 func NewExportFence(id uint32) Alarm {
 	return Alarm{MemberID: exportFencePrefix<<32 | uint64(id), Type: pb.AlarmType_CORRUPT}
 }
@@ -32,7 +32,7 @@ func NewExportFence(id uint32) Alarm {
 func (a Alarm) IsExportFence() bool { return a == NewExportFence(uint32(a.MemberID)) }
 
 func (a *applier) isExported() bool {
-	return a.clusterVersion >= ClusterVersion2 && slices.ContainsFunc(a.alarms, Alarm.IsExportFence)
+	return a.clusterVersion >= ClusterVersion3 && slices.ContainsFunc(a.alarms, Alarm.IsExportFence)
 }
 
 // isRefusedByExport omits transactions, which must first be taken from their queue.

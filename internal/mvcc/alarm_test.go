@@ -10,8 +10,9 @@ import (
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
-func TestExportFenceRejectsClientWritesFromVersion2(t *testing.T) {
+func TestExportFenceRejectsClientWritesFromVersion3(t *testing.T) {
 	f := newFixture(t)
+	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion2))
 	changeFence := func(action pb.AlarmRequest_AlarmAction, id uint32) {
 		fence := mvcc.NewExportFence(id)
 		f.execute(mvcc.EncodeAlarm(&pb.AlarmRequest{Action: action, MemberID: fence.MemberID, Alarm: fence.Type}))
@@ -21,7 +22,7 @@ func TestExportFenceRejectsClientWritesFromVersion2(t *testing.T) {
 	f.grantLease(1, 5)
 	f.write(newPut("key", "value"), newLeasedPut("leased", "value", 1))
 
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion2))
+	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
 	changeFence(pb.AlarmRequest_DEACTIVATE, 2)
 	f.requireRejected(encodeOperations(t, newPut("key", "")), mvcc.ErrExported)
 	f.requireRejected(encodeOperations(t, newDelete("key", "")), mvcc.ErrExported)

@@ -84,6 +84,9 @@ func (a *applier) applyBatch(batch *Batch) ([]Result, error) {
 	}
 	a.advanceWindow()
 	a.updateRevisionOffset()
+	if a.clusterVersion == ClusterVersion2 {
+		a.discardPredecessors()
+	}
 	return results, a.eraseExpiredHistory()
 }
 

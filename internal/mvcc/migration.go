@@ -116,7 +116,7 @@ func (a *applier) advanceMigration(step *migrationpb.Step) error {
 		a.window.oldestRevision, a.window.baseRevision = a.revision, a.revision
 		a.engine.SetBaseRevision(a.revision, false)
 	}
-	if !wasLoading && step.CompactRevision > 0 {
+	if a.clusterVersion >= ClusterVersion3 && !wasLoading && step.CompactRevision > 0 {
 		// A repeated revision is rejected, and so is a future one, which a later step repeats.
 		_, _ = a.applyCompact(&pb.CompactionRequest{Revision: step.CompactRevision})
 	}

@@ -140,9 +140,9 @@ func (c *stateCodec) codeState(s *state, leases *[]*lease) {
 		codeIntegers(c, &s.migration.ClusterID)
 		codeList(c, &s.migration.Endpoints, func(character *byte) { codeIntegers(c, character) })
 		c.codeBoolean(&s.policy.HidesCompacted)
-		if s.revisionOffset != 0 || !c.isEncoding && len(c.data) > 0 {
-			codeIntegers(c, &s.revisionOffset)
-		}
+	}
+	if s.clusterVersion >= ClusterVersion3 {
+		codeIntegers(c, &s.revisionOffset)
 	}
 }
 

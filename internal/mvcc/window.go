@@ -95,6 +95,18 @@ func (a *applier) advanceWindow() {
 	}
 }
 
+// discardPredecessors is the rule of ClusterVersion2 that eraseExpiredHistory replaces. It gives up the events at the
+// oldest revision whenever puts are refused.
+func (a *applier) discardPredecessors() {
+	revision := a.window.oldestRevision
+	if !a.isOutOfSpace() || revision <= max(a.window.baseRevision, kv.InitialRevision) {
+		return
+	}
+	a.window.baseRevision = revision
+	a.engine.SetBaseRevision(revision, revision == a.revision || a.policy.Retention <= 0)
+	a.hash = mixHash(a.hash, int64(kindAlarm), int64(revision))
+}
+
 // eraseExpiredHistory frees all expired versions once puts are refused and the window has stopped. Ordinary expiry
 // leaves some dead bytes. An erasure leaves none, but costs too much to repeat while the window moves.
 //
@@ -103,7 +115,7 @@ func (a *applier) advanceWindow() {
 func (a *applier) eraseExpiredHistory() error {
 	revision := a.window.oldestRevision
 	isWindowMoving := revision < a.revision && a.policy.Retention > 0
-	if a.clusterVersion < ClusterVersion2 || !a.isOutOfSpace() || isWindowMoving || revision <= max(a.window.baseRevision, kv.InitialRevision) {
+	if a.clusterVersion < ClusterVersion3 || !a.isOutOfSpace() || isWindowMoving || revision <= max(a.window.baseRevision, kv.InitialRevision) {
 		return nil
 	}
 	hasDeletion := false

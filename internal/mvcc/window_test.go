@@ -173,7 +173,7 @@ func TestNoSpaceAlarmDiscardsPredecessorsOfOldestRevision(t *testing.T) {
 
 func TestNoSpaceAlarmKeepsOldestRevisionWatchableUnlessItsDeletionsHoldTheSpace(t *testing.T) {
 	f := newFixture(t)
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion2))
+	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
 	f.write(newPut("a", "1"), newPut("b", "1"))
 	startAging := func(operation *pb.RequestOp) int64 {
 		revision := f.write(operation)

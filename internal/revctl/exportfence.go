@@ -48,9 +48,9 @@ func (a *app) checkExportable(ctx context.Context) error {
 		return err
 	case cluster.Migration != nil:
 		return errors.New("before the cutover of a migration, only etcd has all writes: save a snapshot of etcd")
-	case cluster.ClusterVersion < int32(mvcc.ClusterVersion2):
-		return errors.New("at cluster version 1, writes after an export cannot be refused: upgrade and start all members, " +
-			"or stop all writers, save a backup and use --from-backup")
+	case cluster.ClusterVersion < int32(mvcc.ClusterVersion3):
+		return fmt.Errorf("at cluster version %d, writes after an export cannot be refused: upgrade and start all members, "+
+			"or stop all writers, save a backup and use --from-backup", cluster.ClusterVersion)
 	}
 	a.printNote("Checking for %s that no client writes.", writerDetectionPeriod)
 	watchCtx, cancel := context.WithTimeout(ctx, writerDetectionPeriod)

@@ -111,7 +111,7 @@ func (a *app) readClusterState(ctx context.Context) (statusRecord, error) {
 	if err != nil {
 		return record, err
 	}
-	record.IsExported = len(fences) > 0
+	record.IsExported = len(fences) > 0 && record.ClusterVersion >= int32(mvcc.ClusterVersion3)
 	record.Migration, err = a.readMigrationStatus(ctx)
 	return record, err
 }

@@ -26,7 +26,7 @@ type revisionClock struct {
 }
 
 func newRevisionClock(manifest backup.Manifest, store *mvcc.Store) revisionClock {
-	// A store at cluster version 1 has recorded no offset.
+	// A store below cluster version 3 has recorded no offset.
 	offset := max(store.GetRevisionOffset(), store.GetRevision()-kv.Revision(manifest.CreateTime.UnixMicro()))
 	return revisionClock{backupRevision: store.GetRevision(), offset: offset, backupTime: manifest.CreateTime}
 }
