@@ -105,3 +105,14 @@ func TestCommandsPreparedOnAnotherEngineAreApplied(t *testing.T) {
 	require.EqualValues(t, 1, f.GetOmittedValueCount())
 	f.requireValue(baseValue + "b")
 }
+
+func TestComparisonNestedInFailureBranchOfCertifiedDeltaHasValue(t *testing.T) {
+	f := newDeltaFixture(t, baseValue)
+	request := newCompareAndSwap("key", baseValue+"b", 2)
+	request.Failure = []*pb.RequestOp{wrapTxn(&pb.TxnRequest{Compare: []*pb.Compare{{
+		Key: []byte("key"), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(baseValue + "b")},
+	}}})}
+	command := f.encodeWriteTxn(request)
+	conflict := f.applyBatch(command, command)[1].Response.(*pb.TxnResponse)
+	require.True(t, conflict.Responses[0].GetResponseTxn().Succeeded)
+}

@@ -23,7 +23,7 @@ func (e *txnEvaluator) evaluateCompare(c *compare) (bool, error) {
 	}
 	if len(c.rangeEnd) == 0 && e.directKeyCompareCount < maxDirectKeyCompareCount {
 		e.directKeyCompareCount++
-		current, err := e.getCurrent(c.key, !e.request.omitsValues())
+		current, err := e.getCurrent(c.key, c.target == pb.Compare_VALUE || !e.request.omitsValues())
 		return c.matches(&current), err
 	}
 	query := newKeyQuery(c.key, c.rangeEnd, e.GetRevision())
