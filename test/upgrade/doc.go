@@ -1,3 +1,3 @@
-// Package upgrade replaces the members of a cluster of the last release one at a time, under a verified load.
-// That release's server must be on PATH as revstore-released; .ci/install-tools builds it.
+// Package upgrade replaces the members of a cluster of each release one at a time, under a verified load.
+// The released servers must be on PATH as revstore-released and revstore-b848b8a; .ci/install-tools builds them.
 package upgrade

@@ -21,13 +21,32 @@ func TestProxySkipsReleasedMembers(t *testing.T) {
 		return strings.Contains(localcluster.ReadLogTail(proxy.LogPath, 1<<20), "has no Delta service")
 	})
 	cluster.restartMember(cluster.GetMembers()[0], current)
-	require.NoError(t, proxy.WaitUntilReady(ctx))
+	requireUpdatesThroughProxy(cluster, proxy)
+}
 
+func TestProxyAndMembersCanBeUpgradedInEitherOrder(t *testing.T) {
+	released, current := clustertest.FindTool(t, "revstore-b848b8a"), clustertest.BuildProgram(t, "revstore")
+	for name, binaries := range map[string]struct{ member, proxy string }{
+		"proxy first": {released, current}, "members first": {current, released},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startMixedCluster(clustertest.NewContext(t), t, binaries.member)
+			proxy, err := cluster.PrepareProxy(localcluster.ProxyConfig{Binary: binaries.proxy})
+			require.NoError(t, err)
+			require.NoError(t, proxy.Start())
+			requireUpdatesThroughProxy(cluster, proxy)
+		})
+	}
+}
+
+func requireUpdatesThroughProxy(cluster *mixedCluster, proxy *localcluster.Proxy) {
+	t, ctx := cluster.t, cluster.ctx
+	require.NoError(t, proxy.WaitUntilReady(ctx))
 	client, value := clustertest.NewProxyClient(t, proxy), strings.Repeat("value", 200)
 	responses := client.Watch(ctx, "/test/", clientv3.WithPrefix(), clientv3.WithRev(1))
 	for index, revision := 0, int64(0); index < 300; index++ {
 		value += "!"
-		_, err = client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision("/test/a"), "=", revision)).Then(clientv3.OpPut("/test/a", value)).Commit()
+		_, err := client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision("/test/a"), "=", revision)).Then(clientv3.OpPut("/test/a", value)).Commit()
 		require.NoError(t, err)
 		written := (<-responses).Events[0].Kv
 		require.Equal(t, value, string(written.Value))

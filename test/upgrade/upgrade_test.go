@@ -3,6 +3,7 @@ package upgrade
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"sync"
 	"testing"
 
@@ -88,11 +89,15 @@ func (f *fixture) restoreTwoKeys(member *localcluster.Member) (*historypb.Restor
 	return operator.Restore(f.ctx, client.SelectPrefix("/restored/"), revision, client.RestoreOptions{})
 }
 
-func (f *fixture) requireVersion1(member *localcluster.Member) {
+func (f *fixture) requireVersion(member *localcluster.Member, expectedVersion int) {
 	f.t.Helper()
-	require.Equal(f.t, "1", f.getMetric(member, "revstore_cluster_version"))
+	require.Equal(f.t, strconv.Itoa(expectedVersion), f.getMetric(member, "revstore_cluster_version"))
 	_, err := f.restoreTwoKeys(member)
-	require.ErrorContains(f.t, err, "needs cluster version 2")
+	if expectedVersion == 1 {
+		require.ErrorContains(f.t, err, "needs cluster version 2")
+	} else {
+		require.NoError(f.t, err)
+	}
 }
 
 // stopAndVerify compares the acknowledged writes, each watcher's events and each member's keys.
@@ -125,7 +130,12 @@ func (f *fixture) stopAndVerify() {
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	released, current := clustertest.FindTool(t, "revstore-released"), clustertest.BuildProgram(t, "revstore")
+	t.Run("a0e6e88", func(t *testing.T) { runRollingUpgrade(t, clustertest.FindTool(t, "revstore-released"), 1) })
+	t.Run("b848b8a", func(t *testing.T) { runRollingUpgrade(t, clustertest.FindTool(t, "revstore-b848b8a"), 2) })
+}
+
+func runRollingUpgrade(t *testing.T, released string, releasedVersion int) {
+	current := clustertest.BuildProgram(t, "revstore")
 	f := startFixture(t, released)
 	members := f.GetMembers()
 	first, second, third, learner := members[0], members[1], members[2], members[3]
@@ -134,7 +144,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	t.Log("a current member installs a snapshot of a released one, and leads")
 	f.restartFromSnapshot(first, current, second, third, learner)
 	f.runExpiry(first)
-	f.requireVersion1(first)
+	f.requireVersion(first, releasedVersion)
 
 	t.Log("a released member installs a snapshot of a current one, and leads")
 	f.restartMember(second, current)
@@ -142,16 +152,16 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	f.restartFromSnapshot(third, released, first, second)
 	f.restartMember(learner, released)
 	f.runExpiry(third)
-	f.requireVersion1(second)
+	f.requireVersion(second, releasedVersion)
 
 	t.Log("a member that was upgraded and stopped can return with the released build")
 	f.restartMember(learner, current)
 	f.runExpiry(first)
 	require.NoError(t, learner.Stop())
 	f.restartMember(third, current)
-	f.requireVersion1(first)
+	f.requireVersion(first, releasedVersion)
 	f.restartMember(learner, released)
-	f.requireVersion1(first)
+	f.requireVersion(first, releasedVersion)
 
 	t.Log("the last upgrade raises the cluster version")
 	f.restartMember(learner, current)
