@@ -91,6 +91,8 @@ func (r *Replica) proposeUntil(deadline time.Duration, caller status.Caller, com
 		switch {
 		case err != nil:
 			callback(mvcc.Result{}, convertError(err))
+		case r.supervisor.divergence.isUnconfirmed.Load():
+			callback(mvcc.Result{}, convertError(consensus.ErrUnknownOutcome))
 		case errors.Is(result.Err, mvcc.ErrPutLimit) && r.config.Clock.ReadMonotonic() < deadline:
 			resume := func(isRaised bool) {
 				switch callerErr := caller.Err(); {

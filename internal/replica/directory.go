@@ -17,6 +17,8 @@ const (
 	storageName      = "storage"
 	quarantineName   = "damaged"
 	damageMarkerName = "repair-needed"
+
+	divergenceMarkerName = "hash-unconfirmed"
 )
 
 // GetEnginePath returns the directory of the storage engine within a data directory.
@@ -36,8 +38,10 @@ func (d directory) getEnginePath() string      { return GetEnginePath(d.root) }
 func (d directory) getStagingPath() string     { return filepath.Join(d.root, storageName, "incoming") }
 
 // markDamaged makes the next Open set the data aside.
-func (d directory) markDamaged() error {
-	return errors.Join(vfs.WriteFile(d.fileSystem, d.getPath(damageMarkerName), nil), d.fileSystem.SyncDirectory(d.root))
+func (d directory) markDamaged() error { return d.createMarker(damageMarkerName) }
+
+func (d directory) createMarker(name string) error {
+	return errors.Join(vfs.WriteFile(d.fileSystem, d.getPath(name), nil), d.fileSystem.SyncDirectory(d.root))
 }
 
 func (d directory) checkDamageMarker() error {

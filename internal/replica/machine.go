@@ -40,10 +40,12 @@ type machine struct {
 	// lastElapsed is the elapsed time of the last batch, or negative if none was applied since the state was loaded.
 	lastElapsed time.Duration
 
-	// mutex guards hashSamples, and engine against InstallSnapshot and close. engine is nil after close.
+	// mutex guards the samples, and engine against InstallSnapshot and close. engine is nil after close.
 	mutex       sync.Mutex
 	engine      storage.Engine
 	hashSamples []hashSample
+	// currentSample follows the last applied entry, so that idle members have a sample in common.
+	currentSample hashSample
 
 	// stagingMutex guards the staging directory and stagingExpiry, which is zero while the directory is absent.
 	stagingMutex  sync.Mutex
@@ -137,6 +139,11 @@ func (m *machine) Apply(batches []consensus.Batch) ([]any, error) {
 		})
 	}
 	err := applyRun()
+	if err == nil && len(batches) > 0 {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.currentSample = hashSample{Index: batches[len(batches)-1].Index + 1, Hash: m.store.GetHash()}
+	}
 	return values, err
 }
 
@@ -152,10 +159,15 @@ func (m *machine) addHashSample(sample hashSample) {
 	m.hashSamples = append(m.hashSamples[max(0, len(m.hashSamples)+1-maxHashSampleCount):], sample)
 }
 
+// listHashSamples returns at most one sample for each index, because receivers count the samples as votes.
 func (m *machine) listHashSamples() []hashSample {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return slices.Clone(m.hashSamples)
+	samples := slices.Clone(m.hashSamples)
+	if m.currentSample.Index != 0 && !slices.ContainsFunc(samples, func(sample hashSample) bool { return sample.Index == m.currentSample.Index }) {
+		samples = append(samples, m.currentSample)
+	}
+	return samples
 }
 
 func (m *machine) Checkpoint(state []byte) func() error {

@@ -132,6 +132,9 @@ func (r *Replica) open() (err error) {
 	if err := r.directory.checkDamageMarker(); err != nil {
 		return err
 	}
+	if err := r.loadDivergenceMarker(); err != nil {
+		return err
+	}
 	options := wal.Options{Clock: r.config.Clock, SegmentBytes: r.config.LogSegmentBytes, CacheBytes: int64(r.config.Memory.GetBytes(membudget.LogCache))}
 	if r.log, err = wal.Open(r.fileSystem, r.directory.getLogPath(), options); err != nil {
 		return err
@@ -276,6 +279,10 @@ func (r *Replica) Receive(from uint64, messages [][]byte) { r.node.Receive(from,
 // AcquireSnapshot implements snapshot.Provider. If no checkpoint has reached minIndex, it starts one and fails, and
 // the receiver asks again.
 func (r *Replica) AcquireSnapshot(_ context.Context, minIndex uint64) (storage.Snapshot, error) {
+	if r.supervisor.divergence.isUnconfirmed.Load() {
+		// The receiver would count as a confirmation.
+		return nil, fmt.Errorf("member %s has a state hash that no majority confirms", r.config.Name)
+	}
 	if !r.node.RequestCheckpoint(minIndex) {
 		return nil, fmt.Errorf("member %s has no checkpoint at or after index %d yet", r.config.Name, minIndex)
 	}

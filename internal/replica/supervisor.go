@@ -27,9 +27,10 @@ const (
 
 // supervisor is the state of Replica.Tick.
 type supervisor struct {
-	startup startupState
-	lag     lagMonitor
-	link    linkMonitor
+	startup    startupState
+	lag        lagMonitor
+	link       linkMonitor
+	divergence divergenceMonitor
 	// isProposing limits the supervisor to one proposal at a time, apart from one of a put limit.
 	isProposing, isProposingPutLimit atomic.Bool
 	// isNoticePending does the same for commit notices, which noticeCount counts.
@@ -56,7 +57,9 @@ type supervisor struct {
 	versionDeadline time.Duration
 }
 
-func (s *supervisor) isServing() bool { return s.startup.isServing.Load() && !s.lag.isLagging.Load() }
+func (s *supervisor) isServing() bool {
+	return s.startup.isServing.Load() && !s.lag.isLagging.Load() && !s.divergence.isUnconfirmed.Load()
+}
 
 // getTickDelay skips the calls of Tick that would do nothing.
 func (r *Replica) getTickDelay() time.Duration {
@@ -84,12 +87,14 @@ func (r *Replica) Tick() {
 	}
 	r.node.SetUnfitLeaders(state.lag.listUnfitLeaders(view, r.config.MemberID))
 	state.isQuorumStalled.Store(view.isQuorumStalled())
+	r.updateDivergence(view)
 	r.updateProblems(view)
 	r.erasePurgedData()
 	r.updateClusterVersion(view)
 	r.updatePutLimit(view)
 	r.replaceStalledStorage(view)
-	if isReportDue && view.LeaderID == r.config.MemberID && !state.isNoticePending.Load() {
+	// Notices would expire the history and the leases of copies among which an operator has yet to choose.
+	if isReportDue && view.LeaderID == r.config.MemberID && !state.isNoticePending.Load() && !state.divergence.isUnconfirmed.Load() {
 		r.proposeCommitNotice()
 	}
 	if view.LeaderID != 0 && view.IsTrusted && !state.isProposing.Load() {
@@ -155,6 +160,8 @@ func (r *Replica) updateProblems(view clusterView) {
 	switch {
 	case differingCount >= view.getMajority():
 		r.node.Stop(errDiverged)
+	case r.supervisor.divergence.isUnconfirmed.Load():
+		problems = append(problems, unconfirmedHashProblem)
 	case differingCount > 0:
 		problems = append(problems, "the state hash differs from another member's")
 	}
@@ -200,7 +207,7 @@ func (r *Replica) erasePurgedData() {
 	if !state.startup.isServing.Load() {
 		return
 	}
-	if !state.isQuarantineRemoved {
+	if !state.isQuarantineRemoved && !state.divergence.isUnconfirmed.Load() {
 		state.isQuarantineRemoved = r.fileSystem.Remove(r.directory.getPath(quarantineName)) == nil
 	}
 	// The revision is read first: a purge between the two reads then has a log index that is still checked.
