@@ -39,6 +39,7 @@ func (s *deltaServer) ReadEvents(ctx context.Context, request *deltapb.ReadEvent
 	page, err := s.Backend.GetHub().ReadPage(ctx, watch.PageQuery{
 		Selection: selection, MinRevision: kv.Revision(request.MinRevision), MaxRevision: kv.Revision(request.MaxRevision),
 		AfterKey: request.AfterKey, MaxBytes: int(request.MaxBytes), OmitPrevious: request.OmitPrevious, OmitCompression: request.OmitCompression,
+		Memory: grpcserver.GetStream(ctx),
 	})
 	if err != nil {
 		return nil, err
@@ -138,6 +139,7 @@ func (s *subscriber) handleRequest(request subscribeRequest) (err error) {
 		if err != nil {
 			return err
 		}
+		s.subscription.SetPageMemory(s.connection)
 	}
 	if request.selection != nil {
 		sizeBytes := watch.EstimateWatcherBytes(request.selection.Keys...) + watch.EstimateWatcherBytes(request.selection.HeldKeys...)
@@ -202,6 +204,7 @@ func (s *subscriber) sendEvents(ctx context.Context, isHeartbeatDue bool) (wake 
 	if response != nil {
 		err = s.connection.SendMsg(compressResponse(s.connection, response))
 	}
+	s.connection.SetPageBytes(0)
 	if !page.HasMore {
 		return nil, err
 	}

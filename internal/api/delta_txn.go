@@ -18,6 +18,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
@@ -56,6 +57,12 @@ func isSingleKeyWrite(request *pb.TxnRequest) bool {
 	return !isReadOnly && estimateCost(request) <= maxOrdinaryCost
 }
 
+// newTxnSlots returns the limit on the transactions of all streams whose result is not queued for its client. A result
+// of up to mvcc.UnaccountedBytes has no reservation, and its size is unknown until the transaction is applied.
+func newTxnSlots(budget membudget.Budget) *admission.FairSemaphore {
+	return admission.NewFairSemaphore(int64(max(budget.GetBytes(membudget.ApplyResults)/mvcc.UnaccountedBytes, txnChunkSize)))
+}
+
 // txnCall is the state of one call of ExecuteTxns. As with an inlineWriter, the usual transaction needs no goroutine.
 type txnCall struct {
 	*deltaServer
@@ -81,41 +88,34 @@ func (s *deltaServer) ExecuteTxns(stream deltapb.Delta_ExecuteTxnsServer) error 
 	ctx := stream.Context()
 	call := &txnCall{deltaServer: s, ctx: ctx, applied: make(chan *streamedTxn, maxRunningTxnCount), results: make(chan mem.BufferSlice)}
 	call.starterSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
-	batches := make(chan txnBatch)
+	chunks := make(chan []*deltapb.Txn)
 	receiveError := make(chan error, 1)
-	go func() { receiveError <- s.receiveTxnBatches(stream, batches) }()
+	go func() { receiveError <- call.receiveTxnBatches(stream, chunks) }()
 
-	var unstarted txnBatch
-	defer unstarted.releaseTxns()
+	// Each running transaction holds one of txnSlots.
+	runningCount := 0
+	defer func() {
+		call.discardResults()
+		s.txnSlots.Release(int64(runningCount))
+	}()
 	var endErr error
-	// isBlocked is set while transactions are running although the client is behind.
-	isBlocked, connection := false, grpcserver.GetStream(ctx)
-	var output grpcserver.Batch
-	for runningCount, stopping := 0, s.stopping; endErr == nil || runningCount+len(unstarted.txns) > 0; {
-		if !isBlocked {
-			count := min(len(unstarted.txns), maxRunningTxnCount-runningCount)
-			runningCount += count
-			call.startTxns(unstarted.txns[:count], runningCount > maxInlineTxnCount)
-			unstarted.txns = unstarted.txns[count:]
-		}
-		if len(unstarted.txns) == 0 {
-			unstarted.releaseTxns()
-		}
-		nextBatches := batches
-		if len(unstarted.txns) > 0 || endErr != nil {
-			nextBatches = nil
+	for stopping := s.stopping; endErr == nil || runningCount > 0; {
+		nextChunks := chunks
+		if runningCount+txnChunkSize > maxRunningTxnCount || endErr != nil {
+			nextChunks = nil
 		}
 		var response mem.BufferSlice
 		resultCount := 0
 		select {
-		case unstarted = <-nextBatches:
+		case txns := <-nextChunks:
+			runningCount += len(txns)
+			call.startTxns(txns, runningCount > maxInlineTxnCount)
 		case first := <-call.applied:
 			response, resultCount = call.takeAppliedResults(first)
 		case response = <-call.results:
 			resultCount = 1
 		case endErr = <-receiveError:
 		case <-stopping:
-			unstarted.releaseTxns()
 			stopping, receiveError, endErr = nil, nil, status.ErrWriteNotSent
 		case <-ctx.Done():
 			return ctx.Err()
@@ -123,20 +123,12 @@ func (s *deltaServer) ExecuteTxns(stream deltapb.Delta_ExecuteTxnsServer) error 
 		if resultCount == 0 {
 			continue
 		}
-		response, resultCount = call.appendWaitingResults(response, resultCount)
-		runningCount -= resultCount
-		var err error
-		isBlocked = runningCount > 0 && !connection.IsWritable()
-		if isBlocked {
-			// During a wait, the other results would accumulate where nothing counts their memory.
-			err = connection.QueueMessage(&output, response)
-			output.Flush()
-		} else {
-			err = stream.SendMsg(response)
-		}
+		waitingCount, err := call.queueResults(response)
 		if err != nil {
 			return err
 		}
+		runningCount -= resultCount + waitingCount
+		s.txnSlots.Release(int64(resultCount + waitingCount))
 	}
 	if errors.Is(endErr, io.EOF) {
 		return nil
@@ -144,50 +136,69 @@ func (s *deltaServer) ExecuteTxns(stream deltapb.Delta_ExecuteTxnsServer) error 
 	return endErr
 }
 
-// txnBatch holds the transactions of a request that have not started.
-type txnBatch struct {
-	txns   []*deltapb.Txn
-	memory allocation
-}
-
-func (b *txnBatch) releaseTxns() {
-	b.txns = nil
-	b.memory.shrinkTo(0)
-}
-
-func (s *deltaServer) receiveTxnBatches(stream deltapb.Delta_ExecuteTxnsServer, batches chan<- txnBatch) error {
+// receiveTxnBatches passes each element of chunks together with one of txnSlots for each of its transactions.
+func (c *txnCall) receiveTxnBatches(stream deltapb.Delta_ExecuteTxnsServer, chunks chan<- []*deltapb.Txn) error {
+	var memory allocation
+	defer memory.shrinkTo(0)
 	for {
 		request, err := stream.Recv()
 		if err != nil {
 			return err
 		}
-		batch, sizeBytes := txnBatch{txns: request.Txns}, proto.Size(request)+len(request.Txns)*decodedTxnBytes
-		if sizeBytes > mvcc.UnaccountedBytes && !batch.memory.tryGrow(s.requestMemory, sizeBytes) {
-			s.requestMemory.refusalCount.Add(1)
+		sizeBytes := proto.Size(request) + len(request.Txns)*decodedTxnBytes
+		if sizeBytes > mvcc.UnaccountedBytes && !memory.tryGrow(c.requestMemory, sizeBytes) {
+			c.requestMemory.refusalCount.Add(1)
 			return status.ErrWriteNotSent // After any other error, a proxy must report an unknown outcome.
 		}
-		select {
-		case batches <- batch:
-		case <-stream.Context().Done():
-			batch.releaseTxns()
-			return stream.Context().Err()
+		for txns := range slices.Chunk(request.Txns, txnChunkSize) {
+			err = c.acquireSlots(int64(len(txns)))
+			if err != nil {
+				return err
+			}
+			select {
+			case chunks <- txns:
+			case <-c.ctx.Done():
+				c.txnSlots.Release(int64(len(txns)))
+				return c.ctx.Err()
+			}
 		}
+		memory.shrinkTo(0)
 	}
 }
 
-// startTxns waits only for a free slot if isParallel is set.
-func (c *txnCall) startTxns(txns []*deltapb.Txn, isParallel bool) {
-	for chunk := range slices.Chunk(txns, txnChunkSize) {
-		if !isParallel {
-			c.startChunk(chunk)
-			continue
+// acquireSlots returns with slotCount of txnSlots, at a time when the stream can queue results.
+func (c *txnCall) acquireSlots(slotCount int64) error {
+	connection := grpcserver.GetStream(c.ctx)
+	for {
+		err := connection.WaitUntilWritable()
+		if err == nil {
+			err = c.txnSlots.Acquire(c.ctx, slotCount)
 		}
-		c.starterSlots <- struct{}{}
-		go func() {
-			c.startChunk(chunk)
-			<-c.starterSlots
-		}()
+		if err != nil || connection.IsWritable() {
+			return err
+		}
+		c.txnSlots.Release(slotCount)
 	}
+}
+
+// discardResults empties c.applied, which the callbacks of the running transactions retain after the end of the call.
+func (c *txnCall) discardResults() {
+	for len(c.applied) > 0 {
+		<-c.applied
+	}
+}
+
+// startTxns waits only for a free element of starterSlots if isParallel is set.
+func (c *txnCall) startTxns(txns []*deltapb.Txn, isParallel bool) {
+	if !isParallel {
+		c.startChunk(txns)
+		return
+	}
+	c.starterSlots <- struct{}{}
+	go func() {
+		c.startChunk(txns)
+		<-c.starterSlots
+	}()
 }
 
 func (c *txnCall) startChunk(txns []*deltapb.Txn) {
@@ -208,8 +219,10 @@ func (c *txnCall) startTxn(received *deltapb.Txn) {
 		c.applied <- txn
 	case c.canProposeAtOnce() && checked.RequestBytes < c.MaxRequestBytes:
 		c.Member.QueueProposal(c.ctx, checked.Command, func(result mvcc.Result, err error) {
-			txn.response, txn.err = unpackResult(result, err)
-			c.applied <- txn
+			if c.ctx.Err() == nil {
+				txn.response, txn.err = unpackResult(result, err)
+				c.applied <- txn
+			}
 		})
 	default:
 		go c.runTxn(txn, func(budget *reservation) (*pb.TxnResponse, error) {
@@ -315,15 +328,21 @@ func encodeTxnResults(results ...*deltapb.TxnResult) mem.BufferSlice {
 	return mem.BufferSlice{mem.SliceBuffer(encoded)}
 }
 
-// appendWaitingResults appends those in c.results to response, which has resultCount. Concatenated messages parse as one.
-func (c *txnCall) appendWaitingResults(response mem.BufferSlice, resultCount int) (mem.BufferSlice, int) {
-	for sizeBytes := response.Len(); sizeBytes < maxTxnResponseBytes; resultCount++ {
+// queueResults queues response, and waitingCount elements of c.results. Each stays a message of its own, because its last
+// buffer decides whether it counts as unread. It never waits for the client, which would retain the slots.
+func (c *txnCall) queueResults(response mem.BufferSlice) (waitingCount int, err error) {
+	connection := grpcserver.GetStream(c.ctx)
+	var output grpcserver.Batch
+	defer output.Flush()
+	for ; ; waitingCount++ {
+		err = connection.QueueMessage(&output, response)
+		if err != nil {
+			return waitingCount, err
+		}
 		select {
-		case next := <-c.results:
-			response, sizeBytes = append(response, next...), sizeBytes+next.Len()
+		case response = <-c.results:
 		default:
-			return response, resultCount
+			return waitingCount, nil
 		}
 	}
-	return response, resultCount
 }

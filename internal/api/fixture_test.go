@@ -38,6 +38,8 @@ type localBackend struct {
 	// refusalCount counts the commands that were refused because of isOverloaded.
 	isOverloaded atomic.Bool
 	refusalCount atomic.Int64
+	// queuedProposalCount counts the calls of QueueProposal.
+	queuedProposalCount atomic.Int64
 	// appliesInline makes QueueProposal wait for the result.
 	appliesInline atomic.Bool
 	// commitMutex delays all commands while a test holds it.
@@ -98,6 +100,7 @@ func (b *localBackend) Execute(ctx context.Context, command []byte) (mvcc.Result
 func (*localBackend) FlushProposals() {}
 
 func (b *localBackend) QueueProposal(_ status.Caller, command []byte, callback func(mvcc.Result, error)) {
+	b.queuedProposalCount.Add(1)
 	execute := func() { callback(b.Execute(context.Background(), command)) }
 	if b.appliesInline.Load() {
 		execute()

@@ -21,6 +21,7 @@ type service struct {
 	mergedRequests  *admission.FairSemaphore
 	stalls          *stallPolicy
 	expensiveWrites *costLimiter
+	txnSlots        *admission.FairSemaphore
 	// forwardedStreamCount covers the open-ended streams that a member forwards.
 	forwardedStreamCount atomic.Int64
 	// excessWatchCount counts the attempts to watch beyond unconditionalStreamCount.
@@ -32,6 +33,7 @@ func newService(config Config) *service {
 	return &service{
 		Config: config, reads: newReadLimiter(config, stalls), stalls: stalls, expensiveWrites: newCostLimiter(config),
 		requestMemory: newMemoryPool(config, "requests", membudget.Requests, 1), mergedRequests: admission.NewFairSemaphore(1),
+		txnSlots: newTxnSlots(config.Memory),
 	}
 }
 

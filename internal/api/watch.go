@@ -103,6 +103,7 @@ func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchPr
 		protocol.options.NotifyEvents = call.notifyEvents
 	}
 	protocol.options.Client, protocol.options.ChargeMemory = admission.GetClient(ctx), call.connection.ChargeWatchers
+	protocol.options.PageMemory = call.connection
 	call.stream = s.config.Backend.GetHub().OpenStream(protocol.options)
 	defer call.stream.Close()
 	interval := s.config.ProgressNotifyInterval

@@ -56,7 +56,7 @@ func (s *Stream) ContinueMessage(part mem.BufferSlice) error {
 func (s *Stream) IsWritable() bool {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
-	return s.hasQueueCapacity() && s.hasMemory()
+	return s.hasQueueCapacity() && s.HasMemory()
 }
 
 // WaitUntilWritable lets a handler build its next message only when that can be queued.

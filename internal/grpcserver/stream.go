@@ -231,6 +231,7 @@ func (s *Stream) releaseResources() {
 		return
 	}
 	s.releaseReservation()
+	s.replacePageCharge(0)
 	s.client.watchers.addAmount(-s.watcherBytes)
 	s.watcherBytes = 0
 	if s.handlerQuota != nil {

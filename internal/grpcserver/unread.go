@@ -3,6 +3,7 @@ package grpcserver
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -40,6 +41,8 @@ type unreadState struct {
 	// sweptBytes is the stream's progress at the last sweep.
 	sweptBytes, stalledSweepCount int
 	isReserved                    bool
+	// pageBytes is the charge of SetPageBytes. It changes only under the mutex.
+	pageBytes atomic.Int64
 }
 
 // MarkReserved declares that the handler accounts for the memory of all messages of the call.
@@ -73,14 +76,38 @@ func (s *Stream) releaseUnread(message *outgoingMessage) {
 	message.unreadBytes = 0
 }
 
-// hasMemory does not need the mutex.
-func (s *Stream) hasMemory() bool {
-	return s.client.unreadBytes.Load() <= exemptUnreadBytes || s.connection.server.countUnreadShares() < maxUnreadShareCount
+// SetPageBytes counts sizeBytes as unread, for a message that the handler has read from storage and will queue. The
+// charge lasts until the next call or the end of the handler.
+func (s *Stream) SetPageBytes(sizeBytes int) {
+	if s.pageBytes.Load() == int64(sizeBytes) {
+		return
+	}
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	if s.hasHandler {
+		s.replacePageCharge(sizeBytes)
+	}
+}
+
+func (s *Stream) replacePageCharge(sizeBytes int) {
+	addedBytes := int64(sizeBytes) - s.pageBytes.Swap(int64(sizeBytes))
+	if addedBytes != 0 {
+		s.client.unreadBytes.Add(addedBytes)
+		s.connection.server.unreadBytes.Add(addedBytes)
+		s.connection.server.scheduleSweepIfDue()
+	}
+}
+
+// HasMemory reports whether WaitForMemory would return without waiting. It does not need the mutex. A call with a page
+// never waits, because only sending the page frees its memory.
+func (s *Stream) HasMemory() bool {
+	return s.isCancelled.Load() || s.pageBytes.Load() > 0 ||
+		s.client.unreadBytes.Load() <= exemptUnreadBytes || s.connection.server.countUnreadShares() < maxUnreadShareCount
 }
 
 // WaitForMemory returns when the handler may build another message, or its call has ended.
 func (s *Stream) WaitForMemory() {
-	for !s.hasMemory() && s.Context().Err() == nil {
+	for !s.HasMemory() && s.Context().Err() == nil {
 		s.connection.server.metrics.memoryWaitSeconds.Add(memoryPollInterval.Seconds())
 		time.Sleep(memoryPollInterval)
 	}

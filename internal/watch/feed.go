@@ -3,6 +3,7 @@ package watch
 import (
 	"slices"
 	"sort"
+	"sync"
 	"sync/atomic"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -76,6 +77,8 @@ type recentEvent struct {
 	previousEncoding atomic.Pointer[wire.SharedEvent]
 	// These are the encodings for subscribers that hold the key, and that do not.
 	heldEncoding, unheldEncoding atomic.Pointer[[]byte]
+	// encodingMutex keeps concurrent subscribers from each allocating one of those encodings.
+	encodingMutex sync.Mutex
 	// blocks start with this event. Hub.mutex guards it.
 	blocks []*block
 }

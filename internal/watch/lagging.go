@@ -38,6 +38,7 @@ func (s *Stream) GetReadDoneChannel() <-chan struct{} {
 // gRPC has accepted the last result.
 func (s *Stream) advanceRead() (hasAdvanced bool, err error) {
 	if s.read == nil {
+		s.options.PageMemory.SetPageBytes(0)
 		return s.startRead(), nil
 	}
 	select {
@@ -80,6 +81,7 @@ func (s *Stream) startReplay(read *storageRead) {
 		case output.firstRevision < shared.oldestRevision:
 			read.err = &compactedError{revision: output.firstRevision, oldestRevision: shared.oldestRevision}
 		default:
+			s.options.PageMemory.SetPageBytes(len(output.buffer.data) / output.watcherCount)
 			read.result, read.events = shared.replayResult, s.loans.borrowBuffer(output.buffer)
 		}
 	}

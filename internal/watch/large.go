@@ -38,6 +38,7 @@ type largeRevision struct {
 	partsKey
 	hub    *Hub
 	stream *Stream
+	memory PageMemory
 	// isRecent selects the feed as the source of the events, until it evicts one of them.
 	isRecent bool
 
@@ -50,7 +51,10 @@ type largeRevision struct {
 func (w *watcher) newLargeRevision(revision kv.Revision) *largeRevision {
 	hub := w.stream.hub
 	maxPartBytes := min(hub.config.TurnBytes, w.stream.options.FragmentBytes)
-	return &largeRevision{hub: hub, stream: w.stream, partsKey: partsKey{feed: w.feed, revision: revision, format: w.format, maxPartBytes: maxPartBytes}}
+	return &largeRevision{
+		hub: hub, stream: w.stream, memory: w.stream.options.PageMemory,
+		partsKey: partsKey{feed: w.feed, revision: revision, format: w.format, maxPartBytes: maxPartBytes},
+	}
 }
 
 // measureRecentRevision returns the revision that events start with. The watcher must not use blocks.
@@ -94,12 +98,15 @@ func (r *largeRevision) readPart() ([]byte, error) {
 
 // encodePart returns the events at the cursor, and advances it.
 func (r *largeRevision) encodePart() (part []byte, isLast bool, err error) {
-	part, isLast = make([]byte, 0, r.maxPartBytes), true
+	isLast = true
 	err = r.scanEvents(func(event *kv.Event) bool {
 		if r.format.acceptsEvent(event) {
 			if len(part) > 0 && len(part)+wire.GetEventSize(event, r.format.withPrevious) >= r.maxPartBytes {
 				isLast = false
 				return false
+			}
+			if part == nil { // It is not allocated during the wait for a slot.
+				part = make([]byte, 0, r.maxPartBytes)
 			}
 			part = wire.AppendEvent(part, event, r.format.withPrevious)
 		}
@@ -141,7 +148,7 @@ func (r *largeRevision) copyRecentEvents() []*recentEvent {
 
 func (r *largeRevision) scanStorage(visit func(*kv.Event) bool) error {
 	replayer := r.hub.replayer
-	_ = replayer.slots.Acquire(r.stream.clientCtx, 1) // The context never ends.
+	_ = replayer.acquireSlot(r.stream.clientCtx, r.memory.HasMemory) // The context never ends.
 	defer replayer.slots.Release(1)
 	view, oldestRevision, err := replayer.acquireView(r.revision)
 	if err != nil {

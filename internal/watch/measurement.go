@@ -7,6 +7,7 @@ import "slices"
 func (s *Stream) startMeasurement(read *storageRead) {
 	read.large = read.watcher.newLargeRevision(read.watcher.nextRevision)
 	hub, cursor := s.hub, *read.large
+	cursor.memory = unlimitedMemory{} // A measurement retains no part, and other streams can wait for it.
 	hub.mutex.Lock()
 	reads := hub.measurements[cursor.partsKey]
 	hub.measurements[cursor.partsKey] = append(reads, read)

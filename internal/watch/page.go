@@ -24,6 +24,8 @@ type PageQuery struct {
 	MaxBytes int
 	// These have the meaning of the same fields in deltapb.ReadEventsRequest.
 	OmitPrevious, OmitCompression bool
+	// Memory, if set, delays the read, and is charged for the page. The caller must reset that charge.
+	Memory PageMemory
 	// isExempt is the result of catchUpDeficit.recordRead.
 	isExempt bool
 }
@@ -42,8 +44,8 @@ type Page struct {
 // ReadPage reads from storage, and rebuilds no value that is stored as a delta and held by the client. It fails with
 // etcd's errors for a revision that is compacted or in the future.
 func (h *Hub) ReadPage(ctx context.Context, query PageQuery) (Page, error) {
-	replayer := h.replayer
-	err := replayer.slots.Acquire(ctx, 1)
+	replayer, memory := h.replayer, getMemoryOrUnlimited(query.Memory)
+	err := replayer.acquireSlot(ctx, memory.HasMemory)
 	if err != nil {
 		return Page{}, err
 	}
@@ -65,6 +67,7 @@ func (h *Hub) ReadPage(ctx context.Context, query PageQuery) (Page, error) {
 		maxBytes = min(maxBytes, query.MaxBytes)
 	}
 	page, sentBytes, err := scanPage(view, query, maxBytes)
+	memory.SetPageBytes(sentBytes)
 	return page, err
 }
 

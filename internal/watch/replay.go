@@ -166,13 +166,14 @@ func (r *replayer) closeReplay(hub *Hub, feed *feed, read *replay) (isNeeded boo
 
 func (r *replayer) runReplay(stream *Stream, feed *feed, read *replay, isExempt bool) {
 	hub := stream.hub
+	_ = r.acquireSlot(stream.clientCtx, func() bool { return r.hasMemory(read) }) // The context never ends.
+	// The callbacks charge the result before the next read can start.
+	defer r.slots.Release(1)
 	defer func() {
 		for _, callback := range read.callbacks {
 			callback()
 		}
 	}()
-	_ = r.slots.Acquire(stream.clientCtx, 1) // The context never ends.
-	defer r.slots.Release(1)
 	step, sentBytes := r.startStep(isExempt), 0
 	defer func() { step.FinishStep(sentBytes) }()
 	if !r.closeReplay(hub, feed, read) {

@@ -39,6 +39,9 @@ type StreamOptions struct {
 	// ChargeMemory, if set, reports whether a new watcher of sizeBytes is allowed. It receives the negated size of a
 	// canceled one, but nothing from Close.
 	ChargeMemory func(sizeBytes int) bool
+	// PageMemory, if set, delays reads from storage. It is charged for each result until the Poll after the one that
+	// returns it.
+	PageMemory PageMemory
 }
 
 // Stream multiplexes the watchers of one client stream. It is not safe for concurrent use.
@@ -72,6 +75,7 @@ type Stream struct {
 // OpenStream returns a stream without watchers. The caller must close it.
 func (h *Hub) OpenStream(options StreamOptions) *Stream {
 	options.FragmentBytes = cmp.Or(options.FragmentBytes, defaultFragmentBytes)
+	options.PageMemory = getMemoryOrUnlimited(options.PageMemory)
 	if options.ChargeMemory == nil {
 		options.ChargeMemory = func(int) bool { return true }
 	}

@@ -41,6 +41,9 @@ func (h *Hub) OpenSubscription(startRevision kv.Revision, notifyEvents func()) (
 // Close ends the subscription.
 func (s *Subscription) Close() { s.stream.Close() }
 
+// SetPageMemory sets PageQuery.Memory for the reads of Poll.
+func (s *Subscription) SetPageMemory(memory PageMemory) { s.stream.options.PageMemory = memory }
+
 // GetWakeChannel returns a channel that becomes ready when a Poll that was current has been outdated by an event.
 func (s *Subscription) GetWakeChannel() <-chan struct{} { return s.stream.wake }
 
@@ -52,6 +55,7 @@ func (s *Subscription) Poll(ctx context.Context) (page Page, isCurrent bool, err
 		hub := s.stream.hub
 		page, err = hub.ReadPage(ctx, PageQuery{
 			Selection: s.pageSelection, MinRevision: s.nextRevision, MaxRevision: page.Revision, AfterKey: s.afterKey,
+			Memory:   s.stream.options.PageMemory,
 			isExempt: s.deficit.recordRead(page.Revision, s.nextRevision),
 		})
 		s.nextRevision, s.afterKey, page.HasMore = page.Revision+1, page.lastKey, true
@@ -164,10 +168,12 @@ func (e *recentEvent) getDeltaEncoding(isHeld bool) []byte {
 	if isHeld {
 		cache = &e.heldEncoding
 	}
-	encoding := cache.Load()
-	if encoding == nil {
-		encoding = new(wire.EncodeDeltaEvent(&e.Event, isHeld))
-		cache.Store(encoding)
+	if cache.Load() == nil {
+		e.encodingMutex.Lock()
+		defer e.encodingMutex.Unlock()
+		if cache.Load() == nil {
+			cache.Store(new(wire.EncodeDeltaEvent(&e.Event, isHeld)))
+		}
 	}
-	return *encoding
+	return *cache.Load()
 }

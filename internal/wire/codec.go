@@ -12,7 +12,15 @@ import (
 const maxPooledBytes = 1 << 20
 
 // messageBuffers replaces gRPC's pool, in which every message above 32 KiB retains at least 1 MiB.
-var messageBuffers = mem.NewTieredBufferPool(2<<10, 4<<10, 8<<10, 16<<10, 32<<10, 64<<10, 128<<10, 256<<10, 512<<10, maxPooledBytes)
+var messageBuffers = mem.NewTieredBufferPool(listBufferSizes()...)
+
+// listBufferSizes returns four sizes for each power of two, because the memory budget counts a message's length.
+func listBufferSizes() (sizes []int) {
+	for baseBytes := 1 << 10; baseBytes < maxPooledBytes; baseBytes *= 2 {
+		sizes = append(sizes, baseBytes*5/4, baseBytes*6/4, baseBytes*7/4, baseBytes*2)
+	}
+	return sizes
+}
 
 var protobufCodec = encoding.GetCodecV2(proto.Name)
 

@@ -14,7 +14,7 @@ const (
 	fieldRangeKeyValues = 2 // Of etcdserverpb.RangeResponse.
 	fieldRangeResponse  = 1 // Of etcdserverpb.RangeStreamResponse.
 
-	// rangeBufferBytes is the size to which the buffers of small values grow.
+	// rangeBufferBytes is the size to which the buffers grow.
 	rangeBufferBytes = 32 << 10
 )
 
@@ -30,15 +30,45 @@ type RangeEncoder struct {
 func (e *RangeEncoder) AddKey(version *kv.KeyValue) {
 	versionBytes := getKeyValueSize(version)
 	fieldBytes := getBytesSize(versionBytes)
-	if e.current == nil || cap(*e.current)-len(*e.current) < fieldBytes {
-		e.finishBuffer()
-		e.current = messageBuffers.Get(max(fieldBytes, min(e.sizeBytes, rangeBufferBytes)))
-		*e.current = (*e.current)[:0]
+	if e.getFreeBytes() == 0 {
+		e.startBuffer(fieldBytes)
 	}
-	encoder := eventEncoder{buffer: *e.current}
-	encoder.encodeKeyValue(fieldRangeKeyValues, version, versionBytes)
-	*e.current = encoder.buffer
 	e.sizeBytes += fieldBytes
+	if fieldBytes <= e.getFreeBytes() {
+		*e.current = appendRangeKey(*e.current, version, versionBytes)
+		return
+	}
+	// The key continues in further buffers. The memory budget counts only the bytes in use, so all must be full.
+	scratch := messageBuffers.Get(fieldBytes)
+	defer messageBuffers.Put(scratch)
+	for remaining := appendRangeKey((*scratch)[:0], version, versionBytes); len(remaining) > 0; {
+		if e.getFreeBytes() == 0 {
+			e.startBuffer(len(remaining))
+		}
+		partBytes := min(len(remaining), e.getFreeBytes())
+		*e.current, remaining = append(*e.current, remaining[:partBytes]...), remaining[partBytes:]
+	}
+}
+
+func appendRangeKey(buffer []byte, version *kv.KeyValue, versionBytes int) []byte {
+	encoder := eventEncoder{buffer: buffer}
+	encoder.encodeKeyValue(fieldRangeKeyValues, version, versionBytes)
+	return encoder.buffer
+}
+
+func (e *RangeEncoder) getFreeBytes() int {
+	if e.current == nil {
+		return 0
+	}
+	return cap(*e.current) - len(*e.current)
+}
+
+// startBuffer makes room for requiredBytes, or for rangeBufferBytes if that is less. Beyond requiredBytes, it allocates
+// at most an eighth of the response.
+func (e *RangeEncoder) startBuffer(requiredBytes int) {
+	e.finishBuffer()
+	e.current = messageBuffers.Get(min(max(requiredBytes, e.sizeBytes/8), rangeBufferBytes))
+	*e.current = (*e.current)[:0]
 }
 
 func (e *RangeEncoder) finishBuffer() {

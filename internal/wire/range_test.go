@@ -46,3 +46,25 @@ func TestRangeEncoderRetainsAtMostTwiceItsSize(t *testing.T) {
 		buffers.Free()
 	}
 }
+
+func TestRangeResponseRetainsLittleMoreThanItsSize(t *testing.T) {
+	for _, keyCount := range []int{1, 2, 20} {
+		for _, valueBytes := range []int{16 << 10, 17 << 10, 32 << 10, 64 << 10, 128 << 10, 512 << 10, 1 << 20} {
+			var encoder wire.RangeEncoder
+			value := bytes.Repeat([]byte("abc"), valueBytes)[:valueBytes]
+			for range keyCount {
+				encoder.AddKey(&kv.KeyValue{Key: []byte("key"), Value: value, ModRevision: 2})
+			}
+			encoded, capacityBytes := encoder.Encode(nil), 0
+			for _, buffer := range encoded {
+				capacityBytes += cap(buffer.ReadOnlyData())
+			}
+			require.LessOrEqual(t, capacityBytes, encoded.Len()*5/4, "%d values of %d bytes", keyCount, valueBytes)
+			var decoded etcdserverpb.RangeResponse
+			require.NoError(t, wire.Codec{}.Unmarshal(encoded, &decoded))
+			require.Len(t, decoded.Kvs, keyCount)
+			require.Equal(t, value, decoded.Kvs[keyCount-1].Value)
+			encoded.Free()
+		}
+	}
+}
