@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -93,16 +95,16 @@ func (v clusterView) classifyVotersBySpace() (fullIDs []uint64, spaceCount int) 
 	return fullIDs, spaceCount
 }
 
-// getMajorityPolicy returns the lowest retention and quota that a majority of the voters allows, so that a minority
-// with wrong flags can neither expire history nor stop writes. Where no value has a majority, that of current remains.
+// getMajorityPolicy lowers or raises the retention and the quota of current as far as a majority of the voters agrees,
+// so that a minority with wrong flags changes neither. Only running voters count: the others may return with new flags.
 func (v clusterView) getMajorityPolicy(current mvcc.Policy) mvcc.Policy {
 	// A retention of zero is neither shorter nor longer than a window: each discards history that the other keeps.
 	var windows []time.Duration
 	var quotas []uint64
 	dissentCount := 0
 	for _, id := range v.voterIDs {
-		report, found := v.reports[id]
-		if !found {
+		report, isCurrent := v.getCurrentReport(id)
+		if !isCurrent || report.isDisconnected {
 			continue
 		}
 		if report.Retention > 0 {
@@ -121,15 +123,20 @@ func (v clusterView) getMajorityPolicy(current mvcc.Policy) mvcc.Policy {
 		policy.HidesCompacted = !current.HidesCompacted
 	}
 	if len(quotas) >= majority {
-		policy.QuotaBytes = int64(quotas[majority-1] + 1)
+		policy.QuotaBytes = int64(clampToMajority(uint64(current.QuotaBytes)-1, quotas, majority) + 1)
 	}
 	switch {
 	case len(windows) >= majority:
-		policy.Retention = windows[majority-1]
+		policy.Retention = clampToMajority(cmp.Or(current.Retention, math.MaxInt64), windows, majority)
 	case len(quotas)-len(windows) >= majority:
 		policy.Retention = 0
 	}
 	return policy
+}
+
+// clampToMajority returns the value nearest to current that no majority of sortedValues is above, and none is below.
+func clampToMajority[T cmp.Ordered](current T, sortedValues []T, majority int) T {
+	return min(max(current, sortedValues[len(sortedValues)-majority]), sortedValues[majority-1])
 }
 
 // getAlarmChange returns the next change to the NOSPACE alarms, or nil. Writes are refused only while the voters

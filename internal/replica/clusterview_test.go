@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -62,4 +63,28 @@ func TestMinorityCannotShortenWindowOrLowerQuota(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestPolicyChangesOnlyForMajorityOfRunningVoters(t *testing.T) {
+	current := mvcc.Policy{Retention: time.Hour, QuotaBytes: 1000}
+	unchanged := memberReport{Retention: time.Hour, QuotaBytes: 1000}
+	lower := memberReport{Retention: time.Second, QuotaBytes: 1, HidesCompacted: true}
+	higher := memberReport{Retention: 2 * time.Hour}
+	stale, disconnected := lower, lower
+	stale.receiveTime, disconnected.isDisconnected = -maxReportAge-1, true
+	for name, test := range map[string]struct {
+		first, second memberReport
+		expected      mvcc.Policy
+	}{
+		"stale report":       {lower, stale, current},
+		"disconnected":       {lower, disconnected, current},
+		"minority lowers":    {lower, unchanged, current},
+		"minority raises":    {higher, unchanged, current},
+		"majority lowers":    {lower, lower, mvcc.Policy{Retention: time.Second, QuotaBytes: 1, HidesCompacted: true}},
+		"majority raises":    {higher, higher, mvcc.Policy{Retention: 2 * time.Hour}},
+		"raised differently": {higher, memberReport{Retention: 3 * time.Hour, QuotaBytes: 2000}, mvcc.Policy{Retention: 2 * time.Hour, QuotaBytes: 2000}},
+	} {
+		view := clusterView{voterIDs: []uint64{1, 2, 3}, reports: map[uint64]memberReport{1: test.first, 2: test.second}}
+		assert.Equal(t, test.expected, view.getMajorityPolicy(current), name)
+	}
 }
