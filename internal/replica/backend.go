@@ -115,11 +115,10 @@ func (r *Replica) proposeUntil(deadline time.Duration, caller status.Caller, com
 }
 
 func (r *Replica) checkWritable() error {
-	isStalled := r.fileSystem.isWaiting()
 	switch {
-	case r.supervisor.isQuorumStalled.Load(), isStalled && len(r.GetStore().GetAlarms()) > 0:
+	case r.supervisor.isQuorumStalled.Load():
 		return rpctypes.ErrGRPCNoSpace
-	case isStalled:
+	case r.fileSystem.isWaiting():
 		return status.ErrWriteNotSent // The other members can still write.
 	default:
 		return nil

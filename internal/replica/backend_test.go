@@ -16,6 +16,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/storage/segment"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
@@ -64,4 +65,13 @@ func TestRefusedPutIsNotRepeatedForACallerThatHasLeft(t *testing.T) {
 	r.FlushProposals()
 	require.ErrorIs(t, <-result, context.Canceled)
 	require.Equal(t, kv.InitialRevision, r.GetStore().GetRevision())
+}
+
+func TestStalledMemberLetsOthersWriteUnderAlarm(t *testing.T) {
+	r := startUnsupervisedReplica(t)
+	_, err := r.Execute(t.Context(), mvcc.EncodeAlarm(&pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_NOSPACE}))
+	require.NoError(t, err)
+	r.fileSystem.waitingCount.Add(1)
+	_, err = r.Execute(t.Context(), mvcc.EncodeLeaseRevoke(&pb.LeaseRevokeRequest{ID: 1}))
+	require.ErrorIs(t, err, status.ErrWriteNotSent)
 }
