@@ -30,6 +30,9 @@ const (
 const (
 	pageTokenVersion     = 1
 	pageTokenHeaderBytes = 13
+	// From ClusterVersion3 on, a token is preceded by this byte and its startRevision.
+	startRevisionMarker = 2
+	startRevisionBytes  = 9
 )
 
 var errInvalidPageToken = status.Error(codes.InvalidArgument, "revstore: page_token is not from ListVersions")
@@ -37,11 +40,23 @@ var errInvalidPageToken = status.Error(codes.InvalidArgument, "revstore: page_to
 // pageToken is the position at which a listing continues.
 type pageToken struct {
 	// revision is the newest revision that has versions left to list. If lastKey is set, its event in that revision and
-	// the later ones were listed.
+	// the later ones were listed, and an earlier one was not.
 	revision kv.Revision
 	lastKey  []byte
 	// nextKey is set once the listing has reached the versions that predate the window.
 	nextKey []byte
+}
+
+func prependStartRevision(startRevision kv.Revision, token []byte) []byte {
+	return append(binary.BigEndian.AppendUint64([]byte{startRevisionMarker}, uint64(startRevision)), token...)
+}
+
+// cutStartRevision returns the newest revision of the listing, or zero if token does not have it.
+func cutStartRevision(token []byte) (startRevision kv.Revision, remainder []byte) {
+	if len(token) <= startRevisionBytes || token[0] != startRevisionMarker {
+		return 0, token
+	}
+	return kv.Revision(binary.BigEndian.Uint64(token[1:])), token[startRevisionBytes:]
 }
 
 func (t *pageToken) encode() []byte {
@@ -73,15 +88,21 @@ func (s *Store) ListVersions(request *historypb.ListVersionsRequest, budget Budg
 		request: request, keys: kv.ParseRange(request.Key, request.RangeEnd),
 	}
 	var err error
-	if len(request.PageToken) == 0 {
+	startRevision, token := cutStartRevision(request.PageToken)
+	if len(token) == 0 {
 		page.position.revision, err = view.resolveRevision(request.MaxRevision)
-	} else if err = page.position.decode(request.PageToken); page.position.revision > view.GetRevision() {
+		startRevision = page.position.revision
+	} else if err = page.position.decode(token); page.position.revision > view.GetRevision() {
 		err = rpctypes.ErrGRPCFutureRev
 	}
 	if err == nil && len(page.position.nextKey) == 0 {
 		err = page.addChanges()
 	}
 	if err == nil && !page.hasMore && request.MinRevision == 0 && !request.DeletionsOnly {
+		if startRevision != 0 && startRevision < view.window.oldestRevision {
+			// A key that was overwritten after startRevision may have lost its only version of the listing.
+			return nil, rpctypes.ErrGRPCCompacted
+		}
 		err = page.addPredatingVersions()
 	}
 	err = cmp.Or(err, page.err)
@@ -91,6 +112,9 @@ func (s *Store) ListVersions(request *historypb.ListVersionsRequest, budget Budg
 	response := &historypb.ListVersionsResponse{Revision: int64(view.GetRevision()), Versions: page.versions}
 	if page.hasMore {
 		response.NextPageToken = page.position.encode()
+		if view.summary.clusterVersion >= ClusterVersion3 {
+			response.NextPageToken = prependStartRevision(startRevision, response.NextPageToken)
+		}
 	}
 	return response, nil
 }
@@ -107,7 +131,7 @@ type versionPage struct {
 	sizeBytes int
 	scanCount int
 	hasMore   bool
-	// err is ErrBudgetExceeded once budget has refused a version.
+	// err ends the page, as when budget has refused a version.
 	err error
 }
 
@@ -146,6 +170,9 @@ func (p *versionPage) addChanges() error {
 		p.addVersion(header, event, false)
 		return true
 	})
+	if !p.hasMore && len(p.position.lastKey) > 0 && p.position.revision >= minRevision {
+		p.position = pageToken{revision: p.position.revision - 1}
+	}
 	if err != nil || p.hasMore || pageMinRevision == minRevision {
 		return err
 	}
@@ -170,8 +197,12 @@ func (p *versionPage) addPredatingVersions() error {
 			return false
 		}
 		// The window can pass versions that an earlier page listed as changes.
-		if version.ModRevision < p.position.revision ||
-			version.ModRevision == p.position.revision && len(p.position.lastKey) == 0 {
+		switch {
+		case version.ModRevision > p.position.revision:
+		case version.ModRevision == p.position.revision && len(p.position.lastKey) > 0:
+			// The order of that revision's events is gone, and with it the knowledge of which ones were listed.
+			p.err = rpctypes.ErrGRPCCompacted
+		default:
 			header := kv.RevisionHeader{Revision: version.ModRevision}
 			if header.Revision == oldest.Revision {
 				header = oldest

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -58,6 +59,37 @@ func TestListVersionsRepeatsNothingWhenWindowPassesIt(t *testing.T) {
 	request := &historypb.ListVersionsRequest{Key: []byte("a"), RangeEnd: []byte{0}, Limit: 1}
 	versions := f.listVersions(request, func() { f.execute(mvcc.EncodePurge(&historypb.PurgeRequest{})) })
 	require.Equal(t, []string{"c@4 OPERATION_CREATE", "a@2 OPERATION_CREATE", "b@3 OPERATION_CREATE"}, versions)
+}
+
+func TestListVersionsFailsInsteadOfOmittingLiveKeys(t *testing.T) {
+	for name, test := range map[string]struct {
+		limit       int64
+		overwrites  bool
+		expectedErr error
+	}{
+		"inside a revision":       {limit: 1, expectedErr: rpctypes.ErrGRPCCompacted},
+		"at the end of revision":  {limit: 2},
+		"among predating":         {limit: 3},
+		"beyond the first page's": {limit: 3, overwrites: true, expectedErr: rpctypes.ErrGRPCCompacted},
+	} {
+		f := newFixture(t)
+		f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+		f.write(newPut("a", ""), newPut("b", ""))
+		f.execute(mvcc.EncodePurge(&historypb.PurgeRequest{}))
+		f.write(newPut("d", ""), newPut("c", ""))
+		request := &historypb.ListVersionsRequest{Key: []byte("a"), RangeEnd: []byte{0}, Limit: test.limit}
+		first, err := f.ListVersions(request, mvcc.NewUnsharedBudget())
+		require.NoError(t, err)
+		if test.overwrites {
+			f.write(newPut("b", "later"))
+		}
+		f.execute(mvcc.EncodePurge(&historypb.PurgeRequest{}))
+		request.PageToken, request.Limit = first.NextPageToken, 0
+		second, err := f.ListVersions(request, mvcc.NewUnsharedBudget())
+		if assert.ErrorIs(t, err, test.expectedErr, name) && err == nil {
+			assert.Len(t, append(first.Versions, second.Versions...), 4, name)
+		}
+	}
 }
 
 func TestListVersionsAppliesFilters(t *testing.T) {
