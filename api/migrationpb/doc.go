@@ -9,4 +9,15 @@ const MaxStepBytes = 32 << 20
 const LocalReadKey = "revstore-migration-local-read"
 
 // IsForwarding reports whether etcd answers clients in this phase.
-func (p Phase) IsForwarding() bool { return p == Phase_PHASE_LOADING || p == Phase_PHASE_FOLLOWING }
+func (p Phase) IsForwarding() bool {
+	return p == Phase_PHASE_LOADING || p == Phase_PHASE_FOLLOWING || p == Phase_PHASE_FENCING
+}
+
+// EncodeFenceID returns the member id of the CORRUPT alarm with which the revstore cluster clusterID fences etcd in epoch.
+// etcd accepts an id that no member has.
+func EncodeFenceID(clusterID uint64, epoch uint32) uint64 { return clusterID>>32<<32 | uint64(epoch) }
+
+// DecodeFenceID returns the epoch of the alarm with memberID, and whether that alarm is a fence of the cluster clusterID.
+func DecodeFenceID(clusterID, memberID uint64) (epoch uint32, isFence bool) {
+	return uint32(memberID), memberID>>32 == clusterID>>32
+}

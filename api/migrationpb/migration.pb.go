@@ -21,8 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Phase tells which store answers clients. While loading or following, the members forward the KV, Watch and Lease
-// services to etcd, apply no client's write and expire no lease.
+// Phase tells which store answers clients. While loading, following or fencing, the members forward the KV, Watch and
+// Lease services to etcd, apply no client's write and expire no lease.
 type Phase int32
 
 const (
@@ -34,6 +34,9 @@ const (
 	Phase_PHASE_FOLLOWING Phase = 2
 	// The store has replaced etcd. This phase is final.
 	Phase_PHASE_COMPLETED Phase = 3
+	// Like PHASE_FOLLOWING, but the members forward no write, and delay each response of etcd until the store has its
+	// revision. From cluster version 3 on, only this phase precedes PHASE_COMPLETED. The next epoch ends it.
+	Phase_PHASE_FENCING Phase = 4
 )
 
 // Enum value maps for Phase.
@@ -43,12 +46,14 @@ var (
 		1: "PHASE_LOADING",
 		2: "PHASE_FOLLOWING",
 		3: "PHASE_COMPLETED",
+		4: "PHASE_FENCING",
 	}
 	Phase_value = map[string]int32{
 		"PHASE_UNSPECIFIED": 0,
 		"PHASE_LOADING":     1,
 		"PHASE_FOLLOWING":   2,
 		"PHASE_COMPLETED":   3,
+		"PHASE_FENCING":     4,
 	}
 )
 
@@ -84,7 +89,9 @@ type Source struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Client URLs, separated by commas.
-	Endpoints     []byte `protobuf:"bytes,2,opt,name=endpoints,proto3" json:"endpoints,omitempty"`
+	Endpoints []byte `protobuf:"bytes,2,opt,name=endpoints,proto3" json:"endpoints,omitempty"`
+	// A random number that identifies the process that starts the epoch.
+	OwnerId       uint64 `protobuf:"varint,3,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +140,13 @@ func (x *Source) GetEndpoints() []byte {
 	return nil
 }
 
+func (x *Source) GetOwnerId() uint64 {
+	if x != nil {
+		return x.OwnerId
+	}
+	return 0
+}
+
 type GetStateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -173,10 +187,15 @@ type State struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Phase Phase                  `protobuf:"varint,1,opt,name=phase,proto3,enum=revstore.migration.v1.Phase" json:"phase,omitempty"`
 	// The number of steps with a source that were applied.
-	Epoch         uint32 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Revision      int64  `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch    uint32 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Revision int64  `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// These are from the source of the epoch. owner_id is zero for an epoch that started before cluster version 3.
+	SourceClusterId uint64 `protobuf:"varint,4,opt,name=source_cluster_id,json=sourceClusterId,proto3" json:"source_cluster_id,omitempty"`
+	OwnerId         uint64 `protobuf:"varint,5,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
+	// The last revision that was copied, if the migration was completed at cluster version 3 or later. Otherwise zero.
+	CutoverRevision int64 `protobuf:"varint,6,opt,name=cutover_revision,json=cutoverRevision,proto3" json:"cutover_revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -226,6 +245,27 @@ func (x *State) GetEpoch() uint32 {
 func (x *State) GetRevision() int64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *State) GetSourceClusterId() uint64 {
+	if x != nil {
+		return x.SourceClusterId
+	}
+	return 0
+}
+
+func (x *State) GetOwnerId() uint64 {
+	if x != nil {
+		return x.OwnerId
+	}
+	return 0
+}
+
+func (x *State) GetCutoverRevision() int64 {
+	if x != nil {
+		return x.CutoverRevision
 	}
 	return 0
 }
@@ -297,8 +337,8 @@ type Step struct {
 	// The state after the step. Revisions and versions can be skipped only by a step from or to PHASE_LOADING.
 	Revision int64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	Phase    Phase `protobuf:"varint,7,opt,name=phase,proto3,enum=revstore.migration.v1.Phase" json:"phase,omitempty"`
-	// The revision at which etcd was last compacted, or zero. In PHASE_FOLLOWING it is applied like a Compact call whose
-	// error is ignored.
+	// The revision at which etcd was last compacted, or zero. From cluster version 3 on, except in PHASE_LOADING, it is
+	// applied like a Compact call whose error is ignored.
 	CompactRevision int64 `protobuf:"varint,8,opt,name=compact_revision,json=compactRevision,proto3" json:"compact_revision,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -394,16 +434,20 @@ var File_api_migrationpb_migration_proto protoreflect.FileDescriptor
 
 const file_api_migrationpb_migration_proto_rawDesc = "" +
 	"\n" +
-	"\x1fapi/migrationpb/migration.proto\x12\x15revstore.migration.v1\"E\n" +
+	"\x1fapi/migrationpb/migration.proto\x12\x15revstore.migration.v1\"`\n" +
 	"\x06Source\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1c\n" +
-	"\tendpoints\x18\x02 \x01(\fR\tendpoints\"\x11\n" +
-	"\x0fGetStateRequest\"m\n" +
+	"\tendpoints\x18\x02 \x01(\fR\tendpoints\x12\x19\n" +
+	"\bowner_id\x18\x03 \x01(\x04R\aownerId\"\x11\n" +
+	"\x0fGetStateRequest\"\xdf\x01\n" +
 	"\x05State\x122\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1c.revstore.migration.v1.PhaseR\x05phase\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x03R\brevision\"8\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\x12*\n" +
+	"\x11source_cluster_id\x18\x04 \x01(\x04R\x0fsourceClusterId\x12\x19\n" +
+	"\bowner_id\x18\x05 \x01(\x04R\aownerId\x12)\n" +
+	"\x10cutover_revision\x18\x06 \x01(\x03R\x0fcutoverRevision\"8\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x1f\n" +
 	"\vttl_seconds\x18\x02 \x01(\x03R\n" +
@@ -416,12 +460,13 @@ const file_api_migrationpb_migration_proto_rawDesc = "" +
 	"\x06leases\x18\x05 \x03(\v2\x1c.revstore.migration.v1.LeaseR\x06leases\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x03R\brevision\x122\n" +
 	"\x05phase\x18\a \x01(\x0e2\x1c.revstore.migration.v1.PhaseR\x05phase\x12)\n" +
-	"\x10compact_revision\x18\b \x01(\x03R\x0fcompactRevision*[\n" +
+	"\x10compact_revision\x18\b \x01(\x03R\x0fcompactRevision*n\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_LOADING\x10\x01\x12\x13\n" +
 	"\x0fPHASE_FOLLOWING\x10\x02\x12\x13\n" +
-	"\x0fPHASE_COMPLETED\x10\x032\xa7\x01\n" +
+	"\x0fPHASE_COMPLETED\x10\x03\x12\x11\n" +
+	"\rPHASE_FENCING\x10\x042\xa7\x01\n" +
 	"\tMigration\x12P\n" +
 	"\bGetState\x12&.revstore.migration.v1.GetStateRequest\x1a\x1c.revstore.migration.v1.State\x12H\n" +
 	"\tApplyStep\x12\x1b.revstore.migration.v1.Step\x1a\x1c.revstore.migration.v1.State(\x01B2Z0github.com/voskar-cloud/revstore/api/migrationpbb\x06proto3"

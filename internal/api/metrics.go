@@ -119,7 +119,7 @@ func registerStoreMetrics(registry prometheus.Registerer, backend Backend) {
 	}
 	addLabel("etcd_server_id", "1, with this member's id as a label.", "server_id", types.ID(backend.GetStatus().MemberID).String())
 	addLabel("etcd_server_version", "1, with the implemented etcd release as a label.", "server_version", EtcdVersion)
-	addGauge("revstore_migration_phase", "Migration from etcd: 0 none, 1 loading, 2 following, 3 completed.",
+	addGauge("revstore_migration_phase", "Migration from etcd: 0 none, 1 loading, 2 following, 4 fencing, 3 completed.",
 		func() int64 { return int64(store.GetMigration().Phase) })
 	addGauge("revstore_alarms", "Active alarms of all members.",
 		func() int64 { return int64(len(store.GetAlarms())) })

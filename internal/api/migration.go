@@ -6,12 +6,14 @@ import (
 	"strings"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	grpcstatus "google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
@@ -29,7 +31,7 @@ const (
 var (
 	errCutOver = grpcstatus.Error(codes.Unavailable, "revstore: the migration is completed, and etcd no longer serves this stream")
 	errFenced  = grpcstatus.Error(codes.Unavailable,
-		`revstore: nothing was written, because etcd has a CORRUPT alarm; if "revctl migrate cutover" has failed, repeat or abort it`)
+		`revstore: nothing was written, because a cutover is in progress or etcd has a CORRUPT alarm; if "revctl migrate cutover" has failed, repeat or abort it`)
 )
 
 // migrationServer implements migrationpb.MigrationServer.
@@ -55,6 +57,10 @@ func (s *migrationServer) ApplyStep(stream migrationpb.Migration_ApplyStepServer
 		return nil
 	}
 	return serveMergedRequest(s.service, stream, "migration", step, checkSize, func() (any, error) {
+		isCutover := step.Phase == migrationpb.Phase_PHASE_FENCING || step.Phase == migrationpb.Phase_PHASE_COMPLETED
+		if isCutover && s.Backend.GetStore().GetClusterVersion() < mvcc.ClusterVersion3 {
+			return nil, grpcstatus.Error(codes.FailedPrecondition, "revstore: a cutover needs cluster version 3, for which every member must be upgraded and running")
+		}
 		return s.executeCommand(stream.Context(), mvcc.EncodeMigrationStep(step))
 	})
 }
@@ -92,6 +98,34 @@ func (s *service) confirmMigration(ctx context.Context) error {
 	}
 }
 
+func (s *service) isFencing() bool {
+	return s.Backend.GetStore().GetMigration().Phase == migrationpb.Phase_PHASE_FENCING
+}
+
+// removeEarlierFences removes the alarms that etcd has applied after the end of their epoch, which can never complete.
+// After a failure, the next attempt of a write repeats it.
+func (s *service) removeEarlierFences(ctx context.Context) {
+	if s.isFencing() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.RequestTimeout)
+	defer cancel()
+	sendAlarmRequest := func(action pb.AlarmRequest_AlarmAction, memberID uint64) []*pb.AlarmMember {
+		request, response := &pb.AlarmRequest{Action: action, MemberID: memberID, Alarm: pb.AlarmType_CORRUPT}, &pb.AlarmResponse{}
+		encoded, _ := s.Etcd.ForwardUnary(ctx, pb.Maintenance_Alarm_FullMethodName, request, true, mvcc.UnaccountedBytes)
+		defer encoded.Free()
+		_ = proto.Unmarshal(encoded.Materialize(), response)
+		return response.Alarms
+	}
+	currentEpoch := s.Backend.GetStore().GetMigration().Epoch
+	for _, alarm := range sendAlarmRequest(pb.AlarmRequest_GET, 0) {
+		epoch, isFence := migrationpb.DecodeFenceID(s.Backend.GetStatus().ClusterID, alarm.MemberID)
+		if isFence && epoch < currentEpoch {
+			sendAlarmRequest(pb.AlarmRequest_DEACTIVATE, alarm.MemberID)
+		}
+	}
+}
+
 // waitForCutover returns once this member has applied the cutover, or ctx has ended.
 func (s *service) waitForCutover(ctx context.Context) {
 	for s.Backend.GetStore().IsMigrating() && ctx.Err() == nil {
@@ -99,8 +133,7 @@ func (s *service) waitForCutover(ctx context.Context) {
 	}
 }
 
-// serveUnary is routeUnary for a store that can be a copy of etcd. A write that etcd refuses during the cutover waits
-// for its end.
+// serveUnary is routeUnary for a store that can be a copy of etcd. During the cutover, a write waits for its end.
 func (s *service) serveUnary(ctx context.Context, method string, request any, handler grpc.UnaryHandler) (any, error) {
 	for waited := time.Duration(0); s.isServedByEtcd(ctx, method); waited += fencedRetryInterval {
 		err := s.confirmMigration(ctx)
@@ -112,9 +145,12 @@ func (s *service) serveUnary(ctx context.Context, method string, request any, ha
 		case waited >= s.RequestTimeout:
 			return nil, errFenced
 		}
-		response, err := s.forwardUnaryTo(ctx, s.Etcd, method, request)
-		if !errors.Is(err, rpctypes.ErrGRPCCorrupt) {
-			return response, err
+		if isReadRequest(request) || !s.isFencing() {
+			response, err := s.forwardUnaryToEtcd(ctx, method, request)
+			if !errors.Is(err, rpctypes.ErrGRPCCorrupt) {
+				return response, err
+			}
+			s.removeEarlierFences(ctx)
 		}
 		waitCtx, cancel := context.WithTimeout(ctx, fencedRetryInterval)
 		s.waitForCutover(waitCtx)
@@ -139,7 +175,7 @@ func (s *service) forwardStreamToEtcd(stream grpc.ServerStream, info *grpc.Strea
 			cancel(errCutOver)
 		}()
 	}
-	return s.Etcd.ForwardStream(info.FullMethod, migratingStream{stream, ctx, s})
+	return s.Etcd.ForwardStream(info.FullMethod, migratingStream{stream, ctx, s, info.FullMethod})
 }
 
 // serveStream is serveUnary for a stream.
@@ -150,11 +186,13 @@ func (s *service) serveStream(server any, stream grpc.ServerStream, info *grpc.S
 	return s.routeStream(server, stream, info.FullMethod, handler)
 }
 
-// migratingStream passes only those requests to etcd that were sent before the cutover.
+// migratingStream passes only those requests to etcd that were sent before the cutover, and only those responses to the
+// client that the cutover includes.
 type migratingStream struct {
 	grpc.ServerStream
 	ctx     context.Context
 	service *service
+	method  string
 }
 
 func (s migratingStream) Context() context.Context { return s.ctx }
@@ -165,4 +203,14 @@ func (s migratingStream) RecvMsg(message any) error {
 		return err
 	}
 	return s.service.confirmMigration(s.ctx)
+}
+
+func (s migratingStream) SendMsg(message any) error {
+	response := message.(mem.BufferSlice)
+	err := s.service.checkEtcdResponse(s.ctx, s.method, nil, response)
+	if err != nil {
+		response.Free()
+		return err
+	}
+	return s.ServerStream.SendMsg(response)
 }

@@ -29,7 +29,7 @@ func startMigrationTarget(t *testing.T) (*testServer, *pb.LeaseKeepAliveRequest)
 
 func (s *testServer) startMigration(t *testing.T) {
 	for _, command := range [][]byte{
-		mvcc.EncodeClusterVersion(mvcc.ClusterVersion2), mvcc.EncodeMigrationStep(&migrationpb.Step{Source: &migrationpb.Source{}}),
+		mvcc.EncodeClusterVersion(mvcc.ClusterVersion2), mvcc.EncodeMigrationStep(&migrationpb.Step{Source: &migrationpb.Source{ClusterId: s.backend.GetStatus().ClusterID}}),
 	} {
 		_, err := s.backend.Execute(s.ctx, command)
 		require.NoError(t, err)

@@ -2,7 +2,6 @@ package migrate
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -17,17 +16,21 @@ const (
 	maxLag               = time.Second
 	revisionPollInterval = 2 * time.Millisecond
 	stepLeaseCount       = 10_000
-	concurrentLeaseReads = 16
+	concurrentLeaseReads = 64
 )
 
 func (s *session) cutOver(ctx context.Context) error {
-	// Copying the leases twice leaves only the newest ones to the outage.
+	// Copying the leases twice leaves only the steps for the changed ones to the outage.
 	err := runStages(ctx, s.catchUp, s.verifyKeys, s.copyLeases, s.catchUp)
 	if err != nil {
 		return err
 	}
 	startTime := time.Now()
-	err = runStages(ctx, s.raiseFence, s.waitForEtcdRevision, s.copyLeases)
+	err = runStages(ctx, s.stopForwardedWrites, s.raiseFence, s.waitForEtcdRevision)
+	if err == nil {
+		fencedRevision := s.getState().Revision
+		err = runStages(ctx, s.copyLeases, func(ctx context.Context) error { return s.verifyFence(ctx, fencedRevision) })
+	}
 	if err == nil {
 		err = s.applyStep(ctx, &migrationpb.Step{Phase: migrationpb.Phase_PHASE_COMPLETED})
 	}
@@ -65,53 +68,14 @@ func (s *session) waitForEtcdRevision(ctx context.Context) error {
 	if header.Revision < state.Revision {
 		return newRevisionError(header.Revision, state.Revision)
 	}
-	for ; ctx.Err() == nil && (state.Phase != migrationpb.Phase_PHASE_FOLLOWING || state.Revision < header.Revision); state = s.getState() {
+	for ; ctx.Err() == nil && (state.Phase == migrationpb.Phase_PHASE_LOADING || state.Revision < header.Revision); state = s.getState() {
 		time.Sleep(revisionPollInterval)
 	}
 	return ctx.Err()
 }
 
-// getFenceID returns the member id of the current epoch's alarm. etcd accepts an id that no member has.
-func (s *session) getFenceID() uint64 { return s.fencePrefix | uint64(s.getState().Epoch) }
-
-// raiseFence makes etcd reject every later change of keys and leases, expiry included, also after a restart.
-func (s *session) raiseFence(ctx context.Context) error {
-	_, err := s.sendAlarmRequest(ctx, pb.AlarmRequest_ACTIVATE, s.getFenceID())
-	if err == nil {
-		// Of two clusters that fence the same etcd, at least the later one finds the other's alarm.
-		err = s.removeEarlierFences(ctx)
-	}
-	s.mayBeFenced = true
-	return err
-}
-
-// removeEarlierFences also fails if etcd has a CORRUPT alarm that is no fence of this cluster.
-func (s *session) removeEarlierFences(ctx context.Context) error {
-	response, err := s.sendAlarmRequest(ctx, pb.AlarmRequest_GET, 0)
-	if err != nil {
-		return err
-	}
-	var otherAlarmErr error
-	for _, alarm := range response.Alarms {
-		switch {
-		case alarm.MemberID>>32 != s.fencePrefix>>32:
-			otherAlarmErr = fmt.Errorf("etcd has a CORRUPT alarm for member %x: it is corrupt, or was migrated to another cluster", alarm.MemberID)
-		case alarm.MemberID < s.getFenceID():
-			_, err = s.sendAlarmRequest(ctx, pb.AlarmRequest_DEACTIVATE, alarm.MemberID)
-			if err != nil {
-				return err
-			}
-		}
-	}
-	s.mayBeFenced = false
-	return otherAlarmErr
-}
-
-func (s *session) sendAlarmRequest(ctx context.Context, action pb.AlarmRequest_AlarmAction, memberID uint64) (*pb.AlarmResponse, error) {
-	return pb.NewMaintenanceClient(s.etcd).Alarm(ctx, &pb.AlarmRequest{Action: action, MemberID: memberID, Alarm: pb.AlarmType_CORRUPT})
-}
-
-// copyLeases gives the store the leases of etcd, which has no watch for them.
+// copyLeases gives the store the leases of etcd, which has no watch for them. It reads every TTL, because a client can
+// revoke a lease and grant its id again.
 func (s *session) copyLeases(ctx context.Context) error {
 	stored, err := pb.NewLeaseClient(s.store).LeaseLeases(withLocalReads(ctx), &pb.LeaseLeasesRequest{})
 	if err != nil {
@@ -128,9 +92,6 @@ func (s *session) copyLeases(ctx context.Context) error {
 	readers.SetLimit(concurrentLeaseReads)
 	for _, lease := range granted.Leases {
 		grantedIDs[lease.ID] = true
-		if s.copiedLeases[lease.ID] {
-			continue
-		}
 		update := &migrationpb.Lease{Id: lease.ID}
 		updates = append(updates, update)
 		readers.Go(func() error {
@@ -145,11 +106,16 @@ func (s *session) copyLeases(ctx context.Context) error {
 		}
 	}
 	err = readers.Wait()
+	updates = slices.DeleteFunc(updates, func(update *migrationpb.Lease) bool {
+		return update.TtlSeconds > 0 && update.TtlSeconds == s.copiedLeases[update.Id]
+	})
+	for _, update := range updates {
+		s.copiedLeases[update.Id] = update.TtlSeconds
+	}
 	for chunk := range slices.Chunk(updates, stepLeaseCount) {
 		if err == nil {
 			err = s.applyStep(ctx, &migrationpb.Step{Leases: chunk})
 		}
 	}
-	s.copiedLeases = grantedIDs
 	return err
 }

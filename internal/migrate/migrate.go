@@ -6,14 +6,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/migrationpb"
-	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
 const retryInterval = 500 * time.Millisecond
@@ -28,20 +27,28 @@ var (
 // Migrator runs one command. Each command repeats its work after a failure of a server or connection, until its
 // context ends.
 type Migrator struct {
-	Store grpc.ClientConnInterface
+	StoreEndpoints []string
+	StoreTLS       *tls.Config
 	// EtcdEndpoints are URLs that the members can reach too.
-	EtcdEndpoints  []string
-	EtcdTLS        *tls.Config
+	EtcdEndpoints []string
+	EtcdTLS       *tls.Config
+	// DialTimeout bounds the wait for the endpoints that checkEndpoints cannot reach.
+	DialTimeout    time.Duration
 	RequestTimeout time.Duration
 	// WorkDirectory holds a snapshot of etcd during a load.
 	WorkDirectory  string
 	ReportProgress func(format string, arguments ...any)
 
-	// epoch is the last one that this process has tried to start.
-	epoch uint32
-	// fencePrefix is the upper half of the id of the new cluster.
-	fencePrefix uint64
-	// mayBeFenced is set from the request for a fence until its removal.
+	// ownerID marks the epochs of this process.
+	ownerID uint64
+	// lastState is the state in which this process last started an epoch, or else the first state that it has read.
+	lastState *migrationpb.State
+	// hasStartedEpoch is set once an epoch is known to have had ownerID.
+	hasStartedEpoch bool
+	// sessionCount selects the member of etcd for the next session.
+	sessionCount        int
+	hasCheckedEndpoints bool
+	// mayBeFenced is set from the request for PHASE_FENCING until the removal of the fence.
 	mayBeFenced bool
 }
 
@@ -57,7 +64,7 @@ func (m *Migrator) FollowEtcd(ctx context.Context) error {
 			return s.copyCompactions(ctx)
 		})
 	})
-	if errors.Is(err, errSuperseded) || errors.Is(err, ErrCompleted) && m.epoch != 0 {
+	if errors.Is(err, errSuperseded) || errors.Is(err, ErrCompleted) && m.hasStartedEpoch {
 		return nil
 	}
 	return err
@@ -66,20 +73,20 @@ func (m *Migrator) FollowEtcd(ctx context.Context) error {
 // CutOver completes the copy, verifies it, fences etcd and makes the store serve clients.
 func (m *Migrator) CutOver(ctx context.Context) error {
 	err := m.repeatSessions(ctx, func(s *session) error { return s.copyWhile(ctx, s.cutOver) })
-	if errors.Is(err, ErrCompleted) {
-		return nil
-	}
-	if err != nil && m.mayBeFenced {
-		abortCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), m.RequestTimeout)
-		defer cancel()
-		abortErr := m.AbortCutover(abortCtx)
-		if errors.Is(abortErr, ErrCompleted) {
-			return nil
-		} else if abortErr != nil {
+	abortCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), m.RequestTimeout)
+	defer cancel()
+	if err != nil && !errors.Is(err, ErrCompleted) && m.mayBeFenced {
+		switch abortErr := m.AbortCutover(abortCtx); {
+		case errors.Is(abortErr, ErrCompleted):
+			ctx, err = abortCtx, nil
+		case abortErr != nil:
 			err = fmt.Errorf("%w; etcd may refuse writes until the cutover is repeated or aborted: %w", err, abortErr)
 		}
 	}
-	return err
+	if err != nil && !errors.Is(err, ErrCompleted) {
+		return err
+	}
+	return m.repeatAttempts(ctx, func(s *session) error { return s.verifyCompletion(ctx) })
 }
 
 // AbortCutover stops every other command, and makes etcd accept writes again.
@@ -87,10 +94,16 @@ func (m *Migrator) AbortCutover(ctx context.Context) error {
 	return m.repeatSessions(ctx, nil)
 }
 
-// repeatSessions calls run, unless it is nil, in a new epoch and on the next member of etcd after each transient error.
+// repeatSessions calls run, unless it is nil, in a new epoch after each transient error.
 func (m *Migrator) repeatSessions(ctx context.Context, run func(*session) error) error {
-	for attemptIndex := 0; ; attemptIndex++ {
-		err := m.runSession(ctx, m.EtcdEndpoints[attemptIndex%len(m.EtcdEndpoints)], run)
+	m.ownerID = cmp.Or(m.ownerID, max(rand.Uint64(), 1))
+	return m.repeatAttempts(ctx, func(s *session) error { return s.runEpoch(ctx, run) })
+}
+
+// repeatAttempts calls run with new connections after each transient error.
+func (m *Migrator) repeatAttempts(ctx context.Context, run func(*session) error) error {
+	for {
+		err := m.runSession(ctx, run)
 		switch status.Code(err) {
 		case codes.Aborted: // The next session finds the cause in the state.
 		case codes.Unavailable, codes.DeadlineExceeded, codes.ResourceExhausted, codes.OutOfRange, codes.Canceled, codes.Internal:
@@ -108,34 +121,32 @@ func (m *Migrator) repeatSessions(ctx context.Context, run func(*session) error)
 	}
 }
 
-// runSession uses one member of etcd, because a member lists leases from its own state.
-func (m *Migrator) runSession(ctx context.Context, etcdEndpoint string, run func(*session) error) error {
-	etcd, err := upstream.DialEtcd([]string{etcdEndpoint}, m.EtcdTLS)
-	if err != nil {
-		return err
+// runEpoch starts the next epoch, unless another process has taken over, and calls run, which is nil for an abort.
+func (s *session) runEpoch(ctx context.Context, run func(*session) error) error {
+	state, isAbort := s.getState(), run == nil
+	if state.OwnerId == s.ownerID {
+		s.hasStartedEpoch = true // The response to that step can have been lost.
 	}
-	defer etcd.Close()
-	s := &session{
-		Migrator: m, copiedLeases: map[int64]bool{},
-		etcd:  connection{etcd.ActiveConnection(), "etcd " + etcdEndpoint, m.RequestTimeout},
-		store: connection{m.Store, "new cluster", m.RequestTimeout},
+	if s.lastState == nil || state.OwnerId == s.ownerID {
+		s.lastState = state
 	}
-	state, err := migrationpb.NewMigrationClient(s.store).GetState(ctx, &migrationpb.GetStateRequest{})
-	s.state.Store(state)
 	switch {
-	case status.Code(err) == codes.Unimplemented:
-		return errors.New("the new cluster has no Migration service; it is etcd, or a revstore that needs an upgrade")
-	case err != nil:
-		return err
 	case state.Phase == migrationpb.Phase_PHASE_COMPLETED:
 		return ErrCompleted
-	case m.epoch != 0 && state.Epoch > m.epoch:
+	case s.hasStartedEpoch && state.Epoch > s.lastState.Epoch:
 		return cmp.Or(s.removeEarlierFences(ctx), errSuperseded)
-	case run == nil && state.Epoch == 0:
+	// The earlier process may start more epochs until this one has started its first. An abort also ends a concurrent start.
+	case !s.hasStartedEpoch && state.OwnerId != s.lastState.OwnerId && !isAbort:
+		return errSuperseded
+	case isAbort && state.Epoch == 0:
 		return errors.New("no migration to this cluster was started")
 	}
-	err = s.startEpoch(ctx)
-	if err != nil || run == nil {
+	// An abort must be able to remove the fence from an etcd of any version.
+	err := s.checkEndpoints(ctx, !isAbort)
+	if err == nil {
+		err = s.startEpoch(ctx)
+	}
+	if err != nil || isAbort {
 		return err
 	}
 	return run(s)

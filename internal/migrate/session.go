@@ -3,7 +3,6 @@ package migrate
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -58,12 +57,15 @@ func withLocalReads(ctx context.Context) context.Context {
 // session is one epoch.
 type session struct {
 	*Migrator
-	etcd, store connection
+	// etcd and store are the selected elements of etcdMembers and storeMembers.
+	etcd, store               connection
+	etcdMembers, storeMembers []connection
+	storeClusterID            uint64
 	// stepMutex serializes steps. state is the result of the last one.
 	stepMutex sync.Mutex
 	state     atomic.Pointer[migrationpb.State]
-	// copiedLeases holds the ids of the leases whose TTL the store has.
-	copiedLeases map[int64]bool
+	// copiedLeases maps the id of a lease to the TTL that the store was last sent.
+	copiedLeases map[int64]int64
 }
 
 func (s *session) getState() *migrationpb.State { return s.state.Load() }
@@ -73,20 +75,13 @@ func (s *session) startEpoch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	storeHeader, err := s.store.readHeader(withLocalReads(ctx))
-	if err != nil {
-		return err
-	}
-	if storeHeader.ClusterId == etcdHeader.ClusterId {
-		return errors.New("the endpoints of etcd and of the new cluster belong to the same cluster")
-	}
-	s.fencePrefix, s.epoch = storeHeader.ClusterId&^math.MaxUint32, s.getState().Epoch+1
 	err = s.applyStep(ctx, &migrationpb.Step{
-		Source: &migrationpb.Source{ClusterId: etcdHeader.ClusterId, Endpoints: []byte(strings.Join(s.EtcdEndpoints, ","))},
+		Source: &migrationpb.Source{ClusterId: etcdHeader.ClusterId, Endpoints: []byte(strings.Join(s.EtcdEndpoints, ",")), OwnerId: s.ownerID},
 	})
 	if err != nil {
 		return err
 	}
+	s.lastState, s.hasStartedEpoch = s.getState(), true
 	return s.removeEarlierFences(ctx)
 }
 

@@ -27,6 +27,9 @@ type Migration struct {
 	ClusterID uint64
 	// Endpoints is replaced, never modified, because published copies share it.
 	Endpoints []byte
+	// OwnerID and CutoverRevision are set from ClusterVersion3 on.
+	OwnerID         uint64
+	CutoverRevision kv.Revision
 }
 
 // GetMigration returns the applied state of the migration.
@@ -39,7 +42,10 @@ func (s *Store) IsMigrating() bool { return s.getSummary().migration.Phase.IsFor
 func (s *Store) GetMigrationState() *migrationpb.State { return s.getSummary().newMigrationState() }
 
 func (s *summary) newMigrationState() *migrationpb.State {
-	return &migrationpb.State{Phase: s.migration.Phase, Epoch: s.migration.Epoch, Revision: int64(s.revision)}
+	return &migrationpb.State{
+		Phase: s.migration.Phase, Epoch: s.migration.Epoch, Revision: int64(s.revision),
+		SourceClusterId: s.migration.ClusterID, OwnerId: s.migration.OwnerID, CutoverRevision: int64(s.migration.CutoverRevision),
+	}
 }
 
 // EncodeMigrationStep returns a command whose response is a *migrationpb.State. It requires ClusterVersion2.
@@ -86,17 +92,39 @@ func (a *applier) startEpoch(source *migrationpb.Source) error {
 		Phase: cmp.Or(a.migration.Phase, migrationpb.Phase_PHASE_LOADING), Epoch: a.migration.Epoch + 1,
 		ClusterID: source.ClusterId, Endpoints: source.Endpoints,
 	}
+	if a.migration.Phase == migrationpb.Phase_PHASE_FENCING {
+		a.migration.Phase = migrationpb.Phase_PHASE_FOLLOWING
+	}
+	if a.clusterVersion >= ClusterVersion3 {
+		a.migration.OwnerID = source.OwnerId
+	}
 	return nil
+}
+
+func (a *applier) canEnterPhase(next migrationpb.Phase) bool {
+	current := a.migration.Phase
+	switch {
+	case !current.IsForwarding():
+		return false
+	case next == migrationpb.Phase_PHASE_FENCING:
+		return a.clusterVersion >= ClusterVersion3 && current != migrationpb.Phase_PHASE_LOADING
+	case next != migrationpb.Phase_PHASE_COMPLETED:
+		return next.IsForwarding()
+	case a.clusterVersion >= ClusterVersion3:
+		return current == migrationpb.Phase_PHASE_FENCING
+	default:
+		return current == migrationpb.Phase_PHASE_FOLLOWING
+	}
 }
 
 func (a *applier) advanceMigration(step *migrationpb.Step) error {
 	wasLoading := a.migration.Phase == migrationpb.Phase_PHASE_LOADING
-	isCompletion := step.Phase == migrationpb.Phase_PHASE_COMPLETED && !wasLoading
 	switch {
 	case step.PreviousRevision != int64(a.revision):
 		return status.Errorf(codes.Aborted, "revstore: migration step follows revision %d, expected %d", step.PreviousRevision, a.revision)
-	case !a.migration.Phase.IsForwarding() || !step.Phase.IsForwarding() && !isCompletion:
-		return status.Errorf(codes.InvalidArgument, "revstore: migration cannot go from %s to %s", a.migration.Phase, step.Phase)
+	case !a.canEnterPhase(step.Phase):
+		return status.Errorf(codes.InvalidArgument, "revstore: migration cannot go from %s to %s at cluster version %d; use the revctl of this release",
+			a.migration.Phase, step.Phase, a.clusterVersion)
 	}
 	versions, err := a.checkVersions(step, wasLoading || step.Phase == migrationpb.Phase_PHASE_LOADING)
 	if err == nil {
@@ -120,7 +148,10 @@ func (a *applier) advanceMigration(step *migrationpb.Step) error {
 		// A repeated revision is rejected, and so is a future one, which a later step repeats.
 		_, _ = a.applyCompact(&pb.CompactionRequest{Revision: step.CompactRevision})
 	}
-	if isCompletion {
+	if step.Phase == migrationpb.Phase_PHASE_COMPLETED {
+		if a.clusterVersion >= ClusterVersion3 {
+			a.migration.CutoverRevision = a.revision
+		}
 		// As after a change of etcd's leader, every lease starts again with its full TTL.
 		for _, id := range slices.Sorted(slices.Values(a.leases.listIDs())) {
 			l := a.leases.byID[id]

@@ -128,3 +128,29 @@ func FuzzMigrationStep(fuzzer *testing.F) {
 		require.Equal(t, expected.readAll(0), actual.readAll(0))
 	})
 }
+
+func TestCompletionRequiresFencingPhaseFromClusterVersion3(t *testing.T) {
+	const fencingPhase = migrationpb.Phase_PHASE_FENCING
+	f := newFixture(t)
+	applyStep := func(epoch uint32, phase migrationpb.Phase, source *migrationpb.Source) codes.Code {
+		step := newStep(phase, 10)
+		step.Epoch, step.Source = epoch, source
+		return status.Code(f.applyBatch(mvcc.EncodeMigrationStep(step))[0].Err)
+	}
+	source := &migrationpb.Source{ClusterId: 1 << 63, Endpoints: []byte("http://etcd"), OwnerId: 1 << 63}
+	f.startMigration()
+	require.Equal(t, codes.InvalidArgument, applyStep(1, fencingPhase, nil))
+	require.Equal(t, codes.OK, applyStep(1, 0, source))
+	require.Zero(t, f.GetMigration().OwnerID)
+
+	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	require.Equal(t, codes.OK, applyStep(2, fencingPhase, nil))
+	require.Equal(t, codes.OK, applyStep(2, 0, source))
+	require.Equal(t, codes.InvalidArgument, applyStep(3, completedPhase, nil))
+	require.Equal(t, codes.OK, applyStep(3, fencingPhase, nil))
+	require.Equal(t, codes.OK, applyStep(3, completedPhase, nil))
+	require.NoError(t, f.Reset(f.engine, f.MarshalState()))
+	require.Equal(t, mvcc.Migration{
+		Phase: completedPhase, Epoch: 3, ClusterID: source.ClusterId, Endpoints: source.Endpoints, OwnerID: source.OwnerId, CutoverRevision: 10,
+	}, f.GetMigration())
+}

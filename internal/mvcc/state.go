@@ -142,7 +142,8 @@ func (c *stateCodec) codeState(s *state, leases *[]*lease) {
 		c.codeBoolean(&s.policy.HidesCompacted)
 	}
 	if s.clusterVersion >= ClusterVersion3 {
-		codeIntegers(c, &s.revisionOffset)
+		codeIntegers(c, &s.revisionOffset, &s.migration.CutoverRevision)
+		codeIntegers(c, &s.migration.OwnerID)
 	}
 }
 

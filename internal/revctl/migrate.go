@@ -83,7 +83,8 @@ func (a *app) configureMigrator(ctx context.Context, migrator *migrate.Migrator,
 		return fmt.Errorf("cannot connect to --from %s: %w", strings.Join(endpoints, ","), err)
 	}
 	_ = etcd.Close() // It fails only if it is closed already.
-	migrator.Store, migrator.RequestTimeout = a.client.ActiveConnection(), a.connection.requestTimeout
+	migrator.DialTimeout, migrator.RequestTimeout = a.connection.dialTimeout, a.connection.requestTimeout
+	migrator.StoreEndpoints, migrator.StoreTLS = a.connection.listEndpoints(), a.connection.tlsConfig
 	migrator.EtcdEndpoints, migrator.EtcdTLS = endpoints, source.tlsConfig
 	return nil
 }

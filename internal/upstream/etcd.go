@@ -30,10 +30,12 @@ const (
 	etcdConnectInterval = time.Second
 )
 
-// DialEtcd returns a client that detects a silent member, and reconnects soon after a member's restart.
+// DialEtcd returns a client that detects a silent member, and reconnects soon after a member's restart. It sends each
+// call once: by default, clientv3 repeats even a write after Canceled or DeadlineExceeded.
 func DialEtcd(endpoints []string, tlsConfig *tls.Config, options ...grpc.DialOption) (*clientv3.Client, error) {
 	return clientv3.New(clientv3.Config{
 		Endpoints: endpoints, TLS: tlsConfig, Logger: zap.NewNop(), DialKeepAliveTime: etcdPingInterval, DialKeepAliveTimeout: etcdPingTimeout,
+		MaxUnaryRetries: 1,
 		DialOptions: append([]grpc.DialOption{
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.ForceCodecV2(wire.Codec{})),
 			grpc.WithConnectParams(grpc.ConnectParams{
@@ -63,11 +65,14 @@ func (e *Etcd) getConnection() (*grpc.ClientConn, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	endpoints := string(e.GetEndpoints())
+	if e.client != nil && endpoints != e.endpoints && parseScheme(endpoints) == parseScheme(e.endpoints) {
+		e.client.SetEndpoints(strings.Split(endpoints, ",")...) // Unlike Close, it lets the calls in flight finish.
+		e.endpoints = endpoints
+	}
 	if e.client == nil || endpoints != e.endpoints {
 		var options []grpc.DialOption
 		tlsConfig := e.GetTLSConfig()
-		// As in clientv3, the first endpoint decides whether TLS is used.
-		if tlsConfig != nil && !strings.HasPrefix(strings.ToLower(endpoints), "http://") {
+		if tlsConfig != nil && parseScheme(endpoints) != "http" {
 			options = append(options, grpc.WithTransportCredentials(reloadingCredentials{credentials.NewTLS(tlsConfig), e.GetTLSConfig}))
 		}
 		client, err := DialEtcd(strings.Split(endpoints, ","), tlsConfig, options...)
@@ -78,6 +83,12 @@ func (e *Etcd) getConnection() (*grpc.ClientConn, error) {
 		e.client, e.endpoints = client, endpoints
 	}
 	return e.client.ActiveConnection(), nil
+}
+
+// parseScheme returns the scheme of the first of endpoints. As in clientv3, it decides whether TLS is used.
+func parseScheme(endpoints string) string {
+	scheme, _, _ := strings.Cut(strings.ToLower(endpoints), "://")
+	return scheme
 }
 
 // reloadingCredentials uses the result of getConfig at the time of each handshake.

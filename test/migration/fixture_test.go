@@ -1,8 +1,10 @@
 package migration_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
 	"strings"
 	"sync"
@@ -35,7 +37,7 @@ func newFixture(t *testing.T, memberCount int, storeFlags ...string) *fixture {
 	t.Parallel()
 	f := &fixture{T: t}
 	clustertest.BuildProgram(t, "revctl")
-	f.etcdCluster = clustertest.StartCluster(t, localcluster.Config{Binary: clustertest.FindTool(t, "etcd"), MemberCount: memberCount})
+	f.etcdCluster = clustertest.StartCluster(t, localcluster.Config{Binary: clustertest.FindTool(t, cmp.Or(os.Getenv("REVSTORE_SOURCE_ETCD"), "etcd")), MemberCount: memberCount})
 	f.storeCluster = clustertest.StartCluster(t, localcluster.Config{MemberCount: memberCount, ExtraFlags: storeFlags})
 	f.etcd, f.store = clustertest.NewClient(t, f.etcdCluster), clustertest.NewClient(t, f.storeCluster)
 	f.ctx, f.etcdEndpoints = clustertest.NewContext(t), strings.Join(f.etcdCluster.GetEndpoints(), ",")

@@ -1,0 +1,102 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	grpcstatus "google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/api/migrationpb"
+	"github.com/voskar-cloud/revstore/internal/protofield"
+)
+
+// maxHeaderEndOffset bounds the offset at which the header of an encoded response ends.
+const maxHeaderEndOffset = 64
+
+var errNotCopied = grpcstatus.Error(codes.Unavailable, "revstore: request timed out, because etcd answered it during the cutover")
+
+// forwardUnaryToEtcd returns only a response that checkEtcdResponse accepts.
+func (s *service) forwardUnaryToEtcd(ctx context.Context, method string, request any) (any, error) {
+	response, err := s.forwardUnaryTo(ctx, s.Etcd, method, request)
+	if err != nil {
+		return nil, err
+	}
+	encoded := response.(mem.BufferSlice)
+	err = s.checkEtcdResponse(ctx, method, request, encoded)
+	if err != nil {
+		encoded.Free()
+		return nil, err
+	}
+	return response, nil
+}
+
+// checkEtcdResponse returns nil once the store has what response reveals, or every later cutover must copy it. It does not
+// rely on the fence, which others can remove. request is nil for a stream. Each error leaves a write's outcome unknown.
+func (s *service) checkEtcdResponse(ctx context.Context, method string, request any, response mem.BufferSlice) error {
+	header, store := decodeResponseHeader(method, response), s.Backend.GetStore()
+	expectedClusterID := store.GetMigration().ClusterID
+	if header.ClusterId != 0 && header.ClusterId != expectedClusterID {
+		return grpcstatus.Errorf(codes.Unavailable,
+			`revstore: an address of --from belongs to cluster %x, expected %x; run "revctl migrate follow" without it`, header.ClusterId, expectedClusterID)
+	}
+	lease := decodeLeaseChange(request, response)
+	isCopied := func(state *migrationpb.State) bool {
+		if state.Phase.IsForwarding() {
+			return lease == nil && header.Revision <= state.Revision // Only the cutover copies leases.
+		}
+		return header.Revision <= state.CutoverRevision &&
+			(lease == nil || store.GetLease(&pb.LeaseTimeToLiveRequest{ID: lease.Id}).GrantedTTL == lease.TtlSeconds)
+	}
+	// A renewal reveals nothing: every lease starts again at the cutover.
+	if method == pb.Lease_LeaseKeepAlive_FullMethodName || isCopied(store.GetMigrationState()) {
+		return nil
+	}
+	// A cutover reads etcd's last state after it has committed PHASE_FENCING. So if an earlier phase is current after this
+	// barrier, that read follows response.
+	err := s.Backend.WaitForReadIndex(ctx)
+	for deadline := time.Now().Add(s.RequestTimeout); err == nil && ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(admissionPollInterval) {
+		switch state := store.GetMigrationState(); {
+		case isCopied(state), state.Phase == migrationpb.Phase_PHASE_LOADING, state.Phase == migrationpb.Phase_PHASE_FOLLOWING:
+			return nil
+		case state.Phase == migrationpb.Phase_PHASE_COMPLETED:
+			return errNotCopied
+		}
+	}
+	return rpctypes.ErrGRPCTimeout
+}
+
+// decodeResponseHeader returns an empty header if response has none. etcd encodes the header first, as field 1.
+func decodeResponseHeader(method string, response mem.BufferSlice) *pb.ResponseHeader {
+	prefix := make([]byte, maxHeaderEndOffset)
+	reader := protofield.Reader{Remaining: prefix[:response.CopyTo(prefix)]}
+	if method == pb.KV_RangeStream_FullMethodName && len(reader.Remaining) > 0 {
+		// The only field is a RangeResponse, after a tag of one byte and a length.
+		_, lengthBytes := protowire.ConsumeVarint(reader.Remaining[1:])
+		reader.Remaining = reader.Remaining[1+lengthBytes:]
+	}
+	header := &pb.ResponseHeader{}
+	if reader.ReadField() && reader.Number == 1 {
+		_ = proto.Unmarshal(reader.Bytes, header) // The client reports a malformed response.
+	}
+	return header
+}
+
+// decodeLeaseChange returns the lease that request has granted or revoked, or nil for another request.
+func decodeLeaseChange(request any, response mem.BufferSlice) *migrationpb.Lease {
+	switch request := request.(type) {
+	case *pb.LeaseGrantRequest:
+		var granted pb.LeaseGrantResponse
+		_ = proto.Unmarshal(response.Materialize(), &granted) // The client reports a malformed response.
+		return &migrationpb.Lease{Id: granted.ID, TtlSeconds: granted.TTL}
+	case *pb.LeaseRevokeRequest:
+		return &migrationpb.Lease{Id: request.ID}
+	default:
+		return nil
+	}
+}
