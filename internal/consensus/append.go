@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
@@ -19,9 +20,9 @@ type appendQueue struct {
 	busySince time.Duration
 	// inProgress collects responses that need only the write in progress to finish.
 	inProgress []*raftpb.Message
-	// durableTerm, durableCommit and durableLast describe the synced log.
-	durableTerm, durableCommit uint64
-	durableLast                logentry.Position
+	// durableTerm, durableVote, durableCommit and durableLast describe the synced log.
+	durableTerm, durableVote, durableCommit uint64
+	durableLast                             logentry.Position
 	// lastAcknowledged is the last position acknowledged to a leader, at lastAcknowledgedTime.
 	lastAcknowledged     logentry.Position
 	lastAcknowledgedTime time.Duration
@@ -123,7 +124,12 @@ func (n *Node) finishAppend(work appendWork) {
 		n.metrics.syncSeconds.Observe((n.now - queue.busySince).Seconds())
 	}
 	for _, write := range work.writes {
-		queue.durableTerm, queue.durableCommit = write.hardState.GetTerm(), write.hardState.GetCommit()
+		term, vote := write.hardState.GetTerm(), write.hardState.GetVote()
+		if vote != raft.None && (vote != queue.durableVote || term != queue.durableTerm) && n.leaderID == raft.None {
+			// The vote, or the request for votes, is sent only now.
+			n.election.PostponeCampaign(n.now)
+		}
+		queue.durableTerm, queue.durableVote, queue.durableCommit = term, vote, write.hardState.GetCommit()
 		if len(write.entries) > 0 {
 			queue.durableLast = logentry.GetPosition(write.entries[len(write.entries)-1])
 		}

@@ -50,7 +50,8 @@ func (n *Node) tickElection() {
 		n.logger.Warn("leader is silent", "leader", types.ID(n.leaderID).String(), "isOverloaded", n.detector.IsOverloaded(n.now))
 		n.suspectLeader()
 	}
-	if !n.election.IsCampaignDue(n.now) {
+	// Until the term and the vote are durable, the last campaign is still in progress, and another would only raise the term.
+	if !n.election.IsCampaignDue(n.now) || n.appends.durableTerm != n.term || n.appends.durableVote != n.vote {
 		return
 	}
 	n.quorums.ResetAdmissions()

@@ -190,9 +190,12 @@ func (n *Node) sendCommittedEntries(id, previousIndex uint64) (lastIndex, sizeBy
 // routeMessages distributes the messages of a Ready. It drops MsgSnap, for which tickLeader calls requestSnapshotFetch,
 // and the appends that follow one which the network has refused, because the follower would reject them.
 //
-// Invariant: after a refused append Raft probes that follower, so it sends the dropped entries again.
+// Invariants: after a refused append Raft probes that follower, so it sends the dropped entries again. A vote request
+// waits until its term and log position are durable: a grant names only the term, so a restarted candidate that had
+// lost either would count it for another campaign.
 func (n *Node) routeMessages(raftMessages []*raftpb.Message, mustSync bool) {
 	var unreachableIDs []uint64
+	var voteRequests []*raftpb.Message
 	for _, raftMessage := range raftMessages {
 		switch raftMessage.GetType() {
 		case raftpb.MsgStorageAppend:
@@ -205,11 +208,14 @@ func (n *Node) routeMessages(raftMessages []*raftpb.Message, mustSync bool) {
 			} else if !n.sendRaft(raftMessage) {
 				unreachableIDs = append(unreachableIDs, raftMessage.GetTo())
 			}
+		case raftpb.MsgVote:
+			voteRequests = append(voteRequests, raftMessage)
 		case raftpb.MsgSnap:
 		default:
 			n.sendRaft(raftMessage)
 		}
 	}
+	n.queueAppend(nil, voteRequests, false)
 }
 
 // requestSnapshotFetch asks a follower to obtain the state at or after minIndex.
@@ -256,6 +262,8 @@ func (n *Node) deliverResponses(responses []*raftpb.Message) {
 		case response.GetTo() == n.id:
 			// The only error is a response from this member after its removal.
 			_ = n.raft.Step(response)
+		case response.GetType() == raftpb.MsgVote && (n.role != raft.StateCandidate || response.GetTerm() != n.term):
+			// The campaign ended during the sync.
 		case !n.isRedundantAcknowledgement(response, responses[index+1:]):
 			n.sendRaft(response)
 		}

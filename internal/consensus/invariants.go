@@ -49,9 +49,35 @@ func (n *Node) checkSentMessage(sent *raftpb.Message) {
 	// See handleCommitted.
 	isCommitAcknowledged := sent.GetType() == raftpb.MsgAppResp && sent.GetIndex() <= n.commitIndex
 	requireInvariant(!n.recovery.IsProbing() || isCommitAcknowledged, "a member without a rejoin floor sent %v", sent.GetType())
-	if !sent.GetReject() && (sent.GetType() == raftpb.MsgAppResp || sent.GetType() == raftpb.MsgVoteResp) {
-		durable := logentry.Position{Term: n.appends.durableTerm, Index: n.appends.durableLast.Index}
-		promised := logentry.Position{Term: sent.GetTerm(), Index: sent.GetIndex()}
-		requireInvariant(!durable.IsBefore(promised), "%v promises %+v, the log has synced %+v", sent.GetType(), promised, durable)
+	queue := &n.appends
+	requireInvariant(n.isPromiseDurable(sent), "%v to %x has term %d, log term %d and index %d, the log has synced term %d, vote %x and %+v",
+		sent.GetType(), sent.GetTo(), sent.GetTerm(), sent.GetLogTerm(), sent.GetIndex(), queue.durableTerm, queue.durableVote, queue.durableLast)
+}
+
+// isPromiseDurable states, for each type of message that a member sends, what its log must have synced first.
+func (n *Node) isPromiseDurable(sent *raftpb.Message) bool {
+	queue, term := &n.appends, sent.GetTerm()
+	if sent.GetReject() {
+		return true
+	}
+	switch sent.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
+		// The rejoin protocol's fence relies on this bound. The log position of a pre-vote binds nobody.
+		return queue.durableTerm+1 >= term
+	case raftpb.MsgVote:
+		claimed := logentry.Position{Term: sent.GetLogTerm(), Index: sent.GetIndex()}
+		return queue.durableTerm == term && queue.durableVote == n.id && queue.durableLast == claimed
+	case raftpb.MsgVoteResp:
+		return queue.durableTerm > term || queue.durableTerm == term && queue.durableVote == sent.GetTo()
+	case raftpb.MsgAppResp:
+		return queue.durableTerm > term || queue.durableTerm == term && queue.durableLast.Index >= sent.GetIndex()
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap, raftpb.MsgTimeoutNow, raftpb.MsgReadIndexResp:
+		// No later process may lead this term. The entries need not be durable: the leader counts itself only once they are.
+		return queue.durableTerm >= term
+	case raftpb.MsgHeartbeatResp, raftpb.MsgReadIndex:
+		// These state only that the sender has not voted in a later term yet, which a restart cannot undo.
+		return true
+	default:
+		return false
 	}
 }

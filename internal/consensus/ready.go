@@ -44,9 +44,6 @@ func (n *Node) drainReady() {
 }
 
 func (n *Node) setHardState(hardState *raftpb.HardState) {
-	if vote := hardState.GetVote(); vote != raft.None && (vote != n.vote || hardState.GetTerm() != n.term) {
-		n.election.PostponeCampaign(n.now)
-	}
 	if hardState.GetTerm() != n.term {
 		n.leadership = nil
 		n.reads.AbandonRound()

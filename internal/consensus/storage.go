@@ -115,7 +115,7 @@ func (n *Node) startRaft(state State, loaded loadedLog) {
 		panic(fmt.Sprintf("start Raft at index %d: %v", state.Index, err))
 	}
 	n.raft = rawNode
-	n.appends = appendQueue{durableTerm: n.term, durableCommit: n.commitIndex, durableLast: loaded.last}
+	n.appends = appendQueue{durableTerm: n.term, durableVote: n.vote, durableCommit: n.commitIndex, durableLast: loaded.last}
 	n.applies = applyQueue{queuedIndex: state.Index}
 	n.checkpoints.reset(state, n.now)
 	n.quorums.SetLoggedChanges(loaded.changes)

@@ -85,7 +85,7 @@ func (p *process) closeReplica(failure error) {
 // completed the founding lost its disk before any election.
 func (c *cluster) observeIdentity(m *member, identity *bootstrap.Identity) {
 	if identity.Cluster.ID != c.clusterID {
-		if len(c.leaderIDs) > 0 || slices.ContainsFunc(c.members, func(other *member) bool { return other.hasIdentity }) {
+		if len(c.leaders) > 0 || slices.ContainsFunc(c.members, func(other *member) bool { return other.hasIdentity }) {
 			c.reportViolation("member %d is in a second cluster, %x, beside %x", m.id, identity.Cluster.ID, c.clusterID)
 			return
 		}

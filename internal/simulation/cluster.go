@@ -90,13 +90,13 @@ type cluster struct {
 	clusterID    uint64
 	// membership is the newest one that any member has applied.
 	membership membership.Membership
-	leaderIDs  map[uint64]uint64 // by term
+	leaders    map[uint64]*process // by term
 	// runningWorker is the coroutine that is executing, or nil.
 	runningWorker *worker
 }
 
 func newCluster(seed uint64, trace io.Writer) *cluster {
-	c := &cluster{trace: trace, counts: map[string]int{}, leaderIDs: map[uint64]uint64{}}
+	c := &cluster{trace: trace, counts: map[string]int{}, leaders: map[uint64]*process{}}
 	c.random = rand.New(rand.NewPCG(seed, 0))
 	c.settings = settings{
 		networkLatency:   c.drawDuration(50*time.Microsecond, 10*time.Millisecond),
@@ -206,21 +206,23 @@ func (c *cluster) listCurrentMembers() (members []*member) {
 
 // findLeader returns the leader of the highest term that had one, or nil.
 func (c *cluster) findLeader() *member {
-	if len(c.leaderIDs) == 0 {
+	if len(c.leaders) == 0 {
 		return nil
 	}
-	return c.getMember(c.leaderIDs[slices.Max(slices.Collect(maps.Keys(c.leaderIDs)))])
+	return c.getMember(c.leaders[slices.Max(slices.Collect(maps.Keys(c.leaders)))].raftID)
 }
 
 // observeStatus runs whenever a member has published a new status.
 func (c *cluster) observeStatus(m *member, status *consensus.Status) {
 	if status.LeaderID == m.process.raftID {
-		switch otherID, isKnown := c.leaderIDs[status.Term]; {
-		case !isKnown:
-			c.leaderIDs[status.Term] = status.LeaderID
+		switch other := c.leaders[status.Term]; {
+		case other == nil:
+			c.leaders[status.Term] = m.process
 			c.recordEvent("election", "member %d leads term %d", m.id, status.Term)
-		case otherID != status.LeaderID:
-			c.reportViolation("members %d and %d both lead term %d", c.getMember(otherID).id, m.id, status.Term)
+		case other.raftID != status.LeaderID:
+			c.reportViolation("members %d and %d both lead term %d", other.member.id, m.id, status.Term)
+		case other != m.process:
+			c.reportViolation("two processes of member %d lead term %d", m.id, status.Term)
 		}
 	}
 	if status.Membership.Index > c.membership.Index {

@@ -16,6 +16,34 @@ func (c *cluster) stallDisk(m *member) {
 	c.recordEvent("disk stall", "member %d until %v", m.id, m.diskStalledUntil)
 }
 
+// stallLogOrStorage stalls the syncs of only one of the two. It often starts an election, and kills and restarts m,
+// inside the stall, so that whatever m has sent ahead of its disk reaches its peers and its next process.
+func (c *cluster) stallLogOrStorage(m *member) {
+	name, stalledUntil := "log stall", &m.logStalledUntil
+	if c.drawPercent(30) {
+		name, stalledUntil = "storage stall", &m.storageStalledUntil
+	}
+	duration := c.drawFaultDuration()
+	*stalledUntil = c.now + duration
+	c.recordEvent(name, "member %d until %v", m.id, *stalledUntil)
+	// These writes occupy the append worker, so that later ones do not even reach the page cache.
+	c.workload.sendBurst()
+	killDelay := c.drawDuration(duration/8, duration)
+	if leader := c.findLeader(); leader != nil && c.drawPercent(60) {
+		c.scheduleFault(c.drawDuration(killDelay/8, killDelay), func() {
+			drawElement(&c.scheduler, []func(*member){c.resetConnections, c.crashMember, c.isolateMember})(leader)
+		})
+	}
+	if c.drawPercent(70) {
+		c.scheduleFault(killDelay, func() {
+			c.recordEvent("kill inside a "+name, "member %d", m.id)
+			m.kill()
+			*stalledUntil = 0
+			m.restartAfter(c.drawDuration(100*time.Microsecond, 20*time.Millisecond))
+		})
+	}
+}
+
 func (c *cluster) failDiskOperation(m *member) {
 	m.failingOperation = drawElement(&c.scheduler, []memfs.Operation{
 		memfs.OperationSync, memfs.OperationSync, memfs.OperationSyncDirectory, memfs.OperationWrite,

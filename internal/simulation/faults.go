@@ -35,7 +35,7 @@ type faultState struct {
 var faultKinds = []func(*cluster, *member){
 	(*cluster).crashMember, (*cluster).crashAtFileOperation, (*cluster).crashSeveralMembers, (*cluster).pauseMember,
 	(*cluster).isolateMember, (*cluster).partitionNetwork, (*cluster).stallMessages, (*cluster).degradeNetwork, (*cluster).resetConnections,
-	(*cluster).stallDisk, (*cluster).failDiskOperation, (*cluster).fillDisk, (*cluster).jumpClock,
+	(*cluster).stallDisk, (*cluster).stallLogOrStorage, (*cluster).failDiskOperation, (*cluster).fillDisk, (*cluster).jumpClock,
 	(*cluster).rollBackDisk, (*cluster).rollBackInsideQuorum, (*cluster).eraseDisk, (*cluster).corruptDisk,
 	(*cluster).changeMembership, (*cluster).disruptMembershipChange, (*cluster).replaceMember, (*cluster).transferLeadership,
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path"
+	"strings"
 	"syscall"
 	"time"
 
@@ -51,6 +52,9 @@ type member struct {
 	downUntil, pausedUntil time.Duration
 	// diskStalledUntil delays every sync that starts before it.
 	diskStalledUntil time.Duration
+	// logStalledUntil and storageStalledUntil do the same for the files of only the log, or only the storage.
+	logStalledUntil, storageStalledUntil time.Duration
+	extraDiskLatency                     time.Duration
 	// applyStalledUntil delays the end of every apply step that starts before it.
 	applyStalledUntil time.Duration
 	clockOffset       time.Duration
@@ -90,7 +94,13 @@ func (m *member) ReadWall() time.Time { return wallClockEpoch.Add(m.cluster.now 
 func (m *member) interceptOperation(operation memfs.Operation, name string) error {
 	c := m.cluster
 	if operation == memfs.OperationSync || operation == memfs.OperationSyncDirectory {
-		c.suspendWorker(m, max(0, m.diskStalledUntil-c.now)+c.drawDuration(c.diskLatency/2, 4*c.diskLatency))
+		stalledUntil := m.diskStalledUntil
+		if strings.HasPrefix(name, dataDirectory+"/replica/log") {
+			stalledUntil = max(stalledUntil, m.logStalledUntil)
+		} else if strings.HasPrefix(name, dataDirectory+"/replica/storage") {
+			stalledUntil = max(stalledUntil, m.storageStalledUntil)
+		}
+		c.suspendWorker(m, max(0, stalledUntil-c.now)+m.extraDiskLatency+c.drawDuration(c.diskLatency/2, 4*c.diskLatency))
 	}
 	if operation == m.failingOperation {
 		m.failingOperation = ""

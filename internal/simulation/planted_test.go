@@ -25,12 +25,17 @@ type plantedBug struct {
 	expectedViolation string
 }
 
+var sendVoteRequestsAtOnce = edit{"consensus/intercept.go", "voteRequests = append(voteRequests, raftMessage)", "n.sendRaft(raftMessage)"}
+
 // randomlyCaughtBugs must be caught by the random faults.
 var randomlyCaughtBugs = []plantedBug{
 	{"acknowledging before fsync", []edit{
 		{"consensus/append.go", "if err := log.Sync(); err != nil {", "if err := error(nil); err != nil {"},
 		{"consensus/append.go", "log := n.config.Log\n", "log := n.config.Log\nif err := log.Sync(); err != nil { return err }\n"},
 	}, "revision [0-9]+ changed"},
+	{"requesting votes before fsync", []edit{
+		sendVoteRequestsAtOnce, {"consensus/invariants_off.go", "= false", "= true"},
+	}, "invariant violated: MsgVote to"},
 	{"matching by log index", []edit{
 		{"consensus/sequencer.go", "n.leadership.lastEntryTime = n.now", `n.leadership.lastEntryTime = n.now
 			proposedRecords.Store([2]uint64{n.proposerID, n.lastIndex + 1}, slices.Clone(records))`},
@@ -78,6 +83,8 @@ var randomlyCaughtBugs = []plantedBug{
 
 // scriptedBugs remove one rule of the protocol each. The name is that of the scenario that must fail.
 var scriptedBugs = []plantedBug{
+	{"RestartInsideLogStallLeadsNoTermTwice", []edit{sendVoteRequestsAtOnce}, "two processes of member"},
+	{"VoteForUnsyncedLogElectsNoLaterProcess", []edit{sendVoteRequestsAtOnce}, "lacks a committed write"},
 	{"FounderIsWipedBetweenTwoPolls", []edit{
 		{"bootstrap/founding.go", "reply.TentativeID != cluster.ID", "false"},
 	}, "is in a second cluster"},

@@ -29,6 +29,19 @@ func holdVoteRequests(c *cluster, candidate *member, voters ...*member) (release
 	})
 }
 
+// trackVoteRequests returns the last term for which each member has requested votes. It must be called before
+// holdVoteRequests, which would hide messages from it.
+func trackVoteRequests(c *cluster) (requestedTerms map[uint64]uint64) {
+	requestedTerms = map[uint64]uint64{}
+	holdMessages(c, func(m *raftpb.Message) bool {
+		if m.GetType() == raftpb.MsgVote {
+			requestedTerms[m.GetFrom()] = m.GetTerm()
+		}
+		return false
+	})
+	return requestedTerms
+}
+
 // X votes for one candidate in a term that no reporter has reached, and is rolled back. If the fence were that term,
 // X would vote in it again, for the other candidate.
 func TestScenarioFenceIsAboveUnreportedCampaign(t *testing.T) {
@@ -37,14 +50,14 @@ func TestScenarioFenceIsAboveUnreportedCampaign(t *testing.T) {
 		restored, first, second, reporters := members[1], members[2], members[3], append(slices.Clone(members[4:]), members[0])
 		restore := c.copyDisk(restored)
 		stopClients(c)
-		term, candidate := getTerm(restored)+1, restrictCampaigns(c)
+		term, candidate, requestedTerms := getTerm(restored)+1, restrictCampaigns(c), trackVoteRequests(c)
 		disconnectMembers(c, []*member{first}, []*member{second})
 		releaseFirstVote := holdVoteRequests(c, first, restored)
 		releaseFirst, releaseSecond := holdVoteRequests(c, first, reporters...), holdVoteRequests(c, second, members...)
 		members[0].kill()
 		members[0].start()
 		for _, *candidate = range []*member{first, second} {
-			requireCondition(c, "the campaign starts", func() bool { return getTerm(*candidate) == term })
+			requireCondition(c, "the campaign starts", func() bool { return requestedTerms[(*candidate).raftID] == term })
 			freezeMember(*candidate, freezeDuration)
 		}
 		releaseFirstVote(matchAll)
@@ -65,14 +78,14 @@ func TestScenarioPreVotesBoundUnreportedCampaign(t *testing.T) {
 		restored, delayed, lateVoter, successor := members[1], members[2], members[3], members[4]
 		restore := c.copyDisk(restored)
 		stopClients(c)
-		term, candidate := getTerm(delayed)+5, restrictCampaigns(c)
+		term, candidate, requestedTerms := getTerm(delayed)+5, restrictCampaigns(c), trackVoteRequests(c)
 		isLastCampaign := func(m *raftpb.Message) bool { return m.GetTerm() == term }
 		releaseFirstVote, releaseLateVote := holdVoteRequests(c, delayed, restored), holdVoteRequests(c, delayed, lateVoter)
 		holdVoteRequests(c, delayed, members...)
 		*candidate = delayed
 		members[0].kill()
 		members[0].start()
-		requireCondition(c, "the last campaign starts", func() bool { return getTerm(delayed) == term })
+		requireCondition(c, "the last campaign starts", func() bool { return requestedTerms[delayed.raftID] == term })
 		freezeMember(delayed, freezeDuration)
 		releaseFirstVote(isLastCampaign)
 		c.runFor(100 * time.Millisecond)

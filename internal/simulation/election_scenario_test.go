@@ -1,0 +1,91 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// stallLogBehindWrite leaves the append worker of m in a sync, so that its later log writes are lost with its process.
+func stallLogBehindWrite(c *cluster, leader, m *member) {
+	m.logStalledUntil = c.now + longOutage
+	requireWrite(c, leader)
+	c.runFor(20 * time.Millisecond)
+}
+
+func restartAfterLogStall(m *member) {
+	m.logStalledUntil = 0
+	restartMember(m)
+}
+
+// The other two voters would elect a candidate whose term is only in memory, and elect it again after its restart.
+func TestScenarioRestartInsideLogStallLeadsNoTermTwice(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		useLowLatency(c)
+		leader, candidate := members[0], members[1]
+		stopClients(c)
+		requireWrite(c, leader)
+		c.runFor(20 * time.Millisecond)
+		stallLogBehindWrite(c, leader, candidate)
+		term := getTerm(candidate) + 1
+		releasePreVotes := holdMessages(c, func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgPreVote && !isSentBy(m, candidate) })
+		releaseEntries := holdMessages(c, func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgApp && isSentBy(m, candidate) })
+		restartMember(leader)
+		requireCondition(c, "the campaign starts", func() bool { return getTerm(candidate) == term })
+		c.runFor(100 * time.Millisecond)
+		releaseEntries(matchNone)
+		restartAfterLogStall(candidate)
+		c.runFor(time.Second)
+		releasePreVotes(matchNone)
+	})
+}
+
+// The candidate's log has a committed write only in memory. A delayed grant for that log, the vote of a stale member
+// and its own would elect its next process, which lacks the write.
+func TestScenarioVoteForUnsyncedLogElectsNoLaterProcess(t *testing.T) {
+	runScenario(t, 5, func(c *cluster, members []*member) {
+		useLowLatency(c)
+		leader, candidate, lateVoter, stale, other := members[0], members[1], members[2], members[3], members[4]
+		stopClients(c)
+		holdMessages(c, func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgApp && isSentTo(m, stale) })
+		stallLogBehindWrite(c, leader, candidate)
+		requireWrite(c, leader)
+		term := getTerm(candidate) + 1
+		*restrictCampaigns(c) = candidate
+		holdGrants := func(messageType raftpb.MessageType) func(func(*raftpb.Message) bool) {
+			return holdMessages(c, func(m *raftpb.Message) bool {
+				return m.GetType() == messageType && !m.GetReject() && isSentBy(m, lateVoter)
+			})
+		}
+		releasePreVote, releaseVote := holdGrants(raftpb.MsgPreVoteResp), holdGrants(raftpb.MsgVoteResp)
+		releaseRequests := holdVoteRequests(c, candidate, leader, stale, other)
+		restartMember(leader)
+		requireCondition(c, "the first campaign starts", func() bool { return getTerm(candidate) == term })
+		c.runFor(20 * time.Millisecond)
+		releaseRequests(matchNone)
+		disconnectMembers(c, []*member{candidate}, []*member{leader, other})
+		holdMessages(c, func(m *raftpb.Message) bool { return isSentTo(m, lateVoter) })
+		restartAfterLogStall(candidate)
+		c.runFor(30 * time.Millisecond)
+		releasePreVote(matchAll)
+		requireCondition(c, "the second campaign starts", func() bool { return getTerm(candidate) == term })
+		releaseVote(matchAll)
+		requireNoLeader(c, candidate)
+	})
+}
+
+// An election takes the candidate's sync and then the voters', and no campaign may time out in either.
+func TestScenarioElectionOutlastsSlowSyncs(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		stopClients(c)
+		for _, m := range members {
+			m.extraDiskLatency = 500 * time.Millisecond
+		}
+		stopMembers(members[0])
+		requireLeader(c, members[1:]...)
+		for _, m := range members {
+			m.extraDiskLatency = 0
+		}
+	})
+}
