@@ -81,7 +81,7 @@ type Network interface {
 type Batch struct {
 	// Index is the log index of the entry. Consecutive batches can share it.
 	Index uint64
-	// UnixNanos is the leader's wall time, checked against a majority's clocks, or zero if it could not be checked.
+	// UnixNanos is the leader's wall time, checked against a majority's clocks, or zero for an entry without one.
 	UnixNanos int64
 	// Elapsed is the time for which the cluster has had a working leader. It never decreases.
 	Elapsed time.Duration

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -125,6 +126,7 @@ func (n *Node) checkFollowerResponse(response *raftpb.Message) bool {
 	}
 	id := response.GetFrom()
 	n.leadership.followers.RecordResponse(id, n.now)
+	n.takeHeartbeatTime(response)
 	if response.GetReject() {
 		delete(n.leadership.catchUps, id)
 		// Raft never lowers a match index within a term, so a follower that lost entries must jump past it.
@@ -137,6 +139,21 @@ func (n *Node) checkFollowerResponse(response *raftpb.Message) bool {
 	}
 	isAcknowledgement := response.GetType() == raftpb.MsgAppResp && !response.GetReject()
 	return n.quorums.AdmitResponse(id) && (!isAcknowledgement || !n.divertAcknowledgement(id, response.GetIndex()))
+}
+
+// addHeartbeatTime appends the wall time to a heartbeat's context, which every follower copies into its response.
+//
+// Invariant: takeHeartbeatTime restores the context, so Raft confirms reads by exactly what it sent.
+func (n *Node) addHeartbeatTime(heartbeat *raftpb.Message) {
+	heartbeat.Context = binary.LittleEndian.AppendUint64(slices.Clip(heartbeat.GetContext()), uint64(n.config.Clock.ReadWall().UnixNano()))
+}
+
+func (n *Node) takeHeartbeatTime(response *raftpb.Message) {
+	timeOffset := len(response.GetContext()) - heartbeatTimeBytes
+	if response.GetType() == raftpb.MsgHeartbeatResp && timeOffset >= 0 {
+		n.recordRoundTrip(response.GetFrom(), int64(binary.LittleEndian.Uint64(response.GetContext()[timeOffset:])))
+		response.Context = response.GetContext()[:timeOffset]
+	}
 }
 
 // divertAcknowledgement reports whether it has passed a lagging follower's acknowledgement to a catchup.Stream.
@@ -208,6 +225,9 @@ func (n *Node) routeMessages(raftMessages []*raftpb.Message, mustSync bool) {
 			} else if !n.sendRaft(raftMessage) {
 				unreachableIDs = append(unreachableIDs, raftMessage.GetTo())
 			}
+		case raftpb.MsgHeartbeat:
+			n.addHeartbeatTime(raftMessage)
+			n.sendRaft(raftMessage)
 		case raftpb.MsgVote:
 			voteRequests = append(voteRequests, raftMessage)
 		case raftpb.MsgSnap:

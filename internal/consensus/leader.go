@@ -22,6 +22,7 @@ type leadership struct {
 	followers *election.Followers
 	barriers  rejoin.Barriers
 	sequencer *proposal.Sequencer
+	clocks    clockCheck
 	// catchUps holds the followers whose acknowledgements are withheld from Raft.
 	catchUps map[uint64]*catchup.Stream
 	// transferRetryTime is the earliest time at which transferIfImpaired repeats a transfer that has failed.
@@ -37,6 +38,7 @@ func (n *Node) startLeadership() {
 		lastEntryTime:   n.now,
 		followers:       election.NewFollowers(n.id, n.now),
 		barriers:        rejoin.Barriers{},
+		clocks:          clockCheck{followers: map[uint64]followerClock{}},
 		catchUps:        map[uint64]*catchup.Stream{},
 		sequencer:       proposal.NewSequencer(n.config.StateMachine.IsUrgentCommand),
 		lastChangeIndex: n.lastIndex,
@@ -93,6 +95,9 @@ func (n *Node) tickLeader() {
 		return
 	}
 	lead.heartbeatTime = n.now
+	if lead.clocks.isUndecided {
+		lead.clocks.undecidedDuration += n.config.HeartbeatInterval
+	}
 	for _, member := range n.applied.Membership.Members {
 		if n.getProgress(member.ID).State == tracker.StateSnapshot {
 			// A follower with a catchup.Stream is ahead of what Raft knows, and only acknowledges the request.

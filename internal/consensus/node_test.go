@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -27,9 +28,11 @@ type testFollower struct {
 	packets [][]message
 	// unreachableID is the member to which Send fails.
 	unreachableID uint64
+	// senderClockOffset is the time in a received message minus the local wall time.
+	senderClockOffset time.Duration
 }
 
-func (f *testFollower) ReadWall() time.Time          { return time.Unix(1, 0) }
+func (f *testFollower) ReadWall() time.Time          { return time.Unix(1e9, 0).Add(f.now) }
 func (f *testFollower) ReadMonotonic() time.Duration { return f.now }
 func (f *testFollower) SetPeers(map[uint64][]string) {}
 func (f *testFollower) IsUrgentCommand([]byte) bool  { return false }
@@ -70,8 +73,8 @@ func (f *testFollower) receiveAppend(t *testing.T, previousIndex, commitIndex ui
 
 func (f *testFollower) receiveMessage(t *testing.T, raftMessage *raftpb.Message) {
 	raftMessage.To = &f.node.id
-	header := [messageHeaderBytes]byte{byte(messageRaft)}
-	encoded, err := proto.MarshalOptions{}.MarshalAppend(header[:], raftMessage)
+	header := binary.LittleEndian.AppendUint64([]byte{byte(messageRaft)}, uint64(f.ReadWall().Add(f.senderClockOffset).UnixNano()))
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(header, raftMessage)
 	require.NoError(t, err)
 	f.node.Receive(raftMessage.GetFrom(), [][]byte{encoded})
 }

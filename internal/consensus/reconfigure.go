@@ -37,8 +37,9 @@ func (n *Node) sequenceChange() bool {
 	changeRecord.Payload = change.EncodeRecord().Payload
 	confChange := change.GetConfChange()
 	if confChange != nil {
-		confChange.Context = logentry.EncodeData(n.readStamp(), []logentry.Record{changeRecord})
-		if n.raft.ProposeConfChange(confChange) != nil {
+		stamp, isKnown := n.readStamp()
+		confChange.Context = logentry.EncodeData(stamp, []logentry.Record{changeRecord})
+		if !isKnown || n.raft.ProposeConfChange(confChange) != nil {
 			return false
 		}
 	} else if !n.appendRecords([]logentry.Record{changeRecord}) {

@@ -119,7 +119,12 @@ func (h *history) recordChange(id uint64, applied change) {
 	applied.restore = h.recordRestore(applied)
 	applied.earliestTime = max(applied.earliestTime, previous.earliestTime)
 	for _, event := range applied.events {
-		applied.earliestTime = max(applied.earliestTime, h.recordEvent(event, applied.restore != nil))
+		requestTime := h.recordEvent(event, applied.restore != nil)
+		applied.earliestTime = max(applied.earliestTime, requestTime)
+		backdating := wallClockEpoch.Add(requestTime).Sub(time.Unix(0, applied.header.CommitUnixNanos))
+		if requestTime > 0 && backdating > 0 && len(c.faults.wrongClockIDs) == 0 {
+			c.reportViolation("revision %d is dated %v before its request", revision, backdating)
+		}
 	}
 	h.changes = append(h.changes, applied)
 }

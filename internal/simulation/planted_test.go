@@ -65,8 +65,12 @@ var randomlyCaughtBugs = []plantedBug{
 		{"consensus/proposal/sequencer.go", "if isDuplicate || sequence < w.minSequence {", "if isDuplicate && false {"},
 	}, "applied twice"},
 	{"trusting the leader's clock", []edit{
-		{"consensus/sequencer.go", "result.UnixNanos = int64(n.now + offset)", "result.UnixNanos = int64(n.now + ownOffset)"},
+		{"consensus/clock.go", "int64(n.now + offset)", "int64(n.now + ownOffset)"},
 	}, "has commit time"},
+	{"taking a delay for clock skew", []edit{
+		{"consensus/clock.go", "voterCount, isProvenAhead := 0, false", "voterCount, isProvenAhead := 0, true"},
+		{"consensus/clock.go", "max(observed.clockOffset, follower.maxOffset)", "observed.clockOffset"},
+	}, "before its request"},
 	{"expiring a lease early", []edit{
 		{"mvcc/lease.go", "l.deadline > a.now", "l.deadline > a.now+time.Second/4"},
 	}, "lease [0-9]+ expired"},
