@@ -88,10 +88,19 @@ func (p *Plan) selectBatch(steps []*Step) []*Step {
 			}
 		}
 		if requestBytes > maxBatchRequestBytes || valueBytes > historypb.MaxRestoreBytes/2 || len(isCounted) > historypb.MaxRestoreKeys {
-			return steps[:max(index, 1)]
+			return cutBatch(steps, index)
 		}
 	}
 	return steps
+}
+
+// cutBatch returns a prefix of steps with at least length and at least one step, which separates no Pod from its claims.
+func cutBatch(steps []*Step, length int) []*Step {
+	length = max(length, 1)
+	for length < len(steps) && steps[length].followsPod {
+		length++
+	}
+	return steps[:length]
 }
 
 // applyBatch writes batch, or a prefix of it unless isAtomic, with one restore. It returns the number of written steps.
@@ -111,7 +120,7 @@ func (p *Plan) applyBatch(ctx context.Context, batch []*Step, isAtomic bool) (in
 			return len(batch), response, nil
 		case isConflict && attempt < maxAttempts:
 			if !isAtomic && attempt >= splitAttempt {
-				batch = batch[:max(len(batch)/2, 1)]
+				batch = cutBatch(batch, len(batch)/2)
 			}
 		case isAtomic && len(batch) > 1 && isConflict:
 			return 0, nil, fmt.Errorf("%w: controllers updated one of its objects during each of %d attempts", ErrNeedsBatches, attempt)

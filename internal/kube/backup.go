@@ -105,13 +105,10 @@ func (e *evaluation) checkUnknownProgress(_ context.Context, step *Step) {
 	}
 	var mayHaveFinished bool
 	switch step.Ref.Path {
-	case "jobs":
-		conditions := convertObject[batchv1.Job](step.getLatest()).Status.Conditions
-		mayHaveFinished = !slices.ContainsFunc(conditions, func(condition batchv1.JobCondition) bool {
-			return (condition.Type == batchv1.JobComplete || condition.Type == batchv1.JobFailed) && condition.Status == corev1.ConditionTrue
-		})
+	case pathJobs:
+		mayHaveFinished = !hasJobCondition(step.getLatest().getObject(), batchv1.JobComplete, batchv1.JobFailed)
 	case pathPods:
-		pod := convertObject[corev1.Pod](step.getLatest())
+		pod := convertEntry[corev1.Pod](step.getLatest())
 		mayHaveFinished = pod.Spec.RestartPolicy != corev1.RestartPolicyAlways && !isFinalPhase(pod.Status.Phase)
 	case "cronjobs":
 		step.addDetail("may repeat its last run, because its status is that of the backup")

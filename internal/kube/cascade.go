@@ -4,16 +4,49 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	appsv1 "k8s.io/api/apps/v1"
+	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/types"
 )
+
+// listDeletedOwners returns the steps whose object has been deleted, and can have had dependents.
+func listDeletedOwners(steps []*Step) []*Step {
+	return slices.DeleteFunc(slices.Clone(steps), func(step *Step) bool {
+		return step.deletionRevision == 0 || step.sourceUID == "" || excludedResources[step.Ref.Path] != ""
+	})
+}
+
+// readLastOwners calls setLastVersion for each deleted object whose source is an earlier version than its last, on which
+// the garbage collector acted.
+func (p *Plan) readLastOwners(ctx context.Context, steps []*Step) error {
+	steps = slices.DeleteFunc(slices.Clone(steps), func(step *Step) bool {
+		isSourceLast := p.request.Undelete && step.isLastVersion && p.store.backup == nil
+		return step.deletionRevision == 0 || isSourceLast || excludedResources[step.Ref.Path] != ""
+	})
+	getLastRevision := func(step *Step) int64 { return step.deletionRevision - 1 }
+	return p.store.readSteps(ctx, steps, getLastRevision, func(ctx context.Context, step *Step, keyValue *mvccpb.KeyValue, err error) error {
+		last := p.store.newEntry(ctx, keyValue)
+		if err == nil && last.getObject() != nil && p.store.backup != nil && step.deletionRevision > p.store.backupRevision {
+			var later *entry
+			later, err = p.store.findLastVersion(ctx, step.Key, 0, func(version *Object) bool {
+				return version.metadata.GetUID() == last.object.metadata.GetUID()
+			})
+			last = cmp.Or(later, last)
+		}
+		if last.getObject() != nil {
+			step.setLastVersion(last)
+		}
+		return step.ignoreExpiry(p.request.Undelete, err)
+	})
+}
 
 // collectCascade returns the steps for the objects outside the selection that the garbage collector deleted because
 // they belonged, directly or through others, to a deleted object of selected.
 func (p *Plan) collectCascade(ctx context.Context, selected []*Step) ([]*Step, error) {
-	owners := slices.DeleteFunc(slices.Clone(selected), func(step *Step) bool {
-		return step.deletionRevision == 0 || step.sourceUID == "" || excludedResources[step.Ref.Path] != ""
-	})
+	owners := listDeletedOwners(selected)
 	if len(owners) == 0 || p.request.ObjectOnly {
 		return nil, nil
 	}
@@ -40,47 +73,93 @@ func (p *Plan) collectCascade(ctx context.Context, selected []*Step) ([]*Step, e
 		}
 	}
 	_, err = p.readSources(ctx, candidates, p.request.Undelete)
+	if err == nil {
+		err = p.readLastOwners(ctx, candidates)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return append(selectDependents(owners, candidates), listUndecodableDependents(owners, candidates)...), nil
 }
 
-// selectDependents returns the candidates that belonged to one of owners, and outlived the start of its deletion.
+// selectDependents returns the candidates that belonged to one of owners, outlived the start of its deletion, and existed
+// at their readRevision.
 func selectDependents(owners, candidates []*Step) []*Step {
-	byOwner := map[types.UID][]*Step{}
+	byOwner, byUsageKey := map[types.UID][]*Step{}, map[string][]*Step{}
 	for _, candidate := range candidates {
 		for _, uid := range candidate.ownerUIDs {
-			byOwner[uid] = append(byOwner[uid], candidate)
+			byOwner[getUIDPrefix(uid)] = append(byOwner[getUIDPrefix(uid)], candidate)
 		}
+		usageKey := getUsageKey(candidate.Ref)
+		byUsageKey[usageKey] = append(byUsageKey[usageKey], candidate)
 	}
 	found := slices.Clone(owners)
 	for index := 0; index < len(found); index++ {
-		root := cmp.Or(found[index].cascadeOwner, found[index])
-		for _, candidate := range byOwner[found[index].sourceUID] {
+		owner := found[index]
+		root := cmp.Or(owner.cascadeOwner, owner)
+		dependents := slices.Concat(byOwner[getUIDPrefix(owner.sourceUID)], byOwner[getUIDPrefix(owner.lastUID)])
+		for _, usageKey := range owner.listUsageKeys() {
+			dependents = append(dependents, byUsageKey[usageKey]...)
+		}
+		for _, candidate := range dependents {
 			if candidate.cascadeOwner == nil && candidate.deletionRevision > root.readRevision {
 				candidate.cascadeOwner = root
 				found = append(found, candidate)
 			}
 		}
 	}
-	return found[len(owners):]
+	return slices.DeleteFunc(found[len(owners):], func(step *Step) bool { return step.source == nil && !step.isFinal })
 }
 
-// listUndecodableDependents returns a skipped step for each candidate that may have belonged to one of owners.
-func listUndecodableDependents(owners, candidates []*Step) (skipped []*Step) {
-	for _, candidate := range candidates {
-		if !candidate.source.isKubernetes() || candidate.source.object != nil {
-			continue
-		}
-		index := slices.IndexFunc(owners, func(owner *Step) bool {
-			return (owner.Ref.Namespace == "" || owner.Ref.Namespace == candidate.Ref.Namespace) && candidate.deletionRevision > owner.readRevision
-		})
-		if index >= 0 {
-			candidate.setAction(ActionSkip, "may have been deleted with %s, but its owners cannot be read; give --encryption-config, or undelete it with --raw", owners[index].Ref)
-			candidate.isFinal = true
-			skipped = append(skipped, candidate)
+// listUsageKeys returns the results of getUsageKey for the objects that belong to the step's source by their names: the
+// Endpoints that the API server deletes with a Service, and the claims that a StatefulSet would replace with empty ones.
+func (s *Step) listUsageKeys() (usageKeys []string) {
+	used := s.Ref
+	switch {
+	case s.source.getObject() == nil:
+	case s.Ref.Path == pathServices && len(convertEntry[corev1.Service](s.source).Spec.Selector) == 0:
+		used.Path = pathEndpoints
+		usageKeys = append(usageKeys, used.GetKey())
+	case s.Ref.Path == pathStatefulSets:
+		for _, template := range convertEntry[appsv1.StatefulSet](s.source).Spec.VolumeClaimTemplates {
+			used.Path, used.Name = pathClaims, template.Name+"-"+s.Ref.Name+"-"
+			usageKeys = append(usageKeys, used.GetKey())
 		}
 	}
-	return skipped
+	return usageKeys
+}
+
+// getUsageKey returns the key of Endpoints, the key of a claim without its ordinal, and "" for any other object.
+func getUsageKey(ref Ref) string {
+	switch ref.Path {
+	case pathEndpoints:
+		return ref.GetKey()
+	case pathClaims:
+		return strings.TrimRight(ref.GetKey(), "0123456789")
+	}
+	return ""
+}
+
+// listUndecodableDependents returns a step for each other candidate that may have belonged to one of owners. It is a
+// conflict if that owner is a custom resource, whose controller may replace the candidate before it can be undeleted.
+func listUndecodableDependents(owners, candidates []*Step) (omitted []*Step) {
+	for _, candidate := range candidates {
+		if !candidate.source.isKubernetes() || candidate.source.object != nil || candidate.cascadeOwner != nil {
+			continue
+		}
+		mayOwn := func(owner *Step) bool {
+			return (owner.Ref.Namespace == "" || owner.Ref.Namespace == candidate.Ref.Namespace) && candidate.deletionRevision > owner.readRevision
+		}
+		action := ActionConflict
+		index := slices.IndexFunc(owners, func(owner *Step) bool { return mayOwn(owner) && owner.Ref.isCustom() })
+		if index < 0 {
+			action, index = ActionSkip, slices.IndexFunc(owners, mayOwn)
+		}
+		if index >= 0 {
+			candidate.setAction(action, "may have been deleted with %s, but its owners cannot be read; give --encryption-config, or undelete it with --raw", owners[index].Ref)
+			candidate.isFinal = true
+			omitted = append(omitted, candidate)
+		}
+	}
+	return omitted
 }

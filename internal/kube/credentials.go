@@ -60,15 +60,25 @@ func (e *evaluation) checkCredential(_ context.Context, step *Step) {
 	}
 }
 
-// revokeTokens keeps the tokens invalid that the deletion of the step's object revoked.
-func (e *evaluation) revokeTokens(step *Step, recreated *document) {
+// replaceUID keeps the tokens invalid that the deletion of the step's object revoked, and keeps the garbage collector,
+// which caches the UID of a deleted owner as absent, from deleting the object's later dependents.
+func (e *evaluation) replaceUID(step *Step, recreated *document, hasTokens bool) {
 	if e.request.ReviveCredentials {
-		step.addDetail("its unexpired tokens are valid again")
+		if hasTokens {
+			step.addDetail("its unexpired tokens are valid again")
+		}
+		if step.hadDependents {
+			step.addDetail("restart kube-controller-manager, whose garbage collector regards this UID as absent")
+		}
 		return
 	}
 	if step.newUID == "" {
 		step.newUID = renewUID(step.sourceUID)
 	}
 	recreated.setUID(step.newUID)
-	step.addDetail("with a new UID, so that its tokens stay revoked; --revive-credentials keeps the old one")
+	if hasTokens {
+		step.addDetail("with a new UID, so that its tokens stay revoked; --revive-credentials keeps the old one")
+	} else {
+		step.addDetail("with a new UID, because the garbage collector regards the old one as absent")
+	}
 }

@@ -76,9 +76,7 @@ func selectOwnerScope(owners []*Step) Selection {
 
 // readChanges indexes the keys that were written after indexedRevision.
 func (d *dependentIndex) readChanges(ctx context.Context) error {
-	requestContext, cancel := d.store.client.LimitContext(ctx)
-	current, err := d.store.client.Get(requestContext, d.store.Prefix)
-	cancel()
+	currentRevision, err := d.store.readCurrentRevision(ctx)
 	if err != nil {
 		return err
 	}
@@ -101,7 +99,7 @@ func (d *dependentIndex) readChanges(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d.indexedRevision, d.byOwner, d.undecodable = current.Header.GetRevision(), map[types.UID][]*dependent{}, nil
+	d.indexedRevision, d.byOwner, d.undecodable = currentRevision, map[types.UID][]*dependent{}, nil
 	for _, key := range slices.Sorted(maps.Keys(d.byKey)) {
 		object := d.byKey[key]
 		if len(object.owners) == 0 {

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
@@ -51,6 +52,13 @@ func (e *entry) getModRevision() int64 {
 		return 0
 	}
 	return e.ModRevision
+}
+
+func (e *entry) listOwners() []metav1.OwnerReference {
+	if e.getObject() == nil {
+		return nil
+	}
+	return e.object.metadata.GetOwnerReferences()
 }
 
 func (e *entry) isTerminating() bool { return e.getObject() != nil && e.object.IsTerminating() }

@@ -27,6 +27,8 @@ func (e *evaluation) checkOwners(ctx context.Context, step *Step) map[int]types.
 		switch {
 		case uid == "":
 			absentOwners = append(absentOwners, ownerName)
+		case liveOwner == nil && !e.written[ownerKey].keepsDataAttached() && (step.isRolloutRecord || slices.Contains(dataResources, step.Ref.Path)):
+			step.precedesOwner = true
 		case uid != reference.UID:
 			replacements[index] = uid
 			continue
@@ -36,11 +38,15 @@ func (e *evaluation) checkOwners(ctx context.Context, step *Step) map[int]types.
 		replacements[index] = ""
 		step.addDetail("without its owner reference to %s, which was deleted", ownerName)
 	}
-	if len(references) > 0 && len(absentOwners) == len(references) && !e.isDataOfRebuiltOwner(ctx, step) {
+	if len(references) > 0 && len(absentOwners) == len(references) && !step.precedesOwner && !e.isDataOfRebuiltOwner(ctx, step) {
 		step.setAction(ActionSkip, "the garbage collector would delete it; restore its owner %s first", strings.Join(absentOwners, " or "))
 	}
 	return replacements
 }
+
+// keepsDataAttached reports whether the data that the step's object owns is written after it, with a reference. The
+// controller of any other owner could replace that data between two batches.
+func (s *Step) keepsDataAttached() bool { return slices.Contains(tokenResources, s.Ref.Path) }
 
 // findOwnerUID returns the UID that the object with key and oldUID has after the earlier steps, or "" if it is absent.
 func (e *evaluation) findOwnerUID(ctx context.Context, key string, oldUID types.UID) types.UID {
@@ -88,7 +94,7 @@ func (e *evaluation) isDataOfRebuiltOwner(ctx context.Context, step *Step) bool 
 			if !e.request.Undelete || !errors.Is(err, rpctypes.ErrCompacted) {
 				e.err = cmp.Or(e.err, err)
 			}
-			return owner != nil && findExclusion(e.store.IdentifyKey(key, owner), owner) != ""
+			return owner != nil && findExclusion(e.store.IdentifyKey(key, owner.object), owner.object) != ""
 		})
 	}
 	return step.hasRebuiltOwner

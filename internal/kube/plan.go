@@ -55,6 +55,8 @@ type Plan struct {
 
 	store   *Store
 	request Request
+	// startRevision is the cluster's revision before any change was listed.
+	startRevision int64
 	// sendsSources is set once a source has left the window, so that the server can no longer copy it.
 	sendsSources bool
 	// dependents is nil unless the plan may prune an object.
@@ -76,6 +78,11 @@ func (s *Store) NeedsPlan(request Request) bool { return s.backup != nil || !req
 // PlanRestore decides, without writing, what restoring the selection requires.
 func (s *Store) PlanRestore(ctx context.Context, request Request) (*Plan, error) {
 	plan := s.newPlan(request)
+	var err error
+	plan.startRevision, err = s.readCurrentRevision(ctx)
+	if err != nil {
+		return nil, err
+	}
 	steps, hasObjects, err := plan.collectSteps(ctx, request.Selection, request.Undelete, request.Revision, "")
 	if err != nil {
 		return nil, err
@@ -87,11 +94,24 @@ func (s *Store) PlanRestore(ctx context.Context, request Request) (*Plan, error)
 		}
 		steps = append(steps, content...)
 	}
+	err = plan.readLastOwners(ctx, steps)
+	if err != nil {
+		return nil, err
+	}
 	cascade, err := plan.collectCascade(ctx, steps)
 	if err != nil {
 		return nil, fmt.Errorf("find what the garbage collector deleted with the target, which --object-only omits: %w", err)
 	}
 	steps = append(steps, cascade...)
+	err = plan.includeRolloutRecords(ctx, steps)
+	if err != nil {
+		return nil, err
+	}
+	pending, err := plan.inspectCollector(ctx, steps)
+	if err != nil {
+		return nil, fmt.Errorf("find the dependents of the deleted objects: %w", err)
+	}
+	steps = plan.addConflicts(steps, pending)
 	sortSteps(steps)
 	err = plan.evaluateSteps(ctx, steps)
 	if err != nil {
@@ -104,6 +124,8 @@ func (s *Store) PlanRestore(ctx context.Context, request Request) (*Plan, error)
 		plan.request.Prune = !request.Undelete // As in the server's restore.
 		err = plan.evaluateSteps(ctx, steps)
 	}
+	refuseWorkloadsWithoutClaims(steps)
+	sortSteps(steps) // The evaluation has set precedesOwner.
 	plan.setSteps(steps)
 	return plan, err
 }
@@ -160,7 +182,12 @@ func (p *Plan) collectSteps(
 		return nil, false, err
 	}
 	hasObjects, err = p.readSources(ctx, steps, byDeletion)
-	return steps, hasObjects, err
+	if err != nil || !byDeletion || selection.IsSingleKey() {
+		return steps, hasObjects, err
+	}
+	terminating, err := p.collectTerminating(ctx, selection, revision)
+	terminating = slices.DeleteFunc(terminating, func(step *Step) bool { return step.Key == omittedKey })
+	return p.addConflicts(steps, terminating), hasObjects || len(terminating) > 0, err
 }
 
 func (p *Plan) readSources(ctx context.Context, steps []*Step, byDeletion bool) (hasObjects bool, err error) {
@@ -258,14 +285,12 @@ func (p *Plan) setSource(ctx context.Context, step *Step, source *entry) error {
 	if source == nil {
 		return nil
 	}
-	if source.object != nil {
+	if source.object != nil && step.sourceUID == "" {
 		step.sourceUID = source.object.metadata.GetUID()
-		for _, owner := range source.object.metadata.GetOwnerReferences() {
-			step.ownerUIDs = append(step.ownerUIDs, owner.UID)
-		}
+		step.setLastVersion(source)
 	}
 	reason := findEntryExclusion(step.Ref, source)
-	if reason != "" {
+	if reason != "" && !step.isRolloutRecord {
 		step.setAction(ActionSkip, "%s", reason)
 		step.isFinal = true
 		return nil
@@ -298,15 +323,15 @@ func (p *Plan) setSource(ctx context.Context, step *Step, source *entry) error {
 }
 
 // findLastVersion returns the last retained version of key that matches, or nil. A maxRevision of zero is no bound.
-func (s *Store) findLastVersion(ctx context.Context, key string, maxRevision int64, matches func(*Object) bool) (*Object, error) {
+func (s *Store) findLastVersion(ctx context.Context, key string, maxRevision int64, matches func(*Object) bool) (*entry, error) {
 	options := client.ListOptions{MaxRevision: maxRevision, WithValues: true, PageSize: searchPageSize}
 	for version, err := range s.GetClient(maxRevision).ListVersions(ctx, client.SelectKey(key), options) {
 		if err != nil {
 			return nil, err
 		}
-		object, _ := s.DecodeValue(ctx, key, version.GetValue())
-		if object != nil && matches(object) {
-			return object, nil
+		found := s.newVersionEntry(ctx, version)
+		if found.object != nil && matches(found.object) {
+			return found, nil
 		}
 	}
 	return nil, nil

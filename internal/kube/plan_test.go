@@ -115,14 +115,15 @@ func TestNamespacePlanOrdersAndSkipsObjects(t *testing.T) {
 
 	plan := f.makePlan(client.SelectKey(namespaceKey), undelete)
 	require.Equal(t, []string{
-		"create namespace/shop", "create secret/db", "create service/manual", "create service/selecting", "create deployment/web",
-		"create endpoints/manual", "skip endpoints/selecting", "create secret/owned", "skip event/scaled", "skip pod/web-1", "skip configmap/leased",
+		"create namespace/shop", "create secret/db", "create secret/owned", "create service/manual", "create service/selecting", "create deployment/web",
+		"create endpoints/manual", "skip endpoints/selecting", "skip event/scaled", "skip pod/web-1", "skip configmap/leased",
 	}, listDecisions(plan))
 	require.Equal(t, markRevision-1, plan.SourceRevision)
 	require.NoError(t, f.applyPlan(plan))
 	require.Equal(t, kubetest.Encode(newNamespace()), f.getValue(namespaceKey))
 	expectedDeployment := newDeployment("web:1", 1)
-	expectedDeployment.Generation = 3
+	expectedDeployment.Generation, expectedDeployment.UID = 3, readObject[*appsv1.Deployment](f, deploymentKey).UID
+	require.Regexp(t, "^uid-web-", expectedDeployment.UID)
 	require.Equal(t, kubetest.Encode(expectedDeployment), f.getValue(deploymentKey))
 	require.Equal(t, kubetest.Encode(&corev1.Secret{ObjectMeta: kubetest.NewMetadata("owned")}), f.getValue("/registry/secrets/shop/owned"))
 

@@ -20,7 +20,7 @@ var (
 var recreationEdits = map[string]func(*evaluation, *Step, *document){
 	pathPods:               (*evaluation).resetPod,
 	"cronjobs":             (*evaluation).keepProgress,
-	"jobs":                 (*evaluation).keepProgress,
+	pathJobs:               (*evaluation).resumeJob,
 	"poddisruptionbudgets": (*evaluation).invalidateBudget,
 	"resourceclaims":       (*evaluation).releaseDevices,
 }
@@ -31,7 +31,8 @@ func (s *Store) readLatestVersions(ctx context.Context, steps []*Step) error {
 	group.SetLimit(concurrentRequests)
 	for _, step := range steps {
 		isDeletedAfterBackup := s.backup != nil && step.deletionRevision > s.backupRevision
-		if step.live != nil || step.source.getObject() == nil || !step.isModified && !isDeletedAfterBackup || step.isLatestRead {
+		isJob := step.Ref.Path == pathJobs
+		if step.live != nil || step.source.getObject() == nil || !step.isModified && !isDeletedAfterBackup && !isJob || step.isLatestRead {
 			continue
 		}
 		group.Go(func() error {
@@ -43,8 +44,11 @@ func (s *Store) readLatestVersions(ctx context.Context, steps []*Step) error {
 				step.isLatestExpired = isDeletedAfterBackup
 				latest, err = s.findLastVersion(ctx, step.Key, s.backupRevision, isIntact)
 			}
-			if latest != nil && !bytes.Equal(latest.value, step.source.object.value) {
+			if latest != nil && !bytes.Equal(latest.object.value, step.source.object.value) {
 				step.latest = latest
+			}
+			if isJob && err == nil {
+				step.uninterruptedJob, err = s.findUninterruptedJob(ctx, step)
 			}
 			step.isLatestRead = err == nil
 			return err
@@ -57,7 +61,9 @@ func (s *Store) readLatestVersions(ctx context.Context, steps []*Step) error {
 func (e *evaluation) recreateObject(ctx context.Context, step *Step) ([]byte, error) {
 	owners := e.checkOwners(ctx, step)
 	edit, hasTokens := recreationEdits[step.Ref.Path], slices.Contains(tokenResources, step.Ref.Path)
-	if !step.Action.IsWrite() || len(owners) == 0 && edit == nil && !hasTokens && step.latest == nil {
+	// A claim's volume names its UID.
+	needsNewUID := hasTokens || step.hadDependents && step.Ref.Path != pathClaims
+	if !step.Action.IsWrite() || len(owners) == 0 && edit == nil && !needsNewUID && step.latest == nil {
 		return nil, nil
 	}
 	recreated := openDocument(step.source.object)
@@ -66,20 +72,21 @@ func (e *evaluation) recreateObject(ctx context.Context, step *Step) ([]byte, er
 	}
 	recreated.replaceOwners(step.source.object, owners)
 	if step.latest != nil {
-		recreated.advanceCounters(step.latest)
+		recreated.advanceCounters(step.latest.object)
 	}
 	if edit != nil {
 		edit(e, step, recreated)
 	}
-	if hasTokens {
-		e.revokeTokens(step, recreated)
+	if needsNewUID {
+		e.replaceUID(step, recreated, hasTokens)
 	}
-	return recreated.encodeObject()
+	value, err := recreated.encodeObject()
+	return step.source.object.replaceSelectorUID(value, step.newUID), err
 }
 
 // keepProgress gives the object its last status, which records the work that has been done since the source version.
 func (e *evaluation) keepProgress(step *Step, recreated *document) {
-	source, latest := step.source.object, step.latest
+	source, latest := step.source.object, step.latest.getObject()
 	switch {
 	case latest == nil:
 	case e.request.RepeatWork:
@@ -95,7 +102,7 @@ func (e *evaluation) keepProgress(step *Step, recreated *document) {
 // resetPod makes an unfinished Pod start as a new one. Its IP, and the ports and capacity of its Node, were released.
 func (e *evaluation) resetPod(step *Step, recreated *document) {
 	pod := convertObject[corev1.Pod](step.source.object)
-	phase := convertObject[corev1.Pod](step.getLatest()).Status.Phase
+	phase := convertEntry[corev1.Pod](step.getLatest()).Status.Phase
 	if e.request.RepeatWork {
 		phase = pod.Status.Phase
 	}
@@ -124,7 +131,7 @@ func isFinalPhase(phase corev1.PodPhase) bool {
 
 // invalidateBudget makes the API server refuse evictions until the controller has counted the healthy Pods again.
 func (*evaluation) invalidateBudget(step *Step, recreated *document) {
-	recreated.advanceCounters(step.getLatest())
+	recreated.advanceCounters(step.getLatest().object)
 }
 
 // releaseDevices leaves the allocation to the scheduler, which holds its pending allocations only in memory.

@@ -76,13 +76,17 @@ func (r Ref) getContent() Selection {
 	return selectRef(Ref{Prefix: r.Prefix, Path: group + "/" + plural})
 }
 
+func (r Ref) isCustom() bool {
+	return strings.Contains(r.Path, "/") && findResourceByPath(r.Path) == nil
+}
+
 // listContainers returns the Namespace and the CRD without which the API server cannot serve the object.
 func (r Ref) listContainers() []Ref {
 	var containers []Ref
 	if r.Namespace != "" {
 		containers = append(containers, GetNamespaceRef(r.Prefix, r.Namespace))
 	}
-	if strings.Contains(r.Path, "/") && findResourceByPath(r.Path) == nil {
+	if r.isCustom() {
 		containers = append(containers, Ref{Prefix: r.Prefix, Path: pathCRDs, Name: r.GetTypeName()})
 	}
 	return containers

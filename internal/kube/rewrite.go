@@ -37,7 +37,8 @@ func mergeWithLive(source, live *Object) ([]byte, error) {
 	}
 	merged.mergeManagedFields(source, live, keepsStatus)
 	merged.advanceCounters(live)
-	return merged.encodeObject()
+	value, err := merged.encodeObject()
+	return source.replaceSelectorUID(value, live.metadata.GetUID()), err
 }
 
 // advanceCounters gives the document the counters of an update of latest. A generation that went backwards would match
@@ -80,6 +81,9 @@ func (o *Object) computeFingerprint() fingerprint {
 	encoded, err := reduced.encodeObject()
 	if err != nil {
 		return sha256.Sum256(o.value)
+	}
+	if uid := o.metadata.GetUID(); o.isJob() {
+		encoded = bytes.ReplaceAll(encoded, []byte(uid), []byte(getUIDPrefix(uid)))
 	}
 	return sha256.Sum256(encoded)
 }

@@ -205,8 +205,10 @@ func (e *evaluation) evaluateWrite(ctx context.Context, step *Step) {
 	source, live := step.source.object, step.live.getObject()
 	keepsLive := e.request.Undelete || step.cascadeOwner != nil
 	switch {
+	case step.isRolloutRecord && step.live != nil:
+		step.setAction(ActionSkip, "%s", findEntryExclusion(step.Ref, step.source))
 	case step.live.isTerminating():
-		step.setAction(ActionConflict, "it is still terminating; wait until its deletion has finished")
+		step.refuseTerminating()
 	case source != nil && live != nil && !isSameObject(source.metadata.GetUID(), live.metadata.GetUID()):
 		action := ActionConflict
 		if keepsLive {
@@ -224,7 +226,8 @@ func (e *evaluation) evaluateWrite(ctx context.Context, step *Step) {
 			step.Action = ActionUpdate
 		}
 		for _, check := range []func(context.Context, *Step){
-			e.checkCredential, e.checkObject, e.checkUnknownProgress, e.checkContainers, e.checkResource, e.checkEncryption, e.reserveAllocations,
+			e.checkCredential, e.checkObject, e.checkRolloutRecord, e.checkUnknownProgress, e.checkContainers, e.checkResource,
+			e.checkEncryption, e.reserveAllocations,
 		} {
 			if step.Action.IsWrite() && step.source.isKubernetes() {
 				check(ctx, step)

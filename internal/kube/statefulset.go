@@ -33,6 +33,27 @@ func (e *evaluation) checkScaledClaims(ctx context.Context, step *Step) {
 	})
 }
 
+// refuseWorkloadsWithoutClaims keeps --skip-conflicts from recreating a StatefulSet without a claim that is a conflict,
+// because its controller would create an empty one.
+func refuseWorkloadsWithoutClaims(steps []*Step) {
+	refusedClaims := map[string]*Step{}
+	for _, step := range steps {
+		if step.Action == ActionConflict && step.Ref.Path == pathClaims && (step.live == nil || step.live.isTerminating()) {
+			refusedClaims[getUsageKey(step.Ref)] = step
+		}
+	}
+	for _, step := range steps {
+		if step.Action != ActionCreate || len(refusedClaims) == 0 {
+			continue
+		}
+		for _, usageKey := range step.listUsageKeys() {
+			if claim := refusedClaims[usageKey]; claim != nil {
+				step.setAction(ActionConflict, "it would replace %s with an empty claim; resolve that conflict, or exclude the claim", claim.Ref)
+			}
+		}
+	}
+}
+
 // getOrdinalRange returns the ordinals of a StatefulSet's replicas. end is exclusive.
 func getOrdinalRange(spec appsv1.StatefulSetSpec) (start, end int32) {
 	if spec.Ordinals != nil {

@@ -42,16 +42,27 @@ type Step struct {
 	// source is the version to restore, as read at readRevision. It is nil if the key was absent or is excluded.
 	source       *entry
 	readRevision int64
-	// sourceUID and ownerUIDs describe the version at readRevision, even if it is excluded.
-	sourceUID types.UID
-	ownerUIDs []types.UID
+	// sourceUID is that of the version at readRevision, even if it is excluded. lastUID and wasTerminating describe the
+	// version before deletionRevision. ownerUIDs holds the owners of both versions.
+	sourceUID, lastUID types.UID
+	ownerUIDs          []types.UID
+	wasTerminating     bool
+	// hadDependents is true if the garbage collector may have cached sourceUID as absent.
+	hadDependents bool
+	// isRolloutRecord marks a ReplicaSet or ControllerRevision that is restored although it has a controller.
+	isRolloutRecord bool
+	// precedesOwner marks data that is written before, and without a reference to, an owner that the plan recreates.
+	// followsPod marks a claim that must be written in one batch with the Pod that owns it.
+	precedesOwner, followsPod bool
 	// deletionRevision is that of the key's last deletion after readRevision, or zero. isModified is true if the key may
 	// also have been put after readRevision.
 	deletionRevision int64
 	isModified       bool
 	// latest is the last version of an absent object before its deletion began, or nil if that is the source.
-	latest       *Object
-	isLatestRead bool
+	latest *entry
+	// uninterruptedJob is a result of findUninterruptedJob.
+	uninterruptedJob *entry
+	isLatestRead     bool
 	// isLatestExpired is true if the object was deleted after the backup and before the cluster's window.
 	isLatestExpired bool
 	labelMatch      labelMatch
@@ -82,7 +93,17 @@ func (s *Step) GetSourceRevision() int64 { return s.source.getModRevision() }
 
 func (s *Step) getReadRevision() int64 { return s.readRevision }
 
-func (s *Step) getLatest() *Object { return cmp.Or(s.latest, s.source.object) }
+func (s *Step) getLatest() *entry { return cmp.Or(s.latest, s.source) }
+
+// setLastVersion records what the garbage collector saw in last, which must be decodable.
+func (s *Step) setLastVersion(last *entry) {
+	s.lastUID, s.wasTerminating = last.object.metadata.GetUID(), last.isTerminating()
+	for _, owner := range last.object.metadata.GetOwnerReferences() {
+		if !slices.Contains(s.ownerUIDs, owner.UID) {
+			s.ownerUIDs = append(s.ownerUIDs, owner.UID)
+		}
+	}
+}
 
 // setLive does the costly part of evaluating an update, because it runs in parallel and once per live version.
 func (s *Step) setLive(live *entry) {
@@ -115,41 +136,71 @@ func (s *Step) addDetail(format string, arguments ...any) {
 var writeOrder = []string{
 	pathCRDs, pathNamespaces, pathServiceAccounts, "clusterroles", "roles", "clusterrolebindings", "rolebindings",
 	"priorityclasses", "storageclasses", "limitranges", "resourcequotas", "networkpolicies", pathServiceCIDRs,
-	pathConfigMaps, pathSecrets, pathVolumes, pathClaims, pathServices,
+	pathConfigMaps, pathSecrets, pathVolumes, pathClaims, pathServices, pathControllerRevisions, pathReplicaSets,
 }
 
-// sortSteps puts owners before their dependents, then follows writeOrder. Keys without a source come last.
+// sortSteps puts owners before their dependents, except those with precedesOwner, then follows writeOrder. Keys without
+// a source come last.
 func sortSteps(steps []*Step) {
-	const maxOwnerDepth = 16 // Ends the walk if owner references form a cycle.
-	objects := map[types.UID]*Object{}
+	byUID, byKey := map[types.UID]*Step{}, map[string]*Step{}
 	for _, step := range steps {
 		if object := step.source.getObject(); object != nil {
-			objects[object.metadata.GetUID()] = object
+			byUID[object.metadata.GetUID()], byKey[step.Key] = step, step
 		}
 	}
-	depths := map[*Object]int{}
-	for range maxOwnerDepth {
-		for _, object := range objects {
-			for _, reference := range object.metadata.GetOwnerReferences() {
-				if owner := objects[reference.UID]; owner != nil {
-					depths[object] = max(depths[object], depths[owner]+1)
-				}
-			}
-		}
+	depths := computeDepths(steps, byUID, byKey)
+	type rank struct {
+		depth, order int
+		key          string
 	}
-	ranks := make(map[*Step][2]int, len(steps))
-	for _, step := range steps {
+	computeRank := func(step *Step) rank {
 		order := slices.Index(writeOrder, step.Ref.Path)
 		if order < 0 {
 			order = len(writeOrder)
 		}
-		ranks[step] = [2]int{depths[step.source.getObject()], order}
 		if step.source == nil && !step.isNamed {
-			ranks[step] = [2]int{math.MaxInt, -order}
+			return rank{math.MaxInt, -order, step.Key}
+		}
+		return rank{depths[step], order, step.Key}
+	}
+	ranks := make(map[*Step]rank, len(steps))
+	for _, step := range steps {
+		ranks[step] = computeRank(step)
+		if step.Ref.Path != pathClaims || step.source == nil || len(step.ownerUIDs) != 1 {
+			continue
+		}
+		if pod := byUID[step.ownerUIDs[0]]; pod != nil && pod.Ref.Path == pathPods {
+			podRank := computeRank(pod)
+			ranks[step], step.followsPod = rank{podRank.depth, podRank.order, pod.Key + "\x00" + step.Key}, true
 		}
 	}
 	slices.SortFunc(steps, func(a, b *Step) int {
 		rankA, rankB := ranks[a], ranks[b]
-		return cmp.Or(slices.Compare(rankA[:], rankB[:]), cmp.Compare(a.Key, b.Key))
+		return cmp.Or(cmp.Compare(rankA.depth, rankB.depth), cmp.Compare(rankA.order, rankB.order), cmp.Compare(rankA.key, rankB.key))
 	})
+}
+
+// computeDepths returns the length of the chain of owners that must precede each step, or its Namespace or CRD.
+func computeDepths(steps []*Step, byUID map[types.UID]*Step, byKey map[string]*Step) map[*Step]int {
+	const maxOwnerDepth = 16 // Ends the walk if owner references form a cycle.
+	depths := map[*Step]int{}
+	for pass, isChanged := 0, true; isChanged && pass < maxOwnerDepth; pass++ {
+		isChanged = false
+		for _, step := range steps {
+			if step.source == nil {
+				continue
+			}
+			depth := depths[step]
+			for _, container := range step.Ref.listContainers() {
+				depth = max(depth, depths[byKey[container.GetKey()]])
+			}
+			for _, reference := range step.source.listOwners() {
+				if owner := byUID[reference.UID]; owner != nil && (!step.precedesOwner || owner.keepsDataAttached()) {
+					depth = max(depth, depths[owner]+1)
+				}
+			}
+			isChanged, depths[step] = isChanged || depth != depths[step], depth
+		}
+	}
+	return depths
 }

@@ -30,7 +30,9 @@ func TestControlPlaneThroughProxy(t *testing.T) {
 // testControlPlane shares one control plane among its cases, because starting one dominates their time.
 func testControlPlane(t *testing.T, cluster *localcluster.Cluster) {
 	plane := startControlPlane(t, cluster)
-	runRewindCases(t, plane, map[string]func(*operator){"EncryptedValue": testEncryptedValue})
+	cases := maps.Clone(collectorCases)
+	cases["EncryptedValue"] = testEncryptedValue
+	runRewindCases(t, plane, cases)
 	t.Run("LeaderKilled", func(t *testing.T) { testLeaderKilled(plane.newOperator(t)) })
 }
 

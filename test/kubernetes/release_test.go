@@ -60,7 +60,7 @@ revctl purge --all --yes`)
 
 	o.runScript(`revctl undelete namespace/$NS --from-backup backup --exclude archives --yes --wait 0
 revctl undelete crd/archives --from-backup backup --yes`)
-	o.waitForOutput(formatFieldQuery(objects, template), expected)
+	o.waitForOutput(formatFieldQuery(objects, template)+" | sed -E 's/"+uidSuffixPattern.String()+"//g'", trimUIDSuffixes(expected))
 	o.waitForOutput(podImagesQuery, "web:1 web:1")
 	o.requireFailure("kubectl create service nodeport other -n $NS --tcp=80 --node-port=30077", "already allocated")
 }

@@ -1,0 +1,253 @@
+package kube
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/types"
+
+	"github.com/voskar-cloud/revstore/client"
+)
+
+// podOwnerResources own only Pods, whose deletions a plan does not read.
+var podOwnerResources = []string{pathJobs, pathReplicaSets, "controllers"}
+
+// liveDependent is an object that has an owner, or is terminating, at the plan's startRevision.
+type liveDependent struct {
+	key                      string
+	ref                      Ref
+	uid                      types.UID
+	createRevision           int64
+	isTerminating, isRebuilt bool
+}
+
+// ownerGraph is the garbage collector's view of the deleted owners in a plan.
+type ownerGraph struct {
+	// byOwner and byUsageKey, whose keys are results of getUsageKey, describe the state at the plan's startRevision.
+	byOwner    map[types.UID][]*liveDependent
+	byUsageKey map[string][]*liveDependent
+	// isAbsent has an element for each UID of a deleted owner.
+	isAbsent map[types.UID]bool
+	// lastReferences holds the last revision at which some object is known to have referred to a UID.
+	lastReferences map[types.UID]int64
+}
+
+// inspectCollector sets hadDependents in steps, and returns a conflict for each object whose deletion, as a dependent
+// of one of them, is still in progress.
+func (p *Plan) inspectCollector(ctx context.Context, steps []*Step) ([]*Step, error) {
+	owners := listDeletedOwners(steps)
+	if !slices.ContainsFunc(owners, func(owner *Step) bool { return owner.source != nil }) {
+		return nil, nil
+	}
+	graph := &ownerGraph{
+		byOwner: map[types.UID][]*liveDependent{}, byUsageKey: map[string][]*liveDependent{},
+		isAbsent: map[types.UID]bool{}, lastReferences: map[types.UID]int64{},
+	}
+	for _, step := range steps {
+		for _, uid := range step.ownerUIDs {
+			graph.addReference(uid, max(step.readRevision, step.deletionRevision-1))
+		}
+	}
+	firstDeletion := p.startRevision
+	for _, owner := range owners {
+		graph.isAbsent[owner.sourceUID], graph.isAbsent[owner.lastUID] = true, true
+		if owner.source != nil {
+			firstDeletion = min(firstDeletion, owner.deletionRevision)
+		}
+	}
+	for _, scope := range graph.listScopes(owners) {
+		err := p.store.scanObjects(ctx, scope, p.startRevision, func(live *entry) { graph.addLiveObject(p, live) })
+		if err != nil {
+			return nil, err
+		}
+		// The garbage collector does not delete a dependent that has a second owner, but removes the reference.
+		err = p.store.scanObjects(ctx, scope, firstDeletion-1, func(version *entry) {
+			for _, reference := range version.object.metadata.GetOwnerReferences() {
+				graph.addReference(reference.UID, firstDeletion-1)
+			}
+		})
+		if err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
+			return nil, err
+		}
+	}
+	for _, owner := range owners {
+		owner.hadDependents = graph.hadDependents(owner)
+	}
+	if p.request.ObjectOnly {
+		return nil, nil
+	}
+	return p.listPendingDeletions(graph, owners), nil
+}
+
+func (g *ownerGraph) addReference(uid types.UID, revision int64) {
+	g.lastReferences[uid] = max(g.lastReferences[uid], revision)
+}
+
+func (g *ownerGraph) addLiveObject(plan *Plan, live *entry) {
+	key, metadata := string(live.Key), live.object.metadata
+	delete(g.isAbsent, metadata.GetUID())
+	ref := plan.store.IdentifyKey(key, live.object)
+	object := &liveDependent{
+		key: key, ref: ref, uid: metadata.GetUID(), createRevision: live.CreateRevision,
+		isTerminating: live.isTerminating(), isRebuilt: findEntryExclusion(ref, live) != "",
+	}
+	for _, reference := range metadata.GetOwnerReferences() {
+		g.byOwner[reference.UID] = append(g.byOwner[reference.UID], object)
+		g.addReference(reference.UID, plan.startRevision)
+	}
+	if usageKey := getUsageKey(ref); object.isTerminating && usageKey != "" {
+		g.byUsageKey[usageKey] = append(g.byUsageKey[usageKey], object)
+	}
+}
+
+// listScopes covers the objects that owners can own. A Namespace or CRD seldom owns a namespaced object, so the whole
+// cluster is read for one only if it is known to have had a dependent.
+func (g *ownerGraph) listScopes(owners []*Step) (scopes []scanScope) {
+	for _, owner := range owners {
+		index := slices.IndexFunc(scopes, func(scope scanScope) bool { return scope.prefix == owner.Ref.Prefix })
+		if index < 0 {
+			index, scopes = len(scopes), append(scopes, scanScope{prefix: owner.Ref.Prefix})
+		}
+		switch scope, namespace := &scopes[index], owner.Ref.Namespace; {
+		case namespace == "":
+			scope.clusterScoped = true
+			scope.allNamespaces = scope.allNamespaces || !owner.Ref.HasContent() || g.lastReferences[owner.sourceUID] > 0
+		case scope.namespace == "":
+			scope.namespace = namespace
+		case scope.namespace != namespace:
+			scope.allNamespaces = true
+		}
+	}
+	return scopes
+}
+
+// hadDependents reports whether the garbage collector may have cached the UID of owner's source as absent. It does so
+// if a dependent outlives the owner, which the finalizers of an orphan or a foreground deletion usually prevent.
+func (g *ownerGraph) hadDependents(owner *Step) bool {
+	switch revision := g.lastReferences[owner.sourceUID]; {
+	case owner.lastUID != owner.sourceUID && isSameObject(owner.lastUID, owner.sourceUID):
+		return true // An earlier restore has had to replace this UID.
+	case owner.lastUID == owner.sourceUID && owner.wasTerminating:
+		return revision >= owner.deletionRevision-1
+	default:
+		return revision > 0 || slices.Contains(podOwnerResources, owner.Ref.Path)
+	}
+}
+
+// listPendingDeletions returns a conflict for each live object that the plan would recreate once it is deleted.
+func (p *Plan) listPendingDeletions(graph *ownerGraph, owners []*Step) (conflicts []*Step) {
+	isVisited := map[*liveDependent]bool{}
+	for _, owner := range owners {
+		if owner.source == nil && owner.Ref.Path == pathPods {
+			continue // The data of a rebuilt Pod is not restored.
+		}
+		var pending []*liveDependent
+		for _, uid := range []types.UID{owner.sourceUID, owner.lastUID} {
+			if graph.isAbsent[uid] {
+				pending = append(pending, graph.byOwner[uid]...)
+			}
+		}
+		for _, usageKey := range owner.listUsageKeys() {
+			pending = append(pending, graph.byUsageKey[usageKey]...)
+		}
+		for ; len(pending) > 0; pending = pending[1:] {
+			object := pending[0]
+			if isVisited[object] || object.ref.Path == pathPods {
+				continue
+			}
+			isVisited[object] = true
+			pending = append(pending, graph.byOwner[object.uid]...)
+			isNewer := !p.request.Undelete && object.createRevision > p.request.Revision
+			if object.isRebuilt && object.ref.Path != owner.getRolloutRecordPath() || isNewer || p.request.Filter.ExcludesKey(object.key) {
+				continue
+			}
+			conflict := &Step{Key: object.key, Ref: object.ref, isFinal: true}
+			conflict.setAction(ActionConflict, "the garbage collector is about to delete it with %s; "+
+				"repeat the command when it is gone, or remove its owner reference to keep it", owner.Ref)
+			if object.isTerminating {
+				conflict.refuseTerminating()
+			}
+			conflicts = append(conflicts, conflict)
+		}
+	}
+	return conflicts
+}
+
+func (s *Step) refuseTerminating() {
+	s.setAction(ActionConflict, "it is still terminating; wait until its deletion has finished")
+	if s.Ref.Path == pathClaims {
+		s.addDetail("first set the reclaim policy of its volume to Retain, which keeps the data")
+	}
+}
+
+// collectTerminating returns a conflict for each selected object whose deletion began at or after minRevision, and had
+// not finished at startRevision. A deletion request is a put, so a list of deletions omits it.
+func (p *Plan) collectTerminating(ctx context.Context, selection Selection, minRevision int64) ([]*Step, error) {
+	var steps []*Step
+	isListed := map[string]bool{}
+	for version, err := range p.store.listChanges(ctx, selection, client.ListOptions{MinRevision: max(minRevision, 1), PageSize: versionPageSize}) {
+		if err != nil {
+			return nil, err
+		}
+		key := string(version.GetKey())
+		if !isListed[key] && !isDeletion(version) && excludedResources[parseKey(p.store.Prefix, key).Path] == "" && !p.request.Filter.ExcludesKey(key) {
+			isListed[key] = true
+			steps = append(steps, &Step{Key: key, isFinal: true})
+		}
+	}
+	// With a backup, startRevision can be its last one, which readSteps then reads from the backup.
+	err := p.store.readSteps(ctx, steps, func(*Step) int64 { return p.startRevision }, func(ctx context.Context, step *Step, keyValue *mvccpb.KeyValue, err error) error {
+		p.checkTerminating(step, p.store.newEntry(ctx, keyValue))
+		return err
+	})
+	steps = slices.DeleteFunc(steps, func(step *Step) bool { return step.Action != ActionConflict })
+	if err != nil || minRevision <= 1 {
+		return steps, err
+	}
+	err = p.store.readSteps(ctx, steps, func(*Step) int64 { return minRevision - 1 }, func(ctx context.Context, step *Step, keyValue *mvccpb.KeyValue, err error) error {
+		if earlier := p.store.newEntry(ctx, keyValue); earlier.isTerminating() && earlier.object.metadata.GetUID() == step.lastUID {
+			step.Action = ActionUnchanged
+		}
+		return step.ignoreExpiry(true, err)
+	})
+	return slices.DeleteFunc(steps, func(step *Step) bool { return step.Action != ActionConflict }), err
+}
+
+func (p *Plan) checkTerminating(step *Step, live *entry) {
+	step.Ref = p.store.IdentifyKey(step.Key, live.getObject())
+	step.labelMatch.addVersion(&p.request.Filter, p.request.Selection, live)
+	switch {
+	case !live.isKubernetes() || findEntryExclusion(step.Ref, live) != "" || len(p.request.Filter.Labels) > 0 && !step.labelMatch.mayMatch():
+	case live.isTerminating():
+		// The data of a Pod counts only if the plan recreates that Pod, which listPendingDeletions decides.
+		if controller := metav1.GetControllerOfNoCopy(live.object.metadata); controller == nil || controller.Kind != "Pod" {
+			step.lastUID = live.object.metadata.GetUID()
+			step.refuseTerminating()
+		}
+	case live.object == nil && live.Version > 1 && step.Ref.Path == pathClaims && !p.request.AllowUnchecked:
+		// Any other object can still be undeleted when its deletion has finished, but a claim can lose its volume.
+		step.refuseUnchecked("it has been updated and may be terminating: " + live.decodeErr.Error())
+	}
+}
+
+// addConflicts adds conflicts, which describe the state at startRevision, to steps. Each replaces the step of its key,
+// unless that step records a later deletion.
+func (p *Plan) addConflicts(steps, conflicts []*Step) []*Step {
+	indexes := make(map[string]int, len(steps))
+	for index, step := range steps {
+		indexes[step.Key] = index
+	}
+	for _, conflict := range conflicts {
+		index, hasStep := indexes[conflict.Key]
+		if !hasStep {
+			indexes[conflict.Key], steps = len(steps), append(steps, conflict)
+		} else if steps[index].deletionRevision <= p.startRevision {
+			steps[index] = conflict
+		}
+	}
+	return steps
+}

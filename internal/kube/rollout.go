@@ -1,0 +1,53 @@
+package kube
+
+import (
+	"context"
+	"slices"
+
+	appsv1 "k8s.io/api/apps/v1"
+	"k8s.io/apimachinery/pkg/types"
+)
+
+// getRolloutRecordPath returns the resource of the dependents that hold the earlier Pod templates of the step's
+// workload, or "" if its controller needs none of them. A paused Deployment creates no ReplicaSet at all.
+func (s *Step) getRolloutRecordPath() string {
+	if s.source.getObject() == nil {
+		return ""
+	}
+	switch s.Ref.Path {
+	case pathStatefulSets:
+		return pathControllerRevisions
+	case pathDeployments:
+		deployment := convertEntry[appsv1.Deployment](s.source)
+		if deployment.Spec.Paused || deployment.Status.UpdatedReplicas < deployment.Status.Replicas {
+			return pathReplicaSets
+		}
+	}
+	return ""
+}
+
+// includeRolloutRecords reads the sources of the skipped steps without which a recreated workload would give its
+// newest template to all replicas.
+func (p *Plan) includeRolloutRecords(ctx context.Context, steps []*Step) error {
+	recordPaths := map[types.UID]string{}
+	for _, owner := range listDeletedOwners(steps) {
+		recordPaths[getUIDPrefix(owner.sourceUID)] = owner.getRolloutRecordPath()
+	}
+	var records []*Step
+	for _, step := range listDeletedOwners(steps) {
+		isRecord := slices.ContainsFunc(step.ownerUIDs, func(uid types.UID) bool { return recordPaths[getUIDPrefix(uid)] == step.Ref.Path })
+		if isRecord && step.Action == ActionSkip {
+			step.isRolloutRecord, step.isFinal = true, false
+			records = append(records, step)
+		}
+	}
+	_, err := p.readSources(ctx, records, p.request.Undelete)
+	return err
+}
+
+// checkRolloutRecord leaves a record to its controller, unless the plan recreates that controller.
+func (*evaluation) checkRolloutRecord(_ context.Context, step *Step) {
+	if step.isRolloutRecord && !step.precedesOwner {
+		step.setAction(ActionSkip, "%s", findEntryExclusion(step.Ref, step.source))
+	}
+}

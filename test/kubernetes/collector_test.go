@@ -1,0 +1,96 @@
+package kubernetes
+
+import (
+	"github.com/stretchr/testify/require"
+)
+
+// collectorCases check that a recreated object has what its controller and the garbage collector need.
+var collectorCases = map[string]func(*operator){
+	"UndeletedOwner": testUndeletedOwner, "TerminatingClaim": testTerminatingClaim, "HeldRollout": testHeldRollout,
+	"PausedDeployment": testPausedDeployment, "InterruptedJob": testInterruptedJob, "ManualEndpoints": testManualEndpoints,
+	"LaterAdoptedClaim": testLaterAdoptedClaim,
+}
+
+func testUndeletedOwner(o *operator) {
+	o.createDeployment()
+	o.runScript("kubectl delete deployment/web -n $NS")
+	o.waitForOutput("kubectl get replicasets,pods -n $NS -o name", "")
+	o.runScript("revctl undelete deployment/web -n $NS --yes --wait 0 && kubectl create configmap second -n $NS")
+	o.applyManifest(`{apiVersion: v1, kind: Secret, metadata: {name: shared, ownerReferences: [
+  {apiVersion: apps/v1, kind: Deployment, name: web, uid: ` + o.getField("deployment/web", uidPath) + `},
+  {apiVersion: v1, kind: ConfigMap, name: second, uid: ` + o.getField("configmap/second", uidPath) + `}]}}`)
+	o.runScript("kubectl delete configmap/second -n $NS")
+	o.waitForOutput(formatFieldQuery("secret/shared", "{.metadata.ownerReferences[*].name}"), "web")
+}
+
+func testTerminatingClaim(o *operator) {
+	o.createDeployment()
+	o.applyManifest(`{apiVersion: v1, kind: PersistentVolumeClaim, metadata: {name: data, finalizers: [example.com/mounted]}, spec: ` + claimSpec + `}`)
+	o.runScript("kubectl delete deployment/web pvc/data -n $NS --wait=false")
+	o.requireFailure("revctl undelete -n $NS --since 5m --yes", "still terminating")
+
+	o.runScript(`kubectl patch pvc/data -n $NS -p '{"metadata": {"finalizers": null}}'`)
+	o.runScript("revctl undelete -n $NS --since 5m --yes --wait 0 && kubectl get pvc/data deployment/web -n $NS")
+}
+
+func testLaterAdoptedClaim(o *operator) {
+	o.createStatefulSet("{whenDeleted: Retain}")
+	o.waitForOutput(podImagesQuery, "db")
+	uid, revision := o.getField("pvc/data-db-0", uidPath), o.getRevision()
+	o.runScript(`kubectl patch statefulset/db -n $NS -p '{"spec": {"persistentVolumeClaimRetentionPolicy": {"whenDeleted": "Delete"}}}'`)
+	o.waitForOutput(formatFieldQuery("pvc/data-db-0", "{.metadata.ownerReferences[*].name}"), "db")
+	o.runScript("kubectl delete statefulset/db -n $NS")
+	o.waitForOutput("kubectl get pvc,pods,controllerrevisions -n $NS -o name", "")
+
+	o.runScript("revctl restore statefulset/db -n $NS --yes --wait 0 --revision " + revision)
+	o.waitForOutput(podImagesQuery, "db")
+	require.Equal(o.t, uid, o.getField("pvc/data-db-0", uidPath))
+}
+
+func testHeldRollout(o *operator) {
+	o.createStatefulSet("{}")
+	o.waitForOutput(formatFieldQuery("statefulset/db", "{.status.currentReplicas}"), "1")
+	o.runScript(`kubectl patch statefulset/db -n $NS -p '{"spec": {"replicas": 2, "updateStrategy": {"rollingUpdate": {"partition": 1}},
+  "template": {"spec": {"containers": [{"name": "db", "image": "canary"}]}}}}'`)
+	o.waitForOutput(podImagesQuery, "db canary")
+	o.runScript("kubectl delete statefulset/db -n $NS")
+	o.waitForOutput("kubectl get pods,controllerrevisions -n $NS -o name", "")
+
+	o.runScript("revctl undelete statefulset/db -n $NS --yes --wait 0")
+	o.waitForOutput(podImagesQuery, "db canary")
+}
+
+func testPausedDeployment(o *operator) {
+	o.createDeployment()
+	o.runScript("kubectl rollout pause deployment/web -n $NS && kubectl set image deployment/web -n $NS web=web:held && kubectl delete deployment/web -n $NS")
+	o.waitForOutput("kubectl get replicasets,pods -n $NS -o name", "")
+
+	o.runScript("revctl undelete deployment/web -n $NS --yes --wait 0")
+	o.waitForOutput(podImagesQuery, "web:1 web:1")
+	o.waitForOutput(formatFieldQuery("replicasets", "{.items[*].metadata.ownerReferences[*].uid}"), o.getField("deployment/web", uidPath))
+}
+
+// testInterruptedJob delays the deletion of the Namespace with a Pod's finalizer, until the Job has failed.
+func testInterruptedJob(o *operator) {
+	o.applyManifest(`{apiVersion: v1, kind: List, items: [
+  {apiVersion: v1, kind: Pod, metadata: {name: slow, finalizers: [example.com/slow]}, spec: {containers: [{name: slow, image: slow}]}},
+  {apiVersion: batch/v1, kind: Job, metadata: {name: migration},
+   spec: {backoffLimit: 0, template: {spec: {restartPolicy: Never, containers: [{name: migration, image: migration}]}}}}]}`)
+	o.waitForOutput(podImagesQuery, "migration slow")
+	o.runScript("kubectl delete namespace $NS --wait=false")
+	o.waitForOutput(formatFieldQuery("job/migration", "{.status.failed}"), "1")
+	o.runScript(`kubectl patch pod/slow -n $NS -p '{"metadata": {"finalizers": null}}'`)
+	o.waitForOutput("kubectl get namespace $NS --ignore-not-found -o name", "")
+
+	o.runScript("revctl undelete namespace/$NS --yes --wait 0")
+	o.waitForOutput(podImagesQuery, "migration slow")
+	// The API server validates the selector against the UID.
+	o.runScript("kubectl label job/migration -n $NS updated=true")
+}
+
+func testManualEndpoints(o *operator) {
+	o.applyManifest(`{apiVersion: v1, kind: List, items: [{apiVersion: v1, kind: Service, metadata: {name: db}, spec: {clusterIP: None}},
+  {apiVersion: v1, kind: Endpoints, metadata: {name: db}, subsets: [{addresses: [{ip: 192.0.2.1}]}]}]}`)
+	o.runScript("kubectl delete service/db -n $NS && revctl undelete service/db -n $NS --yes --wait 0")
+	require.Equal(o.t, "192.0.2.1", o.getField("endpoints/db", "{.subsets[0].addresses[0].ip}"))
+}
