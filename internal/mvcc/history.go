@@ -145,7 +145,11 @@ func (p *versionPage) reserveEntry() bool {
 
 func (p *versionPage) addChanges() error {
 	start := p.position
-	minRevision := max(kv.Revision(p.request.MinRevision), p.window.oldestRevision+1)
+	minRevision := p.window.oldestRevision + 1
+	if len(start.lastKey) > 0 && start.revision == p.window.baseRevision+1 {
+		minRevision = start.revision // The events of the oldest revision still exist, so it can be completed.
+	}
+	minRevision = max(minRevision, kv.Revision(p.request.MinRevision))
 	pageMinRevision := minRevision
 	if len(p.request.KeyContains) > 0 || p.request.DeletionsOnly {
 		pageMinRevision = max(minRevision, start.revision-maxPageRevisionSpan)

@@ -92,6 +92,15 @@ func TestListVersionsFailsInsteadOfOmittingLiveKeys(t *testing.T) {
 	}
 }
 
+func TestListVersionsCompletesRevisionThatHasBecomeTheOldest(t *testing.T) {
+	f := newFixture(t)
+	f.write(newPut("b", ""), newPut("c", ""), newPut("a", ""))
+	request := &historypb.ListVersionsRequest{Key: []byte("a"), RangeEnd: []byte{0}, Limit: 1}
+	versions := f.listVersions(request, func() { f.advanceTime(mvcc.DefaultRetention) })
+	require.EqualValues(t, 2, f.GetOldestRevision())
+	require.Equal(t, []string{"a@2 OPERATION_CREATE", "c@2 OPERATION_CREATE", "b@2 OPERATION_CREATE"}, versions)
+}
+
 func TestListVersionsAppliesFilters(t *testing.T) {
 	f := newFixture(t)
 	for _, value := range []string{"1", "22", "333", "4444"} {
