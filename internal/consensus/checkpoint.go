@@ -30,8 +30,9 @@ type checkpointState struct {
 	appliedBytes int64
 	// requestedIndex asks for a checkpoint as soon as that index is applied.
 	requestedIndex uint64
-	// eraseIndex asks for the log up to that index to be removed, whoever still needs it.
-	eraseIndex uint64
+	// eraseIndex asks for the log up to that index to be removed. That waits for followers that are catching up, unless
+	// the log holds forcedIndex.
+	eraseIndex, forcedIndex uint64
 	// rotatedIndex is the index up to which no entry is in a log file that is kept for reuse.
 	rotatedIndex uint64
 }
@@ -61,8 +62,14 @@ func (n *Node) RequestCheckpoint(minIndex uint64) (isDurable bool) {
 
 // EraseLog starts removing from the disk every entry up to minIndex, which must be applied, and reports whether that
 // is complete.
-func (n *Node) EraseLog(minIndex uint64) (isErased bool) {
+func (n *Node) EraseLog(minIndex uint64) (isErased bool) { return n.eraseLog(minIndex, minIndex) }
+
+// ExpireLog is EraseLog, except that a leader first sends the entries to the followers that are catching up.
+func (n *Node) ExpireLog(minIndex uint64) { n.eraseLog(minIndex, 0) }
+
+func (n *Node) eraseLog(minIndex, forcedIndex uint64) (isErased bool) {
 	n.update(func() {
+		n.checkpoints.forcedIndex = max(n.checkpoints.forcedIndex, forcedIndex)
 		firstIndex, _ := n.config.Log.FirstIndex()
 		isErased = firstIndex > minIndex && n.checkpoints.rotatedIndex >= minIndex
 		if !isErased && n.checkpoints.eraseIndex < minIndex && n.appends.durableLast.Index >= minIndex {
@@ -90,6 +97,9 @@ func (n *Node) tickCheckpoints() {
 		n.applySignal.notify()
 	}
 	if state := &n.checkpoints; state.eraseIndex != 0 && state.eraseIndex <= state.durable.Index {
+		if firstIndex, _ := n.config.Log.FirstIndex(); firstIndex > state.forcedIndex && n.limitToUnneededIndex(state.eraseIndex) < state.eraseIndex {
+			return
+		}
 		n.truncateLog(state.eraseIndex)
 		state.eraseIndex = 0
 	}
@@ -135,8 +145,12 @@ func (n *Node) stepMaintenance() bool {
 
 // getObsoleteIndex returns the highest index that neither this member nor a follower that is catching up needs.
 func (n *Node) getObsoleteIndex() uint64 {
+	return min(n.limitToUnneededIndex(n.config.Log.GetRetentionIndex(n.config.RetainedLogBytes)), n.checkpoints.durable.Index)
+}
+
+// limitToUnneededIndex lowers index, so that no follower that is catching up needs an entry up to it.
+func (n *Node) limitToUnneededIndex(index uint64) uint64 {
 	log := n.config.Log
-	index := log.GetRetentionIndex(n.config.RetainedLogBytes)
 	if n.leadership != nil {
 		for _, member := range n.applied.Membership.Members {
 			if n.leadership.followers.IsActive(member.ID, n.now, pinTimeout) {
@@ -145,7 +159,7 @@ func (n *Node) getObsoleteIndex() uint64 {
 		}
 		index = max(index, log.GetRetentionIndex(maxPinnedLogFactor*n.config.RetainedLogBytes))
 	}
-	return min(index, n.checkpoints.durable.Index)
+	return index
 }
 
 func (n *Node) truncateLog(index uint64) {

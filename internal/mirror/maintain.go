@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
 const (
@@ -83,9 +84,10 @@ func (c *Cache) advanceBaseRevision(m *mirror, now time.Duration) (persist func(
 		return nil, nil
 	}
 	baseRevision := min(max(m.nextBase.revision, c.boundaries.OldestRevision), m.engine.GetRevision())
+	isErasureDue := now/mvcc.ErasureInterval != m.nextBase.time/mvcc.ErasureInterval
 	m.nextBase = revisionMark{c.revision, now}
 	m.baseRevision.Store(int64(baseRevision))
-	m.engine.SetBaseRevision(baseRevision, false)
+	m.engine.SetBaseRevision(baseRevision, isErasureDue)
 	err = m.engine.Publish()
 	if err != nil {
 		return nil, err

@@ -56,9 +56,8 @@ func (a *applier) applyBatches(batches []Batch) ([][]Result, error) {
 
 func (a *applier) applyBatch(batch *Batch) ([]Result, error) {
 	a.batch = batch
-	if batch.UnixNanos != 0 {
-		a.clusterStartUnixNanos = selectEarlierTime(a.clusterStartUnixNanos, batch.UnixNanos-int64(batch.Elapsed))
-	}
+	a.updateClusterStart()
+	previousNow, previousOldestRevision := a.now, a.window.oldestRevision
 	a.now += max(batch.Elapsed-a.lastElapsed, 0)
 	a.lastElapsed = batch.Elapsed
 	var results []Result
@@ -87,7 +86,7 @@ func (a *applier) applyBatch(batch *Batch) ([]Result, error) {
 	if a.clusterVersion == ClusterVersion2 {
 		a.discardPredecessors()
 	}
-	return results, a.eraseExpiredHistory()
+	return results, a.eraseExpiredHistory(previousNow, previousOldestRevision)
 }
 
 func (a *applier) applyCommand(command []byte) (any, error) {

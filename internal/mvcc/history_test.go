@@ -244,3 +244,33 @@ func TestResolveTimeRefusesTimesWithUnknownState(t *testing.T) {
 	applyAt(21*time.Minute, 2*time.Minute, mvcc.EncodePurge(&historypb.PurgeRequest{}))
 	f.requireGap(15*time.Minute, 2000, 10*time.Minute, 19*time.Minute)
 }
+
+func TestStartOfRestoredClusterSurvivesRestartAfterOutage(t *testing.T) {
+	f := newFixture(t)
+	applyAt := func(offset, elapsed time.Duration, commands ...[]byte) {
+		_, err := f.Apply([]mvcc.Batch{{UnixNanos: startTime.Add(offset).UnixNano(), Elapsed: elapsed, Commands: commands}})
+		require.NoError(t, err)
+	}
+	applyAt(time.Minute, 0, mvcc.EncodeClusterVersion(mvcc.ClusterVersion3), encodeOperations(t, newPut("a", "")))
+	require.NoError(t, f.JumpRevision(1000))
+	require.NoError(t, f.Reset(f.engine, f.MarshalState()))
+	applyAt(11*time.Minute, time.Minute)
+	require.NoError(t, f.Reset(f.engine, f.MarshalState()))
+	applyAt(30*time.Minute, 2*time.Minute)
+	f.requireGap(5*time.Minute, 1000, time.Minute, 10*time.Minute)
+}
+
+func TestVersion3StateDoesNotDependOnEarlierRestarts(t *testing.T) {
+	var states [][]byte
+	for _, restarts := range []bool{false, true} {
+		f := newFixture(t)
+		_, err := f.Apply([]mvcc.Batch{{UnixNanos: startTime.Add(-time.Hour).UnixNano()}})
+		require.NoError(t, err)
+		if restarts {
+			require.NoError(t, f.Reset(f.engine, f.MarshalState()))
+		}
+		f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+		states = append(states, f.MarshalState())
+	}
+	require.Equal(t, states[0], states[1])
+}

@@ -98,6 +98,12 @@ func (r reader) isJump(revision kv.Revision) (bool, error) {
 	return previous.Revision != revision-1, err
 }
 
+func (a *applier) updateClusterStart() {
+	if a.batch.UnixNanos != 0 {
+		a.clusterStartUnixNanos = selectEarlierTime(a.clusterStartUnixNanos, a.batch.UnixNanos-int64(a.batch.Elapsed))
+	}
+}
+
 // selectEarlierTime returns the lower of two times, of which knownUnixNanos is zero if it is unknown.
 func selectEarlierTime(knownUnixNanos, unixNanos int64) int64 {
 	return min(cmp.Or(knownUnixNanos, unixNanos), unixNanos)

@@ -43,6 +43,9 @@ func (s *Store) GetLease(request *pb.LeaseTimeToLiveRequest) *pb.LeaseTimeToLive
 	return response
 }
 
+// HasLeaseEnded reports whether version had a lease that no longer exists.
+func (s *Store) HasLeaseEnded(version *kv.KeyValue) bool { return s.leases.hasLeaseEnded(version) }
+
 // CountLeaseKeys returns the number of keys that are attached to a lease.
 func (s *Store) CountLeaseKeys(id kv.LeaseID) int {
 	s.leases.mutex.RLock()
@@ -88,6 +91,9 @@ func (a *applier) applyLeaseGrant(request *pb.LeaseGrantRequest) (any, error) {
 		return nil, rpctypes.ErrGRPCLeaseExist
 	}
 	l := &lease{id: id, ttlSeconds: max(request.TTL, minLeaseTTLSeconds)}
+	if a.clusterVersion >= ClusterVersion3 {
+		l.grantRevision = a.revision
+	}
 	l.leaseTimer = a.newLeaseTimer(l.ttlSeconds)
 	a.leases.addLease(l)
 	a.hashLease(kindLeaseGrant, l)

@@ -26,6 +26,8 @@ const (
 type lease struct {
 	id         kv.LeaseID
 	ttlSeconds int64
+	// grantRevision was current at the grant. It is zero for a lease that was copied, or granted before ClusterVersion3.
+	grantRevision kv.Revision
 	leaseTimer
 	// keys is not part of the encoded state: it is rebuilt from the engine.
 	keys       map[string]struct{}
@@ -122,6 +124,14 @@ func (t *leaseTable) hasLease(id kv.LeaseID) bool {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.byID[id] != nil
+}
+
+// hasLeaseEnded reports whether version had a lease that no longer exists. A later lease can have the same id.
+func (t *leaseTable) hasLeaseEnded(version *kv.KeyValue) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	l := t.byID[version.Lease]
+	return version.Lease != 0 && (l == nil || l.grantRevision >= version.ModRevision)
 }
 
 func (t *leaseTable) addLease(l *lease) {

@@ -24,7 +24,7 @@ func (s *Store) PlanRestore(
 ) (response *historypb.RestoreResponse, command []byte, err error) {
 	view := s.acquireView()
 	defer view.Release()
-	plan, err := newRestorePlan(view.newMeteredReader(budget), &s.leases, request)
+	plan, err := newRestorePlan(view.newMeteredReader(budget), &s.leases, MaxClusterVersion, request)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -91,7 +91,7 @@ func (a *applier) planRestoreCommand(payload []byte) (*restorePlan, error) {
 	if err != nil {
 		return nil, err
 	}
-	plan, err := newRestorePlan(a.getReader(), a.leases, command.request)
+	plan, err := newRestorePlan(a.getReader(), a.leases, a.clusterVersion, command.request)
 	if err != nil {
 		return nil, err
 	}

@@ -35,8 +35,13 @@ func (p *restorePlan) encodeCommand(version ClusterVersion) ([]byte, error) {
 		if p.request.GetWrites() == nil {
 			command.keys = append(command.keys, p.steps[i].key)
 		}
-		if !p.steps[i].isLeaseExpired {
-			writeCount++
+		if p.steps[i].isLeaseExpired {
+			continue
+		}
+		writeCount++
+		if p.steps[i].changesOnlyLease && version < ClusterVersion3 {
+			return nil, status.Errorf(codes.FailedPrecondition, "revstore: a restore of the lease of key %q needs cluster version %d, "+
+				"but the cluster is at version %d: upgrade and start every member", p.steps[i].key, ClusterVersion3, version)
 		}
 	}
 	switch {

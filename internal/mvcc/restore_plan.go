@@ -19,6 +19,8 @@ type restorePlan struct {
 	leases  *leaseTable
 	request *historypb.RestoreRequest
 	keys    kv.Range
+	// version selects the rules. A plan on a view uses the newest ones, to refuse what older ones would get wrong.
+	version ClusterVersion
 	// minDeleteRevision is the oldest deletion that an undelete reverts.
 	minDeleteRevision kv.Revision
 	// sourceRevision is recorded in the header of each new revision. For an undelete, each key can lower it.
@@ -44,6 +46,8 @@ type restoreStep struct {
 	value          putValue
 	sourceRevision kv.Revision
 	isLeaseExpired bool
+	// changesOnlyLease is set if source and current have the same value.
+	changesOnlyLease bool
 	// hasValues is false after releaseValues. Even before, a deletion can lack current.Value.
 	hasValues                 bool
 	currentBytes, sourceBytes int
@@ -64,8 +68,8 @@ func (s *restoreStep) isUnloadedPut() bool {
 	return !s.hasValues && s.source.Exists() && !s.isLeaseExpired
 }
 
-func newRestorePlan(r reader, leases *leaseTable, request *historypb.RestoreRequest) (*restorePlan, error) {
-	plan := &restorePlan{reader: r, leases: leases, request: request, keys: kv.ParseRange(request.Key, request.RangeEnd)}
+func newRestorePlan(r reader, leases *leaseTable, version ClusterVersion, request *historypb.RestoreRequest) (*restorePlan, error) {
+	plan := &restorePlan{reader: r, leases: leases, version: version, request: request, keys: kv.ParseRange(request.Key, request.RangeEnd)}
 	switch source := request.Source.(type) {
 	case *historypb.RestoreRequest_Writes:
 		plan.sourceRevision = kv.Revision(source.Writes.GetSourceRevision())
@@ -99,10 +103,10 @@ func (p *restorePlan) newEventQuery(keys kv.Range, minRevision kv.Revision) stor
 	}
 }
 
-// findLastChange returns the revision of key's last event from minRevision on, or zero.
-func (p *restorePlan) findLastChange(key []byte, minRevision kv.Revision) (revision kv.Revision, err error) {
-	query := p.newEventQuery(kv.NewKeyRange(key), minRevision)
-	query.Descending = true
+// findLastChange returns the revision of key's last event from minDeleteRevision to maxRevision, or zero.
+func (p *restorePlan) findLastChange(key []byte, maxRevision kv.Revision) (revision kv.Revision, err error) {
+	query := p.newEventQuery(kv.NewKeyRange(key), p.minDeleteRevision)
+	query.MaxRevision, query.Descending = maxRevision, true
 	err = p.ScanEvents(query, func(header *kv.RevisionHeader, _ *kv.Event) bool {
 		revision = header.Revision
 		return false
@@ -149,27 +153,31 @@ func (p *restorePlan) loadCurrentValue(step *restoreStep) (err error) {
 func (p *restorePlan) planRangeStep(step restoreStep) (_ restoreStep, err error) {
 	key, current := step.key, &step.current
 	isUndelete := p.request.GetUndelete() != nil
-	if isUndelete && current.Exists() {
-		return restoreStep{}, nil
-	}
 	changeRevision := current.ModRevision
 	if !current.Exists() && (isUndelete || p.request.GuardRevision > 0) {
-		changeRevision, err = p.findLastChange(key, p.minDeleteRevision)
-		if err != nil || isUndelete && changeRevision == 0 {
-			return restoreStep{}, err
+		changeRevision, err = p.findLastChange(key, p.GetRevision())
+	}
+	if err == nil && isUndelete {
+		step.sourceRevision = changeRevision - 1
+		if current.Exists() {
+			step.sourceRevision, err = p.findGuardedUndeleteSource(key, current)
 		}
 	}
-	if isUndelete {
-		step.sourceRevision = changeRevision - 1
+	if err != nil || step.sourceRevision <= 0 {
+		return restoreStep{}, err
 	}
 	step.source, err = p.Get(key, step.sourceRevision, true)
 	if err == nil && step.source.Exists() {
 		err = p.loadCurrentValue(&step)
 	}
-	if err != nil || step.source.Exists() == current.Exists() && bytes.Equal(step.source.Value, current.Value) {
+	step.changesOnlyLease = step.source.Exists() == current.Exists() && bytes.Equal(step.source.Value, current.Value)
+	if err != nil || step.changesOnlyLease && (p.version < ClusterVersion3 || step.source.Lease == current.Lease) {
 		return restoreStep{}, err
 	}
-	step.isLeaseExpired = step.source.Lease != 0 && !p.leases.hasLease(step.source.Lease)
+	step.isLeaseExpired = p.leases.hasLeaseEnded(&step.source)
+	if isUndelete && current.Exists() && step.isLeaseExpired {
+		return restoreStep{}, nil
+	}
 	guard := kv.Revision(p.request.GuardRevision)
 	if !step.isLeaseExpired && guard > 0 && changeRevision > guard {
 		return restoreStep{}, status.Errorf(codes.Aborted, "revstore: key %q changed at revision %d, after guard revision %d",
@@ -177,6 +185,21 @@ func (p *restorePlan) planRangeStep(step restoreStep) (_ restoreStep, err error)
 	}
 	step.setValue(newPutValue(step.source.Value))
 	return step, nil
+}
+
+// findGuardedUndeleteSource returns the revision from which an undelete at the guard revision would have recreated the
+// live key, or zero. Such a key has changed after the guard.
+func (p *restorePlan) findGuardedUndeleteSource(key []byte, current *kv.KeyValue) (kv.Revision, error) {
+	guard := kv.Revision(p.request.GuardRevision)
+	if p.version < ClusterVersion3 || guard <= 0 || current.CreateRevision <= guard {
+		return 0, nil
+	}
+	guarded, err := p.Get(key, guard, false)
+	if err != nil || guarded.Exists() {
+		return 0, err
+	}
+	deleteRevision, err := p.findLastChange(key, guard)
+	return max(deleteRevision-1, 0), err
 }
 
 func listWriteTargets(writes []*historypb.RestoreWrite, valueDeltas [][]byte) ([]restoreTarget, error) {

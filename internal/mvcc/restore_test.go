@@ -213,6 +213,67 @@ func TestUndeleteUsesLastVersionAndSkipsExpiredLeases(t *testing.T) {
 	require.Len(t, f.GetLease(&pb.LeaseTimeToLiveRequest{ID: 2, Keys: true}).Keys, 1)
 }
 
+func newUndelete(guardRevision int64) *historypb.RestoreRequest {
+	request := newRestore(0)
+	request.Source, request.GuardRevision = &historypb.RestoreRequest_Undelete{Undelete: &historypb.Undelete{}}, guardRevision
+	return request
+}
+
+func TestGuardedUndeleteRejectsRecreatedKey(t *testing.T) {
+	for _, version := range []mvcc.ClusterVersion{mvcc.ClusterVersion2, mvcc.ClusterVersion3} {
+		f := newFixture(t)
+		f.execute(mvcc.EncodeClusterVersion(version))
+		f.grantLease(1, 100)
+		f.write(newPut("certificate", "1"), newPut("key", "1"), newPut("equal", "1"), newLeasedPut("lock", "1", 1), newPut("live", "1"))
+		f.write(newDelete("a", "z"))
+		f.execute(mvcc.EncodeLeaseRevoke(&pb.LeaseRevokeRequest{ID: 1}))
+		request := newUndelete(f.write(newPut("live", "2")))
+		// None of these changes a planned write.
+		f.write(newPut("equal", "1"), newPut("lock", "2"), newPut("live", "3"), newPut("new", "1"))
+		command := f.planRestore(request)
+
+		f.write(newPut("certificate", "2"))
+		_, _, err := f.PlanRestore(request, mvcc.NewUnsharedBudget())
+		require.Equal(t, codes.Aborted, status.Code(err))
+		require.ErrorContains(t, err, `"certificate"`)
+		if version == mvcc.ClusterVersion2 {
+			f.execute(command) // The released build applies it.
+		} else {
+			f.requireRejected(command, err)
+		}
+	}
+}
+
+func TestRestoreRevertsChangeOfLease(t *testing.T) {
+	f := newFixture(t).raiseClusterVersion()
+	f.grantLease(1, 100)
+	source := f.write(newPut("gained", "1"), newLeasedPut("lost", "1", 1), newPut("value", "1"))
+	f.write(newPut("value", "2"))
+	command := f.planRestore(newRestore(source))
+	f.write(newLeasedPut("gained", "1", 1), newPut("lost", "1"))
+	require.Len(t, f.execute(command).(*historypb.RestoreResponse).Changes, 1, "version 2 compares only values")
+	_, _, err := f.PlanRestore(newRestore(source), mvcc.NewUnsharedBudget())
+	require.ErrorContains(t, err, "needs cluster version 3")
+
+	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	f.restoreKeys(newRestore(source))
+	require.Equal(t, [][]byte{[]byte("lost")}, f.GetLease(&pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}).Keys)
+}
+
+func TestUndeleteSkipsKeyWhoseLeaseIDWasGrantedAgain(t *testing.T) {
+	f := newFixture(t)
+	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	f.grantLease(7, 100)
+	f.write(newLeasedPut("first holder", "1", 7))
+	f.execute(mvcc.EncodeLeaseRevoke(&pb.LeaseRevokeRequest{ID: 7}))
+	f.grantLease(7, 100)
+	f.write(newLeasedPut("second holder", "1", 7))
+	f.write(newDelete("second holder", ""))
+	require.NoError(t, f.Reset(f.engine, f.MarshalState()))
+	require.True(t, f.restoreKeys(newUndelete(0)).Changes[0].LeaseExpired)
+	require.Equal(t, []string{"second holder=1"}, f.readAll(0))
+}
+
 func TestRestoreWritesChecksEveryGuard(t *testing.T) {
 	f := newFixture(t).raiseClusterVersion()
 	f.write(newPut("copied", "1"), newPut("deleted", "1"), newPut("guarded", "1"))

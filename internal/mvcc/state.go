@@ -26,8 +26,8 @@ type summary struct {
 	purgeIndex    uint64
 	purgeRevision kv.Revision
 	hash          uint64
-	// clusterStartUnixNanos is the earliest time at which this cluster is known to have been running, or zero. It is
-	// derived from the batches since the last Reset, so it is not replicated.
+	// clusterStartUnixNanos is the earliest time at which this cluster is known to have been running, or zero. Below
+	// ClusterVersion3 it is not encoded, so it is derived from the batches since the last Reset.
 	clusterStartUnixNanos int64
 	// leaseSequence counts the grants and renewals since ClusterVersion2.
 	leaseSequence  int64
@@ -132,6 +132,9 @@ func (c *stateCodec) codeState(s *state, leases *[]*lease) {
 		if s.clusterVersion >= ClusterVersion2 {
 			codeIntegers(c, &(*element).sequence)
 		}
+		if s.clusterVersion >= ClusterVersion3 {
+			codeIntegers(c, &(*element).grantRevision)
+		}
 	})
 	if s.clusterVersion >= ClusterVersion2 {
 		codeIntegers(c, &s.leaseSequence, &s.putUsage.ChargedBytes, &s.putUsage.LimitBytes)
@@ -144,6 +147,7 @@ func (c *stateCodec) codeState(s *state, leases *[]*lease) {
 	if s.clusterVersion >= ClusterVersion3 {
 		codeIntegers(c, &s.revisionOffset, &s.migration.CutoverRevision)
 		codeIntegers(c, &s.migration.OwnerID)
+		codeIntegers(c, &s.clusterStartUnixNanos)
 	}
 }
 

@@ -26,7 +26,7 @@ func generateCommands(f *fixture, commandCount int) (commands [][]byte) {
 			commands = append(commands, command)
 		}
 	}
-	addCommand(mvcc.EncodeClusterVersion(mvcc.ClusterVersion2))
+	addCommand(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
 	addCommand(mvcc.EncodePolicy(mvcc.Policy{Retention: time.Hour}))
 	for range commandCount {
 		index := random.IntN(keyCount)

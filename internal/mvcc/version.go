@@ -33,6 +33,11 @@ func (a *applier) applyClusterVersion(request *wrapperspb.Int32Value) (any, erro
 	if version > MaxClusterVersion {
 		return nil, fmt.Errorf("cluster version is %d, but this build supports at most %d", version, MaxClusterVersion)
 	}
+	if version >= ClusterVersion3 && a.clusterVersion < ClusterVersion3 {
+		// The time is replicated from here on, and members may have derived different ones.
+		a.clusterStartUnixNanos = 0
+		a.updateClusterStart()
+	}
 	if version > a.clusterVersion {
 		a.clusterVersion = version
 		a.hash = mixHash(a.hash, int64(kindClusterVersion), int64(version))

@@ -53,6 +53,8 @@ type window struct {
 	compactRevision kv.Revision
 	// jumpRevision is the target of the last JumpRevision, or zero.
 	jumpRevision kv.Revision
+	// erasureIndex is the result of GetErasureIndex. It is not encoded.
+	erasureIndex uint64
 }
 
 func (w *window) getOldestWatchRevision() kv.Revision { return max(w.baseRevision, w.jumpRevision) + 1 }
@@ -105,31 +107,6 @@ func (a *applier) discardPredecessors() {
 	a.window.baseRevision = revision
 	a.engine.SetBaseRevision(revision, revision == a.revision || a.policy.Retention <= 0)
 	a.hash = mixHash(a.hash, int64(kindAlarm), int64(revision))
-}
-
-// eraseExpiredHistory frees all expired versions once puts are refused and the window has stopped. Ordinary expiry
-// leaves some dead bytes. An erasure leaves none, but costs too much to repeat while the window moves.
-//
-// If the oldest revision deleted keys, its events are given up too: the deleted values are their predecessors, and no
-// later revision may ever move the window past them.
-func (a *applier) eraseExpiredHistory() error {
-	revision := a.window.oldestRevision
-	isWindowMoving := revision < a.revision && a.policy.Retention > 0
-	if a.clusterVersion < ClusterVersion3 || !a.isOutOfSpace() || isWindowMoving || revision <= max(a.window.baseRevision, kv.InitialRevision) {
-		return nil
-	}
-	hasDeletion := false
-	query := storage.EventQuery{MinRevision: revision, MaxRevision: revision, DeletionsOnly: true}
-	err := a.engine.ScanEvents(query, func(*kv.RevisionHeader, *kv.Event) bool {
-		hasDeletion = true
-		return false
-	})
-	if hasDeletion {
-		a.window.baseRevision = revision
-		a.hash = mixHash(a.hash, int64(kindAlarm), int64(revision))
-	}
-	a.engine.SetBaseRevision(a.window.baseRevision, true)
-	return err
 }
 
 func (a *applier) isMarkDue(revision kv.Revision) bool {
@@ -214,6 +191,7 @@ func (s *Store) JumpRevision(revision kv.Revision) error {
 	a.revision, a.window.jumpRevision = revision, revision
 	// Member ids, log indexes and the free space of the earlier cluster mean nothing in the new one.
 	a.alarms, a.purgeIndex, a.putUsage = nil, 0, PutUsage{}
+	a.clusterStartUnixNanos = 0
 	_, err := s.Apply(nil)
 	return err
 }

@@ -210,6 +210,9 @@ func (r *Replica) erasePurgedData() {
 	if !state.isQuarantineRemoved && !state.divergence.isUnconfirmed.Load() {
 		state.isQuarantineRemoved = r.fileSystem.Remove(r.directory.getPath(quarantineName)) == nil
 	}
+	if erasureIndex := r.GetStore().GetErasureIndex(); erasureIndex != 0 {
+		r.node.ExpireLog(erasureIndex)
+	}
 	// The revision is read first: a purge between the two reads then has a log index that is still checked.
 	// The engine also erases for a NOSPACE alarm, which leaves the log as it is.
 	erasedRevision := int64(min(r.machine.getStats().ErasedRevision, r.GetStore().GetPurgeRevision()))

@@ -71,7 +71,7 @@ func rewindKeys(view storage.View, store *mvcc.Store, keys []string, sourceRevis
 			return err
 		}
 		operation := &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte(key)}}}
-		if source.Exists() && (source.Lease == 0 || store.GetLease(&pb.LeaseTimeToLiveRequest{ID: int64(source.Lease)}).GrantedTTL > 0) {
+		if source.Exists() && !store.HasLeaseEnded(&source) {
 			operation.Request = &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: source.Value, Lease: int64(source.Lease)}}
 		}
 		request.Success = append(request.Success, operation)

@@ -28,7 +28,7 @@ func isServing(m *member) bool { return m.getServingProcess() != nil }
 func TestScenarioHashWithoutMajorityStopsServing(t *testing.T) {
 	// No clients run, because divergeMember also advances the clock by which leases expire.
 	runFoundingScenario(t, 5, func(c *cluster) {
-		c.retainedLogBytes = 1 << 20 // A member that needs a snapshot cannot confirm a hash.
+		c.retainedLogBytes, c.retention = 1<<20, time.Hour // A member that needs a snapshot cannot confirm a hash.
 		members := c.members
 		requireCondition(c, "all members serve", func() bool { return !slices.ContainsFunc(members, func(m *member) bool { return !isServing(m) }) })
 		c.runFor(2 * time.Second)

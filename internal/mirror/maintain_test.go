@@ -1,0 +1,36 @@
+package mirror_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/vfs"
+)
+
+func TestMirrorErasesExpiredValues(t *testing.T) {
+	const secret = "kq3Zr8Lw1Xv7"
+	f := newFixture(t, 400<<10)
+	f.selectRanges(allKeys)
+	f.requireLoads(1)
+	f.putValue("key/secret", secret)
+	f.writeRandomValues(50)
+	isSecretOnDiskAfter := func(duration time.Duration) bool {
+		for end := f.clock.now + duration; f.clock.now < end; {
+			f.clock.now += 5 * time.Minute
+			f.requireLoads(0)
+		}
+		return slices.ContainsFunc(f.disk.ListFiles(), func(path string) bool {
+			content, err := vfs.ReadFile(f.disk, path)
+			require.NoError(t, err)
+			return bytes.Contains(content, []byte(secret))
+		})
+	}
+	require.True(t, isSecretOnDiskAfter(20*time.Minute))
+	f.putValue("key/secret", "")
+	require.False(t, isSecretOnDiskAfter(mvcc.ErasureInterval))
+}

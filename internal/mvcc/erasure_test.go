@@ -1,0 +1,64 @@
+package mvcc_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/storage/segment"
+	"github.com/voskar-cloud/revstore/internal/vfs"
+	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
+)
+
+func TestDeletedValueIsErasedAfterTheWindow(t *testing.T) {
+	const secret, retention = "kq3Zr8Lw1Xv7", time.Minute
+	for name, test := range map[string]struct {
+		writeCount   int
+		erasureDelay time.Duration
+	}{
+		"idle after the deletion": {0, mvcc.ErasureInterval},
+		"idle after a later put":  {1, 2 * retention},
+		"never idle":              {1000, mvcc.ErasureInterval},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := memfs.New(0)
+			engine, err := segment.Open(disk, "/data")
+			require.NoError(t, err)
+			defer func() { require.NoError(t, engine.Close()) }()
+			f := newFixtureOn(t, engine)
+			defer f.Close()
+			isSecretOnDisk := func() bool {
+				require.NoError(t, engine.Checkpoint(f.MarshalState())())
+				for hasMore := true; hasMore; {
+					hasMore, err = engine.Maintain()
+					require.NoError(t, err)
+				}
+				return slices.ContainsFunc(disk.ListFiles(), func(path string) bool {
+					content, err := vfs.ReadFile(disk, path)
+					require.NoError(t, err)
+					return bytes.Contains(content, []byte(secret))
+				})
+			}
+			f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+			f.execute(mvcc.EncodePolicy(mvcc.Policy{Retention: retention}))
+			f.write(newPut("secret", secret))
+			f.write(newDelete("secret", ""))
+			require.True(t, isSecretOnDisk())
+			for index := 0; f.elapsed < test.erasureDelay; index++ {
+				if index < test.writeCount {
+					f.write(newPut("other", ""))
+				}
+				if notice := f.BuildCommitNotice(); notice != nil {
+					f.execute(notice)
+				}
+				f.advanceTime(retention / 2)
+			}
+			require.False(t, isSecretOnDisk())
+			require.NotZero(t, f.GetErasureIndex())
+		})
+	}
+}
