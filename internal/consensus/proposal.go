@@ -25,8 +25,9 @@ func (n *Node) QueueProposal(caller status.Caller, command []byte, sizeBytes int
 }
 
 // ProposeChange replicates a membership change and calls callback exactly once. The error can be a membership.Refusal.
-func (n *Node) ProposeChange(change membership.Change, callback func(error)) {
-	n.addProposal(proposal.Proposal{Record: change.EncodeRecord(), Callback: func(_ any, err error) { callback(err) }})
+// caller may be nil.
+func (n *Node) ProposeChange(caller status.Caller, change membership.Change, callback func(error)) {
+	n.addProposal(proposal.Proposal{Record: change.EncodeRecord(), Caller: caller, Callback: func(_ any, err error) { callback(err) }})
 	n.FlushProposals()
 }
 

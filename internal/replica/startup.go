@@ -42,5 +42,5 @@ func (r *Replica) advanceStartup() {
 		return
 	}
 	member := membership.Member{ID: r.config.MemberID, Name: r.config.Name, ClientURLs: r.config.ClientURLs}
-	r.node.ProposeChange(membership.Change{Operation: membership.OperationPublish, Member: member}, finishRequest)
+	r.node.ProposeChange(nil, membership.Change{Operation: membership.OperationPublish, Member: member}, finishRequest)
 }

@@ -89,7 +89,7 @@ func (c *cluster) proposeChange(proposer *member, operation membership.Operation
 	p, change := proposer.process, membership.Change{Operation: operation, Member: target}
 	c.recordEvent("request to "+string(operation), "member %d through member %d", c.getMember(target.ID).id, proposer.id)
 	p.schedule(0, func() {
-		p.replica.GetConsensus().ProposeChange(change, func(err error) { c.observeAnswer(change, err) })
+		p.replica.GetConsensus().ProposeChange(nil, change, func(err error) { c.observeAnswer(change, err) })
 	})
 }
 

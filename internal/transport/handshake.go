@@ -89,7 +89,13 @@ func (t *Transport) connectPeer(ctx context.Context, id uint64, peerURL string) 
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(ctx, func() { _ = dialed.Close() })
+	context.AfterFunc(ctx, func() {
+		if !errors.Is(context.Cause(ctx), context.Canceled) {
+			// After a partition, the kernel would still deliver the unsent proposals, whose callers may have gone.
+			_ = dialed.(*net.TCPConn).SetLinger(0)
+		}
+		_ = dialed.Close()
+	})
 	socket, err := newSocket(dialed.(*net.TCPConn))
 	if err != nil {
 		return nil, err

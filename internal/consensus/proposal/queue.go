@@ -150,7 +150,7 @@ func (q *Queue) ShouldDelayForward(now time.Duration, lastIndex uint64) bool {
 
 // SendForwards passes the unsent proposals to send, for the leader of term. send must not retain Forward.Records.
 func (q *Queue) SendForwards(now time.Duration, term, lastIndex uint64, send func(Forward)) {
-	for q.releaseProposals(); q.dropCancelledProposals(now); {
+	for q.releaseProposals(); q.dropCancelledProposals(); {
 		q.releaseProposals()
 	}
 	if len(q.unsentSequences) == 0 {
@@ -177,13 +177,12 @@ func (q *Queue) SendForwards(now time.Duration, term, lastIndex uint64, send fun
 	q.unsentSequences = q.unsentSequences[:0]
 }
 
-// dropCancelledProposals fails the unsent proposals that cannot commit and have lost their caller, and reports whether there
-// were any. The caller may have repeated such a write on another member long ago.
-func (q *Queue) dropCancelledProposals(now time.Duration) (hasDropped bool) {
+// dropCancelledProposals fails the proposals that are due to be sent or resent and have lost their caller, and reports whether
+// there were any. The caller may have repeated such a write on another member long ago.
+func (q *Queue) dropCancelledProposals() (hasDropped bool) {
 	q.unsentSequences = slices.DeleteFunc(q.unsentSequences, func(sequence uint64) bool {
 		pending := q.findIncomplete(sequence)
-		// The age limit saves the usual write a cache miss.
-		if pending == nil || pending.sentTerm != 0 || now-pending.startTime < q.config.HeartbeatInterval || pending.Caller == nil {
+		if pending == nil || pending.Caller == nil {
 			return false
 		}
 		err := pending.Caller.Err()
