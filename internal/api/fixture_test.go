@@ -46,6 +46,12 @@ type localBackend struct {
 	commitMutex sync.Mutex
 	// catchUp, if set, runs in the next call of WaitForReadIndex.
 	catchUp atomic.Pointer[func()]
+	// beforeCommit, if set, runs when the next command has been proposed.
+	beforeCommit atomic.Pointer[func()]
+	// lastCaller is that of the last QueueProposal.
+	lastCaller atomic.Pointer[status.Caller]
+	// isLeaderUnreachable makes the member behave as if it had no leader, although it reports one.
+	isLeaderUnreachable atomic.Bool
 
 	// mutex guards the fields below and makes its holder the apply goroutine.
 	mutex    sync.Mutex
@@ -71,7 +77,7 @@ func (b *localBackend) WaitForReadIndex(context.Context) error {
 	if catchUp != nil {
 		(*catchUp)()
 	}
-	if b.GetStatus().LeaderID == 0 {
+	if b.GetStatus().LeaderID == 0 || b.isLeaderUnreachable.Load() {
 		return rpctypes.ErrGRPCTimeout
 	}
 	return nil
@@ -84,6 +90,10 @@ func (b *localBackend) Execute(ctx context.Context, command []byte) (mvcc.Result
 	}
 	if err := b.WaitForReadIndex(ctx); err != nil {
 		return mvcc.Result{}, err
+	}
+	beforeCommit := b.beforeCommit.Swap(nil)
+	if beforeCommit != nil {
+		(*beforeCommit)()
 	}
 	b.commitMutex.Lock()
 	defer b.commitMutex.Unlock()
@@ -99,7 +109,8 @@ func (b *localBackend) Execute(ctx context.Context, command []byte) (mvcc.Result
 
 func (*localBackend) FlushProposals() {}
 
-func (b *localBackend) QueueProposal(_ status.Caller, command []byte, callback func(mvcc.Result, error)) {
+func (b *localBackend) QueueProposal(caller status.Caller, command []byte, callback func(mvcc.Result, error)) {
+	b.lastCaller.Store(&caller)
 	b.queuedProposalCount.Add(1)
 	execute := func() { callback(b.Execute(context.Background(), command)) }
 	if b.appliesInline.Load() {

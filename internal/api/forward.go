@@ -102,6 +102,8 @@ func isReadRequest(request any) bool {
 	case *pb.TxnRequest:
 		isReadOnly, _ := classifyTxn(request)
 		return isReadOnly
+	case *historypb.RestoreRequest:
+		return request.DryRun
 	case *pb.AlarmRequest:
 		return request.Action == pb.AlarmRequest_GET
 	case *pb.RangeRequest, *pb.LeaseTimeToLiveRequest, *pb.LeaseLeasesRequest, *pb.MemberListRequest, *pb.StatusRequest, *pb.HashKVRequest,

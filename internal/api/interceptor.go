@@ -17,6 +17,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
@@ -143,8 +144,11 @@ func (i *interceptor) checkAdmission(ctx context.Context, method string) error {
 // superviseStream returns the handler's result, or earlier the reason why this member cannot serve the stream.
 // isLocal is false for a stream that is forwarded to etcd.
 func (i *interceptor) superviseStream(ctx context.Context, method string, isLocal bool, done <-chan error) error {
-	if method == deltapb.Delta_ExecuteTxns_FullMethodName || method == pb.KV_RangeStream_FullMethodName {
+	switch method {
+	case deltapb.Delta_ExecuteTxns_FullMethodName, pb.KV_RangeStream_FullMethodName:
 		return <-done // These end by themselves, and their clients cannot resume them.
+	case historypb.History_RestoreStream_FullMethodName, migrationpb.Migration_ApplyStep_FullMethodName:
+		return <-done // These may have proposed their write, and the errors below would deny that.
 	}
 	needsLeader, lastLeaderTime := requiresLeader(ctx), time.Now()
 	return i.waitForStream(done, func(now time.Time) error {
