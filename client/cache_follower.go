@@ -30,6 +30,9 @@ type cacheFollower struct {
 	loadCause error
 	loaded    chan struct{}
 	lastError error
+	restores  restoreTracker
+	// withheldBarrier has the revision and the barrier id of a response that is not shown yet, or is nil.
+	withheldBarrier *deltapb.SubscribeResponse
 	// linkMetrics are those of the current link.
 	linkMetrics atomic.Pointer[prometheus.Registry]
 	registerer  prometheus.Registerer
@@ -111,17 +114,19 @@ func (f *cacheFollower) loadRange(ctx context.Context, link *upstream.Link) erro
 	return nil
 }
 
-func (f *cacheFollower) runSubscription(ctx context.Context, link *upstream.Link) error {
+func (f *cacheFollower) runSubscription(ctx context.Context, link *upstream.Link) (err error) {
 	session, err := link.WaitForSession(ctx)
 	if err != nil {
 		return err
 	}
+	defer func() { session.RecordSubscriptionError(err) }()
 	ctx, cancel := context.WithCancel(session.Context)
 	defer cancel()
 	stream, err := session.Subscribe(ctx)
 	if err != nil {
 		return err
 	}
+	f.restores, f.withheldBarrier = restoreTracker{history: &Client{history: session.History}}, nil
 	keys := kv.NewRangeSet(f.keys)
 	go f.sendRequests(stream, &deltapb.SubscribeRequest{
 		StartRevision: f.store.startSubscription(), Selection: wire.EncodeSelection(wire.Selection{Keys: keys, HeldKeys: keys}),
@@ -155,17 +160,31 @@ func (f *cacheFollower) receiveResponse(stream deltapb.Delta_SubscribeClient) er
 	if err != nil {
 		return err
 	}
-	update, err := f.store.applyResponse(response)
+	revision, err := f.restores.selectRevision(stream.Context(), response, f.store.revision)
+	if err != nil {
+		return err
+	}
+	update, err := f.store.applyResponse(response, revision)
 	if err != nil {
 		return err
 	}
 	if f.updates != nil && update.Revision != 0 {
 		f.undelivered = append(f.undelivered, update)
 	}
+	f.completeShownBarriers(response)
+	return nil
+}
+
+func (f *cacheFollower) completeShownBarriers(response *deltapb.SubscribeResponse) {
+	if f.withheldBarrier != nil && f.store.revision >= f.withheldBarrier.Revision {
+		f.barriers.completeBarriers(f.withheldBarrier.BarrierId)
+		f.withheldBarrier = nil
+	}
 	if f.store.revision >= response.Revision {
 		f.barriers.completeBarriers(response.BarrierId)
+	} else if f.withheldBarrier == nil {
+		f.withheldBarrier = &deltapb.SubscribeResponse{Revision: response.Revision, BarrierId: response.BarrierId}
 	}
-	return nil
 }
 
 // deliverUpdates waits for the application, unless a barrier needs further responses.

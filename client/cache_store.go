@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
-	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -25,8 +24,6 @@ type cacheStore struct {
 	*cacheIndex
 	// incomplete holds the received events of a revision or a restore whose end has not arrived. Only the writer uses it.
 	incomplete [][]byte
-	// withheldBytes were received since the last update.
-	withheldBytes int
 }
 
 // cacheIndex has each entry twice, so that an update of a key costs only a hash lookup.
@@ -87,36 +84,31 @@ func (s *cacheStore) replaceVersions(versions []*mvccpb.KeyValue, revision int64
 
 // startSubscription discards an incomplete revision, and returns the first revision to receive.
 func (s *cacheStore) startSubscription() (startRevision int64) {
-	s.incomplete, s.withheldBytes = nil, 0
+	s.incomplete = nil
 	return s.revision + 1
 }
 
-// applyResponse applies all revisions that response completes, or none. The update is zero if it completes none.
-func (s *cacheStore) applyResponse(response *deltapb.SubscribeResponse) (CacheUpdate, error) {
+// applyResponse applies all revisions up to revision, which response must complete, or none. The update is zero if there
+// are none.
+func (s *cacheStore) applyResponse(response *deltapb.SubscribeResponse, revision int64) (CacheUpdate, error) {
 	if len(s.incomplete) == 0 {
 		s.incomplete = response.Events
 	} else {
 		s.incomplete = append(s.incomplete, response.Events...)
 	}
-	for _, encoded := range response.Events {
-		s.withheldBytes += len(encoded)
-	}
-	// The limits leave room for a backlog as large as a restore. A longer one is replayed like any history.
-	canWithhold := len(s.incomplete) <= 2*historypb.MaxRestoreKeys && s.withheldBytes <= 2*historypb.MaxRestoreBytes
-	if response.Revision <= s.revision || response.IsIntermediate && canWithhold {
+	if revision <= s.revision {
 		return CacheUpdate{}, nil
 	}
-	s.withheldBytes = 0
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	events, err := s.applyEvents(response.Revision)
+	events, err := s.applyEvents(revision)
 	if err != nil {
 		for _, event := range slices.Backward(events) {
 			s.setVersion(event.Kv.Key, s.entries[string(event.Kv.Key)], event.PrevKv)
 		}
 		return CacheUpdate{}, fmt.Errorf("%w: %w", ErrCacheMismatch, err)
 	}
-	s.incomplete, s.revision = slices.Delete(s.incomplete, 0, len(events)), response.Revision
+	s.incomplete, s.revision = slices.Delete(s.incomplete, 0, len(events)), revision
 	return CacheUpdate{Revision: s.revision, Events: events}, nil
 }
 

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"sort"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,10 +16,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/linkemu"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
 const (
@@ -303,30 +306,64 @@ func TestFailedOpenCacheCanBeRepeatedWithTheSameChannel(t *testing.T) {
 	}
 }
 
-func TestCacheShowsNoIntermediateRevision(t *testing.T) {
+func TestCacheShowsNoPartOfRestoreAfterAnyBacklog(t *testing.T) {
 	t.Parallel()
-	var isIntermediate atomic.Bool
-	cluster := clustertest.StartCluster(t, localcluster.Config{})
-	f := openCacheFixture(t, cluster, clustertest.StartProxy(t, cluster.GetEndpoints()[0], clustertest.ProxyHooks{
-		FilterResponse: func(message proto.Message) ([]proto.Message, error) {
-			response, isSubscription := message.(*deltapb.SubscribeResponse)
-			if isSubscription {
-				response.IsIntermediate = isIntermediate.Load()
+	const txnKeyCount = 100
+	for _, backlogTxnCount := range []int{0, 3 * historypb.MaxRestoreKeys / txnKeyCount} {
+		// While maxRevision is set, the responses end there. The first of them has all events up to it.
+		var maxRevision atomic.Int64
+		var withheld [][]byte
+		cluster := clustertest.StartCluster(t, localcluster.Config{})
+		f := openCacheFixture(t, cluster, clustertest.StartProxy(t, cluster.GetEndpoints()[0], clustertest.ProxyHooks{
+			FilterResponse: func(message proto.Message) ([]proto.Message, error) {
+				response, isSubscription := message.(*deltapb.SubscribeResponse)
+				if !isSubscription {
+					return []proto.Message{message}, nil
+				}
+				withheld = append(withheld, response.Events...)
+				eventCount, limit := len(withheld), maxRevision.Load()
+				if limit != 0 {
+					eventCount = sort.Search(len(withheld), func(index int) bool {
+						event, _ := wire.ParseDeltaEvent(withheld[index])
+						return event.ModRevision > limit
+					})
+					response.Revision, response.IsIntermediate = min(response.Revision, limit), true
+				}
+				response.Events, withheld = withheld[:eventCount], withheld[eventCount:]
+				return []proto.Message{message}, nil
+			},
+		}))
+		go func() {
+			for range f.updates { // Only the reads matter.
 			}
-			return []proto.Message{message}, nil
-		},
-	}))
-	_, expectedRevision, err := f.List(client.SelectPrefix(cachedPrefix))
-	require.NoError(t, err)
-	isIntermediate.Store(true)
-	f.writeRound()
-	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-	defer cancel()
-	require.ErrorIs(t, f.WaitForBarrier(ctx), context.DeadlineExceeded)
-	_, revision, err := f.List(client.SelectPrefix(cachedPrefix))
-	require.NoError(t, err)
-	require.Equal(t, expectedRevision, revision)
+		}()
+		_, sourceRevision, err := f.List(client.SelectPrefix(cachedPrefix))
+		require.NoError(t, err)
+		maxRevision.Store(sourceRevision)
+		var puts []clientv3.Op
+		for index := range txnKeyCount {
+			puts = append(puts, clientv3.OpPut(fmt.Sprint(cachedPrefix, "new", index), ""))
+		}
+		for range 1 + backlogTxnCount {
+			_, err = f.writer.Txn(f.ctx).Then(puts...).Commit()
+			require.NoError(t, err)
+		}
+		restored, err := client.Wrap(f.writer).Restore(f.ctx, client.SelectPrefix(cachedPrefix), sourceRevision, client.RestoreOptions{})
+		require.NoError(t, err)
 
-	isIntermediate.Store(false)
-	f.requireWatchEvents()
+		maxRevision.Store(restored.FirstRevision + txnKeyCount/2)
+		getRevision := func() int64 {
+			_, revision, _ := f.List(client.SelectPrefix(cachedPrefix))
+			return revision
+		}
+		require.Eventually(t, func() bool { return getRevision() > sourceRevision }, clustertest.Timeout, time.Millisecond)
+		ctx, cancel := context.WithTimeout(f.ctx, time.Second)
+		require.ErrorIs(t, f.WaitForBarrier(ctx), context.DeadlineExceeded)
+		cancel()
+		require.Less(t, getRevision(), restored.FirstRevision)
+		require.Eventually(t, func() bool { return getRevision() == restored.FirstRevision-1 }, clustertest.Timeout, time.Millisecond)
+
+		maxRevision.Store(0)
+		f.requireCurrentContent()
+	}
 }

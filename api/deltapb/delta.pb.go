@@ -681,8 +681,11 @@ func (x *ReadEventsResponse) GetRevision() int64 {
 }
 
 type ExecuteTxnsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Txns          []*Txn                 `protobuf:"bytes,1,rep,name=txns,proto3" json:"txns,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Txns  []*Txn                 `protobuf:"bytes,1,rep,name=txns,proto3" json:"txns,omitempty"`
+	// Earlier transactions whose callers have gone. The server drops those that it has not passed on yet. Each still gets a
+	// result, which can be CANCELLED also if it was applied.
+	CanceledIds   []uint64 `protobuf:"varint,2,rep,packed,name=canceled_ids,json=canceledIds,proto3" json:"canceled_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -720,6 +723,13 @@ func (*ExecuteTxnsRequest) Descriptor() ([]byte, []int) {
 func (x *ExecuteTxnsRequest) GetTxns() []*Txn {
 	if x != nil {
 		return x.Txns
+	}
+	return nil
+}
+
+func (x *ExecuteTxnsRequest) GetCanceledIds() []uint64 {
+	if x != nil {
+		return x.CanceledIds
 	}
 	return nil
 }
@@ -953,9 +963,10 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\x10omit_compression\x18\a \x01(\bR\x0fomitCompression\"H\n" +
 	"\x12ReadEventsResponse\x12\x16\n" +
 	"\x06events\x18\x01 \x03(\fR\x06events\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x03R\brevision\"@\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"c\n" +
 	"\x12ExecuteTxnsRequest\x12*\n" +
-	"\x04txns\x18\x01 \x03(\v2\x16.revstore.delta.v1.TxnR\x04txns\"/\n" +
+	"\x04txns\x18\x01 \x03(\v2\x16.revstore.delta.v1.TxnR\x04txns\x12!\n" +
+	"\fcanceled_ids\x18\x02 \x03(\x04R\vcanceledIds\"/\n" +
 	"\x03Txn\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\"M\n" +

@@ -54,9 +54,8 @@ type subscriber struct {
 	subscription *watch.Subscription
 	// selectionBytes is the charge for the current selection.
 	selectionBytes int
-	// The ids in ready are complete after the next current poll. Those in completed are.
-	ready, completed struct{ syncID, barrierID uint64 }
-	sentState        serverState
+	completions    watch.CompletionQueue
+	sentState      serverState
 
 	// runBarriers confirms requestedBarrierID after each element of barrierRequests.
 	requestedBarrierID atomic.Uint64
@@ -102,7 +101,9 @@ func (s *deltaServer) Subscribe(stream deltapb.Delta_SubscribeServer) error {
 			err = context.Cause(ctx)
 		}
 		current.mutex.Lock()
-		current.ready.barrierID = max(current.ready.barrierID, confirmedBarrierID)
+		if confirmedBarrierID != 0 {
+			current.completions.AddIDs(current.subscription, watch.RequestIDs{BarrierID: confirmedBarrierID})
+		}
 		if received.release != nil {
 			err = current.handleRequest(received.request)
 			received.release()
@@ -149,7 +150,7 @@ func (s *subscriber) handleRequest(request subscribeRequest) (err error) {
 		s.selectionBytes = sizeBytes
 		s.subscription.SetSelection(*request.selection)
 	}
-	s.ready.syncID = max(s.ready.syncID, request.SyncId)
+	s.completions.AddIDs(s.subscription, watch.RequestIDs{SyncID: request.SyncId})
 	if request.BarrierId > s.requestedBarrierID.Load() {
 		s.requestedBarrierID.Store(request.BarrierId)
 		select {
@@ -196,11 +197,11 @@ func (s *subscriber) sendEvents(ctx context.Context, isHeartbeatDue bool) (wake 
 	if err != nil {
 		return nil, err
 	}
-	page, isCurrent, err := s.subscription.Poll(ctx)
+	page, err := s.subscription.Poll(ctx)
 	if err != nil {
 		return nil, err
 	}
-	response := s.buildResponse(page, isCurrent, isHeartbeatDue)
+	response := s.buildResponse(page, isHeartbeatDue)
 	if response != nil {
 		err = s.connection.SendMsg(compressResponse(s.connection, response))
 	}
@@ -213,14 +214,14 @@ func (s *subscriber) sendEvents(ctx context.Context, isHeartbeatDue bool) (wake 
 
 // queueResponse is the queueEvents of the liveStream.
 func (s *subscriber) queueResponse(batch *grpcserver.Batch) (delay time.Duration) {
-	page, isCurrent, needsStorage := s.subscription.PollMemory()
+	page, needsStorage := s.subscription.PollMemory()
 	if needsStorage || page.HasMore {
 		s.wakeHandler()
 	}
 	if needsStorage {
 		return 0
 	}
-	response := s.buildResponse(page, isCurrent, false)
+	response := s.buildResponse(page, false)
 	if response == nil {
 		return 0
 	}
@@ -229,17 +230,15 @@ func (s *subscriber) queueResponse(batch *grpcserver.Batch) (delay time.Duration
 }
 
 // buildResponse returns what must be sent for the result of a poll, or nil.
-func (s *subscriber) buildResponse(page watch.Page, isCurrent, isHeartbeatDue bool) *deltapb.SubscribeResponse {
+func (s *subscriber) buildResponse(page watch.Page, isHeartbeatDue bool) *deltapb.SubscribeResponse {
 	state := s.takeStateChange()
-	isDue := isHeartbeatDue || len(page.Events) > 0 || state != nil || isCurrent && s.completed != s.ready
-	if isCurrent {
-		s.completed = s.ready
-	}
+	isDue := s.completions.CompleteIDs(page) || isHeartbeatDue || len(page.Events) > 0 || state != nil
+	completed := s.completions.Completed
 	if !isDue {
 		return nil
 	}
 	return &deltapb.SubscribeResponse{
-		Events: page.Events, Revision: int64(page.Revision), State: state, SyncId: s.completed.syncID, BarrierId: s.completed.barrierID,
+		Events: page.Events, Revision: int64(page.Revision), State: state, SyncId: completed.SyncID, BarrierId: completed.BarrierID,
 		IsIntermediate: page.HasMore || s.Proxy != nil && s.Proxy.MayBeIntermediate(page.Revision),
 	}
 }

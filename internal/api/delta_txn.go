@@ -73,11 +73,16 @@ type txnCall struct {
 	results chan mem.BufferSlice
 	// starterSlots has an element for each goroutine of startTxns.
 	starterSlots chan struct{}
+	cancelable   cancelableTxns
 }
 
 // streamedTxn is a running transaction of a txnCall.
 type streamedTxn struct {
-	id        uint64
+	id uint64
+	// ctx ends when the client cancels the transaction. command is nil once the transaction has started.
+	ctx       context.Context
+	cancel    context.CancelFunc
+	command   []byte
 	startTime time.Time
 	response  any
 	err       error
@@ -88,7 +93,8 @@ func (s *deltaServer) ExecuteTxns(stream deltapb.Delta_ExecuteTxnsServer) error 
 	ctx := stream.Context()
 	call := &txnCall{deltaServer: s, ctx: ctx, applied: make(chan *streamedTxn, maxRunningTxnCount), results: make(chan mem.BufferSlice)}
 	call.starterSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
-	chunks := make(chan []*deltapb.Txn)
+	call.cancelable.byID = map[uint64]*streamedTxn{}
+	chunks := make(chan []*streamedTxn)
 	receiveError := make(chan error, 1)
 	go func() { receiveError <- call.receiveTxnBatches(stream, chunks) }()
 
@@ -137,7 +143,7 @@ func (s *deltaServer) ExecuteTxns(stream deltapb.Delta_ExecuteTxnsServer) error 
 }
 
 // receiveTxnBatches passes each element of chunks together with one of txnSlots for each of its transactions.
-func (c *txnCall) receiveTxnBatches(stream deltapb.Delta_ExecuteTxnsServer, chunks chan<- []*deltapb.Txn) error {
+func (c *txnCall) receiveTxnBatches(stream deltapb.Delta_ExecuteTxnsServer, chunks chan<- []*streamedTxn) error {
 	var memory allocation
 	defer memory.shrinkTo(0)
 	for {
@@ -145,6 +151,7 @@ func (c *txnCall) receiveTxnBatches(stream deltapb.Delta_ExecuteTxnsServer, chun
 		if err != nil {
 			return err
 		}
+		c.cancelable.cancelTxns(request.CanceledIds)
 		sizeBytes := proto.Size(request) + len(request.Txns)*decodedTxnBytes
 		if sizeBytes > mvcc.UnaccountedBytes && !memory.tryGrow(c.requestMemory, sizeBytes) {
 			c.requestMemory.refusalCount.Add(1)
@@ -156,7 +163,7 @@ func (c *txnCall) receiveTxnBatches(stream deltapb.Delta_ExecuteTxnsServer, chun
 				return err
 			}
 			select {
-			case chunks <- txns:
+			case chunks <- c.cancelable.addTxns(c.ctx, txns):
 			case <-c.ctx.Done():
 				c.txnSlots.Release(int64(len(txns)))
 				return c.ctx.Err()
@@ -189,7 +196,7 @@ func (c *txnCall) discardResults() {
 }
 
 // startTxns waits only for a free element of starterSlots if isParallel is set.
-func (c *txnCall) startTxns(txns []*deltapb.Txn, isParallel bool) {
+func (c *txnCall) startTxns(txns []*streamedTxn, isParallel bool) {
 	if !isParallel {
 		c.startChunk(txns)
 		return
@@ -201,7 +208,7 @@ func (c *txnCall) startTxns(txns []*deltapb.Txn, isParallel bool) {
 	}()
 }
 
-func (c *txnCall) startChunk(txns []*deltapb.Txn) {
+func (c *txnCall) startChunk(txns []*streamedTxn) {
 	for _, txn := range txns {
 		c.startTxn(txn)
 	}
@@ -210,15 +217,15 @@ func (c *txnCall) startChunk(txns []*deltapb.Txn) {
 	}
 }
 
-func (c *txnCall) startTxn(received *deltapb.Txn) {
-	txn := &streamedTxn{id: received.Id, startTime: time.Now()}
-	checked, err := c.checkTxn(received.Command)
+func (c *txnCall) startTxn(txn *streamedTxn) {
+	checked, err := c.checkTxn(txn.command)
+	txn.command = nil
 	switch {
 	case err != nil:
 		txn.err = err
 		c.applied <- txn
 	case c.canProposeAtOnce() && checked.RequestBytes < c.MaxRequestBytes:
-		c.Member.QueueProposal(c.ctx, checked.Command, func(result mvcc.Result, err error) {
+		c.Member.QueueProposal(txn.ctx, checked.Command, func(result mvcc.Result, err error) {
 			if c.ctx.Err() == nil {
 				txn.response, txn.err = unpackResult(result, err)
 				c.applied <- txn
@@ -226,11 +233,11 @@ func (c *txnCall) startTxn(received *deltapb.Txn) {
 		})
 	default:
 		go c.runTxn(txn, func(budget *reservation) (*pb.TxnResponse, error) {
-			err := c.admitCall(c.ctx, pb.KV_Txn_FullMethodName)
+			err := c.admitCall(txn.ctx, pb.KV_Txn_FullMethodName)
 			if err != nil {
 				return nil, err
 			}
-			return c.keys.executeWriteTxn(c.ctx, checked.Command, checked.RequestBytes, 0, budget)
+			return c.keys.executeWriteTxn(txn.ctx, checked.Command, checked.RequestBytes, 0, budget)
 		})
 	}
 }
@@ -289,6 +296,9 @@ func (c *txnCall) completeTxns(txns []*streamedTxn) {
 		txns[index] = nil // Its response is garbage once it is sent.
 		pending := txn.response.(*mvcc.PendingTxn)
 		c.runTxn(txn, func(budget *reservation) (*pb.TxnResponse, error) {
+			if txn.ctx.Err() != nil {
+				return nil, txn.ctx.Err() // Nobody would read the ranges.
+			}
 			return c.keys.completeTxn(pending, budget, func() {
 				for _, next := range txns[max(index+1, discardIndex):] {
 					next.response.(*mvcc.PendingTxn).DiscardRanges()
@@ -312,6 +322,7 @@ func (c *txnCall) runTxn(txn *streamedTxn, execute func(*reservation) (*pb.TxnRe
 }
 
 func (c *txnCall) finishTxn(txn *streamedTxn) *deltapb.TxnResult {
+	c.cancelable.removeTxn(txn)
 	result := &deltapb.TxnResult{Id: txn.id}
 	response, err := c.finishUnary(pb.KV_Txn_FullMethodName, txn.startTime, txn.response, txn.err)
 	if err == nil {

@@ -15,6 +15,9 @@ import (
 // ForwardedKey is the metadata of a call that another member has forwarded. Its value identifies that member's client.
 const ForwardedKey = "revstore-forwarded"
 
+// SharedConnectionKey is the metadata of a call whose connection also carries the calls of other clients, as a proxy's does.
+const SharedConnectionKey = "revstore-shared-connection"
+
 // client is the owner of quotas: a connection, or one client of a member that forwards calls. The connection's mutex
 // guards it.
 type client struct {
@@ -74,17 +77,19 @@ func (c *connection) releaseClient(owner *client) {
 // Value is that method of Context for the values that all calls of a client share. It allocates nothing.
 func (s *Stream) Value(key any) any { return s.client.ctx.Value(key) }
 
-// DisconnectClient cancels all calls of the stream's client, and frees their unsent messages.
+// DisconnectClient cancels all calls of the stream's client, and frees their unsent messages. Of a shared connection, it
+// cancels only this call.
 func (s *Stream) DisconnectClient() {
 	c := s.connection
-	if s.client == c.directClient {
+	isDirect := s.client == c.directClient
+	if isDirect && !s.HasMetadata(SharedConnectionKey) {
 		c.closeConnection()
 		return
 	}
 	c.mutex.Lock()
 	defer c.flushAndUnlock()
 	for _, other := range c.streams {
-		if other.client == s.client {
+		if other == s || !isDirect && other.client == s.client {
 			other.abortUnreadCall()
 		}
 	}

@@ -83,3 +83,17 @@ func TestMessageStaysChargedUntilItsHandlerReceivesAgain(t *testing.T) {
 		require.Zero(t, stream.connection.server.inputBytes.Load())
 	})
 }
+
+func TestDisconnectingACallOfASharedConnectionKeepsTheOthers(t *testing.T) {
+	runWithForwarder(t, false, func(t *testing.T, client *frameClient, streams <-chan *Stream) {
+		startStream := func() *Stream {
+			client.startCall(streamMethod, SharedConnectionKey, "true")
+			return <-streams
+		}
+		stalled, other := startStream(), startStream()
+		stalled.DisconnectClient()
+		synctest.Wait()
+		require.Error(t, stalled.Err())
+		require.NoError(t, other.Err())
+	})
+}

@@ -73,8 +73,9 @@ type Cache struct {
 	// evictionMark is the next argument of Hub.EvictEventsUpTo. Only Maintain uses it.
 	evictionMark revisionMark
 	// Only PlanLoad and its result use these. retryTimes holds the monotonic time before which a failed load is not repeated.
-	loadCount  int
-	retryTimes map[rangeKey]time.Duration
+	loadCount          int
+	retryTimes         map[rangeKey]time.Duration
+	diskFullRetryDelay time.Duration
 }
 
 // Open returns an empty cache. Its store and hub are usable after a Synchronize.

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mirror"
+	"github.com/voskar-cloud/revstore/internal/mirror/mirrortest"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/watch"
@@ -235,4 +237,58 @@ func TestRangeReadNeverShowsPartOfOneApplyStep(t *testing.T) {
 		require.NoError(t, p.exchangeMessages())
 		require.NoError(t, p.readRange(f.reference, allKeys, 0))
 	}
+}
+
+// The member stays one response ahead, as it does under steady writes on a slow link.
+func TestRequestsCompleteOnSubscriptionThatStaysBehind(t *testing.T) {
+	const backlogCount = 1000
+	f := newFixture(t, 1<<30)
+	f.selectRanges(allKeys)
+	f.writeRandomValues(backlogCount)
+	barrier := f.RequestBarrier()
+	synchronization, release := f.Synchronize(allKeys)
+	defer release()
+	f.sendRequest(f.TakeRequest())
+	for requestRevision := kv.Revision(f.reference.revision); f.GetStore().GetRevision() < requestRevision; {
+		require.False(t, mirrortest.IsComplete(f.Cache, barrier))
+		require.False(t, mirrortest.IsComplete(f.Cache, synchronization))
+		require.True(t, f.pollServer(false))
+		require.NoError(t, f.receiveResponse())
+		f.writeRandomValues(backlogCount / 2)
+	}
+	require.True(t, mirrortest.IsComplete(f.Cache, barrier))
+	require.True(t, mirrortest.IsComplete(f.Cache, synchronization))
+}
+
+func TestWiderRangeAndTheCopiesThatItReplacesShareTheDiskBudget(t *testing.T) {
+	const keyCount, maxDiskBytes = 600, 900 << 10
+	f := newFixture(t, maxDiskBytes)
+	f.writeRandomValues(keyCount)
+	f.selectRanges(allKeys)
+	f.requireLoads(1)
+	widerKeys := kv.Range{Start: []byte("k"), End: []byte("l")}
+	f.selectRanges(widerKeys)
+	_, err := f.loadRanges()
+	require.ErrorIs(t, err, mirror.ErrInterrupted)
+	require.NoError(t, f.exchangeMessages())
+	require.NoError(t, f.finishMaintenance())
+	require.Empty(t, f.disk.ListFiles())
+	f.clock.now += time.Second
+	f.requireLoads(1)
+	require.NoError(t, f.readRange(f.reference, widerKeys, 0))
+}
+
+func TestLoadIsRepeatedSoonAfterDiskWasFull(t *testing.T) {
+	f := newFixture(t, 1<<30)
+	f.writeRandomValues(50)
+	f.selectRanges(allKeys)
+	f.disk.SetFreeBytes(0)
+	for range 10 {
+		_, err := f.loadRanges()
+		require.ErrorIs(t, err, syscall.ENOSPC)
+		f.requireLoads(0)
+		f.clock.now += 30 * time.Second
+	}
+	f.disk.SetFreeBytes(1 << 30)
+	f.requireLoads(1)
 }

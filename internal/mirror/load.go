@@ -20,15 +20,17 @@ import (
 )
 
 const (
-	// A failed load is repeated after retryDelay, or after spaceRetryDelay if the range did not fit.
-	retryDelay      = time.Second
-	spaceRetryDelay = 10 * time.Minute
+	// A failed load is repeated after retryDelay, or after spaceRetryDelay if the range exceeded a budget. While the disk
+	// is full, the delay doubles up to maxDiskFullRetryDelay.
+	retryDelay            = time.Second
+	spaceRetryDelay       = 10 * time.Minute
+	maxDiskFullRetryDelay = 30 * time.Second
 )
 
 var (
 	errNoSpace = errors.New("the range exceeds the memory or disk budget")
 	// ErrInterrupted reports a load that is repeated soon.
-	ErrInterrupted = errors.New("a purge or too many changes interrupted the load")
+	ErrInterrupted = errors.New("a purge, too many changes or the copies that it replaces interrupted the load")
 )
 
 // Load builds one mirror.
@@ -66,13 +68,17 @@ func (l *Load) Run(ctx context.Context) error {
 	err := l.buildMirror(ctx)
 	now := c.config.Clock.ReadMonotonic()
 	if err == nil {
+		c.diskFullRetryDelay = 0
 		c.config.Logger.Debug("loaded a range", "range", formatRange(l.keys), "duration", now-startTime)
 		return nil
 	}
 	c.metrics.failedLoads.Inc()
 	c.retryTimes[newRangeKey(l.keys)] = now + retryDelay
-	if errors.Is(err, errNoSpace) || vfs.IsDiskFull(err) {
+	if errors.Is(err, errNoSpace) {
 		c.retryTimes[newRangeKey(l.keys)] = now + spaceRetryDelay
+	} else if vfs.IsDiskFull(err) {
+		c.diskFullRetryDelay = min(max(2*c.diskFullRetryDelay, retryDelay), maxDiskFullRetryDelay)
+		c.retryTimes[newRangeKey(l.keys)] = now + c.diskFullRetryDelay
 	}
 	return fmt.Errorf("load range %s: %w", formatRange(l.keys), err)
 }
@@ -158,7 +164,7 @@ func (l *Load) finishStep() error {
 	for hasMore := true; hasMore && err == nil; {
 		hasMore, err = l.engine.Maintain()
 	}
-	kept, _ := l.cache.measureUsage(l.keys)
+	kept, replaced := l.cache.measureUsage(l.keys)
 	switch {
 	case err != nil:
 		return err
@@ -166,6 +172,12 @@ func (l *Load) finishStep() error {
 		return ErrInterrupted
 	case !l.cache.isWithinBudget(kept.addUsage(l.measureUsage())):
 		return errNoSpace
+	case !l.cache.isWithinBudget(kept.addUsage(replaced).addUsage(l.measureUsage())):
+		// The next attempt has the space of the mirrors that this one would replace.
+		l.cache.applyMutex.Lock()
+		defer l.cache.applyMutex.Unlock()
+		l.cache.retireMirrors(func(m *mirror) bool { return l.keys.ContainsRange(m.keys) })
+		return ErrInterrupted
 	default:
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -23,6 +24,8 @@ type mirror struct {
 	baseRevision atomic.Int64
 	// retirementSyncID is not zero once the mirror is being dropped. Deltas can arrive until that id is complete.
 	retirementSyncID atomic.Uint64
+	// retirementTime is monotonic. Cache.applyMutex guards it.
+	retirementTime time.Duration
 
 	// nextBase is the next base revision. Only Maintain uses it.
 	nextBase revisionMark

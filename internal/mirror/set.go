@@ -3,10 +3,13 @@ package mirror
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/kv"
 )
+
+const retirementTimeout = time.Second
 
 // mirrorSet is an immutable list of mirrors in key order. keys has the range of each; unlike those of other sets, they
 // can touch.
@@ -71,8 +74,19 @@ func (c *Cache) retireMirrors(isRetired func(*mirror) bool) {
 		c.requests.issued.syncID++
 		for _, m := range retired {
 			m.retirementSyncID.Store(c.requests.issued.syncID)
+			m.retirementTime = c.config.Clock.ReadMonotonic()
 		}
 		c.announceMirrors()
+	})
+}
+
+// IsRetirementOverdue reports that the subscription is too far behind to confirm a retirement. It must be replaced, or
+// the mirror would keep purged values and grow beyond the budget.
+func (c *Cache) IsRetirementOverdue() bool {
+	c.applyMutex.Lock()
+	defer c.applyMutex.Unlock()
+	return slices.ContainsFunc(c.mirrors.Load().mirrors, func(m *mirror) bool {
+		return m.isRetired() && c.config.Clock.ReadMonotonic()-m.retirementTime >= retirementTimeout
 	})
 }
 

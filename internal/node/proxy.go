@@ -69,7 +69,7 @@ func (n *node) runProxyInstance(ctx context.Context, config ProxyConfig, upstrea
 	controller := admission.NewController(admission.Config{Registerer: registry})
 	backend, err := proxy.Open(upstream.Config{
 		ListEndpoints: func() []url.URL { return config.Endpoints }, GetTLSConfig: upstreamTLS.getConfig,
-		Probation: upstream.DefaultProbation, Logger: n.logger, Registerer: registry,
+		Probation: upstream.DefaultProbation, MaxUnsentBytes: memory.GetBytes(membudget.PendingWrites), Logger: n.logger, Registerer: registry,
 	}, mirror.Config{
 		FS: vfs.OS{}, Clock: clock.System{}, Directory: filepath.Join(config.DataDirectory, mirrorDirectoryName),
 		MaxDiskBytes: config.DiskBudgetBytes, Memory: memory,

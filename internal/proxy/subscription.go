@@ -15,6 +15,8 @@ import (
 // resubscribeDelay separates the subscriptions on one session, so that a recurring error is no busy loop.
 const resubscribeDelay = 100 * time.Millisecond
 
+var errRetirementOverdue = errors.New("the stream is too far behind to confirm that a copy is dropped")
+
 // runSubscriptions keeps the cache subscribed until ctx ends.
 func (p *Proxy) runSubscriptions(ctx context.Context) error {
 	for isCompacted := false; ; {
@@ -28,6 +30,7 @@ func (p *Proxy) runSubscriptions(ctx context.Context) error {
 		case <-session.Context.Done():
 		case <-time.After(resubscribeDelay):
 			p.config.Logger.Warn("restarting the delta stream", "cause", err)
+			session.RecordSubscriptionError(err)
 		}
 	}
 }
@@ -50,6 +53,9 @@ func (p *Proxy) runSubscription(session *upstream.Session, isCompacted bool) err
 		response, err = stream.Recv()
 		if err == nil {
 			err = p.ApplyResponse(response)
+		}
+		if err == nil && p.IsRetirementOverdue() {
+			err = errRetirementOverdue
 		}
 	}
 	return err

@@ -1,11 +1,13 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
@@ -13,37 +15,63 @@ import (
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
-// maxCallAttempts bounds the sessions on which one call is tried.
-const maxCallAttempts = 4
+const (
+	// maxCallAttempts bounds the sessions on which one call is tried.
+	maxCallAttempts = 4
+	// retryPeriod is the time from the start of a call in which a refusal is retried. Without it, each proxy of a chain
+	// would multiply the duration of a failing call.
+	retryPeriod = connectTimeout + silenceTimeout
+)
 
 var errSessionEnded = grpcstatus.Error(codes.Unavailable, "revstore: the connection to the upstream server has ended")
 
 // runCall runs call on the current session. It repeats it on another if the server refused it unexecuted or, with
 // isIdempotent, was unavailable in any way.
 func (l *Link) runCall(ctx context.Context, isIdempotent bool, call func(*Session) error) error {
+	startTime := time.Now()
 	for attemptCount := 1; ; attemptCount++ {
 		session, err := l.acquireSession(ctx)
 		if err != nil {
 			return err
 		}
-		session.callCount.Add(1)
-		err = convertError(ctx, call(session))
-		session.callCount.Add(-1)
+		err = session.runAttempt(ctx, isIdempotent, call)
+		canRetryRefusal := time.Since(startTime) < retryPeriod
 		switch {
 		case attemptCount == maxCallAttempts:
 			return err
 		case errors.Is(err, status.ErrWriteNotSent):
+			wasOpen := session.isOpen()
 			// A member whose disk is full refuses writes, but keeps its subscriptions.
 			session.endSession(err)
-		case isIdempotent && grpcstatus.Code(err) == codes.Unavailable:
+			if wasOpen && !canRetryRefusal {
+				return err
+			}
+		case isIdempotent && grpcstatus.Code(err) == codes.Unavailable && !errors.Is(err, rpctypes.ErrGRPCTimeout):
 			select {
 			case <-session.Context.Done():
 			case <-time.After(deltapb.HeartbeatInterval):
+				// A server that is a proxy has made its own attempts.
+				if !canRetryRefusal || session.state.Load().GetHopCount() > 0 {
+					return err
+				}
 			}
 		default:
 			return err
 		}
 	}
+}
+
+func (s *Session) runAttempt(ctx context.Context, isIdempotent bool, call func(*Session) error) (err error) {
+	s.callCount.Add(1)
+	defer s.callCount.Add(-1)
+	if !isIdempotent {
+		err = s.waitUntilResponsive(ctx)
+	}
+	err = cmp.Or(err, context.Cause(ctx))
+	if err != nil {
+		return err
+	}
+	return convertError(ctx, call(s))
 }
 
 // acquireSession is WaitForSession with a timeout, whose error makes clientv3 repeat any request.
@@ -57,7 +85,8 @@ func (l *Link) acquireSession(ctx context.Context) (*Session, error) {
 	return l.WaitForSession(ctx)
 }
 
-// convertError keeps a closed connection from looking like a cancellation by the caller, which clientv3 never retries.
+// convertError keeps a closed connection from looking like a cancellation, after which clientv3 repeats even a write
+// unless its own context has ended.
 func convertError(ctx context.Context, err error) error {
 	switch code := grpcstatus.Code(err); {
 	case code == codes.Canceled && ctx.Err() == nil:

@@ -1,23 +1,22 @@
 package upstream
 
 import (
+	"crypto/tls"
 	"errors"
 	"net"
 	"os"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 )
 
 // monitoredConnection fails after silenceTimeout. It times bytes and not heartbeats, because on a slow link a
 // heartbeat waits behind the other streams' data.
 type monitoredConnection struct {
 	net.Conn
-	receivedBytes prometheus.Counter
+	recordReceive func(byteCount int)
 }
 
-func newMonitoredConnection(connection net.Conn, receivedBytes prometheus.Counter) *monitoredConnection {
-	return &monitoredConnection{connection, receivedBytes}
+func newMonitoredConnection(connection net.Conn, recordReceive func(byteCount int)) *monitoredConnection {
+	return &monitoredConnection{connection, recordReceive}
 }
 
 // Read waits twice, because a deadline that passes during a pause of this process fails a read although data has arrived.
@@ -35,6 +34,20 @@ func (c *monitoredConnection) readWithTimeout(buffer []byte, timeout time.Durati
 		return 0, err
 	}
 	byteCount, err := c.Conn.Read(buffer)
-	c.receivedBytes.Add(float64(byteCount))
+	if byteCount > 0 {
+		c.recordReceive(byteCount)
+	}
 	return byteCount, err
+}
+
+// discardUnsentOnClose keeps the kernel from delivering writes after a partition, long after their callers have gone.
+func discardUnsentOnClose(connection net.Conn) error {
+	switch connection := connection.(type) {
+	case *tls.Conn:
+		return discardUnsentOnClose(connection.NetConn())
+	case *net.TCPConn:
+		return connection.SetLinger(0)
+	default:
+		return nil
+	}
 }

@@ -1,13 +1,15 @@
 package upstream
 
 import (
+	"io"
 	"net"
+	"net/url"
 	"os"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 )
 
@@ -27,7 +29,7 @@ func TestPauseOfTheReaderIsNotSilenceOfTheServer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		clientEnd, serverEnd := net.Pipe()
 		defer clientEnd.Close()
-		connection := newMonitoredConnection(&descheduledConnection{clientEnd, 2 * silenceTimeout}, prometheus.NewCounter(prometheus.CounterOpts{}))
+		connection := newMonitoredConnection(&descheduledConnection{clientEnd, 2 * silenceTimeout}, func(int) {})
 		go func() { _, _ = serverEnd.Write([]byte{0}) }()
 		_, err := connection.Read(make([]byte, 1))
 		require.NoError(t, err)
@@ -37,4 +39,19 @@ func TestPauseOfTheReaderIsNotSilenceOfTheServer(t *testing.T) {
 		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 		require.Equal(t, silenceTimeout, time.Since(startTime))
 	})
+}
+
+// Only a reset discards what the socket has not delivered.
+func TestConnectionIsResetAtItsClose(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	connection, err := NewLink(Config{}).dialServer(t.Context(), &Session{endpoint: url.URL{Host: listener.Addr().String()}})
+	require.NoError(t, err)
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	require.NoError(t, connection.Close())
+	_, err = io.ReadAll(accepted)
+	require.ErrorIs(t, err, syscall.ECONNRESET)
 }

@@ -30,12 +30,19 @@ func (l *Link) newOutgoingContext(ctx context.Context) context.Context {
 	if l.marksCalls {
 		return metadata.AppendToOutgoingContext(passMetadata(ctx), grpcserver.ForwardedKey, fmt.Sprint(admission.GetClient(ctx).ID))
 	}
-	return passMetadata(ctx)
+	return metadata.AppendToOutgoingContext(passMetadata(ctx), grpcserver.SharedConnectionKey, "true")
 }
 
 // ForwardUnary repeats an incoming call on the current session, and returns the encoded response. If that exceeds
 // maxResponseBytes, it fails with a status.ResponseSizeError without receiving it.
 func (l *Link) ForwardUnary(ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int) (response mem.BufferSlice, err error) {
+	if !l.marksCalls { // Otherwise each client has its own quota on the server.
+		err = l.callSlots.Acquire(ctx, 1)
+		if err != nil {
+			return nil, err
+		}
+		defer l.callSlots.Release(1)
+	}
 	ctx = l.newOutgoingContext(ctx)
 	err = l.runCall(ctx, isIdempotent, func(session *Session) error {
 		return session.connection.Invoke(ctx, method, request, &response, grpc.MaxCallRecvMsgSize(maxResponseBytes))

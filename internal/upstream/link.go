@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"golang.org/x/time/rate"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -29,6 +30,9 @@ const (
 	// connectTimeout bounds the wait of a call for a session.
 	connectTimeout     = 2 * silenceTimeout
 	failureLogInterval = 5 * time.Second
+	// maxForwardedCallCount is half of the lowest limit of a server on unary calls. The server counts a link as one
+	// client, so a flood that reached that limit would make it refuse the calls of the link's other clients.
+	maxForwardedCallCount = 512
 )
 
 // ErrClusterReplaced reports that most endpoints now belong to another cluster, as after a restore from a backup.
@@ -44,19 +48,23 @@ type Config struct {
 	ClusterID uint64
 	// Probation is the least time for which the preferred endpoint must answer before the link returns to it. With zero, a
 	// link changes its endpoint only after a failure.
-	Probation  time.Duration
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Probation time.Duration
+	// MaxUnsentBytes raises the limit on the commands of ExecuteTxn that wait for a congested connection.
+	MaxUnsentBytes int
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
 }
 
 // Link keeps a session with one of the endpoints.
 type Link struct {
 	// marksCalls adds grpcserver.ForwardedKey to the forwarded calls.
-	marksCalls                               bool
-	config                                   Config
-	current                                  atomic.Pointer[sessionSlot]
-	connectError                             atomic.Pointer[error]
-	preference                               int
+	marksCalls   bool
+	config       Config
+	current      atomic.Pointer[sessionSlot]
+	connectError atomic.Pointer[error]
+	preference   int
+	// callSlots lets the clients take turns in forwarding unary calls.
+	callSlots                                *admission.FairSemaphore
 	sessionCount, returnCount, receivedBytes prometheus.Counter
 }
 
@@ -77,6 +85,7 @@ func NewLink(config Config) *Link {
 	link.receivedBytes = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "revstore_upstream_received_bytes_total", Help: "Bytes read from the connections to upstream servers.",
 	})
+	link.callSlots = admission.NewFairSemaphore(maxForwardedCallCount)
 	link.current.Store(&sessionSlot{replaced: make(chan struct{})})
 	return link
 }
@@ -90,13 +99,13 @@ func (l *Link) Run(ctx context.Context) error {
 		previous := l.current.Load().session
 		next, err := l.selectSession(ctx, previous)
 		switch {
+		case errors.Is(err, ErrClusterReplaced) && !next.hasLeader() && !previous.hasLeader():
+			return err // A leaderless survivor of the old cluster must not hide the new one.
 		case next != nil:
 			l.replaceSession(next)
 			l.useSession(ctx, next)
 		case previous.isOpen():
 			l.useSession(ctx, previous)
-		case errors.Is(err, ErrClusterReplaced):
-			return err
 		case ctx.Err() == nil:
 			l.connectError.Store(&err)
 			failureLog.Do(func() { l.config.Logger.Warn("no upstream endpoint is available", "error", err) })
@@ -111,7 +120,7 @@ func (l *Link) replaceSession(next *Session) {
 	close(previous.replaced)
 	logger := l.config.Logger
 	if previous.session != nil {
-		previous.session.endSession(errors.New("it has no leader"))
+		previous.session.endSession(errors.New("it has no leader, or does not reach it"))
 		logger = logger.With("previous", previous.session.endpoint.String(), "cause", context.Cause(previous.session.Context))
 	}
 	l.config.ClusterID = next.state.Load().GetClusterId()
@@ -119,18 +128,18 @@ func (l *Link) replaceSession(next *Session) {
 	logger.Info("selected an upstream endpoint", "endpoint", next.endpoint.String(), "cluster", types.ID(l.config.ClusterID).String())
 }
 
-// waitForFailure returns when session has ended, or had no leader at two consecutive checks, or stop is closed.
+// waitForFailure returns when session has ended, or could not serve at two consecutive checks, or stop is closed.
 func waitForFailure(session *Session, stop <-chan struct{}) {
 	ticker := time.NewTicker(silenceTimeout / 2)
 	defer ticker.Stop()
-	for hadLeader := true; ; hadLeader = session.hasLeader() {
+	for couldServe := true; ; couldServe = session.canServe() {
 		select {
 		case <-session.Context.Done():
 			return
 		case <-stop:
 			return
 		case <-ticker.C:
-			if !hadLeader && !session.hasLeader() {
+			if !couldServe && !session.canServe() {
 				return
 			}
 		}
@@ -144,7 +153,7 @@ type attempt struct {
 }
 
 // selectSession returns the first session whose server has a leader. Unless previous is open, it falls back to any
-// session of the cluster.
+// session of the cluster. Only a server that confirms a barrier replaces a stalled one, since all may be slow.
 func (l *Link) selectSession(ctx context.Context, previous *Session) (selected *Session, err error) {
 	endpoints := l.orderEndpoints(previous)
 	attempts, done := make(chan attempt), make(chan struct{})
@@ -152,7 +161,7 @@ func (l *Link) selectSession(ctx context.Context, previous *Session) (selected *
 	foreignCounts := map[uint64]int{}
 	for startedCount, finishedCount := 0, 0; finishedCount < len(endpoints); {
 		if startedCount < len(endpoints) {
-			go l.runAttempt(ctx, endpoints[startedCount], attempts, done, &selected)
+			go l.runAttempt(ctx, endpoints[startedCount], previous.hasLeader(), attempts, done, &selected)
 			startedCount++
 		}
 		var result attempt
@@ -173,7 +182,7 @@ func (l *Link) selectSession(ctx context.Context, previous *Session) (selected *
 			if foreignCounts[clusterID] == len(endpoints)/2+1 {
 				err = errors.Join(ErrClusterReplaced, err)
 			}
-		case previous.hasLeader():
+		case previous.canServe():
 			return nil, nil
 		case result.session.hasLeader():
 			return result.session, nil
@@ -185,8 +194,11 @@ func (l *Link) selectSession(ctx context.Context, previous *Session) (selected *
 }
 
 // runAttempt opens a session, and ends it unless it is *selected when done is closed.
-func (l *Link) runAttempt(ctx context.Context, endpoint url.URL, attempts chan<- attempt, done <-chan struct{}, selected **Session) {
+func (l *Link) runAttempt(ctx context.Context, endpoint url.URL, needsBarrier bool, attempts chan<- attempt, done <-chan struct{}, selected **Session) {
 	session, err := l.openSession(ctx, endpoint)
+	if err == nil && needsBarrier {
+		err = session.waitForFirstBarrier()
+	}
 	if err != nil {
 		err = fmt.Errorf("%s: %w", &endpoint, err)
 	}

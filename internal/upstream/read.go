@@ -9,10 +9,12 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 // ReadEvents calls that method of the Delta service.
@@ -27,6 +29,23 @@ func (l *Link) ReadEvents(ctx context.Context, request *deltapb.ReadEventsReques
 // ScanRange calls RangeStream, passes the keys of each chunk to visit, and returns the other fields of the response. If
 // the server fails, it continues on another at the same revision.
 func (l *Link) ScanRange(ctx context.Context, request *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error) (*pb.RangeResponse, error) {
+	if request.Revision > 0 {
+		return l.countAndScan(ctx, request, visit)
+	}
+	// The caller has named no revision, so a compaction between the two calls must not fail its read.
+	ctx = status.AllowHistory(ctx)
+	for attemptCount, hasVisited := 1, false; ; attemptCount++ {
+		summary, err := l.countAndScan(ctx, request, func(versions []*mvccpb.KeyValue) error {
+			hasVisited = true
+			return visit(versions)
+		})
+		if hasVisited || attemptCount == maxCallAttempts || !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			return summary, err
+		}
+	}
+}
+
+func (l *Link) countAndScan(ctx context.Context, request *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error) (*pb.RangeResponse, error) {
 	// A stream names its revision only at its end, which is too late for a resumption.
 	countRequest := &pb.RangeRequest{
 		Key: request.Key, RangeEnd: request.RangeEnd, Revision: request.Revision, Serializable: request.Serializable, CountOnly: true,

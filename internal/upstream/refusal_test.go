@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
@@ -34,12 +35,36 @@ func TestStandbyDoesNotConnectForCallThatWasAlreadyForwarded(t *testing.T) {
 }
 
 func TestCongestedTxnStreamRefusesCommandsUntilBatchIsSent(t *testing.T) {
-	stream := &txnStream{wake: make(chan struct{}, 1), pending: map[uint64]chan<- txnResult{}}
+	stream := &txnStream{maxUnsentBytes: minUnsentBytes, wake: make(chan struct{}, 1), pending: map[uint64]chan<- txnResult{}}
 	command := make([]byte, maxBatchBytes)
-	for range maxUnsentBytes / len(command) {
-		require.NoError(t, stream.addTxn(nil, command, nil))
+	addTxn := func() error {
+		_, err := stream.addTxn(nil, command, nil)
+		return err
 	}
-	require.ErrorIs(t, stream.addTxn(nil, command, nil), rpctypes.ErrGRPCRequestTooManyRequests)
+	for range minUnsentBytes / len(command) {
+		require.NoError(t, addTxn())
+	}
+	require.ErrorIs(t, addTxn(), rpctypes.ErrGRPCRequestTooManyRequests)
 	stream.takeBatch()
-	require.NoError(t, stream.addTxn(nil, command, nil))
+	require.NoError(t, addTxn())
+}
+
+func TestCanceledTxnIsNeverSentAndSentOnesAreBounded(t *testing.T) {
+	stream := &txnStream{maxUnsentBytes: minUnsentBytes, wake: make(chan struct{}, 1), pending: map[uint64]chan<- txnResult{}}
+	for range maxSentTxnCount + 2 {
+		_, err := stream.addTxn(nil, []byte("command"), make(chan txnResult, 1))
+		require.NoError(t, err)
+	}
+	require.Len(t, stream.takeBatch().Txns, maxSentTxnCount)
+	require.False(t, stream.cancelTxn(1))
+	require.True(t, stream.cancelTxn(maxSentTxnCount+1))
+	batch := stream.takeBatch()
+	require.Empty(t, batch.Txns)
+	require.Equal(t, []uint64{1}, batch.CanceledIds)
+
+	stream.deliverResults([]*deltapb.TxnResult{{Id: 1}, {Id: 2}})
+	batch = stream.takeBatch()
+	require.Len(t, batch.Txns, 1)
+	require.EqualValues(t, maxSentTxnCount+2, batch.Txns[0].Id)
+	require.Zero(t, stream.unsentBytes)
 }

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
@@ -41,6 +42,7 @@ var (
 // Session is the use of one server.
 type Session struct {
 	deltapb.DeltaClient
+	History historypb.HistoryClient
 	// Context ends with the session.
 	Context context.Context
 
@@ -49,6 +51,7 @@ type Session struct {
 	endSession context.CancelCauseFunc
 	state      atomic.Pointer[deltapb.ServerState]
 	txns       txnStream
+	liveness   livenessState
 	// callCount is the number of forwarded calls in progress.
 	callCount atomic.Int64
 }
@@ -59,9 +62,12 @@ func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, err
 	if endpoint.Scheme == "https" && l.config.Dial == nil {
 		transportCredentials = credentials.NewTLS(l.config.GetTLSConfig())
 	}
+	session := &Session{endpoint: endpoint}
+	session.txns.maxUnsentBytes = max(minUnsentBytes, l.config.MaxUnsentBytes)
+	session.liveness.barrierCompleted, session.liveness.firstBarrierCompleted = make(chan struct{}, 1), make(chan struct{})
 	connection, err := grpc.NewClient("passthrough:///"+endpoint.Host,
 		grpc.WithTransportCredentials(transportCredentials),
-		grpc.WithContextDialer(l.newSingleDialer(endpoint)),
+		grpc.WithContextDialer(l.newSingleDialer(session)),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.ForceCodecV2(wire.Codec{})),
@@ -69,13 +75,13 @@ func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, err
 	if err != nil {
 		return nil, err
 	}
-	session := &Session{DeltaClient: deltapb.NewDeltaClient(connection), endpoint: endpoint, connection: connection}
+	session.DeltaClient, session.History, session.connection = deltapb.NewDeltaClient(connection), historypb.NewHistoryClient(connection), connection
 	session.Context, session.endSession = context.WithCancelCause(ctx)
 	context.AfterFunc(session.Context, func() { session.drainConnection(ctx) })
 	// The heartbeats continue during the drain, which silence would end.
 	heartbeats, err := session.Subscribe(ctx)
 	if err == nil {
-		_ = heartbeats.Send(&deltapb.SubscribeRequest{}) // The receive reports the cause of a failure.
+		go session.requestBarriers(heartbeats)
 		err = session.receiveHeartbeat(heartbeats)
 	}
 	if status.Code(err) == codes.Unimplemented {
@@ -124,6 +130,7 @@ func (s *Session) receiveHeartbeat(heartbeats deltapb.Delta_SubscribeClient) err
 	case state != nil:
 		s.state.Store(state)
 	}
+	s.recordBarrier(response.GetBarrierId())
 	return err
 }
 
@@ -132,17 +139,18 @@ func (s *Session) isOpen() bool { return s != nil && s.Context.Err() == nil }
 func (s *Session) hasLeader() bool { return s.isOpen() && s.state.Load().GetLeaderId() != 0 }
 
 // newSingleDialer keeps gRPC from reconnecting, perhaps to a server of another cluster, while a session drains.
-func (l *Link) newSingleDialer(endpoint url.URL) func(context.Context, string) (net.Conn, error) {
+func (l *Link) newSingleDialer(session *Session) func(context.Context, string) (net.Conn, error) {
 	var hasDialed atomic.Bool
 	return func(ctx context.Context, _ string) (net.Conn, error) {
 		if hasDialed.Swap(true) {
 			return nil, errSecondConnection
 		}
-		return l.dialServer(ctx, endpoint)
+		return l.dialServer(ctx, session)
 	}
 }
 
-func (l *Link) dialServer(ctx context.Context, endpoint url.URL) (connection net.Conn, err error) {
+func (l *Link) dialServer(ctx context.Context, session *Session) (connection net.Conn, err error) {
+	endpoint := session.endpoint
 	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
 	defer cancel()
 	if l.config.Dial != nil {
@@ -153,5 +161,12 @@ func (l *Link) dialServer(ctx context.Context, endpoint url.URL) (connection net
 	if err != nil {
 		return nil, err
 	}
-	return newMonitoredConnection(connection, l.receivedBytes), nil
+	err = discardUnsentOnClose(connection)
+	if err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return newMonitoredConnection(connection, func(byteCount int) {
+		l.receivedBytes.Add(float64(byteCount))
+		session.recordReceive()
+	}), nil
 }

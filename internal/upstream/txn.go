@@ -1,10 +1,12 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -18,18 +20,28 @@ const (
 	// A batch ends with the command that reaches maxBatchBytes. txnFramingBytes bounds the other bytes of a deltapb.Txn.
 	maxBatchBytes   = 256 << 10
 	txnFramingBytes = 24
-	// maxUnsentBytes bounds the commands that wait for a congested connection.
-	maxUnsentBytes = 4 << 20
+	// minUnsentBytes is the lowest limit on the commands that wait for a congested connection.
+	minUnsentBytes = 4 << 20
+	// maxSentTxnCount bounds the transactions that wait for their result. Further ones stay in the queue, from which a
+	// cancellation can still remove them, instead of moving into the flow control window.
+	maxSentTxnCount = 1024
+	// txnTimeout is etcd's request timeout.
+	txnTimeout = 7 * time.Second
 )
 
 // txnStream sends the transactions of one session. Those that arrive during a send form the next batch.
 type txnStream struct {
+	maxUnsentBytes int
+
 	mutex sync.Mutex
 	// wake is nil until the first transaction.
-	wake        chan struct{}
-	lastID      uint64
+	wake   chan struct{}
+	lastID uint64
+	// unsent is in ascending order of ids.
 	unsent      []*deltapb.Txn
 	unsentBytes int
+	// canceledIDs are sent transactions whose cancellation is not sent yet.
+	canceledIDs []uint64
 	// pending has the sent and the unsent transactions. It is nil after the stream has ended.
 	pending map[uint64]chan<- txnResult
 }
@@ -39,11 +51,14 @@ type txnResult struct {
 	err      error
 }
 
-// ExecuteTxn sends a command of deltapb.Txn, and returns the serialized TxnResponse.
+// ExecuteTxn sends a command of deltapb.Txn, and returns the serialized TxnResponse. If ctx ends first, it withdraws the
+// command from its queue, or from that of the server.
 func (l *Link) ExecuteTxn(ctx context.Context, command []byte) (response []byte, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, txnTimeout, rpctypes.ErrGRPCTimeout)
+	defer cancel()
 	results := make(chan txnResult, 1)
 	err = l.runCall(ctx, false, func(session *Session) error {
-		err := session.txns.addTxn(session, command, results)
+		id, err := session.txns.addTxn(session, command, results)
 		if err != nil {
 			return err
 		}
@@ -52,13 +67,17 @@ func (l *Link) ExecuteTxn(ctx context.Context, command []byte) (response []byte,
 			response = result.response
 			return result.err
 		case <-ctx.Done():
-			return ctx.Err()
+			err = context.Cause(ctx)
+			if session.txns.cancelTxn(id) && errors.Is(err, rpctypes.ErrGRPCTimeout) {
+				return rpctypes.ErrGRPCRequestTooManyRequests
+			}
+			return err
 		}
 	})
 	return response, err
 }
 
-func (s *txnStream) addTxn(session *Session, command []byte, results chan<- txnResult) error {
+func (s *txnStream) addTxn(session *Session, command []byte, results chan<- txnResult) (id uint64, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
@@ -66,18 +85,40 @@ func (s *txnStream) addTxn(session *Session, command []byte, results chan<- txnR
 		s.wake, s.pending = make(chan struct{}, 1), map[uint64]chan<- txnResult{}
 		go s.runStream(session)
 	case s.pending == nil:
-		return status.ErrWriteNotSent
-	case s.unsentBytes >= maxUnsentBytes:
-		return rpctypes.ErrGRPCRequestTooManyRequests
+		return 0, status.ErrWriteNotSent
+	case s.unsentBytes >= s.maxUnsentBytes:
+		return 0, rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	s.lastID++
 	s.unsent, s.unsentBytes = append(s.unsent, &deltapb.Txn{Id: s.lastID, Command: command}), s.unsentBytes+len(command)
 	s.pending[s.lastID] = results
+	s.wakeSender()
+	return s.lastID, nil
+}
+
+// cancelTxn leaves a sent transaction pending, so that it counts toward maxSentTxnCount until its result arrives.
+func (s *txnStream) cancelTxn(id uint64) (wasUnsent bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index, wasUnsent := slices.BinarySearchFunc(s.unsent, id, func(txn *deltapb.Txn, id uint64) int { return cmp.Compare(txn.Id, id) })
+	_, isPending := s.pending[id]
+	if wasUnsent {
+		s.unsentBytes -= len(s.unsent[index].Command)
+		s.unsent = slices.Delete(s.unsent, index, index+1)
+		delete(s.pending, id)
+	} else if isPending {
+		s.canceledIDs = append(s.canceledIDs, id)
+		s.wakeSender()
+	}
+	return wasUnsent
+}
+
+// wakeSender requires s.mutex, and a stream that has not ended.
+func (s *txnStream) wakeSender() {
 	select {
 	case s.wake <- struct{}{}:
 	default:
 	}
-	return nil
 }
 
 // runStream outlives its session until the connection is closed, so that a stopping server can send the last results.
@@ -97,22 +138,24 @@ func (s *txnStream) runStream(session *Session) {
 
 func (s *txnStream) sendBatches(stream deltapb.Delta_ExecuteTxnsClient) {
 	for range s.wake {
-		for batch := s.takeBatch(); len(batch) > 0; batch = s.takeBatch() {
-			if stream.Send(&deltapb.ExecuteTxnsRequest{Txns: batch}) != nil {
+		for batch := s.takeBatch(); len(batch.Txns)+len(batch.CanceledIds) > 0; batch = s.takeBatch() {
+			if stream.Send(batch) != nil {
 				return
 			}
 		}
 	}
 }
 
-func (s *txnStream) takeBatch() []*deltapb.Txn {
+func (s *txnStream) takeBatch() *deltapb.ExecuteTxnsRequest {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	txnCount, sizeBytes := 0, 0
-	for ; txnCount < len(s.unsent) && sizeBytes+txnCount*txnFramingBytes < maxBatchBytes; txnCount++ {
+	maxCount := min(len(s.unsent), maxSentTxnCount-(len(s.pending)-len(s.unsent)))
+	for ; txnCount < maxCount && sizeBytes+txnCount*txnFramingBytes < maxBatchBytes; txnCount++ {
 		sizeBytes += len(s.unsent[txnCount].Command)
 	}
-	batch := slices.Clone(s.unsent[:txnCount])
+	batch := &deltapb.ExecuteTxnsRequest{Txns: slices.Clone(s.unsent[:txnCount]), CanceledIds: s.canceledIDs}
+	s.canceledIDs = nil
 	s.unsent, s.unsentBytes = slices.Delete(s.unsent, 0, txnCount), s.unsentBytes-sizeBytes
 	return batch
 }
@@ -122,6 +165,9 @@ func (s *txnStream) deliverResults(results []*deltapb.TxnResult) {
 	defer s.mutex.Unlock()
 	for _, result := range results {
 		s.finishTxn(result.Id, txnResult{result.Response, grpcstatus.Error(codes.Code(result.ErrorCode), result.ErrorMessage)})
+	}
+	if len(s.unsent) > 0 {
+		s.wakeSender()
 	}
 }
 

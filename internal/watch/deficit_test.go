@@ -35,7 +35,7 @@ func TestLaggingClientConvergesWhenWritesExceedTheBackgroundShare(t *testing.T) 
 			t.Cleanup(subscription.Close)
 			subscription.SetSelection(wire.Selection{Keys: kv.RangeSet{{}}})
 			return func() int {
-				page, _, err := subscription.Poll(t.Context())
+				page, err := subscription.Poll(t.Context())
 				require.NoError(t, err)
 				return len(page.Events)
 			}

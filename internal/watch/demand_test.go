@@ -20,7 +20,7 @@ func (m *stateMachine) swapValue(key string, valueBytes int) {
 }
 
 func pollDeltaEvent(t *testing.T, subscription *watch.Subscription) *wire.DeltaEvent {
-	page, _, err := subscription.Poll(t.Context())
+	page, err := subscription.Poll(t.Context())
 	require.NoError(t, err)
 	require.Len(t, page.Events, 1)
 	event, err := wire.ParseDeltaEvent(page.Events[0])

@@ -47,10 +47,9 @@ func (s *Subscription) SetPageMemory(memory PageMemory) { s.stream.options.PageM
 // GetWakeChannel returns a channel that becomes ready when a Poll that was current has been outdated by an event.
 func (s *Subscription) GetWakeChannel() <-chan struct{} { return s.stream.wake }
 
-// Poll returns the next events, from memory or from storage. isCurrent reports that they reach the hub's revision, and
-// that this is not below the start of the subscription. After an error, the subscription must be closed.
-func (s *Subscription) Poll(ctx context.Context) (page Page, isCurrent bool, err error) {
-	page, isCurrent, needsStorage := s.PollMemory()
+// Poll returns the next events, from memory or from storage. After an error, the subscription must be closed.
+func (s *Subscription) Poll(ctx context.Context) (page Page, err error) {
+	page, needsStorage := s.PollMemory()
 	if needsStorage {
 		hub := s.stream.hub
 		page, err = hub.ReadPage(ctx, PageQuery{
@@ -60,11 +59,11 @@ func (s *Subscription) Poll(ctx context.Context) (page Page, isCurrent bool, err
 		})
 		s.nextRevision, s.afterKey, page.HasMore = page.Revision+1, page.lastKey, true
 	}
-	return page, isCurrent, err
+	return page, err
 }
 
 // PollMemory is Poll, unless that needs storage. Then page has only the hub's revision.
-func (s *Subscription) PollMemory() (page Page, isCurrent, needsStorage bool) {
+func (s *Subscription) PollMemory() (page Page, needsStorage bool) {
 	hub := s.stream.hub
 	hub.mutex.Lock()
 	hubRevision := hub.revision
@@ -74,7 +73,7 @@ func (s *Subscription) PollMemory() (page Page, isCurrent, needsStorage bool) {
 	}
 	if s.afterKey != nil || slices.ContainsFunc(s.stream.readyWatchers, (*watcher).isLagging) {
 		hub.mutex.Unlock()
-		return Page{Revision: hubRevision}, false, true
+		return Page{Revision: hubRevision}, true
 	}
 	events, revision := s.takeEvents()
 	hub.mutex.Unlock()
@@ -85,7 +84,7 @@ func (s *Subscription) PollMemory() (page Page, isCurrent, needsStorage bool) {
 		page.Events[index] = event.getDeltaEncoding(s.selection.HeldKeys.Contains(event.Current.Key))
 	}
 	clear(s.stream.takenEvents)
-	return page, s.nextRevision == hubRevision+1, false
+	return page, false
 }
 
 // skipIdleRevisions moves the cursor to the first revision that can have an event. The caller holds Hub.mutex.

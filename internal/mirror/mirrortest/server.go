@@ -55,11 +55,10 @@ type Subscriber struct {
 	cache          *mirror.Cache
 	requestBarrier func() (isConfirmed func() bool)
 
-	subscription *watch.Subscription
-	requests     []request
-	barriers     []barrier
-	// The ids in ready are complete after the next current poll. Those in completed are.
-	ready, completed   struct{ syncID, barrierID uint64 }
+	subscription       *watch.Subscription
+	requests           []request
+	barriers           []barrier
+	completions        watch.CompletionQueue
 	requestedBarrierID uint64
 	sentBoundaries     mvcc.Boundaries
 }
@@ -138,22 +137,20 @@ func (s *Subscriber) Poll(isHeartbeatDue bool) (response *deltapb.SubscribeRespo
 		return nil, false, err
 	}
 	for ; s.isBarrierReady(); s.barriers = s.barriers[1:] {
-		s.ready.barrierID = s.barriers[0].id
+		s.completions.AddIDs(s.subscription, watch.RequestIDs{BarrierID: s.barriers[0].id})
 	}
 	if len(s.subscription.GetWakeChannel()) > 0 {
 		<-s.subscription.GetWakeChannel()
 	}
-	page, isCurrent, err := s.subscription.Poll(context.Background())
+	page, err := s.subscription.Poll(context.Background())
 	state := s.takeStateChange()
-	isDue := isHeartbeatDue || len(page.Events) > 0 || state != nil || isCurrent && s.completed != s.ready
+	isDue := s.completions.CompleteIDs(page) || isHeartbeatDue || len(page.Events) > 0 || state != nil
 	if err != nil || !isDue {
 		return nil, page.HasMore, err
 	}
-	if isCurrent {
-		s.completed = s.ready
-	}
+	completed := s.completions.Completed
 	return &deltapb.SubscribeResponse{
-		Events: page.Events, Revision: int64(page.Revision), State: state, SyncId: s.completed.syncID, BarrierId: s.completed.barrierID,
+		Events: page.Events, Revision: int64(page.Revision), State: state, SyncId: completed.SyncID, BarrierId: completed.BarrierID,
 		IsIntermediate: page.HasMore || s.cache != nil && s.cache.MayBeIntermediate(page.Revision),
 	}, page.HasMore, nil
 }
@@ -169,7 +166,7 @@ func (s *Subscriber) handleRequest(next request) (err error) {
 	if next.Selection != nil {
 		s.subscription.SetSelection(next.selection)
 	}
-	s.ready.syncID = next.SyncId
+	s.completions.AddIDs(s.subscription, watch.RequestIDs{SyncID: next.SyncId})
 	if next.BarrierId > s.requestedBarrierID {
 		s.requestedBarrierID, s.barriers = next.BarrierId, append(s.barriers, barrier{next.BarrierId, s.requestBarrier()})
 	}

@@ -1,0 +1,147 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	grpcstatus "google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/clock"
+	"github.com/voskar-cloud/revstore/internal/status"
+)
+
+const (
+	// maxSilenceBeforeWrite is the time without a received byte after which a write waits for the server's next one.
+	maxSilenceBeforeWrite = 25 * time.Millisecond
+	// A session requests a barrier barrierInterval after the last one has completed. It is stalled while one has been
+	// incomplete for stallTimeout.
+	barrierInterval = time.Second
+	stallTimeout    = 2 * time.Second
+	// maxRefusalCount is the number of consecutive refused subscriptions that end a session.
+	maxRefusalCount = 10
+)
+
+var errNoBarrier = errors.New("the server has confirmed no read barrier")
+
+// livenessState holds what a session knows of its server's ability to serve. Its times are monotonic.
+type livenessState struct {
+	receiveTime atomic.Int64
+	// nextReceive, unless it is nil, is closed at the next received byte.
+	nextReceive atomic.Pointer[chan struct{}]
+	// barrierRequestTime is zero while no barrier is incomplete.
+	barrierRequestTime atomic.Int64
+	// Only the receiver of the heartbeats uses completedBarrierID.
+	completedBarrierID uint64
+	// barrierCompleted gets an element when completedBarrierID rises. firstBarrierCompleted is closed at the first time.
+	barrierCompleted, firstBarrierCompleted chan struct{}
+	refusalCount                            atomic.Int64
+}
+
+func readMonotonicNanos() int64 { return int64(clock.System{}.ReadMonotonic()) }
+
+func (s *Session) recordReceive() {
+	s.liveness.receiveTime.Store(readMonotonicNanos())
+	waiting := s.liveness.nextReceive.Swap(nil)
+	if waiting != nil {
+		close(*waiting)
+	}
+}
+
+// waitUntilResponsive holds a write back from a server that may have gone silent. Once sent there, the write would have
+// an unknown outcome, and could not be repeated on the next session.
+func (s *Session) waitUntilResponsive(ctx context.Context) error {
+	state := &s.liveness
+	if time.Duration(readMonotonicNanos()-state.receiveTime.Load()) < maxSilenceBeforeWrite {
+		return nil
+	}
+	received := new(make(chan struct{}))
+	if state.nextReceive.CompareAndSwap(nil, received) {
+		go s.sendProbe()
+	} else {
+		received = state.nextReceive.Load()
+	}
+	if received == nil {
+		return nil
+	}
+	select {
+	case <-*received:
+		return nil
+	case <-s.Context.Done():
+		return status.ErrWriteNotSent
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// sendProbe makes the server send something before its next heartbeat.
+func (s *Session) sendProbe() {
+	ctx, cancel := context.WithTimeout(s.Context, silenceTimeout)
+	defer cancel()
+	_, _ = grpc_health_v1.NewHealthClient(s.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{}) // Any answer suffices.
+}
+
+// requestBarriers runs until the session ends. A member that hears its leader but cannot reach it sends heartbeats
+// like any other, and confirms no barrier.
+func (s *Session) requestBarriers(heartbeats deltapb.Delta_SubscribeClient) {
+	state := &s.liveness
+	for barrierID := uint64(1); s.isOpen(); barrierID++ {
+		state.barrierRequestTime.Store(readMonotonicNanos())
+		_ = heartbeats.Send(&deltapb.SubscribeRequest{BarrierId: barrierID}) // The receive reports the cause of a failure.
+		select {
+		case <-state.barrierCompleted:
+		case <-s.Context.Done():
+		}
+		state.barrierRequestTime.Store(0)
+		select {
+		case <-time.After(barrierInterval):
+		case <-s.Context.Done():
+		}
+	}
+}
+
+func (s *Session) recordBarrier(barrierID uint64) {
+	state := &s.liveness
+	if barrierID <= state.completedBarrierID {
+		return
+	}
+	if state.completedBarrierID == 0 {
+		close(state.firstBarrierCompleted)
+	}
+	state.completedBarrierID = barrierID
+	select {
+	case state.barrierCompleted <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Session) waitForFirstBarrier() error {
+	select {
+	case <-s.liveness.firstBarrierCompleted:
+		return nil
+	case <-time.After(silenceTimeout):
+		return errNoBarrier
+	}
+}
+
+// canServe reports whether the server has a leader and is not stalled. s may be nil.
+func (s *Session) canServe() bool {
+	if !s.hasLeader() {
+		return false
+	}
+	requestTime := s.liveness.barrierRequestTime.Load()
+	return requestTime == 0 || time.Duration(readMonotonicNanos()-requestTime) < stallTimeout
+}
+
+// RecordSubscriptionError ends a session whose server keeps its heartbeats going, but refuses further subscriptions.
+func (s *Session) RecordSubscriptionError(err error) {
+	if grpcstatus.Code(err) != codes.Unavailable {
+		s.liveness.refusalCount.Store(0)
+	} else if s.liveness.refusalCount.Add(1) >= maxRefusalCount {
+		s.endSession(err)
+	}
+}
