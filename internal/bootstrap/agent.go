@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/voskar-cloud/revstore/internal/replica"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
@@ -135,13 +136,17 @@ func (a *Agent) RecordStart(replica Replica) error {
 
 func (a *Agent) storeIdentity(identity *Identity) error {
 	// State that predates the identity is of unknown origin, unless a founder put it there as the initial state.
-	if !identity.IsFounder {
-		err := a.directory.removeReplicaState()
-		if err != nil {
-			return fmt.Errorf("remove state without identity: %w", err)
-		}
+	var err error
+	if a.directory.hasLostIdentity() {
+		// It is probably intact, and a rescue can need it until the member has caught up.
+		err = replica.MarkDamaged(a.directory.fileSystem, a.directory.ReplicaPath)
+	} else if !identity.IsFounder {
+		err = a.directory.removeReplicaState()
 	}
-	err := a.directory.writeRecord(record{Identity: identity})
+	if err != nil {
+		return fmt.Errorf("discard state without identity: %w", err)
+	}
+	err = a.directory.writeRecord(record{Identity: identity})
 	if err == nil {
 		a.publishIdentity(identity)
 	}

@@ -199,7 +199,7 @@ func TestDamagedIdentityNeverFoundsCluster(t *testing.T) {
 	}
 	damageIdentity(members[0])
 	require.Equal(t, original[0].MemberID, establishAll(t, members[0])[0].MemberID)
-	require.NoDirExists(t, members[0].directory.ReplicaPath)
+	require.FileExists(t, filepath.Join(members[0].directory.ReplicaPath, "repair-needed"))
 
 	members[0].config.Peers = members[0].config.Peers[:1]
 	damageIdentity(members[0])
@@ -334,4 +334,20 @@ func TestStrayFileIsRefusedOnlyBesideNamesThatAStartReplaces(t *testing.T) {
 		_, err = bootstrap.OpenDirectory(path)
 		require.ErrorContains(t, err, `it contains "notes.txt"`)
 	}
+}
+
+func TestSoleVoterWithDamagedIdentityKeepsItsData(t *testing.T) {
+	t.Parallel()
+	members := newMembers(t, 2)
+	listed := establishAll(t, members...)[1].Members
+	listed[1].IsLearner = true
+	require.NoError(t, members[1].agent.Load().RecordStart(&testReplica{applied: listed, appliedIndex: 9}))
+	voter := members[0]
+	require.NoError(t, os.MkdirAll(filepath.Join(voter.directory.ReplicaPath, "log"), 0o700))
+	require.NoError(t, os.Truncate(filepath.Join(voter.path, "identity"), 40))
+	require.NoError(t, voter.restart())
+	_, err := voter.establishIdentity(t, time.Minute)
+	require.ErrorContains(t, err, "has no other voter")
+	require.DirExists(t, filepath.Join(voter.directory.ReplicaPath, "log"))
+	require.NoFileExists(t, filepath.Join(voter.directory.ReplicaPath, "repair-needed"))
 }

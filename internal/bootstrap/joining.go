@@ -95,6 +95,11 @@ func (a *Agent) adoptCluster(replies []reply) (*Identity, error) {
 	if member == nil {
 		return nil, a.describeOmission(replies)
 	}
+	isOtherVoter := func(other *pb.Member) bool { return other != member && !other.GetIsLearner() }
+	if a.directory.hasLostIdentity() && !slices.ContainsFunc(members, isOtherVoter) {
+		return nil, RejectionError{fmt.Errorf("data directory %s: the identity file is missing or damaged, and cluster %x has no other "+
+			"voter to replace the data; put a copy of that file back, or restore a backup into a new directory", a.directory.path, newest.Cluster.ID)}
+	}
 	// A member publishes its client URLs when it first runs. With them listed, the nonce comes from an old copy of
 	// the directory.
 	if slices.Contains(newest.Cluster.FoundingNonces, a.getNonce()) && len(member.GetClientURLs()) == 0 {

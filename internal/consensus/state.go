@@ -3,6 +3,7 @@ package consensus
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
@@ -36,10 +37,10 @@ func EncodeFoundingState(members []membership.Member) []byte {
 	return State{Index: 1, Term: 1, MinTerm: 1, Membership: membership.New(members)}.encode()
 }
 
-// IsSoleMember reports whether the encoded state lists exactly one member.
-func IsSoleMember(encoded []byte) bool {
+// IsSoleVoter reports whether the encoded state lists id as the only voter, to which no leader can send data.
+func IsSoleVoter(encoded []byte, id uint64) bool {
 	state, err := decodeState(encoded)
-	return err == nil && len(state.Membership.Members) == 1
+	return err == nil && slices.Equal(state.Membership.ListVoterIDs(), []uint64{id})
 }
 
 func (s State) encode() []byte {

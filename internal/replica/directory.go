@@ -37,6 +37,11 @@ func (d directory) getLogPath() string         { return d.getPath(logName) }
 func (d directory) getEnginePath() string      { return GetEnginePath(d.root) }
 func (d directory) getStagingPath() string     { return filepath.Join(d.root, storageName, "incoming") }
 
+// MarkDamaged makes the next Open of the replica in dataDirectory set its data aside, or refuse if it is the only voter's.
+func MarkDamaged(fileSystem vfs.FS, dataDirectory string) error {
+	return directory{fileSystem, dataDirectory}.markDamaged()
+}
+
 // markDamaged makes the next Open set the data aside.
 func (d directory) markDamaged() error { return d.createMarker(damageMarkerName) }
 

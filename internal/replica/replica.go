@@ -135,13 +135,15 @@ func (r *Replica) open() (err error) {
 	if err := r.loadDivergenceMarker(); err != nil {
 		return err
 	}
-	options := wal.Options{Clock: r.config.Clock, SegmentBytes: r.config.LogSegmentBytes, CacheBytes: int64(r.config.Memory.GetBytes(membudget.LogCache))}
-	if r.log, err = wal.Open(r.fileSystem, r.directory.getLogPath(), options); err != nil {
-		return err
-	}
 	r.hub = watch.NewHub(r.config.Watch)
 	var state []byte
 	if r.machine, state, err = openMachine(r.config, r.directory, r.hub); err != nil {
+		return err
+	}
+	options := wal.Options{Clock: r.config.Clock, SegmentBytes: r.config.LogSegmentBytes, CacheBytes: int64(r.config.Memory.GetBytes(membudget.LogCache))}
+	// Any other member fetches what its log held.
+	options.MustExist = consensus.IsSoleVoter(state, r.config.MemberID)
+	if r.log, err = wal.Open(r.fileSystem, r.directory.getLogPath(), options); err != nil {
 		return err
 	}
 	members := importMembers(r.config.Members)
@@ -183,8 +185,8 @@ func (r *Replica) quarantineData(cause error) error {
 		if err := opened.close(); err != nil {
 			return err
 		}
-		if consensus.IsSoleMember(state) {
-			return fmt.Errorf("no other member has a copy of the data; restore a backup: %w", cause)
+		if consensus.IsSoleVoter(state, r.config.MemberID) {
+			return fmt.Errorf("no other voter has a copy of the data; restore a backup: %w", cause)
 		}
 	}
 	r.config.Logger.Error("data is damaged: setting it aside and fetching a copy from the other members",

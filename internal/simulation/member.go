@@ -110,6 +110,9 @@ func (m *member) interceptOperation(operation memfs.Operation, name string) erro
 	if operation == memfs.OperationCreate && path.Base(name) == "repair-needed" {
 		m.observeRepair()
 	}
+	if operation == memfs.OperationRename && strings.HasPrefix(name, dataDirectory+"/identity") {
+		m.hasDamagedIdentity = false
+	}
 	// Until the marker is removed, a power loss can bring the damaged files back.
 	if operation == memfs.OperationRemove && path.Base(name) == "repair-needed" {
 		m.isCorrupted = m.hasDamagedIdentity

@@ -20,6 +20,8 @@ const (
 
 	flagSealed   = 1 << 0
 	flagComplete = 1 << 1
+	// The flags from this bit on hold groupHeader.fileBytes.
+	fileBytesShift = 8
 )
 
 var (
@@ -45,6 +47,8 @@ type groupHeader struct {
 	wallUnixNanos   uint64
 	payloadBytes    uint64
 	payloadChecksum uint32
+	// fileBytes is the size of the file before this group was written, or zero in a group of an earlier release.
+	fileBytes int64
 }
 
 func (h *groupHeader) listWords() [9]*uint64 {
@@ -66,7 +70,7 @@ func hasTag(content []byte, magic string, sequence uint64, offset int64) bool {
 
 // encode overwrites the first groupHeaderBytes of group.
 func (h *groupHeader) encode(group []byte, sequence uint64, offset int64) {
-	var flags uint64
+	flags := uint64(h.fileBytes) << fileBytesShift
 	if h.isSealed {
 		flags |= flagSealed
 	}
@@ -94,7 +98,7 @@ func decodeGroupHeader(content []byte, sequence uint64, offset int64) (*groupHea
 	}
 	flags := byteOrder.Uint64(data[tagBytes+4:])
 	header := &groupHeader{isSealed: flags&flagSealed != 0, payloadChecksum: byteOrder.Uint32(data[groupHeaderBytes-8:])}
-	header.isComplete = flags&flagComplete != 0
+	header.isComplete, header.fileBytes = flags&flagComplete != 0, int64(flags>>fileBytesShift)
 	for i, word := range header.listWords() {
 		*word = byteOrder.Uint64(data[tagBytes+12+8*i:])
 	}

@@ -39,6 +39,8 @@ type Options struct {
 	SegmentBytes int64
 	// CacheBytes bounds the synced entries that stay in memory.
 	CacheBytes int64
+	// MustExist makes Open return ErrCorrupt instead of creating a log.
+	MustExist bool
 }
 
 // position locates an entry. It has no pointers, so that the garbage collector does not scan the index.
@@ -178,7 +180,7 @@ func (l *Log) writeGroup(successor *logFile) error {
 	file, payload := l.activeFile, l.buffer[groupHeaderBytes:]
 	endOffset := l.writeOffset + int64(len(l.buffer))
 	header := groupHeader{
-		logState: l.state, isSealed: successor != nil,
+		logState: l.state, isSealed: successor != nil, fileBytes: file.sizeBytes,
 		payloadBytes: uint64(len(payload)), payloadChecksum: computeChecksum(payload),
 	}
 	group := appendTag(l.buffer, endMagic, file.sequence, endOffset)

@@ -53,9 +53,12 @@ func (o *opener) openLog() error {
 	if err != nil {
 		return err
 	}
-	if last == nil {
+	switch {
+	case last == nil && o.options.MustExist:
+		err = fmt.Errorf("the log is missing or empty: %w", ErrCorrupt)
+	case last == nil:
 		err = o.createFirstFile()
-	} else {
+	default:
 		o.state = last.lastHeader.logState
 		err = o.recoverLog(scans, last, locationHash, moveTime)
 	}
@@ -122,7 +125,9 @@ func (o *opener) scanFiles() (scans []*fileScan, last *fileScan, err error) {
 		case i == len(scans) || scans[i].file.sequence != expectedSequence:
 			return nil, nil, fmt.Errorf("file %s is missing: %w", formatFileName(expectedSequence), ErrCorrupt)
 		case scans[i].isSealed():
-		case expectedSequence < last.file.sequence:
+		case expectedSequence < last.file.sequence,
+			// A file is preallocated before its predecessor is sealed.
+			scans[i].file.sizeBytes < groupHeaderBytes && !scans[i].hasEndMarker:
 			return nil, nil, fmt.Errorf("file %s is damaged at offset %d: %w", formatFileName(expectedSequence), scans[i].endOffset, ErrCorrupt)
 		default:
 			return scans[:i+1], last, o.closeFilesFrom(i + 1)

@@ -220,3 +220,28 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func TestTruncatedFileIsNeverAnAbsentEntry(t *testing.T) {
+	for _, groupCount := range []int{8, 9, 10, 20} {
+		f := newFixture(t, 1)
+		f.createCompleteLog(groupCount)
+		image := f.fs.CopyImage()
+		f.options.MustExist = true
+		for _, path := range f.listPaths() {
+			f.fs.RestoreFiles(image)
+			content, err := vfs.ReadFile(f.fs, path)
+			require.NoError(t, err)
+			// Beyond the preallocated size, a torn write leaves the same bytes as a truncation.
+			for sizeBytes := 0; sizeBytes < int(f.options.SegmentBytes); sizeBytes += 7 {
+				f.fs.RestoreFiles(image)
+				writeFile(t, f.fs, path, content[:sizeBytes])
+				log, err := wal.Open(f.fs, directory, f.options)
+				if err != nil {
+					require.ErrorIs(t, err, wal.ErrCorrupt)
+				} else {
+					require.EqualValues(t, groupCount, getLastIndex(log), "%s with %d bytes", path, sizeBytes)
+				}
+			}
+		}
+	}
+}

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 )
 
@@ -35,7 +36,7 @@ func (s *fileScan) decodeContent(content []byte) error {
 		if header == nil || header.payloadBytes > uint64(int64(len(content))-start) ||
 			header.payloadChecksum != computeChecksum(content[start:][:header.payloadBytes]) {
 			s.hasEndMarker = hasTag(content, endMagic, sequence, s.endOffset)
-			return s.checkNoLaterGroup(content)
+			return cmp.Or(s.checkNoLaterGroup(content), s.checkNotTruncated(cmp.Or(header, s.lastHeader)))
 		}
 		s.lastHeader, s.lastOffset, s.endOffset = header, s.endOffset, start+int64(header.payloadBytes)
 		for offset := start; offset < s.endOffset; {
@@ -65,6 +66,15 @@ func (s *fileScan) checkNoLaterGroup(content []byte) error {
 		if header, err := decodeGroupHeader(content, s.file.sequence, offset); header != nil || err != nil {
 			return fmt.Errorf("group at offset %d is damaged, and another follows at offset %d: %w", s.endOffset, offset, ErrCorrupt)
 		}
+	}
+	return nil
+}
+
+// checkNotTruncated tells a torn write from a lost end of the file: no write makes a file shorter than header, the
+// last intact one or nil, has recorded.
+func (s *fileScan) checkNotTruncated(header *groupHeader) error {
+	if !s.hasEndMarker && header != nil && s.file.sizeBytes < header.fileBytes {
+		return fmt.Errorf("size is %d bytes, expected at least %d: %w", s.file.sizeBytes, header.fileBytes, ErrCorrupt)
 	}
 	return nil
 }
