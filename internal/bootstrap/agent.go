@@ -40,6 +40,9 @@ type Config struct {
 	Token string
 	// IsJoining is --initial-cluster-state=existing. Such a member never founds a cluster.
 	IsJoining bool
+	// NeedsFoundingFile reports that other machines can reach Self, so that it may be a wiped member of a larger cluster.
+	// If Peers lists no other member, it then founds an empty cluster only by consuming FoundingFileName.
+	NeedsFoundingFile bool
 	// MemberFileDirectories are outside the data directory, on MemberFileFS. The first writable one gets the member file.
 	MemberFileDirectories []string
 	MemberFileFS          vfs.FS
@@ -73,6 +76,8 @@ type Agent struct {
 	report     report
 	replica    Replica // Nil except between RecordStart and RecordStop.
 	memberFile *memberFile
+	// contactURLs are those of the last peer that connected while no replica was open, until joinContact asks it.
+	contactURLs []string
 }
 
 // NewAgent returns the agent of directory. It must be serving at Path before EstablishIdentity is called.
@@ -103,6 +108,9 @@ func (a *Agent) EstablishIdentity(ctx context.Context) (*Identity, error) {
 	identity, err := a.rejoinRecordedCluster(ctx)
 	if identity == nil && err == nil {
 		identity, err = a.negotiateIdentity(ctx)
+	}
+	if err == nil {
+		err = a.directory.removeFoundingFile()
 	}
 	if err != nil {
 		return nil, err
@@ -158,13 +166,21 @@ func (a *Agent) negotiateIdentity(ctx context.Context) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a.repeatAttempt(ctx, "waiting for the members in --initial-cluster", func() (*Identity, error) {
+	waitMessage := "waiting for the members in --initial-cluster"
+	if len(a.otherPeers) == 0 {
+		waitMessage = "waiting for a member of an existing cluster to connect, or for the permission to found a new one"
+	}
+	return a.repeatAttempt(ctx, waitMessage, func() (*Identity, error) {
 		replies := a.pollKnownPeers(ctx, nil)
 		clusterReplies := selectClusterReplies(replies, 0)
 		if len(clusterReplies) > 0 {
 			return a.adoptCluster(clusterReplies)
 		}
-		return a.foundCluster(slices.DeleteFunc(replies, func(r reply) bool { return !r.isFromInitialCluster() }))
+		identity, err := a.foundCluster(slices.DeleteFunc(replies, func(r reply) bool { return !r.isFromInitialCluster() }))
+		if err != nil {
+			return a.joinContact(ctx, err)
+		}
+		return identity, nil
 	})
 }
 

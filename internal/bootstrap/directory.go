@@ -25,6 +25,9 @@ const (
 // CertificateDirectoryName is the subdirectory for self-signed certificates. The name is etcd's.
 const CertificateDirectoryName = "fixtures"
 
+// FoundingFileName is the file in the data directory by which an operator lets a single member found a cluster, once.
+const FoundingFileName = "found-new-cluster"
+
 // record is the content of the identity file.
 type record struct {
 	Version int `json:"version"`
@@ -150,7 +153,7 @@ func (d *Directory) loadRecord() error {
 		return err
 	}
 	// A start would replace these two names, which can belong to another program if there are foreign ones too.
-	ownNames := []string{identityFileName, identityFileName + vfs.TemporarySuffix, replicaDirectoryName, CertificateDirectoryName, "lost+found"}
+	ownNames := []string{identityFileName, identityFileName + vfs.TemporarySuffix, replicaDirectoryName, CertificateDirectoryName, FoundingFileName, "lost+found"}
 	slices.Sort(names)
 	for _, name := range names {
 		if !slices.Contains(ownNames, name) && !strings.HasPrefix(name, ".") {
@@ -206,4 +209,20 @@ func (d *Directory) removeReplicaState() error {
 		return err
 	}
 	return d.fileSystem.SyncDirectory(d.path)
+}
+
+// checkFoundingFile returns nil if the founding file exists, and otherwise an error with the command that creates it.
+func (d *Directory) checkFoundingFile() error {
+	names, err := d.fileSystem.List(d.path)
+	if err != nil || slices.Contains(names, FoundingFileName) {
+		return err
+	}
+	path, err := filepath.Abs(filepath.Join(d.path, FoundingFileName))
+	return errors.Join(err, fmt.Errorf("--initial-cluster lists only this member, and its data directory is empty, as after the loss of "+
+		"its disk; if no cluster exists yet, found a new, empty one by running: touch %s", quoteShellWord(path)))
+}
+
+// removeFoundingFile precedes the write of the identity, whose sync of the directory makes it durable.
+func (d *Directory) removeFoundingFile() error {
+	return d.fileSystem.Remove(filepath.Join(d.path, FoundingFileName))
 }

@@ -13,7 +13,10 @@
 // While the cluster has a member that --initial-cluster omits, a file outside the data directory lists the members.
 // With that file, a member that lost its disk waits for them and founds nothing.
 //
-// An Agent's ServeHTTP and EncodeReport are safe for concurrent use. Its other methods belong to one goroutine, which
-// calls EstablishIdentity, opens the replica, calls RecordStart, calls CheckIdentity periodically, closes the replica
-// and calls RecordStop. docs/formats/data-directory.md specifies the files and the wire format.
+// A member that lists only itself, and that other machines can reach, founds a cluster only after an operator has
+// created a file in its data directory. A waiting member also joins the cluster of a peer that connects and lists it.
+//
+// An Agent's ServeHTTP, RecordContact and EncodeReport are safe for concurrent use. Its other methods belong to one
+// goroutine, which calls EstablishIdentity, opens the replica, calls RecordStart, calls CheckIdentity periodically,
+// closes the replica and calls RecordStop. docs/formats/data-directory.md specifies the files and the wire format.
 package bootstrap

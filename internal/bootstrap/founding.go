@@ -52,6 +52,13 @@ func (a *Agent) publishTentativeID(id uint64) {
 
 // foundCluster returns the identity that the replies of all other founders determine, or the reason why there is none yet.
 func (a *Agent) foundCluster(replies []reply) (*Identity, error) {
+	// Any other founder's consent, or the initial data, shows that this is no restart after the loss of a disk.
+	if a.config.NeedsFoundingFile && len(a.otherPeers) == 0 && a.directory.record.SeedDigest == "" {
+		err := a.directory.checkFoundingFile()
+		if err != nil {
+			return nil, err
+		}
+	}
 	nonces := map[string]string{a.config.Self.Name: a.getNonce()}
 	var problems []string
 	if a.getNonce() == "" {

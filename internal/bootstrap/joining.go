@@ -10,6 +10,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
+// maxContactURLCount bounds the requests that one attempt to connect causes.
+const maxContactURLCount = 4
+
 // RejectionError reports an existing cluster that this member cannot be part of.
 type RejectionError struct{ error }
 
@@ -35,7 +38,7 @@ func (a *Agent) rejoinRecordedCluster(ctx context.Context) (*Identity, error) {
 		if err != nil {
 			joinErr = fmt.Errorf("%w; read member file: %w", joinErr, err)
 		}
-		return nil, fmt.Errorf("%w; to found a new, empty cluster instead, run: rm '%s'", joinErr, strings.ReplaceAll(path, "'", `'\''`))
+		return nil, fmt.Errorf("%w; to found a new, empty cluster instead, run: rm %s", joinErr, quoteShellWord(path))
 	})
 }
 
@@ -50,8 +53,37 @@ func (a *Agent) joinAnyMember(ctx context.Context, members []*pb.Member) (*Ident
 		problems = append(problems, cmp.Or(r.err, fmt.Errorf("%v has no cluster either", r.peer.URLs)).Error())
 	}
 	slices.Sort(problems)
-	return nil, fmt.Errorf("start one of the other members (%s)", strings.Join(problems, "; "))
+	return a.joinContact(ctx, fmt.Errorf("start one of the other members (%s)", strings.Join(problems, "; ")))
 }
+
+// RecordContact tells a member without an identity of a peer that has tried to connect. It is safe for concurrent use.
+func (a *Agent) RecordContact(peerURLs []string) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.contactURLs = peerURLs[:min(len(peerURLs), maxContactURLCount)]
+}
+
+// joinContact adopts the cluster of the last contact if that lists this member, and returns waitReason otherwise. No
+// other list leads to that cluster if this member lists only itself, or if all the peers that it knows were replaced.
+func (a *Agent) joinContact(ctx context.Context, waitReason error) (*Identity, error) {
+	a.mutex.Lock()
+	contact := Peer{URLs: a.contactURLs}
+	a.contactURLs = nil
+	a.mutex.Unlock()
+	// A restore or an import is the operator's decision for a new cluster.
+	if len(contact.URLs) == 0 || a.directory.record.SeedDigest != "" {
+		return nil, waitReason
+	}
+	replies := selectClusterReplies(a.pollPeers(ctx, []Peer{contact}, requestTimeout, nil), 0)
+	// An unrelated cluster must not end the wait, not even by a rejection.
+	if len(replies) == 0 || findMember(replies[0].Members, a.config.Self.URLs).GetName() != a.config.Self.Name ||
+		a.checkToken(replies[0].Cluster) != nil {
+		return nil, waitReason
+	}
+	return a.adoptCluster(replies)
+}
+
+func quoteShellWord(word string) string { return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'" }
 
 // pollKnownPeers asks the peers in --initial-cluster, members, and the members that the previous replies listed.
 func (a *Agent) pollKnownPeers(ctx context.Context, members []*pb.Member) []reply {

@@ -105,7 +105,10 @@ func (c *Config) resolveSettings() (bootstrap.Config, error) {
 		return bootstrap.Config{}, fmt.Errorf("--initial-cluster-state is %q, expected new or existing", c.InitialClusterState)
 	}
 	self := bootstrap.Peer{Name: c.Name, URLs: c.AdvertisePeerURLs.formatSorted()}
-	return bootstrap.Config{Self: self, Peers: peers, Token: c.InitialClusterToken, IsJoining: state == "existing"}, nil
+	return bootstrap.Config{
+		Self: self, Peers: peers, Token: c.InitialClusterToken, IsJoining: state == "existing",
+		NeedsFoundingFile: slices.ContainsFunc(c.AdvertisePeerURLs, func(u url.URL) bool { return !isLoopback(u) && !isListenOnly(u) }),
+	}, nil
 }
 
 func computeElectionTimeout(heartbeatInterval time.Duration) time.Duration {

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
+	"github.com/voskar-cloud/revstore/internal/transport"
 )
 
 const (
@@ -196,7 +197,13 @@ func delegateToInstance(source *atomic.Pointer[instance], getHandler func(*insta
 func (n *node) newPeerHandler(url.URL) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+bootstrap.Path, n.agent)
-	mux.Handle("/", delegateToInstance(&n.peerInstance, func(current *instance) http.Handler { return current.peerMux }))
+	instanceHandler := delegateToInstance(&n.peerInstance, func(current *instance) http.Handler { return current.peerMux })
+	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == transport.Path && n.peerInstance.Load() == nil {
+			n.agent.RecordContact(transport.GetSenderURLs(request.Header))
+		}
+		instanceHandler.ServeHTTP(writer, request)
+	})
 	return mux
 }
 

@@ -53,6 +53,9 @@ func (h *Handshake) encodeHeader() http.Header {
 	return header
 }
 
+// GetSenderURLs returns the peer URLs that the dialing member states in the header of its request.
+func GetSenderURLs(header http.Header) []string { return header.Values(senderURLHeader) }
+
 // checkHandshake returns the handshake in header, or an HTTP status and the reason to refuse it.
 func (t *Transport) checkHandshake(header http.Header) (handshake Handshake, status int, err error) {
 	if protocol := header.Get("Upgrade"); protocol != protocolName {
@@ -63,7 +66,7 @@ func (t *Transport) checkHandshake(header http.Header) (handshake Handshake, sta
 			return handshake, http.StatusBadRequest, fmt.Errorf("header %s is %.40q, expected a hexadecimal id", name, header.Get(name))
 		}
 	}
-	handshake.SenderURLs = header.Values(senderURLHeader)
+	handshake.SenderURLs = GetSenderURLs(header)
 	switch {
 	case handshake.ClusterID != t.config.ClusterID:
 		if t.config.OnForeignCluster != nil {
