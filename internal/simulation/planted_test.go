@@ -38,7 +38,7 @@ var randomlyCaughtBugs = []plantedBug{
 	}, "invariant violated: MsgVote to"},
 	{"matching by log index", []edit{
 		{"consensus/sequencer.go", "n.leadership.lastEntryTime = n.now", `n.leadership.lastEntryTime = n.now
-			proposedRecords.Store([2]uint64{n.proposerID, n.lastIndex + 1}, slices.Clone(records))`},
+			proposedRecords.Store([2]uint64{n.proposerID, n.lastIndex + 1}, append(records[:0:0], records...))`},
 		{"consensus/node.go", "type signal chan struct{}", "type signal chan struct{}\nvar proposedRecords sync.Map"},
 		{"consensus/apply.go", "o.state.advance(", `if value, found := proposedRecords.LoadAndDelete([2]uint64{localProposerID, entry.GetIndex()}); found {
 				for i, proposed := range value.([]logentry.Record)[:min(len(records), len(value.([]logentry.Record)))] {
