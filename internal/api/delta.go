@@ -144,7 +144,7 @@ func (s *subscriber) handleRequest(request subscribeRequest) (err error) {
 	}
 	if request.selection != nil {
 		sizeBytes := watch.EstimateWatcherBytes(request.selection.Keys...) + watch.EstimateWatcherBytes(request.selection.HeldKeys...)
-		if !s.connection.ChargeWatchers(sizeBytes - s.selectionBytes) {
+		if !s.connection.ChargeSelection(sizeBytes - s.selectionBytes) {
 			return grpcstatus.Error(codes.Unavailable, watch.ReasonNoMemory) // A proxy then tries another server.
 		}
 		s.selectionBytes = sizeBytes

@@ -176,6 +176,7 @@ func TestWatchersAndTheirKeysAreChargedToTheBudget(t *testing.T) {
 		}
 		return err
 	}
+	require.NoError(t, subscribeToKeys(), "watchers cannot take the reserve of selections")
 	require.ErrorContains(t, subscribeToKeys(), "allows no more watchers")
 	closeStream()
 	require.Eventually(t, func() bool { return subscribeToKeys() == nil }, testTimeout, time.Millisecond)

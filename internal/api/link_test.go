@@ -2,9 +2,12 @@ package api_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -132,6 +135,10 @@ func TestLeaderlessSurvivorDoesNotHideNewCluster(t *testing.T) {
 			}
 		})
 	}
+	requireClusterReplaced(t, result)
+}
+
+func requireClusterReplaced(t *testing.T, result <-chan error) {
 	select {
 	case err := <-result:
 		require.ErrorIs(t, err, upstream.ErrClusterReplaced)
@@ -268,4 +275,64 @@ func TestCurrentScanSurvivesCompactionBetweenItsCalls(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 1, keyCount)
 	require.EqualValues(t, 3, summary.Header.Revision)
+}
+
+// routeToServers returns a Dial that connects each of hostCount hosts to the address in its element of routes, or refuses.
+func routeToServers(hostCount int) (dial func(context.Context, url.URL) (net.Conn, error), hosts []string, routes *sync.Map) {
+	routes = new(sync.Map)
+	for index := range hostCount {
+		hosts = append(hosts, fmt.Sprint("host", index))
+	}
+	return func(ctx context.Context, endpoint url.URL) (net.Conn, error) {
+		address, isRouted := routes.Load(endpoint.Host)
+		if !isRouted {
+			return nil, errors.New("connection refused")
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address.(string))
+	}, hosts, routes
+}
+
+func startOwnAndForeignServer(t *testing.T) (own, foreign *testServer) {
+	own, foreign = startTestServer(t, api.Config{}), startTestServer(t, api.Config{})
+	foreign.backend.updateStatus(func(member *status.Status) { member.ClusterID++ })
+	return own, foreign
+}
+
+func TestLinkStartsOnClusterOfMostEndpoints(t *testing.T) {
+	own, foreign := startOwnAndForeignServer(t)
+	dial, hosts, routes := routeToServers(3)
+	for index, server := range []*testServer{own, own, foreign} {
+		routes.Store(hosts[index], server.getAddress())
+	}
+	for range 30 {
+		link, _ := startLink(t, upstream.Config{Dial: dial}, hosts...)
+		require.Equal(t, own.backend.GetStatus().ClusterID, link.GetStatus().ClusterID)
+	}
+}
+
+func TestLinkLeavesClusterThatOnlyMinorityOfEndpointsHadReported(t *testing.T) {
+	own, foreign := startOwnAndForeignServer(t)
+	dial, hosts, routes := routeToServers(3)
+	routes.Store(hosts[0], foreign.getAddress())
+	_, result := startLink(t, upstream.Config{Dial: dial}, hosts...)
+	routes.Store(hosts[1], own.getAddress())
+	routes.Store(hosts[2], own.getAddress())
+	requireClusterReplaced(t, result)
+}
+
+func TestLinkDoesNotReturnToPreferredEndpointOfAnotherCluster(t *testing.T) {
+	own, foreign := startOwnAndForeignServer(t)
+	dial, hosts, routes := routeToServers(3)
+	clusterID := own.backend.GetStatus().ClusterID
+	routes.Store(hosts[0], own.getAddress())
+	routes.Store(hosts[1], own.getAddress())
+	var links []*upstream.Link
+	for range 30 {
+		link, _ := startLink(t, upstream.Config{Dial: dial, ClusterID: clusterID, Probation: 100 * time.Millisecond}, hosts...)
+		links = append(links, link)
+	}
+	routes.Store(hosts[2], foreign.getAddress())
+	require.Never(t, func() bool {
+		return slices.ContainsFunc(links, func(link *upstream.Link) bool { return link.GetStatus().ClusterID != clusterID })
+	}, time.Second, 10*time.Millisecond)
 }

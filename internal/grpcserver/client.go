@@ -97,7 +97,15 @@ func (s *Stream) DisconnectClient() {
 
 // ChargeWatchers adds sizeBytes to the memory of the call's watchers, until its handler returns, and reports whether
 // the quota allows that. A negative sizeBytes always succeeds.
-func (s *Stream) ChargeWatchers(sizeBytes int) bool {
+func (s *Stream) ChargeWatchers(sizeBytes int) bool { return s.chargeWatchers(sizeBytes, 0) }
+
+// ChargeSelection is ChargeWatchers with a reserve that watchers cannot take. A refused watcher affects only itself,
+// but a refused selection stops all watchers of a proxy.
+func (s *Stream) ChargeSelection(sizeBytes int) bool {
+	return s.chargeWatchers(sizeBytes, s.client.watchers.limit/selectionExcessDivisor)
+}
+
+func (s *Stream) chargeWatchers(sizeBytes, excessBytes int) bool {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	switch {
@@ -105,7 +113,7 @@ func (s *Stream) ChargeWatchers(sizeBytes int) bool {
 		return sizeBytes <= 0
 	case sizeBytes <= 0:
 		s.client.watchers.addAmount(sizeBytes)
-	case !s.client.watchers.tryAcquire(sizeBytes):
+	case !s.client.watchers.tryAcquireWithExcess(sizeBytes, excessBytes):
 		s.connection.server.metrics.refusedWatchers.Inc()
 		return false
 	}

@@ -68,6 +68,8 @@ const (
 	// guaranteedHandlerCount applies to streams, and to unary calls with a goroutine.
 	guaranteedHandlerCount = 16
 	guaranteedWatcherBytes = 64 << 10
+	// Selections may exceed the limit on watchers by this fraction.
+	selectionExcessDivisor = 4
 )
 
 // quota is one client's use of a limit on all connections.
@@ -76,9 +78,12 @@ type quota struct {
 	limit, guaranteed, used int
 }
 
-func (q *quota) tryAcquire(amount int) bool {
+func (q *quota) tryAcquire(amount int) bool { return q.tryAcquireWithExcess(amount, 0) }
+
+// tryAcquireWithExcess lets the total exceed the limit by up to excess.
+func (q *quota) tryAcquireWithExcess(amount, excess int) bool {
 	q.used += amount
-	if q.total.Add(int64(amount)) > int64(q.limit) && q.used > q.guaranteed {
+	if q.total.Add(int64(amount))-int64(excess) > int64(q.limit) && q.used > q.guaranteed {
 		q.addAmount(-amount)
 		return false
 	}

@@ -44,7 +44,7 @@ type Config struct {
 	GetTLSConfig  func() *tls.Config
 	// Dial, if not nil, returns a connection that is ready for HTTP/2. GetTLSConfig is then not used.
 	Dial func(ctx context.Context, endpoint url.URL) (net.Conn, error)
-	// ClusterID, if zero, becomes that of the first server.
+	// ClusterID, if zero, becomes that of most endpoints.
 	ClusterID uint64
 	// Probation is the least time for which the preferred endpoint must answer before the link returns to it. With zero, a
 	// link changes its endpoint only after a failure.
@@ -92,12 +92,19 @@ func NewLink(config Config) *Link {
 
 // Run replaces failed sessions. It returns ErrClusterReplaced, or the error of ctx.
 func (l *Link) Run(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	failureLog := rate.Sometimes{Interval: failureLogInterval}
 	for ctx.Err() == nil {
 		previous := l.current.Load().session
 		next, err := l.selectSession(ctx, previous)
+		if next != nil && l.config.ClusterID == 0 {
+			err = l.identifyCluster(ctx, next, cancel)
+			if next.getClusterID() != l.config.ClusterID {
+				next.discard()
+				next, err = nil, cmp.Or(err, fmt.Errorf("%s: most endpoints belong to another cluster", &next.endpoint))
+			}
+		}
 		switch {
 		case errors.Is(err, ErrClusterReplaced) && !next.hasLeader() && !previous.hasLeader():
 			return err // A leaderless survivor of the old cluster must not hide the new one.
@@ -112,7 +119,7 @@ func (l *Link) Run(ctx context.Context) error {
 			time.Sleep(attemptInterval)
 		}
 	}
-	return ctx.Err()
+	return context.Cause(ctx)
 }
 
 func (l *Link) replaceSession(next *Session) {
@@ -123,7 +130,6 @@ func (l *Link) replaceSession(next *Session) {
 		previous.session.endSession(errors.New("it has no leader, or does not reach it"))
 		logger = logger.With("previous", previous.session.endpoint.String(), "cause", context.Cause(previous.session.Context))
 	}
-	l.config.ClusterID = next.state.Load().GetClusterId()
 	l.sessionCount.Inc()
 	logger.Info("selected an upstream endpoint", "endpoint", next.endpoint.String(), "cluster", types.ID(l.config.ClusterID).String())
 }
@@ -175,7 +181,7 @@ func (l *Link) selectSession(ctx context.Context, previous *Session) (selected *
 			err = errors.Join(err, result.err)
 			continue
 		}
-		switch clusterID := result.session.state.Load().GetClusterId(); {
+		switch clusterID := result.session.getClusterID(); {
 		case l.config.ClusterID != 0 && clusterID != l.config.ClusterID:
 			err = errors.Join(err, fmt.Errorf("%s: cluster is %s, expected %s", &result.session.endpoint, types.ID(clusterID), types.ID(l.config.ClusterID)))
 			foreignCounts[clusterID]++

@@ -62,7 +62,8 @@ func (l *Link) waitForPreferredSession(ctx context.Context, stop <-chan struct{}
 		case <-time.After(l.config.Probation + rand.N(l.config.Probation)):
 		}
 		// A server with more hops may be a proxy that uses this one.
-		if candidate.canServe() && candidate.state.Load().GetHopCount() <= current.state.Load().GetHopCount() {
+		if candidate.canServe() && candidate.getClusterID() == current.getClusterID() &&
+			candidate.state.Load().GetHopCount() <= current.state.Load().GetHopCount() {
 			return candidate
 		}
 		candidate.discard()
