@@ -195,7 +195,8 @@ func (p *Plan) buildWrite(ctx context.Context, step *Step) (write *historypb.Res
 	}
 	write.Action = &historypb.RestoreWrite_Value{Value: value}
 	// A copy does not count toward the size limit of the request.
-	if step.value == nil && !p.sendsSources && identifyProvider(value) == identifyProvider(step.source.Value) {
+	if step.value == nil && !p.sendsSources && identifyProvider(value) == identifyProvider(step.source.Value) &&
+		(step.source.object == nil || p.store.hasWriteKey(ctx, step.source.KeyValue)) {
 		write.Action = &historypb.RestoreWrite_CopyRevision{CopyRevision: step.readRevision}
 	}
 	return write, err

@@ -3,10 +3,13 @@ package kube
 import (
 	"bytes"
 	"context"
+	"errors"
 	"iter"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 	batchv1 "k8s.io/api/batch/v1"
@@ -33,8 +36,8 @@ func (s *Store) selectStore(revision int64) *Store {
 // GetClient returns the connection that serves revision, where zero means now.
 func (s *Store) GetClient(revision int64) *client.Client { return s.selectStore(revision).client }
 
-// HasForeignBackup reports whether the backup is that of another Kubernetes cluster, as identified by the Namespace
-// kube-system, which cannot be deleted.
+// HasForeignBackup reports whether nothing shows that the backup, whose cluster id differs, is an earlier state of this
+// cluster: neither the Namespace kube-system, which cannot be deleted, nor the commit time of its last revision.
 func (s *Store) HasForeignBackup(ctx context.Context) (bool, error) {
 	var identities [2][]byte
 	for index, store := range []*Store{s, s.backup} {
@@ -48,7 +51,18 @@ func (s *Store) HasForeignBackup(ctx context.Context) (bool, error) {
 			identities[index] = []byte(namespace.metadata.GetUID())
 		}
 	}
-	return !bytes.Equal(identities[0], identities[1]), nil
+	if len(identities[0])+len(identities[1]) > 0 {
+		return !bytes.Equal(identities[0], identities[1]), nil
+	}
+	var commitTimes [2]time.Time
+	for index, store := range []*Store{s, s.backup} {
+		var err error
+		commitTimes[index], err = store.client.GetCommitTime(ctx, s.backupRevision)
+		if err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
+			return false, err
+		}
+	}
+	return commitTimes[0].IsZero() || !commitTimes[0].Equal(commitTimes[1]), nil
 }
 
 // listChanges is ListVersions without values, and with a MinRevision. If that reaches back into the backup, the later

@@ -51,7 +51,13 @@ type fieldPath []string
 
 func (p fieldPath) String() string { return strings.ReplaceAll(strings.Join(p, "."), ".[", "[") }
 
-func listChangedPaths(previous, current *Object) []fieldPath {
+// changedPath is a field that differs between two versions. isRemoved is also true for a list that has become shorter.
+type changedPath struct {
+	fieldPath
+	isRemoved bool
+}
+
+func listChangedPaths(previous, current *Object) []changedPath {
 	var contents [2]map[string]any
 	for index, object := range []*Object{previous, current} {
 		if object.convertTo(&contents[index]) != nil {
@@ -65,12 +71,12 @@ func listChangedPaths(previous, current *Object) []fieldPath {
 		}
 	}
 	paths := appendChangedPaths(nil, nil, contents[0], contents[1])
-	getRank := func(path fieldPath) int { return slices.Index([]string{"metadata", "status"}, path[0]) }
-	slices.SortStableFunc(paths, func(a, b fieldPath) int { return getRank(a) - getRank(b) })
+	getRank := func(path changedPath) int { return slices.Index([]string{"metadata", "status"}, path.fieldPath[0]) }
+	slices.SortStableFunc(paths, func(a, b changedPath) int { return getRank(a) - getRank(b) })
 	return paths
 }
 
-func appendChangedPaths(paths []fieldPath, path fieldPath, previous, current any) []fieldPath {
+func appendChangedPaths(paths []changedPath, path fieldPath, previous, current any) []changedPath {
 	if reflect.DeepEqual(previous, current) {
 		return paths
 	}
@@ -79,7 +85,9 @@ func appendChangedPaths(paths []fieldPath, path fieldPath, previous, current any
 	// A list element that was added or removed is one change, not one for each of its fields.
 	isElement := len(path) > 0 && strings.HasPrefix(path[len(path)-1], "[")
 	if !previousHasChildren || !currentHasChildren || isElement && (previous == nil || current == nil) {
-		return append(paths, slices.Clone(path))
+		previousList, _ := previous.([]any)
+		currentList, _ := current.([]any)
+		return append(paths, changedPath{slices.Clone(path), current == nil || len(currentList) < len(previousList)})
 	}
 	names := slices.AppendSeq(slices.Collect(maps.Keys(previousChildren)), maps.Keys(currentChildren))
 	slices.Sort(names)
@@ -88,7 +96,7 @@ func appendChangedPaths(paths []fieldPath, path fieldPath, previous, current any
 		paths = appendChangedPaths(paths, append(path, name), previousChildren[name], currentChildren[name])
 	}
 	if _, isList := current.([]any); isList && len(paths) == initialCount {
-		return append(paths, slices.Clone(path)) // Only the order of the elements differs.
+		return append(paths, changedPath{fieldPath: slices.Clone(path)}) // Only the order of the elements differs.
 	}
 	return paths
 }
@@ -118,8 +126,11 @@ func listChildren(value any) (children map[string]any, hasChildren bool) {
 }
 
 // findManager prefers the managers whose entry the write added or stamped. Stamps have a resolution of one second, so
-// it falls back to the managers that own, or owned, the first changed field.
-func findManager(previous, current *Object, paths []fieldPath) string {
+// it falls back to the managers that own the first field that was set. A removal gives its writer no field.
+func findManager(previous, current *Object, paths []changedPath) string {
+	setIndex := slices.IndexFunc(paths, func(path changedPath) bool { return !path.isRemoved })
+	// The versions need not be consecutive, so a controller may also have updated the status.
+	isStatusChange := len(paths) == 0 || paths[0].fieldPath[0] == "status"
 	var stamped, owners []metav1.ManagedFieldsEntry
 	earlierEntries := previous.metadata.GetManagedFields()
 	for _, entry := range current.metadata.GetManagedFields() {
@@ -127,9 +138,11 @@ func findManager(previous, current *Object, paths []fieldPath) string {
 			return earlier.Manager == entry.Manager && earlier.Operation == entry.Operation &&
 				earlier.Subresource == entry.Subresource && earlier.Time.Equal(entry.Time)
 		})
-		if index < 0 {
+		switch {
+		case entry.Subresource == "status" && !isStatusChange && !ownsPath(entry, paths[0].fieldPath):
+		case index < 0:
 			stamped = append(stamped, entry)
-		} else if len(paths) > 0 && (ownsPath(entry, paths[0]) || ownsPath(earlierEntries[index], paths[0])) {
+		case setIndex >= 0 && ownsPath(entry, paths[setIndex].fieldPath):
 			owners = append(owners, entry)
 		}
 	}

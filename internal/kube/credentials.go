@@ -14,7 +14,7 @@ import (
 )
 
 // tokenResources are recreated with a new UID, because a token that names the old one would be valid again.
-var tokenResources = []string{pathServiceAccounts, pathPods, pathNodes, pathMutatingWebhooks, pathValidatingWebhooks}
+var tokenResources = []string{pathServiceAccounts, pathPods, pathNodes, pathSecrets, pathMutatingWebhooks, pathValidatingWebhooks}
 
 // uidSuffixBytes is the size of the last group of a UUID.
 const uidSuffixBytes = 6

@@ -2,6 +2,7 @@ package kube
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -180,10 +181,13 @@ func (d *dependentIndex) findPossibleDependent(owner *Step) *dependent {
 
 // checkDeletion refuses the deletion of a decodable object if the garbage collector would extend it to an object that
 // must survive.
-func (d *dependentIndex) checkDeletion(step *Step) {
+func (d *dependentIndex) checkDeletion(step *Step, allowsUnchecked bool) {
 	if object := d.findProtectedDependent(step.live.object); object != nil {
 		step.setAction(ActionConflict, "the garbage collector would delete %s with it; use kubectl delete --cascade=orphan", object.ref)
-	} else if object := d.findPossibleDependent(step); object != nil {
-		step.addDetail("the garbage collector also deletes what it owns, and the owners of %s cannot be read", object.ref)
+	} else if object := d.findPossibleDependent(step); object != nil && step.Action == ActionDelete {
+		risk := fmt.Sprintf("the garbage collector also deletes what it owns, and the owners of %s cannot be read without --encryption-config", object.ref)
+		if step.addDetail("%s", risk); !allowsUnchecked {
+			step.refuseUnchecked(risk)
+		}
 	}
 }

@@ -1,26 +1,62 @@
 package kube
 
 import (
+	"context"
 	"encoding/base64"
+	"encoding/json"
+	"net/url"
 	"reflect"
+	"regexp"
+	"slices"
 	"strings"
 
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
 	"k8s.io/apimachinery/pkg/runtime/schema"
+
+	"github.com/voskar-cloud/revstore/client"
 )
 
 const (
 	maskText = "***"
 	// minEmbeddedSecretLength keeps a value such as "1" or "true" from masking every annotation that contains it.
 	minEmbeddedSecretLength = 6
+	// maxEscapeDepth bounds the levels of strings inside strings that are searched. A deeper annotation is masked.
+	maxEscapeDepth = 8
 )
+
+// escapePattern matches a run of the escape sequences of JSON, or of URLs.
+var escapePattern = regexp.MustCompile(`(?:\\["\\/bfnrt]|\\u[[:xdigit:]]{4})+|(?:%[[:xdigit:]]{2})+`)
 
 // DisplayOptions selects the fields that GetContent omits by default.
 type DisplayOptions struct {
 	ShowManagedFields bool
 	ShowSecrets       bool
-	// OtherVersions are displayed with the object, as in a diff, so copies of their secret values are masked in it too.
+	// OtherVersions are versions of the same Secret. Copies of their values are masked too.
 	OtherVersions []*Object
+}
+
+func (o *Object) isSecret() bool { return o.kind.GroupKind() == schema.GroupKind{Kind: "Secret"} }
+
+// AddSecretVersions adds the retained versions of key to options.OtherVersions if object, a version of that key, is a
+// Secret with annotations. An annotation can hold a value that the Secret had before a rotation, or gets in one.
+func (s *Store) AddSecretVersions(ctx context.Context, options *DisplayOptions, key string, object *Object) error {
+	if options.ShowSecrets || !object.isSecret() || len(object.metadata.GetAnnotations()) == 0 {
+		return nil
+	}
+	for _, store := range []*Store{s, s.backup} {
+		if store == nil {
+			continue
+		}
+		for version, err := range store.client.ListVersions(ctx, client.SelectKey(key), client.ListOptions{WithValues: true, PageSize: searchPageSize}) {
+			if err != nil {
+				return err
+			}
+			if other := s.newVersionEntry(ctx, version).object; other != nil {
+				options.OtherVersions = append(options.OtherVersions, other)
+			}
+		}
+	}
+	return nil
 }
 
 // GetContent returns the object as a tree of JSON values. If baseline is not nil, a masked value that differs from
@@ -33,7 +69,7 @@ func (o *Object) GetContent(options DisplayOptions, baseline *Object) (map[strin
 	if !options.ShowManagedFields {
 		unstructured.RemoveNestedField(content, "metadata", "managedFields")
 	}
-	if options.ShowSecrets || o.kind.GroupKind() != (schema.GroupKind{Kind: "Secret"}) {
+	if options.ShowSecrets || !o.isSecret() {
 		return content, nil
 	}
 	if baseline != nil {
@@ -50,7 +86,8 @@ func (o *Object) GetContent(options DisplayOptions, baseline *Object) (map[strin
 		}
 		markers = appendSecretValues(markers, otherContent)
 	}
-	maskSecret(content, baselineContent, markers)
+	slices.Sort(markers)
+	maskSecret(content, baselineContent, slices.Compact(markers))
 	return content, nil
 }
 
@@ -59,8 +96,12 @@ func appendSecretValues(markers []string, content map[string]any) []string {
 	for _, value := range getNestedMap(content, "data") {
 		encoded, _ := value.(string)
 		decoded, _ := base64.StdEncoding.DecodeString(encoded)
-		// A value from a file ends with a newline, which a copy lacks.
-		for _, text := range []string{string(decoded), strings.TrimSpace(string(decoded))} {
+		// A value from a file ends with a newline, which a copy lacks. A copy can also indent or join its lines.
+		texts := []string{string(decoded), strings.TrimSpace(string(decoded))}
+		for line := range strings.Lines(string(decoded)) {
+			texts = append(texts, strings.TrimSpace(line))
+		}
+		for _, text := range texts {
 			if len(text) >= minEmbeddedSecretLength {
 				markers = append(markers, encoded, text)
 			}
@@ -73,12 +114,17 @@ func appendSecretValues(markers []string, content map[string]any) []string {
 func maskSecret(content, baseline map[string]any, markers []string) {
 	containsSecret := func(value any) bool {
 		text, _ := value.(string)
-		for _, marker := range markers {
-			if strings.Contains(text, marker) {
+		for range maxEscapeDepth {
+			if slices.ContainsFunc(markers, func(marker string) bool { return strings.Contains(text, marker) }) {
 				return true
 			}
+			unescaped := escapePattern.ReplaceAllStringFunc(text, decodeEscapes)
+			if unescaped == text {
+				return false
+			}
+			text = unescaped
 		}
-		return false
+		return true
 	}
 	for _, path := range [][]string{{"data"}, {"stringData"}, {"metadata", "annotations"}} {
 		values, baselineValues := getNestedMap(content, path...), getNestedMap(baseline, path...)
@@ -92,6 +138,17 @@ func maskSecret(content, baseline map[string]any, markers []string) {
 			}
 		}
 	}
+}
+
+// decodeEscapes returns the text that a match of escapePattern stands for.
+func decodeEscapes(escapes string) string {
+	text := escapes
+	if escapes[0] == '%' {
+		text, _ = url.PathUnescape(escapes) // The pattern matches only valid escapes.
+	} else {
+		_ = json.Unmarshal([]byte(`"`+escapes+`"`), &text) // Likewise.
+	}
+	return text
 }
 
 func getNestedMap(content map[string]any, path ...string) map[string]any {

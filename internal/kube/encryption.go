@@ -2,9 +2,11 @@ package kube
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -48,34 +50,49 @@ func trimKeyID(provider string) string {
 	return strings.Join(parts[:min(len(parts), providerNameCount)], ":")
 }
 
-// providerSet holds the providers of a resource's live values: of the first one, or of all.
+// providerSet describes a resource's live values: the first one, or all.
 type providerSet struct {
-	isUsed     map[string]bool
-	isComplete bool
+	// oldestRevisions holds the lowest modification revision of each provider's values.
+	oldestRevisions map[string]int64
+	isComplete      bool
 }
 
-// isReadable reports whether the API server can be assumed to have provider for the resource of ref. Its configuration
-// is not in the store, but no list of the resource succeeds without the providers of all live values.
-func (e *evaluation) isReadable(ctx context.Context, ref Ref, provider string) bool {
+func (s *providerSet) addValue(keyValue *mvccpb.KeyValue) {
+	provider := identifyProvider(keyValue.Value)
+	s.oldestRevisions[provider] = min(cmp.Or(s.oldestRevisions[provider], math.MaxInt64), keyValue.ModRevision)
+}
+
+// readFirstValue returns the first live key under prefix, or nil.
+func (e *evaluation) readFirstValue(ctx context.Context, prefix string) *mvccpb.KeyValue {
+	if e.err != nil {
+		return nil
+	}
+	var found []*mvccpb.KeyValue
+	if found, e.err = e.store.readKeys(ctx, clientv3.OpGet(prefix, clientv3.WithPrefix(), clientv3.WithLimit(1))); e.err != nil {
+		return nil
+	}
+	return found[0]
+}
+
+// isReadable reports whether a live value of the resource of ref, of at most maxRevision, has provider. The API server's
+// configuration is not in the store, but no list of the resource succeeds without the providers of all live values.
+func (e *evaluation) isReadable(ctx context.Context, ref Ref, provider string, maxRevision int64) bool {
 	prefix := ref.getResourcePrefix()
 	set := e.providers[prefix]
-	if e.err != nil {
-		return false
-	}
 	if set == nil {
-		var first []*mvccpb.KeyValue
-		first, e.err = e.store.readKeys(ctx, clientv3.OpGet(prefix, clientv3.WithPrefix(), clientv3.WithLimit(1)))
-		set = &providerSet{isUsed: map[string]bool{}, isComplete: e.err != nil || first[0] == nil}
+		first := e.readFirstValue(ctx, prefix)
+		set = &providerSet{oldestRevisions: map[string]int64{}, isComplete: first == nil}
 		e.providers[prefix] = set
-		if !set.isComplete {
-			set.isUsed[identifyProvider(first[0].Value)] = true
+		if first != nil {
+			set.addValue(first)
 		}
 	}
-	if !set.isUsed[provider] && !set.isComplete {
-		e.scanLive(ctx, prefix, func(keyValue *mvccpb.KeyValue) { set.isUsed[identifyProvider(keyValue.Value)] = true })
+	isUsed := func() bool { return set.oldestRevisions[provider] != 0 && set.oldestRevisions[provider] <= maxRevision }
+	if !isUsed() && !set.isComplete {
+		e.scanLive(ctx, prefix, set.addValue)
 		set.isComplete = true
 	}
-	return set.isUsed[provider] || provider == identityProvider && len(set.isUsed) == 0
+	return isUsed() || provider == identityProvider && len(set.oldestRevisions) == 0
 }
 
 func (e *entry) isEncrypted() bool { return e != nil && errors.Is(e.decodeErr, ErrEncrypted) }
@@ -83,7 +100,11 @@ func (e *entry) isEncrypted() bool { return e != nil && errors.Is(e.decodeErr, E
 // checkEncryption refuses a value that the API server may be unable to read, or that could do harm unseen.
 func (e *evaluation) checkEncryption(ctx context.Context, step *Step) {
 	isEncryptedAnew := step.source.object != nil && e.store.findTransformer(step.Key) != nil
-	provider := identifyProvider(step.source.Value)
+	provider, maxRevision := identifyProvider(step.source.Value), int64(math.MaxInt64)
+	// A key without a KMS key ID can be replaced under its name. That rewrites all live values, so none is then as old as the source.
+	if provider != identityProvider && trimKeyID(provider) == provider {
+		maxRevision = step.source.ModRevision
+	}
 	switch {
 	case isEncryptedAnew:
 		e.checkConfiguration(ctx, step)
@@ -92,13 +113,18 @@ func (e *evaluation) checkEncryption(ctx context.Context, step *Step) {
 			step.setAction(ActionConflict, "%v, and its key is not under --etcd-prefix %s", step.source.decodeErr, e.store.Prefix)
 		}
 		return
-	case step.live != nil && identifyProvider(step.live.Value) == provider || e.isReadable(ctx, step.Ref, provider):
+	case step.live != nil && step.live.ModRevision <= maxRevision && identifyProvider(step.live.Value) == provider ||
+		e.isReadable(ctx, step.Ref, provider, maxRevision):
 		// Secrets in plain text stay readable while they are migrated to encryption.
 		if provider == identityProvider && step.Ref.Path == pathSecrets {
 			e.checkConfiguration(ctx, step)
 		}
 	case e.request.AllowUnreadable:
 		step.addDetail("the API server needs the encryption provider %.200q", provider)
+	case e.isReadable(ctx, step.Ref, provider, math.MaxInt64):
+		step.setAction(ActionConflict, "every live %s with %.200q is newer, so that key may have been replaced under its name; "+
+			"give --encryption-config or, if it was not, --allow-unreadable", step.Ref.GetTypeName(), provider)
+		return
 	default:
 		step.setAction(ActionConflict, "no live %s uses its encryption provider %.200q, without which every list of that type fails; "+
 			"give --allow-unreadable if the API servers still have it", step.Ref.GetTypeName(), provider)
@@ -125,12 +151,12 @@ func (e *evaluation) findUncheckedRisk(ctx context.Context, step *Step) string {
 	switch {
 	case allocationListers[path] != nil:
 		return "it cannot be decoded, and another " + step.Ref.GetTypeName() + " may now hold what was allocated to it"
-	case slices.Contains(tokenResources, path) && live == nil && !e.request.ReviveCredentials:
-		return "it cannot be given a new UID, so its revoked tokens would be valid again"
 	case resourceChecks[path] != nil || recreationEdits[path] != nil:
 		return "it cannot be decoded, so the rules for a " + step.Ref.GetTypeName() + " cannot be applied"
 	case mayBeTerminating:
 		return fmt.Sprintf("its last version, of revision %d, may be terminating; use restore with a revision before its deletion began", source.ModRevision)
+	case slices.Contains(tokenResources, path) && live == nil && !e.request.ReviveCredentials:
+		return "it cannot be given a new UID, so its revoked tokens would be valid again; give --encryption-config or --revive-credentials"
 	case live != nil && live.CreateRevision != source.CreateRevision:
 		return "it has been deleted and created again, and the UIDs cannot be compared"
 	case (live != nil || step.isModified && !e.request.Undelete) && path != pathSecrets && path != pathConfigMaps:
@@ -164,11 +190,15 @@ func (s *Store) ListRawConflicts(ctx context.Context, request Request) ([]*Step,
 	if err != nil {
 		return nil, err
 	}
-	plan.Steps = slices.DeleteFunc(steps, func(step *Step) bool { return !step.source.isKubernetes() })
+	plan.Steps = slices.DeleteFunc(steps, func(step *Step) bool { return !step.source.isKubernetes() && (step.source != nil || request.Undelete) })
 	e := plan.newEvaluation()
 	e.err = s.readLiveVersions(ctx, plan.Steps)
 	for _, step := range plan.Steps {
-		if step.live == nil || !request.Undelete && !bytes.Equal(step.live.Value, step.source.Value) {
+		if step.source == nil {
+			if step.live.isEncrypted() {
+				e.refuseUncheckedDeletion(step)
+			}
+		} else if step.live == nil || !request.Undelete && !bytes.Equal(step.live.Value, step.source.Value) {
 			e.checkEncryption(ctx, step)
 		}
 	}

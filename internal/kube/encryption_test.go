@@ -46,8 +46,8 @@ func TestValueNeedsLiveValueWithSameProvider(t *testing.T) {
 	} {
 		f.putValue(key, value)
 		f.deletePrefix(key)
-		f.requireRawConflict(key, undelete, expectedDetail)
-		f.requireRawConflict(key, kube.Request{Undelete: true, AllowUnreadable: true}, "")
+		f.requireRawConflict(key, kube.Request{Undelete: true, ReviveCredentials: true}, expectedDetail)
+		f.requireRawConflict(key, kube.Request{Undelete: true, ReviveCredentials: true, AllowUnreadable: true}, "")
 	}
 }
 
@@ -61,9 +61,10 @@ func TestEncryptedValueIsRefusedIfRuleCannotBeChecked(t *testing.T) {
 		isUndelete     bool
 		expectedDetail string
 	}{
-		{"secrets", []string{""}, true, ""},
+		{"configmaps", []string{""}, true, ""},
+		{"secrets", []string{""}, true, "tokens"},
 		{"secrets", []string{"2"}, false, ""},
-		{"secrets", []string{"2", ""}, false, ""},
+		{"configmaps", []string{"2", ""}, false, ""},
 		{"secrets", []string{"2", ""}, true, "may be terminating"},
 		{"secrets", []string{"", "2"}, false, "UIDs cannot be compared"},
 		{"deployments", []string{""}, true, ""},

@@ -6,43 +6,44 @@ import (
 	"reflect"
 
 	corev1 "k8s.io/api/core/v1"
-	networkingv1 "k8s.io/api/networking/v1"
-	networkingv1beta1 "k8s.io/api/networking/v1beta1"
 )
 
-// findIrreversibleChange returns the reason why source must not replace live, or "".
-func findIrreversibleChange(source, live *entry) string {
+// persistentResources stand for storage or addresses that outlast the object, so their irreversible changes do too.
+var persistentResources = []string{pathClaims, pathVolumes, pathNodes, pathServiceCIDRs}
+
+// findIrreversibleChange returns the reason why source must not replace live, a later version of it, or "".
+func findIrreversibleChange(path string, source, live *entry) string {
 	if source.getObject() == nil || live.getObject() == nil {
 		return ""
 	}
-	switch current := live.object.typed.(type) {
-	case *corev1.Pod:
-		old := convertEntry[corev1.Pod](source).Spec
+	switch path {
+	case pathPods:
+		old, current := convertEntry[corev1.Pod](source).Spec, convertEntry[corev1.Pod](live)
 		if len(old.EphemeralContainers) < len(current.Spec.EphemeralContainers) {
 			return "an ephemeral container has been added since, and cannot be removed"
 		}
 		return describeLostBinding(old.NodeName, current.Spec.NodeName)
-	case *corev1.ConfigMap:
-		old := convertEntry[corev1.ConfigMap](source)
+	case pathConfigMaps:
+		old, current := convertEntry[corev1.ConfigMap](source), convertEntry[corev1.ConfigMap](live)
 		return describeImmutableChange(current.Immutable, []any{old.Immutable, old.Data, old.BinaryData},
 			[]any{current.Immutable, current.Data, current.BinaryData})
-	case *corev1.Secret:
-		old := convertEntry[corev1.Secret](source)
+	case pathSecrets:
+		old, current := convertEntry[corev1.Secret](source), convertEntry[corev1.Secret](live)
 		return describeImmutableChange(current.Immutable, []any{old.Immutable, old.Data}, []any{current.Immutable, current.Data})
-	case *networkingv1.ServiceCIDR, *networkingv1beta1.ServiceCIDR:
+	case pathServiceCIDRs:
 		if len(listServiceRanges(source)) < len(listServiceRanges(live)) {
 			return "a CIDR has been added since, in which Services may have cluster IPs"
 		}
-	case *corev1.Node:
+	case pathNodes:
 		// A Node without its Pod CIDR would be assigned another one, and its own could go to a second Node.
-		old := convertEntry[corev1.Node](source).Spec
+		old, current := convertEntry[corev1.Node](source).Spec, convertEntry[corev1.Node](live)
 		return cmp.Or(describeLostBinding(old.PodCIDR, current.Spec.PodCIDR), describeLostBinding(old.ProviderID, current.Spec.ProviderID))
-	case *corev1.PersistentVolumeClaim:
-		old := convertEntry[corev1.PersistentVolumeClaim](source).Spec
+	case pathClaims:
+		old, current := convertEntry[corev1.PersistentVolumeClaim](source).Spec, convertEntry[corev1.PersistentVolumeClaim](live)
 		return cmp.Or(describeLostBinding(old.VolumeName, current.Spec.VolumeName),
 			describeLostCapacity(old.Resources.Requests, current.Spec.Resources.Requests))
-	case *corev1.PersistentVolume:
-		return findIrreversibleVolumeChange(convertEntry[corev1.PersistentVolume](source), current)
+	case pathVolumes:
+		return findIrreversibleVolumeChange(convertEntry[corev1.PersistentVolume](source), convertEntry[corev1.PersistentVolume](live))
 	}
 	return ""
 }
@@ -54,8 +55,8 @@ func findIrreversibleVolumeChange(old, current *corev1.PersistentVolume) string 
 		return fmt.Sprintf("it is Released, so the old reclaim policy %s would destroy its data", policy)
 	}
 	oldClaim, claim := old.Spec.ClaimRef, current.Spec.ClaimRef
-	if oldClaim != nil && claim != nil &&
-		oldClaim.UID != "" && claim.UID != "" && oldClaim.UID != claim.UID {
+	// A reservation has no UID yet.
+	if oldClaim != nil && claim != nil && claim.UID != "" && oldClaim.UID != claim.UID {
 		return fmt.Sprintf("it has since been bound to %s (a different UID), which the old version would undo", getClaimName(current))
 	}
 	// A volume that lost its binding could be given, with its data, to another claim.

@@ -22,7 +22,7 @@ func (o fieldOwnership) isSameManager(other fieldOwnership) bool {
 
 // mergeManagedFields gives each field the managers of the version that its value comes from. Server-side apply removes
 // only what its manager owns, so a live finalizer without its live entry could never be removed.
-func (d *document) mergeManagedFields(source, live *Object, keepsStatus bool) {
+func (d *document) mergeManagedFields(source, live *Object) {
 	livePaths := fieldpath.NewSet()
 	for _, liveField := range liveMetadataFields {
 		livePaths.Insert(fieldpath.MakePathOrDie(fieldMetadata.name, liveField.name))
@@ -30,9 +30,7 @@ func (d *document) mergeManagedFields(source, live *Object, keepsStatus bool) {
 	for _, name := range counterAnnotations {
 		livePaths.Insert(fieldpath.MakePathOrDie(fieldMetadata.name, fieldAnnotations.name, name))
 	}
-	if keepsStatus {
-		livePaths.Insert(fieldpath.MakePathOrDie(d.status.name))
-	}
+	livePaths.Insert(fieldpath.MakePathOrDie(d.status.name))
 	merged := d.parseManagedFields(source)
 	for index := range merged {
 		merged[index].fields = merged[index].fields.RecursiveDifference(livePaths)

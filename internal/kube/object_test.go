@@ -52,6 +52,29 @@ func TestGetContentMasksCopiesOfSecretData(t *testing.T) {
 			"example.com/url": "***", "kubectl.kubernetes.io/last-applied-configuration": "***"}}}`, string(encoded))
 }
 
+func TestGetContentMasksEscapedCopiesOfSecretData(t *testing.T) {
+	secret := &corev1.Secret{ObjectMeta: kubetest.NewMetadata("db"), Data: map[string][]byte{"key": []byte("first line\nlast\n"), "password": []byte(`a"b<c/é`)}}
+	for _, annotation := range []string{`{"key":"first line\nlast"}`, "key: |\n  first line\n  last", `"a\"b\u003cc\/\u00e9"`, `"\"a\\\"b<c/é\""`, "db://shop:a%22b%3Cc%2F%C3%A9@db"} {
+		secret.Annotations = map[string]string{"copy": annotation, "other": `{"text":"100%\n"}`}
+		content, err := decodeObject(t, "db", kubetest.Encode(secret)).GetContent(kube.DisplayOptions{}, nil)
+		require.NoError(t, err)
+		require.Equal(t, map[string]any{"copy": "***", "other": `{"text":"100%\n"}`}, content["metadata"].(map[string]any)["annotations"])
+	}
+}
+
+func TestDescribeChangeNamesNoManagerForRemoval(t *testing.T) {
+	configMap := &corev1.ConfigMap{ObjectMeta: kubetest.NewMetadata("web"), Data: map[string]string{"a": "1", "b": "2"}}
+	configMap.Finalizers = []string{"first", "second"}
+	encodeWithFields := func(fields string) *kube.Object {
+		configMap.ManagedFields = []metav1.ManagedFieldsEntry{{Manager: "argocd", Time: new(metav1.NewTime(time.Unix(1000, 0))), FieldsV1: metav1.NewFieldsV1(fields)}}
+		return decodeObject(t, "web", kubetest.Encode(configMap))
+	}
+	previous := encodeWithFields(`{"f:data":{"f:a":{},"f:b":{}},"f:metadata":{"f:finalizers":{}}}`)
+	configMap.Data, configMap.Finalizers = map[string]string{"a": "1"}, []string{"first"}
+	current := encodeWithFields(`{"f:data":{"f:a":{}},"f:metadata":{"f:finalizers":{}}}`)
+	require.Equal(t, kube.Change{Fields: []string{"data.b", "metadata.finalizers"}}, kube.DescribeChange(previous, current))
+}
+
 func TestDescribeChangeFindsManagerWithinOneSecond(t *testing.T) {
 	stamp := new(metav1.NewTime(time.Unix(1000, 0)))
 	deployment := newDeployment("web:1", 1)

@@ -1,7 +1,6 @@
 package kube_test
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -99,15 +98,15 @@ func TestPruneRefusesAdoptionSincePlan(t *testing.T) {
 	require.NoError(t, f.applyPlan(plan))
 }
 
-func TestPruneWarnsOfEncryptedObjectThatMayBeAdopted(t *testing.T) {
+func TestPruneRefusesOwnerThatMayHaveAdoptedEncryptedObject(t *testing.T) {
 	f := startFixture(t)
 	const secretKey = "/registry/secrets/shop/db"
 	f.putValue(secretKey, "k8s:enc:kms:v2:name:1")
 	request := f.putOwnerChain()
 	f.putValue(secretKey, "k8s:enc:kms:v2:name:2")
-	step := f.makePlan(client.SelectKey(deploymentKey), request).Steps[0]
-	require.Equal(t, kube.ActionDelete, step.Action)
-	require.Contains(t, strings.Join(step.Details, ""), "secret/db")
+	requireDecision(t, f.makePlan(client.SelectKey(deploymentKey), request), kube.ActionConflict, "secret/db")
+	request.AllowUnchecked = true
+	requireDecision(t, f.makePlan(client.SelectKey(deploymentKey), request), kube.ActionDelete, "secret/db")
 }
 
 // The advice to restore the owner first cannot be followed for an owner that a controller rebuilds with a new UID.

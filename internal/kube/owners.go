@@ -124,7 +124,7 @@ func (e *evaluation) listCustomResources(ctx context.Context, prefix string) []*
 	if isCached || e.err != nil {
 		return resources
 	}
-	resources, e.err = e.store.listCustomResources(ctx, prefix)
+	resources, e.err = e.store.listCustomResources(ctx, Ref{Prefix: prefix, Path: pathCRDs}.GetKey())
 	for _, step := range e.written {
 		if step.Ref.Path == pathCRDs {
 			resources = appendCustomResource(resources, step.source.object)

@@ -64,12 +64,19 @@ type Plan struct {
 	// reservations holds the values that the last evaluation gives to the keys of the API server's address allocators.
 	// A nil value deletes its key. Each key is among the guards of an evaluated step.
 	reservations map[string][]byte
-	// newestVersions caches readNewestVersion, under the common prefix of a resource's keys.
+	// newestVersions and confirmedKeys cache readNewestVersion and isWriteKeyInUse, under the common prefix of a
+	// resource's keys.
 	newestVersions map[string]*entry
+	confirmedKeys  map[string]bool
+	// plannedServices holds the keys of the Services whose steps have a source.
+	plannedServices map[string]bool
 }
 
 func (s *Store) newPlan(request Request) *Plan {
-	return &Plan{SourceRevision: request.Revision, store: s, request: request, sendsSources: s.backup != nil, newestVersions: map[string]*entry{}}
+	return &Plan{
+		SourceRevision: request.Revision, store: s, request: request, sendsSources: s.backup != nil,
+		newestVersions: map[string]*entry{}, confirmedKeys: map[string]bool{}, plannedServices: map[string]bool{},
+	}
 }
 
 // NeedsPlan reports whether the server's own restore cannot execute request, even for plain keys.
@@ -83,7 +90,11 @@ func (s *Store) PlanRestore(ctx context.Context, request Request) (*Plan, error)
 	if err != nil {
 		return nil, err
 	}
-	steps, hasObjects, err := plan.collectSteps(ctx, request.Selection, request.Undelete, request.Revision, "")
+	revision, err := plan.findIntactRevision(ctx)
+	if err != nil {
+		return nil, err
+	}
+	steps, hasObjects, err := plan.collectSteps(ctx, request.Selection, request.Undelete, revision, "")
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +123,11 @@ func (s *Store) PlanRestore(ctx context.Context, request Request) (*Plan, error)
 		return nil, fmt.Errorf("find the dependents of the deleted objects: %w", err)
 	}
 	steps = plan.addConflicts(steps, pending)
+	for _, step := range steps {
+		if step.Ref.Path == pathServices {
+			plan.plannedServices[step.Key] = step.source != nil
+		}
+	}
 	sortSteps(steps)
 	err = plan.evaluateSteps(ctx, steps)
 	if err != nil {
@@ -128,6 +144,17 @@ func (s *Store) PlanRestore(ctx context.Context, request Request) (*Plan, error)
 	sortSteps(steps) // The evaluation has set precedesOwner.
 	plan.setSteps(steps)
 	return plan, err
+}
+
+// findIntactRevision returns the request's revision or, if the selected namespace was then terminating and had lost part
+// of its content, the last revision before that deletion began.
+func (p *Plan) findIntactRevision(ctx context.Context) (int64, error) {
+	if p.request.Undelete || p.request.Selection.Namespace == "" {
+		return p.request.Revision, nil
+	}
+	namespace := &Step{Key: GetNamespaceRef(p.store.Prefix, p.request.Selection.Namespace).GetKey(), readRevision: p.request.Revision}
+	_, err := p.readSources(ctx, []*Step{namespace}, false)
+	return namespace.readRevision, err
 }
 
 func (p *Plan) setSteps(steps []*Step) {

@@ -125,7 +125,10 @@ func TestNamespacePlanOrdersAndSkipsObjects(t *testing.T) {
 	expectedDeployment.Generation, expectedDeployment.UID = 3, readObject[*appsv1.Deployment](f, deploymentKey).UID
 	require.Regexp(t, "^uid-web-", expectedDeployment.UID)
 	require.Equal(t, kubetest.Encode(expectedDeployment), f.getValue(deploymentKey))
-	require.Equal(t, kubetest.Encode(&corev1.Secret{ObjectMeta: kubetest.NewMetadata("owned")}), f.getValue("/registry/secrets/shop/owned"))
+	expectedSecret := &corev1.Secret{ObjectMeta: kubetest.NewMetadata("owned")}
+	expectedSecret.UID = readObject[*corev1.Secret](f, "/registry/secrets/shop/owned").UID
+	require.Regexp(t, "^uid-owned-", expectedSecret.UID)
+	require.Equal(t, kubetest.Encode(expectedSecret), f.getValue("/registry/secrets/shop/owned"))
 
 	f.deletePrefix("/registry/secrets/shop/db")
 	findings, err := plan.Verify(clustertest.NewContext(t))
@@ -457,4 +460,16 @@ func restoreDuringStatusUpdates(
 		}
 	}
 	return restoredCount, err
+}
+
+func TestRestoreOfNamespaceContentPrecedesItsTermination(t *testing.T) {
+	f := startFixture(t)
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	terminating := newNamespace()
+	terminating.DeletionTimestamp = new(metav1.Now())
+	f.putObject(namespaceKey, terminating)
+	f.deletePrefix(deploymentKey)
+	request := kube.Request{Selection: kube.Selection{Namespace: "shop"}, Revision: f.putValue("marker", "")}
+	f.deletePrefix(namespaceKey)
+	require.Equal(t, []string{"create namespace/shop", "create deployment/web"}, listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request)))
 }

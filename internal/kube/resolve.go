@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,25 +58,14 @@ func (s *Store) Resolve(ctx context.Context, name Name) (Selection, Ref, error) 
 // optional group. It also finds a custom resource whose definition was deleted inside the window.
 func (s *Store) FindResource(ctx context.Context, typeName string) (*Resource, error) {
 	typeName = strings.ToLower(typeName)
-	if resource := findBuiltinResource(func(resource *Resource) bool { return resource.matchesName(typeName) }); resource != nil {
-		return resource, nil
+	builtin := findBuiltinResource(func(resource *Resource) bool { return resource.matchesName(typeName) })
+	if builtin != nil {
+		custom, err := s.findOverridingResource(ctx, builtin, typeName)
+		return cmp.Or(custom, builtin), err
 	}
-	for _, list := range []func(context.Context, string) ([]*Resource, error){s.listCustomResources, s.listDeletedCustomResources} {
-		resources, err := list(ctx, s.Prefix)
-		if err != nil {
-			return nil, err
-		}
-		resources = slices.DeleteFunc(resources, func(resource *Resource) bool { return !resource.matchesName(typeName) })
-		if len(resources) == 1 {
-			return resources[0], nil
-		}
-		if len(resources) > 1 {
-			var names []string
-			for _, resource := range resources {
-				names = append(names, resource.Plural+"."+resource.Group)
-			}
-			return nil, fmt.Errorf("resource type %q is ambiguous: use one of %s", typeName, strings.Join(names, ", "))
-		}
+	custom, err := s.findCustomResource(ctx, "", func(resource *Resource) bool { return resource.matchesName(typeName) }, typeName)
+	if custom != nil || err != nil {
+		return custom, err
 	}
 	if s.backup != nil {
 		return s.backup.FindResource(ctx, typeName)
@@ -90,6 +80,58 @@ func (s *Store) FindResource(ctx context.Context, typeName string) (*Resource, e
 		}
 	}
 	return nil, fmt.Errorf("%w %q", ErrUnknownType, typeName)
+}
+
+// findOverridingResource returns the custom resource that kubectl would prefer to builtin, which matches typeName, or nil.
+// A full name precedes a short name, and a built-in resource counts only if the API server has it.
+func (s *Store) findOverridingResource(ctx context.Context, builtin *Resource, typeName string) (*Resource, error) {
+	name, _, _ := strings.Cut(typeName, ".")
+	isServed := true
+	if slices.Contains(optionalResources, builtin.Path) {
+		var err error
+		isServed, err = s.HasHistory(ctx, selectRef(Ref{Prefix: s.Prefix, Path: builtin.Path}))
+		if err != nil {
+			return nil, err
+		}
+	}
+	if isServed && builtin.hasFullName(name) {
+		return nil, nil
+	}
+	// CRDs can be large. Their names start with the plural, which keeps all of the singular but its last letter.
+	namePrefix := name[:len(name)-1]
+	if !isServed {
+		namePrefix = ""
+	}
+	matches := func(resource *Resource) bool {
+		return resource.matchesName(typeName) && (!isServed || resource.hasFullName(name))
+	}
+	custom, err := s.findCustomResource(ctx, namePrefix, matches, typeName)
+	if custom == nil && err == nil && s.backup != nil {
+		return s.backup.findCustomResource(ctx, namePrefix, matches, typeName)
+	}
+	return custom, err
+}
+
+// findCustomResource returns the match among the live CRDs, or else the deleted ones, whose names have namePrefix, or nil.
+func (s *Store) findCustomResource(ctx context.Context, namePrefix string, matches func(*Resource) bool, typeName string) (*Resource, error) {
+	for _, list := range []func(context.Context, string) ([]*Resource, error){s.listCustomResources, s.listDeletedCustomResources} {
+		resources, err := list(ctx, Ref{Prefix: s.Prefix, Path: pathCRDs, Name: namePrefix}.GetKey())
+		if err != nil {
+			return nil, err
+		}
+		resources = slices.DeleteFunc(resources, func(resource *Resource) bool { return !matches(resource) })
+		if len(resources) == 1 {
+			return resources[0], nil
+		}
+		if len(resources) > 1 {
+			var names []string
+			for _, resource := range resources {
+				names = append(names, resource.Plural+"."+resource.Group)
+			}
+			return nil, fmt.Errorf("resource type %q is ambiguous: use one of %s", typeName, strings.Join(names, ", "))
+		}
+	}
+	return nil, nil
 }
 
 // ListNamespaces returns up to limit namespaces that have, or had, an object with the type and name of ref.
@@ -124,15 +166,22 @@ type definition struct {
 			Singular   string   `json:"singular"`
 			ShortNames []string `json:"shortNames"`
 		} `json:"names"`
-		Versions []definitionVersion `json:"versions"`
+		Versions   []definitionVersion `json:"versions"`
+		Conversion struct {
+			Strategy string `json:"strategy"`
+		} `json:"conversion"`
 	} `json:"spec"`
 	Status struct {
 		StoredVersions []string `json:"storedVersions"`
 	} `json:"status"`
 }
 
+// conversionWebhook is the strategy of a CRD whose versions can have different schemas.
+const conversionWebhook = "Webhook"
+
 type definitionVersion struct {
-	Name string `json:"name"`
+	Name    string `json:"name"`
+	Storage bool   `json:"storage"`
 }
 
 // appendCustomResource appends the resource that object defines, unless object is nil or malformed.
@@ -145,25 +194,26 @@ func appendCustomResource(resources []*Resource, object *Object) []*Resource {
 	return append(resources, &Resource{
 		GroupKind:  schema.GroupKind{Group: spec.Group, Kind: spec.Names.Kind},
 		Plural:     spec.Names.Plural,
-		Aliases:    append(spec.Names.ShortNames, spec.Names.Singular),
+		singular:   spec.Names.Singular,
+		Aliases:    spec.Names.ShortNames,
 		Namespaced: spec.Scope == "Namespaced",
 		Path:       spec.Group + "/" + spec.Names.Plural,
 	})
 }
 
-func (s *Store) listCustomResources(ctx context.Context, prefix string) ([]*Resource, error) {
+func (s *Store) listCustomResources(ctx context.Context, keyPrefix string) ([]*Resource, error) {
 	var resources []*Resource
-	err := s.scanPrefix(ctx, Ref{Prefix: prefix, Path: pathCRDs}.GetKey(), func(keyValue *mvccpb.KeyValue) {
+	err := s.scanPrefix(ctx, keyPrefix, func(keyValue *mvccpb.KeyValue) {
 		resources = appendCustomResource(resources, s.newEntry(ctx, keyValue).object)
 	})
 	return resources, err
 }
 
-func (s *Store) listDeletedCustomResources(ctx context.Context, prefix string) ([]*Resource, error) {
+func (s *Store) listDeletedCustomResources(ctx context.Context, keyPrefix string) ([]*Resource, error) {
 	var resources []*Resource
 	isListed := map[string]bool{}
-	definitions := selectRef(Ref{Prefix: prefix, Path: pathCRDs})
-	for version, err := range s.ListVersions(ctx, definitions, client.ListOptions{MinRevision: 1, WithPrevious: true}) {
+	definitions := Selection{Keys: client.SelectPrefix(keyPrefix)}
+	for version, err := range s.ListVersions(ctx, definitions, client.ListOptions{MinRevision: 1, WithPrevious: true, DeletionsOnly: true}) {
 		if err != nil {
 			return nil, err
 		}

@@ -49,6 +49,8 @@ type Resource struct {
 	Namespaced bool
 	// Path is the part of a key between the API server's prefix and the namespace or name.
 	Path string
+	// singular is that of a CRD, which can differ from its kind.
+	singular string
 }
 
 type scope bool
@@ -146,6 +148,14 @@ var builtinResources = []Resource{
 	defineResource("storagemigration.k8s.io", "StorageVersionMigration", "storageversionmigrations", clusterWide),
 }
 
+// optionalResources are absent from the API servers of some Kubernetes versions since 1.28, or without a feature gate.
+var optionalResources = []string{
+	"clustertrustbundles", "compositepodgroups", "deviceclasses", "devicetaintrules", "evictionrequests", "evictions", pathIPAddresses,
+	"leasecandidates", "mutatingadmissionpolicies", "mutatingadmissionpolicybindings", "podcertificaterequests", "podgroups",
+	"resourceclaims", "resourceclaimtemplates", "resourcepoolstatusrequests", "resourceslices", pathServiceCIDRs, "storageversionmigrations",
+	"storageversions", "validatingadmissionpolicies", "validatingadmissionpolicybindings", "volumeattributesclasses", "workloads",
+}
+
 func findBuiltinResource(matches func(*Resource) bool) *Resource {
 	for index := range builtinResources {
 		if matches(&builtinResources[index]) {
@@ -163,12 +173,16 @@ func findResourceByKind(kind schema.GroupKind) *Resource {
 	return findBuiltinResource(func(resource *Resource) bool { return resource.GroupKind == kind })
 }
 
+func (r *Resource) hasFullName(name string) bool {
+	return name == r.Plural || name == strings.ToLower(r.Kind) || name != "" && name == r.singular
+}
+
 var versionPattern = regexp.MustCompile(`^v\d`)
 
 // matchesName reports whether typeName, in kubectl's lower-case NAME[[.VERSION].GROUP] form, denotes the resource.
 func (r *Resource) matchesName(typeName string) bool {
 	name, qualifier, isQualified := strings.Cut(typeName, ".")
-	if name != r.Plural && name != strings.ToLower(r.Kind) && !slices.Contains(r.Aliases, name) {
+	if !r.hasFullName(name) && !slices.Contains(r.Aliases, name) {
 		return false
 	}
 	if !isQualified || strings.HasPrefix(r.Group+".", qualifier+".") {

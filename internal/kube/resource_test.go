@@ -14,7 +14,7 @@ import (
 
 // A kind of k8s.io/api is stored if it has object metadata and can be listed.
 func TestEveryStoredResourceIsDefined(t *testing.T) {
-	store, paths := kube.NewStore(nil, kube.DefaultPrefix), map[string]bool{}
+	store, paths := startFixture(t).store, map[string]bool{}
 	for kind := range scheme.Scheme.AllKnownTypes() {
 		object, _ := scheme.Scheme.New(kind)
 		_, hasMetadata := object.(metav1.Object)

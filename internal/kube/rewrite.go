@@ -30,12 +30,9 @@ func mergeWithLive(source, live *Object) ([]byte, error) {
 	for _, liveField := range liveMetadataFields {
 		merged.metadata.setField(liveField, current.metadata.getField(liveField))
 	}
-	// The status of another API version can have another schema.
-	keepsStatus := source.kind == live.kind
-	if keepsStatus {
-		merged.body.setField(merged.status, current.body.getField(current.status))
-	}
-	merged.mergeManagedFields(source, live, keepsStatus)
+	// checkAPIVersion refuses the result if this status has another schema.
+	merged.body.setField(merged.status, current.body.getField(current.status))
+	merged.mergeManagedFields(source, live)
 	merged.advanceCounters(live)
 	value, err := merged.encodeObject()
 	return source.replaceSelectorUID(value, live.metadata.GetUID()), err
@@ -78,6 +75,12 @@ func (o *Object) computeFingerprint() fingerprint {
 		reduced.setAnnotation(name, "")
 	}
 	reduced.body.setField(reduced.status, nil)
+	// Any update, also of the status, stores the object in the current storage version.
+	if reduced.envelope == nil {
+		reduced.body.setField(fieldAPIVersion, nil)
+	} else {
+		reduced.envelope.setField(fieldEnvelopeType, nil)
+	}
 	encoded, err := reduced.encodeObject()
 	if err != nil {
 		return sha256.Sum256(o.value)

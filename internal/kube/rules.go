@@ -172,12 +172,22 @@ func (e *evaluation) evaluateRemoval(step *Step) {
 	case e.refuseUndecodable(step, step.live):
 	case needsFinalization(step.Ref, step.live.object):
 		step.setAction(ActionConflict, "deleting it here would bypass its finalizers; use kubectl delete")
+	case e.refuseUncheckedDeletion(step):
 	default:
 		step.setAction(ActionDelete, "created after revision %d", step.readRevision)
 	}
 	if step.live.object != nil {
-		e.dependents.checkDeletion(step)
+		e.dependents.checkDeletion(step, e.request.AllowUnchecked)
 	}
+}
+
+// refuseUncheckedDeletion marks a conflict if the live version is an object whose finalizers and UID cannot be read.
+func (e *evaluation) refuseUncheckedDeletion(step *Step) (isRefused bool) {
+	isRefused = step.live.isKubernetes() && step.live.object == nil && !e.request.AllowUnchecked
+	if isRefused {
+		step.refuseUnchecked("its deletion could bypass finalizers or extend to older objects: " + step.live.decodeErr.Error())
+	}
+	return isRefused
 }
 
 func needsFinalization(ref Ref, object *Object) bool {
@@ -203,7 +213,8 @@ func (e *evaluation) refuseUndecodable(step *Step, version *entry) (isRefused bo
 
 func (e *evaluation) evaluateWrite(ctx context.Context, step *Step) {
 	source, live := step.source.object, step.live.getObject()
-	keepsLive := e.request.Undelete || step.cascadeOwner != nil
+	// A named Namespace or CRD has a step whatever its labels are, because its selected content may need it.
+	keepsLive := e.request.Undelete || step.cascadeOwner != nil || len(e.request.Filter.Labels) > 0 && !step.labelMatch.mayMatch()
 	switch {
 	case step.isRolloutRecord && step.live != nil:
 		step.setAction(ActionSkip, "%s", findEntryExclusion(step.Ref, step.source))
@@ -226,8 +237,8 @@ func (e *evaluation) evaluateWrite(ctx context.Context, step *Step) {
 			step.Action = ActionUpdate
 		}
 		for _, check := range []func(context.Context, *Step){
-			e.checkCredential, e.checkObject, e.checkRolloutRecord, e.checkUnknownProgress, e.checkContainers, e.checkResource,
-			e.checkEncryption, e.reserveAllocations,
+			e.checkCredential, e.checkObject, e.checkRolloutRecord, e.checkUnknownProgress, e.checkContainers, e.checkAPIVersion,
+			e.checkResource, e.checkEncryption, e.reserveAllocations,
 		} {
 			if step.Action.IsWrite() && step.source.isKubernetes() {
 				check(ctx, step)
@@ -271,9 +282,6 @@ func (e *evaluation) checkContainers(ctx context.Context, step *Step) {
 			step.setAction(ActionConflict, "%s is terminating; wait until it is gone, then undelete it", container)
 		default:
 			step.guards[container.GetKey()] = e.getLive(ctx, container.GetKey()).getModRevision()
-			if container.Path == pathCRDs && step.Action.IsWrite() {
-				e.checkStoredVersion(ctx, step, container)
-			}
 		}
 	}
 }

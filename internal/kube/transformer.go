@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/http"
 	"strings"
 	"sync"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apiserver/pkg/server/options/encryptionconfig"
 	storagevalue "k8s.io/apiserver/pkg/storage/value"
@@ -95,6 +97,46 @@ func (s *Store) encryptValue(ctx context.Context, key string, plaintext []byte) 
 	return value, nil
 }
 
+// hasWriteKey reports whether the value is stored as encryptValue would store it. Keys can share a name, so only a
+// decryption shows that.
+func (s *Store) hasWriteKey(ctx context.Context, keyValue *mvccpb.KeyValue) bool {
+	transformer := s.findTransformer(string(keyValue.Key))
+	if transformer == nil {
+		return true
+	}
+	_, isStale, err := transformer.TransformFromStorage(ctx, keyValue.Value, storagevalue.DefaultContext(keyValue.Key))
+	return err == nil && !isStale
+}
+
+// isWriteKeyInUse reports whether a live value shows that the API servers still have the key with which revctl encrypts
+// the resource of ref, and which identifyProvider describes as provider. Other resources count if that one has no value.
+func (e *evaluation) isWriteKeyInUse(ctx context.Context, ref Ref, provider string) bool {
+	prefix := ref.getResourcePrefix()
+	isConfirmed, isCached := e.confirmedKeys[prefix]
+	if isCached {
+		return isConfirmed
+	}
+	addEvidence := func(keyValue *mvccpb.KeyValue) {
+		// The KMS plugin, which revctl shares with the API servers, decrypts under all of its key IDs.
+		isConfirmed = isConfirmed || keyValue != nil && trimKeyID(identifyProvider(keyValue.Value)) == trimKeyID(provider) &&
+			e.store.newEntry(ctx, keyValue).object != nil && (trimKeyID(provider) != provider || e.store.hasWriteKey(ctx, keyValue))
+	}
+	first := e.readFirstValue(ctx, prefix)
+	if addEvidence(first); first != nil && !isConfirmed {
+		e.scanLive(ctx, prefix, addEvidence)
+	} else if first == nil && e.err == nil {
+		var others []Ref
+		others, e.err = e.store.listFirstRefs(ctx, ref.Prefix, 0)
+		for index := 0; index < len(others) && !isConfirmed; index++ {
+			addEvidence(e.readFirstValue(ctx, others[index].getResourcePrefix()))
+		}
+	}
+	if e.err == nil {
+		e.confirmedKeys[prefix] = isConfirmed
+	}
+	return isConfirmed
+}
+
 // readNewestVersion returns the cluster's last put of the resource of ref, which shows how the API servers store it, or nil.
 func (e *evaluation) readNewestVersion(ctx context.Context, ref Ref) *entry {
 	prefix := ref.getResourcePrefix()
@@ -153,13 +195,14 @@ func (e *evaluation) checkConfiguration(ctx context.Context, step *Step) {
 	switch {
 	case newest.isEncrypted() && e.store.transformers != nil:
 		mismatch = "cannot decrypt it"
-	case provider == newestProvider:
+	case provider == identityProvider && newestProvider == identityProvider:
 		return
 	case provider == identityProvider:
 		mismatch = "would write plain text"
-	// The plugin, which revctl shares with the API servers, chooses a new KMS key ID.
-	case (provider == identifyProvider(step.source.Value) || trimKeyID(provider) != trimKeyID(newestProvider)) && !e.isReadable(ctx, step.Ref, provider):
-		mismatch = fmt.Sprintf("would write with %.200q, which no live one uses", provider)
+	// A KMS plugin chooses a new key ID, but never returns to that of the source.
+	case provider != newestProvider && provider == identifyProvider(step.source.Value) && !e.isReadable(ctx, step.Ref, provider, math.MaxInt64),
+		!e.isWriteKeyInUse(ctx, step.Ref, provider):
+		mismatch = fmt.Sprintf("would write with %.200q, and no live value shows that the API servers have that key", provider)
 	default:
 		return
 	}

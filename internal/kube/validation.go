@@ -1,8 +1,8 @@
 package kube
 
 import (
-	"cmp"
 	"context"
+	"encoding/json"
 	"slices"
 
 	corev1 "k8s.io/api/core/v1"
@@ -24,12 +24,21 @@ var resourceChecks = map[string]func(*evaluation, context.Context, *Step){
 
 func (e *evaluation) checkResource(ctx context.Context, step *Step) {
 	source, live := step.source.object, step.live.getObject()
-	reason, check := findIrreversibleChange(step.source, step.live), resourceChecks[step.Ref.Path]
+	reason, check := findIrreversibleChange(step.Ref.Path, step.source, step.live), resourceChecks[step.Ref.Path]
+	if step.live == nil && slices.Contains(persistentResources, step.Ref.Path) {
+		reason = findIrreversibleChange(step.Ref.Path, step.source, step.latest)
+		if reason != "" {
+			reason += "; restore a later revision, or undelete it without --from-backup"
+		}
+	}
 	switch {
 	case step.Ref.Path == pathPods && source != nil && live != nil && source.metadata.GetUID() != live.metadata.GetUID():
 		step.setAction(ActionSkip, "a restore has already recreated it as a new Pod")
 	case reason != "":
 		step.setAction(ActionConflict, "%s", reason)
+	case step.live == nil && step.isLatestExpired && step.Ref.Path == pathVolumes && !e.request.AllowUnchecked &&
+		convertEntry[corev1.PersistentVolume](step.getLatest()).Spec.ClaimRef == nil:
+		step.refuseUnchecked("it may have been bound after the backup was saved, and any claim could now get its data")
 	case check != nil:
 		check(e, ctx, step)
 	}
@@ -43,34 +52,32 @@ func (e *evaluation) checkSelector(ctx context.Context, step *Step) {
 	}
 }
 
-func (e *evaluation) checkDefinitionVersions(_ context.Context, step *Step) {
-	versions := e.getDefinition(step.source).Spec.Versions
-	for _, stored := range e.getDefinition(step.live).Status.StoredVersions {
-		if !slices.Contains(versions, definitionVersion{Name: stored}) {
-			step.setAction(ActionConflict, "objects are stored as version %s, which the old definition lacks", stored)
-		}
-	}
-}
-
 type serviceReference struct {
 	Namespace string `json:"namespace"`
 	Name      string `json:"name"`
 }
 
-// listBackends returns the Services without which an APIService or a webhook configuration fails API requests.
+type clientConfig struct {
+	Service serviceReference `json:"service"`
+}
+
+// listBackends returns the Services without which an APIService, a CRD or a webhook configuration fails API requests.
 func listBackends(version *entry) []serviceReference {
 	object := convertEntry[struct {
 		Spec struct {
-			Service serviceReference `json:"service"`
+			Service    serviceReference `json:"service"`
+			Conversion struct {
+				Webhook struct {
+					ClientConfig clientConfig `json:"clientConfig"`
+				} `json:"webhook"`
+			} `json:"conversion"`
 		} `json:"spec"`
 		Webhooks []struct {
-			FailurePolicy string `json:"failurePolicy"`
-			ClientConfig  struct {
-				Service serviceReference `json:"service"`
-			} `json:"clientConfig"`
+			FailurePolicy string       `json:"failurePolicy"`
+			ClientConfig  clientConfig `json:"clientConfig"`
 		} `json:"webhooks"`
 	}](version)
-	backends := []serviceReference{object.Spec.Service}
+	backends := []serviceReference{object.Spec.Service, object.Spec.Conversion.Webhook.ClientConfig.Service}
 	for _, webhook := range object.Webhooks {
 		if webhook.FailurePolicy != "Ignore" {
 			backends = append(backends, webhook.ClientConfig.Service)
@@ -85,63 +92,47 @@ func (e *evaluation) checkBackends(ctx context.Context, step *Step) {
 	liveBackends := listBackends(step.live)
 	for _, backend := range listBackends(step.source) {
 		service := Ref{Prefix: step.Ref.Prefix, Path: pathServices, Namespace: backend.Namespace, Name: backend.Name}
-		if !slices.Contains(liveBackends, backend) && e.getResult(ctx, service.GetKey()) == nil {
+		// A CRD is written before all Services.
+		isPlanned := step.Ref.Path == pathCRDs && e.plannedServices[service.GetKey()]
+		if !slices.Contains(liveBackends, backend) && !isPlanned && e.getResult(ctx, service.GetKey()) == nil {
 			step.setAction(ActionConflict, "API requests would fail without %s in namespace %s; restore that first", service, service.Namespace)
 		}
 	}
 }
 
-// listEvictingTaints returns the keys of the NoExecute taints of a Node or DeviceTaintRule.
-func listEvictingTaints(version *entry) (keys []string) {
+// evictingTaint holds what determines the Pods that a NoExecute taint evicts. deviceSelector is JSON.
+type evictingTaint struct{ key, value, deviceSelector string }
+
+// listEvictingTaints returns the NoExecute taints of a Node or DeviceTaintRule.
+func listEvictingTaints(version *entry) (taints []evictingTaint) {
 	spec := convertEntry[struct {
 		Spec struct {
-			Taint  corev1.Taint   `json:"taint"`
-			Taints []corev1.Taint `json:"taints"`
+			DeviceSelector json.RawMessage `json:"deviceSelector"`
+			Taint          corev1.Taint    `json:"taint"`
+			Taints         []corev1.Taint  `json:"taints"`
 		} `json:"spec"`
 	}](version).Spec
 	for _, taint := range append(spec.Taints, spec.Taint) {
 		if taint.Effect == corev1.TaintEffectNoExecute {
-			keys = append(keys, taint.Key)
+			taints = append(taints, evictingTaint{taint.Key, taint.Value, string(spec.DeviceSelector)})
 		}
 	}
-	return keys
+	return taints
 }
 
-// checkTaints refuses to repeat an eviction. No Pod has been scheduled to an absent Node, so it may keep its taints.
+// checkTaints refuses to repeat an eviction. The Pods of a deleted Node stay bound to it for a while, and were scheduled
+// under the taints of its last version.
 func (*evaluation) checkTaints(_ context.Context, step *Step) {
-	if step.Ref.Path == pathNodes && step.live == nil {
-		return
+	current := step.live
+	if step.Ref.Path == pathNodes && current == nil {
+		current = step.getLatest()
 	}
-	liveKeys := listEvictingTaints(step.live)
-	for _, key := range listEvictingTaints(step.source) {
-		if !slices.Contains(liveKeys, key) {
-			step.setAction(ActionConflict, "the old NoExecute taint %s would evict running Pods; set it through the API", key)
+	currentTaints := listEvictingTaints(current)
+	for _, taint := range listEvictingTaints(step.source) {
+		if !slices.Contains(currentTaints, taint) {
+			step.setAction(ActionConflict, "the old NoExecute taint %s=%s would evict running Pods; set it through the API", taint.key, taint.value)
 		}
 	}
-}
-
-// checkStoredVersion refuses a custom resource that the API server could not decode, which fails every list of its type.
-func (e *evaluation) checkStoredVersion(ctx context.Context, step *Step, definitionRef Ref) {
-	key := definitionRef.GetKey()
-	versions := e.getDefinition(e.getResult(ctx, key)).Spec.Versions
-	if step.source.object == nil || len(versions) == 0 {
-		return
-	}
-	version := step.source.object.kind.Version
-	// A live definition keeps its status.
-	storedVersions := e.getDefinition(cmp.Or(e.getLive(ctx, key), e.getResult(ctx, key))).Status.StoredVersions
-	if !slices.Contains(versions, definitionVersion{Name: version}) {
-		step.setAction(ActionConflict, "it is stored as version %s, which %s lacks; add that version first", version, definitionRef)
-	} else if !slices.Contains(storedVersions, version) {
-		step.addDetail("stored as version %s, which status.storedVersions of its CRD omits: migrate it before removing that version", version)
-	}
-}
-
-func (e *evaluation) getDefinition(version *entry) *definition {
-	if e.definitions[version] == nil {
-		e.definitions[version] = convertEntry[definition](version)
-	}
-	return e.definitions[version]
 }
 
 // checkVolume refuses a claim whose volume was given to another one. An absent volume is no conflict, because a volume

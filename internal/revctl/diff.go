@@ -136,6 +136,12 @@ func (a *app) compareVersions(ctx context.Context, key, name string, record *dif
 			name = cmp.Or(name, formatCommand(listObjectArguments(ref)))
 		}
 	}
+	for _, object := range display.OtherVersions {
+		err = a.store.AddSecretVersions(ctx, &display, key, object)
+		if err != nil {
+			return err
+		}
+	}
 	record.keyRecord, record.isRoutine = newKeyRecord(key, ref), kube.IsRoutine(ref, objects[0], objects[1])
 	record.isAbsent = keyValues[0] == nil && keyValues[1] == nil
 	for side, baseline := range []*kube.Object{nil, objects[0]} {

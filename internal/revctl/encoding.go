@@ -11,6 +11,9 @@ import (
 	"sigs.k8s.io/yaml"
 )
 
+// mergeKey, unless it is quoted, makes a YAML parser merge its value into the enclosing map.
+const mergeKey = "<<"
+
 // needsEscape reports whether a terminal would interpret or hide character in an encoded document.
 func needsEscape(character rune) bool { return character != '\n' && !strconv.IsGraphic(character) }
 
@@ -65,12 +68,12 @@ func encodeYAML(value any) (string, error) {
 	}
 	// The conversion parses the JSON as YAML, which rejects unescaped control characters.
 	converted, err := yaml.JSONToYAML([]byte(escapeDocument(encoded, formatYAMLEscape)))
-	if err != nil || !strings.ContainsFunc(string(converted), needsEscape) {
+	if err != nil || !strings.ContainsFunc(string(converted), needsEscape) && !strings.Contains(string(converted), mergeKey) {
 		return string(converted), err
 	}
 
 	// The emitter considers bidirectional and zero-width characters printable, and only double-quoted strings can
-	// hold their escapes.
+	// hold their escapes. It also leaves mergeKey unquoted.
 	var document yamltree.Node
 	if err := yamltree.Unmarshal(converted, &document); err != nil {
 		return "", err
@@ -85,8 +88,8 @@ func encodeYAML(value any) (string, error) {
 }
 
 func quoteEscapedStrings(node *yamltree.Node) {
-	if strings.ContainsFunc(node.Value, needsEscape) {
-		node.Style = yamltree.DoubleQuotedStyle
+	if strings.ContainsFunc(node.Value, needsEscape) || node.Value == mergeKey {
+		node.Style, node.Tag = yamltree.DoubleQuotedStyle, "!!str"
 	}
 	for _, child := range node.Content {
 		quoteEscapedStrings(child)

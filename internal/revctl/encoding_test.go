@@ -31,3 +31,12 @@ func TestEncodedDocumentsAreEscapedAndLossless(t *testing.T) {
 		require.Equal(t, expected, fromYAML, yamlText)
 	})
 }
+
+func TestYAMLQuotesMergeKey(t *testing.T) {
+	expected := map[string]string{"<<": "<<"}
+	text, err := encodeYAML(expected)
+	require.NoError(t, err)
+	var decoded map[string]string
+	require.NoError(t, yaml.Unmarshal([]byte(text), &decoded))
+	require.Equal(t, expected, decoded)
+}

@@ -1,6 +1,7 @@
 package revctl_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/aes"
 	"fmt"
@@ -33,8 +34,12 @@ resources: [{resources: ["*.*"], providers: [{aesgcm: {keys: [%s]}}]}]`, strings
 }
 
 func encryptValue(keyName, key, plaintext string) string {
+	return encryptWithKey(make([]byte, aes.BlockSize), keyName, key, plaintext)
+}
+
+func encryptWithKey(secret []byte, keyName, key, plaintext string) string {
 	// These calls fail only for an invalid key size.
-	block, _ := aes.NewCipher(make([]byte, aes.BlockSize))
+	block, _ := aes.NewCipher(secret)
 	transformer, _ := aestransformer.NewGCMTransformer(block)
 	ciphertext, _ := transformer.TransformToStorage(context.Background(), []byte(plaintext), value.DefaultContext(key))
 	return "k8s:enc:aesgcm:v1:" + keyName + ":" + string(ciphertext)
@@ -88,4 +93,28 @@ func TestRestoreFromBackupFindsLastWriteBeforeWindow(t *testing.T) {
 			require.Contains(t, term.listValues("/registry/secrets/")["/registry/secrets/shop/db"], "k8s:enc:aesgcm:v1:current:")
 		})
 	}
+}
+
+func TestKeyIsNotIdentifiedByItsName(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	const key, retiredKey, currentKey = "/registry/configmaps/shop/db", "AAAAAAAAAAAAAAAAAAAAAA==", "AQEBAQEBAQEBAQEBAQEBAQ=="
+	writeConfig := func(secrets ...string) string {
+		path := filepath.Join(t.TempDir(), "encryption")
+		require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `apiVersion: apiserver.config.k8s.io/v1
+kind: EncryptionConfiguration
+resources: [{resources: [configmaps], providers: [{aesgcm: {keys: [{name: key1, secret: %s}]}}]}]`, strings.Join(secrets, "}, {name: key1, secret: ")), 0o600))
+		return path
+	}
+	plaintext := kubetest.Encode(&corev1.ConfigMap{ObjectMeta: kubetest.NewMetadata("db")})
+	term.putNamespace("shop", "shop")
+	term.putValue(key, encryptValue("key1", key, plaintext))
+	term.deletePrefix(key)
+	const command = "undelete cm/db -n shop --yes --wait 0 --encryption-config %s"
+	// No value has been written since the rotation.
+	term.requireFailure("cannot be restored safely", command, writeConfig(retiredKey))
+
+	term.putValue(key+"2", encryptWithKey(bytes.Repeat([]byte{1}, aes.BlockSize), "key1", key+"2", plaintext))
+	term.requireFailure("cannot be restored safely", command, writeConfig(retiredKey, currentKey))
+	term.requireSuccess(command, writeConfig(currentKey, retiredKey))
+	term.requireSuccess("get cm/db -n shop --encryption-config %s", writeConfig(currentKey))
 }

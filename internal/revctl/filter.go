@@ -79,7 +79,7 @@ func (a *app) addExclusion(ctx context.Context, filter *kube.Filter, text string
 	selection, ref, err := a.store.Resolve(ctx, name)
 	isFound := true
 	switch {
-	case err != nil || ref.Name == "":
+	case err != nil:
 	case ref.Namespace != "" && name.Namespace == "":
 		var namespaces []string
 		namespaces, err = a.store.ListNamespaces(ctx, ref, 1)

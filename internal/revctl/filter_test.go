@@ -117,6 +117,15 @@ func TestSelectorIncludesCollectedDependents(t *testing.T) {
 	require.Empty(t, term.listValues("/registry/configmaps/"))
 }
 
+func TestSelectorLeavesUnselectedNamespace(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	term.putNamespace("shop", "shop")
+	revision := term.putConfigMap("shop/web", "app=web", "old")
+	term.putValue("/registry/namespaces/shop", kubetest.Encode(&corev1.Namespace{ObjectMeta: metav1.ObjectMeta{Name: "shop", UID: "shop", Labels: map[string]string{"team": "new"}}}))
+	term.putConfigMap("shop/web", "app=web", "new")
+	require.Contains(t, term.requireSuccess("restore ns/shop -l app=web --revision %d --dry-run", revision), "Plan: 1 update, 1 unchanged.")
+}
+
 func TestExcludeProtectsPlainKeys(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{})
 	term.putValue("/config/a", "old")
@@ -137,7 +146,7 @@ func TestUnusableFiltersAreRefused(t *testing.T) {
 	term.deletePrefix("/registry/secrets/")
 	for filter, expectedText := range map[string]string{
 		"--selector=": "--selector is empty", "--exclude=cm --exclude=": "--exclude is empty", "-l app=(": `--selector "app=("`,
-		"--exclude cm,":     "empty item",
+		"--exclude secret,": "empty item", "--exclude cm": "not found",
 		"--exclude cm/typo": "not found", "--exclude /typo": "not found", "--exclude typo": "unknown resource type",
 		"-l app=web": "cannot be restored safely", "-l app=web --raw --allow-unreadable": "cannot be restored safely",
 	} {

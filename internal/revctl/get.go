@@ -122,6 +122,10 @@ func (a *app) printValue(ctx context.Context, keyValue *mvccpb.KeyValue, display
 		}
 		return a.printResult(record, strings.TrimSuffix(string(keyValue.Value), "\n")+"\n")
 	}
+	err = a.store.AddSecretVersions(ctx, &display, string(keyValue.Key), object)
+	if err != nil {
+		return err
+	}
 	content, err := object.GetContent(display, nil)
 	if err != nil {
 		return err

@@ -203,7 +203,7 @@ func TestDiffMasksAnnotationWithValueOfEitherVersion(t *testing.T) {
 	output := term.requireSuccess("diff secret/db -n shop --from %d", revision)
 	require.Contains(t, output, "password: '*** (changed)'")
 	require.NotContains(t, output, "-password")
-	require.NotContains(t, term.requireSuccess("get secret/db -n shop"), "other-password")
+	require.NotContains(t, term.requireSuccess("get secret/db -n shop"), "-password")
 }
 
 func TestRestoreRefusesNamespaceForClusterScopedType(t *testing.T) {

@@ -67,7 +67,8 @@ func (a *app) checkBackupOrigin(ctx context.Context, backupPath string) error {
 		isForeign, err = a.store.HasForeignBackup(ctx)
 	}
 	if isForeign {
-		return fmt.Errorf("%s holds cluster %s at revision %d, which is no earlier state of cluster %s at revision %d; check --endpoints",
+		return fmt.Errorf("%s holds cluster %s at revision %d, which is no earlier state of cluster %s at revision %d; check --endpoints. "+
+			"\"revctl get --from-backup\" reads any backup",
 			backupPath, formatID(a.backup.manifest.ClusterID), a.backup.getRevision(), formatID(live.Header.GetClusterId()), live.Header.GetRevision())
 	}
 	return err

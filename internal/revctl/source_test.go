@@ -110,6 +110,27 @@ func TestBackupOfAnotherClusterIsRefused(t *testing.T) {
 	term.requireFailure("is no earlier state of cluster", "restore -n kube-system --yes --from-backup %s", other.saveBackup())
 }
 
+func TestBackupOfAnotherStoreOfPlainKeysIsRefused(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	cluster := clustertest.StartCluster(t, localcluster.Config{})
+	other := &terminal{t: t, cluster: cluster, client: clustertest.NewClient(t, cluster)}
+	other.putValue("/config/database", "staging")
+	term.putValue("/config/database", "production")
+	path := other.saveBackup()
+	term.requireFailure("is no earlier state of cluster", "restore /config/ --prefix --yes --from-backup %s", path)
+
+	// A cluster that was restored from the backup has another id too.
+	member := term.cluster.GetMembers()[0]
+	require.NoError(t, member.Kill())
+	require.NoError(t, member.Wipe())
+	term.requireSuccess("snapshot restore %s --data-dir %s", path, member.DataDirectory)
+	require.NoError(t, member.Start())
+	require.Len(t, term.listValues("/config/"), 1)
+	term.putValue("/config/database", "changed")
+	term.requireSuccess("restore /config/ --prefix --yes --wait 0 --from-backup %s", path)
+	require.Equal(t, "staging\n", term.requireSuccess("get /config/database"))
+}
+
 func TestSnapshotRestoreAtTime(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{})
 	ctx := clustertest.NewContext(t)

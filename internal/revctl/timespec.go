@@ -55,9 +55,36 @@ func parseTime(text string, now time.Time) (time.Time, error) {
 		if !strings.Contains(layout, "2006") {
 			parsed = addNearestDate(parsed, now)
 		}
-		return parsed, nil
+		if strings.Contains(layout, "Z07") {
+			return parsed, nil
+		}
+		return resolveRepeatedTime(parsed, now)
 	}
 	return time.Time{}, fmt.Errorf("%q is not a time. %s", text, timeHelp)
+}
+
+// resolveRepeatedTime fails if the clocks of the zone of parsed have shown its time twice by now, because they were put
+// back. Otherwise it returns the first occurrence.
+func resolveRepeatedTime(parsed, now time.Time) (time.Time, error) {
+	_, offset := parsed.Zone()
+	zoneStart, zoneEnd := parsed.ZoneBounds()
+	for _, neighbor := range []time.Time{zoneStart.Add(-time.Second), zoneEnd} {
+		_, otherOffset := neighbor.In(parsed.Location()).Zone()
+		other := parsed.Add(time.Duration(offset-otherOffset) * time.Second)
+		if _, actualOffset := other.Zone(); otherOffset == offset || actualOffset != otherOffset {
+			continue
+		}
+		first, second := parsed, other
+		if other.Before(parsed) {
+			first, second = other, parsed
+		}
+		if second.Sub(now) > maxClockSkew {
+			return first, nil
+		}
+		return time.Time{}, fmt.Errorf("the clocks were put back, so that local time is ambiguous: give %s or %s",
+			first.Format(time.RFC3339Nano), second.Format(time.RFC3339Nano))
+	}
+	return parsed, nil
 }
 
 // normalizeTime replaces the names of days, and removes a zone's name. Only UTC and the local zone can be named,
@@ -70,17 +97,15 @@ func normalizeTime(text string, now time.Time) (normalized string, location *tim
 		switch word {
 		case "UTC", "GMT":
 			location = time.UTC
-		case localZone:
+		case strings.ToUpper(localZone):
 			location = time.FixedZone(localZone, localOffset)
-		case "TODAY":
-			words = append(words, now.Format(time.DateOnly))
-		case "YESTERDAY":
-			words = append(words, now.AddDate(0, 0, -1).Format(time.DateOnly))
 		default:
 			words = append(words, word)
 		}
 	}
-	return strings.Join(words, " "), location
+	today := now.In(location)
+	days := strings.NewReplacer("TODAY", today.Format(time.DateOnly), "YESTERDAY", today.AddDate(0, 0, -1).Format(time.DateOnly))
+	return days.Replace(strings.Join(words, " ")), location
 }
 
 // addNearestDate puts a time of day on the current date of its zone or, as for 23:55 typed shortly after midnight, on

@@ -3,6 +3,7 @@ package revctl
 import (
 	"testing"
 	"time"
+	_ "time/tzdata"
 
 	"github.com/stretchr/testify/require"
 )
@@ -35,6 +36,36 @@ func TestParseTime(t *testing.T) {
 	for _, text := range []string{"", "-", "ago", "0", "10", "+10m", "--10m", "25:00", "2027-02-30 10:15", "soon", "10:15 CST", "07/01/2027 10:15", "UTC", "9999999h"} {
 		_, err := parseTime(text, testNow)
 		require.ErrorContains(t, err, "is not a time", text)
+	}
+}
+
+func TestParseTimeRefusesRepeatedLocalTime(t *testing.T) {
+	for zoneName, transition := range map[string]time.Time{
+		"America/New_York": time.Date(2026, 11, 1, 6, 0, 0, 0, time.UTC), "Europe/Berlin": time.Date(2026, 10, 25, 1, 0, 0, 0, time.UTC),
+	} {
+		location, err := time.LoadLocation(zoneName)
+		require.NoError(t, err)
+		first := transition.Add(-50 * time.Minute).In(location)
+		for _, layout := range []string{time.TimeOnly, time.DateTime} {
+			_, err = parseTime(first.Format(layout), first.Add(61*time.Minute))
+			require.ErrorContains(t, err, "ambiguous: give "+first.Format(time.RFC3339))
+			parsed, err := parseTime(first.Format(layout), first.Add(59*time.Minute))
+			require.NoError(t, err)
+			require.Zero(t, parsed.Sub(first))
+		}
+		for _, text := range []string{first.Format(time.RFC3339), first.Add(-time.Hour).Format(time.TimeOnly), first.Add(2 * time.Hour).Format(time.TimeOnly)} {
+			_, err = parseTime(text, first.Add(3*time.Hour))
+			require.NoError(t, err)
+		}
+	}
+}
+
+func TestParseTimeUsesNamedZone(t *testing.T) {
+	now := time.Date(2027, 1, 8, 2, 0, 0, 0, time.FixedZone("ChST", 10*60*60))
+	for _, text := range []string{"today 15:00 UTC", "Fri Jan  8 01:00:00 ChST 2027"} {
+		parsed, err := parseTime(text, now)
+		require.NoError(t, err)
+		require.Equal(t, time.Hour, now.Sub(parsed), text)
 	}
 }
 

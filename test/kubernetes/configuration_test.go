@@ -86,7 +86,7 @@ func TestEncryptionChanges(t *testing.T) {
 		o.requireFailure("revctl undelete secret/plaintext --yes", `"identity"`)
 		o.runScript("kubectl get secrets")
 
-		output := o.runScript("revctl undelete secret/old --raw --yes --allow-unreadable")
+		output := o.runScript("revctl undelete secret/old --raw --yes --allow-unreadable --revive-credentials")
 		o.requireFailure("kubectl get secret/old", "Internal error")
 		o.runUndoCommand(output)
 		o.requireFailure("kubectl get secret/old", "NotFound")
@@ -103,6 +103,6 @@ func testEncryptedTerminatingObject(o *operator) {
 	o.runScript(`kubectl delete secret/db --wait=false && kubectl patch secret/db -p '{"metadata": {"finalizers": null}}'`)
 	o.requireFailure("revctl undelete secret/db --raw --yes", "may be terminating")
 
-	o.runScript("revctl restore secret/db --raw --yes --revision " + revision)
+	o.runScript("revctl restore secret/db --raw --yes --revive-credentials --revision " + revision)
 	require.Equal(o.t, "example.com/cleanup", o.getField("secret/db", "{.metadata.finalizers[*]}{.metadata.deletionTimestamp}"))
 }

@@ -78,6 +78,16 @@ func testRevokedTokens(o *operator) {
 	o.waitForOutput(authenticate+oldToken, userName)
 }
 
+func testTokenBoundToSecret(o *operator) {
+	const createToken = "kubectl create token default -n $NS --bound-object-kind Secret --bound-object-name anchor"
+	const authenticate = "kubectl auth whoami -o jsonpath='{.status.userInfo.username}' --token "
+	o.runScript("kubectl create secret generic anchor -n $NS")
+	oldToken := o.runScript(createToken)
+	o.runScript("kubectl delete secret/anchor -n $NS && revctl undelete secret/anchor -n $NS --yes --wait 0")
+	o.waitForOutput(authenticate+"$("+createToken+")", "system:serviceaccount:"+o.namespace+":default")
+	o.requireFailure(authenticate+oldToken, "Unauthorized")
+}
+
 // testObjectsOwnedByCustomResource undeletes a CRD, whose deletion the garbage collector extended to other types.
 func testObjectsOwnedByCustomResource(o *operator) {
 	o.applyManifest(`{apiVersion: apiextensions.k8s.io/v1, kind: CustomResourceDefinition, metadata: {name: databases.owners.example.com},
@@ -99,7 +109,7 @@ func testObjectsOwnedByCustomResource(o *operator) {
 	o.waitForOutput(uidsQuery, "")
 
 	o.runScript("revctl undelete crd/databases.owners.example.com --yes")
-	require.Equal(o.t, expectedUIDs, o.runScript(uidsQuery))
+	require.Equal(o.t, trimUIDSuffixes(expectedUIDs), trimUIDSuffixes(o.runScript(uidsQuery)))
 }
 
 // testFinishedJob restores a Job to a revision before it finished.

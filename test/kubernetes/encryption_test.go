@@ -104,7 +104,9 @@ func TestKeyRotation(t *testing.T) {
 				o.runScript("kubectl create secret generic db --from-literal=password=secret && kubectl delete secret/db")
 				return
 			}
-			o.runScript("kubectl create secret generic other && kubectl delete secret/other")
+			// A live value shows that the API server has the current key.
+			o.runScript("kubectl create secret generic other")
+			defer o.runScript("kubectl delete secret/other")
 			const undelete = "revctl undelete secret/db --yes --wait 0 --encryption-config "
 			o.requireFailure(undelete+writeEncryptionConfig(t, "secrets", previous), "cannot decrypt it")
 			o.requireFailure(undelete+writeEncryptionConfig(t, "secrets", "{identity: {}}", current, previous), "would write plain text")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
@@ -31,7 +32,7 @@ func TestControlPlaneThroughProxy(t *testing.T) {
 func testControlPlane(t *testing.T, cluster *localcluster.Cluster) {
 	plane := startControlPlane(t, cluster)
 	cases := maps.Clone(collectorCases)
-	cases["EncryptedValue"] = testEncryptedValue
+	cases["EncryptedValue"], cases["TokenBoundToSecret"] = testEncryptedValue, testTokenBoundToSecret
 	runRewindCases(t, plane, cases)
 	t.Run("LeaderKilled", func(t *testing.T) { testLeaderKilled(plane.newOperator(t)) })
 }
@@ -87,7 +88,7 @@ func testLeaderKilled(o *operator) {
 func testResourceCatalog(o *operator) {
 	lines := strings.Split(o.runScript("kubectl api-resources --verbs=watch --no-headers | grep -v -e example.com -e events.k8s.io"), "\n")
 	require.Greater(o.t, len(lines), 40)
-	store := kube.NewStore(nil, kube.DefaultPrefix)
+	store := kube.NewStore(client.Wrap(clustertest.NewClient(o.t, o.plane.cluster)), kube.DefaultPrefix)
 	for _, line := range lines {
 		// The columns are the plural, any short names, the API version, whether it is namespaced, and the kind.
 		columns := strings.Fields(strings.ReplaceAll(line, ",", " "))

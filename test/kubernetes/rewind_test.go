@@ -122,7 +122,7 @@ func testDeletedSecret(o *operator) {
 	require.Contains(o.t, o.runScript("revctl diff secret/db -n $NS --from "+firstRevision+" --to "+secondRevision), "password: '*** (changed)'")
 	require.Contains(o.t, o.runScript("revctl get secret/db -n $NS --show-secrets --revision "+secondRevision), "cGFzc3dvcmQ")
 	o.runScript("revctl undelete secret/db -n $NS --yes")
-	require.Equal(o.t, expected, o.getField("secret/db", uidPath+"{.data}"))
+	require.Equal(o.t, trimUIDSuffixes(expected), trimUIDSuffixes(o.getField("secret/db", uidPath+"{.data}")))
 }
 
 func testDeletedService(o *operator) {
@@ -223,7 +223,7 @@ func testOwnedSecret(o *operator) {
 
 	require.Contains(o.t, o.runScript("revctl undelete -n $NS --yes"), "Applied 2 changes in revision")
 	o.waitForOutput(podImagesQuery, "web:1 web:1")
-	require.Equal(o.t, uid, o.getField("secret/db", uidPath+"{.metadata.ownerReferences}"))
+	require.Equal(o.t, trimUIDSuffixes(uid), trimUIDSuffixes(o.getField("secret/db", uidPath+"{.metadata.ownerReferences}")))
 }
 
 // testAdoptedClaim prunes a StatefulSet that has made itself the owner of an older claim.
@@ -266,7 +266,7 @@ func testIndirectlyOwnedSecret(o *operator) {
 
 	o.runScript("revctl undelete namespace/$NS --yes")
 	o.waitForOutput(podImagesQuery, "web:1 web:1")
-	require.Equal(o.t, uid, o.getField("secret/db", uidPath+"{.metadata.ownerReferences}"))
+	require.Equal(o.t, trimUIDSuffixes(uid), trimUIDSuffixes(o.getField("secret/db", uidPath+"{.metadata.ownerReferences}")))
 }
 
 // testRemovedVersion undeletes an object whose stored version has left its CRD. It would make every list of its type fail.
@@ -322,9 +322,9 @@ func testTerminatingObject(o *operator) {
 
 func testEncryptedValue(o *operator) {
 	const manifest = `{apiVersion: v1, kind: PodTemplate, metadata: {name: web}, template: {spec: {containers: [{name: web, image: web}]}}}`
-	o.applyManifest(manifest)
-	// A live value shows that the API server still has the encryption key.
+	// An older live value shows that the API server still has the encryption key.
 	(&operator{t: o.t, plane: o.plane, namespace: "default"}).applyManifest(manifest)
+	o.applyManifest(manifest)
 	uid := o.getField("podtemplate/web", uidPath)
 	o.requireFailure("revctl get podtemplate/web -n $NS", `value is encrypted (provider "aescbc")`)
 	require.True(o.t, strings.HasPrefix(o.runScript("revctl get podtemplate/web -n $NS --raw | head -c 15"), "k8s:enc:aescbc:"))

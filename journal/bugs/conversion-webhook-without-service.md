@@ -1,0 +1,23 @@
+# A CRD was restored without the Service of its conversion webhook
+
+Found by an independent model tester (area: kubernetes).
+
+## Symptom
+
+The plan had no conflict, although objects in another version could not be listed then. This was found by reading the code.
+
+## Cause
+
+Only admission webhooks and APIServices were checked.
+
+## Fix
+
+The Service must be live, or in the same plan.
+
+## Cost
+
+One more conflict.
+
+## Test
+
+`TestDefinitionNeedsServiceOfItsConversionWebhook` in internal/kube.

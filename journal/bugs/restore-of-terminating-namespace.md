@@ -1,0 +1,23 @@
+# `restore -n` to a revision during the deletion of the Namespace restored almost nothing
+
+Found by an independent model tester (area: kubernetes).
+
+## Symptom
+
+The plan had 2 of 156 objects.
+
+## Cause
+
+Only the Namespace object was read before its deletion began. The content was read at the given revision.
+
+## Fix
+
+`findIntactRevision` moves the whole selection back, as for the target `namespace/NAME`.
+
+## Cost
+
+One read.
+
+## Test
+
+`TestRestoreOfNamespaceContentPrecedesItsTermination` in internal/kube.
