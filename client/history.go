@@ -181,6 +181,12 @@ func (c *Client) ApplyRestore(ctx context.Context, sourceRevision int64, writes 
 	return sendRequest(ctx, c, c.history.Restore, &historypb.RestoreRequest{Source: &historypb.RestoreRequest_Writes{Writes: last}}, 1)
 }
 
+// CheckRestore is a dry run of ApplyRestore, for writes that fit one request.
+func (c *Client) CheckRestore(ctx context.Context, sourceRevision int64, writes []*historypb.RestoreWrite) (*historypb.RestoreResponse, error) {
+	source := &historypb.RestoreRequest_Writes{Writes: &historypb.RestoreWrites{SourceRevision: sourceRevision, Writes: writes}}
+	return sendRequest(ctx, c, c.history.Restore, &historypb.RestoreRequest{Source: source, DryRun: true}, maxReadAttempts)
+}
+
 func (c *Client) streamRestore(ctx context.Context, messages []*historypb.RestoreWrites, options ...grpc.CallOption) (*historypb.RestoreResponse, error) {
 	stream, err := c.history.RestoreStream(ctx, options...)
 	for index := 0; index < len(messages) && err == nil; index++ {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -38,7 +39,8 @@ type Progress struct {
 }
 
 // Apply makes all of the plan's writes or none, each in its own revision, and then calls reportProgress. It fails with
-// client.ErrConflict if an object has changed, in more than what controllers maintain, since it was planned.
+// client.ErrConflict if an object has changed, in more than what controllers maintain, since it was planned. A
+// StatefulSet with needsDelay, and what follows it, is written separately.
 func (p *Plan) Apply(ctx context.Context, reportProgress func(Progress)) error {
 	return p.applySteps(ctx, true, reportProgress)
 }
@@ -51,8 +53,19 @@ func (p *Plan) ApplyInBatches(ctx context.Context, reportProgress func(Progress)
 
 func (p *Plan) applySteps(ctx context.Context, isAtomic bool, reportProgress func(Progress)) error {
 	steps := p.ListSteps(Action.IsWrite)
+	delayIndex := slices.IndexFunc(steps, (*Step).needsDelay)
 	for writtenCount := 0; writtenCount < len(steps); {
 		batch := steps[writtenCount:]
+		if writtenCount < delayIndex {
+			batch = steps[writtenCount:delayIndex]
+		} else if writtenCount == delayIndex {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-time.After(informerDelay):
+			}
+			isAtomic = isAtomic && writtenCount == 0
+		}
 		if !isAtomic {
 			batch = p.selectBatch(batch)
 		}
@@ -186,6 +199,9 @@ func (p *Plan) buildWrite(ctx context.Context, step *Step) (write *historypb.Res
 	if step.Action == ActionDelete {
 		write.Action = &historypb.RestoreWrite_Delete{Delete: true}
 		return write, nil
+	}
+	if step.source.Lease != 0 {
+		return newLeasedWrite(step), nil
 	}
 	value := step.source.Value
 	if step.value != nil {

@@ -137,6 +137,21 @@ func TestBatchesWriteNoWorkloadWithoutItsData(t *testing.T) {
 	require.Greater(t, batchCount, 2)
 }
 
+func TestHeldStatefulSetIsWrittenAfterItsControllerRevisions(t *testing.T) {
+	f := startFixture(t)
+	set := &appsv1.StatefulSet{ObjectMeta: kubetest.NewMetadata("db"), Status: appsv1.StatefulSetStatus{CurrentRevision: "db-1", UpdateRevision: "db-2"}}
+	set.Spec.UpdateStrategy.RollingUpdate = &appsv1.RollingUpdateStatefulSetStrategy{Partition: new(int32(1))}
+	f.putObject(statefulSetKey, set)
+	f.putObject("/registry/controllerrevisions/shop/db-1", &appsv1.ControllerRevision{ObjectMeta: newDependentMetadata("db-1", statefulSetOwner)})
+	f.putObject("/registry/example/shop/other", &corev1.PodTemplate{ObjectMeta: kubetest.NewMetadata("other")})
+	f.deletePrefix("/registry/")
+	plan := f.makePlan(client.SelectKey(namespaceKey), undelete)
+	require.Equal(t, []string{"create namespace/shop", "create controllerrevision/db-1", "create example/other", "create statefulset/db"}, listDecisions(plan))
+	var writtenCounts []int
+	require.NoError(t, plan.Apply(clustertest.NewContext(t), func(progress kube.Progress) { writtenCounts = append(writtenCounts, progress.WrittenCount) }))
+	require.Equal(t, []int{3, 4}, writtenCounts)
+}
+
 func TestOwnerGetsNewUIDOnlyIfDependentOutlivedIt(t *testing.T) {
 	const secretKey = "/registry/secrets/shop/db"
 	putSecret := func(f *fixture, owners ...metav1.OwnerReference) {

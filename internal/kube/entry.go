@@ -3,6 +3,7 @@ package kube
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"sync"
 
@@ -34,7 +35,7 @@ func (s *Store) newEntry(ctx context.Context, keyValue *mvccpb.KeyValue) *entry 
 	object, err := s.DecodeValue(ctx, string(keyValue.Key), keyValue.Value)
 	return &entry{KeyValue: keyValue, object: object, decodeErr: err, getFingerprint: sync.OnceValue(func() fingerprint {
 		if object == nil {
-			return sha256.Sum256(keyValue.Value)
+			return sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, uint64(keyValue.Lease)), keyValue.Value...))
 		}
 		return object.computeFingerprint()
 	})}

@@ -26,12 +26,15 @@ type Filter struct {
 	ExcludedKeys []string
 	// OnlyKeys, if not nil, omits all other keys.
 	OnlyKeys map[string]bool
+	// RestoreRevisions holds, for those of OnlyKeys that a restore wrote, the revision of that write.
+	RestoreRevisions map[string]int64
 }
 
 // IsEmpty reports whether the filter omits nothing.
-func (f *Filter) IsEmpty() bool {
-	return len(f.Labels)+len(f.ExcludedRefs)+len(f.ExcludedKeys) == 0 && f.OnlyKeys == nil
-}
+func (f *Filter) IsEmpty() bool { return !f.HasTerms() && f.OnlyKeys == nil }
+
+// HasTerms reports whether the filter has a selector or an exclusion.
+func (f *Filter) HasTerms() bool { return len(f.Labels)+len(f.ExcludedRefs)+len(f.ExcludedKeys) > 0 }
 
 // ExcludesKey reports whether key is omitted, whatever its labels are.
 func (f *Filter) ExcludesKey(key string) bool {

@@ -36,6 +36,8 @@ type Request struct {
 	Prune bool
 	// CopyUndecodable restores encrypted and undecodable values byte for byte, instead of refusing them.
 	CopyUndecodable bool
+	// CopyAll treats every value as a plain one, so that no rule applies.
+	CopyAll bool
 	// AllowUnchecked copies such a value even if a rule that protects other objects cannot be checked for it.
 	AllowUnchecked bool
 	// AllowUnreadable writes a value even if the API server may no longer have its encryption provider or key.
@@ -85,6 +87,9 @@ func (s *Store) NeedsPlan(request Request) bool { return s.backup != nil || !req
 // PlanRestore decides, without writing, what restoring the selection requires.
 func (s *Store) PlanRestore(ctx context.Context, request Request) (*Plan, error) {
 	plan := s.newPlan(request)
+	if request.CopyAll {
+		plan.store = &Store{client: s.client, Prefix: s.Prefix, isOpaque: true}
+	}
 	var err error
 	plan.startRevision, err = s.readCurrentRevision(ctx)
 	if err != nil {
@@ -129,7 +134,10 @@ func (s *Store) PlanRestore(ctx context.Context, request Request) (*Plan, error)
 		}
 	}
 	sortSteps(steps)
-	err = plan.evaluateSteps(ctx, steps)
+	err = plan.refuseChangedSinceRestore(ctx, s, steps)
+	if err == nil {
+		err = plan.evaluateSteps(ctx, steps)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -139,6 +147,10 @@ func (s *Store) PlanRestore(ctx context.Context, request Request) (*Plan, error)
 		}
 		plan.request.Prune = !request.Undelete // As in the server's restore.
 		err = plan.evaluateSteps(ctx, steps)
+	}
+	if err == nil {
+		// The evaluation may have read a later version.
+		err = plan.refuseChangedSinceRestore(ctx, s, steps)
 	}
 	refuseWorkloadsWithoutClaims(steps)
 	sortSteps(steps) // The evaluation has set precedesOwner.

@@ -3,10 +3,28 @@ package kube
 import (
 	"context"
 	"slices"
+	"time"
 
 	appsv1 "k8s.io/api/apps/v1"
 	"k8s.io/apimachinery/pkg/types"
 )
+
+// informerDelay is the time that the StatefulSet controller gets to see restored ControllerRevisions. It watches them and
+// StatefulSets separately, and forgets a current revision that is missing from its cache.
+const informerDelay = 3 * time.Second
+
+// hasHeldRollout reports whether the step's source is a StatefulSet whose partition may hold Pods at an earlier template.
+func (s *Step) hasHeldRollout() bool {
+	if s.Ref.Path != pathStatefulSets {
+		return false
+	}
+	set := convertEntry[appsv1.StatefulSet](s.source)
+	strategy, status := set.Spec.UpdateStrategy.RollingUpdate, set.Status
+	return strategy != nil && strategy.Partition != nil && *strategy.Partition > 0 &&
+		(status.CurrentRevision != status.UpdateRevision || status.ObservedGeneration < set.Generation)
+}
+
+func (s *Step) needsDelay() bool { return s.isHeld && s.Action == ActionCreate }
 
 // getRolloutRecordPath returns the resource of the dependents that hold the earlier Pod templates of the step's
 // workload, or "" if its controller needs none of them. A paused Deployment creates no ReplicaSet at all.
@@ -32,6 +50,7 @@ func (p *Plan) includeRolloutRecords(ctx context.Context, steps []*Step) error {
 	recordPaths := map[types.UID]string{}
 	for _, owner := range listDeletedOwners(steps) {
 		recordPaths[getUIDPrefix(owner.sourceUID)] = owner.getRolloutRecordPath()
+		owner.isHeld = owner.hasHeldRollout()
 	}
 	var records []*Step
 	for _, step := range listDeletedOwners(steps) {
@@ -47,6 +66,9 @@ func (p *Plan) includeRolloutRecords(ctx context.Context, steps []*Step) error {
 
 // checkRolloutRecord leaves a record to its controller, unless the plan recreates that controller.
 func (*evaluation) checkRolloutRecord(_ context.Context, step *Step) {
+	if step.needsDelay() {
+		step.addDetail("written %s after the rest, so that its controller has seen its ControllerRevisions", informerDelay)
+	}
 	if step.isRolloutRecord && !step.precedesOwner {
 		step.setAction(ActionSkip, "%s", findEntryExclusion(step.Ref, step.source))
 	}

@@ -61,8 +61,8 @@ func findEntryExclusion(ref Ref, version *entry) string {
 	switch {
 	case slices.Contains(requestResources, ref.Path):
 		return "a one-time request, which could be executed again; create a new one through the API"
-	case reason == "" && version.Lease != 0:
-		return "has an etcd lease, without which it would never expire"
+	case reason == "" && version.Lease != 0 && version.isKubernetes():
+		return reasonLease
 	case string(version.Key) == "compact_rev_key":
 		return "maintained by the API server"
 	}
@@ -183,7 +183,7 @@ func (e *evaluation) evaluateRemoval(step *Step) {
 
 // refuseUncheckedDeletion marks a conflict if the live version is an object whose finalizers and UID cannot be read.
 func (e *evaluation) refuseUncheckedDeletion(step *Step) (isRefused bool) {
-	isRefused = step.live.isKubernetes() && step.live.object == nil && !e.request.AllowUnchecked
+	isRefused = step.live.isKubernetes() && step.live.object == nil && !e.request.AllowUnchecked && !e.isAsRestored(step)
 	if isRefused {
 		step.refuseUnchecked("its deletion could bypass finalizers or extend to older objects: " + step.live.decodeErr.Error())
 	}
@@ -236,6 +236,7 @@ func (e *evaluation) evaluateWrite(ctx context.Context, step *Step) {
 		if step.Action = ActionCreate; step.live != nil {
 			step.Action = ActionUpdate
 		}
+		e.checkLease(ctx, step)
 		for _, check := range []func(context.Context, *Step){
 			e.checkCredential, e.checkObject, e.checkRolloutRecord, e.checkUnknownProgress, e.checkContainers, e.checkAPIVersion,
 			e.checkResource, e.checkEncryption, e.reserveAllocations,

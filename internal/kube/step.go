@@ -51,6 +51,8 @@ type Step struct {
 	hadDependents bool
 	// isRolloutRecord marks a ReplicaSet or ControllerRevision that is restored although it has a controller.
 	isRolloutRecord bool
+	// isHeld marks a deleted StatefulSet with hasHeldRollout. It is written last, after informerDelay.
+	isHeld bool
 	// precedesOwner marks data that is written before, and without a reference to, an owner that the plan recreates.
 	// followsPod marks a claim that must be written in one batch with the Pod that owns it.
 	precedesOwner, followsPod bool
@@ -191,6 +193,9 @@ func computeDepths(steps []*Step, byUID map[types.UID]*Step, byKey map[string]*S
 				continue
 			}
 			depth := depths[step]
+			if step.isHeld {
+				depth = max(depth, maxOwnerDepth)
+			}
 			for _, container := range step.Ref.listContainers() {
 				depth = max(depth, depths[byKey[container.GetKey()]])
 			}

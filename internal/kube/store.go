@@ -39,6 +39,8 @@ type Store struct {
 	// backup, if not nil, holds the revisions up to backupRevision.
 	backup         *Store
 	backupRevision int64
+	// isOpaque makes every key and value a plain one.
+	isOpaque bool
 }
 
 // NewStore returns a Store for API servers whose --etcd-prefix is prefix.
@@ -51,6 +53,9 @@ func NewStore(connection *client.Client, prefix string) *Store {
 
 // IdentifyKey returns the Ref of key. object is its decoded value, or nil if that is unavailable.
 func (s *Store) IdentifyKey(key string, object *Object) Ref {
+	if s.isOpaque {
+		return Ref{}
+	}
 	ref := parseKey(s.Prefix, key)
 	if object != nil && (ref.Path == "" || ref.Namespace != object.metadata.GetNamespace()) {
 		return object.inferRef(s.Prefix, key)

@@ -64,6 +64,9 @@ func (s *Store) findTransformer(key string) storagevalue.Transformer {
 
 // DecodeValue is Decode for a stored value, which it decrypts first.
 func (s *Store) DecodeValue(ctx context.Context, key string, value []byte) (*Object, error) {
+	if s.isOpaque {
+		return nil, ErrNotObject
+	}
 	if s.transformers == nil || !bytes.HasPrefix(value, []byte(encryptedPrefix)) {
 		return Decode(key, value)
 	}

@@ -28,6 +28,10 @@ func (s *Store) PlanRestore(
 	if err != nil {
 		return nil, nil, err
 	}
+	if version := view.summary.clusterVersion; version < ClusterVersion3 && slices.ContainsFunc(request.GetWrites().GetWrites(), isLeasedCopy) {
+		return nil, nil, status.Errorf(codes.FailedPrecondition, "revstore: leased_copy_revision needs cluster version %d, "+
+			"but the cluster is at version %d: upgrade and start every member", ClusterVersion3, version)
+	}
 	if request.GetWrites() != nil {
 		err = plan.addWrites(budget)
 	} else {

@@ -236,7 +236,8 @@ func (p *restorePlan) planWriteStep(step restoreStep) (_ restoreStep, err error)
 	}
 	_, hasValue := write.Action.(*historypb.RestoreWrite_Value)
 	_, isCopy := write.Action.(*historypb.RestoreWrite_CopyRevision)
-	if !hasValue && !isCopy && len(step.valueDelta) == 0 {
+	keepsLease := isLeasedCopy(write) && p.version >= ClusterVersion3
+	if !hasValue && !isCopy && !keepsLease && len(step.valueDelta) == 0 {
 		return restoreStep{}, nil
 	}
 	err = p.loadCurrentValue(&step)
@@ -246,7 +247,10 @@ func (p *restorePlan) planWriteStep(step restoreStep) (_ restoreStep, err error)
 	case err != nil:
 	case isCopy:
 		step.source, err = p.getCopySource(write.Key, kv.Revision(write.GetCopyRevision()))
-		value = newPutValue(step.source.Value)
+		value, step.source.Lease = newPutValue(step.source.Value), 0
+	case keepsLease:
+		step.source, err = p.getCopySource(write.Key, kv.Revision(write.GetLeasedCopyRevision()))
+		value, step.isLeaseExpired = newPutValue(step.source.Value), p.leases.hasLeaseEnded(&step.source)
 	case hasValue:
 		value = newPutValue(write.GetValue())
 	default:
@@ -254,6 +258,11 @@ func (p *restorePlan) planWriteStep(step restoreStep) (_ restoreStep, err error)
 	}
 	step.setValue(value)
 	return step, err
+}
+
+func isLeasedCopy(write *historypb.RestoreWrite) bool {
+	_, isLeased := write.GetAction().(*historypb.RestoreWrite_LeasedCopyRevision)
+	return isLeased
 }
 
 func (p *restorePlan) getCopySource(key []byte, revision kv.Revision) (kv.KeyValue, error) {
@@ -270,7 +279,6 @@ func (p *restorePlan) getCopySource(key []byte, revision kv.Revision) (kv.KeyVal
 	case !source.Exists():
 		err = newInvalidRestoreError("source of key %q does not exist at revision %d", key, revision)
 	}
-	source.Lease = 0
 	return source, err
 }
 

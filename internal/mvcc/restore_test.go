@@ -310,3 +310,22 @@ func TestRestoreRejectsInvalidRequests(t *testing.T) {
 	require.Len(t, f.restoreKeys(newRestore(1)).Changes, historypb.MaxRestoreKeys)
 	require.Empty(t, f.readAll(0))
 }
+
+func TestLeasedCopyNeedsClusterVersion3(t *testing.T) {
+	f := newFixture(t).raiseClusterVersion()
+	f.grantLease(1, 100)
+	source := f.write(newLeasedPut("key", "1", 1))
+	write := &historypb.RestoreWrite{
+		Key: []byte("key"), ExpectedModRevision: f.write(newPut("key", "2")), Action: &historypb.RestoreWrite_LeasedCopyRevision{LeasedCopyRevision: source},
+	}
+	request := &historypb.RestoreRequest{Source: &historypb.RestoreRequest_Writes{Writes: &historypb.RestoreWrites{
+		SourceRevision: source, Writes: []*historypb.RestoreWrite{write},
+	}}}
+	_, _, err := f.PlanRestore(request, mvcc.NewUnsharedBudget())
+	require.Equal(t, codes.FailedPrecondition, status.Code(err))
+
+	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	f.restoreKeys(request)
+	require.Equal(t, []string{"key=1"}, f.readAll(0))
+	require.Len(t, f.GetLease(&pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}).Keys, 1)
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -33,6 +34,7 @@ func (a *app) resolveTarget(ctx context.Context, flags targetFlags, arguments []
 			return nil, err
 		}
 	}
+	selected.scopeArguments = slices.Clone(selected.arguments)
 	for _, selector := range flags.selectors {
 		requirements, err := labels.ParseToRequirements(selector)
 		if err != nil {
@@ -51,7 +53,7 @@ func (a *app) resolveTarget(ctx context.Context, flags targetFlags, arguments []
 	}
 	if flags.writtenRevisions != "" {
 		selected.arguments = append(selected.arguments, "--written-in", flags.writtenRevisions)
-		selected.filter.OnlyKeys, err = a.listWrittenKeys(ctx, flags.writtenRevisions)
+		err = a.addWrittenKeys(ctx, &selected.filter, flags.writtenRevisions)
 	}
 	return selected, err
 }
@@ -94,9 +96,9 @@ func (a *app) addExclusion(ctx context.Context, filter *kube.Filter, text string
 	return err
 }
 
-// listWrittenKeys returns the keys that were written in revisions, which is FIRST-LAST ranges that commas separate.
-func (a *app) listWrittenKeys(ctx context.Context, revisions string) (map[string]bool, error) {
-	keys := map[string]bool{}
+// addWrittenKeys limits filter to the keys that were written in revisions, which is FIRST-LAST ranges that commas separate.
+func (a *app) addWrittenKeys(ctx context.Context, filter *kube.Filter, revisions string) error {
+	filter.OnlyKeys, filter.RestoreRevisions = map[string]bool{}, map[string]int64{}
 	for revisionRange := range strings.SplitSeq(revisions, ",") {
 		firstText, lastText, isRange := strings.Cut(revisionRange, "-")
 		first, err := a.resolveRevision(ctx, "--written-in", firstText)
@@ -105,17 +107,21 @@ func (a *app) listWrittenKeys(ctx context.Context, revisions string) (map[string
 			last, err = a.resolveRevision(ctx, "--written-in", lastText)
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 		options := client.ListOptions{MinRevision: min(first, last), MaxRevision: max(first, last)}
 		for version, err := range a.getHistoryClient().ListVersions(ctx, client.SelectPrefix(""), options) {
 			if err != nil {
-				return nil, err
+				return err
 			}
-			keys[string(version.GetKey())] = true
+			key := string(version.GetKey())
+			filter.OnlyKeys[key] = true
+			if version.GetRestoredFrom() != 0 {
+				filter.RestoreRevisions[key] = max(filter.RestoreRevisions[key], version.GetRevision())
+			}
 		}
 	}
-	return keys, nil
+	return nil
 }
 
 // formatRevisionRanges returns the argument of --written-in for ascending revisions.

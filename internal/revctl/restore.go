@@ -119,7 +119,7 @@ func (a *app) runRestore(ctx context.Context, options restoreOptions, arguments 
 	}
 	options.request.Selection, options.request.Filter, options.request.CopyUndecodable = selected.Selection, selected.filter, options.isRaw
 	isOneObject := selected.IsSingleKey() && (!selected.ref.HasContent() || options.request.ObjectOnly)
-	if options.isRaw && (selected.isRawKey || isOneObject) && !a.store.NeedsPlan(options.request) {
+	if options.isRaw && (selected.isRawKey || isOneObject) && a.backup == nil && !selected.filter.HasTerms() {
 		return a.restoreRaw(ctx, selected, options, window.Revision)
 	}
 	plan, err := a.store.PlanRestore(ctx, options.request)

@@ -73,7 +73,7 @@ func TestRestoreOfPrefixAndItsUndo(t *testing.T) {
 	require.Equal(t, before, term.listValues("/"))
 }
 
-func TestUndoOfPlainKeysAppliesRulesToNewerObjects(t *testing.T) {
+func TestUndoOfPlainKeysLeavesNewerObjects(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{})
 	term.putValue("/config/color", "blue")
 	term.deletePrefix("/config/")
@@ -82,7 +82,7 @@ func TestUndoOfPlainKeysAppliesRulesToNewerObjects(t *testing.T) {
 	term.putValue("/registry/namespaces/shop", kubetest.Encode(&corev1.Namespace{ObjectMeta: metav1.ObjectMeta{Name: "shop"}}))
 	result := runCommand(t, strings.NewReader("y\n"), strings.Fields(report.Undo)[1:]...)
 	require.Len(t, term.listValues("/registry/"), 1)
-	require.Contains(t, result.stdout, "Plan: 1 delete, 1 conflict.")
+	require.Contains(t, result.stdout, "Plan: 1 delete.")
 }
 
 func TestUndoOfRawNamespaceRestoreLeavesItsObjects(t *testing.T) {
@@ -168,13 +168,14 @@ func TestUndoLeavesFinalizationToKubectl(t *testing.T) {
 	term.putValue("/registry/persistentvolumeclaims/shop/data", kubetest.Encode(claim))
 	term.putValue("/registry/secrets/shop/db", kubetest.Encode(&corev1.Secret{ObjectMeta: kubetest.NewMetadata("db")}))
 	term.deletePrefix("/registry/")
-	require.Contains(t, term.requireSuccess("undelete -n shop --yes --wait 0"), "To undo: kubectl delete namespace/shop\n")
+	output := term.requireSuccess("undelete -n shop --yes --wait 0")
+	term.putConfigMap("shop/later", "", "")
 
-	term.deletePrefix("/registry/persistentvolumeclaims/")
-	term.deletePrefix("/registry/secrets/")
-	output := term.runUndoCommand(term.requireSuccess("undelete -n shop --yes --wait 0"))
+	output = term.runUndoCommand(output)
+	require.Regexp(t, "namespace/shop .* use kubectl delete", output)
 	require.Regexp(t, "persistentvolumeclaim/data .* use kubectl delete", output)
 	require.Empty(t, term.listValues("/registry/secrets/"))
+	require.Len(t, term.listValues("/registry/"), 3)
 }
 
 // An unset shell variable must not widen a restore to all namespaces, or to the whole window.

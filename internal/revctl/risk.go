@@ -46,8 +46,16 @@ func (a *app) restoreRaw(ctx context.Context, selected *target, options restoreO
 	if err != nil {
 		return fmt.Errorf("plan the restore: %w", err)
 	}
-	if len(conflicts) == 0 {
+	plan := &kube.Plan{Steps: conflicts}
+	if len(conflicts) == 0 && !a.store.NeedsPlan(options.request) {
 		return a.restoreBytes(ctx, selected, options, guardRevision)
 	}
-	return a.restoreObjects(ctx, selected, options, &kube.Plan{Steps: conflicts})
+	if len(conflicts) == 0 {
+		options.request.CopyAll = true
+		plan, err = a.store.PlanRestore(ctx, options.request)
+		if err != nil {
+			return fmt.Errorf("plan the restore: %w", err)
+		}
+	}
+	return a.restoreObjects(ctx, selected, options, plan)
 }

@@ -53,8 +53,8 @@ type target struct {
 	// isRawKey is true if the operator gave a key or prefix. Otherwise ref is set, unless only -n was given.
 	isRawKey bool
 	ref      kube.Ref
-	// arguments select the target again on a command line.
-	arguments []string
+	// arguments select the target again on a command line, and scopeArguments select it without the filter.
+	arguments, scopeArguments []string
 }
 
 func (t *target) String() string { return formatCommand(t.arguments) }

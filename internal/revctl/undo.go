@@ -15,7 +15,8 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kube"
 )
 
-// formatUndoCommand returns the command that restores the target to its state before the writes of report.
+// formatUndoCommand returns the command that reverts exactly the writes of report. selected is the target of a restore of
+// bytes, with which --raw copies bytes again, and otherwise has no arguments.
 func (a *app) formatUndoCommand(selected *target, options restoreOptions, report *restoreReport, skipsConflicts bool) string {
 	command := []string{"revctl"}
 	a.connectionFlags.VisitAll(func(flag *pflag.Flag) {
@@ -25,11 +26,7 @@ func (a *app) formatUndoCommand(selected *target, options restoreOptions, report
 			command = append(command, "--"+flag.Name+"="+flag.Value.String())
 		}
 	})
-	if !selected.filter.IsEmpty() {
-		// The same filter would select other keys once labels change, and would miss the recreated dependents.
-		selected = &target{arguments: []string{"--written-in", formatRevisionRanges(report.Revisions)}}
-	}
-	arguments := slices.Concat(selected.arguments, []string{"--revision", fmt.Sprint(report.Revisions[0] - 1)})
+	arguments := slices.Concat(selected.arguments, []string{"--written-in", formatRevisionRanges(report.Revisions), "--revision", fmt.Sprint(report.Revisions[0] - 1)})
 	if report.countSteps(isCreation) > 0 {
 		arguments = append(arguments, "--prune")
 	}
@@ -53,15 +50,14 @@ func (a *app) formatUndoCommand(selected *target, options restoreOptions, report
 	return formatCommand(slices.Concat(command, []string{"restore"}, arguments))
 }
 
-// formatObjectUndoCommand is formatUndoCommand for a plan that may have created objects that only the API server can delete.
+// formatObjectUndoCommand is formatUndoCommand for a plan. The undo leaves the objects that only the API server can delete,
+// because kubectl delete would take their later content and dependents too.
 func (a *app) formatObjectUndoCommand(selected *target, options restoreOptions, report *restoreReport, plan *kube.Plan) string {
-	finalized := slices.DeleteFunc(plan.ListSteps(isCreation), func(step *kube.Step) bool { return !step.NeedsFinalization() })
-	for _, step := range finalized {
-		if step.Key == selected.Keys.Key || step.Ref == kube.GetNamespaceRef(a.store.Prefix, selected.Namespace) {
-			return formatCommand(append([]string{"kubectl", "delete"}, listObjectArguments(step.Ref)...))
-		}
+	scope := &target{}
+	if options.request.CopyAll {
+		scope = &target{isRawKey: selected.isRawKey, arguments: selected.scopeArguments}
 	}
-	return a.formatUndoCommand(selected, options, report, len(finalized) > 0)
+	return a.formatUndoCommand(scope, options, report, slices.ContainsFunc(plan.ListSteps(isCreation), (*kube.Step).NeedsFinalization))
 }
 
 func isCreation(action kube.Action) bool { return action == kube.ActionCreate }

@@ -19,13 +19,19 @@ outdated replicas, are written before it without their reference. The controller
 
 ## Cost
 
-More keys in such a plan. The records of a StatefulSet that an operator rebuilds are not restored, because its status, which
+More keys in such a plan. A StatefulSet with a held rollout is written 3 s after the rest, so that plan is not atomic; the same
+command completes it after an interruption. A controller whose watch of ControllerRevisions is later than that still loses the
+revision. The records of a StatefulSet that an operator rebuilds are not restored, because its status, which
 names the current revision, is not.
 
 ## Test
 
+`TestHeldStatefulSetIsWrittenAfterItsControllerRevisions` in internal/kube;
 `testHeldRollout` and `testPausedDeployment` in test/kubernetes.
 
 ## What failed
 
 Treating ControllerRevisions like Secrets was rejected: `--prune` would delete the current one of a live StatefulSet.
+
+The first fix wrote the records and the StatefulSet atomically, and failed in the second run of its test. The controller watches
+the two types separately, and replaces a current revision that its cache lacks.

@@ -113,7 +113,7 @@ func TestKeyRotation(t *testing.T) {
 			o.requireFailure(undelete+writeEncryptionConfig(t, "secrets", previous, current), "revctl would write")
 			switch kind {
 			case "aescbc":
-				o.requireFailure("revctl undelete secret/db --yes", "would write plain text")
+				o.requireFailure("revctl undelete secret/db --yes", `encryption provider "identity"`)
 				o.requireFailure(undelete+writeEncryptionConfig(t, "secrets", formatProvider(kind, "key", "wrong")), "cannot decrypt it")
 				o.requireFailure("sed /^kind/d "+path+" > invalid; "+undelete+"invalid", "Object 'Kind' is missing\n")
 			case "aesgcm":

@@ -168,7 +168,7 @@ kubectl create configmap obsolete -n $NS && kubectl delete configmap obsolete -n
 	require.Contains(o.t, o.runScript("revctl undelete ns $NS --yes"), "Nothing to undelete")
 
 	// A second deletion is undone by raw key, and in two parts, as after an interruption.
-	o.runUndoCommand(output)
+	o.runScript("kubectl delete namespace $NS")
 	o.runScript("revctl undelete /registry/namespaces/$NS --object-only --yes --wait 0")
 	o.waitForOutput(formatFieldQuery("serviceaccounts", "{.items[*].metadata.name}"), "default")
 	require.Contains(o.t, o.runScript("revctl undelete /registry/namespaces/$NS --yes"), "Applied 5 changes in revision")

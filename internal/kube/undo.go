@@ -1,0 +1,42 @@
+package kube
+
+import (
+	"context"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// refuseChangedSinceRestore makes a final conflict of each key of Filter.RestoreRevisions that has since been changed in
+// more than what controllers maintain, because the undo of that restore would discard the change. decoder decodes the
+// values even if the plan does not.
+func (p *Plan) refuseChangedSinceRestore(ctx context.Context, decoder *Store, steps []*Step) error {
+	getRestoreRevision := func(step *Step) int64 { return p.request.Filter.RestoreRevisions[step.Key] }
+	steps = slices.DeleteFunc(slices.Clone(steps), func(step *Step) bool { return step.isFinal || getRestoreRevision(step) == 0 })
+	err := p.store.readLiveVersions(ctx, steps)
+	if err != nil {
+		return err
+	}
+	decodeEntry := func(ctx context.Context, version *entry) *entry {
+		if version == nil || decoder == p.store {
+			return version
+		}
+		return decoder.newEntry(ctx, version.KeyValue)
+	}
+	steps = slices.DeleteFunc(steps, func(step *Step) bool {
+		return p.isAsRestored(step) || step.live.isEquivalent(step.source) || step.source == nil && findEntryExclusion(step.Ref, step.live) != ""
+	})
+	return p.store.readSteps(ctx, steps, getRestoreRevision, func(ctx context.Context, step *Step, restored *mvccpb.KeyValue, err error) error {
+		if err == nil && !decodeEntry(ctx, step.live).isEquivalent(decoder.newEntry(ctx, restored)) {
+			step.setAction(ActionConflict, "it has been changed since the restore wrote it in revision %d; without --written-in, that change is discarded",
+				getRestoreRevision(step))
+			step.isFinal = true
+		}
+		return err
+	})
+}
+
+// isAsRestored reports whether the live version is the one that the restore to be undone wrote.
+func (p *Plan) isAsRestored(step *Step) bool {
+	return step.live != nil && step.live.ModRevision == p.request.Filter.RestoreRevisions[step.Key]
+}
