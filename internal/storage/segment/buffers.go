@@ -1,6 +1,10 @@
 package segment
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/voskar-cloud/revstore/internal/membudget"
+)
 
 // maxSpareBufferCount allows for one buffer that a job or a view still reads.
 const maxSpareBufferCount = 2
@@ -15,9 +19,14 @@ type spareBuffer struct {
 
 func (b spareBuffer) isUnused() bool { return b.lastSet == nil || b.lastSet.referenceCount == 0 }
 
+// keepsSpareBuffers is false if the unwritten files alone can exceed their share of the memory budget.
+func (o Options) keepsSpareBuffers() bool {
+	return o.Memory.GetBytes(membudget.UnwrittenFiles) >= minUnwrittenFileCount*o.FileBytes
+}
+
 // addSpareBuffer drops the oldest buffer if there are too many. The caller holds e.mutex.
 func (e *Engine) addSpareBuffer(added spareBuffer) {
-	if len(*added.content) == e.options.getBufferBytes() {
+	if e.options.keepsSpareBuffers() && len(*added.content) == e.options.getBufferBytes() {
 		excessCount := max(0, len(e.spareBuffers)+1-maxSpareBufferCount)
 		e.spareBuffers = append(slices.Delete(e.spareBuffers, 0, excessCount), added)
 	}
@@ -40,7 +49,7 @@ func (e *Engine) prepareSpareBuffer(active *dataFile) {
 	e.mutex.Lock()
 	hasBuffer := slices.ContainsFunc(e.spareBuffers, spareBuffer.isUnused)
 	e.mutex.Unlock()
-	if hasBuffer || active.getRecordBytes() < int64(e.options.FileBytes/2) {
+	if hasBuffer || !e.options.keepsSpareBuffers() || active.getRecordBytes() < int64(e.options.FileBytes/2) {
 		return
 	}
 	content := make([]byte, e.options.getBufferBytes())
