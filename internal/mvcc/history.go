@@ -22,7 +22,9 @@ const (
 	defaultPageVersionCount = 1000
 	maxPageVersionCount     = 10_000
 	maxPageBytes            = 4 << 20
-	maxPageScanCount        = 100_000
+	// pageMarginBytes is left for the other fields, which can include the first key of the next page.
+	pageMarginBytes  = 64 << 10
+	maxPageScanCount = 100_000
 	// maxPageRevisionSpan applies with a filter, because the engine skips the other events without a visit.
 	maxPageRevisionSpan = 250_000
 )
@@ -135,10 +137,16 @@ type versionPage struct {
 	err error
 }
 
-// reserveEntry counts one scanned version, or sets hasMore and returns false if the page is full.
-func (p *versionPage) reserveEntry() bool {
+// reserveEntry counts the scanned version of event, or sets hasMore and returns false if the page has no room for it.
+func (p *versionPage) reserveEntry(event *kv.Event) bool {
+	entryBytes := versionOverheadBytes + len(event.Current.Key) + len(event.Previous.Value)
+	if p.request.WithValues {
+		entryBytes += len(event.Current.Value)
+	}
+	// The page token can repeat the key.
+	isTooLarge := len(p.versions) > 0 && p.sizeBytes+entryBytes+len(event.Current.Key) > maxPageBytes-pageMarginBytes
 	limit := min(cmp.Or(max(p.request.Limit, 0), defaultPageVersionCount), maxPageVersionCount)
-	p.hasMore = int64(len(p.versions)) >= limit || p.sizeBytes >= maxPageBytes || p.scanCount >= maxPageScanCount || p.err != nil
+	p.hasMore = int64(len(p.versions)) >= limit || isTooLarge || p.scanCount >= maxPageScanCount || p.err != nil
 	p.scanCount++
 	return !p.hasMore
 }
@@ -167,7 +175,7 @@ func (p *versionPage) addChanges() error {
 		if header.Revision != p.position.revision {
 			p.position = pageToken{revision: header.Revision}
 		}
-		if !p.reserveEntry() {
+		if !p.reserveEntry(event) {
 			return false
 		}
 		p.position.lastKey = bytes.Clone(event.Current.Key)
@@ -196,7 +204,8 @@ func (p *versionPage) addPredatingVersions() error {
 		query.Keys.Start = p.position.nextKey
 	}
 	return p.ScanKeys(query, func(version *kv.KeyValue) bool {
-		if !p.reserveEntry() {
+		event := &kv.Event{Current: *version}
+		if !p.reserveEntry(event) {
 			p.position.nextKey = bytes.Clone(version.Key)
 			return false
 		}
@@ -211,7 +220,7 @@ func (p *versionPage) addPredatingVersions() error {
 			if header.Revision == oldest.Revision {
 				header = oldest
 			}
-			p.addVersion(&header, &kv.Event{Current: *version}, true)
+			p.addVersion(&header, event, true)
 		}
 		return true
 	})

@@ -3,6 +3,7 @@ package mvcc_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -273,4 +275,25 @@ func TestVersion3StateDoesNotDependOnEarlierRestarts(t *testing.T) {
 		states = append(states, f.MarshalState())
 	}
 	require.Equal(t, states[0], states[1])
+}
+
+func TestPageOfListVersionsFitsDefaultReceiveLimit(t *testing.T) {
+	const keyCount = 20
+	for _, predatesWindow := range []bool{false, true} {
+		f := newFixture(t)
+		for index := range keyCount {
+			f.write(newPut(fmt.Sprint("a", index), strings.Repeat("v", 500_000)))
+		}
+		if predatesWindow {
+			f.execute(mvcc.EncodePurge(&historypb.PurgeRequest{}))
+		}
+		request, versionCount := &historypb.ListVersionsRequest{Key: []byte("a"), RangeEnd: []byte("b"), WithValues: true}, 0
+		for hasMore := true; hasMore; hasMore = len(request.PageToken) > 0 {
+			response, err := f.ListVersions(request, mvcc.NewUnsharedBudget())
+			require.NoError(t, err)
+			require.LessOrEqual(t, proto.Size(response), 4<<20)
+			request.PageToken, versionCount = response.NextPageToken, versionCount+len(response.Versions)
+		}
+		require.Equal(t, keyCount, versionCount)
+	}
 }
