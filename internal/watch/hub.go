@@ -2,6 +2,7 @@ package watch
 
 import (
 	"cmp"
+	"math"
 	"runtime"
 	"sync"
 	"time"
@@ -17,6 +18,8 @@ const (
 	coresPerReplay = 2
 	// referenceBytes is the memory that a feed and the eviction queue need to list one event.
 	referenceBytes = 48
+	// defaultMaxMessageBytes is gRPC's limit, less the other fields of a response.
+	defaultMaxMessageBytes = math.MaxInt32 - 1<<10
 )
 
 // Source provides the history that is no longer in memory.
@@ -36,6 +39,8 @@ type Config struct {
 	ReplayConcurrency int
 	// TurnBytes is the size at which a response ends with its current revision.
 	TurnBytes int
+	// MaxMessageBytes bounds the events of a response that is not split into fragments.
+	MaxMessageBytes int
 	// Admission paces the reads from storage. The default is a controller that sees no writes.
 	Admission *admission.Controller
 	// ScheduleRead must arrange for read to run after delay, without waiting for it. The default uses a new goroutine.
@@ -89,6 +94,7 @@ func NewHub(config Config) *Hub {
 	config.ReplayBytes = cmp.Or(config.ReplayBytes, membudget.Ample.GetBytes(membudget.ReplayedEvents))
 	config.ReplayConcurrency = cmp.Or(config.ReplayConcurrency, max(1, runtime.GOMAXPROCS(0)/coresPerReplay))
 	config.TurnBytes = cmp.Or(config.TurnBytes, defaultTurnBytes)
+	config.MaxMessageBytes = cmp.Or(config.MaxMessageBytes, defaultMaxMessageBytes)
 	config.Admission = cmp.Or(config.Admission, admission.NewController(admission.Config{}))
 	if config.ScheduleRead == nil {
 		config.ScheduleRead = func(delay time.Duration, read func()) {

@@ -141,3 +141,19 @@ func TestWatchersShareTheMeasurementOfALargeRevision(t *testing.T) {
 		}
 	}
 }
+
+func TestRevisionAboveTheMessageLimitEndsOnlyItsWatcher(t *testing.T) {
+	store, stream := publishLargeRevision(t, watch.Config{RecentBytes: 1, MaxMessageBytes: partCount * 1000})
+	stream.requireResponses("id=0 revision=0 canceled(3,)")
+	require.Zero(t, store.hub.GetStats().WatcherCount)
+
+	for _, request := range []*pb.WatchCreateRequest{{Fragment: true}, {Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT}}} {
+		request.Key, request.RangeEnd, request.StartRevision = []byte("a"), []byte("b"), 2
+		stream.HandleRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
+	}
+	for range 8 {
+		responses, _ := stream.pollResponses()
+		require.False(t, slices.ContainsFunc(responses, func(response wire.WatchResponse) bool { return response.Canceled }))
+	}
+	require.Equal(t, 2, store.hub.GetStats().WatcherCount)
+}
