@@ -2,14 +2,12 @@ package main
 
 import (
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
@@ -122,22 +120,11 @@ func replaceCertificatePath(setting string, files localcluster.CertificateFiles)
 
 func TestDeploymentExamplesBecomeReady(t *testing.T) {
 	t.Parallel()
-	// A socket's path must be shorter than that of t.TempDir on macOS.
-	directory, err := os.MkdirTemp("", "")
-	require.NoError(t, err)
-	defer os.RemoveAll(directory)
-	notifySocket, err := net.ListenPacket("unixgram", filepath.Join(directory, "notify"))
-	require.NoError(t, err)
-	defer notifySocket.Close()
-	require.NoError(t, notifySocket.SetDeadline(time.Now().Add(clustertest.Timeout)))
-
+	notifySocket, variable := listenForNotifications(t)
 	for name, example := range readDeploymentExamples(t) {
 		t.Run(name, func(t *testing.T) {
-			for _, metricsURL := range example.startMembers(t, "NOTIFY_SOCKET="+notifySocket.LocalAddr().String()) {
-				message := make([]byte, 100)
-				length, _, err := notifySocket.ReadFrom(message)
-				require.NoError(t, err)
-				require.Equal(t, "READY=1", string(message[:length]))
+			for _, metricsURL := range example.startMembers(t, variable) {
+				requireReadyNotification(t, notifySocket)
 				waitUntilSucceeds(t, func() error {
 					_, err := fetchURL(http.DefaultClient, metricsURL+"/readyz")
 					return err

@@ -15,6 +15,9 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/api/v3/version"
 	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
 // healthCheck is one condition of /livez or /readyz. Its name is etcd's.
@@ -124,21 +127,46 @@ func (s *service) serveHealth(writer http.ResponseWriter, request *http.Request)
 // findHealthProblem returns the reason that /health reports, or "" if the member is healthy.
 func (s *service) findHealthProblem(request *http.Request) string {
 	query := request.URL.Query()
-	for _, alarm := range s.Backend.GetStore().GetAlarms() {
-		if !slices.Contains(query["exclude"], alarm.Type.String()) {
-			return "ALARM " + alarm.Type.String()
+	alarmTypes, alarmErr := s.listAlarmTypes(request.Context())
+	for _, alarmType := range alarmTypes {
+		if !slices.Contains(query["exclude"], alarmType.String()) {
+			return "ALARM " + alarmType.String()
 		}
 	}
 	check := s.checkLinearizableRead
-	if query.Get("serializable") == "true" {
+	switch {
+	case query.Get("serializable") == "true":
 		check = s.checkLocalRead
-	} else if s.Backend.GetStatus().LeaderID == 0 {
+	case s.Backend.GetStatus().LeaderID == 0:
 		return "RAFT NO LEADER"
+	case alarmErr != nil:
+		return "ALARM ERROR:" + rpctypes.ErrorDesc(alarmErr)
 	}
 	if err := check(request.Context()); err != nil {
 		return "RANGE ERROR:" + rpctypes.ErrorDesc(err)
 	}
 	return ""
+}
+
+// listAlarmTypes asks the upstream server if this is a proxy, whose store has no alarms.
+func (s *service) listAlarmTypes(ctx context.Context) (alarmTypes []pb.AlarmType, err error) {
+	for _, alarm := range s.Backend.GetStore().GetAlarms() {
+		alarmTypes = append(alarmTypes, alarm.Type)
+	}
+	if s.Proxy == nil || s.Backend.GetStatus().LeaderID == 0 {
+		return alarmTypes, nil
+	}
+	encoded, err := s.Forwarder.ForwardUnary(ctx, pb.Maintenance_Alarm_FullMethodName, &pb.AlarmRequest{}, true, mvcc.UnaccountedBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer encoded.Free()
+	var response pb.AlarmResponse
+	err = wire.Codec{}.Unmarshal(encoded, &response)
+	for _, alarm := range response.Alarms {
+		alarmTypes = append(alarmTypes, alarm.Alarm)
+	}
+	return alarmTypes, err
 }
 
 func writeJSON(writer http.ResponseWriter, statusCode int, value any) {

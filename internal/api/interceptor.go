@@ -114,6 +114,9 @@ func (i *interceptor) admitCall(ctx context.Context, method string) error {
 		return mvcc.ErrMigrating
 	}
 	member := i.Backend.GetStatus()
+	if member.IsStalled && method == historypb.History_RestoreStream_FullMethodName {
+		return status.ErrWriteNotSent // A stream can be forwarded only before its first message is received.
+	}
 	if member.IsServing && member.LeaderID != 0 {
 		return nil
 	}
@@ -154,7 +157,7 @@ func (i *interceptor) superviseStream(ctx context.Context, method string, isLoca
 	return i.waitForStream(done, func(now time.Time) error {
 		switch member := i.Backend.GetStatus(); {
 		case method == pb.Maintenance_Snapshot_FullMethodName: // Its content is fixed at its start, which has a timeout.
-		case !member.IsServing && requiresServing(ctx, method):
+		case !member.IsServing && requiresServing(ctx, method) && (method != pb.Lease_LeaseKeepAlive_FullMethodName || !i.hasFallbackRenewer(ctx)):
 			return errNotServing
 		case i.isRefusedByMigration(method), isLocal && i.isServedByEtcd(ctx, method):
 			return mvcc.ErrMigrating

@@ -96,7 +96,7 @@ func (s *kvServer) executeTxn(ctx context.Context, request *pb.TxnRequest, budge
 	if err != nil {
 		return nil, err
 	}
-	return s.executeWriteTxn(ctx, command, proto.Size(request), estimateCost(request), budget)
+	return s.executeWriteTxn(ctx, command, proto.Size(request), estimateCost(request)+s.countScannedKeys(request), budget)
 }
 
 func (s *kvServer) exceedsTxnLimits(request *pb.TxnRequest) bool {

@@ -181,3 +181,35 @@ func TestWatchersAndTheirKeysAreChargedToTheBudget(t *testing.T) {
 	closeStream()
 	require.Eventually(t, func() bool { return subscribeToKeys() == nil }, testTimeout, time.Millisecond)
 }
+
+func TestCostOfWriteGrowsWithTheKeysThatItScans(t *testing.T) {
+	const txnCount, keyCount, expectedPendingCount = 20, 2000, 2
+	for name, txn := range map[string]clientv3.Op{
+		"comparison": clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Version("a"), "=", 0).WithPrefix()}, []clientv3.Op{clientv3.OpPut("b", "")}, nil),
+		"deletion":   clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpDelete("a", clientv3.WithPrefix())}, nil)}, nil),
+	} {
+		t.Run(name, func(t *testing.T) {
+			registry := prometheus.NewRegistry()
+			server := startTestServer(t, api.Config{Registry: registry, MaxTxnOps: keyCount})
+			var puts []clientv3.Op
+			for index := range keyCount {
+				puts = append(puts, clientv3.OpPut(fmt.Sprint("a", index), ""))
+			}
+			_, err := server.client.Txn(server.ctx).Then(puts...).Commit()
+			require.NoError(t, err)
+			var txns errgroup.Group
+			func() {
+				server.backend.commitMutex.Lock()
+				defer server.backend.commitMutex.Unlock()
+				for range txnCount {
+					txns.Go(func() error {
+						_, err := server.client.Do(server.ctx, txn)
+						return err
+					})
+				}
+				waitForMetric(t, registry, "revstore_expensive_writes_waiting", txnCount-expectedPendingCount)
+			}()
+			require.NoError(t, txns.Wait())
+		})
+	}
+}

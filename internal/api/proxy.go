@@ -74,7 +74,7 @@ const maxBatchedRequestBytes = receiveMarginBytes / 4
 func (s *service) routeStream(server any, stream grpc.ServerStream, method string, handler grpc.StreamHandler) error {
 	switch method {
 	case pb.KV_RangeStream_FullMethodName, pb.Watch_Watch_FullMethodName, historypb.History_WatchBatches_FullMethodName,
-		deltapb.Delta_Subscribe_FullMethodName, deltapb.Delta_ExecuteTxns_FullMethodName:
+		deltapb.Delta_Subscribe_FullMethodName, deltapb.Delta_ExecuteTxns_FullMethodName, pb.Lease_LeaseKeepAlive_FullMethodName:
 	default:
 		if s.Proxy != nil {
 			return s.forwardStream(method, stream)

@@ -18,6 +18,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/membudget"
+	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
@@ -60,10 +61,12 @@ type Config struct {
 	// Etcd receives a member's calls during a migration.
 	Etcd CallForwarder
 	// Forwarder is required with Proxy. A member uses it, if it is set, for the calls that it cannot serve.
-	Forwarder              Forwarder
-	MaxRequestBytes        int
-	MaxTxnOps              int
-	ProgressNotifyInterval time.Duration
+	Forwarder Forwarder
+	// Renewer is required with Proxy. FallbackRenewer, if set, also gets each renewal that has failed or is late.
+	Renewer, FallbackRenewer Renewer
+	MaxRequestBytes          int
+	MaxTxnOps                int
+	ProgressNotifyInterval   time.Duration
 	// Memory bounds the requests and responses in memory.
 	Memory membudget.Budget
 	// Admission is the controller of the Backend. The default is one that sees no writes.
@@ -102,6 +105,8 @@ type Server struct {
 	HTTP http.Handler
 	// Gateway serves the etcd API as JSON, so it needs the access control of GRPC.
 	Gateway http.Handler
+	// GetStatus is that method of the Backend.
+	GetStatus func() status.Status
 
 	closeGateway func() error
 	endStreams   func()
@@ -122,6 +127,7 @@ func NewServer(config Config) *Server {
 		StreamInterceptor: interceptor.auditStream,
 		AdmitCall:         interceptor.interceptHeaders,
 		PaceReader:        base.reads.backpressure.pauseIfDue,
+		ReservedMethod:    pb.Lease_LeaseKeepAlive_FullMethodName,
 		ReserveRequest:    base.reserveRequest,
 		RecordRefusal:     interceptor.metrics.recordRefusal,
 		OverloadError:     rpctypes.ErrGRPCRequestTooManyRequests,
@@ -153,7 +159,7 @@ func NewServer(config Config) *Server {
 	registerStoreMetrics(config.Registry, config.Backend)
 	gateway, closeGateway := newGateway(server, config.MaxRequestBytes+receiveMarginBytes)
 	return &Server{
-		GRPC: server, HTTP: base.newHTTPHandler(), Gateway: gateway, closeGateway: closeGateway,
+		GRPC: server, HTTP: base.newHTTPHandler(), Gateway: gateway, closeGateway: closeGateway, GetStatus: config.Backend.GetStatus,
 		dispatcher: dispatcher, endStreams: sync.OnceFunc(func() { close(stopping) }),
 	}
 }

@@ -24,6 +24,8 @@ type service struct {
 	txnSlots        *admission.FairSemaphore
 	// forwardedStreamCount covers the open-ended streams that a member forwards.
 	forwardedStreamCount atomic.Int64
+	// unansweredRenewalCount covers all LeaseKeepAlive streams.
+	unansweredRenewalCount atomic.Int64
 	// excessWatchCount counts the attempts to watch beyond unconditionalStreamCount.
 	excessWatchCount atomic.Int64
 }

@@ -65,6 +65,11 @@ func (i *interceptor) forwardRefusedUnary(ctx context.Context, method string, re
 	if len(rangeRequest.GetRangeEnd()) > 0 && !rangeRequest.CountOnly && i.Backend.GetStatus().NeedsLink {
 		return nil, errLinkNeeded
 	}
+	// "etcdctl endpoint health" lists the alarms, and must not pass on a member that lacks its data.
+	alarmRequest, isAlarm := request.(*pb.AlarmRequest)
+	if isAlarm && alarmRequest.Action == pb.AlarmRequest_GET && errors.Is(refusal, errNotServing) && !i.Backend.GetStatus().IsStalled {
+		return nil, refusal
+	}
 	defer i.forwardedCallCount.Add(-1)
 	if i.forwardedCallCount.Add(1) > maxForwardedCallCount && !grpcserver.GetStream(ctx).IsOnlyCallOfItsKind() {
 		return nil, refusal
@@ -77,6 +82,9 @@ func (i *interceptor) forwardRefusedUnary(ctx context.Context, method string, re
 func (i *interceptor) forwardRefusedStream(stream grpc.ServerStream, info *grpc.StreamServerInfo) error {
 	if info.FullMethod == pb.KV_RangeStream_FullMethodName {
 		return i.forwardRefusedRangeStream(&grpc.GenericServerStream[pb.RangeRequest, pb.RangeStreamResponse]{ServerStream: stream})
+	}
+	if info.FullMethod == pb.Lease_LeaseKeepAlive_FullMethodName {
+		return i.forwardRefusedRenewals(stream)
 	}
 	if !info.IsClientStream || !info.IsServerStream {
 		return i.forwardStream(info.FullMethod, stream)
@@ -126,4 +134,16 @@ func (s *service) forwardRefusedRangeStream(stream pb.KV_RangeStreamServer) erro
 		return err
 	}
 	return s.forwardRangeStream(request, stream, nil)
+}
+
+// forwardRefusedRenewals needs no share of the forwarded streams. The call renews locally once this member serves.
+func (i *interceptor) forwardRefusedRenewals(stream grpc.ServerStream) error {
+	if !i.hasFallbackRenewer(stream.Context()) {
+		return status.ErrWriteNotSent
+	}
+	done := make(chan error, 1)
+	go func() {
+		done <- i.serveRenewals(&grpc.GenericServerStream[pb.LeaseKeepAliveRequest, pb.LeaseKeepAliveResponse]{ServerStream: stream})
+	}()
+	return i.superviseStream(stream.Context(), pb.Lease_LeaseKeepAlive_FullMethodName, false, done)
 }

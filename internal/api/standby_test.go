@@ -1,7 +1,9 @@
 package api_test
 
 import (
+	"context"
 	"log/slog"
+	"net"
 	"net/url"
 	"sync"
 	"testing"
@@ -13,8 +15,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/status"
@@ -115,18 +119,25 @@ func TestCallsBeyondTheForwardingLimitAreRefusedUnsent(t *testing.T) {
 
 func TestOnlyStreamOfAClientIsForwardedWithoutFreeMemory(t *testing.T) {
 	forwarding, _ := startForwardingServer(t, startTestServer(t, api.Config{}).client.Endpoints()[0])
-	renewLease := func(connection *grpc.ClientConn) error {
-		stream, err := pb.NewLeaseClient(connection).LeaseKeepAlive(forwarding.ctx)
-		require.NoError(t, err)
-		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: 1}) // Recv returns the status.
-		_, err = stream.Recv()
+	// Of any 8 attempts, one is not shed.
+	openWatch := func(connection *grpc.ClientConn) (err error) {
+		for range 8 {
+			var stream pb.Watch_WatchClient
+			stream, err = pb.NewWatchClient(connection).Watch(forwarding.ctx)
+			require.NoError(t, err)
+			_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{}}}) // Recv returns the status.
+			_, err = stream.Recv()
+			if err == nil {
+				break
+			}
+		}
 		return err
 	}
 	for range maxForwardedStreamCount {
-		require.NoError(t, renewLease(forwarding.connection))
+		require.NoError(t, openWatch(forwarding.connection))
 	}
-	require.Equal(t, codes.Unavailable, grpcstatus.Code(renewLease(forwarding.connection)))
-	require.NoError(t, renewLease(forwarding.dialServer(t)))
+	require.Equal(t, codes.Unavailable, grpcstatus.Code(openWatch(forwarding.connection)))
+	require.NoError(t, openWatch(forwarding.dialServer(t)))
 }
 
 func TestMemberThatNeedsItsLinkForwardsNoWatchOrList(t *testing.T) {
@@ -152,4 +163,38 @@ func TestMemberThatNeedsItsLinkForwardsNoWatchOrList(t *testing.T) {
 
 	forwarding.backend.updateStatus(func(member *status.Status) { member.NeedsLink = false })
 	forwarding.openWatchStream(forwarding.ctx, t)
+}
+
+// stalledBackend refuses default reads, like a member whose disk is full.
+type stalledBackend struct{ *localBackend }
+
+func (stalledBackend) WaitForReadIndex(context.Context) error { return status.ErrReadStalled }
+
+func TestFullMemberForwardsListsAndRestoreStreams(t *testing.T) {
+	serving := startTestServer(t, api.Config{})
+	written, err := serving.kv.Put(serving.ctx, &pb.PutRequest{Key: []byte("a")})
+	require.NoError(t, err)
+	full := startTestServer(t, api.Config{})
+	full.backend.updateStatus(func(member *status.Status) { member.IsStalled = true })
+	server := api.NewServer(api.Config{Backend: stalledBackend{full.backend}, Member: full.backend, Forwarder: startLinkToAny(t, serving)})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = server.GRPC.Serve(listener) }()
+	t.Cleanup(server.GRPC.Stop)
+	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer connection.Close()
+
+	chunks, err := pb.NewKVClient(connection).RangeStream(full.ctx, &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b")})
+	require.NoError(t, err)
+	chunk, err := chunks.Recv()
+	require.NoError(t, err)
+	require.Len(t, chunk.RangeResponse.Kvs, 1)
+
+	restore, err := historypb.NewHistoryClient(connection).RestoreStream(full.ctx)
+	require.NoError(t, err)
+	write := &historypb.RestoreWrite{Key: []byte("b"), Action: &historypb.RestoreWrite_Value{Value: []byte("value")}}
+	_ = restore.Send(&historypb.RestoreWrites{SourceRevision: written.Header.Revision, Writes: []*historypb.RestoreWrite{write}}) // CloseAndRecv returns the status.
+	_, err = restore.CloseAndRecv()
+	require.NoError(t, err)
 }

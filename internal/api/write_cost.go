@@ -55,6 +55,32 @@ func estimateOperationCost(op *pb.RequestOp) int {
 	}
 }
 
+// countScannedKeys returns the cost that estimateCost omits: the keys beyond rangeCost that the comparisons and deletions
+// of request would visit now. It stops at maxPendingCost.
+func (s *service) countScannedKeys(request *pb.TxnRequest) (keyCount int) {
+	addRange := func(key, rangeEnd []byte) {
+		if len(rangeEnd) > 0 && keyCount < maxPendingCost {
+			// After an error, the write has only its estimated cost.
+			response, _ := s.Backend.GetStore().Range(&pb.RangeRequest{Key: key, RangeEnd: rangeEnd, CountOnly: true})
+			keyCount += max(int(response.GetCount())-rangeCost, 0)
+		}
+	}
+	var addTxn func(*pb.TxnRequest)
+	addTxn = func(txn *pb.TxnRequest) {
+		for _, compare := range txn.GetCompare() {
+			addRange(compare.GetKey(), compare.GetRangeEnd())
+		}
+		for _, branch := range [][]*pb.RequestOp{txn.GetSuccess(), txn.GetFailure()} {
+			for _, op := range branch {
+				addRange(op.GetRequestDeleteRange().GetKey(), op.GetRequestDeleteRange().GetRangeEnd())
+				addTxn(op.GetRequestTxn())
+			}
+		}
+	}
+	addTxn(request)
+	return keyCount
+}
+
 // costLimiter makes expensive writes wait outside the proposal queue, so that other writes overtake them.
 type costLimiter struct {
 	member        Member

@@ -57,6 +57,7 @@ type connection struct {
 	unaryHandlerCount, httpHandlerCount int
 	forwardedClients                    map[string]*client
 	pings                               pingState
+	reservedCalls                       quota // The calls of Config.ReservedMethod beyond their client's quota of streams.
 	congestion                          congestionState
 
 	// output holds the frames for the next write. framer appends to it.
@@ -83,6 +84,7 @@ func newConnection(server *Server, accepted net.Conn) *connection {
 		sendWindow:   defaultWindowBytes, initialStreamWindow: defaultWindowBytes,
 	}
 	c.directClient, c.forwardedClients = c.newClient(""), map[string]*client{}
+	c.reservedCalls = quota{total: &server.streamCount, guaranteed: guaranteedHandlerCount}
 	c.outputTaken.L = &c.mutex
 	c.framer, c.headerEncoder = http2.NewFramer(&c.output, nil), hpack.NewEncoder(&c.headerBlock)
 	// Here and elsewhere, framer cannot fail: its arguments are valid, and it writes to memory.

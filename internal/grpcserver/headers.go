@@ -35,7 +35,7 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	switch {
 	case c.state >= stateDraining:
 		return nil
-	case c.callCount >= c.server.config.MaxCallCount:
+	case len(c.streams) >= c.server.config.MaxCallCount || c.callCount >= maxCallCount:
 		return http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeRefusedStream}
 	}
 	stream := &Stream{connection: c, client: c.acquireClient(frame.Fields), id: frame.StreamID, isInputEnded: frame.StreamEnded()}
@@ -62,7 +62,8 @@ func (s *Stream) openCall(frame *http2.MetaHeadersFrame) error {
 	if s.method == nil {
 		return status.Errorf(codes.Unimplemented, "unknown service or method %.200q", path)
 	}
-	if s.client.queued.isExceeded() {
+	isReserved := path == c.server.config.ReservedMethod
+	if s.client.queued.isExceeded() && !isReserved {
 		return c.server.config.OverloadError
 	}
 	c.mutex.Unlock()
@@ -75,7 +76,7 @@ func (s *Stream) openCall(frame *http2.MetaHeadersFrame) error {
 	switch {
 	case err != nil:
 		return err
-	case s.method.handleUnary == nil && s.tryCountHandler(&s.client.streamCalls):
+	case s.method.handleUnary == nil && (s.tryCountHandler(&s.client.streamCalls) || isReserved && s.tryCountHandler(&c.reservedCalls)):
 		s.startStreamHandler()
 	case s.method.handleUnary == nil:
 		// With any other code, clientv3 would end its watchers instead of trying again.

@@ -90,6 +90,10 @@ func (w *responseWriter) WriteHeader(statusCode int) {
 	}
 	s.hasSentHeaders = true
 	c.encodeField(":status", strconv.Itoa(statusCode))
+	// RFC 9113, section 8.2.2, makes a response with one of these malformed.
+	for _, name := range []string{"Connection", "Keep-Alive", "Proxy-Connection", "Transfer-Encoding", "Upgrade"} {
+		w.header.Del(name)
+	}
 	c.encodeMetadata(w.header)
 	s.appendHeaderBlock(false)
 }

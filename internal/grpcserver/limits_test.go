@@ -257,3 +257,24 @@ func TestBatchWritesOnceForEachConnection(t *testing.T) {
 		require.Equal(t, previousCount+1, s.getCounter("socket_writes"))
 	})
 }
+
+func TestResetCallsDoNotCountTowardTheAdvertisedLimit(t *testing.T) {
+	const advertisedCount = 2
+	s := newTestServer(t)
+	s.config.MaxCallCount = advertisedCount
+	calls := make(chan *Stream, 2*advertisedCount)
+	s.SetInlineHandler(inlineMethod, func(stream *Stream, _ []byte) bool { calls <- stream; return true })
+	client := s.connectFrameClient(t)
+	for range advertisedCount {
+		require.NoError(t, client.WriteRSTStream(client.sendRequest(inlineMethod, 0), http2.ErrCodeCancel))
+	}
+	for range advertisedCount {
+		client.sendRequest(inlineMethod, 0)
+	}
+	excessID := client.sendRequest(inlineMethod, 0)
+	refusedID := readUntil[*http2.RSTStreamFrame](client).StreamID
+	for len(calls) > 0 {
+		(<-calls).Respond(nil, nil, nil)
+	}
+	require.Equal(t, excessID, refusedID)
+}

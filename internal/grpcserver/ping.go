@@ -43,7 +43,7 @@ func (c *connection) handlePing(frame *http2.PingFrame) error {
 		return nil
 	}
 	pings, now := &c.pings, time.Now()
-	if pings.hasResponded || now.Sub(pings.lastTime) >= minPingInterval {
+	if pings.hasResponded || now.Sub(pings.lastTime) >= c.server.config.MinPingInterval {
 		pings.earlyCount = 0
 	} else {
 		pings.earlyCount++

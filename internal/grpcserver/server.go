@@ -22,12 +22,14 @@ import (
 type ConnectionOptions struct {
 	MaxCallCount                        int
 	KeepaliveInterval, KeepaliveTimeout time.Duration
+	MinPingInterval                     time.Duration
 }
 
 func (o *ConnectionOptions) applyDefaults() {
 	o.MaxCallCount = min(cmp.Or(max(0, o.MaxCallCount), maxCallCount), maxCallCount)
 	o.KeepaliveInterval = cmp.Or(max(0, o.KeepaliveInterval), keepaliveInterval)
 	o.KeepaliveTimeout = cmp.Or(max(0, o.KeepaliveTimeout), keepaliveTimeout)
+	o.MinPingInterval = cmp.Or(max(0, o.MinPingInterval), minPingInterval)
 }
 
 // Config configures a Server. Only the interceptors and Registerer are optional.
@@ -43,6 +45,8 @@ type Config struct {
 	PaceReader func()
 	// ReserveRequest runs before memory is allocated for a large unary request. It must not block or call the stream.
 	ReserveRequest func(stream *Stream, sizeBytes int) (release func(), err error)
+	// ReservedMethod names a streaming method whose calls no other call can exclude from a connection.
+	ReservedMethod string
 	// RecordRefusal reports a call that ends with err before it reaches an interceptor. It must not block.
 	RecordRefusal func(method string, err error)
 	// OverloadError is the status of a call that exceeds a limit on all connections together.

@@ -20,6 +20,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -304,4 +305,21 @@ func TestRequestThatArrivesAfterItsDeadlineIsNotHandled(t *testing.T) {
 			require.Equal(t, "4 context deadline exceeded", client.readStatus())
 		}
 	})
+}
+
+func TestHTTPResponseOmitsConnectionSpecificFields(t *testing.T) {
+	s := newTestServer(t)
+	s.HTTPHandler = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		for _, name := range []string{"Connection", "Keep-Alive", "Proxy-Connection", "Transfer-Encoding", "Upgrade", "Content-Type"} {
+			writer.Header().Set(name, "value")
+		}
+	})
+	client := s.connectFrameClient(t)
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	for _, field := range []hpack.HeaderField{{Name: ":method", Value: "GET"}, {Name: ":scheme", Value: "http"}, {Name: ":path", Value: "/"}} {
+		require.NoError(t, encoder.WriteField(field))
+	}
+	require.NoError(t, client.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: true}))
+	require.Equal(t, []hpack.HeaderField{{Name: "content-type", Value: "value"}}, readUntil[*http2.MetaHeadersFrame](client).RegularFields())
 }

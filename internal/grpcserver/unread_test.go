@@ -102,3 +102,14 @@ func TestCallsWithGoroutinesAreLimitedByBudget(t *testing.T) {
 		})
 	}
 }
+
+func TestReservedMethodHasStreamsBeyondTheLimit(t *testing.T) {
+	runWithSmallBudget(t, func(t *testing.T, s *testServer, client *frameClient) {
+		s.handleStream = waitForCancellation
+		startEndlessStreams(client, membudget.MinBudget.GetMaxCallCount())
+		s.config.ReservedMethod = streamMethod
+		startEndlessStreams(client, guaranteedHandlerCount+1)
+		require.Contains(t, client.readStatus(), "14 grpc: the server's memory budget")
+		require.EqualValues(t, membudget.MinBudget.GetMaxCallCount()+guaranteedHandlerCount, s.streamCount.Load())
+	})
+}

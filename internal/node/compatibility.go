@@ -17,7 +17,7 @@ const ignoredFlags = `auth-token auth-token-ttl backend-batch-interval backend-b
 	discovery-password discovery-proxy discovery-request-timeout discovery-srv-name discovery-user
 	distributed-tracing-address distributed-tracing-instance-id distributed-tracing-sampling-rate
 	distributed-tracing-service-name downgrade-check-time enable-distributed-tracing? enable-lease-checkpoint?
-	enable-lease-checkpoint-persist? enable-v2? enable-v2v3 feature-gates grpc-keepalive-min-time
+	enable-lease-checkpoint-persist? enable-v2? enable-v2v3 feature-gates
 	initial-corrupt-check? initial-election-tick-advance? logger max-snapshots max-wals memory-mlock? pre-vote?
 	proxy-dial-timeout proxy-failure-wait proxy-read-timeout proxy-refresh-interval proxy-write-timeout
 	raft-read-timeout raft-write-timeout snapshot-catchup-entries snapshot-count socket-reuse-address?

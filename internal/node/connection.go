@@ -2,9 +2,11 @@ package node
 
 import (
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
@@ -15,6 +17,8 @@ const (
 	handshakeTimeout = 20 * time.Second
 	// http2Prefix starts the HTTP/2 client preface, and no HTTP/1 request.
 	http2Prefix = "PRI"
+	// tlsHandshakeRecordType is the first byte of a TLS connection, and of no HTTP request.
+	tlsHandshakeRecordType = 22
 )
 
 // classifyConnection completes the TLS handshake, if any, and reports whether the connection is for the gRPC server.
@@ -24,7 +28,11 @@ func (r *connectionRouter) classifyConnection(accepted net.Conn) (connection net
 	socket.IsFromMember = r.grpcPrefix == forwardingPrefix
 	connection, isGRPC = socket, r.grpcPrefix != ""
 	err = connection.SetDeadline(time.Now().Add(handshakeTimeout))
-	if err == nil && r.certificates != nil {
+	isEncrypted := r.certificates != nil
+	if err == nil && r.acceptsPlaintext {
+		isEncrypted, err = startsWithTLSHandshake(accepted.(syscall.Conn))
+	}
+	if err == nil && isEncrypted {
 		tlsConnection := tls.Server(connection, &tls.Config{GetConfigForClient: r.getTLSConfig})
 		connection, err = tlsConnection, tlsConnection.Handshake()
 	}
@@ -44,6 +52,21 @@ func (r *connectionRouter) classifyConnection(accepted net.Conn) (connection net
 		connection = &prefixedConnection{Conn: connection, prefix: prefix}
 	}
 	return connection, isGRPC, connection.SetDeadline(time.Time{})
+}
+
+// startsWithTLSHandshake waits for the first byte, and leaves it in the socket.
+func startsWithTLSHandshake(accepted syscall.Conn) (bool, error) {
+	socket, err := accepted.SyscallConn()
+	if err != nil {
+		return false, err
+	}
+	var firstByte [1]byte
+	err = socket.Read(func(descriptor uintptr) bool {
+		// The next read repeats any other error.
+		_, _, peekErr := syscall.Recvfrom(int(descriptor), firstByte[:], syscall.MSG_PEEK)
+		return !errors.Is(peekErr, syscall.EAGAIN)
+	})
+	return firstByte[0] == tlsHandshakeRecordType, err
 }
 
 func (r *connectionRouter) getTLSConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {

@@ -69,6 +69,7 @@ func (c *Config) registerServingFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.Tuning.MaxCallCount, "max-concurrent-streams", 0, "most calls on one connection (default and maximum: 65536)")
 	flags.DurationVar(&c.Tuning.KeepaliveInterval, "grpc-keepalive-interval", 0, "silence after which a client is pinged (default 2h)")
 	flags.DurationVar(&c.Tuning.KeepaliveTimeout, "grpc-keepalive-timeout", 0, "time in which a client must answer that ping (default 20s)")
+	flags.DurationVar(&c.Tuning.MinPingInterval, "grpc-keepalive-min-time", 0, "shortest interval at which a client may ping a silent server (default 5s)")
 	flags.DurationVar(&c.Tuning.SlowCallDuration, "warning-unary-request-duration", 0, "duration above which a call is logged (default: none)")
 	flags.Func("metrics", "extensive (default), or basic to omit the histograms of call durations", func(value string) error {
 		c.Tuning.OmitsCallDurations = strings.EqualFold(strings.TrimSpace(value), "basic")

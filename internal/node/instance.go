@@ -43,6 +43,7 @@ type instance struct {
 	transport *transport.Transport
 	etcd      *upstream.Etcd
 	standby   *upstream.Standby
+	renewer   *upstream.Renewer
 	snapshots *snapshot.Handler
 	server    *api.Server
 	peerMux   *http.ServeMux
@@ -143,9 +144,10 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 	current.peerMux.Handle(snapshot.Path, current.snapshots)
 	current.etcd = &upstream.Etcd{GetEndpoints: func() []byte { return current.GetStore().GetMigration().Endpoints }, GetTLSConfig: n.etcdTLS.getConfig}
 	current.standby = n.newStandby(current, identity)
+	current.renewer = upstream.NewMemberRenewer(current.standby.Config)
 	current.server = n.newAPIServer(api.Config{
 		Backend: current.Replica, Member: current.Replica, Admission: current.GetAdmission(), Forwarder: current.standby, Registry: registry,
-		Etcd: current.etcd,
+		Etcd: current.etcd, FallbackRenewer: current.renewer,
 	})
 	return current, nil
 }
@@ -251,6 +253,7 @@ func (i *instance) choosePeerURL(memberID uint64) string {
 
 func (i *instance) close() error {
 	i.standby.Close()
+	i.renewer.Close()
 	i.transport.Close()
 	i.snapshots.Close()
 	i.etcd.Close()

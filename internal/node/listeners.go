@@ -11,6 +11,7 @@ import (
 	"net/http/pprof"
 	"net/url"
 	"os"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -23,6 +24,7 @@ import (
 )
 
 const (
+	clientURLsFlag   = "--listen-client-urls"
 	httpIdleTimeout  = 5 * time.Minute
 	acceptRetryDelay = 100 * time.Millisecond
 	// rejectionLogInterval limits the warnings that a misconfigured client can cause.
@@ -50,11 +52,15 @@ func (n *node) startListeners() (closeAll func(), err error) {
 		limit            connectionLimit
 	}{
 		{"--listen-peer-urls", n.config.ListenPeerURLs, n.peerTLS, n.newPeerHandler, n.config.selectForwardingPrefix, n.connections.peer},
-		{"--listen-client-urls", n.config.ListenClientURLs, n.clientTLS, n.newClientHandler, func(url.URL) string { return http2Prefix }, n.connections.client},
+		{clientURLsFlag, n.config.ListenClientURLs, n.clientTLS, n.newClientHandler, func(url.URL) string { return http2Prefix }, n.connections.client},
 		{"--listen-client-http-urls", n.config.ListenClientHTTPURLs, n.clientTLS, n.newClientHandler, func(url.URL) string { return "" }, n.connections.client},
 		{"--listen-metrics-urls", n.config.ListenMetricsURLs, n.clientTLS, n.newMetricsHandler, func(url.URL) string { return "" }, n.connections.metrics},
 	} {
 		for _, listenURL := range group.urls {
+			isShared := group.flagName == clientURLsFlag && sharesAddressWithOtherScheme(group.urls, listenURL)
+			if isShared && !usesTLS(listenURL) {
+				continue // The listener of the https URL serves it.
+			}
 			listener, err := n.openListener(listenURL)
 			if err != nil {
 				return closeAll, fmt.Errorf("%s: %w", group.flagName, err)
@@ -67,7 +73,7 @@ func (n *node) startListeners() (closeAll func(), err error) {
 				IdleTimeout:       httpIdleTimeout,
 				ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 			}
-			router := &connectionRouter{logger: logger, limit: group.limit, httpQueue: newConnectionQueue()}
+			router := &connectionRouter{logger: logger, limit: group.limit, httpQueue: newConnectionQueue(), acceptsPlaintext: isShared}
 			router.rejectionLog.Interval = rejectionLogInterval
 			if usesTLS(listenURL) {
 				router.certificates = group.certificates
@@ -80,6 +86,13 @@ func (n *node) startListeners() (closeAll func(), err error) {
 		}
 	}
 	return closeAll, nil
+}
+
+// sharesAddressWithOtherScheme reports whether urls has the TCP address of listenURL with both http and https.
+func sharesAddressWithOtherScheme(urls URLList, listenURL url.URL) bool {
+	return !isUnixSocket(listenURL) && listenURL.Port() != "0" && slices.ContainsFunc(urls, func(other url.URL) bool {
+		return !isUnixSocket(other) && other.Host == listenURL.Host && usesTLS(other) != usesTLS(listenURL)
+	})
 }
 
 func (n *node) openListener(listenURL url.URL) (net.Listener, error) {
@@ -116,12 +129,14 @@ func removeStaleSocket(path string) {
 // connectionRouter passes the connections of one listener to net/http or to gRPC.
 type connectionRouter struct {
 	certificates *tlsReloader // Nil for plaintext.
-	grpcInstance *atomic.Pointer[instance]
-	grpcPrefix   string // Starts a connection for the gRPC server. Empty if the listener serves only HTTP.
-	httpQueue    *connectionQueue
-	limit        connectionLimit
-	logger       *slog.Logger
-	rejectionLog rate.Sometimes
+	// acceptsPlaintext makes TLS optional although certificates is set.
+	acceptsPlaintext bool
+	grpcInstance     *atomic.Pointer[instance]
+	grpcPrefix       string // Starts a connection for the gRPC server. Empty if the listener serves only HTTP.
+	httpQueue        *connectionQueue
+	limit            connectionLimit
+	logger           *slog.Logger
+	rejectionLog     rate.Sometimes
 }
 
 // acceptConnections returns when listener is closed.

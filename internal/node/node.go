@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
@@ -105,14 +104,6 @@ func newNode(config Config, logger *slog.Logger) (n *node, err error) {
 		return nil, fmt.Errorf("client TLS: %w", err)
 	}
 	return n, nil
-}
-
-// notifyInitSystem does not wait for readiness. That needs other processes, which may be started only after this one.
-func (n *node) notifyInitSystem() {
-	_, err := daemon.SdNotify(false, daemon.SdNotifyReady)
-	if err != nil {
-		n.logger.Warn("cannot notify systemd", "error", err)
-	}
 }
 
 // newRegistry returns the registry of one instance, with the metrics of the process.

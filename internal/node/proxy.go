@@ -81,8 +81,11 @@ func (n *node) runProxyInstance(ctx context.Context, config ProxyConfig, upstrea
 	if err != nil {
 		return err
 	}
+	fallbackRenewer := backend.NewFallbackRenewer()
+	defer fallbackRenewer.Close()
 	current := &instance{grpcQueue: newConnectionQueue(), server: n.newAPIServer(api.Config{
 		Backend: backend, Proxy: backend, Forwarder: backend, Admission: controller, Registry: registry,
+		Renewer: backend.NewRenewer(), FallbackRenewer: fallbackRenewer,
 	})}
 
 	// The backend outlives ctx, because requests in flight need it.

@@ -1,0 +1,242 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	grpcstatus "google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/status"
+)
+
+const (
+	// maxConcurrentRenewals bounds the renewals of one stream whose response is not sent. A client renews at most that
+	// many leases per write latency, which reaches a second in an overload.
+	maxConcurrentRenewals = 4096
+	// While all streams together have maxUnansweredRenewals, each can have only guaranteedRenewalCount.
+	maxUnansweredRenewals  = 16384
+	guaranteedRenewalCount = 16
+
+	// A renewal is idempotent, so one without an answer after fallbackDelay is also sent to another member.
+	fallbackDelay = 250 * time.Millisecond
+	// leaderlessRenewalTimeout is how long a member without a leader keeps a client from trying another endpoint.
+	leaderlessRenewalTimeout = 500 * time.Millisecond
+	renewalCheckInterval     = 25 * time.Millisecond
+)
+
+// After etcd's no-leader error, clientv3 would stop renewing the leases that require a leader.
+var errRenewalWithoutLeader = grpcstatus.Error(codes.Unavailable, "revstore: member reaches no leader that could renew the lease")
+
+// Renewer renews leases on another server. See upstream.Renewer.
+type Renewer interface {
+	// RenewLease does not block. It calls callback exactly once, and that must not block.
+	RenewLease(caller status.Caller, request *pb.LeaseKeepAliveRequest, callback func(*pb.LeaseKeepAliveResponse, error))
+}
+
+// renewalCall is the state of one call of LeaseKeepAlive.
+type renewalCall struct {
+	*service
+	stream pb.Lease_LeaseKeepAliveServer
+	ctx    context.Context
+	// maxAttemptCount is 2 if the call can use FallbackRenewer, and otherwise 1.
+	maxAttemptCount int
+	// wake signals the end of an attempt.
+	wake chan struct{}
+	// pending holds the renewals whose response is not sent, in request order.
+	pending []*renewal
+}
+
+// renewal is one request of a renewalCall, and the status.Caller of its attempts.
+type renewal struct {
+	call      *renewalCall
+	request   *pb.LeaseKeepAliveRequest
+	startTime time.Time
+	// attemptCount belongs to the call's handler.
+	attemptCount int
+	// response is that of the first successful attempt.
+	response atomic.Pointer[pb.LeaseKeepAliveResponse]
+
+	mutex        sync.Mutex // Guards the fields below.
+	failureCount int
+	firstError   error
+	// isCounted is set while the renewal is a part of unansweredRenewalCount.
+	isCounted bool
+}
+
+// Err withdraws an attempt that has not been sent when another has succeeded.
+func (r *renewal) Err() error {
+	if r.response.Load() != nil {
+		return context.Canceled
+	}
+	return r.call.ctx.Err()
+}
+
+func (r *renewal) Value(key any) any { return r.call.ctx.Value(key) }
+
+func (r *renewal) finishAttempt(response *pb.LeaseKeepAliveResponse, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err == nil {
+		r.response.CompareAndSwap(nil, response)
+	} else {
+		r.failureCount, r.firstError = r.failureCount+1, cmp.Or(r.firstError, err)
+	}
+	if r.isCounted {
+		r.isCounted = false
+		r.call.unansweredRenewalCount.Add(-1)
+	}
+	select {
+	case r.call.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (r *renewal) getFailures() (failureCount int, firstError error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.failureCount, r.firstError
+}
+
+// hasFallbackRenewer is false for a call that another member has forwarded.
+func (s *service) hasFallbackRenewer(ctx context.Context) bool {
+	return s.FallbackRenewer != nil && len(metadata.ValueFromIncomingContext(ctx, grpcserver.ForwardedKey)) == 0
+}
+
+// LeaseKeepAlive renews concurrently and responds in request order.
+func (s *leaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
+	return s.serveRenewals(stream)
+}
+
+func (s *service) serveRenewals(stream pb.Lease_LeaseKeepAliveServer) error {
+	call := &renewalCall{service: s, stream: stream, ctx: stream.Context(), maxAttemptCount: 1, wake: make(chan struct{}, 1)}
+	if s.hasFallbackRenewer(call.ctx) {
+		call.maxAttemptCount++
+	}
+	requests, receiveError := make(chan *pb.LeaseKeepAliveRequest), make(chan error, 1)
+	go func() { receiveError <- call.receiveRequests(requests) }()
+
+	var check <-chan time.Time
+	var endErr, err error
+	for err == nil && (endErr == nil || len(call.pending) > 0) {
+		nextRequests := requests
+		if !call.hasCapacity() {
+			nextRequests = nil
+		}
+		if check == nil && len(call.pending) > 0 {
+			check = time.After(renewalCheckInterval)
+		}
+		select {
+		case request := <-nextRequests:
+			call.startRenewal(request)
+		case <-call.wake:
+			err = call.sendResponses()
+		case <-check:
+			check, err = nil, call.checkLateRenewals()
+		case endErr = <-receiveError:
+		case <-call.ctx.Done():
+			err = call.ctx.Err()
+		}
+	}
+	if err == nil && errors.Is(endErr, io.EOF) {
+		return nil
+	}
+	return cmp.Or(err, endErr)
+}
+
+// receiveRequests returns io.EOF after the client's half-close.
+func (c *renewalCall) receiveRequests(requests chan<- *pb.LeaseKeepAliveRequest) error {
+	for {
+		request, err := c.stream.Recv()
+		if err != nil {
+			return err
+		}
+		select {
+		case requests <- request:
+		case <-c.ctx.Done():
+			return c.ctx.Err()
+		}
+	}
+}
+
+func (c *renewalCall) hasCapacity() bool {
+	return len(c.pending) < guaranteedRenewalCount ||
+		len(c.pending) < maxConcurrentRenewals && c.unansweredRenewalCount.Load() < maxUnansweredRenewals
+}
+
+func (c *renewalCall) startRenewal(request *pb.LeaseKeepAliveRequest) {
+	started := &renewal{call: c, request: request, startTime: time.Now(), attemptCount: 1, isCounted: true}
+	c.pending = append(c.pending, started)
+	c.unansweredRenewalCount.Add(1)
+	switch {
+	case c.Proxy != nil:
+		c.Renewer.RenewLease(started, request, started.finishAttempt)
+	case !c.Backend.GetStatus().IsServing:
+		started.finishAttempt(nil, errNotServing)
+	case c.Backend.GetStore().IsMigrating():
+		started.finishAttempt(nil, mvcc.ErrMigrating)
+	default:
+		c.Member.QueueProposal(started, mvcc.EncodeLeaseRenew(request), func(result mvcc.Result, err error) {
+			unpacked, err := unpackResult(result, err)
+			response, _ := unpacked.(*pb.LeaseKeepAliveResponse)
+			started.finishAttempt(response, err)
+		})
+		c.Member.FlushProposals()
+	}
+	c.startFallbackIfDue(started)
+}
+
+func (c *renewalCall) startFallbackIfDue(r *renewal) {
+	if r.attemptCount == c.maxAttemptCount || r.response.Load() != nil {
+		return
+	}
+	failureCount, _ := r.getFailures()
+	if failureCount > 0 || time.Since(r.startTime) >= fallbackDelay {
+		r.attemptCount++
+		c.FallbackRenewer.RenewLease(r, r.request, r.finishAttempt)
+	}
+}
+
+// checkLateRenewals returns the error that ends the call, if any.
+func (c *renewalCall) checkLateRenewals() error {
+	for _, r := range c.pending {
+		c.startFallbackIfDue(r)
+	}
+	err := c.sendResponses()
+	// A proxy selects another member by itself.
+	if err == nil && len(c.pending) > 0 && c.Proxy == nil &&
+		time.Since(c.pending[0].startTime) >= leaderlessRenewalTimeout && c.Backend.GetStatus().LeaderID == 0 {
+		return errRenewalWithoutLeader
+	}
+	return err
+}
+
+// sendResponses stops at the first renewal without a response, and fails if that has no attempt left.
+func (c *renewalCall) sendResponses() error {
+	for len(c.pending) > 0 {
+		response := c.pending[0].response.Load()
+		if response == nil {
+			failureCount, err := c.pending[0].getFailures()
+			if failureCount < c.maxAttemptCount {
+				return nil
+			}
+			return err
+		}
+		c.pending[0], c.pending = nil, c.pending[1:]
+		c.fillHeader(response.Header)
+		err := c.stream.Send(response)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

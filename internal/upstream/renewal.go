@@ -1,0 +1,241 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	grpcstatus "google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/status"
+)
+
+const (
+	// maxPendingRenewalCount bounds the renewals that a Renewer holds, also for callers that have gone.
+	maxPendingRenewalCount = 1 << 15
+	// renewalIdleTimeout is how long a Renewer keeps a stream without renewals.
+	renewalIdleTimeout = 5 * time.Second
+)
+
+// Renewer carries the lease renewals of all clients on one upstream stream, so that their number is not limited by the
+// streams of one connection. A renewal is idempotent, so those without a response are repeated after a failure.
+type Renewer struct {
+	// useLink calls run with the link. standby is its owner, if the link carries nothing else.
+	useLink func(run func(*Link) error) error
+	standby *Standby
+	// marksCalls adds grpcserver.ForwardedKey to the stream.
+	marksCalls bool
+	wake       chan struct{}
+
+	mutex sync.Mutex // Guards the fields below.
+	// Responses arrive in the order of sent, which belongs to the current stream.
+	sent, unsent []*pendingRenewal
+	isRunning    bool
+}
+
+type pendingRenewal struct {
+	caller       status.Caller
+	request      *pb.LeaseKeepAliveRequest
+	callback     func(*pb.LeaseKeepAliveResponse, error)
+	failureCount int
+}
+
+// NewRenewer returns a Renewer that uses the sessions of l.
+func (l *Link) NewRenewer() *Renewer {
+	return &Renewer{useLink: func(run func(*Link) error) error { return run(l) }, wake: make(chan struct{}, 1)}
+}
+
+// NewFallbackRenewer returns a Renewer that selects among the endpoints of l by itself. The caller must close it.
+func (l *Link) NewFallbackRenewer() *Renewer {
+	renewer := newStandbyRenewer(Config{
+		ListEndpoints: l.config.ListEndpoints, GetTLSConfig: l.config.GetTLSConfig, Dial: l.config.Dial, Logger: l.config.Logger,
+	})
+	useStandby := renewer.useLink
+	// No renewal arrives before l has had a session.
+	setClusterID := sync.OnceFunc(func() { renewer.standby.Config.ClusterID = l.GetStatus().ClusterID })
+	renewer.useLink = func(run func(*Link) error) error {
+		setClusterID()
+		return useStandby(run)
+	}
+	return renewer
+}
+
+// NewMemberRenewer returns a Renewer with which a member reaches the others. The caller must close it.
+func NewMemberRenewer(config Config) *Renewer {
+	renewer := newStandbyRenewer(config)
+	renewer.marksCalls = true
+	return renewer
+}
+
+func newStandbyRenewer(config Config) *Renewer {
+	config.Logger = config.Logger.With("calls", "lease renewals")
+	standby := &Standby{Config: config}
+	return &Renewer{
+		useLink: func(run func(*Link) error) error { return standby.useLink(context.Background(), run) },
+		standby: standby, wake: make(chan struct{}, 1),
+	}
+}
+
+// Close ends the link of a Renewer that has its own.
+func (r *Renewer) Close() { r.standby.Close() }
+
+// RenewLease does not block. It calls callback exactly once, and that must not block. It sends nothing once caller has
+// an error.
+func (r *Renewer) RenewLease(caller status.Caller, request *pb.LeaseKeepAliveRequest, callback func(*pb.LeaseKeepAliveResponse, error)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.sent)+len(r.unsent) >= maxPendingRenewalCount {
+		callback(nil, rpctypes.ErrGRPCRequestTooManyRequests)
+		return
+	}
+	r.unsent = append(r.unsent, &pendingRenewal{caller: caller, request: request, callback: callback})
+	select {
+	case r.wake <- struct{}{}:
+	default:
+	}
+	if !r.isRunning {
+		r.isRunning = true
+		go r.runUntilIdle()
+	}
+}
+
+func (r *Renewer) runUntilIdle() {
+	for isRunning := true; isRunning; {
+		err := r.useLink(r.runStreams)
+		r.mutex.Lock()
+		if err != nil {
+			for _, renewal := range r.unsent {
+				renewal.callback(nil, err)
+			}
+			r.unsent = nil
+		}
+		isRunning = len(r.unsent) > 0
+		r.isRunning = isRunning
+		r.mutex.Unlock()
+	}
+}
+
+// runStreams returns nil when no renewal is left, or the error of a wait for a session.
+func (r *Renewer) runStreams(link *Link) error {
+	for {
+		session, err := link.acquireSession(context.Background())
+		if err != nil {
+			return err
+		}
+		err = convertError(context.Background(), r.runStream(session))
+		// A member whose disk is full refuses renewals, but keeps its subscriptions.
+		if errors.Is(err, status.ErrWriteNotSent) || r.standby != nil && grpcstatus.Code(err) == codes.Unavailable {
+			session.endSession(err)
+		}
+		if !r.requeueRenewals(err) {
+			return nil
+		}
+		if err != nil {
+			select {
+			case <-session.Context.Done():
+			case <-time.After(attemptInterval):
+			}
+		}
+	}
+}
+
+// requeueRenewals follows a stream that has ended with err, which is nil if it was idle.
+func (r *Renewer) requeueRenewals(err error) (hasRenewals bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.sent, r.unsent = nil, slices.DeleteFunc(append(r.sent, r.unsent...), func(renewal *pendingRenewal) bool {
+		if err == nil {
+			return false
+		}
+		renewal.failureCount++
+		hasFailed := renewal.failureCount == maxCallAttempts || grpcstatus.Code(err) != codes.Unavailable
+		if hasFailed {
+			renewal.callback(nil, err)
+		}
+		return hasFailed
+	})
+	return len(r.unsent) > 0
+}
+
+// runStream returns nil after renewalIdleTimeout without renewals. The stream ends with session, without a drain.
+func (r *Renewer) runStream(session *Session) error {
+	ctx, cancel := context.WithCancel(session.Context)
+	defer cancel()
+	if r.marksCalls {
+		ctx = metadata.AppendToOutgoingContext(ctx, grpcserver.ForwardedKey, "renewals")
+	}
+	stream, err := pb.NewLeaseClient(session.connection).LeaseKeepAlive(ctx)
+	if err != nil {
+		return err
+	}
+	receiveError := make(chan error, 1)
+	go func() { receiveError <- r.receiveResponses(stream) }()
+	for isIdle := false; ; {
+		renewals, pendingCount := r.takeUnsentRenewals()
+		if isIdle && pendingCount == 0 {
+			cancel()
+			<-receiveError //nolint:errcheck // It is the cancellation.
+			return nil
+		}
+		for _, renewal := range renewals {
+			_ = stream.Send(renewal.request) // The receive reports the cause of a failure.
+		}
+		select {
+		case err = <-receiveError:
+			return err
+		case <-r.wake:
+			isIdle = false
+		case <-time.After(renewalIdleTimeout):
+			isIdle = true
+		}
+	}
+}
+
+// takeUnsentRenewals moves renewals to r.sent, whose length is then pendingCount.
+func (r *Renewer) takeUnsentRenewals() (renewals []*pendingRenewal, pendingCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.unsent, renewals = nil, slices.DeleteFunc(r.unsent, func(renewal *pendingRenewal) bool {
+		err := renewal.caller.Err()
+		if err != nil {
+			renewal.callback(nil, err)
+		}
+		return err != nil
+	})
+	r.sent = append(r.sent, renewals...)
+	return renewals, len(r.sent)
+}
+
+func (r *Renewer) receiveResponses(stream pb.Lease_LeaseKeepAliveClient) error {
+	for {
+		response, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return errSessionEnded
+		}
+		if err == nil {
+			err = r.deliverResponse(response)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (r *Renewer) deliverResponse(response *pb.LeaseKeepAliveResponse) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.sent) == 0 || r.sent[0].request.ID != response.ID {
+		return grpcstatus.Errorf(codes.Unavailable, "revstore: the upstream server has answered a renewal of lease %x out of order", response.ID)
+	}
+	r.sent[0].callback(response, nil)
+	r.sent[0], r.sent = nil, r.sent[1:]
+	return nil
+}
