@@ -148,6 +148,7 @@ func (s *maintenanceServer) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 	writer := bufio.NewWriterSize(sender, backupChunkBytes)
 	err := s.Member.WriteBackup(stream.Context(), writer)
 	if err != nil {
+		_ = writer.Flush() // A rescue ranks a damaged member by its manifest.
 		return err
 	}
 	sizeBytes := sender.sentBytes + int64(writer.Buffered())

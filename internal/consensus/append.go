@@ -18,6 +18,8 @@ type appendQueue struct {
 	// isBusy reports that stepAppend is writing, since busySince.
 	isBusy    bool
 	busySince time.Duration
+	// writing holds the writes in progress.
+	writing []logWrite
 	// inProgress collects responses that need only the write in progress to finish.
 	inProgress []*raftpb.Message
 	// durableTerm, durableVote, durableCommit and durableLast describe the synced log.
@@ -75,7 +77,7 @@ func (n *Node) stepAppend() bool {
 		n.mutex.Unlock()
 		return false
 	}
-	n.appends.pending, n.appends.inProgress = appendWork{}, work.responses
+	n.appends.pending, n.appends.writing, n.appends.inProgress = appendWork{}, work.writes, work.responses
 	n.appends.isBusy, n.appends.busySince = true, n.config.Clock.ReadMonotonic()
 	n.mutex.Unlock()
 
@@ -119,7 +121,7 @@ func (n *Node) writeLog(work *appendWork) error {
 
 func (n *Node) finishAppend(work appendWork) {
 	queue := &n.appends
-	queue.isBusy = false
+	queue.isBusy, queue.writing = false, nil
 	if len(work.writes) > 0 {
 		n.metrics.syncSeconds.Observe((n.now - queue.busySince).Seconds())
 	}

@@ -7,8 +7,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/voskar-cloud/revstore/internal/wal"
 )
 
 // tailChunkBytes bounds a chunk of a LogTail, unless the chunk is a single entry.
@@ -26,7 +24,7 @@ type LogTail struct {
 	// EarlierTermEnds maps each term before LastTerm, from that of the checkpoint on, to the index of its last entry.
 	EarlierTermEnds map[uint64]uint64
 
-	log *wal.Log
+	log LogReader
 }
 
 // NewEmptyTail returns the tail that ends at the checkpoint with encodedState.
@@ -36,7 +34,7 @@ func NewEmptyTail(encodedState []byte) (*LogTail, error) {
 }
 
 // ExtendToEnd moves the end of an empty tail to the current end of log, which may be written concurrently.
-func (t *LogTail) ExtendToEnd(log *wal.Log) error {
+func (t *LogTail) ExtendToEnd(log LogReader) error {
 	lastIndex, _ := log.LastIndex()
 	lastTerm, lastErr := log.Term(lastIndex)
 	checkpointTerm, err := log.Term(t.CheckpointIndex)

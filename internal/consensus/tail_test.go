@@ -101,3 +101,25 @@ func TestTailListsEndsOfEarlierTerms(t *testing.T) {
 	require.NoError(t, tail.ExtendToEnd(log))
 	require.Equal(t, map[uint64]uint64{2: 6, 4: 8}, tail.EarlierTermEnds)
 }
+
+func TestTailHoldsEntriesThatWaitForDisk(t *testing.T) {
+	log, state := openTailLog(t), State{Term: 2, Index: 3}.encode()
+	tail, err := NewEmptyTail(state)
+	require.NoError(t, err)
+	require.NoError(t, tail.ExtendToEnd(newUnsyncedLog(log, []logWrite{
+		{entries: []*raftpb.Entry{newCommandEntry(2, 7, 1)}},
+		{entries: []*raftpb.Entry{newCommandEntry(3, 6, 1), newCommandEntry(3, 7, 1), newCommandEntry(3, 8, 1)}},
+		{},
+		{entries: []*raftpb.Entry{newCommandEntry(4, 8, 1)}},
+	})))
+	require.Equal(t, map[uint64]uint64{2: 5, 3: 7}, tail.EarlierTermEnds)
+	decoder, err := NewTailDecoder(state)
+	require.NoError(t, err)
+	require.NoError(t, tail.ReadChunks(func(chunk []byte) error {
+		return decoder.DecodeChunk(chunk, func([]Batch) ([]any, error) { return nil, nil })
+	}))
+	require.Equal(t, logentry.Position{Term: 4, Index: 8}, logentry.Position{Term: decoder.state.Term, Index: decoder.GetIndex()})
+
+	require.NoError(t, log.Append(nil, []*raftpb.Entry{newCommandEntry(5, 5, 1)}))
+	require.ErrorIs(t, tail.ReadChunks(func([]byte) error { return nil }), ErrTailChanged)
+}

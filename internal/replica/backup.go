@@ -7,6 +7,9 @@ import (
 	"io"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/backup"
 	"github.com/voskar-cloud/revstore/internal/consensus"
@@ -21,7 +24,7 @@ const (
 )
 
 // WriteBackup writes a backup that holds every write acknowledged before the call. If the caller accepts one without a
-// quorum, it holds this member's checkpoint and all later log entries, which this member does not apply.
+// quorum, it holds this member's checkpoint and all later log entries, also those that wait for its disk.
 func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer) error {
 	isRescue := status.IsAllowedWithoutQuorum(ctx)
 	createTime := r.config.Clock.ReadWall().UTC()
@@ -29,6 +32,7 @@ func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer) error {
 	if err != nil {
 		return err
 	}
+	appliedIndex := r.node.GetAppliedIndex()
 	snapshot, err := r.machine.acquireSnapshot()
 	if err != nil {
 		return err
@@ -40,7 +44,11 @@ func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer) error {
 	}
 	tail, err := consensus.NewEmptyTail(metadata.ConsensusState)
 	if err == nil && isRescue {
-		err = tail.ExtendToEnd(r.log)
+		snapshot.DisableRepair() // This may be the last copy.
+		err = tail.ExtendToEnd(r.node.CaptureLog())
+		if err == nil && tail.LastIndex < appliedIndex {
+			err = fmt.Errorf("the log ends at index %d, below the applied index %d; keep this member running, and repeat the command", tail.LastIndex, appliedIndex)
+		}
 	}
 	if err != nil {
 		return err
@@ -52,7 +60,11 @@ func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer) error {
 	if isRescue {
 		manifest.FormatVersion, manifest.EarlierTermEnds = backup.RescueFormat, tail.EarlierTermEnds
 	}
-	return backup.Write(backupWriter{writer, r.config.Admission}, manifest, tail.ReadChunks, snapshot)
+	err = backup.Write(backupWriter{writer, r.config.Admission}, manifest, tail.ReadChunks, snapshot)
+	if isRescue && isDamage(err) {
+		return grpcstatus.Error(codes.DataLoss, err.Error())
+	}
+	return err
 }
 
 // backupWriter makes a backup background work.

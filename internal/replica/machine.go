@@ -37,6 +37,7 @@ type machine struct {
 	config    Config
 	directory directory
 	store     *mvcc.Store
+	hasLeader func() bool
 	// lastElapsed is the elapsed time of the last batch, or negative if none was applied since the state was loaded.
 	lastElapsed time.Duration
 
@@ -178,7 +179,11 @@ func (m *machine) Maintain() (bool, error) {
 	if err := m.removeExpiredStaging(); err != nil {
 		return false, err
 	}
-	return m.engine.Maintain()
+	hasMore, err := m.engine.Maintain()
+	if isDamage(err) && !m.hasLeader() {
+		return false, nil // No repair is possible, and this may be the last copy. A later call fails again.
+	}
+	return hasMore, err
 }
 
 func (m *machine) removeExpiredStaging() error {

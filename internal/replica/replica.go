@@ -140,6 +140,7 @@ func (r *Replica) open() (err error) {
 	if r.machine, state, err = openMachine(r.config, r.directory, r.hub); err != nil {
 		return err
 	}
+	r.machine.hasLeader = func() bool { return r.node.GetStatus().LeaderID != 0 }
 	options := wal.Options{Clock: r.config.Clock, SegmentBytes: r.config.LogSegmentBytes, CacheBytes: int64(r.config.Memory.GetBytes(membudget.LogCache))}
 	// Any other member fetches what its log held.
 	options.MustExist = consensus.IsSoleVoter(state, r.config.MemberID)

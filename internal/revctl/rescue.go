@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"os"
 
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/backup"
 	"github.com/voskar-cloud/revstore/internal/status"
@@ -35,7 +38,8 @@ func (a *app) saveRescueBackup(
 			manifest, err = a.receiveManifest(ctx, connection)
 		}
 		if err != nil {
-			return backup.Description{}, fmt.Errorf("%s: %w\nIf the data of that member is lost, omit it from --endpoints", endpoint, err)
+			return backup.Description{}, fmt.Errorf("%s: %w\nOmit that member from --endpoints only if its data is lost: "+
+				"the backup then lacks the writes that only it had", endpoint, err)
 		}
 		if manifest.FormatVersion != backup.RescueFormat {
 			return backup.Description{}, fmt.Errorf("%s runs an earlier version of revstore, whose backup would lack the last "+
@@ -52,7 +56,13 @@ func (a *app) saveRescueBackup(
 		a.printText(formatTableRows([]string{"ENDPOINT", "MEMBER", "LAST TERM", "LAST INDEX"}, rows) +
 			fmt.Sprintf("Saving the most recent copy, that of member %s.\n\n", manifests[bestIndex].MemberName))
 	}
-	return save(ctx, connections[bestIndex])
+	description, err := save(ctx, connections[bestIndex])
+	if grpcstatus.Code(err) == codes.DataLoss {
+		err = fmt.Errorf("%w\nThe files of member %s are damaged, and were not changed. Keep it running: its intact keys can be copied with "+
+			"\"etcdctl get --consistency=s\". The backup of another survivor alone lacks no write only if its LAST TERM and LAST INDEX are the same",
+			err, manifests[bestIndex].MemberName)
+	}
+	return description, err
 }
 
 // receiveManifest starts a backup, and aborts it once its manifest has arrived.

@@ -16,6 +16,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/term"
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/backup"
@@ -231,6 +233,8 @@ func (a *app) receiveBackup(ctx context.Context, connection *client.Client, writ
 		return nil
 	case ctx.Err() != nil:
 		return fmt.Errorf("receive backup: %w", context.Cause(ctx))
+	case status.Code(err) == codes.DataLoss:
+		return err
 	default:
 		return fmt.Errorf("%w: %s", errReceiveBackup, a.explainError(ctx, err))
 	}

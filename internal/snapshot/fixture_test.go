@@ -57,6 +57,8 @@ func (p *fakeProvider) AcquireSnapshot(context.Context, uint64) (storage.Snapsho
 
 func (p *fakeProvider) Release() { p.pinCount.Add(-1) }
 
+func (*fakeProvider) DisableRepair() {}
+
 func (p *fakeProvider) GetMetadata() []byte { return expectedMetadata }
 
 func (p *fakeProvider) ListFiles() (files []storage.SnapshotFile) {

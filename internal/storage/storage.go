@@ -231,6 +231,8 @@ type Snapshot interface {
 	ListFiles() []SnapshotFile
 	// GetReader returns the content of the file with the given name. It is valid until Release.
 	GetReader(name string) (io.ReaderAt, error)
+	// DisableRepair keeps the damage that later readers find from failing the engine's Maintain.
+	DisableRepair()
 	Release()
 }
 

@@ -1,11 +1,17 @@
 package backup_test
 
 import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
@@ -93,4 +99,51 @@ func TestCopiesOfDifferentClustersAreNotRanked(t *testing.T) {
 
 	directory, _ := extractRelease(t, "testdata/5eb274d.zip")
 	requireRevctlError(t, "no log position", "snapshot", "status", filepath.Join(directory, backupName), filepath.Join(directory, backupName))
+}
+
+// damageValue flips one bit of value in the storage files of member.
+func damageValue(t *testing.T, member *localcluster.Member, value []byte) {
+	paths, err := filepath.Glob(filepath.Join(member.DataDirectory, "replica", "storage", "live", "*"))
+	require.NoError(t, err)
+	pattern := value[len(value)/2:][:32]
+	for _, path := range paths {
+		content, _ := os.ReadFile(path) // A checkpoint can have removed the file.
+		if offset := bytes.Index(content, pattern); offset >= 0 {
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte{pattern[0] ^ 1}, int64(offset))
+			require.NoError(t, errors.Join(err, file.Close()))
+			return
+		}
+	}
+	require.Fail(t, "no storage file holds the value")
+}
+
+func TestDamagedSurvivorStaysInService(t *testing.T) {
+	for name, memberCount := range map[string]int{"SoleMember": 1, "LostMajority": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, ctx := clustertest.StartCluster(t, localcluster.Config{MemberCount: memberCount}), clustertest.NewContext(t)
+			survivor, value := cluster.GetMembers()[0], make([]byte, 100_000)
+			client := clustertest.NewClient(t, cluster, survivor)
+			_, _ = rand.Read(value) // It never fails.
+			_, err := client.Txn(ctx).Then(clientv3.OpPut("/damaged", string(value)), clientv3.OpPut("/intact", "value")).Commit()
+			require.NoError(t, err)
+			arguments := []string{"--endpoints", survivor.ClientURL, "snapshot", "save", filepath.Join(t.TempDir(), "backup")}
+			runRevctl(t, arguments...) // This forces a checkpoint.
+			for _, member := range cluster.GetMembers()[1:] {
+				require.NoError(t, member.Kill())
+			}
+			damageValue(t, survivor, value)
+
+			arguments[len(arguments)-1] = filepath.Join(t.TempDir(), "rescue")
+			for range 2 {
+				requireRevctlError(t, "are damaged, and were not changed", append(arguments, "--without-quorum")...)
+				time.Sleep(500 * time.Millisecond) // The storage's maintenance runs meanwhile.
+			}
+			response, err := client.Get(ctx, "/intact", clientv3.WithSerializable())
+			require.NoError(t, err)
+			require.Len(t, response.Kvs, 1)
+		})
+	}
 }

@@ -96,6 +96,8 @@ func (s snapshot) ListFiles() []storage.SnapshotFile {
 	return []storage.SnapshotFile{{Name: checkpointFileName, SizeBytes: int64(len(s.content)), Digest: digest}}
 }
 
+func (snapshot) DisableRepair() {}
+
 func (s snapshot) GetReader(name string) (io.ReaderAt, error) {
 	if name != checkpointFileName || s.content == nil {
 		return nil, fmt.Errorf("snapshot file %q: %w", name, fs.ErrNotExist)

@@ -12,7 +12,7 @@ import (
 // indexReader reads an index file, and verifies each block before it returns a byte of it. The file grows with the
 // number of keys, so verifying its digest first could exceed any timeout of a snapshot's receiver.
 type indexReader struct {
-	engine  *Engine
+	runRead func(func() error) error
 	content io.ReaderAt
 	info    indexFileInfo
 
@@ -31,7 +31,7 @@ func (r *indexReader) ReadAt(buffer []byte, offset int64) (readBytes int, err er
 			return readBytes, io.EOF
 		}
 		if offset < r.frameOffset || offset >= r.frameOffset+int64(len(r.frame)) {
-			err = r.engine.runRead(func() error { return r.loadFrame(offset) })
+			err = r.runRead(func() error { return r.loadFrame(offset) })
 			if err != nil {
 				return readBytes, fmt.Errorf("read block at offset %d of %s: %w", offset, r.info.Name, err)
 			}

@@ -17,6 +17,8 @@ type snapshot struct {
 	engine   *Engine
 	manifest *manifest
 	files    *fileSet
+	// runRead is Engine.runRead until DisableRepair.
+	runRead func(func() error) error
 }
 
 // AcquireSnapshot implements storage.Engine.
@@ -27,10 +29,12 @@ func (e *Engine) AcquireSnapshot() (storage.Snapshot, error) {
 		return nil, errClosed
 	}
 	e.files.referenceCount++
-	return &snapshot{engine: e, manifest: e.persisted, files: e.files}, nil
+	return &snapshot{engine: e, manifest: e.persisted, files: e.files, runRead: e.runRead}, nil
 }
 
 func (s *snapshot) GetMetadata() []byte { return s.manifest.Metadata }
+
+func (s *snapshot) DisableRepair() { s.runRead = catchFault }
 
 func (s *snapshot) ListFiles() []storage.SnapshotFile { return s.manifest.listFiles() }
 
@@ -53,9 +57,9 @@ func (s *snapshot) GetReader(name string) (io.ReaderAt, error) {
 	file := stored[slices.IndexFunc(stored, func(file *storedFile) bool { return file.name == name })]
 	content := io.NewSectionReader(bulkReader{s.engine, file}, 0, listed[position].SizeBytes)
 	if name == s.manifest.Index.Name {
-		return &indexReader{engine: s.engine, content: content, info: s.manifest.Index}, nil
+		return &indexReader{runRead: s.runRead, content: content, info: s.manifest.Index}, nil
 	}
-	err := s.engine.runRead(func() error {
+	err := s.runRead(func() error {
 		if listed[position].Digest == "" {
 			return verifyRecords(content, s.manifest.Active.Start)
 		}
