@@ -7,7 +7,7 @@ func FormatTime(instant time.Time) string { return instant.UTC().Format(time.RFC
 
 // DescribeBounds explains why a time in the gap is refused, and names the nearest valid times.
 func (x *HistoryGap) DescribeBounds(formatTime func(time.Time) string) string {
-	text := "the state before the import is unknown; the earliest valid time is "
+	text := "the state before the import or cutover is unknown; the earliest valid time is "
 	if x.GetStartUnixNanos() != 0 {
 		text = "the state between the last write of the backup, at " + formatTime(time.Unix(0, x.GetStartUnixNanos())) +
 			", and its restore is unknown; the earliest valid time after that is "

@@ -12,6 +12,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	grpcstatus "google.golang.org/grpc/status"
@@ -67,7 +68,7 @@ func (i *interceptor) auditStream(server any, stream grpc.ServerStream, info *gr
 		return i.interceptStream(server, stream, info, handler)
 	}
 	call := newAuditedCall(stream.Context())
-	err := i.interceptStream(server, auditedStream{stream, call}, info, handler)
+	err := i.interceptStream(server, auditedStream{stream, call, info.FullMethod}, info, handler)
 	call.writeLine(i.Logger, info.FullMethod, err)
 	return err
 }
@@ -108,7 +109,7 @@ func getSubject(state *tls.ConnectionState) string {
 	return state.VerifiedChains[0][0].Subject.String()
 }
 
-// recordRequest omits values, and the undecoded messages of a forwarded stream.
+// recordRequest omits values.
 func (c *auditedCall) recordRequest(request any) {
 	restore, _ := request.(*historypb.RestoreRequest)
 	if restore.GetWrites() != nil {
@@ -156,7 +157,8 @@ func (c *auditedCall) writeLine(logger *slog.Logger, method string, err error) {
 
 type auditedStream struct {
 	grpc.ServerStream
-	call *auditedCall
+	call   *auditedCall
+	method string
 }
 
 func (s auditedStream) Context() context.Context { return s.call.ctx }
@@ -164,7 +166,23 @@ func (s auditedStream) Context() context.Context { return s.call.ctx }
 func (s auditedStream) RecvMsg(request any) error {
 	err := s.ServerStream.RecvMsg(request)
 	if err == nil {
-		s.call.recordRequest(request)
+		s.call.recordRequest(decodeForwardedRequest(s.method, request))
 	}
 	return err
+}
+
+// decodeForwardedRequest returns request, unless it is an encoded message of a forwarded ApplyStep or RestoreStream.
+func decodeForwardedRequest(method string, request any) any {
+	var decoded proto.Message
+	encoded, isEncoded := request.(*mem.BufferSlice)
+	switch {
+	case isEncoded && method == migrationpb.Migration_ApplyStep_FullMethodName:
+		decoded = &migrationpb.Step{}
+	case isEncoded && method == historypb.History_RestoreStream_FullMethodName:
+		decoded = &historypb.RestoreWrites{}
+	default:
+		return request
+	}
+	_ = proto.Unmarshal(encoded.Materialize(), decoded) // The upstream server refuses a malformed message.
+	return decoded
 }

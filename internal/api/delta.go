@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,7 @@ type subscriber struct {
 	*deltaServer
 	*liveStream
 	subscription *watch.Subscription
+	guard        migrationGuard
 	// selectionBytes is the charge for the current selection.
 	selectionBytes int
 	completions    watch.CompletionQueue
@@ -73,6 +75,7 @@ func (s *deltaServer) Subscribe(stream deltapb.Delta_SubscribeServer) error {
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	current := &subscriber{deltaServer: s, barrierRequests: make(chan struct{}, 1), confirmedBarriers: make(chan uint64)}
+	current.guard = newMigrationGuard(s.Backend.GetStore())
 	current.liveStream = s.dispatcher.newLiveStream(ctx, current.queueResponse)
 	defer func() {
 		if current.subscription != nil {
@@ -198,6 +201,7 @@ func (s *subscriber) sendEvents(ctx context.Context, isHeartbeatDue bool) (wake 
 		return nil, err
 	}
 	page, err := s.subscription.Poll(ctx)
+	err = cmp.Or(s.guard.checkReads(), err)
 	if err != nil {
 		return nil, err
 	}
@@ -215,10 +219,11 @@ func (s *subscriber) sendEvents(ctx context.Context, isHeartbeatDue bool) (wake 
 // queueResponse is the queueEvents of the liveStream.
 func (s *subscriber) queueResponse(batch *grpcserver.Batch) (delay time.Duration) {
 	page, needsStorage := s.subscription.PollMemory()
-	if needsStorage || page.HasMore {
+	needsHandler := needsStorage || s.guard.checkReads() != nil
+	if needsHandler || page.HasMore {
 		s.wakeHandler()
 	}
-	if needsStorage {
+	if needsHandler {
 		return 0
 	}
 	response := s.buildResponse(page, false)

@@ -120,7 +120,8 @@ func (b *localBackend) QueueProposal(caller status.Caller, command []byte, callb
 	}
 }
 
-func (b *localBackend) WriteBackup(_ context.Context, writer io.Writer) error {
+func (b *localBackend) WriteBackup(ctx context.Context, writer io.Writer) error {
+	_ = b.WaitForReadIndex(ctx) // A backup without a quorum also succeeds.
 	_, err := writer.Write(b.backup)
 	if err != nil {
 		b.failedBackupCount.Add(1)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -67,9 +68,10 @@ func (s *migrationServer) ApplyStep(stream migrationpb.Migration_ApplyStepServer
 
 // isServedByEtcd reports whether a migration is in progress and the call belongs to etcd's KV, Watch or Lease service.
 func (s *service) isServedByEtcd(ctx context.Context, method string) bool {
-	if !s.Backend.GetStore().IsMigrating() {
-		return false
-	}
+	return s.Backend.GetStore().IsMigrating() && isEtcdCall(ctx, method)
+}
+
+func isEtcdCall(ctx context.Context, method string) bool {
 	switch method[:strings.LastIndexByte(method, '/')] {
 	case "/etcdserverpb.KV", "/etcdserverpb.Watch", "/etcdserverpb.Lease":
 		return len(metadata.ValueFromIncomingContext(ctx, migrationpb.LocalReadKey)) == 0
@@ -78,10 +80,38 @@ func (s *service) isServedByEtcd(ctx context.Context, method string) bool {
 	}
 }
 
-// isRefusedByMigration selects the calls that would fill a client's cache from the store while that lags behind etcd.
 func (s *service) isRefusedByMigration(method string) bool {
-	return s.Backend.GetStore().IsMigrating() &&
-		(method == historypb.History_WatchBatches_FullMethodName || strings.HasPrefix(method, "/"+deltapb.Delta_ServiceDesc.ServiceName))
+	return s.Backend.GetStore().IsMigrating() && requiresCurrentStore(method)
+}
+
+// requiresCurrentStore selects the calls that etcd cannot answer, and that are wrong while the store lags behind it.
+func requiresCurrentStore(method string) bool {
+	switch method {
+	case historypb.History_WatchBatches_FullMethodName, historypb.History_ListVersions_FullMethodName, historypb.History_ResolveTime_FullMethodName,
+		historypb.History_Restore_FullMethodName, historypb.History_RestoreStream_FullMethodName, historypb.History_Purge_FullMethodName:
+		return true
+	default:
+		return strings.HasPrefix(method, "/"+deltapb.Delta_ServiceDesc.ServiceName)
+	}
+}
+
+// migrationGuard detects that a call has read a copy of etcd, because its member applied the start of a migration late.
+type migrationGuard struct {
+	store        *mvcc.Store
+	wasCompleted bool
+}
+
+// newMigrationGuard must precede the call's first read of store.
+func newMigrationGuard(store *mvcc.Store) migrationGuard {
+	return migrationGuard{store, store.GetMigration().Phase == migrationpb.Phase_PHASE_COMPLETED}
+}
+
+// checkReads fails if an earlier read of the call may have seen a migration in progress.
+func (g migrationGuard) checkReads() error {
+	if g.wasCompleted || g.store.GetMigration().Epoch == 0 {
+		return nil
+	}
+	return mvcc.ErrMigrating
 }
 
 // confirmMigration returns errCutOver if the migration was completed before the call. A fenced etcd still answers
@@ -156,11 +186,15 @@ func (s *service) serveUnary(ctx context.Context, method string, request any, ha
 		s.waitForCutover(waitCtx)
 		cancel()
 	}
+	guard := newMigrationGuard(s.Backend.GetStore())
 	response, err := s.routeUnary(ctx, method, request, handler)
-	if err == nil && s.isServedByEtcd(ctx, method) {
+	restore, _ := request.(*historypb.RestoreRequest)
+	// The state machine itself refuses writes.
+	if guard.checkReads() != nil && (isReadRequest(request) || restore.GetDryRun() || method == deltapb.Delta_ReadEvents_FullMethodName) &&
+		(isEtcdCall(ctx, method) || requiresCurrentStore(method)) {
 		encoded, _ := response.(mem.BufferSlice)
 		encoded.Free()
-		return nil, mvcc.ErrMigrating // This member has applied the start of the migration during the call.
+		return nil, mvcc.ErrMigrating
 	}
 	return response, err
 }
@@ -183,7 +217,31 @@ func (s *service) serveStream(server any, stream grpc.ServerStream, info *grpc.S
 	if s.isServedByEtcd(stream.Context(), info.FullMethod) {
 		return s.forwardStreamToEtcd(stream, info)
 	}
-	return s.routeStream(server, stream, info.FullMethod, handler)
+	if info.FullMethod != pb.Maintenance_Snapshot_FullMethodName && !isEtcdCall(stream.Context(), info.FullMethod) {
+		return s.routeStream(server, stream, info.FullMethod, handler)
+	}
+	guard := newMigrationGuard(s.Backend.GetStore())
+	err := s.routeStream(server, guardedStream{stream, guard}, info.FullMethod, handler)
+	if err != nil && info.FullMethod == pb.KV_RangeStream_FullMethodName {
+		return cmp.Or(guard.checkReads(), err) // The copy may lack a revision that etcd has.
+	}
+	return err
+}
+
+// guardedStream sends nothing that was read from a copy of etcd. Watch and Subscribe bypass it, and have guards of their own.
+type guardedStream struct {
+	grpc.ServerStream
+	guard migrationGuard
+}
+
+func (s guardedStream) SendMsg(message any) error {
+	err := s.guard.checkReads()
+	if err != nil {
+		encoded, _ := message.(mem.BufferSlice)
+		encoded.Free()
+		return err
+	}
+	return s.ServerStream.SendMsg(message)
 }
 
 // migratingStream passes only those requests to etcd that were sent before the cutover, and only those responses to the

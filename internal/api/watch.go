@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/clock"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/watch"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -84,6 +86,7 @@ type watchCall struct {
 	*liveStream
 	protocol watchProtocol
 	stream   *watch.Stream
+	guard    migrationGuard
 	// unsent and pollError are what remains of the last Poll.
 	unsent    []wire.WatchResponse
 	pollError error
@@ -95,7 +98,7 @@ func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchPr
 	defer cancel(nil)
 	requests := receiveWatchRequests(ctx, cancel, s.config.Proxy, protocol.receiveWatchRequest)
 
-	call := &watchCall{watchServer: s, protocol: protocol}
+	call := &watchCall{watchServer: s, protocol: protocol, guard: newMigrationGuard(s.config.Backend.GetStore())}
 	call.liveStream = s.dispatcher.newLiveStream(ctx, call.queueResponses)
 	// Compressing a block would delay the other streams of a worker.
 	usesBlocks := protocol.options.UsesBlocks
@@ -162,6 +165,9 @@ func delayNextPoll(stream *watch.Stream, delay time.Duration) {
 
 func (c *watchCall) pollStream() (hasMore bool) {
 	c.unsent, hasMore, c.pollError = c.stream.Poll()
+	if err := c.guard.checkReads(); err != nil {
+		c.unsent, c.pollError = nil, err
+	}
 	return hasMore
 }
 
@@ -241,6 +247,9 @@ func (c *watchCall) sendParts(response *wire.WatchResponse) error {
 
 // reportReadError logs an error from storage, and returns the status that ends the stream.
 func (c *watchCall) reportReadError(err error) error {
+	if errors.Is(err, mvcc.ErrMigrating) {
+		return err
+	}
 	// A read that waited for its turn can outlast the stream, and find storage closed by the shutdown.
 	if c.connection.Context().Err() == nil {
 		logError := c.config.Logger.Error

@@ -58,10 +58,11 @@ func Import(ctx context.Context, path string, engine storage.Writer, options Opt
 	return i.result, nil
 }
 
-// ReadSnapshot calls use with the revision of the snapshot at path, and with the encoded mvccpb.KeyValue of every live
-// key in revision order. The records are valid only during that call.
-func ReadSnapshot(ctx context.Context, path string, use func(revision int64, records [][]byte) error) error {
-	var i importer
+// ReadSnapshot calls use with a revision of the snapshot at path, and with the encoded mvccpb.KeyValue of every key that
+// is live at it, in revision order. That is the revision before the last, or the last if the other is compacted or below
+// minRevision. The records are valid only during that call.
+func ReadSnapshot(ctx context.Context, path string, minRevision int64, use func(revision int64, records [][]byte) error) error {
+	i := importer{minRevision: kv.Revision(minRevision)}
 	return i.readFile(ctx, path, func(records [][]byte) error { return use(int64(i.result.Revision), records) })
 }
 
@@ -69,6 +70,8 @@ type importer struct {
 	Options
 	engine storage.Writer
 	result Result
+	// minRevision is the argument of ReadSnapshot, or zero to read the last revision.
+	minRevision kv.Revision
 }
 
 func (i *importer) readFile(ctx context.Context, path string, use func(records [][]byte) error) (err error) {
@@ -89,12 +92,15 @@ func (i *importer) readBuckets(ctx context.Context, transaction *bbolt.Tx, use f
 	}
 	// Compaction can remove the record of the newest revision, if that was a deletion.
 	lastRecordKey, _ := keys.Cursor().Last()
-	i.result.Revision = max(kv.InitialRevision, decodeRevision(lastRecordKey),
-		decodeRevision(meta.Get([]byte("scheduledCompactRev"))), decodeRevision(meta.Get([]byte("finishedCompactRev"))))
+	oldestRevision := max(kv.InitialRevision, decodeRevision(meta.Get([]byte("scheduledCompactRev"))), decodeRevision(meta.Get([]byte("finishedCompactRev"))))
+	i.result.Revision = max(oldestRevision, decodeRevision(lastRecordKey))
+	if i.minRevision != 0 && i.result.Revision > max(oldestRevision, i.minRevision) {
+		i.result.Revision--
+	}
 	if i.result.LeaseTTLs, err = readLeases(transaction); err != nil {
 		return err
 	}
-	records, err := listLiveRecords(ctx, keys)
+	records, err := listLiveRecords(ctx, keys, i.result.Revision)
 	if err != nil {
 		return err
 	}
@@ -137,15 +143,15 @@ func readLeases(transaction *bbolt.Tx) (map[kv.LeaseID]int64, error) {
 	})
 }
 
-// listLiveRecords returns the encoded newest version of every live key, in revision order. The slices point into the
-// mapped file.
-func listLiveRecords(ctx context.Context, keys *bbolt.Bucket) ([][]byte, error) {
+// listLiveRecords returns the encoded version of every key that is live at revision, in revision order. The slices point into
+// the mapped file.
+func listLiveRecords(ctx context.Context, keys *bbolt.Bucket, revision kv.Revision) ([][]byte, error) {
 	var records [][]byte
 	seenKeys := map[string]struct{}{}
 	cursor := keys.Cursor()
 	for recordKey, record := cursor.Last(); recordKey != nil && ctx.Err() == nil; recordKey, record = cursor.Prev() {
 		// "etcdutl snapshot restore --bump-revision" sets the revision with an empty record.
-		if len(record) == 0 {
+		if len(record) == 0 || decodeRevision(recordKey) > revision {
 			continue
 		}
 		var version mvccpb.KeyValue

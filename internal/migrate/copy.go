@@ -50,14 +50,16 @@ func (s *session) copyWhile(ctx context.Context, run func(context.Context) error
 
 // copyEtcd returns only with an error.
 func (s *session) copyEtcd(ctx context.Context) (err error) {
+	minRevision := s.getState().Revision
 	for err == nil {
 		if s.getState().Phase == migrationpb.Phase_PHASE_LOADING {
-			err = s.loadSnapshot(ctx)
+			err = s.loadSnapshot(ctx, minRevision)
 			continue
 		}
 		err = s.copyEvents(ctx)
 		if errors.Is(err, errCompacted) || status.Code(err) == codes.InvalidArgument {
 			s.ReportProgress("The events after revision %d cannot be copied: %v", s.getState().Revision, err)
+			minRevision = s.getState().Revision + 1
 			err = s.applyStep(ctx, &migrationpb.Step{Phase: migrationpb.Phase_PHASE_LOADING})
 		}
 	}
@@ -121,8 +123,9 @@ func encodeVersion(version *mvccpb.KeyValue) []byte {
 	return encoded
 }
 
-// loadSnapshot brings the store, whether empty, partly loaded or outdated, to the revision of a new snapshot.
-func (s *session) loadSnapshot(ctx context.Context) error {
+// loadSnapshot brings the store, whether empty, partly loaded or outdated, to the revision of a new snapshot. If minRevision
+// allows, it leaves the last revision to copyEvents, because clientv3 resumes a watch at the revision of its creation.
+func (s *session) loadSnapshot(ctx context.Context, minRevision int64) error {
 	file, err := os.CreateTemp(s.WorkDirectory, "revctl-migrate-*.db")
 	if err != nil {
 		return err
@@ -133,7 +136,7 @@ func (s *session) loadSnapshot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return etcdimport.ReadSnapshot(ctx, file.Name(), func(revision int64, records [][]byte) error {
+	return etcdimport.ReadSnapshot(ctx, file.Name(), minRevision, func(revision int64, records [][]byte) error {
 		_ = os.Remove(file.Name()) // The open file stays readable, and a killed process leaves none.
 		return s.loadRecords(ctx, revision, records)
 	})
@@ -223,8 +226,13 @@ func (s *session) listDeletions(ctx context.Context, snapshotRevision int64, rec
 	var deletions []*mvccpb.KeyValue
 	for index := 0; index < len(records) && len(storedKeys) > 0; index++ {
 		version := decodeVersion(records[index])
-		if storedKeys[string(version.Key)] && version.CreateRevision-1 > storeRevision {
-			deletions = append(deletions, &mvccpb.KeyValue{Key: version.Key, ModRevision: version.CreateRevision - 1})
+		if storedKeys[string(version.Key)] && version.CreateRevision > storeRevision {
+			// Without a deletion, the index would keep the earlier creation. etcd can delete and create a key in one revision.
+			revision := max(version.CreateRevision-1, storeRevision+1)
+			if revision == version.ModRevision {
+				return nil, fmt.Errorf("key %q was deleted and created in revision %d, which cannot be copied; put it again, and repeat the command", version.Key, revision)
+			}
+			deletions = append(deletions, &mvccpb.KeyValue{Key: version.Key, ModRevision: revision})
 		}
 		delete(storedKeys, string(version.Key))
 	}

@@ -64,6 +64,11 @@ func (r reader) findRevision(unixNanos int64) (kv.Revision, error) {
 // Neither records its time, because each member is prepared separately and all must have the same state. The header of
 // an import has no commit time, and that of a jump has the time of the backup's last write.
 func (v *sharedView) checkTime(unixNanos int64, header kv.RevisionHeader) error {
+	// A copied revision has the time of its copy, so etcd may have been at any later one up to the cutover.
+	if cutoverRevision := v.summary.migration.CutoverRevision; header.Revision < cutoverRevision {
+		cutover, err := v.GetHeader(cutoverRevision)
+		return cmp.Or(err, newHistoryGapError(&historypb.HistoryGap{Revision: int64(cutoverRevision), EndUnixNanos: cutover.CommitUnixNanos}))
+	}
 	gap := &historypb.HistoryGap{Revision: int64(header.Revision), EndUnixNanos: v.summary.clusterStartUnixNanos}
 	if header.Revision == kv.InitialRevision {
 		return nil

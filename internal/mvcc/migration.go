@@ -55,9 +55,9 @@ func EncodeMigrationStep(step *migrationpb.Step) []byte {
 
 // isRefusedByMigration omits transactions, which must first be taken from their queue.
 func (a *applier) isRefusedByMigration(kind commandKind) bool {
-	return a.migration.Phase.IsForwarding() && slices.Contains([]commandKind{
+	return a.migration.Phase.IsForwarding() && (kind == kindPurge && a.clusterVersion >= ClusterVersion3 || slices.Contains([]commandKind{
 		kindCompact, kindLeaseGrant, kindLeaseRevoke, kindLeaseRenew, kindRestore, kindSingleRevisionRestore,
-	}, kind)
+	}, kind))
 }
 
 func (a *applier) applyMigrationStep(step *migrationpb.Step) (_ any, err error) {
@@ -139,7 +139,7 @@ func (a *applier) advanceMigration(step *migrationpb.Step) error {
 	for _, update := range step.Leases {
 		a.copyLease(kv.LeaseID(update.Id), update.TtlSeconds)
 	}
-	if wasLoading && step.Phase == migrationpb.Phase_PHASE_FOLLOWING {
+	if wasLoading && step.Phase == migrationpb.Phase_PHASE_FOLLOWING && (a.revision > kv.InitialRevision || a.clusterVersion < ClusterVersion3) {
 		// Earlier revisions lack the versions that were overwritten before etcd's snapshot.
 		a.window.oldestRevision, a.window.baseRevision = a.revision, a.revision
 		a.engine.SetBaseRevision(a.revision, false)

@@ -81,6 +81,7 @@ func TestCopyContinuesAfterEtcdHasCompactedItsEvents(t *testing.T) {
 
 func TestInterruptedLoadContinuesFromNewerSnapshot(t *testing.T) {
 	testOutdatedCopy(t, func(f *fixture) {
+		f.commitOperations(f.etcd, clientv3.OpPut("/last", "")) // A load omits the last revision.
 		f.storeEndpoints = clustertest.StartProxy(t, f.storeEndpoints, clustertest.ProxyHooks{
 			FilterResponse: func(response proto.Message) ([]proto.Message, error) {
 				state, _ := response.(*migrationpb.State)
@@ -313,4 +314,16 @@ func TestStartAndCompletionAreAuditedWithoutValues(t *testing.T) {
 	require.Contains(t, lines[0], f.etcdEndpoints)
 	require.Regexp(t, `revision:2 +phase:PHASE_COMPLETED" code=OK`, lines[1])
 	require.NotContains(t, string(log), "secret")
+}
+
+func TestProxyAuditsStartOfMigration(t *testing.T) {
+	f := newFixture(t, 1)
+	proxy := clustertest.AddProxy(t, f.storeCluster, localcluster.ProxyConfig{})
+	stream, err := migrationpb.NewMigrationClient(clustertest.NewProxyClient(t, proxy).ActiveConnection()).ApplyStep(f.ctx)
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&migrationpb.Step{Source: &migrationpb.Source{Endpoints: []byte(f.etcdEndpoints)}}))
+	_, _ = stream.CloseAndRecv() // The migration ends the proxy's session, possibly before the response.
+	log, err := os.ReadFile(proxy.LogPath)
+	require.NoError(t, err)
+	require.Regexp(t, `msg=audit method=ApplyStep .*`+regexp.QuoteMeta(f.etcdEndpoints), string(log))
 }

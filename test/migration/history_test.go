@@ -1,0 +1,84 @@
+package migration_test
+
+import (
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+)
+
+func TestHistoryAndPurgeAreRefusedBeforeCutover(t *testing.T) {
+	f := newFixture(t, 1)
+	f.commitOperations(f.etcd, clientv3.OpPut("/secret", "leaked"))
+	f.copyOnce()
+	f.commitOperations(f.store, clientv3.OpDelete("/secret"))
+	for _, arguments := range [][]string{{"history", "/secret"}, {"purge", "--all", "--yes"}} {
+		output, err := exec.CommandContext(f.ctx, clustertest.BuildProgram(t, "revctl"), append(arguments, "--endpoints", f.storeEndpoints)...).CombinedOutput()
+		require.Error(t, err, string(output))
+		require.Contains(t, string(output), "is a copy of etcd")
+	}
+}
+
+func TestTimeBeforeCopyOfLastRevisionIsRefused(t *testing.T) {
+	f := newFixture(t, 1)
+	f.commitOperations(f.etcd, clientv3.OpPut("/key", "copied"))
+	f.copyOnce()
+	lastRevision := f.commitOperations(f.store, clientv3.OpPut("/key", "acknowledged"))
+	timeBeforeCopy := time.Now()
+	f.runCommand("cutover")
+	resolveTime := func(instant time.Time) (*historypb.ResolveTimeResponse, error) {
+		return historypb.NewHistoryClient(f.store.ActiveConnection()).ResolveTime(f.ctx,
+			&historypb.ResolveTimeRequest{Query: &historypb.ResolveTimeRequest_UnixNanos{UnixNanos: instant.UnixNano()}})
+	}
+	_, err := resolveTime(timeBeforeCopy)
+	require.ErrorContains(t, err, "compacted")
+	response, err := resolveTime(time.Now())
+	require.NoError(t, err)
+	require.Equal(t, lastRevision, response.Revision)
+}
+
+// clientv3 resumes a watch that has had no event at the revision of its creation.
+func TestWatchCanStartAtRevisionOfSnapshot(t *testing.T) {
+	for name, operations := range map[string][]clientv3.Op{
+		"Empty":    nil,
+		"OnePut":   {clientv3.OpPut("/key", "1")},
+		"Deletion": {clientv3.OpPut("/key", "1"), clientv3.OpPut("/key", "2"), clientv3.OpDelete("/key")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			snapshotRevision := int64(1)
+			for _, operation := range operations {
+				snapshotRevision = f.commitOperations(f.etcd, operation)
+			}
+			f.copyOnce()
+			f.commitOperations(f.store, clientv3.OpPut("/key", "later"))
+			f.runCommand("cutover")
+			receiveFirstEvent := func(client *clientv3.Client) string {
+				response := <-client.Watch(f.ctx, "/key", clientv3.WithRev(snapshotRevision), clientv3.WithPrevKV())
+				require.NoError(t, response.Err())
+				return (&pb.WatchResponse{Events: response.Events[:1]}).String()
+			}
+			require.Equal(t, receiveFirstEvent(f.etcd), receiveFirstEvent(f.store))
+		})
+	}
+}
+
+func TestKeyThatEtcdRecreatesInOneRevisionKeepsItsCreation(t *testing.T) {
+	f := newFixture(t, 1)
+	f.commitOperations(f.etcd, clientv3.OpPut("/key", "1"))
+	f.copyOnce()
+	createRevision := f.commitOperations(f.etcd, clientv3.OpDelete("/key", clientv3.WithFromKey()), clientv3.OpPut("/key", "2"))
+	f.requireFailure("cutover", `key "/key" was deleted and created in revision 3`)
+	_, err := f.etcd.Compact(f.ctx, f.commitOperations(f.etcd, clientv3.OpPut("/key", "3")))
+	require.NoError(t, err)
+	f.runCommand("cutover")
+	response, err := f.store.Get(f.ctx, "/", clientv3.WithPrefix(), clientv3.WithMinCreateRev(createRevision))
+	require.NoError(t, err)
+	require.Len(t, response.Kvs, 1)
+}
