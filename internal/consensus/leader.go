@@ -162,3 +162,14 @@ func (n *Node) TransferLeadership(id uint64) error {
 	})
 	return err
 }
+
+// RepeatTransfer asks whichever member leads now for a transfer to the voter with the given id.
+func (n *Node) RepeatTransfer(id uint64) {
+	n.update(func() {
+		if n.leadership != nil {
+			n.raft.TransferLeader(id)
+		} else if n.leaderID != raft.None {
+			n.sendControl(n.leaderID, control{TransfereeID: id})
+		}
+	})
+}

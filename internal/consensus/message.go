@@ -46,6 +46,8 @@ type control struct {
 	Report *rejoin.Report `json:"report,omitempty"`
 	// ResignedTerm announces that the sender has stopped leading that term.
 	ResignedTerm uint64 `json:"resignedTerm,omitempty"`
+	// TransfereeID asks the leader to continue a transfer to that voter, in which it was elected instead.
+	TransfereeID uint64 `json:"transfereeID,omitempty"`
 	// RemainingVoterIDs tells the receiver that the sender has durably learned of the receiver's removal.
 	RemainingVoterIDs []uint64 `json:"remainingVoterIDs,omitempty"`
 	// Committed is the last entry that the sender has applied, after its removal or another change of the voters.

@@ -212,6 +212,10 @@ func (n *Node) handleMessage(from uint64, received *message) {
 		n.executeDecision(n.recovery.HandleReport(n.now, from, *received.control.Report, n.buildReport()))
 	case received.control.Committed != nil:
 		n.handleCommitted(from, *received.control.Committed)
+	case received.control.TransfereeID != raft.None:
+		if n.leadership != nil && n.applied.Membership.IsVoter(received.control.TransfereeID) {
+			n.raft.TransferLeader(received.control.TransfereeID)
+		}
 	case received.control.ResignedTerm == n.term && from == n.leaderID:
 		n.suspectLeader()
 	}

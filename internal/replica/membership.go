@@ -85,17 +85,20 @@ func (r *Replica) UpdateMember(ctx context.Context, memberID uint64, peerURLs []
 	return r.changeMembership(ctx, membership.OperationUpdate, membership.Member{ID: memberID, PeerURLs: peerURLs})
 }
 
+// maxTransferCount bounds the elections that one MoveLeader call causes.
+const maxTransferCount = 3
+
 // MoveLeader returns once the member with targetID leads, or any other member if targetID is zero.
 func (r *Replica) MoveLeader(ctx context.Context, targetID uint64) error {
-	if err := r.node.TransferLeadership(targetID); err != nil {
-		return convertError(err)
+	checkTransfer, err := r.StartTransfer(targetID)
+	if err != nil {
+		return err
 	}
 	ticker := time.NewTicker(leaderPollInterval)
 	defer ticker.Stop()
 	for {
-		leaderID := r.node.GetStatus().LeaderID
-		if leaderID != 0 && (leaderID == targetID || targetID == 0 && leaderID != r.config.MemberID) {
-			return nil
+		if isDone, err := checkTransfer(); isDone {
+			return err
 		}
 		select {
 		case <-ticker.C:
@@ -103,6 +106,27 @@ func (r *Replica) MoveLeader(ctx context.Context, targetID uint64) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// StartTransfer starts the transfer of MoveLeader. The caller polls checkTransfer until that reports the end. If the
+// target loses its election, checkTransfer asks the winner for another, up to maxTransferCount in all.
+func (r *Replica) StartTransfer(targetID uint64) (checkTransfer func() (isDone bool, err error), err error) {
+	term, transferCount := r.node.GetStatus().Term, 1
+	return func() (bool, error) {
+		switch current := r.node.GetStatus(); {
+		case current.LeaderID == 0:
+		case current.LeaderID == targetID || targetID == 0 && current.LeaderID != r.config.MemberID:
+			return true, nil
+		case current.Term == term || targetID == 0:
+		case transferCount == maxTransferCount:
+			return true, grpcstatus.Errorf(codes.Aborted, "revstore: member %s lost %d elections, and member %s leads; check its connections to the other voters",
+				current.Membership.FormatMembers([]uint64{targetID}), transferCount, current.Membership.FormatMembers([]uint64{current.LeaderID}))
+		default:
+			term, transferCount = current.Term, transferCount+1
+			r.node.RepeatTransfer(targetID)
+		}
+		return false, nil
+	}, convertError(r.node.TransferLeadership(targetID))
 }
 
 // Attest ends this member's wait for unreachable members.

@@ -89,3 +89,30 @@ func TestScenarioElectionOutlastsSlowSyncs(t *testing.T) {
 		}
 	})
 }
+
+// The votes for the target are lost, as before the voters have connected to a new member, and another member wins.
+func TestScenarioTransferContinuesAfterLostElection(t *testing.T) {
+	for name, isLossPermanent := range map[string]bool{"once": false, "always": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 5, func(c *cluster, members []*member) {
+				useLowLatency(c)
+				leader, target := members[0], members[1]
+				term := getTerm(leader) + 1
+				holdMessages(c, func(m *raftpb.Message) bool {
+					isLost := m.GetType() == raftpb.MsgVoteResp && (isLossPermanent || m.GetTerm() == term)
+					return isSentTo(m, target) && (isLost || m.GetType() == raftpb.MsgPreVoteResp)
+				})
+				checkTransfer, err := leader.process.replica.StartTransfer(target.raftID)
+				requireCondition(c, "the transfer ends", func() (isDone bool) {
+					if err == nil {
+						isDone, err = checkTransfer()
+					}
+					return isDone
+				})
+				if (err != nil) != isLossPermanent || (c.findLeader() == target) == isLossPermanent {
+					c.reportViolation("member %d leads after a transfer to member %d with error %v", c.findLeader().id, target.id, err)
+				}
+			})
+		})
+	}
+}

@@ -89,6 +89,7 @@ var randomlyCaughtBugs = []plantedBug{
 var scriptedBugs = []plantedBug{
 	{"RestartInsideLogStallLeadsNoTermTwice", []edit{sendVoteRequestsAtOnce}, "two processes of member"},
 	{"VoteForUnsyncedLogElectsNoLaterProcess", []edit{sendVoteRequestsAtOnce}, "lacks a committed write"},
+	{"TransferContinuesAfterLostElection", []edit{{"replica/membership.go", "current.Term == term ||", "true ||"}}, "until the transfer ends"},
 	{"FounderIsWipedBetweenTwoPolls", []edit{
 		{"bootstrap/founding.go", "reply.TentativeID != cluster.ID", "false"},
 	}, "is in a second cluster"},

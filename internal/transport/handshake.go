@@ -33,7 +33,10 @@ const (
 	maxResponseBytes = 16 << 10
 )
 
-var errRefused = errors.New("peer refused the connection")
+var (
+	errRefused  = errors.New("peer refused the connection")
+	errStarting = fmt.Errorf("%w for now", errRefused)
+)
 
 // Handshake is what the dialing member states.
 type Handshake struct {
@@ -137,7 +140,11 @@ func upgradeConnection(connection net.Conn, request *http.Request) error {
 	defer func() { _ = response.Body.Close() }()
 	if response.StatusCode != http.StatusSwitchingProtocols {
 		reason, _ := bufio.NewReader(io.LimitReader(response.Body, maxRefusalBytes)).ReadString('\n')
-		return fmt.Errorf("%w with status %d: %s", errRefused, response.StatusCode, strings.TrimSpace(reason))
+		refusal := errRefused
+		if response.StatusCode == http.StatusServiceUnavailable {
+			refusal = errStarting
+		}
+		return fmt.Errorf("%w with status %d: %s", refusal, response.StatusCode, strings.TrimSpace(reason))
 	}
 	return connection.SetDeadline(time.Time{})
 }

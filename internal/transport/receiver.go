@@ -93,6 +93,12 @@ func (t *Transport) addReceiver(current *receiver) bool {
 	return true
 }
 
+func (t *Transport) hasReceiver(id uint64) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.receivers[id] != nil
+}
+
 func (t *Transport) removeReceiver(current *receiver) {
 	defer t.goroutines.Done()
 	defer close(current.done)

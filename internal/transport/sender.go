@@ -101,19 +101,25 @@ func (s *sender) keepConnected(ctx context.Context) {
 			s.logger.Warn("no connection to peer", "error", err)
 			lastLogTime, wasRefused = time.Now(), isRefused
 		}
-		switch {
-		case wasConnected:
-			delay = minRetryDelay
-		case isRefused:
-			delay = min(2*delay, refusalRetryDelay)
-		default:
-			delay = min(2*delay, maxRetryDelay)
-		}
+		delay = s.getRetryDelay(delay, wasConnected, err)
 		select {
 		case <-time.After(delay):
 		case <-s.retrySignal:
 		case <-ctx.Done():
 		}
+	}
+}
+
+// getRetryDelay returns the delay after an attempt that followed lastDelay and ended with err.
+func (s *sender) getRetryDelay(lastDelay time.Duration, wasConnected bool, err error) time.Duration {
+	switch {
+	// A starting peer dials shortly before it accepts connections, and will not dial again to end a longer delay.
+	case wasConnected, errors.Is(err, errStarting) && s.transport.hasReceiver(s.id):
+		return minRetryDelay
+	case errors.Is(err, errRefused):
+		return min(2*lastDelay, refusalRetryDelay)
+	default:
+		return min(2*lastDelay, maxRetryDelay)
 	}
 }
 
