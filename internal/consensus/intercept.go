@@ -132,12 +132,16 @@ func (n *Node) checkFollowerResponse(response *raftpb.Message) bool {
 		// Raft never lowers a match index within a term, so a follower that lost entries must jump past it.
 		matchIndex := n.getProgress(id).Match
 		if response.GetIndex() <= matchIndex {
+			delete(n.leadership.acknowledgingIDs, id)
 			n.requestSnapshotFetch(id, matchIndex)
 			// Raft would repeat the rejected append at once, in a loop that lasts as long as the transfer.
 			return false
 		}
 	}
 	isAcknowledgement := response.GetType() == raftpb.MsgAppResp && !response.GetReject()
+	if isAcknowledgement && !n.leadership.acknowledgingIDs[id] && response.GetIndex() >= max(1, n.getProgress(id).Match) {
+		n.leadership.acknowledgingIDs[id] = true
+	}
 	return n.quorums.AdmitResponse(id) && (!isAcknowledgement || !n.divertAcknowledgement(id, response.GetIndex()))
 }
 

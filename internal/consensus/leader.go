@@ -25,6 +25,9 @@ type leadership struct {
 	clocks    clockCheck
 	// catchUps holds the followers whose acknowledgements are withheld from Raft.
 	catchUps map[uint64]*catchup.Stream
+	// acknowledgingIDs holds the followers that have acknowledged entries since they last showed a loss of data. Raft's
+	// match index outlasts such a loss.
+	acknowledgingIDs map[uint64]bool
 	// transferRetryTime is the earliest time at which transferIfImpaired repeats a transfer that has failed.
 	transferRetryTime time.Duration
 	// lastChangeIndex must be applied before the next membership change is appended.
@@ -33,15 +36,16 @@ type leadership struct {
 
 func (n *Node) startLeadership() {
 	n.leadership = &leadership{
-		startTime:       n.now,
-		heartbeatTime:   n.now,
-		lastEntryTime:   n.now,
-		followers:       election.NewFollowers(n.id, n.now),
-		barriers:        rejoin.Barriers{},
-		clocks:          clockCheck{followers: map[uint64]followerClock{}},
-		catchUps:        map[uint64]*catchup.Stream{},
-		sequencer:       proposal.NewSequencer(n.config.StateMachine.IsUrgentCommand),
-		lastChangeIndex: n.lastIndex,
+		startTime:        n.now,
+		heartbeatTime:    n.now,
+		lastEntryTime:    n.now,
+		followers:        election.NewFollowers(n.id, n.now),
+		barriers:         rejoin.Barriers{},
+		clocks:           clockCheck{followers: map[uint64]followerClock{}},
+		acknowledgingIDs: map[uint64]bool{},
+		catchUps:         map[uint64]*catchup.Stream{},
+		sequencer:        proposal.NewSequencer(n.config.StateMachine.IsUrgentCommand),
+		lastChangeIndex:  n.lastIndex,
 	}
 }
 
@@ -52,6 +56,12 @@ func (n *Node) getProgress(id uint64) (progress tracker.Progress) {
 		}
 	})
 	return progress
+}
+
+// canAcknowledge reports whether member id has the state that it needs to accept the leader's entries.
+func (n *Node) canAcknowledge(id uint64) bool {
+	needsSnapshot := n.getProgress(id).State == tracker.StateSnapshot && n.leadership.catchUps[id] == nil
+	return id == n.id || n.leadership.acknowledgingIDs[id] && !needsSnapshot
 }
 
 // getStableCommitIndex returns an index up to which the log on disk holds only committed entries.
@@ -134,7 +144,7 @@ func (n *Node) findSuccessor() (successorID uint64) {
 		if id == n.id || !n.leadership.followers.IsActive(id, n.now, 3*n.config.HeartbeatInterval) || n.election.IsUnfit(id) {
 			continue
 		}
-		if progress := n.getProgress(id); progress.State == tracker.StateReplicate && progress.Match > matchIndex {
+		if progress := n.getProgress(id); progress.State == tracker.StateReplicate && progress.Match > matchIndex && n.canAcknowledge(id) {
 			successorID, matchIndex = id, progress.Match
 		}
 	}

@@ -31,7 +31,7 @@ func (n *Node) sequenceChange() bool {
 	change.Refusal = n.applied.Membership.CheckChange(change, n.getLiveness)
 	// A new leader has not heard from its followers yet, so it cannot tell which are active.
 	isUndecided := change.Refusal == membership.ErrQuorumEndangered || change.Refusal == membership.ErrLearnerBehind
-	if isUndecided && n.now-lead.startTime < 2*n.config.HeartbeatInterval {
+	if isUndecided && n.now-lead.startTime < n.config.ElectionTimeout {
 		return false
 	}
 	changeRecord.Payload = change.EncodeRecord().Payload
@@ -56,10 +56,11 @@ func (n *Node) getLiveness(id uint64) membership.Liveness {
 	if stream != nil {
 		matchIndex = stream.GetMatchIndex()
 	}
-	isActive := followers.IsActive(id, n.now, n.config.ElectionTimeout)
+	isActive, lacksData := followers.IsActive(id, n.now, n.config.ElectionTimeout), !n.canAcknowledge(id)
 	return membership.Liveness{
 		IsActive:     isActive,
-		IsCaughtUp:   isActive && matchIndex > 0 && matchIndex+maxPromotionLag >= n.commitIndex,
+		LacksData:    lacksData,
+		IsCaughtUp:   isActive && !lacksData && matchIndex > 0 && matchIndex+maxPromotionLag >= n.commitIndex,
 		IsLongSilent: followers.GetSilence(id, n.now) >= absenceTimeout,
 	}
 }

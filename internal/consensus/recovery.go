@@ -27,6 +27,7 @@ func (n *Node) handleProbe(from uint64, probe rejoin.Probe) {
 	answer := n.buildReport()
 	answer.Nonce = probe.Nonce
 	if n.leadership != nil {
+		delete(n.leadership.acknowledgingIDs, from)
 		barrierIndex := n.leadership.barriers.HandleProbe(from, probe, func() uint64 {
 			if !n.appendRecords(nil) {
 				return 0

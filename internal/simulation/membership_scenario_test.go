@@ -1,10 +1,14 @@
 package simulation
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 )
 
 // Only the learner holds its promotion after a power loss. It cannot campaign, so its log must not be the floor.
@@ -108,4 +112,36 @@ func TestScenarioNewVoterLearnsOfPromotionWithoutLeader(t *testing.T) {
 		release(matchNone)
 		requireProgress(c, leader, members[2], learner)
 	})
+}
+
+// The member answers heartbeats, and the leader's match index for it dates from before the loss of its disk.
+func TestScenarioMemberWithoutDataCountsForNoChange(t *testing.T) {
+	for _, operation := range []membership.Operation{membership.OperationPromote, membership.OperationRemove} {
+		t.Run(string(operation), func(t *testing.T) {
+			runScenario(t, 3, func(c *cluster, members []*member) {
+				leader, wiped, target, expected := members[0], members[1], members[2], membership.ErrQuorumEndangered
+				if operation == membership.OperationPromote {
+					wiped = requireNewMember(c, leader, true)
+					target, expected = wiped, membership.ErrLearnerBehind
+				}
+				hasRejected := false
+				holdMessages(c, func(m *raftpb.Message) bool {
+					hasRejected = hasRejected || m.GetReject() && isSentBy(m, wiped)
+					return m.GetType() == raftpb.MsgSnap
+				})
+				c.runFor(time.Second)
+				hasRejected = false
+				c.eraseDisk(wiped)
+				requireCondition(c, "the member rejects an append", func() bool { return hasRejected })
+				c.runFor(200 * time.Millisecond)
+				p, answer := leader.process, error(context.DeadlineExceeded)
+				change := membership.Change{Operation: operation, Member: membership.Member{ID: target.raftID}}
+				p.schedule(0, func() { p.replica.GetConsensus().ProposeChange(nil, change, func(err error) { answer = err }) })
+				c.runFor(time.Second)
+				if !errors.Is(answer, expected) {
+					c.reportViolation("the change returned %v, expected a refusal: %v", answer, expected)
+				}
+			})
+		})
+	}
 }

@@ -90,6 +90,9 @@ var scriptedBugs = []plantedBug{
 	{"RestartInsideLogStallLeadsNoTermTwice", []edit{sendVoteRequestsAtOnce}, "two processes of member"},
 	{"VoteForUnsyncedLogElectsNoLaterProcess", []edit{sendVoteRequestsAtOnce}, "lacks a committed write"},
 	{"TransferContinuesAfterLostElection", []edit{{"replica/membership.go", "current.Term == term ||", "true ||"}}, "until the transfer ends"},
+	{"MemberWithoutDataCountsForNoChange", []edit{
+		{"consensus/reconfigure.go", "!n.canAcknowledge(id)", "false"},
+	}, "expected a refusal"},
 	{"FounderIsWipedBetweenTwoPolls", []edit{
 		{"bootstrap/founding.go", "reply.TentativeID != cluster.ID", "false"},
 	}, "is in a second cluster"},

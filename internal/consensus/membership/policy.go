@@ -6,6 +6,8 @@ import "slices"
 type Liveness struct {
 	// IsActive reports that the member is the leader, or has answered it within an election timeout.
 	IsActive bool
+	// LacksData reports that the member acknowledges no entries until it has fetched a snapshot or finished its recovery.
+	LacksData bool
 	// IsCaughtUp reports that the member is active and that its log is close to the commit index.
 	IsCaughtUp bool
 	// IsLongSilent reports a silence that is long enough to record the member as absent.
@@ -19,7 +21,10 @@ func (m Membership) CheckChange(change Change, getLiveness func(id uint64) Liven
 	if refusal != "" || slices.Equal(voterIDs, m.ListVoterIDs()) {
 		return refusal
 	}
-	activeIDs := slices.DeleteFunc(changed.ListVoterIDs(), func(id uint64) bool { return !getLiveness(id).IsActive })
+	activeIDs := slices.DeleteFunc(changed.ListVoterIDs(), func(id uint64) bool {
+		liveness := getLiveness(id)
+		return !liveness.IsActive || liveness.LacksData
+	})
 	switch {
 	case len(voterIDs) > MaxVoterCount:
 		return ErrTooManyVoters
