@@ -353,8 +353,8 @@ func (n *Node) suspectLeader() {
 	n.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 }
 
-// sendHeartbeats makes the leader step down instead if it has lost its quorum. Raft's own check takes between one and two
-// election timeouts, which is too long for a failure and too short for an overload.
+// sendHeartbeats makes the leader step down instead if it has lost its quorum, or counts a stalled absent voter. Raft's own
+// check takes between one and two election timeouts, which is too long for a failure and too short for an overload.
 //
 // Invariant: only the time of stepping down changes, on which safety does not depend.
 func (n *Node) sendHeartbeats() {
@@ -363,12 +363,21 @@ func (n *Node) sendHeartbeats() {
 		_ = n.raft.Step(&raftpb.Message{Type: &messageType, From: new(raft.LocalAppendThread)})
 	}
 	state := n.detector.CheckQuorum(n.now, n.term, n.leadership.followers, n.applied.Membership.ListVoterIDs())
-	switch {
-	case state == election.QuorumLost:
-		n.logger.Warn("stepping down: no majority answers", "term", n.term)
+	stepDown := func() {
 		// The first check marks every follower as inactive.
 		stepLocalMessage(raftpb.MsgCheckQuorum)
 		stepLocalMessage(raftpb.MsgCheckQuorum)
+	}
+	switch stalledIDs := n.listStalledAbsentVoters(); {
+	case state == election.QuorumLost:
+		n.logger.Warn("stepping down: no majority answers", "term", n.term)
+		stepDown()
+	case len(stalledIDs) > 0:
+		n.logger.Warn("stepping down: a returning voter acknowledges nothing, and another can count instead",
+			"stalled", n.applied.Membership.FormatMembers(stalledIDs), "term", n.term)
+		n.excludeVoters(stalledIDs)
+		n.broadcastControl(control{StalledIDs: stalledIDs})
+		stepDown()
 	case state == election.QuorumLate && n.raft.BasicStatus().LeadTransferee == raft.None:
 		stepLocalMessage(raftpb.MsgBeat)
 	default:

@@ -30,6 +30,9 @@ type leadership struct {
 	acknowledgingIDs map[uint64]bool
 	// transferRetryTime is the earliest time at which transferIfImpaired repeats a transfer that has failed.
 	transferRetryTime time.Duration
+	// commitTime is the last heartbeat at which the commit index had advanced, to observedCommitIndex, or no entry waited.
+	commitTime          time.Duration
+	observedCommitIndex uint64
 	// lastChangeIndex must be applied before the next membership change is appended.
 	lastChangeIndex uint64
 }
@@ -38,6 +41,7 @@ func (n *Node) startLeadership() {
 	n.leadership = &leadership{
 		startTime:        n.now,
 		heartbeatTime:    n.now,
+		commitTime:       n.now,
 		lastEntryTime:    n.now,
 		followers:        election.NewFollowers(n.id, n.now),
 		barriers:         rejoin.Barriers{},

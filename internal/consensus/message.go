@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -46,6 +47,10 @@ type control struct {
 	Report *rejoin.Report `json:"report,omitempty"`
 	// ResignedTerm announces that the sender has stopped leading that term.
 	ResignedTerm uint64 `json:"resignedTerm,omitempty"`
+	// Silences holds the time since the last message of each voter that the sender does not hear.
+	Silences map[uint64]time.Duration `json:"silences,omitempty"`
+	// StalledIDs precedes a resignation, and names the absent voters that the next leader should not count.
+	StalledIDs []uint64 `json:"stalledIDs,omitempty"`
 	// TransfereeID asks the leader to continue a transfer to that voter, in which it was elected instead.
 	TransfereeID uint64 `json:"transfereeID,omitempty"`
 	// RemainingVoterIDs tells the receiver that the sender has durably learned of the receiver's removal.

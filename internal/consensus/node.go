@@ -60,6 +60,7 @@ type Node struct {
 	appends     appendQueue
 	applies     applyQueue
 	removal     removalState
+	absence     absenceState
 	checkpoints checkpointState
 	fetch       fetchState
 	ticks       tickState
@@ -103,6 +104,7 @@ func New(config Config) (*Node, error) {
 		now:               config.Clock.ReadMonotonic(),
 		peers:             map[uint64]*peer{},
 	}
+	n.absence = absenceState{startTime: n.now, reportedSilenceStarts: map[uint64]time.Duration{}}
 	state := State{Membership: membership.New(config.Peers)}
 	if config.State != nil {
 		var err error
@@ -212,6 +214,10 @@ func (n *Node) handleMessage(from uint64, received *message) {
 		n.executeDecision(n.recovery.HandleReport(n.now, from, *received.control.Report, n.buildReport()))
 	case received.control.Committed != nil:
 		n.handleCommitted(from, *received.control.Committed)
+	case received.control.Silences != nil:
+		n.handleSilences(received.control.Silences)
+	case received.control.StalledIDs != nil:
+		n.excludeVoters(received.control.StalledIDs)
 	case received.control.TransfereeID != raft.None:
 		if n.leadership != nil && n.applied.Membership.IsVoter(received.control.TransfereeID) {
 			n.raft.TransferLeader(received.control.TransfereeID)

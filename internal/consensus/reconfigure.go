@@ -61,7 +61,7 @@ func (n *Node) getLiveness(id uint64) membership.Liveness {
 		IsActive:     isActive,
 		LacksData:    lacksData,
 		IsCaughtUp:   isActive && !lacksData && matchIndex > 0 && matchIndex+maxPromotionLag >= n.commitIndex,
-		IsLongSilent: followers.GetSilence(id, n.now) >= absenceTimeout,
+		IsLongSilent: n.isLongSilent(id),
 	}
 }
 

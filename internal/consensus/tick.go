@@ -27,6 +27,7 @@ func (n *Node) stepTick() bool {
 		n.tickCheckpoints()
 		n.tickFetch()
 		n.announceAppliedPosition()
+		n.tickAbsence()
 		if n.fetch.staged == nil {
 			n.tickRecovery()
 			if n.leadership != nil {

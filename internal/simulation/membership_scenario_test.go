@@ -134,7 +134,7 @@ func TestScenarioMemberWithoutDataCountsForNoChange(t *testing.T) {
 				c.eraseDisk(wiped)
 				requireCondition(c, "the member rejects an append", func() bool { return hasRejected })
 				c.runFor(200 * time.Millisecond)
-				p, answer := leader.process, error(context.DeadlineExceeded)
+				p, answer := leader.process, context.DeadlineExceeded
 				change := membership.Change{Operation: operation, Member: membership.Member{ID: target.raftID}}
 				p.schedule(0, func() { p.replica.GetConsensus().ProposeChange(nil, change, func(err error) { answer = err }) })
 				c.runFor(time.Second)

@@ -89,10 +89,19 @@ var randomlyCaughtBugs = []plantedBug{
 var scriptedBugs = []plantedBug{
 	{"RestartInsideLogStallLeadsNoTermTwice", []edit{sendVoteRequestsAtOnce}, "two processes of member"},
 	{"VoteForUnsyncedLogElectsNoLaterProcess", []edit{sendVoteRequestsAtOnce}, "lacks a committed write"},
-	{"TransferContinuesAfterLostElection", []edit{{"replica/membership.go", "current.Term == term ||", "true ||"}}, "until the transfer ends"},
+	{"TransferContinuesAfterLostElection", []edit{{"replica/membership.go", "current.Term == term ||", "current.Term >= term ||"}}, "until the transfer ends"},
 	{"MemberWithoutDataCountsForNoChange", []edit{
 		{"consensus/reconfigure.go", "!n.canAcknowledge(id)", "false"},
 	}, "expected a refusal"},
+	{"AbsenceIsRecordedDespiteRestarts", []edit{
+		{"consensus/absence.go", "len(silences) > 0", "false"},
+	}, "until the absent voters are recorded"},
+	{"StalledAbsentVoterYieldsToHealthyOne", []edit{
+		{"consensus/membership/tracker.go", " || slices.Contains(t.excludedIDs, from)", ""},
+	}, "no progress"},
+	{"AbsentVotersNeverCountTogether", []edit{
+		{"consensus/intercept.go", "n.excludeVoters(stalledIDs)", "n.excludeVoters(stalledIDs); n.quorums.ResetAdmissions(); stepDown = func() {}"},
+	}, "both absent ones"},
 	{"FounderIsWipedBetweenTwoPolls", []edit{
 		{"bootstrap/founding.go", "reply.TentativeID != cluster.ID", "false"},
 	}, "is in a second cluster"},

@@ -44,7 +44,9 @@ type Tracker struct {
 	logged       []LoggedChange
 	// admittedAbsentIDs are the absent voters that count in the current campaign or leadership.
 	admittedAbsentIDs []uint64
-	ignoresAbsence    bool
+	// excludedIDs are not admitted while they are absent.
+	excludedIDs    []uint64
+	ignoresAbsence bool
 }
 
 // NewTracker returns the Tracker of member selfID, which has no state until SetApplied is called.
@@ -122,7 +124,7 @@ func (t *Tracker) AdmitResponse(from uint64) bool {
 				countedAbsent++
 			}
 		}
-		if countedAbsent > rule.getMaxAbsentCount() {
+		if countedAbsent > rule.getMaxAbsentCount() || slices.Contains(t.excludedIDs, from) {
 			return false
 		}
 	}
@@ -134,6 +136,12 @@ func (t *Tracker) AdmitResponse(from uint64) bool {
 
 // ResetAdmissions starts a campaign, in which other absent voters can be admitted than in the last one.
 func (t *Tracker) ResetAdmissions() { t.admittedAbsentIDs = nil }
+
+// ListAdmittedAbsentIDs returns a copy of the absent voters that count in the current campaign or leadership.
+func (t *Tracker) ListAdmittedAbsentIDs() []uint64 { return slices.Clone(t.admittedAbsentIDs) }
+
+// SetExcludedIDs names absent voters that AdmitResponse refuses. One that was admitted before still counts toward the limit.
+func (t *Tracker) SetExcludedIDs(ids []uint64) { t.excludedIDs = ids }
 
 // SetIgnoresAbsence makes AdmitResponse admit every voter, until a membership without absent voters is applied.
 func (t *Tracker) SetIgnoresAbsence(ignoresAbsence bool) { t.ignoresAbsence = ignoresAbsence }

@@ -40,6 +40,16 @@
 //   - A leader appends nothing behind an uncommitted configuration change. So a member that does not know of its
 //     promotion was never counted in a commit, and its log, with which it cannot campaign, is left out of the floor.
 //
+// A record of absent voters narrows the quorums, and the fence covers only the narrowed ones. Two properties keep that
+// safe, and neither depends on time:
+//
+//   - The record is a configuration change like any other, so it may be made at any moment. The silence after which a
+//     leader makes it, and the peers' reports of that silence, decide only whether a later reboot has to wait.
+//   - A campaign and the leadership that follows it count one set of absent voters, which only grows and never exceeds
+//     what a quorum may contain. Raft keeps a counted acknowledgement for the whole term, so a leader never exchanges a
+//     voter of that set, even a stalled one. It steps down, and the next term starts with an empty set. Excluding the
+//     stalled voter from that term only drops messages.
+//
 // The consensus package's intercept.go enforces the rules on Raft's messages. journal/rejoin-protocol.md has the
 // alternatives and their counterexamples.
 package rejoin

@@ -1,0 +1,96 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// silenceReportInterval is the period at which a member tells the others which voters it does not hear.
+	silenceReportInterval = time.Second
+	// These are multiples of the election timeout.
+	// minOwnSilenceTimeoutCount lets a voter answer a new leader before the silence from before its term counts.
+	minOwnSilenceTimeoutCount = 4
+	// stalledVoterTimeoutCount is how long an absent voter may hold up the commits, and how long it is then excluded.
+	stalledVoterTimeoutCount = 5
+)
+
+// absenceState outlasts a leadership. It affects only when absent voters are recorded and which of them is counted.
+type absenceState struct {
+	startTime, reportTime time.Duration
+	// reportedSilenceStarts holds, for voters that this process has never heard, the earliest start of their silence that a
+	// peer has reported.
+	reportedSilenceStarts map[uint64]time.Duration
+	// exclusionEndTime ends the effect of excludeVoters.
+	exclusionEndTime time.Duration
+}
+
+// getSilence returns the time since the last message of member id.
+func (n *Node) getSilence(id uint64) time.Duration {
+	if observed := n.peers[id]; observed != nil {
+		return n.now - observed.lastMessageTime
+	}
+	if startTime, isReported := n.absence.reportedSilenceStarts[id]; isReported {
+		return n.now - startTime
+	}
+	return n.now - n.absence.startTime
+}
+
+// isLongSilent reports whether the leader may record member id as absent. Elections and restarts do not delay that.
+func (n *Node) isLongSilent(id uint64) bool {
+	ownSilence := n.leadership.followers.GetSilence(id, n.now)
+	return ownSilence >= absenceTimeout ||
+		ownSilence >= minOwnSilenceTimeoutCount*n.config.ElectionTimeout && n.getSilence(id) >= absenceTimeout
+}
+
+func (n *Node) tickAbsence() {
+	if n.now >= n.absence.exclusionEndTime {
+		n.quorums.SetExcludedIDs(nil)
+	}
+	if n.now < n.absence.reportTime || len(n.applied.Membership.AbsentIDs) > 0 {
+		return
+	}
+	n.absence.reportTime = n.now + silenceReportInterval
+	silences := map[uint64]time.Duration{}
+	for _, id := range n.applied.Membership.ListVoterIDs() {
+		if silence := n.getSilence(id); id != n.id && silence >= silenceReportInterval {
+			silences[id] = silence
+		}
+	}
+	if len(silences) > 0 {
+		n.broadcastControl(control{Silences: silences})
+	}
+}
+
+func (n *Node) handleSilences(silences map[uint64]time.Duration) {
+	for id, silence := range silences {
+		if n.peers[id] == nil && n.applied.Membership.IsVoter(id) && silence > n.getSilence(id) {
+			n.absence.reportedSilenceStarts[id] = n.now - silence
+		}
+	}
+}
+
+// listStalledAbsentVoters returns the absent voters that this leader counts and that have held up its commits, provided
+// that another one answers which it must not count beside them. Only a new term can count that one instead.
+func (n *Node) listStalledAbsentVoters() []uint64 {
+	lead := n.leadership
+	if n.commitIndex == n.lastIndex || n.commitIndex != lead.observedCommitIndex {
+		lead.observedCommitIndex, lead.commitTime = n.commitIndex, n.now
+	}
+	if n.now-lead.commitTime < stalledVoterTimeoutCount*n.config.ElectionTimeout {
+		return nil
+	}
+	hasRefusedVoter := slices.ContainsFunc(n.applied.Membership.ListVoterIDs(), func(id uint64) bool {
+		return lead.followers.IsActive(id, n.now, n.config.ElectionTimeout) && !n.quorums.AdmitResponse(id)
+	})
+	if !hasRefusedVoter {
+		return nil
+	}
+	return slices.DeleteFunc(n.quorums.ListAdmittedAbsentIDs(), func(id uint64) bool { return n.getProgress(id).Match == n.lastIndex })
+}
+
+// excludeVoters makes the next campaigns of this member count other absent voters than ids.
+func (n *Node) excludeVoters(ids []uint64) {
+	n.quorums.SetExcludedIDs(ids)
+	n.absence.exclusionEndTime = n.now + stalledVoterTimeoutCount*n.config.ElectionTimeout
+}
