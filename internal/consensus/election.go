@@ -18,6 +18,34 @@ func (n *Node) HandleDisconnect(from uint64) {
 	})
 }
 
+// HandlePartialMessage counts the arrival of a part of a large message as contact. On a slow link, the heartbeats and
+// responses behind that message can wait for longer than the election timeout.
+func (n *Node) HandlePartialMessage(from uint64) {
+	n.update(func() {
+		switch {
+		case n.leadership != nil:
+			n.recordTransmission(from)
+		case from == n.leaderID:
+			n.detector.RecordContact(n.now, n.term)
+			observed := n.peers[from]
+			if observed != nil && n.now-max(observed.lastMessageTime, n.receivingNoticeTime) >= n.config.HeartbeatInterval {
+				n.receivingNoticeTime = n.now
+				n.sendControl(from, control{ReceivingTerm: n.term})
+			}
+		}
+	})
+}
+
+// recordTransmission records that a large message to or from follower id is advancing. That keeps the leader in office,
+// and confirms neither an entry nor a read.
+func (n *Node) recordTransmission(id uint64) {
+	lead := n.leadership
+	if lead.followers.GetSilence(id, n.now) >= n.config.HeartbeatInterval {
+		lead.transmissionExpiry = n.now + n.config.ElectionTimeout
+		lead.followers.RecordResponse(id, n.now)
+	}
+}
+
 // SetUnfitLeaders names the members that should not lead. None of them is chosen as a successor, and if this member
 // is one, it hands over leadership and campaigns only after the others.
 func (n *Node) SetUnfitLeaders(ids []uint64) {

@@ -378,7 +378,7 @@ func (n *Node) sendHeartbeats() {
 		n.excludeVoters(stalledIDs)
 		n.broadcastControl(control{StalledIDs: stalledIDs})
 		stepDown()
-	case state == election.QuorumLate && n.raft.BasicStatus().LeadTransferee == raft.None:
+	case (state == election.QuorumLate || n.now < n.leadership.transmissionExpiry) && n.raft.BasicStatus().LeadTransferee == raft.None:
 		stepLocalMessage(raftpb.MsgBeat)
 	default:
 		// Raft's ticks also end a leadership transfer that has failed.

@@ -33,6 +33,8 @@ type leadership struct {
 	// commitTime is the last heartbeat at which the commit index had advanced, to observedCommitIndex, or no entry waited.
 	commitTime          time.Duration
 	observedCommitIndex uint64
+	// transmissionExpiry is the time until which Raft's own quorum check, which sees only complete responses, is suspended.
+	transmissionExpiry time.Duration
 	// lastChangeIndex must be applied before the next membership change is appended.
 	lastChangeIndex uint64
 }

@@ -47,6 +47,8 @@ type control struct {
 	Report *rejoin.Report `json:"report,omitempty"`
 	// ResignedTerm announces that the sender has stopped leading that term.
 	ResignedTerm uint64 `json:"resignedTerm,omitempty"`
+	// ReceivingTerm tells the leader of that term that the sender is in the middle of receiving one of its messages.
+	ReceivingTerm uint64 `json:"receivingTerm,omitempty"`
 	// Silences holds the time since the last message of each voter that the sender does not hear.
 	Silences map[uint64]time.Duration `json:"silences,omitempty"`
 	// StalledIDs precedes a resignation, and names the absent voters that the next leader should not count.

@@ -49,6 +49,8 @@ type Node struct {
 	sendBuffer                                   []byte
 	// hasSent reports that the current input has queued a message.
 	hasSent bool
+	// receivingNoticeTime is when this member last sent control.ReceivingTerm.
+	receivingNoticeTime time.Duration
 
 	proposals *proposal.Queue
 	reads     *readindex.Queue
@@ -214,6 +216,8 @@ func (n *Node) handleMessage(from uint64, received *message) {
 		n.executeDecision(n.recovery.HandleReport(n.now, from, *received.control.Report, n.buildReport()))
 	case received.control.Committed != nil:
 		n.handleCommitted(from, *received.control.Committed)
+	case received.control.ReceivingTerm == n.term && n.leadership != nil:
+		n.recordTransmission(from)
 	case received.control.Silences != nil:
 		n.handleSilences(received.control.Silences)
 	case received.control.StalledIDs != nil:

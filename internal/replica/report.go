@@ -73,3 +73,6 @@ func (r *Replica) HandleDisconnect(from uint64) {
 		r.supervisor.reports[from] = report
 	}
 }
+
+// HandlePartialMessage implements transport.Handler.
+func (r *Replica) HandlePartialMessage(from uint64) { r.node.HandlePartialMessage(from) }

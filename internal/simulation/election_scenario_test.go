@@ -116,3 +116,30 @@ func TestScenarioTransferContinuesAfterLostElection(t *testing.T) {
 		})
 	}
 }
+
+// One message occupies each link from the leader, or toward it, for several election timeouts.
+func TestScenarioLargeMessageOnSlowLinkKeepsLeader(t *testing.T) {
+	for name, isFromLeader := range map[string]bool{"append": true, "forwarded write": false} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 5, func(c *cluster, members []*member) {
+				const duration = 2500 * time.Millisecond
+				useLowLatency(c)
+				stopClients(c)
+				leader, senders, receivers := members[0], members[:1], members[1:]
+				if !isFromLeader {
+					senders, receivers = receivers, senders
+				}
+				c.network.stallLinks(senders, receivers, duration)
+				for delay := time.Duration(0); delay < duration; delay += 20 * time.Millisecond {
+					for _, sender := range senders {
+						for _, receiver := range receivers {
+							p := receiver.process
+							p.schedule(delay, func() { p.replica.HandlePartialMessage(sender.raftID) })
+						}
+					}
+				}
+				requireStableLeader(c, leader, getTerm(leader), duration+time.Second)
+			})
+		})
+	}
+}

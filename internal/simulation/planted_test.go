@@ -102,6 +102,9 @@ var scriptedBugs = []plantedBug{
 	{"AbsentVotersNeverCountTogether", []edit{
 		{"consensus/intercept.go", "n.excludeVoters(stalledIDs)", "n.excludeVoters(stalledIDs); n.quorums.ResetAdmissions(); stepDown = func() {}"},
 	}, "both absent ones"},
+	{"LargeMessageOnSlowLinkKeepsLeader", []edit{
+		{"consensus/intercept.go", " || n.now < n.leadership.transmissionExpiry", ""},
+	}, "expected the leader of term"},
 	{"FounderIsWipedBetweenTwoPolls", []edit{
 		{"bootstrap/founding.go", "reply.TentativeID != cluster.ID", "false"},
 	}, "is in a second cluster"},

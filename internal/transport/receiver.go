@@ -57,6 +57,8 @@ func (t *Transport) deliverMessages(ctx context.Context, connection net.Conn, fr
 		messages, err := decoder.decodeMessages(byteCount)
 		if len(messages) > 0 {
 			t.config.Handler.Receive(from, messages)
+		} else if byteCount > 0 && len(decoder.pending) > frameHeaderBytes {
+			t.config.Handler.HandlePartialMessage(from)
 		}
 		switch {
 		case err != nil:

@@ -32,6 +32,8 @@ type Handler interface {
 	// Receive delivers the messages of one read, and owns them, but not their list. While it blocks, the sender's
 	// queue fills.
 	Receive(from uint64, messages [][]byte)
+	// HandlePartialMessage reports a read that brought a part of a message and completed none.
+	HandlePartialMessage(from uint64)
 	// HandleDisconnect reports that the peer closed or reset its connection, as happens when its process ends.
 	// A connection that merely falls silent is not reported.
 	HandleDisconnect(from uint64)

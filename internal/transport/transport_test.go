@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,10 +25,11 @@ const (
 
 type member struct {
 	*transport.Transport
-	url         string
-	ctx         context.Context // releases a blocked Receive at the end of the test
-	messages    chan []byte
-	disconnects chan uint64
+	url          string
+	ctx          context.Context // releases a blocked Receive at the end of the test
+	messages     chan []byte
+	disconnects  chan uint64
+	partialCount atomic.Int64
 }
 
 func (m *member) Receive(_ uint64, messages [][]byte) {
@@ -43,6 +45,8 @@ func (m *member) Send(to uint64, message []byte) bool {
 	defer m.Flush()
 	return m.Transport.Send(to, message)
 }
+
+func (m *member) HandlePartialMessage(uint64) { m.partialCount.Add(1) }
 
 func (m *member) HandleDisconnect(from uint64) { m.disconnects <- from }
 
@@ -239,4 +243,11 @@ func BenchmarkRoundTrip(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestPartOfLargeMessageIsReported(t *testing.T) {
+	first, second := startPair(t, transport.Config{}, false)
+	require.True(t, first.Send(2, make([]byte, 16<<20)))
+	receiveValue(t, second.messages)
+	require.Positive(t, second.partialCount.Load())
 }

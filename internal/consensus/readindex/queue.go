@@ -2,7 +2,6 @@
 package readindex
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -14,16 +13,23 @@ import (
 	"github.com/voskar-cloud/revstore/internal/consensus/request"
 )
 
-const maxPendingReadCount = 65536
+const (
+	maxPendingReadCount = 65536
+	// A context holds the process id and the round number.
+	roundContextBytes = 8 + 8
+)
 
 type read struct {
 	callback  func(error)
 	startTime time.Duration
+	// firstRound is the number of the first round that the read has joined since the leader last changed.
+	firstRound uint64
 	// required is the read index with the term of the leader that confirmed it.
 	required logentry.Position
 }
 
-// Queue shares ReadIndex rounds among reads. A read joins only a round that starts after it arrived.
+// Queue shares ReadIndex rounds among reads. A read joins only a round that starts after it arrived, and the answer to
+// any such round confirms it.
 type Queue struct {
 	config election.Config
 	// processID is random per process, and makes the context of a round unique.
@@ -31,11 +37,11 @@ type Queue struct {
 	applied   logentry.Position
 
 	waiting, inRound, confirmed []*read
-	// roundContext identifies the round in flight, and is nil if there is none. No context is ever reused.
-	roundContext   []byte
-	roundCount     uint64
-	roundStartTime time.Duration
-	// retryInterval doubles while rounds time out, so that a slow network still completes one.
+	// isAwaitingAnswer reports that round number roundCount is in flight and has not timed out. No number is ever reused.
+	isAwaitingAnswer bool
+	roundCount       uint64
+	roundStartTime   time.Duration
+	// retryInterval doubles while rounds time out.
 	retryInterval time.Duration
 }
 
@@ -55,26 +61,37 @@ func (q *Queue) AddRead(now time.Duration, callback func(error)) error {
 
 // StartRound returns the context of a new round, or nil if no read waits or a round is in flight.
 func (q *Queue) StartRound(now time.Duration) []byte {
-	if len(q.waiting) == 0 || q.roundContext != nil {
+	if len(q.waiting)+len(q.inRound) == 0 || q.isAwaitingAnswer {
 		return nil
 	}
 	q.roundCount++
-	q.roundContext = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, q.processID), q.roundCount)
-	q.roundStartTime = now
-	q.inRound, q.waiting = q.waiting, nil
-	return q.roundContext
+	q.isAwaitingAnswer, q.roundStartTime = true, now
+	for _, pending := range q.waiting {
+		pending.firstRound = q.roundCount
+	}
+	q.inRound, q.waiting = append(q.inRound, q.waiting...), nil
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, q.processID), q.roundCount)
 }
 
-// ConfirmRound takes the answer of the leader of term.
+// ConfirmRound takes the answer of the leader of term, also to a round that has since been repeated. On a congested link
+// every answer comes after the repetition.
 func (q *Queue) ConfirmRound(term uint64, readState raft.ReadState) {
-	if q.roundContext == nil || !bytes.Equal(readState.RequestCtx, q.roundContext) {
+	roundContext := readState.RequestCtx
+	if len(roundContext) != roundContextBytes || binary.LittleEndian.Uint64(roundContext) != q.processID {
 		return
 	}
-	for _, pending := range q.inRound {
-		pending.required = logentry.Position{Term: term, Index: readState.Index}
+	round, count := binary.LittleEndian.Uint64(roundContext[8:]), 0
+	for ; count < len(q.inRound) && q.inRound[count].firstRound <= round; count++ {
+		q.inRound[count].required = logentry.Position{Term: term, Index: readState.Index}
 	}
-	q.confirmed = append(q.confirmed, q.inRound...)
-	q.inRound, q.roundContext, q.retryInterval = nil, nil, 0
+	q.confirmed = append(q.confirmed, q.inRound[:count]...)
+	q.inRound = slices.Delete(q.inRound, 0, count)
+	if len(q.inRound) == 0 {
+		q.isAwaitingAnswer = false
+	}
+	if round == q.roundCount {
+		q.retryInterval = 0
+	}
 	q.completeReads()
 }
 
@@ -100,10 +117,10 @@ func (q *Queue) completeReads() {
 	q.confirmed = slices.Delete(q.confirmed, 0, completedCount)
 }
 
-// AbandonRound moves the reads of the round in flight to the next round. Raft drops read requests silently.
+// AbandonRound moves the reads of the rounds in flight to the next round, after a change of the leader or the term.
 func (q *Queue) AbandonRound() {
 	q.waiting = append(q.inRound, q.waiting...)
-	q.inRound, q.roundContext = nil, nil
+	q.inRound, q.isAwaitingAnswer = nil, false
 }
 
 // failMatching completes every read for which getError returns an error.
@@ -125,9 +142,10 @@ func (q *Queue) FailAll(err error) { q.failMatching(func(*read) error { return e
 // CheckTimeouts repeats a round without an answer, and fails the reads that have waited too long.
 func (q *Queue) CheckTimeouts(now time.Duration, isLeaderOverdue bool) {
 	q.retryInterval = max(q.retryInterval, 2*q.config.HeartbeatInterval)
-	if q.roundContext != nil && now-q.roundStartTime >= q.retryInterval {
+	if q.isAwaitingAnswer && now-q.roundStartTime >= q.retryInterval {
 		q.retryInterval = min(2*q.retryInterval, 2*q.config.ElectionTimeout)
-		q.AbandonRound()
+		// Raft drops read requests silently.
+		q.isAwaitingAnswer = false
 	}
 	q.failMatching(func(pending *read) error {
 		switch {

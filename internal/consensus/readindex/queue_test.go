@@ -2,10 +2,12 @@ package readindex
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
 
+	"github.com/voskar-cloud/revstore/internal/consensus/election"
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 )
 
@@ -49,4 +51,34 @@ func TestReadRoundDoesNotScanBlockedReads(t *testing.T) {
 	queue.confirmed = append(queue.confirmed, nil)
 	require.NotPanics(t, func() { confirmRead(t, &queue, logentry.Position{Index: 1}, rejectCompletion) })
 	require.Len(t, queue.confirmed, 3)
+}
+
+func TestLateAnswerConfirmsOnlyReadsThatPrecededItsRound(t *testing.T) {
+	queue := NewQueue(election.Config{HeartbeatInterval: 50 * time.Millisecond, ElectionTimeout: 400 * time.Millisecond}, 7)
+	var completed []int
+	var roundContexts [][]byte
+	for index := range 4 {
+		now := time.Duration(index) * time.Second
+		queue.CheckTimeouts(now, false)
+		require.NoError(t, queue.AddRead(now, func(err error) {
+			require.NoError(t, err)
+			completed = append(completed, index)
+		}))
+		roundContexts = append(roundContexts, queue.StartRound(now))
+	}
+	otherProcess := NewQueue(election.Config{}, 8)
+	require.NoError(t, otherProcess.AddRead(0, nil))
+	queue.ConfirmRound(0, raft.ReadState{RequestCtx: otherProcess.StartRound(0)})
+	require.Empty(t, completed)
+	for _, round := range []int{1, 0, 1} {
+		queue.ConfirmRound(0, raft.ReadState{RequestCtx: roundContexts[round]})
+		require.Equal(t, []int{0, 1}, completed)
+	}
+
+	queue.AbandonRound()
+	nextContext := queue.StartRound(4 * time.Second)
+	queue.ConfirmRound(0, raft.ReadState{RequestCtx: roundContexts[3]})
+	require.Equal(t, []int{0, 1}, completed)
+	queue.ConfirmRound(0, raft.ReadState{RequestCtx: nextContext})
+	require.Equal(t, []int{0, 1, 2, 3}, completed)
 }
