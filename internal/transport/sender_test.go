@@ -22,3 +22,9 @@ func TestStartingPeerThatHasDialedIsRetriedWithoutBackoff(t *testing.T) {
 	require.Equal(t, minRetryDelay, s.getRetryDelay(time.Second, false, err))
 	require.Equal(t, refusalRetryDelay, s.getRetryDelay(time.Second, false, errRefused))
 }
+
+func TestKeepalivesSuitPeerWithDefaultTimeout(t *testing.T) {
+	member := New(Config{IdleTimeout: 10_000 * time.Hour})
+	defer member.Close()
+	require.LessOrEqual(t, member.getKeepaliveDelay(), defaultIdleTimeout/keepalivesPerTimeout)
+}

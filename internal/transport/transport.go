@@ -162,7 +162,8 @@ func (t *Transport) Close() {
 // getKeepaliveDelay returns the time until the next multiple of the keepalive interval on the wall clock, so that one
 // wake-up serves the keepalives of all connections.
 func (t *Transport) getKeepaliveDelay() time.Duration {
-	interval := t.config.IdleTimeout / keepalivesPerTimeout
+	// The peer's timeout can be as short as the default, whatever this member's is.
+	interval := min(t.config.IdleTimeout, defaultIdleTimeout) / keepalivesPerTimeout
 	now := time.Now()
 	return interval - now.Sub(now.Truncate(interval))
 }
