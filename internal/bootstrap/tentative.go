@@ -29,8 +29,8 @@ func (a *Agent) CheckIdentity(ctx context.Context) (isValid bool) {
 }
 
 // RecordStop must be called after the replica is closed; isRemoved tells whether it stopped for its removal. It replaces
-// a tentative id by its successor. For a removed one, it waits until a peer lists a successor or all agree that there
-// is none.
+// a tentative id by its successor. For a removed one, it waits until a peer lists a successor or a majority agrees that
+// there is none.
 func (a *Agent) RecordStop(ctx context.Context, isRemoved bool) (shouldReopen bool, err error) {
 	own, isConfirmed := a.refreshReport(), a.recordConfirmation()
 	a.setReplica(nil)
@@ -42,7 +42,7 @@ func (a *Agent) RecordStop(ctx context.Context, isRemoved bool) (shouldReopen bo
 	successor, _ := a.findSuccessor(a.successorReplies)
 	if successor == nil && isRemoved {
 		successor, err = a.repeatAttempt(ctx, "the id that this member took from its peers was removed; waiting for a new one",
-			func() (*Identity, error) { return a.findSuccessor(a.pollKnownPeers(ctx, own.Members)) })
+			func() (*Identity, error) { return a.findSuccessorOfRemoved(a.pollKnownPeers(ctx, own.Members)) })
 		if err != nil && !errors.As(err, new(RejectionError)) {
 			return false, err
 		}
@@ -89,4 +89,32 @@ func (a *Agent) findSuccessor(replies []reply) (*Identity, error) {
 		return nil, fmt.Errorf("no peer has a newer member list without member %x", current.MemberID)
 	}
 	return successor, nil
+}
+
+// findSuccessorOfRemoved is findSuccessor, but needs only a majority of the voters for a rejection: an addition that none
+// of them has in its log was not committed.
+func (a *Agent) findSuccessorOfRemoved(replies []reply) (*Identity, error) {
+	successor, err := a.findSuccessor(replies)
+	replies = selectClusterReplies(replies, a.directory.record.Identity.Cluster.ID)
+	if err == nil || len(replies) == 0 {
+		return successor, err
+	}
+	members, _ := a.selectMemberList(replies)
+	majorityMargin := 0
+	for _, member := range members {
+		hasAnswered := slices.ContainsFunc(replies, func(r reply) bool {
+			return !r.IsStarting && r.AppliedIndex > 0 && hasPeerURL(member, r.peer.URLs)
+		})
+		switch {
+		case member.GetIsLearner():
+		case hasAnswered:
+			majorityMargin++
+		default:
+			majorityMargin--
+		}
+	}
+	if majorityMargin > 0 && findMember(members, a.config.Self.URLs) == nil {
+		return nil, RejectionError{err}
+	}
+	return nil, err
 }

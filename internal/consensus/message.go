@@ -55,7 +55,8 @@ type control struct {
 	StalledIDs []uint64 `json:"stalledIDs,omitempty"`
 	// TransfereeID asks the leader to continue a transfer to that voter, in which it was elected instead.
 	TransfereeID uint64 `json:"transfereeID,omitempty"`
-	// RemainingVoterIDs tells the receiver that the sender has durably learned of the receiver's removal.
+	// RemainingVoterIDs tells the receiver that the sender has durably learned of the receiver's removal. The
+	// receiver stops once a majority of these members has said so.
 	RemainingVoterIDs []uint64 `json:"remainingVoterIDs,omitempty"`
 	// Committed is the last entry that the sender has applied, after its removal or another change of the voters.
 	Committed *logentry.Position `json:"committed,omitempty"`

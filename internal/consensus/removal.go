@@ -30,9 +30,16 @@ func (n *Node) finishConfChanges() {
 func (n *Node) answerRemovedMember(id uint64, messages []message) {
 	// Two removed members must not answer each other's confirmations forever.
 	isRequest := func(received message) bool { return received.control.RemainingVoterIDs == nil }
-	if n.appends.durableCommit >= n.applied.Membership.Index && slices.ContainsFunc(messages, isRequest) {
-		n.sendControl(id, control{RemainingVoterIDs: n.applied.Membership.ListVoterIDs()})
+	if n.appends.durableCommit < n.applied.Membership.Index || !slices.ContainsFunc(messages, isRequest) {
+		return
 	}
+	voterIDs := n.applied.Membership.ListVoterIDs()
+	if !slices.Contains(n.applied.Membership.PreviousVoterIDs, id) {
+		// No quorum needs id: it was a learner, or a majority has stored a later change together with the commit index of
+		// the removal. It may know none of the other voters, so this member's confirmation must suffice.
+		voterIDs = []uint64{n.id}
+	}
+	n.sendControl(id, control{RemainingVoterIDs: voterIDs})
 }
 
 func (n *Node) handleRemovalConfirmation(from uint64, voterIDs []uint64) {

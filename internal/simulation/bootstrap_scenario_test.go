@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"syscall"
@@ -47,10 +48,15 @@ func TestScenarioRemovedTentativeIDWaitsForSuccessor(t *testing.T) {
 	})
 }
 
-// The successor is one of two voters, so no majority can confirm the removal of its predecessor.
+// The successor is one of two voters, so under an earlier release no majority can confirm the removal of its predecessor.
 func TestScenarioSuccessorNeedsNoNoticeOfRemoval(t *testing.T) {
 	runScenario(t, 2, func(c *cluster, members []*member) {
-		restartWithStaleID(c, members[0], members[1], requireNewMember(c, members[0], true))
+		successor := restartWithStaleID(c, members[0], members[1], requireNewMember(c, members[0], true))
+		c.network.interceptors = append(c.network.interceptors, func(message []byte, _ func()) bool {
+			return bytes.Contains(message, []byte("remainingVoterIDs"))
+		})
+		startMembers(members[0])
+		requireProgress(c, successor)
 	})
 }
 

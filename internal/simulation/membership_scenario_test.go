@@ -145,3 +145,39 @@ func TestScenarioMemberWithoutDataCountsForNoChange(t *testing.T) {
 		})
 	}
 }
+
+func requireExitAsRemoved(c *cluster, m *member) {
+	if !c.runUntil(recoveryTimeout, func() bool { return m.downUntil == never }) {
+		c.reportViolation("the removed member has not stopped")
+	}
+}
+
+// The removed member knows only one of the three voters that remain.
+func TestScenarioRemovedMemberStopsAfterFurtherChanges(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		leader, removed := members[0], members[1]
+		requireRemoval := func(m *member) {
+			c.removeMember(leader, m)
+			requireCondition(c, "the removal is applied", func() bool { return !c.isMember(m) })
+		}
+		stopMembers(removed)
+		requireRemoval(removed)
+		for range 2 {
+			requireNewMember(c, leader, false)
+		}
+		requireRemoval(members[2])
+		startMembers(removed)
+		requireExitAsRemoved(c, removed)
+	})
+}
+
+func TestScenarioRemovedNewMemberStopsWhileVoterIsDown(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		stopMembers(members[2])
+		learner := c.addNewMember(members[0], true)
+		holdMessages(c, func(m *raftpb.Message) bool { return isSentTo(m, learner) })
+		requireCondition(c, "the replica is open", func() bool { return learner.process != nil })
+		c.removeMember(members[0], learner)
+		requireExitAsRemoved(c, learner)
+	})
+}

@@ -105,6 +105,8 @@ var scriptedBugs = []plantedBug{
 	{"LargeMessageOnSlowLinkKeepsLeader", []edit{
 		{"consensus/intercept.go", " || n.now < n.leadership.transmissionExpiry", ""},
 	}, "expected the leader of term"},
+	{"RemovedMemberStopsAfterFurtherChanges", []edit{{"consensus/removal.go", "voterIDs = []uint64{n.id}", ""}}, "has not stopped"},
+	{"RemovedNewMemberStopsWhileVoterIsDown", []edit{{"bootstrap/tentative.go", "majorityMargin > 0", "false"}}, "has not stopped"},
 	{"FounderIsWipedBetweenTwoPolls", []edit{
 		{"bootstrap/founding.go", "reply.TentativeID != cluster.ID", "false"},
 	}, "is in a second cluster"},
