@@ -222,7 +222,9 @@ func TestDifferentTokensFoundNothing(t *testing.T) {
 }
 
 func seedMember(member *testMember, digest string) error {
-	return member.directory.SeedState(func(path string) (string, error) { return digest, os.Mkdir(path, 0o700) })
+	return member.directory.SeedState(func(path string) (bootstrap.Seed, error) {
+		return bootstrap.Seed{Digest: digest}, os.Mkdir(path, 0o700)
+	})
 }
 
 func TestSeededMemberDoesNotJoinEarlierCluster(t *testing.T) {
@@ -308,10 +310,10 @@ func TestSingleContactCanClaimOnlyMinorityOfItsCluster(t *testing.T) {
 }
 
 func TestForeignDirectoriesAreRefusedUntouched(t *testing.T) {
-	payload := `{"version":3,"nonce":7}`
+	payload := `{"version":4,"nonce":7}`
 	for _, test := range []struct{ fileName, content, expectedError string }{
 		{"member", "", "etcd's data"},
-		{"identity", fmt.Sprintf("%s\n%x\n", payload, sha256.Sum256([]byte(payload))), "format version is 3"},
+		{"identity", fmt.Sprintf("%s\n%x\n", payload, sha256.Sum256([]byte(payload))), "format version is 4"},
 	} {
 		path := t.TempDir()
 		require.NoError(t, os.WriteFile(filepath.Join(path, test.fileName), []byte(test.content), 0o600))

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	formatVersion        = 2
+	formatVersion        = 3
 	identityFileName     = "identity"
 	replicaDirectoryName = "replica"
 )
@@ -35,6 +35,8 @@ type record struct {
 	Nonce string `json:"nonce,omitempty"`
 	// SeedDigest identifies the initial state of a founder. It is empty for an empty store.
 	SeedDigest string `json:"seedDigest,omitempty"`
+	// StartRevision is Seed.StartRevision.
+	StartRevision int64 `json:"startRevision,omitempty,string"`
 	// Identity is nil until the second phase is complete.
 	Identity *Identity `json:"identity,omitempty"`
 	// IsTentative is set from a start without state until a leader has confirmed Identity.MemberID.
@@ -115,18 +117,26 @@ func (d *Directory) syncContent() error {
 // Close releases the lock of OpenDirectory.
 func (d *Directory) Close() error { return d.unlock() }
 
+// Seed describes the initial state of a founder.
+type Seed struct {
+	// Digest identifies the state. Only members with equal digests found a cluster together.
+	Digest string
+	// StartRevision, if not zero, is this founder's lower bound for Cluster.StartRevision.
+	StartRevision int64
+}
+
 // SeedState makes an empty directory a founder of a cluster with an initial state, such as a restored backup. The function
-// writeState must durably write that state under replicaPath and return a digest of it. Only members with equal
-// digests found a cluster together. After a failure or a crash, the directory cannot found one.
-func (d *Directory) SeedState(writeState func(replicaPath string) (digest string, err error)) error {
+// writeState must durably write that state under replicaPath. A failure leaves the directory empty, and after a
+// crash it cannot found a cluster.
+func (d *Directory) SeedState(writeState func(replicaPath string) (Seed, error)) error {
 	if d.record.Version != 0 || d.hasReplicaState() {
 		return fmt.Errorf("data directory %s is not empty", d.path)
 	}
-	digest, err := writeState(d.ReplicaPath)
+	seed, err := writeState(d.ReplicaPath)
 	if err != nil {
 		return errors.Join(err, d.removeReplicaState())
 	}
-	return d.writeRecord(record{Nonce: System{}.GenerateNonce(), SeedDigest: digest})
+	return d.writeRecord(record{Nonce: System{}.GenerateNonce(), SeedDigest: seed.Digest, StartRevision: seed.StartRevision})
 }
 
 func (d *Directory) hasReplicaState() bool {
@@ -187,6 +197,9 @@ func (d *Directory) writeRecord(updated record) error {
 	// Version 1 keeps the way back from a rolling upgrade open.
 	updated.Version = 1
 	if updated.IsTentative {
+		updated.Version = 2
+	}
+	if updated.StartRevision != 0 {
 		updated.Version = formatVersion
 	}
 	payload, err := json.Marshal(updated)

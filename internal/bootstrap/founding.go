@@ -46,6 +46,7 @@ func (a *Agent) publishTentativeID(id uint64) {
 		Token:          a.config.Token,
 		InitialCluster: formatPeers(a.config.Peers),
 		SeedDigest:     a.directory.record.SeedDigest,
+		StartRevision:  a.directory.record.StartRevision,
 		TentativeID:    id,
 	})
 }
@@ -60,6 +61,7 @@ func (a *Agent) foundCluster(replies []reply) (*Identity, error) {
 		}
 	}
 	nonces := map[string]string{a.config.Self.Name: a.getNonce()}
+	startRevision := a.directory.record.StartRevision
 	var problems []string
 	if a.getNonce() == "" {
 		problems = append(problems, "this member can only join an existing cluster, and no peer reports one")
@@ -70,12 +72,13 @@ func (a *Agent) foundCluster(replies []reply) (*Identity, error) {
 			problems = append(problems, fmt.Sprintf("%s: %v", reply.peer.Name, err))
 		}
 		nonces[reply.peer.Name] = reply.Nonce
+		startRevision = max(startRevision, reply.StartRevision)
 	}
 	if problems != nil {
 		slices.Sort(problems)
 		return nil, errors.New(strings.Join(problems, "; "))
 	}
-	cluster := Cluster{Token: a.config.Token, FoundingNonces: slices.Sorted(maps.Values(nonces))}
+	cluster := Cluster{Token: a.config.Token, FoundingNonces: slices.Sorted(maps.Values(nonces)), StartRevision: startRevision}
 	cluster.ID = deriveID(append([]string{cluster.Token}, cluster.FoundingNonces...)...)
 	a.publishTentativeID(cluster.ID)
 	for _, reply := range replies {

@@ -32,6 +32,8 @@ type Cluster struct {
 	ID             uint64   `json:"id,string"`
 	Token          string   `json:"token"`
 	FoundingNonces []string `json:"foundingNonces"`
+	// StartRevision, if not zero, is the revision to which each founder advances its initial state.
+	StartRevision int64 `json:"startRevision,omitempty,string"`
 }
 
 // Peer is an element of --initial-cluster or, without a name, another member to poll.

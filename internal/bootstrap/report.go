@@ -24,6 +24,7 @@ type report struct {
 	Token          string `json:"token,omitempty"`
 	InitialCluster string `json:"initialCluster,omitempty"`
 	SeedDigest     string `json:"seedDigest,omitempty"`
+	StartRevision  int64  `json:"startRevision,omitempty,string"`
 	TentativeID    uint64 `json:"tentativeID,omitempty,string"`
 
 	// Afterwards it reports these. Members is as of AppliedIndex.

@@ -128,6 +128,7 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 			return snapshot.NewHTTPSource(n.peerClient, current.choosePeerURL(memberID), identity.Cluster.ID)
 		},
 		IsFoundedEmpty:    identity.IsFoundedEmpty,
+		StartRevision:     kv.Revision(identity.Cluster.StartRevision),
 		HeartbeatInterval: n.config.HeartbeatInterval,
 		ElectionTimeout:   n.config.ElectionTimeout,
 		Logger:            n.logger,

@@ -15,6 +15,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/clock"
 	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/snapshot"
@@ -52,6 +53,8 @@ type Config struct {
 	IsFounder bool
 	// IsFoundedEmpty lets a founder create its founding state again if that is damaged.
 	IsFoundedEmpty bool
+	// StartRevision, if not zero, is the revision to which a founder advances its initial data.
+	StartRevision kv.Revision
 	// Policy is this member's vote. The cluster uses the policy that a majority supports.
 	Policy mvcc.Policy
 
@@ -149,6 +152,11 @@ func (r *Replica) open() (err error) {
 	}
 	members := importMembers(r.config.Members)
 	if state == nil && r.config.IsFounder {
+		if r.config.StartRevision != 0 {
+			if err := r.GetStore().JumpRevision(r.config.StartRevision); err != nil {
+				return err
+			}
+		}
 		state = consensus.EncodeFoundingState(members)
 		if err := r.machine.Checkpoint(state)(); err != nil {
 			return err

@@ -15,22 +15,27 @@ type importRecord struct {
 	Revision   kv.Revision `json:"revision"`
 	KeyCount   int         `json:"key_count"`
 	LeaseCount int         `json:"lease_count"`
+	// StartRevision is the lowest revision at which the cluster can start. Revision is that of the snapshot.
+	StartRevision kv.Revision `json:"start_revision"`
 }
 
 func (a *app) newImportCommand() *cobra.Command {
 	var (
 		dataDirectory string
+		revision      int64
 		options       etcdimport.Options
 	)
 	command := &cobra.Command{
-		Use:   "import FILE --data-dir DIR",
+		Use:   "import FILE --data-dir DIR [--revision N]",
 		Short: "Prepare one member of a new cluster from a snapshot of etcd",
 		Long: "Prepare one member of a new cluster from a file of \"etcdctl snapshot save\". Keys keep their revisions, versions\n" +
-			"and leases, and the cluster continues at etcd's revision. Stop all writers before you save the snapshot.",
+			"and leases. The revision jumps past any that clients may have seen, so their watches are refused and they list\n" +
+			"again. Stop all writers before you save the snapshot.",
 		Example: "  revctl import etcd.db --data-dir /var/lib/revstore",
 		Args:    requireArguments(1, 1),
 	}
 	registerDataDirectoryFlag(command, &dataDirectory)
+	command.Flags().Int64Var(&revision, "revision", 0, "lowest revision of the new cluster (default: derived from the clock)")
 	command.Flags().BoolVar(&options.AllowMissingChecksum, "skip-hash-check", false,
 		"accept a file without a checksum, such as member/snap/db of a stopped etcd")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -40,7 +45,7 @@ func (a *app) newImportCommand() *cobra.Command {
 				a.printNote("Imported %d of %d keys.", importedCount, keyCount)
 			}
 		}
-		result, err := seed.ImportEtcd(command.Context(), arguments[0], dataDirectory, options)
+		result, err := seed.ImportEtcd(command.Context(), arguments[0], dataDirectory, kv.Revision(revision), options)
 		if err != nil {
 			return explainImportError(err)
 		}
@@ -50,10 +55,11 @@ func (a *app) newImportCommand() *cobra.Command {
 		if result.DetachedKeyCount != 0 {
 			a.printNote("Warning: the lease of %s is not in the file. As in etcd, they never expire.", formatCount(result.DetachedKeyCount, "key"))
 		}
-		record := importRecord{Revision: result.Revision, KeyCount: result.KeyCount, LeaseCount: len(result.LeaseTTLs)}
+		record := importRecord{Revision: result.Revision, KeyCount: result.KeyCount, LeaseCount: len(result.LeaseTTLs), StartRevision: result.StartRevision}
 		return a.printResult(record, fmt.Sprintf(
-			"Imported %s and %s at revision %d into %s.\nPrepare every other member with the same file, then start them all.\n",
-			formatCount(record.KeyCount, "key"), formatCount(record.LeaseCount, "lease"), record.Revision, dataDirectory))
+			"Imported %s and %s at revision %d into %s. The new cluster starts at or above revision %d.\n"+
+				"Prepare every other member with the same file, then start them all.\n",
+			formatCount(record.KeyCount, "key"), formatCount(record.LeaseCount, "lease"), record.Revision, dataDirectory, record.StartRevision))
 	}
 	return command
 }

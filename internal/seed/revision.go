@@ -53,3 +53,26 @@ func (c revisionClock) chooseRevision(requested kv.Revision, now time.Time) (kv.
 	}
 	return c.getRevision(now), nil
 }
+
+// chooseImportRevision is chooseRevision for a snapshot of etcd, which records neither its time nor an offset.
+func chooseImportRevision(etcdRevision, requested kv.Revision, now time.Time) (kv.Revision, error) {
+	clockRevision := kv.Revision(now.UnixMicro())
+	switch {
+	case requested > etcdRevision:
+		return requested, nil
+	case requested != 0:
+		return 0, fmt.Errorf("revision is %d, expected more than etcd's revision %d and any other that clients have seen", requested, etcdRevision)
+	case clockRevision <= etcdRevision:
+		return 0, fmt.Errorf("etcd's revision %d is ahead of this machine's clock, which shows %s and from which the new revision is derived; "+
+			"correct the clock, or pass a --revision above all that clients have seen, such as %d for the first import of this file",
+			etcdRevision, historypb.FormatTime(now), etcdRevision+minRevisionJump)
+	}
+	return clockRevision, nil
+}
+
+func checkRequestedRevision(revision kv.Revision) error {
+	if revision < 0 || revision > maxRestoreRevision {
+		return fmt.Errorf("revision is %d, expected a positive number of at most %d", revision, maxRestoreRevision)
+	}
+	return nil
+}

@@ -48,3 +48,17 @@ func TestClockBehindBackupIsRefusedUnlessItsRevisionIsFarAhead(t *testing.T) {
 		require.ErrorContains(t, err, "correct the clock")
 	}
 }
+
+func TestImportAheadOfClockRequiresRevision(t *testing.T) {
+	clockRevision := kv.Revision(backupTime.UnixMicro())
+	revision, err := chooseImportRevision(clockRevision-1, 0, backupTime)
+	require.NoError(t, err)
+	require.Equal(t, clockRevision, revision)
+	_, err = chooseImportRevision(clockRevision, 0, backupTime)
+	require.ErrorContains(t, err, "pass a --revision")
+	_, err = chooseImportRevision(clockRevision, clockRevision, backupTime)
+	require.ErrorContains(t, err, "expected more than")
+	revision, err = chooseImportRevision(clockRevision, clockRevision+minRevisionJump, backupTime)
+	require.NoError(t, err)
+	require.Equal(t, clockRevision+minRevisionJump, revision)
+}

@@ -15,7 +15,11 @@ import (
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
-const keysPerTransaction = 128
+const (
+	keysPerTransaction = 128
+	// rewindTimeOffset exceeds the millisecond by which printed times are rounded up.
+	rewindTimeOffset = 2 * time.Millisecond
+)
 
 // CheckBackupTime refuses a time after the backup was saved, for which it would yield an earlier state unnoticed.
 func CheckBackupTime(manifest backup.Manifest, at time.Time) error {
@@ -40,7 +44,7 @@ func findRevision(store *mvcc.Store, at time.Time) (kv.Revision, error) {
 
 // rewindStore returns every key to its state at sourceRevision, with writes just below startRevision, which no client
 // has seen. A key whose lease has ended stays deleted.
-func rewindStore(engine storage.Engine, store *mvcc.Store, sourceRevision, startRevision kv.Revision) error {
+func rewindStore(engine storage.Engine, store *mvcc.Store, sourceRevision, startRevision kv.Revision, backupTime time.Time) error {
 	view := engine.AcquireView()
 	defer view.Release()
 	if sourceRevision == view.GetRevision() {
@@ -53,8 +57,11 @@ func rewindStore(engine storage.Engine, store *mvcc.Store, sourceRevision, start
 		return true
 	})
 	if err == nil {
-		err = store.JumpRevision(startRevision - kv.Revision(len(isChanged)) - 1)
+		// The expiry of each lease can take a revision too.
+		err = store.JumpRevision(startRevision - kv.Revision(len(isChanged)+store.CountLeases()) - 1)
 	}
+	// The time of the backup's last write must still select that write's state.
+	store.AdvanceCommitTime(backupTime, rewindTimeOffset)
 	for keys := range slices.Chunk(slices.Sorted(maps.Keys(isChanged)), keysPerTransaction) {
 		if err == nil {
 			err = rewindKeys(view, store, keys, sourceRevision)

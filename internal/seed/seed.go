@@ -27,10 +27,10 @@ type Restored struct {
 // RestoreBackup prepares dataDirectory with the content and history of the backup at path, and makes revision the
 // current one. With zero, it chooses one that no client has seen. The content is that as of at, unless at is nil.
 func RestoreBackup(path, dataDirectory string, revision kv.Revision, at *time.Time) (restored Restored, err error) {
-	if revision < 0 || revision > maxRestoreRevision {
-		return restored, fmt.Errorf("revision is %d, expected a positive number of at most %d", revision, maxRestoreRevision)
+	if err := checkRequestedRevision(revision); err != nil {
+		return restored, err
 	}
-	err = seedDirectory(dataDirectory, func(enginePath string) (string, error) {
+	err = seedDirectory(dataDirectory, func(enginePath string) (bootstrap.Seed, error) {
 		description, err := ReadBackup(path, enginePath, func(manifest backup.Manifest, engine storage.Engine, store *mvcc.Store) (err error) {
 			restored.BackupRevision = engine.GetRevision()
 			restored.Revision, err = newRevisionClock(manifest, store).chooseRevision(revision, time.Now())
@@ -38,7 +38,7 @@ func RestoreBackup(path, dataDirectory string, revision kv.Revision, at *time.Ti
 				restored.BackupRevision, err = findRevision(store, *at)
 			}
 			if err == nil {
-				err = rewindStore(engine, store, restored.BackupRevision, restored.Revision)
+				err = rewindStore(engine, store, restored.BackupRevision, restored.Revision, manifest.CreateTime)
 			}
 			if err != nil {
 				return err
@@ -48,9 +48,9 @@ func RestoreBackup(path, dataDirectory string, revision kv.Revision, at *time.Ti
 		})
 		digest := fmt.Sprintf("backup %.16x with --revision %d", description.Checksum, restored.Revision)
 		if at != nil && err == nil {
-			return fmt.Sprintf("%s as of revision %d", digest, restored.BackupRevision), CheckBackupTime(description.Manifest, *at)
+			digest, err = fmt.Sprintf("%s as of revision %d", digest, restored.BackupRevision), CheckBackupTime(description.Manifest, *at)
 		}
-		return digest, err
+		return bootstrap.Seed{Digest: digest}, err
 	})
 	return restored, err
 }
@@ -82,24 +82,42 @@ func ReadBackup(path, enginePath string, use func(backup.Manifest, storage.Engin
 	})
 }
 
-// ImportEtcd prepares dataDirectory with the keys and leases of the etcd snapshot at path.
-func ImportEtcd(ctx context.Context, path, dataDirectory string, options etcdimport.Options) (result etcdimport.Result, err error) {
-	err = seedDirectory(dataDirectory, func(enginePath string) (string, error) {
+// Imported describes an imported snapshot.
+type Imported struct {
+	etcdimport.Result
+	// StartRevision is a lower bound: the cluster starts at the highest one among its founders.
+	StartRevision kv.Revision
+}
+
+// ImportEtcd prepares dataDirectory with the keys and leases of the etcd snapshot at path, for a cluster that starts at
+// or above revision. With zero, it chooses one that no client has seen.
+func ImportEtcd(ctx context.Context, path, dataDirectory string, revision kv.Revision, options etcdimport.Options) (result Imported, err error) {
+	if err := checkRequestedRevision(revision); err != nil {
+		return result, err
+	}
+	err = seedDirectory(dataDirectory, func(enginePath string) (bootstrap.Seed, error) {
 		err := updateEngine(enginePath, func(engine storage.Engine) (_ []byte, err error) {
-			result, err = etcdimport.Import(ctx, path, engine, options)
+			result.Result, err = etcdimport.Import(ctx, path, engine, options)
+			if err == nil {
+				result.StartRevision, err = chooseImportRevision(result.Revision, revision, time.Now())
+			}
 			return mvcc.BuildImportState(result.Revision, 0, result.LeaseTTLs), err
 		})
-		return fmt.Sprintf("etcd snapshot %.16x", result.Checksum), err
+		// The digest differs from that of an import without a start revision, whose founder would not advance its state.
+		digest := fmt.Sprintf("etcd snapshot %.16x with a start revision", result.Checksum)
+		return bootstrap.Seed{Digest: digest, StartRevision: int64(result.StartRevision)}, err
 	})
 	return result, err
 }
 
-func seedDirectory(path string, writeEngine func(enginePath string) (digest string, err error)) error {
+func seedDirectory(path string, writeEngine func(enginePath string) (bootstrap.Seed, error)) error {
 	directory, err := bootstrap.OpenDirectory(path)
 	if err != nil {
 		return err
 	}
-	err = directory.SeedState(func(replicaPath string) (string, error) { return writeEngine(replica.GetEnginePath(replicaPath)) })
+	err = directory.SeedState(func(replicaPath string) (bootstrap.Seed, error) {
+		return writeEngine(replica.GetEnginePath(replicaPath))
+	})
 	return errors.Join(err, directory.Close())
 }
 

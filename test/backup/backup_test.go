@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -113,7 +115,7 @@ func TestEtcdctlSavesBackup(t *testing.T) {
 	require.Equal(t, revision, runRevctl(t, "snapshot", "status", path))
 }
 
-func TestImportContinuesAtRevisionOfEtcd(t *testing.T) {
+func TestImportStartsAboveRevisionsOfEtcd(t *testing.T) {
 	t.Parallel()
 	etcd := clustertest.StartCluster(t, localcluster.Config{Binary: clustertest.FindTool(t, "etcd")})
 	etcdClient, path := clustertest.NewClient(t, etcd), filepath.Join(t.TempDir(), "etcd.db")
@@ -122,13 +124,15 @@ func TestImportContinuesAtRevisionOfEtcd(t *testing.T) {
 	requireRevctlError(t, "revctl import", "snapshot", "status", path)
 	requireRevctlError(t, "etcdctl snapshot save", "--endpoints", etcd.GetEndpoints()[0], "snapshot", "save", path)
 
-	imported := startSeededCluster(t, func(dataDirectory string) {
-		require.Equal(t, revision, runRevctl(t, "import", path, "--data-dir", dataDirectory))
-	})
+	imported, startRevision := importCluster(t, path, revision)
 	for _, member := range imported.GetMembers() {
 		require.Equal(t, readKeys(t, etcdClient, 0), readKeys(t, clustertest.NewClient(t, imported, member), 0))
+		require.Equal(t, readKeys(t, etcdClient, 0), readKeys(t, clustertest.NewClient(t, imported, member), revision))
+		require.Equal(t, startRevision, getMemberRevision(t, imported, member))
 	}
-	requireContinuation(t, clustertest.NewClient(t, imported), revision, lease)
+	// etcd assigns this revision if a lease expires after the snapshot.
+	requireCompactedWatch(t, clustertest.NewClient(t, imported), revision+1)
+	requireContinuation(t, clustertest.NewClient(t, imported), startRevision, lease)
 
 	_, err := etcdClient.Compact(clustertest.NewContext(t), revision, clientv3.WithCompactPhysical())
 	require.NoError(t, err)
@@ -159,5 +163,23 @@ func TestDamagedRestoreFoundsNoEmptyCluster(t *testing.T) {
 				require.ErrorContains(t, member.WaitUntilReady(clustertest.NewContext(t)), "restore or import again")
 			}
 		})
+	}
+}
+
+func TestDirectoryOfFailedRestoreFoundsNoClusterWithRestoredMembers(t *testing.T) {
+	t.Parallel()
+	original, path := clustertest.StartCluster(t, localcluster.Config{}), filepath.Join(t.TempDir(), "backup")
+	runRevctl(t, "--endpoints", original.GetEndpoints()[0], "snapshot", "save", path)
+	members := clustertest.NewCluster(t, localcluster.Config{MemberCount: 3}).GetMembers()
+	runRevctl(t, "snapshot", "restore", path, "--data-dir", members[0].DataDirectory)
+	require.NoError(t, members[0].Start())
+	for _, member := range members[1:] {
+		requireRevctlError(t, "clients may have seen", "snapshot", "restore", path, "--data-dir", member.DataDirectory, "--revision", "1000")
+		require.NoError(t, member.Start())
+	}
+	for _, member := range members {
+		require.Eventually(t, func() bool {
+			return strings.Contains(localcluster.ReadLogTail(member.LogPath, 1<<20), "its initial data differs")
+		}, clustertest.Timeout, 50*time.Millisecond)
 	}
 }

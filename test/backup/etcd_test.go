@@ -25,8 +25,7 @@ func TestImportAcceptsEtcdThatWasRestoredWithRevisionBump(t *testing.T) {
 	saveWithEtcdctl(t, original, path)
 	bumped := clustertest.NewCluster(t, config)
 	member := bumped.GetMembers()[0]
-	runTool(t, "etcdutl", "snapshot", "restore", path, "--bump-revision", fmt.Sprint(bump), "--mark-compacted", "--data-dir", member.DataDirectory,
-		"--name", member.Name, "--initial-cluster", member.Name+"="+member.PeerURL, "--initial-advertise-peer-urls", member.PeerURL)
+	restoreWithEtcdutl(t, member, path, "--bump-revision", fmt.Sprint(bump), "--mark-compacted")
 	etcdClient := startMember(t, bumped)
 
 	// The record that etcdutl adds is first the newest one, and then followed by a write.
@@ -34,12 +33,10 @@ func TestImportAcceptsEtcdThatWasRestoredWithRevisionBump(t *testing.T) {
 		saveWithEtcdctl(t, bumped, path)
 		expectedRevision := revision + bump + writeCount
 		require.Equal(t, expectedRevision, getMemberRevision(t, bumped, member))
-		imported := startSeededCluster(t, func(dataDirectory string) {
-			require.Equal(t, expectedRevision, runRevctl(t, "import", path, "--data-dir", dataDirectory))
-		})
+		imported, startRevision := importCluster(t, path, expectedRevision)
 		client := clustertest.NewClient(t, imported)
 		require.Equal(t, readKeys(t, etcdClient, 0), readKeys(t, client, 0))
-		requireContinuation(t, client, expectedRevision, lease)
+		requireContinuation(t, client, startRevision, lease)
 		_, err := etcdClient.Put(clustertest.NewContext(t), "/after", "value")
 		require.NoError(t, err)
 	}

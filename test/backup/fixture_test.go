@@ -95,12 +95,35 @@ func restoreCluster(t *testing.T, path string) (cluster *localcluster.Cluster, r
 	return cluster, revision
 }
 
+// importCluster runs the same command for every member, and returns the highest start revision that it printed.
+func importCluster(t *testing.T, path string, etcdRevision int64) (cluster *localcluster.Cluster, startRevision int64) {
+	cluster = startSeededCluster(t, func(dataDirectory string) {
+		record := decodeRevctlOutput[struct {
+			Revision      int64
+			StartRevision int64 `json:"start_revision"`
+		}](t, "import", path, "--data-dir", dataDirectory)
+		require.Equal(t, etcdRevision, record.Revision)
+		startRevision = max(startRevision, record.StartRevision)
+	})
+	return cluster, startRevision
+}
+
+func restoreWithEtcdutl(t *testing.T, member *localcluster.Member, path string, flags ...string) {
+	runTool(t, "etcdutl", append([]string{
+		"snapshot", "restore", path, "--data-dir", member.DataDirectory,
+		"--name", member.Name, "--initial-cluster", member.Name + "=" + member.PeerURL, "--initial-advertise-peer-urls", member.PeerURL,
+	}, flags...)...)
+}
+
 // requireContinuation checks that the cluster's next revision follows revision, and that only watches after it work.
 func requireContinuation(t *testing.T, client *clientv3.Client, revision int64, lease clientv3.LeaseID) {
-	ctx := clustertest.NewContext(t)
-	refused := <-client.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(revision))
-	require.ErrorContains(t, refused.Err(), "compacted")
+	requireCompactedWatch(t, client, revision)
 	requireLeaseRevocation(t, client, revision, lease)
+}
+
+func requireCompactedWatch(t *testing.T, client *clientv3.Client, revision int64) {
+	refused := <-client.Watch(clustertest.NewContext(t), "", clientv3.WithPrefix(), clientv3.WithRev(revision))
+	require.ErrorContains(t, refused.Err(), "compacted")
 }
 
 // requireLeaseRevocation checks that lease has its TTL and keys, and that their deletion follows revision.

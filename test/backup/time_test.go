@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"bytes"
+	"fmt"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 	"github.com/voskar-cloud/revstore/internal/revctl"
@@ -53,4 +56,30 @@ func requireTimeRefused(t *testing.T, refusedTime string, cluster *localcluster.
 		require.NoError(t, err)
 	}
 	require.Equal(t, 2, strings.Count(runCommand(0, "history /key/ --prefix --since", refusedTime), "/key/"))
+}
+
+func TestLastStateOfRewoundBackupIsReadableByTimeAndRevision(t *testing.T) {
+	t.Parallel()
+	ctx, original, path := clustertest.NewContext(t), clustertest.StartCluster(t, localcluster.Config{}), filepath.Join(t.TempDir(), "backup")
+	writer := client.Wrap(clustertest.NewClient(t, original))
+	var printedTimes []string
+	var lastRevision int64
+	for _, value := range []string{"first", "last"} {
+		time.Sleep(2 * time.Millisecond) // Each write needs its own printed time.
+		response, err := writer.Put(ctx, "/key", value)
+		require.NoError(t, err)
+		lastRevision = response.Header.Revision
+		commitTime, err := writer.GetCommitTime(ctx, lastRevision)
+		require.NoError(t, err)
+		printedTimes = append(printedTimes, historypb.FormatTime(commitTime))
+	}
+	runRevctl(t, "--endpoints", original.GetEndpoints()[0], "snapshot", "save", path)
+	for _, flags := range [][]string{{"--at", printedTimes[1]}, {"--revision", fmt.Sprint(lastRevision)}} {
+		restored := clustertest.NewCluster(t, localcluster.Config{})
+		runRevctl(t, "snapshot", "restore", path, "--data-dir", restored.GetMembers()[0].DataDirectory, "--at", printedTimes[0])
+		reader := startMember(t, restored)
+		require.Contains(t, readKeys(t, reader, 0)[0], "first")
+		decodeRevctlOutput[any](t, append(flags, "restore", "/key", "--yes", "--endpoints", restored.GetEndpoints()[0])...)
+		require.Contains(t, readKeys(t, reader, 0)[0], "last", flags)
+	}
 }
