@@ -292,3 +292,36 @@ func TestLoadIsRepeatedSoonAfterDiskWasFull(t *testing.T) {
 	f.disk.SetFreeBytes(1 << 30)
 	f.requireLoads(1)
 }
+
+func TestNewWatcherMissesNothingAfterConsecutiveLargeRevisions(t *testing.T) {
+	// A page holds about 450 of these deletions, so for some counts one ends in the first revision and the next in the second.
+	for _, keyCount := range []int{500, 600, 700, 800} {
+		f := newFixture(t, 0)
+		f.writeRandomValues(2 * keyCount)
+		f.selectRanges(allKeys)
+		deleteKeys := func(firstIndex int) {
+			keys := kv.Range{Start: []byte(formatKey(firstIndex)), End: []byte(formatKey(firstIndex + keyCount))}
+			f.member.applyCommands(t, f.reference.deleteRange(keys))
+			f.member.hub.EvictEventsUpTo(kv.Revision(f.reference.revision))
+		}
+		deleteKeys(0)
+		require.True(t, f.pollServer(false))
+		require.NoError(t, f.receiveResponse())
+
+		otherKeys := kv.NewKeyRange([]byte("other"))
+		ticket, release := f.Synchronize(otherKeys)
+		f.sendRequest(f.TakeRequest())
+		require.NoError(t, f.subscriber.HandleRequests())
+		deleteKeys(keyCount)
+		f.putValue("other", "value")
+		for !mirrortest.IsComplete(f.Cache, ticket) {
+			f.pollServer(false)
+			require.NoError(t, f.receiveResponse())
+		}
+		w := f.startWatcher(f.reference, otherKeys, 0)
+		release()
+		require.NoError(t, f.exchangeMessages())
+		w.receiveAllEvents()
+		require.Equal(t, 1, w.eventCount, "%d keys", keyCount)
+	}
+}

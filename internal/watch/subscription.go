@@ -51,6 +51,10 @@ func (s *Subscription) GetWakeChannel() <-chan struct{} { return s.stream.wake }
 func (s *Subscription) Poll(ctx context.Context) (page Page, err error) {
 	page, needsStorage := s.PollMemory()
 	if needsStorage {
+		if s.afterKey != nil {
+			// A new selection must apply from the next revision on, because its sync id can complete with this one.
+			page.Revision = s.nextRevision
+		}
 		hub := s.stream.hub
 		page, err = hub.ReadPage(ctx, PageQuery{
 			Selection: s.pageSelection, MinRevision: s.nextRevision, MaxRevision: page.Revision, AfterKey: s.afterKey,

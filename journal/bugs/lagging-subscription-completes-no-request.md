@@ -13,3 +13,7 @@ The reproduction of the read had already passed by accident, because a proxy for
 **Cost.** The new subscription repeats up to one flow control window, or the beginning of a large revision.
 
 **Test.** `TestRequestsCompleteOnSubscriptionThatStaysBehind` in `internal/mirror`, and `TestPurgeErasesCopyOfProxyThatStaysBehind` in `cmd/revstore`.
+
+## The fix caused a gap in watches
+
+An independent model tester (area: clients and connectors) found that a new watch through a proxy could then silently miss events. A page that finished one large revision continued into the next with the old selection, although the sync id had completed with the first. Completing only at a current poll had hidden that. Such a page now ends with its revision. The model test had missed it, because its server handled a request and polled in one step. `TestNewWatcherMissesNothingAfterConsecutiveLargeRevisions` separates the two.

@@ -129,10 +129,7 @@ func (s *Subscriber) isBarrierReady() bool { return len(s.barriers) > 0 && s.bar
 
 // Poll returns the next response, or nil if there is nothing to report. After an error, the caller must call Close.
 func (s *Subscriber) Poll(isHeartbeatDue bool) (response *deltapb.SubscribeResponse, hasMore bool, err error) {
-	for err == nil && s.isRequestReady() {
-		next := s.requests[0]
-		s.requests, err = s.requests[1:], s.handleRequest(next)
-	}
+	err = s.HandleRequests()
 	if err != nil || s.subscription == nil {
 		return nil, false, err
 	}
@@ -153,6 +150,15 @@ func (s *Subscriber) Poll(isHeartbeatDue bool) (response *deltapb.SubscribeRespo
 		Events: page.Events, Revision: int64(page.Revision), State: state, SyncId: completed.SyncID, BarrierId: completed.BarrierID,
 		IsIntermediate: page.HasMore || s.cache != nil && s.cache.MayBeIntermediate(page.Revision),
 	}, page.HasMore, nil
+}
+
+// HandleRequests is the first step of Poll. A server can apply further revisions between the two.
+func (s *Subscriber) HandleRequests() (err error) {
+	for err == nil && s.isRequestReady() {
+		next := s.requests[0]
+		s.requests, err = s.requests[1:], s.handleRequest(next)
+	}
+	return err
 }
 
 func (s *Subscriber) handleRequest(next request) (err error) {
