@@ -53,7 +53,7 @@ func (p *Plan) ApplyInBatches(ctx context.Context, reportProgress func(Progress)
 
 func (p *Plan) applySteps(ctx context.Context, isAtomic bool, reportProgress func(Progress)) error {
 	steps := p.ListSteps(Action.IsWrite)
-	delayIndex := slices.IndexFunc(steps, (*Step).needsDelay)
+	delayIndex, droppedCount := slices.IndexFunc(steps, (*Step).needsDelay), 0
 	for writtenCount := 0; writtenCount < len(steps); {
 		batch := steps[writtenCount:]
 		if writtenCount < delayIndex {
@@ -77,7 +77,8 @@ func (p *Plan) applySteps(ctx context.Context, isAtomic bool, reportProgress fun
 			return err
 		}
 		writtenCount += batchLength
-		reportProgress(Progress{WrittenCount: writtenCount, TotalCount: len(steps), Response: response})
+		droppedCount += len(slices.DeleteFunc(slices.Clone(batch[:batchLength]), func(step *Step) bool { return !step.isDropped }))
+		reportProgress(Progress{WrittenCount: writtenCount - droppedCount, TotalCount: len(steps) - droppedCount, Response: response})
 	}
 	return nil
 }
@@ -107,10 +108,10 @@ func (p *Plan) selectBatch(steps []*Step) []*Step {
 	return steps
 }
 
-// cutBatch returns a prefix of steps with at least length and at least one step, which separates no Pod from its claims.
+// cutBatch returns a prefix of steps with at least length and at least one step, which separates no step from the owner that it follows.
 func cutBatch(steps []*Step, length int) []*Step {
 	length = max(length, 1)
-	for length < len(steps) && steps[length].followsPod {
+	for length < len(steps) && steps[length].followsOwner {
 		length++
 	}
 	return steps[:length]
@@ -159,7 +160,10 @@ func (p *Plan) prepareWrites(ctx context.Context, batch []*Step) ([]*historypb.R
 	guards := map[string]int64{}
 	for index, step := range current {
 		planned := batch[index]
-		if !step.live.isEquivalent(planned.live) {
+		if planned.isDropped = step.isOptional && step.Action == ActionUnchanged; planned.isDropped {
+			continue
+		}
+		if step.adopters == nil && !step.live.isEquivalent(planned.live) {
 			return nil, fmt.Errorf("%w: %s was modified after the plan was made", client.ErrConflict, step.Key)
 		}
 		if step.Action != planned.Action {
@@ -228,7 +232,7 @@ type Finding struct {
 
 // Verify reads the objects that Apply wrote again, and reports those that were deleted or modified.
 func (p *Plan) Verify(ctx context.Context) ([]Finding, error) {
-	steps := slices.DeleteFunc(slices.Clone(p.Steps), func(step *Step) bool { return step.writtenRevision == 0 || step.source == nil })
+	steps := slices.DeleteFunc(slices.Clone(p.Steps), func(step *Step) bool { return step.writtenRevision == 0 || step.source == nil || step.isOptional })
 	err := p.store.readLiveVersions(ctx, steps)
 	if err != nil {
 		return nil, err
@@ -238,7 +242,7 @@ func (p *Plan) Verify(ctx context.Context) ([]Finding, error) {
 		switch live := step.live; {
 		case live == nil || live.isTerminating() || live.CreateRevision > step.writtenRevision:
 			findings = append(findings, Finding{Step: step, IsDeleted: true})
-		case live.ModRevision > step.writtenRevision && live.object != nil && step.source.object != nil && !live.isEquivalent(step.source):
+		case live.ModRevision > step.writtenRevision && step.adopters == nil && live.object != nil && step.source.object != nil && !live.isEquivalent(step.source):
 			findings = append(findings, Finding{Step: step, Change: DescribeChange(step.source.object, live.object)})
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	batchv1 "k8s.io/api/batch/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
 
@@ -23,6 +24,8 @@ type liveDependent struct {
 	uid                      types.UID
 	createRevision           int64
 	isTerminating, isRebuilt bool
+	// version is set only if the object may refer to a deleted owner.
+	version *entry
 }
 
 // ownerGraph is the garbage collector's view of the deleted owners in a plan.
@@ -34,10 +37,12 @@ type ownerGraph struct {
 	isAbsent map[types.UID]bool
 	// lastReferences holds the last revision at which some object is known to have referred to a UID.
 	lastReferences map[types.UID]int64
+	// orphanUIDs holds, under getUIDPrefix, the Job UIDs in the labels of live Pods that have no owner.
+	orphanUIDs map[types.UID]types.UID
 }
 
-// inspectCollector sets hadDependents in steps, and returns a conflict for each object whose deletion, as a dependent
-// of one of them, is still in progress.
+// inspectCollector sets hadDependents in steps, and returns a conflict or an adoption for each object whose deletion, as
+// a dependent of one of them, is still in progress.
 func (p *Plan) inspectCollector(ctx context.Context, steps []*Step) ([]*Step, error) {
 	owners := listDeletedOwners(steps)
 	if !slices.ContainsFunc(owners, func(owner *Step) bool { return owner.source != nil }) {
@@ -45,7 +50,7 @@ func (p *Plan) inspectCollector(ctx context.Context, steps []*Step) ([]*Step, er
 	}
 	graph := &ownerGraph{
 		byOwner: map[types.UID][]*liveDependent{}, byUsageKey: map[string][]*liveDependent{},
-		isAbsent: map[types.UID]bool{}, lastReferences: map[types.UID]int64{},
+		isAbsent: map[types.UID]bool{}, lastReferences: map[types.UID]int64{}, orphanUIDs: map[types.UID]types.UID{},
 	}
 	for _, step := range steps {
 		for _, uid := range step.ownerUIDs {
@@ -76,11 +81,26 @@ func (p *Plan) inspectCollector(ctx context.Context, steps []*Step) ([]*Step, er
 	}
 	for _, owner := range owners {
 		owner.hadDependents = graph.hadDependents(owner)
+		if uid := graph.orphanUIDs[getUIDPrefix(owner.sourceUID)]; uid != "" && owner.Ref.Path == pathJobs {
+			// With any other UID, the Job would repeat the work of the Pods that its deletion orphaned.
+			owner.hadDependents, owner.newUID = uid != owner.sourceUID, uid
+		}
 	}
-	if p.request.ObjectOnly {
-		return nil, nil
+	var conflicts []*Step
+	if !p.request.ObjectOnly {
+		conflicts = p.listPendingDeletions(graph, owners)
 	}
-	return p.listPendingDeletions(graph, owners), nil
+	return append(conflicts, p.listAdoptions(graph, owners, conflicts)...), nil
+}
+
+// listDirectDependents returns the live objects that refer to a deleted version of owner.
+func (g *ownerGraph) listDirectDependents(owner *Step) (dependents []*liveDependent) {
+	for _, uid := range slices.Compact([]types.UID{owner.sourceUID, owner.lastUID}) {
+		if g.isAbsent[uid] {
+			dependents = append(dependents, g.byOwner[uid]...)
+		}
+	}
+	return dependents
 }
 
 func (g *ownerGraph) addReference(uid types.UID, revision int64) {
@@ -98,6 +118,12 @@ func (g *ownerGraph) addLiveObject(plan *Plan, live *entry) {
 	for _, reference := range metadata.GetOwnerReferences() {
 		g.byOwner[reference.UID] = append(g.byOwner[reference.UID], object)
 		g.addReference(reference.UID, plan.startRevision)
+		if g.isAbsent[reference.UID] {
+			object.version = live
+		}
+	}
+	if uid := types.UID(metadata.GetLabels()[batchv1.ControllerUidLabel]); uid != "" && ref.Path == pathPods && len(metadata.GetOwnerReferences()) == 0 {
+		g.orphanUIDs[getUIDPrefix(uid)] = uid
 	}
 	if usageKey := getUsageKey(ref); object.isTerminating && usageKey != "" {
 		g.byUsageKey[usageKey] = append(g.byUsageKey[usageKey], object)
@@ -110,16 +136,15 @@ func (g *ownerGraph) listScopes(owners []*Step) (scopes []scanScope) {
 	for _, owner := range owners {
 		index := slices.IndexFunc(scopes, func(scope scanScope) bool { return scope.prefix == owner.Ref.Prefix })
 		if index < 0 {
-			index, scopes = len(scopes), append(scopes, scanScope{prefix: owner.Ref.Prefix})
+			index, scopes = len(scopes), append(scopes, scanScope{prefix: owner.Ref.Prefix, namespaces: map[string]bool{}})
 		}
-		switch scope, namespace := &scopes[index], owner.Ref.Namespace; {
-		case namespace == "":
+		scope := &scopes[index]
+		if owner.Ref.Namespace == "" {
 			scope.clusterScoped = true
 			scope.allNamespaces = scope.allNamespaces || !owner.Ref.HasContent() || g.lastReferences[owner.sourceUID] > 0
-		case scope.namespace == "":
-			scope.namespace = namespace
-		case scope.namespace != namespace:
-			scope.allNamespaces = true
+		} else {
+			scope.namespaces[owner.Ref.Namespace] = true
+			scope.allNamespaces = scope.allNamespaces || len(scope.namespaces) > 1
 		}
 	}
 	return scopes
@@ -145,12 +170,7 @@ func (p *Plan) listPendingDeletions(graph *ownerGraph, owners []*Step) (conflict
 		if owner.source == nil && owner.Ref.Path == pathPods {
 			continue // The data of a rebuilt Pod is not restored.
 		}
-		var pending []*liveDependent
-		for _, uid := range []types.UID{owner.sourceUID, owner.lastUID} {
-			if graph.isAbsent[uid] {
-				pending = append(pending, graph.byOwner[uid]...)
-			}
-		}
+		pending := graph.listDirectDependents(owner)
 		for _, usageKey := range owner.listUsageKeys() {
 			pending = append(pending, graph.byUsageKey[usageKey]...)
 		}
@@ -162,12 +182,11 @@ func (p *Plan) listPendingDeletions(graph *ownerGraph, owners []*Step) (conflict
 			isVisited[object] = true
 			pending = append(pending, graph.byOwner[object.uid]...)
 			isNewer := !p.request.Undelete && object.createRevision > p.request.Revision
-			if object.isRebuilt && object.ref.Path != owner.getRolloutRecordPath() || isNewer || p.request.Filter.ExcludesKey(object.key) {
+			if object.isRebuilt && (!object.isTerminating || object.ref.Path != owner.getRolloutRecordPath()) || isNewer || p.request.Filter.ExcludesKey(object.key) {
 				continue
 			}
 			conflict := &Step{Key: object.key, Ref: object.ref, isFinal: true}
-			conflict.setAction(ActionConflict, "the garbage collector is about to delete it with %s; "+
-				"repeat the command when it is gone, or remove its owner reference to keep it", owner.Ref)
+			conflict.refusePending(owner)
 			if object.isTerminating {
 				conflict.refuseTerminating()
 			}
@@ -175,6 +194,11 @@ func (p *Plan) listPendingDeletions(graph *ownerGraph, owners []*Step) (conflict
 		}
 	}
 	return conflicts
+}
+
+func (s *Step) refusePending(owner *Step) {
+	s.setAction(ActionConflict, "the garbage collector is about to delete it with %s; "+
+		"repeat the command when it is gone, or remove its owner reference to keep it", owner.Ref)
 }
 
 func (s *Step) refuseTerminating() {
@@ -234,19 +258,23 @@ func (p *Plan) checkTerminating(step *Step, live *entry) {
 	}
 }
 
-// addConflicts adds conflicts, which describe the state at startRevision, to steps. Each replaces the step of its key,
+// addLiveSteps adds liveSteps, which describe the state at startRevision, to steps. Each replaces the step of its key,
 // unless that step records a later deletion.
-func (p *Plan) addConflicts(steps, conflicts []*Step) []*Step {
+func (p *Plan) addLiveSteps(steps, liveSteps []*Step) []*Step {
 	indexes := make(map[string]int, len(steps))
 	for index, step := range steps {
 		indexes[step.Key] = index
 	}
-	for _, conflict := range conflicts {
-		index, hasStep := indexes[conflict.Key]
+	for _, added := range liveSteps {
+		index, hasStep := indexes[added.Key]
 		if !hasStep {
-			indexes[conflict.Key], steps = len(steps), append(steps, conflict)
-		} else if steps[index].deletionRevision <= p.startRevision {
-			steps[index] = conflict
+			indexes[added.Key], steps = len(steps), append(steps, added)
+		} else if replaced := steps[index]; replaced.deletionRevision <= p.startRevision {
+			if added.adopters != nil && replaced.source != nil && !replaced.isRolloutRecord {
+				added.refusePending(added.adopters[0]) // The adoption would not restore it.
+				added.adopters, added.isFinal = nil, true
+			}
+			steps[index] = added
 		}
 	}
 	return steps

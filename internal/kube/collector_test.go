@@ -184,6 +184,42 @@ func TestOwnerGetsNewUIDOnlyIfDependentOutlivedIt(t *testing.T) {
 	}
 }
 
+func TestSurvivingPodGetsNewUIDOfItsJob(t *testing.T) {
+	const key, uid = "/registry/jobs/shop/billing", "0b0e8f9c-5a1d-4c57-9d0e-3f6a7b8c9d0e"
+	runWithEachEncoding(t, func(t *testing.T, f *fixture) {
+		job := &batchv1.Job{ObjectMeta: kubetest.NewMetadata("billing")}
+		job.UID = uid
+		request := kube.Request{Revision: f.putObject(key, job)}
+		for _, name := range []string{"db-0", "db-1"} {
+			pod := &corev1.Pod{ObjectMeta: newDependentMetadata(name, metav1.OwnerReference{APIVersion: "batch/v1", Kind: "Job", Name: "billing", UID: uid, Controller: new(true)})}
+			pod.Labels = map[string]string{batchv1.ControllerUidLabel: uid}
+			f.putObject("/registry/pods/shop/"+name, pod)
+		}
+		f.deletePrefix(key)
+		plan := f.makePlan(client.SelectKey(key), undelete)
+		require.Equal(t, []string{"create job/billing", "update pod/db-0", "update pod/db-1"}, listDecisions(plan))
+		// A garbage collector that is running may be faster.
+		f.deletePrefix("/registry/pods/shop/db-1")
+		require.NoError(t, plan.Apply(clustertest.NewContext(t), func(progress kube.Progress) { require.Equal(t, 2, progress.WrittenCount) }))
+		findings, err := plan.Verify(clustertest.NewContext(t))
+		require.NoError(t, err)
+		require.Empty(t, findings)
+		newUID, pod := readObject[*batchv1.Job](f, key).UID, readObject[*corev1.Pod](f, podKey)
+		require.NotEqual(t, job.UID, newUID)
+		require.Equal(t, newUID, pod.OwnerReferences[0].UID)
+		require.EqualValues(t, newUID, pod.Labels[batchv1.ControllerUidLabel])
+
+		// An orphaned Pod determines the UID, whatever the history shows.
+		pod.OwnerReferences = nil
+		f.putObject(podKey, pod)
+		for _, request := range []kube.Request{undelete, request} {
+			f.deletePrefix(key)
+			f.restoreKey(key, request)
+			require.Equal(t, newUID, readObject[*batchv1.Job](f, key).UID)
+		}
+	})
+}
+
 func TestJobSelectorFollowsNewUID(t *testing.T) {
 	runWithEachEncoding(t, func(t *testing.T, f *fixture) {
 		const key, uid = "/registry/jobs/shop/billing", "0b0e8f9c-5a1d-4c57-9d0e-3f6a7b8c9d0e"

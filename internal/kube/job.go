@@ -22,13 +22,20 @@ var (
 func (o *Object) isJob() bool { return o.kind.Group == batchv1.GroupName && o.kind.Kind == "Job" }
 
 // replaceSelectorUID gives value, an edit of the object, uid in the selector and the labels that the API server derives
-// from a Job's UID. It refuses every update of a Job in which they differ. Equal lengths keep the encoding valid.
+// from a Job's UID. It refuses every update of a Job in which they differ.
 func (o *Object) replaceSelectorUID(value []byte, uid types.UID) []byte {
-	oldUID := o.metadata.GetUID()
-	if !o.isJob() || len(uid) != len(oldUID) {
+	if !o.isJob() {
 		return value
 	}
-	return bytes.ReplaceAll(value, []byte(oldUID), []byte(uid))
+	return replaceUIDText(value, o.metadata.GetUID(), uid)
+}
+
+// replaceUIDText replaces every occurrence of oldUID in an encoded object, which stays valid if the lengths are equal.
+func replaceUIDText(value []byte, oldUID, newUID types.UID) []byte {
+	if len(oldUID) != len(newUID) {
+		return value
+	}
+	return bytes.ReplaceAll(value, []byte(oldUID), []byte(newUID))
 }
 
 func hasJobCondition(job *Object, conditionTypes ...batchv1.JobConditionType) bool {

@@ -100,6 +100,9 @@ func (s *Store) PlanRestore(ctx context.Context, request Request) (*Plan, error)
 		return nil, err
 	}
 	steps, hasObjects, err := plan.collectSteps(ctx, request.Selection, request.Undelete, revision, "")
+	if err == nil && !request.Undelete && !request.Selection.IsSingleKey() {
+		steps, err = plan.addIntactContent(ctx, steps, revision)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +130,7 @@ func (s *Store) PlanRestore(ctx context.Context, request Request) (*Plan, error)
 	if err != nil {
 		return nil, fmt.Errorf("find the dependents of the deleted objects: %w", err)
 	}
-	steps = plan.addConflicts(steps, pending)
+	steps = plan.addLiveSteps(steps, pending)
 	for _, step := range steps {
 		if step.Ref.Path == pathServices {
 			plan.plannedServices[step.Key] = step.source != nil
@@ -158,21 +161,56 @@ func (s *Store) PlanRestore(ctx context.Context, request Request) (*Plan, error)
 	return plan, err
 }
 
-// findIntactRevision returns the request's revision or, if the selected namespace was then terminating and had lost part
-// of its content, the last revision before that deletion began.
+// findIntactRevision returns the request's revision or, if the Namespace or CRD of a selected set was then terminating
+// and had lost part of its content, the last revision before that deletion began.
 func (p *Plan) findIntactRevision(ctx context.Context) (int64, error) {
-	if p.request.Undelete || p.request.Selection.Namespace == "" {
-		return p.request.Revision, nil
+	selection, revision := p.request.Selection, p.request.Revision
+	if p.request.Undelete || selection.IsSingleKey() {
+		return revision, nil
 	}
-	namespace := &Step{Key: GetNamespaceRef(p.store.Prefix, p.request.Selection.Namespace).GetKey(), readRevision: p.request.Revision}
-	_, err := p.readSources(ctx, []*Step{namespace}, false)
-	return namespace.readRevision, err
+	containers := []Ref{GetNamespaceRef(p.store.Prefix, selection.Namespace)}
+	if selection.Namespace == "" {
+		containers = parseKey(p.store.Prefix, selection.Keys.Key+"name").listContainers()
+	}
+	var steps []*Step
+	for _, container := range containers {
+		steps = append(steps, &Step{Key: container.GetKey(), readRevision: revision})
+	}
+	_, err := p.readSources(ctx, steps, false)
+	for _, step := range steps {
+		revision = min(revision, step.readRevision)
+	}
+	return revision, err
+}
+
+// addIntactContent replaces, for each Namespace or CRD among steps that was terminating at revision, the steps of its
+// selected content by those that read it before that deletion began.
+func (p *Plan) addIntactContent(ctx context.Context, steps []*Step, revision int64) ([]*Step, error) {
+	keys := p.request.Selection.Keys
+	for _, container := range slices.Clone(steps) {
+		if !container.Ref.HasContent() || container.readRevision >= revision {
+			continue
+		}
+		content, err := p.collectContent(ctx, container)
+		if err != nil {
+			return nil, err
+		}
+		isReplaced := map[string]bool{}
+		content = slices.DeleteFunc(content, func(step *Step) bool {
+			isSelected := step.Key >= keys.Key && (step.Key < keys.RangeEnd || keys.RangeEnd == "\x00") && p.request.Selection.containsKey(step.Key)
+			isReplaced[step.Key] = isSelected && step.source != nil
+			return !isReplaced[step.Key]
+		})
+		steps = append(slices.DeleteFunc(steps, func(step *Step) bool { return isReplaced[step.Key] }), content...)
+	}
+	return steps, nil
 }
 
 func (p *Plan) setSteps(steps []*Step) {
 	// A key that was created after the source revision is of no concern if it is gone again, or to an undelete.
 	p.Steps = slices.DeleteFunc(steps, func(step *Step) bool {
-		return step.source == nil && !step.isFinal && !step.isNamed && (step.live == nil || p.request.Undelete)
+		return step.source == nil && !step.isFinal && !step.isNamed && (step.live == nil || p.request.Undelete) ||
+			step.adopters != nil && step.Action == ActionUnchanged
 	})
 	var readRevisions []int64
 	for _, step := range p.Steps {
@@ -226,7 +264,7 @@ func (p *Plan) collectSteps(
 	}
 	terminating, err := p.collectTerminating(ctx, selection, revision)
 	terminating = slices.DeleteFunc(terminating, func(step *Step) bool { return step.Key == omittedKey })
-	return p.addConflicts(steps, terminating), hasObjects || len(terminating) > 0, err
+	return p.addLiveSteps(steps, terminating), hasObjects || len(terminating) > 0, err
 }
 
 func (p *Plan) readSources(ctx context.Context, steps []*Step, byDeletion bool) (hasObjects bool, err error) {

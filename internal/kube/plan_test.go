@@ -471,5 +471,9 @@ func TestRestoreOfNamespaceContentPrecedesItsTermination(t *testing.T) {
 	f.deletePrefix(deploymentKey)
 	request := kube.Request{Selection: kube.Selection{Namespace: "shop"}, Revision: f.putValue("marker", "")}
 	f.deletePrefix(namespaceKey)
-	require.Equal(t, []string{"create namespace/shop", "create deployment/web"}, listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request)))
+	for _, request.Selection.Namespace = range []string{"shop", ""} {
+		require.Equal(t, []string{"create namespace/shop", "create deployment/web"}, listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request)))
+	}
+	f.putObject(namespaceKey, newNamespace())
+	require.Equal(t, []string{"create deployment/web"}, listDecisions(f.makePlan(client.SelectPrefix("/registry/deployments/shop/"), request)))
 }

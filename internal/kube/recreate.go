@@ -32,7 +32,7 @@ func (s *Store) readLatestVersions(ctx context.Context, steps []*Step) error {
 	for _, step := range steps {
 		isDeletedAfterBackup := s.backup != nil && step.deletionRevision > s.backupRevision
 		isJob := step.Ref.Path == pathJobs
-		if step.live != nil || step.source.getObject() == nil || !step.isModified && !isDeletedAfterBackup && !isJob || step.isLatestRead {
+		if step.live != nil || step.adopters != nil || step.source.getObject() == nil || !step.isModified && !isDeletedAfterBackup && !isJob || step.isLatestRead {
 			continue
 		}
 		group.Go(func() error {

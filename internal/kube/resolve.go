@@ -180,8 +180,11 @@ type definition struct {
 const conversionWebhook = "Webhook"
 
 type definitionVersion struct {
-	Name    string `json:"name"`
-	Storage bool   `json:"storage"`
+	Name         string `json:"name"`
+	Storage      bool   `json:"storage"`
+	Subresources struct {
+		Status *struct{} `json:"status"`
+	} `json:"subresources"`
 }
 
 // appendCustomResource appends the resource that object defines, unless object is nil or malformed.

@@ -120,6 +120,10 @@ func (p *Plan) evaluateSteps(ctx context.Context, steps []*Step) error {
 			e.reserveAllocations(ctx, step)
 			continue
 		}
+		if step.adopters != nil {
+			e.evaluateAdoption(ctx, step)
+			continue
+		}
 		e.evaluateWrite(ctx, step)
 		if step.Action.IsWrite() {
 			e.written[step.Key] = step
@@ -228,7 +232,9 @@ func (e *evaluation) evaluateWrite(ctx context.Context, step *Step) {
 		// After that deletion, an undelete would recreate the other object.
 		step.setAction(action, "the name now belongs to another object (a different UID); delete that one, then use restore --revision %d",
 			step.readRevision)
-	case step.live != nil && (keepsLive || step.live.isEquivalent(step.source)):
+	case step.live != nil && keepsLive:
+	case step.live.isEquivalent(step.source):
+		e.checkOrdinaryStatus(ctx, step)
 	case e.refuseUndecodable(step, step.source) || e.refuseUndecodable(step, step.live):
 	case live != nil && source == nil && !step.source.isKubernetes():
 		step.setAction(ActionConflict, "the old value is not a Kubernetes object")
@@ -239,7 +245,7 @@ func (e *evaluation) evaluateWrite(ctx context.Context, step *Step) {
 		e.checkLease(ctx, step)
 		for _, check := range []func(context.Context, *Step){
 			e.checkCredential, e.checkObject, e.checkRolloutRecord, e.checkUnknownProgress, e.checkContainers, e.checkAPIVersion,
-			e.checkResource, e.checkEncryption, e.reserveAllocations,
+			e.checkOrdinaryStatus, e.checkResource, e.checkEncryption, e.reserveAllocations,
 		} {
 			if step.Action.IsWrite() && step.source.isKubernetes() {
 				check(ctx, step)

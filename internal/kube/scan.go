@@ -16,13 +16,29 @@ import (
 // scanScope selects objects of the API server with prefix.
 type scanScope struct {
 	prefix string
-	// namespace is ignored with allNamespaces. If both are zero, no namespaced object is selected.
-	namespace                    string
+	// With allNamespaces, namespaces limits only the Pods, which are most of a cluster's bytes.
+	namespaces                   map[string]bool
 	allNamespaces, clusterScoped bool
 }
 
+// listKeyPrefixes returns the prefixes of the selected keys of the resources in a result of listFirstRefs.
+func (s scanScope) listKeyPrefixes(firstRefs []Ref) (prefixes []string) {
+	for _, first := range firstRefs {
+		switch {
+		case excludedResources[first.Path] != "":
+		case first.Namespace == "" && s.clusterScoped, first.Namespace != "" && s.allNamespaces && first.Path != pathPods:
+			prefixes = append(prefixes, first.getResourcePrefix())
+		case first.Namespace != "":
+			for namespace := range s.namespaces {
+				prefixes = append(prefixes, Ref{Prefix: s.prefix, Path: first.Path, Namespace: namespace}.GetKey())
+			}
+		}
+	}
+	return prefixes
+}
+
 // scanObjects calls visit, one call at a time, for each decodable object in scope at revision. It omits
-// excludedResources and, with allNamespaces, Pods, which are most of a cluster's bytes.
+// excludedResources.
 func (s *Store) scanObjects(ctx context.Context, scope scanScope, revision int64, visit func(*entry)) error {
 	source := s.selectStore(revision)
 	firstRefs, err := source.listFirstRefs(ctx, scope.prefix, revision)
@@ -32,19 +48,9 @@ func (s *Store) scanObjects(ctx context.Context, scope scanScope, revision int64
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentRequests)
-	for _, first := range firstRefs {
-		selected := Ref{Prefix: scope.prefix, Path: first.Path}
-		isSelected := scope.clusterScoped
-		if first.Namespace != "" && scope.allNamespaces {
-			isSelected = first.Path != pathPods
-		} else if first.Namespace != "" {
-			selected.Namespace, isSelected = scope.namespace, scope.namespace != ""
-		}
-		if !isSelected || excludedResources[first.Path] != "" {
-			continue
-		}
+	for _, prefix := range scope.listKeyPrefixes(firstRefs) {
 		group.Go(func() error {
-			return source.scanKeys(ctx, client.SelectPrefix(selected.GetKey()), func(keyValue *mvccpb.KeyValue) {
+			return source.scanKeys(ctx, client.SelectPrefix(prefix), func(keyValue *mvccpb.KeyValue) {
 				if version := s.newEntry(ctx, keyValue); version.object != nil {
 					mutex.Lock()
 					defer mutex.Unlock()

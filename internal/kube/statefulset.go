@@ -3,6 +3,7 @@ package kube
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strconv"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -50,6 +51,11 @@ func refuseWorkloadsWithoutClaims(steps []*Step) {
 			if claim := refusedClaims[usageKey]; claim != nil {
 				step.setAction(ActionConflict, "it would replace %s with an empty claim; resolve that conflict, or exclude the claim", claim.Ref)
 			}
+		}
+	}
+	for _, step := range steps {
+		if step.adopters != nil && !slices.ContainsFunc(step.adopters, func(owner *Step) bool { return owner.Action.IsWrite() }) {
+			step.Action = ActionUnchanged
 		}
 	}
 }

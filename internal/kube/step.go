@@ -54,8 +54,12 @@ type Step struct {
 	// isHeld marks a deleted StatefulSet with hasHeldRollout. It is written last, after informerDelay.
 	isHeld bool
 	// precedesOwner marks data that is written before, and without a reference to, an owner that the plan recreates.
-	// followsPod marks a claim that must be written in one batch with the Pod that owns it.
-	precedesOwner, followsPod bool
+	// followsOwner marks an adoption, or the claim of a Pod, which is written in one batch with its owner.
+	precedesOwner, followsOwner bool
+	// adopters is set for a live object whose references to these deleted owners are updated. Such a step isOptional if
+	// the restore may proceed after the garbage collector has deleted the object, and isDropped once that has happened.
+	adopters              []*Step
+	isOptional, isDropped bool
 	// deletionRevision is that of the key's last deletion after readRevision, or zero. isModified is true if the key may
 	// also have been put after readRevision.
 	deletionRevision int64
@@ -110,7 +114,7 @@ func (s *Step) setLastVersion(last *entry) {
 // setLive does the costly part of evaluating an update, because it runs in parallel and once per live version.
 func (s *Step) setLive(live *entry) {
 	s.live, s.merged, s.mergeErr = live, nil, nil
-	if s.source.getObject() == nil || live.getObject() == nil || live.isEquivalent(s.source) {
+	if s.adopters != nil || s.source.getObject() == nil || live.getObject() == nil || live.isEquivalent(s.source) {
 		return
 	}
 	s.merged, s.mergeErr = mergeWithLive(s.source.object, live.object)
@@ -165,21 +169,24 @@ func sortSteps(steps []*Step) {
 		}
 		return rank{depths[step], order, step.Key}
 	}
+	compareRanks := func(a, b rank) int {
+		return cmp.Or(cmp.Compare(a.depth, b.depth), cmp.Compare(a.order, b.order), cmp.Compare(a.key, b.key))
+	}
 	ranks := make(map[*Step]rank, len(steps))
 	for _, step := range steps {
-		ranks[step] = computeRank(step)
-		if step.Ref.Path != pathClaims || step.source == nil || len(step.ownerUIDs) != 1 {
-			continue
+		owners := step.adopters
+		if owners == nil && step.Ref.Path == pathClaims && step.source != nil && len(step.ownerUIDs) == 1 {
+			if pod := byUID[step.ownerUIDs[0]]; pod != nil && pod.Ref.Path == pathPods {
+				owners = []*Step{pod}
+			}
 		}
-		if pod := byUID[step.ownerUIDs[0]]; pod != nil && pod.Ref.Path == pathPods {
-			podRank := computeRank(pod)
-			ranks[step], step.followsPod = rank{podRank.depth, podRank.order, pod.Key + "\x00" + step.Key}, true
+		ranks[step], step.followsOwner = computeRank(step), len(owners) > 0
+		if step.followsOwner {
+			last := computeRank(slices.MaxFunc(owners, func(a, b *Step) int { return compareRanks(computeRank(a), computeRank(b)) }))
+			ranks[step] = rank{last.depth, last.order, last.key + "\x00" + step.Key}
 		}
 	}
-	slices.SortFunc(steps, func(a, b *Step) int {
-		rankA, rankB := ranks[a], ranks[b]
-		return cmp.Or(cmp.Compare(rankA.depth, rankB.depth), cmp.Compare(rankA.order, rankB.order), cmp.Compare(rankA.key, rankB.key))
-	})
+	slices.SortFunc(steps, func(a, b *Step) int { return compareRanks(ranks[a], ranks[b]) })
 }
 
 // computeDepths returns the length of the chain of owners that must precede each step, or its Namespace or CRD.

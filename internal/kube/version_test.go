@@ -17,7 +17,7 @@ const (
 	definitionPrefix    = "/registry/apiextensions.k8s.io/customresourcedefinitions/"
 	widgetDefinitionKey = definitionPrefix + "widgets.example.com"
 	widgetKey           = "/registry/example.com/widgets/web"
-	bothVersions        = `"versions":[{"name":"v1"},{"name":"v2","storage":true}]`
+	bothVersions        = `"versions":[{"name":"v1"},{"name":"v2","storage":true,"subresources":{"status":{}}}]`
 )
 
 func formatDefinition(name, specFields, storedVersions string) string {
@@ -45,6 +45,16 @@ func TestLiveStatusSurvivesChangeOfStorageVersion(t *testing.T) {
 	f.putWidgetDefinition(bothVersions, `"v1","v2"`)
 	f.restoreKey(widgetKey, request)
 	require.JSONEq(t, formatWidget("v2", 1, "Paid"), f.getValue(widgetKey))
+}
+
+func TestDifferentStatusIsReportedWithoutSubresource(t *testing.T) {
+	f := startFixture(t)
+	f.putWidgetDefinition(bothVersions, `"v1","v2"`)
+	keys, request := client.SelectKey(widgetKey), kube.Request{Revision: f.putValue(widgetKey, formatWidget("v1", 1, "Good"))}
+	f.putValue(widgetKey, formatWidget("v1", 1, "Bad"))
+	requireDecision(t, f.makePlan(keys, request), kube.ActionConflict, "no status subresource")
+	f.putValue(widgetKey, formatWidget("v1", 2, "Bad"))
+	requireDecision(t, f.makePlan(keys, request), kube.ActionUpdate, "no status subresource")
 }
 
 func TestRestoreWritesOnlyVersionsThatDefinitionListsAsStored(t *testing.T) {

@@ -1,6 +1,6 @@
 # `restore -n` to a revision during the deletion of the Namespace restored almost nothing
 
-Found by an independent model tester (area: kubernetes).
+Found by an independent model tester (area: kubernetes), and reproduced by another (area: operator's tools).
 
 ## Symptom
 
@@ -12,7 +12,8 @@ Only the Namespace object was read before its deletion began. The content was re
 
 ## Fix
 
-`findIntactRevision` moves the whole selection back, as for the target `namespace/NAME`.
+`findIntactRevision` moves the whole selection back, as for the target `namespace/NAME`. In a wider selection,
+`addIntactContent` moves only the content of each terminating Namespace or CRD.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # `restore ns/NAME -l` reverted a Namespace that the selector did not match
 
-Found by an independent model tester (area: kubernetes).
+Found by an independent model tester (area: kubernetes), and reproduced by another (area: operator's tools).
 
 ## Symptom
 

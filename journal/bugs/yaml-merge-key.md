@@ -1,6 +1,6 @@
 # `get` printed unparsable YAML for the key `<<`
 
-Found by an independent model tester (area: kubernetes).
+Found by an independent model tester (area: kubernetes), and reproduced by another (area: operator's tools).
 
 ## Symptom
 
