@@ -13,6 +13,9 @@ import (
 	"github.com/voskar-cloud/revstore/client"
 )
 
+// objectPageSize bounds the responses of a scan that includes Secrets and ConfigMaps, which can have 1 MiB each.
+const objectPageSize = 128
+
 // scanScope selects objects of the API server with prefix.
 type scanScope struct {
 	prefix string
@@ -56,7 +59,7 @@ func (s *Store) scanObjects(ctx context.Context, scope scanScope, revision int64
 					defer mutex.Unlock()
 					visit(version)
 				}
-			}, clientv3.WithLimit(listPageSize), clientv3.WithRev(revision))
+			}, clientv3.WithLimit(objectPageSize), clientv3.WithRev(revision))
 		})
 	}
 	return group.Wait()

@@ -104,3 +104,20 @@ func TestRestoreIsNotSplitByStatusUpdates(t *testing.T) {
 	revision := term.putValue("other", "") + 5
 	require.Contains(t, restoreWithUpdates(5).stdout, fmt.Sprintf("Applied 4 changes in revisions %d to %d.", revision+1, revision+4))
 }
+
+// This test is expected to fail: each write is guarded by a modification revision, which a status update changes.
+func TestAtomicRestoreSucceedsDuringContinuousStatusUpdates(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	goodRevision, _ := term.writeBadDeployments(2, "good")
+	var readyCount atomic.Int32
+	endpoint := clustertest.StartProxy(t, term.cluster.GetEndpoints()[0], clustertest.ProxyHooks{BeforeCall: func(method string) (err error) {
+		if method == historypb.History_Restore_FullMethodName {
+			_, err = term.client.Do(t.Context(), newDeploymentPut(1, "bad", readyCount.Add(1)))
+		}
+		return err
+	}})
+	result := term.executeOnEndpoints([]string{endpoint}, nil, "restore deployments -n shop --revision %d --yes --wait 0", goodRevision)
+	require.NotZero(t, result.exitCode, "the expected failure did not occur: remove the skip, and the known issue")
+	require.Contains(t, result.stderr, "controllers updated one of its objects")
+	t.Skip("expected failure: continuous status updates defeat an atomic restore")
+}

@@ -26,7 +26,7 @@ conflict, because the resource's controller would generate it anew.
 
 ## Cost
 
-A plan that recreates an object reads its namespace twice, or all namespaces without Pods if the owners are in several or one
+A plan that recreates an object reads its namespace twice, or all namespaces without the others' Pods if the owners are in several or one
 is cluster-scoped. A Namespace or CRD causes the wide scan only if it is known to have had a dependent. An undelete of a set
 also lists updates, and reads each changed key. None of this was timed on a large store. The references of live objects that
 cannot be decrypted stay unknown.
