@@ -2,6 +2,7 @@ package segment
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -30,40 +31,50 @@ func (j *job) scanRecords(start, end record.Address, visit func(*record.Record) 
 
 // expireFiles extends the expired prefix over the records up to the expiry revision of the file at position, which
 // is the first unexpired one, and possibly of its successors too. The remaining records of the last file move to a
-// packed file of their own.
-func (j *job) expireFiles(position int) error {
-	// A later checkpoint, persisted while the job runs, can start another erasure.
-	m := j.engine.persisted
+// packed file of their own. m is the manifest of the job's start: a later checkpoint can start another erasure.
+func (j *job) expireFiles(m *manifest, position int) error {
+	schedule := &j.engine.maintenance.schedule
 	run, err := j.scanExpiringFiles(m, position)
-	if err != nil {
-		return err
+	if err == nil {
+		err = j.packExpiringRun(m, position, &run)
 	}
-	first, last := j.files.files[position], j.files.files[run.endPosition-1]
-	earlierCount, _ := slices.BinarySearch(run.supersededAddresses, first.start)
-	remaining := run.supersededAddresses[earlierCount:]
-	packer := j.newPacker(run.expired.End, m.findUnerasedDictionary(last.dictionary))
-	if m.isErasing() && !run.isCut && !m.canExpire(j.files, run.endPosition) {
+	schedule.minExpiryFileCount = 0
+	if errors.Is(err, errJobDoesNotFit) && (run.isCut || m.canExpireNow(j.files, run.endPosition)) {
+		// Later files may supersede the records that did not fit.
+		schedule.minExpiryFileCount, schedule.shortages[expiryJob] = 2*(run.endPosition-position), shortage{}
+	} else if errors.Is(err, errJobGrowsTooMuch) {
+		schedule.shortages[expiryJob] = j.describeGrowthShortage()
+	}
+	return err
+}
+
+func (j *job) packExpiringRun(m *manifest, position int, run *expiringRun) error {
+	inputs := j.files.files[position:run.endPosition]
+	first, last := inputs[0], inputs[len(inputs)-1]
+	isErased := !m.isErasing() || !run.isCut && !m.canExpire(j.files, run.endPosition)
+	packer := j.newPacker(run.expired.End, m.findUnerasedDictionary(last.dictionary), isErased)
+	if m.isErasing() && isErased {
 		packer.erasedRevision = m.Retention.EraseRevision
 	}
-	err = packer.packRecords(first.start, run.expired.End, func(current *record.Record) bool {
-		if len(remaining) > 0 && remaining[0] == current.Address {
-			remaining = remaining[1:]
-			return false
-		}
-		return current.IsPut()
+	err := packer.packRecords(first.start, run.expired.End, true, func(current *record.Record) bool {
+		return current.IsPut() && !run.superseded.hasAddress(current.Address)
 	})
 	if err == nil {
-		err = packer.packRecords(run.expired.End, last.getEnd(), func(*record.Record) bool { return true })
+		err = packer.packRecords(run.expired.End, last.getEnd(), true, func(*record.Record) bool { return true })
 	}
 	if err != nil {
 		return err
 	}
 	updated := j.replaceFileInfos(position, run.endPosition, packer.files)
 	updated.Expired = run.expired
+	earlierCount, _ := slices.BinarySearch(run.supersededAddresses, first.start)
 	if err := j.markDead(updated, run.supersededAddresses[:earlierCount]); err != nil {
 		return err
 	}
-	j.engine.maintenance.schedule.hasExpiryShrunk = sumRecordBytes(packer.files) <= sumRecordBytes(j.files.files[position:run.endPosition])
+	if err := j.checkGrowth(updated, 0); err != nil {
+		return err
+	}
+	j.engine.maintenance.schedule.hasExpiryShrunk = sumRecordBytes(packer.files) <= sumRecordBytes(inputs)
 	return j.commitDataFiles(updated, position, run.endPosition, packer.files)
 }
 
@@ -82,19 +93,50 @@ type expiringRun struct {
 	// isCut reports that the last file has further records that could expire.
 	isCut bool
 	// supersededAddresses are the predecessors of the expiring records, ascending. Each is in one of the files or in
-	// the expired prefix.
+	// the expired prefix. A run that isExtended lists only the latter, because its length has no bound.
 	supersededAddresses []record.Address
+	isExtended          bool
+	// superseded holds the predecessors that are in one of the files.
+	superseded addressSet
 	// valueBytes is the size of the values of all records. growthBytes is that of the deltas, which expiry expands,
 	// without those among the first deductedCount of supersededAddresses.
 	valueBytes, growthBytes int64
 	deductedCount           int
 }
 
+// minFrameBytes is below the distance of any two records.
+const minFrameBytes = 16
+
+// addressSet is a bitmap of the addresses of records from start on.
+type addressSet struct {
+	start record.Address
+	words []uint64
+}
+
+func (s *addressSet) addAddress(address record.Address) {
+	index := int((address - s.start) / minFrameBytes)
+	if missingCount := index/64 + 1 - len(s.words); missingCount > 0 {
+		s.words = append(s.words, make([]uint64, missingCount)...)
+	}
+	s.words[index/64] |= 1 << (index % 64)
+}
+
+func (s *addressSet) hasAddress(address record.Address) bool {
+	index := int((address - s.start) / minFrameBytes)
+	return index/64 < len(s.words) && s.words[index/64]&(1<<(index%64)) != 0
+}
+
 // scanExpiringFiles takes one file of full size, which keeps the packed files independent of timing. An erasure takes as
 // many as memory and free space allow, because a version that one of them supersedes is then never encoded again. The
-// run ends inside a file whose expanded deltas would exceed the free space.
+// run ends inside a file whose expanded deltas would exceed the free space. After a run that did not fit, it takes
+// schedule.minExpiryFileCount whole files instead.
 func (j *job) scanExpiringFiles(m *manifest, position int) (run expiringRun, err error) {
 	revision, maxGrowthBytes := m.getExpiryRevision(), j.space.getMaxGrowthBytes(j.engine.options)
+	minEndPosition := position + j.engine.maintenance.schedule.minExpiryFileCount
+	run.superseded.start, run.isExtended = j.files.files[position].start, minEndPosition > position
+	if run.isExtended {
+		maxGrowthBytes = math.MaxInt64
+	}
 	var lastHeader kv.RevisionHeader
 	addRecord := func(current *record.Record) error {
 		err := run.deductSuperseded(j.files, maxGrowthBytes)
@@ -117,6 +159,10 @@ func (j *job) scanExpiringFiles(m *manifest, position int) (run expiringRun, err
 			return run, err
 		}
 		position, recordBytes = position+1, recordBytes+file.getRecordBytes()
+		if run.isExtended {
+			hasMore = position < minEndPosition && m.canExpireNow(j.files, position)
+			continue
+		}
 		hasMore = !run.isCut && m.canExpireNow(j.files, position) && len(run.supersededAddresses) < maxSupersededCount &&
 			(recordBytes+m.Files[position].RecordBytes <= int64(j.engine.options.FileBytes) ||
 				m.isErasing() && recordBytes+run.valueBytes < maxGrowthBytes)
@@ -128,7 +174,13 @@ func (j *job) scanExpiringFiles(m *manifest, position int) (run expiringRun, err
 
 func (r *expiringRun) addRecord(current *record.Record) {
 	if current.Kind != record.Create && current.PreviousAddress != 0 {
-		r.supersededAddresses = append(r.supersededAddresses, current.PreviousAddress)
+		isInRun := current.PreviousAddress >= r.superseded.start
+		if isInRun {
+			r.superseded.addAddress(current.PreviousAddress)
+		}
+		if !isInRun || !r.isExtended {
+			r.supersededAddresses = append(r.supersededAddresses, current.PreviousAddress)
+		}
 	}
 	r.valueBytes += int64(current.ValueBytes)
 	if current.Encoding == record.FromPrevious {
@@ -174,43 +226,6 @@ func (j *job) markDead(updated *manifest, addresses []record.Address) error {
 		info.DeadBytes += entry.frameBytes
 	}
 	return nil
-}
-
-// rewriteFiles replaces the files in [start, end) by one without dead records.
-func (j *job) rewriteFiles(start, end int) error {
-	files, infos := j.files.files[start:end], j.engine.persisted.Files[start:end]
-	filePosition, position := 0, -1
-	isKept := func(current *record.Record) bool {
-		if position++; current.Address >= files[filePosition].getEnd() {
-			filePosition, position = filePosition+1, 0
-		}
-		bitmap := infos[filePosition].DeadRecords
-		return len(bitmap) == 0 || bitmap[position/8]&(1<<(position%8)) == 0
-	}
-	dictionary, err := j.chooseDictionary(end - 1)
-	if err != nil {
-		return err
-	}
-	packer := j.newPacker(j.files.expired.End, dictionary)
-	if err := packer.packRecords(files[0].start, files[len(files)-1].getEnd(), isKept); err != nil {
-		return err
-	}
-	return j.commitDataFiles(j.replaceFileInfos(start, end, packer.files), start, end, packer.files)
-}
-
-// chooseDictionary returns the dictionary for a rewrite of the file at position. That is its own, which lets records
-// be copied as they are, unless an erasure affects it.
-func (j *job) chooseDictionary(position int) (*dictionary, error) {
-	m, file := j.engine.persisted, j.files.files[position]
-	eraseRevision := m.Retention.EraseRevision
-	if dictionary := m.findUnerasedDictionary(file.dictionary); !dictionary.isErasedBy(eraseRevision) {
-		return dictionary, nil
-	}
-	// Samples can be taken only once everything that the erasure discards is known to be dead, and removed.
-	if m.Files[position].DeadBytes > 0 || m.canExpire(j.files, j.files.getFirstUnexpiredPosition()) {
-		return file.dictionary, nil
-	}
-	return j.files.trainDictionary(file, eraseRevision+1, j.engine.options)
 }
 
 // findUnerasedDictionary returns preferred, unless the erasure affects it and does not affect another dictionary.

@@ -118,6 +118,8 @@ type job struct {
 	files         *fileSet
 	space         diskSpace
 	eraseRevision kv.Revision
+	// maxOutputBytes bounds the total size of the data files that the job writes.
+	maxOutputBytes int64
 	// pause ends the step, and returns false if the job is aborted.
 	pause                  func() bool
 	recordCount, stepCount int
@@ -130,6 +132,7 @@ func (j *job) runWork(work func(*job) error) error {
 	e := j.engine
 	j.files, j.eraseRevision = e.acquireFiles(), e.persisted.Retention.EraseRevision
 	defer e.releaseFiles(j.files)
+	j.maxOutputBytes = j.space.getMaxOutputBytes(e.persisted, e.options)
 	err := catchFault(func() error { return work(j) })
 	for _, file := range j.outputs {
 		file.closeFile()

@@ -22,6 +22,8 @@ type packer struct {
 	// erasedRevision, unless zero, is that of an erasure which discards nothing in the outputs. Samples of the first
 	// one then replace a dictionary that is empty or that the erasure affects.
 	erasedRevision kv.Revision
+	// trainedRevision is the Revision of a dictionary that is trained on the kept records.
+	trainedRevision kv.Revision
 	// files are the outputs. The last one is incomplete while active is set.
 	files  []*dataFile
 	active *dataFile
@@ -31,17 +33,23 @@ type packer struct {
 	workers     []recordEncoder
 }
 
-func (j *job) newPacker(expiredEnd record.Address, dictionary *dictionary) *packer {
+// newPacker is given isErased if the erasure of the job's start discards none of the records that the packer keeps.
+func (j *job) newPacker(expiredEnd record.Address, dictionary *dictionary, isErased bool) *packer {
 	workerCount := 1
 	if j.engine.persisted.isErasing() && j.engine.canReadInParallel {
 		workerCount = max(1, min(runtime.GOMAXPROCS(0)/2, maxErasureWorkerCount))
 	}
-	return &packer{job: j, expiredEnd: expiredEnd, dictionary: dictionary, workers: make([]recordEncoder, workerCount)}
+	p := &packer{job: j, expiredEnd: expiredEnd, dictionary: dictionary, trainedRevision: j.eraseRevision, workers: make([]recordEncoder, workerCount)}
+	if isErased {
+		p.trainedRevision++
+	}
+	return p
 }
 
 // packRecords writes the records in [start, end) that satisfy isKept. An output ends with an input file, once it has
-// the size of a log file, or else at twice that size, because rewriting it needs as much free space.
-func (p *packer) packRecords(start, end record.Address, isKept func(*record.Record) bool) error {
+// the size of a log file, or else at twice that size, because rewriting it needs as much free space. If isAdaptive,
+// each input file can get another dictionary, and so start an output.
+func (p *packer) packRecords(start, end record.Address, isAdaptive bool, isKept func(*record.Record) bool) error {
 	set, options := p.job.files, p.job.engine.options
 	outputStart := start
 	queueRecord := func(current *record.Record) error {
@@ -66,6 +74,16 @@ func (p *packer) packRecords(start, end record.Address, isKept func(*record.Reco
 	}
 	for position := set.findFile(start); start < end; position++ {
 		inputEnd := min(end, set.files[position].getEnd())
+		if isAdaptive {
+			chosen, err := p.chooseDictionary(start, inputEnd, isKept)
+			if err == nil && p.active != nil && chosen != p.dictionary {
+				outputStart, err = start, p.completeFile(start)
+			}
+			if err != nil {
+				return err
+			}
+			p.dictionary = chosen
+		}
 		if err := p.job.scanRecords(start, inputEnd, queueRecord); err != nil {
 			return err
 		}
@@ -139,7 +157,7 @@ type recordEncoder struct {
 func (e *recordEncoder) encodeRecords(p *packer, records []record.Record) error {
 	e.frames, e.frameSizes = e.frames[:0], e.frameSizes[:0]
 	for position := range records {
-		if err := e.reencodeRecord(p, &records[position]); err != nil {
+		if err := e.reencodeRecord(p, &records[position], &p.active.dictionary.Dictionary); err != nil {
 			return err
 		}
 		previousBytes := len(e.frames)
@@ -150,8 +168,7 @@ func (e *recordEncoder) encodeRecords(p *packer, records []record.Record) error 
 }
 
 // reencodeRecord removes the dependencies of current on another dictionary, and on its predecessor if that expires.
-func (e *recordEncoder) reencodeRecord(p *packer, current *record.Record) error {
-	dictionary := &p.active.dictionary.Dictionary
+func (e *recordEncoder) reencodeRecord(p *packer, current *record.Record, dictionary *record.Dictionary) error {
 	isOtherDictionary := current.Dictionary != dictionary
 	needsNewValue := (current.Encoding == record.FromPrevious && current.Address < p.expiredEnd) ||
 		(current.Encoding == record.FromDictionary && isOtherDictionary)

@@ -1,7 +1,9 @@
 package segment
 
 import (
+	"maps"
 	"math/bits"
+	"slices"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 )
@@ -39,6 +41,34 @@ type schedule struct {
 	// hasExpiryShrunk reports that the last expiry job wrote no more than it replaced.
 	hasExpiryShrunk bool
 	shortages       [jobKindCount]shortage
+	// minExpiryFileCount is twice the number of files of the last expiry job if that did not fit, and otherwise zero.
+	minExpiryFileCount int
+	// fileShortages is keyed by the name of a data file.
+	fileShortages map[string]*fileShortages
+	// blockedEraseRevision is the revision of an erasure that waits for space to rewrite a file, or zero.
+	blockedEraseRevision kv.Revision
+}
+
+// fileShortages records the rewrites of one file that would grow it too much. They do not delay other jobs.
+type fileShortages struct {
+	erasure shortage
+	// failedMergeDictionary is the dictionary of a successor with which the file is not merged, or nil.
+	failedMergeDictionary *dictionary
+}
+
+func (s *schedule) getFileShortages(name string) *fileShortages {
+	if s.fileShortages == nil {
+		s.fileShortages = map[string]*fileShortages{}
+	}
+	if s.fileShortages[name] == nil {
+		s.fileShortages[name] = new(fileShortages)
+	}
+	return s.fileShortages[name]
+}
+
+func (s *schedule) canMerge(older, newer *dataFileInfo) bool {
+	failed := s.fileShortages[older.Name]
+	return failed == nil || failed.failedMergeDictionary != newer.Dictionary.dictionary
 }
 
 // shortage records that a job did not fit the disk. Its kind waits for more space, a new erasure, or another job.
@@ -73,33 +103,83 @@ func (e *Engine) planJob(set *fileSet, space diskSpace) (jobKind, func(*job) err
 }
 
 func (e *Engine) mayFit(kind jobKind, space diskSpace) bool {
-	last := e.maintenance.schedule.shortages[kind]
+	return e.isShortageOver(e.maintenance.schedule.shortages[kind], space)
+}
+
+func (e *Engine) isShortageOver(last shortage, space diskSpace) bool {
 	return space.freeBytes >= last.minFreeBytes || e.persisted.Retention.EraseRevision > last.eraseRevision
 }
 
 // planDataJob returns the next job on data files, or nil. Apart from an erasure, low space and a backlog of small
 // files, their sequence depends only on the log, and not on when they run, so members write identical packed files.
 func (e *Engine) planDataJob(set *fileSet, space diskSpace) (jobKind, func(*job) error) {
-	m, expiredCount := e.persisted, set.getFirstUnexpiredPosition()
-	isErasing, isSpaceLow := m.isErasing(), space.isLow(e.options)
+	schedule := &e.maintenance.schedule
+	erasureWork := e.planErasure(set, space)
+	m, expiredCount := e.getExpiryManifest(), set.getFirstUnexpiredPosition()
+	isSpaceLow := space.isLow(e.options)
 	canExpire, canRewrite := m.canExpireNow(set, expiredCount) && e.mayFit(expiryJob, space), e.mayFit(rewriteJob, space)
 	// Expiry that takes no space goes first in a shortage, because rewrites would copy records that it supersedes.
-	prefersExpiry := canExpire && isSpaceLow && e.maintenance.schedule.hasExpiryShrunk
-	start, end := planRewrite(m.Files[:expiredCount], int64(e.options.FileBytes), isSpaceLow)
+	prefersExpiry := canExpire && isSpaceLow && schedule.hasExpiryShrunk
+	maxMergedBytes := int64(e.options.FileBytes)
+	if m.isErasing() {
+		// A merge that does not fit would delay the erasure.
+		maxMergedBytes = 0
+	}
+	start, end := schedule.planRewrite(m.Files[:expiredCount], maxMergedBytes, isSpaceLow)
 	switch {
 	case start < end && canRewrite && !prefersExpiry:
 		return rewriteJob, func(j *job) error { return j.rewriteFiles(start, end) }
 	case canExpire:
-		return expiryJob, func(j *job) error { return j.expireFiles(expiredCount) }
-	case !isErasing || !canRewrite || m.Index.BaseRevision < m.Retention.EraseRevision || m.canExpire(set, expiredCount):
-		return 0, nil
+		return expiryJob, func(j *job) error { return j.expireFiles(m, expiredCount) }
+	default:
+		return rewriteJob, erasureWork
+	}
+}
+
+// planErasure returns the next job of an erasure whose expiry is complete, or nil. It updates blockedEraseRevision.
+func (e *Engine) planErasure(set *fileSet, space diskSpace) func(*job) error {
+	m, schedule := e.persisted, &e.maintenance.schedule
+	revision := m.Retention.EraseRevision
+	maps.DeleteFunc(schedule.fileShortages, func(name string, _ *fileShortages) bool {
+		return !slices.ContainsFunc(m.Files, func(file dataFileInfo) bool { return file.Name == name })
+	})
+	schedule.blockedEraseRevision = 0
+	if !m.isErasing() || m.Index.BaseRevision < revision || m.canExpire(set, set.getFirstUnexpiredPosition()) {
+		return nil
+	}
+	if !e.mayFit(rewriteJob, space) {
+		schedule.blockedEraseRevision = revision
+		return nil
+	}
+	isBlocked := func(file dataFileInfo) bool {
+		failed := schedule.fileShortages[file.Name]
+		return failed != nil && !e.isShortageOver(failed.erasure, space)
+	}
+	hasBlockedFile := slices.ContainsFunc(m.Files, isBlocked)
+	if hasBlockedFile {
+		schedule.blockedEraseRevision = revision
 	}
 	for position, file := range m.Files {
-		if file.DeadBytes > 0 || file.Dictionary.isErasedBy(m.Retention.EraseRevision) {
-			return rewriteJob, func(j *job) error { return j.rewriteFiles(position, position+1) }
+		// While expiry continues, each of its jobs leaves dead records.
+		if !isBlocked(file) && (file.DeadBytes > 0 && !hasBlockedFile || file.Dictionary.isErasedBy(revision)) {
+			return func(j *job) error { return j.eraseFile(position) }
 		}
 	}
-	return rewriteJob, func(j *job) error { return j.confirmErasure(m.Retention.EraseRevision) }
+	if hasBlockedFile {
+		return nil
+	}
+	return func(j *job) error { return j.confirmErasure(revision) }
+}
+
+// getExpiryManifest returns the persisted manifest or, if its erasure waits for space, a copy without that erasure, by
+// which expiry continues. The copy is never written.
+func (e *Engine) getExpiryManifest() *manifest {
+	if !e.persisted.isErasing() || e.maintenance.schedule.blockedEraseRevision != e.persisted.Retention.EraseRevision {
+		return e.persisted
+	}
+	m := *e.persisted
+	m.ErasedRevision = m.Retention.EraseRevision
+	return &m
 }
 
 func (m *manifest) isErasing() bool { return m.ErasedRevision < m.Retention.EraseRevision }
@@ -131,7 +211,7 @@ func (m *manifest) canExpireNow(set *fileSet, position int) bool {
 
 // isIndexFileDue reports whether the index should be written at the persisted checkpoint.
 func (e *Engine) isIndexFileDue(set *fileSet) bool {
-	m := e.persisted
+	m := e.getExpiryManifest()
 	if m.isErasing() && m.Index.BaseRevision < m.Retention.EraseRevision {
 		return true
 	}
@@ -150,7 +230,7 @@ func (e *Engine) isIndexFileDue(set *fileSet) bool {
 
 // planRewrite returns the interval of files, which belong to the expired prefix, to rewrite as one. It is empty if
 // no rewrite is due.
-func planRewrite(files []dataFileInfo, maxMergedBytes int64, isSpaceLow bool) (start, end int) {
+func (s *schedule) planRewrite(files []dataFileInfo, maxMergedBytes int64, isSpaceLow bool) (start, end int) {
 	var totalBytes, deadBytes int64
 	worst := 0
 	for position := range files {
@@ -169,7 +249,7 @@ func planRewrite(files []dataFileInfo, maxMergedBytes int64, isSpaceLow bool) (s
 	// record is copied logarithmic.
 	for position := 1; position < len(files); position++ {
 		olderBytes, newerBytes := files[position-1].getLiveBytes(), files[position].getLiveBytes()
-		if olderBytes <= 2*newerBytes && olderBytes+newerBytes < maxMergedBytes {
+		if olderBytes <= 2*newerBytes && olderBytes+newerBytes < maxMergedBytes && s.canMerge(&files[position-1], &files[position]) {
 			return position - 1, position + 1
 		}
 	}

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -15,6 +16,8 @@ const (
 	indexOverheadBytes     = 20
 	// A job leaves this fraction of Options.FileBytes free, for the log and for other users of the disk.
 	minFreeDivisor = 16
+	// Of the Options.FileBytes that the reserve holds for a job's expansions, this fraction can stay in use after it.
+	jobGrowthDivisor = 4
 	// Space is low if fewer than lowSpaceFileCount log files fit before the disk can count as full.
 	lowSpaceFileCount = 4
 )
@@ -22,6 +25,9 @@ const (
 // errJobDoesNotFit ends a job before it fills the disk. The owner's file system would wait for space instead of
 // failing, and only the removal of the job's outputs could provide it.
 var errJobDoesNotFit = errors.New("maintenance job exceeds the free space")
+
+// errJobGrowsTooMuch ends a job whose records, encoded again, would take the reserve.
+var errJobGrowsTooMuch = fmt.Errorf("%w without the reserve", errJobDoesNotFit)
 
 // keyUsage accounts for the files that keys will cause without any further put.
 type keyUsage struct {
@@ -110,7 +116,7 @@ func (e *Engine) measureSpace() (diskSpace, error) {
 // otherwise make the disk count as full, or take the reserve of deletions.
 func (s diskSpace) mustAwaitRelease(options Options) bool {
 	return s.isLow(options) && s.obsoleteBytes > lowSpaceFileCount*int64(options.FileBytes) ||
-		s.spareBytes+options.MarginBytes < 0 && s.obsoleteBytes > 0
+		s.getUnreservedBytes(options) < 0 && s.obsoleteBytes > 0
 }
 
 func (s diskSpace) isLow(options Options) bool {
@@ -122,17 +128,61 @@ func (s diskSpace) getMaxGrowthBytes(options Options) int64 {
 	return max(s.spareBytes/2, min(int64(options.FileBytes)/2, s.freeBytes/4))
 }
 
-// checkSpace returns errJobDoesNotFit unless the pending bytes leave room for the manifest and the log.
+// getUnreservedBytes returns the free space beyond the reserve. It can be negative.
+func (s diskSpace) getUnreservedBytes(options Options) int64 {
+	return s.spareBytes + options.MarginBytes
+}
+
+// getMaxOutputBytes returns the free space beyond the reserve, plus the part of the reserve that is meant for a job.
+func (s diskSpace) getMaxOutputBytes(m *manifest, options Options) int64 {
+	var largestBytes int64
+	for position := range m.Files {
+		largestBytes = max(largestBytes, m.Files[position].SizeBytes)
+	}
+	return max(0, s.getUnreservedBytes(options)) + largestBytes + int64(options.FileBytes)
+}
+
+func sumLiveBytes(files []dataFileInfo) (liveBytes int64) {
+	for position := range files {
+		liveBytes += files[position].getLiveBytes()
+	}
+	return liveBytes
+}
+
+// checkGrowth returns errJobGrowsTooMuch if the live records of updated exceed those of the persisted manifest by more
+// than toleratedBytes, and would leave too little of the reserve for the next job.
+func (j *job) checkGrowth(updated *manifest, toleratedBytes int64) error {
+	options := j.engine.options
+	growthBytes := sumLiveBytes(updated.Files) - sumLiveBytes(j.engine.persisted.Files)
+	if growthBytes > max(toleratedBytes, j.space.getUnreservedBytes(options)+int64(options.FileBytes/jobGrowthDivisor)) {
+		return errJobGrowsTooMuch
+	}
+	return nil
+}
+
+// describeGrowthShortage returns the shortage of a job that has failed with errJobGrowsTooMuch.
+func (j *job) describeGrowthShortage() shortage {
+	minFreeBytes := j.space.freeBytes + j.space.freeBytes/4 + int64(j.engine.options.FileBytes/minFreeDivisor)
+	return shortage{minFreeBytes: minFreeBytes, eraseRevision: j.eraseRevision}
+}
+
+// checkSpace returns errJobDoesNotFit unless the pending bytes are within the job's limit, and leave room for the
+// manifest and the log.
 func (j *job) checkSpace() error {
 	e := j.engine
+	var writtenBytes int64
+	for _, output := range j.outputs {
+		writtenBytes += output.sizeBytes.Load()
+	}
+	if j.kind != indexJob && writtenBytes+int64(len(j.pending)) > j.maxOutputBytes {
+		return errJobGrowsTooMuch
+	}
 	freeBytes, err := e.directory.getFreeBytes()
 	requiredBytes := int64(len(j.pending) + len(e.persisted.encoded) + e.options.FileBytes/minFreeDivisor)
 	if err != nil || freeBytes >= requiredBytes {
 		return err
 	}
-	for _, output := range j.outputs {
-		requiredBytes += output.sizeBytes.Load()
-	}
+	requiredBytes += writtenBytes
 	// If other writers took most of the space, a job that is planned for the remainder may fit.
 	if requiredBytes > j.space.freeBytes/2 {
 		e.maintenance.schedule.shortages[j.kind] = shortage{minFreeBytes: requiredBytes, eraseRevision: j.eraseRevision}
