@@ -337,8 +337,8 @@ type Step struct {
 	// The state after the step. Revisions and versions can be skipped only by a step from or to PHASE_LOADING.
 	Revision int64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	Phase    Phase `protobuf:"varint,7,opt,name=phase,proto3,enum=revstore.migration.v1.Phase" json:"phase,omitempty"`
-	// The revision at which etcd was last compacted, or zero. From cluster version 3 on, except in PHASE_LOADING, it is
-	// applied like a Compact call whose error is ignored.
+	// A revision that etcd has compacted, or zero. From cluster version 3 on, a store that has no window and is out of space
+	// applies it like a Compact call whose error is ignored.
 	CompactRevision int64 `protobuf:"varint,8,opt,name=compact_revision,json=compactRevision,proto3" json:"compact_revision,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -11,18 +11,23 @@ import (
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 )
 
-// copyCompactions repeats etcd's compactions on the store, which discards history in no other way if it has no window.
-// Its steps also detect a later epoch while etcd is idle. It returns only with an error.
+// copyCompactions calls copyCompaction periodically. Its steps also detect a later epoch while etcd is idle. It returns
+// only with an error.
 func (s *session) copyCompactions(ctx context.Context) (err error) {
-	var revision int64
 	for err == nil {
 		time.Sleep(retryInterval)
-		revision, err = s.readCompactRevision(ctx, revision)
-		if err == nil {
-			err = s.applyStep(ctx, &migrationpb.Step{CompactRevision: revision})
-		}
+		err = s.copyCompaction(ctx)
 	}
 	return err
+}
+
+// copyCompaction sends etcd's last compaction to the store, which can free space in no other way if it has no window.
+func (s *session) copyCompaction(ctx context.Context) (err error) {
+	s.compactRevision, err = s.readCompactRevision(ctx, s.compactRevision)
+	if err != nil {
+		return err
+	}
+	return s.applyStep(ctx, &migrationpb.Step{CompactRevision: min(s.compactRevision, s.getState().Revision)})
 }
 
 // readCompactRevision returns knownRevision, unless etcd has compacted it. Only a refused watch reports the compact

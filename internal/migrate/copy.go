@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -29,13 +30,20 @@ const (
 	progressInterval    = 2 * time.Second
 )
 
-var errCompacted = errors.New("etcd has compacted the next revision")
+var (
+	errCompacted = errors.New("etcd has compacted the next revision")
+	errRecreated = errors.New("which cannot be copied; put it again, and repeat the command")
+)
 
 // copyWhile keeps the store current until run returns.
 func (s *session) copyWhile(ctx context.Context, run func(context.Context) error) error {
 	_, err := s.store.readHeader(ctx)
 	if err != nil {
 		return fmt.Errorf("a member cannot read from etcd; check its --etcd-cafile, --etcd-certfile and --etcd-keyfile: %w", err)
+	}
+	err = s.copyCompaction(ctx) // A store that is out of space refuses all versions before this.
+	if err != nil {
+		return err
 	}
 	errFinished := errors.New("finished")
 	group, ctx := errgroup.WithContext(ctx)
@@ -54,6 +62,9 @@ func (s *session) copyEtcd(ctx context.Context) (err error) {
 	for err == nil {
 		if s.getState().Phase == migrationpb.Phase_PHASE_LOADING {
 			err = s.loadSnapshot(ctx, minRevision)
+			if errors.Is(err, errRecreated) && minRevision != math.MaxInt64 {
+				err, minRevision = nil, math.MaxInt64 // The last revision may have put the key again.
+			}
 			continue
 		}
 		err = s.copyEvents(ctx)
@@ -230,7 +241,7 @@ func (s *session) listDeletions(ctx context.Context, snapshotRevision int64, rec
 			// Without a deletion, the index would keep the earlier creation. etcd can delete and create a key in one revision.
 			revision := max(version.CreateRevision-1, storeRevision+1)
 			if revision == version.ModRevision {
-				return nil, fmt.Errorf("key %q was deleted and created in revision %d, which cannot be copied; put it again, and repeat the command", version.Key, revision)
+				return nil, fmt.Errorf("key %q was deleted and created in revision %d, %w", version.Key, revision, errRecreated)
 			}
 			deletions = append(deletions, &mvccpb.KeyValue{Key: version.Key, ModRevision: revision})
 		}

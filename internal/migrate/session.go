@@ -64,6 +64,8 @@ type session struct {
 	// stepMutex serializes steps. state is the result of the last one.
 	stepMutex sync.Mutex
 	state     atomic.Pointer[migrationpb.State]
+	// compactRevision is the last one that copyCompaction has read.
+	compactRevision int64
 	// copiedLeases maps the id of a lease to the TTL that the store was last sent.
 	copiedLeases map[int64]int64
 }

@@ -144,7 +144,8 @@ func (a *applier) advanceMigration(step *migrationpb.Step) error {
 		a.window.oldestRevision, a.window.baseRevision = a.revision, a.revision
 		a.engine.SetBaseRevision(a.revision, false)
 	}
-	if a.clusterVersion >= ClusterVersion3 && !wasLoading && step.CompactRevision > 0 {
+	// etcd still serves idle watches below its compact revision, and they resume there at the cutover.
+	if a.clusterVersion >= ClusterVersion3 && step.CompactRevision > 0 && a.policy.Retention <= 0 && a.isOutOfSpace() {
 		// A repeated revision is rejected, and so is a future one, which a later step repeats.
 		_, _ = a.applyCompact(&pb.CompactionRequest{Revision: step.CompactRevision})
 	}

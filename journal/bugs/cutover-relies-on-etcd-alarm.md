@@ -10,7 +10,7 @@
 
 **Cost.** Each forwarded write, and each read or event that is ahead of the copy, waits for one more read barrier. The phase and the cutover revision need cluster version 3, and an earlier `revctl` cannot complete a cutover there. A job that keeps disarming alarms makes the cutover fail. If `cutover` is killed in the new phase while the copy is behind, reads fail too until it is repeated or aborted.
 
-**Tests.** In test/migration, `TestWriteThatEtcdAppliesAfterCutoverIsNotAcknowledged`, `TestCutoverFailsAndLosesNoWriteIfFenceIsDisarmed`, `TestCutoverSucceedsOnlyIfFenceSurvivesNoSpaceAlarm` and `TestRepeatedCutoverReportsRevisionsThatOnlyEtcdHas`. That package now also runs against etcd 3.5 and 3.6. `TestCompletionRequiresFencingPhaseFromClusterVersion3` in internal/mvcc.
+**Tests.** In test/migration, `TestWriteThatEtcdAppliesAfterCutoverIsNotAcknowledged`, `TestReadsRevealNoRevisionThatCutoverCanOmit`, `TestCutoverFailsAndLosesNoWriteIfFenceIsDisarmed`, `TestCutoverSucceedsOnlyIfFenceSurvivesNoSpaceAlarm` and `TestRepeatedCutoverReportsRevisionsThatOnlyEtcdHas`. That package now also runs against etcd 3.5 and 3.6. `TestCompletionRequiresFencingPhaseFromClusterVersion3` in internal/mvcc.
 
 **Rejected.** Waiting until every member reports no write in flight: one dead or paused member would block the cutover, and a timeout would bring the loss back. Raising NOSPACE before CORRUPT: it helps only on 3.5, not against a disarm, and fails the puts in flight.
 

@@ -1,6 +1,6 @@
 # A key that etcd recreated in one revision was missed by `min_create_revision`
 
-**Found by** an independent model tester (migration), by reading.
+**Found by** an independent model tester (migration) by reading, and reproduced by another (operator's tools).
 
 **How it showed.** etcd accepts a transaction that deletes from a key onward and puts that key. After the copy had passed such a revision, a range with `min_create_revision` omitted the key, although the comparison found all keys equal.
 
@@ -12,4 +12,6 @@
 
 **Tests.** `TestKeyThatEtcdRecreatesInOneRevisionKeepsItsCreation` in test/migration.
 
-**Rejected.** Deleting just before the newest version: a load that is interrupted between the creation and that revision would no longer recognize the key as recreated.
+**What failed.** The first test compacted etcd after that put, and so hid that a load omits the last revision, and failed again. The load is now repeated with that revision.
+
+**Rejected.** Deleting just before the newest version: a load that is interrupted between the creation and that revision would no longer recognize the key as recreated. Advancing the bound in the index: that changes how the engine counts live keys, for a transaction that kube-apiserver never sends.

@@ -1,6 +1,6 @@
 # A write that a member forwarded to etcd could be sent twice
 
-**Found by** an independent model tester (migration), by reading.
+**Found by** an independent model tester (migration), by reading. Another (operator's tools) reproduced the failed calls.
 
 **How it showed.** A server that answers a put with Canceled received it repeatedly from one forwarded call. A command with other addresses in `--from` also ended all forwarded calls in flight.
 

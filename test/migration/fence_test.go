@@ -2,11 +2,14 @@ package migration_test
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -205,4 +208,46 @@ func TestCutoverCopiesLeaseThatIsGrantedAgain(t *testing.T) {
 	resume()
 	f.waitForSuccess(cutover)
 	require.Equal(t, f.readState(f.etcd), f.readState(f.store))
+}
+
+// This test shows a known issue, and is expected to fail.
+func TestFencedEtcdConfirmsNoRenewal(t *testing.T) {
+	f := newFixture(t, 1)
+	lease := f.grantLease(600)
+	f.runCommand("cutover")
+	_, err := f.store.Revoke(f.ctx, lease)
+	require.NoError(t, err)
+	_, err = f.etcd.KeepAliveOnce(f.ctx, lease)
+	require.NoError(t, err, "the known issue no longer occurs, so this test must now require an error")
+	t.Skip("expected failure: etcd has confirmed the renewal of a lease that revstore has revoked")
+}
+
+func TestReadsRevealNoRevisionThatCutoverCanOmit(t *testing.T) {
+	f := newFixture(t, 1)
+	cutover, resume := f.pauseAtFence()
+	f.killProcess(cutover)
+	resume()
+	f.disarmAlarms()
+	f.commitOperations(f.etcd, clientv3.OpPut("/direct", ""))
+	reads, request := pb.NewKVClient(f.store.ActiveConnection()), &pb.RangeRequest{Key: []byte("/direct")}
+	var readers sync.WaitGroup
+	readers.Go(func() {
+		_, err := reads.Range(f.ctx, request)
+		assert.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
+	})
+	readers.Go(func() {
+		stream, err := reads.RangeStream(f.ctx, request)
+		for err == nil {
+			_, err = stream.Recv()
+		}
+		if status.Code(err) != codes.Unimplemented { // etcd has this method from 3.7 on.
+			assert.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
+		}
+	})
+	defer readers.Wait()
+	watch, err := pb.NewWatchClient(f.store.ActiveConnection()).Watch(f.ctx)
+	require.NoError(t, err)
+	require.NoError(t, watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: request.Key}}}))
+	_, err = watch.Recv()
+	require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
 }

@@ -2,6 +2,7 @@ package migration_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -51,28 +52,56 @@ func TestCutoverUnderLoadFailsNoRequest(t *testing.T) {
 	f.requireFence()
 }
 
-func TestCopyWithoutWindowDiscardsWhatEtcdHasCompacted(t *testing.T) {
-	f := newFixture(t, 1, "--history-retention=0")
+func TestFullCopyWithoutWindowDiscardsWhatEtcdHasCompacted(t *testing.T) {
+	f := newFixture(t, 1, "--history-retention=0", "--quota-backend-bytes=4000000")
 	follower := f.startCommand("follow")
 	f.waitForCopy()
 	localCtx := metadata.AppendToOutgoingContext(f.ctx, migrationpb.LocalReadKey, "true")
 	for range 2 {
-		f.commitOperations(f.etcd, clientv3.OpPut("/key", "discarded"))
+		value := make([]byte, 1_000_000)
+		for range 5 {
+			_, _ = rand.Read(value) // It never fails.
+			f.commitOperations(f.etcd, clientv3.OpPut("/key", string(value)))
+		}
 		revision := f.commitOperations(f.etcd, clientv3.OpPut("/key", "retained"))
+		require.Eventually(t, func() bool {
+			alarms, err := f.store.AlarmList(f.ctx)
+			return err == nil && len(alarms.Alarms) > 0
+		}, clustertest.Timeout, pollInterval)
 		f.commitOperations(f.etcd, clientv3.OpPut("/key", "current"))
-		f.waitForCopy()
 		_, err := f.etcd.Compact(f.ctx, revision)
 		require.NoError(t, err)
-		require.Eventually(t, func() bool {
-			_, err := f.store.Get(localCtx, "/key", clientv3.WithRev(revision-1))
-			return errors.Is(err, rpctypes.ErrCompacted)
-		}, clustertest.Timeout, pollInterval)
+		f.waitForCopy()
+		_, err = f.store.Get(localCtx, "/key", clientv3.WithRev(revision-3))
+		require.ErrorIs(t, err, rpctypes.ErrCompacted)
 		response, err := f.store.Get(localCtx, "/key", clientv3.WithRev(revision))
 		require.NoError(t, err)
 		require.Equal(t, "retained", string(response.Kvs[0].Value))
 	}
 	f.runCommand("cutover")
-	require.NotContains(t, f.waitForSuccess(follower), "cannot be copied")
+	f.waitForSuccess(follower)
+}
+
+func TestIdleWatchSurvivesCompactionOfEtcdAndCutover(t *testing.T) {
+	for _, flag := range []string{"--history-retention=0", "--hide-compacted-revisions"} {
+		t.Run(flag, func(t *testing.T) {
+			f := newFixture(t, 1, flag)
+			follower := f.startCommand("follow")
+			f.waitForCopy()
+			idleWatch := f.store.Watch(f.ctx, "/idle", clientv3.WithCreatedNotify())
+			require.True(t, (<-idleWatch).Created)
+			f.commitOperations(f.etcd, clientv3.OpPut("/key", "1"))
+			revision := f.commitOperations(f.etcd, clientv3.OpPut("/key", "2"))
+			f.waitForCopy()
+			_, err := f.etcd.Compact(f.ctx, revision)
+			require.NoError(t, err)
+			f.runCommand("cutover")
+			f.waitForSuccess(follower)
+			f.commitOperations(f.store, clientv3.OpPut("/idle", ""))
+			response := <-idleWatch
+			require.Len(t, response.Events, 1, response.Err())
+		})
+	}
 }
 
 func TestCopyContinuesAfterEtcdHasCompactedItsEvents(t *testing.T) {

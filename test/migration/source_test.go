@@ -1,7 +1,6 @@
 package migration_test
 
 import (
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,24 +36,31 @@ func TestEveryAddressOfSourceIsChecked(t *testing.T) {
 
 func TestMemberAcknowledgesNoWriteOfOtherEtcd(t *testing.T) {
 	f := newFixture(t, 1)
-	var isReachable atomic.Bool
-	f.etcdEndpoints += "," + clustertest.StartProxy(t, f.startOtherEtcd(), clustertest.ProxyHooks{BeforeCall: func(method string) error {
-		if method == pb.KV_Put_FullMethodName && isReachable.Load() {
-			return nil
-		}
-		return status.Error(codes.Unavailable, "injected partition")
-	}})
+	source, err := f.etcd.Status(f.ctx, f.etcdEndpoints)
+	require.NoError(t, err)
+	// The address passes the check of revctl, like one that is reassigned afterwards.
+	f.etcdEndpoints += "," + clustertest.StartProxy(t, f.startOtherEtcd(), clustertest.ProxyHooks{
+		BeforeCall: func(method string) error {
+			if method == pb.KV_Put_FullMethodName || method == pb.Maintenance_Status_FullMethodName {
+				return nil
+			}
+			return status.Error(codes.Unavailable, "injected partition")
+		},
+		FilterResponse: func(response proto.Message) ([]proto.Message, error) {
+			if member, isStatus := response.(*pb.StatusResponse); isStatus {
+				member.Header.ClusterId = source.Header.ClusterId
+			}
+			return []proto.Message{response}, nil
+		},
+	})
 	f.copyOnce()
-	isReachable.Store(true)
 	for {
 		written, err := f.store.Put(f.ctx, "/key", "")
 		if err != nil {
 			require.ErrorContains(t, err, "an address of --from belongs to cluster")
 			return
 		}
-		read, err := f.etcd.Get(f.ctx, "/key")
-		require.NoError(t, err)
-		require.Equal(t, read.Header.ClusterId, written.Header.ClusterId)
+		require.Equal(t, source.Header.ClusterId, written.Header.ClusterId)
 	}
 }
 
