@@ -59,7 +59,7 @@ func (s *historyServer) GetRetention(
 	if err != nil {
 		return nil, err
 	}
-	response.ErasedRevision = s.Member.GetUsage().ErasedRevision
+	response.ErasedRevision, response.MemberId = s.Member.GetUsage().ErasedRevision, s.Backend.GetStatus().MemberID
 	return response, nil
 }
 

@@ -28,10 +28,12 @@ func (emptyNetwork) Flush()                       {}
 func (emptyNetwork) SetPeers(map[uint64][]string) {}
 
 // startUnsupervisedReplica returns the only member of a cluster. It proposes no commands by itself.
-func startUnsupervisedReplica(t *testing.T) *Replica {
+func startUnsupervisedReplica(t *testing.T) *Replica { return startReplicaOnFS(t, vfs.OS{}) }
+
+func startReplicaOnFS(t *testing.T, fileSystem vfs.FS) *Replica {
 	r, err := Open(Config{
 		ClusterID: 1, MemberID: 1, Members: []*pb.Member{{ID: 1}}, IsFounder: true,
-		Directory: t.TempDir(), FS: vfs.OS{}, Clock: clock.System{}, OpenEngine: segment.NewOptions(membudget.Ample).Open, Network: emptyNetwork{},
+		Directory: t.TempDir(), FS: fileSystem, Clock: clock.System{}, OpenEngine: segment.NewOptions(membudget.Ample).Open, Network: emptyNetwork{},
 		Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 	})
 	require.NoError(t, err)

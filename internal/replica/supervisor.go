@@ -51,6 +51,7 @@ type supervisor struct {
 	nextReportTime      time.Duration
 	adviceTime          time.Duration
 	isQuarantineRemoved bool
+	quarantineError     error
 	stallStart          stallStart
 	loggedVersion       mvcc.ClusterVersion
 	// versionDeadline ends the wait for a higher cluster version. It is zero until this member knows a leader.
@@ -175,6 +176,9 @@ func (r *Replica) updateProblems(view clusterView) {
 	if own.IsDiskFull {
 		problems = append(problems, "the storage quota is exceeded or the disk is full")
 	}
+	if err := r.supervisor.quarantineError; err != nil {
+		problems = append(problems, fmt.Sprintf("the damaged copy of the data cannot be removed, so no purge is confirmed: %v", err))
+	}
 	wait := view.Wait
 	if !wait.HearsAllVoters {
 		r.supervisor.adviceTime = view.now + adviceTimeoutCount*r.config.ElectionTimeout
@@ -208,7 +212,8 @@ func (r *Replica) erasePurgedData() {
 		return
 	}
 	if !state.isQuarantineRemoved && !state.divergence.isUnconfirmed.Load() {
-		state.isQuarantineRemoved = r.fileSystem.Remove(r.directory.getPath(quarantineName)) == nil
+		state.quarantineError = r.fileSystem.Remove(r.directory.getPath(quarantineName))
+		state.isQuarantineRemoved = state.quarantineError == nil
 	}
 	if erasureIndex := r.GetStore().GetErasureIndex(); erasureIndex != 0 {
 		r.node.ExpireLog(erasureIndex)
@@ -217,8 +222,9 @@ func (r *Replica) erasePurgedData() {
 	// The engine also erases for a NOSPACE alarm, which leaves the log as it is.
 	erasedRevision := int64(min(r.machine.getStats().ErasedRevision, r.GetStore().GetPurgeRevision()))
 	if purgeIndex := r.GetStore().GetPurgeIndex(); purgeIndex != 0 && r.node.EraseLog(purgeIndex) && erasedRevision != state.erasedRevision.Load() {
-		// The files of an interrupted snapshot transfer may hold purged versions until they expire.
-		if names, err := r.fileSystem.List(r.directory.getStagingPath()); err == nil && len(names) == 0 || errors.Is(err, fs.ErrNotExist) {
+		// The files of an interrupted snapshot transfer may hold purged versions until they expire, and so may a damaged copy.
+		names, err := r.fileSystem.List(r.directory.getStagingPath())
+		if state.isQuarantineRemoved && (err == nil && len(names) == 0 || errors.Is(err, fs.ErrNotExist)) {
 			state.erasedRevision.Store(erasedRevision)
 		}
 	}

@@ -85,7 +85,11 @@ func (a *app) purgeHistory(ctx context.Context, revision int64, eraseTimeout tim
 		if member.Role == roleUnreachable {
 			a.printNote("%s has not answered yet.", cmp.Or(member.Name, member.ID))
 		}
-		group.Go(func() { eraseErrors[index] = a.waitUntilErased(ctx, member, revision, eraseTimeout) })
+		endpoints := []string{member.Endpoint}
+		if memberIndex := slices.IndexFunc(members, member.describesMember); memberIndex >= 0 {
+			endpoints = append(endpoints, members[memberIndex].ClientURLs...)
+		}
+		group.Go(func() { eraseErrors[index] = a.waitUntilErased(ctx, member.ID, endpoints, revision, eraseTimeout) })
 	}
 	group.Wait()
 	for index, member := range statuses {
@@ -101,15 +105,18 @@ func (a *app) purgeHistory(ctx context.Context, revision int64, eraseTimeout tim
 	return a.printResult(record, "Every member has erased the purged versions.\n")
 }
 
-func (a *app) waitUntilErased(ctx context.Context, record memberStatusRecord, revision int64, timeout time.Duration) error {
-	if record.Endpoint == "" {
+// waitUntilErased asks the first of endpoints, and the next once another member answers there, as through a proxy.
+func (a *app) waitUntilErased(ctx context.Context, expectedID string, endpoints []string, revision int64, timeout time.Duration) error {
+	if endpoints[0] == "" {
 		// A member receives data before it publishes its client URLs.
 		return errors.New("it has published no client URL; start or remove it")
 	}
 	for deadline := time.Now().Add(timeout); ; time.Sleep(erasePollInterval) {
-		memberID, erasedRevision, readErr := a.readErasedRevision(ctx, record.Endpoint)
-		err := cmp.Or(ctx.Err(), checkMemberID(record.Endpoint, memberID, record.ID))
+		memberID, erasedRevision, readErr := a.readErasedRevision(ctx, endpoints[0])
+		err := cmp.Or(ctx.Err(), checkMemberID(endpoints[0], memberID, expectedID))
 		switch {
+		case err != nil && ctx.Err() == nil && len(endpoints) > 1:
+			endpoints = endpoints[1:]
 		case err != nil || erasedRevision >= revision:
 			return err
 		case time.Now().After(deadline):
@@ -126,5 +133,5 @@ func (a *app) readErasedRevision(ctx context.Context, endpoint string) (memberID
 	}
 	defer member.Close()
 	retention, err := member.GetRetention(ctx)
-	return formatID(memberStatus.Header.GetMemberId()), retention.GetErasedRevision(), err
+	return formatID(cmp.Or(retention.GetMemberId(), memberStatus.Header.GetMemberId())), retention.GetErasedRevision(), err
 }

@@ -1,0 +1,40 @@
+package revctl_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+)
+
+// The relay acts as a proxy that changes its member between Status and GetRetention. The first member advertises a
+// client URL without a server, so it cannot confirm anywhere else.
+func TestPurgeCountsNoConfirmationOfAnotherMember(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := clustertest.NewContext(t), clustertest.NewCluster(t, localcluster.Config{MemberCount: 2})
+	members, unusedURL := cluster.GetMembers(), clustertest.NewCluster(t, localcluster.Config{}).GetEndpoints()[0]
+	require.NoError(t, members[0].Start("--advertise-client-urls="+unusedURL))
+	require.NoError(t, members[1].Start())
+	require.NoError(t, cluster.WaitUntilReady(ctx))
+	term := &terminal{t: t, cluster: cluster, client: clustertest.NewClient(t, cluster, members[1])}
+	term.putValue("key", "value")
+	term.requireSuccess("purge --all --yes")
+
+	relay := clustertest.StartProxy(t, members[0].ClientURL, clustertest.ProxyHooks{FilterResponse: func(response proto.Message) ([]proto.Message, error) {
+		if _, isRetention := response.(*historypb.GetRetentionResponse); !isRetention {
+			return []proto.Message{response}, nil
+		}
+		other, err := client.Wrap(term.client).GetRetention(ctx)
+		assert.NoError(t, err)
+		return []proto.Message{other}, err
+	}})
+	result := term.executeOnEndpoints([]string{relay, members[1].ClientURL}, nil, "purge --all --yes --wait 1s")
+	require.Equal(t, 1, result.exitCode)
+	require.Contains(t, result.stderr, "may still be in the files of node1")
+}
