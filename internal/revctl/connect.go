@@ -29,6 +29,8 @@ type connectionOptions struct {
 	dialTimeout, requestTimeout time.Duration
 	encryptionConfigPath        string
 	kubePrefix                  string
+	// isWithoutQuorum is --without-quorum of "snapshot save".
+	isWithoutQuorum bool
 	// tlsConfig is loaded from tls by openConnection. It is nil without certificate flags.
 	tlsConfig *tls.Config
 }
@@ -55,6 +57,7 @@ func (a *app) openConnection(ctx context.Context) (err error) {
 		return explainDialError(endpoints, err)
 	}
 	a.store = kube.NewStore(a.client, a.connection.kubePrefix)
+	a.selectEndpoints(ctx)
 	return nil
 }
 
@@ -152,6 +155,11 @@ func (a *app) explainError(ctx context.Context, err error) string {
 		return message + ": it is probably etcd, not revstore. \"revctl import\" moves its data to revstore."
 	case errors.Is(err, client.ErrConflict):
 		return message + "\nRun the command again to see a new plan."
+	case (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, rpctypes.ErrNoLeader)) && a.hasQuorumEndpoint(ctx):
+		if errors.Is(err, context.DeadlineExceeded) {
+			message += fmt.Sprintf(": no answer within %s (--command-timeout)", a.connection.requestTimeout)
+		}
+		return message + "\nA member did not serve the request, but the cluster has a leader: see \"revctl status\"."
 	case errors.Is(err, context.DeadlineExceeded):
 		return fmt.Sprintf("%s: no answer within %s (--command-timeout)\nA majority of the members may be unavailable: see \"revctl status\".",
 			message, a.connection.requestTimeout)

@@ -150,6 +150,8 @@ func (a *app) promoteMember(ctx context.Context, member *pb.Member) error {
 // moveLeader connects to the leader, because no other member accepts the request.
 func (a *app) moveLeader(ctx context.Context, member *pb.Member) error {
 	statuses := a.listMemberStatuses(ctx, nil)
+	// A leader that has just been cut off still reports that role, in an earlier term.
+	slices.SortStableFunc(statuses, func(a, b memberStatusRecord) int { return cmp.Compare(b.Term, a.Term) })
 	index := slices.IndexFunc(statuses, func(status memberStatusRecord) bool { return status.Role == roleLeader })
 	if index < 0 {
 		return errors.New("no leader is reachable; see \"revctl status\"")

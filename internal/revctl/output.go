@@ -217,6 +217,7 @@ func (a *app) requestConfirmation(ctx context.Context, question string) error {
 		if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {
 			return errors.New("not confirmed, so nothing was changed")
 		}
+		a.selectEndpoints(ctx) // A member may have failed during the wait.
 		return nil
 	}
 }

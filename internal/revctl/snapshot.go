@@ -124,7 +124,6 @@ func (a *app) printBackup(description backup.Description) error {
 }
 
 func (a *app) newSnapshotSaveCommand() *cobra.Command {
-	var isWithoutQuorum bool
 	command := &cobra.Command{
 		Use:   "save FILE",
 		Short: "Save a backup of a running cluster",
@@ -133,7 +132,7 @@ func (a *app) newSnapshotSaveCommand() *cobra.Command {
 		Example: "  revctl snapshot save revstore.backup",
 		Args:    requireArguments(1, 1),
 	}
-	command.Flags().BoolVar(&isWithoutQuorum, "without-quorum", false,
+	command.Flags().BoolVar(&a.connection.isWithoutQuorum, "without-quorum", false,
 		"the majority is lost: save the most recent copy among --endpoints, with its uncommitted log")
 	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) (err error) {
 		var description backup.Description
@@ -151,12 +150,12 @@ func (a *app) newSnapshotSaveCommand() *cobra.Command {
 			}
 			a.stdout = a.stderr
 		}
-		if isWithoutQuorum {
+		if a.connection.isWithoutQuorum {
 			description, err = a.saveRescueBackup(ctx, path, save)
 		} else {
 			description, err = save(ctx, a.client)
 		}
-		if errors.Is(err, errReceiveBackup) && !isWithoutQuorum {
+		if errors.Is(err, errReceiveBackup) && !a.connection.isWithoutQuorum && !a.hasQuorumEndpoint(ctx) {
 			return fmt.Errorf("%w\nIf the majority is lost for good, see --without-quorum", err)
 		}
 		if errors.Is(err, backup.ErrNotBackup) {
