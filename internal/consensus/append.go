@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
+	"github.com/voskar-cloud/revstore/internal/consensus/request"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
@@ -128,8 +129,9 @@ func (n *Node) finishAppend(work appendWork) {
 	for _, write := range work.writes {
 		term, vote := write.hardState.GetTerm(), write.hardState.GetVote()
 		if vote != raft.None && (vote != queue.durableVote || term != queue.durableTerm) && n.leaderID == raft.None {
-			// The vote, or the request for votes, is sent only now.
-			n.election.PostponeCampaign(n.now)
+			// The vote, or the request for votes, is sent only now. The other voters' syncs may be as slow as this one, and
+			// can wait for an earlier one.
+			n.election.PostponeCampaign(n.now + min(2*(n.now-queue.busySince), request.Timeout))
 		}
 		queue.durableTerm, queue.durableVote, queue.durableCommit = term, vote, write.hardState.GetCommit()
 		if len(write.entries) > 0 {

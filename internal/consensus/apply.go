@@ -154,6 +154,7 @@ func (o *applyOutcome) addEntry(entry *raftpb.Entry, preparations []*preparation
 	entryStamp, records := decoded.stamp, decoded.records
 	o.entryBytes += int64(len(entry.GetData()))
 	o.state.advance(logentry.GetPosition(entry), entryStamp.LeaderUptime)
+	o.state.MaxUnixNanos = max(o.state.MaxUnixNanos, entryStamp.UnixNanos)
 	batch := Batch{Index: o.state.Index, UnixNanos: entryStamp.UnixNanos, Elapsed: o.state.Elapsed, Prepared: decoded.prepared}
 	batch.Commands = decoded.commands[:0] // The batches share this array, from which the changes are removed in place.
 	for index := range records {

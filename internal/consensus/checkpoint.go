@@ -71,8 +71,9 @@ func (n *Node) eraseLog(minIndex, forcedIndex uint64) (isErased bool) {
 	n.update(func() {
 		n.checkpoints.forcedIndex = max(n.checkpoints.forcedIndex, forcedIndex)
 		firstIndex, _ := n.config.Log.FirstIndex()
-		isErased = firstIndex > minIndex && n.checkpoints.rotatedIndex >= minIndex
-		if !isErased && n.checkpoints.eraseIndex < minIndex && n.appends.durableLast.Index >= minIndex {
+		isTruncated := firstIndex > minIndex && n.checkpoints.rotatedIndex >= minIndex
+		isErased = isTruncated && !n.config.Log.HasFilesToErase()
+		if !isTruncated && n.checkpoints.eraseIndex < minIndex && n.appends.durableLast.Index >= minIndex {
 			n.appends.pending.rotate = true
 			n.appendSignal.notify()
 		}

@@ -14,6 +14,8 @@ const (
 	// clockCheckTimeout is the time for which entries wait until messages show whether the leader's clock is ahead.
 	// After that the links count as slow, and the leader's clock as right if a delay up to the same time explains it.
 	clockCheckTimeout = 3 * time.Second
+	// maxLogTimeAge is the age that the newest applied entry has at most while there is a leader.
+	maxLogTimeAge = 2 * idleEntryInterval
 )
 
 // clockCheck compares a leader's wall clock with the voters'. A message's delay looks like a clock that is behind, so
@@ -31,17 +33,22 @@ type followerClock struct {
 	maxOffset time.Duration
 	// isBehind reports that the last heartbeat was sent over maxClockSkew after its response, by the two wall clocks.
 	isBehind bool
+	// isWrong reports that the response was dated before an entry that the leader had applied when it sent the heartbeat.
+	isWrong bool
 }
 
-// recordRoundTrip takes the response of follower id to a heartbeat that was sent at sendUnixNanos.
-func (n *Node) recordRoundTrip(id uint64, sendUnixNanos int64) {
+// recordRoundTrip takes the response of follower id to a heartbeat that was sent at sendUnixNanos, when
+// State.MaxUnixNanos was logUnixNanos.
+func (n *Node) recordRoundTrip(id uint64, sendUnixNanos, logUnixNanos int64) {
 	followers, offset := n.leadership.clocks.followers, n.peers[id].clockOffset
+	// If the leader's clock is before the log's time too, then that time is the wrong one.
+	isWrong := n.now+offset < time.Duration(logUnixNanos)-2*maxClockSkew && sendUnixNanos >= logUnixNanos-int64(maxClockSkew)
 	// The response was sent after the heartbeat, so the follower's clock is at least lead behind this member's.
 	lead := time.Duration(sendUnixNanos) - (n.now + offset)
 	if known, isKnown := followers[id]; isKnown && known.maxOffset <= n.readClockOffset()-lead {
 		offset = max(offset, known.maxOffset)
 	}
-	followers[id] = followerClock{maxOffset: offset, isBehind: lead > maxClockSkew}
+	followers[id] = followerClock{maxOffset: offset, isBehind: lead > maxClockSkew, isWrong: isWrong}
 }
 
 // readClockOffset returns the local wall clock minus the local monotonic clock.
@@ -55,24 +62,30 @@ func (n *Node) readClockOffset() time.Duration {
 func (n *Node) readStamp() (stamp logentry.Stamp, isKnown bool) {
 	check, ownOffset := &n.leadership.clocks, n.readClockOffset()
 	offsets := append(make([]time.Duration, 0, membership.MaxVoterCount), ownOffset)
-	voterCount, isProvenAhead := 0, false
+	voterCount, wrongCount, isProvenAhead := 0, 0, false
 	for _, member := range n.applied.Membership.Members {
 		if member.IsLearner {
 			continue
 		}
 		voterCount++
-		if observed := n.peers[member.ID]; observed != nil {
-			follower := check.followers[member.ID]
+		observed, follower := n.peers[member.ID], check.followers[member.ID]
+		switch isSilent := n.getSilence(member.ID) > n.config.ElectionTimeout; {
+		case observed == nil, isSilent && (observed.isAheadOfLog || follower.isWrong):
+			// The wrong clock of a stopped member must not combine with one that goes wrong later.
+		case follower.isWrong:
+			wrongCount++
+		default:
 			offsets = append(offsets, max(observed.clockOffset, follower.maxOffset))
 			isProvenAhead = isProvenAhead || follower.isBehind
 		}
 	}
-	majority := membership.GetMajority(voterCount)
-	if len(offsets) < majority {
+	// Any majority contains a right clock. Each clock that is known to be wrong makes that set smaller by one.
+	witnessCount := max(1, membership.GetMajority(voterCount)-wrongCount)
+	if len(offsets) < witnessCount {
 		return stamp, false
 	}
 	slices.Sort(offsets)
-	offset := offsets[len(offsets)-majority]
+	offset := offsets[len(offsets)-witnessCount]
 	lead := ownOffset - offset
 	check.isUndecided = lead > maxClockSkew && !isProvenAhead
 	if !check.isUndecided {

@@ -24,7 +24,7 @@ func (f *testFollower) receiveHeartbeatResponse(t *testing.T, skew, delay time.D
 	for _, from := range []uint64{1, 3} {
 		f.receiveMessage(t, &raftpb.Message{
 			Type: raftpb.MsgHeartbeatResp.Enum(), From: &from, Term: new(f.node.term),
-			Context: binary.LittleEndian.AppendUint64(nil, uint64(f.ReadWall().Add(-delay).UnixNano())),
+			Context: append(binary.LittleEndian.AppendUint64(nil, uint64(f.ReadWall().Add(-delay).UnixNano())), make([]byte, 8)...),
 		})
 	}
 }

@@ -145,17 +145,20 @@ func (n *Node) checkFollowerResponse(response *raftpb.Message) bool {
 	return n.quorums.AdmitResponse(id) && (!isAcknowledgement || !n.divertAcknowledgement(id, response.GetIndex()))
 }
 
-// addHeartbeatTime appends the wall time to a heartbeat's context, which every follower copies into its response.
+// addHeartbeatTime appends the wall time and the log's time to a heartbeat's context, which every follower copies into
+// its response.
 //
 // Invariant: takeHeartbeatTime restores the context, so Raft confirms reads by exactly what it sent.
 func (n *Node) addHeartbeatTime(heartbeat *raftpb.Message) {
 	heartbeat.Context = binary.LittleEndian.AppendUint64(slices.Clip(heartbeat.GetContext()), uint64(n.config.Clock.ReadWall().UnixNano()))
+	heartbeat.Context = binary.LittleEndian.AppendUint64(heartbeat.Context, uint64(n.applied.MaxUnixNanos))
 }
 
 func (n *Node) takeHeartbeatTime(response *raftpb.Message) {
 	timeOffset := len(response.GetContext()) - heartbeatTimeBytes
 	if response.GetType() == raftpb.MsgHeartbeatResp && timeOffset >= 0 {
-		n.recordRoundTrip(response.GetFrom(), int64(binary.LittleEndian.Uint64(response.GetContext()[timeOffset:])))
+		times := response.GetContext()[timeOffset:]
+		n.recordRoundTrip(response.GetFrom(), int64(binary.LittleEndian.Uint64(times)), int64(binary.LittleEndian.Uint64(times[8:])))
 		response.Context = response.GetContext()[:timeOffset]
 	}
 }

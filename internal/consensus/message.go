@@ -18,7 +18,7 @@ import (
 const (
 	messageHeaderBytes = 1 + 8
 	forwardHeaderBytes = 8 + 8
-	heartbeatTimeBytes = 8
+	heartbeatTimeBytes = 8 + 8
 )
 
 type messageKind byte

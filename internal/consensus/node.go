@@ -76,6 +76,8 @@ type peer struct {
 	lastMessageTime time.Duration
 	// clockOffset is the peer's wall clock minus the local monotonic clock.
 	clockOffset time.Duration
+	// isAheadOfLog reports that the last message was dated over maxLogTimeAge after every applied entry.
+	isAheadOfLog bool
 }
 
 // signal wakes the goroutine of one Worker.
@@ -200,7 +202,10 @@ func (n *Node) handleMessage(from uint64, received *message) {
 	if n.peers[from] == nil {
 		n.peers[from] = new(peer)
 	}
-	*n.peers[from] = peer{lastMessageTime: n.now, clockOffset: time.Duration(received.unixNanos) - n.now}
+	*n.peers[from] = peer{
+		lastMessageTime: n.now, clockOffset: time.Duration(received.unixNanos) - n.now,
+		isAheadOfLog: received.unixNanos > n.applied.MaxUnixNanos+int64(maxLogTimeAge),
+	}
 	switch {
 	case received.control.RemainingVoterIDs != nil:
 		n.handleRemovalConfirmation(from, received.control.RemainingVoterIDs)

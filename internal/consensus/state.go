@@ -27,6 +27,8 @@ type State struct {
 	MinTerm    uint64                `json:"minTerm"`
 	Membership membership.Membership `json:"membership"`
 	Elapsed    time.Duration         `json:"elapsed"`
+	// MaxUnixNanos is the highest wall time of any entry. An earlier release neither writes nor keeps it.
+	MaxUnixNanos int64 `json:"maxUnixNanos,omitempty"`
 	// LeaderUptime is the stamp of the last applied entry, or zero at the start of a term.
 	LeaderUptime time.Duration `json:"leaderUptime"`
 }

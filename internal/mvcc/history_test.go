@@ -297,3 +297,17 @@ func TestPageOfListVersionsFitsDefaultReceiveLimit(t *testing.T) {
 		require.Equal(t, keyCount, versionCount)
 	}
 }
+
+func TestResolveTimeRefusesTimeBeforeRevisionDatedInFuture(t *testing.T) {
+	f := newFixture(t)
+	// Revision 4 is written while the clock is a day ahead, and revision 5 inherits its time.
+	for _, offset := range []time.Duration{time.Minute, 2 * time.Minute, 24 * time.Hour, 4 * time.Minute} {
+		_, err := f.Apply([]mvcc.Batch{{UnixNanos: startTime.Add(offset).UnixNano(), Commands: [][]byte{encodeOperations(t, newPut("a", ""))}}})
+		require.NoError(t, err)
+	}
+	revision, err := f.resolveTime(90 * time.Second)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, revision)
+	_, err = f.resolveTime(4 * time.Minute)
+	require.ErrorContains(t, err, "the revisions after 3 are dated")
+}

@@ -12,6 +12,9 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kv"
 )
 
+// maxCommitTimeLead exceeds the difference between the times of two leaders whose clocks count as right.
+const maxCommitTimeLead = time.Second
+
 // ResolveTime converts a time to a revision, or a revision to its commit time.
 func (s *Store) ResolveTime(request *historypb.ResolveTimeRequest) (*historypb.ResolveTimeResponse, error) {
 	view := s.acquireView()
@@ -32,7 +35,7 @@ func (s *Store) ResolveTime(request *historypb.ResolveTimeRequest) (*historypb.R
 	header, err := view.GetHeader(revision)
 	_, isTimeQuery := request.Query.(*historypb.ResolveTimeRequest_UnixNanos)
 	if err == nil && isTimeQuery {
-		err = view.checkTime(request.GetUnixNanos(), header)
+		err = cmp.Or(view.checkTime(request.GetUnixNanos(), header), view.checkSuccessorTime(revision, s.clusterUnixNanos.Load()))
 	}
 	if err != nil {
 		return nil, err
@@ -92,6 +95,20 @@ func (v *sharedView) checkTime(unixNanos int64, header kv.RevisionHeader) error 
 		return nil
 	}
 	return newHistoryGapError(gap)
+}
+
+// checkSuccessorTime refuses a time that selects revision only because the next one is dated after clusterUnixNanos, the
+// present time or zero. A wrong clock dated that one, so it may have been written before the requested time.
+func (v *sharedView) checkSuccessorTime(revision kv.Revision, clusterUnixNanos int64) error {
+	if revision >= v.GetRevision() || clusterUnixNanos == 0 {
+		return nil
+	}
+	next, err := v.GetHeader(revision + 1)
+	if err != nil || next.CommitUnixNanos <= clusterUnixNanos+int64(maxCommitTimeLead) {
+		return err
+	}
+	return status.Errorf(codes.FailedPrecondition, "revstore: the revisions after %d are dated %s or later, which is in the future, "+
+		"because a clock was ahead; select the state by a revision instead of a time", revision, historypb.FormatTime(time.Unix(0, next.CommitUnixNanos)))
 }
 
 // isJump reports whether JumpRevision began revision, which is in the window.

@@ -56,6 +56,8 @@ type Store struct {
 	// isFollower is set in the store of a Follower.
 	isFollower        bool
 	omittedValueCount atomic.Int64
+	// clusterUnixNanos is the time of the last batch that had one since Open, or zero. Unlike a commit time, it can go back.
+	clusterUnixNanos atomic.Int64
 }
 
 // Open returns the store that engine and state hold. state is what MarshalState returned at the engine's
@@ -106,6 +108,9 @@ func (s *Store) Apply(batches []Batch) ([][]Result, error) {
 	}
 	if err := s.applier.engine.Publish(); err != nil {
 		return nil, fmt.Errorf("publish revision %d: %w", s.applier.revision, err)
+	}
+	if count := len(batches); count > 0 && batches[count-1].UnixNanos != 0 {
+		s.clusterUnixNanos.Store(batches[count-1].UnixNanos)
 	}
 	s.publish(s.applier.engine.AcquireView())
 	return results, nil

@@ -23,3 +23,45 @@ func TestScenarioPauseOfAllMembersBackdatesNoWrite(t *testing.T) {
 		}
 	})
 }
+
+// At no time do two running members have a wrong clock.
+func TestScenarioClockOfStoppedMemberMovesNoCommitTime(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		c.faults.wrongClockIDs = []uint64{members[1].id, members[2].id}
+		members[1].clockOffset = time.Hour
+		c.runFor(time.Second)
+		stopMembers(members[1])
+		members[1].clockOffset = 0
+		c.runFor(time.Second)
+		members[2].clockOffset = time.Hour
+		c.runFor(time.Second)
+		requireWrite(c, members[0])
+		members[2].clockOffset = 0
+		c.runFor(time.Second)
+	})
+}
+
+// No running process has heard the stopped voters, so a majority of the clocks includes the slow one.
+func TestScenarioSlowClockInBareMajorityBackdatesNoWrite(t *testing.T) {
+	for name, memberCount := range map[string]int{"two of three": 3, "three of five": 5} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, memberCount, func(c *cluster, members []*member) {
+				running := members[:memberCount/2+1]
+				stopMembers(members[len(running):]...)
+				for _, m := range running {
+					restartMember(m)
+					requireProgress(c, running...)
+				}
+				// Without an entry in wrongClockIDs, history.recordChange still checks for backdated writes.
+				slow := running[0]
+				if slow == c.findLeader() {
+					slow = running[1]
+				}
+				stopClients(c)
+				slow.clockOffset = -time.Hour
+				c.runFor(time.Second)
+				requireProgress(c, running...)
+			})
+		})
+	}
+}

@@ -80,7 +80,7 @@ func TestScenarioElectionOutlastsSlowSyncs(t *testing.T) {
 	runScenario(t, 3, func(c *cluster, members []*member) {
 		stopClients(c)
 		for _, m := range members {
-			m.extraDiskLatency = 500 * time.Millisecond
+			m.extraDiskLatency = 2 * time.Second
 		}
 		stopMembers(members[0])
 		requireLeader(c, members[1:]...)

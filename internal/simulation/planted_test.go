@@ -68,7 +68,7 @@ var randomlyCaughtBugs = []plantedBug{
 		{"consensus/clock.go", "int64(n.now + offset)", "int64(n.now + ownOffset)"},
 	}, "has commit time"},
 	{"taking a delay for clock skew", []edit{
-		{"consensus/clock.go", "voterCount, isProvenAhead := 0, false", "voterCount, isProvenAhead := 0, true"},
+		{"consensus/clock.go", "isProvenAhead := 0, 0, false", "isProvenAhead := 0, 0, true"},
 		{"consensus/clock.go", "max(observed.clockOffset, follower.maxOffset)", "observed.clockOffset"},
 	}, "before its request"},
 	{"expiring a lease early", []edit{
@@ -107,6 +107,9 @@ var scriptedBugs = []plantedBug{
 	}, "expected the leader of term"},
 	{"RemovedMemberStopsAfterFurtherChanges", []edit{{"consensus/removal.go", "voterIDs = []uint64{n.id}", ""}}, "has not stopped"},
 	{"RemovedNewMemberStopsWhileVoterIsDown", []edit{{"bootstrap/tentative.go", "majorityMargin > 0", "false"}}, "has not stopped"},
+	{"ClockOfStoppedMemberMovesNoCommitTime", []edit{{"consensus/clock.go", "observed.isAheadOfLog || ", ""}}, "has commit time"},
+	{"SlowClockInBareMajorityBackdatesNoWrite", []edit{{"consensus/clock.go", "isWrong: isWrong", "isWrong: isWrong && false"}}, "before its request"},
+	{"ElectionOutlastsSlowSyncs", []edit{{"consensus/append.go", "n.now + min(2*", "n.now + min(0*"}}, "until a leader is elected"},
 	{"FounderIsWipedBetweenTwoPolls", []edit{
 		{"bootstrap/founding.go", "reply.TentativeID != cluster.ID", "false"},
 	}, "is in a second cluster"},

@@ -66,6 +66,14 @@ func (l *Log) GetDiskBytes() (diskBytes int64) {
 	return diskBytes
 }
 
+// HasFilesToErase reports whether the disk can still hold a truncated file that Maintain removes instead of recycling it.
+// That includes every truncated file from before the last Rotate.
+func (l *Log) HasFilesToErase() bool {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return slices.ContainsFunc(l.listFiles(), func(file *logFile) bool { return file.sequence < l.state.oldestSequence && !file.isRecyclable })
+}
+
 // Maintain removes obsolete files and prepares the successor of the active file. It is cheap if there is nothing to
 // do. Its errors are not permanent: syscall.ENOSPC warns that the disk is full while the active file still has room.
 func (l *Log) Maintain() error {

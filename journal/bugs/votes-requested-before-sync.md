@@ -18,6 +18,6 @@
 | "One leader a term" compared member ids | It compares processes |
 | A stall hit the whole disk and outlasted a kill, so the next process started only after the old messages had arrived | `stallLogOrStorage` stalls either one, starts an election, and kills and restarts the member inside the stall |
 
-**Tests.** `TestScenarioRestartInsideLogStallLeadsNoTermTwice` and `TestScenarioVoteForUnsyncedLogElectsNoLaterProcess` are the two failures. The bug is planted for both, and for the random seeds with invariants. `TestScenarioElectionOutlastsSlowSyncs` elects a leader with syncs of 500 ms.
+**Tests.** `TestScenarioRestartInsideLogStallLeadsNoTermTwice` and `TestScenarioVoteForUnsyncedLogElectsNoLaterProcess` are the two failures. The bug is planted for both, and for the random seeds with invariants.
 
 **A fix that fails.** The testers tried holding back the *grants* until the term is durable. That prevents only the first failure: in the second, the next process has synced the same term when the old grant arrives.

@@ -1,0 +1,15 @@
+# With syncs of 2 s, a majority that could commit never elected a leader
+
+**Found by** an independent model tester (core).
+
+**How it showed.** Every sync of three members took 2 s, and puts succeeded. After the leader was killed, the term rose to 19 in 40 s without a leader.
+
+**Cause.** A campaign timed out after at most 1.6 s, and every vote needs a sync.
+
+**Fix.** A campaign's timeout, and a voter's delay before its own campaign, grow by twice the duration of the sync that stored the vote, up to the request timeout of 7 s.
+
+**Cost.** A split vote after a stalled sync is repeated that much later.
+
+**Test.** `TestScenarioElectionOutlastsSlowSyncs`.
+
+**Related, and not a bug in the code.** The same tester saw a lease of 15 s last 38 s with syncs of 2.5 s. At most a second counts between two entries, which protects the renewals that wait for those commits. The manual now says so.
