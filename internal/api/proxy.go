@@ -46,7 +46,7 @@ func (s *service) routeUnary(ctx context.Context, method string, request any, ha
 			return response, err
 		}
 	}
-	return s.forwardUnary(ctx, method, request)
+	return s.forwardInOrder(ctx, method, request)
 }
 
 func (s *service) isHandledByProxy(request any) bool {

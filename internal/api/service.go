@@ -24,6 +24,8 @@ type service struct {
 	txnSlots        *admission.FairSemaphore
 	// forwardedStreamCount covers the open-ended streams that a member forwards.
 	forwardedStreamCount atomic.Int64
+	// forwardedRevision is the highest revision that a forwarded read has returned.
+	forwardedRevision atomic.Int64
 	// unansweredRenewalCount covers all LeaseKeepAlive streams.
 	unansweredRenewalCount atomic.Int64
 	// excessWatchCount counts the attempts to watch beyond unconditionalStreamCount.
@@ -32,11 +34,15 @@ type service struct {
 
 func newService(config Config) *service {
 	stalls := newStallPolicy(config)
-	return &service{
+	s := &service{
 		Config: config, reads: newReadLimiter(config, stalls), stalls: stalls, expensiveWrites: newCostLimiter(config),
 		requestMemory: newMemoryPool(config, "requests", membudget.Requests, 1), mergedRequests: admission.NewFairSemaphore(1),
 		txnSlots: newTxnSlots(config.Memory),
 	}
+	if config.Forwarder != nil {
+		s.Forwarder = orderedForwarder{config.Forwarder, s}
+	}
+	return s
 }
 
 // runWithTimeout calls a Backend method that administers members, and reports RequestTimeout as etcd does.
@@ -52,7 +58,7 @@ func (s *service) runWithTimeout(ctx context.Context, call func(context.Context)
 
 // prepareRead returns once the local store may answer a read.
 func (s *service) prepareRead(ctx context.Context, isSerializable bool) error {
-	if isSerializable {
+	if isSerializable && int64(s.Backend.GetStore().GetRevision()) >= s.forwardedRevision.Load() {
 		return nil
 	}
 	return s.Backend.WaitForReadIndex(ctx)

@@ -74,7 +74,7 @@ func (i *interceptor) forwardRefusedUnary(ctx context.Context, method string, re
 	if i.forwardedCallCount.Add(1) > maxForwardedCallCount && !grpcserver.GetStream(ctx).IsOnlyCallOfItsKind() {
 		return nil, refusal
 	}
-	response, err := i.forwardUnary(ctx, method, request)
+	response, err := i.forwardInOrder(ctx, method, request)
 	return response, keepRefusal(refusal, err)
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/membudget"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
@@ -197,4 +198,46 @@ func TestFullMemberForwardsListsAndRestoreStreams(t *testing.T) {
 	_ = restore.Send(&historypb.RestoreWrites{SourceRevision: written.Header.Revision, Writes: []*historypb.RestoreWrite{write}}) // CloseAndRecv returns the status.
 	_, err = restore.CloseAndRecv()
 	require.NoError(t, err)
+}
+
+func TestSerializableReadsDoNotGoBackAcrossForwarding(t *testing.T) {
+	serving := startTestServer(t, api.Config{})
+	forwarding, _ := startForwardingServer(t, serving.client.Endpoints()[0])
+	putKey := func(server *testServer) {
+		put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("a")}}}
+		command, err := mvcc.EncodeTxn(&pb.TxnRequest{Success: []*pb.RequestOp{put}})
+		require.NoError(t, err)
+		_, err = server.backend.Execute(server.ctx, command)
+		require.NoError(t, err)
+	}
+	requireRevision := func(expected int64) {
+		response, err := forwarding.kv.Range(forwarding.ctx, &pb.RangeRequest{Key: []byte("a"), Serializable: true})
+		require.NoError(t, err)
+		require.Equal(t, expected, response.Header.Revision)
+	}
+	putKey(serving)
+	requireRevision(2)
+
+	// Each member applies the entry that it lacks only when a read waits for it.
+	forwarding.backend.catchUp.Store(new(func() { putKey(forwarding) }))
+	forwarding.setServing(true)
+	requireRevision(2)
+
+	putKey(forwarding)
+	forwarding.backend.isLeaderUnreachable.Store(true)
+	requireRevision(3)
+	serving.backend.catchUp.Store(new(func() { putKey(serving) }))
+	forwarding.setServing(false)
+	requireRevision(3)
+
+	serving.backend.catchUp.Store(new(func() { putKey(serving) }))
+	stream, err := forwarding.kv.RangeStream(forwarding.ctx, &pb.RangeRequest{Key: []byte("a"), Serializable: true})
+	require.NoError(t, err)
+	chunk, err := stream.Recv()
+	require.NoError(t, err)
+	require.EqualValues(t, 4, chunk.RangeResponse.Header.Revision)
+	forwarding.backend.catchUp.Store(new(func() { putKey(forwarding) }))
+	forwarding.backend.isLeaderUnreachable.Store(false)
+	forwarding.setServing(true)
+	requireRevision(4)
 }

@@ -38,7 +38,15 @@ func (m *lagMonitor) updateLag(view clusterView) {
 			highestIndex = max(highestIndex, report.AppliedIndex)
 		}
 	}
-	// An index that no running member has reached may have been lost together with its reporter.
+	// An index that no running member has reached may have been lost together with its reporter. Without a majority's
+	// reports, it is this member that has lost its peers, and it is as far behind as before.
+	silentIDs := slices.DeleteFunc(slices.Clone(view.voterIDs), func(id uint64) bool {
+		_, isCurrent := view.getCurrentReport(id)
+		return isCurrent
+	})
+	if m.isLagging.Load() && len(view.voterIDs)-len(silentIDs) < view.getMajority() && len(silentIDs) > 0 {
+		highestIndex = max(highestIndex, m.samples[len(m.samples)-1].index)
+	}
 	for position := range m.samples {
 		m.samples[position].index = min(m.samples[position].index, highestIndex)
 	}

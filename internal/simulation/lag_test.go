@@ -18,11 +18,11 @@ func TestScenarioLaggingMemberStopsServing(t *testing.T) {
 				c.reportViolation("member %d has IsServing = %t, and only member %d lags", m.id, isServing, members[1].id)
 			}
 		}
-		// No member is left to which it could send its clients.
+		// Its data is as stale as before, although no member is left to which it could send its clients.
 		stopMembers(slices.Delete(slices.Clone(members), 1, 2)...)
 		c.runFor(5 * time.Second)
-		if !members[1].process.replica.GetStatus().IsServing {
-			c.reportViolation("member %d still waits to reach members that are down", members[1].id)
+		if members[1].process.replica.GetStatus().IsServing {
+			c.reportViolation("member %d serves data that it knows to be stale", members[1].id)
 		}
 		startMembers(members...)
 		unblock()

@@ -1,0 +1,122 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"net"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	headerFieldNumber    = 1
+	maxDecodeBufferBytes = 4 << 10
+)
+
+// forwardInOrder is forwardUnary, except that the revisions of this server's reads never go back. A serializable read
+// that an upstream server answers from an older state than this server has shown is repeated as a default read.
+func (s *service) forwardInOrder(ctx context.Context, method string, request any) (any, error) {
+	isRead, isSerializable := classifyRead(request)
+	minRevision := s.forwardedRevision.Load()
+	if s.Proxy == nil {
+		minRevision = max(minRevision, int64(s.Backend.GetStore().GetRevision()))
+	}
+	response, err := s.forwardUnary(ctx, method, request)
+	encoded, isEncoded := response.(mem.BufferSlice)
+	if err != nil || !isRead || !isEncoded {
+		return response, err
+	}
+	revision := decodeRevision(encoded)
+	if isSerializable && revision < minRevision {
+		encoded.Free()
+		return s.forwardInOrder(ctx, method, copyAsDefaultRead(request))
+	}
+	if revision < minRevision {
+		// A default read is older only if the cluster behind a proxy was replaced.
+		s.forwardedRevision.CompareAndSwap(minRevision, revision)
+	}
+	s.recordForwardedRevision(revision)
+	return response, nil
+}
+
+func (s *service) recordForwardedRevision(revision int64) {
+	for known := s.forwardedRevision.Load(); known < revision && !s.forwardedRevision.CompareAndSwap(known, revision); {
+		known = s.forwardedRevision.Load()
+	}
+}
+
+// orderedForwarder does for RangeStream what forwardInOrder does for unary reads. The revision of a stream comes with its
+// last chunk, too late for a repetition, so every stream is a default read.
+type orderedForwarder struct {
+	Forwarder
+	service *service
+}
+
+func (f orderedForwarder) ForwardRangeStream(request *pb.RangeRequest, client pb.KV_RangeStreamServer) error {
+	return f.Forwarder.ForwardRangeStream(copyAsDefaultRead(request).(*pb.RangeRequest), recordingRangeStream{client, f.service})
+}
+
+type recordingRangeStream struct {
+	pb.KV_RangeStreamServer
+	service *service
+}
+
+func (s recordingRangeStream) Send(chunk *pb.RangeStreamResponse) error {
+	s.service.recordForwardedRevision(chunk.GetRangeResponse().GetHeader().GetRevision())
+	return s.KV_RangeStreamServer.Send(chunk)
+}
+
+func classifyRead(request any) (isRead, isSerializable bool) {
+	switch request := request.(type) {
+	case *pb.RangeRequest:
+		return true, request.Serializable
+	case *pb.TxnRequest:
+		return classifyTxn(request)
+	default:
+		return false, false
+	}
+}
+
+// copyAsDefaultRead takes a RangeRequest, or a TxnRequest that classifyRead reports as serializable.
+func copyAsDefaultRead(request any) any {
+	copied := proto.Clone(request.(proto.Message))
+	rangeRequest, _ := copied.(*pb.RangeRequest)
+	if txn, isTxn := copied.(*pb.TxnRequest); isTxn {
+		rangeRequest = slices.Concat(txn.Success, txn.Failure)[0].GetRequestRange()
+	}
+	rangeRequest.Serializable = false
+	return copied
+}
+
+// decodeRevision returns the revision in the header of an encoded Range or Txn response, or zero if it has none. The
+// header can follow the keys, which are skipped without a copy of the whole response.
+func decodeRevision(response mem.BufferSlice) int64 {
+	buffers := make(net.Buffers, len(response))
+	for index, buffer := range response {
+		buffers[index] = buffer.ReadOnlyData()
+	}
+	reader := bufio.NewReaderSize(&buffers, min(response.Len(), maxDecodeBufferBytes))
+	for {
+		tag, err := binary.ReadUvarint(reader)
+		number, wireType := protowire.DecodeTag(tag)
+		if err != nil {
+			return 0
+		}
+		if number == headerFieldNumber {
+			var header pb.ResponseHeader
+			_ = protodelim.UnmarshalFrom(reader, &header) // A failure leaves the revision at zero.
+			return header.Revision
+		}
+		// Every other field is a varint, or has one as its length. The next tag repeats any error.
+		value, _ := binary.ReadUvarint(reader)
+		if wireType == protowire.BytesType {
+			_, _ = reader.Discard(int(value))
+		}
+	}
+}
