@@ -95,6 +95,11 @@ func (i *interceptor) interceptStream(
 	i.metrics.recordStreamStart(info.FullMethod)
 	err := i.admitCall(stream.Context(), info.FullMethod)
 	if err == nil {
+		if info.FullMethod == pb.Watch_Watch_FullMethodName || info.FullMethod == historypb.History_WatchBatches_FullMethodName {
+			handover := newWatchHandover(stream)
+			defer handover.requestHandover()
+			stream = handover
+		}
 		// The handler may be blocked in a send or a receive, which only the end of the stream interrupts.
 		done, isLocal := make(chan error, 1), !i.isServedByEtcd(stream.Context(), info.FullMethod)
 		go func() { done <- i.serveStream(server, stream, info, handler) }()

@@ -96,6 +96,8 @@ type watchCall struct {
 func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchProtocol) error {
 	ctx, cancel := context.WithCancelCause(connection.Context())
 	defer cancel(nil)
+	handover := registerHandover(ctx)
+	defer close(handover.completed)
 	requests := receiveWatchRequests(ctx, cancel, s.config.Proxy, protocol.receiveWatchRequest)
 
 	call := &watchCall{watchServer: s, protocol: protocol, guard: newMigrationGuard(s.config.Backend.GetStore())}
@@ -115,13 +117,15 @@ func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchPr
 
 	for {
 		var received watchRequest[*pb.WatchRequest]
-		var isWoken, isProgressDue bool
+		var isWoken, isProgressDue, isEnding bool
 		call.mutex.Unlock()
 		select {
 		case <-call.handlerWake:
 		case _, isWoken = <-call.stream.GetWakeChannel():
 		case received = <-requests:
 		case _, isProgressDue = <-progressTicker.C:
+		case <-handover.requested:
+			isEnding = true
 		case <-ctx.Done():
 		}
 		call.connection.WaitForMemory()
@@ -137,9 +141,12 @@ func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchPr
 		if isProgressDue {
 			call.stream.NotifyProgress()
 		}
+		if isEnding {
+			call.stream.NotifyEnd()
+		}
 		hasMore := call.pollStream()
 		err = call.sendUnsent()
-		if err != nil {
+		if err != nil || isEnding {
 			return err
 		}
 		if usesBlocks && isWoken && !hasMore {

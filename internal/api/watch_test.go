@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
@@ -52,4 +54,43 @@ func TestWatchBatchesRefusesAClientThatDoesNotAcceptZstandard(t *testing.T) {
 	_, err = stream.Recv()
 	require.ErrorContains(t, err, "FailedPrecondition")
 	require.ErrorContains(t, err, wire.AcceptsZstdKey)
+}
+
+func TestIdleWatcherReceivesProgressBeforeMemberEndsItsStream(t *testing.T) {
+	for name, endStream := range map[string]func(*testServer){
+		"shutdown":    func(s *testServer) { s.Shutdown(s.ctx) },
+		"not serving": func(s *testServer) { s.setServing(false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startTestServer(t, api.Config{})
+			idle := s.openWatchStream(s.ctx, t)
+			active := s.openWatchStream(s.ctx, t)
+			require.NoError(t, active.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{}}}))
+			require.NoError(t, active.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("b")}}}))
+			for range 2 {
+				_, err := active.Recv()
+				require.NoError(t, err)
+			}
+			var revision int64
+			for range 3 {
+				_, err := s.client.Put(s.ctx, "b", "value")
+				require.NoError(t, err)
+				response, err := active.Recv()
+				require.NoError(t, err)
+				revision = response.Events[0].Kv.ModRevision
+			}
+			_, err := client.Wrap(s.client).Purge(s.ctx, revision)
+			require.NoError(t, err)
+
+			endStream(s)
+			response, err := idle.Recv()
+			require.NoError(t, err)
+			require.Empty(t, response.Events)
+			require.Equal(t, revision, response.Header.Revision)
+			for _, stream := range []pb.Watch_WatchClient{idle, active} {
+				_, err = stream.Recv()
+				require.Equal(t, codes.Unavailable, status.Code(err))
+			}
+		})
+	}
 }

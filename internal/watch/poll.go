@@ -87,6 +87,9 @@ func (s *Stream) scheduleTurns() (revision kv.Revision, hasMore bool) {
 			continue
 		}
 		turn := watcher.takeTurn()
+		if turn.sizeBytes > 0 && !watcher.format.omitPuts && !watcher.format.omitDeletes {
+			watcher.resumeRevision = watcher.nextRevision
+		}
 		s.turns = append(s.turns, turn)
 		remainingBytes -= turn.sizeBytes
 		if turn.isCurrent {

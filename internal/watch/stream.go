@@ -149,6 +149,27 @@ func (s *Stream) NotifyProgress() {
 	}
 }
 
+// NotifyEnd precedes the last Poll of a stream whose client will resume it. That Poll returns a progress response for
+// each current watcher whose resumption would otherwise be refused as compacted.
+func (s *Stream) NotifyEnd() {
+	s.hub.mutex.Lock()
+	defer s.hub.mutex.Unlock()
+	oldestRevision := s.getOldestStartRevision()
+	for id, watcher := range s.watchers {
+		if watcher.isIdle() && watcher.resumeRevision < oldestRevision && watcher.resumeRevision <= s.hub.revision {
+			s.responses = append(s.responses, wire.WatchResponse{WatchID: id, Revision: s.hub.revision})
+		}
+	}
+}
+
+// getOldestStartRevision returns the lowest explicit start revision of a new watcher. The caller holds Hub.mutex.
+func (s *Stream) getOldestStartRevision() kv.Revision {
+	if s.options.GetOldestVisibleRevision == nil {
+		return s.hub.oldestRevision
+	}
+	return max(s.hub.oldestRevision, s.options.GetOldestVisibleRevision())
+}
+
 // ParseRange returns the keys that request watches.
 func ParseRange(request *etcdserverpb.WatchCreateRequest) kv.Range {
 	key := request.GetKey()
@@ -177,13 +198,13 @@ func (s *Stream) createWatcher(request *etcdserverpb.WatchCreateRequest) {
 	}
 	watcher := newWatcher(s, s.assignWatchID(request.GetWatchId()), request)
 	watcher.nextRevision = cmp.Or(watcher.startRevision, hub.revision+1)
-	watcher.chargedBytes = sizeBytes
+	watcher.chargedBytes, watcher.resumeRevision = sizeBytes, watcher.nextRevision
 	s.watchers[watcher.id] = watcher
 	s.responses = append(s.responses, wire.WatchResponse{Revision: hub.revision, WatchID: watcher.id, Created: true})
 	// The feed may still hold discarded revisions, but every member must refuse the same start revisions.
 	oldestRevision := hub.oldestRevision
-	if watcher.startRevision != 0 && s.options.GetOldestVisibleRevision != nil {
-		oldestRevision = max(oldestRevision, s.options.GetOldestVisibleRevision())
+	if watcher.startRevision != 0 {
+		oldestRevision = s.getOldestStartRevision()
 	}
 	if watcher.nextRevision < oldestRevision {
 		s.reportCompacted(watcher, oldestRevision)

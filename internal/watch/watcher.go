@@ -26,6 +26,8 @@ type watcher struct {
 	// notifyProgress requests periodic progress; hasSentEvents suppresses it for the current interval.
 	notifyProgress bool
 	hasSentEvents  bool
+	// resumeRevision is at most the revision from which the client would resume the watcher on another stream.
+	resumeRevision kv.Revision
 	// replayedBytes were read from storage since the watcher last took events from its feed.
 	replayedBytes int
 	deficit       catchUpDeficit
