@@ -2,9 +2,12 @@
 
 Each entry records a design decision: the problem, the options with their measurements, and the failures. An entry describes the code of its time; [the documentation](../README.md#documentation) describes the current product.
 
+[bugs](bugs) has one file for each bug: who found it, how it showed, its cause, its fix and its test.
+
 ## Results and checks
 
 - [scorecard](scorecard.md): Every target with its measured result.
+- [removed-speed-changes](removed-speed-changes.md): Which measured changes are no longer in the code.
 - [first-release-one-host](first-release-one-host.md), [first-release-across-machines](first-release-across-machines.md): The earlier figures, with the baseline, etcd and the hour-long runs.
 - [baseline](baseline.md): The commit that later measurements are compared with.
 - [real-machines](real-machines.md): The promises under power loss and partitions on separate machines.

@@ -1,5 +1,7 @@
 # The collector and gzip in the tail across machines
 
+Much of this code was [removed later](removed-speed-changes.md).
+
 ## Problem
 
 With five 8-core members, 100 client machines with a proxy each, 2 million objects and 40,000 writes/s, the median write took 14 ms and the

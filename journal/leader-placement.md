@@ -1,5 +1,7 @@
 # Moving work off a slow machine
 
+This code was [removed later](removed-speed-changes.md).
+
 ## Problem
 
 Two runs of nearly the same code on the same 105 machines had a median write of 19 and 29 ms at 40,000 writes/s. The members had restarted in between, and the

@@ -1,5 +1,7 @@
 # The tail of an overload
 
+Much of this code was [removed later](removed-speed-changes.md).
+
 ## Problem
 
 At twice the capacity, [the admission controller](admission.md#delivery-in-a-long-overload) held the write p99 at 229 to 287 ms, but the delivery p99 was 2.2 to 9.2 s.

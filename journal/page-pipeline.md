@@ -1,5 +1,7 @@
 # Overlapping a page's read with its transfer
 
+This code was [removed later](removed-speed-changes.md).
+
 ## Problem
 
 Without [the page prefetch](lists-and-shapes.md#prefetching-pages), a list of 2 million objects took 10.1 to 11.3 s instead of 8.6. Its 4,000 pages are sequential,

@@ -1,5 +1,7 @@
 # The cost of an event in a proxy
 
+Much of this code was [removed later](removed-speed-changes.md).
+
 ## Problem
 
 Half of the storm's deliveries pass through the five proxies for everything, on 4-core machines. With 2 million objects they saturated near

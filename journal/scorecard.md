@@ -1,5 +1,7 @@
 # Scorecard
 
+Some of the measured code was [removed later](removed-speed-changes.md).
+
 Each target with its runs. A target counts as met only if every run meets it. All runs are verified. "Old" is `a0e6e88`, whose own figures are in
 [two](first-release-one-host.md) [entries](first-release-across-machines.md). [Performance](../docs/performance.md) has the method. Latencies are delivery p99s in ms, unless stated.
 
