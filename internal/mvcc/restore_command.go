@@ -23,7 +23,8 @@ type restoreCommand struct {
 	// keys are those that the plan of a range found at planRevision.
 	keys [][]byte
 	// valueDeltas is empty or has an element for each write of request. One that is not empty replaces the write's
-	// action: it is a result of encodeValueDelta against the guarded version.
+	// action: it is a result of encodeValueDelta against the guarded version or, if the key is absent, its version at
+	// the source revision.
 	valueDeltas [][]byte
 }
 
@@ -57,7 +58,7 @@ func (p *restorePlan) encodeCommand(version ClusterVersion) ([]byte, error) {
 			command.request.GuardRevision = cmp.Or(max(p.request.GuardRevision, 0), int64(command.planRevision))
 		}
 	case p.request.GetWrites() != nil:
-		err := command.replaceValuesByDeltas(p.reader)
+		err := command.replaceValuesByDeltas(p, version)
 		if err != nil {
 			return nil, err
 		}
@@ -66,18 +67,26 @@ func (p *restorePlan) encodeCommand(version ClusterVersion) ([]byte, error) {
 }
 
 // replaceValuesByDeltas lets a command carry the values of many Kubernetes objects, which differ little from the live
-// versions in r. It does not modify the original request.
-func (c *restoreCommand) replaceValuesByDeltas(r reader) error {
+// versions in plan or, from cluster version 3, from the deleted ones. It does not modify the original request.
+func (c *restoreCommand) replaceValuesByDeltas(plan *restorePlan, version ClusterVersion) error {
 	original := c.request.GetWrites()
 	replaced := &historypb.RestoreWrites{SourceRevision: original.SourceRevision}
 	for _, write := range original.Writes {
 		var valueDelta []byte
 		if write.ExpectedModRevision != 0 && isDeltaCandidate(write.GetValue()) {
-			current, err := r.Get(write.Key, r.GetRevision(), true)
+			current, err := plan.Get(write.Key, plan.GetRevision(), true)
 			if err != nil {
 				return err
 			}
 			valueDelta = encodeValueDelta(current.Value, write.GetValue())
+		} else if version >= ClusterVersion3 && isDeltaCandidate(write.GetValue()) {
+			// A rejection means that the source revision has no readable version of the key.
+			deleted, err := plan.getCopySource(write.Key, plan.sourceRevision)
+			if err == nil {
+				valueDelta = encodeValueDelta(deleted.Value, write.GetValue())
+			} else if !isRejection(err) {
+				return err
+			}
 		}
 		if valueDelta != nil {
 			write = &historypb.RestoreWrite{Key: write.Key, ExpectedModRevision: write.ExpectedModRevision}

@@ -253,11 +253,24 @@ func (p *restorePlan) planWriteStep(step restoreStep) (_ restoreStep, err error)
 		value, step.isLeaseExpired = newPutValue(step.source.Value), p.leases.hasLeaseEnded(&step.source)
 	case hasValue:
 		value = newPutValue(write.GetValue())
+	case !step.current.Exists():
+		value, err = p.expandSourceDelta(write.Key, step.valueDelta)
 	default:
 		value, err = expandDelta(step.valueDelta, step.current.Value)
 	}
 	step.setValue(value)
 	return step, err
+}
+
+// expandSourceDelta returns the value of an absent key from its delta against the key's version at the source revision.
+func (p *restorePlan) expandSourceDelta(key, valueDelta []byte) (putValue, error) {
+	base, err := p.getCopySource(key, p.sourceRevision)
+	if err != nil {
+		return putValue{}, err
+	}
+	value, err := expandDelta(valueDelta, base.Value)
+	value.valueDelta = nil // The engine would take it for a delta against the previous version.
+	return value, err
 }
 
 func isLeasedCopy(write *historypb.RestoreWrite) bool {

@@ -329,3 +329,22 @@ func TestLeasedCopyNeedsClusterVersion3(t *testing.T) {
 	require.Equal(t, []string{"key=1"}, f.readAll(0))
 	require.Len(t, f.GetLease(&pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}).Keys, 1)
 }
+
+func TestRestoreSendsValueOfAbsentKeyAsDeltaFromClusterVersion3(t *testing.T) {
+	for _, version := range []mvcc.ClusterVersion{mvcc.ClusterVersion2, mvcc.ClusterVersion3} {
+		f := newFixture(t)
+		f.execute(mvcc.EncodeClusterVersion(version))
+		body := rand.Text() + strings.Repeat("x", 4000)
+		source := f.write(newPut("deleted", body+"old"))
+		f.write(newDelete("a", "z"))
+		newWrite := func(key string) *historypb.RestoreWrite {
+			return &historypb.RestoreWrite{Key: []byte(key), Action: &historypb.RestoreWrite_Value{Value: []byte(body + key)}}
+		}
+		request := newRestoreWrites(newWrite("deleted"), newWrite("new"))
+		request.GetWrites().SourceRevision = source
+		command := f.planRestore(request)
+		require.Equal(t, version == mvcc.ClusterVersion3, len(command) < 2*len(body))
+		f.execute(command)
+		require.Equal(t, []string{"deleted=" + body + "deleted", "new=" + body + "new"}, f.readAll(0))
+	}
+}

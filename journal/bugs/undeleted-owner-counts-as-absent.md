@@ -26,6 +26,10 @@ values are sent instead of being copied by the server, so a large plan needs `--
 because its volume names it. `--revive-credentials` keeps all UIDs, as before, and the plan then says to restart the
 controller manager.
 
+A command holds 8 MiB, which a few thousand Deployments fill. From cluster version 3, the proposer therefore encodes the value of
+an absent key as a delta against its version at the source revision (`TestRestoreSendsValueOfAbsentKeyAsDeltaFromClusterVersion3`
+in internal/mvcc). The limit of 32 MiB of sent values remains.
+
 ## Test
 
 `TestOwnerGetsNewUIDOnlyIfDependentOutlivedIt` and `TestJobSelectorFollowsNewUID` in internal/kube; `testUndeletedOwner` in

@@ -17,7 +17,8 @@ as a token Secret, so `--raw` needs `--revive-credentials` or `--allow-unchecked
 
 ## Cost
 
-Secrets are sent instead of being copied by the server, so more than 8 MiB of them need `--in-batches`.
+Secrets are sent instead of being copied by the server, so more than 32 MiB of them, or 8 MiB of those above 64 KiB,
+need `--in-batches`.
 
 ## Test
 
