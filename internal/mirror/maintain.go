@@ -31,19 +31,33 @@ func (c *Cache) Maintain() (hasMore bool, err error) {
 	c.scans.expireScans(c.config.Clock.ReadMonotonic())
 	err = c.removeDroppedMirrors()
 	active := slices.DeleteFunc(slices.Clone(c.mirrors.Load().mirrors), (*mirror).isRetired)
-	var total usage
+	usages := make(map[*mirror]usage, len(active))
 	for _, m := range active {
 		mirrorHasMore, mirrorErr := c.maintainMirror(m)
-		hasMore, total = hasMore || mirrorHasMore, total.addUsage(m.measureUsage())
+		hasMore, usages[m] = hasMore || mirrorHasMore, m.measureUsage()
 		if mirrorErr != nil {
 			err = errors.Join(err, c.retireFailedMirror(m, mirrorErr))
 		}
 	}
-	if !c.isWithinBudget(total) {
-		largest := slices.MaxFunc(active, func(a, b *mirror) int { return cmp.Compare(a.measureUsage().diskBytes, b.measureUsage().diskBytes) })
-		err = errors.Join(err, c.retireFailedMirror(largest, errNoSpace))
+	return hasMore, errors.Join(err, c.retireExcessMirrors(active, usages))
+}
+
+// retireExcessMirrors keeps the smallest of active that fit the budget together.
+func (c *Cache) retireExcessMirrors(active []*mirror, usages map[*mirror]usage) error {
+	slices.SortStableFunc(active, func(a, b *mirror) int { return cmp.Compare(usages[a].diskBytes, usages[b].diskBytes) })
+	var total usage
+	keptCount := slices.IndexFunc(active, func(m *mirror) bool {
+		total = total.addUsage(usages[m])
+		return !c.isWithinBudget(total)
+	})
+	if keptCount < 0 {
+		return nil
 	}
-	return hasMore, err
+	excess := active[keptCount:]
+	c.applyMutex.Lock()
+	defer c.applyMutex.Unlock()
+	c.retireMirrors(func(m *mirror) bool { return slices.Contains(excess, m) })
+	return fmt.Errorf("drop the copies of %d ranges, of which the largest is %s: %w", len(excess), formatRange(excess[len(excess)-1].keys), errNoSpace)
 }
 
 func (c *Cache) evictRecentEvents() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
@@ -33,4 +34,24 @@ func TestMirrorErasesExpiredValues(t *testing.T) {
 	require.True(t, isSecretOnDiskAfter(20*time.Minute))
 	f.putValue("key/secret", "")
 	require.False(t, isSecretOnDiskAfter(mvcc.ErasureInterval))
+}
+
+func TestOneMaintenanceStepBringsManyCopiesWithinTheBudget(t *testing.T) {
+	const rangeCount, maxDiskBytes = 40, 200 << 10
+	f := newFixture(t, maxDiskBytes)
+	var ranges []kv.Range
+	for index := range rangeCount {
+		ranges = append(ranges, kv.Range{Start: []byte(formatKey(index * 20)), End: []byte(formatKey(index*20 + 19))})
+	}
+	f.selectRanges(ranges...)
+	f.requireLoads(rangeCount)
+	f.writeRandomValues(rangeCount * 20)
+	require.NoError(t, f.exchangeMessages())
+	var err error
+	for err == nil {
+		_, err = f.Maintain()
+	}
+	require.ErrorContains(t, err, "budget")
+	require.NoError(t, f.exchangeMessages())
+	require.NoError(t, f.finishMaintenance(), "no further copy exceeds the budget")
 }
