@@ -44,6 +44,12 @@ func (s *service) reserveRequest(stream *grpcserver.Stream, sizeBytes int) (rele
 	return s.stalls.startDelivery(stream, &memory).Free, nil
 }
 
+// transfer is the client's side of a delivery. See the same methods of grpcserver.Stream.
+type transfer interface {
+	GetProgress() (transferredBytes int, isWaiting bool)
+	DisconnectClient()
+}
+
 // delivery owns the memory of a message that is in transit. If the client stops transferring it while other calls need
 // that memory, it closes the connection, which frees the client's other messages too.
 //
@@ -51,7 +57,7 @@ func (s *service) reserveRequest(stream *grpcserver.Stream, sizeBytes int) (rele
 type delivery struct {
 	mem.SliceBuffer
 	policy *stallPolicy
-	stream *grpcserver.Stream
+	stream transfer
 
 	mutex             sync.Mutex // Guards the fields below.
 	memory            allocation
@@ -63,7 +69,7 @@ type delivery struct {
 }
 
 // startDelivery takes over memory, and leaves it empty.
-func (p *stallPolicy) startDelivery(stream *grpcserver.Stream, memory *allocation) *delivery {
+func (p *stallPolicy) startDelivery(stream transfer, memory *allocation) *delivery {
 	d := &delivery{policy: p, stream: stream, memory: *memory}
 	*memory = allocation{}
 	d.mutex.Lock()

@@ -207,7 +207,7 @@ func (s *subscriber) sendEvents(ctx context.Context, isHeartbeatDue bool) (wake 
 	}
 	response := s.buildResponse(page, isHeartbeatDue)
 	if response != nil {
-		err = s.connection.SendMsg(compressResponse(s.connection, response))
+		err = s.connection.SendMsg(compressResponse(s.connection, wire.EncodeSubscribeResponse(response)))
 	}
 	s.connection.SetPageBytes(0)
 	if !page.HasMore {
@@ -230,7 +230,7 @@ func (s *subscriber) queueResponse(batch *grpcserver.Batch) (delay time.Duration
 	if response == nil {
 		return 0
 	}
-	_ = s.connection.QueueMessage(batch, response) // It fails only if the call has ended.
+	_ = s.connection.QueueMessage(batch, wire.EncodeSubscribeResponse(response)) // It fails only if the call has ended.
 	return s.pacer.ReserveSend(clock.System{}.ReadMonotonic(), len(page.Events))
 }
 

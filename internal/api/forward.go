@@ -46,9 +46,9 @@ func (s *service) forwardUnary(ctx context.Context, method string, request any) 
 }
 
 func (s *service) forwardUnaryTo(ctx context.Context, forwarder CallForwarder, method string, request any) (any, error) {
-	maxBytes, isRead := s.reads.getMaxResponseBytes(), isReadRequest(request)
-	reservedBytes := max(mvcc.UnaccountedBytes, min(estimateResponseBytes(request), maxBytes/minForwardedCallCount))
 	budget := s.reads.newReservation(ctx)
+	maxBytes, isRead := s.reads.getMaxResponseBytes()/budget.getCopyCount(), isReadRequest(request)
+	reservedBytes := max(mvcc.UnaccountedBytes, min(estimateResponseBytes(request), maxBytes/minForwardedCallCount))
 	defer budget.releaseMemory()
 	for {
 		err := budget.runRead(budget.newFixedRead(reservedBytes))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"net/http"
 
@@ -28,13 +27,15 @@ const (
 
 // newGateway returns etcd's JSON gateway. It calls server over an in-memory connection, which its first request opens,
 // so the admission, limits and forwarding of gRPC calls apply.
-func newGateway(server *grpcserver.Server, maxReceiveBytes int) (handler http.Handler, closeGateway func() error) {
+func newGateway(server *grpcserver.Server, reads *readLimiter, maxReceiveBytes int) (handler http.Handler, closeGateway func() error) {
 	listener := bufconn.Listen(gatewayBufferBytes)
 	go server.Serve(listener) //nolint:errcheck // It returns only after Shutdown.
 	connection, err := grpc.NewClient("passthrough:gateway",
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }),
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(gatewayBufferBytes),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+		grpc.WithUnaryInterceptor(reads.linkGatewayCall),
+		// A watch response has no reservation that would refuse it.
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(reads.getMaxResponseBytes()/gatewayCopyCount)))
 	mux := runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{
 			MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}, UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
@@ -51,5 +52,5 @@ func newGateway(server *grpcserver.Server, maxReceiveBytes int) (handler http.Ha
 	if err != nil {
 		panic(fmt.Sprint("create the JSON gateway from constant options: ", err))
 	}
-	return http.MaxBytesHandler(mux, int64(jsonBytesPerRequestByte*maxReceiveBytes)), connection.Close
+	return http.MaxBytesHandler(trackGatewayCalls(mux), int64(jsonBytesPerRequestByte*maxReceiveBytes)), connection.Close
 }

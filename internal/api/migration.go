@@ -19,6 +19,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/api/migrationpb"
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
@@ -264,11 +265,14 @@ func (s migratingStream) RecvMsg(message any) error {
 }
 
 func (s migratingStream) SendMsg(message any) error {
-	response := message.(mem.BufferSlice)
+	response, isWhole := message.(mem.BufferSlice)
+	if !isWhole {
+		response = message.(grpcserver.FirstPart).Buffers // It has the header.
+	}
 	err := s.service.checkEtcdResponse(s.ctx, s.method, nil, response)
 	if err != nil {
 		response.Free()
 		return err
 	}
-	return s.ServerStream.SendMsg(response)
+	return s.ServerStream.SendMsg(message)
 }

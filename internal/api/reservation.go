@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +39,8 @@ type readLimiter struct {
 	// waitingResultBytes is the size of the results of writes that wait for a reservation.
 	waitingResultBytes    atomic.Int64
 	maxWaitingResultBytes int
+	// gatewayCalls maps each value of gatewayCallKey that is in use to its *gatewayCall.
+	gatewayCalls sync.Map
 }
 
 func newReadLimiter(config Config, stalls *stallPolicy) *readLimiter {
@@ -62,10 +65,20 @@ type reservation struct {
 	usedBytes int
 	// required is what the next attempt needs, once memory was refused.
 	required allocation
+	// gateway is set for a call of the JSON gateway.
+	gateway *gatewayCall
 }
 
 func (l *readLimiter) newReservation(ctx context.Context) *reservation {
-	return &reservation{limiter: l, ctx: ctx}
+	return &reservation{limiter: l, ctx: ctx, gateway: l.findGatewayCall(ctx)}
+}
+
+// getCopyCount returns the memory that each byte of the response takes.
+func (r *reservation) getCopyCount() int {
+	if r.gateway != nil {
+		return gatewayCopyCount
+	}
+	return 1
 }
 
 func (r *reservation) AddWork(work int) error {
@@ -82,6 +95,7 @@ func (r *reservation) AddWork(work int) error {
 }
 
 func (r *reservation) Reserve(sizeBytes int) bool {
+	sizeBytes *= r.getCopyCount()
 	r.usedBytes += sizeBytes
 	if r.usedBytes <= max(r.memory.sizeBytes, mvcc.UnaccountedBytes) {
 		return true

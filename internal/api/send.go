@@ -30,10 +30,15 @@ func markMessage(message mem.BufferSlice, isCompressed bool) any {
 	return message
 }
 
-// transferTo moves the memory of r to message. Freeing the result releases it.
+// transferTo moves the memory of r to message. Freeing the result releases it, except in the gateway.
 func (r *reservation) transferTo(message mem.BufferSlice) mem.BufferSlice {
-	r.memory.shrinkTo(message.Len())
+	r.memory.shrinkTo(message.Len() * r.getCopyCount())
 	if r.memory.pool == nil {
+		return message
+	}
+	if r.gateway != nil {
+		grpcserver.GetStream(r.ctx).MarkReserved()
+		r.gateway.holdMemory(r.limiter.stalls, &r.memory)
 		return message
 	}
 	return append(message, r.limiter.stalls.startDelivery(grpcserver.GetStream(r.ctx), &r.memory))

@@ -238,7 +238,7 @@ func (c *watchCall) sendParts(response *wire.WatchResponse) error {
 		}
 		sendFragment = func(fragment *wire.WatchResponse) error { return c.connection.ContinueMessage(fragment.Events) }
 	}
-	c.connection.WaitForMemory()
+	defer c.connection.SetPageBytes(0)
 	for fragment, err := range response.ReadFragments() {
 		if err != nil {
 			return c.reportReadError(err)
@@ -247,7 +247,6 @@ func (c *watchCall) sendParts(response *wire.WatchResponse) error {
 		if err != nil {
 			return err
 		}
-		c.connection.WaitForMemory()
 	}
 	return nil
 }

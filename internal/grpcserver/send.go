@@ -13,6 +13,13 @@ import (
 // Compressed is an encoded message in gzip format. It may be sent once EnableGzip has returned true.
 type Compressed mem.BufferSlice
 
+// FirstPart is the start of an encoded message of MessageBytes. Sending it is StartMessage, for a handler whose stream is
+// wrapped.
+type FirstPart struct {
+	MessageBytes int
+	Buffers      mem.BufferSlice
+}
+
 // EnableGzip announces that the responses may be Compressed. It returns false if the client does not accept that, or if
 // the response headers were sent without the announcement.
 func (s *Stream) EnableGzip() bool {
@@ -138,6 +145,10 @@ func (s *Stream) sendWhenWritable(message outgoingMessage) error {
 
 // encodeMessage does not need the mutex.
 func (s *Stream) encodeMessage(response any) (outgoingMessage, error) {
+	part, isPart := response.(FirstPart)
+	if isPart {
+		return newMessage(part.MessageBytes, part.Buffers)
+	}
 	compressed, isCompressed := response.(Compressed)
 	if isCompressed {
 		message, err := newMessage(mem.BufferSlice(compressed).Len(), mem.BufferSlice(compressed))

@@ -61,6 +61,12 @@ type streamKey struct{}
 // GetStream returns the call to which ctx belongs.
 func GetStream(ctx context.Context) *Stream { return ctx.Value(streamKey{}).(*Stream) }
 
+// FindStream is GetStream, but returns nil if ctx belongs to no call.
+func FindStream(ctx context.Context) *Stream {
+	stream, _ := ctx.Value(streamKey{}).(*Stream)
+	return stream
+}
+
 // Context implements grpc.ServerStream. The result has the call's deadline, metadata and peer.
 func (s *Stream) Context() context.Context {
 	s.connection.mutex.Lock()

@@ -4,7 +4,10 @@ import (
 	"context"
 	"crypto/tls"
 	"math"
+	"math/rand/v2"
 	"net"
+	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -28,6 +31,8 @@ const (
 	etcdPingInterval    = 10 * time.Second
 	etcdPingTimeout     = 5 * time.Second
 	etcdConnectInterval = time.Second
+	// etcdWatchWindowBytes is well within the memory that the budget allows for any stream.
+	etcdWatchWindowBytes = 128 << 10
 )
 
 // DialEtcd returns a client that detects a silent member, and reconnects soon after a member's restart. It sends each
@@ -55,6 +60,9 @@ type Etcd struct {
 	GetEndpoints func() []byte
 	// GetTLSConfig is called for each handshake.
 	GetTLSConfig func() *tls.Config
+
+	relayOnce sync.Once
+	relay     *watchRelay
 
 	mutex     sync.Mutex // Guards the fields below.
 	endpoints string
@@ -132,9 +140,42 @@ func (e *Etcd) ForwardUnary(ctx context.Context, method string, request any, isI
 
 // ForwardStream is like Link.ForwardStream.
 func (e *Etcd) ForwardStream(method string, client grpc.ServerStream) error {
+	if isWatchMethod(method) {
+		e.relayOnce.Do(func() { e.relay = newWatchRelay(etcdWatchWindowBytes, e.dialEndpoint) })
+		return e.relay.relayWatch(passMetadata(client.Context()), e.shuffleEndpoints(), method, client)
+	}
 	connection, err := e.getConnection()
 	if err != nil {
 		return err
 	}
 	return relayStream(passMetadata(client.Context()), connection, method, client)
+}
+
+// shuffleEndpoints returns the endpoints in random order, so that a client that retries reaches another member of etcd.
+func (e *Etcd) shuffleEndpoints() (endpoints []url.URL) {
+	for text := range strings.SplitSeq(string(e.GetEndpoints()), ",") {
+		endpoint := url.URL{Host: text}
+		parsed, err := url.Parse(text)
+		if err == nil && slices.Contains([]string{"http", "https", "unix", "unixs"}, parsed.Scheme) {
+			endpoint = *parsed
+		}
+		endpoints = append(endpoints, endpoint)
+	}
+	rand.Shuffle(len(endpoints), func(a, b int) { endpoints[a], endpoints[b] = endpoints[b], endpoints[a] })
+	return endpoints
+}
+
+// dialEndpoint uses TLS in the same cases as getConnection.
+func (e *Etcd) dialEndpoint(ctx context.Context, endpoint url.URL) (net.Conn, error) {
+	network, address := "tcp", endpoint.Host
+	if strings.HasPrefix(endpoint.Scheme, "unix") {
+		network, address = "unix", endpoint.Opaque+endpoint.Host+endpoint.Path
+	}
+	tlsConfig := e.GetTLSConfig()
+	if tlsConfig == nil || parseScheme(string(e.GetEndpoints())) == "http" {
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	tlsConfig = tlsConfig.Clone()
+	tlsConfig.NextProtos = []string{"h2"}
+	return (&tls.Dialer{Config: tlsConfig}).DialContext(ctx, network, address)
 }

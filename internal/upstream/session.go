@@ -149,15 +149,18 @@ func (l *Link) newSingleDialer(session *Session) func(context.Context, string) (
 	}
 }
 
+func (c *Config) dialEndpoint(ctx context.Context, endpoint url.URL) (net.Conn, error) {
+	if c.Dial != nil {
+		return c.Dial(ctx, endpoint)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", endpoint.Host)
+}
+
 func (l *Link) dialServer(ctx context.Context, session *Session) (connection net.Conn, err error) {
 	endpoint := session.endpoint
 	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
 	defer cancel()
-	if l.config.Dial != nil {
-		connection, err = l.config.Dial(ctx, endpoint)
-	} else {
-		connection, err = new(net.Dialer).DialContext(ctx, "tcp", endpoint.Host)
-	}
+	connection, err = l.config.dialEndpoint(ctx, endpoint)
 	if err != nil {
 		return nil, err
 	}

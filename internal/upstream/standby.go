@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"context"
+	"net/url"
 	"sync"
 	"time"
 
@@ -34,6 +35,8 @@ type Standby struct {
 	// userCount counts the last user until standbyIdleTimeout after its release.
 	userCount int
 	isClosed  bool
+	// relay is constant once the first link has started.
+	relay *watchRelay
 }
 
 // ForwardUnary is that method of Link.
@@ -52,7 +55,24 @@ func (s *Standby) ForwardRangeStream(request *pb.RangeRequest, client pb.KV_Rang
 
 // ForwardStream is that method of Link.
 func (s *Standby) ForwardStream(method string, client grpc.ServerStream) error {
-	return s.useLink(client.Context(), func(link *Link) error { return link.ForwardStream(method, client) })
+	return s.useLink(client.Context(), func(link *Link) error {
+		if isWatchMethod(method) {
+			return s.forwardWatch(link, method, client)
+		}
+		return link.ForwardStream(method, client)
+	})
+}
+
+// forwardWatch relays the stream to the server of the current session, and ends it with that session.
+func (s *Standby) forwardWatch(link *Link, method string, client grpc.ServerStream) error {
+	ctx, cancel := context.WithCancelCause(link.newOutgoingContext(client.Context()))
+	defer cancel(nil)
+	session, err := link.acquireSession(ctx)
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(session.Context, func() { cancel(errSessionEnded) })()
+	return s.relay.relayWatch(ctx, []url.URL{session.endpoint}, method, client)
 }
 
 // useLink returns status.ErrWriteNotSent if no session is open, or if another member has already forwarded the call.
@@ -86,10 +106,14 @@ func (s *Standby) startLink() {
 	connecting, cancelConnecting := context.WithTimeout(ctx, standbyConnectTimeout)
 	s.link, s.connecting = NewLink(s.Config), connecting
 	s.link.marksCalls = true
+	if s.relay == nil {
+		s.relay = newWatchRelay(streamWindowBytes, s.Config.dialEndpoint)
+	}
 	s.stopLink = func() {
 		cancelConnecting()
 		cancel()
 		s.link = nil
+		s.relay.transport.CloseIdleConnections()
 	}
 	go func(link *Link) {
 		// Peers of another cluster are no reason to give up: the member decides what to do about them.

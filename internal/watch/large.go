@@ -98,15 +98,21 @@ func (r *largeRevision) readPart() ([]byte, error) {
 
 // encodePart returns the events at the cursor, and advances it.
 func (r *largeRevision) encodePart() (part []byte, isLast bool, err error) {
-	isLast = true
+	// The previous part is queued by now.
+	r.memory.SetPageBytes(0)
+	slots := r.hub.replayer.slots
+	if r.isRecent {
+		slots = r.hub.replayer.recentSlots
+	}
+	_ = acquireSlot(r.stream.clientCtx, slots, r.memory.HasMemory) // The context never ends.
+	defer slots.Release(1)
+	defer func() { r.memory.SetPageBytes(len(part)) }()
+	part, isLast = make([]byte, 0, r.maxPartBytes), true
 	err = r.scanEvents(func(event *kv.Event) bool {
 		if r.format.acceptsEvent(event) {
 			if len(part) > 0 && len(part)+wire.GetEventSize(event, r.format.withPrevious) >= r.maxPartBytes {
 				isLast = false
 				return false
-			}
-			if part == nil { // It is not allocated during the wait for a slot.
-				part = make([]byte, 0, r.maxPartBytes)
 			}
 			part = wire.AppendEvent(part, event, r.format.withPrevious)
 		}
@@ -148,8 +154,6 @@ func (r *largeRevision) copyRecentEvents() []*recentEvent {
 
 func (r *largeRevision) scanStorage(visit func(*kv.Event) bool) error {
 	replayer := r.hub.replayer
-	_ = replayer.acquireSlot(r.stream.clientCtx, r.memory.HasMemory) // The context never ends.
-	defer replayer.slots.Release(1)
 	view, oldestRevision, err := replayer.acquireView(r.revision)
 	if err != nil {
 		return err

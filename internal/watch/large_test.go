@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -156,4 +158,37 @@ func TestRevisionAboveTheMessageLimitEndsOnlyItsWatcher(t *testing.T) {
 		require.False(t, slices.ContainsFunc(responses, func(response wire.WatchResponse) bool { return response.Canceled }))
 	}
 	require.Equal(t, 2, store.hub.GetStats().WatcherCount)
+}
+
+// switchedMemory implements watch.PageMemory.
+type switchedMemory struct {
+	isExhausted atomic.Bool
+	pageBytes   atomic.Int64
+}
+
+func (m *switchedMemory) HasMemory() bool            { return !m.isExhausted.Load() }
+func (m *switchedMemory) SetPageBytes(sizeBytes int) { m.pageBytes.Store(int64(sizeBytes)) }
+
+func TestPartOfRecentRevisionWaitsForMemoryAndIsCharged(t *testing.T) {
+	store, memory := newTestStore(t, watch.Config{TurnBytes: 100}), &switchedMemory{}
+	stream := store.hub.OpenStream(watch.StreamOptions{PageMemory: memory})
+	defer stream.Close()
+	stream.HandleRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("a"), RangeEnd: []byte("b")}}})
+	store.applyWrites(write{"a1", strings.Repeat("v", 1000)}, write{"a2", strings.Repeat("v", 1000)})
+	store.publishChanges()
+	responses, _, err := stream.Poll()
+	require.NoError(t, err)
+	parts := responses[len(responses)-1].Parts
+
+	memory.isExhausted.Store(true)
+	results := make(chan []byte, 1)
+	go func() {
+		part, _ := parts.ReadPart()
+		results <- part
+	}()
+	require.Never(t, func() bool { return len(results) > 0 }, 100*time.Millisecond, time.Millisecond)
+	memory.isExhausted.Store(false)
+	part := <-results
+	require.Greater(t, len(part), 1000)
+	require.EqualValues(t, len(part), memory.pageBytes.Load())
 }

@@ -45,7 +45,7 @@ type Page struct {
 // etcd's errors for a revision that is compacted or in the future.
 func (h *Hub) ReadPage(ctx context.Context, query PageQuery) (Page, error) {
 	replayer, memory := h.replayer, getMemoryOrUnlimited(query.Memory)
-	err := replayer.acquireSlot(ctx, memory.HasMemory)
+	err := acquireSlot(ctx, replayer.slots, memory.HasMemory)
 	if err != nil {
 		return Page{}, err
 	}

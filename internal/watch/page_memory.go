@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/voskar-cloud/revstore/internal/admission"
 )
 
 // memoryPollInterval separates the calls of PageMemory.HasMemory during a wait.
@@ -30,18 +32,18 @@ func getMemoryOrUnlimited(memory PageMemory) PageMemory {
 	return memory
 }
 
-// acquireSlot returns with one of r.slots at a time when hasMemory holds. A check before the wait for the slot would not
+// acquireSlot returns with one of slots at a time when hasMemory holds. A check before the wait for the slot would not
 // suffice: any number of reads can pass it before the first has a result.
-func (r *replayer) acquireSlot(ctx context.Context, hasMemory func() bool) error {
+func acquireSlot(ctx context.Context, slots *admission.FairSemaphore, hasMemory func() bool) error {
 	for {
 		for !hasMemory() && ctx.Err() == nil {
 			time.Sleep(memoryPollInterval)
 		}
-		err := r.slots.Acquire(ctx, 1)
+		err := slots.Acquire(ctx, 1)
 		if err != nil || hasMemory() {
 			return err
 		}
-		r.slots.Release(1)
+		slots.Release(1)
 	}
 }
 

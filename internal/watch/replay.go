@@ -37,7 +37,9 @@ type replayer struct {
 	// largeRevisionBytes is the least size of a large revision.
 	largeRevisionBytes int
 	slots              *admission.FairSemaphore
-	controller         *admission.Controller
+	// recentSlots bound the parts of large revisions that are being copied from feeds. Those must not wait for storage.
+	recentSlots *admission.FairSemaphore
+	controller  *admission.Controller
 
 	mutex sync.Mutex
 	// waiting holds the reads that have no slot yet, and can therefore be joined.
@@ -86,6 +88,7 @@ func newReplayer(config Config) *replayer {
 		buffers:            newBufferPool(config),
 		largeRevisionBytes: largeRevisionTurns * config.TurnBytes,
 		slots:              admission.NewFairSemaphore(int64(config.ReplayConcurrency)),
+		recentSlots:        admission.NewFairSemaphore(int64(config.ReplayConcurrency)),
 		controller:         config.Admission,
 		waiting:            map[*feed][]*replay{},
 	}
@@ -166,7 +169,7 @@ func (r *replayer) closeReplay(hub *Hub, feed *feed, read *replay) (isNeeded boo
 
 func (r *replayer) runReplay(stream *Stream, feed *feed, read *replay, isExempt bool) {
 	hub := stream.hub
-	_ = r.acquireSlot(stream.clientCtx, func() bool { return r.hasMemory(read) }) // The context never ends.
+	_ = acquireSlot(stream.clientCtx, r.slots, func() bool { return r.hasMemory(read) }) // The context never ends.
 	// The callbacks charge the result before the next read can start.
 	defer r.slots.Release(1)
 	defer func() {

@@ -6,7 +6,7 @@
 
 **Cause.** A handler checked the share of unread messages before it queued for a slot of the storage. All callers passed while nothing was unread, and each then built a whole page. `ReadEvents` had no check. Subscribers that raced for one recent event also each allocated its encoding.
 
-**Fix.** `replayer.acquireSlot` repeats the check once it has the slot, and gives the slot back if it fails. A page counts as unread from the end of its read, before the slot is released. A call that holds a page never waits for memory, since only sending the page frees it. The parts of a large revision pass the same check. A mutex makes one subscriber encode an event.
+**Fix.** `watch.acquireSlot` repeats the check once it has the slot, and gives the slot back if it fails. A page counts as unread from the end of its read, before the slot is released. A call that holds a page never waits for memory, since only sending the page frees it. The parts of a large revision pass the same check. A mutex makes one subscriber encode an event.
 
 Reserving from the response shares, as Range does, was rejected: a stalled holder of those loses its whole connection, so one slow watcher would end its neighbours. Charging the largest possible page in advance was rejected because watchers that share a read would each pay for it.
 

@@ -1,0 +1,126 @@
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
+)
+
+const (
+	// gatewayCopyCount is the memory of a response in the gateway, in multiples of its encoded size. It is received,
+	// decoded, and encoded as JSON.
+	gatewayCopyCount = 3
+	// gatewayCallKey is the metadata that links a unary call to its element of readLimiter.gatewayCalls.
+	gatewayCallKey = "revstore-gateway-call"
+)
+
+// gatewayCall is the http.ResponseWriter of one request of the gateway, and holds the memory of its response.
+type gatewayCall struct {
+	http.ResponseWriter
+	// ctx is that of the HTTP request.
+	ctx          context.Context
+	writtenBytes atomic.Int64
+	isWriting    atomic.Bool
+
+	mutex    sync.Mutex // Guards the fields below.
+	memory   *delivery
+	hasEnded bool
+}
+
+type gatewayCallContextKey struct{}
+
+// trackGatewayCalls returns a handler that passes a gatewayCall to next, as the writer and in the request's context.
+func trackGatewayCalls(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		call := &gatewayCall{ResponseWriter: writer, ctx: request.Context()}
+		defer call.releaseMemory()
+		next.ServeHTTP(call, request.WithContext(context.WithValue(call.ctx, gatewayCallContextKey{}, call)))
+	})
+}
+
+// linkGatewayCall is the grpc.UnaryClientInterceptor of the gateway. No other client can guess the identifier.
+func (l *readLimiter) linkGatewayCall(
+	ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+) error {
+	id := rand.Text()
+	l.gatewayCalls.Store(id, ctx.Value(gatewayCallContextKey{}))
+	defer l.gatewayCalls.Delete(id)
+	return invoke(metadata.AppendToOutgoingContext(ctx, gatewayCallKey, id), method, request, response, connection, options...)
+}
+
+// findGatewayCall returns nil unless ctx belongs to a unary call of this server's gateway.
+func (l *readLimiter) findGatewayCall(ctx context.Context) *gatewayCall {
+	for _, id := range metadata.ValueFromIncomingContext(ctx, gatewayCallKey) {
+		call, isFound := l.gatewayCalls.Load(id)
+		if isFound {
+			return call.(*gatewayCall)
+		}
+	}
+	return nil
+}
+
+// holdMemory takes over memory until the end of the HTTP request, and leaves it empty.
+func (c *gatewayCall) holdMemory(stalls *stallPolicy, memory *allocation) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.hasEnded || c.memory != nil {
+		memory.shrinkTo(0)
+		return
+	}
+	c.memory = stalls.startDelivery(c, memory)
+}
+
+func (c *gatewayCall) releaseMemory() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hasEnded = true
+	if c.memory != nil {
+		c.memory.Free()
+	}
+}
+
+// Write passes data on in parts, which shows the client's progress and spares the HTTP/2 server a copy of the whole.
+func (c *gatewayCall) Write(data []byte) (totalBytes int, err error) {
+	c.isWriting.Store(true)
+	defer c.isWriting.Store(false)
+	for part := range slices.Chunk(data, progressStepBytes) {
+		partBytes, err := c.ResponseWriter.Write(part)
+		totalBytes += partBytes
+		if err != nil {
+			return totalBytes, err
+		}
+		c.writtenBytes.Add(int64(partBytes))
+	}
+	return totalBytes, nil
+}
+
+// Unwrap lets an http.ResponseController flush the writer.
+func (c *gatewayCall) Unwrap() http.ResponseWriter { return c.ResponseWriter }
+
+// GetProgress implements transfer.
+func (c *gatewayCall) GetProgress() (transferredBytes int, isWaiting bool) {
+	return int(c.writtenBytes.Load()), c.isWriting.Load()
+}
+
+// DisconnectClient implements transfer.
+func (c *gatewayCall) DisconnectClient() {
+	stream := grpcserver.FindStream(c.ctx)
+	if stream != nil {
+		stream.DisconnectClient()
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.hasEnded {
+		_ = http.NewResponseController(c.ResponseWriter).SetWriteDeadline(time.Now()) // It fails only if the connection is closed.
+	}
+}

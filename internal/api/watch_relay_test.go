@@ -1,0 +1,76 @@
+package api_test
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/upstream"
+)
+
+func TestForwardedWatchPassesLargeResponseOnInParts(t *testing.T) {
+	const keyCount, valueBytes = 16, 1 << 20
+	for name, startForwarder := range map[string]func(*testing.T, string) *testServer{
+		"member": func(t *testing.T, address string) *testServer {
+			forwarding, _ := startForwardingServer(t, address)
+			return forwarding
+		},
+		"etcd": func(t *testing.T, address string) *testServer {
+			// Nothing listens on the first endpoint.
+			etcd := &upstream.Etcd{GetEndpoints: func() []byte { return []byte("http://127.0.0.1:0,http://" + address) }, GetTLSConfig: func() *tls.Config { return nil }}
+			t.Cleanup(etcd.Close)
+			target := startTestServer(t, api.Config{Etcd: etcd})
+			target.startMigration(t)
+			return target
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			registry := prometheus.NewRegistry()
+			source := startTestServer(t, api.Config{Registry: registry})
+			value := newIncompressibleValue(valueBytes)
+			for index := range keyCount {
+				_, err := source.kv.Put(source.ctx, &pb.PutRequest{Key: fmt.Append(nil, "key", index), Value: value})
+				require.NoError(t, err)
+			}
+			deletion, err := source.kv.DeleteRange(source.ctx, &pb.DeleteRangeRequest{Key: []byte("key"), RangeEnd: []byte("kez")})
+			require.NoError(t, err)
+
+			forwarder := startForwarder(t, source.client.Endpoints()[0])
+			client := pb.NewWatchClient(forwarder.dialWithSmallWindow(t))
+			ctx, cancel := context.WithCancel(forwarder.ctx)
+			defer cancel()
+			stream, err := client.Watch(ctx)
+			require.NoError(t, err)
+			create := &pb.WatchCreateRequest{Key: []byte("key"), RangeEnd: []byte("kez"), StartRevision: deletion.Header.Revision, PrevKv: true}
+			require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}))
+			response, err := stream.Recv()
+			require.NoError(t, err)
+			require.True(t, response.Created)
+			require.Never(t, func() bool { return getMetricSum(registry, "etcd_network_client_grpc_sent_bytes_total") > 2*valueBytes },
+				observationPeriod, time.Millisecond, "the response stays on the source while the client does not read")
+			response, err = stream.Recv()
+			require.NoError(t, err)
+			require.Len(t, response.Events, keyCount)
+			require.Equal(t, value, response.Events[keyCount-1].PrevKv.Value)
+			require.Greater(t, getMetricSum(registry, "etcd_network_client_grpc_sent_bytes_total"), keyCount*valueBytes)
+
+			cancel()
+			require.Eventually(t, func() bool { return source.backend.hub.GetStats().WatcherCount == 0 }, testTimeout, time.Millisecond)
+
+			source.removeLeader()
+			refused, err := client.Watch(metadata.AppendToOutgoingContext(forwarder.ctx, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader))
+			require.NoError(t, err)
+			_, err = refused.Recv()
+			require.ErrorIs(t, err, rpctypes.ErrGRPCNoLeader)
+		})
+	}
+}

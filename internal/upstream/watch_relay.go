@@ -1,0 +1,173 @@
+package upstream
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+	grpcstatus "google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
+)
+
+const (
+	// relayPartBytes is the size of the parts in which a response is passed on.
+	relayPartBytes = 32 << 10
+	// messagePrefixBytes holds the compression flag and the length of a gRPC message.
+	messagePrefixBytes = 5
+)
+
+func isWatchMethod(method string) bool {
+	return method == pb.Watch_Watch_FullMethodName || method == historypb.History_WatchBatches_FullMethodName
+}
+
+// watchRelay forwards watch streams over connections of its own. A response can have any size, and gRPC's client would
+// receive it whole, whatever its window. So the relay reads the HTTP/2 stream, and passes a large response on in parts.
+type watchRelay struct{ transport *http.Transport }
+
+type endpointKey struct{}
+
+// newWatchRelay takes a dial that returns a connection which is ready for HTTP/2. windowBytes is the most that a stream
+// buffers for a client that does not read.
+func newWatchRelay(windowBytes int, dial func(ctx context.Context, endpoint url.URL) (net.Conn, error)) *watchRelay {
+	transport := &http.Transport{
+		Protocols: new(http.Protocols), DisableCompression: true, IdleConnTimeout: standbyIdleTimeout,
+		HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: windowBytes, SendPingTimeout: etcdPingInterval, PingTimeout: etcdPingTimeout},
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+			defer cancel()
+			return dial(ctx, ctx.Value(endpointKey{}).(url.URL))
+		},
+	}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	return &watchRelay{transport}
+}
+
+// relayWatch repeats the call of client, with the outgoing metadata of ctx, on the first of endpoints that it can dial.
+func (r *watchRelay) relayWatch(ctx context.Context, endpoints []url.URL, method string, client grpc.ServerStream) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	sendRequests := func(body *io.PipeWriter) {
+		err := copyMessages(func(message any) error { return writeMessage(body, message.(mem.BufferSlice)) }, client.RecvMsg)
+		if errors.Is(err, io.EOF) {
+			_ = body.Close() // It never fails.
+		} else if !errors.Is(err, io.ErrClosedPipe) {
+			cancel(err)
+		}
+	}
+	response, err := r.startCall(ctx, endpoints, method, sendRequests)
+	if err == nil {
+		defer response.Body.Close()
+		for err == nil {
+			err = relayResponse(response.Body, client)
+		}
+	}
+	if errors.Is(err, io.EOF) && response != nil {
+		return decodeStatus(response)
+	}
+	err = cmp.Or(context.Cause(ctx), err)
+	if _, isStatus := grpcstatus.FromError(err); isStatus || client.Context().Err() != nil {
+		return err
+	}
+	return grpcstatus.Errorf(codes.Unavailable, "revstore: forward the watch stream: %v", err)
+}
+
+// startCall runs sendRequests on a new goroutine once it has a connection.
+func (r *watchRelay) startCall(ctx context.Context, endpoints []url.URL, method string, sendRequests func(*io.PipeWriter)) (*http.Response, error) {
+	header := http.Header{"Content-Type": {"application/grpc"}, "Te": {"trailers"}}
+	pairs, _ := metadata.FromOutgoingContext(ctx)
+	for name, values := range pairs {
+		// Binary metadata would need base64, and no server reads any.
+		if !strings.HasPrefix(name, ":") && !strings.HasPrefix(name, "grpc-") && !strings.HasSuffix(name, "-bin") && name != "content-type" {
+			header[http.CanonicalHeaderKey(name)] = values
+		}
+	}
+	err := errSessionEnded
+	for _, endpoint := range endpoints {
+		body, bodyWriter := io.Pipe()
+		// The transport notices the end of ctx only once its read of body has returned.
+		context.AfterFunc(ctx, func() { _ = bodyWriter.CloseWithError(ctx.Err()) })
+		request := &http.Request{Method: http.MethodPost, URL: &url.URL{Scheme: "http", Host: cmp.Or(endpoint.Host, "localhost"), Path: method}, Header: header, Body: body}
+		var isConnected atomic.Bool
+		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+			if !isConnected.Swap(true) {
+				go sendRequests(bodyWriter)
+			}
+		}}
+		var response *http.Response
+		response, err = r.transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(context.WithValue(ctx, endpointKey{}, endpoint), trace)))
+		if isConnected.Load() {
+			return response, err
+		}
+	}
+	return nil, err
+}
+
+func writeMessage(writer io.Writer, message mem.BufferSlice) error {
+	defer message.Free()
+	prefix := binary.BigEndian.AppendUint32([]byte{0}, uint32(message.Len()))
+	_, err := writer.Write(append(prefix, message.Materialize()...))
+	return err
+}
+
+// relayResponse returns io.EOF if body ends before a message.
+func relayResponse(body io.Reader, client grpc.ServerStream) error {
+	var prefix [messagePrefixBytes]byte
+	_, err := io.ReadFull(body, prefix[:])
+	if err != nil {
+		return err
+	}
+	sizeBytes := int(binary.BigEndian.Uint32(prefix[1:]))
+	part, err := readPart(body, sizeBytes)
+	if err != nil {
+		return err
+	}
+	remainingBytes := sizeBytes - part.Len()
+	err = client.SendMsg(grpcserver.FirstPart{MessageBytes: sizeBytes, Buffers: part})
+	for err == nil && remainingBytes > 0 {
+		part, err = readPart(body, remainingBytes)
+		if err == nil {
+			remainingBytes -= part.Len()
+			err = grpcserver.GetStream(client.Context()).ContinueMessage(part)
+		}
+	}
+	return err
+}
+
+func readPart(body io.Reader, remainingBytes int) (mem.BufferSlice, error) {
+	part := make([]byte, min(remainingBytes, relayPartBytes))
+	_, err := io.ReadFull(body, part)
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return mem.BufferSlice{mem.SliceBuffer(part)}, err
+}
+
+// decodeStatus returns the result of a call whose body has ended. A call without messages can have it in its headers.
+func decodeStatus(response *http.Response) error {
+	fields := response.Trailer
+	if fields.Get("Grpc-Status") == "" {
+		fields = response.Header
+	}
+	code, err := strconv.ParseUint(fields.Get("Grpc-Status"), 10, 32)
+	if err != nil {
+		return grpcstatus.Errorf(codes.Unavailable, "revstore: the upstream server has answered %q without a gRPC status", response.Status)
+	}
+	message, _ := url.PathUnescape(fields.Get("Grpc-Message")) // The code suffices without it.
+	return grpcstatus.Error(codes.Code(code), message)
+}
