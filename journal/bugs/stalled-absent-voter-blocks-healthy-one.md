@@ -12,6 +12,6 @@
 
 **Cost.** Writes resume after 2 s and one election. If both voters are slow, the leaders alternate between them every 2 s, and both catch up. Earlier releases ignore the message, and may count the stalled voter again.
 
-**Tests.** `TestScenarioStalledAbsentVoterYieldsToHealthyOne`, which also fails with a resignation alone, and `TestScenarioAbsentVotersNeverCountTogether`.
+**Tests.** `TestScenarioStalledAbsentVoterYieldsToHealthyOne`, which also fails with a resignation alone, and `TestScenarioAbsentVotersNeverCountTogether`. `TestAbsentLeaderIsItsOnlyAdmittedVoter` covers a leader that is itself the stalled voter, which the first version missed.
 
 **Rejected.** Exchanging the voter within the term is unsafe: Raft keeps the first one's acknowledgements, so the leader and both absent voters commit an entry. That variant is planted for the second scenario.

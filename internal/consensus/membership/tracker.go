@@ -137,8 +137,15 @@ func (t *Tracker) AdmitResponse(from uint64) bool {
 // ResetAdmissions starts a campaign, in which other absent voters can be admitted than in the last one.
 func (t *Tracker) ResetAdmissions() { t.admittedAbsentIDs = nil }
 
-// ListAdmittedAbsentIDs returns a copy of the absent voters that count in the current campaign or leadership.
-func (t *Tracker) ListAdmittedAbsentIDs() []uint64 { return slices.Clone(t.admittedAbsentIDs) }
+// ListAdmittedAbsentIDs returns a copy of the absent voters that count in the current campaign or leadership. This
+// member counts without an admission.
+func (t *Tracker) ListAdmittedAbsentIDs() []uint64 {
+	ids := slices.Clone(t.admittedAbsentIDs)
+	if slices.Contains(t.applied.AbsentIDs, t.selfID) && !slices.Contains(ids, t.selfID) {
+		ids = append(ids, t.selfID)
+	}
+	return ids
+}
 
 // SetExcludedIDs names absent voters that AdmitResponse refuses. One that was admitted before still counts toward the limit.
 func (t *Tracker) SetExcludedIDs(ids []uint64) { t.excludedIDs = ids }
