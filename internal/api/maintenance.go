@@ -4,13 +4,16 @@ import (
 	"bufio"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"hash"
+	"io"
 	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
@@ -147,6 +150,9 @@ func (s *maintenanceServer) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 	sender := &backupSender{server: s, stream: stream, header: s.fillHeader(s.newHeader()), checksum: sha256.New()}
 	writer := bufio.NewWriterSize(sender, backupChunkBytes)
 	err := s.Member.WriteBackup(stream.Context(), writer)
+	if errors.Is(err, status.ErrReadStalled) && s.Forwarder != nil { // That error precedes the first byte.
+		return keepRefusal(err, s.forwardStream(pb.Maintenance_Snapshot_FullMethodName, &replayedSnapshotStream{ServerStream: stream}))
+	}
 	if err != nil {
 		_ = writer.Flush() // A rescue ranks a damaged member by its manifest.
 		return err
@@ -162,6 +168,20 @@ func (s *maintenanceServer) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 	}
 	_, err = sender.Write(sender.checksum.Sum(nil))
 	return err
+}
+
+// replayedSnapshotStream repeats the request of a Snapshot call, which has no fields, after the handler has received it.
+type replayedSnapshotStream struct {
+	grpc.ServerStream
+	isReplayed bool
+}
+
+func (s *replayedSnapshotStream) RecvMsg(any) error {
+	if s.isReplayed {
+		return io.EOF
+	}
+	s.isReplayed = true
+	return nil
 }
 
 // backupSender is an io.Writer onto a Snapshot stream.

@@ -99,7 +99,7 @@ func (r *Replica) prepareBackup(ctx context.Context, isRescue bool) error {
 	return ctx.Err()
 }
 
-// waitForCheckpoint returns once everything that is applied now is in a durable checkpoint.
+// waitForCheckpoint returns once everything that is applied now is in a durable checkpoint, or the disk is full.
 func (r *Replica) waitForCheckpoint(ctx context.Context) error {
 	for appliedIndex := r.node.GetAppliedIndex(); !r.node.RequestCheckpoint(appliedIndex); {
 		select {
@@ -108,6 +108,9 @@ func (r *Replica) waitForCheckpoint(ctx context.Context) error {
 		case <-r.node.GetStopChannel():
 			return convertError(r.node.GetFailure())
 		case <-time.After(checkpointPollInterval):
+		}
+		if r.fileSystem.isWaiting() {
+			return status.ErrReadStalled
 		}
 	}
 	return nil
