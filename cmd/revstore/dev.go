@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,11 +11,13 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 )
@@ -108,12 +111,15 @@ func runDevCluster(ctx context.Context, output io.Writer, directory string, layo
 	}
 	startCtx, cancel := context.WithTimeout(ctx, devStartTimeout)
 	defer cancel()
-	cluster, err := localcluster.Start(startCtx, localcluster.Config{
+	cluster, err := localcluster.New(localcluster.Config{
 		Binary: binary, MemberCount: layout.NodeCount, Directory: directory, BasePort: layout.BasePort, ExtraFlags: serveFlags,
 		Environment: localcluster.DivideProcessors(layout.NodeCount),
 	})
 	if err == nil {
 		defer cluster.Close()
+		err = startDevNodes(startCtx, cluster)
+	}
+	if err == nil {
 		err = startDevProxies(startCtx, cluster, layout.ProxyCount)
 	}
 	switch {
@@ -151,6 +157,26 @@ func runDevCluster(ctx context.Context, output io.Writer, directory string, layo
 	return errors.New("all nodes have exited")
 }
 
+// startDevNodes leaves a node down that exits with 0, as one does that was removed from the cluster.
+func startDevNodes(ctx context.Context, cluster *localcluster.Cluster) error {
+	for _, member := range cluster.GetMembers() {
+		if err := member.Start(); err != nil {
+			return err
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, member := range cluster.GetMembers() {
+		group.Go(func() error {
+			err := member.WaitUntilReady(ctx)
+			if process := member.GetProcess(); !process.IsRunning() && process.WaitForExitCode() == 0 {
+				return nil
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
 func startDevProxies(ctx context.Context, cluster *localcluster.Cluster, proxyCount int) error {
 	for range proxyCount {
 		proxy, err := cluster.PrepareProxy(localcluster.ProxyConfig{})
@@ -169,19 +195,27 @@ func startDevProxies(ctx context.Context, cluster *localcluster.Cluster, proxyCo
 	return nil
 }
 
+func hasExited(server *localcluster.Server) bool { return !server.GetProcess().IsRunning() }
+
 func printDevCluster(output io.Writer, cluster *localcluster.Cluster, directory string, layout devLayout) {
 	fmt.Fprintf(output, "revstore is ready. Data and logs are in %s.\n\n", directory)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "  NODE\tENDPOINT\tPID")
-	for _, server := range cluster.GetServers() {
+	for _, server := range slices.DeleteFunc(cluster.GetServers(), hasExited) {
 		fmt.Fprintf(table, "  %s\t%s\t%d\n", server.Name, server.ClientURL, server.GetPID())
 	}
 	_ = table.Flush()
-	endpointsFlag := ""
-	if layout.BasePort != defaultBasePort {
-		endpointsFlag = " --endpoints " + cluster.GetEndpoints()[0]
+	var endpoints []string
+	for _, member := range cluster.GetMembers() {
+		if !hasExited(&member.Server) {
+			endpoints = append(endpoints, member.ClientURL)
+		}
 	}
-	fmt.Fprintf(output, "\nAll endpoints: %s\n\nTry, in another terminal:\n\n", strings.Join(cluster.GetEndpoints(), ","))
+	endpointsFlag := ""
+	if layout.BasePort != defaultBasePort || hasExited(cluster.GetServers()[0]) {
+		endpointsFlag = " --endpoints " + cmp.Or(endpoints...)
+	}
+	fmt.Fprintf(output, "\nAll endpoints: %s\n\nTry, in another terminal:\n\n", strings.Join(endpoints, ","))
 	fmt.Fprintf(output, "  revctl%[1]s put greeting hello\n  revctl%[1]s history greeting\n", endpointsFlag)
 	fmt.Fprintln(output, "\nPress Ctrl-C to stop.")
 }

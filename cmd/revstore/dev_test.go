@@ -5,9 +5,11 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"os/exec"
 	"regexp"
 	"runtime"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -117,4 +119,28 @@ func TestDevRefusesInvalidFlags(t *testing.T) {
 		process, _ := startRevstore(t, nil, append(arguments, flags...)...)
 		requireExit(t, process, 1, expectedError)
 	}
+}
+
+func TestDevStartsAgainWithoutRemovedNode(t *testing.T) {
+	t.Parallel()
+	flags := []string{"--data-dir", t.TempDir(), "--base-port", strconv.Itoa(findFreeBasePort(t))}
+	process, outputPath := startRevstore(t, nil, append([]string{"dev", "--nodes", "3"}, flags...)...)
+	waitUntilLogged(t, outputPath, "Ctrl-C")
+	endpoints := regexp.MustCompile(`All endpoints: (\S+)`).FindStringSubmatch(localcluster.ReadLogTail(outputPath, 4096))[1]
+	runRevctl := func(arguments ...string) error {
+		output, err := exec.Command(clustertest.BuildProgram(t, "revctl"), append(arguments, "--dial-timeout=1m", "--command-timeout=1m")...).CombinedOutput()
+		t.Log(string(output))
+		return err
+	}
+	secondEndpoint := strings.Split(endpoints, ",")[1]
+	waitUntilSucceeds(t, func() error { return runRevctl("member", "move-leader", "node2", "--endpoints", endpoints) })
+	waitUntilSucceeds(t, func() error { return runRevctl("member", "remove", "node1", "--yes", "--endpoints", secondEndpoint) })
+	waitUntilLogged(t, outputPath, "node1 has exited")
+	require.NoError(t, process.SendSignal(os.Interrupt))
+	requireExit(t, process, 0, "The data stays in")
+
+	process, outputPath = startRevstore(t, nil, append([]string{"dev"}, flags...)...)
+	waitUntilLogged(t, outputPath, "revctl --endpoints "+secondEndpoint+" put")
+	require.NoError(t, runRevctl("put", "key", "value", "--endpoints", secondEndpoint))
+	require.NoError(t, process.Stop())
 }
