@@ -9,9 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
 )
@@ -150,6 +152,15 @@ func (a *app) restoreBytes(ctx context.Context, selected *target, options restor
 		return err
 	}
 	guard := client.RestoreOptions{GuardRevision: cmp.Or(guardRevision, planned.GetRevision())}
+	if options.request.Undelete && !a.isConfirmed {
+		replanned, err := restore(ctx, selected.Keys, options.request.Revision, client.RestoreOptions{DryRun: true, GuardRevision: guard.GuardRevision})
+		if err == nil {
+			err = a.checkPlannedKeys(ctx, planned, replanned)
+		}
+		if err != nil {
+			return fmt.Errorf("nothing was changed: %w", err)
+		}
+	}
 	applied, err := restore(ctx, selected.Keys, options.request.Revision, guard)
 	if err != nil {
 		a.printRetryNote(options, 0, err)
@@ -157,13 +168,41 @@ func (a *app) restoreBytes(ctx context.Context, selected *target, options restor
 	}
 	// The server omits a planned key whose lease has ended since, or that already has its old value.
 	report.setRawSteps(applied)
+	if options.request.Undelete {
+		err = a.checkPlannedKeys(ctx, planned, applied)
+	}
 	writtenCount := report.countSteps(kube.Action.IsWrite)
 	if writtenCount == 0 {
-		return a.printResult(report, "Nothing was changed, because no planned write applies any more.\n")
+		return errors.Join(err, a.printResult(report, "Nothing was changed, because no planned write applies any more.\n"))
 	}
 	report.addRevisions(applied)
 	report.Undo = a.formatUndoCommand(selected, options, report, false)
-	return a.printResult(report, report.formatOutcome(writtenCount))
+	return errors.Join(err, a.printResult(report, report.formatOutcome(writtenCount)))
+}
+
+// checkPlannedKeys fails if actual omits a planned key of an undelete that is still absent. The server selects the keys
+// anew for each request, among the deletions that are in the window then.
+func (a *app) checkPlannedKeys(ctx context.Context, planned, actual *historypb.RestoreResponse) error {
+	isListed := map[string]bool{}
+	for _, change := range actual.GetChanges() {
+		isListed[string(change.Key)] = true
+	}
+	for _, change := range planned.GetChanges() {
+		if change.LeaseExpired || isListed[string(change.Key)] {
+			continue
+		}
+		getCtx, cancel := a.client.LimitContext(ctx)
+		current, err := a.client.Get(getCtx, string(change.Key), clientv3.WithCountOnly())
+		cancel()
+		if err != nil {
+			return fmt.Errorf("read planned key %q: %w", change.Key, err)
+		}
+		if current.Count == 0 {
+			return fmt.Errorf("the deletion of planned key %q has left the history window; "+
+				"run the command again for the remaining keys, or use --from-backup", change.Key)
+		}
+	}
+	return nil
 }
 
 // printRetryNote tells how to continue after err, unless it is certain that nothing was written.
