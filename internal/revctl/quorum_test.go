@@ -22,7 +22,10 @@ import (
 func startPartitionableTerminal(t *testing.T) (term *terminal, isolateFirstMember func()) {
 	t.Parallel()
 	opened, err := target.Open(clustertest.NewContext(t), target.Config{
-		Local:       localcluster.Config{Binary: clustertest.BuildProgram(t, "revstore"), MemberCount: 3, Directory: t.TempDir()},
+		Local: localcluster.Config{
+			Binary: clustertest.BuildProgram(t, "revstore"), MemberCount: 3, Directory: t.TempDir(),
+			ExtraFlags: []string{"--election-timeout=3000"}, // An election on a loaded machine could fail a command.
+		},
 		RelaysPeers: true, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)

@@ -147,3 +147,29 @@ func TestDamagedSurvivorStaysInService(t *testing.T) {
 		})
 	}
 }
+
+func TestRescueDoesNotFallBackFromDamagedSurvivorToOlderOne(t *testing.T) {
+	t.Parallel()
+	cluster, path := clustertest.StartCluster(t, localcluster.Config{MemberCount: 5}), filepath.Join(t.TempDir(), "rescue")
+	members, value := cluster.GetMembers(), make([]byte, 100_000)
+	older, damaged := members[0], members[1]
+	require.NoError(t, older.Stop())
+	_, _ = rand.Read(value) // It never fails.
+	_, err := clustertest.NewClient(t, cluster, damaged).Put(clustertest.NewContext(t), "/damaged", string(value))
+	require.NoError(t, err)
+	runRevctl(t, "--endpoints", damaged.ClientURL, "snapshot", "save", filepath.Join(t.TempDir(), "backup")) // This forces a checkpoint.
+	for _, member := range members[2:] {
+		require.NoError(t, member.Kill())
+	}
+	// A member that has a leader repairs damage, and a leader would send the write to the other survivor.
+	require.Eventually(t, func() bool {
+		status, err := damaged.GetStatus(clustertest.NewContext(t))
+		return err == nil && status.Leader == 0
+	}, clustertest.Timeout, 10*time.Millisecond)
+	damageValue(t, damaged, value)
+	startIsolated(t, cluster, older)
+
+	requireRevctlError(t, "lacks no write only if", "snapshot", "save", path, "--without-quorum", "--dial-timeout=1m", "--command-timeout=1m",
+		"--endpoints", older.ClientURL+","+damaged.ClientURL)
+	require.NoFileExists(t, path)
+}
