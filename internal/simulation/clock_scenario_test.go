@@ -3,6 +3,8 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // The leader resumes first, and reads messages from before the pause. history.recordChange checks the commit times.
@@ -64,4 +66,24 @@ func TestScenarioSlowClockInBareMajorityBackdatesNoWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+// After the outage the slow clock is still ahead of the log, so the leader cannot tell it from its own being ahead.
+func TestScenarioSlowClockAfterOutageBackdatesNoWrite(t *testing.T) {
+	c := newCluster(0, getTraceWriter())
+	err := c.runScenario(func() {
+		c.foundCluster(3)
+		requireProgress(c, c.members...)
+		stopClients(c)
+		for _, m := range c.members {
+			m.kill()
+			m.restartAfter(longOutage)
+		}
+		c.runFor(time.Minute)
+		c.members[1].clockOffset = -10 * time.Second
+		startMembers(c.members[:2]...)
+		requireProgress(c, c.members[:2]...)
+	})
+	require.ErrorContains(t, err, "before its request", "the bug is fixed: require no error instead")
+	t.Skip("expected failure: in a bare majority, a clock that is slow but not behind the log dates the writes")
 }

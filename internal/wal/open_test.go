@@ -245,3 +245,17 @@ func TestTruncatedFileIsNeverAnAbsentEntry(t *testing.T) {
 		}
 	}
 }
+
+func TestTruncationOfWriteThatExtendedFileIsCorruption(t *testing.T) {
+	const groupCount = 9
+	f := newFixture(t, 1)
+	f.createCompleteLog(groupCount)
+	path := f.listPaths()[0]
+	content, err := vfs.ReadFile(f.fs, path)
+	require.NoError(t, err)
+	writeFile(t, f.fs, path, content[:f.options.SegmentBytes+1])
+	log, err := wal.Open(f.fs, directory, f.options)
+	require.NoError(t, err, "the bug is fixed: require ErrCorrupt instead")
+	require.EqualValues(t, groupCount-1, getLastIndex(log))
+	t.Skip("expected failure: the file has the same bytes as after a power loss during that write")
+}

@@ -12,4 +12,4 @@
 
 **Test.** `TestScenarioElectionOutlastsSlowSyncs`.
 
-**Related, and not a bug in the code.** The same tester saw a lease of 15 s last 38 s with syncs of 2.5 s. At most a second counts between two entries, which protects the renewals that wait for those commits. The manual now says so.
+**Related, and open.** The same tester saw a lease of 15 s last 38 s with syncs of 2.5 s. At most a second counts between two entries, which protects the renewals that wait for those commits. Counting more would expire renewed leases during a stall of the disks, which is worse. `TestElapsedTimeKeepsPaceWithSlowCommits` shows it, as an expected failure.

@@ -10,7 +10,7 @@
 
 **Cost.** None. Earlier releases ignore those bits, so the version stays 1. A log has the protection from its first start with this release.
 
-**Limit.** A cut in the part by which a write has extended the preallocated file leaves the same bytes as a power loss during that write, and is taken for one. That part is normally the end of one group.
+**Limit.** A cut in the part by which a write has extended the preallocated file leaves the same bytes as a power loss during that write, and is taken for one. That part is normally the end of one group. `TestTruncationOfWriteThatExtendedFileIsCorruption` shows it, as an expected failure.
 
 **Tests.** `TestTruncatedFileIsNeverAnAbsentEntry` cuts every file at every seventh byte. `TestScenarioSoleVoterRefusesToStartWithoutItsLog`.
 
