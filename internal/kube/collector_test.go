@@ -178,7 +178,7 @@ func TestOwnerGetsNewUIDOnlyIfDependentOutlivedIt(t *testing.T) {
 			f.putObject(deploymentKey, newDeployment("web:1", 1))
 			putSecret(f, deploymentOwner)
 			test.deleteOwner(f)
-			f.restoreKey(deploymentKey, kube.Request{Undelete: true, ObjectOnly: true})
+			f.restoreKey(deploymentKey, kube.Request{Undelete: true, ObjectOnly: true, ReviveCredentials: true})
 			require.Equal(t, test.expectsNewUID, readObject[*appsv1.Deployment](f, deploymentKey).UID != deploymentOwner.UID)
 		})
 	}

@@ -63,10 +63,8 @@ func (e *evaluation) checkCredential(_ context.Context, step *Step) {
 // replaceUID keeps the tokens invalid that the deletion of the step's object revoked, and keeps the garbage collector,
 // which caches the UID of a deleted owner as absent, from deleting the object's later dependents.
 func (e *evaluation) replaceUID(step *Step, recreated *document, hasTokens bool) {
-	if e.request.ReviveCredentials {
-		if hasTokens {
-			step.addDetail("its unexpired tokens are valid again")
-		}
+	if e.request.ReviveCredentials && hasTokens {
+		step.addDetail("its unexpired tokens are valid again")
 		if step.hadDependents {
 			step.addDetail("restart kube-controller-manager, whose garbage collector regards this UID as absent")
 		}

@@ -87,7 +87,11 @@ func TestRecreationRepeatsWorkOnlyOnRequest(t *testing.T) {
 		for _, index := range []int{1, 0} {
 			f.deletePrefix(key)
 			f.restoreKey(key, kube.Request{Revision: revision, RepeatWork: index == 0, ReviveCredentials: true})
-			require.Equal(t, kubetest.Encode(versions[index]), kubetest.Encode(readObject[runtime.Object](f, key)), key)
+			restored := readObject[runtime.Object](f, key)
+			if job, isJob := restored.(*batchv1.Job); isJob {
+				job.UID = metadata.UID // An owner of Pods gets a new one.
+			}
+			require.Equal(t, kubetest.Encode(versions[index]), kubetest.Encode(restored), key)
 		}
 	}
 }

@@ -23,7 +23,8 @@ again. A Job's selector and labels get the new UID too.
 
 Deployments, StatefulSets, Jobs, Services with a selector and most custom resources no longer keep their whole UID. Their
 values are sent instead of being copied by the server, so a large plan needs `--in-batches` sooner. A claim keeps its UID,
-because its volume names it. `--revive-credentials` keeps all UIDs, as before, and the plan then says to restart the
+because its volume names it. `--revive-credentials` now keeps only the UIDs that tokens name, and
+the plan then says to restart the
 controller manager.
 
 A command holds 8 MiB, which a few thousand Deployments fill. From cluster version 3, the proposer therefore encodes the value of
