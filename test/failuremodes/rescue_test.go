@@ -38,3 +38,29 @@ func TestRescueOfFullDiskHoldsAcknowledgedWrite(t *testing.T) {
 	require.EqualValues(t, deleted.Header.Revision, restored.BackupRevision)
 	require.Zero(t, restored.KeyCount)
 }
+
+// This test is expected to fail: see journal/bugs/lost-majority-loses-writes.md.
+func TestRescueAfterLostMajorityHoldsAcknowledgedWrite(t *testing.T) {
+	c := startCluster(t, 3, time.Hour)
+	leader, survivor := c.findLeader()
+	leader.putValue("key", "first")
+	survivor.getKeys("key")
+	survivor.isIsolated.Store(true)
+	acknowledgedRevision := leader.putValue("key", "second")
+	for _, m := range c.members {
+		if m != survivor {
+			m.kill()
+		}
+	}
+
+	stream, err := survivor.SnapshotWithVersion(status.AllowWithoutQuorum(c.ctx))
+	require.NoError(t, err)
+	content, err := io.ReadAll(stream.Snapshot)
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	restored, err := seed.RestoreBackup(path, t.TempDir(), 0, nil)
+	require.NoError(t, err)
+	require.EqualValues(t, acknowledgedRevision-1, restored.BackupRevision)
+	t.Skip("expected failure: the survivor never received the last acknowledged write")
+}

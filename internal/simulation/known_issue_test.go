@@ -1,0 +1,49 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// This test is expected to fail: see journal/bugs/wait-for-absent-voters.md.
+func TestMajorityServesAfterFullPowerLoss(t *testing.T) {
+	runScenario(t, 5, func(c *cluster, members []*member) {
+		stopMembers(members...)
+		startMembers(members[:3]...)
+		requireCondition(c, "the replica is open", func() bool { return members[0].process != nil })
+		isAcknowledged := startWrite(c, members[0])
+		if c.runUntil(10*time.Second, func() bool { return *isAcknowledged }) {
+			c.reportViolation("the expected failure did not occur: remove the skip, and the known issue")
+		}
+	})
+	t.Skip("expected failure: three of five voters wait for the others after a full power loss")
+}
+
+// This test is expected to fail: see journal/bugs/undetectable-rollback.md.
+func TestRollbackWithinChangeTimeToleranceLosesNoWrite(t *testing.T) {
+	c := newCluster(1, getTraceWriter())
+	err := c.runScenario(func() {
+		c.foundCluster(3)
+		requireCondition(c, "a leader is elected", func() bool { return c.findLeader() != nil })
+		leader := c.findLeader()
+		followers := slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return m == leader })
+		restored := followers[0]
+		c.runFor(time.Second)
+		c.networkLatency = 50 * time.Microsecond
+		unblock := c.network.blockLinks([]*member{leader, restored}, followers[1:])
+		requireWrite(c, leader)
+		image := restored.disk.CopyImage()
+		requireWrite(c, leader)
+		c.loseData(restored, 3, "rollback", func() { restored.disk.RestoreFiles(image) })
+		stopMembers(leader)
+		restored.startEarly()
+		unblock()
+		c.workload.startClients(80 * time.Millisecond)
+		c.runFor(4 * time.Second)
+	})
+	require.ErrorContains(t, err, "changed: member", "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: a copy that is restored within 50 ms of its last write counts as intact")
+}
