@@ -12,4 +12,4 @@
 
 **Tests.** `TestWatchCanStartAtRevisionOfSnapshot` in test/migration. `TestInterruptedLoadContinuesFromNewerSnapshot` needs one more write, so that its load keeps two steps.
 
-**What remains.** If etcd was compacted at exactly its current revision, the previous state is gone, and such a watch is still compacted.
+**What remains.** If etcd was compacted at exactly its current revision, the previous state is gone, and such a watch is still compacted. `TestWatchCanStartAtCompactedRevisionOfSnapshot` is expected to fail.

@@ -119,33 +119,48 @@ func damageValue(t *testing.T, member *localcluster.Member, value []byte) {
 	require.Fail(t, "no storage file holds the value")
 }
 
+// startDamagedSurvivor returns a cluster of which only the first member runs. Its value of /damaged is damaged on disk.
+func startDamagedSurvivor(t *testing.T, memberCount int) (*localcluster.Member, *clientv3.Client) {
+	t.Parallel()
+	cluster, value := clustertest.StartCluster(t, localcluster.Config{MemberCount: memberCount}), make([]byte, 100_000)
+	survivor := cluster.GetMembers()[0]
+	client := clustertest.NewClient(t, cluster, survivor)
+	_, _ = rand.Read(value) // It never fails.
+	_, err := client.Txn(clustertest.NewContext(t)).Then(clientv3.OpPut("/damaged", string(value)), clientv3.OpPut("/intact", "value")).Commit()
+	require.NoError(t, err)
+	runRevctl(t, "--endpoints", survivor.ClientURL, "snapshot", "save", filepath.Join(t.TempDir(), "backup")) // This forces a checkpoint.
+	for _, member := range cluster.GetMembers()[1:] {
+		require.NoError(t, member.Kill())
+	}
+	damageValue(t, survivor, value)
+	return survivor, client
+}
+
 func TestDamagedSurvivorStaysInService(t *testing.T) {
 	for name, memberCount := range map[string]int{"SoleMember": 1, "LostMajority": 3} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster, ctx := clustertest.StartCluster(t, localcluster.Config{MemberCount: memberCount}), clustertest.NewContext(t)
-			survivor, value := cluster.GetMembers()[0], make([]byte, 100_000)
-			client := clustertest.NewClient(t, cluster, survivor)
-			_, _ = rand.Read(value) // It never fails.
-			_, err := client.Txn(ctx).Then(clientv3.OpPut("/damaged", string(value)), clientv3.OpPut("/intact", "value")).Commit()
-			require.NoError(t, err)
-			arguments := []string{"--endpoints", survivor.ClientURL, "snapshot", "save", filepath.Join(t.TempDir(), "backup")}
-			runRevctl(t, arguments...) // This forces a checkpoint.
-			for _, member := range cluster.GetMembers()[1:] {
-				require.NoError(t, member.Kill())
-			}
-			damageValue(t, survivor, value)
-
-			arguments[len(arguments)-1] = filepath.Join(t.TempDir(), "rescue")
+			survivor, client := startDamagedSurvivor(t, memberCount)
 			for range 2 {
-				requireRevctlError(t, "are damaged, and were not changed", append(arguments, "--without-quorum")...)
+				requireRevctlError(t, "are damaged, and were not changed",
+					"--endpoints", survivor.ClientURL, "snapshot", "save", "--without-quorum", filepath.Join(t.TempDir(), "rescue"))
 				time.Sleep(500 * time.Millisecond) // The storage's maintenance runs meanwhile.
 			}
-			response, err := client.Get(ctx, "/intact", clientv3.WithSerializable())
+			response, err := client.Get(clustertest.NewContext(t), "/intact", clientv3.WithSerializable())
 			require.NoError(t, err)
 			require.Len(t, response.Kvs, 1)
 		})
 	}
+}
+
+// This test shows a known issue, and is expected to fail.
+func TestRestartedDamagedSurvivorKeepsItsFiles(t *testing.T) {
+	survivor, _ := startDamagedSurvivor(t, 3)
+	require.NoError(t, survivor.Restart())
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(filepath.Join(survivor.DataDirectory, "replica", "damaged"))
+		return err == nil
+	}, clustertest.Timeout, 10*time.Millisecond, "the known issue no longer occurs, so this test must now require the intact key")
+	t.Skip("expected failure: the last survivor has set its files aside, although no member can replace them")
 }
 
 func TestRescueDoesNotFallBackFromDamagedSurvivorToOlderOne(t *testing.T) {

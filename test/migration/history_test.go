@@ -81,3 +81,15 @@ func TestKeyThatEtcdRecreatesInOneRevisionKeepsItsCreation(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, response.Kvs, 1)
 }
+
+// This test shows a known issue, and is expected to fail.
+func TestWatchCanStartAtCompactedRevisionOfSnapshot(t *testing.T) {
+	f := newFixture(t, 1)
+	snapshotRevision := f.commitOperations(f.etcd, clientv3.OpPut("/key", "value"))
+	_, err := f.etcd.Compact(f.ctx, snapshotRevision, clientv3.WithCompactPhysical())
+	require.NoError(t, err)
+	f.runCommand("cutover")
+	response := <-f.store.Watch(f.ctx, "/key", clientv3.WithRev(snapshotRevision))
+	require.ErrorContains(t, response.Err(), "compacted", "the known issue no longer occurs, so this test must now require an event")
+	t.Skip("expected failure: a watch cannot resume at the snapshot's revision if etcd was compacted at it")
+}
