@@ -59,6 +59,10 @@ func alignLog(log *wal.Log, state State) (loadedLog, error) {
 		}
 	}
 	if term, err := log.Term(state.Index); err != nil || term != state.Term {
+		// Reset needs space for a new file.
+		if err := log.TruncatePrefix(state.Index); err != nil {
+			return loaded, err
+		}
 		return loaded, log.Reset(state.Index, state.Term)
 	}
 	for lastIndex, _ := log.LastIndex(); loaded.last.Index < lastIndex; {

@@ -29,3 +29,24 @@ func TestCheckpointRaisesTermAndKeepsCommitIndex(t *testing.T) {
 	require.Equal(t, uint64(5), log.GetHardState().GetTerm())
 	require.Equal(t, uint64(3), log.GetHardState().GetCommit())
 }
+
+// Entries are applied without waiting for the local log, so a full disk can leave the checkpoint ahead of it.
+func TestLogBehindCheckpointIsResetOnFullDisk(t *testing.T) {
+	disk := memfs.New(0)
+	log, err := wal.Open(disk, "/log", wal.Options{SegmentBytes: 4 << 10})
+	require.NoError(t, err)
+	for index := range uint64(20) {
+		require.NoError(t, log.Maintain())
+		require.NoError(t, log.Append(nil, []*raftpb.Entry{{Term: new(uint64(2)), Index: new(index + 1), Data: make([]byte, 1<<10)}}))
+		require.NoError(t, log.Sync())
+	}
+	require.NoError(t, log.Close())
+	log, err = wal.Open(disk, "/log", wal.Options{SegmentBytes: 4 << 10})
+	require.NoError(t, err)
+	defer log.Close()
+	disk.SetFreeBytes(0)
+
+	loaded, err := alignLog(log, State{Index: 30, Term: 2})
+	require.NoError(t, err)
+	require.Equal(t, logentry.Position{Term: 2, Index: 30}, loaded.last)
+}

@@ -37,6 +37,9 @@ func (d directory) getLogPath() string         { return d.getPath(logName) }
 func (d directory) getEnginePath() string      { return GetEnginePath(d.root) }
 func (d directory) getStagingPath() string     { return filepath.Join(d.root, storageName, "incoming") }
 
+// getDroppedPath returns the name that the engine's directory has while it is removed.
+func (d directory) getDroppedPath() string { return filepath.Join(d.root, storageName, "dropped") }
+
 // MarkDamaged makes the next Open of the replica in dataDirectory set its data aside, or refuse if it is the only voter's.
 func MarkDamaged(fileSystem vfs.FS, dataDirectory string) error {
 	return directory{fileSystem, dataDirectory}.markDamaged()
@@ -85,4 +88,31 @@ func (d directory) quarantineFiles() error {
 		return err
 	}
 	return errors.Join(d.fileSystem.Remove(d.getPath(damageMarkerName)), d.fileSystem.SyncDirectory(d.root))
+}
+
+// releaseQuarantine removes the damaged storage if that frees missingBytes, or else all damaged data if that frees
+// minBytes, and reports whether it has removed any. Another member must have offered a snapshot that replaces the data.
+func (d directory) releaseQuarantine(missingBytes, minBytes int64) (isReleased bool, err error) {
+	path := filepath.Join(d.getPath(quarantineName), storageName)
+	if d.sumFileBytes(path) < missingBytes {
+		path = d.getPath(quarantineName)
+		if d.sumFileBytes(path) < max(1, minBytes) {
+			return false, nil
+		}
+	}
+	return true, d.fileSystem.Remove(path)
+}
+
+// sumFileBytes returns the size of the file or directory at path. What is missing or unreadable counts as empty.
+func (d directory) sumFileBytes(path string) (sizeBytes int64) {
+	if file, err := d.fileSystem.Open(path); err == nil {
+		defer file.Close()
+		sizeBytes, _ = file.GetSize()
+		return sizeBytes
+	}
+	names, _ := d.fileSystem.List(path)
+	for _, name := range names {
+		sizeBytes += d.sumFileBytes(filepath.Join(path, name))
+	}
+	return sizeBytes
 }

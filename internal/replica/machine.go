@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/consensus"
@@ -24,6 +26,8 @@ const (
 	// A transfer that took minRefetchAge is repeated once: copying the files that the source wrote meanwhile is much
 	// faster than applying their log entries.
 	minRefetchAge = 3 * time.Second
+	// shortageReportDuration is the time for which a snapshot that did not fit the disk is reported as a problem.
+	shortageReportDuration = 5 * time.Second
 )
 
 // hashSample is the state hash just before the entry at Index.
@@ -51,12 +55,17 @@ type machine struct {
 	// stagingMutex guards the staging directory and stagingExpiry, which is zero while the directory is absent.
 	stagingMutex  sync.Mutex
 	stagingExpiry time.Duration
+	// shortageExpiry is the monotonic time until which hasSnapshotShortage is true.
+	shortageExpiry atomic.Int64
 }
 
 // openMachine also returns the consensus state of the engine's checkpoint.
 func openMachine(config Config, dataDirectory directory, hub *watch.Hub) (*machine, []byte, error) {
 	m := &machine{config: config, directory: dataDirectory, stagingExpiry: config.Clock.ReadMonotonic() + stagingRetention}
 	if err := snapshot.Recover(m.directory.fileSystem, m.directory.getStagingPath(), m.directory.getEnginePath()); err != nil {
+		return nil, nil, err
+	}
+	if err := m.directory.fileSystem.Remove(m.directory.getDroppedPath()); err != nil {
 		return nil, nil, err
 	}
 	metadata, err := m.openEngine()
@@ -105,7 +114,12 @@ func (m *machine) dropState() error {
 	if err := m.closeEngine(); err != nil {
 		return err
 	}
-	return m.directory.fileSystem.Remove(m.directory.getEnginePath())
+	// After a crash, a partly removed directory would count as damaged. openMachine removes the renamed one.
+	fileSystem, droppedPath := m.directory.fileSystem, m.directory.getDroppedPath()
+	if err := fileSystem.Rename(m.directory.getEnginePath(), droppedPath); err != nil {
+		return err
+	}
+	return fileSystem.SyncDirectory(filepath.Dir(droppedPath))
 }
 
 func (m *machine) Apply(batches []consensus.Batch) ([]any, error) {
@@ -237,15 +251,38 @@ func (m *machine) FetchSnapshot(ctx context.Context, sourceID, minIndex uint64) 
 	if err == nil && m.config.Clock.ReadMonotonic()-startTime >= minRefetchAge {
 		encoded, err = snapshot.Fetch(ctx, request)
 	}
-	if shortage, ok := errors.AsType[*snapshot.SpaceError](err); ok && request.Local != nil &&
-		shortage.FreeBytes+m.getStats().DiskBytes >= shortage.RequiredBytes {
-		err = fmt.Errorf("%w: %w", consensus.ErrStateBlocksSnapshot, err)
+	if shortage, ok := errors.AsType[*snapshot.SpaceError](err); ok {
+		err = errors.Join(m.handleShortage(shortage, request.Local != nil), err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("fetch snapshot: %w", err)
 	}
 	metadata, err := decodeMetadata(encoded)
 	return metadata.ConsensusState, err
+}
+
+// handleShortage frees the space that a snapshot lacks, from the damaged data first. It returns ErrStateBlocksSnapshot if
+// the engine's files must be removed.
+func (m *machine) handleShortage(shortage *snapshot.SpaceError, hasState bool) error {
+	missingBytes := shortage.RequiredBytes - shortage.FreeBytes
+	var stateBytes int64
+	if hasState {
+		stateBytes = m.getStats().DiskBytes
+	}
+	isReleased, err := m.directory.releaseQuarantine(missingBytes, missingBytes-stateBytes)
+	switch {
+	case isReleased:
+		m.config.Logger.Warn("removing damaged data, because the snapshot that replaces it needs the space", "missingBytes", missingBytes)
+	case stateBytes >= missingBytes:
+		return consensus.ErrStateBlocksSnapshot
+	default:
+		m.shortageExpiry.Store(int64(m.config.Clock.ReadMonotonic() + shortageReportDuration))
+	}
+	return err
+}
+
+func (m *machine) hasSnapshotShortage() bool {
+	return m.config.Clock.ReadMonotonic() < time.Duration(m.shortageExpiry.Load())
 }
 
 func (m *machine) InstallSnapshot() error {

@@ -179,6 +179,9 @@ func (r *Replica) updateProblems(view clusterView) {
 	if err := r.supervisor.quarantineError; err != nil {
 		problems = append(problems, fmt.Sprintf("the damaged copy of the data cannot be removed, so no purge is confirmed: %v", err))
 	}
+	if r.machine.hasSnapshotShortage() {
+		problems = append(problems, "this member cannot catch up, because its disk has no space for a snapshot; enlarge the disk or remove other files")
+	}
 	wait := view.Wait
 	if !wait.HearsAllVoters {
 		r.supervisor.adviceTime = view.now + adviceTimeoutCount*r.config.ElectionTimeout

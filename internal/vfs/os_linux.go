@@ -12,6 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// errDamagedStructure is how ext4 and XFS report damaged metadata.
+const errDamagedStructure = unix.EUCLEAN
+
 // Sync uses fdatasync, which needs no journal commit for a write into allocated blocks.
 func (f osFile) Sync() error { return f.runSystemCall("fdatasync", unix.Fdatasync) }
 

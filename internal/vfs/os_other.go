@@ -8,6 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// errDamagedStructure has no code of its own outside Linux.
+const errDamagedStructure = unix.EIO
+
 // GetIdentity implements FS. Only Linux identifies a mount.
 func (OS) GetIdentity(string) (Identity, error) { return Identity{}, errors.ErrUnsupported }
 

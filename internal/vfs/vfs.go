@@ -7,6 +7,7 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"syscall"
 	"time"
@@ -67,6 +68,15 @@ type File interface {
 	// it faults if the file was truncated or the device fails; see debug.SetPanicOnFault. It stays valid after Close and
 	// Remove. A file system without mappings returns errors.ErrUnsupported.
 	Map(sizeBytes int64) (content []byte, unmap func() error, err error)
+}
+
+// WrapDamage returns err, which is that of a read, joined with errCorrupt if the device or the file system has reported
+// that the data is damaged.
+func WrapDamage(err, errCorrupt error) error {
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errDamagedStructure) {
+		return fmt.Errorf("%w: %w", err, errCorrupt)
+	}
+	return err
 }
 
 // IsDiskFull reports whether err means that the file system, or the user's quota on it, has no space left.

@@ -146,7 +146,7 @@ func (o *opener) closeFilesFrom(index int) (err error) {
 func (o *opener) scanFile(sequence uint64) (*fileScan, error) {
 	file, err := o.fs.Open(o.getPath(sequence))
 	if err != nil {
-		return nil, err
+		return nil, vfs.WrapDamage(err, ErrCorrupt)
 	}
 	scan := &fileScan{file: &logFile{File: file, sequence: sequence}}
 	o.files = slices.Insert(o.files, 0, scan.file)
@@ -165,7 +165,7 @@ func (o *opener) readRange(file vfs.File, start, end int64) ([]byte, error) {
 	data := slices.Grow(o.readBuffer[:0], int(end-start))[:end-start]
 	o.readBuffer = data
 	_, err := file.ReadAt(data, start)
-	return data, err
+	return data, vfs.WrapDamage(err, ErrCorrupt)
 }
 
 func (o *opener) recoverLog(scans []*fileScan, last *fileScan, locationHash uint64, moveTime time.Time) (err error) {

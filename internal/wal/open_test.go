@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -258,4 +259,22 @@ func TestTruncationOfWriteThatExtendedFileIsCorruption(t *testing.T) {
 	require.NoError(t, err, "the bug is fixed: require ErrCorrupt instead")
 	require.EqualValues(t, groupCount-1, getLastIndex(log))
 	t.Skip("expected failure: the file has the same bytes as after a power loss during that write")
+}
+
+func TestReadErrorIsCorruption(t *testing.T) {
+	f := newFixture(t, 1)
+	log := f.openLog()
+	require.NoError(t, log.Append(nil, []*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(1)), Data: make([]byte, 2*f.options.CacheBytes)}}))
+	require.NoError(t, log.Sync())
+	f.fs.SetHook(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.OperationRead {
+			return syscall.EIO
+		}
+		return nil
+	})
+	_, err := log.Entries(1, 2, math.MaxUint64)
+	require.ErrorIs(t, err, wal.ErrCorrupt)
+	require.NoError(t, log.Close())
+	_, err = wal.Open(f.fs, directory, f.options)
+	require.ErrorIs(t, err, wal.ErrCorrupt)
 }

@@ -9,6 +9,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
 func (l *Log) getLastIndex() uint64 { return l.state.baseIndex + uint64(len(l.positions)) }
@@ -122,7 +124,7 @@ func (s fileSpan) readEntries(entries []*raftpb.Entry, firstIndex uint64) error 
 	start, last := s.positions[0].offset, s.positions[len(s.positions)-1]
 	data := make([]byte, last.offset+last.recordBytes-start)
 	if _, err := s.file.ReadAt(data, start); err != nil && !errors.Is(err, io.EOF) {
-		return err
+		return vfs.WrapDamage(err, ErrCorrupt)
 	}
 	for i, position := range s.positions {
 		index := firstIndex + uint64(i)

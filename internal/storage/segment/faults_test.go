@@ -166,3 +166,27 @@ func TestDamageDoesNotLeaveThroughSnapshot(t *testing.T) {
 		require.NoError(t, s.reopenEngine())
 	}
 }
+
+func TestReadErrorIsCorruption(t *testing.T) {
+	disk := memfs.New(1)
+	s := newTestStore(t, disk, "/data")
+	s.writeEveryFileKind()
+	for _, file := range s.listSnapshotFiles() {
+		disk.SetHook(func(operation memfs.Operation, path string) error {
+			if operation == memfs.OperationRead && filepath.Base(path) == file.Name {
+				return syscall.EIO
+			}
+			return nil
+		})
+		snapshot, err := s.AcquireSnapshot()
+		require.NoError(t, err)
+		if _, err = snapshot.GetReader(file.Name); err != nil {
+			_, err = s.Maintain()
+			require.ErrorIs(t, err, storage.ErrCorrupt, file.Name)
+		}
+		snapshot.Release()
+		require.ErrorIs(t, s.reopenEngine(), storage.ErrCorrupt, file.Name)
+		disk.SetHook(nil)
+		require.NoError(t, s.reopenEngine())
+	}
+}

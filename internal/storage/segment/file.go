@@ -12,6 +12,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
+	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
 // markIntervalBytes is the distance between marks, and so the length of the scan that finds a revision.
@@ -209,6 +210,6 @@ func readExactly(reader io.ReaderAt, buffer []byte, offset int64) error {
 	case errors.Is(err, io.EOF):
 		return fmt.Errorf("file ends before offset %d: %w", offset+int64(len(buffer)), storage.ErrCorrupt)
 	default:
-		return err
+		return vfs.WrapDamage(err, storage.ErrCorrupt)
 	}
 }

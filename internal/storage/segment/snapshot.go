@@ -10,6 +10,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
+	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
 // snapshot implements storage.Snapshot. Its files stay mapped or open, so expiry can remove the names meanwhile.
@@ -74,7 +75,7 @@ func (s *snapshot) GetReader(name string) (io.ReaderAt, error) {
 func verifyDigest(content *io.SectionReader, expectedDigest string) error {
 	hasher := sha256.New()
 	if _, err := io.CopyBuffer(hasher, io.NewSectionReader(content, 0, content.Size()), make([]byte, 128<<10)); err != nil {
-		return err
+		return vfs.WrapDamage(err, storage.ErrCorrupt)
 	}
 	if digest := formatDigest(hasher); digest != expectedDigest {
 		return fmt.Errorf("digest is %s, expected %s: %w", digest, expectedDigest, storage.ErrCorrupt)

@@ -100,7 +100,7 @@ func (f *storedFile) openFile(parent *directory, sizeBytes int64) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("file %s is missing: %w", f.name, storage.ErrCorrupt)
 	} else if err != nil {
-		return err
+		return vfs.WrapDamage(err, storage.ErrCorrupt)
 	}
 	f.handle = handle
 	f.sizeBytes.Store(sizeBytes)
