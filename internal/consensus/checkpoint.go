@@ -35,11 +35,15 @@ type checkpointState struct {
 	eraseIndex, forcedIndex uint64
 	// rotatedIndex is the index up to which no entry is in a log file that is kept for reuse.
 	rotatedIndex uint64
+	// truncatedIndex is the highest argument of truncateLog.
+	truncatedIndex uint64
+	// maxLogBytes is the argument of SetMaxLogBytes, or zero.
+	maxLogBytes int64
 }
 
 func (c *checkpointState) reset(state State, now time.Duration) {
 	position := state.getLastPosition()
-	*c = checkpointState{durable: position, captured: position, captureTime: now, rotatedIndex: c.rotatedIndex}
+	*c = checkpointState{durable: position, captured: position, captureTime: now, rotatedIndex: c.rotatedIndex, maxLogBytes: c.maxLogBytes}
 }
 
 func (c *checkpointState) finishRotation(lastIndex uint64) {
@@ -97,6 +101,10 @@ func (n *Node) tickCheckpoints() {
 	if n.isCheckpointDue() {
 		n.applySignal.notify()
 	}
+	// This must not wait for the next checkpoint, which may need the space that it frees.
+	if index := n.getObsoleteIndex(); index > n.checkpoints.truncatedIndex {
+		n.truncateLog(index)
+	}
 	if state := &n.checkpoints; state.eraseIndex != 0 && state.eraseIndex <= state.durable.Index {
 		if firstIndex, _ := n.config.Log.FirstIndex(); firstIndex > state.forcedIndex && n.limitToUnneededIndex(state.eraseIndex) < state.eraseIndex {
 			return
@@ -144,12 +152,20 @@ func (n *Node) stepMaintenance() bool {
 	})
 }
 
+// SetMaxLogBytes limits the entries that are kept for other members to the newest maxBytes.
+func (n *Node) SetMaxLogBytes(maxBytes int64) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.checkpoints.maxLogBytes = max(1, maxBytes)
+}
+
 // getObsoleteIndex returns the highest index that neither this member nor a follower that is catching up needs.
 func (n *Node) getObsoleteIndex() uint64 {
 	return min(n.limitToUnneededIndex(n.config.Log.GetRetentionIndex(n.config.RetainedLogBytes)), n.checkpoints.durable.Index)
 }
 
-// limitToUnneededIndex lowers index, so that no follower that is catching up needs an entry up to it.
+// limitToUnneededIndex lowers index, so that no follower that is catching up needs an entry up to it, as far as the
+// limits on the size of the log allow.
 func (n *Node) limitToUnneededIndex(index uint64) uint64 {
 	log := n.config.Log
 	if n.leadership != nil {
@@ -160,12 +176,16 @@ func (n *Node) limitToUnneededIndex(index uint64) uint64 {
 		}
 		index = max(index, log.GetRetentionIndex(maxPinnedLogFactor*n.config.RetainedLogBytes))
 	}
+	if maxBytes := n.checkpoints.maxLogBytes; maxBytes > 0 {
+		index = max(index, log.GetRetentionIndex(maxBytes))
+	}
 	return index
 }
 
 func (n *Node) truncateLog(index uint64) {
 	// Raft reads from the log every entry that it has not delivered, even if it was applied early.
 	index = min(index, n.raft.BasicStatus().Applied)
+	n.checkpoints.truncatedIndex = max(n.checkpoints.truncatedIndex, index)
 	n.appends.pending.truncateIndex = max(n.appends.pending.truncateIndex, index)
 	n.appendSignal.notify()
 }

@@ -30,6 +30,9 @@ type memberReport struct {
 func (r *Replica) broadcastReport() {
 	space := r.measureSpace(r.getClusterView().reports[r.config.MemberID].spaceReport)
 	r.supervisor.needsObsoleteSpace.Store(space.needsObsoleteSpace)
+	if space.maxLogBytes > 0 {
+		r.node.SetMaxLogBytes(space.maxLogBytes)
+	}
 	if space.IsDiskFull {
 		// Expiry acts on the last checkpoint, and an idle member takes few.
 		r.node.RequestCheckpoint(r.node.GetAppliedIndex())

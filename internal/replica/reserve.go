@@ -13,6 +13,8 @@ const (
 	// On a small disk, the margin and the Raft log get these fractions of the usable space.
 	marginDivisor = 8
 	logDivisor    = 2
+	// A member without space keeps this fraction of Config.RetainedLogBytes, for followers that are slightly behind.
+	minRetainedLogDivisor = 8
 	// The put limit leaves this fraction of the margin free.
 	unusedMarginDivisor = 4
 	// A full member must fall below its quota or its index limit by this fraction.
@@ -40,6 +42,8 @@ type spaceReport struct {
 	RequiredBytes int64 `json:"requiredBytes,omitempty"`
 	// needsObsoleteSpace is status.Usage.NeedsObsoleteSpace. It is not sent.
 	needsObsoleteSpace bool
+	// maxLogBytes is the size of the entries that the disk can keep for other members. It is not sent.
+	maxLogBytes int64
 }
 
 // measureSpace has hysteresis, so that the alarm does not flap.
@@ -52,8 +56,10 @@ func (r *Replica) measureSpace(previous spaceReport) spaceReport {
 	}
 	logBytes, quotaBytes := r.log.GetDiskBytes(), r.GetStore().GetPolicy().QuotaBytes
 	usableBytes := freeBytes + stats.DiskBytes + logBytes
-	spareBytes := freeBytes - stats.ReserveBytes - max(0, min(storage.MaxLogBytes, usableBytes/logDivisor)-logBytes)
+	logBudgetBytes := min(storage.MaxLogBytes, usableBytes/logDivisor)
+	spareBytes := freeBytes - stats.ReserveBytes - max(0, logBudgetBytes-logBytes)
 	marginBytes := min(storage.MarginBytes, usableBytes/marginDivisor)
+	maxLogBytes := r.computeMaxLogBytes(freeBytes+logBytes-stats.ReserveBytes-logBudgetBytes, logBudgetBytes, marginBytes)
 	limitBytes := chargedBytes + max(1, (spareBytes-marginBytes/unusedMarginDivisor)/diskBytesPerChargedByte)
 	if previous.IsDiskFull {
 		marginBytes += marginBytes / 2
@@ -73,7 +79,16 @@ func (r *Replica) measureSpace(previous spaceReport) spaceReport {
 		RequiredBytes: stats.DiskBytes + stats.ReserveBytes,
 
 		needsObsoleteSpace: spareBytes < marginBytes && stats.ObsoleteBytes > 0,
+		maxLogBytes:        maxLogBytes,
 	}
+}
+
+// computeMaxLogBytes returns how much of the log to keep for other members, so that it never makes this one full.
+// surplusBytes is the free space beyond the reserve if the log's files took exactly logBudgetBytes.
+func (r *Replica) computeMaxLogBytes(surplusBytes, logBudgetBytes, marginBytes int64) int64 {
+	retainedBytes := r.config.RetainedLogBytes
+	budgetedBytes := int64(float64(retainedBytes) * float64(logBudgetBytes) / storage.MaxLogBytes)
+	return max(retainedBytes/minRetainedLogDivisor, budgetedBytes+min(0, surplusBytes)+max(0, surplusBytes/2-marginBytes))
 }
 
 // getIndexBytes returns the memory of the key index and the leases.

@@ -7,6 +7,10 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
@@ -59,5 +63,61 @@ func TestScenarioSnapshotThatDoesNotFitIsReported(t *testing.T) {
 		})
 		wiped.disk.SetFreeBytes(-1)
 		requireCondition(c, "all members serve", func() bool { return !slices.ContainsFunc(members, func(m *member) bool { return !isServing(m) }) })
+	})
+}
+
+// requireLargeRequest commits the deletion of an absent key of sizeBytes, which takes space only in the log.
+func requireLargeRequest(c *cluster, leader *member, sizeBytes int) {
+	key := make([]byte, sizeBytes)
+	for offset := range key {
+		key[offset] = byte(c.random.Uint32())
+	}
+	deletion := &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key}}}
+	command, _ := mvcc.EncodeTxn(&pb.TxnRequest{Success: []*pb.RequestOp{deletion}}) // The request is valid.
+	isApplied, p := false, leader.process
+	p.schedule(0, func() { p.replica.GetConsensus().Propose(command, func(_ any, err error) { isApplied = err == nil }) })
+	requireCondition(c, "a large request is applied", func() bool { return isApplied })
+}
+
+// runStuckFollowerScenario passes a leader that may keep 2 MiB of log for a follower, which answers only heartbeats.
+func runStuckFollowerScenario(t *testing.T, scenario func(c *cluster, leader *member)) {
+	runFoundingScenario(t, 3, func(c *cluster) {
+		c.retainedLogBytes = 64 << 10
+		requireCondition(c, "all members serve", func() bool { return !slices.ContainsFunc(c.members, func(m *member) bool { return !isServing(m) }) })
+		leader := c.findLeader()
+		release := holdMessages(c, func(message *raftpb.Message) bool {
+			return message.GetType() == raftpb.MsgApp && isSentTo(message, c.members[leader.id%3])
+		})
+		scenario(c, leader)
+		leader.disk.SetFreeBytes(-1)
+		release(matchNone)
+	})
+}
+
+func TestScenarioLogForStuckFollowerDoesNotFillLeader(t *testing.T) {
+	runStuckFollowerScenario(t, func(c *cluster, leader *member) {
+		leader.disk.SetFreeBytes(1 << 20)
+		for range 100 {
+			requireLargeRequest(c, leader, 16<<10)
+			c.runFor(20 * time.Millisecond)
+			if leader.process == nil || len(leader.process.replica.GetStatus().Problems) > 0 {
+				c.reportViolation("member %d is full, with %d bytes of log", leader.id, sumFileBytes(leader, "log"))
+			}
+		}
+	})
+}
+
+func TestScenarioLeaderReleasesLogWithoutCheckpoint(t *testing.T) {
+	runStuckFollowerScenario(t, func(c *cluster, leader *member) {
+		for range 64 {
+			requireLargeRequest(c, leader, 16<<10)
+		}
+		requireCondition(c, "the leader keeps the log", func() bool { return sumFileBytes(leader, "log") > 1<<20 })
+		leader.storageStalledUntil = c.now + 5*time.Second
+		leader.disk.SetFreeBytes(32 << 10)
+		c.runFor(time.Second)
+		if logBytes := sumFileBytes(leader, "log"); logBytes > 512<<10 {
+			c.reportViolation("the leader keeps %d bytes of log on a full disk", logBytes)
+		}
 	})
 }

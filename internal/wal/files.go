@@ -88,9 +88,18 @@ func (l *Log) Maintain() error {
 // removeObsoleteFiles removes those that will not be recycled. The caller holds l.maintenanceMutex.
 func (l *Log) removeObsoleteFiles() error {
 	var removable []*logFile
+	freeBytes, freeErr := l.fs.GetFreeBytes(l.directory)
 	l.mutex.RLock()
+	keptCount := maxRecyclableFiles
+	if freeErr == nil && freeBytes < l.options.SegmentBytes {
+		// Other writes may be waiting for space, so only the next spare file stays.
+		keptCount = 0
+		if l.spareFile == nil {
+			keptCount = 1
+		}
+	}
 	for i, file := range l.obsoleteFiles {
-		if !file.isRecyclable || i < len(l.obsoleteFiles)-maxRecyclableFiles {
+		if !file.isRecyclable || i < len(l.obsoleteFiles)-keptCount {
 			removable = append(removable, file)
 		}
 	}
@@ -167,7 +176,7 @@ func (l *Log) createFile(sequence uint64, sizeBytes int64) (*logFile, error) {
 	}
 	file := &logFile{sequence: sequence, sizeBytes: sizeBytes, isRecyclable: sizeBytes == l.options.SegmentBytes}
 	if err == nil {
-		file.File, err = l.fs.Create(l.getPath(sequence))
+		file.File, err = l.options.PreallocationFS.Create(l.getPath(sequence))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("create log file of %d bytes: %w", sizeBytes, err)
@@ -177,6 +186,13 @@ func (l *Log) createFile(sequence uint64, sizeBytes int64) (*logFile, error) {
 		if err == nil && offset > 0 && offset%zeroSyncBytes == 0 {
 			err = file.Sync()
 		}
+	}
+	var reopened vfs.File
+	if err == nil {
+		reopened, err = l.fs.Open(l.getPath(sequence))
+	}
+	if err == nil {
+		err, file.File = file.Close(), reopened
 	}
 	return l.finishFile(file, err)
 }

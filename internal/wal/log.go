@@ -41,6 +41,9 @@ type Options struct {
 	CacheBytes int64
 	// MustExist makes Open return ErrCorrupt instead of creating a log.
 	MustExist bool
+	// PreallocationFS is the log's file system without any waiting for space. Maintain fills new files through it,
+	// because only its next call could free that space.
+	PreallocationFS vfs.FS
 }
 
 // position locates an entry. It has no pointers, so that the garbage collector does not scan the index.

@@ -343,3 +343,41 @@ func TestConcurrentReadersAndMaintenance(t *testing.T) {
 	group.Wait()
 	require.NoError(t, log.Close())
 }
+
+// writeTruncatedLog leaves the maximum number of recyclable files.
+func writeTruncatedLog(t *testing.T, log *wal.Log) {
+	const entryCount = 40
+	for index := range uint64(entryCount) {
+		require.NoError(t, log.Append(nil, []*raftpb.Entry{{Term: new(uint64(1)), Index: new(index + 1), Data: make([]byte, 1800)}}))
+		require.NoError(t, log.Sync())
+		require.NoError(t, log.Maintain())
+	}
+	require.NoError(t, log.TruncatePrefix(entryCount))
+	require.NoError(t, log.Maintain())
+}
+
+func TestFullDiskReleasesRecyclableFiles(t *testing.T) {
+	f := newFixture(t, 1)
+	log := f.openLog()
+	writeTruncatedLog(t, log)
+	require.Len(t, f.listPaths(), 6)
+	f.fs.SetFreeBytes(0)
+	require.NoError(t, log.Maintain())
+	require.Len(t, f.listPaths(), 2, "the active file and its successor")
+}
+
+// exhaustedFS creates files on a disk that another program fills at that moment.
+type exhaustedFS struct{ *memfs.FS }
+
+func (f exhaustedFS) Create(path string) (vfs.File, error) {
+	f.SetFreeBytes(0)
+	return f.FS.Create(path)
+}
+
+func TestPreallocationFailsWithoutWaitingForSpace(t *testing.T) {
+	f := newFixture(t, 1)
+	require.NoError(t, f.openLog().Close())
+	f.options.PreallocationFS = exhaustedFS{f.fs}
+	require.ErrorIs(t, f.openLog().Maintain(), syscall.ENOSPC)
+	require.Len(t, f.listPaths(), 1)
+}
