@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -82,7 +83,18 @@ func TestScenarioElectionOutlastsSlowSyncs(t *testing.T) {
 		for _, m := range members {
 			m.extraDiskLatency = 2 * time.Second
 		}
+		// Both survivors can become candidates of the first term at once. That term then cannot elect either.
+		firstTerm, candidateIDs := getTerm(members[0])+1, map[uint64]bool{}
+		holdMessages(c, func(m *raftpb.Message) bool {
+			if m.GetType() == raftpb.MsgVote && m.GetTerm() == firstTerm {
+				candidateIDs[m.GetFrom()] = true
+			}
+			return false
+		})
 		stopMembers(members[0])
+		requireCondition(c, "a leader is elected or the vote is split", func() bool {
+			return len(candidateIDs) == 2 || slices.Contains(members[1:], c.findLeader())
+		})
 		requireLeader(c, members[1:]...)
 		for _, m := range members {
 			m.extraDiskLatency = 0
