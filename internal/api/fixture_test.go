@@ -38,6 +38,8 @@ type localBackend struct {
 	// refusalCount counts the commands that were refused because of isOverloaded.
 	isOverloaded atomic.Bool
 	refusalCount atomic.Int64
+	// isDiskFull refuses commands as not sent, and leaves the status as it is.
+	isDiskFull atomic.Bool
 	// queuedProposalCount counts the calls of QueueProposal.
 	queuedProposalCount atomic.Int64
 	// appliesInline makes QueueProposal wait for the result.
@@ -84,6 +86,9 @@ func (b *localBackend) WaitForReadIndex(context.Context) error {
 }
 
 func (b *localBackend) Execute(ctx context.Context, command []byte) (mvcc.Result, error) {
+	if b.isDiskFull.Load() {
+		return mvcc.Result{}, status.ErrWriteNotSent
+	}
 	if b.isOverloaded.Load() {
 		b.refusalCount.Add(1)
 		return mvcc.Result{}, rpctypes.ErrGRPCRequestTooManyRequests

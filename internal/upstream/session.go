@@ -18,6 +18,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
+	memberstatus "github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
@@ -103,7 +104,9 @@ func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, err
 
 // drainConnection closes the connection after drainTimeout or, if its server has not failed, after its last call.
 func (s *Session) drainConnection(ctx context.Context) {
-	hasFailed := !errors.Is(context.Cause(s.Context), errPreferredEndpointReturned)
+	// A server that has refused a write still completes its other calls.
+	cause := context.Cause(s.Context)
+	hasFailed := !errors.Is(cause, errPreferredEndpointReturned) && !errors.Is(cause, memberstatus.ErrWriteNotSent)
 	for isDrained := false; !isDrained; {
 		select {
 		case <-time.After(drainTimeout):
