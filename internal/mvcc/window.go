@@ -196,8 +196,8 @@ func (s *Store) JumpRevision(revision kv.Revision) error {
 	return err
 }
 
-// AdvanceCommitTime dates the next revisions of a store that is being restored: offset after the later of backupTime and
-// its last commit. A time in their batches would count as one at which the new cluster was running.
-func (s *Store) AdvanceCommitTime(backupTime time.Time, offset time.Duration) {
-	s.applier.commitUnixNanos = max(s.applier.commitUnixNanos, backupTime.UnixNano()) + int64(offset)
+// AdvanceCommitTime dates the next revisions of a store that is being restored: offset after its last commit.
+// A time in their batches would count as one at which the new cluster was running.
+func (s *Store) AdvanceCommitTime(offset time.Duration) {
+	s.applier.commitUnixNanos += int64(offset)
 }

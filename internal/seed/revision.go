@@ -26,8 +26,11 @@ type revisionClock struct {
 }
 
 func newRevisionClock(manifest backup.Manifest, store *mvcc.Store) revisionClock {
-	// A store below cluster version 3 has recorded no offset.
-	offset := max(store.GetRevisionOffset(), store.GetRevision()-kv.Revision(manifest.CreateTime.UnixMicro()))
+	offset := store.GetRevisionOffset()
+	// An earlier version has recorded no offset. CreateTime is only a substitute, because it is one member's clock.
+	if store.GetClusterVersion() < mvcc.ClusterVersion3 {
+		offset = max(0, store.GetRevision()-kv.Revision(manifest.CreateTime.UnixMicro()))
+	}
 	return revisionClock{backupRevision: store.GetRevision(), offset: offset, backupTime: manifest.CreateTime}
 }
 
@@ -36,7 +39,7 @@ func (c revisionClock) getRevision(now time.Time) kv.Revision {
 }
 
 func (c revisionClock) getMinRevision() kv.Revision {
-	return min(c.getRevision(c.backupTime)+1, c.backupRevision+minRevisionJump)
+	return min(max(c.getRevision(c.backupTime), c.backupRevision)+1, c.backupRevision+minRevisionJump)
 }
 
 // chooseRevision returns the first revision of the store that continues the backup: requested, unless that is zero.

@@ -62,3 +62,17 @@ func TestImportAheadOfClockRequiresRevision(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, clockRevision+minRevisionJump, revision)
 }
+
+func TestSlowClockOfSavingMemberAddsNoOffset(t *testing.T) {
+	store, err := mvcc.Open(memory.New(), nil, nil)
+	require.NoError(t, err)
+	require.NoError(t, store.JumpRevision(kv.Revision(backupTime.UnixMicro())))
+	_, err = store.Apply([]mvcc.Batch{{UnixNanos: backupTime.UnixNano(), Commands: [][]byte{mvcc.EncodeClusterVersion(mvcc.ClusterVersion3)}}})
+	require.NoError(t, err)
+	clock, now := newRevisionClock(backup.Manifest{CreateTime: backupTime.Add(-24 * time.Hour)}, store), backupTime.Add(time.Minute)
+	revision, err := clock.chooseRevision(0, now)
+	require.NoError(t, err)
+	require.EqualValues(t, now.UnixMicro(), revision)
+	_, err = clock.chooseRevision(0, backupTime.Add(-time.Minute))
+	require.ErrorContains(t, err, "correct the clock")
+}

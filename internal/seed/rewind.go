@@ -44,7 +44,7 @@ func findRevision(store *mvcc.Store, at time.Time) (kv.Revision, error) {
 
 // rewindStore returns every key to its state at sourceRevision, with writes just below startRevision, which no client
 // has seen. A key whose lease has ended stays deleted.
-func rewindStore(engine storage.Engine, store *mvcc.Store, sourceRevision, startRevision kv.Revision, backupTime time.Time) error {
+func rewindStore(engine storage.Engine, store *mvcc.Store, sourceRevision, startRevision kv.Revision) error {
 	view := engine.AcquireView()
 	defer view.Release()
 	if sourceRevision == view.GetRevision() {
@@ -61,7 +61,7 @@ func rewindStore(engine storage.Engine, store *mvcc.Store, sourceRevision, start
 		err = store.JumpRevision(startRevision - kv.Revision(len(isChanged)+store.CountLeases()) - 1)
 	}
 	// The time of the backup's last write must still select that write's state.
-	store.AdvanceCommitTime(backupTime, rewindTimeOffset)
+	store.AdvanceCommitTime(rewindTimeOffset)
 	for keys := range slices.Chunk(slices.Sorted(maps.Keys(isChanged)), keysPerTransaction) {
 		if err == nil {
 			err = rewindKeys(view, store, keys, sourceRevision)

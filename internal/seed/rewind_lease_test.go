@@ -22,7 +22,7 @@ func TestRewindOmitsKeyWhoseLeaseIDWasGrantedAgain(t *testing.T) {
 		mvcc.EncodeClusterVersion(mvcc.ClusterVersion3), grant, put, mvcc.EncodeLeaseRevoke(&pb.LeaseRevokeRequest{ID: 7}), grant,
 	}}})
 	require.NoError(t, err)
-	require.NoError(t, rewindStore(engine, store, 2, 1000, backupTime))
+	require.NoError(t, rewindStore(engine, store, 2, 1000))
 	require.Zero(t, store.CountLeaseKeys(7))
 }
 
@@ -43,7 +43,7 @@ func TestRewindLeavesRevisionsForOverdueLeases(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, store.HasOverdueLeases())
 
-	require.NoError(t, rewindStore(engine, store, leaseCount+1, startRevision, backupTime))
+	require.NoError(t, rewindStore(engine, store, leaseCount+1, startRevision))
 	require.NoError(t, store.JumpRevision(startRevision))
 	require.Zero(t, engine.GetStats().LiveKeyCount)
 }

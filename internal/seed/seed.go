@@ -38,7 +38,7 @@ func RestoreBackup(path, dataDirectory string, revision kv.Revision, at *time.Ti
 				restored.BackupRevision, err = findRevision(store, *at)
 			}
 			if err == nil {
-				err = rewindStore(engine, store, restored.BackupRevision, restored.Revision, manifest.CreateTime)
+				err = rewindStore(engine, store, restored.BackupRevision, restored.Revision)
 			}
 			if err != nil {
 				return err

@@ -13,20 +13,20 @@ import (
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/backup"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/replica"
 	"github.com/voskar-cloud/revstore/internal/storage/segment"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
-func TestBackupFromBeforeCutoverIsRefused(t *testing.T) {
+// writeBackup returns the path of a backup of a store that has applied batches.
+func writeBackup(t *testing.T, createTime time.Time, batches ...mvcc.Batch) string {
 	engine, err := segment.Open(vfs.OS{}, t.TempDir())
 	require.NoError(t, err)
 	defer engine.Close()
 	store, err := mvcc.Open(engine, nil, nil)
 	require.NoError(t, err)
 	defer store.Close()
-	_, err = store.Apply([]mvcc.Batch{{Commands: [][]byte{
-		mvcc.EncodeClusterVersion(mvcc.ClusterVersion2), mvcc.EncodeMigrationStep(&migrationpb.Step{Source: &migrationpb.Source{}}),
-	}}})
+	_, err = store.Apply(batches)
 	require.NoError(t, err)
 	require.NoError(t, engine.Checkpoint([]byte("metadata"))())
 	snapshot, err := engine.AcquireSnapshot()
@@ -34,11 +34,33 @@ func TestBackupFromBeforeCutoverIsRefused(t *testing.T) {
 	defer snapshot.Release()
 
 	var archive bytes.Buffer
-	manifest := backup.Manifest{FormatVersion: backup.CheckpointFormat, CreateTime: time.Now(), StoreState: store.MarshalState()}
+	manifest := backup.Manifest{FormatVersion: backup.CheckpointFormat, CreateTime: createTime, StoreState: store.MarshalState()}
 	require.NoError(t, backup.Write(&archive, manifest, func(func([]byte) error) error { return nil }, snapshot))
 	path, checksum := filepath.Join(t.TempDir(), "backup"), sha256.Sum256(archive.Bytes())
 	require.NoError(t, os.WriteFile(path, append(archive.Bytes(), checksum[:]...), 0o600))
+	return path
+}
 
-	_, err = RestoreBackup(path, t.TempDir(), 0, nil)
+func TestBackupFromBeforeCutoverIsRefused(t *testing.T) {
+	path := writeBackup(t, time.Now(), mvcc.Batch{Commands: [][]byte{
+		mvcc.EncodeClusterVersion(mvcc.ClusterVersion2), mvcc.EncodeMigrationStep(&migrationpb.Step{Source: &migrationpb.Source{}}),
+	}})
+	_, err := RestoreBackup(path, t.TempDir(), 0, nil)
 	require.ErrorContains(t, err, "before the cutover of a migration")
+}
+
+func TestFastClockOfSavingMemberDoesNotDateRewind(t *testing.T) {
+	firstTime, dataDirectory := time.Now().Add(-time.Minute), t.TempDir()
+	lastTime := firstTime.Add(time.Second)
+	path := writeBackup(t, time.Now().Add(24*time.Hour),
+		mvcc.Batch{UnixNanos: firstTime.UnixNano(), Commands: [][]byte{encodePut(t, "key", "first", 0)}},
+		mvcc.Batch{UnixNanos: lastTime.UnixNano(), Commands: [][]byte{encodePut(t, "key", "last", 0)}})
+	restored, err := RestoreBackup(path, dataDirectory, 0, &firstTime)
+	require.NoError(t, err)
+	engine, err := segment.Open(vfs.OS{}, replica.GetEnginePath(filepath.Join(dataDirectory, "replica")))
+	require.NoError(t, err)
+	defer engine.Close()
+	header, err := engine.GetHeader(restored.Revision)
+	require.NoError(t, err)
+	require.Equal(t, lastTime.Add(rewindTimeOffset).UnixNano(), header.CommitUnixNanos)
 }

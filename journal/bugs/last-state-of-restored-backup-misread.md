@@ -6,7 +6,7 @@
 
 **Cause.** The rewinding writes had no time of their own and took that of the last write, and a time selects the last revision that has it. For a note about enclosing restores, revctl read the revision after the requested one, which the restore had skipped, and returned that error.
 
-**Fix.** The rewinding writes are dated 2 ms after the backup, or after its last write if that is later, which is the same on every member. A skipped next revision means that no restore encloses the requested one.
+**Fix.** The rewinding writes are dated 2 ms after the backup's last write, which is the same on every member. A skipped next revision means that no restore encloses the requested one.
 
 **Cost.** None.
 
