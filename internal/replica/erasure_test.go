@@ -28,8 +28,8 @@ func (f *quarantineFaultFS) Remove(path string) error {
 	return f.OS.Remove(path)
 }
 
-func TestPurgeIsNotConfirmedWhileDamagedCopyRemains(t *testing.T) {
-	fileSystem := &quarantineFaultFS{}
+// startPurgedReplica returns a member whose engine and log have erased a purge.
+func startPurgedReplica(t *testing.T, fileSystem vfs.FS) *Replica {
 	r := startReplicaOnFS(t, fileSystem)
 	r.supervisor.startup.isServing.Store(true)
 	command, err := mvcc.EncodeTxn(&pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("a")}}}}})
@@ -41,6 +41,12 @@ func TestPurgeIsNotConfirmedWhileDamagedCopyRemains(t *testing.T) {
 	require.Eventually(t, func() bool {
 		return r.node.EraseLog(r.GetStore().GetPurgeIndex()) && r.machine.getStats().ErasedRevision > 0
 	}, time.Minute, time.Millisecond)
+	return r
+}
+
+func TestPurgeIsNotConfirmedWhileDamagedCopyRemains(t *testing.T) {
+	fileSystem := &quarantineFaultFS{}
+	r := startPurgedReplica(t, fileSystem)
 	r.erasePurgedData()
 	require.Zero(t, r.GetUsage().ErasedRevision)
 	r.updateProblems(r.getClusterView())
@@ -49,4 +55,13 @@ func TestPurgeIsNotConfirmedWhileDamagedCopyRemains(t *testing.T) {
 	fileSystem.isRepaired.Store(true)
 	r.erasePurgedData()
 	require.EqualValues(t, r.GetStore().GetPurgeRevision(), r.GetUsage().ErasedRevision)
+}
+
+func TestPurgeIsNoLongerConfirmedDuringSnapshotTransfer(t *testing.T) {
+	r := startPurgedReplica(t, vfs.OS{})
+	r.erasePurgedData()
+	require.Positive(t, r.GetUsage().ErasedRevision)
+	require.NoError(t, vfs.OS{}.MakeDirectory(filepath.Join(r.directory.getStagingPath(), "parts")))
+	r.erasePurgedData()
+	require.Zero(t, r.GetUsage().ErasedRevision)
 }

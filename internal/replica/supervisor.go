@@ -224,11 +224,13 @@ func (r *Replica) erasePurgedData() {
 	// The revision is read first: a purge between the two reads then has a log index that is still checked.
 	// The engine also erases for a NOSPACE alarm, which leaves the log as it is.
 	erasedRevision := int64(min(r.machine.getStats().ErasedRevision, r.GetStore().GetPurgeRevision()))
-	if purgeIndex := r.GetStore().GetPurgeIndex(); purgeIndex != 0 && r.node.EraseLog(purgeIndex) && erasedRevision != state.erasedRevision.Load() {
-		// The files of an interrupted snapshot transfer may hold purged versions until they expire, and so may a damaged copy.
+	if purgeIndex := r.GetStore().GetPurgeIndex(); purgeIndex != 0 && r.node.EraseLog(purgeIndex) {
+		// The files of a snapshot transfer may hold purged versions, even after a confirmation, and so may a damaged copy.
 		names, err := r.fileSystem.List(r.directory.getStagingPath())
 		if state.isQuarantineRemoved && (err == nil && len(names) == 0 || errors.Is(err, fs.ErrNotExist)) {
 			state.erasedRevision.Store(erasedRevision)
+		} else {
+			state.erasedRevision.Store(0)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -80,18 +81,33 @@ func (a *app) purgeHistory(ctx context.Context, revision int64, eraseTimeout tim
 	// Each member has a record with its id. One without is an unreachable endpoint, such as that of a removed member.
 	statuses := slices.DeleteFunc(a.listMemberStatuses(ctx, members), func(member memberStatusRecord) bool { return member.ID == "" })
 	eraseErrors := make([]error, len(statuses))
-	var group sync.WaitGroup
-	for index, member := range statuses {
+	for _, member := range statuses {
 		if member.Role == roleUnreachable {
 			a.printNote("%s has not answered yet.", cmp.Or(member.Name, member.ID))
 		}
-		endpoints := []string{member.Endpoint}
-		if memberIndex := slices.IndexFunc(members, member.describesMember); memberIndex >= 0 {
-			endpoints = append(endpoints, members[memberIndex].ClientURLs...)
-		}
-		group.Go(func() { eraseErrors[index] = a.waitUntilErased(ctx, member.ID, endpoints, revision, eraseTimeout) })
 	}
-	group.Wait()
+	// A member that has confirmed can install a snapshot from one that has not, so all must confirm without a wait.
+	deadline := time.Now().Add(eraseTimeout)
+	var hasWaited atomic.Bool
+	for isFirstRound := true; isFirstRound || hasWaited.Swap(false) && cmp.Or(eraseErrors...) == nil; isFirstRound = false {
+		var group sync.WaitGroup
+		for index, member := range statuses {
+			endpoints := []string{member.Endpoint}
+			if memberIndex := slices.IndexFunc(members, member.describesMember); memberIndex >= 0 {
+				endpoints = append(endpoints, members[memberIndex].ClientURLs...)
+			}
+			group.Go(func() {
+				eraseErrors[index] = a.waitUntilErased(ctx, member.ID, endpoints, revision, func() error {
+					hasWaited.Store(true)
+					if time.Now().After(deadline) {
+						return fmt.Errorf("not finished within %s (--wait)", eraseTimeout)
+					}
+					return nil
+				})
+			})
+		}
+		group.Wait()
+	}
 	for index, member := range statuses {
 		if eraseErrors[index] != nil {
 			record.PendingMembers = append(record.PendingMembers, cmp.Or(member.Name, member.ID))
@@ -105,13 +121,14 @@ func (a *app) purgeHistory(ctx context.Context, revision int64, eraseTimeout tim
 	return a.printResult(record, "Every member has erased the purged versions.\n")
 }
 
-// waitUntilErased asks the first of endpoints, and the next once another member answers there, as through a proxy.
-func (a *app) waitUntilErased(ctx context.Context, expectedID string, endpoints []string, revision int64, timeout time.Duration) error {
+// waitUntilErased asks the first of endpoints, and the next once another member answers there, as through a proxy. It calls
+// checkDeadline after each answer that is no confirmation.
+func (a *app) waitUntilErased(ctx context.Context, expectedID string, endpoints []string, revision int64, checkDeadline func() error) error {
 	if endpoints[0] == "" {
 		// A member receives data before it publishes its client URLs.
 		return errors.New("it has published no client URL; start or remove it")
 	}
-	for deadline := time.Now().Add(timeout); ; time.Sleep(erasePollInterval) {
+	for ; ; time.Sleep(erasePollInterval) {
 		memberID, erasedRevision, readErr := a.readErasedRevision(ctx, endpoints[0])
 		err := cmp.Or(ctx.Err(), checkMemberID(endpoints[0], memberID, expectedID))
 		switch {
@@ -119,8 +136,10 @@ func (a *app) waitUntilErased(ctx context.Context, expectedID string, endpoints 
 			endpoints = endpoints[1:]
 		case err != nil || erasedRevision >= revision:
 			return err
-		case time.Now().After(deadline):
-			return errors.Join(fmt.Errorf("not finished within %s (--wait)", timeout), readErr)
+		default:
+			if err := checkDeadline(); err != nil {
+				return errors.Join(err, readErr)
+			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package revctl_test
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -37,4 +38,39 @@ func TestPurgeCountsNoConfirmationOfAnotherMember(t *testing.T) {
 	result := term.executeOnEndpoints([]string{relay, members[1].ClientURL}, nil, "purge --all --yes --wait 1s")
 	require.Equal(t, 1, result.exitCode)
 	require.Contains(t, result.stderr, "may still be in the files of node1")
+}
+
+// The first member confirms, and then installs a snapshot that the second has not erased yet.
+func TestPurgeAsksAgainAfterTheLastConfirmation(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := clustertest.NewContext(t), clustertest.NewCluster(t, localcluster.Config{MemberCount: 2})
+	members := cluster.GetMembers()
+	require.NoError(t, members[0].Start())
+	require.NoError(t, members[1].Start())
+	require.NoError(t, cluster.WaitUntilReady(ctx))
+	term := &terminal{t: t, cluster: cluster, client: clustertest.NewClient(t, cluster, members[1])}
+	term.putValue("key", "value")
+	term.requireSuccess("purge --all --yes")
+
+	// The relays hide the confirmation of the second member in its first four responses, and that of the first member afterwards.
+	var hasSecondConfirmed atomic.Bool
+	var secondResponseCount atomic.Int64
+	startRelay := func(member *localcluster.Member, isConfirming func() bool) string {
+		return clustertest.StartProxy(t, member.ClientURL, clustertest.ProxyHooks{FilterResponse: func(response proto.Message) ([]proto.Message, error) {
+			if retention, isRetention := response.(*historypb.GetRetentionResponse); isRetention && !isConfirming() {
+				retention.ErasedRevision = 0
+			}
+			return []proto.Message{response}, nil
+		}})
+	}
+	endpoints := []string{
+		startRelay(members[0], func() bool { return !hasSecondConfirmed.Load() }),
+		startRelay(members[1], func() bool {
+			hasSecondConfirmed.Store(secondResponseCount.Add(1) > 4)
+			return hasSecondConfirmed.Load()
+		}),
+	}
+	result := term.executeOnEndpoints(endpoints, nil, "purge --all --yes --wait 3s")
+	require.Equal(t, 1, result.exitCode)
+	require.Contains(t, result.stderr, "may still be in the files of")
 }

@@ -18,7 +18,7 @@
 
 **Cost.** A job that encodes again scans its input up to twice more and may train a dictionary; that was not measured. If no dictionary of 280 KiB holds a file's shared values and their full size does not fit, expiry waits, and the history then raises NOSPACE. Deleting those keys ends that, as long as the other live values up to their tombstones fit the free space; deleting every key always does. While space allows, a version that a later file supersedes is still expanded once.
 
-**Tests.** `TestSharedValuesStaySmallAfterDictionaryChange` and `TestDeletionFreesDiskAfterExpiryDidNotFit` in internal/storage/segment.
+**Tests.** `TestSharedValuesStaySmallAfterDictionaryChange` and `TestDeletionFreesDiskAfterExpiryDidNotFit` in internal/storage/segment. `TestExpiryOfManySharedValuesFitsReserve` shows the remaining wait, as an expected failure.
 
 **Rejected.**
 

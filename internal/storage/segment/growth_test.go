@@ -187,3 +187,15 @@ func TestExpiryContinuesWhileErasureDoesNotFit(t *testing.T) {
 	require.Equal(t, eraseRevision, s.GetStats().ErasedRevision)
 	s.requireExpired()
 }
+
+func TestExpiryOfManySharedValuesFitsReserve(t *testing.T) {
+	t.Parallel()
+	disk := memfs.New(1)
+	s := newTestStore(t, disk, "/data")
+	s.writeSharedDeltas(30, 100)
+	s.limitFreeBytes(disk)
+	s.retainRevisions(0, true)
+	s.finishMaintenanceInReserve()
+	require.Less(t, s.GetStats().ErasedRevision, s.baseRevision)
+	t.Skip("expected failure: expiry waits for space if no dictionary holds the shared values of a file")
+}
