@@ -26,6 +26,8 @@ type Node struct {
 	logger  *slog.Logger
 	metrics *metrics
 	status  atomic.Pointer[Status]
+	// isIdleTimePaused is set by PauseIdleTime.
+	isIdleTimePaused atomic.Bool
 	// proposerID identifies this process in records and read requests.
 	proposerID uint64
 

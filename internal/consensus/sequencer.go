@@ -50,6 +50,9 @@ func (n *Node) appendRecords(records []logentry.Record) bool {
 		return false
 	}
 	stamp, isKnown := n.readStamp()
+	if len(records) == 0 && n.isIdleTimePaused.Load() {
+		stamp.LeaderUptime = 0
+	}
 	if !isKnown || n.raft.BasicStatus().LeadTransferee != raft.None || n.raft.Propose(logentry.EncodeData(stamp, records)) != nil {
 		return false
 	}

@@ -62,6 +62,8 @@ func (r *Replica) updateDivergence(view clusterView) {
 		monitor.differingIndex = r.node.GetAppliedIndex()
 	}
 	isUnconfirmed := monitor.compareHashes(view, r.config.MemberID)
+	// Time would expire the history and the leases of copies among which an operator has yet to choose.
+	r.node.PauseIdleTime(isUnconfirmed)
 	if monitor.isUnconfirmed.Swap(isUnconfirmed) == isUnconfirmed {
 		return
 	}

@@ -31,6 +31,13 @@ func TestScenarioHashWithoutMajorityStopsServing(t *testing.T) {
 		c.retainedLogBytes, c.retention = 1<<20, time.Hour // A member that needs a snapshot cannot confirm a hash.
 		members := c.members
 		requireCondition(c, "all members serve", func() bool { return !slices.ContainsFunc(members, func(m *member) bool { return !isServing(m) }) })
+		granting := members[0].process
+		granting.schedule(0, func() {
+			c.workload.proposeCommand(granting, mvcc.EncodeLeaseGrant(&pb.LeaseGrantRequest{ID: firstScenarioLeaseID, TTL: 600}), func(any) {}, func() {})
+		})
+		getLeaseTTL := func() int64 {
+			return members[0].process.replica.GetStore().GetLease(&pb.LeaseTimeToLiveRequest{ID: firstScenarioLeaseID}).TTL
+		}
 		c.runFor(2 * time.Second)
 		connected, diverged := members[:3], members[1:3]
 		reconnect := disconnectMembers(c, connected, members[3:])
@@ -50,6 +57,11 @@ func TestScenarioHashWithoutMajorityStopsServing(t *testing.T) {
 			p.replica.FlushProposals()
 		})
 		c.runFor(time.Second)
+		initialTTL := getLeaseTTL()
+		c.runFor(5 * time.Second)
+		if ttl := getLeaseTTL(); ttl != initialTTL || ttl <= 0 {
+			c.reportViolation("the TTL of a lease went from %d to %d s while no member served", initialTTL, ttl)
+		}
 		for _, m := range connected {
 			node := m.process.replica.GetConsensus()
 			requireCondition(c, "a checkpoint is durable", func() bool { return node.RequestCheckpoint(node.GetAppliedIndex()) })

@@ -11,7 +11,7 @@
 - writes in flight get a timeout, not a result;
 - a marker file keeps the condition across restarts;
 - it sends no snapshot, because the receiver would become a false witness;
-- as leader it proposes no commit notice, so an idle copy keeps its history and leases.
+- as leader it proposes no commit notice, and [stops the elapsed time](unconfirmed-copies-expire.md), so an idle copy keeps its history and leases.
 
 It resumes when a majority confirms its hash, or repairs itself when a majority confirms another. Otherwise the operator restores one member's copy.
 
