@@ -203,7 +203,7 @@ func (b *backupSender) Write(data []byte) (int, error) {
 	return b.checksum.Write(data)
 }
 
-// sendChunk has timeouts, because no file that storage removes during a backup returns its space until the backup ends.
+// sendChunk has timeouts, because a file of the backup that storage removes returns its space only when the backup ends.
 // After a timeout, the end of the stream interrupts Send.
 func (b *backupSender) sendChunk(chunk []byte) error {
 	response := &pb.SnapshotResponse{Header: b.header, Blob: chunk, Version: etcdClusterVersion}

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 	"sync/atomic"
 
@@ -164,10 +165,16 @@ func (e *Engine) releaseFiles(set *fileSet) {
 	}
 }
 
+// closeUnusedFiles closes the removed files that no set and no snapshot references.
 func (e *Engine) closeUnusedFiles() {
 	e.mutex.Lock()
-	files := e.unusedFiles
-	e.unusedFiles = nil
+	var files []*storedFile
+	e.unusedFiles = slices.DeleteFunc(e.unusedFiles, func(file *storedFile) bool {
+		if file.snapshotCount == 0 {
+			files = append(files, file)
+		}
+		return file.snapshotCount == 0
+	})
 	e.mutex.Unlock()
 	for _, file := range files {
 		file.closeFile()

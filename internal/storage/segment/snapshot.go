@@ -17,7 +17,8 @@ import (
 type snapshot struct {
 	engine   *Engine
 	manifest *manifest
-	files    *fileSet
+	// files are referenced one by one, because a fileSet also keeps every later file open.
+	files []*storedFile
 	// runRead is Engine.runRead until DisableRepair.
 	runRead func(func() error) error
 }
@@ -29,8 +30,11 @@ func (e *Engine) AcquireSnapshot() (storage.Snapshot, error) {
 	if e.isClosed {
 		return nil, errClosed
 	}
-	e.files.referenceCount++
-	return &snapshot{engine: e, manifest: e.persisted, files: e.files, runRead: e.runRead}, nil
+	files := e.files.listStoredFiles()
+	for _, file := range files {
+		file.snapshotCount++
+	}
+	return &snapshot{engine: e, manifest: e.persisted, files: files, runRead: e.runRead}, nil
 }
 
 func (s *snapshot) GetMetadata() []byte { return s.manifest.Metadata }
@@ -50,13 +54,13 @@ func (s *snapshot) GetReader(name string) (io.ReaderAt, error) {
 			return bytes.NewReader(dictionary.encoded), nil
 		}
 	}
-	listed, stored := s.ListFiles(), s.files.listStoredFiles()
+	listed, stored := s.ListFiles(), s.files
 	position := slices.IndexFunc(listed, func(file storage.SnapshotFile) bool { return file.Name == name })
 	if position < 0 {
 		return nil, fmt.Errorf("read snapshot file %q: %w", name, fs.ErrNotExist)
 	}
 	file := stored[slices.IndexFunc(stored, func(file *storedFile) bool { return file.name == name })]
-	content := io.NewSectionReader(bulkReader{s.engine, file}, 0, listed[position].SizeBytes)
+	content := io.NewSectionReader(snapshotFileReader{s.engine, file}, 0, listed[position].SizeBytes)
 	if name == s.manifest.Index.Name {
 		return &indexReader{runRead: s.runRead, content: content, info: s.manifest.Index}, nil
 	}
@@ -70,6 +74,14 @@ func (s *snapshot) GetReader(name string) (io.ReaderAt, error) {
 		return nil, fmt.Errorf("read snapshot file %s: %w", name, err)
 	}
 	return content, nil
+}
+
+// snapshotFileReader holds the current fileSet during each read, so that the buffer of an unwritten file is not reused.
+type snapshotFileReader bulkReader
+
+func (r snapshotFileReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	defer r.engine.releaseFiles(r.engine.acquireFiles())
+	return bulkReader(r).ReadAt(buffer, offset)
 }
 
 func verifyDigest(content *io.SectionReader, expectedDigest string) error {
@@ -96,7 +108,11 @@ func verifyRecords(content *io.SectionReader, start record.Address) error {
 }
 
 func (s *snapshot) Release() {
-	s.engine.releaseFiles(s.files)
+	s.engine.mutex.Lock()
+	for _, file := range s.files {
+		file.snapshotCount--
+	}
+	s.engine.mutex.Unlock()
 	s.files = nil
 	// Maintain would close them, but it may be waiting for their space.
 	s.engine.closeUnusedFiles()

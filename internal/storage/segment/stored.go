@@ -92,6 +92,8 @@ type storedFile struct {
 	// reads use handle.
 	content atomic.Pointer[[]byte]
 	unmap   func() error
+	// snapshotCount is the number of snapshots that keep the file open. Engine.mutex guards it.
+	snapshotCount int
 }
 
 // openFile opens an existing file of at least sizeBytes.
