@@ -76,3 +76,14 @@ func TestSlowClockOfSavingMemberAddsNoOffset(t *testing.T) {
 	_, err = clock.chooseRevision(0, backupTime.Add(-time.Minute))
 	require.ErrorContains(t, err, "correct the clock")
 }
+
+// A backup cannot record a revision that an operator chooses after it was saved.
+func TestRestoreExceedsLaterRevisionAheadOfClock(t *testing.T) {
+	clock := newClockAt(t, 5000)
+	requested, err := clock.chooseRevision(kv.Revision(backupTime.Add(24*time.Hour).UnixMicro()), backupTime.Add(time.Minute))
+	require.NoError(t, err)
+	revision, err := clock.chooseRevision(0, backupTime.Add(time.Hour))
+	require.NoError(t, err)
+	require.Less(t, revision, requested)
+	t.Skip("expected failure: after a --revision ahead of the clock, a restore of an earlier backup starts below it")
+}

@@ -12,4 +12,4 @@
 
 **Tests.** `TestEachRestoreAndExportExceedsAllEarlierRevisions` and `TestSeededSequencesReuseNoRevision` in test/backup, and `TestRepeatedRestoreReusesNoRevision` in internal/seed.
 
-**What remains.** A backup cannot know of a later `--revision` that was ahead of the clock, or of the day that an earlier release's export added. Such a restore needs `--revision`.
+**What remains.** A backup cannot know of a later `--revision` that was ahead of the clock, or of the day that an earlier release's export added. Such a restore needs `--revision`; `TestRestoreExceedsLaterRevisionAheadOfClock` in internal/seed is the expected failure.

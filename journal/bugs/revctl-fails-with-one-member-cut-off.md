@@ -10,6 +10,6 @@
 
 **Cost.** With several endpoints, one more connection to each. A failed endpoint adds 250 ms, and a lost majority adds `--dial-timeout` before the command and again before its error. A member that fails in the middle of a command can still fail it.
 
-**Tests.** `TestEveryCommandWorksWithFailedMinorityInEndpoints`, `TestRestoreWorksAfterPartitionDuringConfirmation` and `TestRefusalOfOneMemberIsNotReportedAsLostMajority` in internal/revctl.
+**Tests.** `TestEveryCommandWorksWithFailedMinorityInEndpoints`, `TestRestoreWorksAfterPartitionDuringConfirmation` and `TestRefusalOfOneMemberIsNotReportedAsLostMajority` in internal/revctl. The `migrate` commands have `TestCommandsAvoidMemberWithoutMajority` in test/migration.
 
 **Rejected.** Selecting by the leader in each status, or repeating writes after "no leader": for an election timeout, a member that is cut off still names its leader, and a write through it then has an unknown outcome.

@@ -33,6 +33,8 @@ type lateCreate struct {
 	isValueChanged       bool
 	isEventLost          bool
 	isLegal              bool
+	// isPreloadBatch selects a create of several keys instead of one.
+	isPreloadBatch bool
 }
 
 // lateCreateInjector implements a lateCreate in the hooks of a proxy.
@@ -61,7 +63,7 @@ func (i *lateCreateInjector) editRequest(request proto.Message) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	txn, _ := request.(*pb.TxnRequest)
-	if len(txn.GetCompare()) != 1 || len(txn.GetSuccess()) != 1 {
+	if len(txn.GetCompare()) != 1 || (len(txn.GetSuccess()) > 1) != (i.isPreloadBatch && i.create == nil) || len(txn.GetSuccess()) == 0 {
 		return
 	}
 	put := txn.Success[0].GetRequestPut()
@@ -129,6 +131,7 @@ func TestCreateAfterDeleteIsLegalOnlyForAttemptWithUnknownOutcome(t *testing.T) 
 		"found at the end":            {workload: load.StormMixed, firstError: timeout, isLegal: true},
 		"found by a repeated delete":  {workload: load.StormMixed, firstError: timeout, isDeleteResponseLost: true, isLegal: true},
 		"found by the next create":    {workload: load.Trace, firstError: timeout, isLegal: true},
+		"preload batch":               {workload: load.Trace, firstError: timeout, isPreloadBatch: true},
 		"acknowledged attempt":        {workload: load.StormMixed},
 		"refused attempt":             {workload: load.Trace, firstError: rpctypes.ErrGRPCRequestTooManyRequests},
 		"attempt is applied twice":    {workload: load.StormMixed, firstError: timeout, isAppliedAtOnce: true},
@@ -149,6 +152,9 @@ func TestCreateAfterDeleteIsLegalOnlyForAttemptWithUnknownOutcome(t *testing.T) 
 					require.NoError(t, err)
 				} else {
 					require.ErrorIs(t, err, result.ErrWrongAnswer)
+				}
+				if late.isPreloadBatch {
+					t.Skip("expected failure: a late attempt of a preload batch is legal, and is reported as a wrong answer")
 				}
 				require.True(t, injector.isDone.Load())
 			})
