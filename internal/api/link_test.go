@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -120,6 +121,28 @@ func TestLinkLeavesServerThatConfirmsNoBarrierOnlyForOneThatDoes(t *testing.T) {
 	require.Never(t, hasMoved, 4*time.Second, 10*time.Millisecond)
 	servers[1-firstID].backend.isLeaderUnreachable.Store(false)
 	require.Eventually(t, hasMoved, testTimeout, time.Millisecond)
+}
+
+// The flow control window of the stream takes 8 s on the link, and a barrier's completion waits behind it.
+func TestLinkKeepsSessionWhoseBarrierWaitsBehindResponses(t *testing.T) {
+	t.Parallel()
+	server := startTestServer(t, api.Config{})
+	value := make([]byte, 1<<20)
+	_, _ = rand.Read(value)
+	_, err := server.kv.Put(server.ctx, &pb.PutRequest{Key: []byte("a"), Value: value})
+	require.NoError(t, err)
+	_, slowEndpoints := clustertest.StartLink(t, linkemu.Config{BitsPerSecond: 1e6, QueueBytes: 2 << 20}, "http://"+server.getAddress())
+	var dialCount atomic.Int64
+	link, _ := startLink(t, upstream.Config{Dial: func(ctx context.Context, _ url.URL) (net.Conn, error) {
+		address := server.getAddress()
+		if dialCount.Add(1) == 1 {
+			address = slowEndpoints[0][len("http://"):]
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}}, server.getAddress())
+	_, err = link.ForwardUnary(server.ctx, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte("a")}, true, 2<<20)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, dialCount.Load())
 }
 
 func TestLeaderlessSurvivorDoesNotHideNewCluster(t *testing.T) {

@@ -128,9 +128,7 @@ func (p *Plan) applyBatch(ctx context.Context, batch []*Step, isAtomic bool) (in
 		isConflict := errors.Is(err, client.ErrConflict)
 		switch {
 		case err == nil:
-			for _, step := range batch {
-				step.writtenRevision = response.GetRevision()
-			}
+			recordWrites(batch, response)
 			return len(batch), response, nil
 		case isConflict && attempt < maxAttempts:
 			if !isAtomic && attempt >= splitAttempt {
@@ -142,6 +140,21 @@ func (p *Plan) applyBatch(ctx context.Context, batch []*Step, isAtomic bool) (in
 			return 0, nil, fmt.Errorf("%w: %w", ErrNeedsBatches, err)
 		default:
 			return 0, nil, err
+		}
+	}
+}
+
+// recordWrites drops the steps that the server has skipped, because their leases ended after their last evaluation.
+func recordWrites(batch []*Step, response *historypb.RestoreResponse) {
+	isSkipped := map[string]bool{}
+	for _, change := range response.GetChanges() {
+		isSkipped[string(change.Key)] = change.LeaseExpired
+	}
+	for _, step := range batch {
+		if isSkipped[step.Key] {
+			step.isDropped = true
+		} else {
+			step.writtenRevision = response.GetRevision()
 		}
 	}
 }

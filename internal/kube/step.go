@@ -58,6 +58,7 @@ type Step struct {
 	precedesOwner, followsOwner bool
 	// adopters is set for a live object whose references to these deleted owners are updated. Such a step isOptional if
 	// the restore may proceed after the garbage collector has deleted the object, and isDropped once that has happened.
+	// A step whose lease ends before its write isDropped too.
 	adopters              []*Step
 	isOptional, isDropped bool
 	// deletionRevision is that of the key's last deletion after readRevision, or zero. isModified is true if the key may

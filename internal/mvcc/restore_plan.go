@@ -158,9 +158,9 @@ func (p *restorePlan) planRangeStep(step restoreStep) (_ restoreStep, err error)
 		changeRevision, err = p.findLastChange(key, p.GetRevision())
 	}
 	if err == nil && isUndelete {
-		step.sourceRevision = changeRevision - 1
-		if current.Exists() {
-			step.sourceRevision, err = p.findGuardedUndeleteSource(key, current)
+		step.sourceRevision, err = p.findGuardedUndeleteSource(key, changeRevision)
+		if step.sourceRevision == 0 && !current.Exists() {
+			step.sourceRevision = changeRevision - 1
 		}
 	}
 	if err != nil || step.sourceRevision <= 0 {
@@ -187,11 +187,11 @@ func (p *restorePlan) planRangeStep(step restoreStep) (_ restoreStep, err error)
 	return step, nil
 }
 
-// findGuardedUndeleteSource returns the revision from which an undelete at the guard revision would have recreated the
-// live key, or zero. Such a key has changed after the guard.
-func (p *restorePlan) findGuardedUndeleteSource(key []byte, current *kv.KeyValue) (kv.Revision, error) {
+// findGuardedUndeleteSource returns the revision from which an undelete at the guard revision would have recreated a
+// key whose last change, at changeRevision, follows the guard. Otherwise it returns zero.
+func (p *restorePlan) findGuardedUndeleteSource(key []byte, changeRevision kv.Revision) (kv.Revision, error) {
 	guard := kv.Revision(p.request.GuardRevision)
-	if p.version < ClusterVersion3 || guard <= 0 || current.CreateRevision <= guard {
+	if p.version < ClusterVersion3 || guard <= 0 || changeRevision <= guard {
 		return 0, nil
 	}
 	guarded, err := p.Get(key, guard, false)

@@ -244,6 +244,20 @@ func TestGuardedUndeleteRejectsRecreatedKey(t *testing.T) {
 	}
 }
 
+func TestGuardedUndeleteRejectsKeyWhoseLaterLeaseHasEnded(t *testing.T) {
+	f := newFixture(t)
+	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	f.write(newPut("a", "1"), newPut("b", "1"))
+	request := newUndelete(f.write(newDelete("a", "z")))
+	command := f.planRestore(request)
+	f.grantLease(1, 100)
+	f.write(newLeasedPut("a", "2", 1))
+	f.execute(mvcc.EncodeLeaseRevoke(&pb.LeaseRevokeRequest{ID: 1}))
+	_, _, err := f.PlanRestore(request, mvcc.NewUnsharedBudget())
+	require.Equal(t, codes.Aborted, status.Code(err))
+	f.requireRejected(command, err)
+}
+
 func TestRestoreRevertsChangeOfLease(t *testing.T) {
 	f := newFixture(t).raiseClusterVersion()
 	f.grantLease(1, 100)

@@ -167,6 +167,7 @@ func (a *app) restoreBytes(ctx context.Context, selected *target, options restor
 		return fmt.Errorf("restore: %w", err)
 	}
 	// The server omits a planned key whose lease has ended since, or that already has its old value.
+	a.reportEndedLeases(report, applied)
 	report.setRawSteps(applied)
 	if options.request.Undelete {
 		err = a.checkPlannedKeys(ctx, planned, applied)
@@ -178,6 +179,24 @@ func (a *app) restoreBytes(ctx context.Context, selected *target, options restor
 	report.addRevisions(applied)
 	report.Undo = a.formatUndoCommand(selected, options, report, false)
 	return errors.Join(err, a.printResult(report, report.formatOutcome(writtenCount)))
+}
+
+// reportEndedLeases names the planned writes that response has skipped, and changes their steps in report.
+func (a *app) reportEndedLeases(report *restoreReport, response *historypb.RestoreResponse) {
+	skippedSteps := map[string]stepRecord{}
+	for _, change := range response.GetChanges() {
+		if change.LeaseExpired {
+			skipped := newRawStepRecord(change)
+			skippedSteps[skipped.Key+string(skipped.KeyBase64)] = skipped
+		}
+	}
+	for index, step := range report.Steps {
+		key := step.Key + string(step.KeyBase64)
+		if skipped, isSkipped := skippedSteps[key]; isSkipped && step.Action.IsWrite() {
+			report.Steps[index] = skipped
+			a.printNote("Skipped %q: its lease has ended since the plan.", key)
+		}
+	}
 }
 
 // checkPlannedKeys fails if actual omits a planned key of an undelete that is still absent. The server selects the keys
@@ -232,8 +251,11 @@ func (a *app) restoreObjects(ctx context.Context, selected *target, options rest
 		applyPlan = plan.ApplyInBatches
 	}
 	applyErr := applyPlan(ctx, func(progress kube.Progress) {
+		a.reportEndedLeases(report, progress.Response)
+		if progress.WrittenCount > writtenCount {
+			report.addRevisions(progress.Response)
+		}
 		writtenCount = progress.WrittenCount
-		report.addRevisions(progress.Response)
 		if options.usesBatches {
 			a.printNote("Written: %d of %d", progress.WrittenCount, progress.TotalCount)
 		}

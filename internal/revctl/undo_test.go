@@ -2,12 +2,14 @@ package revctl_test
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	corev1 "k8s.io/api/core/v1"
 
+	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
@@ -88,4 +90,31 @@ func TestFilteredRestoreAndItsUndoKeepLeases(t *testing.T) {
 	require.Equal(t, expected, listLeases())
 	term.runUndoCommand(strings.TrimSpace(output) + " --wait 0")
 	require.Equal(t, replaced, listLeases())
+}
+
+func TestRestoreReportsKeyWhoseLeaseEndsBeforeItsWrite(t *testing.T) {
+	for filter, writeCallNumber := range map[string]int32{"": 3, "--exclude /config/limits": 4} {
+		t.Run(filter, func(t *testing.T) {
+			term := startTerminal(t, localcluster.Config{})
+			ctx := clustertest.NewContext(t)
+			lease, err := term.client.Grant(ctx, 3600)
+			require.NoError(t, err)
+			term.putValue("/config/limits", "old")
+			put, err := term.client.Put(ctx, "/config/address", "old", clientv3.WithLease(lease.ID))
+			require.NoError(t, err)
+			term.putValue("/config/address", "new")
+			// The earlier calls of Restore are dry runs.
+			var callCount atomic.Int32
+			endpoint := clustertest.StartProxy(t, term.cluster.GetEndpoints()[0], clustertest.ProxyHooks{BeforeCall: func(method string) (err error) {
+				if method == historypb.History_Restore_FullMethodName && callCount.Add(1) == writeCallNumber {
+					_, err = term.client.Revoke(ctx, lease.ID)
+				}
+				return err
+			}})
+			result := term.executeOnEndpoints([]string{endpoint}, nil, "restore /config/ --prefix %s --revision %d --yes --wait 0", filter, put.Header.Revision)
+			require.Zero(t, result.exitCode, result.stderr)
+			require.Contains(t, result.stderr, `Skipped "/config/address": its lease has ended`)
+			require.NotContains(t, result.stdout, "To undo")
+		})
+	}
 }

@@ -18,10 +18,12 @@ import (
 const (
 	// maxSilenceBeforeWrite is the time without a received byte after which a write waits for the server's next one.
 	maxSilenceBeforeWrite = 25 * time.Millisecond
-	// A session requests a barrier barrierInterval after the last one has completed. It is stalled while one has been
-	// incomplete for stallTimeout.
+	// A session requests a barrier barrierInterval after the last one has completed. It is stalled if the server
+	// answers a probe that was sent stallTimeout later before it completes the barrier.
 	barrierInterval = time.Second
 	stallTimeout    = 2 * time.Second
+	// maxLinkDelay is the time for the connection's flow control window at about 1 Mbit/s.
+	maxLinkDelay = time.Minute
 	// maxRefusalCount is the number of consecutive refused subscriptions that end a session.
 	maxRefusalCount = 10
 )
@@ -33,8 +35,7 @@ type livenessState struct {
 	receiveTime atomic.Int64
 	// nextReceive, unless it is nil, is closed at the next received byte.
 	nextReceive atomic.Pointer[chan struct{}]
-	// barrierRequestTime is zero while no barrier is incomplete.
-	barrierRequestTime atomic.Int64
+	isStalled   atomic.Bool
 	// Only the receiver of the heartbeats uses completedBarrierID.
 	completedBarrierID uint64
 	// barrierCompleted gets an element when completedBarrierID rises. firstBarrierCompleted is closed at the first time.
@@ -61,7 +62,7 @@ func (s *Session) waitUntilResponsive(ctx context.Context) error {
 	}
 	received := new(make(chan struct{}))
 	if state.nextReceive.CompareAndSwap(nil, received) {
-		go s.sendProbe()
+		go s.sendProbe(silenceTimeout)
 	} else {
 		received = state.nextReceive.Load()
 	}
@@ -78,9 +79,9 @@ func (s *Session) waitUntilResponsive(ctx context.Context) error {
 	}
 }
 
-// sendProbe makes the server send something before its next heartbeat.
-func (s *Session) sendProbe() {
-	ctx, cancel := context.WithTimeout(s.Context, silenceTimeout)
+// sendProbe returns once the server has answered, or after timeout.
+func (s *Session) sendProbe(timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(s.Context, timeout)
 	defer cancel()
 	_, _ = grpc_health_v1.NewHealthClient(s.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{}) // Any answer suffices.
 }
@@ -88,20 +89,33 @@ func (s *Session) sendProbe() {
 // requestBarriers runs until the session ends. A member that hears its leader but cannot reach it sends heartbeats
 // like any other, and confirms no barrier.
 func (s *Session) requestBarriers(heartbeats deltapb.Delta_SubscribeClient) {
-	state := &s.liveness
 	for barrierID := uint64(1); s.isOpen(); barrierID++ {
-		state.barrierRequestTime.Store(readMonotonicNanos())
 		_ = heartbeats.Send(&deltapb.SubscribeRequest{BarrierId: barrierID}) // The receive reports the cause of a failure.
-		select {
-		case <-state.barrierCompleted:
-		case <-s.Context.Done():
-		}
-		state.barrierRequestTime.Store(0)
+		s.waitForBarrier()
 		select {
 		case <-time.After(barrierInterval):
 		case <-s.Context.Done():
 		}
 	}
+}
+
+// waitForBarrier marks the session as stalled meanwhile, unless the delay is that of the connection: on a slow link,
+// the completion waits behind earlier responses, but so does the answer to a probe.
+func (s *Session) waitForBarrier() {
+	state := &s.liveness
+	select {
+	case <-state.barrierCompleted:
+		return
+	case <-time.After(stallTimeout):
+		s.sendProbe(maxLinkDelay)
+	case <-s.Context.Done():
+	}
+	state.isStalled.Store(len(state.barrierCompleted) == 0)
+	select {
+	case <-state.barrierCompleted:
+	case <-s.Context.Done():
+	}
+	state.isStalled.Store(false)
 }
 
 func (s *Session) recordBarrier(barrierID uint64) {
@@ -129,13 +143,7 @@ func (s *Session) waitForFirstBarrier() error {
 }
 
 // canServe reports whether the server has a leader and is not stalled. s may be nil.
-func (s *Session) canServe() bool {
-	if !s.hasLeader() {
-		return false
-	}
-	requestTime := s.liveness.barrierRequestTime.Load()
-	return requestTime == 0 || time.Duration(readMonotonicNanos()-requestTime) < stallTimeout
-}
+func (s *Session) canServe() bool { return s.hasLeader() && !s.liveness.isStalled.Load() }
 
 // RecordSubscriptionError ends a session whose server keeps its heartbeats going, but refuses further subscriptions.
 func (s *Session) RecordSubscriptionError(err error) {

@@ -1,6 +1,7 @@
 package watch_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -67,4 +68,33 @@ func TestLaggingClientConvergesWhenWritesExceedTheBackgroundShare(t *testing.T) 
 			require.Greater(t, writeCount, backlogCount/2, "the background share did not apply")
 		})
 	}
+}
+
+func TestSubscriptionWithinLargeRevisionIsExemptOnceWritesPassIt(t *testing.T) {
+	controller, clock := admissiontest.NewCongestedController()
+	store := newTestStore(t, watch.Config{RecentBytes: 1, Admission: controller})
+	random, writes := rand.NewChaCha8([32]byte{}), make([]write, 400)
+	for index := range writes {
+		value := make([]byte, 16<<10)
+		_, _ = random.Read(value)
+		writes[index] = write{fmt.Sprintf("a%03d", index), string(value)}
+	}
+	store.applyWrites(writes...)
+	store.publishChanges()
+	subscription, err := store.hub.OpenSubscription(2, nil)
+	require.NoError(t, err)
+	t.Cleanup(subscription.Close)
+	subscription.SetSelection(wire.Selection{Keys: kv.RangeSet{{}}})
+	var startTime time.Duration
+	for pageIndex := range 10 {
+		page, err := subscription.Poll(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, 1, page.Revision)
+		if pageIndex == 0 {
+			startTime = clock.ReadMonotonic()
+		}
+		store.applyWrites(write{"b", "value"})
+		store.publishChanges()
+	}
+	require.Equal(t, startTime, clock.ReadMonotonic(), "a read waited for the background share")
 }

@@ -51,6 +51,7 @@ func (s *Subscription) GetWakeChannel() <-chan struct{} { return s.stream.wake }
 func (s *Subscription) Poll(ctx context.Context) (page Page, err error) {
 	page, needsStorage := s.PollMemory()
 	if needsStorage {
+		isExempt := s.deficit.recordRead(page.Revision, s.nextRevision)
 		if s.afterKey != nil {
 			// A new selection must apply from the next revision on, because its sync id can complete with this one.
 			page.Revision = s.nextRevision
@@ -58,8 +59,7 @@ func (s *Subscription) Poll(ctx context.Context) (page Page, err error) {
 		hub := s.stream.hub
 		page, err = hub.ReadPage(ctx, PageQuery{
 			Selection: s.pageSelection, MinRevision: s.nextRevision, MaxRevision: page.Revision, AfterKey: s.afterKey,
-			Memory:   s.stream.options.PageMemory,
-			isExempt: s.deficit.recordRead(page.Revision, s.nextRevision),
+			Memory: s.stream.options.PageMemory, isExempt: isExempt,
 		})
 		s.nextRevision, s.afterKey, page.HasMore = page.Revision+1, page.lastKey, true
 	}

@@ -17,3 +17,5 @@ The reproduction of the read had already passed by accident, because a proxy for
 ## The fix caused a gap in watches
 
 An independent model tester (area: clients and connectors) found that a new watch through a proxy could then silently miss events. A page that finished one large revision continued into the next with the old selection, although the sync id had completed with the first. Completing only at a current poll had hidden that. Such a page now ends with its revision. The model test had missed it, because its server handled a request and polled in one step. `TestNewWatcherMissesNothingAfterConsecutiveLargeRevisions` separates the two.
+
+That second fix passed the page's last revision to the catch-up deficit in place of the hub's, so a subscription within a large revision always waited for the background share. An independent model tester (area: fixes of the proxy) saw it in the diff. `TestSubscriptionWithinLargeRevisionIsExemptOnceWritesPassIt` shows it.

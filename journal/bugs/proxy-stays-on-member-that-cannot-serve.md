@@ -10,7 +10,7 @@
 
 **Cause.** A session counted as healthy if bytes arrived and named a leader. `Link.Run` also tested for an open session before it tested for `ErrClusterReplaced`.
 
-**Fix.** Each session requests a read barrier once a second. If one is incomplete for 2 s, the link moves, but only to a server that confirms one within a second. Without that condition, proxies would circle in a cluster that is slow as a whole, and each move can fail writes in flight. Ten refused subscriptions in a row end the session. A majority of foreign endpoints wins over an old one without a leader. The Go cache shares all three.
+**Fix.** Each session requests a read barrier once a second. If one is incomplete for 2 s, and [the link itself is not the cause](slow-link-restarts-session.md), the link moves, but only to a server that confirms one within a second. Without that condition, proxies would circle in a cluster that is slow as a whole, and each move can fail writes in flight. Ten refused subscriptions in a row end the session. A majority of foreign endpoints wins over an old one without a leader. The Go cache shares all three.
 
 **Cost.** One ReadIndex request a second for each proxy and cache, so a member with proxies is never quite idle.
 
