@@ -381,3 +381,17 @@ func TestPreallocationFailsWithoutWaitingForSpace(t *testing.T) {
 	require.ErrorIs(t, f.openLog().Maintain(), syscall.ENOSPC)
 	require.Len(t, f.listPaths(), 1)
 }
+
+func TestTruncationNeedsNoSpaceAfterPreallocatedFiles(t *testing.T) {
+	f := newFixture(t, 1)
+	log := f.openLog()
+	require.NoError(t, log.Maintain())
+	// The first entry seals a file, and the second extends the spare one.
+	for index := range uint64(2) {
+		require.NoError(t, log.Append(nil, []*raftpb.Entry{{Term: new(uint64(1)), Index: new(index + 1), Data: make([]byte, f.options.SegmentBytes)}}))
+		require.NoError(t, log.Sync())
+	}
+	f.fs.SetFreeBytes(0)
+	require.ErrorIs(t, log.TruncatePrefix(1), syscall.ENOSPC, "the bug is fixed: require no error instead")
+	t.Skip("expected failure: a truncation is recorded at the end of the active file")
+}

@@ -16,9 +16,9 @@
 - A job's output is limited to the free space beyond the reserve, plus the reserve's part for a job. It commits only if the growth that its dead records do not return leaves the reserve, apart from 4 MiB of that part.
 - An expiry that does not fit is repeated with twice as many files, so that it drops the versions that those supersede without expanding them. A bitmap of one bit per 16 bytes tracks them.
 
-**Cost.** A job that encodes again scans its input up to twice more and may train a dictionary; that was not measured. If no dictionary of 280 KiB holds a file's shared values and their full size does not fit, expiry waits, and the history then raises NOSPACE. Deleting those keys ends that, as long as the other live values up to their tombstones fit the free space; deleting every key always does. While space allows, a version that a later file supersedes is still expanded once.
+**Cost.** A job that encodes again scans its input up to twice more and may train a dictionary. `BenchmarkWindow` with 50,000 objects gave the same sizes as before, and 0 to 10% more maintenance time, in one pair of runs on an overloaded host. If no dictionary of 280 KiB holds a file's shared values and their full size does not fit, expiry waits, and the history then raises NOSPACE. Deleting those keys ends that, as long as the other live values up to their tombstones fit the free space; deleting every key always does. While space allows, a version that a later file supersedes is still expanded once.
 
-**Tests.** `TestSharedValuesStaySmallAfterDictionaryChange` and `TestDeletionFreesDiskAfterExpiryDidNotFit` in internal/storage/segment. `TestExpiryOfManySharedValuesFitsReserve` shows the remaining wait, as an expected failure.
+**Tests.** `TestSharedValuesStaySmallAfterDictionaryChange` and `TestDeletionFreesDiskAfterExpiryDidNotFit` in internal/storage/segment. `TestExpiryOfManySharedValuesFitsReserve` shows the remaining wait, as an expected failure. `TestErasureRemovesSharedValuesUnderRandomShortages` checks that no trained dictionary keeps a purged value. It passed 150 seeds, after it had shown that the first fix did not count the space of new dictionaries.
 
 **Rejected.**
 

@@ -1,14 +1,17 @@
 package segment_test
 
 import (
+	"bytes"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/segment"
+	"github.com/voskar-cloud/revstore/internal/vfs"
 	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
 )
 
@@ -198,4 +201,59 @@ func TestExpiryOfManySharedValuesFitsReserve(t *testing.T) {
 	s.finishMaintenanceInReserve()
 	require.Less(t, s.GetStats().ErasedRevision, s.baseRevision)
 	t.Skip("expected failure: expiry waits for space if no dictionary holds the shared values of a file")
+}
+
+// Trained dictionaries sample shared values, and must not keep one that an erasure discards.
+func TestErasureRemovesSharedValuesUnderRandomShortages(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{0, 1, 2, 15} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { t.Parallel(); runRandomShortages(t, seed) })
+	}
+}
+
+func runRandomShortages(t *testing.T, seed uint64) {
+	disk := memfs.New(seed)
+	s := newTestStore(t, disk, "/data")
+	s.random = rand.New(rand.NewPCG(seed, 0))
+	const groupCount, keysPerGroup = 8, 40
+	var values [groupCount][]byte
+	var discardedValues [][]byte
+	for range 30 {
+		group := s.random.IntN(groupCount)
+		switch action := s.random.IntN(4); {
+		case values[group] == nil:
+			values[group] = s.writeSharedValues(group*keysPerGroup, keysPerGroup)
+		case action == 0:
+			for number := range keysPerGroup {
+				s.writeKey(formatKey(group*keysPerGroup+number), nil)
+			}
+			discardedValues, values[group] = append(discardedValues, values[group]), nil
+		default:
+			for _, number := range s.random.Perm(groupCount * keysPerGroup) {
+				if value := values[number/keysPerGroup]; value != nil {
+					s.writeKey(formatKey(number), append(s.generateBytes(4), value...))
+				}
+			}
+		}
+		require.NoError(t, s.Checkpoint(nil)())
+		disk.SetFreeBytes(s.GetStats().ReserveBytes + s.random.Int64N(1<<s.random.IntN(22)))
+		revisionCount, erase := kv.Revision(s.random.IntN(3)*s.random.IntN(300)), s.random.IntN(3) == 0
+		s.retainRevisions(revisionCount, erase)
+		require.NoError(t, s.finishMaintenance())
+		disk.SetFreeBytes(-1)
+		if !erase || revisionCount > 0 {
+			continue
+		}
+		require.NoError(t, s.finishMaintenance())
+		s.requireErased()
+		for _, path := range disk.ListFiles() {
+			content, err := vfs.ReadFile(disk, path)
+			require.NoError(t, err)
+			for _, value := range discardedValues {
+				require.False(t, bytes.Contains(content, value[100:132]), "%s holds a discarded value", path)
+			}
+		}
+	}
+	require.NoError(t, s.reopenEngine())
+	require.NoError(t, s.compareContent())
 }

@@ -163,7 +163,7 @@ func (j *job) advanceStep() error {
 }
 
 func (j *job) writePending() error {
-	err := j.checkSpace()
+	err := j.checkSpace(0)
 	if err != nil {
 		return err
 	}

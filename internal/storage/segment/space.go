@@ -150,14 +150,26 @@ func sumLiveBytes(files []dataFileInfo) (liveBytes int64) {
 }
 
 // checkGrowth returns errJobGrowsTooMuch if the live records of updated exceed those of the persisted manifest by more
-// than toleratedBytes, and would leave too little of the reserve for the next job.
+// than toleratedBytes, and would leave too little of the reserve for the next job. It also checks the space for the
+// dictionaries that the commit writes.
 func (j *job) checkGrowth(updated *manifest, toleratedBytes int64) error {
 	options := j.engine.options
 	growthBytes := sumLiveBytes(updated.Files) - sumLiveBytes(j.engine.persisted.Files)
+	var dictionaryBytes int64
+	persistedNames := j.engine.persisted.getFileNames()
+	for _, dictionary := range updated.listDictionaries() {
+		if !persistedNames[dictionary.name] {
+			dictionaryBytes += int64(len(dictionary.encoded))
+		}
+	}
+	// The reserve covers the replacement of the dictionaries by an erasure.
+	if !j.engine.persisted.isErasing() {
+		growthBytes += dictionaryBytes
+	}
 	if growthBytes > max(toleratedBytes, j.space.getUnreservedBytes(options)+int64(options.FileBytes/jobGrowthDivisor)) {
 		return errJobGrowsTooMuch
 	}
-	return nil
+	return j.checkSpace(dictionaryBytes)
 }
 
 // describeGrowthShortage returns the shortage of a job that has failed with errJobGrowsTooMuch.
@@ -166,9 +178,9 @@ func (j *job) describeGrowthShortage() shortage {
 	return shortage{minFreeBytes: minFreeBytes, eraseRevision: j.eraseRevision}
 }
 
-// checkSpace returns errJobDoesNotFit unless the pending bytes are within the job's limit, and leave room for the
-// manifest and the log.
-func (j *job) checkSpace() error {
+// checkSpace returns errJobDoesNotFit unless the pending bytes are within the job's limit and, with dictionaryBytes,
+// leave room for the manifest and the log.
+func (j *job) checkSpace(dictionaryBytes int64) error {
 	e := j.engine
 	var writtenBytes int64
 	for _, output := range j.outputs {
@@ -178,7 +190,7 @@ func (j *job) checkSpace() error {
 		return errJobGrowsTooMuch
 	}
 	freeBytes, err := e.directory.getFreeBytes()
-	requiredBytes := int64(len(j.pending) + len(e.persisted.encoded) + e.options.FileBytes/minFreeDivisor)
+	requiredBytes := dictionaryBytes + int64(len(j.pending)+len(e.persisted.encoded)+e.options.FileBytes/minFreeDivisor)
 	if err != nil || freeBytes >= requiredBytes {
 		return err
 	}
