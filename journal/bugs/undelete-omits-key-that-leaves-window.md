@@ -1,6 +1,6 @@
 # An undelete silently omitted a planned key
 
-**Found by** a model's reading of the code, as a lead; reproduced on a running member.
+**Found by** a model's reading of the code, as a lead, and separately by an independent model tester (fixes of the state machine).
 
 **How it showed.** `revctl undelete` planned two plain keys. Before the confirmation, the deletion of one left the window. The command wrote the other and exited with 0.
 
