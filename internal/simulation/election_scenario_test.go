@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -79,23 +78,20 @@ func TestScenarioVoteForUnsyncedLogElectsNoLaterProcess(t *testing.T) {
 // An election takes the candidate's sync and then the voters', and no campaign may time out in either.
 func TestScenarioElectionOutlastsSlowSyncs(t *testing.T) {
 	runScenario(t, 3, func(c *cluster, members []*member) {
+		useLowLatency(c)
 		stopClients(c)
+		// No idle entry is in flight after this write, so no sync precedes the campaign. One candidate cannot split the vote.
+		requireWrite(c, members[0])
+		c.runFor(100 * time.Millisecond)
+		*restrictCampaigns(c) = members[1]
 		for _, m := range members {
 			m.extraDiskLatency = 2 * time.Second
 		}
-		// Both survivors can become candidates of the first term at once. That term then cannot elect either.
-		firstTerm, candidateIDs := getTerm(members[0])+1, map[uint64]bool{}
-		holdMessages(c, func(m *raftpb.Message) bool {
-			if m.GetType() == raftpb.MsgVote && m.GetTerm() == firstTerm {
-				candidateIDs[m.GetFrom()] = true
-			}
-			return false
-		})
 		stopMembers(members[0])
-		requireCondition(c, "a leader is elected or the vote is split", func() bool {
-			return len(candidateIDs) == 2 || slices.Contains(members[1:], c.findLeader())
-		})
-		requireLeader(c, members[1:]...)
+		// A write that starts a new log file takes several syncs.
+		if !c.runUntil(recoveryTimeout, func() bool { return c.findLeader() == members[1] }) {
+			c.reportViolation("timeout while waiting until a leader is elected")
+		}
 		for _, m := range members {
 			m.extraDiskLatency = 0
 		}

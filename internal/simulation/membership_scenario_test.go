@@ -124,15 +124,12 @@ func TestScenarioMemberWithoutDataCountsForNoChange(t *testing.T) {
 					wiped = requireNewMember(c, leader, true)
 					target, expected = wiped, membership.ErrLearnerBehind
 				}
-				hasRejected := false
-				holdMessages(c, func(m *raftpb.Message) bool {
-					hasRejected = hasRejected || m.GetReject() && isSentBy(m, wiped)
-					return m.GetType() == raftpb.MsgSnap
-				})
+				holdMessages(c, func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgSnap })
 				c.runFor(time.Second)
-				hasRejected = false
 				c.eraseDisk(wiped)
-				requireCondition(c, "the member rejects an append", func() bool { return hasRejected })
+				requireCondition(c, "the member follows the leader", func() bool {
+					return wiped.process != nil && wiped.process.lastStatus.LeaderID == leader.raftID
+				})
 				c.runFor(200 * time.Millisecond)
 				p, answer := leader.process, context.DeadlineExceeded
 				change := membership.Change{Operation: operation, Member: membership.Member{ID: target.raftID}}

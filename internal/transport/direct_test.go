@@ -26,7 +26,7 @@ func TestFlushWritesDirectlyUntilSocketIsFull(t *testing.T) {
 	for _, usesTLS := range []bool{false, true} {
 		registry := prometheus.NewRegistry()
 		// A keepalive would defer a concurrent write too.
-		first := startMember(t, transport.Config{MemberID: 1, Registerer: registry, IdleTimeout: time.Hour}, usesTLS)
+		first := startMember(t, transport.Config{MemberID: 1, Registerer: registry, IdleTimeout: time.Hour, KeepaliveInterval: time.Hour}, usesTLS)
 		second := startMember(t, transport.Config{MemberID: 2}, usesTLS)
 		first.SetPeers(map[uint64][]string{2: {second.url}})
 		newMessage := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, 20_001) }

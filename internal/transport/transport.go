@@ -55,6 +55,8 @@ type Config struct {
 	OnForeignCluster func(Handshake)
 	// IdleTimeout is the silence after which a connection is replaced. The default is one second.
 	IdleTimeout time.Duration
+	// KeepaliveInterval defaults to one that suits IdleTimeout, and also a peer whose timeout is the default.
+	KeepaliveInterval time.Duration
 	// QueueBytes bounds the messages that wait for one peer, apart from the write in progress.
 	QueueBytes int
 }
@@ -79,6 +81,7 @@ type Transport struct {
 func New(config Config) *Transport {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
+	config.KeepaliveInterval = cmp.Or(config.KeepaliveInterval, min(config.IdleTimeout, defaultIdleTimeout)/keepalivesPerTimeout)
 	config.QueueBytes = cmp.Or(config.QueueBytes, membudget.Ample.GetBytes(membudget.PeerQueue))
 	t := &Transport{
 		config: config, metrics: newMetrics(config), refusalLog: rate.Sometimes{Interval: refusalLogInterval},
@@ -162,8 +165,7 @@ func (t *Transport) Close() {
 // getKeepaliveDelay returns the time until the next multiple of the keepalive interval on the wall clock, so that one
 // wake-up serves the keepalives of all connections.
 func (t *Transport) getKeepaliveDelay() time.Duration {
-	// The peer's timeout can be as short as the default, whatever this member's is.
-	interval := min(t.config.IdleTimeout, defaultIdleTimeout) / keepalivesPerTimeout
+	interval := t.config.KeepaliveInterval
 	now := time.Now()
 	return interval - now.Sub(now.Truncate(interval))
 }

@@ -11,3 +11,5 @@
 **Cost.** A member with a long election timeout sends as many keepalives as one with the default.
 
 **Test.** `TestKeepalivesSuitPeerWithDefaultTimeout`.
+
+**What the fix broke.** `TestFlushWritesDirectlyUntilSocketIsFull` had suppressed keepalives through a long timeout, and then failed in 18 of 150 runs with the race detector. It now sets the interval itself.
