@@ -89,7 +89,7 @@ func TestScenarioElectionOutlastsSlowSyncs(t *testing.T) {
 		}
 		stopMembers(members[0])
 		// A write that starts a new log file takes several syncs.
-		if !c.runUntil(recoveryTimeout, func() bool { return c.findLeader() == members[1] }) {
+		if !c.runUntil(time.Minute, func() bool { return c.findLeader() == members[1] }) {
 			c.reportViolation("timeout while waiting until a leader is elected")
 		}
 		for _, m := range members {
