@@ -99,5 +99,5 @@ func (n *Node) readStamp() (stamp logentry.Stamp, isKnown bool) {
 	return logentry.Stamp{UnixNanos: int64(n.now + offset), LeaderUptime: n.now - n.leadership.startTime}, true
 }
 
-// PauseIdleTime, with isPaused, keeps the entries without records that this member appends from advancing Batch.Elapsed.
+// PauseIdleTime sets whether the entries without records that this member appends leave Batch.Elapsed unchanged.
 func (n *Node) PauseIdleTime(isPaused bool) { n.isIdleTimePaused.Store(isPaused) }
