@@ -60,7 +60,11 @@ func isSingleKeyWrite(request *pb.TxnRequest) bool {
 // newTxnSlots returns the limit on the transactions of all streams whose result is not queued for its client. A result
 // of up to mvcc.UnaccountedBytes has no reservation, and its size is unknown until the transaction is applied.
 func newTxnSlots(budget membudget.Budget) *admission.FairSemaphore {
-	return admission.NewFairSemaphore(int64(max(budget.GetBytes(membudget.ApplyResults)/mvcc.UnaccountedBytes, txnChunkSize)))
+	return admission.NewFairSemaphore(int64(countTxnSlots(budget)))
+}
+
+func countTxnSlots(budget membudget.Budget) int {
+	return max(budget.GetBytes(membudget.ApplyResults)/mvcc.UnaccountedBytes, txnChunkSize)
 }
 
 // txnCall is the state of one call of ExecuteTxns. As with an inlineWriter, the usual transaction needs no goroutine.
@@ -91,7 +95,7 @@ type streamedTxn struct {
 // ExecuteTxns ends by itself at a shutdown, after the results of the transactions that it has started.
 func (s *deltaServer) ExecuteTxns(stream deltapb.Delta_ExecuteTxnsServer) error {
 	ctx := stream.Context()
-	call := &txnCall{deltaServer: s, ctx: ctx, applied: make(chan *streamedTxn, maxRunningTxnCount), results: make(chan mem.BufferSlice)}
+	call := &txnCall{deltaServer: s, ctx: ctx, applied: make(chan *streamedTxn, min(maxRunningTxnCount, countTxnSlots(s.Memory))), results: make(chan mem.BufferSlice)}
 	call.starterSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
 	call.cancelable.byID = map[uint64]*streamedTxn{}
 	chunks := make(chan []*streamedTxn)

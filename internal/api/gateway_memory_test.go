@@ -92,3 +92,48 @@ func TestStalledGatewayClientLosesMemoryThatOthersNeed(t *testing.T) {
 	_, err = io.Copy(io.Discard, stalled.Body)
 	require.Error(t, err, "the truncated response is no success")
 }
+
+func TestGatewayChargesRequestBody(t *testing.T) {
+	registry := prometheus.NewRegistry()
+	server := startTestServer(t, api.Config{Registry: registry})
+	body, bodyWriter := io.Pipe()
+	var handler sync.WaitGroup
+	defer handler.Wait()
+	defer bodyWriter.Close()
+	request := httptest.NewRequest(http.MethodPost, "/v3/kv/put", body)
+	handler.Go(func() { server.Gateway.ServeHTTP(httptest.NewRecorder(), request) })
+	// The write returns once the gateway has read all of it.
+	_, err := io.WriteString(bodyWriter, `{"key": "YQ==", "value": "`+strings.Repeat("eHh4", 1<<18))
+	require.NoError(t, err)
+	require.Zero(t, getMetricSum(registry, "revstore_message_memory_bytes"), "the body is charged now: invert this assertion")
+	t.Skip("expected failure: the gateway buffers a request body without a reservation")
+}
+
+func TestGatewayChargesResponseOfStream(t *testing.T) {
+	registry := prometheus.NewRegistry()
+	server := startServerWithLargeValues(t, api.Config{Registry: registry})
+	// The first response only confirms the creation, and has no events.
+	isWriting := make(chan struct{})
+	recorder := eventRecorder{blockedRecorder{httptest.NewRecorder(), sync.OnceFunc(func() { close(isWriting) }), make(chan struct{})}}
+	ctx, cancel := context.WithCancel(server.ctx)
+	var handler sync.WaitGroup
+	defer handler.Wait()
+	defer cancel()
+	defer close(recorder.resumed)
+	body := strings.NewReader(`{"create_request": {"key": "a2V5", "range_end": "a2V6", "start_revision": 2}}`)
+	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v3/watch", body)
+	handler.Go(func() { server.Gateway.ServeHTTP(recorder, request) })
+	<-isWriting
+	require.Zero(t, getMetricSum(registry, "revstore_message_memory_bytes"), "the response is charged now: invert this assertion")
+	t.Skip("expected failure: the gateway holds the response of a stream without a reservation")
+}
+
+// eventRecorder blocks only at a response with events.
+type eventRecorder struct{ blockedRecorder }
+
+func (r eventRecorder) Write(data []byte) (int, error) {
+	if !strings.Contains(string(data), "events") {
+		return len(data), nil
+	}
+	return r.blockedRecorder.Write(data)
+}

@@ -15,6 +15,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
@@ -23,7 +24,9 @@ const (
 	// maxConcurrentRenewals bounds the renewals of one stream whose response is not sent. A client renews at most that
 	// many leases per write latency, which reaches a second in an overload.
 	maxConcurrentRenewals = 4096
-	// While all streams together have maxUnansweredRenewals, each can have only guaranteedRenewalCount.
+	// While all streams together have maxUnansweredRenewals, or fill the share of pending writes at pendingRenewalBytes
+	// each, a stream can have only guaranteedRenewalCount.
+	pendingRenewalBytes    = 1 << 10
 	maxUnansweredRenewals  = 16384
 	guaranteedRenewalCount = 16
 
@@ -169,8 +172,9 @@ func (c *renewalCall) receiveRequests(requests chan<- *pb.LeaseKeepAliveRequest)
 }
 
 func (c *renewalCall) hasCapacity() bool {
+	maxTotalCount := min(maxUnansweredRenewals, c.Memory.GetBytes(membudget.PendingWrites)/pendingRenewalBytes)
 	return len(c.pending) < guaranteedRenewalCount ||
-		len(c.pending) < maxConcurrentRenewals && c.unansweredRenewalCount.Load() < maxUnansweredRenewals
+		len(c.pending) < maxConcurrentRenewals && int(c.unansweredRenewalCount.Load()) < maxTotalCount
 }
 
 func (c *renewalCall) startRenewal(request *pb.LeaseKeepAliveRequest) {

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,9 @@ type readLimiter struct {
 	stalls       *stallPolicy
 	timeout      time.Duration
 	waitingReads prometheus.Gauge
+	// runningScanCount is the number of attempts that have reported work and not ended.
+	runningScanCount        atomic.Int64
+	maxUnscheduledScanCount int64
 	// waitingResultBytes is the size of the results of writes that wait for a reservation.
 	waitingResultBytes    atomic.Int64
 	maxWaitingResultBytes int
@@ -45,8 +49,9 @@ type readLimiter struct {
 
 func newReadLimiter(config Config, stalls *stallPolicy) *readLimiter {
 	return &readLimiter{
-		maxWaitingResultBytes: config.Memory.GetBytes(membudget.ApplyResults),
-		pools:                 newResponsePools(config), slots: newScanSlots(), controller: config.Admission, stalls: stalls, timeout: config.RequestTimeout,
+		maxUnscheduledScanCount: int64(unscheduledScansPerProcessor * runtime.GOMAXPROCS(0)),
+		maxWaitingResultBytes:   config.Memory.GetBytes(membudget.ApplyResults),
+		pools:                   newResponsePools(config), slots: newScanSlots(), controller: config.Admission, stalls: stalls, timeout: config.RequestTimeout,
 		backpressure: newBackpressure(config.Registry, config.Backend.GetStatus),
 		waitingReads: promauto.With(config.Registry).NewGauge(prometheus.GaugeOpts{
 			Name: "revstore_reads_waiting", Help: "Reads that wait for memory or for other scans.",
@@ -61,6 +66,8 @@ type reservation struct {
 	ctx    context.Context
 	memory allocation
 	scan   scanTicket
+	// isScanning is set while the current attempt is a part of runningScanCount.
+	isScanning bool
 	// usedBytes is what the current attempt has asked for.
 	usedBytes int
 	// required is what the next attempt needs, once memory was refused.
@@ -82,6 +89,11 @@ func (r *reservation) getCopyCount() int {
 }
 
 func (r *reservation) AddWork(work int) error {
+	if !r.isScanning {
+		r.isScanning = true
+		isExcess := r.limiter.runningScanCount.Add(1) > r.limiter.maxUnscheduledScanCount
+		r.scan.needsSlot = r.scan.needsSlot || isExcess
+	}
 	previousWork := r.scan.work
 	if !r.scan.addWork(&r.limiter.slots, work) {
 		return mvcc.ErrBudgetExceeded
@@ -144,6 +156,10 @@ func (r *reservation) releaseMemory() { r.memory.shrinkTo(0) }
 func (r *reservation) tryRead(read func() error) error {
 	r.usedBytes, r.scan.work = 0, 0
 	err := read()
+	if r.isScanning {
+		r.isScanning = false
+		r.limiter.runningScanCount.Add(-1)
+	}
 	r.scan.finishSteps()
 	r.scan.releaseSlot(&r.limiter.slots)
 	r.memory.shrinkTo(r.usedBytes)

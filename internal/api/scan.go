@@ -11,6 +11,10 @@ import (
 // unscheduledWork is the work, in the unit of storage.Meter, up to which a read needs no slot.
 const unscheduledWork = 128 << 10
 
+// Beyond unscheduledScansPerProcessor running scans, each needs a slot whatever its work. A scan has buffers of twice its
+// work, and any number can be in progress while the garbage collector delays their allocations.
+const unscheduledScansPerProcessor = 4
+
 // maxClassWork is the work up to which a scan belongs to each sizeClass: a few milliseconds, and about a hundred.
 var maxClassWork = [classCount]int64{4 << 20, 128 << 20, math.MaxInt64}
 

@@ -12,6 +12,6 @@ The same tester took a member above its budget with 700,000 watchers and with 1.
 
 **Cost.** The largest response through the gateway is a third of that through gRPC. A larger one is refused with status 429 and a message that names the limit.
 
-**Not charged.** The gateway's request bodies, of up to 4 MiB each, and the one response that each of its streams is writing. The latter has the same size limit.
+**Not charged.** The gateway's request bodies, of up to 4 MiB each, and the one response that each of its streams is writing. The latter has the same size limit. `TestGatewayChargesRequestBody` and `TestGatewayChargesResponseOfStream` show both as expected failures.
 
 **Tests.** `TestGatewayHoldsMemoryOfItsCopiesUntilTheyAreWritten` and `TestStalledGatewayClientLosesMemoryThatOthersNeed` in `internal/api`.
