@@ -312,25 +312,27 @@ func TestCacheShowsNoPartOfRestoreAfterAnyBacklog(t *testing.T) {
 	for _, backlogTxnCount := range []int{0, 3 * historypb.MaxRestoreKeys / txnKeyCount} {
 		// While maxRevision is set, the responses end there. The first of them has all events up to it.
 		var maxRevision atomic.Int64
-		var withheld [][]byte
 		cluster := clustertest.StartCluster(t, localcluster.Config{})
 		f := openCacheFixture(t, cluster, clustertest.StartProxy(t, cluster.GetEndpoints()[0], clustertest.ProxyHooks{
-			FilterResponse: func(message proto.Message) ([]proto.Message, error) {
-				response, isSubscription := message.(*deltapb.SubscribeResponse)
-				if !isSubscription {
+			NewResponseFilter: func() func(proto.Message) ([]proto.Message, error) {
+				var withheld [][]byte // The session's heartbeats are another call of Subscribe.
+				return func(message proto.Message) ([]proto.Message, error) {
+					response, isSubscription := message.(*deltapb.SubscribeResponse)
+					if !isSubscription {
+						return []proto.Message{message}, nil
+					}
+					withheld = append(withheld, response.Events...)
+					eventCount, limit := len(withheld), maxRevision.Load()
+					if limit != 0 {
+						eventCount = sort.Search(len(withheld), func(index int) bool {
+							event, _ := wire.ParseDeltaEvent(withheld[index])
+							return event.ModRevision > limit
+						})
+						response.Revision, response.IsIntermediate = min(response.Revision, limit), true
+					}
+					response.Events, withheld = withheld[:eventCount], withheld[eventCount:]
 					return []proto.Message{message}, nil
 				}
-				withheld = append(withheld, response.Events...)
-				eventCount, limit := len(withheld), maxRevision.Load()
-				if limit != 0 {
-					eventCount = sort.Search(len(withheld), func(index int) bool {
-						event, _ := wire.ParseDeltaEvent(withheld[index])
-						return event.ModRevision > limit
-					})
-					response.Revision, response.IsIntermediate = min(response.Revision, limit), true
-				}
-				response.Events, withheld = withheld[:eventCount], withheld[eventCount:]
-				return []proto.Message{message}, nil
 			},
 		}))
 		go func() {

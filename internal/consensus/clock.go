@@ -51,6 +51,20 @@ func (n *Node) recordRoundTrip(id uint64, sendUnixNanos, logUnixNanos int64) {
 	followers[id] = followerClock{maxOffset: offset, isBehind: lead > maxClockSkew, isWrong: isWrong}
 }
 
+// isLogTimeWrong reports whether more clocks are behind the log's time than the minority that can be wrong.
+func (n *Node) isLogTimeWrong() bool {
+	voterCount, behindCount := 0, 0
+	for _, member := range n.applied.Membership.Members {
+		if !member.IsLearner {
+			voterCount++
+			if n.leadership.clocks.followers[member.ID].isWrong {
+				behindCount++
+			}
+		}
+	}
+	return behindCount > voterCount-membership.GetMajority(voterCount)
+}
+
 // readClockOffset returns the local wall clock minus the local monotonic clock.
 func (n *Node) readClockOffset() time.Duration {
 	return time.Duration(n.config.Clock.ReadWall().UnixNano()) - n.now
@@ -62,13 +76,14 @@ func (n *Node) readClockOffset() time.Duration {
 func (n *Node) readStamp() (stamp logentry.Stamp, isKnown bool) {
 	check, ownOffset := &n.leadership.clocks, n.readClockOffset()
 	offsets := append(make([]time.Duration, 0, membership.MaxVoterCount), ownOffset)
-	voterCount, wrongCount, isProvenAhead := 0, 0, false
+	voterCount, wrongCount, isProvenAhead, isLogTimeWrong := 0, 0, false, n.isLogTimeWrong()
 	for _, member := range n.applied.Membership.Members {
 		if member.IsLearner {
 			continue
 		}
 		voterCount++
 		observed, follower := n.peers[member.ID], check.followers[member.ID]
+		follower.isWrong = follower.isWrong && !isLogTimeWrong
 		switch isSilent := n.getSilence(member.ID) > n.config.ElectionTimeout; {
 		case observed == nil, isSilent && (observed.isAheadOfLog || follower.isWrong):
 			// The wrong clock of a stopped member must not combine with one that goes wrong later.

@@ -68,6 +68,21 @@ func TestScenarioSlowClockInBareMajorityBackdatesNoWrite(t *testing.T) {
 	}
 }
 
+// Two clocks move the log's time ahead. Once one of them is right again, the leader's alone must not keep it there.
+func TestScenarioFastLeaderYieldsToMajorityBehindLog(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		stopClients(c)
+		c.runFor(2 * leaseTTL) // An expiry would be dated by the two wrong clocks.
+		c.faults.wrongClockIDs = []uint64{members[0].id, members[1].id}
+		members[0].clockOffset, members[1].clockOffset = 5*time.Second, 5*time.Second
+		c.runFor(2 * time.Second)
+		members[1].clockOffset = 0
+		c.runFor(10 * time.Second)
+		// history.recordChange checks that the commit time is not in the future.
+		requireWrite(c, members[0])
+	})
+}
+
 // After the outage the slow clock is still ahead of the log, so the leader cannot tell it from its own being ahead.
 func TestScenarioSlowClockAfterOutageBackdatesNoWrite(t *testing.T) {
 	c := newCluster(0, getTraceWriter())

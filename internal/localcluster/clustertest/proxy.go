@@ -24,6 +24,8 @@ type ProxyHooks struct {
 	EditRequest func(request proto.Message)
 	// FilterResponse returns the messages to send instead of response. Its calls do not overlap.
 	FilterResponse func(response proto.Message) ([]proto.Message, error)
+	// NewResponseFilter returns a replacement of FilterResponse for each call, which can keep state of that call.
+	NewResponseFilter func() func(response proto.Message) ([]proto.Message, error)
 }
 
 type proxy struct {
@@ -75,6 +77,10 @@ func (p *proxy) forwardCall(_ any, stream grpc.ServerStream) error {
 		}
 		_ = call.CloseSend()
 	}()
+	filterResponse := p.filterResponse
+	if p.hooks.NewResponseFilter != nil {
+		filterResponse = p.hooks.NewResponseFilter()
+	}
 	for {
 		response := newMessage(method.Output())
 		if err := call.RecvMsg(response); errors.Is(err, io.EOF) {
@@ -82,7 +88,7 @@ func (p *proxy) forwardCall(_ any, stream grpc.ServerStream) error {
 		} else if err != nil {
 			return err
 		}
-		responses, err := p.filterResponse(response)
+		responses, err := filterResponse(response)
 		if err != nil {
 			return err
 		}
