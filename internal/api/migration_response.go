@@ -53,16 +53,24 @@ func (s *service) checkEtcdResponse(ctx context.Context, method string, request 
 		return header.Revision <= state.CutoverRevision &&
 			(lease == nil || store.GetLease(&pb.LeaseTimeToLiveRequest{ID: lease.Id}).GrantedTTL == lease.TtlSeconds)
 	}
+	isApproved := lease == nil && header.Revision <= s.etcdRevisions.approved.Load()
 	// A renewal reveals nothing: every lease starts again at the cutover.
-	if method == pb.Lease_LeaseKeepAlive_FullMethodName || isCopied(store.GetMigrationState()) {
+	if method == pb.Lease_LeaseKeepAlive_FullMethodName || isApproved || isCopied(store.GetMigrationState()) {
 		return nil
 	}
+	observedRevision := max(header.Revision, s.etcdRevisions.observed.Load()) // It must be loaded before the barrier.
+	if method == pb.Watch_Watch_FullMethodName {
+		s.refreshEtcdRevision(ctx) // The next barrier then covers the responses that wait behind this one.
+	}
 	// A cutover reads etcd's last state after it has committed PHASE_FENCING. So if an earlier phase is current after this
-	// barrier, that read follows response.
+	// barrier, that read follows response and includes observedRevision.
 	err := s.Backend.WaitForReadIndex(ctx)
 	for deadline := time.Now().Add(s.RequestTimeout); err == nil && ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(admissionPollInterval) {
 		switch state := store.GetMigrationState(); {
-		case isCopied(state), state.Phase == migrationpb.Phase_PHASE_LOADING, state.Phase == migrationpb.Phase_PHASE_FOLLOWING:
+		case state.Phase == migrationpb.Phase_PHASE_LOADING, state.Phase == migrationpb.Phase_PHASE_FOLLOWING:
+			storeMax(&s.etcdRevisions.approved, observedRevision)
+			return nil
+		case isCopied(state):
 			return nil
 		case state.Phase == migrationpb.Phase_PHASE_COMPLETED:
 			return errNotCopied

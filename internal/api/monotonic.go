@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"net"
 	"slices"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/mem"
@@ -45,9 +46,12 @@ func (s *service) forwardInOrder(ctx context.Context, method string, request any
 	return response, nil
 }
 
-func (s *service) recordForwardedRevision(revision int64) {
-	for known := s.forwardedRevision.Load(); known < revision && !s.forwardedRevision.CompareAndSwap(known, revision); {
-		known = s.forwardedRevision.Load()
+func (s *service) recordForwardedRevision(revision int64) { storeMax(&s.forwardedRevision, revision) }
+
+// storeMax raises target to value, unless it is higher already.
+func storeMax(target *atomic.Int64, value int64) {
+	for known := target.Load(); known < value && !target.CompareAndSwap(known, value); {
+		known = target.Load()
 	}
 }
 

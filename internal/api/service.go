@@ -30,6 +30,7 @@ type service struct {
 	unansweredRenewalCount atomic.Int64
 	// excessWatchCount counts the attempts to watch beyond unconditionalStreamCount.
 	excessWatchCount atomic.Int64
+	etcdRevisions    etcdRevisions
 }
 
 func newService(config Config) *service {

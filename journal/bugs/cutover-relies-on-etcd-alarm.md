@@ -8,7 +8,7 @@
 
 **Fix.** The cutover first commits `PHASE_FENCING` in revstore's log, in which members forward no write. A member passes a response of etcd to its client only if the copy has its revision, or if a read barrier *after* the response shows that this phase has not begun: then every later cutover reads etcd after the write. Otherwise it waits, and reports an unknown outcome if the cutover completes below that revision. Grants and revocations have no revision, so the copied lease is compared. Reads and watch events pass the same check. Before and after the completion, `cutover` requires that etcd rejects a write that changes nothing, and that its revision has not moved.
 
-**Cost.** Each forwarded write, and each read or event that is ahead of the copy, waits for one more read barrier. The phase and the cutover revision need cluster version 3, and an earlier `revctl` cannot complete a cutover there. A job that keeps disarming alarms makes the cutover fail. If `cutover` is killed in the new phase while the copy is behind, reads fail too until it is repeated or aborted.
+**Cost.** Each forwarded write, and each read or event that is ahead of the copy, waits for one more read barrier, unless [an earlier one covers its revision](forwarded-watches-lag-without-follow.md). The phase and the cutover revision need cluster version 3, and an earlier `revctl` cannot complete a cutover there. A job that keeps disarming alarms makes the cutover fail. If `cutover` is killed in the new phase while the copy is behind, reads fail too until it is repeated or aborted.
 
 **Tests.** In test/migration, `TestWriteThatEtcdAppliesAfterCutoverIsNotAcknowledged`, `TestReadsRevealNoRevisionThatCutoverCanOmit`, `TestCutoverFailsAndLosesNoWriteIfFenceIsDisarmed`, `TestCutoverSucceedsOnlyIfFenceSurvivesNoSpaceAlarm` and `TestRepeatedCutoverReportsRevisionsThatOnlyEtcdHas`. That package now also runs against etcd 3.5 and 3.6. `TestCompletionRequiresFencingPhaseFromClusterVersion3` in internal/mvcc.
 
