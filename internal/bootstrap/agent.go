@@ -59,6 +59,8 @@ type Replica interface {
 	// IsMemberIDConfirmed reports that, since the replica was opened, a leader has committed an entry that is valid
 	// only if its id belongs to a member.
 	IsMemberIDConfirmed() bool
+	// GetServingLeaderID returns the leader's id while the replica serves from its own complete data, and otherwise zero.
+	GetServingLeaderID() uint64
 }
 
 // Agent establishes a member's identity and reports it to peers.

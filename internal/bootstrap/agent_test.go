@@ -35,7 +35,10 @@ type testReplica struct {
 	applied, pending []*pb.Member
 	appliedIndex     uint64
 	isConfirmed      bool
+	leaderID         uint64
 }
+
+func (r *testReplica) GetServingLeaderID() uint64 { return r.leaderID }
 
 func (r *testReplica) ListMemberVersions() (applied, pending []*pb.Member, appliedIndex uint64) {
 	return r.applied, r.pending, r.appliedIndex

@@ -35,6 +35,8 @@ type report struct {
 	PendingMembers []*pb.Member `json:"pendingMembers,omitempty"`
 	// IsStarting reports that the replica is not open, so its log may hold a newer list.
 	IsStarting bool `json:"isStarting,omitempty"`
+	// LeaderID is Replica.GetServingLeaderID.
+	LeaderID uint64 `json:"leaderID,omitempty,string"`
 }
 
 // reply is the outcome of asking one peer for its report. The report is zero if err is set.
@@ -77,7 +79,9 @@ func (a *Agent) refreshReport() report {
 		a.report.Members, a.report.PendingMembers, a.report.AppliedIndex = applied, pending, appliedIndex
 	}
 	a.memberFile.update(a.report)
-	return a.report
+	current := a.report
+	current.LeaderID = a.replica.GetServingLeaderID()
+	return current
 }
 
 // EncodeReport returns the answer to a peer's poll.

@@ -150,6 +150,9 @@ func (c *Config) listMemberFileDirectories() (directories []string, err error) {
 func (n *node) runInstances(ctx context.Context) error {
 	for {
 		err := n.runInstance(ctx)
+		if errors.Is(err, vfs.ErrUnreadable) {
+			err = n.agent.HandleReadError(ctx, err)
+		}
 		switch {
 		case errors.Is(err, replica.ErrRemoved):
 			n.logger.Warn("stopped: this member was removed from the cluster, and its data directory can be deleted")

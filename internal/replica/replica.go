@@ -92,6 +92,7 @@ type Replica struct {
 }
 
 // Open opens the replica in config.Directory. Damaged data is set aside, and fetched again from the other members.
+// After vfs.ErrUnreadable, from Open or from Run, the data is kept unless the caller decides to call MarkDamaged.
 func Open(config Config) (*Replica, error) {
 	config.HeartbeatInterval = cmp.Or(config.HeartbeatInterval, DefaultHeartbeatInterval)
 	config.ElectionTimeout = cmp.Or(config.ElectionTimeout, DefaultElectionTimeout)
@@ -110,7 +111,7 @@ func Open(config Config) (*Replica, error) {
 	r.putRetries.getLimitBytes = func() int64 { return r.GetStore().GetPutUsage().LimitBytes }
 	r.putRetries.maxBytes = config.Memory.GetBytes(membudget.PendingWrites)
 	err := r.open()
-	if isDamage(err) {
+	if isDamage(err) && !errors.Is(err, vfs.ErrUnreadable) {
 		if err = r.quarantineData(err); err == nil {
 			err = r.open()
 		}
@@ -243,6 +244,8 @@ func (r *Replica) HandleFailure(failure error) error {
 	switch {
 	case errors.Is(failure, consensus.ErrStopped):
 		return nil
+	case errors.Is(failure, vfs.ErrUnreadable):
+		return failure
 	case isDamage(failure):
 		err = r.directory.markDamaged()
 	case errors.Is(failure, consensus.ErrLogRolledBack):

@@ -70,11 +70,15 @@ type File interface {
 	Map(sizeBytes int64) (content []byte, unmap func() error, err error)
 }
 
-// WrapDamage returns err, which is that of a read, joined with errCorrupt if the device or the file system has reported
-// that the data is damaged.
+// ErrUnreadable reports that the device or the file system has failed a read. Unlike a wrong checksum, that can be
+// transient, and can affect several members at once.
+var ErrUnreadable = errors.New("data is unreadable")
+
+// WrapDamage returns err, which is that of a read, joined with ErrUnreadable and errCorrupt if the device or the file
+// system has reported that the data is damaged.
 func WrapDamage(err, errCorrupt error) error {
 	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errDamagedStructure) {
-		return fmt.Errorf("%w: %w", err, errCorrupt)
+		return fmt.Errorf("%w: %w, or %w", err, ErrUnreadable, errCorrupt)
 	}
 	return err
 }

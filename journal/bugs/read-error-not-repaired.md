@@ -8,6 +8,6 @@
 
 **Fix.** EIO, EBADMSG and EUCLEAN from opening or reading a file of the storage or the log count as damage, also while a snapshot or backup verifies it.
 
-**Cost.** A transient read error now costs a snapshot. For the only voter it has the consequences of any other damage.
+**Cost.** A transient read error can cost a snapshot. This fix at first ignored whether another copy exists, which was [a worse bug](read-error-discards-intact-data.md).
 
 **Tests.** `TestReadErrorIsCorruption` in internal/wal and in internal/storage/segment.

@@ -231,14 +231,14 @@ func (r bulkReader) ReadAt(buffer []byte, offset int64) (readBytes int, err erro
 }
 
 // catchFault runs read, and reports a fault in a mapping, which is how an unreadable sector or a truncated file
-// appears, as storage.ErrCorrupt.
+// appears, as vfs.ErrUnreadable and storage.ErrCorrupt.
 func catchFault(read func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
 		case interface{ Addr() uintptr }:
-			err = fmt.Errorf("mapped file is unreadable at memory address %#x: %w", cause.Addr(), storage.ErrCorrupt)
+			err = fmt.Errorf("mapped file is unreadable at memory address %#x: %w, or %w", cause.Addr(), vfs.ErrUnreadable, storage.ErrCorrupt)
 		default:
 			panic(cause)
 		}
