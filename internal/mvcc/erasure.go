@@ -10,6 +10,9 @@ import (
 // ErasureInterval is the longest time between two erasures of the versions that have left the window.
 const ErasureInterval = time.Hour
 
+// minIdleErasureInterval lets an erasure finish although the window stops after each write. A new one starts it again.
+const minIdleErasureInterval = 10 * time.Minute
+
 // GetErasureIndex returns the log index of the last erasure of expired versions since Open or Reset, or zero. Entries
 // up to it can hold their values.
 func (s *Store) GetErasureIndex() uint64 { return s.getSummary().window.erasureIndex }
@@ -29,8 +32,13 @@ func (a *applier) eraseExpiredHistory(previousNow time.Duration, previousOldestR
 	if needsSpace || isIdle && isIntervalDue {
 		err = a.discardDeletedValues()
 	}
-	if isIntervalDue || isIdle && hasWindow && revision > previousOldestRevision && revision > a.window.baseRevision {
-		a.window.erasureIndex = a.batch.Index
+	a.window.hasStopped = a.window.hasStopped || isIdle && hasWindow && revision > previousOldestRevision && revision > a.window.baseRevision
+	isIdleErasureDue := a.window.hasStopped && a.now >= a.window.nextIdleErasureTime
+	if isIdleErasureDue {
+		a.window.nextIdleErasureTime = a.now + minIdleErasureInterval
+	}
+	if isIntervalDue || isIdleErasureDue {
+		a.window.erasureIndex, a.window.hasStopped = a.batch.Index, false
 	} else if !needsSpace {
 		return nil
 	}

@@ -62,3 +62,24 @@ func TestDeletedValueIsErasedAfterTheWindow(t *testing.T) {
 		})
 	}
 }
+
+func TestWindowThatStopsAfterEachWriteStartsFewErasures(t *testing.T) {
+	f := newFixture(t)
+	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	f.execute(mvcc.EncodePolicy(mvcc.Policy{Retention: time.Second}))
+	erasureIndexes := map[uint64]bool{}
+	for f.elapsed < 15*time.Minute {
+		if f.elapsed < 5*time.Minute {
+			f.write(newPut("key", ""))
+		}
+		for range 3 {
+			if notice := f.BuildCommitNotice(); notice != nil {
+				f.execute(notice)
+			}
+			f.advanceTime(2 * time.Second)
+			erasureIndexes[f.GetErasureIndex()] = true
+		}
+	}
+	delete(erasureIndexes, 0)
+	require.Len(t, erasureIndexes, 2, "expected one erasure at the first stop, and one for all later ones")
+}

@@ -55,6 +55,10 @@ type window struct {
 	jumpRevision kv.Revision
 	// erasureIndex is the result of GetErasureIndex. It is not encoded.
 	erasureIndex uint64
+	// hasStopped reports that the window has stopped since that erasure. No erasure for that reason precedes
+	// nextIdleErasureTime. Neither is encoded.
+	hasStopped          bool
+	nextIdleErasureTime time.Duration
 }
 
 func (w *window) getOldestWatchRevision() kv.Revision { return max(w.baseRevision, w.jumpRevision) + 1 }

@@ -28,6 +28,7 @@ type memberReport struct {
 }
 
 func (r *Replica) broadcastReport() {
+	appliedIndex := r.node.GetStatus().AppliedIndex // The measured space includes that entry.
 	space := r.measureSpace(r.getClusterView().reports[r.config.MemberID].spaceReport)
 	r.supervisor.needsObsoleteSpace.Store(space.needsObsoleteSpace)
 	if space.maxLogBytes > 0 {
@@ -43,7 +44,7 @@ func (r *Replica) broadcastReport() {
 		spaceReport:  space,
 		IsStalled:    r.fileSystem.isWaiting(),
 		HashSamples:  r.machine.listHashSamples(),
-		AppliedIndex: r.node.GetStatus().AppliedIndex,
+		AppliedIndex: appliedIndex,
 		Revision:     r.GetStore().GetRevision(),
 
 		HidesCompacted:    r.config.Policy.HidesCompacted,

@@ -116,22 +116,31 @@ func (r *Replica) updatePutLimit(view clusterView) {
 	}
 }
 
-// stallStart is the last observation at which no write waited for space.
+// stallStart is the last observation at which no write waited for space, or a later one that is compared with reports.
 type stallStart struct {
 	time         time.Duration
 	appliedIndex uint64
+	// diskBytes is the size of the storage at appliedIndex.
+	diskBytes int64
 }
 
 // replaceStalledStorage makes this member fetch a snapshot if it waits for space while a majority has newer storage that
 // is smaller. No alarm protects a minority, and it would have to write its backlog before it could expire or purge.
 func (r *Replica) replaceStalledStorage(view clusterView) {
 	start := &r.supervisor.stallStart
-	if !r.fileSystem.isWaiting() || start.time == 0 {
-		*start = stallStart{time: view.now, appliedIndex: view.AppliedIndex}
-	}
-	if view.now-start.time >= stallTimeout && view.hasSmallerMajority(r.machine.getStats().DiskBytes, start.appliedIndex) {
+	switch {
+	case !r.fileSystem.isWaiting() || start.time == 0:
+		start.time = view.now
+	case view.now-start.time < stallTimeout:
+		return
+	case view.hasSmallerMajority(start.diskBytes, start.appliedIndex):
 		r.node.Stop(consensus.ErrStateBlocksSnapshot)
+	default:
+		// The present size would exceed those in reports that precede the latest writes.
+		start.time = view.now - stallTimeout + maxReportAge
 	}
+	start.diskBytes = r.machine.getStats().DiskBytes
+	start.appliedIndex = r.node.GetAppliedIndex()
 }
 
 // hasSmallerMajority reports whether a majority of the voters is not full, has applied minIndex, and has storage that

@@ -18,7 +18,7 @@
 
 **Cost.**
 
-- Each erasure rewrites the live data, because it replaces the dictionaries. With a very short window and rarer writes, that happens once per write. A build with an interval of 15 s ran `revbench run storm` on three members, with 200,000 objects, 3,000 writes/s and a window of 10 s. It verified every event, and took 420 µs of CPU per write against 268, or about 7 s per erasure. That is one pair of runs on an overloaded host, and says nothing of latency or of the full size.
+- Each erasure rewrites the live data, because it replaces the dictionaries. With a very short window and rarer writes, that happens [every 10 minutes](idle-erasures-starve-purge.md). A build with an interval of 15 s ran `revbench run storm` on three members, with 200,000 objects, 3,000 writes/s and a window of 10 s. It verified every event, and took 420 µs of CPU per write against 268, or about 7 s per erasure. That is one pair of runs on an overloaded host, and says nothing of latency or of the full size.
 - A member that is down during an erasure returns by a snapshot.
 - If the last revision deleted keys, and has been the only one in the window at an hourly erasure, a watch from exactly that revision gets the compacted error. Keeping it watchable would keep the values.
 - A value that the last revision of an idle store overwrote stays until the next write has left the window, so that a watch from a live key's revision still works.

@@ -135,17 +135,48 @@ func TestCompressibleWritesBeyondPutLimitSucceed(t *testing.T) {
 	}
 }
 
-func TestStalledStorageIsDroppedOnlyForSmallerOne(t *testing.T) {
-	c := startCluster(t, 3, time.Hour)
-	leader, follower := c.findLeader()
-	follower.isFailureExpected.Store(true)
-	node := follower.replica.Load().GetConsensus()
-	follower.disk.SetHook(func(operation memfs.Operation, path string) error {
+func (m *member) refuseStorageWrites() {
+	m.isFailureExpected.Store(true)
+	m.disk.SetHook(func(operation memfs.Operation, path string) error {
 		if operation == memfs.OperationWrite && strings.HasSuffix(path, ".segment") {
 			return syscall.ENOSPC
 		}
 		return nil
 	})
+}
+
+func TestStalledStorageIsNotDroppedForOutdatedReports(t *testing.T) {
+	c := startCluster(t, 3, time.Hour)
+	leader, follower := c.findLeader()
+	node := follower.replica.Load().GetConsensus()
+	follower.refuseStorageWrites()
+	leader.putValue("key", "")
+	node.RequestCheckpoint(node.GetAppliedIndex())
+	hasFailed := func() bool { return node.GetFailure() != nil }
+	require.Never(t, hasFailed, 7*time.Second, pollInterval)
+
+	// A member measures its free space before each report.
+	resumed := make(chan struct{})
+	defer close(resumed)
+	for _, m := range c.members {
+		if m != follower {
+			m.disk.SetHook(func(operation memfs.Operation, path string) error {
+				if operation == memfs.OperationStat && path == "/data" {
+					<-resumed
+				}
+				return nil
+			})
+		}
+	}
+	leader.putRandomValues("key", 256<<10)
+	require.Never(t, hasFailed, time.Second, pollInterval)
+}
+
+func TestStalledStorageIsDroppedOnlyForSmallerOne(t *testing.T) {
+	c := startCluster(t, 3, time.Hour)
+	leader, follower := c.findLeader()
+	node := follower.replica.Load().GetConsensus()
+	follower.refuseStorageWrites()
 	leader.putValue("key", generateText(100<<10))
 	leader.putValue("key", "")
 	require.Never(t, func() bool { return node.GetFailure() != nil }, 6*time.Second, pollInterval)
