@@ -1,0 +1,15 @@
+# The cost of the fixes
+
+Several fixes touch every write or watch: votes and clocks in heartbeats, a context for each proposal, charges for memory, and barriers in proxies. Both builds ran alternately on an otherwise idle 32-core AMD EPYC virtual machine, with five members and steps of 15 s. Every run was verified, and had no error.
+
+| Run | `b848b8a` | With the fixes |
+|---|---|---|
+| Delivery p99 at 8,000 writes/s, ms | 7.4, 5.0, 4.9 | 5.2, 4.9, 4.6 |
+| At 40,000 writes/s | 17.9, 12.5, 14.3 | 13.3, 12.0, 14.3 |
+| CPU per write of a member at 8,000/s, µs | 246, 236, 235 | 244, 234, 239 |
+| Through ten proxies, with 200,000 objects: delivery p99, ms | 8.7, 9.0, 7.0 | 7.9, 7.0, 6.5 |
+| The same: CPU per write of a member, µs | 262, 291, 252 | 236, 243, 241 |
+
+The direct runs used `067371d`, and those through proxies `7073b65`. The first direct run of `b848b8a`, and its second through proxies, lost the most time to the host. No cost is visible in the steady storm.
+
+These runs say nothing about the costs that arise elsewhere: the hourly erasure, elections, a write through an idle proxy, and a migration. The file of each bug states its own.
