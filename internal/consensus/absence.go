@@ -25,6 +25,12 @@ type absenceState struct {
 	exclusionEndTime time.Duration
 }
 
+// voterProgress is the highest getNeededIndex of a voter, and the heartbeat at which the leader first saw it.
+type voterProgress struct {
+	index       uint64
+	advanceTime time.Duration
+}
+
 // getSilence returns the time since the last message of member id.
 func (n *Node) getSilence(id uint64) time.Duration {
 	if observed := n.peers[id]; observed != nil {
@@ -70,14 +76,20 @@ func (n *Node) handleSilences(silences map[uint64]time.Duration) {
 	}
 }
 
-// listStalledAbsentVoters returns the absent voters that this leader counts and that have held up its commits, provided
-// that another one answers which it must not count beside them. Only a new term can count that one instead.
+// listStalledAbsentVoters returns the absent voters that this leader counts and that have held up its commits without
+// catching up, provided that another one answers which it must not count beside them. Only a new term can count that one.
 func (n *Node) listStalledAbsentVoters() []uint64 {
 	lead := n.leadership
 	if n.commitIndex == n.lastIndex || n.commitIndex != lead.observedCommitIndex {
 		lead.observedCommitIndex, lead.commitTime = n.commitIndex, n.now
 	}
-	if n.now-lead.commitTime < stalledVoterTimeoutCount*n.config.ElectionTimeout {
+	admittedIDs, timeout := n.quorums.ListAdmittedAbsentIDs(), stalledVoterTimeoutCount*n.config.ElectionTimeout
+	for _, id := range admittedIDs {
+		if index := n.getNeededIndex(id); index > lead.absentProgress[id].index {
+			lead.absentProgress[id] = voterProgress{index: index, advanceTime: n.now}
+		}
+	}
+	if n.now-lead.commitTime < timeout {
 		return nil
 	}
 	hasRefusedVoter := slices.ContainsFunc(n.applied.Membership.ListVoterIDs(), func(id uint64) bool {
@@ -86,7 +98,9 @@ func (n *Node) listStalledAbsentVoters() []uint64 {
 	if !hasRefusedVoter {
 		return nil
 	}
-	return slices.DeleteFunc(n.quorums.ListAdmittedAbsentIDs(), func(id uint64) bool { return n.getProgress(id).Match == n.lastIndex })
+	return slices.DeleteFunc(admittedIDs, func(id uint64) bool {
+		return n.getProgress(id).Match == n.lastIndex || n.now-lead.absentProgress[id].advanceTime < timeout
+	})
 }
 
 // excludeVoters makes the next campaigns of this member count other absent voters than ids.

@@ -82,6 +82,10 @@ func (n *Node) tickElection() {
 	if !n.election.IsCampaignDue(n.now) || n.appends.durableTerm != n.term || n.appends.durableVote != n.vote {
 		return
 	}
+	if n.role != raft.StateFollower && !n.canCampaign() {
+		// No campaign replaces the last one, whose votes Raft keeps, so its admissions must stay too.
+		return
+	}
 	n.quorums.ResetAdmissions()
 	if n.canCampaign() {
 		n.election.PostponeCampaign(n.now)

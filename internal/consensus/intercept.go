@@ -227,6 +227,7 @@ func (n *Node) routeMessages(raftMessages []*raftpb.Message, mustSync bool) {
 		case raftpb.MsgStorageApply:
 			n.queueApply(raftMessage.GetEntries(), raftMessage.GetResponses())
 		case raftpb.MsgApp:
+			n.removeProbeEntries(raftMessage)
 			if slices.Contains(unreachableIDs, raftMessage.GetTo()) {
 				n.metrics.droppedAppends.Inc()
 			} else if !n.sendRaft(raftMessage) {
@@ -243,6 +244,22 @@ func (n *Node) routeMessages(raftMessages []*raftpb.Message, mustSync bool) {
 		}
 	}
 	n.queueAppend(nil, voteRequests, false)
+}
+
+// removeProbeEntries empties a probe whose entry is large, or is sent by a catchup.Stream. Raft repeats a probe after
+// every heartbeat response, and the copies would saturate a slow link.
+//
+// Invariant: Raft also sends empty probes itself, and continues after the index that the follower acknowledges.
+func (n *Node) removeProbeEntries(request *raftpb.Message) {
+	if n.leadership == nil || len(request.GetEntries()) == 0 {
+		return
+	}
+	if n.leadership.catchUps[request.GetTo()] == nil && len(request.GetEntries()[0].GetData()) <= maxCatchUpMessageBytes {
+		return
+	}
+	if progress := n.getProgress(request.GetTo()); progress.State == tracker.StateProbe && progress.Next == request.GetIndex()+1 {
+		request.Entries = nil
+	}
 }
 
 // requestSnapshotFetch asks a follower to obtain the state at or after minIndex.
@@ -393,6 +410,7 @@ func (n *Node) sendHeartbeats() {
 //
 // Invariant: the sender has applied position and the local log holds it, so the forged append commits only committed
 // entries. Their acknowledgement completes no quorum, so even a member without a rejoin floor may send it.
+// The term may stay below that of the commit: a quorum has left this term, so its leader can commit no conflicting entry.
 func (n *Node) handleCommitted(from uint64, position logentry.Position) {
 	n.drainReady()
 	term, err := n.config.Log.Term(position.Index)

@@ -33,6 +33,8 @@ type leadership struct {
 	// commitTime is the last heartbeat at which the commit index had advanced, to observedCommitIndex, or no entry waited.
 	commitTime          time.Duration
 	observedCommitIndex uint64
+	// absentProgress covers the absent voters that count in this term.
+	absentProgress map[uint64]voterProgress
 	// transmissionExpiry is the time until which Raft's own quorum check, which sees only complete responses, is suspended.
 	transmissionExpiry time.Duration
 	// lastChangeIndex must be applied before the next membership change is appended.
@@ -49,6 +51,7 @@ func (n *Node) startLeadership() {
 		barriers:         rejoin.Barriers{},
 		clocks:           clockCheck{followers: map[uint64]followerClock{}},
 		acknowledgingIDs: map[uint64]bool{},
+		absentProgress:   map[uint64]voterProgress{},
 		catchUps:         map[uint64]*catchup.Stream{},
 		sequencer:        proposal.NewSequencer(n.config.StateMachine.IsUrgentCommand),
 		lastChangeIndex:  n.lastIndex,

@@ -1,6 +1,9 @@
 package simulation
 
 import (
+	"encoding/binary"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -83,6 +86,74 @@ func TestScenarioAbsentVotersNeverCountTogether(t *testing.T) {
 		startMembers(healthy)
 		if c.runUntil(6*time.Second, func() bool { return *isAcknowledged }) {
 			c.reportViolation("a write was committed by one present voter and both absent ones")
+		}
+	})
+}
+
+// Both absent voters return, and the admitted one needs more than the stall timeout for its backlog.
+func TestScenarioAbsentVoterThatCatchesUpKeepsItsLeader(t *testing.T) {
+	runFoundingScenario(t, 5, func(c *cluster) {
+		c.retainedLogBytes, c.retention = 16<<20, time.Hour
+		c.workload.startClients(80 * time.Millisecond)
+		requireProgress(c, c.members...)
+		members := listMembersLeaderFirst(c)
+		leader, returning := members[0], members[3:]
+		recordAbsence(c, members)
+		stopClients(c)
+		for range 40 {
+			appendLargeEntry(c, leader, 30<<10)
+		}
+		stopMembers(members[2])
+		limitBandwidth(c, leader, returning[0], 300<<10)
+		limitBandwidth(c, leader, returning[1], 300<<10)
+		startMembers(returning...)
+		leader = requireLeader(c, members[:2]...)
+		requireStableLeader(c, leader, getTerm(leader), 6*time.Second)
+	})
+}
+
+// With nine voters, a quorum may contain two of four absent ones. An absent candidate has counted a second one when it is
+// excluded, and its campaign stays open past the time of the next. The vote of a third must not elect it.
+func TestScenarioExcludedCandidateCountsNoFurtherAbsentVoter(t *testing.T) {
+	runScenario(t, 9, func(c *cluster, members []*member) {
+		useLowLatency(c)
+		stopClients(c)
+		candidate, second, third := members[5], members[6], members[7]
+		for _, m := range members[5:] {
+			m.kill()
+			m.restartAfter(longOutage)
+		}
+		c.runUntil(time.Minute, func() bool { return len(c.membership.AbsentIDs) == 4 })
+		recordIndex := c.membership.Index
+		// The candidate receives the whole log, but the leader cannot clear the record.
+		holdMessages(c, func(m *raftpb.Message) bool {
+			return slices.ContainsFunc(m.GetEntries(), func(entry *raftpb.Entry) bool {
+				return entry.GetType() == raftpb.EntryConfChange && entry.GetIndex() > recordIndex
+			})
+		})
+		startMembers(candidate, second, third)
+		c.runFor(time.Second)
+		requireCondition(c, "the candidate has every committed entry", func() bool {
+			return candidate.process != nil && candidate.process.lastStatus.AppliedIndex >= members[0].process.lastStatus.CommitIndex
+		})
+		*restrictCampaigns(c) = candidate
+		isCampaigning := false
+		holdMessages(c, func(m *raftpb.Message) bool {
+			isCampaigning = isCampaigning || m.GetType() == raftpb.MsgVote
+			return m.GetType() == raftpb.MsgVote && isSentTo(m, members[3:5]...)
+		})
+		releaseVote := holdMessages(c, func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgVoteResp && isSentBy(m, third) })
+		stopMembers(members[0])
+		requireCondition(c, "the candidate requests votes", func() bool { return isCampaigning })
+		// docs/formats/consensus.md specifies the kind and the time that precede a control message.
+		exclusion := binary.LittleEndian.AppendUint64([]byte{3}, uint64(candidate.process.ReadWall().UnixNano()))
+		exclusion = fmt.Appendf(exclusion, `{"stalledIDs":[%d]}`, candidate.raftID)
+		p := candidate.process
+		p.schedule(0, func() { p.replica.Receive(members[0].raftID, [][]byte{exclusion}) })
+		c.runFor(1700 * time.Millisecond)
+		releaseVote(matchAll)
+		if c.runUntil(100*time.Millisecond, func() bool { return p.lastStatus.LeaderID == candidate.raftID }) {
+			c.reportViolation("member %d was elected by two present voters and three absent ones", candidate.id)
 		}
 	})
 }

@@ -102,6 +102,13 @@ var scriptedBugs = []plantedBug{
 	{"AbsentVotersNeverCountTogether", []edit{
 		{"consensus/intercept.go", "n.excludeVoters(stalledIDs)", "n.excludeVoters(stalledIDs); n.quorums.ResetAdmissions(); stepDown = func() {}"},
 	}, "both absent ones"},
+	{"AbsentVoterThatCatchesUpKeepsItsLeader", []edit{
+		{"consensus/absence.go", " || n.now-lead.absentProgress[id].advanceTime < timeout", ""},
+	}, "expected the leader of term"},
+	{"ExcludedCandidateCountsNoFurtherAbsentVoter", []edit{
+		{"consensus/election.go", "n.role != raft.StateFollower && !n.canCampaign()", "false"},
+	}, "three absent ones"},
+	{"ProbesRepeatNoEntryOnSlowLink", []edit{{"consensus/intercept.go", "request.Entries = nil", ""}}, "bytes were sent for a backlog"},
 	{"LargeMessageOnSlowLinkKeepsLeader", []edit{
 		{"consensus/intercept.go", " || n.now < n.leadership.transmissionExpiry", ""},
 	}, "expected the leader of term"},

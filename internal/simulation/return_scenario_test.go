@@ -2,11 +2,13 @@ package simulation
 
 import (
 	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 )
 
 // minimizeLatencies leaves the delays that a scenario injects as the only significant ones.
@@ -133,14 +135,7 @@ func TestScenarioLaggingFollowerReceivesItsBacklogInBursts(t *testing.T) {
 }
 
 func TestScenarioLaggingFollowerReceivesFewLargeEntriesInBursts(t *testing.T) {
-	compare := &pb.Compare_Value{Value: make([]byte, 384<<10)}
-	_, _ = rand.NewChaCha8([32]byte{}).Read(compare.Value)
-	runCatchUpScenario(t, 16<<20, 20, 4, func(c *cluster, leader *member) {
-		p, isApplied := leader.process, false
-		request := &pb.TxnRequest{Compare: []*pb.Compare{{Key: []byte("scenario"), Target: pb.Compare_VALUE, TargetUnion: compare}}}
-		p.schedule(0, func() { c.workload.proposeTxn(p, request, func(*pb.TxnResponse) { isApplied = true }, nil) })
-		requireCondition(c, "a large command is applied", func() bool { return isApplied })
-	})
+	runCatchUpScenario(t, 16<<20, 20, 4, func(c *cluster, leader *member) { appendLargeEntry(c, leader, 384<<10) })
 }
 
 func runCatchUpScenario(t *testing.T, retainedLogBytes int64, writeCount, maxBurstCount int, appendEntry func(*cluster, *member)) {
@@ -176,4 +171,65 @@ func runCatchUpScenario(t *testing.T, retainedLogBytes int64, writeCount, maxBur
 			return follower.process.lastStatus.AppliedIndex >= expectedIndex && c.counts["snapshot transfer"] == transferCount
 		})
 	})
+}
+
+// Raft repeats its probe after every heartbeat response. The first entry that the follower misses takes longer to
+// transmit than several heartbeats.
+func TestScenarioProbesRepeatNoEntryOnSlowLink(t *testing.T) {
+	for _, entryBytes := range []int{60 << 10, 200 << 10} {
+		t.Run(strconv.Itoa(entryBytes), func(t *testing.T) {
+			runFoundingScenario(t, 3, func(c *cluster) {
+				const backlogBytes = 3 << 20
+				c.retainedLogBytes, c.retention = 16<<20, time.Hour
+				minimizeLatencies(c)
+				c.workload.startClients(80 * time.Millisecond)
+				requireProgress(c, c.members...)
+				stopClients(c)
+				members := listMembersLeaderFirst(c)
+				leader, follower := members[0], members[1]
+				isBehind := false
+				release := holdMessages(c, func(m *raftpb.Message) bool {
+					isBehind = isBehind || proto.Size(m) >= entryBytes
+					return isBehind && m.GetType() == raftpb.MsgApp && isSentTo(m, follower)
+				})
+				for range backlogBytes / entryBytes {
+					appendLargeEntry(c, leader, entryBytes)
+				}
+				release(matchNone)
+				expectedIndex := leader.process.lastStatus.AppliedIndex
+				sentBytes := limitBandwidth(c, leader, follower, 1<<20)
+				requireCondition(c, "the follower has caught up, or the backlog was sent twice", func() bool {
+					return follower.process.lastStatus.AppliedIndex >= expectedIndex || *sentBytes > 2*backlogBytes
+				})
+				if *sentBytes < backlogBytes*9/10 || *sentBytes > backlogBytes*3/2 {
+					c.reportViolation("%d bytes were sent for a backlog of %d", *sentBytes, backlogBytes)
+				}
+			})
+		})
+	}
+}
+
+// appendLargeEntry commits a command of sizeBytes that changes no key.
+func appendLargeEntry(c *cluster, leader *member, sizeBytes int) {
+	compare := &pb.Compare_Value{Value: make([]byte, sizeBytes)}
+	_, _ = rand.NewChaCha8([32]byte{}).Read(compare.Value)
+	p, isApplied := leader.process, false
+	request := &pb.TxnRequest{Compare: []*pb.Compare{{Key: []byte("scenario"), Target: pb.Compare_VALUE, TargetUnion: compare}}}
+	p.schedule(0, func() { c.workload.proposeTxn(p, request, func(*pb.TxnResponse) { isApplied = true }, nil) })
+	requireCondition(c, "a large command is applied", func() bool { return isApplied })
+}
+
+// limitBandwidth delays each append from sender to receiver, and the messages behind it, by its transmission time. The
+// result counts the bytes of those appends.
+func limitBandwidth(c *cluster, sender, receiver *member, bytesPerSecond int) (sentBytes *int) {
+	sentBytes, route := new(0), link{sender.address, receiver.address}
+	holdMessages(c, func(m *raftpb.Message) bool {
+		if m.GetType() == raftpb.MsgApp && isSentBy(m, sender) && isSentTo(m, receiver) {
+			*sentBytes += proto.Size(m)
+			transmissionTime := time.Duration(proto.Size(m)) * time.Second / time.Duration(bytesPerSecond)
+			c.network.arrivalTimes[route] = max(c.network.arrivalTimes[route], c.now) + transmissionTime
+		}
+		return false
+	})
+	return sentBytes
 }

@@ -16,9 +16,13 @@ func runScenario(t *testing.T, memberCount int, scenario func(c *cluster, member
 	runFoundingScenario(t, memberCount, func(c *cluster) {
 		c.workload.startClients(80 * time.Millisecond)
 		requireProgress(c, c.members...)
-		leader := c.findLeader()
-		scenario(c, append([]*member{leader}, slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return m == leader })...))
+		scenario(c, listMembersLeaderFirst(c))
 	})
+}
+
+func listMembersLeaderFirst(c *cluster) []*member {
+	leader := c.findLeader()
+	return append([]*member{leader}, slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return m == leader })...)
 }
 
 // runFoundingScenario starts scenario together with the founders. The usual checks and the recovery check apply.

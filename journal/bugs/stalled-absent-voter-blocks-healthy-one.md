@@ -10,7 +10,7 @@
 
 **Safety.** Every term still counts one absent voter, and the exclusion only drops messages (`rejoin/doc.go`).
 
-**Cost.** Writes resume after 2 s and one election. If both voters are slow, the leaders alternate between them every 2 s, and both catch up. Earlier releases ignore the message, and may count the stalled voter again.
+**Cost.** Writes resume after 2 s and one election. A voter that is [catching up](returning-voters-alternate.md) does not count as stalled. Earlier releases ignore the message, and may count the stalled voter again.
 
 **Tests.** `TestScenarioStalledAbsentVoterYieldsToHealthyOne`, which also fails with a resignation alone, and `TestScenarioAbsentVotersNeverCountTogether`. `TestAbsentLeaderIsItsOnlyAdmittedVoter` covers a leader that is itself the stalled voter, which the first version missed.
 
