@@ -2,21 +2,26 @@ package kube
 
 import (
 	"context"
+	"slices"
 
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
 )
 
-// listAdoptions returns a step for each live dependent of one of owners, except the keys of conflicts. If that owner gets
-// a new UID, the garbage collector would delete the dependent even after a restart, which empties its cache.
-func (p *Plan) listAdoptions(graph *ownerGraph, owners, conflicts []*Step) (adoptions []*Step) {
-	isConflict, byKey := map[string]bool{}, map[string]*Step{}
-	for _, conflict := range conflicts {
-		isConflict[conflict.Key] = true
-	}
+// listAdoptions sets survivors in owners, and returns a step for each survivor that is neither excluded nor among conflicts.
+// If its owner gets a new UID, the garbage collector would delete it even after a restart, which empties its cache.
+func (p *Plan) listAdoptions(graph *ownerGraph, steps, owners, conflicts []*Step) (adoptions []*Step) {
+	conflictsByKey, plannedByKey, byKey := indexSteps(conflicts), indexSteps(steps), map[string]*Step{}
 	for _, owner := range owners {
 		for _, object := range graph.listDirectDependents(owner) {
-			isPruned := p.request.Prune && !object.isRebuilt && object.createRevision > p.request.Revision
-			if owner.source == nil || object.isTerminating || isConflict[object.key] || isPruned || p.request.Filter.ExcludesKey(object.key) {
+			planned := plannedByKey[object.key]
+			isPruned := p.request.Prune && planned != nil && !object.isRebuilt && object.createRevision > p.request.Revision
+			if owner.source == nil || object.isTerminating || isPruned {
+				continue
+			}
+			owner.survivors = append(owner.survivors, object)
+			// A retained object needs no adoption, which would replace the step that restores it.
+			if conflictsByKey[object.key] != nil || p.request.Filter.matchesExclusion(object.key) || object.isRetained && planned != nil && planned.source != nil {
 				continue
 			}
 			step := byKey[object.key]
@@ -31,6 +36,52 @@ func (p *Plan) listAdoptions(graph *ownerGraph, owners, conflicts []*Step) (adop
 	return adoptions
 }
 
+func indexSteps(steps []*Step) map[string]*Step {
+	byKey := make(map[string]*Step, len(steps))
+	for _, step := range steps {
+		byKey[step.Key] = step
+	}
+	return byKey
+}
+
+// refuseOwnersWithoutAdoption makes a final conflict of each evaluated owner whose new UID would make the garbage collector
+// delete a survivor that the plan does not update. It then evaluates the other steps without these owners.
+func (p *Plan) refuseOwnersWithoutAdoption(ctx context.Context, steps []*Step) error {
+	byKey, isRefused := indexSteps(steps), false
+	for _, owner := range steps {
+		if owner.Action != ActionCreate {
+			continue
+		}
+		for _, object := range owner.survivors {
+			if object.isRetained || !slices.ContainsFunc(object.owners, owner.replacesReference) {
+				continue
+			}
+			const effect = "it needs a new UID, so the garbage collector would delete %s"
+			if p.request.Filter.matchesExclusion(object.key) {
+				owner.setAction(ActionConflict, effect+", which is excluded; omit that exclusion, or remove its owner reference", object.ref)
+			} else if step := byKey[object.key]; step != nil && step.Action == ActionConflict {
+				owner.setAction(ActionConflict, effect+"; resolve the conflict of that object first", object.ref)
+				step.adopters, step.isFinal = nil, true
+			} else {
+				continue
+			}
+			owner.isFinal, isRefused = true, true
+		}
+	}
+	if !isRefused {
+		return nil
+	}
+	for _, step := range steps {
+		step.precedesOwner = false
+	}
+	return p.evaluateSteps(ctx, steps)
+}
+
+// replacesReference reports whether the step recreates the owner in reference with another UID.
+func (s *Step) replacesReference(reference metav1.OwnerReference) bool {
+	return s.newUID != "" && s.newUID != reference.UID && isSameObject(s.newUID, reference.UID)
+}
+
 // evaluateAdoption gives the live version's references, and the labels of a Job's Pod, the new UIDs of the step's adopters.
 func (e *evaluation) evaluateAdoption(ctx context.Context, step *Step) {
 	live := step.live.getObject()
@@ -41,7 +92,7 @@ func (e *evaluation) evaluateAdoption(ctx context.Context, step *Step) {
 	for index, reference := range step.live.listOwners() {
 		for _, adopter := range step.adopters {
 			written := e.written[adopter.Key]
-			if written != nil && written.newUID != "" && written.newUID != reference.UID && isSameObject(written.newUID, reference.UID) {
+			if written != nil && written.replacesReference(reference) {
 				replacements[index] = written.newUID
 				step.addDetail("gets the new UID of %s, without which the garbage collector would delete it", adopter.Ref)
 				if written.source.object.isJob() {
@@ -55,6 +106,10 @@ func (e *evaluation) evaluateAdoption(ctx context.Context, step *Step) {
 	}
 	adopted := openDocument(live)
 	adopted.replaceOwners(live, replacements)
+	step.Fields = []string{"metadata.ownerReferences"}
+	for _, job := range jobs {
+		step.restoreJobTracking(job, adopted)
+	}
 	value, err := adopted.encodeObject()
 	if err != nil {
 		step.setAction(ActionConflict, "%v", err)
@@ -63,6 +118,6 @@ func (e *evaluation) evaluateAdoption(ctx context.Context, step *Step) {
 	for index, job := range jobs {
 		value = replaceUIDText(value, step.live.listOwners()[index].UID, job.newUID)
 	}
-	step.Action, step.value, step.Fields = ActionUpdate, value, []string{"metadata.ownerReferences"}
+	step.Action, step.value = ActionUpdate, value
 	e.checkEncryption(ctx, step)
 }

@@ -40,7 +40,7 @@ type Progress struct {
 
 // Apply makes all of the plan's writes or none, each in its own revision, and then calls reportProgress. It fails with
 // client.ErrConflict if an object has changed, in more than what controllers maintain, since it was planned. A
-// StatefulSet with needsDelay, and what follows it, is written separately.
+// workload with needsDelay, and what follows it, is written separately.
 func (p *Plan) Apply(ctx context.Context, reportProgress func(Progress)) error {
 	return p.applySteps(ctx, true, reportProgress)
 }

@@ -32,7 +32,7 @@ func (p *Plan) readLastOwners(ctx context.Context, steps []*Step) error {
 		if err == nil && last.getObject() != nil && p.store.backup != nil && step.deletionRevision > p.store.backupRevision {
 			var later *entry
 			later, err = p.store.findLastVersion(ctx, step.Key, 0, func(version *Object) bool {
-				return version.metadata.GetUID() == last.object.metadata.GetUID()
+				return isSameObject(version.metadata.GetUID(), last.object.metadata.GetUID())
 			})
 			last = cmp.Or(later, last)
 		}
@@ -51,7 +51,7 @@ func (p *Plan) collectCascade(ctx context.Context, selected []*Step) ([]*Step, e
 		return nil, nil
 	}
 	scope := selectOwnerScope(owners)
-	if scope == p.request.Selection && len(p.request.Filter.Labels) == 0 {
+	if scope == p.request.Selection && len(p.request.Filter.Labels) == 0 && p.request.Filter.OnlyKeys == nil {
 		return nil, nil
 	}
 	isSelected := make(map[string]bool, len(selected))
@@ -59,10 +59,14 @@ func (p *Plan) collectCascade(ctx context.Context, selected []*Step) ([]*Step, e
 		isSelected[step.Key] = true
 	}
 	slices.SortStableFunc(owners, func(a, b *Step) int { return cmp.Compare(a.readRevision, b.readRevision) })
-	candidates, err := p.listChangedKeys(ctx, scope, true, owners[0].readRevision+1, func(key string) bool {
+	// OnlyKeys lacks the rollout records, which the garbage collector deleted.
+	unrestricted := *p
+	unrestricted.request.Filter.OnlyKeys = nil
+	candidates, err := unrestricted.listChangedKeys(ctx, scope, true, owners[0].readRevision+1, func(key string) bool {
 		// Most deletions are those of Events and Pods, and a Pod that has an owner is left to that owner.
 		path := parseKey(owners[0].Ref.Prefix, key).Path
-		return isSelected[key] || path == pathPods || excludedResources[path] != ""
+		return isSelected[key] || path == pathPods || excludedResources[path] != "" ||
+			p.request.Filter.ExcludesKey(key) && path != pathReplicaSets && path != pathControllerRevisions
 	})
 	if err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	batchv1 "k8s.io/api/batch/v1"
+	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
 
@@ -24,6 +25,9 @@ type liveDependent struct {
 	uid                      types.UID
 	createRevision           int64
 	isTerminating, isRebuilt bool
+	owners                   []metav1.OwnerReference
+	// isRetained is true if the garbage collector keeps the object although a deleted owner is among its ancestors.
+	isRetained bool
 	// version is set only if the object may refer to a deleted owner.
 	version *entry
 }
@@ -39,6 +43,11 @@ type ownerGraph struct {
 	lastReferences map[types.UID]int64
 	// orphanUIDs holds, under getUIDPrefix, the Job UIDs in the labels of live Pods that have no owner.
 	orphanUIDs map[types.UID]types.UID
+	// orphanPods holds the finished live Pods that have no controller, by namespace.
+	orphanPods map[string][]*entry
+	// renewedUIDs has an element under getUIDPrefix for each deleted owner that is still absent. It is a UID of that
+	// owner that only a live dependent shows, because the owner's versions have expired, or else empty.
+	renewedUIDs map[types.UID]types.UID
 }
 
 // inspectCollector sets hadDependents in steps, and returns a conflict or an adoption for each object whose deletion, as
@@ -51,6 +60,7 @@ func (p *Plan) inspectCollector(ctx context.Context, steps []*Step) ([]*Step, er
 	graph := &ownerGraph{
 		byOwner: map[types.UID][]*liveDependent{}, byUsageKey: map[string][]*liveDependent{},
 		isAbsent: map[types.UID]bool{}, lastReferences: map[types.UID]int64{}, orphanUIDs: map[types.UID]types.UID{},
+		orphanPods: map[string][]*entry{}, renewedUIDs: map[types.UID]types.UID{},
 	}
 	for _, step := range steps {
 		for _, uid := range step.ownerUIDs {
@@ -60,6 +70,7 @@ func (p *Plan) inspectCollector(ctx context.Context, steps []*Step) ([]*Step, er
 	firstDeletion := p.startRevision
 	for _, owner := range owners {
 		graph.isAbsent[owner.sourceUID], graph.isAbsent[owner.lastUID] = true, true
+		graph.renewedUIDs[getUIDPrefix(owner.sourceUID)] = ""
 		if owner.source != nil {
 			firstDeletion = min(firstDeletion, owner.deletionRevision)
 		}
@@ -80,17 +91,52 @@ func (p *Plan) inspectCollector(ctx context.Context, steps []*Step) ([]*Step, er
 		}
 	}
 	for _, owner := range owners {
+		if uid := graph.renewedUIDs[getUIDPrefix(owner.sourceUID)]; uid != "" && owner.lastUID == owner.sourceUID {
+			owner.lastUID, graph.isAbsent[uid] = uid, true
+		}
 		owner.hadDependents = graph.hadDependents(owner)
 		if uid := graph.orphanUIDs[getUIDPrefix(owner.sourceUID)]; uid != "" && owner.Ref.Path == pathJobs {
 			// With any other UID, the Job would repeat the work of the Pods that its deletion orphaned.
 			owner.hadDependents, owner.newUID = uid != owner.sourceUID, uid
 		}
 	}
+	if err := p.markRetainedDependents(ctx, graph, owners); err != nil {
+		return nil, err
+	}
 	var conflicts []*Step
 	if !p.request.ObjectOnly {
 		conflicts = p.listPendingDeletions(graph, owners)
 	}
-	return append(conflicts, p.listAdoptions(graph, owners, conflicts)...), nil
+	adoptions := p.listAdoptions(graph, steps, owners, conflicts)
+	return append(conflicts, adoptions...), p.readCountedPods(ctx, graph, owners, adoptions)
+}
+
+// markRetainedDependents sets isRetained in the descendants of owners that are cluster-scoped and have a namespaced owner,
+// which the garbage collector cannot resolve, or that have a live owner which is no such descendant itself.
+func (p *Plan) markRetainedDependents(ctx context.Context, graph *ownerGraph, owners []*Step) error {
+	var descendants []*liveDependent
+	isDescendant := map[types.UID]bool{}
+	addDependents := func(owner Ref, dependents []*liveDependent) {
+		for _, object := range dependents {
+			object.isRetained = object.isRetained || !object.isTerminating && object.ref.Namespace == "" && owner.Namespace != ""
+			if !isDescendant[object.uid] {
+				isDescendant[object.uid], descendants = true, append(descendants, object)
+			}
+		}
+	}
+	for _, owner := range owners {
+		addDependents(owner.Ref, graph.listDirectDependents(owner))
+	}
+	for index := 0; index < len(descendants); index++ {
+		addDependents(descendants[index].ref, graph.byOwner[descendants[index].uid])
+	}
+	e := p.newEvaluation()
+	for _, object := range descendants {
+		object.isRetained = object.isRetained || !object.isTerminating && slices.ContainsFunc(object.owners, func(owner metav1.OwnerReference) bool {
+			return !graph.isAbsent[owner.UID] && !isDescendant[owner.UID] && e.getLive(ctx, e.findOwnerKey(ctx, object.ref, owner)).satisfiesReference(owner.UID)
+		})
+	}
+	return e.err
 }
 
 // listDirectDependents returns the live objects that refer to a deleted version of owner.
@@ -110,9 +156,10 @@ func (g *ownerGraph) addReference(uid types.UID, revision int64) {
 func (g *ownerGraph) addLiveObject(plan *Plan, live *entry) {
 	key, metadata := string(live.Key), live.object.metadata
 	delete(g.isAbsent, metadata.GetUID())
+	delete(g.renewedUIDs, getUIDPrefix(metadata.GetUID()))
 	ref := plan.store.IdentifyKey(key, live.object)
 	object := &liveDependent{
-		key: key, ref: ref, uid: metadata.GetUID(), createRevision: live.CreateRevision,
+		key: key, ref: ref, uid: metadata.GetUID(), createRevision: live.CreateRevision, owners: metadata.GetOwnerReferences(),
 		isTerminating: live.isTerminating(), isRebuilt: findEntryExclusion(ref, live) != "",
 	}
 	for _, reference := range metadata.GetOwnerReferences() {
@@ -120,7 +167,12 @@ func (g *ownerGraph) addLiveObject(plan *Plan, live *entry) {
 		g.addReference(reference.UID, plan.startRevision)
 		if g.isAbsent[reference.UID] {
 			object.version = live
+		} else if _, isRenewed := g.renewedUIDs[getUIDPrefix(reference.UID)]; isRenewed {
+			object.version, g.renewedUIDs[getUIDPrefix(reference.UID)] = live, reference.UID
 		}
+	}
+	if ref.Path == pathPods && metav1.GetControllerOfNoCopy(metadata) == nil && isFinalPhase(convertEntry[corev1.Pod](live).Status.Phase) {
+		g.orphanPods[ref.Namespace] = append(g.orphanPods[ref.Namespace], live)
 	}
 	if uid := types.UID(metadata.GetLabels()[batchv1.ControllerUidLabel]); uid != "" && ref.Path == pathPods && len(metadata.GetOwnerReferences()) == 0 {
 		g.orphanUIDs[getUIDPrefix(uid)] = uid
@@ -141,7 +193,9 @@ func (g *ownerGraph) listScopes(owners []*Step) (scopes []scanScope) {
 		scope := &scopes[index]
 		if owner.Ref.Namespace == "" {
 			scope.clusterScoped = true
-			scope.allNamespaces = scope.allNamespaces || !owner.Ref.HasContent() || g.lastReferences[owner.sourceUID] > 0
+			if !owner.Ref.HasContent() || g.lastReferences[owner.sourceUID] > 0 {
+				scope.allNamespaces, scope.allPods = true, true
+			}
 		} else {
 			scope.namespaces[owner.Ref.Namespace] = true
 			scope.allNamespaces = scope.allNamespaces || len(scope.namespaces) > 1
@@ -176,13 +230,17 @@ func (p *Plan) listPendingDeletions(graph *ownerGraph, owners []*Step) (conflict
 		}
 		for ; len(pending) > 0; pending = pending[1:] {
 			object := pending[0]
-			if isVisited[object] || object.ref.Path == pathPods {
+			if isVisited[object] || object.isRetained || object.ref.Path == pathPods {
 				continue
 			}
 			isVisited[object] = true
 			pending = append(pending, graph.byOwner[object.uid]...)
 			isNewer := !p.request.Undelete && object.createRevision > p.request.Revision
-			if object.isRebuilt && (!object.isTerminating || object.ref.Path != owner.getRolloutRecordPath()) || isNewer || p.request.Filter.ExcludesKey(object.key) {
+			isOmitted := object.isRebuilt || p.request.Filter.ExcludesKey(object.key)
+			if object.isTerminating && object.ref.Path == owner.getRolloutRecordPath() {
+				isOmitted = p.request.Filter.matchesExclusion(object.key)
+			}
+			if isOmitted || isNewer {
 				continue
 			}
 			conflict := &Step{Key: object.key, Ref: object.ref, isFinal: true}

@@ -147,9 +147,7 @@ func TestHeldStatefulSetIsWrittenAfterItsControllerRevisions(t *testing.T) {
 	f.deletePrefix("/registry/")
 	plan := f.makePlan(client.SelectKey(namespaceKey), undelete)
 	require.Equal(t, []string{"create namespace/shop", "create controllerrevision/db-1", "create example/other", "create statefulset/db"}, listDecisions(plan))
-	var writtenCounts []int
-	require.NoError(t, plan.Apply(clustertest.NewContext(t), func(progress kube.Progress) { writtenCounts = append(writtenCounts, progress.WrittenCount) }))
-	require.Equal(t, []int{3, 4}, writtenCounts)
+	f.requireDelayedWrite(plan, 3, 4)
 }
 
 func TestOwnerGetsNewUIDOnlyIfDependentOutlivedIt(t *testing.T) {

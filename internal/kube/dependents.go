@@ -21,6 +21,8 @@ type dependent struct {
 	// uid and owners are empty if the object is undecodable.
 	uid    types.UID
 	owners []metav1.OwnerReference
+	// step is that of the object's key, or nil.
+	step *Step
 	// mustSurvive is false if the plan deletes the object, or if a controller created it after the source revision.
 	mustSurvive bool
 }
@@ -30,9 +32,10 @@ type dependent struct {
 type dependentIndex struct {
 	store *Store
 	// selection covers the namespaces of the pruned objects, and all namespaces if one of them has none.
-	selection      Selection
-	steps          map[string]*Step
-	sourceRevision int64
+	selection        Selection
+	steps            map[string]*Step
+	sourceRevision   int64
+	restoreRevisions map[string]int64
 	// The remaining fields include the changes up to indexedRevision.
 	indexedRevision int64
 	byKey           map[string]*dependent
@@ -52,7 +55,7 @@ func (p *Plan) updateDependents(ctx context.Context, steps []*Step) error {
 		revision := candidates[0].readRevision // All steps without a source have the same.
 		p.dependents = &dependentIndex{
 			store: p.store, selection: selectOwnerScope(candidates), steps: map[string]*Step{},
-			sourceRevision: revision, indexedRevision: revision, byKey: map[string]*dependent{},
+			sourceRevision: revision, restoreRevisions: p.request.Filter.RestoreRevisions, indexedRevision: revision, byKey: map[string]*dependent{},
 		}
 		for _, step := range steps {
 			p.dependents.steps[step.Key] = step
@@ -136,8 +139,8 @@ func (d *dependentIndex) newDependent(key string, live *entry) *dependent {
 	if !live.isKubernetes() {
 		return nil
 	}
-	object := &dependent{ref: d.store.IdentifyKey(key, live.object), modRevision: live.ModRevision}
-	switch step := d.steps[key]; {
+	object := &dependent{ref: d.store.IdentifyKey(key, live.object), modRevision: live.ModRevision, step: d.steps[key]}
+	switch step := object.step; {
 	case live.CreateRevision <= d.sourceRevision || step != nil && step.source != nil:
 		object.mustSurvive = true
 	case findEntryExclusion(object.ref, live) == "":
@@ -172,6 +175,11 @@ func (d *dependentIndex) findProtectedDependent(owner *Object) *dependent {
 // findPossibleDependent returns an undecodable object that must survive and that owner may have adopted, or nil.
 func (d *dependentIndex) findPossibleDependent(owner *Step) *dependent {
 	for _, object := range d.undecodable {
+		// The plan has written this version itself, or reverts it unchanged since the restore to be undone.
+		if step := object.step; step != nil && (object.modRevision <= step.writtenRevision ||
+			step.Action == ActionUpdate && object.modRevision == d.restoreRevisions[step.Key]) {
+			continue
+		}
 		if object.modRevision > owner.live.CreateRevision && (owner.Ref.Namespace == "" || owner.Ref.Namespace == object.ref.Namespace) {
 			return object
 		}

@@ -122,20 +122,28 @@ func findStatusField(typed runtime.Object) field {
 	return field{"status", number}
 }
 
-func (d *document) setGeneration(generation int64) {
-	value := strconv.AppendInt(nil, generation, 10)
+func (d *document) setInteger(parent message, f field, integer int64) {
+	value := strconv.AppendInt(nil, integer, 10)
 	if d.envelope != nil {
-		value = protowire.AppendVarint(protowire.AppendTag(nil, fieldGeneration.number, protowire.VarintType), uint64(generation))
+		value = protowire.AppendVarint(protowire.AppendTag(nil, f.number, protowire.VarintType), uint64(integer))
 	}
-	d.metadata.setField(fieldGeneration, [][]byte{value})
+	parent.setField(f, [][]byte{value})
+}
+
+// encodeString returns text in the form that setField takes.
+func (d *document) encodeString(f field, text string) []byte {
+	if d.envelope == nil {
+		return d.encodeJSON(text)
+	}
+	return d.frameValue(f, []byte(text))
+}
+
+func (d *document) setGeneration(generation int64) {
+	d.setInteger(d.metadata, fieldGeneration, generation)
 }
 
 func (d *document) setUID(uid types.UID) {
-	payload := []byte(uid)
-	if d.envelope == nil {
-		payload = d.encodeJSON(uid)
-	}
-	d.metadata.setField(fieldUID, [][]byte{d.frameValue(fieldUID, payload)})
+	d.metadata.setField(fieldUID, [][]byte{d.encodeString(fieldUID, string(uid))})
 }
 
 // setAnnotation removes the annotation if text is empty.
@@ -225,7 +233,9 @@ func (d *document) splitJSON(encoded []byte) jsonMessage {
 }
 
 // isEditedByElement reports whether a jsonMessage splits the field, which is then an array, into its elements.
-func (f field) isEditedByElement() bool { return f == fieldOwnerReferences || f == fieldManagedFields }
+func (f field) isEditedByElement() bool {
+	return f == fieldOwnerReferences || f == fieldFinalizers || f == fieldManagedFields
+}
 
 func (m jsonMessage) getField(f field) [][]byte {
 	value, exists := m[f.name]

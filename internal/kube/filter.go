@@ -24,7 +24,7 @@ type Filter struct {
 	ExcludedRefs []Ref
 	// ExcludedKeys are omitted. One that ends with a slash is a prefix.
 	ExcludedKeys []string
-	// OnlyKeys, if not nil, omits all other keys.
+	// OnlyKeys, if not nil, omits all other keys, except adoptions and rollout records.
 	OnlyKeys map[string]bool
 	// RestoreRevisions holds, for those of OnlyKeys that a restore wrote, the revision of that write.
 	RestoreRevisions map[string]int64
@@ -38,10 +38,14 @@ func (f *Filter) HasTerms() bool { return len(f.Labels)+len(f.ExcludedRefs)+len(
 
 // ExcludesKey reports whether key is omitted, whatever its labels are.
 func (f *Filter) ExcludesKey(key string) bool {
-	return f.OnlyKeys != nil && !f.OnlyKeys[key] ||
-		slices.ContainsFunc(f.ExcludedKeys, func(excluded string) bool {
-			return key == excluded || strings.HasSuffix(excluded, "/") && strings.HasPrefix(key, excluded)
-		}) ||
+	return f.OnlyKeys != nil && !f.OnlyKeys[key] || f.matchesExclusion(key)
+}
+
+// matchesExclusion is ExcludesKey without OnlyKeys, which does not omit the dependents that a recreated owner needs.
+func (f *Filter) matchesExclusion(key string) bool {
+	return slices.ContainsFunc(f.ExcludedKeys, func(excluded string) bool {
+		return key == excluded || strings.HasSuffix(excluded, "/") && strings.HasPrefix(key, excluded)
+	}) ||
 		slices.ContainsFunc(f.ExcludedRefs, func(excluded Ref) bool {
 			ref := parseKey(excluded.Prefix, key)
 			return excluded.HasContent() && slices.Contains(ref.listContainers(), excluded) || ref.Path == excluded.Path &&

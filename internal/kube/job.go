@@ -14,7 +14,9 @@ import (
 
 var (
 	// jobFailureFields are the fields of a Job's status in which failed Pods are recorded, apart from fieldUncountedPods.
-	jobFailureFields     = []field{{"conditions", 1}, {"failed", 6}, {"failedIndexes", 10}}
+	jobFailureFields     = []field{{"conditions", 1}, fieldFailed, {"failedIndexes", 10}}
+	fieldSucceeded       = field{"succeeded", 5}
+	fieldFailed          = field{"failed", 6}
 	fieldUncountedPods   = field{"uncountedTerminatedPods", 8}
 	fieldUncountedFailed = field{"failed", 2}
 )
@@ -67,14 +69,19 @@ func (s *Store) findUninterruptedJob(ctx context.Context, step *Step) (*entry, e
 	return s.findLastVersion(ctx, step.Key, markRevision, func(version *Object) bool { return isSameObject(version.metadata.GetUID(), step.sourceUID) })
 }
 
+// getJobStatusSource returns the version with whose status the step recreates its Job.
+func (p *Plan) getJobStatusSource(step *Step) *entry {
+	if p.request.RepeatWork {
+		return step.source
+	}
+	return step.getLatest()
+}
+
 // resumeJob is keepProgress without the failures that the deletion of the Job's Namespace caused: Kubernetes deletes the
 // Pods first, and the Job controller counts each as failed.
 func (e *evaluation) resumeJob(step *Step, recreated *document) {
 	e.keepProgress(step, recreated)
-	written := step.getLatest()
-	if e.request.RepeatWork {
-		written = step.source
-	}
+	written := e.getJobStatusSource(step)
 	earlier := step.uninterruptedJob
 	if earlier == nil || earlier.ModRevision >= written.ModRevision || (earlier.object.typed == nil) != (written.object.typed == nil) ||
 		hasJobCondition(written.object, batchv1.JobComplete, batchv1.JobSuccessCriteriaMet) {

@@ -141,6 +141,9 @@ func (s *Store) PlanRestore(ctx context.Context, request Request) (*Plan, error)
 	if err == nil {
 		err = plan.evaluateSteps(ctx, steps)
 	}
+	if err == nil {
+		err = plan.refuseOwnersWithoutAdoption(ctx, steps)
+	}
 	if err != nil {
 		return nil, err
 	}

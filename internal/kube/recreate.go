@@ -77,7 +77,8 @@ func (e *evaluation) recreateObject(ctx context.Context, step *Step) ([]byte, er
 	if edit != nil {
 		edit(e, step, recreated)
 	}
-	if needsNewUID {
+	e.subtractOrphans(ctx, step, recreated)
+	if needsNewUID && step.Action.IsWrite() {
 		e.replaceUID(step, recreated, hasTokens)
 	}
 	value, err := recreated.encodeObject()

@@ -9,8 +9,8 @@ import (
 	"k8s.io/apimachinery/pkg/types"
 )
 
-// informerDelay is the time that the StatefulSet controller gets to see restored ControllerRevisions. It watches them and
-// StatefulSets separately, and forgets a current revision that is missing from its cache.
+// informerDelay is the time that a workload's controller gets to see restored rollout records, which it watches separately.
+// If one is missing from its cache, a StatefulSet forgets its current revision, and a Deployment gets a second ReplicaSet.
 const informerDelay = 3 * time.Second
 
 // hasHeldRollout reports whether the step's source is a StatefulSet whose partition may hold Pods at an earlier template.
@@ -47,15 +47,18 @@ func (s *Step) getRolloutRecordPath() string {
 // includeRolloutRecords reads the sources of the skipped steps without which a recreated workload would give its
 // newest template to all replicas.
 func (p *Plan) includeRolloutRecords(ctx context.Context, steps []*Step) error {
-	recordPaths := map[types.UID]string{}
+	recordPaths, owners := map[types.UID]string{}, map[types.UID]*Step{}
 	for _, owner := range listDeletedOwners(steps) {
 		recordPaths[getUIDPrefix(owner.sourceUID)] = owner.getRolloutRecordPath()
-		owner.isHeld = owner.hasHeldRollout()
+		owner.isHeld, owners[getUIDPrefix(owner.sourceUID)] = owner.hasHeldRollout(), owner
 	}
 	var records []*Step
 	for _, step := range listDeletedOwners(steps) {
-		isRecord := slices.ContainsFunc(step.ownerUIDs, func(uid types.UID) bool { return recordPaths[getUIDPrefix(uid)] == step.Ref.Path })
-		if isRecord && step.Action == ActionSkip {
+		index := slices.IndexFunc(step.ownerUIDs, func(uid types.UID) bool { return recordPaths[getUIDPrefix(uid)] == step.Ref.Path })
+		if index >= 0 && step.Action == ActionSkip {
+			if step.Ref.Path == pathReplicaSets {
+				owners[getUIDPrefix(step.ownerUIDs[index])].isHeld = true
+			}
 			step.isRolloutRecord, step.isFinal = true, false
 			records = append(records, step)
 		}
@@ -67,7 +70,7 @@ func (p *Plan) includeRolloutRecords(ctx context.Context, steps []*Step) error {
 // checkRolloutRecord leaves a record to its controller, unless the plan recreates that controller.
 func (*evaluation) checkRolloutRecord(_ context.Context, step *Step) {
 	if step.needsDelay() {
-		step.addDetail("written %s after the rest, so that its controller has seen its ControllerRevisions", informerDelay)
+		step.addDetail("written %s after the rest, so that its controller has seen its %s", informerDelay, step.getRolloutRecordPath())
 	}
 	if step.isRolloutRecord && !step.precedesOwner {
 		step.setAction(ActionSkip, "%s", findEntryExclusion(step.Ref, step.source))

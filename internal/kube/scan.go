@@ -19,9 +19,9 @@ const objectPageSize = 128
 // scanScope selects objects of the API server with prefix.
 type scanScope struct {
 	prefix string
-	// With allNamespaces, namespaces limits only the Pods, which are most of a cluster's bytes.
-	namespaces                   map[string]bool
-	allNamespaces, clusterScoped bool
+	// With allNamespaces and without allPods, namespaces limits only the Pods, which are most of a cluster's bytes.
+	namespaces                            map[string]bool
+	allNamespaces, allPods, clusterScoped bool
 }
 
 // listKeyPrefixes returns the prefixes of the selected keys of the resources in a result of listFirstRefs.
@@ -29,7 +29,7 @@ func (s scanScope) listKeyPrefixes(firstRefs []Ref) (prefixes []string) {
 	for _, first := range firstRefs {
 		switch {
 		case excludedResources[first.Path] != "":
-		case first.Namespace == "" && s.clusterScoped, first.Namespace != "" && s.allNamespaces && first.Path != pathPods:
+		case first.Namespace == "" && s.clusterScoped, first.Namespace != "" && s.allNamespaces && (s.allPods || first.Path != pathPods):
 			prefixes = append(prefixes, first.getResourcePrefix())
 		case first.Namespace != "":
 			for namespace := range s.namespaces {

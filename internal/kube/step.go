@@ -51,7 +51,7 @@ type Step struct {
 	hadDependents bool
 	// isRolloutRecord marks a ReplicaSet or ControllerRevision that is restored although it has a controller.
 	isRolloutRecord bool
-	// isHeld marks a deleted StatefulSet with hasHeldRollout. It is written last, after informerDelay.
+	// isHeld marks a deleted workload whose controller must see its rollout records first. It is written last, after informerDelay.
 	isHeld bool
 	// precedesOwner marks data that is written before, and without a reference to, an owner that the plan recreates.
 	// followsOwner marks an adoption, or the claim of a Pod, which is written in one batch with its owner.
@@ -61,6 +61,12 @@ type Step struct {
 	// A step whose lease ends before its write isDropped too.
 	adopters              []*Step
 	isOptional, isDropped bool
+	// survivors are the live direct dependents of a deleted owner that are neither terminating nor pruned.
+	survivors []*liveDependent
+	// isCounted marks the adoption of a Pod whose result its Job's status includes. countedOrphans holds, for a Job, the
+	// ownerless Pods of that kind.
+	isCounted      bool
+	countedOrphans []*Step
 	// deletionRevision is that of the key's last deletion after readRevision, or zero. isModified is true if the key may
 	// also have been put after readRevision.
 	deletionRevision int64

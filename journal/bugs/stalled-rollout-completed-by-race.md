@@ -1,0 +1,30 @@
+# The undelete of a Deployment in mid-rollout sometimes dropped its good ReplicaSet
+
+Found by an independent model tester (area: fixes of Kubernetes rewinds).
+
+## Symptom
+
+Of 40 undeleted Deployments with stalled rollouts, one or two sometimes got a second ReplicaSet of the bad template, and lost all good Pods.
+
+## Cause
+
+Inferred from the result: the controller saw the Deployment before its ReplicaSets, which it watches separately, and took the existing
+name for a hash collision. Only a [held StatefulSet](undelete-completes-held-rollout.md) was written with a delay.
+
+## Fix
+
+A Deployment whose ReplicaSets are recreated is also written 3 seconds after them.
+
+## Cost
+
+Such a restore takes 3 seconds longer and is not atomic. A controller whose cache lags by more than that can still lose the race.
+
+## Test
+
+`TestDeploymentInRolloutIsWrittenAfterItsReplicaSets` in internal/kube. `HeldRollout` in test/kubernetes waits for the controller's
+cache between the two writes, so that it does not depend on the delay.
+
+## What failed
+
+The store cannot see a controller's cache, so there is no event to wait for. A Deployment whose ReplicaSets still exist is not
+delayed, because the garbage collector would delete them meanwhile.
