@@ -2,6 +2,10 @@ package kubernetes
 
 import (
 	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
 
 // collectorCases check that a recreated object has what its controller and the garbage collector need.
@@ -56,8 +60,24 @@ func testHeldRollout(o *operator) {
 	o.runScript("kubectl delete statefulset/db -n $NS")
 	o.waitForOutput("kubectl get pods,controllerrevisions -n $NS -o name", "")
 
-	o.runScript("revctl undelete statefulset/db -n $NS --yes --wait 0")
+	// The test waits for the controller's cache between the two writes, because a loaded machine can exceed the fixed delay.
+	ctx, store := o.t.Context(), kube.NewStore(client.Wrap(clustertest.NewClient(o.t, o.plane.cluster)), kube.DefaultPrefix)
+	plan, err := store.PlanRestore(ctx, kube.Request{Undelete: true, Selection: kube.Selection{Keys: client.SelectKey("/registry/statefulsets/" + o.namespace + "/db")}})
+	require.NoError(o.t, err)
+	require.NoError(o.t, plan.Apply(ctx, func(progress kube.Progress) {
+		if progress.WrittenCount < progress.TotalCount {
+			o.waitForControllerRevisionCache()
+		}
+	}))
 	o.waitForOutput(podImagesQuery, "db canary")
+}
+
+// waitForControllerRevisionCache returns when the informer that the StatefulSet controller shares with the garbage collector
+// has seen all earlier ControllerRevisions, which the collection of a later one shows.
+func (o *operator) waitForControllerRevisionCache() {
+	o.applyManifest(`{apiVersion: apps/v1, kind: ControllerRevision, revision: 1, data: {}, metadata: {name: barrier,
+  ownerReferences: [{apiVersion: v1, kind: ConfigMap, name: absent, uid: absent}]}}`)
+	o.waitForOutput("kubectl get controllerrevision/barrier -n $NS --ignore-not-found -o name", "")
 }
 
 func testPausedDeployment(o *operator) {

@@ -185,12 +185,12 @@ func (o *operator) getRevision() string {
 }
 
 // runUndoCommand runs the command that the output of a restore suggests.
-func (o *operator) runUndoCommand(output string) {
+func (o *operator) runUndoCommand(output string, extraArguments ...string) (undoOutput string) {
 	o.t.Helper()
 	_, rest, hasUndo := strings.Cut(output, "To undo: ")
 	require.True(o.t, hasUndo, output)
 	command, _, _ := strings.Cut(rest, "\n")
-	o.runScript("echo yes | " + command)
+	return o.runScript("echo yes | " + command + " " + strings.Join(extraArguments, " "))
 }
 
 // startWatch returns a function that waits until "kubectl get --watch" has printed exactly the expected lines, not

@@ -32,7 +32,9 @@ func TestControlPlaneThroughProxy(t *testing.T) {
 func testControlPlane(t *testing.T, cluster *localcluster.Cluster) {
 	plane := startControlPlane(t, cluster)
 	cases := maps.Clone(collectorCases)
-	cases["EncryptedValue"], cases["TokenBoundToSecret"] = testEncryptedValue, testTokenBoundToSecret
+	cases["TokenBoundToSecret"] = testTokenBoundToSecret
+	// Without keys, an encrypted object that is written during testBadRelease could be a dependent of its pruned ClusterRole.
+	t.Run("EncryptedValue", func(t *testing.T) { testEncryptedValue(plane.newOperator(t)) })
 	runRewindCases(t, plane, cases)
 	t.Run("LeaderKilled", func(t *testing.T) { testLeaderKilled(plane.newOperator(t)) })
 }

@@ -30,8 +30,7 @@ kubectl create configmap hotfix -n $NS --from-literal=rate=3`)
 		require.NotRegexp(o.t, "limits|hotfix|replicaset", output)
 	}
 
-	// Without the keys, the encrypted objects of other namespaces could be dependents of the pruned ClusterRole.
-	output := o.runScript("revctl restore --encryption-config ${REVCTL_ENCRYPTION_CONFIG:-encryption} --prune --yes --revision " + revision + filter)
+	output := o.runScript("revctl restore --prune --yes --revision " + revision + filter)
 	o.waitForOutput(podImagesQuery, "web:1 web:1")
 	require.Equal(o.t, oldRelease, o.runScript(listRelease))
 	require.Equal(o.t, "2 3", o.getField("cm/limits cm/hotfix", "{.items[*].data.rate}"))

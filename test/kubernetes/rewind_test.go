@@ -167,6 +167,17 @@ kubectl create configmap obsolete -n $NS && kubectl delete configmap obsolete -n
 	require.Equal(o.t, "Active", o.getField("namespace/$NS", "{.status.phase}"))
 	require.Contains(o.t, o.runScript("revctl undelete ns $NS --yes"), "Nothing to undelete")
 
+	// The undo deletes the recreated content, and leaves the Namespace to kubectl.
+	output = o.runUndoCommand(output, "--wait 0")
+	require.Contains(o.t, output, "Applied 6 changes in revision")
+	o.waitForOutput("kubectl get deployments,replicasets,pods,secrets,services,roles,configmaps,serviceaccounts -n $NS -o name",
+		"configmap/kube-root-ca.crt\nserviceaccount/default")
+	require.Equal(o.t, "Active", o.getField("namespace/$NS", "{.status.phase}"))
+	// The controller has replaced the ServiceAccount.
+	o.runUndoCommand(output, "--skip-conflicts --wait 0")
+	o.waitForOutput(podImagesQuery, "web:1 web:1")
+	require.Equal(o.t, trimUIDSuffixes(expectedUIDs), trimUIDSuffixes(o.getField(objects, "{.items[*].metadata.uid}")))
+
 	// A second deletion is undone by raw key, and in two parts, as after an interruption.
 	o.runScript("kubectl delete namespace $NS")
 	o.runScript("revctl undelete /registry/namespaces/$NS --object-only --yes --wait 0")
