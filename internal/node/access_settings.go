@@ -25,10 +25,20 @@ func restrictsAccess(flag *pflag.Flag) bool {
 	return isAccessFlag && flag.Value.String() != "" && flag.Value.String() != unrestrictedValue
 }
 
+// normalizeSettingName returns name in lower case, without separators and the suffix of the TLS sections.
+func normalizeSettingName(name string) string {
+	compactName := strings.NewReplacer("-", "", "_", "", ".", "").Replace(strings.ToLower(name))
+	return strings.ReplaceAll(compactName, "transportsecurity", "")
+}
+
 // checkUnknownName fails if name, a variable or a key that matches no flag, appears to restrict access with value.
 func checkUnknownName(name, value string) error {
-	compactName := strings.NewReplacer("-", "", "_", "", ".", "").Replace(strings.ToLower(name))
-	if accessNamePattern.MatchString(compactName) && value != "false" && value != "[]" {
+	compactName := normalizeSettingName(name)
+	isRestriction := accessNamePattern.MatchString(compactName) && value != "false"
+	for flagName, unrestrictedValue := range accessFlags {
+		isRestriction = isRestriction || strings.HasSuffix(compactName, normalizeSettingName(flagName)) && value != unrestrictedValue
+	}
+	if isRestriction && value != "[]" {
 		return fmt.Errorf(`%s matches no flag, so it cannot restrict access: correct or remove it; "revstore serve --help" lists the flags`, name)
 	}
 	return nil

@@ -1,8 +1,11 @@
 package node
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -11,6 +14,7 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+	yamltree "go.yaml.in/yaml/v3"
 	"sigs.k8s.io/yaml"
 )
 
@@ -94,7 +98,8 @@ func (c *Config) ApplyConfigFile(flags *pflag.FlagSet) (unusedNames []string, er
 	content, err := os.ReadFile(path)
 	var values map[string]any
 	if err == nil {
-		err = yaml.UnmarshalStrict(content, &values) // A repeated section would replace the first.
+		// A repeated section would replace the first.
+		err = cmp.Or(yaml.UnmarshalStrict(content, &values), checkSingleDocument(content))
 	}
 	*flags = *pflag.NewFlagSet(flags.Name(), pflag.ContinueOnError)
 	c.RegisterFlags(flags)
@@ -108,15 +113,34 @@ func (c *Config) ApplyConfigFile(flags *pflag.FlagSet) (unusedNames []string, er
 	return unusedNames, nil
 }
 
+// checkSingleDocument fails if content has values after its first YAML document, which yaml.UnmarshalStrict ignores.
+func checkSingleDocument(content []byte) error {
+	decoder := yamltree.NewDecoder(bytes.NewReader(content))
+	for index := 0; ; index++ {
+		var document any
+		err := decoder.Decode(&document)
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case index > 0 && document != nil:
+			return errors.New(`the file has more than one YAML document: remove the "---" between them`)
+		}
+	}
+}
+
 // applyValues sets flags from the YAML mapping whose keys have the path prefix.
 func applyValues(flags *pflag.FlagSet, prefix string, values map[string]any, unknownKeys *[]string) (err error) {
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		flag := flags.Lookup(flagNamesOfKeys.Replace(prefix + key))
 		nested, isMapping := values[key].(map[string]any)
 		switch {
-		case values[key] == nil || values[key] == "":
+		case values[key] == nil || values[key] == "" || isMapping && len(nested) == 0:
+		case isMapping && flag != nil:
+			err = errors.Join(err, fmt.Errorf("%s is a mapping: write a single value, or a list such as [a, b]", prefix+key))
 		case isMapping:
-			err = errors.Join(err, applyValues(flags, prefix+key+".", nested, unknownKeys))
+			err = errors.Join(err, checkUnknownName(prefix+key, fmt.Sprint(nested)), applyValues(flags, prefix+key+".", nested, unknownKeys))
 		case flag == nil:
 			*unknownKeys = append(*unknownKeys, prefix+key)
 			err = errors.Join(err, checkUnknownName(prefix+key, fmt.Sprint(values[key])))

@@ -65,6 +65,15 @@ func TestAccessRestrictionTakesEffectOrPreventsStart(t *testing.T) {
 		"obsolete variable":  {variable: "ETCD_CA_FILE=ca", content: "name: n", expectedError: "ETCD_CA_FILE matches no flag"},
 		"conflicting keys":   {content: "client-cert-auth: true\nclient-transport-security: {client-cert-auth: false}", expectedError: `both "true" and "false"`},
 		"repeated section":   {content: "client-transport-security: {trusted-ca-file: ca}\nclient-transport-security: {key-file: key}", expectedError: "already set"},
+		"second document":    {content: "name: n\n---\n---\nclient-cert-allowed-cn: a", expectedError: "more than one YAML document"},
+		"document markers":   {content: "---\nclient-cert-allowed-cn: a\n---\n# comment\n", expectedSetting: "client-cert-allowed-cn=a"},
+		"mapping for flag":   {content: "client-transport-security: {allowed-cn: {a}}", expectedError: "allowed-cn is a mapping"},
+		"misspelled mapping": {content: "client-transport-security: {allowed_cn: {a}}", expectedError: "allowed_cn matches no flag"},
+		"misspelled switch":  {content: "enable_grpc_gateway: false", expectedError: "enable_grpc_gateway matches no flag"},
+		"misspelled URLs":    {content: "listenClientURLs: http://127.0.0.1:1", expectedError: "listenClientURLs matches no flag"},
+		"misspelled SAN key": {content: "peer-transport-security: {skip_client_san_verification: false}", expectedError: "matches no flag"},
+		"switch variable":    {variable: "ETCD_ENABLE_GRPCGATEWAY=false", content: "name: n", expectedError: "ETCD_ENABLE_GRPCGATEWAY matches no flag"},
+		"unrestricted value": {content: "enable_grpc_gateway: true\npeer_client_cert_auth: false", expectedSetting: "enable-grpc-gateway=true"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "etcd.yaml")
