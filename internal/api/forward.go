@@ -61,7 +61,13 @@ func (s *service) forwardUnaryTo(ctx context.Context, forwarder CallForwarder, m
 		}
 		response, err := forwarder.ForwardUnary(ctx, method, request, isRead, limitBytes)
 		if err == nil {
-			err = budget.reserveResult(response.Len())
+			sizeBytes := response.Len() + budget.estimateElementBytes(method, response.Materialize)
+			if isRead && sizeBytes > reservedBytes {
+				response.Free()
+				err = status.ResponseSizeError{SizeBytes: sizeBytes}
+			} else {
+				err = budget.reserveResult(sizeBytes)
+			}
 		}
 		oversized, isOversized := errors.AsType[status.ResponseSizeError](err)
 		switch {

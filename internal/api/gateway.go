@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strconv"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"go.etcd.io/etcd/api/v3/etcdserverpb/gw"
@@ -23,6 +24,11 @@ const (
 	gatewayBufferBytes = 256 << 10
 	// jsonBytesPerRequestByte covers base64 and the names of fields.
 	jsonBytesPerRequestByte = 2
+	// gatewayWatchLimitKey is the metadata with the size of the largest revision that a gateway accepts as one watch
+	// response. A forwarding member passes it on.
+	gatewayWatchLimitKey = "revstore-gateway-watch-limit"
+	// watchTurnMarginBytes exceeds the events that precede the last one in a watch response that is not sent in parts.
+	watchTurnMarginBytes = 4 << 20
 )
 
 // newGateway returns etcd's JSON gateway. It calls server over an in-memory connection, which its first request opens,
@@ -30,18 +36,21 @@ const (
 func newGateway(server *grpcserver.Server, reads *readLimiter, maxReceiveBytes int) (handler http.Handler, closeGateway func() error) {
 	listener := bufconn.Listen(gatewayBufferBytes)
 	go server.Serve(listener) //nolint:errcheck // It returns only after Shutdown.
+	maxResponseBytes := reads.getMaxResponseBytes() / gatewayCopyCount
 	connection, err := grpc.NewClient("passthrough:gateway",
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }),
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(gatewayBufferBytes),
 		grpc.WithUnaryInterceptor(reads.linkGatewayCall),
-		// A watch response has no reservation that would refuse it.
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(reads.getMaxResponseBytes()/gatewayCopyCount)))
+		// This limit ends a whole stream, so it must admit all that the hub sends, including one event with two values.
+		// It bounds the responses of an upstream server that ignores gatewayWatchLimitKey.
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes+2*maxReceiveBytes+watchTurnMarginBytes)))
 	mux := runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{
 			MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}, UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
 		}),
 		runtime.WithMetadata(func(_ context.Context, request *http.Request) metadata.MD {
-			return describeClient(request.RemoteAddr, getSubject(request.TLS))
+			limit := metadata.Pairs(gatewayWatchLimitKey, strconv.Itoa(maxResponseBytes))
+			return metadata.Join(describeClient(request.RemoteAddr, getSubject(request.TLS)), limit)
 		}))
 	for _, registerService := range []func(context.Context, *runtime.ServeMux, *grpc.ClientConn) error{
 		gw.RegisterKVHandler, gw.RegisterWatchHandler, gw.RegisterLeaseHandler,
@@ -53,4 +62,15 @@ func newGateway(server *grpcserver.Server, reads *readLimiter, maxReceiveBytes i
 		panic(fmt.Sprint("create the JSON gateway from constant options: ", err))
 	}
 	return http.MaxBytesHandler(trackGatewayCalls(mux), int64(jsonBytesPerRequestByte*maxReceiveBytes)), connection.Close
+}
+
+// getGatewayWatchLimit returns the lowest positive value of gatewayWatchLimitKey, which an HTTP client can also set, or zero.
+func getGatewayWatchLimit(ctx context.Context) (limitBytes int) {
+	for _, text := range metadata.ValueFromIncomingContext(ctx, gatewayWatchLimitKey) {
+		sizeBytes, err := strconv.Atoi(text)
+		if err == nil && sizeBytes > 0 && (limitBytes == 0 || sizeBytes < limitBytes) {
+			limitBytes = sizeBytes
+		}
+	}
+	return limitBytes
 }

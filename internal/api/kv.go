@@ -119,7 +119,10 @@ func (s *kvServer) executeWriteTxn(
 	if !isPending {
 		response, _ = result.(*pb.TxnResponse)
 		if err == nil && s.Proxy != nil {
-			err = budget.reserveResult(proto.Size(response))
+			err = budget.reserveResult(proto.Size(response) + budget.estimateElementBytes(pb.KV_Txn_FullMethodName, func() []byte {
+				encoded, _ := proto.Marshal(response) // The send reports the error.
+				return encoded
+			}))
 		}
 		return response, err
 	}

@@ -32,7 +32,9 @@ func markMessage(message mem.BufferSlice, isCompressed bool) any {
 
 // transferTo moves the memory of r to message. Freeing the result releases it, except in the gateway.
 func (r *reservation) transferTo(message mem.BufferSlice) mem.BufferSlice {
-	r.memory.shrinkTo(message.Len() * r.getCopyCount())
+	if r.gateway == nil { // The gateway decodes message, so it needs the overhead of each key too.
+		r.memory.shrinkTo(message.Len())
+	}
 	if r.memory.pool == nil {
 		return message
 	}

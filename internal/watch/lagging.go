@@ -121,10 +121,6 @@ func (s *Stream) finishRead(read *storageRead) error {
 		s.reportCompacted(watcher, oldestRevision)
 	case read.err != nil:
 		return read.err
-	case read.large != nil && read.large.remainingBytes > hub.config.MaxMessageBytes && !watcher.allowFragment:
-		// No message can hold the revision. After this error, a client lists again and continues beyond it.
-		s.endWatcher(watcher)
-		s.reportCompacted(watcher, read.large.revision+1)
 	case read.large != nil:
 		watcher.nextRevision, watcher.isNextLarge = read.large.revision+1, false
 		s.addLargeRevision(watcher, revision, read.large)

@@ -77,6 +77,12 @@ func (s *Stream) addLargeRevision(watcher *watcher, revision kv.Revision, large 
 	if large.remainingBytes == 0 {
 		return
 	}
+	if large.remainingBytes > s.options.MaxMessageBytes && !watcher.allowFragment {
+		// No message can hold the revision. After this error, a client lists again and continues beyond it.
+		s.endWatcher(watcher)
+		s.reportCompacted(watcher, large.revision+1)
+		return
+	}
 	watcher.hasSentEvents = true
 	parts := &wire.EventParts{SizeBytes: large.remainingBytes, AllowFragment: watcher.allowFragment, ReadPart: large.readPart}
 	s.responses = append(s.responses, wire.WatchResponse{Revision: revision, WatchID: watcher.id, Parts: parts})
