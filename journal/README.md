@@ -16,6 +16,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [simulation](simulation.md): The deterministic simulation, and the bugs that it found.
 - [load-generator](load-generator.md): Offering and verifying load at a low cost.
 - [review](review.md): Defects that independent reviews found.
+- [changed-tests](changed-tests.md): Whether the tests that were changed after they failed are as strict as before.
 - [proxy-review](proxy-review.md): Four levels of tests for the proxy, and their findings.
 - [data-path-review](data-path-review.md): An independent review of the new data path.
 

@@ -78,11 +78,11 @@ func TestProxyCompletesInterruptedRangeStream(t *testing.T) {
 // retryAfterMemoryTimeout repeats a read that has waited for the whole timeout. On an overloaded host, the transfer of one
 // earlier response can take that long.
 func retryAfterMemoryTimeout(read func() (*pb.RangeResponse, error)) (*pb.RangeResponse, error) {
-	const memoryTimeout = 7 * time.Second
-	for {
+	const memoryTimeout, maxRetryCount = 7 * time.Second, 2
+	for retryCount := 0; ; retryCount++ {
 		startTime := time.Now()
 		response, err := read()
-		if !strings.Contains(fmt.Sprint(err), "too many large responses") || time.Since(startTime) < memoryTimeout {
+		if retryCount == maxRetryCount || !strings.Contains(fmt.Sprint(err), "too many large responses") || time.Since(startTime) < memoryTimeout {
 			return response, err
 		}
 	}

@@ -9,7 +9,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,6 +58,18 @@ func checkErased(ctx context.Context, member *client.Client, revision int64) err
 		return fmt.Errorf("erased revision is %d, expected %d", retention.ErasedRevision, revision)
 	}
 	return err
+}
+
+// purgeWithoutMember requires that a purge fails and names absent. It returns the names of all members that did not confirm.
+func purgeWithoutMember(t *testing.T, cluster *testCluster, revctlPath string, absent *localcluster.Member) (pendingNames []string) {
+	purge := exec.CommandContext(cluster.ctx, revctlPath, "--endpoints", cluster.members[0].ClientURL, "--yes", "purge", "--all", "--wait=3s")
+	output, err := purge.CombinedOutput()
+	require.Error(t, err, "%s", output)
+	match := regexp.MustCompile(`may still be in the files of (.+), until`).FindSubmatch(output)
+	require.NotNil(t, match, "%v: %s", err, output)
+	pendingNames = strings.Split(string(match[1]), ", ")
+	require.Contains(t, pendingNames, absent.Name)
+	return pendingNames
 }
 
 func TestPurgeErasesSecretsFromEveryFile(t *testing.T) {
@@ -105,17 +119,17 @@ func TestPurgeErasesSecretsFromEveryFile(t *testing.T) {
 	require.NoError(t, restarted.WaitUntilReady(cluster.ctx))
 
 	revctlPath := clustertest.BuildProgram(t, "revctl")
-	// On a slow machine, --wait can end before the running members have confirmed.
-	waitUntilSucceeds(t, func() error {
-		purge := exec.CommandContext(cluster.ctx, revctlPath, "--endpoints", cluster.members[0].ClientURL, "--yes", "purge", "--all", "--wait=3s")
-		output, err := purge.CombinedOutput()
-		if err == nil || !bytes.Contains(output, []byte("may still be in the files of "+absent.Name+", until")) {
-			return fmt.Errorf("purge printed %q, expected it to fail for %s alone", output, absent.Name)
-		}
-		return nil
-	})
+	pendingNames := purgeWithoutMember(t, cluster, revctlPath, absent)
+	// The files are searched after one purge. On a slow machine, --wait can end before a running member has confirmed.
 	for _, member := range cluster.members[:4] {
+		if slices.Contains(pendingNames, member.Name) {
+			pending := client.Wrap(cluster.newClient(member))
+			waitUntilSucceeds(t, func() error { return checkErased(cluster.ctx, pending, revoked.Header.Revision) })
+		}
 		require.Empty(t, findSecrets(t, member.DataDirectory, secrets), "files of %s", member.Name)
+	}
+	for len(pendingNames) > 1 { // The deadline of cluster.ctx bounds the loop.
+		pendingNames = purgeWithoutMember(t, cluster, revctlPath, absent)
 	}
 
 	require.NoError(t, absent.Start())

@@ -1,0 +1,25 @@
+# Tests that were changed after they failed
+
+An independent model tester (area: fixes of memory, leases and listeners) read each change, to see whether it weakened its test. No bug was planted to confirm a verdict.
+
+## Two retries, added after `b848b8a`
+
+| Test | Verdict | Now |
+|---|---|---|
+| `TestPurgeErasesSecretsFromEveryFile` | Weakened. It repeated the purge after any result, even a false success, and searched the files only after the last | Every purge must fail and name the stopped member. The files are searched after the first. If that also names a running member, the test waits for its erasure, and a later purge must name the stopped member alone |
+| `TestForwardedResponsesStayWithinMemoryBudget` | Slightly weakened. A read that had waited 7 s for memory was repeated without limit | At most two retries. A single stall of 7 s still passes, unlike at `b848b8a`, because [an overloaded host causes one](memory-budget.md#the-timeout-for-memory) |
+
+## Earlier changes
+
+| Commit | Verdict |
+|---|---|
+| `9e33e14` | As strict. Its seed no longer reaches the failing state, so no rerun confirmed the diagnosis |
+| `2f81b2b` | Relaxed with reason: only `ErrGRPCStopped`, from a proxy, at the initial revision |
+| `5605a5f`, `8fb0667` | The first weakened every watch by one revision after any alarm. The second limits that to the documented exception under NOSPACE, and accepts a second detection of the same damage |
+| `feb3f06`, `9b3a5b8` | As strict: only the setup changed |
+| `0a95f21` | `TestLogOutlastsSlowSnapshotTransfer` allows two transfers for each fetch, as designed, and guards the same mechanism. `TestLeaderDropsQueuedWritesThatTimedOut` is as strict |
+| `a429674` | Less coverage: its writes give the purge nothing to discard, so no stalled follower replaces its storage |
+| `01c1875` | As strict, except that a sample has 6 s instead of 1 s |
+| `89668ac` | Less coverage: it no longer shows that a real restore's scan ends with its call |
+| `44ed4cb` | As strict or stricter: it pauses the member in use |
+| `b562d75` | Mixed. It bounds a call's responses, but no longer decodes them, and its bursts are less abrupt |
