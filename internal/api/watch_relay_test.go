@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"net"
 	"testing"
 	"time"
 
@@ -72,5 +73,30 @@ func TestForwardedWatchPassesLargeResponseOnInParts(t *testing.T) {
 			_, err = refused.Recv()
 			require.ErrorIs(t, err, rpctypes.ErrGRPCNoLeader)
 		})
+	}
+}
+
+func TestForwardedWatchAvoidsSilentEtcdMembers(t *testing.T) {
+	const silentMemberCount, streamCount = 3, 10
+	endpoints := "http://" + startTestServer(t, api.Config{}).getAddress()
+	for range silentMemberCount {
+		// Only the kernel accepts the connections, as for a paused process.
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		defer listener.Close()
+		endpoints += ",http://" + listener.Addr().String()
+	}
+	etcd := &upstream.Etcd{GetEndpoints: func() []byte { return []byte(endpoints) }, GetTLSConfig: func() *tls.Config { return nil }}
+	t.Cleanup(etcd.Close)
+	target := startTestServer(t, api.Config{Etcd: etcd})
+	target.startMigration(t)
+	for range streamCount {
+		stream, err := pb.NewWatchClient(target.connection).Watch(target.ctx)
+		require.NoError(t, err)
+		create := &pb.WatchCreateRequest{Key: []byte("key")}
+		require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}))
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		require.True(t, response.Created)
 	}
 }

@@ -8,15 +8,15 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptrace"
 	"net/url"
 	"strconv"
 	"strings"
-	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	grpcstatus "google.golang.org/grpc/status"
@@ -58,7 +58,7 @@ func newWatchRelay(windowBytes int, dial func(ctx context.Context, endpoint url.
 	return &watchRelay{transport}
 }
 
-// relayWatch repeats the call of client, with the outgoing metadata of ctx, on the first of endpoints that it can dial.
+// relayWatch repeats the call of client, with the outgoing metadata of ctx, on the first of endpoints that answers.
 func (r *watchRelay) relayWatch(ctx context.Context, endpoints []url.URL, method string, client grpc.ServerStream) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -70,7 +70,11 @@ func (r *watchRelay) relayWatch(ctx context.Context, endpoints []url.URL, method
 			cancel(err)
 		}
 	}
-	response, err := r.startCall(ctx, endpoints, method, sendRequests)
+	var response *http.Response
+	endpoint, err := r.selectEndpoint(ctx, endpoints)
+	if err == nil {
+		response, err = r.startCall(ctx, endpoint, method, sendRequests)
+	}
 	if err == nil {
 		defer response.Body.Close()
 		for err == nil {
@@ -87,8 +91,54 @@ func (r *watchRelay) relayWatch(ctx context.Context, endpoints []url.URL, method
 	return grpcstatus.Errorf(codes.Unavailable, "revstore: forward the watch stream: %v", err)
 }
 
-// startCall runs sendRequests on a new goroutine once it has a connection.
-func (r *watchRelay) startCall(ctx context.Context, endpoints []url.URL, method string, sendRequests func(*io.PipeWriter)) (*http.Response, error) {
+// selectEndpoint probes endpoints in order, each attemptInterval after the previous one or at its failure, and returns
+// the first that answers. A connection alone proves nothing, because the kernel accepts it for a paused server.
+func (r *watchRelay) selectEndpoint(ctx context.Context, endpoints []url.URL) (selected url.URL, err error) {
+	if len(endpoints) == 1 {
+		return endpoints[0], nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type probeResult struct {
+		endpoint url.URL
+		err      error
+	}
+	results := make(chan probeResult, len(endpoints))
+	for startedCount, failureCount := 0, 0; failureCount < len(endpoints); {
+		var nextProbe <-chan time.Time
+		if startedCount < len(endpoints) {
+			endpoint := endpoints[startedCount]
+			go func() { results <- probeResult{endpoint, r.probeEndpoint(ctx, endpoint)} }()
+			startedCount, nextProbe = startedCount+1, time.After(attemptInterval)
+		}
+		select {
+		case result := <-results:
+			if result.err == nil {
+				return result.endpoint, nil
+			}
+			failureCount, err = failureCount+1, errors.Join(err, result.err)
+		case <-nextProbe:
+		}
+	}
+	return selected, err
+}
+
+// probeEndpoint returns nil if endpoint answers a health check, with any status.
+func (r *watchRelay) probeEndpoint(ctx context.Context, endpoint url.URL) error {
+	response, err := r.startCall(ctx, endpoint, grpc_health_v1.Health_Check_FullMethodName, func(body *io.PipeWriter) {
+		_ = body.CloseWithError(writeMessage(body, nil)) // It never fails.
+	})
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	// Closing an unread body would reset the stream.
+	_, err = io.Copy(io.Discard, response.Body)
+	return err
+}
+
+// startCall runs sendRequests on a new goroutine.
+func (r *watchRelay) startCall(ctx context.Context, endpoint url.URL, method string, sendRequests func(*io.PipeWriter)) (*http.Response, error) {
 	header := http.Header{"Content-Type": {"application/grpc"}, "Te": {"trailers"}}
 	pairs, _ := metadata.FromOutgoingContext(ctx)
 	for name, values := range pairs {
@@ -97,25 +147,12 @@ func (r *watchRelay) startCall(ctx context.Context, endpoints []url.URL, method 
 			header[http.CanonicalHeaderKey(name)] = values
 		}
 	}
-	err := errSessionEnded
-	for _, endpoint := range endpoints {
-		body, bodyWriter := io.Pipe()
-		// The transport notices the end of ctx only once its read of body has returned.
-		context.AfterFunc(ctx, func() { _ = bodyWriter.CloseWithError(ctx.Err()) })
-		request := &http.Request{Method: http.MethodPost, URL: &url.URL{Scheme: "http", Host: cmp.Or(endpoint.Host, "localhost"), Path: method}, Header: header, Body: body}
-		var isConnected atomic.Bool
-		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
-			if !isConnected.Swap(true) {
-				go sendRequests(bodyWriter)
-			}
-		}}
-		var response *http.Response
-		response, err = r.transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(context.WithValue(ctx, endpointKey{}, endpoint), trace)))
-		if isConnected.Load() {
-			return response, err
-		}
-	}
-	return nil, err
+	body, bodyWriter := io.Pipe()
+	// The transport notices the end of ctx only once its read of body has returned.
+	context.AfterFunc(ctx, func() { _ = bodyWriter.CloseWithError(ctx.Err()) })
+	request := &http.Request{Method: http.MethodPost, URL: &url.URL{Scheme: "http", Host: cmp.Or(endpoint.Host, "localhost"), Path: method}, Header: header, Body: body}
+	go sendRequests(bodyWriter)
+	return r.transport.RoundTrip(request.WithContext(context.WithValue(ctx, endpointKey{}, endpoint)))
 }
 
 func writeMessage(writer io.Writer, message mem.BufferSlice) error {
