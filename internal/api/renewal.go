@@ -44,6 +44,8 @@ var errRenewalWithoutLeader = grpcstatus.Error(codes.Unavailable, "revstore: mem
 type Renewer interface {
 	// RenewLease does not block. It calls callback exactly once, and that must not block.
 	RenewLease(caller status.Caller, request *pb.LeaseKeepAliveRequest, callback func(*pb.LeaseKeepAliveResponse, error))
+	// IsDisconnected reports that the Renewer has tried, and reaches no server that has a leader.
+	IsDisconnected() bool
 }
 
 // renewalCall is the state of one call of LeaseKeepAlive.
@@ -216,12 +218,19 @@ func (c *renewalCall) checkLateRenewals() error {
 		c.startFallbackIfDue(r)
 	}
 	err := c.sendResponses()
-	// A proxy selects another member by itself.
-	if err == nil && len(c.pending) > 0 && c.Proxy == nil &&
-		time.Since(c.pending[0].startTime) >= leaderlessRenewalTimeout && c.Backend.GetStatus().LeaderID == 0 {
+	if err == nil && len(c.pending) > 0 && c.shouldRedirectClient() {
 		return errRenewalWithoutLeader
 	}
 	return err
+}
+
+// shouldRedirectClient reports whether the pending renewals need another endpoint. A proxy needs no timeout, because its
+// Renewers have already tried the members. Its client may select this endpoint again, and has time for few attempts.
+func (c *renewalCall) shouldRedirectClient() bool {
+	if c.Proxy == nil {
+		return time.Since(c.pending[0].startTime) >= leaderlessRenewalTimeout && c.Backend.GetStatus().LeaderID == 0
+	}
+	return c.Renewer.IsDisconnected() && (c.maxAttemptCount == 1 || c.FallbackRenewer.IsDisconnected())
 }
 
 // sendResponses stops at the first renewal without a response, and fails if that has no attempt left.

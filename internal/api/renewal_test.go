@@ -3,8 +3,12 @@ package api_test
 import (
 	"context"
 	"log/slog"
+	"net"
 	"net/url"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -119,9 +123,13 @@ func TestMemberWithoutLeaderEndsStreamWithUnansweredRenewal(t *testing.T) {
 
 func startRenewingProxy(t *testing.T, members ...*testServer) (*testServer, *upstream.Link) {
 	link := startLinkToAny(t, members...)
+	return startProxyOnLink(t, link), link
+}
+
+func startProxyOnLink(t *testing.T, link *upstream.Link) *testServer {
 	fallback := link.NewFallbackRenewer()
 	t.Cleanup(fallback.Close)
-	return startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: link, Renewer: link.NewRenewer(), FallbackRenewer: fallback}), link
+	return startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: link, Renewer: link.NewRenewer(), FallbackRenewer: fallback})
 }
 
 func TestRenewalsOfAllClientsOfProxyShareOneUpstreamStream(t *testing.T) {
@@ -153,4 +161,99 @@ func TestRenewalStreamOfProxyOutlastsItsMember(t *testing.T) {
 			requireRenewals(t, stream)
 		})
 	}
+}
+
+// mutedConnection discards what it receives while isMuted is set.
+type mutedConnection struct {
+	net.Conn
+	isMuted *atomic.Bool
+}
+
+func (c mutedConnection) Read(buffer []byte) (int, error) {
+	for {
+		byteCount, err := c.Conn.Read(buffer)
+		if err != nil || !c.isMuted.Load() {
+			return byteCount, err
+		}
+	}
+}
+
+func TestProxyThatReachesNoLeaderEndsStreamWithUnansweredRenewal(t *testing.T) {
+	member := startServerWithLease(t, api.Config{}, 1)
+	var isMuted atomic.Bool
+	link, _ := startLink(t, upstream.Config{Dial: func(ctx context.Context, endpoint url.URL) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, "tcp", endpoint.Host)
+		return mutedConnection{connection, &isMuted}, err
+	}}, member.getAddress())
+	stream := startProxyOnLink(t, link).openRenewalStream(t)
+	requireRenewals(t, stream)
+	isMuted.Store(true)
+	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: renewedLeaseID}))
+	_, err := stream.Recv()
+	require.Equal(t, codes.Unavailable, grpcstatus.Code(err))
+	require.ErrorContains(t, err, "reaches no leader")
+}
+
+// startRenewal returns a channel with the member ID of each result of a renewal of renewedLeaseID, or 0 for an error.
+func startRenewal(t *testing.T, renewer *upstream.Renewer) <-chan uint64 {
+	memberIDs := make(chan uint64, 8)
+	renewer.RenewLease(t.Context(), &pb.LeaseKeepAliveRequest{ID: renewedLeaseID}, func(response *pb.LeaseKeepAliveResponse, _ error) {
+		memberIDs <- response.GetHeader().GetMemberId()
+	})
+	return memberIDs
+}
+
+func receiveMemberID(t *testing.T, memberIDs <-chan uint64) uint64 {
+	require.Eventually(t, func() bool { return len(memberIDs) > 0 }, testTimeout, time.Millisecond, "the renewal has no result")
+	return <-memberIDs
+}
+
+// startMemberRenewer returns a Renewer that has a session with the member memberID.
+func startMemberRenewer(t *testing.T, config upstream.Config) (renewer *upstream.Renewer, memberID uint64) {
+	renewer = upstream.NewMemberRenewer(config)
+	t.Cleanup(renewer.Close)
+	// A new link refuses calls if a loaded machine delays its first session.
+	require.Eventually(t, func() bool {
+		memberID = <-startRenewal(t, renewer)
+		return memberID != 0
+	}, testTimeout, time.Millisecond)
+	return renewer, memberID
+}
+
+func TestFallbackLeavesMembersThatDoNotAnswerRenewals(t *testing.T) {
+	const memberCount = 3
+	var members []*testServer
+	for index := range uint64(memberCount) {
+		members = append(members, startServerWithLease(t, api.Config{}, index+1))
+	}
+	renewer, selectedID := startMemberRenewer(t, newUpstreamConfig(members...))
+	healthyID := selectedID%memberCount + 1
+	for index, member := range members {
+		if uint64(index+1) != healthyID {
+			suspendCommits(t, member)
+		}
+	}
+	require.Equal(t, healthyID, receiveMemberID(t, startRenewal(t, renewer)))
+}
+
+func TestRenewalThatTwoStreamsAnswerHasOneResult(t *testing.T) {
+	member := startServerWithLease(t, api.Config{}, 1)
+	var dialCount atomic.Int64
+	config := newUpstreamConfig(member)
+	config.Dial = func(ctx context.Context, endpoint url.URL) (net.Conn, error) {
+		dialCount.Add(1)
+		return new(net.Dialer).DialContext(ctx, "tcp", endpoint.Host)
+	}
+	renewer, _ := startMemberRenewer(t, config)
+	member.backend.commitMutex.Lock()
+	resumeCommits := sync.OnceFunc(member.backend.commitMutex.Unlock)
+	t.Cleanup(resumeCommits)
+	initialDialCount := dialCount.Load()
+	results := startRenewal(t, renewer)
+	// By the second change of the session, two streams have carried the renewal.
+	require.Eventually(t, func() bool { return dialCount.Load() >= initialDialCount+2 }, testTimeout, time.Millisecond)
+	resumeCommits()
+	require.EqualValues(t, 1, receiveMemberID(t, results))
+	require.EqualValues(t, 1, receiveMemberID(t, startRenewal(t, renewer)))
+	require.Empty(t, results)
 }

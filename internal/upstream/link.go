@@ -63,6 +63,8 @@ type Link struct {
 	current      atomic.Pointer[sessionSlot]
 	connectError atomic.Pointer[error]
 	preference   int
+	// lateEndpoints holds those whose session has ended with errRenewalLate, the most recent last. Only Run uses it.
+	lateEndpoints []url.URL
 	// callSlots lets the clients take turns in forwarding unary calls.
 	callSlots                                *admission.FairSemaphore
 	sessionCount, returnCount, receivedBytes prometheus.Counter
@@ -219,7 +221,7 @@ func (l *Link) runAttempt(ctx context.Context, endpoint url.URL, needsBarrier bo
 }
 
 // orderEndpoints spreads links over the servers. It starts a new link with the preferred endpoint, and otherwise leaves
-// the server that has just failed for last.
+// the server that has just failed for last, followed only by l.lateEndpoints.
 func (l *Link) orderEndpoints(previous *Session) []url.URL {
 	listed := l.config.ListEndpoints()
 	endpoints := slices.Clone(listed)
@@ -231,7 +233,15 @@ func (l *Link) orderEndpoints(previous *Session) []url.URL {
 	case len(endpoints) > 0:
 		firstIndex = slices.Index(endpoints, l.getPreferredEndpoint(listed))
 	}
-	return slices.Concat(endpoints[firstIndex:], endpoints[:firstIndex])
+	endpoints = slices.Concat(endpoints[firstIndex:], endpoints[:firstIndex])
+	if previous != nil && errors.Is(context.Cause(previous.Context), errRenewalLate) {
+		l.lateEndpoints = slices.DeleteFunc(l.lateEndpoints, func(endpoint url.URL) bool { return endpoint == previous.endpoint })
+		l.lateEndpoints = append(l.lateEndpoints, previous.endpoint)
+	}
+	slices.SortStableFunc(endpoints, func(a, b url.URL) int {
+		return cmp.Compare(slices.Index(l.lateEndpoints, a), slices.Index(l.lateEndpoints, b))
+	})
+	return endpoints
 }
 
 // WaitForSession returns an open session, or the error of ctx.

@@ -145,6 +145,12 @@ func (s *Session) waitForFirstBarrier() error {
 // canServe reports whether the server has a leader and is not stalled. s may be nil.
 func (s *Session) canServe() bool { return s.hasLeader() && !s.liveness.isStalled.Load() }
 
+// isDisconnected reports that the newest session has no leader, or has been silent for half of silenceTimeout.
+func (l *Link) isDisconnected() bool {
+	session := l.current.Load().session
+	return !session.hasLeader() || time.Duration(readMonotonicNanos()-session.liveness.receiveTime.Load()) >= silenceTimeout/2
+}
+
 // RecordSubscriptionError ends a session whose server keeps its heartbeats going, but refuses further subscriptions.
 func (s *Session) RecordSubscriptionError(err error) {
 	if grpcstatus.Code(err) != codes.Unavailable {

@@ -23,7 +23,14 @@ const (
 	maxPendingRenewalCount = 1 << 15
 	// renewalIdleTimeout is how long a Renewer keeps a stream without renewals.
 	renewalIdleTimeout = 5 * time.Second
+	// A Renewer with its own link leaves a server that has not answered a renewal within minResponseTimeout. All servers
+	// may be slow, so the timeout doubles with each such change, until there has been none for responseTimeoutResetDelay.
+	minResponseTimeout        = 250 * time.Millisecond
+	responseTimeoutResetDelay = 10 * time.Second
+	responseCheckInterval     = 25 * time.Millisecond
 )
+
+var errRenewalLate = errors.New("it has not answered a lease renewal within the response timeout")
 
 // Renewer carries the lease renewals of all clients on one upstream stream, so that their number is not limited by the
 // streams of one connection. A renewal is idempotent, so those without a response are repeated after a failure.
@@ -31,6 +38,8 @@ type Renewer struct {
 	// useLink calls run with the link. standby is its owner, if the link carries nothing else.
 	useLink func(run func(*Link) error) error
 	standby *Standby
+	// isDisconnected is that method of the link, or of standby.
+	isDisconnected func() bool
 	// marksCalls adds grpcserver.ForwardedKey to the stream.
 	marksCalls bool
 	wake       chan struct{}
@@ -39,6 +48,9 @@ type Renewer struct {
 	// Responses arrive in the order of sent, which belongs to the current stream.
 	sent, unsent []*pendingRenewal
 	isRunning    bool
+	// responseTimeout was last doubled at lastTimeoutTime.
+	responseTimeout time.Duration
+	lastTimeoutTime time.Time
 }
 
 type pendingRenewal struct {
@@ -46,11 +58,25 @@ type pendingRenewal struct {
 	request      *pb.LeaseKeepAliveRequest
 	callback     func(*pb.LeaseKeepAliveResponse, error)
 	failureCount int
+	// sendTime is that of the last attempt.
+	sendTime   time.Time
+	isFinished bool
+}
+
+// finishRenewal calls callback only the first time, since two streams can answer. It requires the mutex of the Renewer.
+func (p *pendingRenewal) finishRenewal(response *pb.LeaseKeepAliveResponse, err error) {
+	if !p.isFinished {
+		p.isFinished = true
+		p.callback(response, err)
+	}
 }
 
 // NewRenewer returns a Renewer that uses the sessions of l.
 func (l *Link) NewRenewer() *Renewer {
-	return &Renewer{useLink: func(run func(*Link) error) error { return run(l) }, wake: make(chan struct{}, 1)}
+	return &Renewer{
+		useLink:        func(run func(*Link) error) error { return run(l) },
+		isDisconnected: l.isDisconnected, wake: make(chan struct{}, 1),
+	}
 }
 
 // NewFallbackRenewer returns a Renewer that selects among the endpoints of l by itself. The caller must close it.
@@ -80,12 +106,15 @@ func newStandbyRenewer(config Config) *Renewer {
 	standby := &Standby{Config: config}
 	return &Renewer{
 		useLink: func(run func(*Link) error) error { return standby.useLink(context.Background(), run) },
-		standby: standby, wake: make(chan struct{}, 1),
+		standby: standby, isDisconnected: standby.isDisconnected, wake: make(chan struct{}, 1),
 	}
 }
 
 // Close ends the link of a Renewer that has its own.
 func (r *Renewer) Close() { r.standby.Close() }
+
+// IsDisconnected reports that r has tried, and reaches no server that has a leader.
+func (r *Renewer) IsDisconnected() bool { return r.isDisconnected() }
 
 // RenewLease does not block. It calls callback exactly once, and that must not block. It sends nothing once caller has
 // an error.
@@ -113,7 +142,7 @@ func (r *Renewer) runUntilIdle() {
 		r.mutex.Lock()
 		if err != nil {
 			for _, renewal := range r.unsent {
-				renewal.callback(nil, err)
+				renewal.finishRenewal(nil, err)
 			}
 			r.unsent = nil
 		}
@@ -147,7 +176,7 @@ func (r *Renewer) runStreams(link *Link) error {
 	}
 }
 
-// requeueRenewals follows a stream that has ended with err, which is nil if it was idle.
+// requeueRenewals follows a stream that has ended with err, which is nil if it was idle or late.
 func (r *Renewer) requeueRenewals(err error) (hasRenewals bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -158,17 +187,25 @@ func (r *Renewer) requeueRenewals(err error) (hasRenewals bool) {
 		renewal.failureCount++
 		hasFailed := renewal.failureCount == maxCallAttempts || grpcstatus.Code(err) != codes.Unavailable
 		if hasFailed {
-			renewal.callback(nil, err)
+			renewal.finishRenewal(nil, err)
 		}
 		return hasFailed
 	})
 	return len(r.unsent) > 0
 }
 
-// runStream returns nil after renewalIdleTimeout without renewals. The stream ends with session, without a drain.
+// runStream returns nil after renewalIdleTimeout without renewals, or once it has ended session with errRenewalLate.
+// Only in the latter case does the stream outlast session, so that its responses still count during the drain.
 func (r *Renewer) runStream(session *Session) error {
-	ctx, cancel := context.WithCancel(session.Context)
-	defer cancel()
+	ctx, cancel := context.WithCancel(context.Background())
+	stopCancellation := context.AfterFunc(session.Context, cancel)
+	// lateRenewals replaces r.sent for this stream once it is late. r.mutex guards its assignment.
+	var lateRenewals []*pendingRenewal
+	defer func() {
+		if stopCancellation() {
+			cancel()
+		}
+	}()
 	if r.marksCalls {
 		ctx = metadata.AppendToOutgoingContext(ctx, grpcserver.ForwardedKey, "renewals")
 	}
@@ -177,7 +214,10 @@ func (r *Renewer) runStream(session *Session) error {
 		return err
 	}
 	receiveError := make(chan error, 1)
-	go func() { receiveError <- r.receiveResponses(stream) }()
+	go func() {
+		receiveError <- r.receiveResponses(stream, &lateRenewals)
+		cancel()
+	}()
 	for isIdle := false; ; {
 		renewals, pendingCount := r.takeUnsentRenewals()
 		if isIdle && pendingCount == 0 {
@@ -188,15 +228,43 @@ func (r *Renewer) runStream(session *Session) error {
 		for _, renewal := range renewals {
 			_ = stream.Send(renewal.request) // The receive reports the cause of a failure.
 		}
+		var responseCheck <-chan time.Time
+		if r.standby != nil && pendingCount > 0 {
+			if session.hasLeader() && r.detachLateRenewals(&lateRenewals) {
+				stopCancellation()
+				session.endSession(errRenewalLate)
+				return nil
+			}
+			responseCheck = time.After(responseCheckInterval)
+		}
 		select {
 		case err = <-receiveError:
 			return err
+		case <-responseCheck:
 		case <-r.wake:
 			isIdle = false
 		case <-time.After(renewalIdleTimeout):
 			isIdle = true
 		}
 	}
+}
+
+// detachLateRenewals copies r.sent to lateRenewals if the oldest has exceeded the response timeout.
+func (r *Renewer) detachLateRenewals(lateRenewals *[]*pendingRenewal) (isLate bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.sent) == 0 {
+		return false
+	}
+	if r.sent[0].sendTime.Sub(r.lastTimeoutTime) >= responseTimeoutResetDelay {
+		r.responseTimeout = minResponseTimeout
+	}
+	if time.Since(r.sent[0].sendTime) < r.responseTimeout {
+		return false
+	}
+	r.responseTimeout, r.lastTimeoutTime = 2*r.responseTimeout, time.Now()
+	*lateRenewals = slices.Clone(r.sent)
+	return true
 }
 
 // takeUnsentRenewals moves renewals to r.sent, whose length is then pendingCount.
@@ -206,22 +274,23 @@ func (r *Renewer) takeUnsentRenewals() (renewals []*pendingRenewal, pendingCount
 	r.unsent, renewals = nil, slices.DeleteFunc(r.unsent, func(renewal *pendingRenewal) bool {
 		err := renewal.caller.Err()
 		if err != nil {
-			renewal.callback(nil, err)
+			renewal.finishRenewal(nil, err)
 		}
-		return err != nil
+		renewal.sendTime = time.Now()
+		return renewal.isFinished
 	})
 	r.sent = append(r.sent, renewals...)
 	return renewals, len(r.sent)
 }
 
-func (r *Renewer) receiveResponses(stream pb.Lease_LeaseKeepAliveClient) error {
+func (r *Renewer) receiveResponses(stream pb.Lease_LeaseKeepAliveClient, lateRenewals *[]*pendingRenewal) error {
 	for {
 		response, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
 			return errSessionEnded
 		}
 		if err == nil {
-			err = r.deliverResponse(response)
+			err = r.deliverResponse(response, lateRenewals)
 		}
 		if err != nil {
 			return err
@@ -229,13 +298,18 @@ func (r *Renewer) receiveResponses(stream pb.Lease_LeaseKeepAliveClient) error {
 	}
 }
 
-func (r *Renewer) deliverResponse(response *pb.LeaseKeepAliveResponse) error {
+func (r *Renewer) deliverResponse(response *pb.LeaseKeepAliveResponse, lateRenewals *[]*pendingRenewal) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.sent) == 0 || r.sent[0].request.ID != response.ID {
+	queue := &r.sent
+	if *lateRenewals != nil {
+		queue = lateRenewals
+	}
+	sent := *queue
+	if len(sent) == 0 || sent[0].request.ID != response.ID {
 		return grpcstatus.Errorf(codes.Unavailable, "revstore: the upstream server has answered a renewal of lease %x out of order", response.ID)
 	}
-	r.sent[0].callback(response, nil)
-	r.sent[0], r.sent = nil, r.sent[1:]
+	sent[0].finishRenewal(response, nil)
+	sent[0], *queue = nil, sent[1:]
 	return nil
 }

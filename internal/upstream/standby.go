@@ -100,6 +100,13 @@ func (s *Standby) useLink(ctx context.Context, forward func(*Link) error) error 
 	return forward(link)
 }
 
+// isDisconnected is false while the link is stopped, and for standbyConnectTimeout after its start.
+func (s *Standby) isDisconnected() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.link != nil && s.connecting.Err() != nil && s.link.isDisconnected()
+}
+
 // startLink requires s.mutex.
 func (s *Standby) startLink() {
 	ctx, cancel := context.WithCancel(context.Background())
