@@ -69,6 +69,7 @@ type settings struct {
 	networkLatency, diskLatency time.Duration
 	retention                   time.Duration
 	retainedLogBytes            int64
+	logSegmentBytes             int64
 	windowCount                 int
 }
 
@@ -103,6 +104,7 @@ func newCluster(seed uint64, trace io.Writer) *cluster {
 		diskLatency:      c.drawDuration(100*time.Microsecond, 10*time.Millisecond),
 		retention:        c.drawDuration(500*time.Millisecond, 16*time.Second),
 		retainedLogBytes: 256 << c.random.IntN(10),
+		logSegmentBytes:  4 << 10,
 	}
 	c.network = network{cluster: c, blockCounts: map[link]int{}, arrivalTimes: map[link]time.Duration{}}
 	c.history, c.workload = newHistory(c), workload{cluster: c}

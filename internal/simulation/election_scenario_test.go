@@ -77,7 +77,12 @@ func TestScenarioVoteForUnsyncedLogElectsNoLaterProcess(t *testing.T) {
 
 // An election takes the candidate's sync and then the voters', and no campaign may time out in either.
 func TestScenarioElectionOutlastsSlowSyncs(t *testing.T) {
-	runScenario(t, 3, func(c *cluster, members []*member) {
+	runFoundingScenario(t, 3, func(c *cluster) {
+		// A write that starts a new log file would take several syncs.
+		c.logSegmentBytes, c.retention = 1<<20, time.Hour
+		c.workload.startClients(80 * time.Millisecond)
+		requireProgress(c, c.members...)
+		members := listMembersLeaderFirst(c)
 		useLowLatency(c)
 		stopClients(c)
 		// No idle entry is in flight after this write, so no sync precedes the campaign. One candidate cannot split the vote.
@@ -87,10 +92,10 @@ func TestScenarioElectionOutlastsSlowSyncs(t *testing.T) {
 		for _, m := range members {
 			m.extraDiskLatency = 2 * time.Second
 		}
+		expectedTerm := getTerm(members[0]) + 1
 		stopMembers(members[0])
-		// A write that starts a new log file takes several syncs.
-		if !c.runUntil(time.Minute, func() bool { return c.findLeader() == members[1] }) {
-			c.reportViolation("timeout while waiting until a leader is elected")
+		if term := getTerm(requireLeader(c, members[1])); term != expectedTerm {
+			c.reportViolation("the leader has term %d, expected %d", term, expectedTerm)
 		}
 		for _, m := range members {
 			m.extraDiskLatency = 0

@@ -171,7 +171,7 @@ func (p *process) buildConfig(identity *bootstrap.Identity, directory string) re
 			}
 			return &observedEngine{Engine: engine, process: p}, nil
 		},
-		RetainedLogBytes: c.retainedLogBytes, LogSegmentBytes: 4 << 10,
+		RetainedLogBytes: c.retainedLogBytes, LogSegmentBytes: c.logSegmentBytes,
 		Admission: watchConfig.Admission,
 		Watch:     watchConfig,
 		Random:    rand.New(rand.NewPCG(c.random.Uint64(), 0)),
