@@ -130,7 +130,7 @@ type job struct {
 
 func (j *job) runWork(work func(*job) error) error {
 	e := j.engine
-	j.files, j.eraseRevision = e.acquireFiles(), e.persisted.Retention.EraseRevision
+	j.files, j.eraseRevision = e.acquireFiles(), e.maintenance.schedule.runningEraseRevision
 	defer e.releaseFiles(j.files)
 	j.maxOutputBytes = j.space.getMaxOutputBytes(e.persisted, e.options)
 	err := catchFault(func() error { return work(j) })
@@ -139,6 +139,7 @@ func (j *job) runWork(work func(*job) error) error {
 		e.maintenance.garbageNames = append(e.maintenance.garbageNames, file.name)
 	}
 	if errors.Is(err, errJobDoesNotFit) {
+		e.maintenance.schedule.runningEraseRevision = 0
 		return nil
 	}
 	e.maintenance.schedule.finishJob(j.kind, j.stepCount+1)

@@ -47,6 +47,9 @@ type schedule struct {
 	fileShortages map[string]*fileShortages
 	// blockedEraseRevision is the revision of an erasure that waits for space to rewrite a file, or zero.
 	blockedEraseRevision kv.Revision
+	// runningEraseRevision is the revision of the erasure that jobs work on. A higher one takes its place only when it is
+	// confirmed or a job does not fit, because that makes the dictionaries erased again and so repeats all rewrites.
+	runningEraseRevision kv.Revision
 }
 
 // fileShortages records the rewrites of one file that would grow it too much. They do not delay other jobs.
@@ -91,8 +94,11 @@ func (e *Engine) planJob(set *fileSet, space diskSpace) (jobKind, func(*job) err
 	if space.mustAwaitRelease(e.options) {
 		return 0, nil
 	}
-	kind, work := e.planDataJob(set, space)
 	schedule := &e.maintenance.schedule
+	if schedule.runningEraseRevision <= e.persisted.ErasedRevision {
+		schedule.runningEraseRevision = e.persisted.Retention.EraseRevision
+	}
+	kind, work := e.planDataJob(set, space)
 	if work == nil {
 		schedule.indexLeadSteps = 0
 	}
@@ -115,7 +121,7 @@ func (e *Engine) isShortageOver(last shortage, space diskSpace) bool {
 func (e *Engine) planDataJob(set *fileSet, space diskSpace) (jobKind, func(*job) error) {
 	schedule := &e.maintenance.schedule
 	erasureWork := e.planErasure(set, space)
-	m, expiredCount := e.getExpiryManifest(), set.getFirstUnexpiredPosition()
+	m, expiredCount := e.getExpiryManifest(e.getErasureManifest()), set.getFirstUnexpiredPosition()
 	isSpaceLow := space.isLow(e.options)
 	canExpire, canRewrite := m.canExpireNow(set, expiredCount) && e.mayFit(expiryJob, space), e.mayFit(rewriteJob, space)
 	// Expiry that takes no space goes first in a shortage, because rewrites would copy records that it supersedes.
@@ -138,7 +144,7 @@ func (e *Engine) planDataJob(set *fileSet, space diskSpace) (jobKind, func(*job)
 
 // planErasure returns the next job of an erasure whose expiry is complete, or nil. It updates blockedEraseRevision.
 func (e *Engine) planErasure(set *fileSet, space diskSpace) func(*job) error {
-	m, schedule := e.persisted, &e.maintenance.schedule
+	m, schedule := e.getErasureManifest(), &e.maintenance.schedule
 	revision := m.Retention.EraseRevision
 	maps.DeleteFunc(schedule.fileShortages, func(name string, _ *fileShortages) bool {
 		return !slices.ContainsFunc(m.Files, func(file dataFileInfo) bool { return file.Name == name })
@@ -171,13 +177,20 @@ func (e *Engine) planErasure(set *fileSet, space diskSpace) func(*job) error {
 	return func(j *job) error { return j.confirmErasure(revision) }
 }
 
-// getExpiryManifest returns the persisted manifest or, if its erasure waits for space, a copy without that erasure, by
-// which expiry continues. The copy is never written.
-func (e *Engine) getExpiryManifest() *manifest {
-	if !e.persisted.isErasing() || e.maintenance.schedule.blockedEraseRevision != e.persisted.Retention.EraseRevision {
-		return e.persisted
-	}
+// getErasureManifest returns a copy of the persisted manifest with runningEraseRevision. The copy is never written.
+func (e *Engine) getErasureManifest() *manifest {
 	m := *e.persisted
+	m.Retention.EraseRevision = e.maintenance.schedule.runningEraseRevision
+	return &m
+}
+
+// getExpiryManifest returns source or, if its erasure waits for space, a copy without that erasure, by which expiry
+// continues. The copy is never written.
+func (e *Engine) getExpiryManifest(source *manifest) *manifest {
+	if !source.isErasing() || e.maintenance.schedule.blockedEraseRevision != source.Retention.EraseRevision {
+		return source
+	}
+	m := *source
 	m.ErasedRevision = m.Retention.EraseRevision
 	return &m
 }
@@ -211,7 +224,7 @@ func (m *manifest) canExpireNow(set *fileSet, position int) bool {
 
 // isIndexFileDue reports whether the index should be written at the persisted checkpoint.
 func (e *Engine) isIndexFileDue(set *fileSet) bool {
-	m := e.getExpiryManifest()
+	m := e.getExpiryManifest(e.persisted)
 	if m.isErasing() && m.Index.BaseRevision < m.Retention.EraseRevision {
 		return true
 	}

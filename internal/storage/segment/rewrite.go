@@ -47,7 +47,7 @@ func (j *job) rewriteFiles(start, end int) error {
 // eraseFile rewrites the file at position without its dead records, and with a dictionary that the erasure does not
 // affect. Everything that the erasure discards must have expired.
 func (j *job) eraseFile(position int) (err error) {
-	m, file := j.engine.persisted, j.files.files[position]
+	m, file := j.engine.getErasureManifest(), j.files.files[position]
 	dictionary := m.findUnerasedDictionary(file.dictionary)
 	if dictionary.isErasedBy(j.eraseRevision) {
 		// Samples can be taken only once the dead records are removed.
@@ -67,7 +67,7 @@ func (j *job) eraseFile(position int) (err error) {
 // packFiles replaces the files in [start, end) by their live records. If canChoose, another dictionary is used
 // if it is much better.
 func (j *job) packFiles(start, end int, dictionary *dictionary, canChoose bool) (err error) {
-	m, isKept := j.engine.persisted, j.filterLiveRecords(start, end)
+	m, isKept := j.engine.getErasureManifest(), j.filterLiveRecords(start, end)
 	startAddress, endAddress := j.files.files[start].start, j.files.files[end-1].getEnd()
 	packer := j.newPacker(j.files.expired.End, dictionary, !m.isErasing() || !m.canExpire(j.files, j.files.getFirstUnexpiredPosition()))
 	var toleratedBytes int64
