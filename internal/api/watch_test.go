@@ -63,6 +63,8 @@ func TestIdleWatcherReceivesProgressBeforeMemberEndsItsStream(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startTestServer(t, api.Config{})
+			first, err := s.client.Put(s.ctx, "c", "value")
+			require.NoError(t, err)
 			idle := s.openWatchStream(s.ctx, t)
 			active := s.openWatchStream(s.ctx, t)
 			require.NoError(t, active.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{}}}))
@@ -79,7 +81,8 @@ func TestIdleWatcherReceivesProgressBeforeMemberEndsItsStream(t *testing.T) {
 				require.NoError(t, err)
 				revision = response.Events[0].Kv.ModRevision
 			}
-			_, err := client.Wrap(s.client).Purge(s.ctx, revision)
+			// The idle watcher would resume at the oldest watchable revision, which the next expiry discards.
+			_, err = client.Wrap(s.client).Purge(s.ctx, first.Header.Revision)
 			require.NoError(t, err)
 
 			endStream(s)

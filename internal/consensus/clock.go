@@ -51,13 +51,13 @@ func (n *Node) recordRoundTrip(id uint64, sendUnixNanos, logUnixNanos int64) {
 	followers[id] = followerClock{maxOffset: offset, isBehind: lead > maxClockSkew, isWrong: isWrong}
 }
 
-// isLogTimeWrong reports whether more clocks are behind the log's time than the minority that can be wrong.
+// isLogTimeWrong reports whether more running clocks are behind the log's time than the minority that can be wrong.
 func (n *Node) isLogTimeWrong() bool {
 	voterCount, behindCount := 0, 0
 	for _, member := range n.applied.Membership.Members {
 		if !member.IsLearner {
 			voterCount++
-			if n.leadership.clocks.followers[member.ID].isWrong {
+			if n.leadership.clocks.followers[member.ID].isWrong && n.getSilence(member.ID) <= n.config.ElectionTimeout {
 				behindCount++
 			}
 		}
@@ -83,11 +83,10 @@ func (n *Node) readStamp() (stamp logentry.Stamp, isKnown bool) {
 		}
 		voterCount++
 		observed, follower := n.peers[member.ID], check.followers[member.ID]
-		follower.isWrong = follower.isWrong && !isLogTimeWrong
 		switch isSilent := n.getSilence(member.ID) > n.config.ElectionTimeout; {
 		case observed == nil, isSilent && (observed.isAheadOfLog || follower.isWrong):
 			// The wrong clock of a stopped member must not combine with one that goes wrong later.
-		case follower.isWrong:
+		case follower.isWrong && !isLogTimeWrong:
 			wrongCount++
 		default:
 			offsets = append(offsets, max(observed.clockOffset, follower.maxOffset))

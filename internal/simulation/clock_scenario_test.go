@@ -68,6 +68,23 @@ func TestScenarioSlowClockInBareMajorityBackdatesNoWrite(t *testing.T) {
 	}
 }
 
+// At no time do two running members have a wrong clock. history.recordChange checks for backdated writes.
+func TestScenarioSlowClockOfStoppedMemberBackdatesNoWrite(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		stopClients(c)
+		members[1].clockOffset = -time.Hour
+		c.runFor(time.Second)
+		stopMembers(members[1])
+		members[1].clockOffset = 0
+		c.runFor(time.Second)
+		members[2].clockOffset = -time.Hour
+		c.runFor(2 * time.Second)
+		requireWrite(c, members[0])
+		members[2].clockOffset = 0
+		c.runFor(time.Second)
+	})
+}
+
 // Two clocks move the log's time ahead. Once one of them is right again, the leader's alone must not keep it there.
 func TestScenarioFastLeaderYieldsToMajorityBehindLog(t *testing.T) {
 	runScenario(t, 3, func(c *cluster, members []*member) {

@@ -47,3 +47,18 @@ func TestRollbackWithinChangeTimeToleranceLosesNoWrite(t *testing.T) {
 	require.ErrorContains(t, err, "changed: member", "the expected failure did not occur: remove the skip, and the known issue")
 	t.Skip("expected failure: a copy that is restored within 50 ms of its last write counts as intact")
 }
+
+// This test is expected to fail: see journal/bugs/one-slow-voter-prevents-election.md.
+func TestElectionOutlastsSlowSyncsOfOneVoter(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		stopClients(c)
+		*restrictCampaigns(c) = members[1]
+		members[2].extraDiskLatency = 3 * time.Second
+		stopMembers(members[0])
+		if c.runUntil(20*time.Second, func() bool { return c.findLeader() != members[0] }) {
+			c.reportViolation("the expected failure did not occur: remove the skip, and the known issue")
+		}
+		members[2].extraDiskLatency = 0
+	})
+	t.Skip("expected failure: the fast voter starts a new term before each vote of the slow one is durable")
+}

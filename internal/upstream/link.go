@@ -63,7 +63,7 @@ type Link struct {
 	current      atomic.Pointer[sessionSlot]
 	connectError atomic.Pointer[error]
 	preference   int
-	// lateEndpoints holds those whose session has ended with errRenewalLate, the most recent last. Only Run uses it.
+	// lateEndpoints holds those whose session has ended since the first errRenewalLate, the most recent last. Only Run uses it.
 	lateEndpoints []url.URL
 	// callSlots lets the clients take turns in forwarding unary calls.
 	callSlots                                *admission.FairSemaphore
@@ -234,7 +234,7 @@ func (l *Link) orderEndpoints(previous *Session) []url.URL {
 		firstIndex = slices.Index(endpoints, l.getPreferredEndpoint(listed))
 	}
 	endpoints = slices.Concat(endpoints[firstIndex:], endpoints[:firstIndex])
-	if previous != nil && errors.Is(context.Cause(previous.Context), errRenewalLate) {
+	if previous != nil && (len(l.lateEndpoints) > 0 || errors.Is(context.Cause(previous.Context), errRenewalLate)) {
 		l.lateEndpoints = slices.DeleteFunc(l.lateEndpoints, func(endpoint url.URL) bool { return endpoint == previous.endpoint })
 		l.lateEndpoints = append(l.lateEndpoints, previous.endpoint)
 	}

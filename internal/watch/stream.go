@@ -153,13 +153,16 @@ func (s *Stream) NotifyProgress() {
 }
 
 // NotifyEnd precedes the last Poll of a stream whose client will resume it. That Poll returns a progress response for
-// each current watcher whose resumption would otherwise be refused as compacted.
+// each current watcher whose last event has left the window, or may do so before the resumption.
 func (s *Stream) NotifyEnd() {
 	s.hub.mutex.Lock()
 	defer s.hub.mutex.Unlock()
-	oldestRevision := s.getOldestStartRevision()
+	safeRevision := s.getOldestStartRevision()
+	if safeRevision > kv.InitialRevision+1 {
+		safeRevision += (s.hub.revision - safeRevision) / 2
+	}
 	for id, watcher := range s.watchers {
-		if watcher.isIdle() && watcher.resumeRevision < oldestRevision && watcher.resumeRevision <= s.hub.revision {
+		if watcher.isIdle() && watcher.resumeRevision < safeRevision && watcher.resumeRevision <= s.hub.revision {
 			s.responses = append(s.responses, wire.WatchResponse{WatchID: id, Revision: s.hub.revision})
 		}
 	}

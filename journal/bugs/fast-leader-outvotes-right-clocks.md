@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestScenarioFastLeaderYieldsToMajorityBehindLog` in `internal/simulation`.
+
+**What failed.** The first version also counted a stopped member whose clock had been behind. An independent model tester (area: second fixes of the core) combined that with a later slow clock, which then froze the commit times. Only running members count now: `TestScenarioSlowClockOfStoppedMemberBackdatesNoWrite`.

@@ -6,7 +6,7 @@
 
 **Cause.** The window stopped after each write, and each stop started an erasure at a higher revision. That outdated the dictionaries of the running one, so it began again at the first file.
 
-**Fix.** Stops of the window start an erasure at most every 10 minutes; a later one is deferred, not dropped. The time is not replicated: this erasure changes no readable state, so members that differ in it after a restart only seal a file at different records. Letting the engine finish one erasure before it adopts the next would have confirmed the purge, but the member would still have rewritten its data without pause.
+**Fix.** Stops of the window start an erasure at most every 10 minutes; a later one is deferred, not dropped. The time is not replicated: this erasure changes no readable state, so members that differ in it after a restart only seal a file at different records. The engine also [finishes one erasure before it adopts the next](later-erasures-starve-purge.md). That alone would confirm the purge, but the member would rewrite its data without pause.
 
 **Cost.** With a window below 10 minutes, an expired value can stay that much longer.
 
