@@ -62,3 +62,27 @@ func TestElectionOutlastsSlowSyncsOfOneVoter(t *testing.T) {
 	})
 	t.Skip("expected failure: the fast voter starts a new term before each vote of the slow one is durable")
 }
+
+// This test is expected to fail: see journal/bugs/returning-voters-alternate.md.
+func TestAbsentVoterThatReceivesLargeEntryKeepsItsLeader(t *testing.T) {
+	runFoundingScenario(t, 5, func(c *cluster) {
+		c.retainedLogBytes, c.retention = 16<<20, time.Hour
+		c.workload.startClients(80 * time.Millisecond)
+		requireProgress(c, c.members...)
+		members := listMembersLeaderFirst(c)
+		leader, returning := members[0], members[3:]
+		recordAbsence(c, members)
+		stopClients(c)
+		appendLargeEntry(c, leader, 1200<<10)
+		stopMembers(members[2])
+		limitBandwidth(c, leader, returning[0], 300<<10)
+		limitBandwidth(c, leader, returning[1], 300<<10)
+		startMembers(returning...)
+		leader = requireLeader(c, members[:2]...)
+		term := getTerm(leader)
+		if !c.runUntil(6*time.Second, func() bool { return getTerm(leader) > term }) {
+			c.reportViolation("the expected failure did not occur: remove the skip, and the known issue")
+		}
+	})
+	t.Skip("expected failure: a voter that receives one entry for over 2 s counts as stalled")
+}

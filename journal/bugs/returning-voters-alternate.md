@@ -11,3 +11,5 @@
 **Cost.** A voter that advances slowly is kept, although the other might be faster. The leader sees no progress within a snapshot transfer or within one entry, so it still resigns if one of those takes over five election timeouts.
 
 **Test.** `TestScenarioAbsentVoterThatCatchesUpKeepsItsLeader`. Its first version measured snapshot transfers by mistake, because the simulation's short retention had truncated the log.
+
+**Still open.** An independent model tester (area: second fixes of the core) showed that this cost can prevent the recovery. With values of 1.4 MB on links of 2 to 4 Mbit/s, 3 of 12 runs had about 25 resignations and no write in a minute; `b848b8a` hangs there too. No fix has been tried. The bytes in transmission could count as progress, or the timeout could double after each resignation without a commit. `TestAbsentVoterThatReceivesLargeEntryKeepsItsLeader` is expected to fail.
