@@ -76,7 +76,8 @@ func (n *Node) readClockOffset() time.Duration {
 func (n *Node) readStamp() (stamp logentry.Stamp, isKnown bool) {
 	check, ownOffset := &n.leadership.clocks, n.readClockOffset()
 	offsets := append(make([]time.Duration, 0, membership.MaxVoterCount), ownOffset)
-	voterCount, wrongCount, isProvenAhead, isLogTimeWrong := 0, 0, false, n.isLogTimeWrong()
+	voterCount, wrongCount, isProvenAhead := 0, 0, false
+	isLogTimeWrong := n.isLogTimeWrong()
 	for _, member := range n.applied.Membership.Members {
 		if member.IsLearner {
 			continue
