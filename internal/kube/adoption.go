@@ -20,8 +20,12 @@ func (p *Plan) listAdoptions(graph *ownerGraph, steps, owners, conflicts []*Step
 				continue
 			}
 			owner.survivors = append(owner.survivors, object)
-			// A retained object needs no adoption, which would replace the step that restores it.
-			if conflictsByKey[object.key] != nil || p.request.Filter.matchesExclusion(object.key) || object.isRetained && planned != nil && planned.source != nil {
+			if conflictsByKey[object.key] != nil || p.request.Filter.matchesExclusion(object.key) {
+				continue
+			}
+			if object.isRetained && planned != nil && planned.source != nil {
+				// An adoption would replace the step that restores the object.
+				planned.deletedOwners = append(planned.deletedOwners, owner)
 				continue
 			}
 			step := byKey[object.key]
@@ -82,19 +86,45 @@ func (s *Step) replacesReference(reference metav1.OwnerReference) bool {
 	return s.newUID != "" && s.newUID != reference.UID && isSameObject(s.newUID, reference.UID)
 }
 
-// evaluateAdoption gives the live version's references, and the labels of a Job's Pod, the new UIDs of the step's adopters.
-func (e *evaluation) evaluateAdoption(ctx context.Context, step *Step) {
-	live := step.live.getObject()
-	if live == nil || live.IsTerminating() {
+// adoptRetainedDependent adds the new UIDs of deletedOwners to the result of evaluateWrite.
+func (e *evaluation) adoptRetainedDependent(ctx context.Context, step *Step) {
+	if step.deletedOwners == nil || step.live.getObject() == nil || step.source.object == nil {
+		return
+	}
+	switch step.Action {
+	case ActionUnchanged:
+		e.evaluateAdoption(ctx, step, step.deletedOwners, step.live.object)
+		step.isOptional = true
+	case ActionUpdate:
+		merged, err := step.source.object, error(nil)
+		if step.value != nil {
+			merged, err = Decode(step.Key, step.value)
+		}
+		if err != nil {
+			step.setAction(ActionConflict, "%v", err)
+			return
+		}
+		e.evaluateAdoption(ctx, step, step.deletedOwners, merged)
+	}
+}
+
+// evaluateAdoption gives the references of object, and the labels of a Job's Pod, the new UIDs of adopters. object has
+// the references of the step's live version.
+func (e *evaluation) evaluateAdoption(ctx context.Context, step *Step, adopters []*Step, object *Object) {
+	if object == nil || object.IsTerminating() {
 		return
 	}
 	replacements, jobs := map[int]types.UID{}, map[int]*Step{}
 	for index, reference := range step.live.listOwners() {
-		for _, adopter := range step.adopters {
+		for _, adopter := range adopters {
 			written := e.written[adopter.Key]
 			if written != nil && written.replacesReference(reference) {
 				replacements[index] = written.newUID
-				step.addDetail("gets the new UID of %s, without which the garbage collector would delete it", adopter.Ref)
+				if step.adopters == nil {
+					step.addDetail("gets the new UID of its owner %s", adopter.Ref)
+				} else {
+					step.addDetail("gets the new UID of %s, without which the garbage collector would delete it", adopter.Ref)
+				}
 				if written.source.object.isJob() {
 					jobs[index] = written
 				}
@@ -104,9 +134,11 @@ func (e *evaluation) evaluateAdoption(ctx context.Context, step *Step) {
 	if len(replacements) == 0 {
 		return
 	}
-	adopted := openDocument(live)
-	adopted.replaceOwners(live, replacements)
-	step.Fields = []string{"metadata.ownerReferences"}
+	adopted := openDocument(object)
+	adopted.replaceOwners(object, replacements)
+	if step.Action != ActionUpdate {
+		step.Fields = []string{"metadata.ownerReferences"}
+	}
 	for _, job := range jobs {
 		step.restoreJobTracking(job, adopted)
 	}

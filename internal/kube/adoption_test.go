@@ -130,3 +130,43 @@ func TestDependentWithLiveOwnerDoesNotBlockUndelete(t *testing.T) {
 	f.deletePrefix(statefulSetKey)
 	require.Contains(t, listDecisions(f.makePlan(keys, undelete)), "conflict secret/token")
 }
+
+func TestRestoredDependentWithLiveOwnerGetsNewUID(t *testing.T) {
+	for _, liveData := range []string{"old", "new"} {
+		t.Run(liveData, func(t *testing.T) {
+			f, secondOwner := startFixture(t), statefulSetOwner
+			secondOwner.Controller = nil
+			secret := &corev1.Secret{ObjectMeta: newDependentMetadata("token", deploymentOwner, secondOwner), Data: map[string][]byte{"key": []byte("old")}}
+			f.putObject(statefulSetKey, &appsv1.StatefulSet{ObjectMeta: kubetest.NewMetadata("db")})
+			f.putObject(deploymentKey, newDeployment("web:1", 1))
+			request := kube.Request{Revision: f.putObject(ownedSecretKey, secret)}
+			secret.Data["key"], secret.Finalizers = []byte(liveData), []string{"example.com/other"}
+			f.putObject(ownedSecretKey, secret)
+			f.deletePrefix(deploymentKey)
+			require.NoError(t, f.applyPlan(f.makePlan(client.SelectPrefix("/registry/"), request)))
+			secret = readObject[*corev1.Secret](f, ownedSecretKey)
+			require.Equal(t, "old", string(secret.Data["key"]))
+			require.Equal(t, readObject[*appsv1.Deployment](f, deploymentKey).UID, secret.OwnerReferences[0].UID)
+			require.Equal(t, secondOwner, secret.OwnerReferences[1])
+		})
+	}
+}
+
+func TestDeploymentWithSameSelectorIsPrunedBeforeDelay(t *testing.T) {
+	f := startFixture(t)
+	deployment, selector := newDeployment("web:1", 1), &metav1.LabelSelector{MatchLabels: map[string]string{"app": "web"}}
+	deployment.Spec.Paused, deployment.Spec.Selector = true, selector
+	f.putObject(deploymentKey, deployment)
+	replicaSet := &appsv1.ReplicaSet{ObjectMeta: newDependentMetadata("web-1", deploymentOwner)}
+	replicaSet.Labels = selector.MatchLabels
+	request := kube.Request{Revision: f.putObject(replicaSetKey, replicaSet), Prune: true}
+	f.deletePrefix(deploymentKey)
+	f.deletePrefix(replicaSetKey)
+	f.putObject("/registry/deployments/shop/next", &appsv1.Deployment{ObjectMeta: kubetest.NewMetadata("next"), Spec: appsv1.DeploymentSpec{Selector: selector}})
+	plan := f.makePlan(client.SelectKey(deploymentKey), undelete)
+	requireDecision(t, plan, kube.ActionConflict, "deployment/next would adopt its ReplicaSets")
+	require.Empty(t, plan.ListSteps(kube.Action.IsWrite))
+	plan = f.makePlan(client.SelectPrefix("/registry/"), request)
+	require.Equal(t, []string{"delete deployment/next", "create replicaset/web-1", "create deployment/web"}, listDecisions(plan))
+	f.requireDelayedWrite(plan, 2, 3)
+}

@@ -43,7 +43,7 @@ type ownerGraph struct {
 	lastReferences map[types.UID]int64
 	// orphanUIDs holds, under getUIDPrefix, the Job UIDs in the labels of live Pods that have no owner.
 	orphanUIDs map[types.UID]types.UID
-	// orphanPods holds the finished live Pods that have no controller, by namespace.
+	// orphanPods holds the finished Pods that have no controller, by namespace. readCountedPods adds the deleted ones.
 	orphanPods map[string][]*entry
 	// renewedUIDs has an element under getUIDPrefix for each deleted owner that is still absent. It is a UID of that
 	// owner that only a live dependent shows, because the owner's versions have expired, or else empty.
@@ -108,7 +108,7 @@ func (p *Plan) inspectCollector(ctx context.Context, steps []*Step) ([]*Step, er
 		conflicts = p.listPendingDeletions(graph, owners)
 	}
 	adoptions := p.listAdoptions(graph, steps, owners, conflicts)
-	return append(conflicts, adoptions...), p.readCountedPods(ctx, graph, owners, adoptions)
+	return append(conflicts, adoptions...), p.readCountedPods(ctx, graph, steps, owners, adoptions)
 }
 
 // markRetainedDependents sets isRetained in the descendants of owners that are cluster-scoped and have a namespaced owner,

@@ -80,6 +80,10 @@ func (p *Plan) getJobStatusSource(step *Step) *entry {
 // resumeJob is keepProgress without the failures that the deletion of the Job's Namespace caused: Kubernetes deletes the
 // Pods first, and the Job controller counts each as failed.
 func (e *evaluation) resumeJob(step *Step, recreated *document) {
+	if step.hasPendingCleanup {
+		step.setAction(ActionConflict, "its Pods are still being deleted, and their results would not be counted; repeat the command when they are gone")
+		return
+	}
 	e.keepProgress(step, recreated)
 	written := e.getJobStatusSource(step)
 	earlier := step.uninterruptedJob

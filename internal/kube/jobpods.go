@@ -16,8 +16,17 @@ import (
 	"github.com/voskar-cloud/revstore/client"
 )
 
-// readCountedPods sets isCounted in the adoptions of Jobs' Pods, and countedOrphans in the Jobs among owners.
-func (p *Plan) readCountedPods(ctx context.Context, graph *ownerGraph, owners, adoptions []*Step) error {
+// readCountedPods sets isCounted in the adoptions of Jobs' Pods, and countedOrphans in the Jobs among owners. It skips
+// the deleted orphans that a Job has counted, because it would count them again.
+func (p *Plan) readCountedPods(ctx context.Context, graph *ownerGraph, steps, owners, adoptions []*Step) error {
+	plannedByKey, deletedOrphans := indexSteps(steps), map[*entry]*Step{}
+	for _, pod := range owners {
+		_, isAbsent := graph.renewedUIDs[getUIDPrefix(pod.sourceUID)]
+		if isAbsent && pod.Ref.Path == pathPods && pod.source.getObject() != nil && isFinalPhase(convertEntry[corev1.Pod](pod.source).Status.Phase) {
+			deletedOrphans[pod.source] = pod
+			graph.orphanPods[pod.Ref.Namespace] = append(graph.orphanPods[pod.Ref.Namespace], pod.source)
+		}
+	}
 	adopted := map[*Step][]*Step{}
 	for _, step := range adoptions {
 		for _, owner := range step.adopters {
@@ -45,12 +54,35 @@ func (p *Plan) readCountedPods(ctx context.Context, graph *ownerGraph, owners, a
 		if err != nil {
 			return err
 		}
-		job.countedOrphans = slices.DeleteFunc(orphans, func(orphan *Step) bool { return !orphan.isCounted })
+		for _, orphan := range orphans {
+			if pod := deletedOrphans[orphan.source]; pod != nil && orphan.isCounted && isCountingPods(job.source) {
+				pod.setAction(ActionSkip, "%s has counted its result, and would count it again", job.Ref)
+				pod.isFinal = true
+			}
+		}
+		job.countedOrphans = slices.DeleteFunc(orphans, func(orphan *Step) bool { return !orphan.isCounted || deletedOrphans[orphan.source] != nil })
+		job.hasPendingCleanup = graph.hasPendingCleanup(job, adopted[job])
+		for _, orphan := range job.countedOrphans {
+			if planned := plannedByKey[orphan.Key]; planned != nil {
+				planned.countingJob = job
+			}
+		}
 	}
 	return nil
 }
 
-// listOrphans returns a step with the live version for each finished Pod that the controller of job will adopt.
+// hasPendingCleanup reports whether one of the adopted Pods of job still has the tracking finalizer, while another of its
+// Pods is terminating or has lost it uncounted. The controller would go on to remove it from the adopted Pods.
+func (g *ownerGraph) hasPendingCleanup(job *Step, adopted []*Step) bool {
+	isTracked := func(pod *Step) bool {
+		return slices.Contains(pod.source.object.metadata.GetFinalizers(), batchv1.JobTrackingFinalizer)
+	}
+	return slices.ContainsFunc(adopted, isTracked) &&
+		(slices.ContainsFunc(adopted, func(pod *Step) bool { return pod.Ref.Path == pathPods && !pod.isCounted && !isTracked(pod) }) ||
+			slices.ContainsFunc(g.listDirectDependents(job), func(pod *liveDependent) bool { return pod.ref.Path == pathPods && pod.isTerminating }))
+}
+
+// listOrphans returns a step with the version in orphanPods for each Pod that the controller of job will adopt.
 func (g *ownerGraph) listOrphans(job *Step) (orphans []*Step) {
 	spec := convertEntry[batchv1.Job](job.source).Spec
 	selector := labels.SelectorFromSet(labels.Set{batchv1.ControllerUidLabel: string(cmp.Or(job.newUID, job.sourceUID))})

@@ -92,3 +92,38 @@ func TestJobDoesNotCountOrphanedPodsTwice(t *testing.T) {
 		f.restoreKey(trackedJobKey, undelete)
 	})
 }
+
+func TestPruneKeepsOrphansThatJobCountsAgain(t *testing.T) {
+	f := startFixture(t)
+	request := f.deleteJobWithPods(&batchv1.Job{}, true)
+	request.Prune = true
+	for _, name := range []string{"succeeded", "failed", "running", "late"} {
+		pod := readObject[*corev1.Pod](f, "/registry/pods/shop/"+name)
+		pod.Finalizers = nil
+		f.putObject("/registry/pods/shop/"+name, pod)
+	}
+	require.ElementsMatch(t, []string{"create job/work", "skip pod/succeeded", "skip pod/failed", "delete pod/running", "delete pod/late"},
+		listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request)))
+}
+
+func TestUndeleteSkipsOrphansThatJobHasCounted(t *testing.T) {
+	f := startFixture(t)
+	request := f.deleteJobWithPods(&batchv1.Job{}, true)
+	request.Undelete = true
+	f.deletePrefix("/registry/pods/")
+	plan := f.makePlan(client.SelectPrefix("/registry/"), request)
+	require.ElementsMatch(t, []string{"create job/work", "skip pod/succeeded", "skip pod/failed", "create pod/running", "create pod/late"}, listDecisions(plan))
+	require.NoError(t, f.applyPlan(plan))
+	require.EqualValues(t, 3, readObject[*batchv1.Job](f, trackedJobKey).Status.Succeeded)
+}
+
+func TestJobIsConflictWhileItsPodsLoseTheirFinalizers(t *testing.T) {
+	f := startFixture(t)
+	f.deleteJobWithPods(&batchv1.Job{}, false)
+	pod := readObject[*corev1.Pod](f, "/registry/pods/shop/running")
+	pod.Finalizers = []string{batchv1.JobTrackingFinalizer}
+	f.putObject("/registry/pods/shop/running", pod)
+	requireDecision(t, f.makePlan(client.SelectKey(trackedJobKey), undelete), kube.ActionConflict, "repeat the command when they are gone")
+	f.deletePrefix("/registry/pods/")
+	f.restoreKey(trackedJobKey, undelete)
+}

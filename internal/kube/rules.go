@@ -121,13 +121,14 @@ func (p *Plan) evaluateSteps(ctx context.Context, steps []*Step) error {
 			continue
 		}
 		if step.adopters != nil {
-			e.evaluateAdoption(ctx, step)
+			e.evaluateAdoption(ctx, step, step.adopters, step.live.getObject())
 			continue
 		}
 		e.evaluateWrite(ctx, step)
 		if step.Action.IsWrite() {
 			e.written[step.Key] = step
 		}
+		e.adoptRetainedDependent(ctx, step)
 	}
 	e.encodeBitmaps()
 	return e.err
@@ -172,6 +173,9 @@ func (e *evaluation) evaluateRemoval(step *Step) {
 		return
 	case !e.request.Prune:
 		step.setAction(ActionSkip, "created after revision %d; --prune deletes it", step.readRevision)
+		return
+	case step.countingJob != nil && step.countingJob.Action == ActionCreate && step.countingJob.guards[step.Key] != 0:
+		step.setAction(ActionSkip, "the recreated %s adopts it and counts its result", step.countingJob.Ref)
 		return
 	case e.refuseUndecodable(step, step.live):
 	case needsFinalization(step.Ref, step.live.object):

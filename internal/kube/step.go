@@ -53,6 +53,10 @@ type Step struct {
 	isRolloutRecord bool
 	// isHeld marks a deleted workload whose controller must see its rollout records first. It is written last, after informerDelay.
 	isHeld bool
+	// competitors holds, for a held Deployment, a step for each live Deployment that would adopt its ReplicaSets during
+	// informerDelay. isCompetitor marks such a step, whose prune is written first.
+	competitors  []*Step
+	isCompetitor bool
 	// precedesOwner marks data that is written before, and without a reference to, an owner that the plan recreates.
 	// followsOwner marks an adoption, or the claim of a Pod, which is written in one batch with its owner.
 	precedesOwner, followsOwner bool
@@ -61,12 +65,18 @@ type Step struct {
 	// A step whose lease ends before its write isDropped too.
 	adopters              []*Step
 	isOptional, isDropped bool
+	// deletedOwners replaces adopters for a retained dependent that the plan also restores.
+	deletedOwners []*Step
 	// survivors are the live direct dependents of a deleted owner that are neither terminating nor pruned.
 	survivors []*liveDependent
 	// isCounted marks the adoption of a Pod whose result its Job's status includes. countedOrphans holds, for a Job, the
 	// ownerless Pods of that kind.
 	isCounted      bool
 	countedOrphans []*Step
+	// countingJob is set for a Pod among the countedOrphans of that Job.
+	countingJob *Step
+	// hasPendingCleanup marks a deleted Job from whose Pods the controller is still removing the tracking finalizer.
+	hasPendingCleanup bool
 	// deletionRevision is that of the key's last deletion after readRevision, or zero. isModified is true if the key may
 	// also have been put after readRevision.
 	deletionRevision int64
@@ -153,7 +163,7 @@ var writeOrder = []string{
 }
 
 // sortSteps puts owners before their dependents, except those with precedesOwner, then follows writeOrder. Keys without
-// a source come last.
+// a source come last, except those with isCompetitor.
 func sortSteps(steps []*Step) {
 	byUID, byKey := map[types.UID]*Step{}, map[string]*Step{}
 	for _, step := range steps {
@@ -171,6 +181,9 @@ func sortSteps(steps []*Step) {
 		if order < 0 {
 			order = len(writeOrder)
 		}
+		if step.source == nil && step.isCompetitor {
+			return rank{-1, order, step.Key}
+		}
 		if step.source == nil && !step.isNamed {
 			return rank{math.MaxInt, -order, step.Key}
 		}
@@ -181,7 +194,7 @@ func sortSteps(steps []*Step) {
 	}
 	ranks := make(map[*Step]rank, len(steps))
 	for _, step := range steps {
-		owners := step.adopters
+		owners := slices.Concat(step.adopters, step.deletedOwners)
 		if owners == nil && step.Ref.Path == pathClaims && step.source != nil && len(step.ownerUIDs) == 1 {
 			if pod := byUID[step.ownerUIDs[0]]; pod != nil && pod.Ref.Path == pathPods {
 				owners = []*Step{pod}
