@@ -7,6 +7,7 @@ Each entry records a design decision: the problem, the options with their measur
 ## Results and checks
 
 - [scorecard](scorecard.md): Every target with its measured result.
+- [leads](leads.md): Suspected bugs that nobody has reproduced.
 - [cost-of-fixes](cost-of-fixes.md): The storm before and after the fixes in [bugs](bugs).
 - [removed-speed-changes](removed-speed-changes.md): Which measured changes are no longer in the code.
 - [first-release-one-host](first-release-one-host.md), [first-release-across-machines](first-release-across-machines.md): The earlier figures, with the baseline, etcd and the hour-long runs.
