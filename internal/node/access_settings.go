@@ -3,8 +3,10 @@ package node
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
+	"github.com/agnivade/levenshtein"
 	"github.com/spf13/pflag"
 )
 
@@ -31,12 +33,22 @@ func normalizeSettingName(name string) string {
 	return strings.ReplaceAll(compactName, "transportsecurity", "")
 }
 
+// resemblesFlag reports whether compactName, a result of normalizeSettingName, ends with flagName, or is within two
+// edits of one of its spellings as a variable or a key. Shorter names get fewer edits, lest ETCD_PORT resemble --cors.
+func resemblesFlag(compactName, flagName string) bool {
+	compactFlagName := normalizeSettingName(flagName)
+	spellings := []string{compactFlagName, "client" + compactFlagName, strings.Replace(compactFlagName, "certallowed", "allowed", 1)}
+	return strings.HasSuffix(compactName, compactFlagName) || slices.ContainsFunc(spellings, func(spelling string) bool {
+		return levenshtein.ComputeDistance(strings.TrimPrefix(compactName, "etcd"), spelling) <= min(2, len(compactFlagName)/5)
+	})
+}
+
 // checkUnknownName fails if name, a variable or a key that matches no flag, appears to restrict access with value.
 func checkUnknownName(name, value string) error {
 	compactName := normalizeSettingName(name)
 	isRestriction := accessNamePattern.MatchString(compactName) && value != "false"
 	for flagName, unrestrictedValue := range accessFlags {
-		isRestriction = isRestriction || strings.HasSuffix(compactName, normalizeSettingName(flagName)) && value != unrestrictedValue
+		isRestriction = isRestriction || resemblesFlag(compactName, flagName) && value != unrestrictedValue
 	}
 	if isRestriction && value != "[]" {
 		return fmt.Errorf(`%s matches no flag, so it cannot restrict access: correct or remove it; "revstore serve --help" lists the flags`, name)

@@ -73,6 +73,11 @@ func TestAccessRestrictionTakesEffectOrPreventsStart(t *testing.T) {
 		"misspelled URLs":    {content: "listenClientURLs: http://127.0.0.1:1", expectedError: "listenClientURLs matches no flag"},
 		"misspelled SAN key": {content: "peer-transport-security: {skip_client_san_verification: false}", expectedError: "matches no flag"},
 		"switch variable":    {variable: "ETCD_ENABLE_GRPCGATEWAY=false", content: "name: n", expectedError: "ETCD_ENABLE_GRPCGATEWAY matches no flag"},
+		"missing letter":     {content: "client-transport-security: {alowed-cn: [a]}", expectedError: "alowed-cn matches no flag"},
+		"swapped letters":    {content: "client-transport-security: {client-cert-atuh: true}", expectedError: "client-cert-atuh matches no flag"},
+		"peer key typo":      {content: "peer-transport-security: {alowed-hostname: [a]}", expectedError: "alowed-hostname matches no flag"},
+		"variable typo":      {variable: "ETCD_LISTEN_CLIENT_URL=http://127.0.0.1:1", content: "name: n", expectedError: "ETCD_LISTEN_CLIENT_URL matches no flag"},
+		"service variable":   {variable: "ETCD_PORT=tcp://10.0.0.1:2379", content: "name: m\ncores: 2\ninitial-cluster-domain: d", expectedSetting: "name=m"},
 		"unrestricted value": {content: "enable_grpc_gateway: true\npeer_client_cert_auth: false", expectedSetting: "enable-grpc-gateway=true"},
 	} {
 		t.Run(name, func(t *testing.T) {

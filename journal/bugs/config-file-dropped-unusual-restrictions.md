@@ -8,6 +8,6 @@
 
 **Fix.** The start fails for a further document that is not empty, and for a mapping under the key of a flag. An unknown key or variable is also compared, without case and separators, with every flag that restricts access, and with the value at which that flag does not. That covers the listen URLs too, and misspelled keys that hold a mapping.
 
-**Cost.** Such files no longer start. A typo inside a word (`alowed-cn`) still gets only a warning.
+**Cost.** Such files no longer start.
 
 **Test.** Nine more cases of `TestAccessRestrictionTakesEffectOrPreventsStart` in `internal/node`. Seven fail without the fix, and two guard harmless files.
