@@ -12,4 +12,4 @@
 
 **Test.** `TestCreateAfterDeleteIsLegalOnlyForAttemptWithUnknownOutcome` in internal/bench/load has three legal histories and six wrong ones. One run of `storm-mixed` at 300 writes/s, with one of three members paused for 100 s, verified 434,508 events.
 
-**What remains.** A late attempt of a preload batch of the trace, or one that lands between two transactions of end keys, is still reported as wrong. Neither hides a wrong answer. The test has the first as an expected failure.
+The first fix missed [the setup and the end of a run](revbench-rejects-late-setup-write.md).

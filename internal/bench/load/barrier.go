@@ -19,10 +19,11 @@ import (
 // The shares of a run coordinate through keys in the store under test, so they need no other channel. A share writes
 // one key per phase.
 const (
-	loadedPhase = "loaded"
-	readyPhase  = "ready"
-	donePhase   = "done"
-	failedPhase = "failed"
+	clearedPhase = "cleared" // No share waits for it.
+	loadedPhase  = "loaded"
+	readyPhase   = "ready"
+	donePhase    = "done"
+	failedPhase  = "failed"
 
 	barrierPollInterval = 500 * time.Millisecond
 	// startDelay lets every share learn the start time before it has passed.
@@ -51,19 +52,30 @@ func (s *Session) readPhase(phase string, isCountOnly bool) (*pb.RangeResponse, 
 	return response, s.control.Call(s.ctx, pb.KV_Range_FullMethodName, request, response)
 }
 
+// limitToPhase makes txn fail once this share has written its key of phase, so that a late attempt changes nothing.
+func (s *Session) limitToPhase(phase string, txn *pb.TxnRequest) *pb.TxnRequest {
+	txn.Compare = append(txn.Compare, newCompareAndSwap(s.getPhaseKey(phase), 0).Compare...)
+	return txn
+}
+
+func (s *Session) writePhaseKey(phase string, value []byte) error {
+	_, err := s.control.CallRaw(s.ctx, pb.KV_Put_FullMethodName, &pb.PutRequest{Key: s.getPhaseKey(phase), Value: value})
+	return err
+}
+
 // checkRunIsNew refuses a run id whose keys would open the barriers at once.
 func (s *Session) checkRunIsNew() error {
 	var response pb.RangeResponse
-	err := s.control.Call(s.ctx, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: s.getPhaseKey(loadedPhase), CountOnly: true}, &response)
+	err := s.control.Call(s.ctx, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: s.getPhaseKey(clearedPhase), CountOnly: true}, &response)
 	if err == nil && response.Count > 0 {
-		return fmt.Errorf("share %d of this run was started before; choose a new --run-id", s.config.ShareIndex)
+		return fmt.Errorf("share %d of this run was started before; choose a new --run-id or --start-time", s.config.ShareIndex)
 	}
 	return err
 }
 
 // waitForShares writes this share's key of phase, and returns the key of the last share once all have written theirs.
 func (s *Session) waitForShares(phase string, value []byte, timeout time.Duration) (*mvccpb.KeyValue, error) {
-	_, err := s.control.CallRaw(s.ctx, pb.KV_Put_FullMethodName, &pb.PutRequest{Key: s.getPhaseKey(phase), Value: value})
+	err := s.writePhaseKey(phase, value)
 	if err != nil {
 		return nil, err
 	}

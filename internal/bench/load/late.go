@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/voskar-cloud/revstore/internal/bench/dataset"
 	"github.com/voskar-cloud/revstore/internal/bench/result"
 )
 
@@ -82,7 +83,8 @@ func (s *Session) adoptLateCreate(acquired *object, key []byte, actual objectVer
 	return nil
 }
 
-// resolvePendingCreates records the pending creates that streams have received. No operation may be in flight.
+// resolvePendingCreates creates each absent key that has pending attempts, so that none of them is applied later.
+// No operation may be in flight.
 func (s *Session) resolvePendingCreates() error {
 	var group errgroup.Group
 	group.SetLimit(preloadWorkerCount)
@@ -94,21 +96,18 @@ func (s *Session) resolvePendingCreates() error {
 	return group.Wait()
 }
 
+// resolveDeletedKey adds one more pending create of key, and adopts whichever has been applied.
 func (s *Session) resolveDeletedKey(deleted *object, key []byte) error {
-	resource, _ := s.keyspace.ParseKey(key)
-	var end, current pb.RangeResponse
-	var readErr error
-	// This share may have no stream on the resource, which would have waited for its end key.
-	err := s.waitUntil(s.ctx, "the end key exists", func() bool {
-		readErr = s.control.Call(s.ctx, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: s.keyspace.GetEndKey(resource)}, &end)
-		return readErr != nil || len(end.Kvs) > 0
-	})
-	err = cmp.Or(err, readErr, s.control.Call(s.ctx, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: key}, &current))
+	value, checksum := dataset.AppendTrailer(nil, key, 1, dataset.Trailer{ScheduledTime: s.getElapsed(), Share: uint16(s.config.ShareIndex)})
+	s.pendingCreates.addAttempts(&write{object: deleted, key: key, checksum: checksum, unknownAttemptCount: 1})
+	var current pb.RangeResponse
+	_, err := s.control.CallRaw(s.ctx, pb.KV_Txn_FullMethodName, newCompareAndSwap(key, 0, newPutOperation(key, value, 0)))
+	err = cmp.Or(err, s.control.Call(s.ctx, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: key}, &current))
 	if err != nil {
 		return err
 	}
 	actual, err := parseVersion(key, current.Kvs)
-	if err != nil || actual.version == 0 || actual.createRevision > end.Kvs[0].CreateRevision {
+	if err != nil {
 		return err
 	}
 	return s.adoptLateCreate(deleted, key, actual)

@@ -33,8 +33,8 @@ type lateCreate struct {
 	isValueChanged       bool
 	isEventLost          bool
 	isLegal              bool
-	// isPreloadBatch selects a create of several keys instead of one.
-	isPreloadBatch bool
+	// isBetweenEndKeys delays the attempt until the first transaction of end keys has been applied.
+	isBetweenEndKeys bool
 }
 
 // lateCreateInjector implements a lateCreate in the hooks of a proxy.
@@ -63,12 +63,17 @@ func (i *lateCreateInjector) editRequest(request proto.Message) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	txn, _ := request.(*pb.TxnRequest)
-	if len(txn.GetCompare()) != 1 || (len(txn.GetSuccess()) > 1) != (i.isPreloadBatch && i.create == nil) || len(txn.GetSuccess()) == 0 {
+	if i.isBetweenEndKeys && len(txn.GetSuccess()) > 0 && bytes.Contains(txn.Success[0].GetRequestPut().GetKey(), []byte("resource-0064")) && len(txn.Success[0].GetRequestPut().GetValue()) == 0 {
+		_, err := i.server.Txn(i.ctx, i.create)
+		assert.NoError(i.t, err)
+	}
+	if len(txn.GetCompare()) != 1 || len(txn.GetSuccess()) != 1 {
 		return
 	}
 	put := txn.Success[0].GetRequestPut()
 	switch {
-	case i.create == nil && txn.Compare[0].GetModRevision() == 0 && put.GetLease() == 0:
+	case i.isBetweenEndKeys && !bytes.Contains(txn.Compare[0].Key, []byte("resource-01")): // Its end key is not in the second transaction.
+	case i.create == nil && txn.Compare[0].GetModRevision() == 0 && put != nil && put.Lease == 0:
 		i.create = proto.CloneOf(txn)
 		if i.isAppliedAtOnce {
 			i.applyTxn(txn)
@@ -78,6 +83,8 @@ func (i *lateCreateInjector) editRequest(request proto.Message) {
 			i.nextError = i.firstError
 		}
 	case i.create == nil || !bytes.Equal(txn.Compare[0].Key, i.create.Compare[0].Key):
+	case i.isBetweenEndKeys:
+		i.isDone.CompareAndSwap(false, put == nil)
 	case put == nil && i.lateRevision == 0:
 		i.deleteAndCreate(txn)
 		i.isDone.Store(i.workload != load.Trace)
@@ -131,7 +138,7 @@ func TestCreateAfterDeleteIsLegalOnlyForAttemptWithUnknownOutcome(t *testing.T) 
 		"found at the end":            {workload: load.StormMixed, firstError: timeout, isLegal: true},
 		"found by a repeated delete":  {workload: load.StormMixed, firstError: timeout, isDeleteResponseLost: true, isLegal: true},
 		"found by the next create":    {workload: load.Trace, firstError: timeout, isLegal: true},
-		"preload batch":               {workload: load.Trace, firstError: timeout, isPreloadBatch: true},
+		"between end keys":            {workload: load.StormMixed, firstError: timeout, isBetweenEndKeys: true, isLegal: true},
 		"acknowledged attempt":        {workload: load.StormMixed},
 		"refused attempt":             {workload: load.Trace, firstError: rpctypes.ErrGRPCRequestTooManyRequests},
 		"attempt is applied twice":    {workload: load.StormMixed, firstError: timeout, isAppliedAtOnce: true},
@@ -147,17 +154,65 @@ func TestCreateAfterDeleteIsLegalOnlyForAttemptWithUnknownOutcome(t *testing.T) 
 				if late.workload == load.Trace {
 					config.TracePath, config.ObjectCount = writeTrace(t), 1
 				}
+				if late.isBetweenEndKeys {
+					config.ResourceCount = 128 // A transaction holds 64 end keys.
+				}
 				_, err := runLoad(t, config, injector.isDone.Load)
 				if late.isLegal {
 					require.NoError(t, err)
 				} else {
 					require.ErrorIs(t, err, result.ErrWrongAnswer)
 				}
-				if late.isPreloadBatch {
-					t.Skip("expected failure: a late attempt of a preload batch is legal, and is reported as a wrong answer")
-				}
 				require.True(t, injector.isDone.Load())
 			})
 		})
 	}
+}
+
+// The server applies every write of the setup again, as a late attempt, after each delete of the run.
+func TestLateAttemptOfSetupWriteChangesNothing(t *testing.T) {
+	t.Parallel()
+	server, ctx := startServer(t), clustertest.NewContext(t)
+	conn, err := grpc.NewClient(strings.TrimPrefix(server, "http://"), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer conn.Close()
+	kv := pb.NewKVClient(conn)
+	var mutex sync.Mutex
+	var setupRequests []proto.Message
+	var isLoaded bool
+	var repeatCount atomic.Int64
+	endpoint := clustertest.StartProxy(t, server, clustertest.ProxyHooks{
+		EditRequest: func(request proto.Message) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			put, _ := request.(*pb.PutRequest)
+			isLoaded = isLoaded || bytes.Contains(put.GetKey(), []byte("/loaded/"))
+			if !isLoaded {
+				setupRequests = append(setupRequests, proto.Clone(request))
+			}
+		},
+		FilterResponse: func(response proto.Message) (_ []proto.Message, err error) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			txn, _ := response.(*pb.TxnResponse)
+			if !isLoaded || len(txn.GetResponses()) != 1 || txn.Responses[0].GetResponseDeleteRange() == nil {
+				return []proto.Message{response}, nil
+			}
+			for _, request := range setupRequests {
+				switch request := request.(type) {
+				case *pb.TxnRequest:
+					_, err = kv.Txn(ctx, request)
+				case *pb.DeleteRangeRequest:
+					_, err = kv.DeleteRange(ctx, request)
+				}
+				assert.NoError(t, err)
+			}
+			repeatCount.Add(1)
+			return []proto.Message{response}, nil
+		},
+	})
+	config := newConfig(t, endpoint, load.Trace)
+	config.TracePath, config.ObjectCount = writeTrace(t), 1
+	_, err = runLoad(t, config, func() bool { return repeatCount.Load() >= 10 }) // One cycle of the trace.
+	require.NoError(t, err)
 }

@@ -47,8 +47,11 @@ func runLoad(t *testing.T, config load.Config, isDone func() bool) (*result.Resu
 	defer session.Close()
 	err = session.RunStep(load.Step{Name: result.LoadStepName, Rate: 200, Duration: time.Second, Action: func(ctx context.Context, _ load.Measurements) error {
 		for hasListed := false; !hasListed || !isDone(); hasListed = true {
-			if err := rpc.Sleep(ctx, 500*time.Millisecond); err != nil || config.Workload == load.Trace {
+			if err := rpc.Sleep(ctx, 500*time.Millisecond); err != nil {
 				return err
+			}
+			if config.Workload == load.Trace {
+				continue
 			}
 			point, err := session.GetListPoint()
 			if err == nil {

@@ -29,6 +29,10 @@ type preloadItem struct {
 
 // preloadObjects creates the items that are missing and adopts the versions of those that exist.
 func (s *Session) preloadObjects(items iter.Seq[preloadItem]) error {
+	err := s.writePhaseKey(clearedPhase, nil)
+	if err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(s.ctx)
 	group.SetLimit(max(1, preloadWorkerCount/s.config.ShareCount))
 	var loadedCount, createdCount atomic.Int64
@@ -76,7 +80,7 @@ func (s *Session) preloadBatch(ctx context.Context, items []preloadItem) (create
 		puts[index] = newPutOperation(item.key, w.value, 0)
 	}
 	var response pb.TxnResponse
-	if err := s.control.Call(ctx, pb.KV_Txn_FullMethodName, newCompareAndSwap(items[0].key, 0, puts...), &response); err != nil {
+	if err := s.control.Call(ctx, pb.KV_Txn_FullMethodName, s.limitToPhase(loadedPhase, newCompareAndSwap(items[0].key, 0, puts...)), &response); err != nil {
 		return 0, err
 	}
 	revision := response.Header.GetRevision()
@@ -117,14 +121,14 @@ func (s *Session) adoptExisting(ctx context.Context, items []preloadItem) (missi
 	return missingItems, nil
 }
 
-// executeForEachResource executes one idempotent operation per resource.
-func (s *Session) executeForEachResource(newOperation func(resource int) *pb.RequestOp) error {
+// executeForEachResource executes one idempotent operation per resource, unless this share has written its key of phase.
+func (s *Session) executeForEachResource(phase string, newOperation func(resource int) *pb.RequestOp) error {
 	operations := make([]*pb.RequestOp, s.config.ResourceCount)
 	for resource := range operations {
 		operations[resource] = newOperation(resource)
 	}
 	for batch := range slices.Chunk(operations, batchOperationCount) {
-		if _, err := s.control.CallRaw(s.ctx, pb.KV_Txn_FullMethodName, &pb.TxnRequest{Success: batch}); err != nil {
+		if _, err := s.control.CallRaw(s.ctx, pb.KV_Txn_FullMethodName, s.limitToPhase(phase, &pb.TxnRequest{Success: batch})); err != nil {
 			return err
 		}
 	}

@@ -113,7 +113,7 @@ func Open(ctx context.Context, config Config) (*Session, error) {
 func (s *Session) prepareData() (err error) {
 	config := &s.config
 	s.control, err = s.newControlPool(s.ctx)
-	if err == nil && config.RunID != "" {
+	if err == nil {
 		err = s.checkRunIsNew()
 	}
 	if err != nil {
@@ -127,7 +127,7 @@ func (s *Session) prepareData() (err error) {
 		s.leases.ttl = MaxDuration // The trace itself has the deletes that its leases caused.
 	}
 	if config.ShareIndex == 0 {
-		err := s.executeForEachResource(func(resource int) *pb.RequestOp {
+		err := s.executeForEachResource(clearedPhase, func(resource int) *pb.RequestOp {
 			return newDeleteOperation(s.keyspace.GetTransientRange(resource))
 		})
 		if err != nil {
@@ -268,26 +268,26 @@ func (s *Session) Finish() (*result.Share, error) {
 	if err := s.waitForOperations(); err != nil {
 		return nil, err
 	}
+	err := s.resolvePendingCreates()
+	if err != nil {
+		return nil, err
+	}
 	if s.config.isMixed() {
 		if err := s.leases.revokeAll(); err != nil {
 			return nil, err
 		}
 	}
-	_, err := s.waitForShares(donePhase, nil, waitTimeout)
+	_, err = s.waitForShares(donePhase, nil, waitTimeout)
 	if err != nil {
 		return nil, err
 	}
 	if s.config.ShareIndex == 0 {
-		err := s.executeForEachResource(func(resource int) *pb.RequestOp { return newPutOperation(s.keyspace.GetEndKey(resource), nil, 0) })
+		err := s.executeForEachResource(failedPhase, func(resource int) *pb.RequestOp { return newPutOperation(s.keyspace.GetEndKey(resource), nil, 0) })
 		if err != nil {
 			return nil, err
 		}
 	}
 	if err := s.waitForWatchers(s.ctx, "have received the end key", s.watchers, func(w *watcher) bool { return w.getPosition().hasEnded }); err != nil {
-		return nil, err
-	}
-	err = s.resolvePendingCreates()
-	if err != nil {
 		return nil, err
 	}
 	s.Close()

@@ -73,8 +73,8 @@ func (w *traceWorkload) preload() error {
 	s := w.session
 	for position := range w.replays {
 		prefix := w.replays[position].prefix
-		request := &pb.DeleteRangeRequest{Key: prefix, RangeEnd: dataset.GetRangeEnd(prefix)}
-		if _, err := s.control.CallRaw(s.ctx, pb.KV_DeleteRange_FullMethodName, request); err != nil {
+		request := &pb.TxnRequest{Success: []*pb.RequestOp{newDeleteOperation(prefix, dataset.GetRangeEnd(prefix))}}
+		if _, err := s.control.CallRaw(s.ctx, pb.KV_Txn_FullMethodName, s.limitToPhase(clearedPhase, request)); err != nil {
 			return err
 		}
 	}
