@@ -23,3 +23,18 @@ An independent model tester (area: fixes of memory, leases and listeners) read e
 | `89668ac` | Less coverage: it no longer shows that a real restore's scan ends with its call |
 | `44ed4cb` | As strict or stricter: it pauses the member in use |
 | `b562d75` | Mixed. It bounds a call's responses, but no longer decodes them, and its bursts are less abrupt |
+
+## Tests that were written after their fixes
+
+Each of these fails with the named change, which was then reverted.
+
+| Test | Change |
+|---|---|
+| `TestCostOfWriteGrowsWithTheKeysThatItScans` | The cost omits the scanned keys |
+| `TestFullMemberForwardsListsAndRestoreStreams` | A full member keeps `RangeStream`, or `RestoreStream` |
+| `TestReservedMethodHasStreamsBeyondTheLimit` | No method is reserved |
+| `TestSmallBudgetKeepsNoSpareBuffer` | Every budget keeps one |
+| `TestEncodedMessageRetainsLittleMoreThanItsSize` | One buffer size for each power of two |
+| `TestRangeResponseRetainsLittleMoreThanItsSize` | Each buffer doubles the response |
+| `TestSubscribeResponseSharesLargeEvents` | Every event is copied |
+| `TestSerializableReadsOfProxyDoNotGoBackWithItsMember` | A stale answer is not repeated |

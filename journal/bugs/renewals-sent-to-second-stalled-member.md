@@ -13,3 +13,5 @@ Abandoning the stream after a fixed timeout would not do: when all members are s
 **Cost.** When all members are slow, and in an election, the second link reconnects a few times, and each time its pending renewals are proposed again.
 
 **Tests.** `TestFallbackLeavesMembersThatDoNotAnswerRenewals` and `TestRenewalThatTwoStreamsAnswerHasOneResult` in `internal/api`.
+
+`TestRenewalTimeoutDoublesWhileAllServersAreSlow` and `TestResponseOfLateServerCountsOnce` in `internal/upstream` came later. Each fails when its line is removed.

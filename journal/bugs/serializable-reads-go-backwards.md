@@ -12,7 +12,7 @@
 
 **Limit.** The record does not outlast the process.
 
-**Tests.** `TestSerializableReadsDoNotGoBackAcrossForwarding` and `TestLaggingMemberStaysLaggingWithoutItsPeers`.
+**Tests.** `TestSerializableReadsDoNotGoBackAcrossForwarding`, `TestSerializableReadsOfProxyDoNotGoBackWithItsMember` and `TestLaggingMemberStaysLaggingWithoutItsPeers`.
 
 `TestScenarioLaggingMemberStopsServing` had required the second behaviour, and now forbids it.
 
