@@ -21,7 +21,5 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | | A proxy whose only endpoint has a full disk refuses deletes. Seen once |
 | Leases | clientv3 can select a cut-off proxy several times in a row, and so lose a lease of 3 s |
 | Restores | An undelete may abort needlessly for a key that was deleted before `--since`, and then leased and expired after the guard |
-| | A controller's cache that lags by over 3 s can still complete a held rollout |
-| | An undo that inherits `--object-only` recreates no rollout records |
 
 Each round of testing of the fixes found further bugs: 28 in the first and 12 in the second. The fixes of the second round's finds have had no tester of their own.

@@ -75,6 +75,11 @@ func (p *Plan) refuseOwnersWithoutAdoption(ctx context.Context, steps []*Step) e
 	if !isRefused {
 		return nil
 	}
+	return p.evaluateAgain(ctx, steps)
+}
+
+// evaluateAgain evaluates steps after some of them have become final conflicts.
+func (p *Plan) evaluateAgain(ctx context.Context, steps []*Step) error {
 	for _, step := range steps {
 		step.precedesOwner = false
 	}

@@ -59,7 +59,9 @@ func TestUndoOfPruneRecreatesRolloutRecords(t *testing.T) {
 	for _, key := range []string{deploymentKey, replicaSetKey, ownedSecretKey} {
 		f.deletePrefix(key)
 	}
-	require.Equal(t, []string{"create replicaset/web-1", "create deployment/web"}, listDecisions(f.makePlan(client.SelectPrefix("/"), request)))
+	for _, request.ObjectOnly = range []bool{false, true} {
+		require.Equal(t, []string{"create replicaset/web-1", "create deployment/web"}, listDecisions(f.makePlan(client.SelectPrefix("/"), request)))
+	}
 }
 
 func TestDeploymentInRolloutIsWrittenAfterItsReplicaSets(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -59,10 +58,8 @@ func (p *Plan) applySteps(ctx context.Context, isAtomic bool, reportProgress fun
 		if writtenCount < delayIndex {
 			batch = steps[writtenCount:delayIndex]
 		} else if writtenCount == delayIndex {
-			select {
-			case <-ctx.Done():
-				return ctx.Err()
-			case <-time.After(informerDelay):
+			if err := p.waitForRolloutRecords(ctx, batch); err != nil {
+				return err
 			}
 			isAtomic = isAtomic && writtenCount == 0
 		}
@@ -169,6 +166,9 @@ func (p *Plan) prepareWrites(ctx context.Context, batch []*Step) ([]*historypb.R
 	if err := p.evaluateSteps(ctx, current); err != nil {
 		return nil, err
 	}
+	if err := p.reserveQuotas(ctx, current); err != nil {
+		return nil, err
+	}
 	var writes []*historypb.RestoreWrite
 	guards := map[string]int64{}
 	for index, step := range current {
@@ -176,7 +176,7 @@ func (p *Plan) prepareWrites(ctx context.Context, batch []*Step) ([]*historypb.R
 		if planned.isDropped = step.isOptional && step.Action == ActionUnchanged; planned.isDropped {
 			continue
 		}
-		if step.adopters == nil && !step.live.isEquivalent(planned.live) {
+		if step.adopters == nil && !planned.isUnchangedSince(step.live, planned.live) {
 			return nil, fmt.Errorf("%w: %s was modified after the plan was made", client.ErrConflict, step.Key)
 		}
 		if step.Action != planned.Action {

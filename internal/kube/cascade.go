@@ -47,7 +47,7 @@ func (p *Plan) readLastOwners(ctx context.Context, steps []*Step) error {
 // they belonged, directly or through others, to a deleted object of selected.
 func (p *Plan) collectCascade(ctx context.Context, selected []*Step) ([]*Step, error) {
 	owners := listDeletedOwners(selected)
-	if len(owners) == 0 || p.request.ObjectOnly {
+	if len(owners) == 0 || p.request.omitsDependents() {
 		return nil, nil
 	}
 	scope := selectOwnerScope(owners)

@@ -82,7 +82,7 @@ func (p *Plan) inspectCollector(ctx context.Context, steps []*Step) ([]*Step, er
 		}
 		// The garbage collector does not delete a dependent that has a second owner, but removes the reference.
 		err = p.store.scanObjects(ctx, scope, firstDeletion-1, func(version *entry) {
-			for _, reference := range version.object.metadata.GetOwnerReferences() {
+			for _, reference := range version.listOwners() {
 				graph.addReference(reference.UID, firstDeletion-1)
 			}
 		})
@@ -103,8 +103,9 @@ func (p *Plan) inspectCollector(ctx context.Context, steps []*Step) ([]*Step, er
 	if err := p.markRetainedDependents(ctx, graph, owners); err != nil {
 		return nil, err
 	}
+	p.findUnreadableDependents(graph, owners)
 	var conflicts []*Step
-	if !p.request.ObjectOnly {
+	if !p.request.omitsDependents() {
 		conflicts = p.listPendingDeletions(graph, owners)
 	}
 	adoptions := p.listAdoptions(graph, steps, owners, conflicts)
@@ -154,6 +155,10 @@ func (g *ownerGraph) addReference(uid types.UID, revision int64) {
 }
 
 func (g *ownerGraph) addLiveObject(plan *Plan, live *entry) {
+	if live.object == nil {
+		plan.unreadableObjects[string(live.Key)] = unreadableObject{plan.store.IdentifyKey(string(live.Key), nil), live.ModRevision}
+		return
+	}
 	key, metadata := string(live.Key), live.object.metadata
 	delete(g.isAbsent, metadata.GetUID())
 	delete(g.renewedUIDs, getUIDPrefix(metadata.GetUID()))

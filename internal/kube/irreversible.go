@@ -56,7 +56,7 @@ func findIrreversibleVolumeChange(old, current *corev1.PersistentVolume) string 
 	}
 	oldClaim, claim := old.Spec.ClaimRef, current.Spec.ClaimRef
 	// A reservation has no UID yet.
-	if oldClaim != nil && claim != nil && claim.UID != "" && oldClaim.UID != claim.UID {
+	if oldClaim != nil && claim != nil && claim.UID != "" && !isSameObject(oldClaim.UID, claim.UID) {
 		return fmt.Sprintf("it has since been bound to %s (a different UID), which the old version would undo", getClaimName(current))
 	}
 	// A volume that lost its binding could be given, with its data, to another claim.

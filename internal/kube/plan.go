@@ -44,9 +44,13 @@ type Request struct {
 	AllowUnreadable bool
 	// ReviveCredentials makes the tokens valid again that a deletion or change has revoked.
 	ReviveCredentials bool
-	// RepeatWork recreates a Job, CronJob or Pod with its old status, so that what it has done since is done again.
+	// RepeatWork recreates a Job, CronJob or Pod with its old status, so that what it has done since is done again. It
+	// also restores the status of a live custom resource whose CRD has no status subresource.
 	RepeatWork bool
 }
+
+// omitsDependents ignores ObjectOnly in an undo, whose OnlyKeys already omits all dependents that a recreated owner does not need.
+func (r *Request) omitsDependents() bool { return r.ObjectOnly && r.Filter.OnlyKeys == nil }
 
 // Plan is a restore that has been checked against the live state, but not applied.
 type Plan struct {
@@ -63,8 +67,8 @@ type Plan struct {
 	sendsSources bool
 	// dependents is nil unless the plan may prune an object.
 	dependents *dependentIndex
-	// reservations holds the values that the last evaluation gives to the keys of the API server's address allocators.
-	// A nil value deletes its key. Each key is among the guards of an evaluated step.
+	// reservations holds the values that the last evaluation gives to keys without a step: address allocators, volumes and
+	// quotas. A nil value deletes its key. Each key is among the guards of an evaluated step.
 	reservations map[string][]byte
 	// newestVersions and confirmedKeys cache readNewestVersion and isWriteKeyInUse, under the common prefix of a
 	// resource's keys.
@@ -72,12 +76,16 @@ type Plan struct {
 	confirmedKeys  map[string]bool
 	// plannedServices holds the keys of the Services whose steps have a source.
 	plannedServices map[string]bool
+	// unreadableObjects holds, by key, the undecodable objects that the deleted owners can own at startRevision.
+	// earlierUnreadableObjects is that of a plan that was made collectionObservationPeriod earlier, or nil.
+	unreadableObjects, earlierUnreadableObjects map[string]unreadableObject
 }
 
 func (s *Store) newPlan(request Request) *Plan {
 	return &Plan{
 		SourceRevision: request.Revision, store: s, request: request, sendsSources: s.backup != nil,
 		newestVersions: map[string]*entry{}, confirmedKeys: map[string]bool{}, plannedServices: map[string]bool{},
+		unreadableObjects: map[string]unreadableObject{},
 	}
 }
 
@@ -86,7 +94,19 @@ func (s *Store) NeedsPlan(request Request) bool { return s.backup != nil || !req
 
 // PlanRestore decides, without writing, what restoring the selection requires.
 func (s *Store) PlanRestore(ctx context.Context, request Request) (*Plan, error) {
+	plan, err := s.makePlan(ctx, request, nil)
+	if err != nil || !plan.needsObservation() {
+		return plan, err
+	}
+	if err := waitForDuration(ctx, collectionObservationPeriod); err != nil {
+		return nil, err
+	}
+	return s.makePlan(ctx, request, plan.unreadableObjects)
+}
+
+func (s *Store) makePlan(ctx context.Context, request Request, earlierUnreadableObjects map[string]unreadableObject) (*Plan, error) {
 	plan := s.newPlan(request)
+	plan.earlierUnreadableObjects = earlierUnreadableObjects
 	if request.CopyAll {
 		plan.store = &Store{client: s.client, Prefix: s.Prefix, isOpaque: true}
 	}
@@ -140,6 +160,9 @@ func (s *Store) PlanRestore(ctx context.Context, request Request) (*Plan, error)
 	err = plan.refuseChangedSinceRestore(ctx, s, steps)
 	if err == nil {
 		err = plan.evaluateSteps(ctx, steps)
+	}
+	if err == nil {
+		err = plan.refuseStepsAboveQuota(ctx, steps)
 	}
 	if err == nil {
 		err = plan.refuseOwnersWithoutAdoption(ctx, steps)

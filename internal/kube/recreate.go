@@ -61,8 +61,7 @@ func (s *Store) readLatestVersions(ctx context.Context, steps []*Step) error {
 func (e *evaluation) recreateObject(ctx context.Context, step *Step) ([]byte, error) {
 	owners := e.checkOwners(ctx, step)
 	edit, hasTokens := recreationEdits[step.Ref.Path], slices.Contains(tokenResources, step.Ref.Path)
-	// A claim's volume names its UID.
-	needsNewUID := hasTokens || step.hadDependents && step.Ref.Path != pathClaims
+	needsNewUID := hasTokens || step.hadDependents
 	if !step.Action.IsWrite() || len(owners) == 0 && edit == nil && !needsNewUID && step.latest == nil {
 		return nil, nil
 	}

@@ -25,6 +25,7 @@ const (
 	pathNamespaces          = "namespaces"
 	pathNodes               = "minions"
 	pathPods                = "pods"
+	pathQuotas              = "resourcequotas"
 	pathRanges              = "ranges"
 	pathReplicaSets         = "replicasets"
 	pathSecrets             = "secrets"

@@ -18,14 +18,18 @@ var fieldDaemonSetTemplate = field{"template", 2}
 // liveMetadataFields describe what has happened to the object since the source version, so a restore leaves them alone.
 var liveMetadataFields = []field{fieldUID, fieldOwnerReferences, fieldFinalizers}
 
-// mergeWithLive returns the value that restores source over live, a later version of the same object.
-func mergeWithLive(source, live *Object) ([]byte, error) {
+// mergeWithLive returns the value that restores source over live, a later version of the same object. restoresStatus
+// treats the status as an ordinary field.
+func mergeWithLive(source, live *Object, restoresStatus bool) ([]byte, error) {
 	if (source.typed == nil) != (live.typed == nil) {
 		return nil, errors.New("the storage encoding has changed between protobuf and JSON")
 	}
 	merged, current := openDocument(source), openDocument(live)
 	if current.err != nil {
 		return nil, current.err
+	}
+	if restoresStatus {
+		merged.status, current.status = field{}, field{}
 	}
 	for _, liveField := range liveMetadataFields {
 		merged.metadata.setField(liveField, current.metadata.getField(liveField))
@@ -71,6 +75,9 @@ func (o *Object) computeFingerprint() fingerprint {
 		reduced.metadata.setField(ignored, nil)
 	}
 	reduced.setUID(getUIDPrefix(o.metadata.GetUID()))
+	if uid := o.getClaimUID(); uid != "" {
+		reduced.setClaimUID(getUIDPrefix(uid))
+	}
 	for _, name := range counterAnnotations {
 		reduced.setAnnotation(name, "")
 	}

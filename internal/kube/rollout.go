@@ -13,7 +13,7 @@ import (
 	"k8s.io/apimachinery/pkg/types"
 )
 
-// informerDelay is the time that a workload's controller gets to see restored rollout records, which it watches separately.
+// informerDelay is the minimum time that a workload's controller gets to see restored rollout records, which it watches separately.
 // If one is missing from its cache, a StatefulSet forgets its current revision, and a Deployment gets a second ReplicaSet.
 const informerDelay = 3 * time.Second
 
@@ -115,7 +115,7 @@ func (*evaluation) checkRolloutRecord(_ context.Context, step *Step) {
 			step.setAction(ActionConflict, "%s would adopt its ReplicaSets; delete that Deployment first", step.competitors[index].Ref)
 			return
 		}
-		step.addDetail("written %s after the rest, so that its controller has seen its %s", informerDelay, step.getRolloutRecordPath())
+		step.addDetail("written at least %s after the rest, so that its controller has seen its %s", informerDelay, step.getRolloutRecordPath())
 	}
 	if step.isRolloutRecord && !step.precedesOwner {
 		step.setAction(ActionSkip, "%s", findEntryExclusion(step.Ref, step.source))

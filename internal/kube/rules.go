@@ -223,6 +223,7 @@ func (e *evaluation) evaluateWrite(ctx context.Context, step *Step) {
 	source, live := step.source.object, step.live.getObject()
 	// A named Namespace or CRD has a step whatever its labels are, because its selected content may need it.
 	keepsLive := e.request.Undelete || step.cascadeOwner != nil || len(e.request.Filter.Labels) > 0 && !step.labelMatch.mayMatch()
+	step.restoresStatus = !keepsLive && e.shouldRestoreStatus(ctx, step)
 	switch {
 	case step.isRolloutRecord && step.live != nil:
 		step.setAction(ActionSkip, "%s", findEntryExclusion(step.Ref, step.source))
@@ -237,7 +238,7 @@ func (e *evaluation) evaluateWrite(ctx context.Context, step *Step) {
 		step.setAction(action, "the name now belongs to another object (a different UID); delete that one, then use restore --revision %d",
 			step.readRevision)
 	case step.live != nil && keepsLive:
-	case step.live.isEquivalent(step.source):
+	case step.live.isEquivalent(step.source) && !step.restoresStatus:
 		e.checkOrdinaryStatus(ctx, step)
 	case e.refuseUndecodable(step, step.source) || e.refuseUndecodable(step, step.live):
 	case live != nil && source == nil && !step.source.isKubernetes():
@@ -248,8 +249,8 @@ func (e *evaluation) evaluateWrite(ctx context.Context, step *Step) {
 		}
 		e.checkLease(ctx, step)
 		for _, check := range []func(context.Context, *Step){
-			e.checkCredential, e.checkObject, e.checkRolloutRecord, e.checkUnknownProgress, e.checkContainers, e.checkAPIVersion,
-			e.checkOrdinaryStatus, e.checkResource, e.checkEncryption, e.reserveAllocations,
+			e.checkCredential, e.checkUnreadableDependents, e.checkObject, e.checkRolloutRecord, e.checkUnknownProgress, e.checkContainers, e.checkAPIVersion,
+			e.checkOrdinaryStatus, e.checkResource, e.checkEncryption, e.rebindVolume, e.reserveAllocations,
 		} {
 			if step.Action.IsWrite() && step.source.isKubernetes() {
 				check(ctx, step)
@@ -265,6 +266,11 @@ func (e *evaluation) checkObject(ctx context.Context, step *Step) {
 	switch {
 	case source == nil:
 		step.addDetail("copied byte for byte: %v", step.source.decodeErr)
+	case step.restoresStatus:
+		step.value, err = mergeWithLive(source, live, true)
+		if merged, err := Decode(step.Key, step.value); err == nil {
+			step.Fields = DescribeChange(live, merged).Fields
+		}
 	case live != nil:
 		step.value, err = step.merged, step.mergeErr
 	default:

@@ -40,7 +40,7 @@ func (s scanScope) listKeyPrefixes(firstRefs []Ref) (prefixes []string) {
 	return prefixes
 }
 
-// scanObjects calls visit, one call at a time, for each decodable object in scope at revision. It omits
+// scanObjects calls visit, one call at a time, for each object in scope at revision, which may be undecodable. It omits
 // excludedResources.
 func (s *Store) scanObjects(ctx context.Context, scope scanScope, revision int64, visit func(*entry)) error {
 	source := s.selectStore(revision)
@@ -54,7 +54,7 @@ func (s *Store) scanObjects(ctx context.Context, scope scanScope, revision int64
 	for _, prefix := range scope.listKeyPrefixes(firstRefs) {
 		group.Go(func() error {
 			return source.scanKeys(ctx, client.SelectPrefix(prefix), func(keyValue *mvccpb.KeyValue) {
-				if version := s.newEntry(ctx, keyValue); version.object != nil {
+				if version := s.newEntry(ctx, keyValue); version.isKubernetes() {
 					mutex.Lock()
 					defer mutex.Unlock()
 					visit(version)

@@ -49,6 +49,12 @@ type Step struct {
 	wasTerminating     bool
 	// hadDependents is true if the garbage collector may have cached sourceUID as absent.
 	hadDependents bool
+	// unreadableDependent is a live, undecodable object that the deleted one may have owned. isCollectionPending is true if
+	// the garbage collector may not yet have processed it.
+	unreadableDependent *Ref
+	isCollectionPending bool
+	// restoresStatus is a result of shouldRestoreStatus.
+	restoresStatus bool
 	// isRolloutRecord marks a ReplicaSet or ControllerRevision that is restored although it has a controller.
 	isRolloutRecord bool
 	// isHeld marks a deleted workload whose controller must see its rollout records first. It is written last, after informerDelay.
@@ -134,7 +140,7 @@ func (s *Step) setLive(live *entry) {
 	if s.adopters != nil || s.source.getObject() == nil || live.getObject() == nil || live.isEquivalent(s.source) {
 		return
 	}
-	s.merged, s.mergeErr = mergeWithLive(s.source.object, live.object)
+	s.merged, s.mergeErr = mergeWithLive(s.source.object, live.object, false)
 	if merged, err := Decode(s.Key, s.merged); err == nil && s.Fields == nil {
 		s.Fields = DescribeChange(live.object, merged).Fields
 	}
@@ -158,7 +164,7 @@ func (s *Step) addDetail(format string, arguments ...any) {
 // ServiceAccounts come early, before the controller can create a new "default" account in a restored Namespace.
 var writeOrder = []string{
 	pathCRDs, pathNamespaces, pathServiceAccounts, "clusterroles", "roles", "clusterrolebindings", "rolebindings",
-	"priorityclasses", "storageclasses", "limitranges", "resourcequotas", "networkpolicies", pathServiceCIDRs,
+	"priorityclasses", "storageclasses", "limitranges", pathQuotas, "networkpolicies", pathServiceCIDRs,
 	pathConfigMaps, pathSecrets, pathVolumes, pathClaims, pathServices, pathControllerRevisions, pathReplicaSets,
 }
 

@@ -148,7 +148,7 @@ func (e *evaluation) checkVolume(ctx context.Context, step *Step) {
 	user := convertEntry[corev1.PersistentVolume](volume).Spec.ClaimRef
 	if volume == nil {
 		step.addDetail("%s no longer exists, so the claim will be Lost", volumeRef)
-	} else if user != nil && (user.Namespace != claim.Namespace || user.Name != claim.Name || user.UID != "" && user.UID != claim.UID) &&
+	} else if user != nil && (user.Namespace != claim.Namespace || user.Name != claim.Name || user.UID != "" && !isSameObject(user.UID, claim.UID)) &&
 		convertEntry[corev1.PersistentVolumeClaim](step.live).Spec.VolumeName == "" {
 		step.setAction(ActionConflict, "%s now belongs to the claim %s/%s", volumeRef, user.Namespace, user.Name)
 	}
@@ -158,13 +158,15 @@ func (e *evaluation) checkVolume(ctx context.Context, step *Step) {
 func (e *evaluation) checkReclaimPolicy(ctx context.Context, step *Step) {
 	volume := convertEntry[corev1.PersistentVolume](step.source)
 	spec := volume.Spec
-	if spec.PersistentVolumeReclaimPolicy == corev1.PersistentVolumeReclaimRetain || spec.ClaimRef == nil || spec.ClaimRef.UID == "" {
+	if spec.ClaimRef == nil || spec.ClaimRef.UID == "" {
 		return
 	}
 	claimRef := Ref{Prefix: step.Ref.Prefix, Path: pathClaims, Namespace: spec.ClaimRef.Namespace, Name: spec.ClaimRef.Name}
-	claim := e.getLive(ctx, claimRef.GetKey())
-	step.guards[claimRef.GetKey()] = claim.getModRevision()
-	if !claim.satisfiesReference(spec.ClaimRef.UID) {
+	claimUID := e.updateClaimReference(ctx, step, claimRef)
+	if spec.PersistentVolumeReclaimPolicy == corev1.PersistentVolumeReclaimRetain {
+		return
+	}
+	if !e.getLive(ctx, claimRef.GetKey()).satisfiesReference(claimUID) {
 		step.setAction(ActionConflict, "without its claim, the reclaim policy %s would destroy its data; restore %s in namespace %s first",
 			spec.PersistentVolumeReclaimPolicy, claimRef, claimRef.Namespace)
 	} else if step.live == nil && volume.Status.Phase == corev1.VolumeReleased {

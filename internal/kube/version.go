@@ -83,26 +83,6 @@ func hasEqualStatus(a, b *Object) bool {
 	return slices.EqualFunc(first.body.getField(first.status), second.body.getField(second.status), bytes.Equal)
 }
 
-// checkOrdinaryStatus reports that a live custom resource keeps a different status, if that is an ordinary field because
-// its CRD has no status subresource. Users may write such a field, but so do controllers that record finished work.
-func (e *evaluation) checkOrdinaryStatus(ctx context.Context, step *Step) {
-	source, live := step.source.object, step.live.getObject()
-	if source == nil || live == nil || !step.Ref.isCustom() || hasEqualStatus(source, live) {
-		return
-	}
-	defined := e.getDefinition(e.getLive(ctx, Ref{Prefix: step.Ref.Prefix, Path: pathCRDs, Name: step.Ref.GetTypeName()}.GetKey()))
-	isOrdinary := slices.ContainsFunc(defined.Spec.Versions, func(version definitionVersion) bool {
-		return version.Name == live.kind.Version && version.Subresources.Status == nil
-	})
-	const reason = "its status differs and is kept, although its CRD has no status subresource; --raw on this object restores that too"
-	switch {
-	case isOrdinary && step.Action == ActionUnchanged:
-		step.setAction(ActionSkip, reason)
-	case isOrdinary && step.Action.IsWrite():
-		step.addDetail(reason)
-	}
-}
-
 // convertCustomResource gives the value a version that the CRD lists as stored, if possible that of the live object.
 // Without a webhook, the API server's conversion changes only apiVersion too.
 func (e *evaluation) convertCustomResource(ctx context.Context, step *Step) (isDecided bool) {

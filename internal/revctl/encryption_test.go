@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +16,7 @@ import (
 	"k8s.io/apiserver/pkg/storage/value"
 	aestransformer "k8s.io/apiserver/pkg/storage/value/encrypt/aes"
 
+	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
@@ -117,4 +119,24 @@ resources: [{resources: [configmaps], providers: [{aesgcm: {keys: [{name: key1, 
 	term.requireFailure("cannot be restored safely", command, writeConfig(retiredKey, currentKey))
 	term.requireSuccess(command, writeConfig(currentKey, retiredKey))
 	term.requireSuccess("get cm/db -n shop --encryption-config %s", writeConfig(currentKey))
+}
+
+func TestUndeleteWithoutKeysRefusesOwnerWhileEncryptedObjectsAreDeleted(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	term.putNamespace("shop", "shop")
+	term.putConfigMap("shop/owner", "", "")
+	for index := range 100 {
+		term.putSecret(fmt.Sprint("db-", index), "current")
+	}
+	term.deletePrefix("/registry/configmaps/")
+	var deletedCount atomic.Int32
+	endpoint := clustertest.StartProxy(t, term.cluster.GetEndpoints()[0], clustertest.ProxyHooks{BeforeCall: func(method string) (err error) {
+		if method == historypb.History_ListVersions_FullMethodName {
+			_, err = term.client.Delete(t.Context(), fmt.Sprint("/registry/secrets/shop/db-", deletedCount.Add(1)))
+		}
+		return err
+	}})
+	result := term.executeOnEndpoints([]string{endpoint}, nil, "undelete cm/owner -n shop --yes --wait 0")
+	require.Equal(t, 1, result.exitCode)
+	require.Contains(t, result.stdout, "the owners of secret/db-99 cannot be read")
 }

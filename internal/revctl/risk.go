@@ -19,7 +19,7 @@ type riskFlag struct {
 func listRiskFlags(request *kube.Request) []riskFlag {
 	return []riskFlag{
 		{"revive-credentials", &request.ReviveCredentials, "keep the UIDs that tokens name and restore token Secrets, which makes revoked tokens valid again"},
-		{"repeat-work", &request.RepeatWork, "recreate Jobs, CronJobs and Pods with their old status, so that they repeat what they have done since"},
+		{"repeat-work", &request.RepeatWork, "give Jobs, CronJobs, Pods and custom resources without a status subresource their old status, so that they repeat what they have done since"},
 		{"allow-unchecked", &request.AllowUnchecked, "write or delete encrypted values although they may be terminating, duplicate an address or break another rule"},
 		{"allow-unreadable", &request.AllowUnreadable, "write values whose encryption key the API servers may lack, which would fail every list of their type"},
 	}

@@ -17,14 +17,13 @@ A Deployment whose ReplicaSets are recreated is also written 3 seconds after the
 
 ## Cost
 
-Such a restore takes 3 seconds longer and is not atomic. A controller whose cache lags by more than that can still lose the race.
+Such a restore takes 3 seconds longer and is not atomic. A longer lag needed [another fix](lagging-cache-completes-held-rollout.md).
 
 ## Test
 
-`TestDeploymentInRolloutIsWrittenAfterItsReplicaSets` in internal/kube. `HeldRollout` in test/kubernetes waits for the controller's
-cache between the two writes, so that it does not depend on the delay.
+`TestDeploymentInRolloutIsWrittenAfterItsReplicaSets` in internal/kube.
 
 ## What failed
 
-The store cannot see a controller's cache, so there is no event to wait for. A Deployment whose ReplicaSets still exist is not
+It was wrongly assumed that there is no event to wait for. A Deployment whose ReplicaSets still exist is not
 delayed, because the garbage collector would delete them meanwhile.

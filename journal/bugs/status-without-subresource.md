@@ -1,4 +1,4 @@
-# A different status was reported as unchanged for a CRD without that subresource
+# The status of a custom resource without that subresource was not restored
 
 Found by an independent model tester (area: operator's tools).
 
@@ -12,17 +12,19 @@ After a bad change of the field `status`, `restore` printed "Nothing to restore"
 
 ## Fix
 
-The live status is still kept. If nothing else differs, a named object is a conflict and one in a set is listed as skipped,
-with `--raw` as the way to restore it. An update names the difference.
+`managedFields` shows who has written it. If that is only kubectl or Helm, it is restored like any field, and a change after the plan stops
+the restore. If the live status has such a manager and a controller has written it too, it is a conflict. A controller's status is kept, as with
+the subresource, and the plan says so. `--repeat-work` restores the status in all cases.
 
 ## Cost
 
-A repeated restore of such an object is refused once its controller has written the status.
+A user's own program counts as a controller, so its status needs `--repeat-work`.
 
 ## Test
 
-`TestDifferentStatusIsReportedWithoutSubresource` in internal/kube.
+status_test.go and `TestDifferentStatusIsReportedWithoutSubresource` in internal/kube.
 
 ## What failed
 
-Restoring the field was rejected. Workflow engines record finished work there, and would repeat it.
+Always restoring the field was rejected: workflow engines record finished work there, and would repeat it. The first fix only reported the
+difference, so a restore of a set, or of an object with another changed field, kept the bad status and exited with 0.

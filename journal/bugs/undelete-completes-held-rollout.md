@@ -20,8 +20,8 @@ outdated replicas, are written before it without their reference. The controller
 ## Cost
 
 More keys in such a plan. A StatefulSet with a held rollout is written 3 s after the rest, so that plan is not atomic; the same
-command completes it after an interruption. A controller whose watch of ControllerRevisions is later than that still loses the
-revision. The records of a StatefulSet that an operator rebuilds are not restored, because its status, which
+command completes it after an interruption. A longer lag needed
+[another fix](lagging-cache-completes-held-rollout.md). The records of a StatefulSet that an operator rebuilds are not restored, because its status, which
 names the current revision, is not.
 
 ## Test

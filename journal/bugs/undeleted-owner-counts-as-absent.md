@@ -22,8 +22,8 @@ again. A Job's selector and labels get the new UID too.
 ## Cost
 
 Deployments, StatefulSets, Jobs, Services with a selector and most custom resources no longer keep their whole UID. Their
-values are sent instead of being copied by the server, so a large plan needs `--in-batches` sooner. A claim keeps its UID,
-because its volume names it. `--revive-credentials` now keeps only the UIDs that tokens name, and
+values are sent instead of being copied by the server, so a large plan needs `--in-batches` sooner. Claims
+[followed later](undeleted-claim-counts-as-absent.md). `--revive-credentials` now keeps only the UIDs that tokens name, and
 the plan then says to restart the
 controller manager.
 

@@ -2,17 +2,13 @@ package kubernetes
 
 import (
 	"github.com/stretchr/testify/require"
-
-	"github.com/voskar-cloud/revstore/client"
-	"github.com/voskar-cloud/revstore/internal/kube"
-	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
 
 // collectorCases check that a recreated object has what its controller and the garbage collector need.
 var collectorCases = map[string]func(*operator){
 	"UndeletedOwner": testUndeletedOwner, "TerminatingClaim": testTerminatingClaim, "HeldRollout": testHeldRollout,
 	"PausedDeployment": testPausedDeployment, "InterruptedJob": testInterruptedJob, "ManualEndpoints": testManualEndpoints,
-	"LaterAdoptedClaim": testLaterAdoptedClaim,
+	"LaterAdoptedClaim": testLaterAdoptedClaim, "ClaimWithDependent": testClaimWithDependent, "ExceededQuota": testExceededQuota,
 }
 
 func testUndeletedOwner(o *operator) {
@@ -60,24 +56,43 @@ func testHeldRollout(o *operator) {
 	o.runScript("kubectl delete statefulset/db -n $NS")
 	o.waitForOutput("kubectl get pods,controllerrevisions -n $NS -o name", "")
 
-	// The test waits for the controller's cache between the two writes, because a loaded machine can exceed the fixed delay.
-	ctx, store := o.t.Context(), kube.NewStore(client.Wrap(clustertest.NewClient(o.t, o.plane.cluster)), kube.DefaultPrefix)
-	plan, err := store.PlanRestore(ctx, kube.Request{Undelete: true, Selection: kube.Selection{Keys: client.SelectKey("/registry/statefulsets/" + o.namespace + "/db")}})
-	require.NoError(o.t, err)
-	require.NoError(o.t, plan.Apply(ctx, func(progress kube.Progress) {
-		if progress.WrittenCount < progress.TotalCount {
-			o.waitForControllerRevisionCache()
-		}
-	}))
+	o.runScript("revctl undelete statefulset/db -n $NS --yes --wait 0")
 	o.waitForOutput(podImagesQuery, "db canary")
 }
 
-// waitForControllerRevisionCache returns when the informer that the StatefulSet controller shares with the garbage collector
-// has seen all earlier ControllerRevisions, which the collection of a later one shows.
-func (o *operator) waitForControllerRevisionCache() {
-	o.applyManifest(`{apiVersion: apps/v1, kind: ControllerRevision, revision: 1, data: {}, metadata: {name: barrier,
-  ownerReferences: [{apiVersion: v1, kind: ConfigMap, name: absent, uid: absent}]}}`)
-	o.waitForOutput("kubectl get controllerrevision/barrier -n $NS --ignore-not-found -o name", "")
+// testClaimWithDependent undeletes a claim whose UID the garbage collector has cached as absent.
+func testClaimWithDependent(o *operator) {
+	o.applyManifest(`{apiVersion: v1, kind: List, items: [{apiVersion: v1, kind: ConfigMap, metadata: {name: second}},
+  {apiVersion: v1, kind: PersistentVolume, metadata: {name: owner}, spec: {capacity: {storage: 1Gi}, accessModes: [ReadWriteOnce],
+    storageClassName: owner, persistentVolumeReclaimPolicy: Retain, csi: {driver: example.com, volumeHandle: owner}}},
+  {apiVersion: v1, kind: PersistentVolumeClaim, metadata: {name: data},
+   spec: {storageClassName: owner, accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}}]}`)
+	phaseQuery := formatFieldQuery("pv/owner pvc/data --ignore-not-found", "{..phase}")
+	o.waitForOutput(phaseQuery, "Bound Bound")
+	formatClaimReference := func() string {
+		return `{apiVersion: v1, kind: PersistentVolumeClaim, name: data, uid: ` + o.getField("pvc/data", uidPath) + `}`
+	}
+	o.applyManifest(`{apiVersion: v1, kind: Secret, metadata: {name: earlier, ownerReferences: [` + formatClaimReference() + `]}}`)
+	o.runScript("kubectl delete pvc/data -n $NS")
+	o.waitForOutput("kubectl get secrets -n $NS -o name", "")
+	o.waitForOutput(phaseQuery, "Released")
+
+	o.runScript("revctl undelete pvc/data -n $NS --yes --wait 0")
+	o.waitForOutput(phaseQuery, "Bound Bound")
+	o.applyManifest(`{apiVersion: v1, kind: Secret, metadata: {name: shared, ownerReferences: [` + formatClaimReference() + `,
+  {apiVersion: v1, kind: ConfigMap, name: second, uid: ` + o.getField("configmap/second", uidPath) + `}]}}`)
+	o.runScript("kubectl delete configmap/second -n $NS")
+	o.waitForOutput(formatFieldQuery("secret/shared", "{.metadata.ownerReferences[*].name}"), "data")
+}
+
+func testExceededQuota(o *operator) {
+	usageQuery := formatFieldQuery("quota/counts", "{.status.used.secrets}")
+	o.runScript("kubectl create secret generic first -n $NS && kubectl create secret generic second -n $NS && kubectl delete secrets -n $NS --all")
+	o.runScript("kubectl create quota counts -n $NS --hard secrets=1")
+	o.waitForOutput(usageQuery, "0")
+	o.requireFailure("revctl undelete secrets -n $NS --yes --wait 0", "would raise secrets to 2")
+	o.runScript("revctl undelete secret/first -n $NS --yes --wait 0")
+	o.requireFailure("revctl undelete secret/second -n $NS --yes --wait 0", "would raise secrets to 2")
 }
 
 func testPausedDeployment(o *operator) {

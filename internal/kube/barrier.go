@@ -1,0 +1,119 @@
+package kube
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	appsv1 "k8s.io/api/apps/v1"
+	coordinationv1 "k8s.io/api/coordination/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/util/uuid"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+)
+
+const (
+	barrierPollInterval = 100 * time.Millisecond
+	barrierTimeout      = 5 * time.Minute
+)
+
+// waitForRolloutRecords returns when the controllers of the delayed workloads among steps have seen their rollout records.
+func (p *Plan) waitForRolloutRecords(ctx context.Context, steps []*Step) error {
+	err := waitForDuration(ctx, informerDelay)
+	isSynchronized := map[string]bool{}
+	for _, step := range steps {
+		if err != nil || !step.needsDelay() {
+			continue
+		}
+		barrier := Ref{Prefix: step.Ref.Prefix, Path: step.getRolloutRecordPath(), Namespace: step.Ref.Namespace}
+		if !isSynchronized[barrier.getResourcePrefix()] {
+			isSynchronized[barrier.getResourcePrefix()] = true
+			barrier.Name = "revctl-barrier-" + strings.ToLower(rand.Text())
+			err = p.waitForInformer(ctx, barrier)
+		}
+	}
+	return err
+}
+
+// waitForInformer creates barrier with an absent owner, and waits for its deletion. The garbage collector shares its informers
+// with the workloads' controllers, so they have then seen all earlier writes of that resource. A controller manager that
+// does not renew its Lease fills its caches before it acts again, so the wait also ends when that Lease expires.
+func (p *Plan) waitForInformer(ctx context.Context, barrier Ref) (err error) {
+	leaseKey := Ref{Prefix: barrier.Prefix, Path: pathLeases, Namespace: metav1.NamespaceSystem, Name: "kube-controller-manager"}.GetKey()
+	found, err := p.store.readKeys(ctx, clientv3.OpGet(leaseKey))
+	if err != nil {
+		return err
+	}
+	lease := convertEntry[coordinationv1.Lease](p.store.newEntry(ctx, found[0])).Spec
+	if lease.LeaseDurationSeconds == nil {
+		return nil
+	}
+	if err := p.createBarrier(ctx, barrier); err != nil {
+		return fmt.Errorf("create %s: %w", barrier, err)
+	}
+	defer func() {
+		deleteCtx, cancel := p.store.client.LimitContext(context.WithoutCancel(ctx))
+		defer cancel()
+		_, deleteErr := p.store.client.Delete(deleteCtx, barrier.GetKey())
+		err = errors.Join(err, deleteErr)
+	}()
+	leaseRevision, startTime, renewalTime := found[0].ModRevision, time.Now(), time.Now()
+	for time.Since(startTime) < barrierTimeout {
+		readTime := time.Now()
+		found, err = p.store.readKeys(ctx, clientv3.OpGet(leaseKey), clientv3.OpGet(barrier.GetKey()))
+		if err != nil || found[1] == nil {
+			return err
+		}
+		if found[0].GetModRevision() != leaseRevision {
+			leaseRevision, renewalTime = found[0].GetModRevision(), time.Now()
+		} else if readTime.Sub(renewalTime) > time.Duration(*lease.LeaseDurationSeconds)*time.Second {
+			return nil
+		}
+		if err := waitForDuration(ctx, barrierPollInterval); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("the garbage collector has not deleted %s within %s, so the cache of kube-controller-manager may lack the restored %s; "+
+		"repeat the command when it has caught up, or while it is stopped", barrier, barrierTimeout, barrier.Path)
+}
+
+// createBarrier writes a ControllerRevision, or a ReplicaSet without replicas, as JSON, which every API server can decode.
+func (p *Plan) createBarrier(ctx context.Context, barrier Ref) error {
+	labels := map[string]string{"revctl-barrier": string(uuid.NewUUID())}
+	object := map[string]any{
+		"apiVersion": appsv1.SchemeGroupVersion.String(), "kind": findResourceByPath(barrier.Path).Kind,
+		"metadata": metav1.ObjectMeta{
+			Namespace: barrier.Namespace, Name: barrier.Name, UID: uuid.NewUUID(), CreationTimestamp: metav1.Now(),
+			// No workload adopts an object that has a controller.
+			OwnerReferences: []metav1.OwnerReference{{APIVersion: "v1", Kind: "ConfigMap", Name: barrier.Name, UID: uuid.NewUUID(), Controller: new(true)}},
+		},
+	}
+	if barrier.Path == pathReplicaSets {
+		object["spec"] = appsv1.ReplicaSetSpec{Replicas: new(int32(0)), Selector: &metav1.LabelSelector{MatchLabels: labels}}
+	}
+	plaintext, err := json.Marshal(object)
+	if err != nil {
+		return err
+	}
+	e, step := p.newEvaluation(), &Step{Key: barrier.GetKey(), Ref: barrier, Action: ActionCreate}
+	step.source = p.store.newEntry(ctx, &mvccpb.KeyValue{Key: []byte(step.Key), Value: plaintext})
+	if e.checkEncryption(ctx, step); e.err != nil {
+		return e.err
+	}
+	if step.Action != ActionCreate {
+		return errors.New(step.Details[0])
+	}
+	value, err := p.store.encryptValue(ctx, step.Key, plaintext)
+	if err == nil {
+		// readNewestPut would take an ordinary put for a write of the API server.
+		_, err = p.store.client.ApplyRestore(ctx, p.SourceRevision, []*historypb.RestoreWrite{{Key: []byte(step.Key), Action: &historypb.RestoreWrite_Value{Value: value}}})
+	}
+	return err
+}

@@ -1,0 +1,89 @@
+package kube_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/api/resource"
+	"k8s.io/apimachinery/pkg/runtime"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
+)
+
+const quotaKey, configMapPrefix = "/registry/resourcequotas/shop/limits", "/registry/configmaps/shop/"
+
+func newResourceList(name corev1.ResourceName, quantity string) corev1.ResourceList {
+	return corev1.ResourceList{name: resource.MustParse(quantity)}
+}
+
+func (f *fixture) putQuota(name corev1.ResourceName, limit string, scopes ...corev1.ResourceQuotaScope) {
+	f.putObject(quotaKey, &corev1.ResourceQuota{
+		ObjectMeta: kubetest.NewMetadata("limits"), Spec: corev1.ResourceQuotaSpec{Hard: newResourceList(name, limit), Scopes: scopes},
+		Status: corev1.ResourceQuotaStatus{Used: newResourceList(name, "0")},
+	})
+}
+
+func (f *fixture) putNamedConfigMap(name string) (revision int64) {
+	return f.putObject(configMapPrefix+name, &corev1.ConfigMap{ObjectMeta: kubetest.NewMetadata(name)})
+}
+
+func TestUndeleteRefusesObjectAboveQuota(t *testing.T) {
+	metadata := kubetest.NewMetadata("web")
+	pod := &corev1.Pod{ObjectMeta: metadata, Spec: corev1.PodSpec{Containers: []corev1.Container{{Resources: corev1.ResourceRequirements{
+		Requests: newResourceList("cpu", "500m"), Limits: newResourceList("memory", "1Gi"),
+	}}}}}
+	claim := &corev1.PersistentVolumeClaim{ObjectMeta: metadata, Spec: corev1.PersistentVolumeClaimSpec{
+		StorageClassName: new("fast"), Resources: corev1.VolumeResourceRequirements{Requests: newResourceList("storage", "2Gi")},
+	}}
+	runWithEachEncoding(t, func(t *testing.T, f *fixture) {
+		for _, test := range []struct {
+			path                    string
+			object                  runtime.Object
+			name                    corev1.ResourceName
+			lowLimit, expectedUsage string
+		}{
+			{"configmaps", &corev1.ConfigMap{ObjectMeta: metadata}, "configmaps", "0", "1"},
+			{"deployments", newDeployment("web:1", 1), "count/deployments.apps", "0", "1"},
+			{"pods", pod, "requests.cpu", "499m", "500m"},
+			{"pods", pod, "limits.memory", "1Mi", "1Gi"},
+			{"persistentvolumeclaims", claim, "fast.storageclass.storage.k8s.io/requests.storage", "1Gi", "2Gi"},
+			{"services/specs", &corev1.Service{ObjectMeta: metadata, Spec: corev1.ServiceSpec{Type: "LoadBalancer"}}, "services.loadbalancers", "0", "1"},
+		} {
+			key := "/registry/" + test.path + "/shop/web"
+			f.putQuota(test.name, test.lowLimit)
+			requireDecision(t, f.planUndelete(key, test.object), kube.ActionConflict, "would raise "+string(test.name)+" to "+test.expectedUsage)
+			f.putQuota(test.name, test.lowLimit, corev1.ResourceQuotaScopeTerminating)
+			requireDecision(t, f.makePlan(client.SelectKey(key), undelete), kube.ActionCreate, "")
+			f.putQuota(test.name, test.expectedUsage)
+			f.restoreKey(key, undelete)
+			require.Equal(t, test.expectedUsage, new(readObject[*corev1.ResourceQuota](f, quotaKey).Status.Used[test.name]).String())
+		}
+	})
+}
+
+func TestQuotaIsCheckedAgainBeforeWrite(t *testing.T) {
+	f := startFixture(t)
+	f.putQuota("configmaps", "1")
+	plan := f.planUndelete(configMapPrefix+"first", &corev1.ConfigMap{ObjectMeta: kubetest.NewMetadata("first")})
+	f.putNamedConfigMap("second")
+	require.ErrorContains(t, f.applyPlan(plan), "would raise configmaps to 2")
+}
+
+func TestQuotaAdmitsRestoreWithoutNetIncreaseAndUndeleteOfItsNamespace(t *testing.T) {
+	f := startFixture(t)
+	f.putQuota("configmaps", "0")
+	request := kube.Request{Revision: f.putNamedConfigMap("first"), Prune: true}
+	f.deletePrefix(configMapPrefix)
+	f.putNamedConfigMap("second")
+	plan := f.makePlan(client.SelectPrefix(configMapPrefix), request)
+	require.Equal(t, []string{"create configmap/first", "delete configmap/second"}, listDecisions(plan))
+	require.NoError(t, f.applyPlan(plan))
+
+	f.deletePrefix("/registry/")
+	plan = f.makePlan(client.SelectKey(namespaceKey), undelete)
+	require.Equal(t, []string{"create namespace/shop", "create resourcequota/limits", "create configmap/first"}, listDecisions(plan))
+	require.NoError(t, f.applyPlan(plan))
+}

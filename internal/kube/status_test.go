@@ -1,0 +1,53 @@
+package kube_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+)
+
+func (f *fixture) putWidgetStatus(size int, phase string, managers ...string) (revision int64) {
+	var entries []string
+	for _, manager := range managers {
+		entries = append(entries, fmt.Sprintf(`{"manager":%q,"operation":"Update","fieldsType":"FieldsV1","fieldsV1":{"f:status":{"f:phase":{}}}}`, manager))
+	}
+	metadata := `"name":"web","managedFields":[` + strings.Join(entries, ",") + "]"
+	return f.putValue(widgetKey, strings.Replace(formatWidget("v1", size, phase), `"name":"web"`, metadata, 1))
+}
+
+func TestStatusWithoutSubresourceIsRestoredIfOnlyUsersWroteIt(t *testing.T) {
+	f := startFixture(t)
+	f.putWidgetDefinition(bothVersions, `"v1","v2"`)
+	request := kube.Request{Revision: f.putWidgetStatus(1, "Good", "kubectl-create")}
+	for _, size := range []int{1, 2} {
+		f.putWidgetStatus(size, "Bad", "kubectl-patch")
+		f.restoreKey(widgetKey, request)
+		require.Contains(t, f.getValue(widgetKey), `"spec":{"size":1},"status":{"phase":"Good"}`)
+		require.NotContains(t, f.getValue(widgetKey), "kubectl-patch")
+	}
+
+	f.putWidgetStatus(1, "Bad", "kubectl-patch")
+	plan := f.makePlan(client.SelectKey(widgetKey), request)
+	f.putWidgetStatus(1, "Edited", "kubectl-patch")
+	require.ErrorIs(t, f.applyPlan(plan), client.ErrConflict)
+}
+
+func TestControllerStatusWithoutSubresourceNeedsRepeatWork(t *testing.T) {
+	f := startFixture(t)
+	f.putWidgetDefinition(bothVersions, `"v1","v2"`)
+	request := kube.Request{Revision: f.putWidgetStatus(1, "Running", "engine")}
+	f.putWidgetStatus(2, "Finished", "engine")
+	f.restoreKey(widgetKey, request)
+	require.Contains(t, f.getValue(widgetKey), `"spec":{"size":1},"status":{"phase":"Finished"}`)
+
+	f.putWidgetStatus(2, "Finished", "engine", "kubectl-patch")
+	requireDecision(t, f.makePlan(client.SelectKey(widgetKey), request), kube.ActionConflict, "--repeat-work")
+	request.RepeatWork = true
+	f.restoreKey(widgetKey, request)
+	require.Contains(t, f.getValue(widgetKey), `"status":{"phase":"Running"}`)
+}

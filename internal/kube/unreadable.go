@@ -1,0 +1,72 @@
+package kube
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// collectionObservationPeriod is the time for which a plan watches undecodable objects for deletions by the garbage collector.
+const collectionObservationPeriod = 3 * time.Second
+
+// unreadableObject is a live object whose owner references cannot be read.
+type unreadableObject struct {
+	ref         Ref
+	modRevision int64
+}
+
+// findUnreadableDependents sets unreadableDependent and isCollectionPending in owners.
+func (p *Plan) findUnreadableDependents(graph *ownerGraph, owners []*Step) {
+	if p.request.AllowUnchecked || len(p.unreadableObjects) == 0 {
+		return
+	}
+	// Both maps have an element for each namespace, and one under "" for the whole cluster.
+	newestObjects, hasDeletions := map[string]unreadableObject{}, map[string]bool{}
+	for _, object := range p.unreadableObjects {
+		for _, namespace := range []string{"", object.ref.Namespace} {
+			if object.modRevision > newestObjects[namespace].modRevision {
+				newestObjects[namespace] = object
+			}
+		}
+	}
+	for key, object := range p.earlierUnreadableObjects {
+		if _, isLive := p.unreadableObjects[key]; !isLive {
+			hasDeletions[""], hasDeletions[object.ref.Namespace] = true, true
+		}
+	}
+	for _, owner := range owners {
+		// A version that precedes the owner's creation cannot contain its UID.
+		newest := newestObjects[owner.Ref.Namespace]
+		if owner.source == nil || newest.modRevision <= owner.source.CreateRevision {
+			continue
+		}
+		owner.unreadableDependent = &newest.ref
+		// Without a decodable dependent, nothing shows that the garbage collector has reached an operator's Secrets.
+		owner.isCollectionPending = hasDeletions[owner.Ref.Namespace] || owner.Ref.isCustom() && !owner.hadDependents ||
+			slices.ContainsFunc(graph.listDirectDependents(owner), func(object *liveDependent) bool { return !object.isRetained && !object.isTerminating })
+	}
+}
+
+// needsObservation reports whether the plan would recreate an object that may own a live, undecodable one.
+func (p *Plan) needsObservation() bool {
+	return slices.ContainsFunc(p.Steps, func(step *Step) bool {
+		return step.unreadableDependent != nil && step.live == nil && (step.Action == ActionCreate || step.isCollectionPending)
+	})
+}
+
+// checkUnreadableDependents refuses to recreate an owner while the garbage collector may still delete its undecodable dependents.
+func (*evaluation) checkUnreadableDependents(_ context.Context, step *Step) {
+	if step.Action == ActionCreate && step.isCollectionPending {
+		step.refuseUnchecked("the garbage collector may still delete what it owned, and the owners of " + step.unreadableDependent.String() +
+			" cannot be read; give --encryption-config")
+	}
+}
+
+func waitForDuration(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}
