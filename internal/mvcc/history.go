@@ -22,7 +22,7 @@ const (
 	defaultPageVersionCount = 1000
 	maxPageVersionCount     = 10_000
 	maxPageBytes            = 4 << 20
-	// pageMarginBytes is left for the other fields, which can include the first key of the next page.
+	// pageMarginBytes is left for the other fields, apart from the keys in the page token.
 	pageMarginBytes  = 64 << 10
 	maxPageScanCount = 100_000
 	// maxPageRevisionSpan applies with a filter, because the engine skips the other events without a visit.
@@ -45,7 +45,7 @@ type pageToken struct {
 	// the later ones were listed, and an earlier one was not.
 	revision kv.Revision
 	lastKey  []byte
-	// nextKey is set once the listing has reached the versions that predate the window.
+	// nextKey is set once the listing has reached the versions that predate the window. It is a prefix of the next key.
 	nextKey []byte
 }
 
@@ -138,13 +138,13 @@ type versionPage struct {
 }
 
 // reserveEntry counts the scanned version of event, or sets hasMore and returns false if the page has no room for it.
-func (p *versionPage) reserveEntry(event *kv.Event) bool {
+// tokenBytes is the size of the keys in the page token if the page ends after that version.
+func (p *versionPage) reserveEntry(event *kv.Event, tokenBytes int) bool {
 	entryBytes := versionOverheadBytes + len(event.Current.Key) + len(event.Previous.Value)
 	if p.request.WithValues {
 		entryBytes += len(event.Current.Value)
 	}
-	// The page token can repeat the key.
-	isTooLarge := len(p.versions) > 0 && p.sizeBytes+entryBytes+len(event.Current.Key) > maxPageBytes-pageMarginBytes
+	isTooLarge := len(p.versions) > 0 && p.sizeBytes+entryBytes+tokenBytes > maxPageBytes-pageMarginBytes
 	limit := min(cmp.Or(max(p.request.Limit, 0), defaultPageVersionCount), maxPageVersionCount)
 	p.hasMore = int64(len(p.versions)) >= limit || isTooLarge || p.scanCount >= maxPageScanCount || p.err != nil
 	p.scanCount++
@@ -175,7 +175,7 @@ func (p *versionPage) addChanges() error {
 		if header.Revision != p.position.revision {
 			p.position = pageToken{revision: header.Revision}
 		}
-		if !p.reserveEntry(event) {
+		if !p.reserveEntry(event, len(event.Current.Key)) {
 			return false
 		}
 		p.position.lastKey = bytes.Clone(event.Current.Key)
@@ -203,12 +203,14 @@ func (p *versionPage) addPredatingVersions() error {
 	if bytes.Compare(p.position.nextKey, query.Keys.Start) > 0 {
 		query.Keys.Start = p.position.nextKey
 	}
+	var previousKey []byte
 	return p.ScanKeys(query, func(version *kv.KeyValue) bool {
 		event := &kv.Event{Current: *version}
-		if !p.reserveEntry(event) {
-			p.position.nextKey = bytes.Clone(version.Key)
+		if !p.reserveEntry(event, len(p.position.lastKey)+len(version.Key)+1) {
+			p.position.nextKey = findSeparator(previousKey, version.Key)
 			return false
 		}
+		previousKey = append(previousKey[:0], version.Key...)
 		// The window can pass versions that an earlier page listed as changes.
 		switch {
 		case version.ModRevision > p.position.revision:
@@ -224,6 +226,15 @@ func (p *versionPage) addPredatingVersions() error {
 		}
 		return true
 	})
+}
+
+// findSeparator returns the shortest prefix of key that is above previousKey, which is below key.
+func findSeparator(previousKey, key []byte) []byte {
+	sharedBytes := 0
+	for sharedBytes < len(previousKey) && previousKey[sharedBytes] == key[sharedBytes] {
+		sharedBytes++
+	}
+	return bytes.Clone(key[:sharedBytes+1])
 }
 
 func (p *versionPage) addVersion(header *kv.RevisionHeader, event *kv.Event, predatesWindow bool) {

@@ -3,6 +3,7 @@ package mvcc_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -310,4 +311,29 @@ func TestResolveTimeRefusesTimeBeforeRevisionDatedInFuture(t *testing.T) {
 	require.EqualValues(t, 2, revision)
 	_, err = f.resolveTime(4 * time.Minute)
 	require.ErrorContains(t, err, "the revisions after 3 are dated")
+}
+
+func TestPageTokenOfLargeKeyFitsDefaultReceiveLimit(t *testing.T) {
+	for _, predatingCount := range []int{1, 5} {
+		f := newFixture(t)
+		keys := []string{"a1", "a2", "a3", "a4", "a5" + strings.Repeat("k", 500_000)}
+		for index, key := range slices.Backward(keys) {
+			f.write(newPut(key, strings.Repeat("v", 1_000_000)))
+			if index == len(keys)-predatingCount {
+				f.execute(mvcc.EncodePurge(&historypb.PurgeRequest{}))
+			}
+		}
+		request := &historypb.ListVersionsRequest{Key: []byte("a"), RangeEnd: []byte("b"), WithValues: true}
+		var listedKeys []string
+		for hasMore := true; hasMore; hasMore = len(request.PageToken) > 0 {
+			response, err := f.ListVersions(request, mvcc.NewUnsharedBudget())
+			require.NoError(t, err)
+			require.LessOrEqual(t, proto.Size(response), 4<<20)
+			for _, version := range response.Versions {
+				listedKeys = append(listedKeys, string(version.Key))
+			}
+			request.PageToken = response.NextPageToken
+		}
+		require.True(t, slices.Equal(keys, listedKeys))
+	}
 }

@@ -8,6 +8,8 @@
 
 **Fix.** `reserveEntry` ends a page before the version that would not fit, and leaves 64 KiB for the page token. A page always takes its first version.
 
-**Cost.** None. A following key above 64 KiB can still push the token of a full page beyond the limit.
+That left the token itself, which held the whole first key of the next page: a key of 500,000 bytes made a page of 4,500,157. The token now holds the shortest prefix of that key above the last scanned one, whose size the page has already counted. Earlier releases accept it.
 
-**Test.** `TestPageOfListVersionsFitsDefaultReceiveLimit` in `internal/mvcc`.
+**Cost.** None.
+
+**Tests.** `TestPageOfListVersionsFitsDefaultReceiveLimit` and `TestPageTokenOfLargeKeyFitsDefaultReceiveLimit` in `internal/mvcc`.
