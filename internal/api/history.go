@@ -110,7 +110,11 @@ func (s *historyServer) executeRestore(ctx context.Context, request *historypb.R
 	})
 	defer budget.releaseMemory()
 	if err == nil && command != nil {
+		planned, _ := response.(*historypb.RestoreResponse)
 		response, err = executeAndRelease(ctx, s.Member, command, release)
+		if applied, isApplied := response.(*historypb.RestoreResponse); isApplied && request.GetWrites() == nil {
+			mvcc.AddSkippedChanges(applied, planned)
+		}
 	} else {
 		release()
 	}

@@ -32,7 +32,7 @@ func (e *evaluation) checkLease(ctx context.Context, step *Step) {
 	switch {
 	// A member of an earlier release ignores the action.
 	case status.Code(err) == codes.FailedPrecondition || err == nil && len(response.GetChanges()) == 0:
-		step.setAction(ActionConflict, "its lease can be kept only at cluster version 3; upgrade every member, or restore the key without a filter")
+		step.setAction(ActionConflict, "its lease can be kept only at cluster version 3; upgrade and start every member")
 	case err != nil:
 		e.err = err
 	case response.GetChanges()[0].GetLeaseExpired():

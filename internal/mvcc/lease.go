@@ -90,7 +90,7 @@ func (a *applier) applyLeaseGrant(request *pb.LeaseGrantRequest) (any, error) {
 	case a.leases.hasLease(id):
 		return nil, rpctypes.ErrGRPCLeaseExist
 	}
-	l := &lease{id: id, ttlSeconds: max(request.TTL, minLeaseTTLSeconds)}
+	l := &lease{id: id, ttlSeconds: max(request.TTL, minLeaseTTLSeconds), observedRevision: a.revision}
 	if a.clusterVersion >= ClusterVersion3 {
 		l.grantRevision = a.revision
 	}

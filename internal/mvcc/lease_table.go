@@ -28,6 +28,9 @@ type lease struct {
 	ttlSeconds int64
 	// grantRevision was current at the grant. It is zero for a lease that was copied, or granted before ClusterVersion3.
 	grantRevision kv.Revision
+	// observedRevision is a revision by which this process has seen the lease. It is not encoded and differs between
+	// members, so no result of Apply may depend on it.
+	observedRevision kv.Revision
 	leaseTimer
 	// keys is not part of the encoded state: it is rebuilt from the engine.
 	keys       map[string]struct{}
@@ -97,7 +100,7 @@ func (t *leaseTable) getQueue(l *lease) *leaseQueue {
 func (t *leaseTable) loadLeases(leases []*lease, engine storage.Engine) error {
 	byID := make(map[kv.LeaseID]*lease, len(leases))
 	for _, l := range leases {
-		byID[l.id] = l
+		byID[l.id], l.observedRevision = l, engine.GetRevision()
 	}
 	var unknownErr error
 	err := engine.ScanLeasedKeys(func(key []byte, id kv.LeaseID) {
@@ -132,6 +135,20 @@ func (t *leaseTable) hasLeaseEnded(version *kv.KeyValue) bool {
 	defer t.mutex.RUnlock()
 	l := t.byID[version.Lease]
 	return version.Lease != 0 && (l == nil || l.grantRevision >= version.ModRevision)
+}
+
+// hasKeyIn reports whether a key of the range is attached to a lease.
+func (t *leaseTable) hasKeyIn(keys kv.Range) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for _, l := range t.byID {
+		for key := range l.keys {
+			if keys.Contains([]byte(key)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (t *leaseTable) addLease(l *lease) {
@@ -191,7 +208,9 @@ func (t *leaseTable) describeLease(id kv.LeaseID, withKeys bool) (description le
 	if withKeys {
 		keys = slices.AppendSeq(make([]string, 0, len(l.keys)), maps.Keys(l.keys))
 	}
-	return lease{id: id, ttlSeconds: l.ttlSeconds, leaseTimer: l.leaseTimer}, keys, true
+	return lease{
+		id: id, ttlSeconds: l.ttlSeconds, grantRevision: l.grantRevision, observedRevision: l.observedRevision, leaseTimer: l.leaseTimer,
+	}, keys, true
 }
 
 func (t *leaseTable) listIDs() []kv.LeaseID {

@@ -261,6 +261,8 @@ func (a *applier) skipToRevision(revision kv.Revision) error {
 // copyLease applies a migrationpb.Lease. The lease has no deadline until the migration is completed.
 func (a *applier) copyLease(id kv.LeaseID, ttlSeconds int64) {
 	copied := &lease{id: id, ttlSeconds: min(ttlSeconds, maxLeaseTTLSeconds), leaseTimer: leaseTimer{deadline: math.MaxInt64}}
+	// Until the cutover, etcd can grant the id again unnoticed.
+	copied.observedRevision = math.MaxInt64
 	replaced := a.leases.byID[id]
 	if id == 0 || ttlSeconds <= 0 && (replaced == nil || len(replaced.keys) > 0) {
 		return

@@ -43,7 +43,9 @@ func (s *Store) PlanRestore(
 	if request.DryRun || len(plan.steps) == 0 {
 		return plan.newResponse(), nil, nil
 	}
-	command, err = plan.encodeCommand(view.summary.clusterVersion)
+	if err = plan.checkLeases(&view.summary); err == nil {
+		command, err = plan.encodeCommand(view.summary.clusterVersion)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

@@ -33,7 +33,8 @@ func (p *restorePlan) encodeCommand(version ClusterVersion) ([]byte, error) {
 	kind, command := kindRestore, restoreCommand{request: p.request, planRevision: p.GetRevision()}
 	writeCount := 0
 	for i := range p.steps {
-		if p.request.GetWrites() == nil {
+		// Below ClusterVersion3, Apply would attach a skipped key to a lease that has been granted since the plan.
+		if p.request.GetWrites() == nil && (version >= ClusterVersion3 || !p.steps[i].isLeaseExpired) {
 			command.keys = append(command.keys, p.steps[i].key)
 		}
 		if p.steps[i].isLeaseExpired {
@@ -45,6 +46,9 @@ func (p *restorePlan) encodeCommand(version ClusterVersion) ([]byte, error) {
 				"but the cluster is at version %d: upgrade and start every member", p.steps[i].key, ClusterVersion3, version)
 		}
 	}
+	if version < ClusterVersion3 && p.request.GetWrites() == nil {
+		command.guardRange(p)
+	}
 	switch {
 	case version < ClusterVersion2 && writeCount > 1:
 		return nil, status.Errorf(codes.FailedPrecondition, "revstore: a restore of %d keys needs cluster version %d, but "+
@@ -54,8 +58,7 @@ func (p *restorePlan) encodeCommand(version ClusterVersion) ([]byte, error) {
 		kind = kindSingleRevisionRestore
 		if !p.keys.IsSingleKey() {
 			// Without a guard, a key that changes before the command is applied would join the same revision.
-			command.request = proto.CloneOf(p.request)
-			command.request.GuardRevision = cmp.Or(max(p.request.GuardRevision, 0), int64(command.planRevision))
+			command.addGuard()
 		}
 	case p.request.GetWrites() != nil:
 		err := command.replaceValuesByDeltas(p, version)
@@ -64,6 +67,32 @@ func (p *restorePlan) encodeCommand(version ClusterVersion) ([]byte, error) {
 		}
 	}
 	return command.marshalCommand(kind)
+}
+
+// addGuard sets the guard revision of a request that has none. It does not modify the original request.
+func (c *restoreCommand) addGuard() {
+	c.request = proto.CloneOf(c.request)
+	c.request.GuardRevision = cmp.Or(max(c.request.GuardRevision, 0), int64(c.planRevision))
+}
+
+// guardRange makes the command fail on the concurrent changes that the rules below ClusterVersion3 get wrong: they skip
+// a recreated key despite the guard of an undelete, and take any lease with the same id for a version's own.
+func (c *restoreCommand) guardRange(plan *restorePlan) {
+	isUndelete := c.request.GetUndelete() != nil
+	if !isUndelete || c.request.GuardRevision <= 0 {
+		if isUndelete || len(c.keys) < len(plan.steps) || plan.leases.hasKeyIn(plan.keys) {
+			c.addGuard()
+		}
+		return
+	}
+	writes := &historypb.RestoreWrites{SourceRevision: int64(plan.sourceRevision)}
+	for index := range plan.steps {
+		if step := &plan.steps[index]; !step.isLeaseExpired {
+			action := &historypb.RestoreWrite_CopyRevision{CopyRevision: int64(step.sourceRevision)}
+			writes.Writes = append(writes.Writes, &historypb.RestoreWrite{Key: step.key, Action: action})
+		}
+	}
+	c.request, c.keys = &historypb.RestoreRequest{Source: &historypb.RestoreRequest_Writes{Writes: writes}}, nil
 }
 
 // replaceValuesByDeltas lets a command carry the values of many Kubernetes objects, which differ little from the live

@@ -195,7 +195,8 @@ func TestRestoreFailsIfSourceExpiresBeforeApply(t *testing.T) {
 }
 
 func TestUndeleteUsesLastVersionAndSkipsExpiredLeases(t *testing.T) {
-	f := newFixture(t).raiseClusterVersion()
+	f := newFixture(t)
+	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
 	f.grantLease(1, 10)
 	f.grantLease(2, 100)
 	f.write(newPut("a", "1"), newLeasedPut("expired", "1", 1), newLeasedPut("leased", "1", 2), newPut("recreated", "1"))
@@ -237,7 +238,7 @@ func TestGuardedUndeleteRejectsRecreatedKey(t *testing.T) {
 		require.Equal(t, codes.Aborted, status.Code(err))
 		require.ErrorContains(t, err, `"certificate"`)
 		if version == mvcc.ClusterVersion2 {
-			f.execute(command) // The released build applies it.
+			f.requireRejected(command, status.Error(codes.Aborted, `revstore: key "certificate" has modification revision 6, expected 0`))
 		} else {
 			f.requireRejected(command, err)
 		}

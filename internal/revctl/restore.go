@@ -152,16 +152,16 @@ func (a *app) restoreBytes(ctx context.Context, selected *target, options restor
 		return err
 	}
 	guard := client.RestoreOptions{GuardRevision: cmp.Or(guardRevision, planned.GetRevision())}
-	if options.request.Undelete && !a.isConfirmed {
-		replanned, err := restore(ctx, selected.Keys, options.request.Revision, client.RestoreOptions{DryRun: true, GuardRevision: guard.GuardRevision})
-		if err == nil {
-			err = a.checkPlannedKeys(ctx, planned, replanned)
-		}
-		if err != nil {
+	var applied *historypb.RestoreResponse
+	if options.request.Undelete {
+		var undelete *plainUndelete
+		if undelete, err = a.prepareUndelete(ctx, selected.Keys, options.request.Revision, guard.GuardRevision, planned); err != nil {
 			return fmt.Errorf("nothing was changed: %w", err)
 		}
+		applied, err = a.applyUndelete(ctx, undelete)
+	} else {
+		applied, err = restore(ctx, selected.Keys, options.request.Revision, guard)
 	}
-	applied, err := restore(ctx, selected.Keys, options.request.Revision, guard)
 	if err != nil {
 		a.printRetryNote(options, 0, err)
 		return fmt.Errorf("restore: %w", err)
@@ -169,16 +169,13 @@ func (a *app) restoreBytes(ctx context.Context, selected *target, options restor
 	// The server omits a planned key whose lease has ended since, or that already has its old value.
 	a.reportEndedLeases(report, applied)
 	report.setRawSteps(applied)
-	if options.request.Undelete {
-		err = a.checkPlannedKeys(ctx, planned, applied)
-	}
 	writtenCount := report.countSteps(kube.Action.IsWrite)
 	if writtenCount == 0 {
-		return errors.Join(err, a.printResult(report, "Nothing was changed, because no planned write applies any more.\n"))
+		return a.printResult(report, "Nothing was changed, because no planned write applies any more.\n")
 	}
 	report.addRevisions(applied)
 	report.Undo = a.formatUndoCommand(selected, options, report, false)
-	return errors.Join(err, a.printResult(report, report.formatOutcome(writtenCount)))
+	return a.printResult(report, report.formatOutcome(writtenCount))
 }
 
 // reportEndedLeases names the planned writes that response has skipped, and changes their steps in report.
@@ -217,8 +214,7 @@ func (a *app) checkPlannedKeys(ctx context.Context, planned, actual *historypb.R
 			return fmt.Errorf("read planned key %q: %w", change.Key, err)
 		}
 		if current.Count == 0 {
-			return fmt.Errorf("the deletion of planned key %q has left the history window; "+
-				"run the command again for the remaining keys, or use --from-backup", change.Key)
+			return newExpiredDeletionError(change.Key)
 		}
 	}
 	return nil

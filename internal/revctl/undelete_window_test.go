@@ -34,7 +34,7 @@ func TestUndeleteWritesNothingIfPlannedDeletionExpiresDuringConfirmation(t *test
 	require.Empty(t, term.listValues("/"))
 }
 
-func TestUndeleteFailsIfPlannedDeletionExpiresJustBeforeItsWrite(t *testing.T) {
+func TestUndeleteWritesNothingIfPlannedDeletionExpiresJustBeforeItsWrite(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{})
 	expireFirstDeletion := deleteTwoKeys(t, term)
 	relay := clustertest.StartProxy(t, term.cluster.GetEndpoints()[0], clustertest.ProxyHooks{EditRequest: func(request proto.Message) {
@@ -45,6 +45,5 @@ func TestUndeleteFailsIfPlannedDeletionExpiresJustBeforeItsWrite(t *testing.T) {
 	result := term.executeOnEndpoints([]string{relay}, nil, "undelete / --prefix --yes")
 	require.Equal(t, 1, result.exitCode)
 	require.Contains(t, result.stderr, `"/old" has left the history window`)
-	require.Contains(t, result.stdout, "To undo")
-	require.Equal(t, map[string]string{"/new": "value"}, term.listValues("/"))
+	require.Empty(t, term.listValues("/"))
 }

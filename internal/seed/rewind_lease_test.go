@@ -26,6 +26,20 @@ func TestRewindOmitsKeyWhoseLeaseIDWasGrantedAgain(t *testing.T) {
 	require.Zero(t, store.CountLeaseKeys(7))
 }
 
+func TestRewindOmitsKeyWhoseLeaseIDWasGrantedAgainBelowVersion3(t *testing.T) {
+	engine := memory.New()
+	store, err := mvcc.Open(engine, nil, nil)
+	require.NoError(t, err)
+	grant := mvcc.EncodeLeaseGrant(&pb.LeaseGrantRequest{ID: 7, TTL: 100})
+	_, err = store.Apply([]mvcc.Batch{{Commands: [][]byte{
+		grant, encodePut(t, "lock", "", 7), mvcc.EncodeLeaseRevoke(&pb.LeaseRevokeRequest{ID: 7}), grant,
+	}}})
+	require.NoError(t, err)
+	require.NoError(t, rewindStore(engine, store, 2, 1000))
+	require.Equal(t, 1, store.CountLeaseKeys(7), "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: the backup does not record when the lease was granted")
+}
+
 func TestRewindLeavesRevisionsForOverdueLeases(t *testing.T) {
 	const leaseCount, startRevision = 3000, 1_000_000
 	engine := memory.New()

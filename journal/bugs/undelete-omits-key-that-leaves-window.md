@@ -6,10 +6,12 @@
 
 **Cause.** The server selects the keys of an undelete anew for each request. The guard revision detects changes of keys, but not the movement of the window, and revctl took every missing key for one that needed no write.
 
-**Fix.** After a confirmation revctl repeats the dry run, and writes nothing if a planned key is missing from it and still absent. It checks the result in the same way, so an expiry between those two requests exits with 1 and names the key.
+**First fix.** revctl repeated the dry run after a confirmation, and checked the result too. An expiry between those two requests exited with 1, but the other keys were written.
 
-**Cost.** One more dry run after a prompt.
+**Fix.** After the second dry run, revctl sends the plan as explicit writes, each a copy of the revision before its deletion. They fail together if one of those revisions has left the window.
 
-**Tests.** `TestUndeleteWritesNothingIfPlannedDeletionExpiresDuringConfirmation` and `TestUndeleteFailsIfPlannedDeletionExpiresJustBeforeItsWrite` in internal/revctl.
+**Cost.** One more dry run, and a listing of the deletions. Below cluster version 3, one read for each key, and a leased key is refused. A key that is created and deleted again between the second dry run and the commit no longer aborts the undelete, which writes the confirmed version.
 
-**Why not in the server.** It does not know where the window began when the plan was made, and its response lists exactly what it wrote. A program that calls `Undelete` compares that list with its plan.
+**Tests.** `TestUndeleteWritesNothingIfPlannedDeletionExpiresDuringConfirmation` and `TestUndeleteWritesNothingIfPlannedDeletionExpiresJustBeforeItsWrite` in internal/revctl.
+
+**Why not in the server.** It does not know where the window began when the plan was made, and its response lists exactly what it wrote. A program that calls `Undelete` compares that list with its plan, or sends `writes`.
