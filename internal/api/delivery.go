@@ -36,6 +36,9 @@ func newStallPolicy(config Config) *stallPolicy {
 // reserveRequest takes the memory of a large unary request. One that does not fit is refused: during a wait, the
 // connection would have to buffer it all the same.
 func (s *service) reserveRequest(stream *grpcserver.Stream, sizeBytes int) (release func(), err error) {
+	if s.reads.findGatewayCallByID(stream.ListMetadata(gatewayCallKey)) != nil {
+		return func() {}, nil // The charge of its gatewayBody covers it.
+	}
 	var memory allocation
 	if !memory.tryGrow(s.requestMemory, min(sizeBytes, s.requestMemory.maxMessageBytes)) {
 		s.requestMemory.refusalCount.Add(1)
@@ -76,6 +79,16 @@ func (p *stallPolicy) startDelivery(stream transfer, memory *allocation) *delive
 	defer d.mutex.Unlock()
 	d.timer = time.AfterFunc(d.policy.checkInterval, d.checkProgress)
 	return d
+}
+
+// tryGrow makes d hold at least sizeBytes of pool, if that needs no wait.
+func (d *delivery) tryGrow(pool *memoryPool, sizeBytes int) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.memory.pool == nil {
+		d.timer.Reset(d.policy.checkInterval)
+	}
+	return sizeBytes <= d.memory.sizeBytes || d.memory.tryGrow(pool, sizeBytes)
 }
 
 func (d *delivery) checkProgress() {

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -8,17 +9,23 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/membudget"
-	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
 // gatewayWatchResponse is one line of the response to /v3/watch.
@@ -26,7 +33,6 @@ type gatewayWatchResponse struct {
 	Error  any
 	Result struct {
 		Created, Canceled, Fragment bool
-		CompactRevision             int64 `json:"compact_revision,string"`
 		Events                      []any
 	}
 }
@@ -47,10 +53,10 @@ func watchThroughGateway(t *testing.T, server *testServer, body string) (readRes
 	}
 }
 
-func TestRevisionAboveTheGatewayLimitEndsOnlyItsWatcher(t *testing.T) {
+func TestGatewayWatchDeliversRevisionAboveLargestResponse(t *testing.T) {
 	const keyCount, deletionRevision = 48, 50
 	const createRequest = `{"create_request": {"key": "a2V5", "range_end": "a2V6", "prev_kv": true, "fragment": %t, "start_revision": %d}}`
-	member := startTestServer(t, api.Config{Memory: membudget.MinBudget})
+	member := startTestServer(t, api.Config{Memory: membudget.MinBudget, StallTimeout: time.Hour})
 	forwarding, _ := startForwardingServer(t, member.client.Endpoints()[0])
 	for index := range keyCount {
 		_, err := member.client.Put(member.ctx, fmt.Sprint("key", index), strings.Repeat("v", 1<<19))
@@ -60,13 +66,16 @@ func TestRevisionAboveTheGatewayLimitEndsOnlyItsWatcher(t *testing.T) {
 	body := fmt.Sprintf(createRequest, false, deletionRevision) + fmt.Sprintf(createRequest, true, deletionRevision)
 	for index, server := range []*testServer{member, member, forwarding} {
 		readResponse := watchThroughGateway(t, server, body)
-		var compactRevision int64
-		for createdCount, eventCount := 0, 0; eventCount < keyCount || compactRevision == 0; {
+		var wholeCount, fragmentedCount int
+		for createdCount := 0; wholeCount+fragmentedCount < 2*keyCount; {
 			response := readResponse()
 			require.Nil(t, response.Error)
-			eventCount += len(response.Result.Events)
-			require.LessOrEqual(t, eventCount, keyCount)
-			compactRevision = max(compactRevision, response.Result.CompactRevision)
+			require.False(t, response.Result.Canceled)
+			if len(response.Result.Events) == keyCount {
+				wholeCount += keyCount
+			} else {
+				fragmentedCount += len(response.Result.Events)
+			}
 			if response.Result.Created {
 				createdCount++
 			}
@@ -75,7 +84,8 @@ func TestRevisionAboveTheGatewayLimitEndsOnlyItsWatcher(t *testing.T) {
 				require.NoError(t, err)
 			}
 		}
-		require.EqualValues(t, deletionRevision+1, compactRevision)
+		require.Equal(t, keyCount, wholeCount)
+		require.Equal(t, keyCount, fragmentedCount)
 	}
 }
 
@@ -90,24 +100,52 @@ func TestGatewayWatchDeliversSingleEventAboveItsLimit(t *testing.T) {
 	require.Len(t, readResponse().Result.Events, 1)
 }
 
-// largeResponseEtcd sends one watch response with a value of 20 MiB.
-type largeResponseEtcd struct{ fakeEtcd }
+// scriptedEtcd sends the first sentBytes of response, or all of it twice if that is zero.
+type scriptedEtcd struct {
+	fakeEtcd
+	response  *pb.WatchResponse
+	sentBytes int
+}
 
-func (largeResponseEtcd) ForwardStream(_ string, client grpc.ServerStream) error {
-	events := []*mvccpb.Event{{Kv: &mvccpb.KeyValue{Value: make([]byte, 20<<20)}}}
-	response, err := wire.Codec{}.Marshal(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: 1}, Events: events})
-	if err != nil {
-		return err
+func (e scriptedEtcd) ForwardStream(_ string, client grpc.ServerStream) error {
+	encoded, err := proto.Marshal(e.response)
+	if e.sentBytes > 0 {
+		part := grpcserver.FirstPart{MessageBytes: len(encoded), Buffers: mem.BufferSlice{mem.SliceBuffer(encoded[:e.sentBytes])}}
+		return cmp.Or(err, client.SendMsg(part), rpctypes.ErrGRPCStopped)
 	}
-	return client.SendMsg(response)
+	return cmp.Or(err, client.SendMsg(mem.BufferSlice{mem.SliceBuffer(encoded)}), client.SendMsg(mem.BufferSlice{mem.SliceBuffer(encoded)}))
+}
+
+// readLinesOfEtcd returns the lines that the gateway writes for the stream of etcd.
+func readLinesOfEtcd(t *testing.T, etcd scriptedEtcd) []string {
+	server := startTestServer(t, api.Config{Memory: membudget.MinBudget, Etcd: etcd, StallTimeout: time.Hour})
+	server.startMigration(t)
+	recorder := httptest.NewRecorder()
+	server.Gateway.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/v3/watch", strings.NewReader(`{"create_request": {"key": "a2V5"}}`)))
+	return strings.Split(strings.TrimSuffix(recorder.Body.String(), "\n"), "\n")
 }
 
 func TestGatewayWatchPassesLargeRevisionOfEtcd(t *testing.T) {
-	server := startTestServer(t, api.Config{Memory: membudget.MinBudget, Etcd: largeResponseEtcd{}})
-	server.startMigration(t)
-	response := watchThroughGateway(t, server, `{"create_request": {"key": "a2V5"}}`)()
-	require.Contains(t, fmt.Sprint(response.Error), "received message larger than max", "the stream survives now: invert this assertion")
-	t.Skip("expected failure: etcd ignores the gateway's limit, so its large response ends the whole stream")
+	response := &pb.WatchResponse{Header: &pb.ResponseHeader{Revision: 1}, WatchId: -1, Fragment: true, CancelReason: `"text"`, Events: []*mvccpb.Event{
+		{Kv: &mvccpb.KeyValue{Value: make([]byte, 20<<20)}},
+		{},
+		{Type: mvccpb.DELETE, Kv: &mvccpb.KeyValue{Key: []byte("a")}, PrevKv: &mvccpb.KeyValue{Key: make([]byte, 20_000), Value: make([]byte, 20_001), Lease: -7}},
+		{Kv: &mvccpb.KeyValue{Key: []byte("b"), ModRevision: 1 << 60, Value: []byte{0xff, 0xfe}}},
+	}}
+	response.ProtoReflect().SetUnknown(protowire.AppendString(protowire.AppendTag(nil, 99, protowire.BytesType), "unknown"))
+	expected, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(response)
+	require.NoError(t, err)
+	lines := readLinesOfEtcd(t, scriptedEtcd{response: response})
+	require.Equal(t, 2, len(lines))
+	for _, line := range lines {
+		require.JSONEq(t, `{"result":`+string(expected)+"}", line)
+	}
+
+	lines = readLinesOfEtcd(t, scriptedEtcd{response: response, sentBytes: 1 << 20})
+	for _, line := range lines[:len(lines)-1] {
+		require.False(t, json.Valid([]byte(line)), "a part of a revision must not look complete")
+	}
+	require.Contains(t, lines[len(lines)-1], `{"error":{"code":14`)
 }
 
 // putSmallKeys writes keyCount keys that listRequestJSON selects.

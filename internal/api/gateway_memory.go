@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// gatewayCopyCount is the memory of a response in the gateway, in multiples of its encoded size. It is received,
-	// decoded, and encoded as JSON.
+	// gatewayCopyCount is the memory of a message in the gateway, in multiples of its received size. It is received,
+	// decoded, and encoded again.
 	gatewayCopyCount = 3
 	// gatewayCallKey is the metadata that links a unary call to its element of readLimiter.gatewayCalls.
 	gatewayCallKey = "revstore-gateway-call"
@@ -30,6 +30,9 @@ type gatewayCall struct {
 	ctx          context.Context
 	writtenBytes atomic.Int64
 	isWriting    atomic.Bool
+	body         gatewayBody
+	// writeLargeResponse, if set, replaces the next Write, which has the JSON of an empty response of a stream.
+	writeLargeResponse func()
 
 	mutex    sync.Mutex // Guards the fields below.
 	memory   *delivery
@@ -38,12 +41,20 @@ type gatewayCall struct {
 
 type gatewayCallContextKey struct{}
 
+func getGatewayCall(ctx context.Context) *gatewayCall {
+	return ctx.Value(gatewayCallContextKey{}).(*gatewayCall)
+}
+
 // trackGatewayCalls returns a handler that passes a gatewayCall to next, as the writer and in the request's context.
-func trackGatewayCalls(next http.Handler) http.Handler {
+func (s *service) trackGatewayCalls(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		call := &gatewayCall{ResponseWriter: writer, ctx: request.Context()}
+		call.body = gatewayBody{ReadCloser: request.Body, call: call, service: s}
 		defer call.releaseMemory()
-		next.ServeHTTP(call, request.WithContext(context.WithValue(call.ctx, gatewayCallContextKey{}, call)))
+		defer call.body.releaseMemory()
+		request = request.WithContext(context.WithValue(call.ctx, gatewayCallContextKey{}, call))
+		request.Body = &call.body
+		next.ServeHTTP(call, request)
 	})
 }
 
@@ -51,15 +62,23 @@ func trackGatewayCalls(next http.Handler) http.Handler {
 func (l *readLimiter) linkGatewayCall(
 	ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 ) error {
-	id := rand.Text()
-	l.gatewayCalls.Store(id, ctx.Value(gatewayCallContextKey{}))
+	id, call := rand.Text(), getGatewayCall(ctx)
+	defer call.body.releaseMemory()
+	if err := call.body.getRefusal(); err != nil {
+		return err // What followed the request in the body was refused, so its charge is gone.
+	}
+	l.gatewayCalls.Store(id, call)
 	defer l.gatewayCalls.Delete(id)
 	return invoke(metadata.AppendToOutgoingContext(ctx, gatewayCallKey, id), method, request, response, connection, options...)
 }
 
 // findGatewayCall returns nil unless ctx belongs to a unary call of this server's gateway.
 func (l *readLimiter) findGatewayCall(ctx context.Context) *gatewayCall {
-	for _, id := range metadata.ValueFromIncomingContext(ctx, gatewayCallKey) {
+	return l.findGatewayCallByID(metadata.ValueFromIncomingContext(ctx, gatewayCallKey))
+}
+
+func (l *readLimiter) findGatewayCallByID(ids []string) *gatewayCall {
+	for _, id := range ids {
 		call, isFound := l.gatewayCalls.Load(id)
 		if isFound {
 			return call.(*gatewayCall)
@@ -90,6 +109,11 @@ func (c *gatewayCall) releaseMemory() {
 
 // Write passes data on in parts, which shows the client's progress and spares the HTTP/2 server a copy of the whole.
 func (c *gatewayCall) Write(data []byte) (totalBytes int, err error) {
+	if writeResponse := c.writeLargeResponse; writeResponse != nil {
+		c.writeLargeResponse = nil
+		writeResponse()
+		return len(data), nil
+	}
 	c.isWriting.Store(true)
 	defer c.isWriting.Store(false)
 	for part := range slices.Chunk(data, progressStepBytes) {
@@ -108,7 +132,7 @@ func (c *gatewayCall) Unwrap() http.ResponseWriter { return c.ResponseWriter }
 
 // GetProgress implements transfer.
 func (c *gatewayCall) GetProgress() (transferredBytes int, isWaiting bool) {
-	return int(c.writtenBytes.Load()), c.isWriting.Load()
+	return int(c.writtenBytes.Load() + c.body.readBytes.Load()), c.isWriting.Load() || c.body.isReading.Load()
 }
 
 // DisconnectClient implements transfer.
@@ -121,6 +145,8 @@ func (c *gatewayCall) DisconnectClient() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.hasEnded {
-		_ = http.NewResponseController(c.ResponseWriter).SetWriteDeadline(time.Now()) // It fails only if the connection is closed.
+		// These fail only if the connection is closed.
+		controller := http.NewResponseController(c.ResponseWriter)
+		_, _ = controller.SetWriteDeadline(time.Now()), controller.SetReadDeadline(time.Now())
 	}
 }

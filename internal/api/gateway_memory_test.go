@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -15,9 +16,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/membudget"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
 // listRequestJSON selects the keys of startServerWithLargeValues.
@@ -93,25 +98,77 @@ func TestStalledGatewayClientLosesMemoryThatOthersNeed(t *testing.T) {
 	require.Error(t, err, "the truncated response is no success")
 }
 
+// incompletePutJSON has 1.5 MiB, so its charge is the whole share of requests in the smallest budget.
+var incompletePutJSON = `{"key": "YQ==", "value": "` + strings.Repeat("eHh4", 3<<17)
+
 func TestGatewayChargesRequestBody(t *testing.T) {
 	registry := prometheus.NewRegistry()
-	server := startTestServer(t, api.Config{Registry: registry})
+	server := startTestServer(t, api.Config{Registry: registry, Memory: membudget.MinBudget, StallTimeout: time.Hour})
 	body, bodyWriter := io.Pipe()
 	var handler sync.WaitGroup
 	defer handler.Wait()
 	defer bodyWriter.Close()
-	request := httptest.NewRequest(http.MethodPost, "/v3/kv/put", body)
-	handler.Go(func() { server.Gateway.ServeHTTP(httptest.NewRecorder(), request) })
-	// The write returns once the gateway has read all of it.
-	_, err := io.WriteString(bodyWriter, `{"key": "YQ==", "value": "`+strings.Repeat("eHh4", 1<<18))
+	recorder := httptest.NewRecorder()
+	handler.Go(func() { server.Gateway.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/v3/kv/put", body)) })
+	_, err := io.WriteString(bodyWriter, incompletePutJSON)
 	require.NoError(t, err)
-	require.Zero(t, getMetricSum(registry, "revstore_message_memory_bytes"), "the body is charged now: invert this assertion")
-	t.Skip("expected failure: the gateway buffers a request body without a reservation")
+	waitForMetric(t, registry, "revstore_message_memory_bytes", 4<<20)
+
+	largeKey := `"key": "` + strings.Repeat("eHh4", 1<<14) + `"`
+	for path, refusedBody := range map[string]string{"/v3/kv/put": "{" + largeKey + "}", "/v3/watch": `{"create_request": {` + largeKey + "}}"} {
+		refusal := httptest.NewRecorder()
+		server.Gateway.ServeHTTP(refusal, httptest.NewRequestWithContext(server.ctx, http.MethodPost, path, strings.NewReader(refusedBody)))
+		require.Equal(t, http.StatusTooManyRequests, refusal.Code, path)
+		require.Contains(t, refusal.Body.String(), "too many requests")
+	}
+	require.EqualValues(t, 1, server.backend.store.GetRevision())
+
+	_, err = io.WriteString(bodyWriter, `"}`)
+	require.NoError(t, err)
+	require.NoError(t, bodyWriter.Close())
+	handler.Wait()
+	require.Equal(t, http.StatusOK, recorder.Code)
+	require.Zero(t, getMetricSum(registry, "revstore_message_memory_bytes"))
+
+	require.True(t, watchThroughGateway(t, server, `{"create_request": {`+largeKey+"}}")().Result.Created)
+	waitForMetric(t, registry, "revstore_message_memory_bytes", 0)
 }
 
-func TestGatewayChargesResponseOfStream(t *testing.T) {
+func TestStalledGatewayBodyLosesMemoryThatOthersNeed(t *testing.T) {
 	registry := prometheus.NewRegistry()
-	server := startServerWithLargeValues(t, api.Config{Registry: registry})
+	server := startTestServer(t, api.Config{Registry: registry, Memory: membudget.MinBudget, StallTimeout: 100 * time.Millisecond})
+	gateway := httptest.NewServer(server.Gateway)
+	defer gateway.Close()
+	connection, err := net.Dial("tcp", gateway.Listener.Addr().String())
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = fmt.Fprintf(connection, "POST /v3/kv/put HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", len(incompletePutJSON)+2, incompletePutJSON)
+	require.NoError(t, err)
+	waitForMetric(t, registry, "revstore_message_memory_bytes", 4<<20)
+	require.Eventually(t, func() bool {
+		_, err := server.kv.Put(server.ctx, &pb.PutRequest{Key: []byte("b"), Value: make([]byte, 1<<20)})
+		return err == nil
+	}, testTimeout, 10*time.Millisecond)
+	_, _ = io.Copy(io.Discard, connection) // It returns once the server has closed the connection, with or without a reset.
+	require.Equal(t, 1, getMetricSum(registry, "revstore_stalled_messages_total"))
+}
+
+func TestGatewayHoldsOnlyPartsOfResponseOfStream(t *testing.T) {
+	const keyCount, valueBytes = 32, 1 << 20
+	server := startTestServer(t, api.Config{})
+	for index := range keyCount {
+		_, err := server.client.Put(server.ctx, fmt.Sprint("key", index), strings.Repeat("v", valueBytes))
+		require.NoError(t, err)
+	}
+	_, err := server.client.Delete(server.ctx, "key", clientv3.WithPrefix())
+	require.NoError(t, err)
+	measureHeap := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	initialBytes := measureHeap()
 	// The first response only confirms the creation, and has no events.
 	isWriting := make(chan struct{})
 	recorder := eventRecorder{blockedRecorder{httptest.NewRecorder(), sync.OnceFunc(func() { close(isWriting) }), make(chan struct{})}}
@@ -120,12 +177,41 @@ func TestGatewayChargesResponseOfStream(t *testing.T) {
 	defer handler.Wait()
 	defer cancel()
 	defer close(recorder.resumed)
-	body := strings.NewReader(`{"create_request": {"key": "a2V5", "range_end": "a2V6", "start_revision": 2}}`)
-	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v3/watch", body)
+	body := fmt.Sprintf(`{"create_request": {"key": "a2V5", "range_end": "a2V6", "prev_kv": true, "start_revision": %d}}`, keyCount+2)
+	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v3/watch", strings.NewReader(body))
 	handler.Go(func() { server.Gateway.ServeHTTP(recorder, request) })
 	<-isWriting
-	require.Zero(t, getMetricSum(registry, "revstore_message_memory_bytes"), "the response is charged now: invert this assertion")
-	t.Skip("expected failure: the gateway holds the response of a stream without a reservation")
+	require.Less(t, measureHeap()-initialBytes, keyCount*valueBytes/2)
+}
+
+// fixedResultBackend answers every command with a complete response, as the backend of a proxy does.
+type fixedResultBackend struct {
+	*localBackend
+	response *pb.TxnResponse
+}
+
+func (b fixedResultBackend) Execute(context.Context, []byte) (mvcc.Result, error) {
+	return mvcc.Result{Response: b.response}, nil
+}
+
+func TestGatewayOfProxyChargesResponseOfDeltaWrite(t *testing.T) {
+	const valueBytes = 1 << 20
+	put := &pb.PutResponse{Header: &pb.ResponseHeader{}, PrevKv: &mvccpb.KeyValue{Value: make([]byte, valueBytes)}}
+	response := &pb.TxnResponse{Responses: []*pb.ResponseOp{{Response: &pb.ResponseOp_ResponsePut{ResponsePut: put}}}}
+	registry := prometheus.NewRegistry()
+	proxy := api.NewServer(api.Config{
+		Backend: fixedResultBackend{startTestServer(t, api.Config{}).backend, response}, Proxy: &laggingProxy{}, Registry: registry, StallTimeout: testTimeout,
+	})
+	defer proxy.Shutdown(t.Context())
+	var chargedBytes int
+	recorder := blockedRecorder{httptest.NewRecorder(), sync.OnceFunc(func() {
+		chargedBytes = getMetricSum(registry, "revstore_message_memory_bytes")
+	}), make(chan struct{})}
+	close(recorder.resumed)
+	proxy.Gateway.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/v3/kv/put", strings.NewReader(`{"key": "YQ==", "prev_kv": true}`)))
+	require.Greater(t, recorder.Body.Len(), valueBytes)
+	require.Greater(t, chargedBytes, 3*valueBytes)
+	require.Zero(t, getMetricSum(registry, "revstore_message_memory_bytes"))
 }
 
 // eventRecorder blocks only at a response with events.

@@ -157,7 +157,7 @@ func NewServer(config Config) *Server {
 		config.Registry.Unregister(interceptor.metrics.duration)
 	}
 	registerStoreMetrics(config.Registry, config.Backend)
-	gateway, closeGateway := newGateway(server, base.reads, config.MaxRequestBytes+receiveMarginBytes)
+	gateway, closeGateway := newGateway(server, base, config.MaxRequestBytes+receiveMarginBytes)
 	return &Server{
 		GRPC: server, HTTP: base.newHTTPHandler(), Gateway: gateway, closeGateway: closeGateway, GetStatus: config.Backend.GetStatus,
 		dispatcher: dispatcher, endStreams: sync.OnceFunc(func() { close(stopping) }),

@@ -52,7 +52,6 @@ func (s *watchServer) Watch(stream pb.Watch_WatchServer) error {
 	return s.serveStream(stream, watchProtocol{
 		options: watch.StreamOptions{
 			FragmentBytes: s.config.MaxRequestBytes + fragmentMarginBytes, GetOldestVisibleRevision: s.config.Backend.GetStore().GetOldestVisibleRevision,
-			MaxMessageBytes: getGatewayWatchLimit(stream.Context()),
 		},
 		receiveRequest: stream.Recv,
 		encodeResponse: (*wire.WatchResponse).Encode,

@@ -109,6 +109,16 @@ func (s *Stream) HasMetadata(key string) bool {
 	return slices.ContainsFunc(s.metadata, func(field hpack.HeaderField) bool { return field.Name == key })
 }
 
+// ListMetadata returns the values of key, which must be in lower case. It takes no lock.
+func (s *Stream) ListMetadata(key string) (values []string) {
+	for _, field := range s.metadata {
+		if field.Name == key {
+			values = append(values, field.Value)
+		}
+	}
+	return values
+}
+
 // GetTLSState returns nil if the call's connection is plaintext.
 func (s *Stream) GetTLSState() *tls.ConnectionState {
 	if s.connection.socket.encrypter == nil {

@@ -3,14 +3,11 @@ package upstream
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
-	"strconv"
-	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -18,19 +15,14 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/metadata"
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 )
 
-const (
-	// relayPartBytes is the size of the parts in which a response is passed on.
-	relayPartBytes = 32 << 10
-	// messagePrefixBytes holds the compression flag and the length of a gRPC message.
-	messagePrefixBytes = 5
-)
+// relayPartBytes is the size of the parts in which a response is passed on.
+const relayPartBytes = 32 << 10
 
 func isWatchMethod(method string) bool {
 	return method == pb.Watch_Watch_FullMethodName || method == historypb.History_WatchBatches_FullMethodName
@@ -63,7 +55,7 @@ func (r *watchRelay) relayWatch(ctx context.Context, endpoints []url.URL, method
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	sendRequests := func(body *io.PipeWriter) {
-		err := copyMessages(func(message any) error { return writeMessage(body, message.(mem.BufferSlice)) }, client.RecvMsg)
+		err := copyMessages(func(message any) error { return grpcserver.WriteRawMessage(body, message.(mem.BufferSlice)) }, client.RecvMsg)
 		if errors.Is(err, io.EOF) {
 			_ = body.Close() // It never fails.
 		} else if !errors.Is(err, io.ErrClosedPipe) {
@@ -82,7 +74,7 @@ func (r *watchRelay) relayWatch(ctx context.Context, endpoints []url.URL, method
 		}
 	}
 	if errors.Is(err, io.EOF) && response != nil {
-		return decodeStatus(response)
+		return grpcserver.DecodeRawStatus(response)
 	}
 	err = cmp.Or(context.Cause(ctx), err)
 	if _, isStatus := grpcstatus.FromError(err); isStatus || client.Context().Err() != nil {
@@ -126,7 +118,7 @@ func (r *watchRelay) selectEndpoint(ctx context.Context, endpoints []url.URL) (s
 // probeEndpoint returns nil if endpoint answers a health check, with any status.
 func (r *watchRelay) probeEndpoint(ctx context.Context, endpoint url.URL) error {
 	response, err := r.startCall(ctx, endpoint, grpc_health_v1.Health_Check_FullMethodName, func(body *io.PipeWriter) {
-		_ = body.CloseWithError(writeMessage(body, nil)) // It never fails.
+		_ = body.CloseWithError(grpcserver.WriteRawMessage(body, nil)) // It never fails.
 	})
 	if err != nil {
 		return err
@@ -139,37 +131,17 @@ func (r *watchRelay) probeEndpoint(ctx context.Context, endpoint url.URL) error 
 
 // startCall runs sendRequests on a new goroutine.
 func (r *watchRelay) startCall(ctx context.Context, endpoint url.URL, method string, sendRequests func(*io.PipeWriter)) (*http.Response, error) {
-	header := http.Header{"Content-Type": {"application/grpc"}, "Te": {"trailers"}}
-	pairs, _ := metadata.FromOutgoingContext(ctx)
-	for name, values := range pairs {
-		// Binary metadata would need base64, and no server reads any.
-		if !strings.HasPrefix(name, ":") && !strings.HasPrefix(name, "grpc-") && !strings.HasSuffix(name, "-bin") && name != "content-type" {
-			header[http.CanonicalHeaderKey(name)] = values
-		}
-	}
-	body, bodyWriter := io.Pipe()
-	// The transport notices the end of ctx only once its read of body has returned.
-	context.AfterFunc(ctx, func() { _ = bodyWriter.CloseWithError(ctx.Err()) })
-	request := &http.Request{Method: http.MethodPost, URL: &url.URL{Scheme: "http", Host: cmp.Or(endpoint.Host, "localhost"), Path: method}, Header: header, Body: body}
+	request, bodyWriter := grpcserver.NewRawCall(ctx, cmp.Or(endpoint.Host, "localhost"), method)
 	go sendRequests(bodyWriter)
 	return r.transport.RoundTrip(request.WithContext(context.WithValue(ctx, endpointKey{}, endpoint)))
 }
 
-func writeMessage(writer io.Writer, message mem.BufferSlice) error {
-	defer message.Free()
-	prefix := binary.BigEndian.AppendUint32([]byte{0}, uint32(message.Len()))
-	_, err := writer.Write(append(prefix, message.Materialize()...))
-	return err
-}
-
 // relayResponse returns io.EOF if body ends before a message.
 func relayResponse(body io.Reader, client grpc.ServerStream) error {
-	var prefix [messagePrefixBytes]byte
-	_, err := io.ReadFull(body, prefix[:])
+	sizeBytes, err := grpcserver.ReadRawPrefix(body)
 	if err != nil {
 		return err
 	}
-	sizeBytes := int(binary.BigEndian.Uint32(prefix[1:]))
 	part, err := readPart(body, sizeBytes)
 	if err != nil {
 		return err
@@ -193,18 +165,4 @@ func readPart(body io.Reader, remainingBytes int) (mem.BufferSlice, error) {
 		err = io.ErrUnexpectedEOF
 	}
 	return mem.BufferSlice{mem.SliceBuffer(part)}, err
-}
-
-// decodeStatus returns the result of a call whose body has ended. A call without messages can have it in its headers.
-func decodeStatus(response *http.Response) error {
-	fields := response.Trailer
-	if fields.Get("Grpc-Status") == "" {
-		fields = response.Header
-	}
-	code, err := strconv.ParseUint(fields.Get("Grpc-Status"), 10, 32)
-	if err != nil {
-		return grpcstatus.Errorf(codes.Unavailable, "revstore: the upstream server has answered %q without a gRPC status", response.Status)
-	}
-	message, _ := url.PathUnescape(fields.Get("Grpc-Message")) // The code suffices without it.
-	return grpcstatus.Error(codes.Code(code), message)
 }

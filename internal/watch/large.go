@@ -77,7 +77,7 @@ func (s *Stream) addLargeRevision(watcher *watcher, revision kv.Revision, large 
 	if large.remainingBytes == 0 {
 		return
 	}
-	if large.remainingBytes > s.options.MaxMessageBytes && !watcher.allowFragment {
+	if large.remainingBytes > s.hub.config.MaxMessageBytes && !watcher.allowFragment {
 		// No message can hold the revision. After this error, a client lists again and continues beyond it.
 		s.endWatcher(watcher)
 		s.reportCompacted(watcher, large.revision+1)

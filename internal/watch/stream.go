@@ -28,8 +28,6 @@ const (
 type StreamOptions struct {
 	// FragmentBytes is the size from which a response is split for watchers that allow it.
 	FragmentBytes int
-	// MaxMessageBytes lowers Config.MaxMessageBytes for this stream.
-	MaxMessageBytes int
 	// UsesBlocks makes responses carry compressed blocks, for wire.WatchResponse.EncodeBatch.
 	UsesBlocks bool
 	// NotifyEvents, if set, announces newly published events in place of the wake channel. It must not block.
@@ -77,7 +75,6 @@ type Stream struct {
 // OpenStream returns a stream without watchers. The caller must close it.
 func (h *Hub) OpenStream(options StreamOptions) *Stream {
 	options.FragmentBytes = cmp.Or(options.FragmentBytes, defaultFragmentBytes)
-	options.MaxMessageBytes = min(cmp.Or(options.MaxMessageBytes, h.config.MaxMessageBytes), h.config.MaxMessageBytes)
 	options.PageMemory = getMemoryOrUnlimited(options.PageMemory)
 	if options.ChargeMemory == nil {
 		options.ChargeMemory = func(int) bool { return true }

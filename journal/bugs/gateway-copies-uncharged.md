@@ -12,6 +12,8 @@ The same tester took a member above its budget with 700,000 watchers and with 1.
 
 **Cost.** The largest response through the gateway is a third of that through gRPC. A larger one is refused with status 429 and a message that names the limit.
 
-**Not charged.** The gateway's request bodies, of up to 4 MiB each, and the one response that each of its streams is writing. The latter has the same size limit. `TestGatewayChargesRequestBody` and `TestGatewayChargesResponseOfStream` show both as expected failures.
+**Request bodies.** The first fix left them uncharged, at up to 4 MiB each. A body above 16 KiB now counts three times in the share of requests while it is read, and until the call has its answer. That charge replaces the server's own for the same request. One that does not fit gets status 429, also on a stream, and a stalled one loses its connection when others need the share. Waiting for memory was rejected, since bodies that each hold a part would wait for each other. The cost: a large put through the gateway takes four times the share that it takes through gRPC, so fewer run at once.
 
-**Tests.** `TestGatewayHoldsMemoryOfItsCopiesUntilTheyAreWritten` and `TestStalledGatewayClientLosesMemoryThatOthersNeed` in `internal/api`.
+**Responses of streams.** They were uncharged too. gRPC's client has no hook between a message's length and its body, so a reservation would come after the allocation. The gateway now [converts them in parts](gateway-watch-stuck-at-large-revision.md), and needs none.
+
+**Tests.** In `internal/api`: `TestGatewayHoldsMemoryOfItsCopiesUntilTheyAreWritten`, `TestStalledGatewayClientLosesMemoryThatOthersNeed`, `TestGatewayChargesRequestBody`, `TestStalledGatewayBodyLosesMemoryThatOthersNeed`, `TestGatewayHoldsOnlyPartsOfResponseOfStream` and `TestGatewayOfProxyChargesResponseOfDeltaWrite`.

@@ -6,12 +6,12 @@
 
 **Cause.** A regression of [the charge for the gateway's copies](gateway-copies-uncharged.md), which gave the gateway's connection a receive limit. That ends the whole stream, and tells the client nothing that lets it continue.
 
-**Fix.** The gateway sends its limit as metadata, which a forwarding member passes on. The hub ends only the watcher whose revision exceeds it, with the compacted error and the next revision, as it does [above 2 GiB](watch-stuck-at-revision-above-2-gib.md). That check covered only revisions from storage, and now also those in memory. The receive limit has a margin for one event with two values of `--max-request-bytes`, which the hub never splits.
+**First attempt.** The gateway sent its limit as metadata, and the hub ended only the watcher whose revision exceeded it, as compacted. That lost a revision which `b848b8a` delivered. The stream also still failed at each attempt in three cases: etcd ignores the metadata during a migration, so does a member of an earlier release to which the watch is forwarded, and the hub never splits one event, which can have been written under a higher `--max-request-bytes`. Requesting fragments and joining them would not have bounded the memory.
 
-Removing the receive limit was rejected: the gateway holds a response three times, so one revision could exhaust the memory.
+**Fix.** A stream of the gateway reads its HTTP/2 body itself, as the [relay of forwarded watches](forwarded-watches-uncharged.md) does. A response above 16 KiB is converted from protobuf to JSON field by field while it arrives, and a large value passes through a base64 encoder. So there is no limit and no metadata, whichever server sent the response, and a stream holds about 100 KiB.
 
-**Cost.** A watcher without `fragment` misses that revision, and is told so. The original reproduction expects the next event on the same watcher, so it passes only when it resumes at the reported revision.
+**Cost.** In a large response, `events` precedes `header`. A stream that fails within one leaves an incomplete line, which is no valid JSON, before the line with the error.
 
-**Open.** etcd ignores the metadata, so during a migration such a response still ends the stream. `TestGatewayWatchPassesLargeRevisionOfEtcd` is the expected failure. By the code, the same holds while a member forwards to one of an earlier release, and for a single event above the margin, written under a higher `--max-request-bytes`. A fix would request fragments and join them in the gateway. It was not tried: the gateway cannot cancel a watcher once the HTTP client has ended its body.
+**Wrong guess.** The test with a fake etcd failed under the race detector. The fake queues 20 MiB at once, so the server allowed its reader only 250 ms without progress. The test now disables that timeout.
 
-**Tests.** `TestRevisionAboveTheGatewayLimitEndsOnlyItsWatcher` and `TestGatewayWatchDeliversSingleEventAboveItsLimit` in `internal/api`.
+**Tests.** `TestGatewayWatchDeliversRevisionAboveLargestResponse`, `TestGatewayWatchDeliversSingleEventAboveItsLimit` and `TestGatewayWatchPassesLargeRevisionOfEtcd` in `internal/api`. The last has one event of 20 MiB from a server that knows no limit, and compares the output with that of `protojson`.
