@@ -262,9 +262,14 @@ type SubscribeRequest struct {
 	SyncId uint64 `protobuf:"varint,3,opt,name=sync_id,json=syncId,proto3" json:"sync_id,omitempty"`
 	// A response repeats barrier_id once it and the earlier ones cover every write that the cluster had acknowledged
 	// when the request was sent. That needs a majority. Zero asks for nothing.
-	BarrierId     uint64 `protobuf:"varint,4,opt,name=barrier_id,json=barrierId,proto3" json:"barrier_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BarrierId uint64 `protobuf:"varint,4,opt,name=barrier_id,json=barrierId,proto3" json:"barrier_id,omitempty"`
+	// Allows an Omission in place of a very large revision, and of the compacted error once the stream has started.
+	AcceptsOmissions bool `protobuf:"varint,5,opt,name=accepts_omissions,json=acceptsOmissions,proto3" json:"accepts_omissions,omitempty"`
+	// The revision of the last response with an Omission that the client has applied. After sending one, the server
+	// treats no key as held until a selection arrives with that revision.
+	OmittedRevision int64 `protobuf:"varint,6,opt,name=omitted_revision,json=omittedRevision,proto3" json:"omitted_revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
@@ -325,6 +330,20 @@ func (x *SubscribeRequest) GetBarrierId() uint64 {
 	return 0
 }
 
+func (x *SubscribeRequest) GetAcceptsOmissions() bool {
+	if x != nil {
+		return x.AcceptsOmissions
+	}
+	return false
+}
+
+func (x *SubscribeRequest) GetOmittedRevision() int64 {
+	if x != nil {
+		return x.OmittedRevision
+	}
+	return 0
+}
+
 type SubscribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Serialized Events. Within a revision, the events of one range are in the order of their operations.
@@ -340,8 +359,10 @@ type SubscribeResponse struct {
 	// The revision may lie within a restore, which is atomic but has a revision for each key. A read of several keys of the
 	// copy should wait for a response without this flag.
 	IsIntermediate bool `protobuf:"varint,6,opt,name=is_intermediate,json=isIntermediate,proto3" json:"is_intermediate,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If present, the response has no events, and skips every incomplete revision up to its own.
+	Omission      *Omission `protobuf:"bytes,7,opt,name=omission,proto3" json:"omission,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeResponse) Reset() {
@@ -416,6 +437,121 @@ func (x *SubscribeResponse) GetIsIntermediate() bool {
 	return false
 }
 
+func (x *SubscribeResponse) GetOmission() *Omission {
+	if x != nil {
+		return x.Omission
+	}
+	return nil
+}
+
+// Omission lists the selected ranges that may have events in the skipped revisions. The client must discard its copies
+// of them, and the events of an incomplete revision. ReadEvents returns the skipped events that are retained.
+type Omission struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ranges        []*OmittedRange        `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Omission) Reset() {
+	*x = Omission{}
+	mi := &file_api_deltapb_delta_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Omission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Omission) ProtoMessage() {}
+
+func (x *Omission) ProtoReflect() protoreflect.Message {
+	mi := &file_api_deltapb_delta_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Omission.ProtoReflect.Descriptor instead.
+func (*Omission) Descriptor() ([]byte, []int) {
+	return file_api_deltapb_delta_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Omission) GetRanges() []*OmittedRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+type OmittedRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in KeyRange.
+	Start []byte `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// No skipped event of the range precedes this revision.
+	FirstRevision int64 `protobuf:"varint,3,opt,name=first_revision,json=firstRevision,proto3" json:"first_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OmittedRange) Reset() {
+	*x = OmittedRange{}
+	mi := &file_api_deltapb_delta_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OmittedRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OmittedRange) ProtoMessage() {}
+
+func (x *OmittedRange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_deltapb_delta_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OmittedRange.ProtoReflect.Descriptor instead.
+func (*OmittedRange) Descriptor() ([]byte, []int) {
+	return file_api_deltapb_delta_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *OmittedRange) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *OmittedRange) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *OmittedRange) GetFirstRevision() int64 {
+	if x != nil {
+		return x.FirstRevision
+	}
+	return 0
+}
+
 type ServerState struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -439,7 +575,7 @@ type ServerState struct {
 
 func (x *ServerState) Reset() {
 	*x = ServerState{}
-	mi := &file_api_deltapb_delta_proto_msgTypes[5]
+	mi := &file_api_deltapb_delta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +587,7 @@ func (x *ServerState) String() string {
 func (*ServerState) ProtoMessage() {}
 
 func (x *ServerState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_deltapb_delta_proto_msgTypes[5]
+	mi := &file_api_deltapb_delta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +600,7 @@ func (x *ServerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerState.ProtoReflect.Descriptor instead.
 func (*ServerState) Descriptor() ([]byte, []int) {
-	return file_api_deltapb_delta_proto_rawDescGZIP(), []int{5}
+	return file_api_deltapb_delta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ServerState) GetClusterId() uint64 {
@@ -550,7 +686,7 @@ type ReadEventsRequest struct {
 
 func (x *ReadEventsRequest) Reset() {
 	*x = ReadEventsRequest{}
-	mi := &file_api_deltapb_delta_proto_msgTypes[6]
+	mi := &file_api_deltapb_delta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +698,7 @@ func (x *ReadEventsRequest) String() string {
 func (*ReadEventsRequest) ProtoMessage() {}
 
 func (x *ReadEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_deltapb_delta_proto_msgTypes[6]
+	mi := &file_api_deltapb_delta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +711,7 @@ func (x *ReadEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEventsRequest.ProtoReflect.Descriptor instead.
 func (*ReadEventsRequest) Descriptor() ([]byte, []int) {
-	return file_api_deltapb_delta_proto_rawDescGZIP(), []int{6}
+	return file_api_deltapb_delta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadEventsRequest) GetSelection() *Selection {
@@ -638,7 +774,7 @@ type ReadEventsResponse struct {
 
 func (x *ReadEventsResponse) Reset() {
 	*x = ReadEventsResponse{}
-	mi := &file_api_deltapb_delta_proto_msgTypes[7]
+	mi := &file_api_deltapb_delta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +786,7 @@ func (x *ReadEventsResponse) String() string {
 func (*ReadEventsResponse) ProtoMessage() {}
 
 func (x *ReadEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_deltapb_delta_proto_msgTypes[7]
+	mi := &file_api_deltapb_delta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +799,7 @@ func (x *ReadEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEventsResponse.ProtoReflect.Descriptor instead.
 func (*ReadEventsResponse) Descriptor() ([]byte, []int) {
-	return file_api_deltapb_delta_proto_rawDescGZIP(), []int{7}
+	return file_api_deltapb_delta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadEventsResponse) GetEvents() [][]byte {
@@ -692,7 +828,7 @@ type ExecuteTxnsRequest struct {
 
 func (x *ExecuteTxnsRequest) Reset() {
 	*x = ExecuteTxnsRequest{}
-	mi := &file_api_deltapb_delta_proto_msgTypes[8]
+	mi := &file_api_deltapb_delta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +840,7 @@ func (x *ExecuteTxnsRequest) String() string {
 func (*ExecuteTxnsRequest) ProtoMessage() {}
 
 func (x *ExecuteTxnsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_deltapb_delta_proto_msgTypes[8]
+	mi := &file_api_deltapb_delta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +853,7 @@ func (x *ExecuteTxnsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteTxnsRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteTxnsRequest) Descriptor() ([]byte, []int) {
-	return file_api_deltapb_delta_proto_rawDescGZIP(), []int{8}
+	return file_api_deltapb_delta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExecuteTxnsRequest) GetTxns() []*Txn {
@@ -747,7 +883,7 @@ type Txn struct {
 
 func (x *Txn) Reset() {
 	*x = Txn{}
-	mi := &file_api_deltapb_delta_proto_msgTypes[9]
+	mi := &file_api_deltapb_delta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +895,7 @@ func (x *Txn) String() string {
 func (*Txn) ProtoMessage() {}
 
 func (x *Txn) ProtoReflect() protoreflect.Message {
-	mi := &file_api_deltapb_delta_proto_msgTypes[9]
+	mi := &file_api_deltapb_delta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +908,7 @@ func (x *Txn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Txn.ProtoReflect.Descriptor instead.
 func (*Txn) Descriptor() ([]byte, []int) {
-	return file_api_deltapb_delta_proto_rawDescGZIP(), []int{9}
+	return file_api_deltapb_delta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Txn) GetId() uint64 {
@@ -798,7 +934,7 @@ type ExecuteTxnsResponse struct {
 
 func (x *ExecuteTxnsResponse) Reset() {
 	*x = ExecuteTxnsResponse{}
-	mi := &file_api_deltapb_delta_proto_msgTypes[10]
+	mi := &file_api_deltapb_delta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +946,7 @@ func (x *ExecuteTxnsResponse) String() string {
 func (*ExecuteTxnsResponse) ProtoMessage() {}
 
 func (x *ExecuteTxnsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_deltapb_delta_proto_msgTypes[10]
+	mi := &file_api_deltapb_delta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +959,7 @@ func (x *ExecuteTxnsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteTxnsResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteTxnsResponse) Descriptor() ([]byte, []int) {
-	return file_api_deltapb_delta_proto_rawDescGZIP(), []int{10}
+	return file_api_deltapb_delta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExecuteTxnsResponse) GetResults() []*TxnResult {
@@ -846,7 +982,7 @@ type TxnResult struct {
 
 func (x *TxnResult) Reset() {
 	*x = TxnResult{}
-	mi := &file_api_deltapb_delta_proto_msgTypes[11]
+	mi := &file_api_deltapb_delta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +994,7 @@ func (x *TxnResult) String() string {
 func (*TxnResult) ProtoMessage() {}
 
 func (x *TxnResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_deltapb_delta_proto_msgTypes[11]
+	mi := &file_api_deltapb_delta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +1007,7 @@ func (x *TxnResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnResult.ProtoReflect.Descriptor instead.
 func (*TxnResult) Descriptor() ([]byte, []int) {
-	return file_api_deltapb_delta_proto_rawDescGZIP(), []int{11}
+	return file_api_deltapb_delta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TxnResult) GetId() uint64 {
@@ -927,13 +1063,15 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\bchecksum\x18\t \x01(\aH\x00R\bchecksum\x88\x01\x01\x124\n" +
 	"\bprevious\x18\n" +
 	" \x01(\v2\x18.revstore.delta.v1.EventR\bpreviousB\v\n" +
-	"\t_checksum\"\xad\x01\n" +
+	"\t_checksum\"\x85\x02\n" +
 	"\x10SubscribeRequest\x12%\n" +
 	"\x0estart_revision\x18\x01 \x01(\x03R\rstartRevision\x12:\n" +
 	"\tselection\x18\x02 \x01(\v2\x1c.revstore.delta.v1.SelectionR\tselection\x12\x17\n" +
 	"\async_id\x18\x03 \x01(\x04R\x06syncId\x12\x1d\n" +
 	"\n" +
-	"barrier_id\x18\x04 \x01(\x04R\tbarrierId\"\xde\x01\n" +
+	"barrier_id\x18\x04 \x01(\x04R\tbarrierId\x12+\n" +
+	"\x11accepts_omissions\x18\x05 \x01(\bR\x10acceptsOmissions\x12)\n" +
+	"\x10omitted_revision\x18\x06 \x01(\x03R\x0fomittedRevision\"\x97\x02\n" +
 	"\x11SubscribeResponse\x12\x16\n" +
 	"\x06events\x18\x01 \x03(\fR\x06events\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x17\n" +
@@ -941,7 +1079,14 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\n" +
 	"barrier_id\x18\x04 \x01(\x04R\tbarrierId\x124\n" +
 	"\x05state\x18\x05 \x01(\v2\x1e.revstore.delta.v1.ServerStateR\x05state\x12'\n" +
-	"\x0fis_intermediate\x18\x06 \x01(\bR\x0eisIntermediate\"\xdc\x02\n" +
+	"\x0fis_intermediate\x18\x06 \x01(\bR\x0eisIntermediate\x127\n" +
+	"\bomission\x18\a \x01(\v2\x1b.revstore.delta.v1.OmissionR\bomission\"C\n" +
+	"\bOmission\x127\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x1f.revstore.delta.v1.OmittedRangeR\x06ranges\"]\n" +
+	"\fOmittedRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12%\n" +
+	"\x0efirst_revision\x18\x03 \x01(\x03R\rfirstRevision\"\xdc\x02\n" +
 	"\vServerState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1b\n" +
@@ -996,41 +1141,45 @@ func file_api_deltapb_delta_proto_rawDescGZIP() []byte {
 	return file_api_deltapb_delta_proto_rawDescData
 }
 
-var file_api_deltapb_delta_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_deltapb_delta_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_deltapb_delta_proto_goTypes = []any{
 	(*KeyRange)(nil),            // 0: revstore.delta.v1.KeyRange
 	(*Selection)(nil),           // 1: revstore.delta.v1.Selection
 	(*Event)(nil),               // 2: revstore.delta.v1.Event
 	(*SubscribeRequest)(nil),    // 3: revstore.delta.v1.SubscribeRequest
 	(*SubscribeResponse)(nil),   // 4: revstore.delta.v1.SubscribeResponse
-	(*ServerState)(nil),         // 5: revstore.delta.v1.ServerState
-	(*ReadEventsRequest)(nil),   // 6: revstore.delta.v1.ReadEventsRequest
-	(*ReadEventsResponse)(nil),  // 7: revstore.delta.v1.ReadEventsResponse
-	(*ExecuteTxnsRequest)(nil),  // 8: revstore.delta.v1.ExecuteTxnsRequest
-	(*Txn)(nil),                 // 9: revstore.delta.v1.Txn
-	(*ExecuteTxnsResponse)(nil), // 10: revstore.delta.v1.ExecuteTxnsResponse
-	(*TxnResult)(nil),           // 11: revstore.delta.v1.TxnResult
+	(*Omission)(nil),            // 5: revstore.delta.v1.Omission
+	(*OmittedRange)(nil),        // 6: revstore.delta.v1.OmittedRange
+	(*ServerState)(nil),         // 7: revstore.delta.v1.ServerState
+	(*ReadEventsRequest)(nil),   // 8: revstore.delta.v1.ReadEventsRequest
+	(*ReadEventsResponse)(nil),  // 9: revstore.delta.v1.ReadEventsResponse
+	(*ExecuteTxnsRequest)(nil),  // 10: revstore.delta.v1.ExecuteTxnsRequest
+	(*Txn)(nil),                 // 11: revstore.delta.v1.Txn
+	(*ExecuteTxnsResponse)(nil), // 12: revstore.delta.v1.ExecuteTxnsResponse
+	(*TxnResult)(nil),           // 13: revstore.delta.v1.TxnResult
 }
 var file_api_deltapb_delta_proto_depIdxs = []int32{
 	0,  // 0: revstore.delta.v1.Selection.ranges:type_name -> revstore.delta.v1.KeyRange
 	0,  // 1: revstore.delta.v1.Selection.held_ranges:type_name -> revstore.delta.v1.KeyRange
 	2,  // 2: revstore.delta.v1.Event.previous:type_name -> revstore.delta.v1.Event
 	1,  // 3: revstore.delta.v1.SubscribeRequest.selection:type_name -> revstore.delta.v1.Selection
-	5,  // 4: revstore.delta.v1.SubscribeResponse.state:type_name -> revstore.delta.v1.ServerState
-	1,  // 5: revstore.delta.v1.ReadEventsRequest.selection:type_name -> revstore.delta.v1.Selection
-	9,  // 6: revstore.delta.v1.ExecuteTxnsRequest.txns:type_name -> revstore.delta.v1.Txn
-	11, // 7: revstore.delta.v1.ExecuteTxnsResponse.results:type_name -> revstore.delta.v1.TxnResult
-	3,  // 8: revstore.delta.v1.Delta.Subscribe:input_type -> revstore.delta.v1.SubscribeRequest
-	6,  // 9: revstore.delta.v1.Delta.ReadEvents:input_type -> revstore.delta.v1.ReadEventsRequest
-	8,  // 10: revstore.delta.v1.Delta.ExecuteTxns:input_type -> revstore.delta.v1.ExecuteTxnsRequest
-	4,  // 11: revstore.delta.v1.Delta.Subscribe:output_type -> revstore.delta.v1.SubscribeResponse
-	7,  // 12: revstore.delta.v1.Delta.ReadEvents:output_type -> revstore.delta.v1.ReadEventsResponse
-	10, // 13: revstore.delta.v1.Delta.ExecuteTxns:output_type -> revstore.delta.v1.ExecuteTxnsResponse
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	7,  // 4: revstore.delta.v1.SubscribeResponse.state:type_name -> revstore.delta.v1.ServerState
+	5,  // 5: revstore.delta.v1.SubscribeResponse.omission:type_name -> revstore.delta.v1.Omission
+	6,  // 6: revstore.delta.v1.Omission.ranges:type_name -> revstore.delta.v1.OmittedRange
+	1,  // 7: revstore.delta.v1.ReadEventsRequest.selection:type_name -> revstore.delta.v1.Selection
+	11, // 8: revstore.delta.v1.ExecuteTxnsRequest.txns:type_name -> revstore.delta.v1.Txn
+	13, // 9: revstore.delta.v1.ExecuteTxnsResponse.results:type_name -> revstore.delta.v1.TxnResult
+	3,  // 10: revstore.delta.v1.Delta.Subscribe:input_type -> revstore.delta.v1.SubscribeRequest
+	8,  // 11: revstore.delta.v1.Delta.ReadEvents:input_type -> revstore.delta.v1.ReadEventsRequest
+	10, // 12: revstore.delta.v1.Delta.ExecuteTxns:input_type -> revstore.delta.v1.ExecuteTxnsRequest
+	4,  // 13: revstore.delta.v1.Delta.Subscribe:output_type -> revstore.delta.v1.SubscribeResponse
+	9,  // 14: revstore.delta.v1.Delta.ReadEvents:output_type -> revstore.delta.v1.ReadEventsResponse
+	12, // 15: revstore.delta.v1.Delta.ExecuteTxns:output_type -> revstore.delta.v1.ExecuteTxnsResponse
+	13, // [13:16] is the sub-list for method output_type
+	10, // [10:13] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_deltapb_delta_proto_init() }
@@ -1045,7 +1194,7 @@ func file_api_deltapb_delta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_deltapb_delta_proto_rawDesc), len(file_api_deltapb_delta_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -145,6 +145,7 @@ func (s *subscriber) handleRequest(request subscribeRequest) (err error) {
 		}
 		s.subscription.SetPageMemory(s.connection)
 	}
+	s.subscription.RecordOmissionFields(request.SubscribeRequest)
 	if request.selection != nil {
 		sizeBytes := watch.EstimateWatcherBytes(request.selection.Keys...) + watch.EstimateWatcherBytes(request.selection.HeldKeys...)
 		if !s.connection.ChargeSelection(sizeBytes - s.selectionBytes) {
@@ -237,14 +238,14 @@ func (s *subscriber) queueResponse(batch *grpcserver.Batch) (delay time.Duration
 // buildResponse returns what must be sent for the result of a poll, or nil.
 func (s *subscriber) buildResponse(page watch.Page, isHeartbeatDue bool) *deltapb.SubscribeResponse {
 	state := s.takeStateChange()
-	isDue := s.completions.CompleteIDs(page) || isHeartbeatDue || len(page.Events) > 0 || state != nil
+	isDue := s.completions.CompleteIDs(page) || isHeartbeatDue || len(page.Events) > 0 || page.Omission != nil || state != nil
 	completed := s.completions.Completed
 	if !isDue {
 		return nil
 	}
 	return &deltapb.SubscribeResponse{
 		Events: page.Events, Revision: int64(page.Revision), State: state, SyncId: completed.SyncID, BarrierId: completed.BarrierID,
-		IsIntermediate: page.HasMore || s.Proxy != nil && s.Proxy.MayBeIntermediate(page.Revision),
+		Omission: page.Omission, IsIntermediate: page.HasMore || s.Proxy != nil && s.Proxy.MayBeIntermediate(page.Revision),
 	}
 }
 

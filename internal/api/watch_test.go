@@ -3,10 +3,12 @@ package api_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -96,4 +98,34 @@ func TestIdleWatcherReceivesProgressBeforeMemberEndsItsStream(t *testing.T) {
 			}
 		})
 	}
+}
+
+// This test is expected to fail: see journal/bugs/idle-watcher-compacted-at-restart.md.
+func TestIdleWatcherResumesAfterBrokenConnection(t *testing.T) {
+	s := startTestServer(t, api.Config{})
+	connections := make(chan net.Conn, 1)
+	connection := s.dialThrough(t, func(dialed net.Conn) net.Conn {
+		select {
+		case connections <- dialed:
+		default:
+		}
+		return dialed
+	})
+	watcher := clientv3.NewWatchFromWatchClient(pb.NewWatchClient(connection), s.client)
+	defer watcher.Close()
+	responses := watcher.Watch(s.ctx, "idle", clientv3.WithCreatedNotify())
+	require.True(t, (<-responses).Created)
+	for range 3 {
+		_, err := s.client.Put(s.ctx, "other", "value")
+		require.NoError(t, err)
+	}
+	_, err := client.Wrap(s.client).Purge(s.ctx, 0)
+	require.NoError(t, err)
+	require.NoError(t, (<-connections).Close())
+	_, err = s.client.Put(s.ctx, "idle", "value")
+	require.NoError(t, err)
+
+	response := <-responses
+	require.ErrorIs(t, response.Err(), rpctypes.ErrCompacted, "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: a watcher without progress_notify resumes at a revision that has left the window")
 }

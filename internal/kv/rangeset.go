@@ -52,6 +52,11 @@ func (r Range) ContainsRange(other Range) bool {
 	return r.Contains(other.Start) && (len(r.End) == 0 || len(other.End) != 0 && bytes.Compare(other.End, r.End) <= 0)
 }
 
+// OverlapsRange reports whether the ranges, which are not empty, have a key in common.
+func (r Range) OverlapsRange(other Range) bool {
+	return r.Contains(other.Start) || other.Contains(r.Start)
+}
+
 // ShortenBounds returns the smallest range that contains r and has bounds of at most maxBytes.
 func (r Range) ShortenBounds(maxBytes int) Range {
 	r.Start = r.Start[:min(len(r.Start), maxBytes)]

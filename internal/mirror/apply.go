@@ -41,6 +41,9 @@ func (c *Cache) ApplyResponse(response *deltapb.SubscribeResponse) error {
 	if response.State != nil {
 		c.adoptState(response.State)
 	}
+	if response.Omission != nil {
+		c.applyOmission(response.Omission, kv.Revision(response.Revision))
+	}
 	err := c.applyEvents(response)
 	if err != nil {
 		c.metrics.rejectedResponses.Inc()
@@ -51,6 +54,24 @@ func (c *Cache) ApplyResponse(response *deltapb.SubscribeResponse) error {
 		c.dropMirrors(func(m *mirror) bool { return m.isRetired() && m.retirementSyncID.Load() <= response.SyncId })
 	}
 	return nil
+}
+
+// applyOmission prepares the publication of lastRevision. The watchers of the omitted ranges then read from the Source.
+func (c *Cache) applyOmission(omission *deltapb.Omission, lastRevision kv.Revision) {
+	var ranges []kv.Range
+	for _, omitted := range omission.Ranges {
+		keys := kv.Range{Start: omitted.Start, End: omitted.End}
+		ranges = append(ranges, keys)
+		if lastRevision > c.revision {
+			c.hub.OmitRange(keys, kv.Revision(omitted.FirstRevision), lastRevision)
+		}
+	}
+	c.dropMirrors(func(m *mirror) bool {
+		return slices.Contains(c.changedMirrors, m) || slices.ContainsFunc(ranges, m.keys.OverlapsRange)
+	})
+	c.follower.DiscardEvents()
+	c.tail, c.changedMirrors, c.eventRevision = nil, nil, c.revision
+	c.requests.updateRequests(func() { c.requests.omittedRevision, c.requests.isSelectionSent = lastRevision, false })
 }
 
 func (c *Cache) applyEvents(response *deltapb.SubscribeResponse) error {

@@ -28,6 +28,8 @@ type requestState struct {
 	selection               wire.Selection
 	isSelectionSent         bool
 	issued, sent, completed Ticket
+	// omittedRevision is that field of deltapb.SubscribeRequest.
+	omittedRevision kv.Revision
 	// progress is closed and replaced when completed rises.
 	progress chan struct{}
 }
@@ -61,7 +63,7 @@ func (r *requestState) takeRequest() *deltapb.SubscribeRequest {
 		return nil
 	}
 	r.sent = r.issued
-	request := &deltapb.SubscribeRequest{SyncId: r.issued.syncID, BarrierId: r.issued.barrierID}
+	request := &deltapb.SubscribeRequest{SyncId: r.issued.syncID, BarrierId: r.issued.barrierID, AcceptsOmissions: true, OmittedRevision: int64(r.omittedRevision)}
 	if !r.isSelectionSent {
 		request.Selection, r.isSelectionSent = wire.EncodeSelection(r.selection), true
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/mem"
 )
 
@@ -76,6 +77,8 @@ func (s *Stream) startReplay(read *storageRead) {
 	takeResult := func(shared *replay, output *replayOutput) {
 		defer read.signalDone()
 		switch {
+		case errors.Is(shared.err, rpctypes.ErrGRPCCompacted) && output.firstRevision > shared.firstRevision:
+			read.result.nextRevision = output.firstRevision // The next read tells whether this cursor is compacted too.
 		case shared.err != nil:
 			read.err = shared.err
 		case output.firstRevision < shared.oldestRevision:
@@ -114,6 +117,9 @@ func (s *Stream) finishRead(read *storageRead) error {
 	compacted, isCompacted := errors.AsType[*compactedError](read.err)
 	if isCompacted {
 		oldestRevision = max(oldestRevision, compacted.oldestRevision)
+	} else if errors.Is(read.err, rpctypes.ErrGRPCCompacted) {
+		// The upstream server of a proxy has discarded the revision, and the delta stream has not reported that yet.
+		isCompacted, oldestRevision = true, max(oldestRevision, watcher.nextRevision+1)
 	}
 	switch {
 	case isCompacted || read.large != nil && read.large.revision < oldestRevision:

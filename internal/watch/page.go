@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/wire"
@@ -37,6 +38,8 @@ type Page struct {
 	Revision kv.Revision
 	// HasMore is set by Subscription.Poll if the next call should not wait for an event.
 	HasMore bool
+	// Omission is set by Subscription.Poll if the page skips revisions.
+	Omission *deltapb.Omission
 	// lastKey is set if the page ends within the revision after Revision.
 	lastKey []byte
 }

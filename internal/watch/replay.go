@@ -56,8 +56,9 @@ type replay struct {
 	maxBytes int
 	// The remaining fields, and the results in outputs, are valid in the callbacks.
 	replayResult
-	oldestRevision kv.Revision
-	err            error
+	// firstRevision is the lowest that was requested from storage.
+	firstRevision, oldestRevision kv.Revision
+	err                           error
 }
 
 // replayResult describes how far a replay has read.
@@ -198,7 +199,8 @@ func (r *replayer) runReplay(stream *Stream, feed *feed, read *replay, isExempt 
 	if len(read.outputs) == 0 {
 		return
 	}
-	read.err = r.fillOutputs(view, r.newQuery(feed.keys, read), read)
+	query := r.newQuery(feed.keys, read)
+	read.firstRevision, read.err = query.MinRevision, r.fillOutputs(view, query, read)
 	for _, output := range read.outputs {
 		sentBytes += output.watcherCount * len(output.buffer.data)
 	}

@@ -3,6 +3,7 @@ package watch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -23,6 +24,7 @@ type Subscription struct {
 	nextRevision kv.Revision
 	afterKey     []byte
 	deficit      catchUpDeficit
+	omissions    omissionState
 }
 
 // OpenSubscription returns a subscription to no keys, which the caller must close. A startRevision of zero means the
@@ -51,16 +53,23 @@ func (s *Subscription) GetWakeChannel() <-chan struct{} { return s.stream.wake }
 func (s *Subscription) Poll(ctx context.Context) (page Page, err error) {
 	page, needsStorage := s.PollMemory()
 	if needsStorage {
+		hub := s.stream.hub
+		if s.omissions.isAccepted && s.omissions.partialBytes >= omissionTurns*hub.config.TurnBytes {
+			return s.omitRevisions(s.nextRevision), nil
+		}
 		isExempt := s.deficit.recordRead(page.Revision, s.nextRevision)
 		if s.afterKey != nil {
 			// A new selection must apply from the next revision on, because its sync id can complete with this one.
 			page.Revision = s.nextRevision
 		}
-		hub := s.stream.hub
 		page, err = hub.ReadPage(ctx, PageQuery{
 			Selection: s.pageSelection, MinRevision: s.nextRevision, MaxRevision: page.Revision, AfterKey: s.afterKey,
 			Memory: s.stream.options.PageMemory, isExempt: isExempt,
 		})
+		if s.omissions.isAccepted && errors.Is(err, rpctypes.ErrGRPCCompacted) && hub.getRevision() >= s.nextRevision {
+			return s.omitRevisions(hub.getRevision()), nil
+		}
+		s.omissions.recordPage(page, s.nextRevision)
 		s.nextRevision, s.afterKey, page.HasMore = page.Revision+1, page.lastKey, true
 	}
 	return page, err
@@ -108,6 +117,9 @@ func (s *Subscription) SetSelection(selection wire.Selection) {
 	defer stream.hub.mutex.Unlock()
 	if s.afterKey == nil && len(replaced) > 0 {
 		s.skipIdleRevisions()
+	}
+	if s.omissions.appliedRevision < s.omissions.sentRevision {
+		selection.HeldKeys = nil
 	}
 	s.selection = selection
 	stream.watchers, stream.readyWatchers = map[int64]*watcher{}, nil

@@ -141,14 +141,14 @@ func (s *Subscriber) Poll(isHeartbeatDue bool) (response *deltapb.SubscribeRespo
 	}
 	page, err := s.subscription.Poll(context.Background())
 	state := s.takeStateChange()
-	isDue := s.completions.CompleteIDs(page) || isHeartbeatDue || len(page.Events) > 0 || state != nil
+	isDue := s.completions.CompleteIDs(page) || isHeartbeatDue || len(page.Events) > 0 || page.Omission != nil || state != nil
 	if err != nil || !isDue {
 		return nil, page.HasMore, err
 	}
 	completed := s.completions.Completed
 	return &deltapb.SubscribeResponse{
 		Events: page.Events, Revision: int64(page.Revision), State: state, SyncId: completed.SyncID, BarrierId: completed.BarrierID,
-		IsIntermediate: page.HasMore || s.cache != nil && s.cache.MayBeIntermediate(page.Revision),
+		Omission: page.Omission, IsIntermediate: page.HasMore || s.cache != nil && s.cache.MayBeIntermediate(page.Revision),
 	}, page.HasMore, nil
 }
 
@@ -169,6 +169,7 @@ func (s *Subscriber) handleRequest(next request) (err error) {
 			return err
 		}
 	}
+	s.subscription.RecordOmissionFields(next.SubscribeRequest)
 	if next.Selection != nil {
 		s.subscription.SetSelection(next.selection)
 	}
