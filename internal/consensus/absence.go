@@ -3,6 +3,8 @@ package consensus
 import (
 	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/tracker"
 )
 
 const (
@@ -25,7 +27,8 @@ type absenceState struct {
 	exclusionEndTime time.Duration
 }
 
-// voterProgress is the highest getNeededIndex of a voter, and the heartbeat at which the leader first saw it.
+// voterProgress is the highest getNeededIndex of a voter, and the last time at which that index or the transmission of
+// an append advanced.
 type voterProgress struct {
 	index       uint64
 	advanceTime time.Duration
@@ -73,6 +76,15 @@ func (n *Node) handleSilences(silences map[uint64]time.Duration) {
 		if n.peers[id] == nil && n.applied.Membership.IsVoter(id) && silence > n.getSilence(id) {
 			n.absence.reportedSilenceStarts[id] = n.now - silence
 		}
+	}
+}
+
+// recordAppendProgress records that follower id is receiving a large append. Flow control bounds the appends to a voter
+// that acknowledges none. It does not bound probes, so those are no progress.
+func (n *Node) recordAppendProgress(id uint64) {
+	lead := n.leadership
+	if lead.catchUps[id] != nil || n.getProgress(id).State == tracker.StateReplicate {
+		lead.absentProgress[id] = voterProgress{index: lead.absentProgress[id].index, advanceTime: n.now}
 	}
 }
 

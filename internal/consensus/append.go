@@ -26,6 +26,8 @@ type appendQueue struct {
 	// durableTerm, durableVote, durableCommit and durableLast describe the synced log.
 	durableTerm, durableVote, durableCommit uint64
 	durableLast                             logentry.Position
+	// voteTime is when durableVote became durable. A candidate requests the other votes at that time.
+	voteTime time.Duration
 	// lastAcknowledged is the last position acknowledged to a leader, at lastAcknowledgedTime.
 	lastAcknowledged     logentry.Position
 	lastAcknowledgedTime time.Duration
@@ -129,9 +131,10 @@ func (n *Node) finishAppend(work appendWork) {
 	for _, write := range work.writes {
 		term, vote := write.hardState.GetTerm(), write.hardState.GetVote()
 		if vote != raft.None && (vote != queue.durableVote || term != queue.durableTerm) && n.leaderID == raft.None {
-			// The vote, or the request for votes, is sent only now. The other voters' syncs may be as slow as this one, and
-			// can wait for an earlier one.
-			n.election.PostponeCampaign(n.now + min(2*(n.now-queue.busySince), request.Timeout))
+			// The vote, or the request for votes, is sent only now. The other voters' syncs may be as slow as this one or
+			// as a late vote, and can wait for an earlier one.
+			n.election.PostponeCampaign(n.now + min(2*max(n.now-queue.busySince, n.election.GetVoteDelay()), request.Timeout))
+			queue.voteTime = n.now
 		}
 		queue.durableTerm, queue.durableVote, queue.durableCommit = term, vote, write.hardState.GetCommit()
 		if len(write.entries) > 0 {

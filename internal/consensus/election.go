@@ -73,13 +73,17 @@ func (n *Node) canCampaign() bool {
 	return n.quorums.AdmitResponse(n.id)
 }
 
+func (n *Node) isVoteDurable() bool {
+	return n.appends.durableTerm == n.term && n.appends.durableVote == n.vote
+}
+
 func (n *Node) tickElection() {
 	if n.leaderID != raft.None && n.now >= n.detector.GetSuspicionTime(n.now) {
 		n.logger.Warn("leader is silent", "leader", types.ID(n.leaderID).String(), "isOverloaded", n.detector.IsOverloaded(n.now))
 		n.suspectLeader()
 	}
 	// Until the term and the vote are durable, the last campaign is still in progress, and another would only raise the term.
-	if !n.election.IsCampaignDue(n.now) || n.appends.durableTerm != n.term || n.appends.durableVote != n.vote {
+	if !n.election.IsCampaignDue(n.now) || !n.isVoteDurable() {
 		return
 	}
 	if n.role != raft.StateFollower && !n.canCampaign() {

@@ -92,6 +92,10 @@ func (n *Node) checkHeartbeat(heartbeat *raftpb.Message) bool {
 // Invariants: a pre-vote for term T is granted only from term T-1, so no campaign is more than one term ahead of a
 // quorum. No vote goes to a log below the rejoin floor.
 func (n *Node) checkVoteRequest(request *raftpb.Message) bool {
+	if request.GetType() == raftpb.MsgPreVote && n.vote != raft.None && !n.isVoteDurable() {
+		// The grant would be sent together with the vote, and would start a campaign against the one that the vote completes.
+		return false
+	}
 	if request.GetType() == raftpb.MsgPreVote && request.GetTerm() > n.term+1 {
 		n.drainReady()
 		if n.leaderID != raft.None {
@@ -113,6 +117,9 @@ func (n *Node) checkVoteResponse(response *raftpb.Message) bool {
 	if response.GetType() == raftpb.MsgPreVoteResp {
 		// Raft would also count a delayed grant from the previous campaign.
 		return n.role == raft.StatePreCandidate && response.GetTerm() == n.term+1 && n.quorums.AdmitResponse(response.GetFrom())
+	}
+	if n.role == raft.StatePreCandidate && response.GetTerm() == n.term {
+		n.election.RecordLateVote(n.now - n.appends.voteTime)
 	}
 	return n.role == raft.StateCandidate && response.GetTerm() == n.term && n.quorums.AdmitResponse(response.GetFrom())
 }

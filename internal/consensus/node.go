@@ -225,6 +225,7 @@ func (n *Node) handleMessage(from uint64, received *message) {
 		n.handleCommitted(from, *received.control.Committed)
 	case received.control.ReceivingTerm == n.term && n.leadership != nil:
 		n.recordTransmission(from)
+		n.recordAppendProgress(from)
 	case received.control.Silences != nil:
 		n.handleSilences(received.control.Silences)
 	case received.control.StalledIDs != nil:

@@ -112,6 +112,39 @@ func TestScenarioAbsentVoterThatCatchesUpKeepsItsLeader(t *testing.T) {
 	})
 }
 
+// reportPartialMessages notifies receiver, as the transport does, while a message from sender is in transmission.
+func reportPartialMessages(c *cluster, sender, receiver *member) {
+	const interval = 20 * time.Millisecond
+	if p := receiver.process; p != nil && c.network.arrivalTimes[link{sender.address, receiver.address}] > c.now+interval {
+		p.schedule(0, func() { p.replica.HandlePartialMessage(sender.raftID) })
+	}
+	c.scheduleFault(interval, func() { reportPartialMessages(c, sender, receiver) })
+}
+
+// Both absent voters return, and the transmission of one entry takes twice the stall timeout.
+func TestScenarioAbsentVoterThatReceivesLargeEntryKeepsItsLeader(t *testing.T) {
+	runFoundingScenario(t, 5, func(c *cluster) {
+		c.retainedLogBytes, c.retention = 16<<20, time.Hour
+		c.workload.startClients(80 * time.Millisecond)
+		requireProgress(c, c.members...)
+		members := listMembersLeaderFirst(c)
+		recordAbsence(c, members)
+		stopClients(c)
+		appendLargeEntry(c, members[0], 1200<<10)
+		stopMembers(members[2])
+		for _, sender := range members[:2] {
+			for _, receiver := range members[3:] {
+				limitBandwidth(c, sender, receiver, 300<<10)
+				reportPartialMessages(c, sender, receiver)
+			}
+		}
+		startMembers(members[3:]...)
+		leader := requireLeader(c, members[:2]...)
+		requireStableLeader(c, leader, getTerm(leader), 6*time.Second)
+		requireWrite(c, leader)
+	})
+}
+
 // With nine voters, a quorum may contain two of four absent ones. An absent candidate has counted a second one when it is
 // excluded, and its campaign stays open past the time of the next. The vote of a third must not elect it.
 func TestScenarioExcludedCandidateCountsNoFurtherAbsentVoter(t *testing.T) {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -101,6 +102,43 @@ func TestScenarioElectionOutlastsSlowSyncs(t *testing.T) {
 			m.extraDiskLatency = 0
 		}
 	})
+}
+
+// A bare majority needs the vote of the only member with slow syncs. The first campaign of each fast voter times out.
+func TestScenarioElectionOutlastsSlowSyncsOfOneVoter(t *testing.T) {
+	for name, memberCount := range map[string]int{"two of three": 3, "three of five": 5} {
+		t.Run(name, func(t *testing.T) {
+			runFoundingScenario(t, memberCount, func(c *cluster) {
+				// A write that starts a new log file would take several syncs.
+				c.logSegmentBytes, c.retention = 1<<20, time.Hour
+				c.workload.startClients(80 * time.Millisecond)
+				requireProgress(c, c.members...)
+				members := listMembersLeaderFirst(c)
+				useLowLatency(c)
+				stopClients(c)
+				fastVoters, slowVoter := members[memberCount/2:memberCount-1], members[memberCount-1]
+				var voteTime time.Duration
+				holdMessages(c, func(m *raftpb.Message) bool {
+					switch {
+					case !isSentBy(m, slowVoter) || m.GetReject():
+					case m.GetType() == raftpb.MsgVoteResp:
+						voteTime = c.now
+					case m.GetType() == raftpb.MsgPreVoteResp && c.now == voteTime:
+						c.reportViolation("member %d sends a pre-vote together with its vote", slowVoter.id)
+					}
+					return m.GetType() == raftpb.MsgPreVote && isSentBy(m, slowVoter)
+				})
+				slowVoter.extraDiskLatency = 3 * time.Second
+				stopMembers(members[:memberCount/2]...)
+				if !c.runUntil(20*time.Second, func() bool { return slices.Contains(fastVoters, c.findLeader()) }) {
+					c.reportViolation("no leader is elected within 20 s")
+				} else {
+					requireStableLeader(c, c.findLeader(), getTerm(c.findLeader()), 5*time.Second)
+				}
+				slowVoter.extraDiskLatency = 0
+			})
+		})
+	}
 }
 
 // The votes for the target are lost, as before the voters have connected to a new member, and another member wins.

@@ -117,6 +117,15 @@ var scriptedBugs = []plantedBug{
 	{"ClockOfStoppedMemberMovesNoCommitTime", []edit{{"consensus/clock.go", "observed.isAheadOfLog || ", ""}}, "has commit time"},
 	{"SlowClockInBareMajorityBackdatesNoWrite", []edit{{"consensus/clock.go", "isWrong: isWrong", "isWrong: isWrong && false"}}, "before its request"},
 	{"ElectionOutlastsSlowSyncs", []edit{{"consensus/append.go", "n.now + min(2*", "n.now + min(0*"}}, "until a leader is elected"},
+	{"ElectionOutlastsSlowSyncsOfOneVoter", []edit{
+		{"consensus/intercept.go", "n.election.RecordLateVote(n.now - n.appends.voteTime)", ""},
+	}, "no leader is elected"},
+	{"ElectionOutlastsSlowSyncsOfOneVoter", []edit{
+		{"consensus/intercept.go", "n.vote != raft.None && !n.isVoteDurable()", "false"},
+	}, "together with its vote"},
+	{"AbsentVoterThatReceivesLargeEntryKeepsItsLeader", []edit{
+		{"consensus/node.go", "n.recordAppendProgress(from)", ""},
+	}, "expected the leader of term"},
 	{"FounderIsWipedBetweenTwoPolls", []edit{
 		{"bootstrap/founding.go", "reply.TentativeID != cluster.ID", "false"},
 	}, "is in a second cluster"},

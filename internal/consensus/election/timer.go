@@ -34,6 +34,8 @@ type Timer struct {
 	campaignTime    time.Duration
 	// backoff is the base delay after a campaign or a vote. It doubles until a leader is known.
 	backoff time.Duration
+	// voteDelay is the longest time that a late vote has taken since the last leader was lost.
+	voteDelay time.Duration
 	// unfitIDs are the members that would be poor leaders.
 	unfitIDs []uint64
 }
@@ -54,7 +56,7 @@ func (t *Timer) SetLeader(now time.Duration, leaderID uint64, voterIDs []uint64)
 	previousLeaderID := t.leaderID
 	t.leaderID = leaderID
 	if leaderID != 0 {
-		t.backoff, t.campaignTime = 0, 0
+		t.backoff, t.campaignTime, t.voteDelay = 0, 0, 0
 		return
 	}
 	t.leaderlessSince = now
@@ -93,6 +95,12 @@ func (t *Timer) PostponeCampaign(now time.Duration) {
 	t.backoff = min(max(2*t.backoff, t.config.ElectionTimeout/8), 2*t.config.ElectionTimeout)
 	t.campaignTime = now + t.backoff + time.Duration(t.config.Random.Int64N(int64(t.backoff)))
 }
+
+// RecordLateVote records a vote that arrived delay after its request, when the campaign had already timed out.
+func (t *Timer) RecordLateVote(delay time.Duration) { t.voteDelay = max(t.voteDelay, delay) }
+
+// GetVoteDelay returns the maximum delay passed to RecordLateVote since a leader was last known.
+func (t *Timer) GetVoteDelay() time.Duration { return t.voteDelay }
 
 // HandleRejoin restarts the wait for a leader. Members that rejoin together must not campaign together.
 func (t *Timer) HandleRejoin(now time.Duration) {
