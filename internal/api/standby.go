@@ -42,6 +42,10 @@ func (s *service) isForwardable(method string, err error) bool {
 	if err == nil || s.Member == nil || s.Forwarder == nil {
 		return false
 	}
+	// The receiver may be the diverged member: earlier releases keep serving. Renewals read no keys, and must not wait.
+	if s.Backend.GetStatus().IsHashUnconfirmed && method != pb.Lease_LeaseKeepAlive_FullMethodName {
+		return false
+	}
 	switch method {
 	case pb.Maintenance_Hash_FullMethodName, pb.Maintenance_HashKV_FullMethodName, pb.Maintenance_Defragment_FullMethodName,
 		pb.Maintenance_Status_FullMethodName, historypb.History_GetRetention_FullMethodName:
@@ -114,6 +118,8 @@ func (i *interceptor) forwardRefusedStream(stream grpc.ServerStream, info *grpc.
 		switch {
 		case member.IsServing:
 			return errServingAgain
+		case member.IsHashUnconfirmed:
+			return errNotServing
 		case isWatch && member.NeedsLink:
 			return errLinkNeeded
 		}

@@ -53,6 +53,18 @@ func TestClosedStandbyDisconnectsAndForwardsNothing(t *testing.T) {
 	require.Eventually(t, func() bool { return serving.backend.hub.GetStats().StreamCount == 0 }, testTimeout, 10*time.Millisecond)
 }
 
+func TestMemberWithUnconfirmedHashForwardsNoReadWriteOrWatch(t *testing.T) {
+	forwarding, _ := startForwardingServer(t, startTestServer(t, api.Config{}).client.Endpoints()[0])
+	openStream := forwarding.openWatchStream(forwarding.ctx, t)
+	forwarding.backend.updateStatus(func(member *status.Status) { member.IsHashUnconfirmed = true })
+	_, err := forwarding.kv.Range(forwarding.ctx, &pb.RangeRequest{Key: []byte("a")})
+	require.Equal(t, codes.Unavailable, grpcstatus.Code(err))
+	_, err = forwarding.kv.Put(forwarding.ctx, &pb.PutRequest{Key: []byte("a")})
+	require.ErrorIs(t, err, status.ErrWriteNotSent)
+	_, err = openStream.Recv()
+	require.Equal(t, codes.Unavailable, grpcstatus.Code(err))
+}
+
 func TestForwardedWriteWithAnUnknownOutcomeIsNotReportedAsUnsent(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	serving := startTestServer(t, api.Config{Registry: registry})

@@ -155,6 +155,8 @@ func (r *Replica) GetStatus() status.Status {
 		NeedsLink:    r.supervisor.link.isNeeded.Load(),
 		IsLearner:    member.IsLearner,
 		IsServing:    r.supervisor.isServing() && isMember && !current.IsStopped,
+
+		IsHashUnconfirmed: r.supervisor.divergence.isUnconfirmed.Load(),
 	}
 	if problems := r.supervisor.problems.Load(); problems != nil {
 		result.Problems = *problems

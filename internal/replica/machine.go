@@ -135,8 +135,10 @@ func (m *machine) Apply(batches []consensus.Batch) ([]any, error) {
 		run = run[:0]
 		return err
 	}
-	for _, batch := range batches {
-		if m.lastElapsed >= 0 && batch.Elapsed/hashSampleInterval != m.lastElapsed/hashSampleInterval {
+	for position, batch := range batches {
+		// While the elapsed time is paused, currentSample alone is outdated before a delayed report arrives.
+		isPaused := batch.Elapsed == m.lastElapsed && len(batch.Commands) == 0 && (position == 0 || batches[position-1].Index != batch.Index)
+		if isPaused || m.lastElapsed >= 0 && batch.Elapsed/hashSampleInterval != m.lastElapsed/hashSampleInterval {
 			if err := applyRun(); err != nil {
 				return nil, err
 			}

@@ -85,3 +85,35 @@ func TestScenarioHashWithoutMajorityStopsServing(t *testing.T) {
 		})
 	})
 }
+
+// The leader pauses the elapsed time. The reports that could confirm its hash arrive after its next idle entry.
+func TestScenarioDelayedReportsConfirmHashWhileTimeIsPaused(t *testing.T) {
+	runFoundingScenario(t, 5, func(c *cluster) {
+		c.retainedLogBytes, c.retention = 1<<20, time.Hour // A member that needs a snapshot cannot confirm a hash.
+		requireCondition(c, "all members serve", func() bool { return !slices.ContainsFunc(c.members, func(m *member) bool { return !isServing(m) }) })
+		useLowLatency(c)
+		c.runFor(2 * time.Second)
+		members := listMembersLeaderFirst(c)
+		leader, connected, distant := members[0], members[:3], members[3:]
+		reconnect := disconnectMembers(c, connected, distant)
+		c.runFor(time.Second)
+		for _, m := range connected[1:] {
+			divergeMember(c, m)
+		}
+		requireWrite(c, leader)
+		requireCondition(c, "no connected member serves", func() bool { return !slices.ContainsFunc(connected, isServing) })
+		// The difference is now later than the last sample by elapsed time.
+		c.runFor(2 * time.Second)
+
+		var delayReports func()
+		delayReports = func() {
+			c.network.stallLinks(distant, connected, time.Second)
+			c.scheduleFault(10*time.Millisecond, delayReports)
+		}
+		delayReports()
+		reconnect()
+		if !c.runUntil(30*time.Second, func() bool { return isServing(leader) }) {
+			c.reportViolation("leader %d does not serve, although a majority has its hash", leader.id)
+		}
+	})
+}

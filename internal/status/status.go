@@ -58,6 +58,8 @@ type Status struct {
 	IsStalled bool
 	// NeedsLink reports that the member catches up only while it forwards no watches and lists.
 	NeedsLink bool
+	// IsHashUnconfirmed reports that the voters' states differ, and that no majority confirms this member's.
+	IsHashUnconfirmed bool
 	// Problems describes conditions that need attention, other than a missing leader and alarms.
 	Problems []string
 }
