@@ -67,3 +67,27 @@ func TestWaitingMemberJoinsContactThatListsIt(t *testing.T) {
 		})
 	}
 }
+
+// Empty founders that an old cluster lists may be its wiped members, so only another token separates them from it.
+func TestFoundersJoinContactOnlyIfTokenMatches(t *testing.T) {
+	t.Parallel()
+	for token, isJoinExpected := range map[string]bool{bootstrap.DefaultToken: true, "new": false} {
+		t.Run(token, func(t *testing.T) {
+			members := newMembers(t, 3)
+			founders, original := members[:2], establishAll(t, members...)[0]
+			for _, founder := range founders {
+				founder.config.Token, founder.config.Peers = token, founder.config.Peers[:2]
+				founder.eraseDirectory(t)
+			}
+			founders[0].agent.Load().RecordContact(members[2].config.Self.URLs)
+			if isJoinExpected {
+				establishAll(t, founders[0])
+			} else {
+				founders[0].requireWait(t, 200*time.Millisecond)
+			}
+			for _, identity := range establishAll(t, founders...) {
+				require.Equal(t, isJoinExpected, identity.Cluster.ID == original.Cluster.ID)
+			}
+		})
+	}
+}

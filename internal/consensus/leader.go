@@ -23,6 +23,8 @@ type leadership struct {
 	barriers  rejoin.Barriers
 	sequencer *proposal.Sequencer
 	clocks    clockCheck
+	// uncommitted holds the entries of appendRecords, oldest first, until dropCommittedEntries.
+	uncommitted []appendedEntry
 	// catchUps holds the followers whose acknowledgements are withheld from Raft.
 	catchUps map[uint64]*catchup.Stream
 	// acknowledgingIDs holds the followers that have acknowledged entries since they last showed a loss of data. Raft's
@@ -109,6 +111,9 @@ func (n *Node) tickLeader() {
 	idleInterval := min(max(lead.lastEntryTime-lead.startTime, n.config.HeartbeatInterval), idleEntryInterval)
 	if n.now-lead.lastEntryTime >= idleInterval && n.commitIndex == n.lastIndex {
 		n.appendRecords(nil)
+	} else if n.now-lead.lastEntryTime >= idleEntryInterval && n.canCountSlowCommit() {
+		// This exceeds the limit of the pipeline, so that the queued renewals enter the log together with the time.
+		lead.sequencer.PackEntry(n.appendRecords)
 	}
 	if n.now-lead.heartbeatTime < n.config.HeartbeatInterval {
 		return

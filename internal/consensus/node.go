@@ -28,6 +28,8 @@ type Node struct {
 	status  atomic.Pointer[Status]
 	// isIdleTimePaused is set by PauseIdleTime.
 	isIdleTimePaused atomic.Bool
+	// countsSlowCommits is set by SetCountsSlowCommits.
+	countsSlowCommits atomic.Bool
 	// proposerID identifies this process in records and read requests.
 	proposerID uint64
 

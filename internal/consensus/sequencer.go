@@ -57,5 +57,6 @@ func (n *Node) appendRecords(records []logentry.Record) bool {
 		return false
 	}
 	n.leadership.lastEntryTime = n.now
+	n.recordAppendedEntry(records)
 	return true
 }

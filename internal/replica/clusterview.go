@@ -74,6 +74,13 @@ func (v clusterView) isAnyVoterMemoryFull() bool {
 	return slices.ContainsFunc(fullIDs, func(id uint64) bool { return v.reports[id].IsMemoryFull })
 }
 
+func (v clusterView) isAnyVoterStalled() bool {
+	return slices.ContainsFunc(v.voterIDs, func(id uint64) bool {
+		report, isCurrent := v.getCurrentReport(id)
+		return isCurrent && report.IsStalled
+	})
+}
+
 func (v clusterView) isQuorumStalled() bool {
 	fullIDs, spaceCount := v.classifyVotersBySpace()
 	stalledIDs := slices.DeleteFunc(slices.Clone(fullIDs), func(id uint64) bool { return !v.reports[id].IsStalled })

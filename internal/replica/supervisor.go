@@ -89,6 +89,8 @@ func (r *Replica) Tick() {
 	r.node.SetUnfitLeaders(state.lag.listUnfitLeaders(view, r.config.MemberID))
 	state.isQuorumStalled.Store(view.isQuorumStalled())
 	r.updateDivergence(view)
+	// Below version 2, a lease ages from the append of its renewal. A voter that waits for space refuses renewals.
+	r.node.SetCountsSlowCommits(state.isServing() && r.GetStore().GetClusterVersion() >= mvcc.ClusterVersion2 && !view.isAnyVoterStalled())
 	r.updateProblems(view)
 	r.erasePurgedData()
 	r.updateClusterVersion(view)

@@ -126,6 +126,14 @@ var scriptedBugs = []plantedBug{
 	{"AbsentVoterThatReceivesLargeEntryKeepsItsLeader", []edit{
 		{"consensus/node.go", "n.recordAppendProgress(from)", ""},
 	}, "expected the leader of term"},
+	{"LeaseExpiresOnTimeWithSlowSyncs", []edit{{"consensus/leader.go", "n.canCountSlowCommit()", "false"}}, "lasted"},
+	{"StalledCommitsExpireNoRenewedLease", []edit{
+		{"consensus/leader.go", "lead.sequencer.PackEntry(n.appendRecords)", "n.appendRecords(nil)"},
+	}, "expired in a stall"},
+	{"StalledCommitsExpireNoRenewedLease", []edit{{"consensus/slowcommit.go", "urgentCount < maxWaitingUrgentCount && ", ""}}, "expired in a stall"},
+	{"StalledCommitsExpireNoRenewedLease", []edit{{"consensus/slowcommit.go", "activeCount >= membership", "len(voterIDs) >= membership"}}, "expired in a stall"},
+	{"StalledCommitsExpireNoRenewedLease", []edit{{"consensus/slowcommit.go", ">= request.Timeout", ">= 9*request.Timeout"}}, "expired in a stall"},
+	{"DelayedReportsConfirmHashWhileTimeIsPaused", []edit{{"replica/machine.go", "if isPaused || ", "if isPaused && false || "}}, "does not serve"},
 	{"FounderIsWipedBetweenTwoPolls", []edit{
 		{"bootstrap/founding.go", "reply.TentativeID != cluster.ID", "false"},
 	}, "is in a second cluster"},

@@ -12,4 +12,4 @@
 
 **Test.** `TestScenarioElectionOutlastsSlowSyncs` requires a leader in one term and 10 s. It uses large log files: a write that starts a new file takes four syncs, which exceed that limit of 7 s and can cost a second term.
 
-**Related, and open.** The same tester saw a lease of 15 s last 38 s with syncs of 2.5 s. At most a second counts between two entries, which protects the renewals that wait for those commits. Counting more would expire renewed leases during a stall of the disks, which is worse. `TestElapsedTimeKeepsPaceWithSlowCommits` shows it, as an expected failure.
+**Related.** Slow syncs also [stretched leases](slow-commits-delay-expiry.md), and [one slow voter](one-slow-voter-prevents-election.md) still prevented an election.

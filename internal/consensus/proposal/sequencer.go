@@ -67,6 +67,9 @@ func (s *Sequencer) GetNextChange() *logentry.Record {
 // PopChange removes the result of GetNextChange.
 func (s *Sequencer) PopChange() { s.changes = s.changes[1:] }
 
+// GetUrgentCount returns the number of queued urgent commands.
+func (s *Sequencer) GetUrgentCount() int { return len(s.urgent.records) }
+
 // IsEntryDue reports whether commands are queued and the pipeline, with uncommittedCount entries, has room for them.
 func (s *Sequencer) IsEntryDue(uncommittedCount uint64, sinceLastEntry time.Duration) bool {
 	queuedBytes := s.urgent.sizeBytes + s.ordinary.sizeBytes
