@@ -4,11 +4,7 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 
 | Area | Lead |
 |---|---|
-| Elections | A pre-candidate that has admitted an absent voter, and then learns that it is absent itself, may never campaign again (`tickElection`) |
-| | `joinContact` lets an old cluster capture founders that reuse its names, URLs and token |
-| | One member vanished without a log line, once. Its process id may have been killed by another harness |
-| Divergence | While the elapsed time is paused, confirming a hash may fail on slow links |
-| | An unconfirmed member forwarded calls to a diverged member of `b848b8a`, whose revisions were later renumbered. Seen once, in a rolling upgrade |
+| Elections | One member vanished without a log line, once. Its process id may have been killed by another harness |
 | Erasure | The hourly erasure has not run at full size, during a snapshot transfer, or on a nearly full disk |
 | | Nobody has searched the disks after overlapping purges and crashes since the engine [finishes each erasure](bugs/later-erasures-starve-purge.md) |
 | | A member that is added during a purge's wait is never asked to confirm |
@@ -23,3 +19,10 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | Restores | An undelete may abort needlessly for a key that was deleted before `--since`, and then leased and expired after the guard |
 
 Each round of testing of the fixes found further bugs: 28 in the first and 12 in the second. The fixes of the second round's finds have had no tester of their own.
+
+## Refuted
+
+| Lead | Why it is no bug |
+|---|---|
+| A pre-candidate that learns of its own absence never campaigns again (`tickElection`) | It can learn that only from an append or a snapshot, and both make it a follower, which clears its admissions. Each admission has already counted its whole log and the member itself. Only an exclusion blocks a candidate, for five election timeouts. A build that panicked at any other block passed all scenarios and 3,000 seeds |
+| `joinContact` lets an old cluster capture founders that reuse its names, URLs and token | They do join, and must: they cannot be told from its wiped members, which would otherwise serve an empty store. They have no data to lose, restored or imported founders never join, and another token separates them: `TestFoundersJoinContactOnlyIfTokenMatches` |
