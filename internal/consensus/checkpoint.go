@@ -187,5 +187,6 @@ func (n *Node) truncateLog(index uint64) {
 	index = min(index, n.raft.BasicStatus().Applied)
 	n.checkpoints.truncatedIndex = max(n.checkpoints.truncatedIndex, index)
 	n.appends.pending.truncateIndex = max(n.appends.pending.truncateIndex, index)
+	n.config.Log.AllowTruncation(n.appends.pending.truncateIndex)
 	n.appendSignal.notify()
 }

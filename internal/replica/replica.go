@@ -146,7 +146,7 @@ func (r *Replica) open() (err error) {
 	}
 	r.machine.hasLeader = func() bool { return r.node.GetStatus().LeaderID != 0 }
 	options := wal.Options{Clock: r.config.Clock, SegmentBytes: r.config.LogSegmentBytes, CacheBytes: int64(r.config.Memory.GetBytes(membudget.LogCache))}
-	options.PreallocationFS = r.config.FS
+	options.PreallocationFS, options.RetryWhileFull = r.config.FS, r.fileSystem.retryWhileFull
 	// Any other member fetches what its log held.
 	options.MustExist = consensus.IsSoleVoter(state, r.config.MemberID)
 	if r.log, err = wal.Open(r.fileSystem, r.directory.getLogPath(), options); err != nil {

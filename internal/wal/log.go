@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -44,6 +45,8 @@ type Options struct {
 	// PreallocationFS is the log's file system without any waiting for space. Maintain fills new files through it,
 	// because only its next call could free that space.
 	PreallocationFS vfs.FS
+	// RetryWhileFull repeats operation as long as the log's file system would wait for space. The default calls it once.
+	RetryWhileFull func(operation func() error) error
 }
 
 // position locates an entry. It has no pointers, so that the garbage collector does not scan the index.
@@ -67,6 +70,11 @@ type Log struct {
 	buffer      []byte // the next group: space for its header, then the unsynced entries
 	isDirty     bool
 	failure     error
+	// reservedBytes is the size to which Append has extended activeFile, or zero. It may not be durable.
+	reservedBytes int64
+
+	// requestedIndex is the last argument of AllowTruncation.
+	requestedIndex atomic.Uint64
 
 	// maintenanceMutex serializes the creation and removal of files. It is acquired before mutex.
 	maintenanceMutex sync.Mutex
@@ -98,13 +106,18 @@ func (l *Log) SetComplete(isComplete bool) error {
 }
 
 // Append buffers hardState, unless it is nil, and the consecutive entries, which replace any existing entries from
-// the index of the first one on. The log retains the entries, so the caller must not modify them.
+// the index of the first one on. The log retains the entries, so the caller must not modify them. On a full
+// disk, it can sync the earlier entries and apply AllowTruncation.
 func (l *Log) Append(hardState *raftpb.HardState, entries []*raftpb.Entry) error {
 	if l.failure != nil {
 		return l.failure
 	}
 	if err := l.validateIndexes(entries); err != nil {
 		return err
+	}
+	if err := l.reserveSpace(entries); err != nil {
+		l.failure = fmt.Errorf("extend log: %w", err)
+		return l.failure
 	}
 	offset := l.writeOffset + int64(len(l.buffer))
 	for _, entry := range entries {
@@ -204,6 +217,7 @@ func (l *Log) writeGroup(successor *logFile) error {
 	file.sizeBytes = max(file.sizeBytes, endOffset+tagBytes)
 	if successor != nil {
 		l.files, l.spareFile, l.activeFile, l.writeOffset = append(l.files, successor), nil, successor, 0
+		l.reservedBytes = 0
 	}
 	for l.files[0].sequence < l.state.oldestSequence {
 		l.obsoleteFiles, l.files = append(l.obsoleteFiles, l.files[0]), l.files[1:]

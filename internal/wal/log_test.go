@@ -392,6 +392,33 @@ func TestTruncationNeedsNoSpaceAfterPreallocatedFiles(t *testing.T) {
 		require.NoError(t, log.Sync())
 	}
 	f.fs.SetFreeBytes(0)
-	require.ErrorIs(t, log.TruncatePrefix(1), syscall.ENOSPC, "the bug is fixed: require no error instead")
-	t.Skip("expected failure: a truncation is recorded at the end of the active file")
+	require.NoError(t, log.TruncatePrefix(1))
+}
+
+func TestAppendThatWaitsForSpaceTruncatesLog(t *testing.T) {
+	f := newFixture(t, 1)
+	var log *wal.Log
+	f.options.RetryWhileFull = func(operation func() error) error {
+		for range 100 {
+			require.ErrorIs(t, operation(), syscall.ENOSPC)
+		}
+		log.AllowTruncation(getLastIndex(log) - 1)
+		return operation()
+	}
+	log = f.openLog()
+	data := make([]byte, f.options.SegmentBytes)
+	for range 5 {
+		require.NoError(t, log.Maintain())
+		appendGroups(t, log, 1, data)
+	}
+	require.NoError(t, log.Append(nil, []*raftpb.Entry{newEntry(6, 1, data)}))
+	f.fs.SetFreeBytes(0)
+	require.NoError(t, log.Append(nil, []*raftpb.Entry{newEntry(7, 1, data)}))
+	require.NoError(t, log.Close())
+
+	f.fs.SetFreeBytes(-1)
+	log = f.openLog()
+	entries, err := log.Entries(6, 8, 1<<20)
+	require.NoError(t, err)
+	require.Len(t, entries, 2)
 }

@@ -25,6 +25,9 @@ func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 	if options.PreallocationFS == nil {
 		options.PreallocationFS = fs
 	}
+	if options.RetryWhileFull == nil {
+		options.RetryWhileFull = func(operation func() error) error { return operation() }
+	}
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
 	options.CacheBytes = cmp.Or(options.CacheBytes, int64(membudget.Ample.GetBytes(membudget.LogCache)))
 	opener := opener{Log: &Log{fs: fs, directory: directory, options: options, buffer: make([]byte, groupHeaderBytes)}}

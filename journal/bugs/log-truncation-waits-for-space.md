@@ -11,6 +11,10 @@
 - The preallocation of a log file waited for space while it held the lock that removes truncated files. It now fails instead, and is repeated later.
 - Up to four truncated files were kept for reuse on a full disk. They are now removed.
 
-**Cost.** None is known. A truncation is recorded in the log itself, so it still waits behind an append that waits for space. For that, another program must fill the disk, and the preallocated files must be used up before the next measurement of free space. `TestTruncationNeedsNoSpaceAfterPreallocatedFiles` shows that as an expected failure. Removing the files first is no way out, because after a crash the log would count as damaged.
+**Second fix.** A truncation is recorded in the log itself, so it still waited behind an append that waited for space. For that, another program had to fill the disk, and the preallocated files had to be used up before the next measurement of free space. Removing the files first was no way out, because after a crash the log would count as damaged.
 
-**Tests.** `TestScenarioLeaderReleasesLogWithoutCheckpoint` in internal/simulation; `TestFullDiskReleasesRecyclableFiles` and `TestPreallocationFailsWithoutWaitingForSpace` in internal/wal.
+`Append` now allocates the space of its entries, and 4 KiB for empty groups, before it buffers them. While that fails, it records each truncation that the node has allowed, removes the files, and moves to a spare file if there is one.
+
+**Cost.** An append that outgrows its file writes zeroes into the page cache first. There is no further sync, and the format is unchanged. On a file system that copies on write, an overwrite needs space too.
+
+**Tests.** `TestScenarioLeaderReleasesLogWithoutCheckpoint` in internal/simulation; `TestTruncationNeedsNoSpaceAfterPreallocatedFiles`, `TestAppendThatWaitsForSpaceTruncatesLog`, `TestFullDiskReleasesRecyclableFiles` and `TestPreallocationFailsWithoutWaitingForSpace` in internal/wal.
