@@ -15,6 +15,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/replica"
 	"github.com/voskar-cloud/revstore/internal/transport"
+	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
 const (
@@ -67,6 +68,9 @@ type Config struct {
 	ElectionTimeout        time.Duration
 
 	LogSettings
+
+	// replicaFS replaces the operating system's file system in tests.
+	replicaFS vfs.FS
 }
 
 // Validate checks the settings as Run does, without touching files or listening.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -119,7 +120,7 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 		IsFounder:  identity.IsFounder,
 		Policy:     mvcc.Policy{Retention: n.config.HistoryRetention, QuotaBytes: max(n.config.QuotaBytes, 0), HidesCompacted: n.config.HideCompactedRevisions},
 		Directory:  n.directory.ReplicaPath,
-		FS:         vfs.OS{},
+		FS:         cmp.Or[vfs.FS](n.config.replicaFS, vfs.OS{}),
 		Clock:      clock.System{},
 		OpenEngine: segment.NewOptions(n.config.MemoryBudget).Open,
 		Memory:     n.config.MemoryBudget,

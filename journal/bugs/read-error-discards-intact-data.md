@@ -12,4 +12,4 @@ A running member's own knowledge of a leader would not have sufficed: that leade
 
 **Cost.** Each read error takes the member out of service for at least 1 s, even a sole voter whose backup hit it. A member that cannot be repaired retries instead of exiting. Older builds report no `leaderID`, so they do not count toward the majority. One of two voters never repairs a read error by itself.
 
-**Tests.** `TestReadErrorInOpenKeepsData` and `TestReadErrorWhileRunningKeepsData` in internal/replica, and `TestReadErrorIsRepairedOnlyWhileOtherMajorityServes` in internal/bootstrap.
+**Tests.** `TestReadErrorInOpenKeepsData` and `TestReadErrorWhileRunningKeepsData` in internal/replica, and `TestReadErrorIsRepairedOnlyWhileOtherMajorityServes` in internal/bootstrap. `TestMemberReopensItsDataAfterReadError` in internal/node covers the wiring.
