@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 const erasePollInterval = 200 * time.Millisecond
@@ -74,10 +75,27 @@ func (a *app) purgeHistory(ctx context.Context, revision int64, eraseTimeout tim
 		return a.printResult(record, "")
 	}
 	a.printNote("Waiting for the members to erase their files.")
-	members, err := a.listMembers(ctx)
-	if err != nil {
-		return errors.Join(a.printResult(record, ""), fmt.Errorf("no member has confirmed the erasure: %w", err))
+	deadline := time.Now().Add(eraseTimeout)
+	// A member that is added during the wait can copy files that are not erased yet.
+	var askedMembers []*pb.Member
+	for len(record.PendingMembers) == 0 {
+		members, err := a.listMembers(ctx)
+		if err != nil {
+			return errors.Join(a.printResult(record, ""), fmt.Errorf("the erasure is not confirmed: %w", err))
+		}
+		if slices.EqualFunc(members, askedMembers, func(a, b *pb.Member) bool { return a.ID == b.ID }) {
+			return a.printResult(record, "Every member has erased the purged versions.\n")
+		}
+		askedMembers, record.PendingMembers = members, a.confirmErasure(ctx, members, revision, deadline, eraseTimeout)
 	}
+	err = fmt.Errorf("the purged versions may still be in the files of %s, until each has caught up and erased them", strings.Join(record.PendingMembers, ", "))
+	return errors.Join(a.printResult(record, ""), err)
+}
+
+// confirmErasure returns the members that have not confirmed the erasure of revision by deadline, which ends eraseTimeout.
+func (a *app) confirmErasure(
+	ctx context.Context, members []*pb.Member, revision int64, deadline time.Time, eraseTimeout time.Duration,
+) (pendingMembers []string) {
 	// Each member has a record with its id. One without is an unreachable endpoint, such as that of a removed member.
 	statuses := slices.DeleteFunc(a.listMemberStatuses(ctx, members), func(member memberStatusRecord) bool { return member.ID == "" })
 	eraseErrors := make([]error, len(statuses))
@@ -87,7 +105,6 @@ func (a *app) purgeHistory(ctx context.Context, revision int64, eraseTimeout tim
 		}
 	}
 	// A member that has confirmed can install a snapshot from one that has not, so all must confirm without a wait.
-	deadline := time.Now().Add(eraseTimeout)
 	var hasWaited atomic.Bool
 	for isFirstRound := true; isFirstRound || hasWaited.Swap(false) && cmp.Or(eraseErrors...) == nil; isFirstRound = false {
 		var group sync.WaitGroup
@@ -110,15 +127,11 @@ func (a *app) purgeHistory(ctx context.Context, revision int64, eraseTimeout tim
 	}
 	for index, member := range statuses {
 		if eraseErrors[index] != nil {
-			record.PendingMembers = append(record.PendingMembers, cmp.Or(member.Name, member.ID))
-			a.printNote("%s: %v", record.PendingMembers[len(record.PendingMembers)-1], eraseErrors[index])
+			pendingMembers = append(pendingMembers, cmp.Or(member.Name, member.ID))
+			a.printNote("%s: %v", pendingMembers[len(pendingMembers)-1], eraseErrors[index])
 		}
 	}
-	if len(record.PendingMembers) > 0 {
-		err = fmt.Errorf("the purged versions may still be in the files of %s, until each has caught up and erased them", strings.Join(record.PendingMembers, ", "))
-		return errors.Join(a.printResult(record, ""), err)
-	}
-	return a.printResult(record, "Every member has erased the purged versions.\n")
+	return pendingMembers
 }
 
 // waitUntilErased asks the first of endpoints, and the next once another member answers there, as through a proxy. It calls

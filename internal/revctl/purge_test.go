@@ -74,3 +74,25 @@ func TestPurgeAsksAgainAfterTheLastConfirmation(t *testing.T) {
 	require.Equal(t, 1, result.exitCode)
 	require.Contains(t, result.stderr, "may still be in the files of")
 }
+
+func TestPurgeAsksMemberAddedDuringItsWait(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	term.putValue("key", "value")
+	peerURL := clustertest.NewCluster(t, localcluster.Config{}).GetMembers()[0].PeerURL
+	var hasPurged, hasAdded atomic.Bool
+	relay := clustertest.StartProxy(t, term.cluster.GetEndpoints()[0], clustertest.ProxyHooks{EditRequest: func(request proto.Message) {
+		switch request.(type) {
+		case *historypb.PurgeRequest:
+			hasPurged.Store(true)
+		case *historypb.GetRetentionRequest:
+			if hasPurged.Load() && !hasAdded.Swap(true) {
+				_, err := term.client.MemberAddAsLearner(clustertest.NewContext(t), []string{peerURL})
+				assert.NoError(t, err)
+			}
+		}
+	}})
+	result := term.executeOnEndpoints([]string{relay}, nil, "purge --all --yes")
+	require.True(t, hasAdded.Load())
+	require.Equal(t, 1, result.exitCode)
+	require.Contains(t, result.stderr, "it has published no client URL")
+}
