@@ -22,9 +22,12 @@ const (
 	kindClusterIP = "cluster IP"
 	kindNodePort  = "node port"
 	kindCSIVolume = "CSI volume"
+	kindPodCIDR   = "Pod CIDR"
 )
 
 func (a allocation) String() string { return a.kind + " " + a.value }
+
+func (a allocation) isPodCIDR() bool { return a.kind == kindPodCIDR }
 
 // allocationListers call add for each allocation of a version. They may pass empty and repeated values.
 var allocationListers = map[string]func(version *entry, add func(kind string, values ...string)){
@@ -41,7 +44,7 @@ var allocationListers = map[string]func(version *entry, add func(kind string, va
 	},
 	pathNodes: func(version *entry, add func(string, ...string)) {
 		spec := convertEntry[corev1.Node](version).Spec
-		add("Pod CIDR", append([]string{spec.PodCIDR}, spec.PodCIDRs...)...)
+		add(kindPodCIDR, append([]string{spec.PodCIDR}, spec.PodCIDRs...)...)
 		add("provider ID", spec.ProviderID)
 	},
 	pathVolumes: func(version *entry, add func(string, ...string)) {
@@ -94,8 +97,16 @@ func (e *evaluation) getHolders(ctx context.Context, ref Ref) holderTable {
 	if table == nil {
 		table = holderTable{}
 		e.holders[prefix] = table
+		if e.holderRevision == 0 && e.err == nil {
+			e.holderRevision, e.err = e.store.readCurrentRevision(ctx)
+		}
 		e.scanLive(ctx, prefix, func(keyValue *mvccpb.KeyValue) {
-			for _, held := range listAllocations(ref.Path, e.store.newEntry(ctx, keyValue)) {
+			live := e.store.newEntry(ctx, keyValue)
+			allocations := listAllocations(ref.Path, live)
+			if ref.Path == pathNodes && !slices.ContainsFunc(allocations, allocation.isPodCIDR) {
+				e.unassignedNodes = append(e.unassignedNodes, live)
+			}
+			for _, held := range allocations {
 				table[held] = append(table[held], holder{parseKey(ref.Prefix, string(keyValue.Key)), keyValue.CreateRevision})
 			}
 		})
@@ -142,6 +153,11 @@ func (e *evaluation) reserveAllocations(ctx context.Context, step *Step) {
 	if path == pathServices {
 		isShared := func(held allocation) bool { return len(table[held]) > 1 }
 		e.reserveAddresses(ctx, step, claimed, slices.DeleteFunc(slices.Clone(released), isShared))
+	} else if len(claimed) > 0 {
+		step.allocationRevision = e.holderRevision
+	}
+	if slices.ContainsFunc(claimed, allocation.isPodCIDR) {
+		e.checkUnassignedNodes(step, table)
 	}
 	if !step.Action.IsWrite() {
 		return
@@ -151,6 +167,25 @@ func (e *evaluation) reserveAllocations(ctx context.Context, step *Step) {
 	}
 	for _, held := range claimed {
 		table[held] = append(table[held], holder{step.Ref, step.source.CreateRevision})
+	}
+}
+
+// checkUnassignedNodes guards the Nodes that the controller manager could give the step's Pod CIDR. It refuses the step if
+// that allocator is in use, because its choice may already be made in memory.
+func (e *evaluation) checkUnassignedNodes(step *Step, table holderTable) {
+	for _, node := range e.unassignedNodes {
+		key := string(node.Key)
+		if key == step.Key || e.written[key] != nil {
+			continue
+		}
+		step.guards[key] = node.ModRevision
+		for held, holders := range table {
+			if held.isPodCIDR() && !e.request.AllowUnchecked && slices.ContainsFunc(holders, func(other holder) bool { return e.written[other.ref.GetKey()] == nil }) {
+				step.refuseUnchecked(fmt.Sprintf("%s has no Pod CIDR yet, and may be assigned the same one; repeat the command when it has one",
+					e.store.IdentifyKey(key, node.object)))
+				return
+			}
+		}
 	}
 }
 

@@ -20,6 +20,8 @@ const (
 	// maxBatchRequestBytes keeps the time between a batch's evaluation and its write short.
 	maxBatchRequestBytes = 1 << 20
 	writeOverheadBytes   = 24
+	// reservedGuardCount leaves room in a batch for range guards and quotas, which are not among the guards of planned steps.
+	reservedGuardCount = 1000
 	// After a failed guard, the steps are evaluated and sent again. From splitAttempt on, ApplyInBatches also halves the
 	// batch each time, so that frequent status updates of many objects cannot defeat it indefinitely.
 	splitAttempt = 3
@@ -98,7 +100,7 @@ func (p *Plan) selectBatch(steps []*Step) []*Step {
 				requestBytes += len(step.source.Value)
 			}
 		}
-		if requestBytes > maxBatchRequestBytes || valueBytes > historypb.MaxRestoreBytes/2 || len(isCounted) > historypb.MaxRestoreKeys {
+		if requestBytes > maxBatchRequestBytes || valueBytes > historypb.MaxRestoreBytes/2 || len(isCounted) > historypb.MaxRestoreKeys-reservedGuardCount {
 			return cutBatch(steps, index)
 		}
 	}
@@ -208,7 +210,7 @@ func (p *Plan) prepareWrites(ctx context.Context, batch []*Step) ([]*historypb.R
 		}
 		writes = append(writes, write)
 	}
-	return writes, nil
+	return append(writes, p.listRangeGuards(current)...), nil
 }
 
 func (p *Plan) buildWrite(ctx context.Context, step *Step) (write *historypb.RestoreWrite, err error) {

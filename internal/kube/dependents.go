@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -36,6 +37,8 @@ type dependentIndex struct {
 	steps            map[string]*Step
 	sourceRevision   int64
 	restoreRevisions map[string]int64
+	// encryptedPrefixes is a result of listEncryptedDataPrefixes.
+	encryptedPrefixes []string
 	// The remaining fields include the changes up to indexedRevision.
 	indexedRevision int64
 	byKey           map[string]*dependent
@@ -43,8 +46,9 @@ type dependentIndex struct {
 	undecodable     []*dependent
 }
 
-// updateDependents brings p.dependents up to date if one of steps may be pruned. The first call has all steps of the plan.
-func (p *Plan) updateDependents(ctx context.Context, steps []*Step) error {
+// updateDependents brings e.dependents up to date if one of steps may be pruned. The first call has all steps of the plan.
+func (e *evaluation) updateDependents(ctx context.Context, steps []*Step) error {
+	p := e.Plan
 	candidates := slices.DeleteFunc(slices.Clone(steps), func(step *Step) bool {
 		return !p.request.Prune || step.source != nil || step.live.getObject() == nil || findEntryExclusion(step.Ref, step.live) != ""
 	})
@@ -60,8 +64,9 @@ func (p *Plan) updateDependents(ctx context.Context, steps []*Step) error {
 		for _, step := range steps {
 			p.dependents.steps[step.Key] = step
 		}
+		p.dependents.encryptedPrefixes = e.listEncryptedDataPrefixes(ctx, p.dependents.selection)
 	}
-	return p.dependents.readChanges(ctx)
+	return cmp.Or(e.err, p.dependents.readChanges(ctx))
 }
 
 // selectOwnerScope selects the keys of all objects that the owners can own.

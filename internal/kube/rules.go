@@ -81,6 +81,9 @@ type evaluation struct {
 	// holders and providers describe the live objects of one resource each, under the common prefix of their keys.
 	holders   map[string]holderTable
 	providers map[string]*providerSet
+	// holderRevision precedes all scans for holders. unassignedNodes are the live Nodes without a Pod CIDR.
+	holderRevision  int64
+	unassignedNodes []*entry
 	// definitions caches decoded CRDs, which can be large and have many objects.
 	definitions map[*entry]*definition
 	// err is the first failed read. It invalidates every decision.
@@ -110,11 +113,12 @@ func (p *Plan) evaluateSteps(ctx context.Context, steps []*Step) error {
 		}
 	}
 	if e.err == nil {
-		e.err = p.updateDependents(ctx, steps)
+		e.err = e.updateDependents(ctx, steps)
 	}
 	for index := 0; index < len(steps) && e.err == nil; index++ {
 		step := steps[index]
 		step.Action, step.Details, step.value, step.guards = ActionUnchanged, nil, nil, map[string]int64{}
+		step.allocationRevision = 0
 		if step.source == nil {
 			e.evaluateRemoval(step)
 			e.reserveAllocations(ctx, step)

@@ -115,6 +115,8 @@ type Step struct {
 	// value and guards are results of the last evaluation. A nil value copies the source.
 	value  []byte
 	guards map[string]int64
+	// allocationRevision, if not zero, is a revision after which no object of the step's resource may have been created.
+	allocationRevision int64
 }
 
 // GetSourceRevision returns the revision that wrote the version to restore, or zero.

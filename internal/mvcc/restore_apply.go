@@ -97,6 +97,7 @@ func (a *applier) planRestoreCommand(payload []byte) (*restorePlan, error) {
 	}
 	var targets []restoreTarget
 	if command.request.GetWrites() != nil {
+		plan.checkedRevision = command.planRevision
 		targets, err = listWriteTargets(command.request.GetWrites().Writes, command.valueDeltas)
 	} else {
 		targets, err = plan.listRangeTargets(command.keys, command.planRevision)

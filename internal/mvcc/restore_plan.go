@@ -25,6 +25,8 @@ type restorePlan struct {
 	minDeleteRevision kv.Revision
 	// sourceRevision is recorded in the header of each new revision. For an undelete, each key can lower it.
 	sourceRevision kv.Revision
+	// checkedRevision is the revision up to which the proposer has checked the range guards.
+	checkedRevision kv.Revision
 
 	steps      []restoreStep
 	valueBytes int
@@ -116,6 +118,9 @@ func (p *restorePlan) findLastChange(key []byte, maxRevision kv.Revision) (revis
 
 // addTarget adds the step of target, if it has one, without its values.
 func (p *restorePlan) addTarget(target restoreTarget) error {
+	if err := p.checkRangeGuard(target.write); err != nil {
+		return err
+	}
 	step, err := p.planCurrentStep(target)
 	if err != nil || !step.hasValues {
 		return err

@@ -14,8 +14,9 @@ const (
 	ClusterVersion1 ClusterVersion = 1
 	ClusterVersion2 ClusterVersion = 2
 	ClusterVersion3 ClusterVersion = 3
+	ClusterVersion4 ClusterVersion = 4
 	// MaxClusterVersion is the highest version that this build supports.
-	MaxClusterVersion = ClusterVersion3
+	MaxClusterVersion = ClusterVersion4
 )
 
 // GetClusterVersion returns the applied cluster version. A command proposed afterwards is applied at that version or a

@@ -1,0 +1,71 @@
+package revctl_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+)
+
+// executeWithLatePut puts key between the last check of a restore and its write.
+func (term *terminal) executeWithLatePut(key, value, format string, values ...any) commandResult {
+	return term.executeWithHook(historypb.History_Restore_FullMethodName, func() error {
+		_, err := term.client.Put(term.t.Context(), key, value)
+		return err
+	}, format, values...)
+}
+
+// pruneDuringAdoption prunes configMapOwner, which adopts object just before that write. An empty keyName stores plain text.
+func (term *terminal) pruneDuringAdoption(key string, object runtime.Object, keyName string) commandResult {
+	encodeObject := func() string {
+		if keyName == "" {
+			return kubetest.Encode(object)
+		}
+		return encryptValue(keyName, key, kubetest.Encode(object))
+	}
+	term.putNamespace("shop", "shop")
+	revision := term.putValue(key, encodeObject())
+	term.putConfigMap("shop/owner", "", "")
+	object.(metav1.Object).SetOwnerReferences([]metav1.OwnerReference{configMapOwner})
+	return term.executeWithLatePut(key, encodeObject(), "restore cm/owner -n shop --revision %d --prune --yes", revision)
+}
+
+func TestPruneRefusesAdoptionJustBeforeWrite(t *testing.T) {
+	for name, keyName := range map[string]string{"PlainText": "", "Encrypted": "current"} {
+		t.Run(name, func(t *testing.T) {
+			term := startTerminal(t, localcluster.Config{})
+			result := term.pruneDuringAdoption("/registry/secrets/shop/older", &corev1.Secret{ObjectMeta: kubetest.NewMetadata("older")}, keyName)
+			require.Equal(t, 1, result.exitCode)
+			require.Contains(t, result.stderr, "secret/older")
+			require.Len(t, term.listValues("/registry/configmaps/shop/owner"), 1)
+		})
+	}
+}
+
+func encodeNode(name, podCIDR string) string {
+	return kubetest.Encode(&corev1.Node{ObjectMeta: metav1.ObjectMeta{Name: name}, Spec: corev1.NodeSpec{PodCIDR: podCIDR}})
+}
+
+func TestUndeleteRefusesPodCIDRAssignedJustBeforeWrite(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	const command, secondKey = "undelete node/first --yes --wait 0", "/registry/minions/second"
+	term.putValue("/registry/minions/first", encodeNode("first", "10.1.0.0/24"))
+	term.deletePrefix("/registry/minions/")
+	for range 2 { // The first round creates the second Node, and the next one updates it.
+		result := term.executeWithLatePut(secondKey, encodeNode("second", "10.1.0.0/24"), command)
+		require.Equal(t, 1, result.exitCode)
+		require.Contains(t, result.stderr, "now belongs to node/second")
+		term.putValue(secondKey, encodeNode("second", ""))
+	}
+
+	term.putValue("/registry/minions/third", encodeNode("third", "10.1.3.0/24"))
+	require.Contains(t, term.executeCommand(nil, command).stdout, "node/second has no Pod CIDR yet")
+	term.putValue(secondKey, encodeNode("second", "10.1.2.0/24"))
+	term.requireSuccess(command)
+}
