@@ -15,7 +15,11 @@ const (
 	maxLongTableBits = 18
 	// versionStride is the distance between the indexed positions of a base that is used once. Backward extension
 	// recovers the bytes in between.
-	versionStride  = 4
+	versionStride = 4
+	// In a dense index of more than maxDenseBytes, later positions would displace all earlier ones. Such a dictionary
+	// gets tables in proportion to its size, with one position of every sparseStride.
+	maxDenseBytes  = 320 << 10
+	sparseStride   = 8
 	hashMultiplier = 0x9E3779B97F4A7C15
 )
 
@@ -61,9 +65,15 @@ type Dictionary struct{ base indexedBase }
 func (d *Dictionary) Reset(data []byte) {
 	b := &d.base
 	b.data = data
-	b.words.resetTable(len(data), maxWordTableBits)
-	b.long.resetTable(len(data), maxLongTableBits)
-	for position := 0; position+longBytes <= len(data); position++ {
+	stride, wordTableBits, longTableBits := 1, maxWordTableBits, maxLongTableBits
+	if len(data) > maxDenseBytes {
+		stride = sparseStride
+		wordTableBits = bits.Len(uint(len(data) / sparseStride))
+		longTableBits = wordTableBits
+	}
+	b.words.resetTable(len(data), wordTableBits)
+	b.long.resetTable(len(data), longTableBits)
+	for position := 0; position+longBytes <= len(data); position += stride {
 		*b.words.getSlot(loadWord(data, position) * hashMultiplier) = uint32(position)
 		*b.long.getSlot(hashLong(data[position:])) = uint32(position)
 	}

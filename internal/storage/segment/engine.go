@@ -25,6 +25,8 @@ type Options struct {
 	Memory membudget.Budget
 	// MarginBytes is the free space beyond the reserve that jobs avoid using, because the disk could count as full.
 	MarginBytes int64
+	// disablesLargeDictionaries lets tests make a job exceed the free space.
+	disablesLargeDictionaries bool
 }
 
 // NewOptions returns the options of a member.

@@ -34,7 +34,10 @@ func (j *job) scanRecords(start, end record.Address, visit func(*record.Record) 
 // packed file of their own. m is the manifest of the job's start: a later checkpoint can start another erasure.
 func (j *job) expireFiles(m *manifest, position int) error {
 	schedule := &j.engine.maintenance.schedule
-	run, err := j.scanExpiringFiles(m, position)
+	run, err := j.scanExpiringFiles(m, position, schedule.minExpiryFileCount)
+	if err == nil {
+		err = j.extendRunOfSharedValues(m, position, &run)
+	}
 	if err == nil {
 		err = j.packExpiringRun(m, position, &run)
 	}
@@ -56,9 +59,7 @@ func (j *job) packExpiringRun(m *manifest, position int, run *expiringRun) error
 	if m.isErasing() && isErased {
 		packer.erasedRevision = m.Retention.EraseRevision
 	}
-	err := packer.packRecords(first.start, run.expired.End, true, func(current *record.Record) bool {
-		return current.IsPut() && !run.superseded.hasAddress(current.Address)
-	})
+	err := packer.packRecords(first.start, run.expired.End, true, run.isKept)
 	if err == nil {
 		err = packer.packRecords(run.expired.End, last.getEnd(), true, func(*record.Record) bool { return true })
 	}
@@ -128,11 +129,11 @@ func (s *addressSet) hasAddress(address record.Address) bool {
 
 // scanExpiringFiles takes one file of full size, which keeps the packed files independent of timing. An erasure takes as
 // many as memory and free space allow, because a version that one of them supersedes is then never encoded again. The
-// run ends inside a file whose expanded deltas would exceed the free space. After a run that did not fit, it takes
-// schedule.minExpiryFileCount whole files instead.
-func (j *job) scanExpiringFiles(m *manifest, position int) (run expiringRun, err error) {
+// run ends inside a file whose expanded deltas would exceed the free space. Unless minFileCount is zero, it takes
+// that many whole files instead.
+func (j *job) scanExpiringFiles(m *manifest, position, minFileCount int) (run expiringRun, err error) {
 	revision, maxGrowthBytes := m.getExpiryRevision(), j.space.getMaxGrowthBytes(j.engine.options)
-	minEndPosition := position + j.engine.maintenance.schedule.minExpiryFileCount
+	minEndPosition := position + minFileCount
 	run.superseded.start, run.isExtended = j.files.files[position].start, minEndPosition > position
 	if run.isExtended {
 		maxGrowthBytes = math.MaxInt64
@@ -170,6 +171,10 @@ func (j *job) scanExpiringFiles(m *manifest, position int) (run expiringRun, err
 	run.endPosition = position
 	slices.Sort(run.supersededAddresses)
 	return run, nil
+}
+
+func (r *expiringRun) isKept(current *record.Record) bool {
+	return current.IsPut() && !r.superseded.hasAddress(current.Address)
 }
 
 func (r *expiringRun) addRecord(current *record.Record) {

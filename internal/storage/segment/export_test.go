@@ -21,3 +21,8 @@ func SetDictionary(engine storage.Engine, values []byte) error {
 	}
 	return err
 }
+
+// DisableLargeDictionaries makes jobs expand the shared values that no sampled dictionary holds.
+func DisableLargeDictionaries(engine storage.Engine) {
+	engine.(*Engine).options.disablesLargeDictionaries = true
+}

@@ -137,6 +137,7 @@ func TestDeletionFreesDiskAfterExpiryDidNotFit(t *testing.T) {
 		t.Run(fmt.Sprintf("erase=%t", erase), func(t *testing.T) {
 			disk := memfs.New(1)
 			s := newTestStore(t, disk, "/data")
+			segment.DisableLargeDictionaries(s.Engine)
 			keys := s.writeSharedDeltas(30, 100)
 			s.limitFreeBytes(disk)
 			s.retainRevisions(0, erase)
@@ -160,6 +161,7 @@ func TestExpiryContinuesWhileErasureDoesNotFit(t *testing.T) {
 	t.Parallel()
 	disk := memfs.New(1)
 	s := newTestStore(t, disk, "/data")
+	segment.DisableLargeDictionaries(s.Engine)
 	s.createKeys(10)
 	// This dictionary is larger than any that the erasure can train.
 	const valueCount = 30
@@ -193,14 +195,44 @@ func TestExpiryContinuesWhileErasureDoesNotFit(t *testing.T) {
 
 func TestExpiryOfManySharedValuesFitsReserve(t *testing.T) {
 	t.Parallel()
+	// The dictionary of 60 groups gets a sparse index. Expanding the values would take 18 MiB.
+	for groupCount, addedFreeBytes := range map[int]int64{30: 0, 60: 3 << 20} {
+		for _, erase := range []bool{false, true} {
+			t.Run(fmt.Sprintf("groupCount=%d,erase=%t", groupCount, erase), func(t *testing.T) {
+				t.Parallel()
+				disk := memfs.New(1)
+				s := newTestStore(t, disk, "/data")
+				s.writeSharedDeltas(groupCount, 3000/groupCount)
+				s.limitFreeBytes(disk)
+				disk.SetFreeBytes(s.getFreeBytes() + addedFreeBytes)
+				s.retainRevisions(0, erase)
+				s.finishMaintenanceInReserve()
+				if erase {
+					s.requireErased()
+				}
+				s.requireExpired()
+
+				// The next erasure must replace the dictionaries that the first job has trained.
+				s.createKeys(1)
+				s.retainRevisions(0, true)
+				s.finishMaintenanceInReserve()
+				s.requireErased()
+				require.NoError(t, s.compareContent())
+			})
+		}
+	}
+}
+
+func TestErasureNeedsNoSpaceForCopyOfSharedValues(t *testing.T) {
+	t.Parallel()
 	disk := memfs.New(1)
 	s := newTestStore(t, disk, "/data")
-	s.writeSharedDeltas(30, 100)
+	s.writeSharedDeltas(120, 25)
 	s.limitFreeBytes(disk)
 	s.retainRevisions(0, true)
 	s.finishMaintenanceInReserve()
 	require.Less(t, s.GetStats().ErasedRevision, s.baseRevision)
-	t.Skip("expected failure: expiry waits for space if no dictionary holds the shared values of a file")
+	t.Skip("expected failure: an erasure waits if the free space beyond the reserve cannot hold each shared value once")
 }
 
 // Trained dictionaries sample shared values, and must not keep one that an erasure discards.

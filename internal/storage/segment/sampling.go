@@ -52,19 +52,38 @@ func (p *packer) chooseDictionary(start, end record.Address, isKept func(*record
 		return nil, err
 	}
 	candidates := []*dictionary{trained}
-	if own := p.job.files.files[p.job.files.findFile(start)].dictionary; !own.isErasedBy(p.trainedRevision - 1) {
+	options, own := p.job.engine.options, p.job.files.files[p.job.files.findFile(start)].dictionary
+	if !own.isErasedBy(p.trainedRevision - 1) {
 		candidates = []*dictionary{own, trained}
 	}
-	for _, candidate := range candidates {
-		outputBytes, err := p.estimateOutputBytes(samples, candidate)
-		if err != nil {
-			return nil, err
+	storedLarge := p.listLargeDictionaries()
+	compareCandidates := func(candidates ...*dictionary) error {
+		for _, candidate := range candidates {
+			outputBytes, err := p.estimateOutputBytes(samples, candidate)
+			if err != nil {
+				return err
+			}
+			if !slices.Contains(storedLarge, candidate) {
+				outputBytes += int64(len(candidate.encoded))
+			}
+			if outputBytes < bestBytes-bestBytes/4 {
+				best, bestBytes = candidate, outputBytes
+			}
 		}
-		if outputBytes += int64(len(candidate.encoded)); outputBytes < bestBytes-bestBytes/4 {
-			best, bestBytes = candidate, outputBytes
-		}
+		return nil
 	}
-	return best, nil
+	if err := compareCandidates(candidates...); err != nil {
+		return nil, err
+	}
+	needsSpace := bestBytes-samples.storedBytes > min(p.job.space.getMaxGrowthBytes(options), p.job.space.getUnreservedBytes(options))
+	if options.disablesLargeDictionaries || p.isGrowthSmall(samples.storedBytes, bestBytes) || !needsSpace && !own.isLarge(options) {
+		return best, nil
+	}
+	large, err := p.trainLargeDictionary(start, end, isKept, trained.Keys)
+	if err == nil {
+		err = compareCandidates(append(storedLarge, large)...)
+	}
+	return best, err
 }
 
 // isGrowthSmall reports whether outputBytes exceeds storedBytes by too little to pay for another dictionary.

@@ -155,15 +155,26 @@ func sumLiveBytes(files []dataFileInfo) (liveBytes int64) {
 func (j *job) checkGrowth(updated *manifest, toleratedBytes int64) error {
 	options := j.engine.options
 	growthBytes := sumLiveBytes(updated.Files) - sumLiveBytes(j.engine.persisted.Files)
-	var dictionaryBytes int64
+	var dictionaryBytes, addedLargeBytes int64
 	persistedNames := j.engine.persisted.getFileNames()
 	for _, dictionary := range updated.listDictionaries() {
 		if !persistedNames[dictionary.name] {
 			dictionaryBytes += int64(len(dictionary.encoded))
+			if dictionary.isLarge(options) {
+				addedLargeBytes += int64(len(dictionary.encoded))
+			}
 		}
 	}
-	// The reserve covers the replacement of the dictionaries by an erasure.
-	if !j.engine.persisted.isErasing() {
+	// The reserve covers the replacement of the dictionaries by an erasure. A large one replaces only another large one,
+	// because a single live record keeps each of its sources.
+	if j.engine.persisted.isErasing() {
+		for _, dictionary := range j.engine.persisted.listDictionaries() {
+			if dictionary.isLarge(options) && dictionary.isErasedBy(j.eraseRevision) {
+				addedLargeBytes -= int64(len(dictionary.encoded))
+			}
+		}
+		growthBytes += max(0, addedLargeBytes)
+	} else {
 		growthBytes += dictionaryBytes
 	}
 	if growthBytes > max(toleratedBytes, j.space.getUnreservedBytes(options)+int64(options.FileBytes/jobGrowthDivisor)) {
