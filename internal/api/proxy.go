@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -17,6 +18,9 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
+
+// maxRefusalDuration is below the wait of a call for an upstream session, so a write never waits for one twice.
+const maxRefusalDuration = time.Second
 
 var errAttestOnProxy = grpcstatus.Error(codes.FailedPrecondition, "revstore: this endpoint is a proxy; send the attestation to the member itself")
 
@@ -40,9 +44,12 @@ func (s *service) routeUnary(ctx context.Context, method string, request any, ha
 	case method == historypb.History_Attest_FullMethodName:
 		return nil, errAttestOnProxy
 	case s.isHandledByProxy(request):
+		startTime := time.Now()
 		response, err := handler(ctx, request)
+		// A member with a full disk refuses the commands of ExecuteTxns, but forwards a unary call to another member.
+		isRefused := errors.Is(err, status.ErrWriteNotSent) && time.Since(startTime) < maxRefusalDuration
 		// The second error rejects a delta against a wrong base. Nothing was written.
-		if !errors.Is(err, status.ErrNotHeld) && !errors.Is(err, rpctypes.ErrGRPCCorrupt) {
+		if !isRefused && !errors.Is(err, status.ErrNotHeld) && !errors.Is(err, rpctypes.ErrGRPCCorrupt) {
 			return response, err
 		}
 	}
