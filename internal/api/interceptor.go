@@ -19,6 +19,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
@@ -45,6 +46,10 @@ type interceptor struct {
 
 // interceptHeaders runs on a connection's reader, so a call that it refuses costs no goroutine and no decoding.
 func (i *interceptor) interceptHeaders(method string, client *admission.Client) error {
+	if method == pb.Lease_LeaseKeepAlive_FullMethodName && i.Proxy != nil && i.Renewer.IsDisconnected() &&
+		i.FallbackRenewer != nil && i.FallbackRenewer.IsDisconnected() {
+		return grpcserver.ErrRefusedStream // After any other error, clientv3 waits 500 ms and can select this proxy again.
+	}
 	if i.intake.admitHeaders(method, client) {
 		return nil
 	}

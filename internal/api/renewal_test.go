@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
@@ -175,6 +177,36 @@ func (c mutedConnection) Read(buffer []byte) (int, error) {
 		if err != nil || !c.isMuted.Load() {
 			return byteCount, err
 		}
+	}
+}
+
+// disconnectedRenewer reaches no server.
+type disconnectedRenewer struct{}
+
+func (disconnectedRenewer) IsDisconnected() bool { return true }
+
+func (disconnectedRenewer) RenewLease(_ status.Caller, _ *pb.LeaseKeepAliveRequest, callback func(*pb.LeaseKeepAliveResponse, error)) {
+	callback(nil, status.ErrWriteNotSent)
+}
+
+func TestRenewalStreamSkipsDisconnectedProxyInSameAttempt(t *testing.T) {
+	member := startServerWithLease(t, api.Config{}, 1)
+	proxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Renewer: disconnectedRenewer{}, FallbackRenewer: disconnectedRenewer{}})
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{member.getAddress(), proxy.getAddress()}, Logger: zap.NewNop()})
+	require.NoError(t, err)
+	defer client.Close()
+	_, err = member.client.Put(member.ctx, "a", "") // The revisions then identify the servers.
+	require.NoError(t, err)
+	// The round robin includes an endpoint once its connection is ready.
+	for answered := map[int64]bool{}; len(answered) < 2; {
+		response, err := client.Get(member.ctx, "a")
+		require.NoError(t, err)
+		answered[response.Header.Revision] = true
+	}
+	for range 4 {
+		stream, err := pb.NewLeaseClient(client.ActiveConnection()).LeaseKeepAlive(member.ctx)
+		require.NoError(t, err)
+		requireRenewals(t, stream)
 	}
 }
 

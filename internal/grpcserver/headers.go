@@ -2,6 +2,7 @@ package grpcserver
 
 import (
 	"encoding/base64"
+	"errors"
 	"math"
 	"net/http"
 	"slices"
@@ -45,11 +46,18 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 		return stream.openHTTPRequest(frame)
 	}
 	err := stream.openCall(frame)
+	if errors.Is(err, ErrRefusedStream) {
+		return http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeRefusedStream}
+	}
 	if err != nil {
 		stream.failCall(err)
 	}
 	return nil
 }
+
+// ErrRefusedStream makes Config.AdmitCall reset the stream as unprocessed. gRPC's client then repeats the call once,
+// without a delay, on the next endpoint.
+var ErrRefusedStream = errors.New("the call must use another endpoint")
 
 // openCall returns the status that refuses the call, if any.
 func (s *Stream) openCall(frame *http2.MetaHeadersFrame) error {
