@@ -7,7 +7,7 @@ An independent model tester (area: fixes of memory, leases and listeners) read e
 | Test | Verdict | Now |
 |---|---|---|
 | `TestPurgeErasesSecretsFromEveryFile` | Weakened. It repeated the purge after any result, even a false success, and searched the files only after the last | Every purge must fail and name the stopped member. The files are searched after the first. If that also names a running member, the test waits for its erasure, and a later purge must name the stopped member alone |
-| `TestForwardedResponsesStayWithinMemoryBudget` | Slightly weakened. A read that had waited 7 s for memory was repeated without limit | At most two retries. A single stall of 7 s still passes, unlike at `b848b8a`, because [an overloaded host causes one](memory-budget.md#the-timeout-for-memory) |
+| `TestForwardedResponsesStayWithinMemoryBudget` | Slightly weakened. A read that had waited 7 s for memory was repeated without limit | As at `b848b8a` again, after [a fix of the wait](bugs/memory-wait-ignored-progress.md) |
 
 ## Earlier changes
 

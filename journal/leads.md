@@ -11,10 +11,7 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | Migration | In two runs under random faults, a lease expired early before the cutover, just as a paused member of etcd resumed. etcd 3.5 does that alone too, but the logs do not show which store deleted it |
 | | Disarming etcd after the loss of a completed cluster reuses revisions |
 | Proxy | At a load average of up to 350, two thirds of 3,000 concurrent writes with responses of 1.4 MiB timed out. At about 100, none did |
-| | A RangeStream that a proxy continues upstream, after it has dropped its copy, can fail as compacted with `--hide-compacted-revisions` |
 | | At `33f915e`, streams through proxies were 35 to 50 s behind after a power loss, and a member with an old disk took 35 s to become ready. Neither was profiled |
-| | A proxy whose only endpoint has a full disk refuses deletes. Seen once |
-| Leases | clientv3 can select a cut-off proxy several times in a row, and so lose a lease of 3 s |
 
 Each round of testing of the fixes found further bugs: 28 in the first and 12 in the second. The fixes of the second round's finds have had no tester of their own.
 

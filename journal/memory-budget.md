@@ -91,7 +91,7 @@ Sending those through the limit on expensive writes would have needed a goroutin
 
 `TestForwardedResponsesStayWithinMemoryBudget` passed 32 runs with four copies per processor, and failed 4 of 14 with all on one. One error was the timeout of
 a put. The other 22 were this timeout: no read got memory for 7 s, in a test that took 17 times as long as usual. Counting transferred bytes as progress was rejected,
-because a client that reads 21 KB/s would then make others wait for hours instead of failing. The test repeats a read that has waited the whole timeout, at most twice.
+because a client that reads 21 KB/s would then make others wait for hours instead of failing. Progress now [extends the wait up to a limit](bugs/memory-wait-ignored-progress.md).
 
 ## Not covered
 

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -75,17 +73,29 @@ func TestProxyCompletesInterruptedRangeStream(t *testing.T) {
 	})
 }
 
-// retryAfterMemoryTimeout repeats a read that has waited for the whole timeout. On an overloaded host, the transfer of one
-// earlier response can take that long.
-func retryAfterMemoryTimeout(read func() (*pb.RangeResponse, error)) (*pb.RangeResponse, error) {
-	const memoryTimeout, maxRetryCount = 7 * time.Second, 2
-	for retryCount := 0; ; retryCount++ {
-		startTime := time.Now()
-		response, err := read()
-		if retryCount == maxRetryCount || !strings.Contains(fmt.Sprint(err), "too many large responses") || time.Since(startTime) < memoryTimeout {
-			return response, err
-		}
-	}
+func TestCompactionDoesNotEndRangeStreamThatProxyContinuesUpstream(t *testing.T) {
+	t.Parallel()
+	const keyCount = 250
+	cluster := startCluster(t, localcluster.Config{ExtraFlags: []string{"--hide-compacted-revisions"}})
+	proxy := cluster.addProxyOf()
+	proxy.putLargeValues(keyCount)
+	proxy.holdTestKeys()
+	connection, err := grpc.NewClient(proxy.connection.Target(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
+	require.NoError(t, err)
+	defer connection.Close()
+	stream, err := pb.NewKVClient(connection).RangeStream(cluster.ctx, &pb.RangeRequest{Key: []byte("/test/"), RangeEnd: []byte("/test0")})
+	require.NoError(t, err)
+	first, err := stream.Recv()
+	require.NoError(t, err)
+	written, err := proxy.Put(cluster.ctx, "/other", "")
+	require.NoError(t, err)
+	_, err = proxy.Compact(cluster.ctx, written.Header.Revision)
+	require.NoError(t, err)
+	// The copy of a larger range replaces the one that the stream reads, and lacks its revision.
+	clustertest.NewProxyClient(t, proxy.Proxy).Watch(cluster.ctx, "/", clientv3.WithPrefix())
+	proxy.waitForMetric(fmt.Sprint("revstore_proxy_held_keys ", keyCount+1))
+	require.NoError(t, receiveChunks(stream, first.RangeResponse))
+	require.Equal(t, keyCount, len(first.RangeResponse.Kvs))
 }
 
 func TestForwardedResponsesStayWithinMemoryBudget(t *testing.T) {
@@ -98,24 +108,20 @@ func TestForwardedResponsesStayWithinMemoryBudget(t *testing.T) {
 	keys, all := pb.NewKVClient(proxy.connection), &pb.RangeRequest{Key: []byte("/test/"), RangeEnd: []byte("/test0")}
 	page := &pb.RangeRequest{Key: all.Key, RangeEnd: all.RangeEnd, Limit: pageKeyCount}
 
-	streamPage := func() (*pb.RangeResponse, error) {
-		stream, err := keys.RangeStream(ctx, page)
-		if err != nil {
-			return nil, err
-		}
-		response := &pb.RangeResponse{}
-		return response, receiveChunks(stream, response)
-	}
-
 	var group sync.WaitGroup
 	for range 8 {
-		for _, readPage := range []func() (*pb.RangeResponse, error){func() (*pb.RangeResponse, error) { return keys.Range(ctx, page) }, streamPage} {
-			group.Go(func() {
-				response, err := retryAfterMemoryTimeout(readPage)
-				assert.NoError(t, err)
-				assert.Equal(t, pageKeyCount, len(response.GetKvs()))
-			})
-		}
+		group.Go(func() {
+			response, err := keys.Range(ctx, page)
+			assert.NoError(t, err)
+			assert.Equal(t, pageKeyCount, len(response.GetKvs()))
+		})
+		group.Go(func() {
+			response := &pb.RangeResponse{}
+			stream, err := keys.RangeStream(ctx, page)
+			if assert.NoError(t, err) && assert.NoError(t, receiveChunks(stream, response)) {
+				assert.Equal(t, pageKeyCount, len(response.Kvs))
+			}
+		})
 	}
 	group.Wait()
 	_, err := keys.Range(ctx, all)

@@ -109,6 +109,7 @@ func (d *delivery) scheduleNextCheck(transferredBytes int, isWaitingForClient bo
 	d.stalledCheckCount++
 	if !isWaitingForClient || transferredBytes/progressStepBytes != d.stepCount {
 		d.stalledCheckCount, d.stepCount = 0, transferredBytes/progressStepBytes
+		d.memory.recordStep()
 	}
 	refusalCount := d.memory.pool.refusalCount.Load()
 	isNeeded := d.memory.pool.waiterCount.Load() > 0 || refusalCount != d.refusalCount

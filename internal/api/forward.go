@@ -59,7 +59,9 @@ func (s *service) forwardUnaryTo(ctx context.Context, forwarder CallForwarder, m
 		if isRead {
 			limitBytes = reservedBytes
 		}
+		budget.memory.addForwardedCalls(1)
 		response, err := forwarder.ForwardUnary(ctx, method, request, isRead, limitBytes)
+		budget.memory.addForwardedCalls(-1)
 		if err == nil {
 			sizeBytes := response.Len() + budget.estimateElementBytes(method, response.Materialize)
 			if isRead && sizeBytes > reservedBytes {
@@ -187,6 +189,14 @@ type forwardedRangeStream struct {
 	pb.KV_RangeStreamServer
 	summary *pb.RangeResponse
 	memory  *delivery
+}
+
+// Context exempts the rest of a range from a compaction that has hidden its revision since the first keys.
+func (s forwardedRangeStream) Context() context.Context {
+	if s.summary == nil {
+		return s.KV_RangeStreamServer.Context()
+	}
+	return status.MarkHistoryRead(s.KV_RangeStreamServer.Context())
 }
 
 func (s forwardedRangeStream) Send(chunk *pb.RangeStreamResponse) error {

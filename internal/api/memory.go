@@ -30,6 +30,9 @@ const (
 	mediumResponseDivisor = 8
 )
 
+// maxMemoryTimeoutCount bounds a wait behind responses that advance, since a slow client can need hours for one.
+const maxMemoryTimeoutCount = 8
+
 // memoryPool is the memory of requests, or of the responses of one sizeClass.
 type memoryPool struct {
 	available       *admission.FairSemaphore
@@ -38,7 +41,10 @@ type memoryPool struct {
 	waiterCount, refusalCount atomic.Int64
 	// grantCount tells a waiter that the queue advances.
 	grantCount atomic.Int64
-	usedBytes  prometheus.Gauge
+	// stepCount rises while a read or a transfer advances with memory of the pool. forwardedCount is the number of calls
+	// that hold some while an upstream server answers them.
+	stepCount, forwardedCount atomic.Int64
+	usedBytes                 prometheus.Gauge
 }
 
 func newMemoryPool(config Config, name string, share membudget.Share, messageDivisor int) *memoryPool {
@@ -66,7 +72,8 @@ type allocation struct {
 	sizeBytes int
 }
 
-// waitForAllocation serves clients in turn. It fails if no caller was served during a period of timeout.
+// waitForAllocation serves clients in turn. It fails if no caller was served during a period of timeout in which no
+// holder advanced either, or during maxMemoryTimeoutCount periods.
 func (p *memoryPool) waitForAllocation(ctx context.Context, sizeBytes int, timeout time.Duration) (allocation, error) {
 	p.waiterCount.Add(1)
 	defer p.waiterCount.Add(-1)
@@ -74,12 +81,18 @@ func (p *memoryPool) waitForAllocation(ctx context.Context, sizeBytes int, timeo
 	defer cancel()
 	go func() {
 		defer cancel()
-		for seenCount := int64(-1); waitCtx.Err() == nil && seenCount != p.grantCount.Load(); {
-			seenCount = p.grantCount.Load()
+		for timeoutCount, isAdvancing := 0, true; isAdvancing && timeoutCount < maxMemoryTimeoutCount; {
+			grantCount, stepCount := p.grantCount.Load(), p.stepCount.Load()
 			select {
 			case <-waitCtx.Done():
+				return
 			case <-time.After(timeout):
 			}
+			if grantCount != p.grantCount.Load() {
+				timeoutCount = 0
+				continue
+			}
+			timeoutCount, isAdvancing = timeoutCount+1, stepCount != p.stepCount.Load() || p.forwardedCount.Load() > 0
 		}
 	}()
 	err := p.available.Acquire(waitCtx, int64(sizeBytes))
@@ -106,6 +119,21 @@ func (a *allocation) tryGrow(pool *memoryPool, sizeBytes int) bool {
 	}
 	*a = allocation{pool, sizeBytes}
 	return true
+}
+
+// recordStep tells the waiters of the pool that the holder of a advances.
+func (a *allocation) recordStep() {
+	if a.pool != nil {
+		a.pool.stepCount.Add(1)
+	}
+}
+
+// addForwardedCalls changes the forwardedCount of the pool of a, if it has one.
+func (a *allocation) addForwardedCalls(callCount int64) {
+	if a.pool != nil {
+		a.pool.forwardedCount.Add(callCount)
+		a.recordStep()
+	}
 }
 
 // shrinkTo returns all but sizeBytes to the pool.

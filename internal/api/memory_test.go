@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/mem"
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
@@ -276,4 +277,36 @@ func getMetricSum(registry *prometheus.Registry, name string) (sum int) {
 func waitForMetric(t *testing.T, registry *prometheus.Registry, name string, expected int) {
 	t.Helper()
 	require.Eventually(t, func() bool { return getMetricSum(registry, name) == expected }, testTimeout, time.Millisecond, name)
+}
+
+func TestReadWaitsBeyondTimeoutWhileEarlierResponsesAreInProgress(t *testing.T) {
+	t.Parallel()
+	const requestTimeout = 500 * time.Millisecond
+	upstream := &suspendedForwarder{resumed: make(chan struct{})}
+	registry := prometheus.NewRegistry()
+	server := startTestServer(t, api.Config{Memory: membudget.MinBudget, Forwarder: upstream, RequestTimeout: requestTimeout, Registry: registry})
+	server.setServing(false)
+	var group errgroup.Group
+	// Each forwarded list reserves a quarter of the share of large responses.
+	for range 5 {
+		group.Go(func() error {
+			_, err := server.kv.Range(server.ctx, newLimitedRange(0))
+			return err
+		})
+	}
+	require.Eventually(t, func() bool { return getMetricSum(registry, "revstore_reads_waiting") > 0 }, testTimeout, time.Millisecond)
+	time.Sleep(3 * requestTimeout)
+	close(upstream.resumed)
+	require.NoError(t, group.Wait())
+}
+
+// suspendedForwarder answers each unary call once resumed is closed.
+type suspendedForwarder struct {
+	api.Forwarder
+	resumed chan struct{}
+}
+
+func (f *suspendedForwarder) ForwardUnary(context.Context, string, any, bool, int) (mem.BufferSlice, error) {
+	<-f.resumed
+	return mem.BufferSlice{}, nil
 }

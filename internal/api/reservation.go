@@ -101,6 +101,7 @@ func (r *reservation) AddWork(work int) error {
 	if r.scan.work/unscheduledWork == previousWork/unscheduledWork {
 		return nil
 	}
+	r.memory.recordStep()
 	r.limiter.backpressure.pauseIfDue()
 	r.scan.advanceStep(r.limiter.controller)
 	return r.ctx.Err()

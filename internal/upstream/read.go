@@ -66,7 +66,8 @@ func (l *Link) countAndScan(ctx context.Context, request *pb.RangeRequest, visit
 	return summary, l.runCall(ctx, true, func(session *Session) error {
 		// Another server may not have applied that revision yet.
 		remaining.Serializable = request.Serializable && session == countSession
-		return session.scanRange(ctx, remaining, visit)
+		// The count has checked that the revision is not hidden, which a member also checks only at the start.
+		return session.scanRange(status.AllowHistory(ctx), remaining, visit)
 	})
 }
 
