@@ -21,7 +21,7 @@ const (
 
 func (s *session) cutOver(ctx context.Context) error {
 	// Copying the leases twice leaves only the steps for the changed ones to the outage.
-	err := runStages(ctx, s.catchUp, s.verifyKeys, s.copyLeases, s.catchUp)
+	err := runStages(ctx, s.catchUp, s.verifyKeys, s.copyLeases, s.checkDirectRenewals, s.catchUp)
 	if err != nil {
 		return err
 	}

@@ -10,8 +10,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
@@ -63,6 +65,8 @@ type Etcd struct {
 
 	relayOnce sync.Once
 	relay     *watchRelay
+	// renewalEndpoint has answered the last lease renewal.
+	renewalEndpoint atomic.Pointer[url.URL]
 
 	mutex     sync.Mutex // Guards the fields below.
 	endpoints string
@@ -140,8 +144,11 @@ func (e *Etcd) ForwardUnary(ctx context.Context, method string, request any, isI
 
 // ForwardStream is like Link.ForwardStream.
 func (e *Etcd) ForwardStream(method string, client grpc.ServerStream) error {
+	e.relayOnce.Do(func() { e.relay = newWatchRelay(etcdWatchWindowBytes, e.dialEndpoint) })
+	if method == pb.Lease_LeaseKeepAlive_FullMethodName {
+		return e.forwardRenewals(client)
+	}
 	if isWatchMethod(method) {
-		e.relayOnce.Do(func() { e.relay = newWatchRelay(etcdWatchWindowBytes, e.dialEndpoint) })
 		return e.relay.relayWatch(passMetadata(client.Context()), e.shuffleEndpoints(), method, client)
 	}
 	connection, err := e.getConnection()

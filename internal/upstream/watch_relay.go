@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -83,36 +82,15 @@ func (r *watchRelay) relayWatch(ctx context.Context, endpoints []url.URL, method
 	return grpcstatus.Errorf(codes.Unavailable, "revstore: forward the watch stream: %v", err)
 }
 
-// selectEndpoint probes endpoints in order, each attemptInterval after the previous one or at its failure, and returns
-// the first that answers. A connection alone proves nothing, because the kernel accepts it for a paused server.
+// selectEndpoint returns the first of endpoints that answers a probe. A connection alone proves nothing, because the kernel
+// accepts it for a paused server.
 func (r *watchRelay) selectEndpoint(ctx context.Context, endpoints []url.URL) (selected url.URL, err error) {
 	if len(endpoints) == 1 {
 		return endpoints[0], nil
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type probeResult struct {
-		endpoint url.URL
-		err      error
-	}
-	results := make(chan probeResult, len(endpoints))
-	for startedCount, failureCount := 0, 0; failureCount < len(endpoints); {
-		var nextProbe <-chan time.Time
-		if startedCount < len(endpoints) {
-			endpoint := endpoints[startedCount]
-			go func() { results <- probeResult{endpoint, r.probeEndpoint(ctx, endpoint)} }()
-			startedCount, nextProbe = startedCount+1, time.After(attemptInterval)
-		}
-		select {
-		case result := <-results:
-			if result.err == nil {
-				return result.endpoint, nil
-			}
-			failureCount, err = failureCount+1, errors.Join(err, result.err)
-		case <-nextProbe:
-		}
-	}
-	return selected, err
+	return hedgeCall(ctx, endpoints, func(ctx context.Context, endpoint url.URL) (url.URL, error) {
+		return endpoint, r.probeEndpoint(ctx, endpoint)
+	})
 }
 
 // probeEndpoint returns nil if endpoint answers a health check, with any status.

@@ -1,20 +1,24 @@
-# A fenced etcd confirms lease renewals (open)
+# A fenced etcd confirms lease renewals (partly open)
 
 **Found by** an independent model tester (migration) by reading, and reproduced by another (operator's tools).
 
-**How it shows.** A lock holder that was not moved to revstore keeps renewing its lease on etcd after the cutover. The lease expires on revstore, which gives the lock to a second client. Neither sees an error until etcd is stopped.
+**How it showed.** A lock holder that was not moved to revstore kept renewing its lease on etcd after the cutover. The lease expired on revstore, which gave the lock to a second client. Neither saw an error until etcd was stopped.
 
 **Cause.** A renewal bypasses etcd's log, so the CORRUPT alarm does not reject it.
 
-**Why it is open.** These options were considered, and none was built:
+**Fix.** The cutover is refused, before the fence, while a member of etcd has a renewal stream that stays open for 3 s. etcd's `/metrics` counts the started and the finished streams. revstore now [forwards each renewal in a short call](renewals-stay-on-silent-etcd-member.md), so a lasting one belongs to a direct client. That covers clientv3's `KeepAlive`, sessions, locks and elections, whatever their TTL.
+
+**Cost.** The cutover waits `--dial-timeout` for a silent member of etcd, while writes continue. A direct client that has stopped renewing, but keeps its stream, must be moved too.
+
+**Test.** `TestCutoverIsRefusedWhileClientRenewsDirectlyOnEtcd` in test/migration.
+
+**Wrong guess.** The refusal was first dismissed, because etcd does not report who renews a lease. The number of streams suffices.
+
+**What remains.** The check misses a client that opens a stream for each renewal, or reaches etcd only after the check. It cannot judge a member whose metrics are unreachable, or on which streams start without a pause, and prints a note: refusing would forbid a cutover with a minority down. `TestFencedEtcdConfirmsNoRenewal` is expected to fail. These options were considered for the remainder, and not built:
 
 | Option | Problem |
 |---|---|
 | Revoke all leases on etcd after the cutover | The fence rejects that, and lifting it admits writes. It also ends the return to etcd after a loss of the new cluster |
 | Repeat etcd's renewals on revstore until etcd stops | Both still hold the lock when revstore cannot reach etcd, and the members would depend on etcd after the cutover |
 | Remove etcd's members | The last one cannot be removed, and it confirms renewals |
-| Refuse the cutover while a client renews directly | etcd does not report who renews a lease |
-
-Only stopping etcd ends it. The last message of `cutover` and the manual now say why that is urgent.
-
-**Test.** `TestFencedEtcdConfirmsNoRenewal` in test/migration, which is expected to fail.
+| Enable authentication on etcd | It leaves a root user on the operator's etcd, and a client certificate can still pass |

@@ -1,11 +1,15 @@
-# During a migration, renewals stay on a silent member of etcd (open)
+# During a migration, renewals stayed on a silent member of etcd
 
 **Found by** an independent model tester (area: second fixes of the API). `b848b8a` has it too.
 
-**How it shows.** Clients renew their leases through revstore while `follow` runs, and one follower of three etcd members is paused. 17 to 25 of 45 leases of 3, 5 and 10 s expire. Direct clients of etcd were not compared.
+**How it showed.** Clients renewed their leases through revstore while `follow` ran, and one follower of three etcd members was paused. 17 to 25 of 45 leases of 3, 5 and 10 s expired. Direct clients of etcd were not compared.
 
-**Cause.** `Etcd.ForwardStream` binds a renewal stream to one member of etcd. It has no fallback, and only gRPC's ping ends the stream, after 15 s.
+**Cause.** `Etcd.ForwardStream` bound a renewal stream to one member of etcd. It had no fallback, and only gRPC's ping ended the stream, after 15 s.
 
-**State.** No fix has been tried. The stream could end with Unavailable once a renewal has waited 500 ms, and the next one could select its member by the probe that watches use.
+**Fix.** Each renewal is a call of its own. It goes to the member that answered last, and every 100 ms without an answer to one more. The first answer counts. If none arrives, it is repeated after 1 s and 2 s more, because a follower keeps waiting for a paused leader after the election.
 
-**Test.** `TestRenewalStreamLeavesEtcdMemberThatDoesNotAnswer` in `test/migration` is expected to fail.
+**Cost.** The renewals of one client stream wait for each other's round trip to etcd. An etcd that needs over 100 ms receives each renewal on several members.
+
+**Test.** `TestRenewalStreamLeavesEtcdMemberThatDoesNotAnswer` in `test/migration`.
+
+**Rejected.** Ending the stream after 500 ms adds clientv3's own delay before it reconnects, and fails every renewal of a slow etcd. Hedging on gRPC's round-robin connection would delay every third renewal, and a stream of 45 leases by seconds.

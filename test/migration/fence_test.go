@@ -210,7 +210,7 @@ func TestCutoverCopiesLeaseThatIsGrantedAgain(t *testing.T) {
 	require.Equal(t, f.readState(f.etcd), f.readState(f.store))
 }
 
-// This test shows a known issue, and is expected to fail.
+// This test shows a known issue, and is expected to fail: the cutover cannot detect a client without an open renewal stream.
 func TestFencedEtcdConfirmsNoRenewal(t *testing.T) {
 	f := newFixture(t, 1)
 	lease := f.grantLease(600)

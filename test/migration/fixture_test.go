@@ -50,9 +50,10 @@ type process struct {
 	output strings.Builder
 }
 
-func (f *fixture) startCommand(name string) *process {
+func (f *fixture) startCommand(name string, flags ...string) *process {
 	p := &process{Cmd: exec.CommandContext(f.ctx, clustertest.BuildProgram(f, "revctl"), "migrate", name, "--from", f.etcdEndpoints,
 		"--endpoints", f.storeEndpoints, "--work-dir", f.TempDir())}
+	p.Args = append(p.Args, flags...)
 	p.Stdout, p.Stderr = &p.output, &p.output
 	require.NoError(f, p.Start())
 	return p
@@ -67,8 +68,8 @@ func (f *fixture) waitForSuccess(p *process) string {
 
 func (f *fixture) runCommand(name string) string { return f.waitForSuccess(f.startCommand(name)) }
 
-func (f *fixture) requireFailure(name, expectedMessage string) {
-	p := f.startCommand(name)
+func (f *fixture) requireFailure(name, expectedMessage string, flags ...string) {
+	p := f.startCommand(name, flags...)
 	require.Error(f, p.Wait())
 	require.Contains(f, p.output.String(), expectedMessage)
 }
