@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/voskar-cloud/revstore/internal/clock"
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 )
@@ -111,7 +112,22 @@ func (n *Node) readStamp() (stamp logentry.Stamp, isKnown bool) {
 	if lead.Abs() <= maxClockSkew || check.isUndecided && lead <= clockCheckTimeout {
 		offset = ownOffset
 	}
-	return logentry.Stamp{UnixNanos: int64(n.now + offset), LeaderUptime: n.now - n.leadership.startTime}, true
+	// The remaining wrong clocks may all be slow, so the true time can be as late as the lowest clock after those.
+	maxWrongCount := max(0, voterCount-membership.GetMajority(voterCount)-wrongCount)
+	unixNanos := n.encodeTimeRange(int64(n.now+offset), int64(n.now+offsets[min(maxWrongCount, len(offsets)-1)]))
+	return logentry.Stamp{UnixNanos: unixNanos, LeaderUptime: n.now - n.leadership.startTime}, true
+}
+
+// encodeTimeRange returns the time of an entry whose true time is between minUnixNanos and maxUnixNanos.
+func (n *Node) encodeTimeRange(minUnixNanos, maxUnixNanos int64) int64 {
+	if time.Duration(maxUnixNanos-minUnixNanos) <= maxClockSkew {
+		return clock.EncodeUncertainty(minUnixNanos, 0)
+	}
+	if n.applied.MaxUnixNanos < maxUnixNanos {
+		// Commit times never decrease, so an earlier time would be replaced, together with its uncertainty.
+		minUnixNanos = max(minUnixNanos, n.applied.MaxUnixNanos)
+	}
+	return clock.EncodeUncertainty(minUnixNanos, time.Duration(maxUnixNanos-minUnixNanos))
 }
 
 // PauseIdleTime sets whether the entries without records that this member appends leave Batch.Elapsed unchanged.

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/clock"
 	"github.com/voskar-cloud/revstore/internal/kv"
 )
 
@@ -35,7 +36,8 @@ func (s *Store) ResolveTime(request *historypb.ResolveTimeRequest) (*historypb.R
 	header, err := view.GetHeader(revision)
 	_, isTimeQuery := request.Query.(*historypb.ResolveTimeRequest_UnixNanos)
 	if err == nil && isTimeQuery {
-		err = cmp.Or(view.checkTime(request.GetUnixNanos(), header), view.checkSuccessorTime(revision, s.clusterUnixNanos.Load()))
+		err = cmp.Or(view.checkTime(request.GetUnixNanos(), header), view.checkSuccessorTime(revision, s.clusterUnixNanos.Load()),
+			checkTimeUncertainty(request.GetUnixNanos(), header))
 	}
 	if err != nil {
 		return nil, err
@@ -109,6 +111,17 @@ func (v *sharedView) checkSuccessorTime(revision kv.Revision, clusterUnixNanos i
 	}
 	return status.Errorf(codes.FailedPrecondition, "revstore: the revisions after %d are dated %s or later, which is in the future, "+
 		"because a clock was ahead; select the state by a revision instead of a time", revision, historypb.FormatTime(time.Unix(0, next.CommitUnixNanos)))
+}
+
+// checkTimeUncertainty refuses unixNanos, which selects the revision of header, if that may have been written later.
+func checkTimeUncertainty(unixNanos int64, header kv.RevisionHeader) error {
+	uncertainty := clock.DecodeUncertainty(header.CommitUnixNanos)
+	if time.Duration(unixNanos-header.CommitUnixNanos) >= uncertainty {
+		return nil
+	}
+	return status.Errorf(codes.FailedPrecondition, "revstore: revision %d is dated %s, but may have been written up to %v later, because the "+
+		"clocks of the running voters differed; select the state by a revision instead of a time",
+		header.Revision, historypb.FormatTime(time.Unix(0, header.CommitUnixNanos)), uncertainty)
 }
 
 // isJump reports whether JumpRevision began revision, which is in the window.

@@ -5,6 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
 )
 
 // The leader resumes first, and reads messages from before the pause. history.recordChange checks the commit times.
@@ -98,6 +102,54 @@ func TestScenarioFastLeaderYieldsToMajorityBehindLog(t *testing.T) {
 		// history.recordChange checks that the commit time is not in the future.
 		requireWrite(c, members[0])
 	})
+}
+
+// Two of three voters run, and one clock is slow. A time before a write must not select it.
+func TestScenarioSlowClockInBareMajorityMisleadsNoRestore(t *testing.T) {
+	for name, test := range map[string]struct {
+		isLeaderSlow bool
+		clockOffset  time.Duration
+	}{"follower": {false, -10 * time.Second}, "leader": {true, -10 * time.Second}, "leader behind the log": {true, -time.Hour}} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, func(c *cluster, members []*member) {
+				stopClients(c)
+				c.runFor(2 * leaseTTL)
+				for _, m := range members {
+					m.kill()
+					m.restartAfter(longOutage)
+				}
+				c.runFor(time.Minute)
+				leader, slow := members[0], members[1]
+				if test.isLeaderSlow {
+					slow = leader
+				}
+				*restrictCampaigns(c) = leader
+				c.faults.wrongClockIDs, slow.clockOffset = []uint64{slow.id}, test.clockOffset
+				startMembers(members[:2]...)
+				requireCondition(c, "the leader serves", func() bool { return isServing(leader) })
+				resolveTime := func(instant time.Duration) (int64, error) {
+					query := &historypb.ResolveTimeRequest_UnixNanos{UnixNanos: wallClockEpoch.Add(instant).UnixNano()}
+					response, err := leader.process.replica.GetStore().ResolveTime(&historypb.ResolveTimeRequest{Query: query})
+					return response.GetRevision(), err
+				}
+				earlierTime := c.now
+				c.runFor(time.Second)
+				requireWrite(c, leader)
+				if revision, err := resolveTime(earlierTime); status.Code(err) != codes.FailedPrecondition {
+					c.reportViolation("a time before the last write selects revision %d with error %v, expected a refusal", revision, err)
+				}
+
+				startMembers(members[2])
+				requireCondition(c, "the third voter serves", func() bool { return isServing(members[2]) })
+				requireWrite(c, leader)
+				expectedRevision := int64(leader.process.replica.GetStore().GetRevision())
+				if revision, err := resolveTime(c.now + time.Millisecond); revision != expectedRevision {
+					c.reportViolation("the present selects revision %d with error %v, expected %d", revision, err, expectedRevision)
+				}
+				slow.clockOffset = 0
+			})
+		})
+	}
 }
 
 // After the outage the slow clock is still ahead of the log, so the leader cannot tell it from its own being ahead.

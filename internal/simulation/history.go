@@ -12,6 +12,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/voskar-cloud/revstore/internal/clock"
 	"github.com/voskar-cloud/revstore/internal/delta"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -125,6 +126,9 @@ func (h *history) recordChange(id uint64, applied change) {
 		if requestTime > 0 && backdating > 0 && len(c.faults.wrongClockIDs) == 0 {
 			c.reportViolation("revision %d is dated %v before its request", revision, backdating)
 		}
+	}
+	if uncertainty := clock.DecodeUncertainty(applied.header.CommitUnixNanos); uncertainty > 0 && len(c.faults.wrongClockIDs) == 0 {
+		c.reportViolation("the time of revision %d has an uncertainty of %v, although all clocks are right", revision, uncertainty)
 	}
 	h.changes = append(h.changes, applied)
 }

@@ -65,7 +65,7 @@ var randomlyCaughtBugs = []plantedBug{
 		{"consensus/proposal/sequencer.go", "if isDuplicate || sequence < w.minSequence {", "if isDuplicate && false {"},
 	}, "applied twice"},
 	{"trusting the leader's clock", []edit{
-		{"consensus/clock.go", "int64(n.now + offset)", "int64(n.now + ownOffset)"},
+		{"consensus/clock.go", "int64(n.now+offset)", "int64(n.now+ownOffset)"},
 	}, "has commit time"},
 	{"taking a delay for clock skew", []edit{
 		{"consensus/clock.go", "isProvenAhead := 0, 0, false", "isProvenAhead := 0, 0, true"},
@@ -134,6 +134,7 @@ var scriptedBugs = []plantedBug{
 	{"StalledCommitsExpireNoRenewedLease", []edit{{"consensus/slowcommit.go", "activeCount >= membership", "len(voterIDs) >= membership"}}, "expired in a stall"},
 	{"StalledCommitsExpireNoRenewedLease", []edit{{"consensus/slowcommit.go", ">= request.Timeout", ">= 9*request.Timeout"}}, "expired in a stall"},
 	{"DelayedReportsConfirmHashWhileTimeIsPaused", []edit{{"replica/machine.go", "if isPaused || ", "if isPaused && false || "}}, "does not serve"},
+	{"SlowClockInBareMajorityMisleadsNoRestore", []edit{{"consensus/clock.go", "min(maxWrongCount, ", "min(maxWrongCount*0, "}}, "expected a refusal"},
 	{"FounderIsWipedBetweenTwoPolls", []edit{
 		{"bootstrap/founding.go", "reply.TentativeID != cluster.ID", "false"},
 	}, "is in a second cluster"},

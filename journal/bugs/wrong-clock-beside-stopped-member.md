@@ -14,7 +14,7 @@
 
 **Cost.** 8 more bytes in each heartbeat, and an optional field in the consensus state, which earlier releases ignore.
 
-**Limit.** If only a bare majority has ever been heard, and a clock is behind the others but not behind the log, as when it was already slow before a long outage, its time is used. The leader cannot tell that from its own clock being ahead, and a time in the future would last. `TestScenarioSlowClockAfterOutageBackdatesNoWrite` shows it, as an expected failure. Once the date of a wrongly dated revision has passed, `ResolveTime` has no evidence left.
+**Limit.** If only a bare majority has ever been heard, and a clock is behind the others but not behind the log, as when it was already slow before a long outage, its time is used. The leader cannot tell that from its own clock being ahead, and a time in the future would last. `TestScenarioSlowClockAfterOutageBackdatesNoWrite` shows it, as an expected failure. A restore to such a time [is refused](slow-clock-misleads-restore.md). Once the date of a wrongly dated revision has passed, `ResolveTime` has no evidence left.
 
 **Tests.** `TestScenarioClockOfStoppedMemberMovesNoCommitTime`, `TestScenarioSlowClockInBareMajorityBackdatesNoWrite` and `TestResolveTimeRefusesTimeBeforeRevisionDatedInFuture`.
 
