@@ -112,8 +112,7 @@ func (n *Node) tickLeader() {
 	if n.now-lead.lastEntryTime >= idleInterval && n.commitIndex == n.lastIndex {
 		n.appendRecords(nil)
 	} else if n.now-lead.lastEntryTime >= idleEntryInterval && n.canCountSlowCommit() {
-		// This exceeds the limit of the pipeline, so that the queued renewals enter the log together with the time.
-		lead.sequencer.PackEntry(n.appendRecords)
+		lead.sequencer.PackUrgentEntry(n.appendExtraEntry)
 	}
 	if n.now-lead.heartbeatTime < n.config.HeartbeatInterval {
 		return

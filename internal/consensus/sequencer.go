@@ -24,7 +24,7 @@ func (n *Node) sequenceRecords() {
 	if sequencer.GetNextChange() != nil && n.sequenceChange() {
 		return
 	}
-	if sequencer.IsEntryDue(n.lastIndex-n.commitIndex, n.now-n.leadership.lastEntryTime) {
+	if sequencer.IsEntryDue(n.countPipelineEntries(), n.now-n.leadership.lastEntryTime) {
 		sequencer.PackEntry(n.appendRecords)
 	}
 }

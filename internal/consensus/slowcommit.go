@@ -18,6 +18,8 @@ type appendedEntry struct {
 	index       uint64
 	appendTime  time.Duration
 	urgentCount int
+	// isExtra marks an entry of appendExtraEntry.
+	isExtra bool
 }
 
 // SetCountsSlowCommits sets whether Batch.Elapsed may keep pace while entries wait for their commit. That requires that
@@ -39,6 +41,26 @@ func (n *Node) recordAppendedEntry(records []logentry.Record) {
 	}
 	n.dropCommittedEntries()
 	n.leadership.uncommitted = append(n.leadership.uncommitted, entry)
+}
+
+// appendExtraEntry appends the time and the queued renewals outside the limit of the pipeline.
+func (n *Node) appendExtraEntry(records []logentry.Record) bool {
+	isAppended := n.appendRecords(records)
+	if isAppended {
+		n.leadership.uncommitted[len(n.leadership.uncommitted)-1].isExtra = true
+	}
+	return isAppended
+}
+
+// countPipelineEntries returns the number of uncommitted entries, without the extra ones.
+func (n *Node) countPipelineEntries() uint64 {
+	entryCount := n.lastIndex - n.commitIndex
+	for _, entry := range n.leadership.uncommitted {
+		if entry.isExtra && entry.index > n.commitIndex && entry.index <= n.lastIndex {
+			entryCount--
+		}
+	}
+	return entryCount
 }
 
 // canCountSlowCommit reports whether the leader may advance the elapsed time behind uncommitted entries, which is safe

@@ -128,7 +128,7 @@ var scriptedBugs = []plantedBug{
 	}, "expected the leader of term"},
 	{"LeaseExpiresOnTimeWithSlowSyncs", []edit{{"consensus/leader.go", "n.canCountSlowCommit()", "false"}}, "lasted"},
 	{"StalledCommitsExpireNoRenewedLease", []edit{
-		{"consensus/leader.go", "lead.sequencer.PackEntry(n.appendRecords)", "n.appendRecords(nil)"},
+		{"consensus/leader.go", "lead.sequencer.PackUrgentEntry(n.appendExtraEntry)", "n.appendExtraEntry(nil)"},
 	}, "expired in a stall"},
 	{"StalledCommitsExpireNoRenewedLease", []edit{{"consensus/slowcommit.go", "urgentCount < maxWaitingUrgentCount && ", ""}}, "expired in a stall"},
 	{"StalledCommitsExpireNoRenewedLease", []edit{{"consensus/slowcommit.go", "activeCount >= membership", "len(voterIDs) >= membership"}}, "expired in a stall"},

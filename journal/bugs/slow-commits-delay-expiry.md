@@ -22,4 +22,4 @@ The tester's lease now lasts 19 s. The rest is the commit of the entry that expi
 
 **Tests.** `TestScenarioLeaseExpiresOnTimeWithSlowSyncs` replaces an expected failure that looked only at the cap. `TestScenarioStalledCommitsExpireNoRenewedLease` has a case and a planted bug for the full pipeline and for the first, second and last row.
 
-**What failed.** The bug was first left open, because raising the cap expires renewed leases in a stall and changes what an entry does. Empty extra entries expire a lease whose renewal is queued behind a full pipeline. The busy scenario first measured the simulation's checkpoints, which block apply.
+**What failed.** The bug was first left open, because raising the cap expires renewed leases in a stall and changes what an entry does. Empty extra entries expire a lease whose renewal is queued behind a full pipeline. The first version also put ordinary writes into them, so a write that was queued behind a full pipeline was applied after its timeout: `TestLeaderDropsQueuedWritesThatTimedOut` caught that. The busy scenario first measured the simulation's checkpoints, which block apply.

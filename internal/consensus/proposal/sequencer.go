@@ -142,6 +142,17 @@ func (s *Sequencer) DropExpiredRecords() {
 	}
 }
 
+// PackUrgentEntry passes the queued urgent records, which may be none, to appendRecords, and removes them if it
+// succeeds. Ordinary records stay queued, where DropExpiredRecords can still remove them.
+func (s *Sequencer) PackUrgentEntry(appendRecords func([]logentry.Record) bool) {
+	records := slices.SortedStableFunc(slices.Values(s.urgent.records), compareProposers)
+	if appendRecords(records) {
+		s.urgent.removePrefix(s.urgent)
+	}
+}
+
+func compareProposers(a, b logentry.Record) int { return cmp.Compare(a.ProposerID, b.ProposerID) }
+
 // PackEntry passes the records of the next entry to appendRecords, and removes them if it succeeds. Urgent records can
 // take half of an entry from ordinary ones, so that neither class starves the other.
 func (s *Sequencer) PackEntry(appendRecords func([]logentry.Record) bool) {
@@ -152,7 +163,7 @@ func (s *Sequencer) PackEntry(appendRecords func([]logentry.Record) bool) {
 		records = slices.Concat(urgent.records, records)
 	}
 	// The records are concurrent, so any order is valid. Grouping them by proposer yields the fewest batches.
-	slices.SortStableFunc(records, func(a, b logentry.Record) int { return cmp.Compare(a.ProposerID, b.ProposerID) })
+	slices.SortStableFunc(records, compareProposers)
 	if appendRecords(records) {
 		s.urgent.removePrefix(urgent)
 		s.ordinary.removePrefix(ordinary)
