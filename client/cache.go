@@ -90,6 +90,7 @@ func OpenCache(ctx context.Context, config CacheConfig) (*Cache, error) {
 	follower.linkConfig = upstream.Config{
 		ListEndpoints: func() []url.URL { return endpoints },
 		GetTLSConfig:  func() *tls.Config { return config.TLS },
+		IsLeaf:        true,
 		Logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}
 	link := follower.createLink()

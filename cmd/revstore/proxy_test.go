@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/linkemu"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
@@ -286,4 +287,9 @@ func TestProxyRefusesChainAboveHopLimit(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, refused.Start())
 	waitUntilLogged(t, refused.LogPath, "check the endpoints for a cycle")
+
+	// A cache serves nobody, so it is no further hop.
+	cache, err := client.OpenCache(cluster.ctx, client.CacheConfig{Endpoints: endpoints, Keys: client.SelectKey("a")})
+	require.NoError(t, err)
+	cache.Close()
 }

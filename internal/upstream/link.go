@@ -51,8 +51,10 @@ type Config struct {
 	Probation time.Duration
 	// MaxUnsentBytes raises the limit on the commands of ExecuteTxn that wait for a congested connection.
 	MaxUnsentBytes int
-	Logger         *slog.Logger
-	Registerer     prometheus.Registerer
+	// IsLeaf exempts a link that serves nobody, and so is no part of a cycle, from the limit on hops.
+	IsLeaf     bool
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Link keeps a session with one of the endpoints.

@@ -48,6 +48,7 @@ type Session struct {
 	Context context.Context
 
 	endpoint   url.URL
+	isLeaf     bool
 	connection *grpc.ClientConn
 	endSession context.CancelCauseFunc
 	state      atomic.Pointer[deltapb.ServerState]
@@ -63,7 +64,7 @@ func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, err
 	if endpoint.Scheme == "https" && l.config.Dial == nil {
 		transportCredentials = credentials.NewTLS(l.config.GetTLSConfig())
 	}
-	session := &Session{endpoint: endpoint}
+	session := &Session{endpoint: endpoint, isLeaf: l.config.IsLeaf}
 	session.txns.maxUnsentBytes = max(minUnsentBytes, l.config.MaxUnsentBytes)
 	session.liveness.barrierCompleted, session.liveness.firstBarrierCompleted = make(chan struct{}, 1), make(chan struct{})
 	connection, err := grpc.NewClient("passthrough:///"+endpoint.Host,
@@ -128,7 +129,7 @@ func (s *Session) discard() {
 func (s *Session) receiveHeartbeat(heartbeats deltapb.Delta_SubscribeClient) error {
 	response, err := heartbeats.Recv()
 	switch state := response.GetState(); {
-	case state.GetHopCount() >= maxHopCount:
+	case state.GetHopCount() >= maxHopCount && !s.isLeaf:
 		return fmt.Errorf("the server is %d proxies away from a member; check the endpoints for a cycle", state.HopCount)
 	case state != nil:
 		s.state.Store(state)
