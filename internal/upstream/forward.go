@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
@@ -37,7 +39,7 @@ func (l *Link) newOutgoingContext(ctx context.Context) context.Context {
 // maxResponseBytes, it fails with a status.ResponseSizeError without receiving it.
 func (l *Link) ForwardUnary(ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int) (response mem.BufferSlice, err error) {
 	if !l.marksCalls { // Otherwise each client has its own quota on the server.
-		err = l.callSlots.Acquire(ctx, 1)
+		err = l.acquireCallSlot(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -48,6 +50,22 @@ func (l *Link) ForwardUnary(ctx context.Context, method string, request any, isI
 		return session.connection.Invoke(ctx, method, request, &response, grpc.MaxCallRecvMsgSize(maxResponseBytes))
 	})
 	return response, convertSizeError(err, maxResponseBytes)
+}
+
+// acquireCallSlot refuses a call that has waited for txnTimeout, or for retryPeriod if the link reaches no leader. Each
+// group of calls would otherwise add the time that it takes to fail to the wait of all later ones.
+func (l *Link) acquireCallSlot(ctx context.Context) error {
+	startTime := time.Now()
+	ctx, cancel := context.WithTimeoutCause(ctx, txnTimeout, rpctypes.ErrGRPCRequestTooManyRequests)
+	defer cancel()
+	if l.callSlots.Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
+	}
+	if time.Since(startTime) >= retryPeriod && l.isDisconnected() {
+		l.callSlots.Release(1)
+		return status.ErrWriteNotSent
+	}
+	return nil
 }
 
 func convertSizeError(err error, maxResponseBytes int) error {
