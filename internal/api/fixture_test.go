@@ -52,6 +52,8 @@ type localBackend struct {
 	beforeCommit atomic.Pointer[func()]
 	// lastCaller is that of the last QueueProposal.
 	lastCaller atomic.Pointer[status.Caller]
+	// dropsProposals leaves the commands of QueueProposal without a result.
+	dropsProposals atomic.Bool
 	// isLeaderUnreachable makes the member behave as if it had no leader, although it reports one.
 	isLeaderUnreachable atomic.Bool
 
@@ -117,6 +119,9 @@ func (*localBackend) FlushProposals() {}
 func (b *localBackend) QueueProposal(caller status.Caller, command []byte, callback func(mvcc.Result, error)) {
 	b.lastCaller.Store(&caller)
 	b.queuedProposalCount.Add(1)
+	if b.dropsProposals.Load() {
+		return
+	}
 	execute := func() { callback(b.Execute(context.Background(), command)) }
 	if b.appliesInline.Load() {
 		execute()

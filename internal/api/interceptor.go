@@ -143,7 +143,7 @@ func (i *interceptor) admitCall(ctx context.Context, method string) error {
 func (i *interceptor) checkAdmission(ctx context.Context, method string) error {
 	member := i.Backend.GetStatus()
 	if member.IsServing || !requiresServing(ctx, method) {
-		if member.LeaderID == 0 && requiresLeader(ctx) {
+		if member.LeaderID == 0 && requiresLeader(ctx) && !i.canRenewOnOtherMember(ctx, method) {
 			return rpctypes.ErrGRPCNoLeader
 		}
 		return nil
@@ -171,7 +171,7 @@ func (i *interceptor) superviseStream(ctx context.Context, method string, isLoca
 			return errNotServing
 		case i.isRefusedByMigration(method), isLocal && i.isServedByEtcd(ctx, method):
 			return mvcc.ErrMigrating
-		case member.LeaderID != 0:
+		case member.LeaderID != 0, needsLeader && i.canRenewOnOtherMember(ctx, method):
 			lastLeaderTime = now
 		case needsLeader && now.Sub(lastLeaderTime) >= i.NoLeaderTimeout:
 			return rpctypes.ErrGRPCNoLeader

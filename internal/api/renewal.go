@@ -10,9 +10,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/membudget"
@@ -37,15 +35,14 @@ const (
 	renewalCheckInterval     = 25 * time.Millisecond
 )
 
-// After etcd's no-leader error, clientv3 would stop renewing the leases that require a leader.
-var errRenewalWithoutLeader = grpcstatus.Error(codes.Unavailable, "revstore: member reaches no leader that could renew the lease")
-
 // Renewer renews leases on another server. See upstream.Renewer.
 type Renewer interface {
 	// RenewLease does not block. It calls callback exactly once, and that must not block.
 	RenewLease(caller status.Caller, request *pb.LeaseKeepAliveRequest, callback func(*pb.LeaseKeepAliveResponse, error))
 	// IsDisconnected reports that the Renewer has tried, and reaches no server that has a leader.
 	IsDisconnected() bool
+	// ProbeLeader makes a FallbackRenewer connect, and reports whether it already reaches a server that has a leader.
+	ProbeLeader() bool
 }
 
 // renewalCall is the state of one call of LeaseKeepAlive.
@@ -115,6 +112,11 @@ func (r *renewal) getFailures() (failureCount int, firstError error) {
 // hasFallbackRenewer is false for a call that another member has forwarded.
 func (s *service) hasFallbackRenewer(ctx context.Context) bool {
 	return s.FallbackRenewer != nil && len(metadata.ValueFromIncomingContext(ctx, grpcserver.ForwardedKey)) == 0
+}
+
+// canRenewOnOtherMember exempts renewals from the need for a leader, which clientv3 states on every stream of them.
+func (s *service) canRenewOnOtherMember(ctx context.Context, method string) bool {
+	return method == pb.Lease_LeaseKeepAlive_FullMethodName && s.Proxy == nil && s.hasFallbackRenewer(ctx) && s.FallbackRenewer.ProbeLeader()
 }
 
 // LeaseKeepAlive renews concurrently and responds in request order.
@@ -219,18 +221,34 @@ func (c *renewalCall) checkLateRenewals() error {
 	}
 	err := c.sendResponses()
 	if err == nil && len(c.pending) > 0 && c.shouldRedirectClient() {
-		return errRenewalWithoutLeader
+		return status.ErrRenewalWithoutLeader
 	}
 	return err
 }
 
-// shouldRedirectClient reports whether the pending renewals need another endpoint. A proxy needs no timeout, because its
-// Renewers have already tried the members. Its client may select this endpoint again, and has time for few attempts.
+// shouldRedirectClient reports whether the pending renewals need another endpoint. A proxy whose Renewers have already
+// tried the members needs no timeout. Its client may select this endpoint again, and has time for few attempts.
 func (c *renewalCall) shouldRedirectClient() bool {
+	oldest := c.pending[0]
+	isLate := time.Since(oldest.startTime) >= leaderlessRenewalTimeout
 	if c.Proxy == nil {
-		return time.Since(c.pending[0].startTime) >= leaderlessRenewalTimeout && c.Backend.GetStatus().LeaderID == 0
+		return isLate && c.isLeaderUnreachable() && oldest.response.Load() == nil
 	}
-	return c.Renewer.IsDisconnected() && (c.maxAttemptCount == 1 || c.FallbackRenewer.IsDisconnected())
+	_, firstError := oldest.getFailures()
+	return isLate && errors.Is(firstError, status.ErrRenewalWithoutLeader) ||
+		c.Renewer.IsDisconnected() && (c.maxAttemptCount == 1 || c.FallbackRenewer.IsDisconnected())
+}
+
+// isLeaderUnreachable is also true for a follower that hears its leader, but can send neither to it nor to another
+// member. A read barrier distinguishes that from slow commits, and blocks the call for up to fallbackDelay.
+func (c *renewalCall) isLeaderUnreachable() bool {
+	member := c.Backend.GetStatus()
+	if member.LeaderID == 0 || member.LeaderID == member.MemberID || c.maxAttemptCount == 1 || !c.FallbackRenewer.IsDisconnected() {
+		return member.LeaderID == 0
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, fallbackDelay)
+	defer cancel()
+	return c.Backend.WaitForReadIndex(ctx) != nil
 }
 
 // sendResponses stops at the first renewal without a response, and fails if that has no attempt left.

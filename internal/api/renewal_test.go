@@ -185,6 +185,8 @@ type disconnectedRenewer struct{}
 
 func (disconnectedRenewer) IsDisconnected() bool { return true }
 
+func (disconnectedRenewer) ProbeLeader() bool { return false }
+
 func (disconnectedRenewer) RenewLease(_ status.Caller, _ *pb.LeaseKeepAliveRequest, callback func(*pb.LeaseKeepAliveResponse, error)) {
 	callback(nil, status.ErrWriteNotSent)
 }

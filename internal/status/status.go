@@ -34,6 +34,10 @@ func (e ResponseSizeError) Error() string {
 // ErrReadStalled refuses a default read that another member can answer.
 var ErrReadStalled = grpcstatus.Error(codes.Unavailable, "revstore: member has fallen behind, because its disk is full")
 
+// ErrRenewalWithoutLeader ends a stream of renewals that needs another endpoint. After etcd's no-leader error, clientv3
+// would stop renewing the leases that require a leader.
+var ErrRenewalWithoutLeader = grpcstatus.Error(codes.Unavailable, "revstore: member reaches no leader that could renew the lease")
+
 // ErrNotHeld reports a read of keys that a proxy has no copy of. The proxy then forwards the read.
 var ErrNotHeld = grpcstatus.Error(codes.Unavailable, "revstore: the proxy has dropped its copy of the range")
 

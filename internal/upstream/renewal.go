@@ -116,6 +116,16 @@ func (r *Renewer) Close() { r.standby.Close() }
 // IsDisconnected reports that r has tried, and reaches no server that has a leader.
 func (r *Renewer) IsDisconnected() bool { return r.isDisconnected() }
 
+// ProbeLeader starts the link of a Renewer that has its own, and reports whether it reaches a leader. It does not block.
+func (r *Renewer) ProbeLeader() bool {
+	link, _ := r.standby.acquireLink()
+	if link == nil {
+		return false
+	}
+	defer r.standby.releaseLink()
+	return !link.isDisconnected()
+}
+
 // RenewLease does not block. It calls callback exactly once, and that must not block. It sends nothing once caller has
 // an error.
 func (r *Renewer) RenewLease(caller status.Caller, request *pb.LeaseKeepAliveRequest, callback func(*pb.LeaseKeepAliveResponse, error)) {
@@ -185,7 +195,8 @@ func (r *Renewer) requeueRenewals(err error) (hasRenewals bool) {
 			return false
 		}
 		renewal.failureCount++
-		hasFailed := renewal.failureCount == maxCallAttempts || grpcstatus.Code(err) != codes.Unavailable
+		hasFailed := renewal.failureCount == maxCallAttempts || grpcstatus.Code(err) != codes.Unavailable ||
+			r.standby == nil && errors.Is(err, status.ErrRenewalWithoutLeader) // It would use the same session again.
 		if hasFailed {
 			renewal.finishRenewal(nil, err)
 		}

@@ -80,17 +80,10 @@ func (s *Standby) useLink(ctx context.Context, forward func(*Link) error) error 
 	if len(metadata.ValueFromIncomingContext(ctx, grpcserver.ForwardedKey)) > 0 {
 		return status.ErrWriteNotSent
 	}
-	s.mutex.Lock()
-	if s.isClosed {
-		s.mutex.Unlock()
+	link, connecting := s.acquireLink()
+	if link == nil {
 		return status.ErrWriteNotSent
 	}
-	if s.link == nil {
-		s.startLink()
-	}
-	s.userCount++
-	link, connecting := s.link, s.connecting
-	s.mutex.Unlock()
 	defer s.releaseLink()
 
 	_, err := link.WaitForSession(connecting)
@@ -98,6 +91,20 @@ func (s *Standby) useLink(ctx context.Context, forward func(*Link) error) error 
 		return status.ErrWriteNotSent
 	}
 	return forward(link)
+}
+
+// acquireLink returns nil after Close. Otherwise the caller must call releaseLink.
+func (s *Standby) acquireLink() (link *Link, connecting context.Context) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return nil, nil
+	}
+	if s.link == nil {
+		s.startLink()
+	}
+	s.userCount++
+	return s.link, s.connecting
 }
 
 // isDisconnected is false while the link is stopped, and for standbyConnectTimeout after its start.
