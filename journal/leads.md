@@ -7,9 +7,6 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | Elections | One member vanished without a log line, once. Its process id may have been killed by another harness |
 | Erasure | The hourly erasure has not run at full size |
 | | Nobody has searched the disks after overlapping purges and crashes since the engine [finishes each erasure](bugs/later-erasures-starve-purge.md) |
-| Backup | Below cluster version 3, a backup takes its revision offset from one member's clock |
-| Migration | In two runs under random faults, a lease expired early before the cutover, just as a paused member of etcd resumed. etcd 3.5 does that alone too, but the logs do not show which store deleted it |
-| | Disarming etcd after the loss of a completed cluster reuses revisions |
 | Proxy | At a load average of up to 350, two thirds of 3,000 concurrent writes with responses of 1.4 MiB timed out. At about 100, none did |
 | | At `33f915e`, streams through proxies were 35 to 50 s behind after a power loss, and a member with an old disk took 35 s to become ready. Neither was profiled |
 
@@ -23,3 +20,4 @@ Each round of testing of the fixes found further bugs: 28 in the first and 12 in
 | `joinContact` lets an old cluster capture founders that reuse its names, URLs and token | They do join, and must: they cannot be told from its wiped members, which would otherwise serve an empty store. They have no data to lose, restored or imported founders never join, and another token separates them: `TestFoundersJoinContactOnlyIfTokenMatches` |
 | The hourly erasure misses a snapshot in transfer, or fails on a nearly full disk | In the simulation, an idle store's erasure, which runs the same code, leaves a deleted key on no disk: `TestScenarioErasureReachesSnapshotInTransfer` and `TestScenarioErasureFinishesOnNearlyFullDisks` |
 | An undelete aborts for a key that was deleted before `--since`, and then leased and expired after the guard | It skips that key: `TestGuardedUndeleteSkipsLaterLeasedVersionOfKeyDeletedBeforeMinRevision` |
+| revstore may have expired a lease early before the cutover, as a paused member of etcd resumed | Until the cutover, every deletion in the copy is an event of etcd, its leases have no deadline, and it rejects revocations: `TestMigratingStoreAppliesNoClientWriteAndExpiresNoLease`. A member confirms a renewal only with etcd's own response. So etcd deleted it, as 3.5 does alone too. The two runs were not repeated |

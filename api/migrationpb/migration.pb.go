@@ -338,7 +338,8 @@ type Step struct {
 	Revision int64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	Phase    Phase `protobuf:"varint,7,opt,name=phase,proto3,enum=revstore.migration.v1.Phase" json:"phase,omitempty"`
 	// A revision that etcd has compacted, or zero. From cluster version 3 on, a store that has no window and is out of space
-	// applies it like a Compact call whose error is ignored.
+	// applies it like a Compact call whose error is ignored. In the step that ends a load, a value equal to revision states
+	// that the load has copied every event of that revision, at which a watch can then start from cluster version 4 on.
 	CompactRevision int64 `protobuf:"varint,8,opt,name=compact_revision,json=compactRevision,proto3" json:"compact_revision,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

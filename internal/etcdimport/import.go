@@ -60,10 +60,11 @@ func Import(ctx context.Context, path string, engine storage.Writer, options Opt
 
 // ReadSnapshot calls use with a revision of the snapshot at path, and with the encoded mvccpb.KeyValue of every key that
 // is live at it, in revision order. That is the revision before the last, or the last if the other is compacted or below
-// minRevision. The records are valid only during that call.
-func ReadSnapshot(ctx context.Context, path string, minRevision int64, use func(revision int64, records [][]byte) error) error {
+// minRevision. The records are valid only during that call. hasCompactedEvents reports that etcd is compacted at revision, and
+// that records holds every event of that revision.
+func ReadSnapshot(ctx context.Context, path string, minRevision int64, use func(revision int64, records [][]byte, hasCompactedEvents bool) error) error {
 	i := importer{minRevision: kv.Revision(minRevision)}
-	return i.readFile(ctx, path, func(records [][]byte) error { return use(int64(i.result.Revision), records) })
+	return i.readFile(ctx, path, func(records [][]byte) error { return use(int64(i.result.Revision), records, i.hasCompactedEvents) })
 }
 
 type importer struct {
@@ -72,6 +73,8 @@ type importer struct {
 	result Result
 	// minRevision is the argument of ReadSnapshot, or zero to read the last revision.
 	minRevision kv.Revision
+	// hasCompactedEvents is described at ReadSnapshot.
+	hasCompactedEvents bool
 }
 
 func (i *importer) readFile(ctx context.Context, path string, use func(records [][]byte) error) (err error) {
@@ -97,6 +100,7 @@ func (i *importer) readBuckets(ctx context.Context, transaction *bbolt.Tx, use f
 	if i.minRevision != 0 && i.result.Revision > max(oldestRevision, i.minRevision) {
 		i.result.Revision--
 	}
+	i.hasCompactedEvents = i.result.Revision == oldestRevision && hasOnlyPuts(keys, oldestRevision)
 	if i.result.LeaseTTLs, err = readLeases(transaction); err != nil {
 		return err
 	}
@@ -124,6 +128,19 @@ func decodeRevision(recordKey []byte) kv.Revision {
 		return 0
 	}
 	return kv.Revision(binary.BigEndian.Uint64(recordKey))
+}
+
+// hasOnlyPuts reports whether revision has at least one record, and none that is a deletion or empty.
+func hasOnlyPuts(keys *bbolt.Bucket, revision kv.Revision) (hasPut bool) {
+	cursor := keys.Cursor()
+	recordKey, record := cursor.Seek(binary.BigEndian.AppendUint64(nil, uint64(revision)))
+	for ; decodeRevision(recordKey) == revision; recordKey, record = cursor.Next() {
+		if len(recordKey) > putRecordKeyBytes || len(record) == 0 {
+			return false
+		}
+		hasPut = true
+	}
+	return hasPut
 }
 
 func readLeases(transaction *bbolt.Tx) (map[kv.LeaseID]int64, error) {

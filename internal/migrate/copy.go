@@ -22,6 +22,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/etcdimport"
+	"github.com/voskar-cloud/revstore/internal/kv"
 )
 
 const (
@@ -147,9 +148,9 @@ func (s *session) loadSnapshot(ctx context.Context, minRevision int64) error {
 	if err != nil {
 		return err
 	}
-	return etcdimport.ReadSnapshot(ctx, file.Name(), minRevision, func(revision int64, records [][]byte) error {
+	return etcdimport.ReadSnapshot(ctx, file.Name(), minRevision, func(revision int64, records [][]byte, hasCompactedEvents bool) error {
 		_ = os.Remove(file.Name()) // The open file stays readable, and a killed process leaves none.
-		return s.loadRecords(ctx, revision, records)
+		return s.loadRecords(ctx, revision, records, hasCompactedEvents)
 	})
 }
 
@@ -170,7 +171,7 @@ func (s *session) receiveSnapshot(ctx context.Context, writer io.Writer) error {
 	return err
 }
 
-func (s *session) loadRecords(ctx context.Context, snapshotRevision int64, records [][]byte) error {
+func (s *session) loadRecords(ctx context.Context, snapshotRevision int64, records [][]byte, hasCompactedEvents bool) error {
 	storeRevision := s.getState().Revision
 	if snapshotRevision < storeRevision {
 		return newRevisionError(snapshotRevision, storeRevision)
@@ -204,7 +205,12 @@ func (s *session) loadRecords(ctx context.Context, snapshotRevision int64, recor
 	if err != nil {
 		return err
 	}
-	return s.applyStep(ctx, &migrationpb.Step{Versions: writer.versions, Revision: snapshotRevision, Phase: migrationpb.Phase_PHASE_FOLLOWING})
+	step := &migrationpb.Step{Versions: writer.versions, Revision: snapshotRevision, Phase: migrationpb.Phase_PHASE_FOLLOWING}
+	// In a store that was not empty, these events could have outdated predecessors, and include the result of listDeletions.
+	if hasCompactedEvents && storeRevision == int64(kv.InitialRevision) {
+		step.CompactRevision = snapshotRevision
+	}
+	return s.applyStep(ctx, step)
 }
 
 func newRevisionError(etcdRevision, storeRevision int64) error {

@@ -11,5 +11,5 @@ import (
 func TestSnapshotOlderThanCopyIsRefused(t *testing.T) {
 	var s session
 	s.state.Store(&migrationpb.State{Phase: migrationpb.Phase_PHASE_LOADING, Revision: 10})
-	require.ErrorContains(t, s.loadRecords(t.Context(), 9, nil), "etcd is at revision 9, below its copy at 10")
+	require.ErrorContains(t, s.loadRecords(t.Context(), 9, nil, false), "etcd is at revision 9, below its copy at 10")
 }

@@ -141,8 +141,12 @@ func (a *applier) advanceMigration(step *migrationpb.Step) error {
 	}
 	if wasLoading && step.Phase == migrationpb.Phase_PHASE_FOLLOWING && (a.revision > kv.InitialRevision || a.clusterVersion < ClusterVersion3) {
 		// Earlier revisions lack the versions that were overwritten before etcd's snapshot.
-		a.window.oldestRevision, a.window.baseRevision = a.revision, a.revision
-		a.engine.SetBaseRevision(a.revision, false)
+		if a.clusterVersion >= ClusterVersion4 && step.CompactRevision == step.Revision {
+			a.discardBefore(a.revision) // As in etcd, the events at the compact revision stay watchable.
+		} else {
+			a.window.oldestRevision, a.window.baseRevision = a.revision, a.revision
+			a.engine.SetBaseRevision(a.revision, false)
+		}
 	}
 	// etcd still serves idle watches below its compact revision, and they resume there at the cutover.
 	if a.clusterVersion >= ClusterVersion3 && step.CompactRevision > 0 && a.policy.Retention <= 0 && a.isOutOfSpace() {

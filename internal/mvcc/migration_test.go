@@ -154,3 +154,16 @@ func TestCompletionRequiresFencingPhaseFromClusterVersion3(t *testing.T) {
 		Phase: completedPhase, Epoch: 3, ClusterID: source.ClusterId, Endpoints: source.Endpoints, OwnerID: source.OwnerId, CutoverRevision: 10,
 	}, f.GetMigration())
 }
+
+func TestLoadKeepsEventsOfCompactRevisionFromClusterVersion4(t *testing.T) {
+	for version, expectedRevision := range map[mvcc.ClusterVersion]kv.Revision{mvcc.ClusterVersion3: 11, mvcc.ClusterVersion4: 10} {
+		f := newFixture(t)
+		f.execute(mvcc.EncodeClusterVersion(version))
+		f.execute(mvcc.EncodeMigrationStep(&migrationpb.Step{Source: &migrationpb.Source{ClusterId: 1}}))
+		step := newStep(followingPhase, 10, encodeCopiedVersion("a", 3, 10, 2, 0))
+		step.PreviousRevision, step.CompactRevision = 1, 10
+		f.execute(mvcc.EncodeMigrationStep(step))
+		require.EqualValues(t, 10, f.GetBoundaries().OldestRevision)
+		require.Equal(t, expectedRevision, f.GetBoundaries().OldestWatchRevision)
+	}
+}

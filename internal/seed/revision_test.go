@@ -87,3 +87,15 @@ func TestRestoreExceedsLaterRevisionAheadOfClock(t *testing.T) {
 	require.Less(t, revision, requested)
 	t.Skip("expected failure: after a --revision ahead of the clock, a restore of an earlier backup starts below it")
 }
+
+// Below cluster version 3, a backup from a member with a slow clock equals one of a cluster whose revision is ahead of the clock.
+func TestSlowClockOfSavingMemberAddsNoOffsetBelowClusterVersion3(t *testing.T) {
+	// The backup is saved one day after backupTime, which the saving member's clock shows.
+	saveTime := backupTime.Add(24 * time.Hour)
+	firstRevision, err := newClockAt(t, kv.Revision(saveTime.UnixMicro())).chooseRevision(0, saveTime.Add(time.Minute))
+	require.NoError(t, err)
+	secondRevision, err := newClockAt(t, 5000).chooseRevision(0, saveTime.Add(time.Hour))
+	require.NoError(t, err)
+	require.Less(t, secondRevision, firstRevision)
+	t.Skip("expected failure: a slow clock adds an offset, so a later restore of another backup starts at a lower revision")
+}

@@ -13,3 +13,5 @@
 **Tests.** `TestFastClockOfSavingMemberDoesNotDateRewind` and `TestSlowClockOfSavingMemberAddsNoOffset` in internal/seed.
 
 **Wrong guess.** The creation time seemed the natural date, because every member reads the same one from the file. Being shared does not make it right.
+
+**What remains.** Below cluster version 3 no offset is recorded, so a slow clock still adds one: `TestSlowClockOfSavingMemberAddsNoOffsetBelowClusterVersion3` is expected to fail. A cluster that was restored with a `--revision` ahead of the clock gives the same revision and creation time, and its offset must be kept. The last commit time is no arbiter, because at those versions it is one leader's clock: a fast one would remove a true offset, and reuse revisions at the first restore.

@@ -12,4 +12,6 @@
 
 **Tests.** `TestWatchCanStartAtRevisionOfSnapshot` in test/migration. `TestInterruptedLoadContinuesFromNewerSnapshot` needs one more write, so that its load keeps two steps.
 
-**What remains.** If etcd was compacted at exactly its current revision, the previous state is gone, and such a watch is still compacted. `TestWatchCanStartAtCompactedRevisionOfSnapshot` is expected to fail.
+**Second fix.** If etcd was compacted at exactly its current revision, the previous state is gone, and such a watch was still compacted. But a put needs no predecessor, and etcd sends none there. If that revision has only puts and the store was empty, the load's last step now says so, and from cluster version 4 the base revision stays one below it. `TestWatchCanStartAtCompactedRevisionOfSnapshot` compares the events with etcd's, and `TestLoadKeepsEventsOfCompactRevisionFromClusterVersion4` in internal/mvcc covers the version.
+
+**What remains.** The engine stores a deletion only after a version of its key, and an invented one would be sent as `prev_kv`. After an interrupted or repeated load, the stored predecessors can be outdated. In both cases the watch gets the compacted error instead of wrong events. `TestWatchCanStartAtCompactedDeletionOfSnapshot` is expected to fail.

@@ -82,14 +82,38 @@ func TestKeyThatEtcdRecreatesInOneRevisionKeepsItsCreation(t *testing.T) {
 	require.Len(t, response.Kvs, 1)
 }
 
-// This test shows a known issue, and is expected to fail.
 func TestWatchCanStartAtCompactedRevisionOfSnapshot(t *testing.T) {
 	f := newFixture(t, 1)
-	snapshotRevision := f.commitOperations(f.etcd, clientv3.OpPut("/key", "value"))
-	_, err := f.etcd.Compact(f.ctx, snapshotRevision, clientv3.WithCompactPhysical())
-	require.NoError(t, err)
+	f.commitOperations(f.etcd, clientv3.OpPut("/updated", "1"), clientv3.OpPut("/unchanged", "1"))
+	f.commitOperations(f.etcd, clientv3.OpPut("/updated", "2"))
+	snapshotRevision := f.commitOperations(f.etcd, clientv3.OpPut("/updated", "3"), clientv3.OpPut("/created", "1"))
+	f.compactAndCutOver(snapshotRevision)
+	receiveEvents := func(client *clientv3.Client) string {
+		response := <-client.Watch(f.ctx, "/", clientv3.WithPrefix(), clientv3.WithRev(snapshotRevision), clientv3.WithPrevKV())
+		require.NoError(t, response.Err())
+		require.Len(t, response.Events, 2)
+		return (&pb.WatchResponse{Events: response.Events}).String()
+	}
+	require.Equal(t, receiveEvents(f.etcd), receiveEvents(f.store))
+	_, err := f.store.Get(f.ctx, "/updated", clientv3.WithRev(snapshotRevision-1))
+	require.ErrorContains(t, err, "compacted")
+	require.NoError(t, f.storeCluster.GetMembers()[0].Restart())
+	require.Equal(t, receiveEvents(f.etcd), receiveEvents(f.store))
+}
+
+func (f *fixture) compactAndCutOver(revision int64) {
+	_, err := f.etcd.Compact(f.ctx, revision, clientv3.WithCompactPhysical())
+	require.NoError(f, err)
 	f.runCommand("cutover")
-	response := <-f.store.Watch(f.ctx, "/key", clientv3.WithRev(snapshotRevision))
-	require.ErrorContains(t, response.Err(), "compacted", "the known issue no longer occurs, so this test must now require an event")
-	t.Skip("expected failure: a watch cannot resume at the snapshot's revision if etcd was compacted at it")
+}
+
+// This test shows a known issue, and is expected to fail. It also requires that the watch does not omit the deletion silently.
+func TestWatchCanStartAtCompactedDeletionOfSnapshot(t *testing.T) {
+	f := newFixture(t, 1)
+	f.commitOperations(f.etcd, clientv3.OpPut("/deleted", "value"))
+	snapshotRevision := f.commitOperations(f.etcd, clientv3.OpDelete("/deleted"), clientv3.OpPut("/created", "value"))
+	f.compactAndCutOver(snapshotRevision)
+	response := <-f.store.Watch(f.ctx, "/", clientv3.WithPrefix(), clientv3.WithRev(snapshotRevision))
+	require.ErrorContains(t, response.Err(), "compacted", "the known issue no longer occurs, so this test must now require both events")
+	t.Skip("expected failure: a watch cannot resume at the snapshot's revision if that is a deletion at which etcd was compacted")
 }
