@@ -37,6 +37,9 @@ func (e *evaluation) updateClaimReference(ctx context.Context, step *Step, claim
 	oldUID := step.source.object.getClaimUID()
 	step.guards[claimRef.GetKey()] = e.getLive(ctx, claimRef.GetKey()).getModRevision()
 	uid := e.findOwnerUID(ctx, claimRef.GetKey(), oldUID)
+	if liveUID := step.live.getObject().getClaimUID(); uid == "" && isSameObject(liveUID, oldUID) {
+		uid = liveUID // The claim is terminating or absent.
+	}
 	if uid == "" || uid == oldUID {
 		return oldUID
 	}

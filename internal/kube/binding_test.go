@@ -41,6 +41,13 @@ func TestUndeletedClaimAndItsVolumeAvoidUIDThatCollectorCaches(t *testing.T) {
 		requireNewBinding()
 		requireDecision(t, f.makePlan(client.SelectKey(volumeKey), kube.Request{Revision: revision}), kube.ActionUnchanged, "")
 
+		terminating, volume := readObject[*corev1.PersistentVolumeClaim](f, ownedClaimKey), readObject[*corev1.PersistentVolume](f, volumeKey)
+		terminating.DeletionTimestamp, volume.Labels = new(metav1.Now()), map[string]string{"edited": "true"}
+		f.putObject(ownedClaimKey, terminating)
+		f.putObject(volumeKey, volume)
+		f.restoreKey(volumeKey, kube.Request{Revision: revision})
+		requireNewBinding()
+
 		deleteClaim(corev1.PersistentVolumeReclaimRetain)
 		f.deletePrefix(volumeKey)
 		require.NoError(t, f.applyPlan(f.makePlan(client.SelectPrefix("/registry/"), undelete)))

@@ -166,8 +166,10 @@ type definition struct {
 			Singular   string   `json:"singular"`
 			ShortNames []string `json:"shortNames"`
 		} `json:"names"`
-		Versions   []definitionVersion `json:"versions"`
-		Conversion struct {
+		Versions []definitionVersion `json:"versions"`
+		// CRDs are stored as v1beta1, which has the subresources here if they are equal in all versions.
+		Subresources definitionSubresources `json:"subresources"`
+		Conversion   struct {
 			Strategy string `json:"strategy"`
 		} `json:"conversion"`
 	} `json:"spec"`
@@ -180,11 +182,13 @@ type definition struct {
 const conversionWebhook = "Webhook"
 
 type definitionVersion struct {
-	Name         string `json:"name"`
-	Storage      bool   `json:"storage"`
-	Subresources struct {
-		Status *struct{} `json:"status"`
-	} `json:"subresources"`
+	Name         string                 `json:"name"`
+	Storage      bool                   `json:"storage"`
+	Subresources definitionSubresources `json:"subresources"`
+}
+
+type definitionSubresources struct {
+	Status *struct{} `json:"status"`
 }
 
 // appendCustomResource appends the resource that object defines, unless object is nil or malformed.

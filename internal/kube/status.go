@@ -2,7 +2,11 @@ package kube
 
 import (
 	"context"
+	"encoding/json"
+	"reflect"
 	"strings"
+
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 )
 
 // hasOrdinaryStatusChange reports whether the source and the live version of a custom resource differ in a status that is
@@ -15,10 +19,37 @@ func (e *evaluation) hasOrdinaryStatusChange(ctx context.Context, step *Step) bo
 	defined := e.getDefinition(e.getLive(ctx, Ref{Prefix: step.Ref.Prefix, Path: pathCRDs, Name: step.Ref.GetTypeName()}.GetKey()))
 	for _, version := range defined.Spec.Versions {
 		if version.Name == live.kind.Version {
-			return version.Subresources.Status == nil
+			return version.Subresources.Status == nil && defined.Spec.Subresources.Status == nil
 		}
 	}
 	return false
+}
+
+func isUserManager(entry metav1.ManagedFieldsEntry) bool {
+	return entry.Subresource == "" && (strings.HasPrefix(entry.Manager, "kubectl") || entry.Manager == "helm")
+}
+
+// hasUserStatusChange reports whether a user manages a field of live's status that differs in source. A manifest with an
+// empty status makes its user a manager of no such field.
+func hasUserStatusChange(source, live *Object) bool {
+	type statusFields struct {
+		Status map[string]any `json:"status"`
+	}
+	sourceStatus := convertObject[statusFields](source).Status
+	for name, value := range convertObject[statusFields](live).Status {
+		for _, entry := range live.metadata.GetManagedFields() {
+			if isUserManager(entry) && !reflect.DeepEqual(value, sourceStatus[name]) && managesStatusField(entry, name) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// managesStatusField differs from ownsPath, which takes an empty field set for an atomic value with all its fields.
+func managesStatusField(entry metav1.ManagedFieldsEntry, name string) bool {
+	var fieldSet map[string]any
+	return entry.FieldsV1 != nil && json.Unmarshal(entry.FieldsV1.GetRawBytes(), &fieldSet) == nil && getNestedMap(fieldSet, "f:status")["f:"+name] != nil
 }
 
 // classifyStatusManagers reports whether kubectl or Helm, and whether any other field manager, has written a part of
@@ -26,7 +57,7 @@ func (e *evaluation) hasOrdinaryStatusChange(ctx context.Context, step *Step) bo
 func classifyStatusManagers(object *Object) (hasUser, hasController bool) {
 	for _, entry := range object.metadata.GetManagedFields() {
 		if ownsPath(entry, fieldPath{"status"}) {
-			isUser := strings.HasPrefix(entry.Manager, "kubectl") || entry.Manager == "helm"
+			isUser := isUserManager(entry)
 			hasUser, hasController = hasUser || isUser, hasController || !isUser
 		}
 	}
@@ -55,8 +86,8 @@ func (e *evaluation) checkOrdinaryStatus(ctx context.Context, step *Step) {
 		return
 	}
 	const reason = "its status differs and is kept, although its CRD has no status subresource; --repeat-work restores that too"
-	switch hasUser, _ := classifyStatusManagers(step.live.object); {
-	case hasUser:
+	switch hasUser, hasController := classifyStatusManagers(step.live.object); {
+	case hasUser && !hasController || hasUserStatusChange(step.source.object, step.live.object):
 		step.setAction(ActionConflict, "both a user and a controller have written its status, for which its CRD has no subresource; "+
 			"--repeat-work restores the whole status")
 	case step.Action == ActionUnchanged:

@@ -45,6 +45,11 @@ func TestControllerStatusWithoutSubresourceNeedsRepeatWork(t *testing.T) {
 	f.restoreKey(widgetKey, request)
 	require.Contains(t, f.getValue(widgetKey), `"spec":{"size":1},"status":{"phase":"Finished"}`)
 
+	// A manifest with "status: {}" gives its manager an empty field set.
+	f.putWidgetStatus(2, "Finished", "kubectl-create", "engine")
+	f.putValue(widgetKey, strings.Replace(f.getValue(widgetKey), `{"f:phase":{}}`, "{}", 1))
+	requireDecision(t, f.makePlan(client.SelectKey(widgetKey), request), kube.ActionUpdate, "is kept")
+
 	f.putWidgetStatus(2, "Finished", "engine", "kubectl-patch")
 	requireDecision(t, f.makePlan(client.SelectKey(widgetKey), request), kube.ActionConflict, "--repeat-work")
 	request.RepeatWork = true

@@ -37,7 +37,8 @@ func (p *Plan) findUnreadableDependents(graph *ownerGraph, owners []*Step) {
 	for _, owner := range owners {
 		// A version that precedes the owner's creation cannot contain its UID.
 		newest := newestObjects[owner.Ref.Namespace]
-		if owner.source == nil || newest.modRevision <= owner.source.CreateRevision {
+		// As in listScopes, a Namespace or CRD counts only if it is known to have had a dependent.
+		if owner.source == nil || owner.Ref.HasContent() && !owner.hadDependents || newest.modRevision <= owner.source.CreateRevision {
 			continue
 		}
 		owner.unreadableDependent = &newest.ref

@@ -70,6 +70,8 @@ func listBackends(version *entry) []serviceReference {
 				Webhook struct {
 					ClientConfig clientConfig `json:"clientConfig"`
 				} `json:"webhook"`
+				// WebhookClientConfig is that of v1beta1, in which CRDs are stored.
+				WebhookClientConfig clientConfig `json:"webhookClientConfig"`
 			} `json:"conversion"`
 		} `json:"spec"`
 		Webhooks []struct {
@@ -77,7 +79,8 @@ func listBackends(version *entry) []serviceReference {
 			ClientConfig  clientConfig `json:"clientConfig"`
 		} `json:"webhooks"`
 	}](version)
-	backends := []serviceReference{object.Spec.Service, object.Spec.Conversion.Webhook.ClientConfig.Service}
+	conversion := object.Spec.Conversion
+	backends := []serviceReference{object.Spec.Service, conversion.Webhook.ClientConfig.Service, conversion.WebhookClientConfig.Service}
 	for _, webhook := range object.Webhooks {
 		if webhook.FailurePolicy != "Ignore" {
 			backends = append(backends, webhook.ClientConfig.Service)

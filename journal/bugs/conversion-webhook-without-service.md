@@ -20,4 +20,9 @@ One more conflict.
 
 ## Test
 
-`TestDefinitionNeedsServiceOfItsConversionWebhook` in internal/kube.
+`TestDefinitionNeedsServiceOfItsConversionWebhook` in internal/kube; `testConversionWebhook` in test/kubernetes.
+
+## What failed
+
+The first fix had no effect under a real API server. It read the field of `apiextensions.k8s.io/v1`, as its hand-written test value had it, but
+CRDs are stored as v1beta1. [The same mistake elsewhere](status-without-subresource.md) revealed it.

@@ -1,6 +1,8 @@
 package kubernetes
 
 import (
+	"strings"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -9,6 +11,7 @@ var collectorCases = map[string]func(*operator){
 	"UndeletedOwner": testUndeletedOwner, "TerminatingClaim": testTerminatingClaim, "HeldRollout": testHeldRollout,
 	"PausedDeployment": testPausedDeployment, "InterruptedJob": testInterruptedJob, "ManualEndpoints": testManualEndpoints,
 	"LaterAdoptedClaim": testLaterAdoptedClaim, "ClaimWithDependent": testClaimWithDependent, "ExceededQuota": testExceededQuota,
+	"CustomStatus": testCustomStatus, "ConversionWebhook": testConversionWebhook,
 }
 
 func testUndeletedOwner(o *operator) {
@@ -58,6 +61,7 @@ func testHeldRollout(o *operator) {
 
 	o.runScript("revctl undelete statefulset/db -n $NS --yes --wait 0")
 	o.waitForOutput(podImagesQuery, "db canary")
+	require.Contains(o.t, o.runScript("revctl changes -n $NS --all --since 1h"), "controllerrevision/revctl-barrier-")
 }
 
 // testClaimWithDependent undeletes a claim whose UID the garbage collector has cached as absent.
@@ -93,6 +97,34 @@ func testExceededQuota(o *operator) {
 	o.requireFailure("revctl undelete secrets -n $NS --yes --wait 0", "would raise secrets to 2")
 	o.runScript("revctl undelete secret/first -n $NS --yes --wait 0")
 	o.requireFailure("revctl undelete secret/second -n $NS --yes --wait 0", "would raise secrets to 2")
+}
+
+// applyDefinition creates a CRD of the group definitions.example.com, with further fields in its spec and its version.
+func (o *operator) applyDefinition(kind, specFields, versionFields string) {
+	plural := strings.ToLower(kind) + "s"
+	o.applyManifest(`{apiVersion: apiextensions.k8s.io/v1, kind: CustomResourceDefinition, metadata: {name: ` + plural + `.definitions.example.com},
+  spec: {group: definitions.example.com, scope: Namespaced, names: {kind: ` + kind + `, plural: ` + plural + `}, versions: [{name: v1, served: true,
+    storage: true, schema: {openAPIV3Schema: {type: object, x-kubernetes-preserve-unknown-fields: true}}, ` + versionFields + `}], ` + specFields + `}}`)
+	o.waitForOutput("kubectl get "+plural+" -A -o name", "")
+}
+
+func testCustomStatus(o *operator) {
+	o.applyDefinition("Note", "", "")
+	o.applyDefinition("Payout", "", "subresources: {status: {}}")
+	o.applyManifest(`{apiVersion: definitions.example.com/v1, kind: Note, metadata: {name: first}, status: {phase: Old}}`)
+	o.applyManifest(`{apiVersion: definitions.example.com/v1, kind: Payout, metadata: {name: first}}`)
+	revision := o.getRevision()
+	const patch = `kubectl patch -n $NS --type merge -p '{"status": {"phase": "New"}}' `
+	o.runScript(patch + "note/first && " + patch + "payout/first --subresource status")
+	o.runScript("revctl restore -n $NS --yes --wait 0 --repeat-work --revision " + revision)
+	require.Equal(o.t, "Old New", o.getField("note/first payout/first", "{.items[*].status.phase}"))
+}
+
+func testConversionWebhook(o *operator) {
+	o.applyDefinition("Converter", `conversion: {strategy: Webhook, webhook: {conversionReviewVersions: [v1],
+    clientConfig: {service: {namespace: default, name: absent}}}}`, "")
+	o.runScript("kubectl delete crd/converters.definitions.example.com")
+	o.requireFailure("revctl undelete crd/converters.definitions.example.com --yes --wait 0", "without service/absent")
 }
 
 func testPausedDeployment(o *operator) {
