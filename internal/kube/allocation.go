@@ -136,7 +136,10 @@ func (e *evaluation) reserveAllocations(ctx context.Context, step *Step) {
 	}
 	old, current := listAllocations(path, step.source), listAllocations(path, step.live)
 	claimed, released := subtractAllocations(old, current), subtractAllocations(current, old)
-	if len(claimed)+len(released) == 0 {
+	if path == pathNodes && step.source.getObject() != nil {
+		e.checkRestoredNodes(step, slices.ContainsFunc(claimed, allocation.isPodCIDR))
+	}
+	if len(claimed)+len(released) == 0 || !step.Action.IsWrite() {
 		return
 	}
 	table := e.getHolders(ctx, step.Ref)
@@ -167,6 +170,23 @@ func (e *evaluation) reserveAllocations(ctx context.Context, step *Step) {
 	}
 	for _, held := range claimed {
 		table[held] = append(table[held], holder{step.Ref, step.source.CreateRevision})
+	}
+}
+
+// checkRestoredNodes keeps a plan from recreating both a Node with a Pod CIDR and one without. The controller manager
+// handles them concurrently, and can give that Pod CIDR to the latter.
+func (e *evaluation) checkRestoredNodes(step *Step, claimsPodCIDR bool) {
+	assigned, unassigned := e.assignedNodeStep, e.unassignedNodeStep
+	if claimsPodCIDR {
+		assigned = step
+	} else if step.Action == ActionCreate {
+		unassigned = step
+	}
+	if assigned == nil || unassigned == nil {
+		e.assignedNodeStep, e.unassignedNodeStep = assigned, unassigned
+	} else if !e.request.AllowUnchecked {
+		step.refuseUnchecked(fmt.Sprintf("%[1]s has no Pod CIDR, and may be assigned that of %[2]s; give --exclude %[1]s, and restore that afterwards",
+			unassigned.Ref, assigned.Ref))
 	}
 }
 

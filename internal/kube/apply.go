@@ -65,6 +65,11 @@ func (p *Plan) applySteps(ctx context.Context, isAtomic bool, reportProgress fun
 			}
 			isAtomic = isAtomic && writtenCount == 0
 		}
+		if writtenCount == 0 || writtenCount == delayIndex {
+			if err := p.checkCompetitors(ctx); err != nil {
+				return err
+			}
+		}
 		if !isAtomic {
 			batch = p.selectBatch(batch)
 		}

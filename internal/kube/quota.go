@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/api/equality"
 )
 
 // quotaCharge is the effect of a plan's remaining writes on one live ResourceQuota.
@@ -16,12 +17,14 @@ type quotaCharge struct {
 	// steps raise a usage, and usage is that of their resources after all writes.
 	steps []*Step
 	usage corev1.ResourceList
+	// raised has the names of the resources that steps raise.
+	raised corev1.ResourceList
 	// refusals holds the reason for each of steps that the quota does not admit.
 	refusals map[*Step]string
 }
 
 // computeQuotaCharges evaluates the quotas for the writes of steps. status.used is not trusted, because it lags behind
-// deletions. A quota that the plan creates or deletes does not apply: the API server would not apply it in some order of the writes.
+// deletions. A quota that the plan creates or deletes refuses nothing: the API server would not apply it in some order of the writes.
 func (e *evaluation) computeQuotaCharges(ctx context.Context, steps []*Step) (charges []*quotaCharge) {
 	// scanScopes holds, for each --etcd-prefix, the Ref of the quotas in the only written namespace, or in all namespaces.
 	byKey, writesByNamespace, scanScopes := indexSteps(steps), map[Ref][]*Step{}, map[string]Ref{}
@@ -42,11 +45,15 @@ func (e *evaluation) computeQuotaCharges(ctx context.Context, steps []*Step) (ch
 			limits, planned := quota, byKey[string(quota.Key)]
 			if planned != nil && planned.Action == ActionUpdate && planned.writtenRevision == 0 {
 				limits = planned.source
-			} else if planned != nil && (planned.Action == ActionCreate || planned.Action == ActionDelete) {
+			} else if planned != nil && (planned.Action == ActionCreate && planned.writtenRevision == 0 || planned.Action == ActionDelete) {
 				continue
 			}
 			scope.Namespace = parseKey(scope.Prefix, string(quota.Key)).Namespace
-			charges = append(charges, e.computeQuotaCharge(ctx, quota, limits, writesByNamespace[scope]))
+			charge := e.computeQuotaCharge(ctx, quota, limits, writesByNamespace[scope])
+			if planned != nil && planned.Action == ActionCreate {
+				clear(charge.refusals)
+			}
+			charges = append(charges, charge)
 		}
 	}
 	return charges
@@ -66,6 +73,7 @@ func (e *evaluation) computeQuotaCharge(ctx context.Context, quota, limits *entr
 		totalIncrease = addResources(totalIncrease, increase)
 		if raised := selectPositiveResources(increase, spec.Hard); len(raised) > 0 {
 			charge.steps, increases[step] = append(charge.steps, step), raised
+			charge.raised = addResources(charge.raised, raised)
 			raisedResources[Ref{Prefix: step.Ref.Prefix, Path: step.Ref.Path, Namespace: step.Ref.Namespace}] = true
 		}
 	}
@@ -136,6 +144,9 @@ func (p *Plan) reserveQuotas(ctx context.Context, current []*Step) error {
 		if index < 0 || charge.quota.object == nil {
 			continue
 		}
+		if byKey[string(charge.quota.Key)] == nil {
+			e.refreshQuota(ctx, charge)
+		}
 		charge.steps[index].guards[string(charge.quota.Key)] = charge.quota.ModRevision
 		status := convertEntry[corev1.ResourceQuota](charge.quota).Status
 		// The API server refuses all requests for a resource until its first usage has been computed.
@@ -152,4 +163,17 @@ func (p *Plan) reserveQuotas(ctx context.Context, current []*Step) error {
 		}
 	}
 	return e.err
+}
+
+// refreshQuota reads the quota again, so that the admission of other resources during the scans fails no guard.
+func (e *evaluation) refreshQuota(ctx context.Context, charge *quotaCharge) {
+	live := e.getLive(ctx, string(charge.quota.Key))
+	if live.getObject() == nil {
+		return
+	}
+	old, current := convertEntry[corev1.ResourceQuota](charge.quota), convertEntry[corev1.ResourceQuota](live)
+	admitted := selectPositiveResources(subtractResources(current.Status.Used, old.Status.Used), charge.raised)
+	if len(admitted) == 0 && equality.Semantic.DeepEqual(old.Spec, current.Spec) {
+		charge.quota = live
+	}
 }

@@ -2,10 +2,12 @@ package kube_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/api/resource"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
 
 	"github.com/voskar-cloud/revstore/client"
@@ -86,4 +88,27 @@ func TestQuotaAdmitsRestoreWithoutNetIncreaseAndUndeleteOfItsNamespace(t *testin
 	plan = f.makePlan(client.SelectKey(namespaceKey), undelete)
 	require.Equal(t, []string{"create namespace/shop", "create resourcequota/limits", "create configmap/first"}, listDecisions(plan))
 	require.NoError(t, f.applyPlan(plan))
+}
+
+func TestRecreatedQuotaCountsDelayedWrite(t *testing.T) {
+	f := startFixture(t)
+	const name = "count/deployments.apps"
+	f.putQuota(name, "0")
+	f.putHeldDeployment()
+	f.deletePrefix("/registry/")
+	require.NoError(t, f.applyPlan(f.makePlan(client.SelectKey(namespaceKey), undelete)))
+	require.Equal(t, "1", new(readObject[*corev1.ResourceQuota](f, quotaKey).Status.Used[name]).String())
+}
+
+func TestQuotaOmitsPodAfterItsGracePeriod(t *testing.T) {
+	for age, expectedAction := range map[time.Duration]kube.Action{time.Hour: kube.ActionCreate, -time.Hour: kube.ActionConflict} {
+		t.Run(age.String(), func(t *testing.T) {
+			f := startFixture(t)
+			f.putQuota("pods", "1")
+			terminating := &corev1.Pod{ObjectMeta: kubetest.NewMetadata("terminating")}
+			terminating.DeletionTimestamp, terminating.DeletionGracePeriodSeconds = &metav1.Time{Time: time.Now().Add(-age)}, new(int64(30))
+			f.putObject("/registry/pods/shop/terminating", terminating)
+			requireDecision(t, f.planUndelete("/registry/pods/shop/web", &corev1.Pod{ObjectMeta: kubetest.NewMetadata("web")}), expectedAction, "")
+		})
+	}
 }

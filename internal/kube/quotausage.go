@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	corev1 "k8s.io/api/core/v1"
 	resourcev1 "k8s.io/api/resource/v1"
@@ -43,7 +44,9 @@ func computeQuotaUsage(quota *corev1.ResourceQuotaSpec, ref Ref, version *entry)
 }
 
 func addPodUsage(usage corev1.ResourceList, pod *corev1.Pod) {
-	if isFinalPhase(pod.Status.Phase) {
+	isOverdue := pod.DeletionTimestamp != nil && pod.DeletionGracePeriodSeconds != nil &&
+		time.Since(pod.DeletionTimestamp.Time) > time.Duration(*pod.DeletionGracePeriodSeconds)*time.Second
+	if isFinalPhase(pod.Status.Phase) || isOverdue {
 		return
 	}
 	usage[corev1.ResourcePods] = newCount(1)

@@ -1,15 +1,11 @@
 package kube
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	appsv1 "k8s.io/api/apps/v1"
-	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/labels"
 	"k8s.io/apimachinery/pkg/types"
 )
 
@@ -60,9 +56,8 @@ func (p *Plan) includeRolloutRecords(ctx context.Context, steps []*Step) error {
 	for _, step := range listDeletedOwners(steps) {
 		index := slices.IndexFunc(step.ownerUIDs, func(uid types.UID) bool { return recordPaths[getUIDPrefix(uid)] == step.Ref.Path })
 		if index >= 0 && step.Action == ActionSkip {
-			if step.Ref.Path == pathReplicaSets {
-				owners[getUIDPrefix(step.ownerUIDs[index])].isHeld = true
-			}
+			owner := owners[getUIDPrefix(step.ownerUIDs[index])]
+			owner.isHeld, owner.rolloutRecords = owner.isHeld || step.Ref.Path == pathReplicaSets, append(owner.rolloutRecords, step)
 			step.isRolloutRecord, step.isFinal = true, false
 			records = append(records, step)
 		}
@@ -70,49 +65,14 @@ func (p *Plan) includeRolloutRecords(ctx context.Context, steps []*Step) error {
 	if _, err := p.readSources(ctx, records, p.request.Undelete); err != nil {
 		return err
 	}
-	return p.findCompetitors(ctx, steps, records, owners)
-}
-
-// findCompetitors sets competitors in the Deployments among owners, whose keys are results of getUIDPrefix.
-func (p *Plan) findCompetitors(ctx context.Context, steps, records []*Step, owners map[types.UID]*Step) error {
-	recordsByPrefix, plannedByKey := map[string][]*Step{}, indexSteps(steps)
-	for _, record := range records {
-		if record.Ref.Path == pathReplicaSets && record.source.getObject() != nil {
-			prefix := Ref{Prefix: record.Ref.Prefix, Path: pathDeployments, Namespace: record.Ref.Namespace}.GetKey()
-			recordsByPrefix[prefix] = append(recordsByPrefix[prefix], record)
-		}
-	}
-	for prefix, replicaSets := range recordsByPrefix {
-		err := p.store.scanPrefix(ctx, prefix, func(keyValue *mvccpb.KeyValue) {
-			live, key := p.store.newEntry(ctx, keyValue), string(keyValue.Key)
-			if live.object == nil || live.isTerminating() {
-				return
-			}
-			selector, err := metav1.LabelSelectorAsSelector(convertEntry[appsv1.Deployment](live).Spec.Selector)
-			if err != nil {
-				return // Its controller adopts nothing either.
-			}
-			competitor := cmp.Or(plannedByKey[key], &Step{Key: key, Ref: p.store.IdentifyKey(key, live.object)})
-			for _, record := range replicaSets {
-				for _, uid := range record.ownerUIDs {
-					if owner := owners[getUIDPrefix(uid)]; owner != nil && selector.Matches(labels.Set(record.source.object.metadata.GetLabels())) {
-						owner.competitors, competitor.isCompetitor = append(owner.competitors, competitor), true
-					}
-				}
-			}
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return p.findCompetitors(ctx, steps)
 }
 
 // checkRolloutRecord leaves a record to its controller, unless the plan recreates that controller.
 func (*evaluation) checkRolloutRecord(_ context.Context, step *Step) {
 	if step.needsDelay() {
-		if index := slices.IndexFunc(step.competitors, func(competitor *Step) bool { return competitor.Action != ActionDelete }); index >= 0 {
-			step.setAction(ActionConflict, "%s would adopt its ReplicaSets; delete that Deployment first", step.competitors[index].Ref)
+		if reason := step.describeCompetitor(); reason != "" {
+			step.setAction(ActionConflict, "%s", reason)
 			return
 		}
 		step.addDetail("written at least %s after the rest, so that its controller has seen its %s", informerDelay, step.getRolloutRecordPath())

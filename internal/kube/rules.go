@@ -84,6 +84,8 @@ type evaluation struct {
 	// holderRevision precedes all scans for holders. unassignedNodes are the live Nodes without a Pod CIDR.
 	holderRevision  int64
 	unassignedNodes []*entry
+	// assignedNodeStep is an earlier step that claims a Pod CIDR, and unassignedNodeStep one that creates a Node without any.
+	assignedNodeStep, unassignedNodeStep *Step
 	// definitions caches decoded CRDs, which can be large and have many objects.
 	definitions map[*entry]*definition
 	// err is the first failed read. It invalidates every decision.

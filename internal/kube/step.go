@@ -59,10 +59,10 @@ type Step struct {
 	isRolloutRecord bool
 	// isHeld marks a deleted workload whose controller must see its rollout records first. It is written last, after informerDelay.
 	isHeld bool
-	// competitors holds, for a held Deployment, a step for each live Deployment that would adopt its ReplicaSets during
-	// informerDelay. isCompetitor marks such a step, whose prune is written first.
-	competitors  []*Step
-	isCompetitor bool
+	// competitors holds, for a held workload, a step for each live or planned workload that would adopt its rolloutRecords
+	// during informerDelay. isCompetitor marks such a step, whose prune is written first.
+	rolloutRecords, competitors []*Step
+	isCompetitor                bool
 	// precedesOwner marks data that is written before, and without a reference to, an owner that the plan recreates.
 	// followsOwner marks an adoption, or the claim of a Pod, which is written in one batch with its owner.
 	precedesOwner, followsOwner bool

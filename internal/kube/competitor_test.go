@@ -1,0 +1,88 @@
+package kube_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	appsv1 "k8s.io/api/apps/v1"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
+)
+
+var sharedSelector = &metav1.LabelSelector{MatchLabels: map[string]string{"app": "web"}}
+
+func (f *fixture) putHeldDeployment() {
+	deployment := newDeployment("web:1", 1)
+	deployment.Spec.Paused, deployment.Spec.Selector = true, sharedSelector
+	f.putObject(deploymentKey, deployment)
+	replicaSet := &appsv1.ReplicaSet{ObjectMeta: newDependentMetadata("web-1", deploymentOwner)}
+	replicaSet.Labels = sharedSelector.MatchLabels
+	f.putObject(replicaSetKey, replicaSet)
+}
+
+func (f *fixture) putCompetingDeployment() {
+	f.putObject("/registry/deployments/shop/next", &appsv1.Deployment{ObjectMeta: kubetest.NewMetadata("next"), Spec: appsv1.DeploymentSpec{Selector: sharedSelector}})
+}
+
+func TestRecreatedCompetitorIsConflictOfHeldDeployment(t *testing.T) {
+	f := startFixture(t)
+	f.putHeldDeployment()
+	f.putCompetingDeployment()
+	f.deletePrefix("/registry/")
+	require.Contains(t, listDecisions(f.makePlan(client.SelectKey(namespaceKey), undelete)), "conflict deployment/web")
+}
+
+func TestCompetitorCreatedAfterPlanPreventsAllWrites(t *testing.T) {
+	f := startFixture(t)
+	f.putHeldDeployment()
+	f.deletePrefix(deploymentKey)
+	f.deletePrefix(replicaSetKey)
+	plan := f.makePlan(client.SelectKey(deploymentKey), undelete)
+	f.putCompetingDeployment()
+	require.ErrorContains(t, f.applyPlan(plan), "deployment/next would adopt its ReplicaSets")
+	f.deletePrefix("/registry/deployments/")
+	require.Contains(t, listDecisions(f.makePlan(client.SelectKey(deploymentKey), undelete)), "create replicaset/web-1")
+}
+
+func TestWorkloadThatSelectsControllerRevisionsIsConflictOfHeldStatefulSet(t *testing.T) {
+	metadata := kubetest.NewMetadata("other")
+	for kind, competitor := range map[string]runtime.Object{
+		"statefulset": &appsv1.StatefulSet{ObjectMeta: metadata, Spec: appsv1.StatefulSetSpec{Selector: sharedSelector}},
+		"daemonset":   &appsv1.DaemonSet{ObjectMeta: metadata, Spec: appsv1.DaemonSetSpec{Selector: sharedSelector}},
+	} {
+		t.Run(kind, func(t *testing.T) {
+			const revisionKey = "/registry/controllerrevisions/shop/db-1"
+			f := startFixture(t)
+			held := &appsv1.StatefulSet{ObjectMeta: kubetest.NewMetadata("db"), Status: appsv1.StatefulSetStatus{CurrentRevision: "db-1", UpdateRevision: "db-2"}}
+			held.Spec.Selector, held.Spec.UpdateStrategy.RollingUpdate = sharedSelector, &appsv1.RollingUpdateStatefulSetStrategy{Partition: new(int32(1))}
+			f.putObject(statefulSetKey, held)
+			revision := &appsv1.ControllerRevision{ObjectMeta: newDependentMetadata("db-1", statefulSetOwner)}
+			revision.Labels = sharedSelector.MatchLabels
+			f.putObject(revisionKey, revision)
+			f.deletePrefix(statefulSetKey)
+			f.deletePrefix(revisionKey)
+			f.putObject("/registry/"+kind+"s/shop/other", competitor)
+			requireDecision(t, f.makePlan(client.SelectKey(statefulSetKey), undelete), kube.ActionConflict, kind+"/other would adopt its ControllerRevisions")
+		})
+	}
+}
+
+func TestNodeWithoutPodCIDRIsNotRecreatedBesideNodeWithOne(t *testing.T) {
+	const prefix = "/registry/minions/"
+	for _, unassignedName := range []string{"a", "c"} {
+		t.Run(unassignedName, func(t *testing.T) {
+			f := startFixture(t)
+			f.putObject(prefix+unassignedName, &corev1.Node{ObjectMeta: metav1.ObjectMeta{Name: unassignedName, UID: "unassigned"}})
+			f.putObject(prefix+"b", &corev1.Node{ObjectMeta: metav1.ObjectMeta{Name: "b", UID: "assigned"}, Spec: corev1.NodeSpec{PodCIDR: "10.1.0.0/24", PodCIDRs: []string{"10.1.0.0/24"}}})
+			f.deletePrefix(prefix)
+			conflicts := f.makePlan(client.SelectPrefix(prefix), undelete).ListSteps(func(action kube.Action) bool { return action == kube.ActionConflict })
+			require.Len(t, conflicts, 1)
+			require.Contains(t, conflicts[0].Details[0], "--exclude node/"+unassignedName)
+		})
+	}
+}
