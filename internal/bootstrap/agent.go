@@ -78,7 +78,7 @@ type Agent struct {
 	report     report
 	replica    Replica // Nil except between RecordStart and RecordStop.
 	memberFile *memberFile
-	// contactURLs are those of the last peer that connected while no replica was open, until joinContact asks it.
+	// contactURLs are those of the last peer that connected while no replica was open, until takeContact.
 	contactURLs []string
 }
 

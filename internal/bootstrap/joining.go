@@ -63,13 +63,19 @@ func (a *Agent) RecordContact(peerURLs []string) {
 	a.contactURLs = peerURLs[:min(len(peerURLs), maxContactURLCount)]
 }
 
+// takeContact returns and clears the last contact, which has no URLs if there was none.
+func (a *Agent) takeContact() Peer {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	contact := Peer{URLs: a.contactURLs}
+	a.contactURLs = nil
+	return contact
+}
+
 // joinContact adopts the cluster of the last contact if that lists this member, and returns waitReason otherwise. No
 // other list leads to that cluster if this member lists only itself, or if all the peers that it knows were replaced.
 func (a *Agent) joinContact(ctx context.Context, waitReason error) (*Identity, error) {
-	a.mutex.Lock()
-	contact := Peer{URLs: a.contactURLs}
-	a.contactURLs = nil
-	a.mutex.Unlock()
+	contact := a.takeContact()
 	// A restore or an import is the operator's decision for a new cluster.
 	if len(contact.URLs) == 0 || a.directory.record.SeedDigest != "" {
 		return nil, waitReason

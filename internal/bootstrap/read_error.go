@@ -35,14 +35,11 @@ func (a *Agent) HandleReadError(ctx context.Context, cause error) error {
 // hasOtherServingMajority reports whether a majority of the voters serves under one leader that is not this member.
 func (a *Agent) hasOtherServingMajority(ctx context.Context) bool {
 	identity := a.directory.record.Identity
-	_, recorded, _ := a.loadMemberFile() // The file only adds peers to ask.
-	replies := selectClusterReplies(a.pollKnownPeers(ctx, slices.Concat(a.refreshReport().Members, recorded.Members)), identity.Cluster.ID)
-	replies = slices.DeleteFunc(replies, func(r reply) bool { return r.LeaderID == 0 || r.LeaderID == identity.MemberID })
+	replies := slices.DeleteFunc(a.pollOwnCluster(ctx), func(r reply) bool { return r.LeaderID == 0 || r.LeaderID == identity.MemberID })
 	if len(replies) == 0 {
 		return false
 	}
 	newest := replies[0]
-	a.reportedMembers = newest.Members
 	voterCount, servingCount := 0, 0
 	for _, member := range newest.Members {
 		if member.GetIsLearner() {

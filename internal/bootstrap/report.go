@@ -35,6 +35,8 @@ type report struct {
 	PendingMembers []*pb.Member `json:"pendingMembers,omitempty"`
 	// IsStarting reports that the replica is not open, so its log may hold a newer list.
 	IsStarting bool `json:"isStarting,omitempty"`
+	// IsEmpty reports that the open replica has no state.
+	IsEmpty bool `json:"isEmpty,omitempty"`
 	// LeaderID is Replica.GetServingLeaderID.
 	LeaderID uint64 `json:"leaderID,omitempty,string"`
 }
@@ -80,7 +82,7 @@ func (a *Agent) refreshReport() report {
 	}
 	a.memberFile.update(a.report)
 	current := a.report
-	current.LeaderID = a.replica.GetServingLeaderID()
+	current.LeaderID, current.IsEmpty = a.replica.GetServingLeaderID(), appliedIndex == 0
 	return current
 }
 

@@ -59,7 +59,7 @@ func (n *node) runInstance(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	current, err := n.openInstance(identity)
+	current, err := n.openInstance(ctx, identity)
 	if err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (n *node) runInstance(ctx context.Context) error {
 	return fmt.Errorf("%w: this member had founded an empty cluster, and rejoins the one that lists it", replica.ErrReopen)
 }
 
-func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
+func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (*instance, error) {
 	// Metrics refer to the replica, so each instance has its own registry.
 	registry := n.newRegistry()
 	n.agent.RegisterMetrics(registry)
@@ -127,6 +127,9 @@ func (n *node) openInstance(identity *bootstrap.Identity) (*instance, error) {
 		Network:    current.transport,
 		GetSnapshotSource: func(memberID uint64) snapshot.Source {
 			return snapshot.NewHTTPSource(n.peerClient, current.choosePeerURL(memberID), identity.Cluster.ID)
+		},
+		WaitForRepairSource: func(cause error) error {
+			return n.agent.WaitForRepairSource(ctx, cause)
 		},
 		IsFoundedEmpty:    identity.IsFoundedEmpty,
 		StartRevision:     kv.Revision(identity.Cluster.StartRevision),

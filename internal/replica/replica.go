@@ -66,6 +66,8 @@ type Config struct {
 	GetSnapshotSource func(memberID uint64) snapshot.Source
 	Logger            *slog.Logger
 	Registerer        prometheus.Registerer
+	// WaitForRepairSource, if not nil, is called before damaged data is set aside. Its error fails Open, which keeps the files.
+	WaitForRepairSource func(cause error) error
 
 	// The remaining fields have defaults.
 	HeartbeatInterval time.Duration
@@ -198,6 +200,11 @@ func (r *Replica) quarantineData(cause error) error {
 		}
 		if consensus.IsSoleVoter(state, r.config.MemberID) {
 			return fmt.Errorf("no other voter has a copy of the data; restore a backup: %w", cause)
+		}
+	}
+	if r.config.WaitForRepairSource != nil && !r.config.IsFounder {
+		if err := r.config.WaitForRepairSource(cause); err != nil {
+			return err
 		}
 	}
 	r.config.Logger.Error("data is damaged: setting it aside and fetching a copy from the other members",

@@ -14,6 +14,8 @@ import (
 	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
 )
 
+var errRepairSourceUnknown = errors.New("no peer has been polled for a repair")
+
 // startAgent establishes the member's identity, and then opens the replica.
 func (p *process) startAgent() error {
 	m := p.member
@@ -32,7 +34,7 @@ func (p *process) startAgent() error {
 	var identity *bootstrap.Identity
 	p.runTask(func() { identity, err = p.agent.EstablishIdentity(context.Background()) }, func() {
 		if err == nil {
-			err = p.openReplica(identity, directory.ReplicaPath)
+			err = p.openReplica(identity, directory.ReplicaPath, errRepairSourceUnknown)
 		}
 		if err != nil {
 			m.handleExit(err)
@@ -41,11 +43,18 @@ func (p *process) startAgent() error {
 	return nil
 }
 
-func (p *process) openReplica(identity *bootstrap.Identity, path string) (err error) {
+// openReplica runs outside a task and cannot wait, so Config.WaitForRepairSource returns repairError at once.
+func (p *process) openReplica(identity *bootstrap.Identity, path string, repairError error) (err error) {
 	m := p.member
 	p.raftID = identity.MemberID
 	m.cluster.observeIdentity(m, identity)
-	p.replica, err = replica.Open(p.buildConfig(identity, path))
+	config := p.buildConfig(identity, path)
+	config.WaitForRepairSource = func(error) error { return repairError }
+	p.replica, err = replica.Open(config)
+	if errors.Is(err, errRepairSourceUnknown) {
+		p.startRepair(identity, path, err)
+		return nil
+	}
 	if err == nil {
 		err = p.agent.RecordStart(p.replica)
 	}
@@ -56,6 +65,18 @@ func (p *process) openReplica(identity *bootstrap.Identity, path string) (err er
 	m.cluster.network.replayOldMessages(p)
 	p.startWorkers()
 	return nil
+}
+
+func (p *process) startRepair(identity *bootstrap.Identity, path string, cause error) {
+	var err error
+	p.runTask(func() { err = p.agent.WaitForRepairSource(context.Background(), cause) }, func() {
+		if err == nil {
+			err = p.openReplica(identity, path, nil)
+		}
+		if err != nil {
+			p.member.handleExit(err)
+		}
+	})
 }
 
 func (p *process) checkIdentity(ctx context.Context) {

@@ -14,4 +14,4 @@
 
 **Wrong guess.** The test first expected a read to find the damage at once, but the newest file is served from memory, also after a restart.
 
-**What remains.** No backup can be made of a damaged store, and a survivor whose files fail the checks of a start still sets them aside: `TestRestartedDamagedSurvivorKeepsItsFiles` is expected to fail. A start cannot tell a lost majority from peers that are about to return, and cannot open those files.
+**Later.** A restart still [set the files aside](restart-quarantines-last-copy.md).

@@ -119,27 +119,41 @@ func damageValue(t *testing.T, member *localcluster.Member, value []byte) {
 	require.Fail(t, "no storage file holds the value")
 }
 
-// startDamagedSurvivor returns a cluster of which only the first member runs. Its value of /damaged is damaged on disk.
-func startDamagedSurvivor(t *testing.T, memberCount int) (*localcluster.Member, *clientv3.Client) {
-	t.Parallel()
-	cluster, value := clustertest.StartCluster(t, localcluster.Config{MemberCount: memberCount}), make([]byte, 100_000)
-	survivor := cluster.GetMembers()[0]
-	client := clustertest.NewClient(t, cluster, survivor)
+// putCheckpointedValue returns the random value of /damaged, once it is in a storage file of member. Unlike the active
+// file, a sealed one has no copy in memory.
+func putCheckpointedValue(t *testing.T, cluster *localcluster.Cluster, member *localcluster.Member, isSealed bool) []byte {
+	const sealedFileMebibytes = 16
+	client, value, padding := clustertest.NewClient(t, cluster, member), make([]byte, 100_000), make([]byte, 1<<20)
 	_, _ = rand.Read(value) // It never fails.
 	_, err := client.Txn(clustertest.NewContext(t)).Then(clientv3.OpPut("/damaged", string(value)), clientv3.OpPut("/intact", "value")).Commit()
 	require.NoError(t, err)
-	runRevctl(t, "--endpoints", survivor.ClientURL, "snapshot", "save", filepath.Join(t.TempDir(), "backup")) // This forces a checkpoint.
+	for index := 0; isSealed && index <= sealedFileMebibytes; index++ {
+		_, _ = rand.Read(padding)
+		_, err = client.Put(clustertest.NewContext(t), "/padding", string(padding))
+		require.NoError(t, err)
+	}
+	runRevctl(t, "--endpoints", member.ClientURL, "snapshot", "save", filepath.Join(t.TempDir(), "backup")) // This forces a checkpoint.
+	return value
+}
+
+// startDamagedSurvivor returns a cluster of which only the first member runs. Its value of /damaged is damaged on disk.
+func startDamagedSurvivor(t *testing.T, memberCount int, isSealed bool) (cluster *localcluster.Cluster, survivor *localcluster.Member, value []byte) {
+	t.Parallel()
+	cluster = clustertest.StartCluster(t, localcluster.Config{MemberCount: memberCount})
+	survivor = cluster.GetMembers()[0]
+	value = putCheckpointedValue(t, cluster, survivor, isSealed)
 	for _, member := range cluster.GetMembers()[1:] {
 		require.NoError(t, member.Kill())
 	}
 	damageValue(t, survivor, value)
-	return survivor, client
+	return cluster, survivor, value
 }
 
 func TestDamagedSurvivorStaysInService(t *testing.T) {
 	for name, memberCount := range map[string]int{"SoleMember": 1, "LostMajority": 3} {
 		t.Run(name, func(t *testing.T) {
-			survivor, client := startDamagedSurvivor(t, memberCount)
+			cluster, survivor, _ := startDamagedSurvivor(t, memberCount, true)
+			client := clustertest.NewClient(t, cluster, survivor)
 			for range 2 {
 				requireRevctlError(t, "are damaged, and were not changed",
 					"--endpoints", survivor.ClientURL, "snapshot", "save", "--without-quorum", filepath.Join(t.TempDir(), "rescue"))
@@ -152,27 +166,65 @@ func TestDamagedSurvivorStaysInService(t *testing.T) {
 	}
 }
 
-// This test shows a known issue, and is expected to fail.
-func TestRestartedDamagedSurvivorKeepsItsFiles(t *testing.T) {
-	survivor, _ := startDamagedSurvivor(t, 3)
-	require.NoError(t, survivor.Restart())
+func requireRepairedValue(t *testing.T, client *clientv3.Client, expectedValue []byte) {
+	response, err := client.Get(clustertest.NewContext(t), "/damaged", clientv3.WithSerializable())
+	require.NoError(t, err)
+	require.Len(t, response.Kvs, 1)
+	require.Equal(t, expectedValue, response.Kvs[0].Value)
+}
+
+func TestRescueReadsDamagedActiveFileFromMemory(t *testing.T) {
+	_, survivor, value := startDamagedSurvivor(t, 3, false)
+	path := filepath.Join(t.TempDir(), "rescue")
+	runRevctl(t, "--endpoints", survivor.ClientURL, "snapshot", "save", "--without-quorum", path)
+	restored, _ := restoreCluster(t, path)
+	requireRepairedValue(t, clustertest.NewClient(t, restored), value)
+}
+
+func TestRescueOfSurvivorWithDamagedSealedFile(t *testing.T) {
+	_, survivor, _ := startDamagedSurvivor(t, 1, true)
+	requireRevctlError(t, "are damaged", "--endpoints", survivor.ClientURL, "snapshot", "save", "--without-quorum", filepath.Join(t.TempDir(), "rescue"))
+	t.Skip("expected failure: the damaged bytes have no other copy, so no complete backup exists")
+}
+
+func waitUntilLogged(t *testing.T, member *localcluster.Member, message string, minCount int) {
 	require.Eventually(t, func() bool {
-		_, err := os.Stat(filepath.Join(survivor.DataDirectory, "replica", "damaged"))
-		return err == nil
-	}, clustertest.Timeout, 10*time.Millisecond, "the known issue no longer occurs, so this test must now require the intact key")
-	t.Skip("expected failure: the last survivor has set its files aside, although no member can replace them")
+		log, _ := os.ReadFile(member.LogPath) // A failed read is repeated.
+		return bytes.Count(log, []byte(message)) >= minCount
+	}, clustertest.Timeout, 10*time.Millisecond, message)
+}
+
+func TestRestartedDamagedSurvivorKeepsItsFiles(t *testing.T) {
+	for name, arePeersWiped := range map[string]bool{"StoppedPeers": false, "WipedPeers": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster, survivor, value := startDamagedSurvivor(t, 3, false)
+			peer := cluster.GetMembers()[1]
+			require.NoError(t, survivor.Kill())
+			if arePeersWiped {
+				require.NoError(t, os.RemoveAll(filepath.Join(peer.DataDirectory, "replica")))
+				require.NoError(t, peer.Start())
+				waitUntilLogged(t, peer, "opened data directory", 2)
+			}
+			require.NoError(t, survivor.Start())
+			waitUntilLogged(t, survivor, "data is damaged, and its files are kept", 1)
+			require.NoDirExists(t, filepath.Join(survivor.DataDirectory, "replica", "damaged"))
+			require.NoFileExists(t, filepath.Join(survivor.DataDirectory, "replica", "repair-needed"))
+			if !arePeersWiped {
+				require.NoError(t, errors.Join(peer.Start(), cluster.GetMembers()[2].Start()))
+				require.NoError(t, cluster.WaitUntilReady(clustertest.NewContext(t)))
+				requireRepairedValue(t, clustertest.NewClient(t, cluster, survivor), value)
+			}
+		})
+	}
 }
 
 func TestRescueDoesNotFallBackFromDamagedSurvivorToOlderOne(t *testing.T) {
 	t.Parallel()
 	cluster, path := clustertest.StartCluster(t, localcluster.Config{MemberCount: 5}), filepath.Join(t.TempDir(), "rescue")
-	members, value := cluster.GetMembers(), make([]byte, 100_000)
+	members := cluster.GetMembers()
 	older, damaged := members[0], members[1]
 	require.NoError(t, older.Stop())
-	_, _ = rand.Read(value) // It never fails.
-	_, err := clustertest.NewClient(t, cluster, damaged).Put(clustertest.NewContext(t), "/damaged", string(value))
-	require.NoError(t, err)
-	runRevctl(t, "--endpoints", damaged.ClientURL, "snapshot", "save", filepath.Join(t.TempDir(), "backup")) // This forces a checkpoint.
+	value := putCheckpointedValue(t, cluster, damaged, true)
 	for _, member := range members[2:] {
 		require.NoError(t, member.Kill())
 	}

@@ -20,7 +20,8 @@ type snapshot struct {
 	// files are referenced one by one, because a fileSet also keeps every later file open.
 	files []*storedFile
 	// runRead is Engine.runRead until DisableRepair.
-	runRead func(func() error) error
+	runRead          func(func() error) error
+	isRepairDisabled bool
 }
 
 // AcquireSnapshot implements storage.Engine.
@@ -39,7 +40,7 @@ func (e *Engine) AcquireSnapshot() (storage.Snapshot, error) {
 
 func (s *snapshot) GetMetadata() []byte { return s.manifest.Metadata }
 
-func (s *snapshot) DisableRepair() { s.runRead = catchFault }
+func (s *snapshot) DisableRepair() { s.runRead, s.isRepairDisabled = catchFault, true }
 
 func (s *snapshot) ListFiles() []storage.SnapshotFile { return s.manifest.listFiles() }
 
@@ -64,16 +65,36 @@ func (s *snapshot) GetReader(name string) (io.ReaderAt, error) {
 	if name == s.manifest.Index.Name {
 		return &indexReader{runRead: s.runRead, content: content, info: s.manifest.Index}, nil
 	}
-	err := s.runRead(func() error {
+	verifyContent := func() error {
 		if listed[position].Digest == "" {
 			return verifyRecords(content, s.manifest.Active.Start)
 		}
 		return verifyDigest(content, listed[position].Digest)
-	})
+	}
+	err := s.runRead(verifyContent)
+	if err != nil && s.isRepairDisabled {
+		// The active file has a buffer, which damage on the disk does not reach.
+		buffer := make([]byte, content.Size())
+		content = io.NewSectionReader(bytes.NewReader(buffer), 0, content.Size())
+		if s.copyFromMemory(file, buffer) && verifyContent() == nil {
+			err = nil
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read snapshot file %s: %w", name, err)
 	}
 	return content, nil
+}
+
+// copyFromMemory reports whether it has filled buffer from the buffer or the mapping of file.
+func (s *snapshot) copyFromMemory(file *storedFile, buffer []byte) (isFilled bool) {
+	defer s.engine.releaseFiles(s.engine.acquireFiles())
+	_ = catchFault(func() error { // A fault leaves isFilled false.
+		content := file.content.Load()
+		isFilled = content != nil && copy(buffer, *content) == len(buffer)
+		return nil
+	})
+	return isFilled
 }
 
 // snapshotFileReader holds the current fileSet during each read, so that the buffer of an unwritten file is not reused.
