@@ -7,8 +7,7 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | Elections | One member vanished without a log line, once. Its process id may have been killed by another harness |
 | Erasure | The hourly erasure has not run at full size |
 | | Nobody has searched the disks after overlapping purges and crashes since the engine [finishes each erasure](bugs/later-erasures-starve-purge.md) |
-| Proxy | At a load average of up to 350, two thirds of 3,000 concurrent writes with responses of 1.4 MiB timed out. At about 100, none did |
-| | At `33f915e`, streams through proxies were 35 to 50 s behind after a power loss, and a member with an old disk took 35 s to become ready. Neither was profiled |
+| Proxy | At `33f915e`, streams through proxies were 35 to 50 s behind after a power loss, and a member with an old disk took 35 s to become ready. Neither was profiled |
 
 Each round of testing of the fixes found further bugs: 28 in the first and 12 in the second. The fixes of the second round's finds have had no tester of their own.
 

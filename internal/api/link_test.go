@@ -359,3 +359,32 @@ func TestLinkDoesNotReturnToPreferredEndpointOfAnotherCluster(t *testing.T) {
 		return slices.ContainsFunc(links, func(link *upstream.Link) bool { return link.GetStatus().ClusterID != clusterID })
 	}, time.Second, 10*time.Millisecond)
 }
+
+func TestTxnWaitsBeyondTimeoutForResultBehindLargeOnes(t *testing.T) {
+	t.Parallel()
+	// The results need 10 s on the link.
+	const txnCount, valueBytes, bitsPerSecond = 40, 250_000, 8e6
+	server := startTestServer(t, api.Config{StallTimeout: time.Hour})
+	value := make([]byte, valueBytes)
+	_, _ = rand.Read(value)
+	_, err := server.kv.Put(server.ctx, &pb.PutRequest{Key: []byte("a"), Value: value})
+	require.NoError(t, err)
+	_, endpoints := clustertest.StartLink(t, linkemu.Config{BitsPerSecond: bitsPerSecond, QueueBytes: 2 << 20}, "http://"+server.getAddress())
+	link, _ := startLink(t, upstream.Config{}, endpoints[0][len("http://"):])
+	conflict, err := mvcc.EncodeTxn(&pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: []byte("a"), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: 1}}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("a")}}}},
+		Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("a")}}}},
+	})
+	require.NoError(t, err)
+	var writers sync.WaitGroup
+	for range txnCount {
+		writers.Go(func() {
+			response, err := link.ExecuteTxn(server.ctx, conflict)
+			if assert.NoError(t, err) {
+				assert.Greater(t, len(response), valueBytes)
+			}
+		})
+	}
+	writers.Wait()
+}

@@ -27,6 +27,8 @@ const (
 	maxSentTxnCount = 1024
 	// txnTimeout is etcd's request timeout.
 	txnTimeout = 7 * time.Second
+	// A result above largeResultBytes can delay those behind it on the stream.
+	largeResultBytes = 16 << 10
 )
 
 // txnStream sends the transactions of one session. Those that arrive during a send form the next batch.
@@ -44,6 +46,8 @@ type txnStream struct {
 	canceledIDs []uint64
 	// pending has the sent and the unsent transactions. It is nil after the stream has ended.
 	pending map[uint64]chan<- txnResult
+	// largeResultTime is when the last result above largeResultBytes arrived.
+	largeResultTime time.Time
 }
 
 type txnResult struct {
@@ -53,8 +57,8 @@ type txnResult struct {
 
 // ExecuteTxn sends a command of deltapb.Txn, and returns the serialized TxnResponse. If ctx ends first, it withdraws the
 // command from its queue, or from that of the server.
-func (l *Link) ExecuteTxn(ctx context.Context, command []byte) (response []byte, err error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, txnTimeout, rpctypes.ErrGRPCTimeout)
+func (l *Link) ExecuteTxn(callerCtx context.Context, command []byte) (response []byte, err error) {
+	ctx, cancel := context.WithTimeoutCause(callerCtx, txnTimeout, rpctypes.ErrGRPCTimeout)
 	defer cancel()
 	results := make(chan txnResult, 1)
 	err = l.runCall(ctx, false, func(session *Session) error {
@@ -62,19 +66,40 @@ func (l *Link) ExecuteTxn(ctx context.Context, command []byte) (response []byte,
 		if err != nil {
 			return err
 		}
-		select {
-		case result := <-results:
+		result, hasResult := receiveResult(ctx, results)
+		// The server applies the same timeout, but its result can wait behind large ones.
+		for !hasResult && callerCtx.Err() == nil && session.txns.isBehindLargeResults(id) {
+			waitCtx, cancel := context.WithTimeout(callerCtx, deltapb.HeartbeatInterval)
+			result, hasResult = receiveResult(waitCtx, results)
+			cancel()
+		}
+		if hasResult {
 			response = result.response
 			return result.err
-		case <-ctx.Done():
-			err = context.Cause(ctx)
-			if session.txns.cancelTxn(id) && errors.Is(err, rpctypes.ErrGRPCTimeout) {
-				return rpctypes.ErrGRPCRequestTooManyRequests
-			}
-			return err
 		}
+		err = cmp.Or(context.Cause(callerCtx), context.Cause(ctx))
+		if session.txns.cancelTxn(id) && errors.Is(err, rpctypes.ErrGRPCTimeout) {
+			return rpctypes.ErrGRPCRequestTooManyRequests
+		}
+		return err
 	})
 	return response, err
+}
+
+func receiveResult(ctx context.Context, results <-chan txnResult) (result txnResult, hasResult bool) {
+	select {
+	case result = <-results:
+		return result, true
+	case <-ctx.Done():
+		return result, false
+	}
+}
+
+// isBehindLargeResults reports whether the transaction id was sent, and a large result has arrived within txnTimeout.
+func (s *txnStream) isBehindLargeResults(id uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return (len(s.unsent) == 0 || id < s.unsent[0].Id) && time.Since(s.largeResultTime) < txnTimeout
 }
 
 func (s *txnStream) addTxn(session *Session, command []byte, results chan<- txnResult) (id uint64, err error) {
@@ -164,6 +189,9 @@ func (s *txnStream) deliverResults(results []*deltapb.TxnResult) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, result := range results {
+		if len(result.Response) > largeResultBytes {
+			s.largeResultTime = time.Now()
+		}
 		s.finishTxn(result.Id, txnResult{result.Response, grpcstatus.Error(codes.Code(result.ErrorCode), result.ErrorMessage)})
 	}
 	if len(s.unsent) > 0 {
