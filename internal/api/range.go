@@ -127,7 +127,8 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 		return err
 	}
 	s.fillHeader(summary.Header)
-	for hasMore := true; hasMore; {
+	// Until its first chunk, a read of the current revision can select a later one.
+	for hasMore, canRestart := true, request.Revision <= 0; hasMore; canRestart = false {
 		budget := s.reads.newReservation(ctx)
 		var encoder wire.RangeEncoder
 		err := budget.runRead(func() (err error) {
@@ -136,10 +137,14 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 			}
 			return err
 		})
-		if errors.Is(err, status.ErrNotHeld) {
+		switch {
+		case canRestart && errors.Is(err, rpctypes.ErrGRPCCompacted):
+			return s.RangeStream(request, stream)
+		case canRestart && errors.Is(err, status.ErrNotHeld):
+			return s.forwardRangeStream(request, stream, nil)
+		case errors.Is(err, status.ErrNotHeld):
 			return s.forwardRangeStream(scan.BuildRemainingRequest(), stream, summary)
-		}
-		if err != nil {
+		case err != nil:
 			return err
 		}
 		var chunk mem.BufferSlice

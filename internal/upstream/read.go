@@ -39,10 +39,39 @@ func (l *Link) ScanRange(ctx context.Context, request *pb.RangeRequest, visit fu
 			hasVisited = true
 			return visit(versions)
 		})
-		if hasVisited || attemptCount == maxCallAttempts || !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		if hasVisited || !errors.Is(err, rpctypes.ErrGRPCCompacted) {
 			return summary, err
 		}
+		if attemptCount == maxCallAttempts {
+			return l.scanCurrentRange(ctx, request, visit)
+		}
 	}
+}
+
+// scanCurrentRange is ScanRange in one call, whose server selects the revision. It cannot continue on another server.
+func (l *Link) scanCurrentRange(ctx context.Context, request *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error) (*pb.RangeResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var summary *pb.RangeResponse
+	var scanError error
+	err := l.runCall(ctx, true, func(session *Session) error {
+		stream, err := pb.NewKVClient(session.connection).RangeStream(ctx, request)
+		for err == nil && summary.GetHeader() == nil {
+			var chunk *pb.RangeStreamResponse
+			chunk, err = stream.Recv()
+			if err == nil {
+				summary = chunk.RangeResponse
+				err = visit(summary.Kvs)
+				summary.Kvs = nil
+			}
+		}
+		if summary == nil {
+			return err
+		}
+		scanError = convertError(ctx, err) // Another attempt would repeat keys.
+		return nil
+	})
+	return summary, cmp.Or(err, scanError)
 }
 
 func (l *Link) countAndScan(ctx context.Context, request *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error) (*pb.RangeResponse, error) {
