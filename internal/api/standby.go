@@ -112,7 +112,17 @@ func (i *interceptor) forwardRefusedStream(stream grpc.ServerStream, info *grpc.
 	}
 	defer memory.shrinkTo(0)
 	done := make(chan error, 1)
-	go func() { done <- i.forwardStream(info.FullMethod, stream) }()
+	handover := newWatchHandover(stream)
+	handover.isRegistered.Store(isWatch)
+	go func() {
+		defer close(handover.completed)
+		done <- i.forwardStream(info.FullMethod, handover)
+	}()
+	defer func() {
+		if !i.Backend.GetStatus().IsHashUnconfirmed {
+			handover.requestHandover()
+		}
+	}()
 	return i.waitForStream(done, func(time.Time) error {
 		member := i.Backend.GetStatus()
 		switch {

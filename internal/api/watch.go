@@ -108,7 +108,7 @@ func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchPr
 		protocol.options.NotifyEvents = call.notifyEvents
 	}
 	protocol.options.Client, protocol.options.ChargeMemory = admission.GetClient(ctx), call.connection.ChargeWatchers
-	protocol.options.PageMemory = call.connection
+	protocol.options.PageMemory, protocol.options.GetMidpointRevision = call.connection, s.config.Backend.GetStore().GetMidpointRevision
 	call.stream = s.config.Backend.GetHub().OpenStream(protocol.options)
 	defer call.stream.Close()
 	interval := s.config.ProgressNotifyInterval
@@ -141,13 +141,16 @@ func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchPr
 		if isProgressDue {
 			call.stream.NotifyProgress()
 		}
-		if isEnding {
+		if isEnding || received.endsStream {
 			call.stream.NotifyEnd()
 		}
 		hasMore := call.pollStream()
 		err = call.sendUnsent()
 		if err != nil || isEnding {
 			return err
+		}
+		if received.endsStream {
+			return errForwardingEnded
 		}
 		if usesBlocks && isWoken && !hasMore {
 			delayNextPoll(call.stream, watch.GetBlockDelay(clock.System{}.ReadMonotonic()))
@@ -198,9 +201,6 @@ func (c *watchCall) queueResponses(batch *grpcserver.Batch) (delay time.Duration
 }
 
 func (c *watchCall) sendUnsent() (err error) {
-	if c.pollError != nil {
-		return c.reportReadError(c.pollError)
-	}
 	for len(c.unsent) > 0 && err == nil {
 		if c.unsent[0].Parts == nil {
 			err = c.sendResponse(&c.unsent[0])
@@ -208,6 +208,9 @@ func (c *watchCall) sendUnsent() (err error) {
 			err = c.sendParts(&c.unsent[0])
 		}
 		c.removeSentResponse()
+	}
+	if err == nil && c.pollError != nil {
+		return c.reportReadError(c.pollError)
 	}
 	return err
 }

@@ -6,15 +6,19 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
 )
 
 // handoverTimeout bounds the wait for a client that does not read.
 const handoverTimeout = time.Second
 
+var errForwardingEnded = grpcstatus.Error(codes.Unavailable, "revstore: member no longer forwards this stream")
+
 // watchHandover lets a watch handler send its last responses before the member ends the stream.
 type watchHandover struct {
 	grpc.ServerStream
-	// isRegistered stays false if the stream is forwarded.
+	// isRegistered stays false if the stream is forwarded to etcd.
 	isRegistered         atomic.Bool
 	requested, completed chan struct{}
 }
@@ -29,6 +33,9 @@ func newWatchHandover(stream grpc.ServerStream) *watchHandover {
 func (h *watchHandover) Context() context.Context {
 	return context.WithValue(h.ServerStream.Context(), handoverKey{}, h)
 }
+
+// GetHandoverChannel tells upstream.Standby when to request the last responses of a forwarded stream.
+func (h *watchHandover) GetHandoverChannel() <-chan struct{} { return h.requested }
 
 // registerHandover returns the handover of a call of Watch or WatchBatches. The handler must close completed.
 func registerHandover(ctx context.Context) *watchHandover {

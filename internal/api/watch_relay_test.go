@@ -12,8 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
+	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
@@ -98,5 +101,37 @@ func TestForwardedWatchAvoidsSilentEtcdMembers(t *testing.T) {
 		response, err := stream.Recv()
 		require.NoError(t, err)
 		require.True(t, response.Created)
+	}
+}
+
+func TestForwardedIdleWatcherReceivesProgressBeforeItsStreamEnds(t *testing.T) {
+	for name, endStream := range map[string]func(forwarding, serving *testServer, standby *upstream.Standby){
+		"forwarder has caught up": func(forwarding, _ *testServer, _ *upstream.Standby) { forwarding.setServing(true) },
+		"forwarder stops":         func(forwarding, _ *testServer, _ *upstream.Standby) { forwarding.Shutdown(forwarding.ctx) },
+		"server stops":            func(_, serving *testServer, _ *upstream.Standby) { serving.Shutdown(serving.ctx) },
+		"session ends":            func(_, _ *testServer, standby *upstream.Standby) { standby.Close() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			serving := startTestServer(t, api.Config{})
+			forwarding, standby := startForwardingServer(t, serving.getAddress())
+			idle := forwarding.openWatchStream(forwarding.ctx, t)
+			require.NoError(t, idle.CloseSend(), "the client's own half-close must not end the stream")
+			var revision int64
+			for range 3 {
+				written, err := forwarding.client.Put(forwarding.ctx, "other", "value")
+				require.NoError(t, err)
+				revision = written.Header.Revision
+			}
+			_, err := client.Wrap(serving.client).Purge(serving.ctx, 0)
+			require.NoError(t, err)
+
+			endStream(forwarding, serving, standby)
+			response, err := idle.Recv()
+			require.NoError(t, err)
+			require.Empty(t, response.Events)
+			require.Equal(t, revision, response.Header.Revision)
+			_, err = idle.Recv()
+			require.Equal(t, codes.Unavailable, status.Code(err))
+		})
 	}
 }

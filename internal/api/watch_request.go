@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 // watchRequest is a request on a stream of Watch, WatchBatches or Subscribe.
@@ -16,10 +17,12 @@ type watchRequest[Request any] struct {
 	ranges    []kv.Range
 	// release must be called once the request has been handled.
 	release func()
+	// endsStream marks a half-close. The other fields are then zero.
+	endsStream bool
 }
 
 // receiveWatchRequests passes on the results of receiveRequest, each once proxy, which may be nil, is ready for it. It
-// ends at the client's half-close, which leaves the stream open, and cancels ctx on an error.
+// ends at the client's half-close, which it passes on only with status.EndsAtHalfClose, and cancels ctx on an error.
 func receiveWatchRequests[Request any](
 	ctx context.Context, cancel context.CancelCauseFunc, proxy Proxy, receiveRequest func() (watchRequest[Request], error),
 ) <-chan watchRequest[Request] {
@@ -34,6 +37,11 @@ func receiveWatchRequests[Request any](
 			if err != nil {
 				if !errors.Is(err, io.EOF) {
 					cancel(err)
+				} else if status.EndsAtHalfClose(ctx) {
+					select {
+					case requests <- watchRequest[Request]{endsStream: true}:
+					case <-ctx.Done():
+					}
 				}
 				return
 			}

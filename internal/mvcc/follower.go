@@ -13,12 +13,16 @@ type Boundaries struct {
 	PurgeRevision kv.Revision
 	// OldestVisibleRevision is the result of Store.GetOldestVisibleRevision.
 	OldestVisibleRevision kv.Revision
+	// MidpointRevision is the result of Store.GetMidpointRevision.
+	MidpointRevision kv.Revision
 }
 
 // GetBoundaries returns those of the current revision.
 func (s *Store) GetBoundaries() Boundaries {
 	current := s.getSummary()
-	return Boundaries{current.window.oldestRevision, current.window.getOldestWatchRevision(), current.purgeRevision, current.getOldestVisibleRevision()}
+	return Boundaries{
+		current.window.oldestRevision, current.window.getOldestWatchRevision(), current.purgeRevision, current.getOldestVisibleRevision(), current.midpointRevision,
+	}
 }
 
 // Follower publishes events that another store has applied. Its Store reads keys from the caller's views, and must
@@ -60,7 +64,7 @@ func (f Follower) DiscardEvents() { f.Store.applier.resetChanges() }
 func (f Follower) Publish(view storage.View, boundaries Boundaries) {
 	a := &f.Store.applier
 	a.endRevision()
-	a.revision, a.purgeRevision = view.GetRevision(), boundaries.PurgeRevision
+	a.revision, a.purgeRevision, a.midpointRevision = view.GetRevision(), boundaries.PurgeRevision, boundaries.MidpointRevision
 	a.window.oldestRevision, a.window.baseRevision = boundaries.OldestRevision, boundaries.OldestWatchRevision-1
 	a.policy.HidesCompacted, a.window.compactRevision = true, boundaries.OldestVisibleRevision
 	f.Store.publish(view)

@@ -35,6 +35,7 @@ type summary struct {
 	revisionOffset kv.Revision
 	// These are derived at each publication, and not encoded.
 	isNoticeDue, hasOverdueLeases bool
+	midpointRevision              kv.Revision
 }
 
 // state is the replicated state outside the engine and the lease table.

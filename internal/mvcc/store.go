@@ -120,6 +120,9 @@ func (s *Store) Apply(batches []Batch) ([][]Result, error) {
 func (s *Store) publish(engineView storage.View) {
 	a := &s.applier
 	a.updateNoticeDue()
+	if !s.isFollower {
+		a.midpointRevision = a.findMidpointRevision()
+	}
 	s.replaceView(engineView)
 	if s.observer != nil {
 		s.observer.Publish(a.changes, a.revision, a.window.getOldestWatchRevision())

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"fmt"
+	"sort"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -82,6 +83,21 @@ func (v windowlessView) ScanEvents(query storage.EventQuery, visit func(*kv.Revi
 type timeMark struct {
 	time     time.Duration
 	revision kv.Revision
+}
+
+// GetMidpointRevision returns the newest retained revision that is older than half of Policy.Retention, or zero.
+func (s *Store) GetMidpointRevision() kv.Revision { return s.getSummary().midpointRevision }
+
+func (a *applier) findMidpointRevision() kv.Revision {
+	olderCount := sort.Search(len(a.marks), func(index int) bool { return a.now-a.marks[index].time < a.policy.Retention/2 })
+	switch {
+	case olderCount > 0:
+		return a.marks[olderCount-1].revision
+	case a.policy.Retention > 0 && a.window.oldestRevision > kv.InitialRevision:
+		return a.window.oldestRevision
+	default:
+		return 0
+	}
 }
 
 // advanceWindow drops the history that has left the window. It runs after each batch.

@@ -65,14 +65,14 @@ func (s *Standby) ForwardStream(method string, client grpc.ServerStream) error {
 
 // forwardWatch relays the stream to the server of the current session, and ends it with that session.
 func (s *Standby) forwardWatch(link *Link, method string, client grpc.ServerStream) error {
-	ctx, cancel := context.WithCancelCause(link.newOutgoingContext(client.Context()))
+	ctx, cancel := context.WithCancelCause(status.RequestEndAtHalfClose(link.newOutgoingContext(client.Context())))
 	defer cancel(nil)
 	session, err := link.acquireSession(ctx)
 	if err != nil {
 		return err
 	}
-	defer context.AfterFunc(session.Context, func() { cancel(errSessionEnded) })()
-	return s.relay.relayWatch(ctx, []url.URL{session.endpoint}, method, client)
+	defer context.AfterFunc(session.Context, func() { time.AfterFunc(watchDrainTimeout, func() { cancel(errSessionEnded) }) })()
+	return s.relay.relayWatch(ctx, []url.URL{session.endpoint}, method, newHalfClosingStream(client, session))
 }
 
 // useLink returns status.ErrWriteNotSent if no session is open, or if another member has already forwarded the call.

@@ -36,7 +36,7 @@ type turn struct {
 // Poll does a bounded amount of work, without waiting for storage or admission, and returns the responses to send,
 // in order. They must be consumed before the next call of any method. If work remains, the stream is woken when it
 // can continue; hasMore reports that it should then not wait for further events. After an error, which comes from
-// storage, also in the parts of a response, the stream must be closed.
+// storage, also in the parts of a response, the stream must be closed. An error implies NotifyEnd, and follows responses.
 func (s *Stream) Poll() (responses []wire.WatchResponse, hasMore bool, err error) {
 	revision, hasMore := s.scheduleTurns()
 	for _, turn := range s.turns {
@@ -53,8 +53,11 @@ func (s *Stream) Poll() (responses []wire.WatchResponse, hasMore bool, err error
 	clear(s.takenEvents)
 	clear(s.takenBlocks)
 	hasAdvanced, err := s.advanceRead()
+	if err != nil || s.isEnding {
+		s.addFinalProgress()
+	}
 	if err != nil {
-		return nil, false, err
+		return s.responses, false, err
 	}
 	if hasMore {
 		s.signalWake()

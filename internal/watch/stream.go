@@ -34,6 +34,8 @@ type StreamOptions struct {
 	NotifyEvents func()
 	// GetOldestVisibleRevision, if set, further limits explicit start revisions. It must not block.
 	GetOldestVisibleRevision func() kv.Revision
+	// GetMidpointRevision, if set, returns the newest revision in the older half of the window's duration. It must not block.
+	GetMidpointRevision func() kv.Revision
 	// Client takes turns with other clients in reading from storage.
 	Client *admission.Client
 	// ChargeMemory, if set, reports whether a new watcher of sizeBytes is allowed. It receives the negated size of a
@@ -59,6 +61,7 @@ type Stream struct {
 	// responses are returned by the next Poll.
 	responses           []wire.WatchResponse
 	isProgressRequested bool
+	isEnding            bool
 
 	// readyWatchers have work, in the order of their turns. Hub.mutex guards it.
 	readyWatchers []*watcher
@@ -151,12 +154,18 @@ func (s *Stream) NotifyProgress() {
 
 // NotifyEnd precedes the last Poll of a stream whose client will resume it. That Poll returns a progress response for
 // each current watcher whose last event has left the window, or may do so before the resumption.
-func (s *Stream) NotifyEnd() {
+func (s *Stream) NotifyEnd() { s.isEnding = true }
+
+// addFinalProgress implements NotifyEnd. s.responses must have every event that a watcher has taken.
+func (s *Stream) addFinalProgress() {
 	s.hub.mutex.Lock()
 	defer s.hub.mutex.Unlock()
 	safeRevision := s.getOldestStartRevision()
 	if safeRevision > kv.InitialRevision+1 {
 		safeRevision += (s.hub.revision - safeRevision) / 2
+	}
+	if s.options.GetMidpointRevision != nil {
+		safeRevision = max(safeRevision, s.options.GetMidpointRevision()+1)
 	}
 	for id, watcher := range s.watchers {
 		if watcher.isIdle() && watcher.resumeRevision < safeRevision && watcher.resumeRevision <= s.hub.revision {
@@ -201,7 +210,8 @@ func (s *Stream) createWatcher(request *etcdserverpb.WatchCreateRequest) {
 	}
 	watcher := newWatcher(s, s.assignWatchID(request.GetWatchId()), request)
 	watcher.nextRevision = cmp.Or(watcher.startRevision, hub.revision+1)
-	watcher.chargedBytes, watcher.resumeRevision = sizeBytes, watcher.nextRevision
+	// clientv3 resumes at the revision of the creation response, not after it.
+	watcher.chargedBytes, watcher.resumeRevision = sizeBytes, cmp.Or(watcher.startRevision, hub.revision)
 	s.watchers[watcher.id] = watcher
 	s.responses = append(s.responses, wire.WatchResponse{Revision: hub.revision, WatchID: watcher.id, Created: true})
 	// The feed may still hold discarded revisions, but every member must refuse the same start revisions.
