@@ -199,7 +199,9 @@ func (p *Plan) prepareWrites(ctx context.Context, batch []*Step) ([]*historypb.R
 		writes = append(writes, write)
 	}
 	for _, step := range current {
-		delete(guards, step.Key)
+		if step.Action != ActionUnchanged || p.reservations[step.Key] == nil {
+			delete(guards, step.Key)
+		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(guards)) {
 		write := &historypb.RestoreWrite{Key: []byte(key), ExpectedModRevision: guards[key]}

@@ -71,6 +71,10 @@ func (p *Plan) waitForInformer(ctx context.Context, barrier Ref) (err error) {
 		if err != nil || found[1] == nil {
 			return err
 		}
+		// The ReplicaSet controller shares the informer too, and does not wait behind the garbage collector's backlog.
+		if barrier.Path == pathReplicaSets && convertEntry[appsv1.ReplicaSet](p.store.newEntry(ctx, found[1])).Status.ObservedGeneration > 0 {
+			return nil
+		}
 		if found[0].GetModRevision() != leaseRevision {
 			leaseRevision, renewalTime = found[0].GetModRevision(), time.Now()
 		} else if readTime.Sub(renewalTime) > time.Duration(*lease.LeaseDurationSeconds)*time.Second {
@@ -90,7 +94,7 @@ func (p *Plan) createBarrier(ctx context.Context, barrier Ref) error {
 	object := map[string]any{
 		"apiVersion": appsv1.SchemeGroupVersion.String(), "kind": findResourceByPath(barrier.Path).Kind,
 		"metadata": metav1.ObjectMeta{
-			Namespace: barrier.Namespace, Name: barrier.Name, UID: uuid.NewUUID(), CreationTimestamp: metav1.Now(),
+			Namespace: barrier.Namespace, Name: barrier.Name, UID: uuid.NewUUID(), CreationTimestamp: metav1.Now(), Generation: 1,
 			// No workload adopts an object that has a controller.
 			OwnerReferences: []metav1.OwnerReference{{APIVersion: "v1", Kind: "ConfigMap", Name: barrier.Name, UID: uuid.NewUUID(), Controller: new(true)}},
 		},

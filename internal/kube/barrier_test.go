@@ -1,11 +1,13 @@
 package kube_test
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	appsv1 "k8s.io/api/apps/v1"
 	coordinationv1 "k8s.io/api/coordination/v1"
 
 	"github.com/voskar-cloud/revstore/client"
@@ -34,6 +36,22 @@ func (f *fixture) countKeys(prefix string) int64 {
 }
 
 func TestHeldWorkloadIsWrittenAfterCollectorHasDeletedBarrier(t *testing.T) {
+	requireWriteAfterBarrier(t, func(f *fixture) { f.deletePrefix(barrierPrefix) })
+}
+
+func TestHeldDeploymentIsWrittenAfterControllerHasObservedBarrier(t *testing.T) {
+	requireWriteAfterBarrier(t, func(f *fixture) {
+		response, err := f.client.Get(clustertest.NewContext(t), barrierPrefix, clientv3.WithPrefix())
+		require.NoError(t, err)
+		key := string(response.Kvs[0].Key)
+		var barrier appsv1.ReplicaSet
+		require.NoError(t, json.Unmarshal(response.Kvs[0].Value, &barrier))
+		barrier.Status.ObservedGeneration = barrier.Generation
+		f.putObject(key, &barrier)
+	})
+}
+
+func requireWriteAfterBarrier(t *testing.T, processBarrier func(*fixture)) {
 	f := startFixture(t)
 	plan, result := f.planHeldUndelete(3600), make(chan error, 1)
 	go func() { result <- f.applyPlan(plan) }()
@@ -42,8 +60,9 @@ func TestHeldWorkloadIsWrittenAfterCollectorHasDeletedBarrier(t *testing.T) {
 	}
 	time.Sleep(500 * time.Millisecond)
 	require.Zero(t, f.countKeys(deploymentKey))
-	f.deletePrefix(barrierPrefix)
+	processBarrier(f)
 	require.NoError(t, <-result)
+	require.Zero(t, f.countKeys(barrierPrefix))
 	require.EqualValues(t, 1, f.countKeys(deploymentKey))
 }
 

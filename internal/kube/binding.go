@@ -75,7 +75,7 @@ func (e *evaluation) rebindVolume(ctx context.Context, step *Step) {
 	}
 }
 
-// reserveEdit adds an edit of live, which has no step, to the restore that writes step.
+// reserveEdit adds an edit of live, which no step restores, to the restore that writes step.
 func (e *evaluation) reserveEdit(ctx context.Context, step *Step, live *entry, edit func(*document)) {
 	key := string(live.Key)
 	edited := &Step{Key: key, Ref: e.store.IdentifyKey(key, live.object), Action: ActionUpdate, source: live, live: live}
@@ -85,5 +85,14 @@ func (e *evaluation) reserveEdit(ctx context.Context, step *Step, live *entry, e
 		step.setAction(ActionConflict, "%s cannot be updated with it: %s", edited.Ref, edited.Details[0])
 		return
 	}
-	step.guards[key], e.reservations[key] = live.ModRevision, edited.value
+	step.guards[key], e.reservations[key], e.reservedEdits[key] = live.ModRevision, edited.value, edit
+}
+
+// moveReservedEdits adds each reserved edit to the adoption of the same key, whose write replaces the reservation.
+func (e *evaluation) moveReservedEdits(steps []*Step) {
+	for _, step := range steps {
+		if edit := e.reservedEdits[step.Key]; edit != nil && step.Action == ActionUpdate {
+			step.editValue(edit)
+		}
+	}
 }

@@ -60,3 +60,24 @@ func TestUndeletedClaimAndItsVolumeAvoidUIDThatCollectorCaches(t *testing.T) {
 		requireNewBinding()
 	})
 }
+
+func TestVolumeThatItsClaimOwnsGetsNewUIDInBothReferences(t *testing.T) {
+	const volumeKey = "/registry/persistentvolumes/disk"
+	f := startFixture(t)
+	claim := &corev1.PersistentVolumeClaim{ObjectMeta: kubetest.NewMetadata("data"), Spec: corev1.PersistentVolumeClaimSpec{VolumeName: "disk"}}
+	owner := metav1.OwnerReference{APIVersion: "v1", Kind: "PersistentVolumeClaim", Name: "data", UID: claim.UID}
+	f.putObject(volumeKey, &corev1.PersistentVolume{
+		ObjectMeta: metav1.ObjectMeta{Name: "disk", UID: "uid-disk", OwnerReferences: []metav1.OwnerReference{owner}},
+		Spec: corev1.PersistentVolumeSpec{
+			PersistentVolumeReclaimPolicy: corev1.PersistentVolumeReclaimRetain, ClaimRef: &corev1.ObjectReference{Namespace: "shop", Name: "data", UID: claim.UID},
+		},
+	})
+	f.putObject(ownedClaimKey, claim)
+	f.deletePrefix(ownedClaimKey)
+	f.deletePrefix(namespaceKey)
+	require.NoError(t, f.applyPlan(f.makePlan(client.SelectKey(namespaceKey), kube.Request{Undelete: true, Revision: 1})))
+	uid, volume := readObject[*corev1.PersistentVolumeClaim](f, ownedClaimKey).UID, readObject[*corev1.PersistentVolume](f, volumeKey)
+	require.NotEqual(t, claim.UID, uid)
+	require.Equal(t, uid, volume.OwnerReferences[0].UID)
+	require.Equal(t, uid, volume.Spec.ClaimRef.UID)
+}

@@ -86,6 +86,8 @@ type evaluation struct {
 	unassignedNodes []*entry
 	// assignedNodeStep is an earlier step that claims a Pod CIDR, and unassignedNodeStep one that creates a Node without any.
 	assignedNodeStep, unassignedNodeStep *Step
+	// reservedEdits holds the edits of reserveEdit by key.
+	reservedEdits map[string]func(*document)
 	// definitions caches decoded CRDs, which can be large and have many objects.
 	definitions map[*entry]*definition
 	// err is the first failed read. It invalidates every decision.
@@ -97,7 +99,7 @@ func (p *Plan) newEvaluation() *evaluation {
 	return &evaluation{
 		Plan: p, written: map[string]*Step{}, live: map[string]*entry{}, customResources: map[string][]*Resource{},
 		allocators: map[string]*addressAllocator{}, holders: map[string]holderTable{}, providers: map[string]*providerSet{},
-		definitions: map[*entry]*definition{},
+		definitions: map[*entry]*definition{}, reservedEdits: map[string]func(*document){},
 	}
 }
 
@@ -136,6 +138,7 @@ func (p *Plan) evaluateSteps(ctx context.Context, steps []*Step) error {
 		}
 		e.adoptRetainedDependent(ctx, step)
 	}
+	e.moveReservedEdits(steps)
 	e.encodeBitmaps()
 	return e.err
 }
