@@ -1,10 +1,12 @@
 package upstream
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"io"
+	"net/http"
 	"net/url"
 	"slices"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
 	grpcstatus "google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 )
@@ -25,54 +28,91 @@ const (
 	maxEtcdRenewalTimeout = 4 * time.Second
 )
 
-// forwardRenewals sends each renewal of client in a call of its own. No stream is then bound to a member of etcd that can
-// go silent, and a cutover can attribute every long-lived renewal stream of etcd to a direct client.
+const (
+	maxRenewalBatchCount = 4096
+	// renewalStallTimeout bounds the wait for each response of a call after the first.
+	renewalStallTimeout = 500 * time.Millisecond
+)
+
+// forwardRenewals sends the queued renewals of client in one call for each batch. No stream is then bound to a member of etcd
+// that can go silent, and a cutover can attribute every long-lived renewal stream of etcd to a direct client.
 func (e *Etcd) forwardRenewals(client grpc.ServerStream) error {
-	ctx, cancel := context.WithCancelCause(passMetadata(client.Context()))
-	defer cancel(nil)
+	ctx, cancel := context.WithCancel(passMetadata(client.Context()))
+	defer cancel()
 	var receiveErr error
-	requests := make(chan []byte)
+	queuedIDs := make(chan int64, maxRenewalBatchCount-1)
 	go func() {
-		defer close(requests)
-		receiveErr = copyMessages(func(message any) error {
-			encoded := message.(mem.BufferSlice)
-			defer encoded.Free()
-			select {
-			case requests <- encoded.Materialize():
-				return nil
-			case <-ctx.Done():
-				return context.Cause(ctx)
+		defer close(queuedIDs)
+		for ctx.Err() == nil {
+			var request pb.LeaseKeepAliveRequest
+			if receiveErr = client.RecvMsg(&request); receiveErr != nil {
+				return
 			}
-		}, client.RecvMsg)
+			select {
+			case queuedIDs <- request.ID:
+			case <-ctx.Done():
+			}
+		}
 	}()
 	for {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case request, isOpen := <-requests:
+		case firstID, isOpen := <-queuedIDs:
 			if !isOpen && errors.Is(receiveErr, io.EOF) {
 				return nil
 			} else if !isOpen {
 				return cmp.Or(context.Cause(ctx), receiveErr)
 			}
-			response, err := e.renewLease(ctx, request)
-			if err == nil {
-				err = client.SendMsg(mem.BufferSlice{mem.SliceBuffer(response)})
+			leaseIDs := []int64{firstID}
+			for range len(queuedIDs) {
+				leaseIDs = append(leaseIDs, <-queuedIDs)
 			}
-			if err != nil {
-				return cmp.Or(context.Cause(ctx), err)
+			for len(leaseIDs) > 0 {
+				responseCount, err := e.forwardRenewalBatch(ctx, leaseIDs, client)
+				if err != nil {
+					return cmp.Or(context.Cause(ctx), err)
+				}
+				leaseIDs = leaseIDs[responseCount:]
 			}
 		}
 	}
 }
 
+// forwardRenewalBatch passes the responses of one call to client until it ends or stalls. Without an error, there is at least one.
+func (e *Etcd) forwardRenewalBatch(ctx context.Context, leaseIDs []int64, client grpc.ServerStream) (responseCount int, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var requests bytes.Buffer
+	for _, id := range leaseIDs {
+		request, _ := proto.Marshal(&pb.LeaseKeepAliveRequest{ID: id}) // Neither call can fail.
+		_ = grpcserver.WriteRawMessage(&requests, mem.BufferSlice{mem.SliceBuffer(request)})
+	}
+	call, err := e.renewLease(ctx, requests.Bytes())
+	if err != nil {
+		return 0, err
+	}
+	for response := call.response; err == nil && responseCount < len(leaseIDs); responseCount++ {
+		if err := client.SendMsg(mem.BufferSlice{mem.SliceBuffer(response)}); err != nil {
+			return 0, err
+		}
+		stallTimer := time.AfterFunc(renewalStallTimeout, cancel)
+		response, err = readRenewalResponse(call.stream)
+		stallTimer.Stop()
+	}
+	return responseCount, nil
+}
+
+// renewalResult is a call after its first response.
 type renewalResult struct {
 	endpoint url.URL
 	response []byte
+	stream   *http.Response
 }
 
-// renewLease returns the first response to the encoded request. It starts with the member that has answered last.
-func (e *Etcd) renewLease(ctx context.Context, request []byte) ([]byte, error) {
+// renewLease returns the first call that answers one of the framed requests, and lasts until ctx ends. It starts with the
+// member that has answered last.
+func (e *Etcd) renewLease(ctx context.Context, requests []byte) (renewalResult, error) {
 	endpoints := e.shuffleEndpoints()
 	if preferred := e.renewalEndpoint.Load(); preferred != nil {
 		index := max(0, slices.Index(endpoints, *preferred))
@@ -80,37 +120,49 @@ func (e *Etcd) renewLease(ctx context.Context, request []byte) ([]byte, error) {
 	}
 	for timeout := minEtcdRenewalTimeout; ; timeout *= 2 {
 		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
-		result, err := hedgeCall(attemptCtx, endpoints, func(ctx context.Context, endpoint url.URL) (renewalResult, error) {
-			response, err := e.sendRenewal(ctx, endpoint, request)
-			return renewalResult{endpoint, response}, err
+		result, err := hedgeCall(attemptCtx, endpoints, func(hedgeCtx context.Context, endpoint url.URL) (renewalResult, error) {
+			callCtx, cancelCall := context.WithCancel(ctx)
+			defer context.AfterFunc(hedgeCtx, cancelCall)()
+			return e.sendRenewal(callCtx, endpoint, requests)
 		})
 		hasTimedOut := errors.Is(attemptCtx.Err(), context.DeadlineExceeded)
 		cancel()
 		switch _, isStatus := grpcstatus.FromError(err); {
 		case err == nil:
 			e.renewalEndpoint.Store(&result.endpoint)
-			return result.response, nil
+			return result, nil
 		case hasTimedOut && timeout < maxEtcdRenewalTimeout:
 		case isStatus:
-			return nil, err
+			return result, err
 		default:
-			return nil, grpcstatus.Errorf(codes.Unavailable, "revstore: forward the lease renewal to etcd: %v", err)
+			return result, grpcstatus.Errorf(codes.Unavailable, "revstore: forward the lease renewal to etcd: %v", err)
 		}
 	}
 }
 
-func (e *Etcd) sendRenewal(ctx context.Context, endpoint url.URL, request []byte) ([]byte, error) {
-	response, err := e.relay.startCall(ctx, endpoint, pb.Lease_LeaseKeepAlive_FullMethodName, func(body *io.PipeWriter) {
-		_ = body.CloseWithError(grpcserver.WriteRawMessage(body, mem.BufferSlice{mem.SliceBuffer(request)})) // It never fails.
+func (e *Etcd) sendRenewal(ctx context.Context, endpoint url.URL, requests []byte) (renewalResult, error) {
+	stream, err := e.relay.startCall(ctx, endpoint, pb.Lease_LeaseKeepAlive_FullMethodName, func(body *io.PipeWriter) {
+		_, err := body.Write(requests)
+		_ = body.CloseWithError(err) // It never fails.
 	})
 	if err != nil {
-		return nil, err
+		return renewalResult{}, err
 	}
-	defer response.Body.Close()
-	_, prefixErr := grpcserver.ReadRawPrefix(response.Body)
-	message, err := io.ReadAll(io.LimitReader(response.Body, relayPartBytes))
-	if errors.Is(prefixErr, io.EOF) {
-		return nil, cmp.Or(grpcserver.DecodeRawStatus(response), io.ErrUnexpectedEOF)
+	context.AfterFunc(ctx, func() { _ = stream.Body.Close() })
+	response, err := readRenewalResponse(stream)
+	return renewalResult{endpoint, response, stream}, err
+}
+
+// readRenewalResponse fails if stream has ended, with any status.
+func readRenewalResponse(stream *http.Response) ([]byte, error) {
+	sizeBytes, err := grpcserver.ReadRawPrefix(stream.Body)
+	if errors.Is(err, io.EOF) {
+		return nil, cmp.Or(grpcserver.DecodeRawStatus(stream), io.ErrUnexpectedEOF)
 	}
-	return message, cmp.Or(prefixErr, err, grpcserver.DecodeRawStatus(response))
+	if err != nil || sizeBytes > relayPartBytes {
+		return nil, cmp.Or(err, io.ErrShortBuffer)
+	}
+	response := make([]byte, sizeBytes)
+	_, err = io.ReadFull(stream.Body, response)
+	return response, err
 }

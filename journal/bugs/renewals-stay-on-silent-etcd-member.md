@@ -8,7 +8,7 @@
 
 **Fix.** Each renewal is a call of its own. It goes to the member that answered last, and every 100 ms without an answer to one more. The first answer counts. If none arrives, it is repeated after 1 s and 2 s more, because a follower keeps waiting for a paused leader after the election.
 
-**Cost.** The renewals of one client stream wait for each other's round trip to etcd. An etcd that needs over 100 ms receives each renewal on several members.
+**Cost.** The renewals of one client stream waited for each other's round trip, [until they were batched](serial-renewals-expire-leases.md). An etcd that needs over 100 ms receives each renewal on several members.
 
 **Test.** `TestRenewalStreamLeavesEtcdMemberThatDoesNotAnswer` in `test/migration`.
 

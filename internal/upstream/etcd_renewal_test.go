@@ -1,0 +1,95 @@
+package upstream_test
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/internal/upstream"
+)
+
+// renewalBurst is a client's stream that renews the lease ids from 1 to leaseCount, and then closes drained.
+type renewalBurst struct {
+	grpc.ServerStream
+	t                  *testing.T
+	leaseCount, lastID int64
+	drained            chan struct{}
+	renewedCount       int64
+}
+
+func (b *renewalBurst) Context() context.Context { return b.t.Context() }
+
+func (b *renewalBurst) RecvMsg(message any) error {
+	if b.lastID == b.leaseCount {
+		close(b.drained)
+		return io.EOF
+	}
+	b.lastID++
+	message.(*pb.LeaseKeepAliveRequest).ID = b.lastID
+	return nil
+}
+
+func (b *renewalBurst) SendMsg(message any) error {
+	var response pb.LeaseKeepAliveResponse
+	require.NoError(b.t, proto.Unmarshal(message.(mem.BufferSlice).Materialize(), &response))
+	b.renewedCount++
+	require.Equal(b.t, b.renewedCount, response.ID)
+	return nil
+}
+
+// stallingLeaseServer waits for started, and answers at most maxResponseCount renewals of each call.
+type stallingLeaseServer struct {
+	pb.UnimplementedLeaseServer
+	started          <-chan struct{}
+	maxResponseCount int
+	callCount        atomic.Int64
+}
+
+func (s *stallingLeaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
+	s.callCount.Add(1)
+	<-s.started
+	for range s.maxResponseCount {
+		request, err := stream.Recv()
+		if err == nil {
+			err = stream.Send(&pb.LeaseKeepAliveResponse{ID: request.ID, TTL: 10})
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	<-stream.Context().Done()
+	return nil
+}
+
+func TestQueuedRenewalsShareCallsToEtcd(t *testing.T) {
+	const leaseCount = 1000
+	for name, maxResponseCount := range map[string]int{"Responsive": 2 * leaseCount, "StallsInBatch": leaseCount / 3} {
+		t.Run(name, func(t *testing.T) {
+			client := &renewalBurst{t: t, leaseCount: leaseCount, drained: make(chan struct{})}
+			leases, server := &stallingLeaseServer{started: client.drained, maxResponseCount: maxResponseCount}, grpc.NewServer()
+			pb.RegisterLeaseServer(server, leases)
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			require.NoError(t, err)
+			go func() { _ = server.Serve(listener) }()
+			defer server.Stop()
+			etcd := &upstream.Etcd{
+				GetEndpoints: func() []byte { return []byte("http://" + listener.Addr().String()) }, GetTLSConfig: func() *tls.Config { return nil },
+			}
+			require.NoError(t, etcd.ForwardStream(pb.Lease_LeaseKeepAlive_FullMethodName, client))
+			require.EqualValues(t, leaseCount, client.renewedCount)
+			require.Less(t, leases.callCount.Load(), int64(leaseCount/10))
+		})
+	}
+}
