@@ -264,7 +264,7 @@ func (p *Plan) Verify(ctx context.Context) ([]Finding, error) {
 		switch live := step.live; {
 		case live == nil || live.isTerminating() || live.CreateRevision > step.writtenRevision:
 			findings = append(findings, Finding{Step: step, IsDeleted: true})
-		case live.ModRevision > step.writtenRevision && step.adopters == nil && live.object != nil && step.source.object != nil && !live.isEquivalent(step.source):
+		case live.ModRevision > step.writtenRevision && step.adopters == nil && live.object != nil && step.source.object != nil && !step.isUnchangedSince(live, step.source):
 			findings = append(findings, Finding{Step: step, Change: DescribeChange(step.source.object, live.object)})
 		}
 	}

@@ -37,7 +37,8 @@ func DescribeChange(previous, current *Object) Change {
 // IsRoutine reports whether a write is the control plane's own bookkeeping: a change to an object that a restore
 // leaves to its controller, or one that touches only what controllers maintain. previous or current may be nil.
 func IsRoutine(ref Ref, previous, current *Object) bool {
-	if previous != nil && current != nil && previous.computeFingerprint() == current.computeFingerprint() {
+	if previous != nil && current != nil && previous.computeFingerprint() == current.computeFingerprint() &&
+		(!ref.isCustom() || !hasUserStatusChange(previous, current)) {
 		return true
 	}
 	if current == nil {

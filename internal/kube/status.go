@@ -3,7 +3,7 @@ package kube
 import (
 	"context"
 	"encoding/json"
-	"reflect"
+	"slices"
 	"strings"
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -29,21 +29,18 @@ func isUserManager(entry metav1.ManagedFieldsEntry) bool {
 	return entry.Subresource == "" && (strings.HasPrefix(entry.Manager, "kubectl") || entry.Manager == "helm")
 }
 
-// hasUserStatusChange reports whether a user manages a field of live's status that differs in source. A manifest with an
-// empty status makes its user a manager of no such field.
+// hasUserStatusChange reports whether a user manages a field of live's status that differs in source, or has managed one that
+// live lacks. A manifest with an empty status makes its user a manager of no such field.
 func hasUserStatusChange(source, live *Object) bool {
-	type statusFields struct {
-		Status map[string]any `json:"status"`
-	}
-	sourceStatus := convertObject[statusFields](source).Status
-	for name, value := range convertObject[statusFields](live).Status {
-		for _, entry := range live.metadata.GetManagedFields() {
-			if isUserManager(entry) && !reflect.DeepEqual(value, sourceStatus[name]) && managesStatusField(entry, name) {
-				return true
-			}
+	return slices.ContainsFunc(listChangedPaths(source, live), func(changed changedPath) bool {
+		path, entries := changed.fieldPath, live.metadata.GetManagedFields()
+		if changed.isRemoved { // A removal records no manager.
+			entries = slices.Concat(entries, source.metadata.GetManagedFields())
 		}
-	}
-	return false
+		return len(path) > 1 && path[0] == "status" && slices.ContainsFunc(entries, func(entry metav1.ManagedFieldsEntry) bool {
+			return isUserManager(entry) && managesStatusField(entry, path[1]) && ownsPath(entry, path)
+		})
+	})
 }
 
 // managesStatusField differs from ownsPath, which takes an empty field set for an atomic value with all its fields.

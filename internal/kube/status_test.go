@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/voskar-cloud/revstore/client"
@@ -55,4 +56,41 @@ func TestControllerStatusWithoutSubresourceNeedsRepeatWork(t *testing.T) {
 	request.RepeatWork = true
 	f.restoreKey(widgetKey, request)
 	require.Contains(t, f.getValue(widgetKey), `"status":{"phase":"Running"}`)
+}
+
+func TestUserStatusChangeIsReportedByDiffAndVerify(t *testing.T) {
+	f := startFixture(t)
+	f.putWidgetDefinition(bothVersions, `"v1","v2"`)
+	request := kube.Request{Revision: f.putWidgetStatus(1, "Good", "kubectl-create")}
+	good := decodeObject(t, widgetKey, f.getValue(widgetKey))
+	f.putWidgetStatus(1, "Bad", "kubectl-patch")
+	plan := f.makePlan(client.SelectKey(widgetKey), request)
+	assert.False(t, kube.IsRoutine(plan.Steps[0].Ref, good, decodeObject(t, widgetKey, f.getValue(widgetKey))))
+	require.NoError(t, f.applyPlan(plan))
+	f.putWidgetStatus(1, "Bad", "kubectl-patch")
+	findings, err := plan.Verify(t.Context())
+	require.NoError(t, err)
+	require.Len(t, findings, 1)
+}
+
+func TestNestedStatusChangeIsConflictOnlyInFieldOfUser(t *testing.T) {
+	f := startFixture(t)
+	f.putWidgetDefinition(bothVersions, `"v1","v2"`)
+	putStatus := func(size int, status string) int64 {
+		var entries []string
+		for manager, name := range map[string]string{"kubectl-patch": "user", "engine": "controller"} {
+			if strings.Contains(status, name) {
+				entries = append(entries, fmt.Sprintf(`{"manager":%q,"operation":"Update","fieldsType":"FieldsV1","fieldsV1":{"f:status":{"f:phase":{"f:%s":{}}}}}`, manager, name))
+			}
+		}
+		replacer := strings.NewReplacer(`"name":"web"`, `"name":"web","managedFields":[`+strings.Join(entries, ",")+"]", `"STATUS"`, status)
+		return f.putValue(widgetKey, replacer.Replace(formatWidget("v1", size, "STATUS")))
+	}
+	request := kube.Request{Revision: putStatus(1, `{"user":1,"controller":1}`)}
+	for status, expectedAction := range map[string]kube.Action{
+		`{"user":1,"controller":2}`: kube.ActionUpdate, `{"user":2,"controller":1}`: kube.ActionConflict, `{"controller":1}`: kube.ActionConflict,
+	} {
+		putStatus(2, status)
+		requireDecision(t, f.makePlan(client.SelectKey(widgetKey), request), expectedAction, "--repeat-work")
+	}
 }
