@@ -104,6 +104,8 @@ func (s *historyServer) executeRestore(ctx context.Context, request *historypb.R
 		return nil, err
 	}
 	var command []byte
+	// From that version, Apply plans the skipped keys again. The version never decreases.
+	mayOmitSkippedKeys := s.Backend.GetStore().GetClusterVersion() < mvcc.ClusterVersion3
 	response, budget, err := readWithBudget(ctx, s.service, func(budget *reservation) (planned any, err error) {
 		planned, command, err = s.Backend.GetStore().PlanRestore(request, budget)
 		return planned, err
@@ -112,7 +114,7 @@ func (s *historyServer) executeRestore(ctx context.Context, request *historypb.R
 	if err == nil && command != nil {
 		planned, _ := response.(*historypb.RestoreResponse)
 		response, err = executeAndRelease(ctx, s.Member, command, release)
-		if applied, isApplied := response.(*historypb.RestoreResponse); isApplied && request.GetWrites() == nil {
+		if applied, isApplied := response.(*historypb.RestoreResponse); isApplied && mayOmitSkippedKeys && request.GetWrites() == nil {
 			mvcc.AddSkippedChanges(applied, planned)
 		}
 	} else {

@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/mem"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -47,4 +49,26 @@ func TestOversizedForwardedDryRunIsNotReportedAsApplied(t *testing.T) {
 	_, err := historypb.NewHistoryClient(server.connection).Restore(server.ctx, &historypb.RestoreRequest{DryRun: true})
 	require.ErrorContains(t, err, "memory")
 	require.NotContains(t, err.Error(), "applied")
+}
+
+func TestUndeleteDoesNotReportKeyRecreatedAfterPlanAsSkipped(t *testing.T) {
+	server := startServerWithLease(t, api.Config{}, 1)
+	_, err := server.backend.Execute(server.ctx, mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	require.NoError(t, err)
+	_, err = server.client.Txn(server.ctx).Then(clientv3.OpPut("leased", "", clientv3.WithLease(renewedLeaseID)), clientv3.OpPut("plain", "")).Commit()
+	require.NoError(t, err)
+	_, err = server.client.Revoke(server.ctx, renewedLeaseID)
+	require.NoError(t, err)
+	_, err = server.client.Delete(server.ctx, "plain")
+	require.NoError(t, err)
+	server.backend.beforeCommit.Store(new(func() {
+		_, err := server.client.Put(server.ctx, "leased", "recreated")
+		assert.NoError(t, err)
+	}))
+	response, err := historypb.NewHistoryClient(server.connection).Restore(server.ctx, &historypb.RestoreRequest{
+		Key: []byte("a"), RangeEnd: []byte("z"), Source: &historypb.RestoreRequest_Undelete{Undelete: &historypb.Undelete{}},
+	})
+	require.NoError(t, err)
+	require.Len(t, response.Changes, 1)
+	require.Equal(t, "plain", string(response.Changes[0].Key))
 }
