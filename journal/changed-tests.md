@@ -38,3 +38,7 @@ Each of these fails with the named change, which was then reverted.
 | `TestRangeResponseRetainsLittleMoreThanItsSize` | Each buffer doubles the response |
 | `TestSubscribeResponseSharesLargeEvents` | Every event is copied |
 | `TestSerializableReadsOfProxyDoNotGoBackWithItsMember` | A stale answer is not repeated |
+
+## The race detector in the process tests
+
+`TestPurgeErasesCopyOfProxyThatStaysBehind` failed once under `-race`: its proxy heard nothing for over 2 s, and rightly gave up. The connection goes through a relay in the test process. A timer in that process showed seven pauses in one run, the longest of 1.5 s, and none above 150 ms without the detector. The servers are still built with it, but that test process is not. The packages that it links have their own run with the detector.
