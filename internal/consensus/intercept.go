@@ -144,6 +144,13 @@ func (n *Node) checkFollowerResponse(response *raftpb.Message) bool {
 			// Raft would repeat the rejected append at once, in a loop that lasts as long as the transfer.
 			return false
 		}
+		if n.getProgress(id).State == tracker.StateReplicate {
+			// Each loss makes Raft send all later entries again. After a dropped rejection, a heartbeat causes another.
+			if n.now < n.leadership.resendTimes[id] {
+				return false
+			}
+			n.leadership.resendTimes[id] = n.now + n.config.HeartbeatInterval
+		}
 	}
 	isAcknowledgement := response.GetType() == raftpb.MsgAppResp && !response.GetReject()
 	if isAcknowledgement && !n.leadership.acknowledgingIDs[id] && response.GetIndex() >= max(1, n.getProgress(id).Match) {

@@ -30,6 +30,8 @@ type leadership struct {
 	// acknowledgingIDs holds the followers that have acknowledged entries since they last showed a loss of data. Raft's
 	// match index outlasts such a loss.
 	acknowledgingIDs map[uint64]bool
+	// resendTimes holds the earliest time at which a follower's rejection may make Raft send its entries again.
+	resendTimes map[uint64]time.Duration
 	// transferRetryTime is the earliest time at which transferIfImpaired repeats a transfer that has failed.
 	transferRetryTime time.Duration
 	// commitTime is the last heartbeat at which the commit index had advanced, to observedCommitIndex, or no entry waited.
@@ -53,6 +55,7 @@ func (n *Node) startLeadership() {
 		barriers:         rejoin.Barriers{},
 		clocks:           clockCheck{followers: map[uint64]followerClock{}},
 		acknowledgingIDs: map[uint64]bool{},
+		resendTimes:      map[uint64]time.Duration{},
 		absentProgress:   map[uint64]voterProgress{},
 		catchUps:         map[uint64]*catchup.Stream{},
 		sequencer:        proposal.NewSequencer(n.config.StateMachine.IsUrgentCommand),

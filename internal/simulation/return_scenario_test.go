@@ -173,6 +173,41 @@ func runCatchUpScenario(t *testing.T, retainedLogBytes int64, writeCount, maxBur
 	})
 }
 
+// The simulation's limit on messages fails this if every loss makes the leader send the rest of the backlog at once.
+func TestScenarioLossesDoNotMultiplyBacklog(t *testing.T) {
+	runFoundingScenario(t, 3, func(c *cluster) {
+		const backlogCount, lostAppendNumber = 52, 2
+		c.retainedLogBytes, c.retention = 16<<20, time.Hour
+		minimizeLatencies(c)
+		c.workload.startClients(80 * time.Millisecond)
+		requireProgress(c, c.members...)
+		stopClients(c)
+		members := listMembersLeaderFirst(c)
+		leader, follower := members[0], members[1]
+		isAppend := func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgApp && isSentTo(m, follower) }
+		release := holdMessages(c, isAppend)
+		for range backlogCount {
+			appendLargeEntry(c, leader, 1)
+			c.runFor(5 * time.Millisecond)
+		}
+		c.runFor(time.Second)
+		release(matchNone)
+		expectedIndex, appendCount, previousIndex := leader.process.lastStatus.AppliedIndex, 0, uint64(0)
+		// One append is lost soon after each return to an earlier index.
+		holdMessages(c, func(m *raftpb.Message) bool {
+			if !isAppend(m) || len(m.GetEntries()) == 0 {
+				return false
+			}
+			if m.GetIndex() <= previousIndex {
+				appendCount = 0
+			}
+			appendCount, previousIndex = appendCount+1, m.GetIndex()
+			return appendCount == lostAppendNumber
+		})
+		requireCondition(c, "the follower has caught up", func() bool { return follower.process.lastStatus.AppliedIndex >= expectedIndex })
+	})
+}
+
 // Raft repeats its probe after every heartbeat response. The first entry that the follower misses takes longer to
 // transmit than several heartbeats.
 func TestScenarioProbesRepeatNoEntryOnSlowLink(t *testing.T) {
