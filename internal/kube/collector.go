@@ -156,7 +156,7 @@ func (g *ownerGraph) addReference(uid types.UID, revision int64) {
 
 func (g *ownerGraph) addLiveObject(plan *Plan, live *entry) {
 	if live.object == nil {
-		plan.unreadableObjects[string(live.Key)] = unreadableObject{plan.store.IdentifyKey(string(live.Key), nil), live.ModRevision}
+		plan.unreadableObjects[string(live.Key)] = unreadableObject{plan.store.IdentifyKey(string(live.Key), nil), live.CreateRevision, live.ModRevision}
 		return
 	}
 	key, metadata := string(live.Key), live.object.metadata

@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -11,8 +12,8 @@ const collectionObservationPeriod = 3 * time.Second
 
 // unreadableObject is a live object whose owner references cannot be read.
 type unreadableObject struct {
-	ref         Ref
-	modRevision int64
+	ref                         Ref
+	createRevision, modRevision int64
 }
 
 // findUnreadableDependents sets unreadableDependent and isCollectionPending in owners.
@@ -21,7 +22,8 @@ func (p *Plan) findUnreadableDependents(graph *ownerGraph, owners []*Step) {
 		return
 	}
 	// Both maps have an element for each namespace, and one under "" for the whole cluster.
-	newestObjects, hasDeletions := map[string]unreadableObject{}, map[string]bool{}
+	// oldestDeletions holds the lowest createRevision of the objects that were deleted during the observation.
+	newestObjects, oldestDeletions := map[string]unreadableObject{}, map[string]int64{}
 	for _, object := range p.unreadableObjects {
 		for _, namespace := range []string{"", object.ref.Namespace} {
 			if object.modRevision > newestObjects[namespace].modRevision {
@@ -31,7 +33,9 @@ func (p *Plan) findUnreadableDependents(graph *ownerGraph, owners []*Step) {
 	}
 	for key, object := range p.earlierUnreadableObjects {
 		if _, isLive := p.unreadableObjects[key]; !isLive {
-			hasDeletions[""], hasDeletions[object.ref.Namespace] = true, true
+			for _, namespace := range []string{"", object.ref.Namespace} {
+				oldestDeletions[namespace] = min(cmp.Or(oldestDeletions[namespace], object.createRevision), object.createRevision)
+			}
 		}
 	}
 	for _, owner := range owners {
@@ -42,8 +46,11 @@ func (p *Plan) findUnreadableDependents(graph *ownerGraph, owners []*Step) {
 			continue
 		}
 		owner.unreadableDependent = &newest.ref
+		// An object that was created after the owner's deletion is none of the dependents that the owner had.
+		createRevision, hasDeletion := oldestDeletions[owner.Ref.Namespace]
+		hasDeletion = hasDeletion && (owner.deletionRevision == 0 || createRevision < owner.deletionRevision)
 		// Without a decodable dependent, nothing shows that the garbage collector has reached an operator's Secrets.
-		owner.isCollectionPending = hasDeletions[owner.Ref.Namespace] || owner.Ref.isCustom() && !owner.hadDependents ||
+		owner.isCollectionPending = hasDeletion || owner.Ref.isCustom() && !owner.hadDependents ||
 			slices.ContainsFunc(graph.listDirectDependents(owner), func(object *liveDependent) bool { return !object.isRetained && !object.isTerminating })
 	}
 }

@@ -1,7 +1,12 @@
 package kube_test
 
 import (
+	"context"
+	"fmt"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
@@ -30,4 +35,35 @@ func TestUndeleteRefusesCustomResourceBesideLaterEncryptedObject(t *testing.T) {
 	f.putValue(ownedSecretKey, encryptedValue)
 	f.deletePrefix(widgetKey)
 	requireDecision(t, f.makePlan(client.SelectKey(widgetKey), undelete), kube.ActionConflict, "the owners of secret/token cannot be read")
+}
+
+func TestUndeleteObservesOnlyEncryptedObjectsThatPrecedeTheDeletion(t *testing.T) {
+	const secretCount = 300
+	for expected, isOwnerDeletedFirst := range map[kube.Action]bool{kube.ActionCreate: true, kube.ActionConflict: false} {
+		t.Run(string(expected), func(t *testing.T) {
+			f := startFixture(t)
+			f.putObject(deploymentKey, newDeployment("web:1", 1))
+			f.putValue(ownedSecretKey, encryptedValue)
+			if isOwnerDeletedFirst {
+				f.deletePrefix(deploymentKey)
+			}
+			getKey := func(index int) string { return fmt.Sprintf("/registry/secrets/shop/temporary-%03d", index) }
+			for index := range secretCount {
+				f.putValue(getKey(index), encryptedValue)
+			}
+			f.deletePrefix(deploymentKey)
+			ctx := t.Context()
+			go func() {
+				for index := 0; index < secretCount && waitForTick(ctx); index++ {
+					_, _ = f.client.Delete(ctx, getKey(index)) // A failure changes the decision of the second case.
+				}
+			}()
+			require.Contains(t, listDecisions(f.makePlan(client.SelectKey(deploymentKey), undelete)), fmt.Sprint(expected, " deployment/web"))
+		})
+	}
+}
+
+func waitForTick(ctx context.Context) (isRunning bool) {
+	time.Sleep(200 * time.Millisecond)
+	return ctx.Err() == nil
 }
