@@ -46,9 +46,8 @@ type interceptor struct {
 
 // interceptHeaders runs on a connection's reader, so a call that it refuses costs no goroutine and no decoding.
 func (i *interceptor) interceptHeaders(method string, client *admission.Client) error {
-	if method == pb.Lease_LeaseKeepAlive_FullMethodName && i.Proxy != nil && i.Renewer.IsDisconnected() &&
-		i.FallbackRenewer != nil && i.FallbackRenewer.IsDisconnected() {
-		return grpcserver.ErrRefusedStream // After any other error, clientv3 waits 500 ms and can select this proxy again.
+	if method == pb.Lease_LeaseKeepAlive_FullMethodName && i.shouldRefuseRenewals() {
+		return grpcserver.ErrRefusedStream
 	}
 	if i.intake.admitHeaders(method, client) {
 		return nil
@@ -99,7 +98,10 @@ func (i *interceptor) interceptStream(
 ) error {
 	i.metrics.recordStreamStart(info.FullMethod)
 	err := i.admitCall(stream.Context(), info.FullMethod)
-	if err == nil {
+	if info.FullMethod == deltapb.Delta_Subscribe_FullMethodName && i.isRenewalHeartbeat(stream.Context()) &&
+		(errors.Is(err, errNotServing) || err == nil && i.Backend.GetStatus().LeaderID == 0) {
+		err = keepRefusal(errNotServing, i.forwardRefusedStream(stream, info))
+	} else if err == nil {
 		if info.FullMethod == pb.Watch_Watch_FullMethodName || info.FullMethod == historypb.History_WatchBatches_FullMethodName {
 			handover := newWatchHandover(stream)
 			defer handover.requestHandover()

@@ -100,6 +100,10 @@ const upstreamRevision = 100
 
 func (*laggingProxy) HoldsRange(kv.Range, kv.Revision) bool { return true }
 
+func (*laggingProxy) MayBeIntermediate(kv.Revision) bool { return false }
+
+func (*laggingProxy) Synchronize(context.Context, []kv.Range) (func(), error) { return func() {}, nil }
+
 func (*laggingProxy) ForwardUnary(context.Context, string, any, bool, int) (mem.BufferSlice, error) {
 	encoded, err := proto.Marshal(&pb.RangeResponse{Header: &pb.ResponseHeader{Revision: upstreamRevision}})
 	return mem.BufferSlice{mem.SliceBuffer(encoded)}, err

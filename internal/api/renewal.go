@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
@@ -33,6 +34,8 @@ const (
 	// leaderlessRenewalTimeout is how long a member without a leader keeps a client from trying another endpoint.
 	leaderlessRenewalTimeout = 500 * time.Millisecond
 	renewalCheckInterval     = 25 * time.Millisecond
+	// renewalRefusalPeriod covers the next attempt of a client that a follower has redirected.
+	renewalRefusalPeriod = time.Second
 )
 
 // Renewer renews leases on another server. See upstream.Renewer.
@@ -41,8 +44,10 @@ type Renewer interface {
 	RenewLease(caller status.Caller, request *pb.LeaseKeepAliveRequest, callback func(*pb.LeaseKeepAliveResponse, error))
 	// IsDisconnected reports that the Renewer has tried, and reaches no server that has a leader.
 	IsDisconnected() bool
-	// ProbeLeader makes a FallbackRenewer connect, and reports whether it already reaches a server that has a leader.
+	// ProbeLeader makes a FallbackRenewer connect, and reports whether its server has shown that it reaches a leader.
 	ProbeLeader() bool
+	// ForwardHeartbeats relays a call that isRenewalHeartbeat identifies to the server of a FallbackRenewer.
+	ForwardHeartbeats(client grpc.ServerStream) error
 }
 
 // renewalCall is the state of one call of LeaseKeepAlive.
@@ -116,7 +121,27 @@ func (s *service) hasFallbackRenewer(ctx context.Context) bool {
 
 // canRenewOnOtherMember exempts renewals from the need for a leader, which clientv3 states on every stream of them.
 func (s *service) canRenewOnOtherMember(ctx context.Context, method string) bool {
-	return method == pb.Lease_LeaseKeepAlive_FullMethodName && s.Proxy == nil && s.hasFallbackRenewer(ctx) && s.FallbackRenewer.ProbeLeader()
+	return method == pb.Lease_LeaseKeepAlive_FullMethodName && s.hasFallbackRenewer(ctx) && s.FallbackRenewer.ProbeLeader()
+}
+
+// isRenewalHeartbeat identifies the call with which a proxy tests whether this server can renew leases. A server that
+// would forward the renewals forwards that call too.
+func (s *service) isRenewalHeartbeat(ctx context.Context) bool {
+	return (s.Proxy == nil || s.Backend.GetStatus().IsServing) && s.hasFallbackRenewer(ctx) &&
+		len(metadata.ValueFromIncomingContext(ctx, grpcserver.RenewalHeartbeatKey)) > 0
+}
+
+// shouldRefuseRenewals reports that a new stream would be redirected. After any error but a refusal, clientv3 waits
+// 500 ms and can select this server again.
+func (s *service) shouldRefuseRenewals() bool {
+	if s.FallbackRenewer == nil || !s.FallbackRenewer.IsDisconnected() {
+		return false
+	}
+	if s.Proxy != nil {
+		return s.Renewer.IsDisconnected()
+	}
+	failureTime := s.renewalBarrierFailureTime.Load()
+	return failureTime != nil && time.Since(*failureTime) < renewalRefusalPeriod
 }
 
 // LeaseKeepAlive renews concurrently and responds in request order.
@@ -232,23 +257,30 @@ func (c *renewalCall) shouldRedirectClient() bool {
 	oldest := c.pending[0]
 	isLate := time.Since(oldest.startTime) >= leaderlessRenewalTimeout
 	if c.Proxy == nil {
-		return isLate && c.isLeaderUnreachable() && oldest.response.Load() == nil
+		return c.isLeaderUnreachable(time.Since(oldest.startTime)) && oldest.response.Load() == nil
 	}
 	_, firstError := oldest.getFailures()
 	return isLate && errors.Is(firstError, status.ErrRenewalWithoutLeader) ||
 		c.Renewer.IsDisconnected() && (c.maxAttemptCount == 1 || c.FallbackRenewer.IsDisconnected())
 }
 
-// isLeaderUnreachable is also true for a follower that hears its leader, but can send neither to it nor to another
-// member. A read barrier distinguishes that from slow commits, and blocks the call for up to fallbackDelay.
-func (c *renewalCall) isLeaderUnreachable() bool {
-	member := c.Backend.GetStatus()
-	if member.LeaderID == 0 || member.LeaderID == member.MemberID || c.maxAttemptCount == 1 || !c.FallbackRenewer.IsDisconnected() {
-		return member.LeaderID == 0
+// isLeaderUnreachable reports that neither this member nor its fallback reaches a leader for a renewal of that age. A
+// read barrier distinguishes a follower that cannot send from slow commits, and blocks the call for up to fallbackDelay.
+func (c *renewalCall) isLeaderUnreachable(age time.Duration) bool {
+	member, hasFallback := c.Backend.GetStatus(), c.maxAttemptCount > 1
+	if member.LeaderID == 0 {
+		return age >= leaderlessRenewalTimeout && (!hasFallback || !c.FallbackRenewer.ProbeLeader())
+	}
+	if age < fallbackDelay || member.LeaderID == member.MemberID || !hasFallback || c.FallbackRenewer.ProbeLeader() {
+		return false
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, fallbackDelay)
 	defer cancel()
-	return c.Backend.WaitForReadIndex(ctx) != nil
+	if c.Backend.WaitForReadIndex(ctx) == nil || c.ctx.Err() != nil || c.FallbackRenewer.ProbeLeader() {
+		return false
+	}
+	c.renewalBarrierFailureTime.Store(new(time.Now()))
+	return true
 }
 
 // sendResponses stops at the first renewal without a response, and fails if that has no attempt left.

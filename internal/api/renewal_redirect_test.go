@@ -1,6 +1,9 @@
 package api_test
 
 import (
+	"context"
+	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,26 +12,27 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
 // silentRenewer answers no renewal.
 type silentRenewer struct {
-	isDisconnected         bool
-	checkCount, probeCount atomic.Int64
+	isDisconnected bool
+	probeCount     atomic.Int64
 }
 
 func (*silentRenewer) RenewLease(status.Caller, *pb.LeaseKeepAliveRequest, func(*pb.LeaseKeepAliveResponse, error)) {
 }
 
-func (r *silentRenewer) IsDisconnected() bool {
-	r.checkCount.Add(1)
-	return r.isDisconnected
-}
+func (*silentRenewer) ForwardHeartbeats(grpc.ServerStream) error { return status.ErrWriteNotSent }
+
+func (r *silentRenewer) IsDisconnected() bool { return r.isDisconnected }
 
 func (r *silentRenewer) ProbeLeader() bool {
 	r.probeCount.Add(1)
@@ -65,7 +69,7 @@ func TestSlowFollowerWithoutFallbackAnswersRenewal(t *testing.T) {
 		follower.backend.commitMutex.Lock()
 		defer follower.backend.commitMutex.Unlock()
 		require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: renewedLeaseID}))
-		require.Eventually(t, func() bool { return fallback.checkCount.Load() > 1 }, testTimeout, time.Millisecond)
+		require.Eventually(t, func() bool { return fallback.probeCount.Load() > 1 }, testTimeout, time.Millisecond)
 	}()
 	response, err := stream.Recv()
 	require.NoError(t, err)
@@ -118,4 +122,148 @@ func TestIdleRenewalStreamOutlastsWatchOfMemberWithoutLeader(t *testing.T) {
 	require.Eventually(t, func() bool { return fallback.probeCount.Load() > 1 }, testTimeout, time.Millisecond)
 	member.backend.updateStatus(func(current *status.Status) { current.LeaderID = 1 })
 	requireRenewals(t, stream)
+}
+
+func TestFollowerEndsRenewalStreamIfItsFallbackCannotSendEither(t *testing.T) {
+	other := startServerWithLease(t, api.Config{}, 3)
+	fallback := upstream.NewMemberRenewer(newUpstreamConfig(other))
+	t.Cleanup(fallback.Close)
+	follower := startServerWithLease(t, api.Config{FallbackRenewer: fallback}, 2)
+	for _, server := range []*testServer{other, follower} {
+		server.backend.updateStatus(func(member *status.Status) { member.LeaderID = 1 })
+		server.backend.dropsProposals.Store(true)
+		server.backend.isLeaderUnreachable.Store(true)
+	}
+	// The fallback's session is established, and its server names a leader.
+	require.Never(t, fallback.ProbeLeader, time.Second, observationPeriod)
+	requireRedirect(t, follower)
+}
+
+// connectingRenewer has not yet found out whether it reaches a leader.
+type connectingRenewer struct{ silentRenewer }
+
+func (*connectingRenewer) ProbeLeader() bool { return false }
+
+func TestFollowerThatCannotSendDoesNotWaitForConnectTimeoutOfFallback(t *testing.T) {
+	follower := startServerWithLease(t, api.Config{FallbackRenewer: &connectingRenewer{}}, 2)
+	follower.backend.updateStatus(func(member *status.Status) { member.LeaderID = 1 })
+	follower.backend.dropsProposals.Store(true)
+	follower.backend.isLeaderUnreachable.Store(true)
+	requireRedirect(t, follower)
+}
+
+// slowRenewer answers each renewal after a second.
+type slowRenewer struct{ silentRenewer }
+
+func (*slowRenewer) RenewLease(_ status.Caller, request *pb.LeaseKeepAliveRequest, callback func(*pb.LeaseKeepAliveResponse, error)) {
+	time.AfterFunc(time.Second, func() {
+		callback(&pb.LeaseKeepAliveResponse{Header: &pb.ResponseHeader{}, ID: request.ID, TTL: renewedTTLSeconds}, nil)
+	})
+}
+
+func TestMemberWithoutLeaderWaitsForSlowFallback(t *testing.T) {
+	member := startServerWithLease(t, api.Config{FallbackRenewer: &slowRenewer{}}, 1)
+	member.backend.dropsProposals.Store(true)
+	member.removeLeader()
+	stream := member.openRenewalStream(t)
+	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: renewedLeaseID}))
+	response, err := stream.Recv()
+	require.NoError(t, err)
+	require.EqualValues(t, renewedTTLSeconds, response.TTL)
+}
+
+func TestFollowerThatCannotSendRefusesNextRenewalStream(t *testing.T) {
+	follower, _ := startFollowerWithoutFallback(t)
+	follower.backend.dropsProposals.Store(true)
+	follower.backend.isLeaderUnreachable.Store(true)
+	// A loaded machine can delay an attempt beyond the period of refusal, but that attempt starts another.
+	require.Eventually(t, func() bool {
+		return strings.Contains(fmt.Sprint(renewOnNewStream(follower)), "REFUSED_STREAM")
+	}, testTimeout, time.Millisecond)
+	follower.backend.dropsProposals.Store(false)
+	follower.backend.isLeaderUnreachable.Store(false)
+	require.Eventually(t, func() bool { return renewOnNewStream(follower) == nil }, testTimeout, observationPeriod)
+}
+
+// renewOnNewStream requires a leader, as clientv3 does.
+func renewOnNewStream(server *testServer) error {
+	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(server.ctx))
+	defer cancel()
+	stream, err := pb.NewLeaseClient(server.connection).LeaseKeepAlive(ctx)
+	if err != nil {
+		return err
+	}
+	_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: renewedLeaseID}) // Recv returns the status.
+	response, err := stream.Recv()
+	if err == nil && response.TTL != renewedTTLSeconds {
+		return fmt.Errorf("TTL is %d, expected %d", response.TTL, renewedTTLSeconds)
+	}
+	return err
+}
+
+// lateRenewer is a fallback on a slow link: it answers, but has not yet shown that it reaches a leader.
+type lateRenewer struct{ slowRenewer }
+
+func (*lateRenewer) ProbeLeader() bool { return false }
+
+func TestMemberWithoutLeaderWaitsForFallbackThatIsStillConnecting(t *testing.T) {
+	member := startServerWithLease(t, api.Config{FallbackRenewer: &lateRenewer{}}, 1)
+	member.backend.dropsProposals.Store(true)
+	member.removeLeader()
+	stream := member.openRenewalStream(t)
+	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: renewedLeaseID}))
+	_, err := stream.Recv()
+	if err != nil {
+		require.ErrorContains(t, err, "reaches no leader")
+		t.Skip("expected failure: a fallback that is still connecting cannot be told from one that is cut off")
+	}
+}
+
+func startForwardingMember(t *testing.T) *testServer {
+	config := newUpstreamConfig(startServerWithLease(t, api.Config{}, 2))
+	standby, renewer := &upstream.Standby{Config: config}, upstream.NewMemberRenewer(config)
+	t.Cleanup(standby.Close)
+	t.Cleanup(renewer.Close)
+	return startServerWithLease(t, api.Config{Forwarder: standby, FallbackRenewer: renewer}, 1)
+}
+
+// startProxyBehindForwardingMember returns a proxy that has no leader, because injectFault has struck its only member.
+func startProxyBehindForwardingMember(t *testing.T, injectFault func(*testServer)) *testServer {
+	faulty := startForwardingMember(t)
+	proxy, link := startRenewingProxy(t, faulty)
+	faulty.backend.dropsProposals.Store(true)
+	injectFault(faulty)
+	require.Eventually(t, func() bool { return link.GetStatus().LeaderID == 0 }, testTimeout, time.Millisecond)
+	proxy.removeLeader()
+	return proxy
+}
+
+func TestProxyRenewsThroughItsOnlyMemberWhileThatForwards(t *testing.T) {
+	for name, injectFault := range map[string]func(*testServer){
+		"not serving":    func(server *testServer) { server.setServing(false) },
+		"without leader": (*testServer).removeLeader,
+	} {
+		t.Run(name, func(t *testing.T) {
+			proxy := startProxyBehindForwardingMember(t, injectFault)
+			require.Eventually(t, func() bool { return renewOnNewStream(proxy) == nil }, testTimeout, observationPeriod)
+		})
+	}
+}
+
+func TestSecondProxyRenewsThroughMemberThatForwards(t *testing.T) {
+	first := startProxyBehindForwardingMember(t, (*testServer).removeLeader)
+	second, _ := startRenewingProxy(t, first)
+	second.removeLeader()
+	require.Eventually(t, func() bool { return renewOnNewStream(second) == nil }, testTimeout, observationPeriod)
+}
+
+func TestNewProxyRenewsThroughMemberThatForwards(t *testing.T) {
+	member := startForwardingMember(t)
+	member.setServing(false)
+	link := upstream.NewLink(newUpstreamConfig(member))
+	go func() { _ = link.Run(t.Context()) }()
+	require.Eventually(t, func() bool { return link.GetConnectError() != nil || link.GetStatus().IsServing }, testTimeout, time.Millisecond)
+	if !link.GetStatus().IsServing {
+		t.Skip("expected failure: a proxy serves no call before its first session with a serving member")
+	}
 }

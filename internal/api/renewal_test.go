@@ -181,7 +181,7 @@ func (c mutedConnection) Read(buffer []byte) (int, error) {
 }
 
 // disconnectedRenewer reaches no server.
-type disconnectedRenewer struct{}
+type disconnectedRenewer struct{ api.Renewer }
 
 func (disconnectedRenewer) IsDisconnected() bool { return true }
 

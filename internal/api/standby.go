@@ -116,7 +116,11 @@ func (i *interceptor) forwardRefusedStream(stream grpc.ServerStream, info *grpc.
 	handover.isRegistered.Store(isWatch)
 	go func() {
 		defer close(handover.completed)
-		done <- i.forwardStream(info.FullMethod, handover)
+		if info.FullMethod == deltapb.Delta_Subscribe_FullMethodName {
+			done <- i.FallbackRenewer.ForwardHeartbeats(stream)
+		} else {
+			done <- i.forwardStream(info.FullMethod, handover)
+		}
 	}()
 	defer func() {
 		if !i.Backend.GetStatus().IsHashUnconfirmed {
@@ -126,6 +130,8 @@ func (i *interceptor) forwardRefusedStream(stream grpc.ServerStream, info *grpc.
 	return i.waitForStream(done, func(time.Time) error {
 		member := i.Backend.GetStatus()
 		switch {
+		case info.FullMethod == deltapb.Delta_Subscribe_FullMethodName && (!member.IsServing || member.LeaderID == 0):
+			return nil // See isRenewalHeartbeat.
 		case member.IsServing:
 			return errServingAgain
 		case member.IsHashUnconfirmed:

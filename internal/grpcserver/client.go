@@ -15,6 +15,9 @@ import (
 // ForwardedKey is the metadata of a call that another member has forwarded. Its value identifies that member's client.
 const ForwardedKey = "revstore-forwarded"
 
+// RenewalHeartbeatKey is the metadata of a Delta.Subscribe call that only monitors a connection for lease renewals.
+const RenewalHeartbeatKey = "revstore-renewal-heartbeat"
+
 // SharedConnectionKey is the metadata of a call whose connection also carries the calls of other clients, as a proxy's does.
 const SharedConnectionKey = "revstore-shared-connection"
 

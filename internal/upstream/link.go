@@ -55,6 +55,8 @@ type Config struct {
 	IsLeaf     bool
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// acceptsForwardedHeartbeats lets a member that only forwards renewals provide a session.
+	acceptsForwardedHeartbeats bool
 }
 
 // Link keeps a session with one of the endpoints.

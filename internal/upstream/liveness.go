@@ -151,6 +151,20 @@ func (l *Link) isDisconnected() bool {
 	return !session.hasLeader() || time.Duration(readMonotonicNanos()-session.liveness.receiveTime.Load()) >= silenceTimeout/2
 }
 
+// reachesLeader also requires a confirmed read barrier, which a server that only hears its leader cannot give.
+func (l *Link) reachesLeader() bool {
+	session := l.current.Load().session
+	if !session.canServe() || l.isDisconnected() {
+		return false
+	}
+	select {
+	case <-session.liveness.firstBarrierCompleted:
+		return true
+	default:
+		return false
+	}
+}
+
 // RecordSubscriptionError ends a session whose server keeps its heartbeats going, but refuses further subscriptions.
 func (s *Session) RecordSubscriptionError(err error) {
 	if grpcstatus.Code(err) != codes.Unavailable {

@@ -10,10 +10,12 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
@@ -40,6 +42,8 @@ type Renewer struct {
 	standby *Standby
 	// isDisconnected is that method of the link, or of standby.
 	isDisconnected func() bool
+	// setClusterID must precede each use of standby's link.
+	setClusterID func()
 	// marksCalls adds grpcserver.ForwardedKey to the stream.
 	marksCalls bool
 	wake       chan struct{}
@@ -83,12 +87,13 @@ func (l *Link) NewRenewer() *Renewer {
 func (l *Link) NewFallbackRenewer() *Renewer {
 	renewer := newStandbyRenewer(Config{
 		ListEndpoints: l.config.ListEndpoints, GetTLSConfig: l.config.GetTLSConfig, Dial: l.config.Dial, Logger: l.config.Logger,
+		acceptsForwardedHeartbeats: true,
 	})
 	useStandby := renewer.useLink
-	// No renewal arrives before l has had a session.
-	setClusterID := sync.OnceFunc(func() { renewer.standby.Config.ClusterID = l.GetStatus().ClusterID })
+	// The Renewer is not used before l has had a session.
+	renewer.setClusterID = sync.OnceFunc(func() { renewer.standby.Config.ClusterID = l.GetStatus().ClusterID })
 	renewer.useLink = func(run func(*Link) error) error {
-		setClusterID()
+		renewer.setClusterID()
 		return useStandby(run)
 	}
 	return renewer
@@ -106,7 +111,7 @@ func newStandbyRenewer(config Config) *Renewer {
 	standby := &Standby{Config: config}
 	return &Renewer{
 		useLink: func(run func(*Link) error) error { return standby.useLink(context.Background(), run) },
-		standby: standby, isDisconnected: standby.isDisconnected, wake: make(chan struct{}, 1),
+		standby: standby, isDisconnected: standby.isDisconnected, setClusterID: func() {}, wake: make(chan struct{}, 1),
 	}
 }
 
@@ -118,12 +123,37 @@ func (r *Renewer) IsDisconnected() bool { return r.isDisconnected() }
 
 // ProbeLeader starts the link of a Renewer that has its own, and reports whether it reaches a leader. It does not block.
 func (r *Renewer) ProbeLeader() bool {
+	r.setClusterID()
 	link, _ := r.standby.acquireLink()
 	if link == nil {
 		return false
 	}
 	defer r.standby.releaseLink()
-	return !link.isDisconnected()
+	return link.reachesLeader()
+}
+
+// ForwardHeartbeats relays a call with grpcserver.RenewalHeartbeatKey to the server that gets the renewals of r. Each
+// server adds a value to that key, which ends a cycle of proxies.
+func (r *Renewer) ForwardHeartbeats(client grpc.ServerStream) error {
+	hops := metadata.ValueFromIncomingContext(client.Context(), grpcserver.RenewalHeartbeatKey)
+	if len(hops) > maxHopCount {
+		return status.ErrWriteNotSent
+	}
+	ctx := metadata.NewOutgoingContext(client.Context(), metadata.MD{grpcserver.RenewalHeartbeatKey: append(hops, "true")})
+	return r.useLink(func(link *Link) error {
+		session, err := link.acquireSession(ctx)
+		if err != nil {
+			return err
+		}
+		return relayStream(r.markContext(ctx), session.connection, deltapb.Delta_Subscribe_FullMethodName, client)
+	})
+}
+
+func (r *Renewer) markContext(ctx context.Context) context.Context {
+	if r.marksCalls {
+		return metadata.AppendToOutgoingContext(ctx, grpcserver.ForwardedKey, "renewals")
+	}
+	return ctx
 }
 
 // RenewLease does not block. It calls callback exactly once, and that must not block. It sends nothing once caller has
@@ -217,10 +247,7 @@ func (r *Renewer) runStream(session *Session) error {
 			cancel()
 		}
 	}()
-	if r.marksCalls {
-		ctx = metadata.AppendToOutgoingContext(ctx, grpcserver.ForwardedKey, "renewals")
-	}
-	stream, err := pb.NewLeaseClient(session.connection).LeaseKeepAlive(ctx)
+	stream, err := pb.NewLeaseClient(session.connection).LeaseKeepAlive(r.markContext(ctx))
 	if err != nil {
 		return err
 	}

@@ -14,10 +14,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	memberstatus "github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -79,6 +81,9 @@ func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, err
 	}
 	session.DeltaClient, session.History, session.connection = deltapb.NewDeltaClient(connection), historypb.NewHistoryClient(connection), connection
 	session.Context, session.endSession = context.WithCancelCause(ctx)
+	if l.config.acceptsForwardedHeartbeats {
+		ctx = metadata.AppendToOutgoingContext(ctx, grpcserver.RenewalHeartbeatKey, "true")
+	}
 	context.AfterFunc(session.Context, func() { session.drainConnection(ctx) })
 	// The heartbeats continue during the drain, which silence would end.
 	heartbeats, err := session.Subscribe(ctx)

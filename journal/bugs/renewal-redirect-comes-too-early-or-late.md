@@ -1,0 +1,15 @@
+# A member redirected renewals too late, or too early
+
+**Found by** an independent model tester (proxy fixes), in [the fix for members that cannot send](renewals-held-by-member-that-cannot-send.md).
+
+**How it showed.** Leases expired in three cases: two followers that could send only to each other; leases of 3 s on one follower that could not send; and a member without a leader whose fallback had a delay of 150 ms.
+
+**Cause.** A fallback counted as useful if its server named a leader, which a follower that only hears one does too. The test of the follower began after 500 ms, and waited for the fallback's connect timeout. A member without a leader ended the stream after 500 ms, even while its fallback was about to answer.
+
+**Fix.** A fallback counts once its server has confirmed a read barrier. The follower's test begins after 250 ms, and for a second after it has failed, new streams are reset, so that gRPC opens them on the next endpoint at once. A member without a leader waits for a fallback that counts.
+
+**Results.** The first case passes. Before the reset was added, the second kept 13 or 14 of 15 leases. The third went from 0 to 12 or 13 of 15.
+
+**Open.** For its first round trips, a fallback on a slow link cannot be told from one that is cut off. Waiting longer would lose the leases of clients that have a better endpoint.
+
+**Tests.** In `internal/api`: `TestFollowerEndsRenewalStreamIfItsFallbackCannotSendEither`, `TestFollowerThatCannotSendDoesNotWaitForConnectTimeoutOfFallback`, `TestFollowerThatCannotSendRefusesNextRenewalStream` and `TestMemberWithoutLeaderWaitsForSlowFallback`. `TestMemberWithoutLeaderWaitsForFallbackThatIsStillConnecting` is the expected failure.
