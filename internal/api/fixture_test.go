@@ -56,6 +56,8 @@ type localBackend struct {
 	dropsProposals atomic.Bool
 	// isLeaderUnreachable makes the member behave as if it had no leader, although it reports one.
 	isLeaderUnreachable atomic.Bool
+	// hasSlowLink delays each barrier and commit by slowRoundTripDuration.
+	hasSlowLink atomic.Bool
 
 	// mutex guards the fields below and makes its holder the apply goroutine.
 	mutex    sync.Mutex
@@ -76,7 +78,16 @@ func (b *localBackend) GetStatus() status.Status {
 }
 
 // WaitForReadIndex times out without a leader.
-func (b *localBackend) WaitForReadIndex(context.Context) error {
+const slowRoundTripDuration = 700 * time.Millisecond
+
+func (b *localBackend) WaitForReadIndex(ctx context.Context) error {
+	if b.hasSlowLink.Load() {
+		select {
+		case <-time.After(slowRoundTripDuration):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 	catchUp := b.catchUp.Swap(nil)
 	if catchUp != nil {
 		(*catchUp)()

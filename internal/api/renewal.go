@@ -34,8 +34,6 @@ const (
 	// leaderlessRenewalTimeout is how long a member without a leader keeps a client from trying another endpoint.
 	leaderlessRenewalTimeout = 500 * time.Millisecond
 	renewalCheckInterval     = 25 * time.Millisecond
-	// renewalRefusalPeriod covers the next attempt of a client that a follower has redirected.
-	renewalRefusalPeriod = time.Second
 )
 
 // Renewer renews leases on another server. See upstream.Renewer.
@@ -140,8 +138,7 @@ func (s *service) shouldRefuseRenewals() bool {
 	if s.Proxy != nil {
 		return s.Renewer.IsDisconnected()
 	}
-	failureTime := s.renewalBarrierFailureTime.Load()
-	return failureTime != nil && time.Since(*failureTime) < renewalRefusalPeriod
+	return s.Backend.GetStatus().LeaderID != 0 && s.leaderProbe.isOverdue()
 }
 
 // LeaseKeepAlive renews concurrently and responds in request order.
@@ -221,6 +218,9 @@ func (c *renewalCall) startRenewal(request *pb.LeaseKeepAliveRequest) {
 		c.Member.QueueProposal(started, mvcc.EncodeLeaseRenew(request), func(result mvcc.Result, err error) {
 			unpacked, err := unpackResult(result, err)
 			response, _ := unpacked.(*pb.LeaseKeepAliveResponse)
+			if err == nil {
+				c.leaderProbe.recordRoundTrip(time.Since(started.startTime))
+			}
 			started.finishAttempt(response, err)
 		})
 		c.Member.FlushProposals()
@@ -264,8 +264,7 @@ func (c *renewalCall) shouldRedirectClient() bool {
 		c.Renewer.IsDisconnected() && (c.maxAttemptCount == 1 || c.FallbackRenewer.IsDisconnected())
 }
 
-// isLeaderUnreachable reports that neither this member nor its fallback reaches a leader for a renewal of that age. A
-// read barrier distinguishes a follower that cannot send from slow commits, and blocks the call for up to fallbackDelay.
+// isLeaderUnreachable reports that neither this member nor its fallback reaches a leader for a renewal of that age.
 func (c *renewalCall) isLeaderUnreachable(age time.Duration) bool {
 	member, hasFallback := c.Backend.GetStatus(), c.maxAttemptCount > 1
 	if member.LeaderID == 0 {
@@ -274,13 +273,8 @@ func (c *renewalCall) isLeaderUnreachable(age time.Duration) bool {
 	if age < fallbackDelay || member.LeaderID == member.MemberID || !hasFallback || c.FallbackRenewer.ProbeLeader() {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, fallbackDelay)
-	defer cancel()
-	if c.Backend.WaitForReadIndex(ctx) == nil || c.ctx.Err() != nil || c.FallbackRenewer.ProbeLeader() {
-		return false
-	}
-	c.renewalBarrierFailureTime.Store(new(time.Now()))
-	return true
+	c.leaderProbe.startBarrier(c.Backend.WaitForReadIndex)
+	return c.leaderProbe.isOverdue()
 }
 
 // sendResponses stops at the first renewal without a response, and fails if that has no attempt left.

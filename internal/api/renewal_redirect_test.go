@@ -267,3 +267,25 @@ func TestNewProxyRenewsThroughMemberThatForwards(t *testing.T) {
 		t.Skip("expected failure: a proxy serves no call before its first session with a serving member")
 	}
 }
+
+func TestFollowerOnSlowLinkStopsRedirectingRenewals(t *testing.T) {
+	follower := startServerWithLease(t, api.Config{FallbackRenewer: &connectingRenewer{}}, 2)
+	follower.backend.updateStatus(func(member *status.Status) { member.LeaderID = 1 })
+	follower.backend.hasSlowLink.Store(true)
+	require.Eventually(t, func() bool { return renewOnNewStream(follower) == nil }, testTimeout, observationPeriod)
+}
+
+func TestNoRenewalIsAppliedAfterItsResponse(t *testing.T) {
+	member := startServerWithLease(t, api.Config{FallbackRenewer: &slowRenewer{}}, 1)
+	release := make(chan struct{})
+	member.backend.catchUp.Store(new(func() { <-release }))
+	isApplied := make(chan struct{})
+	member.backend.beforeCommit.Store(new(func() { close(isApplied) }))
+	require.NoError(t, renewOnNewStream(member))
+	close(release)
+	select {
+	case <-isApplied:
+		t.Skip("expected failure: the first copy of a renewal is not withdrawn once it has been sent")
+	case <-member.ctx.Done():
+	}
+}

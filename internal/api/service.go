@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"sync/atomic"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -29,8 +28,7 @@ type service struct {
 	forwardedRevision atomic.Int64
 	// unansweredRenewalCount covers all LeaseKeepAlive streams.
 	unansweredRenewalCount atomic.Int64
-	// renewalBarrierFailureTime is when this follower last redirected a stream of renewals, or nil.
-	renewalBarrierFailureTime atomic.Pointer[time.Time]
+	leaderProbe            barrierProbe
 	// excessWatchCount counts the attempts to watch beyond unconditionalStreamCount.
 	excessWatchCount atomic.Int64
 	etcdRevisions    etcdRevisions

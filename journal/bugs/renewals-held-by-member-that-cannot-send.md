@@ -10,6 +10,6 @@
 
 Ending the stream whenever the fallback is disconnected was tried first, but it never lets a slow or sole member finish a renewal.
 
-**Cost.** That barrier can delay the other responses of the stream by 250 ms.
+**Cost.** One read barrier at a time while renewals are late. Its timeout [has since changed](renewal-redirect-comes-too-early-or-late.md).
 
 **Tests.** `TestFollowerThatCannotSendEndsStreamWithUnansweredRenewal` and `TestProxyPassesOnRedirectOfItsMember` in `internal/api`. `TestSlowFollowerWithoutFallbackAnswersRenewal` guards against that first version.
