@@ -35,6 +35,9 @@ func (p *Plan) listAdoptions(graph *ownerGraph, steps, owners, conflicts []*Step
 			}
 			step.adopters = append(step.adopters, owner)
 			step.isOptional = object.ref.Path != owner.getRolloutRecordPath()
+			if !step.isOptional && (owner.isHeld || object.ref.Path == pathReplicaSets) {
+				step.isRolloutRecord, owner.isHeld, owner.rolloutRecords = true, true, append(owner.rolloutRecords, step)
+			}
 		}
 	}
 	return adoptions
@@ -123,7 +126,11 @@ func (e *evaluation) evaluateAdoption(ctx context.Context, step *Step, adopters 
 	for index, reference := range step.live.listOwners() {
 		for _, adopter := range adopters {
 			written := e.written[adopter.Key]
-			if written != nil && written.replacesReference(reference) {
+			// The owner is written in a later batch than a rollout record, whose first evaluation has set precedesOwner.
+			if step.isRolloutRecord && isSameObject(adopter.sourceUID, reference.UID) && (step.precedesOwner || written != nil && written.needsDelay()) {
+				replacements[index], step.precedesOwner = "", true
+				step.addDetail("without its owner reference to %s, which adopts it again", adopter.Ref)
+			} else if written != nil && written.replacesReference(reference) {
 				replacements[index] = written.newUID
 				if step.adopters == nil {
 					step.addDetail("gets the new UID of its owner %s", adopter.Ref)

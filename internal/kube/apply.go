@@ -183,8 +183,11 @@ func (p *Plan) prepareWrites(ctx context.Context, batch []*Step) ([]*historypb.R
 		if planned.isDropped = step.isOptional && step.Action == ActionUnchanged; planned.isDropped {
 			continue
 		}
-		if step.adopters == nil && !planned.isUnchangedSince(step.live, planned.live) {
+		if step.adopters == nil && (!planned.isUnchangedSince(step.live, planned.live) || !step.isUnchangedSince(step.live, planned.live)) {
 			return nil, fmt.Errorf("%w: %s was modified after the plan was made", client.ErrConflict, step.Key)
+		}
+		if step.adopters != nil && step.Action == ActionUnchanged {
+			return nil, fmt.Errorf("%w: the garbage collector has processed %s since the plan was made", client.ErrConflict, step.Key)
 		}
 		if step.Action != planned.Action {
 			return nil, fmt.Errorf("%w: %s: %s", client.ErrConflict, step.Key, strings.Join(step.Details, "; "))

@@ -78,6 +78,9 @@ func (p *Plan) collectCascade(ctx context.Context, selected []*Step) ([]*Step, e
 	}
 	_, err = p.readSources(ctx, candidates, p.request.Undelete)
 	if err == nil {
+		err = p.readOwnedRecords(ctx, owners, candidates)
+	}
+	if err == nil {
 		err = p.readLastOwners(ctx, candidates)
 	}
 	if err != nil {

@@ -155,19 +155,27 @@ func findManager(previous, current *Object, paths []changedPath) string {
 
 // ownsPath follows path through the entry's field set, as far as the first list.
 func ownsPath(entry metav1.ManagedFieldsEntry, path fieldPath) bool {
+	return getOwnedDepth(entry, path) > 0
+}
+
+// getOwnedDepth returns the number of names of path that ownsPath follows, or zero if entry does not own path.
+func getOwnedDepth(entry metav1.ManagedFieldsEntry, path fieldPath) (depth int) {
 	var fieldSet map[string]any
 	if entry.FieldsV1 == nil || json.Unmarshal(entry.FieldsV1.GetRawBytes(), &fieldSet) != nil {
-		return false
+		return 0
 	}
 	for _, name := range path {
 		if strings.HasPrefix(name, "[") {
 			break
 		}
-		if fieldSet = getNestedMap(fieldSet, "f:"+name); len(fieldSet) == 0 {
+		if fieldSet = getNestedMap(fieldSet, "f:"+name); fieldSet == nil {
+			return 0
+		}
+		if depth++; len(fieldSet) == 0 {
 			break
 		}
 	}
-	return fieldSet != nil
+	return depth
 }
 
 func findNewestManager(entries []metav1.ManagedFieldsEntry) string {

@@ -10,6 +10,7 @@ import (
 	appsv1 "k8s.io/api/apps/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/labels"
+	"k8s.io/apimachinery/pkg/types"
 
 	"github.com/voskar-cloud/revstore/client"
 )
@@ -80,7 +81,10 @@ func getWorkloadSelector(path string, version *entry) *metav1.LabelSelector {
 
 // describeCompetitor returns the conflict of a held workload, or "" if the plan deletes all its competitors.
 func (s *Step) describeCompetitor() string {
-	index := slices.IndexFunc(s.competitors, func(competitor *Step) bool { return competitor.Action != ActionDelete })
+	index := slices.IndexFunc(s.competitors, func(competitor *Step) bool {
+		// After its prune, a competitor is found only if something has recreated it.
+		return competitor.Action != ActionDelete || competitor.writtenRevision != 0
+	})
 	if index < 0 {
 		return ""
 	}
@@ -92,6 +96,32 @@ func (s *Step) describeCompetitor() string {
 		return fmt.Sprintf("%[1]s would adopt its %[2]s; give --exclude %[1]s, and restore that afterwards", competitor.Ref, recordKind)
 	}
 	return fmt.Sprintf("%s would adopt its %s; delete that workload first", competitor.Ref, recordKind)
+}
+
+// findPrunedCompetitors returns the competitors without a source, and their descendants without one. The garbage collector
+// would delete those before a later batch does.
+func findPrunedCompetitors(steps []*Step) (isFound map[*Step]bool) {
+	var found []*Step
+	byOwner, isFound := map[types.UID][]*Step{}, map[*Step]bool{}
+	for _, step := range steps {
+		if step.source != nil {
+			continue
+		}
+		if step.isCompetitor {
+			found = append(found, step)
+		}
+		for _, owner := range step.live.listOwners() {
+			byOwner[owner.UID] = append(byOwner[owner.UID], step)
+		}
+	}
+	for ; len(found) > 0; found = found[1:] {
+		step := found[0]
+		if !isFound[step] && step.live.getObject() != nil {
+			found = append(found, byOwner[step.live.object.metadata.GetUID()]...)
+		}
+		isFound[step] = true
+	}
+	return isFound
 }
 
 // checkCompetitors fails if a workload that the plan recreates has gained a competitor since the plan was made.

@@ -1,6 +1,7 @@
 package kube_test
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,6 +36,56 @@ func TestRecreatedCompetitorIsConflictOfHeldDeployment(t *testing.T) {
 	f.putCompetingDeployment()
 	f.deletePrefix("/registry/")
 	require.Contains(t, listDecisions(f.makePlan(client.SelectKey(namespaceKey), undelete)), "conflict deployment/web")
+	t.Skip("expected failure: a Namespace with overlapping selectors and a held rollout needs two commands")
+}
+
+// planPruneOfCompetitor plans to restore a held Deployment, and to prune a competitor that owns a ConfigMap.
+func (f *fixture) planPruneOfCompetitor() *kube.Plan {
+	f.putHeldDeployment()
+	request := kube.Request{Revision: f.putValue("unrelated", ""), Prune: true}
+	f.deletePrefix(deploymentKey)
+	f.deletePrefix(replicaSetKey)
+	f.putCompetingDeployment()
+	owner := metav1.OwnerReference{APIVersion: "apps/v1", Kind: "Deployment", Name: "next", UID: kubetest.NewMetadata("next").UID}
+	f.putObject("/registry/configmaps/shop/settings", &corev1.ConfigMap{ObjectMeta: newDependentMetadata("settings", owner)})
+	return f.makePlan(client.SelectPrefix("/registry/"), request)
+}
+
+func TestDependentOfCompetitorIsPrunedWithIt(t *testing.T) {
+	f := startFixture(t)
+	f.requireDelayedWrite(f.planPruneOfCompetitor(), 3, 4)
+}
+
+func TestCompetitorThatIsRecreatedAfterItsPruneFailsRestore(t *testing.T) {
+	f := startFixture(t)
+	err := f.planPruneOfCompetitor().Apply(t.Context(), func(kube.Progress) { f.putCompetingDeployment() })
+	require.ErrorContains(t, err, "deployment/next would adopt its ReplicaSets")
+}
+
+func TestSurvivingReplicaSetLosesItsOwnerBeforeDelay(t *testing.T) {
+	f := startFixture(t)
+	f.putHeldDeployment()
+	f.deletePrefix(deploymentKey)
+	plan := f.makePlan(client.SelectKey(deploymentKey), undelete)
+	require.Equal(t, []string{"update replicaset/web-1", "create deployment/web"}, listDecisions(plan))
+	f.requireDelayedWrite(plan, 1, 2)
+	require.Empty(t, readObject[*appsv1.ReplicaSet](f, replicaSetKey).OwnerReferences)
+}
+
+func TestUndeleteFindsReplicaSetAfterUndoOfInterruptedUndelete(t *testing.T) {
+	for name, selection := range map[string]client.Keys{"object": client.SelectKey(deploymentKey), "set": client.SelectPrefix("/registry/")} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			f.putHeldDeployment()
+			f.deletePrefix(deploymentKey)
+			f.deletePrefix(replicaSetKey)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			require.ErrorIs(t, f.makePlan(selection, undelete).Apply(ctx, func(kube.Progress) { cancel() }), context.Canceled)
+			f.deletePrefix(replicaSetKey)
+			f.requireDelayedWrite(f.makePlan(selection, undelete), 1, 2)
+		})
+	}
 }
 
 func TestCompetitorCreatedAfterPlanPreventsAllWrites(t *testing.T) {

@@ -133,7 +133,10 @@ func (s *Store) makePlan(ctx context.Context, request Request, earlierUnreadable
 		}
 		steps = append(steps, content...)
 	}
-	err = plan.readLastOwners(ctx, steps)
+	err = plan.readOwnedRecords(ctx, listDeletedOwners(steps), steps)
+	if err == nil {
+		err = plan.readLastOwners(ctx, steps)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -151,6 +154,10 @@ func (s *Store) makePlan(ctx context.Context, request Request, earlierUnreadable
 		return nil, fmt.Errorf("find the dependents of the deleted objects: %w", err)
 	}
 	steps = plan.addLiveSteps(steps, pending)
+	err = plan.findCompetitors(ctx, steps)
+	if err != nil {
+		return nil, err
+	}
 	for _, step := range steps {
 		if step.Ref.Path == pathServices {
 			plan.plannedServices[step.Key] = step.source != nil

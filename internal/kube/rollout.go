@@ -6,6 +6,7 @@ import (
 	"time"
 
 	appsv1 "k8s.io/api/apps/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
 )
 
@@ -62,10 +63,37 @@ func (p *Plan) includeRolloutRecords(ctx context.Context, steps []*Step) error {
 			records = append(records, step)
 		}
 	}
-	if _, err := p.readSources(ctx, records, p.request.Undelete); err != nil {
-		return err
+	_, err := p.readSources(ctx, records, p.request.Undelete)
+	return err
+}
+
+// readOwnedRecords gives an undelete's ownerless rollout records the version that one of owners controlled when it was
+// deleted. An interrupted restore and its undo leave such a last version.
+func (p *Plan) readOwnedRecords(ctx context.Context, owners, steps []*Step) error {
+	var records []*Step
+	for _, step := range steps {
+		isRecord := step.Ref.Path == pathReplicaSets || step.Ref.Path == pathControllerRevisions
+		if !p.request.Undelete || !isRecord || step.source.getObject() == nil || len(step.ownerUIDs) > 0 {
+			continue
+		}
+		var controller *metav1.OwnerReference
+		owned, err := p.store.findLastVersion(ctx, step.Key, step.readRevision, func(version *Object) bool {
+			controller = metav1.GetControllerOfNoCopy(version.metadata)
+			return controller != nil && isSameObject(version.metadata.GetUID(), step.sourceUID)
+		})
+		if err = step.ignoreExpiry(true, err); err != nil {
+			return err
+		}
+		index := slices.IndexFunc(owners, func(owner *Step) bool {
+			return owned != nil && isSameObject(owner.sourceUID, controller.UID) && owner.readRevision < step.source.ModRevision
+		})
+		if index >= 0 {
+			step.source, step.sourceUID, step.isLastVersion, step.isModified = nil, "", false, true
+			step.readRevision, records = max(owners[index].readRevision, owned.ModRevision), append(records, step)
+		}
 	}
-	return p.findCompetitors(ctx, steps)
+	_, err := p.readSources(ctx, records, true)
+	return err
 }
 
 // checkRolloutRecord leaves a record to its controller, unless the plan recreates that controller.

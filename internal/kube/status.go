@@ -2,7 +2,6 @@ package kube
 
 import (
 	"context"
-	"encoding/json"
 	"slices"
 	"strings"
 
@@ -37,16 +36,17 @@ func hasUserStatusChange(source, live *Object) bool {
 		if changed.isRemoved { // A removal records no manager.
 			entries = slices.Concat(entries, source.metadata.GetManagedFields())
 		}
-		return len(path) > 1 && path[0] == "status" && slices.ContainsFunc(entries, func(entry metav1.ManagedFieldsEntry) bool {
-			return isUserManager(entry) && managesStatusField(entry, path[1]) && ownsPath(entry, path)
-		})
+		// An empty field set can be an atomic value or an empty map. It is the latter if another manager has a field in it.
+		userDepth, controllerDepth := 0, 0
+		for _, entry := range entries {
+			if depth := getOwnedDepth(entry, path); isUserManager(entry) {
+				userDepth = max(userDepth, depth)
+			} else {
+				controllerDepth = max(controllerDepth, depth)
+			}
+		}
+		return path[0] == "status" && userDepth >= max(controllerDepth, min(len(path), 2))
 	})
-}
-
-// managesStatusField differs from ownsPath, which takes an empty field set for an atomic value with all its fields.
-func managesStatusField(entry metav1.ManagedFieldsEntry, name string) bool {
-	var fieldSet map[string]any
-	return entry.FieldsV1 != nil && json.Unmarshal(entry.FieldsV1.GetRawBytes(), &fieldSet) == nil && getNestedMap(fieldSet, "f:status")["f:"+name] != nil
 }
 
 // classifyStatusManagers reports whether kubectl or Helm, and whether any other field manager, has written a part of

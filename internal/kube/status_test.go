@@ -94,3 +94,41 @@ func TestNestedStatusChangeIsConflictOnlyInFieldOfUser(t *testing.T) {
 		requireDecision(t, f.makePlan(client.SelectKey(widgetKey), request), expectedAction, "--repeat-work")
 	}
 }
+
+func TestStatusChangeAfterPlanIsNotReverted(t *testing.T) {
+	f := startFixture(t)
+	f.putWidgetDefinition(bothVersions, `"v1","v2"`)
+	request := kube.Request{Revision: f.putWidgetStatus(1, "Good", "kubectl-create")}
+	f.putWidgetStatus(2, "Good", "kubectl-create")
+	plan := f.makePlan(client.SelectKey(widgetKey), request)
+	f.putWidgetStatus(2, "Edited", "kubectl-patch")
+	require.ErrorIs(t, f.applyPlan(plan), client.ErrConflict)
+}
+
+// formatManagedWidget takes the JSON of the status, and the field set of each manager's part of it.
+func formatManagedWidget(size int, status string, fieldSets map[string]string) string {
+	var entries []string
+	for manager, fieldSet := range fieldSets {
+		entries = append(entries, fmt.Sprintf(`{"manager":%q,"operation":"Update","fieldsType":"FieldsV1","fieldsV1":{"f:status":%s}}`, manager, fieldSet))
+	}
+	replacer := strings.NewReplacer(`"name":"web"`, `"name":"web","managedFields":[`+strings.Join(entries, ",")+"]", `{"phase":"STATUS"}`, status)
+	return replacer.Replace(formatWidget("v1", size, "STATUS"))
+}
+
+func TestEmptyMapInStatusOfManifestIsNoConflict(t *testing.T) {
+	f := startFixture(t)
+	f.putWidgetDefinition(bothVersions, `"v1","v2"`)
+	fieldSets := map[string]string{"kubectl-create": `{"f:health":{}}`, "engine": `{"f:health":{"f:state":{}}}`}
+	request := kube.Request{Revision: f.putValue(widgetKey, formatManagedWidget(1, `{"health":{"state":1}}`, fieldSets))}
+	f.putValue(widgetKey, formatManagedWidget(2, `{"health":{"state":2}}`, fieldSets))
+	requireDecision(t, f.makePlan(client.SelectKey(widgetKey), request), kube.ActionUpdate, "is kept")
+}
+
+func TestChangeOfScalarStatusIsRoutineOnlyForController(t *testing.T) {
+	ref := kube.Ref{Prefix: "/registry/", Path: "example.com/widgets", Namespace: "shop", Name: "web"}
+	for manager, expected := range map[string]bool{"kubectl-patch": false, "engine": true} {
+		previous := decodeObject(t, widgetKey, formatManagedWidget(1, `"enabled"`, map[string]string{"kubectl-create": "{}"}))
+		current := decodeObject(t, widgetKey, formatManagedWidget(1, `"disabled"`, map[string]string{manager: "{}"}))
+		require.Equal(t, expected, kube.IsRoutine(ref, previous, current), manager)
+	}
+}

@@ -55,7 +55,7 @@ type Step struct {
 	isCollectionPending bool
 	// restoresStatus is a result of shouldRestoreStatus.
 	restoresStatus bool
-	// isRolloutRecord marks a ReplicaSet or ControllerRevision that is restored although it has a controller.
+	// isRolloutRecord marks a ReplicaSet or ControllerRevision that is restored, or has survived, although it has a controller.
 	isRolloutRecord bool
 	// isHeld marks a deleted workload whose controller must see its rollout records first. It is written last, after informerDelay.
 	isHeld bool
@@ -171,7 +171,7 @@ var writeOrder = []string{
 }
 
 // sortSteps puts owners before their dependents, except those with precedesOwner, then follows writeOrder. Keys without
-// a source come last, except those with isCompetitor.
+// a source come last, except those of findPrunedCompetitors.
 func sortSteps(steps []*Step) {
 	byUID, byKey := map[types.UID]*Step{}, map[string]*Step{}
 	for _, step := range steps {
@@ -179,7 +179,7 @@ func sortSteps(steps []*Step) {
 			byUID[object.metadata.GetUID()], byKey[step.Key] = step, step
 		}
 	}
-	depths := computeDepths(steps, byUID, byKey)
+	depths, isPrunedFirst := computeDepths(steps, byUID, byKey), findPrunedCompetitors(steps)
 	type rank struct {
 		depth, order int
 		key          string
@@ -189,7 +189,7 @@ func sortSteps(steps []*Step) {
 		if order < 0 {
 			order = len(writeOrder)
 		}
-		if step.source == nil && step.isCompetitor {
+		if isPrunedFirst[step] {
 			return rank{-1, order, step.Key}
 		}
 		if step.source == nil && !step.isNamed {
@@ -203,6 +203,9 @@ func sortSteps(steps []*Step) {
 	ranks := make(map[*Step]rank, len(steps))
 	for _, step := range steps {
 		owners := slices.Concat(step.adopters, step.deletedOwners)
+		if step.isRolloutRecord && step.precedesOwner {
+			owners = nil
+		}
 		if owners == nil && step.Ref.Path == pathClaims && step.source != nil && len(step.ownerUIDs) == 1 {
 			if pod := byUID[step.ownerUIDs[0]]; pod != nil && pod.Ref.Path == pathPods {
 				owners = []*Step{pod}

@@ -25,5 +25,5 @@ Such a restore takes 3 seconds longer and is not atomic. A longer lag needed [an
 
 ## What failed
 
-It was wrongly assumed that there is no event to wait for. A Deployment whose ReplicaSets still exist is not
-delayed, because the garbage collector would delete them meanwhile.
+It was wrongly assumed that there is no event to wait for. A Deployment whose ReplicaSets still exist was not
+delayed, because the garbage collector would delete them meanwhile. That was [a bug too](surviving-replicasets-race-with-deployment.md).
