@@ -12,4 +12,12 @@ Several fixes touch every write or watch: votes and clocks in heartbeats, a cont
 
 The direct runs used `067371d`, and those through proxies `7073b65`. The first direct run of `b848b8a`, and its second through proxies, lost the most time to the host. No cost is visible in the steady storm.
 
+The direct runs were repeated in the same way at `390f78f`, after the fixes of cluster version 4. Again no cost exceeds the spread between runs.
+
+| Run | `b848b8a` | `390f78f` |
+|---|---|---|
+| Delivery p99 at 8,000 writes/s, ms | 6.9, 5.2, 4.4 | 5.4, 4.9, 4.6 |
+| At 40,000 writes/s | 21.5, 13.8, 27.1 | 14.1, 20.0, 12.0 |
+| CPU per write of a member at 8,000/s, µs | 243, 242, 227 | 246, 238, 236 |
+
 These runs say nothing about the costs that arise elsewhere: the hourly erasure, elections, a write through an idle proxy, and a migration. The file of each bug states its own.
