@@ -180,6 +180,7 @@ func startTestServerOn(t *testing.T, config api.Config, engine storage.Engine) *
 	backend.hub.SetSource(backend.store)
 	config.Backend, config.Member = backend, backend
 	server := api.NewServer(config)
+	server.GRPC.HTTPHandler = server.Gateway
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

@@ -44,9 +44,9 @@ func newGateway(server *grpcserver.Server, base *service, maxReceiveBytes int) (
 		grpc.WithUnaryInterceptor(base.reads.linkGatewayCall), grpc.WithStreamInterceptor(newGatewayStreamer(streamTransport)),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(base.reads.getMaxResponseBytes())))
 	mux := runtime.NewServeMux(
-		runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, gatewayMarshaler{&runtime.JSONPb{
 			MarshalOptions: gatewayJSONOptions, UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
-		}),
+		}}),
 		runtime.WithErrorHandler(writeGatewayError),
 		runtime.WithMetadata(func(_ context.Context, request *http.Request) metadata.MD {
 			return describeClient(request.RemoteAddr, getSubject(request.TLS))
@@ -60,7 +60,7 @@ func newGateway(server *grpcserver.Server, base *service, maxReceiveBytes int) (
 	if err != nil {
 		panic(fmt.Sprint("create the JSON gateway from constant options: ", err))
 	}
-	return http.MaxBytesHandler(base.trackGatewayCalls(mux), int64(jsonBytesPerRequestByte*maxReceiveBytes)), connection.Close
+	return base.trackGatewayCalls(mux, jsonBytesPerRequestByte*maxReceiveBytes), connection.Close
 }
 
 // writeGatewayError is the runtime.ErrorHandlerFunc. The generated handlers report a refused body as a malformed one.

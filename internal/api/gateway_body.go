@@ -1,11 +1,15 @@
 package api
 
 import (
+	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
 
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
@@ -18,6 +22,9 @@ type gatewayBody struct {
 	service   *service
 	readBytes atomic.Int64
 	isReading atomic.Bool
+	// hasUnreadBytes is cleared when a read has reached the end of the body.
+	hasUnreadBytes  atomic.Bool
+	maxRequestBytes int
 
 	mutex sync.Mutex // Guards the fields below.
 	// requestBytes were read since the last request of a stream.
@@ -32,6 +39,9 @@ func (b *gatewayBody) Read(buffer []byte) (int, error) {
 	byteCount, err := b.ReadCloser.Read(buffer[:min(len(buffer), progressStepBytes)])
 	b.isReading.Store(false)
 	b.readBytes.Add(int64(byteCount))
+	if errors.Is(err, io.EOF) {
+		b.hasUnreadBytes.Store(false)
+	}
 	if !b.chargeBytes(byteCount) {
 		return 0, rpctypes.ErrGRPCRequestTooManyRequests
 	}
@@ -45,6 +55,10 @@ func (b *gatewayBody) chargeBytes(byteCount int) (isAllowed bool) {
 	b.requestBytes += byteCount
 	if b.isReleased || b.requestBytes <= mvcc.UnaccountedBytes {
 		return !b.isReleased
+	}
+	if b.requestBytes > b.maxRequestBytes {
+		b.isReleased, b.refusal = true, rpctypes.ErrGRPCRequestTooLarge
+		return false
 	}
 	if b.memory == nil {
 		b.memory = b.service.stalls.startDelivery(b.call, &allocation{})
@@ -64,7 +78,16 @@ func (b *gatewayBody) startNextRequest() {
 	b.requestBytes = 0
 }
 
-// getRefusal returns nil unless a read has failed for lack of memory.
+// recordDecodeError makes err the refusal, unless the body has one or is released.
+func (b *gatewayBody) recordDecodeError(err error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.isReleased {
+		b.isReleased, b.refusal = true, grpcstatus.Error(codes.InvalidArgument, err.Error())
+	}
+}
+
+// getRefusal returns nil unless a request was too large, lacked memory, or could not be decoded.
 func (b *gatewayBody) getRefusal() error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -79,4 +102,21 @@ func (b *gatewayBody) releaseMemory() {
 	if b.memory != nil {
 		b.memory.Free()
 	}
+}
+
+// gatewayMarshaler reports decoding errors to the gatewayBody. The generated handler of a stream treats them as the end
+// of the requests, which does not end a watch.
+type gatewayMarshaler struct{ *runtime.JSONPb }
+
+// NewDecoder implements runtime.Marshaler.
+func (m gatewayMarshaler) NewDecoder(reader io.Reader) runtime.Decoder {
+	decoder := m.JSONPb.NewDecoder(reader)
+	body, isBody := reader.(*gatewayBody)
+	return runtime.DecoderFunc(func(request any) error {
+		err := decoder.Decode(request)
+		if isBody && err != nil && !errors.Is(err, io.EOF) {
+			body.recordDecodeError(err)
+		}
+		return err
+	})
 }

@@ -33,6 +33,7 @@ type gatewayCall struct {
 	body         gatewayBody
 	// writeLargeResponse, if set, replaces the next Write, which has the JSON of an empty response of a stream.
 	writeLargeResponse func()
+	hasWrittenHeader   bool
 
 	mutex    sync.Mutex // Guards the fields below.
 	memory   *delivery
@@ -46,10 +47,12 @@ func getGatewayCall(ctx context.Context) *gatewayCall {
 }
 
 // trackGatewayCalls returns a handler that passes a gatewayCall to next, as the writer and in the request's context.
-func (s *service) trackGatewayCalls(next http.Handler) http.Handler {
+// maxRequestBytes limits the JSON of each request in a body.
+func (s *service) trackGatewayCalls(next http.Handler, maxRequestBytes int) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		call := &gatewayCall{ResponseWriter: writer, ctx: request.Context()}
-		call.body = gatewayBody{ReadCloser: request.Body, call: call, service: s}
+		call.body = gatewayBody{ReadCloser: request.Body, call: call, service: s, maxRequestBytes: maxRequestBytes}
+		call.body.hasUnreadBytes.Store(request.ContentLength != 0)
 		defer call.releaseMemory()
 		defer call.body.releaseMemory()
 		request = request.WithContext(context.WithValue(call.ctx, gatewayCallContextKey{}, call))
@@ -107,12 +110,26 @@ func (c *gatewayCall) releaseMemory() {
 	}
 }
 
+// WriteHeader keeps an HTTP/1 server from discarding the unread requests of a stream. Such a connection is not reused,
+// because the body can still be unread when the handler returns.
+func (c *gatewayCall) WriteHeader(statusCode int) {
+	if c.body.hasUnreadBytes.Load() {
+		_ = http.NewResponseController(c.ResponseWriter).EnableFullDuplex() // HTTP/2 does not need it.
+		c.Header().Set("Connection", "close")
+	}
+	c.hasWrittenHeader = true
+	c.ResponseWriter.WriteHeader(statusCode)
+}
+
 // Write passes data on in parts, which shows the client's progress and spares the HTTP/2 server a copy of the whole.
 func (c *gatewayCall) Write(data []byte) (totalBytes int, err error) {
 	if writeResponse := c.writeLargeResponse; writeResponse != nil {
 		c.writeLargeResponse = nil
 		writeResponse()
 		return len(data), nil
+	}
+	if !c.hasWrittenHeader {
+		c.WriteHeader(http.StatusOK)
 	}
 	c.isWriting.Store(true)
 	defer c.isWriting.Store(false)
