@@ -33,6 +33,7 @@ type client struct {
 
 	incompleteCalls, input, queued    quota
 	unaryCalls, streamCalls, watchers quota
+	httpRequests                      quota
 	// unreadBytes is the sum over the client's streams.
 	unreadBytes atomic.Int64
 }
@@ -47,6 +48,7 @@ func (c *connection) newClient(forwardedID string) *client {
 		queued:          quota{total: &server.queuedBytes, limit: min(maxQueuedBytes, memory.GetBytes(membudget.UnreadMessages)), guaranteed: guaranteedQueuedBytes},
 		unaryCalls:      quota{total: &server.unaryCallCount, limit: memory.GetMaxCallCount(), guaranteed: guaranteedHandlerCount},
 		streamCalls:     quota{total: &server.streamCount, limit: memory.GetMaxCallCount(), guaranteed: guaranteedHandlerCount},
+		httpRequests:    quota{total: &server.httpRequestCount, limit: 2 * memory.GetMaxCallCount(), guaranteed: guaranteedHTTPRequestCount},
 		watchers:        quota{total: &server.watcherBytes, limit: memory.GetMaxWatcherBytes(), guaranteed: guaranteedWatcherBytes},
 	}
 }

@@ -52,13 +52,13 @@ type connection struct {
 	state   connectionState
 	streams map[uint32]*Stream
 	// lastStreamID is the highest that the client has used. callCount is limited by maxCallCount.
-	lastStreamID                        uint32
-	callCount                           int
-	unaryHandlerCount, httpHandlerCount int
-	forwardedClients                    map[string]*client
-	pings                               pingState
-	reservedCalls                       quota // The calls of Config.ReservedMethod beyond their client's quota of streams.
-	congestion                          congestionState
+	lastStreamID      uint32
+	callCount         int
+	unaryHandlerCount int
+	forwardedClients  map[string]*client
+	pings             pingState
+	reservedCalls     quota // The calls of Config.ReservedMethod beyond their client's quota of streams.
+	congestion        congestionState
 
 	// output holds the frames for the next write. framer appends to it.
 	output        outputQueue

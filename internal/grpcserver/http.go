@@ -18,7 +18,7 @@ func (s *Stream) openHTTPRequest(frame *http2.MetaHeadersFrame) error {
 	if err != nil || frame.Truncated || frame.PseudoValue("method") == "" {
 		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeProtocol}
 	}
-	if s.chargeFields(frame.Fields) != nil || c.httpHandlerCount >= maxHTTPHandlerCount {
+	if s.chargeFields(frame.Fields) != nil {
 		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeRefusedStream}
 	}
 	s.httpRequest = &http.Request{
@@ -31,8 +31,15 @@ func (s *Stream) openHTTPRequest(frame *http2.MetaHeadersFrame) error {
 	for _, field := range frame.RegularFields() {
 		s.httpRequest.Header.Add(field.Name, field.Value)
 	}
-	c.httpHandlerCount++
-	s.startStreamHandler()
+	if s.tryCountHandler(&s.client.httpRequests) {
+		s.startStreamHandler()
+		return nil
+	}
+	// After REFUSED_STREAM, a client would repeat the request on this connection until its deadline.
+	s.hasSentHeaders = true
+	c.encodeField(":status", strconv.Itoa(http.StatusTooManyRequests))
+	s.appendHeaderBlock(false)
+	s.finishCall(nil)
 	return nil
 }
 
@@ -41,9 +48,6 @@ func (s *Stream) serveHTTP() {
 	c, writer := s.connection, &responseWriter{stream: s, header: http.Header{}}
 	c.server.HTTPHandler.ServeHTTP(writer, s.httpRequest.WithContext(s.Context()))
 	writer.WriteHeader(http.StatusOK)
-	c.mutex.Lock()
-	c.httpHandlerCount--
-	c.mutex.Unlock()
 	s.Respond(nil, nil, nil)
 }
 

@@ -19,8 +19,6 @@ const (
 	handshakeTimeout = 5 * time.Second
 	// maxCallCount includes the calls that the client has reset, until their handlers return.
 	maxCallCount = 1 << 16
-	// maxHTTPHandlerCount bounds the requests other than gRPC calls, which no admission covers.
-	maxHTTPHandlerCount = 250
 	// maxHeaderListBytes covers a HEADERS frame with its CONTINUATION frames, after decompression.
 	maxHeaderListBytes    = 64 << 10
 	streamWindowBytes     = 1 << 20
@@ -68,6 +66,9 @@ const (
 	// guaranteedHandlerCount applies to streams, and to unary calls with a goroutine.
 	guaranteedHandlerCount = 16
 	guaranteedWatcherBytes = 64 << 10
+	// guaranteedHTTPRequestCount applies to the requests other than gRPC calls. Their limit is the sum of those on streams
+	// and on unary calls, so the gateway's streams, which also count as streams, cannot exclude its other requests.
+	guaranteedHTTPRequestCount = 250
 	// Selections may exceed the limit on watchers by this fraction.
 	selectionExcessDivisor = 4
 )

@@ -85,7 +85,7 @@ type Server struct {
 
 	incompleteCallCount, inputBytes, queuedBytes atomic.Int64
 	unaryCallCount, streamCount, unreadBytes     atomic.Int64
-	watcherBytes                                 atomic.Int64
+	watcherBytes, httpRequestCount               atomic.Int64
 	isSweepScheduled                             atomic.Bool
 	readers                                      sync.WaitGroup
 

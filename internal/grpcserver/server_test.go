@@ -30,6 +30,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/voskar-cloud/revstore/internal/membudget"
 )
 
 type tlsListener struct {
@@ -238,6 +240,32 @@ func TestOtherRequestsReachHTTPHandler(t *testing.T) {
 		require.Equal(t, "text/plain", response.Header.Get("Content-Type"))
 		require.True(t, expected == string(body))
 	}
+}
+
+func TestHTTPRequestsOfOneConnectionAreLimitedByTheBudget(t *testing.T) {
+	s := newTestServer(t)
+	s.config.Memory = membudget.MinBudget
+	s.HTTPHandler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.WriteHeader(http.StatusOK)
+		_, _ = io.WriteString(writer, "first part")
+		<-request.Context().Done()
+	})
+	client := s.connectFrameClient(t)
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	for _, field := range []hpack.HeaderField{{Name: ":method", Value: "POST"}, {Name: ":scheme", Value: "http"}, {Name: ":path", Value: "/"}} {
+		require.NoError(t, encoder.WriteField(field))
+	}
+	sendRequest := func() (statusCode string) {
+		require.NoError(t, client.WriteHeaders(http2.HeadersFrameParam{StreamID: client.nextStreamID, BlockFragment: block.Bytes(), EndHeaders: true}))
+		client.nextStreamID += 2
+		return readUntil[*http2.MetaHeadersFrame](client).PseudoValue("status")
+	}
+	for range 2 * membudget.MinBudget.GetMaxCallCount() {
+		require.Equal(t, "200", sendRequest())
+	}
+	require.Equal(t, "429", sendRequest())
+	require.Equal(t, http2.ErrCodeNo, readUntil[*http2.RSTStreamFrame](client).ErrCode)
 }
 
 func TestAbortedHTTPResponseResetsItsStream(t *testing.T) {
