@@ -56,6 +56,7 @@ type subscriber struct {
 	guard        migrationGuard
 	// selectionBytes is the charge for the current selection.
 	selectionBytes int
+	hasSelection   bool
 	completions    watch.CompletionQueue
 	sentState      serverState
 
@@ -151,7 +152,7 @@ func (s *subscriber) handleRequest(request subscribeRequest) (err error) {
 		if !s.connection.ChargeSelection(sizeBytes - s.selectionBytes) {
 			return grpcstatus.Error(codes.Unavailable, watch.ReasonNoMemory) // A proxy then tries another server.
 		}
-		s.selectionBytes = sizeBytes
+		s.selectionBytes, s.hasSelection = sizeBytes, true
 		s.subscription.SetSelection(*request.selection)
 	}
 	s.completions.AddIDs(s.subscription, watch.RequestIDs{SyncID: request.SyncId})
@@ -188,6 +189,14 @@ func (s *subscriber) runBarriers(ctx context.Context) {
 	}
 }
 
+// checkReads exempts a member's subscription without keys, which only monitors its connection.
+func (s *subscriber) checkReads() error {
+	if s.connection.IsFromMember() && !s.hasSelection {
+		return nil
+	}
+	return s.guard.checkReads()
+}
+
 // closedChannel is always ready.
 var closedChannel = func() <-chan struct{} {
 	channel := make(chan struct{})
@@ -202,7 +211,7 @@ func (s *subscriber) sendEvents(ctx context.Context, isHeartbeatDue bool) (wake 
 		return nil, err
 	}
 	page, err := s.subscription.Poll(ctx)
-	err = cmp.Or(s.guard.checkReads(), err)
+	err = cmp.Or(s.checkReads(), err)
 	if err != nil {
 		return nil, err
 	}
@@ -220,7 +229,7 @@ func (s *subscriber) sendEvents(ctx context.Context, isHeartbeatDue bool) (wake 
 // queueResponse is the queueEvents of the liveStream.
 func (s *subscriber) queueResponse(batch *grpcserver.Batch) (delay time.Duration) {
 	page, needsStorage := s.subscription.PollMemory()
-	needsHandler := needsStorage || s.guard.checkReads() != nil
+	needsHandler := needsStorage || s.checkReads() != nil
 	if needsHandler || page.HasMore {
 		s.wakeHandler()
 	}

@@ -122,7 +122,7 @@ func (i *interceptor) interceptStream(
 }
 
 func (i *interceptor) admitCall(ctx context.Context, method string) error {
-	if i.isRefusedByMigration(method) {
+	if i.isRefusedByMigration(ctx, method) {
 		return mvcc.ErrMigrating
 	}
 	member := i.Backend.GetStatus()
@@ -171,7 +171,7 @@ func (i *interceptor) superviseStream(ctx context.Context, method string, isLoca
 		case method == pb.Maintenance_Snapshot_FullMethodName: // Its content is fixed at its start, which has a timeout.
 		case !member.IsServing && requiresServing(ctx, method) && (method != pb.Lease_LeaseKeepAlive_FullMethodName || !i.hasFallbackRenewer(ctx)):
 			return errNotServing
-		case i.isRefusedByMigration(method), isLocal && i.isServedByEtcd(ctx, method):
+		case i.isRefusedByMigration(ctx, method), isLocal && i.isServedByEtcd(ctx, method):
 			return mvcc.ErrMigrating
 		case member.LeaderID != 0, needsLeader && i.canRenewOnOtherMember(ctx, method):
 			lastLeaderTime = now

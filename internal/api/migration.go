@@ -81,8 +81,10 @@ func isEtcdCall(ctx context.Context, method string) bool {
 	}
 }
 
-func (s *service) isRefusedByMigration(method string) bool {
-	return s.Backend.GetStore().IsMigrating() && requiresCurrentStore(method)
+// isRefusedByMigration admits the subscription with which another member monitors its connection for forwarded calls.
+func (s *service) isRefusedByMigration(ctx context.Context, method string) bool {
+	return s.Backend.GetStore().IsMigrating() && requiresCurrentStore(method) &&
+		(method != deltapb.Delta_Subscribe_FullMethodName || !grpcserver.GetStream(ctx).IsFromMember())
 }
 
 // requiresCurrentStore selects the calls that etcd cannot answer, and that are wrong while the store lags behind it.
@@ -200,7 +202,7 @@ func (s *service) serveUnary(ctx context.Context, method string, request any, ha
 	return response, err
 }
 
-// forwardStreamToEtcd ends a watch or renewal stream at the cutover, so that its client resumes on the store.
+// forwardStreamToEtcd ends a watch stream at the cutover, so that its client resumes on the store.
 func (s *service) forwardStreamToEtcd(stream grpc.ServerStream, info *grpc.StreamServerInfo) error {
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
@@ -216,6 +218,9 @@ func (s *service) forwardStreamToEtcd(stream grpc.ServerStream, info *grpc.Strea
 // serveStream is serveUnary for a stream.
 func (s *service) serveStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 	if s.isServedByEtcd(stream.Context(), info.FullMethod) {
+		if info.FullMethod == pb.Lease_LeaseKeepAlive_FullMethodName {
+			return handler(server, stream) // It selects etcd or the store for each renewal.
+		}
 		return s.forwardStreamToEtcd(stream, info)
 	}
 	if info.FullMethod != pb.Maintenance_Snapshot_FullMethodName && !isEtcdCall(stream.Context(), info.FullMethod) {

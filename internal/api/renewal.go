@@ -58,7 +58,8 @@ type renewalCall struct {
 	// wake signals the end of an attempt.
 	wake chan struct{}
 	// pending holds the renewals whose response is not sent, in request order.
-	pending []*renewal
+	pending   []*renewal
+	etcdQueue etcdRenewalQueue
 }
 
 // renewal is one request of a renewalCall, and the status.Caller of its attempts.
@@ -213,7 +214,7 @@ func (c *renewalCall) startRenewal(request *pb.LeaseKeepAliveRequest) {
 	case !c.Backend.GetStatus().IsServing:
 		started.finishAttempt(nil, errNotServing)
 	case c.Backend.GetStore().IsMigrating():
-		started.finishAttempt(nil, mvcc.ErrMigrating)
+		c.renewOnEtcd(started)
 	default:
 		c.Member.QueueProposal(started, mvcc.EncodeLeaseRenew(request), func(result mvcc.Result, err error) {
 			unpacked, err := unpackResult(result, err)

@@ -71,6 +71,9 @@ func (c *connection) acquireClient(fields []hpack.HeaderField) *client {
 	return owner
 }
 
+// IsFromMember reports whether the call has arrived on a connection with Socket.IsFromMember.
+func (s *Stream) IsFromMember() bool { return s.connection.socket.IsFromMember }
+
 func (c *connection) releaseClient(owner *client) {
 	c.callCount--
 	owner.callCount--

@@ -142,7 +142,7 @@ func (e *Etcd) ForwardUnary(ctx context.Context, method string, request any, isI
 	return response, convertSizeError(convertError(ctx, err), maxResponseBytes)
 }
 
-// ForwardStream is like Link.ForwardStream.
+// ForwardStream is like Link.ForwardStream, but answers lease renewals only after the half-close of client.
 func (e *Etcd) ForwardStream(method string, client grpc.ServerStream) error {
 	e.relayOnce.Do(func() { e.relay = newWatchRelay(etcdWatchWindowBytes, e.dialEndpoint) })
 	if method == pb.Lease_LeaseKeepAlive_FullMethodName {

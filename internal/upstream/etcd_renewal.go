@@ -28,55 +28,28 @@ const (
 	maxEtcdRenewalTimeout = 4 * time.Second
 )
 
-const (
-	maxRenewalBatchCount = 4096
-	// renewalStallTimeout bounds the wait for each response of a call after the first.
-	renewalStallTimeout = 500 * time.Millisecond
-)
+// renewalStallTimeout bounds the wait for each response of a call after the first.
+const renewalStallTimeout = 500 * time.Millisecond
 
-// forwardRenewals sends the queued renewals of client in one call for each batch. No stream is then bound to a member of etcd
-// that can go silent, and a cutover can attribute every long-lived renewal stream of etcd to a direct client.
+// forwardRenewals sends the renewals of client in one call, once client has half-closed. No stream is then bound to a member of
+// etcd that can go silent, and a cutover can attribute every long-lived renewal stream of etcd to a direct client.
 func (e *Etcd) forwardRenewals(client grpc.ServerStream) error {
-	ctx, cancel := context.WithCancel(passMetadata(client.Context()))
-	defer cancel()
-	var receiveErr error
-	queuedIDs := make(chan int64, maxRenewalBatchCount-1)
-	go func() {
-		defer close(queuedIDs)
-		for ctx.Err() == nil {
-			var request pb.LeaseKeepAliveRequest
-			if receiveErr = client.RecvMsg(&request); receiveErr != nil {
-				return
-			}
-			select {
-			case queuedIDs <- request.ID:
-			case <-ctx.Done():
-			}
+	var leaseIDs []int64
+	var request pb.LeaseKeepAliveRequest
+	for err := client.RecvMsg(&request); !errors.Is(err, io.EOF); err = client.RecvMsg(&request) {
+		if err != nil {
+			return err
 		}
-	}()
-	for {
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case firstID, isOpen := <-queuedIDs:
-			if !isOpen && errors.Is(receiveErr, io.EOF) {
-				return nil
-			} else if !isOpen {
-				return cmp.Or(context.Cause(ctx), receiveErr)
-			}
-			leaseIDs := []int64{firstID}
-			for range len(queuedIDs) {
-				leaseIDs = append(leaseIDs, <-queuedIDs)
-			}
-			for len(leaseIDs) > 0 {
-				responseCount, err := e.forwardRenewalBatch(ctx, leaseIDs, client)
-				if err != nil {
-					return cmp.Or(context.Cause(ctx), err)
-				}
-				leaseIDs = leaseIDs[responseCount:]
-			}
-		}
+		leaseIDs = append(leaseIDs, request.ID)
 	}
+	for ctx := passMetadata(client.Context()); len(leaseIDs) > 0; {
+		responseCount, err := e.forwardRenewalBatch(ctx, leaseIDs, client)
+		if err != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+		leaseIDs = leaseIDs[responseCount:]
+	}
+	return nil
 }
 
 // forwardRenewalBatch passes the responses of one call to client until it ends or stalls. Without an error, there is at least one.

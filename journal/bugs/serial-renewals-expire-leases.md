@@ -8,7 +8,7 @@
 
 **Fix.** One call carries all queued renewals, up to 4,096. It is hedged until its first response, and the others are passed on as they arrive. If it fails, or stalls for 500 ms, the unanswered renewals get a new call.
 
-**Cost.** A queue of 32 KiB for each forwarded stream.
+**Cost.** A queue for each forwarded stream, which [later moved into the API layer](migration-renewals-wait-for-serial-barriers.md).
 
 **Test.** `TestQueuedRenewalsShareCallsToEtcd` in internal/upstream.
 

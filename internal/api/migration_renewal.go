@@ -1,0 +1,101 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"slices"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/internal/status"
+)
+
+// etcdRenewalQueue holds the renewals of one renewalCall that wait for the next batch to etcd.
+type etcdRenewalQueue struct {
+	mutex     sync.Mutex // Guards the fields below.
+	renewals  []*renewal
+	isRunning bool
+}
+
+// renewOnEtcd starts an attempt of r during a migration. It does not block.
+func (c *renewalCall) renewOnEtcd(r *renewal) {
+	queue := &c.etcdQueue
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	queue.renewals = append(queue.renewals, r)
+	if queue.isRunning {
+		return
+	}
+	queue.isRunning = true
+	go func() {
+		for renewals := queue.takeRenewals(); len(renewals) > 0; renewals = queue.takeRenewals() {
+			c.forwardRenewalBatch(renewals)
+		}
+	}()
+}
+
+// takeRenewals clears q.isRunning if it returns none.
+func (q *etcdRenewalQueue) takeRenewals() (renewals []*renewal) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	renewals, q.renewals = q.renewals, nil
+	q.isRunning = len(renewals) > 0
+	return renewals
+}
+
+// forwardRenewalBatch finishes an attempt of each of renewals. One barrier covers all, because it follows their arrival.
+func (c *renewalCall) forwardRenewalBatch(renewals []*renewal) {
+	ctx, cancel := context.WithTimeout(c.ctx, c.RequestTimeout)
+	defer cancel()
+	err := c.confirmMigration(ctx)
+	if ctx.Err() != nil {
+		err = status.ErrWriteNotSent
+	}
+	renewals = slices.DeleteFunc(renewals, func(r *renewal) bool {
+		refusal := cmp.Or(r.Err(), err)
+		if refusal != nil {
+			r.finishAttempt(nil, refusal)
+		}
+		return refusal != nil
+	})
+	if len(renewals) == 0 {
+		return
+	}
+	batch := &renewalBatchStream{ServerStream: c.stream, service: c.service, unsent: renewals, unanswered: renewals}
+	err = c.Etcd.ForwardStream(pb.Lease_LeaseKeepAlive_FullMethodName, batch)
+	for _, r := range batch.unanswered {
+		r.finishAttempt(nil, cmp.Or(err, io.ErrUnexpectedEOF))
+	}
+}
+
+// renewalBatchStream presents a batch as the stream of a client that half-closes after its last request.
+type renewalBatchStream struct {
+	grpc.ServerStream
+	service            *service
+	unsent, unanswered []*renewal
+}
+
+func (s *renewalBatchStream) RecvMsg(message any) error {
+	if len(s.unsent) == 0 {
+		return io.EOF
+	}
+	message.(*pb.LeaseKeepAliveRequest).ID, s.unsent = s.unsent[0].request.ID, s.unsent[1:]
+	return nil
+}
+
+func (s *renewalBatchStream) SendMsg(message any) error {
+	encoded, response := message.(mem.BufferSlice), &pb.LeaseKeepAliveResponse{}
+	defer encoded.Free()
+	err := cmp.Or(
+		s.service.checkEtcdResponse(s.Context(), pb.Lease_LeaseKeepAlive_FullMethodName, nil, encoded), proto.Unmarshal(encoded.Materialize(), response))
+	if err == nil {
+		s.unanswered[0].finishAttempt(response, nil)
+		s.unanswered = s.unanswered[1:]
+	}
+	return err
+}

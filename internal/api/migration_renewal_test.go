@@ -1,0 +1,125 @@
+package api_test
+
+import (
+	"crypto/tls"
+	"net"
+	"net/url"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/upstream"
+)
+
+// startCopyOfEtcd returns a member with config whose migration from source has begun.
+func startCopyOfEtcd(t *testing.T, source *testServer, config api.Config) *testServer {
+	etcd := &upstream.Etcd{
+		GetEndpoints: func() []byte { return []byte(source.client.Endpoints()[0]) }, GetTLSConfig: func() *tls.Config { return nil },
+	}
+	t.Cleanup(etcd.Close)
+	config.Etcd = etcd
+	member := startTestServer(t, config)
+	member.startMigration(t)
+	return member
+}
+
+// peerListener marks its connections as those of members.
+type peerListener struct{ net.Listener }
+
+func (l peerListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	socket := grpcserver.NewSocket(connection)
+	socket.IsFromMember = true
+	return socket, nil
+}
+
+func (s *testServer) listenForPeers(t *testing.T) (address string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = s.GRPC.Serve(peerListener{listener}) }()
+	return listener.Addr().String()
+}
+
+func TestQueuedRenewalsShareBarrierDuringMigration(t *testing.T) {
+	const renewalCount = 1000
+	member := startCopyOfEtcd(t, startServerWithLease(t, api.Config{}, 1), api.Config{})
+	var barrierCount atomic.Int64
+	var countBarrier func()
+	countBarrier = func() {
+		barrierCount.Add(1)
+		member.backend.catchUp.Store(&countBarrier)
+	}
+	member.backend.catchUp.Store(&countBarrier)
+	member.backend.hasSlowLink.Store(true)
+	stream := member.openRenewalStream(t)
+	for range renewalCount {
+		require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: renewedLeaseID}))
+	}
+	for range renewalCount {
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		require.EqualValues(t, renewedTTLSeconds, response.TTL)
+		require.Less(t, barrierCount.Load(), int64(renewalCount/50))
+	}
+}
+
+func TestAnotherMemberServesWhatThisOneCannotDuringMigration(t *testing.T) {
+	for name, injectFault := range map[string]func(*testServer){
+		"BarrierFails": func(member *testServer) { member.backend.isLeaderUnreachable.Store(true) },
+		"NotServing":   func(member *testServer) { member.setServing(false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			source, config := startServerWithLease(t, api.Config{}, 1), newUpstreamConfig()
+			peerAddress := startCopyOfEtcd(t, source, api.Config{}).listenForPeers(t)
+			config.ListEndpoints = func() []url.URL { return []url.URL{{Scheme: "http", Host: peerAddress}} }
+			standby, renewer := &upstream.Standby{Config: config}, upstream.NewMemberRenewer(config)
+			t.Cleanup(standby.Close)
+			t.Cleanup(renewer.Close)
+			faulty := startCopyOfEtcd(t, source, api.Config{Forwarder: standby, FallbackRenewer: renewer})
+			injectFault(faulty)
+			// A new link refuses calls if a loaded machine delays its first session.
+			require.Eventually(t, func() bool {
+				_, err := faulty.kv.Put(faulty.ctx, &pb.PutRequest{Key: []byte("a")})
+				return err == nil && renewOnNewStream(faulty) == nil
+			}, testTimeout, observationPeriod)
+			require.Greater(t, int64(source.backend.store.GetRevision()), int64(1))
+		})
+	}
+}
+
+func TestLateBarrierDoesNotDelayRenewalDuringMigration(t *testing.T) {
+	source := startServerWithLease(t, api.Config{}, 1)
+	renewer := startLinkToAny(t, source).NewFallbackRenewer()
+	t.Cleanup(renewer.Close)
+	member := startCopyOfEtcd(t, source, api.Config{FallbackRenewer: renewer})
+	require.Eventually(t, renewer.ProbeLeader, testTimeout, observationPeriod)
+	member.backend.catchUp.Store(new(func() { <-t.Context().Done() }))
+	requireRenewals(t, member.openRenewalStream(t))
+}
+
+func TestOnlyMemberSubscribesDuringMigrationAndOnlyWithoutKeys(t *testing.T) {
+	member := startCopyOfEtcd(t, startTestServer(t, api.Config{}), api.Config{})
+	peerConnection, err := grpc.NewClient(member.listenForPeers(t), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer peerConnection.Close()
+	subscribe := func(connection *grpc.ClientConn, selection *deltapb.Selection) error {
+		stream, err := deltapb.NewDeltaClient(connection).Subscribe(member.ctx)
+		require.NoError(t, err)
+		_ = stream.Send(&deltapb.SubscribeRequest{Selection: selection}) // Recv returns the status.
+		return receiveFirstMessage(stream, nil)
+	}
+	require.NoError(t, subscribe(peerConnection, nil))
+	require.ErrorIs(t, subscribe(peerConnection, &deltapb.Selection{}), mvcc.ErrMigrating)
+	require.ErrorIs(t, subscribe(member.connection, nil), mvcc.ErrMigrating)
+}
