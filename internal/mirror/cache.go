@@ -76,6 +76,9 @@ type Cache struct {
 	loadCount          int
 	retryTimes         map[rangeKey]time.Duration
 	diskFullRetryDelay time.Duration
+	// pendingLoads is the rest of the last result of listPendingLoads, which is used until the monotonic nextPlanTime.
+	pendingLoads []kv.Range
+	nextPlanTime time.Duration
 }
 
 // Open returns an empty cache. Its store and hub are usable after a Synchronize.

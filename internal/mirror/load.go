@@ -25,6 +25,9 @@ const (
 	retryDelay            = time.Second
 	spaceRetryDelay       = 10 * time.Minute
 	maxDiskFullRetryDelay = 30 * time.Second
+	// listPendingLoads delays events for a few microseconds per range. So it is repeated only after planDelayPerRange for
+	// each range beyond maxRetainedRangeCount.
+	planDelayPerRange = 100 * time.Microsecond
 )
 
 var (
@@ -49,12 +52,18 @@ type Load struct {
 // PlanLoad retires the mirrors that have lost their watchers. It returns the load of a watched range that needs a mirror,
 // which the caller must run before the next call, or nil.
 func (c *Cache) PlanLoad() *Load {
-	pending := c.listPendingLoads()
+	if c.config.Clock.ReadMonotonic() >= c.nextPlanTime {
+		c.pendingLoads = c.listPendingLoads()
+	}
+	for len(c.pendingLoads) > 0 && !c.mirrors.Load().acceptsMirror(c.pendingLoads[0]) {
+		c.pendingLoads = c.pendingLoads[1:]
+	}
+	pending := c.pendingLoads
 	c.metrics.pendingLoads.Set(float64(len(pending)))
 	if len(pending) == 0 {
 		return nil
 	}
-	c.loadCount++
+	c.loadCount, c.pendingLoads = c.loadCount+1, pending[1:]
 	l := &Load{cache: c, mirror: &mirror{keys: pending[0], directory: filepath.Join(c.config.Directory, strconv.Itoa(c.loadCount))}}
 	l.Ticket, l.releaseRange = c.requests.pinRanges(pending[:1], c.config.Clock.ReadMonotonic()-idleTimeout)
 	return l
@@ -86,7 +95,9 @@ func (l *Load) Run(ctx context.Context) error {
 func (c *Cache) listPendingLoads() []kv.Range {
 	c.applyMutex.Lock()
 	defer c.applyMutex.Unlock()
-	demanded, now := c.expireDemands(), c.config.Clock.ReadMonotonic()
+	demanded, rangeCount := c.expireDemands()
+	now := c.config.Clock.ReadMonotonic()
+	c.nextPlanTime = now + time.Duration(rangeCount-maxRetainedRangeCount)*planDelayPerRange
 	c.retireMirrors(func(m *mirror) bool { return !demanded.ContainsRange(m.keys) })
 	maps.DeleteFunc(c.retryTimes, func(_ rangeKey, retryTime time.Duration) bool { return retryTime <= now })
 	set := c.mirrors.Load()

@@ -1,6 +1,8 @@
 package mirror
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -16,6 +18,10 @@ const (
 	idleTimeout = 5 * time.Minute
 	// maxBoundBytes keeps a selection of the most ranges below 512 KiB, which every server receives.
 	maxBoundBytes = 120
+	// maxIdleRangeCount bounds the ranges without watchers that idleTimeout keeps, apart from those of the mirrors.
+	maxIdleRangeCount = deltapb.MaxRangeCount
+	// maxRetainedRangeCount includes those of the mirrors.
+	maxRetainedRangeCount = deltapb.MaxRangeCount + maxIdleRangeCount
 )
 
 // requestState holds what the cache asks of its subscription.
@@ -47,6 +53,10 @@ type demand struct {
 	pinCount int
 	// useTime is the last monotonic time at which the range was known to have a watcher.
 	useTime time.Duration
+}
+
+func isMirrorable(keys kv.Range) bool {
+	return !keys.IsSingleKey() && max(len(keys.Start), len(keys.End)) <= maxBoundBytes
 }
 
 // GetRequestChannel returns a channel that becomes ready when the result of TakeRequest should be sent.
@@ -120,6 +130,10 @@ func (r *requestState) pinRanges(ranges []kv.Range, useTime time.Duration) (tick
 		defer r.mutex.Unlock()
 		for _, released := range pinned {
 			released.pinCount--
+			// A load can delay expireDemands for minutes. That adds the range again if it has a watcher.
+			if released.pinCount == 0 && (!isMirrorable(released.keys) || len(r.demands) > maxRetainedRangeCount) {
+				delete(r.demands, newRangeKey(released.keys))
+			}
 		}
 	}
 }
@@ -151,8 +165,8 @@ func (r *requestState) selectKeys(ranges []kv.Range) {
 }
 
 // expireDemands stops selecting the ranges that have neither a recent watcher nor a mirror, and returns those that
-// should have a mirror. The caller holds applyMutex.
-func (c *Cache) expireDemands() kv.RangeSet {
+// should have a mirror, and the number of all that remain. The caller holds applyMutex.
+func (c *Cache) expireDemands() (mirrorable kv.RangeSet, rangeCount int) {
 	r, now := &c.requests, c.config.Clock.ReadMonotonic()
 	var demanded []kv.Range
 	r.updateRequests(func() {
@@ -160,20 +174,39 @@ func (c *Cache) expireDemands() kv.RangeSet {
 		for _, keys := range c.hub.ListWatchedRanges() {
 			r.recordUse(keys, now)
 		}
-		for key, candidate := range r.demands {
-			// A single key has no mirror that would be worth keeping.
-			isIdle := now-candidate.useTime >= idleTimeout || candidate.useTime < now && candidate.keys.IsSingleKey()
-			if isIdle && candidate.pinCount == 0 {
-				delete(r.demands, key)
-			} else {
-				demanded = append(demanded, candidate.keys)
-			}
+		r.removeIdleDemands(now, c.mirrors.Load())
+		for _, kept := range r.demands {
+			demanded = append(demanded, kept.keys)
 		}
 		r.selectKeys(slices.Concat(demanded, c.mirrors.Load().keys))
 	})
-	return kv.NewRangeSet(slices.DeleteFunc(demanded, func(keys kv.Range) bool {
-		return keys.IsSingleKey() || max(len(keys.Start), len(keys.End)) > maxBoundBytes
-	})...)
+	rangeCount = len(demanded)
+	return kv.NewRangeSet(slices.DeleteFunc(demanded, func(keys kv.Range) bool { return !isMirrorable(keys) })...), rangeCount
+}
+
+// removeIdleDemands requires r.mutex. Of the ranges without a pin or a watcher at now, it keeps until idleTimeout those
+// of the mirrors, and the newest maxIdleRangeCount others that a mirror can hold.
+func (r *requestState) removeIdleDemands(now time.Duration, mirrors *mirrorSet) {
+	var idle []*demand
+	for key, candidate := range r.demands {
+		holder := mirrors.findMirror(candidate.keys.Start)
+		switch {
+		case candidate.pinCount > 0 || candidate.useTime >= now:
+		case now-candidate.useTime >= idleTimeout || !isMirrorable(candidate.keys):
+			delete(r.demands, key)
+		case holder == nil || !holder.keys.IsEqual(candidate.keys):
+			idle = append(idle, candidate)
+		}
+	}
+	if len(idle) <= maxIdleRangeCount {
+		return
+	}
+	slices.SortFunc(idle, func(a, b *demand) int {
+		return cmp.Or(cmp.Compare(b.useTime, a.useTime), bytes.Compare(a.keys.Start, b.keys.Start), bytes.Compare(a.keys.End, b.keys.End))
+	})
+	for _, excess := range idle[maxIdleRangeCount:] {
+		delete(r.demands, newRangeKey(excess.keys))
+	}
 }
 
 // completeRequests reports whether a request was completed.

@@ -32,7 +32,8 @@ func (s *mirrorSet) acceptsMirror(keys kv.Range) bool {
 	if holder != nil && holder.keys.IsEqual(keys) {
 		return holder.isOutgrown()
 	}
-	return len(s.keys) < deltapb.MaxRangeCount || slices.ContainsFunc(s.keys, keys.ContainsRange)
+	index, _ := slices.BinarySearchFunc(s.keys, keys.Start, func(held kv.Range, start []byte) int { return bytes.Compare(held.Start, start) })
+	return len(s.keys) < deltapb.MaxRangeCount || index < len(s.keys) && keys.ContainsRange(s.keys[index])
 }
 
 func isAnyMirror(*mirror) bool { return true }
