@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -38,6 +39,7 @@ type CallForwarder interface {
 type Forwarder interface {
 	CallForwarder
 	ForwardRangeStream(request *pb.RangeRequest, client pb.KV_RangeStreamServer) error
+	IsQueuedCallExpired(startTime time.Time) bool
 }
 
 // forwardUnary has the upstream server answer request, within the memory budget.
@@ -51,7 +53,7 @@ func (s *service) forwardUnaryTo(ctx context.Context, forwarder CallForwarder, m
 	reservedBytes := max(mvcc.UnaccountedBytes, min(estimateResponseBytes(request), maxBytes/minForwardedCallCount))
 	defer budget.releaseMemory()
 	for {
-		err := budget.runRead(budget.newFixedRead(reservedBytes))
+		err := budget.reserveForwardedCall(forwarder, reservedBytes)
 		if err != nil {
 			return nil, err
 		}
@@ -87,6 +89,19 @@ func (s *service) forwardUnaryTo(ctx context.Context, forwarder CallForwarder, m
 		}
 		reservedBytes = max(oversized.SizeBytes, min(estimatedBytes, maxBytes))
 	}
+}
+
+// reserveForwardedCall makes r hold sizeBytes, unless the call has expired during the wait. Each group of calls would
+// otherwise add the time that it takes to fail to the wait of all later ones.
+func (r *reservation) reserveForwardedCall(forwarder CallForwarder, sizeBytes int) error {
+	startTime := time.Now()
+	err := r.runRead(r.newFixedRead(sizeBytes))
+	link, isLink := forwarder.(Forwarder)
+	if err == nil && isLink && link.IsQueuedCallExpired(startTime) {
+		r.releaseMemory()
+		return status.ErrWriteNotSent
+	}
+	return err
 }
 
 // reserveResult makes r hold exactly a response that the upstream server has sent.
@@ -151,7 +166,7 @@ func estimateResponseBytes(request any) (sizeBytes int) {
 // reserveStream returns the memory of a forwarded stream with large responses. The caller must free it.
 func (s *service) reserveStream(ctx context.Context) (*delivery, error) {
 	budget := s.reads.newReservation(ctx)
-	err := budget.runRead(budget.newFixedRead(min(forwardedStreamBytes, s.reads.getMaxResponseBytes())))
+	err := budget.reserveForwardedCall(s.Forwarder, min(forwardedStreamBytes, s.reads.getMaxResponseBytes()))
 	if err != nil {
 		return nil, err
 	}

@@ -61,11 +61,16 @@ func (l *Link) acquireCallSlot(ctx context.Context) error {
 	if l.callSlots.Acquire(ctx, 1) != nil {
 		return context.Cause(ctx)
 	}
-	if time.Since(startTime) >= retryPeriod && l.isDisconnected() {
+	if l.IsQueuedCallExpired(startTime) {
 		l.callSlots.Release(1)
 		return status.ErrWriteNotSent
 	}
 	return nil
+}
+
+// IsQueuedCallExpired reports whether a call that has waited since startTime must fail without an attempt.
+func (l *Link) IsQueuedCallExpired(startTime time.Time) bool {
+	return time.Since(startTime) >= retryPeriod && l.isDisconnected()
 }
 
 func convertSizeError(err error, maxResponseBytes int) error {

@@ -53,6 +53,11 @@ func (s *Standby) ForwardRangeStream(request *pb.RangeRequest, client pb.KV_Rang
 	return s.useLink(client.Context(), func(link *Link) error { return link.ForwardRangeStream(request, client) })
 }
 
+// IsQueuedCallExpired is that method of Link.
+func (s *Standby) IsQueuedCallExpired(startTime time.Time) bool {
+	return time.Since(startTime) >= retryPeriod && s.isDisconnected()
+}
+
 // ForwardStream is that method of Link.
 func (s *Standby) ForwardStream(method string, client grpc.ServerStream) error {
 	return s.useLink(client.Context(), func(link *Link) error {

@@ -1,0 +1,37 @@
+package api
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/voskar-cloud/revstore/internal/membudget"
+	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/upstream"
+)
+
+// leaderlessBackend implements only GetStatus.
+type leaderlessBackend struct{ Backend }
+
+func (leaderlessBackend) GetStatus() status.Status { return status.Status{} }
+
+func TestForwardedListsThatWaitForMemoryFailInTimeWithoutServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link, startTime := upstream.NewLink(upstream.Config{}), time.Now()
+		s := newService(Config{Backend: leaderlessBackend{}, Memory: membudget.MinBudget, Forwarder: link}.applyDefaults())
+		var calls errgroup.Group
+		for range 120 {
+			calls.Go(func() error {
+				_, err := s.forwardUnary(t.Context(), pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b"), Limit: 10_000})
+				return err
+			})
+		}
+		require.ErrorIs(t, calls.Wait(), status.ErrWriteNotSent)
+		require.LessOrEqual(t, time.Since(startTime), defaultRequestTimeout)
+		require.True(t, new(allocation).tryGrow(s.reads.pools[largeClass], s.reads.getMaxResponseBytes()), "all memory is released")
+	})
+}
