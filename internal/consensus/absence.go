@@ -79,6 +79,53 @@ func (n *Node) handleSilences(silences map[uint64]time.Duration) {
 	}
 }
 
+// sendIndirectPings pings each voter that is recorded as absent, or soon will be, through each active follower.
+func (n *Node) sendIndirectPings() {
+	lead, current := n.leadership, n.applied.Membership
+	if n.now < lead.pingTime {
+		return
+	}
+	lead.pingTime = n.now + n.config.ElectionTimeout
+	voterIDs := slices.DeleteFunc(current.ListVoterIDs(), func(id uint64) bool { return id == n.id })
+	for _, targetID := range voterIDs {
+		silence := max(lead.followers.GetSilence(targetID, n.now), n.getSilence(targetID))
+		if silence < absenceTimeout/2 && !slices.Contains(current.AbsentIDs, targetID) {
+			continue
+		}
+		for _, relayID := range voterIDs {
+			if relayID != targetID && lead.followers.IsActive(relayID, n.now, n.config.ElectionTimeout) {
+				n.sendControl(relayID, control{Ping: &indirectPing{LeaderID: n.id, RelayID: relayID, TargetID: targetID}})
+			}
+		}
+	}
+}
+
+func (n *Node) handleIndirectPing(from uint64, ping indirectPing) {
+	switch {
+	case n.id == ping.LeaderID:
+		if n.leadership != nil {
+			n.leadership.pingReturnTimes[ping] = n.now
+		}
+	case n.id == ping.TargetID:
+		// An untrusted voter cannot replace a rebooted one, so it must be recorded as absent.
+		if n.recovery.IsTrusted() {
+			n.sendControl(from, control{Ping: &ping})
+		}
+	case from == ping.LeaderID:
+		n.sendControl(ping.TargetID, control{Ping: &ping})
+	default:
+		n.sendControl(ping.LeaderID, control{Ping: &ping})
+	}
+}
+
+// listRelayIDs returns this leader, and the followers through which voter id has answered it within absenceTimeout.
+func (n *Node) listRelayIDs(id uint64) []uint64 {
+	return slices.DeleteFunc(n.applied.Membership.ListVoterIDs(), func(relayID uint64) bool {
+		returnTime, hasReturned := n.leadership.pingReturnTimes[indirectPing{LeaderID: n.id, RelayID: relayID, TargetID: id}]
+		return relayID != n.id && (!hasReturned || n.now-returnTime >= absenceTimeout)
+	})
+}
+
 // recordAppendProgress records that follower id is receiving a large append. Flow control bounds the appends to a voter
 // that acknowledges none. It does not bound probes, so those are no progress.
 func (n *Node) recordAppendProgress(id uint64) {

@@ -39,6 +39,9 @@ type leadership struct {
 	observedCommitIndex uint64
 	// absentProgress covers the absent voters that count in this term.
 	absentProgress map[uint64]voterProgress
+	// pingTime is the earliest time of the next indirect pings. pingReturnTimes holds the last return of each.
+	pingTime        time.Duration
+	pingReturnTimes map[indirectPing]time.Duration
 	// transmissionExpiry is the time until which Raft's own quorum check, which sees only complete responses, is suspended.
 	transmissionExpiry time.Duration
 	// lastChangeIndex must be applied before the next membership change is appended.
@@ -57,6 +60,7 @@ func (n *Node) startLeadership() {
 		acknowledgingIDs: map[uint64]bool{},
 		resendTimes:      map[uint64]time.Duration{},
 		absentProgress:   map[uint64]voterProgress{},
+		pingReturnTimes:  map[indirectPing]time.Duration{},
 		catchUps:         map[uint64]*catchup.Stream{},
 		sequencer:        proposal.NewSequencer(n.config.StateMachine.IsUrgentCommand),
 		lastChangeIndex:  n.lastIndex,
@@ -131,6 +135,7 @@ func (n *Node) tickLeader() {
 		}
 	}
 	lead.sequencer.DropExpiredRecords()
+	n.sendIndirectPings()
 	n.updateAbsence()
 	n.transferIfImpaired()
 	n.sendHeartbeats()

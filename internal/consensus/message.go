@@ -51,6 +51,8 @@ type control struct {
 	ReceivingTerm uint64 `json:"receivingTerm,omitempty"`
 	// Silences holds the time since the last message of each voter that the sender does not hear.
 	Silences map[uint64]time.Duration `json:"silences,omitempty"`
+	// Ping tests whether a voter that does not answer the leader answers a follower.
+	Ping *indirectPing `json:"ping,omitempty"`
 	// StalledIDs precedes a resignation, and names the absent voters that the next leader should not count.
 	StalledIDs []uint64 `json:"stalledIDs,omitempty"`
 	// TransfereeID asks the leader to continue a transfer to that voter, in which it was elected instead.
@@ -60,6 +62,13 @@ type control struct {
 	RemainingVoterIDs []uint64 `json:"remainingVoterIDs,omitempty"`
 	// Committed is the last entry that the sender has applied, after its removal or another change of the voters.
 	Committed *logentry.Position `json:"committed,omitempty"`
+}
+
+// indirectPing travels from the leader through the relay to the target, and returns on the same path.
+type indirectPing struct {
+	LeaderID uint64 `json:"leaderID"`
+	RelayID  uint64 `json:"relayID"`
+	TargetID uint64 `json:"targetID"`
 }
 
 func decodeMessage(data []byte) (message, error) {

@@ -62,6 +62,7 @@ func (n *Node) getLiveness(id uint64) membership.Liveness {
 		LacksData:    lacksData,
 		IsCaughtUp:   isActive && !lacksData && matchIndex > 0 && matchIndex+maxPromotionLag >= n.commitIndex,
 		IsLongSilent: n.isLongSilent(id),
+		RelayIDs:     n.listRelayIDs(id),
 	}
 }
 

@@ -190,3 +190,99 @@ func TestScenarioExcludedCandidateCountsNoFurtherAbsentVoter(t *testing.T) {
 		}
 	})
 }
+
+// absenceDelay exceeds the silence after which a leader records voters as absent.
+const absenceDelay = 35 * time.Second
+
+// Only the leader's links to a minority fail. Then as many other voters stop, the leader among them, and the links return.
+func TestScenarioVotersThatAnswerFollowersAreNotAbsent(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		for _, direction := range []string{"from", "to", "from and to"} {
+			t.Run(fmt.Sprintf("%d voters without messages %s the leader", voterCount, direction), func(t *testing.T) {
+				runScenario(t, voterCount, func(c *cluster, members []*member) {
+					stopClients(c)
+					leader, disconnected := members[:1], members[voterCount/2+1:]
+					if direction != "to" {
+						c.undoAfter(longOutage, c.network.blockLinks(leader, disconnected))
+					}
+					if direction != "from" {
+						c.undoAfter(longOutage, c.network.blockLinks(disconnected, leader))
+					}
+					if c.runUntil(absenceDelay, func() bool { return len(c.membership.AbsentIDs) > 0 }) {
+						c.reportViolation("voters that answer every follower were recorded as absent")
+					}
+					stopMembers(members[:voterCount/2]...)
+					requireProgress(c, members[voterCount/2:]...)
+				})
+			})
+		}
+	}
+}
+
+// recordAbsenceOfThirdVoter kills the last of three members, and waits until the other two have recorded it as absent.
+func recordAbsenceOfThirdVoter(c *cluster, members []*member) {
+	stopClients(c)
+	members[2].kill()
+	members[2].restartAfter(longOutage)
+	c.runFor(absenceDelay)
+	requireCondition(c, "the absent voter is recorded", func() bool { return len(members[1].process.lastStatus.Membership.AbsentIDs) > 0 })
+}
+
+func TestScenarioAbsenceEndsWhenVoterAnswersFollowers(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		recordAbsenceOfThirdVoter(c, members)
+		disconnectMembers(c, members[:1], members[2:])
+		startMembers(members[2])
+		requireCondition(c, "the record is cleared", func() bool { return len(members[1].process.lastStatus.Membership.AbsentIDs) == 0 })
+		stopMembers(members[0])
+		requireProgress(c, members[1:]...)
+	})
+}
+
+// In each case the silent voters cannot take part in the recovery of a rebooted one, so the record is needed.
+func TestScenarioVotersThatCannotReplaceRebootedOneAreAbsent(t *testing.T) {
+	for name, test := range map[string]struct {
+		voterCount  int
+		injectFault func(c *cluster, members []*member)
+	}{
+		"stopped": {3, func(_ *cluster, members []*member) { stopMembers(members[2]) }},
+		"send-only": {3, func(c *cluster, members []*member) {
+			c.undoAfter(longOutage, c.network.blockLinks(members[:2], members[2:]))
+		}},
+		"unverified": {3, func(c *cluster, members []*member) {
+			disconnectMembers(c, members[:1], members[2:])
+			stopMembers(members[2])
+			startMembers(members[2])
+		}},
+		"connected to one follower": {5, func(c *cluster, members []*member) { disconnectMembers(c, members[:2], members[3:]) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, test.voterCount, func(c *cluster, members []*member) {
+				stopClients(c)
+				test.injectFault(c, members)
+				c.runFor(absenceDelay)
+				requireCondition(c, "the absent voters are recorded", func() bool { return len(c.membership.AbsentIDs) > 0 })
+				stopMembers(members[0])
+				startMembers(members[0])
+				requireProgress(c, members[:test.voterCount/2+1]...)
+			})
+		})
+	}
+}
+
+// The absent voter of three returns while the leader is cut off. If it could commit with the follower, the leader would
+// not know everything that the follower has promised, and would let it vote after the loss of its disk.
+func TestScenarioAbsentVoterOfThreeCommitsNothing(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		recordAbsenceOfThirdVoter(c, members)
+		reconnect := disconnectMembers(c, members[:1], members[1:])
+		startMembers(members[2])
+		c.workload.isStopped = false
+		c.workload.startClients(80 * time.Millisecond)
+		c.runFor(3 * time.Second)
+		stopMembers(members[2])
+		c.eraseDisk(members[1])
+		reconnect()
+		requireProgress(c, members[:2]...)
+	})
+}

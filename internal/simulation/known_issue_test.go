@@ -22,6 +22,20 @@ func TestMajorityServesAfterFullPowerLoss(t *testing.T) {
 	t.Skip("expected failure: three of five voters wait for the others after a full power loss")
 }
 
+// This test is expected to fail: see journal/bugs/absent-voter-of-three-cannot-replace-another.md.
+func TestAbsentVoterOfThreeReplacesFailedOne(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		recordAbsenceOfThirdVoter(c, members)
+		stopMembers(members[1])
+		startMembers(members[2])
+		isAcknowledged := startWrite(c, members[0])
+		if c.runUntil(10*time.Second, func() bool { return *isAcknowledged }) {
+			c.reportViolation("the expected failure did not occur: remove the skip, and the known issue")
+		}
+	})
+	t.Skip("expected failure: a voter of three that was recorded as absent forms no quorum with one other")
+}
+
 // This test is expected to fail: see journal/bugs/undetectable-rollback.md.
 func TestRollbackWithinChangeTimeToleranceLosesNoWrite(t *testing.T) {
 	c := newCluster(1, getTraceWriter())

@@ -96,6 +96,16 @@ var scriptedBugs = []plantedBug{
 	{"AbsenceIsRecordedDespiteRestarts", []edit{
 		{"consensus/absence.go", "len(silences) > 0", "false"},
 	}, "until the absent voters are recorded"},
+	{"VotersThatAnswerFollowersAreNotAbsent", []edit{{"consensus/leader.go", "n.sendIndirectPings()", ""}}, "were recorded as absent"},
+	{"AbsenceEndsWhenVoterAnswersFollowers", []edit{
+		{"consensus/membership/policy.go", "m.hasReachableVoter(m.AbsentIDs, getLiveness)", "false"},
+	}, "until the record is cleared"},
+	{"VotersThatCannotReplaceRebootedOneAreAbsent", []edit{
+		{"consensus/absence.go", "n.recovery.IsTrusted()", "true"},
+	}, "until the absent voters are recorded"},
+	{"AbsentVoterOfThreeCommitsNothing", []edit{
+		{"consensus/membership/tracker.go", "> rule.getMaxAbsentCount()", "> max(1, rule.getMaxAbsentCount())"},
+	}, "revision [0-9]+ changed"},
 	{"StalledAbsentVoterYieldsToHealthyOne", []edit{
 		{"consensus/membership/tracker.go", " || slices.Contains(t.excludedIDs, from)", ""},
 	}, "no progress"},

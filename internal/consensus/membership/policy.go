@@ -12,6 +12,8 @@ type Liveness struct {
 	IsCaughtUp bool
 	// IsLongSilent reports a silence that is long enough to record the member as absent.
 	IsLongSilent bool
+	// RelayIDs lists the leader, and the followers that the member has recently answered while it was trusted.
+	RelayIDs []uint64
 }
 
 // CheckChange returns the leader's reason for refusing change, or the empty Refusal.
@@ -43,15 +45,26 @@ func (m Membership) CheckChange(change Change, getLiveness func(id uint64) Liven
 // PlanAbsence returns the change that records the other voters as absent once the cluster has long run on a bare
 // majority, or that clears the record as soon as one of them is back. An empty record is also needed after a change of
 // the voters, because any change that the new voters commit ends the quorums of the previous ones.
+// A voter that answers every present follower is not absent: with them it is a majority that outlasts the leader.
 func (m Membership) PlanAbsence(getLiveness func(id uint64) Liveness) (change Change, isNeeded bool) {
 	change.Operation = operationSetAbsent
 	if len(m.PreviousVoterIDs) > 0 {
 		return change, true
 	}
 	if len(m.AbsentIDs) > 0 {
-		return change, slices.ContainsFunc(m.AbsentIDs, func(id uint64) bool { return getLiveness(id).IsActive })
+		return change, slices.ContainsFunc(m.AbsentIDs, func(id uint64) bool { return getLiveness(id).IsActive }) ||
+			m.hasReachableVoter(m.AbsentIDs, getLiveness)
 	}
 	voterCount := len(m.ListVoterIDs())
 	change.AbsentIDs = slices.DeleteFunc(m.ListVoterIDs(), func(id uint64) bool { return !getLiveness(id).IsLongSilent })
-	return change, len(change.AbsentIDs) > 0 && voterCount-len(change.AbsentIDs) == GetMajority(voterCount)
+	return change, len(change.AbsentIDs) > 0 && voterCount-len(change.AbsentIDs) == GetMajority(voterCount) &&
+		!m.hasReachableVoter(change.AbsentIDs, getLiveness)
+}
+
+// hasReachableVoter reports whether the RelayIDs of one of absentIDs include all voters outside absentIDs.
+func (m Membership) hasReachableVoter(absentIDs []uint64, getLiveness func(id uint64) Liveness) bool {
+	return slices.ContainsFunc(absentIDs, func(absentID uint64) bool {
+		coveredIDs := slices.Concat(absentIDs, getLiveness(absentID).RelayIDs)
+		return !slices.ContainsFunc(m.ListVoterIDs(), func(id uint64) bool { return !slices.Contains(coveredIDs, id) })
+	})
 }

@@ -43,8 +43,9 @@
 // A record of absent voters narrows the quorums, and the fence covers only the narrowed ones. Two properties keep that
 // safe, and neither depends on time:
 //
-//   - The record is a configuration change like any other, so it may be made at any moment. The silence after which a
-//     leader makes it, and the peers' reports of that silence, decide only whether a later reboot has to wait.
+//   - The record is a configuration change like any other, so it may be made at any moment. The same holds for
+//     clearing it. The silence after which a leader makes it, the peers' reports of that silence, and the indirect pings
+//     that prevent or clear it, decide only which later failure causes a wait.
 //   - A campaign and the leadership that follows it count one set of absent voters, which only grows and never exceeds
 //     what a quorum may contain. Raft keeps a counted acknowledgement for the whole term, so a leader never exchanges a
 //     voter of that set, even a stalled one. It steps down, and the next term starts with an empty set. Excluding the
