@@ -36,7 +36,7 @@ A mount id changes when a container restarts, and is reused before Linux 6.8. Th
 
 The fallback first failed open in four ways, all found by reading: a failed `statx` gave a constant, an older kernel's `statx` succeeded with a zero or reusable id, a masked `boot_id` read as empty, and ZFS, Btrfs and network file systems can return to a snapshot without a remount. Each now gives no identity, so the member recovers as after a reboot. That costs availability on those systems when a process restarts while only a bare majority runs. The list names the file systems that are accepted, so that an unknown one is safe.
 
-A process that synced in a loop was killed at a random moment, 300 times for each size, at a load average of 30 or more. The next start was verified 299 times with 4 KiB groups and 296 times with 64 KiB groups. A kill inside a write or a long preemption before it would explain the rest; we did not separate the two. An unverified start is safe, and only needs more peers.
+A process that synced in a loop was killed at a random moment, 300 times for each size, at a load average of 30 or more. The next start was verified 299 times with 4 KiB groups and 296 times with 64 KiB groups. The rest were [kills inside a write](bugs/kill-inside-log-write-unverified.md). An unverified start is safe, and only needs more peers.
 
 ## Bugs that the design went through
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -15,6 +16,7 @@ const (
 	endMagic      = "STOP" // differs from groupMagic in every byte, so that damage cannot turn one into the other
 
 	tagBytes         = 20 // magic, file sequence, offset
+	timedMarkerBytes = 32 // tag, wall time, checksum
 	groupHeaderBytes = 112
 	entryHeaderBytes = 25
 
@@ -66,6 +68,26 @@ func appendTag(buffer []byte, magic string, sequence uint64, offset int64) []byt
 func hasTag(content []byte, magic string, sequence uint64, offset int64) bool {
 	var tag [tagBytes]byte
 	return bytes.HasPrefix(content[offset:], appendTag(tag[:0], magic, sequence, offset))
+}
+
+// appendTimedMarker appends an end marker that also records the wall time of a write which completes no group.
+func appendTimedMarker(buffer []byte, sequence uint64, offset int64, wallTime time.Time) []byte {
+	start := len(buffer)
+	buffer = byteOrder.AppendUint64(appendTag(buffer, endMagic, sequence, offset), uint64(wallTime.UnixNano()))
+	return byteOrder.AppendUint32(buffer, computeChecksum(buffer[start:]))
+}
+
+// decodeMarkerTime returns the zero time if the content of file sequence has no intact timed marker at offset.
+func decodeMarkerTime(content []byte, sequence uint64, offset int64) time.Time {
+	data := content[offset:]
+	if len(data) < timedMarkerBytes {
+		return time.Time{}
+	}
+	wallTime := time.Unix(0, int64(byteOrder.Uint64(data[tagBytes:])))
+	if !bytes.HasPrefix(data, appendTimedMarker(nil, sequence, offset, wallTime)) {
+		return time.Time{}
+	}
+	return wallTime
 }
 
 // encode overwrites the first groupHeaderBytes of group.

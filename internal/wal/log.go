@@ -30,6 +30,8 @@ const (
 	sealFractionDivisor = 16
 	// Sync prepares the next file itself once the active one has this multiple of Options.SegmentBytes.
 	maxGrowthFactor = 2
+	// minPageBytes divides every page size. SIGKILL ends a write only between two pages.
+	minPageBytes = 4 << 10
 )
 
 // Options configures a Log. A zero field selects its default.
@@ -93,7 +95,7 @@ type Log struct {
 }
 
 // IsVerified reports whether, at Open, the log was marked complete and its files were provably those last written:
-// same boot, mount and directory, and no modification after the last group. If not, Open has cleared the mark.
+// same boot, mount and directory, and no modification after its own last write. If not, Open has cleared the mark.
 func (l *Log) IsVerified() bool { return l.isVerified }
 
 // SetComplete durably records whether the log holds everything that this member has ever promised.
@@ -172,7 +174,7 @@ func (l *Log) truncateSuffix(index uint64) {
 	}
 }
 
-// Sync makes everything appended durable, with one write and one sync.
+// Sync makes everything appended durable, with one sync.
 func (l *Log) Sync() error {
 	if l.failure != nil || !l.isDirty {
 		return l.failure
@@ -200,10 +202,7 @@ func (l *Log) writeGroup(successor *logFile) error {
 		payloadBytes: uint64(len(payload)), payloadChecksum: computeChecksum(payload),
 	}
 	group := appendTag(l.buffer, endMagic, file.sequence, endOffset)
-	// The clock is read last, because Open compares its value with the change time that the write sets.
-	header.wallUnixNanos = uint64(l.options.Clock.ReadWall().UnixNano())
-	header.encode(group, file.sequence, l.writeOffset)
-	if err := file.writeDurably(group, l.writeOffset); err != nil {
+	if err := l.writeEncodedGroup(&header, group); err != nil {
 		l.failure = fmt.Errorf("write log: %w", err)
 		return l.failure
 	}
@@ -224,6 +223,23 @@ func (l *Log) writeGroup(successor *logFile) error {
 	}
 	l.evictEntries()
 	return nil
+}
+
+// writeEncodedGroup fills in the header of group, and makes group durable at l.writeOffset.
+func (l *Log) writeEncodedGroup(header *groupHeader, group []byte) error {
+	file := l.activeFile
+	if l.isVerifiable() && l.writeOffset%minPageBytes+int64(len(group)) > minPageBytes {
+		// A header before a partial payload looks like damage to a synced group, so an end marker stays until the rest is written.
+		appendTimedMarker(group[:0], file.sequence, l.writeOffset, l.options.Clock.ReadWall())
+		if _, err := file.WriteAt(group, l.writeOffset); err != nil {
+			return err
+		}
+		group = group[:groupHeaderBytes]
+	}
+	// The clock is read last, because Open compares its value with the change time that the write sets.
+	header.wallUnixNanos = uint64(l.options.Clock.ReadWall().UnixNano())
+	header.encode(group, file.sequence, l.writeOffset)
+	return file.writeDurably(group, l.writeOffset)
 }
 
 func (l *Log) evictEntries() {

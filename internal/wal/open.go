@@ -191,6 +191,10 @@ func (o *opener) recoverLog(scans []*fileScan, last *fileScan, locationHash uint
 	if err != nil {
 		return err
 	}
+	o.state.isComplete = o.isVerified
+	if err := o.recordWriteTime(); err != nil {
+		return err
+	}
 	return last.file.writeDurably(group, last.lastOffset)
 }
 

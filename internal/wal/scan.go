@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"time"
 )
 
 // fileScan is the result of decoding one file.
@@ -13,8 +14,10 @@ type fileScan struct {
 	lastHeader *groupHeader // nil if the file has no intact group
 	lastOffset int64        // of the last intact group
 	endOffset  int64        // after the last intact group
-	// hasEndMarker is true if nothing was written after the last intact group.
+	// hasEndMarker is true if no group was completed after the last intact one.
 	hasEndMarker bool
+	// markerTime is the wall time in the end marker, or the zero time.
+	markerTime time.Time
 }
 
 type scannedEntry struct {
@@ -36,6 +39,7 @@ func (s *fileScan) decodeContent(content []byte) error {
 		if header == nil || header.payloadBytes > uint64(int64(len(content))-start) ||
 			header.payloadChecksum != computeChecksum(content[start:][:header.payloadBytes]) {
 			s.hasEndMarker = hasTag(content, endMagic, sequence, s.endOffset)
+			s.markerTime = decodeMarkerTime(content, sequence, s.endOffset)
 			return cmp.Or(s.checkNoLaterGroup(content), s.checkNotTruncated(cmp.Or(header, s.lastHeader)))
 		}
 		s.lastHeader, s.lastOffset, s.endOffset = header, s.endOffset, start+int64(header.payloadBytes)

@@ -45,7 +45,9 @@ func (l *Log) extendActiveFile(addedBytes int64) error {
 		return err
 	}
 	for ; offset < endOffset && err == nil; offset += int64(len(zeroes)) {
-		_, err = file.WriteAt(zeroes[:min(int64(len(zeroes)), endOffset-offset)], offset)
+		if err = l.recordWriteTime(); err == nil {
+			_, err = file.WriteAt(zeroes[:min(int64(len(zeroes)), endOffset-offset)], offset)
+		}
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
 		l.reservedBytes = endOffset

@@ -37,6 +37,23 @@ func (l *Log) verifyFiles(last, active *fileScan, locationHash uint64, moveTime 
 		return false, err
 	}
 	writeTime := time.Unix(0, int64(header.wallUnixNanos))
-	return lastIdentity.ChangeTime.Sub(writeTime).Abs() <= ChangeTimeTolerance &&
-		activeIdentity.ChangeTime.Sub(writeTime) <= ChangeTimeTolerance && !moveTime.After(writeTime), nil
+	matchesMarker := func(changeTime time.Time) bool { return changeTime.Sub(active.markerTime).Abs() <= ChangeTimeTolerance }
+	isLastUnchanged := lastIdentity.ChangeTime.Sub(writeTime).Abs() <= ChangeTimeTolerance || matchesMarker(lastIdentity.ChangeTime)
+	isActiveUnchanged := activeIdentity.ChangeTime.Sub(writeTime) <= ChangeTimeTolerance || matchesMarker(activeIdentity.ChangeTime)
+	return isLastUnchanged && isActiveUnchanged && !moveTime.After(writeTime), nil
+}
+
+// isVerifiable reports whether the end marker may record a time. In a log that Open has not verified, a time would make the
+// next Open verify a restored copy.
+func (l *Log) isVerifiable() bool { return l.state.isComplete && l.state.locationHash != 0 }
+
+// recordWriteTime precedes a write that completes no group, so that the change time which it sets matches the end marker
+// if the process is killed. It does nothing for a log that cannot be verified, and never waits for space.
+func (l *Log) recordWriteTime() error {
+	if !l.isVerifiable() || l.writeOffset+timedMarkerBytes > l.activeFile.sizeBytes {
+		return nil
+	}
+	marker := appendTimedMarker(nil, l.activeFile.sequence, l.writeOffset, l.options.Clock.ReadWall())
+	_, err := l.activeFile.WriteAt(marker, l.writeOffset)
+	return err
 }
