@@ -11,7 +11,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/membudget"
@@ -36,6 +38,8 @@ const (
 	renewalCheckInterval     = 25 * time.Millisecond
 )
 
+var errRepetitionFailed = grpcstatus.Error(codes.Unavailable, "revstore: no upstream server has renewed the lease")
+
 // Renewer renews leases on another server. See upstream.Renewer.
 type Renewer interface {
 	// RenewLease does not block. It calls callback exactly once, and that must not block.
@@ -55,6 +59,8 @@ type renewalCall struct {
 	ctx    context.Context
 	// maxAttemptCount is 2 if the call can use FallbackRenewer, and otherwise 1.
 	maxAttemptCount int
+	// isRepetition is true if the caller is a proxy's FallbackRenewer.
+	isRepetition bool
 	// wake signals the end of an attempt.
 	wake chan struct{}
 	// pending holds the renewals whose response is not sent, in request order.
@@ -130,8 +136,8 @@ func (s *service) isRenewalHeartbeat(ctx context.Context) bool {
 		len(metadata.ValueFromIncomingContext(ctx, grpcserver.RenewalHeartbeatKey)) > 0
 }
 
-// shouldRefuseRenewals reports that a new stream would be redirected. After any error but a refusal, clientv3 waits
-// 500 ms and can select this server again.
+// shouldRefuseRenewals reports that a new stream would be redirected. gRPC repeats a refused call on its next endpoint
+// unless the client has already used the stream. After an error, clientv3 waits 500 ms and can select this server again.
 func (s *service) shouldRefuseRenewals() bool {
 	if s.FallbackRenewer == nil || !s.FallbackRenewer.IsDisconnected() {
 		return false
@@ -151,6 +157,7 @@ func (s *service) serveRenewals(stream pb.Lease_LeaseKeepAliveServer) error {
 	call := &renewalCall{service: s, stream: stream, ctx: stream.Context(), maxAttemptCount: 1, wake: make(chan struct{}, 1)}
 	if s.hasFallbackRenewer(call.ctx) {
 		call.maxAttemptCount++
+		call.isRepetition = len(metadata.ValueFromIncomingContext(call.ctx, grpcserver.RepeatedRenewalKey)) > 0
 	}
 	requests, receiveError := make(chan *pb.LeaseKeepAliveRequest), make(chan error, 1)
 	go func() { receiveError <- call.receiveRequests(requests) }()
@@ -209,6 +216,9 @@ func (c *renewalCall) startRenewal(request *pb.LeaseKeepAliveRequest) {
 	c.pending = append(c.pending, started)
 	c.unansweredRenewalCount.Add(1)
 	switch {
+	case c.Proxy != nil && c.isRepetition:
+		// With two attempts at each proxy, a chain would double a slow renewal at every hop.
+		started.finishAttempt(nil, errRepetitionFailed)
 	case c.Proxy != nil:
 		c.Renewer.RenewLease(started, request, started.finishAttempt)
 	case !c.Backend.GetStatus().IsServing:

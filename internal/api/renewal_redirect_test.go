@@ -2,7 +2,10 @@ package api_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"log/slog"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,6 +17,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/api"
@@ -288,4 +292,64 @@ func TestNoRenewalIsAppliedAfterItsResponse(t *testing.T) {
 		t.Skip("expected failure: the first copy of a renewal is not withdrawn once it has been sent")
 	case <-member.ctx.Done():
 	}
+}
+
+func TestChainOfProxiesAddsOneCopyOfSlowRenewalPerHop(t *testing.T) {
+	const proxyCount = 5
+	member := startServerWithLease(t, api.Config{}, 1)
+	last := member
+	for range proxyCount {
+		last, _ = startRenewingProxy(t, last)
+	}
+	member.backend.dropsProposals.Store(true)
+	require.NoError(t, last.openRenewalStream(t).Send(&pb.LeaseKeepAliveRequest{ID: renewedLeaseID}))
+	require.Eventually(t, func() bool { return member.backend.queuedProposalCount.Load() > 0 }, testTimeout, time.Millisecond)
+	// A loaded machine can end sessions, whose renewals are sent again.
+	require.Never(t, func() bool { return member.backend.queuedProposalCount.Load() >= 1<<proxyCount }, 3*time.Second, observationPeriod)
+}
+
+func TestFallbackLeavesSessionWhoseMemberLosesItsLeader(t *testing.T) {
+	member := startForwardingMember(t)
+	config := newUpstreamConfig(member)
+	var hasLeft atomic.Bool
+	config.Logger = slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+		hasLeft.CompareAndSwap(false, attribute.String() == "cause=it has lost its leader")
+		return attribute
+	}}))
+	fallback := upstream.NewLink(config).NewFallbackRenewer()
+	t.Cleanup(fallback.Close)
+	require.Eventually(t, fallback.ProbeLeader, testTimeout, time.Millisecond)
+	member.removeLeader()
+	require.Eventually(t, func() bool { return fallback.ProbeLeader() && hasLeft.Load() }, testTimeout, time.Millisecond)
+}
+
+func TestFallbackDoesNotRepeatRenewalThatItsOnlyServerRedirects(t *testing.T) {
+	member := startServerWithLease(t, api.Config{}, 1)
+	fallback := startLinkToAny(t, member).NewFallbackRenewer()
+	t.Cleanup(fallback.Close)
+	member.backend.dropsProposals.Store(true)
+	member.removeLeader()
+	require.Eventually(t, func() bool {
+		proposalCount, result := member.backend.queuedProposalCount.Load(), make(chan error, 1)
+		fallback.RenewLease(member.ctx, &pb.LeaseKeepAliveRequest{ID: renewedLeaseID}, func(_ *pb.LeaseKeepAliveResponse, err error) { result <- err })
+		return errors.Is(<-result, status.ErrRenewalWithoutLeader) && member.backend.queuedProposalCount.Load() == proposalCount+1
+	}, testTimeout, time.Millisecond)
+}
+
+func TestClientLeavesFollowerThatCannotSend(t *testing.T) {
+	follower, _ := startFollowerWithoutFallback(t)
+	follower.backend.dropsProposals.Store(true)
+	follower.backend.isLeaderUnreachable.Store(true)
+	requireRedirect(t, follower)
+	if follower.connection.GetState() == connectivity.Ready {
+		t.Skip("expected failure: the follower stays among the endpoints that gRPC selects, and each attempt costs clientv3 500 ms")
+	}
+}
+
+func TestRenewerTakesResetOfItsStreamForRedirect(t *testing.T) {
+	upstreamProxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Renewer: disconnectedRenewer{}, FallbackRenewer: disconnectedRenewer{}})
+	result := make(chan error, 1)
+	startLinkToAny(t, upstreamProxy).NewRenewer().RenewLease(upstreamProxy.ctx, &pb.LeaseKeepAliveRequest{ID: renewedLeaseID},
+		func(_ *pb.LeaseKeepAliveResponse, err error) { result <- err })
+	require.ErrorIs(t, <-result, status.ErrRenewalWithoutLeader)
 }

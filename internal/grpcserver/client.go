@@ -18,6 +18,9 @@ const ForwardedKey = "revstore-forwarded"
 // RenewalHeartbeatKey is the metadata of a Delta.Subscribe call that only monitors a connection for lease renewals.
 const RenewalHeartbeatKey = "revstore-renewal-heartbeat"
 
+// RepeatedRenewalKey is the metadata of a stream on which a proxy sends the second copies of renewals.
+const RepeatedRenewalKey = "revstore-repeated-renewals"
+
 // SharedConnectionKey is the metadata of a call whose connection also carries the calls of other clients, as a proxy's does.
 const SharedConnectionKey = "revstore-shared-connection"
 

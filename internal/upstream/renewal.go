@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -153,6 +154,9 @@ func (r *Renewer) markContext(ctx context.Context) context.Context {
 	if r.marksCalls {
 		return metadata.AppendToOutgoingContext(ctx, grpcserver.ForwardedKey, "renewals")
 	}
+	if r.standby != nil {
+		return metadata.AppendToOutgoingContext(ctx, grpcserver.RepeatedRenewalKey, "true")
+	}
 	return ctx
 }
 
@@ -200,6 +204,10 @@ func (r *Renewer) runStreams(link *Link) error {
 			return err
 		}
 		err = convertError(context.Background(), r.runStream(session))
+		// gRPC reveals the code of a reset only in this text.
+		if grpcstatus.Code(err) == codes.Unavailable && strings.Contains(err.Error(), "REFUSED_STREAM") {
+			err = status.ErrRenewalWithoutLeader
+		}
 		// A member whose disk is full refuses renewals, but keeps its subscriptions.
 		if errors.Is(err, status.ErrWriteNotSent) || r.standby != nil && grpcstatus.Code(err) == codes.Unavailable {
 			session.endSession(err)
@@ -216,8 +224,14 @@ func (r *Renewer) runStreams(link *Link) error {
 	}
 }
 
+// canChangeServer is false for the Renewer of a shared link, and for the fallback of a proxy with one endpoint.
+func (r *Renewer) canChangeServer() bool {
+	return r.standby != nil && (r.marksCalls || len(r.standby.Config.ListEndpoints()) > 1)
+}
+
 // requeueRenewals follows a stream that has ended with err, which is nil if it was idle or late.
 func (r *Renewer) requeueRenewals(err error) (hasRenewals bool) {
+	canChangeServer := r.canChangeServer()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.sent, r.unsent = nil, slices.DeleteFunc(append(r.sent, r.unsent...), func(renewal *pendingRenewal) bool {
@@ -226,7 +240,7 @@ func (r *Renewer) requeueRenewals(err error) (hasRenewals bool) {
 		}
 		renewal.failureCount++
 		hasFailed := renewal.failureCount == maxCallAttempts || grpcstatus.Code(err) != codes.Unavailable ||
-			r.standby == nil && errors.Is(err, status.ErrRenewalWithoutLeader) // It would use the same session again.
+			!canChangeServer && errors.Is(err, status.ErrRenewalWithoutLeader)
 		if hasFailed {
 			renewal.finishRenewal(nil, err)
 		}
@@ -256,6 +270,7 @@ func (r *Renewer) runStream(session *Session) error {
 		receiveError <- r.receiveResponses(stream, &lateRenewals)
 		cancel()
 	}()
+	canChangeServer := r.canChangeServer()
 	for isIdle := false; ; {
 		renewals, pendingCount := r.takeUnsentRenewals()
 		if isIdle && pendingCount == 0 {
@@ -267,7 +282,7 @@ func (r *Renewer) runStream(session *Session) error {
 			_ = stream.Send(renewal.request) // The receive reports the cause of a failure.
 		}
 		var responseCheck <-chan time.Time
-		if r.standby != nil && pendingCount > 0 {
+		if pendingCount > 0 && canChangeServer {
 			if session.hasLeader() && r.detachLateRenewals(&lateRenewals) {
 				stopCancellation()
 				session.endSession(errRenewalLate)

@@ -39,6 +39,7 @@ const (
 
 var (
 	errSecondConnection = errors.New("a session has only one connection")
+	errLeaderLost       = errors.New("it has lost its leader")
 	errNoDeltaService   = errors.New("the server has no Delta service; it is etcd, or a revstore that needs an upgrade")
 )
 
@@ -101,7 +102,11 @@ func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, err
 	go func() {
 		var err error
 		for err == nil {
+			hadLeader := session.hasLeader()
 			err = session.receiveHeartbeat(heartbeats)
+			if err == nil && l.config.acceptsForwardedHeartbeats && hadLeader && !session.hasLeader() {
+				err = errLeaderLost // The server forwards only a call that starts while it has no leader.
+			}
 		}
 		session.endSession(err)
 	}()

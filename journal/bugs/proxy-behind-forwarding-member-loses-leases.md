@@ -13,3 +13,5 @@ Chains were first left out, for fear that two proxies which list each other woul
 **Open.** A proxy that has never had a session is not ready, and refuses renewals too. It does not know its cluster yet, so it could not tell whether the lease that it renews is its client's.
 
 **Tests.** `TestProxyRenewsThroughItsOnlyMemberWhileThatForwards` and `TestSecondProxyRenewsThroughMemberThatForwards` in `internal/api`. `TestNewProxyRenewsThroughMemberThatForwards` is the expected failure.
+
+**Second round.** An independent model tester (lease fixes) confirmed the original cases, from 0 to 15 of 15 leases, and still lost up to 10 of 60 leases of 3 s. The second connection had opened while the member still named its leader, and was replaced only a second later. It now ends as soon as its server loses the leader. With one endpoint, it also no longer reconnects for a late renewal. `TestFallbackLeavesSessionWhoseMemberLosesItsLeader` shows the first part.

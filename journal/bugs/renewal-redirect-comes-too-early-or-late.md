@@ -6,11 +6,11 @@
 
 **Cause.** A fallback counted as useful if its server named a leader, which a follower that only hears one does too. The test of the follower began after 500 ms, and waited for the fallback's connect timeout. A member without a leader ended the stream after 500 ms, even while its fallback was about to answer.
 
-**Fix.** A fallback counts once its server has confirmed a read barrier. The follower's test begins after 250 ms, and while its barrier is overdue, new streams are reset, so that gRPC opens them on the next endpoint at once. A member without a leader waits for a fallback that counts.
+**Fix.** A fallback counts once its server has confirmed a read barrier. The follower's test begins after 250 ms, and while its barrier is overdue, new streams are reset. A member without a leader waits for a fallback that counts.
 
 **Regression.** The first version gave that barrier 250 ms, so a healthy follower 300 ms from its leader redirected every renewal. An independent model tester (lease fixes) lost 10 of 15 leases. Now one barrier serves all streams and outlasts them, and its timeout is twice the last round trip, from 250 ms to 2 s. `TestFollowerOnSlowLinkStopsRedirectingRenewals` shows it.
 
-**Results.** The first case passes. Before the reset was added, the second kept 13 or 14 of 15 leases. The third went from 0 to 12 or 13 of 15.
+**Results.** The first case passes. The second went from 34 lost leases of 350 to [4 of 750](short-lease-expires-during-redirects.md). The third went from 0 to 12 or 13 of 15.
 
 **Open.** For its first round trips, a fallback on a slow link cannot be told from one that is cut off. Waiting longer would lose the leases of clients that have a better endpoint.
 

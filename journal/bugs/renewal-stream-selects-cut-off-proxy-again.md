@@ -6,7 +6,7 @@
 
 **Cause.** The proxy accepted the stream, and ended it with a status. gRPC repeats no call that a server has begun to process.
 
-**Fix.** A proxy whose two connections reach no leader resets a new renewal stream with `REFUSED_STREAM`. gRPC's client repeats such a call at once on its next endpoint. Closing the client's connection was rejected, since that ends its watchers too.
+**Fix.** A proxy whose two connections reach no leader resets a new renewal stream with `REFUSED_STREAM`. gRPC's client repeats such a call at once on its next endpoint, though for clientv3 [only if the reset wins a race](short-lease-expires-during-redirects.md). Closing the client's connection was rejected, since that ends its watchers too.
 
 **Cost.** gRPC repeats a call only once, so a second cut-off proxy, or another call between the two selections, can still cost 500 ms. With one endpoint, the error names the reset instead of the missing leader.
 
