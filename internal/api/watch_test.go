@@ -129,3 +129,21 @@ func TestIdleWatcherResumesAfterBrokenConnection(t *testing.T) {
 	require.ErrorIs(t, response.Err(), rpctypes.ErrCompacted, "the expected failure did not occur: remove the skip, and the known issue")
 	t.Skip("expected failure: a watcher without progress_notify resumes at a revision that has left the window")
 }
+
+// This test is expected to fail: see journal/bugs/final-progress-becomes-bookmark.md.
+func TestWatcherWithoutProgressNotifyReceivesNoProgress(t *testing.T) {
+	s := startTestServer(t, api.Config{})
+	idle := s.openWatchStream(s.ctx, t)
+	for range 3 {
+		_, err := s.client.Put(s.ctx, "other", "value")
+		require.NoError(t, err)
+	}
+	_, err := client.Wrap(s.client).Purge(s.ctx, 0)
+	require.NoError(t, err)
+	s.Shutdown(s.ctx)
+
+	response, err := idle.Recv()
+	require.NoError(t, err, "the expected failure did not occur: remove the skip, and the known issue")
+	require.Empty(t, response.Events)
+	t.Skip("expected failure: the final progress reaches a watcher without progress_notify, and kube-apiserver turns it into a bookmark")
+}

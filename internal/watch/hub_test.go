@@ -132,3 +132,19 @@ func TestValueFromDeltaIsNotCopied(t *testing.T) {
 	require.NoError(t, err)
 	require.Same(t, &value[0], &responses[0].Events[1].ReadOnlyData()[0])
 }
+
+// This test is expected to fail: see journal/bugs/idle-watcher-of-member-compacted.md.
+func TestIdleWatcherSurvivesSnapshotAfterPurge(t *testing.T) {
+	store := newTestStore(t, watch.Config{})
+	idle := store.watchPrefix("idle")
+	for range 3 {
+		store.applyWrites(write{"other", "value"})
+	}
+	store.unpublished = nil // A snapshot publishes a revision without its changes.
+	store.discardBefore(store.engine.GetRevision())
+
+	responses := idle.pollAll()
+	require.Len(t, responses, 1, "the expected failure did not occur: remove the skip, and the known issue")
+	require.NotZero(t, responses[0].CompactRevision)
+	t.Skip("expected failure: an idle watcher ends as compacted if its member has missed revisions that are purged")
+}
