@@ -223,3 +223,8 @@ func (s *testServer) openWatchStream(ctx context.Context, t *testing.T) pb.Watch
 	require.True(t, response.Created)
 	return stream
 }
+
+// stubForwarder is the base of the fake forwarders. Their calls never expire.
+type stubForwarder struct{ api.Forwarder }
+
+func (stubForwarder) IsQueuedCallExpired(time.Time) bool { return false }

@@ -302,7 +302,7 @@ func TestReadWaitsBeyondTimeoutWhileEarlierResponsesAreInProgress(t *testing.T) 
 
 // suspendedForwarder answers each unary call once resumed is closed.
 type suspendedForwarder struct {
-	api.Forwarder
+	stubForwarder
 	resumed chan struct{}
 }
 

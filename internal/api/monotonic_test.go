@@ -15,7 +15,7 @@ import (
 
 // staleForwarder answers serializable reads at serializableRevision, and default reads at upstreamRevision.
 type staleForwarder struct {
-	api.Forwarder
+	stubForwarder
 	serializableRevision atomic.Int64
 }
 

@@ -91,7 +91,7 @@ func TestLaterPageIsRefusedAfterPurge(t *testing.T) {
 // laggingProxy holds every range until isIntermediate is set. Its upstream server is at upstreamRevision.
 type laggingProxy struct {
 	api.Proxy
-	api.Forwarder
+	stubForwarder
 	storage.Engine
 	isIntermediate atomic.Bool
 }

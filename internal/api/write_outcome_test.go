@@ -37,7 +37,7 @@ func TestProposedRestoreStreamIsNeverReportedAsNotApplied(t *testing.T) {
 }
 
 // oversizedForwarder receives a response that exceeds every limit.
-type oversizedForwarder struct{ api.Forwarder }
+type oversizedForwarder struct{ stubForwarder }
 
 func (oversizedForwarder) ForwardUnary(context.Context, string, any, bool, int) (mem.BufferSlice, error) {
 	return nil, status.ResponseSizeError{SizeBytes: 1 << 30}
