@@ -27,7 +27,7 @@ const (
 	maxSentTxnCount = 1024
 	// txnTimeout is etcd's request timeout.
 	txnTimeout = 7 * time.Second
-	// A result above largeResultBytes can delay those behind it on the stream.
+	// Results that add up to more than largeResultBytes can delay those behind them on the stream.
 	largeResultBytes = 16 << 10
 )
 
@@ -46,8 +46,9 @@ type txnStream struct {
 	canceledIDs []uint64
 	// pending has the sent and the unsent transactions. It is nil after the stream has ended.
 	pending map[uint64]chan<- txnResult
-	// largeResultTime is when the last result above largeResultBytes arrived.
+	// largeResultTime is when resultBytes last exceeded largeResultBytes, and was reset.
 	largeResultTime time.Time
+	resultBytes     int
 }
 
 type txnResult struct {
@@ -60,7 +61,7 @@ type txnResult struct {
 func (l *Link) ExecuteTxn(callerCtx context.Context, command []byte) (response []byte, err error) {
 	ctx, cancel := context.WithTimeoutCause(callerCtx, txnTimeout, rpctypes.ErrGRPCTimeout)
 	defer cancel()
-	results := make(chan txnResult, 1)
+	results, startTime := make(chan txnResult, 1), time.Now()
 	err = l.runCall(ctx, false, func(session *Session) error {
 		id, err := session.txns.addTxn(session, command, results)
 		if err != nil {
@@ -68,7 +69,7 @@ func (l *Link) ExecuteTxn(callerCtx context.Context, command []byte) (response [
 		}
 		result, hasResult := receiveResult(ctx, results)
 		// The server applies the same timeout, but its result can wait behind large ones.
-		for !hasResult && callerCtx.Err() == nil && session.txns.isBehindLargeResults(id) {
+		for !hasResult && callerCtx.Err() == nil && session.mayBeBehindLargeResults(id, startTime) {
 			waitCtx, cancel := context.WithTimeout(callerCtx, deltapb.HeartbeatInterval)
 			result, hasResult = receiveResult(waitCtx, results)
 			cancel()
@@ -95,11 +96,14 @@ func receiveResult(ctx context.Context, results <-chan txnResult) (result txnRes
 	}
 }
 
-// isBehindLargeResults reports whether the transaction id was sent, and a large result has arrived within txnTimeout.
-func (s *txnStream) isBehindLargeResults(id uint64) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return (len(s.unsent) == 0 || id < s.unsent[0].Id) && time.Since(s.largeResultTime) < txnTimeout
+// mayBeBehindLargeResults reports whether the transaction id was sent, and large results have arrived within txnTimeout.
+// Those that a proxy receives are not visible here, so one with a leader gets until maxLinkDelay after startTime.
+func (s *Session) mayBeBehindLargeResults(id uint64, startTime time.Time) bool {
+	txns, state := &s.txns, s.state.Load()
+	mayProxyWait := state.GetHopCount() > 0 && state.GetLeaderId() != 0 && time.Since(startTime) < maxLinkDelay
+	txns.mutex.Lock()
+	defer txns.mutex.Unlock()
+	return (len(txns.unsent) == 0 || id < txns.unsent[0].Id) && (mayProxyWait || time.Since(txns.largeResultTime) < txnTimeout)
 }
 
 func (s *txnStream) addTxn(session *Session, command []byte, results chan<- txnResult) (id uint64, err error) {
@@ -189,8 +193,9 @@ func (s *txnStream) deliverResults(results []*deltapb.TxnResult) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, result := range results {
-		if len(result.Response) > largeResultBytes {
-			s.largeResultTime = time.Now()
+		s.resultBytes += len(result.Response)
+		if s.resultBytes > largeResultBytes {
+			s.largeResultTime, s.resultBytes = time.Now(), 0
 		}
 		s.finishTxn(result.Id, txnResult{result.Response, grpcstatus.Error(codes.Code(result.ErrorCode), result.ErrorMessage)})
 	}

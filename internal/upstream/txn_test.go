@@ -1,0 +1,48 @@
+package upstream
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/voskar-cloud/revstore/api/deltapb"
+)
+
+func TestSentTxnTimesOutOnlyIfNoResultsCanDelayIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		state *deltapb.ServerState
+		// resultBytes arrive for other transactions in each of the first resultCount seconds.
+		resultBytes, resultCount int
+		expectedDuration         time.Duration
+	}{
+		"member":                    {&deltapb.ServerState{LeaderId: 1}, 0, 0, txnTimeout},
+		"member with small results": {&deltapb.ServerState{LeaderId: 1}, largeResultBytes, 10, 10*time.Second + txnTimeout},
+		"proxy":                     {&deltapb.ServerState{LeaderId: 1, HopCount: 1}, 0, 0, maxLinkDelay},
+		"proxy without leader":      {&deltapb.ServerState{HopCount: 1}, 0, 0, txnTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				link, session := NewLink(Config{}), &Session{Context: t.Context()}
+				session.txns = txnStream{maxUnsentBytes: minUnsentBytes, wake: make(chan struct{}, 1), pending: map[uint64]chan<- txnResult{}}
+				session.state.Store(test.state)
+				session.recordReceive()
+				link.current.Store(&sessionSlot{session: session})
+				go func() {
+					<-session.txns.wake
+					session.txns.takeBatch()
+					for range test.resultCount {
+						time.Sleep(time.Second)
+						session.txns.deliverResults([]*deltapb.TxnResult{{Response: make([]byte, test.resultBytes)}})
+					}
+				}()
+				startTime := time.Now()
+				_, err := link.ExecuteTxn(t.Context(), nil)
+				require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
+				require.Equal(t, test.expectedDuration, time.Since(startTime))
+			})
+		})
+	}
+}
