@@ -55,7 +55,7 @@ With D and E down, C reboots. A and B cannot rule out that C formed a quorum wit
 
 The price is one case in which plain Raft is available and we are not: after 30 s on A, B and C, both A and B fail, and only then D and E return. No rule can allow both this and C's reboot, because A and B cannot tell the two apart. Reboots are the more common event, and `revctl member attest` overrides the wait. The record is cleared within a heartbeat of any absent member's return.
 
-With three voters a quorum can contain no absent one, so the same price is due after one further failure. [It was kept](bugs/absent-voter-of-three-cannot-replace-another.md). A voter that only the leader cannot reach [is not recorded](bugs/reachable-voter-recorded-as-absent.md), because it can itself report to a rebooted member.
+With three voters a quorum can contain no absent one, so the same price is due after one further failure. [It was kept](bugs/absent-voter-of-three-cannot-replace-another.md). A voter that only the leader cannot reach [is not recorded](bugs/reachable-voter-recorded-as-absent.md), because it can itself report to a rebooted member. One whose log is stalled [is recorded](bugs/stalled-voters-never-absent.md), because it cannot store a fence term.
 
 A power loss after which only A, B and C return also waits. The record may have been cleared with A, B and D, unknown to C, and A and B may both have been rolled back, which is within the fault model.
 

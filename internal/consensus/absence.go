@@ -10,6 +10,8 @@ import (
 const (
 	// silenceReportInterval is the period at which a member tells the others which voters it does not hear.
 	silenceReportInterval = time.Second
+	// minLogStall is the duration of one write from which a log counts as stalled. A slow disk stays below it.
+	minLogStall = 5 * time.Second
 	// These are multiples of the election timeout.
 	// minOwnSilenceTimeoutCount lets a voter answer a new leader before the silence from before its term counts.
 	minOwnSilenceTimeoutCount = 4
@@ -32,6 +34,25 @@ type absenceState struct {
 type voterProgress struct {
 	index       uint64
 	advanceTime time.Duration
+}
+
+// logStall is a follower's report of a stalled log.
+type logStall struct{ duration, reportTime time.Duration }
+
+// getLogStall returns the duration of this member's current write of the log, or zero if that is below minLogStall.
+func (n *Node) getLogStall() time.Duration {
+	if duration := n.now - n.appends.busySince; n.appends.isBusy && duration >= minLogStall {
+		return duration
+	}
+	return 0
+}
+
+// getReportedLogStall returns the getLogStall of follower id. A report outlasts the activity that its heartbeat response shows.
+func (n *Node) getReportedLogStall(id uint64) time.Duration {
+	if stall := n.leadership.logStalls[id]; n.now-stall.reportTime <= 2*n.config.ElectionTimeout {
+		return stall.duration
+	}
+	return 0
 }
 
 // getSilence returns the time since the last message of member id.
@@ -107,8 +128,8 @@ func (n *Node) handleIndirectPing(from uint64, ping indirectPing) {
 			n.leadership.pingReturnTimes[ping] = n.now
 		}
 	case n.id == ping.TargetID:
-		// An untrusted voter cannot replace a rebooted one, so it must be recorded as absent.
-		if n.recovery.IsTrusted() {
+		// An untrusted or stalled voter cannot replace a rebooted one, so it must be recorded as absent.
+		if n.recovery.IsTrusted() && n.getLogStall() == 0 {
 			n.sendControl(from, control{Ping: &ping})
 		}
 	case from == ping.LeaderID:

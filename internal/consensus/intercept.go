@@ -37,6 +37,9 @@ func (n *Node) handleRaftMessage(from uint64, raftMessage *raftpb.Message) {
 	case raftpb.MsgApp, raftpb.MsgReadIndexResp:
 		isAdmitted = true
 	case raftpb.MsgHeartbeat:
+		if stall := n.getLogStall(); stall > 0 {
+			n.sendControl(from, control{LogStall: stall})
+		}
 		isAdmitted = n.checkHeartbeat(raftMessage)
 	case raftpb.MsgSnap:
 		n.handleSnapshotRequest(raftMessage)
@@ -153,6 +156,9 @@ func (n *Node) checkFollowerResponse(response *raftpb.Message) bool {
 		}
 	}
 	isAcknowledgement := response.GetType() == raftpb.MsgAppResp && !response.GetReject()
+	if isAcknowledgement {
+		delete(n.leadership.logStalls, id)
+	}
 	if isAcknowledgement && !n.leadership.acknowledgingIDs[id] && response.GetIndex() >= max(1, n.getProgress(id).Match) {
 		n.leadership.acknowledgingIDs[id] = true
 	}

@@ -39,6 +39,8 @@ type leadership struct {
 	observedCommitIndex uint64
 	// absentProgress covers the absent voters that count in this term.
 	absentProgress map[uint64]voterProgress
+	// logStalls holds the last report of each follower that has acknowledged nothing since.
+	logStalls map[uint64]logStall
 	// pingTime is the earliest time of the next indirect pings. pingReturnTimes holds the last return of each.
 	pingTime        time.Duration
 	pingReturnTimes map[indirectPing]time.Duration
@@ -60,6 +62,7 @@ func (n *Node) startLeadership() {
 		acknowledgingIDs: map[uint64]bool{},
 		resendTimes:      map[uint64]time.Duration{},
 		absentProgress:   map[uint64]voterProgress{},
+		logStalls:        map[uint64]logStall{},
 		pingReturnTimes:  map[indirectPing]time.Duration{},
 		catchUps:         map[uint64]*catchup.Stream{},
 		sequencer:        proposal.NewSequencer(n.config.StateMachine.IsUrgentCommand),
@@ -76,10 +79,10 @@ func (n *Node) getProgress(id uint64) (progress tracker.Progress) {
 	return progress
 }
 
-// canAcknowledge reports whether member id has the state that it needs to accept the leader's entries.
+// canAcknowledge reports whether member id has the state and the working log that it needs to accept the leader's entries.
 func (n *Node) canAcknowledge(id uint64) bool {
 	needsSnapshot := n.getProgress(id).State == tracker.StateSnapshot && n.leadership.catchUps[id] == nil
-	return id == n.id || n.leadership.acknowledgingIDs[id] && !needsSnapshot
+	return id == n.id || n.leadership.acknowledgingIDs[id] && !needsSnapshot && n.getReportedLogStall(id) == 0
 }
 
 // getStableCommitIndex returns an index up to which the log on disk holds only committed entries.

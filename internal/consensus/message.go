@@ -51,6 +51,8 @@ type control struct {
 	ReceivingTerm uint64 `json:"receivingTerm,omitempty"`
 	// Silences holds the time since the last message of each voter that the sender does not hear.
 	Silences map[uint64]time.Duration `json:"silences,omitempty"`
+	// LogStall precedes a heartbeat response, and is the time for which the sender has waited for one write of its log.
+	LogStall time.Duration `json:"logStall,omitempty"`
 	// Ping tests whether a voter that does not answer the leader answers a follower.
 	Ping *indirectPing `json:"ping,omitempty"`
 	// StalledIDs precedes a resignation, and names the absent voters that the next leader should not count.

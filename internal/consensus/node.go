@@ -230,6 +230,8 @@ func (n *Node) handleMessage(from uint64, received *message) {
 		n.recordAppendProgress(from)
 	case received.control.Silences != nil:
 		n.handleSilences(received.control.Silences)
+	case received.control.LogStall > 0 && n.leadership != nil:
+		n.leadership.logStalls[from] = logStall{duration: received.control.LogStall, reportTime: n.now}
 	case received.control.Ping != nil:
 		n.handleIndirectPing(from, *received.control.Ping)
 	case received.control.StalledIDs != nil:

@@ -61,7 +61,8 @@ func (n *Node) getLiveness(id uint64) membership.Liveness {
 		IsActive:     isActive,
 		LacksData:    lacksData,
 		IsCaughtUp:   isActive && !lacksData && matchIndex > 0 && matchIndex+maxPromotionLag >= n.commitIndex,
-		IsLongSilent: n.isLongSilent(id),
+		IsStalled:    n.getReportedLogStall(id) > 0,
+		IsLongSilent: n.isLongSilent(id) || n.getReportedLogStall(id) >= absenceTimeout,
 		RelayIDs:     n.listRelayIDs(id),
 	}
 }

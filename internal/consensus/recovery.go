@@ -53,6 +53,7 @@ func (n *Node) buildReport() rejoin.Report {
 		IsTrusted: n.recovery.IsTrusted(),
 		HasLeader: n.leaderID != raft.None,
 		IsLearner: !isCommittedVoter,
+		IsStalled: n.getLogStall() > 0,
 		Rules:     rules,
 	}
 }
@@ -118,7 +119,11 @@ func (n *Node) describeWait() Wait {
 	})
 	isNeededVoterSilent := n.election.GetLeaderlessDuration(n.now) >= silenceTimeout &&
 		slices.ContainsFunc(silentIDs, func(id uint64) bool { return !slices.Contains(current.AbsentIDs, id) })
-	silent := " (unreachable: " + cmp.Or(current.FormatMembers(silentIDs), "none") + ")"
+	silent := " (unreachable: " + cmp.Or(current.FormatMembers(silentIDs), "none")
+	if stalledIDs := n.recovery.ListStalledIDs(); len(stalledIDs) > 0 {
+		silent += "; running, but the disk needs space or repair: " + current.FormatMembers(stalledIDs)
+	}
+	silent += ")"
 	hearsAllVoters := len(silentIDs) == 0
 	switch {
 	case n.recovery.IsProbing() && n.applied.Index == 0:

@@ -106,6 +106,14 @@ var scriptedBugs = []plantedBug{
 	{"AbsentVoterOfThreeCommitsNothing", []edit{
 		{"consensus/membership/tracker.go", "> rule.getMaxAbsentCount()", "> max(1, rule.getMaxAbsentCount())"},
 	}, "revision [0-9]+ changed"},
+	{"StalledVotersAreRecordedAsAbsent", []edit{
+		{"consensus/reconfigure.go", " || n.getReportedLogStall(id) >= absenceTimeout", ""},
+	}, "until the absent voters are recorded"},
+	{"StalledMajorityRecordsNoAbsence", []edit{
+		{"consensus/membership/policy.go", "getLiveness(id).IsStalled && !getLiveness(id).IsLongSilent", "false"},
+	}, "no progress"},
+	{"WaitNamesStalledVoter", []edit{{"consensus/recovery.go", "n.getLogStall() > 0", "false"}}, "until the wait names"},
+	{"StalledMemberCountsForNoChange", []edit{{"consensus/leader.go", " && n.getReportedLogStall(id) == 0", ""}}, "expected a refusal"},
 	{"StalledAbsentVoterYieldsToHealthyOne", []edit{
 		{"consensus/membership/tracker.go", " || slices.Contains(t.excludedIDs, from)", ""},
 	}, "no progress"},

@@ -12,4 +12,4 @@
 
 **Test.** `TestScenarioMemberWithoutDataCountsForNoChange`, for both changes.
 
-**Not changed.** The record of absent voters is still cleared by a heartbeat response. Keeping it longer would only restrict the quorums while the member recovers.
+**Not changed.** The record of absent voters is still cleared by a heartbeat response, [unless the log is stalled](stalled-voters-never-absent.md). Keeping it longer would only restrict the quorums while the member recovers.

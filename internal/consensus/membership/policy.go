@@ -6,11 +6,14 @@ import "slices"
 type Liveness struct {
 	// IsActive reports that the member is the leader, or has answered it within an election timeout.
 	IsActive bool
-	// LacksData reports that the member acknowledges no entries until it has fetched a snapshot or finished its recovery.
+	// LacksData reports that the member acknowledges no entries until it has fetched a snapshot, finished its recovery or
+	// ended a stall.
 	LacksData bool
+	// IsStalled reports that the member answers heartbeats, but has waited for seconds for one write of its log.
+	IsStalled bool
 	// IsCaughtUp reports that the member is active and that its log is close to the commit index.
 	IsCaughtUp bool
-	// IsLongSilent reports a silence that is long enough to record the member as absent.
+	// IsLongSilent reports a silence or a stall that is long enough to record the member as absent.
 	IsLongSilent bool
 	// RelayIDs lists the leader, and the followers that the member has recently answered while it was trusted.
 	RelayIDs []uint64
@@ -52,8 +55,12 @@ func (m Membership) PlanAbsence(getLiveness func(id uint64) Liveness) (change Ch
 		return change, true
 	}
 	if len(m.AbsentIDs) > 0 {
-		return change, slices.ContainsFunc(m.AbsentIDs, func(id uint64) bool { return getLiveness(id).IsActive }) ||
-			m.hasReachableVoter(m.AbsentIDs, getLiveness)
+		isBack := func(id uint64) bool { return getLiveness(id).IsActive && !getLiveness(id).IsStalled }
+		return change, slices.ContainsFunc(m.AbsentIDs, isBack) || m.hasReachableVoter(m.AbsentIDs, getLiveness)
+	}
+	if slices.ContainsFunc(m.ListVoterIDs(), func(id uint64) bool { return getLiveness(id).IsStalled && !getLiveness(id).IsLongSilent }) {
+		// The record could not commit, and would keep an absent voter that recovers first from replacing this one.
+		return change, false
 	}
 	voterCount := len(m.ListVoterIDs())
 	change.AbsentIDs = slices.DeleteFunc(m.ListVoterIDs(), func(id uint64) bool { return !getLiveness(id).IsLongSilent })

@@ -44,8 +44,8 @@
 // safe, and neither depends on time:
 //
 //   - The record is a configuration change like any other, so it may be made at any moment. The same holds for
-//     clearing it. The silence after which a leader makes it, the peers' reports of that silence, and the indirect pings
-//     that prevent or clear it, decide only which later failure causes a wait.
+//     clearing it. The silence or stalled log for which a leader makes it, the peers' reports of these, and the indirect
+//     pings that prevent or clear it, decide only which later failure causes a wait.
 //   - A campaign and the leadership that follows it count one set of absent voters, which only grows and never exceeds
 //     what a quorum may contain. Raft keeps a counted acknowledgement for the whole term, so a leader never exchanges a
 //     voter of that set, even a stalled one. It steps down, and the next term starts with an empty set. Excluding the

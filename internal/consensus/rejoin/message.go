@@ -26,6 +26,8 @@ type Report struct {
 	// IsLearner reports that the reporter is not a voter as of its commit index. No entry was then committed by
 	// counting its acknowledgement, so its log, with which it could not campaign, is no floor.
 	IsLearner bool `json:"isLearner,omitempty"`
+	// IsStalled reports that the sender cannot write its log, and so can neither store a fence term nor commit a barrier.
+	IsStalled bool `json:"isStalled,omitempty"`
 	// Rules is the result of membership.Tracker.ListQuorumRules.
 	Rules []membership.QuorumRule `json:"rules,omitempty"`
 	// Barrier is set by a leader once the entry that it appended for Nonce is committed.

@@ -77,6 +77,11 @@ func (r *Recovery) HasCaughtUp(durableLast logentry.Position) bool {
 	return r.phase == phaseCatchingUp && !durableLast.IsBefore(r.floor)
 }
 
+// ListStalledIDs returns the reporters of the current round whose logs are stalled, in ascending order.
+func (r *Recovery) ListStalledIDs() []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.reports)), func(id uint64) bool { return !r.reports[id].IsStalled })
+}
+
 // MarkTrusted ends the protocol.
 func (r *Recovery) MarkTrusted() { *r = Recovery{config: r.config} }
 
