@@ -11,6 +11,11 @@ import (
 	"slices"
 	"strings"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
@@ -37,6 +42,39 @@ func (n *node) newStandby(current *instance, identity *bootstrap.Identity) *upst
 		ListEndpoints: listEndpoints, Dial: n.dialForwardingConnection, ClusterID: identity.Cluster.ID,
 		Logger: n.logger.With(slog.String("purpose", "forwarding calls")),
 	}}
+}
+
+// wrapForwarder returns the forwarder of a new instance. Only the first instance knows every revision that this process
+// has returned, so a later one cannot tell whether a forwarded serializable read has gone backwards.
+func (n *node) wrapForwarder(forwarder api.Forwarder) api.Forwarder {
+	if n.hasOpenedInstance {
+		return defaultReadForwarder{forwarder}
+	}
+	n.hasOpenedInstance = true
+	return forwarder
+}
+
+// defaultReadForwarder forwards serializable reads as default reads. Package api already does so for RangeStream.
+type defaultReadForwarder struct{ api.Forwarder }
+
+func (f defaultReadForwarder) ForwardUnary(
+	ctx context.Context, method string, request any, isIdempotent bool, maxResponseBytes int,
+) (mem.BufferSlice, error) {
+	if findFirstRange(request).GetSerializable() {
+		request = proto.Clone(request.(proto.Message))
+		findFirstRange(request).Serializable = false
+	}
+	return f.Forwarder.ForwardUnary(ctx, method, request, isIdempotent, maxResponseBytes)
+}
+
+// findFirstRange returns request if it is a range, its first operation if that is one, or nil. A transaction is
+// serializable only if all its operations are.
+func findFirstRange(request any) *pb.RangeRequest {
+	if txn, isTxn := request.(*pb.TxnRequest); isTxn && len(txn.Success)+len(txn.Failure) > 0 {
+		return slices.Concat(txn.Success, txn.Failure)[0].GetRequestRange()
+	}
+	rangeRequest, _ := request.(*pb.RangeRequest)
+	return rangeRequest
 }
 
 func (n *node) dialForwardingConnection(ctx context.Context, peerURL url.URL) (net.Conn, error) {

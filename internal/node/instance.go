@@ -151,8 +151,8 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 	current.standby = n.newStandby(current, identity)
 	current.renewer = upstream.NewMemberRenewer(current.standby.Config)
 	current.server = n.newAPIServer(api.Config{
-		Backend: current.Replica, Member: current.Replica, Admission: current.GetAdmission(), Forwarder: current.standby, Registry: registry,
-		Etcd: current.etcd, FallbackRenewer: current.renewer,
+		Backend: current.Replica, Member: current.Replica, Admission: current.GetAdmission(), Registry: registry,
+		Forwarder: n.wrapForwarder(current.standby), Etcd: current.etcd, FallbackRenewer: current.renewer,
 	})
 	return current, nil
 }

@@ -40,6 +40,8 @@ type node struct {
 	directory   *bootstrap.Directory
 	agent       *bootstrap.Agent
 	connections connectionLimits
+	// hasOpenedInstance is used only by runInstances.
+	hasOpenedInstance bool
 	// These are the instances that serve peers and clients. Both are nil while the member has no open replica.
 	peerInstance, clientInstance atomic.Pointer[instance]
 }
