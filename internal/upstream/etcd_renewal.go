@@ -12,6 +12,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
@@ -27,6 +28,9 @@ const (
 	minEtcdRenewalTimeout = time.Second
 	maxEtcdRenewalTimeout = 4 * time.Second
 )
+
+// etcdNoLeaderTimeout is how long etcd keeps a stream that requires a leader without one. It refuses a new stream at once.
+const etcdNoLeaderTimeout = 3 * time.Second
 
 // renewalStallTimeout bounds the wait for each response of a call after the first.
 const renewalStallTimeout = 500 * time.Millisecond
@@ -91,7 +95,7 @@ func (e *Etcd) renewLease(ctx context.Context, requests []byte) (renewalResult, 
 		index := max(0, slices.Index(endpoints, *preferred))
 		endpoints[0], endpoints[index] = endpoints[index], endpoints[0]
 	}
-	for timeout := minEtcdRenewalTimeout; ; timeout *= 2 {
+	for timeout, startTime := minEtcdRenewalTimeout, time.Now(); ; {
 		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
 		result, err := hedgeCall(attemptCtx, endpoints, func(hedgeCtx context.Context, endpoint url.URL) (renewalResult, error) {
 			callCtx, cancelCall := context.WithCancel(ctx)
@@ -105,6 +109,9 @@ func (e *Etcd) renewLease(ctx context.Context, requests []byte) (renewalResult, 
 			e.renewalEndpoint.Store(&result.endpoint)
 			return result, nil
 		case hasTimedOut && timeout < maxEtcdRenewalTimeout:
+			timeout *= 2
+		case errors.Is(err, rpctypes.ErrGRPCNoLeader) && time.Since(startTime) < etcdNoLeaderTimeout:
+			time.Sleep(attemptInterval)
 		case isStatus:
 			return result, err
 		default:

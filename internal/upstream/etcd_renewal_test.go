@@ -5,12 +5,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
@@ -91,5 +93,27 @@ func TestQueuedRenewalsShareCallsToEtcd(t *testing.T) {
 			require.EqualValues(t, leaseCount, client.renewedCount)
 			require.Less(t, leases.callCount.Load(), int64(leaseCount/10))
 		})
+	}
+}
+
+func TestRenewalOutlastsElectionOfEtcd(t *testing.T) {
+	for refusalCount, expectedErr := range map[int64]error{1: nil, math.MaxInt64: rpctypes.ErrGRPCNoLeader} {
+		client := &renewalBurst{t: t, leaseCount: 1, drained: make(chan struct{})}
+		var callCount atomic.Int64
+		server := grpc.NewServer(grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+			if callCount.Add(1) <= refusalCount {
+				return rpctypes.ErrGRPCNoLeader
+			}
+			return handler(server, stream)
+		}))
+		pb.RegisterLeaseServer(server, &stallingLeaseServer{started: client.drained, maxResponseCount: 2})
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(server.Stop)
+		etcd := &upstream.Etcd{
+			GetEndpoints: func() []byte { return []byte("http://" + listener.Addr().String()) }, GetTLSConfig: func() *tls.Config { return nil },
+		}
+		require.ErrorIs(t, etcd.ForwardStream(pb.Lease_LeaseKeepAlive_FullMethodName, client), expectedErr)
 	}
 }
