@@ -202,26 +202,17 @@ func (s *service) serveUnary(ctx context.Context, method string, request any, ha
 	return response, err
 }
 
-// forwardStreamToEtcd ends a watch stream at the cutover, so that its client resumes on the store.
-func (s *service) forwardStreamToEtcd(stream grpc.ServerStream, info *grpc.StreamServerInfo) error {
-	ctx, cancel := context.WithCancelCause(stream.Context())
-	defer cancel(nil)
-	if info.IsClientStream {
-		go func() {
-			s.waitForCutover(ctx)
-			cancel(errCutOver)
-		}()
-	}
-	return s.Etcd.ForwardStream(info.FullMethod, migratingStream{stream, ctx, s, info.FullMethod})
-}
-
 // serveStream is serveUnary for a stream.
 func (s *service) serveStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 	if s.isServedByEtcd(stream.Context(), info.FullMethod) {
-		if info.FullMethod == pb.Lease_LeaseKeepAlive_FullMethodName {
+		switch info.FullMethod {
+		case pb.Lease_LeaseKeepAlive_FullMethodName:
 			return handler(server, stream) // It selects etcd or the store for each renewal.
+		case pb.Watch_Watch_FullMethodName:
+			return s.forwardWatchToEtcd(stream)
+		default:
+			return s.Etcd.ForwardStream(info.FullMethod, migratingStream{stream, stream.Context(), s, info.FullMethod})
 		}
-		return s.forwardStreamToEtcd(stream, info)
 	}
 	if info.FullMethod != pb.Maintenance_Snapshot_FullMethodName && !isEtcdCall(stream.Context(), info.FullMethod) {
 		return s.routeStream(server, stream, info.FullMethod, handler)

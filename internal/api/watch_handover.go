@@ -18,7 +18,6 @@ var errForwardingEnded = grpcstatus.Error(codes.Unavailable, "revstore: member n
 // watchHandover lets a watch handler send its last responses before the member ends the stream.
 type watchHandover struct {
 	grpc.ServerStream
-	// isRegistered stays false if the stream is forwarded to etcd.
 	isRegistered         atomic.Bool
 	requested, completed chan struct{}
 }

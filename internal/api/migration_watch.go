@@ -1,0 +1,103 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/wire"
+)
+
+const (
+	// progressRetryInterval separates the final progress requests, which etcd drops while a watcher is behind.
+	progressRetryInterval = 100 * time.Millisecond
+	// allWatchersID is the watch id of the response to a progress request.
+	allWatchersID = -1
+)
+
+// forwardWatchToEtcd ends the stream at the cutover, so that its client resumes on the store, or at a handover. A progress
+// response of etcd precedes the end, because the last event of an idle watcher may have left the window.
+func (s *service) forwardWatchToEtcd(stream grpc.ServerStream) error {
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	handover := registerHandover(ctx)
+	defer close(handover.completed)
+	watch := &etcdWatchStream{migratingStream: migratingStream{stream, ctx, s, pb.Watch_Watch_FullMethodName}}
+	watch.ending, watch.beginEnd = context.WithCancelCause(ctx)
+	go func() {
+		s.waitForCutover(watch.ending)
+		watch.beginEnd(errCutOver)
+	}()
+	go func() {
+		select {
+		case <-handover.requested:
+			watch.beginEnd(errForwardingEnded)
+		case <-watch.ending.Done():
+		}
+		time.AfterFunc(handoverTimeout, func() { cancel(context.Cause(watch.ending)) })
+	}()
+	return s.Etcd.ForwardStream(watch.method, watch)
+}
+
+// etcdWatchStream replaces the client's requests with progress requests once ending is done.
+type etcdWatchStream struct {
+	migratingStream
+	// The cause of ending is the status of the stream.
+	ending               context.Context
+	beginEnd             context.CancelCauseFunc
+	hasRequestedProgress atomic.Bool
+}
+
+// RecvMsg takes a *mem.BufferSlice. It never returns io.EOF, after which etcd would read no progress request.
+func (s *etcdWatchStream) RecvMsg(message any) (err error) {
+	if s.ending.Err() == nil {
+		var request mem.BufferSlice
+		result := make(chan error, 1)
+		go func() { result <- s.migratingStream.RecvMsg(&request) }()
+		select {
+		case err = <-result:
+			switch {
+			case errors.Is(err, errCutOver):
+				s.beginEnd(err)
+			case !errors.Is(err, io.EOF):
+				*message.(*mem.BufferSlice) = request
+				return err
+			case status.EndsAtHalfClose(s.ctx):
+				s.beginEnd(errForwardingEnded)
+			}
+		case <-s.ending.Done():
+		}
+		<-s.ending.Done()
+	}
+	if s.hasRequestedProgress.Swap(true) {
+		time.Sleep(progressRetryInterval)
+	}
+	if s.ctx.Err() != nil {
+		return context.Cause(s.ctx)
+	}
+	*message.(*mem.BufferSlice), err = wire.Codec{}.Marshal(&pb.WatchRequest{
+		RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}},
+	})
+	return err
+}
+
+func (s *etcdWatchStream) SendMsg(message any) error {
+	part, _ := message.(grpcserver.FirstPart)
+	var response pb.WatchResponse
+	isFinal := s.hasRequestedProgress.Load() && proto.Unmarshal(part.Buffers.Materialize(), &response) == nil &&
+		response.WatchId == allWatchersID && !response.Created
+	err := s.migratingStream.SendMsg(message)
+	if err == nil && isFinal {
+		return context.Cause(s.ending)
+	}
+	return err
+}

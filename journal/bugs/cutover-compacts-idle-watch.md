@@ -1,0 +1,15 @@
+# A watch that was idle for longer than the window ended as compacted at the cutover
+
+**Found by** an independent model tester (operator's tools).
+
+**How it showed.** Without any fault, a watch without `progress_notify` received an event through revstore while `follow` ran, and was idle for longer than `--history-retention`. After the cutover it received the compacted error.
+
+**Cause.** The cutover ended a forwarded stream without a final progress response, so clientv3 resumed at its last event, which had left the copy's window.
+
+**Fix.** At the cutover, the member stops passing on the client's requests, sends etcd a progress request every 100 ms, and ends the stream after the response. It does the same when it stops, or stops serving.
+
+**Cost.** etcd answers no progress request on a stream without watchers, or with one that is behind or starts at a future revision. Such a stream ends after 1 s, as before without progress.
+
+**Test.** `TestWatchThatIsForwardedToEtcdEndsWithProgress` in `internal/api`.
+
+**Rejected.** The member cannot write the response itself, because only etcd knows whether it has sent every event.
