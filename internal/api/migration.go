@@ -36,6 +36,9 @@ var (
 		`revstore: nothing was written, because a cutover is in progress or etcd has a CORRUPT alarm; if "revctl migrate cutover" has failed, repeat or abort it`)
 )
 
+// defaultReadSuffix clears the field serializable, number 7, of an encoded RangeRequest: the last value of a field counts.
+var defaultReadSuffix = mem.SliceBuffer{7 << 3, 0}
+
 // migrationServer implements migrationpb.MigrationServer.
 type migrationServer struct {
 	migrationpb.UnimplementedMigrationServer
@@ -179,7 +182,7 @@ func (s *service) serveUnary(ctx context.Context, method string, request any, ha
 			return nil, errFenced
 		}
 		if isReadRequest(request) || !s.isFencing() {
-			response, err := s.forwardUnaryToEtcd(ctx, method, request)
+			response, err := s.forwardToEtcdInOrder(ctx, method, request)
 			if !errors.Is(err, rpctypes.ErrGRPCCorrupt) {
 				return response, err
 			}
@@ -257,6 +260,10 @@ func (s migratingStream) RecvMsg(message any) error {
 	if err != nil {
 		return err
 	}
+	if s.method == pb.KV_RangeStream_FullMethodName {
+		request := message.(*mem.BufferSlice)
+		*request = append(*request, defaultReadSuffix) // See orderedForwarder.
+	}
 	return s.service.confirmMigration(s.ctx)
 }
 
@@ -269,6 +276,9 @@ func (s migratingStream) SendMsg(message any) error {
 	if err != nil {
 		response.Free()
 		return err
+	}
+	if s.method == pb.KV_RangeStream_FullMethodName {
+		s.service.recordForwardedRevision(decodeResponseHeader(s.method, response).Revision)
 	}
 	return s.ServerStream.SendMsg(message)
 }

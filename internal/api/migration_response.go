@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -19,7 +20,30 @@ import (
 // maxHeaderEndOffset bounds the offset at which the header of an encoded response ends.
 const maxHeaderEndOffset = 64
 
+// maxSerializableAttemptCount is the number of outdated answers of etcd after which a read becomes a default read.
+const maxSerializableAttemptCount = 8
+
 var errNotCopied = grpcstatus.Error(codes.Unavailable, "revstore: request timed out, because etcd answered it during the cutover")
+
+// forwardToEtcdInOrder is forwardInOrder for etcd. Successive calls reach different members, so a serializable read with
+// an outdated answer is first repeated as it is: a member that is cut off would not answer a default read.
+func (s *service) forwardToEtcdInOrder(ctx context.Context, method string, request any) (any, error) {
+	minRevision := s.forwardedRevision.Load()
+	for attemptCount := 1; ; attemptCount++ {
+		response, err := s.forwardUnaryToEtcd(ctx, method, request)
+		encoded, _ := response.(mem.BufferSlice)
+		revision := decodeRevision(encoded)
+		isOutdated := err == nil && revision < minRevision || errors.Is(err, rpctypes.ErrGRPCFutureRev)
+		if _, isSerializable := classifyRead(request); !isSerializable || !isOutdated {
+			s.recordForwardedRevision(revision)
+			return response, err
+		}
+		encoded.Free()
+		if attemptCount == maxSerializableAttemptCount {
+			request = copyAsDefaultRead(request)
+		}
+	}
+}
 
 // forwardUnaryToEtcd returns only a response that checkEtcdResponse accepts.
 func (s *service) forwardUnaryToEtcd(ctx context.Context, method string, request any) (any, error) {

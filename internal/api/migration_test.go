@@ -3,6 +3,7 @@ package api_test
 import (
 	"crypto/tls"
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -160,4 +161,70 @@ func TestStreamsThatPrecedeMigrationReceiveNoCopiedVersion(t *testing.T) {
 		require.LessOrEqual(t, response.GetRevision(), int64(1))
 	}
 	require.ErrorIs(t, err, mvcc.ErrMigrating)
+}
+
+// serializableReads maps a method to a function that returns the revision of a serializable read.
+var serializableReads = map[string]func(*testServer, *pb.RangeRequest) (int64, error){
+	"Range": func(s *testServer, request *pb.RangeRequest) (int64, error) {
+		response, err := s.kv.Range(s.ctx, request)
+		return response.GetHeader().GetRevision(), err
+	},
+	"Txn": func(s *testServer, request *pb.RangeRequest) (int64, error) {
+		response, err := s.kv.Txn(s.ctx, &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: request}}}})
+		return response.GetHeader().GetRevision(), err
+	},
+	"RangeStream": func(s *testServer, request *pb.RangeRequest) (int64, error) {
+		stream, err := s.kv.RangeStream(s.ctx, request)
+		if err != nil {
+			return 0, err
+		}
+		chunk, err := stream.Recv()
+		return chunk.GetRangeResponse().GetHeader().GetRevision(), err
+	},
+}
+
+// startCopyOfLaggingEtcd returns a member that has returned revision 2 from current. lagging is at revision 1.
+func startCopyOfLaggingEtcd(t *testing.T, firstMethod string, keepsCurrentMember bool) (member, lagging *testServer) {
+	current, lagging := startTestServer(t, api.Config{}), startTestServer(t, api.Config{})
+	_, err := current.kv.Put(current.ctx, &pb.PutRequest{Key: []byte("a")})
+	require.NoError(t, err)
+	var endpoints atomic.Value
+	endpoints.Store("http://" + current.client.Endpoints()[0])
+	etcd := &upstream.Etcd{GetEndpoints: func() []byte { return []byte(endpoints.Load().(string)) }, GetTLSConfig: func() *tls.Config { return nil }}
+	t.Cleanup(etcd.Close)
+	member = startTestServer(t, api.Config{Etcd: etcd})
+	member.startMigration(t)
+	_, err = serializableReads[firstMethod](member, &pb.RangeRequest{Key: []byte("a"), Serializable: true})
+	require.NoError(t, err)
+	if keepsCurrentMember {
+		endpoints.Store(endpoints.Load().(string) + ",http://" + lagging.client.Endpoints()[0])
+	} else {
+		endpoints.Store(lagging.client.Endpoints()[0]) // Another scheme closes the connection to current.
+	}
+	return member, lagging
+}
+
+func TestSerializableReadsDoNotGoBackAcrossMembersOfEtcd(t *testing.T) {
+	member, lagging := startCopyOfLaggingEtcd(t, "Range", true)
+	lagging.backend.isLeaderUnreachable.Store(true)
+	for index := range int64(200) {
+		revision, err := serializableReads["Range"](member, &pb.RangeRequest{Key: []byte("a"), Serializable: true, Revision: index / 2 % 2 * 2})
+		require.NoError(t, err)
+		require.EqualValues(t, 2, revision)
+	}
+}
+
+func TestSerializableReadWaitsForOnlyMemberOfEtcd(t *testing.T) {
+	for firstMethod := range serializableReads {
+		for method, readRevision := range serializableReads {
+			member, lagging := startCopyOfLaggingEtcd(t, firstMethod, false)
+			lagging.backend.catchUp.Store(new(func() {
+				_, err := lagging.kv.Put(lagging.ctx, &pb.PutRequest{Key: []byte("a")})
+				assert.NoError(t, err)
+			}))
+			revision, err := readRevision(member, &pb.RangeRequest{Key: []byte("a"), Serializable: true})
+			require.NoError(t, err)
+			assert.EqualValues(t, 2, revision, "%s after %s", method, firstMethod)
+		}
+	}
 }
