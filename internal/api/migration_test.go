@@ -194,7 +194,8 @@ func startCopyOfLaggingEtcd(t *testing.T, firstMethod string, keepsCurrentMember
 	t.Cleanup(etcd.Close)
 	member = startTestServer(t, api.Config{Etcd: etcd})
 	member.startMigration(t)
-	_, err = serializableReads[firstMethod](member, &pb.RangeRequest{Key: []byte("a"), Serializable: true})
+	// Only without keys does the response of current start with its header, as every response of etcd does.
+	_, err = serializableReads[firstMethod](member, &pb.RangeRequest{Key: []byte("absent"), Serializable: true})
 	require.NoError(t, err)
 	if keepsCurrentMember {
 		endpoints.Store(endpoints.Load().(string) + ",http://" + lagging.client.Endpoints()[0])

@@ -1,9 +1,11 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
+	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -25,13 +28,13 @@ const (
 )
 
 // forwardWatchToEtcd ends the stream at the cutover, so that its client resumes on the store, or at a handover. A progress
-// response of etcd precedes the end, because the last event of an idle watcher may have left the window.
+// response of etcd precedes the end if the last event of an idle watcher may have left the newer half of the window.
 func (s *service) forwardWatchToEtcd(stream grpc.ServerStream) error {
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	handover := registerHandover(ctx)
 	defer close(handover.completed)
-	watch := &etcdWatchStream{migratingStream: migratingStream{stream, ctx, s, pb.Watch_Watch_FullMethodName}}
+	watch := &etcdWatchStream{migratingStream: migratingStream{stream, ctx, s, pb.Watch_Watch_FullMethodName}, minResumeRevision: math.MaxInt64}
 	watch.ending, watch.beginEnd = context.WithCancelCause(ctx)
 	go func() {
 		s.waitForCutover(watch.ending)
@@ -55,6 +58,8 @@ type etcdWatchStream struct {
 	ending               context.Context
 	beginEnd             context.CancelCauseFunc
 	hasRequestedProgress atomic.Bool
+	// No watcher resumes below minResumeRevision, which only RecvMsg uses.
+	minResumeRevision kv.Revision
 }
 
 // RecvMsg takes a *mem.BufferSlice. It never returns io.EOF, after which etcd would read no progress request.
@@ -69,6 +74,7 @@ func (s *etcdWatchStream) RecvMsg(message any) (err error) {
 			case errors.Is(err, errCutOver):
 				s.beginEnd(err)
 			case !errors.Is(err, io.EOF):
+				s.recordStartRevision(request)
 				*message.(*mem.BufferSlice) = request
 				return err
 			case status.EndsAtHalfClose(s.ctx):
@@ -77,6 +83,10 @@ func (s *etcdWatchStream) RecvMsg(message any) (err error) {
 		case <-s.ending.Done():
 		}
 		<-s.ending.Done()
+	}
+	window := s.service.Backend.GetStore().GetBoundaries()
+	if s.minResumeRevision >= max(window.OldestWatchRevision, window.OldestVisibleRevision, window.MidpointRevision+1) {
+		return context.Cause(s.ending)
 	}
 	if s.hasRequestedProgress.Swap(true) {
 		time.Sleep(progressRetryInterval)
@@ -88,6 +98,15 @@ func (s *etcdWatchStream) RecvMsg(message any) (err error) {
 		RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}},
 	})
 	return err
+}
+
+// recordStartRevision takes the copy's revision for a watcher that starts at etcd's.
+func (s *etcdWatchStream) recordStartRevision(encoded mem.BufferSlice) {
+	var request pb.WatchRequest
+	_ = proto.Unmarshal(encoded.Materialize(), &request) // etcd reports a malformed request.
+	if create := request.GetCreateRequest(); create != nil {
+		s.minResumeRevision = min(s.minResumeRevision, cmp.Or(kv.Revision(create.StartRevision), s.service.Backend.GetStore().GetRevision()))
+	}
 }
 
 func (s *etcdWatchStream) SendMsg(message any) error {

@@ -6,10 +6,12 @@
 
 **Cause.** The cutover ended a forwarded stream without a final progress response, so clientv3 resumed at its last event, which had left the copy's window.
 
-**Fix.** At the cutover, the member stops passing on the client's requests, sends etcd a progress request every 100 ms, and ends the stream after the response. It does the same when it stops, or stops serving.
+**Fix.** If a watcher of the stream has started before the newer half of the window, then at the cutover the member stops passing on the client's requests, sends etcd a progress request every 100 ms, and ends the stream after the response. It does the same when it stops, or stops serving.
 
-**Cost.** etcd answers no progress request on a stream without watchers, or with one that is behind or starts at a future revision. Such a stream ends after 1 s, as before without progress.
+**Cost.** etcd answers no progress request on a stream whose watchers are all canceled, or with one that is behind or starts at a future revision. Such a stream ends after 1 s, as before without progress.
 
 **Test.** `TestWatchThatIsForwardedToEtcdEndsWithProgress` in `internal/api`.
+
+**Failed first.** A progress response on every stream broke four tests whose watches expect only events.
 
 **Rejected.** The member cannot write the response itself, because only etcd knows whether it has sent every event.
