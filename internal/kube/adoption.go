@@ -52,12 +52,16 @@ func indexSteps(steps []*Step) map[string]*Step {
 }
 
 // refuseOwnersWithoutAdoption makes a final conflict of each evaluated owner whose new UID would make the garbage collector
-// delete a survivor that the plan does not update. It then evaluates the other steps without these owners.
+// delete a survivor that the plan does not update, or whose rollout record is a conflict. It then evaluates the other steps without these owners.
 func (p *Plan) refuseOwnersWithoutAdoption(ctx context.Context, steps []*Step) error {
 	byKey, isRefused := indexSteps(steps), false
 	for _, owner := range steps {
 		if owner.Action != ActionCreate {
 			continue
+		}
+		if record := owner.findRefusedRecord(byKey); record != nil {
+			owner.setAction(ActionConflict, "without %s, it would advance its rollout; resolve the conflict of that object first", record.Ref)
+			owner.isFinal, isRefused = true, true
 		}
 		for _, object := range owner.survivors {
 			if object.isRetained || !slices.ContainsFunc(object.owners, owner.replacesReference) {

@@ -178,9 +178,12 @@ func (p *Plan) prepareWrites(ctx context.Context, batch []*Step) ([]*historypb.R
 	}
 	var writes []*historypb.RestoreWrite
 	guards := map[string]int64{}
+	hasWritten := slices.ContainsFunc(p.Steps, func(step *Step) bool { return step.writtenRevision != 0 })
 	for index, step := range current {
 		planned := batch[index]
-		if planned.isDropped = step.isOptional && step.Action == ActionUnchanged; planned.isDropped {
+		// An earlier batch gives the garbage collector the time, or the reason, to delete an object before its prune.
+		isCollected := hasWritten && planned.Action == ActionDelete && step.live == nil
+		if planned.isDropped = step.isOptional && step.Action == ActionUnchanged || isCollected; planned.isDropped {
 			continue
 		}
 		if step.adopters == nil && (!planned.isUnchangedSince(step.live, planned.live) || !step.isUnchangedSince(step.live, planned.live)) {

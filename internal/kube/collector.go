@@ -253,6 +253,9 @@ func (p *Plan) listPendingDeletions(graph *ownerGraph, owners []*Step) (conflict
 			if object.isTerminating {
 				conflict.refuseTerminating()
 			}
+			if object.ref.Path == owner.getRolloutRecordPath() {
+				owner.rolloutRecords = append(owner.rolloutRecords, conflict)
+			}
 			conflicts = append(conflicts, conflict)
 		}
 	}
@@ -333,7 +336,8 @@ func (p *Plan) addLiveSteps(steps, liveSteps []*Step) []*Step {
 		if !hasStep {
 			indexes[added.Key], steps = len(steps), append(steps, added)
 		} else if replaced := steps[index]; replaced.deletionRevision <= p.startRevision {
-			if added.adopters != nil && replaced.source != nil && !replaced.isRolloutRecord {
+			isSurvivor := replaced.isRolloutRecord && added.source.getObject() != nil && isSameObject(replaced.sourceUID, added.source.object.metadata.GetUID())
+			if added.adopters != nil && replaced.source != nil && !isSurvivor {
 				added.refusePending(added.adopters[0]) // The adoption would not restore it.
 				added.adopters, added.isFinal = nil, true
 			}

@@ -137,3 +137,80 @@ func TestNodeWithoutPodCIDRIsNotRecreatedBesideNodeWithOne(t *testing.T) {
 		})
 	}
 }
+
+func TestUndeleteFindsReplicaSetAfterUndoWithoutController(t *testing.T) {
+	f := startFixture(t)
+	f.putHeldDeployment()
+	for range 2 {
+		f.deletePrefix(deploymentKey)
+		f.deletePrefix(replicaSetKey)
+		f.requireDelayedWrite(f.makePlan(client.SelectKey(deploymentKey), undelete), 1, 2)
+	}
+}
+
+func TestOrphanedReplicaSetOfReplacedDeploymentIsUndeleted(t *testing.T) {
+	f := startFixture(t)
+	f.putHeldDeployment()
+	f.deletePrefix(deploymentKey)
+	f.putObject(replicaSetKey, &appsv1.ReplicaSet{ObjectMeta: kubetest.NewMetadata("web-1")})
+	f.putReplacementDeployment()
+	f.deletePrefix(replicaSetKey)
+	require.Contains(t, listDecisions(f.makePlan(client.SelectPrefix("/registry/"), undelete)), "create replicaset/web-1")
+}
+
+func (f *fixture) putReplacementDeployment() (owner metav1.OwnerReference) {
+	replacement := newDeployment("web:1", 1)
+	owner, replacement.UID = deploymentOwner, "replacement"
+	owner.UID = replacement.UID
+	f.putObject(deploymentKey, replacement)
+	return owner
+}
+
+func TestUncollectedReplicaSetOfReplacementIsConflictOfHeldDeployment(t *testing.T) {
+	f := startFixture(t)
+	f.putHeldDeployment()
+	request := kube.Request{Revision: f.putValue("unrelated", "")}
+	f.deletePrefix(deploymentKey)
+	f.deletePrefix(replicaSetKey)
+	replicaSet := &appsv1.ReplicaSet{ObjectMeta: newDependentMetadata("web-1", f.putReplacementDeployment())}
+	replicaSet.UID = "later"
+	f.putObject(replicaSetKey, replicaSet)
+	f.deletePrefix(deploymentKey)
+	require.ElementsMatch(t, []string{"conflict deployment/web", "conflict replicaset/web-1"}, listDecisions(f.makePlan(client.SelectKey(deploymentKey), request)))
+}
+
+func TestTerminatingReplicaSetIsConflictOfHeldDeployment(t *testing.T) {
+	f := startFixture(t)
+	f.putHeldDeployment()
+	f.deletePrefix(deploymentKey)
+	replicaSet := readObject[*appsv1.ReplicaSet](f, replicaSetKey)
+	replicaSet.DeletionTimestamp = new(metav1.Now())
+	f.putObject(replicaSetKey, replicaSet)
+	require.Contains(t, listDecisions(f.makePlan(client.SelectKey(deploymentKey), undelete)), "conflict deployment/web")
+}
+
+func TestObjectThatIsCollectedBeforeItsDelayedPruneFailsNoRestore(t *testing.T) {
+	const newerKey = "/registry/configmaps/shop/newer"
+	f := startFixture(t)
+	f.putHeldDeployment()
+	request := kube.Request{Revision: f.putValue("unrelated", ""), Prune: true}
+	f.putObject(newerKey, &corev1.ConfigMap{ObjectMeta: newDependentMetadata("newer", deploymentOwner)})
+	f.deletePrefix(deploymentKey)
+	require.NoError(t, f.makePlan(client.SelectPrefix("/registry/"), request).Apply(t.Context(), func(kube.Progress) { f.deletePrefix(newerKey) }))
+	require.EqualValues(t, 1, f.countKeys(deploymentKey))
+}
+
+func TestUndoReportsReplicaSetThatRestoreHasLeftWithoutOwner(t *testing.T) {
+	f := startFixture(t)
+	f.putHeldDeployment()
+	f.deletePrefix(deploymentKey)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var revision int64
+	require.ErrorIs(t, f.makePlan(client.SelectKey(deploymentKey), undelete).Apply(ctx, func(progress kube.Progress) {
+		revision = progress.Response.GetRevision()
+		cancel()
+	}), context.Canceled)
+	undo := kube.Request{Revision: revision - 1, Filter: kube.Filter{RestoreRevisions: map[string]int64{replicaSetKey: revision}}}
+	requireDecision(t, f.makePlan(client.SelectPrefix("/registry/"), undo), kube.ActionConflict, "delete it with kubectl")
+}

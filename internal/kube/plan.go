@@ -188,6 +188,9 @@ func (s *Store) makePlan(ctx context.Context, request Request, earlierUnreadable
 		// The evaluation may have read a later version.
 		err = plan.refuseChangedSinceRestore(ctx, s, steps)
 	}
+	if err == nil {
+		err = plan.refuseOwnerlessRecords(ctx, steps)
+	}
 	refuseWorkloadsWithoutClaims(steps)
 	sortSteps(steps) // The evaluation has set precedesOwner.
 	plan.setSteps(steps)

@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -8,6 +9,8 @@ import (
 	appsv1 "k8s.io/api/apps/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
+
+	"github.com/voskar-cloud/revstore/client"
 )
 
 // informerDelay is the minimum time that a workload's controller gets to see restored rollout records, which it watches separately.
@@ -67,33 +70,61 @@ func (p *Plan) includeRolloutRecords(ctx context.Context, steps []*Step) error {
 	return err
 }
 
-// readOwnedRecords gives an undelete's ownerless rollout records the version that one of owners controlled when it was
-// deleted. An interrupted restore and its undo leave such a last version.
+func isRolloutRecordPath(path string) bool {
+	return path == pathReplicaSets || path == pathControllerRevisions
+}
+
+// readOwnedRecords gives an undelete's ownerless rollout records the last version that one of owners controlled, if that
+// owner is absent. The undo of a restore deletes records that have not been adopted yet.
 func (p *Plan) readOwnedRecords(ctx context.Context, owners, steps []*Step) error {
 	var records []*Step
+	e := p.newEvaluation()
 	for _, step := range steps {
-		isRecord := step.Ref.Path == pathReplicaSets || step.Ref.Path == pathControllerRevisions
-		if !p.request.Undelete || !isRecord || step.source.getObject() == nil || len(step.ownerUIDs) > 0 {
+		if !p.request.Undelete || !isRolloutRecordPath(step.Ref.Path) || step.source.getObject() == nil || len(step.ownerUIDs) > 0 {
 			continue
 		}
-		var controller *metav1.OwnerReference
-		owned, err := p.store.findLastVersion(ctx, step.Key, step.readRevision, func(version *Object) bool {
-			controller = metav1.GetControllerOfNoCopy(version.metadata)
-			return controller != nil && isSameObject(version.metadata.GetUID(), step.sourceUID)
-		})
+		controllerUID, revision, err := p.findLastController(ctx, step)
 		if err = step.ignoreExpiry(true, err); err != nil {
 			return err
 		}
-		index := slices.IndexFunc(owners, func(owner *Step) bool {
-			return owned != nil && isSameObject(owner.sourceUID, controller.UID) && owner.readRevision < step.source.ModRevision
+		hasAbsentOwner := controllerUID != "" && slices.ContainsFunc(owners, func(owner *Step) bool {
+			return isSameObject(owner.sourceUID, controllerUID) && owner.readRevision < step.deletionRevision && e.getLive(ctx, owner.Key) == nil
 		})
-		if index >= 0 {
+		if hasAbsentOwner {
 			step.source, step.sourceUID, step.isLastVersion, step.isModified = nil, "", false, true
-			step.readRevision, records = max(owners[index].readRevision, owned.ModRevision), append(records, step)
+			step.readRevision, records = revision, append(records, step)
 		}
 	}
 	_, err := p.readSources(ctx, records, true)
-	return err
+	return cmp.Or(e.err, err)
+}
+
+// findLastController returns the last revision up to step.readRevision at which the step's object had a controller.
+func (p *Plan) findLastController(ctx context.Context, step *Step) (controllerUID types.UID, revision int64, err error) {
+	options := client.ListOptions{MaxRevision: step.readRevision, WithValues: true, PageSize: searchPageSize}
+	revision = step.readRevision
+	for version, err := range p.store.GetClient(step.readRevision).ListVersions(ctx, client.SelectKey(step.Key), options) {
+		if err != nil {
+			return "", 0, err
+		}
+		if object := p.store.newVersionEntry(ctx, version).getObject(); object != nil && isSameObject(object.metadata.GetUID(), step.sourceUID) {
+			if controller := metav1.GetControllerOfNoCopy(object.metadata); controller != nil {
+				return controller.UID, revision, nil
+			}
+		}
+		revision = version.GetRevision() - 1
+	}
+	return "", 0, nil
+}
+
+// findRefusedRecord returns a conflict among the rollout records without which the step's workload would advance its rollout.
+func (s *Step) findRefusedRecord(stepsByKey map[string]*Step) *Step {
+	for _, record := range s.rolloutRecords {
+		if planned := stepsByKey[record.Key]; planned != nil && planned.Action == ActionConflict && (s.isHeld || record.Ref.Path == pathReplicaSets) {
+			return planned
+		}
+	}
+	return nil
 }
 
 // checkRolloutRecord leaves a record to its controller, unless the plan recreates that controller.

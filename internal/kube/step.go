@@ -176,7 +176,7 @@ func sortSteps(steps []*Step) {
 	byUID, byKey := map[types.UID]*Step{}, map[string]*Step{}
 	for _, step := range steps {
 		if object := step.source.getObject(); object != nil {
-			byUID[object.metadata.GetUID()], byKey[step.Key] = step, step
+			byUID[getUIDPrefix(object.metadata.GetUID())], byKey[step.Key] = step, step
 		}
 	}
 	depths, isPrunedFirst := computeDepths(steps, byUID, byKey), findPrunedCompetitors(steps)
@@ -207,7 +207,7 @@ func sortSteps(steps []*Step) {
 			owners = nil
 		}
 		if owners == nil && step.Ref.Path == pathClaims && step.source != nil && len(step.ownerUIDs) == 1 {
-			if pod := byUID[step.ownerUIDs[0]]; pod != nil && pod.Ref.Path == pathPods {
+			if pod := byUID[getUIDPrefix(step.ownerUIDs[0])]; pod != nil && pod.Ref.Path == pathPods {
 				owners = []*Step{pod}
 			}
 		}
@@ -238,7 +238,7 @@ func computeDepths(steps []*Step, byUID map[types.UID]*Step, byKey map[string]*S
 				depth = max(depth, depths[byKey[container.GetKey()]])
 			}
 			for _, reference := range step.source.listOwners() {
-				if owner := byUID[reference.UID]; owner != nil && (!step.precedesOwner || owner.keepsDataAttached()) {
+				if owner := byUID[getUIDPrefix(reference.UID)]; owner != nil && (!step.precedesOwner || owner.keepsDataAttached()) {
 					depth = max(depth, depths[owner]+1)
 				}
 			}

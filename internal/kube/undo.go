@@ -36,6 +36,21 @@ func (p *Plan) refuseChangedSinceRestore(ctx context.Context, decoder *Store, st
 	})
 }
 
+// refuseOwnerlessRecords makes a conflict of each rollout record whose owner reference the restore to be undone has removed,
+// and that nothing has adopted since. Its Pods would keep running.
+func (p *Plan) refuseOwnerlessRecords(ctx context.Context, steps []*Step) error {
+	steps = slices.DeleteFunc(slices.Clone(steps), func(step *Step) bool {
+		return p.request.Filter.RestoreRevisions[step.Key] == 0 || !isRolloutRecordPath(step.Ref.Path) || step.Action != ActionSkip || len(step.ownerUIDs) == 0
+	})
+	err := p.store.readLiveVersions(ctx, steps)
+	for _, step := range steps {
+		if step.live.getObject() != nil && len(step.live.listOwners()) == 0 {
+			step.setAction(ActionConflict, "the restore has removed its reference to a deleted owner; repeat that restore, or delete it with kubectl")
+		}
+	}
+	return err
+}
+
 // isAsRestored reports whether the live version is the one that the restore to be undone wrote.
 func (p *Plan) isAsRestored(step *Step) bool {
 	return step.live != nil && step.live.ModRevision == p.request.Filter.RestoreRevisions[step.Key]

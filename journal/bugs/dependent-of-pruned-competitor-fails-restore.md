@@ -6,6 +6,6 @@
 
 **Cause.** The competitor was pruned in the first batch and its ConfigMap in the second. The garbage collector deleted that in between, which counted as a concurrent change.
 
-**Fix.** The descendants of a competitor are pruned with it. Accepting their disappearance was rejected: the printed undo would not cover them.
+**Fix.** The descendants of a competitor are pruned with it. That keeps them in the printed undo, which [accepting their disappearance](prune-fails-after-write-during-collection.md) does not.
 
 **Test.** `TestDependentOfCompetitorIsPrunedWithIt` in `internal/kube`.
