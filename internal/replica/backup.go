@@ -59,6 +59,8 @@ func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer) error {
 	}
 	if isRescue {
 		manifest.FormatVersion, manifest.EarlierTermEnds = backup.RescueFormat, tail.EarlierTermEnds
+		// Only replication raises the commit index of a new log, so this also holds after further restarts.
+		manifest.HasLostLog = r.log.GetHardState().GetCommit() == 0 && !r.node.GetStatus().IsTrusted
 	}
 	err = backup.Write(backupWriter{writer, r.config.Admission}, manifest, tail.ReadChunks, snapshot)
 	if isRescue && isDamage(err) {

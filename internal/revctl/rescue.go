@@ -62,6 +62,10 @@ func (a *app) saveRescueBackup(
 			"\"etcdctl get --consistency=s\". The backup of another survivor alone lacks no write only if its LAST TERM and LAST INDEX are the same",
 			err, manifests[bestIndex].MemberName)
 	}
+	if err == nil && description.HasLostLog {
+		err = fmt.Errorf("member %s has lost its log files, so the backup can lack writes that it has acknowledged after index %d.\n"+
+			"The backup was saved and can be restored. Another survivor or the last backup may have more", description.MemberName, description.LastIndex)
+	}
 	return description, err
 }
 

@@ -240,3 +240,27 @@ func TestRescueDoesNotFallBackFromDamagedSurvivorToOlderOne(t *testing.T) {
 		"--endpoints", older.ClientURL+","+damaged.ClientURL)
 	require.NoFileExists(t, path)
 }
+
+func TestRescueOfSurvivorWithoutLogFailsAndKeepsFile(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, localcluster.Config{MemberCount: 3})
+	survivor := cluster.GetMembers()[0]
+	value := putCheckpointedValue(t, cluster, survivor, false)
+	for _, member := range cluster.GetMembers() {
+		require.NoError(t, member.Kill())
+	}
+	require.NoError(t, os.RemoveAll(filepath.Join(survivor.DataDirectory, "replica", "log")))
+	var path string
+	for restartCount := 1; restartCount <= 2; restartCount++ {
+		path = filepath.Join(t.TempDir(), "rescue")
+		require.NoError(t, survivor.Start())
+		require.Eventually(t, func() bool {
+			_, err := clustertest.NewClient(t, cluster, survivor).Status(clustertest.NewContext(t), survivor.ClientURL)
+			return err == nil
+		}, clustertest.Timeout, 100*time.Millisecond)
+		requireRevctlError(t, "has lost its log files", "--endpoints", survivor.ClientURL, "snapshot", "save", "--without-quorum", path)
+		require.NoError(t, survivor.Kill())
+	}
+	restored, _ := restoreCluster(t, path)
+	requireRepairedValue(t, clustertest.NewClient(t, restored), value)
+}
