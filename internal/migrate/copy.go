@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -65,6 +66,9 @@ func (s *session) copyEtcd(ctx context.Context) (err error) {
 			err = s.loadSnapshot(ctx, minRevision)
 			if errors.Is(err, errRecreated) && minRevision != math.MaxInt64 {
 				err, minRevision = nil, math.MaxInt64 // The last revision may have put the key again.
+			} else if status.Code(err) == codes.InvalidArgument && strings.Contains(err.Error(), "migration step exceeds") {
+				// listDeletions needs further revisions.
+				err = fmt.Errorf("%w; after a large deletion, put any key a few times, and repeat the command", err)
 			}
 			continue
 		}

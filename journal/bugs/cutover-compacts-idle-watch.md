@@ -8,7 +8,7 @@
 
 **Fix.** If a watcher of the stream has started before the newer half of the window, then at the cutover the member stops passing on the client's requests, sends etcd a progress request every 100 ms, and ends the stream after the response. It does the same when it stops, or stops serving.
 
-**Cost.** etcd answers no progress request on a stream whose watchers are all canceled, or with one that is behind or starts at a future revision. Such a stream ends after 1 s, as before without progress.
+**Cost.** etcd answers no progress request on a stream whose watchers are all canceled, or with one that is behind or starts at a future revision. Such a stream ends after 1 s, as before without progress. The response goes to every watcher of the stream, so a Kubernetes watch without the watch cache gets a `BOOKMARK`, even if it was not idle.
 
 **Test.** `TestWatchThatIsForwardedToEtcdEndsWithProgress` in `internal/api`.
 

@@ -1,7 +1,9 @@
 package migration_test
 
 import (
+	"fmt"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -116,4 +118,26 @@ func TestWatchCanStartAtCompactedDeletionOfSnapshot(t *testing.T) {
 	response := <-f.store.Watch(f.ctx, "/", clientv3.WithPrefix(), clientv3.WithRev(snapshotRevision))
 	require.ErrorContains(t, response.Err(), "compacted", "the known issue no longer occurs, so this test must now require both events")
 	t.Skip("expected failure: a watch cannot resume at the snapshot's revision if that is a deletion at which etcd was compacted")
+}
+
+// This test shows a known issue, and is expected to fail. It also requires that further revisions end the failure.
+func TestLargeDeletionInLastRevisionIsCopied(t *testing.T) {
+	const keyCount, keyBytes = 1100, 32 << 10
+	f := newFixture(t, 1)
+	for index := 0; index < keyCount; {
+		var puts []clientv3.Op
+		for ; len(puts) < 25; index++ {
+			puts = append(puts, clientv3.OpPut(fmt.Sprint("/large/", index, strings.Repeat("k", keyBytes)), ""))
+		}
+		f.commitOperations(f.etcd, puts...)
+	}
+	f.copyOnce()
+	f.commitOperations(f.etcd, clientv3.OpDelete("/large/", clientv3.WithPrefix()))
+	f.requireFailure("cutover", "put any key a few times")
+	for range 8 {
+		f.commitOperations(f.etcd, clientv3.OpPut("/key", ""))
+	}
+	f.runCommand("cutover")
+	require.Equal(t, f.readState(f.etcd), f.readState(f.store))
+	t.Skip("expected failure: a deletion of over 32 MiB of key names is copied only after further revisions")
 }
