@@ -18,6 +18,7 @@ const maxApplyRunBytes = 64 << 10
 
 // applyQueue holds the committed entries that wait for the state machine.
 type applyQueue struct {
+	// entries can hold placeholders (see fillPlaceholders), which sizeBytes does not count.
 	entries   []*raftpb.Entry
 	sizeBytes int
 	// responses tell Raft that its entries are applied. Each is delivered once its last entry is.
@@ -52,7 +53,7 @@ func (n *Node) queueApply(entries []*raftpb.Entry, responses []*raftpb.Message) 
 
 func (q *applyQueue) takeRun() []*raftpb.Entry {
 	count, runBytes := 0, 0
-	for ; count < len(q.entries) && runBytes < maxApplyRunBytes; count++ {
+	for ; count < len(q.entries) && runBytes < maxApplyRunBytes && !isPlaceholder(q.entries[count]); count++ {
 		runBytes += len(q.entries[count].GetData())
 	}
 	run := slices.Clone(q.entries[:count])
@@ -90,6 +91,13 @@ func (n *Node) stepApply() bool {
 	case n.failure != nil, n.fetch.staged != nil, len(queue.entries) == 0 && !n.isCheckpointDue():
 		n.mutex.Unlock()
 		return false
+	case len(queue.entries) > 0 && isPlaceholder(queue.entries[0]):
+		firstIndex, count := queue.entries[0].GetIndex(), 1
+		for count < len(queue.entries) && isPlaceholder(queue.entries[count]) {
+			count++
+		}
+		n.mutex.Unlock()
+		return n.loadQueuedEntries(firstIndex, count)
 	}
 	entries, state := queue.takeRun(), n.applied
 	preparations := queue.preparations.takeStarted(entries)

@@ -217,10 +217,26 @@ func (n *Node) divertAcknowledgement(id, index uint64) bool {
 // Invariant: the forged append is one that Raft could have sent. It carries only entries up to
 // getStableCommitIndex, at which the log on disk equals Raft's.
 func (n *Node) sendCommittedEntries(id, previousIndex uint64) (lastIndex, sizeBytes uint64) {
-	entries, _ := n.readEntries(previousIndex+1, n.getStableCommitIndex()+1, maxCatchUpMessageBytes)
-	previousTerm, err := n.config.Log.Term(previousIndex)
+	entries, uncachedBytes, err := n.config.Log.GetCachedEntries(previousIndex+1, n.getStableCommitIndex()+1, maxCatchUpMessageBytes)
 	if err != nil || len(entries) == 0 {
 		return 0, 0
+	}
+	lead := n.leadership
+	queued := unreadAppend{followerID: id, previousIndex: previousIndex, lastIndex: previousIndex + uint64(len(entries))}
+	if uncachedBytes == 0 && !lead.hasUnreadAppend(id) {
+		n.sendForgedAppend(id, previousIndex, entries)
+	} else if !slices.Contains(lead.unreadAppends, queued) {
+		lead.unreadAppends = append(lead.unreadAppends, queued)
+		n.logReadSignal.notify()
+	}
+	return queued.lastIndex, uncachedBytes + uint64(proto.Size(&raftpb.Message{Entries: entries}))
+}
+
+// sendForgedAppend sends entries that sendCommittedEntries has selected in this term.
+func (n *Node) sendForgedAppend(id, previousIndex uint64, entries []*raftpb.Entry) {
+	previousTerm, err := n.config.Log.Term(previousIndex)
+	if err != nil {
+		return
 	}
 	raftMessage := &raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), From: &n.id, To: &id, Term: new(n.term),
@@ -228,7 +244,6 @@ func (n *Node) sendCommittedEntries(id, previousIndex uint64) (lastIndex, sizeBy
 	}
 	n.sendRaft(raftMessage)
 	n.metrics.catchUpEntries.Add(float64(len(entries)))
-	return previousIndex + uint64(len(entries)), uint64(proto.Size(raftMessage))
 }
 
 // routeMessages distributes the messages of a Ready. It drops MsgSnap, for which tickLeader calls requestSnapshotFetch,
@@ -266,11 +281,14 @@ func (n *Node) routeMessages(raftMessages []*raftpb.Message, mustSync bool) {
 	n.queueAppend(nil, voteRequests, false)
 }
 
-// removeProbeEntries empties a probe whose entry is large, or is sent by a catchup.Stream. Raft repeats a probe after
-// every heartbeat response, and the copies would saturate a slow link.
+// removeProbeEntries empties a probe whose entry is large, is a placeholder, or is sent by a catchup.Stream. Raft repeats
+// a probe after every heartbeat response, and the copies would saturate a slow link.
 //
 // Invariant: Raft also sends empty probes itself, and continues after the index that the follower acknowledges.
 func (n *Node) removeProbeEntries(request *raftpb.Message) {
+	if slices.ContainsFunc(request.GetEntries(), isPlaceholder) {
+		request.Entries = request.GetEntries()[:0]
+	}
 	if n.leadership == nil || len(request.GetEntries()) == 0 {
 		return
 	}

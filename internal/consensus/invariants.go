@@ -46,6 +46,8 @@ func (n *Node) checkSentMessage(sent *raftpb.Message) {
 	if !areInvariantsChecked {
 		return
 	}
+	requireInvariant(sent.GetType() != raftpb.MsgApp || !slices.ContainsFunc(sent.GetEntries(), isPlaceholder),
+		"an append to %x has a placeholder", sent.GetTo())
 	// See handleCommitted.
 	isCommitAcknowledged := sent.GetType() == raftpb.MsgAppResp && sent.GetIndex() <= n.commitIndex
 	requireInvariant(!n.recovery.IsProbing() || isCommitAcknowledged, "a member without a rejoin floor sent %v", sent.GetType())

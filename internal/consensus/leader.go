@@ -27,6 +27,8 @@ type leadership struct {
 	uncommitted []appendedEntry
 	// catchUps holds the followers whose acknowledgements are withheld from Raft.
 	catchUps map[uint64]*catchup.Stream
+	// unreadAppends holds the appends of catchUps that wait for stepLogRead, in order, including the one in progress.
+	unreadAppends []unreadAppend
 	// acknowledgingIDs holds the followers that have acknowledged entries since they last showed a loss of data. Raft's
 	// match index outlasts such a loss.
 	acknowledgingIDs map[uint64]bool
@@ -94,11 +96,12 @@ func (n *Node) getStableCommitIndex() uint64 {
 	return n.raft.BasicStatus().Applied
 }
 
-// isBacklogLarge reports whether the log after index holds more committed entries than Raft may send at once.
+// isBacklogLarge reports whether the log after index holds more committed entries than Raft may send at once, or one
+// that must be read from the disk.
 func (n *Node) isBacklogLarge(index uint64) bool {
 	stableIndex := n.getStableCommitIndex()
-	return index < stableIndex &&
-		(stableIndex-index > maxRaftBacklogCount || index < n.config.Log.GetRetentionIndex(maxRaftBacklogBytes))
+	return index < stableIndex && (n.config.Log.IsOnlyOnDisk(index+1) ||
+		stableIndex-index > maxRaftBacklogCount || index < n.config.Log.GetRetentionIndex(maxRaftBacklogBytes))
 }
 
 // getNeededIndex returns the index after which a follower needs the log.
@@ -146,16 +149,18 @@ func (n *Node) tickLeader() {
 
 // transferIfImpaired hands over leadership if this member is unfit, or if its disk has stalled while a
 // quorum commits without it. Without such a quorum no successor could start its term, and reads would stop too.
+// A stalled read always counts: a successor can supply the follower that the quorum may be waiting for.
 func (n *Node) transferIfImpaired() {
 	isLogStalled := n.appends.isBusy && n.now-n.appends.busySince >= n.config.ElectionTimeout
-	if !isLogStalled && !n.election.IsUnfit(n.id) {
+	isReadStalled := n.logRead.isBusy && n.now-n.logRead.busySince >= n.config.ElectionTimeout
+	if !isLogStalled && !isReadStalled && !n.election.IsUnfit(n.id) {
 		return
 	}
 	// Without this delay, voters that are all impaired would pass leadership around continuously.
 	if n.now-n.leadership.startTime < 2*n.config.ElectionTimeout || n.now < n.leadership.transferRetryTime {
 		return
 	}
-	if id := n.findSuccessor(); id != raft.None && (!isLogStalled || n.commitIndex > n.appends.durableLast.Index) {
+	if id := n.findSuccessor(); id != raft.None && (!isLogStalled || isReadStalled || n.commitIndex > n.appends.durableLast.Index) {
 		n.leadership.transferRetryTime = n.now + transferRetryTimeoutCount*n.config.ElectionTimeout
 		n.raft.TransferLeader(id)
 	}

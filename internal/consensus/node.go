@@ -33,7 +33,7 @@ type Node struct {
 	// proposerID identifies this process in records and read requests.
 	proposerID uint64
 
-	appendSignal, applySignal, prepareSignal, maintenanceSignal, fetchSignal, tickSignal signal
+	appendSignal, applySignal, prepareSignal, maintenanceSignal, fetchSignal, logReadSignal, tickSignal signal
 	// stopped is closed when failure is set.
 	stopped chan struct{}
 	// maintenanceMutex keeps a snapshot install apart from the state machine's background work.
@@ -65,6 +65,7 @@ type Node struct {
 
 	appends     appendQueue
 	applies     applyQueue
+	logRead     logReadState
 	removal     removalState
 	absence     absenceState
 	checkpoints checkpointState
@@ -107,6 +108,7 @@ func New(config Config) (*Node, error) {
 		prepareSignal:     make(signal, 1),
 		maintenanceSignal: make(signal, 1),
 		fetchSignal:       make(signal, 1),
+		logReadSignal:     make(signal, 1),
 		tickSignal:        make(signal, 1),
 		stopped:           make(chan struct{}),
 		now:               config.Clock.ReadMonotonic(),

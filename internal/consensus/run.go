@@ -29,6 +29,7 @@ func (n *Node) ListWorkers(ctx context.Context) []Worker {
 		{"append", n.appendSignal, 0, n.stepAppend, nil},
 		{"apply", n.applySignal, 0, n.stepApply, nil},
 		{"fetch", n.fetchSignal, 0, func() bool { return n.stepFetch(ctx) }, nil},
+		{"log read", n.logReadSignal, 0, n.stepLogRead, nil},
 		{"maintenance", n.maintenanceSignal, maintenanceInterval, n.stepMaintenance, nil},
 		{"log maintenance", nil, maintenanceInterval, func() bool { n.stepLogMaintenance(); return false }, nil},
 		{"tick", n.tickSignal, 0, n.stepTick, n.getTickDelay},

@@ -146,8 +146,25 @@ func (s *raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, erro
 	return s.hardState, s.confState, nil
 }
 
+// Entries reads no committed entry from the disk, because a stalled read would block every input of the Node.
 func (s *raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
-	return s.node.readEntries(low, high, maxBytes)
+	n := s.node
+	entries, uncachedBytes, err := s.GetCachedEntries(low, high, maxBytes)
+	if uncachedBytes == 0 && (err == nil || errors.Is(err, raft.ErrCompacted)) {
+		return entries, err
+	}
+	// Only an append has a limit of zero, which is MaxSizePerMsg.
+	isForAppend := maxBytes == 0
+	switch {
+	case err != nil, isForAppend && low > n.getStableCommitIndex():
+		return n.readEntries(low, high, maxBytes)
+	case isForAppend && n.isNextReplicatedIndex(low):
+		// The follower's next acknowledgement starts a catchup.Stream.
+		return nil, nil
+	default:
+		n.fillPlaceholders(entries, low)
+		return entries, nil
+	}
 }
 
 // readEntries returns no error but raft.ErrCompacted. Any other stops the Node, through recoverLogFailure.

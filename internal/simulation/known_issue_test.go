@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // This test is expected to fail: see journal/bugs/wait-for-absent-voters.md.
@@ -60,4 +61,26 @@ func TestRollbackWithinChangeTimeToleranceLosesNoWrite(t *testing.T) {
 	})
 	require.ErrorContains(t, err, "changed: member", "the expected failure did not occur: remove the skip, and the known issue")
 	t.Skip("expected failure: a copy that is restored within 50 ms of its last write counts as intact")
+}
+
+// This test is expected to fail: see journal/bugs/stalled-log-read-blocks-member.md.
+func TestRestartedLeaderReadsUncommittedEntriesWithoutMutex(t *testing.T) {
+	c := newCluster(1, getTraceWriter())
+	err := c.runScenario(func() {
+		c.foundCluster(3)
+		requireProgress(c, c.members...)
+		leader := c.findLeader()
+		*restrictCampaigns(c) = leader
+		release := holdMessages(c, func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgApp })
+		startWrite(c, leader)
+		c.runFor(100 * time.Millisecond)
+		restartMember(leader)
+		requireLeader(c, leader)
+		c.runFor(100 * time.Millisecond)
+		stallLogReads(c, leader, time.Second)
+		release(matchNone)
+		c.runFor(time.Second)
+	})
+	require.ErrorContains(t, err, "under the mutex", "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: a stalled read of an uncommitted entry blocks its leader")
 }

@@ -27,6 +27,8 @@ type plantedBug struct {
 
 var sendVoteRequestsAtOnce = edit{"consensus/intercept.go", "voteRequests = append(voteRequests, raftMessage)", "n.sendRaft(raftMessage)"}
 
+var readLogUnderMutex = edit{"consensus/storage.go", "case err != nil, isForAppend", "case true, isForAppend"}
+
 // randomlyCaughtBugs must be caught by the random faults.
 var randomlyCaughtBugs = []plantedBug{
 	{"acknowledging before fsync", []edit{
@@ -112,6 +114,9 @@ var scriptedBugs = []plantedBug{
 	{"StalledMajorityRecordsNoAbsence", []edit{
 		{"consensus/membership/policy.go", "getLiveness(id).IsStalled && !getLiveness(id).IsLongSilent", "false"},
 	}, "no progress"},
+	{"StalledLogReadDoesNotBlockLeader", []edit{readLogUnderMutex}, "read its log under the mutex"},
+	{"StalledLogReadDoesNotBlockLeader", []edit{{"consensus/leader.go", "n.logRead.isBusy && ", "false && "}}, "no progress"},
+	{"StalledLogReadDoesNotBlockFollower", []edit{readLogUnderMutex}, "read its log under the mutex"},
 	{"WaitNamesStalledVoter", []edit{{"consensus/recovery.go", "n.getLogStall() > 0", "false"}}, "until the wait names"},
 	{"StalledMemberCountsForNoChange", []edit{{"consensus/leader.go", " && n.getReportedLogStall(id) == 0", ""}}, "expected a refusal"},
 	{"StalledAbsentVoterYieldsToHealthyOne", []edit{

@@ -21,7 +21,7 @@ var lockConflicts = map[string][]string{
 }
 
 // suspendableWorkers take simulated time. The other workers run each step in an instant.
-var suspendableWorkers = []string{"append", "apply", "fetch", "maintenance", "identity"}
+var suspendableWorkers = []string{"append", "apply", "fetch", "log read", "maintenance", "identity"}
 
 // process is one run of a member's agent and replica. It is their clock and network.
 type process struct {
@@ -133,7 +133,8 @@ func (p *process) startWorkers() {
 	p.cancelCheck = cancel
 	identity := consensus.Worker{Name: "identity", Period: bootstrap.CheckInterval, Step: func() bool { p.checkIdentity(ctx); return false }}
 	for _, definition := range append(p.replica.GetConsensus().ListWorkers(context.Background()), supervisor, identity) {
-		w := &worker{Worker: definition, process: p, isDue: true}
+		// Only a leader has reads of the log, and it wakes that worker.
+		w := &worker{Worker: definition, process: p, isDue: definition.Name != "log read"}
 		p.workers = append(p.workers, w)
 		if slices.Contains(suspendableWorkers, w.Name) {
 			w.resume, w.stop = iter.Pull(w.runCoroutine)

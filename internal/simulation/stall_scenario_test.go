@@ -1,14 +1,18 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
+	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
 )
 
 // stallLogs delays the syncs of the logs of members until duration has passed, and runs until they have begun one.
@@ -100,4 +104,66 @@ func TestScenarioStalledMemberCountsForNoChange(t *testing.T) {
 			})
 		})
 	}
+}
+
+// stallLogReads delays the reads of the log of m until duration has passed, and returns their count. A read under the
+// mutex of consensus cannot be suspended, and is a violation.
+func stallLogReads(c *cluster, m *member, duration time.Duration) (readCount *int) {
+	readCount, endTime := new(0), c.now+duration
+	m.disk.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationRead && strings.HasSuffix(path, ".wal") && m.process != nil && c.now < endTime {
+			*readCount++
+			if bytes.Contains(debug.Stack(), []byte("consensus.(*Node).update(")) {
+				c.reportViolation("member %d read its log under the mutex of consensus", m.id)
+			} else {
+				c.suspendWorker(m, endTime-c.now)
+			}
+		}
+		return m.interceptOperation(operation, path)
+	})
+	return readCount
+}
+
+// The leader has the entries that a returning follower needs only on its disk. With four voters, every commit waits for
+// that follower once another has stopped.
+func TestScenarioStalledLogReadDoesNotBlockLeader(t *testing.T) {
+	runFoundingScenario(t, 4, func(c *cluster) {
+		c.retainedLogBytes, c.retention = 16<<20, time.Hour
+		c.workload.startClients(80 * time.Millisecond)
+		requireProgress(c, c.members...)
+		members := listMembersLeaderFirst(c)
+		returning := members[3]
+		// A purge by the clients would truncate the log.
+		stopClients(c)
+		returning.kill()
+		returning.restartAfter(longOutage)
+		requireProgress(c, members[:3]...)
+		for _, m := range members[:3] {
+			restartMember(m)
+			requireProgress(c, members[:3]...)
+		}
+		c.runFor(time.Second)
+		leader := requireLeader(c, members[:3]...)
+		followers := slices.DeleteFunc(slices.Clone(members[:3]), func(m *member) bool { return m == leader })
+		readCount := stallLogReads(c, leader, 15*time.Second)
+		stopMembers(followers[0])
+		startMembers(returning)
+		requireCondition(c, "the leader reads its log", func() bool { return *readCount > 0 })
+		requireProgress(c, leader, followers[1], returning)
+		c.runFor(15 * time.Second)
+	})
+}
+
+// A restarted follower learns only from the leader that the entries at the end of its log are committed.
+func TestScenarioStalledLogReadDoesNotBlockFollower(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		leader, follower := members[0], members[1]
+		stopClients(c)
+		requireWrite(c, follower)
+		readCount := stallLogReads(c, follower, 5*time.Second)
+		restartMember(follower)
+		requireCondition(c, "the follower reads its log", func() bool { return *readCount > 0 })
+		stopMembers(members[2])
+		requireWrite(c, leader)
+	})
 }

@@ -83,6 +83,23 @@ func (l *Log) Entries(lowIndex, highIndex, maxBytes uint64) ([]*raftpb.Entry, er
 	return entries, err
 }
 
+// IsOnlyOnDisk reports whether the log has the entry at index, and Entries would read it from a file.
+func (l *Log) IsOnlyOnDisk(index uint64) bool {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return index > l.state.baseIndex && index+uint64(len(l.cache)) <= l.getLastIndex()
+}
+
+// GetCachedEntries is Entries without any read of a file. The entries that would need one are a prefix of nil elements,
+// and uncachedBytes is their size.
+func (l *Log) GetCachedEntries(lowIndex, highIndex, maxBytes uint64) (entries []*raftpb.Entry, uncachedBytes uint64, err error) {
+	entries, spans, err := l.planRead(lowIndex, highIndex, maxBytes)
+	for _, span := range spans {
+		uncachedBytes += uint64(getTotalBytes(span.positions))
+	}
+	return entries, uncachedBytes, err
+}
+
 // fileSpan is a run of consecutive entries in one file.
 type fileSpan struct {
 	file      *logFile

@@ -76,6 +76,11 @@ func (t *Tracker) HasChangeAfter(index uint64) bool {
 	return len(t.logged) > 0 && t.logged[len(t.logged)-1].index > index
 }
 
+// HasChangeAt reports whether the entry at index is an unapplied configuration change.
+func (t *Tracker) HasChangeAt(index uint64) bool {
+	return slices.ContainsFunc(t.logged, func(logged LoggedChange) bool { return logged.index == index })
+}
+
 // listVersions returns the applied membership, followed by the result of each logged change.
 func (t *Tracker) listVersions() []Membership {
 	versions := []Membership{t.applied}
