@@ -157,3 +157,16 @@ func TestKillBeforeFirstPageOfWriteLeavesLogVerified(t *testing.T) {
 	require.False(t, f.openLog().IsVerified(), "the expected failure did not occur: remove the skip, and the known issue")
 	t.Skip("expected failure: the file has the same bytes and change time as a restored copy")
 }
+
+// Without a spare file, the end marker lies in space that only an earlier extension has allocated.
+func TestKillDuringSecondExtensionLeavesLogVerified(t *testing.T) {
+	f := newFixture(t, 1)
+	f.createCompleteLog(0)
+	log, data := f.openLog(), make([]byte, f.options.SegmentBytes)
+	require.NoError(t, log.Append(nil, []*raftpb.Entry{newEntry(1, 1, data)}))
+	require.NoError(t, log.Sync())
+	f.clock.now = f.clock.now.Add(time.Second)
+	require.NoError(t, log.Append(nil, []*raftpb.Entry{newEntry(2, 1, data)}))
+	f.fs.SimulateProcessKill()
+	require.True(t, f.openLog().IsVerified())
+}

@@ -50,7 +50,7 @@ func (l *Log) isVerifiable() bool { return l.state.isComplete && l.state.locatio
 // recordWriteTime precedes a write that completes no group, so that the change time which it sets matches the end marker
 // if the process is killed. It does nothing for a log that cannot be verified, and never waits for space.
 func (l *Log) recordWriteTime() error {
-	if !l.isVerifiable() || l.writeOffset+timedMarkerBytes > l.activeFile.sizeBytes {
+	if !l.isVerifiable() || l.writeOffset+timedMarkerBytes > max(l.activeFile.sizeBytes, l.reservedBytes) {
 		return nil
 	}
 	marker := appendTimedMarker(nil, l.activeFile.sequence, l.writeOffset, l.options.Clock.ReadWall())
