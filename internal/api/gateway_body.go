@@ -35,6 +35,10 @@ type gatewayBody struct {
 }
 
 func (b *gatewayBody) Read(buffer []byte) (int, error) {
+	// An HTTP/1 server closes a completely read body at the first response, after which a read would fail.
+	if !b.hasUnreadBytes.Load() {
+		return 0, io.EOF
+	}
 	b.isReading.Store(true)
 	byteCount, err := b.ReadCloser.Read(buffer[:min(len(buffer), progressStepBytes)])
 	b.isReading.Store(false)

@@ -92,3 +92,25 @@ func TestGatewayAnswersEachRequestOfLongHTTP1Body(t *testing.T) {
 		require.True(t, readResponse().Result.Created)
 	}
 }
+
+// closingBody returns io.EOF with its last bytes, and then fails as one that an HTTP/1 server has closed.
+type closingBody struct{ *strings.Reader }
+
+func (b closingBody) Read(buffer []byte) (int, error) {
+	if b.Len() == 0 {
+		return 0, http.ErrBodyReadAfterClose
+	}
+	byteCount, err := b.Reader.Read(buffer)
+	if b.Len() == 0 {
+		err = io.EOF
+	}
+	return byteCount, err
+}
+
+func TestGatewayDoesNotReadBodyAfterItsEnd(t *testing.T) {
+	server, recorder := startTestServer(t, api.Config{}), httptest.NewRecorder()
+	body := closingBody{strings.NewReader(`{"ID": "1"}`)}
+	server.Gateway.ServeHTTP(recorder, httptest.NewRequestWithContext(server.ctx, http.MethodPost, "/v3/lease/keepalive", body))
+	require.Contains(t, recorder.Body.String(), `"result"`)
+	require.NotContains(t, recorder.Body.String(), `"error"`)
+}
