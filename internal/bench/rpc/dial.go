@@ -17,6 +17,7 @@ import (
 )
 
 const (
+	defaultTimeout     = 15 * time.Second
 	dialTimeout        = 5 * time.Second
 	maxReadBufferBytes = 128 << 10
 )
@@ -28,7 +29,7 @@ func GetAddress(endpoint string) string {
 
 // Dial connects to endpoint, a URL or host:port, and waits for the server's SETTINGS frame.
 func Dial(ctx context.Context, endpoint string, options Options) (*Conn, error) {
-	options.Timeout = cmp.Or(options.Timeout, 15*time.Second)
+	options.Timeout = cmp.Or(options.Timeout, defaultTimeout)
 	options.WindowBytes = cmp.Or(options.WindowBytes, 4<<20)
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,10 +34,11 @@ type Pool struct {
 }
 
 // NewPool opens connCount connections; connection i goes to endpoints[firstIndex+i], modulo their
-// count. It fails only if none can be opened. The connections close when ctx ends.
+// count. It fails only if none can be opened, and repeats attempts that time out for options.Timeout. The connections close when ctx ends.
 func NewPool(ctx context.Context, endpoints []string, firstIndex, connCount int, options Options) (*Pool, error) {
 	pool := &Pool{conns: make([]atomic.Pointer[Conn], connCount)}
 	dialErrors := make([]error, connCount)
+	deadline := time.Now().Add(cmp.Or(options.Timeout, defaultTimeout))
 	var dialed sync.WaitGroup
 	for index := range connCount {
 		// With a connection per endpoint, each stays with its endpoint so that a restarted node
@@ -54,6 +56,14 @@ func NewPool(ctx context.Context, endpoints []string, firstIndex, connCount int,
 	for _, err := range dialErrors {
 		if err == nil {
 			return pool, nil
+		}
+	}
+	// An overloaded host can exceed dialTimeout. maintainConn makes the further attempts.
+	for errors.Is(errors.Join(dialErrors...), context.DeadlineExceeded) && time.Now().Before(deadline) && Sleep(ctx, RetryDelay) == nil {
+		for index := range pool.conns {
+			if pool.conns[index].Load() != nil {
+				return pool, nil
+			}
 		}
 	}
 	return nil, dialErrors[0]

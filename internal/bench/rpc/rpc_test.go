@@ -264,3 +264,21 @@ func TestStartCallDoesNotBlockOnPausedServer(t *testing.T) {
 	ended.Wait()
 	require.ErrorIs(t, conn.StartCall(pb.KV_Put_FullMethodName, rpc.EncodeMessage(&pb.PutRequest{}), nil, nil), rpc.ErrNotSent)
 }
+
+func TestNewPoolRepeatsHandshakeThatTimedOut(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	server := grpc.NewServer()
+	defer server.Stop()
+	go func() {
+		unanswered, err := listener.Accept()
+		if err == nil {
+			defer unanswered.Close()
+			_ = server.Serve(listener)
+		}
+	}()
+	_, err = rpc.NewPool(t.Context(), []string{listener.Addr().String()}, 0, 1, rpc.Options{Timeout: clustertest.Timeout})
+	require.NoError(t, err)
+}
