@@ -183,7 +183,7 @@ func (l *Log) createFile(sequence uint64, sizeBytes int64) (*logFile, error) {
 	}
 	for offset := int64(0); offset < sizeBytes && err == nil; offset += int64(len(zeroes)) {
 		_, err = file.WriteAt(zeroes[:min(int64(len(zeroes)), sizeBytes-offset)], offset)
-		if err == nil && offset > 0 && offset%zeroSyncBytes == 0 {
+		if err == nil && offset > 0 && offset%zeroSyncBytes == 0 && !l.isSyncWaiting.Load() {
 			err = file.Sync()
 		}
 	}

@@ -77,6 +77,8 @@ type Log struct {
 
 	// requestedIndex is the last argument of AllowTruncation.
 	requestedIndex atomic.Uint64
+	// isSyncWaiting is set while Sync waits for the next file, whose preallocation then omits its intermediate syncs.
+	isSyncWaiting atomic.Bool
 
 	// maintenanceMutex serializes the creation and removal of files. It is acquired before mutex.
 	maintenanceMutex sync.Mutex
@@ -182,7 +184,9 @@ func (l *Log) Sync() error {
 	// Without a spare file the active one grows, which is slower than sealing it but does not wait for Maintain. Only
 	// sealed files can be truncated, so that growth has a bound.
 	if l.writeOffset > maxGrowthFactor*l.options.SegmentBytes {
+		l.isSyncWaiting.Store(true)
 		_ = l.Maintain() // The periodic call reports an error that persists.
+		l.isSyncWaiting.Store(false)
 	}
 	var successor *logFile
 	l.mutex.RLock()

@@ -1,0 +1,32 @@
+package wal_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
+)
+
+func TestSyncThatNeedsNextFileWaitsForFewSyncs(t *testing.T) {
+	const maxSyncCount = 6
+	f := newFixture(t, 1)
+	f.options.SegmentBytes = 4 << 20
+	log := f.openLog()
+	syncCount := 0
+	f.fs.SetHook(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.OperationSync {
+			syncCount++
+		}
+		return nil
+	})
+	// Without calls of Maintain, each file grows to its bound.
+	for range 80 {
+		syncCount = 0
+		require.NoError(t, log.Append(nil, []*raftpb.Entry{newEntry(getLastIndex(log)+1, 1, make([]byte, 1<<20))}))
+		require.NoError(t, log.Sync())
+		require.LessOrEqual(t, syncCount, maxSyncCount)
+	}
+	require.Greater(t, len(f.listPaths()), 5)
+}
