@@ -173,21 +173,29 @@ func TestCacheStopsWhileAnUpdateIsNotReceived(t *testing.T) {
 
 func TestCacheJoinsThePartsOfARevisionAndDiscardsThemAfterAFailure(t *testing.T) {
 	t.Parallel()
-	responseCount := 0
-	f := openFilteredCache(t, func(response *deltapb.SubscribeResponse) ([]proto.Message, error) {
-		first := &deltapb.Event{}
-		err := proto.Unmarshal(response.Events[0], first)
-		beginning := &deltapb.SubscribeResponse{Events: response.Events[:1], Revision: first.ModRevision - 1}
-		response.Events = response.Events[1:]
-		responseCount++
-		switch responseCount {
-		case 1:
-			return []proto.Message{beginning}, err
-		case 2:
-			return nil, rpctypes.ErrGRPCStopped
+	var hasDroppedPart atomic.Bool
+	newFilter := func() func(proto.Message) ([]proto.Message, error) {
+		isIncomplete := false
+		return func(message proto.Message) ([]proto.Message, error) {
+			if isIncomplete { // A heartbeat would complete the revision too.
+				return nil, rpctypes.ErrGRPCStopped
+			}
+			response, _ := message.(*deltapb.SubscribeResponse)
+			if len(response.GetEvents()) == 0 {
+				return []proto.Message{message}, nil
+			}
+			first := &deltapb.Event{}
+			err := proto.Unmarshal(response.Events[0], first)
+			beginning := &deltapb.SubscribeResponse{Events: response.Events[:1], Revision: first.ModRevision - 1}
+			response.Events = response.Events[1:]
+			if isIncomplete = !hasDroppedPart.Swap(true); isIncomplete {
+				return []proto.Message{beginning}, err
+			}
+			return []proto.Message{beginning, response}, err
 		}
-		return []proto.Message{beginning, response}, err
-	})
+	}
+	cluster := clustertest.StartCluster(t, localcluster.Config{})
+	f := openCacheFixture(t, cluster, clustertest.StartProxy(t, cluster.GetEndpoints()[0], clustertest.ProxyHooks{NewResponseFilter: newFilter}))
 	for range 5 {
 		f.writeRound()
 	}

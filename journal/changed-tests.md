@@ -42,3 +42,9 @@ Each of these fails with the named change, which was then reverted.
 ## The race detector in the process tests
 
 `TestPurgeErasesCopyOfProxyThatStaysBehind` failed once under `-race`: its proxy heard nothing for over 2 s, and rightly gave up. The connection goes through a relay in the test process. A timer in that process showed seven pauses in one run, the longest of 1.5 s, and none above 150 ms without the detector. The servers are still built with it, but that test process is not. The packages that it links have their own run with the detector.
+
+## A heartbeat in the cache's test of partial revisions
+
+`TestCacheJoinsThePartsOfARevisionAndDiscardsThemAfterAFailure` failed once on a loaded host. Its relay dropped the second part of a revision, and failed the stream at the next response *with events*. A heartbeat came first, and declared the revision complete, which no server does. The cache rightly reported a mismatch. With 400 ms between the writes the test always failed. The relay now fails the stream at the next response of any kind. The test still fails if the cache keeps the first part.
+
+`TestProxyPassesOnRedirectOfItsMember` now has a fallback that reaches no leader, because a proxy [waits for one that does](bugs/proxy-redirects-while-fallback-works.md).
