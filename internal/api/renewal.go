@@ -11,9 +11,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/membudget"
@@ -38,8 +36,6 @@ const (
 	renewalCheckInterval     = 25 * time.Millisecond
 )
 
-var errRepetitionFailed = grpcstatus.Error(codes.Unavailable, "revstore: no upstream server has renewed the lease")
-
 // Renewer renews leases on another server. See upstream.Renewer.
 type Renewer interface {
 	// RenewLease does not block. It calls callback exactly once, and that must not block.
@@ -59,7 +55,8 @@ type renewalCall struct {
 	ctx    context.Context
 	// maxAttemptCount is 2 if the call can use FallbackRenewer, and otherwise 1.
 	maxAttemptCount int
-	// isRepetition is true if the caller is a proxy's FallbackRenewer.
+	// isRepetition is true on a proxy whose caller is a FallbackRenewer. The attempts then have the opposite order, and
+	// the second follows only a failure. Otherwise a chain would double a slow renewal at every hop.
 	isRepetition bool
 	// wake signals the end of an attempt.
 	wake chan struct{}
@@ -157,7 +154,7 @@ func (s *service) serveRenewals(stream pb.Lease_LeaseKeepAliveServer) error {
 	call := &renewalCall{service: s, stream: stream, ctx: stream.Context(), maxAttemptCount: 1, wake: make(chan struct{}, 1)}
 	if s.hasFallbackRenewer(call.ctx) {
 		call.maxAttemptCount++
-		call.isRepetition = len(metadata.ValueFromIncomingContext(call.ctx, grpcserver.RepeatedRenewalKey)) > 0
+		call.isRepetition = s.Proxy != nil && len(metadata.ValueFromIncomingContext(call.ctx, grpcserver.RepeatedRenewalKey)) > 0
 	}
 	requests, receiveError := make(chan *pb.LeaseKeepAliveRequest), make(chan error, 1)
 	go func() { receiveError <- call.receiveRequests(requests) }()
@@ -216,9 +213,8 @@ func (c *renewalCall) startRenewal(request *pb.LeaseKeepAliveRequest) {
 	c.pending = append(c.pending, started)
 	c.unansweredRenewalCount.Add(1)
 	switch {
-	case c.Proxy != nil && c.isRepetition:
-		// With two attempts at each proxy, a chain would double a slow renewal at every hop.
-		started.finishAttempt(nil, errRepetitionFailed)
+	case c.isRepetition:
+		c.FallbackRenewer.RenewLease(started, request, started.finishAttempt)
 	case c.Proxy != nil:
 		c.Renewer.RenewLease(started, request, started.finishAttempt)
 	case !c.Backend.GetStatus().IsServing:
@@ -244,9 +240,13 @@ func (c *renewalCall) startFallbackIfDue(r *renewal) {
 		return
 	}
 	failureCount, _ := r.getFailures()
-	if failureCount > 0 || time.Since(r.startTime) >= fallbackDelay {
+	renewer, isDue := c.FallbackRenewer, time.Since(r.startTime) >= fallbackDelay
+	if c.isRepetition {
+		renewer, isDue = c.Renewer, isDue && c.FallbackRenewer.IsDisconnected()
+	}
+	if failureCount > 0 || isDue {
 		r.attemptCount++
-		c.FallbackRenewer.RenewLease(r, r.request, r.finishAttempt)
+		renewer.RenewLease(r, r.request, r.finishAttempt)
 	}
 }
 
@@ -271,7 +271,7 @@ func (c *renewalCall) shouldRedirectClient() bool {
 		return c.isLeaderUnreachable(time.Since(oldest.startTime)) && oldest.response.Load() == nil
 	}
 	_, firstError := oldest.getFailures()
-	return isLate && errors.Is(firstError, status.ErrRenewalWithoutLeader) ||
+	return isLate && errors.Is(firstError, status.ErrRenewalWithoutLeader) && (c.maxAttemptCount == 1 || !c.FallbackRenewer.ProbeLeader()) ||
 		c.Renewer.IsDisconnected() && (c.maxAttemptCount == 1 || c.FallbackRenewer.IsDisconnected())
 }
 

@@ -49,11 +49,12 @@ func (p *barrierProbe) startBarrier(waitForReadIndex func(context.Context) error
 	}()
 }
 
-// recordRoundTrip takes the duration of a renewal that this member has proposed itself.
+// recordRoundTrip takes the duration of a renewal that this member has proposed itself. That includes the syncs of its
+// commit, so it is only an upper bound.
 func (p *barrierProbe) recordRoundTrip(duration time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.roundTripDuration = duration
+	p.roundTripDuration = min(p.roundTripDuration, duration)
 }
 
 // isPending requires p.mutex.

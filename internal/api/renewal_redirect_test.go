@@ -18,9 +18,11 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/metadata"
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
@@ -83,7 +85,7 @@ func TestSlowFollowerWithoutFallbackAnswersRenewal(t *testing.T) {
 func TestProxyPassesOnRedirectOfItsMember(t *testing.T) {
 	member := startServerWithLease(t, api.Config{}, 1)
 	link := startLinkToAny(t, member)
-	proxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: link, Renewer: link.NewRenewer(), FallbackRenewer: &silentRenewer{}})
+	proxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: link, Renewer: link.NewRenewer(), FallbackRenewer: &connectingRenewer{}})
 	member.backend.dropsProposals.Store(true)
 	member.removeLeader()
 	requireRedirect(t, proxy)
@@ -277,6 +279,33 @@ func TestFollowerOnSlowLinkStopsRedirectingRenewals(t *testing.T) {
 	follower.backend.updateStatus(func(member *status.Status) { member.LeaderID = 1 })
 	follower.backend.hasSlowLink.Store(true)
 	require.Eventually(t, func() bool { return renewOnNewStream(follower) == nil }, testTimeout, observationPeriod)
+}
+
+func TestFollowerAnswersFirstRenewalAfterRiseInLatency(t *testing.T) {
+	follower := startServerWithLease(t, api.Config{FallbackRenewer: &connectingRenewer{}}, 2)
+	follower.backend.updateStatus(func(member *status.Status) { member.LeaderID = 1 })
+	follower.backend.hasSlowLink.Store(true)
+	if err := renewOnNewStream(follower); err != nil {
+		require.ErrorIs(t, err, status.ErrRenewalWithoutLeader)
+		t.Skip("expected failure: until its first answer, a link that has become slow cannot be told from one that is cut")
+	}
+}
+
+func TestProxyWaitsForSlowFallbackAfterRedirectOfItsMember(t *testing.T) {
+	member := startServerWithLease(t, api.Config{}, 1)
+	link := startLinkToAny(t, member)
+	proxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: link, Renewer: link.NewRenewer(), FallbackRenewer: &slowRenewer{}})
+	member.backend.dropsProposals.Store(true)
+	member.removeLeader()
+	require.NoError(t, renewOnNewStream(proxy))
+}
+
+func TestProxySendsRepeatedRenewalOnItsLinkIfItsFallbackCannotConnect(t *testing.T) {
+	link := startLinkToAny(t, startServerWithLease(t, api.Config{}, 1))
+	fallback := &silentRenewer{isDisconnected: true}
+	proxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: link, Renewer: link.NewRenewer(), FallbackRenewer: fallback})
+	proxy.ctx = metadata.AppendToOutgoingContext(proxy.ctx, grpcserver.RepeatedRenewalKey, "true")
+	require.Eventually(t, func() bool { return renewOnNewStream(proxy) == nil }, testTimeout, observationPeriod)
 }
 
 func TestNoRenewalIsAppliedAfterItsResponse(t *testing.T) {

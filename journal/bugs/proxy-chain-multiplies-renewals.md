@@ -9,3 +9,5 @@
 **Fix.** The second connection marks its stream, and a proxy sends a marked renewal only on its own second connection. A chain of n proxies thus makes n + 1 copies.
 
 **Test.** `TestChainOfProxiesAddsOneCopyOfSlowRenewalPerHop` in `internal/api`.
+
+**What was wrong at first.** A marked renewal never used the first connection. A second tester lost leases behind a proxy that could open no new connection. The first one is now used once the second has failed or is disconnected (`TestProxySendsRepeatedRenewalOnItsLinkIfItsFallbackCannotConnect`).
