@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"slices"
-	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -14,39 +13,6 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/status"
 )
-
-// etcdRenewalQueue holds the renewals of one renewalCall that wait for the next batch to etcd.
-type etcdRenewalQueue struct {
-	mutex     sync.Mutex // Guards the fields below.
-	renewals  []*renewal
-	isRunning bool
-}
-
-// renewOnEtcd starts an attempt of r during a migration. It does not block.
-func (c *renewalCall) renewOnEtcd(r *renewal) {
-	queue := &c.etcdQueue
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	queue.renewals = append(queue.renewals, r)
-	if queue.isRunning {
-		return
-	}
-	queue.isRunning = true
-	go func() {
-		for renewals := queue.takeRenewals(); len(renewals) > 0; renewals = queue.takeRenewals() {
-			c.forwardRenewalBatch(renewals)
-		}
-	}()
-}
-
-// takeRenewals clears q.isRunning if it returns none.
-func (q *etcdRenewalQueue) takeRenewals() (renewals []*renewal) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	renewals, q.renewals = q.renewals, nil
-	q.isRunning = len(renewals) > 0
-	return renewals
-}
 
 // forwardRenewalBatch finishes an attempt of each of renewals. One barrier covers all, because it follows their arrival.
 func (c *renewalCall) forwardRenewalBatch(renewals []*renewal) {

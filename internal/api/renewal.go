@@ -61,8 +61,8 @@ type renewalCall struct {
 	// wake signals the end of an attempt.
 	wake chan struct{}
 	// pending holds the renewals whose response is not sent, in request order.
-	pending   []*renewal
-	etcdQueue etcdRenewalQueue
+	pending                  []*renewal
+	etcdQueue, proposalQueue renewalQueue
 }
 
 // renewal is one request of a renewalCall, and the status.Caller of its attempts.
@@ -220,19 +220,26 @@ func (c *renewalCall) startRenewal(request *pb.LeaseKeepAliveRequest) {
 	case !c.Backend.GetStatus().IsServing:
 		started.finishAttempt(nil, errNotServing)
 	case c.Backend.GetStore().IsMigrating():
-		c.renewOnEtcd(started)
+		c.etcdQueue.addRenewal(started, c.forwardRenewalBatch)
 	default:
-		c.Member.QueueProposal(started, mvcc.EncodeLeaseRenew(request), func(result mvcc.Result, err error) {
+		c.proposalQueue.addRenewal(started, c.proposeRenewals)
+	}
+	c.startFallbackIfDue(started)
+}
+
+// proposeRenewals blocks while consensus waits for its disk.
+func (c *renewalCall) proposeRenewals(renewals []*renewal) {
+	for _, r := range renewals {
+		c.Member.QueueProposal(r, mvcc.EncodeLeaseRenew(r.request), func(result mvcc.Result, err error) {
 			unpacked, err := unpackResult(result, err)
 			response, _ := unpacked.(*pb.LeaseKeepAliveResponse)
 			if err == nil {
-				c.leaderProbe.recordRoundTrip(time.Since(started.startTime))
+				c.leaderProbe.recordRoundTrip(time.Since(r.startTime))
 			}
-			started.finishAttempt(response, err)
+			r.finishAttempt(response, err)
 		})
-		c.Member.FlushProposals()
 	}
-	c.startFallbackIfDue(started)
+	c.Member.FlushProposals()
 }
 
 func (c *renewalCall) startFallbackIfDue(r *renewal) {

@@ -382,3 +382,10 @@ func TestRenewerTakesResetOfItsStreamForRedirect(t *testing.T) {
 		func(_ *pb.LeaseKeepAliveResponse, err error) { result <- err })
 	require.ErrorIs(t, <-result, status.ErrRenewalWithoutLeader)
 }
+
+func TestFallbackRenewsWhileProposalBlocks(t *testing.T) {
+	member := startServerWithLease(t, api.Config{FallbackRenewer: &slowRenewer{}}, 1)
+	member.backend.appliesInline.Store(true)
+	suspendCommits(t, member)
+	require.NoError(t, renewOnNewStream(member))
+}

@@ -17,3 +17,5 @@
 **Rejected.** Stopping the member after a slow read would make a slow disk reopen its leader at every catch-up. Answering a probe with no entry, instead of a placeholder, keeps Raft from pausing, so it would probe after every proposal.
 
 **Open.** A leader still reads an uncached entry under the mutex if it does not know it as committed: after a restart and before its first commit, or with more uncommitted data than the cache holds. A catch-up stream cannot carry these, because Raft must count their acknowledgements. Keeping them in the cache was not tried. `TestRestartedLeaderReadsUncommittedEntriesWithoutMutex` is expected to fail.
+
+Leases survive that case: a renewal is proposed on another goroutine than the one that starts its fallback (`TestFallbackRenewsWhileProposalBlocks` in `internal/api`).
