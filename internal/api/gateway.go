@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 )
 
@@ -32,7 +33,7 @@ const (
 // so the admission, limits and forwarding of gRPC calls apply.
 func newGateway(server *grpcserver.Server, base *service, maxReceiveBytes int) (handler http.Handler, closeGateway func() error) {
 	listener := bufconn.Listen(gatewayBufferBytes)
-	go server.Serve(listener) //nolint:errcheck // It returns only after Shutdown.
+	go server.Serve(gatewayListener{listener}) //nolint:errcheck // It returns only after Shutdown.
 	streamTransport := &http.Transport{
 		Protocols: new(http.Protocols), DisableCompression: true, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: gatewayStreamWindowBytes},
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return listener.DialContext(ctx) },
@@ -61,6 +62,33 @@ func newGateway(server *grpcserver.Server, base *service, maxReceiveBytes int) (
 		panic(fmt.Sprint("create the JSON gateway from constant options: ", err))
 	}
 	return base.trackGatewayCalls(mux, jsonBytesPerRequestByte*maxReceiveBytes), connection.Close
+}
+
+// gatewayListener lets the calls of its connections name their clients, which then have separate quotas.
+type gatewayListener struct{ net.Listener }
+
+// Accept implements net.Listener.
+func (l gatewayListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	socket := grpcserver.NewSocket(accepted)
+	socket.IsFromGateway = true
+	return socket, nil
+}
+
+// addGatewayClient names the HTTP connection in the outgoing metadata of ctx, and replaces any name that the client has
+// sent. An HTTP/1 connection has one request at a time, so each of those gets a new name.
+func addGatewayClient(ctx context.Context) context.Context {
+	client := admission.GetClient(ctx)
+	if client == nil {
+		client = admission.NewClient()
+	}
+	pairs, _ := metadata.FromOutgoingContext(ctx)
+	pairs = metadata.Join(pairs) // It may be nil.
+	pairs.Set(grpcserver.GatewayClientKey, fmt.Sprint(client.ID))
+	return metadata.NewOutgoingContext(ctx, pairs)
 }
 
 // writeGatewayError is the runtime.ErrorHandlerFunc. The generated handlers report a refused body as a malformed one.

@@ -72,7 +72,7 @@ func (l *readLimiter) linkGatewayCall(
 	}
 	l.gatewayCalls.Store(id, call)
 	defer l.gatewayCalls.Delete(id)
-	return invoke(metadata.AppendToOutgoingContext(ctx, gatewayCallKey, id), method, request, response, connection, options...)
+	return invoke(metadata.AppendToOutgoingContext(addGatewayClient(ctx), gatewayCallKey, id), method, request, response, connection, options...)
 }
 
 // findGatewayCall returns nil unless ctx belongs to a unary call of this server's gateway.

@@ -33,7 +33,7 @@ type gatewayStream struct {
 // newGatewayStreamer returns the grpc.StreamClientInterceptor of the gateway, which makes each call through transport.
 func newGatewayStreamer(transport http.RoundTripper) grpc.StreamClientInterceptor {
 	return func(ctx context.Context, _ *grpc.StreamDesc, _ *grpc.ClientConn, method string, _ grpc.Streamer, _ ...grpc.CallOption) (grpc.ClientStream, error) {
-		request, requests := grpcserver.NewRawCall(ctx, "gateway", method)
+		request, requests := grpcserver.NewRawCall(addGatewayClient(ctx), "gateway", method)
 		stream := &gatewayStream{ctx: ctx, call: getGatewayCall(ctx), requests: requests, headerReceived: make(chan struct{})}
 		go func() {
 			response, err := transport.RoundTrip(request)

@@ -15,6 +15,9 @@ import (
 // ForwardedKey is the metadata of a call that another member has forwarded. Its value identifies that member's client.
 const ForwardedKey = "revstore-forwarded"
 
+// GatewayClientKey is the metadata that identifies the HTTP connection of a call on a Socket with IsFromGateway.
+const GatewayClientKey = "revstore-gateway-client"
+
 // RenewalHeartbeatKey is the metadata of a Delta.Subscribe call that only monitors a connection for lease renewals.
 const RenewalHeartbeatKey = "revstore-renewal-heartbeat"
 
@@ -24,19 +27,22 @@ const RepeatedRenewalKey = "revstore-repeated-renewals"
 // SharedConnectionKey is the metadata of a call whose connection also carries the calls of other clients, as a proxy's does.
 const SharedConnectionKey = "revstore-shared-connection"
 
-// client is the owner of quotas: a connection, or one client of a member that forwards calls. The connection's mutex
-// guards it.
+// client is the owner of quotas: a connection, or one client of the gateway or of a member that forwards calls. The
+// connection's mutex guards it.
 type client struct {
 	// ctx has the peer and identity.
 	ctx      context.Context
 	identity *admission.Client
-	// forwardedID is the value of ForwardedKey, or empty. callCount is the client's part of connection.callCount.
+	// forwardedID is the value of ForwardedKey or GatewayClientKey, or empty. callCount is the client's part of
+	// connection.callCount.
 	forwardedID string
 	callCount   int
 
 	incompleteCalls, input, queued    quota
 	unaryCalls, streamCalls, watchers quota
 	httpRequests                      quota
+	// reservedCalls counts the calls of Config.ReservedMethod beyond streamCalls. The clients of a member share it.
+	reservedCalls *quota
 	// unreadBytes is the sum over the client's streams.
 	unreadBytes atomic.Int64
 }
@@ -44,8 +50,12 @@ type client struct {
 func (c *connection) newClient(forwardedID string) *client {
 	server, memory, identity := c.server, c.server.config.Memory, admission.NewClient()
 	ctx := peer.NewContext(context.Background(), &peer.Peer{Addr: c.accepted.RemoteAddr(), LocalAddr: c.accepted.LocalAddr()})
+	reservedCalls := &c.reservedCalls
+	if c.socket.IsFromGateway {
+		reservedCalls = &quota{total: &server.streamCount, guaranteed: guaranteedHandlerCount}
+	}
 	return &client{
-		ctx: admission.WithClient(ctx, identity), identity: identity, forwardedID: forwardedID,
+		ctx: admission.WithClient(ctx, identity), identity: identity, forwardedID: forwardedID, reservedCalls: reservedCalls,
 		incompleteCalls: quota{total: &server.incompleteCallCount, limit: maxIncompleteCalls, guaranteed: guaranteedIncompleteCalls},
 		input:           quota{total: &server.inputBytes, limit: min(maxInputBytes, memory.GetBytes(membudget.Requests)), guaranteed: guaranteedInputBytes},
 		queued:          quota{total: &server.queuedBytes, limit: min(maxQueuedBytes, memory.GetBytes(membudget.UnreadMessages)), guaranteed: guaranteedQueuedBytes},
@@ -56,11 +66,15 @@ func (c *connection) newClient(forwardedID string) *client {
 	}
 }
 
-// acquireClient counts a new call with fields. Only a member may name the client: others would multiply their quotas.
+// acquireClient counts a new call with fields. Only a member or the gateway may name the client: others would multiply
+// their quotas.
 func (c *connection) acquireClient(fields []hpack.HeaderField) *client {
-	owner, index := c.directClient, -1
-	if c.socket.IsFromMember {
-		index = slices.IndexFunc(fields, func(field hpack.HeaderField) bool { return field.Name == ForwardedKey && field.Value != "" })
+	owner, index, key := c.directClient, -1, ForwardedKey
+	if c.socket.IsFromGateway {
+		key = GatewayClientKey
+	}
+	if c.socket.IsFromMember || c.socket.IsFromGateway {
+		index = slices.IndexFunc(fields, func(field hpack.HeaderField) bool { return field.Name == key && field.Value != "" })
 	}
 	if index >= 0 {
 		forwardedID := fields[index].Value

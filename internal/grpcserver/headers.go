@@ -84,7 +84,7 @@ func (s *Stream) openCall(frame *http2.MetaHeadersFrame) error {
 	switch {
 	case err != nil:
 		return err
-	case s.method.handleUnary == nil && (s.tryCountHandler(&s.client.streamCalls) || isReserved && s.tryCountHandler(&c.reservedCalls)):
+	case s.method.handleUnary == nil && (s.tryCountHandler(&s.client.streamCalls) || isReserved && s.tryCountHandler(s.client.reservedCalls)):
 		s.startStreamHandler()
 	case s.method.handleUnary == nil:
 		// With any other code, clientv3 would end its watchers instead of trying again.

@@ -18,6 +18,8 @@ type Socket struct {
 	net.Conn
 	// IsFromMember, if set before a Server has the connection, gives each value of ForwardedKey its own quotas.
 	IsFromMember bool
+	// IsFromGateway does the same for GatewayClientKey.
+	IsFromGateway bool
 	// raw is nil if Conn has no descriptor.
 	raw syscall.RawConn
 	// encrypter is the TLS connection above this one, once a Server has it.
