@@ -71,7 +71,9 @@ func (s *Session) runAttempt(ctx context.Context, isIdempotent bool, call func(*
 	if err != nil {
 		return err
 	}
-	return convertError(ctx, call(s))
+	err = convertError(ctx, call(s))
+	s.liveness.hasTimedOut.Store(errors.Is(err, rpctypes.ErrGRPCTimeout))
+	return err
 }
 
 // acquireSession is WaitForSession with a timeout, whose error makes clientv3 repeat any request.

@@ -68,9 +68,16 @@ func (l *Link) acquireCallSlot(ctx context.Context) error {
 	return nil
 }
 
-// IsQueuedCallExpired reports whether a call that has waited since startTime must fail without an attempt.
+// IsQueuedCallExpired reports whether a call that has waited since startTime must fail without an attempt. That
+// requires an outage of retryPeriod or a timeout on a stalled session, so that a change of the server or a slow barrier
+// does not fail the whole queue.
 func (l *Link) IsQueuedCallExpired(startTime time.Time) bool {
-	return time.Since(startTime) >= retryPeriod && l.isDisconnected()
+	if time.Since(startTime) < retryPeriod {
+		return false
+	}
+	session := l.current.Load().session
+	return time.Duration(readMonotonicNanos()-l.leaderTime.Load()) >= retryPeriod ||
+		session.isOpen() && session.liveness.isStalled.Load() && session.liveness.hasTimedOut.Load()
 }
 
 func convertSizeError(err error, maxResponseBytes int) error {

@@ -1,13 +1,17 @@
 package upstream
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/voskar-cloud/revstore/api/deltapb"
 )
 
 func TestCallsThatWaitForSlotsFailInTimeWithoutServer(t *testing.T) {
@@ -22,5 +26,38 @@ func TestCallsThatWaitForSlotsFailInTimeWithoutServer(t *testing.T) {
 		}
 		require.Error(t, calls.Wait())
 		require.LessOrEqual(t, time.Since(startTime), txnTimeout)
+	})
+}
+
+func TestQueuedCallExpiresOnlyAfterOutageOfRetryPeriod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link, startTime := NewLink(Config{}), time.Now()
+		ctx, endSession := context.WithCancel(t.Context())
+		session := &Session{Context: ctx}
+		session.state.Store(&deltapb.ServerState{LeaderId: 1})
+		link.current.Store(&sessionSlot{session: session})
+		time.Sleep(time.Minute)
+		session.recordReceive()
+		link.recordLeaderTime(session)
+		endSession()
+		require.False(t, link.IsQueuedCallExpired(startTime))
+		time.Sleep(retryPeriod)
+		require.True(t, link.IsQueuedCallExpired(startTime))
+	})
+}
+
+func TestQueuedCallExpiresAfterTimeoutOnStalledSession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link, session, startTime := NewLink(Config{}), &Session{Context: t.Context()}, time.Now().Add(-retryPeriod)
+		session.state.Store(&deltapb.ServerState{LeaderId: 1})
+		session.recordReceive()
+		link.current.Store(&sessionSlot{session: session})
+		for _, isStalled := range []bool{false, true} {
+			for _, callErr := range []error{rpctypes.ErrGRPCTimeout, nil} {
+				session.liveness.isStalled.Store(isStalled)
+				require.Equal(t, callErr, link.runCall(t.Context(), true, func(*Session) error { return callErr }))
+				require.Equal(t, isStalled && callErr != nil, link.IsQueuedCallExpired(startTime))
+			}
+		}
 	})
 }

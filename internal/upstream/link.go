@@ -67,6 +67,8 @@ type Link struct {
 	current      atomic.Pointer[sessionSlot]
 	connectError atomic.Pointer[error]
 	preference   int
+	// leaderTime is the monotonic time of the last byte from a current session with a leader, or of the link's creation.
+	leaderTime atomic.Int64
 	// lateEndpoints holds those whose session has ended since the first errRenewalLate, the most recent last. Only Run uses it.
 	lateEndpoints []url.URL
 	// callSlots lets the clients take turns in forwarding unary calls.
@@ -91,6 +93,7 @@ func NewLink(config Config) *Link {
 	link.receivedBytes = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "revstore_upstream_received_bytes_total", Help: "Bytes read from the connections to upstream servers.",
 	})
+	link.leaderTime.Store(readMonotonicNanos())
 	link.callSlots = admission.NewFairSemaphore(maxForwardedCallCount)
 	link.current.Store(&sessionSlot{replaced: make(chan struct{})})
 	return link

@@ -36,6 +36,10 @@ type livenessState struct {
 	// nextReceive, unless it is nil, is closed at the next received byte.
 	nextReceive atomic.Pointer[chan struct{}]
 	isStalled   atomic.Bool
+	// hasTimedOut reports that the last call ended with rpctypes.ErrGRPCTimeout.
+	hasTimedOut atomic.Bool
+	// isProbeLate is set while a probe of waitForBarrier has been unanswered for stallTimeout.
+	isProbeLate atomic.Bool
 	// Only the receiver of the heartbeats uses completedBarrierID.
 	completedBarrierID uint64
 	// barrierCompleted gets an element when completedBarrierID rises. firstBarrierCompleted is closed at the first time.
@@ -50,6 +54,13 @@ func (s *Session) recordReceive() {
 	waiting := s.liveness.nextReceive.Swap(nil)
 	if waiting != nil {
 		close(*waiting)
+	}
+}
+
+// recordLeaderTime follows each read from the connection of session.
+func (l *Link) recordLeaderTime(session *Session) {
+	if l.current.Load().session == session && session.hasLeader() {
+		l.leaderTime.Store(readMonotonicNanos())
 	}
 }
 
@@ -107,7 +118,7 @@ func (s *Session) waitForBarrier() {
 	case <-state.barrierCompleted:
 		return
 	case <-time.After(stallTimeout):
-		s.sendProbe(maxLinkDelay)
+		s.sendBarrierProbe()
 	case <-s.Context.Done():
 	}
 	state.isStalled.Store(len(state.barrierCompleted) == 0)
@@ -116,6 +127,22 @@ func (s *Session) waitForBarrier() {
 	case <-s.Context.Done():
 	}
 	state.isStalled.Store(false)
+}
+
+// sendBarrierProbe is sendProbe with maxLinkDelay, and maintains isProbeLate.
+func (s *Session) sendBarrierProbe() {
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		s.sendProbe(maxLinkDelay)
+	}()
+	select {
+	case <-answered:
+	case <-time.After(stallTimeout):
+		s.liveness.isProbeLate.Store(true)
+		<-answered
+		s.liveness.isProbeLate.Store(false)
+	}
 }
 
 func (s *Session) recordBarrier(barrierID uint64) {

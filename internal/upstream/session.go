@@ -185,5 +185,6 @@ func (l *Link) dialServer(ctx context.Context, session *Session) (connection net
 	return newMonitoredConnection(connection, func(byteCount int) {
 		l.receivedBytes.Add(float64(byteCount))
 		session.recordReceive()
+		l.recordLeaderTime(session)
 	}), nil
 }

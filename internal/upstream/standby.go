@@ -55,7 +55,9 @@ func (s *Standby) ForwardRangeStream(request *pb.RangeRequest, client pb.KV_Rang
 
 // IsQueuedCallExpired is that method of Link.
 func (s *Standby) IsQueuedCallExpired(startTime time.Time) bool {
-	return time.Since(startTime) >= retryPeriod && s.isDisconnected()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.link != nil && s.link.IsQueuedCallExpired(startTime)
 }
 
 // ForwardStream is that method of Link.

@@ -97,10 +97,11 @@ func receiveResult(ctx context.Context, results <-chan txnResult) (result txnRes
 }
 
 // mayBeBehindLargeResults reports whether the transaction id was sent, and large results have arrived within txnTimeout.
-// Those that a proxy receives are not visible here, so one with a leader gets until maxLinkDelay after startTime.
+// Those that a proxy receives are not visible here, so one with a leader gets until maxLinkDelay after startTime,
+// unless it has stopped answering requests.
 func (s *Session) mayBeBehindLargeResults(id uint64, startTime time.Time) bool {
 	txns, state := &s.txns, s.state.Load()
-	mayProxyWait := state.GetHopCount() > 0 && state.GetLeaderId() != 0 && time.Since(startTime) < maxLinkDelay
+	mayProxyWait := state.GetHopCount() > 0 && state.GetLeaderId() != 0 && time.Since(startTime) < maxLinkDelay && !s.liveness.isProbeLate.Load()
 	txns.mutex.Lock()
 	defer txns.mutex.Unlock()
 	return (len(txns.unsent) == 0 || id < txns.unsent[0].Id) && (mayProxyWait || time.Since(txns.largeResultTime) < txnTimeout)

@@ -1,12 +1,15 @@
 package upstream
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 )
@@ -45,4 +48,30 @@ func TestSentTxnTimesOutOnlyIfNoResultsCanDelayIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSentTxnTimesOutIfProxyAnswersNoProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection, err := grpc.NewClient("passthrough:proxy", grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithUnaryInterceptor(func(ctx context.Context, _ string, _, _ any, _ *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
+				<-ctx.Done()
+				return ctx.Err()
+			}))
+		require.NoError(t, err)
+		defer connection.Close()
+		link, session := NewLink(Config{}), &Session{Context: t.Context(), connection: connection}
+		session.txns = txnStream{maxUnsentBytes: minUnsentBytes, wake: make(chan struct{}, 1), pending: map[uint64]chan<- txnResult{}}
+		session.state.Store(&deltapb.ServerState{LeaderId: 1, HopCount: 1})
+		session.recordReceive()
+		link.current.Store(&sessionSlot{session: session})
+		go func() {
+			<-session.txns.wake
+			session.txns.takeBatch()
+			session.waitForBarrier()
+		}()
+		startTime := time.Now()
+		_, err = link.ExecuteTxn(t.Context(), nil)
+		require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
+		require.Equal(t, txnTimeout, time.Since(startTime))
+	})
 }
