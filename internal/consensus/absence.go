@@ -121,6 +121,9 @@ func (n *Node) sendIndirectPings() {
 	}
 }
 
+// SetDiskFull sets whether the disk lacks the space for a catch-up. If isFull, this member answers no indirect ping.
+func (n *Node) SetDiskFull(isFull bool) { n.isDiskFull.Store(isFull) }
+
 func (n *Node) handleIndirectPing(from uint64, ping indirectPing) {
 	switch {
 	case n.id == ping.LeaderID:
@@ -128,9 +131,11 @@ func (n *Node) handleIndirectPing(from uint64, ping indirectPing) {
 			n.leadership.pingReturnTimes[ping] = n.now
 		}
 	case n.id == ping.TargetID:
-		// An untrusted or stalled voter cannot replace a rebooted one, so it must be recorded as absent.
-		if n.recovery.IsTrusted() && n.getLogStall() == 0 {
-			n.sendControl(from, control{Ping: &ping})
+		// An untrusted, full or stalled voter cannot replace a rebooted one, so it must be recorded as absent. Without a
+		// leader it receives no entries, so only a write for the ping shows a stall.
+		if work := &n.appends.pending; n.recovery.IsTrusted() && !n.isDiskFull.Load() && !slices.Contains(work.pings, ping) {
+			work.pings = append(work.pings, ping)
+			n.appendSignal.notify()
 		}
 	case from == ping.LeaderID:
 		n.sendControl(ping.TargetID, control{Ping: &ping})

@@ -41,6 +41,8 @@ type appendWork struct {
 	truncateIndex uint64
 	rotate        bool
 	markComplete  bool
+	// pings are answered after a durable write.
+	pings []indirectPing
 }
 
 type logWrite struct {
@@ -49,7 +51,7 @@ type logWrite struct {
 }
 
 func (w *appendWork) isEmpty() bool {
-	return len(w.writes) == 0 && w.truncateIndex == 0 && !w.rotate && !w.markComplete
+	return len(w.writes) == 0 && w.truncateIndex == 0 && !w.rotate && !w.markComplete && len(w.pings) == 0
 }
 
 func (q *appendQueue) isIdle() bool { return !q.isBusy && len(q.pending.writes) == 0 }
@@ -103,6 +105,10 @@ func (n *Node) writeLog(work *appendWork) error {
 		if err := log.Sync(); err != nil {
 			return err
 		}
+	} else if len(work.pings) > 0 {
+		if err := log.RewriteEndMarker(); err != nil {
+			return err
+		}
 	}
 	if work.markComplete {
 		if err := log.SetComplete(true); err != nil {
@@ -147,6 +153,9 @@ func (n *Node) finishAppend(work appendWork) {
 	})
 	if work.rotate {
 		n.checkpoints.finishRotation(queue.durableLast.Index)
+	}
+	for _, ping := range work.pings {
+		n.sendControl(ping.RelayID, control{Ping: &ping})
 	}
 	responses := queue.inProgress
 	queue.inProgress = nil

@@ -30,6 +30,8 @@ type Node struct {
 	isIdleTimePaused atomic.Bool
 	// countsSlowCommits is set by SetCountsSlowCommits.
 	countsSlowCommits atomic.Bool
+	// isDiskFull is set by SetDiskFull.
+	isDiskFull atomic.Bool
 	// proposerID identifies this process in records and read requests.
 	proposerID uint64
 

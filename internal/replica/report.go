@@ -31,6 +31,7 @@ func (r *Replica) broadcastReport() {
 	appliedIndex := r.node.GetStatus().AppliedIndex // The measured space includes that entry.
 	space := r.measureSpace(r.getClusterView().reports[r.config.MemberID].spaceReport)
 	r.supervisor.needsObsoleteSpace.Store(space.needsObsoleteSpace)
+	r.node.SetDiskFull(space.isBelowMargin)
 	if space.maxLogBytes > 0 {
 		r.node.SetMaxLogBytes(space.maxLogBytes)
 	}

@@ -40,6 +40,8 @@ type spaceReport struct {
 	PutLimitBytes int64 `json:"putLimitBytes,omitempty"`
 	// RequiredBytes is the size of the storage with its reserve.
 	RequiredBytes int64 `json:"requiredBytes,omitempty"`
+	// isBelowMargin reports that the disk is nearly full, whatever the quota. It is not sent.
+	isBelowMargin bool
 	// needsObsoleteSpace is status.Usage.NeedsObsoleteSpace. It is not sent.
 	needsObsoleteSpace bool
 	// maxLogBytes is the size of the entries that the disk can keep for other members. It is not sent.
@@ -78,6 +80,7 @@ func (r *Replica) measureSpace(previous spaceReport) spaceReport {
 		PutLimitBytes: limitBytes,
 		RequiredBytes: stats.DiskBytes + stats.ReserveBytes,
 
+		isBelowMargin:      spareBytes < marginBytes,
 		needsObsoleteSpace: spareBytes < marginBytes && stats.ObsoleteBytes > 0,
 		maxLogBytes:        maxLogBytes,
 	}

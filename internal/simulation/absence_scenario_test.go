@@ -254,6 +254,20 @@ func TestScenarioVotersThatCannotReplaceRebootedOneAreAbsent(t *testing.T) {
 			stopMembers(members[2])
 			startMembers(members[2])
 		}},
+		"disconnected with a stalled disk": {3, func(c *cluster, members []*member) {
+			disconnectMembers(c, members[:1], members[2:])
+			c.runFor(time.Second)
+			members[2].diskStalledUntil = c.now + absenceDelay + 10*time.Second
+		}},
+		"disconnected with a full disk": {3, func(c *cluster, members []*member) {
+			disconnectMembers(c, members[:1], members[2:])
+			// A full member truncates its log, which frees space.
+			for range 10 {
+				c.runFor(time.Second)
+				members[2].disk.SetFreeBytes(0)
+			}
+			c.undoAfter(longOutage, func() { members[2].disk.SetFreeBytes(-1) })
+		}},
 		"connected to one follower": {5, func(c *cluster, members []*member) { disconnectMembers(c, members[:2], members[3:]) }},
 	} {
 		t.Run(name, func(t *testing.T) {

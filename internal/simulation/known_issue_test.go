@@ -37,6 +37,28 @@ func TestAbsentVoterOfThreeReplacesFailedOne(t *testing.T) {
 	t.Skip("expected failure: a voter of three that was recorded as absent forms no quorum with one other")
 }
 
+// This test is expected to fail: see journal/bugs/unrecorded-voter-cannot-acknowledge.md.
+func TestRebootedVoterNeedsNoCatchUpOfDisconnectedOne(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		stopClients(c)
+		disconnectMembers(c, members[:1], members[2:])
+		c.runFor(absenceDelay)
+		// The withheld messages represent a catch-up that takes longer than the timeout below.
+		release := holdMessages(c, func(message *raftpb.Message) bool {
+			return (message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgSnap) && isSentTo(message, members[2])
+		})
+		stopMembers(members[0])
+		startMembers(members[0])
+		isAcknowledged := startWrite(c, members[1])
+		if c.runUntil(10*time.Second, func() bool { return *isAcknowledged }) {
+			c.reportViolation("the expected failure did not occur: remove the skip, and the known issue")
+		}
+		release(matchNone)
+		requireProgress(c, members[:2]...)
+	})
+	t.Skip("expected failure: after a reboot of the leader, writes wait for the catch-up of the voter that it could not reach")
+}
+
 // This test is expected to fail: see journal/bugs/undetectable-rollback.md.
 func TestRollbackWithinChangeTimeToleranceLosesNoWrite(t *testing.T) {
 	c := newCluster(1, getTraceWriter())

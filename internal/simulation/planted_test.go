@@ -105,6 +105,12 @@ var scriptedBugs = []plantedBug{
 	{"VotersThatCannotReplaceRebootedOneAreAbsent", []edit{
 		{"consensus/absence.go", "n.recovery.IsTrusted()", "true"},
 	}, "until the absent voters are recorded"},
+	{"VotersThatCannotReplaceRebootedOneAreAbsent", []edit{
+		{"consensus/absence.go", " && !n.isDiskFull.Load()", ""},
+	}, "until the absent voters are recorded"},
+	{"VotersThatCannotReplaceRebootedOneAreAbsent", []edit{
+		{"consensus/append.go", "log.RewriteEndMarker()", "error(nil)"},
+	}, "until the absent voters are recorded"},
 	{"AbsentVoterOfThreeCommitsNothing", []edit{
 		{"consensus/membership/tracker.go", "> rule.getMaxAbsentCount()", "> max(1, rule.getMaxAbsentCount())"},
 	}, "revision [0-9]+ changed"},

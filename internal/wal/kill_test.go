@@ -146,6 +146,21 @@ func TestKillDuringWaitForSpaceLeavesLogVerified(t *testing.T) {
 	require.True(t, f.openLog().IsVerified())
 }
 
+func TestRewriteEndMarkerPreservesVerification(t *testing.T) {
+	for _, isComplete := range []bool{true, false} {
+		f := newFixture(t, 1)
+		f.createCompleteLog(1)
+		log := f.openLog()
+		require.NoError(t, log.SetComplete(isComplete))
+		expectedBytes := log.GetDiskBytes()
+		f.clock.now = f.clock.now.Add(time.Second)
+		require.NoError(t, log.RewriteEndMarker())
+		require.Equal(t, expectedBytes, log.GetDiskBytes())
+		f.fs.SimulateProcessKill()
+		require.Equal(t, isComplete, f.openLog().IsVerified())
+	}
+}
+
 // This test is expected to fail: see journal/bugs/kill-inside-log-write-unverified.md.
 func TestKillBeforeFirstPageOfWriteLeavesLogVerified(t *testing.T) {
 	f := newFixture(t, 1)

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -56,4 +57,25 @@ func (l *Log) recordWriteTime() error {
 	marker := appendTimedMarker(nil, l.activeFile.sequence, l.writeOffset, l.options.Clock.ReadWall())
 	_, err := l.activeFile.WriteAt(marker, l.writeOffset)
 	return err
+}
+
+// RewriteEndMarker makes one durable write that does not grow the log, so it blocks if the disk is stalled.
+// It must not be concurrent with Append or Sync.
+func (l *Log) RewriteEndMarker() error {
+	if l.failure != nil {
+		return l.failure
+	}
+	var err error
+	if l.isVerifiable() {
+		err = l.recordWriteTime()
+	} else {
+		_, err = l.activeFile.WriteAt(appendTag(nil, endMagic, l.activeFile.sequence, l.writeOffset), l.writeOffset)
+	}
+	if err == nil {
+		err = l.activeFile.Sync()
+	}
+	if err != nil {
+		l.failure = fmt.Errorf("rewrite end marker: %w", err)
+	}
+	return l.failure
 }
