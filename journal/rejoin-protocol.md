@@ -33,6 +33,8 @@ An unverified member drops all Raft traffic until it has a term and a *floor*, a
 
 **Fence**, when there is none. Peers report their durable term and log, and X waits until every quorum contains a reporter that lost nothing. The first idea was to fence at the highest reported term plus one. That is wrong: PreVote lets a candidate at term 50 collect pre-votes from members at term 5, so old X can have voted in a term that no reporter has seen. We therefore grant a pre-vote for term T only from term T-1 (a voter that is further behind first adopts T-1 durably). Now no campaign is more than one term ahead of a quorum, and the highest reported term plus two is a term that old X never took part in. The reporters move to it durably and report again. After that they ignore every older leader, so their second report covers whatever old X's acknowledgements can still commit.
 
+A member that drops its storage for a snapshot [takes its floor from its own verified log](bugs/needed-voter-drops-its-storage.md), and needs neither.
+
 A floor can be an uncommitted entry that only one member has. If that member is lost, nobody can be elected, so a member that stays leaderless for ten election timeouts determines its floor again.
 
 Hazard 5 has its own two rules. An untrusted member ignores the commit index of heartbeats. A leader that sees a rejection at or below the match index asks that follower to fetch a snapshot at or after it. For hazard 6, reports carry the applied voter set and every later one in the reporter's log, and all of them must be covered.

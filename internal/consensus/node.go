@@ -124,6 +124,7 @@ func New(config Config) (*Node, error) {
 			return nil, err
 		}
 	}
+	floor, hasFloor := getDroppedStateFloor(config.Log, state)
 	loaded, err := alignLog(config.Log, state)
 	if err != nil {
 		return nil, err
@@ -143,7 +144,10 @@ func New(config Config) (*Node, error) {
 	n.proposals, n.reads = proposal.NewQueue(timing, n.proposerID, config.Memory, config.Admission), readindex.NewQueue(timing, n.proposerID)
 	n.election, n.detector = election.NewTimer(timing, n.now), election.NewDetector(timing)
 	n.quorums, n.recovery = membership.NewTracker(n.id), rejoin.New(timing, n.now, isTrusted)
-	if !isTrusted {
+	if hasFloor {
+		n.recovery.ResumeAtFloor(n.now, floor)
+		n.logger.Info("storage is empty and the log is verified: this member votes while it fetches a snapshot", "floorIndex", floor.Index)
+	} else if !isTrusted {
 		n.logger.Info("log is new or unverified: this member votes after it has heard from its peers")
 	}
 	n.update(func() { n.startRaft(state, loaded) })

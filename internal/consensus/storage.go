@@ -34,6 +34,14 @@ type loadedLog struct {
 	hasLostEntries bool
 }
 
+// getDroppedStateFloor returns the last position of a verified log whose state was dropped. It must precede alignLog,
+// which removes the entries of that log and keeps its term and vote.
+func getDroppedStateFloor(log *wal.Log, state State) (floor logentry.Position, hasFloor bool) {
+	lastIndex, _ := log.LastIndex()
+	lastTerm, err := log.Term(lastIndex)
+	return logentry.Position{Term: lastTerm, Index: lastIndex}, log.IsVerified() && state.Index == 0 && lastIndex > 0 && err == nil
+}
+
 // alignLog makes log continue from state. A checkpoint can be ahead of the log, because a snapshot is installed,
 // and a committed entry applied, without waiting for the local log.
 func alignLog(log *wal.Log, state State) (loadedLog, error) {

@@ -59,6 +59,24 @@ func TestRebootedVoterNeedsNoCatchUpOfDisconnectedOne(t *testing.T) {
 	t.Skip("expected failure: after a reboot of the leader, writes wait for the catch-up of the voter that it could not reach")
 }
 
+// This test is expected to fail: see journal/bugs/needed-voter-drops-its-storage.md.
+func TestNeededVoterRestartsAfterDroppingStorage(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		stopClients(c)
+		stopMembers(members[0])
+		reconnect := disconnectMembers(c, members[1:2], members[2:])
+		dropStorage(c, members[2])
+		requireCondition(c, "the replica is open", func() bool { return members[2].process != nil })
+		restartMember(members[2])
+		reconnect()
+		isAcknowledged := startWrite(c, members[1])
+		if c.runUntil(10*time.Second, func() bool { return *isAcknowledged }) {
+			c.reportViolation("the expected failure did not occur: remove the skip, and the known issue")
+		}
+	})
+	t.Skip("expected failure: a voter that restarts between dropping its storage and installing a snapshot counts as empty")
+}
+
 // This test is expected to fail: see journal/bugs/undetectable-rollback.md.
 func TestRollbackWithinChangeTimeToleranceLosesNoWrite(t *testing.T) {
 	c := newCluster(1, getTraceWriter())

@@ -111,6 +111,10 @@ var scriptedBugs = []plantedBug{
 	{"VotersThatCannotReplaceRebootedOneAreAbsent", []edit{
 		{"consensus/append.go", "log.RewriteEndMarker()", "error(nil)"},
 	}, "until the absent voters are recorded"},
+	{"NeededVoterFetchesSnapshotAfterDroppingStorage", []edit{{"consensus/node.go", "if hasFloor {", "if hasFloor && false {"}}, "no progress"},
+	{"VoterWithDroppedStorageRefusesShorterLog", []edit{
+		{"consensus/storage.go", "Position{Term: lastTerm, Index: lastIndex}", "Position{Term: 0 * lastTerm}"},
+	}, "lacks a committed write"},
 	{"AbsentVoterOfThreeCommitsNothing", []edit{
 		{"consensus/membership/tracker.go", "> rule.getMaxAbsentCount()", "> max(1, rule.getMaxAbsentCount())"},
 	}, "revision [0-9]+ changed"},

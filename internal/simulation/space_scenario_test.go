@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
@@ -119,5 +120,44 @@ func TestScenarioLeaderReleasesLogWithoutCheckpoint(t *testing.T) {
 		if logBytes := sumFileBytes(leader, "log"); logBytes > 512<<10 {
 			c.reportViolation("the leader keeps %d bytes of log on a full disk", logBytes)
 		}
+	})
+}
+
+// dropStorage removes the storage of m and keeps its log, as a member does if a snapshot does not fit beside the storage.
+func dropStorage(c *cluster, m *member) {
+	m.process.replica.GetConsensus().Stop(consensus.ErrStateBlocksSnapshot)
+	requireCondition(c, "the storage is dropped", func() bool { return m.hasLostData })
+}
+
+func TestScenarioNeededVoterFetchesSnapshotAfterDroppingStorage(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		c.runFor(3 * time.Second)
+		stopClients(c)
+		stopMembers(members[0])
+		leader := requireLeader(c, members[1:]...)
+		requireWrite(c, leader)
+		dropStorage(c, listOtherMembers(members[1:], leader)[0])
+		requireProgress(c, members[1:]...)
+	})
+}
+
+func listOtherMembers(members []*member, excluded *member) []*member {
+	return slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m == excluded })
+}
+
+// Only the leader and the member that drops its storage have the last write.
+func TestScenarioVoterWithDroppedStorageRefusesShorterLog(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		c.runFor(3 * time.Second)
+		stopClients(c)
+		reconnect := disconnectMembers(c, members[:2], members[2:])
+		requireWrite(c, members[0])
+		stopMembers(members[0])
+		dropStorage(c, members[1])
+		c.runFor(time.Second)
+		reconnect()
+		requireNoLeader(c, members[2])
+		restartMember(members[1])
+		requireNoLeader(c, members[2])
 	})
 }

@@ -31,6 +31,10 @@
 // intersect every quorum, so an entry of an older term can be committed only if one of them already has it. The most
 // recent log among the voters is the floor (2).
 //
+// Dropped state. A member that has dropped its storage for a snapshot needs no probe if its log is verified. It keeps that
+// log's term and vote (1), and the log's last position, which covers every acknowledgement, is the floor (2). The log is
+// marked incomplete before its entries are removed, so a later process probes.
+//
 // The argument rests on three further rules:
 //
 //   - The covered quorums are those of the newest applied membership in any report, of every later change in any

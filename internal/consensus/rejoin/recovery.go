@@ -61,6 +61,9 @@ func New(config election.Config, now time.Duration, isTrusted bool) *Recovery {
 	return r
 }
 
+// ResumeAtFloor skips the probes of a process that has its old term and vote, and whose verified log ended at floor.
+func (r *Recovery) ResumeAtFloor(now time.Duration, floor logentry.Position) { r.setFloor(now, floor) }
+
 // IsTrusted reports whether the log holds everything that this member has promised. Only then may it campaign.
 func (r *Recovery) IsTrusted() bool { return r.phase == phaseTrusted }
 

@@ -1,0 +1,21 @@
+# A needed voter dropped its storage and could not fetch a snapshot (partly open)
+
+**Found by** an independent model tester (core).
+
+**How it showed.** Leader A of three voters was dead. C elected B and needed a snapshot, which fitted only in place of its storage. C dropped that, and both waited for A.
+
+**Cause.** C reopened as an empty member, although its log was verified. It then needed a barrier or a fence, and neither is possible with B alone.
+
+**Fix.** If the storage is empty and the log is verified, the member skips the probes. The last position of that log is its floor, so it votes for B, fetches the snapshot and acknowledges.
+
+**Safety.** The probes only reconstruct the term, the vote and a bound on the acknowledgements, and a verified log has all three (`rejoin/doc.go`). The member still counts toward the minority without data.
+
+**Cost.** None.
+
+**Tests.** `TestScenarioNeededVoterFetchesSnapshotAfterDroppingStorage`. `TestScenarioVoterWithDroppedStorageRefusesShorterLog` checks the floor.
+
+**Rejected.** Refusing the drop without another majority stops writes until an operator adds space.
+
+## Still open
+
+The floor is only in memory. If C restarts before it has installed the snapshot, or its file system is never verified, it counts as empty and the two wait for A. Storing the floor needs a new field in the log's format, which was not tried. `TestNeededVoterRestartsAfterDroppingStorage` is expected to fail.
