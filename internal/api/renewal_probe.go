@@ -49,12 +49,11 @@ func (p *barrierProbe) startBarrier(waitForReadIndex func(context.Context) error
 	}()
 }
 
-// recordRoundTrip takes the duration of a renewal that this member has proposed itself. That includes the syncs of its
-// commit, so it is only an upper bound.
+// recordRoundTrip takes the duration of a renewal that this member has proposed itself.
 func (p *barrierProbe) recordRoundTrip(duration time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.roundTripDuration = min(p.roundTripDuration, duration)
+	p.roundTripDuration = duration
 }
 
 // isPending requires p.mutex.
