@@ -29,6 +29,9 @@ var errNotCopied = grpcstatus.Error(codes.Unavailable, "revstore: request timed 
 // an outdated answer is first repeated as it is: a member that is cut off would not answer a default read.
 func (s *service) forwardToEtcdInOrder(ctx context.Context, method string, request any) (any, error) {
 	minRevision := s.forwardedRevision.Load()
+	if _, isSerializable := classifyRead(request); isSerializable && s.IsReopened && minRevision == 0 {
+		request = copyAsDefaultRead(request)
+	}
 	for attemptCount := 1; ; attemptCount++ {
 		response, err := s.forwardUnaryToEtcd(ctx, method, request)
 		encoded, _ := response.(mem.BufferSlice)

@@ -215,6 +215,21 @@ func TestSerializableReadsDoNotGoBackAcrossMembersOfEtcd(t *testing.T) {
 	}
 }
 
+func TestFirstSerializableReadOfReopenedMemberWaitsForEtcd(t *testing.T) {
+	lagging := startTestServer(t, api.Config{})
+	etcd := &upstream.Etcd{GetEndpoints: func() []byte { return []byte(lagging.client.Endpoints()[0]) }, GetTLSConfig: func() *tls.Config { return nil }}
+	t.Cleanup(etcd.Close)
+	member := startTestServer(t, api.Config{Etcd: etcd, IsReopened: true})
+	member.startMigration(t)
+	lagging.backend.catchUp.Store(new(func() {
+		_, err := lagging.kv.Put(lagging.ctx, &pb.PutRequest{Key: []byte("a")})
+		assert.NoError(t, err)
+	}))
+	revision, err := serializableReads["Range"](member, &pb.RangeRequest{Key: []byte("a"), Serializable: true})
+	require.NoError(t, err)
+	require.EqualValues(t, 2, revision)
+}
+
 func TestSerializableReadWaitsForOnlyMemberOfEtcd(t *testing.T) {
 	for firstMethod := range serializableReads {
 		for method, readRevision := range serializableReads {

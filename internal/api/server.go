@@ -60,6 +60,8 @@ type Config struct {
 	Proxy   Proxy
 	// Etcd receives a member's calls during a migration.
 	Etcd CallForwarder
+	// IsReopened reports that an earlier server of this process may have returned revisions of etcd.
+	IsReopened bool
 	// Forwarder is required with Proxy. A member uses it, if it is set, for the calls that it cannot serve.
 	Forwarder Forwarder
 	// Renewer is required with Proxy. FallbackRenewer, if set, also gets each renewal that has failed or is late.

@@ -150,8 +150,9 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 	current.etcd = &upstream.Etcd{GetEndpoints: func() []byte { return current.GetStore().GetMigration().Endpoints }, GetTLSConfig: n.etcdTLS.getConfig}
 	current.standby = n.newStandby(current, identity)
 	current.renewer = upstream.NewMemberRenewer(current.standby.Config)
+	isReopened := n.hasOpenedInstance
 	current.server = n.newAPIServer(api.Config{
-		Backend: current.Replica, Member: current.Replica, Admission: current.GetAdmission(), Registry: registry,
+		IsReopened: isReopened, Backend: current.Replica, Member: current.Replica, Admission: current.GetAdmission(), Registry: registry,
 		Forwarder: n.wrapForwarder(current.standby), Etcd: current.etcd, FallbackRenewer: current.renewer,
 	})
 	return current, nil

@@ -13,3 +13,5 @@
 **Tests.** `TestSerializableReadsDoNotGoBackAcrossMembersOfEtcd` and `TestSerializableReadWaitsForOnlyMemberOfEtcd` in `internal/api`.
 
 **Failed first.** Sending every read as a default read made each third one wait for the cut-off member until its deadline.
+
+**Same mistake.** A second tester saw in the code that a member which [reopens its data](serializable-reads-go-backwards-after-repair.md) forgets etcd's highest revision too. Its first read is now a default read (`TestFirstSerializableReadOfReopenedMemberWaitsForEtcd`). That case was not run on real processes.
