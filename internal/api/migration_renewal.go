@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -12,6 +13,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/status"
+)
+
+// etcd serves a stream serially, and its follower needs a round trip to the leader for each renewal. So a batch is split over
+// up to maxEtcdCallCount concurrent calls, of which all but the last have at least minRenewalsPerCall.
+const (
+	maxEtcdCallCount   = 64
+	minRenewalsPerCall = 4
 )
 
 // forwardRenewalBatch finishes an attempt of each of renewals. One barrier covers all, because it follows their arrival.
@@ -29,11 +37,16 @@ func (c *renewalCall) forwardRenewalBatch(renewals []*renewal) {
 		}
 		return refusal != nil
 	})
-	if len(renewals) == 0 {
-		return
+	var calls sync.WaitGroup
+	for chunk := range slices.Chunk(renewals, max(minRenewalsPerCall, (len(renewals)+maxEtcdCallCount-1)/maxEtcdCallCount)) {
+		calls.Go(func() { c.sendRenewalsToEtcd(chunk) })
 	}
+	calls.Wait()
+}
+
+func (c *renewalCall) sendRenewalsToEtcd(renewals []*renewal) {
 	batch := &renewalBatchStream{ServerStream: c.stream, service: c.service, unsent: renewals, unanswered: renewals}
-	err = c.Etcd.ForwardStream(pb.Lease_LeaseKeepAlive_FullMethodName, batch)
+	err := c.Etcd.ForwardStream(pb.Lease_LeaseKeepAlive_FullMethodName, batch)
 	for _, r := range batch.unanswered {
 		r.finishAttempt(nil, cmp.Or(err, io.ErrUnexpectedEOF))
 	}

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -72,6 +73,55 @@ func TestQueuedRenewalsShareBarrierDuringMigration(t *testing.T) {
 		require.EqualValues(t, renewedTTLSeconds, response.TTL)
 		require.Less(t, barrierCount.Load(), int64(renewalCount/50))
 	}
+}
+
+// concurrentLeaseServer delays each renewal until minCallCount calls have been open at the same time.
+type concurrentLeaseServer struct {
+	pb.UnimplementedLeaseServer
+	minCallCount  int64
+	openCallCount atomic.Int64
+	isConcurrent  atomic.Bool
+}
+
+func (s *concurrentLeaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
+	if s.openCallCount.Add(1) >= s.minCallCount {
+		s.isConcurrent.Store(true)
+	}
+	defer s.openCallCount.Add(-1)
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return nil
+		}
+		if !s.isConcurrent.Load() {
+			time.Sleep(20 * time.Millisecond)
+		}
+		_ = stream.Send(&pb.LeaseKeepAliveResponse{Header: &pb.ResponseHeader{}, ID: request.ID, TTL: renewedTTLSeconds}) // Recv returns the error.
+	}
+}
+
+func TestRenewalsOfOneStreamUseConcurrentCallsToEtcd(t *testing.T) {
+	const renewalCount = 1000
+	leases, server := &concurrentLeaseServer{minCallCount: 8}, grpc.NewServer()
+	pb.RegisterLeaseServer(server, leases)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	member := startTestServer(t, api.Config{Etcd: &upstream.Etcd{
+		GetEndpoints: func() []byte { return []byte("http://" + listener.Addr().String()) }, GetTLSConfig: func() *tls.Config { return nil },
+	}})
+	member.startMigration(t)
+	stream := member.openRenewalStream(t)
+	for id := range int64(renewalCount) {
+		require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: id + 1}))
+	}
+	for id := range int64(renewalCount) {
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		require.Equal(t, id+1, response.ID)
+	}
+	require.True(t, leases.isConcurrent.Load())
 }
 
 func TestAnotherMemberServesWhatThisOneCannotDuringMigration(t *testing.T) {
