@@ -28,7 +28,7 @@ const (
 )
 
 // forwardWatchToEtcd ends the stream at the cutover, so that its client resumes on the store, or at a handover. A progress
-// response of etcd precedes the end if the last event of an idle watcher may have left the newer half of the window.
+// response of etcd precedes the end if needsFinalProgress.
 func (s *service) forwardWatchToEtcd(stream grpc.ServerStream) error {
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
@@ -84,8 +84,7 @@ func (s *etcdWatchStream) RecvMsg(message any) (err error) {
 		}
 		<-s.ending.Done()
 	}
-	window := s.service.Backend.GetStore().GetBoundaries()
-	if s.minResumeRevision >= max(window.OldestWatchRevision, window.OldestVisibleRevision, window.MidpointRevision+1) {
+	if !s.needsFinalProgress() {
 		return context.Cause(s.ending)
 	}
 	if s.hasRequestedProgress.Swap(true) {
@@ -98,6 +97,16 @@ func (s *etcdWatchStream) RecvMsg(message any) (err error) {
 		RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}},
 	})
 	return err
+}
+
+// needsFinalProgress reports whether a watcher could resume at a compacted revision.
+func (s *etcdWatchStream) needsFinalProgress() bool {
+	store := s.service.Backend.GetStore()
+	if store.IsMigrating() {
+		return s.minResumeRevision != math.MaxInt64 // It resumes on etcd, which a client can compact at any revision.
+	}
+	window := store.GetBoundaries()
+	return s.minResumeRevision < max(window.OldestWatchRevision, window.OldestVisibleRevision, window.MidpointRevision+1)
 }
 
 // recordStartRevision takes the copy's revision for a watcher that starts at etcd's.

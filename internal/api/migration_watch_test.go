@@ -54,3 +54,28 @@ func TestWatchThatIsForwardedToEtcdEndsWithProgress(t *testing.T) {
 		})
 	}
 }
+
+func TestWatchThatResumesOnEtcdEndsWithProgressAtAnyAge(t *testing.T) {
+	const startRevision = 3
+	member := startCopyOfEtcd(t, startTestServer(t, api.Config{}), api.Config{})
+	stream, err := pb.NewWatchClient(member.connection).Watch(member.ctx)
+	require.NoError(t, err)
+	putKey := func() {
+		_, err := member.kv.Put(member.ctx, &pb.PutRequest{Key: []byte("unwatched")})
+		require.NoError(t, err)
+	}
+	putKey()
+	putKey()
+	require.NoError(t, stream.Send(&pb.WatchRequest{
+		RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("idle"), StartRevision: startRevision}},
+	}))
+	_, err = stream.Recv()
+	require.NoError(t, err)
+	putKey()
+
+	member.setServing(false)
+	progress, err := stream.Recv()
+	require.NoError(t, err)
+	require.EqualValues(t, -1, progress.WatchId)
+	require.EqualValues(t, startRevision+1, progress.Header.Revision)
+}
