@@ -56,7 +56,7 @@ type Manifest struct {
 	LogEntryCount uint64 `json:"log_entry_count"`
 	// EarlierTermEnds maps each term before LastTerm, from that of the checkpoint on, to the index of its last entry.
 	EarlierTermEnds map[uint64]uint64 `json:"earlier_term_ends,omitempty"`
-	// HasLostLog marks the rescue of a member whose log was created after its checkpoint, and never filled by a leader.
+	// HasLostLog marks the rescue of a member that has started without its log, and has not caught up since.
 	HasLostLog bool `json:"has_lost_log,omitempty"`
 }
 

@@ -28,6 +28,7 @@ const (
 func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer) error {
 	isRescue := status.IsAllowedWithoutQuorum(ctx)
 	createTime := r.config.Clock.ReadWall().UTC()
+	hasLostLog := r.hasLostLog.Load() && !r.supervisor.startup.isServing.Load()
 	err := r.prepareBackup(ctx, isRescue)
 	if err != nil {
 		return err
@@ -59,8 +60,8 @@ func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer) error {
 	}
 	if isRescue {
 		manifest.FormatVersion, manifest.EarlierTermEnds = backup.RescueFormat, tail.EarlierTermEnds
-		// Only replication raises the commit index of a new log, so this also holds after further restarts.
-		manifest.HasLostLog = r.log.GetHardState().GetCommit() == 0 && !r.node.GetStatus().IsTrusted
+		// The second condition covers a log that was recreated by an earlier version, which writes no marker.
+		manifest.HasLostLog = hasLostLog || r.log.GetHardState().GetCommit() == 0 && !r.node.GetStatus().IsTrusted
 	}
 	err = backup.Write(backupWriter{writer, r.config.Admission}, manifest, tail.ReadChunks, snapshot)
 	if isRescue && isDamage(err) {

@@ -19,6 +19,7 @@ const (
 	damageMarkerName = "repair-needed"
 
 	divergenceMarkerName = "hash-unconfirmed"
+	lostLogMarkerName    = "log-lost"
 )
 
 // GetEnginePath returns the directory of the storage engine within a data directory.

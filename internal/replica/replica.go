@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -91,6 +92,8 @@ type Replica struct {
 	node       *consensus.Node
 	supervisor supervisor
 	putRetries putRetryQueue
+	// hasLostLog lasts from a start without the log until the member has caught up. A marker file keeps it across a restart.
+	hasLostLog atomic.Bool
 }
 
 // Open opens the replica in config.Directory. Damaged data is set aside, and fetched again from the other members.
@@ -152,6 +155,9 @@ func (r *Replica) open() (err error) {
 	// Any other member fetches what its log held.
 	options.MustExist = consensus.IsSoleVoter(state, r.config.MemberID)
 	if r.log, err = wal.Open(r.fileSystem, r.directory.getLogPath(), options); err != nil {
+		return err
+	}
+	if err := r.detectLostLog(state); err != nil {
 		return err
 	}
 	members := importMembers(r.config.Members)

@@ -73,6 +73,7 @@ func (r *Replica) getTickDelay() time.Duration {
 // Tick does the replica's periodic supervision. It is called from one goroutine.
 func (r *Replica) Tick() {
 	state := &r.supervisor
+	r.clearLostLog()
 	isReportDue := r.config.Clock.ReadMonotonic() >= state.nextReportTime
 	if !isReportDue && state.startup.isServing.Load() {
 		return

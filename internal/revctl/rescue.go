@@ -62,11 +62,21 @@ func (a *app) saveRescueBackup(
 			"\"etcdctl get --consistency=s\". The backup of another survivor alone lacks no write only if its LAST TERM and LAST INDEX are the same",
 			err, manifests[bestIndex].MemberName)
 	}
-	if err == nil && description.HasLostLog {
-		err = fmt.Errorf("member %s has lost its log files, so the backup can lack writes that it has acknowledged after index %d.\n"+
-			"The backup was saved and can be restored. Another survivor or the last backup may have more", description.MemberName, description.LastIndex)
+	if lossErr := checkLostLogs(append(manifests, description.Manifest)); err == nil && lossErr != nil {
+		err = fmt.Errorf("%w.\nThe backup was saved and can be restored. Another survivor or the last backup may have more", lossErr)
 	}
 	return description, err
+}
+
+// checkLostLogs fails if any of the members has lost its log, because that log may have been the most recent one.
+func checkLostLogs(manifests []backup.Manifest) error {
+	for _, manifest := range manifests {
+		if manifest.HasLostLog {
+			return fmt.Errorf("member %s has lost its log files, so the backup can lack writes that it has acknowledged after index %d",
+				manifest.MemberName, manifest.LastIndex)
+		}
+	}
+	return nil
 }
 
 // receiveManifest starts a backup, and aborts it once its manifest has arrived.
@@ -100,5 +110,5 @@ func (a *app) compareBackups(paths []string) error {
 		records[bestIndex].IsMostRecent = true
 		text += fmt.Sprintf("The most recent copy is %s, of member %s.\n", paths[bestIndex], records[bestIndex].Member)
 	}
-	return errors.Join(a.printResult(records, text), err)
+	return errors.Join(a.printResult(records, text), err, checkLostLogs(manifests))
 }

@@ -47,6 +47,7 @@ type backupRecord struct {
 	LastTerm       uint64      `json:"last_term"`
 	LastIndex      uint64      `json:"last_index"`
 	LogEntryCount  uint64      `json:"log_entry_count"`
+	HasLostLog     bool        `json:"has_lost_log,omitempty"`
 	// File and IsMostRecent are set only if several files are compared.
 	File         string `json:"file,omitempty"`
 	IsMostRecent bool   `json:"is_most_recent,omitempty"`
@@ -97,7 +98,7 @@ func newBackupRecord(description backup.Description) (backupRecord, error) {
 		Time: description.CreateTime, ClusterID: formatID(description.ClusterID), Member: description.MemberName,
 		Revision: state.Revision, OldestRevision: state.OldestRevision, LeaseCount: state.LeaseCount,
 		SizeBytes: description.SizeBytes, Checksum: hex.EncodeToString(description.Checksum),
-		LastTerm: description.LastTerm, LastIndex: description.LastIndex, LogEntryCount: description.LogEntryCount,
+		LastTerm: description.LastTerm, LastIndex: description.LastIndex, LogEntryCount: description.LogEntryCount, HasLostLog: description.HasLostLog,
 	}, err
 }
 
@@ -120,7 +121,11 @@ func (a *app) printBackup(description backup.Description) error {
 	if err != nil {
 		return err
 	}
-	return a.printResult(record, formatBackups(record))
+	text := formatBackups(record)
+	if err := checkLostLogs([]backup.Manifest{description.Manifest}); err != nil {
+		text += fmt.Sprintf("Warning: %v.\n", err)
+	}
+	return a.printResult(record, text)
 }
 
 func (a *app) newSnapshotSaveCommand() *cobra.Command {

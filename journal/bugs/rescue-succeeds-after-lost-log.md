@@ -6,7 +6,7 @@
 
 **Cause.** A member that has peers creates an empty log, because they can refill it. The rescue did not check for that.
 
-**Fix.** The manifest has `has_lost_log` if the member is untrusted and its log's commit index is zero, which lasts across restarts until a leader has reached it. `revctl` saves the file, which may be the best that exists, and then fails. The lost writes exist nowhere, and cannot be recovered.
+**Fix.** The manifest has `has_lost_log` if the member is untrusted and its log's commit index is zero, which lasts across restarts until a leader has reached it. [A marker file](attest-hides-lost-log.md) later closed the gaps of that condition. `revctl` saves the file, which may be the best that exists, and then fails. The lost writes exist nowhere, and cannot be recovered.
 
 **Cost.** An optional field in the manifest.
 

@@ -264,3 +264,71 @@ func TestRescueOfSurvivorWithoutLogFailsAndKeepsFile(t *testing.T) {
 	restored, _ := restoreCluster(t, path)
 	requireRepairedValue(t, clustertest.NewClient(t, restored), value)
 }
+
+// startWithoutLog restarts a member that is killed, after the loss of its log files.
+func startWithoutLog(t *testing.T, member *localcluster.Member) {
+	require.NoError(t, os.RemoveAll(filepath.Join(member.DataDirectory, "replica", "log")))
+	startAndWaitForStatus(t, member)
+}
+
+func startAndWaitForStatus(t *testing.T, member *localcluster.Member) {
+	require.NoError(t, member.Start())
+	require.Eventually(t, func() bool {
+		_, err := member.GetStatus(clustertest.NewContext(t))
+		return err == nil
+	}, clustertest.Timeout, 100*time.Millisecond)
+}
+
+func TestRescueReportsLostLogAfterAttestationUntilMemberHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.StartCluster(t, localcluster.Config{MemberCount: 3})
+	members := cluster.GetMembers()
+	survivor := members[0]
+	putCheckpointedValue(t, cluster, survivor, false)
+	for _, member := range members {
+		require.NoError(t, member.Kill())
+	}
+	buildRescueArguments := func() []string {
+		return []string{"--endpoints", survivor.ClientURL, "snapshot", "save", "--without-quorum", filepath.Join(t.TempDir(), "rescue")}
+	}
+	startWithoutLog(t, survivor)
+	decodeRevctlOutput[any](t, "--endpoints", survivor.ClientURL, "member", "attest", "--yes", "--disk-not-restored")
+	requireRevctlError(t, "has lost its log files", buildRescueArguments()...)
+	require.NoError(t, survivor.Kill())
+	startAndWaitForStatus(t, survivor)
+	requireRevctlError(t, "has lost its log files", buildRescueArguments()...)
+
+	require.NoError(t, errors.Join(members[1].Start(), members[2].Start()))
+	require.NoError(t, cluster.WaitUntilReady(clustertest.NewContext(t)))
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(filepath.Join(survivor.DataDirectory, "replica", "log-lost"))
+		return errors.Is(err, os.ErrNotExist)
+	}, clustertest.Timeout, 10*time.Millisecond)
+	for _, member := range members {
+		require.NoError(t, member.Kill())
+	}
+	startAndWaitForStatus(t, survivor)
+	runRevctl(t, buildRescueArguments()...)
+}
+
+func TestRescueReportsLostLogOfSurvivorThatIsNotSelected(t *testing.T) {
+	t.Parallel()
+	cluster, directory := clustertest.StartCluster(t, localcluster.Config{MemberCount: 5}), t.TempDir()
+	members := cluster.GetMembers()
+	intact, damaged := members[0], members[1]
+	putCheckpointedValue(t, cluster, damaged, false)
+	require.NoError(t, damaged.Kill())
+	putCheckpointedValue(t, cluster, intact, false)
+	for _, member := range members[2:] {
+		require.NoError(t, member.Kill())
+	}
+	require.NoError(t, intact.Kill())
+	startWithoutLog(t, damaged)
+	startAndWaitForStatus(t, intact)
+
+	bestPath, damagedPath := filepath.Join(directory, "best"), filepath.Join(directory, "damaged")
+	for path, endpoints := range map[string]string{bestPath: intact.ClientURL + "," + damaged.ClientURL, damagedPath: damaged.ClientURL} {
+		requireRevctlError(t, "has lost its log files", "--endpoints", endpoints, "snapshot", "save", "--without-quorum", path)
+	}
+	requireRevctlError(t, "has lost its log files", "snapshot", "status", bestPath, damagedPath)
+}

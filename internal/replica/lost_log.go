@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/voskar-cloud/revstore/internal/consensus"
+)
+
+// detectLostLog sets r.hasLostLog. It must precede consensus.New, which makes any log continue from the checkpoint's state.
+func (r *Replica) detectLostLog(state []byte) error {
+	names, err := r.config.FS.List(r.config.Directory)
+	r.hasLostLog.Store(slices.Contains(names, lostLogMarkerName))
+	if err != nil || state == nil || r.hasLostLog.Load() {
+		return err
+	}
+	tail, err := consensus.NewEmptyTail(state)
+	firstIndex, _ := r.log.FirstIndex()
+	isEmpty := r.log.GetHardState().GetTerm() == 0 && !consensus.IsSoleVoter(state, r.config.MemberID)
+	if err != nil || !isEmpty && firstIndex <= tail.CheckpointIndex+1 {
+		return err
+	}
+	r.hasLostLog.Store(true)
+	return r.directory.createMarker(lostLogMarkerName)
+}
+
+// clearLostLog waits until the member has applied an entry of its own, and so every earlier one. Neither trust nor a commit
+// index shows that: an attestation grants the first, and a leader can fail after it has raised the second.
+func (r *Replica) clearLostLog() {
+	if !r.hasLostLog.Load() || !r.supervisor.startup.isServing.Load() {
+		return
+	}
+	err := r.config.FS.Remove(r.directory.getPath(lostLogMarkerName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		r.config.Logger.Error("cannot remove the marker of a lost log", "error", err)
+	}
+	r.hasLostLog.Store(false)
+}
