@@ -77,6 +77,10 @@ func (n *Node) updateAbsence() {
 	switch {
 	case !isNeeded:
 		return
+	case len(change.AbsentIDs) > 0 && n.commitIndex == lead.observedCommitIndex:
+		// Only a commit since the last heartbeat shows that all present voters work. A record that cannot commit would keep an
+		// absent voter that recovers first from replacing a failed one.
+		return
 	case len(change.AbsentIDs) > 0:
 		n.logger.Warn("recording the absent voters", "absent", current.FormatMembers(change.AbsentIDs))
 	case len(current.AbsentIDs) > 0:

@@ -106,7 +106,7 @@ func (n *Node) describeWait() Wait {
 	if n.leaderID != raft.None {
 		return Wait{}
 	}
-	current := n.applied.Membership
+	current, absentIDs := n.applied.Membership, n.quorums.ListEnforcedAbsentIDs()
 	// A voter whose addition is logged and not known to be committed is needed too.
 	voterIDs := current.ListVoterIDs()
 	for _, rule := range n.quorums.ListQuorumRules() {
@@ -118,7 +118,7 @@ func (n *Node) describeWait() Wait {
 		return id == n.id || n.peers[id] != nil && n.now-n.peers[id].lastMessageTime < silenceTimeout
 	})
 	isNeededVoterSilent := n.election.GetLeaderlessDuration(n.now) >= silenceTimeout &&
-		slices.ContainsFunc(silentIDs, func(id uint64) bool { return !slices.Contains(current.AbsentIDs, id) })
+		slices.ContainsFunc(silentIDs, func(id uint64) bool { return !slices.Contains(absentIDs, id) })
 	silent := " (unreachable: " + cmp.Or(current.FormatMembers(silentIDs), "none")
 	if stalledIDs := n.recovery.ListStalledIDs(); len(stalledIDs) > 0 {
 		silent += "; running, but the disk needs space or repair: " + current.FormatMembers(stalledIDs)
@@ -132,8 +132,8 @@ func (n *Node) describeWait() Wait {
 		return Wait{
 			Reason: "this member's disk is unverified, and too few verified members have answered" + silent, IsForDisk: true, HearsAllVoters: hearsAllVoters,
 		}
-	case n.quorums.IsAbsenceEnforced() && isNeededVoterSilent:
-		return Wait{Reason: "the cluster last ran without " + current.FormatMembers(current.AbsentIDs) +
+	case len(absentIDs) > 0 && isNeededVoterSilent:
+		return Wait{Reason: "the cluster last ran without " + current.FormatMembers(absentIDs) +
 			" and needs a majority of the other voters" + silent}
 	default:
 		return Wait{}

@@ -300,3 +300,45 @@ func TestScenarioAbsentVoterOfThreeCommitsNothing(t *testing.T) {
 		requireProgress(c, members[:2]...)
 	})
 }
+
+func TestScenarioLeaderThatCannotCommitRecordsNoAbsence(t *testing.T) {
+	for name, failedIndex := range map[string]int{"stalled leader": 0, "stopped follower": 1} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, func(c *cluster, members []*member) {
+				stopClients(c)
+				stallLogs(c, absenceDelay, members[2])
+				c.runFor(3 * time.Second)
+				if failedIndex == 0 {
+					stallLogs(c, absenceDelay+15*time.Second, members[0])
+				} else {
+					stopMembers(members[1])
+				}
+				c.runFor(members[2].logStalledUntil - c.now)
+				requireProgress(c, members[1-failedIndex], members[2])
+				c.runFor(max(0, members[0].logStalledUntil-c.now))
+			})
+		})
+	}
+}
+
+// The follower stops between the append of the record and its commit.
+func TestScenarioAttestationOverridesUncommittedAbsence(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		stopClients(c)
+		members[2].kill()
+		members[2].restartAfter(longOutage)
+		isRecordSent := false
+		release := holdMessages(c, func(message *raftpb.Message) bool {
+			isRecordSent = isRecordSent || slices.ContainsFunc(message.GetEntries(), func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange })
+			return isRecordSent
+		})
+		c.runUntil(absenceDelay, func() bool { return isRecordSent })
+		stopMembers(members[1])
+		release(matchNone)
+		startMembers(members[2])
+		p := members[0].process
+		requireCondition(c, "the wait is reported", func() bool { return isWaitingForAbsentMembers(members[0]) })
+		p.schedule(0, func() { p.replica.GetConsensus().Attest(false, true) })
+		requireProgress(c, members[0], members[2])
+	})
+}

@@ -122,7 +122,7 @@ var scriptedBugs = []plantedBug{
 		{"consensus/reconfigure.go", " || n.getReportedLogStall(id) >= absenceTimeout", ""},
 	}, "until the absent voters are recorded"},
 	{"StalledMajorityRecordsNoAbsence", []edit{
-		{"consensus/membership/policy.go", "getLiveness(id).IsStalled && !getLiveness(id).IsLongSilent", "false"},
+		{"consensus/reconfigure.go", "n.commitIndex == lead.observedCommitIndex", "false"},
 	}, "no progress"},
 	{"StalledLogReadDoesNotBlockLeader", []edit{readLogUnderMutex}, "read its log under the mutex"},
 	{"StalledLogReadDoesNotBlockLeader", []edit{{"consensus/leader.go", "n.logRead.isBusy && ", "false && "}}, "no progress"},

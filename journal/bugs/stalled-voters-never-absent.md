@@ -6,7 +6,7 @@
 
 **Cause.** The leader measured absence by heartbeat responses, which need no disk. The two could neither commit a barrier nor store a fence term, so they were of no more use to the rebooted member than dead ones.
 
-**Fix.** A member that has spent 5 s in one write of its log sends that duration before each heartbeat response. The leader treats 30 s like a silence of 30 s, and keeps the record until the stall ends. It makes none while a present voter is stalled too: that record could not commit, and would exclude whichever voter recovers first. A waiting member names the stalled reporters.
+**Fix.** A member that has spent 5 s in one write of its log sends that duration before each heartbeat response. The leader treats 30 s like a silence of 30 s, and keeps the record until the stall ends. It [makes none](uncommitted-absence-blocks-majority.md) while a present voter is stalled too: that record could not commit, and would exclude whichever voter recovers first. A waiting member names the stalled reporters.
 
 **Safety.** Only the times at which the record is made and cleared change (`rejoin/doc.go`).
 

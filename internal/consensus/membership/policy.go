@@ -58,10 +58,6 @@ func (m Membership) PlanAbsence(getLiveness func(id uint64) Liveness) (change Ch
 		isBack := func(id uint64) bool { return getLiveness(id).IsActive && !getLiveness(id).IsStalled }
 		return change, slices.ContainsFunc(m.AbsentIDs, isBack) || m.hasReachableVoter(m.AbsentIDs, getLiveness)
 	}
-	if slices.ContainsFunc(m.ListVoterIDs(), func(id uint64) bool { return getLiveness(id).IsStalled && !getLiveness(id).IsLongSilent }) {
-		// The record could not commit, and would keep an absent voter that recovers first from replacing this one.
-		return change, false
-	}
 	voterCount := len(m.ListVoterIDs())
 	change.AbsentIDs = slices.DeleteFunc(m.ListVoterIDs(), func(id uint64) bool { return !getLiveness(id).IsLongSilent })
 	return change, len(change.AbsentIDs) > 0 && voterCount-len(change.AbsentIDs) == GetMajority(voterCount) &&

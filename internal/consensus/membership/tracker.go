@@ -158,5 +158,12 @@ func (t *Tracker) SetExcludedIDs(ids []uint64) { t.excludedIDs = ids }
 // SetIgnoresAbsence makes AdmitResponse admit every voter, until a membership without absent voters is applied.
 func (t *Tracker) SetIgnoresAbsence(ignoresAbsence bool) { t.ignoresAbsence = ignoresAbsence }
 
-// IsAbsenceEnforced reports whether the applied membership has absent voters that restrict the quorums.
-func (t *Tracker) IsAbsenceEnforced() bool { return len(t.applied.AbsentIDs) > 0 && !t.ignoresAbsence }
+// ListEnforcedAbsentIDs returns the absent voters of the newest applied or logged record that restricts the quorums.
+func (t *Tracker) ListEnforcedAbsentIDs() (ids []uint64) {
+	for _, version := range t.listVersions() {
+		if len(version.AbsentIDs) > 0 && !t.ignoresAbsence {
+			ids = version.AbsentIDs
+		}
+	}
+	return ids
+}
