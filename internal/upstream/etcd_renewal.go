@@ -35,6 +35,10 @@ const etcdNoLeaderTimeout = 3 * time.Second
 // renewalStallTimeout bounds the wait for each response of a call after the first.
 const renewalStallTimeout = 500 * time.Millisecond
 
+// errUnconfirmedLeaseLoss reports a TTL of 0 that no read barrier has preceded. A deposed leader of etcd answers until it
+// steps down, and lacks the leases that its successor has granted.
+var errUnconfirmedLeaseLoss = errors.New("etcd has answered a renewal with TTL 0 without a read barrier")
+
 // forwardRenewals sends the renewals of client in one call, once client has half-closed. No stream is then bound to a member of
 // etcd that can go silent, and a cutover can attribute every long-lived renewal stream of etcd to a direct client.
 func (e *Etcd) forwardRenewals(client grpc.ServerStream) error {
@@ -46,9 +50,11 @@ func (e *Etcd) forwardRenewals(client grpc.ServerStream) error {
 		}
 		leaseIDs = append(leaseIDs, request.ID)
 	}
-	for ctx := passMetadata(client.Context()); len(leaseIDs) > 0; {
-		responseCount, err := e.forwardRenewalBatch(ctx, leaseIDs, client)
-		if err != nil {
+	for ctx, needsBarrier := passMetadata(client.Context()), false; len(leaseIDs) > 0; {
+		responseCount, err := e.forwardRenewalBatch(ctx, leaseIDs, client, needsBarrier)
+		if errors.Is(err, errUnconfirmedLeaseLoss) {
+			needsBarrier = true
+		} else if err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
 		leaseIDs = leaseIDs[responseCount:]
@@ -57,7 +63,7 @@ func (e *Etcd) forwardRenewals(client grpc.ServerStream) error {
 }
 
 // forwardRenewalBatch passes the responses of one call to client until it ends or stalls. Without an error, there is at least one.
-func (e *Etcd) forwardRenewalBatch(ctx context.Context, leaseIDs []int64, client grpc.ServerStream) (responseCount int, err error) {
+func (e *Etcd) forwardRenewalBatch(ctx context.Context, leaseIDs []int64, client grpc.ServerStream, needsBarrier bool) (responseCount int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var requests bytes.Buffer
@@ -65,11 +71,15 @@ func (e *Etcd) forwardRenewalBatch(ctx context.Context, leaseIDs []int64, client
 		request, _ := proto.Marshal(&pb.LeaseKeepAliveRequest{ID: id}) // Neither call can fail.
 		_ = grpcserver.WriteRawMessage(&requests, mem.BufferSlice{mem.SliceBuffer(request)})
 	}
-	call, err := e.renewLease(ctx, requests.Bytes())
+	call, err := e.renewLease(ctx, requests.Bytes(), needsBarrier)
 	if err != nil {
 		return 0, err
 	}
 	for response := call.response; err == nil && responseCount < len(leaseIDs); responseCount++ {
+		var decoded pb.LeaseKeepAliveResponse
+		if !needsBarrier && proto.Unmarshal(response, &decoded) == nil && decoded.TTL <= 0 {
+			return responseCount, errUnconfirmedLeaseLoss
+		}
 		if err := client.SendMsg(mem.BufferSlice{mem.SliceBuffer(response)}); err != nil {
 			return 0, err
 		}
@@ -89,7 +99,7 @@ type renewalResult struct {
 
 // renewLease returns the first call that answers one of the framed requests, and lasts until ctx ends. It starts with the
 // member that has answered last.
-func (e *Etcd) renewLease(ctx context.Context, requests []byte) (renewalResult, error) {
+func (e *Etcd) renewLease(ctx context.Context, requests []byte, needsBarrier bool) (renewalResult, error) {
 	endpoints := e.shuffleEndpoints()
 	if preferred := e.renewalEndpoint.Load(); preferred != nil {
 		index := max(0, slices.Index(endpoints, *preferred))
@@ -100,6 +110,11 @@ func (e *Etcd) renewLease(ctx context.Context, requests []byte) (renewalResult, 
 		result, err := hedgeCall(attemptCtx, endpoints, func(hedgeCtx context.Context, endpoint url.URL) (renewalResult, error) {
 			callCtx, cancelCall := context.WithCancel(ctx)
 			defer context.AfterFunc(hedgeCtx, cancelCall)()
+			if needsBarrier {
+				if err := e.waitForReadIndex(callCtx, endpoint); err != nil {
+					return renewalResult{}, err
+				}
+			}
 			return e.sendRenewal(callCtx, endpoint, requests)
 		})
 		hasTimedOut := errors.Is(attemptCtx.Err(), context.DeadlineExceeded)
@@ -118,6 +133,22 @@ func (e *Etcd) renewLease(ctx context.Context, requests []byte) (renewalResult, 
 			return result, grpcstatus.Errorf(codes.Unavailable, "revstore: forward the lease renewal to etcd: %v", err)
 		}
 	}
+}
+
+// waitForReadIndex returns nil once the member at endpoint has applied every lease grant that preceded the call.
+func (e *Etcd) waitForReadIndex(ctx context.Context, endpoint url.URL) error {
+	request, _ := proto.Marshal(&pb.RangeRequest{Key: []byte{0}, CountOnly: true}) // It cannot fail.
+	stream, err := e.relay.startCall(ctx, endpoint, pb.KV_Range_FullMethodName, func(body *io.PipeWriter) {
+		_ = body.CloseWithError(grpcserver.WriteRawMessage(body, mem.BufferSlice{mem.SliceBuffer(request)})) // It never fails.
+	})
+	if err != nil {
+		return err
+	}
+	defer stream.Body.Close()
+	if _, err = io.Copy(io.Discard, stream.Body); err != nil {
+		return err
+	}
+	return grpcserver.DecodeRawStatus(stream)
 }
 
 func (e *Etcd) sendRenewal(ctx context.Context, endpoint url.URL, requests []byte) (renewalResult, error) {

@@ -27,6 +27,7 @@ type renewalBurst struct {
 	leaseCount, lastID int64
 	drained            chan struct{}
 	renewedCount       int64
+	notFoundIDs        []int64
 }
 
 func (b *renewalBurst) Context() context.Context { return b.t.Context() }
@@ -45,6 +46,9 @@ func (b *renewalBurst) SendMsg(message any) error {
 	var response pb.LeaseKeepAliveResponse
 	require.NoError(b.t, proto.Unmarshal(message.(mem.BufferSlice).Materialize(), &response))
 	b.renewedCount++
+	if response.TTL <= 0 {
+		b.notFoundIDs = append(b.notFoundIDs, response.ID)
+	}
 	require.Equal(b.t, b.renewedCount, response.ID)
 	return nil
 }
@@ -116,4 +120,45 @@ func TestRenewalOutlastsElectionOfEtcd(t *testing.T) {
 		}
 		require.ErrorIs(t, etcd.ForwardStream(pb.Lease_LeaseKeepAlive_FullMethodName, client), expectedErr)
 	}
+}
+
+// deposedLeader lacks newLeaseID until it has served a linearizable read, and never has expiredLeaseID.
+type deposedLeader struct {
+	pb.UnimplementedLeaseServer
+	pb.UnimplementedKVServer
+	newLeaseID, expiredLeaseID int64
+	isCurrent                  atomic.Bool
+}
+
+func (s *deposedLeader) Range(_ context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
+	s.isCurrent.CompareAndSwap(false, !request.Serializable)
+	return &pb.RangeResponse{}, nil
+}
+
+func (s *deposedLeader) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
+	for request, err := stream.Recv(); err == nil; request, err = stream.Recv() {
+		response := &pb.LeaseKeepAliveResponse{ID: request.ID, TTL: 10}
+		if request.ID == s.expiredLeaseID || request.ID == s.newLeaseID && !s.isCurrent.Load() {
+			response.TTL = 0
+		}
+		_ = stream.Send(response) // Recv returns the error.
+	}
+	return nil
+}
+
+func TestRenewalReportsMissingLeaseOnlyAfterReadBarrierOfEtcd(t *testing.T) {
+	client := &renewalBurst{t: t, leaseCount: 4, drained: make(chan struct{})}
+	leader, server := &deposedLeader{newLeaseID: 2, expiredLeaseID: 3}, grpc.NewServer()
+	pb.RegisterLeaseServer(server, leader)
+	pb.RegisterKVServer(server, leader)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	etcd := &upstream.Etcd{
+		GetEndpoints: func() []byte { return []byte("http://" + listener.Addr().String()) }, GetTLSConfig: func() *tls.Config { return nil },
+	}
+	require.NoError(t, etcd.ForwardStream(pb.Lease_LeaseKeepAlive_FullMethodName, client))
+	require.Equal(t, client.leaseCount, client.renewedCount)
+	require.Equal(t, []int64{leader.expiredLeaseID}, client.notFoundIDs)
 }
