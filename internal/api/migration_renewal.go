@@ -37,15 +37,22 @@ func (c *renewalCall) forwardRenewalBatch(renewals []*renewal) {
 		}
 		return refusal != nil
 	})
+	// A fenced etcd cannot revoke an expired lease, and so never answers its renewal. That would delay all later responses.
+	etcdCtx, cancelCalls := context.WithCancelCause(c.ctx)
+	defer cancelCalls(nil)
+	go func() {
+		c.waitForCutover(etcdCtx)
+		cancelCalls(errCutOver)
+	}()
 	var calls sync.WaitGroup
 	for chunk := range slices.Chunk(renewals, max(minRenewalsPerCall, (len(renewals)+maxEtcdCallCount-1)/maxEtcdCallCount)) {
-		calls.Go(func() { c.sendRenewalsToEtcd(chunk) })
+		calls.Go(func() { c.sendRenewalsToEtcd(etcdCtx, chunk) })
 	}
 	calls.Wait()
 }
 
-func (c *renewalCall) sendRenewalsToEtcd(renewals []*renewal) {
-	batch := &renewalBatchStream{ServerStream: c.stream, service: c.service, unsent: renewals, unanswered: renewals}
+func (c *renewalCall) sendRenewalsToEtcd(ctx context.Context, renewals []*renewal) {
+	batch := &renewalBatchStream{ServerStream: c.stream, ctx: ctx, service: c.service, unsent: renewals, unanswered: renewals}
 	err := c.Etcd.ForwardStream(pb.Lease_LeaseKeepAlive_FullMethodName, batch)
 	for _, r := range batch.unanswered {
 		r.finishAttempt(nil, cmp.Or(err, io.ErrUnexpectedEOF))
@@ -55,9 +62,12 @@ func (c *renewalCall) sendRenewalsToEtcd(renewals []*renewal) {
 // renewalBatchStream presents a batch as the stream of a client that half-closes after its last request.
 type renewalBatchStream struct {
 	grpc.ServerStream
+	ctx                context.Context
 	service            *service
 	unsent, unanswered []*renewal
 }
+
+func (s *renewalBatchStream) Context() context.Context { return s.ctx }
 
 func (s *renewalBatchStream) RecvMsg(message any) error {
 	if len(s.unsent) == 0 {

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/url"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -75,6 +77,52 @@ func TestQueuedRenewalsShareBarrierDuringMigration(t *testing.T) {
 	}
 }
 
+func startCopyOfLeaseServer(t *testing.T, leases pb.LeaseServer) *testServer {
+	server := grpc.NewServer()
+	pb.RegisterLeaseServer(server, leases)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	member := startTestServer(t, api.Config{Etcd: &upstream.Etcd{
+		GetEndpoints: func() []byte { return []byte("http://" + listener.Addr().String()) }, GetTLSConfig: func() *tls.Config { return nil },
+	}})
+	member.startMigration(t)
+	return member
+}
+
+// silentLeaseServer answers no renewal.
+type silentLeaseServer struct {
+	pb.UnimplementedLeaseServer
+	isCalled atomic.Bool
+}
+
+func (s *silentLeaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
+	s.isCalled.Store(true)
+	<-stream.Context().Done()
+	return nil
+}
+
+func TestCutoverEndsRenewalThatEtcdDoesNotAnswer(t *testing.T) {
+	leases := &silentLeaseServer{}
+	member := startCopyOfLeaseServer(t, leases)
+	_, err := member.backend.Execute(member.ctx, mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	require.NoError(t, err)
+	applyPhase := func(phase migrationpb.Phase) {
+		step := &migrationpb.Step{Phase: phase, Epoch: 1, PreviousRevision: int64(member.backend.store.GetRevision()), Revision: 2}
+		result, err := member.backend.Execute(member.ctx, mvcc.EncodeMigrationStep(step))
+		require.NoError(t, errors.Join(err, result.Err))
+	}
+	applyPhase(migrationpb.Phase_PHASE_FOLLOWING)
+	applyPhase(migrationpb.Phase_PHASE_FENCING)
+	stream := member.openRenewalStream(t)
+	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: renewedLeaseID}))
+	require.Eventually(t, leases.isCalled.Load, testTimeout, time.Millisecond)
+	applyPhase(migrationpb.Phase_PHASE_COMPLETED)
+	_, err = stream.Recv()
+	require.ErrorContains(t, err, "the migration is completed")
+}
+
 // concurrentLeaseServer delays each renewal until minCallCount calls have been open at the same time.
 type concurrentLeaseServer struct {
 	pb.UnimplementedLeaseServer
@@ -102,16 +150,8 @@ func (s *concurrentLeaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveSer
 
 func TestRenewalsOfOneStreamUseConcurrentCallsToEtcd(t *testing.T) {
 	const renewalCount = 1000
-	leases, server := &concurrentLeaseServer{minCallCount: 8}, grpc.NewServer()
-	pb.RegisterLeaseServer(server, leases)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
-	member := startTestServer(t, api.Config{Etcd: &upstream.Etcd{
-		GetEndpoints: func() []byte { return []byte("http://" + listener.Addr().String()) }, GetTLSConfig: func() *tls.Config { return nil },
-	}})
-	member.startMigration(t)
+	leases := &concurrentLeaseServer{minCallCount: 8}
+	member := startCopyOfLeaseServer(t, leases)
 	stream := member.openRenewalStream(t)
 	for id := range int64(renewalCount) {
 		require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: id + 1}))
