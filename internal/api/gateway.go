@@ -79,7 +79,7 @@ func (l gatewayListener) Accept() (net.Conn, error) {
 }
 
 // addGatewayClient names the HTTP connection in the outgoing metadata of ctx, and replaces any name that the client has
-// sent. An HTTP/1 connection has one request at a time, so each of those gets a new name.
+// sent.
 func addGatewayClient(ctx context.Context) context.Context {
 	client := admission.GetClient(ctx)
 	if client == nil {
@@ -87,7 +87,7 @@ func addGatewayClient(ctx context.Context) context.Context {
 	}
 	pairs, _ := metadata.FromOutgoingContext(ctx)
 	pairs = metadata.Join(pairs) // It may be nil.
-	pairs.Set(grpcserver.GatewayClientKey, fmt.Sprint(client.ID))
+	pairs.Set(grpcserver.GatewayClientKey, grpcserver.NameGatewayClient(client))
 	return metadata.NewOutgoingContext(ctx, pairs)
 }
 

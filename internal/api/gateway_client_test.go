@@ -5,14 +5,17 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/membudget"
@@ -85,4 +88,27 @@ func TestDisconnectionOfGatewayClientKeepsStreamsOfOthers(t *testing.T) {
 	otherHandler.Wait()
 	require.NotContains(t, stalled.Body.String(), `"complete"`)
 	require.Contains(t, other.Body.String(), `"complete"`)
+}
+
+func TestGatewayCallsOfOneConnectionKeepItsIdentity(t *testing.T) {
+	server := startTestServer(t, api.Config{})
+	url, transport := "http://"+server.getAddress()+"/v3/kv/put", newHTTP2Transport(t)
+	var identities []*admission.Client
+	for range 20 {
+		require.Contains(t, openGatewayStream(t.Context(), t, transport, url, `{"key":"YQ=="}`), `"revision"`)
+		identities = append(identities, admission.GetClient(*server.backend.lastCaller.Load()))
+	}
+	require.NotNil(t, identities[0])
+	require.Len(t, slices.Compact(identities), 1)
+}
+
+func TestGatewayConnectionsDoNotShareLimitOnConcurrentCalls(t *testing.T) {
+	const maxCallCount = 2
+	server := startTestServer(t, api.Config{Tuning: api.Tuning{ConnectionOptions: grpcserver.ConnectionOptions{MaxCallCount: maxCallCount}}})
+	server.backend.dropsProposals.Store(true)
+	for range 2 * maxCallCount {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v3/kv/put", strings.NewReader(`{"key":"YQ=="}`))
+		go server.Gateway.ServeHTTP(httptest.NewRecorder(), request)
+	}
+	require.Eventually(t, func() bool { return server.backend.queuedProposalCount.Load() == 2*maxCallCount }, testTimeout, time.Millisecond)
 }

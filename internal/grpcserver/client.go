@@ -1,6 +1,7 @@
 package grpcserver
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -52,6 +53,7 @@ func (c *connection) newClient(forwardedID string) *client {
 	ctx := peer.NewContext(context.Background(), &peer.Peer{Addr: c.accepted.RemoteAddr(), LocalAddr: c.accepted.LocalAddr()})
 	reservedCalls := &c.reservedCalls
 	if c.socket.IsFromGateway {
+		identity = cmp.Or(findGatewayClient(forwardedID), identity)
 		reservedCalls = &quota{total: &server.streamCount, guaranteed: guaranteedHandlerCount}
 	}
 	return &client{

@@ -90,7 +90,7 @@ func newConnection(server *Server, accepted net.Conn) *connection {
 	// Here and elsewhere, framer cannot fail: its arguments are valid, and it writes to memory.
 	_ = c.framer.WriteSettings(
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
-		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(server.config.MaxCallCount)},
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(c.getMaxStreamCount())},
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderListBytes},
 	)
 	_ = c.framer.WriteWindowUpdate(0, connectionWindowBytes-defaultWindowBytes)

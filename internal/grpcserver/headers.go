@@ -36,7 +36,7 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	switch {
 	case c.state >= stateDraining:
 		return nil
-	case len(c.streams) >= c.server.config.MaxCallCount || c.callCount >= maxCallCount:
+	case len(c.streams) >= c.getMaxStreamCount() || c.callCount >= maxCallCount:
 		return http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeRefusedStream}
 	}
 	stream := &Stream{connection: c, client: c.acquireClient(frame.Fields), id: frame.StreamID, isInputEnded: frame.StreamEnded()}

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
 	"github.com/voskar-cloud/revstore/internal/transport"
 )
@@ -67,8 +68,10 @@ func (n *node) startListeners() (closeAll func(), err error) {
 			}
 			logger := n.logger.With("url", listenURL.String())
 			server := &http.Server{
-				Handler:           group.newHandler(listenURL),
-				ConnContext:       addTLSState,
+				Handler: group.newHandler(listenURL),
+				ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+					return addTLSState(admission.WithClient(ctx, admission.NewClient()), connection)
+				},
 				ReadHeaderTimeout: handshakeTimeout,
 				IdleTimeout:       httpIdleTimeout,
 				ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),

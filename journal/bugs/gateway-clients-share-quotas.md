@@ -11,3 +11,5 @@
 **Cost.** Many HTTP connections can use more memory beyond the limits, as gRPC connections can.
 
 **Tests.** `TestEachGatewayConnectionHasItsOwnQuotaOfStreams` and `TestDisconnectionOfGatewayClientKeepsStreamsOfOthers` in `internal/api`.
+
+**Second round.** A second tester found a regression: beside 100 busy connections, an idle gateway connection's scan waited 2.3 s instead of 50 ms. Each call had a new identity, and a new identity is last in every queue. The call now has that of its HTTP connection. And `--max-concurrent-streams` still applied to the in-memory connection, so 300 stalled puts delayed another connection's read by 13 s. That connection is now exempt. `TestGatewayCallsOfOneConnectionKeepItsIdentity` and `TestGatewayConnectionsDoNotShareLimitOnConcurrentCalls` show both.
