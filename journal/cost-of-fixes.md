@@ -20,4 +20,12 @@ The direct runs were repeated in the same way at `390f78f`, after the fixes of c
 | At 40,000 writes/s | 21.5, 13.8, 27.1 | 14.1, 20.0, 12.0 |
 | CPU per write of a member at 8,000/s, µs | 243, 242, 227 | 246, 238, 236 |
 
+They were repeated once more at `2f96558`, where a large group of the log takes two writes. The host withheld 250 to 640 CPU seconds from five of the six runs, so the manual keeps the figures above. A write may cost about 3% more CPU time.
+
+| Run | `b848b8a` | `2f96558` |
+|---|---|---|
+| Delivery p99 at 8,000 writes/s, ms | 15.4, 6.5, 5.8 | 6.1, 6.1, 5.4 |
+| At 40,000 writes/s | 950 (with 15,802 errors), 51.2, 15.6 | 42.0, 50.2, 13.1 |
+| CPU per write of a member at 8,000/s, µs | 220, 236, 238 | 241, 246, 243 |
+
 These runs say nothing about the costs that arise elsewhere: the hourly erasure, elections, a write through an idle proxy, and a migration. The file of each bug states its own.
