@@ -132,6 +132,8 @@ func (n *Node) describeWait() Wait {
 		return Wait{
 			Reason: "this member's disk is unverified, and too few verified members have answered" + silent, IsForDisk: true, HearsAllVoters: hearsAllVoters,
 		}
+	case n.recovery.IsFloorUnreachable(n.now):
+		return Wait{Reason: "this member lacks entries that it may have acknowledged, and too few members with intact logs have answered" + silent, HearsAllVoters: hearsAllVoters}
 	case len(absentIDs) > 0 && isNeededVoterSilent:
 		return Wait{Reason: "the cluster last ran without " + current.FormatMembers(absentIDs) +
 			" and needs a majority of the other voters" + silent}

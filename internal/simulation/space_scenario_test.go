@@ -161,3 +161,26 @@ func TestScenarioVoterWithDroppedStorageRefusesShorterLog(t *testing.T) {
 		requireNoLeader(c, members[2])
 	})
 }
+
+func TestScenarioVoterWithUnreachableFloorReportsWaitAndAcceptsAttestation(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		c.runFor(3 * time.Second)
+		stopClients(c)
+		reconnect := disconnectMembers(c, members[:2], members[2:])
+		requireWrite(c, members[0])
+		stopMembers(members[0])
+		dropStorage(c, members[1])
+		c.runFor(time.Second)
+		reconnect()
+		p := members[1].process
+		requireCondition(c, "the wait is reported", func() bool { return p.replica.GetConsensus().GetStatus().Wait.Reason != "" })
+		// The scenario ends before the attestation, which gives up the write, takes effect.
+		p.schedule(0, func() {
+			node := p.replica.GetConsensus()
+			if !node.Attest(false, true) {
+				c.reportViolation("the attestation was refused")
+			}
+		})
+		c.runFor(time.Microsecond)
+	})
+}

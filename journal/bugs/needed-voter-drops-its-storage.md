@@ -19,3 +19,7 @@
 ## Still open
 
 The floor is only in memory. If C restarts before it has installed the snapshot, or its file system is never verified, it counts as empty and the two wait for A. Storing the floor needs a new field in the log's format, which was not tried. `TestNeededVoterRestartsAfterDroppingStorage` is expected to fail.
+
+## Review
+
+An independent model tester (consensus) found no gap in the argument, and one regression. If no reachable log has the floor, the member rightly refused to vote, but reported no wait and so refused an attestation. It now reports one once a new round of probes stays incomplete (`TestScenarioVoterWithUnreachableFloorReportsWaitAndAcceptsAttestation`).

@@ -53,12 +53,16 @@ type Tracker struct {
 func NewTracker(selfID uint64) *Tracker { return &Tracker{selfID: selfID} }
 
 // SetLoggedChanges replaces the logged changes, after the log was opened or reset.
-func (t *Tracker) SetLoggedChanges(changes []LoggedChange) { t.logged = changes }
+func (t *Tracker) SetLoggedChanges(changes []LoggedChange) { t.logged, t.ignoresAbsence = changes, false }
 
 // TrackEntries records entries that were added to the log, possibly in place of an uncommitted suffix.
 func (t *Tracker) TrackEntries(entries []*raftpb.Entry) (err error) {
 	t.logged = slices.DeleteFunc(t.logged, func(logged LoggedChange) bool { return logged.index >= entries[0].GetIndex() })
+	keptCount := len(t.logged)
 	t.logged, err = AppendLoggedChanges(t.logged, entries)
+	if err == nil && slices.ContainsFunc(t.logged[keptCount:], func(logged LoggedChange) bool { return len(logged.change.AbsentIDs) > 0 }) {
+		t.ignoresAbsence = false
+	}
 	return err
 }
 
@@ -155,7 +159,8 @@ func (t *Tracker) ListAdmittedAbsentIDs() []uint64 {
 // SetExcludedIDs names absent voters that AdmitResponse refuses. One that was admitted before still counts toward the limit.
 func (t *Tracker) SetExcludedIDs(ids []uint64) { t.excludedIDs = ids }
 
-// SetIgnoresAbsence makes AdmitResponse admit every voter, until a membership without absent voters is applied.
+// SetIgnoresAbsence makes AdmitResponse admit every voter, until a membership without absent voters is applied,
+// or the log gets another record or is reset.
 func (t *Tracker) SetIgnoresAbsence(ignoresAbsence bool) { t.ignoresAbsence = ignoresAbsence }
 
 // ListEnforcedAbsentIDs returns the absent voters of the newest applied or logged record that restricts the quorums.

@@ -70,6 +70,11 @@ func (r *Recovery) IsTrusted() bool { return r.phase == phaseTrusted }
 // IsProbing reports whether this member has no floor yet, and must therefore drop every Raft message.
 func (r *Recovery) IsProbing() bool { return r.phase == phaseProbing }
 
+// IsFloorUnreachable reports that this member has long been leaderless with its floor, and cannot determine another.
+func (r *Recovery) IsFloorUnreachable(now time.Duration) bool {
+	return r.phase == phaseCatchingUp && r.nonce != 0 && now-r.roundStartTime >= 2*r.config.ElectionTimeout
+}
+
 // CanVoteFor reports whether a log that ends at candidateLast reaches the floor.
 func (r *Recovery) CanVoteFor(candidateLast logentry.Position) bool {
 	return !candidateLast.IsBefore(r.floor)
