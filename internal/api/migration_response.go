@@ -29,7 +29,8 @@ var errNotCopied = grpcstatus.Error(codes.Unavailable, "revstore: request timed 
 // an outdated answer is first repeated as it is: a member that is cut off would not answer a default read.
 func (s *service) forwardToEtcdInOrder(ctx context.Context, method string, request any) (any, error) {
 	minRevision := s.forwardedRevision.Load()
-	if _, isSerializable := classifyRead(request); isSerializable && s.IsReopened && minRevision == 0 {
+	_, needsRevision := classifyRead(request)
+	if needsRevision = needsRevision && s.IsReopened && !s.hasEtcdRevision.Load(); needsRevision {
 		request = copyAsDefaultRead(request)
 	}
 	for attemptCount := 1; ; attemptCount++ {
@@ -39,6 +40,7 @@ func (s *service) forwardToEtcdInOrder(ctx context.Context, method string, reque
 		isOutdated := err == nil && revision < minRevision || errors.Is(err, rpctypes.ErrGRPCFutureRev)
 		if _, isSerializable := classifyRead(request); !isSerializable || !isOutdated {
 			s.recordForwardedRevision(revision)
+			s.hasEtcdRevision.CompareAndSwap(false, needsRevision && err == nil)
 			return response, err
 		}
 		encoded.Free()

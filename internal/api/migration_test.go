@@ -221,6 +221,9 @@ func TestFirstSerializableReadOfReopenedMemberWaitsForEtcd(t *testing.T) {
 	t.Cleanup(etcd.Close)
 	member := startTestServer(t, api.Config{Etcd: etcd, IsReopened: true})
 	member.startMigration(t)
+	// etcd answers this call without a read barrier.
+	_, err := pb.NewLeaseClient(member.connection).LeaseLeases(member.ctx, &pb.LeaseLeasesRequest{})
+	require.NoError(t, err)
 	lagging.backend.catchUp.Store(new(func() {
 		_, err := lagging.kv.Put(lagging.ctx, &pb.PutRequest{Key: []byte("a")})
 		assert.NoError(t, err)
