@@ -71,9 +71,12 @@ func (e *Etcd) forwardRenewalBatch(ctx context.Context, leaseIDs []int64, client
 		request, _ := proto.Marshal(&pb.LeaseKeepAliveRequest{ID: id}) // Neither call can fail.
 		_ = grpcserver.WriteRawMessage(&requests, mem.BufferSlice{mem.SliceBuffer(request)})
 	}
-	call, err := e.renewLease(ctx, requests.Bytes(), needsBarrier)
+	call, err := e.renewLease(ctx, leaseIDs[0], requests.Bytes(), needsBarrier)
 	if err != nil {
 		return 0, err
+	}
+	if call.stream == nil {
+		return 1, client.SendMsg(mem.BufferSlice{mem.SliceBuffer(call.response)})
 	}
 	for response := call.response; err == nil && responseCount < len(leaseIDs); responseCount++ {
 		var decoded pb.LeaseKeepAliveResponse
@@ -90,7 +93,7 @@ func (e *Etcd) forwardRenewalBatch(ctx context.Context, leaseIDs []int64, client
 	return responseCount, nil
 }
 
-// renewalResult is a call after its first response.
+// renewalResult is a call after its first response. stream is nil if that is a result of confirmExpiry.
 type renewalResult struct {
 	endpoint url.URL
 	response []byte
@@ -99,7 +102,7 @@ type renewalResult struct {
 
 // renewLease returns the first call that answers one of the framed requests, and lasts until ctx ends. It starts with the
 // member that has answered last.
-func (e *Etcd) renewLease(ctx context.Context, requests []byte, needsBarrier bool) (renewalResult, error) {
+func (e *Etcd) renewLease(ctx context.Context, firstLeaseID int64, requests []byte, needsBarrier bool) (renewalResult, error) {
 	endpoints := e.shuffleEndpoints()
 	if preferred := e.renewalEndpoint.Load(); preferred != nil {
 		index := max(0, slices.Index(endpoints, *preferred))
@@ -124,6 +127,9 @@ func (e *Etcd) renewLease(ctx context.Context, requests []byte, needsBarrier boo
 			e.renewalEndpoint.Store(&result.endpoint)
 			return result, nil
 		case hasTimedOut && timeout < maxEtcdRenewalTimeout:
+			if result, err = e.confirmExpiry(ctx, endpoints, firstLeaseID); err == nil && result.response != nil {
+				return result, nil
+			}
 			timeout *= 2
 		case errors.Is(err, rpctypes.ErrGRPCNoLeader) && time.Since(startTime) < etcdNoLeaderTimeout:
 			time.Sleep(attemptInterval)
@@ -135,12 +141,39 @@ func (e *Etcd) renewLease(ctx context.Context, requests []byte, needsBarrier boo
 	}
 }
 
+// confirmExpiry has a response only if the lease is past its deadline. etcd answers the renewal of such a lease after its
+// revocation, which an alarm prevents.
+func (e *Etcd) confirmExpiry(ctx context.Context, endpoints []url.URL, leaseID int64) (renewalResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, renewalStallTimeout)
+	defer cancel()
+	return hedgeCall(ctx, endpoints, func(ctx context.Context, endpoint url.URL) (result renewalResult, err error) {
+		if err = e.waitForReadIndex(ctx, endpoint); err != nil {
+			return result, err
+		}
+		stream, err := e.startUnaryCall(ctx, endpoint, pb.Lease_LeaseTimeToLive_FullMethodName, &pb.LeaseTimeToLiveRequest{ID: leaseID})
+		if err != nil {
+			return result, err
+		}
+		defer stream.Body.Close()
+		var lease pb.LeaseTimeToLiveResponse
+		encoded, err := readRenewalResponse(stream)
+		if err = cmp.Or(err, proto.Unmarshal(encoded, &lease)); err == nil && lease.TTL < 0 {
+			result.response, err = proto.Marshal(&pb.LeaseKeepAliveResponse{Header: lease.Header, ID: leaseID})
+		}
+		return result, err
+	})
+}
+
+func (e *Etcd) startUnaryCall(ctx context.Context, endpoint url.URL, method string, request proto.Message) (*http.Response, error) {
+	encoded, _ := proto.Marshal(request) // It cannot fail.
+	return e.relay.startCall(ctx, endpoint, method, func(body *io.PipeWriter) {
+		_ = body.CloseWithError(grpcserver.WriteRawMessage(body, mem.BufferSlice{mem.SliceBuffer(encoded)})) // It never fails.
+	})
+}
+
 // waitForReadIndex returns nil once the member at endpoint has applied every lease grant that preceded the call.
 func (e *Etcd) waitForReadIndex(ctx context.Context, endpoint url.URL) error {
-	request, _ := proto.Marshal(&pb.RangeRequest{Key: []byte{0}, CountOnly: true}) // It cannot fail.
-	stream, err := e.relay.startCall(ctx, endpoint, pb.KV_Range_FullMethodName, func(body *io.PipeWriter) {
-		_ = body.CloseWithError(grpcserver.WriteRawMessage(body, mem.BufferSlice{mem.SliceBuffer(request)})) // It never fails.
-	})
+	stream, err := e.startUnaryCall(ctx, endpoint, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte{0}, CountOnly: true})
 	if err != nil {
 		return err
 	}

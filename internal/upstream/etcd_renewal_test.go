@@ -128,6 +128,15 @@ type deposedLeader struct {
 	pb.UnimplementedKVServer
 	newLeaseID, expiredLeaseID int64
 	isCurrent                  atomic.Bool
+	// isFenced leaves the renewal of expiredLeaseID unanswered.
+	isFenced bool
+}
+
+func (s *deposedLeader) LeaseTimeToLive(_ context.Context, request *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
+	if request.ID == s.expiredLeaseID {
+		return &pb.LeaseTimeToLiveResponse{TTL: -1}, nil
+	}
+	return &pb.LeaseTimeToLiveResponse{TTL: 10}, nil
 }
 
 func (s *deposedLeader) Range(_ context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
@@ -137,6 +146,10 @@ func (s *deposedLeader) Range(_ context.Context, request *pb.RangeRequest) (*pb.
 
 func (s *deposedLeader) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 	for request, err := stream.Recv(); err == nil; request, err = stream.Recv() {
+		if s.isFenced && request.ID == s.expiredLeaseID {
+			<-stream.Context().Done()
+			break
+		}
 		response := &pb.LeaseKeepAliveResponse{ID: request.ID, TTL: 10}
 		if request.ID == s.expiredLeaseID || request.ID == s.newLeaseID && !s.isCurrent.Load() {
 			response.TTL = 0
@@ -147,8 +160,15 @@ func (s *deposedLeader) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) err
 }
 
 func TestRenewalReportsMissingLeaseOnlyAfterReadBarrierOfEtcd(t *testing.T) {
-	client := &renewalBurst{t: t, leaseCount: 4, drained: make(chan struct{})}
-	leader, server := &deposedLeader{newLeaseID: 2, expiredLeaseID: 3}, grpc.NewServer()
+	requireOnlyExpiredLeaseIsMissing(t, &deposedLeader{newLeaseID: 2, expiredLeaseID: 3})
+}
+
+func TestExpiredLeaseOfFencedEtcdDoesNotBlockLaterRenewals(t *testing.T) {
+	requireOnlyExpiredLeaseIsMissing(t, &deposedLeader{newLeaseID: -1, expiredLeaseID: 2, isFenced: true})
+}
+
+func requireOnlyExpiredLeaseIsMissing(t *testing.T, leader *deposedLeader) {
+	client, server := &renewalBurst{t: t, leaseCount: 4, drained: make(chan struct{})}, grpc.NewServer()
 	pb.RegisterLeaseServer(server, leader)
 	pb.RegisterKVServer(server, leader)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
