@@ -5,11 +5,19 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | Area | Lead |
 |---|---|
 | Elections | One member vanished without a log line, once. Its process id may have been killed by another harness |
-| Erasure | The hourly erasure has not run at full size |
-| | Nobody has searched the disks after overlapping purges and crashes since the engine [finishes each erasure](bugs/later-erasures-starve-purge.md) |
+| Erasure | Nobody has searched the disks after an hourly erasure at full size. A storm of 66 minutes with 2 million objects, 4,000 writes/s and a window of 10 minutes passed its time with every event verified, and a delivery p99 of 8 ms afterwards |
+| Log | A kill inside a header or marker that spans two pages may still leave the log unverified |
+| Time | Stale clock state behind a one-way link may let a later fast clock date the log in the future |
+| Snapshots | A paused source may delay a fetch by about 45 s |
+| Leases | A proxy has no timeout of its own for a second connection that reaches a leader and does not answer. A failed repeated renewal loses its mark, so failures may double at each hop |
+| | A chain lost leases of 3 s when its healthy proxy was 200 ms from its member, with TLS. A proxy of `b848b8a` never leaves a member that cannot send |
+| Gateway | `writeGatewayError` prefers the refusal of a body to the call's error, which must never hide an unknown outcome |
+| Forwarding | A member's forwarded clients probably lose their turns, as [the gateway's did](bugs/gateway-clients-share-stream-quota.md) |
+| Migration | If renewal streams start continuously, `cutover` only warns, and would miss a direct client. `cutover` and `abort` replicate `--from` before they know that the members reach it |
+| Rewinds | The repetition of an interrupted undelete with surviving ReplicaSets has no delay and no barrier. Eight runs showed no harm |
 | Proxy | At `33f915e`, streams through proxies were 35 to 50 s behind after a power loss, and a member with an old disk took 35 s to become ready. Neither was profiled |
 
-Each round of testing of the fixes found further bugs: 28 in the first and 12 in the second. The fixes of the second round's finds have had no tester of their own.
+Almost every tester of a fix has found a further bug, often a regression of that fix. Most were in the timing of lease renewals and in rewinds of held rollouts.
 
 ## Refuted
 
@@ -20,3 +28,6 @@ Each round of testing of the fixes found further bugs: 28 in the first and 12 in
 | The hourly erasure misses a snapshot in transfer, or fails on a nearly full disk | In the simulation, an idle store's erasure, which runs the same code, leaves a deleted key on no disk: `TestScenarioErasureReachesSnapshotInTransfer` and `TestScenarioErasureFinishesOnNearlyFullDisks` |
 | An undelete aborts for a key that was deleted before `--since`, and then leased and expired after the guard | It skips that key: `TestGuardedUndeleteSkipsLaterLeasedVersionOfKeyDeletedBeforeMinRevision` |
 | revstore may have expired a lease early before the cutover, as a paused member of etcd resumed | Until the cutover, every deletion in the copy is an event of etcd, its leases have no deadline, and it rejects revocations: `TestMigratingStoreAppliesNoClientWriteAndExpiresNoLease`. A member confirms a renewal only with etcd's own response. So etcd deleted it, as 3.5 does alone too. The two runs were not repeated |
+| A range deletion that had timed out was applied twice | The checker gave an ambiguous revision to the later of two calls. That rule produced 18 and 22 false duplicates in two runs, and a checker with unique markers found none among 7,649 applied writes with an unknown outcome. The first record was not saved |
+| Renewals of expired leases under the fence make unrelated leases expire, also on etcd | The harness starved the processes: it read `/proc/net/tcp` for each connection. Without that, nine runs lost nothing |
+| Overlapping purges and crashes leave a value on a disk | Searches after 97 such purges found none, at a small size |

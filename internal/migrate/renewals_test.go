@@ -8,7 +8,7 @@ import (
 )
 
 func TestOverlappingShortStreamsAreNoDirectClient(t *testing.T) {
-	s, sampleCount := &session{}, 0
+	s, sampleCount := &session{Migrator: &Migrator{}}, 0
 	s.RequestTimeout = time.Minute
 	// Each stream ends two samples after its start, when the next one starts.
 	openCount, err := s.countOpenStreams(func() (renewalStreamCounts, error) {

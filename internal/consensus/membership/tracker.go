@@ -53,7 +53,9 @@ type Tracker struct {
 func NewTracker(selfID uint64) *Tracker { return &Tracker{selfID: selfID} }
 
 // SetLoggedChanges replaces the logged changes, after the log was opened or reset.
-func (t *Tracker) SetLoggedChanges(changes []LoggedChange) { t.logged, t.ignoresAbsence = changes, false }
+func (t *Tracker) SetLoggedChanges(changes []LoggedChange) {
+	t.logged, t.ignoresAbsence = changes, false
+}
 
 // TrackEntries records entries that were added to the log, possibly in place of an uncommitted suffix.
 func (t *Tracker) TrackEntries(entries []*raftpb.Entry) (err error) {
