@@ -12,7 +12,7 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | Leases | A proxy has no timeout of its own for a second connection that reaches a leader and does not answer. A failed repeated renewal loses its mark, so failures may double at each hop |
 | | A chain lost leases of 3 s when its healthy proxy was 200 ms from its member, with TLS. A proxy of `b848b8a` never leaves a member that cannot send |
 | Gateway | `writeGatewayError` prefers the refusal of a body to the call's error, which must never hide an unknown outcome |
-| Forwarding | A member's forwarded clients probably lose their turns, as [the gateway's did](bugs/gateway-clients-share-stream-quota.md) |
+| Forwarding | A member's forwarded clients probably lose their turns, as [the gateway's did](bugs/gateway-clients-share-quotas.md) |
 | Migration | If renewal streams start continuously, `cutover` only warns, and would miss a direct client. `cutover` and `abort` replicate `--from` before they know that the members reach it |
 | Rewinds | The repetition of an interrupted undelete with surviving ReplicaSets has no delay and no barrier. Eight runs showed no harm |
 | Proxy | At `33f915e`, streams through proxies were 35 to 50 s behind after a power loss, and a member with an old disk took 35 s to become ready. Neither was profiled |
