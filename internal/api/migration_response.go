@@ -28,11 +28,11 @@ var errNotCopied = grpcstatus.Error(codes.Unavailable, "revstore: request timed 
 // forwardToEtcdInOrder is forwardInOrder for etcd. Successive calls reach different members, so a serializable read with
 // an outdated answer is first repeated as it is: a member that is cut off would not answer a default read.
 func (s *service) forwardToEtcdInOrder(ctx context.Context, method string, request any) (any, error) {
-	minRevision := s.forwardedRevision.Load()
 	_, needsRevision := classifyRead(request)
 	if needsRevision = needsRevision && s.IsReopened && !s.hasEtcdRevision.Load(); needsRevision {
 		request = copyAsDefaultRead(request)
 	}
+	minRevision := s.forwardedRevision.Load() // It must follow the load of hasEtcdRevision.
 	for attemptCount := 1; ; attemptCount++ {
 		response, err := s.forwardUnaryToEtcd(ctx, method, request)
 		encoded, _ := response.(mem.BufferSlice)

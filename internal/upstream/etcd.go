@@ -67,6 +67,8 @@ type Etcd struct {
 	relay     *watchRelay
 	// renewalEndpoint has answered the last lease renewal.
 	renewalEndpoint atomic.Pointer[url.URL]
+	// expiryTime is when confirmExpiry last found an expired lease, or nil.
+	expiryTime atomic.Pointer[time.Time]
 
 	mutex     sync.Mutex // Guards the fields below.
 	endpoints string

@@ -35,6 +35,10 @@ const etcdNoLeaderTimeout = 3 * time.Second
 // renewalStallTimeout bounds the wait for each response of a call after the first.
 const renewalStallTimeout = 500 * time.Millisecond
 
+// expiryCheckPeriod is how long an expired lease suggests a fence. Meanwhile confirmExpiry precedes each call, so that
+// further expired leases need no timeout each.
+const expiryCheckPeriod = 30 * time.Second
+
 // errUnconfirmedLeaseLoss reports a TTL of 0 that no read barrier has preceded. A deposed leader of etcd answers until it
 // steps down, and lacks the leases that its successor has granted.
 var errUnconfirmedLeaseLoss = errors.New("etcd has answered a renewal with TTL 0 without a read barrier")
@@ -108,6 +112,11 @@ func (e *Etcd) renewLease(ctx context.Context, firstLeaseID int64, requests []by
 		index := max(0, slices.Index(endpoints, *preferred))
 		endpoints[0], endpoints[index] = endpoints[index], endpoints[0]
 	}
+	if expiryTime := e.expiryTime.Load(); expiryTime != nil && time.Since(*expiryTime) < expiryCheckPeriod {
+		if result, err := e.confirmExpiry(ctx, endpoints, firstLeaseID); err == nil && result.response != nil {
+			return result, nil
+		}
+	}
 	for timeout, startTime := minEtcdRenewalTimeout, time.Now(); ; {
 		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
 		result, err := hedgeCall(attemptCtx, endpoints, func(hedgeCtx context.Context, endpoint url.URL) (renewalResult, error) {
@@ -158,6 +167,7 @@ func (e *Etcd) confirmExpiry(ctx context.Context, endpoints []url.URL, leaseID i
 		var lease pb.LeaseTimeToLiveResponse
 		encoded, err := readRenewalResponse(stream)
 		if err = cmp.Or(err, proto.Unmarshal(encoded, &lease)); err == nil && lease.TTL < 0 {
+			e.expiryTime.Store(new(time.Now()))
 			result.response, err = proto.Marshal(&pb.LeaseKeepAliveResponse{Header: lease.Header, ID: leaseID})
 		}
 		return result, err

@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -128,8 +129,9 @@ type deposedLeader struct {
 	pb.UnimplementedKVServer
 	newLeaseID, expiredLeaseID int64
 	isCurrent                  atomic.Bool
-	// isFenced leaves the renewal of expiredLeaseID unanswered.
-	isFenced bool
+	// isFenced leaves the renewal of expiredLeaseID unanswered. blockedCount counts those.
+	isFenced     bool
+	blockedCount atomic.Int64
 }
 
 func (s *deposedLeader) LeaseTimeToLive(_ context.Context, request *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
@@ -147,6 +149,7 @@ func (s *deposedLeader) Range(_ context.Context, request *pb.RangeRequest) (*pb.
 func (s *deposedLeader) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 	for request, err := stream.Recv(); err == nil; request, err = stream.Recv() {
 		if s.isFenced && request.ID == s.expiredLeaseID {
+			s.blockedCount.Add(1)
 			<-stream.Context().Done()
 			break
 		}
@@ -167,17 +170,40 @@ func TestExpiredLeaseOfFencedEtcdDoesNotBlockLaterRenewals(t *testing.T) {
 	requireOnlyExpiredLeaseIsMissing(t, &deposedLeader{newLeaseID: -1, expiredLeaseID: 2, isFenced: true})
 }
 
-func requireOnlyExpiredLeaseIsMissing(t *testing.T, leader *deposedLeader) {
-	client, server := &renewalBurst{t: t, leaseCount: 4, drained: make(chan struct{})}, grpc.NewServer()
+func TestFurtherExpiredLeasesOfFencedEtcdNeedNoTimeout(t *testing.T) {
+	leader := &deposedLeader{newLeaseID: -1, expiredLeaseID: 1, isFenced: true}
+	etcd := startDeposedLeader(t, leader)
+	// A loaded machine can make a query of the remaining time exceed its timeout.
+	require.Eventually(t, func() bool {
+		client, blockedCount := &renewalBurst{t: t, leaseCount: 1, drained: make(chan struct{})}, leader.blockedCount.Load()
+		return etcd.ForwardStream(pb.Lease_LeaseKeepAlive_FullMethodName, client) == nil && len(client.notFoundIDs) == 1 && leader.blockedCount.Load() == blockedCount
+	}, time.Minute, time.Millisecond)
+}
+
+func TestLeaseOfFencedEtcdIsReportedMissingOnlyAfterItsRevocation(t *testing.T) {
+	client := &renewalBurst{t: t, leaseCount: 1, drained: make(chan struct{})}
+	etcd := startDeposedLeader(t, &deposedLeader{newLeaseID: -1, expiredLeaseID: 1, isFenced: true})
+	if etcd.ForwardStream(pb.Lease_LeaseKeepAlive_FullMethodName, client) == nil {
+		require.Len(t, client.notFoundIDs, 1)
+		t.Skip("expected failure: an overdue lease is reported as missing although the cutover will copy it")
+	}
+}
+
+func startDeposedLeader(t *testing.T, leader *deposedLeader) *upstream.Etcd {
+	server := grpc.NewServer()
 	pb.RegisterLeaseServer(server, leader)
 	pb.RegisterKVServer(server, leader)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
-	etcd := &upstream.Etcd{
+	t.Cleanup(server.Stop)
+	return &upstream.Etcd{
 		GetEndpoints: func() []byte { return []byte("http://" + listener.Addr().String()) }, GetTLSConfig: func() *tls.Config { return nil },
 	}
+}
+
+func requireOnlyExpiredLeaseIsMissing(t *testing.T, leader *deposedLeader) {
+	client, etcd := &renewalBurst{t: t, leaseCount: 4, drained: make(chan struct{})}, startDeposedLeader(t, leader)
 	require.NoError(t, etcd.ForwardStream(pb.Lease_LeaseKeepAlive_FullMethodName, client))
 	require.Equal(t, client.leaseCount, client.renewedCount)
 	require.Equal(t, []int64{leader.expiredLeaseID}, client.notFoundIDs)
