@@ -15,3 +15,6 @@ const (
 	// MaxRestoreStreamBytes is the largest total size of the messages of one RestoreStream call.
 	MaxRestoreStreamBytes = 32 << 20
 )
+
+// ValuePrefixConflict is part of the message with which a restore fails because of a RangeGuard's updated_value_prefix.
+const ValuePrefixConflict = "was updated to a value with a guarded prefix"

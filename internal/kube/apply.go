@@ -54,6 +54,9 @@ func (p *Plan) ApplyInBatches(ctx context.Context, reportProgress func(Progress)
 
 func (p *Plan) applySteps(ctx context.Context, isAtomic bool, reportProgress func(Progress)) error {
 	steps := p.ListSteps(Action.IsWrite)
+	if err := p.confirmCollection(ctx, steps); err != nil {
+		return err
+	}
 	delayIndex, droppedCount := slices.IndexFunc(steps, (*Step).needsDelay), 0
 	for writtenCount := 0; writtenCount < len(steps); {
 		batch := steps[writtenCount:]
@@ -138,6 +141,9 @@ func (p *Plan) applyBatch(ctx context.Context, batch []*Step, isAtomic bool) (in
 			if !isAtomic && attempt >= splitAttempt {
 				batch = cutBatch(batch, len(batch)/2)
 			}
+		case isConflict && strings.Contains(err.Error(), historypb.ValuePrefixConflict):
+			return 0, nil, fmt.Errorf("%w; a pruned object may have adopted that encrypted one, and each of %d attempts met a concurrent update: "+
+				"wait until the updates have ended, use kubectl delete, or give --allow-unchecked", err, attempt)
 		case isAtomic && len(batch) > 1 && isConflict:
 			return 0, nil, fmt.Errorf("%w: controllers updated one of its objects during each of %d attempts", ErrNeedsBatches, attempt)
 		case isAtomic && len(batch) > 1 && status.Code(err) == codes.InvalidArgument:

@@ -24,6 +24,8 @@ const (
 	barrierTimeout      = 5 * time.Minute
 )
 
+var errBarrierTimeout = errors.New("the garbage collector has not deleted")
+
 // waitForRolloutRecords returns when the controllers of the delayed workloads among steps have seen their rollout records.
 func (p *Plan) waitForRolloutRecords(ctx context.Context, steps []*Step) error {
 	err := waitForDuration(ctx, informerDelay)
@@ -35,8 +37,10 @@ func (p *Plan) waitForRolloutRecords(ctx context.Context, steps []*Step) error {
 		barrier := Ref{Prefix: step.Ref.Prefix, Path: step.getRolloutRecordPath(), Namespace: step.Ref.Namespace}
 		if !isSynchronized[barrier.getResourcePrefix()] {
 			isSynchronized[barrier.getResourcePrefix()] = true
-			barrier.Name = "revctl-barrier-" + strings.ToLower(rand.Text())
-			err = p.waitForInformer(ctx, barrier)
+			if _, err = p.waitForInformer(ctx, barrier, 0); errors.Is(err, errBarrierTimeout) {
+				err = fmt.Errorf("%w, so the cache of kube-controller-manager may lack the restored %s; "+
+					"repeat the command when it has caught up, or while it is stopped", err, barrier.Path)
+			}
 		}
 	}
 	return err
@@ -45,18 +49,22 @@ func (p *Plan) waitForRolloutRecords(ctx context.Context, steps []*Step) error {
 // waitForInformer creates barrier with an absent owner, and waits for its deletion. The garbage collector shares its informers
 // with the workloads' controllers, so they have then seen all earlier writes of that resource. A controller manager that
 // does not renew its Lease fills its caches before it acts again, so the wait also ends when that Lease expires.
-func (p *Plan) waitForInformer(ctx context.Context, barrier Ref) (err error) {
+// Without a Lease, it ends after leaseDuration.
+func (p *Plan) waitForInformer(ctx context.Context, barrier Ref, leaseDuration time.Duration) (isProcessed bool, err error) {
+	barrier.Name = "revctl-barrier-" + strings.ToLower(rand.Text())
 	leaseKey := Ref{Prefix: barrier.Prefix, Path: pathLeases, Namespace: metav1.NamespaceSystem, Name: "kube-controller-manager"}.GetKey()
 	found, err := p.store.readKeys(ctx, clientv3.OpGet(leaseKey))
 	if err != nil {
-		return err
+		return false, err
 	}
 	lease := convertEntry[coordinationv1.Lease](p.store.newEntry(ctx, found[0])).Spec
-	if lease.LeaseDurationSeconds == nil {
-		return nil
+	if lease.LeaseDurationSeconds != nil {
+		leaseDuration = time.Duration(*lease.LeaseDurationSeconds) * time.Second
+	} else if leaseDuration == 0 {
+		return false, nil
 	}
 	if err := p.createBarrier(ctx, barrier); err != nil {
-		return fmt.Errorf("create %s: %w", barrier, err)
+		return false, fmt.Errorf("create %s: %w", barrier, err)
 	}
 	defer func() {
 		deleteCtx, cancel := p.store.client.LimitContext(context.WithoutCancel(ctx))
@@ -64,35 +72,35 @@ func (p *Plan) waitForInformer(ctx context.Context, barrier Ref) (err error) {
 		_, deleteErr := p.store.client.Delete(deleteCtx, barrier.GetKey())
 		err = errors.Join(err, deleteErr)
 	}()
-	leaseRevision, startTime, renewalTime := found[0].ModRevision, time.Now(), time.Now()
+	leaseRevision, startTime, renewalTime := found[0].GetModRevision(), time.Now(), time.Now()
 	for time.Since(startTime) < barrierTimeout {
 		readTime := time.Now()
 		found, err = p.store.readKeys(ctx, clientv3.OpGet(leaseKey), clientv3.OpGet(barrier.GetKey()))
 		if err != nil || found[1] == nil {
-			return err
+			return err == nil, err
 		}
 		// The ReplicaSet controller shares the informer too, and does not wait behind the garbage collector's backlog.
 		if barrier.Path == pathReplicaSets && convertEntry[appsv1.ReplicaSet](p.store.newEntry(ctx, found[1])).Status.ObservedGeneration > 0 {
-			return nil
+			return true, nil
 		}
 		if found[0].GetModRevision() != leaseRevision {
 			leaseRevision, renewalTime = found[0].GetModRevision(), time.Now()
-		} else if readTime.Sub(renewalTime) > time.Duration(*lease.LeaseDurationSeconds)*time.Second {
-			return nil
+		} else if readTime.Sub(renewalTime) > leaseDuration {
+			return false, nil
 		}
 		if err := waitForDuration(ctx, barrierPollInterval); err != nil {
-			return err
+			return false, err
 		}
 	}
-	return fmt.Errorf("the garbage collector has not deleted %s within %s, so the cache of kube-controller-manager may lack the restored %s; "+
-		"repeat the command when it has caught up, or while it is stopped", barrier, barrierTimeout, barrier.Path)
+	return false, fmt.Errorf("%w %s within %s", errBarrierTimeout, barrier, barrierTimeout)
 }
 
-// createBarrier writes a ControllerRevision, or a ReplicaSet without replicas, as JSON, which every API server can decode.
+// createBarrier writes a ControllerRevision, a Lease, or a ReplicaSet without replicas, as JSON, which every API server can decode.
 func (p *Plan) createBarrier(ctx context.Context, barrier Ref) error {
 	labels := map[string]string{"revctl-barrier": string(uuid.NewUUID())}
+	resource := findResourceByPath(barrier.Path)
 	object := map[string]any{
-		"apiVersion": appsv1.SchemeGroupVersion.String(), "kind": findResourceByPath(barrier.Path).Kind,
+		"apiVersion": resource.Group + "/v1", "kind": resource.Kind,
 		"metadata": metav1.ObjectMeta{
 			Namespace: barrier.Namespace, Name: barrier.Name, UID: uuid.NewUUID(), CreationTimestamp: metav1.Now(), Generation: 1,
 			// No workload adopts an object that has a controller.

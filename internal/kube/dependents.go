@@ -37,8 +37,8 @@ type dependentIndex struct {
 	steps            map[string]*Step
 	sourceRevision   int64
 	restoreRevisions map[string]int64
-	// encryptedPrefixes is a result of listEncryptedDataPrefixes.
-	encryptedPrefixes []string
+	// resourcePrefixes is a result of listResourcePrefixes, or nil with AllowUnchecked.
+	resourcePrefixes []string
 	// The remaining fields include the changes up to indexedRevision.
 	indexedRevision int64
 	byKey           map[string]*dependent
@@ -64,7 +64,9 @@ func (e *evaluation) updateDependents(ctx context.Context, steps []*Step) error 
 		for _, step := range steps {
 			p.dependents.steps[step.Key] = step
 		}
-		p.dependents.encryptedPrefixes = e.listEncryptedDataPrefixes(ctx, p.dependents.selection)
+		if !p.request.AllowUnchecked && e.err == nil {
+			p.dependents.resourcePrefixes, e.err = p.store.listResourcePrefixes(ctx, p.dependents.selection)
+		}
 	}
 	return cmp.Or(e.err, p.dependents.readChanges(ctx))
 }

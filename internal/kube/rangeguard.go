@@ -1,7 +1,6 @@
 package kube
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -23,8 +22,9 @@ func (p *Plan) listRangeGuards(steps []*Step) (writes []*historypb.RestoreWrite)
 	if uids := p.dependents.listDeletedUIDs(steps); len(uids) > 0 {
 		revision := p.dependents.indexedRevision
 		guards[p.dependents.selection.Keys.Key] = &historypb.RangeGuard{Revision: revision, Updates: true, Substrings: uids}
-		for _, prefix := range p.dependents.encryptedPrefixes {
-			guards[prefix] = &historypb.RangeGuard{Revision: revision, Updates: true}
+		// The server cannot find a UID in an encrypted value, so any update that writes one counts.
+		for _, prefix := range p.dependents.resourcePrefixes {
+			guards[prefix] = &historypb.RangeGuard{Revision: revision, UpdatedValuePrefix: []byte(encryptedPrefix)}
 		}
 	}
 	for _, step := range steps {
@@ -65,17 +65,11 @@ func (d *dependentIndex) listDeletedUIDs(steps []*Step) (encoded [][]byte) {
 	return encoded
 }
 
-// listEncryptedDataPrefixes returns the prefixes of the encrypted dataResources in scope. The server cannot find a UID in
-// their values, so any update fails their guard. Status updates would always fail such a guard on other resources.
-func (e *evaluation) listEncryptedDataPrefixes(ctx context.Context, scope Selection) (prefixes []string) {
-	for _, path := range dataResources {
-		if e.request.AllowUnchecked || path == pathVolumes && scope.Namespace != "" {
-			continue
-		}
-		ref := Ref{Prefix: scope.Keys.Key, Path: path, Namespace: scope.Namespace}
-		if bytes.HasPrefix(e.readFirstValue(ctx, ref.GetKey()).GetValue(), []byte(encryptedPrefix)) {
-			prefixes = append(prefixes, ref.GetKey())
-		}
-	}
-	return prefixes
+// listResourcePrefixes returns the prefix of each resource in scope, other than excludedResources.
+func (s *Store) listResourcePrefixes(ctx context.Context, scope Selection) ([]string, error) {
+	firstRefs, err := s.listFirstRefs(ctx, scope.Keys.Key, 0)
+	isCluster := scope.Namespace == ""
+	return scanScope{
+		prefix: scope.Keys.Key, namespaces: map[string]bool{scope.Namespace: true}, allNamespaces: isCluster, allPods: isCluster, clusterScoped: isCluster,
+	}.listKeyPrefixes(firstRefs), err
 }

@@ -3,9 +3,19 @@ package kube
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"time"
+
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/voskar-cloud/revstore/client"
 )
+
+// defaultLeaderLeaseDuration is the time that a kube-controller-manager without leader election gets to delete a barrier.
+const defaultLeaderLeaseDuration = 15 * time.Second
 
 // collectionObservationPeriod is the time for which a plan watches undecodable objects for deletions by the garbage collector.
 const collectionObservationPeriod = 3 * time.Second
@@ -68,6 +78,66 @@ func (*evaluation) checkUnreadableDependents(_ context.Context, step *Step) {
 		step.refuseUnchecked("the garbage collector may still delete what it owned, and the owners of " + step.unreadableDependent.String() +
 			" cannot be read; give --encryption-config")
 	}
+}
+
+// confirmCollection waits until the garbage collector has processed the deletions of the owners among steps. It fails if
+// the collector does not run, or if an undecodable object that one of them may have owned has been deleted since the plan.
+func (p *Plan) confirmCollection(ctx context.Context, steps []*Step) error {
+	candidates := p.listPossibleDependents(steps)
+	if len(candidates) == 0 {
+		return nil
+	}
+	// Leases are never restored, and a running API server always has one, which shows whether revctl can write that type.
+	barrier, e := Ref{Prefix: candidates[0].Ref.Prefix, Path: pathLeases, Namespace: metav1.NamespaceSystem}, p.newEvaluation()
+	isProcessed := false
+	if !p.store.newEntry(ctx, e.readFirstValue(ctx, barrier.getResourcePrefix())).isEncrypted() && e.err == nil {
+		isProcessed, e.err = p.waitForInformer(ctx, barrier, defaultLeaderLeaseDuration)
+	}
+	if e.err != nil && !errors.Is(e.err, errBarrierTimeout) {
+		return e.err
+	}
+	if !isProcessed {
+		return fmt.Errorf("%w: the garbage collector has not confirmed that it has processed the deletion, and the owners of %s cannot be read; "+
+			"give --encryption-config, or wait until kube-controller-manager runs and has caught up; --allow-unchecked accepts the risk that it deletes such objects",
+			client.ErrConflict, candidates[0].Ref)
+	}
+	// Other workers of the collector may still hold objects that preceded the barrier in its queue.
+	if err := waitForDuration(ctx, collectionObservationPeriod); err != nil {
+		return err
+	}
+	if err := p.store.readLiveVersions(ctx, candidates); err != nil {
+		return err
+	}
+	for _, candidate := range candidates {
+		if candidate.live == nil || candidate.live.CreateRevision > p.startRevision {
+			return fmt.Errorf("%w: %s was deleted after the plan was made, possibly with an owner that it recreates", client.ErrConflict, candidate.Ref)
+		}
+	}
+	return nil
+}
+
+// listPossibleDependents returns a step for each undecodable object that an owner which steps recreate may have owned.
+func (p *Plan) listPossibleDependents(steps []*Step) (candidates []*Step) {
+	ownersByNamespace, replacements := map[string][]*Step{}, map[string]*entry{}
+	for _, step := range steps {
+		replacements[step.Key] = step.source
+		if step.Action == ActionCreate && step.unreadableDependent != nil {
+			ownersByNamespace[step.Ref.Namespace] = append(ownersByNamespace[step.Ref.Namespace], step)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(p.unreadableObjects)) {
+		object := p.unreadableObjects[key]
+		if replacement, isWritten := replacements[key]; isWritten {
+			object.modRevision = replacement.getModRevision() // The collector acts on the version that the plan writes.
+		}
+		mayOwn := func(owner *Step) bool {
+			return object.modRevision > owner.source.CreateRevision && (owner.deletionRevision == 0 || object.createRevision < owner.deletionRevision)
+		}
+		if slices.ContainsFunc(ownersByNamespace[""], mayOwn) || slices.ContainsFunc(ownersByNamespace[object.ref.Namespace], mayOwn) {
+			candidates = append(candidates, &Step{Key: key, Ref: object.ref})
+		}
+	}
+	return candidates
 }
 
 func waitForDuration(ctx context.Context, duration time.Duration) error {

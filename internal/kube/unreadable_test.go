@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	coordinationv1 "k8s.io/api/coordination/v1"
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
@@ -59,6 +60,35 @@ func TestUndeleteObservesOnlyEncryptedObjectsThatPrecedeTheDeletion(t *testing.T
 				}
 			}()
 			require.Contains(t, listDecisions(f.makePlan(client.SelectKey(deploymentKey), undelete)), fmt.Sprint(expected, " deployment/web"))
+		})
+	}
+}
+
+func TestUndeleteBesideEncryptedObjectWaitsForCollector(t *testing.T) {
+	const leaseBarrierPrefix = "/registry/leases/kube-system/revctl-barrier-"
+	for name, isDependent := range map[string]bool{"Dependent": true, "Unrelated": false} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			f.putObject("/registry/leases/kube-system/kube-controller-manager", &coordinationv1.Lease{Spec: coordinationv1.LeaseSpec{LeaseDurationSeconds: new(int32(3600))}})
+			f.putObject(deploymentKey, newDeployment("web:1", 1))
+			f.putValue(ownedSecretKey, encryptedValue)
+			f.deletePrefix(deploymentKey)
+			plan, result := f.makePlan(client.SelectKey(deploymentKey), undelete), make(chan error, 1)
+			go func() { result <- f.applyPlan(plan) }()
+			for f.countKeys(leaseBarrierPrefix) == 0 && len(result) == 0 {
+				time.Sleep(10 * time.Millisecond)
+			}
+			require.Zero(t, f.countKeys(deploymentKey))
+			if isDependent {
+				f.deletePrefix(ownedSecretKey)
+			}
+			f.deletePrefix(leaseBarrierPrefix)
+			if isDependent {
+				require.ErrorContains(t, <-result, "secret/token was deleted after the plan was made")
+			} else {
+				require.NoError(t, <-result)
+			}
+			require.Equal(t, isDependent, f.countKeys(deploymentKey) == 0)
 		})
 	}
 }

@@ -40,7 +40,10 @@ func (p *restorePlan) checkRangeGuard(write *historypb.RestoreWrite) error {
 	query.WithPrevious = true
 	err := p.ScanEvents(query, func(header *kv.RevisionHeader, event *kv.Event) bool {
 		isGuarded := event.Previous.Exists() && guard.Updates || !event.Previous.Exists() && guard.Creations
-		if event.Current.Exists() && isGuarded && (len(substrings) == 0 || substrings.hasAddition(event.Previous.Value, event.Current.Value)) {
+		hasPrefix := event.Previous.Exists() && event.Current.Exists() && len(guard.UpdatedValuePrefix) > 0 && bytes.HasPrefix(event.Current.Value, guard.UpdatedValuePrefix)
+		if hasPrefix {
+			guardErr = status.Errorf(codes.Aborted, "revstore: key %q %s at revision %d", event.Current.Key, historypb.ValuePrefixConflict, header.Revision)
+		} else if event.Current.Exists() && isGuarded && (len(substrings) == 0 || substrings.hasAddition(event.Previous.Value, event.Current.Value)) {
 			guardErr = status.Errorf(codes.Aborted, "revstore: key %q changed at revision %d, after revision %d of its range guard",
 				event.Current.Key, header.Revision, guard.Revision)
 		}

@@ -26,6 +26,9 @@ func TestRangeGuardIsCheckedByPlanAndFromClusterVersion4ByApply(t *testing.T) {
 		"deletion":           {&historypb.RangeGuard{Creations: true, Updates: true}, newDelete("b", ""), codes.OK},
 		"outside range":      {&historypb.RangeGuard{Creations: true}, newPut("m", ""), codes.OK},
 		"added substring":    {&historypb.RangeGuard{Updates: true, Substrings: substrings}, newPut("b", "old added"), codes.Aborted},
+		"update with prefix": {&historypb.RangeGuard{UpdatedValuePrefix: []byte("old")}, newPut("b", "older"), codes.Aborted},
+		"other value prefix": {&historypb.RangeGuard{UpdatedValuePrefix: []byte("old")}, newPut("b", "not old"), codes.OK},
+		"prefixed creation":  {&historypb.RangeGuard{UpdatedValuePrefix: []byte("old")}, newPut("c", "older"), codes.OK},
 		"retained substring": {&historypb.RangeGuard{Updates: true, Substrings: substrings}, newPut("b", "still old"), codes.OK},
 	} {
 		t.Run(name, func(t *testing.T) {

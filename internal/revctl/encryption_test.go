@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apiserver/pkg/storage/value"
 	aestransformer "k8s.io/apiserver/pkg/storage/value/encrypt/aes"
 
@@ -139,4 +140,22 @@ func TestUndeleteWithoutKeysRefusesOwnerWhileEncryptedObjectsAreDeleted(t *testi
 	result := term.executeOnEndpoints([]string{endpoint}, nil, "undelete cm/owner -n shop --yes --wait 0")
 	require.Equal(t, 1, result.exitCode)
 	require.Contains(t, result.stdout, "the owners of secret/db-99 cannot be read")
+}
+
+// The owner is built in, has no decodable dependent, and no garbage collector runs.
+func TestUndeleteWithoutKeysRefusesOwnerOfLiveEncryptedObject(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	const key = "/registry/secrets/shop/db"
+	term.putNamespace("shop", "shop")
+	term.putConfigMap("shop/owner", "", "")
+	secret := &corev1.Secret{ObjectMeta: kubetest.NewMetadata("db")}
+	secret.OwnerReferences = []metav1.OwnerReference{configMapOwner}
+	term.putValue(key, encryptValue("current", key, kubetest.Encode(secret)))
+	term.deletePrefix("/registry/configmaps/")
+	const command = "undelete cm/owner -n shop --yes --wait 0"
+	term.requireFailure("cannot be restored safely", command+" --encryption-config %s", writeEncryptionConfig(t, "current"))
+	term.requireFailure("the garbage collector has not confirmed", command)
+	require.Empty(t, term.listValues("/registry/configmaps/"))
+	require.Empty(t, term.listValues("/registry/leases/"))
+	term.requireSuccess(command + " --allow-unchecked")
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
@@ -11,7 +12,10 @@ import (
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
+
+var configMapOwner = metav1.OwnerReference{APIVersion: "v1", Kind: "ConfigMap", Name: "owner", UID: "uid-owner"}
 
 // executeWithLatePut puts key between the last check of a restore and its write.
 func (term *terminal) executeWithLatePut(key, value, format string, values ...any) commandResult {
@@ -46,6 +50,41 @@ func TestPruneRefusesAdoptionJustBeforeWrite(t *testing.T) {
 			require.Len(t, term.listValues("/registry/configmaps/shop/owner"), 1)
 		})
 	}
+}
+
+func TestPruneRefusesAdoptionOfEncryptedDeploymentJustBeforeWrite(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	// The first value of a type does not show whether the others are encrypted.
+	term.putValue("/registry/deployments/shop/first", kubetest.Encode(&appsv1.Deployment{ObjectMeta: kubetest.NewMetadata("first")}))
+	result := term.pruneDuringAdoption("/registry/deployments/shop/older", &appsv1.Deployment{ObjectMeta: kubetest.NewMetadata("older")}, "current")
+	require.Equal(t, 1, result.exitCode)
+	require.Contains(t, result.stderr, "deployment/older")
+	require.Len(t, term.listValues("/registry/configmaps/shop/owner"), 1)
+}
+
+func TestPruneIsRefusedOnlyByContinuousEncryptedUpdatesInItsScope(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	term.putNamespace("shop", "shop")
+	revision := term.putConfigMap("shop/older", "", "")
+	pruneDuringUpdates := func(key, value, flags string) commandResult {
+		term.putConfigMap("shop/owner", "", "")
+		term.putValue(key, value)
+		endpoint := clustertest.StartProxy(t, term.cluster.GetEndpoints()[0], clustertest.ProxyHooks{BeforeCall: func(method string) (err error) {
+			if method == historypb.History_Restore_FullMethodName {
+				_, err = term.client.Put(t.Context(), key, value)
+			}
+			return err
+		}})
+		return term.executeOnEndpoints([]string{endpoint}, nil, "restore cm/owner -n shop --revision %d --prune --yes --wait 0 %s", revision, flags)
+	}
+	const key, otherKey, leaseKey = "/registry/pods/shop/web", "/registry/pods/other/web", "/registry/leases/shop/web"
+	pod, keyFlag := kubetest.Encode(&corev1.Pod{ObjectMeta: kubetest.NewMetadata("web")}), "--encryption-config "+writeEncryptionConfig(t, "current")
+	require.Zero(t, pruneDuringUpdates(key, pod, "").exitCode)
+	require.Zero(t, pruneDuringUpdates(otherKey, encryptValue("current", otherKey, pod), "").exitCode)
+	require.Zero(t, pruneDuringUpdates(leaseKey, encryptValue("current", leaseKey, pod), "").exitCode)
+	require.Zero(t, pruneDuringUpdates(key, encryptValue("current", key, pod), keyFlag+" --allow-unchecked").exitCode)
+	require.Contains(t, pruneDuringUpdates(key, encryptValue("current", key, pod), keyFlag).stderr, "may have adopted that encrypted one")
+	require.Len(t, term.listValues("/registry/configmaps/shop/owner"), 1)
 }
 
 func encodeNode(name, podCIDR string) string {

@@ -1,4 +1,4 @@
-# Partly open: a prune missed an adoption just before its write
+# A prune missed an adoption just before its write
 
 Found by an independent model tester (area: kubernetes).
 
@@ -15,20 +15,21 @@ A guard covered one known key, and any key of the namespace can be adopted.
 
 A restore can have a `range_guard`, which the proposer checks up to its own revision, and Apply for the rest. revctl guards the whole prefix
 against an update that adds the UID of a pruned object, or of a descendant other than a Pod, to a value. The next attempt then reports the
-conflict. The server cannot search encrypted values, so encrypted Secrets, ConfigMaps, claims and volumes are guarded against any update.
-
-Still open: encrypted objects of other types.
+conflict. The server cannot search encrypted values, so each resource in scope is also guarded against any update that writes an encrypted value.
 
 ## Cost
 
 Cluster version 4; below it, Apply ignores the guard. Apply reads the values that were written under the prefix since the proposer's plan.
+A prune can be refused during a fast rollout of encrypted Pods; `--allow-unchecked` omits the second guard.
 
 ## Test
 
 `TestRangeGuardIsCheckedByPlanAndFromClusterVersion4ByApply` in internal/mvcc, and `TestPruneRefusesAdoptionJustBeforeWrite` in internal/revctl.
-`TestPruneRefusesAdoptionOfEncryptedDeploymentJustBeforeWrite` there is the expected failure for the rest.
+There too: `TestPruneRefusesAdoptionOfEncryptedDeploymentJustBeforeWrite` and `TestPruneIsRefusedOnlyByContinuousEncryptedUpdatesInItsScope`.
 
 ## What failed
 
-A guard against any update of a range would fail with every status update, and so refuse a prune during the rollout that it should undo. That
-is also why the remaining types have none. A guard for each key that could be adopted would exceed 20,000 keys for a cluster-scoped owner.
+A guard against any update of a range would fail with every status update, and so refuse a prune during the rollout that it should undo.
+For that reason the first fix guarded only encrypted Secrets, ConfigMaps, claims and volumes, and left the loss open for other types. It also took
+a type's first value as proof of whether the type is encrypted, which is wrong until the old values have been rewritten after encryption is enabled.
+A guard for each key that could be adopted would exceed 20,000 keys for a cluster-scoped owner.

@@ -1,4 +1,4 @@
-# Partly open: an undelete without keys lost encrypted dependents
+# An undelete without keys lost encrypted dependents
 
 Found by an independent model tester (area: kubernetes).
 
@@ -20,19 +20,25 @@ made twice, 3 s apart, and the owner is a conflict if:
 - a readable dependent still awaits the collector;
 - it is a custom resource without any readable dependent, so that nothing shows the collector's progress.
 
-Still open: a collector that is stopped or over 3 s behind, and an owner to which none of this applies.
+That missed a collector that was stopped or over 3 s behind. So before its first write, revctl also creates a Lease with an absent owner,
+which enters the collector's queue behind the dependents. It waits for that deletion and 3 s more, and requires that all possible dependents still exist.
 
 ## Cost
 
-Such an undelete takes 3 s longer. A custom resource that owned nothing readable needs the keys or `--allow-unchecked`, if its
+Such an undelete takes 6 s longer, plus the collector's backlog, and is refused while the collector is stopped. A custom resource that owned nothing readable needs the keys or `--allow-unchecked`, if its
 namespace has a newer encrypted object.
 
 ## Test
 
 unreadable_test.go in internal/kube, and `TestUndeleteWithoutKeysRefusesOwnerWhileEncryptedObjectsAreDeleted` in internal/revctl.
-`TestUndeleteWithoutKeysRefusesOwnerOfLiveEncryptedObject` there is the expected failure for the rest.
+`TestUndeleteWithoutKeysRefusesOwnerOfLiveEncryptedObject` there has no collector, and `testEncryptedValue` in test/kubernetes a real one.
 
 ## What failed
 
-The remaining case has the same bytes in the store as a ConfigMap that owned nothing, beside any newer Secret. Refusing it would
+An owner with only encrypted dependents has the same bytes in the store as a ConfigMap that owned nothing, beside any newer Secret. Refusing it would
 refuse most undeletes without keys. Keeping the UID does not help, because the collector caches it as absent when it sees the deletion.
+
+We concluded from this that the case had no fix, and overlooked that the collector's progress can be measured instead of the ownership.
+
+An expired leader Lease is no proof of safety: a paused controller manager looks like a dead one, and works on its old cache when it resumes.
+A ControllerRevision, as for held rollouts, would be an unsafe barrier: a cluster may have none that shows whether plain text of that type is readable.

@@ -335,7 +335,11 @@ func testEncryptedValue(o *operator) {
 	const manifest = `{apiVersion: v1, kind: PodTemplate, metadata: {name: web}, template: {spec: {containers: [{name: web, image: web}]}}}`
 	// An older live value shows that the API server still has the encryption key.
 	(&operator{t: o.t, plane: o.plane, namespace: "default"}).applyManifest(manifest)
+	o.runScript("kubectl create configmap settings -n $NS")
 	o.applyManifest(manifest)
+	// The ConfigMap may own the encrypted object, so its undelete needs the garbage collector to delete a barrier.
+	o.runScript("kubectl delete configmap/settings -n $NS && revctl undelete configmap/settings -n $NS --yes --wait 0")
+	require.Contains(o.t, o.runScript("revctl changes leases -n kube-system --all --since 5m"), "revctl-barrier-")
 	uid := o.getField("podtemplate/web", uidPath)
 	o.requireFailure("revctl get podtemplate/web -n $NS", `value is encrypted (provider "aescbc")`)
 	require.True(o.t, strings.HasPrefix(o.runScript("revctl get podtemplate/web -n $NS --raw | head -c 15"), "k8s:enc:aescbc:"))
