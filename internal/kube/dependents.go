@@ -64,9 +64,10 @@ func (e *evaluation) updateDependents(ctx context.Context, steps []*Step) error 
 		for _, step := range steps {
 			p.dependents.steps[step.Key] = step
 		}
-		if !p.request.AllowUnchecked && e.err == nil {
-			p.dependents.resourcePrefixes, e.err = p.store.listResourcePrefixes(ctx, p.dependents.selection)
-		}
+	}
+	// A resource can get its first object while the operator reads the plan.
+	if !p.request.AllowUnchecked && e.err == nil {
+		p.dependents.resourcePrefixes, e.err = p.store.listResourcePrefixes(ctx, p.dependents.selection)
 	}
 	return cmp.Or(e.err, p.dependents.readChanges(ctx))
 }

@@ -31,13 +31,16 @@ func (p *Plan) findUnreadableDependents(graph *ownerGraph, owners []*Step) {
 	if p.request.AllowUnchecked || len(p.unreadableObjects) == 0 {
 		return
 	}
-	// Both maps have an element for each namespace, and one under "" for the whole cluster.
+	// The maps have an element for each namespace, and one under "" for the whole cluster.
 	// oldestDeletions holds the lowest createRevision of the objects that were deleted during the observation.
-	newestObjects, oldestDeletions := map[string]unreadableObject{}, map[string]int64{}
+	newestObjects, newestStorage, oldestDeletions := map[string]unreadableObject{}, map[string]unreadableObject{}, map[string]int64{}
 	for _, object := range p.unreadableObjects {
 		for _, namespace := range []string{"", object.ref.Namespace} {
 			if object.modRevision > newestObjects[namespace].modRevision {
 				newestObjects[namespace] = object
+			}
+			if isStorage := object.ref.Path == pathClaims || object.ref.Path == pathVolumes; isStorage && object.modRevision > newestStorage[namespace].modRevision {
+				newestStorage[namespace] = object
 			}
 		}
 	}
@@ -62,6 +65,10 @@ func (p *Plan) findUnreadableDependents(graph *ownerGraph, owners []*Step) {
 		// Without a decodable dependent, nothing shows that the garbage collector has reached an operator's Secrets.
 		owner.isCollectionPending = hasDeletion || owner.Ref.isCustom() && !owner.hadDependents ||
 			slices.ContainsFunc(graph.listDirectDependents(owner), func(object *liveDependent) bool { return !object.isRetained && !object.isTerminating })
+		// A claim or volume may be terminating already, and no later undelete brings its data back. No controller gives one to a Deployment.
+		if storage := newestStorage[owner.Ref.Namespace]; storage.modRevision > owner.source.CreateRevision && owner.Ref.Path != pathDeployments {
+			owner.unreadableDependent, owner.isCollectionPending = &storage.ref, true
+		}
 	}
 }
 
@@ -81,7 +88,7 @@ func (*evaluation) checkUnreadableDependents(_ context.Context, step *Step) {
 }
 
 // confirmCollection waits until the garbage collector has processed the deletions of the owners among steps. It fails if
-// the collector does not run, or if an undecodable object that one of them may have owned has been deleted since the plan.
+// the collector does not run, or if an undecodable object that one of them may have owned has changed since the plan.
 func (p *Plan) confirmCollection(ctx context.Context, steps []*Step) error {
 	candidates := p.listPossibleDependents(steps)
 	if len(candidates) == 0 {
@@ -89,8 +96,9 @@ func (p *Plan) confirmCollection(ctx context.Context, steps []*Step) error {
 	}
 	// Leases are never restored, and a running API server always has one, which shows whether revctl can write that type.
 	barrier, e := Ref{Prefix: candidates[0].Ref.Prefix, Path: pathLeases, Namespace: metav1.NamespaceSystem}, p.newEvaluation()
-	isProcessed := false
-	if !p.store.newEntry(ctx, e.readFirstValue(ctx, barrier.getResourcePrefix())).isEncrypted() && e.err == nil {
+	isProcessed := !p.store.newEntry(ctx, e.readFirstValue(ctx, barrier.getResourcePrefix())).isEncrypted()
+	// A collector that has just started finds the first barrier in its initial list, which is not in the order of writing.
+	for count := 0; count < 2 && isProcessed && e.err == nil; count++ {
 		isProcessed, e.err = p.waitForInformer(ctx, barrier, defaultLeaderLeaseDuration)
 	}
 	if e.err != nil && !errors.Is(e.err, errBarrierTimeout) {
@@ -109,8 +117,10 @@ func (p *Plan) confirmCollection(ctx context.Context, steps []*Step) error {
 		return err
 	}
 	for _, candidate := range candidates {
-		if candidate.live == nil || candidate.live.CreateRevision > p.startRevision {
-			return fmt.Errorf("%w: %s was deleted after the plan was made, possibly with an owner that it recreates", client.ErrConflict, candidate.Ref)
+		// The deletion of an object with a finalizer is an update.
+		if candidate.live == nil || candidate.live.ModRevision > p.startRevision {
+			return fmt.Errorf("%w: %s was deleted or updated after the plan was made, possibly by the garbage collector; --encryption-config shows its owners",
+				client.ErrConflict, candidate.Ref)
 		}
 	}
 	return nil

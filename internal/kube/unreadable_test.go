@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	appsv1 "k8s.io/api/apps/v1"
 	coordinationv1 "k8s.io/api/coordination/v1"
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 )
 
 const encryptedValue = "k8s:enc:aescbc:v1:first:1"
@@ -64,33 +66,59 @@ func TestUndeleteObservesOnlyEncryptedObjectsThatPrecedeTheDeletion(t *testing.T
 	}
 }
 
-func TestUndeleteBesideEncryptedObjectWaitsForCollector(t *testing.T) {
+func TestUndeleteRefusesOwnerBesideLaterEncryptedClaim(t *testing.T) {
+	f := startFixture(t)
+	const key = "/registry/statefulsets/shop/db"
+	f.putObject(key, &appsv1.StatefulSet{ObjectMeta: kubetest.NewMetadata("db")})
+	f.putValue("/registry/persistentvolumeclaims/shop/data", encryptedValue)
+	f.putValue(ownedSecretKey, encryptedValue)
+	f.deletePrefix(key)
+	requireDecision(t, f.makePlan(client.SelectKey(key), undelete), kube.ActionConflict, "the owners of persistentvolumeclaim/data cannot be read")
+}
+
+// undeleteBesideEncryptedSecret acts as a garbage collector that calls processSecret between the two barriers.
+func (f *fixture) undeleteBesideEncryptedSecret(processSecret func()) error {
 	const leaseBarrierPrefix = "/registry/leases/kube-system/revctl-barrier-"
-	for name, isDependent := range map[string]bool{"Dependent": true, "Unrelated": false} {
-		t.Run(name, func(t *testing.T) {
-			f := startFixture(t)
-			f.putObject("/registry/leases/kube-system/kube-controller-manager", &coordinationv1.Lease{Spec: coordinationv1.LeaseSpec{LeaseDurationSeconds: new(int32(3600))}})
-			f.putObject(deploymentKey, newDeployment("web:1", 1))
-			f.putValue(ownedSecretKey, encryptedValue)
-			f.deletePrefix(deploymentKey)
-			plan, result := f.makePlan(client.SelectKey(deploymentKey), undelete), make(chan error, 1)
-			go func() { result <- f.applyPlan(plan) }()
-			for f.countKeys(leaseBarrierPrefix) == 0 && len(result) == 0 {
-				time.Sleep(10 * time.Millisecond)
-			}
-			require.Zero(t, f.countKeys(deploymentKey))
-			if isDependent {
-				f.deletePrefix(ownedSecretKey)
-			}
-			f.deletePrefix(leaseBarrierPrefix)
-			if isDependent {
-				require.ErrorContains(t, <-result, "secret/token was deleted after the plan was made")
-			} else {
-				require.NoError(t, <-result)
-			}
-			require.Equal(t, isDependent, f.countKeys(deploymentKey) == 0)
-		})
+	f.putObject("/registry/leases/kube-system/kube-controller-manager", &coordinationv1.Lease{Spec: coordinationv1.LeaseSpec{LeaseDurationSeconds: new(int32(3600))}})
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	f.putValue(ownedSecretKey, encryptedValue)
+	f.deletePrefix(deploymentKey)
+	plan, result := f.makePlan(client.SelectKey(deploymentKey), undelete), make(chan error, 1)
+	go func() { result <- f.applyPlan(plan) }()
+	for _, processBacklog := range []func(){func() {}, processSecret} {
+		for f.countKeys(leaseBarrierPrefix) == 0 && len(result) == 0 {
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.Zero(f.t, f.countKeys(deploymentKey))
+		processBacklog()
+		f.deletePrefix(leaseBarrierPrefix)
 	}
+	return <-result
+}
+
+func TestUndeleteBesideEncryptedObjectWaitsForCollector(t *testing.T) {
+	const expected = "secret/token was deleted or updated after the plan was made"
+	t.Run("Unrelated", func(t *testing.T) {
+		f := startFixture(t)
+		require.NoError(t, f.undeleteBesideEncryptedSecret(func() {}))
+		require.EqualValues(t, 1, f.countKeys(deploymentKey))
+	})
+	t.Run("Deleted", func(t *testing.T) {
+		f := startFixture(t)
+		require.ErrorContains(t, f.undeleteBesideEncryptedSecret(func() { f.deletePrefix(ownedSecretKey) }), expected)
+		require.Zero(t, f.countKeys(deploymentKey))
+	})
+	t.Run("Terminating", func(t *testing.T) {
+		f := startFixture(t)
+		require.ErrorContains(t, f.undeleteBesideEncryptedSecret(func() { f.putValue(ownedSecretKey, encryptedValue) }), expected)
+		require.Zero(t, f.countKeys(deploymentKey))
+	})
+}
+
+// The collector passes the barriers while the Secret waits for a retry.
+func TestUndeleteRefusesOwnerWhoseEncryptedDependentIsCollectedAfterBarriers(t *testing.T) {
+	require.NoError(t, startFixture(t).undeleteBesideEncryptedSecret(func() {}), "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: an encrypted dependent that the collector postpones cannot be told from an unrelated object")
 }
 
 func waitForTick(ctx context.Context) (isRunning bool) {

@@ -108,3 +108,29 @@ func TestUndeleteRefusesPodCIDRAssignedJustBeforeWrite(t *testing.T) {
 	term.putValue(secondKey, encodeNode("second", "10.1.2.0/24"))
 	term.requireSuccess(command)
 }
+
+func TestPruneGuardsTypeWhoseFirstObjectFollowsThePlan(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	term.putNamespace("shop", "shop")
+	revision := term.putConfigMap("shop/older", "", "")
+	term.putConfigMap("shop/owner", "", "")
+	const key = "/registry/secrets/shop/first"
+	secret := &corev1.Secret{ObjectMeta: kubetest.NewMetadata("first")}
+	confirmation := readerFunc(func(buffer []byte) (int, error) {
+		term.putValue(key, encryptValue("current", key, kubetest.Encode(secret)))
+		return copy(buffer, "y\n"), nil
+	})
+	adopted := secret.DeepCopy()
+	adopted.OwnerReferences = []metav1.OwnerReference{configMapOwner}
+	adoptedValue := encryptValue("current", key, kubetest.Encode(adopted))
+	endpoint := clustertest.StartProxy(t, term.cluster.GetEndpoints()[0], clustertest.ProxyHooks{BeforeCall: func(method string) (err error) {
+		if method == historypb.History_Restore_FullMethodName {
+			_, err = term.client.Put(t.Context(), key, adoptedValue)
+		}
+		return err
+	}})
+	result := term.executeOnEndpoints([]string{endpoint}, confirmation, "restore cm/owner -n shop --revision %d --prune --wait 0 --encryption-config %s",
+		revision, writeEncryptionConfig(t, "current"))
+	require.Contains(t, result.stderr, "the garbage collector would delete secret/first")
+	require.Len(t, term.listValues("/registry/configmaps/shop/owner"), 1)
+}

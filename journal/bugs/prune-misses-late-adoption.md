@@ -16,6 +16,8 @@ A guard covered one known key, and any key of the namespace can be adopted.
 A restore can have a `range_guard`, which the proposer checks up to its own revision, and Apply for the rest. revctl guards the whole prefix
 against an update that adds the UID of a pruned object, or of a descendant other than a Pod, to a value. The next attempt then reports the
 conflict. The server cannot search encrypted values, so each resource in scope is also guarded against any update that writes an encrypted value.
+The resources are listed for each attempt: a second tester lost the first object of a type, created while the plan awaited confirmation
+(`TestPruneGuardsTypeWhoseFirstObjectFollowsThePlan`).
 
 ## Cost
 

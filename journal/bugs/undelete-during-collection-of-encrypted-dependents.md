@@ -1,4 +1,4 @@
-# An undelete without keys lost encrypted dependents
+# Partly open: an undelete without keys lost encrypted dependents
 
 Found by an independent model tester (area: kubernetes).
 
@@ -23,6 +23,17 @@ made twice, 3 s apart, and the owner is a conflict if:
 That missed a collector that was stopped or over 3 s behind. So before its first write, revctl also creates a Lease with an absent owner,
 which enters the collector's queue behind the dependents. It waits for that deletion and 3 s more, and requires that all possible dependents still exist.
 
+A second independent model tester (area: rewinds) broke that in six ways under a real control plane. Three are fixed:
+
+- The deletion of an object with a finalizer is an update. Any change of a possible dependent since the plan now stops the write.
+- A StatefulSet's encrypted claim was terminating before the plan. A later encrypted claim or volume now makes each owner but a Deployment a conflict.
+- After a failover, the new collector found the barrier in its initial list, ahead of its backlog. There are now two barriers in sequence.
+
+Still open: the collector passes both barriers while a dependent waits for a retry, as after a failed webhook; its informer of the owner's type
+reconnects later than that of Leases; or the owner is encrypted too, and copied with `--raw`. No barrier shows the first two. Refusing every owner beside a
+later encrypted object would end them, and also the undelete of a Deployment without further flags in most clusters that encrypt Secrets. The dependent that is lost here was deleted
+by the user's own request, and can be undeleted with the keys.
+
 ## Cost
 
 Such an undelete takes 6 s longer, plus the collector's backlog, and is refused while the collector is stopped. A custom resource that owned nothing readable needs the keys or `--allow-unchecked`, if its
@@ -32,6 +43,7 @@ namespace has a newer encrypted object.
 
 unreadable_test.go in internal/kube, and `TestUndeleteWithoutKeysRefusesOwnerWhileEncryptedObjectsAreDeleted` in internal/revctl.
 `TestUndeleteWithoutKeysRefusesOwnerOfLiveEncryptedObject` there has no collector, and `testEncryptedValue` in test/kubernetes a real one.
+`TestUndeleteRefusesOwnerWhoseEncryptedDependentIsCollectedAfterBarriers` is the expected failure.
 
 ## What failed
 
