@@ -154,6 +154,9 @@ func (p *versionPage) reserveEntry(event *kv.Event, tokenBytes int) bool {
 func (p *versionPage) addChanges() error {
 	start := p.position
 	minRevision := p.window.oldestRevision + 1
+	if len(start.lastKey) > 0 && start.revision <= p.window.baseRevision {
+		return rpctypes.ErrGRPCCompacted // The rest of that revision's events is gone.
+	}
 	if len(start.lastKey) > 0 && start.revision == p.window.baseRevision+1 {
 		minRevision = start.revision // The events of the oldest revision still exist, so it can be completed.
 	}

@@ -95,6 +95,21 @@ func TestListVersionsFailsInsteadOfOmittingLiveKeys(t *testing.T) {
 	}
 }
 
+func TestListVersionsFailsIfWindowPassesPartlyListedRevision(t *testing.T) {
+	for name, request := range map[string]*historypb.ListVersionsRequest{"all": {}, "deletions only": {DeletionsOnly: true}, "minimum revision": {MinRevision: 2}} {
+		f := newFixture(t)
+		f.write(newPut("a", ""), newPut("b", ""))
+		f.write(newDelete("a", "c"))
+		request.Key, request.RangeEnd, request.Limit = []byte("a"), []byte{0}, 1
+		first, err := f.ListVersions(request, mvcc.NewUnsharedBudget())
+		require.NoError(t, err)
+		f.execute(mvcc.EncodePurge(&historypb.PurgeRequest{}))
+		request.PageToken = first.NextPageToken
+		_, err = f.ListVersions(request, mvcc.NewUnsharedBudget())
+		assert.ErrorIs(t, err, rpctypes.ErrGRPCCompacted, name)
+	}
+}
+
 func TestListVersionsCompletesRevisionThatHasBecomeTheOldest(t *testing.T) {
 	f := newFixture(t)
 	f.write(newPut("b", ""), newPut("c", ""), newPut("a", ""))
