@@ -66,6 +66,12 @@ func (n *Node) isLogTimeWrong() bool {
 	return behindCount > voterCount-membership.GetMajority(voterCount)
 }
 
+// hasStoppedWithWrongClock reports whether the leader must ignore what it knows of the clock of peer id, which
+// could otherwise combine with one that goes wrong later.
+func (n *Node) hasStoppedWithWrongClock(id uint64) bool {
+	return n.getSilence(id) > n.config.ElectionTimeout && (n.peers[id].isAheadOfLog || n.leadership.clocks.followers[id].isWrong)
+}
+
 // readClockOffset returns the local wall clock minus the local monotonic clock.
 func (n *Node) readClockOffset() time.Duration {
 	return time.Duration(n.config.Clock.ReadWall().UnixNano()) - n.now
@@ -85,9 +91,8 @@ func (n *Node) readStamp() (stamp logentry.Stamp, isKnown bool) {
 		}
 		voterCount++
 		observed, follower := n.peers[member.ID], check.followers[member.ID]
-		switch isSilent := n.getSilence(member.ID) > n.config.ElectionTimeout; {
-		case observed == nil, isSilent && (observed.isAheadOfLog || follower.isWrong):
-			// The wrong clock of a stopped member must not combine with one that goes wrong later.
+		switch {
+		case observed == nil, n.hasStoppedWithWrongClock(member.ID):
 		case follower.isWrong && !isLogTimeWrong:
 			wrongCount++
 		default:

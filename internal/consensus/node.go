@@ -213,6 +213,8 @@ func (n *Node) Receive(from uint64, encodedMessages [][]byte) {
 func (n *Node) handleMessage(from uint64, received *message) {
 	if n.peers[from] == nil {
 		n.peers[from] = new(peer)
+	} else if n.leadership != nil && n.hasStoppedWithWrongClock(from) {
+		delete(n.leadership.clocks.followers, from)
 	}
 	*n.peers[from] = peer{
 		lastMessageTime: n.now, clockOffset: time.Duration(received.unixNanos) - n.now,

@@ -47,6 +47,28 @@ func TestScenarioClockOfStoppedMemberMovesNoCommitTime(t *testing.T) {
 	})
 }
 
+// The member returns unverified, so it answers no heartbeat before its barrier has been committed.
+func TestScenarioCorrectedClockOfRestartedMemberMovesNoCommitTime(t *testing.T) {
+	for name, firstOffset := range map[string]time.Duration{"ahead": time.Hour, "behind": -time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, func(c *cluster, members []*member) {
+				c.faults.wrongClockIDs = []uint64{members[1].id, members[2].id}
+				members[1].clockOffset = firstOffset
+				c.runFor(time.Second)
+				stopMembers(members[1])
+				members[1].clockOffset = 0
+				c.runFor(2 * time.Second)
+				members[2].clockOffset = time.Hour
+				c.runFor(time.Second)
+				startMembers(members[1])
+				requireProgress(c, members...)
+				members[2].clockOffset = 0
+				c.runFor(time.Second)
+			})
+		})
+	}
+}
+
 // No running process has heard the stopped voters, so a majority of the clocks includes the slow one.
 func TestScenarioSlowClockInBareMajorityBackdatesNoWrite(t *testing.T) {
 	for name, memberCount := range map[string]int{"two of three": 3, "three of five": 5} {
