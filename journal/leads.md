@@ -7,6 +7,7 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | Elections | One member vanished without a log line, once. Its process id may have been killed by another harness |
 | Erasure | Nobody has searched the disks after an hourly erasure at full size. A storm of 66 minutes with 2 million objects, 4,000 writes/s and a window of 10 minutes passed its time with every event verified, and a delivery p99 of 8 ms afterwards |
 | Log | A kill inside a header or marker that spans two pages may still leave the log unverified |
+| | A cluster that has just grown from one voter has a sole voter's checkpoint for about 2 s, in which log damage would prevent the start although peers have the data |
 | Time | Stale clock state behind a one-way link may let a later fast clock date the log in the future |
 | Snapshots | A paused source may delay a fetch by about 45 s |
 | Leases | A proxy has no timeout of its own for a second connection that reaches a leader and does not answer. A failed repeated renewal loses its mark, so failures may double at each hop |
@@ -15,7 +16,10 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | Forwarding | A member's forwarded clients probably lose their turns, as [the gateway's did](bugs/gateway-clients-share-quotas.md) |
 | Migration | If renewal streams start continuously, `cutover` only warns, and would miss a direct client. `cutover` and `abort` replicate `--from` before they know that the members reach it |
 | Rewinds | The repetition of an interrupted undelete with surviving ReplicaSets has no delay and no barrier. Eight runs showed no harm |
-| Proxy | At `33f915e`, streams through proxies were 35 to 50 s behind after a power loss, and a member with an old disk took 35 s to become ready. Neither was profiled |
+| | An undelete without keys ignores dependents that were created after the owner's deletion, and a CRD that the garbage collector has not yet discovered. If the deleted object is what blocks the collector, it waits for 5 minutes without output |
+| | After `snapshot restore`, a kube-controller-manager that keeps running may still cache revived owners as absent |
+| Proxy | A serializable RangeStream through a proxy seems to become a default read. A write that takes over 2 s may fail at its member's graceful stop. A read-only Txn once failed after 9 s instead of 7, with `--election-timeout 5000` |
+| | At `33f915e`, streams through proxies were 35 to 50 s behind after a power loss, and a member with an old disk took 35 s to become ready. Neither was profiled |
 
 Almost every tester of a fix has found a further bug, often a regression of that fix. Most were in the timing of lease renewals and in rewinds of held rollouts.
 

@@ -1,6 +1,6 @@
 # The corrected clock of a restarted member still counted as wrong
 
-**Found by** an independent model tester (core), who stepped the clocks of real processes. It confirms a lead under Time.
+**Found by** an independent model tester (core), who stepped the clocks of real processes.
 
 **How it showed.** One follower of three was an hour ahead, was stopped and corrected. While a second clock was an hour ahead, the first member started. The writes of that moment, and so of the next hour, were dated an hour ahead.
 

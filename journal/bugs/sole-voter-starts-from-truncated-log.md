@@ -12,6 +12,8 @@
 
 **Limit.** A cut in the part by which a write has extended the preallocated file leaves the same bytes as a power loss during that write, and is taken for one. That part is normally the end of one group. `TestTruncationOfWriteThatExtendedFileIsCorruption` shows it, as an expected failure.
 
+So do zeroed last sectors, which can hold several groups. An independent model tester (core) noted that, and a real member then started with 11 of 20 keys. Damage on a majority is outside the fault model, and detecting this one needs a second durable record of the log's end, so a new format. None was built. `TestZeroedLastSectorsAreCorruption` is the expected failure.
+
 **Tests.** `TestTruncatedFileIsNeverAnAbsentEntry` cuts every file at every seventh byte. `TestScenarioSoleVoterRefusesToStartWithoutItsLog`.
 
 **Rejected.** Extending the file with a sync of its own before such a write would close that limit, but a kill between the two writes would leave the log unverified. A required minimum size misses every cut above 1 MiB.
