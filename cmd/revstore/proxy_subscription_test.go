@@ -21,7 +21,11 @@ import (
 // addFilteredProxy passes the responses of the proxy's delta stream that have a sync id through filter. Heartbeats of
 // the session have none.
 func (c *testCluster) addFilteredProxy(filter func(*deltapb.SubscribeResponse) error) *testProxy {
-	return c.addProxyOf(clustertest.StartProxy(c.t, c.GetEndpoints()[0], clustertest.ProxyHooks{
+	return c.addFilteredProxyOf(c.GetEndpoints()[0], filter)
+}
+
+func (c *testCluster) addFilteredProxyOf(endpoint string, filter func(*deltapb.SubscribeResponse) error) *testProxy {
+	return c.addProxyOf(clustertest.StartProxy(c.t, endpoint, clustertest.ProxyHooks{
 		FilterResponse: func(message proto.Message) (_ []proto.Message, err error) {
 			response, _ := message.(*deltapb.SubscribeResponse)
 			if response.GetSyncId() != 0 {

@@ -19,8 +19,13 @@ func (s *service) checkVisible(ctx context.Context, revision int64) error {
 	return nil
 }
 
-// prepareRange is prepareRead, followed by checkVisible.
+// prepareRange is prepareRead, followed by checkVisible. On a proxy it can return status.ErrNotHeld.
 func (s *service) prepareRange(ctx context.Context, request *pb.RangeRequest) error {
+	if s.Proxy != nil {
+		var stop func()
+		ctx, stop = s.cancelOnBacklog(ctx)
+		defer stop()
+	}
 	return cmp.Or(s.prepareRead(ctx, request.Serializable), s.checkVisible(ctx, request.Revision))
 }
 

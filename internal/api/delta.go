@@ -84,7 +84,7 @@ func (s *deltaServer) Subscribe(stream deltapb.Delta_SubscribeServer) error {
 		}
 	}()
 	go current.runBarriers(ctx)
-	requests := receiveWatchRequests(ctx, cancel, s.Proxy, newSubscribeReceiver(stream))
+	requests := receiveWatchRequests(ctx, cancel, s.Proxy, s.newSubscribeReceiver(ctx, stream))
 	heartbeats := time.NewTicker(deltapb.HeartbeatInterval)
 	defer heartbeats.Stop()
 
@@ -119,7 +119,7 @@ func (s *deltaServer) Subscribe(stream deltapb.Delta_SubscribeServer) error {
 	return err
 }
 
-func newSubscribeReceiver(stream deltapb.Delta_SubscribeServer) func() (watchRequest[subscribeRequest], error) {
+func (s *deltaServer) newSubscribeReceiver(ctx context.Context, stream deltapb.Delta_SubscribeServer) func() (watchRequest[subscribeRequest], error) {
 	var previous *deltapb.SubscribeRequest
 	return func() (received watchRequest[subscribeRequest], err error) {
 		request, err := stream.Recv()
@@ -128,6 +128,9 @@ func newSubscribeReceiver(stream deltapb.Delta_SubscribeServer) func() (watchReq
 		}
 		received.request.SubscribeRequest = request
 		received.needsSync = previous == nil || request.SyncId > previous.SyncId || request.Selection != nil
+		if previous == nil && s.Proxy != nil && request.Selection == nil && request.SyncId == 0 && request.StartRevision == 0 {
+			received.needsSync = !s.probeUpstream(ctx)
+		}
 		previous = request
 		if request.Selection != nil {
 			var selection wire.Selection
@@ -136,6 +139,20 @@ func newSubscribeReceiver(stream deltapb.Delta_SubscribeServer) func() (watchReq
 		}
 		return received, err
 	}
+}
+
+// probeUpstream reports whether a proxy may start the heartbeats of a session. They select no keys, and their client
+// disconnects after a second of silence, so they must not wait for a backlog. Without a leader they still wait, or the
+// proxy's own upstream proxy could select it after losing its member. That loss arrives within one heartbeat interval.
+func (s *deltaServer) probeUpstream(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, deltapb.HeartbeatInterval)
+	defer cancel()
+	release, err := s.Proxy.Synchronize(ctx, nil)
+	if err != nil {
+		return s.Backend.GetStatus().LeaderID != 0
+	}
+	release()
+	return true
 }
 
 func (s *subscriber) handleRequest(request subscribeRequest) (err error) {
@@ -254,8 +271,13 @@ func (s *subscriber) buildResponse(page watch.Page, isHeartbeatDue bool) *deltap
 	}
 	return &deltapb.SubscribeResponse{
 		Events: page.Events, Revision: int64(page.Revision), State: state, SyncId: completed.SyncID, BarrierId: completed.BarrierID,
-		Omission: page.Omission, IsIntermediate: page.HasMore || s.Proxy != nil && s.Proxy.MayBeIntermediate(page.Revision),
+		Omission: page.Omission, IsIntermediate: page.HasMore || s.Proxy != nil && s.isProxyIntermediate(page.Revision),
 	}
+}
+
+// isProxyIntermediate also marks the heartbeats of a session while a proxy further upstream has a backlog.
+func (s *subscriber) isProxyIntermediate(revision kv.Revision) bool {
+	return s.Proxy.MayBeIntermediate(revision) || !s.hasSelection && s.Proxy.HasBacklog()
 }
 
 // serverState is a comparable deltapb.ServerState.

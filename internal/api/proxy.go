@@ -22,6 +22,9 @@ import (
 // maxRefusalDuration is below the wait of a call for an upstream session, so a write never waits for one twice.
 const maxRefusalDuration = time.Second
 
+// backlogCheckInterval separates the calls of Proxy.HasBacklog for a read that waits for its barrier.
+const backlogCheckInterval = deltapb.HeartbeatInterval
+
 var errAttestOnProxy = grpcstatus.Error(codes.FailedPrecondition, "revstore: this endpoint is a proxy; send the attestation to the member itself")
 
 // Proxy completes the Backend of a server that is no member. That Backend's store has only some keys, and its Execute
@@ -31,6 +34,8 @@ type Proxy interface {
 	HoldsRange(keys kv.Range, revision kv.Revision) bool
 	// MayBeIntermediate returns deltapb.SubscribeResponse.IsIntermediate for a revision of the hub.
 	MayBeIntermediate(revision kv.Revision) bool
+	// HasBacklog reports whether this proxy, or one between it and the member, is catching up.
+	HasBacklog() bool
 	// Synchronize returns once the hub has reached the upstream server's present revision. Until release is called, the
 	// caller may create watchers of ranges.
 	Synchronize(ctx context.Context, ranges []kv.Range) (release func(), err error)
@@ -54,6 +59,25 @@ func (s *service) routeUnary(ctx context.Context, method string, request any, ha
 		}
 	}
 	return s.forwardInOrder(ctx, method, request)
+}
+
+// cancelOnBacklog returns a context that ends with status.ErrNotHeld once the proxy has a backlog. The barrier of a read
+// completes only after that backlog, whereas a forwarded read does not wait for it.
+func (s *service) cancelOnBacklog(parent context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(parent)
+	var checkBacklog func()
+	checkBacklog = func() {
+		if s.Proxy.HasBacklog() {
+			cancel(status.ErrNotHeld)
+		} else if ctx.Err() == nil {
+			time.AfterFunc(backlogCheckInterval, checkBacklog)
+		}
+	}
+	firstCheck := time.AfterFunc(backlogCheckInterval, checkBacklog)
+	return ctx, func() {
+		firstCheck.Stop()
+		cancel(nil)
+	}
 }
 
 func (s *service) isHandledByProxy(request any) bool {

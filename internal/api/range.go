@@ -113,6 +113,9 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 	}
 	ctx := stream.Context()
 	err = s.prepareRange(ctx, request)
+	if errors.Is(err, status.ErrNotHeld) {
+		return s.forwardRangeStream(request, stream, nil)
+	}
 	if s.isForwardable(pb.KV_RangeStream_FullMethodName, err) {
 		return keepRefusal(err, s.forwardRangeStream(request, stream, nil))
 	}

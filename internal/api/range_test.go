@@ -102,6 +102,8 @@ func (*laggingProxy) HoldsRange(kv.Range, kv.Revision) bool { return true }
 
 func (*laggingProxy) MayBeIntermediate(kv.Revision) bool { return false }
 
+func (*laggingProxy) HasBacklog() bool { return false }
+
 func (*laggingProxy) Synchronize(context.Context, []kv.Range) (func(), error) { return func() {}, nil }
 
 func (*laggingProxy) ForwardUnary(context.Context, string, any, bool, int) (mem.BufferSlice, error) {

@@ -100,6 +100,12 @@ func (p *Proxy) WaitForReadIndex(ctx context.Context) error {
 	return p.WaitForTicket(ctx, p.RequestBarrier())
 }
 
+// HasBacklog implements api.Proxy. An upstream proxy with a backlog answers no new subscription, so only its heartbeats
+// show that backlog.
+func (p *Proxy) HasBacklog() bool {
+	return p.MayBeIntermediate(p.GetStore().GetRevision()) || p.IsServerIntermediate()
+}
+
 // Synchronize implements api.Proxy.
 func (p *Proxy) Synchronize(ctx context.Context, ranges []kv.Range) (release func(), err error) {
 	ticket, release := p.Cache.Synchronize(ranges...)

@@ -266,6 +266,12 @@ func (l *Link) WaitForSession(ctx context.Context) (*Session, error) {
 	}
 }
 
+// IsServerIntermediate reports whether the last heartbeat of the open session had is_intermediate.
+func (l *Link) IsServerIntermediate() bool {
+	session := l.current.Load().session
+	return session.isOpen() && session.isIntermediate.Load()
+}
+
 // GetConnectError returns the cause of the last failure to reach any endpoint, or nil.
 func (l *Link) GetConnectError() error { return *cmp.Or(l.connectError.Load(), new(error)) }
 

@@ -59,6 +59,8 @@ type Session struct {
 	liveness   livenessState
 	// callCount is the number of forwarded calls in progress.
 	callCount atomic.Int64
+	// isIntermediate is that flag of the last heartbeat.
+	isIntermediate atomic.Bool
 }
 
 // openSession returns once the server has reported its state. The session ends at the latest with ctx.
@@ -144,6 +146,7 @@ func (s *Session) receiveHeartbeat(heartbeats deltapb.Delta_SubscribeClient) err
 	case state != nil:
 		s.state.Store(state)
 	}
+	s.isIntermediate.Store(response.GetIsIntermediate())
 	s.recordBarrier(response.GetBarrierId())
 	return err
 }
