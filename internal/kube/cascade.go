@@ -19,6 +19,9 @@ func listDeletedOwners(steps []*Step) []*Step {
 	})
 }
 
+// getCascadeRevision returns the revision after which the deletion of a dependent counts as part of the step's own.
+func (s *Step) getCascadeRevision() int64 { return cmp.Or(s.intactRevision, s.readRevision) }
+
 // readLastOwners calls setLastVersion for each deleted object whose source is an earlier version than its last, on which
 // the garbage collector acted.
 func (p *Plan) readLastOwners(ctx context.Context, steps []*Step) error {
@@ -51,18 +54,20 @@ func (p *Plan) collectCascade(ctx context.Context, selected []*Step) ([]*Step, e
 		return nil, nil
 	}
 	scope := selectOwnerScope(owners)
-	if scope == p.request.Selection && len(p.request.Filter.Labels) == 0 && p.request.Filter.OnlyKeys == nil {
+	// An undelete's start revision can lie inside the deletion of a Namespace.
+	isPartial := slices.ContainsFunc(owners, func(owner *Step) bool { return owner.intactRevision != 0 && owner.intactRevision < p.request.Revision })
+	if scope == p.request.Selection && !isPartial && len(p.request.Filter.Labels) == 0 && p.request.Filter.OnlyKeys == nil {
 		return nil, nil
 	}
 	isSelected := make(map[string]bool, len(selected))
 	for _, step := range selected {
 		isSelected[step.Key] = true
 	}
-	slices.SortStableFunc(owners, func(a, b *Step) int { return cmp.Compare(a.readRevision, b.readRevision) })
+	slices.SortStableFunc(owners, func(a, b *Step) int { return cmp.Compare(a.getCascadeRevision(), b.getCascadeRevision()) })
 	// OnlyKeys lacks the rollout records, which the garbage collector deleted.
 	unrestricted := *p
 	unrestricted.request.Filter.OnlyKeys = nil
-	candidates, err := unrestricted.listChangedKeys(ctx, scope, true, owners[0].readRevision+1, func(key string) bool {
+	candidates, err := unrestricted.listChangedKeys(ctx, scope, true, owners[0].getCascadeRevision()+1, func(key string) bool {
 		// Most deletions are those of Events and Pods, and a Pod that has an owner is left to that owner.
 		path := parseKey(owners[0].Ref.Prefix, key).Path
 		return isSelected[key] || path == pathPods || excludedResources[path] != "" ||
@@ -86,7 +91,12 @@ func (p *Plan) collectCascade(ctx context.Context, selected []*Step) ([]*Step, e
 	if err != nil {
 		return nil, err
 	}
-	return append(selectDependents(owners, candidates), listUndecodableDependents(owners, candidates)...), nil
+	dependents := selectDependents(owners, candidates)
+	err = p.readIntactSources(ctx, dependents)
+	if err == nil {
+		err = p.readLastOwners(ctx, slices.DeleteFunc(slices.Clone(dependents), func(step *Step) bool { return step.intactRevision == 0 }))
+	}
+	return append(dependents, listUndecodableDependents(owners, candidates)...), err
 }
 
 // selectDependents returns the candidates that belonged to one of owners, outlived the start of its deletion, and existed
@@ -109,7 +119,7 @@ func selectDependents(owners, candidates []*Step) []*Step {
 			dependents = append(dependents, byUsageKey[usageKey]...)
 		}
 		for _, candidate := range dependents {
-			if candidate.cascadeOwner == nil && candidate.deletionRevision > root.readRevision {
+			if candidate.cascadeOwner == nil && candidate.deletionRevision > root.getCascadeRevision() {
 				candidate.cascadeOwner = root
 				found = append(found, candidate)
 			}
@@ -155,7 +165,7 @@ func listUndecodableDependents(owners, candidates []*Step) (omitted []*Step) {
 			continue
 		}
 		mayOwn := func(owner *Step) bool {
-			return (owner.Ref.Namespace == "" || owner.Ref.Namespace == candidate.Ref.Namespace) && candidate.deletionRevision > owner.readRevision
+			return (owner.Ref.Namespace == "" || owner.Ref.Namespace == candidate.Ref.Namespace) && candidate.deletionRevision > owner.getCascadeRevision()
 		}
 		action := ActionConflict
 		index := slices.IndexFunc(owners, func(owner *Step) bool { return mayOwn(owner) && owner.Ref.isCustom() })

@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -133,7 +134,10 @@ func (s *Store) makePlan(ctx context.Context, request Request, earlierUnreadable
 		}
 		steps = append(steps, content...)
 	}
-	err = plan.readOwnedRecords(ctx, listDeletedOwners(steps), steps)
+	err = plan.readIntactSources(ctx, steps)
+	if err == nil {
+		err = plan.readOwnedRecords(ctx, listDeletedOwners(steps), steps)
+	}
 	if err == nil {
 		err = plan.readLastOwners(ctx, steps)
 	}
@@ -145,6 +149,11 @@ func (s *Store) makePlan(ctx context.Context, request Request, earlierUnreadable
 		return nil, fmt.Errorf("find what the garbage collector deleted with the target, which --object-only omits: %w", err)
 	}
 	steps = append(steps, cascade...)
+	claims, err := plan.collectReplicaClaims(ctx, steps)
+	if err != nil {
+		return nil, fmt.Errorf("find the deleted claims of the StatefulSets, which --object-only omits: %w", err)
+	}
+	steps = append(steps, claims...)
 	err = plan.includeRolloutRecords(ctx, steps)
 	if err != nil {
 		return nil, err
@@ -240,6 +249,86 @@ func (p *Plan) addIntactContent(ctx context.Context, steps []*Step, revision int
 		steps = append(slices.DeleteFunc(steps, func(step *Step) bool { return isReplaced[step.Key] }), content...)
 	}
 	return steps, nil
+}
+
+// readIntactSources sets intactRevision in the steps of deleted objects. Kubernetes deletes a Namespace's Pods first and
+// its other types in random order, and controllers record that in the objects that remain. So an undelete reads workloads,
+// rollout records and the content of a container among steps at intactRevision, if they existed then.
+func (p *Plan) readIntactSources(ctx context.Context, steps []*Step) error {
+	contentByKey := map[string][]*Step{}
+	for _, step := range steps {
+		if step.deletionRevision != 0 && (step.source.isKubernetes() || step.sourceUID != "") && excludedResources[step.Ref.Path] == "" {
+			for _, container := range step.Ref.listContainers() {
+				contentByKey[container.GetKey()] = append(contentByKey[container.GetKey()], step)
+			}
+		}
+	}
+	for key, content := range contentByKey {
+		if err := p.setIntactRevisions(ctx, key, content); err != nil {
+			return err
+		}
+	}
+	stepsByKey := indexSteps(steps)
+	outdated := slices.DeleteFunc(slices.Clone(steps), func(step *Step) bool {
+		if !p.request.Undelete || step.intactRevision == 0 {
+			return true
+		}
+		isContent := slices.ContainsFunc(step.Ref.listContainers(), func(container Ref) bool { return stepsByKey[container.GetKey()] != nil })
+		isWorkload := step.Ref.Path == pathDeployments || step.Ref.Path == pathStatefulSets
+		isChanged := step.source.getModRevision() > step.intactRevision
+		return !isRolloutRecordPath(step.Ref.Path) && (!isChanged || !isContent && !isWorkload)
+	})
+	getIntactRevision := func(step *Step) int64 { return step.intactRevision }
+	return p.store.readSteps(ctx, outdated, getIntactRevision, func(ctx context.Context, step *Step, keyValue *mvccpb.KeyValue, err error) error {
+		if errors.Is(err, rpctypes.ErrCompacted) {
+			return nil
+		}
+		intact := p.store.newEntry(ctx, keyValue)
+		if err != nil || intact.getObject() == nil || intact.object.metadata.GetUID() != step.sourceUID {
+			return err
+		}
+		// Without isLastVersion, readLastOwners reads the last version again.
+		step.source, step.sourceUID, step.isLastVersion, step.isModified = nil, "", false, true
+		step.readRevision = step.intactRevision
+		return p.setSource(ctx, step, intact)
+	})
+}
+
+// setIntactRevisions sets intactRevision in each step of content at whose readRevision containerKey was terminating.
+func (p *Plan) setIntactRevisions(ctx context.Context, containerKey string, content []*Step) error {
+	slices.SortFunc(content, func(a, b *Step) int { return cmp.Compare(b.readRevision, a.readRevision) })
+	// The steps before pendingCount were read during the run of terminating versions whose oldest known one has markRevision.
+	pendingCount, markRevision := 0, int64(0)
+	finishPending := func() {
+		for _, step := range content[:pendingCount] {
+			step.intactRevision = min(cmp.Or(step.intactRevision, markRevision-1), markRevision-1)
+		}
+		content, pendingCount = content[pendingCount:], 0
+	}
+	options := client.ListOptions{MaxRevision: content[0].readRevision, WithValues: true, PageSize: searchPageSize}
+	for version, err := range p.store.GetClient(options.MaxRevision).ListVersions(ctx, client.SelectKey(containerKey), options) {
+		if errors.Is(err, rpctypes.ErrCompacted) {
+			break // The oldest deletions leave the window while the plan is made.
+		}
+		if err != nil {
+			return err
+		}
+		count := pendingCount
+		for count < len(content) && content[count].readRevision >= version.GetRevision() {
+			count++
+		}
+		if !isDeletion(version) && p.store.newVersionEntry(ctx, version).isTerminating() {
+			pendingCount, markRevision = count, version.GetRevision()
+			continue
+		}
+		intactCount := count - pendingCount
+		finishPending()
+		if content = content[intactCount:]; len(content) == 0 {
+			break
+		}
+	}
+	finishPending()
+	return nil
 }
 
 func (p *Plan) setSteps(steps []*Step) {

@@ -41,7 +41,9 @@ func (s *Step) getRolloutRecordPath() string {
 		return pathControllerRevisions
 	case pathDeployments:
 		deployment := convertEntry[appsv1.Deployment](s.source)
-		if deployment.Spec.Paused || deployment.Status.UpdatedReplicas < deployment.Status.Replicas {
+		// The status counts Pods, so it shows no outdated replica before the controller has seen a template, or while Pods are missing.
+		status, desiredReplicas := deployment.Status, *cmp.Or(deployment.Spec.Replicas, new(int32(0)))
+		if deployment.Spec.Paused || status.ObservedGeneration < deployment.Generation || status.UpdatedReplicas < max(status.Replicas, desiredReplicas) {
 			return pathReplicaSets
 		}
 	}
@@ -88,7 +90,7 @@ func (p *Plan) readOwnedRecords(ctx context.Context, owners, steps []*Step) erro
 			return err
 		}
 		hasAbsentOwner := controllerUID != "" && slices.ContainsFunc(owners, func(owner *Step) bool {
-			return isSameObject(owner.sourceUID, controllerUID) && owner.readRevision < step.deletionRevision && e.getLive(ctx, owner.Key) == nil
+			return isSameObject(owner.sourceUID, controllerUID) && owner.getCascadeRevision() < step.deletionRevision && e.getLive(ctx, owner.Key) == nil
 		})
 		if hasAbsentOwner {
 			step.source, step.sourceUID, step.isLastVersion, step.isModified = nil, "", false, true

@@ -8,11 +8,16 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	appsv1 "k8s.io/api/apps/v1"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/voskar-cloud/revstore/client"
 )
 
 // checkScaledClaims refuses a StatefulSet whose controller would delete the claims of Pods outside its old ordinals.
 func (e *evaluation) checkScaledClaims(ctx context.Context, step *Step) {
 	const reason = "the old version removes replicas, and its whenScaled policy would delete their claims"
+	e.checkCondemnedClaims(ctx, step)
 	old := convertEntry[appsv1.StatefulSet](step.source).Spec
 	policy := old.PersistentVolumeClaimRetentionPolicy
 	if policy == nil || policy.WhenScaled != appsv1.DeletePersistentVolumeClaimRetentionPolicyType {
@@ -34,22 +39,120 @@ func (e *evaluation) checkScaledClaims(ctx context.Context, step *Step) {
 	})
 }
 
-// refuseWorkloadsWithoutClaims keeps --skip-conflicts from recreating a StatefulSet without a claim that is a conflict,
+// checkCondemnedClaims refuses to add a replica to a live StatefulSet while a scale-down is deleting its claim.
+func (e *evaluation) checkCondemnedClaims(ctx context.Context, step *Step) {
+	if step.live.getObject() == nil || e.request.ObjectOnly || !addsReplicas(step.source, step.live) {
+		return
+	}
+	for _, key := range step.replicaClaimKeys {
+		if e.getLive(ctx, key) == nil {
+			step.setAction(ActionConflict, "%s was deleted after the plan was made; repeat the command", e.store.IdentifyKey(key, nil))
+		}
+	}
+	step.replicaClaimKeys = nil
+	for _, usageKey := range step.listUsageKeys() {
+		e.scanLive(ctx, usageKey, func(keyValue *mvccpb.KeyValue) {
+			key := string(keyValue.Key)
+			if !isAddedOrdinal(key[len(usageKey):], step.source, step.live) || e.request.Filter.matchesExclusion(key) {
+				return
+			}
+			step.replicaClaimKeys = append(step.replicaClaimKeys, key)
+			claim := e.store.newEntry(ctx, keyValue)
+			if claim.isTerminating() || slices.ContainsFunc(claim.listOwners(), func(owner metav1.OwnerReference) bool {
+				return owner.Kind == "Pod" && !e.getLive(ctx, e.findOwnerKey(ctx, step.Ref, owner)).satisfiesReference(owner.UID)
+			}) {
+				step.setAction(ActionConflict, "%s is being deleted, and its replica would get an empty claim; set the reclaim policy of the "+
+					"StatefulSet's volumes to Retain and repeat the command when the claim is gone, or exclude the claim", e.store.IdentifyKey(key, claim.object))
+			}
+		})
+	}
+}
+
+// addsReplicas reports whether the StatefulSet source has an ordinal that live, which may be nil, lacks.
+func addsReplicas(source, live *entry) bool {
+	start, end := getOrdinalRange(convertEntry[appsv1.StatefulSet](source).Spec)
+	liveStart, liveEnd := getOrdinalRange(convertEntry[appsv1.StatefulSet](live).Spec)
+	return start < end && (live == nil || start < liveStart || end > liveEnd)
+}
+
+// isAddedOrdinal reports whether suffix is an ordinal of the StatefulSet source, and none of live, which may be nil.
+func isAddedOrdinal(suffix string, source, live *entry) bool {
+	ordinal, err := strconv.ParseUint(suffix, 10, 31)
+	hasOrdinal := func(version *entry) bool {
+		start, end := getOrdinalRange(convertEntry[appsv1.StatefulSet](version).Spec)
+		return version != nil && start <= int32(ordinal) && int32(ordinal) < end
+	}
+	return err == nil && hasOrdinal(source) && !hasOrdinal(live)
+}
+
+// collectReplicaClaims returns the steps for the deleted claims of the replicas that steps add, if they were not deleted
+// with their StatefulSet: by a scale-down that a restore reverts, or before the deletion that an undelete reverts.
+func (p *Plan) collectReplicaClaims(ctx context.Context, steps []*Step) (claims []*Step, err error) {
+	if p.request.ObjectOnly {
+		return nil, nil
+	}
+	e, stepsByKey := p.newEvaluation(), indexSteps(steps)
+	for _, set := range steps {
+		if set.Ref.Path != pathStatefulSets || set.source.getObject() == nil || !p.request.Undelete && set.deletionRevision != 0 {
+			continue
+		}
+		live, minRevision := e.getLive(ctx, set.Key), set.readRevision+1
+		if p.request.Undelete {
+			minRevision = set.source.CreateRevision
+		}
+		if p.request.Undelete && live != nil || !addsReplicas(set.source, live) {
+			continue
+		}
+		for _, usageKey := range set.listUsageKeys() {
+			found, err := p.listChangedKeys(ctx, Selection{Keys: client.SelectPrefix(usageKey)}, true, minRevision, func(key string) bool {
+				return stepsByKey[key] != nil || !isAddedOrdinal(key[len(usageKey):], set.source, live) || !p.request.Undelete && e.getLive(ctx, key) != nil
+			})
+			if err != nil {
+				return nil, err
+			}
+			for _, claim := range found {
+				stepsByKey[claim.Key] = claim
+				if !p.request.Undelete {
+					claim.readRevision, claim.isModified = set.readRevision, true
+				}
+			}
+			claims = append(claims, found...)
+		}
+	}
+	_, err = p.readSources(ctx, claims, p.request.Undelete)
+	if err == nil {
+		err = p.readLastOwners(ctx, claims)
+	}
+	claims = slices.DeleteFunc(claims, func(claim *Step) bool { return claim.source == nil && !claim.isFinal })
+	for _, claim := range claims {
+		// Without its volume, the claim would become Lost, and its Pod would never start.
+		volume := Ref{Prefix: claim.Ref.Prefix, Path: pathVolumes, Name: convertEntry[corev1.PersistentVolumeClaim](claim.source).Spec.VolumeName}
+		if volume.Name != "" && stepsByKey[volume.GetKey()] == nil && e.getLive(ctx, volume.GetKey()) == nil && e.getLive(ctx, claim.Key) == nil {
+			claim.setAction(ActionSkip, "%s has been deleted, so its StatefulSet creates an empty claim", volume)
+			claim.isFinal = true
+		}
+	}
+	return claims, cmp.Or(e.err, err)
+}
+
+// refuseWorkloadsWithoutClaims keeps --skip-conflicts from recreating or scaling up a StatefulSet without a claim that is a conflict,
 // because its controller would create an empty one.
 func refuseWorkloadsWithoutClaims(steps []*Step) {
-	refusedClaims := map[string]*Step{}
+	refusedClaims := map[string][]*Step{}
 	for _, step := range steps {
 		if step.Action == ActionConflict && step.Ref.Path == pathClaims && (step.live == nil || step.live.isTerminating()) {
-			refusedClaims[getUsageKey(step.Ref)] = step
+			refusedClaims[getUsageKey(step.Ref)] = append(refusedClaims[getUsageKey(step.Ref)], step)
 		}
 	}
 	for _, step := range steps {
-		if step.Action != ActionCreate || len(refusedClaims) == 0 {
+		if step.Action != ActionCreate && step.Action != ActionUpdate || len(refusedClaims) == 0 {
 			continue
 		}
 		for _, usageKey := range step.listUsageKeys() {
-			if claim := refusedClaims[usageKey]; claim != nil {
-				step.setAction(ActionConflict, "it would replace %s with an empty claim; resolve that conflict, or exclude the claim", claim.Ref)
+			for _, claim := range refusedClaims[usageKey] {
+				if step.live == nil || isAddedOrdinal(claim.Key[len(usageKey):], step.source, step.live) {
+					step.setAction(ActionConflict, "it would replace %s with an empty claim; resolve that conflict, or exclude the claim", claim.Ref)
+				}
 			}
 		}
 	}

@@ -53,6 +53,8 @@ type Step struct {
 	// the garbage collector may not yet have processed it.
 	unreadableDependent *Ref
 	isCollectionPending bool
+	// replicaClaimKeys holds the live claims that an evaluation found for the replicas that an update adds to a StatefulSet.
+	replicaClaimKeys []string
 	// restoresStatus is a result of shouldRestoreStatus.
 	restoresStatus bool
 	// isRolloutRecord marks a ReplicaSet or ControllerRevision that is restored, or has survived, although it has a controller.
@@ -87,6 +89,9 @@ type Step struct {
 	// also have been put after readRevision.
 	deletionRevision int64
 	isModified       bool
+	// intactRevision is the last revision before the deletion of the object's Namespace or CRD began, if that was
+	// terminating when the object was read, or else zero.
+	intactRevision int64
 	// latest is the last version of an absent object before its deletion began, or nil if that is the source.
 	latest *entry
 	// uninterruptedJob is a result of findUninterruptedJob.

@@ -1,0 +1,203 @@
+package kube_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	appsv1 "k8s.io/api/apps/v1"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
+)
+
+const replicaClaimPrefix = "/registry/persistentvolumeclaims/shop/data-db-"
+
+// beginNamespaceDeletion writes two terminating versions, as the API server and the namespace controller do.
+func (f *fixture) beginNamespaceDeletion() {
+	namespace := newNamespace()
+	namespace.DeletionTimestamp = new(metav1.Unix(1, 0))
+	f.putObject(namespaceKey, namespace)
+	namespace.Status.Phase = corev1.NamespaceTerminating
+	f.putObject(namespaceKey, namespace)
+}
+
+// recreateEmptyNamespace finishes the deletion of the Namespace, and undeletes it without its content.
+func (f *fixture) recreateEmptyNamespace() {
+	f.deletePrefix(namespaceKey)
+	f.restoreKey(namespaceKey, kube.Request{Undelete: true, ObjectOnly: true})
+}
+
+func (f *fixture) putScaledStatefulSet(replicaCount int32) (revision int64) {
+	return f.putObject(statefulSetKey, &appsv1.StatefulSet{ObjectMeta: kubetest.NewMetadata("db"), Spec: appsv1.StatefulSetSpec{
+		Replicas: &replicaCount, VolumeClaimTemplates: []corev1.PersistentVolumeClaim{{ObjectMeta: metav1.ObjectMeta{Name: "data"}}},
+		PersistentVolumeClaimRetentionPolicy: &appsv1.StatefulSetPersistentVolumeClaimRetentionPolicy{WhenScaled: "Delete"},
+	}})
+}
+
+func (f *fixture) putReplicaClaim(ordinal int, volumeName string, owners ...metav1.OwnerReference) {
+	f.putObject(fmt.Sprint(replicaClaimPrefix, ordinal), &corev1.PersistentVolumeClaim{
+		ObjectMeta: newDependentMetadata(fmt.Sprint("data-db-", ordinal), owners...), Spec: corev1.PersistentVolumeClaimSpec{VolumeName: volumeName},
+	})
+}
+
+func TestCascadeBeginsWithDeletionOfNamespace(t *testing.T) {
+	f := startFixture(t)
+	const secretPrefix = "/registry/secrets/shop/"
+	f.putScaledStatefulSet(0)
+	f.putReplicaClaim(0, "")
+	f.putReplicaClaim(1, "")
+	f.putObject(secretPrefix+"owned", &corev1.Secret{ObjectMeta: newDependentMetadata("owned", statefulSetOwner)})
+	f.putObject(secretPrefix+"unrelated", &corev1.Secret{ObjectMeta: newDependentMetadata("unrelated")})
+	f.putObject("/registry/controllerrevisions/shop/db-1", &appsv1.ControllerRevision{ObjectMeta: newDependentMetadata("db-1", statefulSetOwner)})
+	f.deletePrefix(replicaClaimPrefix + "1")
+	f.beginNamespaceDeletion()
+	for _, prefix := range []string{replicaClaimPrefix, secretPrefix, "/registry/controllerrevisions/"} {
+		f.deletePrefix(prefix)
+	}
+	revision := f.putValue("unrelated", "")
+	f.deletePrefix(statefulSetKey)
+	f.recreateEmptyNamespace()
+
+	expected := []string{"create secret/owned", "create persistentvolumeclaim/data-db-0", "create controllerrevision/db-1", "create statefulset/db"}
+	require.Equal(t, expected, listDecisions(f.makePlan(client.SelectKey(statefulSetKey), undelete)))
+	require.Equal(t, expected, listDecisions(f.makePlan(client.SelectPrefix("/registry/statefulsets/shop/"), undelete)))
+	require.Equal(t, expected, listDecisions(f.makePlan(client.SelectKey(statefulSetKey), kube.Request{Revision: revision})))
+	since := kube.Request{Undelete: true, Revision: revision, Selection: kube.SelectNamespace("/registry/", "shop")}
+	require.Subset(t, listDecisions(f.makePlan(since.Selection.Keys, since)), expected)
+}
+
+func TestUndeleteReadsWorkloadBeforeDeletionOfNamespace(t *testing.T) {
+	for name, request := range map[string]kube.Request{
+		"since":     {Undelete: true, Revision: 1, Selection: kube.Selection{Keys: client.SelectKey(namespaceKey)}},
+		"namespace": {Undelete: true, Selection: kube.SelectNamespace("/registry/", "shop")},
+		"type":      {Undelete: true, Selection: kube.Selection{Keys: client.SelectPrefix("/registry/deployments/shop/")}},
+		"object":    {Undelete: true, Selection: kube.Selection{Keys: client.SelectKey(deploymentKey)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			putRollout := func(status appsv1.DeploymentStatus) {
+				deployment := newDeployment("web:bad", 0)
+				deployment.Status = status
+				f.putObject(deploymentKey, deployment)
+				f.putObject(replicaSetKey, &appsv1.ReplicaSet{
+					ObjectMeta: newDependentMetadata("web-1", deploymentOwner), Spec: appsv1.ReplicaSetSpec{Replicas: &status.Replicas},
+				})
+			}
+			putRollout(appsv1.DeploymentStatus{Replicas: 4, UpdatedReplicas: 1})
+			f.beginNamespaceDeletion()
+			putRollout(appsv1.DeploymentStatus{})
+			f.deletePrefix(replicaSetKey)
+			f.deletePrefix(deploymentKey)
+			f.recreateEmptyNamespace()
+
+			plan := f.makePlan(request.Selection.Keys, request)
+			require.Subset(t, listDecisions(plan), []string{"create replicaset/web-1", "create deployment/web"})
+			f.requireDelayedWrite(plan, 1, 2)
+			require.EqualValues(t, 4, *readObject[*appsv1.ReplicaSet](f, replicaSetKey).Spec.Replicas)
+		})
+	}
+}
+
+func TestOnlyUndeleteOfNamespaceDiscardsUpdatesDuringItsDeletion(t *testing.T) {
+	f := startFixture(t)
+	const key, lateKey = "/registry/configmaps/shop/state", "/registry/configmaps/shop/late"
+	putState := func(value string) (revision int64) {
+		return f.putObject(key, &corev1.ConfigMap{ObjectMeta: kubetest.NewMetadata("state"), Data: map[string]string{"state": value}})
+	}
+	intactRevision := putState("running")
+	f.beginNamespaceDeletion()
+	lastRevision := putState("failed")
+	f.putObject(lateKey, &corev1.ConfigMap{ObjectMeta: kubetest.NewMetadata("late")})
+	f.deletePrefix("/registry/configmaps/")
+	f.recreateEmptyNamespace()
+
+	require.Equal(t, lastRevision, f.makePlan(client.SelectKey(key), undelete).Steps[0].GetSourceRevision())
+	plan := f.makePlan(client.SelectKey(namespaceKey), kube.Request{Undelete: true, Revision: 1})
+	require.Equal(t, []string{"unchanged namespace/shop", "create configmap/late", "create configmap/state"}, listDecisions(plan))
+	require.Equal(t, intactRevision, plan.Steps[2].GetSourceRevision())
+
+	// The earlier deletion of the Namespace does not affect a later deletion of the object.
+	require.NoError(t, f.applyPlan(plan))
+	lastRevision = putState("finished")
+	f.deletePrefix(key)
+	writes := f.makePlan(client.SelectKey(namespaceKey), kube.Request{Undelete: true, Revision: 1}).ListSteps(kube.Action.IsWrite)
+	require.Len(t, writes, 1)
+	require.Equal(t, lastRevision, writes[0].GetSourceRevision())
+}
+
+func TestDeploymentGetsReplicaSetsUnlessStatusShowsCompleteRollout(t *testing.T) {
+	f := startFixture(t)
+	for expectedAction, statuses := range map[string][]appsv1.DeploymentStatus{
+		"create": {{ObservedGeneration: 1, Replicas: 3, UpdatedReplicas: 3}, {ObservedGeneration: 2, Replicas: 1, UpdatedReplicas: 1}},
+		"skip":   {{ObservedGeneration: 2, Replicas: 3, UpdatedReplicas: 3}},
+	} {
+		for _, status := range statuses {
+			deployment := newDeployment("web:bad", 2)
+			deployment.Spec.Replicas, deployment.Status = new(int32(3)), status
+			f.putObject(replicaSetKey, &appsv1.ReplicaSet{ObjectMeta: newDependentMetadata("web-1", deploymentOwner)})
+			revision := f.putObject(deploymentKey, deployment)
+			f.deletePrefix(deploymentKey)
+			f.deletePrefix(replicaSetKey)
+			require.Contains(t, listDecisions(f.makePlan(client.SelectKey(deploymentKey), kube.Request{Revision: revision})), expectedAction+" replicaset/web-1", status)
+		}
+	}
+}
+
+func TestUndeleteCoversClaimsDeletedBeforeStatefulSet(t *testing.T) {
+	f := startFixture(t)
+	// Claim 1 belongs to an earlier StatefulSet, and claim 2 to no replica.
+	f.putReplicaClaim(1, "")
+	f.deletePrefix(replicaClaimPrefix)
+	f.putScaledStatefulSet(2)
+	f.putReplicaClaim(0, "")
+	f.putReplicaClaim(2, "")
+	f.deletePrefix(replicaClaimPrefix)
+	f.deletePrefix(statefulSetKey)
+	keys := client.SelectKey(statefulSetKey)
+	require.Equal(t, []string{"create persistentvolumeclaim/data-db-0", "create statefulset/db"}, listDecisions(f.makePlan(keys, undelete)))
+	require.Equal(t, []string{"create statefulset/db"}, listDecisions(f.makePlan(keys, kube.Request{Undelete: true, ObjectOnly: true})))
+
+	// The controller can replace a claim between the two deletions.
+	replacement := &corev1.PersistentVolumeClaim{ObjectMeta: kubetest.NewMetadata("data-db-0")}
+	replacement.UID = "replacement"
+	f.putObject(replicaClaimPrefix+"0", replacement)
+	requireDecision(t, f.makePlan(keys, undelete), kube.ActionSkip, "the name now belongs to another object")
+}
+
+func TestRestoreOfScaleDownCoversClaims(t *testing.T) {
+	f := startFixture(t)
+	podOwner := metav1.OwnerReference{APIVersion: "v1", Kind: "Pod", Name: "db-1", UID: "uid-db-1"}
+	f.putReplicaClaim(0, "")
+	f.putReplicaClaim(1, "")
+	f.putReplicaClaim(2, "deleted")
+	keys, request := client.SelectKey(statefulSetKey), kube.Request{Revision: f.putScaledStatefulSet(3)}
+	f.putScaledStatefulSet(1)
+	f.putReplicaClaim(1, "", podOwner)
+	f.putObject("/registry/pods/shop/db-1", &corev1.Pod{ObjectMeta: kubetest.NewMetadata("db-1")})
+	earlierPlan := f.makePlan(keys, request)
+	requireDecision(t, earlierPlan, kube.ActionUpdate, "")
+	f.deletePrefix("/registry/pods/")
+	requireDecision(t, f.makePlan(keys, request), kube.ActionConflict, "persistentvolumeclaim/data-db-1 is being deleted")
+
+	f.deletePrefix(replicaClaimPrefix)
+	require.ErrorIs(t, f.applyPlan(earlierPlan), client.ErrConflict)
+	plan := f.makePlan(keys, request)
+	require.Equal(t, []string{"create persistentvolumeclaim/data-db-1", "skip persistentvolumeclaim/data-db-2", "update statefulset/db"}, listDecisions(plan))
+	require.Contains(t, strings.Join(plan.Steps[1].Details, ""), "empty claim")
+	require.NoError(t, f.applyPlan(plan))
+	require.Empty(t, readObject[*corev1.PersistentVolumeClaim](f, replicaClaimPrefix+"1").OwnerReferences)
+}
+
+func TestStatefulSetIsNotScaledUpWithoutItsClaim(t *testing.T) {
+	f := startFixture(t)
+	f.putValue(replicaClaimPrefix+"1", "k8s:enc:aescbc:v1:first:1")
+	request := kube.Request{Revision: f.putScaledStatefulSet(2)}
+	f.putScaledStatefulSet(1)
+	f.deletePrefix(replicaClaimPrefix)
+	require.Equal(t, []string{"conflict persistentvolumeclaim/data-db-1", "conflict statefulset/db"}, listDecisions(f.makePlan(client.SelectKey(statefulSetKey), request)))
+}
