@@ -51,11 +51,14 @@ type ownerGraph struct {
 }
 
 // inspectCollector sets hadDependents in steps, and returns a conflict or an adoption for each object whose deletion, as
-// a dependent of one of them, is still in progress.
+// a dependent of one of them, is still in progress. It first calls includeInterruptedJobs, whose Jobs are owners too.
 func (p *Plan) inspectCollector(ctx context.Context, steps []*Step) ([]*Step, error) {
 	owners := listDeletedOwners(steps)
 	if !slices.ContainsFunc(owners, func(owner *Step) bool { return owner.source != nil }) {
 		return nil, nil
+	}
+	if err := p.includeInterruptedJobs(ctx, owners); err != nil {
+		return nil, err
 	}
 	graph := &ownerGraph{
 		byOwner: map[types.UID][]*liveDependent{}, byUsageKey: map[string][]*liveDependent{},
@@ -81,20 +84,20 @@ func (p *Plan) inspectCollector(ctx context.Context, steps []*Step) ([]*Step, er
 			return nil, err
 		}
 		// The garbage collector does not delete a dependent that has a second owner, but removes the reference.
-		err = p.store.scanObjects(ctx, scope, firstDeletion-1, func(version *entry) {
-			for _, reference := range version.listOwners() {
-				graph.addReference(reference.UID, firstDeletion-1)
-			}
-		})
+		err = p.store.scanObjects(ctx, scope, firstDeletion-1, func(version *entry) { graph.addReferences(version, firstDeletion-1) })
 		if err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
 			return nil, err
 		}
+	}
+	if err := p.readMissingReferences(ctx, graph, owners); err != nil {
+		return nil, err
 	}
 	for _, owner := range owners {
 		if uid := graph.renewedUIDs[getUIDPrefix(owner.sourceUID)]; uid != "" && owner.lastUID == owner.sourceUID {
 			owner.lastUID, graph.isAbsent[uid] = uid, true
 		}
-		owner.hadDependents = graph.hadDependents(owner)
+		// checkOwners keeps a Job's reference to its recreated CronJob only if that has a new UID.
+		owner.hadDependents = graph.hadDependents(owner) || len(owner.interruptedJobs) > 0
 		if uid := graph.orphanUIDs[getUIDPrefix(owner.sourceUID)]; uid != "" && owner.Ref.Path == pathJobs {
 			// With any other UID, the Job would repeat the work of the Pods that its deletion orphaned.
 			owner.hadDependents, owner.newUID = uid != owner.sourceUID, uid

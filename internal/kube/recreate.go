@@ -19,7 +19,7 @@ var (
 // recreationEdits adapt the objects whose old status the control plane would act on.
 var recreationEdits = map[string]func(*evaluation, *Step, *document){
 	pathPods:               (*evaluation).resetPod,
-	"cronjobs":             (*evaluation).keepProgress,
+	pathCronJobs:           (*evaluation).keepProgress,
 	pathJobs:               (*evaluation).resumeJob,
 	"poddisruptionbudgets": (*evaluation).invalidateBudget,
 	"resourceclaims":       (*evaluation).releaseDevices,
@@ -61,7 +61,7 @@ func (s *Store) readLatestVersions(ctx context.Context, steps []*Step) error {
 func (e *evaluation) recreateObject(ctx context.Context, step *Step) ([]byte, error) {
 	owners := e.checkOwners(ctx, step)
 	edit, hasTokens := recreationEdits[step.Ref.Path], slices.Contains(tokenResources, step.Ref.Path)
-	needsNewUID := hasTokens || step.hadDependents
+	needsNewUID := hasTokens || step.hadDependents || step.mayHaveExpiredDependents()
 	if !step.Action.IsWrite() || len(owners) == 0 && edit == nil && !needsNewUID && step.latest == nil {
 		return nil, nil
 	}
@@ -77,6 +77,7 @@ func (e *evaluation) recreateObject(ctx context.Context, step *Step) ([]byte, er
 		edit(e, step, recreated)
 	}
 	e.subtractOrphans(ctx, step, recreated)
+	e.updateActiveJobs(ctx, step, recreated)
 	if needsNewUID && step.Action.IsWrite() {
 		e.replaceUID(step, recreated, hasTokens)
 	}

@@ -49,6 +49,9 @@ func findExclusion(ref Ref, object *Object) string {
 		return reasonSelector
 	}
 	if controller := metav1.GetControllerOfNoCopy(object.metadata); controller != nil {
+		if ref.Path == pathJobs && controller.Kind == "CronJob" {
+			return "left to its CronJob, which does not repeat a run; kubectl create job --from starts another"
+		}
 		return "rebuilt by the " + controller.Kind + " that controls it"
 	}
 	return ""

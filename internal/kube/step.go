@@ -81,6 +81,8 @@ type Step struct {
 	countedOrphans []*Step
 	// countingJob is set for a Pod among the countedOrphans of that Job.
 	countingJob *Step
+	// interruptedJobs holds, for a CronJob, the unfinished Jobs that are recreated with it.
+	interruptedJobs []*Step
 	// hasPendingCleanup marks a deleted Job from whose Pods the controller is still removing the tracking finalizer.
 	hasPendingCleanup bool
 	// deletionRevision is that of the key's last deletion after readRevision, or zero. isModified is true if the key may

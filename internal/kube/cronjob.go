@@ -1,0 +1,138 @@
+package kube
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	batchv1 "k8s.io/api/batch/v1"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/types"
+)
+
+const (
+	pathCronJobs = "cronjobs"
+	// instantiateAnnotation marks a Job of kubectl create job --from, which its CronJob does not list as active.
+	instantiateAnnotation = "cronjob.kubernetes.io/instantiate"
+)
+
+var fieldActiveJobs = field{"active", 1}
+
+// includeInterruptedJobs gives a source to each skipped Job among owners that was unfinished when the deletion of its
+// CronJob, or of its Namespace, began. The CronJob's lastScheduleTime keeps its controller from creating that Job again.
+func (p *Plan) includeInterruptedJobs(ctx context.Context, owners []*Step) error {
+	e, cronJobs := p.newEvaluation(), map[types.UID]*Step{}
+	for _, step := range owners {
+		if step.Ref.Path == pathCronJobs && step.source.getObject() != nil && e.getLive(ctx, step.Key) == nil {
+			cronJobs[getUIDPrefix(step.sourceUID)] = step
+		}
+	}
+	for _, step := range owners {
+		index := slices.IndexFunc(step.ownerUIDs, func(uid types.UID) bool { return cronJobs[getUIDPrefix(uid)] != nil })
+		if index < 0 || step.Ref.Path != pathJobs || step.Action != ActionSkip || e.getLive(ctx, step.Key) != nil {
+			continue
+		}
+		cronJob := cronJobs[getUIDPrefix(step.ownerUIDs[index])]
+		source, err := p.findInterruptedSource(ctx, step, cronJob)
+		if err != nil && (!p.request.Undelete || !errors.Is(err, rpctypes.ErrCompacted)) {
+			return err
+		}
+		if source != nil {
+			step.source, step.isFinal, cronJob.interruptedJobs = source, false, append(cronJob.interruptedJobs, step)
+		}
+	}
+	return e.err
+}
+
+// findInterruptedSource returns the version of job to restore, or nil if job has finished or was deleted before cronJob.
+func (p *Plan) findInterruptedSource(ctx context.Context, job, cronJob *Step) (*entry, error) {
+	isJob := func(version *Object) bool { return isSameObject(version.metadata.GetUID(), job.sourceUID) }
+	isIntact := func(version *Object) bool { return isJob(version) && !version.IsTerminating() }
+	// A terminating version counts only if it has succeeded, because the deletion of the Job's Pods can fail it.
+	isDecisive := func(version *Object) bool { return isIntact(version) || isJob(version) && hasJobSucceeded(version) }
+	last, err := p.store.findLastVersion(ctx, job.Key, 0, isDecisive)
+	if last == nil && err == nil && p.store.backup != nil {
+		last, err = p.store.findLastVersion(ctx, job.Key, p.store.backupRevision, isDecisive)
+	}
+	if last == nil || hasJobSucceeded(last.object) {
+		return nil, err
+	}
+	uninterrupted, err := p.store.findUninterruptedJob(ctx, &Step{Key: job.Key, Ref: job.Ref, sourceUID: job.sourceUID, source: last})
+	if err != nil || hasJobCondition(cmp.Or(uninterrupted, last).object, batchv1.JobFailed, batchv1.JobFailureTarget) {
+		return nil, err
+	}
+	if isInterrupted, err := p.isDeletedWithCronJob(ctx, job, cronJob); !isInterrupted {
+		return nil, err
+	}
+	source, err := p.store.findLastVersion(ctx, job.Key, job.readRevision, isIntact)
+	if source == nil {
+		return nil, err
+	}
+	if controller := metav1.GetControllerOfNoCopy(source.object.metadata); controller == nil || !isSameObject(controller.UID, cronJob.sourceUID) {
+		return nil, nil
+	}
+	return source, nil
+}
+
+func hasJobSucceeded(job *Object) bool {
+	return hasJobCondition(job, batchv1.JobComplete, batchv1.JobSuccessCriteriaMet)
+}
+
+// isDeletedWithCronJob reports whether the deletion of job began after that of cronJob, or of their Namespace.
+func (p *Plan) isDeletedWithCronJob(ctx context.Context, job, cronJob *Step) (bool, error) {
+	jobRevision, jobErr := p.findLastIntactRevision(ctx, job)
+	cronJobRevision, cronJobErr := p.findLastIntactRevision(ctx, cronJob)
+	if err := cmp.Or(jobErr, cronJobErr); err != nil || jobRevision >= cronJobRevision {
+		return err == nil, err
+	}
+	namespaceKey := GetNamespaceRef(job.Ref.Prefix, job.Ref.Namespace).GetKey()
+	found, err := p.store.selectStore(jobRevision).readKeys(ctx, clientv3.OpGet(namespaceKey, clientv3.WithRev(jobRevision)))
+	return err == nil && p.store.newEntry(ctx, found[0]).isTerminating(), err
+}
+
+// updateActiveJobs lists the step's interruptedJobs in status.active under the UIDs that they get. The controller
+// enforces concurrencyPolicy by that list, and never removes an entry with another UID while the Job exists.
+func (e *evaluation) updateActiveJobs(ctx context.Context, step *Step, recreated *document) {
+	if step.Ref.Path != pathCronJobs {
+		return
+	}
+	active := slices.Clone(convertEntry[batchv1.CronJob](e.getJobStatusSource(step)).Status.Active)
+	for _, reference := range active {
+		key := Ref{Prefix: step.Ref.Prefix, Path: pathJobs, Namespace: step.Ref.Namespace, Name: reference.Name}.GetKey()
+		if !slices.ContainsFunc(step.interruptedJobs, func(job *Step) bool { return job.Key == key }) && e.getLive(ctx, key) == nil {
+			step.addDetail("does not repeat the run of job/%s; kubectl create job --from starts another", reference.Name)
+		}
+	}
+	if len(step.interruptedJobs) == 0 {
+		return
+	}
+	for _, job := range step.interruptedJobs {
+		if job.hadDependents && job.newUID == "" {
+			job.newUID = renewUID(job.sourceUID)
+		}
+		// This puts the Job into the batch of its CronJob, unless it must be in that of its surviving Pods.
+		if len(job.survivors) == 0 {
+			job.deletedOwners = []*Step{step}
+		}
+		active = slices.DeleteFunc(active, func(reference corev1.ObjectReference) bool { return reference.Name == job.Ref.Name })
+		if job.source.object.metadata.GetAnnotations()[instantiateAnnotation] == "" {
+			active = append(active, corev1.ObjectReference{
+				APIVersion: batchv1.SchemeGroupVersion.String(), Kind: "Job", Namespace: job.Ref.Namespace, Name: job.Ref.Name, UID: cmp.Or(job.newUID, job.sourceUID),
+			})
+		}
+	}
+	var values [][]byte
+	for _, reference := range active {
+		values = append(values, recreated.encodeValue(fieldActiveJobs, &reference))
+	}
+	if recreated.envelope == nil && len(active) > 0 {
+		values = [][]byte{recreated.encodeJSON(active)}
+	}
+	status := recreated.openMessage(recreated.body, recreated.status)
+	status.setField(fieldActiveJobs, values)
+	recreated.setMessage(recreated.body, recreated.status, status)
+}

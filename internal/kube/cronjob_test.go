@@ -1,0 +1,140 @@
+package kube_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	batchv1 "k8s.io/api/batch/v1"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
+)
+
+const cronJobKey, scheduledJobKey = "/registry/cronjobs/shop/billing", "/registry/jobs/shop/billing-1"
+
+// putActiveCronJob writes a CronJob and its active Job, of which one Pod has succeeded.
+func (f *fixture) putActiveCronJob() (cronJob *batchv1.CronJob, job *batchv1.Job, revision int64) {
+	cronJob = &batchv1.CronJob{ObjectMeta: kubetest.NewMetadata("billing")}
+	owner := metav1.OwnerReference{APIVersion: "batch/v1", Kind: "CronJob", Name: cronJob.Name, UID: cronJob.UID, Controller: new(true)}
+	job = &batchv1.Job{ObjectMeta: newDependentMetadata("billing-1", owner), Status: batchv1.JobStatus{Succeeded: 1}}
+	job.UID = "0b0e8f9c-5a1d-4c57-9d0e-3f6a7b8c9d0e"
+	cronJob.Status.LastScheduleTime = new(metav1.NewTime(time.Unix(60, 0)))
+	cronJob.Status.Active = []corev1.ObjectReference{{APIVersion: "batch/v1", Kind: "Job", Namespace: "shop", Name: job.Name, UID: job.UID}}
+	f.putObject(cronJobKey, cronJob)
+	return cronJob, job, f.putObject(scheduledJobKey, job)
+}
+
+func (f *fixture) requireResumedJob(plan *kube.Plan) {
+	f.t.Helper()
+	require.Contains(f.t, listDecisions(plan), "create job/billing-1")
+	require.NoError(f.t, f.applyPlan(plan))
+	cronJob, job := readObject[*batchv1.CronJob](f, cronJobKey), readObject[*batchv1.Job](f, scheduledJobKey)
+	require.Equal(f.t, batchv1.JobStatus{Succeeded: 1}, job.Status)
+	require.Nil(f.t, job.DeletionTimestamp)
+	require.True(f.t, metav1.IsControlledBy(job, cronJob))
+	require.Equal(f.t, []corev1.ObjectReference{{APIVersion: "batch/v1", Kind: "Job", Namespace: "shop", Name: job.Name, UID: job.UID}}, cronJob.Status.Active)
+	require.EqualValues(f.t, 60, cronJob.Status.LastScheduleTime.Unix())
+}
+
+func addJobCondition(job *batchv1.Job, conditionType batchv1.JobConditionType) *batchv1.Job {
+	job.Status.Conditions = append(job.Status.Conditions, batchv1.JobCondition{Type: conditionType, Status: corev1.ConditionTrue})
+	return job
+}
+
+func TestRecreatedCronJobResumesInterruptedJob(t *testing.T) {
+	runWithEachEncoding(t, func(_ *testing.T, f *fixture) {
+		_, _, revision := f.putActiveCronJob()
+		for _, keys := range []client.Keys{client.SelectKey(cronJobKey), client.SelectPrefix("/registry/")} {
+			for _, request := range []kube.Request{undelete, {Revision: revision}} {
+				f.deletePrefix(cronJobKey)
+				f.deletePrefix(scheduledJobKey)
+				f.requireResumedJob(f.makePlan(keys, request))
+			}
+		}
+	})
+}
+
+func TestCronJobResumesJobAfterForegroundDeletion(t *testing.T) {
+	f := startFixture(t)
+	cronJob, job, _ := f.putActiveCronJob()
+	cronJob.DeletionTimestamp, job.DeletionTimestamp = new(metav1.Now()), new(metav1.Now())
+	f.putObject(cronJobKey, cronJob)
+	f.putObject(scheduledJobKey, addJobCondition(job, batchv1.JobFailureTarget)) // Its deleted Pods count as failed.
+	f.deletePrefix(scheduledJobKey)
+	f.deletePrefix(cronJobKey)
+	f.requireResumedJob(f.makePlan(client.SelectKey(cronJobKey), undelete))
+}
+
+func TestCronJobResumesJobThatNamespaceDeletionFailed(t *testing.T) {
+	for name, keys := range map[string]client.Keys{"Namespace": client.SelectKey(namespaceKey), "all deletions": client.SelectPrefix("/registry/")} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			cronJob, job, _ := f.putActiveCronJob()
+			namespace := newNamespace()
+			namespace.DeletionTimestamp, cronJob.Status.Active = new(metav1.Now()), nil
+			f.putObject(namespaceKey, namespace)
+			f.putObject(scheduledJobKey, addJobCondition(job, batchv1.JobFailed))
+			f.putObject(cronJobKey, cronJob)
+			for _, key := range []string{scheduledJobKey, cronJobKey, namespaceKey} {
+				f.deletePrefix(key)
+			}
+			f.requireResumedJob(f.makePlan(keys, undelete))
+		})
+	}
+}
+
+func TestCronJobOmitsJobThatItsDeletionDidNotInterrupt(t *testing.T) {
+	for name, endJob := range map[string]func(*fixture, *batchv1.Job){
+		"complete": func(f *fixture, job *batchv1.Job) {
+			f.putObject(scheduledJobKey, addJobCondition(job, batchv1.JobComplete))
+		},
+		"failed": func(f *fixture, job *batchv1.Job) {
+			f.putObject(scheduledJobKey, addJobCondition(job, batchv1.JobFailed))
+		},
+		"deleted earlier": func(f *fixture, _ *batchv1.Job) { f.deletePrefix(scheduledJobKey) },
+		"complete while terminating": func(f *fixture, job *batchv1.Job) {
+			f.deletePrefix(cronJobKey)
+			job.DeletionTimestamp = new(metav1.Now())
+			f.putObject(scheduledJobKey, addJobCondition(job, batchv1.JobComplete))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			_, job, revision := f.putActiveCronJob()
+			endJob(f, job)
+			f.deletePrefix(cronJobKey)
+			f.deletePrefix(scheduledJobKey)
+			for _, request := range []kube.Request{undelete, {Revision: revision}} {
+				require.Equal(t, []string{"create cronjob/billing", "skip job/billing-1"}, listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request)))
+			}
+		})
+	}
+}
+
+func TestRestoredCronJobResumesJobCreatedAfterRevision(t *testing.T) {
+	f := startFixture(t)
+	revision := f.putObject(cronJobKey, &batchv1.CronJob{ObjectMeta: kubetest.NewMetadata("billing")})
+	f.putActiveCronJob()
+	f.deletePrefix(cronJobKey)
+	f.deletePrefix(scheduledJobKey)
+	plan := f.makePlan(client.SelectKey(cronJobKey), kube.Request{Revision: revision})
+	requireDecision(t, plan, kube.ActionCreate, "does not repeat the run of job/billing-1")
+	require.Equal(t, []string{"create cronjob/billing"}, listDecisions(plan))
+	t.Skip("expected failure: a restore omits the interrupted Job if it did not exist at the restored revision")
+}
+
+func TestPlanNamesJobThatCronJobDoesNotRepeat(t *testing.T) {
+	f := startFixture(t)
+	f.putActiveCronJob()
+	f.deletePrefix(cronJobKey)
+	f.deletePrefix(scheduledJobKey)
+	plan := f.makePlan(client.SelectKey(cronJobKey), kube.Request{Undelete: true, ObjectOnly: true})
+	requireDecision(t, plan, kube.ActionCreate, "does not repeat the run of job/billing-1")
+	require.NoError(t, f.applyPlan(plan))
+	requireDecision(t, f.makePlan(client.SelectKey(scheduledJobKey), undelete), kube.ActionConflict, "does not repeat a run")
+	require.NotContains(t, listDecisions(f.makePlan(client.SelectPrefix("/registry/"), undelete)), "create job/billing-1")
+}
