@@ -83,7 +83,7 @@ type peer struct {
 	lastMessageTime time.Duration
 	// clockOffset is the peer's wall clock minus the local monotonic clock.
 	clockOffset time.Duration
-	// isAheadOfLog reports that the last message was dated over maxLogTimeAge after every applied entry.
+	// isAheadOfLog reports that the last message, or followerClock.maxOffset at its arrival, was over maxLogTimeAge after every applied entry.
 	isAheadOfLog bool
 }
 
@@ -216,9 +216,13 @@ func (n *Node) handleMessage(from uint64, received *message) {
 	} else if n.leadership != nil && n.hasStoppedWithWrongClock(from) {
 		delete(n.leadership.clocks.followers, from)
 	}
+	countedUnixNanos := received.unixNanos
+	if n.leadership != nil {
+		countedUnixNanos = max(countedUnixNanos, int64(n.now+n.leadership.clocks.followers[from].maxOffset))
+	}
 	*n.peers[from] = peer{
 		lastMessageTime: n.now, clockOffset: time.Duration(received.unixNanos) - n.now,
-		isAheadOfLog: received.unixNanos > n.applied.MaxUnixNanos+int64(maxLogTimeAge),
+		isAheadOfLog: countedUnixNanos > n.applied.MaxUnixNanos+int64(maxLogTimeAge),
 	}
 	switch {
 	case received.control.RemainingVoterIDs != nil:

@@ -8,6 +8,8 @@
 
 **Fix.** The first message after such a silence deletes the record.
 
+A second tester found the same stale record at the other end: a clock that was corrected 10 ms before a kill. An append response with the right time cleared `isAheadOfLog`, while `maxOffset` stayed an hour ahead for the whole downtime. That flag now covers both.
+
 **Rejected.** Deleting it after any silence would drop `maxOffset` after a pause of all members, when it keeps delayed messages from looking like slow clocks.
 
-**Test.** `TestScenarioCorrectedClockOfRestartedMemberMovesNoCommitTime`, for a first clock that is ahead and one that is behind.
+**Test.** `TestScenarioCorrectedClockOfRestartedMemberMovesNoCommitTime`, for a first clock that is ahead and one that is behind, and `TestScenarioClockCorrectedJustBeforeStopMovesNoCommitTime`.
