@@ -72,20 +72,22 @@ func TestScenarioCorrectedClockOfRestartedMemberMovesNoCommitTime(t *testing.T) 
 // Between its correction and its stop, the member acknowledges a write. In some cases it answers no heartbeat.
 func TestScenarioClockCorrectedJustBeforeStopMovesNoCommitTime(t *testing.T) {
 	for delay := time.Duration(0); delay < 50*time.Millisecond; delay += 10 * time.Millisecond {
-		runScenario(t, 3, func(c *cluster, members []*member) {
-			c.faults.wrongClockIDs = []uint64{members[1].id, members[2].id}
-			members[1].clockOffset = time.Hour
-			c.runFor(time.Second + delay)
-			members[1].clockOffset = 0
-			startWrite(c, members[0])
-			c.runFor(15 * time.Millisecond)
-			stopMembers(members[1])
-			c.runFor(2 * time.Second)
-			members[2].clockOffset = time.Hour
-			c.runFor(time.Second)
-			requireWrite(c, members[0])
-			members[2].clockOffset = 0
-			c.runFor(time.Second)
+		t.Run(delay.String(), func(t *testing.T) {
+			runScenario(t, 3, func(c *cluster, members []*member) {
+				c.faults.wrongClockIDs = []uint64{members[1].id, members[2].id}
+				members[1].clockOffset = time.Hour
+				c.runFor(time.Second + delay)
+				members[1].clockOffset = 0
+				startWrite(c, members[0])
+				c.runFor(15 * time.Millisecond)
+				stopMembers(members[1])
+				c.runFor(2 * time.Second)
+				members[2].clockOffset = time.Hour
+				c.runFor(time.Second)
+				requireWrite(c, members[0])
+				members[2].clockOffset = 0
+				c.runFor(time.Second)
+			})
 		})
 	}
 }
