@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net"
 	"net/url"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -133,9 +132,6 @@ type fencedLeaseServer struct {
 	pb.UnimplementedLeaseServer
 	pb.UnimplementedKVServer
 	blockedTTL atomic.Int64
-	// isUnblocked confirms the blocked renewals, as if etcd had only been slow.
-	isUnblocked atomic.Bool
-	renewedIDs  sync.Map
 }
 
 func (*fencedLeaseServer) Range(context.Context, *pb.RangeRequest) (*pb.RangeResponse, error) {
@@ -152,12 +148,10 @@ func (s *fencedLeaseServer) LeaseTimeToLive(_ context.Context, request *pb.Lease
 
 func (s *fencedLeaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 	for request, err := stream.Recv(); err == nil; request, err = stream.Recv() {
-		for ; request.ID < 0 && !s.isUnblocked.Load(); time.Sleep(time.Millisecond) {
-			if stream.Context().Err() != nil {
-				return nil
-			}
+		if request.ID < 0 {
+			<-stream.Context().Done()
+			return nil
 		}
-		s.renewedIDs.Store(request.ID, true)
 		_ = stream.Send(&pb.LeaseKeepAliveResponse{Header: &pb.ResponseHeader{}, ID: request.ID, TTL: renewedTTLSeconds}) // Recv returns the error.
 	}
 	return nil
@@ -173,57 +167,6 @@ func startCopyOfFencedEtcd(t *testing.T, leases *fencedLeaseServer) *testServer 
 		require.NoError(t, errors.Join(err, result.Err))
 	}
 	return member
-}
-
-// renewBehindBlockedLeases renews leaseIDs on one stream, and calls unblock only once etcd has renewed each positive id.
-// It returns the TTL of each response, or nil if the stream fails, as it does after a renewal is blocked for 7 s.
-func renewBehindBlockedLeases(t *testing.T, leaseIDs []int64, unblock func(*fencedLeaseServer)) (ttls []int64) {
-	leases := &fencedLeaseServer{}
-	stream := startCopyOfFencedEtcd(t, leases).openRenewalStream(t)
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	for _, id := range leaseIDs {
-		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: id}) // Recv returns the error.
-	}
-	go func() {
-		for _, id := range leaseIDs {
-			for isRenewed := id < 0; !isRenewed && ctx.Err() == nil; time.Sleep(time.Millisecond) {
-				_, isRenewed = leases.renewedIDs.Load(id)
-			}
-		}
-		unblock(leases)
-	}()
-	for _, id := range leaseIDs {
-		response, err := stream.Recv()
-		if err != nil {
-			t.Logf("receive the response for lease %d: %v", id, err)
-			return nil
-		}
-		require.Equal(t, id, response.ID)
-		ttls = append(ttls, response.TTL)
-	}
-	return ttls
-}
-
-func TestFencedEtcdReceivesRenewalsBehindBlockedOnes(t *testing.T) {
-	const maxAttemptCount = 3 // A loaded machine can use up the 7 s of a blocked renewal.
-	leaseIDs := []int64{-1, 1, -2, -3, 2, 3, -4, 4}
-	for name, test := range map[string]struct {
-		unblock            func(*fencedLeaseServer)
-		expectedBlockedTTL int64
-	}{
-		"Expired": {func(leases *fencedLeaseServer) { leases.blockedTTL.Store(-1) }, 0},
-		"Live":    {func(leases *fencedLeaseServer) { leases.isUnblocked.Store(true) }, renewedTTLSeconds},
-	} {
-		t.Run(name, func(t *testing.T) {
-			var ttls []int64
-			for attemptCount := 0; ttls == nil && attemptCount < maxAttemptCount; attemptCount++ {
-				ttls = renewBehindBlockedLeases(t, leaseIDs, test.unblock)
-			}
-			blocked, live := test.expectedBlockedTTL, int64(renewedTTLSeconds)
-			require.Equal(t, []int64{blocked, live, blocked, blocked, live, live, blocked, live}, ttls)
-		})
-	}
 }
 
 func TestRenewalBlockedByFencedEtcdDoesNotDelayLaterResponses(t *testing.T) {

@@ -104,19 +104,14 @@ type renewalResult struct {
 	stream   *http.Response
 }
 
-// listRenewalEndpoints starts with the member that has answered last.
-func (e *Etcd) listRenewalEndpoints() []url.URL {
+// renewLease returns the first call that answers one of the framed requests, and lasts until ctx ends. It starts with the
+// member that has answered last.
+func (e *Etcd) renewLease(ctx context.Context, firstLeaseID int64, requests []byte, needsBarrier bool) (renewalResult, error) {
 	endpoints := e.shuffleEndpoints()
 	if preferred := e.renewalEndpoint.Load(); preferred != nil {
 		index := max(0, slices.Index(endpoints, *preferred))
 		endpoints[0], endpoints[index] = endpoints[index], endpoints[0]
 	}
-	return endpoints
-}
-
-// renewLease returns the first call that answers one of the framed requests, and lasts until ctx ends.
-func (e *Etcd) renewLease(ctx context.Context, firstLeaseID int64, requests []byte, needsBarrier bool) (renewalResult, error) {
-	endpoints := e.listRenewalEndpoints()
 	if expiryTime := e.expiryTime.Load(); expiryTime != nil && time.Since(*expiryTime) < expiryCheckPeriod {
 		if result, err := e.confirmExpiry(ctx, endpoints, firstLeaseID); err == nil && result.response != nil {
 			return result, nil
@@ -157,39 +152,25 @@ func (e *Etcd) renewLease(ctx context.Context, firstLeaseID int64, requests []by
 
 // confirmExpiry has a response only if the lease is past its deadline. etcd answers the renewal of such a lease after its
 // revocation, which an alarm prevents.
-func (e *Etcd) confirmExpiry(ctx context.Context, endpoints []url.URL, leaseID int64) (result renewalResult, err error) {
-	lease, err := e.queryLease(ctx, endpoints, leaseID)
-	if err == nil && lease.TTL < 0 {
-		result.response, err = proto.Marshal(&pb.LeaseKeepAliveResponse{Header: lease.Header, ID: leaseID})
-	}
-	return result, err
-}
-
-// QueryLease returns the remaining time of leaseID, behind a read barrier. etcd truncates it, so a TTL of 0 covers the
-// second before the deadline and the second after it. ctx is that of an incoming call.
-func (e *Etcd) QueryLease(ctx context.Context, leaseID int64) (*pb.LeaseTimeToLiveResponse, error) {
-	e.relayOnce.Do(func() { e.relay = newWatchRelay(etcdWatchWindowBytes, e.dialEndpoint) })
-	return e.queryLease(passMetadata(ctx), e.listRenewalEndpoints(), leaseID)
-}
-
-func (e *Etcd) queryLease(ctx context.Context, endpoints []url.URL, leaseID int64) (*pb.LeaseTimeToLiveResponse, error) {
+func (e *Etcd) confirmExpiry(ctx context.Context, endpoints []url.URL, leaseID int64) (renewalResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, renewalStallTimeout)
 	defer cancel()
-	return hedgeCall(ctx, endpoints, func(ctx context.Context, endpoint url.URL) (*pb.LeaseTimeToLiveResponse, error) {
-		if err := e.waitForReadIndex(ctx, endpoint); err != nil {
-			return nil, err
+	return hedgeCall(ctx, endpoints, func(ctx context.Context, endpoint url.URL) (result renewalResult, err error) {
+		if err = e.waitForReadIndex(ctx, endpoint); err != nil {
+			return result, err
 		}
 		stream, err := e.startUnaryCall(ctx, endpoint, pb.Lease_LeaseTimeToLive_FullMethodName, &pb.LeaseTimeToLiveRequest{ID: leaseID})
 		if err != nil {
-			return nil, err
+			return result, err
 		}
 		defer stream.Body.Close()
 		var lease pb.LeaseTimeToLiveResponse
 		encoded, err := readRenewalResponse(stream)
 		if err = cmp.Or(err, proto.Unmarshal(encoded, &lease)); err == nil && lease.TTL < 0 {
 			e.expiryTime.Store(new(time.Now()))
+			result.response, err = proto.Marshal(&pb.LeaseKeepAliveResponse{Header: lease.Header, ID: leaseID})
 		}
-		return &lease, err
+		return result, err
 	})
 }
 

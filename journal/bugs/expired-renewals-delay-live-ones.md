@@ -1,4 +1,4 @@
-# Under the fence, just expired leases ended the live leases of their stream (partly open)
+# Under the fence, just expired leases ended the live leases of their stream (open)
 
 **Found by** an independent model tester (operator's tools), as a gap in [the fix for one expired lease](expired-renewal-blocks-shared-fallback.md).
 
@@ -6,15 +6,18 @@
 
 **Cause.** etcd reports TTL 0 for the first second after a deadline, in which it already blocks the renewal. So such a lease cost the timeout of 1 s, and 500 ms more unless it was first in its call. The rest of its call and the stream's next batch waited, so these delays added up.
 
-**Fix.** In `PHASE_FENCING`, a call without progress for 50 ms queries the TTL of its next lease. Unless that is positive, the call continues for this lease alone, the later renewals get a new call, and the batch does not wait for it. The query is repeated every 50 ms, and a negative TTL answers the renewal as before.
-
-**Cost.** In that phase, a read barrier and a query for each 50 ms in which a call is stalled. Renewals behind a blocked one can reach etcd twice.
-
-**Test.** `TestFencedEtcdReceivesRenewalsBehindBlockedOnes` in `internal/api`.
-
 **Wrong guess.** The earlier fix assumed that etcd reports a negative TTL for every lease whose renewal it blocks.
 
-**Open.** Responses keep the order of their requests, so they still wait until a second after the late lease's deadline. clientv3 renews a lease of 2 s after about 1 s, and can give it up meanwhile: with 20 late leases, one of three runs lost 11 of 30. No lease of 3 s was lost. A fence that etcd applies outside `PHASE_FENCING` still costs the timeouts. `TestRenewalBlockedByFencedEtcdDoesNotDelayLaterResponses` is the expected failure. These options were not built:
+**Reverted attempt** (`ed91614`). In `PHASE_FENCING`, a call without progress for 50 ms queried the TTL of its next lease. Unless that was positive, the call continued for this lease alone, and the batch did not wait for it. The reproduction passed, but a second tester found two worse losses, both on other clients' streams:
+
+- With a round trip above 50 ms every call counted as stalled, and a live lease in its last second as blocked. One renewal of a revoked lease then ended up to 360 of 1,500 sessions, and some in an ordinary cutover.
+- Detached calls escaped the limit on calls to etcd, and each polled every 50 ms. 10,000 late renewals ended 17 of 30 sessions.
+
+A timer that follows the measured round trip, and a limit on detached calls, might repair both. Leases of 2 s would still be lost, because responses keep the order of their requests: with the attempt, one of three runs lost 11 of 30.
+
+**Test.** `TestRenewalBlockedByFencedEtcdDoesNotDelayLaterResponses` in `internal/api` is the expected failure.
+
+These options were not built:
 
 | Option | Problem |
 |---|---|
