@@ -87,13 +87,15 @@ func isAddedOrdinal(suffix string, source, live *entry) bool {
 
 // collectReplicaClaims returns the steps for the deleted claims of the replicas that steps add, if they were not deleted
 // with their StatefulSet: by a scale-down that a restore reverts, or before the deletion that an undelete reverts.
+// It also applies adaptReplicaClaim to those claims of the added replicas that are among steps.
 func (p *Plan) collectReplicaClaims(ctx context.Context, steps []*Step) (claims []*Step, err error) {
 	if p.request.ObjectOnly {
 		return nil, nil
 	}
 	e, stepsByKey := p.newEvaluation(), indexSteps(steps)
+	var replicaClaims []*Step
 	for _, set := range steps {
-		if set.Ref.Path != pathStatefulSets || set.source.getObject() == nil || !p.request.Undelete && set.deletionRevision != 0 {
+		if set.Ref.Path != pathStatefulSets || set.source.getObject() == nil {
 			continue
 		}
 		live, minRevision := e.getLive(ctx, set.Key), set.readRevision+1
@@ -105,34 +107,111 @@ func (p *Plan) collectReplicaClaims(ctx context.Context, steps []*Step) (claims 
 		}
 		for _, usageKey := range set.listUsageKeys() {
 			found, err := p.listChangedKeys(ctx, Selection{Keys: client.SelectPrefix(usageKey)}, true, minRevision, func(key string) bool {
-				return stepsByKey[key] != nil || !isAddedOrdinal(key[len(usageKey):], set.source, live) || !p.request.Undelete && e.getLive(ctx, key) != nil
+				return !isAddedOrdinal(key[len(usageKey):], set.source, live) || !p.request.Undelete && stepsByKey[key] == nil && e.getLive(ctx, key) != nil
 			})
 			if err != nil {
 				return nil, err
 			}
 			for _, claim := range found {
-				stepsByKey[claim.Key] = claim
+				if selected := stepsByKey[claim.Key]; selected != nil {
+					// The selected claims of a deleted StatefulSet are recreated, so that their volumes can be restored afterwards.
+					selected.requiresVolume = selected.requiresVolume || live != nil
+					replicaClaims = append(replicaClaims, selected)
+					continue
+				}
+				stepsByKey[claim.Key], claim.requiresVolume = claim, true
 				if !p.request.Undelete {
 					claim.readRevision, claim.isModified = set.readRevision, true
 				}
+				claims, replicaClaims = append(claims, claim), append(replicaClaims, claim)
 			}
-			claims = append(claims, found...)
 		}
 	}
 	_, err = p.readSources(ctx, claims, p.request.Undelete)
 	if err == nil {
 		err = p.readLastOwners(ctx, claims)
 	}
-	claims = slices.DeleteFunc(claims, func(claim *Step) bool { return claim.source == nil && !claim.isFinal })
-	for _, claim := range claims {
-		// Without its volume, the claim would become Lost, and its Pod would never start.
-		volume := Ref{Prefix: claim.Ref.Prefix, Path: pathVolumes, Name: convertEntry[corev1.PersistentVolumeClaim](claim.source).Spec.VolumeName}
-		if volume.Name != "" && stepsByKey[volume.GetKey()] == nil && e.getLive(ctx, volume.GetKey()) == nil && e.getLive(ctx, claim.Key) == nil {
-			claim.setAction(ActionSkip, "%s has been deleted, so its StatefulSet creates an empty claim", volume)
+	for index := 0; index < len(replicaClaims) && err == nil; index++ {
+		err = e.adaptReplicaClaim(ctx, replicaClaims[index], stepsByKey)
+	}
+	return slices.DeleteFunc(claims, func(claim *Step) bool { return claim.source == nil && !claim.isFinal }), cmp.Or(e.err, err)
+}
+
+// adaptReplicaClaim skips a deleted claim that has been replaced, and selects the source of one that is absent.
+func (e *evaluation) adaptReplicaClaim(ctx context.Context, claim *Step, stepsByKey map[string]*Step) error {
+	if live := e.getLive(ctx, claim.Key); live != nil {
+		isReplaced := claim.sourceUID != "" && live.object != nil && !isSameObject(claim.sourceUID, live.object.metadata.GetUID())
+		keepsLive := e.request.Undelete || claim.cascadeOwner != nil
+		// evaluateWrite ignores a step with isFinal, and would advise deleting the live claim for one that was not selected.
+		if isReplaced && keepsLive && !live.isTerminating() && (claim.isFinal || e.request.Undelete && claim.requiresVolume) {
+			claim.setAction(ActionSkip, "the name now belongs to another object (a different UID), which the StatefulSet will use; "+
+				"revctl history lists the deleted one")
 			claim.isFinal = true
 		}
+		return nil
 	}
-	return claims, cmp.Or(e.err, err)
+	if !e.request.Undelete && !claim.isFinal && (claim.source == nil || isUnboundClaim(claim.source)) {
+		if err := e.readBoundSource(ctx, claim); err != nil {
+			return err
+		}
+	}
+	if volume := stepsByKey[getVolumeRef(claim.Ref, claim.source).GetKey()]; volume != nil && volume.source != nil {
+		claim.requiresVolume = false // A volume with the reclaim policy Delete can only be restored after its claim.
+	}
+	return nil
+}
+
+func isUnboundClaim(version *entry) bool {
+	return version.getObject() != nil && convertEntry[corev1.PersistentVolumeClaim](version).Spec.VolumeName == ""
+}
+
+// getVolumeRef returns the volume to which version of claim is bound. Its Name is empty if there is none.
+func getVolumeRef(claim Ref, version *entry) Ref {
+	return Ref{Prefix: claim.Prefix, Path: pathVolumes, Name: convertEntry[corev1.PersistentVolumeClaim](version).Spec.VolumeName}
+}
+
+// readBoundSource sets the source to the last intact version of the first bound claim that was deleted after
+// claim.readRevision, if any. Claims are created and bound after the version of the StatefulSet that adds their replicas.
+func (p *Plan) readBoundSource(ctx context.Context, claim *Step) error {
+	var candidates []*Step
+	options := client.ListOptions{MinRevision: claim.readRevision + 1, DeletionsOnly: true}
+	for version, err := range p.store.listChanges(ctx, Selection{Keys: client.SelectKey(claim.Key)}, options) {
+		if err != nil {
+			return err
+		}
+		if isDeletion(version) {
+			candidates = append(candidates, &Step{
+				Key: claim.Key, readRevision: version.GetRevision() - 1, deletionRevision: claim.deletionRevision, cascadeOwner: claim.cascadeOwner,
+				labelMatch: claim.labelMatch, isLastVersion: true, isModified: true, requiresVolume: true,
+				hasRebuiltOwner: true, // A scale-down makes the replica's Pod the owner.
+			})
+		}
+	}
+	slices.SortFunc(candidates, func(a, b *Step) int { return cmp.Compare(a.readRevision, b.readRevision) })
+	if _, err := p.readSources(ctx, candidates, false); err != nil {
+		return err
+	}
+	if index := slices.IndexFunc(candidates, func(step *Step) bool { return step.source != nil && !isUnboundClaim(step.source) }); index >= 0 {
+		*claim = *candidates[index]
+	}
+	return nil
+}
+
+// skipClaimWithoutVolume skips a claim with requiresVolume that would become Lost, so that its Pod would never start.
+func (e *evaluation) skipClaimWithoutVolume(ctx context.Context, step *Step) (isSkipped bool) {
+	if !step.requiresVolume || step.live != nil {
+		return false
+	}
+	volumeRef := getVolumeRef(step.Ref, step.getLatest())
+	if volumeRef.Name == "" {
+		return false
+	}
+	if volume := e.getLive(ctx, volumeRef.GetKey()); volume == nil {
+		step.setAction(ActionSkip, "%s has been deleted, so its StatefulSet creates an empty claim", volumeRef)
+	} else if volume.isTerminating() {
+		step.setAction(ActionSkip, "%s is being deleted, so its StatefulSet creates an empty claim", volumeRef)
+	}
+	return !step.Action.IsWrite()
 }
 
 // refuseWorkloadsWithoutClaims keeps --skip-conflicts from recreating or scaling up a StatefulSet without a claim that is a conflict,

@@ -55,6 +55,8 @@ type Step struct {
 	isCollectionPending bool
 	// replicaClaimKeys holds the live claims that an evaluation found for the replicas that an update adds to a StatefulSet.
 	replicaClaimKeys []string
+	// requiresVolume marks the claim of an added replica that is skipped if its volume is absent or terminating.
+	requiresVolume bool
 	// restoresStatus is a result of shouldRestoreStatus.
 	restoresStatus bool
 	// isRolloutRecord marks a ReplicaSet or ControllerRevision that is restored, or has survived, although it has a controller.

@@ -201,3 +201,136 @@ func TestStatefulSetIsNotScaledUpWithoutItsClaim(t *testing.T) {
 	f.deletePrefix(replicaClaimPrefix)
 	require.Equal(t, []string{"conflict persistentvolumeclaim/data-db-1", "conflict statefulset/db"}, listDecisions(f.makePlan(client.SelectKey(statefulSetKey), request)))
 }
+
+const replicaVolumeKey = "/registry/persistentvolumes/disk"
+
+func (f *fixture) putReplicaVolume(deletionTimestamp *metav1.Time) {
+	f.putObject(replicaVolumeKey, &corev1.PersistentVolume{ObjectMeta: metav1.ObjectMeta{Name: "disk", UID: "uid-disk", DeletionTimestamp: deletionTimestamp}})
+}
+
+// scaleDownStatefulSet removes replica 1 and its claim, which is bound to the volume "disk", as the controllers do.
+func (f *fixture) scaleDownStatefulSet() {
+	f.putScaledStatefulSet(1)
+	f.putReplicaClaim(1, "disk", metav1.OwnerReference{APIVersion: "v1", Kind: "Pod", Name: "db-1", UID: "uid-db-1"})
+	claim := readObject[*corev1.PersistentVolumeClaim](f, replicaClaimPrefix+"1")
+	claim.DeletionTimestamp = new(metav1.Unix(1, 0))
+	f.putObject(replicaClaimPrefix+"1", claim)
+	f.deletePrefix(replicaClaimPrefix + "1")
+}
+
+// makeStatefulSetPlans returns the plans for the StatefulSet by name, and for its namespace.
+func (f *fixture) makeStatefulSetPlans(request kube.Request) []*kube.Plan {
+	namedPlan := f.makePlan(client.SelectKey(statefulSetKey), request)
+	request.Selection = kube.SelectNamespace("/registry/", "shop")
+	return []*kube.Plan{namedPlan, f.makePlan(request.Selection.Keys, request)}
+}
+
+func TestClaimOfTerminatingVolumeIsSkipped(t *testing.T) {
+	f := startFixture(t)
+	f.putReplicaVolume(nil)
+	f.putReplicaClaim(1, "disk")
+	keys, request := client.SelectKey(statefulSetKey), kube.Request{Revision: f.putScaledStatefulSet(2)}
+	f.scaleDownStatefulSet()
+	earlierPlan := f.makePlan(keys, request)
+	requireDecision(t, earlierPlan, kube.ActionCreate, "")
+
+	f.putReplicaVolume(new(metav1.Unix(1, 0)))
+	requireDecision(t, f.makePlan(keys, request), kube.ActionSkip, "persistentvolume/disk is being deleted, so its StatefulSet creates an empty claim")
+	requireDecision(t, f.makePlan(client.SelectKey(replicaClaimPrefix+"1"), request), kube.ActionCreate, "is being deleted, so the claim will be Lost")
+	require.ErrorIs(t, f.applyPlan(earlierPlan), client.ErrConflict)
+}
+
+func TestClaimOfReleasedVolumeRequiresRetainPolicy(t *testing.T) {
+	f := startFixture(t)
+	f.putReplicaVolume(nil)
+	f.putReplicaClaim(1, "disk")
+	request := kube.Request{Revision: f.putScaledStatefulSet(2)}
+	f.scaleDownStatefulSet()
+	volume := readObject[*corev1.PersistentVolume](f, replicaVolumeKey)
+	for policy, expectedDecisions := range map[corev1.PersistentVolumeReclaimPolicy][]string{
+		corev1.PersistentVolumeReclaimDelete: {"conflict persistentvolumeclaim/data-db-1", "conflict statefulset/db"},
+		corev1.PersistentVolumeReclaimRetain: {"create persistentvolumeclaim/data-db-1", "update statefulset/db"},
+	} {
+		volume.Spec.PersistentVolumeReclaimPolicy, volume.Status.Phase = policy, corev1.VolumeReleased
+		f.putObject(replicaVolumeKey, volume)
+		require.Equal(t, expectedDecisions, listDecisions(f.makePlan(client.SelectKey(statefulSetKey), request)))
+	}
+}
+
+func TestRestoreOfNamespaceSkipsScaledClaimWithoutVolume(t *testing.T) {
+	f := startFixture(t)
+	f.putReplicaVolume(nil)
+	f.putReplicaClaim(1, "disk")
+	request := kube.Request{Revision: f.putScaledStatefulSet(2)}
+	f.scaleDownStatefulSet()
+	f.deletePrefix(replicaVolumeKey)
+	for _, plan := range f.makeStatefulSetPlans(request) {
+		require.Equal(t, []string{"skip persistentvolumeclaim/data-db-1", "update statefulset/db"}, listDecisions(plan))
+	}
+	// A volume with the reclaim policy Delete can only be restored after its claim.
+	require.Contains(t, listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request)), "create persistentvolumeclaim/data-db-1")
+	f.deletePrefix(statefulSetKey)
+	for _, plan := range f.makeStatefulSetPlans(request) {
+		requireDecision(t, plan, kube.ActionCreate, "the claim will be Lost")
+	}
+}
+
+func TestRestoreCoversClaimBoundAfterRevision(t *testing.T) {
+	for _, claimState := range []string{"absent", "pending"} {
+		for _, setAction := range []string{"update", "create"} {
+			t.Run(claimState+"/"+setAction, func(t *testing.T) {
+				f := startFixture(t)
+				if claimState == "pending" {
+					f.putReplicaClaim(1, "")
+				}
+				request := kube.Request{Revision: f.putScaledStatefulSet(2)}
+				f.putReplicaClaim(1, "disk")
+				f.scaleDownStatefulSet()
+				// A second scale-up and scale-down leave a later claim, which lacks the data.
+				f.putScaledStatefulSet(2)
+				f.putObject(replicaClaimPrefix+"1", &corev1.PersistentVolumeClaim{
+					ObjectMeta: metav1.ObjectMeta{Name: "data-db-1", Namespace: "shop", UID: "replacement"}, Spec: corev1.PersistentVolumeClaimSpec{VolumeName: "empty"},
+				})
+				f.putScaledStatefulSet(1)
+				f.deletePrefix(replicaClaimPrefix)
+				if setAction == "create" {
+					f.deletePrefix(statefulSetKey)
+				}
+				for _, plan := range f.makeStatefulSetPlans(request) {
+					require.Equal(t, []string{"skip persistentvolumeclaim/data-db-1", setAction + " statefulset/db"}, listDecisions(plan))
+				}
+
+				f.putReplicaVolume(nil)
+				plans := f.makeStatefulSetPlans(request)
+				for _, plan := range plans {
+					require.Equal(t, []string{"create persistentvolumeclaim/data-db-1", setAction + " statefulset/db"}, listDecisions(plan))
+				}
+				require.NoError(t, f.applyPlan(plans[0]))
+				claim := readObject[*corev1.PersistentVolumeClaim](f, replicaClaimPrefix+"1")
+				require.Equal(t, "disk", claim.Spec.VolumeName)
+				require.Empty(t, claim.OwnerReferences)
+				require.Nil(t, claim.DeletionTimestamp)
+			})
+		}
+	}
+}
+
+func TestReplacedClaimDoesNotBlockUndeleteOfStatefulSet(t *testing.T) {
+	f := startFixture(t)
+	f.putScaledStatefulSet(1)
+	claim := &corev1.PersistentVolumeClaim{ObjectMeta: kubetest.NewMetadata("data-db-0")}
+	claim.DeletionTimestamp = new(metav1.Unix(1, 0))
+	f.putObject(replicaClaimPrefix+"0", claim)
+	f.purgeHistory(f.putValue("unrelated", ""))
+	f.deletePrefix(replicaClaimPrefix)
+	f.deletePrefix(statefulSetKey)
+	for _, plan := range f.makeStatefulSetPlans(undelete) {
+		require.ElementsMatch(t, []string{"conflict persistentvolumeclaim/data-db-0", "conflict statefulset/db"}, listDecisions(plan))
+	}
+
+	claim.UID, claim.DeletionTimestamp = "replacement", nil
+	f.putObject(replicaClaimPrefix+"0", claim)
+	for _, plan := range f.makeStatefulSetPlans(undelete) {
+		require.ElementsMatch(t, []string{"skip persistentvolumeclaim/data-db-0", "create statefulset/db"}, listDecisions(plan))
+	}
+}

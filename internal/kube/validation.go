@@ -34,6 +34,7 @@ func (e *evaluation) checkResource(ctx context.Context, step *Step) {
 	switch {
 	case step.Ref.Path == pathPods && source != nil && live != nil && source.metadata.GetUID() != live.metadata.GetUID():
 		step.setAction(ActionSkip, "a restore has already recreated it as a new Pod")
+	case e.skipClaimWithoutVolume(ctx, step):
 	case reason != "":
 		step.setAction(ActionConflict, "%s", reason)
 	case step.live == nil && step.isLatestExpired && step.Ref.Path == pathVolumes && !e.request.AllowUnchecked &&
@@ -154,7 +155,18 @@ func (e *evaluation) checkVolume(ctx context.Context, step *Step) {
 	} else if user != nil && (user.Namespace != claim.Namespace || user.Name != claim.Name || user.UID != "" && !isSameObject(user.UID, claim.UID)) &&
 		convertEntry[corev1.PersistentVolumeClaim](step.live).Spec.VolumeName == "" {
 		step.setAction(ActionConflict, "%s now belongs to the claim %s/%s", volumeRef, user.Namespace, user.Name)
+	} else if step.live == nil && volume.isTerminating() {
+		step.addDetail("%s is being deleted, so the claim will be Lost", volumeRef)
+	} else if step.live == nil && step.requiresVolume && isBeingReclaimed(volume) {
+		step.setAction(ActionConflict, "%s is Released, and its provisioner may be deleting its data; set its reclaim policy to Retain "+
+			"and check that the data still exists, or repeat the command when the volume is gone", volumeRef)
 	}
+}
+
+// isBeingReclaimed reports whether a provisioner acts on the volume. It deletes the storage before the object.
+func isBeingReclaimed(version *entry) bool {
+	volume := convertEntry[corev1.PersistentVolume](version)
+	return volume.Status.Phase == corev1.VolumeReleased && volume.Spec.PersistentVolumeReclaimPolicy == corev1.PersistentVolumeReclaimDelete
 }
 
 // checkReclaimPolicy refuses a volume that would be destroyed, because its claim is gone or its old phase is Released.
