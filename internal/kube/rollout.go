@@ -41,9 +41,12 @@ func (s *Step) getRolloutRecordPath() string {
 		return pathControllerRevisions
 	case pathDeployments:
 		deployment := convertEntry[appsv1.Deployment](s.source)
-		// The status counts Pods, so it shows no outdated replica before the controller has seen a template, or while Pods are missing.
-		status, desiredReplicas := deployment.Status, *cmp.Or(deployment.Spec.Replicas, new(int32(0)))
-		if deployment.Spec.Paused || status.ObservedGeneration < deployment.Generation || status.UpdatedReplicas < max(status.Replicas, desiredReplicas) {
+		replicaCount := deployment.Status.Replicas
+		if s.intactRevision != 0 && s.source.ModRevision > s.intactRevision {
+			// status.replicas omits the Pods that the deletion of the Namespace has removed.
+			replicaCount = max(replicaCount, *cmp.Or(deployment.Spec.Replicas, new(int32(0))))
+		}
+		if deployment.Spec.Paused || deployment.Status.UpdatedReplicas < replicaCount {
 			return pathReplicaSets
 		}
 	}

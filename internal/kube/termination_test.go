@@ -130,11 +130,15 @@ func TestOnlyUndeleteOfNamespaceDiscardsUpdatesDuringItsDeletion(t *testing.T) {
 	require.Equal(t, lastRevision, writes[0].GetSourceRevision())
 }
 
-func TestDeploymentGetsReplicaSetsUnlessStatusShowsCompleteRollout(t *testing.T) {
+func TestDeploymentGetsReplicaSetsOnlyIfStatusShowsOutdatedReplicas(t *testing.T) {
 	f := startFixture(t)
 	for expectedAction, statuses := range map[string][]appsv1.DeploymentStatus{
-		"create": {{ObservedGeneration: 1, Replicas: 3, UpdatedReplicas: 3}, {ObservedGeneration: 2, Replicas: 1, UpdatedReplicas: 1}},
-		"skip":   {{ObservedGeneration: 2, Replicas: 3, UpdatedReplicas: 3}},
+		"create": {{ObservedGeneration: 2, Replicas: 4, UpdatedReplicas: 1}},
+		"skip": {
+			{ObservedGeneration: 2, Replicas: 3, UpdatedReplicas: 3},
+			{ObservedGeneration: 1, Replicas: 3, UpdatedReplicas: 3},
+			{ObservedGeneration: 2, Replicas: 1, UpdatedReplicas: 1},
+		},
 	} {
 		for _, status := range statuses {
 			deployment := newDeployment("web:bad", 2)
