@@ -48,7 +48,7 @@ func (p *Plan) includeInterruptedJobs(ctx context.Context, owners []*Step) error
 	return e.err
 }
 
-// findInterruptedSource returns the version of job to restore, or nil if job has finished or was deleted before cronJob.
+// findInterruptedSource returns the version of job to restore, or nil if job has finished, was orphaned, or was deleted before cronJob.
 func (p *Plan) findInterruptedSource(ctx context.Context, job, cronJob *Step) (*entry, error) {
 	isJob := func(version *Object) bool { return isSameObject(version.metadata.GetUID(), job.sourceUID) }
 	isIntact := func(version *Object) bool { return isJob(version) && !version.IsTerminating() }
@@ -58,7 +58,7 @@ func (p *Plan) findInterruptedSource(ctx context.Context, job, cronJob *Step) (*
 	if last == nil && err == nil && p.store.backup != nil {
 		last, err = p.store.findLastVersion(ctx, job.Key, p.store.backupRevision, isDecisive)
 	}
-	if last == nil || hasJobSucceeded(last.object) {
+	if last == nil || hasJobSucceeded(last.object) || !isControlledBy(last, cronJob.sourceUID) {
 		return nil, err
 	}
 	uninterrupted, err := p.store.findUninterruptedJob(ctx, &Step{Key: job.Key, Ref: job.Ref, sourceUID: job.sourceUID, source: last})
@@ -69,13 +69,16 @@ func (p *Plan) findInterruptedSource(ctx context.Context, job, cronJob *Step) (*
 		return nil, err
 	}
 	source, err := p.store.findLastVersion(ctx, job.Key, job.readRevision, isIntact)
-	if source == nil {
+	if source == nil || !isControlledBy(source, cronJob.sourceUID) {
 		return nil, err
 	}
-	if controller := metav1.GetControllerOfNoCopy(source.object.metadata); controller == nil || !isSameObject(controller.UID, cronJob.sourceUID) {
-		return nil, nil
-	}
 	return source, nil
+}
+
+// isControlledBy reports whether the controller of version, which must be decodable, has ownerUID or a renewal of it.
+func isControlledBy(version *entry, ownerUID types.UID) bool {
+	controller := metav1.GetControllerOfNoCopy(version.object.metadata)
+	return controller != nil && isSameObject(controller.UID, ownerUID)
 }
 
 func hasJobSucceeded(job *Object) bool {

@@ -115,6 +115,16 @@ func TestCronJobOmitsJobThatItsDeletionDidNotInterrupt(t *testing.T) {
 	}
 }
 
+func TestRestoredCronJobOmitsJobThatWasOrphanedAndDeleted(t *testing.T) {
+	f := startFixture(t)
+	_, job, revision := f.putActiveCronJob()
+	job.OwnerReferences = nil
+	f.putObject(scheduledJobKey, job)
+	f.deletePrefix(cronJobKey)
+	f.deletePrefix(scheduledJobKey)
+	require.NotContains(t, listDecisions(f.makePlan(client.SelectKey(cronJobKey), kube.Request{Revision: revision})), "create job/billing-1")
+}
+
 func TestRestoredCronJobResumesJobCreatedAfterRevision(t *testing.T) {
 	f := startFixture(t)
 	revision := f.putObject(cronJobKey, &batchv1.CronJob{ObjectMeta: kubetest.NewMetadata("billing")})
