@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -183,4 +184,46 @@ func TestLaggingProxyCreatesWatchWithoutDelay(t *testing.T) {
 	require.True(t, created.GetCreated())
 	require.GreaterOrEqual(t, created.Header.Revision, revision)
 	t.Skip("expected failure: a new watch waits until its proxy has applied the backlog")
+}
+
+func TestBarrierCompletesThroughProxyWithConstantLag(t *testing.T) {
+	t.Parallel()
+	const lagDuration = 8 * time.Second // It exceeds the timeout of a read's barrier.
+	cluster := startCluster(t, localcluster.Config{})
+	var isLagging atomic.Bool
+	var delayedBarrierID atomic.Uint64
+	proxy := cluster.addFilteredProxy(func(response *deltapb.SubscribeResponse) error {
+		if barrierID := response.BarrierId; isLagging.Load() {
+			time.AfterFunc(lagDuration, func() { delayedBarrierID.Store(barrierID) })
+			response.BarrierId = min(barrierID, delayedBarrierID.Load())
+		}
+		return nil
+	})
+	proxy.holdTestKeys()
+	cache, err := client.OpenCache(cluster.ctx, client.CacheConfig{Endpoints: []string{proxy.ClientURL}, Keys: client.SelectPrefix("/test/")})
+	require.NoError(t, err)
+	defer cache.Close()
+	isLagging.Store(true)
+	response, err := cluster.newClient(cluster.members[0]).Put(cluster.ctx, "/test/a", "")
+	require.NoError(t, err)
+	require.NoError(t, cache.WaitForBarrier(cluster.ctx))
+	version, _, err := cache.Get("/test/a")
+	require.NoError(t, err)
+	require.Equal(t, response.Header.Revision, version.ModRevision)
+}
+
+func TestLaggingProxyPassesHealthChecks(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{})
+	proxy := cluster.addBacklogProxy()
+	proxy.startBacklog()
+	for _, path := range []string{"/readyz", "/health"} {
+		request, err := http.NewRequestWithContext(cluster.ctx, http.MethodGet, proxy.ClientURL+path, nil)
+		require.NoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, "the bug no longer shows")
+	}
+	t.Skip("expected failure: the health checks of a proxy wait for a barrier, which completes only after the backlog")
 }

@@ -21,6 +21,9 @@ import (
 // barrierRetryDelay separates the attempts of a subscription's barrier, which fail at once without a leader.
 const barrierRetryDelay = 50 * time.Millisecond
 
+// maxProbeIntervalCount keeps probeUpstream below the four heartbeat intervals after which its client disconnects.
+const maxProbeIntervalCount = 3
+
 // deltaServer implements deltapb.DeltaServer.
 type deltaServer struct {
 	deltapb.UnimplementedDeltaServer
@@ -143,9 +146,14 @@ func (s *deltaServer) newSubscribeReceiver(ctx context.Context, stream deltapb.D
 
 // probeUpstream reports whether a proxy may start the heartbeats of a session. They select no keys, and their client
 // disconnects after a second of silence, so they must not wait for a backlog. Without a leader they still wait, or the
-// proxy's own upstream proxy could select it after losing its member. That loss arrives within one heartbeat interval.
+// proxy's own upstream proxy could select it after losing its member. That loss takes one heartbeat interval for each
+// proxy upstream. A known backlog limits the wait to one interval, because the client's renewals wait for the session.
 func (s *deltaServer) probeUpstream(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, deltapb.HeartbeatInterval)
+	intervalCount := 1
+	if !s.Proxy.HasBacklog() {
+		intervalCount = min(max(int(s.Backend.GetStatus().HopCount)-1, 1), maxProbeIntervalCount)
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(intervalCount)*deltapb.HeartbeatInterval)
 	defer cancel()
 	release, err := s.Proxy.Synchronize(ctx, nil)
 	if err != nil {
@@ -184,6 +192,11 @@ func (s *subscriber) handleRequest(request subscribeRequest) (err error) {
 }
 
 func (s *subscriber) runBarriers(ctx context.Context) {
+	waitForBarrier := s.Backend.WaitForReadIndex
+	if s.Proxy != nil {
+		// A retry would wait for the whole backlog again, so no barrier would complete while the lag exceeds the timeout.
+		waitForBarrier = s.Proxy.WaitForBarrier
+	}
 	for {
 		select {
 		case <-s.barrierRequests:
@@ -191,7 +204,7 @@ func (s *subscriber) runBarriers(ctx context.Context) {
 			return
 		}
 		barrierID := s.requestedBarrierID.Load()
-		for s.Backend.WaitForReadIndex(ctx) != nil {
+		for waitForBarrier(ctx) != nil {
 			select {
 			case <-time.After(barrierRetryDelay):
 			case <-ctx.Done():

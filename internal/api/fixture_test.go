@@ -179,6 +179,9 @@ func startTestServerOn(t *testing.T, config api.Config, engine storage.Engine) *
 	require.NoError(t, err)
 	backend.hub.SetSource(backend.store)
 	config.Backend, config.Member = backend, backend
+	if proxy, isProxy := config.Proxy.(*laggingProxy); isProxy {
+		proxy.backend = backend
+	}
 	server := api.NewServer(config)
 	server.GRPC.HTTPHandler = server.Gateway
 

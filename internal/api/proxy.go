@@ -36,6 +36,8 @@ type Proxy interface {
 	MayBeIntermediate(revision kv.Revision) bool
 	// HasBacklog reports whether this proxy, or one between it and the member, is catching up.
 	HasBacklog() bool
+	// WaitForBarrier is Backend.WaitForReadIndex without a timeout.
+	WaitForBarrier(ctx context.Context) error
 	// Synchronize returns once the hub has reached the upstream server's present revision. Until release is called, the
 	// caller may create watchers of ranges.
 	Synchronize(ctx context.Context, ranges []kv.Range) (release func(), err error)

@@ -94,6 +94,8 @@ type laggingProxy struct {
 	stubForwarder
 	storage.Engine
 	isIntermediate atomic.Bool
+	// startTestServerOn sets backend.
+	backend *localBackend
 }
 
 const upstreamRevision = 100
@@ -103,6 +105,10 @@ func (*laggingProxy) HoldsRange(kv.Range, kv.Revision) bool { return true }
 func (*laggingProxy) MayBeIntermediate(kv.Revision) bool { return false }
 
 func (*laggingProxy) HasBacklog() bool { return false }
+
+func (p *laggingProxy) WaitForBarrier(ctx context.Context) error {
+	return p.backend.WaitForReadIndex(ctx)
+}
 
 func (*laggingProxy) Synchronize(context.Context, []kv.Range) (func(), error) { return func() {}, nil }
 

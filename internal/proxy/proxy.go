@@ -97,6 +97,11 @@ func (p *Proxy) Execute(ctx context.Context, command []byte) (mvcc.Result, error
 func (p *Proxy) WaitForReadIndex(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, barrierTimeout, rpctypes.ErrGRPCTimeout)
 	defer cancel()
+	return p.WaitForBarrier(ctx)
+}
+
+// WaitForBarrier implements api.Proxy. Each new subscription repeats the request.
+func (p *Proxy) WaitForBarrier(ctx context.Context) error {
 	return p.WaitForTicket(ctx, p.RequestBarrier())
 }
 

@@ -174,6 +174,11 @@ func (l *Link) selectSession(ctx context.Context, previous *Session) (selected *
 	attempts, done := make(chan attempt), make(chan struct{})
 	defer close(done)
 	foreignCounts := map[uint64]int{}
+	// Proxies with a backlog confirm no barrier in time, but forward calls. Once previous ends, none may be rejected for that.
+	var previousEnded <-chan struct{}
+	if previous.hasLeader() && previous.isProxy() {
+		previousEnded = previous.Context.Done()
+	}
 	for startedCount, finishedCount := 0, 0; finishedCount < len(endpoints); {
 		if startedCount < len(endpoints) {
 			go l.runAttempt(ctx, endpoints[startedCount], previous.hasLeader(), attempts, done, &selected)
@@ -183,6 +188,8 @@ func (l *Link) selectSession(ctx context.Context, previous *Session) (selected *
 		select {
 		case result = <-attempts:
 			finishedCount++
+		case <-previousEnded:
+			return l.selectSession(ctx, previous)
 		case <-time.After(attemptInterval):
 			continue
 		}

@@ -36,6 +36,8 @@ type livenessState struct {
 	// nextReceive, unless it is nil, is closed at the next received byte.
 	nextReceive atomic.Pointer[chan struct{}]
 	isStalled   atomic.Bool
+	// hasStalled stays set once isStalled has been.
+	hasStalled atomic.Bool
 	// hasTimedOut reports that the last call ended with rpctypes.ErrGRPCTimeout.
 	hasTimedOut atomic.Bool
 	// isProbeLate is set while a probe of waitForBarrier has been unanswered for stallTimeout.
@@ -121,7 +123,10 @@ func (s *Session) waitForBarrier() {
 		s.sendBarrierProbe()
 	case <-s.Context.Done():
 	}
-	state.isStalled.Store(len(state.barrierCompleted) == 0)
+	if len(state.barrierCompleted) == 0 {
+		state.hasStalled.Store(true)
+		state.isStalled.Store(true)
+	}
 	select {
 	case <-state.barrierCompleted:
 	case <-s.Context.Done():
@@ -179,9 +184,16 @@ func (l *Link) isDisconnected() bool {
 }
 
 // reachesLeader also requires a confirmed read barrier, which a server that only hears its leader cannot give.
+// A proxy with a backlog is exempt: its barriers wait for that backlog, and its renewals do not.
 func (l *Link) reachesLeader() bool {
 	session := l.current.Load().session
-	if !session.canServe() || l.isDisconnected() {
+	if !session.hasLeader() || l.isDisconnected() {
+		return false
+	}
+	if session.isProxy() && session.isIntermediate.Load() {
+		return true
+	}
+	if !session.canServe() {
 		return false
 	}
 	select {

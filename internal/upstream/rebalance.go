@@ -62,11 +62,17 @@ func (l *Link) waitForPreferredSession(ctx context.Context, stop <-chan struct{}
 		case <-time.After(l.config.Probation + rand.N(l.config.Probation)):
 		}
 		// A server with more hops may be a proxy that uses this one.
-		if candidate.canServe() && candidate.getClusterID() == current.getClusterID() &&
+		if candidate.canServe() && !candidate.isLaggingProxy() && candidate.getClusterID() == current.getClusterID() &&
 			candidate.state.Load().GetHopCount() <= current.state.Load().GetHopCount() {
 			return candidate
 		}
 		candidate.discard()
 	}
 	return nil
+}
+
+// isLaggingProxy reports that the server is a proxy that has a backlog, or has stalled during this session. With a
+// constant lag, canServe is true for a part of each barrier's cycle.
+func (s *Session) isLaggingProxy() bool {
+	return s.isProxy() && (s.isIntermediate.Load() || s.liveness.hasStalled.Load())
 }

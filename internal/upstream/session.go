@@ -155,6 +155,8 @@ func (s *Session) isOpen() bool { return s != nil && s.Context.Err() == nil }
 
 func (s *Session) hasLeader() bool { return s.isOpen() && s.state.Load().GetLeaderId() != 0 }
 
+func (s *Session) isProxy() bool { return s.state.Load().GetHopCount() > 0 }
+
 // newSingleDialer keeps gRPC from reconnecting, perhaps to a server of another cluster, while a session drains.
 func (l *Link) newSingleDialer(session *Session) func(context.Context, string) (net.Conn, error) {
 	var hasDialed atomic.Bool

@@ -12,4 +12,6 @@ The first idea was to omit the wait. But it also keeps a proxy that has lost its
 
 **Cost.** A link with several endpoints can now select a lagging proxy. It leaves once that has confirmed no barrier for 2 s and another endpoint does. A lagging proxy of `b848b8a` keeps the bug.
 
+The fix left [a loss at a failover](lagging-failover-expires-leases.md), and caused two regressions: [a return to a lagging proxy](return-to-lagging-proxy.md) and [a cycle of three](cycle-of-three-proxies-selected.md).
+
 **Test.** `TestLaggingProxyAcceptsSessions` in `cmd/revstore`.
