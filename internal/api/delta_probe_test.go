@@ -76,3 +76,11 @@ func TestProxyInLongOrLaggingCycleAcceptsNoSessionAfterLossOfMember(t *testing.T
 	require.True(t, isCycleAccepted(t, 3, true), "the bug no longer shows")
 	t.Skip("expected failure: a proxy can select its own downstream proxy in a cycle of five, or of three with a backlog")
 }
+
+// The delay is a part of the failover between lagging proxies, which can outlast a lease of 3 s.
+func TestLaggingProxyAcceptsSessionWithoutDelay(t *testing.T) {
+	isAccepted, duration := runProbe(t, 1, true, time.Hour)
+	require.True(t, isAccepted)
+	require.Equal(t, deltapb.HeartbeatInterval, duration, "the bug no longer shows")
+	t.Skip("expected failure: a lagging proxy delays each new session, and the renewals that wait for it, by 250 ms")
+}
