@@ -28,4 +28,11 @@ They were repeated once more at `2f96558`, where a large group of the log takes 
 | At 40,000 writes/s | 950 (with 15,802 errors), 51.2, 15.6 | 42.0, 50.2, 13.1 |
 | CPU per write of a member at 8,000/s, µs | 220, 236, 238 | 241, 246, 243 |
 
+At `177960e`, after the fixes for lagging proxies, the three pairs agree again. The host withheld 250 and 113 CPU seconds from the first pair, storms through ten proxies included, which were verified too.
+
+| Run | `b848b8a` | `177960e` |
+|---|---|---|
+| Delivery p99 at 8,000 writes/s, ms | 9.0, 5.6, 4.2 | 6.1, 4.7, 4.4 |
+| At 40,000 writes/s | 31.2, 14.6, 13.3 | 20.5, 13.3, 12.8 |
+
 These runs say nothing about the costs that arise elsewhere: the hourly erasure, elections, a write through an idle proxy, and a migration. The file of each bug states its own.

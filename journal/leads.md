@@ -17,6 +17,7 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | Migration | If renewal streams start continuously, `cutover` only warns, and would miss a direct client. `cutover` and `abort` replicate `--from` before they know that the members reach it |
 | Rewinds | The repetition of an interrupted undelete with surviving ReplicaSets has no delay and no barrier. Eight runs showed no harm |
 | | An undelete without keys ignores dependents that were created after the owner's deletion, and a CRD that the garbage collector has not yet discovered. If the deleted object is what blocks the collector, it waits for 5 minutes without output |
+| | `readBoundSource` may take a claim of a later StatefulSet with the same name. `--skip-conflicts` may write the claims of a StatefulSet that is a conflict. After 2 million unrelated writes, one dry run of a Namespace's undelete took 9.6 s instead of 2.5 s, probably in `readMissingReferences` |
 | | After `snapshot restore`, a kube-controller-manager that keeps running may still cache revived owners as absent |
 | Proxy | A serializable RangeStream through a proxy seems to become a default read. A write that takes over 2 s may fail at its member's graceful stop. A read-only Txn once failed after 9 s instead of 7, with `--election-timeout 5000` |
 | | At `33f915e`, streams through proxies were 35 to 50 s behind after a power loss, and a member with an old disk took 35 s to become ready. Neither was profiled |

@@ -31,20 +31,13 @@ func (s *Store) readLatestVersions(ctx context.Context, steps []*Step) error {
 	group.SetLimit(concurrentRequests)
 	for _, step := range steps {
 		isDeletedAfterBackup := s.backup != nil && step.deletionRevision > s.backupRevision
-		if step.live != nil || step.adopters != nil || step.source.getObject() == nil || step.isLatestRead {
-			continue
-		}
 		isJob := step.Ref.Path == pathJobs
-		isBatchPod := step.Ref.Path == pathPods &&
-			slices.Contains([]corev1.RestartPolicy{corev1.RestartPolicyNever, corev1.RestartPolicyOnFailure}, convertEntry[corev1.Pod](step.source).Spec.RestartPolicy)
-		if !step.isModified && !isDeletedAfterBackup && !isJob && !isBatchPod {
+		if step.live != nil || step.adopters != nil || step.source.getObject() == nil || !step.isModified && !isDeletedAfterBackup && !isJob || step.isLatestRead {
 			continue
 		}
 		group.Go(func() error {
 			isIntact := func(version *Object) bool {
-				// A Pod can finish its work during its grace period.
-				hasSucceeded := isBatchPod && convertObject[corev1.Pod](version).Status.Phase == corev1.PodSucceeded
-				return (!version.IsTerminating() || hasSucceeded) && isSameObject(version.metadata.GetUID(), step.sourceUID)
+				return !version.IsTerminating() && isSameObject(version.metadata.GetUID(), step.sourceUID)
 			}
 			latest, err := s.findLastVersion(ctx, step.Key, 0, isIntact)
 			if latest == nil && err == nil && s.backup != nil {
@@ -84,7 +77,6 @@ func (e *evaluation) recreateObject(ctx context.Context, step *Step) ([]byte, er
 		edit(e, step, recreated)
 	}
 	e.subtractOrphans(ctx, step, recreated)
-	e.addUncountedSuccesses(ctx, step, recreated)
 	e.updateActiveJobs(ctx, step, recreated)
 	if needsNewUID && step.Action.IsWrite() {
 		e.replaceUID(step, recreated, hasTokens)
