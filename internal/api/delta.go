@@ -21,9 +21,6 @@ import (
 // barrierRetryDelay separates the attempts of a subscription's barrier, which fail at once without a leader.
 const barrierRetryDelay = 50 * time.Millisecond
 
-// maxProbeIntervalCount keeps probeUpstream below the four heartbeat intervals after which its client disconnects.
-const maxProbeIntervalCount = 3
-
 // deltaServer implements deltapb.DeltaServer.
 type deltaServer struct {
 	deltapb.UnimplementedDeltaServer
@@ -146,14 +143,10 @@ func (s *deltaServer) newSubscribeReceiver(ctx context.Context, stream deltapb.D
 
 // probeUpstream reports whether a proxy may start the heartbeats of a session. They select no keys, and their client
 // disconnects after a second of silence, so they must not wait for a backlog. Without a leader they still wait, or the
-// proxy's own upstream proxy could select it after losing its member. That loss takes one heartbeat interval for each
-// proxy upstream. A known backlog limits the wait to one interval, because the client's renewals wait for the session.
+// proxy's own upstream proxy could select it after losing its member. That loss arrives within one heartbeat interval for
+// each hop. A longer wait would cover longer cycles, but the client's renewals wait for the session.
 func (s *deltaServer) probeUpstream(ctx context.Context) bool {
-	intervalCount := 1
-	if !s.Proxy.HasBacklog() {
-		intervalCount = min(max(int(s.Backend.GetStatus().HopCount)-1, 1), maxProbeIntervalCount)
-	}
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(intervalCount)*deltapb.HeartbeatInterval)
+	ctx, cancel := context.WithTimeout(ctx, deltapb.HeartbeatInterval)
 	defer cancel()
 	release, err := s.Proxy.Synchronize(ctx, nil)
 	if err != nil {
