@@ -100,7 +100,8 @@ func (s *deltaServer) ExecuteTxns(stream deltapb.Delta_ExecuteTxnsServer) error 
 	call.cancelable.byID = map[uint64]*streamedTxn{}
 	chunks := make(chan []*streamedTxn)
 	receiveError := make(chan error, 1)
-	go func() { receiveError <- call.receiveTxnBatches(stream, chunks) }()
+	// The channel is a parameter, because a shutdown sets the variable to nil.
+	go func(result chan<- error) { result <- call.receiveTxnBatches(stream, chunks) }(receiveError)
 
 	// Each running transaction holds one of txnSlots.
 	runningCount := 0

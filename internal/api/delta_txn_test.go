@@ -2,9 +2,13 @@ package api_test
 
 import (
 	"runtime/metrics"
+	"runtime/pprof"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
@@ -60,4 +64,18 @@ func TestBatchOfTxnsNeedsFewGoroutinesAndSmallResponses(t *testing.T) {
 			require.Less(t, countCreatedGoroutines()-initialCount, txnCount)
 		})
 	}
+}
+
+func TestShutdownEndsReceiverOfTxnStream(t *testing.T) {
+	server := startTestServer(t, api.Config{})
+	_, err := deltapb.NewDeltaClient(server.connection).ExecuteTxns(server.ctx)
+	require.NoError(t, err)
+	hasReceiver := func() bool {
+		var stacks strings.Builder
+		assert.NoError(t, pprof.Lookup("goroutine").WriteTo(&stacks, 1))
+		return strings.Contains(stacks.String(), "(*deltaServer).ExecuteTxns.")
+	}
+	require.Eventually(t, hasReceiver, 30*time.Second, 10*time.Millisecond)
+	server.Shutdown(server.ctx)
+	require.Eventually(t, func() bool { return !hasReceiver() }, 30*time.Second, 10*time.Millisecond)
 }
