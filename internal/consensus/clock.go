@@ -35,7 +35,8 @@ type followerClock struct {
 	// isBehind reports that the last heartbeat was sent over maxClockSkew after its response, by the two wall clocks.
 	isBehind bool
 	// isWrong reports that the response was dated before an entry that the leader had applied when it sent the heartbeat.
-	isWrong bool
+	isWrong      bool
+	responseTime time.Duration
 }
 
 // recordRoundTrip takes the response of follower id to a heartbeat that was sent at sendUnixNanos, when
@@ -49,7 +50,7 @@ func (n *Node) recordRoundTrip(id uint64, sendUnixNanos, logUnixNanos int64) {
 	if known, isKnown := followers[id]; isKnown && known.maxOffset <= n.readClockOffset()-lead {
 		offset = max(offset, known.maxOffset)
 	}
-	followers[id] = followerClock{maxOffset: offset, isBehind: lead > maxClockSkew, isWrong: isWrong}
+	followers[id] = followerClock{maxOffset: offset, isBehind: lead > maxClockSkew, isWrong: isWrong, responseTime: n.now}
 }
 
 // isLogTimeWrong reports whether more running clocks are behind the log's time than the minority that can be wrong.
@@ -72,6 +73,22 @@ func (n *Node) hasStoppedWithWrongClock(id uint64) bool {
 	return n.getSilence(id) > n.config.ElectionTimeout && (n.peers[id].isAheadOfLog || n.leadership.clocks.followers[id].isWrong)
 }
 
+// expireWrongClock discards the record of a wrong clock that no heartbeat response has confirmed for an election
+// timeout. The message that peer id has just sent replaces it.
+func (n *Node) expireWrongClock(id uint64) {
+	follower := n.leadership.clocks.followers[id]
+	if n.now-follower.responseTime > n.config.ElectionTimeout && (n.peers[id].isAheadOfLog || follower.isWrong) {
+		delete(n.leadership.clocks.followers, id)
+	}
+}
+
+// isClockAheadOfLog reports whether a clock that shows unixNanos is ahead of the one that dates the log. The local
+// clock is the more precise reference, unless it is itself behind the log.
+func (n *Node) isClockAheadOfLog(unixNanos int64) bool {
+	logUnixNanos, maxOwnUnixNanos := n.applied.MaxUnixNanos, int64(n.now+n.readClockOffset()+maxClockSkew)
+	return unixNanos > logUnixNanos+int64(maxLogTimeAge) || unixNanos > maxOwnUnixNanos && maxOwnUnixNanos >= logUnixNanos
+}
+
 // readClockOffset returns the local wall clock minus the local monotonic clock.
 func (n *Node) readClockOffset() time.Duration {
 	return time.Duration(n.config.Clock.ReadWall().UnixNano()) - n.now
@@ -83,6 +100,7 @@ func (n *Node) readClockOffset() time.Duration {
 func (n *Node) readStamp() (stamp logentry.Stamp, isKnown bool) {
 	check, ownOffset := &n.leadership.clocks, n.readClockOffset()
 	offsets := append(make([]time.Duration, 0, membership.MaxVoterCount), ownOffset)
+	runningOffsets := append(make([]time.Duration, 0, membership.MaxVoterCount), ownOffset)
 	voterCount, wrongCount, isProvenAhead := 0, 0, false
 	isLogTimeWrong := n.isLogTimeWrong()
 	for _, member := range n.applied.Membership.Members {
@@ -98,6 +116,9 @@ func (n *Node) readStamp() (stamp logentry.Stamp, isKnown bool) {
 		default:
 			offsets = append(offsets, max(observed.clockOffset, follower.maxOffset))
 			isProvenAhead = isProvenAhead || follower.isBehind
+			if n.getSilence(member.ID) <= n.config.ElectionTimeout {
+				runningOffsets = append(runningOffsets, offsets[len(offsets)-1])
+			}
 		}
 	}
 	// Any majority contains a right clock. Each clock that is known to be wrong makes that set smaller by one.
@@ -119,7 +140,10 @@ func (n *Node) readStamp() (stamp logentry.Stamp, isKnown bool) {
 	}
 	// The remaining wrong clocks may all be slow, so the true time can be as late as the lowest clock after those.
 	maxWrongCount := max(0, voterCount-membership.GetMajority(voterCount)-wrongCount)
-	unixNanos := n.encodeTimeRange(int64(n.now+offset), int64(n.now+offsets[min(maxWrongCount, len(offsets)-1)]))
+	selectUpperBound := func(sorted []time.Duration) time.Duration { return sorted[min(maxWrongCount, len(sorted)-1)] }
+	// A silent peer's offset is too low if this member's monotonic clock has stood still since, so it is no upper bound.
+	slices.Sort(runningOffsets)
+	unixNanos := n.encodeTimeRange(int64(n.now+offset), int64(n.now+max(selectUpperBound(offsets), selectUpperBound(runningOffsets))))
 	return logentry.Stamp{UnixNanos: unixNanos, LeaderUptime: n.now - n.leadership.startTime}, true
 }
 

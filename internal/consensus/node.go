@@ -83,7 +83,7 @@ type peer struct {
 	lastMessageTime time.Duration
 	// clockOffset is the peer's wall clock minus the local monotonic clock.
 	clockOffset time.Duration
-	// isAheadOfLog reports that the last message, or followerClock.maxOffset at its arrival, was over maxLogTimeAge after every applied entry.
+	// isAheadOfLog is the result of isClockAheadOfLog for the last message, or for followerClock.maxOffset at its arrival.
 	isAheadOfLog bool
 }
 
@@ -213,8 +213,8 @@ func (n *Node) Receive(from uint64, encodedMessages [][]byte) {
 func (n *Node) handleMessage(from uint64, received *message) {
 	if n.peers[from] == nil {
 		n.peers[from] = new(peer)
-	} else if n.leadership != nil && n.hasStoppedWithWrongClock(from) {
-		delete(n.leadership.clocks.followers, from)
+	} else if n.leadership != nil {
+		n.expireWrongClock(from)
 	}
 	countedUnixNanos := received.unixNanos
 	if n.leadership != nil {
@@ -222,7 +222,7 @@ func (n *Node) handleMessage(from uint64, received *message) {
 	}
 	*n.peers[from] = peer{
 		lastMessageTime: n.now, clockOffset: time.Duration(received.unixNanos) - n.now,
-		isAheadOfLog: countedUnixNanos > n.applied.MaxUnixNanos+int64(maxLogTimeAge),
+		isAheadOfLog: n.isClockAheadOfLog(countedUnixNanos),
 	}
 	switch {
 	case received.control.RemainingVoterIDs != nil:

@@ -216,3 +216,68 @@ func TestScenarioSlowClockAfterOutageBackdatesNoWrite(t *testing.T) {
 	require.ErrorContains(t, err, "before its request", "the bug is fixed: require no error instead")
 	t.Skip("expected failure: in a bare majority, a clock that is slow but not behind the log dates the writes")
 }
+
+// A lead below maxLogTimeAge must not make the only right clock seem to be behind the log.
+func TestScenarioSmallLeadOfStoppedMemberMovesNoCommitTime(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		c.faults.wrongClockIDs = []uint64{members[0].id, members[1].id}
+		members[1].clockOffset = 700 * time.Millisecond
+		c.runFor(time.Second)
+		requireWrite(c, members[0])
+		stopMembers(members[1])
+		members[1].clockOffset = 0
+		c.runFor(2 * time.Second)
+		members[0].clockOffset = time.Hour
+		c.runFor(time.Second)
+		requireWrite(c, members[0])
+		members[0].clockOffset = 0
+		c.runFor(time.Second)
+	})
+}
+
+// The member still sends messages, but answers no heartbeat.
+func TestScenarioClockCorrectedInOneWayPartitionMovesNoCommitTime(t *testing.T) {
+	for name, firstOffset := range map[string]time.Duration{"ahead": time.Hour, "behind": -time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, func(c *cluster, members []*member) {
+				c.faults.wrongClockIDs = []uint64{members[1].id, members[2].id}
+				members[1].clockOffset = firstOffset
+				c.runFor(time.Second)
+				unblock := c.network.blockLinks(members, members[1:2])
+				c.runFor(100 * time.Millisecond)
+				members[1].clockOffset = 0
+				c.runFor(5 * time.Second)
+				members[2].clockOffset = time.Hour
+				c.runFor(2 * time.Second)
+				requireWrite(c, members[0])
+				members[2].clockOffset = 0
+				unblock()
+				c.runFor(time.Second)
+			})
+		})
+	}
+}
+
+// The suspension also stops the monotonic clock, by which the leader extrapolates the stopped member's.
+func TestScenarioSuspendedLeaderInBareMajorityMisleadsNoRestore(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		const suspension = 8 * time.Second
+		stopClients(c)
+		c.runFor(2 * leaseTTL)
+		leader := members[0]
+		*restrictCampaigns(c) = leader
+		stopMembers(members[2])
+		c.runFor(2 * time.Second)
+		c.faults.wrongClockIDs, leader.clockOffset = []uint64{leader.id}, -suspension
+		freezeMember(leader, suspension)
+		c.runFor(suspension + 2*time.Second)
+		query := &historypb.ResolveTimeRequest_UnixNanos{UnixNanos: wallClockEpoch.Add(c.now).UnixNano()}
+		c.runFor(2 * time.Second)
+		requireWrite(c, leader)
+		response, err := leader.process.replica.GetStore().ResolveTime(&historypb.ResolveTimeRequest{Query: query})
+		if status.Code(err) != codes.FailedPrecondition {
+			c.reportViolation("a time before the last write selects revision %d with error %v, expected a refusal", response.GetRevision(), err)
+		}
+		leader.clockOffset = 0
+	})
+}

@@ -147,7 +147,7 @@ var scriptedBugs = []plantedBug{
 	}, "expected the leader of term"},
 	{"RemovedMemberStopsAfterFurtherChanges", []edit{{"consensus/removal.go", "voterIDs = []uint64{n.id}", ""}}, "has not stopped"},
 	{"RemovedNewMemberStopsWhileVoterIsDown", []edit{{"bootstrap/tentative.go", "majorityMargin > 0", "false"}}, "has not stopped"},
-	{"ClockOfStoppedMemberMovesNoCommitTime", []edit{{"consensus/clock.go", "n.peers[id].isAheadOfLog || ", ""}}, "has commit time"},
+	{"ClockOfStoppedMemberMovesNoCommitTime", []edit{{"consensus/clock.go", "n.peers[id].isAheadOfLog || n.leadership", "n.leadership"}}, "has commit time"},
 	{"SlowClockInBareMajorityBackdatesNoWrite", []edit{{"consensus/clock.go", "isWrong: isWrong", "isWrong: isWrong && false"}}, "before its request"},
 	{"ElectionOutlastsSlowSyncs", []edit{{"consensus/append.go", "n.now + min(2*", "n.now + min(0*"}}, "until a leader is elected"},
 	{"ElectionOutlastsSlowSyncsOfOneVoter", []edit{
