@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -39,6 +40,12 @@ var (
 // defaultReadSuffix clears the field serializable, number 7, of an encoded RangeRequest: the last value of a field counts.
 var defaultReadSuffix = mem.SliceBuffer{7 << 3, 0}
 
+// EtcdForwarder repeats calls on the source of a migration. See upstream.Etcd.
+type EtcdForwarder interface {
+	CallForwarder
+	ProbeEndpoints(ctx context.Context, endpoints []byte) error
+}
+
 // migrationServer implements migrationpb.MigrationServer.
 type migrationServer struct {
 	migrationpb.UnimplementedMigrationServer
@@ -66,8 +73,27 @@ func (s *migrationServer) ApplyStep(stream migrationpb.Migration_ApplyStepServer
 		if isCutover && s.Backend.GetStore().GetClusterVersion() < mvcc.ClusterVersion3 {
 			return nil, grpcstatus.Error(codes.FailedPrecondition, "revstore: a cutover needs cluster version 3, for which every member must be upgraded and running")
 		}
+		if err := s.checkSourceEndpoints(stream.Context(), step.Source); err != nil {
+			return nil, err
+		}
 		return s.executeCommand(stream.Context(), mvcc.EncodeMigrationStep(step))
 	})
+}
+
+// checkSourceEndpoints fails if source, which may be nil, would replace addresses of etcd that this member reaches with
+// addresses that it does not. If it reaches neither, an abort must still be able to remove the fence.
+func (s *service) checkSourceEndpoints(ctx context.Context, source *migrationpb.Source) error {
+	store := s.Backend.GetStore()
+	currentEndpoints := store.GetMigration().Endpoints
+	if source == nil || !store.IsMigrating() || bytes.Equal(source.Endpoints, currentEndpoints) {
+		return nil
+	}
+	err := s.Etcd.ProbeEndpoints(ctx, source.Endpoints)
+	if err == nil || s.Etcd.ProbeEndpoints(ctx, currentEndpoints) != nil {
+		return ctx.Err()
+	}
+	return grpcstatus.Errorf(codes.FailedPrecondition, "revstore: this member cannot connect to --from %s, and keeps %s; repeat the command with addresses that it reaches: %s",
+		source.Endpoints, currentEndpoints, grpcstatus.Convert(err).Message())
 }
 
 // isServedByEtcd reports whether a migration is in progress and the call belongs to etcd's KV, Watch or Lease service.

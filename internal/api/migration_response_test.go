@@ -26,6 +26,8 @@ type fakeEtcd struct {
 	revisions chan int64
 }
 
+func (fakeEtcd) ProbeEndpoints(context.Context, []byte) error { return nil }
+
 func (e fakeEtcd) ForwardUnary(ctx context.Context, _ string, _ any, _ bool, _ int) (mem.BufferSlice, error) {
 	select {
 	case header := <-e.headers:

@@ -59,7 +59,7 @@ type Config struct {
 	Member  Member
 	Proxy   Proxy
 	// Etcd receives a member's calls during a migration.
-	Etcd CallForwarder
+	Etcd EtcdForwarder
 	// IsReopened reports that an earlier server of this process may have returned revisions of etcd.
 	IsReopened bool
 	// Forwarder is required with Proxy. A member uses it, if it is set, for the calls that it cannot serve.

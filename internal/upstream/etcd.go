@@ -144,6 +144,22 @@ func (e *Etcd) ForwardUnary(ctx context.Context, method string, request any, isI
 	return response, convertSizeError(convertError(ctx, err), maxResponseBytes)
 }
 
+// ProbeEndpoints fails unless a call reaches one of endpoints, which have the format of GetEndpoints.
+func (e *Etcd) ProbeEndpoints(ctx context.Context, endpoints []byte) error {
+	probe := &Etcd{GetEndpoints: func() []byte { return endpoints }, GetTLSConfig: e.GetTLSConfig}
+	defer probe.Close()
+	connection, err := probe.getConnection()
+	if err != nil {
+		return err
+	}
+	var receiver peer.Peer
+	_, err = pb.NewMaintenanceClient(connection).Status(ctx, &pb.StatusRequest{}, grpc.Peer(&receiver))
+	if receiver.Addr != nil {
+		return nil
+	}
+	return err
+}
+
 // ForwardStream is like Link.ForwardStream, but answers lease renewals only after the half-close of client.
 func (e *Etcd) ForwardStream(method string, client grpc.ServerStream) error {
 	e.relayOnce.Do(func() { e.relay = newWatchRelay(etcdWatchWindowBytes, e.dialEndpoint) })

@@ -1,6 +1,13 @@
 package migration_test
 
 import (
+	"encoding/pem"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -77,4 +84,27 @@ func TestSourceWithOldMemberIsRefused(t *testing.T) {
 	})
 	f.requireFailure("cutover", `has version "3.5.9", expected 3.5.13 or later`)
 	f.runCommand("abort")
+}
+
+func TestSourceThatMembersCannotReachIsRefused(t *testing.T) {
+	f := newFixture(t, 1)
+	f.copyOnce()
+	target, err := url.Parse(f.etcdEndpoints)
+	require.NoError(t, err)
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	relay := httputil.NewSingleHostReverseProxy(target)
+	relay.Transport = transport
+	// Only revctl has the authority of this address.
+	server := httptest.NewUnstartedServer(relay)
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	authorityPath := filepath.Join(t.TempDir(), "ca.pem")
+	require.NoError(t, os.WriteFile(authorityPath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	f.etcdEndpoints = server.URL
+	for _, name := range []string{"abort", "cutover", "follow"} {
+		f.requireFailure(name, "cannot connect to --from "+server.URL+", and keeps", "--from-cacert", authorityPath)
+		f.commitOperations(f.store, clientv3.OpPut("/key", name))
+	}
 }
