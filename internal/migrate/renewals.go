@@ -3,6 +3,7 @@ package migrate
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -22,6 +23,8 @@ const (
 	directStreamSampleCount = 10
 	directStreamDuration    = 3 * time.Second
 )
+
+var errContinuousStreams = errors.New("renewal streams have started continuously")
 
 // renewalStreamCounts holds the counters of LeaseKeepAlive streams of one member of etcd.
 type renewalStreamCounts struct{ startedCount, handledCount int }
@@ -44,7 +47,8 @@ func (s *session) checkDirectRenewals(ctx context.Context) error {
 				streamCounts[index], errs[index] = s.countOpenStreams(func() (renewalStreamCounts, error) {
 					return readStreamCounts(ctx, client, endpoint, member.ID)
 				})
-				if errs[index] == nil || slices.Contains(s.EtcdEndpoints, endpoint) && slices.Contains(member.ClientURLs, endpoint) {
+				if errs[index] == nil || errors.Is(errs[index], errContinuousStreams) ||
+					slices.Contains(s.EtcdEndpoints, endpoint) && slices.Contains(member.ClientURLs, endpoint) {
 					return
 				}
 			}
@@ -52,9 +56,13 @@ func (s *session) checkDirectRenewals(ctx context.Context) error {
 	}
 	checks.Wait()
 	for index, member := range response.Members {
-		if errs[index] != nil {
+		switch {
+		case errors.Is(errs[index], errContinuousStreams):
+			err = fmt.Errorf("cannot check whether clients renew leases directly on etcd member %s: %w; etcd remains the store, so repeat "+
+				"the cutover on a machine with less latency to etcd, or pause the clients that renew most leases", member.Name, errs[index])
+		case errs[index] != nil:
 			s.ReportProgress("Cannot check whether clients renew leases directly on etcd member %s: %v", member.Name, errs[index])
-		} else if streamCounts[index] > 0 {
+		case streamCounts[index] > 0:
 			err = fmt.Errorf("clients renew leases directly on etcd member %s (open LeaseKeepAlive streams: %d), and would keep locks that the "+
 				"new cluster releases; etcd remains the store, so move or stop those clients, and repeat the cutover", member.Name, streamCounts[index])
 		}
@@ -82,7 +90,7 @@ func (s *session) countOpenStreams(readCounts func() (renewalStreamCounts, error
 		previous = current
 	}
 	if err != nil || len(openCounts) == 0 {
-		return 0, cmp.Or(err, fmt.Errorf("renewal streams have started continuously for %s", s.RequestTimeout))
+		return 0, cmp.Or(err, fmt.Errorf("%w for %s", errContinuousStreams, s.RequestTimeout))
 	}
 	return slices.Min(openCounts), nil
 }

@@ -14,7 +14,7 @@
 
 **Wrong guess.** The refusal was first dismissed, because etcd does not report who renews a lease. The number of streams suffices.
 
-**What remains.** The check misses a client that opens a stream for each renewal, or reaches etcd only after the check. It cannot judge a member whose metrics are unreachable, or on which streams start without a pause, and prints a note: refusing would forbid a cutover with a minority down. `TestFencedEtcdConfirmsNoRenewal` is expected to fail. These options were considered for the remainder, and not built:
+**What remains.** The check misses a client that opens a stream for each renewal, or reaches etcd only after the check. It cannot judge a member whose metrics are unreachable, and prints a note: refusing would forbid a cutover with a minority down. `TestFencedEtcdConfirmsNoRenewal` is expected to fail. These options were considered for the remainder, and not built:
 
 | Option | Problem |
 |---|---|
