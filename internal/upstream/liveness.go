@@ -40,8 +40,8 @@ type livenessState struct {
 	hasStalled atomic.Bool
 	// hasTimedOut reports that the last call ended with rpctypes.ErrGRPCTimeout.
 	hasTimedOut atomic.Bool
-	// isProbeLate is set while a probe of waitForBarrier has been unanswered for stallTimeout.
-	isProbeLate atomic.Bool
+	// lateProbeCount counts the probes of waitForBarrier that have been unanswered for stallTimeout.
+	lateProbeCount atomic.Int64
 	// Only the receiver of the heartbeats uses completedBarrierID.
 	completedBarrierID uint64
 	// barrierCompleted gets an element when completedBarrierID rises. firstBarrierCompleted is closed at the first time.
@@ -120,7 +120,12 @@ func (s *Session) waitForBarrier() {
 	case <-state.barrierCompleted:
 		return
 	case <-time.After(stallTimeout):
-		s.sendBarrierProbe()
+		probeDuration := s.sendBarrierProbe()
+		if s.isProxy() {
+			ctx, cancel := context.WithCancel(s.Context)
+			defer cancel()
+			go s.repeatBarrierProbes(ctx, probeDuration)
+		}
 	case <-s.Context.Done():
 	}
 	if len(state.barrierCompleted) == 0 {
@@ -134,9 +139,22 @@ func (s *Session) waitForBarrier() {
 	state.isStalled.Store(false)
 }
 
-// sendBarrierProbe is sendProbe with maxLinkDelay, and maintains isProbeLate.
-func (s *Session) sendBarrierProbe() {
-	answered := make(chan struct{})
+// repeatBarrierProbes follows a probe that took probeDuration, until ctx ends. It stops at a late answer, which shows a
+// slow link: every further probe would be late too, and end the wait of writes that can still succeed.
+func (s *Session) repeatBarrierProbes(ctx context.Context, probeDuration time.Duration) {
+	for probeDuration < stallTimeout || probeDuration >= maxLinkDelay {
+		select {
+		case <-time.After(barrierInterval):
+			probeDuration = s.sendBarrierProbe()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// sendBarrierProbe is sendProbe with maxLinkDelay, and maintains lateProbeCount.
+func (s *Session) sendBarrierProbe() (probeDuration time.Duration) {
+	answered, startTime := make(chan struct{}), time.Now()
 	go func() {
 		defer close(answered)
 		s.sendProbe(maxLinkDelay)
@@ -144,10 +162,11 @@ func (s *Session) sendBarrierProbe() {
 	select {
 	case <-answered:
 	case <-time.After(stallTimeout):
-		s.liveness.isProbeLate.Store(true)
+		s.liveness.lateProbeCount.Add(1)
 		<-answered
-		s.liveness.isProbeLate.Store(false)
+		s.liveness.lateProbeCount.Add(-1)
 	}
+	return time.Since(startTime)
 }
 
 func (s *Session) recordBarrier(barrierID uint64) {

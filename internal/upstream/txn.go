@@ -101,7 +101,7 @@ func receiveResult(ctx context.Context, results <-chan txnResult) (result txnRes
 // unless it has stopped answering requests.
 func (s *Session) mayBeBehindLargeResults(id uint64, startTime time.Time) bool {
 	txns, state := &s.txns, s.state.Load()
-	mayProxyWait := state.GetHopCount() > 0 && state.GetLeaderId() != 0 && time.Since(startTime) < maxLinkDelay && !s.liveness.isProbeLate.Load()
+	mayProxyWait := state.GetHopCount() > 0 && state.GetLeaderId() != 0 && time.Since(startTime) < maxLinkDelay && s.liveness.lateProbeCount.Load() == 0
 	txns.mutex.Lock()
 	defer txns.mutex.Unlock()
 	return (len(txns.unsent) == 0 || id < txns.unsent[0].Id) && (mayProxyWait || time.Since(txns.largeResultTime) < txnTimeout)

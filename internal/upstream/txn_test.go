@@ -75,3 +75,53 @@ func TestSentTxnTimesOutIfProxyAnswersNoProbe(t *testing.T) {
 		require.Equal(t, txnTimeout, time.Since(startTime))
 	})
 }
+
+func TestSentTxnTimesOutIfProxyStopsAnsweringDuringBarrier(t *testing.T) {
+	const unanswered = time.Hour
+	for name, test := range map[string]struct {
+		// The first probe starts at stallTimeout. Those from 10 s on take laterProbeDuration.
+		earlierProbeDuration, laterProbeDuration time.Duration
+		txnDelay, expectedDuration               time.Duration
+	}{
+		"requests stop after an answer": {0, unanswered, 10 * time.Second, txnTimeout},
+		"first probe has expired":       {unanswered, unanswered, maxLinkDelay + 10*time.Second, txnTimeout},
+		"fast link":                     {0, 0, 10 * time.Second, maxLinkDelay},
+		"slow link":                     {2 * stallTimeout, 2 * stallTimeout, 10 * time.Second, maxLinkDelay},
+		"link becomes slow":             {0, 2 * stallTimeout, 10 * time.Second, maxLinkDelay},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				changeTime := time.Now().Add(10 * time.Second)
+				connection, err := grpc.NewClient("passthrough:proxy", grpc.WithTransportCredentials(insecure.NewCredentials()),
+					grpc.WithUnaryInterceptor(func(ctx context.Context, _ string, _, _ any, _ *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
+						probeDuration := test.laterProbeDuration
+						if time.Now().Before(changeTime) {
+							probeDuration = test.earlierProbeDuration
+						}
+						select {
+						case <-time.After(probeDuration):
+						case <-ctx.Done():
+						}
+						return ctx.Err()
+					}))
+				require.NoError(t, err)
+				defer connection.Close()
+				link, session := NewLink(Config{}), &Session{Context: t.Context(), connection: connection}
+				session.txns = txnStream{maxUnsentBytes: minUnsentBytes, wake: make(chan struct{}, 1), pending: map[uint64]chan<- txnResult{}}
+				session.state.Store(&deltapb.ServerState{LeaderId: 1, HopCount: 1})
+				link.current.Store(&sessionSlot{session: session})
+				go session.waitForBarrier()
+				go func() {
+					<-session.txns.wake
+					session.txns.takeBatch()
+				}()
+				time.Sleep(test.txnDelay)
+				session.recordReceive()
+				startTime := time.Now()
+				_, err = link.ExecuteTxn(t.Context(), nil)
+				require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
+				require.Equal(t, test.expectedDuration, time.Since(startTime))
+			})
+		})
+	}
+}
