@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,17 +14,22 @@ import (
 type monitoredConnection struct {
 	net.Conn
 	recordReceive func(byteCount int)
+	// isServerStopping extends the timeout to drainTimeout. Such a server completes its calls, but sends no heartbeats.
+	isServerStopping *atomic.Bool
 }
 
-func newMonitoredConnection(connection net.Conn, recordReceive func(byteCount int)) *monitoredConnection {
-	return &monitoredConnection{connection, recordReceive}
+func newMonitoredConnection(connection net.Conn, recordReceive func(byteCount int), isServerStopping *atomic.Bool) *monitoredConnection {
+	return &monitoredConnection{connection, recordReceive, isServerStopping}
 }
 
 // Read waits twice, because a deadline that passes during a pause of this process fails a read although data has arrived.
 func (c *monitoredConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.readWithTimeout(buffer, silenceTimeout/2)
 	if byteCount == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
-		return c.readWithTimeout(buffer, silenceTimeout/2)
+		byteCount, err = c.readWithTimeout(buffer, silenceTimeout/2)
+	}
+	if byteCount == 0 && errors.Is(err, os.ErrDeadlineExceeded) && c.isServerStopping.Load() {
+		return c.readWithTimeout(buffer, drainTimeout-silenceTimeout)
 	}
 	return byteCount, err
 }

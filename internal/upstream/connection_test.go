@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -29,7 +30,7 @@ func TestPauseOfTheReaderIsNotSilenceOfTheServer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		clientEnd, serverEnd := net.Pipe()
 		defer clientEnd.Close()
-		connection := newMonitoredConnection(&descheduledConnection{clientEnd, 2 * silenceTimeout}, func(int) {})
+		connection := newMonitoredConnection(&descheduledConnection{clientEnd, 2 * silenceTimeout}, func(int) {}, new(atomic.Bool))
 		go func() { _, _ = serverEnd.Write([]byte{0}) }()
 		_, err := connection.Read(make([]byte, 1))
 		require.NoError(t, err)

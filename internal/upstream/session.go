@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -61,6 +62,8 @@ type Session struct {
 	callCount atomic.Int64
 	// isIntermediate is that flag of the last heartbeat.
 	isIntermediate atomic.Bool
+	// isServerStopping reports that a graceful stop has ended the heartbeats.
+	isServerStopping atomic.Bool
 }
 
 // openSession returns once the server has reported its state. The session ends at the latest with ctx.
@@ -110,6 +113,7 @@ func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, err
 				err = errLeaderLost // The server forwards only a call that starts while it has no leader.
 			}
 		}
+		session.isServerStopping.Store(errors.Is(err, rpctypes.ErrGRPCStopped))
 		session.endSession(err)
 	}()
 	return session, nil
@@ -191,5 +195,5 @@ func (l *Link) dialServer(ctx context.Context, session *Session) (connection net
 		l.receivedBytes.Add(float64(byteCount))
 		session.recordReceive()
 		l.recordLeaderTime(session)
-	}), nil
+	}, &session.isServerStopping), nil
 }
