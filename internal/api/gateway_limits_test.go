@@ -197,3 +197,17 @@ func TestGatewayRefusesForwardedListOfTooManySmallKeys(t *testing.T) {
 	require.Equal(t, http.StatusTooManyRequests, recorder.Code)
 	require.Contains(t, recorder.Body.String(), "range response needs more than 16 MiB of memory")
 }
+
+func TestGatewayRefusesBodyOnlyBeforeItsWriteIsProposed(t *testing.T) {
+	server := startTestServer(t, api.Config{})
+	server.backend.isLeaderUnreachable.Store(true)
+	putKey := func(trailingBytes int) string {
+		recorder, body := httptest.NewRecorder(), `{"key":"YQ=="}`+strings.Repeat("x", trailingBytes)
+		server.Gateway.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/v3/kv/put", strings.NewReader(body)))
+		return recorder.Body.String()
+	}
+	require.Contains(t, putKey(8<<20), "request is too large")
+	require.Zero(t, server.backend.queuedProposalCount.Load())
+	require.Contains(t, putKey(100<<10), "request timed out")
+	require.EqualValues(t, 1, server.backend.queuedProposalCount.Load())
+}

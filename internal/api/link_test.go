@@ -388,3 +388,27 @@ func TestTxnWaitsBeyondTimeoutForResultBehindLargeOnes(t *testing.T) {
 	}
 	writers.Wait()
 }
+
+func TestForwardedCallsOfOneConnectionKeepItsIdentity(t *testing.T) {
+	t.Skip("expected failure: a member forgets a forwarded client between its calls, so each call is last in every queue")
+	serving := startTestServer(t, api.Config{})
+	forwarding, _ := startForwardingServer(t, serving.listenForPeers(t))
+	var identities []*admission.Client
+	for range 20 {
+		_, err := forwarding.kv.Put(forwarding.ctx, &pb.PutRequest{Key: []byte("a")})
+		require.NoError(t, err)
+		identities = append(identities, admission.GetClient(*serving.backend.lastCaller.Load()))
+	}
+	require.Len(t, slices.Compact(identities), 1)
+}
+
+func TestSerializableRangeStreamOfProxyNeedsNoQuorum(t *testing.T) {
+	t.Skip("expected failure: a forwarded RangeStream is always a default read")
+	member := startTestServer(t, api.Config{})
+	proxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: startLinkToAny(t, member)})
+	member.backend.isLeaderUnreachable.Store(true)
+	stream, err := proxy.kv.RangeStream(proxy.ctx, &pb.RangeRequest{Key: []byte("a"), Serializable: true})
+	require.NoError(t, err)
+	_, err = stream.Recv()
+	require.NoError(t, err)
+}

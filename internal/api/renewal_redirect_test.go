@@ -389,3 +389,11 @@ func TestFallbackRenewsWhileProposalBlocks(t *testing.T) {
 	suspendCommits(t, member)
 	require.NoError(t, renewOnNewStream(member))
 }
+
+func TestRepeatedRenewalDoesNotWaitForConnectingFallback(t *testing.T) {
+	t.Skip("expected failure: a repeated renewal waits for the proxy's second connection, although the first one works")
+	link := startLinkToAny(t, startServerWithLease(t, api.Config{}, 1))
+	proxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: link, Renewer: link.NewRenewer(), FallbackRenewer: &silentRenewer{}})
+	proxy.ctx = metadata.AppendToOutgoingContext(proxy.ctx, grpcserver.RepeatedRenewalKey, "true")
+	require.NoError(t, renewOnNewStream(proxy))
+}

@@ -291,3 +291,45 @@ func TestRenewalThatTwoStreamsAnswerHasOneResult(t *testing.T) {
 	require.EqualValues(t, 1, receiveMemberID(t, startRenewal(t, renewer)))
 	require.Empty(t, results)
 }
+
+// droppingConnection discards what it is to send while dropsRequests is set.
+type droppingConnection struct {
+	net.Conn
+	dropsRequests *atomic.Bool
+}
+
+func (c droppingConnection) Write(buffer []byte) (int, error) {
+	if c.dropsRequests.Load() {
+		return len(buffer), nil
+	}
+	return c.Conn.Write(buffer)
+}
+
+func TestProxyWhoseRequestsAreLostEndsStreamWithUnansweredRenewal(t *testing.T) {
+	t.Skip("expected failure: a proxy holds renewals for as long as it receives heartbeats that name a leader")
+	member := startServerWithLease(t, api.Config{}, 1)
+	var dropsRequests atomic.Bool
+	link, _ := startLink(t, upstream.Config{Dial: func(ctx context.Context, endpoint url.URL) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, "tcp", endpoint.Host)
+		return droppingConnection{connection, &dropsRequests}, err
+	}}, member.getAddress())
+	proxy := startProxyOnLink(t, link)
+	dropsRequests.Store(true)
+	requireRedirect(t, proxy)
+}
+
+func TestChainOfProxiesAddsOneCopyOfFailedRenewalPerHop(t *testing.T) {
+	t.Skip("expected failure: each proxy repeats a failed renewal on its other connection, whatever the next proxy has tried")
+	const proxyCount = 3
+	member := startServerWithLease(t, api.Config{}, 1)
+	last := member
+	for range proxyCount {
+		last, _ = startRenewingProxy(t, last)
+	}
+	member.backend.isOverloaded.Store(true)
+	stream := last.openRenewalStream(t)
+	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: renewedLeaseID}))
+	_, err := stream.Recv()
+	require.Equal(t, codes.ResourceExhausted, grpcstatus.Code(err))
+	require.LessOrEqual(t, int(member.backend.refusalCount.Load()), proxyCount+1)
+}
