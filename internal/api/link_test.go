@@ -390,7 +390,6 @@ func TestTxnWaitsBeyondTimeoutForResultBehindLargeOnes(t *testing.T) {
 }
 
 func TestForwardedCallsOfOneConnectionKeepItsIdentity(t *testing.T) {
-	t.Skip("expected failure: a member forgets a forwarded client between its calls, so each call is last in every queue")
 	serving := startTestServer(t, api.Config{})
 	forwarding, _ := startForwardingServer(t, serving.listenForPeers(t))
 	var identities []*admission.Client

@@ -48,6 +48,22 @@ type client struct {
 	unreadBytes atomic.Int64
 }
 
+// identityGenerationSize bounds each map of an identityCache.
+const identityGenerationSize = 4096
+
+// identityCache keeps the identities of forwarded clients between their calls, because a new identity is last in every
+// queue. A member does not report the end of a client's connection, so the least recently used ones are dropped.
+type identityCache struct{ current, previous map[string]*admission.Client }
+
+func (c *identityCache) getOrAddIdentity(forwardedID string, newIdentity *admission.Client) *admission.Client {
+	identity := cmp.Or(c.current[forwardedID], c.previous[forwardedID], newIdentity)
+	if c.current == nil || len(c.current) == identityGenerationSize {
+		c.current, c.previous = map[string]*admission.Client{}, c.current
+	}
+	c.current[forwardedID] = identity
+	return identity
+}
+
 func (c *connection) newClient(forwardedID string) *client {
 	server, memory, identity := c.server, c.server.config.Memory, admission.NewClient()
 	ctx := peer.NewContext(context.Background(), &peer.Peer{Addr: c.accepted.RemoteAddr(), LocalAddr: c.accepted.LocalAddr()})
@@ -55,6 +71,8 @@ func (c *connection) newClient(forwardedID string) *client {
 	if c.socket.IsFromGateway {
 		identity = cmp.Or(findGatewayClient(forwardedID), identity)
 		reservedCalls = &quota{total: &server.streamCount, guaranteed: guaranteedHandlerCount}
+	} else if forwardedID != "" {
+		identity = c.forwardedIdentities.getOrAddIdentity(forwardedID, identity)
 	}
 	return &client{
 		ctx: admission.WithClient(ctx, identity), identity: identity, forwardedID: forwardedID, reservedCalls: reservedCalls,

@@ -56,9 +56,11 @@ type connection struct {
 	callCount         int
 	unaryHandlerCount int
 	forwardedClients  map[string]*client
-	pings             pingState
-	reservedCalls     quota // The calls of Config.ReservedMethod beyond their client's quota of streams.
-	congestion        congestionState
+	// forwardedIdentities outlasts the elements of forwardedClients.
+	forwardedIdentities identityCache
+	pings               pingState
+	reservedCalls       quota // The calls of Config.ReservedMethod beyond their client's quota of streams.
+	congestion          congestionState
 
 	// output holds the frames for the next write. framer appends to it.
 	output        outputQueue
