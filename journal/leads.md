@@ -8,19 +8,12 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | Erasure | Nobody has searched the disks after an hourly erasure at full size. A storm of 66 minutes with 2 million objects, 4,000 writes/s and a window of 10 minutes passed its time with every event verified, and a delivery p99 of 8 ms afterwards |
 | Log | A kill inside a header or marker that spans two pages may still leave the log unverified |
 | | A cluster that has just grown from one voter has a sole voter's checkpoint for about 2 s, in which log damage would prevent the start although peers have the data |
-| Time | Stale clock state behind a one-way link may let a later fast clock date the log in the future |
 | Snapshots | A paused source may delay a fetch by about 45 s |
-| Leases | A proxy has no timeout of its own for a second connection that reaches a leader and does not answer. A failed repeated renewal loses its mark, so failures may double at each hop |
-| | A chain lost leases of 3 s when its healthy proxy was 200 ms from its member, with TLS. A proxy of `b848b8a` never leaves a member that cannot send |
-| Gateway | `writeGatewayError` prefers the refusal of a body to the call's error, which must never hide an unknown outcome |
-| Forwarding | A member's forwarded clients probably lose their turns, as [the gateway's did](bugs/gateway-clients-share-quotas.md) |
-| Migration | If renewal streams start continuously, `cutover` only warns, and would miss a direct client. `cutover` and `abort` replicate `--from` before they know that the members reach it |
 | Rewinds | The repetition of an interrupted undelete with surviving ReplicaSets has no delay and no barrier. Eight runs showed no harm |
 | | An undelete without keys ignores dependents that were created after the owner's deletion, and a CRD that the garbage collector has not yet discovered. If the deleted object is what blocks the collector, it waits for 5 minutes without output |
 | | `readBoundSource` may take a claim of a later StatefulSet with the same name. `--skip-conflicts` may write the claims of a StatefulSet that is a conflict. After 2 million unrelated writes, one dry run of a Namespace's undelete took 9.6 s instead of 2.5 s, probably in `readMissingReferences` |
 | | After `snapshot restore`, a kube-controller-manager that keeps running may still cache revived owners as absent |
-| Proxy | A serializable RangeStream through a proxy seems to become a default read. A write that takes over 2 s may fail at its member's graceful stop. A read-only Txn once failed after 9 s instead of 7, with `--election-timeout 5000` |
-| | At `33f915e`, streams through proxies were 35 to 50 s behind after a power loss, and a member with an old disk took 35 s to become ready. Neither was profiled |
+| Proxy | At `33f915e`, streams through proxies were 35 to 50 s behind after a power loss, and a member with an old disk took 35 s to become ready. Neither was profiled |
 
 Almost every tester of a fix has found a further bug, often a regression of that fix. Most were in the timing of lease renewals and in rewinds of held rollouts.
 
@@ -36,3 +29,5 @@ Almost every tester of a fix has found a further bug, often a regression of that
 | A range deletion that had timed out was applied twice | The checker gave an ambiguous revision to the later of two calls. That rule produced 18 and 22 false duplicates in two runs, and a checker with unique markers found none among 7,649 applied writes with an unknown outcome. The first record was not saved |
 | Renewals of expired leases under the fence make unrelated leases expire, also on etcd | The harness starved the processes: it read `/proc/net/tcp` for each connection. Without that, nine runs lost nothing |
 | Overlapping purges and crashes leave a value on a disk | Searches after 97 such purges found none, at a small size |
+| `writeGatewayError` hides an unknown outcome behind the refusal of a body | A unary body is read completely before its call, and a refused one is never sent: `TestGatewayRefusesBodyOnlyBeforeItsWriteIsProposed` |
+| A proxy of `b848b8a` never leaves a member that cannot send | That is a [fixed bug](bugs/proxy-stays-on-member-that-cannot-serve.md) of that release. Its put timed out, and a current proxy changed its member |

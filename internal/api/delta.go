@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
@@ -18,8 +19,14 @@ import (
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
-// barrierRetryDelay separates the attempts of a subscription's barrier, which fail at once without a leader.
-const barrierRetryDelay = 50 * time.Millisecond
+const (
+	// barrierRetryDelay separates the attempts of a subscription's barrier, which fail at once without a leader.
+	barrierRetryDelay = 50 * time.Millisecond
+	// barrierOverlapDelay is the time after which a proxy starts a subscription's next barrier beside an incomplete
+	// one. Waiting for that one would double the latency at each proxy of a chain.
+	barrierOverlapDelay        = 50 * time.Millisecond
+	maxOverlappingBarrierCount = 32
+)
 
 // deltaServer implements deltapb.DeltaServer.
 type deltaServer struct {
@@ -121,8 +128,9 @@ func (s *deltaServer) Subscribe(stream deltapb.Delta_SubscribeServer) error {
 
 func (s *deltaServer) newSubscribeReceiver(ctx context.Context, stream deltapb.Delta_SubscribeServer) func() (watchRequest[subscribeRequest], error) {
 	var previous *deltapb.SubscribeRequest
+	receiveRequest := stream.Recv
 	return func() (received watchRequest[subscribeRequest], err error) {
-		request, err := stream.Recv()
+		request, err := receiveRequest()
 		if err != nil {
 			return received, err
 		}
@@ -130,6 +138,9 @@ func (s *deltaServer) newSubscribeReceiver(ctx context.Context, stream deltapb.D
 		received.needsSync = previous == nil || request.SyncId > previous.SyncId || request.Selection != nil
 		if previous == nil && s.Proxy != nil && request.Selection == nil && request.SyncId == 0 && request.StartRevision == 0 {
 			received.needsSync = !s.probeUpstream(ctx)
+		}
+		if previous == nil && s.Proxy != nil {
+			receiveRequest = combineSubscribeRequests(stream)
 		}
 		previous = request
 		if request.Selection != nil {
@@ -185,30 +196,44 @@ func (s *subscriber) handleRequest(request subscribeRequest) (err error) {
 }
 
 func (s *subscriber) runBarriers(ctx context.Context) {
-	waitForBarrier := s.Backend.WaitForReadIndex
+	waitForBarrier, maxRunningCount := s.Backend.WaitForReadIndex, 1
 	if s.Proxy != nil {
 		// A retry would wait for the whole backlog again, so no barrier would complete while the lag exceeds the timeout.
-		waitForBarrier = s.Proxy.WaitForBarrier
+		waitForBarrier, maxRunningCount = s.Proxy.WaitForBarrier, maxOverlappingBarrierCount
 	}
-	for {
+	slots := semaphore.NewWeighted(int64(maxRunningCount))
+	for slots.Acquire(ctx, 1) == nil {
 		select {
 		case <-s.barrierRequests:
 		case <-ctx.Done():
 			return
 		}
-		barrierID := s.requestedBarrierID.Load()
-		for waitForBarrier(ctx) != nil {
-			select {
-			case <-time.After(barrierRetryDelay):
-			case <-ctx.Done():
-				return
-			}
-		}
+		done := make(chan struct{})
+		go func() {
+			s.confirmBarrier(ctx, waitForBarrier)
+			slots.Release(1)
+			close(done)
+		}()
 		select {
-		case s.confirmedBarriers <- barrierID:
+		case <-done:
+		case <-time.After(barrierOverlapDelay):
+		}
+	}
+}
+
+// confirmBarrier confirms the barrier ids that were requested before the call.
+func (s *subscriber) confirmBarrier(ctx context.Context, waitForBarrier func(context.Context) error) {
+	barrierID := s.requestedBarrierID.Load()
+	for waitForBarrier(ctx) != nil {
+		select {
+		case <-time.After(barrierRetryDelay):
 		case <-ctx.Done():
 			return
 		}
+	}
+	select {
+	case s.confirmedBarriers <- barrierID:
+	case <-ctx.Done():
 	}
 }
 

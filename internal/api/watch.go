@@ -274,7 +274,7 @@ func (c *watchCall) reportReadError(err error) error {
 // receiveWatchRequest is the argument of receiveWatchRequests.
 func (p watchProtocol) receiveWatchRequest() (watchRequest[*pb.WatchRequest], error) {
 	request, err := p.receiveRequest()
-	received := watchRequest[*pb.WatchRequest]{request: request, needsSync: true}
+	received := watchRequest[*pb.WatchRequest]{request: request, needsSync: request.GetCancelRequest() == nil}
 	if request.GetCreateRequest() != nil {
 		received.ranges = kv.NewRangeSet(watch.ParseRange(request.GetCreateRequest()))
 	}

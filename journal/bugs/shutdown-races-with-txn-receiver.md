@@ -8,6 +8,6 @@
 
 **Fix.** The goroutine takes the channel as a parameter.
 
-**Search.** No other variable that is set to nil outside tests is captured by a goroutine.
+**Search.** No other variable that is set to nil outside tests is captured by a goroutine. Servers built with the race detector reported nothing in five runs of `cmd/revstore` and one of the backup, client, failure, migration, revctl and upgrade tests.
 
 **Test.** `TestShutdownEndsReceiverOfTxnStream` in `internal/api` finds the blocked goroutine on every run.

@@ -1,0 +1,37 @@
+package api
+
+import (
+	"cmp"
+
+	"github.com/voskar-cloud/revstore/api/deltapb"
+)
+
+// combineSubscribeRequests receives the requests after the first one until the stream ends. The returned function
+// replaces stream.Recv, and combines all requests since its last call, so that a proxy synchronizes once for them.
+func combineSubscribeRequests(stream deltapb.Delta_SubscribeServer) func() (*deltapb.SubscribeRequest, error) {
+	pending := make(chan *deltapb.SubscribeRequest, 1)
+	var endErr error
+	go func() {
+		defer close(pending)
+		for {
+			request, err := stream.Recv()
+			if err != nil {
+				endErr = err
+				return
+			}
+			select {
+			case earlier := <-pending:
+				request.Selection = cmp.Or(request.Selection, earlier.Selection)
+				request.SyncId, request.BarrierId = max(request.SyncId, earlier.SyncId), max(request.BarrierId, earlier.BarrierId)
+			default:
+			}
+			pending <- request
+		}
+	}()
+	return func() (*deltapb.SubscribeRequest, error) {
+		if request, isOpen := <-pending; isOpen {
+			return request, nil
+		}
+		return nil, endErr
+	}
+}
