@@ -25,7 +25,9 @@ type entry struct {
 }
 
 func (s *Store) newVersionEntry(ctx context.Context, version *historypb.Version) *entry {
-	return s.newEntry(ctx, &mvccpb.KeyValue{Key: version.GetKey(), Value: version.GetValue(), ModRevision: version.GetRevision()})
+	return s.newEntry(ctx, &mvccpb.KeyValue{
+		Key: version.GetKey(), Value: version.GetValue(), CreateRevision: version.GetCreateRevision(), ModRevision: version.GetRevision(),
+	})
 }
 
 func (s *Store) newEntry(ctx context.Context, keyValue *mvccpb.KeyValue) *entry {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -94,6 +95,7 @@ func (p *Plan) collectReplicaClaims(ctx context.Context, steps []*Step) (claims 
 	}
 	e, stepsByKey := p.newEvaluation(), indexSteps(steps)
 	var replicaClaims []*Step
+	setsByClaimKey := map[string]*Step{}
 	for _, set := range steps {
 		if set.Ref.Path != pathStatefulSets || set.source.getObject() == nil {
 			continue
@@ -113,6 +115,7 @@ func (p *Plan) collectReplicaClaims(ctx context.Context, steps []*Step) (claims 
 				return nil, err
 			}
 			for _, claim := range found {
+				setsByClaimKey[claim.Key] = set
 				if selected := stepsByKey[claim.Key]; selected != nil {
 					// The selected claims of a deleted StatefulSet are recreated, so that their volumes can be restored afterwards.
 					selected.requiresVolume = selected.requiresVolume || live != nil
@@ -132,13 +135,13 @@ func (p *Plan) collectReplicaClaims(ctx context.Context, steps []*Step) (claims 
 		err = p.readLastOwners(ctx, claims)
 	}
 	for index := 0; index < len(replicaClaims) && err == nil; index++ {
-		err = e.adaptReplicaClaim(ctx, replicaClaims[index], stepsByKey)
+		err = e.adaptReplicaClaim(ctx, replicaClaims[index], setsByClaimKey[replicaClaims[index].Key], stepsByKey)
 	}
 	return slices.DeleteFunc(claims, func(claim *Step) bool { return claim.source == nil && !claim.isFinal }), cmp.Or(e.err, err)
 }
 
 // adaptReplicaClaim skips a deleted claim that has been replaced, and selects the source of one that is absent.
-func (e *evaluation) adaptReplicaClaim(ctx context.Context, claim *Step, stepsByKey map[string]*Step) error {
+func (e *evaluation) adaptReplicaClaim(ctx context.Context, claim, set *Step, stepsByKey map[string]*Step) error {
 	if live := e.getLive(ctx, claim.Key); live != nil {
 		isReplaced := claim.sourceUID != "" && live.object != nil && !isSameObject(claim.sourceUID, live.object.metadata.GetUID())
 		keepsLive := e.request.Undelete || claim.cascadeOwner != nil
@@ -151,7 +154,7 @@ func (e *evaluation) adaptReplicaClaim(ctx context.Context, claim *Step, stepsBy
 		return nil
 	}
 	if !e.request.Undelete && !claim.isFinal && (claim.source == nil || isUnboundClaim(claim.source)) {
-		if err := e.readBoundSource(ctx, claim); err != nil {
+		if err := e.readBoundSource(ctx, claim, set); err != nil {
 			return err
 		}
 	}
@@ -170,9 +173,9 @@ func getVolumeRef(claim Ref, version *entry) Ref {
 	return Ref{Prefix: claim.Prefix, Path: pathVolumes, Name: convertEntry[corev1.PersistentVolumeClaim](version).Spec.VolumeName}
 }
 
-// readBoundSource sets the source to the last intact version of the first bound claim that was deleted after
+// readBoundSource sets the source to the last intact version of the first bound claim of set that was deleted after
 // claim.readRevision, if any. Claims are created and bound after the version of the StatefulSet that adds their replicas.
-func (p *Plan) readBoundSource(ctx context.Context, claim *Step) error {
+func (p *Plan) readBoundSource(ctx context.Context, claim, set *Step) error {
 	var candidates []*Step
 	options := client.ListOptions{MinRevision: claim.readRevision + 1, DeletionsOnly: true}
 	for version, err := range p.store.listChanges(ctx, Selection{Keys: client.SelectKey(claim.Key)}, options) {
@@ -191,8 +194,23 @@ func (p *Plan) readBoundSource(ctx context.Context, claim *Step) error {
 	if _, err := p.readSources(ctx, candidates, false); err != nil {
 		return err
 	}
-	if index := slices.IndexFunc(candidates, func(step *Step) bool { return step.source != nil && !isUnboundClaim(step.source) }); index >= 0 {
-		*claim = *candidates[index]
+	candidates = slices.DeleteFunc(candidates, func(step *Step) bool { return step.source == nil || isUnboundClaim(step.source) })
+	for _, candidate := range candidates {
+		// A claim that was created and deleted while set was absent belongs to a later StatefulSet with the same name.
+		for _, revision := range []int64{max(candidate.source.CreateRevision, set.readRevision), candidate.readRevision} {
+			found, err := p.store.selectStore(revision).readKeys(ctx, clientv3.OpGet(set.Key, clientv3.WithRev(revision)))
+			if err != nil {
+				return err
+			}
+			if version := p.store.newEntry(ctx, found[0]); version != nil && (version.object == nil || isSameObject(version.object.metadata.GetUID(), set.sourceUID)) {
+				*claim = *candidate
+				return nil
+			}
+		}
+	}
+	if len(candidates) > 0 && claim.source == nil {
+		claim.setAction(ActionSkip, "created after the deletion of %s, which gets an empty claim; a later revision restores it with its own StatefulSet", set.Ref)
+		claim.isFinal = true
 	}
 	return nil
 }

@@ -173,6 +173,18 @@ func TestUndeleteCoversClaimsDeletedBeforeStatefulSet(t *testing.T) {
 	requireDecision(t, f.makePlan(keys, undelete), kube.ActionSkip, "the name now belongs to another object")
 }
 
+func TestUndeleteAfterForegroundDeletionOmitsClaimOfEarlierStatefulSet(t *testing.T) {
+	f := startFixture(t)
+	f.putReplicaClaim(1, "")
+	f.deletePrefix(replicaClaimPrefix)
+	f.putScaledStatefulSet(2)
+	set := readObject[*appsv1.StatefulSet](f, statefulSetKey)
+	set.DeletionTimestamp = new(metav1.Unix(1, 0))
+	f.putObject(statefulSetKey, set)
+	f.deletePrefix(statefulSetKey)
+	require.Equal(t, []string{"create statefulset/db"}, listDecisions(f.makePlan(client.SelectKey(statefulSetKey), undelete)))
+}
+
 func TestRestoreOfScaleDownCoversClaims(t *testing.T) {
 	f := startFixture(t)
 	podOwner := metav1.OwnerReference{APIVersion: "v1", Kind: "Pod", Name: "db-1", UID: "uid-db-1"}
@@ -316,6 +328,38 @@ func TestRestoreCoversClaimBoundAfterRevision(t *testing.T) {
 				require.Nil(t, claim.DeletionTimestamp)
 			})
 		}
+	}
+}
+
+func (f *fixture) putLaterStatefulSet() {
+	f.putObject(statefulSetKey, &appsv1.StatefulSet{ObjectMeta: metav1.ObjectMeta{Name: "db", Namespace: "shop", UID: "later"}})
+}
+
+func TestRestoreSkipsClaimOfLaterStatefulSet(t *testing.T) {
+	for name, test := range map[string]struct {
+		// creationIndex is that of the write which the creation of the claim precedes.
+		creationIndex  int
+		expectedAction string
+	}{"inherited": {0, "create"}, "created in advance": {1, "skip"}, "created by the controller": {2, "skip"}} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			f.putReplicaVolume(nil)
+			request := kube.Request{Revision: f.putScaledStatefulSet(2)}
+			deleteSet := func() { f.deletePrefix(statefulSetKey) }
+			for index, writeSet := range []func(){deleteSet, f.putLaterStatefulSet, deleteSet} {
+				if index == test.creationIndex {
+					f.putReplicaClaim(1, "disk")
+				}
+				writeSet()
+			}
+			claim := readObject[*corev1.PersistentVolumeClaim](f, replicaClaimPrefix+"1")
+			claim.DeletionTimestamp = new(metav1.Unix(1, 0))
+			f.putObject(replicaClaimPrefix+"1", claim)
+			f.deletePrefix(replicaClaimPrefix)
+			for _, plan := range f.makeStatefulSetPlans(request) {
+				require.ElementsMatch(t, []string{test.expectedAction + " persistentvolumeclaim/data-db-1", "create statefulset/db"}, listDecisions(plan))
+			}
+		})
 	}
 }
 
