@@ -48,6 +48,8 @@ type ownerGraph struct {
 	// renewedUIDs has an element under getUIDPrefix for each deleted owner that is still absent. It is a UID of that
 	// owner that only a live dependent shows, because the owner's versions have expired, or else empty.
 	renewedUIDs map[types.UID]types.UID
+	// orphanReplicaSetRevisions holds, by namespace, the highest ModRevision of the live ReplicaSets without a controller.
+	orphanReplicaSetRevisions map[string]int64
 }
 
 // inspectCollector sets hadDependents in steps, and returns a conflict or an adoption for each object whose deletion, as
@@ -63,7 +65,7 @@ func (p *Plan) inspectCollector(ctx context.Context, steps []*Step) ([]*Step, er
 	graph := &ownerGraph{
 		byOwner: map[types.UID][]*liveDependent{}, byUsageKey: map[string][]*liveDependent{},
 		isAbsent: map[types.UID]bool{}, lastReferences: map[types.UID]int64{}, orphanUIDs: map[types.UID]types.UID{},
-		orphanPods: map[string][]*entry{}, renewedUIDs: map[types.UID]types.UID{},
+		orphanPods: map[string][]*entry{}, renewedUIDs: map[types.UID]types.UID{}, orphanReplicaSetRevisions: map[string]int64{},
 	}
 	for _, step := range steps {
 		for _, uid := range step.ownerUIDs {
@@ -95,6 +97,10 @@ func (p *Plan) inspectCollector(ctx context.Context, steps []*Step) ([]*Step, er
 	for _, owner := range owners {
 		if uid := graph.renewedUIDs[getUIDPrefix(owner.sourceUID)]; uid != "" && owner.lastUID == owner.sourceUID {
 			owner.lastUID, graph.isAbsent[uid] = uid, true
+		}
+		// An interrupted restore may have removed the references of its ReplicaSets, which the controller must see first.
+		if graph.orphanReplicaSetRevisions[owner.Ref.Namespace] > owner.deletionRevision && owner.getRolloutRecordPath() == pathReplicaSets {
+			owner.isHeld = true
 		}
 		// checkOwners keeps a Job's reference to its recreated CronJob only if that has a new UID.
 		owner.hadDependents = graph.hadDependents(owner) || len(owner.interruptedJobs) > 0
@@ -181,6 +187,9 @@ func (g *ownerGraph) addLiveObject(plan *Plan, live *entry) {
 	}
 	if ref.Path == pathPods && metav1.GetControllerOfNoCopy(metadata) == nil && isFinalPhase(convertEntry[corev1.Pod](live).Status.Phase) {
 		g.orphanPods[ref.Namespace] = append(g.orphanPods[ref.Namespace], live)
+	}
+	if ref.Path == pathReplicaSets && metav1.GetControllerOfNoCopy(metadata) == nil {
+		g.orphanReplicaSetRevisions[ref.Namespace] = max(g.orphanReplicaSetRevisions[ref.Namespace], live.ModRevision)
 	}
 	if uid := types.UID(metadata.GetLabels()[batchv1.ControllerUidLabel]); uid != "" && ref.Path == pathPods && len(metadata.GetOwnerReferences()) == 0 {
 		g.orphanUIDs[getUIDPrefix(uid)] = uid

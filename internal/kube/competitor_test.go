@@ -2,6 +2,7 @@ package kube_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -70,6 +71,22 @@ func TestSurvivingReplicaSetLosesItsOwnerBeforeDelay(t *testing.T) {
 	require.Equal(t, []string{"update replicaset/web-1", "create deployment/web"}, listDecisions(plan))
 	f.requireDelayedWrite(plan, 1, 2)
 	require.Empty(t, readObject[*appsv1.ReplicaSet](f, replicaSetKey).OwnerReferences)
+}
+
+func TestRepeatedUndeleteDelaysDeploymentOfSurvivingReplicaSet(t *testing.T) {
+	f := startFixture(t)
+	keys := client.SelectKey(deploymentKey)
+	f.putHeldDeployment()
+	f.deletePrefix(deploymentKey)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	require.ErrorIs(t, f.makePlan(keys, undelete).Apply(ctx, func(kube.Progress) { cancel() }), context.Canceled)
+	requireDecision(t, f.makePlan(keys, undelete), kube.ActionCreate, "so that its controller has seen its replicasets")
+	f.restoreKey(deploymentKey, undelete)
+
+	// As after an orphan deletion, the ReplicaSet has lost its owner before this deletion.
+	f.deletePrefix(deploymentKey)
+	require.NotContains(t, strings.Join(f.makePlan(keys, undelete).Steps[0].Details, ""), "its replicasets")
 }
 
 func TestUndeleteFindsReplicaSetAfterUndoOfInterruptedUndelete(t *testing.T) {
