@@ -141,7 +141,9 @@ func (p *Plan) listPossibleDependents(steps []*Step) (candidates []*Step) {
 			object.modRevision = replacement.getModRevision() // The collector acts on the version that the plan writes.
 		}
 		mayOwn := func(owner *Step) bool {
-			return object.modRevision > owner.source.CreateRevision && (owner.deletionRevision == 0 || object.createRevision < owner.deletionRevision)
+			// An operator with a stale cache can create a dependent after the deletion of its custom resource.
+			return object.modRevision > owner.source.CreateRevision &&
+				(owner.deletionRevision == 0 || object.createRevision < owner.deletionRevision || owner.Ref.isCustom())
 		}
 		if slices.ContainsFunc(ownersByNamespace[""], mayOwn) || slices.ContainsFunc(ownersByNamespace[object.ref.Namespace], mayOwn) {
 			candidates = append(candidates, &Step{Key: key, Ref: object.ref})

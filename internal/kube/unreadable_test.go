@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	appsv1 "k8s.io/api/apps/v1"
 	coordinationv1 "k8s.io/api/coordination/v1"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
@@ -76,20 +78,24 @@ func TestUndeleteRefusesOwnerBesideLaterEncryptedClaim(t *testing.T) {
 	requireDecision(t, f.makePlan(client.SelectKey(key), undelete), kube.ActionConflict, "the owners of persistentvolumeclaim/data cannot be read")
 }
 
-// undeleteBesideEncryptedSecret acts as a garbage collector that calls processSecret between the two barriers.
 func (f *fixture) undeleteBesideEncryptedSecret(processSecret func()) error {
-	const leaseBarrierPrefix = "/registry/leases/kube-system/revctl-barrier-"
-	f.putObject("/registry/leases/kube-system/kube-controller-manager", &coordinationv1.Lease{Spec: coordinationv1.LeaseSpec{LeaseDurationSeconds: new(int32(3600))}})
 	f.putObject(deploymentKey, newDeployment("web:1", 1))
 	f.putValue(ownedSecretKey, encryptedValue)
 	f.deletePrefix(deploymentKey)
-	plan, result := f.makePlan(client.SelectKey(deploymentKey), undelete), make(chan error, 1)
+	return f.undeleteWithCollector(deploymentKey, processSecret)
+}
+
+// undeleteWithCollector acts as a garbage collector that calls processSecret between the two barriers.
+func (f *fixture) undeleteWithCollector(ownerKey string, processSecret func()) error {
+	const leaseBarrierPrefix = "/registry/leases/kube-system/revctl-barrier-"
+	f.putObject("/registry/leases/kube-system/kube-controller-manager", &coordinationv1.Lease{Spec: coordinationv1.LeaseSpec{LeaseDurationSeconds: new(int32(3600))}})
+	plan, result := f.makePlan(client.SelectKey(ownerKey), undelete), make(chan error, 1)
 	go func() { result <- f.applyPlan(plan) }()
 	for _, processBacklog := range []func(){func() {}, processSecret} {
 		for f.countKeys(leaseBarrierPrefix) == 0 && len(result) == 0 {
 			time.Sleep(10 * time.Millisecond)
 		}
-		require.Zero(f.t, f.countKeys(deploymentKey))
+		require.Zero(f.t, f.countKeys(ownerKey))
 		processBacklog()
 		f.deletePrefix(leaseBarrierPrefix)
 	}
@@ -113,6 +119,29 @@ func TestUndeleteBesideEncryptedObjectWaitsForCollector(t *testing.T) {
 		require.ErrorContains(t, f.undeleteBesideEncryptedSecret(func() { f.putValue(ownedSecretKey, encryptedValue) }), expected)
 		require.Zero(t, f.countKeys(deploymentKey))
 	})
+}
+
+func TestUndeleteOfCustomResourceObservesEncryptedObjectCreatedAfterDeletion(t *testing.T) {
+	f := startFixture(t)
+	const dependentKey = "/registry/configmaps/shop/settings"
+	owner := metav1.OwnerReference{APIVersion: "example.com/v1", Kind: "Widget", Name: "web", UID: "1"}
+	f.putWidgetDefinition(bothVersions, `"v1","v2"`)
+	f.putValue(widgetKey, `{"apiVersion":"example.com/v1","kind":"Widget","metadata":{"name":"web","namespace":"shop","uid":"1"}}`)
+	f.putObject(dependentKey, &corev1.ConfigMap{ObjectMeta: newDependentMetadata("settings", owner)})
+	f.deletePrefix(widgetKey)
+	f.deletePrefix(dependentKey)
+	f.putValue(ownedSecretKey, encryptedValue)
+	require.ErrorContains(t, f.undeleteWithCollector(widgetKey, func() { f.deletePrefix(ownedSecretKey) }), "secret/token was deleted or updated")
+	require.Zero(t, f.countKeys(widgetKey))
+}
+
+func TestUndeleteOfDeploymentObservesEncryptedObjectCreatedAfterDeletion(t *testing.T) {
+	t.Skip("expected failure: an encrypted dependent that is created after the deletion of a built-in owner cannot be told from a short-lived Secret")
+	f := startFixture(t)
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	f.deletePrefix(deploymentKey)
+	f.putValue(ownedSecretKey, encryptedValue)
+	require.ErrorIs(t, f.undeleteWithCollector(deploymentKey, func() { f.deletePrefix(ownedSecretKey) }), client.ErrConflict)
 }
 
 // The collector passes the barriers while the Secret waits for a retry.

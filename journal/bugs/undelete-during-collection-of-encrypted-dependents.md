@@ -30,7 +30,7 @@ A second independent model tester (area: rewinds) broke that in six ways under a
 - After a failover, the new collector found the barrier in its initial list, ahead of its backlog. There are now two barriers in sequence.
 
 Still open: the collector passes both barriers while a dependent waits for a retry, as after a failed webhook; its informer of the owner's type
-reconnects later than that of Leases; or the owner is encrypted too, and copied with `--raw`. No barrier shows the first two. Refusing every owner beside a
+reconnects later than that of Leases; it has not yet discovered the dependent's new CRD; or the owner is encrypted too, and copied with `--raw`. The barriers do not show the first three. Refusing every owner beside a
 later encrypted object would end them, and also the undelete of a Deployment without further flags in most clusters that encrypt Secrets. The dependent that is lost here was deleted
 by the user's own request, and can be undeleted with the keys.
 
