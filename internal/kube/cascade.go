@@ -64,14 +64,14 @@ func (p *Plan) collectCascade(ctx context.Context, selected []*Step) ([]*Step, e
 		isSelected[step.Key] = true
 	}
 	slices.SortStableFunc(owners, func(a, b *Step) int { return cmp.Compare(a.getCascadeRevision(), b.getCascadeRevision()) })
-	// OnlyKeys lacks the rollout records, which the garbage collector deleted.
+	// OnlyKeys lacks the rollout records and interrupted Jobs, which the garbage collector deleted.
 	unrestricted := *p
 	unrestricted.request.Filter.OnlyKeys = nil
 	candidates, err := unrestricted.listChangedKeys(ctx, scope, true, owners[0].getCascadeRevision()+1, func(key string) bool {
 		// Most deletions are those of Events and Pods, and a Pod that has an owner is left to that owner.
 		path := parseKey(owners[0].Ref.Prefix, key).Path
 		return isSelected[key] || path == pathPods || excludedResources[path] != "" ||
-			p.request.Filter.ExcludesKey(key) && path != pathReplicaSets && path != pathControllerRevisions
+			p.request.Filter.ExcludesKey(key) && path != pathReplicaSets && path != pathControllerRevisions && path != pathJobs
 	})
 	if err != nil {
 		return nil, err
@@ -88,9 +88,16 @@ func (p *Plan) collectCascade(ctx context.Context, selected []*Step) ([]*Step, e
 	if err == nil {
 		err = p.readLastOwners(ctx, candidates)
 	}
+	if err == nil {
+		err = p.readLaterJobs(ctx, owners, candidates)
+	}
 	if err != nil {
 		return nil, err
 	}
+	// Outside OnlyKeys, only includeInterruptedJobs may give a source to a Job.
+	candidates = slices.DeleteFunc(candidates, func(step *Step) bool {
+		return step.Ref.Path == pathJobs && step.Action != ActionSkip && p.request.Filter.ExcludesKey(step.Key)
+	})
 	dependents := selectDependents(owners, candidates)
 	err = p.readIntactSources(ctx, dependents)
 	if err == nil {

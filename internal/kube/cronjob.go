@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	batchv1 "k8s.io/api/batch/v1"
 	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/api/equality"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
 )
@@ -25,12 +26,8 @@ var fieldActiveJobs = field{"active", 1}
 // includeInterruptedJobs gives a source to each skipped Job among owners that was unfinished when the deletion of its
 // CronJob, or of its Namespace, began. The CronJob's lastScheduleTime keeps its controller from creating that Job again.
 func (p *Plan) includeInterruptedJobs(ctx context.Context, owners []*Step) error {
-	e, cronJobs := p.newEvaluation(), map[types.UID]*Step{}
-	for _, step := range owners {
-		if step.Ref.Path == pathCronJobs && step.source.getObject() != nil && e.getLive(ctx, step.Key) == nil {
-			cronJobs[getUIDPrefix(step.sourceUID)] = step
-		}
-	}
+	e := p.newEvaluation()
+	cronJobs := e.indexAbsentCronJobs(ctx, owners)
 	for _, step := range owners {
 		index := slices.IndexFunc(step.ownerUIDs, func(uid types.UID) bool { return cronJobs[getUIDPrefix(uid)] != nil })
 		if index < 0 || step.Ref.Path != pathJobs || step.Action != ActionSkip || e.getLive(ctx, step.Key) != nil {
@@ -46,6 +43,58 @@ func (p *Plan) includeInterruptedJobs(ctx context.Context, owners []*Step) error
 		}
 	}
 	return e.err
+}
+
+// readLaterJobs reads each interrupted Job among steps that was absent at the restored revision as an undelete does, if
+// the restored version of its CronJob among owners starts the same runs. includeInterruptedJobs then resumes it.
+func (p *Plan) readLaterJobs(ctx context.Context, owners, steps []*Step) error {
+	if p.request.Undelete || p.request.RepeatWork {
+		return nil // With its old status, a CronJob starts the missed run itself.
+	}
+	e := p.newEvaluation()
+	cronJobs := e.indexAbsentCronJobs(ctx, owners)
+	for _, step := range steps {
+		index := slices.IndexFunc(step.ownerUIDs, func(uid types.UID) bool { return cronJobs[getUIDPrefix(uid)] != nil })
+		if index < 0 || step.Ref.Path != pathJobs || step.source != nil || step.isFinal || e.getLive(ctx, step.Key) != nil {
+			continue
+		}
+		job, cronJob := *step, cronJobs[getUIDPrefix(step.ownerUIDs[index])]
+		job.readRevision, job.sourceUID = job.deletionRevision-1, job.lastUID
+		source, err := p.findInterruptedSource(ctx, &job, cronJob)
+		if err != nil {
+			return err
+		} else if source == nil {
+			continue
+		}
+		revision := max(source.CreateRevision, cronJob.readRevision)
+		found, err := p.store.selectStore(revision).readKeys(ctx, clientv3.OpGet(cronJob.Key, clientv3.WithRev(revision)))
+		if err == nil && startsSameRuns(cronJob.source, p.store.newEntry(ctx, found[0])) {
+			*step = job
+			err = p.setSource(ctx, step, source)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return e.err
+}
+
+// startsSameRuns reports whether the CronJob version restored starts the Jobs that the version later starts.
+func startsSameRuns(restored, later *entry) bool {
+	restoredSpec, laterSpec := convertEntry[batchv1.CronJob](restored).Spec, convertEntry[batchv1.CronJob](later).Spec
+	return (restoredSpec.Suspend == nil || !*restoredSpec.Suspend) && restoredSpec.Schedule == laterSpec.Schedule &&
+		equality.Semantic.DeepEqual(restoredSpec.TimeZone, laterSpec.TimeZone) && equality.Semantic.DeepEqual(restoredSpec.JobTemplate, laterSpec.JobTemplate)
+}
+
+// indexAbsentCronJobs returns, under getUIDPrefix, the CronJobs among owners that the plan may recreate.
+func (e *evaluation) indexAbsentCronJobs(ctx context.Context, owners []*Step) map[types.UID]*Step {
+	cronJobs := map[types.UID]*Step{}
+	for _, step := range owners {
+		if step.Ref.Path == pathCronJobs && step.source.getObject() != nil && e.getLive(ctx, step.Key) == nil {
+			cronJobs[getUIDPrefix(step.sourceUID)] = step
+		}
+	}
+	return cronJobs
 }
 
 // findInterruptedSource returns the version of job to restore, or nil if job has finished, was orphaned, or was deleted before cronJob.

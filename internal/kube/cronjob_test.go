@@ -129,12 +129,63 @@ func TestRestoredCronJobResumesJobCreatedAfterRevision(t *testing.T) {
 	f := startFixture(t)
 	revision := f.putObject(cronJobKey, &batchv1.CronJob{ObjectMeta: kubetest.NewMetadata("billing")})
 	f.putActiveCronJob()
-	f.deletePrefix(cronJobKey)
-	f.deletePrefix(scheduledJobKey)
-	plan := f.makePlan(client.SelectKey(cronJobKey), kube.Request{Revision: revision})
-	requireDecision(t, plan, kube.ActionCreate, "does not repeat the run of job/billing-1")
-	require.Equal(t, []string{"create cronjob/billing"}, listDecisions(plan))
-	t.Skip("expected failure: a restore omits the interrupted Job if it did not exist at the restored revision")
+	for _, keys := range []client.Keys{client.SelectKey(cronJobKey), client.SelectKey(namespaceKey), client.SelectPrefix("/registry/")} {
+		for _, prunes := range []bool{false, true} {
+			f.deletePrefix(cronJobKey)
+			f.deletePrefix(scheduledJobKey)
+			f.requireResumedJob(f.makePlan(keys, kube.Request{Revision: revision, Prune: prunes}))
+		}
+	}
+}
+
+func TestRestoredCronJobOmitsLaterJob(t *testing.T) {
+	for name, test := range map[string]struct {
+		oldSpec                      batchv1.CronJobSpec
+		request                      kube.Request
+		isComplete, isDeletedEarlier bool
+	}{
+		"other template":  {oldSpec: batchv1.CronJobSpec{JobTemplate: batchv1.JobTemplateSpec{Spec: batchv1.JobSpec{Parallelism: new(int32(2))}}}},
+		"other schedule":  {oldSpec: batchv1.CronJobSpec{Schedule: "@daily"}},
+		"other time zone": {oldSpec: batchv1.CronJobSpec{TimeZone: new("Asia/Tokyo")}},
+		"suspended":       {oldSpec: batchv1.CronJobSpec{Suspend: new(true)}},
+		"old status":      {request: kube.Request{RepeatWork: true}},
+		"excluded":        {request: kube.Request{Filter: kube.Filter{ExcludedKeys: []string{scheduledJobKey}}}},
+		"complete":        {isComplete: true},
+		"deleted earlier": {isDeletedEarlier: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			test.request.Revision = f.putObject(cronJobKey, &batchv1.CronJob{ObjectMeta: kubetest.NewMetadata("billing"), Spec: test.oldSpec})
+			_, job, _ := f.putActiveCronJob()
+			if test.isComplete {
+				f.putObject(scheduledJobKey, addJobCondition(job, batchv1.JobComplete))
+			} else if test.isDeletedEarlier {
+				f.deletePrefix(scheduledJobKey)
+			}
+			f.deletePrefix(cronJobKey)
+			f.deletePrefix(scheduledJobKey)
+			for _, keys := range []client.Keys{client.SelectKey(cronJobKey), client.SelectPrefix("/registry/")} {
+				require.Equal(t, []string{"create cronjob/billing"}, listDecisions(f.makePlan(keys, test.request)))
+			}
+		})
+	}
+}
+
+func TestUndoOfPruneResumesInterruptedJob(t *testing.T) {
+	f := startFixture(t)
+	_, job, _ := f.putActiveCronJob()
+	owner := job.OwnerReferences[0]
+	owner.Controller = nil
+	f.putValue("/registry/jobs/shop/encrypted", encryptedValue)
+	revision := f.putObject("/registry/jobs/shop/uncontrolled", &batchv1.Job{ObjectMeta: newDependentMetadata("uncontrolled", owner)})
+	request := newUndoRequest(revision, cronJobKey)
+	for _, request.ObjectOnly = range []bool{false, true} {
+		f.deletePrefix(cronJobKey)
+		f.deletePrefix("/registry/jobs/")
+		plan := f.makePlan(client.SelectPrefix("/"), request)
+		require.Equal(t, []string{"create cronjob/billing", "create job/billing-1"}, listDecisions(plan))
+		f.requireResumedJob(plan)
+	}
 }
 
 func TestPlanNamesJobThatCronJobDoesNotRepeat(t *testing.T) {

@@ -24,7 +24,7 @@ type Filter struct {
 	ExcludedRefs []Ref
 	// ExcludedKeys are omitted. One that ends with a slash is a prefix.
 	ExcludedKeys []string
-	// OnlyKeys, if not nil, omits all other keys, except adoptions and rollout records.
+	// OnlyKeys, if not nil, omits all other keys, except adoptions, rollout records and the interrupted Jobs of a CronJob.
 	OnlyKeys map[string]bool
 	// RestoreRevisions holds, for those of OnlyKeys that a restore wrote, the revision of that write.
 	RestoreRevisions map[string]int64

@@ -141,6 +141,9 @@ func (s *Store) makePlan(ctx context.Context, request Request, earlierUnreadable
 	if err == nil {
 		err = plan.readLastOwners(ctx, steps)
 	}
+	if err == nil {
+		err = plan.readLaterJobs(ctx, listDeletedOwners(steps), steps)
+	}
 	if err != nil {
 		return nil, err
 	}

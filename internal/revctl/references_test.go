@@ -74,3 +74,19 @@ func TestUndeleteFromBackupResumesOnlyUnfinishedJobOfCronJob(t *testing.T) {
 		})
 	}
 }
+
+func TestUndeleteFromBackupResumesJobCreatedAfterBackup(t *testing.T) {
+	t.Skip("expected failure: a plan from a backup lists no Job that was created and deleted after it")
+	term := startTerminal(t, localcluster.Config{})
+	const cronJobKey, jobKey = "/registry/cronjobs/shop/billing", "/registry/jobs/shop/billing-1"
+	term.putNamespace("shop", "shop")
+	term.putValue(cronJobKey, kubetest.Encode(&batchv1.CronJob{ObjectMeta: kubetest.NewMetadata("billing")}))
+	path := term.saveBackup()
+	job := &batchv1.Job{ObjectMeta: kubetest.NewMetadata("billing-1")}
+	job.OwnerReferences = []metav1.OwnerReference{{APIVersion: "batch/v1", Kind: "CronJob", Name: "billing", UID: "uid-billing", Controller: new(true)}}
+	term.putValue(jobKey, kubetest.Encode(job))
+	term.deletePrefix(cronJobKey)
+	term.deletePrefix(jobKey)
+	term.requireSuccess("undelete cronjob/billing -n shop --from-backup %s --yes --wait 0", path)
+	require.Len(t, term.listValues(jobKey), 1)
+}

@@ -30,7 +30,4 @@ An earlier `lastScheduleTime` would be simpler, but would repeat the Pods that h
 owner reference after a foreground deletion, because the CronJob kept its UID; it now always gets a new one. It also took the
 failure of a terminating Job, which the deletion of its Pods can cause, for the end of the run.
 
-## Still open
-
-`restore` to a revision before the Job's creation omits it, and the plan names that run
-(`TestRestoredCronJobResumesJobCreatedAfterRevision`, an expected failure). `undelete` resumes it.
+This fix missed [a restore to a revision before the Job's creation](restored-cronjob-drops-later-run.md) and [the undo of a prune](undo-of-prune-drops-cronjob-run.md).
