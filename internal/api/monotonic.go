@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"context"
 	"encoding/binary"
+	"errors"
 	"net"
 	"slices"
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -29,6 +31,9 @@ func (s *service) forwardInOrder(ctx context.Context, method string, request any
 		minRevision = max(minRevision, int64(s.Backend.GetStore().GetRevision()))
 	}
 	response, err := s.forwardUnary(ctx, method, request)
+	if isSerializable && errors.Is(err, rpctypes.ErrGRPCFutureRev) {
+		return s.forwardInOrder(ctx, method, copyAsDefaultRead(request))
+	}
 	encoded, isEncoded := response.(mem.BufferSlice)
 	if err != nil || !isRead || !isEncoded {
 		return response, err

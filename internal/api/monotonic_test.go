@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
@@ -24,6 +25,9 @@ func (f *staleForwarder) ForwardUnary(_ context.Context, _ string, request any, 
 	if request.(*pb.RangeRequest).Serializable {
 		header.Revision = f.serializableRevision.Load()
 	}
+	if request.(*pb.RangeRequest).Revision > header.Revision {
+		return nil, rpctypes.ErrGRPCFutureRev
+	}
 	encoded, err := proto.Marshal(&pb.RangeResponse{Header: header})
 	return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
 }
@@ -40,4 +44,22 @@ func TestSerializableReadsOfProxyDoNotGoBackWithItsMember(t *testing.T) {
 	require.EqualValues(t, 50, readRevision(50))
 	require.EqualValues(t, 50, readRevision(50))
 	require.EqualValues(t, upstreamRevision, readRevision(49))
+}
+
+func TestProxyDoesNotReportReturnedRevisionAsFuture(t *testing.T) {
+	member := &staleForwarder{}
+	member.serializableRevision.Store(50)
+	proxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: member})
+	request := &pb.RangeRequest{Key: []byte("a"), Serializable: true}
+	firstPage, err := proxy.kv.Range(proxy.ctx, request)
+	require.NoError(t, err)
+
+	member.serializableRevision.Store(49)
+	request.Revision = firstPage.Header.Revision
+	_, err = proxy.kv.Range(proxy.ctx, request)
+	require.NoError(t, err)
+
+	request.Revision = upstreamRevision + 1
+	_, err = proxy.kv.Range(proxy.ctx, request)
+	require.ErrorIs(t, err, rpctypes.ErrGRPCFutureRev)
 }
