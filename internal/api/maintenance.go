@@ -136,7 +136,8 @@ func (s *maintenanceServer) MoveLeader(ctx context.Context, request *pb.MoveLead
 
 // Snapshot streams a backup, its padding and, as a message of its own, the SHA-256 of both.
 func (s *maintenanceServer) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
-	if s.Backend.GetStore().IsMigrating() {
+	// A survivor may only have missed the cutover, which is then in its unapplied log or in another's.
+	if s.Backend.GetStore().IsMigrating() && !status.IsAllowedWithoutQuorum(stream.Context()) {
 		return grpcstatus.Error(codes.FailedPrecondition, "revstore: before the cutover of a migration, only etcd has all writes: save a snapshot of etcd")
 	}
 	select {

@@ -243,7 +243,8 @@ func (s *service) serveStream(server any, stream grpc.ServerStream, info *grpc.S
 			return s.Etcd.ForwardStream(info.FullMethod, migratingStream{stream, stream.Context(), s, info.FullMethod})
 		}
 	}
-	if info.FullMethod != pb.Maintenance_Snapshot_FullMethodName && !isEtcdCall(stream.Context(), info.FullMethod) {
+	isCurrentBackup := info.FullMethod == pb.Maintenance_Snapshot_FullMethodName && !status.IsAllowedWithoutQuorum(stream.Context())
+	if !isCurrentBackup && !isEtcdCall(stream.Context(), info.FullMethod) {
 		return s.routeStream(server, stream, info.FullMethod, handler)
 	}
 	guard := newMigrationGuard(s.Backend.GetStore())

@@ -7,10 +7,11 @@ type StateDescription struct {
 	Revision       kv.Revision
 	OldestRevision kv.Revision
 	LeaseCount     int
+	IsMigrating    bool
 }
 
 // DescribeState decodes a result of Store.MarshalState without an engine.
 func DescribeState(encodedState []byte) (StateDescription, error) {
 	decoded, leases, err := unmarshalState(encodedState)
-	return StateDescription{decoded.revision, decoded.window.oldestRevision, len(leases)}, err
+	return StateDescription{decoded.revision, decoded.window.oldestRevision, len(leases), decoded.migration.Phase.IsForwarding()}, err
 }

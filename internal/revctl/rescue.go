@@ -5,13 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/seed"
 	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
 // saveRescueBackup saves the most recent copy among the members at --endpoints. Every one of them must answer, because
@@ -62,10 +66,31 @@ func (a *app) saveRescueBackup(
 			"\"etcdctl get --consistency=s\". The backup of another survivor alone lacks no write only if its LAST TERM and LAST INDEX are the same",
 			err, manifests[bestIndex].MemberName)
 	}
+	if err == nil {
+		err = checkRescuedCutover(path, description)
+	}
 	if lossErr := checkLostLogs(append(manifests, description.Manifest)); err == nil && lossErr != nil {
 		err = fmt.Errorf("%w.\nThe backup was saved and can be restored. Another survivor or the last backup may have more", lossErr)
 	}
 	return description, err
+}
+
+// checkRescuedCutover fails if a migration is still in progress after the log of the backup at path, which is then not restorable.
+func checkRescuedCutover(path string, description backup.Description) error {
+	state, err := mvcc.DescribeState(description.StoreState)
+	if err != nil || !state.IsMigrating {
+		return err
+	}
+	if path == standardOutputPath {
+		return fmt.Errorf("member %s has not applied the cutover of a migration; save to a file, so that its log can be checked for it", description.MemberName)
+	}
+	directory, err := os.MkdirTemp(filepath.Dir(path), filepath.Base(path)+".*.part")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	_, err = seed.ReadBackup(path, directory, func(backup.Manifest, storage.Engine, *mvcc.Store) error { return nil })
+	return err
 }
 
 // checkLostLogs fails if any of the members has lost its log, because that log may have been the most recent one.

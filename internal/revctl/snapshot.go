@@ -289,6 +289,7 @@ func (a *app) newSnapshotRestoreCommand() *cobra.Command {
 		if err != nil {
 			return explainBackupError(err)
 		}
+		a.printNote("Stop every kube-controller-manager before the new cluster starts: a running one can delete restored objects.")
 		text := fmt.Sprintf("Restored %s as of revision %d into %s. The new cluster starts at revision %d.\n",
 			formatCount(int(restored.KeyCount), "key"), restored.BackupRevision, dataDirectory, restored.Revision)
 		if revision == 0 {

@@ -75,7 +75,8 @@ func ReadBackup(path, enginePath string, use func(backup.Manifest, storage.Engin
 			}
 		}
 		if store.IsMigrating() {
-			return nil, errors.New("the backup was saved before the cutover of a migration, when only etcd had all writes; use a snapshot of etcd")
+			return nil, errors.New("the backup was saved before the cutover of a migration, when only etcd had all writes; use a snapshot of etcd, " +
+				"or a later backup or another survivor if the cutover has completed since")
 		}
 		err = use(description.Manifest, engine, store)
 		return store.MarshalState(), err
