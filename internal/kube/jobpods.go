@@ -17,7 +17,7 @@ import (
 )
 
 // readCountedPods sets isCounted in the adoptions of Jobs' Pods, and countedOrphans in the Jobs among owners. It skips
-// the deleted orphans that a Job has counted, because it would count them again.
+// the deleted orphans that a Job has counted, because it would count them again, and calls skipExpiredJob for a Job without Pods.
 func (p *Plan) readCountedPods(ctx context.Context, graph *ownerGraph, steps, owners, adoptions []*Step) error {
 	plannedByKey, deletedOrphans := indexSteps(steps), map[*entry]*Step{}
 	for _, pod := range owners {
@@ -39,6 +39,11 @@ func (p *Plan) readCountedPods(ctx context.Context, graph *ownerGraph, steps, ow
 		}
 		orphans := graph.listOrphans(job)
 		if len(orphans)+len(adopted[job]) == 0 {
+			if _, isAbsent := graph.renewedUIDs[getUIDPrefix(job.sourceUID)]; isAbsent {
+				if err := p.skipExpiredJob(ctx, job, steps); err != nil {
+					return err
+				}
+			}
 			continue
 		}
 		revision, err := p.findLastIntactRevision(ctx, job)
@@ -155,8 +160,11 @@ func (s *Step) restoreJobTracking(job *Step, adopted *document) {
 // subtractOrphans removes the step's countedOrphans from its Job's counters, because the controller counts each Pod that
 // it adopts. The successes of an Indexed Job are a set of indexes, and need no correction.
 func (e *evaluation) subtractOrphans(ctx context.Context, step *Step, recreated *document) {
-	written := e.getJobStatusSource(step)
-	if len(step.countedOrphans) == 0 || !isCountingPods(written) {
+	if len(step.countedOrphans) == 0 {
+		return
+	}
+	written := &entry{object: recreated.decodeObject(step.Key)} // Includes the corrections of resumeJob.
+	if written.object == nil || !isCountingPods(written) {
 		return
 	}
 	job := convertEntry[batchv1.Job](written)

@@ -1,0 +1,302 @@
+package kube_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	batchv1 "k8s.io/api/batch/v1"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/types"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
+)
+
+// jobFixture writes the versions of one Job and its Pods.
+type jobFixture struct {
+	*fixture
+	job *batchv1.Job
+	key string
+}
+
+// createJob replaces all Jobs and Pods with a new Job.
+func (f *fixture) createJob(spec batchv1.JobSpec) *jobFixture {
+	f.deletePrefix("/registry/jobs/")
+	f.deletePrefix("/registry/pods/")
+	j := &jobFixture{fixture: f, job: &batchv1.Job{ObjectMeta: kubetest.NewMetadata("work"), Spec: spec}, key: trackedJobKey}
+	j.job.UID = trackedJobUID
+	j.putStatus(batchv1.JobStatus{})
+	return j
+}
+
+func (j *jobFixture) putStatus(status batchv1.JobStatus) (revision int64) {
+	j.job.Status = status
+	return j.putObject(j.key, j.job)
+}
+
+func (j *jobFixture) getOwnerReference() metav1.OwnerReference {
+	return *metav1.NewControllerRef(j.job, batchv1.SchemeGroupVersion.WithKind("Job"))
+}
+
+// createPod writes a running Pod, and one more version for each of edits. The first byte of suffix is its completion index.
+func (j *jobFixture) createPod(suffix string, edits ...func(*corev1.Pod)) *corev1.Pod {
+	pod := &corev1.Pod{ObjectMeta: newDependentMetadata(j.job.Name+"-"+suffix, j.getOwnerReference())}
+	pod.UID, pod.Finalizers = types.UID("uid-"+suffix), []string{batchv1.JobTrackingFinalizer}
+	if j.job.Spec.CompletionMode != nil {
+		pod.Annotations = map[string]string{batchv1.JobCompletionIndexAnnotation: suffix[:1]}
+	}
+	j.updatePod(pod, func(pod *corev1.Pod) { pod.Status.Phase = corev1.PodRunning })
+	j.updatePod(pod, edits...)
+	return pod
+}
+
+func (j *jobFixture) updatePod(pod *corev1.Pod, edits ...func(*corev1.Pod)) {
+	for _, edit := range edits {
+		edit(pod)
+		j.putObject("/registry/pods/shop/"+pod.Name, pod)
+	}
+}
+
+func setPodSucceeded(pod *corev1.Pod)     { pod.Status.Phase = corev1.PodSucceeded }
+func setPodFailed(pod *corev1.Pod)        { pod.Status.Phase = corev1.PodFailed }
+func setPodTerminating(pod *corev1.Pod)   { pod.DeletionTimestamp = new(metav1.Now()) }
+func removePodFinalizers(pod *corev1.Pod) { pod.Finalizers = nil }
+
+// deleteAndUndelete returns the status of the recreated Job.
+func (j *jobFixture) deleteAndUndelete() batchv1.JobStatus {
+	j.deletePrefix(j.key)
+	j.deletePrefix("/registry/pods/")
+	j.restoreKey(j.key, undelete)
+	return readObject[*batchv1.Job](j.fixture, j.key).Status
+}
+
+func newJobConditions(conditionType batchv1.JobConditionType, reason string) []batchv1.JobCondition {
+	return []batchv1.JobCondition{{Type: conditionType, Status: corev1.ConditionTrue, Reason: reason, LastTransitionTime: metav1.Now()}}
+}
+
+func newUncountedSuccesses(uids ...types.UID) *batchv1.UncountedTerminatedPods {
+	return &batchv1.UncountedTerminatedPods{Succeeded: uids}
+}
+
+func TestJobResumesIfItsPodsWereDeletedFirst(t *testing.T) {
+	runWithEachEncoding(t, func(t *testing.T, f *fixture) {
+		j := f.createJob(batchv1.JobSpec{})
+		j.createPod("0", setPodFailed, removePodFinalizers)
+		j.putStatus(batchv1.JobStatus{Failed: 1, Succeeded: 1})
+		j.createPod("1", setPodTerminating, setPodFailed, removePodFinalizers)
+		j.putStatus(batchv1.JobStatus{Failed: 2, Succeeded: 1})
+		j.createPod("2", setPodTerminating, removePodFinalizers)
+		j.putStatus(batchv1.JobStatus{Failed: 3, Succeeded: 2, Conditions: newJobConditions(batchv1.JobFailed, batchv1.JobReasonBackoffLimitExceeded)})
+		require.Equal(t, batchv1.JobStatus{Failed: 1, Succeeded: 2}, j.deleteAndUndelete())
+	})
+}
+
+func TestCronJobResumesJobWhosePodsWereDeletedFirst(t *testing.T) {
+	f := startFixture(t)
+	_, job, _ := f.putActiveCronJob()
+	j := &jobFixture{fixture: f, job: job, key: scheduledJobKey}
+	j.createPod("0", setPodTerminating)
+	f.deletePrefix("/registry/pods/")
+	j.putStatus(batchv1.JobStatus{Failed: 1, Succeeded: 1, Conditions: newJobConditions(batchv1.JobFailed, batchv1.JobReasonBackoffLimitExceeded)})
+	f.deletePrefix(cronJobKey)
+	f.deletePrefix(scheduledJobKey)
+	plan := f.makePlan(client.SelectPrefix("/registry/"), undelete)
+	f.purgeHistory(f.putValue("/other", "")) // Apply must not need the history.
+	f.requireResumedJob(plan)
+}
+
+func TestResumedJobDoesNotCountOrphanedPodTwice(t *testing.T) {
+	j := startFixture(t).createJob(batchv1.JobSpec{})
+	j.createPod("0", func(pod *corev1.Pod) { pod.Labels = map[string]string{batchv1.ControllerUidLabel: trackedJobUID} }, setPodSucceeded, removePodFinalizers)
+	j.putStatus(batchv1.JobStatus{Succeeded: 1})
+	j.createPod("1", setPodTerminating)
+	j.deletePrefix("/registry/pods/shop/work-1")
+	j.putStatus(batchv1.JobStatus{Failed: 1, Succeeded: 1, Conditions: newJobConditions(batchv1.JobFailed, batchv1.JobReasonBackoffLimitExceeded)})
+	j.deletePrefix(j.key)
+	j.updatePod(readObject[*corev1.Pod](j.fixture, "/registry/pods/shop/work-0"), func(pod *corev1.Pod) { pod.OwnerReferences = nil })
+	j.restoreKey(j.key, undelete)
+	require.Equal(t, batchv1.JobStatus{}, readObject[*batchv1.Job](j.fixture, j.key).Status)
+}
+
+func TestJobKeepsFailureThatItsDeletionDidNotCause(t *testing.T) {
+	f := startFixture(t)
+	for name, failJob := range map[string]func(*jobFixture) (reason string){
+		"failed Pod": func(j *jobFixture) string {
+			failed := j.createPod("0", setPodFailed)
+			j.createPod("1", setPodTerminating)
+			j.updatePod(failed, removePodFinalizers)
+			return batchv1.JobReasonBackoffLimitExceeded
+		},
+		"deadline": func(j *jobFixture) string {
+			j.createPod("0", setPodTerminating)
+			return batchv1.JobReasonDeadlineExceeded
+		},
+		"container restarts": func(j *jobFixture) string {
+			j.job.Spec.BackoffLimit, j.job.Spec.Template.Spec.RestartPolicy = new(int32(2)), corev1.RestartPolicyOnFailure
+			j.createPod("0", func(pod *corev1.Pod) { pod.Status.ContainerStatuses = []corev1.ContainerStatus{{RestartCount: 2}} }, setPodTerminating)
+			return batchv1.JobReasonBackoffLimitExceeded
+		},
+		"earlier eviction": func(j *jobFixture) string {
+			j.createPod("0", func(pod *corev1.Pod) { pod.DeletionTimestamp = new(metav1.Unix(1, 0)) })
+			return batchv1.JobReasonBackoffLimitExceeded
+		},
+	} {
+		j := f.createJob(batchv1.JobSpec{})
+		j.putStatus(batchv1.JobStatus{Failed: 1, Conditions: newJobConditions(batchv1.JobFailed, failJob(j))})
+		require.Len(t, j.deleteAndUndelete().Conditions, 1, name)
+	}
+}
+
+func TestJobDoesNotCountInterruptedPodAsSucceeded(t *testing.T) {
+	runWithEachEncoding(t, func(t *testing.T, f *fixture) {
+		for _, isComplete := range []bool{true, false} {
+			j := f.createJob(batchv1.JobSpec{})
+			namespace := newNamespace()
+			namespace.DeletionTimestamp = new(metav1.Now())
+			f.putObject(namespaceKey, namespace)
+			finished, interrupted := j.createPod("0", setPodSucceeded, setPodTerminating), j.createPod("1", setPodTerminating, setPodSucceeded)
+			j.putStatus(batchv1.JobStatus{UncountedTerminatedPods: newUncountedSuccesses(finished.UID, interrupted.UID)})
+			expected := batchv1.JobStatus{UncountedTerminatedPods: newUncountedSuccesses(finished.UID)}
+			if isComplete {
+				f.deletePrefix("/registry/pods/")
+				j.putStatus(batchv1.JobStatus{Succeeded: 2, CompletionTime: new(metav1.Now()), Conditions: newJobConditions(batchv1.JobComplete, "")})
+				expected = batchv1.JobStatus{Succeeded: 1}
+			}
+			f.deletePrefix("/registry/")
+			f.restoreKey(namespaceKey, undelete)
+			require.Equal(t, expected, readObject[*batchv1.Job](f, j.key).Status)
+		}
+	})
+}
+
+func TestIndexedJobRepeatsOnlyInterruptedIndexes(t *testing.T) {
+	runWithEachEncoding(t, func(t *testing.T, f *fixture) {
+		j := f.createJob(batchv1.JobSpec{CompletionMode: new(batchv1.IndexedCompletion)})
+		j.createPod("1", setPodTerminating, setPodSucceeded, removePodFinalizers)
+		j.createPod("1-replacement", setPodSucceeded, removePodFinalizers)
+		j.createPod("3", setPodTerminating, setPodSucceeded, removePodFinalizers)
+		j.putStatus(batchv1.JobStatus{Succeeded: 5, CompletedIndexes: "0-4", Conditions: newJobConditions(batchv1.JobComplete, "")})
+		require.Equal(t, batchv1.JobStatus{Succeeded: 4, CompletedIndexes: "0-2,4"}, j.deleteAndUndelete())
+	})
+}
+
+func TestJobStaysCompleteIfReplacementOfDeletedPodSucceeded(t *testing.T) {
+	j := startFixture(t).createJob(batchv1.JobSpec{})
+	j.createPod("0", setPodTerminating, removePodFinalizers, setPodSucceeded)
+	replacement := j.createPod("1", setPodSucceeded)
+	j.putStatus(batchv1.JobStatus{Failed: 1, UncountedTerminatedPods: newUncountedSuccesses(replacement.UID)})
+	j.updatePod(replacement, removePodFinalizers)
+	j.putStatus(batchv1.JobStatus{Failed: 1, Succeeded: 1, Conditions: newJobConditions(batchv1.JobComplete, "")})
+	expected := readObject[*batchv1.Job](j.fixture, j.key).Status
+	require.Equal(t, expected, j.deleteAndUndelete())
+}
+
+func TestJobCountsPodThatSucceededBeforeItsDeletion(t *testing.T) {
+	runWithEachEncoding(t, func(t *testing.T, f *fixture) {
+		for name, test := range map[string]struct {
+			spec           batchv1.JobSpec
+			last, expected batchv1.JobStatus
+		}{
+			"default": {batchv1.JobSpec{}, batchv1.JobStatus{Succeeded: 1}, batchv1.JobStatus{Succeeded: 1, UncountedTerminatedPods: newUncountedSuccesses("uid-1")}},
+			"indexed": {
+				batchv1.JobSpec{CompletionMode: new(batchv1.IndexedCompletion)},
+				batchv1.JobStatus{Succeeded: 1, CompletedIndexes: "0"},
+				batchv1.JobStatus{Succeeded: 2, CompletedIndexes: "0-1"},
+			},
+		} {
+			j := f.createJob(test.spec)
+			j.createPod("0", setPodSucceeded, removePodFinalizers)
+			j.putStatus(test.last)
+			uncounted, interrupted := j.createPod("1", setPodSucceeded), j.createPod("2")
+			f.deletePrefix(j.key)
+			j.updatePod(uncounted, removePodFinalizers)
+			j.updatePod(interrupted, setPodTerminating, setPodSucceeded)
+			for range 2 {
+				require.Equal(t, test.expected, j.deleteAndUndelete(), name)
+			}
+		}
+	})
+}
+
+func TestJobOmitsUncountedSuccess(t *testing.T) {
+	f := startFixture(t)
+	for name, test := range map[string]struct {
+		spec                  batchv1.JobSpec
+		keepsPod, repeatsWork bool
+	}{
+		"adopted Pod":   {keepsPod: true},
+		"--repeat-work": {repeatsWork: true},
+		"work queue":    {spec: batchv1.JobSpec{Parallelism: new(int32(2))}},
+	} {
+		j := f.createJob(test.spec)
+		j.createPod("0", setPodSucceeded)
+		j.createPod("1")
+		f.deletePrefix(j.key)
+		if !test.keepsPod {
+			f.deletePrefix("/registry/pods/")
+		}
+		f.restoreKey(j.key, kube.Request{Undelete: true, RepeatWork: test.repeatsWork})
+		require.Equal(t, batchv1.JobStatus{}, readObject[*batchv1.Job](f, j.key).Status, name)
+	}
+}
+
+func TestDeadlineOfUnfinishedJobStartsAgain(t *testing.T) {
+	runWithEachEncoding(t, func(t *testing.T, f *fixture) {
+		j := f.createJob(batchv1.JobSpec{ActiveDeadlineSeconds: new(int64(20))})
+		startTime, testStartTime := metav1.Unix(60, 0), metav1.Now()
+		j.putStatus(batchv1.JobStatus{StartTime: &startTime})
+		require.GreaterOrEqual(t, j.deleteAndUndelete().StartTime.Unix(), testStartTime.Unix())
+		j.putStatus(batchv1.JobStatus{StartTime: &startTime, Conditions: newJobConditions(batchv1.JobFailureTarget, batchv1.JobReasonDeadlineExceeded)})
+		require.Equal(t, startTime.Unix(), j.deleteAndUndelete().StartTime.Unix())
+	})
+}
+
+// createExpiredJob writes a Job whose ttlSecondsAfterFinished has expired. It was unfinished at the returned revision.
+func (f *fixture) createExpiredJob() (*jobFixture, int64) {
+	j := f.createJob(batchv1.JobSpec{TTLSecondsAfterFinished: new(int32(86400))})
+	revision, conditions := j.putStatus(batchv1.JobStatus{Active: 1}), newJobConditions(batchv1.JobComplete, "")
+	conditions[0].LastTransitionTime = metav1.Unix(60, 0)
+	j.putStatus(batchv1.JobStatus{Conditions: conditions})
+	return j, revision
+}
+
+func TestJobIsSkippedOnlyIfItsTTLWouldDeleteIt(t *testing.T) {
+	f := startFixture(t)
+	j, revision := f.createExpiredJob()
+	f.deletePrefix(j.key)
+	for _, request := range []kube.Request{undelete, {Revision: revision}} {
+		requireDecision(t, f.makePlan(client.SelectPrefix("/registry/"), request), kube.ActionSkip, "ttlSecondsAfterFinished")
+		requireDecision(t, f.makePlan(client.SelectKey(j.key), request), kube.ActionConflict, "--repeat-work")
+	}
+	f.restoreKey(j.key, kube.Request{Revision: revision, RepeatWork: true})
+
+	j.putStatus(batchv1.JobStatus{Conditions: newJobConditions(batchv1.JobComplete, "")})
+	require.Len(t, j.deleteAndUndelete().Conditions, 1)
+
+	j = f.createJob(batchv1.JobSpec{TTLSecondsAfterFinished: new(int32(0))})
+	j.createPod("0", setPodTerminating)
+	j.putStatus(batchv1.JobStatus{Failed: 1, Conditions: newJobConditions(batchv1.JobFailed, batchv1.JobReasonBackoffLimitExceeded)})
+	require.Equal(t, batchv1.JobStatus{}, j.deleteAndUndelete())
+}
+
+func TestExpiredJobThatOwnsDataIsSkipped(t *testing.T) {
+	const key = "/registry/configmaps/shop/result"
+	j, _ := startFixture(t).createExpiredJob()
+	j.putObject(key, &corev1.ConfigMap{ObjectMeta: newDependentMetadata("result", j.getOwnerReference())})
+	j.deletePrefix(j.key)
+	j.deletePrefix(key)
+	decisions := listDecisions(j.makePlan(client.SelectPrefix("/registry/"), undelete))
+	require.Contains(t, decisions, "create configmap/result")
+	require.Contains(t, decisions, "create job/work", "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: a Job with an expired TTL is recreated for its dependents, and then deleted again")
+}
+
+func TestJobResumesAfterDeletionLongerThanPodDeletionWindow(t *testing.T) {
+	j := startFixture(t).createJob(batchv1.JobSpec{})
+	j.createPod("0", func(pod *corev1.Pod) { pod.DeletionTimestamp = new(metav1.Unix(1, 0)) })
+	j.putStatus(batchv1.JobStatus{Failed: 1})
+	require.EqualValues(t, 1, j.deleteAndUndelete().Failed, "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: a Pod that a slow kubectl delete all removed long before its Job cannot be told from an unrelated deletion")
+}
