@@ -180,7 +180,7 @@ func restartJobDeadline(step *Step, recreated *document) {
 }
 
 // skipExpiredJob skips the absent Job of step if it has finished and its ttlSecondsAfterFinished has expired. It keeps a
-// Job that may own a restorable object among steps, because checkOwners would skip that object too.
+// named Job, and one that may own a restorable object among steps, because checkOwners would skip that object too.
 func (p *Plan) skipExpiredJob(ctx context.Context, step *Step, steps []*Step) error {
 	isOwned := func(dependent *Step) bool {
 		isUndecodable := dependent.source.isKubernetes() && dependent.source.object == nil
@@ -188,7 +188,7 @@ func (p *Plan) skipExpiredJob(ctx context.Context, step *Step, steps []*Step) er
 			slices.ContainsFunc(dependent.source.listOwners(), func(owner metav1.OwnerReference) bool { return isSameObject(owner.UID, step.sourceUID) })
 	}
 	ttlSeconds := convertEntry[batchv1.Job](step.source).Spec.TTLSecondsAfterFinished
-	if ttlSeconds == nil || slices.ContainsFunc(steps, isOwned) {
+	if ttlSeconds == nil || step.isNamed || slices.ContainsFunc(steps, isOwned) {
 		return nil
 	}
 	if err := p.store.readLatestVersions(ctx, []*Step{step}); err != nil {

@@ -268,7 +268,7 @@ func TestJobIsSkippedOnlyIfItsTTLWouldDeleteIt(t *testing.T) {
 	f.deletePrefix(j.key)
 	for _, request := range []kube.Request{undelete, {Revision: revision}} {
 		requireDecision(t, f.makePlan(client.SelectPrefix("/registry/"), request), kube.ActionSkip, "ttlSecondsAfterFinished")
-		requireDecision(t, f.makePlan(client.SelectKey(j.key), request), kube.ActionConflict, "--repeat-work")
+		requireDecision(t, f.makePlan(client.SelectKey(j.key), request), kube.ActionCreate, "")
 	}
 	f.restoreKey(j.key, kube.Request{Revision: revision, RepeatWork: true})
 

@@ -12,7 +12,7 @@ The TTL counts from the Job's final condition, which the recreated Job keeps.
 
 ## Fix
 
-`skipExpiredJob` skips such a Job, or reports a conflict if it is named.
+`skipExpiredJob` skips such a Job, unless it is named.
 
 ## Cost
 
@@ -25,9 +25,10 @@ The history of the Jobs with a TTL is read one Job at a time.
 ## What failed
 
 The first version skipped every such Job, and so also the ConfigMaps, Secrets and claims that it owned. Removing the TTL was rejected, because the
-Job would stay and block the next one of its name.
+Job would stay and block the next one of its name. A conflict for a named Job failed `testDeletedAgain` in test/kubernetes, which
+uses that case to test the final check of a restore.
 
 ## Still open
 
-The Job is still recreated if it has surviving or orphaned Pods, or if the plan has an object that it owns or that is undecodable
+The Job is still recreated if it is named or has surviving or orphaned Pods, or if the plan has an object that it owns or that is undecodable
 (`TestExpiredJobThatOwnsDataIsSkipped`, an expected failure).
