@@ -107,11 +107,11 @@ func (p *Plan) findInterruptedSource(ctx context.Context, job, cronJob *Step) (*
 	if last == nil && err == nil && p.store.backup != nil {
 		last, err = p.store.findLastVersion(ctx, job.Key, p.store.backupRevision, isDecisive)
 	}
-	if last == nil || hasJobSucceeded(last.object) || !isControlledBy(last, cronJob.sourceUID) {
+	if last == nil || !isControlledBy(last, cronJob.sourceUID) {
 		return nil, err
 	}
 	uninterrupted, err := p.store.findUninterruptedJob(ctx, &Step{Key: job.Key, Ref: job.Ref, sourceUID: job.sourceUID, source: last})
-	if err != nil || hasJobCondition(cmp.Or(uninterrupted, last).object, batchv1.JobFailed, batchv1.JobFailureTarget) {
+	if err != nil || hasJobOutcome(convertEntry[batchv1.Job](cmp.Or(uninterrupted, last))) {
 		return nil, err
 	}
 	if isInterrupted, err := p.isDeletedWithCronJob(ctx, job, cronJob); !isInterrupted {

@@ -300,3 +300,23 @@ func TestJobResumesAfterDeletionLongerThanPodDeletionWindow(t *testing.T) {
 	require.EqualValues(t, 1, j.deleteAndUndelete().Failed, "the expected failure did not occur: remove the skip, and the known issue")
 	t.Skip("expected failure: a Pod that a slow kubectl delete all removed long before its Job cannot be told from an unrelated deletion")
 }
+
+func TestCronJobResumesJobThatInterruptedPodCompleted(t *testing.T) {
+	f := startFixture(t)
+	for _, isForegroundDeletion := range []bool{false, true} {
+		_, job, _ := f.putActiveCronJob()
+		j := &jobFixture{fixture: f, job: job, key: scheduledJobKey}
+		if isForegroundDeletion {
+			f.deletePrefix(cronJobKey)
+			job.DeletionTimestamp = new(metav1.Now())
+			j.putStatus(job.Status)
+		}
+		pod := j.createPod("0", setPodTerminating, setPodSucceeded)
+		j.putStatus(batchv1.JobStatus{Succeeded: 1, UncountedTerminatedPods: newUncountedSuccesses(pod.UID)})
+		f.deletePrefix("/registry/pods/")
+		j.putStatus(batchv1.JobStatus{Succeeded: 2, Conditions: newJobConditions(batchv1.JobComplete, "")})
+		f.deletePrefix(cronJobKey)
+		f.deletePrefix(scheduledJobKey)
+		f.requireResumedJob(f.makePlan(client.SelectPrefix("/registry/"), undelete))
+	}
+}

@@ -13,7 +13,7 @@ The Pods are deleted first, so the live Job counted that exit: always with a `po
 ## Fix
 
 `revertInterruptedResults` removes each counted success of a Pod that was unfinished when its deletion began, and the conditions that followed.
-A Pod that succeeded before its deletion still counts.
+A Pod that succeeded before its deletion still counts. `findInterruptedSource` judges the run of a CronJob by the corrected status.
 
 ## Cost
 
@@ -21,7 +21,7 @@ A Pod that really finishes in its grace period runs again, as it already did aft
 
 ## Test
 
-`TestJobDoesNotCountInterruptedPodAsSucceeded` and `TestIndexedJobRepeatsOnlyInterruptedIndexes` in internal/kube.
+`TestJobDoesNotCountInterruptedPodAsSucceeded`, `TestCronJobResumesJobThatInterruptedPodCompleted` and `TestIndexedJobRepeatsOnlyInterruptedIndexes` in internal/kube.
 
 ## What failed
 
