@@ -40,9 +40,9 @@ func (e *evaluation) checkScaledClaims(ctx context.Context, step *Step) {
 	})
 }
 
-// checkCondemnedClaims refuses to add a replica to a live StatefulSet while a scale-down is deleting its claim.
+// checkCondemnedClaims refuses to recreate a StatefulSet, or to add a replica to a live one, while the claim of an added replica is being deleted.
 func (e *evaluation) checkCondemnedClaims(ctx context.Context, step *Step) {
-	if step.live.getObject() == nil || e.request.ObjectOnly || !addsReplicas(step.source, step.live) {
+	if step.live != nil && step.live.object == nil || e.request.ObjectOnly || !addsReplicas(step.source, step.live) {
 		return
 	}
 	for _, key := range step.replicaClaimKeys {

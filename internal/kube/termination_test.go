@@ -382,3 +382,39 @@ func TestReplacedClaimDoesNotBlockUndeleteOfStatefulSet(t *testing.T) {
 		require.ElementsMatch(t, []string{"skip persistentvolumeclaim/data-db-0", "create statefulset/db"}, listDecisions(plan))
 	}
 }
+
+func TestDeletedStatefulSetIsNotRestoredDuringDeletionOfClaim(t *testing.T) {
+	for name, test := range map[string]struct {
+		owner             metav1.OwnerReference
+		deletionTimestamp *metav1.Time
+		isOlder           bool
+	}{
+		"terminating, and newer than the revision": {statefulSetOwner, new(metav1.Unix(1, 0)), false},
+		"owned by a deleted Pod":                   {metav1.OwnerReference{APIVersion: "v1", Kind: "Pod", Name: "db-1", UID: "uid-db-1"}, nil, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			const claimKey = replicaClaimPrefix + "1"
+			f.putReplicaVolume(nil)
+			if test.isOlder {
+				f.putReplicaClaim(1, "disk")
+			}
+			request := kube.Request{Revision: f.putScaledStatefulSet(2)}
+			f.putReplicaClaim(1, "disk", test.owner)
+			f.deletePrefix(statefulSetKey)
+			claim := readObject[*corev1.PersistentVolumeClaim](f, claimKey)
+			claim.DeletionTimestamp = test.deletionTimestamp
+			f.putObject(claimKey, claim)
+			for _, plan := range f.makeStatefulSetPlans(request) {
+				require.Contains(t, listDecisions(plan), "conflict statefulset/db")
+			}
+			for _, plan := range f.makeStatefulSetPlans(kube.Request{Revision: request.Revision, Filter: kube.Filter{ExcludedKeys: []string{claimKey}}}) {
+				require.Equal(t, []string{"create statefulset/db"}, listDecisions(plan))
+			}
+			f.deletePrefix(claimKey)
+			for _, plan := range f.makeStatefulSetPlans(request) {
+				require.Equal(t, []string{"create persistentvolumeclaim/data-db-1", "create statefulset/db"}, listDecisions(plan))
+			}
+		})
+	}
+}
