@@ -91,6 +91,9 @@ func (p *Plan) collectCascade(ctx context.Context, selected []*Step) ([]*Step, e
 	if err == nil {
 		err = p.readLaterJobs(ctx, owners, candidates)
 	}
+	if err == nil {
+		err = p.readLaterData(ctx, owners, slices.Concat(selected, candidates))
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -135,7 +135,7 @@ func (p *Plan) markRetainedDependents(ctx context.Context, graph *ownerGraph, ow
 		}
 	}
 	for _, owner := range owners {
-		addDependents(owner.Ref, graph.listDirectDependents(owner))
+		addDependents(owner.Ref, append(graph.listDirectDependents(owner), graph.listLaterDependents(owner)...))
 	}
 	for index := 0; index < len(descendants); index++ {
 		addDependents(descendants[index].ref, graph.byOwner[descendants[index].uid])
@@ -241,7 +241,7 @@ func (p *Plan) listPendingDeletions(graph *ownerGraph, owners []*Step) (conflict
 		if owner.source == nil && owner.Ref.Path == pathPods {
 			continue // The data of a rebuilt Pod is not restored.
 		}
-		pending := graph.listDirectDependents(owner)
+		pending := append(graph.listDirectDependents(owner), graph.listLaterDependents(owner)...)
 		for _, usageKey := range owner.listUsageKeys() {
 			pending = append(pending, graph.byUsageKey[usageKey]...)
 		}
@@ -252,7 +252,7 @@ func (p *Plan) listPendingDeletions(graph *ownerGraph, owners []*Step) (conflict
 			}
 			isVisited[object] = true
 			pending = append(pending, graph.byOwner[object.uid]...)
-			isNewer := !p.request.Undelete && object.createRevision > p.request.Revision
+			isNewer := !p.request.Undelete && object.createRevision > p.request.Revision && !owner.laterDataOwner.needsLaterData(object.ref)
 			isOmitted := object.isRebuilt || p.request.Filter.ExcludesKey(object.key)
 			if object.isTerminating && object.ref.Path == owner.getRolloutRecordPath() {
 				isOmitted = p.request.Filter.matchesExclusion(object.key)

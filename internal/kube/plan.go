@@ -144,6 +144,9 @@ func (s *Store) makePlan(ctx context.Context, request Request, earlierUnreadable
 	if err == nil {
 		err = plan.readLaterJobs(ctx, listDeletedOwners(steps), steps)
 	}
+	if err == nil {
+		err = plan.readLaterData(ctx, listDeletedOwners(steps), steps)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -457,6 +460,7 @@ func (p *Plan) listChangedKeys(
 			steps, stepsByKey[key] = append(steps, step), step
 		}
 		if isDeletion(version) {
+			step.hasEarlierDeletion = step.deletionRevision != 0
 			step.deletionRevision = max(step.deletionRevision, version.GetRevision())
 		} else {
 			step.isModified = true

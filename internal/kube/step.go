@@ -87,12 +87,18 @@ type Step struct {
 	countingJob *Step
 	// interruptedJobs holds, for a CronJob, the unfinished Jobs that are recreated with it.
 	interruptedJobs []*Step
+	// laterDataOwner is the absent object, this one or an ancestor, with which readLaterData recreates the data that this
+	// one owned. laterOwnerUIDs holds, for that object, its deleted descendants that were created after readRevision.
+	laterDataOwner *Step
+	laterOwnerUIDs []types.UID
 	// hasPendingCleanup marks a deleted Job from whose Pods the controller is still removing the tracking finalizer.
 	hasPendingCleanup bool
 	// deletionRevision is that of the key's last deletion after readRevision, or zero. isModified is true if the key may
 	// also have been put after readRevision.
 	deletionRevision int64
 	isModified       bool
+	// hasEarlierDeletion is true if the listed changes of the key include a deletion before deletionRevision.
+	hasEarlierDeletion bool
 	// intactRevision is the last revision before the deletion of the object's Namespace or CRD began, if that was
 	// terminating when the object was read, or else zero.
 	intactRevision int64

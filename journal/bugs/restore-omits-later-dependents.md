@@ -1,0 +1,38 @@
+# Partly open: a restored owner lacked the data that was created after the restored revision
+
+Found by an independent model tester (area: operator's tools).
+
+## Symptom
+
+A deleted custom resource was restored to its listed revision. Its Secret and claims, which had been deleted with it, were neither restored nor mentioned.
+
+## Cause
+
+Dependents were read at the restored revision, which precedes everything that an operator creates.
+
+## Fix
+
+`readLaterData` reads the newer Secrets, ConfigMaps and claims of an absent owner before their deletion, if that began after the owner's. One that
+is still being deleted is a conflict, and so is an encrypted one after a custom resource. `--prune` omits them. A conflict for all of them
+was rejected: a restore keeps newer objects, so it would have kept these without the deletion.
+
+## Cost
+
+One more read of each deleted object, and a few for each newer dependent. A restore can write objects that are newer than the restored revision,
+and is refused while the garbage collector deletes them.
+
+## Test
+
+`TestRestoreCoversDataCreatedAfterRevision`, `TestRestoreCoversLaterDataWhoseNameWasReused` and
+`TestRestoreOfCustomResourceRefusesEncryptedDataCreatedAfterRevision` in internal/kube.
+
+## What failed
+
+The first version read only the owners in the last version of each key. It still omitted an encrypted Secret, and one whose name a later,
+also deleted Secret had used.
+
+## Still open
+
+With `--from-backup`, `listChanges` lists no data that was created and deleted after the backup. No fix was tried.
+`TestRestoreFromBackupCoversDataCreatedAfterBackup` is the expected failure. Without `--encryption-config`, newer encrypted data of a built-in
+owner is omitted. An undelete omits it too, but lists it.
