@@ -38,6 +38,9 @@ func (p *Plan) listAdoptions(graph *ownerGraph, steps, owners, conflicts []*Step
 			if !step.isOptional && (owner.isHeld || object.ref.Path == pathReplicaSets) {
 				step.isRolloutRecord, owner.isHeld, owner.rolloutRecords = true, true, append(owner.rolloutRecords, step)
 			}
+			if owner.Ref.Path == pathCronJobs && isUnfinishedJob(object.version.getObject()) {
+				step.isOptional = false // A CronJob does not repeat a run.
+			}
 		}
 	}
 	return adoptions
@@ -52,7 +55,8 @@ func indexSteps(steps []*Step) map[string]*Step {
 }
 
 // refuseOwnersWithoutAdoption makes a final conflict of each evaluated owner whose new UID would make the garbage collector
-// delete a survivor that the plan does not update, or whose rollout record is a conflict. It then evaluates the other steps without these owners.
+// delete a survivor that the plan does not update, or whose rollout record or interrupted Job is a conflict. It then evaluates the
+// other steps without these owners.
 func (p *Plan) refuseOwnersWithoutAdoption(ctx context.Context, steps []*Step) error {
 	byKey, isRefused := indexSteps(steps), false
 	for _, owner := range steps {
@@ -61,6 +65,9 @@ func (p *Plan) refuseOwnersWithoutAdoption(ctx context.Context, steps []*Step) e
 		}
 		if record := owner.findRefusedRecord(byKey); record != nil {
 			owner.setAction(ActionConflict, "without %s, it would advance its rollout; resolve the conflict of that object first", record.Ref)
+			owner.isFinal, isRefused = true, true
+		}
+		if owner.refuseCronJobWithoutRun(byKey) {
 			owner.isFinal, isRefused = true, true
 		}
 		for _, object := range owner.survivors {

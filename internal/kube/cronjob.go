@@ -134,6 +134,31 @@ func hasJobSucceeded(job *Object) bool {
 	return hasJobCondition(job, batchv1.JobComplete, batchv1.JobSuccessCriteriaMet)
 }
 
+func isUnfinishedJob(object *Object) bool {
+	return object != nil && object.isJob() && !hasJobSucceeded(object) && !hasJobCondition(object, batchv1.JobFailed, batchv1.JobFailureTarget)
+}
+
+// refuseCronJobWithoutRun marks a conflict if the evaluated step recreates a CronJob without one of its unfinished Jobs.
+// No later plan would resume that Job, because the CronJob would then exist.
+func (s *Step) refuseCronJobWithoutRun(stepsByKey map[string]*Step) (isRefused bool) {
+	if s.Ref.Path != pathCronJobs {
+		return false
+	}
+	for _, interrupted := range s.interruptedJobs {
+		if job := stepsByKey[interrupted.Key]; job.Action == ActionConflict {
+			s.setAction(ActionConflict, "it would not repeat the run of %s; resolve that conflict, or exclude the Job", job.Ref)
+			job.isFinal, isRefused = true, true
+		}
+	}
+	for _, object := range s.survivors {
+		if job := stepsByKey[object.key]; job != nil && job.adopters != nil && !job.isOptional && (job.live == nil || job.live.isTerminating()) {
+			s.setAction(ActionConflict, "%s was deleted while the plan was made; repeat the command", job.Ref)
+			isRefused = true
+		}
+	}
+	return isRefused
+}
+
 // isDeletedWithCronJob reports whether the deletion of job began after that of cronJob, or of their Namespace.
 func (p *Plan) isDeletedWithCronJob(ctx context.Context, job, cronJob *Step) (bool, error) {
 	jobRevision, jobErr := p.findLastIntactRevision(ctx, job)

@@ -199,3 +199,38 @@ func TestPlanNamesJobThatCronJobDoesNotRepeat(t *testing.T) {
 	requireDecision(t, f.makePlan(client.SelectKey(scheduledJobKey), undelete), kube.ActionConflict, "does not repeat a run")
 	require.NotContains(t, listDecisions(f.makePlan(client.SelectPrefix("/registry/"), undelete)), "create job/billing-1")
 }
+
+func TestOnlyUnfinishedJobDeletedAfterPlanStopsUndeleteOfCronJob(t *testing.T) {
+	f := startFixture(t)
+	keys := client.SelectKey(cronJobKey)
+	applyOutdatedPlan := func() error {
+		f.deletePrefix(cronJobKey)
+		plan := f.makePlan(keys, undelete)
+		require.Equal(t, []string{"create cronjob/billing", "update job/billing-1"}, listDecisions(plan))
+		f.deletePrefix(scheduledJobKey)
+		return f.applyPlan(plan)
+	}
+	f.putActiveCronJob()
+	require.ErrorIs(t, applyOutdatedPlan(), client.ErrConflict)
+	f.requireResumedJob(f.makePlan(keys, undelete))
+
+	f.putObject(scheduledJobKey, addJobCondition(readObject[*batchv1.Job](f, scheduledJobKey), batchv1.JobComplete))
+	require.NoError(t, applyOutdatedPlan())
+}
+
+func TestCronJobIsConflictIfItsInterruptedJobIs(t *testing.T) {
+	f := startFixture(t)
+	const jobQuotaKey = "/registry/resourcequotas/shop/jobs"
+	f.putActiveCronJob()
+	f.deletePrefix(cronJobKey)
+	f.deletePrefix(scheduledJobKey)
+	f.putObject(jobQuotaKey, &corev1.ResourceQuota{
+		ObjectMeta: kubetest.NewMetadata("jobs"), Spec: corev1.ResourceQuotaSpec{Hard: corev1.ResourceList{"count/jobs.batch": {}}},
+	})
+	keys := client.SelectKey(cronJobKey)
+	require.Equal(t, []string{"conflict cronjob/billing", "conflict job/billing-1"}, listDecisions(f.makePlan(keys, undelete)))
+	withoutJob := kube.Request{Undelete: true, Filter: kube.Filter{ExcludedKeys: []string{scheduledJobKey}}}
+	require.Equal(t, []string{"create cronjob/billing"}, listDecisions(f.makePlan(keys, withoutJob)))
+	f.deletePrefix(jobQuotaKey)
+	f.requireResumedJob(f.makePlan(keys, undelete))
+}
