@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	batchv1 "k8s.io/api/batch/v1"
@@ -48,7 +49,7 @@ func (p *Plan) includeInterruptedJobs(ctx context.Context, owners []*Step) error
 // readLaterJobs reads each interrupted Job among steps that was absent at the restored revision as an undelete does, if
 // the restored version of its CronJob among owners starts the same runs. includeInterruptedJobs then resumes it.
 func (p *Plan) readLaterJobs(ctx context.Context, owners, steps []*Step) error {
-	if p.request.Undelete || p.request.RepeatWork {
+	if p.request.Undelete && p.store.backup == nil || p.request.RepeatWork {
 		return nil // With its old status, a CronJob starts the missed run itself.
 	}
 	e := p.newEvaluation()
@@ -68,7 +69,14 @@ func (p *Plan) readLaterJobs(ctx context.Context, owners, steps []*Step) error {
 		}
 		revision := max(source.CreateRevision, cronJob.readRevision)
 		found, err := p.store.selectStore(revision).readKeys(ctx, clientv3.OpGet(cronJob.Key, clientv3.WithRev(revision)))
-		if err == nil && startsSameRuns(cronJob.source, p.store.newEntry(ctx, found[0])) {
+		var creator *entry
+		if err == nil {
+			creator = p.store.newEntry(ctx, found[0])
+		} else if p.store.backup != nil && errors.Is(err, rpctypes.ErrCompacted) {
+			// The Job was created after the backup and before the cluster's window.
+			creator, err = p.store.findLastVersion(ctx, cronJob.Key, 0, func(version *Object) bool { return isSameObject(version.metadata.GetUID(), cronJob.sourceUID) })
+		}
+		if err == nil && startsSameRuns(cronJob.source, creator) {
 			*step = job
 			err = p.setSource(ctx, step, source)
 		}
@@ -77,6 +85,35 @@ func (p *Plan) readLaterJobs(ctx context.Context, owners, steps []*Step) error {
 		}
 	}
 	return e.err
+}
+
+// collectJobsAfterBackup returns the results of readLaterJobs for the Jobs that were created and deleted after the backup.
+// listChanges omits them, because it compares the backup with the live state.
+func (p *Plan) collectJobsAfterBackup(ctx context.Context, steps []*Step) ([]*Step, error) {
+	cronJobs := slices.DeleteFunc(listDeletedOwners(steps), func(step *Step) bool { return step.Ref.Path != pathCronJobs })
+	if p.store.backup == nil || len(cronJobs) == 0 || p.request.omitsDependents() {
+		return nil, nil
+	}
+	stepsByKey := indexSteps(steps)
+	// The first revision after the backup can at most have created such a Job.
+	jobs, err := p.listChangedKeys(ctx, selectOwnerScope(cronJobs), true, p.store.backupRevision+2, func(key string) bool {
+		return stepsByKey[key] != nil || parseKey(cronJobs[0].Ref.Prefix, key).Path != pathJobs
+	})
+	for _, job := range jobs {
+		job.Ref = parseKey(cronJobs[0].Ref.Prefix, job.Key)
+	}
+	if err == nil {
+		err = p.store.readSteps(ctx, jobs, (*Step).getReadRevision, func(ctx context.Context, job *Step, keyValue *mvccpb.KeyValue, err error) error {
+			if last := p.store.newEntry(ctx, keyValue); last.getObject() != nil && last.CreateRevision > p.store.backupRevision {
+				job.setLastVersion(last)
+			}
+			return job.ignoreExpiry(true, err)
+		})
+	}
+	if err == nil {
+		err = p.readLaterJobs(ctx, cronJobs, jobs)
+	}
+	return selectDependents(cronJobs, jobs), err
 }
 
 // startsSameRuns reports whether the CronJob version restored starts the Jobs that the version later starts.

@@ -50,7 +50,7 @@ type dependentIndex struct {
 func (e *evaluation) updateDependents(ctx context.Context, steps []*Step) error {
 	p := e.Plan
 	candidates := slices.DeleteFunc(slices.Clone(steps), func(step *Step) bool {
-		return !p.request.Prune || step.source != nil || step.live.getObject() == nil || findEntryExclusion(step.Ref, step.live) != ""
+		return !p.request.Prune || step.source != nil || step.live.getObject() == nil || e.findLiveExclusion(ctx, step.Ref, step.live) != ""
 	})
 	if len(candidates) == 0 {
 		return nil

@@ -160,6 +160,15 @@ func (s *Store) makePlan(ctx context.Context, request Request, earlierUnreadable
 		return nil, fmt.Errorf("find the deleted claims of the StatefulSets, which --object-only omits: %w", err)
 	}
 	steps = append(steps, claims...)
+	endpoints, err := plan.collectManualEndpoints(ctx, steps)
+	if err != nil {
+		return nil, fmt.Errorf("find the Endpoints of the Services that lose their selector, which --object-only omits: %w", err)
+	}
+	jobs, err := plan.collectJobsAfterBackup(ctx, steps)
+	if err != nil {
+		return nil, fmt.Errorf("find the Jobs that were created after the backup, which --object-only omits: %w", err)
+	}
+	steps = slices.Concat(steps, endpoints, jobs)
 	err = plan.includeRolloutRecords(ctx, steps)
 	if err != nil {
 		return nil, err
@@ -498,7 +507,10 @@ func (p *Plan) setSource(ctx context.Context, step *Step, source *entry) error {
 		step.sourceUID = source.object.metadata.GetUID()
 		step.setLastVersion(source)
 	}
-	reason := findEntryExclusion(step.Ref, source)
+	reason, err := p.store.findExclusionAt(ctx, step.Ref, source, step.readRevision)
+	if err != nil {
+		return err
+	}
 	if reason != "" && !step.isRolloutRecord {
 		step.setAction(ActionSkip, "%s", reason)
 		step.isFinal = true

@@ -127,7 +127,7 @@ func (p *Plan) evaluateSteps(ctx context.Context, steps []*Step) error {
 		step.Action, step.Details, step.value, step.guards = ActionUnchanged, nil, nil, map[string]int64{}
 		step.allocationRevision = 0
 		if step.source == nil {
-			e.evaluateRemoval(step)
+			e.evaluateRemoval(ctx, step)
 			e.reserveAllocations(ctx, step)
 			continue
 		}
@@ -175,11 +175,11 @@ func (e *evaluation) getResult(ctx context.Context, key string) *entry {
 }
 
 // evaluateRemoval handles a key that did not exist at the source revision.
-func (e *evaluation) evaluateRemoval(step *Step) {
+func (e *evaluation) evaluateRemoval(ctx context.Context, step *Step) {
 	if step.live == nil {
 		return
 	}
-	switch reason := findEntryExclusion(step.Ref, step.live); {
+	switch reason := e.findLiveExclusion(ctx, step.Ref, step.live); {
 	case reason != "":
 		step.setAction(ActionSkip, "%s", reason)
 		return
@@ -198,6 +198,7 @@ func (e *evaluation) evaluateRemoval(step *Step) {
 	}
 	if step.live.object != nil {
 		e.dependents.checkDeletion(step, e.request.AllowUnchecked)
+		e.checkEndpointsDeletion(ctx, step)
 	}
 }
 
@@ -249,6 +250,9 @@ func (e *evaluation) evaluateWrite(ctx context.Context, step *Step) {
 		// After that deletion, an undelete would recreate the other object.
 		step.setAction(action, "the name now belongs to another object (a different UID); delete that one, then use restore --revision %d",
 			step.readRevision)
+		if action == ActionConflict && e.findLiveExclusion(ctx, step.Ref, step.live) == reasonSelector {
+			step.addDetail("first remove the selector of its Service, or restore that with --exclude %s", step.Ref)
+		}
 	case step.live != nil && keepsLive:
 	case step.live.isEquivalent(step.source) && !step.restoresStatus:
 		e.checkOrdinaryStatus(ctx, step)

@@ -23,9 +23,13 @@ func (p *Plan) refuseChangedSinceRestore(ctx context.Context, decoder *Store, st
 		}
 		return decoder.newEntry(ctx, version.KeyValue)
 	}
+	e := p.newEvaluation()
 	steps = slices.DeleteFunc(steps, func(step *Step) bool {
-		return p.isAsRestored(step) || step.isUnchangedSince(step.live, step.source) || step.source == nil && findEntryExclusion(step.Ref, step.live) != ""
+		return p.isAsRestored(step) || step.isUnchangedSince(step.live, step.source) || step.source == nil && e.findLiveExclusion(ctx, step.Ref, step.live) != ""
 	})
+	if e.err != nil {
+		return e.err
+	}
 	return p.store.readSteps(ctx, steps, getRestoreRevision, func(ctx context.Context, step *Step, restored *mvccpb.KeyValue, err error) error {
 		if err == nil && !step.isUnchangedSince(decodeEntry(ctx, step.live), decoder.newEntry(ctx, restored)) {
 			step.setAction(ActionConflict, "it has been changed since the restore wrote it in revision %d; without --written-in, that change is discarded",

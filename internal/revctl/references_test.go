@@ -76,7 +76,6 @@ func TestUndeleteFromBackupResumesOnlyUnfinishedJobOfCronJob(t *testing.T) {
 }
 
 func TestUndeleteFromBackupResumesJobCreatedAfterBackup(t *testing.T) {
-	t.Skip("expected failure: a plan from a backup lists no Job that was created and deleted after it")
 	term := startTerminal(t, localcluster.Config{})
 	const cronJobKey, jobKey = "/registry/cronjobs/shop/billing", "/registry/jobs/shop/billing-1"
 	term.putNamespace("shop", "shop")

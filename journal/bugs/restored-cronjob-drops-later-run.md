@@ -1,4 +1,4 @@
-# Partly open: a CronJob that was restored to an earlier revision dropped its interrupted run
+# A CronJob that was restored to an earlier revision dropped its interrupted run
 
 Left open by [an earlier fix](interrupted-cronjob-run-dropped.md), and reproduced with a control plane.
 
@@ -28,7 +28,4 @@ A few reads for each deleted Job of the CronJob. A restore can write a Job that 
 
 The first version also resumed the Job of a reverted template. The Job [had no creation revision](foreground-deletion-revives-earlier-claims.md), so the restored CronJob was compared with itself.
 
-## Still open
-
-With `--from-backup`, `listChanges` compares the backup with the live state, so it lists no Job that was created and deleted in between. No fix was tried.
-`TestUndeleteFromBackupResumesJobCreatedAfterBackup` in internal/revctl is the expected failure.
+`--from-backup` needed [a further fix](backup-drops-later-cronjob-run.md).

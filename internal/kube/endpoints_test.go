@@ -1,0 +1,108 @@
+//nolint:staticcheck // Clusters still store Endpoints.
+package kube_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	corev1 "k8s.io/api/core/v1"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
+)
+
+const databaseServiceKey, databaseEndpointsKey = "/registry/services/specs/shop/db", "/registry/services/endpoints/shop/db"
+
+var (
+	databaseSelector = map[string]string{"app": "db"}
+	controllerLabels = map[string]string{"endpoints.kubernetes.io/managed-by": "endpoint-controller"}
+)
+
+func (f *fixture) putDatabaseService(selector map[string]string) (revision int64) {
+	return f.putObject(databaseServiceKey, &corev1.Service{ObjectMeta: kubetest.NewMetadata("db"), Spec: corev1.ServiceSpec{Selector: selector}})
+}
+
+func (f *fixture) putDatabaseEndpoints(address string, labels map[string]string) (revision int64) {
+	endpoints := &corev1.Endpoints{ObjectMeta: kubetest.NewMetadata("db"), Subsets: []corev1.EndpointSubset{{Addresses: []corev1.EndpointAddress{{IP: address}}}}}
+	endpoints.UID, endpoints.Labels = "uid-endpoints", labels
+	return f.putObject(databaseEndpointsKey, endpoints)
+}
+
+func (f *fixture) getDatabaseAddress() string {
+	return readObject[*corev1.Endpoints](f, databaseEndpointsKey).Subsets[0].Addresses[0].IP
+}
+
+func TestPruneOfServiceProtectsEndpoints(t *testing.T) {
+	for name, test := range map[string]struct {
+		isOlder, hasSelector           bool
+		expectedByName, expectedForAll string
+	}{
+		"older":                 {true, false, "conflict", "conflict"},
+		"older and overwritten": {true, true, "conflict", "conflict"},
+		"newer":                 {false, false, "conflict", "delete"},
+		"newer and rebuilt":     {false, true, "delete", "delete"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			request := kube.Request{Revision: f.putDatabaseEndpoints("192.0.2.1", nil), Prune: true}
+			if !test.isOlder {
+				request.Revision--
+			}
+			f.putDatabaseService(nil)
+			if test.hasSelector {
+				f.putDatabaseService(databaseSelector)
+				f.putDatabaseEndpoints("192.0.2.2", controllerLabels)
+			}
+			require.Equal(t, []string{test.expectedByName + " service/db"}, listDecisions(f.makePlan(client.SelectKey(databaseServiceKey), request)))
+			plan := f.makePlan(client.SelectPrefix("/registry/"), request)
+			require.Contains(t, listDecisions(plan), test.expectedForAll+" service/db")
+			require.NoError(t, f.applyPlan(plan))
+		})
+	}
+}
+
+func TestSelectorOverridesStaleLabelOfEndpoints(t *testing.T) {
+	f := startFixture(t)
+	allKeys := client.SelectPrefix("/registry/")
+	deleteService := func(selector map[string]string) {
+		f.putDatabaseService(selector)
+		f.purgeHistory(f.putDatabaseEndpoints("192.0.2.1", controllerLabels))
+		f.deletePrefix(databaseServiceKey)
+		f.deletePrefix(databaseEndpointsKey)
+	}
+	deleteService(databaseSelector)
+	requireDecision(t, f.makePlan(client.SelectKey(databaseEndpointsKey), undelete), kube.ActionConflict, "rebuilt from the selector")
+
+	deleteService(nil)
+	revision := f.putValue("unrelated", "")
+	f.restoreKey(databaseServiceKey, undelete)
+	require.Equal(t, "192.0.2.1", f.getDatabaseAddress())
+	undo := f.makePlan(allKeys, kube.Request{Revision: revision, Prune: true})
+	require.Equal(t, []string{"delete endpoints/db", "delete service/db"}, listDecisions(undo))
+	require.NoError(t, f.applyPlan(undo))
+}
+
+func TestRestoreThatRemovesSelectorCoversEndpoints(t *testing.T) {
+	f := startFixture(t)
+	f.putDatabaseService(nil)
+	keys, request := client.SelectKey(databaseServiceKey), kube.Request{Revision: f.putDatabaseEndpoints("192.0.2.1", nil)}
+	f.putDatabaseEndpoints("192.0.2.2", nil)
+	require.Equal(t, []string{"unchanged service/db"}, listDecisions(f.makePlan(keys, request)))
+
+	f.putDatabaseService(databaseSelector)
+	f.putDatabaseEndpoints("192.0.2.3", controllerLabels)
+	require.Equal(t, []string{"update service/db"}, listDecisions(f.makePlan(keys, kube.Request{Revision: request.Revision, ObjectOnly: true})))
+	f.restoreKey(databaseServiceKey, request)
+	require.Equal(t, "192.0.2.1", f.getDatabaseAddress())
+
+	f.putDatabaseService(databaseSelector)
+	f.deletePrefix(databaseEndpointsKey)
+	replacement := &corev1.Endpoints{ObjectMeta: kubetest.NewMetadata("db")}
+	replacement.UID, replacement.Labels = "replacement", controllerLabels
+	f.putObject(databaseEndpointsKey, replacement)
+	plan := f.makePlan(keys, request)
+	require.Equal(t, []string{"update service/db", "conflict endpoints/db"}, listDecisions(plan))
+	require.Contains(t, strings.Join(plan.Steps[1].Details, ""), "--exclude endpoints/db")
+}
