@@ -43,7 +43,7 @@ var defaultReadSuffix = mem.SliceBuffer{7 << 3, 0}
 // EtcdForwarder repeats calls on the source of a migration. See upstream.Etcd.
 type EtcdForwarder interface {
 	CallForwarder
-	ProbeEndpoints(ctx context.Context, endpoints []byte) error
+	ProbeEndpoints(ctx context.Context, endpoints []byte, expectedClusterID uint64) error
 }
 
 // migrationServer implements migrationpb.MigrationServer.
@@ -88,8 +88,17 @@ func (s *service) checkSourceEndpoints(ctx context.Context, source *migrationpb.
 	if source == nil || !store.IsMigrating() || bytes.Equal(source.Endpoints, currentEndpoints) {
 		return nil
 	}
-	err := s.Etcd.ProbeEndpoints(ctx, source.Endpoints)
-	if err == nil || s.Etcd.ProbeEndpoints(ctx, currentEndpoints) != nil {
+	probeTimeout := s.RequestTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		probeTimeout = min(probeTimeout, time.Until(deadline)/4) // Two probes leave half of the time for the step.
+	}
+	probeEndpoints := func(endpoints []byte) error {
+		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		return s.Etcd.ProbeEndpoints(probeCtx, endpoints, source.ClusterId)
+	}
+	err := probeEndpoints(source.Endpoints)
+	if err == nil || probeEndpoints(currentEndpoints) != nil {
 		return ctx.Err()
 	}
 	return grpcstatus.Errorf(codes.FailedPrecondition, "revstore: this member cannot connect to --from %s, and keeps %s; repeat the command with addresses that it reaches: %s",

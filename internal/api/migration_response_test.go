@@ -26,7 +26,7 @@ type fakeEtcd struct {
 	revisions chan int64
 }
 
-func (fakeEtcd) ProbeEndpoints(context.Context, []byte) error { return nil }
+func (fakeEtcd) ProbeEndpoints(context.Context, []byte, uint64) error { return nil }
 
 func (e fakeEtcd) ForwardUnary(ctx context.Context, _ string, _ any, _ bool, _ int) (mem.BufferSlice, error) {
 	select {

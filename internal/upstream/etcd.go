@@ -144,8 +144,8 @@ func (e *Etcd) ForwardUnary(ctx context.Context, method string, request any, isI
 	return response, convertSizeError(convertError(ctx, err), maxResponseBytes)
 }
 
-// ProbeEndpoints fails unless a call reaches one of endpoints, which have the format of GetEndpoints.
-func (e *Etcd) ProbeEndpoints(ctx context.Context, endpoints []byte) error {
+// ProbeEndpoints fails if a call reaches none of endpoints, which have the format of GetEndpoints, or another cluster.
+func (e *Etcd) ProbeEndpoints(ctx context.Context, endpoints []byte, expectedClusterID uint64) error {
 	probe := &Etcd{GetEndpoints: func() []byte { return endpoints }, GetTLSConfig: e.GetTLSConfig}
 	defer probe.Close()
 	connection, err := probe.getConnection()
@@ -153,7 +153,10 @@ func (e *Etcd) ProbeEndpoints(ctx context.Context, endpoints []byte) error {
 		return err
 	}
 	var receiver peer.Peer
-	_, err = pb.NewMaintenanceClient(connection).Status(ctx, &pb.StatusRequest{}, grpc.Peer(&receiver))
+	response, err := pb.NewMaintenanceClient(connection).Status(ctx, &pb.StatusRequest{}, grpc.Peer(&receiver))
+	if clusterID := response.GetHeader().GetClusterId(); err == nil && clusterID != expectedClusterID {
+		return grpcstatus.Errorf(codes.FailedPrecondition, "%s belongs to cluster %x, expected %x", receiver.Addr, clusterID, expectedClusterID)
+	}
 	if receiver.Addr != nil {
 		return nil
 	}

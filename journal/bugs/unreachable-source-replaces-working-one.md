@@ -15,3 +15,5 @@
 **Rejected.** Silently keeping the current addresses would let an operator retire them.
 
 **Test.** `TestSourceThatMembersCannotReachIsRefused` in test/migration.
+
+A tester of this fix found [two faults in its probe](source-probe-accepts-other-cluster.md).
