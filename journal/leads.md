@@ -5,13 +5,14 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | Area | Lead |
 |---|---|
 | Elections | One member vanished without a log line, once. Its process id may have been killed by another harness |
-| Erasure | Nobody has searched the disks after an hourly erasure at full size. A storm of 66 minutes with 2 million objects, 4,000 writes/s and a window of 10 minutes passed its time with every event verified, and a delivery p99 of 8 ms afterwards |
+| | Another exited once after a harness had rewritten its clock function in memory, and its log was deleted. 354 replays of those faults and 6,000 clock steps did not repeat it |
 | Log | A kill inside a header or marker that spans two pages may still leave the log unverified |
 | | A cluster that has just grown from one voter has a sole voter's checkpoint for about 2 s, in which log damage would prevent the start although peers have the data |
 | Snapshots | A paused source may delay a fetch by about 45 s |
 | Rewinds | After 2 million unrelated writes, one dry run of a Namespace's undelete took 9.6 s instead of 2.5 s, probably in `readMissingReferences` |
 | Time | A member that stopped while ahead still counts for one election timeout. On a slow link, a leader that is up to 3 s ahead is trusted, which may make right clocks seem to be behind the log |
 | Backup | The timer deletes old backups only after a successful one, so it cannot free a full backup disk |
+| | A rescue that fails because its copy precedes a cutover leaves its file, which `snapshot status` accepts and `snapshot restore` refuses |
 | Proxy | At `33f915e`, streams through proxies were 35 to 50 s behind after a power loss, and a member with an old disk took 35 s to become ready. Neither was profiled |
 
 Almost every tester of a fix has found a further bug, often a regression of that fix. Most were in the timing of lease renewals and in rewinds of held rollouts.
@@ -28,6 +29,7 @@ Almost every tester of a fix has found a further bug, often a regression of that
 | A range deletion that had timed out was applied twice | The checker gave an ambiguous revision to the later of two calls. That rule produced 18 and 22 false duplicates in two runs, and a checker with unique markers found none among 7,649 applied writes with an unknown outcome. The first record was not saved |
 | Renewals of expired leases under the fence make unrelated leases expire, also on etcd | The harness starved the processes: it read `/proc/net/tcp` for each connection. Without that, nine runs lost nothing |
 | Overlapping purges and crashes leave a value on a disk | Searches after 97 such purges found none, at a small size |
+| The hourly erasure leaves deleted values at full size | Three members held 2 million objects under 1,000 writes/s for 66 minutes, with a window of 10 minutes. Each had all 200 random markers just after their deletion, and none after the erasure. That is weak evidence: ordinary expiry had removed all but two before it |
 | `--skip-conflicts` writes the claims of a StatefulSet that is a conflict | It does, as its plan lists. Beside a terminating claim, and beside another StatefulSet of that name, they stayed bound to their volumes, and the repeated restore used them |
 | An undelete without keys waits for 5 minutes if the deleted object blocks the garbage collector | It does, without output. It then fails without restoring anything and names `--encryption-config`, with which it succeeds |
 | `writeGatewayError` hides an unknown outcome behind the refusal of a body | A unary body is read completely before its call, and a refused one is never sent: `TestGatewayRefusesBodyOnlyBeforeItsWriteIsProposed` |

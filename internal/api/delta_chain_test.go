@@ -103,3 +103,18 @@ func TestBarrierOfProxyDoesNotWaitForPreviousOne(t *testing.T) {
 		require.Equal(t, upstreamRoundTrip, time.Since(requestTime))
 	})
 }
+
+func TestBarrierOfProxyDoesNotWaitForSynchronization(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancelCause(t.Context())
+		defer cancel(nil)
+		server := newHighLatencyServer()
+		stream := &queuedSubscribeStream{requests: []*deltapb.SubscribeRequest{{StartRevision: 5}, {SyncId: 1, BarrierId: 1}}}
+		requests := receiveWatchRequests(ctx, cancel, server.Proxy, server.newSubscribeReceiver(ctx, stream))
+		<-requests
+		startTime := time.Now()
+		require.EqualValues(t, 1, (<-requests).request.BarrierId)
+		require.Equal(t, upstreamRoundTrip, time.Since(startTime), "the bug no longer shows")
+	})
+	t.Skip("expected failure: a proxy starts a barrier only after the synchronization that was requested with or before it")
+}

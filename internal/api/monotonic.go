@@ -31,7 +31,9 @@ func (s *service) forwardInOrder(ctx context.Context, method string, request any
 		minRevision = max(minRevision, int64(s.Backend.GetStore().GetRevision()))
 	}
 	response, err := s.forwardUnary(ctx, method, request)
-	if isSerializable && errors.Is(err, rpctypes.ErrGRPCFutureRev) {
+	rangeRequest, _ := request.(*pb.RangeRequest)
+	if isSerializable && errors.Is(err, rpctypes.ErrGRPCFutureRev) &&
+		rangeRequest.GetRevision() <= max(minRevision, int64(s.Backend.GetStore().GetRevision())) {
 		return s.forwardInOrder(ctx, method, copyAsDefaultRead(request))
 	}
 	encoded, isEncoded := response.(mem.BufferSlice)

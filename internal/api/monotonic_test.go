@@ -59,7 +59,9 @@ func TestProxyDoesNotReportReturnedRevisionAsFuture(t *testing.T) {
 	_, err = proxy.kv.Range(proxy.ctx, request)
 	require.NoError(t, err)
 
-	request.Revision = upstreamRevision + 1
+	// A default read would succeed, but would need a quorum.
+	request.Revision = 60
+	proxy = startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: member})
 	_, err = proxy.kv.Range(proxy.ctx, request)
 	require.ErrorIs(t, err, rpctypes.ErrGRPCFutureRev)
 }

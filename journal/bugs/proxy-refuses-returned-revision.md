@@ -8,6 +8,6 @@
 
 **Fix.** That error repeats the request as a default read, on a forwarding member too.
 
-**Cost.** Without a quorum, a forwarded serializable read of a future revision times out instead.
+**Cost.** Without a quorum, a forwarded serializable Txn that reads a future revision fails for lack of a leader instead. The first fix did that to a Range too, as its tester found. A Range is now repeated only for a revision that the proxy has reached.
 
 **Test.** `TestProxyDoesNotReportReturnedRevisionAsFuture` in `internal/api`.
