@@ -7,6 +7,8 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/voskar-cloud/revstore/client"
 )
 
 // replacePath returns the Ref of the object with the same namespace and name in the resource with path.
@@ -19,6 +21,9 @@ func (r Ref) replacePath(path string) Ref {
 func lacksSelector(service *entry) bool {
 	return service.getObject() != nil && len(convertEntry[corev1.Service](service).Spec.Selector) == 0
 }
+
+// hasSelector reports whether service is a decodable Service with a selector.
+func hasSelector(service *entry) bool { return service.getObject() != nil && !lacksSelector(service) }
 
 // isExcludedByLabel reports whether only the label of the endpoints controller excludes version. That label remains
 // after the Service's selector has been removed.
@@ -57,7 +62,7 @@ func (p *Plan) collectManualEndpoints(ctx context.Context, steps []*Step) (endpo
 			continue
 		}
 		key, live := service.Ref.replacePath(pathEndpoints).GetKey(), e.getLive(ctx, service.Key)
-		if stepsByKey[key] == nil && !p.request.Filter.matchesExclusion(key) && live.getObject() != nil && !lacksSelector(live) {
+		if stepsByKey[key] == nil && !p.request.Filter.matchesExclusion(key) && hasSelector(live) {
 			endpoints = append(endpoints, &Step{
 				Key: key, readRevision: service.readRevision, labelMatch: service.labelMatch, isModified: true,
 				deletedOwners: []*Step{service}, // This puts the Endpoints into the batch of their Service.
@@ -66,6 +71,67 @@ func (p *Plan) collectManualEndpoints(ctx context.Context, steps []*Step) (endpo
 	}
 	_, err = p.readSources(ctx, endpoints, false)
 	return slices.DeleteFunc(endpoints, func(step *Step) bool { return step.source == nil }), cmp.Or(e.err, err)
+}
+
+// addLaterEndpoints adds the manual Endpoints that were created after the restored revision, for each Service without a
+// selector that steps recreate, or whose selector they remove. A manifest creates the Service first.
+func (p *Plan) addLaterEndpoints(ctx context.Context, steps []*Step) ([]*Step, error) {
+	if !p.request.coversLaterData() {
+		return steps, nil
+	}
+	e, stepsByKey := p.newEvaluation(), indexSteps(steps)
+	for _, service := range steps {
+		if service.Ref.Path != pathServices || !lacksSelector(service.source) {
+			continue
+		}
+		key := service.Ref.replacePath(pathEndpoints).GetKey()
+		selected := stepsByKey[key]
+		if selected != nil && (selected.source != nil || selected.isFinal) || p.request.Filter.matchesExclusion(key) {
+			continue
+		}
+		live := e.getLive(ctx, service.Key)
+		isRecreated := live == nil && e.getLive(ctx, key) == nil
+		losesSelector := hasSelector(live) && service.cascadeOwner == nil && isSameObject(live.object.metadata.GetUID(), service.sourceUID)
+		if !isRecreated && !losesSelector {
+			continue
+		}
+		revision, err := p.findLastManualRevision(ctx, service)
+		endpoints := &Step{Key: key, readRevision: revision, labelMatch: service.labelMatch, isModified: true}
+		if err == nil {
+			_, err = p.readSources(ctx, []*Step{endpoints}, false)
+		}
+		if losesSelector {
+			endpoints.deletedOwners = []*Step{service} // This puts the Endpoints into the batch of their Service.
+		}
+		switch {
+		case err != nil:
+			return nil, err
+		case endpoints.source == nil:
+		case selected != nil:
+			endpoints.deletionRevision = selected.deletionRevision
+			*selected = *endpoints
+		default:
+			steps = append(steps, endpoints)
+		}
+	}
+	return steps, e.err
+}
+
+// findLastManualRevision returns the last revision, from service.readRevision on, before the Service first got a selector or its
+// deletion, or that of its Namespace, began.
+func (p *Plan) findLastManualRevision(ctx context.Context, service *Step) (int64, error) {
+	last := &Step{readRevision: cmp.Or(p.store.backupRevision, p.startRevision)}
+	options := client.ListOptions{MinRevision: service.readRevision + 1, WithValues: true, PageSize: objectPageSize}
+	for version, err := range p.store.GetClient(service.readRevision).ListVersions(ctx, client.SelectKey(service.Key), options) {
+		if err != nil {
+			return 0, err
+		}
+		if later := p.store.newVersionEntry(ctx, version); isDeletion(version) || later.isTerminating() || !lacksSelector(later) {
+			last.readRevision = version.GetRevision() - 1
+		}
+	}
+	err := p.setIntactRevisions(ctx, GetNamespaceRef(service.Ref.Prefix, service.Ref.Namespace).GetKey(), []*Step{last})
+	return max(last.getCascadeRevision(), service.readRevision), err
 }
 
 // checkEndpointsDeletion refuses to prune a Service whose Endpoints are older, or are neither pruned nor rebuilt. The

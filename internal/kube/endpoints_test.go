@@ -106,3 +106,60 @@ func TestRestoreThatRemovesSelectorCoversEndpoints(t *testing.T) {
 	require.Equal(t, []string{"update service/db", "conflict endpoints/db"}, listDecisions(plan))
 	require.Contains(t, strings.Join(plan.Steps[1].Details, ""), "--exclude endpoints/db")
 }
+
+func TestOnlyManualEndpointsUpdateStopsRestore(t *testing.T) {
+	f := startFixture(t)
+	f.putDatabaseService(nil)
+	request := kube.Request{Revision: f.putDatabaseEndpoints("192.0.2.1", nil)}
+	f.putDatabaseService(databaseSelector)
+	f.putDatabaseEndpoints("192.0.2.2", controllerLabels)
+	plan := f.makePlan(client.SelectKey(databaseServiceKey), request)
+	f.putDatabaseEndpoints("192.0.2.3", controllerLabels)
+	require.NoError(t, f.applyPlan(plan))
+	require.Equal(t, "192.0.2.1", f.getDatabaseAddress())
+
+	f.putDatabaseEndpoints("192.0.2.4", controllerLabels)
+	plan = f.makePlan(client.SelectKey(databaseEndpointsKey), request)
+	f.putDatabaseEndpoints("192.0.2.5", controllerLabels)
+	require.ErrorIs(t, f.applyPlan(plan), client.ErrConflict)
+}
+
+func TestRestoreCoversEndpointsCreatedAfterRevision(t *testing.T) {
+	for name, changeService := range map[string]func(*fixture) (targetKey string){
+		"deleted": func(f *fixture) string {
+			f.deletePrefix(databaseServiceKey)
+			f.deletePrefix(databaseEndpointsKey)
+			return databaseServiceKey
+		},
+		"deleted with the Namespace": func(f *fixture) string {
+			f.deleteNamespaceInOrder(databaseEndpointsKey, databaseServiceKey)
+			return namespaceKey
+		},
+		"selector added": func(f *fixture) string {
+			f.putDatabaseService(databaseSelector)
+			f.putDatabaseEndpoints("192.0.2.2", controllerLabels)
+			return databaseServiceKey
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			request := kube.Request{Revision: f.putDatabaseService(nil)}
+			f.putDatabaseEndpoints("192.0.2.1", nil)
+			plan := f.makePlan(client.SelectKey(changeService(f)), request)
+			require.ElementsMatch(t, listDecisions(plan), listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request)))
+			require.NoError(t, f.applyPlan(plan))
+			require.Equal(t, "192.0.2.1", f.getDatabaseAddress())
+		})
+	}
+}
+
+func TestRestoreFromBackupCoversEndpointsCreatedAfterBackup(t *testing.T) {
+	f := startFixture(t)
+	request := kube.Request{Revision: f.putValueWithBackup(databaseServiceKey, f.encodeObject(&corev1.Service{ObjectMeta: kubetest.NewMetadata("db")}))}
+	f.putDatabaseEndpoints("192.0.2.1", nil)
+	f.deletePrefix(databaseServiceKey)
+	f.deletePrefix(databaseEndpointsKey)
+	decisions := listDecisions(f.makePlan(client.SelectKey(databaseServiceKey), request))
+	require.Equal(t, []string{"create service/db"}, decisions, "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: a plan from a backup reads newer Endpoints only in that backup")
+}

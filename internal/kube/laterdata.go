@@ -3,24 +3,40 @@ package kube
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
 
 	"github.com/voskar-cloud/revstore/client"
 )
 
+// coversLaterData reports whether the restore may write dependents that were absent at Revision.
+func (r *Request) coversLaterData() bool {
+	return !r.Undelete && !r.Prune && !r.ObjectOnly && r.Filter.OnlyKeys == nil
+}
+
 // readLaterData gives a source to each Secret, ConfigMap and claim among steps that was absent at the restored revision,
 // and was deleted with one of owners that the plan may recreate. A controller creates them after the first version of
 // their owner, and would replace them with empty ones. Prune asks for the absence of such objects.
 func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
-	if p.request.Undelete || p.request.Prune || p.request.ObjectOnly || p.request.Filter.OnlyKeys != nil {
+	if !p.request.coversLaterData() {
 		return nil
 	}
-	byOwner := map[types.UID][]*Step{}
+	byOwner, byUsageKey := map[types.UID][]*Step{}, map[string][]*Step{}
+	var liveReads []*Step
 	for _, step := range steps {
 		if step.deletionRevision != 0 && step.Ref.Path != pathPods {
+			if len(step.ownerUIDs) > 0 || step.source == nil && slices.Contains(dataResources, step.Ref.Path) {
+				liveReads = append(liveReads, &Step{Key: step.Key})
+			}
+			if step.Ref.Path == pathClaims {
+				byUsageKey[getUsageKey(step.Ref)] = append(byUsageKey[getUsageKey(step.Ref)], step)
+			}
 			for _, uid := range step.ownerUIDs {
 				byOwner[getUIDPrefix(uid)] = append(byOwner[getUIDPrefix(uid)], step)
 			}
@@ -30,6 +46,12 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 	pending, err := p.listAbsentOwners(ctx, owners)
 	if err != nil || len(pending) == 0 {
 		return err
+	}
+	if err := p.store.readLiveVersions(ctx, liveReads); err != nil {
+		return err
+	}
+	for _, read := range liveReads {
+		e.live[read.Key] = read.live
 	}
 	replacedByOwner, err := p.indexReplacedObjects(ctx, steps)
 	if err == nil {
@@ -52,6 +74,11 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 				dependents = append(dependents, replaced.step)
 			}
 		}
+		if parent.Ref.Path == pathStatefulSets && parent.source == nil {
+			var claims []*Step
+			claims, err = e.listRetainedClaims(ctx, parent, owner, byUsageKey)
+			dependents = append(dependents, claims...)
+		}
 		for _, step := range dependents {
 			if isVisited[step] || err != nil || e.getLive(ctx, step.Key).satisfiesReference(step.lastUID) {
 				continue
@@ -61,7 +88,7 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 			case step.source != nil:
 				step.laterDataOwner = step
 			case !step.isFinal && owner.needsLaterData(step.Ref):
-				err = e.readDeletedData(ctx, step, owner)
+				err = e.readDeletedData(ctx, step, parent, owner)
 			case step.lastUID != step.sourceUID:
 				owner.laterOwnerUIDs = append(owner.laterOwnerUIDs, step.lastUID)
 			}
@@ -126,8 +153,153 @@ func (s *Step) needsLaterData(ref Ref) bool {
 	return s != nil && (ref.Path == pathSecrets || ref.Path == pathConfigMaps || ref.Path == pathClaims && !slices.Contains(s.listUsageKeys(), getUsageKey(ref)))
 }
 
-// readDeletedData reads step as an undelete does, if its key is absent and its deletion began after that of owner.
-func (e *evaluation) readDeletedData(ctx context.Context, step, owner *Step) error {
+// deletionStart holds the last revision before the deletion of an object began or, with isNamespace, that of its Namespace.
+type deletionStart struct {
+	revision    int64
+	isNamespace bool
+}
+
+// findDeletionStart considers the Namespace of owner, because that deletes its types in random order.
+func (e *evaluation) findDeletionStart(ctx context.Context, owner *Step) (deletionStart, error) {
+	if start, isCached := e.deletionStarts[owner]; isCached {
+		return start, nil
+	}
+	revision, err := e.findLastIntactRevision(ctx, owner)
+	last := &Step{readRevision: revision}
+	if err == nil && owner.Ref.Namespace != "" {
+		err = e.setIntactRevisions(ctx, GetNamespaceRef(owner.Ref.Prefix, owner.Ref.Namespace).GetKey(), []*Step{last})
+	}
+	if err == nil {
+		e.deletionStarts[owner] = deletionStart{last.getCascadeRevision(), last.intactRevision != 0}
+	}
+	return e.deletionStarts[owner], err
+}
+
+// readRetainedVersion returns the version of key at revision, or nil if key was absent or revision has left the window.
+func (s *Store) readRetainedVersion(ctx context.Context, key string, revision int64) (*entry, error) {
+	found, err := s.selectStore(revision).readKeys(ctx, clientv3.OpGet(key, clientv3.WithRev(revision)))
+	if errors.Is(err, rpctypes.ErrCompacted) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return s.newEntry(ctx, found[0]), nil
+}
+
+// listRetainedClaims returns the claims without a source that set, a descendant of owner, had when the deletion of their Namespace
+// began. With the default retention policy they have no owner reference, so no other deletion of owner extends to them.
+func (e *evaluation) listRetainedClaims(ctx context.Context, set, owner *Step, byUsageKey map[string][]*Step) (claims []*Step, err error) {
+	start, err := e.findDeletionStart(ctx, owner)
+	if !start.isNamespace {
+		return nil, err
+	}
+	intact := &Step{Ref: set.Ref}
+	intact.source, err = e.store.readRetainedVersion(ctx, set.Key, start.revision)
+	for _, usageKey := range intact.listUsageKeys() {
+		for _, claim := range byUsageKey[usageKey] {
+			if claim.source != nil || claim.isFinal {
+				continue
+			}
+			version, err := e.store.readRetainedVersion(ctx, claim.Key, start.revision)
+			if err != nil {
+				return nil, err
+			}
+			if version.getObject() != nil {
+				claim.setLastVersion(version)
+				// selectDependents follows ownerUIDs to a claim outside the selection.
+				claim.ownerUIDs, claims = append(claim.ownerUIDs, intact.source.object.metadata.GetUID()), append(claims, claim)
+			}
+		}
+	}
+	return claims, err
+}
+
+// readOriginalData replaces a source that was created after the deletion of its direct owner, parent, began, by the object of parent
+// that the key held until then. A controller with a stale cache replaces the data that the garbage collector deletes.
+func (p *Plan) readOriginalData(ctx context.Context, step, parent *Step) error {
+	isParent := func(owner metav1.OwnerReference) bool {
+		return isSameObject(owner.UID, cmp.Or(parent.sourceUID, parent.lastUID))
+	}
+	index := slices.IndexFunc(step.source.listOwners(), isParent)
+	if index < 0 || !step.hasEarlierDeletion {
+		return nil
+	}
+	revision, err := p.findLastIntactRevision(ctx, &Step{Key: parent.Key, sourceUID: step.source.listOwners()[index].UID, readRevision: step.readRevision})
+	if err != nil || step.source.CreateRevision <= revision {
+		return err
+	}
+	version, err := p.store.readRetainedVersion(ctx, step.Key, revision)
+	if version.isTerminating() || !slices.ContainsFunc(version.listOwners(), isParent) {
+		return err
+	}
+	step.source, step.sourceUID, step.readRevision = nil, version.object.metadata.GetUID(), revision
+	step.isLastVersion, step.isModified = false, true
+	return p.setSource(ctx, step, version)
+}
+
+// readUndeletedOriginals applies readOriginalData to the data of an undelete whose direct owner is among steps.
+func (p *Plan) readUndeletedOriginals(ctx context.Context, steps []*Step) error {
+	if !p.request.Undelete {
+		return nil
+	}
+	ownersByUID := map[types.UID]*Step{}
+	for _, owner := range listDeletedOwners(steps) {
+		ownersByUID[getUIDPrefix(owner.sourceUID)] = owner
+	}
+	for _, step := range steps {
+		for _, reference := range step.source.listOwners() {
+			if parent := ownersByUID[getUIDPrefix(reference.UID)]; parent != nil && slices.Contains(dataResources, step.Ref.Path) {
+				if err := p.readOriginalData(ctx, step, parent); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// collectDataAfterBackup returns the results of readLaterData for the objects that were created after the backup and deleted inside
+// the cluster's window. listChanges omits them, because it compares the backup with the live state.
+func (p *Plan) collectDataAfterBackup(ctx context.Context, steps []*Step) ([]*Step, error) {
+	// An undelete from a backup also reads the owners at a revision that precedes such data.
+	restore := *p
+	restore.request.Undelete = false
+	// The scope of a Namespace or CRD would be the whole cluster. Their content is among the owners.
+	owners := slices.DeleteFunc(listDeletedOwners(steps), func(owner *Step) bool { return owner.Ref.HasContent() })
+	if p.store.backup == nil || len(owners) == 0 || !restore.request.coversLaterData() {
+		return nil, nil
+	}
+	stepsByKey := indexSteps(steps)
+	// The first revision after the backup can at most have created such an object.
+	candidates, err := p.listChangedKeys(ctx, selectOwnerScope(owners), true, p.store.backupRevision+2, func(key string) bool {
+		path := parseKey(owners[0].Ref.Prefix, key).Path
+		return stepsByKey[key] != nil || path == pathPods || excludedResources[path] != ""
+	})
+	if err == nil {
+		err = p.store.readSteps(ctx, candidates, (*Step).getReadRevision, func(ctx context.Context, step *Step, keyValue *mvccpb.KeyValue, err error) error {
+			last := p.store.newEntry(ctx, keyValue)
+			step.Ref, step.readRevision, step.isModified = p.store.IdentifyKey(step.Key, last.getObject()), p.store.backupRevision, true
+			if last.getObject() != nil {
+				step.setLastVersion(last)
+			}
+			return step.ignoreExpiry(true, err)
+		})
+	}
+	if err == nil {
+		err = restore.readLaterData(ctx, owners, slices.Concat(steps, candidates))
+	}
+	dependents := selectDependents(owners, candidates)
+	for _, step := range listUndecodableDependents(owners, candidates) {
+		step.setAction(ActionConflict, "it is newer than the backup and may have been deleted with a custom resource, but its owners cannot be read; "+
+			"give --encryption-config, exclude it, or use undelete with --raw and without --from-backup")
+		dependents = append(dependents, step)
+	}
+	return dependents, err
+}
+
+// readDeletedData reads step, a dependent of parent, as an undelete does, if its key is absent and its deletion began after that
+// of owner or of the Namespace of owner.
+func (e *evaluation) readDeletedData(ctx context.Context, step, parent, owner *Step) error {
 	if e.getLive(ctx, step.Key) != nil {
 		return nil
 	}
@@ -136,33 +308,38 @@ func (e *evaluation) readDeletedData(ctx context.Context, step, owner *Step) err
 	// An owner between data and owner is not restored if it is newer than the restored revision.
 	data.hasRebuiltOwner = !slices.ContainsFunc(data.ownerUIDs, func(uid types.UID) bool { return isSameObject(uid, owner.sourceUID) })
 	data.requiresVolume = data.Ref.Path == pathClaims
-	// isDeletedWithCronJob compares only revisions, so it applies to any owner.
-	if isCollected, err := e.isDeletedWithCronJob(ctx, &data, owner); !isCollected {
+	start, err := e.findDeletionStart(ctx, owner)
+	if err != nil {
 		return err
 	}
 	revision, err := e.findLastIntactRevision(ctx, &data)
-	if err == nil {
-		data.readRevision = revision
-		*step = data
-		_, err = e.readSources(ctx, []*Step{step}, false)
+	if err != nil || revision < start.revision {
+		return err
 	}
-	return err
+	data.readRevision = revision
+	*step = data
+	if _, err := e.readSources(ctx, []*Step{step}, false); err != nil {
+		return err
+	}
+	return e.readOriginalData(ctx, step, parent)
 }
 
-// readUndecodableData is readLaterData for the values whose owners cannot be read. It gives a source, and so a conflict, to
-// each that existed when the deletion of a custom resource among absentOwners began.
+// readUndecodableData is readLaterData for the values whose owners cannot be read. Each that existed when the deletion of a
+// custom resource among absentOwners began is a conflict, also with CopyUndecodable, because it may be unrelated.
 func (e *evaluation) readUndecodableData(ctx context.Context, absentOwners, steps []*Step) error {
 	steps = slices.DeleteFunc(slices.Clone(steps), func(step *Step) bool {
-		return step.deletionRevision == 0 || step.source != nil || step.isFinal || step.lastUID != "" || !slices.Contains(dataResources, step.Ref.Path)
+		return step.deletionRevision == 0 || step.source != nil || step.isFinal || step.lastUID != "" ||
+			!slices.Contains(dataResources, step.Ref.Path) || findExclusion(step.Ref, nil) != ""
 	})
 	for _, owner := range absentOwners {
 		if len(steps) == 0 || !owner.Ref.isCustom() {
 			continue
 		}
-		revision, err := e.findLastIntactRevision(ctx, owner)
+		start, err := e.findDeletionStart(ctx, owner)
 		if err != nil {
 			return err
 		}
+		revision := max(start.revision, owner.readRevision)
 		candidates := slices.DeleteFunc(slices.Clone(steps), func(step *Step) bool {
 			mayOwn := owner.Ref.Namespace == "" || owner.Ref.Namespace == step.Ref.Namespace
 			return !mayOwn || step.source != nil || step.deletionRevision <= revision || !owner.needsLaterData(step.Ref) || e.getLive(ctx, step.Key) != nil
@@ -170,6 +347,9 @@ func (e *evaluation) readUndecodableData(ctx context.Context, absentOwners, step
 		err = e.store.readSteps(ctx, candidates, func(*Step) int64 { return revision }, func(ctx context.Context, step *Step, keyValue *mvccpb.KeyValue, err error) error {
 			if version := e.store.newEntry(ctx, keyValue); version.isKubernetes() && version.object == nil {
 				step.source, step.readRevision = version, revision
+				step.setAction(ActionConflict, "may have been deleted with %s, but its owners cannot be read; "+
+					"give --encryption-config, exclude it, or restore revision %d with --raw", owner.Ref, revision)
+				step.isFinal = true
 			}
 			return err
 		})

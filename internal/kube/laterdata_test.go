@@ -1,9 +1,14 @@
 package kube_test
 
 import (
+	"context"
+	"strconv"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
@@ -83,18 +88,179 @@ func TestRestoreCoversLaterDataWhoseNameWasReused(t *testing.T) {
 	}
 }
 
-func TestRestoreFromBackupCoversDataCreatedAfterBackup(t *testing.T) {
-	t.Skip("expected failure: a plan from a backup lists no Secret that was created and deleted after it")
-	f := startFixture(t)
+func (f *fixture) putDeploymentWithBackup() (revision int64) {
+	return f.putValueWithBackup(deploymentKey, f.encodeObject(newDeployment("web:1", 1)))
+}
+
+// putValueWithBackup writes key, and gives the store a backup that ends with that write.
+func (f *fixture) putValueWithBackup(key, value string) (revision int64) {
 	backup := *f
-	backup.client = client.Wrap(clustertest.NewClient(t, clustertest.StartCluster(t, localcluster.Config{})))
+	backup.client = client.Wrap(clustertest.NewClient(f.t, clustertest.StartCluster(f.t, localcluster.Config{})))
 	backup.putObject(namespaceKey, newNamespace())
-	revision := backup.putObject(deploymentKey, newDeployment("web:1", 1))
-	require.Equal(t, revision, f.putObject(deploymentKey, newDeployment("web:1", 1)))
+	revision = backup.putValue(key, value)
+	require.Equal(f.t, revision, f.putValue(key, value))
 	f.store.SetBackup(backup.client, revision)
-	f.putObject(laterSecretKey, &corev1.Secret{ObjectMeta: newDependentMetadata("later", deploymentOwner)})
+	return revision
+}
+
+// deleteDeploymentWithSecret gives the Deployment a Secret, and deletes both.
+func (f *fixture) deleteDeploymentWithSecret() (secretRevision int64) {
+	secretRevision = f.putObject(laterSecretKey, &corev1.Secret{ObjectMeta: newDependentMetadata("later", deploymentOwner)})
 	f.deletePrefix(deploymentKey)
 	f.deletePrefix(laterSecretKey)
-	plan := f.makePlan(client.SelectKey(deploymentKey), kube.Request{Revision: revision})
-	require.Equal(t, []string{"create secret/later", "create deployment/web"}, listDecisions(plan))
+	return secretRevision
+}
+
+// deleteNamespaceInOrder deletes contentKeys while the Namespace is terminating, and then the Namespace.
+func (f *fixture) deleteNamespaceInOrder(contentKeys ...string) {
+	namespace := newNamespace()
+	namespace.DeletionTimestamp = new(metav1.Unix(1, 0))
+	f.putObject(namespaceKey, namespace)
+	for _, key := range append(contentKeys, namespaceKey) {
+		f.deletePrefix(key)
+	}
+}
+
+func TestRestoreFromBackupCoversDataCreatedAfterBackup(t *testing.T) {
+	f := startFixture(t)
+	revision := f.putDeploymentWithBackup()
+	f.putObject("/registry/secrets/shop/rotated", &corev1.Secret{ObjectMeta: newDependentMetadata("rotated", deploymentOwner)})
+	f.deletePrefix("/registry/secrets/")
+	f.putObject("/registry/secrets/shop/unrelated", &corev1.Secret{ObjectMeta: newDependentMetadata("unrelated")})
+	f.deleteDeploymentWithSecret()
+	f.deletePrefix("/registry/secrets/")
+	keys, expected := client.SelectKey(deploymentKey), []string{"create secret/later", "create deployment/web"}
+	require.Equal(t, expected[1:], listDecisions(f.makePlan(keys, kube.Request{Revision: revision, Prune: true})))
+	require.Equal(t, expected, listDecisions(f.makePlan(keys, undelete)))
+	plan := f.makePlan(keys, kube.Request{Revision: revision})
+	require.Equal(t, expected, listDecisions(plan))
+	require.NoError(t, f.applyPlan(plan))
+}
+
+func TestUndeleteFromBackupRefusesEncryptedDataCreatedAfterBackup(t *testing.T) {
+	f := startFixture(t)
+	const key = "/registry/example.com/widgets/shop/web"
+	f.putValueWithBackup(key, `{"apiVersion":"example.com/v1","kind":"Widget","metadata":{"name":"web","namespace":"shop","uid":"1"}}`)
+	f.putValue(laterSecretKey, encryptedValue)
+	f.deletePrefix(key)
+	f.deletePrefix(laterSecretKey)
+	requireDecision(t, f.makePlan(client.SelectKey(key), undelete), kube.ActionConflict, "without --from-backup")
+}
+
+func TestRestoreFromBackupCoversExpiredDataCreatedAfterBackup(t *testing.T) {
+	f := startFixture(t)
+	request := kube.Request{Revision: f.putDeploymentWithBackup()}
+	f.deleteDeploymentWithSecret()
+	f.purgeHistory(f.putValue("unrelated", ""))
+	decisions := listDecisions(f.makePlan(client.SelectKey(deploymentKey), request))
+	require.Equal(t, []string{"create deployment/web"}, decisions, "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: neither the backup nor the window has a version of the Secret")
+}
+
+func TestRestoreOfBuiltInOwnerRefusesEncryptedDataCreatedAfterRevision(t *testing.T) {
+	f := startFixture(t)
+	request := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
+	f.putValue(laterSecretKey, encryptedValue)
+	f.deletePrefix(deploymentKey)
+	f.deletePrefix(laterSecretKey)
+	decisions := listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request))
+	require.Equal(t, []string{"create deployment/web"}, decisions, "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: an encrypted Secret of a built-in owner cannot be told from an unrelated one, such as a Helm release record")
+}
+
+func TestRestoreOmitsLaterDataOfEarlierDeletedNamespace(t *testing.T) {
+	f := startFixture(t)
+	const nodeKey = "/registry/minions/worker"
+	request := kube.Request{Revision: f.putObject(nodeKey, &corev1.Node{ObjectMeta: metav1.ObjectMeta{Name: "worker", UID: "uid-worker"}})}
+	owner := metav1.OwnerReference{APIVersion: "v1", Kind: "Node", Name: "worker", UID: "uid-worker"}
+	f.putObject(laterSecretKey, &corev1.Secret{ObjectMeta: newDependentMetadata("later", owner)})
+	f.deleteNamespaceInOrder(laterSecretKey)
+	f.deletePrefix(nodeKey)
+	require.Equal(t, []string{"create node/worker"}, listDecisions(f.makePlan(client.SelectKey(nodeKey), request)))
+}
+
+func TestEncryptedLaterDataIsConflictInSelection(t *testing.T) {
+	const key = "/registry/example.com/widgets/shop/web"
+	for name, isRaw := range map[string]bool{"raw": true, "deleted with the Namespace": false} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			f.putValue("/registry/apiextensions.k8s.io/customresourcedefinitions/widgets.example.com", "{}")
+			request := kube.Request{CopyUndecodable: isRaw, AllowUnchecked: true, AllowUnreadable: true}
+			request.Revision = f.putValue(key, `{"apiVersion":"example.com/v1","kind":"Widget","metadata":{"name":"web","namespace":"shop","uid":"1"}}`)
+			secretRevision := f.putValue(laterSecretKey, encryptedValue)
+			if isRaw {
+				f.deletePrefix(key)
+				f.deletePrefix(laterSecretKey)
+			} else {
+				f.deleteNamespaceInOrder(laterSecretKey, key)
+			}
+			keys := client.SelectPrefix("/registry/")
+			require.Contains(t, listDecisions(f.makePlan(keys, request)), "conflict secret/later")
+			request.Revision, request.CopyUndecodable = secretRevision, true
+			require.Contains(t, listDecisions(f.makePlan(keys, request)), "create secret/later")
+		})
+	}
+}
+
+func TestRecreatedOwnerGetsOriginalOfReplacedSecret(t *testing.T) {
+	f := startFixture(t)
+	revision := f.putObject(deploymentKey, newDeployment("web:1", 1))
+	expectedRevision := f.deleteDeploymentWithSecret()
+	replacement := &corev1.Secret{ObjectMeta: newDependentMetadata("later", deploymentOwner)}
+	replacement.UID = "replacement"
+	f.putObject(laterSecretKey, replacement)
+	f.deletePrefix(laterSecretKey)
+	for _, request := range []kube.Request{{Revision: revision}, undelete} {
+		for _, keys := range []client.Keys{client.SelectKey(deploymentKey), client.SelectPrefix("/registry/")} {
+			plan := f.makePlan(keys, request)
+			require.Equal(t, []string{"create secret/later", "create deployment/web"}, listDecisions(plan))
+			require.Equal(t, expectedRevision, plan.Steps[0].GetSourceRevision())
+		}
+	}
+}
+
+func TestNamespaceRestoreCoversOwnerlessClaimsOfLaterStatefulSet(t *testing.T) {
+	f := startFixture(t)
+	const claimPrefix = "/registry/persistentvolumeclaims/shop/"
+	request := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
+	set := &appsv1.StatefulSet{ObjectMeta: newDependentMetadata("db", deploymentOwner)}
+	set.Spec.VolumeClaimTemplates = []corev1.PersistentVolumeClaim{{ObjectMeta: metav1.ObjectMeta{Name: "data"}}}
+	f.putObject(statefulSetKey, set)
+	for _, name := range []string{"data-db-0", "data-db-1", "data-other-0"} {
+		f.putObject(claimPrefix+name, &corev1.PersistentVolumeClaim{ObjectMeta: newDependentMetadata(name)})
+	}
+	f.deletePrefix(claimPrefix + "data-db-1")
+	f.deleteNamespaceInOrder(claimPrefix, statefulSetKey, deploymentKey)
+	expected := []string{"create namespace/shop", "create persistentvolumeclaim/data-db-0", "create deployment/web"}
+	require.Equal(t, expected, listDecisions(f.makePlan(client.SelectKey(namespaceKey), request)))
+
+	f.putObject(namespaceKey, newNamespace())
+	require.Equal(t, expected[1:], listDecisions(f.makePlan(client.SelectKey(deploymentKey), request)))
+}
+
+// transactionCounter counts the transactions of a KV, in which a plan reads single keys.
+type transactionCounter struct {
+	clientv3.KV
+	count atomic.Int64
+}
+
+func (c *transactionCounter) Txn(ctx context.Context) clientv3.Txn {
+	c.count.Add(1)
+	return c.KV.Txn(ctx)
+}
+
+func TestRestoreReadsDeletedDependentsInBatches(t *testing.T) {
+	f := startFixture(t)
+	const dependentCount, prefix = 50, "/registry/replicasets/shop/"
+	request := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
+	for index := range dependentCount {
+		name := "web" + strconv.Itoa(index)
+		f.putObject(prefix+name, &appsv1.ReplicaSet{ObjectMeta: newDependentMetadata(name, deploymentOwner)})
+	}
+	f.deletePrefix(deploymentKey)
+	f.deletePrefix(prefix)
+	counter := &transactionCounter{KV: f.client.KV}
+	f.client.KV = counter
+	f.makePlan(client.SelectKey(deploymentKey), request)
+	require.Less(t, counter.count.Load(), int64(dependentCount))
 }

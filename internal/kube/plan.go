@@ -155,6 +155,14 @@ func (s *Store) makePlan(ctx context.Context, request Request, earlierUnreadable
 		return nil, fmt.Errorf("find what the garbage collector deleted with the target, which --object-only omits: %w", err)
 	}
 	steps = append(steps, cascade...)
+	if err := plan.readUndeletedOriginals(ctx, steps); err != nil {
+		return nil, err
+	}
+	data, err := plan.collectDataAfterBackup(ctx, steps)
+	if err != nil {
+		return nil, fmt.Errorf("find the data that was created after the backup, which --object-only omits: %w", err)
+	}
+	steps = append(steps, data...)
 	claims, err := plan.collectReplicaClaims(ctx, steps)
 	if err != nil {
 		return nil, fmt.Errorf("find the deleted claims of the StatefulSets, which --object-only omits: %w", err)
@@ -168,7 +176,10 @@ func (s *Store) makePlan(ctx context.Context, request Request, earlierUnreadable
 	if err != nil {
 		return nil, fmt.Errorf("find the Jobs that were created after the backup, which --object-only omits: %w", err)
 	}
-	steps = slices.Concat(steps, endpoints, jobs)
+	steps, err = plan.addLaterEndpoints(ctx, slices.Concat(steps, endpoints, jobs))
+	if err != nil {
+		return nil, fmt.Errorf("find the newer Endpoints of the Services without a selector, which --object-only omits: %w", err)
+	}
 	err = plan.includeRolloutRecords(ctx, steps)
 	if err != nil {
 		return nil, err

@@ -93,6 +93,8 @@ type evaluation struct {
 	reservedEdits map[string]func(*document)
 	// definitions caches decoded CRDs, which can be large and have many objects.
 	definitions map[*entry]*definition
+	// deletionStarts caches findDeletionStart.
+	deletionStarts map[*Step]deletionStart
 	// err is the first failed read. It invalidates every decision.
 	err error
 }
@@ -102,7 +104,7 @@ func (p *Plan) newEvaluation() *evaluation {
 	return &evaluation{
 		Plan: p, written: map[string]*Step{}, live: map[string]*entry{}, customResources: map[string][]*Resource{},
 		allocators: map[string]*addressAllocator{}, holders: map[string]holderTable{}, providers: map[string]*providerSet{},
-		definitions: map[*entry]*definition{}, reservedEdits: map[string]func(*document){},
+		definitions: map[*entry]*definition{}, reservedEdits: map[string]func(*document){}, deletionStarts: map[*Step]deletionStart{},
 	}
 }
 
@@ -237,6 +239,7 @@ func (e *evaluation) evaluateWrite(ctx context.Context, step *Step) {
 	// A named Namespace or CRD has a step whatever its labels are, because its selected content may need it.
 	keepsLive := e.request.Undelete || step.cascadeOwner != nil || len(e.request.Filter.Labels) > 0 && !step.labelMatch.mayMatch()
 	step.restoresStatus = !keepsLive && e.shouldRestoreStatus(ctx, step)
+	step.hasLiveSelector = step.Ref.Path == pathEndpoints && live != nil && hasSelector(e.getLive(ctx, step.Ref.replacePath(pathServices).GetKey()))
 	switch {
 	case step.isRolloutRecord && step.live != nil:
 		step.setAction(ActionSkip, "%s", findEntryExclusion(step.Ref, step.source))

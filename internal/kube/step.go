@@ -57,6 +57,8 @@ type Step struct {
 	replicaClaimKeys []string
 	// requiresVolume marks the claim of an added replica that is skipped if its volume is absent or terminating.
 	requiresVolume bool
+	// hasLiveSelector marks live Endpoints whose live Service has a selector, so that the endpoints controller updates them.
+	hasLiveSelector bool
 	// restoresStatus is a result of shouldRestoreStatus.
 	restoresStatus bool
 	// isRolloutRecord marks a ReplicaSet or ControllerRevision that is restored, or has survived, although it has a controller.
