@@ -33,6 +33,4 @@ also deleted Secret had used.
 
 ## Still open
 
-With `--from-backup`, `listChanges` lists no data that was created and deleted after the backup. No fix was tried.
-`TestRestoreFromBackupCoversDataCreatedAfterBackup` is the expected failure. Without `--encryption-config`, newer encrypted data of a built-in
-owner is omitted. An undelete omits it too, but lists it.
+See [data that is newer than a backup](backup-omits-later-data.md) and [encrypted data of a built-in owner](builtin-owner-omits-encrypted-later-data.md).
