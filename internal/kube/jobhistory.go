@@ -25,8 +25,12 @@ const (
 	// podDeletionWindow is the time before a Job's deletion in which the deletion of its Pod counts as part of it. Nothing
 	// records that two deletions belong to one kubectl command.
 	podDeletionWindow = 5 * time.Minute
-	// podNamePrefixLength is a number of leading bytes of a Job's name that the truncation of its Pods' names never removes.
-	podNamePrefixLength = 40
+	// maxControllerClockSkew is the time by which the clock of the TTL controller may be ahead of the store's.
+	maxControllerClockSkew = 5 * time.Second
+	// podNamePrefixLength is the number of bytes to which Kubernetes truncates a Pod's generateName.
+	podNamePrefixLength = 58
+	// maxElasticIndex is the highest completion index that a Job can have had before its completions were lowered.
+	maxElasticIndex = 99999
 )
 
 // jobPodHistory describes how the Pods of a deleted Job ended.
@@ -107,7 +111,7 @@ func (s *Store) scanJobPods(ctx context.Context, step *Step, history *jobPodHist
 	// trackedUIDs holds the Pods that had the tracking finalizer at intactRevision, and visitedUIDs those for which that is known.
 	trackedUIDs, visitedUIDs := map[types.UID]bool{}, map[types.UID]bool{}
 	var succeededPods []*corev1.Pod
-	prefix := Ref{Prefix: step.Ref.Prefix, Path: pathPods, Namespace: step.Ref.Namespace}.GetKey() + job.Name[:min(len(job.Name), podNamePrefixLength)]
+	prefix := Ref{Prefix: step.Ref.Prefix, Path: pathPods, Namespace: step.Ref.Namespace}.GetKey() + getPodNamePrefix(job)
 	options := client.ListOptions{MinRevision: found[0].CreateRevision, WithValues: true, WithPrevious: true, PageSize: objectPageSize}
 	for version, err := range connection.ListVersions(ctx, client.SelectPrefix(prefix), options) {
 		if err != nil {
@@ -144,10 +148,45 @@ func (s *Store) scanJobPods(ctx context.Context, step *Step, history *jobPodHist
 		}
 	}
 	history.uncountedPods = slices.DeleteFunc(succeededPods, func(pod *corev1.Pod) bool { return !trackedUIDs[pod.UID] })
-	if firstDeletionRevision != 0 && !history.hasExceededLimit(job) {
+	if firstDeletionRevision == 0 || history.hasExceededLimit(job) {
+		return nil
+	}
+	// In an idle cluster, intactRevision is much older than the deletion.
+	deletionTime, err = connection.GetCommitTime(ctx, intactRevision+1)
+	if err == nil && !history.isFinishedByEviction(job, deletionTime) {
 		history.interruptionRevision = min(firstDeletionRevision, cmp.Or(namespaceRevision, firstDeletionRevision))
 	}
-	return nil
+	return err
+}
+
+// getPodNamePrefix returns a prefix of the names of all Pods that the controller has created for job.
+func getPodNamePrefix(job *batchv1.Job) string {
+	prefix, maxLength := job.Name+"-", podNamePrefixLength
+	if job.Spec.CompletionMode != nil && *job.Spec.CompletionMode == batchv1.IndexedCompletion {
+		maxIndex := maxElasticIndex
+		if job.Spec.Completions != nil {
+			maxIndex = max(maxIndex, int(*job.Spec.Completions)-1)
+		}
+		maxLength -= len("-" + strconv.Itoa(maxIndex) + "-")
+	}
+	return prefix[:min(len(prefix), maxLength)]
+}
+
+// isFinishedByEviction reports whether job has an outcome, and evictions deleted all of its interruptedPods. One suffices
+// if the TTL of job had expired at deletionTime, because the controller deletes the other Pods of a failing Job.
+func (h *jobPodHistory) isFinishedByEviction(job *batchv1.Job, deletionTime time.Time) bool {
+	evictedCount := 0
+	for _, pod := range h.interruptedPods {
+		if slices.ContainsFunc(pod.Status.Conditions, func(condition corev1.PodCondition) bool {
+			return condition.Type == corev1.DisruptionTarget && condition.Status == corev1.ConditionTrue
+		}) {
+			evictedCount++
+		}
+	}
+	finished, ttlSeconds := findJobCondition(job, batchv1.JobComplete, batchv1.JobFailed), job.Spec.TTLSecondsAfterFinished
+	isExpired := finished != nil && ttlSeconds != nil &&
+		deletionTime.Sub(finished.LastTransitionTime.Time)+maxControllerClockSkew >= time.Duration(*ttlSeconds)*time.Second
+	return hasJobOutcome(job) && evictedCount > 0 && (isExpired || evictedCount == len(h.interruptedPods))
 }
 
 func (h *jobPodHistory) recordSuccess(pod *corev1.Pod) {

@@ -1,6 +1,7 @@
 package kube_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -319,4 +320,69 @@ func TestCronJobResumesJobThatInterruptedPodCompleted(t *testing.T) {
 		f.deletePrefix(scheduledJobKey)
 		f.requireResumedJob(f.makePlan(client.SelectPrefix("/registry/"), undelete))
 	}
+}
+
+func setPodEvicted(pod *corev1.Pod) {
+	pod.Status.Conditions = []corev1.PodCondition{{Type: corev1.DisruptionTarget, Status: corev1.ConditionTrue}}
+}
+
+func (j *jobFixture) putFailedStatus() {
+	j.putStatus(batchv1.JobStatus{Failed: 1, Conditions: newJobConditions(batchv1.JobFailed, batchv1.JobReasonBackoffLimitExceeded)})
+}
+
+func TestJobKeepsOutcomeOfEviction(t *testing.T) {
+	f := startFixture(t)
+	for name, test := range map[string]struct {
+		ttlSeconds             *int32
+		deletesOtherPod        bool
+		expectedConditionCount int
+	}{
+		"only an eviction":               {nil, false, 1},
+		"deletion by the TTL controller": {new(int32(0)), true, 1},
+		"kubectl delete all":             {new(int32(86400)), true, 0},
+	} {
+		j := f.createJob(batchv1.JobSpec{TTLSecondsAfterFinished: test.ttlSeconds})
+		j.createPod("0", setPodEvicted, setPodTerminating)
+		if test.deletesOtherPod {
+			j.createPod("1", setPodTerminating)
+		}
+		j.putFailedStatus()
+		require.Len(t, j.deleteAndUndelete().Conditions, test.expectedConditionCount, name)
+	}
+}
+
+func TestExpiredJobKeepsOutcomeOfUnrelatedPodDeletion(t *testing.T) {
+	j := startFixture(t).createJob(batchv1.JobSpec{TTLSecondsAfterFinished: new(int32(0))})
+	j.createPod("0", setPodTerminating)
+	j.putFailedStatus()
+	require.Empty(t, j.deleteAndUndelete().Conditions, "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: kubectl delete pod and a short TTL leave the same history as kubectl delete all")
+}
+
+// isPodRead reports whether the undelete of a Job with jobName discounts its interrupted Pod with podName.
+func (f *fixture) isPodRead(jobName, podName string, mode batchv1.CompletionMode) bool {
+	j := f.createJob(batchv1.JobSpec{CompletionMode: &mode})
+	f.deletePrefix(j.key)
+	j.job.Name, j.key = jobName, "/registry/jobs/shop/"+jobName
+	j.putStatus(batchv1.JobStatus{})
+	pod := &corev1.Pod{ObjectMeta: newDependentMetadata(podName, j.getOwnerReference())}
+	j.updatePod(pod, func(pod *corev1.Pod) { pod.Finalizers = []string{batchv1.JobTrackingFinalizer} }, setPodTerminating)
+	j.putFailedStatus()
+	return j.deleteAndUndelete().Failed == 0
+}
+
+func TestJobReadsOnlyPodsWithItsGeneratedName(t *testing.T) {
+	f, name := startFixture(t), strings.Repeat("n", 63)
+	require.True(t, f.isPodRead(name, name[:58]+"bcdfg", batchv1.NonIndexedCompletion))
+	require.True(t, f.isPodRead(name[:57], name[:51]+"-99999-bcdfg", batchv1.IndexedCompletion))
+	for _, mode := range []batchv1.CompletionMode{batchv1.NonIndexedCompletion, batchv1.IndexedCompletion} {
+		require.True(t, f.isPodRead(name[:48]+"1", name[:48]+"1-0-bcdfg", mode), mode)
+		require.False(t, f.isPodRead(name[:48]+"1", name[:48]+"10-0-bcdfg", mode), mode)
+	}
+}
+
+func TestJobsWithSameTruncatedNameReadOnlyTheirPods(t *testing.T) {
+	name := strings.Repeat("n", 58)
+	require.True(t, startFixture(t).isPodRead(name+"1", name+"2bcdf", batchv1.NonIndexedCompletion), "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: each of the Jobs whose names share 58 bytes reads the Pods of all of them")
 }
