@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -154,11 +155,26 @@ func (p *Plan) findInterruptedSource(ctx context.Context, job, cronJob *Step) (*
 	if isInterrupted, err := p.isDeletedWithCronJob(ctx, job, cronJob); !isInterrupted {
 		return nil, err
 	}
+	if isSuperseded, err := p.isSupersededRun(ctx, convertEntry[batchv1.Job](last), cronJob); err != nil || isSuperseded {
+		return nil, err
+	}
 	source, err := p.store.findLastVersion(ctx, job.Key, job.readRevision, isIntact)
 	if source == nil || !isControlledBy(source, cronJob.sourceUID) {
 		return nil, err
 	}
 	return source, nil
+}
+
+// isSupersededRun reports whether job has an outcome, and cronJob has started a later run that must not be concurrent with it.
+func (p *Plan) isSupersededRun(ctx context.Context, job *batchv1.Job, cronJob *Step) (bool, error) {
+	scheduledTime, parseErr := time.Parse(time.RFC3339, job.Annotations[batchv1.CronJobScheduledTimestampAnnotation])
+	if isScheduled := parseErr == nil; !isScheduled || !hasJobOutcome(job) {
+		return false, nil
+	}
+	version, err := p.store.findLastVersion(ctx, cronJob.Key, 0, func(version *Object) bool { return isSameObject(version.metadata.GetUID(), cronJob.sourceUID) })
+	last := convertEntry[batchv1.CronJob](cmp.Or(version, cronJob.source))
+	isExclusive := last.Spec.ConcurrencyPolicy == batchv1.ForbidConcurrent || last.Spec.ConcurrencyPolicy == batchv1.ReplaceConcurrent
+	return isExclusive && last.Status.LastScheduleTime != nil && last.Status.LastScheduleTime.After(scheduledTime), err
 }
 
 // isControlledBy reports whether the controller of version, which must be decodable, has ownerUID or a renewal of it.

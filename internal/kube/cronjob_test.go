@@ -234,3 +234,52 @@ func TestCronJobIsConflictIfItsInterruptedJobIs(t *testing.T) {
 	f.deletePrefix(jobQuotaKey)
 	f.requireResumedJob(f.makePlan(keys, undelete))
 }
+
+func TestFinishedJobResumesOnlyIfConcurrencyPolicyPermits(t *testing.T) {
+	f := startFixture(t)
+	for _, test := range []struct {
+		policy           batchv1.ConcurrencyPolicy
+		scheduledTime    string // The CronJob's lastScheduleTime is 00:01.
+		expectedDecision string
+	}{
+		{batchv1.ForbidConcurrent, "1970-01-01T00:00:00Z", "skip"},
+		{batchv1.ReplaceConcurrent, "1970-01-01T00:00:00Z", "skip"},
+		{batchv1.AllowConcurrent, "1970-01-01T00:00:00Z", "create"},
+		{batchv1.ForbidConcurrent, "1970-01-01T09:01:00+09:00", "create"},
+		{batchv1.ForbidConcurrent, "", "create"},
+	} {
+		cronJob, job, _ := f.putActiveCronJob()
+		cronJob.Spec.ConcurrencyPolicy, job.Annotations = test.policy, map[string]string{batchv1.CronJobScheduledTimestampAnnotation: test.scheduledTime}
+		j := &jobFixture{fixture: f, job: job, key: scheduledJobKey}
+		j.createPod("0", setPodTerminating)
+		f.deletePrefix("/registry/pods/")
+		j.putFailedStatus()
+		f.putObject(cronJobKey, cronJob)
+		f.deletePrefix(cronJobKey)
+		f.deletePrefix(scheduledJobKey)
+		require.Contains(t, listDecisions(f.makePlan(client.SelectPrefix("/registry/"), undelete)), test.expectedDecision+" job/billing-1", test)
+	}
+}
+
+func TestObjectOnlyResumesJobThatTargetSelects(t *testing.T) {
+	f := startFixture(t)
+	_, _, revision := f.putActiveCronJob()
+	f.deletePrefix(cronJobKey)
+	f.deletePrefix(scheduledJobKey)
+	f.requireResumedJob(f.makePlan(client.SelectPrefix("/registry/"), kube.Request{Revision: revision, ObjectOnly: true}))
+}
+
+func TestCronJobResumesJobThatTTLDeletedFirst(t *testing.T) {
+	f := startFixture(t)
+	_, job, _ := f.putActiveCronJob()
+	job.Spec.TTLSecondsAfterFinished = new(int32(0))
+	j := &jobFixture{fixture: f, job: job, key: scheduledJobKey}
+	j.createPod("0", setPodTerminating)
+	f.deletePrefix("/registry/pods/")
+	j.putFailedStatus()
+	f.deletePrefix(scheduledJobKey)
+	f.deletePrefix(cronJobKey)
+	decisions := listDecisions(f.makePlan(client.SelectPrefix("/registry/"), undelete))
+	require.Contains(t, decisions, "skip job/billing-1", "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: a run that kubectl delete all has failed is dropped if its TTL deletes it before its CronJob")
+}
