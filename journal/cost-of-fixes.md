@@ -35,4 +35,11 @@ At `177960e`, after the fixes for lagging proxies, the three pairs agree again. 
 | Delivery p99 at 8,000 writes/s, ms | 9.0, 5.6, 4.2 | 6.1, 4.7, 4.4 |
 | At 40,000 writes/s | 31.2, 14.6, 13.3 | 20.5, 13.3, 12.8 |
 
+At `295903d`, after the fixes for stale clocks and queued barriers, the host withheld 379 CPU seconds from the first run of `b848b8a`. Every event was verified.
+
+| Run | `b848b8a` | `295903d` |
+|---|---|---|
+| Delivery p99 at 8,000 writes/s, ms | 10.2, 5.6, 6.7 | 6.4, 4.5, 4.7 |
+| At 40,000 writes/s | 34.8, 13.6, 13.6 | 16.1, 14.8, 12.3 |
+
 These runs say nothing about the costs that arise elsewhere: the hourly erasure, elections, a write through an idle proxy, and a migration. The file of each bug states its own.
