@@ -313,6 +313,7 @@ func (n *Node) requestSnapshotFetch(id, minIndex uint64) {
 	}
 	n.sendRaft(&raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: &n.id, To: &id, Term: new(n.term), Index: &index, LogTerm: &logTerm,
+		RejectHint: new(n.applied.Membership.Index),
 	})
 }
 
@@ -334,7 +335,9 @@ func (n *Node) handleSnapshotRequest(request *raftpb.Message) {
 	if n.fetch.minIndex == 0 {
 		n.logger.Info("fetching a snapshot", "minIndex", request.GetIndex(), "commitIndex", n.commitIndex)
 	}
-	n.fetch.minIndex = request.GetIndex()
+	// RejectHint is the index of the leader's membership. After a restart from an older snapshot, the voters that it
+	// lists could form a quorum of members that have all lost their data.
+	n.fetch.minIndex = max(request.GetIndex(), request.GetRejectHint())
 }
 
 // deliverResponses delivers messages that waited for the log to be durable.

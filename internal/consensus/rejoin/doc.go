@@ -35,8 +35,10 @@
 // log's term and vote (1), and the log's last position, which covers every acknowledgement, is the floor (2). The log is
 // marked incomplete before its entries are removed, so a later process probes.
 //
-// The argument rests on three further rules:
+// The argument rests on four further rules:
 //
+//   - A fetched snapshot has at least the leader's applied membership. A process that starts from it, and hears only
+//     former voters, therefore does not take them for a covering set.
 //   - The covered quorums are those of the newest applied membership in any report, of every later change in any
 //     reporter's log, and of the voters before the last change, which members that have not applied it still use.
 //   - The first report of each untrusted process renews the nonce. All counted reporters were then running when the nonce
