@@ -10,17 +10,9 @@ import (
 
 // The founders' last checkpoints precede the growth, and so list them as the only voters.
 func TestScenarioSnapshotGivesWipedFoundersNoEarlierMembership(t *testing.T) {
-	runScenario(t, 2, func(c *cluster, founders []*member) {
+	runFoundingScenario(t, 2, func(c *cluster) {
 		c.retainedLogBytes, c.retention = 16<<20, time.Hour
-		for _, m := range founders {
-			restartMember(m)
-		}
-		requireProgress(c, founders...)
-		for _, m := range founders {
-			node := m.process.replica.GetConsensus()
-			node.RequestCheckpoint(node.GetAppliedIndex())
-		}
-		c.runFor(100 * time.Millisecond)
+		founders := slices.Clone(c.members)
 		c.growCluster(5)
 		others := c.members[len(founders):]
 		requireWrite(c, others[0])

@@ -14,4 +14,4 @@ My first guess was that the fetch ignored its minimum: the log showed `minIndex=
 
 **Cost.** A source may first write a checkpoint. The field is optional, so the protection starts when the leader and the receiver are both upgraded.
 
-**Test.** `TestScenarioSnapshotGivesWipedFoundersNoEarlierMembership`.
+**Test.** `TestScenarioSnapshotGivesWipedFoundersNoEarlierMembership`. Its first versions passed without the fix, because a truncated log had already raised the minimum.
