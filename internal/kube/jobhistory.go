@@ -44,6 +44,8 @@ type jobPodHistory struct {
 	// succeededUIDs holds the Pods that reached the phase Succeeded, and countedUIDs those that a version of the Job after
 	// interruptionRevision lists as succeeded.
 	succeededUIDs, countedUIDs map[types.UID]bool
+	// replacedUIDs holds the Pods that had failed or lost the tracking finalizer when the Job created another Pod.
+	replacedUIDs map[types.UID]bool
 	// finishedIndexes holds the completion indexes of the Pods that succeeded before their deletion began.
 	finishedIndexes map[int]bool
 	// uncountedPods succeeded before their deletion began, and are not included in the Job's status.succeeded.
@@ -53,7 +55,7 @@ type jobPodHistory struct {
 // readJobPodHistory omits what has left the history window. namespaceRevision is a result of findNamespaceDeletionRevision.
 func (s *Store) readJobPodHistory(ctx context.Context, step *Step, namespaceRevision int64) (*jobPodHistory, error) {
 	history := &jobPodHistory{
-		interruptionRevision: namespaceRevision, interruptedPods: map[int64]*corev1.Pod{},
+		interruptionRevision: namespaceRevision, interruptedPods: map[int64]*corev1.Pod{}, replacedUIDs: map[types.UID]bool{},
 		succeededUIDs: map[types.UID]bool{}, countedUIDs: map[types.UID]bool{}, finishedIndexes: map[int]bool{},
 	}
 	if err := s.scanJobPods(ctx, step, history); err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
@@ -111,6 +113,7 @@ func (s *Store) scanJobPods(ctx context.Context, step *Step, history *jobPodHist
 	// trackedUIDs holds the Pods that had the tracking finalizer at intactRevision, and visitedUIDs those for which that is known.
 	trackedUIDs, visitedUIDs := map[types.UID]bool{}, map[types.UID]bool{}
 	var succeededPods []*corev1.Pod
+	var hasLaterPod bool
 	prefix := Ref{Prefix: step.Ref.Prefix, Path: pathPods, Namespace: step.Ref.Namespace}.GetKey() + getPodNamePrefix(job)
 	options := client.ListOptions{MinRevision: found[0].CreateRevision, WithValues: true, WithPrevious: true, PageSize: objectPageSize}
 	for version, err := range connection.ListVersions(ctx, client.SelectPrefix(prefix), options) {
@@ -124,7 +127,11 @@ func (s *Store) scanJobPods(ctx context.Context, step *Step, history *jobPodHist
 		pod := convertEntry[corev1.Pod](s.newVersionEntry(ctx, version))
 		previous := convertEntry[corev1.Pod](s.newEntry(ctx, &mvccpb.KeyValue{Key: version.GetKey(), Value: version.GetPreviousValue()}))
 		if !metav1.IsControlledBy(previous, job) {
+			hasLaterPod = hasLaterPod || previous.UID == "" && revision < last.ModRevision && metav1.IsControlledBy(pod, job)
 			continue
+		}
+		if hasLaterPod && (pod.Status.Phase == corev1.PodFailed || !isTrackedPod(pod)) {
+			history.replacedUIDs[previous.UID] = true
 		}
 		if revision > intactRevision {
 			trackedUIDs[previous.UID] = isTrackedPod(previous)
@@ -172,21 +179,22 @@ func getPodNamePrefix(job *batchv1.Job) string {
 	return prefix[:min(len(prefix), maxLength)]
 }
 
-// isFinishedByEviction reports whether job has an outcome, and evictions deleted all of its interruptedPods. One suffices
-// if the TTL of job had expired at deletionTime, because the controller deletes the other Pods of a failing Job.
+// isFinishedByEviction reports whether job has an outcome, and evictions deleted all of its interruptedPods. One outside replacedUIDs
+// suffices if the TTL of job had expired at deletionTime, because the controller deletes the other Pods of a failing Job.
 func (h *jobPodHistory) isFinishedByEviction(job *batchv1.Job, deletionTime time.Time) bool {
-	evictedCount := 0
+	evictedCount, hasFinalEviction := 0, false
 	for _, pod := range h.interruptedPods {
 		if slices.ContainsFunc(pod.Status.Conditions, func(condition corev1.PodCondition) bool {
 			return condition.Type == corev1.DisruptionTarget && condition.Status == corev1.ConditionTrue
 		}) {
 			evictedCount++
+			hasFinalEviction = hasFinalEviction || !h.replacedUIDs[pod.UID]
 		}
 	}
 	finished, ttlSeconds := findJobCondition(job, batchv1.JobComplete, batchv1.JobFailed), job.Spec.TTLSecondsAfterFinished
 	isExpired := finished != nil && ttlSeconds != nil &&
 		deletionTime.Sub(finished.LastTransitionTime.Time)+maxControllerClockSkew >= time.Duration(*ttlSeconds)*time.Second
-	return hasJobOutcome(job) && evictedCount > 0 && (isExpired || evictedCount == len(h.interruptedPods))
+	return hasJobOutcome(job) && evictedCount > 0 && (isExpired && hasFinalEviction || evictedCount == len(h.interruptedPods))
 }
 
 func (h *jobPodHistory) recordSuccess(pod *corev1.Pod) {

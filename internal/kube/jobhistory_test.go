@@ -386,3 +386,19 @@ func TestJobsWithSameTruncatedNameReadOnlyTheirPods(t *testing.T) {
 	require.True(t, startFixture(t).isPodRead(name+"1", name+"2bcdf", batchv1.NonIndexedCompletion), "the expected failure did not occur: remove the skip, and the known issue")
 	t.Skip("expected failure: each of the Jobs whose names share 58 bytes reads the Pods of all of them")
 }
+
+func TestJobResumesOnlyIfItContinuedAfterEviction(t *testing.T) {
+	f := startFixture(t)
+	for hasContinued, expectedConditionCount := range map[bool]int{true: 0, false: 1} {
+		j := f.createJob(batchv1.JobSpec{TTLSecondsAfterFinished: new(int32(0))})
+		evicted := j.createPod("0", setPodEvicted, setPodTerminating)
+		if hasContinued {
+			j.updatePod(evicted, setPodFailed)
+		}
+		next := j.createPod("1")
+		j.updatePod(evicted, setPodFailed, removePodFinalizers)
+		j.updatePod(next, setPodTerminating)
+		j.putFailedStatus()
+		require.Len(t, j.deleteAndUndelete().Conditions, expectedConditionCount, "hasContinued=%t", hasContinued)
+	}
+}
