@@ -57,7 +57,8 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 	if err == nil {
 		err = e.readUndecodableData(ctx, pending, steps)
 	}
-	isVisited := map[*Step]bool{}
+	// rejectionCounts counts the calls of readDeletedData without a result. After the first, a replaced object may take the step.
+	isVisited, rejectionCounts := map[*Step]bool{}, map[*Step]int{}
 	for _, owner := range pending {
 		owner.laterDataOwner, isVisited[owner] = owner, true
 	}
@@ -69,9 +70,10 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 		}
 		dependents := slices.Concat(byOwner[sourceUID], byOwner[lastUID])
 		for _, replaced := range slices.Concat(replacedByOwner[sourceUID], replacedByOwner[lastUID]) {
-			if !isVisited[replaced.step] && !slices.Contains(dependents, replaced.step) {
+			isAvailable := !isVisited[replaced.step] || rejectionCounts[replaced.step] == 1 && replaced.step.source == nil && !replaced.step.isFinal
+			if isAvailable && !slices.Contains(dependents, replaced.step) && e.isDeletedWithOwner(ctx, replaced, owner) {
 				replaced.step.setLastVersion(replaced.lastVersion)
-				dependents = append(dependents, replaced.step)
+				dependents, isVisited[replaced.step] = append(dependents, replaced.step), false
 			}
 		}
 		if parent.Ref.Path == pathStatefulSets && parent.source == nil {
@@ -89,6 +91,9 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 				step.laterDataOwner = step
 			case !step.isFinal && owner.needsLaterData(step.Ref):
 				err = e.readDeletedData(ctx, step, parent, owner)
+				if step.source == nil {
+					rejectionCounts[step]++
+				}
 			case step.lastUID != step.sourceUID:
 				owner.laterOwnerUIDs = append(owner.laterOwnerUIDs, step.lastUID)
 			}
@@ -99,8 +104,20 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 
 // replacedObject is a deleted object whose key held another object at step.deletionRevision.
 type replacedObject struct {
-	step        *Step
-	lastVersion *entry
+	step             *Step
+	lastVersion      *entry
+	deletionRevision int64
+}
+
+// isDeletedWithOwner reports whether the deletion of replaced began after that of owner or of the Namespace of owner.
+func (e *evaluation) isDeletedWithOwner(ctx context.Context, replaced replacedObject, owner *Step) bool {
+	start, err := e.findDeletionStart(ctx, owner)
+	revision := replaced.deletionRevision - 1
+	if err == nil && revision >= start.revision && replaced.lastVersion.isTerminating() {
+		revision, err = e.findLastIntactRevision(ctx, &Step{Key: replaced.step.Key, sourceUID: replaced.lastVersion.object.metadata.GetUID(), readRevision: revision})
+	}
+	e.err = cmp.Or(e.err, err)
+	return revision >= start.revision
 }
 
 // indexReplacedObjects returns the replaced objects of the steps without a source, newest first for each key, under
@@ -112,6 +129,7 @@ func (p *Plan) indexReplacedObjects(ctx context.Context, steps []*Step) (map[typ
 			continue
 		}
 		options, isLast := client.ListOptions{MaxRevision: step.deletionRevision - 1, WithValues: true, PageSize: objectPageSize}, false
+		var nextRevision int64
 		for version, err := range p.store.GetClient(options.MaxRevision).ListVersions(ctx, client.SelectKey(step.Key), options) {
 			if err != nil {
 				return nil, err
@@ -122,10 +140,10 @@ func (p *Plan) indexReplacedObjects(ctx context.Context, steps []*Step) (map[typ
 			if isLast {
 				last := p.store.newVersionEntry(ctx, version)
 				for _, owner := range last.listOwners() {
-					byOwner[getUIDPrefix(owner.UID)] = append(byOwner[getUIDPrefix(owner.UID)], replacedObject{step, last})
+					byOwner[getUIDPrefix(owner.UID)] = append(byOwner[getUIDPrefix(owner.UID)], replacedObject{step, last, nextRevision})
 				}
 			}
-			isLast = isDeletion(version)
+			isLast, nextRevision = isDeletion(version), version.GetRevision()
 		}
 	}
 	return byOwner, nil
@@ -186,25 +204,42 @@ func (s *Store) readRetainedVersion(ctx context.Context, key string, revision in
 	return s.newEntry(ctx, found[0]), nil
 }
 
-// listRetainedClaims returns the claims without a source that set, a descendant of owner, had when the deletion of their Namespace
-// began. With the default retention policy they have no owner reference, so no other deletion of owner extends to them.
+// readVersionOrLast returns the version of step.Key at revision or, if that has left the window, the one before step.deletionRevision.
+func (s *Store) readVersionOrLast(ctx context.Context, step *Step, revision int64) (*entry, error) {
+	found, err := s.selectStore(revision).readKeys(ctx, clientv3.OpGet(step.Key, clientv3.WithRev(revision)))
+	if errors.Is(err, rpctypes.ErrCompacted) {
+		return s.readRetainedVersion(ctx, step.Key, step.deletionRevision-1)
+	} else if err != nil {
+		return nil, err
+	}
+	return s.newEntry(ctx, found[0]), nil
+}
+
+// listRetainedClaims returns the claims without a source that set, a descendant of owner, had at findDeletionStart of owner, and that were
+// deleted with their Namespace. With the default retention policy they have no owner reference, so no other deletion extends to them.
 func (e *evaluation) listRetainedClaims(ctx context.Context, set, owner *Step, byUsageKey map[string][]*Step) (claims []*Step, err error) {
 	start, err := e.findDeletionStart(ctx, owner)
-	if !start.isNamespace {
+	if err != nil || owner.Ref.Namespace == "" {
 		return nil, err
 	}
 	intact := &Step{Ref: set.Ref}
-	intact.source, err = e.store.readRetainedVersion(ctx, set.Key, start.revision)
+	intact.source, err = e.store.readVersionOrLast(ctx, set, start.revision)
 	for _, usageKey := range intact.listUsageKeys() {
 		for _, claim := range byUsageKey[usageKey] {
 			if claim.source != nil || claim.isFinal {
 				continue
 			}
-			version, err := e.store.readRetainedVersion(ctx, claim.Key, start.revision)
+			version, err := e.store.readVersionOrLast(ctx, claim, start.revision)
+			claimStart := start
+			if !start.isNamespace && version.getObject() != nil {
+				claimStart, err = e.findDeletionStart(ctx, &Step{
+					Key: claim.Key, Ref: claim.Ref, sourceUID: version.object.metadata.GetUID(), readRevision: claim.deletionRevision - 1,
+				})
+			}
 			if err != nil {
 				return nil, err
 			}
-			if version.getObject() != nil {
+			if version.getObject() != nil && claimStart.isNamespace {
 				claim.setLastVersion(version)
 				// selectDependents follows ownerUIDs to a claim outside the selection.
 				claim.ownerUIDs, claims = append(claim.ownerUIDs, intact.source.object.metadata.GetUID()), append(claims, claim)
@@ -237,7 +272,43 @@ func (p *Plan) readOriginalData(ctx context.Context, step, parent *Step) error {
 	return p.setSource(ctx, step, version)
 }
 
-// readUndeletedOriginals applies readOriginalData to the data of an undelete whose direct owner is among steps.
+// readOriginalDescendant is readOriginalData for an indirect owner, ancestor. The direct owner is matched by kind and name, because it
+// may have been replaced too.
+func (p *Plan) readOriginalDescendant(ctx context.Context, step, ancestor *Step) error {
+	if step.source == nil || !step.hasEarlierDeletion {
+		return nil
+	}
+	revision, err := p.findLastIntactRevision(ctx, &Step{Key: ancestor.Key, sourceUID: ancestor.sourceUID, readRevision: step.readRevision})
+	if err != nil || step.source.CreateRevision <= revision {
+		return err
+	}
+	version, err := p.store.readRetainedVersion(ctx, step.Key, revision)
+	if version.isTerminating() || !slices.ContainsFunc(version.listOwners(), func(original metav1.OwnerReference) bool {
+		return slices.ContainsFunc(step.source.listOwners(), func(owner metav1.OwnerReference) bool {
+			return owner.Kind == original.Kind && owner.Name == original.Name
+		})
+	}) {
+		return err
+	}
+	step.source, step.sourceUID, step.readRevision = nil, version.object.metadata.GetUID(), revision
+	step.isLastVersion, step.isModified, step.hasRebuiltOwner = false, true, true
+	return p.setSource(ctx, step, version)
+}
+
+// listAncestors returns the direct and indirect owners of step in ownersByUID, whose keys are results of getUIDPrefix.
+func listAncestors(step *Step, ownersByUID map[types.UID]*Step) []*Step {
+	found := []*Step{step}
+	for index := 0; index < len(found); index++ {
+		for _, uid := range found[index].ownerUIDs {
+			if owner := ownersByUID[getUIDPrefix(uid)]; owner != nil && !slices.Contains(found, owner) {
+				found = append(found, owner)
+			}
+		}
+	}
+	return found[1:]
+}
+
+// readUndeletedOriginals applies readOriginalData and readOriginalDescendant to the data of an undelete whose direct owner is among steps.
 func (p *Plan) readUndeletedOriginals(ctx context.Context, steps []*Step) error {
 	if !p.request.Undelete {
 		return nil
@@ -251,6 +322,14 @@ func (p *Plan) readUndeletedOriginals(ctx context.Context, steps []*Step) error 
 			if parent := ownersByUID[getUIDPrefix(reference.UID)]; parent != nil && slices.Contains(dataResources, step.Ref.Path) {
 				if err := p.readOriginalData(ctx, step, parent); err != nil {
 					return err
+				}
+				if parent.Ref.Path == pathPods {
+					continue // hasRebuiltOwner must not be set for the data of a Pod.
+				}
+				for _, ancestor := range listAncestors(parent, ownersByUID) {
+					if err := p.readOriginalDescendant(ctx, step, ancestor); err != nil {
+						return err
+					}
 				}
 			}
 		}
@@ -273,7 +352,9 @@ func (p *Plan) collectDataAfterBackup(ctx context.Context, steps []*Step) ([]*St
 	// The first revision after the backup can at most have created such an object.
 	candidates, err := p.listChangedKeys(ctx, selectOwnerScope(owners), true, p.store.backupRevision+2, func(key string) bool {
 		path := parseKey(owners[0].Ref.Prefix, key).Path
-		return stepsByKey[key] != nil || path == pathPods || excludedResources[path] != ""
+		// A controller may have replaced a skipped object after the backup, and the replacement may own data.
+		isRebuilt := stepsByKey[key] != nil && stepsByKey[key].Action == ActionSkip && !slices.Contains(dataResources, path)
+		return stepsByKey[key] != nil && !isRebuilt || path == pathPods || excludedResources[path] != ""
 	})
 	if err == nil {
 		err = p.store.readSteps(ctx, candidates, (*Step).getReadRevision, func(ctx context.Context, step *Step, keyValue *mvccpb.KeyValue, err error) error {
@@ -285,6 +366,9 @@ func (p *Plan) collectDataAfterBackup(ctx context.Context, steps []*Step) ([]*St
 			return step.ignoreExpiry(true, err)
 		})
 	}
+	candidates = slices.DeleteFunc(candidates, func(step *Step) bool {
+		return stepsByKey[step.Key] != nil && isSameObject(stepsByKey[step.Key].lastUID, step.lastUID)
+	})
 	if err == nil {
 		err = restore.readLaterData(ctx, owners, slices.Concat(steps, candidates))
 	}
@@ -321,7 +405,10 @@ func (e *evaluation) readDeletedData(ctx context.Context, step, parent, owner *S
 	if _, err := e.readSources(ctx, []*Step{step}, false); err != nil {
 		return err
 	}
-	return e.readOriginalData(ctx, step, parent)
+	if err := e.readOriginalData(ctx, step, parent); err != nil || parent == owner {
+		return err
+	}
+	return e.readOriginalDescendant(ctx, step, owner)
 }
 
 // readUndecodableData is readLaterData for the values whose owners cannot be read. Each that existed when the deletion of a
@@ -345,7 +432,12 @@ func (e *evaluation) readUndecodableData(ctx context.Context, absentOwners, step
 			return !mayOwn || step.source != nil || step.deletionRevision <= revision || !owner.needsLaterData(step.Ref) || e.getLive(ctx, step.Key) != nil
 		})
 		err = e.store.readSteps(ctx, candidates, func(*Step) int64 { return revision }, func(ctx context.Context, step *Step, keyValue *mvccpb.KeyValue, err error) error {
-			if version := e.store.newEntry(ctx, keyValue); version.isKubernetes() && version.object == nil {
+			version, revision := e.store.newEntry(ctx, keyValue), revision
+			if e.store.backup != nil && errors.Is(err, rpctypes.ErrCompacted) {
+				revision = step.deletionRevision - 1
+				version, err = e.store.readRetainedVersion(ctx, step.Key, revision)
+			}
+			if version.isKubernetes() && version.object == nil {
 				step.source, step.readRevision = version, revision
 				step.setAction(ActionConflict, "may have been deleted with %s, but its owners cannot be read; "+
 					"give --encryption-config, exclude it, or restore revision %d with --raw", owner.Ref, revision)

@@ -11,6 +11,7 @@ import (
 	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/types"
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
@@ -263,4 +264,137 @@ func TestRestoreReadsDeletedDependentsInBatches(t *testing.T) {
 	f.client.KV = counter
 	f.makePlan(client.SelectKey(deploymentKey), request)
 	require.Less(t, counter.count.Load(), int64(dependentCount))
+}
+
+// putStatefulSetWithClaims gives the Deployment a StatefulSet with ownerless claims, and returns the common prefix of their keys.
+func (f *fixture) putStatefulSetWithClaims(ordinals ...string) (claimPrefix string) {
+	claimPrefix = "/registry/persistentvolumeclaims/shop/data-db-"
+	set := &appsv1.StatefulSet{ObjectMeta: newDependentMetadata("db", deploymentOwner)}
+	set.Spec.VolumeClaimTemplates = []corev1.PersistentVolumeClaim{{ObjectMeta: metav1.ObjectMeta{Name: "data"}}}
+	f.putObject(statefulSetKey, set)
+	for _, ordinal := range ordinals {
+		f.putObject(claimPrefix+ordinal, &corev1.PersistentVolumeClaim{ObjectMeta: newDependentMetadata("data-db-" + ordinal)})
+	}
+	return claimPrefix
+}
+
+func TestRestoreCoversOwnerlessClaimsIfNamespaceWasDeletedAfterOwner(t *testing.T) {
+	f := startFixture(t)
+	request := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
+	claimPrefix := f.putStatefulSetWithClaims("0", "1")
+	for _, key := range []string{deploymentKey, statefulSetKey, claimPrefix + "1"} {
+		f.deletePrefix(key)
+	}
+	f.deleteNamespaceInOrder(claimPrefix)
+	expected := []string{"create namespace/shop", "create persistentvolumeclaim/data-db-0", "create deployment/web"}
+	require.Equal(t, expected, listDecisions(f.makePlan(client.SelectKey(namespaceKey), request)))
+}
+
+// deleteNamespaceAcrossCompaction is deleteNamespaceInOrder, but purges the history before the Namespace's deletion began.
+func (f *fixture) deleteNamespaceAcrossCompaction(contentKeys ...string) {
+	namespace := newNamespace()
+	namespace.DeletionTimestamp = new(metav1.Unix(1, 0))
+	f.putObject(namespaceKey, namespace)
+	f.purgeHistory(f.putValue("unrelated", ""))
+	f.deleteNamespaceInOrder(contentKeys...)
+}
+
+func TestUndeleteFromBackupRefusesEncryptedDataAfterDeletionStartExpired(t *testing.T) {
+	f := startFixture(t)
+	const key = "/registry/example.com/widgets/shop/web"
+	f.putValueWithBackup(key, `{"apiVersion":"example.com/v1","kind":"Widget","metadata":{"name":"web","namespace":"shop","uid":"1"}}`)
+	f.putValue(laterSecretKey, encryptedValue)
+	f.deleteNamespaceAcrossCompaction(laterSecretKey, key)
+	require.Contains(t, listDecisions(f.makePlan(client.SelectKey(namespaceKey), undelete)), "conflict secret/later")
+}
+
+func TestUndeleteFromBackupCoversOwnerlessClaimsAfterDeletionStartExpired(t *testing.T) {
+	f := startFixture(t)
+	f.putDeploymentWithBackup()
+	f.deleteNamespaceAcrossCompaction(f.putStatefulSetWithClaims("0"), statefulSetKey, deploymentKey)
+	require.Contains(t, listDecisions(f.makePlan(client.SelectKey(namespaceKey), undelete)), "create persistentvolumeclaim/data-db-0")
+}
+
+// putStatefulSetWithSecret gives the Deployment a StatefulSet with uid, which owns a Secret.
+func (f *fixture) putStatefulSetWithSecret(uid types.UID) (secretRevision int64) {
+	set, owner := &appsv1.StatefulSet{ObjectMeta: newDependentMetadata("db", deploymentOwner)}, statefulSetOwner
+	set.UID, owner.UID = uid, uid
+	f.putObject(statefulSetKey, set)
+	secret := &corev1.Secret{ObjectMeta: newDependentMetadata("later", owner)}
+	secret.UID = uid + "Secret"
+	return f.putObject(laterSecretKey, secret)
+}
+
+func (f *fixture) deleteStatefulSetWithSecret() {
+	f.deletePrefix(statefulSetKey)
+	f.deletePrefix(laterSecretKey)
+}
+
+// requireRecreatedSecret checks that each of requests recreates laterSecretKey from expectedRevision, by name of the Deployment and by prefix.
+func (f *fixture) requireRecreatedSecret(expectedRevision int64, requests ...kube.Request) {
+	for _, request := range requests {
+		for _, keys := range []client.Keys{client.SelectKey(deploymentKey), client.SelectPrefix("/registry/")} {
+			writes := f.makePlan(keys, request).ListSteps(kube.Action.IsWrite)
+			require.Len(f.t, writes, 2)
+			require.Equal(f.t, laterSecretKey, writes[0].Key)
+			require.Equal(f.t, expectedRevision, writes[0].GetSourceRevision())
+		}
+	}
+}
+
+func TestRestoreCoversLaterDataWhoseNameAnotherOwnerUsedEarlier(t *testing.T) {
+	f := startFixture(t)
+	request := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
+	f.putObject(laterSecretKey, &corev1.Secret{ObjectMeta: newDependentMetadata("later", deploymentOwner)})
+	f.deletePrefix(laterSecretKey)
+	expectedRevision := f.putStatefulSetWithSecret("original")
+	f.deletePrefix(deploymentKey)
+	f.deleteStatefulSetWithSecret()
+	f.requireRecreatedSecret(expectedRevision, request)
+}
+
+func TestRestoreFromBackupCoversDataOfRecreatedDependent(t *testing.T) {
+	f := startFixture(t)
+	backup := *f
+	backup.client = client.Wrap(clustertest.NewClient(t, clustertest.StartCluster(t, localcluster.Config{})))
+	backup.putObject(namespaceKey, newNamespace())
+	var revision int64
+	for _, target := range []*fixture{f, &backup} {
+		target.putObject(deploymentKey, newDeployment("web:1", 1))
+		revision = target.putObject(statefulSetKey, &appsv1.StatefulSet{ObjectMeta: newDependentMetadata("db", deploymentOwner)})
+	}
+	f.store.SetBackup(backup.client, revision)
+	f.deletePrefix(statefulSetKey)
+	expectedRevision := f.putStatefulSetWithSecret("replacement")
+	f.deletePrefix(deploymentKey)
+	f.deleteStatefulSetWithSecret()
+	f.requireRecreatedSecret(expectedRevision, kube.Request{Revision: revision}, undelete)
+}
+
+func TestRecreatedOwnerGetsOriginalSecretOfReplacedDependent(t *testing.T) {
+	f := startFixture(t)
+	request := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
+	expectedRevision := f.putStatefulSetWithSecret("original")
+	f.deletePrefix(deploymentKey)
+	f.deleteStatefulSetWithSecret()
+	f.putStatefulSetWithSecret("replacement")
+	f.deleteStatefulSetWithSecret()
+	f.requireRecreatedSecret(expectedRevision, request, undelete)
+}
+
+func TestRestoreCoversLaterDataWhoseNameAnotherOwnerUsedAfterwards(t *testing.T) {
+	f := startFixture(t)
+	const otherKey = "/registry/deployments/shop/other"
+	other := &appsv1.Deployment{ObjectMeta: newDependentMetadata("other")}
+	f.putObject(otherKey, other)
+	request := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
+	expectedRevision := f.deleteDeploymentWithSecret()
+	secret := &corev1.Secret{ObjectMeta: newDependentMetadata("later", *metav1.NewControllerRef(other, appsv1.SchemeGroupVersion.WithKind("Deployment")))}
+	secret.UID = "replacement"
+	f.putObject(laterSecretKey, secret)
+	f.deletePrefix(laterSecretKey)
+	f.deletePrefix(otherKey)
+	plan := f.makePlan(client.SelectPrefix("/registry/"), request)
+	require.Equal(t, []string{"create secret/later", "create deployment/other", "create deployment/web"}, listDecisions(plan))
+	require.Equal(t, expectedRevision, plan.Steps[0].GetSourceRevision())
 }
