@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	corev1 "k8s.io/api/core/v1"
+	discoveryv1 "k8s.io/api/discovery/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
@@ -162,4 +164,17 @@ func TestRestoreFromBackupCoversEndpointsCreatedAfterBackup(t *testing.T) {
 	decisions := listDecisions(f.makePlan(client.SelectKey(databaseServiceKey), request))
 	require.Equal(t, []string{"create service/db"}, decisions, "the expected failure did not occur: remove the skip, and the known issue")
 	t.Skip("expected failure: a plan from a backup reads newer Endpoints only in that backup")
+}
+
+func TestRestoreThatRemovesSelectorDeletesItsEndpointSlices(t *testing.T) {
+	f := startFixture(t)
+	request := kube.Request{Revision: f.putDatabaseService(nil), Prune: true}
+	f.putDatabaseService(databaseSelector)
+	owner := metav1.OwnerReference{APIVersion: "v1", Kind: "Service", Name: "db", UID: "uid-db", Controller: new(true)}
+	slice := &discoveryv1.EndpointSlice{ObjectMeta: newDependentMetadata("db-1", owner)}
+	slice.Labels = map[string]string{discoveryv1.LabelServiceName: "db", discoveryv1.LabelManagedBy: "endpointslice-controller.k8s.io"}
+	f.putObject("/registry/endpointslices/shop/db-1", slice)
+	decisions := listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request))
+	require.Equal(t, []string{"update service/db", "skip endpointslice/db-1"}, decisions, "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: the EndpointSlices of a removed selector remain, and their controller ignores them")
 }
