@@ -398,3 +398,19 @@ func TestRestoreCoversLaterDataWhoseNameAnotherOwnerUsedAfterwards(t *testing.T)
 	require.Equal(t, []string{"create secret/later", "create deployment/other", "create deployment/web"}, listDecisions(plan))
 	require.Equal(t, expectedRevision, plan.Steps[0].GetSourceRevision())
 }
+
+func TestRestoreCoversOwnerlessClaimsOfClusterScopedOwner(t *testing.T) {
+	f := startFixture(t)
+	const nodeKey = "/registry/minions/worker"
+	request := kube.Request{Revision: f.putObject(nodeKey, &corev1.Node{ObjectMeta: metav1.ObjectMeta{Name: "worker", UID: "uid-worker"}})}
+	claimPrefix := f.putStatefulSetWithClaims("0")
+	set := readObject[*appsv1.StatefulSet](f, statefulSetKey)
+	set.OwnerReferences = []metav1.OwnerReference{{APIVersion: "v1", Kind: "Node", Name: "worker", UID: "uid-worker", Controller: new(true)}}
+	f.putObject(statefulSetKey, set)
+	f.deletePrefix(nodeKey)
+	f.deletePrefix(statefulSetKey)
+	f.deleteNamespaceInOrder(claimPrefix)
+	require.ElementsMatch(t, []string{"create namespace/shop", "create node/worker"},
+		listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request)), "the bug no longer shows")
+	t.Skip("expected failure: the newer ownerless claims of a cluster-scoped owner's StatefulSet are omitted")
+}

@@ -12,7 +12,7 @@ A custom resource was deleted, and then its Namespace. The restore of the Namesp
 
 ## Fix
 
-It also accepts a claim whose own deletion began during that of the Namespace. A cluster-scoped owner is unchanged, and gets no such claims.
+It also accepts a claim whose own deletion began during that of the Namespace. A cluster-scoped owner is unchanged, and gets no such claims. No fix was tried for that: `TestRestoreCoversOwnerlessClaimsOfClusterScopedOwner` is the expected failure.
 
 ## Test
 
