@@ -9,11 +9,13 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | Log | A kill inside a header or marker that spans two pages may still leave the log unverified |
 | | A cluster that has just grown from one voter has a sole voter's checkpoint for about 2 s, in which log damage would prevent the start although peers have the data |
 | Snapshots | A paused source may delay a fetch by about 45 s |
+| | A snapshot lacks the [membership changes](bugs/snapshot-restores-earlier-membership.md) made during its transfer. A fetch may wait if no source can write a checkpoint after the last change |
 | Rewinds | After 2 million unrelated writes, one dry run of a Namespace's undelete took 9.6 s instead of 2.5 s, probably in `readMissingReferences` |
 | Time | A member that stopped while ahead still counts for one election timeout. On a slow link, a leader that is up to 3 s ahead is trusted, which may make right clocks seem to be behind the log |
 | Backup | The timer deletes old backups only after a successful one, so it cannot free a full backup disk |
 | | A rescue that fails because its copy precedes a cutover leaves its file, which `snapshot status` accepts and `snapshot restore` refuses |
 | Proxy | At `33f915e`, streams through proxies were 35 to 50 s behind after a power loss, and a member with an old disk took 35 s to become ready. Neither was profiled |
+| | After a failover, a serializable read may refuse as future the revision of a write that the proxy has acknowledged |
 
 Almost every tester of a fix has found a further bug, often a regression of that fix. Most were in the timing of lease renewals and in rewinds of held rollouts.
 

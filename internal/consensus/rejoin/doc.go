@@ -37,8 +37,8 @@
 //
 // The argument rests on four further rules:
 //
-//   - A fetched snapshot has at least the leader's applied membership. A process that starts from it, and hears only
-//     former voters, therefore does not take them for a covering set.
+//   - A fetched snapshot has at least the membership that the leader had applied when the transfer began. A process that
+//     starts from it therefore does not take earlier voters for a covering set. Earlier releases lack this rule.
 //   - The covered quorums are those of the newest applied membership in any report, of every later change in any
 //     reporter's log, and of the voters before the last change, which members that have not applied it still use.
 //   - The first report of each untrusted process renews the nonce. All counted reporters were then running when the nonce
