@@ -402,3 +402,13 @@ func TestJobResumesOnlyIfItContinuedAfterEviction(t *testing.T) {
 		require.Len(t, j.deleteAndUndelete().Conditions, expectedConditionCount, "hasContinued=%t", hasContinued)
 	}
 }
+
+func TestParallelJobKeepsOutcomeOfNodeLoss(t *testing.T) {
+	j := startFixture(t).createJob(batchv1.JobSpec{TTLSecondsAfterFinished: new(int32(0))})
+	lost := j.createPod("0", setPodEvicted, setPodFailed, setPodTerminating)
+	j.createPod("1", setPodTerminating)
+	j.updatePod(lost, removePodFinalizers)
+	j.putFailedStatus()
+	require.Empty(t, j.deleteAndUndelete().Conditions, "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: the controller's deletion of the other Pods counts as an interruption")
+}

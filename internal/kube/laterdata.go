@@ -71,7 +71,7 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 		dependents := slices.Concat(byOwner[sourceUID], byOwner[lastUID])
 		for _, replaced := range slices.Concat(replacedByOwner[sourceUID], replacedByOwner[lastUID]) {
 			isAvailable := !isVisited[replaced.step] || rejectionCounts[replaced.step] == 1 && replaced.step.source == nil && !replaced.step.isFinal
-			if isAvailable && !slices.Contains(dependents, replaced.step) && e.isDeletedWithOwner(ctx, replaced, owner) {
+			if isAvailable && !slices.Contains(dependents, replaced.step) && (!slices.Contains(dataResources, replaced.step.Ref.Path) || e.isDeletedWithOwner(ctx, replaced, owner)) {
 				replaced.step.setLastVersion(replaced.lastVersion)
 				dependents, isVisited[replaced.step] = append(dependents, replaced.step), false
 			}
@@ -272,42 +272,6 @@ func (p *Plan) readOriginalData(ctx context.Context, step, parent *Step) error {
 	return p.setSource(ctx, step, version)
 }
 
-// readOriginalDescendant is readOriginalData for an indirect owner, ancestor. The direct owner is matched by kind and name, because it
-// may have been replaced too.
-func (p *Plan) readOriginalDescendant(ctx context.Context, step, ancestor *Step) error {
-	if step.source == nil || !step.hasEarlierDeletion {
-		return nil
-	}
-	revision, err := p.findLastIntactRevision(ctx, &Step{Key: ancestor.Key, sourceUID: ancestor.sourceUID, readRevision: step.readRevision})
-	if err != nil || step.source.CreateRevision <= revision {
-		return err
-	}
-	version, err := p.store.readRetainedVersion(ctx, step.Key, revision)
-	if version.isTerminating() || !slices.ContainsFunc(version.listOwners(), func(original metav1.OwnerReference) bool {
-		return slices.ContainsFunc(step.source.listOwners(), func(owner metav1.OwnerReference) bool {
-			return owner.Kind == original.Kind && owner.Name == original.Name
-		})
-	}) {
-		return err
-	}
-	step.source, step.sourceUID, step.readRevision = nil, version.object.metadata.GetUID(), revision
-	step.isLastVersion, step.isModified, step.hasRebuiltOwner = false, true, true
-	return p.setSource(ctx, step, version)
-}
-
-// listAncestors returns the direct and indirect owners of step in ownersByUID, whose keys are results of getUIDPrefix.
-func listAncestors(step *Step, ownersByUID map[types.UID]*Step) []*Step {
-	found := []*Step{step}
-	for index := 0; index < len(found); index++ {
-		for _, uid := range found[index].ownerUIDs {
-			if owner := ownersByUID[getUIDPrefix(uid)]; owner != nil && !slices.Contains(found, owner) {
-				found = append(found, owner)
-			}
-		}
-	}
-	return found[1:]
-}
-
 // readUndeletedOriginals applies readOriginalData and readOriginalDescendant to the data of an undelete whose direct owner is among steps.
 func (p *Plan) readUndeletedOriginals(ctx context.Context, steps []*Step) error {
 	if !p.request.Undelete {
@@ -322,14 +286,6 @@ func (p *Plan) readUndeletedOriginals(ctx context.Context, steps []*Step) error 
 			if parent := ownersByUID[getUIDPrefix(reference.UID)]; parent != nil && slices.Contains(dataResources, step.Ref.Path) {
 				if err := p.readOriginalData(ctx, step, parent); err != nil {
 					return err
-				}
-				if parent.Ref.Path == pathPods {
-					continue // hasRebuiltOwner must not be set for the data of a Pod.
-				}
-				for _, ancestor := range listAncestors(parent, ownersByUID) {
-					if err := p.readOriginalDescendant(ctx, step, ancestor); err != nil {
-						return err
-					}
 				}
 			}
 		}
@@ -405,10 +361,7 @@ func (e *evaluation) readDeletedData(ctx context.Context, step, parent, owner *S
 	if _, err := e.readSources(ctx, []*Step{step}, false); err != nil {
 		return err
 	}
-	if err := e.readOriginalData(ctx, step, parent); err != nil || parent == owner {
-		return err
-	}
-	return e.readOriginalDescendant(ctx, step, owner)
+	return e.readOriginalData(ctx, step, parent)
 }
 
 // readUndecodableData is readLaterData for the values whose owners cannot be read. Each that existed when the deletion of a
