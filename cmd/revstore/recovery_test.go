@@ -237,3 +237,20 @@ func TestSoleMemberKeepsDamagedData(t *testing.T) {
 		}
 	}
 }
+
+func TestSoleVoterRefusesLogWithZeroedLastWrites(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{MemberCount: 1})
+	member := cluster.members[0]
+	cluster.writeKeys(member, 20)
+	require.NoError(t, member.Kill())
+	for path, content := range readFiles(t, filepath.Join(member.DataDirectory, "replica", "log")) {
+		if offset := bytes.Index(content, []byte("/test/")); offset >= 0 {
+			clear(content[offset:])
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+		}
+	}
+	require.NoError(t, member.Start())
+	waitUntilLogged(t, member.LogPath, "no other voter has a copy of the data")
+	require.Equal(t, 1, member.GetProcess().WaitForExitCode())
+}

@@ -288,6 +288,7 @@ func (n *Node) setApplied(state State, isMembershipChanged bool) {
 		}
 	}
 	n.config.Network.SetPeers(peerURLs)
+	n.config.Log.SetSoleCopy(state.hasSoleVoter(n.id))
 	n.publishStatus()
 }
 

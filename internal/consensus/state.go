@@ -42,7 +42,11 @@ func EncodeFoundingState(members []membership.Member) []byte {
 // IsSoleVoter reports whether the encoded state lists id as the only voter, to which no leader can send data.
 func IsSoleVoter(encoded []byte, id uint64) bool {
 	state, err := decodeState(encoded)
-	return err == nil && slices.Equal(state.Membership.ListVoterIDs(), []uint64{id})
+	return err == nil && state.hasSoleVoter(id)
+}
+
+func (s State) hasSoleVoter(id uint64) bool {
+	return slices.Equal(s.Membership.ListVoterIDs(), []uint64{id})
 }
 
 func (s State) encode() []byte {

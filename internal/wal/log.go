@@ -42,7 +42,8 @@ type Options struct {
 	SegmentBytes int64
 	// CacheBytes bounds the synced entries that stay in memory.
 	CacheBytes int64
-	// MustExist makes Open return ErrCorrupt instead of creating a log.
+	// MustExist makes Open return ErrCorrupt instead of creating a log, or of dropping a group that was recorded as
+	// synced. It is also the initial argument of SetSoleCopy.
 	MustExist bool
 	// PreallocationFS is the log's file system without any waiting for space. Maintain fills new files through it,
 	// because only its next call could free that space.
@@ -74,7 +75,10 @@ type Log struct {
 	failure     error
 	// reservedBytes is the size to which Append has extended activeFile, or zero. It may not be durable.
 	reservedBytes int64
+	syncedEndFile vfs.File // nil before the first record
 
+	// isSoleCopy is the last argument of SetSoleCopy.
+	isSoleCopy atomic.Bool
 	// requestedIndex is the last argument of AllowTruncation.
 	requestedIndex atomic.Uint64
 	// isSyncWaiting is set while Sync waits for the next file, whose preallocation then omits its intermediate syncs.
@@ -206,7 +210,11 @@ func (l *Log) writeGroup(successor *logFile) error {
 		payloadBytes: uint64(len(payload)), payloadChecksum: computeChecksum(payload),
 	}
 	group := appendTag(l.buffer, endMagic, file.sequence, endOffset)
-	if err := l.writeEncodedGroup(&header, group); err != nil {
+	err := l.writeEncodedGroup(&header, group)
+	if err == nil {
+		err = l.recordSyncedEnd(file.sequence, endOffset)
+	}
+	if err != nil {
 		l.failure = fmt.Errorf("write log: %w", err)
 		return l.failure
 	}
@@ -313,6 +321,9 @@ func (l *Log) Close() error {
 	}
 	for _, file := range files {
 		err = errors.Join(err, file.Close())
+	}
+	if l.syncedEndFile != nil {
+		err = errors.Join(err, l.syncedEndFile.Close())
 	}
 	return err
 }

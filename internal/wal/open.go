@@ -31,9 +31,13 @@ func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
 	options.CacheBytes = cmp.Or(options.CacheBytes, int64(membudget.Ample.GetBytes(membudget.LogCache)))
 	opener := opener{Log: &Log{fs: fs, directory: directory, options: options, buffer: make([]byte, groupHeaderBytes)}}
+	opener.SetSoleCopy(options.MustExist)
 	if err := opener.openLog(); err != nil {
 		for _, file := range opener.files {
 			err = errors.Join(err, file.Close())
+		}
+		if opener.syncedEndFile != nil {
+			err = errors.Join(err, opener.syncedEndFile.Close())
 		}
 		return nil, fmt.Errorf("open log %s: %w", directory, err)
 	}
@@ -43,8 +47,9 @@ func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 // opener holds the state that only Open needs.
 type opener struct {
 	*Log
-	sequences  []uint64 // of all files in the directory, ascending
-	readBuffer []byte
+	sequences    []uint64 // of all files in the directory, ascending
+	readBuffer   []byte
+	hasSyncedEnd bool
 }
 
 func (o *opener) openLog() error {
@@ -60,6 +65,14 @@ func (o *opener) openLog() error {
 		return err
 	}
 	switch {
+	case o.hasSyncedEnd && !o.options.MustExist:
+		// Such a log may become shorter, so the record would not remain a lower bound.
+		err = errors.Join(o.fs.Remove(o.getSyncedEndPath()), o.fs.SyncDirectory(o.directory))
+	case o.hasSyncedEnd && last != nil:
+		err = o.checkSyncedEnd(last)
+	}
+	switch {
+	case err != nil:
 	case last == nil && o.options.MustExist:
 		err = fmt.Errorf("the log is missing or empty: %w", ErrCorrupt)
 	case last == nil:
@@ -84,6 +97,7 @@ func (o *opener) listSequences() error {
 		return err
 	}
 	names, err := o.fs.List(o.directory)
+	o.hasSyncedEnd = slices.Contains(names, syncedEndName)
 	for _, name := range names {
 		if digits, isLogFile := strings.CutSuffix(name, fileSuffix); isLogFile {
 			sequence, err := strconv.ParseUint(digits, 16, 64)

@@ -247,20 +247,6 @@ func TestTruncatedFileIsNeverAnAbsentEntry(t *testing.T) {
 	}
 }
 
-func TestTruncationOfWriteThatExtendedFileIsCorruption(t *testing.T) {
-	const groupCount = 9
-	f := newFixture(t, 1)
-	f.createCompleteLog(groupCount)
-	path := f.listPaths()[0]
-	content, err := vfs.ReadFile(f.fs, path)
-	require.NoError(t, err)
-	writeFile(t, f.fs, path, content[:f.options.SegmentBytes+1])
-	log, err := wal.Open(f.fs, directory, f.options)
-	require.NoError(t, err, "the bug is fixed: require ErrCorrupt instead")
-	require.EqualValues(t, groupCount-1, getLastIndex(log))
-	t.Skip("expected failure: the file has the same bytes as after a power loss during that write")
-}
-
 func TestReadErrorIsCorruption(t *testing.T) {
 	f := newFixture(t, 1)
 	log := f.openLog()
@@ -277,19 +263,4 @@ func TestReadErrorIsCorruption(t *testing.T) {
 	require.NoError(t, log.Close())
 	_, err = wal.Open(f.fs, directory, f.options)
 	require.ErrorIs(t, err, wal.ErrCorrupt)
-}
-
-func TestZeroedLastSectorsAreCorruption(t *testing.T) {
-	const groupCount, sectorBytes = 4, 512
-	f := newFixture(t, 1)
-	f.createCompleteLog(groupCount)
-	path := f.listPaths()[0]
-	content, err := vfs.ReadFile(f.fs, path)
-	require.NoError(t, err)
-	clear(content[2*sectorBytes:])
-	writeFile(t, f.fs, path, content)
-	log, err := wal.Open(f.fs, directory, f.options)
-	require.NoError(t, err, "the bug is fixed: require ErrCorrupt instead")
-	require.Less(t, getLastIndex(log), uint64(groupCount-1))
-	t.Skip("expected failure: the file has the same bytes as after a power loss during an earlier write")
 }

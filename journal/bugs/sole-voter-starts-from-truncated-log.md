@@ -10,9 +10,7 @@
 
 **Cost.** None. Earlier releases ignore those bits, so the version stays 1. A log has the protection from its first start with this release.
 
-**Limit.** A cut in the part by which a write has extended the preallocated file leaves the same bytes as a power loss during that write, and is taken for one. That part is normally the end of one group. `TestTruncationOfWriteThatExtendedFileIsCorruption` shows it, as an expected failure.
-
-So do zeroed last sectors, which can hold several groups. An independent model tester (core) noted that, and a real member then started with 11 of 20 keys. Damage on a majority is outside the fault model, and detecting this one needs a second durable record of the log's end, so a new format. None was built. `TestZeroedLastSectorsAreCorruption` is the expected failure.
+**Limit.** A cut in the part by which a write has extended the preallocated file leaves the same bytes as a power loss during that write. So do zeroed last sectors. Both took [a second fix](sole-voter-drops-synced-tail.md).
 
 **Tests.** `TestTruncatedFileIsNeverAnAbsentEntry` cuts every file at every seventh byte. `TestScenarioSoleVoterRefusesToStartWithoutItsLog`.
 
