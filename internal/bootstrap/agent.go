@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -73,6 +74,7 @@ type Agent struct {
 	// successorReplies are those by which CheckIdentity found that another id has replaced the member's.
 	successorReplies []reply
 	tentativeGauge   prometheus.Gauge
+	hasFinalID       atomic.Bool // False except between RecordStart and RecordStop.
 
 	mutex      sync.Mutex // Guards the fields below.
 	report     report
@@ -137,6 +139,7 @@ func (a *Agent) RecordStart(replica Replica) error {
 	if isTentative {
 		a.tentativeGauge.Set(1)
 	}
+	a.hasFinalID.Store(!isTentative)
 	a.successorReplies = nil
 	_, _, _ = a.loadMemberFile() // An unreadable file is replaced.
 	a.setReplica(replica)

@@ -34,6 +34,7 @@ func (a *Agent) CheckIdentity(ctx context.Context) (isValid bool) {
 func (a *Agent) RecordStop(ctx context.Context, isRemoved bool) (shouldReopen bool, err error) {
 	own, isConfirmed := a.refreshReport(), a.recordConfirmation()
 	a.setReplica(nil)
+	a.hasFinalID.Store(false)
 	isInterrupted := a.successorReplies != nil && !isRemoved
 	if isConfirmed {
 		return isInterrupted, nil
@@ -53,6 +54,9 @@ func (a *Agent) RecordStop(ctx context.Context, isRemoved bool) (shouldReopen bo
 	return true, a.storeIdentity(successor)
 }
 
+// IsIDTentative reports whether the id may come from an outdated member list. It is safe for concurrent use.
+func (a *Agent) IsIDTentative() bool { return !a.hasFinalID.Load() }
+
 // recordConfirmation reports whether the id is confirmed, and makes that durable.
 func (a *Agent) recordConfirmation() (isConfirmed bool) {
 	stored := a.directory.record
@@ -62,6 +66,7 @@ func (a *Agent) recordConfirmation() (isConfirmed bool) {
 	if !a.replica.IsMemberIDConfirmed() {
 		return false
 	}
+	a.hasFinalID.Store(true)
 	// A member with a full disk keeps running, and the next call repeats the write.
 	if a.directory.writeRecord(record{Identity: stored.Identity}) == nil {
 		a.tentativeGauge.Set(0)
@@ -80,7 +85,9 @@ func (a *Agent) findSuccessor(replies []reply) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	hasCurrentID := func(member *pb.Member) bool { return member.GetID() == current.MemberID }
+	hasCurrentID := func(member *pb.Member) bool {
+		return member.GetID() == current.MemberID && hasPeerURL(member, a.config.Self.URLs)
+	}
 	// Two logs can hold different pending additions. Neither replaces the other until one is applied.
 	isPending := slices.ContainsFunc(replies, func(r reply) bool {
 		return r.AppliedIndex >= successor.MembersIndex && slices.ContainsFunc(r.PendingMembers, hasCurrentID)

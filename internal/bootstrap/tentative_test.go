@@ -19,12 +19,15 @@ func TestOnlyTentativeIDFollowsNewerMemberList(t *testing.T) {
 		isConfirmed, isStopped, isReplaced      bool
 		// isPending means that the peer's log has an unapplied addition of the tentative id.
 		isPending bool
+		// isMoved means that the peer lists the tentative id at another peer URL.
+		isMoved bool
 	}{
 		"no state":                    {isStopped: true, isReplaced: true},
 		"state from before the list":  {indexAtCheck: 5, indexAtStop: 5, isStopped: true, isReplaced: true},
 		"state from after the list":   {indexAtCheck: 15, indexAtStop: 15},
 		"list overtaken during stop":  {indexAtStop: 15, isStopped: true},
 		"confirmed by a leader":       {indexAtCheck: 5, indexAtStop: 5, isConfirmed: true},
+		"id at another peer URL":      {isMoved: true, isStopped: true, isReplaced: true},
 		"addition still pending":      {isPending: true},
 		"state from an earlier start": {indexAtStart: 5, indexAtCheck: 5, indexAtStop: 5},
 	} {
@@ -32,6 +35,9 @@ func TestOnlyTentativeIDFollowsNewerMemberList(t *testing.T) {
 			members := newMembers(t, 2)
 			member, original := members[0], establishAll(t, members...)[0]
 			newerList := []*pb.Member{{ID: successorID, PeerURLs: member.config.Self.URLs}, original.Members[1]}
+			if test.isMoved {
+				newerList = append(newerList, &pb.Member{ID: original.MemberID, PeerURLs: newMembers(t, 1)[0].config.Self.URLs})
+			}
 			peerReplica := &testReplica{applied: newerList, appliedIndex: peerIndex}
 			if test.isPending {
 				peerReplica.pending = original.Members
@@ -51,6 +57,7 @@ func TestOnlyTentativeIDFollowsNewerMemberList(t *testing.T) {
 			require.Equal(t, !test.isStopped, agent.CheckIdentity(t.Context()))
 			isTentative := test.indexAtStart == 0 && !test.isConfirmed
 			require.Equal(t, isTentative, readGauge(t, member, "revstore_member_id_tentative") == 1)
+			require.Equal(t, isTentative, agent.IsIDTentative())
 			content, err := os.ReadFile(identityPath)
 			require.NoError(t, err)
 			require.Equal(t, !isTentative, bytes.HasPrefix(content, []byte(`{"version":1,`)))

@@ -102,6 +102,7 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 		ClusterID:        identity.Cluster.ID,
 		MemberID:         identity.MemberID,
 		PeerURLs:         n.config.AdvertisePeerURLs.formatSorted(),
+		IsIDTentative:    n.agent.IsIDTentative,
 		GetTLSConfig:     n.peerTLS.getConfig,
 		Handler:          current,
 		QueueBytes:       n.config.MemoryBudget.GetBytes(membudget.PeerQueue),

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -23,6 +24,7 @@ const (
 	senderIDHeader   = "Revstore-Sender-Id"
 	receiverIDHeader = "Revstore-Receiver-Id"
 	senderURLHeader  = "Revstore-Sender-Url"
+	tentativeHeader  = "Revstore-Tentative"
 
 	acceptResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocolName + "\r\n\r\n"
 
@@ -42,6 +44,8 @@ var (
 type Handshake struct {
 	ClusterID, SenderID, ReceiverID uint64
 	SenderURLs                      []string
+	// IsTentative states that SenderID may come from an outdated member list.
+	IsTentative bool
 }
 
 func (h *Handshake) mapIDHeaders() map[string]*uint64 {
@@ -53,7 +57,24 @@ func (h *Handshake) encodeHeader() http.Header {
 	for name, id := range h.mapIDHeaders() {
 		header.Set(name, strconv.FormatUint(*id, 16))
 	}
+	if h.IsTentative {
+		header.Set(tentativeHeader, "true")
+	}
 	return header
+}
+
+// checkTentativeID refuses a tentative id that is configured only at other URLs, where its member may be running. The
+// caller holds t.mutex.
+func (t *Transport) checkTentativeID(handshake Handshake) error {
+	urls, isConfigured := t.configuredURLs[handshake.SenderID]
+	isAnnounced := func(url string) bool {
+		return slices.ContainsFunc(handshake.SenderURLs, func(other string) bool { return strings.EqualFold(url, other) })
+	}
+	if !handshake.IsTentative || !isConfigured || slices.ContainsFunc(urls, isAnnounced) {
+		return nil
+	}
+	return fmt.Errorf(`a member without data at %.150q took id %x, whose peer URL is %.150q; if it has moved, run "etcdctl member update"`,
+		strings.Join(handshake.SenderURLs, ","), handshake.SenderID, strings.Join(urls, ","))
 }
 
 // GetSenderURLs returns the peer URLs that the dialing member states in the header of its request.
@@ -69,7 +90,7 @@ func (t *Transport) checkHandshake(header http.Header) (handshake Handshake, sta
 			return handshake, http.StatusBadRequest, fmt.Errorf("header %s is %.40q, expected a hexadecimal id", name, header.Get(name))
 		}
 	}
-	handshake.SenderURLs = GetSenderURLs(header)
+	handshake.SenderURLs, handshake.IsTentative = GetSenderURLs(header), header.Get(tentativeHeader) != ""
 	switch {
 	case handshake.ClusterID != t.config.ClusterID:
 		if t.config.OnForeignCluster != nil {
@@ -81,6 +102,11 @@ func (t *Transport) checkHandshake(header http.Header) (handshake Handshake, sta
 	case handshake.ReceiverID != t.config.MemberID || handshake.SenderID == t.config.MemberID:
 		return handshake, http.StatusConflict, fmt.Errorf("member id mismatch: member %x dialed member %x and reached member %x",
 			handshake.SenderID, handshake.ReceiverID, t.config.MemberID)
+	}
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if err := t.checkTentativeID(handshake); err != nil {
+		return handshake, http.StatusConflict, err
 	}
 	return handshake, 0, nil
 }
@@ -110,7 +136,7 @@ func (t *Transport) connectPeer(ctx context.Context, id uint64, peerURL string) 
 	if target.Scheme == "https" {
 		connection.Conn = tls.Client(socket, t.newTLSConfig(target.Hostname()))
 	}
-	handshake := Handshake{t.config.ClusterID, t.config.MemberID, id, t.config.PeerURLs}
+	handshake := Handshake{t.config.ClusterID, t.config.MemberID, id, t.config.PeerURLs, t.config.IsIDTentative != nil && t.config.IsIDTentative()}
 	request := &http.Request{Method: http.MethodGet, URL: &url.URL{Host: target.Host, Path: Path}, Header: handshake.encodeHeader()}
 	return connection, upgradeConnection(connection, request)
 }

@@ -74,11 +74,12 @@ func (t *Transport) deliverMessages(ctx context.Context, connection net.Conn, fr
 	}
 }
 
-// addReceiver ends the peer's previous connection, which keeps its messages in order. It returns false after Close.
+// addReceiver ends the peer's previous connection, which keeps its messages in order. It returns false after Close,
+// and if SetPeers has invalidated the handshake.
 func (t *Transport) addReceiver(current *receiver) bool {
 	id := current.handshake.SenderID
 	t.mutex.Lock()
-	if t.ctx.Err() != nil {
+	if t.ctx.Err() != nil || t.checkTentativeID(current.handshake) != nil {
 		t.mutex.Unlock()
 		return false
 	}

@@ -44,6 +44,8 @@ type Config struct {
 	ClusterID, MemberID uint64
 	// PeerURLs are this member's. They let a peer answer before it has learned of this member from the log.
 	PeerURLs []string
+	// IsIDTentative, if not nil, is called for each connection. See Handshake.IsTentative.
+	IsIDTentative func() bool
 	// GetTLSConfig is called for each connection to an https URL, so that certificates can change. The Transport
 	// modifies the result.
 	GetTLSConfig func() *tls.Config
@@ -110,7 +112,8 @@ func (t *Transport) Flush() {
 	}
 }
 
-// SetPeers replaces the peers, ignoring this member's own id. An established connection outlives a change of URLs.
+// SetPeers replaces the peers, ignoring this member's own id. An established connection outlives a change of URLs,
+// unless its sender's id was tentative.
 func (t *Transport) SetPeers(peerURLs map[uint64][]string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -123,6 +126,11 @@ func (t *Transport) SetPeers(peerURLs map[uint64][]string) {
 	}
 	for id := range t.senders {
 		t.reconcileSender(id)
+	}
+	for _, receiver := range t.receivers {
+		if t.checkTentativeID(receiver.handshake) != nil {
+			receiver.cancel()
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -250,4 +251,27 @@ func TestPartOfLargeMessageIsReported(t *testing.T) {
 	require.True(t, first.Send(2, make([]byte, 16<<20)))
 	receiveValue(t, second.messages)
 	require.Positive(t, second.partialCount.Load())
+}
+
+func TestTentativeIDIsAcceptedOnlyAtItsPeerURL(t *testing.T) {
+	var isConfirmed atomic.Bool
+	first, second := startPair(t, transport.Config{IsIDTentative: func() bool { return !isConfirmed.Load() }}, false)
+	second.SetPeers(map[uint64][]string{1: {"not a URL", strings.ToUpper(first.url)}})
+	sendWhenConnected(t, first, 2, []byte("listed"))
+	require.Equal(t, "listed", string(receiveValue(t, second.messages)))
+
+	second.SetPeers(map[uint64][]string{1: {"not a URL"}})
+	require.Eventually(t, func() bool { return len(second.GetPeerURLs(1)) == 1 && !first.Send(2, []byte("moved")) }, testTimeout, time.Millisecond)
+	request, recorder := httptest.NewRequestWithContext(t.Context(), http.MethodGet, transport.Path, nil), httptest.NewRecorder()
+	request.Header = http.Header{
+		"Upgrade": {"revstore-peer/1"}, "Revstore-Cluster-Id": {"c1"}, "Revstore-Sender-Id": {"1"}, "Revstore-Receiver-Id": {"2"},
+		"Revstore-Sender-Url": {first.url}, "Revstore-Tentative": {"true"},
+	}
+	second.ServeHTTP(recorder, request)
+	require.Equal(t, http.StatusConflict, recorder.Code)
+	require.Contains(t, recorder.Body.String(), "etcdctl member update")
+
+	isConfirmed.Store(true)
+	sendWhenConnected(t, first, 2, []byte("confirmed"))
+	require.Equal(t, "confirmed", string(receiveValue(t, second.messages)))
 }
