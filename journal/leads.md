@@ -8,12 +8,11 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | | Another exited once after a harness had rewritten its clock function in memory, and its log was deleted. 354 replays of those faults and 6,000 clock steps did not repeat it |
 | Log | A kill inside a header or marker that spans two pages may still leave the log unverified |
 | | A cluster that has just grown from one voter has a sole voter's checkpoint for about 2 s, in which log damage would prevent the start although peers have the data |
-| Snapshots | A paused source may delay a fetch by about 45 s |
+| Snapshots | A source that stalls but remains the leader may still delay a fetch by about 51 s |
 | | A snapshot lacks the [membership changes](bugs/snapshot-restores-earlier-membership.md) made during its transfer. A fetch may wait if no source can write a checkpoint after the last change |
 | Rewinds | After 2 million unrelated writes, one dry run of a Namespace's undelete took 9.6 s instead of 2.5 s, probably in `readMissingReferences` |
 | Time | A member that stopped while ahead still counts for one election timeout. On a slow link, a leader that is up to 3 s ahead is trusted, which may make right clocks seem to be behind the log |
-| Backup | The timer deletes old backups only after a successful one, so it cannot free a full backup disk |
-| | A rescue that fails because its copy precedes a cutover leaves its file, which `snapshot status` accepts and `snapshot restore` refuses |
+| Backup | A rescue that fails because its copy precedes a cutover leaves its file, which `snapshot status` accepts and `snapshot restore` refuses |
 | Proxy | At `33f915e`, streams through proxies were 35 to 50 s behind after a power loss, and a member with an old disk took 35 s to become ready. Neither was profiled |
 | | After a failover, a serializable read may refuse as future the revision of a write that the proxy has acknowledged |
 

@@ -150,7 +150,12 @@ func New(config Config) (*Node, error) {
 	} else if !isTrusted {
 		n.logger.Info("log is new or unverified: this member votes after it has heard from its peers")
 	}
-	n.update(func() { n.startRaft(state, loaded) })
+	n.update(func() {
+		n.startRaft(state, loaded)
+		if rules := n.quorums.ListQuorumRules(); !isTrusted && len(rules) > 0 {
+			config.Log.RaisePriorVoterCount(len(rules[len(rules)-1].VoterIDs))
+		}
+	})
 	return n, n.GetFailure()
 }
 

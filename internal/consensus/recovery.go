@@ -55,6 +55,8 @@ func (n *Node) buildReport() rejoin.Report {
 		IsLearner: !isCommittedVoter,
 		IsStalled: n.getLogStall() > 0,
 		Rules:     rules,
+
+		PriorVoterCount: n.config.Log.GetPriorVoterCount(),
 	}
 }
 

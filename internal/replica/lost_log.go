@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 )
 
 // detectLostLog sets r.hasLostLog. It must precede consensus.New, which makes any log continue from the checkpoint's state.
@@ -20,6 +21,10 @@ func (r *Replica) detectLostLog(state []byte) error {
 	isEmpty := r.log.GetHardState().GetTerm() == 0 && !consensus.IsSoleVoter(state, r.config.MemberID)
 	if err != nil || !isEmpty && firstIndex <= tail.CheckpointIndex+1 {
 		return err
+	}
+	if isEmpty && !r.config.IsFounder {
+		// The lost log may have added any number of voters after the checkpoint.
+		r.log.RaisePriorVoterCount(membership.MaxVoterCount)
 	}
 	r.hasLostLog.Store(true)
 	return r.directory.createMarker(lostLogMarkerName)

@@ -22,6 +22,8 @@ const (
 
 	flagSealed   = 1 << 0
 	flagComplete = 1 << 1
+	// These bits of the flags hold logState.priorVoterCount.
+	priorVoterCountShift, priorVoterCountMask = 4, 0xf
 	// The flags from this bit on hold groupHeader.fileBytes.
 	fileBytesShift = 8
 )
@@ -40,6 +42,7 @@ type logState struct {
 	term, vote, commit  uint64
 	locationHash        uint64 // of the directory's vfs.Identity; 0 if the platform has none
 	isComplete          bool
+	priorVoterCount     int
 }
 
 // groupHeader starts the bytes of one Sync.
@@ -92,7 +95,7 @@ func decodeMarkerTime(content []byte, sequence uint64, offset int64) time.Time {
 
 // encode overwrites the first groupHeaderBytes of group.
 func (h *groupHeader) encode(group []byte, sequence uint64, offset int64) {
-	flags := uint64(h.fileBytes) << fileBytesShift
+	flags := uint64(h.fileBytes)<<fileBytesShift | uint64(h.priorVoterCount)<<priorVoterCountShift
 	if h.isSealed {
 		flags |= flagSealed
 	}
@@ -121,6 +124,7 @@ func decodeGroupHeader(content []byte, sequence uint64, offset int64) (*groupHea
 	flags := byteOrder.Uint64(data[tagBytes+4:])
 	header := &groupHeader{isSealed: flags&flagSealed != 0, payloadChecksum: byteOrder.Uint32(data[groupHeaderBytes-8:])}
 	header.isComplete, header.fileBytes = flags&flagComplete != 0, int64(flags>>fileBytesShift)
+	header.priorVoterCount = int(flags >> priorVoterCountShift & priorVoterCountMask)
 	for i, word := range header.listWords() {
 		*word = byteOrder.Uint64(data[tagBytes+12+8*i:])
 	}

@@ -109,8 +109,25 @@ func (l *Log) SetComplete(isComplete bool) error {
 	l.mutex.Lock()
 	l.isDirty = l.isDirty || l.state.isComplete != isComplete
 	l.state.isComplete = isComplete
+	if isComplete {
+		l.state.priorVoterCount = 0
+	}
 	l.mutex.Unlock()
 	return l.Sync()
+}
+
+// RaisePriorVoterCount raises the result of GetPriorVoterCount to voterCount, at most 15. The next group makes that durable.
+func (l *Log) RaisePriorVoterCount(voterCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.state.priorVoterCount = max(l.state.priorVoterCount, voterCount)
+}
+
+// GetPriorVoterCount returns the highest argument of RaisePriorVoterCount since the log was last complete.
+func (l *Log) GetPriorVoterCount() int {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.state.priorVoterCount
 }
 
 // Append buffers hardState, unless it is nil, and the consecutive entries, which replace any existing entries from

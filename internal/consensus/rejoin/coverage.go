@@ -21,10 +21,10 @@ func listPossibleRules(reports map[uint64]Report) []membership.QuorumRule {
 }
 
 // isCoveredBy reports whether every quorum of rule contains a reporter that has lost nothing, given that at most a minority
-// of the voters has lost data.
+// of the voters has lost data. The lost data can include additions of voters, so that minority can exceed the one of rule.
 func isCoveredBy(rule membership.QuorumRule, reports map[uint64]Report) bool {
 	var trusted, unverified uint
-	maxHiddenLossCount := (len(rule.VoterIDs) - 1) / 2
+	var emptyCount int
 	for bit, id := range rule.VoterIDs {
 		reported, found := reports[id]
 		switch {
@@ -32,15 +32,35 @@ func isCoveredBy(rule membership.QuorumRule, reports map[uint64]Report) bool {
 		case reported.IsTrusted:
 			trusted |= 1 << bit
 		case len(reported.Rules) == 0:
-			maxHiddenLossCount = max(0, maxHiddenLossCount-1)
+			emptyCount++
 		default:
 			unverified |= 1 << bit
 		}
 	}
 	for quorum := range uint(1) << len(rule.VoterIDs) {
-		if quorum&trusted == 0 && bits.OnesCount(quorum&unverified) <= maxHiddenLossCount && rule.IsQuorum(quorum) {
+		if quorum&trusted != 0 || !rule.IsQuorum(quorum) {
+			continue
+		}
+		maxLossCount := (getMaxVoterCount(rule, reports, quorum, unverified) - 1) / 2
+		if bits.OnesCount(quorum&unverified) <= max(0, maxLossCount-emptyCount) {
 			return false
 		}
 	}
 	return true
+}
+
+// getMaxVoterCount returns the number of voters of which the unverified reporters in quorum must be a minority, if they
+// have all lost data.
+func getMaxVoterCount(rule membership.QuorumRule, reports map[uint64]Report, quorum, unverified uint) int {
+	// A quorum of the previous voters cannot have committed a later change.
+	if rule.PreviousVoterIDs = nil; !rule.IsQuorum(quorum) {
+		return len(rule.VoterIDs)
+	}
+	priorVoterCount := membership.MaxVoterCount
+	for bit, id := range rule.VoterIDs {
+		if quorum&unverified&(1<<bit) != 0 {
+			priorVoterCount = min(priorVoterCount, reports[id].PriorVoterCount)
+		}
+	}
+	return max(priorVoterCount, len(rule.VoterIDs)+1)
 }

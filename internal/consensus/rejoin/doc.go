@@ -5,7 +5,7 @@
 //
 // The member drops all Raft messages and probes its peers until it has a term and a floor, which is a log position. It
 // then replicates, votes only for logs at or after the floor, and does not campaign. It is trusted again when its own
-// durable log reaches the floor. Nothing is persisted before that, so a member that restarts midway starts over.
+// durable log reaches the floor. The floor is not persisted, so a member that restarts midway starts over.
 //
 // # Safety argument
 //
@@ -35,12 +35,15 @@
 // log's term and vote (1), and the log's last position, which covers every acknowledgement, is the floor (2). The log is
 // marked incomplete before its entries are removed, so a later process probes.
 //
-// The argument rests on four further rules:
+// The argument rests on five further rules:
 //
 //   - A fetched snapshot has at least the membership that the leader had applied when the transfer began. A process that
 //     starts from it therefore does not take earlier voters for a covering set. Earlier releases lack this rule.
 //   - The covered quorums are those of the newest applied membership in any report, of every later change in any
 //     reporter's log, and of the voters before the last change, which members that have not applied it still use.
+//   - Those rules can be outdated, if everyone who reports has lost the later ones. So the minority is that of one more
+//     voter, or of the voters that the unverified reporters knew when they became untrusted. They store that number, because
+//     a catch-up can end where the voters were fewer. A member that has lost its whole log assumes the maximum.
 //   - The first report of each untrusted process renews the nonce. All counted reporters were then running when the nonce
 //     was chosen, so those that lack data lacked it at one instant, and are a minority.
 //   - A leader appends nothing behind an uncommitted configuration change. So a member that does not know of its

@@ -30,6 +30,8 @@ type Report struct {
 	IsStalled bool `json:"isStalled,omitempty"`
 	// Rules is the result of membership.Tracker.ListQuorumRules.
 	Rules []membership.QuorumRule `json:"rules,omitempty"`
+	// PriorVoterCount is the most voters that an untrusted reporter can have had when it lost data.
+	PriorVoterCount int `json:"priorVoterCount,omitempty"`
 	// Barrier is set by a leader once the entry that it appended for Nonce is committed.
 	Barrier *logentry.Position `json:"barrier,omitempty"`
 
