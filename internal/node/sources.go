@@ -141,6 +141,8 @@ func applyValues(flags *pflag.FlagSet, prefix string, values map[string]any, unk
 			err = errors.Join(err, fmt.Errorf("%s is a mapping: write a single value, or a list such as [a, b]", prefix+key))
 		case isMapping:
 			err = errors.Join(err, checkUnknownName(prefix+key, fmt.Sprint(nested)), applyValues(flags, prefix+key+".", nested, unknownKeys))
+		case flag == nil && isSection(key, values[key]):
+			err = errors.Join(err, fmt.Errorf(`%s is not a mapping: write each of its settings as "key: value", without a leading "-"`, prefix+key))
 		case flag == nil:
 			*unknownKeys = append(*unknownKeys, prefix+key)
 			err = errors.Join(err, checkUnknownName(prefix+key, fmt.Sprint(values[key])))
@@ -149,6 +151,20 @@ func applyValues(flags *pflag.FlagSet, prefix string, values map[string]any, unk
 		}
 	}
 	return err
+}
+
+// isSection reports whether key names a TLS section, or value is a list that has a mapping with an access restriction.
+func isSection(key string, value any) bool {
+	elements, _ := value.([]any)
+	return strings.HasSuffix(key, "-transport-security") && fmt.Sprint(value) != "[]" || slices.ContainsFunc(elements, func(element any) bool {
+		settings, _ := element.(map[string]any)
+		for name, setting := range settings {
+			if checkUnknownName(name, fmt.Sprint(setting)) != nil {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // formatValue returns a YAML value in the syntax of flag.
