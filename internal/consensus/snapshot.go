@@ -16,7 +16,17 @@ const (
 	fetchSourceTimeout = 3 * time.Second
 	// maxSourceSilence is the time since its last message after which a member is not chosen as a source.
 	maxSourceSilence = 2 * time.Second
+	// maxFetchStall is the time without a byte after which a follower is given up as the source.
+	maxFetchStall = 3 * time.Second
 )
+
+var errFetchStalled = fmt.Errorf("the source has sent nothing for %v", maxFetchStall)
+
+// FetchStallReporter is a StateMachine whose FetchSnapshot is canceled if its source stalls.
+type FetchStallReporter interface {
+	// GetFetchStall returns how long FetchSnapshot has been waiting for the source's next byte. It must not block.
+	GetFetchStall() time.Duration
+}
 
 // fetchState tracks the snapshot that this member pulls from a peer. Raft never sees the snapshot: it is restarted
 // from the installed state, exactly as after a process restart.
@@ -25,6 +35,8 @@ type fetchState struct {
 	minIndex  uint64
 	retryTime time.Duration
 	sourceID  uint64
+	// cancelAttempt is set during FetchSnapshot.
+	cancelAttempt context.CancelCauseFunc
 	// failedIDs are the sources that were given up. failingSince is valid if isFailing.
 	failedIDs    []uint64
 	isFailing    bool
@@ -38,10 +50,23 @@ func (n *Node) tickFetch() {
 	if n.fetch.minIndex != 0 {
 		n.fetchSignal.notify()
 	}
+	if n.fetch.cancelAttempt != nil && n.shouldReplaceSource() {
+		n.fetch.cancelAttempt(errFetchStalled)
+	}
+}
+
+// shouldReplaceSource reports whether the transfer has stalled while another source, the leader, is available.
+// getSilence does not show a failed source, because a healthy follower need not send messages to another.
+func (n *Node) shouldReplaceSource() bool {
+	reporter, isReporter := n.config.StateMachine.(FetchStallReporter)
+	return isReporter && reporter.GetFetchStall() >= maxFetchStall &&
+		n.leaderID != 0 && n.leaderID != n.fetch.sourceID && n.getSilence(n.leaderID) <= maxSourceSilence
 }
 
 // stepFetch makes one attempt to fetch the snapshot that the leader asked for, and reports whether it made one.
 func (n *Node) stepFetch(ctx context.Context) bool {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	var sourceID, minIndex uint64
 	n.update(func() {
 		state := &n.fetch
@@ -56,6 +81,9 @@ func (n *Node) stepFetch(ctx context.Context) bool {
 			state.sourceID = n.chooseSource()
 		}
 		sourceID, minIndex = state.sourceID, state.minIndex
+		if sourceID != 0 {
+			state.cancelAttempt = cancel
+		}
 	})
 	if sourceID == 0 {
 		return false
@@ -64,6 +92,8 @@ func (n *Node) stepFetch(ctx context.Context) bool {
 	var fetched State
 	if err == nil {
 		fetched, err = decodeState(encoded)
+	} else if cause := context.Cause(ctx); !errors.Is(err, cause) {
+		err = errors.Join(err, cause)
 	}
 	return n.update(func() { n.finishFetch(fetched, err) })
 }
@@ -83,6 +113,7 @@ func (n *Node) chooseSource() uint64 {
 
 func (n *Node) finishFetch(fetched State, err error) {
 	state := &n.fetch
+	state.cancelAttempt = nil
 	switch {
 	case errors.Is(err, ErrStateBlocksSnapshot):
 		n.fail(err)
@@ -90,7 +121,8 @@ func (n *Node) finishFetch(fetched State, err error) {
 		state.retryTime = n.now + fetchRetryInterval
 		if !state.isFailing {
 			state.isFailing, state.failingSince = true, n.now
-		} else if n.now-state.failingSince >= fetchSourceTimeout {
+		}
+		if errors.Is(err, errFetchStalled) || n.now-state.failingSince >= fetchSourceTimeout {
 			n.logger.Warn("giving up a snapshot source", "source", types.ID(state.sourceID).String(), "error", err)
 			state.failedIDs = append(state.failedIDs, state.sourceID)
 			state.sourceID, state.isFailing = 0, false

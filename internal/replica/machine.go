@@ -55,6 +55,7 @@ type machine struct {
 	// stagingMutex guards the staging directory and stagingExpiry, which is zero while the directory is absent.
 	stagingMutex  sync.Mutex
 	stagingExpiry time.Duration
+	fetchStall    snapshot.StallMeter
 	// shortageExpiry is the monotonic time until which hasSnapshotShortage is true.
 	shortageExpiry atomic.Int64
 }
@@ -236,6 +237,7 @@ func (m *machine) FetchSnapshot(ctx context.Context, sourceID, minIndex uint64) 
 	m.stagingMutex.Lock()
 	defer m.stagingMutex.Unlock()
 	defer func() { m.stagingExpiry = m.config.Clock.ReadMonotonic() + stagingRetention }()
+	ctx = snapshot.WithStallMeter(ctx, &m.fetchStall)
 	request := snapshot.FetchRequest{
 		FS:               m.directory.fileSystem,
 		Source:           m.config.GetSnapshotSource(sourceID),
@@ -262,6 +264,10 @@ func (m *machine) FetchSnapshot(ctx context.Context, sourceID, minIndex uint64) 
 	metadata, err := decodeMetadata(encoded)
 	return metadata.ConsensusState, err
 }
+
+var _ consensus.FetchStallReporter = (*machine)(nil)
+
+func (m *machine) GetFetchStall() time.Duration { return m.fetchStall.GetStall() }
 
 // handleShortage frees the space that a snapshot lacks, from the damaged data first. It returns ErrStateBlocksSnapshot if
 // the engine's files must be removed.

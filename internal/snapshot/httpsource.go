@@ -55,12 +55,15 @@ func (s *httpSource) sendRequest(
 	if err != nil {
 		return err
 	}
+	meter := getStallMeter(ctx)
+	meter.beginWait()
 	response, err := s.client.Do(request)
+	meter.endWait(err == nil)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	body := stallDetector{response.Body, timer}
+	body := stallDetector{response.Body, timer, meter}
 	if response.StatusCode != http.StatusOK {
 		message, _ := io.ReadAll(io.LimitReader(body, maxErrorBytes))
 		return fmt.Errorf("%s %s: %s: %q", method, s.url, response.Status, bytes.TrimSpace(message))
@@ -76,12 +79,16 @@ func (s *httpSource) sendRequest(
 type stallDetector struct {
 	reader io.Reader
 	timer  *time.Timer
+	meter  *StallMeter
 }
 
 func (d stallDetector) Read(buffer []byte) (int, error) {
 	d.timer.Reset(stallTimeout)
 	defer d.timer.Stop()
-	return d.reader.Read(buffer)
+	d.meter.beginWait()
+	byteCount, err := d.reader.Read(buffer)
+	d.meter.endWait(byteCount > 0)
+	return byteCount, err
 }
 
 func (s *httpSource) OpenSession(ctx context.Context, minIndex uint64) (Session, error) {
