@@ -12,7 +12,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 )
@@ -114,6 +116,9 @@ func (s *session) applyStep(ctx context.Context, step *migrationpb.Step) error {
 	state, err = stream.CloseAndRecv()
 	if err == nil {
 		s.state.Store(state)
+	} else if status.Code(err) == codes.ResourceExhausted && strings.Contains(err.Error(), "larger than max") {
+		// Without the status code, repeatAttempts does not retry.
+		err = fmt.Errorf("%s; restart every member with etcd's --max-request-bytes, and repeat the command", status.Convert(err).Message())
 	}
 	return s.store.wrapError(err)
 }

@@ -250,6 +250,22 @@ func TestComparisonShortensPagesThatMemberRefuses(t *testing.T) {
 	require.Equal(t, expectedState, f.readState(f.store))
 }
 
+func TestValueAboveMaxRequestBytesEndsMigration(t *testing.T) {
+	for _, isInSnapshot := range []bool{true, false} {
+		t.Run(fmt.Sprint("isInSnapshot=", isInSnapshot), func(t *testing.T) {
+			f := newFixture(t, 1, "--max-request-bytes=65536")
+			if !isInSnapshot {
+				f.copyOnce()
+			}
+			f.commitOperations(f.etcd, clientv3.OpPut("/large", strings.Repeat("v", 1<<20)))
+			f.commitOperations(f.etcd, clientv3.OpPut("/key", "value"))
+			f.requireFailure("follow", "--max-request-bytes")
+			f.requireFailure("cutover", "--max-request-bytes")
+			f.commitOperations(f.etcd, clientv3.OpPut("/key", "not fenced"))
+		})
+	}
+}
+
 func TestMigrationRefusesWrongClusters(t *testing.T) {
 	f := newFixture(t, 1)
 	etcdEndpoint, storeEndpoint := f.etcdEndpoints, f.storeEndpoints
