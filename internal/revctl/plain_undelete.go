@@ -100,7 +100,8 @@ func (a *app) findDeleteRevisions(ctx context.Context, keys client.Keys, minRevi
 func (a *app) requireNoLease(ctx context.Context, key []byte, revision int64) error {
 	ctx, cancel := a.client.LimitContext(client.WithHistory(ctx))
 	defer cancel()
-	source, err := a.client.Get(ctx, string(key), clientv3.WithRev(revision), clientv3.WithKeysOnly())
+	// A keys-only read would omit the lease.
+	source, err := a.client.Get(ctx, string(key), clientv3.WithRev(revision))
 	switch {
 	case errors.Is(err, rpctypes.ErrCompacted):
 		return newExpiredDeletionError(key)
