@@ -192,7 +192,7 @@ func (p *Plan) prepareWrites(ctx context.Context, batch []*Step) ([]*historypb.R
 		if planned.isDropped = step.isOptional && step.Action == ActionUnchanged || isCollected; planned.isDropped {
 			continue
 		}
-		ignoresUpdates := step.adopters != nil || planned.hasLiveSelector && step.hasLiveSelector
+		ignoresUpdates := step.adopters != nil || step.selectorService != nil || planned.hasLiveSelector && step.hasLiveSelector
 		if !ignoresUpdates && (!planned.isUnchangedSince(step.live, planned.live) || !step.isUnchangedSince(step.live, planned.live)) {
 			return nil, fmt.Errorf("%w: %s was modified after the plan was made", client.ErrConflict, step.Key)
 		}

@@ -91,7 +91,7 @@ func (p *Plan) addLaterEndpoints(ctx context.Context, steps []*Step) ([]*Step, e
 		}
 		live := e.getLive(ctx, service.Key)
 		isRecreated := live == nil && e.getLive(ctx, key) == nil
-		losesSelector := hasSelector(live) && service.cascadeOwner == nil && isSameObject(live.object.metadata.GetUID(), service.sourceUID)
+		losesSelector := service.removesSelector(live)
 		if !isRecreated && !losesSelector {
 			continue
 		}

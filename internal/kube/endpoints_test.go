@@ -166,15 +166,84 @@ func TestRestoreFromBackupCoversEndpointsCreatedAfterBackup(t *testing.T) {
 	t.Skip("expected failure: a plan from a backup reads newer Endpoints only in that backup")
 }
 
+const endpointSlicePrefix, endpointSliceController = "/registry/endpointslices/shop/", "endpointslice-controller.k8s.io"
+
+func (f *fixture) putEndpointSlice(name, serviceName, manager string, finalizers ...string) {
+	owner := metav1.OwnerReference{APIVersion: "v1", Kind: "Service", Name: serviceName, UID: kubetest.NewMetadata(serviceName).UID, Controller: new(true)}
+	slice := &discoveryv1.EndpointSlice{ObjectMeta: newDependentMetadata(name, owner)}
+	slice.Labels, slice.Finalizers = map[string]string{discoveryv1.LabelServiceName: serviceName, discoveryv1.LabelManagedBy: manager}, finalizers
+	f.putObject(endpointSlicePrefix+name, slice)
+}
+
+// addDatabaseSelector gives a new Service a selector and the EndpointSlice db-1, and returns the request that reverts that.
+func (f *fixture) addDatabaseSelector() kube.Request {
+	request := kube.Request{Revision: f.putDatabaseService(nil)}
+	f.putDatabaseService(databaseSelector)
+	f.putEndpointSlice("db-1", "db", endpointSliceController)
+	return request
+}
+
 func TestRestoreThatRemovesSelectorDeletesItsEndpointSlices(t *testing.T) {
 	f := startFixture(t)
-	request := kube.Request{Revision: f.putDatabaseService(nil), Prune: true}
-	f.putDatabaseService(databaseSelector)
-	owner := metav1.OwnerReference{APIVersion: "v1", Kind: "Service", Name: "db", UID: "uid-db", Controller: new(true)}
-	slice := &discoveryv1.EndpointSlice{ObjectMeta: newDependentMetadata("db-1", owner)}
-	slice.Labels = map[string]string{discoveryv1.LabelServiceName: "db", discoveryv1.LabelManagedBy: "endpointslice-controller.k8s.io"}
-	f.putObject("/registry/endpointslices/shop/db-1", slice)
-	decisions := listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request))
-	require.Equal(t, []string{"update service/db", "skip endpointslice/db-1"}, decisions, "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: the EndpointSlices of a removed selector remain, and their controller ignores them")
+	f.putEndpointSlice("db-manual", "db", "example.com")
+	f.putEndpointSlice("db-replica-1", "db-replica", endpointSliceController)
+	request := f.addDatabaseSelector()
+	undo := newUndoRequest(f.putDatabaseEndpoints("192.0.2.2", controllerLabels), databaseServiceKey)
+	var plan *kube.Plan
+	for _, keys := range []client.Keys{client.SelectKey(databaseServiceKey), client.SelectPrefix("/registry/")} {
+		for _, request.Prune = range []bool{false, true} {
+			plan = f.makePlan(keys, request)
+			require.Equal(t, []string{"update service/db", "delete endpointslice/db-1", "delete endpoints/db"}, listDecisions(plan))
+		}
+	}
+	require.NoError(t, f.applyPlan(plan))
+	require.Equal(t, []string{"unchanged service/db"}, listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request)))
+
+	undo.Filter.OnlyKeys[databaseEndpointsKey], undo.Filter.OnlyKeys[endpointSlicePrefix+"db-1"] = true, true
+	require.ElementsMatch(t, []string{"update service/db", "skip endpointslice/db-1", "skip endpoints/db"}, listDecisions(f.makePlan(client.SelectPrefix("/"), undo)))
+}
+
+func TestRestoreKeepsEndpointSlices(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepareRestore    func(*fixture, *kube.Request)
+		expectedDecisions []string
+	}{
+		"--object-only": {func(_ *fixture, r *kube.Request) { r.ObjectOnly = true }, []string{"update service/db"}},
+		"excluded":      {func(_ *fixture, r *kube.Request) { r.Filter.ExcludedKeys = []string{endpointSlicePrefix} }, []string{"update service/db"}},
+		"undelete":      {func(_ *fixture, r *kube.Request) { r.Undelete = true }, []string{"unchanged service/db"}},
+		"other selector": {func(f *fixture, r *kube.Request) {
+			r.Revision = f.putDatabaseService(map[string]string{"app": "old"})
+			f.putDatabaseService(databaseSelector)
+		}, []string{"update service/db"}},
+		"Service is a conflict": {func(f *fixture, _ *kube.Request) { f.deletePrefix(namespaceKey) }, []string{"conflict service/db", "skip endpointslice/db-1"}},
+		"finalizer": {func(f *fixture, _ *kube.Request) {
+			f.putEndpointSlice("db-1", "db", endpointSliceController, "example.com/protection")
+		}, []string{"update service/db", "conflict endpointslice/db-1"}},
+		"encrypted": {func(f *fixture, _ *kube.Request) {
+			f.putValue(endpointSlicePrefix+"db-1", encryptedValue)
+		}, []string{"update service/db", "conflict endpointslice/db-1"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			request := f.addDatabaseSelector()
+			test.prepareRestore(f, &request)
+			require.Equal(t, test.expectedDecisions, listDecisions(f.makePlan(client.SelectKey(databaseServiceKey), request)))
+		})
+	}
+}
+
+func TestOnlyNewEndpointSliceStopsRemovalOfSelector(t *testing.T) {
+	f := startFixture(t)
+	keys, request := client.SelectKey(databaseServiceKey), f.addDatabaseSelector()
+	plan := f.makePlan(keys, request)
+	f.putEndpointSlice("db-2", "db", endpointSliceController)
+	require.ErrorContains(t, f.applyPlan(plan), "endpointslice/db-2 was created")
+
+	plan = f.makePlan(keys, request)
+	slice := readObject[*discoveryv1.EndpointSlice](f, endpointSlicePrefix+"db-1")
+	slice.Endpoints = []discoveryv1.Endpoint{{Addresses: []string{"192.0.2.3"}}}
+	f.putObject(endpointSlicePrefix+"db-1", slice)
+	f.deletePrefix(endpointSlicePrefix + "db-2")
+	require.NoError(t, f.applyPlan(plan))
+	require.Equal(t, []string{"unchanged service/db"}, listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request)))
 }

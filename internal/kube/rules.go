@@ -182,6 +182,9 @@ func (e *evaluation) evaluateRemoval(ctx context.Context, step *Step) {
 		return
 	}
 	switch reason := e.findLiveExclusion(ctx, step.Ref, step.live); {
+	case step.selectorService != nil:
+		e.evaluateSelectorDeletion(step)
+		return
 	case reason != "":
 		step.setAction(ActionSkip, "%s", reason)
 		return
@@ -269,7 +272,7 @@ func (e *evaluation) evaluateWrite(ctx context.Context, step *Step) {
 		e.checkLease(ctx, step)
 		for _, check := range []func(context.Context, *Step){
 			e.checkCredential, e.checkUnreadableDependents, e.checkObject, e.checkRolloutRecord, e.checkUnknownProgress, e.checkContainers, e.checkAPIVersion,
-			e.checkOrdinaryStatus, e.checkResource, e.checkEncryption, e.rebindVolume, e.reserveAllocations,
+			e.checkOrdinaryStatus, e.checkResource, e.checkSelectorObjects, e.checkEncryption, e.rebindVolume, e.reserveAllocations,
 		} {
 			if step.Action.IsWrite() && step.source.isKubernetes() {
 				check(ctx, step)

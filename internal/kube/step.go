@@ -59,6 +59,10 @@ type Step struct {
 	requiresVolume bool
 	// hasLiveSelector marks live Endpoints whose live Service has a selector, so that the endpoints controller updates them.
 	hasLiveSelector bool
+	// selectorService is set for an object that is deleted because that Service loses its selector. selectorObjectKeys holds,
+	// for that Service, the keys of listSelectorObjects at the time of the plan.
+	selectorService    *Step
+	selectorObjectKeys map[string]bool
 	// restoresStatus is a result of shouldRestoreStatus.
 	restoresStatus bool
 	// isRolloutRecord marks a ReplicaSet or ControllerRevision that is restored, or has survived, although it has a controller.

@@ -1,21 +1,25 @@
-# Open: EndpointSlices remain after a restore removes a Service's selector
+# EndpointSlices remained after a restore removed a Service's selector
 
 Found by an independent model tester of the rewind fixes.
 
 ## Symptom
 
-The Endpoints are restored and mirrored, but the selector's EndpointSlice still lists the selected Pods, also with `--prune`. The exit code is 0.
+The Endpoints were restored and mirrored, but the selector's EndpointSlice still listed the selected Pods, also with `--prune`. The exit code was 0.
 
 ## Cause
 
-The plan leaves EndpointSlices to their controller, which ignores a Service without a selector.
+The plan left EndpointSlices to their controller, which ignores a Service without a selector. It also left the Endpoints that their controller
+had created for a Service without any, which Kubernetes then mirrors into a new slice.
 
-## Still open
+## Fix
 
-No fix was built; two were considered. Deleting the slices in the same write needs a new kind of step, which deletes without `--prune` and outside
-the selection, and tolerates the controller's updates. A controller with a stale Service could also create a slice again. A conflict would refuse
-every restore that removes a selector. [The docs](../../docs/rewind.md#undo-a-deletion) give the command that deletes the slices.
+`addSelectorDeletions` deletes both in the batch of the Service, after the Service, and only if that is written. The controllers' updates and deletions do not stop
+the restore. A slice that was created after the plan does. An undecodable slice, or an object with finalizers, is a conflict.
+
+## Cost
+
+Three reads of the slices and Endpoints of each Service that loses its selector.
 
 ## Test
 
-In internal/kube: `TestRestoreThatRemovesSelectorDeletesItsEndpointSlices`, an expected failure.
+In internal/kube: `TestRestoreThatRemovesSelectorDeletesItsEndpointSlices`, `TestRestoreKeepsEndpointSlices` and `TestOnlyNewEndpointSliceStopsRemovalOfSelector`.

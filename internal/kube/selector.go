@@ -1,0 +1,107 @@
+package kube
+
+import (
+	"context"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	discoveryv1 "k8s.io/api/discovery/v1"
+)
+
+const (
+	pathEndpointSlices = "endpointslices"
+	// endpointSliceController is the value of discoveryv1.LabelManagedBy in the EndpointSlices of a selector.
+	endpointSliceController = "endpointslice-controller.k8s.io"
+)
+
+// addSelectorDeletions adds a step that deletes each result of listSelectorObjects, for the live Services whose selector steps
+// remove. The controllers ignore a Service without a selector, so its traffic would still reach the selected Pods.
+func (p *Plan) addSelectorDeletions(ctx context.Context, steps []*Step) ([]*Step, error) {
+	if p.request.Undelete || p.request.omitsDependents() {
+		return steps, nil
+	}
+	e, stepsByKey := p.newEvaluation(), indexSteps(steps)
+	for _, service := range steps {
+		if service.Ref.Path != pathServices || !lacksSelector(service.source) || !service.removesSelector(e.getLive(ctx, service.Key)) {
+			continue
+		}
+		service.selectorObjectKeys = map[string]bool{}
+		for _, ref := range e.listSelectorObjects(ctx, service) {
+			deletion := &Step{
+				Key: ref.GetKey(), Ref: ref, readRevision: service.readRevision, selectorService: service, isOptional: true,
+				deletedOwners: []*Step{service}, // This puts the deletion into the batch of its Service, after that Service.
+			}
+			service.selectorObjectKeys[deletion.Key] = true
+			if selected := stepsByKey[deletion.Key]; selected == nil {
+				steps = append(steps, deletion)
+			} else if selected.source == nil && selected.Action != ActionConflict {
+				*selected = *deletion
+			}
+		}
+	}
+	return steps, e.err
+}
+
+// removesSelector reports whether the step, whose source is a Service without a selector, replaces live and live has one.
+func (s *Step) removesSelector(live *entry) bool {
+	return hasSelector(live) && s.cascadeOwner == nil && isSameObject(live.object.metadata.GetUID(), s.sourceUID)
+}
+
+// listSelectorObjects returns the live objects for which isSelectorObject is true, except the excluded ones.
+func (e *evaluation) listSelectorObjects(ctx context.Context, service *Step) (refs []Ref) {
+	addObject := func(ref Ref, live *entry) {
+		if isSelectorObject(ref, live, service) && !e.request.Filter.matchesExclusion(ref.GetKey()) {
+			refs = append(refs, ref)
+		}
+	}
+	endpoints, slicePrefix := service.Ref.replacePath(pathEndpoints), service.Ref.replacePath(pathEndpointSlices)
+	addObject(endpoints, e.getLive(ctx, endpoints.GetKey()))
+	// Kubernetes truncates every generateName like that of a Pod.
+	slicePrefix.Name = (service.Ref.Name + "-")[:min(len(service.Ref.Name)+1, podNamePrefixLength)]
+	e.scanLive(ctx, slicePrefix.GetKey(), func(keyValue *mvccpb.KeyValue) {
+		addObject(parseKey(service.Ref.Prefix, string(keyValue.Key)), e.store.newEntry(ctx, keyValue))
+	})
+	return refs
+}
+
+// isSelectorObject reports whether a controller has created live for the selector of service. An undecodable EndpointSlice
+// counts. Endpoints count only if they are newer than service.readRevision.
+func isSelectorObject(ref Ref, live *entry, service *Step) bool {
+	switch {
+	case live.getObject() == nil:
+		return ref.Path == pathEndpointSlices && live.isKubernetes()
+	case ref.Path == pathEndpoints:
+		return isExcludedByLabel(ref, live) && live.CreateRevision > service.readRevision
+	}
+	labels := live.object.metadata.GetLabels()
+	return labels[discoveryv1.LabelManagedBy] == endpointSliceController && labels[discoveryv1.LabelServiceName] == service.Ref.Name
+}
+
+// evaluateSelectorDeletion handles a step of addSelectorDeletions whose key is live.
+func (e *evaluation) evaluateSelectorDeletion(step *Step) {
+	switch service := step.selectorService; {
+	case e.written[service.Key] == nil:
+		step.setAction(ActionSkip, "%s", reasonSelector)
+	case !isSelectorObject(step.Ref, step.live, service):
+		step.setAction(ActionSkip, "it no longer belongs to the selector of %s", service.Ref)
+	case step.live.object == nil:
+		step.setAction(ActionConflict, "it may list the Pods of the selector that %s loses, but its labels cannot be read; "+
+			"give --encryption-config, or exclude it and check it with kubectl afterwards", service.Ref)
+	case needsFinalization(step.Ref, step.live.object):
+		step.setAction(ActionConflict, "it lists the Pods of the selector that %s loses, and deleting it here would bypass its finalizers; "+
+			"exclude it, and use kubectl delete afterwards", service.Ref)
+	default:
+		step.setAction(ActionDelete, "created for the selector that %s loses", service.Ref)
+	}
+}
+
+// checkSelectorObjects marks a conflict if a Service has a result of listSelectorObjects that addSelectorDeletions did not see.
+func (e *evaluation) checkSelectorObjects(ctx context.Context, step *Step) {
+	if step.selectorObjectKeys == nil {
+		return
+	}
+	refs := e.listSelectorObjects(ctx, step)
+	if index := slices.IndexFunc(refs, func(ref Ref) bool { return !step.selectorObjectKeys[ref.GetKey()] }); index >= 0 {
+		step.setAction(ActionConflict, "%s was created for its selector after the plan was made; repeat the command", refs[index])
+	}
+}
