@@ -76,12 +76,15 @@ func (p *Plan) collectManualEndpoints(ctx context.Context, steps []*Step) (endpo
 // addLaterEndpoints adds the manual Endpoints that were created after the restored revision, for each Service without a
 // selector that steps recreate, or whose selector they remove. A manifest creates the Service first.
 func (p *Plan) addLaterEndpoints(ctx context.Context, steps []*Step) ([]*Step, error) {
-	if !p.request.coversLaterData() {
+	// An undelete reads a Service that was deleted after the backup at backupRevision, which can also precede its Endpoints.
+	request := p.request
+	request.Undelete = request.Undelete && p.store.backup == nil
+	if !request.coversLaterData() {
 		return steps, nil
 	}
 	e, stepsByKey := p.newEvaluation(), indexSteps(steps)
 	for _, service := range steps {
-		if service.Ref.Path != pathServices || !lacksSelector(service.source) {
+		if service.Ref.Path != pathServices || !lacksSelector(service.source) || p.request.Undelete && service.readRevision != p.store.backupRevision {
 			continue
 		}
 		key := service.Ref.replacePath(pathEndpoints).GetKey()
@@ -91,14 +94,17 @@ func (p *Plan) addLaterEndpoints(ctx context.Context, steps []*Step) ([]*Step, e
 		}
 		live := e.getLive(ctx, service.Key)
 		isRecreated := live == nil && e.getLive(ctx, key) == nil
-		losesSelector := service.removesSelector(live)
+		losesSelector := !p.request.Undelete && service.removesSelector(live)
 		if !isRecreated && !losesSelector {
 			continue
 		}
-		revision, err := p.findLastManualRevision(ctx, service)
+		revision, err := p.findLastManualRevision(ctx, service, service.readRevision, cmp.Or(p.store.backupRevision, p.startRevision))
 		endpoints := &Step{Key: key, readRevision: revision, labelMatch: service.labelMatch, isModified: true}
 		if err == nil {
 			_, err = p.readSources(ctx, []*Step{endpoints}, false)
+		}
+		if err == nil && endpoints.source == nil && revision == p.store.backupRevision {
+			endpoints, err = p.readEndpointsAfterBackup(ctx, service)
 		}
 		if losesSelector {
 			endpoints.deletedOwners = []*Step{service} // This puts the Endpoints into the batch of their Service.
@@ -117,12 +123,27 @@ func (p *Plan) addLaterEndpoints(ctx context.Context, steps []*Step) ([]*Step, e
 	return steps, e.err
 }
 
-// findLastManualRevision returns the last revision, from service.readRevision on, before the Service first got a selector or its
+// readEndpointsAfterBackup reads the Endpoints of service at findLastManualRevision of the cluster's window. The result has no
+// source if that revision has left the window, or if the Service had been replaced or had a selector by then.
+func (p *Plan) readEndpointsAfterBackup(ctx context.Context, service *Step) (*Step, error) {
+	revision, err := p.findLastManualRevision(ctx, service, p.store.backupRevision, p.startRevision)
+	endpoints := &Step{Key: service.Ref.replacePath(pathEndpoints).GetKey(), readRevision: revision, labelMatch: service.labelMatch, isModified: true}
+	if err != nil {
+		return endpoints, err
+	}
+	version, err := p.store.readRetainedVersion(ctx, service.Key, revision)
+	if lacksSelector(version) && isSameObject(version.object.metadata.GetUID(), service.sourceUID) {
+		_, err = p.readSources(ctx, []*Step{endpoints}, false)
+	}
+	return endpoints, err
+}
+
+// findLastManualRevision returns the last revision, from minRevision to maxRevision, before the Service first got a selector or its
 // deletion, or that of its Namespace, began.
-func (p *Plan) findLastManualRevision(ctx context.Context, service *Step) (int64, error) {
-	last := &Step{readRevision: cmp.Or(p.store.backupRevision, p.startRevision)}
-	options := client.ListOptions{MinRevision: service.readRevision + 1, WithValues: true, PageSize: objectPageSize}
-	for version, err := range p.store.GetClient(service.readRevision).ListVersions(ctx, client.SelectKey(service.Key), options) {
+func (p *Plan) findLastManualRevision(ctx context.Context, service *Step, minRevision, maxRevision int64) (int64, error) {
+	last := &Step{readRevision: maxRevision}
+	options := client.ListOptions{MinRevision: minRevision + 1, WithValues: true, PageSize: objectPageSize}
+	for version, err := range p.store.GetClient(maxRevision).ListVersions(ctx, client.SelectKey(service.Key), options) {
 		if err != nil {
 			return 0, err
 		}
@@ -131,7 +152,7 @@ func (p *Plan) findLastManualRevision(ctx context.Context, service *Step) (int64
 		}
 	}
 	err := p.setIntactRevisions(ctx, GetNamespaceRef(service.Ref.Prefix, service.Ref.Namespace).GetKey(), []*Step{last})
-	return max(last.getCascadeRevision(), service.readRevision), err
+	return max(last.getCascadeRevision(), minRevision), err
 }
 
 // checkEndpointsDeletion refuses to prune a Service whose Endpoints are older, or are neither pruned nor rebuilt. The

@@ -155,15 +155,60 @@ func TestRestoreCoversEndpointsCreatedAfterRevision(t *testing.T) {
 	}
 }
 
-func TestRestoreFromBackupCoversEndpointsCreatedAfterBackup(t *testing.T) {
-	f := startFixture(t)
-	request := kube.Request{Revision: f.putValueWithBackup(databaseServiceKey, f.encodeObject(&corev1.Service{ObjectMeta: kubetest.NewMetadata("db")}))}
-	f.putDatabaseEndpoints("192.0.2.1", nil)
+func (f *fixture) deleteDatabaseService() {
 	f.deletePrefix(databaseServiceKey)
 	f.deletePrefix(databaseEndpointsKey)
-	decisions := listDecisions(f.makePlan(client.SelectKey(databaseServiceKey), request))
-	require.Equal(t, []string{"create service/db"}, decisions, "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: a plan from a backup reads newer Endpoints only in that backup")
+}
+
+func TestRestoreFromBackupCoversEndpointsCreatedAfterBackup(t *testing.T) {
+	both := []string{"create service/db", "create endpoints/db"}
+	for name, test := range map[string]struct {
+		changeService                           func(*fixture)
+		expectedForRestore, expectedForUndelete []string
+	}{
+		"deleted": {(*fixture).deleteDatabaseService, both, both},
+		"creation has expired": {func(f *fixture) {
+			f.purgeHistory(f.putValue("unrelated", ""))
+			f.deleteDatabaseService()
+		}, both, both},
+		"deleted with the Namespace": {func(f *fixture) {
+			f.deleteNamespaceInOrder(databaseEndpointsKey, databaseServiceKey)
+			f.putObject(namespaceKey, newNamespace())
+		}, both, both},
+		"selector added": {func(f *fixture) {
+			f.putDatabaseService(databaseSelector)
+			f.putDatabaseEndpoints("192.0.2.2", controllerLabels)
+		}, []string{"update service/db", "update endpoints/db"}, []string{"unchanged service/db"}},
+		"deleted before the Service": {func(f *fixture) {
+			f.deletePrefix(databaseEndpointsKey)
+			f.deleteDatabaseService()
+		}, both[:1], both[:1]},
+		"Service was replaced before the window": {func(f *fixture) {
+			f.deleteDatabaseService()
+			f.putObject(databaseServiceKey, &corev1.Service{ObjectMeta: metav1.ObjectMeta{Namespace: "shop", Name: "db", UID: "replacement"}})
+			f.purgeHistory(f.putDatabaseEndpoints("192.0.2.2", nil))
+			f.deleteDatabaseService()
+		}, both[:1], both[:1]},
+		"deletion has expired": {func(f *fixture) {
+			f.deleteDatabaseService()
+			f.purgeHistory(f.putValue("unrelated", ""))
+		}, both[:1], both[:1]},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, keys := startFixture(t), client.SelectKey(databaseServiceKey)
+			revision := f.putValueWithBackup(databaseServiceKey, f.encodeObject(&corev1.Service{ObjectMeta: kubetest.NewMetadata("db")}))
+			f.putDatabaseEndpoints("192.0.2.1", nil)
+			test.changeService(f)
+			require.Equal(t, test.expectedForUndelete, listDecisions(f.makePlan(keys, undelete)))
+			require.NotContains(t, listDecisions(f.makePlan(keys, kube.Request{Revision: revision, Prune: true})), both[1])
+			plan := f.makePlan(keys, kube.Request{Revision: revision})
+			require.Equal(t, test.expectedForRestore, listDecisions(plan))
+			require.NoError(t, f.applyPlan(plan))
+			if len(test.expectedForRestore) > 1 {
+				require.Equal(t, "192.0.2.1", f.getDatabaseAddress())
+			}
+		})
+	}
 }
 
 const endpointSlicePrefix, endpointSliceController = "/registry/endpointslices/shop/", "endpointslice-controller.k8s.io"

@@ -13,15 +13,13 @@ A manifest creates the Endpoints after the Service, and steps without a source w
 ## Fix
 
 `addLaterEndpoints` reads them just before the Service first got a selector, or its deletion or that of its Namespace began.
+With `--from-backup` it read only the backup, so it missed Endpoints that were newer than that. `readEndpointsAfterBackup` then continues in the cluster's window,
+also for an undelete, if the Service there is the same object. Endpoints that are in neither are lost like [other expired data](backup-omits-later-data.md).
 
 ## Cost
 
-Up to five reads for each such Service.
+Up to five reads for each such Service, and up to five more if a backup lacks its Endpoints.
 
 ## Test
 
-`TestRestoreCoversEndpointsCreatedAfterRevision` in internal/kube.
-
-## Still open
-
-With `--from-backup`, it reads only the backup. `TestRestoreFromBackupCoversEndpointsCreatedAfterBackup` is the expected failure.
+`TestRestoreCoversEndpointsCreatedAfterRevision` and `TestRestoreFromBackupCoversEndpointsCreatedAfterBackup` in internal/kube.
