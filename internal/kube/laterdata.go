@@ -219,7 +219,7 @@ func (s *Store) readVersionOrLast(ctx context.Context, step *Step, revision int6
 // deleted with their Namespace. With the default retention policy they have no owner reference, so no other deletion extends to them.
 func (e *evaluation) listRetainedClaims(ctx context.Context, set, owner *Step, byUsageKey map[string][]*Step) (claims []*Step, err error) {
 	start, err := e.findDeletionStart(ctx, owner)
-	if err != nil || owner.Ref.Namespace == "" {
+	if err != nil {
 		return nil, err
 	}
 	intact := &Step{Ref: set.Ref}

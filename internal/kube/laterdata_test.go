@@ -402,18 +402,41 @@ func TestRestoreCoversLaterDataWhoseNameAnotherOwnerUsedAfterwards(t *testing.T)
 
 func TestRestoreCoversOwnerlessClaimsOfClusterScopedOwner(t *testing.T) {
 	f := startFixture(t)
-	const nodeKey = "/registry/minions/worker"
-	request := kube.Request{Revision: f.putObject(nodeKey, &corev1.Node{ObjectMeta: metav1.ObjectMeta{Name: "worker", UID: "uid-worker"}})}
-	claimPrefix := f.putStatefulSetWithClaims("0")
+	request, claimPrefix := f.putNodeWithClaims()
+	nodeKeys, allKeys := client.SelectKey(ownerNodeKey), client.SelectPrefix("/registry/")
+	for _, key := range []string{ownerNodeKey, statefulSetKey, claimPrefix + "1"} {
+		f.deletePrefix(key)
+	}
+	require.Equal(t, []string{"create node/worker"}, listDecisions(f.makePlan(nodeKeys, request)))
+
+	f.deleteNamespaceInOrder(claimPrefix)
+	expected := []string{"create namespace/shop", "create persistentvolumeclaim/data-db-0", "create node/worker"}
+	require.Equal(t, expected, listDecisions(f.makePlan(allKeys, request)))
+	requireDecision(t, f.makePlan(nodeKeys, request), kube.ActionConflict, "namespace/shop does not exist; undelete it first")
+	f.restoreKey(namespaceKey, request)
+	plan := f.makePlan(nodeKeys, request)
+	require.Equal(t, expected[1:], listDecisions(plan))
+	require.NoError(t, f.applyPlan(plan))
+}
+
+func TestClusterScopedOwnerOmitsClaimsOfEarlierDeletedNamespace(t *testing.T) {
+	f := startFixture(t)
+	request, claimPrefix := f.putNodeWithClaims()
+	f.deleteNamespaceInOrder(statefulSetKey, claimPrefix)
+	f.deletePrefix(ownerNodeKey)
+	require.Equal(t, []string{"create node/worker"}, listDecisions(f.makePlan(client.SelectKey(ownerNodeKey), request)))
+}
+
+const ownerNodeKey = "/registry/minions/worker"
+
+// putNodeWithClaims writes a Node, and then its StatefulSet with two ownerless claims. request restores the revision of the Node.
+func (f *fixture) putNodeWithClaims() (request kube.Request, claimPrefix string) {
+	request.Revision = f.putObject(ownerNodeKey, &corev1.Node{ObjectMeta: metav1.ObjectMeta{Name: "worker", UID: "uid-worker"}})
+	claimPrefix = f.putStatefulSetWithClaims("0", "1")
 	set := readObject[*appsv1.StatefulSet](f, statefulSetKey)
 	set.OwnerReferences = []metav1.OwnerReference{{APIVersion: "v1", Kind: "Node", Name: "worker", UID: "uid-worker", Controller: new(true)}}
 	f.putObject(statefulSetKey, set)
-	f.deletePrefix(nodeKey)
-	f.deletePrefix(statefulSetKey)
-	f.deleteNamespaceInOrder(claimPrefix)
-	require.ElementsMatch(t, []string{"create namespace/shop", "create node/worker"},
-		listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request)), "the bug no longer shows")
-	t.Skip("expected failure: the newer ownerless claims of a cluster-scoped owner's StatefulSet are omitted")
+	return request, claimPrefix
 }
 
 func TestRestoreCoversDataOfReplacedDependentDeletedBeforeOwner(t *testing.T) {

@@ -12,8 +12,13 @@ A custom resource was deleted, and then its Namespace. The restore of the Namesp
 
 ## Fix
 
-It also accepts a claim whose own deletion began during that of the Namespace. A cluster-scoped owner is unchanged, and gets no such claims. No fix was tried for that: `TestRestoreCoversOwnerlessClaimsOfClusterScopedOwner` is the expected failure.
+It also accepts a claim whose own deletion began during that of the Namespace. That includes the claims of a cluster-scoped owner.
+
+## Cost
+
+The restore of a cluster-scoped owner alone is refused while the Namespace of such a claim is absent, as it is for an owned Secret.
 
 ## Test
 
-In internal/kube: `TestRestoreCoversOwnerlessClaimsIfNamespaceWasDeletedAfterOwner`.
+In internal/kube: `TestRestoreCoversOwnerlessClaimsIfNamespaceWasDeletedAfterOwner`, `TestRestoreCoversOwnerlessClaimsOfClusterScopedOwner` and
+`TestClusterScopedOwnerOmitsClaimsOfEarlierDeletedNamespace`.
