@@ -46,6 +46,8 @@ type jobPodHistory struct {
 	succeededUIDs, countedUIDs map[types.UID]bool
 	// replacedUIDs holds the Pods that had failed or lost the tracking finalizer when the Job created another Pod.
 	replacedUIDs map[types.UID]bool
+	// disruptedKeys holds the keys of the Pods that have a version for which isDisruptedPod is true.
+	disruptedKeys map[string]bool
 	// finishedIndexes holds the completion indexes of the Pods that succeeded before their deletion began.
 	finishedIndexes map[int]bool
 	// uncountedPods succeeded before their deletion began, and are not included in the Job's status.succeeded.
@@ -56,7 +58,7 @@ type jobPodHistory struct {
 func (s *Store) readJobPodHistory(ctx context.Context, step *Step, namespaceRevision int64) (*jobPodHistory, error) {
 	history := &jobPodHistory{
 		interruptionRevision: namespaceRevision, interruptedPods: map[int64]*corev1.Pod{}, replacedUIDs: map[types.UID]bool{},
-		succeededUIDs: map[types.UID]bool{}, countedUIDs: map[types.UID]bool{}, finishedIndexes: map[int]bool{},
+		succeededUIDs: map[types.UID]bool{}, countedUIDs: map[types.UID]bool{}, finishedIndexes: map[int]bool{}, disruptedKeys: map[string]bool{},
 	}
 	if err := s.scanJobPods(ctx, step, history); err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
 		return nil, err
@@ -139,6 +141,9 @@ func (s *Store) scanJobPods(ctx context.Context, step *Step, history *jobPodHist
 			trackedUIDs[previous.UID] = isTrackedPod(pod)
 		}
 		visitedUIDs[previous.UID] = true
+		if isDisruptedPod(previous) {
+			history.disruptedKeys[string(version.GetKey())] = true
+		}
 		history.recordSuccess(pod)
 		startsDeletion := isDeletion(version) || pod.DeletionTimestamp != nil
 		switch {
@@ -157,6 +162,9 @@ func (s *Store) scanJobPods(ctx context.Context, step *Step, history *jobPodHist
 	history.uncountedPods = slices.DeleteFunc(succeededPods, func(pod *corev1.Pod) bool { return !trackedUIDs[pod.UID] })
 	if firstDeletionRevision == 0 || history.hasExceededLimit(job) {
 		return nil
+	}
+	if isFailed, err := s.isFailedByDisruption(ctx, step, history); err != nil || isFailed {
+		return err
 	}
 	// In an idle cluster, intactRevision is much older than the deletion.
 	deletionTime, err = connection.GetCommitTime(ctx, intactRevision+1)
@@ -184,9 +192,7 @@ func getPodNamePrefix(job *batchv1.Job) string {
 func (h *jobPodHistory) isFinishedByEviction(job *batchv1.Job, deletionTime time.Time) bool {
 	evictedCount, hasFinalEviction := 0, false
 	for _, pod := range h.interruptedPods {
-		if slices.ContainsFunc(pod.Status.Conditions, func(condition corev1.PodCondition) bool {
-			return condition.Type == corev1.DisruptionTarget && condition.Status == corev1.ConditionTrue
-		}) {
+		if isDisruptedPod(pod) {
 			evictedCount++
 			hasFinalEviction = hasFinalEviction || !h.replacedUIDs[pod.UID]
 		}

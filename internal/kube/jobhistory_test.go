@@ -404,11 +404,83 @@ func TestJobResumesOnlyIfItContinuedAfterEviction(t *testing.T) {
 }
 
 func TestParallelJobKeepsOutcomeOfNodeLoss(t *testing.T) {
-	j := startFixture(t).createJob(batchv1.JobSpec{TTLSecondsAfterFinished: new(int32(0))})
+	j := startFixture(t).createJob(batchv1.JobSpec{TTLSecondsAfterFinished: new(int32(0)), BackoffLimit: new(int32(0))})
 	lost := j.createPod("0", setPodEvicted, setPodFailed, setPodTerminating)
 	j.createPod("1", setPodTerminating)
 	j.updatePod(lost, removePodFinalizers)
 	j.putFailedStatus()
-	require.Empty(t, j.deleteAndUndelete().Conditions, "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: the controller's deletion of the other Pods counts as an interruption")
+	require.Len(t, j.deleteAndUndelete().Conditions, 1)
+}
+
+func TestParallelJobKeepsOnlyFailureThatDisruptionCaused(t *testing.T) {
+	f := startFixture(t)
+	newPolicySpec := func(action batchv1.PodFailurePolicyAction, exitCodes ...int32) batchv1.JobSpec {
+		rule := batchv1.PodFailurePolicyRule{Action: action}
+		if len(exitCodes) > 0 {
+			rule.OnExitCodes = &batchv1.PodFailurePolicyOnExitCodesRequirement{Operator: batchv1.PodFailurePolicyOnExitCodesOpIn, Values: exitCodes}
+		} else {
+			rule.OnPodConditions = []batchv1.PodFailurePolicyOnPodConditionsPattern{{Type: corev1.DisruptionTarget, Status: corev1.ConditionTrue}}
+		}
+		return batchv1.JobSpec{PodFailurePolicy: &batchv1.PodFailurePolicy{Rules: []batchv1.PodFailurePolicyRule{rule}}}
+	}
+	setExitCode := func(pod *corev1.Pod) {
+		pod.Status.ContainerStatuses = []corev1.ContainerStatus{{State: corev1.ContainerState{Terminated: &corev1.ContainerStateTerminated{ExitCode: 137}}}}
+	}
+	type podEdits = []func(*corev1.Pod)
+	eviction, failure := podEdits{setPodEvicted, setPodTerminating}, podEdits{setPodEvicted, setExitCode, setPodFailed, setPodTerminating}
+	for name, test := range map[string]struct {
+		spec                      batchv1.JobSpec
+		backoffLimit, failedCount int32
+		edits                     podEdits
+		policyPodName             string
+		isFailureExpected         bool
+	}{
+		"eviction":                {edits: eviction, isFailureExpected: true},
+		"last retry":              {edits: failure, backoffLimit: 1, failedCount: 1, isFailureExpected: true},
+		"within backoffLimit":     {edits: failure, backoffLimit: 1},
+		"already counted":         {edits: append(failure, removePodFinalizers), backoffLimit: 1, failedCount: 1},
+		"evicted Pod succeeded":   {edits: append(eviction, setPodSucceeded)},
+		"evicted Pod still runs":  {edits: eviction, spec: batchv1.JobSpec{PodReplacementPolicy: new(batchv1.Failed)}},
+		"ignored condition":       {edits: failure, spec: newPolicySpec(batchv1.PodFailurePolicyActionIgnore)},
+		"ignored exit code":       {edits: failure, spec: newPolicySpec(batchv1.PodFailurePolicyActionIgnore, 137)},
+		"other ignored exit code": {edits: failure, spec: newPolicySpec(batchv1.PodFailurePolicyActionIgnore, 1), isFailureExpected: true},
+		"FailJob":                 {edits: failure, spec: newPolicySpec(batchv1.PodFailurePolicyActionFailJob), policyPodName: "work-0", isFailureExpected: true},
+		"FailJob for other Pod":   {edits: failure, spec: newPolicySpec(batchv1.PodFailurePolicyActionFailJob, 143), policyPodName: "work-1"},
+	} {
+		test.spec.BackoffLimit = &test.backoffLimit
+		j := f.createJob(test.spec)
+		disrupted, other := j.createPod("0"), j.createPod("1")
+		j.updatePod(disrupted, test.edits...)
+		j.putStatus(batchv1.JobStatus{Failed: test.failedCount})
+		j.updatePod(other, setPodTerminating)
+		j.updatePod(disrupted, removePodFinalizers)
+		conditions := newJobConditions(batchv1.JobFailed, batchv1.JobReasonBackoffLimitExceeded)
+		if test.policyPodName != "" {
+			conditions[0].Reason, conditions[0].Message = batchv1.JobReasonPodFailurePolicy, "Pod shop/"+test.policyPodName+" has condition DisruptionTarget"
+		}
+		j.putStatus(batchv1.JobStatus{Failed: 2, Conditions: conditions})
+		require.Equal(t, test.isFailureExpected, len(j.deleteAndUndelete().Conditions) > 0, name)
+	}
+}
+
+func TestIndexedJobKeepsOutcomeOnlyIfNodeLossExceededMaxFailedIndexes(t *testing.T) {
+	f := startFixture(t)
+	for _, test := range []struct {
+		backoffLimitPerIndex, maxFailedIndexes int32
+		indexFailureCount, failedIndexes       string
+		expectedConditionCount                 int
+	}{{0, 0, "0", "", 1}, {1, 0, "0", "", 0}, {1, 0, "1", "", 1}, {0, 1, "0", "", 0}, {0, 1, "0", "2", 1}} {
+		j := f.createJob(batchv1.JobSpec{
+			CompletionMode: new(batchv1.IndexedCompletion), BackoffLimitPerIndex: &test.backoffLimitPerIndex, MaxFailedIndexes: &test.maxFailedIndexes,
+		})
+		j.putStatus(batchv1.JobStatus{FailedIndexes: &test.failedIndexes})
+		setFailureCount := func(pod *corev1.Pod) {
+			pod.Annotations[batchv1.JobIndexFailureCountAnnotation] = test.indexFailureCount
+		}
+		lost := j.createPod("0", setFailureCount, setPodEvicted, setPodFailed, setPodTerminating)
+		j.createPod("1", setPodTerminating)
+		j.updatePod(lost, removePodFinalizers)
+		j.putStatus(batchv1.JobStatus{Failed: 2, Conditions: newJobConditions(batchv1.JobFailed, batchv1.JobReasonMaxFailedIndexesExceeded)})
+		require.Len(t, j.deleteAndUndelete().Conditions, test.expectedConditionCount, test)
+	}
 }
