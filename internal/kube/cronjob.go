@@ -15,6 +15,8 @@ import (
 	"k8s.io/apimachinery/pkg/api/equality"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
+
+	"github.com/voskar-cloud/revstore/client"
 )
 
 const (
@@ -136,6 +138,7 @@ func (e *evaluation) indexAbsentCronJobs(ctx context.Context, owners []*Step) ma
 }
 
 // findInterruptedSource returns the version of job to restore, or nil if job has finished, was orphaned, or was deleted before cronJob.
+// The exception is a job for which it sets isExpiredRun.
 func (p *Plan) findInterruptedSource(ctx context.Context, job, cronJob *Step) (*entry, error) {
 	isJob := func(version *Object) bool { return isSameObject(version.metadata.GetUID(), job.sourceUID) }
 	isIntact := func(version *Object) bool { return isJob(version) && !version.IsTerminating() }
@@ -152,7 +155,11 @@ func (p *Plan) findInterruptedSource(ctx context.Context, job, cronJob *Step) (*
 	if err != nil || hasJobOutcome(convertEntry[batchv1.Job](cmp.Or(uninterrupted, last))) {
 		return nil, err
 	}
-	if isInterrupted, err := p.isDeletedWithCronJob(ctx, job, cronJob); !isInterrupted {
+	isInterrupted, err := p.isDeletedWithCronJob(ctx, job, cronJob)
+	if err == nil && !isInterrupted {
+		job.isExpiredRun, err = p.isExpiredBeforeCronJob(ctx, job, convertEntry[batchv1.Job](last), cronJob)
+	}
+	if !isInterrupted && !job.isExpiredRun {
 		return nil, err
 	}
 	if isSuperseded, err := p.isSupersededRun(ctx, convertEntry[batchv1.Job](last), cronJob); err != nil || isSuperseded {
@@ -222,6 +229,93 @@ func (p *Plan) isDeletedWithCronJob(ctx context.Context, job, cronJob *Step) (bo
 	namespaceKey := GetNamespaceRef(job.Ref.Prefix, job.Ref.Namespace).GetKey()
 	found, err := p.store.selectStore(jobRevision).readKeys(ctx, clientv3.OpGet(namespaceKey, clientv3.WithRev(jobRevision)))
 	return err == nil && p.store.newEntry(ctx, found[0]).isTerminating(), err
+}
+
+// isExpiredBeforeCronJob reports whether last, the last version of job, finished at most podDeletionWindow before the deletion of
+// cronJob, and its TTL had expired when it was deleted. It is false if a prune or the Namespace's deletion removed cronJob.
+func (p *Plan) isExpiredBeforeCronJob(ctx context.Context, job *Step, last *batchv1.Job, cronJob *Step) (bool, error) {
+	finished, ttlSeconds := findJobCondition(last, batchv1.JobComplete, batchv1.JobFailed), last.Spec.TTLSecondsAfterFinished
+	if finished == nil || ttlSeconds == nil || p.request.Filter.OnlyKeys != nil {
+		return false, nil
+	}
+	e := p.newEvaluation()
+	var deletionDelays [2]time.Duration
+	for index, step := range []*Step{job, cronJob} {
+		start, err := e.findDeletionStart(ctx, step)
+		if err != nil || start.isNamespace {
+			return false, err
+		}
+		deletionTime, err := p.store.GetClient(start.revision+1).GetCommitTime(ctx, start.revision+1)
+		if errors.Is(err, rpctypes.ErrCompacted) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		deletionDelays[index] = deletionTime.Sub(finished.LastTransitionTime.Time)
+	}
+	return deletionDelays[0]+maxControllerClockSkew >= time.Duration(*ttlSeconds)*time.Second && deletionDelays[1] <= podDeletionWindow, nil
+}
+
+// collectExpiredRuns returns the missing steps for the Jobs with isExpiredRun of the CronJobs that an undelete recreates.
+// collectCascade omits them, because they were deleted before their CronJob. It searches only if jobTemplate has a TTL.
+func (p *Plan) collectExpiredRuns(ctx context.Context, steps []*Step) (runs []*Step, err error) {
+	if !p.request.Undelete || p.request.omitsDependents() {
+		return nil, nil
+	}
+	e, stepsByKey := p.newEvaluation(), indexSteps(steps)
+	owners := slices.DeleteFunc(listDeletedOwners(steps), func(owner *Step) bool {
+		return owner.Ref.Path != pathCronJobs || owner.intactRevision != 0 || convertEntry[batchv1.CronJob](owner.source).Spec.JobTemplate.Spec.TTLSecondsAfterFinished == nil
+	})
+	for _, cronJob := range e.indexAbsentCronJobs(ctx, owners) {
+		jobs, err := p.listEarlierDeletedJobs(ctx, cronJob, stepsByKey)
+		if err != nil {
+			return nil, err
+		}
+		for _, job := range jobs {
+			source, err := p.findInterruptedSource(ctx, job, cronJob)
+			if job.ignoreExpiry(true, err) != nil {
+				return nil, err
+			}
+			if source != nil && job.isExpiredRun {
+				runs, stepsByKey[job.Key] = append(runs, job), job
+			}
+		}
+	}
+	return runs, e.err
+}
+
+// listEarlierDeletedJobs returns a skipped step for each scheduled Job of cronJob that has a TTL, is not in stepsByKey, and was
+// deleted up to podDeletionWindow before cronJob.readRevision.
+func (p *Plan) listEarlierDeletedJobs(ctx context.Context, cronJob *Step, stepsByKey map[string]*Step) (jobs []*Step, err error) {
+	connection := p.store.GetClient(cronJob.readRevision)
+	readTime, err := connection.GetCommitTime(ctx, cronJob.readRevision)
+	if errors.Is(err, rpctypes.ErrCompacted) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	isListed := map[string]bool{}
+	options := client.ListOptions{
+		MinRevision: cronJob.source.CreateRevision, MaxRevision: cronJob.readRevision, DeletionsOnly: true, WithPrevious: true, PageSize: searchPageSize,
+	}
+	for version, err := range connection.ListVersions(ctx, client.SelectPrefix(cronJob.Ref.replacePath(pathJobs).GetKey()+"-"), options) {
+		if errors.Is(err, rpctypes.ErrCompacted) || err == nil && readTime.Sub(client.ConvertUnixNanos(version.GetCommitUnixNanos())) > podDeletionWindow {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		key := string(version.GetKey())
+		if !isDeletion(version) || isListed[key] || stepsByKey[key] != nil || p.request.Filter.ExcludesKey(key) {
+			continue
+		}
+		isListed[key] = true
+		last := p.store.newEntry(ctx, &mvccpb.KeyValue{Key: version.GetKey(), Value: version.GetPreviousValue()})
+		if convertEntry[batchv1.Job](last).Spec.TTLSecondsAfterFinished != nil && isControlledBy(last, cronJob.sourceUID) {
+			jobs = append(jobs, &Step{Key: key, readRevision: version.GetRevision() - 1, deletionRevision: version.GetRevision(), isLastVersion: true})
+		}
+	}
+	_, err = p.readSources(ctx, jobs, true)
+	return jobs, err
 }
 
 // updateActiveJobs lists the step's interruptedJobs in status.active under the UIDs that they get. The controller

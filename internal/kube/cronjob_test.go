@@ -269,17 +269,77 @@ func TestObjectOnlyResumesJobThatTargetSelects(t *testing.T) {
 	f.requireResumedJob(f.makePlan(client.SelectPrefix("/registry/"), kube.Request{Revision: revision, ObjectOnly: true}))
 }
 
-func TestCronJobResumesJobThatTTLDeletedFirst(t *testing.T) {
-	f := startFixture(t)
-	_, job, _ := f.putActiveCronJob()
+// putRunWithTTL is putActiveCronJob for a Job whose ttlSecondsAfterFinished is zero.
+func (f *fixture) putRunWithTTL() (j *jobFixture, revision int64) {
+	cronJob, job, _ := f.putActiveCronJob()
 	job.Spec.TTLSecondsAfterFinished = new(int32(0))
-	j := &jobFixture{fixture: f, job: job, key: scheduledJobKey}
+	cronJob.Spec.JobTemplate.Spec = job.Spec
+	f.putObject(cronJobKey, cronJob)
+	return &jobFixture{fixture: f, job: job, key: scheduledJobKey}, f.putObject(scheduledJobKey, job)
+}
+
+func (j *jobFixture) failByPodDeletion() {
 	j.createPod("0", setPodTerminating)
-	f.deletePrefix("/registry/pods/")
-	j.putFailedStatus()
-	f.deletePrefix(scheduledJobKey)
-	f.deletePrefix(cronJobKey)
-	decisions := listDecisions(f.makePlan(client.SelectPrefix("/registry/"), undelete))
-	require.Contains(t, decisions, "skip job/billing-1", "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: a run that kubectl delete all has failed is dropped if its TTL deletes it before its CronJob")
+	j.deletePrefix("/registry/pods/")
+	j.putStatus(batchv1.JobStatus{Failed: 1, Succeeded: 1, Conditions: newJobConditions(batchv1.JobFailed, batchv1.JobReasonBackoffLimitExceeded)})
+}
+
+func TestCronJobResumesJobThatTTLDeletedFirst(t *testing.T) {
+	for name, keys := range map[string]client.Keys{"CronJob": client.SelectKey(cronJobKey), "all deletions": client.SelectPrefix("/registry/")} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			earlierRevision := f.putObject(cronJobKey, &batchv1.CronJob{ObjectMeta: kubetest.NewMetadata("billing")})
+			j, revision := f.putRunWithTTL()
+			j.failByPodDeletion()
+			f.deletePrefix(scheduledJobKey)
+			f.deletePrefix(cronJobKey)
+			for _, request := range []kube.Request{undelete, {Revision: revision}, {Revision: earlierRevision}} {
+				plan := f.makePlan(keys, request)
+				require.Equal(t, []string{"conflict cronjob/billing", "conflict job/billing-1"}, listDecisions(plan)[:min(len(plan.Steps), 2)])
+				require.Contains(t, plan.Steps[1].Details[0], "--repeat-work resumes it")
+				request.Filter.ExcludedKeys = []string{scheduledJobKey}
+				require.Contains(t, listDecisions(f.makePlan(keys, request)), "create cronjob/billing")
+			}
+			f.requireResumedJob(f.makePlan(keys, kube.Request{Undelete: true, RepeatWork: true}))
+		})
+	}
+}
+
+func TestCronJobIgnoresOtherJobsWithTTL(t *testing.T) {
+	for name, endJob := range map[string]func(*jobFixture){
+		"failed Pod": func(j *jobFixture) {
+			j.createPod("0", setPodFailed, removePodFinalizers)
+			j.putFailedStatus()
+		},
+		"eviction": func(j *jobFixture) {
+			j.createPod("0", setPodEvicted, setPodTerminating)
+			j.putFailedStatus()
+		},
+		"deleted unfinished": func(j *jobFixture) { j.createPod("0") },
+		"deleted before its TTL": func(j *jobFixture) {
+			j.job.Spec.TTLSecondsAfterFinished = new(int32(3600))
+			j.failByPodDeletion()
+		},
+		"finished long before": func(j *jobFixture) {
+			j.failByPodDeletion()
+			j.job.Status.Conditions[0].LastTransitionTime = metav1.NewTime(time.Now().Add(-time.Hour))
+			j.putStatus(j.job.Status)
+		},
+		"CronJob deleted with its Namespace": func(j *jobFixture) {
+			j.failByPodDeletion()
+			j.deletePrefix(scheduledJobKey)
+			j.deleteNamespaceInOrder(cronJobKey)
+			j.putObject(namespaceKey, newNamespace())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			j, _ := startFixture(t).putRunWithTTL()
+			endJob(j)
+			j.deletePrefix(scheduledJobKey)
+			j.deletePrefix("/registry/pods/")
+			j.deletePrefix(cronJobKey)
+			require.Equal(t, []string{"create cronjob/billing"}, listDecisions(j.makePlan(client.SelectKey(cronJobKey), undelete)))
+			require.Subset(t, listDecisions(j.makePlan(client.SelectPrefix("/registry/"), undelete)), []string{"create cronjob/billing", "skip job/billing-1"})
+		})
+	}
 }

@@ -152,6 +152,12 @@ func (e *evaluation) resumeJob(step *Step, recreated *document) {
 		step.setAction(ActionConflict, "its Pods are still being deleted, and their results would not be counted; repeat the command when they are gone")
 		return
 	}
+	// kubectl delete all leaves the same history as a run that was stopped on purpose.
+	if step.isExpiredRun && !e.request.RepeatWork {
+		step.setAction(ActionConflict, "the deletion of its Pods ended this run, and its TTL deleted it before its CronJob; "+
+			"--repeat-work resumes it, and --exclude %s omits it", step.Ref)
+		return
+	}
 	e.keepProgress(step, recreated)
 	written, corrected := e.getJobStatusSource(step), step.uninterruptedJob
 	switch {

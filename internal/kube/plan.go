@@ -176,7 +176,11 @@ func (s *Store) makePlan(ctx context.Context, request Request, earlierUnreadable
 	if err != nil {
 		return nil, fmt.Errorf("find the Jobs that were created after the backup, which --object-only omits: %w", err)
 	}
-	steps, err = plan.addLaterEndpoints(ctx, slices.Concat(steps, endpoints, jobs))
+	runs, err := plan.collectExpiredRuns(ctx, slices.Concat(steps, jobs))
+	if err != nil {
+		return nil, fmt.Errorf("find the Jobs that their TTL deleted before their CronJob, which --object-only omits: %w", err)
+	}
+	steps, err = plan.addLaterEndpoints(ctx, slices.Concat(steps, endpoints, jobs, runs))
 	if err != nil {
 		return nil, fmt.Errorf("find the newer Endpoints of the Services without a selector, which --object-only omits: %w", err)
 	}

@@ -93,6 +93,8 @@ type Step struct {
 	countingJob *Step
 	// interruptedJobs holds, for a CronJob, the unfinished Jobs that are recreated with it.
 	interruptedJobs []*Step
+	// isExpiredRun marks a Job that the deletion of its Pods finished, and that its TTL deleted shortly before its CronJob.
+	isExpiredRun bool
 	// laterDataOwner is the absent object, this one or an ancestor, with which readLaterData recreates the data that this
 	// one owned. laterOwnerUIDs holds, for that object, its deleted descendants that were created after readRevision.
 	laterDataOwner *Step
