@@ -238,14 +238,28 @@ func TestRestoreThatRemovesSelectorDeletesItsEndpointSlices(t *testing.T) {
 	for _, keys := range []client.Keys{client.SelectKey(databaseServiceKey), client.SelectPrefix("/registry/")} {
 		for _, request.Prune = range []bool{false, true} {
 			plan = f.makePlan(keys, request)
-			require.Equal(t, []string{"update service/db", "delete endpointslice/db-1", "delete endpoints/db"}, listDecisions(plan))
+			require.Equal(t, []string{"update service/db", "delete endpointslice/db-1", "update endpoints/db"}, listDecisions(plan))
 		}
 	}
 	require.NoError(t, f.applyPlan(plan))
-	require.Equal(t, []string{"unchanged service/db"}, listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request)))
+	require.Empty(t, readObject[*corev1.Endpoints](f, databaseEndpointsKey).Subsets)
+	require.Equal(t, []string{"unchanged service/db", "delete endpoints/db"}, listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request)))
 
 	undo.Filter.OnlyKeys[databaseEndpointsKey], undo.Filter.OnlyKeys[endpointSlicePrefix+"db-1"] = true, true
 	require.ElementsMatch(t, []string{"update service/db", "skip endpointslice/db-1", "skip endpoints/db"}, listDecisions(f.makePlan(client.SelectPrefix("/"), undo)))
+}
+
+func TestRemovalOfSelectorEmptiesEndpointsUpdatedAfterPlan(t *testing.T) {
+	runWithEachEncoding(t, func(t *testing.T, f *fixture) {
+		request := f.addDatabaseSelector()
+		f.putDatabaseEndpoints("192.0.2.2", controllerLabels)
+		plan := f.makePlan(client.SelectKey(databaseServiceKey), request)
+		f.putDatabaseEndpoints("192.0.2.3", controllerLabels)
+		require.NoError(t, f.applyPlan(plan))
+		require.Empty(t, readObject[*corev1.Endpoints](f, databaseEndpointsKey).Subsets)
+		f.putDatabaseService(databaseSelector)
+		f.restoreKey(databaseServiceKey, request) // The Endpoints are already empty.
+	})
 }
 
 func TestRestoreKeepsEndpointSlices(t *testing.T) {
@@ -291,4 +305,15 @@ func TestOnlyNewEndpointSliceStopsRemovalOfSelector(t *testing.T) {
 	f.deletePrefix(endpointSlicePrefix + "db-2")
 	require.NoError(t, f.applyPlan(plan))
 	require.Equal(t, []string{"unchanged service/db"}, listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request)))
+}
+
+func TestVerifyReportsEndpointSliceCreatedAfterRemovalOfSelector(t *testing.T) {
+	f := startFixture(t)
+	plan := f.makePlan(client.SelectKey(databaseServiceKey), f.addDatabaseSelector())
+	require.NoError(t, f.applyPlan(plan))
+	f.putEndpointSlice("db-2", "db", endpointSliceController)
+	findings, err := plan.Verify(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, findings, "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: a controller whose cache still has the selector lists the selected Pods again after the restore")
 }

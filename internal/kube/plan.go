@@ -184,7 +184,7 @@ func (s *Store) makePlan(ctx context.Context, request Request, earlierUnreadable
 	if err != nil {
 		return nil, fmt.Errorf("find the newer Endpoints of the Services without a selector, which --object-only omits: %w", err)
 	}
-	steps, err = plan.addSelectorDeletions(ctx, steps)
+	steps, err = plan.addSelectorCleanup(ctx, steps)
 	if err != nil {
 		return nil, fmt.Errorf("find the EndpointSlices of the Services that lose their selector, which --object-only omits: %w", err)
 	}

@@ -128,6 +128,10 @@ func (p *Plan) evaluateSteps(ctx context.Context, steps []*Step) error {
 		step := steps[index]
 		step.Action, step.Details, step.value, step.guards = ActionUnchanged, nil, nil, map[string]int64{}
 		step.allocationRevision = 0
+		if step.selectorService != nil {
+			e.evaluateSelectorCleanup(ctx, step)
+			continue
+		}
 		if step.source == nil {
 			e.evaluateRemoval(ctx, step)
 			e.reserveAllocations(ctx, step)
@@ -182,9 +186,6 @@ func (e *evaluation) evaluateRemoval(ctx context.Context, step *Step) {
 		return
 	}
 	switch reason := e.findLiveExclusion(ctx, step.Ref, step.live); {
-	case step.selectorService != nil:
-		e.evaluateSelectorDeletion(step)
-		return
 	case reason != "":
 		step.setAction(ActionSkip, "%s", reason)
 		return

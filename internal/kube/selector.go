@@ -14,9 +14,11 @@ const (
 	endpointSliceController = "endpointslice-controller.k8s.io"
 )
 
-// addSelectorDeletions adds a step that deletes each result of listSelectorObjects, for the live Services whose selector steps
+var fieldSubsets = field{"subsets", 2}
+
+// addSelectorCleanup adds a step for each result of listSelectorObjects, for the live Services whose selector steps
 // remove. The controllers ignore a Service without a selector, so its traffic would still reach the selected Pods.
-func (p *Plan) addSelectorDeletions(ctx context.Context, steps []*Step) ([]*Step, error) {
+func (p *Plan) addSelectorCleanup(ctx context.Context, steps []*Step) ([]*Step, error) {
 	if p.request.Undelete || p.request.omitsDependents() {
 		return steps, nil
 	}
@@ -27,15 +29,18 @@ func (p *Plan) addSelectorDeletions(ctx context.Context, steps []*Step) ([]*Step
 		}
 		service.selectorObjectKeys = map[string]bool{}
 		for _, ref := range e.listSelectorObjects(ctx, service) {
-			deletion := &Step{
+			cleanup := &Step{
 				Key: ref.GetKey(), Ref: ref, readRevision: service.readRevision, selectorService: service, isOptional: true,
-				deletedOwners: []*Step{service}, // This puts the deletion into the batch of its Service, after that Service.
+				deletedOwners: []*Step{service}, // This puts the cleanup into the batch of its Service, after that Service.
 			}
-			service.selectorObjectKeys[deletion.Key] = true
-			if selected := stepsByKey[deletion.Key]; selected == nil {
-				steps = append(steps, deletion)
+			if ref.Path == pathEndpoints {
+				cleanup.source = e.getLive(ctx, cleanup.Key)
+			}
+			service.selectorObjectKeys[cleanup.Key] = true
+			if selected := stepsByKey[cleanup.Key]; selected == nil {
+				steps = append(steps, cleanup)
 			} else if selected.source == nil && selected.Action != ActionConflict {
-				*selected = *deletion
+				*selected = *cleanup
 			}
 		}
 	}
@@ -77,9 +82,10 @@ func isSelectorObject(ref Ref, live *entry, service *Step) bool {
 	return labels[discoveryv1.LabelManagedBy] == endpointSliceController && labels[discoveryv1.LabelServiceName] == service.Ref.Name
 }
 
-// evaluateSelectorDeletion handles a step of addSelectorDeletions whose key is live.
-func (e *evaluation) evaluateSelectorDeletion(step *Step) {
+// evaluateSelectorCleanup handles a step of addSelectorCleanup.
+func (e *evaluation) evaluateSelectorCleanup(ctx context.Context, step *Step) {
 	switch service := step.selectorService; {
+	case step.live == nil:
 	case e.written[service.Key] == nil:
 		step.setAction(ActionSkip, "%s", reasonSelector)
 	case !isSelectorObject(step.Ref, step.live, service):
@@ -87,6 +93,8 @@ func (e *evaluation) evaluateSelectorDeletion(step *Step) {
 	case step.live.object == nil:
 		step.setAction(ActionConflict, "it may list the Pods of the selector that %s loses, but its labels cannot be read; "+
 			"give --encryption-config, or exclude it and check it with kubectl afterwards", service.Ref)
+	case step.Ref.Path == pathEndpoints:
+		e.removeAddresses(ctx, step)
 	case needsFinalization(step.Ref, step.live.object):
 		step.setAction(ActionConflict, "it lists the Pods of the selector that %s loses, and deleting it here would bypass its finalizers; "+
 			"exclude it, and use kubectl delete afterwards", service.Ref)
@@ -95,7 +103,24 @@ func (e *evaluation) evaluateSelectorDeletion(step *Step) {
 	}
 }
 
-// checkSelectorObjects marks a conflict if a Service has a result of listSelectorObjects that addSelectorDeletions did not see.
+// removeAddresses makes the step write its live Endpoints without subsets. The endpoints controller ignores that update, whereas it
+// would recreate deleted Endpoints at once, possibly before its cache has the Service without the selector.
+func (e *evaluation) removeAddresses(ctx context.Context, step *Step) {
+	endpoints := openDocument(step.live.object)
+	if endpoints.err == nil {
+		endpoints.body.setField(fieldSubsets, nil)
+	}
+	value, err := endpoints.encodeObject()
+	if err != nil {
+		step.setAction(ActionConflict, "%v", err)
+		return
+	}
+	step.setAction(ActionUpdate, "without the addresses of the selector that %s loses", step.selectorService.Ref)
+	step.value, step.Fields = value, []string{"subsets"}
+	e.checkEncryption(ctx, step)
+}
+
+// checkSelectorObjects marks a conflict if a Service has a result of listSelectorObjects that addSelectorCleanup did not see.
 func (e *evaluation) checkSelectorObjects(ctx context.Context, step *Step) {
 	if step.selectorObjectKeys == nil {
 		return

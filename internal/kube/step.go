@@ -59,7 +59,7 @@ type Step struct {
 	requiresVolume bool
 	// hasLiveSelector marks live Endpoints whose live Service has a selector, so that the endpoints controller updates them.
 	hasLiveSelector bool
-	// selectorService is set for an object that is deleted because that Service loses its selector. selectorObjectKeys holds,
+	// selectorService is set for an object that is deleted or emptied because that Service loses its selector. selectorObjectKeys holds,
 	// for that Service, the keys of listSelectorObjects at the time of the plan.
 	selectorService    *Step
 	selectorObjectKeys map[string]bool

@@ -13,8 +13,9 @@ had created for a Service without any, which Kubernetes then mirrors into a new 
 
 ## Fix
 
-`addSelectorDeletions` deletes both in the batch of the Service, after the Service, and only if that is written. The controllers' updates and deletions do not stop
-the restore. A slice that was created after the plan does. An undecodable slice, or an object with finalizers, is a conflict.
+`addSelectorDeletions` deletes the slices and empties those Endpoints in the batch of the Service, after the Service, and only if that is written. The controllers' updates and deletions do not stop
+the restore. A slice that was created after the plan does. A slice that is undecodable or has finalizers is a conflict.
+Deleting the Endpoints failed with a real controller, which recreated them with the selected Pods.
 
 ## Cost
 
@@ -22,4 +23,11 @@ Three reads of the slices and Endpoints of each Service that loses its selector.
 
 ## Test
 
-In internal/kube: `TestRestoreThatRemovesSelectorDeletesItsEndpointSlices`, `TestRestoreKeepsEndpointSlices` and `TestOnlyNewEndpointSliceStopsRemovalOfSelector`.
+In internal/kube: `TestRestoreThatRemovesSelectorDeletesItsEndpointSlices`, `TestRemovalOfSelectorEmptiesEndpointsUpdatedAfterPlan`,
+`TestRestoreKeepsEndpointSlices` and `TestOnlyNewEndpointSliceStopsRemovalOfSelector`.
+
+## Still open
+
+If the API server is down during the restore and kube-controller-manager keeps running, the selected Pods can be listed again when the API server returns: 3 of 6 runs, against none of 13 without an outage.
+The probable cause is that the controllers' caches reconnect separately, so one acts on the old Service. No write prevents that, and revctl has exited by then.
+`TestVerifyReportsEndpointSliceCreatedAfterRemovalOfSelector` is the expected failure.
