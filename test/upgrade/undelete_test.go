@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
 
@@ -15,7 +16,7 @@ func TestUndeleteOfLeasedKeyIsRefusedBelowVersion3(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*clustertest.Timeout)
 	defer cancel()
-	cluster := startMixedCluster(ctx, t, clustertest.FindTool(t, "revstore-b848b8a"))
+	cluster := &mixedCluster{t: t, ctx: ctx, Cluster: clustertest.StartCluster(t, localcluster.Config{Binary: clustertest.FindTool(t, "revstore-b848b8a")})}
 	member := cluster.GetMembers()[0]
 	cluster.waitUntilServing(member)
 	operator := cluster.newClient(member)
@@ -26,8 +27,7 @@ func TestUndeleteOfLeasedKeyIsRefusedBelowVersion3(t *testing.T) {
 	_, err = operator.Delete(ctx, "/lock")
 	require.NoError(t, err)
 
-	output, err := exec.CommandContext(ctx, clustertest.BuildProgram(t, "revctl"), "undelete", "/lock", "--yes", "--endpoints", member.ClientURL,
-		"--cacert", cluster.Certificates.CAFile, "--cert", cluster.Certificates.CertFile, "--key", cluster.Certificates.KeyFile).CombinedOutput()
+	output, err := exec.CommandContext(ctx, clustertest.BuildProgram(t, "revctl"), "undelete", "/lock", "--yes", "--endpoints", member.ClientURL).CombinedOutput()
 	require.Error(t, err, "%s", output)
 	require.Contains(t, string(output), `leased key "/lock" needs cluster version 3`)
 }
