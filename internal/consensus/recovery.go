@@ -133,6 +133,7 @@ func (n *Node) describeWait() Wait {
 	case n.recovery.IsProbing():
 		return Wait{
 			Reason: "this member's disk is unverified, and too few verified members have answered" + silent, IsForDisk: true, HearsAllVoters: hearsAllVoters,
+			PriorVoterCount: n.config.Log.GetPriorVoterCount(),
 		}
 	case n.recovery.IsFloorUnreachable(n.now):
 		return Wait{Reason: "this member lacks entries that it may have acknowledged, and too few members with intact logs have answered" + silent, HearsAllVoters: hearsAllVoters}

@@ -23,6 +23,8 @@ type Wait struct {
 	Reason string
 	// IsForDisk reports that a statement about this member's disk suffices.
 	IsForDisk bool
+	// PriorVoterCount is set with IsForDisk. See rejoin.Report.
+	PriorVoterCount int
 	// HearsAllVoters reports that no voter is silent, so the wait may be about to end by itself.
 	HearsAllVoters bool
 }

@@ -124,3 +124,18 @@ func TestRestartedLeaderReadsUncommittedEntriesWithoutMutex(t *testing.T) {
 	require.ErrorContains(t, err, "under the mutex", "the expected failure did not occur: remove the skip, and the known issue")
 	t.Skip("expected failure: a stalled read of an uncommitted entry blocks its leader")
 }
+
+func TestScenarioVoterThatMissedTwoRemovalsNeedsNoOperator(t *testing.T) {
+	runMembershipScenario(t, 5, func(c *cluster, members []*member) {
+		stopMembers(members[2])
+		requireRemoval(c, members[0], members[3])
+		requireRemoval(c, members[0], members[4])
+		stopMembers(members[1])
+		c.eraseDisk(members[1])
+		members[0].kill()
+		startMembers(members[:3]...)
+		c.runFor(8 * time.Second)
+		require.True(t, members[2].isWaitingAfterRemovals())
+	})
+	t.Skip("expected failure: a voter that has missed two removals cannot be told from an old copy of the larger cluster")
+}

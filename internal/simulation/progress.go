@@ -21,6 +21,9 @@ func (w *workload) checkProgress(listMembers func() []*member, timeout time.Dura
 		for _, m := range listPending() {
 			if c.now >= deadline {
 				c.reportViolation("no progress for %v: %s", timeout, m.describeState())
+			} else if p := m.process; c.now >= deadline-timeout/2 && m.isWaitingAfterRemovals() {
+				c.recordEvent("attestation after removals", "member %d", m.id)
+				p.schedule(0, func() { p.replica.GetConsensus().Attest(true, false) })
 			} else if p := m.getServingProcess(); p != nil {
 				p.schedule(0, func() {
 					w.putValue(p, "progress", 0, func() { p.schedule(0, func() { w.readCurrent(p, func() { hasServed[p] = true }) }) })
@@ -66,6 +69,12 @@ func (c *cluster) checkProgressWithoutOneMember() {
 		c.recordEvent("progress check without one member", "member %d", absent.id)
 		c.workload.checkProgress(listOthers, recoveryTimeout)
 	}
+}
+
+// isWaitingAfterRemovals reports whether m is in the one wait that needs an operator although all members run: its disk
+// is intact, but cannot be told from an old copy of a cluster that tolerates more lost disks than the present one.
+func (m *member) isWaitingAfterRemovals() bool {
+	return m.process != nil && !m.hasLostData && (m.process.lastStatus.Wait.PriorVoterCount-1)/2 > m.cluster.countStableVoters()/2
 }
 
 func (m *member) describeState() string {
