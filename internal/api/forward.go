@@ -38,7 +38,7 @@ type CallForwarder interface {
 // Forwarder repeats calls on another revstore server. See upstream.Link.
 type Forwarder interface {
 	CallForwarder
-	ForwardRangeStream(request *pb.RangeRequest, client pb.KV_RangeStreamServer) error
+	ForwardRangeStream(request *pb.RangeRequest, order status.ReadOrder, client pb.KV_RangeStreamServer) error
 	IsQueuedCallExpired(startTime time.Time) bool
 }
 
@@ -192,7 +192,7 @@ func (s *service) forwardRangeStream(request *pb.RangeRequest, stream pb.KV_Rang
 	if err != nil {
 		return err
 	}
-	err = s.Forwarder.ForwardRangeStream(request, forwardedRangeStream{stream, summary, memory})
+	err = s.Forwarder.ForwardRangeStream(request, s.getReadOrder(), forwardedRangeStream{stream, summary, memory})
 	if err != nil {
 		memory.Free()
 	}

@@ -402,7 +402,6 @@ func TestForwardedCallsOfOneConnectionKeepItsIdentity(t *testing.T) {
 }
 
 func TestSerializableRangeStreamOfProxyNeedsNoQuorum(t *testing.T) {
-	t.Skip("expected failure: a forwarded RangeStream is always a default read")
 	member := startTestServer(t, api.Config{})
 	proxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: startLinkToAny(t, member)})
 	member.backend.isLeaderUnreachable.Store(true)

@@ -298,7 +298,7 @@ func (s migratingStream) RecvMsg(message any) error {
 	}
 	if s.method == pb.KV_RangeStream_FullMethodName {
 		request := message.(*mem.BufferSlice)
-		*request = append(*request, defaultReadSuffix) // See orderedForwarder.
+		*request = append(*request, defaultReadSuffix) // The revision follows the keys, too late for a repetition.
 	}
 	return s.service.confirmMigration(s.ctx)
 }

@@ -15,6 +15,8 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 const (
@@ -62,25 +64,10 @@ func storeMax(target *atomic.Int64, value int64) {
 	}
 }
 
-// orderedForwarder does for RangeStream what forwardInOrder does for unary reads. The revision of a stream comes with its
-// last chunk, too late for a repetition, so every stream is a default read.
-type orderedForwarder struct {
-	Forwarder
-	service *service
-}
-
-func (f orderedForwarder) ForwardRangeStream(request *pb.RangeRequest, client pb.KV_RangeStreamServer) error {
-	return f.Forwarder.ForwardRangeStream(copyAsDefaultRead(request).(*pb.RangeRequest), recordingRangeStream{client, f.service})
-}
-
-type recordingRangeStream struct {
-	pb.KV_RangeStreamServer
-	service *service
-}
-
-func (s recordingRangeStream) Send(chunk *pb.RangeStreamResponse) error {
-	s.service.recordForwardedRevision(chunk.GetRangeResponse().GetHeader().GetRevision())
-	return s.KV_RangeStreamServer.Send(chunk)
+// getReadOrder makes the Forwarder do for a RangeStream what forwardInOrder does for unary reads.
+func (s *service) getReadOrder() status.ReadOrder {
+	minRevision := max(s.forwardedRevision.Load(), int64(s.Backend.GetStore().GetRevision()))
+	return status.ReadOrder{MinRevision: minRevision, RecordRevision: s.recordForwardedRevision}
 }
 
 func classifyRead(request any) (isRead, isSerializable bool) {

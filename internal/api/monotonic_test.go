@@ -12,6 +12,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
 // staleForwarder answers serializable reads at serializableRevision, and default reads at upstreamRevision.
@@ -64,4 +67,92 @@ func TestProxyDoesNotReportReturnedRevisionAsFuture(t *testing.T) {
 	proxy = startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: member})
 	_, err = proxy.kv.Range(proxy.ctx, request)
 	require.ErrorIs(t, err, rpctypes.ErrGRPCFutureRev)
+}
+
+// staleRelay stands for a member that is behind. It answers default reads unchanged.
+type staleRelay struct {
+	// serializableRevision, unless it is zero, is the revision of the state that serializable reads see.
+	serializableRevision atomic.Int64
+	// isCountCurrent exempts Range from serializableRevision, as if an upstream proxy changed its member after each count.
+	isCountCurrent atomic.Bool
+	failsStreams   atomic.Bool
+	lastRequest    atomic.Pointer[pb.RangeRequest]
+}
+
+func (r *staleRelay) recordRequest(message proto.Message) {
+	if request, isRange := message.(*pb.RangeRequest); isRange {
+		r.lastRequest.Store(request)
+	}
+}
+
+func (r *staleRelay) filterResponse(response proto.Message) ([]proto.Message, error) {
+	count, isCount := response.(*pb.RangeResponse)
+	_, isChunk := response.(*pb.RangeStreamResponse)
+	request, revision := r.lastRequest.Load(), r.serializableRevision.Load()
+	isStale := revision != 0 && request.GetSerializable() && (isChunk || isCount && !r.isCountCurrent.Load())
+	switch {
+	case isChunk && r.failsStreams.Load():
+		return nil, rpctypes.ErrGRPCRequestTooManyRequests
+	case isStale && request.Revision > revision:
+		return nil, rpctypes.ErrGRPCFutureRev
+	case isStale && isCount:
+		count.Header.Revision = revision
+	}
+	return []proto.Message{response}, nil
+}
+
+// readSerializableStream returns the only chunk of a RangeStream of the key "a" at revision.
+func (s *testServer) readSerializableStream(revision int64) (*pb.RangeResponse, error) {
+	stream, err := s.kv.RangeStream(s.ctx, &pb.RangeRequest{Key: []byte("a"), Revision: revision, Serializable: true})
+	if err != nil {
+		return nil, err
+	}
+	chunk, err := stream.Recv()
+	return chunk.GetRangeResponse(), err
+}
+
+func TestSerializableRangeStreamOfProxyDoesNotGoBackWithItsMember(t *testing.T) {
+	const oldRevision, newRevision = 2, 3
+	putVersions := func(t *testing.T, server *testServer) {
+		for _, value := range []string{"old", "new"} {
+			put := &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("a"), Value: []byte(value)}}
+			command, err := mvcc.EncodeTxn(&pb.TxnRequest{Success: []*pb.RequestOp{{Request: put}}})
+			require.NoError(t, err)
+			_, err = server.backend.Execute(server.ctx, command)
+			require.NoError(t, err)
+		}
+	}
+	for name, observeNewRevision := range map[string]func(*testing.T, *testServer, *staleRelay){
+		"Range": func(t *testing.T, proxy *testServer, _ *staleRelay) {
+			_, err := proxy.kv.Range(proxy.ctx, &pb.RangeRequest{Key: []byte("a"), Serializable: true})
+			require.NoError(t, err)
+		},
+		"incomplete RangeStream": func(t *testing.T, proxy *testServer, relay *staleRelay) {
+			relay.failsStreams.Store(true)
+			defer relay.failsStreams.Store(false)
+			_, err := proxy.readSerializableStream(0)
+			require.ErrorIs(t, err, rpctypes.ErrGRPCRequestTooManyRequests)
+		},
+		"local store":              func(t *testing.T, proxy *testServer, _ *staleRelay) { putVersions(t, proxy) },
+		"count of the same stream": func(_ *testing.T, _ *testServer, relay *staleRelay) { relay.isCountCurrent.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			member, relay := startTestServer(t, api.Config{}), &staleRelay{}
+			putVersions(t, member)
+			hooks := clustertest.ProxyHooks{EditRequest: relay.recordRequest, FilterResponse: relay.filterResponse}
+			link, _ := startLink(t, upstream.Config{}, clustertest.StartProxy(t, member.getAddress(), hooks))
+			proxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: link})
+			observeNewRevision(t, proxy, relay)
+			relay.serializableRevision.Store(oldRevision)
+			for _, revision := range []int64{0, newRevision} {
+				response, err := proxy.readSerializableStream(revision)
+				require.NoError(t, err)
+				require.EqualValues(t, newRevision, response.Header.Revision)
+				require.Equal(t, "new", string(response.Kvs[0].Value))
+			}
+			member.backend.isLeaderUnreachable.Store(true)
+			_, err := proxy.readSerializableStream(newRevision + 1)
+			require.ErrorIs(t, err, rpctypes.ErrGRPCFutureRev)
+		})
+	}
 }

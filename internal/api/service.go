@@ -38,15 +38,11 @@ type service struct {
 
 func newService(config Config) *service {
 	stalls := newStallPolicy(config)
-	s := &service{
+	return &service{
 		Config: config, reads: newReadLimiter(config, stalls), stalls: stalls, expensiveWrites: newCostLimiter(config),
 		requestMemory: newMemoryPool(config, "requests", membudget.Requests, 1), mergedRequests: admission.NewFairSemaphore(1),
 		txnSlots: newTxnSlots(config.Memory),
 	}
-	if config.Forwarder != nil {
-		s.Forwarder = orderedForwarder{config.Forwarder, s}
-	}
-	return s
 }
 
 // runWithTimeout calls a Backend method that administers members, and reports RequestTimeout as etcd does.

@@ -242,14 +242,19 @@ func TestSerializableReadsDoNotGoBackAcrossForwarding(t *testing.T) {
 	forwarding.setServing(false)
 	requireRevision(3)
 
-	serving.backend.catchUp.Store(new(func() { putKey(serving) }))
+	// The serving member is behind the forwarding one until a read waits for it, and then ahead.
+	forwarding.backend.isLeaderUnreachable.Store(false)
+	putKey(forwarding)
+	serving.backend.catchUp.Store(new(func() {
+		putKey(serving)
+		putKey(serving)
+	}))
 	stream, err := forwarding.kv.RangeStream(forwarding.ctx, &pb.RangeRequest{Key: []byte("a"), Serializable: true})
 	require.NoError(t, err)
 	chunk, err := stream.Recv()
 	require.NoError(t, err)
-	require.EqualValues(t, 4, chunk.RangeResponse.Header.Revision)
+	require.EqualValues(t, 5, chunk.RangeResponse.Header.Revision)
 	forwarding.backend.catchUp.Store(new(func() { putKey(forwarding) }))
-	forwarding.backend.isLeaderUnreachable.Store(false)
 	forwarding.setServing(true)
-	requireRevision(4)
+	requireRevision(5)
 }

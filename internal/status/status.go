@@ -20,6 +20,14 @@ type Caller interface {
 	Value(key any) any
 }
 
+// ReadOrder keeps a forwarded RangeStream in order with the other reads of the server that forwards it.
+type ReadOrder struct {
+	// A serializable read becomes a default read if the upstream server's revision is below MinRevision.
+	MinRevision int64
+	// RecordRevision receives the revision of the response's header, as soon as that is known.
+	RecordRevision func(revision int64)
+}
+
 // ResponseSizeError reports that the response of a forwarded call was discarded for its size.
 type ResponseSizeError struct {
 	SizeBytes int

@@ -98,10 +98,10 @@ func convertSizeError(err error, maxResponseBytes int) error {
 }
 
 // ForwardRangeStream answers an incoming call of RangeStream, which clientv3 would not repeat, with ScanRange.
-func (l *Link) ForwardRangeStream(request *pb.RangeRequest, client pb.KV_RangeStreamServer) error {
+func (l *Link) ForwardRangeStream(request *pb.RangeRequest, order status.ReadOrder, client pb.KV_RangeStreamServer) error {
 	// The last keys share their message with the summary, as they do on a member.
 	var unsent []*mvccpb.KeyValue
-	summary, err := l.ScanRange(l.newOutgoingContext(client.Context()), request, func(versions []*mvccpb.KeyValue) error {
+	summary, err := l.scanRangeInOrder(l.newOutgoingContext(client.Context()), request, order, func(versions []*mvccpb.KeyValue) error {
 		versions, unsent = unsent, versions
 		if versions == nil {
 			return nil

@@ -29,13 +29,20 @@ func (l *Link) ReadEvents(ctx context.Context, request *deltapb.ReadEventsReques
 // ScanRange calls RangeStream, passes the keys of each chunk to visit, and returns the other fields of the response. If
 // the server fails, it continues on another at the same revision.
 func (l *Link) ScanRange(ctx context.Context, request *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error) (*pb.RangeResponse, error) {
+	return l.scanRangeInOrder(ctx, request, status.ReadOrder{RecordRevision: func(int64) {}}, visit)
+}
+
+// scanRangeInOrder is ScanRange with the constraints of order.
+func (l *Link) scanRangeInOrder(
+	ctx context.Context, request *pb.RangeRequest, order status.ReadOrder, visit func([]*mvccpb.KeyValue) error,
+) (*pb.RangeResponse, error) {
 	if request.Revision > 0 {
-		return l.countAndScan(ctx, request, visit)
+		return l.countAndScan(ctx, request, order, visit)
 	}
 	// The caller has named no revision, so a compaction between the two calls must not fail its read.
 	ctx = status.AllowHistory(ctx)
 	for attemptCount, hasVisited := 1, false; ; attemptCount++ {
-		summary, err := l.countAndScan(ctx, request, func(versions []*mvccpb.KeyValue) error {
+		summary, err := l.countAndScan(ctx, request, order, func(versions []*mvccpb.KeyValue) error {
 			hasVisited = true
 			return visit(versions)
 		})
@@ -43,9 +50,18 @@ func (l *Link) ScanRange(ctx context.Context, request *pb.RangeRequest, visit fu
 			return summary, err
 		}
 		if attemptCount == maxCallAttempts {
-			return l.scanCurrentRange(ctx, request, visit)
+			// The revision follows the keys, too late for a comparison with order.MinRevision.
+			summary, err = l.scanCurrentRange(ctx, copyAsDefaultRead(request), visit)
+			order.RecordRevision(summary.GetHeader().GetRevision())
+			return summary, err
 		}
 	}
+}
+
+func copyAsDefaultRead(request *pb.RangeRequest) *pb.RangeRequest {
+	copied := proto.CloneOf(request)
+	copied.Serializable = false
+	return copied
 }
 
 // scanCurrentRange is ScanRange in one call, whose server selects the revision. It cannot continue on another server.
@@ -74,30 +90,41 @@ func (l *Link) scanCurrentRange(ctx context.Context, request *pb.RangeRequest, v
 	return summary, cmp.Or(err, scanError)
 }
 
-func (l *Link) countAndScan(ctx context.Context, request *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error) (*pb.RangeResponse, error) {
+func (l *Link) countAndScan(
+	ctx context.Context, request *pb.RangeRequest, order status.ReadOrder, visit func([]*mvccpb.KeyValue) error,
+) (*pb.RangeResponse, error) {
 	// A stream names its revision only at its end, which is too late for a resumption.
 	countRequest := &pb.RangeRequest{
 		Key: request.Key, RangeEnd: request.RangeEnd, Revision: request.Revision, Serializable: request.Serializable, CountOnly: true,
 	}
 	var summary *pb.RangeResponse
-	var countSession *Session
 	err := l.runCall(ctx, true, func(session *Session) (err error) {
-		countSession = session
 		summary, err = pb.NewKVClient(session.connection).Range(ctx, countRequest)
 		return err
 	})
+	isServerBehind := err == nil && summary.Header.Revision < order.MinRevision ||
+		errors.Is(err, rpctypes.ErrGRPCFutureRev) && request.Revision <= order.MinRevision
+	if request.Serializable && isServerBehind {
+		return l.countAndScan(ctx, copyAsDefaultRead(request), order, visit)
+	}
 	if err != nil {
 		return nil, err
 	}
+	order.RecordRevision(summary.Header.Revision)
 	summary.More = !request.CountOnly && request.Limit > 0 && request.Limit < summary.Count
 	remaining := proto.CloneOf(request)
 	remaining.Revision = cmp.Or(max(request.Revision, 0), summary.Header.Revision)
-	return summary, l.runCall(ctx, true, func(session *Session) error {
-		// Another server may not have applied that revision yet.
-		remaining.Serializable = request.Serializable && session == countSession
+	scanRemainingKeys := func(session *Session) error {
 		// The count has checked that the revision is not hidden, which a member also checks only at the start.
 		return session.scanRange(status.AllowHistory(ctx), remaining, visit)
-	})
+	}
+	err = l.runCall(ctx, true, scanRemainingKeys)
+	if remaining.Serializable && errors.Is(err, rpctypes.ErrGRPCFutureRev) {
+		// This link, or that of an upstream proxy, has moved to a member that has not applied the revision yet.
+		remaining.Serializable = false
+		err = l.runCall(ctx, true, scanRemainingKeys)
+	}
+	return summary, err
 }
 
 // scanRange removes the visited keys from remaining.

@@ -49,8 +49,8 @@ func (s *Standby) ForwardUnary(ctx context.Context, method string, request any, 
 }
 
 // ForwardRangeStream is that method of Link.
-func (s *Standby) ForwardRangeStream(request *pb.RangeRequest, client pb.KV_RangeStreamServer) error {
-	return s.useLink(client.Context(), func(link *Link) error { return link.ForwardRangeStream(request, client) })
+func (s *Standby) ForwardRangeStream(request *pb.RangeRequest, order status.ReadOrder, client pb.KV_RangeStreamServer) error {
+	return s.useLink(client.Context(), func(link *Link) error { return link.ForwardRangeStream(request, order, client) })
 }
 
 // IsQueuedCallExpired is that method of Link.

@@ -6,7 +6,7 @@
 
 **Cause.** Each forwarded call goes to the next member of etcd, and bypassed the check that keeps forwarded reads in order.
 
-**Fix.** A serializable `Range` or `Txn` whose answer is older than a revision that the member has returned is repeated, which sends it to the next member of etcd. After 8 such answers it becomes a default read. Every `RangeStream` is a default read, as between members.
+**Fix.** A serializable `Range` or `Txn` whose answer is older than a revision that the member has returned is repeated, which sends it to the next member of etcd. After 8 such answers it becomes a default read. Every `RangeStream` is a default read.
 
 **Cost.** An outdated answer is transferred and discarded. A serializable `RangeStream` needs a member of etcd that has a leader.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A member resumes at a lag below 500 ms, and nothing remembered what it had forwarded. A proxy that changed its member had no memory either. And once the peers' reports had expired, the highest known index was the member's own, so its lag was zero.
 
-**Fix.** Members and proxies record the highest revision that a forwarded read has returned. While the local store is below it, a serializable read waits like a default one. A forwarded serializable read whose answer is below it, or below the member's own revision, is repeated as a default read. A forwarded RangeStream cannot be repeated, so it is always a default read. A lagging member forgets a higher index only on the reports of a majority.
+**Fix.** Members and proxies record the highest revision that a forwarded read has returned. While the local store is below it, a serializable read waits like a default one. A forwarded serializable read whose answer is below it, or below the member's own revision, is repeated as a default read. A forwarded RangeStream is [checked before its first keys](serializable-range-stream-needs-quorum.md). A lagging member forgets a higher index only on the reports of a majority.
 
 **Cost.** Those reads need a quorum. A lagging member that is cut off refuses reads until it hears a majority again.
 
