@@ -61,6 +61,32 @@ func (l *Link) runCall(ctx context.Context, isIdempotent bool, call func(*Sessio
 	}
 }
 
+// runUnaryCall is runCall for a call with request. Each server starts its own timeout, so a default read whose first
+// session has ended fails txnTimeout after its start. That requires hasLostQuorum, since a large response can take longer
+// on a slow link.
+func (l *Link) runUnaryCall(ctx context.Context, request any, isIdempotent bool, call func(context.Context, *Session) error) error {
+	if !isIdempotent || !needsQuorum(request) {
+		return l.runCall(ctx, isIdempotent, func(session *Session) error { return call(ctx, session) })
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	firstSession := l.current.Load().session
+	timer := time.AfterFunc(txnTimeout, func() {
+		for ctx.Err() == nil && (firstSession.isOpen() || !l.hasLostQuorum()) {
+			time.Sleep(deltapb.HeartbeatInterval)
+		}
+		cancel(rpctypes.ErrGRPCTimeout)
+	})
+	defer timer.Stop()
+	return l.runCall(ctx, true, func(session *Session) error {
+		err := call(ctx, session)
+		if err != nil && errors.Is(context.Cause(ctx), rpctypes.ErrGRPCTimeout) {
+			return rpctypes.ErrGRPCTimeout
+		}
+		return err
+	})
+}
+
 func (s *Session) runAttempt(ctx context.Context, isIdempotent bool, call func(*Session) error) (err error) {
 	s.callCount.Add(1)
 	defer s.callCount.Add(-1)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -46,10 +47,27 @@ func (l *Link) ForwardUnary(ctx context.Context, method string, request any, isI
 		defer l.callSlots.Release(1)
 	}
 	ctx = l.newOutgoingContext(ctx)
-	err = l.runCall(ctx, isIdempotent, func(session *Session) error {
+	err = l.runUnaryCall(ctx, request, isIdempotent, func(ctx context.Context, session *Session) error {
 		return session.connection.Invoke(ctx, method, request, &response, grpc.MaxCallRecvMsgSize(maxResponseBytes))
 	})
 	return response, convertSizeError(err, maxResponseBytes)
+}
+
+// needsQuorum reports whether a member waits for a read barrier before it answers request, which writes nothing.
+func needsQuorum(request any) bool {
+	switch request := request.(type) {
+	case *pb.RangeRequest:
+		return !request.GetSerializable()
+	case *pb.TxnRequest:
+		ops := slices.Concat(request.Success, request.Failure)
+		return len(ops) == 0 || slices.ContainsFunc(ops, func(op *pb.RequestOp) bool { return needsQuorum(op.GetRequestRange()) })
+	case *pb.MemberListRequest:
+		return request.Linearizable
+	case *pb.StatusRequest, *pb.HashKVRequest:
+		return false
+	default:
+		return true
+	}
 }
 
 // acquireCallSlot refuses a call that has waited for txnTimeout, or for retryPeriod if the link reaches no leader. Each

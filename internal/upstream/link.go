@@ -69,6 +69,8 @@ type Link struct {
 	preference   int
 	// leaderTime is the monotonic time of the last byte from a current session with a leader, or of the link's creation.
 	leaderTime atomic.Int64
+	// quorumTime is the last leaderTime at which reachesLeader was true, or the time of the link's creation.
+	quorumTime atomic.Int64
 	// lateEndpoints holds those whose session has ended since the first errRenewalLate, the most recent last. Only Run uses it.
 	lateEndpoints []url.URL
 	// callSlots lets the clients take turns in forwarding unary calls.
@@ -94,6 +96,7 @@ func NewLink(config Config) *Link {
 		Name: "revstore_upstream_received_bytes_total", Help: "Bytes read from the connections to upstream servers.",
 	})
 	link.leaderTime.Store(readMonotonicNanos())
+	link.quorumTime.Store(readMonotonicNanos())
 	link.callSlots = admission.NewFairSemaphore(maxForwardedCallCount)
 	link.current.Store(&sessionSlot{replaced: make(chan struct{})})
 	return link

@@ -62,8 +62,17 @@ func (s *Session) recordReceive() {
 // recordLeaderTime follows each read from the connection of session.
 func (l *Link) recordLeaderTime(session *Session) {
 	if l.current.Load().session == session && session.hasLeader() {
-		l.leaderTime.Store(readMonotonicNanos())
+		now := readMonotonicNanos()
+		l.leaderTime.Store(now)
+		if l.reachesLeader() {
+			l.quorumTime.Store(now)
+		}
 	}
+}
+
+// hasLostQuorum reports that reachesLeader has been false for retryPeriod, which exceeds a change of the server.
+func (l *Link) hasLostQuorum() bool {
+	return !l.reachesLeader() && time.Duration(readMonotonicNanos()-l.quorumTime.Load()) >= retryPeriod
 }
 
 // waitUntilResponsive holds a write back from a server that may have gone silent. Once sent there, the write would have

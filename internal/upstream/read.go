@@ -98,7 +98,7 @@ func (l *Link) countAndScan(
 		Key: request.Key, RangeEnd: request.RangeEnd, Revision: request.Revision, Serializable: request.Serializable, CountOnly: true,
 	}
 	var summary *pb.RangeResponse
-	err := l.runCall(ctx, true, func(session *Session) (err error) {
+	err := l.runUnaryCall(ctx, countRequest, true, func(ctx context.Context, session *Session) (err error) {
 		summary, err = pb.NewKVClient(session.connection).Range(ctx, countRequest)
 		return err
 	})

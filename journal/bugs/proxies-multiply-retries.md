@@ -8,6 +8,6 @@
 
 **Fix.** A call is repeated if its session has ended. On an open session, only a member's refusal in the call's first 3 s is. A deadline of 7 s on the whole call was rejected, because a large list on a slow link may take longer.
 
-**Cost.** A read whose member dies late in its wait starts another wait on the next.
+**Follow-up.** A read whose member died late in its wait [started another on the next](moved-read-restarts-its-timeout.md).
 
 **Test.** `TestFailedReadIsRepeatedOnlyOnMemberThatRefusesItQuickly` in `internal/api`.

@@ -1,0 +1,116 @@
+package upstream
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/url"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/voskar-cloud/revstore/api/deltapb"
+)
+
+// slowResponseDuration is the time in which a fakeMember answers a read that it can serve.
+const slowResponseDuration = 3 * txnTimeout
+
+// fakeMember always names a leader. While isQuorumLost is set, it confirms no barrier, and default reads time out.
+type fakeMember struct {
+	deltapb.UnimplementedDeltaServer
+	pb.UnimplementedKVServer
+	isQuorumLost atomic.Bool
+}
+
+func (m *fakeMember) Subscribe(stream deltapb.Delta_SubscribeServer) (err error) {
+	var requestedID atomic.Uint64
+	go func() {
+		for request, err := stream.Recv(); err == nil; request, err = stream.Recv() {
+			requestedID.Store(request.BarrierId)
+		}
+	}()
+	for completedID := uint64(0); err == nil; time.Sleep(deltapb.HeartbeatInterval) {
+		if !m.isQuorumLost.Load() {
+			completedID = requestedID.Load()
+		}
+		err = stream.Send(&deltapb.SubscribeResponse{State: &deltapb.ServerState{ClusterId: 1, LeaderId: 1}, BarrierId: completedID})
+	}
+	return err
+}
+
+func (m *fakeMember) Range(_ context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
+	if m.isQuorumLost.Load() && !request.Serializable {
+		time.Sleep(txnTimeout)
+		return nil, rpctypes.ErrGRPCTimeout
+	}
+	time.Sleep(slowResponseDuration)
+	return &pb.RangeResponse{}, nil
+}
+
+// runMovedRead calls read on a link whose connection breaks a second before txnTimeout.
+func runMovedRead(t *testing.T, isQuorumLost bool, read func(context.Context, *Link) error) (duration time.Duration, err error) {
+	synctest.Test(t, func(t *testing.T) {
+		member, listener, server := &fakeMember{}, bufconn.Listen(1<<20), grpc.NewServer()
+		deltapb.RegisterDeltaServer(server, member)
+		pb.RegisterKVServer(server, member)
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(func() {
+			server.Stop()
+			time.Sleep(time.Minute) // The remaining goroutines wait for timers.
+		})
+		var connection atomic.Pointer[net.Conn]
+		link := NewLink(Config{
+			ListEndpoints: func() []url.URL { return []url.URL{{Host: "member"}} }, ClusterID: 1, Logger: slog.New(slog.DiscardHandler),
+			Dial: func(ctx context.Context, _ url.URL) (net.Conn, error) {
+				dialed, err := listener.DialContext(ctx)
+				connection.CompareAndSwap(nil, &dialed)
+				return dialed, err
+			},
+		})
+		go func() { _ = link.Run(t.Context()) }()
+		time.Sleep(time.Minute)
+		member.isQuorumLost.Store(isQuorumLost)
+		time.AfterFunc(txnTimeout-time.Second, func() { _ = (*connection.Load()).Close() })
+		startTime := time.Now()
+		err = read(t.Context(), link)
+		duration = time.Since(startTime)
+	})
+	return duration, err
+}
+
+func newForwardedRange(isSerializable bool) func(context.Context, *Link) error {
+	return func(ctx context.Context, link *Link) error {
+		_, err := link.ForwardUnary(ctx, pb.KV_Range_FullMethodName, &pb.RangeRequest{Serializable: isSerializable}, true, 1<<20)
+		return err
+	}
+}
+
+func TestMovedDefaultReadKeepsItsTimeout(t *testing.T) {
+	for name, read := range map[string]func(context.Context, *Link) error{
+		"Range": newForwardedRange(false),
+		"RangeStream": func(ctx context.Context, link *Link) error {
+			_, err := link.ScanRange(ctx, &pb.RangeRequest{}, nil)
+			return err
+		},
+	} {
+		duration, err := runMovedRead(t, true, read)
+		require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout, name)
+		require.Equal(t, txnTimeout, duration, name)
+	}
+}
+
+func TestMovedReadWaitsBeyondTimeoutForSlowResponse(t *testing.T) {
+	for _, isSerializable := range []bool{false, true} {
+		// Only the default read has a quorum.
+		duration, err := runMovedRead(t, isSerializable, newForwardedRange(isSerializable))
+		require.NoError(t, err, "isSerializable=%t", isSerializable)
+		require.Greater(t, duration, slowResponseDuration, "isSerializable=%t", isSerializable)
+	}
+}
