@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -90,8 +91,9 @@ func (s *deltaServer) Subscribe(stream deltapb.Delta_SubscribeServer) error {
 			current.subscription.Close()
 		}
 	}()
-	go current.runBarriers(ctx)
-	requests := receiveWatchRequests(ctx, cancel, s.Proxy, s.newSubscribeReceiver(ctx, stream))
+	// A barrier's completion needs the subscription, which the first request opens.
+	startBarriers := sync.OnceFunc(func() { go current.runBarriers(ctx) })
+	requests := receiveWatchRequests(ctx, cancel, s.Proxy, s.newSubscribeReceiver(ctx, stream, current.requestBarrier))
 	heartbeats := time.NewTicker(deltapb.HeartbeatInterval)
 	defer heartbeats.Stop()
 
@@ -118,6 +120,7 @@ func (s *deltaServer) Subscribe(stream deltapb.Delta_SubscribeServer) error {
 		if received.release != nil {
 			err = current.handleRequest(received.request)
 			received.release()
+			startBarriers()
 		}
 		if err == nil && current.subscription != nil {
 			wake, err = current.sendEvents(ctx, isHeartbeatDue)
@@ -126,7 +129,9 @@ func (s *deltaServer) Subscribe(stream deltapb.Delta_SubscribeServer) error {
 	return err
 }
 
-func (s *deltaServer) newSubscribeReceiver(ctx context.Context, stream deltapb.Delta_SubscribeServer) func() (watchRequest[subscribeRequest], error) {
+func (s *deltaServer) newSubscribeReceiver(
+	ctx context.Context, stream deltapb.Delta_SubscribeServer, requestBarrier func(barrierID uint64),
+) func() (watchRequest[subscribeRequest], error) {
 	var previous *deltapb.SubscribeRequest
 	receiveRequest := stream.Recv
 	return func() (received watchRequest[subscribeRequest], err error) {
@@ -140,7 +145,8 @@ func (s *deltaServer) newSubscribeReceiver(ctx context.Context, stream deltapb.D
 			received.needsSync = !s.probeUpstream(ctx)
 		}
 		if previous == nil && s.Proxy != nil {
-			receiveRequest = combineSubscribeRequests(stream)
+			requestBarrier(request.BarrierId)
+			receiveRequest = combineSubscribeRequests(stream, requestBarrier)
 		}
 		previous = request
 		if request.Selection != nil {
@@ -185,14 +191,21 @@ func (s *subscriber) handleRequest(request subscribeRequest) (err error) {
 		s.subscription.SetSelection(*request.selection)
 	}
 	s.completions.AddIDs(s.subscription, watch.RequestIDs{SyncID: request.SyncId})
-	if request.BarrierId > s.requestedBarrierID.Load() {
-		s.requestedBarrierID.Store(request.BarrierId)
+	if s.Proxy == nil { // A proxy has requested it on arrival.
+		s.requestBarrier(request.BarrierId)
+	}
+	return nil
+}
+
+// requestBarrier ignores a barrierID that is not new. Its calls must not overlap.
+func (s *subscriber) requestBarrier(barrierID uint64) {
+	if barrierID > s.requestedBarrierID.Load() {
+		s.requestedBarrierID.Store(barrierID)
 		select {
 		case s.barrierRequests <- struct{}{}:
 		default:
 		}
 	}
-	return nil
 }
 
 func (s *subscriber) runBarriers(ctx context.Context) {

@@ -66,7 +66,7 @@ func TestQueuedSubscribeRequestsShareOneRoundTrip(t *testing.T) {
 		ctx, cancel := context.WithCancelCause(t.Context())
 		defer cancel(nil)
 		server := newHighLatencyServer()
-		requests := receiveWatchRequests(ctx, cancel, server.Proxy, server.newSubscribeReceiver(ctx, stream))
+		requests := receiveWatchRequests(ctx, cancel, server.Proxy, server.newSubscribeReceiver(ctx, stream, func(uint64) {}))
 		require.EqualValues(t, 5, (<-requests).request.StartRevision)
 		combined := <-requests
 		require.EqualValues(t, 100, combined.request.SyncId)
@@ -102,19 +102,4 @@ func TestBarrierOfProxyDoesNotWaitForPreviousOne(t *testing.T) {
 		require.EqualValues(t, 2, <-current.confirmedBarriers)
 		require.Equal(t, upstreamRoundTrip, time.Since(requestTime))
 	})
-}
-
-func TestBarrierOfProxyDoesNotWaitForSynchronization(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithCancelCause(t.Context())
-		defer cancel(nil)
-		server := newHighLatencyServer()
-		stream := &queuedSubscribeStream{requests: []*deltapb.SubscribeRequest{{StartRevision: 5}, {SyncId: 1, BarrierId: 1}}}
-		requests := receiveWatchRequests(ctx, cancel, server.Proxy, server.newSubscribeReceiver(ctx, stream))
-		<-requests
-		startTime := time.Now()
-		require.EqualValues(t, 1, (<-requests).request.BarrierId)
-		require.Equal(t, upstreamRoundTrip, time.Since(startTime), "the bug no longer shows")
-	})
-	t.Skip("expected failure: a proxy starts a barrier only after the synchronization that was requested with or before it")
 }

@@ -8,7 +8,10 @@ import (
 
 // combineSubscribeRequests receives the requests after the first one until the stream ends. The returned function
 // replaces stream.Recv, and combines all requests since its last call, so that a proxy synchronizes once for them.
-func combineSubscribeRequests(stream deltapb.Delta_SubscribeServer) func() (*deltapb.SubscribeRequest, error) {
+// A barrier does not depend on that synchronization, so requestBarrier receives its id on arrival.
+func combineSubscribeRequests(
+	stream deltapb.Delta_SubscribeServer, requestBarrier func(barrierID uint64),
+) func() (*deltapb.SubscribeRequest, error) {
 	pending := make(chan *deltapb.SubscribeRequest, 1)
 	var endErr error
 	go func() {
@@ -19,6 +22,7 @@ func combineSubscribeRequests(stream deltapb.Delta_SubscribeServer) func() (*del
 				endErr = err
 				return
 			}
+			requestBarrier(request.BarrierId)
 			select {
 			case earlier := <-pending:
 				request.Selection = cmp.Or(request.Selection, earlier.Selection)

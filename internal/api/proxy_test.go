@@ -10,7 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
@@ -42,4 +44,51 @@ func TestProxyWhoseOnlyEndpointHasFullDiskDeletesThroughIt(t *testing.T) {
 		return recorder.Code == http.StatusOK
 	}, testTimeout, 100*time.Millisecond)
 	require.EqualValues(t, 3, healthy.backend.store.GetRevision())
+}
+
+// blockingProxy completes one synchronization for each element of syncPermits, and every barrier at once.
+type blockingProxy struct {
+	laggingProxy
+	syncPermits chan struct{}
+}
+
+func (*blockingProxy) WaitForBarrier(context.Context) error { return nil }
+
+func (p *blockingProxy) Synchronize(ctx context.Context, _ []kv.Range) (func(), error) {
+	select {
+	case <-p.syncPermits:
+		return func() {}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func TestBarrierOfProxyDoesNotWaitForSynchronization(t *testing.T) {
+	proxy := &blockingProxy{syncPermits: make(chan struct{}, 1)}
+	server := startTestServer(t, api.Config{Proxy: proxy})
+	stream, err := deltapb.NewDeltaClient(server.connection).Subscribe(server.ctx)
+	require.NoError(t, err)
+	waitForIDs := func(syncID, barrierID uint64) {
+		var response *deltapb.SubscribeResponse
+		for response.GetSyncId() < syncID || response.GetBarrierId() < barrierID {
+			response, err = stream.Recv()
+			require.NoError(t, err)
+		}
+		require.Equal(t, []uint64{syncID, barrierID}, []uint64{response.SyncId, response.BarrierId})
+	}
+
+	// The first barrier arrives before the subscription is open.
+	require.NoError(t, stream.Send(&deltapb.SubscribeRequest{SyncId: 1}))
+	require.NoError(t, stream.Send(&deltapb.SubscribeRequest{SyncId: 1, BarrierId: 1}))
+	time.Sleep(observationPeriod)
+	proxy.syncPermits <- struct{}{}
+	waitForIDs(1, 1)
+
+	// These are requested with a synchronization, and after it.
+	for _, barrierID := range []uint64{2, 3} {
+		require.NoError(t, stream.Send(&deltapb.SubscribeRequest{SyncId: 2, BarrierId: barrierID}))
+		waitForIDs(1, barrierID)
+	}
+	proxy.syncPermits <- struct{}{}
+	waitForIDs(2, 3)
 }

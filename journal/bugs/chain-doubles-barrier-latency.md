@@ -8,6 +8,6 @@
 
 **Fix.** After 50 ms, the next barrier starts beside the running one, with at most 32 at once. The median on the eighth proxy is then 1 s. Without that delay, a burst would take all 32 and then wait as before.
 
-**Open.** A tester of the fix found that a barrier still waits for an earlier synchronization, so the latency grows with the square of the chain's length. With eight links of 300 ms, about half of the reads time out; 250 ms without new watches, or five proxies, pass. No fix was tried. `TestBarrierOfProxyDoesNotWaitForSynchronization` is the expected failure.
+**Follow-up.** A barrier [still waited for synchronizations](chain-barriers-wait-for-synchronizations.md).
 
 **Test.** `TestBarrierOfProxyDoesNotWaitForPreviousOne` in `internal/api`.
