@@ -45,11 +45,7 @@ func (e *evaluation) checkCondemnedClaims(ctx context.Context, step *Step) {
 	if step.live != nil && step.live.object == nil || e.request.ObjectOnly || !addsReplicas(step.source, step.live) {
 		return
 	}
-	for _, key := range step.replicaClaimKeys {
-		if e.getLive(ctx, key) == nil {
-			step.setAction(ActionConflict, "%s was deleted after the plan was made; repeat the command", e.store.IdentifyKey(key, nil))
-		}
-	}
+	previousKeys := step.replicaClaimKeys
 	step.replicaClaimKeys = nil
 	for _, usageKey := range step.listUsageKeys() {
 		e.scanLive(ctx, usageKey, func(keyValue *mvccpb.KeyValue) {
@@ -66,6 +62,12 @@ func (e *evaluation) checkCondemnedClaims(ctx context.Context, step *Step) {
 					"StatefulSet's volumes to Retain and repeat the command when the claim is gone, or exclude the claim", e.store.IdentifyKey(key, claim.object))
 			}
 		})
+	}
+	for _, key := range previousKeys {
+		if !slices.Contains(step.replicaClaimKeys, key) {
+			step.replicaClaimKeys = append(step.replicaClaimKeys, key) // A later evaluation must report the conflict too.
+			step.setAction(ActionConflict, "%s was deleted after planning began; repeat the command", e.store.IdentifyKey(key, nil))
+		}
 	}
 }
 
@@ -108,6 +110,12 @@ func (p *Plan) collectReplicaClaims(ctx context.Context, steps []*Step) (claims 
 			continue
 		}
 		for _, usageKey := range set.listUsageKeys() {
+			// The scan precedes the list of deletions, so that checkCondemnedClaims detects each deletion that the list lacks.
+			e.scanLive(ctx, usageKey, func(claim *mvccpb.KeyValue) {
+				if key := string(claim.Key); isAddedOrdinal(key[len(usageKey):], set.source, live) && !p.request.Filter.matchesExclusion(key) {
+					set.replicaClaimKeys = append(set.replicaClaimKeys, key)
+				}
+			})
 			found, err := p.listChangedKeys(ctx, Selection{Keys: client.SelectPrefix(usageKey)}, true, minRevision, func(key string) bool {
 				return !isAddedOrdinal(key[len(usageKey):], set.source, live) || !p.request.Undelete && stepsByKey[key] == nil && e.getLive(ctx, key) != nil
 			})

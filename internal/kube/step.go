@@ -53,7 +53,7 @@ type Step struct {
 	// the garbage collector may not yet have processed it.
 	unreadableDependent *Ref
 	isCollectionPending bool
-	// replicaClaimKeys holds the live claims that an evaluation found for the replicas that the step adds to a StatefulSet.
+	// replicaClaimKeys holds the claims that the plan has seen live for the replicas that the step adds to a StatefulSet.
 	replicaClaimKeys []string
 	// requiresVolume marks the claim of an added replica that is skipped if its volume is absent or terminating.
 	requiresVolume bool
