@@ -71,7 +71,7 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 		dependents := slices.Concat(byOwner[sourceUID], byOwner[lastUID])
 		for _, replaced := range slices.Concat(replacedByOwner[sourceUID], replacedByOwner[lastUID]) {
 			isAvailable := !isVisited[replaced.step] || rejectionCounts[replaced.step] == 1 && replaced.step.source == nil && !replaced.step.isFinal
-			if isAvailable && !slices.Contains(dependents, replaced.step) && (!slices.Contains(dataResources, replaced.step.Ref.Path) || e.isDeletedWithOwner(ctx, replaced, owner)) {
+			if isAvailable && !slices.Contains(dependents, replaced.step) && e.isDeletedWithOwner(ctx, replaced, owner) {
 				replaced.step.setLastVersion(replaced.lastVersion)
 				dependents, isVisited[replaced.step] = append(dependents, replaced.step), false
 			}
@@ -107,11 +107,17 @@ type replacedObject struct {
 	step             *Step
 	lastVersion      *entry
 	deletionRevision int64
+	// replacementRevision created the next object with that key.
+	replacementRevision int64
 }
 
 // isDeletedWithOwner reports whether the deletion of replaced began after that of owner or of the Namespace of owner.
+// An object that is not data may have been deleted earlier, because its data can outlive it, unless its key was also reused earlier.
 func (e *evaluation) isDeletedWithOwner(ctx context.Context, replaced replacedObject, owner *Step) bool {
 	start, err := e.findDeletionStart(ctx, owner)
+	if err == nil && !slices.Contains(dataResources, replaced.step.Ref.Path) {
+		return replaced.replacementRevision > start.revision
+	}
 	revision := replaced.deletionRevision - 1
 	if err == nil && revision >= start.revision && replaced.lastVersion.isTerminating() {
 		revision, err = e.findLastIntactRevision(ctx, &Step{Key: replaced.step.Key, sourceUID: replaced.lastVersion.object.metadata.GetUID(), readRevision: revision})
@@ -129,7 +135,7 @@ func (p *Plan) indexReplacedObjects(ctx context.Context, steps []*Step) (map[typ
 			continue
 		}
 		options, isLast := client.ListOptions{MaxRevision: step.deletionRevision - 1, WithValues: true, PageSize: objectPageSize}, false
-		var nextRevision int64
+		var nextRevision, replacementRevision int64
 		for version, err := range p.store.GetClient(options.MaxRevision).ListVersions(ctx, client.SelectKey(step.Key), options) {
 			if err != nil {
 				return nil, err
@@ -140,10 +146,10 @@ func (p *Plan) indexReplacedObjects(ctx context.Context, steps []*Step) (map[typ
 			if isLast {
 				last := p.store.newVersionEntry(ctx, version)
 				for _, owner := range last.listOwners() {
-					byOwner[getUIDPrefix(owner.UID)] = append(byOwner[getUIDPrefix(owner.UID)], replacedObject{step, last, nextRevision})
+					byOwner[getUIDPrefix(owner.UID)] = append(byOwner[getUIDPrefix(owner.UID)], replacedObject{step, last, nextRevision, replacementRevision})
 				}
 			}
-			isLast, nextRevision = isDeletion(version), version.GetRevision()
+			isLast, nextRevision, replacementRevision = isDeletion(version), version.GetRevision(), nextRevision
 		}
 	}
 	return byOwner, nil

@@ -468,3 +468,79 @@ func TestRestoreKeepsRotatedSecretOfOrphanedDependent(t *testing.T) {
 	f.deleteStatefulSetWithSecret()
 	f.requireRecreatedSecret(expectedRevision, request)
 }
+
+func TestRestoreCoversDataOfDependentWhoseNameWasUsedEarlier(t *testing.T) {
+	const issuerKey = "/registry/deployments/shop/issuer"
+	for name, deletedKeys := range map[string][]string{
+		"owner first": {deploymentKey, issuerKey, statefulSetKey, laterSecretKey}, "dependent first": {statefulSetKey, deploymentKey, issuerKey, laterSecretKey},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			request := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
+			f.putStatefulSetWithSecret("revoked")
+			f.deleteStatefulSetWithSecret()
+			issuer := &appsv1.Deployment{ObjectMeta: newDependentMetadata("issuer", deploymentOwner)}
+			f.putObject(issuerKey, issuer)
+			expectedRevision := f.putIndirectSecret(issuer)
+			for _, key := range deletedKeys {
+				f.deletePrefix(key)
+			}
+			f.requireRecreatedSecret(expectedRevision, request)
+		})
+	}
+}
+
+// putIndirectSecret gives owner a StatefulSet, which owns a Secret.
+func (f *fixture) putIndirectSecret(owner *appsv1.Deployment) (secretRevision int64) {
+	reference := metav1.NewControllerRef(owner, appsv1.SchemeGroupVersion.WithKind("Deployment"))
+	f.putObject(statefulSetKey, &appsv1.StatefulSet{ObjectMeta: newDependentMetadata("db", *reference)})
+	return f.putObject(laterSecretKey, &corev1.Secret{ObjectMeta: newDependentMetadata("later", statefulSetOwner)})
+}
+
+func TestRestoreCoversDataOfDependentWhoseNameAnotherOwnerUsed(t *testing.T) {
+	for name, isOwnerDeletedFirst := range map[string]bool{"live owner": false, "deleted owner": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			const otherKey = "/registry/deployments/shop/other"
+			other := &appsv1.Deployment{ObjectMeta: newDependentMetadata("other")}
+			f.putObject(otherKey, other)
+			request := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
+			f.putStatefulSetWithSecret("revoked")
+			f.deleteStatefulSetWithSecret()
+			if isOwnerDeletedFirst {
+				f.deletePrefix(deploymentKey)
+			}
+			expectedRevision := f.putIndirectSecret(other)
+			f.deletePrefix(otherKey)
+			f.deletePrefix(deploymentKey)
+			f.deleteStatefulSetWithSecret()
+			for _, prefix := range []string{"/registry/", "/registry/deployments/"} {
+				plan := f.makePlan(client.SelectPrefix(prefix), request)
+				require.Equal(t, []string{"create secret/later", "create deployment/other", "create deployment/web"}, listDecisions(plan))
+				require.Equal(t, expectedRevision, plan.Steps[0].GetSourceRevision())
+			}
+		})
+	}
+}
+
+func TestRestoreCoversDataOfBothDependentsWithOneName(t *testing.T) {
+	f := startFixture(t)
+	const otherKey, otherSecretKey = "/registry/deployments/shop/other", "/registry/secrets/shop/other"
+	other := &appsv1.Deployment{ObjectMeta: newDependentMetadata("other")}
+	f.putObject(otherKey, other)
+	request := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
+	f.putStatefulSetWithSecret("original")
+	f.deletePrefix(deploymentKey)
+	f.deleteStatefulSetWithSecret()
+	reference := metav1.NewControllerRef(other, appsv1.SchemeGroupVersion.WithKind("Deployment"))
+	f.putObject(statefulSetKey, &appsv1.StatefulSet{ObjectMeta: newDependentMetadata("db", *reference)})
+	f.putObject(otherSecretKey, &corev1.Secret{ObjectMeta: newDependentMetadata("other", statefulSetOwner)})
+	for _, key := range []string{otherKey, statefulSetKey, otherSecretKey} {
+		f.deletePrefix(key)
+	}
+	decisions := listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request))
+	require.Contains(t, listDecisions(f.makePlan(client.SelectKey(deploymentKey), request)), "create secret/later")
+	require.Contains(t, decisions, "create secret/other")
+	require.NotContains(t, decisions, "create secret/later", "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: one plan searches the dependents of only one newer object for each key")
+}
