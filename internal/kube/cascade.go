@@ -92,6 +92,9 @@ func (p *Plan) collectCascade(ctx context.Context, selected []*Step) ([]*Step, e
 		err = p.readLaterJobs(ctx, owners, candidates)
 	}
 	if err == nil {
+		err = p.readDetachedOwners(ctx, candidates)
+	}
+	if err == nil {
 		err = p.readLaterData(ctx, owners, slices.Concat(selected, candidates))
 	}
 	if err != nil {

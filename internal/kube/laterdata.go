@@ -332,6 +332,9 @@ func (p *Plan) collectDataAfterBackup(ctx context.Context, steps []*Step) ([]*St
 		return stepsByKey[step.Key] != nil && isSameObject(stepsByKey[step.Key].lastUID, step.lastUID)
 	})
 	if err == nil {
+		err = p.readDetachedOwners(ctx, candidates)
+	}
+	if err == nil {
 		err = restore.readLaterData(ctx, owners, slices.Concat(steps, candidates))
 	}
 	dependents := selectDependents(owners, candidates)

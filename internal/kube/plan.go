@@ -144,6 +144,9 @@ func (s *Store) makePlan(ctx context.Context, request Request, earlierUnreadable
 	if err == nil {
 		err = plan.readLaterJobs(ctx, listDeletedOwners(steps), steps)
 	}
+	if err == nil && request.coversLaterData() {
+		err = plan.readDetachedOwners(ctx, slices.DeleteFunc(slices.Clone(steps), func(step *Step) bool { return step.source != nil || !step.hasEarlierDeletion }))
+	}
 	if err == nil {
 		err = plan.readLaterData(ctx, listDeletedOwners(steps), steps)
 	}
@@ -489,6 +492,9 @@ func (p *Plan) listChangedKeys(
 		}
 		if isDeletion(version) {
 			step.hasEarlierDeletion = step.deletionRevision != 0
+			if !step.hasEarlierDeletion {
+				step.isDeletedByRestore = version.GetRestoredFrom() != 0
+			}
 			step.deletionRevision = max(step.deletionRevision, version.GetRevision())
 		} else {
 			step.isModified = true

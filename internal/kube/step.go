@@ -43,7 +43,7 @@ type Step struct {
 	source       *entry
 	readRevision int64
 	// sourceUID is that of the version at readRevision, even if it is excluded. lastUID and wasTerminating describe the
-	// version before deletionRevision. ownerUIDs holds the owners of both versions.
+	// version before deletionRevision. ownerUIDs holds the owners of both versions, or the result of readDetachedOwners.
 	sourceUID, lastUID types.UID
 	ownerUIDs          []types.UID
 	wasTerminating     bool
@@ -107,6 +107,8 @@ type Step struct {
 	isModified       bool
 	// hasEarlierDeletion is true if the listed changes of the key include a deletion before deletionRevision.
 	hasEarlierDeletion bool
+	// isDeletedByRestore is true if a restore wrote the deletion at deletionRevision.
+	isDeletedByRestore bool
 	// intactRevision is the last revision before the deletion of the object's Namespace or CRD began, if that was
 	// terminating when the object was read, or else zero.
 	intactRevision int64

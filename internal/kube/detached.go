@@ -1,0 +1,108 @@
+package kube
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/voskar-cloud/revstore/client"
+)
+
+// readDetachedOwners extends ownerUIDs for the data among steps that an earlier restore recreated without its owner references,
+// and that a restore, such as the undo, or its Namespace has deleted since. Any other deletion of such data was a direct request.
+func (p *Plan) readDetachedOwners(ctx context.Context, steps []*Step) error {
+	steps, err := p.selectIndirectDeletions(ctx, steps)
+	if err != nil {
+		return err
+	}
+	versions, revisions := make([]*entry, len(steps)), make([]int64, len(steps))
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentRequests)
+	for index, step := range steps {
+		group.Go(func() (err error) {
+			versions[index], revisions[index], err = p.store.findAttachedVersion(groupContext, step)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	e := p.newEvaluation()
+	for index, step := range steps {
+		e.addAncestorUIDs(ctx, step, versions[index], revisions[index])
+	}
+	return e.err
+}
+
+// selectIndirectDeletions returns the ownerless data among steps that was deleted by a restore, or while its Namespace was terminating.
+func (p *Plan) selectIndirectDeletions(ctx context.Context, steps []*Step) ([]*Step, error) {
+	reads, readsByNamespace := map[*Step]*Step{}, map[string][]*Step{}
+	for _, step := range steps {
+		// listChanges does not know the revision of a deletion that it derives from a backup.
+		hasDeletionRevision := step.deletionRevision != 0 && step.deletionRevision != p.store.backupRevision+1
+		if !hasDeletionRevision || step.lastUID == "" || len(step.ownerUIDs) > 0 || step.isFinal || !slices.Contains(dataResources, step.Ref.Path) {
+			continue
+		}
+		reads[step] = &Step{readRevision: step.deletionRevision - 1}
+		if step.Ref.Namespace != "" {
+			key := GetNamespaceRef(step.Ref.Prefix, step.Ref.Namespace).GetKey()
+			readsByNamespace[key] = append(readsByNamespace[key], reads[step])
+		}
+	}
+	for key, content := range readsByNamespace {
+		if err := p.setIntactRevisions(ctx, key, content); err != nil {
+			return nil, err
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(steps), func(step *Step) bool {
+		return reads[step] == nil || !step.isDeletedByRestore && reads[step].intactRevision == 0
+	}), nil
+}
+
+// findAttachedVersion returns the last version with owner references of the object that was deleted at step.deletionRevision, and
+// the last revision at which that was live. It returns nil unless the next version of that object was a creation by a restore.
+func (s *Store) findAttachedVersion(ctx context.Context, step *Step) (*entry, int64, error) {
+	revision, isRecreated := step.deletionRevision-1, false
+	options := client.ListOptions{MaxRevision: revision, WithValues: true, PageSize: searchPageSize}
+	for version, err := range s.GetClient(revision).ListVersions(ctx, client.SelectKey(step.Key), options) {
+		if errors.Is(err, rpctypes.ErrCompacted) {
+			break
+		} else if err != nil {
+			return nil, 0, err
+		}
+		if found := s.newVersionEntry(ctx, version); found.object != nil && isSameObject(found.object.metadata.GetUID(), step.lastUID) {
+			hasOwners := len(found.listOwners()) > 0
+			if hasOwners && isRecreated {
+				return found, revision, nil
+			}
+			isRecreated = found.CreateRevision == found.ModRevision
+			if hasOwners || isRecreated && version.GetRestoredFrom() == 0 {
+				break
+			}
+		}
+		revision = version.GetRevision() - 1
+	}
+	return nil, 0, nil
+}
+
+// addAncestorUIDs adds the owners of version, which may be nil, and their ancestors up to maxRevision to step.ownerUIDs. The earlier
+// restore did not recreate an owner in between that has a controller. The data of a Pod is left to that Pod.
+func (e *evaluation) addAncestorUIDs(ctx context.Context, step *Step, version *entry, maxRevision int64) {
+	for _, reference := range version.listOwners() {
+		if reference.Kind == "Pod" || slices.Contains(step.ownerUIDs, reference.UID) || e.err != nil {
+			continue
+		}
+		step.ownerUIDs = append(step.ownerUIDs, reference.UID)
+		owner, err := e.store.findLastVersion(ctx, e.findOwnerKey(ctx, step.Ref, reference), maxRevision, func(object *Object) bool {
+			return object.metadata.GetUID() == reference.UID
+		})
+		if !errors.Is(err, rpctypes.ErrCompacted) {
+			e.err = cmp.Or(e.err, err)
+		}
+		e.addAncestorUIDs(ctx, step, owner, maxRevision)
+	}
+}

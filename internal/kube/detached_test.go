@@ -1,0 +1,134 @@
+package kube_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+)
+
+// recreateDetachedSecret requires that request recreates laterSecretKey without owners. It returns a revision that precedes the write.
+func (f *fixture) recreateDetachedSecret(key string, request kube.Request) (undoRevision int64) {
+	f.t.Helper()
+	undoRevision = f.putValue("unrelated", "")
+	plan := f.makePlan(client.SelectKey(key), request)
+	require.Contains(f.t, listDecisions(plan), "create secret/later")
+	require.NoError(f.t, f.applyPlan(plan))
+	require.Empty(f.t, readObject[*corev1.Secret](f, laterSecretKey).OwnerReferences)
+	return undoRevision
+}
+
+func (f *fixture) pruneToRevision(revision int64) {
+	cluster := *f
+	cluster.store = kube.NewStore(f.client, kube.DefaultPrefix)
+	require.NoError(f.t, f.applyPlan(cluster.makePlan(client.SelectPrefix("/registry/"), kube.Request{Revision: revision, Prune: true})))
+}
+
+func TestRepeatedRewindCoversDetachedSecret(t *testing.T) {
+	for ownership, deleteOwner := range map[string]func(*fixture){
+		"direct": func(f *fixture) { f.deleteDeploymentWithSecret() },
+		"indirect": func(f *fixture) {
+			f.putStatefulSetWithSecret("original")
+			f.deletePrefix(deploymentKey)
+			f.deleteStatefulSetWithSecret()
+		},
+	} {
+		for _, mode := range []string{"undelete", "restore", "backup", "namespace"} {
+			t.Run(ownership+" "+mode, func(t *testing.T) {
+				f := startFixture(t)
+				var request kube.Request
+				if mode == "backup" {
+					request.Revision = f.putDeploymentWithBackup()
+				} else {
+					request.Revision = f.putObject(deploymentKey, newDeployment("web:1", 1))
+				}
+				if mode == "undelete" {
+					request = undelete
+				}
+				deleteOwner(f)
+				undoRevision := f.recreateDetachedSecret(deploymentKey, request)
+				for _, password := range []string{"second", "third"} {
+					secret, key := readObject[*corev1.Secret](f, laterSecretKey), deploymentKey
+					secret.Data = map[string][]byte{"password": []byte(password)}
+					f.putObject(laterSecretKey, secret)
+					if mode == "namespace" {
+						key = namespaceKey
+						f.deleteNamespaceInOrder(laterSecretKey, deploymentKey)
+					} else {
+						f.pruneToRevision(undoRevision)
+					}
+					undoRevision = f.recreateDetachedSecret(key, request)
+					require.Equal(t, secret.Data, readObject[*corev1.Secret](f, laterSecretKey).Data)
+				}
+			})
+		}
+	}
+}
+
+func TestRepeatedRewindOmitsRevokedOrUnrelatedSecret(t *testing.T) {
+	setOwners := func(f *fixture, owners ...metav1.OwnerReference) {
+		secret := readObject[*corev1.Secret](f, laterSecretKey)
+		secret.OwnerReferences = owners
+		f.putObject(laterSecretKey, secret)
+	}
+	for name, changeSecret := range map[string]func(f *fixture, undoRevision int64){
+		"deleted before the owner": func(f *fixture, _ int64) { f.deletePrefix(laterSecretKey) },
+		"deleted after the owner": func(f *fixture, _ int64) {
+			f.deletePrefix(deploymentKey)
+			f.deletePrefix(laterSecretKey)
+		},
+		"pruned before the owner": func(f *fixture, undoRevision int64) {
+			f.restoreKey(laterSecretKey, kube.Request{Revision: undoRevision, Prune: true})
+		},
+		"replaced": func(f *fixture, _ int64) {
+			f.deletePrefix(laterSecretKey)
+			f.putObject(laterSecretKey, &corev1.Secret{ObjectMeta: metav1.ObjectMeta{Name: "later", Namespace: "shop", UID: "replacement"}})
+		},
+		"adopted by another owner": func(f *fixture, _ int64) { setOwners(f, statefulSetOwner) },
+		"adopted and orphaned": func(f *fixture, _ int64) {
+			setOwners(f, deploymentOwner)
+			setOwners(f)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			restore := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
+			f.deleteDeploymentWithSecret()
+			changeSecret(f, f.recreateDetachedSecret(deploymentKey, restore))
+			f.deleteNamespaceInOrder(deploymentKey, laterSecretKey)
+			require.NotContains(t, listDecisions(f.makePlan(client.SelectKey(namespaceKey), restore)), "create secret/later")
+			f.putObject(namespaceKey, newNamespace())
+			for _, request := range []kube.Request{restore, undelete} {
+				require.Equal(t, []string{"create deployment/web"}, listDecisions(f.makePlan(client.SelectKey(deploymentKey), request)))
+			}
+		})
+	}
+}
+
+func TestRepeatedRewindCoversDetachedSecretWhoseNameWasReused(t *testing.T) {
+	f := startFixture(t)
+	request := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
+	f.deleteDeploymentWithSecret()
+	f.pruneToRevision(f.recreateDetachedSecret(deploymentKey, request))
+	f.putObject(laterSecretKey, &corev1.Secret{ObjectMeta: metav1.ObjectMeta{Name: "later", Namespace: "shop", UID: "replacement"}})
+	f.deletePrefix(laterSecretKey)
+	decisions := listDecisions(f.makePlan(client.SelectKey(deploymentKey), request))
+	require.Equal(t, []string{"create deployment/web"}, decisions, "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: former owners are read only for the last object of a key")
+}
+
+func TestRepeatedRewindCoversDetachedSecretAfterOwnedVersionExpired(t *testing.T) {
+	f := startFixture(t)
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	f.deleteDeploymentWithSecret()
+	undoRevision := f.recreateDetachedSecret(deploymentKey, undelete)
+	f.pruneToRevision(undoRevision)
+	f.purgeHistory(undoRevision)
+	decisions := listDecisions(f.makePlan(client.SelectKey(deploymentKey), undelete))
+	require.Equal(t, []string{"create deployment/web"}, decisions, "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: no retained version of the Secret names its owner")
+}

@@ -1,0 +1,15 @@
+# A second rewind omitted the Secret whose owner reference the first had removed
+
+**Found by** an independent model tester.
+
+**How it showed.** After an undelete of a custom resource and the printed undo, a second undelete or restore neither wrote nor listed its Secret. A second restore of a Namespace, to a revision before the Secret, omitted it too.
+
+**Cause.** A restore writes data without the reference to a recreated owner, and later plans matched data to owners only by the references of its source and last version.
+
+**Fix.** For ownerless data that a restore created, and that a restore or its Namespace deleted, `readDetachedOwners` takes the owners of the version before that creation, and their ancestors.
+A direct deletion does not count, because it may be a revocation. The cost is one history request for each ownerless Secret, ConfigMap, claim or volume outside the target that was deleted in one of those two ways.
+
+**Still open.** The data is omitted if its last owned version has left the window, or if another object has used its name since. No fix was tried for the latter, which would change the choice among the objects of one key.
+`TestRepeatedRewindCoversDetachedSecretAfterOwnedVersionExpired` and `TestRepeatedRewindCoversDetachedSecretWhoseNameWasReused` are expected failures.
+
+**Test.** `TestRepeatedRewindCoversDetachedSecret` in `internal/kube`. `TestRepeatedRewindOmitsRevokedOrUnrelatedSecret` covers the data that must stay deleted.
