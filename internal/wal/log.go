@@ -42,8 +42,7 @@ type Options struct {
 	SegmentBytes int64
 	// CacheBytes bounds the synced entries that stay in memory.
 	CacheBytes int64
-	// MustExist makes Open return ErrCorrupt instead of creating a log, or of dropping a group that was recorded as
-	// synced. It is also the initial argument of SetSoleCopy.
+	// MustExist makes Open return ErrCorrupt instead of creating a log. It is also the initial argument of SetSoleCopy.
 	MustExist bool
 	// PreallocationFS is the log's file system without any waiting for space. Maintain fills new files through it,
 	// because only its next call could free that space.

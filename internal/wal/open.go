@@ -65,11 +65,11 @@ func (o *opener) openLog() error {
 		return err
 	}
 	switch {
-	case o.hasSyncedEnd && !o.options.MustExist:
-		// Such a log may become shorter, so the record would not remain a lower bound.
-		err = errors.Join(o.fs.Remove(o.getSyncedEndPath()), o.fs.SyncDirectory(o.directory))
 	case o.hasSyncedEnd && last != nil:
 		err = o.checkSyncedEnd(last)
+	case o.hasSyncedEnd && !o.options.MustExist:
+		// The record is no lower bound for a new log.
+		err = errors.Join(o.fs.Remove(o.getSyncedEndPath()), o.fs.SyncDirectory(o.directory))
 	}
 	switch {
 	case err != nil:

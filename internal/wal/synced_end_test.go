@@ -43,16 +43,26 @@ func TestZeroedLastSectorsAreCorruption(t *testing.T) {
 	content := readFile(t, f.fs, path)
 	clear(content[2*sectorBytes:])
 	writeFile(t, f.fs, path, content)
-	for range 2 {
+	// The checkpoint can precede the removal of the other voters.
+	for _, f.options.MustExist = range []bool{false, true} {
 		_, err := wal.Open(f.fs, directory, f.options)
 		require.ErrorIs(t, err, wal.ErrCorrupt)
 		require.Equal(t, content, readFile(t, f.fs, path))
 	}
+}
 
-	// With other voters, the log is only unverified.
+func TestNewLogDropsSyncedEnd(t *testing.T) {
+	f := newFixture(t, 1)
+	require.NoError(t, f.createSoleCopy(3).Close())
+	for _, path := range f.listPaths() {
+		if path != syncedEndPath {
+			require.NoError(t, f.fs.Remove(path))
+		}
+	}
 	f.options.MustExist = false
-	require.False(t, f.openLog().IsVerified())
-	require.NotContains(t, f.listPaths(), syncedEndPath)
+	for range 2 {
+		require.NoError(t, f.openLog().Close())
+	}
 }
 
 func TestSoleCopyOpensAfterPowerLossAtAnyOperation(t *testing.T) {
