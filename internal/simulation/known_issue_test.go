@@ -139,3 +139,34 @@ func TestScenarioVoterThatMissedTwoRemovalsNeedsNoOperator(t *testing.T) {
 	})
 	t.Skip("expected failure: a voter that has missed two removals cannot be told from an old copy of the larger cluster")
 }
+
+func TestScenarioEmptyFormerVoterHidesNoOldCopy(t *testing.T) {
+	c := newCluster(0, getTraceWriter())
+	var isTrusted bool
+	err := c.runScenario(func() {
+		c.foundCluster(3)
+		c.growCluster(3)
+		members := listMembersLeaderFirst(c)
+		restored, stale, removed := members[0], members[1], members[2]
+		learners := requireLearners(c, restored, 1)
+		image := restored.disk.CopyImage()
+		stale.kill()
+		stale.restartAfter(longOutage)
+		requirePromotions(c, restored, learners)
+		requireRemoval(c, restored, removed)
+		successor := c.addSuccessor(restored, removed, true)
+		requireCondition(c, "the addition is applied", func() bool { return c.isMember(successor) })
+		stopMembers(successor)
+		requireWrite(c, restored)
+		stopMembers(restored, learners[0])
+		restored.disk.RestoreImage(image)
+		restored.hasLostData = true
+		startMembers(restored, stale, successor)
+		c.workload.startClients(80 * time.Millisecond)
+		c.runFor(4 * time.Second)
+		isTrusted = restored.process.lastStatus.IsTrusted
+	})
+	require.True(t, isTrusted)
+	require.ErrorContains(t, err, "changed: member", "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: the reports are those of a rebooted voter beside a wiped one")
+}
