@@ -74,7 +74,7 @@ type Agent struct {
 	// successorReplies are those by which CheckIdentity found that another id has replaced the member's.
 	successorReplies []reply
 	tentativeGauge   prometheus.Gauge
-	hasFinalID       atomic.Bool // False except between RecordStart and RecordStop.
+	tentativeIndex   atomic.Uint64
 
 	mutex      sync.Mutex // Guards the fields below.
 	report     report
@@ -131,7 +131,7 @@ func (a *Agent) RecordStart(replica Replica) error {
 	if stored.Identity.IsFounder || stored.ClaimantURLs != nil || isTentative != stored.IsTentative {
 		identity := *stored.Identity
 		identity.IsFounder = false
-		err := a.directory.writeRecord(record{Identity: &identity, IsTentative: isTentative})
+		err := a.directory.writeRecord(record{Identity: &identity, IsTentative: isTentative, IsAdopted: stored.IsAdopted})
 		if err != nil {
 			return err
 		}
@@ -139,7 +139,6 @@ func (a *Agent) RecordStart(replica Replica) error {
 	if isTentative {
 		a.tentativeGauge.Set(1)
 	}
-	a.hasFinalID.Store(!isTentative)
 	a.successorReplies = nil
 	_, _, _ = a.loadMemberFile() // An unreadable file is replaced.
 	a.setReplica(replica)
@@ -159,7 +158,7 @@ func (a *Agent) storeIdentity(identity *Identity) error {
 	if err != nil {
 		return fmt.Errorf("discard state without identity: %w", err)
 	}
-	err = a.directory.writeRecord(record{Identity: identity})
+	err = a.directory.writeRecord(record{Identity: identity, IsAdopted: !identity.IsFounder})
 	if err == nil {
 		a.publishIdentity(identity)
 	}

@@ -41,6 +41,8 @@ type record struct {
 	Identity *Identity `json:"identity,omitempty"`
 	// IsTentative is set from a start without state until a leader has confirmed Identity.MemberID.
 	IsTentative bool `json:"isTentative,omitempty"`
+	// IsAdopted is set if Identity.MemberID comes from a peer's list, until a leader has first confirmed it.
+	IsAdopted bool `json:"isAdopted,omitempty"`
 	// ClaimantURLs are the peer URLs of another cluster's member that listed this member as its own.
 	ClaimantURLs []string `json:"claimantURLs,omitempty"`
 }

@@ -64,6 +64,9 @@ func (a *Agent) publishReport(current report) {
 }
 
 func (a *Agent) publishIdentity(identity *Identity) {
+	if a.directory.record.IsAdopted {
+		a.tentativeIndex.Store(identity.MembersIndex + 1)
+	}
 	a.publishReport(report{Cluster: &identity.Cluster, Members: identity.Members, AppliedIndex: identity.MembersIndex, IsStarting: true})
 }
 

@@ -34,7 +34,6 @@ func (a *Agent) CheckIdentity(ctx context.Context) (isValid bool) {
 func (a *Agent) RecordStop(ctx context.Context, isRemoved bool) (shouldReopen bool, err error) {
 	own, isConfirmed := a.refreshReport(), a.recordConfirmation()
 	a.setReplica(nil)
-	a.hasFinalID.Store(false)
 	isInterrupted := a.successorReplies != nil && !isRemoved
 	if isConfirmed {
 		return isInterrupted, nil
@@ -54,8 +53,9 @@ func (a *Agent) RecordStop(ctx context.Context, isRemoved bool) (shouldReopen bo
 	return true, a.storeIdentity(successor)
 }
 
-// IsIDTentative reports whether the id may come from an outdated member list. It is safe for concurrent use.
-func (a *Agent) IsIDTentative() bool { return !a.hasFinalID.Load() }
+// GetTentativeIndex returns the first log index after the list that supplied the id, or zero if the id was ever
+// confirmed. It is safe for concurrent use.
+func (a *Agent) GetTentativeIndex() uint64 { return a.tentativeIndex.Load() }
 
 // recordConfirmation reports whether the id is confirmed, and makes that durable.
 func (a *Agent) recordConfirmation() (isConfirmed bool) {
@@ -66,7 +66,7 @@ func (a *Agent) recordConfirmation() (isConfirmed bool) {
 	if !a.replica.IsMemberIDConfirmed() {
 		return false
 	}
-	a.hasFinalID.Store(true)
+	a.tentativeIndex.Store(0)
 	// A member with a full disk keeps running, and the next call repeats the write.
 	if a.directory.writeRecord(record{Identity: stored.Identity}) == nil {
 		a.tentativeGauge.Set(0)
@@ -86,7 +86,7 @@ func (a *Agent) findSuccessor(replies []reply) (*Identity, error) {
 		return nil, err
 	}
 	hasCurrentID := func(member *pb.Member) bool {
-		return member.GetID() == current.MemberID && hasPeerURL(member, a.config.Self.URLs)
+		return member.GetID() == current.MemberID && (!a.directory.record.IsAdopted || hasPeerURL(member, a.config.Self.URLs))
 	}
 	// Two logs can hold different pending additions. Neither replaces the other until one is applied.
 	isPending := slices.ContainsFunc(replies, func(r reply) bool {

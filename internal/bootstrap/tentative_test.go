@@ -20,14 +20,17 @@ func TestOnlyTentativeIDFollowsNewerMemberList(t *testing.T) {
 		// isPending means that the peer's log has an unapplied addition of the tentative id.
 		isPending bool
 		// isMoved means that the peer lists the tentative id at another peer URL.
-		isMoved bool
+		isMoved   bool
+		isAdopted bool
 	}{
 		"no state":                    {isStopped: true, isReplaced: true},
 		"state from before the list":  {indexAtCheck: 5, indexAtStop: 5, isStopped: true, isReplaced: true},
 		"state from after the list":   {indexAtCheck: 15, indexAtStop: 15},
 		"list overtaken during stop":  {indexAtStop: 15, isStopped: true},
 		"confirmed by a leader":       {indexAtCheck: 5, indexAtStop: 5, isConfirmed: true},
-		"id at another peer URL":      {isMoved: true, isStopped: true, isReplaced: true},
+		"id at another peer URL":      {isMoved: true, isAdopted: true, isStopped: true, isReplaced: true},
+		"own id at another peer URL":  {isMoved: true},
+		"adopted and confirmed":       {isAdopted: true, isConfirmed: true},
 		"addition still pending":      {isPending: true},
 		"state from an earlier start": {indexAtStart: 5, indexAtCheck: 5, indexAtStop: 5},
 	} {
@@ -45,7 +48,8 @@ func TestOnlyTentativeIDFollowsNewerMemberList(t *testing.T) {
 			require.NoError(t, members[1].agent.Load().RecordStart(peerReplica))
 
 			// Format version 1 does not tell whether an id is tentative.
-			payload := fmt.Sprintf(`{"version":1,"identity":{"cluster":{"id":"%d"},"memberID":"%d","name":"node0"}}`, original.Cluster.ID, original.MemberID)
+			payload := fmt.Sprintf(`{"version":1,"isAdopted":%t,"identity":{"cluster":{"id":"%d"},"memberID":"%d","name":"node0"}}`,
+				test.isAdopted, original.Cluster.ID, original.MemberID)
 			identityPath := filepath.Join(member.path, "identity")
 			require.NoError(t, os.WriteFile(identityPath, fmt.Appendf(nil, "%s\n%x\n", payload, sha256.Sum256([]byte(payload))), 0o600))
 			require.NoError(t, member.restart())
@@ -57,7 +61,7 @@ func TestOnlyTentativeIDFollowsNewerMemberList(t *testing.T) {
 			require.Equal(t, !test.isStopped, agent.CheckIdentity(t.Context()))
 			isTentative := test.indexAtStart == 0 && !test.isConfirmed
 			require.Equal(t, isTentative, readGauge(t, member, "revstore_member_id_tentative") == 1)
-			require.Equal(t, isTentative, agent.IsIDTentative())
+			require.Equal(t, isTentative && test.isAdopted, agent.GetTentativeIndex() > 0)
 			content, err := os.ReadFile(identityPath)
 			require.NoError(t, err)
 			require.Equal(t, !isTentative, bytes.HasPrefix(content, []byte(`{"version":1,`)))

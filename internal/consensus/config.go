@@ -74,7 +74,7 @@ type Network interface {
 	// Flush transmits the messages that Send has queued. It does not block, and is called without the Node's mutex.
 	Flush()
 	// SetPeers sets the peer URLs of all other members.
-	SetPeers(peerURLs map[uint64][]string)
+	SetPeers(peerURLs map[uint64][]string, appliedIndex uint64)
 }
 
 // Batch is a run of committed commands from one proposer. Every member sees the same batches.

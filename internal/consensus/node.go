@@ -292,7 +292,7 @@ func (n *Node) setApplied(state State, isMembershipChanged bool) {
 			peerURLs[member.ID] = member.PeerURLs
 		}
 	}
-	n.config.Network.SetPeers(peerURLs)
+	n.config.Network.SetPeers(peerURLs, state.Index)
 	n.config.Log.SetSoleCopy(state.hasSoleVoter(n.id))
 	n.publishStatus()
 }

@@ -32,11 +32,11 @@ type testFollower struct {
 	senderClockOffset time.Duration
 }
 
-func (f *testFollower) ReadWall() time.Time          { return time.Unix(1e9, 0).Add(f.now) }
-func (f *testFollower) ReadMonotonic() time.Duration { return f.now }
-func (f *testFollower) SetPeers(map[uint64][]string) {}
-func (f *testFollower) IsUrgentCommand([]byte) bool  { return false }
-func (f *testFollower) Flush()                       { f.packets, f.queued = append(f.packets, f.queued), nil }
+func (f *testFollower) ReadWall() time.Time                  { return time.Unix(1e9, 0).Add(f.now) }
+func (f *testFollower) ReadMonotonic() time.Duration         { return f.now }
+func (f *testFollower) SetPeers(map[uint64][]string, uint64) {}
+func (f *testFollower) IsUrgentCommand([]byte) bool          { return false }
+func (f *testFollower) Flush()                               { f.packets, f.queued = append(f.packets, f.queued), nil }
 
 func (f *testFollower) Send(to uint64, encoded []byte) bool {
 	decoded, err := decodeMessage(slices.Clone(encoded))

@@ -99,17 +99,17 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 	current := &instance{peerMux: http.NewServeMux(), grpcQueue: newConnectionQueue(), foreignContacts: make(chan []string, 1)}
 	// The transport calls its handler only for connections from peerMux, which is not served before Open returns.
 	current.transport = transport.New(transport.Config{
-		ClusterID:        identity.Cluster.ID,
-		MemberID:         identity.MemberID,
-		PeerURLs:         n.config.AdvertisePeerURLs.formatSorted(),
-		IsIDTentative:    n.agent.IsIDTentative,
-		GetTLSConfig:     n.peerTLS.getConfig,
-		Handler:          current,
-		QueueBytes:       n.config.MemoryBudget.GetBytes(membudget.PeerQueue),
-		Registerer:       registry,
-		OnForeignCluster: current.recordForeignContact,
-		IdleTimeout:      max(time.Second, 2*n.config.ElectionTimeout),
-		Logger:           n.logger,
+		ClusterID:         identity.Cluster.ID,
+		MemberID:          identity.MemberID,
+		PeerURLs:          n.config.AdvertisePeerURLs.formatSorted(),
+		GetTentativeIndex: n.agent.GetTentativeIndex,
+		GetTLSConfig:      n.peerTLS.getConfig,
+		Handler:           current,
+		QueueBytes:        n.config.MemoryBudget.GetBytes(membudget.PeerQueue),
+		Registerer:        registry,
+		OnForeignCluster:  current.recordForeignContact,
+		IdleTimeout:       max(time.Second, 2*n.config.ElectionTimeout),
+		Logger:            n.logger,
 	})
 	var err error
 	current.Replica, err = replica.Open(replica.Config{

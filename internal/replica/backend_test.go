@@ -23,9 +23,9 @@ import (
 
 type emptyNetwork struct{}
 
-func (emptyNetwork) Send(uint64, []byte) bool     { return false }
-func (emptyNetwork) Flush()                       {}
-func (emptyNetwork) SetPeers(map[uint64][]string) {}
+func (emptyNetwork) Send(uint64, []byte) bool             { return false }
+func (emptyNetwork) Flush()                               {}
+func (emptyNetwork) SetPeers(map[uint64][]string, uint64) {}
 
 // startUnsupervisedReplica returns the only member of a cluster. It proposes no commands by itself.
 func startUnsupervisedReplica(t *testing.T) *Replica { return startReplicaOnFS(t, vfs.OS{}) }

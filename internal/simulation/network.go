@@ -36,7 +36,7 @@ type network struct {
 }
 
 // SetPeers implements consensus.Network.
-func (p *process) SetPeers(peerURLs map[uint64][]string) { p.peerURLs = peerURLs }
+func (p *process) SetPeers(peerURLs map[uint64][]string, _ uint64) { p.peerURLs = peerURLs }
 
 // Flush implements consensus.Network. Send has already scheduled the delivery.
 func (*process) Flush() {}

@@ -28,7 +28,7 @@ func TestFlushWritesDirectlyUntilSocketIsFull(t *testing.T) {
 		// A keepalive would defer a concurrent write too.
 		first := startMember(t, transport.Config{MemberID: 1, Registerer: registry, IdleTimeout: time.Hour, KeepaliveInterval: time.Hour}, usesTLS)
 		second := startMember(t, transport.Config{MemberID: 2}, usesTLS)
-		first.SetPeers(map[uint64][]string{2: {second.url}})
+		first.SetPeers(map[uint64][]string{2: {second.url}}, 10)
 		newMessage := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, 20_001) }
 		fillerCount := cap(second.messages) + 1
 		sendWhenConnected(t, first, 2, []byte{0})

@@ -24,7 +24,7 @@ const (
 	senderIDHeader   = "Revstore-Sender-Id"
 	receiverIDHeader = "Revstore-Receiver-Id"
 	senderURLHeader  = "Revstore-Sender-Url"
-	tentativeHeader  = "Revstore-Tentative"
+	tentativeHeader  = "Revstore-Tentative-Index"
 
 	acceptResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocolName + "\r\n\r\n"
 
@@ -44,8 +44,8 @@ var (
 type Handshake struct {
 	ClusterID, SenderID, ReceiverID uint64
 	SenderURLs                      []string
-	// IsTentative states that SenderID may come from an outdated member list.
-	IsTentative bool
+	// TentativeIndex, if not zero, states that SenderID is unconfirmed, and comes from a member list before that log index.
+	TentativeIndex uint64
 }
 
 func (h *Handshake) mapIDHeaders() map[string]*uint64 {
@@ -57,20 +57,20 @@ func (h *Handshake) encodeHeader() http.Header {
 	for name, id := range h.mapIDHeaders() {
 		header.Set(name, strconv.FormatUint(*id, 16))
 	}
-	if h.IsTentative {
-		header.Set(tentativeHeader, "true")
+	if h.TentativeIndex != 0 {
+		header.Set(tentativeHeader, strconv.FormatUint(h.TentativeIndex, 10))
 	}
 	return header
 }
 
-// checkTentativeID refuses a tentative id that is configured only at other URLs, where its member may be running. The
-// caller holds t.mutex.
+// checkTentativeID refuses a tentative id that a newer list has only at other URLs, where its member may be running.
+// The caller holds t.mutex.
 func (t *Transport) checkTentativeID(handshake Handshake) error {
 	urls, isConfigured := t.configuredURLs[handshake.SenderID]
 	isAnnounced := func(url string) bool {
 		return slices.ContainsFunc(handshake.SenderURLs, func(other string) bool { return strings.EqualFold(url, other) })
 	}
-	if !handshake.IsTentative || !isConfigured || slices.ContainsFunc(urls, isAnnounced) {
+	if handshake.TentativeIndex == 0 || t.configuredIndex < handshake.TentativeIndex || !isConfigured || slices.ContainsFunc(urls, isAnnounced) {
 		return nil
 	}
 	return fmt.Errorf(`a member without data at %.150q took id %x, whose peer URL is %.150q; if it has moved, run "etcdctl member update"`,
@@ -90,7 +90,8 @@ func (t *Transport) checkHandshake(header http.Header) (handshake Handshake, sta
 			return handshake, http.StatusBadRequest, fmt.Errorf("header %s is %.40q, expected a hexadecimal id", name, header.Get(name))
 		}
 	}
-	handshake.SenderURLs, handshake.IsTentative = GetSenderURLs(header), header.Get(tentativeHeader) != ""
+	handshake.SenderURLs = GetSenderURLs(header)
+	handshake.TentativeIndex, _ = strconv.ParseUint(header.Get(tentativeHeader), 10, 64) // Without the header, it is zero.
 	switch {
 	case handshake.ClusterID != t.config.ClusterID:
 		if t.config.OnForeignCluster != nil {
@@ -136,7 +137,10 @@ func (t *Transport) connectPeer(ctx context.Context, id uint64, peerURL string) 
 	if target.Scheme == "https" {
 		connection.Conn = tls.Client(socket, t.newTLSConfig(target.Hostname()))
 	}
-	handshake := Handshake{t.config.ClusterID, t.config.MemberID, id, t.config.PeerURLs, t.config.IsIDTentative != nil && t.config.IsIDTentative()}
+	handshake := Handshake{ClusterID: t.config.ClusterID, SenderID: t.config.MemberID, ReceiverID: id, SenderURLs: t.config.PeerURLs}
+	if t.config.GetTentativeIndex != nil {
+		handshake.TentativeIndex = t.config.GetTentativeIndex()
+	}
 	request := &http.Request{Method: http.MethodGet, URL: &url.URL{Host: target.Host, Path: Path}, Header: handshake.encodeHeader()}
 	return connection, upgradeConnection(connection, request)
 }

@@ -21,7 +21,7 @@ func TestSilentConnectionIsReset(t *testing.T) {
 	require.NoError(t, err)
 	defer listener.Close()
 	sender := startMember(t, transport.Config{MemberID: 1, IdleTimeout: 100 * time.Millisecond}, false)
-	sender.SetPeers(map[uint64][]string{2: {"http://" + listener.Addr().String()}})
+	sender.SetPeers(map[uint64][]string{2: {"http://" + listener.Addr().String()}}, 10)
 	require.NoError(t, listener.(*net.TCPListener).SetDeadline(time.Now().Add(testTimeout)))
 	for {
 		accepted, err := listener.Accept()

@@ -44,8 +44,8 @@ type Config struct {
 	ClusterID, MemberID uint64
 	// PeerURLs are this member's. They let a peer answer before it has learned of this member from the log.
 	PeerURLs []string
-	// IsIDTentative, if not nil, is called for each connection. See Handshake.IsTentative.
-	IsIDTentative func() bool
+	// GetTentativeIndex, if not nil, is called for each connection. See Handshake.TentativeIndex.
+	GetTentativeIndex func() uint64
 	// GetTLSConfig is called for each connection to an https URL, so that certificates can change. The Transport
 	// modifies the result.
 	GetTLSConfig func() *tls.Config
@@ -73,10 +73,11 @@ type Transport struct {
 	metrics    metrics
 
 	// mutex guards the fields below. senders has a key exactly if configuredURLs or receivers has it.
-	mutex          sync.RWMutex
-	configuredURLs map[uint64][]string
-	receivers      map[uint64]*receiver
-	senders        map[uint64]*sender
+	mutex           sync.RWMutex
+	configuredURLs  map[uint64][]string
+	configuredIndex uint64
+	receivers       map[uint64]*receiver
+	senders         map[uint64]*sender
 }
 
 // New returns a Transport without peers.
@@ -112,12 +113,12 @@ func (t *Transport) Flush() {
 	}
 }
 
-// SetPeers replaces the peers, ignoring this member's own id. An established connection outlives a change of URLs,
-// unless its sender's id was tentative.
-func (t *Transport) SetPeers(peerURLs map[uint64][]string) {
+// SetPeers replaces the peers by those at appliedIndex, ignoring this member's own id. An established connection
+// outlives a change of URLs, unless its sender's id was tentative.
+func (t *Transport) SetPeers(peerURLs map[uint64][]string, appliedIndex uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.configuredURLs = map[uint64][]string{}
+	t.configuredURLs, t.configuredIndex = map[uint64][]string{}, appliedIndex
 	for id, urls := range peerURLs {
 		if id != t.config.MemberID {
 			t.configuredURLs[id] = slices.Clone(urls)

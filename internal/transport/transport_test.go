@@ -95,7 +95,7 @@ func startPair(t testing.TB, config transport.Config, usesTLS bool) (first, seco
 	first = startMember(t, config, usesTLS)
 	config.MemberID = 2
 	second = startMember(t, config, usesTLS)
-	first.SetPeers(map[uint64][]string{1: {first.url}, 2: {"not a URL", second.url}})
+	first.SetPeers(map[uint64][]string{1: {first.url}, 2: {"not a URL", second.url}}, 10)
 	sendWhenConnected(t, first, 2, []byte("request"))
 	require.Equal(t, "request", string(receiveValue(t, second.messages)))
 	sendWhenConnected(t, second, 1, []byte("response"))
@@ -141,7 +141,7 @@ func TestMismatchedHandshakeIsRefused(t *testing.T) {
 	handshakes := make(chan transport.Handshake, 1000)
 	target := startMember(t, transport.Config{MemberID: 2, OnForeignCluster: func(h transport.Handshake) { handshakes <- h }}, false)
 	foreign := startMember(t, transport.Config{ClusterID: 0xc2, MemberID: 1}, false)
-	foreign.SetPeers(map[uint64][]string{2: {target.url}})
+	foreign.SetPeers(map[uint64][]string{2: {target.url}}, 10)
 	require.Equal(t, transport.Handshake{ClusterID: 0xc2, SenderID: 1, ReceiverID: 2, SenderURLs: []string{foreign.url}}, receiveValue(t, handshakes))
 	require.False(t, foreign.Send(2, []byte("message")))
 
@@ -195,7 +195,7 @@ func TestSilentConnectionIsReplaced(t *testing.T) {
 	first := startMember(t, transport.Config{MemberID: 1, IdleTimeout: 300 * time.Millisecond}, false)
 	second := startMember(t, transport.Config{MemberID: 2, IdleTimeout: 300 * time.Millisecond}, false)
 	proxyURL, silence := startProxy(t, second.url)
-	first.SetPeers(map[uint64][]string{2: {proxyURL}})
+	first.SetPeers(map[uint64][]string{2: {proxyURL}}, 10)
 	for round := range byte(3) {
 		require.Eventually(t, func() bool {
 			first.Send(2, []byte{round})
@@ -228,7 +228,7 @@ func TestOnlyPersistentFailureIsWarning(t *testing.T) {
 	warnings := make(channelWriter, 100)
 	logger := slog.New(slog.NewTextHandler(warnings, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	startTime := time.Now()
-	startMember(t, transport.Config{MemberID: 1, Logger: logger}, false).SetPeers(map[uint64][]string{2: {starting.URL}})
+	startMember(t, transport.Config{MemberID: 1, Logger: logger}, false).SetPeers(map[uint64][]string{2: {starting.URL}}, 10)
 	require.Contains(t, receiveValue(t, warnings), `status 503: starting"`)
 	require.Greater(t, time.Since(startTime), 3*time.Second)
 }
@@ -254,24 +254,32 @@ func TestPartOfLargeMessageIsReported(t *testing.T) {
 }
 
 func TestTentativeIDIsAcceptedOnlyAtItsPeerURL(t *testing.T) {
-	var isConfirmed atomic.Bool
-	first, second := startPair(t, transport.Config{IsIDTentative: func() bool { return !isConfirmed.Load() }}, false)
-	second.SetPeers(map[uint64][]string{1: {"not a URL", strings.ToUpper(first.url)}})
+	var tentativeIndex atomic.Uint64
+	tentativeIndex.Store(10)
+	first, second := startPair(t, transport.Config{GetTentativeIndex: tentativeIndex.Load}, false)
+	second.SetPeers(map[uint64][]string{1: {"not a URL", strings.ToUpper(first.url)}}, 10)
 	sendWhenConnected(t, first, 2, []byte("listed"))
 	require.Equal(t, "listed", string(receiveValue(t, second.messages)))
 
-	second.SetPeers(map[uint64][]string{1: {"not a URL"}})
-	require.Eventually(t, func() bool { return len(second.GetPeerURLs(1)) == 1 && !first.Send(2, []byte("moved")) }, testTimeout, time.Millisecond)
+	second.SetPeers(map[uint64][]string{1: {"not a URL"}}, 10)
+	isDisconnected := func() bool { return len(second.GetPeerURLs(1)) == 1 && !first.Send(2, []byte("moved")) }
+	require.Eventually(t, isDisconnected, testTimeout, time.Millisecond)
 	request, recorder := httptest.NewRequestWithContext(t.Context(), http.MethodGet, transport.Path, nil), httptest.NewRecorder()
 	request.Header = http.Header{
 		"Upgrade": {"revstore-peer/1"}, "Revstore-Cluster-Id": {"c1"}, "Revstore-Sender-Id": {"1"}, "Revstore-Receiver-Id": {"2"},
-		"Revstore-Sender-Url": {first.url}, "Revstore-Tentative": {"true"},
+		"Revstore-Sender-Url": {first.url}, "Revstore-Tentative-Index": {"10"},
 	}
 	second.ServeHTTP(recorder, request)
 	require.Equal(t, http.StatusConflict, recorder.Code)
 	require.Contains(t, recorder.Body.String(), "etcdctl member update")
 
-	isConfirmed.Store(true)
+	second.SetPeers(map[uint64][]string{1: {"not a URL"}}, 9)
+	sendWhenConnected(t, first, 2, []byte("stale receiver"))
+	require.Equal(t, "stale receiver", string(receiveValue(t, second.messages)))
+
+	second.SetPeers(map[uint64][]string{1: {"not a URL"}}, 10)
+	require.Eventually(t, isDisconnected, testTimeout, time.Millisecond)
+	tentativeIndex.Store(0)
 	sendWhenConnected(t, first, 2, []byte("confirmed"))
 	require.Equal(t, "confirmed", string(receiveValue(t, second.messages)))
 }

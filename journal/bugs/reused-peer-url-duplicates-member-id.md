@@ -10,6 +10,11 @@
 
 **Rejected.** Refusing every such sender would stop a majority that consists of a moved voter and a stale one. A check in the rejoin probe would have had only the URL from the identity file, which is outdated after a legitimate move.
 
-**Cost.** An empty or damaged member that advertises an unlisted URL waits for `etcdctl member update`. One that has moved and lost its data is refused by a stale peer until that has caught up. An update of the leader's URL can cause an election. The refusal needs this release on both sides.
+**Regressions.** An independent model tester (recovery) found two in the first version:
+
+- A voter moved and started empty while another rebooted. That one refused it from a stale list, needed its report, and so never saw the update. I had foreseen this and wrongly judged it too rare. The handshake now carries the index of the sender's list.
+- A damaged member with an outdated flag gave up its long confirmed id for that of the running member at that URL. Both rules now apply only to an id that was adopted and never confirmed, which the identity file records.
+
+**Cost.** An update of the leader's URL can cause an election. The refusal needs this release on both sides.
 
 **Tests.** `TestTentativeIDIsAcceptedOnlyAtItsPeerURL`, and the case "id at another peer URL" of `TestOnlyTentativeIDFollowsNewerMemberList`.

@@ -191,7 +191,7 @@ func (m *member) Send(to uint64, data []byte) bool {
 }
 
 // SetPeers implements consensus.Network.
-func (m *member) SetPeers(map[uint64][]string) {}
+func (m *member) SetPeers(map[uint64][]string, uint64) {}
 
 func (*member) Flush() {}
 
