@@ -183,6 +183,9 @@ func (s *service) forwardStream(method string, stream grpc.ServerStream) error {
 		}
 		defer memory.Free()
 	}
+	if method == historypb.History_RestoreStream_FullMethodName {
+		stream = forwardedRestoreStream{stream, s.recordForwardedRevision}
+	}
 	return s.Forwarder.ForwardStream(method, stream)
 }
 

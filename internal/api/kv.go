@@ -118,6 +118,7 @@ func (s *kvServer) executeWriteTxn(
 	pending, isPending := result.(*mvcc.PendingTxn)
 	if !isPending {
 		response, _ = result.(*pb.TxnResponse)
+		s.recordProxyRevision(response.GetHeader())
 		if err == nil && s.Proxy != nil {
 			err = budget.reserveResult(proto.Size(response) + budget.estimateElementBytes(pb.KV_Txn_FullMethodName, func() []byte {
 				encoded, _ := proto.Marshal(response) // The send reports the error.

@@ -11,17 +11,20 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 const (
-	headerFieldNumber    = 1
-	maxDecodeBufferBytes = 4 << 10
+	headerFieldNumber          = 1
+	restoreRevisionFieldNumber = 1
+	maxDecodeBufferBytes       = 4 << 10
 )
 
 // forwardInOrder is forwardUnary, except that the revisions of this server's reads never go back. A serializable read
@@ -39,8 +42,15 @@ func (s *service) forwardInOrder(ctx context.Context, method string, request any
 		return s.forwardInOrder(ctx, method, copyAsDefaultRead(request))
 	}
 	encoded, isEncoded := response.(mem.BufferSlice)
-	if err != nil || !isRead || !isEncoded {
+	if err != nil || !isEncoded {
 		return response, err
+	}
+	if !isRead {
+		switch request.(type) {
+		case *pb.PutRequest, *pb.DeleteRangeRequest, *pb.TxnRequest, *pb.LeaseRevokeRequest, *historypb.RestoreRequest:
+			s.recordForwardedRevision(decodeRevision(encoded))
+		}
+		return response, nil
 	}
 	revision := decodeRevision(encoded)
 	if isSerializable && revision < minRevision {
@@ -56,6 +66,27 @@ func (s *service) forwardInOrder(ctx context.Context, method string, request any
 }
 
 func (s *service) recordForwardedRevision(revision int64) { storeMax(&s.forwardedRevision, revision) }
+
+// recordProxyRevision records the revision of a proxy's batched write, or of a read from its store. The next upstream
+// server may not have applied that revision.
+func (s *service) recordProxyRevision(header *pb.ResponseHeader) {
+	if s.Proxy != nil {
+		s.recordForwardedRevision(header.GetRevision())
+	}
+}
+
+// forwardedRestoreStream passes the revision of an encoded RestoreResponse to recordRevision before it sends it.
+type forwardedRestoreStream struct {
+	grpc.ServerStream
+	recordRevision func(int64)
+}
+
+func (s forwardedRestoreStream) SendMsg(message any) error {
+	if encoded, isEncoded := message.(mem.BufferSlice); isEncoded {
+		s.recordRevision(decodeRevision(encoded))
+	}
+	return s.ServerStream.SendMsg(message)
+}
 
 // storeMax raises target to value, unless it is higher already.
 func storeMax(target *atomic.Int64, value int64) {
@@ -92,7 +123,7 @@ func copyAsDefaultRead(request any) any {
 	return copied
 }
 
-// decodeRevision returns the revision in the header of an encoded Range or Txn response, or zero if it has none. The
+// decodeRevision returns the revision of an encoded RestoreResponse or response of the etcd API, or zero if it has none. The
 // header can follow the keys, which are skipped without a copy of the whole response.
 func decodeRevision(response mem.BufferSlice) int64 {
 	buffers := make(net.Buffers, len(response))
@@ -106,13 +137,16 @@ func decodeRevision(response mem.BufferSlice) int64 {
 		if err != nil {
 			return 0
 		}
-		if number == headerFieldNumber {
+		if number == headerFieldNumber && wireType == protowire.BytesType {
 			var header pb.ResponseHeader
 			_ = protodelim.UnmarshalFrom(reader, &header) // A failure leaves the revision at zero.
 			return header.Revision
 		}
 		// Every other field is a varint, or has one as its length. The next tag repeats any error.
 		value, _ := binary.ReadUvarint(reader)
+		if number == restoreRevisionFieldNumber {
+			return int64(value)
+		}
 		if wireType == protowire.BytesType {
 			_, _ = reader.Discard(int(value))
 		}

@@ -8,9 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -153,6 +156,61 @@ func TestSerializableRangeStreamOfProxyDoesNotGoBackWithItsMember(t *testing.T) 
 			member.backend.isLeaderUnreachable.Store(true)
 			_, err := proxy.readSerializableStream(newRevision + 1)
 			require.ErrorIs(t, err, rpctypes.ErrGRPCFutureRev)
+		})
+	}
+}
+
+// writeForwarder is a staleForwarder that answers writes at upstreamRevision.
+type writeForwarder struct{ staleForwarder }
+
+func (f *writeForwarder) ForwardUnary(ctx context.Context, method string, request any, isIdempotent bool, maxBytes int) (mem.BufferSlice, error) {
+	var response proto.Message = &pb.PutResponse{Header: &pb.ResponseHeader{Revision: upstreamRevision}}
+	switch request.(type) {
+	case *pb.RangeRequest:
+		return f.staleForwarder.ForwardUnary(ctx, method, request, isIdempotent, maxBytes)
+	case *historypb.RestoreRequest:
+		response = &historypb.RestoreResponse{Revision: upstreamRevision}
+	}
+	encoded, err := proto.Marshal(response)
+	return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
+}
+
+func (f *writeForwarder) ForwardStream(method string, client grpc.ServerStream) error {
+	response, err := f.ForwardUnary(client.Context(), method, &historypb.RestoreRequest{}, false, 0)
+	if err != nil {
+		return err
+	}
+	return client.SendMsg(response)
+}
+
+func TestSerializableReadOfProxyIsNotOlderThanItsWritesAndDefaultReads(t *testing.T) {
+	key := []byte("a")
+	deletion := &pb.DeleteRangeRequest{Key: key, RangeEnd: []byte("b")}
+	txn := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: deletion}}}}
+	for name, call := range map[string]struct {
+		method  string
+		request proto.Message
+	}{
+		"batched Put":       {pb.KV_Put_FullMethodName, &pb.PutRequest{Key: key}},
+		"forwarded Put":     {pb.KV_Put_FullMethodName, &pb.PutRequest{Key: key, IgnoreValue: true}},
+		"DeleteRange":       {pb.KV_DeleteRange_FullMethodName, deletion},
+		"Txn":               {pb.KV_Txn_FullMethodName, txn},
+		"LeaseRevoke":       {pb.Lease_LeaseRevoke_FullMethodName, &pb.LeaseRevokeRequest{ID: 1}},
+		"Restore":           {historypb.History_Restore_FullMethodName, &historypb.RestoreRequest{}},
+		"RestoreStream":     {historypb.History_RestoreStream_FullMethodName, &historypb.RestoreWrites{}},
+		"local Range":       {pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: key}},
+		"local RangeStream": {pb.KV_RangeStream_FullMethodName, &pb.RangeRequest{Key: key}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			proxy := startTestServer(t, api.Config{Proxy: &laggingProxy{}, Forwarder: &writeForwarder{}})
+			readRevision := func() int64 {
+				response, err := proxy.kv.Range(proxy.ctx, &pb.RangeRequest{Key: key, Serializable: true})
+				require.NoError(t, err)
+				return response.Header.Revision
+			}
+			require.Zero(t, readRevision())
+			require.NoError(t, proxy.connection.Invoke(proxy.ctx, call.method, call.request, &emptypb.Empty{}))
+			require.EqualValues(t, upstreamRevision, readRevision())
 		})
 	}
 }

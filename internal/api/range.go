@@ -40,6 +40,7 @@ func (s *kvServer) handleRange(ctx context.Context, request *pb.RangeRequest) (a
 		return nil, err
 	}
 	s.fillHeader(result.summary.Header)
+	s.recordProxyRevision(result.summary.Header)
 	return result.budget.compressAndTransfer(result.encoder.Encode(result.summary)), nil
 }
 
@@ -130,6 +131,7 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 		return err
 	}
 	s.fillHeader(summary.Header)
+	s.recordProxyRevision(summary.Header)
 	// Until its first chunk, a read of the current revision can select a later one.
 	for hasMore, canRestart := true, request.Revision <= 0; hasMore; canRestart = false {
 		budget := s.reads.newReservation(ctx)

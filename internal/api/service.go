@@ -24,7 +24,7 @@ type service struct {
 	txnSlots        *admission.FairSemaphore
 	// forwardedStreamCount covers the open-ended streams that a member forwards.
 	forwardedStreamCount atomic.Int64
-	// forwardedRevision is the highest revision that a forwarded read has returned.
+	// forwardedRevision is the highest revision that a forwarded read or write, or a read from a proxy's store, has returned.
 	forwardedRevision atomic.Int64
 	// hasEtcdRevision is set once a default read of etcd has raised forwardedRevision for Config.IsReopened.
 	hasEtcdRevision atomic.Bool
