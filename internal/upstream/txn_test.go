@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/admission"
 )
 
 func TestSentTxnTimesOutOnlyIfNoResultsCanDelayIt(t *testing.T) {
@@ -124,4 +125,73 @@ func TestSentTxnTimesOutIfProxyStopsAnsweringDuringBarrier(t *testing.T) {
 			})
 		})
 	}
+}
+
+// runWithFullQueue passes test a txnStream without a sender, whose queue one client has filled. isAccepted calls
+// ExecuteTxn for a new client.
+func runWithFullQueue(t *testing.T, test func(t *testing.T, txns *txnStream, isAccepted func(commandBytes int) bool)) {
+	synctest.Test(t, func(t *testing.T) {
+		link, session := NewLink(Config{}), &Session{Context: t.Context()}
+		session.txns = txnStream{maxUnsentBytes: minUnsentBytes, wake: make(chan struct{}, 1), pending: map[uint64]chan<- txnResult{}}
+		session.recordReceive()
+		link.current.Store(&sessionSlot{session: session})
+		isAccepted := func(client *admission.Client, commandBytes int) bool {
+			result := make(chan error, 1)
+			go func() {
+				_, err := link.ExecuteTxn(admission.WithClient(t.Context(), client), make([]byte, commandBytes))
+				result <- err
+			}()
+			synctest.Wait()
+			if len(result) == 0 {
+				return true
+			}
+			require.ErrorIs(t, <-result, rpctypes.ErrGRPCRequestTooManyRequests)
+			return false
+		}
+		client := admission.NewClient()
+		for range minUnsentBytes / maxBatchBytes {
+			require.True(t, isAccepted(client, maxBatchBytes))
+		}
+		require.False(t, isAccepted(client, 1))
+		test(t, &session.txns, func(commandBytes int) bool { return isAccepted(admission.NewClient(), commandBytes) })
+	})
+}
+
+func TestFullQueueHasBoundedReserveForOtherClients(t *testing.T) {
+	var stream *txnStream
+	runWithFullQueue(t, func(t *testing.T, txns *txnStream, isAccepted func(int) bool) {
+		for range minUnsentBytes / unsentReserveDivisor / maxBatchBytes {
+			require.True(t, isAccepted(maxBatchBytes))
+		}
+		require.False(t, isAccepted(1))
+		txns.takeBatch()
+		stream = txns
+	})
+	// The end of the context has canceled the commands outside the batch.
+	require.Zero(t, stream.unsentBytes)
+	require.Empty(t, stream.positions)
+	require.Empty(t, stream.clients)
+}
+
+func TestWriteOfAnotherClientBypassesFullQueue(t *testing.T) {
+	runWithFullQueue(t, func(t *testing.T, txns *txnStream, isAccepted func(int) bool) {
+		require.True(t, isAccepted(1))
+		require.Equal(t, txns.lastID, txns.takeBatch().Txns[0].Id)
+	})
+}
+
+func TestNewClientsDoNotStarveOrReorderQueuedWrites(t *testing.T) {
+	runWithFullQueue(t, func(t *testing.T, txns *txnStream, isAccepted func(int) bool) {
+		lastID, expectedID := txns.lastID, uint64(1)
+		require.True(t, isAccepted(maxBatchBytes-1))
+		for range 3 * lastID {
+			if id := txns.takeBatch().Txns[0].Id; id <= lastID {
+				require.Equal(t, expectedID, id)
+				expectedID++
+			} else {
+				require.True(t, isAccepted(maxBatchBytes-1))
+			}
+		}
+		require.Equal(t, lastID+1, expectedID)
+	})
 }
