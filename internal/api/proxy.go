@@ -60,6 +60,9 @@ func (s *service) routeUnary(ctx context.Context, method string, request any, ha
 			return response, err
 		}
 	}
+	if isScanRequest(request) {
+		return s.forwardScan(ctx, method, request)
+	}
 	return s.forwardInOrder(ctx, method, request)
 }
 

@@ -1,0 +1,15 @@
+# One client of a proxy starved another's expensive calls
+
+**Found by** an independent model tester (area: clients and connectors).
+
+**How it showed.** Beside 1,000 concurrent transactions that compare 50,000 keys, another client's deletion of an empty prefix took 18 s, or over 30 s on a busy host. Beside 1,000 sorts, a list of 10,000 keys took 28 s. They now take at most 0.5 s and 2.7 s.
+
+**Cause.** One client could hold all 512 slots for forwarded calls. The member sees one client, so the other call waited behind 511 expensive ones.
+
+**Fix.** A proxy forwards at most 16 calls of one client that can load a whole range for a small response: sorted or filtered ranges, comparisons and deletions of a range, and writes of at least that cost. That is as many writes of a range as a member admits to its log. The others wait in the proxy, and expire like those that wait for memory if no leader is reachable. Naming each client to the member would have changed the protocol, and would not help with released members.
+
+**Cost.** One connection completes at most 16 such calls per round trip. That includes etcd's locks and elections, which sort a range.
+
+**Limits.** A call still waits for up to 16 of each other client. A downstream proxy counts as one client.
+
+**Test.** `TestProxyLimitsForwardedScansOfEachClient` in `internal/api`.
