@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -70,21 +71,35 @@ func (l *Link) runUnaryCall(ctx context.Context, request any, isIdempotent bool,
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	stopTimer := l.startReadTimer(cancel)
+	defer stopTimer()
+	return l.runCall(ctx, true, func(session *Session) error { return convertReadTimeout(ctx, call(ctx, session)) })
+}
+
+// startReadTimer calls cancel once txnTimeout has passed, the current session has ended, and hasLostQuorum is true.
+func (l *Link) startReadTimer(cancel context.CancelCauseFunc) (stopTimer func()) {
+	var isStopped atomic.Bool
 	firstSession := l.current.Load().session
 	timer := time.AfterFunc(txnTimeout, func() {
-		for ctx.Err() == nil && (firstSession.isOpen() || !l.hasLostQuorum()) {
-			time.Sleep(deltapb.HeartbeatInterval)
+		for ; !isStopped.Load(); time.Sleep(deltapb.HeartbeatInterval) {
+			if !firstSession.isOpen() && l.hasLostQuorum() {
+				cancel(rpctypes.ErrGRPCTimeout)
+				return
+			}
 		}
-		cancel(rpctypes.ErrGRPCTimeout)
 	})
-	defer timer.Stop()
-	return l.runCall(ctx, true, func(session *Session) error {
-		err := call(ctx, session)
-		if err != nil && errors.Is(context.Cause(ctx), rpctypes.ErrGRPCTimeout) {
-			return rpctypes.ErrGRPCTimeout
-		}
-		return err
-	})
+	return func() {
+		isStopped.Store(true)
+		timer.Stop()
+	}
+}
+
+// convertReadTimeout replaces an err that is not nil if startReadTimer has canceled ctx.
+func convertReadTimeout(ctx context.Context, err error) error {
+	if err != nil && errors.Is(context.Cause(ctx), rpctypes.ErrGRPCTimeout) {
+		return rpctypes.ErrGRPCTimeout
+	}
+	return err
 }
 
 func (s *Session) runAttempt(ctx context.Context, isIdempotent bool, call func(*Session) error) (err error) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -114,17 +113,34 @@ func (l *Link) countAndScan(
 	summary.More = !request.CountOnly && request.Limit > 0 && request.Limit < summary.Count
 	remaining := proto.CloneOf(request)
 	remaining.Revision = cmp.Or(max(request.Revision, 0), summary.Header.Revision)
-	scanRemainingKeys := func(session *Session) error {
-		// The count has checked that the revision is not hidden, which a member also checks only at the start.
-		return session.scanRange(status.AllowHistory(ctx), remaining, visit)
-	}
-	err = l.runCall(ctx, true, scanRemainingKeys)
+	// The count has checked that the revision is not hidden, which a member also checks only at the start.
+	ctx = status.AllowHistory(ctx)
+	err = l.scanRemainingKeys(ctx, remaining, visit)
 	if remaining.Serializable && errors.Is(err, rpctypes.ErrGRPCFutureRev) {
 		// This link, or that of an upstream proxy, has moved to a member that has not applied the revision yet.
 		remaining.Serializable = false
-		err = l.runCall(ctx, true, scanRemainingKeys)
+		err = l.scanRemainingKeys(ctx, remaining, visit)
 	}
 	return summary, err
+}
+
+// scanRemainingKeys is runCall for scanRange. Consecutive attempts of a default read share the timeout of runUnaryCall
+// until one receives keys. That attempt has passed its barrier, and needs no quorum to finish.
+func (l *Link) scanRemainingKeys(ctx context.Context, remaining *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	isTimerRunning, stopTimer := false, func() {}
+	defer func() { stopTimer() }()
+	return l.runCall(ctx, true, func(session *Session) error {
+		if !isTimerRunning && !remaining.Serializable {
+			isTimerRunning, stopTimer = true, l.startReadTimer(cancel)
+		}
+		return convertReadTimeout(ctx, session.scanRange(ctx, remaining, func(versions []*mvccpb.KeyValue) error {
+			stopTimer()
+			isTimerRunning = false
+			return visit(versions)
+		}))
+	})
 }
 
 // scanRange removes the visited keys from remaining.
@@ -164,7 +180,15 @@ func (s *Session) scanRange(ctx context.Context, remaining *pb.RangeRequest, vis
 
 // startReceive inflates and decodes the next chunk while the caller works on the last.
 func startReceive(stream pb.KV_RangeStreamClient) (waitForChunk func() (*pb.RangeStreamResponse, error)) {
-	waitForChunk = sync.OnceValues(stream.Recv)
-	go waitForChunk() //nolint:errcheck // The caller gets the same result.
-	return waitForChunk
+	var chunk *pb.RangeStreamResponse
+	var err error
+	received := make(chan struct{})
+	go func() {
+		defer close(received)
+		chunk, err = stream.Recv()
+	}()
+	return func() (*pb.RangeStreamResponse, error) {
+		<-received
+		return chunk, err
+	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/test/bufconn"
@@ -46,12 +47,25 @@ func (m *fakeMember) Subscribe(stream deltapb.Delta_SubscribeServer) (err error)
 }
 
 func (m *fakeMember) Range(_ context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
+	if request.CountOnly && len(request.RangeEnd) > 0 {
+		return &pb.RangeResponse{Header: &pb.ResponseHeader{Revision: 1}}, nil // It precedes the loss of the quorum.
+	}
 	if m.isQuorumLost.Load() && !request.Serializable {
 		time.Sleep(txnTimeout)
 		return nil, rpctypes.ErrGRPCTimeout
 	}
 	time.Sleep(slowResponseDuration)
 	return &pb.RangeResponse{}, nil
+}
+
+// RangeStream sends one key, and ends after slowResponseDuration. With KeysOnly, its barrier precedes the loss of the quorum.
+func (m *fakeMember) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
+	if m.isQuorumLost.Load() && !request.Serializable && !request.KeysOnly {
+		time.Sleep(txnTimeout)
+		return rpctypes.ErrGRPCTimeout
+	}
+	defer time.Sleep(slowResponseDuration)
+	return stream.Send(&pb.RangeStreamResponse{RangeResponse: &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Key: request.Key}}}})
 }
 
 // runMovedRead calls read on a link whose connection breaks a second before txnTimeout.
@@ -113,4 +127,24 @@ func TestMovedReadWaitsBeyondTimeoutForSlowResponse(t *testing.T) {
 		require.NoError(t, err, "isSerializable=%t", isSerializable)
 		require.Greater(t, duration, slowResponseDuration, "isSerializable=%t", isSerializable)
 	}
+}
+
+func newRangeScan(isKeysOnly bool) func(context.Context, *Link) error {
+	return func(ctx context.Context, link *Link) error {
+		request := &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b"), KeysOnly: isKeysOnly}
+		_, err := link.ScanRange(ctx, request, func([]*mvccpb.KeyValue) error { return nil })
+		return err
+	}
+}
+
+func TestRangeStreamMovedAfterItsCountKeepsItsTimeout(t *testing.T) {
+	duration, err := runMovedRead(t, true, newRangeScan(false))
+	require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
+	require.Equal(t, txnTimeout, duration)
+}
+
+func TestMovedRangeStreamNeedsNoQuorumAfterItsFirstKeys(t *testing.T) {
+	duration, err := runMovedRead(t, true, newRangeScan(true))
+	require.NoError(t, err)
+	require.Greater(t, duration, slowResponseDuration)
 }

@@ -10,6 +10,6 @@
 
 **Cost.** One timer for each such read. A read that has moved and has taken 7 s also fails if only the barriers are late, as behind an upstream proxy with a saturated link. clientv3 repeats a unary read.
 
-**Limits.** A `RangeStream` that moves after its count still waits up to 7 s on each member, because its client cannot resume it. The time that a read has waited for the proxy's own copy, memory or a call slot is not included.
+**Limits.** A `RangeStream` that moves after its count has [its own fix](moved-range-stream-restarts-its-timeout.md). The time that a read has waited for the proxy's own copy, memory or a call slot is not included.
 
 **Tests.** `TestMovedDefaultReadKeepsItsTimeout` and `TestMovedReadWaitsBeyondTimeoutForSlowResponse` in `internal/upstream`.
