@@ -17,6 +17,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/api"
 	"github.com/voskar-cloud/revstore/internal/bootstrap"
+	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
@@ -54,7 +55,7 @@ func (n *node) wrapForwarder(forwarder api.Forwarder) api.Forwarder {
 	return forwarder
 }
 
-// defaultReadForwarder forwards serializable reads as default reads. Package api already does so for RangeStream.
+// defaultReadForwarder forwards serializable reads as default reads.
 type defaultReadForwarder struct{ api.Forwarder }
 
 func (f defaultReadForwarder) ForwardUnary(
@@ -65,6 +66,12 @@ func (f defaultReadForwarder) ForwardUnary(
 		findFirstRange(request).Serializable = false
 	}
 	return f.Forwarder.ForwardUnary(ctx, method, request, isIdempotent, maxResponseBytes)
+}
+
+func (f defaultReadForwarder) ForwardRangeStream(request *pb.RangeRequest, order status.ReadOrder, client pb.KV_RangeStreamServer) error {
+	request = proto.CloneOf(request)
+	request.Serializable = false
+	return f.Forwarder.ForwardRangeStream(request, order, client)
 }
 
 // findFirstRange returns request if it is a range, its first operation if that is one, or nil. A transaction is

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 type recordingForwarder struct {
@@ -20,6 +21,11 @@ type recordingForwarder struct {
 func (f *recordingForwarder) ForwardUnary(_ context.Context, _ string, request any, _ bool, _ int) (mem.BufferSlice, error) {
 	f.request = request.(proto.Message)
 	return nil, nil
+}
+
+func (f *recordingForwarder) ForwardRangeStream(request *pb.RangeRequest, _ status.ReadOrder, _ pb.KV_RangeStreamServer) error {
+	f.request = request
+	return nil
 }
 
 func TestReopenedMemberForwardsNoSerializableRead(t *testing.T) {
@@ -36,5 +42,7 @@ func TestReopenedMemberForwardsNoSerializableRead(t *testing.T) {
 			require.NoError(t, err)
 			require.True(t, proto.Equal(expectedRequests[index], upstream.request), "instance %d forwarded %v", instanceIndex, upstream.request)
 		}
+		require.NoError(t, forwarder.ForwardRangeStream(listRequests(true)[0].(*pb.RangeRequest), status.ReadOrder{}, nil))
+		require.True(t, proto.Equal(expectedRequests[0], upstream.request), "instance %d streamed %v", instanceIndex, upstream.request)
 	}
 }
