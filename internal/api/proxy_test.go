@@ -91,4 +91,11 @@ func TestBarrierOfProxyDoesNotWaitForSynchronization(t *testing.T) {
 	}
 	proxy.syncPermits <- struct{}{}
 	waitForIDs(2, 3)
+
+	// A client that reconnects repeats its pending barrier in the first request.
+	stream, err = deltapb.NewDeltaClient(server.connection).Subscribe(server.ctx)
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&deltapb.SubscribeRequest{SyncId: 2, BarrierId: 4}))
+	proxy.syncPermits <- struct{}{}
+	waitForIDs(2, 4)
 }

@@ -245,6 +245,7 @@ func TestSerializableReadsDoNotGoBackAcrossForwarding(t *testing.T) {
 	// The serving member is behind the forwarding one until a read waits for it, and then ahead.
 	forwarding.backend.isLeaderUnreachable.Store(false)
 	putKey(forwarding)
+	forwarding.backend.isLeaderUnreachable.Store(true)
 	serving.backend.catchUp.Store(new(func() {
 		putKey(serving)
 		putKey(serving)
@@ -255,6 +256,7 @@ func TestSerializableReadsDoNotGoBackAcrossForwarding(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 5, chunk.RangeResponse.Header.Revision)
 	forwarding.backend.catchUp.Store(new(func() { putKey(forwarding) }))
+	forwarding.backend.isLeaderUnreachable.Store(false)
 	forwarding.setServing(true)
 	requireRevision(5)
 }

@@ -228,7 +228,14 @@ func (c *cluster) observeStatus(m *member, status *consensus.Status) {
 		}
 	}
 	if status.Membership.Index > c.membership.Index {
+		previousVoterCount := len(c.membership.ListVoterIDs())
 		c.adoptMembership(status.Membership)
+		for _, other := range c.members {
+			other.maxVoterCount = max(other.maxVoterCount, previousVoterCount)
+		}
+	}
+	if status.IsTrusted && status.Membership.Index == c.membership.Index {
+		m.maxVoterCount = 0
 	}
 	if status.IsTrusted && m.hasLostData && m.process.raftID == m.raftID {
 		m.hasLostData = false

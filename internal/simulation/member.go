@@ -66,6 +66,8 @@ type member struct {
 	// hasLostData is set until the member has caught up, also if it is new.
 	// isCorrupted is set until it has set the damaged files aside.
 	hasLostData, isCorrupted bool
+	// maxVoterCount is the most voters of any membership that was replaced since the member was last trusted and current.
+	maxVoterCount int
 	// hasDamagedIdentity is a corruption that outlasts a repair of the replica.
 	hasDamagedIdentity bool
 }

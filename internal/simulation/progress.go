@@ -74,7 +74,8 @@ func (c *cluster) checkProgressWithoutOneMember() {
 // isWaitingAfterRemovals reports whether m is in the one wait that needs an operator although all members run: its disk
 // is intact, but cannot be told from an old copy of a cluster that tolerates more lost disks than the present one.
 func (m *member) isWaitingAfterRemovals() bool {
-	return m.process != nil && !m.hasLostData && (m.process.lastStatus.Wait.PriorVoterCount-1)/2 > m.cluster.countStableVoters()/2
+	return m.process != nil && !m.hasLostData &&
+		(min(m.process.lastStatus.Wait.PriorVoterCount, m.maxVoterCount)-1)/2 > m.cluster.countStableVoters()/2
 }
 
 func (m *member) describeState() string {

@@ -21,6 +21,6 @@
 
 **Rejected.** The largest number of any reporter would stop a cluster that has really shrunk, if one lagging voter remembers five. A replicated maximum would do so at every power loss.
 
-**Cost.** After a power loss of all, four voters wait for all four. A rebooted voter that has missed two removals waits for an attestation if another disk is lost: the reports are then the same as after the two replacements. That happened in 5 of the first 7,000 seeds. The simulation now attests such a member, only if its disk is intact, and `TestScenarioVoterThatMissedTwoRemovalsNeedsNoOperator` is the expected failure. A member of an earlier release reports no number and uses the old bound, so the protection is complete once all are upgraded. No entry changes, and earlier releases ignore the bits and the field.
+**Cost.** After a power loss of all, four voters wait for all four. A rebooted voter that has missed two removals waits for an attestation if another disk is lost: the reports are then the same as after the two replacements. That happened in 5 of the first 7,000 seeds. The simulation now attests such a member, only if its disk is intact, and `TestScenarioVoterThatMissedTwoRemovalsNeedsNoOperator` is the expected failure. An independent model tester showed that my first exception trusted the member's own number, and so hid a planted error in it. The simulation now counts the voters itself. A member of an earlier release reports no number and uses the old bound, so the protection is complete once all are upgraded. No entry changes, and earlier releases ignore the bits and the field.
 
 **Tests.** internal/simulation/forgotten_growth_test.go has six scenarios, which all fail with the old bound.

@@ -15,3 +15,5 @@
 **Limit.** A source that stalls and remains the leader has the earlier timeouts.
 
 **Tests.** `TestStalledSnapshotSourceIsReplacedOnlyIfLeaderIsAvailable` and `TestStallLastsOnlyWhileNoRequestReceivesBytes`.
+
+An independent model tester (snapshots) measured a further cost: one stall of 4 s moved a transfer to a leader with a far slower link, where it took 48 s instead of 9 s.
