@@ -21,10 +21,11 @@ func isDisruptedPod(pod *corev1.Pod) bool {
 
 // isFailedByDisruption reports whether disrupted Pods had already caused the failure of the step's Job when the first other Pod
 // among history.interruptedPods was deleted. The controller deletes the other Pods before it records that failure.
+// It ignores the Pods in history.replacedUIDs, because the Job continued after their deletion.
 func (s *Store) isFailedByDisruption(ctx context.Context, step *Step, history *jobPodHistory) (bool, error) {
 	var deletionRevisions []int64
 	for revision, pod := range history.interruptedPods {
-		if !isDisruptedPod(pod) {
+		if !isDisruptedPod(pod) && !history.replacedUIDs[pod.UID] {
 			deletionRevisions = append(deletionRevisions, revision)
 		}
 	}

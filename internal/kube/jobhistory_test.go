@@ -484,3 +484,28 @@ func TestIndexedJobKeepsOutcomeOnlyIfNodeLossExceededMaxFailedIndexes(t *testing
 		require.Len(t, j.deleteAndUndelete().Conditions, test.expectedConditionCount, test)
 	}
 }
+
+func TestParallelJobKeepsOutcomeOfNodeLossAfterReplacedPod(t *testing.T) {
+	f := startFixture(t)
+	for name, test := range map[string]struct {
+		backoffLimit                  int32
+		isReplaced, isFailureExpected bool
+	}{
+		"replaced":            {1, true, true},
+		"within backoffLimit": {2, true, false},
+		"not replaced":        {1, false, false},
+	} {
+		j := f.createJob(batchv1.JobSpec{TTLSecondsAfterFinished: new(int32(0)), BackoffLimit: &test.backoffLimit})
+		deleted, lost, other := j.createPod("0"), j.createPod("1"), j.createPod("2")
+		j.updatePod(deleted, setPodTerminating, removePodFinalizers)
+		j.putStatus(batchv1.JobStatus{Failed: 1})
+		if test.isReplaced {
+			j.createPod("3")
+		}
+		j.updatePod(lost, setPodEvicted, setPodFailed, setPodTerminating)
+		j.updatePod(other, setPodTerminating)
+		j.updatePod(lost, removePodFinalizers)
+		j.putFailedStatus()
+		require.Equal(t, test.isFailureExpected, len(j.deleteAndUndelete().Conditions) > 0, name)
+	}
+}
