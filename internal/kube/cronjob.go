@@ -25,7 +25,10 @@ const (
 	instantiateAnnotation = "cronjob.kubernetes.io/instantiate"
 )
 
-var fieldActiveJobs = field{"active", 1}
+var (
+	fieldActiveJobs       = field{"active", 1}
+	fieldLastScheduleTime = field{"lastScheduleTime", 4}
+)
 
 // includeInterruptedJobs gives a source to each skipped Job among owners that was unfinished when the deletion of its
 // CronJob, or of its Namespace, began. The CronJob's lastScheduleTime keeps its controller from creating that Job again.
@@ -52,8 +55,8 @@ func (p *Plan) includeInterruptedJobs(ctx context.Context, owners []*Step) error
 // readLaterJobs reads each interrupted Job among steps that was absent at the restored revision as an undelete does, if
 // the restored version of its CronJob among owners starts the same runs. includeInterruptedJobs then resumes it.
 func (p *Plan) readLaterJobs(ctx context.Context, owners, steps []*Step) error {
-	if p.request.Undelete && p.store.backup == nil || p.request.RepeatWork {
-		return nil // With its old status, a CronJob starts the missed run itself.
+	if p.request.Undelete && p.store.backup == nil {
+		return nil
 	}
 	e := p.newEvaluation()
 	cronJobs := e.indexAbsentCronJobs(ctx, owners)
@@ -67,8 +70,8 @@ func (p *Plan) readLaterJobs(ctx context.Context, owners, steps []*Step) error {
 		source, err := p.findInterruptedSource(ctx, &job, cronJob)
 		if err != nil {
 			return err
-		} else if source == nil {
-			continue
+		} else if source == nil || p.request.RepeatWork && !job.isExpiredRun {
+			continue // With the old status that RepeatWork restores, a CronJob starts the missed run itself.
 		}
 		revision := max(source.CreateRevision, cronJob.readRevision)
 		found, err := p.store.selectStore(revision).readKeys(ctx, clientv3.OpGet(cronJob.Key, clientv3.WithRev(revision)))
@@ -358,5 +361,22 @@ func (e *evaluation) updateActiveJobs(ctx context.Context, step *Step, recreated
 	}
 	status := recreated.openMessage(recreated.body, recreated.status)
 	status.setField(fieldActiveJobs, values)
+	if scheduledTime := e.findUnrecordedScheduleTime(step); scheduledTime != nil {
+		status.setField(fieldLastScheduleTime, [][]byte{recreated.encodeValue(fieldLastScheduleTime, scheduledTime)})
+	}
 	recreated.setMessage(recreated.body, recreated.status, status)
+}
+
+// findUnrecordedScheduleTime returns the last scheduled time of the step's interruptedJobs with isExpiredRun, or nil unless that is after
+// the restored lastScheduleTime. The controller would start such a run again once its TTL has deleted the resumed Job.
+func (e *evaluation) findUnrecordedScheduleTime(step *Step) (unrecordedTime *metav1.Time) {
+	lastTime := convertEntry[batchv1.CronJob](e.getJobStatusSource(step)).Status.LastScheduleTime
+	for _, job := range step.interruptedJobs {
+		scheduledTime, err := time.Parse(time.RFC3339, job.source.object.metadata.GetAnnotations()[batchv1.CronJobScheduledTimestampAnnotation])
+		if err == nil && job.isExpiredRun && (lastTime == nil || scheduledTime.After(lastTime.Time)) {
+			lastTime = new(metav1.NewTime(scheduledTime))
+			unrecordedTime = lastTime
+		}
+	}
+	return unrecordedTime
 }

@@ -343,3 +343,28 @@ func TestCronJobIgnoresOtherJobsWithTTL(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatWorkResumesExpiredRunCreatedAfterRevision(t *testing.T) {
+	for _, mode := range []string{"CronJob", "prefix", "backup"} {
+		t.Run(mode, func(t *testing.T) {
+			runWithEachEncoding(t, func(_ *testing.T, f *fixture) {
+				cronJob := &batchv1.CronJob{ObjectMeta: kubetest.NewMetadata("billing")}
+				keys, request := client.SelectKey(cronJobKey), kube.Request{RepeatWork: true, Undelete: mode == "backup"}
+				if request.Undelete {
+					f.putValueWithBackup(cronJobKey, f.encodeObject(cronJob))
+				} else {
+					request.Revision = f.putObject(cronJobKey, cronJob)
+				}
+				if mode == "prefix" {
+					keys = client.SelectPrefix("/registry/")
+				}
+				j, _ := f.putRunWithTTL()
+				j.job.Annotations = map[string]string{batchv1.CronJobScheduledTimestampAnnotation: "1970-01-01T00:01:00Z"}
+				j.failByPodDeletion()
+				f.deletePrefix(scheduledJobKey)
+				f.deletePrefix(cronJobKey)
+				f.requireResumedJob(f.makePlan(keys, request))
+			})
+		})
+	}
+}
