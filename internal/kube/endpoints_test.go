@@ -317,3 +317,39 @@ func TestVerifyReportsEndpointSliceCreatedAfterRemovalOfSelector(t *testing.T) {
 	require.Empty(t, findings, "the expected failure did not occur: remove the skip, and the known issue")
 	t.Skip("expected failure: a controller whose cache still has the selector lists the selected Pods again after the restore")
 }
+
+func TestRemovalOfSelectorAfterUndeleteRefusesReplacedEndpoints(t *testing.T) {
+	f := startFixture(t)
+	f.putDatabaseService(nil)
+	keys, request := client.SelectKey(databaseServiceKey), kube.Request{Revision: f.putDatabaseEndpoints("192.0.2.1", nil)}
+	f.putDatabaseService(databaseSelector)
+	f.putDatabaseEndpoints("192.0.2.2", controllerLabels)
+	f.deleteDatabaseService()
+	f.restoreKey(databaseServiceKey, undelete)
+	replacement := &corev1.Endpoints{ObjectMeta: metav1.ObjectMeta{Namespace: "shop", Name: "db", UID: "replacement"}}
+	for _, replacement.Labels = range []map[string]string{nil, controllerLabels} {
+		f.putObject(databaseEndpointsKey, replacement)
+		require.Equal(t, []string{"update service/db", "conflict endpoints/db"}, listDecisions(f.makePlan(keys, request)))
+	}
+
+	f.restoreKey(databaseServiceKey, kube.Request{Revision: request.Revision, Filter: kube.Filter{ExcludedKeys: []string{databaseEndpointsKey}}})
+	f.deletePrefix(databaseEndpointsKey)
+	require.NoError(t, f.applyPlan(f.makePlan(keys, request)))
+	require.Equal(t, "192.0.2.1", f.getDatabaseAddress())
+}
+
+func TestRemovalOfSelectorRevertsUndeletedEndpoints(t *testing.T) {
+	f := startFixture(t)
+	f.putDatabaseService(nil)
+	request := kube.Request{Revision: f.putDatabaseEndpoints("192.0.2.1", nil)}
+	f.deleteDatabaseService()
+	f.restoreKey(databaseServiceKey, undelete)
+	f.putDatabaseEndpoints("192.0.2.2", nil)
+	require.Empty(t, f.makePlan(client.SelectKey(databaseServiceKey), request).ListSteps(kube.Action.IsWrite))
+	for _, labels := range []map[string]string{nil, controllerLabels} {
+		f.putDatabaseService(databaseSelector)
+		f.putDatabaseEndpoints("192.0.2.3", labels)
+		f.restoreKey(databaseServiceKey, request)
+		require.Equal(t, "192.0.2.1", f.getDatabaseAddress())
+	}
+}

@@ -27,6 +27,10 @@ func (p *Plan) addSelectorCleanup(ctx context.Context, steps []*Step) ([]*Step, 
 		if service.Ref.Path != pathServices || !lacksSelector(service.source) || !service.removesSelector(e.getLive(ctx, service.Key)) {
 			continue
 		}
+		if endpoints := stepsByKey[service.Ref.replacePath(pathEndpoints).GetKey()]; endpoints != nil && endpoints.cascadeOwner != nil && endpoints.source != nil {
+			// A step of collectCascade keeps a live object, which lists the selected Pods. This makes it one of collectManualEndpoints.
+			endpoints.cascadeOwner, endpoints.labelMatch, endpoints.deletedOwners = nil, service.labelMatch, []*Step{service}
+		}
 		service.selectorObjectKeys = map[string]bool{}
 		for _, ref := range e.listSelectorObjects(ctx, service) {
 			cleanup := &Step{
