@@ -307,15 +307,70 @@ func TestOnlyNewEndpointSliceStopsRemovalOfSelector(t *testing.T) {
 	require.Equal(t, []string{"unchanged service/db"}, listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request)))
 }
 
-func TestVerifyReportsEndpointSliceCreatedAfterRemovalOfSelector(t *testing.T) {
+// putPodEndpoints writes Endpoints whose address refers to a Pod.
+func (f *fixture) putPodEndpoints(podName string, labels map[string]string) {
+	endpoints := &corev1.Endpoints{ObjectMeta: metav1.ObjectMeta{Namespace: "shop", Name: "db", UID: "uid-endpoints", Labels: labels}}
+	endpoints.Subsets = []corev1.EndpointSubset{{NotReadyAddresses: []corev1.EndpointAddress{{TargetRef: &corev1.ObjectReference{Kind: "Pod", Name: podName}}}}}
+	f.putObject(databaseEndpointsKey, endpoints)
+}
+
+func TestListStaleSelectorObjects(t *testing.T) {
+	updateEndpoints := func(f *fixture) { f.putPodEndpoints("selected", controllerLabels) }
+	for name, test := range map[string]struct {
+		hasManualEndpoints bool
+		writeAfterRestore  func(*fixture)
+		expectedName       string
+	}{
+		"new EndpointSlice":      {false, func(f *fixture) { f.putEndpointSlice("db-2", "db", endpointSliceController) }, "endpointslice/db-2"},
+		"emptied Endpoints":      {false, updateEndpoints, "endpoints/db"},
+		"manual Endpoints":       {true, updateEndpoints, "endpoints/db"},
+		"no write":               {false, func(*fixture) {}, ""},
+		"restored Pod":           {true, func(f *fixture) { f.putPodEndpoints("manual", controllerLabels) }, ""},
+		"other controller":       {true, func(f *fixture) { f.putPodEndpoints("leader", nil) }, ""},
+		"manual address":         {false, func(f *fixture) { f.putDatabaseEndpoints("192.0.2.1", controllerLabels) }, ""},
+		"mirrored EndpointSlice": {true, func(f *fixture) { f.putEndpointSlice("db-2", "db", "endpointslicemirroring-controller.k8s.io") }, ""},
+		"selector added again": {false, func(f *fixture) {
+			f.putDatabaseService(databaseSelector)
+			updateEndpoints(f)
+		}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			if test.hasManualEndpoints {
+				f.putPodEndpoints("manual", nil)
+			}
+			request := f.addDatabaseSelector()
+			updateEndpoints(f)
+			plan := f.makePlan(client.SelectKey(databaseServiceKey), request)
+			require.NoError(t, f.applyPlan(plan))
+			test.writeAfterRestore(f)
+			stale, err := plan.ListStaleSelectorObjects(t.Context())
+			require.NoError(t, err)
+			if test.expectedName != "" {
+				require.Len(t, stale, 1)
+				require.Equal(t, test.expectedName, stale[0].Ref.String())
+				if stale[0].RestoredRevision == 0 {
+					f.deletePrefix(stale[0].Ref.GetKey())
+				} else {
+					f.restoreKey(stale[0].Ref.GetKey(), kube.Request{Revision: stale[0].RestoredRevision})
+				}
+				stale, err = plan.ListStaleSelectorObjects(t.Context())
+				require.NoError(t, err)
+			}
+			require.Empty(t, stale)
+		})
+	}
+}
+
+func TestRestoreDeletesEndpointSliceCreatedAfterRemovalOfSelector(t *testing.T) {
 	f := startFixture(t)
 	plan := f.makePlan(client.SelectKey(databaseServiceKey), f.addDatabaseSelector())
 	require.NoError(t, f.applyPlan(plan))
 	f.putEndpointSlice("db-2", "db", endpointSliceController)
-	findings, err := plan.Verify(t.Context())
+	stale, err := plan.ListStaleSelectorObjects(t.Context())
 	require.NoError(t, err)
-	require.Empty(t, findings, "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: a controller whose cache still has the selector lists the selected Pods again after the restore")
+	require.NotEmpty(t, stale, "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: a controller whose cache still has the selector lists the selected Pods again, which the restore only reports")
 }
 
 func TestRemovalOfSelectorAfterUndeleteRefusesReplacedEndpoints(t *testing.T) {

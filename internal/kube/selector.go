@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	corev1 "k8s.io/api/core/v1"
 	discoveryv1 "k8s.io/api/discovery/v1"
 )
 
@@ -133,4 +134,56 @@ func (e *evaluation) checkSelectorObjects(ctx context.Context, step *Step) {
 	if index := slices.IndexFunc(refs, func(ref Ref) bool { return !step.selectorObjectKeys[ref.GetKey()] }); index >= 0 {
 		step.setAction(ActionConflict, "%s was created for its selector after the plan was made; repeat the command", refs[index])
 	}
+}
+
+// StaleSelectorObject is an object that a controller wrote for a selector after a restore had removed that selector.
+type StaleSelectorObject struct {
+	Ref Ref
+	// RestoredRevision has the version that the restore wrote. It is zero if the object was created afterwards.
+	RestoredRevision int64
+}
+
+// ListStaleSelectorObjects checks the Services whose selector Apply removed, and that still have none. The caches of a controller
+// are not ordered across types, so it can process a Pod's update with the old Service and the new Endpoints or EndpointSlices.
+func (p *Plan) ListStaleSelectorObjects(ctx context.Context) (stale []StaleSelectorObject, err error) {
+	e, stepsByKey := p.newEvaluation(), indexSteps(p.Steps)
+	for _, service := range p.Steps {
+		if service.selectorObjectKeys == nil || service.writtenRevision == 0 || !lacksSelector(e.getLive(ctx, service.Key)) {
+			continue
+		}
+		for _, ref := range e.listSelectorObjects(ctx, service) {
+			if !service.selectorObjectKeys[ref.GetKey()] && stepsByKey[ref.GetKey()] == nil {
+				stale = append(stale, StaleSelectorObject{Ref: ref})
+			}
+		}
+		step := stepsByKey[service.Ref.replacePath(pathEndpoints).GetKey()]
+		if step == nil || step.writtenRevision == 0 {
+			continue
+		}
+		var restoredPods []string
+		if step.selectorService == nil {
+			restoredPods = listEndpointPods(step.source)
+		}
+		live := e.getLive(ctx, step.Key)
+		if slices.ContainsFunc(listEndpointPods(live), func(name string) bool { return !slices.Contains(restoredPods, name) }) && isExcludedByLabel(step.Ref, live) {
+			object := StaleSelectorObject{Ref: step.Ref}
+			if live.CreateRevision <= step.writtenRevision {
+				object.RestoredRevision = step.writtenRevision
+			}
+			stale = append(stale, object)
+		}
+	}
+	return stale, e.err
+}
+
+// listEndpointPods returns the names of the Pods to which the addresses of endpoints, which may be nil, refer.
+func listEndpointPods(endpoints *entry) (names []string) {
+	for _, subset := range convertEntry[corev1.Endpoints](endpoints).Subsets { //nolint:staticcheck // Clusters still store Endpoints.
+		for _, address := range slices.Concat(subset.Addresses, subset.NotReadyAddresses) {
+			if address.TargetRef != nil && address.TargetRef.Kind == "Pod" {
+				names = append(names, address.TargetRef.Name)
+			}
+		}
+	}
+	return names
 }

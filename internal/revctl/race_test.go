@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	corev1 "k8s.io/api/core/v1"
+	discoveryv1 "k8s.io/api/discovery/v1"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
@@ -55,4 +57,26 @@ func TestRestoreFailsIfRevisionLeavesWindowBeforeChangesAreListed(t *testing.T) 
 	}, "restore secrets -n shop --revision %d --yes", revision)
 	require.Equal(t, 1, result.exitCode)
 	require.Contains(t, result.stderr, "outside the history window")
+}
+
+func TestRestoreFailsIfEndpointSliceIsCreatedForRemovedSelector(t *testing.T) {
+	term := startTerminal(t, localcluster.Config{})
+	const key = "/registry/services/specs/shop/db"
+	namespace := &corev1.Namespace{ObjectMeta: kubetest.NewMetadata("shop")}
+	namespace.Namespace = ""
+	term.putValue("/registry/namespaces/shop", kubetest.Encode(namespace))
+	service := &corev1.Service{ObjectMeta: kubetest.NewMetadata("db")}
+	revision := term.putValue(key, kubetest.Encode(service))
+	service.Spec.Selector = map[string]string{"app": "db"}
+	isRestored := clientv3.Compare(clientv3.ModRevision(key), ">", term.putValue(key, kubetest.Encode(service)))
+	slice := &discoveryv1.EndpointSlice{ObjectMeta: kubetest.NewMetadata("db-1")}
+	slice.Labels = map[string]string{discoveryv1.LabelServiceName: "db", discoveryv1.LabelManagedBy: "endpointslice-controller.k8s.io"}
+	sliceValue := kubetest.Encode(slice)
+	endpoint := clustertest.StartProxy(t, term.cluster.GetEndpoints()[0], clustertest.ProxyHooks{BeforeCall: func(string) error {
+		_, err := term.client.Txn(t.Context()).If(isRestored).Then(clientv3.OpPut("/registry/endpointslices/shop/db-1", sliceValue)).Commit()
+		return err
+	}})
+	result := term.executeOnEndpoints([]string{endpoint}, nil, "restore service/db -n shop --revision %d --yes --wait 1ms", revision)
+	require.Equal(t, 1, result.exitCode)
+	require.Contains(t, result.stderr, "kubectl delete endpointslice/db-1")
 }

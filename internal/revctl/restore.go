@@ -342,9 +342,29 @@ func (a *app) verifyRestore(ctx context.Context, plan *kube.Plan, delay time.Dur
 			a.printText(fmt.Sprintf("Modified again: %s by %q: %s\n", name, finding.Change.Manager, formatDetails(nil, finding.Change.Fields)))
 		}
 	}
+	selectorErr := a.verifySelectorRemoval(ctx, plan)
 	if len(report.DeletedAgain) > 0 {
-		return fmt.Errorf("%s did not survive; \"revctl history\" shows when", formatCount(len(report.DeletedAgain), "restored object"))
+		return errors.Join(fmt.Errorf("%s did not survive; \"revctl history\" shows when", formatCount(len(report.DeletedAgain), "restored object")), selectorErr)
 	}
 	a.printText("No restored object was deleted again.\n")
-	return nil
+	return selectorErr
+}
+
+// verifySelectorRemoval fails if ListStaleSelectorObjects has results, and prints the command that corrects each.
+func (a *app) verifySelectorRemoval(ctx context.Context, plan *kube.Plan) error {
+	stale, err := plan.ListStaleSelectorObjects(ctx)
+	if err != nil {
+		return fmt.Errorf("check the Services that lost their selector: %w", err)
+	} else if len(stale) == 0 {
+		return nil
+	}
+	for _, object := range stale {
+		name := formatCommand(listObjectArguments(object.Ref))
+		if object.RestoredRevision == 0 {
+			a.printNote("Created for a removed selector. To delete it: kubectl delete %s", name)
+		} else {
+			a.printNote("Updated for a removed selector. To revert it: revctl restore %s --revision %d", name, object.RestoredRevision)
+		}
+	}
+	return fmt.Errorf("the restore was applied, but a controller then wrote %s for a removed selector; the printed commands remove the selected Pods", formatCount(len(stale), "object"))
 }

@@ -30,4 +30,4 @@ In internal/kube: `TestRestoreThatRemovesSelectorDeletesItsEndpointSlices`, `Tes
 
 If the API server is down during the restore and kube-controller-manager keeps running, the selected Pods can be listed again when the API server returns: 3 of 6 runs, against none of 13 without an outage.
 The probable cause is that the controllers' caches reconnect separately, so one acts on the old Service. No write prevents that, and revctl has exited by then.
-`TestVerifyReportsEndpointSliceCreatedAfterRemovalOfSelector` is the expected failure.
+`TestRestoreDeletesEndpointSliceCreatedAfterRemovalOfSelector` is the expected failure.
