@@ -260,14 +260,14 @@ func (p *Plan) isExpiredBeforeCronJob(ctx context.Context, job *Step, last *batc
 }
 
 // collectExpiredRuns returns the missing steps for the Jobs with isExpiredRun of the CronJobs that an undelete recreates.
-// collectCascade omits them, because they were deleted before their CronJob. It searches only if jobTemplate has a TTL.
+// collectCascade omits them, because they were deleted before their CronJob.
 func (p *Plan) collectExpiredRuns(ctx context.Context, steps []*Step) (runs []*Step, err error) {
 	if !p.request.Undelete || p.request.omitsDependents() {
 		return nil, nil
 	}
 	e, stepsByKey := p.newEvaluation(), indexSteps(steps)
 	owners := slices.DeleteFunc(listDeletedOwners(steps), func(owner *Step) bool {
-		return owner.Ref.Path != pathCronJobs || owner.intactRevision != 0 || convertEntry[batchv1.CronJob](owner.source).Spec.JobTemplate.Spec.TTLSecondsAfterFinished == nil
+		return owner.Ref.Path != pathCronJobs || owner.intactRevision != 0
 	})
 	for _, cronJob := range e.indexAbsentCronJobs(ctx, owners) {
 		jobs, err := p.listEarlierDeletedJobs(ctx, cronJob, stepsByKey)

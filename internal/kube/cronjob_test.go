@@ -368,3 +368,36 @@ func TestRepeatWorkResumesExpiredRunCreatedAfterRevision(t *testing.T) {
 		})
 	}
 }
+
+func TestUndeleteOfCronJobCoversRunWhoseTTLIsNotInTemplate(t *testing.T) {
+	for name, ttlSeconds := range map[string]*int32{"expired": new(int32(0)), "unexpired": new(int32(3600)), "no TTL": nil} {
+		t.Run(name, func(t *testing.T) {
+			f, keys := startFixture(t), client.SelectKey(cronJobKey)
+			_, job, _ := f.putActiveCronJob()
+			job.Spec.TTLSecondsAfterFinished = ttlSeconds
+			(&jobFixture{fixture: f, job: job, key: scheduledJobKey}).failByPodDeletion()
+			f.deletePrefix(scheduledJobKey)
+			f.deletePrefix(cronJobKey)
+			if name != "expired" {
+				require.Equal(t, []string{"create cronjob/billing"}, listDecisions(f.makePlan(keys, undelete)))
+				return
+			}
+			require.Equal(t, []string{"conflict cronjob/billing", "conflict job/billing-1"}, listDecisions(f.makePlan(keys, undelete)))
+			f.requireResumedJob(f.makePlan(keys, kube.Request{Undelete: true, RepeatWork: true}))
+		})
+	}
+}
+
+func TestUndeleteOfCronJobCoversExpiredRunWithOtherName(t *testing.T) {
+	j, _ := startFixture(t).putRunWithTTL()
+	j.deletePrefix(scheduledJobKey)
+	j.job.Name, j.job.UID, j.key = "manual", "uid-manual", "/registry/jobs/shop/manual"
+	j.putStatus(batchv1.JobStatus{})
+	j.failByPodDeletion()
+	j.deletePrefix(j.key)
+	j.deletePrefix(cronJobKey)
+	require.Contains(t, listDecisions(j.makePlan(client.SelectPrefix("/registry/"), undelete)), "conflict job/manual")
+	decisions := listDecisions(j.makePlan(client.SelectKey(cronJobKey), undelete))
+	require.Equal(t, []string{"create cronjob/billing"}, decisions, "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: outside its target, an undelete searches only the Jobs whose names start with that of the CronJob")
+}

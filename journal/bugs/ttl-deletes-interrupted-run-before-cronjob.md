@@ -17,7 +17,7 @@ The history equals that of a run that was stopped on purpose, so the Job and its
 
 ## Cost
 
-Such an undelete needs a flag, also if the run was stopped on purpose. An undelete makes three more requests for each CronJob whose `jobTemplate` has a TTL,
+Such an undelete needs a flag, also if the run was stopped on purpose. An undelete makes three more requests for each CronJob,
 and reads the history of its Jobs with a TTL that were deleted in the preceding 5 minutes.
 
 ## Test
