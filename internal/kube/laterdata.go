@@ -62,6 +62,9 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 	for _, owner := range pending {
 		owner.laterDataOwner, isVisited[owner] = owner, true
 	}
+	// isUnlinked marks the results of listDisplacedDependents and their descendants, which selectDependents cannot reach.
+	var keyUses []*keyUse
+	isUnlinked := map[*Step]bool{}
 	for ; len(pending) > 0 && err == nil; pending = pending[1:] {
 		parent, owner := pending[0], pending[0].laterDataOwner
 		sourceUID, lastUID := getUIDPrefix(parent.sourceUID), getUIDPrefix(parent.lastUID)
@@ -70,6 +73,12 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 		}
 		dependents := slices.Concat(byOwner[sourceUID], byOwner[lastUID])
 		for _, replaced := range slices.Concat(replacedByOwner[sourceUID], replacedByOwner[lastUID]) {
+			if !slices.Contains(dataResources, replaced.step.Ref.Path) {
+				keyUses = append(keyUses, &keyUse{replacedObject: replaced, owner: owner})
+			}
+			if replaced.replacementRevision == 0 {
+				continue
+			}
 			isAvailable := !isVisited[replaced.step] || rejectionCounts[replaced.step] == 1 && replaced.step.source == nil && !replaced.step.isFinal
 			if isAvailable && !slices.Contains(dependents, replaced.step) && e.isDeletedWithOwner(ctx, replaced, owner) {
 				replaced.step.setLastVersion(replaced.lastVersion)
@@ -97,17 +106,63 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 			case step.lastUID != step.sourceUID:
 				owner.laterOwnerUIDs = append(owner.laterOwnerUIDs, step.lastUID)
 			}
+			if isUnlinked[step] = isUnlinked[parent]; isUnlinked[step] && step.source != nil {
+				step.ownerUIDs = append(step.ownerUIDs, owner.sourceUID)
+			}
+		}
+		// These come last, so that they get only the data that no other dependent has taken.
+		if len(pending) == 1 {
+			for _, step := range e.listDisplacedDependents(ctx, keyUses) {
+				isUnlinked[step], pending = true, append(pending, step)
+			}
 		}
 	}
 	return cmp.Or(err, e.err)
 }
 
-// replacedObject is a deleted object whose key held another object at step.deletionRevision.
+// keyUse is a descendant of owner that is not data, and whose key has held several objects.
+type keyUse struct {
+	replacedObject
+	owner    *Step
+	isListed bool
+}
+
+// listDisplacedDependents returns a temporary step for each of uses that its step does not describe, because a descendant of another
+// owner had the same key. Only the newest object counts for each key and owner, and it is returned once.
+func (e *evaluation) listDisplacedDependents(ctx context.Context, uses []*keyUse) (displaced []*Step) {
+	uses = slices.DeleteFunc(slices.Clone(uses), func(use *keyUse) bool {
+		return use.replacementRevision != 0 && !e.isDeletedWithOwner(ctx, use.replacedObject, use.owner)
+	})
+	usesByStep := map[*Step][]*keyUse{}
+	for _, use := range uses {
+		usesByStep[use.step] = append(usesByStep[use.step], use)
+	}
+	for _, use := range uses {
+		uid := use.lastVersion.object.metadata.GetUID()
+		isShared := slices.ContainsFunc(usesByStep[use.step], func(other *keyUse) bool {
+			return other.owner != use.owner && other.lastVersion.object.metadata.GetUID() != uid
+		})
+		hasNewerUse := slices.ContainsFunc(usesByStep[use.step], func(other *keyUse) bool {
+			return other.owner == use.owner && other.deletionRevision > use.deletionRevision
+		})
+		isDescribed := use.step.laterDataOwner == use.owner && use.step.lastUID == uid
+		if use.isListed || !isShared || hasNewerUse || isDescribed || e.getLive(ctx, use.step.Key).satisfiesReference(uid) {
+			continue
+		}
+		step := &Step{Key: use.step.Key, Ref: use.step.Ref, readRevision: use.step.readRevision, deletionRevision: use.deletionRevision, laterDataOwner: use.owner}
+		step.setLastVersion(use.lastVersion)
+		use.isListed, use.owner.laterOwnerUIDs = true, append(use.owner.laterOwnerUIDs, uid)
+		displaced = append(displaced, step)
+	}
+	return displaced
+}
+
+// replacedObject is one of several deleted objects that step.Key has held.
 type replacedObject struct {
 	step             *Step
 	lastVersion      *entry
 	deletionRevision int64
-	// replacementRevision created the next object with that key.
+	// replacementRevision created the next object with that key. It is zero for the last one.
 	replacementRevision int64
 }
 
@@ -134,8 +189,8 @@ func (p *Plan) indexReplacedObjects(ctx context.Context, steps []*Step) (map[typ
 		if !step.hasEarlierDeletion || step.source != nil || step.isFinal || step.lastUID == "" || step.Ref.Path == pathPods {
 			continue
 		}
-		options, isLast := client.ListOptions{MaxRevision: step.deletionRevision - 1, WithValues: true, PageSize: objectPageSize}, false
-		var nextRevision, replacementRevision int64
+		options, isLast := client.ListOptions{MaxRevision: step.deletionRevision - 1, WithValues: true, PageSize: objectPageSize}, true
+		nextRevision, replacementRevision := step.deletionRevision, int64(0)
 		for version, err := range p.store.GetClient(options.MaxRevision).ListVersions(ctx, client.SelectKey(step.Key), options) {
 			if err != nil {
 				return nil, err

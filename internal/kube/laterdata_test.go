@@ -524,23 +524,44 @@ func TestRestoreCoversDataOfDependentWhoseNameAnotherOwnerUsed(t *testing.T) {
 }
 
 func TestRestoreCoversDataOfBothDependentsWithOneName(t *testing.T) {
-	f := startFixture(t)
-	const otherKey, otherSecretKey = "/registry/deployments/shop/other", "/registry/secrets/shop/other"
-	other := &appsv1.Deployment{ObjectMeta: newDependentMetadata("other")}
-	f.putObject(otherKey, other)
-	request := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
-	f.putStatefulSetWithSecret("original")
-	f.deletePrefix(deploymentKey)
-	f.deleteStatefulSetWithSecret()
-	reference := metav1.NewControllerRef(other, appsv1.SchemeGroupVersion.WithKind("Deployment"))
-	f.putObject(statefulSetKey, &appsv1.StatefulSet{ObjectMeta: newDependentMetadata("db", *reference)})
-	f.putObject(otherSecretKey, &corev1.Secret{ObjectMeta: newDependentMetadata("other", statefulSetOwner)})
-	for _, key := range []string{otherKey, statefulSetKey, otherSecretKey} {
-		f.deletePrefix(key)
+	for _, mode := range []string{"second owner listed first", "first owner listed first", "first revoked", "second revoked"} {
+		t.Run(mode, func(t *testing.T) {
+			f := startFixture(t)
+			const otherKey, otherSecretKey = "/registry/deployments/shop/other", "/registry/secrets/shop/other"
+			other := &appsv1.Deployment{ObjectMeta: newDependentMetadata("other")}
+			f.putObject(otherKey, other)
+			request := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
+			expected := []string{"create secret/later", "create deployment/other", "create deployment/web", "create secret/other"}
+			f.putStatefulSetWithSecret("original")
+			if mode == "first revoked" {
+				f.deletePrefix(laterSecretKey)
+				expected = expected[1:]
+			}
+			f.deletePrefix(deploymentKey)
+			f.deleteStatefulSetWithSecret()
+			reference := metav1.NewControllerRef(other, appsv1.SchemeGroupVersion.WithKind("Deployment"))
+			f.putObject(statefulSetKey, &appsv1.StatefulSet{ObjectMeta: newDependentMetadata("db", *reference)})
+			f.putObject(otherSecretKey, &corev1.Secret{ObjectMeta: newDependentMetadata("other", statefulSetOwner)})
+			if mode == "second revoked" {
+				f.deletePrefix(otherSecretKey)
+				expected = expected[:3]
+			}
+			for _, key := range []string{otherKey, statefulSetKey, otherSecretKey} {
+				f.deletePrefix(key)
+			}
+			if mode == "first owner listed first" { // A plan lists the key with the newest change first.
+				f.putObject(deploymentKey, &appsv1.Deployment{ObjectMeta: metav1.ObjectMeta{Namespace: "shop", Name: "web", UID: "replacement"}})
+				f.deletePrefix(deploymentKey)
+			}
+			var plan *kube.Plan
+			for _, prefix := range []string{"/", "/registry/", "/registry/deployments/"} {
+				plan = f.makePlan(client.SelectPrefix(prefix), request)
+				require.ElementsMatch(t, expected, listDecisions(plan), prefix)
+			}
+			require.NoError(t, f.applyPlan(plan))
+			if mode != "first revoked" {
+				require.Empty(t, readObject[*corev1.Secret](f, laterSecretKey).OwnerReferences)
+			}
+		})
 	}
-	decisions := listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request))
-	require.Contains(t, listDecisions(f.makePlan(client.SelectKey(deploymentKey), request)), "create secret/later")
-	require.Contains(t, decisions, "create secret/other")
-	require.NotContains(t, decisions, "create secret/later", "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: one plan searches the dependents of only one newer object for each key")
 }

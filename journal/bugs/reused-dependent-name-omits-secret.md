@@ -8,7 +8,6 @@
 
 **Fix.** Such an object counts only if its key was reused after the owner's deletion began. Accepting every key that was absent at that moment would still lose the Secret if the second Certificate is deleted just before the Database.
 
-**Still open.** If one plan recreates two owners, and the second reused the name after the first one's deletion, the first one's data is omitted. A restore of that owner by name has it.
-No fix was tried: it needs more than one step for a key. `TestRestoreCoversDataOfBothDependentsWithOneName` is an expected failure.
+A plan that recreates both owners needed [another fix](two-owners-of-one-dependent-name-omit-secret.md).
 
 **Test.** `TestRestoreCoversDataOfDependentWhoseNameWasUsedEarlier` and `TestRestoreCoversDataOfDependentWhoseNameAnotherOwnerUsed` in `internal/kube`.
