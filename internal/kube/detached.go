@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
+	"k8s.io/apimachinery/pkg/types"
 
 	"github.com/voskar-cloud/revstore/client"
 )
@@ -36,6 +37,43 @@ func (p *Plan) readDetachedOwners(ctx context.Context, steps []*Step) error {
 		e.addAncestorUIDs(ctx, step, versions[index], revisions[index])
 	}
 	return e.err
+}
+
+// readReplacedDetachedData applies readDetachedOwners and readDeletedData to ownerless, a result of indexReplacedObjects.
+// It changes only the steps to which no other object of their key has given a source.
+func (e *evaluation) readReplacedDetachedData(ctx context.Context, absentOwners []*Step, ownerless []replacedObject) error {
+	ownerless = slices.DeleteFunc(ownerless, func(replaced replacedObject) bool { return replaced.step.source != nil || replaced.step.isFinal })
+	candidates := make([]*Step, len(ownerless))
+	for index, replaced := range ownerless {
+		data := *replaced.step
+		data.deletionRevision, data.isDeletedByRestore, data.ownerUIDs = replaced.deletionRevision, replaced.isDeletedByRestore, nil
+		data.setLastVersion(replaced.lastVersion)
+		candidates[index] = &data
+	}
+	if err := e.readDetachedOwners(ctx, candidates); err != nil {
+		return err
+	}
+	ownersByUID := map[types.UID]*Step{}
+	for _, owner := range absentOwners {
+		ownersByUID[getUIDPrefix(owner.sourceUID)] = owner
+	}
+	for index, data := range candidates {
+		step := ownerless[index].step
+		for _, uid := range data.ownerUIDs {
+			owner := ownersByUID[getUIDPrefix(uid)]
+			if step.source != nil || !owner.needsLaterData(step.Ref) {
+				continue
+			}
+			if err := e.readDeletedData(ctx, data, owner, owner); err != nil {
+				return err
+			}
+			if data.source != nil {
+				data.deletionRevision, data.isDeletedByRestore, data.laterDataOwner = step.deletionRevision, step.isDeletedByRestore, owner
+				*step = *data
+			}
+		}
+	}
+	return nil
 }
 
 // selectIndirectDeletions returns the ownerless data among steps that was deleted by a restore, or while its Namespace was terminating.

@@ -109,16 +109,77 @@ func TestRepeatedRewindOmitsRevokedOrUnrelatedSecret(t *testing.T) {
 	}
 }
 
-func TestRepeatedRewindCoversDetachedSecretWhoseNameWasReused(t *testing.T) {
-	f := startFixture(t)
-	request := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
-	f.deleteDeploymentWithSecret()
-	f.pruneToRevision(f.recreateDetachedSecret(deploymentKey, request))
-	f.putObject(laterSecretKey, &corev1.Secret{ObjectMeta: metav1.ObjectMeta{Name: "later", Namespace: "shop", UID: "replacement"}})
+// reuseSecretName creates and deletes an unrelated object under laterSecretKey.
+func (f *fixture) reuseSecretName() {
+	f.putObject(laterSecretKey, &corev1.Secret{ObjectMeta: metav1.ObjectMeta{Name: "later", Namespace: "shop", UID: "unrelated"}})
 	f.deletePrefix(laterSecretKey)
-	decisions := listDecisions(f.makePlan(client.SelectKey(deploymentKey), request))
+}
+
+func TestRepeatedRewindCoversDetachedSecretWhoseNameWasReused(t *testing.T) {
+	for _, mode := range []string{"undo", "namespace", "backup"} {
+		t.Run(mode, func(t *testing.T) {
+			f := startFixture(t)
+			var request kube.Request
+			if mode == "backup" {
+				request.Revision = f.putDeploymentWithBackup()
+			} else {
+				request.Revision = f.putObject(deploymentKey, newDeployment("web:1", 1))
+			}
+			f.deleteDeploymentWithSecret()
+			undoRevision := f.recreateDetachedSecret(deploymentKey, request)
+			expectedRevision := f.putValue(laterSecretKey, f.getValue(laterSecretKey))
+			if mode == "namespace" {
+				f.deleteNamespaceInOrder(laterSecretKey, deploymentKey)
+				f.putObject(namespaceKey, newNamespace())
+			} else {
+				f.pruneToRevision(undoRevision)
+			}
+			f.reuseSecretName()
+			f.requireRecreatedSecret(expectedRevision, request)
+		})
+	}
+}
+
+func TestRepeatedRewindOmitsRevokedSecretWhoseNameWasReused(t *testing.T) {
+	for name, revokeSecret := range map[string]func(f *fixture, undoRevision int64){
+		"deleted after the owner": func(f *fixture, _ int64) {
+			f.deletePrefix(deploymentKey)
+			f.deletePrefix(laterSecretKey)
+		},
+		"pruned before the owner": func(f *fixture, undoRevision int64) {
+			f.restoreKey(laterSecretKey, kube.Request{Revision: undoRevision, Prune: true})
+			f.deletePrefix(deploymentKey)
+		},
+		"undeleted after the undo and deleted": func(f *fixture, undoRevision int64) {
+			f.pruneToRevision(undoRevision)
+			f.restoreKey(laterSecretKey, undelete)
+			f.deletePrefix(laterSecretKey)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			request := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
+			f.deleteDeploymentWithSecret()
+			revokeSecret(f, f.recreateDetachedSecret(deploymentKey, request))
+			for range 2 {
+				for _, keys := range []client.Keys{client.SelectKey(deploymentKey), client.SelectPrefix("/registry/")} {
+					require.Equal(t, []string{"create deployment/web"}, listDecisions(f.makePlan(keys, request)))
+				}
+				f.reuseSecretName()
+			}
+		})
+	}
+}
+
+func TestRepeatedUndeleteCoversDetachedSecretWhoseNameWasReused(t *testing.T) {
+	f := startFixture(t)
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	f.deleteDeploymentWithSecret()
+	f.pruneToRevision(f.recreateDetachedSecret(deploymentKey, undelete))
+	f.reuseSecretName()
+	decisions := listDecisions(f.makePlan(client.SelectKey(deploymentKey), undelete))
 	require.Equal(t, []string{"create deployment/web"}, decisions, "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: former owners are read only for the last object of a key")
+	t.Skip("expected failure: an undelete reads former owners only for the last object of a key")
 }
 
 func TestRepeatedRewindCoversDetachedSecretAfterOwnedVersionExpired(t *testing.T) {

@@ -53,7 +53,8 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 	for _, read := range liveReads {
 		e.live[read.Key] = read.live
 	}
-	replacedByOwner, err := p.indexReplacedObjects(ctx, steps)
+	absentOwners := slices.Clone(pending)
+	replacedByOwner, ownerless, err := p.indexReplacedObjects(ctx, steps)
 	if err == nil {
 		err = e.readUndecodableData(ctx, pending, steps)
 	}
@@ -117,6 +118,9 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 			}
 		}
 	}
+	if err == nil {
+		err = e.readReplacedDetachedData(ctx, absentOwners, ownerless)
+	}
 	return cmp.Or(err, e.err)
 }
 
@@ -164,6 +168,7 @@ type replacedObject struct {
 	deletionRevision int64
 	// replacementRevision created the next object with that key. It is zero for the last one.
 	replacementRevision int64
+	isDeletedByRestore  bool
 }
 
 // isDeletedWithOwner reports whether the deletion of replaced began after that of owner or of the Namespace of owner.
@@ -182,32 +187,42 @@ func (e *evaluation) isDeletedWithOwner(ctx context.Context, replaced replacedOb
 }
 
 // indexReplacedObjects returns the replaced objects of the steps without a source, newest first for each key, under
-// getUIDPrefix of their owners.
-func (p *Plan) indexReplacedObjects(ctx context.Context, steps []*Step) (map[types.UID][]replacedObject, error) {
-	byOwner := map[types.UID][]replacedObject{}
+// getUIDPrefix of their owners. ownerless holds those without owners that were replaced, and never recreated afterwards.
+func (p *Plan) indexReplacedObjects(ctx context.Context, steps []*Step) (byOwner map[types.UID][]replacedObject, ownerless []replacedObject, err error) {
+	byOwner = map[types.UID][]replacedObject{}
 	for _, step := range steps {
 		if !step.hasEarlierDeletion || step.source != nil || step.isFinal || step.lastUID == "" || step.Ref.Path == pathPods {
 			continue
 		}
 		options, isLast := client.ListOptions{MaxRevision: step.deletionRevision - 1, WithValues: true, PageSize: objectPageSize}, true
 		nextRevision, replacementRevision := step.deletionRevision, int64(0)
+		isDeletedByRestore, laterUIDs := false, map[types.UID]bool{}
 		for version, err := range p.store.GetClient(options.MaxRevision).ListVersions(ctx, client.SelectKey(step.Key), options) {
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			if version.GetRevision() <= step.readRevision {
 				break
 			}
 			if isLast {
 				last := p.store.newVersionEntry(ctx, version)
+				replaced := replacedObject{step, last, nextRevision, replacementRevision, isDeletedByRestore}
 				for _, owner := range last.listOwners() {
-					byOwner[getUIDPrefix(owner.UID)] = append(byOwner[getUIDPrefix(owner.UID)], replacedObject{step, last, nextRevision, replacementRevision})
+					byOwner[getUIDPrefix(owner.UID)] = append(byOwner[getUIDPrefix(owner.UID)], replaced)
+				}
+				if last.object != nil {
+					uid := getUIDPrefix(last.object.metadata.GetUID())
+					if replacementRevision != 0 && len(last.listOwners()) == 0 && !laterUIDs[uid] {
+						ownerless = append(ownerless, replaced)
+					}
+					laterUIDs[uid] = true
 				}
 			}
+			isDeletedByRestore = version.GetRestoredFrom() != 0
 			isLast, nextRevision, replacementRevision = isDeletion(version), version.GetRevision(), nextRevision
 		}
 	}
-	return byOwner, nil
+	return byOwner, ownerless, nil
 }
 
 // listAbsentOwners returns those of owners that have a decodable source and no live version.

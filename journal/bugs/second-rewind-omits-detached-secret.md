@@ -9,7 +9,7 @@
 **Fix.** For ownerless data that a restore created, and that a restore or its Namespace deleted, `readDetachedOwners` takes the owners of the version before that creation, and their ancestors.
 A direct deletion does not count, because it may be a revocation. The cost is one history request for each ownerless Secret, ConfigMap, claim or volume outside the target that was deleted in one of those two ways.
 
-**Still open.** The data is omitted if its last owned version has left the window, or if another object has used its name since. No fix was tried for the latter, which would change the choice among the objects of one key.
-`TestRepeatedRewindCoversDetachedSecretAfterOwnedVersionExpired` and `TestRepeatedRewindCoversDetachedSecretWhoseNameWasReused` are expected failures.
+**Still open.** The data is omitted if its last owned version has left the window. No retained version then names its owner, so it cannot be told from unrelated data that the same restore recreated.
+`TestRepeatedRewindCoversDetachedSecretAfterOwnedVersionExpired` is an expected failure. A [reused name](reused-name-omits-detached-secret.md) is a separate bug.
 
 **Test.** `TestRepeatedRewindCoversDetachedSecret` in `internal/kube`. `TestRepeatedRewindOmitsRevokedOrUnrelatedSecret` covers the data that must stay deleted.
