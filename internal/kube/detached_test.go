@@ -193,3 +193,20 @@ func TestRepeatedRewindCoversDetachedSecretAfterOwnedVersionExpired(t *testing.T
 	require.Equal(t, []string{"create deployment/web"}, decisions, "the expected failure did not occur: remove the skip, and the known issue")
 	t.Skip("expected failure: no retained version of the Secret names its owner")
 }
+
+// The retained versions of this Secret are those of TestRepeatedRewindCoversDetachedSecretAfterOwnedVersionExpired:
+// an ownerless creation by a restore, and a deletion by its undo.
+func TestRepeatedRewindOmitsUnrelatedSecretAfterFirstVersionExpired(t *testing.T) {
+	f := startFixture(t)
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	f.putObject(laterSecretKey, &corev1.Secret{ObjectMeta: newDependentMetadata("later")})
+	f.deletePrefix(deploymentKey)
+	f.deletePrefix(laterSecretKey)
+	undoRevision := f.putValue("unrelated", "")
+	plan := f.makePlan(client.SelectPrefix("/registry/"), undelete)
+	require.Equal(t, []string{"create secret/later", "create deployment/web"}, listDecisions(plan))
+	require.NoError(t, f.applyPlan(plan))
+	f.pruneToRevision(undoRevision)
+	f.purgeHistory(undoRevision)
+	require.Equal(t, []string{"create deployment/web"}, listDecisions(f.makePlan(client.SelectKey(deploymentKey), undelete)))
+}

@@ -12,4 +12,8 @@ A direct deletion does not count, because it may be a revocation. The cost is on
 **Still open.** The data is omitted if its last owned version has left the window. No retained version then names its owner, so it cannot be told from unrelated data that the same restore recreated.
 `TestRepeatedRewindCoversDetachedSecretAfterOwnedVersionExpired` is an expected failure. A [reused name](reused-name-omits-detached-secret.md) is a separate bug.
 
+**Failed attempt.** A prototype reported a conflict for ownerless data whose oldest retained version is a creation by a restore, and that was deleted indirectly after the owner.
+It reported the omitted Secret, and equally one that never had an owner, so a plain undelete of a Deployment needed `--exclude`. `TestRepeatedRewindOmitsUnrelatedSecretAfterFirstVersionExpired` shows that.
+It also cannot apply once that creation has left the window. A fix must store the former owners in the recreated object.
+
 **Test.** `TestRepeatedRewindCoversDetachedSecret` in `internal/kube`. `TestRepeatedRewindOmitsRevokedOrUnrelatedSecret` covers the data that must stay deleted.
