@@ -73,7 +73,7 @@ func (t *Transport) checkTentativeID(handshake Handshake) error {
 	if handshake.TentativeIndex == 0 || t.configuredIndex < handshake.TentativeIndex || !isConfigured || slices.ContainsFunc(urls, isAnnounced) {
 		return nil
 	}
-	return fmt.Errorf(`a member without data at %.150q took id %x, whose peer URL is %.150q; if it has moved, run "etcdctl member update"`,
+	return fmt.Errorf("a member without data at %.150q took id %x, whose peer URL is %.150q; check --initial-advertise-peer-urls",
 		strings.Join(handshake.SenderURLs, ","), handshake.SenderID, strings.Join(urls, ","))
 }
 

@@ -271,7 +271,7 @@ func TestTentativeIDIsAcceptedOnlyAtItsPeerURL(t *testing.T) {
 	}
 	second.ServeHTTP(recorder, request)
 	require.Equal(t, http.StatusConflict, recorder.Code)
-	require.Contains(t, recorder.Body.String(), "etcdctl member update")
+	require.Contains(t, recorder.Body.String(), "--initial-advertise-peer-urls")
 
 	second.SetPeers(map[uint64][]string{1: {"not a URL"}}, 9)
 	sendWhenConnected(t, first, 2, []byte("stale receiver"))
