@@ -60,9 +60,6 @@ func (s *service) routeUnary(ctx context.Context, method string, request any, ha
 			return response, err
 		}
 	}
-	if isScanRequest(request) {
-		return s.forwardScan(ctx, method, request)
-	}
 	return s.forwardInOrder(ctx, method, request)
 }
 

@@ -34,7 +34,6 @@ type service struct {
 	// excessWatchCount counts the attempts to watch beyond unconditionalStreamCount.
 	excessWatchCount atomic.Int64
 	etcdRevisions    etcdRevisions
-	clientScans      clientScanLimiter
 }
 
 func newService(config Config) *service {

@@ -13,7 +13,6 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
-	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -23,9 +22,6 @@ const (
 	txnFramingBytes = 24
 	// minUnsentBytes is the lowest limit on the commands that wait for a congested connection.
 	minUnsentBytes = 4 << 20
-	// A full queue has a reserve of 1/unsentReserveDivisor of its limit. A client may use it while its own unsent commands
-	// are below the same fraction of the free reserve.
-	unsentReserveDivisor = 4
 	// maxSentTxnCount bounds the transactions that wait for their result. Further ones stay in the queue, from which a
 	// cancellation can still remove them, instead of moving into the flow control window.
 	maxSentTxnCount = 1024
@@ -43,14 +39,9 @@ type txnStream struct {
 	// wake is nil until the first transaction.
 	wake   chan struct{}
 	lastID uint64
-	// unsent is in ascending order of queuePosition.endOffset, and then of ids.
+	// unsent is in ascending order of ids.
 	unsent      []*deltapb.Txn
 	unsentBytes int
-	// positions has the id of each element of unsent, and clients has the clients of those.
-	positions map[uint64]queuePosition
-	clients   map[*admission.Client]clientBacklog
-	// sentOffset is the endOffset of the last sent transaction.
-	sentOffset int64
 	// canceledIDs are sent transactions whose cancellation is not sent yet.
 	canceledIDs []uint64
 	// pending has the sent and the unsent transactions. It is nil after the stream has ended.
@@ -58,19 +49,6 @@ type txnStream struct {
 	// largeResultTime is when resultBytes last exceeded largeResultBytes, and was reset.
 	largeResultTime time.Time
 	resultBytes     int
-}
-
-// queuePosition orders the unsent transactions by self-clocked fair queueing: endOffset is the size of the transaction
-// plus the higher of sentOffset and the endOffset of its client's previous one.
-type queuePosition struct {
-	client    *admission.Client
-	endOffset int64
-}
-
-// clientBacklog has one client's part of txnStream.unsentBytes, and the endOffset of its last transaction.
-type clientBacklog struct {
-	unsentBytes int
-	endOffset   int64
 }
 
 type txnResult struct {
@@ -85,7 +63,7 @@ func (l *Link) ExecuteTxn(callerCtx context.Context, command []byte) (response [
 	defer cancel()
 	results, startTime := make(chan txnResult, 1), time.Now()
 	err = l.runCall(ctx, false, func(session *Session) error {
-		id, err := session.txns.addTxn(session, admission.GetClient(ctx), command, results)
+		id, err := session.txns.addTxn(session, command, results)
 		if err != nil {
 			return err
 		}
@@ -126,11 +104,10 @@ func (s *Session) mayBeBehindLargeResults(id uint64, startTime time.Time) bool {
 	mayProxyWait := state.GetHopCount() > 0 && state.GetLeaderId() != 0 && time.Since(startTime) < maxLinkDelay && s.liveness.lateProbeCount.Load() == 0
 	txns.mutex.Lock()
 	defer txns.mutex.Unlock()
-	_, isUnsent := txns.positions[id]
-	return !isUnsent && (mayProxyWait || time.Since(txns.largeResultTime) < txnTimeout)
+	return (len(txns.unsent) == 0 || id < txns.unsent[0].Id) && (mayProxyWait || time.Since(txns.largeResultTime) < txnTimeout)
 }
 
-func (s *txnStream) addTxn(session *Session, client *admission.Client, command []byte, results chan<- txnResult) (id uint64, err error) {
+func (s *txnStream) addTxn(session *Session, command []byte, results chan<- txnResult) (id uint64, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
@@ -139,63 +116,24 @@ func (s *txnStream) addTxn(session *Session, client *admission.Client, command [
 		go s.runStream(session)
 	case s.pending == nil:
 		return 0, status.ErrWriteNotSent
-	case s.isQueueFull(client):
+	case s.unsentBytes >= s.maxUnsentBytes:
 		return 0, rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	s.lastID++
-	s.insertUnsentTxn(client, &deltapb.Txn{Id: s.lastID, Command: command})
+	s.unsent, s.unsentBytes = append(s.unsent, &deltapb.Txn{Id: s.lastID, Command: command}), s.unsentBytes+len(command)
 	s.pending[s.lastID] = results
 	s.wakeSender()
 	return s.lastID, nil
-}
-
-// isQueueFull reports whether a command of client must be refused. It requires s.mutex.
-func (s *txnStream) isQueueFull(client *admission.Client) bool {
-	freeReserveBytes := s.maxUnsentBytes + s.maxUnsentBytes/unsentReserveDivisor - s.unsentBytes
-	return s.unsentBytes >= s.maxUnsentBytes && s.clients[client].unsentBytes*unsentReserveDivisor >= freeReserveBytes
-}
-
-// insertUnsentTxn requires s.mutex.
-func (s *txnStream) insertUnsentTxn(client *admission.Client, txn *deltapb.Txn) {
-	if s.positions == nil {
-		s.positions, s.clients = map[uint64]queuePosition{}, map[*admission.Client]clientBacklog{}
-	}
-	backlog := s.clients[client]
-	backlog.unsentBytes += len(txn.Command)
-	backlog.endOffset = max(backlog.endOffset, s.sentOffset) + int64(len(txn.Command)+txnFramingBytes)
-	s.clients[client], s.positions[txn.Id] = backlog, queuePosition{client, backlog.endOffset}
-	s.unsent, s.unsentBytes = slices.Insert(s.unsent, s.findUnsentIndex(txn.Id), txn), s.unsentBytes+len(txn.Command)
-}
-
-// findUnsentIndex returns the index in s.unsent for an id of s.positions. It requires s.mutex.
-func (s *txnStream) findUnsentIndex(id uint64) int {
-	index, _ := slices.BinarySearchFunc(s.unsent, s.positions[id].endOffset, func(txn *deltapb.Txn, endOffset int64) int {
-		return cmp.Or(cmp.Compare(s.positions[txn.Id].endOffset, endOffset), cmp.Compare(txn.Id, id))
-	})
-	return index
-}
-
-// releaseUnsentBytes must precede the removal of txn from s.unsent. It requires s.mutex.
-func (s *txnStream) releaseUnsentBytes(txn *deltapb.Txn) {
-	client := s.positions[txn.Id].client
-	delete(s.positions, txn.Id)
-	backlog := s.clients[client]
-	backlog.unsentBytes -= len(txn.Command)
-	s.clients[client], s.unsentBytes = backlog, s.unsentBytes-len(txn.Command)
-	if backlog.unsentBytes == 0 {
-		delete(s.clients, client)
-	}
 }
 
 // cancelTxn leaves a sent transaction pending, so that it counts toward maxSentTxnCount until its result arrives.
 func (s *txnStream) cancelTxn(id uint64) (wasUnsent bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	_, wasUnsent = s.positions[id]
+	index, wasUnsent := slices.BinarySearchFunc(s.unsent, id, func(txn *deltapb.Txn, id uint64) int { return cmp.Compare(txn.Id, id) })
 	_, isPending := s.pending[id]
 	if wasUnsent {
-		index := s.findUnsentIndex(id)
-		s.releaseUnsentBytes(s.unsent[index])
+		s.unsentBytes -= len(s.unsent[index].Command)
 		s.unsent = slices.Delete(s.unsent, index, index+1)
 		delete(s.pending, id)
 	} else if isPending {
@@ -245,12 +183,10 @@ func (s *txnStream) takeBatch() *deltapb.ExecuteTxnsRequest {
 	maxCount := min(len(s.unsent), maxSentTxnCount-(len(s.pending)-len(s.unsent)))
 	for ; txnCount < maxCount && sizeBytes+txnCount*txnFramingBytes < maxBatchBytes; txnCount++ {
 		sizeBytes += len(s.unsent[txnCount].Command)
-		s.sentOffset = s.positions[s.unsent[txnCount].Id].endOffset
-		s.releaseUnsentBytes(s.unsent[txnCount])
 	}
 	batch := &deltapb.ExecuteTxnsRequest{Txns: slices.Clone(s.unsent[:txnCount]), CanceledIds: s.canceledIDs}
 	s.canceledIDs = nil
-	s.unsent = slices.Delete(s.unsent, 0, txnCount)
+	s.unsent, s.unsentBytes = slices.Delete(s.unsent, 0, txnCount), s.unsentBytes-sizeBytes
 	return batch
 }
 
@@ -282,7 +218,7 @@ func (s *txnStream) failPending(streamErr error) {
 		s.finishTxn(id, txnResult{err: streamErr})
 	}
 	close(s.wake)
-	s.unsent, s.pending, s.positions, s.clients = nil, nil, nil, nil
+	s.unsent, s.pending = nil, nil
 }
 
 // finishTxn requires s.mutex.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -127,9 +128,9 @@ func TestSentTxnTimesOutIfProxyStopsAnsweringDuringBarrier(t *testing.T) {
 	}
 }
 
-// runWithFullQueue passes test a txnStream without a sender, whose queue one client has filled. isAccepted calls
+// runWithFullQueue runs test on a txnStream without a sender, whose queue one client has filled. isAccepted calls
 // ExecuteTxn for a new client.
-func runWithFullQueue(t *testing.T, test func(t *testing.T, txns *txnStream, isAccepted func(commandBytes int) bool)) {
+func runWithFullQueue(t *testing.T, test func(t *testing.T, isAccepted func(commandBytes int) bool)) {
 	synctest.Test(t, func(t *testing.T) {
 		link, session := NewLink(Config{}), &Session{Context: t.Context()}
 		session.txns = txnStream{maxUnsentBytes: minUnsentBytes, wake: make(chan struct{}, 1), pending: map[uint64]chan<- txnResult{}}
@@ -153,45 +154,28 @@ func runWithFullQueue(t *testing.T, test func(t *testing.T, txns *txnStream, isA
 			require.True(t, isAccepted(client, maxBatchBytes))
 		}
 		require.False(t, isAccepted(client, 1))
-		test(t, &session.txns, func(commandBytes int) bool { return isAccepted(admission.NewClient(), commandBytes) })
+		test(t, func(commandBytes int) bool { return isAccepted(admission.NewClient(), commandBytes) })
 	})
 }
 
-func TestFullQueueHasBoundedReserveForOtherClients(t *testing.T) {
-	var stream *txnStream
-	runWithFullQueue(t, func(t *testing.T, txns *txnStream, isAccepted func(int) bool) {
-		for range minUnsentBytes / unsentReserveDivisor / maxBatchBytes {
-			require.True(t, isAccepted(maxBatchBytes))
+func TestFullQueueAcceptsWriteOfAnotherClient(t *testing.T) {
+	runWithFullQueue(t, func(t *testing.T, isAccepted func(int) bool) {
+		require.False(t, isAccepted(1), "the expected failure did not occur: remove the skip, and the known issue")
+	})
+	t.Skip("expected failure: one client can fill the queue that all writes of a proxy share")
+}
+
+func TestScansOfOneClientLeaveCallSlotsForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link, ctx := NewLink(Config{}), admission.WithClient(t.Context(), admission.NewClient())
+		request := &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b"), Limit: 1, SortTarget: pb.RangeRequest_VALUE}
+		for range maxForwardedCallCount {
+			go func() { _, _ = link.ForwardUnary(ctx, pb.KV_Range_FullMethodName, request, true, 1<<10) }()
 		}
-		require.False(t, isAccepted(1))
-		txns.takeBatch()
-		stream = txns
+		synctest.Wait()
+		otherContext, cancel := context.WithTimeout(admission.WithClient(t.Context(), admission.NewClient()), time.Millisecond)
+		defer cancel()
+		require.Error(t, link.acquireCallSlot(otherContext), "the expected failure did not occur: remove the skip, and the known issue")
 	})
-	// The end of the context has canceled the commands outside the batch.
-	require.Zero(t, stream.unsentBytes)
-	require.Empty(t, stream.positions)
-	require.Empty(t, stream.clients)
-}
-
-func TestWriteOfAnotherClientBypassesFullQueue(t *testing.T) {
-	runWithFullQueue(t, func(t *testing.T, txns *txnStream, isAccepted func(int) bool) {
-		require.True(t, isAccepted(1))
-		require.Equal(t, txns.lastID, txns.takeBatch().Txns[0].Id)
-	})
-}
-
-func TestNewClientsDoNotStarveOrReorderQueuedWrites(t *testing.T) {
-	runWithFullQueue(t, func(t *testing.T, txns *txnStream, isAccepted func(int) bool) {
-		lastID, expectedID := txns.lastID, uint64(1)
-		require.True(t, isAccepted(maxBatchBytes-1))
-		for range 3 * lastID {
-			if id := txns.takeBatch().Txns[0].Id; id <= lastID {
-				require.Equal(t, expectedID, id)
-				expectedID++
-			} else {
-				require.True(t, isAccepted(maxBatchBytes-1))
-			}
-		}
-		require.Equal(t, lastID+1, expectedID)
-	})
+	t.Skip("expected failure: the expensive calls of one client take every slot, and the member serves them in arrival order")
 }

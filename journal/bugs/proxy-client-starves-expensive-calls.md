@@ -1,15 +1,13 @@
-# One client of a proxy starved another's expensive calls
+# Open: one client of a proxy starved another's expensive calls
 
 **Found by** an independent model tester (area: clients and connectors).
 
-**How it showed.** Beside 1,000 concurrent transactions that compare 50,000 keys, another client's deletion of an empty prefix took 18 s, or over 30 s on a busy host. Beside 1,000 sorts, a list of 10,000 keys took 28 s. They now take at most 0.5 s and 2.7 s.
+**How it showed.** Beside 1,000 concurrent transactions that compare 50,000 keys, another client's deletion of an empty prefix took 18 s, or over 30 s on a busy host. Beside 1,000 sorts, a list of 10,000 keys took 28 s.
 
 **Cause.** One client could hold all 512 slots for forwarded calls. The member sees one client, so the other call waited behind 511 expensive ones.
 
-**Fix.** A proxy forwards at most 16 calls of one client that can load a whole range for a small response: sorted or filtered ranges, comparisons and deletions of a range, and writes of at least that cost. That is as many writes of a range as a member admits to its log. The others wait in the proxy, and expire like those that wait for memory if no leader is reachable. Naming each client to the member would have changed the protocol, and would not help with released members.
+**Attempt (`ed739a4`).** A proxy forwards at most 16 calls of one client that can load a whole range for a small response: sorted or filtered ranges, comparisons and deletions of a range, and writes of at least that cost. That is as many writes of a range as a member admits to its log. The others wait in the proxy, and expire like those that wait for memory if no leader is reachable. Naming each client to the member would have changed the protocol, and would not help with released members.
 
-**Cost.** One connection completes at most 16 such calls per round trip. That includes etcd's locks and elections, which sort a range.
+**Why it was undone.** Those calls then took 0.5 s and 2.7 s, but a proxy cannot tell a large range from a small one. An independent model tester (proxies) showed that uncontended locks took 1.1 s instead of 73 ms on a link of 50 ms, and that 30% of them exceeded 5 s behind a second proxy. Without a quorum, default reads also took the slots of serializable ones. Exemptions cured both, but waiters, elections and small prefix deletions stayed throttled. Those are ordinary use, and the flood is not.
 
-**Limits.** A call still waits for up to 16 of each other client. A downstream proxy counts as one client.
-
-**Test.** `TestProxyLimitsForwardedScansOfEachClient` in `internal/api`.
+**Test.** `TestScansOfOneClientLeaveCallSlotsForOthers` is the expected failure.
