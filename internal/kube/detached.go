@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
@@ -78,11 +79,18 @@ func (e *evaluation) readReplacedDetachedData(ctx context.Context, absentOwners 
 
 // selectIndirectDeletions returns the ownerless data among steps that was deleted by a restore, or while its Namespace was terminating.
 func (p *Plan) selectIndirectDeletions(ctx context.Context, steps []*Step) ([]*Step, error) {
+	redeletedKeys, err := p.store.listRedeletedKeys(ctx, steps)
+	if err != nil {
+		return nil, err
+	}
 	reads, readsByNamespace := map[*Step]*Step{}, map[string][]*Step{}
 	for _, step := range steps {
 		// listChanges does not know the revision of a deletion that it derives from a backup.
 		hasDeletionRevision := step.deletionRevision != 0 && step.deletionRevision != p.store.backupRevision+1
 		if !hasDeletionRevision || step.lastUID == "" || len(step.ownerUIDs) > 0 || step.isFinal || !slices.Contains(dataResources, step.Ref.Path) {
+			continue
+		}
+		if step.deletionRevision > p.store.backupRevision && !redeletedKeys[step.Key] {
 			continue
 		}
 		reads[step] = &Step{readRevision: step.deletionRevision - 1}
@@ -134,13 +142,61 @@ func (e *evaluation) addAncestorUIDs(ctx context.Context, step *Step, version *e
 		if reference.Kind == "Pod" || slices.Contains(step.ownerUIDs, reference.UID) || e.err != nil {
 			continue
 		}
+		key := e.findOwnerKey(ctx, step.Ref, reference)
+		if e.wasOwnerIntact(ctx, step.Ref, key, reference.UID, maxRevision) {
+			continue
+		}
 		step.ownerUIDs = append(step.ownerUIDs, reference.UID)
-		owner, err := e.store.findLastVersion(ctx, e.findOwnerKey(ctx, step.Ref, reference), maxRevision, func(object *Object) bool {
+		owner, err := e.store.findLastVersion(ctx, key, maxRevision, func(object *Object) bool {
 			return object.metadata.GetUID() == reference.UID
 		})
 		if !errors.Is(err, rpctypes.ErrCompacted) {
 			e.err = cmp.Or(e.err, err)
 		}
+		uidCount := len(step.ownerUIDs)
 		e.addAncestorUIDs(ctx, step, owner, maxRevision)
+		// An owner that is never restored would link step to the intact ancestors that were just omitted.
+		if owner != nil && len(step.ownerUIDs) == uidCount && findExclusion(e.store.IdentifyKey(key, owner.object), owner.object) != "" {
+			step.ownerUIDs = step.ownerUIDs[:uidCount-1]
+		}
 	}
+}
+
+// wasOwnerIntact reports whether, at revision, the deletion of neither the owner with key and uid nor the Namespace of data had begun.
+func (e *evaluation) wasOwnerIntact(ctx context.Context, data Ref, key string, uid types.UID, revision int64) bool {
+	owner, err := e.store.readRetainedVersion(ctx, key, revision)
+	isIntact := owner.getObject() != nil && owner.object.metadata.GetUID() == uid && !owner.isTerminating()
+	if isIntact && data.Namespace != "" {
+		var namespace *entry
+		namespace, err = e.store.readRetainedVersion(ctx, GetNamespaceRef(data.Prefix, data.Namespace).GetKey(), revision)
+		isIntact = !namespace.isTerminating()
+	}
+	e.err = cmp.Or(e.err, err)
+	return isIntact
+}
+
+// listRedeletedKeys returns a superset of the keys of the data among steps that have several deletions in the cluster's window.
+func (s *Store) listRedeletedKeys(ctx context.Context, steps []*Step) (map[string]bool, error) {
+	prefixes, redeletedKeys := map[string]string{}, map[string]bool{}
+	for _, step := range steps {
+		if step.deletionRevision != 0 && len(step.ownerUIDs) == 0 && slices.Contains(dataResources, step.Ref.Path) {
+			prefix := cmp.Or(prefixes[step.Ref.Path], step.Key)
+			for !strings.HasPrefix(step.Key, prefix) {
+				prefix = prefix[:len(prefix)-1]
+			}
+			prefixes[step.Ref.Path] = prefix
+		}
+	}
+	for _, prefix := range prefixes {
+		for version, err := range s.client.ListVersions(ctx, client.SelectPrefix(prefix), client.ListOptions{DeletionsOnly: true, PageSize: versionPageSize}) {
+			if errors.Is(err, rpctypes.ErrCompacted) {
+				break
+			} else if err != nil {
+				return nil, err
+			}
+			_, isListed := redeletedKeys[string(version.GetKey())]
+			redeletedKeys[string(version.GetKey())] = isListed
+		}
+	}
+	return redeletedKeys, nil
 }

@@ -1,12 +1,18 @@
 package kube_test
 
 import (
+	"context"
+	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
+	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
 )
@@ -209,4 +215,46 @@ func TestRepeatedRewindOmitsUnrelatedSecretAfterFirstVersionExpired(t *testing.T
 	f.pruneToRevision(undoRevision)
 	f.purgeHistory(undoRevision)
 	require.Equal(t, []string{"create deployment/web"}, listDecisions(f.makePlan(client.SelectKey(deploymentKey), undelete)))
+}
+
+func TestUndoneUndeleteLeavesRevokedSecretDeleted(t *testing.T) {
+	f := startFixture(t)
+	restore := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
+	f.putObject(laterSecretKey, &corev1.Secret{ObjectMeta: newDependentMetadata("later", deploymentOwner)})
+	f.deletePrefix(laterSecretKey)
+	f.deletePrefix(deploymentKey)
+	undoRevision := f.putValue("unrelated", "")
+	plan := f.makePlan(client.SelectPrefix("/registry/"), undelete)
+	require.Contains(t, listDecisions(plan), "create secret/later")
+	require.NoError(t, f.applyPlan(plan))
+	f.pruneToRevision(undoRevision)
+	for _, request := range []kube.Request{restore, undelete} {
+		require.Equal(t, []string{"create deployment/web"}, listDecisions(f.makePlan(client.SelectKey(deploymentKey), request)))
+	}
+}
+
+func TestUnrelatedDeletedSecretsCauseNoHistoryRequests(t *testing.T) {
+	const secretCount = 100
+	f := startFixture(t)
+	revision := f.putObject(deploymentKey, newDeployment("web:1", 1))
+	f.deletePrefix(deploymentKey)
+	for index := range secretCount {
+		name := fmt.Sprint("unrelated-", index)
+		f.putObject("/registry/secrets/shop/"+name, &corev1.Secret{ObjectMeta: newDependentMetadata(name)})
+	}
+	require.NoError(t, f.applyPlan(f.makePlan(client.SelectPrefix("/registry/secrets/"), kube.Request{Revision: revision, Prune: true})))
+	var listCount atomic.Int64
+	countLists := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if method == historypb.History_ListVersions_FullMethodName {
+			listCount.Add(1)
+		}
+		return invoke(ctx, method, request, response, connection, options...)
+	}
+	counted, err := client.New(clientv3.Config{Endpoints: f.client.Endpoints(), DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(countLists)}})
+	require.NoError(t, err)
+	defer counted.Close()
+	f.store = kube.NewStore(counted, kube.DefaultPrefix)
+	require.Equal(t, []string{"create deployment/web"}, listDecisions(f.makePlan(client.SelectKey(deploymentKey), undelete)))
+	require.Positive(t, listCount.Load())
+	require.Less(t, listCount.Load(), int64(secretCount/2))
 }
