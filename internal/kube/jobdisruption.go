@@ -24,14 +24,18 @@ func isDisruptedPod(pod *corev1.Pod) bool {
 // It ignores the Pods in history.replacedUIDs, because the Job continued after their deletion.
 func (s *Store) isFailedByDisruption(ctx context.Context, step *Step, history *jobPodHistory) (bool, error) {
 	var deletionRevisions []int64
+	hasFinalDisruption := false
 	for revision, pod := range history.interruptedPods {
+		hasFinalDisruption = hasFinalDisruption || isDisruptedPod(pod) && !history.replacedUIDs[pod.UID]
 		if !isDisruptedPod(pod) && !history.replacedUIDs[pod.UID] {
 			deletionRevisions = append(deletionRevisions, revision)
 		}
 	}
 	failure := findJobCondition(convertEntry[batchv1.Job](step.getLatest()), batchv1.JobFailed, batchv1.JobFailureTarget)
-	if failure == nil || len(deletionRevisions) == 0 || len(history.disruptedKeys) == 0 {
+	if failure == nil || len(history.disruptedKeys) == 0 {
 		return false, nil
+	} else if len(deletionRevisions) == 0 {
+		return hasFinalDisruption, nil
 	}
 	revision := slices.Min(deletionRevisions) - 1
 	jobVersion, err := s.readRetainedVersion(ctx, step.Key, revision)

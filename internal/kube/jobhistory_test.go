@@ -509,3 +509,12 @@ func TestParallelJobKeepsOutcomeOfNodeLossAfterReplacedPod(t *testing.T) {
 		require.Equal(t, test.isFailureExpected, len(j.deleteAndUndelete().Conditions) > 0, name)
 	}
 }
+
+func TestSerialJobKeepsOutcomeOfEvictionAfterReplacedPod(t *testing.T) {
+	j := startFixture(t).createJob(batchv1.JobSpec{BackoffLimit: new(int32(1))})
+	j.updatePod(j.createPod("0"), setPodTerminating, removePodFinalizers)
+	j.putStatus(batchv1.JobStatus{Failed: 1})
+	j.updatePod(j.createPod("1"), setPodEvicted, setPodTerminating, setPodFailed, removePodFinalizers)
+	j.putFailedStatus()
+	require.NotEmpty(t, j.deleteAndUndelete().Conditions)
+}
