@@ -37,8 +37,10 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 			if step.Ref.Path == pathClaims {
 				byUsageKey[getUsageKey(step.Ref)] = append(byUsageKey[getUsageKey(step.Ref)], step)
 			}
-			for _, uid := range step.ownerUIDs {
-				byOwner[getUIDPrefix(uid)] = append(byOwner[getUIDPrefix(uid)], step)
+			for _, object := range step.splitByOwner() {
+				for _, uid := range object.ownerUIDs {
+					byOwner[getUIDPrefix(uid)] = append(byOwner[getUIDPrefix(uid)], object)
+				}
 			}
 		}
 	}
@@ -124,6 +126,18 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 	return cmp.Or(err, e.err)
 }
 
+// splitByOwner returns the step or, if it skips an object whose key was later used under other owners, a temporary step for each object.
+func (s *Step) splitByOwner() []*Step {
+	hasDisjointOwners := s.sourceOwnerCount > 0 && len(s.ownerUIDs) == s.sourceOwnerCount+s.lastOwnerCount
+	if s.source != nil || !s.isFinal || !hasDisjointOwners || isSameObject(s.sourceUID, s.lastUID) {
+		return []*Step{s}
+	}
+	first, last := *s, *s
+	first.lastUID, first.ownerUIDs = s.sourceUID, s.ownerUIDs[:s.sourceOwnerCount]
+	last.sourceUID, last.ownerUIDs = "", s.ownerUIDs[s.sourceOwnerCount:]
+	return []*Step{&first, &last}
+}
+
 // keyUse is a descendant of owner that is not data, and whose key has held several objects.
 type keyUse struct {
 	replacedObject
@@ -191,7 +205,8 @@ func (e *evaluation) isDeletedWithOwner(ctx context.Context, replaced replacedOb
 func (p *Plan) indexReplacedObjects(ctx context.Context, steps []*Step) (byOwner map[types.UID][]replacedObject, ownerless []replacedObject, err error) {
 	byOwner = map[types.UID][]replacedObject{}
 	for _, step := range steps {
-		if !step.hasEarlierDeletion || step.source != nil || step.isFinal || step.lastUID == "" || step.Ref.Path == pathPods {
+		isSkippedData := step.isFinal && slices.Contains(dataResources, step.Ref.Path)
+		if !step.hasEarlierDeletion || step.source != nil || isSkippedData || step.lastUID == "" || step.Ref.Path == pathPods {
 			continue
 		}
 		options, isLast := client.ListOptions{MaxRevision: step.deletionRevision - 1, WithValues: true, PageSize: objectPageSize}, true

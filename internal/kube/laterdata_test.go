@@ -565,3 +565,19 @@ func TestRestoreCoversDataOfBothDependentsWithOneName(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreOmitsDataOfSecondInstallationIfDependentExistedAtRevision(t *testing.T) {
+	f := startFixture(t)
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	request := kube.Request{Revision: f.putStatefulSetWithSecret("original") - 1}
+	f.deletePrefix(deploymentKey)
+	f.deleteStatefulSetWithSecret()
+	second := &appsv1.Deployment{ObjectMeta: metav1.ObjectMeta{Namespace: "shop", Name: "web", UID: "replacement"}}
+	f.putObject(deploymentKey, second)
+	reference := metav1.NewControllerRef(second, appsv1.SchemeGroupVersion.WithKind("Deployment"))
+	f.putObject(statefulSetKey, &appsv1.StatefulSet{ObjectMeta: newDependentMetadata("db", *reference)})
+	f.putObject(laterSecretKey, &corev1.Secret{ObjectMeta: newDependentMetadata("later", statefulSetOwner)})
+	f.deletePrefix(deploymentKey)
+	f.deleteStatefulSetWithSecret()
+	f.requireRecreatedSecret(request.Revision+1, request)
+}

@@ -531,6 +531,7 @@ func (p *Plan) setSource(ctx context.Context, step *Step, source *entry) error {
 	if source.object != nil && step.sourceUID == "" {
 		step.sourceUID = source.object.metadata.GetUID()
 		step.setLastVersion(source)
+		step.sourceOwnerCount = len(step.ownerUIDs)
 	}
 	reason, err := p.store.findExclusionAt(ctx, step.Ref, source, step.readRevision)
 	if err != nil {

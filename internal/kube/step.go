@@ -142,6 +142,8 @@ type Step struct {
 	guards map[string]int64
 	// allocationRevision, if not zero, is a revision after which no object of the step's resource may have been created.
 	allocationRevision int64
+	// sourceOwnerCount and lastOwnerCount count the owner references of the source, which are first in ownerUIDs, and of the last version.
+	sourceOwnerCount, lastOwnerCount int
 }
 
 // GetSourceRevision returns the revision that wrote the version to restore, or zero.
@@ -154,6 +156,7 @@ func (s *Step) getLatest() *entry { return cmp.Or(s.latest, s.source) }
 // setLastVersion records what the garbage collector saw in last, which must be decodable.
 func (s *Step) setLastVersion(last *entry) {
 	s.lastUID, s.wasTerminating = last.object.metadata.GetUID(), last.isTerminating()
+	s.lastOwnerCount = len(last.listOwners())
 	for _, owner := range last.object.metadata.GetOwnerReferences() {
 		if !slices.Contains(s.ownerUIDs, owner.UID) {
 			s.ownerUIDs = append(s.ownerUIDs, owner.UID)

@@ -1,0 +1,11 @@
+# A restore gave an owner the Secrets of a later owner
+
+**Found by** an independent model tester (rewinds).
+
+**How it showed.** A Database owned a Certificate, which later got a Secret. After their deletion, a second installation reused the names. A restore of the first to a revision between its Certificate and its Secret wrote the second's password. With three Certificates of one name, the second one's Secret was omitted.
+
+**Cause.** A plan has one step for each key. The skipped step of the Certificate had the UIDs and owners of two objects, and its key was not searched for further ones.
+
+**Fix.** `splitByOwner` indexes the two objects separately if their owners differ, and `indexReplacedObjects` also reads the keys of skipped objects that are not data.
+
+**Tests.** `TestRestoreOmitsDataOfSecondInstallationIfDependentExistedAtRevision` and `TestRestoreCoversSecretOfSecondAmongThreeDependentsWithOneName`.
