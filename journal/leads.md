@@ -6,17 +6,23 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 |---|---|
 | Elections | One member vanished without a log line, once. Its process id may have been killed by another harness |
 | | Another exited once after a harness had rewritten its clock function in memory, and its log was deleted. 354 replays of those faults and 6,000 clock steps did not repeat it |
+| Membership | An id that was adopted from a pending list may be refused by a peer whose checkpoint precedes that change, after a power loss during `member update` |
 | Log | A kill inside a header or marker that spans two pages may still leave the log unverified |
 | | A cluster that has just grown from one voter has a sole voter's checkpoint for about 2 s, in which log damage would prevent the start although peers have the data |
 | Snapshots | A source that stalls but remains the leader may still delay a fetch by about 51 s |
+| | `finishFetch` drops the storage for a snapshot that does not fit, even if the member has meanwhile caught up |
 | | A snapshot lacks the [membership changes](bugs/snapshot-restores-earlier-membership.md) made during its transfer. A fetch may wait if no source can write a checkpoint after the last change |
 | Rewinds | After 2 million unrelated writes, one dry run of a Namespace's undelete took 9.6 s instead of 2.5 s, probably in `readMissingReferences` |
+| | A second rewind may miss data whose owner in between has no CRD, an operator's ownerless claims, or data that the undo deleted before its owner |
+| | Once, the restore of an owner that was deleted with `--cascade=orphan` recreated a Secret that its orphan had created afterwards |
+| | Below cluster version 3, the undo of a restore that overwrote a leased key is refused. `--from-backup` sometimes reported a leased key as a conflict instead of skipping it |
+| Configuration | etcd accepts a key such as `Data-Dir`, for which revstore only warns. So it does for a TLS section that is both misspelled and malformed |
 | Time | A member that stopped while ahead still counts for one election timeout. On a slow link, a leader that is up to 3 s ahead is trusted, which may make right clocks seem to be behind the log |
 | Backup | A rescue that fails because its copy precedes a cutover leaves its file, which `snapshot status` accepts and `snapshot restore` refuses |
 | Proxy | At `33f915e`, streams through proxies were 35 to 50 s behind after a power loss, and a member with an old disk took 35 s to become ready. Neither was profiled |
-| | After a failover, a serializable read may refuse as future the revision of a write that the proxy has acknowledged |
+| | On an overloaded host, 2,500 watches on one stream took 30 s through a proxy, and under 10 s on a member |
 
-Almost every tester of a fix has found a further bug, often a regression of that fix. Most were in the timing of lease renewals and in rewinds of held rollouts.
+Almost every tester of a fix has found a further bug, often a regression of that fix. Most were in the timing of lease renewals, and in rewinds of held rollouts and of dependents whose names were reused.
 
 ## Refuted
 
