@@ -15,3 +15,5 @@ Smaller files for small budgets were rejected, because the size of a file also s
 **Tests.** `TestSmallBudgetKeepsNoSpareBuffer` in `internal/storage/segment`, and `TestMembersSurviveRandomRequestsWithinTheirLimits` with that budget.
 
 One further run failed because all three probes timed out. All members' logs show pauses of 3.5 s at the same moments, for a minute, on a host that was shared with other tests.
+
+At `13c015f`, the test passed 40 times in a row at its default size, with peaks of 432 to 459 MiB. Only a few builds and single tests ran beside it. It then passed 10 times with 256 MiB, on a busy host.
