@@ -143,7 +143,8 @@ func (e *evaluation) addAncestorUIDs(ctx context.Context, step *Step, version *e
 			continue
 		}
 		key := e.findOwnerKey(ctx, step.Ref, reference)
-		if e.wasOwnerIntact(ctx, step.Ref, key, reference.UID, maxRevision) {
+		// Data that remained until its Namespace's deletion is omitted only if it had been deleted directly.
+		if (step.isDeletedByRestore || string(version.Key) == step.Key) && e.wasOwnerIntact(ctx, step.Ref, key, reference.UID, maxRevision) {
 			continue
 		}
 		step.ownerUIDs = append(step.ownerUIDs, reference.UID)

@@ -243,6 +243,24 @@ func TestUnrelatedDeletedSecretsCauseNoHistoryRequests(t *testing.T) {
 		f.putObject("/registry/secrets/shop/"+name, &corev1.Secret{ObjectMeta: newDependentMetadata(name)})
 	}
 	require.NoError(t, f.applyPlan(f.makePlan(client.SelectPrefix("/registry/secrets/"), kube.Request{Revision: revision, Prune: true})))
+	listCount := f.countHistoryRequests()
+	require.Equal(t, []string{"create deployment/web"}, listDecisions(f.makePlan(client.SelectKey(deploymentKey), undelete)))
+	require.Positive(t, listCount.Load())
+	require.Less(t, listCount.Load(), int64(secretCount/2))
+}
+
+func TestNamespaceRestoreCoversUndeletedSecretOfReplacedDependent(t *testing.T) {
+	f := startFixture(t)
+	request := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
+	f.putStatefulSetWithSecret("original")
+	f.deleteStatefulSetWithSecret()
+	f.recreateDetachedSecret(laterSecretKey, undelete)
+	f.deleteNamespaceInOrder(laterSecretKey, deploymentKey)
+	require.Contains(t, listDecisions(f.makePlan(client.SelectKey(namespaceKey), request)), "create secret/later")
+}
+
+// countHistoryRequests replaces f.store by one that counts its calls of ListVersions.
+func (f *fixture) countHistoryRequests() *atomic.Int64 {
 	var listCount atomic.Int64
 	countLists := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 		if method == historypb.History_ListVersions_FullMethodName {
@@ -251,10 +269,26 @@ func TestUnrelatedDeletedSecretsCauseNoHistoryRequests(t *testing.T) {
 		return invoke(ctx, method, request, response, connection, options...)
 	}
 	counted, err := client.New(clientv3.Config{Endpoints: f.client.Endpoints(), DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(countLists)}})
-	require.NoError(t, err)
-	defer counted.Close()
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { counted.Close() })
 	f.store = kube.NewStore(counted, kube.DefaultPrefix)
-	require.Equal(t, []string{"create deployment/web"}, listDecisions(f.makePlan(client.SelectKey(deploymentKey), undelete)))
-	require.Positive(t, listCount.Load())
-	require.Less(t, listCount.Load(), int64(secretCount/2))
+	return &listCount
+}
+
+func TestTwiceDeletedDependentsCauseNoHistoryRequests(t *testing.T) {
+	const dependentCount = 100
+	f := startFixture(t)
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	var revisions [2]int64
+	for round := range revisions {
+		for index := range dependentCount {
+			name := fmt.Sprint("db-", index)
+			revisions[round] = f.putObject("/registry/serviceaccounts/shop/"+name, &corev1.ServiceAccount{ObjectMeta: newDependentMetadata(name, deploymentOwner)})
+		}
+		f.deletePrefix("/registry/serviceaccounts/shop/")
+	}
+	f.deletePrefix(deploymentKey)
+	listCount := f.countHistoryRequests()
+	f.makePlan(client.SelectKey(deploymentKey), kube.Request{Revision: revisions[0]})
+	require.Less(t, listCount.Load(), int64(dependentCount/2))
 }

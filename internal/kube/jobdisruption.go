@@ -35,7 +35,8 @@ func (s *Store) isFailedByDisruption(ctx context.Context, step *Step, history *j
 	if failure == nil || len(history.disruptedKeys) == 0 {
 		return false, nil
 	} else if len(deletionRevisions) == 0 {
-		return hasFinalDisruption, nil
+		// FailedIndexes is recorded when the last Pod ends, whichever Pod has failed.
+		return hasFinalDisruption && failure.Reason != batchv1.JobReasonFailedIndexes, nil
 	}
 	revision := slices.Min(deletionRevisions) - 1
 	jobVersion, err := s.readRetainedVersion(ctx, step.Key, revision)

@@ -518,3 +518,12 @@ func TestSerialJobKeepsOutcomeOfEvictionAfterReplacedPod(t *testing.T) {
 	j.putFailedStatus()
 	require.NotEmpty(t, j.deleteAndUndelete().Conditions)
 }
+
+func TestEvictionKeepsNoIndexFailureThatDeletionCaused(t *testing.T) {
+	j := startFixture(t).createJob(batchv1.JobSpec{BackoffLimitPerIndex: new(int32(0))})
+	j.updatePod(j.createPod("0"), setPodTerminating, removePodFinalizers)
+	j.putStatus(batchv1.JobStatus{Failed: 1, FailedIndexes: new("0")})
+	j.updatePod(j.createPod("1"), setPodEvicted, setPodTerminating, removePodFinalizers)
+	j.putStatus(batchv1.JobStatus{Failed: 1, FailedIndexes: new("0"), Conditions: newJobConditions(batchv1.JobFailed, batchv1.JobReasonFailedIndexes)})
+	require.Empty(t, j.deleteAndUndelete().Conditions)
+}

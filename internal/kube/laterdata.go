@@ -29,6 +29,7 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 	}
 	byOwner, byUsageKey := map[types.UID][]*Step{}, map[string][]*Step{}
 	var liveReads []*Step
+	isSplit := map[*Step]bool{}
 	for _, step := range steps {
 		if step.deletionRevision != 0 && step.Ref.Path != pathPods {
 			if len(step.ownerUIDs) > 0 || step.source == nil && slices.Contains(dataResources, step.Ref.Path) {
@@ -38,6 +39,7 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 				byUsageKey[getUsageKey(step.Ref)] = append(byUsageKey[getUsageKey(step.Ref)], step)
 			}
 			for _, object := range step.splitByOwner() {
+				isSplit[object] = object != step
 				for _, uid := range object.ownerUIDs {
 					byOwner[getUIDPrefix(uid)] = append(byOwner[getUIDPrefix(uid)], object)
 				}
@@ -65,7 +67,7 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 	for _, owner := range pending {
 		owner.laterDataOwner, isVisited[owner] = owner, true
 	}
-	// isUnlinked marks the results of listDisplacedDependents and their descendants, which selectDependents cannot reach.
+	// isUnlinked marks the temporary steps and their descendants, which selectDependents may not reach.
 	var keyUses []*keyUse
 	isUnlinked := map[*Step]bool{}
 	for ; len(pending) > 0 && err == nil; pending = pending[1:] {
@@ -106,10 +108,10 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 				if step.source == nil {
 					rejectionCounts[step]++
 				}
-			case step.lastUID != step.sourceUID:
+			case step.lastUID != step.sourceUID || isSplit[step]:
 				owner.laterOwnerUIDs = append(owner.laterOwnerUIDs, step.lastUID)
 			}
-			if isUnlinked[step] = isUnlinked[parent]; isUnlinked[step] && step.source != nil {
+			if isUnlinked[step] = isUnlinked[parent] || isSplit[step]; isUnlinked[step] && step.source != nil {
 				step.ownerUIDs = append(step.ownerUIDs, owner.sourceUID)
 			}
 		}
@@ -205,8 +207,9 @@ func (e *evaluation) isDeletedWithOwner(ctx context.Context, replaced replacedOb
 func (p *Plan) indexReplacedObjects(ctx context.Context, steps []*Step) (byOwner map[types.UID][]replacedObject, ownerless []replacedObject, err error) {
 	byOwner = map[types.UID][]replacedObject{}
 	for _, step := range steps {
-		isSkippedData := step.isFinal && slices.Contains(dataResources, step.Ref.Path)
-		if !step.hasEarlierDeletion || step.source != nil || isSkippedData || step.lastUID == "" || step.Ref.Path == pathPods {
+		// splitByOwner covers the first and the last object of a skipped step.
+		isSkipped := step.isFinal && (step.deletionCount <= 2 || slices.Contains(dataResources, step.Ref.Path))
+		if !step.hasEarlierDeletion || step.source != nil || isSkipped || step.lastUID == "" || step.Ref.Path == pathPods {
 			continue
 		}
 		options, isLast := client.ListOptions{MaxRevision: step.deletionRevision - 1, WithValues: true, PageSize: objectPageSize}, true

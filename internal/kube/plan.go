@@ -491,6 +491,7 @@ func (p *Plan) listChangedKeys(
 			steps, stepsByKey[key] = append(steps, step), step
 		}
 		if isDeletion(version) {
+			step.deletionCount++
 			step.hasEarlierDeletion = step.deletionRevision != 0
 			if !step.hasEarlierDeletion {
 				step.isDeletedByRestore = version.GetRestoredFrom() != 0

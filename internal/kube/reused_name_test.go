@@ -14,18 +14,13 @@ import (
 
 func TestRestoreCoversSecretOfSecondAmongThreeDependentsWithOneName(t *testing.T) {
 	f := startFixture(t)
-	putStatefulSet := func(uid, ownerUID types.UID) int64 {
-		set := &appsv1.StatefulSet{ObjectMeta: newDependentMetadata("db", deploymentOwner)}
-		set.UID, set.OwnerReferences[0].UID = uid, ownerUID
-		return f.putObject(statefulSetKey, set)
-	}
 	f.putObject(deploymentKey, newDeployment("web:1", 1))
-	request := kube.Request{Revision: putStatefulSet("first", deploymentOwner.UID)}
+	request := kube.Request{Revision: f.putOwnedStatefulSet("first", deploymentOwner.UID)}
 	f.deletePrefix(statefulSetKey)
 	f.putStatefulSetWithSecret("original")
 	f.deletePrefix(deploymentKey)
 	f.deleteStatefulSetWithSecret()
-	putStatefulSet("third", "replacement")
+	f.putOwnedStatefulSet("third", "replacement")
 	f.deletePrefix(statefulSetKey)
 	decisions := listDecisions(f.makePlan(client.SelectKey(deploymentKey), request))
 	require.Contains(t, decisions, "create secret/later")
@@ -42,4 +37,68 @@ func TestRestoreOmitsUnrelatedSecretWhoseNameItsOwnerReused(t *testing.T) {
 	step := f.makePlan(client.SelectKey(deploymentKey), request).Steps[0]
 	require.Equal(t, unrelatedRevision, step.GetSourceRevision(), "the expected failure did not occur: remove the skip, and the known issue")
 	t.Skip("expected failure: the version at the restored revision inherits the owners of a later object with its name")
+}
+
+// putOwnedStatefulSet writes statefulSetKey with uid, as a dependent of the Deployment with ownerUID.
+func (f *fixture) putOwnedStatefulSet(uid, ownerUID types.UID) int64 {
+	set := &appsv1.StatefulSet{ObjectMeta: newDependentMetadata("db", deploymentOwner)}
+	set.UID, set.OwnerReferences[0].UID = uid, ownerUID
+	return f.putObject(statefulSetKey, set)
+}
+
+func TestRestoreCoversSecretOfLastAmongThreeDependentsWithOneName(t *testing.T) {
+	const deploymentPrefix = "/registry/deployments/shop/"
+	f := startFixture(t)
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	other := &appsv1.Deployment{ObjectMeta: newDependentMetadata("other")}
+	f.putObject(deploymentPrefix+"other", other)
+	request := kube.Request{Revision: f.putOwnedStatefulSet("first", deploymentOwner.UID)}
+	f.deletePrefix(statefulSetKey)
+	f.putOwnedStatefulSet("second", deploymentOwner.UID)
+	f.deletePrefix(deploymentKey)
+	f.deletePrefix(statefulSetKey)
+	f.putOwnedStatefulSet(statefulSetOwner.UID, other.UID)
+	f.putObject(laterSecretKey, &corev1.Secret{ObjectMeta: newDependentMetadata("later", statefulSetOwner)})
+	f.deletePrefix(deploymentPrefix)
+	f.deleteStatefulSetWithSecret()
+	require.Contains(t, listDecisions(f.makePlan(client.SelectPrefix(deploymentPrefix), request)), "create secret/later")
+}
+
+func TestRestoreRefusesPendingSecretOfDependentWhoseNameWasReused(t *testing.T) {
+	f := startFixture(t)
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	request := kube.Request{Revision: f.putStatefulSetWithSecret("original") - 1}
+	f.deletePrefix(deploymentKey)
+	f.deletePrefix(statefulSetKey)
+	f.putOwnedStatefulSet("second", "replacement")
+	f.deletePrefix(statefulSetKey)
+	require.Contains(t, listDecisions(f.makePlan(client.SelectKey(deploymentKey), request)), "conflict secret/later")
+}
+
+// orphanStatefulSet deletes the Deployment with --cascade=orphan. The request precedes the Secret of its StatefulSet.
+func (f *fixture) orphanStatefulSet() kube.Request {
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	request := kube.Request{Revision: f.putStatefulSetWithSecret("original") - 1}
+	set := readObject[*appsv1.StatefulSet](f, statefulSetKey)
+	set.OwnerReferences = nil
+	f.putObject(statefulSetKey, set)
+	f.deletePrefix(deploymentKey)
+	return request
+}
+
+func TestRestoreCoversSecretOfOrphanThatItsNamespaceDeleted(t *testing.T) {
+	f := startFixture(t)
+	request := f.orphanStatefulSet()
+	f.deleteNamespaceInOrder(laterSecretKey, statefulSetKey)
+	require.Contains(t, listDecisions(f.makePlan(client.SelectKey(namespaceKey), request)), "create secret/later")
+}
+
+func TestRestoreOmitsRevokedSecretOfOrphan(t *testing.T) {
+	f := startFixture(t)
+	request := f.orphanStatefulSet()
+	f.deletePrefix(laterSecretKey)
+	f.deletePrefix(statefulSetKey)
+	decisions := listDecisions(f.makePlan(client.SelectKey(deploymentKey), request))
+	require.Contains(t, decisions, "create secret/later", "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: a Secret that is deleted after its former owner counts as deleted with it")
 }

@@ -144,6 +144,8 @@ type Step struct {
 	allocationRevision int64
 	// sourceOwnerCount and lastOwnerCount count the owner references of the source, which are first in ownerUIDs, and of the last version.
 	sourceOwnerCount, lastOwnerCount int
+	// deletionCount is the number of deletions of Key that listChangedKeys has listed.
+	deletionCount int
 }
 
 // GetSourceRevision returns the revision that wrote the version to restore, or zero.

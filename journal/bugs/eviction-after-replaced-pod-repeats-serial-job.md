@@ -6,6 +6,6 @@
 
 **Cause.** `isFailedByDisruption` needed another Pod that the controller had deleted, which only a parallel Job has.
 
-**Fix.** Without such a Pod, the failure stays if a disrupted Pod was not replaced.
+**Fix.** Without such a Pod, the failure stays if a disrupted Pod was not replaced. The next tester showed that this must exclude `FailedIndexes`, which is recorded when the last Pod ends, whichever has failed.
 
-**Test.** `TestSerialJobKeepsOutcomeOfEvictionAfterReplacedPod`.
+**Tests.** `TestSerialJobKeepsOutcomeOfEvictionAfterReplacedPod` and `TestEvictionKeepsNoIndexFailureThatDeletionCaused`.

@@ -8,4 +8,10 @@
 
 **Fix.** `splitByOwner` indexes the two objects separately if their owners differ, and `indexReplacedObjects` also reads the keys of skipped objects that are not data.
 
+**Regressions.** The next tester found three, which are fixed and have tests in `reused_name_test.go` and `detached_test.go`:
+
+- The temporary steps hid a terminating claim from the check for deletions in progress.
+- With three dependents of one name, the last one's Secret was omitted.
+- Each skipped key with two deletions took a request. Only one with three or more now does.
+
 **Tests.** `TestRestoreOmitsDataOfSecondInstallationIfDependentExistedAtRevision` and `TestRestoreCoversSecretOfSecondAmongThreeDependentsWithOneName`.

@@ -8,4 +8,6 @@
 
 **Fix.** An owner counts only if its deletion, or that of the Namespace, had begun when the owned version was deleted.
 
-**Test.** `TestUndoneUndeleteLeavesRevokedSecretDeleted`.
+That first also omitted a Secret that had been undeleted by name and was later deleted with its Namespace. In that case only its direct owner is now checked.
+
+**Tests.** `TestUndoneUndeleteLeavesRevokedSecretDeleted` and `TestNamespaceRestoreCoversUndeletedSecretOfReplacedDependent`.
