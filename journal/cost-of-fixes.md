@@ -42,4 +42,15 @@ At `295903d`, after the fixes for stale clocks and queued barriers, the host wit
 | Delivery p99 at 8,000 writes/s, ms | 10.2, 5.6, 6.7 | 6.4, 4.5, 4.7 |
 | At 40,000 writes/s | 34.8, 13.6, 13.6 | 16.1, 14.8, 12.3 |
 
+The manual's figures are those at `ff57cfa`, after the last change to the store. The host withheld at most 49 CPU seconds from a run, and every event was verified.
+
+| Run | `b848b8a` | `ff57cfa` |
+|---|---|---|
+| Delivery p99 at 8,000 writes/s, ms | 6.4, 5.2, 5.2 | 5.0, 5.1, 4.9 |
+| At 40,000 writes/s | 21.5, 14.8, 13.6 | 14.1, 13.8, 14.1 |
+| CPU per write of a member at 8,000/s, µs | 249, 248, 247 | 237, 245, 238 |
+| Through ten proxies: delivery p99, ms | 6.8, 7.6, 6.4 | 7.0, 6.9, 6.1 |
+
+An attempt at `9283df6` lost 560 to 1,870 CPU seconds in each run, and shows only that its events were right. Its p99 at 8,000 writes/s was 6.9, 270 and 6.0 ms, against 12.5, 47 and 13.6 ms.
+
 These runs say nothing about the costs that arise elsewhere: the hourly erasure, elections, a write through an idle proxy, and a migration. The file of each bug states its own.
