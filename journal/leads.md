@@ -15,6 +15,7 @@ Independent model testers and the authors of the [fixes](bugs) noted these, and 
 | Rewinds | After 2 million unrelated writes, one dry run of a Namespace's undelete took 9.6 s instead of 2.5 s, probably in `readMissingReferences` |
 | | A second rewind may miss data whose owner in between has no CRD, an operator's ownerless claims, or data that the undo deleted before its owner |
 | | `listRedeletedKeys` may scan the whole window for a cluster-scoped owner. A Secret that was undeleted by name may be omitted after a further restore and undo |
+| | An index that an eviction really failed after a replaced Pod may be resumed. A concurrent scale-up may make a claim seem deleted |
 | | Below cluster version 3, the undo of a restore that overwrote a leased key is refused. `--from-backup` sometimes reported a leased key as a conflict instead of skipping it |
 | Configuration | etcd accepts a key such as `Data-Dir`, for which revstore only warns. So it does for a TLS section that is both misspelled and malformed |
 | Time | A member that stopped while ahead still counts for one election timeout. On a slow link, a leader that is up to 3 s ahead is trusted, which may make right clocks seem to be behind the log |

@@ -29,7 +29,7 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 	}
 	byOwner, byUsageKey := map[types.UID][]*Step{}, map[string][]*Step{}
 	var liveReads []*Step
-	isSplit := map[*Step]bool{}
+	isSplit, isReplaced := map[*Step]bool{}, map[*Step]bool{}
 	for _, step := range steps {
 		if step.deletionRevision != 0 && step.Ref.Path != pathPods {
 			if len(step.ownerUIDs) > 0 || step.source == nil && slices.Contains(dataResources, step.Ref.Path) {
@@ -85,9 +85,15 @@ func (p *Plan) readLaterData(ctx context.Context, owners, steps []*Step) error {
 				continue
 			}
 			isAvailable := !isVisited[replaced.step] || rejectionCounts[replaced.step] == 1 && replaced.step.source == nil && !replaced.step.isFinal
-			if isAvailable && !slices.Contains(dependents, replaced.step) && e.isDeletedWithOwner(ctx, replaced, owner) {
-				replaced.step.setLastVersion(replaced.lastVersion)
-				dependents, isVisited[replaced.step] = append(dependents, replaced.step), false
+			if isAvailable && !isReplaced[replaced.step] && !slices.Contains(dependents, replaced.step) && e.isDeletedWithOwner(ctx, replaced, owner) {
+				step := replaced.step
+				if step.isFinal {
+					// The skipped step keeps its own ownerUIDs, which splitByOwner and selectDependents read.
+					step = &Step{Key: step.Key, Ref: step.Ref, readRevision: step.readRevision, deletionRevision: replaced.deletionRevision, isFinal: true}
+					isSplit[step], isReplaced[replaced.step] = true, true
+				}
+				step.setLastVersion(replaced.lastVersion)
+				dependents, isVisited[step] = append(dependents, step), false
 			}
 		}
 		if parent.Ref.Path == pathStatefulSets && parent.source == nil {

@@ -102,3 +102,72 @@ func TestRestoreOmitsRevokedSecretOfOrphan(t *testing.T) {
 	require.Contains(t, decisions, "create secret/later", "the expected failure did not occur: remove the skip, and the known issue")
 	t.Skip("expected failure: a Secret that is deleted after its former owner counts as deleted with it")
 }
+
+func TestRestoreOmitsRevokedSecretOfAnotherOwnersDependent(t *testing.T) {
+	const otherKey = "/registry/deployments/shop/other"
+	f := startFixture(t)
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	other := &appsv1.Deployment{ObjectMeta: newDependentMetadata("other")}
+	f.putObject(otherKey, other)
+	request := kube.Request{Revision: f.putStatefulSetWithSecret("revoked")}
+	f.deletePrefix(laterSecretKey)
+	f.deletePrefix(statefulSetKey)
+	f.putOwnedStatefulSet("second", other.UID)
+	f.deletePrefix(otherKey)
+	f.deletePrefix(statefulSetKey)
+	f.putOwnedStatefulSet("third", deploymentOwner.UID)
+	f.deletePrefix(statefulSetKey)
+	require.NotContains(t, listDecisions(f.makePlan(client.SelectKey(otherKey), request)), "create secret/later")
+}
+
+func TestNamespaceRestoreOmitsRevokedSecretOfSecondOwner(t *testing.T) {
+	const otherKey = "/registry/deployments/shop/other"
+	f := startFixture(t)
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	other := &appsv1.Deployment{ObjectMeta: newDependentMetadata("other")}
+	f.putObject(otherKey, other)
+	request := kube.Request{Revision: f.putOwnedStatefulSet("first", deploymentOwner.UID)}
+	f.deletePrefix(deploymentKey)
+	f.deletePrefix(statefulSetKey)
+	f.putOwnedStatefulSet(statefulSetOwner.UID, other.UID)
+	f.putObject(laterSecretKey, &corev1.Secret{ObjectMeta: newDependentMetadata("later", statefulSetOwner)})
+	for _, key := range []string{laterSecretKey, otherKey, statefulSetKey} {
+		f.deletePrefix(key)
+	}
+	replacement := newDeployment("web:2", 1)
+	replacement.UID = "replacement"
+	f.putObject(deploymentKey, replacement)
+	f.putOwnedStatefulSet("third", replacement.UID)
+	f.deleteNamespaceInOrder(statefulSetKey, deploymentKey)
+	require.NotContains(t, listDecisions(f.makePlan(client.SelectKey(namespaceKey), request)), "create secret/later")
+}
+
+func TestRestoreOmitsRevokedSecretOfEarlierDependentWithSameName(t *testing.T) {
+	const otherKey = "/registry/deployments/shop/other"
+	f := startFixture(t)
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	other := &appsv1.Deployment{ObjectMeta: newDependentMetadata("other")}
+	f.putObject(otherKey, other)
+	request := kube.Request{Revision: f.putStatefulSetWithSecret("revoked")}
+	f.deletePrefix(laterSecretKey)
+	f.deletePrefix(statefulSetKey)
+	f.putOwnedStatefulSet("second", other.UID)
+	f.deletePrefix(otherKey)
+	f.deletePrefix(statefulSetKey)
+	decisions := listDecisions(f.makePlan(client.SelectKey(otherKey), request))
+	require.Contains(t, decisions, "create secret/later", "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: a dependent's step also leads to the data of the object that had its name at the restored revision")
+}
+
+func TestRestoreOmitsSecretThatWasRevokedAfterItsUndelete(t *testing.T) {
+	f := startFixture(t)
+	request := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
+	f.putStatefulSetWithSecret("original")
+	f.deletePrefix(deploymentKey)
+	f.deleteStatefulSetWithSecret()
+	f.recreateDetachedSecret(laterSecretKey, undelete)
+	f.deletePrefix(laterSecretKey)
+	decisions := listDecisions(f.makePlan(client.SelectKey(deploymentKey), request))
+	require.Contains(t, decisions, "create secret/later", "the expected failure did not occur: remove the skip, and the known issue")
+	t.Skip("expected failure: the version that was deleted with the owner counts although that object was later deleted directly")
+}

@@ -14,4 +14,8 @@
 - With three dependents of one name, the last one's Secret was omitted.
 - Each skipped key with two deletions took a request. Only one with three or more now does.
 
+A third tester found that the search of a skipped key overwrote its step, which revived a revoked Secret of another owner in two ways. It now works on a temporary step.
+
+**Cost.** One serial request for each skipped key with three deletions: 40 s instead of 5 s for 300 of them on a link of 50 ms.
+
 **Tests.** `TestRestoreOmitsDataOfSecondInstallationIfDependentExistedAtRevision` and `TestRestoreCoversSecretOfSecondAmongThreeDependentsWithOneName`.
