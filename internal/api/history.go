@@ -11,6 +11,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -105,7 +106,7 @@ func (s *historyServer) executeRestore(ctx context.Context, request *historypb.R
 	}
 	var command []byte
 	// From that version, Apply plans the skipped keys again. The version never decreases.
-	mayOmitSkippedKeys := s.Backend.GetStore().GetClusterVersion() < mvcc.ClusterVersion3
+	mayOmitSkippedKeys := !s.Backend.GetStore().GetClusterVersion().Has(clusterversion.LeaseRestore)
 	response, budget, err := readWithBudget(ctx, s.service, func(budget *reservation) (planned any, err error) {
 		planned, command, err = s.Backend.GetStore().PlanRestore(request, budget)
 		return planned, err

@@ -18,6 +18,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/upstream"
@@ -110,7 +111,7 @@ func (s *silentLeaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer)
 func TestCutoverEndsRenewalThatEtcdDoesNotAnswer(t *testing.T) {
 	leases := &silentLeaseServer{}
 	member := startCopyOfLeaseServer(t, leases)
-	_, err := member.backend.Execute(member.ctx, mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	_, err := member.backend.Execute(member.ctx, mvcc.EncodeClusterVersion(clusterversion.V3))
 	require.NoError(t, err)
 	applyPhase := func(phase migrationpb.Phase) {
 		step := &migrationpb.Step{Phase: phase, Epoch: 1, PreviousRevision: int64(member.backend.store.GetRevision()), Revision: 2}
@@ -159,7 +160,7 @@ func (s *fencedLeaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer)
 
 func startCopyOfFencedEtcd(t *testing.T, leases *fencedLeaseServer) *testServer {
 	member := startCopyOfLeaseServer(t, leases)
-	_, err := member.backend.Execute(member.ctx, mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	_, err := member.backend.Execute(member.ctx, mvcc.EncodeClusterVersion(clusterversion.V3))
 	require.NoError(t, err)
 	for _, phase := range []migrationpb.Phase{migrationpb.Phase_PHASE_FOLLOWING, migrationpb.Phase_PHASE_FENCING} {
 		step := &migrationpb.Step{Phase: phase, Epoch: 1, PreviousRevision: int64(member.backend.store.GetRevision()), Revision: 2}

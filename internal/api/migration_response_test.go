@@ -14,6 +14,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -62,7 +63,7 @@ func startForwardedWatch(t *testing.T) forwardedWatch {
 	t.Cleanup(func() { close(etcd.revisions) })
 	s := startTestServer(t, api.Config{Etcd: etcd, RequestTimeout: time.Second})
 	s.startMigration(t)
-	_, err := s.backend.Execute(s.ctx, mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	_, err := s.backend.Execute(s.ctx, mvcc.EncodeClusterVersion(clusterversion.V3))
 	require.NoError(t, err)
 	stream, err := pb.NewWatchClient(s.connection).Watch(s.ctx)
 	require.NoError(t, err)

@@ -10,13 +10,14 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
 // startEpoch applies a step with a source at endpoint, which has the cluster id of every test server.
 func (s *testServer) startEpoch(ctx context.Context, t *testing.T, endpoint string) error {
-	_, err := s.backend.Execute(ctx, mvcc.EncodeClusterVersion(mvcc.ClusterVersion2))
+	_, err := s.backend.Execute(ctx, mvcc.EncodeClusterVersion(clusterversion.V2))
 	require.NoError(t, err)
 	stream, err := migrationpb.NewMigrationClient(s.connection).ApplyStep(ctx)
 	require.NoError(t, err)

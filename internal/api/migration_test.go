@@ -17,6 +17,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/upstream"
@@ -36,7 +37,8 @@ func startMigrationTarget(t *testing.T) (*testServer, *pb.LeaseKeepAliveRequest)
 
 func (s *testServer) startMigration(t *testing.T) {
 	for _, command := range [][]byte{
-		mvcc.EncodeClusterVersion(mvcc.ClusterVersion2), mvcc.EncodeMigrationStep(&migrationpb.Step{Source: &migrationpb.Source{ClusterId: s.backend.GetStatus().ClusterID}}),
+		mvcc.EncodeClusterVersion(clusterversion.V2),
+		mvcc.EncodeMigrationStep(&migrationpb.Step{Source: &migrationpb.Source{ClusterId: s.backend.GetStatus().ClusterID}}),
 	} {
 		_, err := s.backend.Execute(s.ctx, command)
 		require.NoError(t, err)
@@ -120,7 +122,7 @@ func TestEveryReadDuringStartOfMigrationIsRefused(t *testing.T) {
 		},
 	} {
 		s, _ := startMigrationTarget(t)
-		_, err := s.backend.Execute(s.ctx, mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+		_, err := s.backend.Execute(s.ctx, mvcc.EncodeClusterVersion(clusterversion.V3))
 		require.NoError(t, err)
 		s.backend.catchUp.Store(new(func() { s.startMigration(t) }))
 		assert.ErrorIs(t, read(s), mvcc.ErrMigrating, name)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
@@ -38,7 +39,7 @@ func TestWatchThatIsForwardedToEtcdEndsWithProgress(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			source := startTestServer(t, api.Config{})
 			member := startCopyOfEtcd(t, source, api.Config{})
-			_, err := member.backend.Execute(member.ctx, mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+			_, err := member.backend.Execute(member.ctx, mvcc.EncodeClusterVersion(clusterversion.V3))
 			require.NoError(t, err)
 			stream := member.openWatchStream(status.RequestEndAtHalfClose(member.ctx), t)
 			_, err = member.kv.Put(member.ctx, &pb.PutRequest{Key: []byte("unwatched")})

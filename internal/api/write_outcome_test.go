@@ -12,6 +12,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
@@ -53,7 +54,7 @@ func TestOversizedForwardedDryRunIsNotReportedAsApplied(t *testing.T) {
 
 func TestUndeleteDoesNotReportKeyRecreatedAfterPlanAsSkipped(t *testing.T) {
 	server := startServerWithLease(t, api.Config{}, 1)
-	_, err := server.backend.Execute(server.ctx, mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	_, err := server.backend.Execute(server.ctx, mvcc.EncodeClusterVersion(clusterversion.V3))
 	require.NoError(t, err)
 	_, err = server.client.Txn(server.ctx).Then(clientv3.OpPut("leased", "", clientv3.WithLease(renewedLeaseID)), clientv3.OpPut("plain", "")).Commit()
 	require.NoError(t, err)

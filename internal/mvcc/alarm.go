@@ -6,6 +6,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 )
 
 // exportFencePrefix is the upper half of the member id of an export fence: "expo" in ASCII.
@@ -23,7 +25,7 @@ type Alarm struct {
 }
 
 // NewExportFence returns an alarm under which clients change no key, and grant or revoke no lease. Leases still expire.
-// It requires ClusterVersion3.
+// It requires cluster version 3.
 func NewExportFence(id uint32) Alarm {
 	return Alarm{MemberID: exportFencePrefix<<32 | uint64(id), Type: pb.AlarmType_CORRUPT}
 }
@@ -32,7 +34,7 @@ func NewExportFence(id uint32) Alarm {
 func (a Alarm) IsExportFence() bool { return a == NewExportFence(uint32(a.MemberID)) }
 
 func (a *applier) isExported() bool {
-	return a.clusterVersion >= ClusterVersion3 && slices.ContainsFunc(a.alarms, Alarm.IsExportFence)
+	return a.clusterVersion.Has(clusterversion.ExportFence) && slices.ContainsFunc(a.alarms, Alarm.IsExportFence)
 }
 
 // isRefusedByExport omits transactions, which must first be taken from their queue.

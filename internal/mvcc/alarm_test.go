@@ -7,12 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
 func TestExportFenceRejectsClientWritesFromVersion3(t *testing.T) {
 	f := newFixture(t)
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion2))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V2))
 	changeFence := func(action pb.AlarmRequest_AlarmAction, id uint32) {
 		fence := mvcc.NewExportFence(id)
 		f.execute(mvcc.EncodeAlarm(&pb.AlarmRequest{Action: action, MemberID: fence.MemberID, Alarm: fence.Type}))
@@ -22,7 +23,7 @@ func TestExportFenceRejectsClientWritesFromVersion3(t *testing.T) {
 	f.grantLease(1, 5)
 	f.write(newPut("key", "value"), newLeasedPut("leased", "value", 1))
 
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V3))
 	changeFence(pb.AlarmRequest_DEACTIVATE, 2)
 	f.requireRejected(encodeOperations(t, newPut("key", "")), mvcc.ErrExported)
 	f.requireRejected(encodeOperations(t, newDelete("key", "")), mvcc.ErrExported)

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
@@ -83,7 +84,7 @@ func (a *applier) applyBatch(batch *Batch) ([]Result, error) {
 	}
 	a.advanceWindow()
 	a.updateRevisionOffset()
-	if a.clusterVersion == ClusterVersion2 {
+	if a.clusterVersion.Has(clusterversion.PredecessorDiscard) && !a.clusterVersion.Has(clusterversion.HistoryErasure) {
 		a.discardPredecessors()
 	}
 	return results, a.eraseExpiredHistory(previousNow, previousOldestRevision)

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"fmt"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/protofield"
 )
@@ -15,7 +16,7 @@ const (
 // BuildCommitNotice returns a command that names the writes applied so far, or nil if none is due. It has no response.
 //
 // An entry's time precedes its commit by an unknown delay, but the time of its notice follows the commit. So from
-// ClusterVersion2 on, history and leases age only from a notice.
+// cluster version 2 on, history and leases age only from a notice.
 func (s *Store) BuildCommitNotice() []byte {
 	current := s.getSummary()
 	if !current.isNoticeDue {
@@ -31,7 +32,7 @@ func (s *Store) HasOverdueLeases() bool { return s.getSummary().hasOverdueLeases
 
 func (a *applier) updateNoticeDue() {
 	a.hasOverdueLeases = a.findOverdueLease() != nil
-	a.isNoticeDue = a.clusterVersion >= ClusterVersion2 &&
+	a.isNoticeDue = a.clusterVersion.Has(clusterversion.CommitNotices) &&
 		(a.isMarkDue(a.revision) || len(a.leases.unstarted) > 0 || a.hasOverdueLeases)
 }
 

@@ -7,13 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
 func TestHistoryAgesFromCommitOfSuccessor(t *testing.T) {
 	f := newFixture(t)
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion2))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V2))
 	require.Nil(t, f.BuildCommitNotice())
 	first, second := f.write(newPut("a", "1")), f.write(newPut("a", "2"))
 	notice := f.BuildCommitNotice()
@@ -31,7 +32,7 @@ func TestHistoryAgesFromCommitOfSuccessor(t *testing.T) {
 
 func TestLeaseAgesFromCommitOfGrantOrRenewal(t *testing.T) {
 	f := newFixture(t)
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion2))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V2))
 	f.grantLease(1, 10)
 	f.execute(mvcc.EncodeLeaseGrant(&pb.LeaseGrantRequest{ID: 2, TTL: 10}))
 	notice := f.BuildCommitNotice()

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"time"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
@@ -23,7 +24,7 @@ func (s *Store) GetErasureIndex() uint64 { return s.getSummary().window.erasureI
 // ErasureInterval.
 func (a *applier) eraseExpiredHistory(previousNow time.Duration, previousOldestRevision kv.Revision) (err error) {
 	revision := a.window.oldestRevision
-	if a.clusterVersion < ClusterVersion3 || revision <= kv.InitialRevision {
+	if !a.clusterVersion.Has(clusterversion.HistoryErasure) || revision <= kv.InitialRevision {
 		return nil
 	}
 	isIdle, hasWindow := revision == a.revision, a.policy.Retention > 0

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/storage/segment"
 	"github.com/voskar-cloud/revstore/internal/vfs"
@@ -43,7 +44,7 @@ func TestDeletedValueIsErasedAfterTheWindow(t *testing.T) {
 					return bytes.Contains(content, []byte(secret))
 				})
 			}
-			f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+			f.execute(mvcc.EncodeClusterVersion(clusterversion.V3))
 			f.execute(mvcc.EncodePolicy(mvcc.Policy{Retention: retention}))
 			f.write(newPut("secret", secret))
 			f.write(newDelete("secret", ""))
@@ -65,7 +66,7 @@ func TestDeletedValueIsErasedAfterTheWindow(t *testing.T) {
 
 func TestWindowThatStopsAfterEachWriteStartsFewErasures(t *testing.T) {
 	f := newFixture(t)
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V3))
 	f.execute(mvcc.EncodePolicy(mvcc.Policy{Retention: time.Second}))
 	erasureIndexes := map[uint64]bool{}
 	for f.elapsed < 15*time.Minute {

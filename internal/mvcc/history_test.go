@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
@@ -76,7 +77,7 @@ func TestListVersionsFailsInsteadOfOmittingLiveKeys(t *testing.T) {
 		"beyond the first page's": {limit: 3, overwrites: true, expectedErr: rpctypes.ErrGRPCCompacted},
 	} {
 		f := newFixture(t)
-		f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+		f.execute(mvcc.EncodeClusterVersion(clusterversion.V3))
 		f.write(newPut("a", ""), newPut("b", ""))
 		f.execute(mvcc.EncodePurge(&historypb.PurgeRequest{}))
 		f.write(newPut("d", ""), newPut("c", ""))
@@ -269,7 +270,7 @@ func TestStartOfRestoredClusterSurvivesRestartAfterOutage(t *testing.T) {
 		_, err := f.Apply([]mvcc.Batch{{UnixNanos: startTime.Add(offset).UnixNano(), Elapsed: elapsed, Commands: commands}})
 		require.NoError(t, err)
 	}
-	applyAt(time.Minute, 0, mvcc.EncodeClusterVersion(mvcc.ClusterVersion3), encodeOperations(t, newPut("a", "")))
+	applyAt(time.Minute, 0, mvcc.EncodeClusterVersion(clusterversion.V3), encodeOperations(t, newPut("a", "")))
 	require.NoError(t, f.JumpRevision(1000))
 	require.NoError(t, f.Reset(f.engine, f.MarshalState()))
 	applyAt(11*time.Minute, time.Minute)
@@ -287,7 +288,7 @@ func TestVersion3StateDoesNotDependOnEarlierRestarts(t *testing.T) {
 		if restarts {
 			require.NoError(t, f.Reset(f.engine, f.MarshalState()))
 		}
-		f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+		f.execute(mvcc.EncodeClusterVersion(clusterversion.V3))
 		states = append(states, f.MarshalState())
 	}
 	require.Equal(t, states[0], states[1])

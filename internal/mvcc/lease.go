@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
@@ -91,7 +92,7 @@ func (a *applier) applyLeaseGrant(request *pb.LeaseGrantRequest) (any, error) {
 		return nil, rpctypes.ErrGRPCLeaseExist
 	}
 	l := &lease{id: id, ttlSeconds: max(request.TTL, minLeaseTTLSeconds), observedRevision: a.revision}
-	if a.clusterVersion >= ClusterVersion3 {
+	if a.clusterVersion.Has(clusterversion.LeaseGrantRevision) {
 		l.grantRevision = a.revision
 	}
 	l.leaseTimer = a.newLeaseTimer(l.ttlSeconds)
@@ -101,7 +102,7 @@ func (a *applier) applyLeaseGrant(request *pb.LeaseGrantRequest) (any, error) {
 }
 
 func (a *applier) newLeaseTimer(ttlSeconds int64) leaseTimer {
-	if a.clusterVersion < ClusterVersion2 {
+	if !a.clusterVersion.Has(clusterversion.CommitNotices) {
 		return startTimer(ttlSeconds, a.now)
 	}
 	a.leaseSequence++

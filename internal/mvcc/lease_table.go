@@ -26,7 +26,7 @@ const (
 type lease struct {
 	id         kv.LeaseID
 	ttlSeconds int64
-	// grantRevision was current at the grant. It is zero for a lease that was copied, or granted before ClusterVersion3.
+	// grantRevision was current at the grant. It is zero for a lease that was copied, or granted before cluster version 3.
 	grantRevision kv.Revision
 	// observedRevision is a revision by which this process has seen the lease. It is not encoded and differs between
 	// members, so no result of Apply may depend on it.

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/migrationpb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
@@ -27,7 +28,7 @@ type Migration struct {
 	ClusterID uint64
 	// Endpoints is replaced, never modified, because published copies share it.
 	Endpoints []byte
-	// OwnerID and CutoverRevision are set from ClusterVersion3 on.
+	// OwnerID and CutoverRevision are set from cluster version 3 on.
 	OwnerID         uint64
 	CutoverRevision kv.Revision
 }
@@ -48,14 +49,15 @@ func (s *summary) newMigrationState() *migrationpb.State {
 	}
 }
 
-// EncodeMigrationStep returns a command whose response is a *migrationpb.State. It requires ClusterVersion2.
+// EncodeMigrationStep returns a command whose response is a *migrationpb.State. It requires cluster version 2.
 func EncodeMigrationStep(step *migrationpb.Step) []byte {
 	return encodeCommand(kindMigrationStep, step)
 }
 
 // isRefusedByMigration omits transactions, which must first be taken from their queue.
 func (a *applier) isRefusedByMigration(kind commandKind) bool {
-	return a.migration.Phase.IsForwarding() && (kind == kindPurge && a.clusterVersion >= ClusterVersion3 || slices.Contains([]commandKind{
+	isRefusedPurge := kind == kindPurge && a.clusterVersion.Has(clusterversion.MigrationRetention)
+	return a.migration.Phase.IsForwarding() && (isRefusedPurge || slices.Contains([]commandKind{
 		kindCompact, kindLeaseGrant, kindLeaseRevoke, kindLeaseRenew, kindRestore, kindSingleRevisionRestore,
 	}, kind))
 }
@@ -95,7 +97,7 @@ func (a *applier) startEpoch(source *migrationpb.Source) error {
 	if a.migration.Phase == migrationpb.Phase_PHASE_FENCING {
 		a.migration.Phase = migrationpb.Phase_PHASE_FOLLOWING
 	}
-	if a.clusterVersion >= ClusterVersion3 {
+	if a.clusterVersion.Has(clusterversion.MigrationFencing) {
 		a.migration.OwnerID = source.OwnerId
 	}
 	return nil
@@ -107,10 +109,10 @@ func (a *applier) canEnterPhase(next migrationpb.Phase) bool {
 	case !current.IsForwarding():
 		return false
 	case next == migrationpb.Phase_PHASE_FENCING:
-		return a.clusterVersion >= ClusterVersion3 && current != migrationpb.Phase_PHASE_LOADING
+		return a.clusterVersion.Has(clusterversion.MigrationFencing) && current != migrationpb.Phase_PHASE_LOADING
 	case next != migrationpb.Phase_PHASE_COMPLETED:
 		return next.IsForwarding()
-	case a.clusterVersion >= ClusterVersion3:
+	case a.clusterVersion.Has(clusterversion.MigrationFencing):
 		return current == migrationpb.Phase_PHASE_FENCING
 	default:
 		return current == migrationpb.Phase_PHASE_FOLLOWING
@@ -139,9 +141,10 @@ func (a *applier) advanceMigration(step *migrationpb.Step) error {
 	for _, update := range step.Leases {
 		a.copyLease(kv.LeaseID(update.Id), update.TtlSeconds)
 	}
-	if wasLoading && step.Phase == migrationpb.Phase_PHASE_FOLLOWING && (a.revision > kv.InitialRevision || a.clusterVersion < ClusterVersion3) {
+	if wasLoading && step.Phase == migrationpb.Phase_PHASE_FOLLOWING &&
+		(a.revision > kv.InitialRevision || !a.clusterVersion.Has(clusterversion.MigrationRetention)) {
 		// Earlier revisions lack the versions that were overwritten before etcd's snapshot.
-		if a.clusterVersion >= ClusterVersion4 && step.CompactRevision == step.Revision {
+		if a.clusterVersion.Has(clusterversion.CompactRevisionEvents) && step.CompactRevision == step.Revision {
 			a.discardBefore(a.revision) // As in etcd, the events at the compact revision stay watchable.
 		} else {
 			a.window.oldestRevision, a.window.baseRevision = a.revision, a.revision
@@ -149,12 +152,13 @@ func (a *applier) advanceMigration(step *migrationpb.Step) error {
 		}
 	}
 	// etcd still serves idle watches below its compact revision, and they resume there at the cutover.
-	if a.clusterVersion >= ClusterVersion3 && step.CompactRevision > 0 && a.policy.Retention <= 0 && a.isOutOfSpace() {
+	if a.clusterVersion.Has(clusterversion.MigrationRetention) &&
+		step.CompactRevision > 0 && a.policy.Retention <= 0 && a.isOutOfSpace() {
 		// A repeated revision is rejected, and so is a future one, which a later step repeats.
 		_, _ = a.applyCompact(&pb.CompactionRequest{Revision: step.CompactRevision})
 	}
 	if step.Phase == migrationpb.Phase_PHASE_COMPLETED {
-		if a.clusterVersion >= ClusterVersion3 {
+		if a.clusterVersion.Has(clusterversion.MigrationFencing) {
 			a.migration.CutoverRevision = a.revision
 		}
 		// As after a change of etcd's leader, every lease starts again with its full TTL.

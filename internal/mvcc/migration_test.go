@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/migrationpb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/storage/segment"
@@ -38,7 +39,7 @@ func newStep(phase migrationpb.Phase, revision int64, versions ...[]byte) *migra
 
 // startMigration leaves the store following at revision 10. Its key "a" has lease 7.
 func (f *fixture) startMigration() {
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion2))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V2))
 	f.execute(mvcc.EncodeMigrationStep(&migrationpb.Step{Source: &migrationpb.Source{ClusterId: 1 << 63, Endpoints: []byte("http://etcd")}}))
 	step := newStep(followingPhase, 10, encodeCopiedVersion("a", 3, 5, 2, 7))
 	step.PreviousRevision, step.Leases = 1, []*migrationpb.Lease{{Id: 7, TtlSeconds: 5}, {Id: 8, TtlSeconds: 600}, {Id: 9, TtlSeconds: 5}}
@@ -143,7 +144,7 @@ func TestCompletionRequiresFencingPhaseFromClusterVersion3(t *testing.T) {
 	require.Equal(t, codes.OK, applyStep(1, 0, source))
 	require.Zero(t, f.GetMigration().OwnerID)
 
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V3))
 	require.Equal(t, codes.OK, applyStep(2, fencingPhase, nil))
 	require.Equal(t, codes.OK, applyStep(2, 0, source))
 	require.Equal(t, codes.InvalidArgument, applyStep(3, completedPhase, nil))
@@ -156,7 +157,7 @@ func TestCompletionRequiresFencingPhaseFromClusterVersion3(t *testing.T) {
 }
 
 func TestLoadKeepsEventsOfCompactRevisionFromClusterVersion4(t *testing.T) {
-	for version, expectedRevision := range map[mvcc.ClusterVersion]kv.Revision{mvcc.ClusterVersion3: 11, mvcc.ClusterVersion4: 10} {
+	for version, expectedRevision := range map[clusterversion.Version]kv.Revision{clusterversion.V3: 11, clusterversion.V4: 10} {
 		f := newFixture(t)
 		f.execute(mvcc.EncodeClusterVersion(version))
 		f.execute(mvcc.EncodeMigrationStep(&migrationpb.Step{Source: &migrationpb.Source{ClusterId: 1}}))

@@ -35,7 +35,7 @@ type PutUsage struct {
 // GetPutUsage returns the applied usage and limit.
 func (s *Store) GetPutUsage() PutUsage { return s.getSummary().putUsage }
 
-// EncodePutLimit returns a command that sets PutUsage.LimitBytes. It requires ClusterVersion2, and has no response.
+// EncodePutLimit returns a command that sets PutUsage.LimitBytes. It requires cluster version 2, and has no response.
 func EncodePutLimit(limitBytes int64) []byte {
 	return encodeCommand(kindPutLimit, wrapperspb.Int64(limitBytes))
 }

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -34,7 +35,7 @@ func TestPutLimitCountsValuesThatAreNotInTheLog(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion2))
+			f.execute(mvcc.EncodeClusterVersion(clusterversion.V2))
 			command := prepareCommand(f, f.write(newPut("key", value), newPut("other", "")))
 			require.Less(t, len(command), valueBytes/10)
 			f.execute(mvcc.EncodePutLimit(valueBytes))

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
@@ -24,13 +25,13 @@ func (s *Store) PlanRestore(
 ) (response *historypb.RestoreResponse, command []byte, err error) {
 	view := s.acquireView()
 	defer view.Release()
-	plan, err := newRestorePlan(view.newMeteredReader(budget), &s.leases, MaxClusterVersion, request)
+	plan, err := newRestorePlan(view.newMeteredReader(budget), &s.leases, clusterversion.Max, request)
 	if err != nil {
 		return nil, nil, err
 	}
-	if version := view.summary.clusterVersion; version < ClusterVersion3 && slices.ContainsFunc(request.GetWrites().GetWrites(), isLeasedCopy) {
+	if version := view.summary.clusterVersion; !version.Has(clusterversion.LeaseRestore) && slices.ContainsFunc(request.GetWrites().GetWrites(), isLeasedCopy) {
 		return nil, nil, status.Errorf(codes.FailedPrecondition, "revstore: leased_copy_revision needs cluster version %d, "+
-			"but the cluster is at version %d: upgrade and start every member", ClusterVersion3, version)
+			"but the cluster is at version %d: upgrade and start every member", clusterversion.V3, version)
 	}
 	if request.GetWrites() != nil {
 		err = plan.addWrites(budget)

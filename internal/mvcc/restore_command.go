@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/protofield"
 )
@@ -29,32 +30,32 @@ type restoreCommand struct {
 }
 
 // encodeCommand returns the command of a plan that was made on a view.
-func (p *restorePlan) encodeCommand(version ClusterVersion) ([]byte, error) {
+func (p *restorePlan) encodeCommand(version clusterversion.Version) ([]byte, error) {
 	kind, command := kindRestore, restoreCommand{request: p.request, planRevision: p.GetRevision()}
 	writeCount := 0
 	for i := range p.steps {
-		// Below ClusterVersion3, Apply would attach a skipped key to a lease that has been granted since the plan.
-		if p.request.GetWrites() == nil && (version >= ClusterVersion3 || !p.steps[i].isLeaseExpired) {
+		// Below cluster version 3, Apply would attach a skipped key to a lease that has been granted since the plan.
+		if p.request.GetWrites() == nil && (version.Has(clusterversion.LeaseRestore) || !p.steps[i].isLeaseExpired) {
 			command.keys = append(command.keys, p.steps[i].key)
 		}
 		if p.steps[i].isLeaseExpired {
 			continue
 		}
 		writeCount++
-		if p.steps[i].changesOnlyLease && version < ClusterVersion3 {
+		if p.steps[i].changesOnlyLease && !version.Has(clusterversion.LeaseRestore) {
 			return nil, status.Errorf(codes.FailedPrecondition, "revstore: a restore of the lease of key %q needs cluster version %d, "+
-				"but the cluster is at version %d: upgrade and start every member", p.steps[i].key, ClusterVersion3, version)
+				"but the cluster is at version %d: upgrade and start every member", p.steps[i].key, clusterversion.V3, version)
 		}
 	}
-	if version < ClusterVersion3 && p.request.GetWrites() == nil {
+	if !version.Has(clusterversion.LeaseRestore) && p.request.GetWrites() == nil {
 		command.guardRange(p)
 	}
 	switch {
-	case version < ClusterVersion2 && writeCount > 1:
+	case !version.Has(clusterversion.MultiRevisionRestore) && writeCount > 1:
 		return nil, status.Errorf(codes.FailedPrecondition, "revstore: a restore of %d keys needs cluster version %d, but "+
 			"the cluster is at version %d: upgrade and start every member, or restore one key at a time",
-			writeCount, ClusterVersion2, version)
-	case version < ClusterVersion2:
+			writeCount, clusterversion.V2, version)
+	case !version.Has(clusterversion.MultiRevisionRestore):
 		kind = kindSingleRevisionRestore
 		if !p.keys.IsSingleKey() {
 			// Without a guard, a key that changes before the command is applied would join the same revision.
@@ -75,7 +76,7 @@ func (c *restoreCommand) addGuard() {
 	c.request.GuardRevision = cmp.Or(max(c.request.GuardRevision, 0), int64(c.planRevision))
 }
 
-// guardRange makes the command fail on the concurrent changes that the rules below ClusterVersion3 get wrong: they skip
+// guardRange makes the command fail on the concurrent changes that the rules below cluster version 3 get wrong: they skip
 // a recreated key despite the guard of an undelete, and take any lease with the same id for a version's own.
 func (c *restoreCommand) guardRange(plan *restorePlan) {
 	isUndelete := c.request.GetUndelete() != nil
@@ -97,7 +98,7 @@ func (c *restoreCommand) guardRange(plan *restorePlan) {
 
 // replaceValuesByDeltas lets a command carry the values of many Kubernetes objects, which differ little from the live
 // versions in plan or, from cluster version 3, from the deleted ones. It does not modify the original request.
-func (c *restoreCommand) replaceValuesByDeltas(plan *restorePlan, version ClusterVersion) error {
+func (c *restoreCommand) replaceValuesByDeltas(plan *restorePlan, version clusterversion.Version) error {
 	original := c.request.GetWrites()
 	replaced := &historypb.RestoreWrites{SourceRevision: original.SourceRevision}
 	for _, write := range original.Writes {
@@ -108,7 +109,7 @@ func (c *restoreCommand) replaceValuesByDeltas(plan *restorePlan, version Cluste
 				return err
 			}
 			valueDelta = encodeValueDelta(current.Value, write.GetValue())
-		} else if version >= ClusterVersion3 && isDeltaCandidate(write.GetValue()) {
+		} else if version.Has(clusterversion.DeletedValueDelta) && isDeltaCandidate(write.GetValue()) {
 			// A rejection means that the source revision has no readable version of the key.
 			deleted, err := plan.getCopySource(write.Key, plan.sourceRevision)
 			if err == nil {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 )
 
@@ -16,7 +17,7 @@ const maxSubstringLengths = 32
 // checkRangeGuard evaluates the range_guard of write, if it has one, for the events after checkedRevision.
 func (p *restorePlan) checkRangeGuard(write *historypb.RestoreWrite) error {
 	guard := write.GetRangeGuard()
-	if guard == nil || p.version < ClusterVersion4 {
+	if guard == nil || !p.version.Has(clusterversion.RangeGuard) {
 		return nil
 	}
 	substrings := substringSet{}

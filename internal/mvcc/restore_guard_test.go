@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -32,7 +33,7 @@ func TestRangeGuardIsCheckedByPlanAndFromClusterVersion4ByApply(t *testing.T) {
 		"retained substring": {&historypb.RangeGuard{Updates: true, Substrings: substrings}, newPut("b", "still old"), codes.OK},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for version, expectedCode := range map[mvcc.ClusterVersion]codes.Code{mvcc.ClusterVersion3: codes.OK, mvcc.ClusterVersion4: test.expectedCode} {
+			for version, expectedCode := range map[clusterversion.Version]codes.Code{clusterversion.V3: codes.OK, clusterversion.V4: test.expectedCode} {
 				f := newFixture(t)
 				f.execute(mvcc.EncodeClusterVersion(version))
 				test.guard.RangeEnd, test.guard.Revision = []byte("m"), f.write(newPut("b", "old"))

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 )
 
@@ -21,9 +22,9 @@ func (p *restorePlan) checkLeases(state *summary) error {
 		if id == 0 || step.isLeaseExpired {
 			continue
 		}
-		if state.clusterVersion < ClusterVersion3 {
+		if !state.clusterVersion.Has(clusterversion.LeaseRestore) {
 			return status.Errorf(codes.FailedPrecondition, "revstore: a restore of leased key %q needs cluster version %d, but "+
-				"the cluster is at version %d: upgrade and start every member", step.key, ClusterVersion3, state.clusterVersion)
+				"the cluster is at version %d: upgrade and start every member", step.key, clusterversion.V3, state.clusterVersion)
 		}
 		var err error
 		bound, isCached := grantBounds[id]
@@ -45,7 +46,7 @@ func (p *restorePlan) checkLeases(state *summary) error {
 		if !isSameLease {
 			return status.Errorf(codes.FailedPrecondition, "revstore: key %q had lease %x at revision %d, but the current lease with "+
 				"that id may be a later one, because it predates cluster version %d, an import or a migration: "+
-				"restore a range without that key, or wait until the lease has ended", step.key, id, step.source.ModRevision, ClusterVersion3)
+				"restore a range without that key, or wait until the lease has ended", step.key, id, step.source.ModRevision, clusterversion.V3)
 		}
 	}
 	return nil

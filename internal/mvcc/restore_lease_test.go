@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -32,7 +33,7 @@ func TestRestoreRefusesLeaseIDGrantedAgainBelowVersion3(t *testing.T) {
 	f.write(newLeasedPut("other lock", "1", 7))
 	f.requireRestoreRefused(newUndelete(0), `leased key "lock" needs cluster version 3`)
 
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V3))
 	write := &historypb.RestoreWrite{Key: []byte("lock"), Action: &historypb.RestoreWrite_LeasedCopyRevision{LeasedCopyRevision: source}}
 	for range 2 {
 		for _, request := range []*historypb.RestoreRequest{newUndelete(0), newRestore(source), newRestoreWrites(write)} {
@@ -51,7 +52,7 @@ func TestRestoreKeepsLeaseWithoutGrantRevisionThatCoexistedWithVersion(t *testin
 	f.write(newLeasedPut("deleted before restart", "1", 1), newLeasedPut("deleted after restart", "1", 2))
 	f.write(newLeasedPut("remaining", "1", 1))
 	f.write(newDelete("deleted before restart", ""))
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V3))
 	require.NoError(t, f.Reset(f.engine, f.MarshalState()))
 	f.write(newDelete("deleted after restart", ""))
 	f.restoreKeys(newUndelete(0))
@@ -93,7 +94,7 @@ func TestRestoreBelowVersion3AbortsIfLeaseIsReplacedAfterPlan(t *testing.T) {
 
 func TestGuardedUndeleteSkipsLaterLeasedVersionOfKeyDeletedBeforeMinRevision(t *testing.T) {
 	f := newFixture(t)
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V3))
 	f.write(newPut("earlier", "1"), newPut("planned", "1"))
 	f.write(newDelete("earlier", ""))
 	request := newUndelete(f.write(newDelete("planned", "")))

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
@@ -20,7 +21,7 @@ type restorePlan struct {
 	request *historypb.RestoreRequest
 	keys    kv.Range
 	// version selects the rules. A plan on a view uses the newest ones, to refuse what older ones would get wrong.
-	version ClusterVersion
+	version clusterversion.Version
 	// minDeleteRevision is the oldest deletion that an undelete reverts.
 	minDeleteRevision kv.Revision
 	// sourceRevision is recorded in the header of each new revision. For an undelete, each key can lower it.
@@ -70,7 +71,9 @@ func (s *restoreStep) isUnloadedPut() bool {
 	return !s.hasValues && s.source.Exists() && !s.isLeaseExpired
 }
 
-func newRestorePlan(r reader, leases *leaseTable, version ClusterVersion, request *historypb.RestoreRequest) (*restorePlan, error) {
+func newRestorePlan(
+	r reader, leases *leaseTable, version clusterversion.Version, request *historypb.RestoreRequest,
+) (*restorePlan, error) {
 	plan := &restorePlan{reader: r, leases: leases, version: version, request: request, keys: kv.ParseRange(request.Key, request.RangeEnd)}
 	switch source := request.Source.(type) {
 	case *historypb.RestoreRequest_Writes:
@@ -176,7 +179,8 @@ func (p *restorePlan) planRangeStep(step restoreStep) (_ restoreStep, err error)
 		err = p.loadCurrentValue(&step)
 	}
 	step.changesOnlyLease = step.source.Exists() == current.Exists() && bytes.Equal(step.source.Value, current.Value)
-	if err != nil || step.changesOnlyLease && (p.version < ClusterVersion3 || step.source.Lease == current.Lease) {
+	restoresLease := p.version.Has(clusterversion.LeaseRestore) && step.source.Lease != current.Lease
+	if err != nil || step.changesOnlyLease && !restoresLease {
 		return restoreStep{}, err
 	}
 	step.isLeaseExpired = p.leases.hasLeaseEnded(&step.source)
@@ -196,7 +200,7 @@ func (p *restorePlan) planRangeStep(step restoreStep) (_ restoreStep, err error)
 // key whose last change, at changeRevision, follows the guard. Otherwise it returns zero.
 func (p *restorePlan) findGuardedUndeleteSource(key []byte, changeRevision kv.Revision) (kv.Revision, error) {
 	guard := kv.Revision(p.request.GuardRevision)
-	if p.version < ClusterVersion3 || guard <= 0 || changeRevision <= guard {
+	if !p.version.Has(clusterversion.UndeleteGuard) || guard <= 0 || changeRevision <= guard {
 		return 0, nil
 	}
 	guarded, err := p.Get(key, guard, false)
@@ -241,7 +245,7 @@ func (p *restorePlan) planWriteStep(step restoreStep) (_ restoreStep, err error)
 	}
 	_, hasValue := write.Action.(*historypb.RestoreWrite_Value)
 	_, isCopy := write.Action.(*historypb.RestoreWrite_CopyRevision)
-	keepsLease := isLeasedCopy(write) && p.version >= ClusterVersion3
+	keepsLease := isLeasedCopy(write) && p.version.Has(clusterversion.LeaseRestore)
 	if !hasValue && !isCopy && !keepsLease && len(step.valueDelta) == 0 {
 		return restoreStep{}, nil
 	}

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
@@ -31,7 +32,7 @@ func newRestoreWrites(writes ...*historypb.RestoreWrite) *historypb.RestoreReque
 }
 
 func (f *fixture) raiseClusterVersion() *fixture {
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion2))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V2))
 	return f
 }
 
@@ -196,7 +197,7 @@ func TestRestoreFailsIfSourceExpiresBeforeApply(t *testing.T) {
 
 func TestUndeleteUsesLastVersionAndSkipsExpiredLeases(t *testing.T) {
 	f := newFixture(t)
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V3))
 	f.grantLease(1, 10)
 	f.grantLease(2, 100)
 	f.write(newPut("a", "1"), newLeasedPut("expired", "1", 1), newLeasedPut("leased", "1", 2), newPut("recreated", "1"))
@@ -221,7 +222,7 @@ func newUndelete(guardRevision int64) *historypb.RestoreRequest {
 }
 
 func TestGuardedUndeleteRejectsRecreatedKey(t *testing.T) {
-	for _, version := range []mvcc.ClusterVersion{mvcc.ClusterVersion2, mvcc.ClusterVersion3} {
+	for _, version := range []clusterversion.Version{clusterversion.V2, clusterversion.V3} {
 		f := newFixture(t)
 		f.execute(mvcc.EncodeClusterVersion(version))
 		f.grantLease(1, 100)
@@ -237,7 +238,7 @@ func TestGuardedUndeleteRejectsRecreatedKey(t *testing.T) {
 		_, _, err := f.PlanRestore(request, mvcc.NewUnsharedBudget())
 		require.Equal(t, codes.Aborted, status.Code(err))
 		require.ErrorContains(t, err, `"certificate"`)
-		if version == mvcc.ClusterVersion2 {
+		if version == clusterversion.V2 {
 			f.requireRejected(command, status.Error(codes.Aborted, `revstore: key "certificate" has modification revision 6, expected 0`))
 		} else {
 			f.requireRejected(command, err)
@@ -247,7 +248,7 @@ func TestGuardedUndeleteRejectsRecreatedKey(t *testing.T) {
 
 func TestGuardedUndeleteRejectsKeyWhoseLaterLeaseHasEnded(t *testing.T) {
 	f := newFixture(t)
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V3))
 	f.write(newPut("a", "1"), newPut("b", "1"))
 	request := newUndelete(f.write(newDelete("a", "z")))
 	command := f.planRestore(request)
@@ -270,14 +271,14 @@ func TestRestoreRevertsChangeOfLease(t *testing.T) {
 	_, _, err := f.PlanRestore(newRestore(source), mvcc.NewUnsharedBudget())
 	require.ErrorContains(t, err, "needs cluster version 3")
 
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V3))
 	f.restoreKeys(newRestore(source))
 	require.Equal(t, [][]byte{[]byte("lost")}, f.GetLease(&pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}).Keys)
 }
 
 func TestUndeleteSkipsKeyWhoseLeaseIDWasGrantedAgain(t *testing.T) {
 	f := newFixture(t)
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V3))
 	f.grantLease(7, 100)
 	f.write(newLeasedPut("first holder", "1", 7))
 	f.execute(mvcc.EncodeLeaseRevoke(&pb.LeaseRevokeRequest{ID: 7}))
@@ -339,14 +340,14 @@ func TestLeasedCopyNeedsClusterVersion3(t *testing.T) {
 	_, _, err := f.PlanRestore(request, mvcc.NewUnsharedBudget())
 	require.Equal(t, codes.FailedPrecondition, status.Code(err))
 
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V3))
 	f.restoreKeys(request)
 	require.Equal(t, []string{"key=1"}, f.readAll(0))
 	require.Len(t, f.GetLease(&pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}).Keys, 1)
 }
 
 func TestRestoreSendsValueOfAbsentKeyAsDeltaFromClusterVersion3(t *testing.T) {
-	for _, version := range []mvcc.ClusterVersion{mvcc.ClusterVersion2, mvcc.ClusterVersion3} {
+	for _, version := range []clusterversion.Version{clusterversion.V2, clusterversion.V3} {
 		f := newFixture(t)
 		f.execute(mvcc.EncodeClusterVersion(version))
 		body := rand.Text() + strings.Repeat("x", 4000)
@@ -358,7 +359,7 @@ func TestRestoreSendsValueOfAbsentKeyAsDeltaFromClusterVersion3(t *testing.T) {
 		request := newRestoreWrites(newWrite("deleted"), newWrite("new"))
 		request.GetWrites().SourceRevision = source
 		command := f.planRestore(request)
-		require.Equal(t, version == mvcc.ClusterVersion3, len(command) < 2*len(body))
+		require.Equal(t, version == clusterversion.V3, len(command) < 2*len(body))
 		f.execute(command)
 		require.Equal(t, []string{"deleted=" + body + "deleted", "new=" + body + "new"}, f.readAll(0))
 	}

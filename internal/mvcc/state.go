@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
@@ -14,7 +15,7 @@ import (
 // summary is the part of the state that is published to readers with each view.
 type summary struct {
 	// clusterVersion is also the format version of the encoded state.
-	clusterVersion ClusterVersion
+	clusterVersion clusterversion.Version
 	revision       kv.Revision
 	// now is the state machine's clock: the sum of the increases of Batch.Elapsed.
 	now      time.Duration
@@ -27,9 +28,9 @@ type summary struct {
 	purgeRevision kv.Revision
 	hash          uint64
 	// clusterStartUnixNanos is the earliest time at which this cluster is known to have been running, or zero. Below
-	// ClusterVersion3 it is not encoded, so it is derived from the batches since the last Reset.
+	// cluster version 3 it is not encoded, so it is derived from the batches since the last Reset.
 	clusterStartUnixNanos int64
-	// leaseSequence counts the grants and renewals since ClusterVersion2.
+	// leaseSequence counts the grants and renewals since cluster version 2.
 	leaseSequence  int64
 	migration      Migration
 	revisionOffset kv.Revision
@@ -49,7 +50,7 @@ type state struct {
 
 func newState() state {
 	return state{summary: summary{
-		clusterVersion: ClusterVersion1,
+		clusterVersion: clusterversion.V1,
 		revision:       kv.InitialRevision,
 		window:         window{oldestRevision: kv.InitialRevision, compactRevision: -1},
 		policy:         Policy{Retention: DefaultRetention},
@@ -85,10 +86,10 @@ func unmarshalState(data []byte) (state, []*lease, error) {
 	if len(data) == 0 {
 		return s, nil, nil
 	}
-	s.clusterVersion = ClusterVersion(data[0])
-	if s.clusterVersion < ClusterVersion1 || s.clusterVersion > MaxClusterVersion {
+	s.clusterVersion = clusterversion.Version(data[0])
+	if s.clusterVersion < clusterversion.V1 || s.clusterVersion > clusterversion.Max {
 		return s, nil, fmt.Errorf("state has format version %d, expected 1 to %d: %w",
-			data[0], MaxClusterVersion, storage.ErrUnknownFormat)
+			data[0], clusterversion.Max, storage.ErrUnknownFormat)
 	}
 	var leases []*lease
 	codec := stateCodec{data: data[1:]}
@@ -130,14 +131,14 @@ func (c *stateCodec) codeState(s *state, leases *[]*lease) {
 		codeIntegers(c, &(*element).id)
 		codeIntegers(c, &(*element).ttlSeconds)
 		codeIntegers(c, &(*element).deadline)
-		if s.clusterVersion >= ClusterVersion2 {
+		if s.clusterVersion >= clusterversion.V2 {
 			codeIntegers(c, &(*element).sequence)
 		}
-		if s.clusterVersion >= ClusterVersion3 {
+		if s.clusterVersion >= clusterversion.V3 {
 			codeIntegers(c, &(*element).grantRevision)
 		}
 	})
-	if s.clusterVersion >= ClusterVersion2 {
+	if s.clusterVersion >= clusterversion.V2 {
 		codeIntegers(c, &s.leaseSequence, &s.putUsage.ChargedBytes, &s.putUsage.LimitBytes)
 		codeIntegers(c, &s.migration.Phase)
 		codeIntegers(c, &s.migration.Epoch)
@@ -145,7 +146,7 @@ func (c *stateCodec) codeState(s *state, leases *[]*lease) {
 		codeList(c, &s.migration.Endpoints, func(character *byte) { codeIntegers(c, character) })
 		c.codeBoolean(&s.policy.HidesCompacted)
 	}
-	if s.clusterVersion >= ClusterVersion3 {
+	if s.clusterVersion >= clusterversion.V3 {
 		codeIntegers(c, &s.revisionOffset, &s.migration.CutoverRevision)
 		codeIntegers(c, &s.migration.OwnerID)
 		codeIntegers(c, &s.clusterStartUnixNanos)

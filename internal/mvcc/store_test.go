@@ -15,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -48,7 +49,7 @@ func drawCommand(t *rapid.T, f *fixture) []byte {
 	case 9:
 		return mvcc.EncodeAlarm(&pb.AlarmRequest{Action: pb.AlarmRequest_AlarmAction(lease), Alarm: pb.AlarmType_CORRUPT})
 	case 10:
-		return mvcc.EncodeClusterVersion(min(mvcc.ClusterVersion(lease), mvcc.MaxClusterVersion))
+		return mvcc.EncodeClusterVersion(min(clusterversion.Version(lease), clusterversion.Max))
 	case 11:
 		return f.BuildCommitNotice()
 	default:
@@ -132,7 +133,7 @@ func TestUnknownFormatsAreRefused(t *testing.T) {
 	f := newFixture(t)
 	state := f.MarshalState()
 	require.ErrorIs(t, f.Reset(f.engine, state[:len(state)-1]), storage.ErrCorrupt)
-	state[0] = byte(mvcc.MaxClusterVersion + 1)
+	state[0] = byte(clusterversion.Max + 1)
 	require.ErrorIs(t, f.Reset(f.engine, state), storage.ErrUnknownFormat)
 	_, err := f.Apply([]mvcc.Batch{{Commands: [][]byte{{0xff}}}})
 	require.ErrorContains(t, err, "unknown kind")
@@ -142,7 +143,7 @@ func FuzzState(f *testing.F) {
 	seed := newFixture(f)
 	seed.grantLease(1, 5)
 	f.Add(seed.MarshalState())
-	seed.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion2))
+	seed.execute(mvcc.EncodeClusterVersion(clusterversion.V2))
 	seed.grantLease(2, 5)
 	f.Add(seed.MarshalState())
 	f.Fuzz(func(t *testing.T, state []byte) {

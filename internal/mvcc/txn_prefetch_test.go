@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/storage/segment"
@@ -26,7 +27,7 @@ func generateCommands(f *fixture, commandCount int) (commands [][]byte) {
 			commands = append(commands, command)
 		}
 	}
-	addCommand(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	addCommand(mvcc.EncodeClusterVersion(clusterversion.V3))
 	addCommand(mvcc.EncodePolicy(mvcc.Policy{Retention: time.Hour}))
 	for range commandCount {
 		index := random.IntN(keyCount)

@@ -9,20 +9,21 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
 func TestClusterVersionSelectsStateFormatAndNeverDecreases(t *testing.T) {
 	f := newFixture(t)
-	require.Equal(t, mvcc.ClusterVersion1, f.GetClusterVersion())
+	require.Equal(t, clusterversion.V1, f.GetClusterVersion())
 	require.EqualValues(t, 1, f.MarshalState()[0])
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion2))
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion1))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V2))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V1))
 	require.EqualValues(t, 2, f.MarshalState()[0])
 	require.NoError(t, f.Reset(f.engine, f.MarshalState()))
-	require.Equal(t, mvcc.ClusterVersion2, f.GetClusterVersion())
-	_, err := f.Apply([]mvcc.Batch{{Commands: [][]byte{mvcc.EncodeClusterVersion(mvcc.MaxClusterVersion + 1)}}})
+	require.Equal(t, clusterversion.V2, f.GetClusterVersion())
+	_, err := f.Apply([]mvcc.Batch{{Commands: [][]byte{mvcc.EncodeClusterVersion(clusterversion.Max + 1)}}})
 	require.ErrorContains(t, err, "this build supports at most")
 }
 
@@ -33,7 +34,7 @@ func TestHidingOfCompactedRevisionsNeedsVersion2AndIsPersisted(t *testing.T) {
 	command := mvcc.EncodePolicy(mvcc.Policy{Retention: mvcc.DefaultRetention, HidesCompacted: true})
 	f.execute(command)
 	require.Zero(t, f.GetOldestVisibleRevision())
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion2))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V2))
 	f.execute(command)
 	require.NoError(t, f.Reset(f.engine, f.MarshalState()))
 	require.EqualValues(t, revision, f.GetOldestVisibleRevision())
@@ -69,7 +70,7 @@ func TestVersion2KeepsRulesAndStateOfItsRelease(t *testing.T) {
 		}, "e0827c1fce11a1ac"},
 	} {
 		f := newFixture(t)
-		f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion2))
+		f.execute(mvcc.EncodeClusterVersion(clusterversion.V2))
 		test.run(f)
 		assert.Equal(t, test.expectedDigest, fmt.Sprintf("%.8x", sha256.Sum256(f.MarshalState())), name)
 	}
@@ -78,7 +79,7 @@ func TestVersion2KeepsRulesAndStateOfItsRelease(t *testing.T) {
 func TestRevisionOffsetIsPersistedFromVersion3(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.JumpRevision(kv.Revision(startTime.UnixMicro()+1000)))
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V3))
 	require.NoError(t, f.Reset(f.engine, f.MarshalState()))
 	require.EqualValues(t, 1000, f.GetRevisionOffset())
 }

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
@@ -27,7 +28,7 @@ type Policy struct {
 	Retention time.Duration
 	// QuotaBytes is the storage size above which a member raises the NOSPACE alarm. Zero means no quota.
 	QuotaBytes int64
-	// HidesCompacted makes the etcd API refuse the revisions below the last Compact. It requires ClusterVersion2.
+	// HidesCompacted makes the etcd API refuse the revisions below the last Compact. It requires cluster version 2.
 	HidesCompacted bool
 }
 
@@ -112,12 +113,12 @@ func (a *applier) advanceWindow() {
 		a.discardBefore(a.marks[0].revision)
 		a.marks = a.marks[1:]
 	}
-	if a.clusterVersion < ClusterVersion2 {
+	if !a.clusterVersion.Has(clusterversion.CommitNotices) {
 		a.addMarkIfDue(a.revision)
 	}
 }
 
-// discardPredecessors is the rule of ClusterVersion2 that eraseExpiredHistory replaces. It gives up the events at the
+// discardPredecessors is the rule of cluster version 2 that eraseExpiredHistory replaces. It gives up the events at the
 // oldest revision whenever puts are refused.
 func (a *applier) discardPredecessors() {
 	revision := a.window.oldestRevision
@@ -173,7 +174,7 @@ func (a *applier) applyPolicy(payload []byte) error {
 	if err != nil {
 		return fmt.Errorf("decode policy: %w", err)
 	}
-	policy.HidesCompacted = policy.HidesCompacted && a.clusterVersion >= ClusterVersion2
+	policy.HidesCompacted = policy.HidesCompacted && a.clusterVersion.Has(clusterversion.HiddenCompaction)
 	a.policy = policy
 	a.hash = mixHash(a.hash, int64(kindPolicy), int64(policy.Retention), policy.QuotaBytes)
 	if policy.HidesCompacted {

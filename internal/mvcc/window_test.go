@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -166,14 +167,14 @@ func TestNoSpaceAlarmDiscardsPredecessorsOfOldestRevision(t *testing.T) {
 	f.advanceTime(mvcc.DefaultRetention)
 	require.EqualValues(t, revision, f.oldestWatchRevision, "members that support only version 1 keep them")
 
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion2))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V2))
 	require.EqualValues(t, revision+1, f.oldestWatchRevision)
 	require.Empty(t, f.readAll(revision))
 }
 
 func TestNoSpaceAlarmKeepsOldestRevisionWatchableUnlessItsDeletionsHoldTheSpace(t *testing.T) {
 	f := newFixture(t)
-	f.execute(mvcc.EncodeClusterVersion(mvcc.ClusterVersion3))
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V3))
 	f.write(newPut("a", "1"), newPut("b", "1"))
 	startAging := func(operation *pb.RequestOp) int64 {
 		revision := f.write(operation)

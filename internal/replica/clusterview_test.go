@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -30,7 +31,7 @@ func TestClusterVersionNeedsCurrentReportOfEveryMember(t *testing.T) {
 	} {
 		membership := membership.Membership{Members: []membership.Member{{ID: 1}, {ID: 2, IsLearner: true}}}
 		version, isComplete := clusterView{Status: &consensus.Status{Membership: membership}, reports: test.reports}.getCommonVersion()
-		require.Equal(t, test.isRaised, isComplete && version == mvcc.ClusterVersion2, name)
+		require.Equal(t, test.isRaised, isComplete && version == clusterversion.V2, name)
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 )
 
 // registerMetrics uses etcd's names where the meaning is the same.
@@ -57,7 +57,7 @@ func (r *Replica) registerMetrics() {
 	addGauge("revstore_cluster_version", "Cluster version in force.",
 		func() int64 { return int64(r.GetStore().GetClusterVersion()) })
 	addGauge("revstore_max_cluster_version", "Highest cluster version that this build supports.",
-		func() int64 { return int64(mvcc.MaxClusterVersion) })
+		func() int64 { return int64(clusterversion.Max) })
 	addGauge("revstore_problems", "Number of conditions that need an operator's attention.",
 		func() int64 { return int64(len(r.GetStatus().Problems)) })
 }

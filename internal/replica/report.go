@@ -4,8 +4,8 @@ import (
 	"encoding/json"
 	"time"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
-	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
 // memberReport is what each member regularly tells all others, outside the log.
@@ -20,7 +20,7 @@ type memberReport struct {
 	AppliedIndex uint64       `json:"appliedIndex,omitempty"`
 	Revision     kv.Revision  `json:"revision,omitempty"`
 	// MaxClusterVersion is absent from the reports of builds that support only version 1.
-	MaxClusterVersion mvcc.ClusterVersion `json:"maxClusterVersion"`
+	MaxClusterVersion clusterversion.Version `json:"maxClusterVersion"`
 
 	receiveTime time.Duration
 	// isDisconnected reports that the sender's connection has closed since receiveTime.
@@ -49,7 +49,7 @@ func (r *Replica) broadcastReport() {
 		Revision:     r.GetStore().GetRevision(),
 
 		HidesCompacted:    r.config.Policy.HidesCompacted,
-		MaxClusterVersion: mvcc.MaxClusterVersion,
+		MaxClusterVersion: clusterversion.Max,
 	})
 	r.receiveGossip(r.config.MemberID, payload)
 	r.node.Broadcast(payload)

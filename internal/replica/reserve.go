@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -109,7 +110,7 @@ func (v clusterView) getMajorityPutLimit() int64 {
 // updatePutLimit proposes the majority's put limit if this member leads, and if that changes the remaining bytes by
 // more than a quarter.
 func (r *Replica) updatePutLimit(view clusterView) {
-	if view.LeaderID != r.config.MemberID || r.GetStore().GetClusterVersion() < mvcc.ClusterVersion2 {
+	if view.LeaderID != r.config.MemberID || !r.GetStore().GetClusterVersion().Has(clusterversion.PutLimit) {
 		return
 	}
 	usage, limitBytes, isProposing := r.GetStore().GetPutUsage(), view.getMajorityPutLimit(), &r.supervisor.isProposingPutLimit

@@ -12,6 +12,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -53,7 +54,7 @@ type supervisor struct {
 	isQuarantineRemoved bool
 	quarantineError     error
 	stallStart          stallStart
-	loggedVersion       mvcc.ClusterVersion
+	loggedVersion       clusterversion.Version
 	// versionDeadline ends the wait for a higher cluster version. It is zero until this member knows a leader.
 	versionDeadline time.Duration
 }
@@ -91,7 +92,7 @@ func (r *Replica) Tick() {
 	state.isQuorumStalled.Store(view.isQuorumStalled())
 	r.updateDivergence(view)
 	// Below version 2, a lease ages from the append of its renewal. A voter that waits for space refuses renewals.
-	r.node.SetCountsSlowCommits(state.isServing() && r.GetStore().GetClusterVersion() >= mvcc.ClusterVersion2 && !view.isAnyVoterStalled())
+	r.node.SetCountsSlowCommits(state.isServing() && r.GetStore().GetClusterVersion().Has(clusterversion.CommitNotices) && !view.isAnyVoterStalled())
 	r.updateProblems(view)
 	r.erasePurgedData()
 	r.updateClusterVersion(view)
@@ -131,7 +132,7 @@ func (r *Replica) proposeNextUpdate(view clusterView) {
 	if view.LeaderID == r.config.MemberID {
 		current := r.GetStore().GetPolicy()
 		policy, request := view.getMajorityPolicy(current), view.getAlarmChange(r.GetStore().GetAlarms())
-		policy.HidesCompacted = policy.HidesCompacted && r.GetStore().GetClusterVersion() >= mvcc.ClusterVersion2
+		policy.HidesCompacted = policy.HidesCompacted && r.GetStore().GetClusterVersion().Has(clusterversion.HiddenCompaction)
 		if policy != current {
 			command = mvcc.EncodePolicy(policy)
 		} else if request != nil {

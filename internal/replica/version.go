@@ -1,15 +1,18 @@
 package replica
 
-import "github.com/voskar-cloud/revstore/internal/mvcc"
+import (
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
+	"github.com/voskar-cloud/revstore/internal/mvcc"
+)
 
 // getCommonVersion returns the highest cluster version that all running members support, and whether every member is
 // running. A member that is not may return with another build.
-func (v clusterView) getCommonVersion() (version mvcc.ClusterVersion, isComplete bool) {
-	version, isComplete = mvcc.MaxClusterVersion, true
+func (v clusterView) getCommonVersion() (version clusterversion.Version, isComplete bool) {
+	version, isComplete = clusterversion.Max, true
 	for _, member := range v.Membership.Members {
 		report, isCurrent := v.getCurrentReport(member.ID)
 		if isCurrent && !report.isDisconnected {
-			version = min(version, max(report.MaxClusterVersion, mvcc.ClusterVersion1))
+			version = min(version, max(report.MaxClusterVersion, clusterversion.V1))
 		} else {
 			isComplete = false
 		}
@@ -22,7 +25,7 @@ func (r *Replica) updateClusterVersion(view clusterView) {
 	current := r.GetStore().GetClusterVersion()
 	if current != r.supervisor.loggedVersion {
 		r.supervisor.loggedVersion = current
-		r.config.Logger.Info("applied cluster version", "version", current, "supported", mvcc.MaxClusterVersion)
+		r.config.Logger.Info("applied cluster version", "version", current, "supported", clusterversion.Max)
 	}
 	common, isComplete := view.getCommonVersion()
 	if isComplete && common > current {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -60,7 +61,7 @@ func (a *app) prepareUndelete(
 			undelete.sourceRevision, undelete.oldestKey = revision, change.Key
 		}
 		write := &historypb.RestoreWrite{Key: change.Key, Action: &historypb.RestoreWrite_LeasedCopyRevision{LeasedCopyRevision: revision}}
-		if mvcc.ClusterVersion(window.ClusterVersion) < mvcc.ClusterVersion3 {
+		if !clusterversion.Version(window.ClusterVersion).Has(clusterversion.LeaseRestore) {
 			if err := a.requireNoLease(ctx, change.Key, revision); err != nil {
 				return nil, err
 			}
@@ -108,7 +109,7 @@ func (a *app) requireNoLease(ctx context.Context, key []byte, revision int64) er
 	case err != nil:
 		return fmt.Errorf("read planned key %q: %w", key, err)
 	case len(source.Kvs) > 0 && source.Kvs[0].Lease != 0:
-		return fmt.Errorf("an undelete of leased key %q needs cluster version %d: upgrade and start every member", key, mvcc.ClusterVersion3)
+		return fmt.Errorf("an undelete of leased key %q needs cluster version %d: upgrade and start every member", key, clusterversion.V3)
 	default:
 		return nil
 	}

@@ -15,7 +15,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/client"
-	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -33,7 +33,7 @@ type windowRecord struct {
 	Revision       int64     `json:"revision"`
 	Time           time.Time `json:"time,omitzero"`
 
-	clusterVersion int32
+	clusterVersion clusterversion.Version
 }
 
 func (w windowRecord) String() string {
@@ -53,7 +53,7 @@ func (a *app) getWindow(ctx context.Context) (windowRecord, error) {
 		Retention:      time.Duration(response.GetRetentionNanos()).String(),
 		OldestRevision: response.GetOldestRevision(), OldestTime: client.ConvertUnixNanos(response.GetOldestCommitUnixNanos()),
 		Revision: response.GetRevision(), Time: client.ConvertUnixNanos(response.GetCommitUnixNanos()),
-		clusterVersion: max(response.GetClusterVersion(), 1),
+		clusterVersion: clusterversion.Version(max(response.GetClusterVersion(), 1)),
 	}, err
 }
 
@@ -95,7 +95,7 @@ type statusRecord struct {
 	Members []memberStatusRecord `json:"members"`
 	// The other fields are absent if the cluster cannot serve a linearizable read.
 	History        windowRecord           `json:"history,omitzero"`
-	ClusterVersion int32                  `json:"cluster_version,omitempty"`
+	ClusterVersion clusterversion.Version `json:"cluster_version,omitempty"`
 	Migration      *migrationStatusRecord `json:"migration,omitempty"`
 	IsExported     bool                   `json:"is_exported,omitempty"`
 }
@@ -104,14 +104,14 @@ type statusRecord struct {
 func (a *app) readClusterState(ctx context.Context) (statusRecord, error) {
 	window, err := a.getWindow(ctx)
 	record := statusRecord{History: window, ClusterVersion: window.clusterVersion}
-	if err != nil || record.ClusterVersion < int32(mvcc.ClusterVersion2) {
+	if err != nil || !record.ClusterVersion.Has(clusterversion.Migration) {
 		return record, err
 	}
 	fences, err := a.listExportFences(ctx)
 	if err != nil {
 		return record, err
 	}
-	record.IsExported = len(fences) > 0 && record.ClusterVersion >= int32(mvcc.ClusterVersion3)
+	record.IsExported = len(fences) > 0 && record.ClusterVersion.Has(clusterversion.ExportFence)
 	record.Migration, err = a.readMigrationStatus(ctx)
 	return record, err
 }

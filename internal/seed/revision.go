@@ -6,6 +6,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
@@ -28,7 +29,7 @@ type revisionClock struct {
 func newRevisionClock(manifest backup.Manifest, store *mvcc.Store) revisionClock {
 	offset := store.GetRevisionOffset()
 	// An earlier version has recorded no offset. CreateTime is only a substitute, because it is one member's clock.
-	if store.GetClusterVersion() < mvcc.ClusterVersion3 {
+	if !store.GetClusterVersion().Has(clusterversion.RevisionOffset) {
 		offset = max(0, store.GetRevision()-kv.Revision(manifest.CreateTime.UnixMicro()))
 	}
 	return revisionClock{backupRevision: store.GetRevision(), offset: offset, backupTime: manifest.CreateTime}

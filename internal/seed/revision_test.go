@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/storage/memory"
@@ -67,7 +68,7 @@ func TestSlowClockOfSavingMemberAddsNoOffset(t *testing.T) {
 	store, err := mvcc.Open(memory.New(), nil, nil)
 	require.NoError(t, err)
 	require.NoError(t, store.JumpRevision(kv.Revision(backupTime.UnixMicro())))
-	_, err = store.Apply([]mvcc.Batch{{UnixNanos: backupTime.UnixNano(), Commands: [][]byte{mvcc.EncodeClusterVersion(mvcc.ClusterVersion3)}}})
+	_, err = store.Apply([]mvcc.Batch{{UnixNanos: backupTime.UnixNano(), Commands: [][]byte{mvcc.EncodeClusterVersion(clusterversion.V3)}}})
 	require.NoError(t, err)
 	clock, now := newRevisionClock(backup.Manifest{CreateTime: backupTime.Add(-24 * time.Hour)}, store), backupTime.Add(time.Minute)
 	revision, err := clock.chooseRevision(0, now)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/storage/memory"
 )
@@ -19,7 +20,7 @@ func TestRewindOmitsKeyWhoseLeaseIDWasGrantedAgain(t *testing.T) {
 	put := encodePut(t, "lock", "", 7)
 	grant := mvcc.EncodeLeaseGrant(&pb.LeaseGrantRequest{ID: 7, TTL: 100})
 	_, err = store.Apply([]mvcc.Batch{{Commands: [][]byte{
-		mvcc.EncodeClusterVersion(mvcc.ClusterVersion3), grant, put, mvcc.EncodeLeaseRevoke(&pb.LeaseRevokeRequest{ID: 7}), grant,
+		mvcc.EncodeClusterVersion(clusterversion.V3), grant, put, mvcc.EncodeLeaseRevoke(&pb.LeaseRevokeRequest{ID: 7}), grant,
 	}}})
 	require.NoError(t, err)
 	require.NoError(t, rewindStore(engine, store, 2, 1000))

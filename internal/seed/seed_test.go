@@ -12,6 +12,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/replica"
 	"github.com/voskar-cloud/revstore/internal/storage/segment"
@@ -43,7 +44,8 @@ func writeBackup(t *testing.T, createTime time.Time, batches ...mvcc.Batch) stri
 
 func TestBackupFromBeforeCutoverIsRefused(t *testing.T) {
 	path := writeBackup(t, time.Now(), mvcc.Batch{Commands: [][]byte{
-		mvcc.EncodeClusterVersion(mvcc.ClusterVersion2), mvcc.EncodeMigrationStep(&migrationpb.Step{Source: &migrationpb.Source{}}),
+		mvcc.EncodeClusterVersion(clusterversion.V2),
+		mvcc.EncodeMigrationStep(&migrationpb.Step{Source: &migrationpb.Source{}}),
 	}})
 	_, err := RestoreBackup(path, t.TempDir(), 0, nil)
 	require.ErrorContains(t, err, "before the cutover of a migration")

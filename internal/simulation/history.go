@@ -13,6 +13,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/voskar-cloud/revstore/internal/clock"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/delta"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -256,7 +257,7 @@ func (e *observedEngine) Publish() error {
 	m.cluster.history.observeOldestRevision(e.process)
 	for _, applied := range e.changes {
 		// At version 1, history ages from the proposal.
-		if e.process.replica.GetStore().GetClusterVersion() >= mvcc.ClusterVersion2 {
+		if e.process.replica.GetStore().GetClusterVersion().Has(clusterversion.CommitNotices) {
 			applied.earliestTime = m.cluster.now
 		}
 		m.cluster.history.recordChange(m.id, applied)

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
@@ -38,7 +39,7 @@ func (w *workload) restoreKeys(p *process) {
 	switch {
 	case errors.Is(err, rpctypes.ErrGRPCCompacted):
 		h.checkCompacted(sourceRevision)
-	case status.Code(err) == codes.FailedPrecondition && store.GetClusterVersion() < mvcc.ClusterVersion2:
+	case status.Code(err) == codes.FailedPrecondition && !store.GetClusterVersion().Has(clusterversion.MultiRevisionRestore):
 	case err != nil:
 		p.checkReadError(err)
 	case command != nil:

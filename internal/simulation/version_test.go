@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -21,8 +22,8 @@ func TestNewClusterServesOnlyAtMaxVersion(t *testing.T) {
 					p := m.getServingProcess()
 					if p == nil {
 						areAllServing = false
-					} else if p.replica.GetStore().GetClusterVersion() != mvcc.MaxClusterVersion {
-						c.reportViolation("member %d serves below cluster version %d", m.id, mvcc.MaxClusterVersion)
+					} else if p.replica.GetStore().GetClusterVersion() != clusterversion.Max {
+						c.reportViolation("member %d serves below cluster version %d", m.id, clusterversion.Max)
 					}
 				}
 				return areAllServing

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
@@ -121,7 +122,8 @@ func compareUnequalMembers(t *testing.T, seed uint64) {
 	}
 	g := &commandGenerator{generator: generator{Rand: rand.New(rand.NewPCG(seed, 0))}, t: t, proposer: reference.store}
 	batches := []mvcc.Batch{g.newBatch(
-		mvcc.EncodeClusterVersion(1+mvcc.ClusterVersion(seed)%mvcc.MaxClusterVersion), mvcc.EncodePolicy(mvcc.Policy{Retention: 30 * time.Second}),
+		mvcc.EncodeClusterVersion(1+clusterversion.Version(seed)%clusterversion.Max),
+		mvcc.EncodePolicy(mvcc.Policy{Retention: 30 * time.Second}),
 	)}
 	for range roundCount {
 		expectedOutcomes, expectedKeys := reference.applyRound(batches), reference.readKeys()
