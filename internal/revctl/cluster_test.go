@@ -24,7 +24,7 @@ func TestMemberCommands(t *testing.T) {
 	term.requireFailure("expected only that of the waiting member", "member attest --members-lost --yes")
 	term.requireSuccess("member move-leader NODE2")
 	require.Regexp(t, `node2 .* leader `, term.requireSuccess("status"))
-	require.Contains(t, term.requireSuccess("status"), "The cluster version is 4.")
+	require.Contains(t, term.requireSuccess("status"), "The cluster version is 5.")
 
 	added, err := term.cluster.PrepareMember()
 	require.NoError(t, err)

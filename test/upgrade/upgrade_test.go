@@ -166,7 +166,7 @@ func runRollingUpgrade(t *testing.T, released string, releasedVersion int) {
 	t.Log("the last upgrade raises the cluster version")
 	f.restartMember(learner, current)
 	for _, member := range members {
-		f.waitUntil("the cluster version is 4", func() bool { return f.getMetric(member, "revstore_cluster_version") == "4" })
+		f.waitUntil("the cluster version is 5", func() bool { return f.getMetric(member, "revstore_cluster_version") == "5" })
 		restored, err := f.restoreTwoKeys(member)
 		require.NoError(t, err)
 		require.Equal(t, restored.FirstRevision+1, restored.Revision)
