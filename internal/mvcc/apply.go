@@ -9,6 +9,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/membudget"
+	"github.com/voskar-cloud/revstore/internal/mvcc/lease"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
@@ -17,7 +18,7 @@ type applier struct {
 	state
 	changeBuffer
 	engine storage.Engine
-	leases *leaseTable
+	leases *lease.Table
 	// batch is the batch being applied.
 	batch   *Batch
 	memory  membudget.Budget

@@ -31,9 +31,9 @@ func (s *Store) BuildCommitNotice() []byte {
 func (s *Store) HasOverdueLeases() bool { return s.getSummary().hasOverdueLeases }
 
 func (a *applier) updateNoticeDue() {
-	a.hasOverdueLeases = a.findOverdueLease() != nil
+	a.hasOverdueLeases = a.leases.FindOverdueLease(a.now) != nil
 	a.isNoticeDue = a.clusterVersion.Has(clusterversion.CommitNotices) &&
-		(a.isMarkDue(a.revision) || len(a.leases.unstarted) > 0 || a.hasOverdueLeases)
+		(a.isMarkDue(a.revision) || a.leases.HasUnstartedLeases() || a.hasOverdueLeases)
 }
 
 func (a *applier) applyCommitNotice(payload []byte) error {
@@ -52,7 +52,7 @@ func (a *applier) applyCommitNotice(payload []byte) error {
 		return fmt.Errorf("decode commit notice: %w", fields.Err)
 	}
 	a.addMarkIfDue(revision)
-	a.leases.startLeases(leaseSequence, a.now)
+	a.leases.StartLeases(leaseSequence, a.now)
 	a.hash = mixHash(a.hash, int64(kindCommitNotice), int64(revision), leaseSequence, int64(a.now))
 	return nil
 }

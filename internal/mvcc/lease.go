@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/mvcc/lease"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
@@ -30,13 +30,13 @@ func (s *Store) GetLease(request *pb.LeaseTimeToLiveRequest) *pb.LeaseTimeToLive
 	response := &pb.LeaseTimeToLiveResponse{
 		Header: &pb.ResponseHeader{Revision: int64(current.revision)}, ID: request.ID, TTL: -1,
 	}
-	l, keys, isFound := s.leases.describeLease(kv.LeaseID(request.ID), request.Keys)
+	l, keys, isFound := s.leases.DescribeLease(kv.LeaseID(request.ID), request.Keys)
 	if !isFound {
 		return response
 	}
-	response.GrantedTTL = l.ttlSeconds
+	response.GrantedTTL = l.TTLSeconds
 	// The table can be ahead of the published clock.
-	response.TTL = min(max(int64((l.deadline-current.now)/time.Second), 0), l.ttlSeconds)
+	response.TTL = min(max(int64((l.Deadline-current.now)/time.Second), 0), l.TTLSeconds)
 	slices.Sort(keys)
 	for _, key := range keys {
 		response.Keys = append(response.Keys, []byte(key))
@@ -45,36 +45,20 @@ func (s *Store) GetLease(request *pb.LeaseTimeToLiveRequest) *pb.LeaseTimeToLive
 }
 
 // HasLeaseEnded reports whether version had a lease that no longer exists.
-func (s *Store) HasLeaseEnded(version *kv.KeyValue) bool { return s.leases.hasLeaseEnded(version) }
+func (s *Store) HasLeaseEnded(version *kv.KeyValue) bool { return s.leases.HasLeaseEnded(version) }
 
 // CountLeaseKeys returns the number of keys that are attached to a lease.
-func (s *Store) CountLeaseKeys(id kv.LeaseID) int {
-	s.leases.mutex.RLock()
-	defer s.leases.mutex.RUnlock()
-	l := s.leases.byID[id]
-	if l == nil {
-		return 0
-	}
-	return len(l.keys)
-}
+func (s *Store) CountLeaseKeys(id kv.LeaseID) int { return s.leases.CountLeaseKeys(id) }
 
 // CountLeases returns the number of leases.
-func (s *Store) CountLeases() int {
-	s.leases.mutex.RLock()
-	defer s.leases.mutex.RUnlock()
-	return len(s.leases.byID)
-}
+func (s *Store) CountLeases() int { return s.leases.CountLeases() }
 
 // GetLeaseBytes estimates the memory of the leases and of their copies of keys.
-func (s *Store) GetLeaseBytes() int64 {
-	s.leases.mutex.RLock()
-	defer s.leases.mutex.RUnlock()
-	return int64(s.leases.memoryBytes)
-}
+func (s *Store) GetLeaseBytes() int64 { return s.leases.GetMemoryBytes() }
 
 // ListLeases returns the ids of all leases in ascending order.
 func (s *Store) ListLeases() []kv.LeaseID {
-	ids := s.leases.listIDs()
+	ids := s.leases.ListIDs()
 	slices.Sort(ids)
 	return ids
 }
@@ -88,40 +72,40 @@ func (a *applier) applyLeaseGrant(request *pb.LeaseGrantRequest) (any, error) {
 		return nil, rpctypes.ErrGRPCLeaseNotFound
 	case request.TTL > maxLeaseTTLSeconds:
 		return nil, rpctypes.ErrGRPCLeaseTTLTooLarge
-	case a.leases.hasLease(id):
+	case a.leases.HasLease(id):
 		return nil, rpctypes.ErrGRPCLeaseExist
 	}
-	l := &lease{id: id, ttlSeconds: max(request.TTL, minLeaseTTLSeconds), observedRevision: a.revision}
+	l := &lease.Lease{ID: id, TTLSeconds: max(request.TTL, minLeaseTTLSeconds), ObservedRevision: a.revision}
 	if a.clusterVersion.Has(clusterversion.LeaseGrantRevision) {
-		l.grantRevision = a.revision
+		l.GrantRevision = a.revision
 	}
-	l.leaseTimer = a.newLeaseTimer(l.ttlSeconds)
-	a.leases.addLease(l)
+	l.Timer = a.newLeaseTimer(l.TTLSeconds)
+	a.leases.AddLease(l)
 	a.hashLease(kindLeaseGrant, l)
-	return &pb.LeaseGrantResponse{Header: a.getReader().newHeader(), ID: request.ID, TTL: l.ttlSeconds}, nil
+	return &pb.LeaseGrantResponse{Header: a.getReader().newHeader(), ID: request.ID, TTL: l.TTLSeconds}, nil
 }
 
-func (a *applier) newLeaseTimer(ttlSeconds int64) leaseTimer {
+func (a *applier) newLeaseTimer(ttlSeconds int64) lease.Timer {
 	if !a.clusterVersion.Has(clusterversion.CommitNotices) {
-		return startTimer(ttlSeconds, a.now)
+		return lease.StartTimer(ttlSeconds, a.now)
 	}
 	a.leaseSequence++
-	return leaseTimer{deadline: math.MaxInt64, sequence: a.leaseSequence}
+	return lease.Timer{Deadline: math.MaxInt64, Sequence: a.leaseSequence}
 }
 
 func (a *applier) applyLeaseRenew(request *pb.LeaseKeepAliveRequest) (any, error) {
 	response := &pb.LeaseKeepAliveResponse{Header: a.getReader().newHeader(), ID: request.ID}
-	l := a.leases.byID[kv.LeaseID(request.ID)]
+	l := a.leases.GetLease(kv.LeaseID(request.ID))
 	if l != nil {
-		a.leases.setTimer(l, a.newLeaseTimer(l.ttlSeconds))
+		a.leases.SetTimer(l, a.newLeaseTimer(l.TTLSeconds))
 		a.hashLease(kindLeaseRenew, l)
-		response.TTL = l.ttlSeconds
+		response.TTL = l.TTLSeconds
 	}
 	return response, nil
 }
 
 func (a *applier) applyLeaseRevoke(request *pb.LeaseRevokeRequest) (any, error) {
-	l := a.leases.byID[kv.LeaseID(request.ID)]
+	l := a.leases.GetLease(kv.LeaseID(request.ID))
 	if l == nil {
 		return nil, rpctypes.ErrGRPCLeaseNotFound
 	}
@@ -131,25 +115,13 @@ func (a *applier) applyLeaseRevoke(request *pb.LeaseRevokeRequest) (any, error) 
 	return &pb.LeaseRevokeResponse{Header: a.getReader().newHeader()}, nil
 }
 
-// findOverdueLease returns the next lease to expire, or nil if no deadline has passed.
-func (a *applier) findOverdueLease() *lease {
-	if len(a.leases.started) == 0 {
-		return nil
-	}
-	l := a.leases.started[0]
-	if l.deadline > a.now {
-		return nil
-	}
-	return l
-}
-
 func (a *applier) expireLeases() error {
 	for work := 0; work < maxExpiryWork; {
-		l := a.findOverdueLease()
+		l := a.leases.FindOverdueLease(a.now)
 		if l == nil {
 			break
 		}
-		work += 1 + len(l.keys)
+		work += 1 + l.CountKeys()
 		if err := a.revokeLease(l); err != nil {
 			return err
 		}
@@ -158,24 +130,26 @@ func (a *applier) expireLeases() error {
 }
 
 // revokeLease removes a lease and deletes its keys in one revision, in key order.
-func (a *applier) revokeLease(l *lease) error {
-	a.leases.removeLease(l)
+func (a *applier) revokeLease(l *lease.Lease) error {
+	a.leases.RemoveLease(l)
 	a.hashLease(kindLeaseRevoke, l)
 	defer a.endRevision()
-	if len(l.keys) == 0 {
+	if l.CountKeys() == 0 {
 		return nil
 	}
 	// Consecutive keys are deleted as a range, which needs neither a sort nor a search for each.
-	span := l.getKeySpan()
+	span := l.GetKeySpan()
 	spanKeyCount, err := a.engine.Count(span, a.revision)
 	if err != nil {
 		return err
 	}
-	if spanKeyCount == int64(len(l.keys)) {
+	if spanKeyCount == int64(l.CountKeys()) {
 		_, err := a.deleteRange(span)
 		return err
 	}
-	for chunk := range slices.Chunk(slices.Sorted(maps.Keys(l.keys)), revokeChunkKeyCount) {
+	keys := l.ListKeys()
+	slices.Sort(keys)
+	for chunk := range slices.Chunk(keys, revokeChunkKeyCount) {
 		if err := a.deleteLiveKeys(chunk); err != nil {
 			return err
 		}
@@ -202,6 +176,6 @@ func (a *applier) deleteLiveKeys(sortedKeys []string) error {
 	return nil
 }
 
-func (a *applier) hashLease(kind commandKind, l *lease) {
-	a.hash = mixHash(a.hash, int64(kind), int64(l.id), l.ttlSeconds, int64(l.deadline))
+func (a *applier) hashLease(kind commandKind, l *lease.Lease) {
+	a.hash = mixHash(a.hash, int64(kind), int64(l.ID), l.TTLSeconds, int64(l.Deadline))
 }

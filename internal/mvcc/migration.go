@@ -15,6 +15,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/mvcc/lease"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
@@ -82,10 +83,10 @@ func (a *applier) applyMigrationStep(step *migrationpb.Step) (_ any, err error) 
 
 func (a *applier) startEpoch(source *migrationpb.Source) error {
 	switch isFirst := a.migration.Epoch == 0; {
-	case isFirst && (a.revision != kv.InitialRevision || len(a.leases.byID) > 0):
+	case isFirst && (a.revision != kv.InitialRevision || a.leases.CountLeases() > 0):
 		return status.Errorf(codes.FailedPrecondition,
 			"revstore: the store has revision %d and %d leases, but a migration needs a cluster that no client has written to",
-			a.revision, len(a.leases.byID))
+			a.revision, a.leases.CountLeases())
 	case !isFirst && source.ClusterId != a.migration.ClusterID:
 		return status.Errorf(codes.FailedPrecondition,
 			"revstore: etcd has cluster id %x, but the store is a copy of cluster %x", source.ClusterId, a.migration.ClusterID)
@@ -162,9 +163,9 @@ func (a *applier) advanceMigration(step *migrationpb.Step) error {
 			a.migration.CutoverRevision = a.revision
 		}
 		// As after a change of etcd's leader, every lease starts again with its full TTL.
-		for _, id := range slices.Sorted(slices.Values(a.leases.listIDs())) {
-			l := a.leases.byID[id]
-			a.leases.setTimer(l, a.newLeaseTimer(l.ttlSeconds))
+		for _, id := range slices.Sorted(slices.Values(a.leases.ListIDs())) {
+			l := a.leases.GetLease(id)
+			a.leases.SetTimer(l, a.newLeaseTimer(l.TTLSeconds))
 		}
 	}
 	a.migration.Phase = step.Phase
@@ -243,7 +244,7 @@ func (a *applier) copyVersions(versions []kv.KeyValue) error {
 		if err != nil {
 			return err
 		}
-		if !a.leases.hasLease(version.Lease) {
+		if !a.leases.HasLease(version.Lease) {
 			// If etcd never reports a TTL, it has lost the lease and would never expire the key.
 			a.copyLease(version.Lease, maxLeaseTTLSeconds)
 		}
@@ -268,19 +269,20 @@ func (a *applier) skipToRevision(revision kv.Revision) error {
 
 // copyLease applies a migrationpb.Lease. The lease has no deadline until the migration is completed.
 func (a *applier) copyLease(id kv.LeaseID, ttlSeconds int64) {
-	copied := &lease{id: id, ttlSeconds: min(ttlSeconds, maxLeaseTTLSeconds), leaseTimer: leaseTimer{deadline: math.MaxInt64}}
+	copied := &lease.Lease{ID: id, TTLSeconds: min(ttlSeconds, maxLeaseTTLSeconds)}
+	copied.Deadline = math.MaxInt64
 	// Until the cutover, etcd can grant the id again unnoticed.
-	copied.observedRevision = math.MaxInt64
-	replaced := a.leases.byID[id]
-	if id == 0 || ttlSeconds <= 0 && (replaced == nil || len(replaced.keys) > 0) {
+	copied.ObservedRevision = math.MaxInt64
+	replaced := a.leases.GetLease(id)
+	if id == 0 || ttlSeconds <= 0 && (replaced == nil || replaced.CountKeys() > 0) {
 		return
 	}
 	if replaced != nil {
-		copied.keys = replaced.keys
-		a.leases.removeLease(replaced)
+		copied.AdoptKeys(replaced)
+		a.leases.RemoveLease(replaced)
 	}
 	if ttlSeconds > 0 {
-		a.leases.addLease(copied)
+		a.leases.AddLease(copied)
 	}
 	a.hashLease(kindMigrationStep, copied)
 }

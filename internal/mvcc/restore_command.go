@@ -81,7 +81,7 @@ func (c *restoreCommand) addGuard() {
 func (c *restoreCommand) guardRange(plan *restorePlan) {
 	isUndelete := c.request.GetUndelete() != nil
 	if !isUndelete || c.request.GuardRevision <= 0 {
-		if isUndelete || len(c.keys) < len(plan.steps) || plan.leases.hasKeyIn(plan.keys) {
+		if isUndelete || len(c.keys) < len(plan.steps) || plan.leases.HasKeyIn(plan.keys) {
 			c.addGuard()
 		}
 		return

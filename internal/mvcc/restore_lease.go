@@ -55,12 +55,12 @@ func (p *restorePlan) checkLeases(state *summary) error {
 // findGrantBound returns a revision by which the current lease with id had been granted, or zero if Apply checks that
 // itself. cutoverRevision is zero without a completed migration.
 func (p *restorePlan) findGrantBound(id kv.LeaseID, cutoverRevision kv.Revision) (kv.Revision, error) {
-	l, _, isFound := p.leases.describeLease(id, false)
-	if !isFound || l.grantRevision != 0 {
+	l, _, isFound := p.leases.DescribeLease(id, false)
+	if !isFound || l.GrantRevision != 0 {
 		return 0, nil
 	}
-	bound := cmp.Or(cutoverRevision, l.observedRevision)
-	_, keys, _ := p.leases.describeLease(id, true)
+	bound := cmp.Or(cutoverRevision, l.ObservedRevision)
+	_, keys, _ := p.leases.DescribeLease(id, true)
 	for _, key := range keys {
 		// The table can be ahead of the view.
 		version, err := p.Get([]byte(key), p.GetRevision(), false)

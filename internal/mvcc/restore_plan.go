@@ -11,13 +11,14 @@ import (
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/mvcc/lease"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
 // restorePlan decides what a restore does to each key, on a view or during Apply.
 type restorePlan struct {
 	reader
-	leases  *leaseTable
+	leases  *lease.Table
 	request *historypb.RestoreRequest
 	keys    kv.Range
 	// version selects the rules. A plan on a view uses the newest ones, to refuse what older ones would get wrong.
@@ -72,7 +73,7 @@ func (s *restoreStep) isUnloadedPut() bool {
 }
 
 func newRestorePlan(
-	r reader, leases *leaseTable, version clusterversion.Version, request *historypb.RestoreRequest,
+	r reader, leases *lease.Table, version clusterversion.Version, request *historypb.RestoreRequest,
 ) (*restorePlan, error) {
 	plan := &restorePlan{reader: r, leases: leases, version: version, request: request, keys: kv.ParseRange(request.Key, request.RangeEnd)}
 	switch source := request.Source.(type) {
@@ -183,7 +184,7 @@ func (p *restorePlan) planRangeStep(step restoreStep) (_ restoreStep, err error)
 	if err != nil || step.changesOnlyLease && !restoresLease {
 		return restoreStep{}, err
 	}
-	step.isLeaseExpired = p.leases.hasLeaseEnded(&step.source)
+	step.isLeaseExpired = p.leases.HasLeaseEnded(&step.source)
 	if isUndelete && current.Exists() && step.isLeaseExpired {
 		return restoreStep{}, nil
 	}
@@ -259,7 +260,7 @@ func (p *restorePlan) planWriteStep(step restoreStep) (_ restoreStep, err error)
 		value, step.source.Lease = newPutValue(step.source.Value), 0
 	case keepsLease:
 		step.source, err = p.getCopySource(write.Key, kv.Revision(write.GetLeasedCopyRevision()))
-		value, step.isLeaseExpired = newPutValue(step.source.Value), p.leases.hasLeaseEnded(&step.source)
+		value, step.isLeaseExpired = newPutValue(step.source.Value), p.leases.HasLeaseEnded(&step.source)
 	case hasValue:
 		value = newPutValue(write.GetValue())
 	case !step.current.Exists():

@@ -9,6 +9,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/mvcc/lease"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
@@ -59,7 +60,7 @@ func newState() state {
 
 // MarshalState returns the state that belongs to the engine's published revision, for Open and Reset.
 func (s *Store) MarshalState() []byte {
-	return marshalState(&s.applier.state, slices.Concat(s.leases.started, s.leases.unstarted))
+	return marshalState(&s.applier.state, s.leases.ListLeases())
 }
 
 // BuildImportState returns the state for an engine into which keys were imported up to revision. It has no history:
@@ -68,20 +69,20 @@ func BuildImportState(revision kv.Revision, commitUnixNanos int64, leaseTTLs map
 	imported := newState()
 	imported.revision, imported.commitUnixNanos = revision, commitUnixNanos
 	imported.window.oldestRevision, imported.window.baseRevision = revision, revision
-	var leases []*lease
+	var leases []*lease.Lease
 	for _, id := range slices.Sorted(maps.Keys(leaseTTLs)) {
-		leases = append(leases, &lease{id: id, ttlSeconds: leaseTTLs[id], leaseTimer: startTimer(leaseTTLs[id], 0)})
+		leases = append(leases, &lease.Lease{ID: id, TTLSeconds: leaseTTLs[id], Timer: lease.StartTimer(leaseTTLs[id], 0)})
 	}
 	return marshalState(&imported, leases)
 }
 
-func marshalState(s *state, leases []*lease) []byte {
+func marshalState(s *state, leases []*lease.Lease) []byte {
 	codec := stateCodec{isEncoding: true, data: []byte{byte(s.clusterVersion)}}
 	codec.codeState(s, &leases)
 	return codec.data
 }
 
-func unmarshalState(data []byte) (state, []*lease, error) {
+func unmarshalState(data []byte) (state, []*lease.Lease, error) {
 	s := newState()
 	if len(data) == 0 {
 		return s, nil, nil
@@ -91,7 +92,7 @@ func unmarshalState(data []byte) (state, []*lease, error) {
 		return s, nil, fmt.Errorf("state has format version %d, expected 1 to %d: %w",
 			data[0], clusterversion.Max, storage.ErrUnknownFormat)
 	}
-	var leases []*lease
+	var leases []*lease.Lease
 	codec := stateCodec{data: data[1:]}
 	codec.codeState(&s, &leases)
 	if codec.isMalformed || len(codec.data) != 0 {
@@ -110,7 +111,7 @@ type stateCodec struct {
 	isMalformed bool
 }
 
-func (c *stateCodec) codeState(s *state, leases *[]*lease) {
+func (c *stateCodec) codeState(s *state, leases *[]*lease.Lease) {
 	codeIntegers(c, &s.revision, &s.purgeRevision, &s.window.oldestRevision, &s.window.baseRevision,
 		&s.window.compactRevision, &s.window.jumpRevision)
 	codeIntegers(c, &s.now, &s.lastElapsed, &s.policy.Retention)
@@ -124,18 +125,18 @@ func (c *stateCodec) codeState(s *state, leases *[]*lease) {
 		codeIntegers(c, &mark.time)
 		codeIntegers(c, &mark.revision)
 	})
-	codeList(c, leases, func(element **lease) {
+	codeList(c, leases, func(element **lease.Lease) {
 		if *element == nil {
-			*element = &lease{}
+			*element = &lease.Lease{}
 		}
-		codeIntegers(c, &(*element).id)
-		codeIntegers(c, &(*element).ttlSeconds)
-		codeIntegers(c, &(*element).deadline)
+		codeIntegers(c, &(*element).ID)
+		codeIntegers(c, &(*element).TTLSeconds)
+		codeIntegers(c, &(*element).Deadline)
 		if s.clusterVersion >= clusterversion.V2 {
-			codeIntegers(c, &(*element).sequence)
+			codeIntegers(c, &(*element).Sequence)
 		}
 		if s.clusterVersion >= clusterversion.V3 {
-			codeIntegers(c, &(*element).grantRevision)
+			codeIntegers(c, &(*element).GrantRevision)
 		}
 	})
 	if s.clusterVersion >= clusterversion.V2 {

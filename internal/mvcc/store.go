@@ -8,6 +8,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/membudget"
+	"github.com/voskar-cloud/revstore/internal/mvcc/lease"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
@@ -51,7 +52,7 @@ type Observer interface {
 type Store struct {
 	observer  Observer
 	applier   applier
-	leases    leaseTable
+	leases    lease.Table
 	published atomic.Pointer[sharedView]
 	// isFollower is set in the store of a Follower.
 	isFollower        bool
@@ -82,7 +83,7 @@ func (s *Store) Reset(engine storage.Engine, encodedState []byte) error {
 	if revision := engine.GetRevision(); revision != state.revision {
 		return fmt.Errorf("engine is at revision %d, state expects %d: %w", revision, state.revision, storage.ErrCorrupt)
 	}
-	if err := s.leases.loadLeases(leases, engine); err != nil {
+	if err := s.leases.LoadLeases(leases, engine); err != nil {
 		return err
 	}
 	memory := s.applier.memory

@@ -101,7 +101,7 @@ func (e *txnEvaluator) checkOperation(op *operation) error {
 			return rpctypes.ErrGRPCCompacted
 		}
 		return e.checkRevision(kv.Revision(op.revision))
-	case op.lease != 0 && !e.applier.leases.hasLease(kv.LeaseID(op.lease)):
+	case op.lease != 0 && !e.applier.leases.HasLease(kv.LeaseID(op.lease)):
 		return rpctypes.ErrGRPCLeaseNotFound
 	case op.ignoreValue || op.ignoreLease:
 		current, err := e.getCurrent(op.key, true)

@@ -130,7 +130,7 @@ func (a *applier) appendEvent(current, previous *kv.KeyValue, value *putValue) e
 	}
 	a.hash = hashVersion(a.hash, current, value.hash)
 	if current.Lease != previous.Lease {
-		a.leases.moveKey(current.Key, previous.Lease, current.Lease)
+		a.leases.MoveKey(current.Key, previous.Lease, current.Lease)
 	}
 	a.bufferEvent()
 	return a.engine.Append(&a.event)

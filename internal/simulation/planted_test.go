@@ -74,7 +74,7 @@ var randomlyCaughtBugs = []plantedBug{
 		{"consensus/clock.go", "max(observed.clockOffset, follower.maxOffset)", "observed.clockOffset"},
 	}, "before its request"},
 	{"expiring a lease early", []edit{
-		{"mvcc/lease.go", "l.deadline > a.now", "l.deadline > a.now+time.Second/4"},
+		{"mvcc/lease.go", "FindOverdueLease(a.now", "FindOverdueLease(a.now-time.Second/4"},
 	}, "lease [0-9]+ expired"},
 	{"expiring history early", []edit{
 		{"mvcc/window.go", "a.now-a.marks[0].time >= a.policy.Retention", "a.now-a.marks[0].time >= a.policy.Retention/2"},
