@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc/lease"
@@ -20,7 +21,9 @@ type applier struct {
 	engine storage.Engine
 	leases *lease.Table
 	// batch is the batch being applied.
-	batch   *Batch
+	batch *Batch
+	// caller is from the header of the command being applied, and zero without a header.
+	caller  auth.Identity
 	memory  membudget.Budget
 	results resultMemory
 	txns    txnQueue
@@ -92,6 +95,13 @@ func (a *applier) applyBatch(batch *Batch) ([]Result, error) {
 }
 
 func (a *applier) applyCommand(command []byte) (any, error) {
+	header, command := splitHeader(command)
+	a.caller = auth.Identity{}
+	if header != nil {
+		if err := a.decodeHeader(header); err != nil {
+			return nil, err
+		}
+	}
 	if len(command) == 0 {
 		return nil, errors.New("command is empty")
 	}
@@ -105,25 +115,25 @@ func (a *applier) applyCommand(command []byte) (any, error) {
 	case kindTxn, kindDeltaTxn:
 		return a.applyTxn()
 	case kindCompact:
-		return applyMessage(payload, a.applyCompact)
+		return applyMessage(a, payload, a.applyCompact)
 	case kindLeaseGrant:
-		return applyMessage(payload, a.applyLeaseGrant)
+		return applyMessage(a, payload, a.applyLeaseGrant)
 	case kindLeaseRevoke:
-		return applyMessage(payload, a.applyLeaseRevoke)
+		return applyMessage(a, payload, a.applyLeaseRevoke)
 	case kindLeaseRenew:
-		return applyMessage(payload, a.applyLeaseRenew)
+		return applyMessage(a, payload, a.applyLeaseRenew)
 	case kindAlarm:
-		return applyMessage(payload, a.applyAlarm)
+		return applyMessage(a, payload, a.applyAlarm)
 	case kindPurge:
-		return applyMessage(payload, a.applyPurge)
+		return applyMessage(a, payload, a.applyPurge)
 	case kindClusterVersion:
-		return applyMessage(payload, a.applyClusterVersion)
+		return applyMessage(a, payload, a.applyClusterVersion)
 	case kindCommitNotice:
 		return nil, a.applyCommitNotice(payload)
 	case kindPutLimit:
-		return applyMessage(payload, a.applyPutLimit)
+		return applyMessage(a, payload, a.applyPutLimit)
 	case kindMigrationStep:
-		return applyMessage(payload, a.applyMigrationStep)
+		return applyMessage(a, payload, a.applyMigrationStep)
 	case kindPolicy:
 		return nil, a.applyPolicy(payload)
 	case kindRestore, kindSingleRevisionRestore:
@@ -138,16 +148,26 @@ func (a *applier) applyCommand(command []byte) (any, error) {
 func applyMessage[Request any, Pointer interface {
 	*Request
 	proto.Message
-}](payload []byte, apply func(Pointer) (any, error)) (any, error) {
+}](a *applier, payload []byte, apply func(Pointer) (any, error)) (any, error) {
 	request := Pointer(new(Request))
-	if err := proto.Unmarshal(payload, request); err != nil {
-		return nil, fmt.Errorf("decode %T: %w", request, err)
+	if err := a.decodeMessage(payload, request); err != nil {
+		return nil, err
 	}
 	return apply(request)
 }
 
+func (a *applier) decodeMessage(data []byte, message proto.Message) error {
+	if err := proto.Unmarshal(data, message); err != nil {
+		return fmt.Errorf("decode %T: %w", message, err)
+	}
+	return a.refuseUnknownField(checkKnownFields(message))
+}
+
 func (a *applier) applyTxn() (any, error) {
 	request, err := a.txns.takeTxn(a.engine, a.observer)
+	if err == nil {
+		err = a.refuseUnknownField(request.checkKnownFields())
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/protofield"
 )
 
-// commandKind is the first byte of a command.
+// commandKind is the first byte of a command after its optional header.
 type commandKind byte
 
 const (
@@ -41,7 +41,8 @@ func (k commandKind) isTxn() bool { return k == kindTxn || k == kindDeltaTxn }
 // the other commands bound the storage size.
 func IsUrgentCommand(command []byte) bool {
 	urgentKinds := []commandKind{kindLeaseRenew, kindCommitNotice, kindAlarm, kindPolicy, kindPutLimit}
-	return len(command) > 0 && slices.Contains(urgentKinds, commandKind(command[0]))
+	kind, _ := splitCommand(command)
+	return slices.Contains(urgentKinds, kind)
 }
 
 // Field numbers of the payloads that have no generated message.
@@ -62,7 +63,7 @@ func EncodeTxn(request *pb.TxnRequest) ([]byte, error) {
 	if err := prepareTxn(request); err != nil {
 		return nil, err
 	}
-	return encodeCommand(kindTxn, request), nil
+	return encodeTxnCommand(kindTxn, request), nil
 }
 
 // EncodeCompact returns a command whose response is a *pb.CompactionResponse.
@@ -104,7 +105,7 @@ func EncodePolicy(policy Policy) []byte {
 	return protofield.AppendInteger(command, policyQuotaField, policy.QuotaBytes)
 }
 
-func decodePolicy(payload []byte) (Policy, error) {
+func (a *applier) decodePolicy(payload []byte) (Policy, error) {
 	var policy Policy
 	fields := protofield.Reader{Remaining: payload}
 	for fields.ReadField() {
@@ -115,17 +116,30 @@ func decodePolicy(payload []byte) (Policy, error) {
 			policy.HidesCompacted = fields.Integer != 0
 		case policyQuotaField:
 			policy.QuotaBytes = fields.Integer
+		default:
+			fields.Err = a.refuseUnknownField(newUnknownFieldError("the command", fields.Number))
 		}
 	}
 	return policy, fields.Err
 }
 
+// encodeCommand omits the unknown fields that a client has sent in message, which would stop every member.
 func encodeCommand(kind commandKind, message proto.Message) []byte {
-	command := append(make([]byte, 0, 1+proto.Size(message)+maxCertificateBytes), byte(kind))
-	command, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(command, message)
+	return appendMessage([]byte{byte(kind)}, omitUnknownFields(message), 0)
+}
+
+// encodeTxnCommand is encodeCommand for a request that has passed prepareTxn.
+func encodeTxnCommand(kind commandKind, request *pb.TxnRequest) []byte {
+	return appendMessage([]byte{byte(kind)}, request, maxCertificateBytes)
+}
+
+// appendMessage returns a copy of prefix followed by message, with capacity for spareBytes more.
+func appendMessage(prefix []byte, message proto.Message, spareBytes int) []byte {
+	buffer := append(make([]byte, 0, len(prefix)+proto.Size(message)+spareBytes), prefix...)
+	buffer, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(buffer, message)
 	if err != nil {
-		// Only a string field with invalid UTF-8 fails to encode, and no command has a string field.
-		panic(fmt.Sprintf("encode command of kind %#x: %v", kind, err))
+		// Only a string field with invalid UTF-8 fails to encode, and no command or state has a string field.
+		panic(fmt.Sprintf("encode %T: %v", message, err))
 	}
-	return command
+	return buffer
 }

@@ -46,6 +46,8 @@ func (a *applier) applyCommitNotice(payload []byte) error {
 			revision = min(kv.Revision(fields.Integer), a.revision)
 		case noticeLeaseSequenceField:
 			leaseSequence = fields.Integer
+		default:
+			fields.Err = a.refuseUnknownField(newUnknownFieldError("the command", fields.Number))
 		}
 	}
 	if fields.Err != nil {

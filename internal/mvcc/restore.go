@@ -23,6 +23,10 @@ import (
 func (s *Store) PlanRestore(
 	request *historypb.RestoreRequest, budget Budget,
 ) (response *historypb.RestoreResponse, command []byte, err error) {
+	// The field may be a guard, without which the restore would overwrite what the client meant to keep.
+	if err := checkKnownFields(request); err != nil {
+		return nil, nil, newInvalidRestoreError("needs a later release of the members: %v", err)
+	}
 	view := s.acquireView()
 	defer view.Release()
 	plan, err := newRestorePlan(view.newMeteredReader(budget), &s.leases, clusterversion.Max, request)

@@ -87,7 +87,7 @@ func (a *applier) writeRestoreStep(plan *restorePlan, step *restoreStep) (err er
 }
 
 func (a *applier) planRestoreCommand(payload []byte) (*restorePlan, error) {
-	command, err := decodeRestoreCommand(payload)
+	command, err := a.decodeRestoreCommand(payload)
 	if err != nil {
 		return nil, err
 	}

@@ -146,19 +146,21 @@ func (c *restoreCommand) marshalCommand(kind commandKind) ([]byte, error) {
 	return data, nil
 }
 
-func decodeRestoreCommand(payload []byte) (*restoreCommand, error) {
+func (a *applier) decodeRestoreCommand(payload []byte) (*restoreCommand, error) {
 	command := &restoreCommand{request: &historypb.RestoreRequest{}}
 	fields := protofield.Reader{Remaining: payload}
 	for fields.ReadField() {
 		switch fields.Number {
 		case restoreRequestField:
-			fields.Err = proto.Unmarshal(fields.Bytes, command.request)
+			fields.Err = a.decodeMessage(fields.Bytes, command.request)
 		case restorePlanRevisionField:
 			command.planRevision = kv.Revision(fields.Integer)
 		case restoreKeyField:
 			command.keys = append(command.keys, fields.Bytes)
 		case restoreValueDeltaField:
 			command.valueDeltas = append(command.valueDeltas, fields.Bytes)
+		default:
+			fields.Err = a.refuseUnknownField(newUnknownFieldError("the command", fields.Number))
 		}
 	}
 	if fields.Err != nil {

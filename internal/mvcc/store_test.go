@@ -15,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/auth"
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -49,7 +50,8 @@ func drawCommand(t *rapid.T, f *fixture) []byte {
 	case 9:
 		return mvcc.EncodeAlarm(&pb.AlarmRequest{Action: pb.AlarmRequest_AlarmAction(lease), Alarm: pb.AlarmType_CORRUPT})
 	case 10:
-		return mvcc.EncodeClusterVersion(min(clusterversion.Version(lease), clusterversion.Max))
+		version := rapid.IntRange(0, int(clusterversion.Max)).Draw(t, "version")
+		return mvcc.EncodeClusterVersion(clusterversion.Version(version))
 	case 11:
 		return f.BuildCommitNotice()
 	default:
@@ -65,7 +67,8 @@ func TestStateIsIndependentOfGroupingResultsAndRestarts(t *testing.T) {
 			var commands [][]byte
 			for range rapid.IntRange(0, 4).Draw(r, "commandCount") {
 				if command := drawCommand(r, proposer); command != nil {
-					commands = append(commands, command)
+					caller := auth.Identity{User: rapid.StringMatching("u?").Draw(r, "user")}
+					commands = append(commands, proposer.AddHeader(command, caller))
 				}
 			}
 			proposer.elapsed += time.Duration(rapid.IntRange(0, 1500).Draw(r, "milliseconds")) * time.Millisecond
@@ -146,6 +149,8 @@ func FuzzState(f *testing.F) {
 	seed.execute(mvcc.EncodeClusterVersion(clusterversion.V2))
 	seed.grantLease(2, 5)
 	f.Add(seed.MarshalState())
+	seed.execute(mvcc.EncodeClusterVersion(clusterversion.Max))
+	f.Add(seed.MarshalState())
 	f.Fuzz(func(t *testing.T, state []byte) {
 		store := newFixture(t)
 		if store.Reset(store.engine, state) == nil {
@@ -199,5 +204,16 @@ func BenchmarkCompareAndSwap(b *testing.B) {
 				require.NoError(b, err)
 			}
 		})
+	}
+}
+
+func BenchmarkMarshalState(b *testing.B) {
+	f := newFixture(b)
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.Max))
+	for id := range int64(100_000) {
+		f.grantLease(1<<60+id, 3600)
+	}
+	for b.Loop() {
+		f.MarshalState()
 	}
 }

@@ -27,6 +27,7 @@ const (
 	rangeEndField = 2 // Of RangeRequest and DeleteRangeRequest.
 
 	rangeRevisionField = 4
+	rangeMaxField      = 13
 
 	putValueField       = 2
 	putLeaseField       = 3
@@ -55,6 +56,8 @@ type txn struct {
 	failure  []operation
 	// isSuccess is the outcome of compares. It is set by resolveTxn.
 	isSuccess bool
+	// unknownField is the number of an unknown field at any depth, or zero. It is set only in the outermost txn.
+	unknownField protowire.Number
 	// certificate is the value of txnCertificateField.
 	certificate uint64
 }
@@ -92,6 +95,13 @@ type operation struct {
 	nested *txn
 }
 
+func (t *txn) checkKnownFields() error {
+	if t.unknownField != 0 {
+		return newUnknownFieldError("a message of the transaction", t.unknownField)
+	}
+	return nil
+}
+
 // getBranch returns the operations that the compares selected.
 func (t *txn) getBranch() []operation {
 	if t.isSuccess {
@@ -106,6 +116,8 @@ type txnDecoder struct {
 	operations []operation
 	// decodedCount counts the operations and comparisons since reset.
 	decodedCount int
+	// unknownField is that field of the transaction being decoded.
+	unknownField protowire.Number
 }
 
 // reset invalidates every transaction decoded so far.
@@ -128,7 +140,14 @@ func allocateSlice[T any](arena *[]T, count int) []T {
 	return (*arena)[start : start : start+count]
 }
 
-func (d *txnDecoder) decodeTxn(data []byte) (txn, error) {
+func (d *txnDecoder) decodeTxn(data []byte) (result txn, err error) {
+	d.unknownField = 0
+	err = d.decodeTxnInto(&result, data)
+	result.unknownField = d.unknownField
+	return result, err
+}
+
+func (d *txnDecoder) decodeTxnInto(result *txn, data []byte) error {
 	var counts [txnFailureField + 1]int
 	for fields := (protofield.Reader{Remaining: data}); fields.ReadField(); {
 		if fields.Number <= txnFailureField {
@@ -136,7 +155,7 @@ func (d *txnDecoder) decodeTxn(data []byte) (txn, error) {
 		}
 	}
 	d.decodedCount += counts[txnCompareField] + counts[txnSuccessField] + counts[txnFailureField]
-	result := txn{
+	*result = txn{
 		compares: allocateSlice(&d.compares, counts[txnCompareField]),
 		success:  allocateSlice(&d.operations, counts[txnSuccessField]),
 		failure:  allocateSlice(&d.operations, counts[txnFailureField]),
@@ -146,19 +165,21 @@ func (d *txnDecoder) decodeTxn(data []byte) (txn, error) {
 		switch fields.Number {
 		case txnCompareField:
 			result.compares = append(result.compares, compare{})
-			fields.Err = result.compares[len(result.compares)-1].decode(fields.Bytes)
+			fields.Err = d.decodeCompare(&result.compares[len(result.compares)-1], fields.Bytes)
 		case txnSuccessField:
 			result.success, fields.Err = d.appendOperation(result.success, fields.Bytes)
 		case txnFailureField:
 			result.failure, fields.Err = d.appendOperation(result.failure, fields.Bytes)
 		case txnCertificateField:
 			result.certificate = uint64(fields.Integer)
+		default:
+			d.unknownField = fields.Number
 		}
 	}
-	return result, fields.Err
+	return fields.Err
 }
 
-func (c *compare) decode(data []byte) error {
+func (d *txnDecoder) decodeCompare(c *compare, data []byte) error {
 	var operandField protowire.Number
 	fields := protofield.Reader{Remaining: data}
 	for fields.ReadField() {
@@ -173,6 +194,8 @@ func (c *compare) decode(data []byte) error {
 			c.rangeEnd = fields.Bytes
 		case number >= compareVersionField && number <= compareLeaseField:
 			operandField, c.integer, c.bytes = number, fields.Integer, fields.Bytes
+		default:
+			d.unknownField = number
 		}
 	}
 	if operandField != compareVersionField+protowire.Number(c.target) {
@@ -185,21 +208,24 @@ func (d *txnDecoder) appendOperation(operations []operation, data []byte) ([]ope
 	fields := protofield.Reader{Remaining: data}
 	for fields.ReadField() {
 		if fields.Number > protowire.Number(operationTxn) {
+			d.unknownField = fields.Number
 			continue
+		}
+		if len(fields.Remaining) > 0 {
+			d.unknownField, _, _ = protowire.ConsumeTag(fields.Remaining)
 		}
 		operations = append(operations, operation{kind: operationKind(fields.Number)})
 		op := &operations[len(operations)-1]
 		if op.kind != operationTxn {
-			return operations, op.decode(fields.Bytes)
+			return operations, d.decodeOperation(op, fields.Bytes)
 		}
-		nested, err := d.decodeTxn(fields.Bytes)
-		op.nested = &nested
-		return operations, err
+		op.nested = new(txn)
+		return operations, d.decodeTxnInto(op.nested, fields.Bytes)
 	}
 	return nil, errors.Join(errors.New("operation has no request"), fields.Err)
 }
 
-func (op *operation) decode(data []byte) error {
+func (d *txnDecoder) decodeOperation(op *operation, data []byte) error {
 	if op.kind == operationRange {
 		op.encodedRange = data
 	}
@@ -209,19 +235,21 @@ func (op *operation) decode(data []byte) error {
 		case number == keyField:
 			op.key = fields.Bytes
 		case op.kind == operationPut:
-			op.setPutField(&fields)
+			d.setPutField(op, &fields)
 		case number == rangeEndField:
 			op.rangeEnd = fields.Bytes
 		case op.kind == operationRange && number == rangeRevisionField:
 			op.revision = fields.Integer
 		case op.kind == operationDelete && number == deletePrevKVField:
 			op.withPrevious = fields.Integer != 0
+		case op.kind != operationRange || number > rangeMaxField:
+			d.unknownField = number
 		}
 	}
 	return fields.Err
 }
 
-func (op *operation) setPutField(field *protofield.Reader) {
+func (d *txnDecoder) setPutField(op *operation, field *protofield.Reader) {
 	switch field.Number {
 	case putValueField:
 		op.value = field.Bytes
@@ -233,5 +261,7 @@ func (op *operation) setPutField(field *protofield.Reader) {
 		op.ignoreValue = field.Integer != 0
 	case putIgnoreLeaseField:
 		op.ignoreLease = field.Integer != 0
+	default:
+		d.unknownField = field.Number
 	}
 }

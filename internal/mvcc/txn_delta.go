@@ -37,7 +37,7 @@ func (s *Store) EncodeWriteTxn(request *pb.TxnRequest) ([]byte, error) {
 	if command := s.encodeDeltaTxn(request); command != nil {
 		return command, nil
 	}
-	return encodeCommand(kindTxn, request), nil
+	return encodeTxnCommand(kindTxn, request), nil
 }
 
 // encodeDeltaTxn returns nil unless request is a compare-and-swap on a key's current modification revision, and the
@@ -56,7 +56,7 @@ func (s *Store) encodeDeltaTxn(request *pb.TxnRequest) []byte {
 		return nil
 	}
 	deltaPut := &pb.PutRequest{Key: put.Key, Value: payload, Lease: put.Lease, PrevKv: put.PrevKv, IgnoreLease: put.IgnoreLease}
-	command := encodeCommand(kindDeltaTxn, &pb.TxnRequest{
+	command := encodeTxnCommand(kindDeltaTxn, &pb.TxnRequest{
 		Compare: request.Compare,
 		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: deltaPut}}},
 		Failure: request.Failure,
@@ -126,7 +126,7 @@ func CheckTxnCommand(received []byte) (CheckedTxn, error) {
 	if err != nil {
 		return CheckedTxn{}, err
 	}
-	command := encodeCommand(commandKind(received[0]), request)
+	command := encodeTxnCommand(commandKind(received[0]), request)
 	checked := CheckedTxn{Command: command, Request: request, RequestBytes: len(command) - 1}
 	if commandKind(received[0]) == kindDeltaTxn {
 		put, _ := findGuardedPut(request)
@@ -140,12 +140,13 @@ func CheckTxnCommand(received []byte) (CheckedTxn, error) {
 
 // EstimateCommandBytes returns the size of command, plus that of a value above UnaccountedBytes which it has as a delta.
 func EstimateCommandBytes(command []byte) int {
-	if len(command) == 0 || commandKind(command[0]) != kindDeltaTxn {
+	kind, payload := splitCommand(command)
+	if kind != kindDeltaTxn {
 		return len(command)
 	}
 	// TxnRequest.success, RequestOp.request_put and PutRequest.value have the same field number.
 	const valuePathField, valuePathLength = 2, 3
-	reader := protofield.Reader{Remaining: command[1:]}
+	reader := protofield.Reader{Remaining: payload}
 	for depth := 0; depth < valuePathLength && reader.ReadField(); {
 		if reader.Number == valuePathField {
 			reader.Remaining = reader.Bytes

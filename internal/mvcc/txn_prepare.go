@@ -32,14 +32,15 @@ func decodeTxnGroup(commands [][]byte, maxCount int, observer Observer) (*txnGro
 		if group.decoder.decodedCount >= maxCount {
 			break
 		}
-		if !isTxnCommand(command) {
+		kind, payload := splitCommand(command)
+		if !kind.isTxn() {
 			continue
 		}
-		request, err := group.decoder.decodeTxn(command[1:])
+		request, err := group.decoder.decodeTxn(payload)
 		if err != nil {
 			return nil, fmt.Errorf("decode transaction: %w", err)
 		}
-		if commandKind(command[0]) == kindDeltaTxn && len(request.success) > 0 {
+		if kind == kindDeltaTxn && len(request.success) > 0 {
 			request.success[0].isDelta, request.success[0].certificate = true, request.certificate
 		}
 		group.txns = append(group.txns, request)
@@ -47,8 +48,6 @@ func decodeTxnGroup(commands [][]byte, maxCount int, observer Observer) (*txnGro
 	}
 	return group, nil
 }
-
-func isTxnCommand(command []byte) bool { return len(command) > 0 && commandKind(command[0]).isTxn() }
 
 // releaseGroup recycles g without the references that would keep log entries in memory.
 func (g *txnGroup) releaseGroup() {
@@ -97,7 +96,7 @@ func (q *txnQueue) startBatches(engine storage.Writer, batches []Batch) {
 	q.releaseCommands(engine)
 	for i := range batches {
 		for _, command := range batches[i].Commands {
-			if isTxnCommand(command) {
+			if kind, _ := splitCommand(command); kind.isTxn() {
 				q.commands = append(q.commands, command)
 			}
 		}

@@ -170,7 +170,7 @@ func (a *applier) applyCompact(request *pb.CompactionRequest) (any, error) {
 }
 
 func (a *applier) applyPolicy(payload []byte) error {
-	policy, err := decodePolicy(payload)
+	policy, err := a.decodePolicy(payload)
 	if err != nil {
 		return fmt.Errorf("decode policy: %w", err)
 	}
