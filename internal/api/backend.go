@@ -33,6 +33,8 @@ type Member interface {
 	// FlushProposals must follow the last QueueProposal of a batch.
 	FlushProposals()
 	GetUsage() status.Usage
+	// GetQuotaBytes returns the quota in force or, without one, the storage size that would fill the disk.
+	GetQuotaBytes() int64
 	// ListMembers returns the applied membership, in the order of member ids.
 	ListMembers() []*pb.Member
 	// AddMember receives validated peerURLs. Like the other membership changes, it returns once this member has
@@ -46,6 +48,6 @@ type Member interface {
 	// Attest passes an operator's statement to this member, which need not be serving.
 	Attest(ctx context.Context, request *historypb.AttestRequest) error
 	// WriteBackup writes a backup of the store. The caller pads it with zero bytes to a multiple of 512 bytes and
-	// appends its SHA-256, as etcdctl requires.
-	WriteBackup(ctx context.Context, writer io.Writer) error
+	// appends its SHA-256, as etcdctl requires. reportSize precedes the first write. Its size omits the log of a rescue.
+	WriteBackup(ctx context.Context, writer io.Writer, reportSize func(sizeBytes int64)) error
 }

@@ -141,8 +141,9 @@ func (b *localBackend) QueueProposal(caller status.Caller, command []byte, callb
 	}
 }
 
-func (b *localBackend) WriteBackup(ctx context.Context, writer io.Writer) error {
+func (b *localBackend) WriteBackup(ctx context.Context, writer io.Writer, reportSize func(int64)) error {
 	_ = b.WaitForReadIndex(ctx) // A backup without a quorum also succeeds.
+	reportSize(int64(len(b.backup)))
 	_, err := writer.Write(b.backup)
 	if err != nil {
 		b.failedBackupCount.Add(1)
@@ -153,6 +154,7 @@ func (b *localBackend) WriteBackup(ctx context.Context, writer io.Writer) error 
 func (b *localBackend) GetStore() *mvcc.Store  { return b.store }
 func (b *localBackend) GetHub() *watch.Hub     { return b.hub }
 func (b *localBackend) GetUsage() status.Usage { return status.Usage{StorageBytes: 4096} }
+func (b *localBackend) GetQuotaBytes() int64   { return 8192 }
 
 // testServer is an API server on loopback, with a client of it.
 type testServer struct {

@@ -203,7 +203,8 @@ func (i *interceptor) waitForStream(done <-chan error, checkMember func(now time
 func requiresServing(ctx context.Context, method string) bool {
 	switch method {
 	case pb.Maintenance_Status_FullMethodName, historypb.History_Attest_FullMethodName,
-		grpc_health_v1.Health_Check_FullMethodName:
+		grpc_health_v1.Health_Check_FullMethodName, grpc_health_v1.Health_List_FullMethodName,
+		grpc_health_v1.Health_Watch_FullMethodName:
 		return false
 	case pb.Maintenance_Snapshot_FullMethodName, pb.Cluster_MemberList_FullMethodName:
 		return !status.IsAllowedWithoutQuorum(ctx)

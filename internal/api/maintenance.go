@@ -1,14 +1,12 @@
 package api
 
 import (
-	"bufio"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash"
 	"io"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -60,7 +58,7 @@ func (s *maintenanceServer) Status(ctx context.Context, _ *pb.StatusRequest) (*p
 		StorageVersion:   etcdClusterVersion,
 		DbSize:           usage.StorageBytes,
 		DbSizeInUse:      usage.StorageBytes,
-		DbSizeQuota:      store.GetPolicy().QuotaBytes,
+		DbSizeQuota:      s.Member.GetQuotaBytes(),
 		Leader:           member.LeaderID,
 		RaftIndex:        member.CommitIndex,
 		RaftAppliedIndex: member.AppliedIndex,
@@ -149,26 +147,15 @@ func (s *maintenanceServer) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 		return grpcstatus.Errorf(codes.ResourceExhausted, "revstore: %d backups of this member are in progress: retry later", maxBackupCount)
 	}
 	sender := &backupSender{server: s, stream: stream, header: s.fillHeader(s.newHeader()), checksum: sha256.New()}
-	writer := bufio.NewWriterSize(sender, backupChunkBytes)
-	err := s.Member.WriteBackup(stream.Context(), writer)
+	err := s.Member.WriteBackup(stream.Context(), sender, sender.setSize)
 	if errors.Is(err, status.ErrReadStalled) && s.Forwarder != nil { // That error precedes the first byte.
 		return keepRefusal(err, s.forwardStream(pb.Maintenance_Snapshot_FullMethodName, &replayedSnapshotStream{ServerStream: stream}))
 	}
 	if err != nil {
-		_ = writer.Flush() // A rescue ranks a damaged member by its manifest.
+		_ = sender.flushChunk() // A rescue ranks a damaged member by its manifest.
 		return err
 	}
-	sizeBytes := sender.sentBytes + int64(writer.Buffered())
-	_, err = writer.Write(make([]byte, -sizeBytes&(backupAlignmentBytes-1)))
-	if err != nil {
-		return err
-	}
-	err = writer.Flush()
-	if err != nil {
-		return err
-	}
-	_, err = sender.Write(sender.checksum.Sum(nil))
-	return err
+	return sender.finishBackup()
 }
 
 // replayedSnapshotStream repeats the request of a Snapshot call, which has no fields, after the handler has received it.
@@ -187,27 +174,61 @@ func (s *replayedSnapshotStream) RecvMsg(any) error {
 
 // backupSender is an io.Writer onto a Snapshot stream.
 type backupSender struct {
-	server    *maintenanceServer
-	stream    pb.Maintenance_SnapshotServer
-	header    *pb.ResponseHeader
-	checksum  hash.Hash
-	sentBytes int64
+	server   *maintenanceServer
+	stream   pb.Maintenance_SnapshotServer
+	header   *pb.ResponseHeader
+	checksum hash.Hash
+	// chunk is sent once the next byte arrives, so that only finishBackup sends the last one.
+	chunk []byte
+	// remainingBytes covers chunk and what follows it, without the checksum. It is too low in a rescue.
+	remainingBytes int64
 }
 
-func (b *backupSender) Write(data []byte) (int, error) {
-	for chunk := range slices.Chunk(data, backupChunkBytes) {
-		if err := b.sendChunk(chunk); err != nil {
-			return 0, err
+func getPaddingBytes(sizeBytes int64) int64 { return -sizeBytes & (backupAlignmentBytes - 1) }
+
+func (b *backupSender) setSize(sizeBytes int64) {
+	b.remainingBytes = sizeBytes + getPaddingBytes(sizeBytes)
+}
+
+func (b *backupSender) Write(data []byte) (writtenBytes int, err error) {
+	for writtenBytes < len(data) {
+		if len(b.chunk) == backupChunkBytes {
+			if err := b.flushChunk(); err != nil {
+				return writtenBytes, err
+			}
 		}
+		partBytes := min(len(data)-writtenBytes, backupChunkBytes-len(b.chunk))
+		b.chunk = append(b.chunk, data[writtenBytes:][:partBytes]...)
+		writtenBytes += partBytes
 	}
-	b.sentBytes += int64(len(data))
-	return b.checksum.Write(data)
+	return writtenBytes, nil
+}
+
+// flushChunk never reports zero remaining bytes, at which some clients take the backup for complete.
+func (b *backupSender) flushChunk() error {
+	chunk := b.chunk
+	if len(chunk) == 0 {
+		return nil
+	}
+	b.chunk, b.remainingBytes = chunk[:0], b.remainingBytes-int64(len(chunk))
+	return b.sendChunk(chunk, max(1, b.remainingBytes))
+}
+
+func (b *backupSender) finishBackup() error {
+	err := b.sendChunk(append(b.chunk, make([]byte, getPaddingBytes(int64(len(b.chunk))))...), 0)
+	if err != nil {
+		return err
+	}
+	return b.sendChunk(b.checksum.Sum(nil), 0)
 }
 
 // sendChunk has timeouts, because a file of the backup that storage removes returns its space only when the backup ends.
 // After a timeout, the end of the stream interrupts Send.
-func (b *backupSender) sendChunk(chunk []byte) error {
-	response := &pb.SnapshotResponse{Header: b.header, Blob: chunk, Version: etcdClusterVersion}
+func (b *backupSender) sendChunk(chunk []byte, remainingBytes int64) error {
+	b.checksum.Write(chunk)
+	response := &pb.SnapshotResponse{
+		Header: b.header, RemainingBytes: uint64(remainingBytes), Blob: chunk, Version: etcdClusterVersion,
+	}
 	sendError := make(chan error, 1)
 	go func() { sendError <- b.stream.Send(response) }()
 	sendTimeout := time.After(b.server.BackupSendTimeout)

@@ -88,7 +88,7 @@ func (s *service) isHandledByProxy(request any) bool {
 	case *pb.RangeRequest:
 		// Without a barrier, the local store could miss a write that this proxy has just acknowledged.
 		return !request.Serializable && s.Proxy.HoldsRange(kv.ParseRange(request.Key, request.RangeEnd), kv.Revision(request.Revision))
-	case *deltapb.ReadEventsRequest, *grpc_health_v1.HealthCheckRequest:
+	case *deltapb.ReadEventsRequest, *grpc_health_v1.HealthCheckRequest, *grpc_health_v1.HealthListRequest:
 		return true
 	case *pb.PutRequest:
 		isBatched = !request.IgnoreValue
@@ -107,7 +107,8 @@ const maxBatchedRequestBytes = receiveMarginBytes / 4
 func (s *service) routeStream(server any, stream grpc.ServerStream, method string, handler grpc.StreamHandler) error {
 	switch method {
 	case pb.KV_RangeStream_FullMethodName, pb.Watch_Watch_FullMethodName, historypb.History_WatchBatches_FullMethodName,
-		deltapb.Delta_Subscribe_FullMethodName, deltapb.Delta_ExecuteTxns_FullMethodName, pb.Lease_LeaseKeepAlive_FullMethodName:
+		deltapb.Delta_Subscribe_FullMethodName, deltapb.Delta_ExecuteTxns_FullMethodName, pb.Lease_LeaseKeepAlive_FullMethodName,
+		grpc_health_v1.Health_Watch_FullMethodName:
 	default:
 		if s.Proxy != nil {
 			return s.forwardStream(method, stream)

@@ -82,7 +82,7 @@ func Write(writer io.Writer, manifest Manifest, readLog LogReader, snapshot stor
 	}
 	archive := tar.NewWriter(writer)
 	writeEntry := func(name string, content io.ReaderAt, sizeBytes int64) error {
-		err := archive.WriteHeader(&tar.Header{Name: name, Size: sizeBytes, Mode: 0o600, ModTime: manifest.CreateTime})
+		err := archive.WriteHeader(manifest.newHeader(name, sizeBytes))
 		if err == nil {
 			_, err = io.CopyN(archive, io.NewSectionReader(content, 0, sizeBytes), sizeBytes)
 		}

@@ -59,6 +59,7 @@ type connection struct {
 	// forwardedIdentities outlasts the elements of forwardedClients.
 	forwardedIdentities identityCache
 	pings               pingState
+	deadlines           deadlineState
 	reservedCalls       quota // The calls of Config.ReservedMethod beyond their client's quota of streams.
 	congestion          congestionState
 
@@ -97,6 +98,8 @@ func newConnection(server *Server, accepted net.Conn) *connection {
 	)
 	_ = c.framer.WriteWindowUpdate(0, connectionWindowBytes-defaultWindowBytes)
 	c.pings.keepaliveTimer = time.AfterFunc(server.config.KeepaliveInterval, c.checkKeepalive)
+	c.pings.deferralTimer = time.AfterFunc(math.MaxInt64, c.acknowledgeOverduePing)
+	c.deadlines.timer = time.AfterFunc(math.MaxInt64, c.expireIncompleteCalls)
 	return c
 }
 
@@ -107,6 +110,8 @@ func (c *connection) closeConnection() {
 	defer c.mutex.Unlock()
 	c.state = stateClosed
 	c.pings.keepaliveTimer.Stop()
+	c.pings.deferralTimer.Stop()
+	c.deadlines.timer.Stop()
 	for _, stream := range c.streams {
 		stream.closeStream()
 	}

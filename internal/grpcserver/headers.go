@@ -93,6 +93,7 @@ func (s *Stream) openCall(frame *http2.MetaHeadersFrame) error {
 		return errIncompleteRequest
 	case s.client.incompleteCalls.tryAcquire(1):
 		s.isIncomplete = true
+		c.deadlines.scheduleCheck(s.deadline)
 	default:
 		return c.server.config.OverloadError
 	}

@@ -23,8 +23,8 @@ const (
 	maxHeaderListBytes    = 64 << 10
 	streamWindowBytes     = 1 << 20
 	connectionWindowBytes = 8 << 20
-	// A connection is closed after more than maxEarlyPingCount pings that each follow the previous one within
-	// minPingInterval, with no response in between. These are etcd's values.
+	// A plaintext connection is closed after more than maxEarlyPingCount pings that each follow the previous one
+	// within minPingInterval, with no response in between. These are etcd's values.
 	minPingInterval   = 5 * time.Second
 	maxEarlyPingCount = 2
 	// A SETTINGS frame can take time in proportion to the number of streams.

@@ -1,6 +1,7 @@
 package grpcserver
 
 import (
+	"crypto/tls"
 	"io"
 	"math"
 	"os"
@@ -277,4 +278,41 @@ func TestResetCallsDoNotCountTowardTheAdvertisedLimit(t *testing.T) {
 		(<-calls).Respond(nil, nil, nil)
 	}
 	require.Equal(t, excessID, refusedID)
+}
+
+func TestDeadlineEndsCallWhoseRequestHasNotArrived(t *testing.T) {
+	runWithPipe(t, func(t *testing.T, _ *testServer, client *frameClient) {
+		startTime := time.Now()
+		for _, timeout := range []string{"2S", "1S", "3S"} {
+			client.startCall(unaryMethod, "grpc-timeout", timeout)
+		}
+		for _, expected := range []time.Duration{time.Second, 2 * time.Second, 3 * time.Second} {
+			require.Equal(t, "4 context deadline exceeded", client.readStatus())
+			require.Equal(t, expected, time.Since(startTime))
+		}
+	})
+}
+
+func TestEstimationPingIsAcknowledgedOnIdleConnection(t *testing.T) {
+	runWithPipe(t, func(t *testing.T, _ *testServer, client *frameClient) {
+		client.sendRequest(inlineMethod, 1)
+		client.readStatus()
+		synctest.Wait() // A backlog would release the acknowledgement.
+		startTime := time.Now()
+		require.NoError(t, client.WritePing(false, estimationPing))
+		require.Equal(t, estimationPing, readUntil[*http2.PingFrame](client).Data)
+		require.Equal(t, maxPingDelay, time.Since(startTime))
+	})
+}
+
+func TestFrequentPingsKeepTLSConnection(t *testing.T) {
+	s := newTestServer(t)
+	config := s.startServingTLS(t)
+	connection, err := tls.Dial("tcp", s.address, config)
+	require.NoError(t, err)
+	client := newFrameClient(t, connection)
+	for range 10 * maxEarlyPingCount {
+		require.NoError(t, client.WritePing(false, [8]byte{}))
+		require.True(t, readUntil[*http2.PingFrame](client).IsAck())
+	}
 }

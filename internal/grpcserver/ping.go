@@ -10,11 +10,13 @@ import (
 // response unless one is unacknowledged, which doubles the system calls of a small call at both ends.
 //
 // The estimate only serves to enlarge the client's windows. So the acknowledgement waits until a window is exhausted,
-// or else for the first write after estimationInterval. Other pings, such as keepalives, are acknowledged at once.
+// or else for the first write after estimationInterval, up to maxPingDelay. Other pings, such as keepalives, are
+// acknowledged at once.
 var estimationPing = [8]byte{2, 4, 16, 16, 9, 14, 7, 7}
 
 const (
 	estimationInterval = time.Second
+	maxPingDelay       = 2 * estimationInterval
 	// A client that has sent nothing for keepaliveInterval must answer a ping within keepaliveTimeout, as in etcd.
 	keepaliveInterval = 2 * time.Hour
 	keepaliveTimeout  = 20 * time.Second
@@ -31,8 +33,8 @@ type pingState struct {
 	hasResponded, wasWindowExhausted bool
 	isDeferred                       bool
 	// hasReceived is set if a frame has arrived since the last checkKeepalive, and isProbing if that has sent a ping.
-	hasReceived, isProbing bool
-	keepaliveTimer         *time.Timer
+	hasReceived, isProbing        bool
+	keepaliveTimer, deferralTimer *time.Timer
 }
 
 func (c *connection) handlePing(frame *http2.PingFrame) error {
@@ -43,7 +45,8 @@ func (c *connection) handlePing(frame *http2.PingFrame) error {
 		return nil
 	}
 	pings, now := &c.pings, time.Now()
-	if pings.hasResponded || now.Sub(pings.lastTime) >= c.server.config.MinPingInterval {
+	// etcd limits pings only on plaintext connections, and clients in other languages rely on that.
+	if pings.hasResponded || c.socket.encrypter != nil || now.Sub(pings.lastTime) >= c.server.config.MinPingInterval {
 		pings.earlyCount = 0
 	} else {
 		pings.earlyCount++
@@ -58,6 +61,7 @@ func (c *connection) handlePing(frame *http2.PingFrame) error {
 		c.acknowledgeEstimationPing()
 	default:
 		pings.isDeferred = true
+		pings.deferralTimer.Reset(maxPingDelay)
 		c.server.metrics.deferredPings.Inc()
 	}
 	return nil
@@ -66,6 +70,15 @@ func (c *connection) handlePing(frame *http2.PingFrame) error {
 // acknowledgePingIfDue runs before each write.
 func (c *connection) acknowledgePingIfDue() {
 	if c.pings.isDeferred && (c.pings.wasWindowExhausted || c.output.getSize() > 0 && time.Since(c.pings.lastTime) >= estimationInterval) {
+		c.acknowledgeEstimationPing()
+	}
+}
+
+// acknowledgeOverduePing takes the mutex.
+func (c *connection) acknowledgeOverduePing() {
+	c.mutex.Lock()
+	defer c.flushAndUnlock()
+	if c.pings.isDeferred {
 		c.acknowledgeEstimationPing()
 	}
 }

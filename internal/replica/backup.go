@@ -25,7 +25,7 @@ const (
 
 // WriteBackup writes a backup that holds every write acknowledged before the call. If the caller accepts one without a
 // quorum, it holds this member's checkpoint and all later log entries, also those that wait for its disk.
-func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer) error {
+func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer, reportSize func(sizeBytes int64)) error {
 	isRescue := status.IsAllowedWithoutQuorum(ctx)
 	createTime := r.config.Clock.ReadWall().UTC()
 	hasLostLog := r.hasLostLog.Load() && !r.supervisor.startup.isServing.Load()
@@ -63,6 +63,7 @@ func (r *Replica) WriteBackup(ctx context.Context, writer io.Writer) error {
 		// The second condition covers a log that was recreated by an earlier version, which writes no marker.
 		manifest.HasLostLog = hasLostLog || r.log.GetHardState().GetCommit() == 0 && !r.node.GetStatus().IsTrusted
 	}
+	reportSize(backup.ComputeSize(manifest, snapshot))
 	err = backup.Write(backupWriter{writer, r.config.Admission}, manifest, tail.ReadChunks, snapshot)
 	if isRescue && isDamage(err) {
 		return grpcstatus.Error(codes.DataLoss, err.Error())

@@ -33,11 +33,8 @@ func (r *Replica) registerMetrics() {
 		func() int64 { return r.machine.getStats().LiveKeyCount })
 	addGauge("etcd_debugging_mvcc_current_revision", "Current revision.",
 		func() int64 { return int64(r.GetStore().GetRevision()) })
-	addGauge("etcd_server_quota_backend_bytes", "Storage quota in force or, without one, the storage size that would fill the disk.", func() int64 {
-		freeBytes, _ := r.fileSystem.GetFreeBytes(r.config.Directory)
-		stats := r.machine.getStats()
-		return cmp.Or(r.GetStore().GetPolicy().QuotaBytes, stats.DiskBytes+max(0, freeBytes-stats.ReserveBytes))
-	})
+	addGauge("etcd_server_quota_backend_bytes", "Storage quota in force or, without one, the storage size that would fill the disk.",
+		r.GetQuotaBytes)
 	addGauge("etcd_mvcc_db_total_size_in_use_in_bytes", "Size of the storage engine's files, which need no defragmentation.",
 		func() int64 { return r.machine.getStats().DiskBytes })
 	addGauge("revstore_disk_free_bytes", "Available space on the data directory's file system, or 0 if unknown.", func() int64 {
@@ -60,4 +57,12 @@ func (r *Replica) registerMetrics() {
 		func() int64 { return int64(clusterversion.Max) })
 	addGauge("revstore_problems", "Number of conditions that need an operator's attention.",
 		func() int64 { return int64(len(r.GetStatus().Problems)) })
+}
+
+// GetQuotaBytes returns the quota in force or, without one, the storage size that would fill the disk. It is positive,
+// because maintenance tools divide by it.
+func (r *Replica) GetQuotaBytes() int64 {
+	freeBytes, _ := r.fileSystem.GetFreeBytes(r.config.Directory)
+	stats := r.machine.getStats()
+	return cmp.Or(r.GetStore().GetPolicy().QuotaBytes, stats.DiskBytes+max(1, freeBytes-stats.ReserveBytes))
 }

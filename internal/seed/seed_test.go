@@ -37,6 +37,7 @@ func writeBackup(t *testing.T, createTime time.Time, batches ...mvcc.Batch) stri
 	var archive bytes.Buffer
 	manifest := backup.Manifest{FormatVersion: backup.CheckpointFormat, CreateTime: createTime, StoreState: store.MarshalState()}
 	require.NoError(t, backup.Write(&archive, manifest, func(func([]byte) error) error { return nil }, snapshot))
+	require.EqualValues(t, archive.Len(), backup.ComputeSize(manifest, snapshot))
 	path, checksum := filepath.Join(t.TempDir(), "backup"), sha256.Sum256(archive.Bytes())
 	require.NoError(t, os.WriteFile(path, append(archive.Bytes(), checksum[:]...), 0o600))
 	return path

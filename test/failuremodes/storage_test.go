@@ -161,7 +161,7 @@ func TestBackupHoldsWriteAcknowledgedJustBefore(t *testing.T) {
 	for range 20 {
 		revision := m.putValue("key", "")
 		var content bytes.Buffer
-		require.NoError(t, m.replica.Load().WriteBackup(c.ctx, &content))
+		require.NoError(t, m.replica.Load().WriteBackup(c.ctx, &content, func(int64) {}))
 		archive := tar.NewReader(&content)
 		_, err := archive.Next()
 		require.NoError(t, err)
