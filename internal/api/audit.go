@@ -20,6 +20,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/api/migrationpb"
+	"github.com/voskar-cloud/revstore/api/versionpb"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 )
 
@@ -34,6 +35,7 @@ const (
 func isAuditedMethod(method string) bool {
 	switch method {
 	case historypb.History_Restore_FullMethodName, historypb.History_RestoreStream_FullMethodName,
+		versionpb.ClusterVersion_Finalize_FullMethodName,
 		historypb.History_Purge_FullMethodName, historypb.History_Attest_FullMethodName, pb.Maintenance_Snapshot_FullMethodName,
 		pb.Maintenance_Alarm_FullMethodName, pb.Cluster_MemberAdd_FullMethodName, pb.Cluster_MemberPromote_FullMethodName,
 		pb.Cluster_MemberRemove_FullMethodName, pb.Cluster_MemberUpdate_FullMethodName, migrationpb.Migration_ApplyStep_FullMethodName:

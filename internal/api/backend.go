@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/api/versionpb"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/watch"
@@ -47,6 +48,10 @@ type Member interface {
 	MoveLeader(ctx context.Context, targetID uint64) error
 	// Attest passes an operator's statement to this member, which need not be serving.
 	Attest(ctx context.Context, request *historypb.AttestRequest) error
+	// GetVersionState returns the applied cluster version, and what the members have reported.
+	GetVersionState() *versionpb.State
+	// FinalizeClusterVersion returns once this member has applied the highest version that a member supports.
+	FinalizeClusterVersion(ctx context.Context) error
 	// WriteBackup writes a backup of the store. The caller pads it with zero bytes to a multiple of 512 bytes and
 	// appends its SHA-256, as etcdctl requires. reportSize precedes the first write. Its size omits the log of a rescue.
 	WriteBackup(ctx context.Context, writer io.Writer, reportSize func(sizeBytes int64)) error

@@ -15,6 +15,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/migrationpb"
+	"github.com/voskar-cloud/revstore/api/versionpb"
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/membudget"
@@ -152,6 +153,7 @@ func NewServer(config Config) *Server {
 	pb.RegisterMaintenanceServer(server, &maintenanceServer{service: base, backups: make(chan struct{}, maxBackupCount)})
 	newHistoryServer(base, watches).registerService(server)
 	migrationpb.RegisterMigrationServer(server, &migrationServer{service: base})
+	versionpb.RegisterClusterVersionServer(server, &clusterVersionServer{service: base})
 	grpc_health_v1.RegisterHealthServer(server, &healthServer{service: base})
 	interceptor.intake.estimateUnreadCalls = server.EstimateUnreadCalls
 	interceptor.metrics.addMethods(server.ListMethods())

@@ -17,6 +17,10 @@ const (
 
 	// Max is the highest version that this build supports.
 	Max = V5
+	// Previous is the highest version of PreviousRelease, the oldest release beside which this build runs. No member
+	// serves clients below it, although the data of every version opens.
+	Previous        = V4
+	PreviousRelease = "c534272"
 )
 
 // Feature is a command, an apply rule or a format. Its value is the first version that has it.

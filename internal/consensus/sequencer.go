@@ -32,10 +32,15 @@ func (n *Node) sequenceRecords() {
 // AppendForMembership appends command only if this member leads, Membership.Index is membershipIndex, and no later
 // membership change precedes the command in the log. It is never retried, and has no effect until an earlier such
 // command is applied. The caller observes the outcome in the state machine.
+//
+// command follows every queued one, which a process that has since been replaced by another build may have proposed.
 func (n *Node) AppendForMembership(command []byte, membershipIndex uint64) {
 	n.update(func() {
 		lead := n.leadership
-		if lead != nil && n.applied.Index >= lead.lastChangeIndex && n.applied.Membership.Index == membershipIndex &&
+		if lead == nil || n.applied.Index < lead.lastChangeIndex || n.applied.Membership.Index != membershipIndex {
+			return
+		}
+		if lead.sequencer.PackAllEntries(n.appendRecords) &&
 			n.appendRecords([]logentry.Record{logentry.NewCommandRecord(command)}) {
 			lead.lastChangeIndex = n.lastIndex + 1
 		}

@@ -57,6 +57,7 @@ type Config struct {
 
 	HistoryRetention       time.Duration
 	HideCompactedRevisions bool
+	HoldClusterVersion     bool
 	AutoCompaction         AutoCompaction
 	QuotaBytes             int64
 	MemoryBudget           membudget.Budget

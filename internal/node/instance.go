@@ -120,12 +120,14 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 		Members:    identity.Members,
 		IsFounder:  identity.IsFounder,
 		Policy:     mvcc.Policy{Retention: n.config.HistoryRetention, QuotaBytes: max(n.config.QuotaBytes, 0), HidesCompacted: n.config.HideCompactedRevisions},
-		Directory:  n.directory.ReplicaPath,
-		FS:         cmp.Or[vfs.FS](n.config.replicaFS, vfs.OS{}),
-		Clock:      clock.System{},
-		OpenEngine: segment.NewOptions(n.config.MemoryBudget).Open,
-		Memory:     n.config.MemoryBudget,
-		Network:    current.transport,
+
+		HoldsClusterVersion: n.config.HoldClusterVersion,
+		Directory:           n.directory.ReplicaPath,
+		FS:                  cmp.Or[vfs.FS](n.config.replicaFS, vfs.OS{}),
+		Clock:               clock.System{},
+		OpenEngine:          segment.NewOptions(n.config.MemoryBudget).Open,
+		Memory:              n.config.MemoryBudget,
+		Network:             current.transport,
 		GetSnapshotSource: func(memberID uint64) snapshot.Source {
 			return snapshot.NewHTTPSource(n.peerClient, current.choosePeerURL(memberID), identity.Cluster.ID)
 		},

@@ -55,6 +55,13 @@ func (r *Replica) registerMetrics() {
 		func() int64 { return int64(r.GetStore().GetClusterVersion()) })
 	addGauge("revstore_max_cluster_version", "Highest cluster version that this build supports.",
 		func() int64 { return int64(clusterversion.Max) })
+	addGauge("revstore_cluster_version_held", "1 while --hold-cluster-version on a running member prevents a higher one.",
+		func() int64 {
+			if r.getClusterView().isVersionHeld(r.GetStore().GetClusterVersion()) {
+				return 1
+			}
+			return 0
+		})
 	addGauge("revstore_problems", "Number of conditions that need an operator's attention.",
 		func() int64 { return int64(len(r.GetStatus().Problems)) })
 }

@@ -58,6 +58,8 @@ type Config struct {
 	StartRevision kv.Revision
 	// Policy is this member's vote. The cluster uses the policy that a majority supports.
 	Policy mvcc.Policy
+	// HoldsClusterVersion keeps the cluster version from rising above clusterversion.Previous until it is finalized.
+	HoldsClusterVersion bool
 
 	Directory         string
 	FS                vfs.FS

@@ -19,8 +19,7 @@ type memberReport struct {
 	HashSamples  []hashSample `json:"hashSamples,omitempty"`
 	AppliedIndex uint64       `json:"appliedIndex,omitempty"`
 	Revision     kv.Revision  `json:"revision,omitempty"`
-	// MaxClusterVersion is absent from the reports of builds that support only version 1.
-	MaxClusterVersion clusterversion.Version `json:"maxClusterVersion"`
+	versionReport
 
 	receiveTime time.Duration
 	// isDisconnected reports that the sender's connection has closed since receiveTime.
@@ -48,8 +47,12 @@ func (r *Replica) broadcastReport() {
 		AppliedIndex: appliedIndex,
 		Revision:     r.GetStore().GetRevision(),
 
-		HidesCompacted:    r.config.Policy.HidesCompacted,
-		MaxClusterVersion: clusterversion.Max,
+		HidesCompacted: r.config.Policy.HidesCompacted,
+		versionReport: versionReport{
+			MaxClusterVersion:   clusterversion.Max,
+			HoldsClusterVersion: r.config.HoldsClusterVersion,
+			IsFinalizing:        r.supervisor.version.finalizeCount.Load() > 0,
+		},
 	})
 	r.receiveGossip(r.config.MemberID, payload)
 	r.node.Broadcast(payload)

@@ -30,7 +30,7 @@ const (
 
 // spaceReport is the part of a memberReport that concerns the disk and the memory.
 type spaceReport struct {
-	// IsFull reports that IsDiskFull or IsMemoryFull holds. Builds below cluster version 3 send neither of those.
+	// IsFull reports that IsDiskFull or IsMemoryFull holds.
 	IsFull bool `json:"isFull,omitempty"`
 	// IsDiskFull reports that the storage exceeds the quota or that the disk is nearly full.
 	IsDiskFull bool `json:"isDiskFull,omitempty"`

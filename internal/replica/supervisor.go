@@ -32,6 +32,7 @@ type supervisor struct {
 	lag        lagMonitor
 	link       linkMonitor
 	divergence divergenceMonitor
+	version    versionMonitor
 	// isProposing limits the supervisor to one proposal at a time, apart from one of a put limit.
 	isProposing, isProposingPutLimit atomic.Bool
 	// isNoticePending does the same for commit notices, which noticeCount counts.
@@ -54,9 +55,6 @@ type supervisor struct {
 	isQuarantineRemoved bool
 	quarantineError     error
 	stallStart          stallStart
-	loggedVersion       clusterversion.Version
-	// versionDeadline ends the wait for a higher cluster version. It is zero until this member knows a leader.
-	versionDeadline time.Duration
 }
 
 func (s *supervisor) isServing() bool {
@@ -91,8 +89,8 @@ func (r *Replica) Tick() {
 	r.node.SetUnfitLeaders(state.lag.listUnfitLeaders(view, r.config.MemberID))
 	state.isQuorumStalled.Store(view.isQuorumStalled())
 	r.updateDivergence(view)
-	// Below version 2, a lease ages from the append of its renewal. A voter that waits for space refuses renewals.
-	r.node.SetCountsSlowCommits(state.isServing() && r.GetStore().GetClusterVersion().Has(clusterversion.CommitNotices) && !view.isAnyVoterStalled())
+	// A voter that waits for space refuses renewals.
+	r.node.SetCountsSlowCommits(state.isServing() && !view.isAnyVoterStalled())
 	r.updateProblems(view)
 	r.erasePurgedData()
 	r.updateClusterVersion(view)
@@ -132,7 +130,9 @@ func (r *Replica) proposeNextUpdate(view clusterView) {
 	if view.LeaderID == r.config.MemberID {
 		current := r.GetStore().GetPolicy()
 		policy, request := view.getMajorityPolicy(current), view.getAlarmChange(r.GetStore().GetAlarms())
-		policy.HidesCompacted = policy.HidesCompacted && r.GetStore().GetClusterVersion().Has(clusterversion.HiddenCompaction)
+		if !r.GetStore().GetClusterVersion().Has(clusterversion.HiddenCompaction) {
+			policy.HidesCompacted = false
+		}
 		if policy != current {
 			command = mvcc.EncodePolicy(policy)
 		} else if request != nil {
@@ -149,6 +149,8 @@ func (r *Replica) proposeNextUpdate(view clusterView) {
 	case r.isAwaitingVersion(view):
 		// The leader may have missed the reports that were sent before it was connected.
 		r.broadcastReport()
+	case r.GetStore().GetClusterVersion() < clusterversion.Previous:
+		r.proposePreviousVersion(view)
 	default:
 		r.advanceStartup()
 	}

@@ -111,7 +111,7 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newHistoryCommand(), a.newChangesCommand(), a.newGetCommand(), a.newDiffCommand(),
 		a.newRestoreCommand(), a.newUndeleteCommand(), a.newPutCommand(), a.newDeleteCommand(),
 		a.newStatusCommand(), a.newMemberCommand(), a.newPurgeCommand(), a.newSnapshotCommand(), a.newImportCommand(),
-		a.newExportCommand(), a.newMigrateCommand(),
+		a.newExportCommand(), a.newMigrateCommand(), a.newClusterVersionCommand(),
 	)
 	return root
 }

@@ -98,20 +98,27 @@ type statusRecord struct {
 	ClusterVersion clusterversion.Version `json:"cluster_version,omitempty"`
 	Migration      *migrationStatusRecord `json:"migration,omitempty"`
 	IsExported     bool                   `json:"is_exported,omitempty"`
+	// VersionHolders are the members whose --hold-cluster-version prevents a higher cluster version.
+	VersionHolders []string `json:"cluster_version_held_by,omitempty"`
 }
 
 // readClusterState returns a statusRecord without members.
 func (a *app) readClusterState(ctx context.Context) (statusRecord, error) {
 	window, err := a.getWindow(ctx)
 	record := statusRecord{History: window, ClusterVersion: window.clusterVersion}
-	if err != nil || !record.ClusterVersion.Has(clusterversion.Migration) {
+	if err != nil {
 		return record, err
 	}
+	version, _, err := a.readClusterVersion(ctx)
+	if err != nil && !errors.Is(err, errNoVersionService) {
+		return record, err
+	}
+	record.VersionHolders = version.listHolders()
 	fences, err := a.listExportFences(ctx)
 	if err != nil {
 		return record, err
 	}
-	record.IsExported = len(fences) > 0 && record.ClusterVersion.Has(clusterversion.ExportFence)
+	record.IsExported = len(fences) > 0
 	record.Migration, err = a.readMigrationStatus(ctx)
 	return record, err
 }
@@ -135,7 +142,7 @@ func (a *app) readMigrationStatus(ctx context.Context) (*migrationStatusRecord, 
 }
 
 func (r *statusRecord) formatClusterState() string {
-	text := fmt.Sprintf("%s\nThe cluster version is %d.\n", r.History, r.ClusterVersion)
+	text := r.History.String() + "\n" + formatClusterVersion(int32(r.ClusterVersion), r.VersionHolders)
 	if r.Migration != nil {
 		text += r.Migration.String()
 	}

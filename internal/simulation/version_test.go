@@ -56,3 +56,24 @@ func TestScenarioMemberAdditionCancelsAppendForMembership(t *testing.T) {
 		appendGrant(p.lastStatus.Membership.Index, true)
 	})
 }
+
+// A queued command may be valid only before the cluster version rises. A revocation stands for that command here.
+func TestScenarioAppendForMembershipFollowsQueuedCommands(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		stopClients(c)
+		p := members[0].process
+		node := p.replica.GetConsensus()
+		grant := mvcc.EncodeLeaseGrant(&pb.LeaseGrantRequest{ID: firstScenarioLeaseID, TTL: 60})
+		revocation := mvcc.EncodeLeaseRevoke(&pb.LeaseRevokeRequest{ID: firstScenarioLeaseID})
+		// Without acknowledgments, the first grants fill the pipeline and the others stay queued.
+		c.network.stallLinks(members[1:], members[:1], 150*time.Millisecond)
+		for index := range 30 {
+			p.schedule(time.Duration(index)*4*time.Millisecond, func() { node.Propose(grant, func(any, error) {}) })
+		}
+		p.schedule(140*time.Millisecond, func() { node.AppendForMembership(revocation, p.lastStatus.Membership.Index) })
+		c.runFor(2 * time.Second)
+		if p.replica.GetStore().GetLease(&pb.LeaseTimeToLiveRequest{ID: firstScenarioLeaseID}).TTL > 0 {
+			c.reportViolation("a grant was applied after the revocation that was appended later")
+		}
+	})
+}

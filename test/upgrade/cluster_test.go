@@ -2,20 +2,42 @@ package upgrade
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
+
+// build is a server program, with the flags that other releases do not know.
+type build struct {
+	binary string
+	flags  []string
+}
+
+func getReleasedBuild(t *testing.T) build {
+	return build{binary: clustertest.FindTool(t, "revstore-"+clusterversion.PreviousRelease)}
+}
+
+func getCurrentBuild(t *testing.T) build {
+	return build{binary: clustertest.BuildProgram(t, "revstore")}
+}
+
+func getHoldingBuild(t *testing.T) build {
+	return build{binary: getCurrentBuild(t).binary, flags: []string{"--hold-cluster-version"}}
+}
 
 // mixedCluster is a cluster whose members can run different builds.
 type mixedCluster struct {
@@ -26,14 +48,70 @@ type mixedCluster struct {
 	linkPath string
 }
 
-func startMixedCluster(ctx context.Context, t *testing.T, binary string) *mixedCluster {
-	c := &mixedCluster{t: t, ctx: ctx, linkPath: filepath.Join(t.TempDir(), "revstore")}
-	require.NoError(t, os.Symlink(binary, c.linkPath))
-	c.Cluster = clustertest.StartCluster(t,
-		localcluster.Config{Binary: c.linkPath, MemberCount: 3, TLS: true, ExtraFlags: []string{"--history-retention=5s"}})
+func newMixedCluster(ctx context.Context, t *testing.T, config localcluster.Config) *mixedCluster {
+	config.Binary = filepath.Join(t.TempDir(), "revstore")
+	require.NoError(t, os.Symlink(getCurrentBuild(t).binary, config.Binary))
+	return &mixedCluster{t: t, ctx: ctx, linkPath: config.Binary, Cluster: clustertest.NewCluster(t, config)}
+}
+
+// startMixedCluster starts three voters and a learner.
+func startMixedCluster(ctx context.Context, t *testing.T, initial build) *mixedCluster {
+	flags := []string{"--history-retention=5s"}
+	c := newMixedCluster(ctx, t, localcluster.Config{MemberCount: 3, TLS: true, ExtraFlags: flags})
+	c.startMembers(initial, c.GetMembers()...)
 	_, err := c.AddMember(ctx, true)
 	require.NoError(t, err)
 	return c
+}
+
+func (c *mixedCluster) startServer(server *localcluster.Server, selected build) {
+	c.t.Helper()
+	require.NoError(c.t, os.Remove(c.linkPath))
+	require.NoError(c.t, os.Symlink(selected.binary, c.linkPath))
+	require.NoError(c.t, server.Start(selected.flags...))
+}
+
+// startMembers returns once every running member is ready.
+func (c *mixedCluster) startMembers(selected build, members ...*localcluster.Member) {
+	c.t.Helper()
+	for _, member := range members {
+		c.startServer(&member.Server, selected)
+	}
+	require.NoError(c.t, c.WaitUntilReady(c.ctx))
+}
+
+// runRevctl runs the current revctl. It has all members as endpoints, unless arguments name others.
+func (c *mixedCluster) runRevctl(arguments ...string) (string, error) {
+	command := exec.CommandContext(c.ctx, clustertest.BuildProgram(c.t, "revctl"), arguments...)
+	files := c.Certificates
+	command.Env = append(os.Environ(), "REVCTL_ENDPOINTS="+strings.Join(c.GetEndpoints(), ","),
+		"REVCTL_CACERT="+files.CAFile, "REVCTL_CERT="+files.CertFile, "REVCTL_KEY="+files.KeyFile)
+	output, err := command.CombinedOutput()
+	return string(output), err
+}
+
+func (c *mixedCluster) requireRevctl(arguments ...string) string {
+	c.t.Helper()
+	output, err := c.runRevctl(arguments...)
+	require.NoError(c.t, err, output)
+	return output
+}
+
+func (c *mixedCluster) waitForVersion(expected clusterversion.Version, members ...*localcluster.Member) {
+	c.t.Helper()
+	for _, member := range members {
+		c.waitUntil(fmt.Sprint(member.Name, " has cluster version ", expected), func() bool {
+			return c.getMetric(member, "revstore_cluster_version") == fmt.Sprint(expected)
+		})
+	}
+}
+
+// requireRefusal expects member to exit with a message that matches pattern.
+func (c *mixedCluster) requireRefusal(member *localcluster.Member, pattern string) {
+	c.t.Helper()
+	c.waitUntil(member.Name+" exits", func() bool { return !member.GetProcess().IsRunning() })
+	require.Regexp(c.t, pattern, localcluster.ReadLogTail(member.LogPath, 4<<10))
+	require.NoError(c.t, member.Kill())
 }
 
 func (c *mixedCluster) newClient(members ...*localcluster.Member) *client.Client {
@@ -64,14 +142,12 @@ func (c *mixedCluster) getMetric(member *localcluster.Member, name string) strin
 	return string(match[1])
 }
 
-// restartMember returns once member serves with binary.
-func (c *mixedCluster) restartMember(member *localcluster.Member, binary string) {
+// restartMember returns once member serves with selected.
+func (c *mixedCluster) restartMember(member *localcluster.Member, selected build) {
 	c.t.Helper()
 	c.requireNoFailure()
 	require.NoError(c.t, member.Stop())
-	require.NoError(c.t, os.Remove(c.linkPath))
-	require.NoError(c.t, os.Symlink(binary, c.linkPath))
-	require.NoError(c.t, member.Start())
+	c.startServer(&member.Server, selected)
 	c.waitUntilServing(member)
 }
 
@@ -84,7 +160,9 @@ func (c *mixedCluster) waitUntilServing(member *localcluster.Member) {
 }
 
 // restartFromSnapshot is restartMember after sources, which are all other running members, have erased their logs.
-func (c *mixedCluster) restartFromSnapshot(member *localcluster.Member, binary string, sources ...*localcluster.Member) {
+func (c *mixedCluster) restartFromSnapshot(
+	member *localcluster.Member, selected build, sources ...*localcluster.Member,
+) {
 	c.t.Helper()
 	operator := c.newClient(sources...)
 	revision := c.writeRevision(operator)
@@ -105,7 +183,7 @@ func (c *mixedCluster) restartFromSnapshot(member *localcluster.Member, binary s
 			return window.GetErasedRevision() >= purgeRevision
 		})
 	}
-	c.restartMember(member, binary)
+	c.restartMember(member, selected)
 	require.Regexp(c.t, "^[1-9]", c.getMetric(member, "revstore_snapshots_installed_total"))
 }
 

@@ -1,3 +1,4 @@
-// Package upgrade replaces the members of a cluster of each release one at a time, under a verified load.
-// The released servers must be on PATH as revstore-released and revstore-b848b8a; .ci/install-tools builds them.
+// Package upgrade tests the rolling upgrade from the previous release and the return to it, under a verified load, and
+// the refusal of an older release. revstore-c534272, revctl-c534272 and revstore-b848b8a must be on PATH;
+// .ci/install-tools builds them.
 package upgrade

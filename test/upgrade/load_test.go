@@ -22,7 +22,7 @@ const (
 	leaseTTLSeconds = 2
 )
 
-// load writes through all members, and records what they acknowledge.
+// load writes through all members and proxies, and records what they acknowledge.
 type load struct {
 	client    *clientv3.Client
 	isStopped atomic.Bool
@@ -36,11 +36,11 @@ func (l *load) waitForNextRequest(ctx context.Context) bool {
 }
 
 // updateKey sends the compare-and-swap of Kubernetes, and repeats one whose outcome is unknown.
-func (l *load) updateKey(ctx context.Context, key string) error {
+func (l *load) updateKey(ctx context.Context, writer *clientv3.Client, key string) error {
 	padding := strings.Repeat(rand.Text(), 40)
 	for modRevision := int64(0); l.waitForNextRequest(ctx); {
 		value := fmt.Sprint(padding, modRevision)
-		response, err := l.client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(key), "=", modRevision)).
+		response, err := writer.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(key), "=", modRevision)).
 			Then(clientv3.OpPut(key, value)).Else(clientv3.OpGet(key)).Commit()
 		if err != nil {
 			continue

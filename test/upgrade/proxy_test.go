@@ -11,27 +11,14 @@ import (
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
 
-func TestProxySkipsReleasedMembers(t *testing.T) {
-	ctx, current := clustertest.NewContext(t), clustertest.BuildProgram(t, "revstore")
-	cluster := startMixedCluster(ctx, t, clustertest.FindTool(t, "revstore-released"))
-	proxy, err := cluster.PrepareProxy(localcluster.ProxyConfig{Binary: current})
-	require.NoError(t, err)
-	require.NoError(t, proxy.Start())
-	cluster.waitUntil("the proxy names the cause", func() bool {
-		return strings.Contains(localcluster.ReadLogTail(proxy.LogPath, 1<<20), "has no Delta service")
-	})
-	cluster.restartMember(cluster.GetMembers()[0], current)
-	requireUpdatesThroughProxy(cluster, proxy)
-}
-
 func TestProxyAndMembersCanBeUpgradedInEitherOrder(t *testing.T) {
-	released, current := clustertest.FindTool(t, "revstore-b848b8a"), clustertest.BuildProgram(t, "revstore")
-	for name, binaries := range map[string]struct{ member, proxy string }{
+	released, current := getReleasedBuild(t), getCurrentBuild(t)
+	for name, builds := range map[string]struct{ member, proxy build }{
 		"proxy first": {released, current}, "members first": {current, released},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster := startMixedCluster(clustertest.NewContext(t), t, binaries.member)
-			proxy, err := cluster.PrepareProxy(localcluster.ProxyConfig{Binary: binaries.proxy})
+			cluster := startMixedCluster(clustertest.NewContext(t), t, builds.member)
+			proxy, err := cluster.PrepareProxy(localcluster.ProxyConfig{Binary: builds.proxy.binary})
 			require.NoError(t, err)
 			require.NoError(t, proxy.Start())
 			requireUpdatesThroughProxy(cluster, proxy)

@@ -3,7 +3,6 @@ package upgrade
 import (
 	"context"
 	"fmt"
-	"strconv"
 	"sync"
 	"testing"
 
@@ -13,21 +12,23 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
 
-const keptAliveKey = "/kept-alive"
-
-// fixture is a cluster of three voters and a learner under load.
+// fixture is a cluster of three voters, a learner and a proxy of each build, under load.
 type fixture struct {
 	*mixedCluster
-	load              load
+	load load
+	// models and readers have an element for each server.
 	models            []*watchModel
+	readers           []*clientv3.Client
+	keptAliveKeys     []string
 	writers, watchers sync.WaitGroup
 }
 
-func startFixture(t *testing.T, binary string) *fixture {
+func startFixture(t *testing.T, initial build) *fixture {
 	ctx, cancelTimeout := context.WithTimeout(t.Context(), 3*clustertest.Timeout)
 	t.Cleanup(cancelTimeout)
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -37,27 +38,45 @@ func startFixture(t *testing.T, binary string) *fixture {
 			cancel(err)
 		}
 	}
-	f := &fixture{mixedCluster: startMixedCluster(ctx, t, binary)}
+	f := &fixture{mixedCluster: startMixedCluster(ctx, t, initial)}
 	f.load.client = f.newClient().Client
+	startWatcher := func(watcher *clientv3.Client) {
+		model := newWatchModel()
+		f.models, f.readers = append(f.models, model), append(f.readers, watcher)
+		f.watchers.Go(func() { reportError(model.receiveEvents(ctx, watcher)) })
+	}
 	for _, member := range f.GetMembers() {
 		f.waitUntilServing(member)
-		model, watcher := newWatchModel(), f.newClient()
-		f.models = append(f.models, model)
-		f.watchers.Go(func() { reportError(model.receiveEvents(ctx, watcher.Client)) })
+		startWatcher(f.newClient(member).Client)
+	}
+	writerClients := []*clientv3.Client{f.load.client, f.load.client}
+	for _, selected := range []build{getReleasedBuild(t), getCurrentBuild(t)} {
+		proxy, err := f.PrepareProxy(localcluster.ProxyConfig{})
+		require.NoError(t, err)
+		f.startServer(&proxy.Server, selected)
+		require.NoError(t, proxy.WaitUntilReady(ctx))
+		proxyClient := clustertest.NewProxyClient(t, proxy)
+		startWatcher(proxyClient)
+		writerClients = append(writerClients, proxyClient)
 	}
 	for index := range writerCount {
-		f.writers.Go(func() { reportError(f.load.updateKey(ctx, fmt.Sprint("/objects/", index))) })
+		writer := writerClients[index%len(writerClients)]
+		f.writers.Go(func() { reportError(f.load.updateKey(ctx, writer, fmt.Sprint("/objects/", index))) })
 	}
 	f.writers.Go(func() { f.load.createLeasedKeys(ctx) })
 	t.Cleanup(f.writers.Wait)
 	t.Cleanup(f.watchers.Wait)
 
-	lease, err := f.load.client.Grant(ctx, 15)
-	require.NoError(t, err)
-	_, err = f.load.client.KeepAlive(ctx, lease.ID)
-	require.NoError(t, err)
-	_, err = f.load.client.Put(ctx, keptAliveKey, "", clientv3.WithLease(lease.ID))
-	require.NoError(t, err)
+	for index, holder := range writerClients[1:] {
+		lease, err := holder.Grant(ctx, 15)
+		require.NoError(t, err)
+		_, err = holder.KeepAlive(ctx, lease.ID)
+		require.NoError(t, err)
+		key := fmt.Sprint("/kept-alive/", index)
+		_, err = holder.Put(ctx, key, "", clientv3.WithLease(lease.ID))
+		require.NoError(t, err)
+		f.keptAliveKeys = append(f.keptAliveKeys, key)
+	}
 	return f
 }
 
@@ -89,40 +108,39 @@ func (f *fixture) restoreTwoKeys(member *localcluster.Member) (*historypb.Restor
 	return operator.Restore(f.ctx, client.SelectPrefix("/restored/"), revision, client.RestoreOptions{})
 }
 
-func (f *fixture) requireVersion(member *localcluster.Member, expectedVersion int) {
+func (f *fixture) requireVersion(member *localcluster.Member, expected clusterversion.Version) {
 	f.t.Helper()
-	require.Equal(f.t, strconv.Itoa(expectedVersion), f.getMetric(member, "revstore_cluster_version"))
-	_, err := f.restoreTwoKeys(member)
-	if expectedVersion == 1 {
-		require.ErrorContains(f.t, err, "needs cluster version 2")
-	} else {
-		require.NoError(f.t, err)
-	}
+	require.Equal(f.t, fmt.Sprint(expected), f.getMetric(member, "revstore_cluster_version"))
+	restored, err := f.restoreTwoKeys(member)
+	require.NoError(f.t, err)
+	require.Equal(f.t, restored.FirstRevision+1, restored.Revision)
 }
 
-// stopAndVerify compares the acknowledged writes, each watcher's events and each member's keys.
+// stopAndVerify compares the acknowledged writes, each watcher's events and each server's keys.
 func (f *fixture) stopAndVerify() {
 	f.load.isStopped.Store(true)
 	f.writers.Wait()
 	operator := f.newClient()
-	f.waitUntil("only the lease that is kept alive remains", func() bool {
+	f.waitUntil("only the leases that are kept alive remain", func() bool {
 		response, err := operator.Leases(f.ctx)
-		return err == nil && len(response.Leases) <= 1
+		return err == nil && len(response.Leases) <= len(f.keptAliveKeys)
 	})
 	revision := f.writeRevision(operator)
-	for index, member := range f.GetMembers() {
+	for index, server := range f.GetServers() {
 		model := f.models[index]
 		f.waitUntil("the watcher is current", func() bool { return model.revision.Load() == revision })
 		for writeRevision, value := range f.load.acknowledgedValues.Range {
 			require.Equal(f.t, value, model.valuesByRevision[writeRevision.(int64)], "revision %d", writeRevision)
 		}
-		require.Contains(f.t, model.pairsByKey, keptAliveKey)
+		for _, key := range f.keptAliveKeys {
+			require.Contains(f.t, model.pairsByKey, key)
+		}
 		require.Equal(f.t, "original", string(model.pairsByKey["/restored/a"].GetValue()))
-		response, err := f.newClient(member).Get(f.ctx, "/", clientv3.WithPrefix())
+		response, err := f.readers[index].Get(f.ctx, "/", clientv3.WithPrefix())
 		require.NoError(f.t, err)
 		require.Len(f.t, response.Kvs, len(model.pairsByKey))
 		for _, pair := range response.Kvs {
-			require.True(f.t, proto.Equal(model.pairsByKey[string(pair.Key)], pair), "%s has %v", member.Name, pair)
+			require.True(f.t, proto.Equal(model.pairsByKey[string(pair.Key)], pair), "%s has %v", server.Name, pair)
 		}
 	}
 	f.requireNoFailure()
@@ -130,12 +148,7 @@ func (f *fixture) stopAndVerify() {
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	t.Run("a0e6e88", func(t *testing.T) { runRollingUpgrade(t, clustertest.FindTool(t, "revstore-released"), 1) })
-	t.Run("b848b8a", func(t *testing.T) { runRollingUpgrade(t, clustertest.FindTool(t, "revstore-b848b8a"), 2) })
-}
-
-func runRollingUpgrade(t *testing.T, released string, releasedVersion int) {
-	current := clustertest.BuildProgram(t, "revstore")
+	released, current := getReleasedBuild(t), getCurrentBuild(t)
 	f := startFixture(t, released)
 	members := f.GetMembers()
 	first, second, third, learner := members[0], members[1], members[2], members[3]
@@ -144,7 +157,7 @@ func runRollingUpgrade(t *testing.T, released string, releasedVersion int) {
 	t.Log("a current member installs a snapshot of a released one, and leads")
 	f.restartFromSnapshot(first, current, second, third, learner)
 	f.runExpiry(first)
-	f.requireVersion(first, releasedVersion)
+	f.requireVersion(first, clusterversion.Previous)
 
 	t.Log("a released member installs a snapshot of a current one, and leads")
 	f.restartMember(second, current)
@@ -152,24 +165,22 @@ func runRollingUpgrade(t *testing.T, released string, releasedVersion int) {
 	f.restartFromSnapshot(third, released, first, second)
 	f.restartMember(learner, released)
 	f.runExpiry(third)
-	f.requireVersion(second, releasedVersion)
+	f.requireVersion(second, clusterversion.Previous)
 
 	t.Log("a member that was upgraded and stopped can return with the released build")
 	f.restartMember(learner, current)
 	f.runExpiry(first)
 	require.NoError(t, learner.Stop())
 	f.restartMember(third, current)
-	f.requireVersion(first, releasedVersion)
+	f.requireVersion(first, clusterversion.Previous)
 	f.restartMember(learner, released)
-	f.requireVersion(first, releasedVersion)
+	f.requireVersion(first, clusterversion.Previous)
 
 	t.Log("the last upgrade raises the cluster version")
 	f.restartMember(learner, current)
 	for _, member := range members {
-		f.waitUntil("the cluster version is 5", func() bool { return f.getMetric(member, "revstore_cluster_version") == "5" })
-		restored, err := f.restoreTwoKeys(member)
-		require.NoError(t, err)
-		require.Equal(t, restored.FirstRevision+1, restored.Revision)
+		f.waitForVersion(clusterversion.Max, member)
+		f.requireVersion(member, clusterversion.Max)
 	}
 	f.runExpiry(second)
 	f.stopAndVerify()

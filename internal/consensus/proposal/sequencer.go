@@ -169,3 +169,15 @@ func (s *Sequencer) PackEntry(appendRecords func([]logentry.Record) bool) {
 		s.ordinary.removePrefix(ordinary)
 	}
 }
+
+// PackAllEntries repeats PackEntry until no command is queued. It returns false if appendRecords fails.
+func (s *Sequencer) PackAllEntries(appendRecords func([]logentry.Record) bool) bool {
+	isAppended := true
+	for isAppended && len(s.urgent.records)+len(s.ordinary.records) > 0 {
+		s.PackEntry(func(records []logentry.Record) bool {
+			isAppended = appendRecords(records)
+			return isAppended
+		})
+	}
+	return isAppended
+}
