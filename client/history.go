@@ -40,7 +40,7 @@ type ListOptions struct {
 	MaxRevision int64
 	// KeyContains, if not empty, omits the keys that do not contain it. The server applies it.
 	KeyContains string
-	// DeletionsOnly omits all other versions. A member of an earlier release ignores it.
+	// DeletionsOnly omits all other versions.
 	DeletionsOnly bool
 	// WithValues loads each version's value, and WithPrevious the value that it replaced.
 	WithValues   bool

@@ -11,7 +11,6 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/admission"
-	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -105,19 +104,13 @@ func (s *historyServer) executeRestore(ctx context.Context, request *historypb.R
 		return nil, err
 	}
 	var command []byte
-	// From that version, Apply plans the skipped keys again. The version never decreases.
-	mayOmitSkippedKeys := !s.Backend.GetStore().GetClusterVersion().Has(clusterversion.LeaseRestore)
 	response, budget, err := readWithBudget(ctx, s.service, func(budget *reservation) (planned any, err error) {
 		planned, command, err = s.Backend.GetStore().PlanRestore(request, budget)
 		return planned, err
 	})
 	defer budget.releaseMemory()
 	if err == nil && command != nil {
-		planned, _ := response.(*historypb.RestoreResponse)
 		response, err = executeAndRelease(ctx, s.Member, command, release)
-		if applied, isApplied := response.(*historypb.RestoreResponse); isApplied && mayOmitSkippedKeys && request.GetWrites() == nil {
-			mvcc.AddSkippedChanges(applied, planned)
-		}
 	} else {
 		release()
 	}

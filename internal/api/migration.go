@@ -20,7 +20,6 @@ import (
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/api/migrationpb"
-	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
@@ -59,9 +58,6 @@ func (s *migrationServer) GetState(ctx context.Context, _ *migrationpb.GetStateR
 }
 
 func (s *migrationServer) ApplyStep(stream migrationpb.Migration_ApplyStepServer) error {
-	if !s.Backend.GetStore().GetClusterVersion().Has(clusterversion.Migration) {
-		return grpcstatus.Error(codes.Unavailable, "revstore: a migration needs cluster version 2, for which every member must be running")
-	}
 	step, maxBytes := &migrationpb.Step{}, min(migrationpb.MaxStepBytes, s.requestMemory.maxMessageBytes)
 	checkSize := func(_, _ *migrationpb.Step, totalBytes int) error {
 		if totalBytes > maxBytes {
@@ -70,10 +66,6 @@ func (s *migrationServer) ApplyStep(stream migrationpb.Migration_ApplyStepServer
 		return nil
 	}
 	return serveMergedRequest(s.service, stream, "migration", step, checkSize, func() (any, error) {
-		isCutover := step.Phase == migrationpb.Phase_PHASE_FENCING || step.Phase == migrationpb.Phase_PHASE_COMPLETED
-		if isCutover && !s.Backend.GetStore().GetClusterVersion().Has(clusterversion.MigrationFencing) {
-			return nil, grpcstatus.Error(codes.FailedPrecondition, "revstore: a cutover needs cluster version 3, for which every member must be upgraded and running")
-		}
 		if err := s.checkSourceEndpoints(stream.Context(), step.Source); err != nil {
 			return nil, err
 		}

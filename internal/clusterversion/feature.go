@@ -4,16 +4,12 @@ package clusterversion
 const (
 	// CommitNotices makes history and leases age from a notice of their commit, not from their proposal.
 	CommitNotices = Feature(V2)
-	// MultiRevisionRestore gives each key of a restore its own revision.
-	MultiRevisionRestore = Feature(V2)
 	// PutLimit rejects the puts that exceed a replicated limit.
 	PutLimit = Feature(V2)
 	// HiddenCompaction lets the policy hide the revisions below the last Compact.
 	HiddenCompaction = Feature(V2)
 	// PredecessorDiscard frees the values before the oldest revision at a NOSPACE alarm. HistoryErasure replaces it.
 	PredecessorDiscard = Feature(V2)
-	// Migration is the live migration from etcd.
-	Migration = Feature(V2)
 )
 
 // The features of version 3.
@@ -22,16 +18,12 @@ const (
 	ExportFence = Feature(V3)
 	// HistoryErasure erases deleted values that have left the window.
 	HistoryErasure = Feature(V3)
-	// PageTokenStartRevision adds the start revision to the page tokens of ListVersions.
-	PageTokenStartRevision = Feature(V3)
 	// LeaseGrantRevision records the revision at which each lease was granted.
 	LeaseGrantRevision = Feature(V3)
 	// LeaseRestore lets a restore change the lease of a key, and detects a lease id that was granted again.
 	LeaseRestore = Feature(V3)
 	// UndeleteGuard makes a recreated key fail the guard of an undelete.
 	UndeleteGuard = Feature(V3)
-	// DeletedValueDelta lets a restore encode the value of an absent key as a delta against its deleted version.
-	DeletedValueDelta = Feature(V3)
 	// MigrationFencing adds the fencing phase, the owner of an epoch and the cutover revision.
 	MigrationFencing = Feature(V3)
 	// MigrationRetention makes a migration follow etcd's compaction, reject purges and keep an empty load's base revision.

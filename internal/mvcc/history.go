@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
-	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
@@ -33,7 +32,7 @@ const (
 const (
 	pageTokenVersion     = 1
 	pageTokenHeaderBytes = 13
-	// From cluster version 3 on, a token is preceded by this byte and its startRevision.
+	// A token is preceded by this byte and its startRevision.
 	startRevisionMarker = 2
 	startRevisionBytes  = 9
 )
@@ -114,10 +113,7 @@ func (s *Store) ListVersions(request *historypb.ListVersionsRequest, budget Budg
 	}
 	response := &historypb.ListVersionsResponse{Revision: int64(view.GetRevision()), Versions: page.versions}
 	if page.hasMore {
-		response.NextPageToken = page.position.encode()
-		if view.summary.clusterVersion.Has(clusterversion.PageTokenStartRevision) {
-			response.NextPageToken = prependStartRevision(startRevision, response.NextPageToken)
-		}
+		response.NextPageToken = prependStartRevision(startRevision, page.position.encode())
 	}
 	return response, nil
 }

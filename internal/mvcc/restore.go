@@ -19,7 +19,7 @@ import (
 //
 // Finding the affected keys takes time in proportion to the range, so it happens here, where it delays no write. The
 // command names those keys. Apply plans them again, together with the keys that changed meanwhile, so the result is
-// that of a plan made at the command's position in the log.
+// that of a plan made at the command's position in the log. The command requires cluster version 3.
 func (s *Store) PlanRestore(
 	request *historypb.RestoreRequest, budget Budget,
 ) (response *historypb.RestoreResponse, command []byte, err error) {
@@ -33,10 +33,6 @@ func (s *Store) PlanRestore(
 	if err != nil {
 		return nil, nil, err
 	}
-	if version := view.summary.clusterVersion; !version.Has(clusterversion.LeaseRestore) && slices.ContainsFunc(request.GetWrites().GetWrites(), isLeasedCopy) {
-		return nil, nil, status.Errorf(codes.FailedPrecondition, "revstore: leased_copy_revision needs cluster version %d, "+
-			"but the cluster is at version %d: upgrade and start every member", clusterversion.V3, version)
-	}
 	if request.GetWrites() != nil {
 		err = plan.addWrites(budget)
 	} else {
@@ -49,7 +45,7 @@ func (s *Store) PlanRestore(
 		return plan.newResponse(), nil, nil
 	}
 	if err = plan.checkLeases(&view.summary); err == nil {
-		command, err = plan.encodeCommand(view.summary.clusterVersion)
+		command, err = plan.encodeCommand()
 	}
 	if err != nil {
 		return nil, nil, err

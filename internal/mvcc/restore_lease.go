@@ -1,14 +1,11 @@
 package mvcc
 
 import (
-	"bytes"
 	"cmp"
-	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 )
@@ -21,10 +18,6 @@ func (p *restorePlan) checkLeases(state *summary) error {
 		id := step.source.Lease
 		if id == 0 || step.isLeaseExpired {
 			continue
-		}
-		if !state.clusterVersion.Has(clusterversion.LeaseRestore) {
-			return status.Errorf(codes.FailedPrecondition, "revstore: a restore of leased key %q needs cluster version %d, but "+
-				"the cluster is at version %d: upgrade and start every member", step.key, clusterversion.V3, state.clusterVersion)
 		}
 		var err error
 		bound, isCached := grantBounds[id]
@@ -72,17 +65,4 @@ func (p *restorePlan) findGrantBound(id kv.LeaseID, cutoverRevision kv.Revision)
 		}
 	}
 	return bound, nil
-}
-
-// AddSkippedChanges completes the response to the restore of a range, whose command can omit the keys that planned
-// reports with lease_expired.
-func AddSkippedChanges(applied, planned *historypb.RestoreResponse) {
-	compareKeys := func(a, b *historypb.RestoreChange) int { return bytes.Compare(a.Key, b.Key) }
-	appliedChanges := applied.Changes
-	for _, change := range planned.Changes {
-		if _, isListed := slices.BinarySearchFunc(appliedChanges, change, compareKeys); change.LeaseExpired && !isListed {
-			applied.Changes = append(applied.Changes, change)
-		}
-	}
-	slices.SortFunc(applied.Changes, compareKeys)
 }

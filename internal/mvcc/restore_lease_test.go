@@ -31,7 +31,6 @@ func TestRestoreRefusesLeaseIDGrantedAgainBelowVersion3(t *testing.T) {
 	f.revokeLease(7)
 	f.grantLease(7, 100)
 	f.write(newLeasedPut("other lock", "1", 7))
-	f.requireRestoreRefused(newUndelete(0), `leased key "lock" needs cluster version 3`)
 
 	f.execute(mvcc.EncodeClusterVersion(clusterversion.V3))
 	write := &historypb.RestoreWrite{Key: []byte("lock"), Action: &historypb.RestoreWrite_LeasedCopyRevision{LeasedCopyRevision: source}}
@@ -58,38 +57,6 @@ func TestRestoreKeepsLeaseWithoutGrantRevisionThatCoexistedWithVersion(t *testin
 	f.restoreKeys(newUndelete(0))
 	require.Equal(t, 2, f.CountLeaseKeys(1))
 	require.Equal(t, 1, f.CountLeaseKeys(2))
-}
-
-func TestRestoreBelowVersion3IgnoresLeaseGrantedAfterPlan(t *testing.T) {
-	for _, request := range []*historypb.RestoreRequest{newUndelete(0), newUndelete(4), newRestore(2)} {
-		f := newFixture(t).raiseClusterVersion()
-		f.grantLease(7, 100)
-		f.write(newLeasedPut("lock", "1", 7), newPut("plain", "1"))
-		f.revokeLease(7)
-		f.write(newDelete("plain", ""))
-		planned, command, err := f.PlanRestore(request, mvcc.NewUnsharedBudget())
-		require.NoError(t, err)
-		f.grantLease(7, 100)
-		applied := f.execute(command).(*historypb.RestoreResponse)
-		require.Equal(t, []string{"plain=1"}, f.readAll(0))
-
-		mvcc.AddSkippedChanges(applied, planned)
-		require.Len(t, applied.Changes, 2)
-		require.True(t, applied.Changes[0].LeaseExpired)
-	}
-}
-
-func TestRestoreBelowVersion3AbortsIfLeaseIsReplacedAfterPlan(t *testing.T) {
-	f := newFixture(t).raiseClusterVersion()
-	f.grantLease(7, 100)
-	source := f.write(newLeasedPut("lock", "1", 7), newPut("plain", "1"))
-	f.write(newDelete("plain", ""))
-	commands := [][]byte{f.planRestore(newRestore(source)), f.planRestore(newUndelete(0))}
-	f.revokeLease(7)
-	f.grantLease(7, 100)
-	for _, command := range commands {
-		require.Equal(t, codes.Aborted, status.Code(f.applyBatch(command)[0].Err))
-	}
 }
 
 func TestGuardedUndeleteSkipsLaterLeasedVersionOfKeyDeletedBeforeMinRevision(t *testing.T) {

@@ -81,24 +81,6 @@ func TestRestoreMakesRangeEqualToSourceWithOneRevisionPerKey(t *testing.T) {
 	require.Nil(t, f.planRestore(newRestore(source)), "a second restore has nothing to write")
 }
 
-func TestRestoreOfSeveralKeysNeedsClusterVersion2(t *testing.T) {
-	f := newFixture(t)
-	source := f.write(newPut("a", "1"), newPut("b", "1"))
-	f.write(newPut("a", "2"))
-	command := f.planRestore(newRestore(source))
-	require.EqualValues(t, 0x18, command[0])
-	f.execute(command)
-	require.Equal(t, f.readAll(source), f.readAll(0))
-
-	f.write(newPut("a", "2"))
-	command = f.planRestore(newRestore(source))
-	f.write(newPut("b", "2"))
-	require.Equal(t, codes.Aborted, status.Code(f.applyBatch(command)[0].Err), "a second key changed after the plan")
-	_, _, err := f.PlanRestore(newRestore(source), mvcc.NewUnsharedBudget())
-	require.Equal(t, codes.FailedPrecondition, status.Code(err))
-	require.ErrorContains(t, err, "upgrade")
-}
-
 func TestVersion1RestoreCommandWritesOneRevision(t *testing.T) {
 	// The command and the hash are those of a build that supports only cluster version 1.
 	const command, expectedHash = "\x18\n\b\n\x01a\x12\x01z\x18\x02\x10\x03\x1a\x01a\x1a\x01b\x1a\x01c", uint64(0x654d7e6fa173a9f6)
@@ -239,7 +221,8 @@ func TestGuardedUndeleteRejectsRecreatedKey(t *testing.T) {
 		require.Equal(t, codes.Aborted, status.Code(err))
 		require.ErrorContains(t, err, `"certificate"`)
 		if version == clusterversion.V2 {
-			f.requireRejected(command, status.Error(codes.Aborted, `revstore: key "certificate" has modification revision 6, expected 0`))
+			f.execute(command) // Stored logs of that version skip the recreated key.
+			require.Subset(t, f.readAll(0), []string{"certificate=2", "key=1"})
 		} else {
 			f.requireRejected(command, err)
 		}
@@ -268,8 +251,6 @@ func TestRestoreRevertsChangeOfLease(t *testing.T) {
 	command := f.planRestore(newRestore(source))
 	f.write(newLeasedPut("gained", "1", 1), newPut("lost", "1"))
 	require.Len(t, f.execute(command).(*historypb.RestoreResponse).Changes, 1, "version 2 compares only values")
-	_, _, err := f.PlanRestore(newRestore(source), mvcc.NewUnsharedBudget())
-	require.ErrorContains(t, err, "needs cluster version 3")
 
 	f.execute(mvcc.EncodeClusterVersion(clusterversion.V3))
 	f.restoreKeys(newRestore(source))
@@ -337,8 +318,8 @@ func TestLeasedCopyNeedsClusterVersion3(t *testing.T) {
 	request := &historypb.RestoreRequest{Source: &historypb.RestoreRequest_Writes{Writes: &historypb.RestoreWrites{
 		SourceRevision: source, Writes: []*historypb.RestoreWrite{write},
 	}}}
-	_, _, err := f.PlanRestore(request, mvcc.NewUnsharedBudget())
-	require.Equal(t, codes.FailedPrecondition, status.Code(err))
+	f.restoreKeys(request)
+	require.Equal(t, []string{"key=2"}, f.readAll(0), "at version 2, the write is only a guard")
 
 	f.execute(mvcc.EncodeClusterVersion(clusterversion.V3))
 	f.restoreKeys(request)
@@ -346,8 +327,8 @@ func TestLeasedCopyNeedsClusterVersion3(t *testing.T) {
 	require.Len(t, f.GetLease(&pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}).Keys, 1)
 }
 
-func TestRestoreSendsValueOfAbsentKeyAsDeltaFromClusterVersion3(t *testing.T) {
-	for _, version := range []clusterversion.Version{clusterversion.V2, clusterversion.V3} {
+func TestRestoreSendsValueOfAbsentKeyAsDelta(t *testing.T) {
+	for _, version := range []clusterversion.Version{clusterversion.Previous, clusterversion.Max} {
 		f := newFixture(t)
 		f.execute(mvcc.EncodeClusterVersion(version))
 		body := rand.Text() + strings.Repeat("x", 4000)
@@ -359,7 +340,7 @@ func TestRestoreSendsValueOfAbsentKeyAsDeltaFromClusterVersion3(t *testing.T) {
 		request := newRestoreWrites(newWrite("deleted"), newWrite("new"))
 		request.GetWrites().SourceRevision = source
 		command := f.planRestore(request)
-		require.Equal(t, version == clusterversion.V3, len(command) < 2*len(body))
+		require.Less(t, len(command), 2*len(body))
 		f.execute(command)
 		require.Equal(t, []string{"deleted=" + body + "deleted", "new=" + body + "new"}, f.readAll(0))
 	}

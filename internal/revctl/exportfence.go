@@ -12,7 +12,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -49,9 +48,6 @@ func (a *app) checkExportable(ctx context.Context) error {
 		return err
 	case cluster.Migration != nil:
 		return errors.New("before the cutover of a migration, only etcd has all writes: save a snapshot of etcd")
-	case !cluster.ClusterVersion.Has(clusterversion.ExportFence):
-		return fmt.Errorf("at cluster version %d, writes after an export cannot be refused: upgrade and start all members, "+
-			"or stop all writers, save a backup and use --from-backup", cluster.ClusterVersion)
 	}
 	a.printNote("Checking for %s that no client writes.", writerDetectionPeriod)
 	watchCtx, cancel := context.WithTimeout(ctx, writerDetectionPeriod)

@@ -1,17 +1,16 @@
 package revctl
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
-	"github.com/voskar-cloud/revstore/internal/clusterversion"
-	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
 // plainUndelete is a confirmed undelete of plain keys. It is sent as explicit writes, which fail together if a source
@@ -44,10 +43,6 @@ func (a *app) prepareUndelete(
 	if err != nil {
 		return nil, err
 	}
-	window, err := a.client.GetRetention(ctx)
-	if err != nil {
-		return nil, err
-	}
 	undelete := &plainUndelete{plan: plan, sourceRevision: plan.Revision}
 	for _, change := range plan.Changes {
 		if change.LeaseExpired {
@@ -61,12 +56,6 @@ func (a *app) prepareUndelete(
 			undelete.sourceRevision, undelete.oldestKey = revision, change.Key
 		}
 		write := &historypb.RestoreWrite{Key: change.Key, Action: &historypb.RestoreWrite_LeasedCopyRevision{LeasedCopyRevision: revision}}
-		if !clusterversion.Version(window.ClusterVersion).Has(clusterversion.LeaseRestore) {
-			if err := a.requireNoLease(ctx, change.Key, revision); err != nil {
-				return nil, err
-			}
-			write.Action = &historypb.RestoreWrite_CopyRevision{CopyRevision: revision}
-		}
 		undelete.writes = append(undelete.writes, write)
 	}
 	return undelete, nil
@@ -98,23 +87,6 @@ func (a *app) findDeleteRevisions(ctx context.Context, keys client.Keys, minRevi
 	return deleteRevisions, nil
 }
 
-func (a *app) requireNoLease(ctx context.Context, key []byte, revision int64) error {
-	ctx, cancel := a.client.LimitContext(client.WithHistory(ctx))
-	defer cancel()
-	// A keys-only read would omit the lease.
-	source, err := a.client.Get(ctx, string(key), clientv3.WithRev(revision))
-	switch {
-	case errors.Is(err, rpctypes.ErrCompacted):
-		return newExpiredDeletionError(key)
-	case err != nil:
-		return fmt.Errorf("read planned key %q: %w", key, err)
-	case len(source.Kvs) > 0 && source.Kvs[0].Lease != 0:
-		return fmt.Errorf("an undelete of leased key %q needs cluster version %d: upgrade and start every member", key, clusterversion.V3)
-	default:
-		return nil
-	}
-}
-
 // applyUndelete returns the response that the server's own undelete would have given.
 func (a *app) applyUndelete(ctx context.Context, undelete *plainUndelete) (*historypb.RestoreResponse, error) {
 	if len(undelete.writes) == 0 {
@@ -127,6 +99,16 @@ func (a *app) applyUndelete(ctx context.Context, undelete *plainUndelete) (*hist
 	case err != nil:
 		return nil, err
 	}
-	mvcc.AddSkippedChanges(applied, undelete.plan)
+	addSkippedChanges(applied, undelete.plan)
 	return applied, nil
+}
+
+// addSkippedChanges adds the keys that planned reports with lease_expired to applied, whose writes omit them.
+func addSkippedChanges(applied, planned *historypb.RestoreResponse) {
+	for _, change := range planned.Changes {
+		if change.LeaseExpired {
+			applied.Changes = append(applied.Changes, change)
+		}
+	}
+	slices.SortFunc(applied.Changes, func(a, b *historypb.RestoreChange) int { return bytes.Compare(a.Key, b.Key) })
 }

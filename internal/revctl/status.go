@@ -53,7 +53,7 @@ func (a *app) getWindow(ctx context.Context) (windowRecord, error) {
 		Retention:      time.Duration(response.GetRetentionNanos()).String(),
 		OldestRevision: response.GetOldestRevision(), OldestTime: client.ConvertUnixNanos(response.GetOldestCommitUnixNanos()),
 		Revision: response.GetRevision(), Time: client.ConvertUnixNanos(response.GetCommitUnixNanos()),
-		clusterVersion: clusterversion.Version(max(response.GetClusterVersion(), 1)),
+		clusterVersion: clusterversion.Version(response.GetClusterVersion()),
 	}, err
 }
 

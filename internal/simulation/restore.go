@@ -5,11 +5,8 @@ import (
 	"fmt"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
-	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
@@ -39,7 +36,6 @@ func (w *workload) restoreKeys(p *process) {
 	switch {
 	case errors.Is(err, rpctypes.ErrGRPCCompacted):
 		h.checkCompacted(sourceRevision)
-	case status.Code(err) == codes.FailedPrecondition && !store.GetClusterVersion().Has(clusterversion.MultiRevisionRestore):
 	case err != nil:
 		p.checkReadError(err)
 	case command != nil:

@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -187,8 +186,7 @@ func (p *historyProbe) restoreAndVerify(ctx context.Context, keys client.Keys, f
 	}
 	for offset, kv := range response.Kvs {
 		_, expected := p.getRestorePair(firstIndex+offset, 1)
-		// A member of the previous release writes all keys in one revision, and reports none for a change.
-		expectedRevision := cmp.Or(restored.Changes[offset].Revision, restored.Revision)
+		expectedRevision := restored.Changes[offset].Revision
 		if !bytes.Equal(kv.Value, expected) || kv.ModRevision != expectedRevision {
 			return 0, result.NewWrongAnswer("key %q was not restored at revision %d", kv.Key, expectedRevision)
 		}
