@@ -60,11 +60,14 @@ func deriveID(parts ...string) uint64 {
 	return max(binary.BigEndian.Uint64(sum[:]), 1)
 }
 
+func deriveFounderID(clusterID uint64, peerURLs []string) uint64 {
+	return deriveID(append([]string{fmt.Sprintf("%x", clusterID)}, peerURLs...)...)
+}
+
 func deriveFoundingMembers(clusterID uint64, peers []Peer) []*pb.Member {
 	members := make([]*pb.Member, len(peers))
 	for i, peer := range peers {
-		id := deriveID(append([]string{fmt.Sprintf("%x", clusterID)}, peer.URLs...)...)
-		members[i] = &pb.Member{ID: id, Name: peer.Name, PeerURLs: peer.URLs}
+		members[i] = &pb.Member{ID: deriveFounderID(clusterID, peer.URLs), Name: peer.Name, PeerURLs: peer.URLs}
 	}
 	return members
 }

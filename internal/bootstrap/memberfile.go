@@ -18,7 +18,8 @@ import (
 const memberFileVersion = 1
 
 // memberFile is the evidence of a cluster that outlives the data directory. It exists while the cluster has a member
-// that --initial-cluster omits. Otherwise none is needed, because founding takes the consent of every listed member.
+// that --initial-cluster omits, without whose consent an empty member could found a cluster, or a voter that is no founder,
+// which an old copy of the data can lack.
 type memberFile struct {
 	config Config
 	// candidatePaths are in order of preference. path is the one that exists, or empty.
@@ -41,6 +42,12 @@ type memberList struct {
 
 func (l memberList) isCoveredBy(peers []Peer) bool {
 	return !slices.ContainsFunc(l.Members, func(member *pb.Member) bool { return !isListed(member, peers) })
+}
+
+func (l memberList) hasAddedVoter() bool {
+	return slices.ContainsFunc(l.Members, func(member *pb.Member) bool {
+		return !member.GetIsLearner() && member.GetID() != deriveFounderID(l.ClusterID, member.GetPeerURLs())
+	})
 }
 
 func newMemberFile(config Config) *memberFile {
@@ -96,17 +103,21 @@ func (f *memberFile) update(current report) {
 		return
 	}
 	updated := memberList{Version: memberFileVersion, ClusterID: current.Cluster.ID, AppliedIndex: current.AppliedIndex}
-	for _, member := range slices.Concat(current.Members, current.PendingMembers) {
+	for _, member := range slices.Concat(current.PendingMembers, current.Members) {
 		if !hasPeerURL(member, f.config.Self.URLs) && findMember(updated.Members, listPeerURLs(member)) == nil {
 			updated.Members = append(updated.Members, member)
 		}
 	}
 	var err error
 	switch {
-	case updated.isCoveredBy(f.config.Peers):
+	case updated.isCoveredBy(f.config.Peers) && !updated.hasAddedVoter():
 		err = f.remove()
 	case !isSameCluster || !slices.EqualFunc(updated.Members, f.content.Members, func(a, b *pb.Member) bool { return proto.Equal(a, b) }):
 		err = f.write(updated)
+	}
+	// Without any file, --initial-cluster names the same members.
+	if f.path == "" && updated.isCoveredBy(f.config.Peers) {
+		err = nil
 	}
 	if err == nil {
 		f.failureGauge.Set(0)

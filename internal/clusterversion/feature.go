@@ -50,4 +50,6 @@ const (
 	CommandHeader = Feature(V5)
 	// StrictFields makes an unknown field of a command stop the member.
 	StrictFields = Feature(V5)
+	// JumpAfterLoss skips the revisions of the committed entries that a new epoch of terms may lack.
+	JumpAfterLoss = Feature(V5)
 )

@@ -165,11 +165,14 @@ func (o *applyOutcome) addEntry(entry *raftpb.Entry, preparations []*preparation
 	o.state.MaxUnixNanos = max(o.state.MaxUnixNanos, entryStamp.UnixNanos)
 	batch := Batch{Index: o.state.Index, UnixNanos: entryStamp.UnixNanos, Elapsed: o.state.Elapsed, Prepared: decoded.prepared}
 	batch.Commands = decoded.commands[:0] // The batches share this array, from which the changes are removed in place.
+	if o.state.IsJumpPending && len(entry.GetData()) > 0 {
+		batch.FollowsLoss, o.state.IsJumpPending, o.hasCommands = true, false, true
+	}
 	for index := range records {
 		current := &records[index]
 		if index > 0 && current.ProposerID != records[index-1].ProposerID {
 			o.batches = append(o.batches, batch)
-			batch.Commands = batch.Commands[len(batch.Commands):]
+			batch.Commands, batch.FollowsLoss = batch.Commands[len(batch.Commands):], false
 		}
 		batch.IsLocal = current.ProposerID == localProposerID
 		if current.Kind == logentry.KindChange {

@@ -33,6 +33,8 @@ var (
 	ErrRemoved = errors.New("this member was removed from the cluster")
 	// ErrLogRolledBack reports that the leader holds an acknowledgement for entries that the local log lacks.
 	ErrLogRolledBack = errors.New("the local log lacks acknowledged entries")
+	// ErrLogAbandoned reports that the leader's log lacks entries that are committed in the local one.
+	ErrLogAbandoned = errors.New("this member has committed entries without which the cluster has continued")
 	// ErrStateBlocksSnapshot from StateMachine.FetchSnapshot stops the Node so that its state can be dropped.
 	ErrStateBlocksSnapshot = errors.New("the disk has no room for a snapshot beside the outdated state")
 	// ErrNotLeader reports a request that only the leader can serve.
@@ -61,6 +63,9 @@ type Config struct {
 	// Memory and Admission bound the pending proposals.
 	Memory    membudget.Budget
 	Admission *admission.Controller
+	// ListForgottenMembers, if not nil, names the members whose addition or promotion is recorded outside the data
+	// directory, and is missing from latest.
+	ListForgottenMembers func(latest membership.Membership) []string
 	// ReceiveGossip is called, without the Node's mutex, with the payload of a peer's Broadcast.
 	ReceiveGossip func(from uint64, payload []byte)
 	Logger        *slog.Logger
@@ -87,6 +92,8 @@ type Batch struct {
 	Elapsed time.Duration
 	// Commands is empty in the entries by which an idle leader advances time.
 	Commands [][]byte
+	// FollowsLoss marks the first batch with a time after committed entries may have been lost.
+	FollowsLoss bool
 	// IsLocal reports whether this process proposed the commands and waits for their results.
 	IsLocal bool
 	// Prepared is nil, or the result of StateMachine.PrepareCommands for the whole entry.

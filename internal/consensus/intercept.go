@@ -31,6 +31,9 @@ func (n *Node) handleRaftMessage(from uint64, raftMessage *raftpb.Message) {
 	isFromLeader := messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgSnap
 	if isFromLeader && raftMessage.GetTerm() >= n.term {
 		n.detector.RecordContact(n.now, raftMessage.GetTerm())
+		if raftMessage.GetTerm() != n.applied.Term && !n.checkCommittedPrefix(raftMessage) {
+			return
+		}
 	}
 	isAdmitted := false
 	switch messageType {
@@ -70,6 +73,27 @@ func (n *Node) stepRaft(raftMessage *raftpb.Message) {
 	if raftMessage.GetTerm() != n.term || n.leaderID == raft.None {
 		n.drainReady()
 	}
+}
+
+// checkCommittedPrefix stops the Node, and returns false, if a leader's message contradicts an entry that is committed
+// here. Raft would acknowledge the commit index without a comparison.
+//
+// Invariant: a member that holds entries which the cluster has given up neither follows its leader nor loses them.
+func (n *Node) checkCommittedPrefix(request *raftpb.Message) bool {
+	positions := []logentry.Position{{Term: request.GetLogTerm(), Index: request.GetIndex()}}
+	for _, entry := range request.GetEntries() {
+		positions = append(positions, logentry.GetPosition(entry))
+	}
+	n.drainReady()
+	for _, position := range positions {
+		term, err := n.config.Log.Term(position.Index)
+		if err == nil && position.Index <= n.getStableCommitIndex() && term != position.Term ||
+			position.Index <= n.applied.Index && position.Term > n.applied.Term {
+			n.fail(fmt.Errorf("the leader's entry %d has term %d: %w", position.Index, position.Term, ErrLogAbandoned))
+			return false
+		}
+	}
+	return true
 }
 
 // checkHeartbeat reports whether Raft may see a heartbeat. Its commit index rests on this member's earlier
@@ -325,8 +349,8 @@ func (n *Node) handleSnapshotRequest(request *raftpb.Message) {
 	if request.GetTerm() < n.term {
 		return
 	}
-	logTerm, err := n.config.Log.Term(request.GetIndex())
-	if n.commitIndex >= request.GetIndex() || err == nil && logTerm == request.GetLogTerm() {
+	position := logentry.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}
+	if n.commitIndex >= position.Index || n.hasEntry(position) {
 		// As an empty append, the request makes Raft acknowledge the position.
 		request.Type = raftpb.MsgApp.Enum()
 		n.stepRaft(request)
@@ -454,13 +478,13 @@ func (n *Node) sendHeartbeats() {
 // The term may stay below that of the commit: a quorum has left this term, so its leader can commit no conflicting entry.
 func (n *Node) handleCommitted(from uint64, position logentry.Position) {
 	n.drainReady()
-	term, err := n.config.Log.Term(position.Index)
-	if n.leaderID != raft.None || position.Index <= n.commitIndex || err != nil || term != position.Term {
+	if n.leaderID != raft.None || position.Index <= n.commitIndex || !n.hasEntry(position) {
 		return
 	}
 	// Raft takes a commit index only from a leader. The acknowledgement is true, should the sender lead by then.
 	_ = n.raft.Step(&raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), From: &from, Term: new(n.term), Index: &position.Index, LogTerm: &term, Commit: &position.Index,
+		Type: raftpb.MsgApp.Enum(), From: &from, Term: new(n.term),
+		Index: &position.Index, LogTerm: &position.Term, Commit: &position.Index,
 	})
 	n.suspectLeader()
 }

@@ -32,6 +32,10 @@ type Node struct {
 	countsSlowCommits atomic.Bool
 	// isDiskFull is set by SetDiskFull.
 	isDiskFull atomic.Bool
+	// canJump is set by SetCanJump.
+	canJump atomic.Bool
+	// forgottenMembers is the result of Config.ListForgottenMembers at an unverified start.
+	forgottenMembers []string
 	// proposerID identifies this process in records and read requests.
 	proposerID uint64
 
@@ -53,6 +57,8 @@ type Node struct {
 	applied                                      State
 	peers                                        map[uint64]*peer
 	sendBuffer                                   []byte
+	// isSoleVoter reports that the applied membership has no other voter.
+	isSoleVoter bool
 	// hasSent reports that the current input has queued a message.
 	hasSent bool
 	// receivingNoticeTime is when this member last sent control.ReceivingTerm.
@@ -130,14 +136,9 @@ func New(config Config) (*Node, error) {
 		return nil, err
 	}
 	isTrusted := config.Log.IsVerified() && state.Index > 0 && !loaded.hasLostEntries
-	if !isTrusted {
-		if err := config.Log.SetComplete(false); err != nil {
-			return nil, err
-		}
-	}
 	// The log removes its truncated files when it is opened.
 	firstIndex, _ := config.Log.FirstIndex()
-	n.checkpoints.rotatedIndex = firstIndex - 1
+	n.checkpoints.rotatedIndex = min(firstIndex-1, state.Index)
 	timing := election.Config{
 		MemberID: n.id, HeartbeatInterval: config.HeartbeatInterval, ElectionTimeout: config.ElectionTimeout, Random: config.Random,
 	}
@@ -150,13 +151,11 @@ func New(config Config) (*Node, error) {
 	} else if !isTrusted {
 		n.logger.Info("log is new or unverified: this member votes after it has heard from its peers")
 	}
-	n.update(func() {
-		n.startRaft(state, loaded)
-		if rules := n.quorums.ListQuorumRules(); !isTrusted && len(rules) > 0 {
-			config.Log.RaisePriorVoterCount(len(rules[len(rules)-1].VoterIDs))
-		}
-	})
-	return n, n.GetFailure()
+	n.update(func() { n.startRaft(state, loaded) })
+	if !isTrusted && state.Index > 0 {
+		err = n.recordPriorVoters()
+	}
+	return n, errors.Join(n.GetFailure(), err)
 }
 
 // update runs action under the mutex, then performs everything that Raft has made ready. It returns false, without
@@ -208,6 +207,9 @@ func (n *Node) Receive(from uint64, encodedMessages [][]byte) {
 			return
 		}
 		for index := range messages {
+			if n.isSoleVoter {
+				n.checkSoleVoter(from, &messages[index])
+			}
 			if n.failure == nil {
 				n.handleMessage(from, &messages[index])
 			}
@@ -282,7 +284,10 @@ func (n *Node) setApplied(state State, isMembershipChanged bool) {
 	n.applied = state
 	n.quorums.SetApplied(state.Membership, state.Index, isMembershipChanged)
 	// A read barrier must find the new membership in the status.
-	defer n.reads.SetApplied(state.getLastPosition())
+	// It must not find a revision that is below those of lost entries.
+	if !state.IsJumpPending {
+		defer n.reads.SetApplied(state.getLastPosition())
+	}
 	if !isMembershipChanged {
 		return
 	}
@@ -293,7 +298,8 @@ func (n *Node) setApplied(state State, isMembershipChanged bool) {
 		}
 	}
 	n.config.Network.SetPeers(peerURLs, state.Index)
-	n.config.Log.SetSoleCopy(state.hasSoleVoter(n.id))
+	n.isSoleVoter = state.hasSoleVoter(n.id)
+	n.config.Log.SetSoleCopy(n.isSoleVoter)
 	n.publishStatus()
 }
 

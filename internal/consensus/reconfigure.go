@@ -89,10 +89,10 @@ func (n *Node) updateAbsence() {
 	lead.sequencer.PushChange(change.EncodeRecord())
 }
 
-// ListMemberVersions returns the members as of appliedIndex, and the members after the changes that are logged and not
+// ListMemberVersions returns the members as of appliedIndex, and the members after the changes that are synced and not
 // applied, or nil if there are no such changes.
 func (n *Node) ListMemberVersions() (applied, pending []membership.Member, appliedIndex uint64) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.applied.Membership.Members, n.quorums.ListPendingMembers(), n.applied.Index
+	return n.applied.Membership.Members, n.quorums.ListPendingMembers(n.appends.durableLast.Index), n.applied.Index
 }

@@ -73,7 +73,7 @@ func (n *Node) stepFetch(ctx context.Context) bool {
 		if state.staged != nil || n.now < state.retryTime {
 			return
 		}
-		if state.minIndex <= n.commitIndex || n.leadership != nil {
+		if !n.isSnapshotNeeded() {
 			*state = fetchState{}
 			return
 		}
@@ -98,6 +98,10 @@ func (n *Node) stepFetch(ctx context.Context) bool {
 	return n.update(func() { n.finishFetch(fetched, err) })
 }
 
+func (n *Node) isSnapshotNeeded() bool {
+	return n.fetch.minIndex > n.commitIndex && n.leadership == nil
+}
+
 // chooseSource prefers a follower, to keep the load off the leader. It returns zero if no member is available.
 func (n *Node) chooseSource() uint64 {
 	ids := slices.DeleteFunc(n.listPeerIDs(), func(id uint64) bool {
@@ -115,6 +119,9 @@ func (n *Node) finishFetch(fetched State, err error) {
 	state := &n.fetch
 	state.cancelAttempt = nil
 	switch {
+	case err != nil && !n.isSnapshotNeeded():
+		// The log has caught up during the transfer, so not even a lack of space matters.
+		*state = fetchState{}
 	case errors.Is(err, ErrStateBlocksSnapshot):
 		n.fail(err)
 	case err != nil:

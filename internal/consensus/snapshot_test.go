@@ -57,3 +57,14 @@ func TestStalledSnapshotSourceIsReplacedOnlyIfLeaderIsAvailable(t *testing.T) {
 		})
 	}
 }
+
+func TestStateIsDroppedOnlyForNeededSnapshot(t *testing.T) {
+	for minIndex, expectedFailure := range map[uint64]error{1: nil, 2: ErrStateBlocksSnapshot} {
+		f := startTestFollower(t)
+		f.node.update(func() {
+			f.node.fetch = fetchState{minIndex: minIndex, sourceID: 3}
+			f.node.finishFetch(State{}, ErrStateBlocksSnapshot)
+		})
+		require.Equal(t, expectedFailure, f.node.GetFailure(), "minIndex %d at commit index 1", minIndex)
+	}
+}

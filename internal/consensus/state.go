@@ -8,6 +8,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
+	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
 )
 
 const stateFormatVersion = 1
@@ -31,6 +32,8 @@ type State struct {
 	MaxUnixNanos int64 `json:"maxUnixNanos,omitempty"`
 	// LeaderUptime is the stamp of the last applied entry, or zero at the start of a term.
 	LeaderUptime time.Duration `json:"leaderUptime"`
+	// IsJumpPending is set from the first entry of an epoch, which has no time, until the next entry that has one.
+	IsJumpPending bool `json:"isJumpPending,omitempty"`
 }
 
 // EncodeFoundingState returns the state from which the founding members of a cluster start. It occupies log index
@@ -39,10 +42,12 @@ func EncodeFoundingState(members []membership.Member) []byte {
 	return State{Index: 1, Term: 1, MinTerm: 1, Membership: membership.New(members)}.encode()
 }
 
-// IsSoleVoter reports whether the encoded state lists id as the only voter, to which no leader can send data.
-func IsSoleVoter(encoded []byte, id uint64) bool {
+// IsSoleVoter reports whether the encoded state lists id as the only voter, to which no leader can send data, and
+// listForgottenMembers, which is that field of Config, shows no later members.
+func IsSoleVoter(encoded []byte, id uint64, listForgottenMembers func(membership.Membership) []string) bool {
 	state, err := decodeState(encoded)
-	return err == nil && state.hasSoleVoter(id)
+	return err == nil && state.hasSoleVoter(id) &&
+		(listForgottenMembers == nil || len(listForgottenMembers(state.Membership)) == 0)
 }
 
 func (s State) hasSoleVoter(id uint64) bool {
@@ -78,6 +83,7 @@ func (s *State) advance(position logentry.Position, leaderUptime time.Duration) 
 	}
 	if position.Term != s.Term {
 		s.LeaderUptime = 0
+		s.IsJumpPending = s.IsJumpPending || rejoin.GetEpoch(position.Term) > rejoin.GetEpoch(s.Term)
 	}
 	s.Index, s.Term = position.Index, position.Term
 	if leaderUptime > s.LeaderUptime {

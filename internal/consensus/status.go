@@ -18,17 +18,6 @@ type Status struct {
 	Wait            Wait
 }
 
-// Wait describes a wait for other members that Node.Attest can end. It is the zero value if there is none.
-type Wait struct {
-	Reason string
-	// IsForDisk reports that a statement about this member's disk suffices.
-	IsForDisk bool
-	// PriorVoterCount is set with IsForDisk. See rejoin.Report.
-	PriorVoterCount int
-	// HearsAllVoters reports that no voter is silent, so the wait may be about to end by itself.
-	HearsAllVoters bool
-}
-
 // GetStatus returns the current status without locking.
 func (n *Node) GetStatus() *Status { return n.status.Load() }
 

@@ -34,17 +34,29 @@ type loadedLog struct {
 	hasLostEntries bool
 }
 
-// getDroppedStateFloor returns the last position of a verified log whose state was dropped. It must precede alignLog,
-// which removes the entries of that log and keeps its term and vote.
+// getDroppedStateFloor returns the last position of a verified log whose state was dropped.
 func getDroppedStateFloor(log *wal.Log, state State) (floor logentry.Position, hasFloor bool) {
 	lastIndex, _ := log.LastIndex()
 	lastTerm, err := log.Term(lastIndex)
 	return logentry.Position{Term: lastTerm, Index: lastIndex}, log.IsVerified() && state.Index == 0 && lastIndex > 0 && err == nil
 }
 
+// removeEntries leaves only the hard state of log, which then ends at last.
+func removeEntries(log *wal.Log, last logentry.Position) error {
+	// Reset needs space for a new file.
+	if err := log.TruncatePrefix(last.Index); err != nil {
+		return err
+	}
+	return log.Reset(last.Index, last.Term)
+}
+
 // alignLog makes log continue from state. A checkpoint can be ahead of the log, because a snapshot is installed,
 // and a committed entry applied, without waiting for the local log.
 func alignLog(log *wal.Log, state State) (loadedLog, error) {
+	if floor, hasFloor := getDroppedStateFloor(log, state); hasFloor {
+		// The log stays complete, so a restart finds the same floor. raftStorage presents it to Raft as an empty one.
+		return loadedLog{}, removeEntries(log, floor)
+	}
 	firstIndex, _ := log.FirstIndex()
 	loaded := loadedLog{
 		last:           state.getLastPosition(),
@@ -60,18 +72,14 @@ func alignLog(log *wal.Log, state State) (loadedLog, error) {
 			return loaded, err
 		}
 	}
-	if loaded.hasLostEntries {
+	if loaded.hasLostEntries || state.Index == 0 {
 		// The claim must be withdrawn first, or a crash after the reset would leave a short log that is trusted.
-		if err := log.SetComplete(false); err != nil {
+		if err := RecordDataLoss(log); err != nil {
 			return loaded, err
 		}
 	}
 	if term, err := log.Term(state.Index); err != nil || term != state.Term {
-		// Reset needs space for a new file.
-		if err := log.TruncatePrefix(state.Index); err != nil {
-			return loaded, err
-		}
-		return loaded, log.Reset(state.Index, state.Term)
+		return loaded, removeEntries(log, loaded.last)
 	}
 	for lastIndex, _ := log.LastIndex(); loaded.last.Index < lastIndex; {
 		entries, err := log.Entries(loaded.last.Index+1, lastIndex+1, maxApplyQueueBytes)
@@ -106,6 +114,7 @@ func (n *Node) startRaft(state State, loaded loadedLog) {
 			node:      n,
 			hardState: n.getHardState(),
 			confState: confState,
+			isEmpty:   state.Index == 0,
 		},
 		Applied:            state.Index,
 		AsyncStorageWrites: true,
@@ -145,6 +154,7 @@ type raftStorage struct {
 	node      *Node
 	hardState *raftpb.HardState
 	confState *raftpb.ConfState
+	isEmpty   bool
 }
 
 // logFailure carries a read error out of Raft, which would otherwise turn it into an untyped panic.
@@ -152,6 +162,35 @@ type logFailure struct{ err error }
 
 func (s *raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	return s.hardState, s.confState, nil
+}
+
+// FirstIndex, LastIndex and Term describe an empty log until the member has a state. The stored log can end at a floor.
+func (s *raftStorage) FirstIndex() (uint64, error) {
+	if s.isEmpty {
+		return 1, nil
+	}
+	return s.Log.FirstIndex()
+}
+
+func (s *raftStorage) LastIndex() (uint64, error) {
+	if s.isEmpty {
+		return 0, nil
+	}
+	return s.Log.LastIndex()
+}
+
+func (s *raftStorage) Term(index uint64) (uint64, error) {
+	if s.isEmpty {
+		// Raft asks only for index 0.
+		return 0, nil
+	}
+	return s.Log.Term(index)
+}
+
+// hasEntry reports whether this member has a state, and its log holds position.
+func (n *Node) hasEntry(position logentry.Position) bool {
+	term, err := n.config.Log.Term(position.Index)
+	return n.applied.Index > 0 && err == nil && term == position.Term
 }
 
 // Entries reads no committed entry from the disk, because a stalled read would block every input of the Node.

@@ -65,6 +65,11 @@ func (a *applier) applyBatch(batch *Batch) ([]Result, error) {
 	previousNow, previousOldestRevision := a.now, a.window.oldestRevision
 	a.now += max(batch.Elapsed-a.lastElapsed, 0)
 	a.lastElapsed = batch.Elapsed
+	if batch.FollowsLoss {
+		if err := a.skipLostRevisions(); err != nil {
+			return nil, err
+		}
+	}
 	var results []Result
 	if batch.NeedsResults {
 		results = make([]Result, len(batch.Commands))

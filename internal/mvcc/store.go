@@ -22,6 +22,8 @@ type Batch struct {
 	// from zero in a cluster that was created from a backup or an import.
 	Elapsed  time.Duration
 	Commands [][]byte
+	// FollowsLoss reports that committed entries before this batch may have been lost.
+	FollowsLoss bool
 	// NeedsResults is set on the member that proposed the batch. Other members build no responses.
 	NeedsResults bool
 	// Prepared is nil, or the result of PrepareCommands for the commands of the consecutive batches that share it, all in

@@ -134,6 +134,8 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 		WaitForRepairSource: func(cause error) error {
 			return n.agent.WaitForRepairSource(ctx, cause)
 		},
+		ListForgottenMembers: n.agent.ListForgottenMembers,
+
 		IsFoundedEmpty:    identity.IsFoundedEmpty,
 		StartRevision:     kv.Revision(identity.Cluster.StartRevision),
 		HeartbeatInterval: n.config.HeartbeatInterval,

@@ -13,18 +13,23 @@ import (
 func (r *Replica) detectLostLog(state []byte) error {
 	names, err := r.config.FS.List(r.config.Directory)
 	r.hasLostLog.Store(slices.Contains(names, lostLogMarkerName))
+	if r.hasLostLog.Load() && r.log.GetPriorVoterCount() == membership.MaxVoterCount {
+		// This is how the previous release has stored the loss.
+		return consensus.RecordDataLoss(r.log)
+	}
 	if err != nil || state == nil || r.hasLostLog.Load() {
 		return err
 	}
 	tail, err := consensus.NewEmptyTail(state)
 	firstIndex, _ := r.log.FirstIndex()
-	isEmpty := r.log.GetHardState().GetTerm() == 0 && !consensus.IsSoleVoter(state, r.config.MemberID)
+	isEmpty := r.log.GetHardState().GetTerm() == 0 && !r.isSoleVoter(state)
 	if err != nil || !isEmpty && firstIndex <= tail.CheckpointIndex+1 {
 		return err
 	}
 	if isEmpty && !r.config.IsFounder {
-		// The lost log may have added any number of voters after the checkpoint.
-		r.log.RaisePriorVoterCount(membership.MaxVoterCount)
+		if err := consensus.RecordDataLoss(r.log); err != nil {
+			return err
+		}
 	}
 	r.hasLostLog.Store(true)
 	return r.directory.createMarker(lostLogMarkerName)

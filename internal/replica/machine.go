@@ -153,6 +153,7 @@ func (m *machine) Apply(batches []consensus.Batch) ([]any, error) {
 			Elapsed:      batch.Elapsed,
 			Commands:     batch.Commands,
 			NeedsResults: batch.IsLocal,
+			FollowsLoss:  batch.FollowsLoss,
 			Prepared:     prepared,
 		})
 	}

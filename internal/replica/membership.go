@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
-	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 )
 
@@ -127,13 +126,4 @@ func (r *Replica) StartTransfer(targetID uint64) (checkTransfer func() (isDone b
 		}
 		return false, nil
 	}, convertError(r.node.TransferLeadership(targetID))
-}
-
-// Attest ends this member's wait for unreachable members.
-func (r *Replica) Attest(_ context.Context, request *historypb.AttestRequest) error {
-	if !r.node.Attest(request.GetDiskNotRestored(), request.GetMembersLost()) {
-		return grpcstatus.Errorf(codes.FailedPrecondition,
-			"member %s is not waiting for that statement; its status names the one that it needs, if any", r.config.Name)
-	}
-	return nil
 }

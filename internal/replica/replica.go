@@ -16,6 +16,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/clock"
 	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -71,6 +72,8 @@ type Config struct {
 	Registerer        prometheus.Registerer
 	// WaitForRepairSource, if not nil, is called before damaged data is set aside. Its error fails Open, which keeps the files.
 	WaitForRepairSource func(cause error) error
+	// ListForgottenMembers is that field of consensus.Config.
+	ListForgottenMembers func(latest membership.Membership) []string
 
 	// The remaining fields have defaults.
 	HeartbeatInterval time.Duration
@@ -155,7 +158,7 @@ func (r *Replica) open() (err error) {
 	options := wal.Options{Clock: r.config.Clock, SegmentBytes: r.config.LogSegmentBytes, CacheBytes: int64(r.config.Memory.GetBytes(membudget.LogCache))}
 	options.PreallocationFS, options.RetryWhileFull = r.config.FS, r.fileSystem.retryWhileFull
 	// Any other member fetches what its log held.
-	options.MustExist = consensus.IsSoleVoter(state, r.config.MemberID)
+	options.MustExist = r.isSoleVoter(state)
 	if r.log, err = wal.Open(r.fileSystem, r.directory.getLogPath(), options); err != nil {
 		return err
 	}
@@ -192,8 +195,14 @@ func (r *Replica) open() (err error) {
 		ReceiveGossip:     r.receiveGossip,
 		Logger:            r.config.Logger,
 		Registerer:        r.config.Registerer,
+
+		ListForgottenMembers: r.config.ListForgottenMembers,
 	})
 	return err
+}
+
+func (r *Replica) isSoleVoter(state []byte) bool {
+	return consensus.IsSoleVoter(state, r.config.MemberID, r.config.ListForgottenMembers)
 }
 
 // quarantineData sets the damaged data aside, unless no other member can replace it.
@@ -206,7 +215,7 @@ func (r *Replica) quarantineData(cause error) error {
 		if err := opened.close(); err != nil {
 			return err
 		}
-		if consensus.IsSoleVoter(state, r.config.MemberID) {
+		if r.isSoleVoter(state) {
 			return fmt.Errorf("no other voter has a copy of the data; restore a backup: %w", cause)
 		}
 	}
@@ -264,7 +273,10 @@ func (r *Replica) HandleFailure(failure error) error {
 	case isDamage(failure):
 		err = r.directory.markDamaged()
 	case errors.Is(failure, consensus.ErrLogRolledBack):
-		err = r.log.SetComplete(false)
+		err = consensus.RecordDataLoss(r.log)
+	case errors.Is(failure, consensus.ErrLogAbandoned):
+		return fmt.Errorf("%w. Its files are kept. To save its writes, start it where no other member reaches it, and run: "+
+			"revctl snapshot save --without-quorum. To rejoin, move its data directory away", failure)
 	case errors.Is(failure, consensus.ErrStateBlocksSnapshot):
 		err = r.machine.dropState()
 	default:

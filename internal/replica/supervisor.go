@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +12,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
+	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -91,6 +91,8 @@ func (r *Replica) Tick() {
 	r.updateDivergence(view)
 	// A voter that waits for space refuses renewals.
 	r.node.SetCountsSlowCommits(state.isServing() && !view.isAnyVoterStalled())
+	// A migration takes its revisions from etcd.
+	r.node.SetCanJump(r.GetStore().GetClusterVersion().Has(clusterversion.JumpAfterLoss) && !r.GetStore().IsMigrating())
 	r.updateProblems(view)
 	r.erasePurgedData()
 	r.updateClusterVersion(view)
@@ -194,17 +196,12 @@ func (r *Replica) updateProblems(view clusterView) {
 	}
 	switch {
 	case wait.Reason == "":
-	case view.AppliedIndex == 0 && len(view.voterIDs) == 1:
+	case wait.Obstacle == rejoin.ObstacleNoData && view.AppliedIndex == 0 && len(view.voterIDs) == 1:
 		problems = append(problems, "this member has no data and knows no other member; if it was the only one, restore a backup")
 	case wait.HearsAllVoters && view.now < r.supervisor.adviceTime:
 		problems = append(problems, wait.Reason)
 	default:
-		condition, flag := "they are lost for good", "--members-lost"
-		if wait.IsForDisk {
-			condition, flag = "its disk was not restored from a copy", "--disk-not-restored"
-		}
-		problems = append(problems, fmt.Sprintf("%s; start them or, if %s, run: revctl member attest %s --endpoints %s",
-			wait.Reason, condition, flag, cmp.Or(r.config.ClientURLs...)))
+		problems = append(problems, wait.Reason+"; "+r.formatAdvice(wait))
 	}
 	previous := r.supervisor.problems.Swap(&problems)
 	for _, problem := range problems {

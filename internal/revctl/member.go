@@ -242,7 +242,8 @@ func (a *app) newAttestCommand() *cobra.Command {
 		Use:   "attest --endpoints URL (--disk-not-restored | --members-lost)",
 		Short: "Let a member vote that waits for unreachable members",
 		Long: "Let a member vote that waits for unreachable members, because it cannot prove that its disk is the one it last wrote.\n" +
-			"\"revctl status\" shows what it waits for. A false statement can lose acknowledged writes.",
+			"\"revctl status\" shows what it waits for. A false statement can lose acknowledged writes.\n" +
+			"If --members-lost may lose writes, the revision jumps and all watches end as compacted.",
 		Args: requireArguments(0, 0),
 	}
 	command.Flags().BoolVar(&statement.DiskNotRestored, "disk-not-restored", false, "the member's data directory was not restored from a copy")

@@ -336,9 +336,8 @@ func TestScenarioAttestationOverridesUncommittedAbsence(t *testing.T) {
 		stopMembers(members[1])
 		release(matchNone)
 		startMembers(members[2])
-		p := members[0].process
 		requireCondition(c, "the wait is reported", func() bool { return isWaitingForAbsentMembers(members[0]) })
-		p.schedule(0, func() { p.replica.GetConsensus().Attest(false, true) })
+		requireLossAttestation(c, members[0])
 		requireProgress(c, members[0], members[2])
 	})
 }

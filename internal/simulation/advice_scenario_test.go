@@ -23,6 +23,7 @@ func TestScenarioAttestationIsSuggestedLateIfNoMemberIsSilent(t *testing.T) {
 		}
 		unblockQuestions()
 		unblockElection()
+		c.attestDisks(false)
 		requireProgress(c, members...)
 	})
 }

@@ -50,6 +50,7 @@ func (p *process) openReplica(identity *bootstrap.Identity, path string, repairE
 	m.cluster.observeIdentity(m, identity)
 	config := p.buildConfig(identity, path)
 	config.WaitForRepairSource = func(error) error { return repairError }
+	config.ListForgottenMembers = p.agent.ListForgottenMembers
 	p.replica, err = replica.Open(config)
 	if errors.Is(err, errRepairSourceUnknown) {
 		p.startRepair(identity, path, err)
@@ -80,6 +81,9 @@ func (p *process) startRepair(identity *bootstrap.Identity, path string, cause e
 }
 
 func (p *process) checkIdentity(ctx context.Context) {
+	if p.replica.GetStatus().IsServing {
+		p.member.recordedVoterIDs = p.lastStatus.Membership.ListVoterIDs()
+	}
 	if !p.agent.CheckIdentity(ctx) {
 		p.replica.GetConsensus().Stop(consensus.ErrStopped)
 	}

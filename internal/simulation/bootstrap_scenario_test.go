@@ -43,7 +43,7 @@ func TestScenarioRemovedTentativeIDWaitsForSuccessor(t *testing.T) {
 	runScenario(t, 5, func(c *cluster, members []*member) {
 		successor := restartWithStaleID(c, members[0], members[1], members[2])
 		successor.process.cancelCheck()
-		startMembers(members...)
+		startAndAttestMembers(c, members...)
 		requireProgress(c, successor)
 	})
 }
@@ -55,7 +55,7 @@ func TestScenarioSuccessorNeedsNoNoticeOfRemoval(t *testing.T) {
 		c.network.interceptors = append(c.network.interceptors, func(message []byte, _ func()) bool {
 			return bytes.Contains(message, []byte("remainingVoterIDs"))
 		})
-		startMembers(members[0])
+		startAndAttestMembers(c, members[0])
 		requireProgress(c, successor)
 	})
 }

@@ -23,6 +23,9 @@ var windowCounts = [...]int{0, 0, 0, 0, 1, 2, 4}
 // proxySeedInterval separates the seeds that have proxies.
 const proxySeedInterval = 3
 
+// disasterSeedInterval separates the seeds that call runDisaster in place of the independent faults.
+const disasterSeedInterval = 5
+
 // errOutsideFaultModel ends a run, without a verdict, in which a member had to drop its data at the wrong moment.
 var errOutsideFaultModel = errors.New("more than a minority has lost data")
 
@@ -42,7 +45,11 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 	c.windowCount = windowCounts[seed%uint64(len(windowCounts))]
 	err := c.runScenario(func() {
 		voterCount := drawElement(&c.scheduler, []int{1, 2, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5})
+		isDisaster := seed%disasterSeedInterval == disasterSeedInterval-1
 		switch choice := c.random.IntN(100); {
+		case isDisaster:
+			c.foundCluster(drawElement(&c.scheduler, []int{1, 1, 2, 3, 3, 3, 3, 4, 5}))
+			c.growCluster(0)
 		case choice < 15:
 			c.foundCluster(min(voterCount, drawElement(&c.scheduler, []int{1, 1, 2})))
 			c.growCluster(voterCount)
@@ -56,9 +63,15 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		if seed%proxySeedInterval == 0 {
 			c.startProxies(1 + c.random.IntN(3))
 		}
+		if isDisaster {
+			c.runDisaster()
+			return
+		}
 		c.runRandomFaults()
 		if c.drawPercent(30) {
 			c.checkProgressWithoutOneMember()
+		} else if c.drawPercent(15) && c.isFounded() && c.countStableVoters() >= 3 && len(c.members) == c.founderCount {
+			c.loseMember(drawElement(&c.scheduler, c.listCurrentMembers()))
 		}
 	})
 	return Result{Counts: c.counts, Digest: c.network.digest, Duration: c.now}, err
@@ -92,6 +105,8 @@ type cluster struct {
 	// membership is the newest one that any member has applied.
 	membership membership.Membership
 	leaders    map[uint64]*process // by term
+	// hasOperator lets checkProgress follow the members' advice.
+	hasOperator bool
 	// runningWorker is the coroutine that is executing, or nil.
 	runningWorker *worker
 }
@@ -126,11 +141,14 @@ func (c *cluster) runScenario(scenario func()) (err error) {
 		if err = c.violation; errors.Is(err, errOutsideFaultModel) {
 			c.counts["run outside the fault model"]++
 			err = nil
+		} else if errors.Is(err, errRescueAdvised) {
+			err = nil
 		}
 	}()
 	scenario()
 	c.endFaults()
-	c.workload.checkProgress(c.listCurrentMembers, recoveryTimeout)
+	c.hasOperator = true
+	c.workload.checkProgress(c.listSurvivors, recoveryTimeout)
 	for _, x := range c.proxies {
 		x.checkProgress()
 	}
@@ -238,7 +256,7 @@ func (c *cluster) observeStatus(m *member, status *consensus.Status) {
 		m.maxVoterCount = 0
 	}
 	if status.IsTrusted && m.hasLostData && m.process.raftID == m.raftID {
-		m.hasLostData = false
+		m.hasLostData, m.isRestored, m.knowsOfLoss = false, false, false
 		c.recordEvent("recovery from data loss", "member %d", m.id)
 	}
 }

@@ -1,9 +1,16 @@
 package simulation
 
 import (
+	"bytes"
+	"errors"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/voskar-cloud/revstore/internal/vfs"
 	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
 	"github.com/voskar-cloud/revstore/internal/wal"
 )
@@ -65,6 +72,7 @@ func (c *cluster) loseData(m *member, voterCount int, name string, destroy func(
 	}
 	c.recordEvent(name, "member %d", m.id)
 	m.kill()
+	m.isRestored, m.knowsOfLoss = m.isRestored || name == "rollback", false
 	destroy()
 	m.hasLostData, m.hasIdentity = true, m.hasIdentity && c.isFounded()
 	m.restartAfter(c.drawFaultDuration())
@@ -73,27 +81,91 @@ func (c *cluster) loseData(m *member, voterCount int, name string, destroy func(
 func (c *cluster) eraseDisk(m *member) {
 	c.loseData(m, c.countStableVoters(), "wiped disk", func() {
 		m.disk.RestoreImage(memfs.New(0).CopyImage())
-		m.isCorrupted, m.hasDamagedIdentity = false, false
+		m.isCorrupted, m.hasDamagedIdentity, m.isRestored, m.knowsOfLoss = false, false, false, true
 	})
 }
 
-// copyDisk returns a function that restores the copy, no sooner than minCopyAge from now.
+func (m *member) listLogFiles() []string {
+	return slices.DeleteFunc(m.disk.ListFiles(), func(path string) bool { return !strings.HasPrefix(path, logDirectory+"/0") })
+}
+
+// damageLog calls damage for the log's files, if there are any, with no other fault pending on the disk.
+func (c *cluster) damageLog(m *member, name string, damage func(paths []string) error) {
+	if !c.isFounded() || len(m.listLogFiles()) == 0 {
+		return
+	}
+	c.loseData(m, c.countStableVoters(), name, func() {
+		m.failingOperation = ""
+		m.disk.CancelCrash()
+		if err := damage(m.listLogFiles()); err != nil {
+			panic(err)
+		}
+	})
+}
+
+func (c *cluster) eraseLog(m *member) {
+	c.damageLog(m, "lost log", func([]string) error {
+		m.knowsOfLoss = true
+		return errors.Join(m.disk.Remove(logDirectory), m.disk.SyncDirectory(path.Dir(logDirectory)))
+	})
+}
+
+// eraseLogTail zeroes the last used file of the log from a random offset on.
+func (c *cluster) eraseLogTail(m *member) {
+	c.damageLog(m, "lost log tail", func(paths []string) error {
+		for _, filePath := range slices.Backward(paths) {
+			content, err := vfs.ReadFile(m.disk, filePath)
+			if err != nil {
+				return err
+			}
+			// The two tags are specified in docs/formats/wal.md.
+			if bytes.HasPrefix(content, []byte("RVWG")) {
+				clear(content[c.random.IntN(max(1, bytes.Index(content, []byte("STOP")))):])
+				return vfs.WriteFile(m.disk, filePath, content)
+			}
+		}
+		return nil
+	})
+}
+
+// copyDisk returns a function that restores the copy, no sooner than minCopyAge from now. Some copies include the member file.
 func (c *cluster) copyDisk(m *member) (restore func()) {
 	if m.isCorrupted || m.process == nil && c.clusterID != 0 {
 		return func() {}
 	}
 	// The restored member acts on the voters that its copy lists.
 	image, imageVoterCount, imageClusterID := m.disk.CopyImage(), c.founderCount, c.clusterID
+	systemImage := m.systemDisk.CopyImage()
+	var imageMembers []*pb.Member
 	if m.process != nil {
 		imageVoterCount = len(m.process.lastStatus.Membership.ListVoterIDs())
+		applied, pending, _ := m.process.replica.ListMemberVersions()
+		imageMembers = slices.Concat(applied, pending)
+	}
+	isLaterVoter := func(id uint64) bool {
+		return id != m.raftID && imageMembers != nil &&
+			!slices.ContainsFunc(imageMembers, func(listed *pb.Member) bool { return listed.GetID() == id && !listed.GetIsLearner() })
 	}
 	return func() {
 		// A copy from a founding that started over belongs to another cluster.
 		if !c.isFounded() || imageClusterID != 0 && imageClusterID != c.clusterID {
 			return
 		}
-		c.loseData(m, min(imageVoterCount, c.countStableVoters()), "rollback", func() {
-			m.isCorrupted, m.hasDamagedIdentity = false, false
+		// One or two founders without their member files could found a second cluster after a later wipe.
+		includesMemberFile := len(m.initialCluster) > 2 && c.drawPercent(40)
+		isEvident := !includesMemberFile && slices.ContainsFunc(m.recordedVoterIDs, isLaterVoter)
+		if !isEvident && 2*c.countHiddenLosses(m) >= imageVoterCount {
+			return
+		}
+		c.loseData(m, c.countStableVoters(), "rollback", func() {
+			m.isCorrupted, m.hasDamagedIdentity, m.knowsOfLoss = false, false, isEvident
+			if imageVoterCount == 1 {
+				c.counts["rollback to a single voter"]++
+			}
+			if includesMemberFile {
+				m.systemDisk.RestoreImage(systemImage)
+				m.recordedVoterIDs = nil
+			}
 			// A clock that jumps back to the time of the copy hides files that were overwritten in place.
 			if c.drawPercent(50) || slices.Contains(c.faults.wrongClockIDs, m.id) {
 				m.disk.RestoreImage(image)
@@ -101,6 +173,28 @@ func (c *cluster) copyDisk(m *member) (restore func()) {
 				m.disk.RestoreFiles(image)
 			}
 		})
+	}
+}
+
+// countHiddenLosses counts candidate, and the members that may lack data without evidence of that.
+func (c *cluster) countHiddenLosses(candidate *member) (count int) {
+	for _, m := range c.members {
+		if m == candidate || m.hasLostData && !m.knowsOfLoss || m.isCorrupted {
+			count++
+		}
+	}
+	return count
+}
+
+// keepCopy makes a copy for restoreCopyOfEarlierVoters.
+func (m *member) keepCopy() {
+	restore := m.cluster.copyDisk(m)
+	m.cluster.schedule(minCopyAge, func() { m.restoreActions = append(m.restoreActions, restore) })
+}
+
+func (c *cluster) restoreCopyOfEarlierVoters(m *member) {
+	if len(m.restoreActions) > 0 {
+		drawElement(&c.scheduler, m.restoreActions)()
 	}
 }
 

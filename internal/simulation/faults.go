@@ -37,6 +37,7 @@ var faultKinds = []func(*cluster, *member){
 	(*cluster).isolateMember, (*cluster).partitionNetwork, (*cluster).stallMessages, (*cluster).degradeNetwork, (*cluster).resetConnections,
 	(*cluster).stallDisk, (*cluster).stallLogOrStorage, (*cluster).failDiskOperation, (*cluster).fillDisk, (*cluster).jumpClock,
 	(*cluster).rollBackDisk, (*cluster).rollBackInsideQuorum, (*cluster).eraseDisk, (*cluster).corruptDisk,
+	(*cluster).restoreCopyOfEarlierVoters, (*cluster).eraseLog, (*cluster).eraseLogTail,
 	(*cluster).changeMembership, (*cluster).disruptMembershipChange, (*cluster).replaceMember, (*cluster).transferLeadership,
 }
 
@@ -66,6 +67,9 @@ func (c *cluster) runRandomFaults() {
 	c.faults.kinds, c.faults.transitionPercent = kinds, drawElement(&c.scheduler, []int{0, 10, 40})
 	c.workload.startClients(requestInterval)
 	c.exerciseProxies()
+	if c.drawPercent(25) {
+		c.startOperator(c.drawPercent(50))
+	}
 	for endTime := c.now + duration; c.now < endTime && c.violation == nil; {
 		c.runFor(time.Duration(c.random.Int64N(int64(2 * meanInterval))))
 		// A fault is most likely to expose a bug while requests are in flight.

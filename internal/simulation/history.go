@@ -40,6 +40,8 @@ func importVersion(v *mvccpb.KeyValue) version {
 type change struct {
 	header kv.RevisionHeader
 	events []version
+	// previousRevision is lower than the revision before this one only at a jump.
+	previousRevision int64
 	// earliestTime is a time before which the revision did not exist.
 	earliestTime time.Duration
 	// restore is nil unless a restore wrote the revision.
@@ -48,6 +50,7 @@ type change struct {
 
 // history is the reference against which every member and every answer is checked.
 type history struct {
+	continuation
 	cluster  *cluster
 	changes  []change             // indexed by revision
 	versions map[string][]version // by key, oldest first
@@ -100,7 +103,8 @@ func (h *history) listVersions(revision int64) (versions []version) {
 	return versions
 }
 
-// recordChange checks a revision that member id has applied.
+// recordChange checks a revision that member id has applied. No revision that any member has applied, and so none that a
+// client has seen, may be assigned again.
 func (h *history) recordChange(id uint64, applied change) {
 	c, revision := h.cluster, int64(applied.header.Revision)
 	if revision <= h.getRevision() {
@@ -108,6 +112,10 @@ func (h *history) recordChange(id uint64, applied change) {
 			c.reportViolation("revision %d changed: member %d applied %v at %d, another %v at %d", revision, id,
 				applied.events, applied.header.CommitUnixNanos, expected.events, expected.header.CommitUnixNanos)
 		}
+		return
+	}
+	if h.laterChanges != nil && revision > h.getRevision()+1 {
+		h.recordLaterChange(id, applied)
 		return
 	}
 	previous := h.changes[h.getRevision()]
@@ -179,6 +187,10 @@ func (h *history) checkCompacted(revision int64) {
 // checkCompactedWatch checks that the events of revision may have been discarded. Those of the oldest revision during a
 // NOSPACE alarm last only as long as the state before them.
 func (h *history) checkCompactedWatch(revision, oldestWatchRevision int64) {
+	if h.isAfterJump(oldestWatchRevision) {
+		h.cluster.counts["watch that a jump has ended"]++
+		return
+	}
 	for _, m := range h.cluster.members {
 		if m.process != nil {
 			h.observeOldestRevision(m.process)
@@ -209,7 +221,7 @@ type observedEngine struct {
 }
 
 func (e *observedEngine) BeginRevision(header kv.RevisionHeader) error {
-	e.changes = append(e.changes, change{header: header})
+	e.changes = append(e.changes, change{header: header, previousRevision: int64(e.GetRevision())})
 	return e.Engine.BeginRevision(header)
 }
 

@@ -59,24 +59,6 @@ func TestRebootedVoterNeedsNoCatchUpOfDisconnectedOne(t *testing.T) {
 	t.Skip("expected failure: after a reboot of the leader, writes wait for the catch-up of the voter that it could not reach")
 }
 
-// This test is expected to fail: see journal/bugs/needed-voter-drops-its-storage.md.
-func TestNeededVoterRestartsAfterDroppingStorage(t *testing.T) {
-	runScenario(t, 3, func(c *cluster, members []*member) {
-		stopClients(c)
-		stopMembers(members[0])
-		reconnect := disconnectMembers(c, members[1:2], members[2:])
-		dropStorage(c, members[2])
-		requireCondition(c, "the replica is open", func() bool { return members[2].process != nil })
-		restartMember(members[2])
-		reconnect()
-		isAcknowledged := startWrite(c, members[1])
-		if c.runUntil(10*time.Second, func() bool { return *isAcknowledged }) {
-			c.reportViolation("the expected failure did not occur: remove the skip, and the known issue")
-		}
-	})
-	t.Skip("expected failure: a voter that restarts between dropping its storage and installing a snapshot counts as empty")
-}
-
 // This test is expected to fail: see journal/bugs/undetectable-rollback.md.
 func TestRollbackWithinChangeTimeToleranceLosesNoWrite(t *testing.T) {
 	c := newCluster(1, getTraceWriter())
@@ -138,35 +120,4 @@ func TestScenarioVoterThatMissedTwoRemovalsNeedsNoOperator(t *testing.T) {
 		require.True(t, members[2].isWaitingAfterRemovals())
 	})
 	t.Skip("expected failure: a voter that has missed two removals cannot be told from an old copy of the larger cluster")
-}
-
-func TestScenarioEmptyFormerVoterHidesNoOldCopy(t *testing.T) {
-	c := newCluster(0, getTraceWriter())
-	var isTrusted bool
-	err := c.runScenario(func() {
-		c.foundCluster(3)
-		c.growCluster(3)
-		members := listMembersLeaderFirst(c)
-		restored, stale, removed := members[0], members[1], members[2]
-		learners := requireLearners(c, restored, 1)
-		image := restored.disk.CopyImage()
-		stale.kill()
-		stale.restartAfter(longOutage)
-		requirePromotions(c, restored, learners)
-		requireRemoval(c, restored, removed)
-		successor := c.addSuccessor(restored, removed, true)
-		requireCondition(c, "the addition is applied", func() bool { return c.isMember(successor) })
-		stopMembers(successor)
-		requireWrite(c, restored)
-		stopMembers(restored, learners[0])
-		restored.disk.RestoreImage(image)
-		restored.hasLostData = true
-		startMembers(restored, stale, successor)
-		c.workload.startClients(80 * time.Millisecond)
-		c.runFor(4 * time.Second)
-		isTrusted = restored.process.lastStatus.IsTrusted
-	})
-	require.True(t, isTrusted)
-	require.ErrorContains(t, err, "changed: member", "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: the reports are those of a rebooted voter beside a wiped one")
 }

@@ -22,6 +22,7 @@ import (
 
 const (
 	dataDirectory = "/data"
+	logDirectory  = dataDirectory + "/replica/log"
 	// restartDelay is how long a service manager takes to restart a process that has failed.
 	restartDelay = 200 * time.Millisecond
 )
@@ -66,6 +67,15 @@ type member struct {
 	// hasLostData is set until the member has caught up, also if it is new.
 	// isCorrupted is set until it has set the damaged files aside.
 	hasLostData, isCorrupted bool
+	// While hasLostData is set, isRestored reports that the data is an old copy, and knowsOfLoss that the member has
+	// evidence of the loss.
+	isRestored, knowsOfLoss bool
+	// isLost reports that the member never returns.
+	isLost bool
+	// recordedVoterIDs are the voters that the member knew when it last updated its member file.
+	recordedVoterIDs []uint64
+	// restoreActions restore the copies from before each change of the voters.
+	restoreActions []func()
 	// maxVoterCount is the most voters of any membership that was replaced since the member was last trusted and current.
 	maxVoterCount int
 	// hasDamagedIdentity is a corruption that outlasts a repair of the replica.
@@ -97,7 +107,7 @@ func (m *member) interceptOperation(operation memfs.Operation, name string) erro
 	c := m.cluster
 	if operation == memfs.OperationSync || operation == memfs.OperationSyncDirectory {
 		stalledUntil := m.diskStalledUntil
-		if strings.HasPrefix(name, dataDirectory+"/replica/log") {
+		if strings.HasPrefix(name, logDirectory) {
 			stalledUntil = max(stalledUntil, m.logStalledUntil)
 		} else if strings.HasPrefix(name, dataDirectory+"/replica/storage") {
 			stalledUntil = max(stalledUntil, m.storageStalledUntil)

@@ -80,12 +80,15 @@ func (c *cluster) addNewMember(proposer *member, isLearner bool) *member {
 }
 
 func (c *cluster) proposeAddition(proposer, added *member, isLearner bool) {
-	added.downUntil, added.hasLostData = never, true
+	added.downUntil, added.hasLostData, added.knowsOfLoss = never, true, true
 	c.proposeChange(proposer, membership.OperationAdd, membership.Member{ID: added.raftID, PeerURLs: added.listPeerURLs(), IsLearner: isLearner})
 }
 
 // proposeChange requires that proposer is running.
 func (c *cluster) proposeChange(proposer *member, operation membership.Operation, target membership.Member) {
+	for _, m := range c.members {
+		m.keepCopy()
+	}
 	p, change := proposer.process, membership.Change{Operation: operation, Member: target}
 	c.recordEvent("request to "+string(operation), "member %d through member %d", c.getMember(target.ID).id, proposer.id)
 	p.schedule(0, func() {

@@ -178,7 +178,7 @@ var scriptedBugs = []plantedBug{
 		{"bootstrap/tentative.go", "if a.recordConfirmation() {", "if a.recordConfirmation() || true {"},
 	}, "no progress"},
 	{"NewVoterJoinsByPendingAddition", []edit{
-		{"consensus/reconfigure.go", "n.quorums.ListPendingMembers()", "nil"},
+		{"consensus/reconfigure.go", "n.quorums.ListPendingMembers(n.appends.durableLast.Index)", "nil"},
 	}, "no progress"},
 	{"OnlyLearnerHoldsItsPromotion", []edit{
 		{"consensus/rejoin/recovery.go", " && !answer.IsLearner", ""},

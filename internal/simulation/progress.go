@@ -6,7 +6,11 @@ import (
 	"time"
 )
 
-const progressRetryInterval = 250 * time.Millisecond
+const (
+	progressRetryInterval = 250 * time.Millisecond
+	// maxAdviceCount bounds the rounds of attestations that one recovery may need.
+	maxAdviceCount = 4
+)
 
 // checkProgress requires that, within timeout, each listed member is trusted and completes a write and a default
 // read, and that every watcher then receives all revisions.
@@ -16,14 +20,15 @@ func (w *workload) checkProgress(listMembers func() []*member, timeout time.Dura
 	listPending := func() []*member {
 		return slices.DeleteFunc(listMembers(), func(m *member) bool { return hasServed[m.process] && m.process.lastStatus.IsTrusted })
 	}
-	deadline := c.now + timeout
+	deadline, adviceCount := c.now+timeout, 0
 	for len(listPending()) > 0 && c.violation == nil {
+		if (adviceCount > 0 || c.now >= deadline-timeout/2) && adviceCount < maxAdviceCount && c.followAdvice() {
+			deadline, adviceCount = c.now+timeout, adviceCount+1
+		}
 		for _, m := range listPending() {
 			if c.now >= deadline {
+				c.checkRescueAdvice()
 				c.reportViolation("no progress for %v: %s", timeout, m.describeState())
-			} else if p := m.process; c.now >= deadline-timeout/2 && m.isWaitingAfterRemovals() {
-				c.recordEvent("attestation after removals", "member %d", m.id)
-				p.schedule(0, func() { p.replica.GetConsensus().Attest(true, false) })
 			} else if p := m.getServingProcess(); p != nil {
 				p.schedule(0, func() {
 					w.putValue(p, "progress", 0, func() { p.schedule(0, func() { w.readCurrent(p, func() { hasServed[p] = true }) }) })
@@ -69,13 +74,6 @@ func (c *cluster) checkProgressWithoutOneMember() {
 		c.recordEvent("progress check without one member", "member %d", absent.id)
 		c.workload.checkProgress(listOthers, recoveryTimeout)
 	}
-}
-
-// isWaitingAfterRemovals reports whether m is in the one wait that needs an operator although all members run: its disk
-// is intact, but cannot be told from an old copy of a cluster that tolerates more lost disks than the present one.
-func (m *member) isWaitingAfterRemovals() bool {
-	return m.process != nil && !m.hasLostData &&
-		(min(m.process.lastStatus.Wait.PriorVoterCount, m.maxVoterCount)-1)/2 > m.cluster.countStableVoters()/2
 }
 
 func (m *member) describeState() string {

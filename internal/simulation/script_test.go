@@ -202,3 +202,18 @@ func (t *trackedChange) hasLaterEntry(message *raftpb.Message) bool {
 func (t *trackedChange) isCommittedBy(message *raftpb.Message) bool {
 	return t.index != 0 && message.GetCommit() >= t.index
 }
+
+// requireLossAttestation states that the members for which m waits are lost.
+func requireLossAttestation(c *cluster, m *member) {
+	if err := m.process.replica.GetConsensus().Attest(false, true); err != nil {
+		c.reportViolation("member %d %w", m.id, err)
+	}
+	c.history.allowLoss(m)
+}
+
+// startAndAttestMembers starts members, and states for every intact disk that it was not restored.
+func startAndAttestMembers(c *cluster, members ...*member) {
+	startMembers(members...)
+	c.runFor(time.Second)
+	c.attestDisks(true)
+}

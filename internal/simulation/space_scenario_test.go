@@ -174,13 +174,22 @@ func TestScenarioVoterWithUnreachableFloorReportsWaitAndAcceptsAttestation(t *te
 		reconnect()
 		p := members[1].process
 		requireCondition(c, "the wait is reported", func() bool { return p.replica.GetConsensus().GetStatus().Wait.Reason != "" })
-		// The scenario ends before the attestation, which gives up the write, takes effect.
-		p.schedule(0, func() {
-			node := p.replica.GetConsensus()
-			if !node.Attest(false, true) {
-				c.reportViolation("the attestation was refused")
-			}
-		})
-		c.runFor(time.Microsecond)
+		c.loseMember(members[0])
+		requireLossAttestation(c, members[1])
+		requireProgress(c, members[1:]...)
+	})
+}
+
+func TestScenarioNeededVoterRestartsAfterDroppingStorage(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		stopClients(c)
+		stopMembers(members[0])
+		reconnect := disconnectMembers(c, members[1:2], members[2:])
+		dropStorage(c, members[2])
+		requireCondition(c, "the replica is open", func() bool { return members[2].process != nil })
+		restartMember(members[2])
+		restartMember(members[2])
+		reconnect()
+		requireProgress(c, members[1:]...)
 	})
 }

@@ -119,8 +119,12 @@ func (w *watcher) checkResponse(response *pb.WatchResponse) {
 func (w *watcher) checkEvents(events []*mvccpb.Event, lastRevision int64) {
 	h := &w.cluster.history
 	var expected, actual [][2]version
-	for ; w.nextRevision <= min(lastRevision, h.getRevision()); w.nextRevision++ {
-		for _, event := range h.changes[w.nextRevision].events {
+	for ; w.nextRevision <= lastRevision; w.nextRevision++ {
+		applied, isKnown := h.findChange(w.nextRevision)
+		if !isKnown {
+			break
+		}
+		for _, event := range applied.events {
 			if strings.HasPrefix(event.key, w.prefix) {
 				expected = append(expected, [2]version{event, h.getVersion(event.key, w.nextRevision-1)})
 			}
@@ -129,10 +133,16 @@ func (w *watcher) checkEvents(events []*mvccpb.Event, lastRevision int64) {
 	for _, event := range events {
 		actual = append(actual, [2]version{importVersion(event.GetKv()), importVersion(event.GetPrevKv())})
 	}
-	if !slices.Equal(actual, expected) || w.nextRevision != lastRevision+1 {
+	isEqual := func(first, second [2]version) bool {
+		// After a jump, the history does not know which previous version has survived.
+		return first == second || first[0] == second[0] && h.isAfterJump(first[0].modRevision)
+	}
+	if !slices.EqualFunc(actual, expected, isEqual) || w.nextRevision != lastRevision+1 {
 		w.cluster.reportViolation("watch on %v delivered %v up to revision %d, expected %v up to %d",
 			w.server, actual, lastRevision, expected, w.nextRevision-1)
 	}
 	w.cluster.counts["watch event"] += len(events)
-	h.observedRevision = max(h.observedRevision, lastRevision)
+	if !h.isAfterJump(lastRevision) {
+		h.observedRevision = max(h.observedRevision, lastRevision)
+	}
 }

@@ -151,6 +151,9 @@ func (w *workload) proposeTxn(p *process, request *pb.TxnRequest, handleResponse
 
 func (w *workload) checkRevision(p server, revision, minRevision int64) (isValid bool) {
 	h := &w.cluster.history
+	if h.isAfterJump(revision) {
+		return true
+	}
 	if revision < minRevision || revision > h.getRevision() {
 		w.cluster.reportViolation("stale answer: %v is at revision %d, expected %d to %d", p, revision, minRevision, h.getRevision())
 		return false
@@ -257,6 +260,9 @@ func (w *workload) readKeys(p server, prefix string, revision int64) int64 {
 	}
 	if revision == 0 {
 		revision = response.GetHeader().GetRevision()
+	}
+	if c.history.isAfterJump(revision) {
+		return revision
 	}
 	var actual []version
 	for _, keyValue := range response.GetKvs() {

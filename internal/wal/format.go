@@ -20,8 +20,9 @@ const (
 	groupHeaderBytes = 112
 	entryHeaderBytes = 25
 
-	flagSealed   = 1 << 0
-	flagComplete = 1 << 1
+	flagSealed            = 1 << 0
+	flagComplete          = 1 << 1
+	flagMayLackSyncedData = 1 << 2
 	// These bits of the flags hold logState.priorVoterCount.
 	priorVoterCountShift, priorVoterCountMask = 4, 0xf
 	// The flags from this bit on hold groupHeader.fileBytes.
@@ -42,6 +43,7 @@ type logState struct {
 	term, vote, commit  uint64
 	locationHash        uint64 // of the directory's vfs.Identity; 0 if the platform has none
 	isComplete          bool
+	mayLackSyncedData   bool
 	priorVoterCount     int
 }
 
@@ -102,6 +104,9 @@ func (h *groupHeader) encode(group []byte, sequence uint64, offset int64) {
 	if h.isComplete {
 		flags |= flagComplete
 	}
+	if h.mayLackSyncedData {
+		flags |= flagMayLackSyncedData
+	}
 	header := byteOrder.AppendUint32(appendTag(group[:0], groupMagic, sequence, offset), formatVersion)
 	header = byteOrder.AppendUint64(header, flags)
 	for _, word := range h.listWords() {
@@ -124,6 +129,7 @@ func decodeGroupHeader(content []byte, sequence uint64, offset int64) (*groupHea
 	flags := byteOrder.Uint64(data[tagBytes+4:])
 	header := &groupHeader{isSealed: flags&flagSealed != 0, payloadChecksum: byteOrder.Uint32(data[groupHeaderBytes-8:])}
 	header.isComplete, header.fileBytes = flags&flagComplete != 0, int64(flags>>fileBytesShift)
+	header.mayLackSyncedData = flags&flagMayLackSyncedData != 0
 	header.priorVoterCount = int(flags >> priorVoterCountShift & priorVoterCountMask)
 	for i, word := range header.listWords() {
 		*word = byteOrder.Uint64(data[tagBytes+12+8*i:])

@@ -109,10 +109,30 @@ func (l *Log) SetComplete(isComplete bool) error {
 	l.isDirty = l.isDirty || l.state.isComplete != isComplete
 	l.state.isComplete = isComplete
 	if isComplete {
-		l.state.priorVoterCount = 0
+		l.state.priorVoterCount, l.state.mayLackSyncedData = 0, false
 	}
 	l.mutex.Unlock()
 	return l.Sync()
+}
+
+// MarkIncomplete is SetComplete(false) and RaisePriorVoterCount in one durable write. If hasLostData, it also sets the
+// result of MayLackSyncedData.
+func (l *Log) MarkIncomplete(priorVoterCount int, hasLostData bool) error {
+	l.mutex.Lock()
+	previous := l.state
+	l.state.priorVoterCount = max(l.state.priorVoterCount, priorVoterCount)
+	l.state.mayLackSyncedData = l.state.mayLackSyncedData || hasLostData
+	l.isDirty = l.isDirty || l.state != previous
+	l.mutex.Unlock()
+	return l.SetComplete(false)
+}
+
+// MayLackSyncedData reports whether, since the log was last complete, MarkIncomplete has recorded a loss or an Open has
+// found no end marker. A torn write leaves the same bytes as the loss of the last synced groups.
+func (l *Log) MayLackSyncedData() bool {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.state.mayLackSyncedData
 }
 
 // RaisePriorVoterCount raises the result of GetPriorVoterCount to voterCount, at most 15. The next group makes that durable.
@@ -221,8 +241,12 @@ func (l *Log) Sync() error {
 func (l *Log) writeGroup(successor *logFile) error {
 	file, payload := l.activeFile, l.buffer[groupHeaderBytes:]
 	endOffset := l.writeOffset + int64(len(l.buffer))
+	// RaisePriorVoterCount can be concurrent.
+	l.mutex.RLock()
+	state := l.state
+	l.mutex.RUnlock()
 	header := groupHeader{
-		logState: l.state, isSealed: successor != nil, fileBytes: file.sizeBytes,
+		logState: state, isSealed: successor != nil, fileBytes: file.sizeBytes,
 		payloadBytes: uint64(len(payload)), payloadChecksum: computeChecksum(payload),
 	}
 	group := appendTag(l.buffer, endMagic, file.sequence, endOffset)

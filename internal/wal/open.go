@@ -206,6 +206,7 @@ func (o *opener) recoverLog(scans []*fileScan, last *fileScan, locationHash uint
 		return err
 	}
 	o.state.isComplete = o.isVerified
+	o.state.mayLackSyncedData = o.state.mayLackSyncedData || !active.hasEndMarker
 	if err := o.recordWriteTime(); err != nil {
 		return err
 	}

@@ -279,7 +279,7 @@ func startAndWaitForStatus(t *testing.T, member *localcluster.Member) {
 	}, clustertest.Timeout, 100*time.Millisecond)
 }
 
-func TestRescueReportsLostLogAfterAttestationUntilMemberHasCaughtUp(t *testing.T) {
+func TestRescueReportsLostLogUntilMemberHasCaughtUp(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.StartCluster(t, localcluster.Config{MemberCount: 3})
 	members := cluster.GetMembers()
@@ -292,7 +292,8 @@ func TestRescueReportsLostLogAfterAttestationUntilMemberHasCaughtUp(t *testing.T
 		return []string{"--endpoints", survivor.ClientURL, "snapshot", "save", "--without-quorum", filepath.Join(t.TempDir(), "rescue")}
 	}
 	startWithoutLog(t, survivor)
-	decodeRevctlOutput[any](t, "--endpoints", survivor.ClientURL, "member", "attest", "--yes", "--disk-not-restored")
+	requireRevctlError(t, "may have lost synced data",
+		"--endpoints", survivor.ClientURL, "member", "attest", "--yes", "--disk-not-restored")
 	requireRevctlError(t, "has lost its log files", buildRescueArguments()...)
 	require.NoError(t, survivor.Kill())
 	startAndWaitForStatus(t, survivor)

@@ -20,6 +20,15 @@ type QuorumRule struct {
 	PreviousVoterIDs []uint64 `json:"previousVoterIDs,omitempty"`
 }
 
+// ListVoterIDs returns the voters of any of rules, in ascending order.
+func ListVoterIDs(rules []QuorumRule) (ids []uint64) {
+	for _, rule := range rules {
+		ids = append(ids, rule.VoterIDs...)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
 // GetMajority returns the smallest majority of count voters.
 func GetMajority(count int) int { return count/2 + 1 }
 

@@ -97,12 +97,17 @@ func (t *Tracker) listVersions() []Membership {
 	return versions
 }
 
-// ListPendingMembers returns the members after the logged changes, or nil if there are no such changes.
-func (t *Tracker) ListPendingMembers() []Member {
-	if len(t.logged) == 0 {
-		return nil
+// GetLatestMembership returns the membership after the logged changes.
+func (t *Tracker) GetLatestMembership() Membership { return t.listVersions()[len(t.logged)] }
+
+// ListPendingMembers returns the members after the logged changes up to lastIndex, or nil if there are no such changes.
+func (t *Tracker) ListPendingMembers(lastIndex uint64) (members []Member) {
+	for index, version := range t.listVersions()[1:] {
+		if t.logged[index].index <= lastIndex {
+			members = version.Members
+		}
 	}
-	return t.listVersions()[len(t.logged)].Members
+	return members
 }
 
 // ListQuorumRules returns the applied rule, followed by those that the unapplied part of the log would set. It is

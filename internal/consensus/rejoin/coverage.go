@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 )
 
@@ -20,19 +21,28 @@ func listPossibleRules(reports map[uint64]Report) []membership.QuorumRule {
 	return slices.DeleteFunc(rules, func(rule membership.QuorumRule) bool { return rule.Index < newestAppliedIndex })
 }
 
+// findFloor returns the end of the most recent log among the voters' reports.
+func findFloor(reports map[uint64]Report) (floor logentry.Position) {
+	for _, id := range membership.ListVoterIDs(listPossibleRules(reports)) {
+		if answer := reports[id]; floor.IsBefore(answer.Last) && !answer.IsLearner {
+			floor = answer.Last
+		}
+	}
+	return floor
+}
+
 // isCoveredBy reports whether every quorum of rule contains a reporter that has lost nothing, given that at most a minority
 // of the voters has lost data. The lost data can include additions of voters, so that minority can exceed the one of rule.
 func isCoveredBy(rule membership.QuorumRule, reports map[uint64]Report) bool {
 	var trusted, unverified uint
-	var emptyCount int
 	for bit, id := range rule.VoterIDs {
 		reported, found := reports[id]
 		switch {
 		case !found:
 		case reported.IsTrusted:
 			trusted |= 1 << bit
-		case len(reported.Rules) == 0:
-			emptyCount++
+		case len(reported.Rules) == 0, reported.PriorVoterCount == UnknownVoterCount:
+			// A known loss shows nothing about the other disks: the voters may be more than any reporter remembers.
 		default:
 			unverified |= 1 << bit
 		}
@@ -42,7 +52,7 @@ func isCoveredBy(rule membership.QuorumRule, reports map[uint64]Report) bool {
 			continue
 		}
 		maxLossCount := (getMaxVoterCount(rule, reports, quorum, unverified) - 1) / 2
-		if bits.OnesCount(quorum&unverified) <= max(0, maxLossCount-emptyCount) {
+		if bits.OnesCount(quorum&unverified) <= maxLossCount {
 			return false
 		}
 	}

@@ -13,13 +13,17 @@ func TestQuorumCoverage(t *testing.T) {
 		"u":     true,
 		"e":     false,
 		"et":    true,
-		"eu":    true,
+		"eu":    false,
 		"u-":    false,
 		"uu":    true,
 		"uut-":  false,
 		"uuu-":  false,
 		"uuuu":  true,
-		"euuu":  true,
+		"euuu":  false,
+		"euu":   false,
+		"luu":   false,
+		"ltt":   true,
+		"l":     false,
 		"ut-":   false,
 		"utt":   true,
 		"uuu":   true,
@@ -31,7 +35,7 @@ func TestQuorumCoverage(t *testing.T) {
 		"uuuuu": true,
 		"uuuu-": false,
 		"eettt": true,
-		"eeuuu": true,
+		"eeuuu": false,
 		"eeett": false,
 		"uttaa": true,
 		"uutaa": false,
@@ -63,7 +67,7 @@ func TestQuorumCoverageIncludesPreviousVoters(t *testing.T) {
 }
 
 // parseVoters numbers the voters from 1. Each character describes one: t trusted, u unverified, e empty,
-// - unreachable, a absent and unreachable.
+// l aware of a loss, - unreachable, a absent and unreachable.
 func parseVoters(voters string) (rule membership.QuorumRule, reports map[uint64]Report) {
 	reports = map[uint64]Report{}
 	for index, state := range voters {
@@ -72,6 +76,8 @@ func parseVoters(voters string) (rule membership.QuorumRule, reports map[uint64]
 		switch state {
 		case 't', 'u':
 			reports[id] = Report{IsTrusted: state == 't', Rules: []membership.QuorumRule{{}}}
+		case 'l':
+			reports[id] = Report{PriorVoterCount: UnknownVoterCount, Rules: []membership.QuorumRule{{}}}
 		case 'e':
 			reports[id] = Report{}
 		case 'a':

@@ -7,10 +7,15 @@ import (
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 )
 
+// UnknownVoterCount is the Report.PriorVoterCount of a member that has evidence that it has lost data.
+const UnknownVoterCount = 15
+
 // Probe asks a peer for a Report, after moving to FenceTerm if it knows no leader.
 type Probe struct {
 	Nonce     uint64 `json:"nonce"`
 	FenceTerm uint64 `json:"fenceTerm,omitempty"`
+	// IsFromVoter reports that the sender has applied a membership in which it votes.
+	IsFromVoter bool `json:"isFromVoter,omitempty"`
 }
 
 // Report answers the Probe with the same Nonce.
@@ -32,6 +37,8 @@ type Report struct {
 	Rules []membership.QuorumRule `json:"rules,omitempty"`
 	// PriorVoterCount is the most voters that an untrusted reporter can have had when it lost data.
 	PriorVoterCount int `json:"priorVoterCount,omitempty"`
+	// CanJump reports that the reporter's state machine skips the revisions of lost entries when the epoch rises.
+	CanJump bool `json:"canJump,omitempty"`
 	// Barrier is set by a leader once the entry that it appended for Nonce is committed.
 	Barrier *logentry.Position `json:"barrier,omitempty"`
 

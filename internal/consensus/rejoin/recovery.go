@@ -39,8 +39,9 @@ type Recovery struct {
 	reports map[uint64]Report
 	// processIDs are those of the untrusted reporters, each of which was running before nonce was chosen.
 	processIDs map[uint64]uint64
-	// isAttested accepts whatever reports there are in place of a covering set.
-	isAttested bool
+	// loss is the argument of AcceptLoss, or nil. startsEpoch reports that fenceTerm was chosen because of it.
+	loss        *Loss
+	startsEpoch bool
 }
 
 // Decision is what the caller must do before Raft gets another message.
@@ -93,11 +94,11 @@ func (r *Recovery) ListStalledIDs() []uint64 {
 // MarkTrusted ends the protocol.
 func (r *Recovery) MarkTrusted() { *r = Recovery{config: r.config} }
 
-// SetAttested makes an untrusted member accept whatever reports there are in place of a covering set.
-func (r *Recovery) SetAttested(isAttested bool) { r.isAttested = isAttested }
+// IsCollectingReports reports whether a round of probes is in progress.
+func (r *Recovery) IsCollectingReports() bool { return r.nonce != 0 }
 
 func (r *Recovery) startRound(now time.Duration) {
-	r.roundStartTime, r.fenceTerm = now, 0
+	r.roundStartTime, r.fenceTerm, r.startsEpoch = now, 0, false
 	r.reports, r.processIDs = map[uint64]Report{}, map[uint64]uint64{}
 	r.renewNonce(now)
 }
@@ -151,38 +152,31 @@ func (r *Recovery) AdvanceFence(now time.Duration, ownReport Report) Decision {
 	fenced := maps.Clone(r.reports)
 	maps.DeleteFunc(fenced, func(_ uint64, answer Report) bool { return answer.Term < r.fenceTerm })
 	rules := listPossibleRules(fenced)
-	isVoter := func(id uint64) bool {
-		return slices.ContainsFunc(rules, func(rule membership.QuorumRule) bool { return slices.Contains(rule.VoterIDs, id) })
-	}
 	current := maps.Clone(fenced)
 	maps.DeleteFunc(current, func(_ uint64, answer Report) bool { return answer.Nonce != r.nonce })
 	isCovered := !slices.ContainsFunc(rules, func(rule membership.QuorumRule) bool { return !isCoveredBy(rule, current) })
 	_, isFenced := fenced[r.config.MemberID]
-	if !isFenced || !isVoter(r.config.MemberID) || !isCovered && !r.isAttested {
+	isVoter := slices.Contains(membership.ListVoterIDs(rules), r.config.MemberID)
+	if !isFenced || !isVoter || !isCovered && !r.loss.isSatisfiedBy(current) {
 		return Decision{}
 	}
+	if r.fenceTerm != 0 && (isCovered || r.startsEpoch) {
+		r.setFloor(now, findFloor(fenced))
+		return Decision{IsFloorSet: true}
+	}
 	var maxTerm uint64
-	var floor logentry.Position
-	for id, answer := range fenced {
-		if answer.HasLeader && r.fenceTerm == 0 {
+	for _, answer := range fenced {
+		if answer.HasLeader {
 			// The leader will either commit a barrier or lose its quorum. A fence would depose it.
 			return Decision{}
 		}
 		maxTerm = max(maxTerm, answer.Term)
-		if isVoter(id) && !answer.IsLearner && floor.IsBefore(answer.Last) {
-			floor = answer.Last
-		}
 	}
-	switch {
-	case r.fenceTerm == 0:
-		r.fenceTerm, r.probeTime = maxTerm+2, now
-		return Decision{MinTerm: r.fenceTerm}
-	case isCovered || len(fenced) == len(r.reports):
-		r.setFloor(now, floor)
-		return Decision{IsFloorSet: true}
-	default:
-		return Decision{}
+	r.fenceTerm, r.probeTime, r.startsEpoch = maxTerm+2, now, !isCovered
+	if r.startsEpoch {
+		r.fenceTerm = (GetEpoch(maxTerm) + 1) << epochShift
 	}
+	return Decision{MinTerm: r.fenceTerm}
 }
 
 func (r *Recovery) setFloor(now time.Duration, floor logentry.Position) {

@@ -45,7 +45,7 @@ func newScriptHandler() func(scripttest.Command) any {
 			}
 			return "waiting"
 		case "attest":
-			recovery.SetAttested(true)
+			recovery.AcceptLoss(Loss{LostIDs: []uint64{3}})
 		case "check":
 			last := parseReport(c).Last
 			return fmt.Sprintf("probing=%t vote=%t caught-up=%t", recovery.IsProbing(), recovery.CanVoteFor(last), recovery.HasCaughtUp(last))
@@ -69,7 +69,7 @@ func parseReport(c scripttest.Command) Report {
 	report := Report{
 		ProcessID: c.GetNumber("process"), Term: c.GetNumber("term"), Last: logentry.Position{Term: 2, Index: c.GetNumber("last")},
 		IsTrusted: !c.HasArg("process"), HasLeader: c.HasArg("has-leader"), IsLearner: c.HasArg("learner"),
-		Rules: []membership.QuorumRule{{VoterIDs: []uint64{1, 2, 3}}},
+		Rules: []membership.QuorumRule{{VoterIDs: []uint64{1, 2, 3}}}, CanJump: !c.HasArg("cannot-jump"),
 	}
 	if c.HasArg("barrier") {
 		report.Barrier = &report.Last

@@ -1,0 +1,119 @@
+package consensus
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
+	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
+)
+
+// silenceTimeoutCount is the number of election timeouts without a message after which a wait names a member.
+const silenceTimeoutCount = 4
+
+// The refusals of Node.Attest.
+var (
+	errNotWaiting  = errors.New("is not waiting for that statement")
+	errMayLackData = errors.New("may have lost synced data, even if its disk was not restored from a copy")
+)
+
+// Wait describes a wait for other members. It is the zero value if there is none.
+type Wait struct {
+	Reason string
+	// IsForDisk reports that a statement about this member's disk ends the wait.
+	IsForDisk bool
+	// Obstacle, if not empty, is why the statement that the unreachable members are lost cannot end it.
+	Obstacle rejoin.Obstacle
+	// HearsAllVoters reports that no voter is silent, so the wait may be about to end by itself.
+	HearsAllVoters bool
+}
+
+// Attest ends a wait on an operator's word: that this member's disk was not restored from a copy, or that the
+// unreachable members are lost. If that is wrong, acknowledged writes can be lost. The text of an error follows the
+// member's name.
+func (n *Node) Attest(isDiskIntact, areMembersLost bool) error {
+	err := errNotWaiting
+	n.update(func() { err = n.applyAttestation(isDiskIntact, areMembersLost) })
+	return err
+}
+
+func (n *Node) applyAttestation(isDiskIntact, areMembersLost bool) error {
+	switch wait := n.describeWait(); {
+	case wait == Wait{}:
+		return errNotWaiting
+	case isDiskIntact && wait.IsForDisk:
+		n.markTrusted()
+	case !areMembersLost && n.applied.Index > 0 && n.config.Log.MayLackSyncedData():
+		return errMayLackData
+	case !areMembersLost || !n.isLeaderOverdue():
+		// Until the leader is overdue, a running member can be silent because it has not connected yet.
+		return errNotWaiting
+	case !n.recovery.IsCollectingReports():
+		// Only the record of absence is overridden. Every voter still keeps its promises, so no entry is lost.
+	case wait.Obstacle != "":
+		return fmt.Errorf("cannot continue without the lost data, because %s", wait.Obstacle)
+	default:
+		survivorIDs := slices.DeleteFunc(n.listPeerIDs(), n.isSilent)
+		n.recovery.AcceptLoss(rejoin.Loss{LostIDs: n.listSilentVoters(), SurvivorIDs: survivorIDs})
+	}
+	n.logger.Warn("accepted an operator's attestation", "isDiskIntact", isDiskIntact, "areMembersLost", areMembersLost)
+	n.quorums.SetIgnoresAbsence(areMembersLost)
+	return nil
+}
+
+func (n *Node) isSilent(id uint64) bool {
+	observed := n.peers[id]
+	return id != n.id && (observed == nil || n.now-observed.lastMessageTime >= silenceTimeoutCount*n.config.ElectionTimeout)
+}
+
+// listSilentVoters includes the voters whose addition is only logged, or only known to a reporter.
+func (n *Node) listSilentVoters() []uint64 {
+	rules := slices.Concat(n.quorums.ListQuorumRules(), n.recovery.ListReportedRules())
+	rules = append(rules, membership.QuorumRule{VoterIDs: n.applied.Membership.ListVoterIDs()})
+	return slices.DeleteFunc(membership.ListVoterIDs(rules), func(id uint64) bool { return !n.isSilent(id) })
+}
+
+// describeWait explains why this member cannot take part in an election, or returns the zero value.
+func (n *Node) describeWait() Wait {
+	if n.leaderID != raft.None {
+		return Wait{}
+	}
+	current, absentIDs, silentIDs := n.applied.Membership, n.quorums.ListEnforcedAbsentIDs(), n.listSilentVoters()
+	isNeededVoterSilent := n.election.GetLeaderlessDuration(n.now) >= silenceTimeoutCount*n.config.ElectionTimeout &&
+		slices.ContainsFunc(silentIDs, func(id uint64) bool { return !slices.Contains(absentIDs, id) })
+	const tooFewReports = ", and too few members with intact logs have answered"
+	wait := Wait{HearsAllVoters: len(silentIDs) == 0}
+	switch {
+	case n.recovery.IsProbing() && n.applied.Index == 0:
+		wait.Reason = "this member has no data" + tooFewReports
+	case n.recovery.IsProbing() && n.config.Log.MayLackSyncedData():
+		wait.Reason = "this member's log was lost or ends in an incomplete write" + tooFewReports
+	case n.recovery.IsProbing():
+		wait.Reason, wait.IsForDisk = "this member's disk is unverified, and too few verified members have answered", true
+	case n.recovery.IsFloorUnreachable(n.now):
+		wait.Reason = "this member lacks entries that it may have acknowledged" + tooFewReports
+	case len(absentIDs) > 0 && isNeededVoterSilent:
+		wait.Reason = "the cluster last ran without " + current.FormatMembers(absentIDs) +
+			" and needs a majority of the other voters"
+	default:
+		return Wait{}
+	}
+	if n.recovery.IsCollectingReports() {
+		wait.Obstacle = n.recovery.FindObstacle()
+	}
+	wait.Reason += " (unreachable: " + cmp.Or(current.FormatMembers(silentIDs), "none")
+	if stalledIDs := n.recovery.ListStalledIDs(); len(stalledIDs) > 0 {
+		wait.Reason += "; running, but the disk needs space or repair: " + current.FormatMembers(stalledIDs)
+	}
+	if len(n.forgottenMembers) > 0 && n.recovery.IsProbing() {
+		wait.Reason += "; its data is older than its member file or --initial-cluster, which name: " +
+			strings.Join(n.forgottenMembers, ", ")
+	}
+	wait.Reason += ")"
+	return wait
+}

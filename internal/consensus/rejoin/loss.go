@@ -1,0 +1,83 @@
+package rejoin
+
+import (
+	"slices"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
+)
+
+// epochShift is the position of the epoch in a term. Elections alone never reach it.
+const epochShift = 32
+
+// GetEpoch returns the epoch of term. A log whose epoch rises may lack entries that were committed in an earlier one.
+func GetEpoch(term uint64) uint64 { return term >> epochShift }
+
+// Obstacle is the reason for which the running members cannot continue without the others. It is empty if they can.
+type Obstacle string
+
+// The obstacles, in the order in which they are checked.
+const (
+	ObstacleNoData     Obstacle = "no running voter has data"
+	ObstacleNoMajority Obstacle = "the running voters are no majority"
+	ObstacleLearner    Obstacle = "a running member that is no voter has entries that all running voters lack"
+	ObstacleNoJump     Obstacle = "the revision cannot jump below cluster version 5, or before the cutover of a migration"
+)
+
+// Loss is an operator's statement that the voters in LostIDs never return.
+type Loss struct {
+	LostIDs []uint64
+	// SurvivorIDs are the members that were running at that time.
+	SurvivorIDs []uint64
+}
+
+// AcceptLoss makes an untrusted member accept the reports of all other members in place of a covering set.
+func (r *Recovery) AcceptLoss(loss Loss) { r.loss = &loss }
+
+// FindObstacle returns what the recent reports hold against AcceptLoss.
+func (r *Recovery) FindObstacle() Obstacle { return findObstacle(r.reports) }
+
+// ListReportedRules returns the rules that can be in force according to the recent reports.
+func (r *Recovery) ListReportedRules() []membership.QuorumRule { return listPossibleRules(r.reports) }
+
+// isSatisfiedBy reports whether reports include every member that is not lost, and allow a continuation. l may be nil.
+func (l *Loss) isSatisfiedBy(reports map[uint64]Report) bool {
+	if l == nil {
+		return false
+	}
+	for _, id := range slices.Concat(l.SurvivorIDs, membership.ListVoterIDs(listPossibleRules(reports))) {
+		if _, hasReported := reports[id]; !hasReported && !slices.Contains(l.LostIDs, id) {
+			return false
+		}
+	}
+	return findObstacle(reports) == ""
+}
+
+func findObstacle(reports map[uint64]Report) Obstacle {
+	rules := listPossibleRules(reports)
+	hasMajority := func(rule membership.QuorumRule) bool {
+		reporterCount := 0
+		for _, id := range rule.VoterIDs {
+			if _, hasReported := reports[id]; hasReported {
+				reporterCount++
+			}
+		}
+		return reporterCount >= membership.GetMajority(len(rule.VoterIDs))
+	}
+	floor := findFloor(reports)
+	switch {
+	case floor.Index == 0:
+		return ObstacleNoData
+	case !slices.ContainsFunc(rules, hasMajority):
+		return ObstacleNoMajority
+	}
+	obstacle := ObstacleNoJump
+	for _, answer := range reports {
+		if floor.IsBefore(answer.Last) {
+			return ObstacleLearner
+		}
+		if answer.Last == floor && answer.CanJump {
+			obstacle = ""
+		}
+	}
+	return obstacle
+}

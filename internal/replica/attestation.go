@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/consensus"
+	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
+)
+
+// Attest ends this member's wait for unreachable members.
+func (r *Replica) Attest(_ context.Context, request *historypb.AttestRequest) error {
+	err := r.node.Attest(request.GetDiskNotRestored(), request.GetMembersLost())
+	if err == nil {
+		return nil
+	}
+	advice := "its status names the statement that it needs, if any"
+	if wait := r.node.GetStatus().Wait; wait.Reason != "" {
+		advice = r.formatAdvice(wait)
+	}
+	return grpcstatus.Errorf(codes.FailedPrecondition, "member %s %v; %s", r.config.Name, err, advice)
+}
+
+// formatAdvice returns what ends wait. The command comes last, so that it can be copied.
+func (r *Replica) formatAdvice(wait consensus.Wait) string {
+	advice, lossCondition := "start the unreachable members or, ", "they are lost for good"
+	if wait.HearsAllVoters {
+		advice, lossCondition = "", "no other member's disk can be attested"
+	}
+	var lossRemedy string
+	switch wait.Obstacle {
+	case "":
+		lossRemedy = "use the flag --members-lost instead"
+	case rejoin.ObstacleNoData:
+		lossRemedy = fmt.Sprintf("restore a backup, because %s", wait.Obstacle)
+	default:
+		lossRemedy = fmt.Sprintf(`restore a rescue backup from "revctl snapshot save --without-quorum", because %s`, wait.Obstacle)
+	}
+	formatCommand := func(flag string) string {
+		return fmt.Sprintf("run: revctl member attest %s --endpoints %s", flag, cmp.Or(r.config.ClientURLs...))
+	}
+	if wait.IsForDisk {
+		return fmt.Sprintf("%sif its disk was not restored from a copy (if it was, and %s, %s), %s",
+			advice, lossCondition, lossRemedy, formatCommand("--disk-not-restored"))
+	}
+	if wait.Obstacle == "" {
+		lossRemedy = formatCommand("--members-lost")
+	}
+	return fmt.Sprintf("%sif %s, %s", advice, lossCondition, lossRemedy)
+}

@@ -1,0 +1,141 @@
+package simulation
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/voskar-cloud/revstore/internal/consensus"
+)
+
+// writeWithoutLastMember leaves a write on only the first two of three voters, and stops all three.
+func writeWithoutLastMember(c *cluster, members []*member) {
+	stopClients(c)
+	members[2].kill()
+	members[2].restartAfter(longOutage)
+	requireProgress(c, members[:2]...)
+	stopMembers(members[:2]...)
+}
+
+func requireAdvice(c *cluster, m *member, advice string) {
+	requireCondition(c, "the status advises "+advice, func() bool { return m.hasAdvice(advice) })
+}
+
+func requireNoDiskAttestation(c *cluster, m *member) {
+	c.runFor(3 * time.Second)
+	if m.hasAdvice(diskAdvice) || m.process.replica.GetConsensus().Attest(true, false) == nil {
+		c.reportViolation("member %d has lost data, and advises or accepts the attestation of its disk", m.id)
+	}
+}
+
+func TestScenarioDamagedLogCannotBeAttested(t *testing.T) {
+	for name, damageLog := range map[string]func(*cluster, *member){
+		"whole": (*cluster).eraseLog, "tail": (*cluster).eraseLogTail,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, func(c *cluster, members []*member) {
+				writeWithoutLastMember(c, members)
+				damageLog(c, members[1])
+				startMembers(members[1:]...)
+				requireNoDiskAttestation(c, members[1])
+				// The first start has repaired the end of the log.
+				restartMember(members[1])
+				requireNoDiskAttestation(c, members[1])
+			})
+		})
+	}
+}
+
+func TestScenarioIncompleteCatchUpCannotBeAttested(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		stopClients(c)
+		wiped := members[1]
+		c.eraseDisk(wiped)
+		stopMembers(wiped)
+		// A new term forgets the position of the wiped member, so that an older snapshot suffices.
+		restartMember(members[0])
+		requireProgress(c, members[0], members[2])
+		hasState := func() bool { return wiped.process != nil && wiped.process.lastStatus.AppliedIndex > 0 }
+		holdMessages(c, func(message *raftpb.Message) bool {
+			return isSentTo(message, wiped) && len(message.GetEntries()) > 0 && hasState()
+		})
+		startMembers(wiped)
+		requireCondition(c, "a snapshot is installed", hasState)
+		if !wiped.process.lastStatus.IsTrusted {
+			stopMembers(members...)
+			startMembers(wiped)
+			requireNoDiskAttestation(c, wiped)
+		}
+	})
+}
+
+// loseAcknowledgedWrite erases the second of three voters, and waits until it advises to give up the stopped first one.
+func loseAcknowledgedWrite(c *cluster, members []*member, expectedAdvice string) {
+	writeWithoutLastMember(c, members)
+	c.eraseDisk(members[1])
+	c.loseMember(members[0])
+	startMembers(members[1:3]...)
+	requireAdvice(c, members[1], expectedAdvice)
+}
+
+func TestScenarioRevisionJumpsAfterLossDespiteRestart(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		loseAcknowledgedWrite(c, members, lossAdvice)
+		release := holdMessages(c, func(message *raftpb.Message) bool {
+			return message.GetType() == raftpb.MsgAppResp && !message.GetReject()
+		})
+		requireLossAttestation(c, members[1])
+		requireCondition(c, "a leader is elected", func() bool { return members[2].process.lastStatus.LeaderID != 0 })
+		c.runFor(200 * time.Millisecond)
+		require.Zero(t, c.history.jumpRevision)
+		restartMember(members[2])
+		release(matchNone)
+		requireProgress(c, members[1:]...)
+		require.Greater(t, c.history.jumpRevision, wallClockEpoch.UnixMicro())
+	})
+}
+
+func TestScenarioReturningLostMemberKeepsItsEntries(t *testing.T) {
+	runMembershipScenario(t, 3, func(c *cluster, members []*member) {
+		loseAcknowledgedWrite(c, members, lossAdvice)
+		requireLossAttestation(c, members[1])
+		requireProgress(c, members[1:]...)
+		returning := members[0]
+		returning.downUntil = 0
+		restartMember(returning)
+		node := returning.process.replica.GetConsensus()
+		requireCondition(c, "the returning member stops", func() bool { return errors.Is(node.GetFailure(), consensus.ErrLogAbandoned) })
+		c.loseMember(returning)
+	})
+}
+
+func TestScenarioLossIsRefusedWhileLearnerHasTheWrites(t *testing.T) {
+	runScenario(t, 3, func(c *cluster, members []*member) {
+		requireNewMember(c, members[0], true)
+		loseAcknowledgedWrite(c, members, rescueAdvice)
+		require.ErrorContains(t, members[1].process.replica.GetConsensus().Attest(false, true), "that is no voter has entries")
+		members[0].downUntil, members[0].isLost = 0, false
+	})
+}
+
+// Only the second survivor has the write, and it is cut off right after the attestation.
+func TestScenarioLossCoversNoMemberThatFailsLater(t *testing.T) {
+	runScenario(t, 5, func(c *cluster, members []*member) {
+		stopClients(c)
+		stopMembers(members[3:]...)
+		requireProgress(c, members[:3]...)
+		stopMembers(members[:3]...)
+		c.eraseDisk(members[1])
+		c.loseMember(members[0])
+		startMembers(members[1:]...)
+		requireAdvice(c, members[1], lossAdvice)
+		disconnectMembers(c, members[2:3], members)
+		requireLossAttestation(c, members[1])
+		c.runFor(time.Second)
+		c.attestDisks(true)
+		requireNoLeader(c, members[3:]...)
+	})
+}
