@@ -116,7 +116,7 @@ The longest pause between acknowledged writes on the surviving members, during [
 |---|--:|
 | Loses power, is paused or cut off, or cannot send | 0.47–0.59 |
 | Cannot receive | 0.66–0.71 |
-| Is paused after a late heartbeat, which [extends the timeouts](../docs/guarantees.md#failover) | 0.84–0.97 |
+| Is paused after a late heartbeat, which [extends the timeouts](../docs/formats/consensus.md#failover) | 0.84–0.97 |
 | Cannot receive after a late heartbeat | 1.01–1.15 |
 
 ## Ten million objects
@@ -139,7 +139,7 @@ tunnels of the busiest member and replica take 0.8 of their one core. No process
 began with a silent leader, an election and writes of up to 7 s, for an unknown reason; its first step includes the recovery from that.
 
 Under a bulk load that saturates the cluster, the slowest member falls behind and refuses requests until it has caught up, which took over
-2 minutes here. A leader that lags [transfers leadership](../docs/guarantees.md#failover). Give clients the endpoints of all members.
+2 minutes here. A leader that lags [transfers leadership](../docs/formats/consensus.md#failover). Give clients the endpoints of all members.
 
 ## Replicas and snapshots
 

@@ -85,6 +85,23 @@ var randomlyCaughtBugs = []plantedBug{
 	{"founding again after the loss of a disk", []edit{
 		{"bootstrap/report.go", "a.memberFile.update(a.report)", ""},
 	}, "is in a second cluster"},
+	{"attesting a disk without its log", []edit{
+		{"consensus/outdated.go", "rejoin.UnknownVoterCount, true", "rejoin.UnknownVoterCount, false"},
+	}, "revision [0-9]+ changed"},
+	{"attesting a disk without its log tail", []edit{
+		{"wal/open.go", " || !active.hasEndMarker", ""},
+	}, "revision [0-9]+ changed"},
+	{"letting an empty disk vouch for an old copy", []edit{
+		{"consensus/rejoin/coverage.go", "var trusted, unverified uint", "var trusted, unverified uint; emptyCount := 0"},
+		{"consensus/rejoin/coverage.go", "== UnknownVoterCount:", "== UnknownVoterCount: emptyCount += 1 - min(1, len(reported.Rules))"},
+		{"consensus/rejoin/coverage.go", "<= maxLossCount", "<= max(0, maxLossCount-emptyCount)"},
+	}, "revision [0-9]+ changed"},
+	{"electing a copy of a single voter", []edit{
+		{"consensus/outdated.go", "len(n.forgottenMembers) > 0", "len(n.forgottenMembers) > 0 && voterCount > 1"},
+	}, "revision [0-9]+ changed|lead term"},
+	{"continuing without a jump after a loss", []edit{
+		{"consensus/rejoin/recovery.go", "if r.startsEpoch {", "if false {"},
+	}, "revision [0-9]+ changed"},
 }
 
 // scriptedBugs remove one rule of the protocol each. The name is that of the scenario that must fail.

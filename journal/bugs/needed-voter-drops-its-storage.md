@@ -1,4 +1,4 @@
-# A needed voter dropped its storage and could not fetch a snapshot (partly open)
+# A needed voter dropped its storage and could not fetch a snapshot
 
 **Found by** an independent model tester (core).
 
@@ -16,9 +16,9 @@
 
 **Rejected.** Refusing the drop without another majority stops writes until an operator adds space.
 
-## Still open
+## The floor across a restart
 
-The floor is only in memory. If C restarts before it has installed the snapshot, or its file system is never verified, it counts as empty and the two wait for A. Storing the floor needs a new field in the log's format, which was not tried. `TestNeededVoterRestartsAfterDroppingStorage` is expected to fail.
+The floor was first only in memory. I had assumed that storing it needs a new field, but the log's base position can hold it: the log is reset to the floor, stays complete, and is shown to Raft as empty (`TestScenarioNeededVoterRestartsAfterDroppingStorage`). After a reboot the member still counts as empty. `finishFetch` also dropped the storage although the log had caught up during the transfer (`TestStateIsDroppedOnlyForNeededSnapshot`).
 
 ## Review
 

@@ -23,7 +23,7 @@
 //
 // Fence. Without a leader, the peers report their durable terms and logs. The reports cover X if every quorum contains a
 // reporter that has lost nothing. A trusted reporter is one. So is one of any set of unverified reporters that is larger
-// than the minority that may have lost data, less the reporters that are known to be empty.
+// than the minority that may have lost data. A reporter with evidence of its own loss is in no such set.
 //
 // A pre-vote for term T is granted only from term T-1, so no campaign is more than one term ahead of a quorum, and
 // therefore of an intact reporter. The old process thus never took part in the highest reported term plus two, the
@@ -32,8 +32,11 @@
 // recent log among the voters is the floor (2).
 //
 // Dropped state. A member that has dropped its storage for a snapshot needs no probe if its log is verified. It keeps that
-// log's term and vote (1), and the log's last position, which covers every acknowledgement, is the floor (2). The log is
-// marked incomplete before its entries are removed, so a later process probes.
+// log's term and vote (1), and the log's last position, which covers every acknowledgement, is the floor (2). The log
+// keeps that position when its entries are removed, so a later process has the same floor.
+//
+// Loss. An operator can replace the covering set with the reports of all members that are not lost. That gives up (2), so
+// the fence term starts a new epoch. Every later leader has such a term, and its first entry makes the revision jump.
 //
 // The argument rests on five further rules:
 //
