@@ -17,7 +17,8 @@ func (r *Replica) detectLostLog(state []byte) error {
 		// This is how the previous release has stored the loss.
 		return consensus.RecordDataLoss(r.log)
 	}
-	if err != nil || state == nil || r.hasLostLog.Load() {
+	// The marker can be that of an earlier loss, whose record was lost with the next log.
+	if err != nil || state == nil {
 		return err
 	}
 	tail, err := consensus.NewEmptyTail(state)

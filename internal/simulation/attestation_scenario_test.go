@@ -44,6 +44,9 @@ func TestScenarioDamagedLogCannotBeAttested(t *testing.T) {
 				// The first start has repaired the end of the log.
 				restartMember(members[1])
 				requireNoDiskAttestation(c, members[1])
+				damageLog(c, members[1])
+				startMembers(members[1])
+				requireNoDiskAttestation(c, members[1])
 			})
 		})
 	}

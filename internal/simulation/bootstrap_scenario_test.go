@@ -60,9 +60,14 @@ func TestScenarioSuccessorNeedsNoNoticeOfRemoval(t *testing.T) {
 	})
 }
 
-// After the power loss, the four voters need the report of a fifth, whose addition none of them has applied.
+// After the power loss, the four voters wait, and give its id to a fifth, whose addition none of them has applied.
 func TestScenarioNewVoterJoinsByPendingAddition(t *testing.T) {
-	runScenario(t, 4, func(c *cluster, members []*member) { loseCommitOfAddition(c, members) })
+	runScenario(t, 4, func(c *cluster, members []*member) {
+		added := loseCommitOfAddition(c, members)
+		added.prepareToJoin()
+		added.start()
+		requireCondition(c, "the added voter has its id", func() bool { return added.process != nil })
+	})
 }
 
 // loseCommitOfAddition restarts members, after a power loss, with an uncommitted addition in their logs.

@@ -74,7 +74,7 @@ var randomlyCaughtBugs = []plantedBug{
 		{"consensus/clock.go", "max(observed.clockOffset, follower.maxOffset)", "observed.clockOffset"},
 	}, "before its request"},
 	{"expiring a lease early", []edit{
-		{"mvcc/lease.go", "FindOverdueLease(a.now", "FindOverdueLease(a.now-time.Second/4"},
+		{"mvcc/lease.go", "FindOverdueLease(a.now", "FindOverdueLease(a.now+time.Second/4"},
 	}, "lease [0-9]+ expired"},
 	{"expiring history early", []edit{
 		{"mvcc/window.go", "a.now-a.marks[0].time >= a.policy.Retention", "a.now-a.marks[0].time >= a.policy.Retention/2"},
@@ -106,6 +106,9 @@ var randomlyCaughtBugs = []plantedBug{
 
 // scriptedBugs remove one rule of the protocol each. The name is that of the scenario that must fail.
 var scriptedBugs = []plantedBug{
+	{"DamagedLogCannotBeAttested", []edit{
+		{"replica/lost_log.go", "state == nil {", "state == nil || r.hasLostLog.Load() {"},
+	}, "accepts the attestation"},
 	{"RestartInsideLogStallLeadsNoTermTwice", []edit{sendVoteRequestsAtOnce}, "two processes of member"},
 	{"VoteForUnsyncedLogElectsNoLaterProcess", []edit{sendVoteRequestsAtOnce}, "lacks a committed write"},
 	{"TransferContinuesAfterLostElection", []edit{{"replica/membership.go", "current.Term == term ||", "current.Term >= term ||"}}, "until the transfer ends"},
@@ -196,9 +199,9 @@ var scriptedBugs = []plantedBug{
 	}, "no progress"},
 	{"NewVoterJoinsByPendingAddition", []edit{
 		{"consensus/reconfigure.go", "n.quorums.ListPendingMembers(n.appends.durableLast.Index)", "nil"},
-	}, "no progress"},
+	}, "until the added voter has its id"},
 	{"OnlyLearnerHoldsItsPromotion", []edit{
-		{"consensus/rejoin/recovery.go", " && !answer.IsLearner", ""},
+		{"consensus/rejoin/coverage.go", " && !answer.IsLearner", ""},
 	}, "no progress"},
 	{"LearnerIsNotCountedBeforeItKnowsOfPromotion", []edit{
 		{"consensus/sequencer.go", "n.quorums.HasChangeAfter(n.commitIndex)", "false"},

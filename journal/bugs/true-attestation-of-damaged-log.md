@@ -8,6 +8,8 @@
 
 **Cost.** A torn write leaves the same bytes as a lost tail, so it is refused too.
 
+**What failed.** The first fix missed a second loss of the log while the marker of the first one existed. Two of 3,000 seeds showed that.
+
 **Rejected.** `synced-end` on every voter adds a write to each sync, and a power loss drops it.
 
 **Tests.** `TestScenarioDamagedLogCannotBeAttested`, and two planted bugs.
