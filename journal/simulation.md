@@ -90,3 +90,19 @@ Ignoring acknowledgements from an unreachable member would delay commits. Instea
 follower would reject anyway. In a unit test with a backlog of 20 entries, that leaves 20 of 210 messages. The change also alters the seed's later draws.
 
 Afterwards 60,000 seeds from 5,000,000 passed at `3ebc7b3`, and 100,000 from 6,000,000 at `d1817c9`, both with the invariant checks.
+
+## Attestations, lost logs and old copies
+
+The random faults missed four losses, because no run followed the product's advice, lost only a log, or restored a copy from a smaller cluster. An operator now reads each member's status text, and makes the statements that are true. Every fifth seed stops a minority, changes the voters, and then takes data from the members that had the last writes. After a jump, only the final check of progress runs, which keeps the history indexed by revision.
+
+| Reverted fix | Failing seed, counting from 0 |
+|---|--:|
+| No attestation after a lost log | 19 |
+| No attestation after a lost tail | 89 |
+| An empty disk vouches for nobody | 919 |
+| A copy of a single voter waits | 379 |
+| The revision jumps after a loss | 14 |
+
+The third is rare because the member file catches the same copies, so it needs a copy that includes that file.
+
+New seeds then found [a gap in the first fix](bugs/true-attestation-of-damaged-log.md), and an accepted `--members-lost` that could elect nobody (seed 10510): the survivors were a majority only after a removal that they had not applied. They now need a majority under every possible membership, and otherwise advise a rescue.

@@ -54,20 +54,20 @@ func (l *Loss) isSatisfiedBy(reports map[uint64]Report) bool {
 
 func findObstacle(reports map[uint64]Report) Obstacle {
 	rules := listPossibleRules(reports)
-	hasMajority := func(rule membership.QuorumRule) bool {
+	lacksMajority := func(rule membership.QuorumRule) bool {
 		reporterCount := 0
 		for _, id := range rule.VoterIDs {
 			if _, hasReported := reports[id]; hasReported {
 				reporterCount++
 			}
 		}
-		return reporterCount >= membership.GetMajority(len(rule.VoterIDs))
+		return reporterCount < membership.GetMajority(len(rule.VoterIDs))
 	}
 	floor := findFloor(reports)
 	switch {
 	case floor.Index == 0:
 		return ObstacleNoData
-	case !slices.ContainsFunc(rules, hasMajority):
+	case slices.ContainsFunc(rules, lacksMajority):
 		return ObstacleNoMajority
 	}
 	obstacle := ObstacleNoJump
