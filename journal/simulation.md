@@ -106,3 +106,5 @@ The random faults missed four losses, because no run followed the product's advi
 The third is rare because the member file catches the same copies, so it needs a copy that includes that file.
 
 New seeds then found [a gap in the first fix](bugs/true-attestation-of-damaged-log.md), and an accepted `--members-lost` that could elect nobody (seed 10510): the survivors were a majority only after a removal that they had not applied. They now need a majority under every possible membership, and otherwise advise a rescue.
+
+After these fixes, 5,000 further seeds (20000 to 24999) passed with the invariant checks.
