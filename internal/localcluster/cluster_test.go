@@ -12,7 +12,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
 
-// The process tests of cmd/revstore cover the launcher with revstore itself.
+// The process tests under test/ cover the launcher with revstore itself.
 func TestEtcdClusterSurvivesLeaderKill(t *testing.T) {
 	cluster := clustertest.StartCluster(t, localcluster.Config{
 		Binary: clustertest.FindTool(t, "etcd"), MemberCount: 3, TLS: true,
