@@ -279,7 +279,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) { requireCaught(t, bug, "TestSeeds") })
 	}
 	for _, bug := range scriptedBugs {
-		t.Run("scenario "+bug.name, func(t *testing.T) { requireCaught(t, bug, "TestScenario"+bug.name) })
+		t.Run("scenario "+bug.name, func(t *testing.T) {
+			t.Parallel() // A scenario uses one processor.
+			requireCaught(t, bug, "TestScenario"+bug.name)
+		})
 	}
 }
 

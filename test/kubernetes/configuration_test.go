@@ -3,6 +3,7 @@ package kubernetes
 import (
 	"encoding/base64"
 	"fmt"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -21,9 +22,16 @@ func formatService(name string, nodePort int, clusterIPs ...string) string {
 }
 
 // TestAddressAllocators covers the bitmaps of Kubernetes 1.32, the IPAddress objects of 1.34, and 1.33, which has both.
+// The API server emulates its own version and the two before it.
 func TestAddressAllocators(t *testing.T) {
 	t.Parallel()
-	for _, version := range []string{"1.32", "1.33", "1.34"} {
+	output, err := exec.Command(clustertest.FindTool(t, "kube-apiserver"), "--version").Output()
+	require.NoError(t, err)
+	var binaryMinor int
+	_, err = fmt.Sscanf(string(output), "Kubernetes v1.%d", &binaryMinor)
+	require.NoError(t, err)
+	for minor := binaryMinor - 2; minor <= binaryMinor; minor++ {
+		version := fmt.Sprintf("1.%d", minor)
 		t.Run(version, func(t *testing.T) {
 			plane := startAPIServer(t, clustertest.StartCluster(t, localcluster.Config{TLS: true}),
 				"--emulated-version="+version, "--service-cluster-ip-range=10.96.0.0/16,fd00::/112")

@@ -75,6 +75,9 @@ func TestEncryptedControlPlane(t *testing.T) {
 			if strings.HasPrefix(string(version.GetKey()), "/registry/ranges/") {
 				expectedPattern = "^k8s\x00" // The API server cannot read an encrypted allocation table.
 			}
+			if strings.HasPrefix(string(version.GetKey()), "/registry/peerserverleases/") {
+				expectedPattern = "^(k8s\x00|$)" // Kubernetes 1.37 writes its own address without the transformer.
+			}
 			require.Regexp(t, expectedPattern, string(version.GetValue()), string(version.GetKey()))
 		}
 	}
