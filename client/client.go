@@ -63,8 +63,8 @@ func (c *Client) LimitContext(ctx context.Context) (context.Context, context.Can
 	return context.WithTimeout(ctx, c.RequestTimeout)
 }
 
-// WithHistory returns a context in which clientv3's Get and read-only Txn can read every retained revision, even if the
-// cluster runs with --hide-compacted-revisions.
+// WithHistory returns a context in which clientv3's Get, Watch and read-only Txn reach every retained revision, also
+// what Compact hides: Kubernetes Secrets and, with --hide-compacted-revisions, all keys.
 func WithHistory(ctx context.Context) context.Context { return memberstatus.AllowHistory(ctx) }
 
 type unaryMethod[Request, Response any] func(context.Context, Request, ...grpc.CallOption) (Response, error)

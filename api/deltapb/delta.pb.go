@@ -571,8 +571,10 @@ type ServerState struct {
 	OldestVisibleRevision int64 `protobuf:"varint,9,opt,name=oldest_visible_revision,json=oldestVisibleRevision,proto3" json:"oldest_visible_revision,omitempty"`
 	// The newest revision in the older half of the window's duration, or zero.
 	MidpointRevision int64 `protobuf:"varint,10,opt,name=midpoint_revision,json=midpointRevision,proto3" json:"midpoint_revision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The argument of the last Compact, or zero. The etcd API hides Kubernetes Secrets below it.
+	CompactRevision int64 `protobuf:"varint,11,opt,name=compact_revision,json=compactRevision,proto3" json:"compact_revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ServerState) Reset() {
@@ -671,6 +673,13 @@ func (x *ServerState) GetOldestVisibleRevision() int64 {
 func (x *ServerState) GetMidpointRevision() int64 {
 	if x != nil {
 		return x.MidpointRevision
+	}
+	return 0
+}
+
+func (x *ServerState) GetCompactRevision() int64 {
+	if x != nil {
+		return x.CompactRevision
 	}
 	return 0
 }
@@ -1095,7 +1104,7 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\fOmittedRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12%\n" +
-	"\x0efirst_revision\x18\x03 \x01(\x03R\rfirstRevision\"\x89\x03\n" +
+	"\x0efirst_revision\x18\x03 \x01(\x03R\rfirstRevision\"\xb4\x03\n" +
 	"\vServerState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1b\n" +
@@ -1108,7 +1117,8 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\thop_count\x18\b \x01(\rR\bhopCount\x126\n" +
 	"\x17oldest_visible_revision\x18\t \x01(\x03R\x15oldestVisibleRevision\x12+\n" +
 	"\x11midpoint_revision\x18\n" +
-	" \x01(\x03R\x10midpointRevision\"\x9f\x02\n" +
+	" \x01(\x03R\x10midpointRevision\x12)\n" +
+	"\x10compact_revision\x18\v \x01(\x03R\x0fcompactRevision\"\x9f\x02\n" +
 	"\x11ReadEventsRequest\x12:\n" +
 	"\tselection\x18\x01 \x01(\v2\x1c.revstore.delta.v1.SelectionR\tselection\x12!\n" +
 	"\fmin_revision\x18\x02 \x01(\x03R\vminRevision\x12!\n" +

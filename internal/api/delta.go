@@ -343,5 +343,6 @@ func (s *subscriber) takeStateChange() *deltapb.ServerState {
 		ClusterId: state.clusterID, MemberId: state.memberID, LeaderId: state.leaderID, RaftTerm: state.term, HopCount: state.hopCount,
 		OldestRevision: int64(state.OldestRevision), OldestWatchRevision: int64(state.OldestWatchRevision), PurgeRevision: int64(state.PurgeRevision),
 		OldestVisibleRevision: int64(state.OldestVisibleRevision), MidpointRevision: int64(state.MidpointRevision),
+		CompactRevision: int64(state.CompactRevision),
 	}
 }

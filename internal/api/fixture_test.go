@@ -219,9 +219,13 @@ func (s *testServer) setServing(isServing bool) {
 
 // openWatchStream returns a stream with one created watcher.
 func (s *testServer) openWatchStream(ctx context.Context, t *testing.T) pb.Watch_WatchClient {
+	return s.createWatcher(ctx, t, &pb.WatchCreateRequest{Key: []byte("a")})
+}
+
+func (s *testServer) createWatcher(ctx context.Context, t *testing.T, request *pb.WatchCreateRequest) pb.Watch_WatchClient {
 	stream, err := pb.NewWatchClient(s.connection).Watch(ctx)
 	require.NoError(t, err)
-	create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("a")}}
+	create := &pb.WatchRequest_CreateRequest{CreateRequest: request}
 	require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: create}))
 	response, err := stream.Recv()
 	require.NoError(t, err)

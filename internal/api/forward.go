@@ -209,14 +209,6 @@ type forwardedRangeStream struct {
 	memory  *delivery
 }
 
-// Context exempts the rest of a range from a compaction that has hidden its revision since the first keys.
-func (s forwardedRangeStream) Context() context.Context {
-	if s.summary == nil {
-		return s.KV_RangeStreamServer.Context()
-	}
-	return status.MarkHistoryRead(s.KV_RangeStreamServer.Context())
-}
-
 func (s forwardedRangeStream) Send(chunk *pb.RangeStreamResponse) error {
 	if chunk.RangeResponse.Header == nil {
 		return s.SendMsg(chunk)

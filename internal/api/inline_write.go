@@ -42,7 +42,8 @@ func (s *service) canProposeAtOnce() bool {
 func (w *inlineWriter) tryPropose(stream *grpcserver.Stream, method string, request *pb.TxnRequest, requestBytes int) bool {
 	isReadOnly, _ := classifyTxn(request)
 	needsLeader := stream.HasMetadata(rpctypes.MetadataRequireLeaderKey)
-	if isReadOnly || needsLeader || requestBytes >= w.MaxRequestBytes || w.keys.exceedsTxnLimits(request) || estimateCost(request) > maxOrdinaryCost {
+	if isReadOnly || needsLeader || requestBytes >= w.MaxRequestBytes || w.keys.exceedsTxnLimits(request) ||
+		estimateCost(request) > maxOrdinaryCost || len(listPastRanges(request)) > 0 {
 		return false
 	}
 	write := &inlineWrite{writer: w, stream: stream, method: method, startTime: time.Now()}

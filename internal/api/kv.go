@@ -92,6 +92,9 @@ func (s *kvServer) executeTxn(ctx context.Context, request *pb.TxnRequest, budge
 	if isReadOnly, isSerializable := classifyTxn(request); isReadOnly {
 		return s.readTxn(ctx, request, isSerializable, budget)
 	}
+	if err := s.invalidateHiddenRanges(ctx, request); err != nil {
+		return nil, err
+	}
 	command, err := s.Backend.GetStore().EncodeWriteTxn(request)
 	if err != nil {
 		return nil, err
@@ -154,7 +157,7 @@ func (s *kvServer) readTxn(
 	}
 	err = budget.runRead(func() (err error) {
 		response, err = s.Backend.GetStore().ReadTxn(command, budget)
-		return cmp.Or(err, s.checkBranchVisible(ctx, request, response.GetSucceeded()))
+		return cmp.Or(err, s.checkBranchVisible(ctx, request, response))
 	})
 	return response, err
 }

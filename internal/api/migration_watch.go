@@ -17,6 +17,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/status"
+	"github.com/voskar-cloud/revstore/internal/watch"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
@@ -60,6 +61,8 @@ type etcdWatchStream struct {
 	hasRequestedProgress atomic.Bool
 	// No watcher resumes below minResumeRevision, which only RecvMsg uses.
 	minResumeRevision kv.Revision
+	// refusesProgress is set once a watcher must not get etcd's progress response, which would reach all of them.
+	refusesProgress bool
 }
 
 // RecvMsg takes a *mem.BufferSlice. It never returns io.EOF, after which etcd would read no progress request.
@@ -84,7 +87,7 @@ func (s *etcdWatchStream) RecvMsg(message any) (err error) {
 		}
 		<-s.ending.Done()
 	}
-	if !s.needsFinalProgress() {
+	if s.refusesProgress || !s.needsFinalProgress() {
 		return context.Cause(s.ending)
 	}
 	if s.hasRequestedProgress.Swap(true) {
@@ -114,6 +117,7 @@ func (s *etcdWatchStream) recordStartRevision(encoded mem.BufferSlice) {
 	var request pb.WatchRequest
 	_ = proto.Unmarshal(encoded.Materialize(), &request) // etcd reports a malformed request.
 	if create := request.GetCreateRequest(); create != nil {
+		s.refusesProgress = s.refusesProgress || !watch.AcceptsFinalProgress(create, requiresLeader(s.ctx))
 		s.minResumeRevision = min(s.minResumeRevision, cmp.Or(kv.Revision(create.StartRevision), s.service.Backend.GetStore().GetRevision()))
 	}
 }

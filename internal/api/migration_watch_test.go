@@ -80,3 +80,11 @@ func TestWatchThatResumesOnEtcdEndsWithProgressAtAnyAge(t *testing.T) {
 	require.EqualValues(t, -1, progress.WatchId)
 	require.EqualValues(t, startRevision+1, progress.Header.Revision)
 }
+
+func TestKubernetesWatchThatIsForwardedToEtcdEndsWithoutProgress(t *testing.T) {
+	member := startCopyOfEtcd(t, startTestServer(t, api.Config{}), api.Config{})
+	stream := member.createWatcher(member.ctx, t, &pb.WatchCreateRequest{Key: []byte("/registry/events/"), PrevKv: true})
+	member.setServing(false)
+	_, err := stream.Recv()
+	require.Equal(t, codes.Unavailable, grpcstatus.Code(err))
+}

@@ -95,7 +95,7 @@ func (s *service) isHandledByProxy(request any) bool {
 	case *pb.DeleteRangeRequest:
 		isBatched = len(request.RangeEnd) == 0
 	case *pb.TxnRequest:
-		isBatched = isSingleKeyWrite(request)
+		isBatched = isSingleKeyWrite(request) && len(listPastRanges(request)) == 0
 	}
 	return isBatched && proto.Size(request.(proto.Message)) <= maxBatchedRequestBytes
 }

@@ -23,6 +23,8 @@ func (s *kvServer) handleRange(ctx context.Context, request *pb.RangeRequest) (a
 	result := newRangeResult(ctx, s.reads)
 	defer result.releaseMemory()
 	var err error
+	hidesSecrets := s.hidesSecrets(ctx, request.Revision)
+	result.secrets.isEnabled = hidesSecrets
 	if revision := kv.Revision(request.Revision); len(request.RangeEnd) > 0 && revision > 0 && revision <= store.GetRevision() {
 		// An applied revision never changes, so a later page of a list is read while the read index is confirmed. The
 		// confirmation takes longer, so it is the read that waits for a new goroutine to be scheduled.
@@ -39,6 +41,10 @@ func (s *kvServer) handleRange(ctx context.Context, request *pb.RangeRequest) (a
 	if err != nil {
 		return nil, err
 	}
+	if !hidesSecrets && s.hidesSecrets(ctx, request.Revision) {
+		result.releaseMemory()
+		return s.handleRange(ctx, request) // A Compact was applied during the read.
+	}
 	s.fillHeader(result.summary.Header)
 	s.recordProxyRevision(result.summary.Header)
 	return result.budget.compressAndTransfer(result.encoder.Encode(result.summary)), nil
@@ -51,6 +57,7 @@ type rangeResult struct {
 	encoder    wire.RangeEncoder
 	summary    *pb.RangeResponse
 	isMeasured bool
+	secrets    secretDetector
 }
 
 func newRangeResult(ctx context.Context, limiter *readLimiter) *rangeResult {
@@ -76,7 +83,8 @@ func (r *rangeResult) readKeys(store *mvcc.Store, request *pb.RangeRequest) (err
 		}
 		r.budget.usedBytes = 0
 	}
-	if r.summary, err = store.VisitRange(request, &r.budget, r.encoder.AddKey); err != nil {
+	r.summary, err = store.VisitRange(request, &r.budget, r.secrets.wrapVisitor(r.encoder.AddKey))
+	if err = cmp.Or(r.secrets.err, err); err != nil {
 		r.encoder.Reset()
 	}
 	return err
@@ -132,12 +140,14 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 	}
 	s.fillHeader(summary.Header)
 	s.recordProxyRevision(summary.Header)
+	secrets := secretDetector{isEnabled: s.hidesSecrets(ctx, request.Revision)}
 	// Until its first chunk, a read of the current revision can select a later one.
 	for hasMore, canRestart := true, request.Revision <= 0; hasMore; canRestart = false {
 		budget := s.reads.newReservation(ctx)
 		var encoder wire.RangeEncoder
 		err := budget.runRead(func() (err error) {
-			if hasMore, err = scan.VisitChunk(budget, encoder.AddKey); err != nil {
+			hasMore, err = scan.VisitChunk(budget, secrets.wrapVisitor(encoder.AddKey))
+			if err = cmp.Or(secrets.err, err); err != nil {
 				encoder.Reset()
 			}
 			return err
@@ -148,6 +158,9 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 		case canRestart && errors.Is(err, status.ErrNotHeld):
 			return s.forwardRangeStream(request, stream, nil)
 		case errors.Is(err, status.ErrNotHeld):
+			if !secrets.isEnabled {
+				stream = continuedRangeStream{stream}
+			}
 			return s.forwardRangeStream(scan.BuildRemainingRequest(), stream, summary)
 		case err != nil:
 			return err
@@ -163,4 +176,11 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 		}
 	}
 	return nil
+}
+
+// continuedRangeStream exempts the rest of a range from a Compact that has hidden its revision since the first keys.
+type continuedRangeStream struct{ pb.KV_RangeStreamServer }
+
+func (s continuedRangeStream) Context() context.Context {
+	return status.MarkHistoryRead(s.KV_RangeStreamServer.Context())
 }

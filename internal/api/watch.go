@@ -21,6 +21,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
+	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/watch"
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
@@ -49,10 +50,16 @@ type watchProtocol struct {
 
 // Watch implements pb.WatchServer.
 func (s *watchServer) Watch(stream pb.Watch_WatchServer) error {
+	ctx, store := stream.Context(), s.config.Backend.GetStore()
+	options := watch.StreamOptions{
+		FragmentBytes: s.config.MaxRequestBytes + fragmentMarginBytes, RequiresLeader: requiresLeader(ctx),
+	}
+	if !status.ReadsHistory(ctx) {
+		options.GetOldestVisibleRevision = store.GetOldestVisibleRevision
+		options.GetCompactRevision = store.GetCompactRevision
+	}
 	return s.serveStream(stream, watchProtocol{
-		options: watch.StreamOptions{
-			FragmentBytes: s.config.MaxRequestBytes + fragmentMarginBytes, GetOldestVisibleRevision: s.config.Backend.GetStore().GetOldestVisibleRevision,
-		},
+		options:        options,
 		receiveRequest: stream.Recv,
 		encodeResponse: (*wire.WatchResponse).Encode,
 	})

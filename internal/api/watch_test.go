@@ -131,19 +131,35 @@ func TestIdleWatcherResumesAfterBrokenConnection(t *testing.T) {
 }
 
 // This test is expected to fail: see journal/bugs/final-progress-becomes-bookmark.md.
-func TestWatcherWithoutProgressNotifyReceivesNoProgress(t *testing.T) {
-	s := startTestServer(t, api.Config{})
-	idle := s.openWatchStream(s.ctx, t)
-	for range 3 {
-		_, err := s.client.Put(s.ctx, "other", "value")
+func TestOnlyKubernetesWatcherWithoutProgressNotifyReceivesNoFinalProgress(t *testing.T) {
+	for _, test := range []struct {
+		key                                                        string
+		hasPrevKV, hasProgressNotify, requiresLeader, getsProgress bool
+	}{
+		{key: "/registry/events/", hasPrevKV: true},
+		{key: "/custom/events/", hasPrevKV: true, requiresLeader: true},
+		{key: "/registry/pods/", hasPrevKV: true, requiresLeader: true, hasProgressNotify: true, getsProgress: true},
+		{key: "/registry/pods/", requiresLeader: true, getsProgress: true},
+		{key: "/config/", hasPrevKV: true, getsProgress: true},
+	} {
+		s := startTestServer(t, api.Config{})
+		ctx := s.ctx
+		if test.requiresLeader {
+			ctx = clientv3.WithRequireLeader(ctx)
+		}
+		idle := s.createWatcher(ctx, t, &pb.WatchCreateRequest{
+			Key: []byte(test.key), StartRevision: 2, PrevKv: test.hasPrevKV, ProgressNotify: test.hasProgressNotify,
+		})
+		for range 3 {
+			_, err := s.client.Put(s.ctx, "other", "value")
+			require.NoError(t, err)
+		}
+		_, err := client.Wrap(s.client).Purge(s.ctx, 0)
 		require.NoError(t, err)
-	}
-	_, err := client.Wrap(s.client).Purge(s.ctx, 0)
-	require.NoError(t, err)
-	s.Shutdown(s.ctx)
+		s.Shutdown(s.ctx)
 
-	response, err := idle.Recv()
-	require.NoError(t, err, "the expected failure did not occur: remove the skip, and the known issue")
-	require.Empty(t, response.Events)
-	t.Skip("expected failure: the final progress reaches a watcher without progress_notify, and kube-apiserver turns it into a bookmark")
+		response, err := idle.Recv()
+		require.Equal(t, test.getsProgress, err == nil, "%+v", test)
+		require.Empty(t, response.GetEvents())
+	}
 }

@@ -101,6 +101,7 @@ func (c *Cache) adoptState(state *deltapb.ServerState) {
 	b.OldestRevision = max(b.OldestRevision, kv.Revision(state.OldestRevision))
 	b.OldestWatchRevision = max(b.OldestWatchRevision, kv.Revision(state.OldestWatchRevision))
 	b.MidpointRevision = kv.Revision(state.MidpointRevision)
+	b.CompactRevision = max(b.CompactRevision, kv.Revision(state.CompactRevision))
 	// Zero means that the cluster no longer hides revisions.
 	if state.OldestVisibleRevision == 0 || kv.Revision(state.OldestVisibleRevision) > b.OldestVisibleRevision {
 		b.OldestVisibleRevision = kv.Revision(state.OldestVisibleRevision)

@@ -15,6 +15,13 @@ type Boundaries struct {
 	OldestVisibleRevision kv.Revision
 	// MidpointRevision is the result of Store.GetMidpointRevision.
 	MidpointRevision kv.Revision
+	// CompactRevision is the result of Store.GetCompactRevision.
+	CompactRevision kv.Revision
+}
+
+// GetCompactRevision returns the argument of the last successful Compact, or zero.
+func (s *Store) GetCompactRevision() kv.Revision {
+	return max(0, s.getSummary().window.compactRevision)
 }
 
 // GetBoundaries returns those of the current revision.
@@ -22,6 +29,7 @@ func (s *Store) GetBoundaries() Boundaries {
 	current := s.getSummary()
 	return Boundaries{
 		current.window.oldestRevision, current.window.getOldestWatchRevision(), current.purgeRevision, current.getOldestVisibleRevision(), current.midpointRevision,
+		max(0, current.window.compactRevision),
 	}
 }
 
@@ -66,6 +74,7 @@ func (f Follower) Publish(view storage.View, boundaries Boundaries) {
 	a.endRevision()
 	a.revision, a.purgeRevision, a.midpointRevision = view.GetRevision(), boundaries.PurgeRevision, boundaries.MidpointRevision
 	a.window.oldestRevision, a.window.baseRevision = boundaries.OldestRevision, boundaries.OldestWatchRevision-1
-	a.policy.HidesCompacted, a.window.compactRevision = true, boundaries.OldestVisibleRevision
+	a.policy.HidesCompacted = boundaries.OldestVisibleRevision > 0
+	a.window.compactRevision = max(boundaries.OldestVisibleRevision, boundaries.CompactRevision)
 	f.Store.publish(view)
 }

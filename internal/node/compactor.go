@@ -58,7 +58,7 @@ func (a *AutoCompaction) parseRetention() error {
 	}
 }
 
-// runCompactor compacts while backend is the leader and Compact has an effect, until ctx ends.
+// runCompactor compacts while backend is the leader, until ctx ends.
 func (a *AutoCompaction) runCompactor(ctx context.Context, backend api.Backend, logger *slog.Logger) {
 	var samples []int64
 	var compactedRevision int64
@@ -72,9 +72,9 @@ func (a *AutoCompaction) runCompactor(ctx context.Context, backend api.Backend, 
 		if len(samples) <= a.sampleCount {
 			continue
 		}
-		revision, member, policy := samples[0]-a.revisionCount, backend.GetStatus(), backend.GetStore().GetPolicy()
+		revision, member := samples[0]-a.revisionCount, backend.GetStatus()
 		samples = samples[1:]
-		if revision <= compactedRevision || member.LeaderID != member.MemberID || policy.Retention > 0 && !policy.HidesCompacted {
+		if revision <= compactedRevision || member.LeaderID != member.MemberID {
 			continue
 		}
 		// The command's own error means that a client has compacted further.

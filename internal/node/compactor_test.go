@@ -36,8 +36,6 @@ func TestOnlyLeaderCompactsAutomatically(t *testing.T) {
 		store, err := mvcc.Open(memory.New(), nil, nil)
 		require.NoError(t, err)
 		defer store.Close()
-		_, err = store.Apply([]mvcc.Batch{{Commands: [][]byte{mvcc.EncodePolicy(mvcc.Policy{})}}})
-		require.NoError(t, err)
 		compaction := AutoCompaction{Retention: "1m"}
 		require.NoError(t, compaction.parseRetention())
 

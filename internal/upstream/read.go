@@ -113,8 +113,6 @@ func (l *Link) countAndScan(
 	summary.More = !request.CountOnly && request.Limit > 0 && request.Limit < summary.Count
 	remaining := proto.CloneOf(request)
 	remaining.Revision = cmp.Or(max(request.Revision, 0), summary.Header.Revision)
-	// The count has checked that the revision is not hidden, which a member also checks only at the start.
-	ctx = status.AllowHistory(ctx)
 	err = l.scanRemainingKeys(ctx, remaining, visit)
 	if remaining.Serializable && errors.Is(err, rpctypes.ErrGRPCFutureRev) {
 		// This link, or that of an upstream proxy, has moved to a member that has not applied the revision yet.

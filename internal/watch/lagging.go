@@ -84,6 +84,7 @@ func (s *Stream) startReplay(read *storageRead) {
 		case output.firstRevision < shared.oldestRevision:
 			read.err = &compactedError{revision: output.firstRevision, oldestRevision: shared.oldestRevision}
 		default:
+			read.err = output.visibilityError
 			s.options.PageMemory.SetPageBytes(len(output.buffer.data) / output.watcherCount)
 			read.result, read.events = shared.replayResult, s.loans.borrowBuffer(output.buffer)
 		}
@@ -123,6 +124,7 @@ func (s *Stream) finishRead(read *storageRead) error {
 	}
 	switch {
 	case isCompacted || read.large != nil && read.large.revision < oldestRevision:
+		read.events.Free()
 		s.endWatcher(watcher)
 		s.reportCompacted(watcher, oldestRevision)
 	case read.err != nil:
@@ -134,6 +136,7 @@ func (s *Stream) finishRead(read *storageRead) error {
 		watcher.advanceCursor(read.result, read.events.Len())
 		s.addEvents(watcher, revision, read.events)
 	}
+	watcher.clearPassedCompaction()
 	return nil
 }
 

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -114,8 +115,12 @@ func (r *largeRevision) encodePart() (part []byte, isLast bool, err error) {
 	defer slots.Release(1)
 	defer func() { r.memory.SetPageBytes(len(part)) }()
 	part, isLast = make([]byte, 0, r.maxPartBytes), true
+	var visibilityError error
 	err = r.scanEvents(func(event *kv.Event) bool {
 		if r.format.acceptsEvent(event) {
+			if visibilityError = r.format.checkVisible(event); visibilityError != nil {
+				return false
+			}
 			if len(part) > 0 && len(part)+wire.GetEventSize(event, r.format.withPrevious) >= r.maxPartBytes {
 				isLast = false
 				return false
@@ -128,7 +133,7 @@ func (r *largeRevision) encodePart() (part []byte, isLast bool, err error) {
 	if r.format.usesBlocks {
 		part = wire.AppendBlocks(nil, part)
 	}
-	return part, isLast, err
+	return part, isLast, cmp.Or(err, visibilityError)
 }
 
 // scanEvents visits the events after the cursor. visit must advance the cursor or return false.

@@ -82,6 +82,8 @@ type replayOutput struct {
 	buffer       *sharedBuffer
 	// revisionOffset is where the revision being read starts in buffer.
 	revisionOffset int
+	// visibilityError is set if buffer has a hidden event, and so must not be sent.
+	visibilityError error
 }
 
 func newReplayer(config Config) *replayer {
@@ -260,6 +262,9 @@ func (r *replay) encodeRevisions(view storage.View, query storage.EventQuery, ma
 				output.revisionOffset = len(buffer.data)
 			}
 			if revision >= output.firstRevision && output.format.acceptsEvent(event) {
+				if output.visibilityError == nil && revision <= output.format.compactRevision {
+					output.visibilityError = output.format.checkVisible(event)
+				}
 				buffer.data = wire.AppendEvent(buffer.data, event, output.format.withPrevious)
 				isFull = isFull || len(buffer.data) >= query.ReadAheadBytes
 				isLarge = isLarge || len(buffer.data)-output.revisionOffset > maxRevisionBytes

@@ -34,6 +34,11 @@ type StreamOptions struct {
 	NotifyEvents func()
 	// GetOldestVisibleRevision, if set, further limits explicit start revisions. It must not block.
 	GetOldestVisibleRevision func() kv.Revision
+	// GetCompactRevision, if set, returns the revision below which new watchers must not receive Kubernetes Secrets. It
+	// must not block.
+	GetCompactRevision func() kv.Revision
+	// RequiresLeader reports that the call has etcd's metadata for that.
+	RequiresLeader bool
 	// GetMidpointRevision, if set, returns the newest revision in the older half of the window's duration. It must not block.
 	GetMidpointRevision func() kv.Revision
 	// Client takes turns with other clients in reading from storage.
@@ -79,6 +84,9 @@ type Stream struct {
 func (h *Hub) OpenStream(options StreamOptions) *Stream {
 	options.FragmentBytes = cmp.Or(options.FragmentBytes, defaultFragmentBytes)
 	options.PageMemory = getMemoryOrUnlimited(options.PageMemory)
+	if options.GetCompactRevision == nil {
+		options.GetCompactRevision = func() kv.Revision { return 0 }
+	}
 	if options.ChargeMemory == nil {
 		options.ChargeMemory = func(int) bool { return true }
 	}
@@ -168,7 +176,10 @@ func (s *Stream) addFinalProgress() {
 		safeRevision = max(safeRevision, s.options.GetMidpointRevision()+1)
 	}
 	for id, watcher := range s.watchers {
-		if watcher.isIdle() && watcher.resumeRevision < safeRevision && watcher.resumeRevision <= s.hub.revision {
+		if !watcher.acceptsFinalProgress || !watcher.isIdle() || watcher.resumeRevision > s.hub.revision {
+			continue
+		}
+		if watcher.resumeRevision < max(safeRevision, s.getOldestSecretRevision(watcher.feed.keys)) {
 			s.responses = append(s.responses, wire.WatchResponse{WatchID: id, Revision: s.hub.revision})
 		}
 	}
@@ -180,6 +191,14 @@ func (s *Stream) getOldestStartRevision() kv.Revision {
 		return s.hub.oldestRevision
 	}
 	return max(s.hub.oldestRevision, s.options.GetOldestVisibleRevision())
+}
+
+// getOldestSecretRevision returns the lowest explicit start revision for keys that select Secrets, and otherwise zero.
+func (s *Stream) getOldestSecretRevision(keys kv.Range) kv.Revision {
+	if !keys.SelectsSecrets() {
+		return 0
+	}
+	return s.options.GetCompactRevision()
 }
 
 // ParseRange returns the keys that request watches.
@@ -217,7 +236,9 @@ func (s *Stream) createWatcher(request *etcdserverpb.WatchCreateRequest) {
 	// The feed may still hold discarded revisions, but every member must refuse the same start revisions.
 	oldestRevision := hub.oldestRevision
 	if watcher.startRevision != 0 {
-		oldestRevision = s.getOldestStartRevision()
+		oldestRevision = max(s.getOldestStartRevision(), s.getOldestSecretRevision(keys))
+		watcher.format.compactRevision = s.options.GetCompactRevision()
+		watcher.clearPassedCompaction()
 	}
 	if watcher.nextRevision < oldestRevision {
 		s.reportCompacted(watcher, oldestRevision)

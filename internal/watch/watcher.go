@@ -26,6 +26,8 @@ type watcher struct {
 	// notifyProgress requests periodic progress; hasSentEvents suppresses it for the current interval.
 	notifyProgress bool
 	hasSentEvents  bool
+	// acceptsFinalProgress is the result of AcceptsFinalProgress.
+	acceptsFinalProgress bool
 	// resumeRevision is at most the revision from which the client would resume the watcher on another stream.
 	resumeRevision kv.Revision
 	// replayedBytes were read from storage since the watcher last took events from its feed.
@@ -52,6 +54,9 @@ type eventFormat struct {
 	omitPuts     bool
 	omitDeletes  bool
 	usesBlocks   bool
+	// compactRevision is the last Compact before the watcher's creation until the watcher has passed it, and then zero.
+	// The events up to it are read from storage, which calls checkVisible.
+	compactRevision kv.Revision
 }
 
 func (f eventFormat) acceptsEvent(event *kv.Event) bool {
@@ -75,6 +80,15 @@ func newWatcher(stream *Stream, id int64, request *etcdserverpb.WatchCreateReque
 		allowFragment:  request.GetFragment() && !stream.options.UsesBlocks,
 		notifyProgress: request.GetProgressNotify(),
 		idleIndex:      notIdle,
+
+		acceptsFinalProgress: stream.options.UsesBlocks || AcceptsFinalProgress(request, stream.options.RequiresLeader),
+	}
+}
+
+// clearPassedCompaction lets the watcher share its encodings with those of any age.
+func (w *watcher) clearPassedCompaction() {
+	if w.nextRevision > w.format.compactRevision {
+		w.format.compactRevision = 0
 	}
 }
 
@@ -85,7 +99,7 @@ func (w *watcher) hasEnded() bool { return w.feed == nil }
 
 // isLagging reports whether the next events must be read from storage. The caller holds Hub.mutex.
 func (w *watcher) isLagging() bool {
-	return w.isNextLarge || w.nextRevision <= max(w.feed.baseRevision, w.boundaryRevision) ||
+	return w.isNextLarge || w.nextRevision <= max(w.feed.baseRevision, w.boundaryRevision, w.format.compactRevision) ||
 		!w.acceptsDeltas && w.nextRevision <= w.feed.lastDeltaRevision
 }
 
