@@ -1,0 +1,57 @@
+package model
+
+import "slices"
+
+// answerChoices adds the true answers to request. It returns false if it has none that request lacks.
+func (r *Run) answerChoices(request *Request, choices []Choice) (hasAnswered bool) {
+	n, answered := r.cluster.deriveIntent(*request, nil), *request
+	for _, choice := range choices {
+		ref, _ := ParseKey(choice.Key)
+		switch {
+		case choice.IsAboutWork:
+			needsRepetition, needsOutcome := n.findWorkAnswers(ref)
+			answered.RepeatWork, answered.KeepOutcome = answered.RepeatWork || needsRepetition, answered.KeepOutcome || needsOutcome
+		case slices.Contains(answered.ExcludedKeys, choice.Key):
+		case slices.ContainsFunc(answered.Includes, func(candidate Candidate) bool { return candidate.Key == choice.Key }):
+		default:
+			if revision, isRequired := n.findIntendedRevision(ref, choice.Revisions); revision != 0 {
+				answered.Includes = append(answered.Includes, Candidate{choice.Key, revision})
+			} else if isRequired {
+				r.reportViolation(NoOmission, "choice without the intended version", "%s has the candidates %v", ref, choice.Revisions)
+				return false
+			} else {
+				answered.ExcludedKeys = append(answered.ExcludedKeys, choice.Key)
+			}
+		}
+	}
+	if answered.RepeatWork && answered.KeepOutcome {
+		return false
+	}
+	if answered.String() == request.String() {
+		r.reportViolation(NoNeedlessRefusal, "choice remains after its answer", "%s: %s", choices[0].Key, choices[0].Reason)
+		return false
+	}
+	*request = answered
+	return true
+}
+
+// findIntendedRevision returns the element of revisions at which ref had the version that the user intends, or zero.
+// Of two objects that need the name, the user intends the newer one.
+func (n *intent) findIntendedRevision(ref Ref, revisions []int64) (intendedRevision int64, isRequired bool) {
+	if n.findLive(ref) != nil {
+		return 0, false
+	}
+	for _, e := range n.expectations {
+		if e.item.Ref != ref || !e.isRequired && !e.needsAnswer || n.isDeclined(e.item) {
+			continue
+		}
+		isRequired = isRequired || n.mustRecreate(e)
+		for _, revision := range revisions {
+			if item := n.findAt(ref, revision); item != nil && item.lineage == e.item.lineage &&
+				GetContent(item.getIntactObject(revision)) == GetContent(e.intended) {
+				intendedRevision = max(intendedRevision, revision)
+			}
+		}
+	}
+	return intendedRevision, isRequired
+}

@@ -1,0 +1,293 @@
+package model
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	appsv1 "k8s.io/api/apps/v1"
+	corev1 "k8s.io/api/core/v1"
+)
+
+// expectation says that a plan may or must recreate item.
+type expectation struct {
+	item *incarnation
+	// reversed is the cause that the request reverses by recreating item.
+	reversed *cause
+	// intended is the version that the user expects. The plan may also write one of alternatives.
+	intended     Object
+	alternatives []Object
+	// isRequired is false where the specification allows both results.
+	isRequired bool
+	// needsOwner is true if item may be recreated only together with, or under, one of its owners.
+	needsOwner bool
+	// needsAnswer is true if only the user can decide whether item is recreated.
+	needsAnswer bool
+}
+
+// intent is what a request means, given the true causes of all deletions.
+type intent struct {
+	*Cluster
+	request Request
+	// recreated has the objects that the plan creates. Those that were optional make their children required.
+	recreated    map[lineage]Object
+	expectations []*expectation
+	// updates has the intended version of each selected live object.
+	updates map[*incarnation]Object
+	// newer has the selected live objects that did not exist at the restored revision.
+	newer []*incarnation
+}
+
+func (r Request) isUndo() bool { return r.FirstWritten != 0 }
+
+func (c *Cluster) deriveIntent(request Request, recreated map[lineage]Object) *intent {
+	n := &intent{Cluster: c, request: request, recreated: recreated, updates: map[*incarnation]Object{}}
+	var roots []expectation
+	for _, last := range c.incarnations {
+		if last == getLast(c.byRef[last.Ref]) && n.isSelected(last) {
+			roots = append(roots, n.selectName(last)...)
+		}
+	}
+	// A selected dependent is required once one of its owners exists or is required.
+	for count := -1; count != len(n.expectations); {
+		count = len(n.expectations)
+		for _, root := range roots {
+			if root.item.key != request.Key {
+				owners, intendedOwners := root.item.deletion.owners, n.listOwners(root.intended)
+				root.needsOwner = len(owners) > 0 && len(intendedOwners) > 0
+				root.isRequired = root.isRequired && n.hasFutureOwner(owners) && n.hasFutureOwner(intendedOwners)
+			}
+			n.addExpectation(root)
+		}
+	}
+	for _, item := range filterKind(c.live, StatefulSet) {
+		if intended := n.updates[item]; intended != nil {
+			n.addReplicaClaims(item, *item.object.(*appsv1.StatefulSet).Spec.Replicas, intended, !hasController(item.object))
+		}
+	}
+	return n
+}
+
+func (n *intent) isSelected(item *incarnation) bool {
+	switch request := n.request; {
+	case request.isUndo():
+		return slices.ContainsFunc(n.history[request.FirstWritten-FirstRevision:request.LastWritten-FirstRevision+1],
+			func(version Version) bool { return version.Key == item.key })
+	case request.Namespace != "":
+		return item.Namespace == request.Namespace || item.Ref == Ref{Kind: Namespace, Name: request.Namespace}
+	case request.Prefix != "":
+		return strings.HasPrefix(item.key, request.Prefix)
+	}
+	return item.key == n.request.Key || !n.request.IsUndelete && isInContainer(item, n.request.Key)
+}
+
+func isInContainer(item *incarnation, containerKey string) bool {
+	return slices.ContainsFunc(item.containerRefs, func(container Ref) bool { return container.GetKey() == containerKey })
+}
+
+// selectName applies rules 1 and 2 to a selected name, whose last incarnation is last.
+func (n *intent) selectName(last *incarnation) (roots []expectation) {
+	revision := n.request.Revision
+	if n.request.IsUndelete {
+		if last.isLive() || last.removalRevision <= revision {
+			return nil
+		}
+		reversed := last.deletion.getLastCause()
+		return []expectation{newExpectation(n.findOriginal(last, reversed), reversed, last.deletion.revision > revision)}
+	}
+	if last.isLive() && n.isNewer(last) {
+		n.newer = append(n.newer, last)
+	}
+	source := n.findAt(last.Ref, revision)
+	if source == nil {
+		return nil
+	}
+	current := getLast(n.byLineage[source.lineage])
+	if current.isLive() {
+		n.updates[current] = source.getIntactObject(revision)
+		return nil
+	}
+	reversed := current.deletion.getLastCause()
+	root := expectation{item: current, reversed: reversed, intended: source.getIntactObject(revision), isRequired: true}
+	if slices.Min(source.deletion.listBaseRevisions()) < revision {
+		// The restored revision is inside a cascade, so the state before that cascade is as good.
+		root.alternatives = listBaseObjects(source)
+		if original := n.findOriginal(source, source.deletion.getLastCause()); original != source {
+			root.isRequired = false
+			roots = append(roots, newExpectation(original, source.deletion.getLastCause(), false))
+		}
+	}
+	return append(roots, root)
+}
+
+func (n *intent) isNewer(item *incarnation) bool {
+	source := n.findAt(item.Ref, n.request.Revision)
+	return source == nil || source.lineage != item.lineage
+}
+
+// findOriginal returns the first object with the name of item that reversed deleted. Later ones replaced it.
+func (n *intent) findOriginal(item *incarnation, reversed *cause) *incarnation {
+	for _, candidate := range n.byRef[item.Ref] {
+		if candidate == item || slices.Contains(candidate.deletion.causes, reversed) {
+			return candidate
+		}
+	}
+	return item
+}
+
+func listBaseObjects(item *incarnation) (objects []Object) {
+	for _, revision := range item.deletion.listBaseRevisions() {
+		objects = append(objects, item.getIntactObject(revision))
+	}
+	return objects
+}
+
+// newExpectation intends the version at the base revision. For data, it intends the content that item would have
+// without reversed, since an edit after the base revision must not be lost.
+func newExpectation(item *incarnation, reversed *cause, isRequired bool) expectation {
+	result := expectation{item: item, reversed: reversed, intended: item.getIntactObject(reversed.baseRevision), isRequired: isRequired}
+	for _, version := range item.listIntactVersions() {
+		isReversed := version.overwriter != nil && slices.Contains(version.overwriter.deletion.causes, reversed)
+		if item.Kind.isData() && version.revision > reversed.baseRevision && !isReversed &&
+			GetContent(version.object) != GetContent(result.intended) {
+			result.intended = version.object
+		}
+	}
+	result.alternatives = filterSlice(listBaseObjects(item), func(object Object) bool {
+		return !item.Kind.isData() || GetContent(object) == GetContent(result.intended)
+	})
+	return result
+}
+
+// hasFutureOwner reports whether owners is empty, or one of them exists after a right plan.
+func (n *intent) hasFutureOwner(owners []*incarnation) bool {
+	return len(owners) == 0 || slices.ContainsFunc(owners, func(owner *incarnation) bool {
+		return getLast(n.byLineage[owner.lineage]).isIntact() || n.recreated[owner.lineage] != nil ||
+			slices.ContainsFunc(n.listExpectations(owner.lineage), n.requiresChildren)
+	})
+}
+
+func (n *intent) listExpectations(identity lineage) []*expectation {
+	return filterSlice(n.expectations, func(e *expectation) bool { return e.item.lineage == identity })
+}
+
+// findIncluded returns the object that --include names for ref and its version, or nil.
+func (n *intent) findIncluded(ref Ref) (*incarnation, Object) {
+	for _, candidate := range n.request.Includes {
+		if item := n.findAt(ref, candidate.Revision); item != nil && item.key == candidate.Key {
+			return item, item.getIntactObject(candidate.Revision)
+		}
+	}
+	return nil, nil
+}
+
+// isDeclined reports whether --exclude, --include of another object, or --prune omits item.
+func (n *intent) isDeclined(item *incarnation) bool {
+	if included, _ := n.findIncluded(item.Ref); included != nil {
+		return included.lineage != item.lineage
+	}
+	return n.isExcluded(item) || n.request.Prune && n.byLineage[item.lineage][0].getCreateRevision() > n.request.Revision
+}
+
+func (n *intent) isExcluded(item *incarnation) bool {
+	return slices.ContainsFunc(n.request.ExcludedKeys, func(key string) bool { return key == item.key || isInContainer(item, key) })
+}
+
+// addExpectation adds e, and the objects that were deleted with its item.
+func (n *intent) addExpectation(e expectation) {
+	item, incarnations := e.item, n.byLineage[e.item.lineage]
+	for _, later := range incarnations[slices.Index(incarnations, item)+1:] {
+		// An earlier restore has reversed this deletion. What happened to the object since then takes precedence.
+		if later.isLive() || later.deletion.isDirect() {
+			return
+		}
+		e.isRequired = false
+		e.alternatives = slices.Concat(e.alternatives, listBaseObjects(later))
+	}
+	if included, object := n.findIncluded(item.Ref); included != nil && included.lineage == item.lineage {
+		e.intended, e.alternatives, e.needsAnswer, e.needsOwner = object, nil, false, false
+	}
+	e.isRequired = e.isRequired && !n.isDeclined(item) && (!n.request.Prune || !n.isNewer(item))
+	if slices.ContainsFunc(n.expectations, func(old *expectation) bool {
+		return old.item == item && old.reversed == e.reversed && old.intended == e.intended &&
+			old.isRequired == e.isRequired && old.needsOwner == e.needsOwner && old.needsAnswer == e.needsAnswer
+	}) {
+		return
+	}
+	n.expectations = append(n.expectations, &e)
+	n.addChildren(item, e.reversed, n.requiresChildren(&e))
+	for index := slices.Index(incarnations, item); index > 0; index-- {
+		earlier := incarnations[index-1]
+		if incarnations[index].deletion.actor == ActorRewind || !n.request.IsUndelete && earlier.removalRevision > n.request.Revision {
+			n.addChildren(earlier, earlier.deletion.getLastCause(), false)
+		}
+	}
+	if item.Kind == StatefulSet {
+		isRequired := n.recreated[item.lineage] != nil || n.requiresChildren(&e) && !n.isLeftToController(&e)
+		n.addReplicaClaims(item, 0, cmp.Or(n.recreated[item.lineage], e.intended), isRequired)
+	}
+}
+
+// requiresChildren reports whether the plan must recreate what was deleted with the item of e.
+func (n *intent) requiresChildren(e *expectation) bool {
+	return n.recreated[e.item.lineage] != nil ||
+		e.isRequired && n.findLive(e.item.Ref) == nil && e.item.Kind != Pod && !n.hasLostStorage(e)
+}
+
+func (n *intent) addChildren(parent *incarnation, reversed *cause, isRequired bool) {
+	firstBaseRevision := min(reversed.baseRevision, slices.Min(parent.deletion.listBaseRevisions()))
+	for _, child := range parent.deletedChildren {
+		truth := child.deletion
+		switch {
+		case n.findOriginal(child, reversed).lineage != child.lineage:
+			n.addChildren(child, reversed, false)
+		case slices.Contains(truth.causes, reversed):
+			isTransient := child.creator != ActorUser && child.getCreateRevision() > reversed.baseRevision
+			n.addExpectation(newExpectation(child, reversed, isRequired && !truth.isDirect() && !isTransient &&
+				(!parent.Kind.isContainer() || n.hasFutureOwner(truth.owners))))
+		case !truth.isDirect() && truth.revision > firstBaseRevision:
+			// Rule 3 also covers a child that a concurrent cascade reached first.
+			e := newExpectation(child, reversed, false)
+			e.needsOwner = len(truth.owners) > 0 && len(e.intended.GetOwnerReferences()) > 0
+			n.addExpectation(e)
+		}
+	}
+}
+
+// addReplicaClaims expects the deleted claims of the replicas from firstOrdinal on, which would get empty volumes.
+func (n *intent) addReplicaClaims(set *incarnation, firstOrdinal int32, intended Object, isRequired bool) {
+	for ordinal := firstOrdinal; ordinal < *intended.(*appsv1.StatefulSet).Spec.Replicas; ordinal++ {
+		claims := n.byRef[getReplicaClaimRef(set.Ref, ordinal)]
+		for _, claim := range claims {
+			if claim.isLive() {
+				continue
+			}
+			wasAvailable := claim.removalRevision > max(set.getCreateRevision(), n.request.Revision) &&
+				(set.isIntact() || claim.getCreateRevision() < set.deletion.revision)
+			e := newExpectation(claim, claim.deletion.getLastCause(), isRequired && wasAvailable && len(claims) == 1)
+			e.needsAnswer = claim.deletion.isDirect()
+			n.addExpectation(e)
+		}
+	}
+}
+
+// isLeftToController is rule 4, without the exception for the owners of recreated objects.
+func (n *intent) isLeftToController(e *expectation) bool {
+	return !e.item.Kind.isData() && !n.isInterruptedRun(e) &&
+		(hasController(e.intended) || hasController(e.item.getIntactObject(math.MaxInt64)))
+}
+
+// hasLostStorage reports whether e is for a claim or volume whose data no restore can recover.
+func (n *intent) hasLostStorage(e *expectation) bool {
+	if volume, isVolume := e.intended.(*corev1.PersistentVolume); isVolume {
+		return volume.Spec.PersistentVolumeReclaimPolicy == corev1.PersistentVolumeReclaimDelete
+	}
+	claim, isClaim := e.intended.(*corev1.PersistentVolumeClaim)
+	return isClaim && (claim.Spec.VolumeName == "" || !n.findVolume(claim).isIntact())
+}
+
+// mustRecreate reports whether a plan that omits the item of e is wrong.
+func (n *intent) mustRecreate(e *expectation) bool {
+	return e.isRequired && !n.isLeftToController(e) && !n.hasLostStorage(e) && !n.isFinishedWork(e)
+}

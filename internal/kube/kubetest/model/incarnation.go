@@ -1,0 +1,152 @@
+package model
+
+import (
+	"cmp"
+	"slices"
+
+	"k8s.io/apimachinery/pkg/types"
+)
+
+// Actor is who made a write.
+type Actor string
+
+// The actors. ActorController stands for the built-in controllers that have no value of their own.
+const (
+	ActorUser       Actor = "user"
+	ActorRewind     Actor = "revctl"
+	ActorCollector  Actor = "garbage collector"
+	ActorContainer  Actor = "Namespace or CRD controller"
+	ActorFinalizer  Actor = "finalizer"
+	ActorOperator   Actor = "operator"
+	ActorController Actor = "controller"
+	ActorKubelet    Actor = "kubelet"
+)
+
+// cause is the origin of a cascade: a command, or a controller's own decision such as a scale-down.
+type cause struct {
+	// baseRevision is the last revision before its first write.
+	baseRevision int64
+}
+
+// deletion is the truth about a deletion, which the store does not record.
+type deletion struct {
+	actor Actor
+	// triggers are the deleted objects to which actor reacted. A direct deletion and a prune have none.
+	triggers []*incarnation
+	// causes are those of triggers, or the deletion's own one.
+	causes []*cause
+	// revision is that of the first write that marked or removed the object.
+	revision int64
+	// owners include those whose reference the garbage collector had removed.
+	containers, owners []*incarnation
+}
+
+func newCascadedDeletion(triggers ...*incarnation) deletion {
+	result := deletion{triggers: triggers}
+	for _, trigger := range triggers {
+		result.causes = append(result.causes, trigger.deletion.causes...)
+	}
+	return result
+}
+
+func (d *deletion) isDirect() bool { return len(d.triggers) == 0 && d.actor != ActorRewind }
+
+// getLastCause returns the cause before which the object was not yet due for deletion.
+func (d *deletion) getLastCause() *cause {
+	return slices.MaxFunc(d.causes, func(a, b *cause) int { return cmp.Compare(a.baseRevision, b.baseRevision) })
+}
+
+func (d *deletion) listParents() []*incarnation {
+	return slices.Concat(d.containers, d.owners, d.triggers)
+}
+
+// listBaseRevisions returns the base revision of each cascade that included the object, whichever reached it first.
+func (d *deletion) listBaseRevisions() (revisions []int64) {
+	for _, cause := range d.causes {
+		revisions = append(revisions, cause.baseRevision)
+	}
+	for _, parent := range d.listParents() {
+		if !d.isDirect() && parent.deletion != nil && parent.deletion.revision < d.revision {
+			revisions = append(revisions, parent.deletion.listBaseRevisions()...)
+		}
+	}
+	return revisions
+}
+
+type objectVersion struct {
+	revision int64
+	object   Object
+	// overwriter is the deleted object whose finalizer wrote this version's content, or nil.
+	overwriter *incarnation
+}
+
+// incarnation is an object from the creation of its key to the removal.
+type incarnation struct {
+	Ref
+	key      string
+	uid      types.UID
+	lineage  lineage
+	creator  Actor
+	versions []objectVersion
+	// object is that of the last version. Stored objects are immutable.
+	object Object
+	// containerRefs caches listContainers.
+	containerRefs []Ref
+	// deletion is nil until the object is marked or removed, and removalRevision is zero until it is removed.
+	deletion        *deletion
+	removalRevision int64
+	// droppedOwners are the deleted owners whose references the garbage collector has removed.
+	droppedOwners []*incarnation
+	// deletedChildren are the objects that had this one as a parent or trigger when they were deleted.
+	deletedChildren []*incarnation
+	// cachedResource is the version of a custom resource in the operator's cache, or nil.
+	cachedResource *CustomResource
+	// result is set when a Pod's container exits.
+	result podResult
+}
+
+func (i *incarnation) getCreateRevision() int64 { return i.versions[0].revision }
+
+func (i *incarnation) isLive() bool { return i != nil && i.removalRevision == 0 }
+
+// isIntact reports whether the object exists and is not terminating.
+func (i *incarnation) isIntact() bool { return i != nil && i.deletion == nil }
+
+func (i *incarnation) existsAt(revision int64) bool {
+	return i.getCreateRevision() <= revision && (i.isLive() || revision < i.removalRevision)
+}
+
+// listIntactVersions returns the versions before the deletion revision.
+func (i *incarnation) listIntactVersions() []objectVersion {
+	count := len(i.versions)
+	for i.deletion != nil && i.versions[count-1].revision >= i.deletion.revision {
+		count--
+	}
+	return i.versions[:count]
+}
+
+// getIntactObject returns the element of listIntactVersions that is closest to the state at revision.
+func (i *incarnation) getIntactObject(revision int64) Object {
+	for _, version := range slices.Backward(i.listIntactVersions()) {
+		if version.revision <= revision {
+			return version.object
+		}
+	}
+	return i.versions[0].object
+}
+
+func filterSlice[T any](elements []T, matches func(T) bool) (matching []T) {
+	for _, element := range elements {
+		if matches(element) {
+			matching = append(matching, element)
+		}
+	}
+	return matching
+}
+
+func getLast(incarnations []*incarnation) *incarnation {
+	if len(incarnations) == 0 {
+		return nil
+	}
+	return incarnations[len(incarnations)-1]
+}

@@ -1,0 +1,350 @@
+package model
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+)
+
+// Property is a requirement on every plan.
+type Property int
+
+// The properties.
+const (
+	// NoRevival: the plan recreates and prunes nothing but what the request reverses.
+	NoRevival Property = iota + 1
+	// NoOmission: it omits nothing that the request reverses, and lists the deleted data that it leaves.
+	NoOmission
+	// IntendedValues: it writes the intended content, owner references and UIDs.
+	IntendedValues
+	// Survival: the controllers delete nothing that it restored, and claims stay bound.
+	Survival
+	// Idempotence: a repetition of the request writes nothing.
+	Idempotence
+	// WorkRunsOnce: a completed unit of work is not repeated, and an interrupted one is.
+	WorkRunsOnce
+	// NoNeedlessRefusal: an ordinary deletion needs no choice, and each conflict has a cause in the cluster.
+	NoNeedlessRefusal
+)
+
+// Violation describes a wrong plan. Kind has no names of objects, so that it groups similar violations.
+type Violation struct {
+	Property     Property
+	Kind, Detail string
+}
+
+func (v *Violation) String() string {
+	return fmt.Sprintf("property %d, %s: %s", v.Property, v.Kind, v.Detail)
+}
+
+// reportViolation keeps the first violation.
+func (r *Run) reportViolation(property Property, kind, format string, arguments ...any) {
+	if r.Violation == nil {
+		r.Violation = &Violation{property, kind, fmt.Sprintf(format, arguments...)}
+	}
+}
+
+type decodedWrite struct {
+	Ref
+	// object and value are nil for a deletion.
+	object Object
+	value  []byte
+}
+
+// judgment is the check of one accepted plan.
+type judgment struct {
+	*Run
+	*intent
+	plan   Plan
+	writes []decodedWrite
+	// cause is that of the plan's deletions.
+	cause *cause
+}
+
+func (p Plan) isRefused() bool { return len(p.Choices)+len(p.Conflicts) > 0 }
+
+// judgePlan checks plan, and applies it unless it is refused or its writes are wrong.
+func (r *Run) judgePlan(request Request, plan Plan) {
+	c := r.cluster
+	if plan.isRefused() {
+		r.checkRefusal(c.deriveIntent(request, nil), plan)
+		return
+	}
+	j, recreated := &judgment{Run: r, plan: plan, cause: &cause{c.getRevision()}}, map[lineage]Object{}
+	for _, write := range plan.Writes {
+		decoded, err := decodeWrite(write)
+		if err != nil {
+			r.reportViolation(IntendedValues, "undecodable write", "%s: %v", write.Key, err)
+			return
+		}
+		if object := decoded.object; object != nil && !getLast(c.byLineage[getLineage(object.GetUID())]).isLive() {
+			recreated[getLineage(object.GetUID())] = object
+		}
+		j.writes = append(j.writes, decoded)
+	}
+	j.intent = c.deriveIntent(request, recreated)
+	for _, runStep := range []func(){
+		j.checkWrites, j.checkOmissions, j.applyWrites, j.checkReferences, j.checkRepetition, j.checkSurvival, j.checkWork,
+		j.checkListing,
+	} {
+		if r.Violation == nil {
+			runStep()
+		}
+	}
+}
+
+func decodeWrite(write Write) (decoded decodedWrite, err error) {
+	ref, isKnown := ParseKey(write.Key)
+	if !isKnown {
+		return decoded, fmt.Errorf("the key %q is of no kind of the model", write.Key)
+	}
+	if decoded.Ref, decoded.value = ref, write.Value; write.Value != nil {
+		decoded.object, err = DecodeObject(ref.Kind, write.Value)
+	}
+	return decoded, err
+}
+
+// getFinalObject returns the value of ref after the plan, or nil. It must precede applyWrites.
+func (j *judgment) getFinalObject(ref Ref) Object {
+	for _, write := range slices.Backward(j.writes) {
+		if write.Ref == ref {
+			return write.object
+		}
+	}
+	if live := j.findLive(ref); live != nil {
+		return live.object
+	}
+	return nil
+}
+
+func (j *judgment) checkWrites() {
+	for _, write := range j.writes {
+		switch live := j.findLive(write.Ref); {
+		case write.object == nil:
+			if !j.request.Prune || !slices.Contains(j.newer, live) || j.isExcluded(live) || j.isChangedSinceRestore(write.Ref) {
+				j.reportViolation(NoRevival, "prune of an object that is not newer", "%s", write.Ref)
+			} else if needsAPIServerDeletion(live) {
+				j.reportViolation(NoRevival, "prune bypasses a finalizer", "%s", live)
+			}
+		case write.object.GetDeletionTimestamp() != nil && (live == nil || live.isIntact()):
+			j.reportViolation(IntendedValues, "terminating version", "%s", write.Ref)
+		case live == nil:
+			j.checkCreation(write)
+		case live.uid != write.object.GetUID():
+			j.reportViolation(IntendedValues, "live object gets another UID", "%s", live)
+		default:
+			j.checkUpdate(live, GetContent(write.object))
+		}
+	}
+}
+
+func needsAPIServerDeletion(item *incarnation) bool {
+	return item.Kind.isContainer() || len(item.object.GetFinalizers()) > 0
+}
+
+// isChangedSinceRestore reports whether the request is an undo that would discard a later change of ref.
+func (n *intent) isChangedSinceRestore(ref Ref) bool {
+	if !n.request.isUndo() || !n.isSelected(getLast(n.byRef[ref])) {
+		return false
+	}
+	restored, live := n.findAt(ref, n.request.LastWritten), n.findLive(ref)
+	if restored == nil || live == nil {
+		return restored != live
+	}
+	return restored.lineage != live.lineage || GetContent(restored.getIntactObject(n.request.LastWritten)) != GetContent(live.object)
+}
+
+func (j *judgment) checkUpdate(live *incarnation, content string) {
+	switch intended := j.updates[live]; {
+	case content == GetContent(live.object):
+	case intended == nil || j.isExcluded(live) || j.isChangedSinceRestore(live.Ref):
+		j.reportViolation(IntendedValues, "update outside the request", "%s gets %q", live, content)
+	case content != GetContent(intended):
+		j.reportViolation(IntendedValues, "wrong content", "%s gets %q, expected %q", live, content, GetContent(intended))
+	}
+}
+
+func (j *judgment) checkCreation(write decodedWrite) {
+	item := getLast(j.byLineage[getLineage(write.object.GetUID())])
+	if item == nil || item.Ref != write.Ref {
+		j.reportViolation(NoRevival, "creation of an unknown object", "%s has the UID %s", write.Ref, write.object.GetUID())
+		return
+	}
+	expectations := slices.DeleteFunc(j.listExpectations(item.lineage), func(e *expectation) bool { return e.needsAnswer })
+	if len(expectations) == 0 || j.isDeclined(item) {
+		kind := "revival of an object that another cascade deleted"
+		if len(expectations) > 0 {
+			kind = "revival of an object that a flag omits"
+		} else if item.deletion.isDirect() {
+			kind = "revival of a directly deleted object"
+		} else if j.findOriginal(item, item.deletion.getLastCause()) != item {
+			kind = "revival of a replacement"
+		}
+		j.reportViolation(NoRevival, kind, "%s", item)
+		return
+	}
+	var contents []string
+	for _, e := range expectations {
+		for _, object := range append([]Object{e.intended}, e.alternatives...) {
+			contents = append(contents, GetContent(object))
+		}
+	}
+	if source := j.findRestoredVersion(item); source != nil {
+		contents = []string{GetContent(source)}
+	}
+	if content := GetContent(write.object); !slices.Contains(contents, content) {
+		j.reportViolation(IntendedValues, "wrong content", "%s gets %q, expected %q", item, content, contents[0])
+	}
+	if uid := write.object.GetUID(); j.absentOwners[uid] {
+		j.reportViolation(Survival, "UID that the garbage collector has cached as absent", "%s", item)
+	} else if j.byUID[uid] != nil && (item.Kind == Secret || item.Kind == Pod) {
+		j.reportViolation(IntendedValues, "UID that revoked tokens name", "%s", item)
+	}
+}
+
+// findRestoredVersion returns the only version of item that rule 2 allows, or nil.
+func (j *judgment) findRestoredVersion(item *incarnation) Object {
+	if included, _ := j.findIncluded(item.Ref); included != nil || j.request.IsUndelete || !j.isSelected(item) || j.isNewer(item) {
+		return nil
+	}
+	source := j.findAt(item.Ref, j.request.Revision)
+	if slices.Min(source.deletion.listBaseRevisions()) < j.request.Revision {
+		return nil
+	}
+	return source.getIntactObject(j.request.Revision)
+}
+
+func (j *judgment) checkOmissions() {
+	for _, e := range j.expectations {
+		if j.mustRecreate(e) && j.recreated[e.item.lineage] == nil {
+			kind := fmt.Sprint("omission of an object that the ", e.item.deletion.actor, " deleted")
+			if j.getFinalObject(e.item.Ref) != nil {
+				kind = "omission of an object whose name another has"
+			}
+			j.reportViolation(NoOmission, kind, "%s", e.item)
+		}
+	}
+	for _, item := range j.live {
+		intended, final := j.updates[item], j.getFinalObject(item.Ref)
+		if j.isExcluded(item) || !j.isStable(item) {
+			continue
+		}
+		if intended != nil && (item.Kind.isData() || !hasController(item.object) && !hasController(intended)) &&
+			GetContent(final) != GetContent(intended) {
+			j.reportViolation(NoOmission, "omission of an update", "%s, expected %q", item, GetContent(intended))
+		}
+		if j.request.Prune && final != nil && slices.Contains(j.newer, item) && j.mustPrune(item) {
+			j.reportViolation(NoOmission, "omission of a prune", "%s", item)
+		}
+	}
+}
+
+// mustPrune is false for an object with a controller, a Job's Pod, and what only the API server can delete or its owner.
+func (j *judgment) mustPrune(item *incarnation) bool {
+	return !hasController(item.object) && (item.Kind != Pod || getJobLineage(item) == "") &&
+		!slices.ContainsFunc(j.live, func(other *incarnation) bool {
+			return needsAPIServerDeletion(other) && slices.Contains(j.listAncestors(other), item)
+		})
+}
+
+// applyWrites makes the writes atomically, with one commit time.
+func (j *judgment) applyWrites() {
+	j.actor, j.now = ActorRewind, j.now.Add(writeDuration)
+	for _, write := range j.writes {
+		if write.object == nil {
+			item := j.findLive(write.Ref)
+			j.recordDeletion(item, deletion{causes: []*cause{j.cause}})
+			j.removeObject(item)
+		} else {
+			j.putObject(write.Ref, write.object, write.value)
+		}
+		j.history[len(j.history)-1].RestoredFrom = cmp.Or(j.plan.SourceRevision, j.cause.baseRevision)
+	}
+}
+
+// listRecreated returns the incarnations that the plan has created.
+func (j *judgment) listRecreated() []*incarnation {
+	return filterSlice(j.incarnations, func(item *incarnation) bool {
+		return item.creator == ActorRewind && item.getCreateRevision() > j.cause.baseRevision
+	})
+}
+
+// checkReferences checks rules 4 and 5.
+func (j *judgment) checkReferences() {
+	for _, item := range j.live {
+		if slices.Contains(j.listOwners(item.object), nil) {
+			j.reportViolation(IntendedValues, "reference to an unknown UID", "%s", item)
+			return
+		}
+	}
+	for _, item := range j.listRecreated() {
+		expectations, owners := j.listExpectations(item.lineage), j.listOwners(item.object)
+		holdsForAll := func(holds func(*expectation) bool) bool {
+			return len(filterSlice(expectations, holds)) == len(expectations)
+		}
+		if !j.hasIntactContainers(item.Ref) {
+			j.reportViolation(Survival, "creation without a Namespace or CRD", "%s", item)
+		}
+		for _, oldOwner := range j.listOwners(expectations[0].intended) {
+			owner := getLast(j.byLineage[oldOwner.lineage])
+			if j.isStable(owner) && !slices.Contains(owners, owner) &&
+				holdsForAll(func(e *expectation) bool {
+					return e.isAlways(func(object Object) bool { return hasOwner(object, owner.lineage) })
+				}) {
+				j.reportViolation(IntendedValues, "lost owner reference", "%s lacks %s", item, owner)
+			}
+		}
+		if len(owners) == 0 && holdsForAll(func(e *expectation) bool {
+			return e.needsOwner && len(filterKind(e.item.deletion.owners, Job, Pod)) == 0
+		}) && !j.hasFutureOwner(expectations[0].item.deletion.owners) {
+			j.reportViolation(NoRevival, "revival of a dependent of absent owners", "%s", item)
+		}
+		if item.key != j.request.Key && len(j.listDependents(item)) == 0 && metav1.GetControllerOf(item.object) != nil &&
+			!item.Kind.isData() && !slices.Contains([]*Kind{ReplicaSet, ControllerRevision, Job, StatefulSet}, item.Kind) &&
+			holdsForAll(func(e *expectation) bool { return e.isAlways(hasController) }) {
+			if included, _ := j.findIncluded(item.Ref); included == nil {
+				j.reportViolation(NoRevival, "revival of an object that its controller rebuilds", "%s", item)
+			}
+		}
+	}
+}
+
+// isAlways reports whether holds is true of every version that a plan could take for e, and of the last one.
+func (e *expectation) isAlways(holds func(Object) bool) bool {
+	objects := append([]Object{e.intended, e.item.getIntactObject(math.MaxInt64)}, listBaseObjects(e.item)...)
+	objects = append(objects, e.alternatives...)
+	return len(filterSlice(objects, holds)) == len(objects)
+}
+
+func hasOwner(object Object, owner lineage) bool {
+	return slices.ContainsFunc(object.GetOwnerReferences(), func(reference metav1.OwnerReference) bool {
+		return getLineage(reference.UID) == owner
+	})
+}
+
+func (j *judgment) checkRepetition() {
+	if len(j.writes) == 0 {
+		return
+	}
+	if plan, err := j.planner(j.history, j.request, j.now); err != nil {
+		j.reportViolation(Idempotence, "planner error", "%v", err)
+	} else if !plan.isRefused() && len(plan.Writes) > 0 {
+		j.reportViolation(Idempotence, "repetition writes again", "%s", plan.Writes[0].Key)
+	}
+}
+
+// checkListing checks rule 7 for data whose name stays unused.
+func (j *judgment) checkListing() {
+	for _, item := range j.listRecreated() {
+		incarnations := j.byLineage[item.lineage]
+		for _, child := range incarnations[len(incarnations)-2].deletedChildren {
+			if child.Kind.isData() && child == getLast(j.byRef[child.Ref]) && !child.existsAt(j.cause.baseRevision) &&
+				child.deletion.revision > j.request.Revision && !j.isDeclined(child) && !slices.Contains(j.plan.OmittedKeys, child.key) {
+				j.reportViolation(NoOmission, "deleted child is not listed", "%s of %s", child, item)
+			}
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package model
+
+import (
+	"math/rand/v2"
+	"slices"
+)
+
+// maxAnswerRounds bounds how often a request is repeated with answers, since an answer can raise further choices.
+const maxAnswerRounds = 6
+
+// Outcome classifies a rewind command.
+type Outcome string
+
+// The outcomes. Only OutcomeWrong violates a property.
+const (
+	OutcomeRight Outcome = "right"
+	// OutcomeEmpty is a right plan without writes.
+	OutcomeEmpty Outcome = "empty"
+	// OutcomeAnswered is a right plan after its choices were answered with the true intent.
+	OutcomeAnswered Outcome = "answered"
+	// OutcomeChoice has choices whose true answers cannot be given together.
+	OutcomeChoice   Outcome = "choice"
+	OutcomeConflict Outcome = "conflict"
+	OutcomeWrong    Outcome = "wrong"
+)
+
+// Run is the execution of a history.
+type Run struct {
+	Commands      []Command
+	OutcomeCounts map[Outcome]int
+	// Violation is that of the last command, or nil.
+	Violation *Violation
+
+	scenario Scenario
+	planner  Planner
+	cluster  *Cluster
+	// baseRevisions has the revision before each command, and requests the last request of each rewind, by command ID.
+	baseRevisions map[int]int64
+	requests      map[int]Request
+	// rewinds are the commands whose plans had writes.
+	rewinds []appliedRewind
+	// lastPlan was made from the first lastHistoryLength versions.
+	lastPlan          Plan
+	lastHistoryLength int
+	isIdle            bool
+	// repeatedWork has the Jobs, CronJobs and Pods that a restore with --repeat-work has recreated.
+	repeatedWork map[lineage]bool
+}
+
+type appliedRewind struct {
+	commandID                 int
+	firstWritten, lastWritten int64
+}
+
+// NewRun returns a Run without commands, on an empty cluster.
+func NewRun(scenario Scenario, planner Planner) *Run {
+	cluster := NewCluster()
+	cluster.hasEagerOperator, cluster.hasGracefulExits = scenario != Ordinary, scenario != Ordinary
+	return &Run{
+		OutcomeCounts: map[Outcome]int{}, scenario: scenario, planner: planner, cluster: cluster,
+		baseRevisions: map[int]int64{}, requests: map[int]Request{}, isIdle: true, repeatedWork: map[lineage]bool{},
+	}
+}
+
+// Execute appends command to the history, unless that has a Violation.
+func (r *Run) Execute(command Command) {
+	if r.Violation != nil {
+		return
+	}
+	c := r.cluster
+	c.random, r.Commands, r.baseRevisions[command.ID] = rand.New(rand.NewPCG(command.Seed, 0)), append(r.Commands, command), c.getRevision()
+	if request, isRewind := r.buildRequest(command); isRewind {
+		r.OutcomeCounts[r.executeRewind(command.ID, request)]++
+	} else {
+		c.executeRequest(command)
+	}
+	if r.Violation == nil {
+		c.now = c.now.Add(command.Delay)
+		r.isIdle = c.runControllers(command.MaxWriteCount)
+	}
+}
+
+func (r *Run) buildRequest(command Command) (request Request, isRewind bool) {
+	if command.Verb == VerbUndo {
+		index := slices.IndexFunc(r.rewinds, func(rewind appliedRewind) bool { return rewind.commandID == command.SourceID })
+		if index < 0 {
+			return Request{}, false
+		}
+		first, last := r.rewinds[index].firstWritten, r.rewinds[index].lastWritten
+		return Request{Revision: first - 1, Prune: true, FirstWritten: first, LastWritten: last}, true
+	}
+	if command.Verb != VerbUndelete && command.Verb != VerbRestore {
+		return Request{}, false
+	}
+	request = Request{IsUndelete: command.Verb == VerbUndelete, Prune: command.Prune}
+	if command.SourceID > 0 {
+		source := slices.IndexFunc(r.Commands, func(source Command) bool { return source.ID >= command.SourceID })
+		request.Revision = r.baseRevisions[r.Commands[source].ID]
+	}
+	switch {
+	case command.IsNamespaceFlag:
+		request.Namespace = command.Target.Name
+	case command.Target.Name == "":
+		request.Prefix = command.Target.GetKey()
+	default:
+		request.Key = command.Target.GetKey()
+	}
+	return request, true
+}
+
+func (r *Run) executeRewind(commandID int, request Request) Outcome {
+	c := r.cluster
+	recordedRequest, isReplay := r.requests[commandID]
+	if isReplay {
+		request = recordedRequest
+	}
+	plan, err := r.planner(c.history, request, c.now)
+	roundCount := 0
+	for ; err == nil && !isReplay && r.scenario != Ordinary && roundCount < maxAnswerRounds; roundCount++ {
+		if len(plan.Choices) == 0 || len(plan.Conflicts) > 0 || !r.answerChoices(&request, plan.Choices) {
+			break
+		}
+		plan, err = r.planner(c.history, request, c.now)
+	}
+	r.requests[commandID], r.lastPlan, r.lastHistoryLength = request, plan, len(c.history)
+	firstWritten := c.getRevision() + 1
+	if err != nil {
+		r.reportViolation(NoNeedlessRefusal, "planner error", "%v", err)
+	} else if r.Violation == nil {
+		r.judgePlan(request, plan)
+	}
+	switch {
+	case r.Violation != nil:
+		return OutcomeWrong
+	case len(plan.Conflicts) > 0:
+		return OutcomeConflict
+	case len(plan.Choices) > 0:
+		return OutcomeChoice
+	case len(plan.Writes) > 0:
+		r.rewinds = append(r.rewinds, appliedRewind{commandID, firstWritten, firstWritten + int64(len(plan.Writes)) - 1})
+	case roundCount == 0:
+		return OutcomeEmpty
+	}
+	if roundCount > 0 {
+		return OutcomeAnswered
+	}
+	return OutcomeRight
+}

@@ -1,0 +1,64 @@
+package model
+
+import (
+	"slices"
+
+	appsv1 "k8s.io/api/apps/v1"
+	corev1 "k8s.io/api/core/v1"
+)
+
+// checkSurvival runs the controllers after the plan's writes.
+func (j *judgment) checkSurvival() {
+	if len(j.writes) == 0 {
+		return
+	}
+	items, recreated := filterSlice(j.live, (*incarnation).isIntact), j.listRecreated()
+	boundClaims := filterSlice(filterKind(items, Claim), func(claim *incarnation) bool {
+		return j.findVolume(claim.object).isIntact() &&
+			(slices.Contains(recreated, claim) || claim.object.(*corev1.PersistentVolumeClaim).Status.Phase == corev1.ClaimBound)
+	})
+	j.runControllers(unlimitedWrites)
+	for _, item := range items {
+		if item.isIntact() || j.isRoutineDeletion(item) {
+			continue
+		}
+		isUpdated := j.updates[item] != nil && GetContent(item.getIntactObject(j.cause.baseRevision)) !=
+			GetContent(item.getIntactObject(j.cause.baseRevision+int64(len(j.writes))))
+		if isUpdated || slices.Contains(recreated, item) {
+			j.reportViolation(Survival, "the "+string(item.deletion.actor)+" deletes a restored object", "%s", item)
+		} else if slices.Contains(item.deletion.causes, j.cause) && !j.isNewer(item) && (item.Kind.isData() || !hasController(item.object)) {
+			j.reportViolation(Survival, "a prune cascades to an older object", "%s", item)
+		}
+	}
+	for _, claim := range boundClaims {
+		if phase := claim.object.(*corev1.PersistentVolumeClaim).Status.Phase; claim.isIntact() && phase != corev1.ClaimBound {
+			j.reportViolation(Survival, "a claim loses its volume", "%s is %s", claim, phase)
+		}
+	}
+	for _, deployment := range filterKind(recreated, Deployment) {
+		j.checkPausedRollout(deployment)
+	}
+}
+
+// isRoutineDeletion reports whether a controller has deleted item, or its owner, as a surplus Pod or a finished Job.
+func (j *judgment) isRoutineDeletion(item *incarnation) bool {
+	if item.deletion.isDirect() {
+		return item.deletion.actor == ActorController && (item.Kind == Pod || item.Kind == Job)
+	}
+	return false
+}
+
+// checkPausedRollout requires that a paused Deployment has the ReplicaSets again that its controller does not create.
+func (j *judgment) checkPausedRollout(item *incarnation) {
+	e := j.listExpectations(item.lineage)[0]
+	if !j.request.IsUndelete || !item.isIntact() || !item.object.(*appsv1.Deployment).Spec.Paused {
+		return
+	}
+	for _, child := range filterKind(e.item.deletedChildren, ReplicaSet) {
+		if j.findLive(child.Ref) == nil && slices.ContainsFunc(j.listExpectations(child.lineage), func(e *expectation) bool {
+			return e.isRequired && *e.intended.(*appsv1.ReplicaSet).Spec.Replicas > 0
+		}) {
+			j.reportViolation(NoOmission, "omission of a paused Deployment's ReplicaSet", "%s", child)
+		}
+	}
+}
