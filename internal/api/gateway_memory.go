@@ -34,6 +34,9 @@ type gatewayCall struct {
 	// writeLargeResponse, if set, replaces the next Write, which has the JSON of an empty response of a stream.
 	writeLargeResponse func()
 	hasWrittenHeader   bool
+	// chunkMemory is set while a response of a watch must be written as one HTTP/1 chunk.
+	chunkMemory *delivery
+	isHTTP1     bool
 
 	mutex    sync.Mutex // Guards the fields below.
 	memory   *delivery
@@ -50,10 +53,11 @@ func getGatewayCall(ctx context.Context) *gatewayCall {
 // maxRequestBytes limits the JSON of each request in a body.
 func (s *service) trackGatewayCalls(next http.Handler, maxRequestBytes int) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		call := &gatewayCall{ResponseWriter: writer, ctx: request.Context()}
+		call := &gatewayCall{ResponseWriter: writer, ctx: request.Context(), isHTTP1: request.ProtoMajor == 1}
 		call.body = gatewayBody{ReadCloser: request.Body, call: call, service: s, maxRequestBytes: maxRequestBytes}
 		call.body.hasUnreadBytes.Store(request.ContentLength != 0)
 		defer call.releaseMemory()
+		defer call.releaseChunk()
 		defer call.body.releaseMemory()
 		request = request.WithContext(context.WithValue(call.ctx, gatewayCallContextKey{}, call))
 		request.Body = &call.body
@@ -72,7 +76,10 @@ func (l *readLimiter) linkGatewayCall(
 	}
 	l.gatewayCalls.Store(id, call)
 	defer l.gatewayCalls.Delete(id)
-	return invoke(metadata.AppendToOutgoingContext(addGatewayClient(ctx), gatewayCallKey, id), method, request, response, connection, options...)
+	ctx = metadata.AppendToOutgoingContext(addGatewayClient(ctx), gatewayCallKey, id)
+	return holdRefusal(ctx, call.body.service.RequestTimeout, func() error {
+		return invoke(ctx, method, request, response, connection, options...)
+	})
 }
 
 // findGatewayCall returns nil unless ctx belongs to a unary call of this server's gateway.
@@ -133,7 +140,11 @@ func (c *gatewayCall) Write(data []byte) (totalBytes int, err error) {
 	}
 	c.isWriting.Store(true)
 	defer c.isWriting.Store(false)
-	for part := range slices.Chunk(data, progressStepBytes) {
+	maxPartBytes := progressStepBytes
+	if c.chunkMemory != nil {
+		maxPartBytes = max(maxPartBytes, len(data))
+	}
+	for part := range slices.Chunk(data, maxPartBytes) {
 		partBytes, err := c.ResponseWriter.Write(part)
 		totalBytes += partBytes
 		if err != nil {
@@ -165,5 +176,24 @@ func (c *gatewayCall) DisconnectClient() {
 		// These fail only if the connection is closed.
 		controller := http.NewResponseController(c.ResponseWriter)
 		_, _ = controller.SetWriteDeadline(time.Now()), controller.SetReadDeadline(time.Now())
+	}
+}
+
+// tryReserveChunk reports whether a watch response of sizeBytes can be written as one chunk, which clients such as
+// etcd3gw decode by itself. The limit covers an event with two values of the largest size.
+func (c *gatewayCall) tryReserveChunk(sizeBytes int) bool {
+	var memory allocation
+	s := c.body.service
+	if c.isHTTP1 && sizeBytes <= 2*(s.MaxRequestBytes+receiveMarginBytes) &&
+		memory.tryGrow(s.reads.pools[largeClass], gatewayCopyCount*sizeBytes) {
+		c.chunkMemory = s.stalls.startDelivery(c, &memory)
+	}
+	return c.chunkMemory != nil
+}
+
+func (c *gatewayCall) releaseChunk() {
+	if c.chunkMemory != nil {
+		c.chunkMemory.Free()
+		c.chunkMemory = nil
 	}
 }

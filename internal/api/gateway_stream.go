@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -23,6 +24,7 @@ type gatewayStream struct {
 	ctx      context.Context
 	call     *gatewayCall
 	requests *io.PipeWriter
+	method   string
 	// The fields below are valid once headerReceived is closed.
 	headerReceived chan struct{}
 	response       *http.Response
@@ -35,6 +37,7 @@ func newGatewayStreamer(transport http.RoundTripper) grpc.StreamClientIntercepto
 	return func(ctx context.Context, _ *grpc.StreamDesc, _ *grpc.ClientConn, method string, _ grpc.Streamer, _ ...grpc.CallOption) (grpc.ClientStream, error) {
 		request, requests := grpcserver.NewRawCall(addGatewayClient(ctx), "gateway", method)
 		stream := &gatewayStream{ctx: ctx, call: getGatewayCall(ctx), requests: requests, headerReceived: make(chan struct{})}
+		stream.method = method
 		go func() {
 			response, err := transport.RoundTrip(request)
 			stream.response, stream.failure = response, err
@@ -78,6 +81,7 @@ func (s *gatewayStream) CloseSend() error {
 
 // RecvMsg implements grpc.ClientStream. It leaves response empty if the gatewayCall must write it in parts.
 func (s *gatewayStream) RecvMsg(response any) error {
+	s.call.releaseChunk()
 	<-s.headerReceived
 	if s.failure != nil {
 		return s.convertError(s.failure)
@@ -85,9 +89,14 @@ func (s *gatewayStream) RecvMsg(response any) error {
 	sizeBytes, err := grpcserver.ReadRawPrefix(s.response.Body)
 	switch {
 	case errors.Is(err, io.EOF):
-		return cmp.Or(grpcserver.DecodeRawStatus(s.response), io.EOF)
+		err = cmp.Or(grpcserver.DecodeRawStatus(s.response), io.EOF)
+		if s.method == pb.Lease_LeaseKeepAlive_FullMethodName {
+			// The requests are consumed, so the refusal is only delayed.
+			return holdRefusal(s.ctx, s.call.body.service.RequestTimeout, func() error { return err })
+		}
+		return err
 	case err != nil:
-	case sizeBytes <= maxJSONPartBytes:
+	case sizeBytes <= maxJSONPartBytes, s.method == pb.Watch_Watch_FullMethodName && s.call.tryReserveChunk(sizeBytes):
 		err = readMessage(s.response.Body, sizeBytes, response.(proto.Message))
 	default:
 		s.call.writeLargeResponse = func() {

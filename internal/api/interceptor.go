@@ -118,6 +118,9 @@ func (i *interceptor) interceptStream(
 		err = i.convertError(info.FullMethod, err)
 	}
 	i.metrics.recordCall(info.FullMethod, err, 0)
+	if err != nil && info.FullMethod == pb.KV_RangeStream_FullMethodName {
+		return convertRangeStreamError(stream.Context(), err)
+	}
 	return err
 }
 

@@ -272,6 +272,9 @@ func (c *renewalCall) checkLateRenewals() error {
 // shouldRedirectClient reports whether the pending renewals need another endpoint. A proxy whose Renewers have already
 // tried the members needs no timeout. Its client may select this endpoint again, and has time for few attempts.
 func (c *renewalCall) shouldRedirectClient() bool {
+	if !requiresLeader(c.ctx) && len(metadata.ValueFromIncomingContext(c.ctx, grpcserver.GatewayClientKey)) > 0 {
+		return false // As in etcd, a JSON client's renewal waits for a leader.
+	}
 	oldest := c.pending[0]
 	isLate := time.Since(oldest.startTime) >= leaderlessRenewalTimeout
 	if c.Proxy == nil {
