@@ -1,15 +1,30 @@
-# Prometheus alert rules. They expect one scrape job per cluster, with "revstore" in its name, that lists only voters.
+# Prometheus alert rules. They expect one scrape job per cluster, with any name, that lists only voters.
 groups:
   - name: revstore
     rules:
+      # A job is recognized by a metric that only members export: for a day, and then while all its targets are down.
+      - record: job:revstore:present
+        expr: >-
+          group by (job) (last_over_time(revstore_log_trusted[1d]))
+          or job:revstore:present and on (job) max by (job) (up) == 0
+      - alert: RevstoreTargetsMissing
+        expr: job:revstore:present unless on (job) up or absent(job:revstore:present)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Prometheus finds no member. Service discovery can depend on the API server, which fails with them."
       - alert: RevstoreQuorumLost
-        expr: sum by (job) (up{job=~".*revstore.*"}) <= count by (job) (up{job=~".*revstore.*"}) / 2
+        expr: >-
+          sum by (job) (up) <= count by (job) (up) / 2
+          and on (job) job:revstore:present
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.job }} has no majority of running members, so writes and default reads fail."
       - alert: RevstoreNoLeader
-        expr: etcd_server_has_leader{job=~".*revstore.*"} == 0
+        expr: >-
+          etcd_server_has_leader == 0
+          and on (job) job:revstore:present
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -20,7 +35,9 @@ groups:
         annotations:
           summary: "{{ $labels.job }} has an alarm. With NOSPACE it refuses puts until space is freed."
       - alert: RevstoreMemberDown
-        expr: up{job=~".*revstore.*"} == 0
+        expr: >-
+          up == 0
+          and on (job) job:revstore:present
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -44,25 +61,33 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} needs attention. 'revctl status' names the problem."
       - alert: RevstorePeerUnreachable
-        expr: etcd_network_active_peers{job=~".*revstore.*"} == 0
+        expr: >-
+          etcd_network_active_peers == 0
+          and on (job) job:revstore:present
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has no connection to member {{ $labels.Remote }}."
       - alert: RevstoreFrequentLeaderChanges
-        expr: increase(etcd_server_leader_changes_seen_total{job=~".*revstore.*"}[15m]) > 5
+        expr: >-
+          increase(etcd_server_leader_changes_seen_total[15m]) > 5
+          and on (job) job:revstore:present
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} saw over 5 leaders in 15 minutes. Check the network, the disks and --election-timeout."
       - alert: RevstoreProposalsFailing
-        expr: rate(etcd_server_proposals_failed_total{job=~".*revstore.*"}[5m]) > 1
+        expr: >-
+          rate(etcd_server_proposals_failed_total[5m]) > 1
+          and on (job) job:revstore:present
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses writes or lets them time out. It is overloaded or cut off."
       - alert: RevstoreSlowDisk
-        expr: histogram_quantile(0.99, rate(etcd_disk_wal_fsync_duration_seconds_bucket{job=~".*revstore.*"}[5m])) > 0.05
+        expr: >-
+          histogram_quantile(0.99, rate(etcd_disk_wal_fsync_duration_seconds_bucket[5m])) > 0.05
+          and on (job) job:revstore:present
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -74,7 +99,9 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} has under 1 GiB free beyond its reserve, or will be full within an hour."
       - alert: RevstoreQuotaNearlyReached
-        expr: etcd_mvcc_db_total_size_in_bytes{job=~".*revstore.*"} / (etcd_server_quota_backend_bytes > 0) > 0.85
+        expr: >-
+          etcd_mvcc_db_total_size_in_bytes / (etcd_server_quota_backend_bytes > 0) > 0.85
+          and on (job) job:revstore:present
         for: 5m
         labels: {severity: warning}
         annotations:
