@@ -1,4 +1,4 @@
-# Replaces /etc/kubernetes/manifests/etcd.yaml on a kubeadm control plane node. Set the image, the name (cp1) and the
+# Replaces /etc/kubernetes/manifests/etcd.yaml on a kubeadm control plane node. Set the registry, the name (cp1) and the
 # addresses (10.0.0.x). kubeadm finds the members by this pod's name, labels and annotation, so keep those.
 apiVersion: v1
 kind: Pod
@@ -17,7 +17,8 @@ spec:
     seccompProfile: {type: RuntimeDefault}
   containers:
     - name: etcd
-      image: revstore:latest
+      # Keep the tag a version above those of etcd and of kubeadm.yaml: "kubeadm upgrade" then leaves this file alone.
+      image: registry.example/revstore/etcd:100.0.0
       imagePullPolicy: IfNotPresent
       command:
         - etcd
