@@ -124,15 +124,15 @@ func skipEntry(string, string, io.Reader) error { return nil }
 
 // Extract durably creates the storage files of the backup at path in directory. After an error, the caller must remove
 // them: the checksum is verified last.
-func Extract(path, directory string) (Description, error) {
-	if err := (vfs.OS{}).MakeDirectory(directory); err != nil {
+func Extract(fileSystem vfs.FS, path, directory string) (Description, error) {
+	if err := fileSystem.MakeDirectory(directory); err != nil {
 		return Description{}, err
 	}
 	description, err := readBackup(path, func(prefix, name string, content io.Reader) error {
 		if prefix != storagePrefix {
 			return nil
 		}
-		file, err := vfs.OS{}.Create(filepath.Join(directory, name))
+		file, err := fileSystem.Create(filepath.Join(directory, name))
 		if err != nil {
 			return err
 		}
@@ -142,7 +142,7 @@ func Extract(path, directory string) (Description, error) {
 	if err != nil {
 		return Description{}, err
 	}
-	return description, vfs.OS{}.SyncDirectory(directory)
+	return description, fileSystem.SyncDirectory(directory)
 }
 
 // NewLogReader returns a reader of the log in the backup at path. It fails, after the last chunk, unless the file still

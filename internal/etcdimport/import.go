@@ -28,6 +28,8 @@ const (
 type Options struct {
 	// AllowMissingChecksum accepts a database that was copied from etcd's data directory.
 	AllowMissingChecksum bool
+	// DiscardAuth accepts a database of an etcd that checked users and roles, which are not imported.
+	DiscardAuth bool
 	// ReportProgress, if not nil, is called repeatedly while keys are written.
 	ReportProgress func(importedCount, keyCount int)
 }
@@ -41,8 +43,6 @@ type Result struct {
 	// DetachedKeyCount is the number of keys whose lease is not in the file. etcd never expires such a key, and it is
 	// imported without a lease.
 	DetachedKeyCount int
-	// IsAuthEnabled reports that etcd checked users and roles, which are not imported.
-	IsAuthEnabled bool
 	// Checksum is the SHA-256 of the database.
 	Checksum []byte
 }
@@ -90,8 +90,9 @@ func (i *importer) readBuckets(ctx context.Context, transaction *bbolt.Tx, use f
 	if keys == nil || meta == nil {
 		return ErrNotSnapshot
 	}
-	if auth := transaction.Bucket([]byte("auth")); auth != nil {
-		i.result.IsAuthEnabled = bytes.Equal(auth.Get([]byte("authEnabled")), []byte{1})
+	auth := transaction.Bucket([]byte("auth"))
+	if !i.DiscardAuth && auth != nil && bytes.Equal(auth.Get([]byte("authEnabled")), []byte{1}) {
+		return ErrAuthEnabled
 	}
 	// Compaction can remove the record of the newest revision, if that was a deletion.
 	lastRecordKey, _ := keys.Cursor().Last()

@@ -78,10 +78,14 @@ func TestImportKeepsLiveVersions(t *testing.T) {
 	database := buildDatabase(t)
 	checksum := sha256.Sum256(database)
 	for _, content := range [][]byte{appendChecksum(database), database} {
-		view, result, err := importContent(t, content, etcdimport.Options{AllowMissingChecksum: len(content) == len(database)})
+		options := etcdimport.Options{AllowMissingChecksum: len(content) == len(database)}
+		_, _, err := importContent(t, content, options)
+		require.ErrorIs(t, err, etcdimport.ErrAuthEnabled)
+		options.DiscardAuth = true
+		view, result, err := importContent(t, content, options)
 		require.NoError(t, err)
 		require.Equal(t, etcdimport.Result{
-			Revision: 20, KeyCount: 3, LeaseTTLs: map[kv.LeaseID]int64{9: 60}, DetachedKeyCount: 1, IsAuthEnabled: true, Checksum: checksum[:],
+			Revision: 20, KeyCount: 3, LeaseTTLs: map[kv.LeaseID]int64{9: 60}, DetachedKeyCount: 1, Checksum: checksum[:],
 		}, result)
 		var versions []kv.KeyValue
 		require.NoError(t, view.ScanKeys(storage.KeyQuery{Revision: 20, WithValues: true}, func(version *kv.KeyValue) bool {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -24,6 +23,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/etcdimport"
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
 const (
@@ -142,18 +142,17 @@ func encodeVersion(version *mvccpb.KeyValue) []byte {
 // loadSnapshot brings the store, whether empty, partly loaded or outdated, to the revision of a new snapshot. If minRevision
 // allows, it leaves the last revision to copyEvents, because clientv3 resumes a watch at the revision of its creation.
 func (s *session) loadSnapshot(ctx context.Context, minRevision int64) error {
-	file, err := os.CreateTemp(s.WorkDirectory, "revctl-migrate-*.db")
+	file, err := vfs.CreateUnnamedFile(s.WorkDirectory)
 	if err != nil {
 		return err
 	}
-	defer os.Remove(file.Name())
-	s.ReportProgress("Saving a snapshot of etcd to %s.", file.Name())
-	err = errors.Join(s.etcd.wrapError(s.receiveSnapshot(ctx, file)), file.Close())
+	defer file.Close()
+	s.ReportProgress("Saving a snapshot of etcd in %s.", s.WorkDirectory)
+	err = s.etcd.wrapError(s.receiveSnapshot(ctx, file))
 	if err != nil {
 		return err
 	}
 	return etcdimport.ReadSnapshot(ctx, file.Name(), minRevision, func(revision int64, records [][]byte, hasCompactedEvents bool) error {
-		_ = os.Remove(file.Name()) // The open file stays readable, and a killed process leaves none.
 		return s.loadRecords(ctx, revision, records, hasCompactedEvents)
 	})
 }

@@ -78,19 +78,17 @@ func (a *app) exportSnapshot(ctx context.Context, backupPath, path string) (expo
 	if err == nil || path == "" {
 		return exported, fmt.Errorf("FILE is %q, expected the name of a file that does not exist", path)
 	}
-	workDirectory, err := os.MkdirTemp(filepath.Dir(path), filepath.Base(path)+".*.part")
+	directory := filepath.Dir(path)
+	snapshot, err := vfs.CreateUnnamedFile(directory)
 	if err != nil {
 		return exported, fmt.Errorf("create %s: %w", path, errors.Unwrap(err))
 	}
-	defer os.RemoveAll(workDirectory)
-	snapshotPath := filepath.Join(workDirectory, "snapshot")
+	defer snapshot.Close()
 	convertBackup := func() (err error) {
-		exported, err = seed.ExportBackup(ctx, backupPath, filepath.Join(workDirectory, "engine"), snapshotPath)
+		exported, err = seed.ExportBackup(ctx, backupPath, directory, snapshot.Name())
 		return err
 	}
-	publishFile := func() error {
-		return errors.Join(os.Rename(snapshotPath, path), vfs.OS{}.SyncDirectory(filepath.Dir(path)))
-	}
+	publishFile := func() error { return errors.Join(snapshot.Publish(path), vfs.OS{}.SyncDirectory(directory)) }
 	if backupPath != "" {
 		err = convertBackup()
 		if err == nil {
@@ -98,13 +96,18 @@ func (a *app) exportSnapshot(ctx context.Context, backupPath, path string) (expo
 		}
 		return exported, err
 	}
-	backupPath = filepath.Join(workDirectory, "backup")
+	backupFile, err := vfs.CreateUnnamedFile(directory)
+	if err != nil {
+		return exported, err
+	}
+	defer backupFile.Close()
+	backupPath = backupFile.Name()
 	err = a.openConnection(ctx)
 	if err != nil {
 		return exported, err
 	}
 	err = a.runFenced(ctx, func(fence mvcc.Alarm) error {
-		_, err := a.saveBackup(ctx, a.client, backupPath)
+		_, err := a.streamBackup(ctx, a.client, backupFile)
 		if err == nil {
 			err = convertBackup()
 		}

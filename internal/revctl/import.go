@@ -38,6 +38,8 @@ func (a *app) newImportCommand() *cobra.Command {
 	command.Flags().Int64Var(&revision, "revision", 0, "lowest revision of the new cluster (default: derived from the clock)")
 	command.Flags().BoolVar(&options.AllowMissingChecksum, "skip-hash-check", false,
 		"accept a file without a checksum, such as member/snap/db of a stopped etcd")
+	command.Flags().BoolVar(&options.DiscardAuth, "discard-auth", false,
+		"accept an etcd with authentication, and give every client that can connect full access")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		progress := newProgressLimiter()
 		options.ReportProgress = func(importedCount, keyCount int) {
@@ -48,9 +50,6 @@ func (a *app) newImportCommand() *cobra.Command {
 		result, err := seed.ImportEtcd(command.Context(), arguments[0], dataDirectory, kv.Revision(revision), options)
 		if err != nil {
 			return explainImportError(err)
-		}
-		if result.IsAuthEnabled {
-			a.printNote("Warning: etcd's users and roles are not imported. Every client with a valid certificate has full access.")
 		}
 		if result.DetachedKeyCount != 0 {
 			a.printNote("Warning: the lease of %s is not in the file. As in etcd, they never expire.", formatCount(result.DetachedKeyCount, "key"))
@@ -68,6 +67,8 @@ func explainImportError(err error) error {
 	switch {
 	case errors.Is(err, etcdimport.ErrNotSnapshot):
 		return fmt.Errorf("%w; decompress a compressed file first, or use \"revctl snapshot restore\" for a backup of revstore", err)
+	case errors.Is(err, etcdimport.ErrAuthEnabled):
+		return fmt.Errorf("%w; admit only trusted clients with mutual TLS, and add --discard-auth", err)
 	case errors.Is(err, etcdimport.ErrMissingChecksum):
 		return fmt.Errorf("%w: it is truncated, or a copy of member/snap/db, which needs --skip-hash-check", err)
 	}

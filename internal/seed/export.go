@@ -11,12 +11,13 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
-// ExportBackup writes the keys and leases of the backup at backupPath as an etcd snapshot to the new file at
-// snapshotPath. It extracts the backup to enginePath, which the caller removes.
-func ExportBackup(ctx context.Context, backupPath, enginePath, snapshotPath string) (exported Restored, err error) {
-	_, err = ReadBackup(backupPath, enginePath, func(manifest backup.Manifest, engine storage.Engine, store *mvcc.Store) (err error) {
+// ExportBackup writes the keys and leases of the backup at backupPath as an etcd snapshot to the empty file at
+// snapshotPath. It extracts the backup to unnamed files in workDirectory.
+func ExportBackup(ctx context.Context, backupPath, workDirectory, snapshotPath string) (exported Restored, err error) {
+	exportStore := func(manifest backup.Manifest, engine storage.Engine, store *mvcc.Store) (err error) {
 		exported = Restored{BackupRevision: engine.GetRevision(), KeyCount: engine.GetStats().LiveKeyCount}
 		exported.Revision, err = newRevisionClock(manifest, store).chooseRevision(0, time.Now())
 		if err != nil {
@@ -29,6 +30,9 @@ func ExportBackup(ctx context.Context, backupPath, enginePath, snapshotPath stri
 		view := engine.AcquireView()
 		defer view.Release()
 		return etcdimport.Export(ctx, snapshotPath, view, leaseTTLs, exported.Revision)
-	})
+	}
+	var staging vfs.Staging
+	defer staging.Close()
+	_, err = readBackupInto(&staging, backupPath, workDirectory, exportStore)
 	return exported, err
 }

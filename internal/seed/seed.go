@@ -58,11 +58,17 @@ func RestoreBackup(path, dataDirectory string, revision kv.Revision, at *time.Ti
 // ReadBackup extracts the backup at path to enginePath, applies its log, and calls use. Afterwards enginePath holds a
 // checkpoint of the store.
 func ReadBackup(path, enginePath string, use func(backup.Manifest, storage.Engine, *mvcc.Store) error) (backup.Description, error) {
-	description, err := backup.Extract(path, enginePath)
+	return readBackupInto(vfs.OS{}, path, enginePath, use)
+}
+
+func readBackupInto(
+	fileSystem vfs.FS, path, enginePath string, use func(backup.Manifest, storage.Engine, *mvcc.Store) error,
+) (backup.Description, error) {
+	description, err := backup.Extract(fileSystem, path, enginePath)
 	if err != nil {
 		return description, err
 	}
-	return description, updateEngine(enginePath, func(engine storage.Engine) ([]byte, error) {
+	return description, updateEngine(fileSystem, enginePath, func(engine storage.Engine) ([]byte, error) {
 		store, err := mvcc.Open(engine, description.StoreState, nil)
 		if err != nil {
 			return nil, err
@@ -97,13 +103,18 @@ func ImportEtcd(ctx context.Context, path, dataDirectory string, revision kv.Rev
 		return result, err
 	}
 	err = seedDirectory(dataDirectory, func(enginePath string) (bootstrap.Seed, error) {
-		err := updateEngine(enginePath, func(engine storage.Engine) (_ []byte, err error) {
+		var staging vfs.Staging
+		defer staging.Close()
+		err := updateEngine(&staging, enginePath, func(engine storage.Engine) (_ []byte, err error) {
 			result.Result, err = etcdimport.Import(ctx, path, engine, options)
 			if err == nil {
 				result.StartRevision, err = chooseImportRevision(result.Revision, revision, time.Now())
 			}
 			return mvcc.BuildImportState(result.Revision, 0, result.LeaseTTLs), err
 		})
+		if err == nil {
+			err = staging.Publish(enginePath)
+		}
 		// The digest differs from that of an import without a start revision, whose founder would not advance its state.
 		digest := fmt.Sprintf("etcd snapshot %.16x with a start revision", result.Checksum)
 		return bootstrap.Seed{Digest: digest, StartRevision: int64(result.StartRevision)}, err
@@ -123,8 +134,8 @@ func seedDirectory(path string, writeEngine func(enginePath string) (bootstrap.S
 }
 
 // updateEngine persists a checkpoint with the store state that update returns, and with no consensus state.
-func updateEngine(path string, update func(storage.Engine) (storeState []byte, err error)) error {
-	engine, err := segment.Open(vfs.OS{}, path)
+func updateEngine(fileSystem vfs.FS, path string, update func(storage.Engine) (storeState []byte, err error)) error {
+	engine, err := segment.Open(fileSystem, path)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,43 @@
+package vfs
+
+import (
+	"errors"
+	"os"
+)
+
+// UnnamedFile is a file that the kernel frees when its process ends, even by a kill, unless it was published. On a
+// file system without O_TMPFILE, such as NFS, it has a temporary name until Close.
+type UnnamedFile struct {
+	// File.Name is a path by which this process can open the file again.
+	*os.File
+	hasTemporaryName bool
+}
+
+// CreateUnnamedFile returns an empty file on the file system of directory.
+func CreateUnnamedFile(directory string) (*UnnamedFile, error) {
+	file, err := openUnnamedFile(directory)
+	hasTemporaryName := errors.Is(err, errors.ErrUnsupported)
+	if hasTemporaryName {
+		file, err = os.CreateTemp(directory, "revctl-*.part")
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &UnnamedFile{file, hasTemporaryName}, nil
+}
+
+// Publish gives the file the name path, which must not exist. It syncs neither the file nor its directory.
+func (f *UnnamedFile) Publish(path string) error {
+	if f.hasTemporaryName {
+		return os.Rename(f.Name(), path)
+	}
+	return linkUnnamedFile(f.File, path)
+}
+
+// Close frees the file unless it was published.
+func (f *UnnamedFile) Close() error {
+	if f.hasTemporaryName {
+		return errors.Join(os.RemoveAll(f.Name()), f.File.Close())
+	}
+	return f.File.Close()
+}
