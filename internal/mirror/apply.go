@@ -14,6 +14,7 @@ import (
 func (c *Cache) StartSubscription(isCompacted bool) *deltapb.SubscribeRequest {
 	c.applyMutex.Lock()
 	defer c.applyMutex.Unlock()
+	c.isSubscribed = true
 	c.isContiguous = c.isContiguous && !isCompacted
 	// An engine cannot undo the beginning of a revision.
 	c.dropMirrors(func(m *mirror) bool { return !c.isContiguous || slices.Contains(c.changedMirrors, m) })
@@ -32,12 +33,17 @@ func (c *Cache) EndSubscription() {
 	c.applyMutex.Lock()
 	defer c.applyMutex.Unlock()
 	c.dropMirrors((*mirror).isRetired)
+	c.isSubscribed = false
+	if c.endTime == nil {
+		c.endTime = new(c.config.Clock.ReadMonotonic())
+	}
 }
 
 // ApplyResponse applies the next response of the subscription. After an error, the subscription must be replaced.
 func (c *Cache) ApplyResponse(response *deltapb.SubscribeResponse) error {
 	c.applyMutex.Lock()
 	defer c.applyMutex.Unlock()
+	c.endTime = nil
 	if response.State != nil {
 		c.adoptState(response.State)
 	}

@@ -65,6 +65,10 @@ type Cache struct {
 	boundaries              mvcc.Boundaries
 	// isContiguous is false until the first response of a subscription that does not start after revision.
 	isContiguous bool
+	// endTime is the monotonic time at which the last subscription with a response ended, or nil while it lasts.
+	endTime *time.Duration
+	// isSubscribed is set from StartSubscription until EndSubscription.
+	isSubscribed bool
 	// changedMirrors have unpublished events. droppedMirrors wait for Maintain to remove their files.
 	changedMirrors, droppedMirrors []*mirror
 	// tail is nil unless a load is collecting events, and has all of them.
@@ -83,7 +87,7 @@ type Cache struct {
 
 // Open returns an empty cache. Its store and hub are usable after a Synchronize.
 func Open(config Config) (*Cache, error) {
-	config.FS = unsyncedFS{config.FS}
+	config.FS = volatileFS{config.FS}
 	err := config.FS.Remove(config.Directory)
 	if err != nil {
 		return nil, err

@@ -88,7 +88,10 @@ type proxy struct {
 
 func newProxy(t *testing.T, upstream *member, config mirror.Config) *proxy {
 	p := &proxy{t: t, disk: memfs.New(0), member: upstream, interceptCall: func() error { return nil }}
-	config.Source, config.FS, config.Directory, config.Logger = p, p.disk, "/proxy", slog.New(slog.DiscardHandler)
+	if config.FS == nil {
+		config.FS = inspectableFS{p.disk}
+	}
+	config.Source, config.Directory, config.Logger = p, "/proxy", slog.New(slog.DiscardHandler)
 	config.Watch.ScheduleRead = func(_ time.Duration, read func()) { read() }
 	config.StartReadAhead = func(read func()) {
 		p.readAheadCount++

@@ -16,6 +16,8 @@ const (
 	historyInterval = 5 * time.Minute
 	// The hub keeps at most two evictionIntervals of events, so that the memory of a proxy follows their rate.
 	evictionInterval = time.Second
+	// disconnectionTimeout bounds how long the mirrors outlast a purge of which the cache cannot learn.
+	disconnectionTimeout = time.Minute
 )
 
 // revisionMark records that revision was current at a monotonic time.
@@ -29,6 +31,7 @@ type revisionMark struct {
 func (c *Cache) Maintain() (hasMore bool, err error) {
 	c.evictRecentEvents()
 	c.scans.expireScans(c.config.Clock.ReadMonotonic())
+	c.dropDisconnectedMirrors()
 	err = c.removeDroppedMirrors()
 	active := slices.DeleteFunc(slices.Clone(c.mirrors.Load().mirrors), (*mirror).isRetired)
 	usages := make(map[*mirror]usage, len(active))
@@ -58,6 +61,18 @@ func (c *Cache) retireExcessMirrors(active []*mirror, usages map[*mirror]usage) 
 	defer c.applyMutex.Unlock()
 	c.retireMirrors(func(m *mirror) bool { return slices.Contains(excess, m) })
 	return fmt.Errorf("drop the copies of %d ranges, of which the largest is %s: %w", len(excess), formatRange(excess[len(excess)-1].keys), errNoSpace)
+}
+
+func (c *Cache) dropDisconnectedMirrors() {
+	c.applyMutex.Lock()
+	defer c.applyMutex.Unlock()
+	switch {
+	case c.endTime == nil || c.config.Clock.ReadMonotonic()-*c.endTime < disconnectionTimeout:
+	case c.isSubscribed:
+		c.retireMirrors(isAnyMirror) // The server can already be sending deltas.
+	default:
+		c.dropMirrors(isAnyMirror)
+	}
 }
 
 func (c *Cache) evictRecentEvents() {

@@ -146,7 +146,7 @@ func TestPurgeErasesSecretsFromProxies(t *testing.T) {
 	connected.putValue("/test/c", processtest.NewRandomText(300<<10))
 	waitForSecrets := func(isExpected bool) {
 		for _, proxy := range proxies {
-			hasSecret := func() bool { return len(processtest.FindSecrets(t, proxy.DataDirectory, secrets)) > 0 }
+			hasSecret := func() bool { return proxy.hasSecretOnDisk(t, secrets) }
 			require.Eventually(t, func() bool { return hasSecret() == isExpected }, clustertest.Timeout, 10*time.Millisecond, proxy.Name)
 		}
 	}
@@ -156,6 +156,7 @@ func TestPurgeErasesSecretsFromProxies(t *testing.T) {
 	waitForSecrets(true)
 	link.Partition()
 	require.NoError(t, killed.Kill())
+	require.Empty(t, processtest.FindSecrets(t, killed.DataDirectory, secrets))
 	revision := connected.putValue("/test/a", "public").Revision
 	_, err := historypb.NewHistoryClient(connected.connection).Purge(cluster.Context, &historypb.PurgeRequest{Revision: revision})
 	require.NoError(t, err)

@@ -53,7 +53,7 @@ func TestPurgeErasesCopyOfProxyThatStaysBehind(t *testing.T) {
 	proxy.putValue("/test/b", processtest.NewRandomText(300<<10))
 	proxy.putValue("/test/c", processtest.NewRandomText(300<<10))
 	stream := proxy.holdTestKeys()
-	hasSecret := func() bool { return len(processtest.FindSecrets(t, proxy.DataDirectory, secrets)) > 0 }
+	hasSecret := func() bool { return proxy.hasSecretOnDisk(t, secrets) }
 	require.Eventually(t, hasSecret, clustertest.Timeout, 10*time.Millisecond)
 
 	revision := proxy.putValue("/test/a", "public").Revision

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -220,4 +221,10 @@ func decodeManifest(encoded []byte) (*manifest, error) {
 		m.Metadata = decoder.ReadBytes(uint64(decoder.GetRemainingBytes()))
 	}
 	return m, nil
+}
+
+// IsManifest reports whether path names the only file that a new engine opens after writing it. It holds no value.
+func IsManifest(path string) bool {
+	name := filepath.Base(path)
+	return name == manifestName || name == temporaryManifestName
 }
