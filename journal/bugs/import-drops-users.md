@@ -1,0 +1,5 @@
+# An import dropped etcd's users with a warning
+
+Restricted clients got full access. An import now needs `--discard-auth`.
+
+**Tests.** `TestImportKeepsLiveVersions`.

@@ -1,0 +1,9 @@
+# Killed commands and proxies left values on disk
+
+**Cause.** Their temporary files had names.
+
+**Fix.** Migration, import and export use `O_TMPFILE`. That takes a descriptor per file, so a proxy unlinks its files and keeps only mappings. It drops them after a minute without a connection.
+
+**Wrong guesses.** The engine does reopen its manifest. Dropping a copy while a subscription starts breaks its deltas, which the model test found.
+
+**Tests.** `TestKilledLoadLeavesNoFile`, `TestPurgeErasesSecretsFromProxies`, `TestDisconnectedCacheDropsItsCopies`.
