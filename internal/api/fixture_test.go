@@ -171,7 +171,7 @@ func startTestServer(t *testing.T, config api.Config) *testServer {
 	return startTestServerOn(t, config, memory.New())
 }
 
-func startTestServerOn(t *testing.T, config api.Config, engine storage.Engine) *testServer {
+func newLocalBackend(t testing.TB, engine storage.Engine) *localBackend {
 	backend := &localBackend{
 		hub:    watch.NewHub(watch.Config{}),
 		status: status.Status{ClusterID: 7, MemberID: 1, LeaderID: 1, Term: 3, IsServing: true},
@@ -180,6 +180,11 @@ func startTestServerOn(t *testing.T, config api.Config, engine storage.Engine) *
 	backend.store, err = mvcc.Open(engine, nil, backend.hub)
 	require.NoError(t, err)
 	backend.hub.SetSource(backend.store)
+	return backend
+}
+
+func startTestServerOn(t *testing.T, config api.Config, engine storage.Engine) *testServer {
+	backend := newLocalBackend(t, engine)
 	config.Backend, config.Member = backend, backend
 	if proxy, isProxy := config.Proxy.(*laggingProxy); isProxy {
 		proxy.backend = backend
