@@ -20,7 +20,6 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/api/migrationpb"
-	"github.com/voskar-cloud/revstore/api/versionpb"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 )
 
@@ -32,19 +31,6 @@ const (
 	maxAuditedRequestBytes = 4 << 10
 )
 
-func isAuditedMethod(method string) bool {
-	switch method {
-	case historypb.History_Restore_FullMethodName, historypb.History_RestoreStream_FullMethodName,
-		versionpb.ClusterVersion_Finalize_FullMethodName,
-		historypb.History_Purge_FullMethodName, historypb.History_Attest_FullMethodName, pb.Maintenance_Snapshot_FullMethodName,
-		pb.Maintenance_Alarm_FullMethodName, pb.Cluster_MemberAdd_FullMethodName, pb.Cluster_MemberPromote_FullMethodName,
-		pb.Cluster_MemberRemove_FullMethodName, pb.Cluster_MemberUpdate_FullMethodName, migrationpb.Migration_ApplyStep_FullMethodName:
-		return true
-	default:
-		return false
-	}
-}
-
 // isExemptFromAudit selects a dry run of a restore and a listing of alarms.
 func isExemptFromAudit(request any) bool {
 	restore, _ := request.(*historypb.RestoreRequest)
@@ -54,7 +40,7 @@ func isExemptFromAudit(request any) bool {
 
 // auditUnary is interceptUnary with an audit line for each administrative call.
 func (i *interceptor) auditUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	if !isAuditedMethod(info.FullMethod) || isExemptFromAudit(request) {
+	if !methodPolicies[info.FullMethod].isAudited || isExemptFromAudit(request) {
 		return i.interceptUnary(ctx, request, info, handler)
 	}
 	call := newAuditedCall(ctx)
@@ -66,7 +52,7 @@ func (i *interceptor) auditUnary(ctx context.Context, request any, info *grpc.Un
 
 // auditStream is auditUnary for a stream.
 func (i *interceptor) auditStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if !isAuditedMethod(info.FullMethod) {
+	if !methodPolicies[info.FullMethod].isAudited {
 		return i.interceptStream(server, stream, info, handler)
 	}
 	call := newAuditedCall(stream.Context())

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
 	grpcstatus "google.golang.org/grpc/status"
@@ -70,7 +69,8 @@ func countTxnSlots(budget membudget.Budget) int {
 // txnCall is the state of one call of ExecuteTxns. As with an inlineWriter, the usual transaction needs no goroutine.
 type txnCall struct {
 	*deltaServer
-	ctx context.Context
+	ctx    context.Context
+	stream *grpcserver.Stream
 	// applied has room for all running transactions.
 	applied chan *streamedTxn
 	// results carries an encoded ExecuteTxnsResponse from each transaction that has a goroutine.
@@ -96,6 +96,7 @@ type streamedTxn struct {
 func (s *deltaServer) ExecuteTxns(stream deltapb.Delta_ExecuteTxnsServer) error {
 	ctx := stream.Context()
 	call := &txnCall{deltaServer: s, ctx: ctx, applied: make(chan *streamedTxn, min(maxRunningTxnCount, countTxnSlots(s.Memory))), results: make(chan mem.BufferSlice)}
+	call.stream = grpcserver.GetStream(ctx)
 	call.starterSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
 	call.cancelable.byID = map[uint64]*streamedTxn{}
 	chunks := make(chan []*streamedTxn)
@@ -259,9 +260,10 @@ func (c *txnCall) checkTxn(command []byte) (checked mvcc.CheckedTxn, err error) 
 	case err != nil:
 	case !isSingleKeyWrite(checked.Request):
 		err = errNotSingleKeyWrite
-	case c.keys.exceedsTxnLimits(checked.Request):
-		err = rpctypes.ErrGRPCTooManyOps
 	default:
+		err = c.keys.admitWrite(c.stream, checked.Request)
+	}
+	if err == nil {
 		err = c.Backend.GetStore().CertifyTxn(&checked)
 	}
 	return checked, err

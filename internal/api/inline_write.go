@@ -42,9 +42,12 @@ func (s *service) canProposeAtOnce() bool {
 func (w *inlineWriter) tryPropose(stream *grpcserver.Stream, method string, request *pb.TxnRequest, requestBytes int) bool {
 	isReadOnly, _ := classifyTxn(request)
 	needsLeader := stream.HasMetadata(rpctypes.MetadataRequireLeaderKey)
-	if isReadOnly || needsLeader || requestBytes >= w.MaxRequestBytes || w.keys.exceedsTxnLimits(request) ||
+	if isReadOnly || needsLeader || requestBytes >= w.MaxRequestBytes ||
 		estimateCost(request) > maxOrdinaryCost || len(listPastRanges(request)) > 0 {
 		return false
+	}
+	if w.keys.admitWrite(stream, request) != nil {
+		return false // The ordinary handler reports the error.
 	}
 	write := &inlineWrite{writer: w, stream: stream, method: method, startTime: time.Now()}
 	command, err := w.Backend.GetStore().EncodeWriteTxn(request)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/voskar-cloud/revstore/internal/admission"
 )
@@ -42,7 +41,7 @@ func newIntakeLimiter(config Config) *intakeLimiter {
 // admitHeaders reports whether a new call of method is admitted.
 func (l *intakeLimiter) admitHeaders(method string, client *admission.Client) bool {
 	l.yieldIfDue()
-	if !l.controller.AdmitHeaders(isWriteMethod(method) && !l.controller.IsExemptFromEarlyRefusal(client)) {
+	if !l.controller.AdmitHeaders(methodPolicies[method].isWrite && !l.controller.IsExemptFromEarlyRefusal(client)) {
 		l.work.Add(1)
 		return false
 	}
@@ -69,15 +68,5 @@ func (l *intakeLimiter) yieldIfDue() {
 	if isDue && l.wasReaderDelayed {
 		l.wasReaderDelayed = false
 		l.controller.SetUnreadCount(l.estimateUnreadCalls())
-	}
-}
-
-// isWriteMethod reports whether method is a KV call that can write.
-func isWriteMethod(method string) bool {
-	switch method {
-	case pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName, pb.KV_Compact_FullMethodName:
-		return true
-	default:
-		return false
 	}
 }

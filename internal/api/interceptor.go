@@ -11,13 +11,11 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/api/historypb"
-	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/admission"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
@@ -33,7 +31,8 @@ const (
 
 var errNotServing = grpcstatus.Error(codes.Unavailable, "revstore: member is catching up with the cluster")
 
-// interceptor does what every call needs: admission, response headers, error mapping and metrics.
+// interceptor is the pipeline of every call: identify, authorize, admit and route, as methodPolicies directs. It then
+// sets response headers, maps errors and records metrics.
 type interceptor struct {
 	*service
 	intake             *intakeLimiter
@@ -59,6 +58,10 @@ func (i *interceptor) interceptUnary(
 	ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
 ) (response any, err error) {
 	start := time.Now()
+	err = i.authorizeCall(grpcserver.GetStream(ctx), info.FullMethod, request)
+	if err != nil {
+		return i.finishUnary(info.FullMethod, start, nil, err)
+	}
 	err = i.admitCall(ctx, info.FullMethod)
 	if err == nil {
 		response, err = i.superviseUnary(ctx, info.FullMethod, request, handler)
@@ -97,12 +100,17 @@ func (i *interceptor) interceptStream(
 	server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler,
 ) error {
 	i.metrics.recordStreamStart(info.FullMethod)
-	err := i.admitCall(stream.Context(), info.FullMethod)
+	err := i.authorizeCall(grpcserver.GetStream(stream.Context()), info.FullMethod, nil)
+	if err != nil {
+		i.metrics.recordCall(info.FullMethod, err, 0)
+		return err
+	}
+	err = i.admitCall(stream.Context(), info.FullMethod)
 	if info.FullMethod == deltapb.Delta_Subscribe_FullMethodName && i.isRenewalHeartbeat(stream.Context()) &&
 		(errors.Is(err, errNotServing) || err == nil && i.Backend.GetStatus().LeaderID == 0) {
 		err = keepRefusal(errNotServing, i.forwardRefusedStream(stream, info))
 	} else if err == nil {
-		if info.FullMethod == pb.Watch_Watch_FullMethodName || info.FullMethod == historypb.History_WatchBatches_FullMethodName {
+		if methodPolicies[info.FullMethod].isWatch {
 			handover := newWatchHandover(stream)
 			defer handover.requestHandover()
 			stream = handover
@@ -147,13 +155,13 @@ func (i *interceptor) admitCall(ctx context.Context, method string) error {
 
 func (i *interceptor) checkAdmission(ctx context.Context, method string) error {
 	member := i.Backend.GetStatus()
-	if member.IsServing || !requiresServing(ctx, method) {
+	if member.IsServing || !methodPolicies[method].onLag.needsService(ctx) {
 		if member.LeaderID == 0 && requiresLeader(ctx) && !i.canRenewOnOtherMember(ctx, method) {
 			return rpctypes.ErrGRPCNoLeader
 		}
 		return nil
 	}
-	if isWriteMethod(method) || method == deltapb.Delta_ExecuteTxns_FullMethodName {
+	if methodPolicies[method].isWrite || method == deltapb.Delta_ExecuteTxns_FullMethodName {
 		return status.ErrWriteNotSent
 	}
 	return errNotServing
@@ -162,17 +170,14 @@ func (i *interceptor) checkAdmission(ctx context.Context, method string) error {
 // superviseStream returns the handler's result, or earlier the reason why this member cannot serve the stream.
 // isLocal is false for a stream that is forwarded to etcd.
 func (i *interceptor) superviseStream(ctx context.Context, method string, isLocal bool, done <-chan error) error {
-	switch method {
-	case deltapb.Delta_ExecuteTxns_FullMethodName, pb.KV_RangeStream_FullMethodName:
-		return <-done // These end by themselves, and their clients cannot resume them.
-	case historypb.History_RestoreStream_FullMethodName, migrationpb.Migration_ApplyStep_FullMethodName:
-		return <-done // These may have proposed their write, and the errors below would deny that.
+	if methodPolicies[method].lifetime == endsByItself {
+		return <-done
 	}
 	needsLeader, lastLeaderTime := requiresLeader(ctx), time.Now()
 	return i.waitForStream(done, func(now time.Time) error {
 		switch member := i.Backend.GetStatus(); {
-		case method == pb.Maintenance_Snapshot_FullMethodName: // Its content is fixed at its start, which has a timeout.
-		case !member.IsServing && requiresServing(ctx, method) && (method != pb.Lease_LeaseKeepAlive_FullMethodName || !i.hasFallbackRenewer(ctx)):
+		case methodPolicies[method].lifetime == endsAtShutdown:
+		case !member.IsServing && methodPolicies[method].onLag.needsService(ctx) && (method != pb.Lease_LeaseKeepAlive_FullMethodName || !i.hasFallbackRenewer(ctx)):
 			return errNotServing
 		case i.isRefusedByMigration(ctx, method), isLocal && i.isServedByEtcd(ctx, method):
 			return mvcc.ErrMigrating
@@ -202,18 +207,9 @@ func (i *interceptor) waitForStream(done <-chan error, checkMember func(now time
 	return err
 }
 
-// requiresServing is false for the calls that diagnose or recover a member that cannot catch up.
-func requiresServing(ctx context.Context, method string) bool {
-	switch method {
-	case pb.Maintenance_Status_FullMethodName, historypb.History_Attest_FullMethodName,
-		grpc_health_v1.Health_Check_FullMethodName, grpc_health_v1.Health_List_FullMethodName,
-		grpc_health_v1.Health_Watch_FullMethodName:
-		return false
-	case pb.Maintenance_Snapshot_FullMethodName, pb.Cluster_MemberList_FullMethodName:
-		return !status.IsAllowedWithoutQuorum(ctx)
-	default:
-		return true
-	}
+// needsService reports whether only a serving member may handle the call of ctx.
+func (r lagRoute) needsService(ctx context.Context) bool {
+	return r != serveOnLag && (r != serveOnRequest || !status.IsAllowedWithoutQuorum(ctx))
 }
 
 func requiresLeader(ctx context.Context) bool {

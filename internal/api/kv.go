@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
 
@@ -100,6 +101,15 @@ func (s *kvServer) executeTxn(ctx context.Context, request *pb.TxnRequest, budge
 		return nil, err
 	}
 	return s.executeWriteTxn(ctx, command, proto.Size(request), estimateCost(request)+s.countScannedKeys(request), budget)
+}
+
+// admitWrite is the pipeline of a transaction that gets no goroutine, and so passes no interceptor. It does not block.
+func (s *kvServer) admitWrite(stream *grpcserver.Stream, request *pb.TxnRequest) error {
+	err := s.authorizeCall(stream, pb.KV_Txn_FullMethodName, request)
+	if err == nil && s.exceedsTxnLimits(request) {
+		return rpctypes.ErrGRPCTooManyOps
+	}
+	return err
 }
 
 func (s *kvServer) exceedsTxnLimits(request *pb.TxnRequest) bool {

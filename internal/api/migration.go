@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -100,33 +99,18 @@ func (s *service) checkSourceEndpoints(ctx context.Context, source *migrationpb.
 
 // isServedByEtcd reports whether a migration is in progress and the call belongs to etcd's KV, Watch or Lease service.
 func (s *service) isServedByEtcd(ctx context.Context, method string) bool {
-	return s.Backend.GetStore().IsMigrating() && isEtcdCall(ctx, method)
+	return s.Backend.GetStore().IsMigrating() && methodPolicies[method].onMigration.needsEtcd(ctx)
 }
 
-func isEtcdCall(ctx context.Context, method string) bool {
-	switch method[:strings.LastIndexByte(method, '/')] {
-	case "/etcdserverpb.KV", "/etcdserverpb.Watch", "/etcdserverpb.Lease":
-		return len(metadata.ValueFromIncomingContext(ctx, migrationpb.LocalReadKey)) == 0
-	default:
-		return false
-	}
+// needsEtcd reports whether etcd must answer the call of ctx during a migration.
+func (r migrationRoute) needsEtcd(ctx context.Context) bool {
+	return r == sendToEtcd && len(metadata.ValueFromIncomingContext(ctx, migrationpb.LocalReadKey)) == 0
 }
 
 // isRefusedByMigration admits the subscription with which another member monitors its connection for forwarded calls.
 func (s *service) isRefusedByMigration(ctx context.Context, method string) bool {
-	return s.Backend.GetStore().IsMigrating() && requiresCurrentStore(method) &&
+	return s.Backend.GetStore().IsMigrating() && methodPolicies[method].onMigration == refuseCall &&
 		(method != deltapb.Delta_Subscribe_FullMethodName || !grpcserver.GetStream(ctx).IsFromMember())
-}
-
-// requiresCurrentStore selects the calls that etcd cannot answer, and that are wrong while the store lags behind it.
-func requiresCurrentStore(method string) bool {
-	switch method {
-	case historypb.History_WatchBatches_FullMethodName, historypb.History_ListVersions_FullMethodName, historypb.History_ResolveTime_FullMethodName,
-		historypb.History_Restore_FullMethodName, historypb.History_RestoreStream_FullMethodName, historypb.History_Purge_FullMethodName:
-		return true
-	default:
-		return strings.HasPrefix(method, "/"+deltapb.Delta_ServiceDesc.ServiceName)
-	}
 }
 
 // migrationGuard detects that a call has read a copy of etcd, because its member applied the start of a migration late.
@@ -225,7 +209,7 @@ func (s *service) serveUnary(ctx context.Context, method string, request any, ha
 	restore, _ := request.(*historypb.RestoreRequest)
 	// The state machine itself refuses writes.
 	if guard.checkReads() != nil && (isReadRequest(request) || restore.GetDryRun() || method == deltapb.Delta_ReadEvents_FullMethodName) &&
-		(isEtcdCall(ctx, method) || requiresCurrentStore(method)) {
+		(methodPolicies[method].onMigration.needsEtcd(ctx) || methodPolicies[method].onMigration == refuseCall) {
 		encoded, _ := response.(mem.BufferSlice)
 		encoded.Free()
 		return nil, mvcc.ErrMigrating
@@ -246,7 +230,7 @@ func (s *service) serveStream(server any, stream grpc.ServerStream, info *grpc.S
 		}
 	}
 	isCurrentBackup := info.FullMethod == pb.Maintenance_Snapshot_FullMethodName && !status.IsAllowedWithoutQuorum(stream.Context())
-	if !isCurrentBackup && !isEtcdCall(stream.Context(), info.FullMethod) {
+	if !isCurrentBackup && !methodPolicies[info.FullMethod].onMigration.needsEtcd(stream.Context()) {
 		return s.routeStream(server, stream, info.FullMethod, handler)
 	}
 	guard := newMigrationGuard(s.Backend.GetStore())

@@ -9,12 +9,10 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/health/grpc_health_v1"
 	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
-	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
@@ -48,9 +46,10 @@ func (s *service) routeUnary(ctx context.Context, method string, request any, ha
 	switch {
 	case s.Proxy == nil:
 		return handler(ctx, request)
-	case method == historypb.History_Attest_FullMethodName:
+	case methodPolicies[method].onProxy == refuseOnProxy:
 		return nil, errAttestOnProxy
-	case s.isHandledByProxy(request):
+	case methodPolicies[method].onProxy == handleLocally,
+		methodPolicies[method].onProxy == handleIfPossible && s.canHandleRequest(request):
 		startTime := time.Now()
 		response, err := handler(ctx, request)
 		// A member with a full disk refuses the commands of ExecuteTxns, but forwards a unary call to another member.
@@ -82,14 +81,12 @@ func (s *service) cancelOnBacklog(parent context.Context) (_ context.Context, st
 	}
 }
 
-func (s *service) isHandledByProxy(request any) bool {
+func (s *service) canHandleRequest(request any) bool {
 	var isBatched bool
 	switch request := request.(type) {
 	case *pb.RangeRequest:
 		// Without a barrier, the local store could miss a write that this proxy has just acknowledged.
 		return !request.Serializable && s.Proxy.HoldsRange(kv.ParseRange(request.Key, request.RangeEnd), kv.Revision(request.Revision))
-	case *deltapb.ReadEventsRequest, *grpc_health_v1.HealthCheckRequest, *grpc_health_v1.HealthListRequest:
-		return true
 	case *pb.PutRequest:
 		isBatched = !request.IgnoreValue
 	case *pb.DeleteRangeRequest:
@@ -105,14 +102,8 @@ const maxBatchedRequestBytes = receiveMarginBytes / 4
 
 // routeStream is routeUnary for a stream. RangeStream decides by itself, when it has its request.
 func (s *service) routeStream(server any, stream grpc.ServerStream, method string, handler grpc.StreamHandler) error {
-	switch method {
-	case pb.KV_RangeStream_FullMethodName, pb.Watch_Watch_FullMethodName, historypb.History_WatchBatches_FullMethodName,
-		deltapb.Delta_Subscribe_FullMethodName, deltapb.Delta_ExecuteTxns_FullMethodName, pb.Lease_LeaseKeepAlive_FullMethodName,
-		grpc_health_v1.Health_Watch_FullMethodName:
-	default:
-		if s.Proxy != nil {
-			return s.forwardStream(method, stream)
-		}
+	if s.Proxy != nil && methodPolicies[method].onProxy != handleLocally {
+		return s.forwardStream(method, stream)
 	}
 	return handler(server, stream)
 }

@@ -117,7 +117,7 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 	if err != nil {
 		return err
 	}
-	if s.Proxy != nil && !s.isHandledByProxy(request) {
+	if s.Proxy != nil && !s.canHandleRequest(request) {
 		return s.forwardRangeStream(request, stream, nil)
 	}
 	ctx := stream.Context()

@@ -59,6 +59,8 @@ type Config struct {
 	Backend Backend
 	Member  Member
 	Proxy   Proxy
+	// Authorizer, if set, can deny calls.
+	Authorizer Authorizer
 	// Etcd receives a member's calls during a migration.
 	Etcd EtcdForwarder
 	// IsReopened reports that an earlier server of this process may have returned revisions of etcd.
@@ -156,6 +158,7 @@ func NewServer(config Config) *Server {
 	versionpb.RegisterClusterVersionServer(server, &clusterVersionServer{service: base})
 	grpc_health_v1.RegisterHealthServer(server, &healthServer{service: base})
 	interceptor.intake.estimateUnreadCalls = server.EstimateUnreadCalls
+	requirePolicies(server.ListMethods())
 	interceptor.metrics.addMethods(server.ListMethods())
 	if config.OmitsCallDurations {
 		config.Registry.Unregister(interceptor.metrics.duration)

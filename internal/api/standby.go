@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -12,7 +11,6 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
-	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
@@ -46,13 +44,7 @@ func (s *service) isForwardable(method string, err error) bool {
 	if s.Backend.GetStatus().IsHashUnconfirmed && method != pb.Lease_LeaseKeepAlive_FullMethodName {
 		return false
 	}
-	switch method {
-	case pb.Maintenance_Hash_FullMethodName, pb.Maintenance_HashKV_FullMethodName, pb.Maintenance_Defragment_FullMethodName,
-		pb.Maintenance_Status_FullMethodName, historypb.History_GetRetention_FullMethodName:
-		return false // The answer describes one member's own data.
-	}
-	// A client of the Delta service selects a serving member by itself.
-	return !strings.HasPrefix(method, "/"+deltapb.Delta_ServiceDesc.ServiceName) &&
+	return methodPolicies[method].onLag != refuseOnLag &&
 		(errors.Is(err, errNotServing) || errors.Is(err, status.ErrWriteNotSent) || errors.Is(err, status.ErrReadStalled))
 }
 
@@ -98,7 +90,7 @@ func (i *interceptor) forwardRefusedStream(stream grpc.ServerStream, info *grpc.
 	pool := i.reads.pools[largeClass]
 	defer i.forwardedStreamCount.Add(-1)
 	streamCount := int(i.forwardedStreamCount.Add(1))
-	isWatch := info.FullMethod == pb.Watch_Watch_FullMethodName || info.FullMethod == historypb.History_WatchBatches_FullMethodName
+	isWatch := methodPolicies[info.FullMethod].isWatch
 	if isWatch && i.Backend.GetStatus().NeedsLink {
 		return errLinkNeeded
 	}

@@ -1,0 +1,189 @@
+package api
+
+import (
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/api/migrationpb"
+	"github.com/voskar-cloud/revstore/api/versionpb"
+)
+
+// Access is the permission that a method needs.
+type Access uint8
+
+// The classes of Access. The zero value is invalid.
+const (
+	PublicAccess Access = iota + 1 // No identity.
+	UserAccess                     // Any identity.
+	KeyAccess                      // A permission for the keys of the request.
+	RootAccess                     // An administrator.
+)
+
+// lagRoute is the route of a call on a member that is not serving.
+type lagRoute uint8
+
+const (
+	forwardOnLag   lagRoute = iota
+	refuseOnLag             // The answer describes this member's own data, or the client selects a member by itself.
+	serveOnLag              // The call diagnoses or recovers a member that cannot catch up.
+	serveOnRequest          // As serveOnLag with status.AllowWithoutQuorum, and otherwise as forwardOnLag.
+)
+
+// proxyRoute is the route of a call on a proxy.
+type proxyRoute uint8
+
+const (
+	sendUpstream proxyRoute = iota
+	handleLocally
+	handleIfPossible // See canHandleRequest.
+	refuseOnProxy
+)
+
+// migrationRoute is the route of a call while the store is a copy of etcd.
+type migrationRoute uint8
+
+const (
+	ignoreMigration migrationRoute = iota
+	sendToEtcd
+	refuseCall // etcd cannot answer, and the copy's answer would be outdated.
+)
+
+// streamLifetime says what ends a stream before its handler returns.
+type streamLifetime uint8
+
+const (
+	endsWithService streamLifetime = iota // A shutdown, or a state in which the call would be refused.
+	endsAtShutdown                        // The content is fixed at the start.
+	endsByItself                          // The client cannot resume, or an error would deny a proposed write.
+)
+
+// methodPolicy is what the pipeline needs to know about a method.
+type methodPolicy struct {
+	access      Access
+	onLag       lagRoute
+	onProxy     proxyRoute
+	onMigration migrationRoute
+	lifetime    streamLifetime
+	// isWrite subjects a unary call to the admission of writes. isWatch gives a stream a watchHandover.
+	isAudited, isWrite, isWatch bool
+}
+
+// methodPolicies has a row for each full method name. It is never modified.
+var methodPolicies = map[string]methodPolicy{
+	pb.KV_Range_FullMethodName: {
+		access: KeyAccess, onMigration: sendToEtcd, onProxy: handleIfPossible,
+	},
+	pb.KV_RangeStream_FullMethodName: {
+		access: KeyAccess, onMigration: sendToEtcd, onProxy: handleLocally, lifetime: endsByItself,
+	},
+	pb.KV_Put_FullMethodName: {
+		access: KeyAccess, isWrite: true, onMigration: sendToEtcd, onProxy: handleIfPossible,
+	},
+	pb.KV_DeleteRange_FullMethodName: {
+		access: KeyAccess, isWrite: true, onMigration: sendToEtcd, onProxy: handleIfPossible,
+	},
+	pb.KV_Txn_FullMethodName: {
+		access: KeyAccess, isWrite: true, onMigration: sendToEtcd, onProxy: handleIfPossible,
+	},
+	pb.KV_Compact_FullMethodName: {access: RootAccess, isWrite: true, onMigration: sendToEtcd},
+
+	pb.Watch_Watch_FullMethodName: {
+		access: KeyAccess, onMigration: sendToEtcd, onProxy: handleLocally, isWatch: true,
+	},
+
+	pb.Lease_LeaseGrant_FullMethodName:      {access: UserAccess, onMigration: sendToEtcd},
+	pb.Lease_LeaseRevoke_FullMethodName:     {access: KeyAccess, onMigration: sendToEtcd},
+	pb.Lease_LeaseTimeToLive_FullMethodName: {access: KeyAccess, onMigration: sendToEtcd},
+	pb.Lease_LeaseLeases_FullMethodName:     {access: KeyAccess, onMigration: sendToEtcd},
+	pb.Lease_LeaseKeepAlive_FullMethodName: {
+		access: KeyAccess, onMigration: sendToEtcd, onProxy: handleLocally,
+	},
+
+	pb.Cluster_MemberAdd_FullMethodName:     {access: RootAccess, isAudited: true},
+	pb.Cluster_MemberRemove_FullMethodName:  {access: RootAccess, isAudited: true},
+	pb.Cluster_MemberUpdate_FullMethodName:  {access: RootAccess, isAudited: true},
+	pb.Cluster_MemberPromote_FullMethodName: {access: RootAccess, isAudited: true},
+	pb.Cluster_MemberList_FullMethodName:    {access: UserAccess, onLag: serveOnRequest},
+
+	pb.Maintenance_Alarm_FullMethodName:      {access: RootAccess, isAudited: true},
+	pb.Maintenance_Status_FullMethodName:     {access: UserAccess, onLag: serveOnLag},
+	pb.Maintenance_Defragment_FullMethodName: {access: RootAccess, onLag: refuseOnLag},
+	pb.Maintenance_Hash_FullMethodName:       {access: RootAccess, onLag: refuseOnLag},
+	pb.Maintenance_HashKV_FullMethodName:     {access: RootAccess, onLag: refuseOnLag},
+	pb.Maintenance_Snapshot_FullMethodName: {
+		access: RootAccess, isAudited: true, onLag: serveOnRequest, lifetime: endsAtShutdown,
+	},
+	pb.Maintenance_MoveLeader_FullMethodName: {access: RootAccess},
+	pb.Maintenance_Downgrade_FullMethodName:  {access: RootAccess},
+
+	pb.Auth_Authenticate_FullMethodName:         {access: PublicAccess},
+	pb.Auth_AuthStatus_FullMethodName:           {access: PublicAccess},
+	pb.Auth_UserGet_FullMethodName:              {access: UserAccess},
+	pb.Auth_RoleGet_FullMethodName:              {access: UserAccess},
+	pb.Auth_AuthEnable_FullMethodName:           {access: RootAccess},
+	pb.Auth_AuthDisable_FullMethodName:          {access: RootAccess},
+	pb.Auth_UserAdd_FullMethodName:              {access: RootAccess},
+	pb.Auth_UserList_FullMethodName:             {access: RootAccess},
+	pb.Auth_UserDelete_FullMethodName:           {access: RootAccess},
+	pb.Auth_UserChangePassword_FullMethodName:   {access: RootAccess},
+	pb.Auth_UserGrantRole_FullMethodName:        {access: RootAccess},
+	pb.Auth_UserRevokeRole_FullMethodName:       {access: RootAccess},
+	pb.Auth_RoleAdd_FullMethodName:              {access: RootAccess},
+	pb.Auth_RoleList_FullMethodName:             {access: RootAccess},
+	pb.Auth_RoleDelete_FullMethodName:           {access: RootAccess},
+	pb.Auth_RoleGrantPermission_FullMethodName:  {access: RootAccess},
+	pb.Auth_RoleRevokePermission_FullMethodName: {access: RootAccess},
+
+	historypb.History_ListVersions_FullMethodName: {access: KeyAccess, onMigration: refuseCall},
+	historypb.History_ResolveTime_FullMethodName:  {access: UserAccess, onMigration: refuseCall},
+	historypb.History_Restore_FullMethodName:      {access: KeyAccess, isAudited: true, onMigration: refuseCall},
+	historypb.History_RestoreStream_FullMethodName: {
+		access: KeyAccess, isAudited: true, onMigration: refuseCall, lifetime: endsByItself,
+	},
+	historypb.History_GetRetention_FullMethodName: {access: UserAccess, onLag: refuseOnLag},
+	historypb.History_Purge_FullMethodName:        {access: RootAccess, isAudited: true, onMigration: refuseCall},
+	historypb.History_Attest_FullMethodName: {
+		access: RootAccess, isAudited: true, onLag: serveOnLag, onProxy: refuseOnProxy,
+	},
+	historypb.History_WatchBatches_FullMethodName: {
+		access: KeyAccess, onMigration: refuseCall, onProxy: handleLocally, isWatch: true,
+	},
+
+	deltapb.Delta_Subscribe_FullMethodName: {
+		access: KeyAccess, onMigration: refuseCall, onProxy: handleLocally, onLag: refuseOnLag,
+	},
+	deltapb.Delta_ReadEvents_FullMethodName: {
+		access: KeyAccess, onMigration: refuseCall, onProxy: handleLocally, onLag: refuseOnLag,
+	},
+	deltapb.Delta_ExecuteTxns_FullMethodName: {
+		access: KeyAccess, onMigration: refuseCall, onProxy: handleLocally, onLag: refuseOnLag, lifetime: endsByItself,
+	},
+
+	migrationpb.Migration_GetState_FullMethodName:  {access: RootAccess},
+	migrationpb.Migration_ApplyStep_FullMethodName: {access: RootAccess, isAudited: true, lifetime: endsByItself},
+
+	versionpb.ClusterVersion_GetState_FullMethodName: {access: UserAccess},
+	versionpb.ClusterVersion_Finalize_FullMethodName: {access: RootAccess, isAudited: true},
+
+	grpc_health_v1.Health_Check_FullMethodName: {
+		access: PublicAccess, onLag: serveOnLag, onProxy: handleLocally,
+	},
+	grpc_health_v1.Health_List_FullMethodName: {
+		access: PublicAccess, onLag: serveOnLag, onProxy: handleLocally,
+	},
+	grpc_health_v1.Health_Watch_FullMethodName: {
+		access: PublicAccess, onLag: serveOnLag, onProxy: handleLocally,
+	},
+}
+
+// requirePolicies panics unless each of methods has a row with an access class.
+func requirePolicies(methods []grpc.StreamServerInfo) {
+	for _, method := range methods {
+		if methodPolicies[method.FullMethod].access == 0 {
+			panic("methodPolicies has no row for " + method.FullMethod)
+		}
+	}
+}
