@@ -268,8 +268,10 @@ type SubscribeRequest struct {
 	// The revision of the last response with an Omission that the client has applied. After sending one, the server
 	// treats no key as held until a selection arrives with that revision.
 	OmittedRevision int64 `protobuf:"varint,6,opt,name=omitted_revision,json=omittedRevision,proto3" json:"omitted_revision,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A counter that ServerState echoes, which tells a slow link from one that loses requests.
+	ProbeId       uint64 `protobuf:"varint,7,opt,name=probe_id,json=probeId,proto3" json:"probe_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
@@ -340,6 +342,13 @@ func (x *SubscribeRequest) GetAcceptsOmissions() bool {
 func (x *SubscribeRequest) GetOmittedRevision() int64 {
 	if x != nil {
 		return x.OmittedRevision
+	}
+	return 0
+}
+
+func (x *SubscribeRequest) GetProbeId() uint64 {
+	if x != nil {
+		return x.ProbeId
 	}
 	return 0
 }
@@ -571,6 +580,8 @@ type ServerState struct {
 	OldestVisibleRevision int64 `protobuf:"varint,9,opt,name=oldest_visible_revision,json=oldestVisibleRevision,proto3" json:"oldest_visible_revision,omitempty"`
 	// The newest revision in the older half of the window's duration, or zero.
 	MidpointRevision int64 `protobuf:"varint,10,opt,name=midpoint_revision,json=midpointRevision,proto3" json:"midpoint_revision,omitempty"`
+	// The highest probe_id that the server has received.
+	ProbeId uint64 `protobuf:"varint,12,opt,name=probe_id,json=probeId,proto3" json:"probe_id,omitempty"`
 	// The argument of the last Compact, or zero. The etcd API hides Kubernetes Secrets below it.
 	CompactRevision int64 `protobuf:"varint,11,opt,name=compact_revision,json=compactRevision,proto3" json:"compact_revision,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -673,6 +684,13 @@ func (x *ServerState) GetOldestVisibleRevision() int64 {
 func (x *ServerState) GetMidpointRevision() int64 {
 	if x != nil {
 		return x.MidpointRevision
+	}
+	return 0
+}
+
+func (x *ServerState) GetProbeId() uint64 {
+	if x != nil {
+		return x.ProbeId
 	}
 	return 0
 }
@@ -1081,7 +1099,7 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\bchecksum\x18\t \x01(\aH\x00R\bchecksum\x88\x01\x01\x124\n" +
 	"\bprevious\x18\n" +
 	" \x01(\v2\x18.revstore.delta.v1.EventR\bpreviousB\v\n" +
-	"\t_checksum\"\x85\x02\n" +
+	"\t_checksum\"\xa0\x02\n" +
 	"\x10SubscribeRequest\x12%\n" +
 	"\x0estart_revision\x18\x01 \x01(\x03R\rstartRevision\x12:\n" +
 	"\tselection\x18\x02 \x01(\v2\x1c.revstore.delta.v1.SelectionR\tselection\x12\x17\n" +
@@ -1089,7 +1107,8 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\n" +
 	"barrier_id\x18\x04 \x01(\x04R\tbarrierId\x12+\n" +
 	"\x11accepts_omissions\x18\x05 \x01(\bR\x10acceptsOmissions\x12)\n" +
-	"\x10omitted_revision\x18\x06 \x01(\x03R\x0fomittedRevision\"\x97\x02\n" +
+	"\x10omitted_revision\x18\x06 \x01(\x03R\x0fomittedRevision\x12\x19\n" +
+	"\bprobe_id\x18\a \x01(\x04R\aprobeId\"\x97\x02\n" +
 	"\x11SubscribeResponse\x12\x16\n" +
 	"\x06events\x18\x01 \x03(\fR\x06events\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x17\n" +
@@ -1104,7 +1123,7 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\fOmittedRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12%\n" +
-	"\x0efirst_revision\x18\x03 \x01(\x03R\rfirstRevision\"\xb4\x03\n" +
+	"\x0efirst_revision\x18\x03 \x01(\x03R\rfirstRevision\"\xcf\x03\n" +
 	"\vServerState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1b\n" +
@@ -1117,7 +1136,8 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\thop_count\x18\b \x01(\rR\bhopCount\x126\n" +
 	"\x17oldest_visible_revision\x18\t \x01(\x03R\x15oldestVisibleRevision\x12+\n" +
 	"\x11midpoint_revision\x18\n" +
-	" \x01(\x03R\x10midpointRevision\x12)\n" +
+	" \x01(\x03R\x10midpointRevision\x12\x19\n" +
+	"\bprobe_id\x18\f \x01(\x04R\aprobeId\x12)\n" +
 	"\x10compact_revision\x18\v \x01(\x03R\x0fcompactRevision\"\x9f\x02\n" +
 	"\x11ReadEventsRequest\x12:\n" +
 	"\tselection\x18\x01 \x01(\v2\x1c.revstore.delta.v1.SelectionR\tselection\x12!\n" +

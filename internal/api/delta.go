@@ -67,6 +67,8 @@ type subscriber struct {
 	hasSelection   bool
 	completions    watch.CompletionQueue
 	sentState      serverState
+	// probeID is the highest received one, and sentProbeID the last echoed one.
+	probeID, sentProbeID uint64
 
 	// runBarriers confirms requestedBarrierID after each element of barrierRequests.
 	requestedBarrierID atomic.Uint64
@@ -190,6 +192,7 @@ func (s *subscriber) handleRequest(request subscribeRequest) (err error) {
 		s.selectionBytes, s.hasSelection = sizeBytes, true
 		s.subscription.SetSelection(*request.selection)
 	}
+	s.probeID = max(s.probeID, request.ProbeId)
 	s.completions.AddIDs(s.subscription, watch.RequestIDs{SyncID: request.SyncId})
 	if s.Proxy == nil { // A proxy has requested it on arrival.
 		s.requestBarrier(request.BarrierId)
@@ -335,11 +338,12 @@ type serverState struct {
 func (s *subscriber) takeStateChange() *deltapb.ServerState {
 	member := s.Backend.GetStatus()
 	state := serverState{member.ClusterID, member.MemberID, member.LeaderID, member.Term, member.HopCount, s.Backend.GetStore().GetBoundaries()}
-	if state == s.sentState {
+	if state == s.sentState && s.probeID == s.sentProbeID {
 		return nil
 	}
-	s.sentState = state
+	s.sentState, s.sentProbeID = state, s.probeID
 	return &deltapb.ServerState{
+		ProbeId:   s.probeID,
 		ClusterId: state.clusterID, MemberId: state.memberID, LeaderId: state.leaderID, RaftTerm: state.term, HopCount: state.hopCount,
 		OldestRevision: int64(state.OldestRevision), OldestWatchRevision: int64(state.OldestWatchRevision), PurgeRevision: int64(state.PurgeRevision),
 		OldestVisibleRevision: int64(state.OldestVisibleRevision), MidpointRevision: int64(state.MidpointRevision),

@@ -306,7 +306,6 @@ func (c droppingConnection) Write(buffer []byte) (int, error) {
 }
 
 func TestProxyWhoseRequestsAreLostEndsStreamWithUnansweredRenewal(t *testing.T) {
-	t.Skip("expected failure: a proxy holds renewals for as long as it receives heartbeats that name a leader")
 	member := startServerWithLease(t, api.Config{}, 1)
 	var dropsRequests atomic.Bool
 	link, _ := startLink(t, upstream.Config{Dial: func(ctx context.Context, endpoint url.URL) (net.Conn, error) {

@@ -112,7 +112,7 @@ func (s *Session) sendProbe(timeout time.Duration) {
 // like any other, and confirms no barrier.
 func (s *Session) requestBarriers(heartbeats deltapb.Delta_SubscribeClient) {
 	for barrierID := uint64(1); s.isOpen(); barrierID++ {
-		_ = heartbeats.Send(&deltapb.SubscribeRequest{BarrierId: barrierID}) // The receive reports the cause of a failure.
+		s.sendRequest(heartbeats, &deltapb.SubscribeRequest{BarrierId: barrierID, ProbeId: firstProbeID})
 		s.waitForBarrier()
 		select {
 		case <-time.After(barrierInterval):

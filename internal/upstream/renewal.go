@@ -41,7 +41,7 @@ type Renewer struct {
 	// useLink calls run with the link. standby is its owner, if the link carries nothing else.
 	useLink func(run func(*Link) error) error
 	standby *Standby
-	// isDisconnected is that method of the link, or of standby.
+	// isDisconnected is cannotRenewLeases of the link, or isDisconnected of standby.
 	isDisconnected func() bool
 	// setClusterID must precede each use of standby's link.
 	setClusterID func()
@@ -80,7 +80,7 @@ func (p *pendingRenewal) finishRenewal(response *pb.LeaseKeepAliveResponse, err 
 func (l *Link) NewRenewer() *Renewer {
 	return &Renewer{
 		useLink:        func(run func(*Link) error) error { return run(l) },
-		isDisconnected: l.isDisconnected, wake: make(chan struct{}, 1),
+		isDisconnected: l.cannotRenewLeases, wake: make(chan struct{}, 1),
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,6 +59,10 @@ type Session struct {
 	state      atomic.Pointer[deltapb.ServerState]
 	txns       txnStream
 	liveness   livenessState
+	echo       echoMonitor
+	// sendMutex serializes the requests of the heartbeat stream, each of which repeats sentBarrierID.
+	sendMutex     sync.Mutex
+	sentBarrierID uint64
 	// callCount is the number of forwarded calls in progress.
 	callCount atomic.Int64
 	// isIntermediate is that flag of the last heartbeat.
@@ -95,6 +100,9 @@ func (l *Link) openSession(ctx context.Context, endpoint url.URL) (*Session, err
 	heartbeats, err := session.Subscribe(ctx)
 	if err == nil {
 		go session.requestBarriers(heartbeats)
+		if !session.isLeaf { // A leaf relays no renewals.
+			go session.sendProbeIDs(heartbeats)
+		}
 		err = session.receiveHeartbeat(heartbeats)
 	}
 	if status.Code(err) == codes.Unimplemented {
@@ -150,6 +158,7 @@ func (s *Session) receiveHeartbeat(heartbeats deltapb.Delta_SubscribeClient) err
 	case state != nil:
 		s.state.Store(state)
 	}
+	s.echo.recordHeartbeat(response.GetState().GetProbeId(), time.Now())
 	s.isIntermediate.Store(response.GetIsIntermediate())
 	s.recordBarrier(response.GetBarrierId())
 	return err

@@ -118,7 +118,7 @@ func (s *Standby) acquireLink() (link *Link, connecting context.Context) {
 func (s *Standby) isDisconnected() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.link != nil && s.connecting.Err() != nil && s.link.isDisconnected()
+	return s.link != nil && s.connecting.Err() != nil && s.link.cannotRenewLeases()
 }
 
 // startLink requires s.mutex.
