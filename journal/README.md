@@ -14,6 +14,7 @@ Each entry records a design decision: the problem, the options with their measur
 - [baseline](baseline.md): The commit that later measurements are compared with.
 - [real-machines](real-machines.md): The promises under power loss and partitions on separate machines.
 - [local-promise-check](local-promise-check.md): The promises under mutual TLS, damage, purges and migration, and a partial restore through a proxy.
+- [rewind-oracle](rewind-oracle.md): A model of the controllers that judges rewind plans.
 - [simulation](simulation.md): The deterministic simulation, and the bugs that it found.
 - [load-generator](load-generator.md): Offering and verifying load at a low cost.
 - [review](review.md): Defects that independent reviews found.
@@ -23,6 +24,7 @@ Each entry records a design decision: the problem, the options with their measur
 
 ## Replication and membership
 
+- [held-cluster-version](held-cluster-version.md): A reversible upgrade, protobuf state and the command header.
 - [write-path](write-path.md): The roofline of a write, and each tuning step.
 - [replication-cost](replication-cost.md): CPU time from a proposal to its commit.
 - [latency-across-machines](latency-across-machines.md): Where delivery latency arises between machines.
