@@ -270,7 +270,8 @@ func (x *State) GetCutoverRevision() int64 {
 	return 0
 }
 
-// Lease sets the TTL of a lease, or with zero removes a lease that has no keys.
+// Lease sets the TTL of a lease, or with zero removes a lease that has no keys. From cluster version 5 on, a negative
+// TTL in the step to PHASE_COMPLETED revokes the lease, in revisions after the cutover revision.
 type Lease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`

@@ -52,4 +52,8 @@ const (
 	StrictFields = Feature(V5)
 	// JumpAfterLoss skips the revisions of the committed entries that a new epoch of terms may lack.
 	JumpAfterLoss = Feature(V5)
+	// CutoverRevocation makes the completion of a migration revoke the leases that were overdue in etcd.
+	CutoverRevocation = Feature(V5)
+	// ExportSuspendsLeases makes an export fence reject renewals and suspend expiry, and its removal restart all leases.
+	ExportSuspendsLeases = Feature(V5)
 )

@@ -21,7 +21,7 @@ const (
 
 func (s *session) cutOver(ctx context.Context) error {
 	// Copying the leases twice leaves only the steps for the changed ones to the outage.
-	err := runStages(ctx, s.catchUp, s.verifyKeys, s.copyLeases, s.checkDirectRenewals, s.catchUp)
+	err := runStages(ctx, s.catchUp, s.verifyKeys, s.copyLeases, s.checkDirectRenewals, s.checkAuthDisabled, s.catchUp)
 	if err != nil {
 		return err
 	}
@@ -32,10 +32,11 @@ func (s *session) cutOver(ctx context.Context) error {
 		err = runStages(ctx, s.copyLeases, func(ctx context.Context) error { return s.verifyFence(ctx, fencedRevision) })
 	}
 	if err == nil {
-		err = s.applyStep(ctx, &migrationpb.Step{Phase: migrationpb.Phase_PHASE_COMPLETED})
+		err = s.applyStep(ctx, &migrationpb.Step{Phase: migrationpb.Phase_PHASE_COMPLETED, Leases: s.overdueLeases})
 	}
 	if err == nil {
-		s.ReportProgress("Cut over at revision %d. Writes waited for %s.", s.getState().Revision, time.Since(startTime).Round(time.Millisecond))
+		s.ReportProgress("Cut over at revision %d. Writes waited for %s.",
+			s.getState().CutoverRevision, time.Since(startTime).Round(time.Millisecond))
 	}
 	return err
 }
@@ -90,13 +91,14 @@ func (s *session) copyLeases(ctx context.Context) error {
 	grantedIDs := map[int64]bool{}
 	readers, readCtx := errgroup.WithContext(ctx)
 	readers.SetLimit(concurrentLeaseReads)
-	for _, lease := range granted.Leases {
+	isOverdue := make([]bool, len(granted.Leases))
+	for index, lease := range granted.Leases {
 		grantedIDs[lease.ID] = true
 		update := &migrationpb.Lease{Id: lease.ID}
 		updates = append(updates, update)
 		readers.Go(func() error {
 			response, err := etcd.LeaseTimeToLive(readCtx, &pb.LeaseTimeToLiveRequest{ID: lease.ID})
-			update.TtlSeconds = response.GetGrantedTTL()
+			update.TtlSeconds, isOverdue[index] = response.GetGrantedTTL(), response.GetTTL() < 0
 			return err
 		})
 	}
@@ -106,6 +108,12 @@ func (s *session) copyLeases(ctx context.Context) error {
 		}
 	}
 	err = readers.Wait()
+	s.overdueLeases = nil
+	for index, lease := range granted.Leases {
+		if isOverdue[index] {
+			s.overdueLeases = append(s.overdueLeases, &migrationpb.Lease{Id: lease.ID, TtlSeconds: -1})
+		}
+	}
 	updates = slices.DeleteFunc(updates, func(update *migrationpb.Lease) bool {
 		return update.TtlSeconds > 0 && update.TtlSeconds == s.copiedLeases[update.Id]
 	})

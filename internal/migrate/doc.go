@@ -7,4 +7,5 @@
 //   - That step is sent only while etcd has the epoch's fence as its only CORRUPT alarm, and revstore has etcd's last revision.
 //   - That revision is read in PHASE_FENCING, in which the members acknowledge only what was copied, even without a fence.
 //   - A fence is removed only after a later epoch has started.
+//   - etcd's quorum is removed, which cannot be undone, only after the migration is completed.
 package migrate

@@ -10,10 +10,12 @@ import (
 
 	"github.com/coreos/go-semver/semver"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/api/migrationpb"
+	"github.com/voskar-cloud/revstore/internal/etcdimport"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
@@ -105,24 +107,42 @@ func (s *session) checkEndpoints(ctx context.Context, checksVersion bool) error 
 	if err != nil || s.hasCheckedEndpoints {
 		return err
 	}
-	dialCtx, cancel := context.WithTimeout(ctx, s.DialTimeout)
-	defer cancel()
-	var checks sync.WaitGroup
-	errs := make([]error, len(s.etcdMembers)+len(s.storeMembers))
-	for index, member := range slices.Concat(s.etcdMembers, s.storeMembers) {
-		checks.Go(func() {
-			switch response, err := member.readStatus(dialCtx); {
-			case err != nil:
-			case index < len(s.etcdMembers):
-				errs[index] = checkEtcd(member, response)
-			default:
-				errs[index] = checkClusterID(member, response, s.store, s.storeClusterID)
-			}
-		})
+	members := slices.Concat(s.etcdMembers, s.storeMembers)
+	for index, response := range s.readStatuses(ctx, members) {
+		switch {
+		case response == nil:
+		case index < len(s.etcdMembers):
+			err = cmp.Or(err, checkEtcd(members[index], response))
+		default:
+			err = cmp.Or(err, checkClusterID(members[index], response, s.store, s.storeClusterID))
+		}
 	}
-	checks.Wait()
-	err = cmp.Or(errs...)
 	s.hasCheckedEndpoints = err == nil
+	return err
+}
+
+// readStatuses returns the status of each of members, or nil for one that does not answer within DialTimeout.
+func (s *session) readStatuses(ctx context.Context, members []connection) []*pb.StatusResponse {
+	ctx, cancel := context.WithTimeout(ctx, s.DialTimeout)
+	defer cancel()
+	var reads sync.WaitGroup
+	responses := make([]*pb.StatusResponse, len(members))
+	for index, member := range members {
+		reads.Go(func() { responses[index], _ = member.readStatus(ctx) })
+	}
+	reads.Wait()
+	return responses
+}
+
+// checkAuthDisabled fails if the cutover would lift restrictions of etcd's clients.
+func (s *session) checkAuthDisabled(ctx context.Context) error {
+	response, err := pb.NewAuthClient(s.etcd).AuthStatus(ctx, &pb.AuthStatusRequest{})
+	isDenied := errors.Is(err, rpctypes.ErrGRPCUserEmpty) || errors.Is(err, rpctypes.ErrGRPCUserNotFound) ||
+		errors.Is(err, rpctypes.ErrGRPCPermissionDenied)
+	if isDenied || response.GetEnabled() {
+		return fmt.Errorf(`%w; admit only trusted clients with mutual TLS, run "etcdctl auth disable", and repeat the command`,
+			etcdimport.ErrAuthEnabled)
+	}
 	return err
 }
 

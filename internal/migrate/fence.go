@@ -90,9 +90,11 @@ func (s *session) verifyFence(ctx context.Context, fencedRevision int64) error {
 }
 
 // verifyCompletion fails unless the store has replaced this etcd, which rejects writes and has no revision that the store lacks.
-func (s *session) verifyCompletion(ctx context.Context) error {
+func (s *session) verifyCompletion(ctx context.Context, hasQuorum bool) error {
 	state := s.getState()
-	header, err := s.etcd.readHeader(withLocalReads(ctx))
+	request := &pb.RangeRequest{Key: []byte{0}, CountOnly: true, Serializable: !hasQuorum}
+	response, err := pb.NewKVClient(s.etcd).Range(withLocalReads(ctx), request)
+	header := response.GetHeader()
 	switch {
 	case err != nil:
 		return err
@@ -101,6 +103,8 @@ func (s *session) verifyCompletion(ctx context.Context) error {
 	case state.CutoverRevision != 0 && header.Revision > state.CutoverRevision:
 		return fmt.Errorf("the new cluster serves its clients and lacks no write that it acknowledged, but etcd was unfenced and has applied revisions %d to %d "+
 			`after the cutover; list them on etcd with "etcdctl watch --prefix '' --rev %[1]d", and stop etcd`, state.CutoverRevision+1, header.Revision)
+	case !hasQuorum:
+		return nil
 	}
 	err = s.probeFence(ctx)
 	if errors.Is(err, errUnfenced) {

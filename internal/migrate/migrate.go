@@ -70,7 +70,7 @@ func (m *Migrator) FollowEtcd(ctx context.Context) error {
 	return err
 }
 
-// CutOver completes the copy, verifies it, fences etcd and makes the store serve clients.
+// CutOver completes the copy, verifies it, fences etcd, makes the store serve clients, and ends etcd's quorum.
 func (m *Migrator) CutOver(ctx context.Context) error {
 	err := m.repeatSessions(ctx, func(s *session) error { return s.copyWhile(ctx, s.cutOver) })
 	abortCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), m.RequestTimeout)
@@ -86,7 +86,7 @@ func (m *Migrator) CutOver(ctx context.Context) error {
 	if err != nil && !errors.Is(err, ErrCompleted) {
 		return err
 	}
-	return m.repeatAttempts(ctx, func(s *session) error { return s.verifyCompletion(ctx) })
+	return m.repeatAttempts(ctx, func(s *session) error { return s.retireEtcd(ctx) })
 }
 
 // AbortCutover stops every other command, and makes etcd accept writes again.
@@ -141,8 +141,14 @@ func (s *session) runEpoch(ctx context.Context, run func(*session) error) error 
 	case isAbort && state.Epoch == 0:
 		return errors.New("no migration to this cluster was started")
 	}
-	// An abort must be able to remove the fence from an etcd of any version.
-	err := s.checkEndpoints(ctx, !isAbort)
+	err := s.checkNotRetired(ctx)
+	if err == nil && !isAbort {
+		err = s.checkAuthDisabled(ctx)
+	}
+	if err == nil {
+		// An abort must be able to remove the fence from an etcd of any version.
+		err = s.checkEndpoints(ctx, !isAbort)
+	}
 	if err == nil {
 		err = s.startEpoch(ctx)
 	}

@@ -24,7 +24,7 @@ type Alarm struct {
 	Type     pb.AlarmType
 }
 
-// NewExportFence returns an alarm under which clients change no key, and grant or revoke no lease. Leases still expire.
+// NewExportFence returns an alarm under which clients change no key, and grant or revoke no lease.
 // It requires cluster version 3.
 func NewExportFence(id uint32) Alarm {
 	return Alarm{MemberID: exportFencePrefix<<32 | uint64(id), Type: pb.AlarmType_CORRUPT}
@@ -37,8 +37,16 @@ func (a *applier) isExported() bool {
 	return a.clusterVersion.Has(clusterversion.ExportFence) && slices.ContainsFunc(a.alarms, Alarm.IsExportFence)
 }
 
+// areLeasesSuspended reports that only the exported copy in etcd may renew or expire a lease.
+func (a *applier) areLeasesSuspended() bool {
+	return a.isExported() && a.clusterVersion.Has(clusterversion.ExportSuspendsLeases)
+}
+
 // isRefusedByExport omits transactions, which must first be taken from their queue.
 func (a *applier) isRefusedByExport(kind commandKind) bool {
+	if kind == kindLeaseRenew {
+		return a.areLeasesSuspended()
+	}
 	return a.isExported() && slices.Contains([]commandKind{kindLeaseGrant, kindLeaseRevoke, kindRestore, kindSingleRevisionRestore}, kind)
 }
 
@@ -56,6 +64,9 @@ func (a *applier) applyAlarm(request *pb.AlarmRequest) (any, error) {
 			a.alarms = append(slices.Clip(a.alarms), alarm)
 		}
 	case request.Action == pb.AlarmRequest_DEACTIVATE && index >= 0:
+		if alarm.IsExportFence() && a.areLeasesSuspended() {
+			a.restartLeases()
+		}
 		a.alarms = slices.Concat(a.alarms[:index], a.alarms[index+1:])
 	default:
 		return response, nil

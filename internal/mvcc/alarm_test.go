@@ -36,3 +36,25 @@ func TestExportFenceRejectsClientWritesFromVersion3(t *testing.T) {
 	f.write(newDelete("key", ""))
 	require.Empty(t, f.readAll(0))
 }
+
+func TestExportFenceSuspendsLeasesFromVersion5(t *testing.T) {
+	f := newFixture(t)
+	f.execute(mvcc.EncodeClusterVersion(clusterversion.V5))
+	f.grantLease(1, 5)
+	f.write(newLeasedPut("leased", "value", 1))
+	f.execute(f.BuildCommitNotice())
+	fence := mvcc.NewExportFence(1)
+	request := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: fence.MemberID, Alarm: fence.Type}
+	f.execute(mvcc.EncodeAlarm(request))
+	f.requireRejected(mvcc.EncodeLeaseRenew(&pb.LeaseKeepAliveRequest{ID: 1}), mvcc.ErrExported)
+	f.advanceTime(time.Minute)
+	require.False(t, f.HasOverdueLeases())
+
+	request.Action = pb.AlarmRequest_DEACTIVATE
+	f.execute(mvcc.EncodeAlarm(request))
+	f.execute(f.BuildCommitNotice())
+	f.advanceTime(4 * time.Second)
+	require.Equal(t, []string{"leased=value"}, f.readAll(0))
+	f.advanceTime(time.Second)
+	require.Empty(t, f.readAll(0))
+}

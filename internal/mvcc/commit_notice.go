@@ -31,7 +31,7 @@ func (s *Store) BuildCommitNotice() []byte {
 func (s *Store) HasOverdueLeases() bool { return s.getSummary().hasOverdueLeases }
 
 func (a *applier) updateNoticeDue() {
-	a.hasOverdueLeases = a.leases.FindOverdueLease(a.now) != nil
+	a.hasOverdueLeases = a.leases.FindOverdueLease(a.now) != nil && !a.areLeasesSuspended()
 	a.isNoticeDue = a.clusterVersion.Has(clusterversion.CommitNotices) &&
 		(a.isMarkDue(a.revision) || a.leases.HasUnstartedLeases() || a.hasOverdueLeases)
 }

@@ -116,7 +116,7 @@ func (a *applier) applyLeaseRevoke(request *pb.LeaseRevokeRequest) (any, error) 
 }
 
 func (a *applier) expireLeases() error {
-	for work := 0; work < maxExpiryWork; {
+	for work := 0; work < maxExpiryWork && !a.areLeasesSuspended(); {
 		l := a.leases.FindOverdueLease(a.now)
 		if l == nil {
 			break

@@ -162,14 +162,30 @@ func (a *applier) advanceMigration(step *migrationpb.Step) error {
 		if a.clusterVersion.Has(clusterversion.MigrationFencing) {
 			a.migration.CutoverRevision = a.revision
 		}
-		// As after a change of etcd's leader, every lease starts again with its full TTL.
-		for _, id := range slices.Sorted(slices.Values(a.leases.ListIDs())) {
-			l := a.leases.GetLease(id)
-			a.leases.SetTimer(l, a.newLeaseTimer(l.TTLSeconds))
-		}
+		err = a.revokeOverdueLeases(step.Leases)
+		a.restartLeases()
 	}
 	a.migration.Phase = step.Phase
-	return nil
+	return err
+}
+
+func (a *applier) revokeOverdueLeases(updates []*migrationpb.Lease) (err error) {
+	for _, update := range updates {
+		l := a.leases.GetLease(kv.LeaseID(update.Id))
+		if err == nil && l != nil && update.TtlSeconds < 0 && a.clusterVersion.Has(clusterversion.CutoverRevocation) {
+			a.endRevision()
+			err = a.revokeLease(l)
+		}
+	}
+	return err
+}
+
+// restartLeases gives every lease its full TTL, as a change of etcd's leader does.
+func (a *applier) restartLeases() {
+	for _, id := range slices.Sorted(slices.Values(a.leases.ListIDs())) {
+		l := a.leases.GetLease(id)
+		a.leases.SetTimer(l, a.newLeaseTimer(l.TTLSeconds))
+	}
 }
 
 // checkVersions decodes the versions of step and charges their space, or rejects the step.

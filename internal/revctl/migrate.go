@@ -13,6 +13,9 @@ import (
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
+const retireEtcdText = "Stop etcd, and follow \"Retire the old store\" in docs/migration.md, " +
+	"so that nothing starts it on outdated data.\n"
+
 type migrationRecord struct {
 	IsCompleted bool `json:"is_completed"`
 }
@@ -57,7 +60,7 @@ func (a *app) newMigrateCommand() *cobra.Command {
 	addCommand("follow", "Copy etcd, and keep the copy current until interrupted", migrator.FollowEtcd,
 		migrationRecord{}, "Another \"revctl migrate\" has taken over.\n")
 	addCommand("cutover", "Verify the copy, fence etcd, and serve its clients from the copy", migrator.CutOver,
-		migrationRecord{IsCompleted: true}, "The migration is completed. Stop etcd now, because it still confirms lease renewals, and do not disarm its alarm.\n")
+		migrationRecord{IsCompleted: true}, "The migration is completed, and etcd has no quorum.\n"+retireEtcdText)
 	addCommand("abort", "End an unfinished cutover, so that etcd accepts writes again", migrator.AbortCutover,
 		migrationRecord{}, "etcd accepts writes. The new cluster still forwards its clients' requests to etcd.\n")
 	return command

@@ -65,7 +65,7 @@ func TestCutoverSucceedsOnlyIfFenceSurvivesNoSpaceAlarm(t *testing.T) {
 	f.raiseAlarm(1, pb.AlarmType_NOSPACE)
 	resume()
 	if cutover.Wait() == nil {
-		f.requireFence()
+		f.requireRetiredEtcd()
 	} else {
 		require.Contains(t, cutover.output.String(), "etcd remains the store")
 	}
@@ -95,7 +95,7 @@ func TestWriteThatEtcdAppliesAfterCutoverIsNotAcknowledged(t *testing.T) {
 			writeErr := make(chan error, 1)
 			go func() { writeErr <- write(f, lease) }()
 			<-blocked
-			f.runCommand("cutover")
+			f.killCutoverAt(pb.Cluster_MemberAdd_FullMethodName, 1)
 			f.disarmAlarms()
 			resume()
 			require.ErrorContains(t, <-writeErr, "request timed out")
@@ -106,7 +106,7 @@ func TestWriteThatEtcdAppliesAfterCutoverIsNotAcknowledged(t *testing.T) {
 
 func TestRepeatedCutoverReportsRevisionsThatOnlyEtcdHas(t *testing.T) {
 	f := newFixture(t, 1)
-	f.runCommand("cutover")
+	f.killCutoverAt(pb.Cluster_MemberAdd_FullMethodName, 1)
 	f.disarmAlarms()
 	f.commitOperations(f.etcd, clientv3.OpPut("/direct", ""))
 	f.requireFailure("cutover", "revisions 2 to 2")
@@ -205,21 +205,10 @@ func TestCutoverCopiesLeaseThatIsGrantedAgain(t *testing.T) {
 	_, err := f.etcd.Revoke(f.ctx, 1)
 	require.NoError(t, err)
 	grantLease(700)
+	expectedState := f.readState(f.etcd)
 	resume()
 	f.waitForSuccess(cutover)
-	require.Equal(t, f.readState(f.etcd), f.readState(f.store))
-}
-
-// This test shows a known issue, and is expected to fail: the cutover cannot detect a client without an open renewal stream.
-func TestFencedEtcdConfirmsNoRenewal(t *testing.T) {
-	f := newFixture(t, 1)
-	lease := f.grantLease(600)
-	f.runCommand("cutover")
-	_, err := f.store.Revoke(f.ctx, lease)
-	require.NoError(t, err)
-	_, err = f.etcd.KeepAliveOnce(f.ctx, lease)
-	require.NoError(t, err, "the known issue no longer occurs, so this test must now require an error")
-	t.Skip("expected failure: etcd has confirmed the renewal of a lease that revstore has revoked")
+	require.Equal(t, expectedState, f.readState(f.store))
 }
 
 func TestReadsRevealNoRevisionThatCutoverCanOmit(t *testing.T) {

@@ -230,6 +230,6 @@ func (w *workload) stopAndVerify() (writeErrs []error) {
 		}
 	}
 	require.Empty(w, w.keysByRevision, "acknowledged writes were lost")
-	w.requireFence()
+	w.requireRetiredEtcd()
 	return w.errs
 }

@@ -49,7 +49,7 @@ func TestCutoverUnderLoadFailsNoRequest(t *testing.T) {
 
 	require.Contains(t, f.runCommand("cutover"), "is completed")
 	f.requireFailure("abort", "is completed")
-	f.requireFence()
+	f.requireRetiredEtcd()
 }
 
 func TestFullCopyWithoutWindowDiscardsWhatEtcdHasCompacted(t *testing.T) {
@@ -140,8 +140,8 @@ func testOutdatedCopy(t *testing.T, startCopy func(*fixture)) {
 	_, err = f.store.Compact(f.ctx, revoked.Header.Revision)
 	require.NoError(t, err)
 
-	require.Contains(t, f.runCommand("cutover"), "Saving a snapshot")
 	expected := f.readState(f.etcd)
+	require.Contains(t, f.runCommand("cutover"), "Saving a snapshot")
 	require.NoError(t, f.etcdCluster.GetMembers()[0].Kill())
 	require.Equal(t, expected, f.readState(f.store))
 	f.restartMembers(f.storeCluster)
@@ -192,8 +192,12 @@ func TestCutoverSurvivesFailureWhileEtcdIsFenced(t *testing.T) {
 			load := f.startWorkload()
 			cutover, resume := f.pauseAtFence()
 			finishCutover(f, cutover, resume)
-			f.restartMembers(f.etcdCluster)
 			load.stopAndVerify()
+			f.restartMembers(f.etcdCluster)
+			ctx, cancel := context.WithTimeout(f.ctx, 300*pollInterval)
+			defer cancel()
+			_, err := f.etcd.Put(ctx, "/direct", "")
+			require.Error(t, err)
 		})
 	}
 }
@@ -293,7 +297,7 @@ func TestMigrationRefusesWrongClusters(t *testing.T) {
 
 	f.storeEndpoints = clustertest.StartCluster(t, localcluster.Config{}).GetEndpoints()[0]
 	f.requireFailure("cutover", "was migrated to another cluster")
-	f.requireFence()
+	f.requireRetiredEtcd()
 }
 
 func TestStatusShowsMigrationUntilCutover(t *testing.T) {
@@ -334,7 +338,7 @@ func TestConcurrentCutoversToTwoClustersCompleteOnlyOne(t *testing.T) {
 	delayedCutover := f.startCommand("cutover")
 	<-verified.Done()
 	f.etcdEndpoints, f.storeEndpoints = etcdEndpoint, clustertest.StartCluster(t, localcluster.Config{}).GetEndpoints()[0]
-	f.runCommand("cutover")
+	f.killCutoverAt(pb.Cluster_MemberAdd_FullMethodName, 1)
 	resume()
 
 	require.Error(t, delayedCutover.Wait())
