@@ -23,6 +23,11 @@ import (
 // one behind revstore, which reports its own version.
 const minEtcdVersion = "3.5.13"
 
+// ErrAuthEnabled refuses a source whose clients would lose their restrictions.
+var ErrAuthEnabled = fmt.Errorf(
+	`%w; admit only trusted clients with mutual TLS, run "etcdctl auth disable", and repeat the command`,
+	etcdimport.ErrAuthEnabled)
+
 // runSession passes run a session that has the store's current state. It uses one member of etcd, because a member lists
 // leases from its own state, and the next member in the next call.
 func (m *Migrator) runSession(ctx context.Context, run func(*session) error) error {
@@ -140,8 +145,7 @@ func (s *session) checkAuthDisabled(ctx context.Context) error {
 	isDenied := errors.Is(err, rpctypes.ErrGRPCUserEmpty) || errors.Is(err, rpctypes.ErrGRPCUserNotFound) ||
 		errors.Is(err, rpctypes.ErrGRPCPermissionDenied)
 	if isDenied || response.GetEnabled() {
-		return fmt.Errorf(`%w; admit only trusted clients with mutual TLS, run "etcdctl auth disable", and repeat the command`,
-			etcdimport.ErrAuthEnabled)
+		return ErrAuthEnabled
 	}
 	return err
 }

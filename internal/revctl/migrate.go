@@ -82,6 +82,9 @@ func (a *app) configureMigrator(ctx context.Context, migrator *migrate.Migrator,
 		return errors.New("--from is empty, expected at least one HOST:PORT of etcd")
 	}
 	etcd, _, err := source.dialEndpoints(ctx, endpoints)
+	if err != nil && strings.Contains(err.Error(), "user name is empty") { // The error has lost its status code.
+		return migrate.ErrAuthEnabled
+	}
 	if err != nil {
 		return fmt.Errorf("cannot connect to --from %s: %w", strings.Join(endpoints, ","), err)
 	}

@@ -1,4 +1,4 @@
-# A fenced etcd confirms lease renewals (partly open)
+# A fenced etcd confirms lease renewals
 
 **Found by** an independent model tester (migration) by reading, and reproduced by another (operator's tools).
 
@@ -14,7 +14,7 @@
 
 **Wrong guess.** The refusal was first dismissed, because etcd does not report who renews a lease. The number of streams suffices.
 
-**What remains.** The check misses a client that opens a stream for each renewal, or reaches etcd only after the check. It cannot judge a member whose metrics are unreachable, and prints a note: refusing would forbid a cutover with a minority down. `TestFencedEtcdConfirmsNoRenewal` is expected to fail. These options were considered for the remainder, and not built:
+**What that missed.** The check misses a client that opens a stream for each renewal, or reaches etcd only after the check. It cannot judge a member whose metrics are unreachable, and prints a note: refusing would forbid a cutover with a minority down. These options were considered for the remainder, and not built:
 
 | Option | Problem |
 |---|---|
@@ -22,3 +22,7 @@
 | Repeat etcd's renewals on revstore until etcd stops | Both still hold the lock when revstore cannot reach etcd, and the members would depend on etcd after the cutover |
 | Remove etcd's members | The last one cannot be removed, and it confirms renewals |
 | Enable authentication on etcd | It leaves a root user on the operator's etcd, and a client certificate can still pass |
+
+**Second fix.** "The last one cannot be removed" was true, but it can lose its quorum: the cutover adds a voter that never starts. Until the leader steps down, revctl renews the leases in revstore, so that none ends before a deadline that etcd confirmed. Removing the quorum before the completion would forbid an abort. etcd 3.6 confirmed a renewal 3 s after a restart, and none 4 s later; 3.5 and 3.7 confirmed none. An export had the same fault, and now suspends leases. A lease that is overdue under the fence is revoked at the completion.
+
+**Tests.** `TestEtcdConfirmsNoRenewalAfterCutover`, `TestLeaseThatWasReportedMissingEndsAtCutover`, `TestExportFenceSuspendsLeasesFromVersion5`.

@@ -137,7 +137,8 @@ func TestLargeDeletionInLastRevisionIsCopied(t *testing.T) {
 	for range 8 {
 		f.commitOperations(f.etcd, clientv3.OpPut("/key", ""))
 	}
+	expectedState := f.readState(f.etcd)
 	f.runCommand("cutover")
-	require.Equal(t, f.readState(f.etcd), f.readState(f.store))
+	require.Equal(t, expectedState, f.readState(f.store))
 	t.Skip("expected failure: a deletion of over 32 MiB of key names is copied only after further revisions")
 }
