@@ -41,6 +41,7 @@ func (s *session) checkNotRetired(ctx context.Context) error {
 // retireEtcd permanently ends the quorum of an etcd that the store has replaced. No alarm stops a leader of etcd from
 // confirming renewals and answering default reads.
 func (s *session) retireEtcd(ctx context.Context) error {
+	s.etcd = s.selectRemainingMember(ctx)
 	members, err := pb.NewClusterClient(s.etcd).MemberList(ctx, &pb.MemberListRequest{})
 	if err != nil {
 		return err
@@ -59,6 +60,38 @@ func (s *session) retireEtcd(ctx context.Context) error {
 		}
 		return s.waitForStepDown(ctx)
 	})
+}
+
+// selectRemainingMember returns the member of etcd that removeQuorum keeps. It prefers the leader, whose removal would
+// drop the next membership change. Otherwise it prefers a member that answers within DialTimeout, because a removed
+// member has exited, and a call to it blocks for RequestTimeout.
+func (s *session) selectRemainingMember(ctx context.Context) connection {
+	ctx, cancel := context.WithTimeout(ctx, s.DialTimeout)
+	defer cancel()
+	responses := make([]*pb.StatusResponse, len(s.etcdMembers))
+	finishedIndexes := make(chan int, len(s.etcdMembers))
+	for index, member := range s.etcdMembers {
+		go func() {
+			responses[index], _ = member.readStatus(ctx)
+			finishedIndexes <- index
+		}()
+	}
+	var reachableIndexes []int
+	for range s.etcdMembers {
+		index := <-finishedIndexes
+		switch response := responses[index]; {
+		case response == nil:
+		case response.Leader == response.Header.GetMemberId():
+			return s.etcdMembers[index]
+		default:
+			reachableIndexes = append(reachableIndexes, index)
+		}
+	}
+	if len(reachableIndexes) == 0 {
+		return s.etcd
+	}
+	slices.Sort(reachableIndexes) // Attempts rotate, because a reachable member can be partitioned from its peers.
+	return s.etcdMembers[reachableIndexes[s.sessionCount%len(reachableIndexes)]]
 }
 
 // removeQuorum leaves two voters: the member that has listed members, and one that never starts.

@@ -26,3 +26,5 @@
 **Second fix.** "The last one cannot be removed" was true, but it can lose its quorum: the cutover adds a voter that never starts. Until the leader steps down, revctl renews the leases in revstore, so that none ends before a deadline that etcd confirmed. Removing the quorum before the completion would forbid an abort. etcd 3.6 confirmed a renewal 3 s after a restart, and none 4 s later; 3.5 and 3.7 confirmed none. An export had the same fault, and now suspends leases. A lease that is overdue under the fence is revoked at the completion.
 
 **Tests.** `TestEtcdConfirmsNoRenewalAfterCutover`, `TestLeaseThatWasReportedMissingEndsAtCutover`, `TestExportFenceSuspendsLeasesFromVersion5`.
+
+**Which member remains.** At first each attempt kept the next member of `--from`, and a cutover of a newly started etcd did not end within 40 s. etcd refuses removals for 5 s after its peers connect; the rest was probably spent on request timeouts after the leader's removal and on removed members. With the leader kept, the whole scenario took 11 s in one run.

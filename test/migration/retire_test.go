@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -71,6 +73,16 @@ func TestEtcdConfirmsNoRenewalAfterCutover(t *testing.T) {
 			_, err = f.store.KeepAliveOnce(f.ctx, lease)
 			require.NoError(t, err)
 		})
+	}
+}
+
+func TestRepeatedCutoverSkipsRemovedMembers(t *testing.T) {
+	f := newFixture(t, 3)
+	f.runCommand("cutover")
+	endpoints := f.etcdCluster.GetEndpoints()
+	for index := range 2 {
+		f.etcdEndpoints = strings.Join(slices.Concat(endpoints[index:], endpoints[:index]), ",")
+		require.NotContains(t, f.runCommand("cutover"), "Retrying after an error: etcd")
 	}
 }
 
