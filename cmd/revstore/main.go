@@ -91,7 +91,7 @@ func newServeCommand() *cobra.Command {
 				return err
 			}
 			if unusedNames != nil {
-				logger.Warn("ignoring the flags beside --config-file, and its keys that match no flag", "names", unusedNames)
+				logger.Warn("ignoring the flags beside --config-file", "names", unusedNames)
 			}
 			if unknownNames != nil {
 				logger.Warn("ignoring environment variables that match no flag", "names", unknownNames)

@@ -36,6 +36,17 @@ var flagNamesOfKeys = strings.NewReplacer(
 	"peer-transport-security.allowed-", "peer-cert-allowed-", "peer-transport-security.", "peer-",
 	"socket-options.", "socket-", "discovery-config.discovery-", "discovery-", "discovery-config.", "discovery-")
 
+// sectionKeys are the keys of etcd's configuration file whose value is a mapping.
+var sectionKeys = []string{
+	"client-transport-security", "peer-transport-security", "socket-options", "discovery-config",
+}
+
+// ignoredKeys are the keys of etcd's configuration file that have no flag, and nothing to control here.
+var ignoredKeys = []string{
+	"client-transport-security.skip-client-san-verification", "experimental-snapshot-catch-up-entries",
+	"grpc-additional-server-options", "discovery-config.auth", "discovery-config.secure",
+}
+
 // NormalizeArguments gives a second dash to the long flags that have one, which etcd accepts.
 func NormalizeArguments(flags *pflag.FlagSet, arguments []string) []string {
 	normalized := slices.Clone(arguments)
@@ -79,7 +90,7 @@ func ApplyEnvironment(flags *pflag.FlagSet, environment []string) (unknownNames 
 }
 
 // ApplyConfigFile replaces c, which flags has set, by the content of --config-file, if that is given. It returns the
-// flags that the file has overridden, and the keys that match no flag. It fails if one of those restricts access.
+// flags that the file has overridden. It fails if one of those restricts access, or if a key matches no flag.
 func (c *Config) ApplyConfigFile(flags *pflag.FlagSet) (unusedNames []string, err error) {
 	path := flags.Lookup(configFileFlag).Value.String()
 	if path == "" {
@@ -104,7 +115,7 @@ func (c *Config) ApplyConfigFile(flags *pflag.FlagSet) (unusedNames []string, er
 	}
 	*flags = *pflag.NewFlagSet(flags.Name(), pflag.ContinueOnError)
 	c.RegisterFlags(flags)
-	err = errors.Join(err, applyValues(flags, "", values, &unusedNames), applyValues(flags, "", ownValues, &unusedNames))
+	err = errors.Join(err, applyValues(flags, "", values), applyValues(flags, "", ownValues))
 	for _, name := range slices.Sorted(maps.Keys(discardedRestrictions)) {
 		err = errors.Join(err, checkDiscardedFlag(flags, name, discardedRestrictions[name]))
 	}
@@ -131,41 +142,39 @@ func checkSingleDocument(content []byte) error {
 	}
 }
 
-// applyValues sets flags from the YAML mapping whose keys have the path prefix.
-func applyValues(flags *pflag.FlagSet, prefix string, values map[string]any, unknownKeys *[]string) (err error) {
+// applyValues sets flags from the YAML mapping whose keys have the path prefix. As in etcd, letter case is ignored.
+func applyValues(flags *pflag.FlagSet, prefix string, values map[string]any) (err error) {
+	spellings := map[string]string{}
 	for _, key := range slices.Sorted(maps.Keys(values)) {
-		flag := flags.Lookup(flagNamesOfKeys.Replace(prefix + key))
-		nested, isMapping := values[key].(map[string]any)
-		switch {
-		case values[key] == nil || values[key] == "" || isMapping && len(nested) == 0:
-		case isMapping && flag != nil:
-			err = errors.Join(err, fmt.Errorf("%s is a mapping: write a single value, or a list such as [a, b]", prefix+key))
-		case isMapping:
-			err = errors.Join(err, checkUnknownName(prefix+key, fmt.Sprint(nested)), applyValues(flags, prefix+key+".", nested, unknownKeys))
-		case flag == nil && isSection(key, values[key]):
-			err = errors.Join(err, fmt.Errorf(`%s is not a mapping: write each of its settings as "key: value", without a leading "-"`, prefix+key))
-		case flag == nil:
-			*unknownKeys = append(*unknownKeys, prefix+key)
-			err = errors.Join(err, checkUnknownName(prefix+key, fmt.Sprint(values[key])))
-		default:
-			err = errors.Join(err, setFlagOnce(flags, flag, formatValue(values[key], flag)))
+		if earlierKey, isRepeated := spellings[strings.ToLower(key)]; isRepeated {
+			err = errors.Join(err, fmt.Errorf("%s is already set as %s: remove one", prefix+key, prefix+earlierKey))
 		}
+		spellings[strings.ToLower(key)] = key
+		err = errors.Join(err, applyValue(flags, prefix+key, values[key]))
 	}
 	return err
 }
 
-// isSection reports whether key names a TLS section, or value is a list that has a mapping with an access restriction.
-func isSection(key string, value any) bool {
-	elements, _ := value.([]any)
-	return strings.HasSuffix(key, "-transport-security") && fmt.Sprint(value) != "[]" || slices.ContainsFunc(elements, func(element any) bool {
-		settings, _ := element.(map[string]any)
-		for name, setting := range settings {
-			if checkUnknownName(name, fmt.Sprint(setting)) != nil {
-				return true
-			}
-		}
-		return false
-	})
+func applyValue(flags *pflag.FlagSet, keyPath string, value any) error {
+	lowerPath := strings.ToLower(keyPath)
+	flag, isSection := flags.Lookup(flagNamesOfKeys.Replace(lowerPath)), slices.Contains(sectionKeys, lowerPath)
+	nested, isMapping := value.(map[string]any)
+	switch {
+	case slices.Contains(ignoredKeys, lowerPath):
+		return nil
+	case flag == nil && !isSection:
+		return fmt.Errorf(`%s matches no flag: correct or remove it; "revstore serve --help" lists the flags`, keyPath)
+	case value == nil || value == "" || isMapping && len(nested) == 0 || isSection && fmt.Sprint(value) == "[]":
+		return nil
+	case isSection && isMapping:
+		return applyValues(flags, keyPath+".", nested)
+	case isSection:
+		return fmt.Errorf(`%s is not a mapping: write each setting as "key: value", without a leading "-"`, keyPath)
+	case isMapping:
+		return fmt.Errorf("%s is a mapping: write a single value, or a list such as [a, b]", keyPath)
+	default:
+		return setFlagOnce(flags, flag, formatValue(value, flag))
+	}
 }
 
 // formatValue returns a YAML value in the syntax of flag.

@@ -70,8 +70,8 @@ func TestAccessRestrictionTakesEffectOrPreventsStart(t *testing.T) {
 		"mapping for flag":   {content: "client-transport-security: {allowed-cn: {a}}", expectedError: "allowed-cn is a mapping"},
 		"section as list":    {content: "client-transport-security:\n- client-cert-auth: true", expectedError: "client-transport-security is not a mapping"},
 		"section as string":  {content: "peer-transport-security:\n  client-cert-auth:true", expectedError: "peer-transport-security is not a mapping"},
-		"misspelled list":    {content: "client_transport_security: [{trusted-ca-file: ca}]", expectedError: "client_transport_security is not a mapping"},
-		"unrestricted lists": {content: "name: m\npeer-transport-security: []\nlabels: [{zone: a}]", expectedSetting: "name=m"},
+		"misspelled list":    {content: "client_transport_security: [{trusted-ca-file: ca}]", expectedError: "client_transport_security matches no flag"},
+		"unrestricted lists": {content: "name: m\npeer-transport-security: []", expectedSetting: "name=m"},
 		"misspelled mapping": {content: "client-transport-security: {allowed_cn: {a}}", expectedError: "allowed_cn matches no flag"},
 		"misspelled switch":  {content: "enable_grpc_gateway: false", expectedError: "enable_grpc_gateway matches no flag"},
 		"misspelled URLs":    {content: "listenClientURLs: http://127.0.0.1:1", expectedError: "listenClientURLs matches no flag"},
@@ -81,8 +81,14 @@ func TestAccessRestrictionTakesEffectOrPreventsStart(t *testing.T) {
 		"swapped letters":    {content: "client-transport-security: {client-cert-atuh: true}", expectedError: "client-cert-atuh matches no flag"},
 		"peer key typo":      {content: "peer-transport-security: {allowd-hostname: [a]}", expectedError: "allowd-hostname matches no flag"},
 		"variable typo":      {variable: "ETCD_LISTEN_CLIENT_URL=http://127.0.0.1:1", content: "name: n", expectedError: "ETCD_LISTEN_CLIENT_URL matches no flag"},
-		"service variable":   {variable: "ETCD_PORT=tcp://10.0.0.1:2379", content: "name: m\ncores: 2\ninitial-cluster-domain: d", expectedSetting: "name=m"},
-		"unrestricted value": {content: "enable_grpc_gateway: true\npeer_client_cert_auth: false", expectedSetting: "enable-grpc-gateway=true"},
+		"service variable":   {variable: "ETCD_PORT=tcp://10.0.0.1:2379", content: "name: m", expectedSetting: "name=m"},
+		"unrestricted value": {content: "enable_grpc_gateway: true\npeer_client_cert_auth: false", expectedError: "no flag"},
+		"key case":           {content: "Data-Dir: /Data", expectedSetting: "data-dir=/Data"},
+		"nested key case":    {content: "Peer-Transport-Security: {CRL-File: A}", expectedSetting: "peer-crl-file=A"},
+		"two spellings":      {content: "Data-Dir: a\ndata-dir: b", expectedError: "already set as Data-Dir"},
+		"misspelled path":    {content: "data_dir: a", expectedError: "data_dir matches no flag"},
+		"malformed section":  {content: "client-transport-securty: a", expectedError: "matches no flag"},
+		"key without flag":   {content: "experimental-snapshot-catch-up-entries: 1", expectedSetting: "name=default"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "etcd.yaml")

@@ -125,13 +125,12 @@ log-outputs: [stderr, %[1]s/log]
 enable-log-rotation: true
 client-transport-security: {auto-tls: true, cert-file: , client-cert-auth: false}
 peer-transport-security: {allowed-cn: [], auto-tls: false}
-misspelled: 1
 `, directory, clientURL, httpURL), 0o600))
 	process, _ := processtest.StartRevstore(t, []string{"ETCD_MAX_REQUEST_BYTES=1"}, "--config-file", path, "--max-txn-ops=9", "--history-retention=2h")
 	client := requireWritable(t, process, clientURL, nil)
 	_, err := client.Txn(t.Context()).Then(clientv3.OpPut("a", ""), clientv3.OpPut("b", "")).Commit()
 	require.ErrorIs(t, err, rpctypes.ErrTooManyOps)
-	processtest.WaitUntilLogged(t, filepath.Join(directory, "log"), "misspelled")
+	processtest.WaitUntilLogged(t, filepath.Join(directory, "log"), "--max-txn-ops")
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
 	processtest.WaitUntilSucceeds(t, func() error {
 		metrics, err := processtest.FetchURL(httpClient, httpURL+"/metrics")
