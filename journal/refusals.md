@@ -8,7 +8,7 @@ The columns of clientv3 come from its source, not from tests.
 |---|---|---|---|---|
 | Catching up; link needed; disk full; `there is no connection available` | Retried | Retried with the last text only | Not retried. **Now Unimplemented** | **Now repeated for 7 s.** A watch is refused at once |
 | A renewal reaches no leader | The stream is reopened | | | **Now waits for 7 s** |
-| `no leader`, `request timed out`, `server stopped` | Range is retried | Not retried, as on etcd | Fails, as on etcd | Status 503 |
+| `no leader`, `request timed out`, `server stopped` | Range is retried | Not retried, as on etcd | Fails, as on etcd | `no leader` is **now repeated for 7 s**: without that, Patroni still demoted. Otherwise status 503 |
 | `too many requests` | Not retried, as on etcd | The same | The same | Status 429 |
 
 ## RangeStream

@@ -40,6 +40,8 @@ type localBackend struct {
 	refusalCount atomic.Int64
 	// isDiskFull refuses commands as not sent, and leaves the status as it is.
 	isDiskFull atomic.Bool
+	// refusesWithoutLeader makes commands fail with the no-leader error.
+	refusesWithoutLeader atomic.Bool
 	// queuedProposalCount counts the calls of QueueProposal.
 	queuedProposalCount atomic.Int64
 	// appliesInline makes QueueProposal wait for the result.
@@ -99,6 +101,9 @@ func (b *localBackend) WaitForReadIndex(ctx context.Context) error {
 }
 
 func (b *localBackend) Execute(ctx context.Context, command []byte) (mvcc.Result, error) {
+	if b.refusesWithoutLeader.Load() {
+		return mvcc.Result{}, rpctypes.ErrGRPCNoLeader
+	}
 	if b.isDiskFull.Load() {
 		return mvcc.Result{}, status.ErrWriteNotSent
 	}

@@ -36,7 +36,8 @@ func isRefusal(err error) bool {
 func holdRefusal(ctx context.Context, timeout time.Duration, call func() error) error {
 	for deadline := time.Now().Add(timeout); ; time.Sleep(refusalRetryInterval) {
 		err := call()
-		if !isRefusal(err) || ctx.Err() != nil || time.Now().After(deadline) {
+		isRefused := isRefusal(err) || errors.Is(err, rpctypes.ErrGRPCNoLeader)
+		if !isRefused || ctx.Err() != nil || time.Now().After(deadline) {
 			return err
 		}
 		if pairs, _ := metadata.FromOutgoingContext(ctx); len(pairs.Get(rpctypes.MetadataRequireLeaderKey)) > 0 {

@@ -29,13 +29,19 @@ func TestRefusedRangeStreamMakesKubernetesUseRange(t *testing.T) {
 func TestGatewayHoldsRefusalUntilRequestTimeout(t *testing.T) {
 	const requestTimeout = 300 * time.Millisecond
 	s := startTestServer(t, api.Config{RequestTimeout: requestTimeout})
-	s.setServing(false)
-	for _, path := range []string{"/v3/kv/range", "/v3/kv/put", "/v3/lease/keepalive"} {
+	requireHeld := func(path string) {
 		recorder, startTime := httptest.NewRecorder(), time.Now()
-		s.Gateway.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, path, strings.NewReader("{}")))
+		s.Gateway.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, path, strings.NewReader(`{"key":"YQ=="}`)))
 		require.Equal(t, http.StatusServiceUnavailable, recorder.Code, path)
 		require.GreaterOrEqual(t, time.Since(startTime), requestTimeout, path)
 	}
+	s.backend.refusesWithoutLeader.Store(true)
+	for _, isServing := range []bool{true, false} {
+		s.setServing(isServing)
+		requireHeld("/v3/kv/put")
+		requireHeld("/v3/lease/keepalive")
+	}
+	requireHeld("/v3/kv/range")
 }
 
 func TestGatewaySendsWatchResponseAsOneChunk(t *testing.T) {

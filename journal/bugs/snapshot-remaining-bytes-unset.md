@@ -6,4 +6,4 @@
 
 **Fix.** The size follows from the list of files, without reading them. The last chunk is held back until the archive has ended, so zero is never sent early: not after an error, and not in a rescue, whose log is not measured.
 
-**Tests.** `TestBackupReportsRemainingBytesWithoutChecksum` in `internal/api`; `TestEveryResponseFieldOfEtcdIsSet` in `test/differential` covers the whole kind.
+**Tests.** `TestBackupReportsRemainingBytesWithoutChecksum` in `internal/api`; `TestEveryResponseFieldOfEtcdIsSet` in `test/differential` covers the other calls.
