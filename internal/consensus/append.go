@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/voskar-cloud/revstore/internal/consensus/absence"
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/consensus/request"
 	"github.com/voskar-cloud/revstore/internal/vfs"
@@ -42,7 +43,7 @@ type appendWork struct {
 	rotate        bool
 	markComplete  bool
 	// pings are answered after a durable write.
-	pings []indirectPing
+	pings []absence.Ping
 }
 
 type logWrite struct {

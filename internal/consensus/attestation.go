@@ -67,8 +67,7 @@ func (n *Node) applyAttestation(isDiskIntact, areMembersLost bool) error {
 }
 
 func (n *Node) isSilent(id uint64) bool {
-	observed := n.peers[id]
-	return id != n.id && (observed == nil || n.now-observed.lastMessageTime >= silenceTimeoutCount*n.config.ElectionTimeout)
+	return id != n.id && (!n.contacts.HasHeard(id) || n.getSilence(id) >= silenceTimeoutCount*n.config.ElectionTimeout)
 }
 
 // listSilentVoters includes the voters whose addition is only logged, or only known to a reporter.

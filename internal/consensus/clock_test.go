@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/voskar-cloud/revstore/internal/consensus/clocksync"
 )
 
 // winElection makes the member the leader, with the vote of member 1.
@@ -34,7 +36,7 @@ func TestStampSeparatesDelayFromSkew(t *testing.T) {
 	type phase struct{ skew, delay, expectedWait, expectedOffset time.Duration }
 	for name, phases := range map[string][]phase{
 		"delay after a quick response": {{}, {delay: time.Minute}},
-		"delay from the start":         {{delay: time.Second, expectedWait: clockCheckTimeout}, {delay: time.Second}},
+		"delay from the start":         {{delay: time.Second, expectedWait: clocksync.CheckTimeout}, {delay: time.Second}},
 		"leader is ahead":              {{skew: -time.Second, expectedOffset: -time.Second}},
 		"leader is behind":             {{skew: time.Second, expectedOffset: time.Second}},
 		"follower's clock goes back":   {{skew: time.Hour, expectedOffset: time.Hour}, {}},

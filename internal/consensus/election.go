@@ -27,8 +27,7 @@ func (n *Node) HandlePartialMessage(from uint64) {
 			n.recordTransmission(from)
 		case from == n.leaderID:
 			n.detector.RecordContact(n.now, n.term)
-			observed := n.peers[from]
-			if observed != nil && n.now-max(observed.lastMessageTime, n.receivingNoticeTime) >= n.config.HeartbeatInterval {
+			if n.contacts.HasHeard(from) && min(n.getSilence(from), n.now-n.receivingNoticeTime) >= n.config.HeartbeatInterval {
 				n.receivingNoticeTime = n.now
 				n.sendControl(from, control{ReceivingTerm: n.term})
 			}

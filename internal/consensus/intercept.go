@@ -181,7 +181,7 @@ func (n *Node) checkFollowerResponse(response *raftpb.Message) bool {
 	}
 	isAcknowledgement := response.GetType() == raftpb.MsgAppResp && !response.GetReject()
 	if isAcknowledgement {
-		delete(n.leadership.logStalls, id)
+		n.leadership.absence.ClearLogStall(id)
 	}
 	if isAcknowledgement && !n.leadership.acknowledgingIDs[id] && response.GetIndex() >= max(1, n.getProgress(id).Match) {
 		n.leadership.acknowledgingIDs[id] = true
@@ -202,7 +202,8 @@ func (n *Node) takeHeartbeatTime(response *raftpb.Message) {
 	timeOffset := len(response.GetContext()) - heartbeatTimeBytes
 	if response.GetType() == raftpb.MsgHeartbeatResp && timeOffset >= 0 {
 		times := response.GetContext()[timeOffset:]
-		n.recordRoundTrip(response.GetFrom(), int64(binary.LittleEndian.Uint64(times)), int64(binary.LittleEndian.Uint64(times[8:])))
+		sendTime, logTime := int64(binary.LittleEndian.Uint64(times)), int64(binary.LittleEndian.Uint64(times[8:]))
+		n.clocks.RecordRoundTrip(n.readClocks(), response.GetFrom(), sendTime, logTime)
 		response.Context = response.GetContext()[:timeOffset]
 	}
 }

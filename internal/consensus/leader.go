@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/voskar-cloud/revstore/internal/consensus/absence"
 	"github.com/voskar-cloud/revstore/internal/consensus/catchup"
 	"github.com/voskar-cloud/revstore/internal/consensus/election"
 	"github.com/voskar-cloud/revstore/internal/consensus/proposal"
@@ -22,7 +23,7 @@ type leadership struct {
 	followers *election.Followers
 	barriers  rejoin.Barriers
 	sequencer *proposal.Sequencer
-	clocks    clockCheck
+	absence   *absence.Monitor
 	// uncommitted holds the entries of appendRecords, oldest first, until dropCommittedEntries.
 	uncommitted []appendedEntry
 	// catchUps holds the followers whose acknowledgements are withheld from Raft.
@@ -36,16 +37,6 @@ type leadership struct {
 	resendTimes map[uint64]time.Duration
 	// transferRetryTime is the earliest time at which transferIfImpaired repeats a transfer that has failed.
 	transferRetryTime time.Duration
-	// commitTime is the last heartbeat at which the commit index had advanced, to observedCommitIndex, or no entry waited.
-	commitTime          time.Duration
-	observedCommitIndex uint64
-	// absentProgress covers the absent voters that count in this term.
-	absentProgress map[uint64]voterProgress
-	// logStalls holds the last report of each follower that has acknowledged nothing since.
-	logStalls map[uint64]logStall
-	// pingTime is the earliest time of the next indirect pings. pingReturnTimes holds the last return of each.
-	pingTime        time.Duration
-	pingReturnTimes map[indirectPing]time.Duration
 	// transmissionExpiry is the time until which Raft's own quorum check, which sees only complete responses, is suspended.
 	transmissionExpiry time.Duration
 	// lastChangeIndex must be applied before the next membership change is appended.
@@ -53,19 +44,17 @@ type leadership struct {
 }
 
 func (n *Node) startLeadership() {
+	n.clocks.StartTerm()
+	followers := election.NewFollowers(n.id, n.now)
 	n.leadership = &leadership{
 		startTime:        n.now,
 		heartbeatTime:    n.now,
-		commitTime:       n.now,
 		lastEntryTime:    n.now,
-		followers:        election.NewFollowers(n.id, n.now),
+		followers:        followers,
 		barriers:         rejoin.Barriers{},
-		clocks:           clockCheck{followers: map[uint64]followerClock{}},
+		absence:          absence.NewMonitor(n.contacts, followers, n.now),
 		acknowledgingIDs: map[uint64]bool{},
 		resendTimes:      map[uint64]time.Duration{},
-		absentProgress:   map[uint64]voterProgress{},
-		logStalls:        map[uint64]logStall{},
-		pingReturnTimes:  map[indirectPing]time.Duration{},
 		catchUps:         map[uint64]*catchup.Stream{},
 		sequencer:        proposal.NewSequencer(n.config.StateMachine.IsUrgentCommand),
 		lastChangeIndex:  n.lastIndex,
@@ -84,7 +73,8 @@ func (n *Node) getProgress(id uint64) (progress tracker.Progress) {
 // canAcknowledge reports whether member id has the state and the working log that it needs to accept the leader's entries.
 func (n *Node) canAcknowledge(id uint64) bool {
 	needsSnapshot := n.getProgress(id).State == tracker.StateSnapshot && n.leadership.catchUps[id] == nil
-	return id == n.id || n.leadership.acknowledgingIDs[id] && !needsSnapshot && n.getReportedLogStall(id) == 0
+	return id == n.id ||
+		n.leadership.acknowledgingIDs[id] && !needsSnapshot && n.leadership.absence.GetLogStall(n.now, id) == 0
 }
 
 // getStableCommitIndex returns an index up to which the log on disk holds only committed entries.
@@ -131,9 +121,7 @@ func (n *Node) tickLeader() {
 		return
 	}
 	lead.heartbeatTime = n.now
-	if lead.clocks.isUndecided {
-		lead.clocks.undecidedDuration += n.config.HeartbeatInterval
-	}
+	n.clocks.RecordHeartbeat()
 	for _, member := range n.applied.Membership.Members {
 		if n.getProgress(member.ID).State == tracker.StateSnapshot {
 			// A follower with a catchup.Stream is ahead of what Raft knows, and only acknowledges the request.

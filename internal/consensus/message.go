@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/voskar-cloud/revstore/internal/consensus/absence"
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/consensus/proposal"
 	"github.com/voskar-cloud/revstore/internal/consensus/rejoin"
@@ -54,7 +55,7 @@ type control struct {
 	// LogStall precedes a heartbeat response, and is the time for which the sender has waited for one write of its log.
 	LogStall time.Duration `json:"logStall,omitempty"`
 	// Ping tests whether a voter that does not answer the leader answers a follower.
-	Ping *indirectPing `json:"ping,omitempty"`
+	Ping *absence.Ping `json:"ping,omitempty"`
 	// StalledIDs precedes a resignation, and names the absent voters that the next leader should not count.
 	StalledIDs []uint64 `json:"stalledIDs,omitempty"`
 	// TransfereeID asks the leader to continue a transfer to that voter, in which it was elected instead.
@@ -64,13 +65,6 @@ type control struct {
 	RemainingVoterIDs []uint64 `json:"remainingVoterIDs,omitempty"`
 	// Committed is the last entry that the sender has applied, after its removal or another change of the voters.
 	Committed *logentry.Position `json:"committed,omitempty"`
-}
-
-// indirectPing travels from the leader through the relay to the target, and returns on the same path.
-type indirectPing struct {
-	LeaderID uint64 `json:"leaderID"`
-	RelayID  uint64 `json:"relayID"`
-	TargetID uint64 `json:"targetID"`
 }
 
 func decodeMessage(data []byte) (message, error) {

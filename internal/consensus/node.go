@@ -3,7 +3,6 @@ package consensus
 import (
 	"errors"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +11,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/raft/v3"
 
+	"github.com/voskar-cloud/revstore/internal/consensus/absence"
+	"github.com/voskar-cloud/revstore/internal/consensus/clocksync"
 	"github.com/voskar-cloud/revstore/internal/consensus/election"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 	"github.com/voskar-cloud/revstore/internal/consensus/proposal"
@@ -55,7 +56,6 @@ type Node struct {
 	term, vote, commitIndex, lastIndex, leaderID uint64
 	role                                         raft.StateType
 	applied                                      State
-	peers                                        map[uint64]*peer
 	sendBuffer                                   []byte
 	// isSoleVoter reports that the applied membership has no other voter.
 	isSoleVoter bool
@@ -70,27 +70,19 @@ type Node struct {
 	election  *election.Timer
 	detector  *election.Detector
 	recovery  *rejoin.Recovery
+	contacts  *absence.Contacts
+	clocks    *clocksync.Tracker
 
 	appends     appendQueue
 	applies     applyQueue
 	logRead     logReadState
 	removal     removalState
-	absence     absenceState
 	checkpoints checkpointState
 	fetch       fetchState
 	ticks       tickState
 	checked     checkedState
 	// leadership is nil unless this member leads the current term.
 	leadership *leadership
-}
-
-// peer is what this member has observed of another.
-type peer struct {
-	lastMessageTime time.Duration
-	// clockOffset is the peer's wall clock minus the local monotonic clock.
-	clockOffset time.Duration
-	// isAheadOfLog is the result of isClockAheadOfLog for the last message, or for followerClock.maxOffset at its arrival.
-	isAheadOfLog bool
 }
 
 // signal wakes the goroutine of one Worker.
@@ -120,9 +112,7 @@ func New(config Config) (*Node, error) {
 		tickSignal:        make(signal, 1),
 		stopped:           make(chan struct{}),
 		now:               config.Clock.ReadMonotonic(),
-		peers:             map[uint64]*peer{},
 	}
-	n.absence = absenceState{startTime: n.now, reportedSilenceStarts: map[uint64]time.Duration{}}
 	state := State{Membership: membership.New(config.Peers)}
 	if config.State != nil {
 		var err error
@@ -145,6 +135,11 @@ func New(config Config) (*Node, error) {
 	n.proposals, n.reads = proposal.NewQueue(timing, n.proposerID, config.Memory, config.Admission), readindex.NewQueue(timing, n.proposerID)
 	n.election, n.detector = election.NewTimer(timing, n.now), election.NewDetector(timing)
 	n.quorums, n.recovery = membership.NewTracker(n.id), rejoin.New(timing, n.now, isTrusted)
+	n.contacts = absence.NewContacts(timing, n.now)
+	n.clocks = clocksync.NewTracker(clocksync.Config{
+		HeartbeatInterval: config.HeartbeatInterval, ElectionTimeout: config.ElectionTimeout,
+		MaxLogTimeAge: 2 * idleEntryInterval,
+	})
 	if hasFloor {
 		n.recovery.ResumeAtFloor(n.now, floor)
 		n.logger.Info("storage is empty and the log is verified: this member votes while it fetches a snapshot", "floorIndex", floor.Index)
@@ -218,19 +213,8 @@ func (n *Node) Receive(from uint64, encodedMessages [][]byte) {
 }
 
 func (n *Node) handleMessage(from uint64, received *message) {
-	if n.peers[from] == nil {
-		n.peers[from] = new(peer)
-	} else if n.leadership != nil {
-		n.expireWrongClock(from)
-	}
-	countedUnixNanos := received.unixNanos
-	if n.leadership != nil {
-		countedUnixNanos = max(countedUnixNanos, int64(n.now+n.leadership.clocks.followers[from].maxOffset))
-	}
-	*n.peers[from] = peer{
-		lastMessageTime: n.now, clockOffset: time.Duration(received.unixNanos) - n.now,
-		isAheadOfLog: n.isClockAheadOfLog(countedUnixNanos),
-	}
+	n.contacts.RecordMessage(n.now, from)
+	n.clocks.RecordMessage(n.readClocks(), from, received.unixNanos, n.leadership != nil)
 	switch {
 	case received.control.RemainingVoterIDs != nil:
 		n.handleRemovalConfirmation(from, received.control.RemainingVoterIDs)
@@ -250,9 +234,9 @@ func (n *Node) handleMessage(from uint64, received *message) {
 		n.recordTransmission(from)
 		n.recordAppendProgress(from)
 	case received.control.Silences != nil:
-		n.handleSilences(received.control.Silences)
+		n.contacts.HandleReport(n.now, n.applied.Membership, received.control.Silences)
 	case received.control.LogStall > 0 && n.leadership != nil:
-		n.leadership.logStalls[from] = logStall{duration: received.control.LogStall, reportTime: n.now}
+		n.leadership.absence.RecordLogStall(n.now, from, received.control.LogStall)
 	case received.control.Ping != nil:
 		n.handleIndirectPing(from, *received.control.Ping)
 	case received.control.StalledIDs != nil:
@@ -269,7 +253,7 @@ func (n *Node) handleMessage(from uint64, received *message) {
 // listPeerIDs returns the other members, and the senders that a stale membership does not list yet, in ascending
 // order.
 func (n *Node) listPeerIDs() []uint64 {
-	ids := slices.Collect(maps.Keys(n.peers))
+	ids := n.contacts.ListHeardIDs()
 	for _, member := range n.applied.Membership.Members {
 		ids = append(ids, member.ID)
 	}

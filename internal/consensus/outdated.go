@@ -42,7 +42,7 @@ func (n *Node) recordPriorVoters() error {
 // The first start of a new cluster has no delay.
 func (n *Node) isAwaitingContact() bool {
 	return n.recovery.IsProbing() && n.config.Log.GetPriorVoterCount() == 1 && n.lastIndex > 1 &&
-		n.now-n.absence.startTime < soleVoterDelay
+		n.now-n.contacts.GetStartTime() < soleVoterDelay
 }
 
 // checkSoleVoter handles a message to a member whose applied membership has no other voter. Only this member can have

@@ -1,18 +1,12 @@
 package consensus
 
 import (
-	"time"
-
 	"github.com/voskar-cloud/revstore/internal/consensus/logentry"
 	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 )
 
-const (
-	// absenceTimeout is the time for which a cluster runs on a bare majority before it records the rest as absent.
-	absenceTimeout = 30 * time.Second
-	// maxPromotionLag is the number of entries by which a learner may trail the commit index and be promoted.
-	maxPromotionLag = 1000
-)
+// maxPromotionLag is the number of entries by which a learner may trail the commit index and be promoted.
+const maxPromotionLag = 1000
 
 // sequenceChange appends the first queued membership change, once the previous one and the term's first entry are
 // applied. It reports whether it appended an entry.
@@ -61,9 +55,9 @@ func (n *Node) getLiveness(id uint64) membership.Liveness {
 		IsActive:     isActive,
 		LacksData:    lacksData,
 		IsCaughtUp:   isActive && !lacksData && matchIndex > 0 && matchIndex+maxPromotionLag >= n.commitIndex,
-		IsStalled:    n.getReportedLogStall(id) > 0,
-		IsLongSilent: n.isLongSilent(id) || n.getReportedLogStall(id) >= absenceTimeout,
-		RelayIDs:     n.listRelayIDs(id),
+		IsStalled:    n.leadership.absence.GetLogStall(n.now, id) > 0,
+		IsLongSilent: n.leadership.absence.IsLongSilent(n.now, id),
+		RelayIDs:     n.leadership.absence.ListRelayIDs(n.now, n.applied.Membership, id),
 	}
 }
 
@@ -77,7 +71,7 @@ func (n *Node) updateAbsence() {
 	switch {
 	case !isNeeded:
 		return
-	case len(change.AbsentIDs) > 0 && n.commitIndex == lead.observedCommitIndex:
+	case len(change.AbsentIDs) > 0 && n.commitIndex == lead.absence.GetCommitIndex():
 		// Only a commit since the last heartbeat shows that all present voters work. A record that cannot commit would keep an
 		// absent voter that recovers first from replacing a failed one.
 		return

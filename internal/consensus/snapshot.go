@@ -106,7 +106,7 @@ func (n *Node) isSnapshotNeeded() bool {
 func (n *Node) chooseSource() uint64 {
 	ids := slices.DeleteFunc(n.listPeerIDs(), func(id uint64) bool {
 		return id == n.leaderID || slices.Contains(n.fetch.failedIDs, id) ||
-			n.peers[id] == nil || n.now-n.peers[id].lastMessageTime > maxSourceSilence
+			!n.contacts.HasHeard(id) || n.getSilence(id) > maxSourceSilence
 	})
 	if len(ids) == 0 {
 		n.fetch.failedIDs = nil

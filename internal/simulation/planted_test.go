@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -67,11 +68,11 @@ var randomlyCaughtBugs = []plantedBug{
 		{"consensus/proposal/sequencer.go", "if isDuplicate || sequence < w.minSequence {", "if isDuplicate && false {"},
 	}, "applied twice"},
 	{"trusting the leader's clock", []edit{
-		{"consensus/clock.go", "int64(n.now+offset)", "int64(n.now+ownOffset)"},
+		{"consensus/clocksync/choice.go", "int64(local.Now+offset)", "int64(local.Now+local.Offset)"},
 	}, "has commit time"},
 	{"taking a delay for clock skew", []edit{
-		{"consensus/clock.go", "isProvenAhead := 0, 0, false", "isProvenAhead := 0, 0, true"},
-		{"consensus/clock.go", "max(observed.clockOffset, follower.maxOffset)", "observed.clockOffset"},
+		{"consensus/clocksync/choice.go", "isProvenAhead := 0, 0, false", "isProvenAhead := 0, 0, true"},
+		{"consensus/clocksync/choice.go", "max(observed.offset, follower.maxOffset)", "observed.offset"},
 	}, "before its request"},
 	{"expiring a lease early", []edit{
 		{"mvcc/lease.go", "FindOverdueLease(a.now", "FindOverdueLease(a.now+time.Second/4"},
@@ -139,16 +140,18 @@ var scriptedBugs = []plantedBug{
 		{"consensus/membership/tracker.go", "> rule.getMaxAbsentCount()", "> max(1, rule.getMaxAbsentCount())"},
 	}, "revision [0-9]+ changed"},
 	{"StalledVotersAreRecordedAsAbsent", []edit{
-		{"consensus/reconfigure.go", " || n.getReportedLogStall(id) >= absenceTimeout", ""},
+		{"consensus/absence/monitor.go", " || m.GetLogStall(now, id) >= Timeout", ""},
 	}, "until the absent voters are recorded"},
 	{"StalledMajorityRecordsNoAbsence", []edit{
-		{"consensus/reconfigure.go", "n.commitIndex == lead.observedCommitIndex", "false"},
+		{"consensus/reconfigure.go", "n.commitIndex == lead.absence.GetCommitIndex()", "false"},
 	}, "no progress"},
 	{"StalledLogReadDoesNotBlockLeader", []edit{readLogUnderMutex}, "read its log under the mutex"},
 	{"StalledLogReadDoesNotBlockLeader", []edit{{"consensus/leader.go", "n.logRead.isBusy && ", "false && "}}, "no progress"},
 	{"StalledLogReadDoesNotBlockFollower", []edit{readLogUnderMutex}, "read its log under the mutex"},
 	{"WaitNamesStalledVoter", []edit{{"consensus/recovery.go", "n.getLogStall() > 0", "false"}}, "until the wait names"},
-	{"StalledMemberCountsForNoChange", []edit{{"consensus/leader.go", " && n.getReportedLogStall(id) == 0", ""}}, "expected a refusal"},
+	{"StalledMemberCountsForNoChange", []edit{
+		{"consensus/leader.go", " && n.leadership.absence.GetLogStall(n.now, id) == 0", ""},
+	}, "expected a refusal"},
 	{"StalledAbsentVoterYieldsToHealthyOne", []edit{
 		{"consensus/membership/tracker.go", " || slices.Contains(t.excludedIDs, from)", ""},
 	}, "no progress"},
@@ -156,7 +159,7 @@ var scriptedBugs = []plantedBug{
 		{"consensus/intercept.go", "n.excludeVoters(stalledIDs)", "n.excludeVoters(stalledIDs); n.quorums.ResetAdmissions(); stepDown = func() {}"},
 	}, "both absent ones"},
 	{"AbsentVoterThatCatchesUpKeepsItsLeader", []edit{
-		{"consensus/absence.go", " || n.now-lead.absentProgress[id].advanceTime < timeout", ""},
+		{"consensus/absence/monitor.go", " && now-m.progress[voter.ID].advanceTime >= timeout", ""},
 	}, "expected the leader of term"},
 	{"ExcludedCandidateCountsNoFurtherAbsentVoter", []edit{
 		{"consensus/election.go", "n.role != raft.StateFollower && !n.canCampaign()", "false"},
@@ -167,8 +170,12 @@ var scriptedBugs = []plantedBug{
 	}, "expected the leader of term"},
 	{"RemovedMemberStopsAfterFurtherChanges", []edit{{"consensus/removal.go", "voterIDs = []uint64{n.id}", ""}}, "has not stopped"},
 	{"RemovedNewMemberStopsWhileVoterIsDown", []edit{{"bootstrap/tentative.go", "majorityMargin > 0", "false"}}, "has not stopped"},
-	{"ClockOfStoppedMemberMovesNoCommitTime", []edit{{"consensus/clock.go", "n.peers[id].isAheadOfLog || n.leadership", "n.leadership"}}, "has commit time"},
-	{"SlowClockInBareMajorityBackdatesNoWrite", []edit{{"consensus/clock.go", "isWrong: isWrong", "isWrong: isWrong && false"}}, "before its request"},
+	{"ClockOfStoppedMemberMovesNoCommitTime", []edit{
+		{"consensus/clocksync/tracker.go", "t.peers[id].isAheadOfLog || t.followers", "t.followers"},
+	}, "has commit time"},
+	{"SlowClockInBareMajorityBackdatesNoWrite", []edit{
+		{"consensus/clocksync/tracker.go", "isWrong: isWrong", "isWrong: isWrong && false"},
+	}, "before its request"},
 	{"ElectionOutlastsSlowSyncs", []edit{{"consensus/append.go", "n.now + min(2*", "n.now + min(0*"}}, "until a leader is elected"},
 	{"ElectionOutlastsSlowSyncsOfOneVoter", []edit{
 		{"consensus/intercept.go", "n.election.RecordLateVote(n.now - n.appends.voteTime)", ""},
@@ -187,7 +194,9 @@ var scriptedBugs = []plantedBug{
 	{"StalledCommitsExpireNoRenewedLease", []edit{{"consensus/slowcommit.go", "activeCount >= membership", "len(voterIDs) >= membership"}}, "expired in a stall"},
 	{"StalledCommitsExpireNoRenewedLease", []edit{{"consensus/slowcommit.go", ">= request.Timeout", ">= 9*request.Timeout"}}, "expired in a stall"},
 	{"DelayedReportsConfirmHashWhileTimeIsPaused", []edit{{"replica/machine.go", "if isPaused || ", "if isPaused && false || "}}, "does not serve"},
-	{"SlowClockInBareMajorityMisleadsNoRestore", []edit{{"consensus/clock.go", "min(maxWrongCount, ", "min(maxWrongCount*0, "}}, "expected a refusal"},
+	{"SlowClockInBareMajorityMisleadsNoRestore", []edit{
+		{"consensus/clocksync/choice.go", "min(maxWrongCount, ", "min(maxWrongCount*0, "},
+	}, "expected a refusal"},
 	{"FounderIsWipedBetweenTwoPolls", []edit{
 		{"bootstrap/founding.go", "reply.TentativeID != cluster.ID", "false"},
 	}, "is in a second cluster"},
@@ -269,6 +278,12 @@ var scriptedBugs = []plantedBug{
 	{"PauseOfAllMembersKeepsLeader", []edit{
 		{"consensus/election/detector.go", "d.contactTime = min(now, d.contactTime+delay)", ""},
 	}, "expected the leader of term"},
+}
+
+func TestPlantedBugsMatchSource(t *testing.T) {
+	for _, bug := range slices.Concat(randomlyCaughtBugs, scriptedBugs) {
+		t.Run(bug.name, func(t *testing.T) { writeOverlay(t, bug.edits) })
+	}
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
