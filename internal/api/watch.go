@@ -105,6 +105,7 @@ func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchPr
 	defer cancel(nil)
 	handover := registerHandover(ctx)
 	defer close(handover.completed)
+	protocol.receiveRequest = s.addStartBarrier(ctx, protocol.receiveRequest)
 	requests := receiveWatchRequests(ctx, cancel, s.config.Proxy, protocol.receiveWatchRequest)
 
 	call := &watchCall{watchServer: s, protocol: protocol, guard: newMigrationGuard(s.config.Backend.GetStore())}

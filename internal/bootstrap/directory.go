@@ -37,6 +37,8 @@ type record struct {
 	SeedDigest string `json:"seedDigest,omitempty"`
 	// StartRevision is Seed.StartRevision.
 	StartRevision int64 `json:"startRevision,omitempty,string"`
+	// SeedRevision is Seed.Revision.
+	SeedRevision int64 `json:"seedRevision,omitempty,string"`
 	// Identity is nil until the second phase is complete.
 	Identity *Identity `json:"identity,omitempty"`
 	// IsTentative is set from a start without state until a leader has confirmed Identity.MemberID.
@@ -125,6 +127,8 @@ type Seed struct {
 	Digest string
 	// StartRevision, if not zero, is this founder's lower bound for Cluster.StartRevision.
 	StartRevision int64
+	// Revision is that of a state which needs no StartRevision, and otherwise zero.
+	Revision int64
 }
 
 // SeedState makes an empty directory a founder of a cluster with an initial state, such as a restored backup. The function
@@ -138,7 +142,10 @@ func (d *Directory) SeedState(writeState func(replicaPath string) (Seed, error))
 	if err != nil {
 		return errors.Join(err, d.removeReplicaState())
 	}
-	return d.writeRecord(record{Nonce: System{}.GenerateNonce(), SeedDigest: seed.Digest, StartRevision: seed.StartRevision})
+	return d.writeRecord(record{
+		Nonce: System{}.GenerateNonce(), SeedDigest: seed.Digest, SeedRevision: seed.Revision,
+		StartRevision: seed.StartRevision,
+	})
 }
 
 func (d *Directory) hasReplicaState() bool {

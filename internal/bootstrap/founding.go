@@ -80,12 +80,16 @@ func (a *Agent) foundCluster(replies []reply) (*Identity, error) {
 	}
 	cluster := Cluster{Token: a.config.Token, FoundingNonces: slices.Sorted(maps.Values(nonces)), StartRevision: startRevision}
 	cluster.ID = deriveID(append([]string{cluster.Token}, cluster.FoundingNonces...)...)
+	if err := a.checkStartRevision(cluster); err != nil {
+		return nil, err
+	}
 	a.publishTentativeID(cluster.ID)
 	for _, reply := range replies {
 		if reply.TentativeID != cluster.ID {
 			return nil, fmt.Errorf("%s has not reached all other members", reply.peer.Name)
 		}
 	}
+	a.recordStartRevision(cluster)
 	return a.newFounderIdentity(cluster), nil
 }
 

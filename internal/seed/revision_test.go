@@ -11,6 +11,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/storage/memory"
+	"github.com/voskar-cloud/revstore/internal/watch"
 )
 
 var backupTime = time.Unix(1_800_000_000, 0)
@@ -79,24 +80,22 @@ func TestSlowClockOfSavingMemberAddsNoOffset(t *testing.T) {
 }
 
 // A backup cannot record a revision that an operator chooses after it was saved.
-func TestRestoreExceedsLaterRevisionAheadOfClock(t *testing.T) {
+func TestRestoreEndsWatchesOfLaterRevisionAheadOfClock(t *testing.T) {
 	clock := newClockAt(t, 5000)
 	requested, err := clock.chooseRevision(kv.Revision(backupTime.Add(24*time.Hour).UnixMicro()), backupTime.Add(time.Minute))
 	require.NoError(t, err)
 	revision, err := clock.chooseRevision(0, backupTime.Add(time.Hour))
 	require.NoError(t, err)
-	require.Less(t, revision, requested)
-	t.Skip("expected failure: after a --revision ahead of the clock, a restore of an earlier backup starts below it")
+	require.True(t, watch.IsFromReplacedCluster(requested, revision))
 }
 
 // Below cluster version 3, a backup from a member with a slow clock equals one of a cluster whose revision is ahead of the clock.
-func TestSlowClockOfSavingMemberAddsNoOffsetBelowClusterVersion3(t *testing.T) {
+func TestRestoreEndsWatchesOfClusterWithOffsetOfSlowClock(t *testing.T) {
 	// The backup is saved one day after backupTime, which the saving member's clock shows.
 	saveTime := backupTime.Add(24 * time.Hour)
 	firstRevision, err := newClockAt(t, kv.Revision(saveTime.UnixMicro())).chooseRevision(0, saveTime.Add(time.Minute))
 	require.NoError(t, err)
 	secondRevision, err := newClockAt(t, 5000).chooseRevision(0, saveTime.Add(time.Hour))
 	require.NoError(t, err)
-	require.Less(t, secondRevision, firstRevision)
-	t.Skip("expected failure: a slow clock adds an offset, so a later restore of another backup starts at a lower revision")
+	require.True(t, watch.IsFromReplacedCluster(firstRevision, secondRevision))
 }

@@ -50,7 +50,7 @@ func RestoreBackup(path, dataDirectory string, revision kv.Revision, at *time.Ti
 		if at != nil && err == nil {
 			digest, err = fmt.Sprintf("%s as of revision %d", digest, restored.BackupRevision), CheckBackupTime(description.Manifest, *at)
 		}
-		return bootstrap.Seed{Digest: digest}, err
+		return bootstrap.Seed{Digest: digest, Revision: int64(restored.Revision)}, err
 	})
 	return restored, err
 }

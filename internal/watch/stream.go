@@ -240,7 +240,7 @@ func (s *Stream) createWatcher(request *etcdserverpb.WatchCreateRequest) {
 		watcher.format.compactRevision = s.options.GetCompactRevision()
 		watcher.clearPassedCompaction()
 	}
-	if watcher.nextRevision < oldestRevision {
+	if watcher.nextRevision < oldestRevision || IsFromReplacedCluster(watcher.startRevision, hub.revision) {
 		s.reportCompacted(watcher, oldestRevision)
 		return
 	}

@@ -1,0 +1,22 @@
+package api_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/voskar-cloud/revstore/internal/api"
+)
+
+func TestLaggingMemberCatchesUpBeforeItJudgesDistantStart(t *testing.T) {
+	const jumpRevision = 1_800_000_000_000_000
+	server := startTestServer(t, api.Config{})
+	server.backend.catchUp.Store(new(func() { require.NoError(t, server.backend.store.JumpRevision(jumpRevision)) }))
+	stream := server.createWatcher(t.Context(), t, &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: jumpRevision + 1})
+	_, err := server.client.Put(t.Context(), "a", "value")
+	require.NoError(t, err)
+	response, err := stream.Recv()
+	require.NoError(t, err)
+	require.Len(t, response.Events, 1)
+}
