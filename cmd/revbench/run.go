@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/voskar-cloud/revstore/internal/bench/load"
 	"github.com/voskar-cloud/revstore/internal/bench/result"
@@ -35,9 +36,10 @@ func newBenchmark(command *cobra.Command, stepDuration time.Duration) *benchmark
 	addTargetFlags(flags, &b.target)
 	addRouteFlags(flags, &b.target)
 	addStepFlags(flags, &b.options, stepDuration)
-	addLoadFlags(flags, &b.load, 2_000_000)
+	addLoadFlags(flags, &b.load, load.GetDefaults(load.Storm).ObjectCount)
 	flags.StringVar(&b.load.Client, "client", load.LeanClient, "client of the writes and watches: one of "+strings.Join(load.Clients, ", "))
 	flags.BoolVar(&b.load.AcceptsGzip, "gzip", false, "advertise gzip, as kube-apiserver does")
+	flags.IntVar(&b.load.APIServerCount, "api-servers", 0, "API servers of large-cluster (default 6) and heartbeats (default 10)")
 	addShareFlags(flags, &b.load)
 	flags.StringVar(&b.startTime, "start-time", "", "fixed start of a distributed run, instead of --run-id: RFC 3339 or Unix seconds")
 	flags.DurationVar(&b.load.CompactInterval, "compact-interval", 5*time.Minute, "interval of Compact, which affects the whole cluster; 0 disables it")
@@ -92,9 +94,12 @@ func newScenarioCommand() *cobra.Command {
 	return command
 }
 
-func (b *benchmark) resolveFlags(script scenario.Script) (err error) {
+func (b *benchmark) resolveFlags(flags *pflag.FlagSet, script scenario.Script) (err error) {
 	b.load.Workload, b.load.Client, b.target.Links.Scope = normalizeName(b.load.Workload), normalizeName(b.load.Client), normalizeName(b.target.Links.Scope)
 	b.load.StartTime, err = parseStartTime(b.startTime)
+	if err == nil {
+		err = b.applyWorkloadDefaults(flags)
+	}
 	if err != nil {
 		return err
 	}
@@ -104,8 +109,39 @@ func (b *benchmark) resolveFlags(script scenario.Script) (err error) {
 	return errors.Join(script.Validate(b.options, &b.load, &b.target), b.report.checkOutputPath())
 }
 
+// applyWorkloadDefaults gives the flags that are not set the values that define a control plane workload.
+func (b *benchmark) applyWorkloadDefaults(flags *pflag.FlagSet) error {
+	switch isControlPlane := b.load.IsControlPlane(); {
+	case !isControlPlane && flags.Changed("api-servers"):
+		return fmt.Errorf("--api-servers needs one of the workloads %s", strings.Join(load.ControlPlaneWorkloads, ", "))
+	case !isControlPlane:
+		return nil
+	case flags.Changed("connections") || flags.Changed("streams") || flags.Changed("everything-shares"):
+		return fmt.Errorf("the connections and streams of %s follow from --api-servers and --resources", b.load.Workload)
+	}
+	defaults := load.GetDefaults(b.load.Workload)
+	setDefault(flags, "objects", &b.load.ObjectCount, defaults.ObjectCount)
+	setDefault(flags, "resources", &b.load.ResourceCount, defaults.ResourceCount)
+	setDefault(flags, "api-servers", &b.load.APIServerCount, defaults.APIServerCount)
+	setDefault(flags, "rate", &b.options.Rates, []int{defaults.Rate})
+	setDefault(flags, "tls", &b.target.Local.TLS, b.target.Local.Binary != "")
+	// With fewer objects, lists take the same part of the time, and Events remain the same part of the objects.
+	scaleDuration := func(fullDuration, minDuration time.Duration) time.Duration {
+		return max(minDuration, fullDuration/time.Duration(defaults.ObjectCount)*time.Duration(b.load.ObjectCount))
+	}
+	setDefault(flags, "list-interval", &b.load.ListInterval, scaleDuration(5*time.Minute, 5*time.Second))
+	setDefault(flags, "lease-ttl", &b.load.LeaseTTL, scaleDuration(1000*time.Second, 20*time.Second))
+	return nil
+}
+
+func setDefault[Value any](flags *pflag.FlagSet, name string, variable *Value, value Value) {
+	if !flags.Changed(name) {
+		*variable = value
+	}
+}
+
 func (b *benchmark) runWorkload(command *cobra.Command, script scenario.Script) error {
-	err := b.resolveFlags(script)
+	err := b.resolveFlags(command.Flags(), script)
 	if err != nil {
 		return err
 	}

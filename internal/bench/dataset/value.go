@@ -2,6 +2,7 @@ package dataset
 
 import (
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -56,9 +57,27 @@ func getFieldBytes(index uint64) int { return minFieldBytes + int(MixHash(index,
 // AppendBody appends one version of an object, without its trailer. Each field is a text
 // fragment and a token. The objects of an application share the constant fields, except for a few ids.
 func (k Keyspace) AppendBody(body []byte, index uint64, version int64) []byte {
+	return k.appendFields(body, index, version, math.MaxInt)
+}
+
+// AppendBodyOfSize is AppendBody for a value of valueBytes with its trailer. A large value consists of several
+// bodies, so its changed bytes grow with its size.
+func (k Keyspace) AppendBodyOfSize(body []byte, index uint64, version int64, valueBytes int) []byte {
+	end := len(body) + valueBytes - trailerBytes
+	for ; len(body) < end; index += uint64(k.ResourceCount) << 40 {
+		body = k.appendFields(body, index, version, end)
+	}
+	return body[:end]
+}
+
+// appendFields omits the fields that would start at or after offset end.
+func (k Keyspace) appendFields(body []byte, index uint64, version int64, end int) []byte {
 	corpus, application, fieldBytes := getCorpus(), k.getApplication(index), getFieldBytes(index)
 	body = slices.Grow(body, maxValueBytes)
 	for field, period := range fieldPeriods {
+		if len(body) >= end {
+			break
+		}
 		textSeed, tokenSeed := MixHash(application, uint64(field)), MixHash(^index, uint64(field))
 		if period == 0 && field%4 != 0 {
 			tokenSeed = textSeed
@@ -84,10 +103,15 @@ func (k Keyspace) AppendBody(body []byte, index uint64, version int64) []byte {
 
 // AppendEncryptedBody is AppendBody for encryption at rest: every byte is random in every version.
 func AppendEncryptedBody(body []byte, index uint64, version int64) []byte {
-	seed, end := MixHash(index, uint64(version)), len(body)+fieldCount*getFieldBytes(index)
-	body = append(slices.Grow(body, maxValueBytes), "k8s:enc:aesgcm:v1:key-1:"...)
+	return AppendEncryptedBodyOfSize(body, index, version, fieldCount*getFieldBytes(index)+trailerBytes)
+}
+
+// AppendEncryptedBodyOfSize is AppendEncryptedBody for a value of valueBytes with its trailer.
+func AppendEncryptedBodyOfSize(body []byte, index uint64, version int64, valueBytes int) []byte {
+	seed, end := MixHash(index, uint64(version)), len(body)+valueBytes-trailerBytes
+	body = append(slices.Grow(body, valueBytes), "k8s:enc:aesgcm:v1:key-1:"...)
 	for len(body) < end {
 		body = binary.LittleEndian.AppendUint64(body, MixHash(seed, uint64(end-len(body))))
 	}
-	return body
+	return body[:end]
 }

@@ -19,6 +19,7 @@ const (
 	apiServerCount = 3
 	// Each API server sends a progress request every 100 ms while a consistent list waits.
 	progressRequestInterval = 100 * time.Millisecond / apiServerCount
+	firstPodListTime        = 10 * time.Second
 	leaseCheckInterval      = 100 * time.Millisecond
 )
 
@@ -32,9 +33,14 @@ func (s *Session) startBackgroundTasks() {
 		offset := failureCheckInterval * time.Duration(config.ShareIndex) / time.Duration(config.ShareCount)
 		s.startPeriodicTask(offset, failureCheckInterval, func(context.Context) error { return s.checkOtherShares() })
 	}
-	if config.isMixed() || config.Workload == Trace {
+	if config.hasExpiringKeys() || config.Workload == Trace {
 		// It starts now, because the epoch may be more than a TTL away.
 		s.startPeriodicTask(s.getElapsed(), leaseCheckInterval, func(context.Context) error { return s.leases.rotateLease() })
+	}
+	for _, w := range s.watchers {
+		if config.isLargeCluster() && w.isAPIServer() && config.ListInterval > 0 {
+			s.startPeriodicTask(min(config.ListInterval, firstPodListTime), config.ListInterval, w.listLikeAPIServer)
+		}
 	}
 	if !config.isMixed() {
 		return

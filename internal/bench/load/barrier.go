@@ -19,7 +19,7 @@ import (
 // The shares of a run coordinate through keys in the store under test, so they need no other channel. A share writes
 // one key per phase.
 const (
-	clearedPhase = "cleared" // No share waits for it.
+	clearedPhase = "cleared"
 	loadedPhase  = "loaded"
 	readyPhase   = "ready"
 	donePhase    = "done"

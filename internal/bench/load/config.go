@@ -24,6 +24,10 @@ const (
 	StormEncrypted = "storm-encrypted"
 	Broadcast      = "broadcast"
 	Trace          = "trace"
+
+	LargeCluster      = "large-cluster"
+	LargeClusterPlain = "large-cluster-plain"
+	Heartbeats        = "heartbeats"
 )
 
 const (
@@ -44,8 +48,26 @@ const (
 // Clients lists the valid values of Settings.Client.
 var Clients = []string{LeanClient, StockClient}
 
+// ControlPlaneWorkloads have a few busy resources, and API servers with one connection per resource.
+var ControlPlaneWorkloads = []string{LargeCluster, LargeClusterPlain, Heartbeats}
+
 // Workloads lists the valid values of Settings.Workload.
-var Workloads = []string{Storm, StormMixed, StormEncrypted, Broadcast, Trace}
+var Workloads = append([]string{Storm, StormMixed, StormEncrypted, Broadcast, Trace}, ControlPlaneWorkloads...)
+
+// Defaults are the parameters of a workload at its full size.
+type Defaults struct{ ObjectCount, ResourceCount, APIServerCount, Rate int }
+
+// GetDefaults returns the parameters that define workload.
+func GetDefaults(workload string) Defaults {
+	switch workload {
+	case LargeCluster, LargeClusterPlain:
+		return Defaults{ObjectCount: 10_000_000, ResourceCount: 58, APIServerCount: 6, Rate: 29_000}
+	case Heartbeats:
+		return Defaults{ObjectCount: 1_000_000, ResourceCount: 1, APIServerCount: 10, Rate: 100_000}
+	default:
+		return Defaults{ObjectCount: 2_000_000, ResourceCount: 100, Rate: 8000}
+	}
+}
 
 // Config describes one share of a run. With a zero Settings.StartTime, the run starts when all shares are ready.
 type Config struct {
@@ -94,6 +116,12 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("resource count %d is not between 1 and %d", c.ResourceCount, dataset.MaxResourceCount)
 	case min(c.StreamCount, c.ConnectionCount) < 1 || max(c.StreamCount, c.ConnectionCount) > maxConnectionCount:
 		return fmt.Errorf("stream count %d and connection count %d must be between 1 and %d", c.StreamCount, c.ConnectionCount, maxConnectionCount)
+	case c.IsControlPlane() && (c.APIServerCount < c.ShareCount || c.APIServerCount > maxConnectionCount/c.ResourceCount):
+		return fmt.Errorf("API server count %d is not between the share count %d and %d",
+			c.APIServerCount, c.ShareCount, maxConnectionCount/c.ResourceCount)
+	case c.isLargeCluster() && c.ResourceCount <= firstOtherResource || c.Workload == Heartbeats && c.ResourceCount > 1:
+		return fmt.Errorf("resource count is %d, expected 1 for %s and more than %d for %s",
+			c.ResourceCount, Heartbeats, firstOtherResource, LargeCluster)
 	case c.MaxInFlight < 1:
 		return fmt.Errorf("in-flight limit %d is not positive", c.MaxInFlight)
 	case c.LeaseTTL < 2*time.Second || c.RequestTimeout < time.Millisecond:
@@ -106,19 +134,30 @@ func (c *Config) Validate() error {
 
 func (c *Config) isMixed() bool { return c.Workload == StormMixed || c.Workload == StormEncrypted }
 
+// hasExpiringKeys reports whether the workload creates keys that their leases delete.
+func (c *Config) hasExpiringKeys() bool { return c.isMixed() || c.isLargeCluster() }
+
+// sharesEndpoints reports whether a stream can use a writer's connection.
+func (c *Config) sharesEndpoints() bool {
+	return slices.Equal(c.Routes[0].WriteEndpoints, c.Routes[0].WatchEndpoints)
+}
+
 // GetPrefix returns Prefix without a trailing slash.
 func (c *Config) GetPrefix() string { return strings.TrimRight(c.Prefix, "/") }
 
 // getKeyspace names the data set after its parameters, so that only compatible runs reuse it.
 func (c *Config) getKeyspace() dataset.Keyspace {
 	kind := cmp.Or(map[string]string{StormEncrypted: "encrypted", Trace: "trace"}[c.Workload], "plain")
+	if c.IsControlPlane() {
+		kind = c.Workload
+	}
 	prefix := fmt.Sprintf("%s/%s-%d-%d/", c.GetPrefix(), kind, c.ObjectCount, c.ResourceCount)
 	return dataset.Keyspace{Prefix: prefix, ResourceCount: c.ResourceCount}
 }
 
 // countPollLoops returns as few loops as can read the workload, because each costs wake-ups.
 func (c *Config) countPollLoops() int {
-	if c.Workload == Broadcast {
+	if c.Workload == Broadcast || c.IsControlPlane() {
 		return max(1, runtime.NumCPU()/3)
 	}
 	return max(1, runtime.NumCPU()/8, min(runtime.NumCPU()/3, c.PeakRate/c.ShareCount/ratePerPollLoop))

@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/voskar-cloud/revstore/internal/bench/dataset"
 	"github.com/voskar-cloud/revstore/internal/bench/result"
 	"github.com/voskar-cloud/revstore/internal/bench/rpc"
 )
@@ -21,6 +22,7 @@ var errUnverifiableList = errors.New("a list can be verified only in a generated
 type ListPoint struct {
 	position watcherPosition
 	pool     *rpc.Pool
+	resource int // Of the stream.
 }
 
 // GetListPoint returns the position of a stream on everything. This is how kube-apiserver picks the
@@ -33,11 +35,17 @@ func (s *Session) GetListPoint() (ListPoint, error) {
 	return s.watchers[index].getListPoint(), nil
 }
 
-func (w *watcher) getListPoint() ListPoint { return ListPoint{w.getPosition(), w.lists} }
+func (w *watcher) getListPoint() ListPoint {
+	return ListPoint{w.getPosition(), w.lists, w.record.Resource}
+}
 
 // List reads the given resources, which must cover the keyspace, at point in pages of pageSize keys.
+// If the stream of point watches one resource, it reads that one instead.
 // It verifies order, counts and checksums; result.Merger verifies the content. It returns the key count.
 func (s *Session) List(ctx context.Context, point ListPoint, pageSize int64, resources ...int) (int64, error) {
+	if point.resource != dataset.AllResources {
+		resources = []int{point.resource}
+	}
 	var state result.State
 	for _, resource := range resources {
 		request := &pb.RangeRequest{Revision: point.position.revision, Limit: pageSize}

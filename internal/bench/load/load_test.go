@@ -146,6 +146,11 @@ func TestWorkloadsVerifyOnNewAndReusedObjects(t *testing.T) {
 		subtests.Go(func() {
 			t.Run(workload, func(t *testing.T) {
 				config := newConfig(t, endpoint, workload)
+				minFanOut := uint64(4)
+				if config.IsControlPlane() {
+					config.ObjectCount, config.APIServerCount = 10000, 4
+					config.ResourceCount, minFanOut = min(load.GetDefaults(workload).ResourceCount, 6), 2
+				}
 				config.TracePath = writeTrace(t)
 				for index, client := range []string{load.LeanClient, load.LeanClient, load.StockClient, load.LeanClient} {
 					config.Client, config.UsesBatches, config.UsesCache = client, index == 1, index == 3
@@ -154,7 +159,7 @@ func TestWorkloadsVerifyOnNewAndReusedObjects(t *testing.T) {
 					step := actual.Steps[0]
 					require.Zero(t, step.ErrorCount)
 					require.InEpsilon(t, 200*step.DurationSeconds, step.Write.Count, 0.4)
-					require.Greater(t, step.Delivery.Count, 4*step.Write.Count)
+					require.Greater(t, step.Delivery.Count, minFanOut*step.Write.Count)
 					require.GreaterOrEqual(t, actual.VerifiedEventCount, step.Delivery.Count)
 				}
 			})

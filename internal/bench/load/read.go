@@ -29,7 +29,7 @@ func (s *Session) startRead(at schedule, object *object, key []byte, useConflict
 		s.inFlightCount.Add(-1)
 	}
 	s.inFlightCount.Add(1)
-	err := s.writers.StartCall(method, rpc.EncodeMessage(request), handleEnd)
+	err := s.getWriters(key).StartCall(method, rpc.EncodeMessage(request), handleEnd)
 	if err != nil {
 		handleEnd("", nil, err)
 	}

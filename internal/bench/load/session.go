@@ -42,7 +42,7 @@ type Session struct {
 	poller   *rpc.Poller // Reads the writers and the timed streams.
 	// resumedPoller reads the streams after a suspension. In poller, their history would delay the responses to writes.
 	resumedPoller *rpc.Poller
-	writers       caller
+	writers       []caller  // One for each resource, or one for all.
 	control       *rpc.Pool // Preload, lists, leases, compaction and barriers, which must not delay timed responses.
 	leases        leasePool
 	watchers      []*watcher
@@ -78,6 +78,9 @@ type Session struct {
 func Open(ctx context.Context, config Config) (*Session, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
+	}
+	if config.IsControlPlane() {
+		config.countAPIServerClients()
 	}
 	if len(config.Routes) == 0 {
 		config.Routes = []target.Route{target.NewDirectRoute(config.Endpoints, nil, config.TLS)}
@@ -119,7 +122,9 @@ func (s *Session) prepareData() (err error) {
 	if err != nil {
 		return err
 	}
-	if config.Workload != Trace {
+	if config.IsControlPlane() {
+		s.workload = newControlPlaneWorkload(s)
+	} else if config.Workload != Trace {
 		s.workload = newStormWorkload(s)
 	} else if s.workload, err = newTraceWorkload(s); err != nil {
 		return err
@@ -152,15 +157,11 @@ func (s *Session) startRun() (err error) {
 	if err != nil {
 		return err
 	}
-	sharedClients, err := s.openWriters()
-	if err != nil {
-		return err
-	}
-	err = s.openStreams(sharedClients)
+	err = s.openClients()
 	if err == nil {
 		err = s.chooseEpoch()
 	}
-	if err == nil && (config.isMixed() || config.Workload == Trace) {
+	if err == nil && (config.hasExpiringKeys() || config.Workload == Trace) {
 		err = s.leases.rotateLease()
 	}
 	if err != nil {
@@ -272,12 +273,15 @@ func (s *Session) Finish() (*result.Share, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.config.isMixed() {
+	if s.config.hasExpiringKeys() {
 		if err := s.leases.revokeAll(); err != nil {
 			return nil, err
 		}
 	}
 	_, err = s.waitForShares(donePhase, nil, waitTimeout)
+	if err == nil && s.config.isLargeCluster() {
+		err = s.verifyEventsExpired()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -99,7 +99,7 @@ func (v *verifier) verifyEvent(e *event) error {
 		return result.NewWrongAnswer("event at revision %d has key %q, which is outside the watched range", revision, key)
 	}
 	// The workload's last stream watches everything, and is the reference for the streams of a catch-up.
-	if v.record.Index == v.session.config.StreamCount-1 && revision > v.eventRevision {
+	if v.record.Index == v.session.config.StreamCount-1 && v.record.Resource == dataset.AllResources && revision > v.eventRevision {
 		if err := v.verifyLastRevision(); err != nil {
 			return err
 		}
@@ -135,7 +135,7 @@ func (v *verifier) verifyContent(e *event, class dataset.KeyClass) (result.Diges
 		}
 	}
 	if e.isDelete {
-		v.stateChange.Subtract(getState(key, class, 0))
+		v.stateChange.Subtract(getState(key, class, previous.hash))
 		return getDeleteDigest(key, previous.hash), nil
 	}
 	current, trailer, err := e.current.verifyTrailer()

@@ -30,7 +30,9 @@ type watcher struct {
 	route               *target.Route
 	poller              *rpc.Poller
 	sharedClient        *client.Client // Optional, for StockClient.
-	lists               *rpc.Pool      // Of an API server.
+	sharedPool          *rpc.Pool      // Optional, for LeanClient. The stream prefers its connection sharedIndex.
+	sharedIndex         int
+	lists               *rpc.Pool // Of an API server.
 	cache               *watchedCache
 	receivedBytes       atomic.Int64
 	sendProgressRequest atomic.Pointer[func()]
@@ -80,13 +82,14 @@ func (w *watcher) getPosition() watcherPosition {
 
 // getFirstEndpointIndex spreads the streams of one resource over the endpoints.
 func (w *watcher) getFirstEndpointIndex() int {
+	if w.sharedPool != nil {
+		return w.sharedIndex
+	}
 	return w.record.Index + w.record.Index/w.session.config.ResourceCount
 }
 
-// isAPIServer reports whether this is one of the workload's last streams, whose owners also list everything.
-func (w *watcher) isAPIServer() bool {
-	return w.record.Index >= w.session.config.StreamCount-apiServerCount
-}
+// isAPIServer reports whether the stream's owner also lists its range.
+func (w *watcher) isAPIServer() bool { return w.lists != nil }
 
 // run follows the stream until ctx ends, except during suspensions.
 func (w *watcher) run(ctx context.Context) error {
@@ -127,11 +130,11 @@ func (w *watcher) followStream(ctx context.Context, firstIndex int) error {
 	}
 }
 
-// followEndpoints follows the stream on its own connection until ctx ends.
+// followEndpoints follows the stream through package rpc until ctx ends.
 func (w *watcher) followEndpoints(ctx context.Context, firstIndex int) error {
 	s, endpoints, deadline := w.session, w.route.WatchEndpoints, time.Now().Add(rpc.RetryTimeout)
 	for index := firstIndex; ; index++ {
-		err := w.followEndpoint(ctx, endpoints[index%len(endpoints)])
+		err := w.followEndpoint(ctx, index)
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -148,20 +151,30 @@ func (w *watcher) followEndpoints(ctx context.Context, firstIndex int) error {
 	}
 }
 
-// followEndpoint returns when the stream has ended and no response is being read.
-func (w *watcher) followEndpoint(ctx context.Context, endpoint string) error {
+// followEndpoint returns when the stream has ended. No response is handled after that.
+func (w *watcher) followEndpoint(ctx context.Context, index int) error {
+	if w.sharedPool != nil {
+		conn := w.sharedPool.GetConn(index)
+		if conn == nil {
+			return rpc.ErrNotSent
+		}
+		return w.followConn(ctx, conn)
+	}
 	options := rpc.Options{TLS: w.route.WatchTLS, AcceptsGzip: w.session.config.AcceptsGzip, ReceivedBytes: &w.receivedBytes}
 	if w.isStalled {
 		options.WindowBytes = stalledWindowBytes
 	} else if w.latencyWeight > 0 { // A catch-up would delay the timed streams.
 		options.Poller = w.poller
 	}
-	conn, err := rpc.Dial(ctx, endpoint, options)
+	conn, err := rpc.Dial(ctx, w.route.WatchEndpoints[index%len(w.route.WatchEndpoints)], options)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	defer context.AfterFunc(ctx, conn.Close)()
+	return w.followConn(ctx, conn)
+}
+
+func (w *watcher) followConn(ctx context.Context, conn *rpc.Conn) error {
 	create := &pb.WatchCreateRequest{StartRevision: w.getPosition().revision + 1, PrevKv: w.record.HasPrevious, ProgressNotify: w.record.HasPrevious}
 	create.Key, create.RangeEnd = w.session.keyspace.GetRange(w.record.Resource)
 	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}
@@ -172,22 +185,26 @@ func (w *watcher) followEndpoint(ctx context.Context, endpoint string) error {
 			conn.Close() // Before the reader reopens the window.
 			return
 		}
-		if err := w.handleResponse(encoded); err != nil {
-			w.session.fail(fmt.Errorf("stream %d on %s: %w", w.record.Index, endpoint, err))
+		if err := w.handleResponse(ctx, encoded); err != nil {
+			w.session.fail(fmt.Errorf("stream %d on %s: %w", w.record.Index, conn.GetEndpoint(), err))
 		}
 	}, func(err error) { ended <- err })
 	if err != nil {
 		return err
 	}
+	defer context.AfterFunc(ctx, stream.Cancel)()
 	w.setProgressRequester(func() {
 		stream.Send(rpc.EncodeMessage(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}))
 	})
 	return <-ended
 }
 
-func (w *watcher) handleResponse(encoded []byte) error {
+func (w *watcher) handleResponse(ctx context.Context, encoded []byte) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if ctx.Err() != nil { // The next stream may have read its start revision.
+		return nil
+	}
 	w.beginResponse()
 	eventCount, err := decodeWatchEvents(encoded, &w.scratch, w.verifyEvent)
 	if w.endResponse(); err != nil || eventCount > 0 {

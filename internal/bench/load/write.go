@@ -79,7 +79,7 @@ func (w *write) sendFirstAttempt() {
 }
 
 func (w *write) sendRequest() {
-	if err := w.session.writers.StartCall(pb.KV_Txn_FullMethodName, w.request, w.handleEnd); err != nil {
+	if err := w.session.getWriters(w.key).StartCall(pb.KV_Txn_FullMethodName, w.request, w.handleEnd); err != nil {
 		w.handleError("", err)
 	}
 }

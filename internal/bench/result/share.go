@@ -21,6 +21,7 @@ type Settings struct {
 	ResourceCount   int       `json:"resource_count"`
 	ConnectionCount int       `json:"connection_count"`
 	StreamCount     int       `json:"stream_count"`
+	APIServerCount  int       `json:"api_server_count,omitempty"`
 	UsesBatches     bool      `json:"uses_watch_batches,omitempty"`
 	UsesCache       bool      `json:"uses_watch_cache,omitempty"`
 	UsesTLS         bool      `json:"uses_tls,omitempty"`

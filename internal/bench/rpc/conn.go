@@ -51,6 +51,8 @@ type Conn struct {
 
 	mutex            sync.Mutex // Guards the fields below and the write side of framer.
 	output           bytes.Buffer
+	flushedOutput    bytes.Buffer // Owned by the goroutine that has set isFlushing.
+	isFlushing       bool
 	headers          headerEncoder
 	streams          map[uint32]*Stream
 	blockedStreams   []*Stream // Streams with unsent bytes, oldest first.
@@ -83,6 +85,9 @@ type Stream struct {
 // Close closes the connection. Open calls end with an Unavailable error.
 func (c *Conn) Close() { _ = c.socket.Close() }
 
+// GetEndpoint returns the endpoint that was dialed.
+func (c *Conn) GetEndpoint() string { return c.endpoint }
+
 // StartCall sends a unary request. Unless it returns an error, handleEnd is called exactly once. consume may be nil.
 func (c *Conn) StartCall(method string, request Message, consume Consumer, handleEnd func(response []byte, err error)) error {
 	return c.startStream(&Stream{deadline: time.Now().Add(c.options.Timeout), consume: consume, handleEnd: handleEnd}, method, request)
@@ -103,6 +108,11 @@ func (s *Stream) Send(request Message) {
 	if c.streams[s.id] == s {
 		c.sendMessage(s, request)
 	}
+}
+
+// Cancel ends the stream. Messages that the reader has already received may follow its handleEnd.
+func (s *Stream) Cancel() {
+	s.conn.failStreams(status.Error(codes.Canceled, "stream canceled"), func(other *Stream) bool { return other == s })
 }
 
 func (c *Conn) startStream(stream *Stream, method string, request Message) error {
@@ -150,11 +160,18 @@ func (c *Conn) writeData(stream *Stream, data []byte) []byte {
 	}
 }
 
-// flushFrames writes the buffered frames with one system call. The caller holds c.mutex.
+// flushFrames writes the buffered frames with one system call, or leaves them to a goroutine that is writing. The
+// caller holds c.mutex, which is released during the call.
 func (c *Conn) flushFrames() {
-	if _, err := c.output.WriteTo(c.transport); err != nil {
-		c.output.Reset()
-		c.Close()
+	for !c.isFlushing && c.output.Len() > 0 {
+		c.isFlushing, c.output, c.flushedOutput = true, c.flushedOutput, c.output
+		c.mutex.Unlock()
+		if _, err := c.flushedOutput.WriteTo(c.transport); err != nil {
+			c.flushedOutput.Reset()
+			c.Close()
+		}
+		c.mutex.Lock()
+		c.isFlushing = false
 	}
 }
 

@@ -95,6 +95,9 @@ func maintainConn(ctx context.Context, slot *atomic.Pointer[Conn], endpoints []s
 	}
 }
 
+// GetConn returns the connection with index, modulo their count, or nil while it is not ready.
+func (p *Pool) GetConn(index int) *Conn { return p.conns[index%len(p.conns)].Load() }
+
 // StartCall sends a unary request on the next ready connection, and on further ones while servers
 // refuse it unprocessed or are unavailable for a Range. Unless it returns an error, handleEnd is called
 // exactly once; request must stay unchanged until then.

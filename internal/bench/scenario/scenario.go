@@ -58,6 +58,8 @@ type Script struct {
 	// pausesProxies makes the writers bypass the proxies.
 	pausesProxies bool
 	needsProxy    bool
+	// needsStormLayout says that the script needs a stream on everything, or equally large resources.
+	needsStormLayout bool
 	// These are the highest multiples of the rate and of Options.Capacity that the script is expected to reach.
 	peakRateFactor, peakCapacityFactor int
 	run                                func(*runner) error
@@ -85,7 +87,10 @@ var CapacitySearch = Script{Name: "--search", peakRateFactor: 4, run: func(r *ru
 // Scenarios lists the named scripts.
 var Scenarios = []Script{
 	{Name: "fill", Description: "writes history for the scenarios that follow", run: func(r *runner) error { return r.writeHistory("fill", r.FillCount) }},
-	{Name: "catch-up", Description: "one watcher far behind, then many, then many that stop reading", KeepsHistory: true, run: (*runner).runCatchUp},
+	{
+		Name: "catch-up", Description: "one watcher far behind, then many, then many that stop reading",
+		KeepsHistory: true, needsStormLayout: true, run: (*runner).runCatchUp,
+	},
 	{Name: "reconnect", Description: "all streams disconnect, then resume on one node", KeepsHistory: true, run: (*runner).runReconnect},
 	{
 		Name: "resume", Description: "all streams, or their proxies, stop for --backlog revisions, then resume",
@@ -107,7 +112,10 @@ var Scenarios = []Script{
 		NeedsLocalCluster: true, PartitionsPeers: true, peakCapacityFactor: 1, run: (*runner).runSilentLeader,
 	},
 	{Name: "list", Description: "paged lists of all objects, at a current and a past revision", KeepsHistory: true, run: (*runner).runList},
-	{Name: "history", Description: "history of a key, read at a time, and restore (revstore only)", run: (*runner).runHistory},
+	{
+		Name: "history", Description: "history of a key, read at a time, and restore (revstore only)",
+		needsStormLayout: true, run: (*runner).runHistory,
+	},
 	{Name: "burst", Description: "one second at five times the rate", IsDistributable: true, peakRateFactor: burstFactor, run: (*runner).runBurst},
 	{Name: "overload", Description: "twice the capacity, and the recovery from it", IsDistributable: true, peakCapacityFactor: overloadFactor, run: (*runner).runOverload},
 }
@@ -125,6 +133,7 @@ func CombineScripts(scripts []Script) (combined Script) {
 		combined.peakRateFactor = max(combined.peakRateFactor, script.peakRateFactor)
 		combined.peakCapacityFactor = max(combined.peakCapacityFactor, script.peakCapacityFactor)
 		combined.needsProxy = combined.needsProxy || script.needsProxy
+		combined.needsStormLayout = combined.needsStormLayout || script.needsStormLayout
 	}
 	combined.run = func(r *runner) error {
 		for _, script := range scripts {
@@ -166,6 +175,8 @@ func (s Script) Validate(options Options, config *load.Config, cluster *target.C
 		return errors.New("overload needs --capacity in a distributed run")
 	case s.needsProxy && cluster.ProxyCount == 0:
 		return fmt.Errorf("scenario %s needs --proxies", s.Name)
+	case s.needsStormLayout && config.IsControlPlane():
+		return fmt.Errorf("scenario %s is not possible with the workload %s", s.Name, config.Workload)
 	case s.NeedsLocalCluster && cluster.Local.Binary == "":
 		return fmt.Errorf("scenario %s stops processes, so it needs --server", s.Name)
 	case options.Warmup < 0 || options.Absence < 0 || options.OverloadDuration < 0 || options.BacklogRate < 0 || options.LaggingCount < 0 || options.StalledCount < 0:
