@@ -39,6 +39,8 @@ type record struct {
 	StartRevision int64 `json:"startRevision,omitempty,string"`
 	// SeedRevision is Seed.Revision.
 	SeedRevision int64 `json:"seedRevision,omitempty,string"`
+	// MinVoterCount is Seed.MinVoterCount.
+	MinVoterCount int `json:"minVoterCount,omitempty"`
 	// Identity is nil until the second phase is complete.
 	Identity *Identity `json:"identity,omitempty"`
 	// IsTentative is set from a start without state until a leader has confirmed Identity.MemberID.
@@ -129,6 +131,8 @@ type Seed struct {
 	StartRevision int64
 	// Revision is that of a state which needs no StartRevision, and otherwise zero.
 	Revision int64
+	// MinVoterCount is the least number of members that may found the cluster.
+	MinVoterCount int
 }
 
 // SeedState makes an empty directory a founder of a cluster with an initial state, such as a restored backup. The function
@@ -144,7 +148,7 @@ func (d *Directory) SeedState(writeState func(replicaPath string) (Seed, error))
 	}
 	return d.writeRecord(record{
 		Nonce: System{}.GenerateNonce(), SeedDigest: seed.Digest, SeedRevision: seed.Revision,
-		StartRevision: seed.StartRevision,
+		StartRevision: seed.StartRevision, MinVoterCount: seed.MinVoterCount,
 	})
 }
 

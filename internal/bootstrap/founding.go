@@ -16,6 +16,11 @@ func (a *Agent) prepareNonce() error {
 	case a.directory.record.SeedDigest != "" && !a.directory.hasReplicaState():
 		return fmt.Errorf("data directory %s: the initial data is missing; restore or import again into an empty directory",
 			a.directory.path)
+	case len(a.config.Peers) < a.directory.record.MinVoterCount:
+		return fmt.Errorf("data directory %s was prepared for %d voters, but --initial-cluster lists %d; list all "+
+			"members on every member (kubeadm lists only those that joined earlier), or, for a smaller cluster, "+
+			"restore or import again with --voters %[3]d",
+			a.directory.path, a.directory.record.MinVoterCount, len(a.config.Peers))
 	case isDamaged && len(a.otherPeers) == 0:
 		return fmt.Errorf("data directory %s: the identity file is missing or damaged; list the other members in "+
 			"--initial-cluster to rejoin them, or restore a backup into a new directory", a.directory.path)

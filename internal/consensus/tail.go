@@ -99,6 +99,9 @@ func NewTailDecoder(encodedState []byte) (*TailDecoder, error) {
 // GetIndex returns the index of the last decoded entry.
 func (d *TailDecoder) GetIndex() uint64 { return d.state.Index }
 
+// CountVoters returns the number of voters after the last decoded entry.
+func (d *TailDecoder) CountVoters() int { return len(d.state.Membership.ListVoterIDs()) }
+
 // DecodeChunk calls applyBatches once for each entry of the next chunk.
 func (d *TailDecoder) DecodeChunk(chunk []byte, applyBatches func([]Batch) ([]any, error)) error {
 	var message raftpb.Message

@@ -43,6 +43,8 @@ type Result struct {
 	// DetachedKeyCount is the number of keys whose lease is not in the file. etcd never expires such a key, and it is
 	// imported without a lease.
 	DetachedKeyCount int
+	// VoterCount is the number of etcd's voting members.
+	VoterCount int
 	// Checksum is the SHA-256 of the database.
 	Checksum []byte
 }
@@ -103,6 +105,9 @@ func (i *importer) readBuckets(ctx context.Context, transaction *bbolt.Tx, use f
 	}
 	i.hasCompactedEvents = i.result.Revision == oldestRevision && hasOnlyPuts(keys, oldestRevision)
 	if i.result.LeaseTTLs, err = readLeases(transaction); err != nil {
+		return err
+	}
+	if i.result.VoterCount, err = countVoters(transaction); err != nil {
 		return err
 	}
 	records, err := listLiveRecords(ctx, keys, i.result.Revision)

@@ -120,21 +120,26 @@ func (r *Replica) waitForCheckpoint(ctx context.Context) error {
 	return nil
 }
 
-// ReplayLog applies the log of a rescue backup, which must end at lastIndex, to store. The store must be at the
-// checkpoint with encodedMetadata.
-func ReplayLog(store *mvcc.Store, encodedMetadata []byte, readLog backup.LogReader, lastIndex uint64) error {
+// ReplayLog applies the log of a backup, which must end at lastIndex, to store, and returns the number of voters after
+// it. The store must be at the checkpoint with encodedMetadata. readLog is nil if the backup has no log.
+func ReplayLog(
+	store *mvcc.Store, encodedMetadata []byte, readLog backup.LogReader, lastIndex uint64,
+) (voterCount int, err error) {
 	metadata, err := decodeMetadata(encodedMetadata)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	decoder, err := consensus.NewTailDecoder(metadata.ConsensusState)
 	if err != nil {
-		return err
+		return 0, err
+	}
+	if readLog == nil {
+		return decoder.CountVoters(), nil
 	}
 	stateMachine := &machine{store: store}
 	err = readLog(func(chunk []byte) error { return decoder.DecodeChunk(chunk, stateMachine.Apply) })
 	if err == nil && decoder.GetIndex() != lastIndex {
-		return fmt.Errorf("%w: its log ends at index %d, expected %d", backup.ErrDamaged, decoder.GetIndex(), lastIndex)
+		err = fmt.Errorf("%w: its log ends at index %d, expected %d", backup.ErrDamaged, decoder.GetIndex(), lastIndex)
 	}
-	return err
+	return decoder.CountVoters(), err
 }

@@ -21,12 +21,11 @@ type importRecord struct {
 
 func (a *app) newImportCommand() *cobra.Command {
 	var (
-		dataDirectory string
-		revision      int64
-		options       etcdimport.Options
+		target  seed.Target
+		options etcdimport.Options
 	)
 	command := &cobra.Command{
-		Use:   "import FILE --data-dir DIR [--revision N]",
+		Use:   "import FILE --data-dir DIR [--revision N] [--voters N]",
 		Short: "Prepare one member of a new cluster from a snapshot of etcd",
 		Long: "Prepare one member of a new cluster from a file of \"etcdctl snapshot save\". Keys keep their revisions, versions\n" +
 			"and leases. The revision jumps past any that clients may have seen, so their watches are refused and they list\n" +
@@ -34,8 +33,7 @@ func (a *app) newImportCommand() *cobra.Command {
 		Example: "  revctl import etcd.db --data-dir /var/lib/revstore",
 		Args:    requireArguments(1, 1),
 	}
-	registerDataDirectoryFlag(command, &dataDirectory)
-	command.Flags().Int64Var(&revision, "revision", 0, "lowest revision of the new cluster (default: derived from the clock)")
+	registerTargetFlags(command, &target, "lowest revision of the new cluster (default: derived from the clock)")
 	command.Flags().BoolVar(&options.AllowMissingChecksum, "skip-hash-check", false,
 		"accept a file without a checksum, such as member/snap/db of a stopped etcd")
 	command.Flags().BoolVar(&options.DiscardAuth, "discard-auth", false,
@@ -47,7 +45,7 @@ func (a *app) newImportCommand() *cobra.Command {
 				a.printNote("Imported %d of %d keys.", importedCount, keyCount)
 			}
 		}
-		result, err := seed.ImportEtcd(command.Context(), arguments[0], dataDirectory, kv.Revision(revision), options)
+		result, err := seed.ImportEtcd(command.Context(), arguments[0], target, options)
 		if err != nil {
 			return explainImportError(err)
 		}
@@ -57,8 +55,9 @@ func (a *app) newImportCommand() *cobra.Command {
 		record := importRecord{Revision: result.Revision, KeyCount: result.KeyCount, LeaseCount: len(result.LeaseTTLs), StartRevision: result.StartRevision}
 		return a.printResult(record, fmt.Sprintf(
 			"Imported %s and %s at revision %d into %s. The new cluster starts at or above revision %d.\n"+
-				"Prepare every other member with the same file, then start them all.\n",
-			formatCount(record.KeyCount, "key"), formatCount(record.LeaseCount, "lease"), record.Revision, dataDirectory, record.StartRevision))
+				"Prepare every other member with the same file, then start them all.\n%s",
+			formatCount(record.KeyCount, "key"), formatCount(record.LeaseCount, "lease"), record.Revision, target.DataDirectory,
+			record.StartRevision, describeRequiredVoters(result.VoterCount)))
 	}
 	return command
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/seed"
 	"github.com/voskar-cloud/revstore/internal/status"
-	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
 // saveRescueBackup saves the most recent copy among the members at --endpoints. Every one of them must answer, because
@@ -89,7 +88,7 @@ func checkRescuedCutover(path string, description backup.Description) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	_, err = seed.ReadBackup(path, directory, func(backup.Manifest, storage.Engine, *mvcc.Store) error { return nil })
+	_, err = seed.ReadBackup(path, directory, func(seed.Content) error { return nil })
 	return err
 }
 

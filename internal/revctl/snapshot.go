@@ -21,6 +21,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/backup"
+	"github.com/voskar-cloud/revstore/internal/consensus/membership"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/seed"
@@ -57,6 +58,7 @@ type restoredBackupRecord struct {
 	BackupRevision kv.Revision `json:"backup_revision"`
 	Revision       kv.Revision `json:"revision"`
 	KeyCount       int64       `json:"key_count"`
+	VoterCount     int         `json:"voter_count,omitempty"`
 }
 
 func (a *app) newSnapshotCommand() *cobra.Command {
@@ -251,20 +253,38 @@ func newProgressLimiter() *rate.Limiter {
 	return limiter
 }
 
-func registerDataDirectoryFlag(command *cobra.Command, dataDirectory *string) {
-	command.Flags().StringVar(dataDirectory, "data-dir", "", "empty or missing data directory of one member of the new cluster")
+// registerTargetFlags adds the flags of a command that prepares a member.
+func registerTargetFlags(command *cobra.Command, target *seed.Target, revisionUsage string) {
+	command.Flags().StringVar(&target.DataDirectory, "data-dir", "", "empty or missing data directory of one member of the new cluster")
 	_ = command.MarkFlagRequired("data-dir") // Both calls fail only for an unknown flag.
 	_ = command.MarkFlagDirname("data-dir")
+	command.Flags().Int64Var((*int64)(&target.Revision), "revision", 0, revisionUsage)
+	command.Flags().IntVar(&target.VoterCount, "voters", 0,
+		"let `N` or more members found the new cluster (default: as many as the source had voters)")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		isValid := 1 <= target.VoterCount && target.VoterCount <= membership.MaxVoterCount
+		if command.Flags().Changed("voters") && !isValid {
+			return fmt.Errorf("--voters is %d, expected 1 to %d", target.VoterCount, membership.MaxVoterCount)
+		}
+		return nil
+	}
+}
+
+func describeRequiredVoters(voterCount int) string {
+	if voterCount <= 1 {
+		return ""
+	}
+	return fmt.Sprintf("The cluster needs %d or more members, each with all of them in --initial-cluster. "+
+		"For fewer, repeat this with --voters.\n", voterCount)
 }
 
 func (a *app) newSnapshotRestoreCommand() *cobra.Command {
 	var (
-		dataDirectory string
-		revision      int64
-		atText        string
+		target seed.Target
+		atText string
 	)
 	command := &cobra.Command{
-		Use:   "restore FILE --data-dir DIR [--at TIME] [--revision N]",
+		Use:   "restore FILE --data-dir DIR [--at TIME] [--revision N] [--voters N]",
 		Short: "Prepare one member of a new cluster from a backup",
 		Long: "Prepare one member of a new cluster from a backup. The revision jumps past any that clients may have seen, so\n" +
 			"their watches are refused and they list again. The first run chooses that revision and prints the command for\n" +
@@ -272,8 +292,7 @@ func (a *app) newSnapshotRestoreCommand() *cobra.Command {
 		Example: "  revctl snapshot restore revstore.backup --data-dir /var/lib/revstore",
 		Args:    requireArguments(1, 1),
 	}
-	registerDataDirectoryFlag(command, &dataDirectory)
-	command.Flags().Int64Var(&revision, "revision", 0, "revision of the new cluster, as printed for its first member")
+	registerTargetFlags(command, &target, "revision of the new cluster, as printed for its first member")
 	command.Flags().StringVar(&atText, "at", "", "restore the state as of `TIME`, inside the backup's history window (default: its last state)")
 	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
 		var at *time.Time
@@ -285,14 +304,18 @@ func (a *app) newSnapshotRestoreCommand() *cobra.Command {
 			}
 			at, nextCommand = &instant, append(nextCommand, "--at", instant.UTC().Format(time.RFC3339Nano))
 		}
-		restored, err := seed.RestoreBackup(arguments[0], dataDirectory, kv.Revision(revision), at)
+		if target.VoterCount != 0 {
+			nextCommand = append(nextCommand, "--voters", strconv.Itoa(target.VoterCount))
+		}
+		restored, err := seed.RestoreBackup(arguments[0], target, at)
 		if err != nil {
 			return explainBackupError(err)
 		}
 		a.printNote("Stop every kube-controller-manager before the new cluster starts: a running one can delete restored objects.")
 		text := fmt.Sprintf("Restored %s as of revision %d into %s. The new cluster starts at revision %d.\n",
-			formatCount(int(restored.KeyCount), "key"), restored.BackupRevision, dataDirectory, restored.Revision)
-		if revision == 0 {
+			formatCount(int(restored.KeyCount), "key"), restored.BackupRevision, target.DataDirectory, restored.Revision)
+		text += describeRequiredVoters(restored.VoterCount)
+		if target.Revision == 0 {
 			text += "Prepare every other member with the same file and revision, then start them all:\n  " +
 				formatCommand(append(nextCommand, "--revision", strconv.FormatInt(int64(restored.Revision), 10), "--data-dir", "DIR")) + "\n"
 		}

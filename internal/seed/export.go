@@ -6,20 +6,18 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/voskar-cloud/revstore/internal/backup"
 	"github.com/voskar-cloud/revstore/internal/etcdimport"
 	"github.com/voskar-cloud/revstore/internal/kv"
-	"github.com/voskar-cloud/revstore/internal/mvcc"
-	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
 // ExportBackup writes the keys and leases of the backup at backupPath as an etcd snapshot to the empty file at
 // snapshotPath. It extracts the backup to unnamed files in workDirectory.
 func ExportBackup(ctx context.Context, backupPath, workDirectory, snapshotPath string) (exported Restored, err error) {
-	exportStore := func(manifest backup.Manifest, engine storage.Engine, store *mvcc.Store) (err error) {
+	exportStore := func(content Content) (err error) {
+		engine, store := content.Engine, content.Store
 		exported = Restored{BackupRevision: engine.GetRevision(), KeyCount: engine.GetStats().LiveKeyCount}
-		exported.Revision, err = newRevisionClock(manifest, store).chooseRevision(0, time.Now())
+		exported.Revision, err = newRevisionClock(content.Manifest, store).chooseRevision(0, time.Now())
 		if err != nil {
 			return err
 		}

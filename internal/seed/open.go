@@ -9,7 +9,6 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/backup"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
-	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
 // OpenBackup returns a store for reads of the backup at path, which the caller must close. Its files are extracted to a
@@ -25,9 +24,9 @@ func OpenBackup(ctx context.Context, path string) (opened *mvcc.Store, descripti
 		return nil, description, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = os.RemoveAll(directory) })()
-	description, err = ReadBackup(path, directory, func(_ backup.Manifest, engine storage.Engine, store *mvcc.Store) (err error) {
+	description, err = ReadBackup(path, directory, func(content Content) (err error) {
 		// The view of this second store keeps the files readable after ReadBackup has closed the engine.
-		opened, err = mvcc.Open(engine, store.MarshalState(), nil)
+		opened, err = mvcc.Open(content.Engine, content.Store.MarshalState(), nil)
 		return err
 	})
 	err = errors.Join(err, ctx.Err(), os.RemoveAll(directory))

@@ -1,6 +1,7 @@
 package seed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,53 +18,79 @@ import (
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
+// Target describes the member that is prepared.
+type Target struct {
+	DataDirectory string
+	// Revision is the first one of the new cluster, and a lower bound for an import. With zero, one is chosen that no
+	// client has seen.
+	Revision kv.Revision
+	// VoterCount is the least number of members that may found the cluster. Zero means the voters of the source.
+	VoterCount int
+}
+
 // Restored describes a restored backup.
 type Restored struct {
 	BackupRevision kv.Revision
 	Revision       kv.Revision
 	KeyCount       int64
+	// VoterCount is the resolved Target.VoterCount.
+	VoterCount int
 }
 
-// RestoreBackup prepares dataDirectory with the content and history of the backup at path, and makes revision the
-// current one. With zero, it chooses one that no client has seen. The content is that as of at, unless at is nil.
-func RestoreBackup(path, dataDirectory string, revision kv.Revision, at *time.Time) (restored Restored, err error) {
-	if err := checkRequestedRevision(revision); err != nil {
-		return restored, err
-	}
-	err = seedDirectory(dataDirectory, func(enginePath string) (bootstrap.Seed, error) {
-		description, err := ReadBackup(path, enginePath, func(manifest backup.Manifest, engine storage.Engine, store *mvcc.Store) (err error) {
-			restored.BackupRevision = engine.GetRevision()
-			restored.Revision, err = newRevisionClock(manifest, store).chooseRevision(revision, time.Now())
-			if err == nil && at != nil {
-				restored.BackupRevision, err = findRevision(store, *at)
+// Content is an extracted backup whose log has been applied.
+type Content struct {
+	backup.Description
+	Engine     storage.Engine
+	Store      *mvcc.Store
+	VoterCount int
+}
+
+// RestoreBackup prepares target with the content and history of the backup at path. The content is that as of at, unless
+// at is nil.
+func RestoreBackup(path string, target Target, at *time.Time) (restored Restored, err error) {
+	err = seedDirectory(target, func(enginePath string) (seed bootstrap.Seed, err error) {
+		_, err = ReadBackup(path, enginePath, func(content Content) (err error) {
+			restored, err = prepareStore(content, target, at)
+			seed = bootstrap.Seed{Revision: int64(restored.Revision), MinVoterCount: restored.VoterCount}
+			seed.Digest = fmt.Sprintf("backup %.16x with --revision %d", content.Checksum, restored.Revision)
+			if at != nil {
+				seed.Digest += fmt.Sprintf(" as of revision %d", restored.BackupRevision)
 			}
-			if err == nil {
-				err = rewindStore(engine, store, restored.BackupRevision, restored.Revision)
-			}
-			if err != nil {
-				return err
-			}
-			restored.KeyCount = engine.GetStats().LiveKeyCount
-			return store.JumpRevision(restored.Revision)
+			return err
 		})
-		digest := fmt.Sprintf("backup %.16x with --revision %d", description.Checksum, restored.Revision)
-		if at != nil && err == nil {
-			digest, err = fmt.Sprintf("%s as of revision %d", digest, restored.BackupRevision), CheckBackupTime(description.Manifest, *at)
-		}
-		return bootstrap.Seed{Digest: digest, Revision: int64(restored.Revision)}, err
+		return seed, err
 	})
 	return restored, err
 }
 
+// prepareStore turns content into the initial state of a new cluster.
+func prepareStore(content Content, target Target, at *time.Time) (restored Restored, err error) {
+	store := content.Store
+	restored = Restored{BackupRevision: store.GetRevision(), VoterCount: cmp.Or(target.VoterCount, content.VoterCount)}
+	restored.Revision, err = newRevisionClock(content.Manifest, store).chooseRevision(target.Revision, time.Now())
+	if err == nil && at != nil {
+		err = CheckBackupTime(content.Manifest, *at)
+	}
+	if err == nil && at != nil {
+		restored.BackupRevision, err = findRevision(store, *at)
+	}
+	if err == nil {
+		err = rewindStore(content.Engine, store, restored.BackupRevision, restored.Revision)
+	}
+	if err != nil {
+		return restored, err
+	}
+	restored.KeyCount = content.Engine.GetStats().LiveKeyCount
+	return restored, store.JumpRevision(restored.Revision)
+}
+
 // ReadBackup extracts the backup at path to enginePath, applies its log, and calls use. Afterwards enginePath holds a
 // checkpoint of the store.
-func ReadBackup(path, enginePath string, use func(backup.Manifest, storage.Engine, *mvcc.Store) error) (backup.Description, error) {
+func ReadBackup(path, enginePath string, use func(Content) error) (backup.Description, error) {
 	return readBackupInto(vfs.OS{}, path, enginePath, use)
 }
 
-func readBackupInto(
-	fileSystem vfs.FS, path, enginePath string, use func(backup.Manifest, storage.Engine, *mvcc.Store) error,
-) (backup.Description, error) {
+func readBackupInto(fileSystem vfs.FS, path, enginePath string, use func(Content) error) (backup.Description, error) {
 	description, err := backup.Extract(fileSystem, path, enginePath)
 	if err != nil {
 		return description, err
@@ -74,17 +101,19 @@ func readBackupInto(
 			return nil, err
 		}
 		defer store.Close()
+		var readLog backup.LogReader
 		if description.LogEntryCount > 0 {
-			err = replica.ReplayLog(store, engine.GetMetadata(), backup.NewLogReader(path, description.Checksum), description.LastIndex)
-			if err != nil {
-				return nil, err
-			}
+			readLog = backup.NewLogReader(path, description.Checksum)
+		}
+		voterCount, err := replica.ReplayLog(store, engine.GetMetadata(), readLog, description.LastIndex)
+		if err != nil {
+			return nil, err
 		}
 		if store.IsMigrating() {
-			return nil, errors.New("the backup was saved before the cutover of a migration, when only etcd had all writes; use a snapshot of etcd, " +
-				"or a later backup or another survivor if the cutover has completed since")
+			return nil, errors.New("the backup was saved before the cutover of a migration, when only etcd had all writes; " +
+				"use a snapshot of etcd, or a later backup or another survivor if the cutover has completed since")
 		}
-		err = use(description.Manifest, engine, store)
+		err = use(Content{Description: description, Engine: engine, Store: store, VoterCount: voterCount})
 		return store.MarshalState(), err
 	})
 }
@@ -96,19 +125,16 @@ type Imported struct {
 	StartRevision kv.Revision
 }
 
-// ImportEtcd prepares dataDirectory with the keys and leases of the etcd snapshot at path, for a cluster that starts at
-// or above revision. With zero, it chooses one that no client has seen.
-func ImportEtcd(ctx context.Context, path, dataDirectory string, revision kv.Revision, options etcdimport.Options) (result Imported, err error) {
-	if err := checkRequestedRevision(revision); err != nil {
-		return result, err
-	}
-	err = seedDirectory(dataDirectory, func(enginePath string) (bootstrap.Seed, error) {
+// ImportEtcd prepares target with the keys and leases of the etcd snapshot at path. The result has the resolved
+// Target.VoterCount.
+func ImportEtcd(ctx context.Context, path string, target Target, options etcdimport.Options) (result Imported, err error) {
+	err = seedDirectory(target, func(enginePath string) (bootstrap.Seed, error) {
 		var staging vfs.Staging
 		defer staging.Close()
 		err := updateEngine(&staging, enginePath, func(engine storage.Engine) (_ []byte, err error) {
 			result.Result, err = etcdimport.Import(ctx, path, engine, options)
 			if err == nil {
-				result.StartRevision, err = chooseImportRevision(result.Revision, revision, time.Now())
+				result.StartRevision, err = chooseImportRevision(result.Revision, target.Revision, time.Now())
 			}
 			return mvcc.BuildImportState(result.Revision, 0, result.LeaseTTLs), err
 		})
@@ -117,13 +143,17 @@ func ImportEtcd(ctx context.Context, path, dataDirectory string, revision kv.Rev
 		}
 		// The digest differs from that of an import without a start revision, whose founder would not advance its state.
 		digest := fmt.Sprintf("etcd snapshot %.16x with a start revision", result.Checksum)
-		return bootstrap.Seed{Digest: digest, StartRevision: int64(result.StartRevision)}, err
+		result.VoterCount = cmp.Or(target.VoterCount, result.VoterCount)
+		return bootstrap.Seed{Digest: digest, StartRevision: int64(result.StartRevision), MinVoterCount: result.VoterCount}, err
 	})
 	return result, err
 }
 
-func seedDirectory(path string, writeEngine func(enginePath string) (bootstrap.Seed, error)) error {
-	directory, err := bootstrap.OpenDirectory(path)
+func seedDirectory(target Target, writeEngine func(enginePath string) (bootstrap.Seed, error)) error {
+	if err := checkRequestedRevision(target.Revision); err != nil {
+		return err
+	}
+	directory, err := bootstrap.OpenDirectory(target.DataDirectory)
 	if err != nil {
 		return err
 	}

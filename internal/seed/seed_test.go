@@ -13,6 +13,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/internal/backup"
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
+	"github.com/voskar-cloud/revstore/internal/consensus"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/replica"
 	"github.com/voskar-cloud/revstore/internal/storage/segment"
@@ -29,7 +30,7 @@ func writeBackup(t *testing.T, createTime time.Time, batches ...mvcc.Batch) stri
 	defer store.Close()
 	_, err = store.Apply(batches)
 	require.NoError(t, err)
-	require.NoError(t, engine.Checkpoint([]byte("metadata"))())
+	require.NoError(t, engine.Checkpoint(replica.Metadata{ConsensusState: consensus.EncodeFoundingState(nil)}.Encode())())
 	snapshot, err := engine.AcquireSnapshot()
 	require.NoError(t, err)
 	defer snapshot.Release()
@@ -48,7 +49,7 @@ func TestBackupFromBeforeCutoverIsRefused(t *testing.T) {
 		mvcc.EncodeClusterVersion(clusterversion.V2),
 		mvcc.EncodeMigrationStep(&migrationpb.Step{Source: &migrationpb.Source{}}),
 	}})
-	_, err := RestoreBackup(path, t.TempDir(), 0, nil)
+	_, err := RestoreBackup(path, Target{DataDirectory: t.TempDir()}, nil)
 	require.ErrorContains(t, err, "before the cutover of a migration")
 }
 
@@ -58,7 +59,7 @@ func TestFastClockOfSavingMemberDoesNotDateRewind(t *testing.T) {
 	path := writeBackup(t, time.Now().Add(24*time.Hour),
 		mvcc.Batch{UnixNanos: firstTime.UnixNano(), Commands: [][]byte{encodePut(t, "key", "first", 0)}},
 		mvcc.Batch{UnixNanos: lastTime.UnixNano(), Commands: [][]byte{encodePut(t, "key", "last", 0)}})
-	restored, err := RestoreBackup(path, dataDirectory, 0, &firstTime)
+	restored, err := RestoreBackup(path, Target{DataDirectory: dataDirectory}, &firstTime)
 	require.NoError(t, err)
 	engine, err := segment.Open(vfs.OS{}, replica.GetEnginePath(filepath.Join(dataDirectory, "replica")))
 	require.NoError(t, err)

@@ -39,7 +39,7 @@ func TestRescueHoldsWritesThatSurvivorWithFullDiskHasApplied(t *testing.T) {
 	path, restored := filepath.Join(t.TempDir(), "backup"), clustertest.NewCluster(t, localcluster.Config{})
 	for _, arguments := range [][]string{
 		{"snapshot", "save", "--without-quorum", path, "--endpoints", survivor.ClientURL, "--dial-timeout=1m", "--command-timeout=1m"},
-		{"snapshot", "restore", path, "--data-dir", restored.GetMembers()[0].DataDirectory},
+		{"snapshot", "restore", path, "--data-dir", restored.GetMembers()[0].DataDirectory, "--voters", "1"},
 	} {
 		output, err := exec.Command(clustertest.BuildProgram(t, "revctl"), arguments...).CombinedOutput()
 		require.NoError(t, err, string(output))
