@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/prometheus/procfs"
+	"github.com/vishvananda/netlink"
 
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 )
@@ -104,27 +105,21 @@ func (n *PeerNetwork) waitUntilConnected(getLink func() [2]int) {
 	}
 }
 
-// findOwner returns the index of the member that holds the other end of conn, or -1 if it has been
-// closed. The proc file system identifies it for any peer protocol, also under TLS.
+// findOwner returns the index of the member that holds the other end of conn, or -1 if it has been closed. It queries
+// one socket, because a parse of /proc/net/tcp on a busy machine outlasts the members' connect timeout.
 func (n *PeerNetwork) findOwner(conn net.Conn) int {
-	fileSystem, err := procfs.NewDefaultFS()
+	socket, err := netlink.SocketGet(conn.RemoteAddr(), conn.LocalAddr())
 	if err != nil {
 		return -1
 	}
-	sockets, _ := fileSystem.NetTCP() //nolint:staticcheck // It is slower than netlink, but runs once per connection.
-	ports := [2]uint64{uint64(conn.RemoteAddr().(*net.TCPAddr).Port), uint64(conn.LocalAddr().(*net.TCPAddr).Port)}
 	n.mutex.Lock()
 	members := n.members
 	n.mutex.Unlock()
-	for _, socket := range sockets {
-		if [2]uint64{socket.LocalPort, socket.RemPort} != ports {
-			continue
-		}
-		for _, member := range members {
-			if process, err := fileSystem.Proc(member.GetPID()); err == nil {
-				if targets, _ := process.FileDescriptorTargets(); slices.Contains(targets, fmt.Sprintf("socket:[%d]", socket.Inode)) {
-					return member.Index
-				}
+	for _, member := range members {
+		if process, err := procfs.NewProc(member.GetPID()); err == nil {
+			targets, _ := process.FileDescriptorTargets()
+			if slices.Contains(targets, fmt.Sprintf("socket:[%d]", socket.INode)) {
+				return member.Index
 			}
 		}
 	}
