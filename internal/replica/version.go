@@ -137,8 +137,10 @@ func (r *Replica) isAwaitingVersion(view clusterView) bool {
 	if state.deadline == 0 {
 		state.deadline = view.now + maxReportAge
 	}
-	target, _ := view.getTargetVersion()
-	return target > r.GetStore().GetClusterVersion() && view.now < state.deadline
+	current := r.GetStore().GetClusterVersion()
+	target, isComplete := view.getTargetVersion()
+	// Only a new cluster waits for absent members: during an upgrade they can stay down for long.
+	return target > current && (isComplete || current < clusterversion.Previous) && view.now < state.deadline
 }
 
 // proposePreviousVersion raises the cluster version to the lowest at which a member serves. It does not wait for the

@@ -43,7 +43,11 @@ func startFixture(t *testing.T, initial build) *fixture {
 	startWatcher := func(watcher *clientv3.Client) {
 		model := newWatchModel()
 		f.models, f.readers = append(f.models, model), append(f.readers, watcher)
-		f.watchers.Go(func() { reportError(model.receiveEvents(ctx, watcher)) })
+		f.watchers.Go(func() {
+			if err := model.receiveEvents(ctx, watcher); err != nil {
+				reportError(fmt.Errorf("watch on %s after revision %d: %w", watcher.Endpoints(), model.revision.Load(), err))
+			}
+		})
 	}
 	for _, member := range f.GetMembers() {
 		f.waitUntilServing(member)
