@@ -92,6 +92,10 @@ func (n *node) runInstance(ctx context.Context) error {
 }
 
 func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (*instance, error) {
+	locationToken, err := n.agent.RecordLocation()
+	if err != nil {
+		return nil, err
+	}
 	// Metrics refer to the replica, so each instance has its own registry.
 	registry := n.newRegistry()
 	n.agent.RegisterMetrics(registry)
@@ -111,7 +115,6 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 		IdleTimeout:       max(time.Second, 2*n.config.ElectionTimeout),
 		Logger:            n.logger,
 	})
-	var err error
 	current.Replica, err = replica.Open(replica.Config{
 		ClusterID:  identity.Cluster.ID,
 		MemberID:   identity.MemberID,
@@ -135,6 +138,7 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 			return n.agent.WaitForRepairSource(ctx, cause)
 		},
 		ListForgottenMembers: n.agent.ListForgottenMembers,
+		LocationToken:        locationToken,
 
 		IsFoundedEmpty:    identity.IsFoundedEmpty,
 		StartRevision:     kv.Revision(identity.Cluster.StartRevision),

@@ -72,6 +72,8 @@ type Config struct {
 	Registerer        prometheus.Registerer
 	// WaitForRepairSource, if not nil, is called before damaged data is set aside. Its error fails Open, which keeps the files.
 	WaitForRepairSource func(cause error) error
+	// LocationToken is that field of wal.Options.
+	LocationToken string
 	// ListForgottenMembers is that field of consensus.Config.
 	ListForgottenMembers func(latest membership.Membership) []string
 
@@ -157,6 +159,7 @@ func (r *Replica) open() (err error) {
 	r.machine.hasLeader = func() bool { return r.node.GetStatus().LeaderID != 0 }
 	options := wal.Options{Clock: r.config.Clock, SegmentBytes: r.config.LogSegmentBytes, CacheBytes: int64(r.config.Memory.GetBytes(membudget.LogCache))}
 	options.PreallocationFS, options.RetryWhileFull = r.config.FS, r.fileSystem.retryWhileFull
+	options.LocationToken = r.config.LocationToken
 	// Any other member fetches what its log held.
 	options.MustExist = r.isSoleVoter(state)
 	if r.log, err = wal.Open(r.fileSystem, r.directory.getLogPath(), options); err != nil {

@@ -42,6 +42,8 @@ type Options struct {
 	SegmentBytes int64
 	// CacheBytes bounds the synced entries that stay in memory.
 	CacheBytes int64
+	// LocationToken is a part of the directory's location, so a log that was last opened with another token is unverified.
+	LocationToken string
 	// MustExist makes Open return ErrCorrupt instead of creating a log. It is also the initial argument of SetSoleCopy.
 	MustExist bool
 	// PreallocationFS is the log's file system without any waiting for space. Maintain fills new files through it,

@@ -1,0 +1,59 @@
+package member
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/test/internal/processtest"
+)
+
+// moveToCopy restarts member on a copy of its data directory, and leaves the original untouched.
+func (c *testCluster) moveToCopy(member *localcluster.Member) {
+	c.T.Helper()
+	require.NoError(c.T, member.Stop())
+	copyDirectory := member.DataDirectory + ".new"
+	require.NoError(c.T, os.Mkdir(copyDirectory, 0o700))
+	processtest.CopyDirectory(c.T, member.DataDirectory, copyDirectory)
+	require.NoError(c.T, member.Start("--data-dir="+copyDirectory))
+	require.NoError(c.T, member.WaitUntilReady(c.Context))
+}
+
+func TestReturnToPreviousDataDirectoryLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{MemberCount: 3})
+	current, moved, outdated := cluster.Members[0], cluster.Members[1], cluster.Members[2]
+	cluster.moveToCopy(moved)
+	require.NoError(t, outdated.Kill())
+	cluster.WriteKeys(current, 10)
+	cluster.ApplyToEach((*localcluster.Member).Kill, current, moved)
+
+	cluster.ApplyToEach(startMember, moved, outdated)
+	processtest.WaitUntilLogged(t, moved.LogPath, "this member's disk is unverified")
+	cluster.requireWriteFails(moved)
+	require.NoError(t, current.Start())
+	cluster.RequireAcknowledgedWrites()
+}
+
+func TestPreviousDataDirectoryOfSingleVoterDoesNotElectItself(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{MemberCount: 1})
+	first := cluster.Members[0]
+	cluster.moveToCopy(first)
+	for range 2 {
+		_, err := cluster.AddMember(cluster.Context, false)
+		require.NoError(t, err)
+		require.NoError(t, cluster.WaitUntilReady(cluster.Context))
+	}
+	members := cluster.GetMembers()
+	cluster.WriteKeys(first, 10)
+	cluster.ApplyToEach((*localcluster.Member).Kill, members...)
+
+	require.NoError(t, first.Start())
+	processtest.WaitUntilLogged(t, first.LogPath, "the data may be an old copy")
+	cluster.requireWriteFails(first)
+	cluster.ApplyToEach(startMember, members[1:]...)
+	cluster.RequireAcknowledgedWrites(members...)
+}
