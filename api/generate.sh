@@ -1,8 +1,9 @@
 #!/bin/sh
-# Regenerates the Go code of the .proto files in api and internal/mvcc/mvccpb. It needs only Go.
+# Regenerates the Go code of the .proto files in api and internal. It needs only Go.
 set -eu
 cd "$(dirname "$0")/.."
-go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate --path api --path internal/mvcc/mvccpb --template '{
+go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate --path api --path internal \
+  --exclude-path internal/api/lockpb/imports --template '{
   "version": "v2",
   "plugins": [
     {

@@ -29,11 +29,11 @@ const (
 	gatewayStreamWindowBytes = 64 << 10
 )
 
-// newGateway returns etcd's JSON gateway. It calls server over in-memory connections, which its first requests open,
-// so the admission, limits and forwarding of gRPC calls apply.
-func newGateway(server *grpcserver.Server, base *service, maxReceiveBytes int) (handler http.Handler, closeGateway func() error) {
-	listener := bufconn.Listen(gatewayBufferBytes)
-	go server.Serve(gatewayListener{listener}) //nolint:errcheck // It returns only after Shutdown.
+// newGateway returns etcd's JSON gateway. It calls the server over connections to listener, which its first requests
+// open, so the admission, limits and forwarding of gRPC calls apply.
+func newGateway(
+	listener *bufconn.Listener, base *service, maxReceiveBytes int,
+) (handler http.Handler, closeGateway func() error) {
 	streamTransport := &http.Transport{
 		Protocols: new(http.Protocols), DisableCompression: true, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: gatewayStreamWindowBytes},
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return listener.DialContext(ctx) },
@@ -54,7 +54,7 @@ func newGateway(server *grpcserver.Server, base *service, maxReceiveBytes int) (
 		}))
 	for _, registerService := range []func(context.Context, *runtime.ServeMux, *grpc.ClientConn) error{
 		gw.RegisterKVHandler, gw.RegisterWatchHandler, gw.RegisterLeaseHandler,
-		gw.RegisterClusterHandler, gw.RegisterMaintenanceHandler, gw.RegisterAuthHandler,
+		gw.RegisterClusterHandler, gw.RegisterMaintenanceHandler, gw.RegisterAuthHandler, registerLockHandlers,
 	} {
 		err = errors.Join(err, registerService(context.Background(), mux, connection))
 	}

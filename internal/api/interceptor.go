@@ -82,7 +82,7 @@ func (i *interceptor) finishUnary(method string, startTime time.Time, response a
 	}
 	duration := time.Since(startTime)
 	i.metrics.recordCall(method, err, duration)
-	if i.SlowCallDuration > 0 && duration > i.SlowCallDuration {
+	if i.SlowCallDuration > 0 && duration > i.SlowCallDuration && !methodPolicies[method].mayBlock {
 		i.logSlowCall(method, duration)
 	}
 	return response, err

@@ -9,6 +9,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/api/versionpb"
+	"github.com/voskar-cloud/revstore/internal/api/lockpb"
 )
 
 // Access is the permission that a method needs.
@@ -69,7 +70,12 @@ type methodPolicy struct {
 	lifetime    streamLifetime
 	// isWrite subjects a unary call to the admission of writes. isWatch gives a stream a watchHandover.
 	isAudited, isWrite, isWatch bool
+	// mayBlock exempts a call that waits for other clients from the log of slow calls.
+	mayBlock bool
 }
+
+// compositePolicy is for a method that consists of calls to its own server, each of which passes the pipeline.
+var compositePolicy = methodPolicy{access: KeyAccess, onLag: serveOnLag, onProxy: handleLocally, mayBlock: true}
 
 // methodPolicies has a row for each full method name. It is never modified.
 var methodPolicies = map[string]methodPolicy{
@@ -136,6 +142,14 @@ var methodPolicies = map[string]methodPolicy{
 	pb.Auth_RoleDelete_FullMethodName:           {access: RootAccess},
 	pb.Auth_RoleGrantPermission_FullMethodName:  {access: RootAccess},
 	pb.Auth_RoleRevokePermission_FullMethodName: {access: RootAccess},
+
+	lockpb.Lock_Lock_FullMethodName:         compositePolicy,
+	lockpb.Lock_Unlock_FullMethodName:       compositePolicy,
+	lockpb.Election_Campaign_FullMethodName: compositePolicy,
+	lockpb.Election_Proclaim_FullMethodName: compositePolicy,
+	lockpb.Election_Leader_FullMethodName:   compositePolicy,
+	lockpb.Election_Observe_FullMethodName:  compositePolicy,
+	lockpb.Election_Resign_FullMethodName:   compositePolicy,
 
 	historypb.History_ListVersions_FullMethodName: {access: KeyAccess, onMigration: refuseCall},
 	historypb.History_ResolveTime_FullMethodName:  {access: UserAccess, onMigration: refuseCall},

@@ -200,7 +200,10 @@ func describeResults(t *testing.T, state serverState) map[string]string {
 	if state.addMetadata != nil {
 		ctx = state.addMetadata(ctx)
 	}
-	for _, method := range server.GRPC.ListMethods() {
+	methods := server.GRPC.ListMethods()
+	// The result of a call of Lock or Election depends on the earlier ones.
+	slices.SortFunc(methods, func(a, b grpc.StreamServerInfo) int { return strings.Compare(b.FullMethod, a.FullMethod) })
+	for _, method := range methods {
 		result := grpcstatus.Convert(callWithEmptyRequest(ctx, connection, method))
 		description := strings.TrimSpace(fmt.Sprintf("%s %.48s", result.Code(), result.Message()))
 		synctest.Wait()

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/api/versionpb"
 	"github.com/voskar-cloud/revstore/internal/admission"
+	"github.com/voskar-cloud/revstore/internal/api/lockpb"
 	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/status"
@@ -113,9 +115,9 @@ type Server struct {
 	// GetStatus is that method of the Backend.
 	GetStatus func() status.Status
 
-	closeGateway func() error
-	endStreams   func()
-	dispatcher   *dispatcher
+	closeConnections func() error
+	endStreams       func()
+	dispatcher       *dispatcher
 }
 
 // NewServer returns a server with every service registered.
@@ -156,6 +158,10 @@ func NewServer(config Config) *Server {
 	newHistoryServer(base, watches).registerService(server)
 	migrationpb.RegisterMigrationServer(server, &migrationServer{service: base})
 	versionpb.RegisterClusterVersionServer(server, &clusterVersionServer{service: base})
+	loopback := newLoopback(base.reads.getMaxResponseBytes())
+	locks := newLockServer(loopback.connection)
+	lockpb.RegisterLockServer(server, locks)
+	lockpb.RegisterElectionServer(server, &electionServer{lockServer: locks})
 	grpc_health_v1.RegisterHealthServer(server, &healthServer{service: base})
 	interceptor.intake.estimateUnreadCalls = server.EstimateUnreadCalls
 	requirePolicies(server.ListMethods())
@@ -164,10 +170,12 @@ func NewServer(config Config) *Server {
 		config.Registry.Unregister(interceptor.metrics.duration)
 	}
 	registerStoreMetrics(config.Registry, config.Backend)
-	gateway, closeGateway := newGateway(server, base, config.MaxRequestBytes+receiveMarginBytes)
+	gateway, closeGateway := newGateway(loopback.listener, base, config.MaxRequestBytes+receiveMarginBytes)
+	go server.Serve(gatewayListener{loopback.listener}) //nolint:errcheck // It returns only after Shutdown.
 	return &Server{
-		GRPC: server, HTTP: base.newHTTPHandler(), Gateway: gateway, closeGateway: closeGateway, GetStatus: config.Backend.GetStatus,
-		dispatcher: dispatcher, endStreams: sync.OnceFunc(func() { close(stopping) }),
+		GRPC: server, HTTP: base.newHTTPHandler(), Gateway: gateway, GetStatus: config.Backend.GetStatus,
+		closeConnections: func() error { return errors.Join(closeGateway(), loopback.connection.Close()) },
+		dispatcher:       dispatcher, endStreams: sync.OnceFunc(func() { close(stopping) }),
 	}
 }
 
@@ -177,6 +185,6 @@ func (s *Server) Shutdown(ctx context.Context) {
 	s.endStreams()
 	defer context.AfterFunc(ctx, s.GRPC.Stop)()
 	s.GRPC.GracefulStop()
-	_ = s.closeGateway() // It fails only if it is repeated.
+	_ = s.closeConnections() // It fails only if it is repeated.
 	s.dispatcher.stopWorkers()
 }

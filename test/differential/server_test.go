@@ -26,8 +26,10 @@ type server struct {
 	pb.KVClient
 	pb.LeaseClient
 	pb.MaintenanceClient
-	ctx     context.Context
-	watches *watchStream
+	connection *grpc.ClientConn
+	url        string
+	ctx        context.Context
+	watches    *watchStream
 }
 
 // startServer starts a cluster and connects to a follower, if it has one, through a chain of proxyCount proxies.
@@ -47,8 +49,8 @@ func startServer(t *testing.T, config localcluster.Config, proxyCount int) *serv
 	t.Cleanup(func() { _ = connection.Close() })
 	return &server{
 		KVClient: pb.NewKVClient(connection), LeaseClient: pb.NewLeaseClient(connection),
-		MaintenanceClient: pb.NewMaintenanceClient(connection),
-		ctx:               ctx, watches: openWatchStream(ctx, t, pb.NewWatchClient(connection)),
+		MaintenanceClient: pb.NewMaintenanceClient(connection), connection: connection, url: endpoint,
+		ctx: ctx, watches: openWatchStream(ctx, t, pb.NewWatchClient(connection)),
 	}
 }
 

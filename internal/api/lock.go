@@ -1,0 +1,192 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
+	"github.com/voskar-cloud/revstore/internal/api/lockpb"
+)
+
+const (
+	// defaultLockTTLSeconds is that of the lease for a request that names none.
+	defaultLockTTLSeconds = 60
+	// watchRetryDelay follows a watch that the server has ended.
+	watchRetryDelay = 100 * time.Millisecond
+)
+
+var errSessionExpired = grpcstatus.Error(codes.Unknown, "mutex: session is expired")
+
+// lockServer implements lockpb.LockServer with the keys of clientv3's concurrency package, so both exclude each other.
+// Each contender has the key NAME/LEASE, and the one with the lowest creation revision holds the lock.
+type lockServer struct {
+	lockpb.UnimplementedLockServer
+	keys    pb.KVClient
+	leases  pb.LeaseClient
+	watches pb.WatchClient
+}
+
+func newLockServer(connection *grpc.ClientConn) *lockServer {
+	return &lockServer{
+		keys: pb.NewKVClient(connection), leases: pb.NewLeaseClient(connection), watches: pb.NewWatchClient(connection),
+	}
+}
+
+func (s *lockServer) Lock(ctx context.Context, request *lockpb.LockRequest) (*lockpb.LockResponse, error) {
+	ctx = newLoopbackContext(ctx)
+	contender, _, err := s.addContender(ctx, request.Name, request.Lease, nil)
+	if err != nil {
+		return nil, convertLockError(err)
+	}
+	header, err := s.waitUntilFirst(ctx, contender.LeaderKey)
+	return &lockpb.LockResponse{Header: header, Key: contender.Key}, convertLockError(err)
+}
+
+func (s *lockServer) Unlock(ctx context.Context, request *lockpb.UnlockRequest) (*lockpb.UnlockResponse, error) {
+	response, err := s.keys.DeleteRange(newLoopbackContext(ctx), &pb.DeleteRangeRequest{Key: request.Key})
+	return &lockpb.UnlockResponse{Header: response.GetHeader()}, convertLockError(err)
+}
+
+// contender is a client that holds a lock or waits for it, with the value that its key has.
+type contender struct {
+	*lockpb.LeaderKey
+	value []byte
+}
+
+// addContender creates the key of leaseID with value, unless it exists.
+func (s *lockServer) addContender(
+	ctx context.Context, name []byte, leaseID int64, value []byte,
+) (contender, *pb.ResponseHeader, error) {
+	if leaseID == 0 {
+		granted, err := s.leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: defaultLockTTLSeconds})
+		if err != nil {
+			return contender{}, nil, err
+		}
+		leaseID = granted.ID
+	}
+	added := contender{&lockpb.LeaderKey{Name: name, Key: fmt.Appendf(nil, "%s/%x", name, leaseID), Lease: leaseID}, value}
+	request := newGuardedTxn(added.LeaderKey, newPutOp(added.LeaderKey, value))
+	// The second range makes the permission for all contenders a condition of the write.
+	permissionProbe := newContenderRange(name, pb.RangeRequest_NONE)
+	permissionProbe.CountOnly = true
+	request.Failure = []*pb.RequestOp{newRangeOp(&pb.RangeRequest{Key: added.Key}), newRangeOp(permissionProbe)}
+	response, err := s.keys.Txn(ctx, request)
+	if err != nil {
+		return contender{}, nil, err
+	}
+	added.Rev = response.Header.Revision
+	if !response.Succeeded {
+		existing := response.Responses[0].GetResponseRange().Kvs[0]
+		added.Rev, added.value = existing.CreateRevision, existing.Value
+	}
+	return added, response.Header, nil
+}
+
+// waitUntilFirst returns once own holds the lock. If it fails, it removes own, which would otherwise block later
+// contenders for as long as its client renews the lease.
+func (s *lockServer) waitUntilFirst(ctx context.Context, own *lockpb.LeaderKey) (*pb.ResponseHeader, error) {
+	newest := newContenderRange(own.Name, pb.RangeRequest_DESCEND)
+	newest.MaxCreateRevision, newest.KeysOnly = own.Rev-1, true
+	for {
+		response, err := s.keys.Txn(ctx, newGuardedTxn(own, newRangeOp(newest)))
+		if err == nil && !response.Succeeded {
+			return nil, errSessionExpired
+		}
+		if err == nil {
+			predecessors := response.Responses[0].GetResponseRange().Kvs
+			if len(predecessors) == 0 {
+				return response.Header, nil
+			}
+			deletion := &pb.WatchCreateRequest{
+				Key: predecessors[0].Key, StartRevision: response.Header.Revision + 1,
+				Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT},
+			}
+			err = s.watchEvents(ctx, deletion, func(*pb.ResponseHeader, *mvccpb.Event) error { return errStopWatch })
+		}
+		if err != nil {
+			_, _ = s.removeContender(context.WithoutCancel(ctx), own) // After a failure, the key ends with its lease.
+			return nil, err
+		}
+	}
+}
+
+func (s *lockServer) removeContender(ctx context.Context, own *lockpb.LeaderKey) (*pb.TxnResponse, error) {
+	deletion := &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: own.Key}}
+	return s.keys.Txn(ctx, newGuardedTxn(own, &pb.RequestOp{Request: deletion}))
+}
+
+// errStopWatch makes watchEvents return nil.
+var errStopWatch = errors.New("the caller needs no further events")
+
+// watchEvents passes events to visit until that fails. It also returns nil if the server ends the watch, since the
+// caller's next read either succeeds or reports the cause.
+func (s *lockServer) watchEvents(
+	ctx context.Context, request *pb.WatchCreateRequest, visit func(*pb.ResponseHeader, *mvccpb.Event) error,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := s.watches.Watch(ctx)
+	if err == nil {
+		// Recv reports the cause of a failure.
+		_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
+	}
+	for response := (*pb.WatchResponse)(nil); err == nil && !response.GetCanceled(); {
+		response, err = stream.Recv()
+		for _, event := range response.GetEvents() {
+			if err := visit(response.Header, event); errors.Is(err, errStopWatch) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	if errors.Is(err, rpctypes.ErrGRPCStopped) || errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+		return err
+	}
+	time.Sleep(watchRetryDelay)
+	return ctx.Err()
+}
+
+// newContenderRange returns a request for the first contender of name in the given order of creation.
+func newContenderRange(name []byte, order pb.RangeRequest_SortOrder) *pb.RangeRequest {
+	return &pb.RangeRequest{
+		Key: append(bytes.Clone(name), '/'), RangeEnd: append(bytes.Clone(name), '/'+1),
+		SortTarget: pb.RangeRequest_CREATE, SortOrder: order, Limit: 1,
+	}
+}
+
+// newGuardedTxn returns a transaction that executes op if own.Key has the creation revision own.Rev.
+func newGuardedTxn(own *lockpb.LeaderKey, op *pb.RequestOp) *pb.TxnRequest {
+	guard := &pb.Compare{
+		Key: own.Key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: own.Rev},
+	}
+	return &pb.TxnRequest{Compare: []*pb.Compare{guard}, Success: []*pb.RequestOp{op}}
+}
+
+func newPutOp(own *lockpb.LeaderKey, value []byte) *pb.RequestOp {
+	put := &pb.PutRequest{Key: own.Key, Value: value, Lease: own.Lease}
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}}
+}
+
+func newRangeOp(request *pb.RangeRequest) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: request}}
+}
+
+// convertLockError gives a permanent error the code Unknown, as etcd does with all errors of these services.
+func convertLockError(err error) error {
+	switch grpcstatus.Code(err) {
+	case codes.NotFound, codes.InvalidArgument, codes.PermissionDenied, codes.Unauthenticated:
+		return grpcstatus.Error(codes.Unknown, grpcstatus.Convert(err).Message())
+	default:
+		return err
+	}
+}
