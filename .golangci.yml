@@ -26,9 +26,9 @@ linters:
           deny:
             - {pkg: go.etcd.io/etcd/server, desc: no package of etcd's server is linked into the product}
         transformers:
-          files: ["!$test", "!**/test/**", "!**/internal/kube/*.go"]
+          files: ["!$test", "!**/test/**", "!**/internal/kube/scan/*.go"]
           deny:
-            - {pkg: k8s.io/apiserver, desc: only revctl holds encryption keys through package kube}
+            - {pkg: k8s.io/apiserver, desc: only revctl holds encryption keys through package scan}
         server:
           files: ["!$test", "!**/test/**", "!**/cmd/{revbench,revctl}/**", "!**/internal/{bench,kube,revctl}/**"]
           deny:
@@ -36,6 +36,13 @@ linters:
             - {pkg: github.com/voskar-cloud/revstore/internal/kube, desc: kube is linked only into revctl}
             - {pkg: github.com/voskar-cloud/revstore/internal/revctl, desc: the server does not import its tools}
             - {pkg: github.com/voskar-cloud/revstore/internal/bench, desc: the server does not import its tools}
+        planner:
+          files: ["!$test", "**/internal/kube/*.go", "**/internal/kube/{graph,kinds,plan}/**"]
+          deny:
+            - {pkg: github.com/voskar-cloud/revstore/client, desc: the rewind rules perform no I/O}
+            - {pkg: github.com/voskar-cloud/revstore/internal/kube/apply, desc: the rewind rules perform no I/O}
+            - {pkg: github.com/voskar-cloud/revstore/internal/kube/scan, desc: the rewind rules perform no I/O}
+            - {pkg: go.etcd.io/etcd/client, desc: the rewind rules perform no I/O}
         replication:
           files: ["!$test", "**/internal/{bootstrap,consensus,transport,wal}/**"]
           deny:

@@ -12,6 +12,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
@@ -26,10 +27,10 @@ func (f *fixture) putReplicaSet() (revision int64) {
 }
 
 // requireDelayedWrite applies plan, and requires two writes with expectedCounts that are at least 3 seconds apart.
-func (f *fixture) requireDelayedWrite(plan *kube.Plan, expectedCounts ...int) {
+func (f *fixture) requireDelayedWrite(plan *apply.Plan, expectedCounts ...int) {
 	var writtenCounts []int
 	var writeTimes []time.Time
-	require.NoError(f.t, plan.Apply(clustertest.NewContext(f.t), func(progress kube.Progress) {
+	require.NoError(f.t, plan.Apply(clustertest.NewContext(f.t), func(progress apply.Progress) {
 		writtenCounts, writeTimes = append(writtenCounts, progress.WrittenCount), append(writeTimes, time.Now())
 	}))
 	require.Equal(f.t, expectedCounts, writtenCounts)

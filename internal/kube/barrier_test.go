@@ -11,14 +11,14 @@ import (
 	coordinationv1 "k8s.io/api/coordination/v1"
 
 	"github.com/voskar-cloud/revstore/client"
-	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
 
 const barrierPrefix = "/registry/replicasets/shop/revctl-barrier-"
 
 // planHeldUndelete plans to undelete a paused Deployment under a controller manager whose Lease is never renewed.
-func (f *fixture) planHeldUndelete(leaseSeconds int32) *kube.Plan {
+func (f *fixture) planHeldUndelete(leaseSeconds int32) *apply.Plan {
 	f.putObject("/registry/leases/kube-system/kube-controller-manager", &coordinationv1.Lease{Spec: coordinationv1.LeaseSpec{LeaseDurationSeconds: &leaseSeconds}})
 	deployment := newDeployment("web:1", 1)
 	deployment.Spec.Paused = true

@@ -10,6 +10,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/plan"
 )
 
 func TestUndeleteCoversWhatGarbageCollectorDeleted(t *testing.T) {
@@ -29,13 +30,13 @@ func TestUndeleteCoversWhatGarbageCollectorDeleted(t *testing.T) {
 	keys := client.SelectKey(deploymentKey)
 	for _, request := range []kube.Request{undelete, {Revision: revision}} {
 		require.ElementsMatch(t, []string{
-			"create deployment/web", "create secret/owned", "create persistentvolumeclaim/data", "skip statefulset/db", "skip secret/encrypted",
+			"create deployment/web", "create secret/owned", "create persistentvolumeclaim/data", "create statefulset/db", "choice secret/encrypted",
 		}, listDecisions(f.makePlan(keys, request)))
 	}
 	// The rest is still found if an interruption or --object-only has left it out.
 	f.restoreKey(deploymentKey, kube.Request{Undelete: true, ObjectOnly: true})
-	remainder := f.makePlan(keys, undelete)
-	require.Len(t, remainder.ListSteps(kube.Action.IsWrite), 2)
+	remainder := f.makePlan(keys, kube.Request{Undelete: true, AllowUnchecked: true})
+	require.Len(t, remainder.ListSteps(kube.Action.IsWrite), 3)
 	require.NoError(t, f.applyPlan(remainder))
 	require.Empty(t, f.makePlan(keys, undelete).ListSteps(kube.Action.IsWrite))
 }
@@ -47,4 +48,36 @@ func TestUndeleteOfNamespaceCoversClusterWideDependent(t *testing.T) {
 	}})
 	f.deletePrefix("/registry/")
 	require.Equal(t, []string{"create namespace/shop", "create clusterrole/shop"}, listDecisions(f.makePlan(client.SelectKey(namespaceKey), undelete)))
+}
+
+func TestRewindOfOwnerListsSecretThatWasDeletedBeforeIt(t *testing.T) {
+	f := startFixture(t)
+	f.putObject(deploymentKey, newDeployment("web:1", 1))
+	revision := f.putObject(ownedSecretKey, &corev1.Secret{ObjectMeta: newDependentMetadata("token", deploymentOwner)})
+	f.deletePrefix(ownedSecretKey)
+	f.deletePrefix(deploymentKey)
+	for _, request := range []kube.Request{undelete, {Revision: revision}} {
+		planned := f.makePlan(client.SelectKey(deploymentKey), request)
+		require.Equal(t, []string{"create deployment/web"}, listDecisions(planned))
+		require.Len(t, planned.Omissions, 1)
+		require.Equal(t, ownedSecretKey, planned.Omissions[0].Key)
+		require.Equal(t, revision+1, planned.Omissions[0].Deleted.DeletionRevision)
+	}
+}
+
+func TestDataDeletedDuringThirdPartyFinalizerIsChoice(t *testing.T) {
+	f := startFixture(t)
+	keys, deployment := client.SelectKey(deploymentKey), newDeployment("web:1", 1)
+	deployment.Finalizers = []string{"example.com/cleanup"}
+	f.putObject(deploymentKey, deployment)
+	f.putObject(laterSecretKey, &corev1.Secret{ObjectMeta: newDependentMetadata("later")})
+	f.putObject(ownedSecretKey, &corev1.Secret{ObjectMeta: newDependentMetadata("token")})
+	deployment.DeletionTimestamp = new(metav1.Unix(1, 0))
+	f.putObject(deploymentKey, deployment)
+	for _, key := range []string{ownedSecretKey, deploymentKey, laterSecretKey} {
+		f.deletePrefix(key)
+	}
+	choice := requireChoice(t, f.makePlan(keys, undelete), ownedSecretKey, plan.ChoiceFinalizedData)
+	request := kube.Request{Undelete: true, Includes: map[string]int64{ownedSecretKey: choice.Revisions[0]}}
+	require.Equal(t, []string{"create secret/token", "create deployment/web"}, listDecisions(f.makePlan(keys, request)))
 }

@@ -24,7 +24,7 @@ type Change struct {
 // DescribeChange compares two consecutive versions. previous is nil for a creation.
 func DescribeChange(previous, current *Object) Change {
 	if previous == nil {
-		return Change{Manager: findNewestManager(current.metadata.GetManagedFields())}
+		return Change{Manager: findNewestManager(current.Metadata.GetManagedFields())}
 	}
 	paths := listChangedPaths(previous, current)
 	change := Change{Manager: findManager(previous, current, paths)}
@@ -38,7 +38,7 @@ func DescribeChange(previous, current *Object) Change {
 // leaves to its controller, or one that touches only what controllers maintain. previous or current may be nil.
 func IsRoutine(ref Ref, previous, current *Object) bool {
 	if previous != nil && current != nil && previous.computeFingerprint() == current.computeFingerprint() &&
-		(!ref.isCustom() || !hasUserStatusChange(previous, current)) {
+		(!ref.IsCustom() || !HasUserStatusChange(previous, current)) {
 		return true
 	}
 	if current == nil {
@@ -47,14 +47,14 @@ func IsRoutine(ref Ref, previous, current *Object) bool {
 	return findExclusion(ref, current) != ""
 }
 
-// fieldPath holds map keys, and list elements in brackets.
-type fieldPath []string
+// FieldPath holds map keys, and list elements in brackets.
+type FieldPath []string
 
-func (p fieldPath) String() string { return strings.ReplaceAll(strings.Join(p, "."), ".[", "[") }
+func (p FieldPath) String() string { return strings.ReplaceAll(strings.Join(p, "."), ".[", "[") }
 
 // changedPath is a field that differs between two versions. isRemoved is also true for a list that has become shorter.
 type changedPath struct {
-	fieldPath
+	FieldPath
 	isRemoved bool
 }
 
@@ -72,12 +72,12 @@ func listChangedPaths(previous, current *Object) []changedPath {
 		}
 	}
 	paths := appendChangedPaths(nil, nil, contents[0], contents[1])
-	getRank := func(path changedPath) int { return slices.Index([]string{"metadata", "status"}, path.fieldPath[0]) }
+	getRank := func(path changedPath) int { return slices.Index([]string{"metadata", "status"}, path.FieldPath[0]) }
 	slices.SortStableFunc(paths, func(a, b changedPath) int { return getRank(a) - getRank(b) })
 	return paths
 }
 
-func appendChangedPaths(paths []changedPath, path fieldPath, previous, current any) []changedPath {
+func appendChangedPaths(paths []changedPath, path FieldPath, previous, current any) []changedPath {
 	if reflect.DeepEqual(previous, current) {
 		return paths
 	}
@@ -97,7 +97,7 @@ func appendChangedPaths(paths []changedPath, path fieldPath, previous, current a
 		paths = appendChangedPaths(paths, append(path, name), previousChildren[name], currentChildren[name])
 	}
 	if _, isList := current.([]any); isList && len(paths) == initialCount {
-		return append(paths, changedPath{fieldPath: slices.Clone(path)}) // Only the order of the elements differs.
+		return append(paths, changedPath{FieldPath: slices.Clone(path)}) // Only the order of the elements differs.
 	}
 	return paths
 }
@@ -131,19 +131,19 @@ func listChildren(value any) (children map[string]any, hasChildren bool) {
 func findManager(previous, current *Object, paths []changedPath) string {
 	setIndex := slices.IndexFunc(paths, func(path changedPath) bool { return !path.isRemoved })
 	// The versions need not be consecutive, so a controller may also have updated the status.
-	isStatusChange := len(paths) == 0 || paths[0].fieldPath[0] == "status"
+	isStatusChange := len(paths) == 0 || paths[0].FieldPath[0] == "status"
 	var stamped, owners []metav1.ManagedFieldsEntry
-	earlierEntries := previous.metadata.GetManagedFields()
-	for _, entry := range current.metadata.GetManagedFields() {
+	earlierEntries := previous.Metadata.GetManagedFields()
+	for _, entry := range current.Metadata.GetManagedFields() {
 		index := slices.IndexFunc(earlierEntries, func(earlier metav1.ManagedFieldsEntry) bool {
 			return earlier.Manager == entry.Manager && earlier.Operation == entry.Operation &&
 				earlier.Subresource == entry.Subresource && earlier.Time.Equal(entry.Time)
 		})
 		switch {
-		case entry.Subresource == "status" && !isStatusChange && !ownsPath(entry, paths[0].fieldPath):
+		case entry.Subresource == "status" && !isStatusChange && !OwnsPath(entry, paths[0].FieldPath):
 		case index < 0:
 			stamped = append(stamped, entry)
-		case setIndex >= 0 && ownsPath(entry, paths[setIndex].fieldPath):
+		case setIndex >= 0 && OwnsPath(entry, paths[setIndex].FieldPath):
 			owners = append(owners, entry)
 		}
 	}
@@ -153,13 +153,13 @@ func findManager(previous, current *Object, paths []changedPath) string {
 	return findNewestManager(owners)
 }
 
-// ownsPath follows path through the entry's field set, as far as the first list.
-func ownsPath(entry metav1.ManagedFieldsEntry, path fieldPath) bool {
+// OwnsPath follows path through the entry's field set, as far as the first list.
+func OwnsPath(entry metav1.ManagedFieldsEntry, path FieldPath) bool {
 	return getOwnedDepth(entry, path) > 0
 }
 
-// getOwnedDepth returns the number of names of path that ownsPath follows, or zero if entry does not own path.
-func getOwnedDepth(entry metav1.ManagedFieldsEntry, path fieldPath) (depth int) {
+// getOwnedDepth returns the number of names of path that OwnsPath follows, or zero if entry does not own path.
+func getOwnedDepth(entry metav1.ManagedFieldsEntry, path FieldPath) (depth int) {
 	var fieldSet map[string]any
 	if entry.FieldsV1 == nil || json.Unmarshal(entry.FieldsV1.GetRawBytes(), &fieldSet) != nil {
 		return 0

@@ -14,6 +14,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
@@ -39,9 +40,10 @@ func TestUndeleteRefusesOwnerWhoseDataAwaitsCollection(t *testing.T) {
 			require.Contains(t, listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request)), "conflict persistentvolumeclaim/data")
 		}
 	}
-	// The Pod, which is still there, is rebuilt.
+	// The Pod, which is still there, is adopted.
 	f.deletePrefix(ownedClaimKey)
-	require.Equal(t, []string{"create persistentvolumeclaim/data", "create deployment/web", "skip statefulset/db"}, listDecisions(f.makePlan(keys, undelete)))
+	require.Equal(t, []string{"create persistentvolumeclaim/data", "create deployment/web", "create statefulset/db", "update pod/db-0"},
+		listDecisions(f.makePlan(keys, undelete)))
 }
 
 func TestUndeleteOfSetRefusesTerminatingObject(t *testing.T) {
@@ -79,6 +81,8 @@ func TestStatefulSetIsNotRecreatedWithoutItsClaim(t *testing.T) {
 	f := startFixture(t)
 	keys, claim := client.SelectKey(statefulSetKey), &corev1.PersistentVolumeClaim{ObjectMeta: kubetest.NewMetadata("data-db-0")}
 	f.putStatefulSet()
+	f.putReplicaVolume(nil)
+	claim.Spec.VolumeName = "disk"
 	f.putObject(replicaClaimKey, claim)
 	f.deletePrefix(statefulSetKey)
 	require.Equal(t, []string{"create statefulset/db"}, listDecisions(f.makePlan(keys, undelete)))
@@ -88,8 +92,10 @@ func TestStatefulSetIsNotRecreatedWithoutItsClaim(t *testing.T) {
 	expectedConflicts := []string{"conflict statefulset/db", "conflict persistentvolumeclaim/data-db-0"}
 	require.ElementsMatch(t, expectedConflicts, listDecisions(f.makePlan(keys, undelete)))
 	f.deletePrefix(replicaClaimKey)
-	require.Equal(t, []string{"create persistentvolumeclaim/data-db-0", "create statefulset/db"}, listDecisions(f.makePlan(keys, undelete)))
+	require.Equal(t, []string{"choice persistentvolumeclaim/data-db-0", "create statefulset/db"}, listDecisions(f.makePlan(keys, undelete)))
 	f.putValue(replicaClaimKey, "k8s:enc:aescbc:v1:first:1")
+	f.putStatefulSet()
+	f.deletePrefix(statefulSetKey)
 	f.deletePrefix(replicaClaimKey)
 	require.ElementsMatch(t, expectedConflicts, listDecisions(f.makePlan(keys, undelete)))
 }
@@ -101,7 +107,7 @@ func TestCustomResourceIsNotRecreatedWithoutEncryptedSecret(t *testing.T) {
 	f.putValue("/registry/secrets/shop/db", "k8s:enc:aescbc:v1:first:1")
 	f.deletePrefix(key)
 	f.deletePrefix("/registry/secrets/")
-	require.Contains(t, listDecisions(f.makePlan(client.SelectKey(key), undelete)), "conflict secret/db")
+	require.Contains(t, listDecisions(f.makePlan(client.SelectKey(key), undelete)), "choice secret/db")
 }
 
 func TestBatchesWriteNoWorkloadWithoutItsData(t *testing.T) {
@@ -123,7 +129,7 @@ func TestBatchesWriteNoWorkloadWithoutItsData(t *testing.T) {
 	f.deletePrefix("/registry/")
 
 	plan, batchCount := f.makePlan(client.SelectKey(namespaceKey), undelete), 0
-	require.NoError(t, plan.ApplyInBatches(clustertest.NewContext(t), func(progress kube.Progress) {
+	require.NoError(t, plan.ApplyInBatches(clustertest.NewContext(t), func(progress apply.Progress) {
 		batchCount++
 		written := listDecisions(plan)[:progress.WrittenCount]
 		if slices.Contains(written, "create statefulset/db") {
@@ -150,7 +156,7 @@ func TestHeldStatefulSetIsWrittenAfterItsControllerRevisions(t *testing.T) {
 	f.requireDelayedWrite(plan, 3, 4)
 }
 
-func TestOwnerGetsNewUIDOnlyIfDependentOutlivedIt(t *testing.T) {
+func TestOwnerGetsNewUIDOnlyIfItHadDependents(t *testing.T) {
 	const secretKey = "/registry/secrets/shop/db"
 	putSecret := func(f *fixture, owners ...metav1.OwnerReference) {
 		f.putObject(secretKey, &corev1.Secret{ObjectMeta: newDependentMetadata("db", owners...)})
@@ -169,7 +175,7 @@ func TestOwnerGetsNewUIDOnlyIfDependentOutlivedIt(t *testing.T) {
 			f.putObject(deploymentKey, terminating)
 			putSecret(f)
 			f.deletePrefix(deploymentKey)
-		}, false},
+		}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
@@ -198,7 +204,7 @@ func TestSurvivingPodGetsNewUIDOfItsJob(t *testing.T) {
 		require.Equal(t, []string{"create job/billing", "update pod/db-0", "update pod/db-1"}, listDecisions(plan))
 		// A garbage collector that is running may be faster.
 		f.deletePrefix("/registry/pods/shop/db-1")
-		require.NoError(t, plan.Apply(clustertest.NewContext(t), func(progress kube.Progress) { require.Equal(t, 2, progress.WrittenCount) }))
+		require.NoError(t, plan.Apply(clustertest.NewContext(t), func(progress apply.Progress) { require.Equal(t, 2, progress.WrittenCount) }))
 		findings, err := plan.Verify(clustertest.NewContext(t))
 		require.NoError(t, err)
 		require.Empty(t, findings)

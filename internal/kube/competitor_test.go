@@ -13,6 +13,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 )
 
@@ -41,7 +42,7 @@ func TestRecreatedCompetitorIsConflictOfHeldDeployment(t *testing.T) {
 }
 
 // planPruneOfCompetitor plans to restore a held Deployment, and to prune a competitor that owns a ConfigMap.
-func (f *fixture) planPruneOfCompetitor() *kube.Plan {
+func (f *fixture) planPruneOfCompetitor() *apply.Plan {
 	f.putHeldDeployment()
 	request := kube.Request{Revision: f.putValue("unrelated", ""), Prune: true}
 	f.deletePrefix(deploymentKey)
@@ -59,7 +60,7 @@ func TestDependentOfCompetitorIsPrunedWithIt(t *testing.T) {
 
 func TestCompetitorThatIsRecreatedAfterItsPruneFailsRestore(t *testing.T) {
 	f := startFixture(t)
-	err := f.planPruneOfCompetitor().Apply(t.Context(), func(kube.Progress) { f.putCompetingDeployment() })
+	err := f.planPruneOfCompetitor().Apply(t.Context(), func(apply.Progress) { f.putCompetingDeployment() })
 	require.ErrorContains(t, err, "deployment/next would adopt its ReplicaSets")
 }
 
@@ -80,7 +81,7 @@ func TestRepeatedUndeleteDelaysDeploymentOfSurvivingReplicaSet(t *testing.T) {
 	f.deletePrefix(deploymentKey)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	require.ErrorIs(t, f.makePlan(keys, undelete).Apply(ctx, func(kube.Progress) { cancel() }), context.Canceled)
+	require.ErrorIs(t, f.makePlan(keys, undelete).Apply(ctx, func(apply.Progress) { cancel() }), context.Canceled)
 	requireDecision(t, f.makePlan(keys, undelete), kube.ActionCreate, "so that its controller has seen its replicasets")
 	f.restoreKey(deploymentKey, undelete)
 
@@ -98,7 +99,7 @@ func TestUndeleteFindsReplicaSetAfterUndoOfInterruptedUndelete(t *testing.T) {
 			f.deletePrefix(replicaSetKey)
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			require.ErrorIs(t, f.makePlan(selection, undelete).Apply(ctx, func(kube.Progress) { cancel() }), context.Canceled)
+			require.ErrorIs(t, f.makePlan(selection, undelete).Apply(ctx, func(apply.Progress) { cancel() }), context.Canceled)
 			f.deletePrefix(replicaSetKey)
 			f.requireDelayedWrite(f.makePlan(selection, undelete), 1, 2)
 		})
@@ -183,7 +184,7 @@ func (f *fixture) putReplacementDeployment() (owner metav1.OwnerReference) {
 	return owner
 }
 
-func TestUncollectedReplicaSetOfReplacementIsConflictOfHeldDeployment(t *testing.T) {
+func TestUncollectedReplicaSetOfReplacementIsChoiceOfHeldDeployment(t *testing.T) {
 	f := startFixture(t)
 	f.putHeldDeployment()
 	request := kube.Request{Revision: f.putValue("unrelated", "")}
@@ -193,7 +194,7 @@ func TestUncollectedReplicaSetOfReplacementIsConflictOfHeldDeployment(t *testing
 	replicaSet.UID = "later"
 	f.putObject(replicaSetKey, replicaSet)
 	f.deletePrefix(deploymentKey)
-	require.ElementsMatch(t, []string{"conflict deployment/web", "conflict replicaset/web-1"}, listDecisions(f.makePlan(client.SelectKey(deploymentKey), request)))
+	require.ElementsMatch(t, []string{"create deployment/web", "choice replicaset/web-1"}, listDecisions(f.makePlan(client.SelectKey(deploymentKey), request)))
 }
 
 func TestTerminatingReplicaSetIsConflictOfHeldDeployment(t *testing.T) {
@@ -213,7 +214,7 @@ func TestObjectThatIsCollectedBeforeItsDelayedPruneFailsNoRestore(t *testing.T) 
 	request := kube.Request{Revision: f.putValue("unrelated", ""), Prune: true}
 	f.putObject(newerKey, &corev1.ConfigMap{ObjectMeta: newDependentMetadata("newer", deploymentOwner)})
 	f.deletePrefix(deploymentKey)
-	require.NoError(t, f.makePlan(client.SelectPrefix("/registry/"), request).Apply(t.Context(), func(kube.Progress) { f.deletePrefix(newerKey) }))
+	require.NoError(t, f.makePlan(client.SelectPrefix("/registry/"), request).Apply(t.Context(), func(apply.Progress) { f.deletePrefix(newerKey) }))
 	require.EqualValues(t, 1, f.countKeys(deploymentKey))
 }
 
@@ -224,7 +225,7 @@ func TestUndoReportsReplicaSetThatRestoreHasLeftWithoutOwner(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var revision int64
-	require.ErrorIs(t, f.makePlan(client.SelectKey(deploymentKey), undelete).Apply(ctx, func(progress kube.Progress) {
+	require.ErrorIs(t, f.makePlan(client.SelectKey(deploymentKey), undelete).Apply(ctx, func(progress apply.Progress) {
 		revision = progress.Response.GetRevision()
 		cancel()
 	}), context.Canceled)

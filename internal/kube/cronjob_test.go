@@ -11,6 +11,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 )
 
@@ -28,7 +29,7 @@ func (f *fixture) putActiveCronJob() (cronJob *batchv1.CronJob, job *batchv1.Job
 	return cronJob, job, f.putObject(scheduledJobKey, job)
 }
 
-func (f *fixture) requireResumedJob(plan *kube.Plan) {
+func (f *fixture) requireResumedJob(plan *apply.Plan) {
 	f.t.Helper()
 	require.Contains(f.t, listDecisions(plan), "create job/billing-1")
 	require.NoError(f.t, f.applyPlan(plan))
@@ -257,7 +258,7 @@ func TestFinishedJobResumesOnlyIfConcurrencyPolicyPermits(t *testing.T) {
 		f.putObject(cronJobKey, cronJob)
 		f.deletePrefix(cronJobKey)
 		f.deletePrefix(scheduledJobKey)
-		require.Contains(t, listDecisions(f.makePlan(client.SelectPrefix("/registry/"), undelete)), test.expectedDecision+" job/billing-1", test)
+		require.Contains(t, listDecisions(f.makePlan(client.SelectPrefix("/registry/"), repeatingUndelete)), test.expectedDecision+" job/billing-1", test)
 	}
 }
 
@@ -295,8 +296,8 @@ func TestCronJobResumesJobThatTTLDeletedFirst(t *testing.T) {
 			f.deletePrefix(cronJobKey)
 			for _, request := range []kube.Request{undelete, {Revision: revision}, {Revision: earlierRevision}} {
 				plan := f.makePlan(keys, request)
-				require.Equal(t, []string{"conflict cronjob/billing", "conflict job/billing-1"}, listDecisions(plan)[:min(len(plan.Steps), 2)])
-				require.Contains(t, plan.Steps[1].Details[0], "--repeat-work resumes it")
+				require.Equal(t, []string{"create cronjob/billing", "choice job/billing-1"}, listDecisions(plan)[:min(len(plan.Steps), 2)])
+				require.Contains(t, plan.Steps[1].Details[0], "Pods were deleted before it")
 				request.Filter.ExcludedKeys = []string{scheduledJobKey}
 				require.Contains(t, listDecisions(f.makePlan(keys, request)), "create cronjob/billing")
 			}
@@ -316,15 +317,6 @@ func TestCronJobIgnoresOtherJobsWithTTL(t *testing.T) {
 			j.putFailedStatus()
 		},
 		"deleted unfinished": func(j *jobFixture) { j.createPod("0") },
-		"deleted before its TTL": func(j *jobFixture) {
-			j.job.Spec.TTLSecondsAfterFinished = new(int32(3600))
-			j.failByPodDeletion()
-		},
-		"finished long before": func(j *jobFixture) {
-			j.failByPodDeletion()
-			j.job.Status.Conditions[0].LastTransitionTime = metav1.NewTime(time.Now().Add(-time.Hour))
-			j.putStatus(j.job.Status)
-		},
 		"CronJob deleted with its Namespace": func(j *jobFixture) {
 			j.failByPodDeletion()
 			j.deletePrefix(scheduledJobKey)
@@ -378,11 +370,11 @@ func TestUndeleteOfCronJobCoversRunWhoseTTLIsNotInTemplate(t *testing.T) {
 			(&jobFixture{fixture: f, job: job, key: scheduledJobKey}).failByPodDeletion()
 			f.deletePrefix(scheduledJobKey)
 			f.deletePrefix(cronJobKey)
-			if name != "expired" {
+			if ttlSeconds == nil {
 				require.Equal(t, []string{"create cronjob/billing"}, listDecisions(f.makePlan(keys, undelete)))
 				return
 			}
-			require.Equal(t, []string{"conflict cronjob/billing", "conflict job/billing-1"}, listDecisions(f.makePlan(keys, undelete)))
+			require.Equal(t, []string{"create cronjob/billing", "choice job/billing-1"}, listDecisions(f.makePlan(keys, undelete)))
 			f.requireResumedJob(f.makePlan(keys, kube.Request{Undelete: true, RepeatWork: true}))
 		})
 	}
@@ -396,8 +388,7 @@ func TestUndeleteOfCronJobCoversExpiredRunWithOtherName(t *testing.T) {
 	j.failByPodDeletion()
 	j.deletePrefix(j.key)
 	j.deletePrefix(cronJobKey)
-	require.Contains(t, listDecisions(j.makePlan(client.SelectPrefix("/registry/"), undelete)), "conflict job/manual")
+	require.Contains(t, listDecisions(j.makePlan(client.SelectPrefix("/registry/"), undelete)), "choice job/manual")
 	decisions := listDecisions(j.makePlan(client.SelectKey(cronJobKey), undelete))
-	require.Equal(t, []string{"create cronjob/billing"}, decisions, "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: outside its target, an undelete searches only the Jobs whose names start with that of the CronJob")
+	require.Equal(t, []string{"create cronjob/billing", "choice job/manual"}, decisions)
 }

@@ -1,7 +1,6 @@
 package kube
 
 import (
-	"context"
 	"encoding/base64"
 	"encoding/json"
 	"net/url"
@@ -12,8 +11,6 @@ import (
 
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
 	"k8s.io/apimachinery/pkg/runtime/schema"
-
-	"github.com/voskar-cloud/revstore/client"
 )
 
 const (
@@ -35,29 +32,8 @@ type DisplayOptions struct {
 	OtherVersions []*Object
 }
 
-func (o *Object) isSecret() bool { return o.kind.GroupKind() == schema.GroupKind{Kind: "Secret"} }
-
-// AddSecretVersions adds the retained versions of key to options.OtherVersions if object, a version of that key, is a
-// Secret with annotations. An annotation can hold a value that the Secret had before a rotation, or gets in one.
-func (s *Store) AddSecretVersions(ctx context.Context, options *DisplayOptions, key string, object *Object) error {
-	if options.ShowSecrets || !object.isSecret() || len(object.metadata.GetAnnotations()) == 0 {
-		return nil
-	}
-	for _, store := range []*Store{s, s.backup} {
-		if store == nil {
-			continue
-		}
-		for version, err := range store.client.ListVersions(ctx, client.SelectKey(key), client.ListOptions{WithValues: true, PageSize: searchPageSize}) {
-			if err != nil {
-				return err
-			}
-			if other := s.newVersionEntry(ctx, version).object; other != nil {
-				options.OtherVersions = append(options.OtherVersions, other)
-			}
-		}
-	}
-	return nil
-}
+// IsSecret reports whether the object is a core Secret.
+func (o *Object) IsSecret() bool { return o.Kind.GroupKind() == schema.GroupKind{Kind: "Secret"} }
 
 // GetContent returns the object as a tree of JSON values. If baseline is not nil, a masked value that differs from
 // the baseline's is marked, so that a diff of the two shows the change but not the secret.
@@ -69,7 +45,7 @@ func (o *Object) GetContent(options DisplayOptions, baseline *Object) (map[strin
 	if !options.ShowManagedFields {
 		unstructured.RemoveNestedField(content, "metadata", "managedFields")
 	}
-	if options.ShowSecrets || !o.isSecret() {
+	if options.ShowSecrets || !o.IsSecret() {
 		return content, nil
 	}
 	if baseline != nil {

@@ -1,13 +1,11 @@
-// Package kube interprets the values that a Kubernetes API server stores, and restores them safely. It is linked only
-// into revctl: the server treats values as bytes.
+// Package kube interprets the keys and values that a Kubernetes API server stores, and defines the request for a restore. It
+// and its subpackages are linked only into revctl: the server treats values as bytes.
 //
-// Decode and Object read and display a value. Store resolves kubectl's names to keys, and plans and applies restores.
-// docs/rewind.md states the rules that a plan follows. Three guarantees hold for every write:
+// Decode and Object read and display a value. Document edits one, field by field, so fields that the linked Kubernetes
+// libraries do not know survive. A restore passes through the subpackages, of which only the first and the last perform I/O:
 //
-//   - It is guarded by the modification revisions of its key and of the Namespace, CustomResourceDefinition and
-//     address allocations that it depends on.
-//   - It never stores a decodable version that has a deletionTimestamp.
-//   - It edits the stored encoding field by field, so fields that the linked Kubernetes libraries do not know survive.
-//
-// A Store is safe for concurrent use. A Plan is not.
+//   - scan reads the history at one revision.
+//   - graph finds the incarnations of objects, their parents, and the class of each deletion.
+//   - plan applies the rules of docs/rewind-reference.md, with the adapters of kinds.
+//   - apply checks the plan against the live state, also with kinds, and writes it.
 package kube

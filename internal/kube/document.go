@@ -17,146 +17,152 @@ import (
 	"github.com/voskar-cloud/revstore/internal/protofield"
 )
 
-// field names a field in both storage encodings.
-type field struct {
-	name   string
-	number protowire.Number
+// Field names a field in both storage encodings.
+type Field struct {
+	Name   string
+	Number protowire.Number
 }
 
+// The fields of the envelope, the object and its metadata.
 var (
-	fieldEnvelopeRaw     = field{"raw", 2}
-	fieldMetadata        = field{"metadata", 1}
-	fieldSpec            = field{"spec", 2}
-	fieldUID             = field{"uid", 5}
-	fieldGeneration      = field{"generation", 7}
-	fieldAnnotations     = field{"annotations", 12}
-	fieldOwnerReferences = field{"ownerReferences", 13}
-	fieldFinalizers      = field{"finalizers", 14}
-	fieldManagedFields   = field{"managedFields", 17}
+	fieldEnvelopeRaw     = Field{"raw", 2}
+	fieldMetadata        = Field{"metadata", 1}
+	FieldSpec            = Field{"spec", 2}
+	fieldUID             = Field{"uid", 5}
+	fieldGeneration      = Field{"generation", 7}
+	fieldAnnotations     = Field{"annotations", 12}
+	fieldOwnerReferences = Field{"ownerReferences", 13}
+	FieldFinalizers      = Field{"finalizers", 14}
+	fieldManagedFields   = Field{"managedFields", 17}
 )
 
-// message is one level of an encoded object, split into fields that stay encoded. A repeated field, or a map in
+// Message is one level of an encoded object, split into fields that stay encoded. A repeated field, or a map in
 // protobuf, has one value per element.
-type message interface {
-	getField(f field) [][]byte
-	// setField replaces the field. Without values, it removes the field.
-	setField(f field, values [][]byte)
+type Message interface {
+	GetField(f Field) [][]byte
+	// SetField replaces the field. Without values, it removes the field.
+	SetField(f Field, values [][]byte)
 	encodeFields() []byte
 }
 
-// document is an object's value, opened for edits that leave every other byte of information as it is.
-type document struct {
-	// envelope is nil for JSON.
-	envelope       protobufMessage
-	body, metadata message
-	// status has number zero if the object's protobuf type has no status.
-	status field
-	// err is the first failure of an edit.
-	err error
+// Document is an object's value, opened for edits that leave every other byte of information as it is.
+type Document struct {
+	// Envelope is nil for JSON.
+	Envelope       protobufMessage
+	Body, Metadata Message
+	// Status has number zero if the object's protobuf type has no status.
+	Status Field
+	// Err is the first failure of an edit.
+	Err error
 }
 
-func openDocument(object *Object) *document {
-	opened := &document{status: field{name: "status"}}
-	if object.typed == nil {
-		opened.body = opened.splitJSON(object.value)
+// OpenDocument splits the value of object. A failure is recorded in Err.
+func OpenDocument(object *Object) *Document {
+	opened := &Document{Status: Field{Name: "status"}}
+	if object.Typed == nil {
+		opened.Body = opened.splitJSON(object.Value)
 	} else {
-		opened.envelope, opened.status = opened.splitProtobuf(object.value[len(protobufPrefix):]), findStatusField(object.typed)
-		opened.body = opened.openMessage(opened.envelope, fieldEnvelopeRaw)
+		opened.Envelope, opened.Status = opened.splitProtobuf(object.Value[len(ProtobufPrefix):]), findStatusField(object.Typed)
+		opened.Body = opened.OpenMessage(opened.Envelope, fieldEnvelopeRaw)
 	}
-	opened.metadata = opened.openMessage(opened.body, fieldMetadata)
+	opened.Metadata = opened.OpenMessage(opened.Body, fieldMetadata)
 	return opened
 }
 
-func (d *document) recordError(err error) {
-	if d.err == nil && err != nil {
-		d.err = fmt.Errorf("%w: %w", ErrUndecodable, err)
+func (d *Document) recordError(err error) {
+	if d.Err == nil && err != nil {
+		d.Err = fmt.Errorf("%w: %w", ErrUndecodable, err)
 	}
 }
 
-// openMessage splits a field of parent. An edit of the result takes effect with setMessage.
-func (d *document) openMessage(parent message, f field) message {
-	values := parent.getField(f)
+// OpenMessage splits a field of parent. An edit of the result takes effect with SetMessage.
+func (d *Document) OpenMessage(parent Message, f Field) Message {
+	values := parent.GetField(f)
 	if len(values) != 1 {
-		d.recordError(fmt.Errorf("field %s occurs %d times, expected once", f.name, len(values)))
+		d.recordError(fmt.Errorf("field %s occurs %d times, expected once", f.Name, len(values)))
 		return protobufMessage{}
 	}
-	if d.envelope == nil {
+	if d.Envelope == nil {
 		return d.splitJSON(values[0])
 	}
 	return d.splitProtobuf(getPayload(values[0]))
 }
 
-func (d *document) setMessage(parent message, f field, child message) {
-	parent.setField(f, [][]byte{d.frameValue(f, child.encodeFields())})
+// SetMessage replaces a field of parent with child.
+func (d *Document) SetMessage(parent Message, f Field, child Message) {
+	parent.SetField(f, [][]byte{d.frameValue(f, child.encodeFields())})
 }
 
-// frameValue returns payload in the form that setField takes.
-func (d *document) frameValue(f field, payload []byte) []byte {
-	if d.envelope == nil {
+// frameValue returns payload in the form that SetField takes.
+func (d *Document) frameValue(f Field, payload []byte) []byte {
+	if d.Envelope == nil {
 		return payload
 	}
-	return protofield.AppendBytes(nil, f.number, payload)
+	return protofield.AppendBytes(nil, f.Number, payload)
 }
 
-// encodeValue returns a struct of k8s.io/api in the form that setField takes.
-func (d *document) encodeValue(f field, value interface{ Marshal() ([]byte, error) }) []byte {
-	if d.envelope == nil {
-		return d.encodeJSON(value)
+// EncodeValue returns a struct of k8s.io/api in the form that SetField takes.
+func (d *Document) EncodeValue(f Field, value interface{ Marshal() ([]byte, error) }) []byte {
+	if d.Envelope == nil {
+		return d.EncodeJSON(value)
 	}
 	payload, err := value.Marshal()
 	d.recordError(err)
 	return d.frameValue(f, payload)
 }
 
-func (d *document) encodeJSON(value any) []byte {
+// EncodeJSON marshals value, and records a failure in Err.
+func (d *Document) EncodeJSON(value any) []byte {
 	encoded, err := json.Marshal(value)
 	d.recordError(err)
 	return encoded
 }
 
 // findStatusField reads the field number, which differs among types, from a tag such as "bytes,3,opt,name=status".
-func findStatusField(typed runtime.Object) field {
+func findStatusField(typed runtime.Object) Field {
 	structField, _ := reflect.TypeOf(typed).Elem().FieldByName("Status")
 	var number protowire.Number
 	_, _ = fmt.Sscanf(structField.Tag.Get("protobuf"), "bytes,%d", &number)
-	return field{"status", number}
+	return Field{"status", number}
 }
 
-func (d *document) setInteger(parent message, f field, integer int64) {
+// SetInteger replaces an integer field of parent.
+func (d *Document) SetInteger(parent Message, f Field, integer int64) {
 	value := strconv.AppendInt(nil, integer, 10)
-	if d.envelope != nil {
-		value = protowire.AppendVarint(protowire.AppendTag(nil, f.number, protowire.VarintType), uint64(integer))
+	if d.Envelope != nil {
+		value = protowire.AppendVarint(protowire.AppendTag(nil, f.Number, protowire.VarintType), uint64(integer))
 	}
-	parent.setField(f, [][]byte{value})
+	parent.SetField(f, [][]byte{value})
 }
 
-// encodeString returns text in the form that setField takes.
-func (d *document) encodeString(f field, text string) []byte {
-	if d.envelope == nil {
-		return d.encodeJSON(text)
+// EncodeString returns text in the form that SetField takes.
+func (d *Document) EncodeString(f Field, text string) []byte {
+	if d.Envelope == nil {
+		return d.EncodeJSON(text)
 	}
 	return d.frameValue(f, []byte(text))
 }
 
-func (d *document) setGeneration(generation int64) {
-	d.setInteger(d.metadata, fieldGeneration, generation)
+func (d *Document) setGeneration(generation int64) {
+	d.SetInteger(d.Metadata, fieldGeneration, generation)
 }
 
-func (d *document) setUID(uid types.UID) {
-	d.metadata.setField(fieldUID, [][]byte{d.encodeString(fieldUID, string(uid))})
+// SetUID replaces metadata.uid.
+func (d *Document) SetUID(uid types.UID) {
+	d.Metadata.SetField(fieldUID, [][]byte{d.EncodeString(fieldUID, string(uid))})
 }
 
 // setAnnotation removes the annotation if text is empty.
-func (d *document) setAnnotation(name, text string) {
-	values := d.metadata.getField(fieldAnnotations)
-	if d.envelope != nil {
+func (d *Document) setAnnotation(name, text string) {
+	values := d.Metadata.GetField(fieldAnnotations)
+	if d.Envelope != nil {
 		// A map entry is a message whose first field is the key.
 		entryStart := protofield.AppendBytes(nil, 1, []byte(name))
 		values = slices.DeleteFunc(values, func(value []byte) bool { return bytes.HasPrefix(getPayload(value), entryStart) })
 		if text != "" {
 			values = append(values, d.frameValue(fieldAnnotations, protofield.AppendBytes(entryStart, 2, []byte(text))))
 		}
-		d.metadata.setField(fieldAnnotations, values)
+		d.Metadata.SetField(fieldAnnotations, values)
 		return
 	}
 	annotations := jsonMessage{}
@@ -165,30 +171,31 @@ func (d *document) setAnnotation(name, text string) {
 	}
 	delete(annotations, name)
 	if text != "" {
-		annotations[name] = d.encodeJSON(text)
+		annotations[name] = d.EncodeJSON(text)
 	}
-	d.metadata.setField(fieldAnnotations, nil)
+	d.Metadata.SetField(fieldAnnotations, nil)
 	if len(annotations) > 0 {
-		d.setMessage(d.metadata, fieldAnnotations, annotations)
+		d.SetMessage(d.Metadata, fieldAnnotations, annotations)
 	}
 }
 
-func (d *document) encodeObject() ([]byte, error) {
-	if d.err != nil {
-		return nil, d.err
+// EncodeObject returns the edited value, or the first failure of an edit.
+func (d *Document) EncodeObject() ([]byte, error) {
+	if d.Err != nil {
+		return nil, d.Err
 	}
-	d.setMessage(d.body, fieldMetadata, d.metadata)
-	if d.envelope == nil {
-		return append(d.body.encodeFields(), '\n'), nil
+	d.SetMessage(d.Body, fieldMetadata, d.Metadata)
+	if d.Envelope == nil {
+		return append(d.Body.encodeFields(), '\n'), nil
 	}
-	d.setMessage(d.envelope, fieldEnvelopeRaw, d.body)
-	return append([]byte(protobufPrefix), d.envelope.encodeFields()...), nil
+	d.SetMessage(d.Envelope, fieldEnvelopeRaw, d.Body)
+	return append([]byte(ProtobufPrefix), d.Envelope.encodeFields()...), nil
 }
 
 // protobufMessage maps a field number to the field's occurrences, each with its tag.
 type protobufMessage map[protowire.Number][][]byte
 
-func (d *document) splitProtobuf(encoded []byte) protobufMessage {
+func (d *Document) splitProtobuf(encoded []byte) protobufMessage {
 	fields := protobufMessage{}
 	for len(encoded) > 0 {
 		number, _, length := protowire.ConsumeField(encoded)
@@ -202,8 +209,9 @@ func (d *document) splitProtobuf(encoded []byte) protobufMessage {
 	return fields
 }
 
-func (m protobufMessage) getField(f field) [][]byte         { return m[f.number] }
-func (m protobufMessage) setField(f field, values [][]byte) { m[f.number] = values }
+func (m protobufMessage) GetField(f Field) [][]byte { return m[f.Number] }
+
+func (m protobufMessage) SetField(f Field, values [][]byte) { m[f.Number] = values }
 
 // encodeFields orders the fields by number, as the API server does.
 func (m protobufMessage) encodeFields() []byte {
@@ -223,7 +231,7 @@ func getPayload(encodedField []byte) []byte {
 
 type jsonMessage map[string]json.RawMessage
 
-func (d *document) splitJSON(encoded []byte) jsonMessage {
+func (d *Document) splitJSON(encoded []byte) jsonMessage {
 	var fields jsonMessage
 	d.recordError(json.Unmarshal(encoded, &fields))
 	if fields == nil {
@@ -233,12 +241,12 @@ func (d *document) splitJSON(encoded []byte) jsonMessage {
 }
 
 // isEditedByElement reports whether a jsonMessage splits the field, which is then an array, into its elements.
-func (f field) isEditedByElement() bool {
-	return f == fieldOwnerReferences || f == fieldFinalizers || f == fieldManagedFields
+func (f Field) isEditedByElement() bool {
+	return f == fieldOwnerReferences || f == FieldFinalizers || f == fieldManagedFields
 }
 
-func (m jsonMessage) getField(f field) [][]byte {
-	value, exists := m[f.name]
+func (m jsonMessage) GetField(f Field) [][]byte {
+	value, exists := m[f.Name]
 	if !exists {
 		return nil
 	}
@@ -254,14 +262,14 @@ func (m jsonMessage) getField(f field) [][]byte {
 	return values
 }
 
-func (m jsonMessage) setField(f field, values [][]byte) {
+func (m jsonMessage) SetField(f Field, values [][]byte) {
 	switch {
 	case len(values) == 0:
-		delete(m, f.name)
+		delete(m, f.Name)
 	case f.isEditedByElement():
-		m[f.name] = slices.Concat([]byte("["), bytes.Join(values, []byte(",")), []byte("]"))
+		m[f.Name] = slices.Concat([]byte("["), bytes.Join(values, []byte(",")), []byte("]"))
 	default:
-		m[f.name] = values[0]
+		m[f.Name] = values[0]
 	}
 }
 
@@ -272,3 +280,21 @@ func (m jsonMessage) encodeFields() []byte {
 	}
 	return encoded
 }
+
+// DecodeObject returns the object with the edits made so far. It returns nil only if d.err is set.
+func (d *Document) DecodeObject(key string) *Object {
+	value, err := d.EncodeObject()
+	if err != nil {
+		return nil
+	}
+	object, err := Decode(key, value)
+	d.recordError(err)
+	return object
+}
+
+// The fields that name API versions.
+var (
+	fieldEnvelopeType   = Field{"typeMeta", 1}
+	FieldAPIVersion     = Field{Name: "apiVersion"}
+	FieldStoredVersions = Field{Name: "storedVersions"}
+)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
@@ -17,7 +18,7 @@ import (
 func (f *fixture) requireRawConflict(key string, request kube.Request, expectedDetail string) {
 	f.t.Helper()
 	request.Selection.Keys, request.CopyUndecodable = client.SelectKey(key), true
-	conflicts, err := f.store.ListRawConflicts(clustertest.NewContext(f.t), request)
+	conflicts, err := apply.ListRawConflicts(clustertest.NewContext(f.t), f.store, request)
 	require.NoError(f.t, err)
 	plan := f.makePlan(request.Selection.Keys, request)
 	if expectedDetail == "" {
@@ -26,7 +27,7 @@ func (f *fixture) requireRawConflict(key string, request kube.Request, expectedD
 		return
 	}
 	requireDecision(f.t, plan, kube.ActionConflict, expectedDetail)
-	requireDecision(f.t, &kube.Plan{Steps: conflicts}, kube.ActionConflict, expectedDetail)
+	requireDecision(f.t, &apply.Plan{Steps: conflicts}, kube.ActionConflict, expectedDetail)
 }
 
 func TestValueNeedsLiveValueWithSameProvider(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 )
 
@@ -234,7 +235,7 @@ func TestRestoreThatRemovesSelectorDeletesItsEndpointSlices(t *testing.T) {
 	f.putEndpointSlice("db-replica-1", "db-replica", endpointSliceController)
 	request := f.addDatabaseSelector()
 	undo := newUndoRequest(f.putDatabaseEndpoints("192.0.2.2", controllerLabels), databaseServiceKey)
-	var plan *kube.Plan
+	var plan *apply.Plan
 	for _, keys := range []client.Keys{client.SelectKey(databaseServiceKey), client.SelectPrefix("/registry/")} {
 		for _, request.Prune = range []bool{false, true} {
 			plan = f.makePlan(keys, request)
@@ -389,7 +390,7 @@ func TestRemovalOfSelectorAfterUndeleteRefusesReplacedEndpoints(t *testing.T) {
 
 	f.restoreKey(databaseServiceKey, kube.Request{Revision: request.Revision, Filter: kube.Filter{ExcludedKeys: []string{databaseEndpointsKey}}})
 	f.deletePrefix(databaseEndpointsKey)
-	require.NoError(t, f.applyPlan(f.makePlan(keys, request)))
+	f.restoreKey(databaseEndpointsKey, request)
 	require.Equal(t, "192.0.2.1", f.getDatabaseAddress())
 }
 

@@ -1,7 +1,6 @@
 package kube
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -10,87 +9,100 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
-
-	"github.com/voskar-cloud/revstore/api/historypb"
 )
 
-// entry is one immutable version of a key. A nil *entry is an absent key.
-type entry struct {
+// Entry is one immutable version of a key. A nil *Entry is an absent key.
+type Entry struct {
 	// KeyValue has the stored value, which may be encrypted.
 	*mvccpb.KeyValue
-	// Exactly one of object and decodeErr is set.
-	object         *Object
-	decodeErr      error
-	getFingerprint func() fingerprint
+	// Exactly one of Object and DecodeErr is set.
+	Object    *Object
+	DecodeErr error
+
+	fingerprintOnce sync.Once
+	fingerprint     fingerprint
 }
 
-func (s *Store) newVersionEntry(ctx context.Context, version *historypb.Version) *entry {
-	return s.newEntry(ctx, &mvccpb.KeyValue{
-		Key: version.GetKey(), Value: version.GetValue(), CreateRevision: version.GetCreateRevision(), ModRevision: version.GetRevision(),
+// NewEntry returns the entry for keyValue, whose value decodes to object or fails with decodeErr.
+func NewEntry(keyValue *mvccpb.KeyValue, object *Object, decodeErr error) *Entry {
+	return &Entry{KeyValue: keyValue, Object: object, DecodeErr: decodeErr}
+}
+
+func (e *Entry) getFingerprint() fingerprint {
+	e.fingerprintOnce.Do(func() {
+		if e.Object == nil {
+			e.fingerprint = sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, uint64(e.Lease)), e.Value...))
+		} else {
+			e.fingerprint = e.Object.computeFingerprint()
+		}
 	})
+	return e.fingerprint
 }
 
-func (s *Store) newEntry(ctx context.Context, keyValue *mvccpb.KeyValue) *entry {
-	if keyValue == nil {
+// GetController returns the owner reference that is marked as the controller, or nil.
+func (e *Entry) GetController() *metav1.OwnerReference {
+	if e.GetObject() == nil {
 		return nil
 	}
-	object, err := s.DecodeValue(ctx, string(keyValue.Key), keyValue.Value)
-	return &entry{KeyValue: keyValue, object: object, decodeErr: err, getFingerprint: sync.OnceValue(func() fingerprint {
-		if object == nil {
-			return sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, uint64(keyValue.Lease)), keyValue.Value...))
-		}
-		return object.computeFingerprint()
-	})}
+	return metav1.GetControllerOfNoCopy(e.Object.Metadata)
 }
 
-func (e *entry) getObject() *Object {
+// GetObject returns nil if the version is absent or undecodable.
+func (e *Entry) GetObject() *Object {
 	if e == nil {
 		return nil
 	}
-	return e.object
+	return e.Object
 }
 
-func (e *entry) getModRevision() int64 {
+// GetModRevision returns zero if the version is absent.
+func (e *Entry) GetModRevision() int64 {
 	if e == nil {
 		return 0
 	}
 	return e.ModRevision
 }
 
-func (e *entry) listOwners() []metav1.OwnerReference {
-	if e.getObject() == nil {
+// ListOwners returns the owner references, or nil if the version is absent or undecodable.
+func (e *Entry) ListOwners() []metav1.OwnerReference {
+	if e.GetObject() == nil {
 		return nil
 	}
-	return e.object.metadata.GetOwnerReferences()
+	return e.Object.Metadata.GetOwnerReferences()
 }
 
-func (e *entry) isTerminating() bool { return e.getObject() != nil && e.object.IsTerminating() }
+// IsTerminating reports whether the version is decodable and has a deletionTimestamp.
+func (e *Entry) IsTerminating() bool { return e.GetObject() != nil && e.Object.IsTerminating() }
 
-// satisfiesReference reports whether the version is the object with uid, and is not terminating. An undecodable one is
+// SatisfiesReference reports whether the version is the object with uid, and is not terminating. An undecodable one is
 // assumed to be that object.
-func (e *entry) satisfiesReference(uid types.UID) bool {
-	return e != nil && !e.isTerminating() && (e.object == nil || e.object.metadata.GetUID() == uid)
+func (e *Entry) SatisfiesReference(uid types.UID) bool {
+	return e != nil && !e.IsTerminating() && (e.Object == nil || e.Object.Metadata.GetUID() == uid)
 }
 
-// isKubernetes reports whether an API server wrote the value, whether or not it can be decoded.
-func (e *entry) isKubernetes() bool { return e != nil && !errors.Is(e.decodeErr, ErrNotObject) }
+// IsKubernetes reports whether an API server wrote the value, whether or not it can be decoded.
+func (e *Entry) IsKubernetes() bool { return e != nil && !errors.Is(e.DecodeErr, ErrNotObject) }
 
-// isEquivalent reports whether the versions differ at most in what controllers maintain.
-func (e *entry) isEquivalent(other *entry) bool {
+// IsEquivalent reports whether the versions differ at most in what controllers maintain.
+func (e *Entry) IsEquivalent(other *Entry) bool {
 	return e == other || e != nil && other != nil && e.getFingerprint() == other.getFingerprint()
 }
 
-// convertEntry returns the version as a T, which is empty if the version is absent or undecodable.
-func convertEntry[T any](version *entry) *T { return convertObject[T](version.getObject()) }
+// ConvertEntry returns the version as a T, which is empty if the version is absent or undecodable.
+func ConvertEntry[T any](version *Entry) *T { return ConvertObject[T](version.GetObject()) }
 
-func convertObject[T any](object *Object) *T {
+// ConvertObject returns object as a T, which is empty if object is nil. The caller must not modify it.
+func ConvertObject[T any](object *Object) *T {
 	if object == nil {
 		return new(T)
 	}
-	converted, isTyped := any(object.typed).(*T)
+	converted, isTyped := any(object.Typed).(*T)
 	if !isTyped {
 		converted = new(T)
 		_ = object.convertTo(converted) // A field of an unexpected type stays empty.
 	}
 	return converted
 }
+
+// IsEncrypted reports whether the version is undecodable because its key is missing.
+func (e *Entry) IsEncrypted() bool { return e != nil && errors.Is(e.DecodeErr, ErrEncrypted) }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -15,7 +16,10 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
+	"github.com/voskar-cloud/revstore/internal/kube/plan"
+	"github.com/voskar-cloud/revstore/internal/kube/scan"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
@@ -46,14 +50,14 @@ func newDeployment(image string, generation int64) *appsv1.Deployment {
 type fixture struct {
 	t            *testing.T
 	client       *client.Client
-	store        *kube.Store
+	store        *scan.Store
 	encodeObject func(object runtime.Object, extraFields ...byte) string
 }
 
 func startFixture(t *testing.T) *fixture {
 	t.Parallel()
 	connection := client.Wrap(clustertest.NewClient(t, clustertest.StartCluster(t, localcluster.Config{})))
-	f := &fixture{t: t, client: connection, store: kube.NewStore(connection, kube.DefaultPrefix), encodeObject: kubetest.Encode}
+	f := &fixture{t: t, client: connection, store: scan.NewStore(connection, kube.DefaultPrefix), encodeObject: kubetest.Encode}
 	f.putObject(namespaceKey, newNamespace())
 	return f
 }
@@ -85,15 +89,15 @@ func (f *fixture) getValue(key string) string {
 	return string(response.Kvs[0].Value)
 }
 
-func (f *fixture) makePlan(keys client.Keys, request kube.Request) *kube.Plan {
+func (f *fixture) makePlan(keys client.Keys, request kube.Request) *apply.Plan {
 	request.Selection.Keys = keys
-	plan, err := f.store.PlanRestore(clustertest.NewContext(f.t), request)
+	plan, err := apply.PlanRestore(clustertest.NewContext(f.t), f.store, request, time.Now)
 	require.NoError(f.t, err)
 	return plan
 }
 
-func (f *fixture) applyPlan(plan *kube.Plan) error {
-	return plan.Apply(clustertest.NewContext(f.t), func(kube.Progress) {})
+func (f *fixture) applyPlan(plan *apply.Plan) error {
+	return plan.Apply(clustertest.NewContext(f.t), func(apply.Progress) {})
 }
 
 // restoreKey requires that the plan for key writes it.
@@ -105,7 +109,7 @@ func (f *fixture) restoreKey(key string, request kube.Request) {
 }
 
 // planUndelete writes and deletes an object, and plans to undelete it.
-func (f *fixture) planUndelete(key string, object runtime.Object) *kube.Plan {
+func (f *fixture) planUndelete(key string, object runtime.Object) *apply.Plan {
 	f.putObject(key, object)
 	f.deletePrefix(key)
 	return f.makePlan(client.SelectKey(key), undelete)
@@ -118,16 +122,35 @@ func readObject[T runtime.Object](f *fixture, key string) T {
 }
 
 // requireDecision checks the first step of plan.
-func requireDecision(t *testing.T, plan *kube.Plan, expectedAction kube.Action, expectedDetail string) {
+func requireDecision(t *testing.T, plan *apply.Plan, expectedAction kube.Action, expectedDetail string) {
 	t.Helper()
 	step := plan.Steps[0]
 	require.Equal(t, expectedAction, step.Action, "%s: %s", step.Key, step.Details)
 	require.Contains(t, strings.Join(step.Details, "; "), expectedDetail)
 }
 
-func listDecisions(plan *kube.Plan) (decisions []string) {
+func listDecisions(plan *apply.Plan) (decisions []string) {
 	for _, step := range plan.Steps {
 		decisions = append(decisions, fmt.Sprint(step.Action, " ", step.Ref))
 	}
 	return decisions
+}
+
+// requireChoice checks that planned has a choice of expectedKind for key, and returns it.
+func requireChoice(t *testing.T, planned *apply.Plan, key string, expectedKind plan.ChoiceKind) *plan.Choice {
+	t.Helper()
+	step := plan.IndexSteps(planned.Steps)[key]
+	require.NotNil(t, step, listDecisions(planned))
+	require.Equal(t, kube.ActionChoice, step.Action, step.Details)
+	require.Equal(t, expectedKind, step.Choice.Kind)
+	require.ErrorIs(t, planned.Apply(t.Context(), func(apply.Progress) {}), apply.ErrOpenChoice)
+	return step.Choice
+}
+
+// requireOwner checks that the only owner reference of key has the UID of the live object of ownerKey.
+func (f *fixture) requireOwner(key, ownerKey string) {
+	f.t.Helper()
+	references := decodeObject(f.t, key, f.getValue(key)).Metadata.GetOwnerReferences()
+	require.Len(f.t, references, 1)
+	require.Equal(f.t, decodeObject(f.t, ownerKey, f.getValue(ownerKey)).Metadata.GetUID(), references[0].UID)
 }

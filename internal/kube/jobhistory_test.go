@@ -3,6 +3,7 @@ package kube_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	batchv1 "k8s.io/api/batch/v1"
@@ -12,7 +13,9 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
+	"github.com/voskar-cloud/revstore/internal/kube/plan"
 )
 
 // jobFixture writes the versions of one Job and its Pods.
@@ -65,11 +68,23 @@ func setPodFailed(pod *corev1.Pod)        { pod.Status.Phase = corev1.PodFailed 
 func setPodTerminating(pod *corev1.Pod)   { pod.DeletionTimestamp = new(metav1.Now()) }
 func removePodFinalizers(pod *corev1.Pod) { pod.Finalizers = nil }
 
-// deleteAndUndelete returns the status of the recreated Job.
+var repeatingUndelete = kube.Request{Undelete: true, RepeatWork: true}
+
+// deleteAndUndelete returns the status of the recreated Job if every choice is answered by repeating the work. It plans at a
+// time at which no TTL has expired.
 func (j *jobFixture) deleteAndUndelete() batchv1.JobStatus {
 	j.deletePrefix(j.key)
 	j.deletePrefix("/registry/pods/")
-	j.restoreKey(j.key, undelete)
+	request := repeatingUndelete
+	request.Selection.Keys = client.SelectKey(j.key)
+	startTime := time.Now()
+	if j.job.Spec.TTLSecondsAfterFinished != nil {
+		startTime = time.Unix(0, 0)
+	}
+	planned, err := apply.PlanRestore(j.t.Context(), j.store, request, func() time.Time { return startTime })
+	require.NoError(j.t, err)
+	requireDecision(j.t, planned, kube.ActionCreate, "")
+	require.NoError(j.t, j.applyPlan(planned))
 	return readObject[*batchv1.Job](j.fixture, j.key).Status
 }
 
@@ -103,7 +118,7 @@ func TestCronJobResumesJobWhosePodsWereDeletedFirst(t *testing.T) {
 	j.putStatus(batchv1.JobStatus{Failed: 1, Succeeded: 1, Conditions: newJobConditions(batchv1.JobFailed, batchv1.JobReasonBackoffLimitExceeded)})
 	f.deletePrefix(cronJobKey)
 	f.deletePrefix(scheduledJobKey)
-	plan := f.makePlan(client.SelectPrefix("/registry/"), undelete)
+	plan := f.makePlan(client.SelectPrefix("/registry/"), repeatingUndelete)
 	f.purgeHistory(f.putValue("/other", "")) // Apply must not need the history.
 	f.requireResumedJob(plan)
 }
@@ -117,7 +132,7 @@ func TestResumedJobDoesNotCountOrphanedPodTwice(t *testing.T) {
 	j.putStatus(batchv1.JobStatus{Failed: 1, Succeeded: 1, Conditions: newJobConditions(batchv1.JobFailed, batchv1.JobReasonBackoffLimitExceeded)})
 	j.deletePrefix(j.key)
 	j.updatePod(readObject[*corev1.Pod](j.fixture, "/registry/pods/shop/work-0"), func(pod *corev1.Pod) { pod.OwnerReferences = nil })
-	j.restoreKey(j.key, undelete)
+	j.restoreKey(j.key, repeatingUndelete)
 	require.Equal(t, batchv1.JobStatus{}, readObject[*batchv1.Job](j.fixture, j.key).Status)
 }
 
@@ -125,6 +140,7 @@ func TestJobKeepsFailureThatItsDeletionDidNotCause(t *testing.T) {
 	f := startFixture(t)
 	for name, failJob := range map[string]func(*jobFixture) (reason string){
 		"failed Pod": func(j *jobFixture) string {
+			j.job.Spec.BackoffLimit = new(int32(0))
 			failed := j.createPod("0", setPodFailed)
 			j.createPod("1", setPodTerminating)
 			j.updatePod(failed, removePodFinalizers)
@@ -140,7 +156,7 @@ func TestJobKeepsFailureThatItsDeletionDidNotCause(t *testing.T) {
 			return batchv1.JobReasonBackoffLimitExceeded
 		},
 		"earlier eviction": func(j *jobFixture) string {
-			j.createPod("0", func(pod *corev1.Pod) { pod.DeletionTimestamp = new(metav1.Unix(1, 0)) })
+			j.createPod("0", setPodEvicted, func(pod *corev1.Pod) { pod.DeletionTimestamp = new(metav1.Unix(1, 0)) })
 			return batchv1.JobReasonBackoffLimitExceeded
 		},
 	} {
@@ -166,7 +182,7 @@ func TestJobDoesNotCountInterruptedPodAsSucceeded(t *testing.T) {
 				expected = batchv1.JobStatus{Succeeded: 1}
 			}
 			f.deletePrefix("/registry/")
-			f.restoreKey(namespaceKey, undelete)
+			f.restoreKey(namespaceKey, repeatingUndelete)
 			require.Equal(t, expected, readObject[*batchv1.Job](f, j.key).Status)
 		}
 	})
@@ -224,12 +240,11 @@ func TestJobCountsPodThatSucceededBeforeItsDeletion(t *testing.T) {
 func TestJobOmitsUncountedSuccess(t *testing.T) {
 	f := startFixture(t)
 	for name, test := range map[string]struct {
-		spec                  batchv1.JobSpec
-		keepsPod, repeatsWork bool
+		spec     batchv1.JobSpec
+		keepsPod bool
 	}{
-		"adopted Pod":   {keepsPod: true},
-		"--repeat-work": {repeatsWork: true},
-		"work queue":    {spec: batchv1.JobSpec{Parallelism: new(int32(2))}},
+		"adopted Pod": {keepsPod: true},
+		"work queue":  {spec: batchv1.JobSpec{Parallelism: new(int32(2))}},
 	} {
 		j := f.createJob(test.spec)
 		j.createPod("0", setPodSucceeded)
@@ -238,7 +253,7 @@ func TestJobOmitsUncountedSuccess(t *testing.T) {
 		if !test.keepsPod {
 			f.deletePrefix("/registry/pods/")
 		}
-		f.restoreKey(j.key, kube.Request{Undelete: true, RepeatWork: test.repeatsWork})
+		f.restoreKey(j.key, undelete)
 		require.Equal(t, batchv1.JobStatus{}, readObject[*batchv1.Job](f, j.key).Status, name)
 	}
 }
@@ -269,7 +284,7 @@ func TestJobIsSkippedOnlyIfItsTTLWouldDeleteIt(t *testing.T) {
 	f.deletePrefix(j.key)
 	for _, request := range []kube.Request{undelete, {Revision: revision}} {
 		requireDecision(t, f.makePlan(client.SelectPrefix("/registry/"), request), kube.ActionSkip, "ttlSecondsAfterFinished")
-		requireDecision(t, f.makePlan(client.SelectKey(j.key), request), kube.ActionCreate, "")
+		requireDecision(t, f.makePlan(client.SelectKey(j.key), request), kube.ActionConflict, "ttlSecondsAfterFinished")
 	}
 	f.restoreKey(j.key, kube.Request{Revision: revision, RepeatWork: true})
 
@@ -290,16 +305,14 @@ func TestExpiredJobThatOwnsDataIsSkipped(t *testing.T) {
 	j.deletePrefix(key)
 	decisions := listDecisions(j.makePlan(client.SelectPrefix("/registry/"), undelete))
 	require.Contains(t, decisions, "create configmap/result")
-	require.Contains(t, decisions, "create job/work", "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: a Job with an expired TTL is recreated for its dependents, and then deleted again")
+	require.Contains(t, decisions, "skip job/work")
 }
 
-func TestJobResumesAfterDeletionLongerThanPodDeletionWindow(t *testing.T) {
+func TestJobResumesAfterMuchEarlierPodDeletion(t *testing.T) {
 	j := startFixture(t).createJob(batchv1.JobSpec{})
 	j.createPod("0", func(pod *corev1.Pod) { pod.DeletionTimestamp = new(metav1.Unix(1, 0)) })
-	j.putStatus(batchv1.JobStatus{Failed: 1})
-	require.EqualValues(t, 1, j.deleteAndUndelete().Failed, "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: a Pod that a slow kubectl delete all removed long before its Job cannot be told from an unrelated deletion")
+	j.putFailedStatus()
+	require.Zero(t, j.deleteAndUndelete().Failed)
 }
 
 func TestCronJobResumesJobThatInterruptedPodCompleted(t *testing.T) {
@@ -318,7 +331,8 @@ func TestCronJobResumesJobThatInterruptedPodCompleted(t *testing.T) {
 		j.putStatus(batchv1.JobStatus{Succeeded: 2, Conditions: newJobConditions(batchv1.JobComplete, "")})
 		f.deletePrefix(cronJobKey)
 		f.deletePrefix(scheduledJobKey)
-		f.requireResumedJob(f.makePlan(client.SelectPrefix("/registry/"), undelete))
+		requireChoice(t, f.makePlan(client.SelectKey(cronJobKey), undelete), scheduledJobKey, plan.ChoicePodOutcome)
+		f.requireResumedJob(f.makePlan(client.SelectPrefix("/registry/"), repeatingUndelete))
 	}
 }
 
@@ -333,15 +347,15 @@ func (j *jobFixture) putFailedStatus() {
 func TestJobKeepsOutcomeOfEviction(t *testing.T) {
 	f := startFixture(t)
 	for name, test := range map[string]struct {
-		ttlSeconds             *int32
+		backoffLimit           int32
 		deletesOtherPod        bool
 		expectedConditionCount int
 	}{
-		"only an eviction":               {nil, false, 1},
-		"deletion by the TTL controller": {new(int32(0)), true, 1},
-		"kubectl delete all":             {new(int32(86400)), true, 0},
+		"only an eviction":               {0, false, 1},
+		"deletion by the Job controller": {0, true, 1},
+		"kubectl delete all":             {1, true, 0},
 	} {
-		j := f.createJob(batchv1.JobSpec{TTLSecondsAfterFinished: test.ttlSeconds})
+		j := f.createJob(batchv1.JobSpec{BackoffLimit: &test.backoffLimit})
 		j.createPod("0", setPodEvicted, setPodTerminating)
 		if test.deletesOtherPod {
 			j.createPod("1", setPodTerminating)
@@ -355,8 +369,11 @@ func TestExpiredJobKeepsOutcomeOfUnrelatedPodDeletion(t *testing.T) {
 	j := startFixture(t).createJob(batchv1.JobSpec{TTLSecondsAfterFinished: new(int32(0))})
 	j.createPod("0", setPodTerminating)
 	j.putFailedStatus()
-	require.Empty(t, j.deleteAndUndelete().Conditions, "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: kubectl delete pod and a short TTL leave the same history as kubectl delete all")
+	j.deletePrefix(j.key)
+	j.deletePrefix("/registry/pods/")
+	keys := client.SelectPrefix("/registry/jobs/")
+	requireChoice(t, j.makePlan(keys, undelete), j.key, plan.ChoiceJobFailure)
+	requireDecision(t, j.makePlan(keys, kube.Request{Undelete: true, KeepOutcome: true}), kube.ActionSkip, "ttlSecondsAfterFinished")
 }
 
 // isPodRead reports whether the undelete of a Job with jobName discounts its interrupted Pod with podName.
@@ -371,31 +388,28 @@ func (f *fixture) isPodRead(jobName, podName string, mode batchv1.CompletionMode
 	return j.deleteAndUndelete().Failed == 0
 }
 
-func TestJobReadsOnlyPodsWithItsGeneratedName(t *testing.T) {
+func TestJobFindsItsPodsUnderAnyName(t *testing.T) {
 	f, name := startFixture(t), strings.Repeat("n", 63)
 	require.True(t, f.isPodRead(name, name[:58]+"bcdfg", batchv1.NonIndexedCompletion))
 	require.True(t, f.isPodRead(name[:57], name[:51]+"-99999-bcdfg", batchv1.IndexedCompletion))
+	require.True(t, f.isPodRead(name+"1", name+"2bcdf", batchv1.NonIndexedCompletion))
 	for _, mode := range []batchv1.CompletionMode{batchv1.NonIndexedCompletion, batchv1.IndexedCompletion} {
 		require.True(t, f.isPodRead(name[:48]+"1", name[:48]+"1-0-bcdfg", mode), mode)
-		require.False(t, f.isPodRead(name[:48]+"1", name[:48]+"10-0-bcdfg", mode), mode)
+		require.True(t, f.isPodRead(name[:48]+"1", name[:48]+"10-0-bcdfg", mode), mode)
 	}
-}
-
-func TestJobsWithSameTruncatedNameReadOnlyTheirPods(t *testing.T) {
-	name := strings.Repeat("n", 58)
-	require.True(t, startFixture(t).isPodRead(name+"1", name+"2bcdf", batchv1.NonIndexedCompletion), "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: each of the Jobs whose names share 58 bytes reads the Pods of all of them")
 }
 
 func TestJobResumesOnlyIfItContinuedAfterEviction(t *testing.T) {
 	f := startFixture(t)
 	for hasContinued, expectedConditionCount := range map[bool]int{true: 0, false: 1} {
-		j := f.createJob(batchv1.JobSpec{TTLSecondsAfterFinished: new(int32(0))})
+		j := f.createJob(batchv1.JobSpec{TTLSecondsAfterFinished: new(int32(0)), BackoffLimit: new(int32(0))})
 		evicted := j.createPod("0", setPodEvicted, setPodTerminating)
 		if hasContinued {
+			j.job.Spec.BackoffLimit = new(int32(1))
 			j.updatePod(evicted, setPodFailed)
 		}
 		next := j.createPod("1")
+		j.putStatus(batchv1.JobStatus{Failed: 1}) // The controller records a Pod before it removes the finalizer.
 		j.updatePod(evicted, setPodFailed, removePodFinalizers)
 		j.updatePod(next, setPodTerminating)
 		j.putFailedStatus()
@@ -485,17 +499,17 @@ func TestIndexedJobKeepsOutcomeOnlyIfNodeLossExceededMaxFailedIndexes(t *testing
 	}
 }
 
-func TestParallelJobKeepsOutcomeOfNodeLossAfterReplacedPod(t *testing.T) {
+func TestParallelJobFailureIsChoiceAfterNodeLossAndReplacedPod(t *testing.T) {
 	f := startFixture(t)
 	for name, test := range map[string]struct {
-		backoffLimit                  int32
-		isReplaced, isFailureExpected bool
+		backoffLimit int32
+		isReplaced   bool
 	}{
-		"replaced":            {1, true, true},
-		"within backoffLimit": {2, true, false},
-		"not replaced":        {1, false, false},
+		"replaced":            {1, true},
+		"within backoffLimit": {2, true},
+		"not replaced":        {1, false},
 	} {
-		j := f.createJob(batchv1.JobSpec{TTLSecondsAfterFinished: new(int32(0)), BackoffLimit: &test.backoffLimit})
+		j := f.createJob(batchv1.JobSpec{BackoffLimit: &test.backoffLimit})
 		deleted, lost, other := j.createPod("0"), j.createPod("1"), j.createPod("2")
 		j.updatePod(deleted, setPodTerminating, removePodFinalizers)
 		j.putStatus(batchv1.JobStatus{Failed: 1})
@@ -506,7 +520,8 @@ func TestParallelJobKeepsOutcomeOfNodeLossAfterReplacedPod(t *testing.T) {
 		j.updatePod(other, setPodTerminating)
 		j.updatePod(lost, removePodFinalizers)
 		j.putFailedStatus()
-		require.Equal(t, test.isFailureExpected, len(j.deleteAndUndelete().Conditions) > 0, name)
+		t.Log(name)
+		j.requireFailureChoice()
 	}
 }
 
@@ -516,7 +531,7 @@ func TestSerialJobKeepsOutcomeOfEvictionAfterReplacedPod(t *testing.T) {
 	j.putStatus(batchv1.JobStatus{Failed: 1})
 	j.updatePod(j.createPod("1"), setPodEvicted, setPodTerminating, setPodFailed, removePodFinalizers)
 	j.putFailedStatus()
-	require.NotEmpty(t, j.deleteAndUndelete().Conditions)
+	j.requireFailureChoice()
 }
 
 func TestEvictionKeepsNoIndexFailureThatDeletionCaused(t *testing.T) {
@@ -526,4 +541,14 @@ func TestEvictionKeepsNoIndexFailureThatDeletionCaused(t *testing.T) {
 	j.updatePod(j.createPod("1"), setPodEvicted, setPodTerminating, removePodFinalizers)
 	j.putStatus(batchv1.JobStatus{Failed: 1, FailedIndexes: new("0"), Conditions: newJobConditions(batchv1.JobFailed, batchv1.JobReasonFailedIndexes)})
 	require.Empty(t, j.deleteAndUndelete().Conditions)
+}
+
+// requireFailureChoice deletes the failed Job, and checks that its undelete needs an answer, of which KeepOutcome keeps
+// the failure.
+func (j *jobFixture) requireFailureChoice() {
+	j.deletePrefix(j.key)
+	j.deletePrefix("/registry/pods/")
+	requireChoice(j.t, j.makePlan(client.SelectKey(j.key), undelete), j.key, plan.ChoiceJobFailure)
+	j.restoreKey(j.key, kube.Request{Undelete: true, KeepOutcome: true})
+	require.NotEmpty(j.t, readObject[*batchv1.Job](j.fixture, j.key).Status.Conditions)
 }

@@ -7,6 +7,10 @@ import (
 	batchv1 "k8s.io/api/batch/v1"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/plan"
 )
 
 func TestResumedJobOfCronJobCountsPodThatSucceededInGracePeriod(t *testing.T) {
@@ -21,7 +25,8 @@ func TestResumedJobOfCronJobCountsPodThatSucceededInGracePeriod(t *testing.T) {
 	pod.Status.Phase, pod.DeletionTimestamp = corev1.PodSucceeded, new(metav1.Unix(1, 0))
 	f.putObject(key, pod)
 	f.deletePrefix(key)
-	f.restoreKey(cronJobKey, undelete)
-	require.Equal(t, job.Status, readObject[*batchv1.Job](f, scheduledJobKey).Status, "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: a Pod that finishes in its grace period cannot be told from one that exits with 0 on SIGTERM")
+	requireChoice(t, f.makePlan(client.SelectKey(cronJobKey), undelete), scheduledJobKey, plan.ChoicePodOutcome)
+	f.restoreKey(cronJobKey, kube.Request{Undelete: true, KeepOutcome: true})
+	job.Status.UncountedTerminatedPods = newUncountedSuccesses(pod.UID)
+	require.Equal(t, job.Status, readObject[*batchv1.Job](f, scheduledJobKey).Status)
 }

@@ -3,6 +3,7 @@ package kube_test
 import (
 	"context"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -15,6 +16,8 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
+	"github.com/voskar-cloud/revstore/internal/kube/plan"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
@@ -46,7 +49,8 @@ func TestRestoreCoversDataCreatedAfterRevision(t *testing.T) {
 			prune.Prune = true
 			require.Equal(t, []string{"create deployment/web"}, listDecisions(f.makePlan(selection.Keys, prune)))
 			plan := f.makePlan(selection.Keys, request)
-			require.Equal(t, []string{"create secret/later", "create persistentvolumeclaim/data", "create deployment/web"}, listDecisions(plan))
+			require.Equal(t, []string{"create secret/later", "create persistentvolumeclaim/data", "create deployment/web", "create statefulset/db"},
+				listDecisions(plan))
 			require.NoError(t, f.applyPlan(plan))
 
 			// The deletion of a live owner's Secret is not part of the owner's earlier deletion.
@@ -69,8 +73,8 @@ func TestRestoreOfCustomResourceRefusesEncryptedDataCreatedAfterRevision(t *test
 	f.deletePrefix("/registry/secrets/")
 	for _, keys := range []client.Keys{client.SelectKey(key), client.SelectPrefix("/registry/")} {
 		decisions := listDecisions(f.makePlan(keys, request))
-		require.Contains(t, decisions, "conflict secret/later")
-		require.Len(t, decisions, 2)
+		require.Subset(t, decisions, []string{"choice secret/later", "choice secret/unrelated"})
+		require.Len(t, decisions, 3)
 	}
 }
 
@@ -145,7 +149,7 @@ func TestUndeleteFromBackupRefusesEncryptedDataCreatedAfterBackup(t *testing.T) 
 	f.putValue(laterSecretKey, encryptedValue)
 	f.deletePrefix(key)
 	f.deletePrefix(laterSecretKey)
-	requireDecision(t, f.makePlan(client.SelectKey(key), undelete), kube.ActionConflict, "without --from-backup")
+	requireChoice(t, f.makePlan(client.SelectKey(key), undelete), laterSecretKey, plan.ChoiceUnreadable)
 }
 
 func TestRestoreFromBackupCoversExpiredDataCreatedAfterBackup(t *testing.T) {
@@ -165,8 +169,7 @@ func TestRestoreOfBuiltInOwnerRefusesEncryptedDataCreatedAfterRevision(t *testin
 	f.deletePrefix(deploymentKey)
 	f.deletePrefix(laterSecretKey)
 	decisions := listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request))
-	require.Equal(t, []string{"create deployment/web"}, decisions, "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: an encrypted Secret of a built-in owner cannot be told from an unrelated one, such as a Helm release record")
+	require.Equal(t, []string{"create deployment/web", "choice secret/later"}, decisions)
 }
 
 func TestRestoreOmitsLaterDataOfEarlierDeletedNamespace(t *testing.T) {
@@ -186,7 +189,7 @@ func TestEncryptedLaterDataIsConflictInSelection(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
 			f.putValue("/registry/apiextensions.k8s.io/customresourcedefinitions/widgets.example.com", "{}")
-			request := kube.Request{CopyUndecodable: isRaw, AllowUnchecked: true, AllowUnreadable: true}
+			request := kube.Request{CopyUndecodable: isRaw, AllowUnreadable: true}
 			request.Revision = f.putValue(key, `{"apiVersion":"example.com/v1","kind":"Widget","metadata":{"name":"web","namespace":"shop","uid":"1"}}`)
 			secretRevision := f.putValue(laterSecretKey, encryptedValue)
 			if isRaw {
@@ -196,8 +199,9 @@ func TestEncryptedLaterDataIsConflictInSelection(t *testing.T) {
 				f.deleteNamespaceInOrder(laterSecretKey, key)
 			}
 			keys := client.SelectPrefix("/registry/")
-			require.Contains(t, listDecisions(f.makePlan(keys, request)), "conflict secret/later")
-			request.Revision, request.CopyUndecodable = secretRevision, true
+			expectedAction := map[bool]string{true: "choice", false: "conflict"}[isRaw]
+			require.Contains(t, listDecisions(f.makePlan(keys, request)), expectedAction+" secret/later")
+			request.Revision, request.CopyUndecodable, request.AllowUnchecked = secretRevision, true, true
 			require.Contains(t, listDecisions(f.makePlan(keys, request)), "create secret/later")
 		})
 	}
@@ -233,7 +237,8 @@ func TestNamespaceRestoreCoversOwnerlessClaimsOfLaterStatefulSet(t *testing.T) {
 	f.deletePrefix(claimPrefix + "data-db-1")
 	f.deleteNamespaceInOrder(claimPrefix, statefulSetKey, deploymentKey)
 	expected := []string{"create namespace/shop", "create persistentvolumeclaim/data-db-0", "create deployment/web"}
-	require.Equal(t, expected, listDecisions(f.makePlan(client.SelectKey(namespaceKey), request)))
+	require.ElementsMatch(t, append(expected, "create persistentvolumeclaim/data-other-0"),
+		listDecisions(f.makePlan(client.SelectKey(namespaceKey), request)))
 
 	f.putObject(namespaceKey, newNamespace())
 	require.Equal(t, expected[1:], listDecisions(f.makePlan(client.SelectKey(deploymentKey), request)))
@@ -335,7 +340,14 @@ func (f *fixture) requireRecreatedSecret(expectedRevision int64, requests ...kub
 	for _, request := range requests {
 		for _, keys := range []client.Keys{client.SelectKey(deploymentKey), client.SelectPrefix("/registry/")} {
 			writes := f.makePlan(keys, request).ListSteps(kube.Action.IsWrite)
-			require.Len(f.t, writes, 2)
+			require.NotEmpty(f.t, writes)
+			// The other writes are exactly the chain of its owners.
+			chainLength := 1
+			for step := writes[0]; step.Key != deploymentKey; step = step.Owners[0] {
+				require.Len(f.t, step.Owners, 1)
+				chainLength++
+			}
+			require.Len(f.t, writes, chainLength)
 			require.Equal(f.t, laterSecretKey, writes[0].Key)
 			require.Equal(f.t, expectedRevision, writes[0].GetSourceRevision())
 		}
@@ -372,7 +384,6 @@ func TestRestoreFromBackupCoversDataOfRecreatedDependent(t *testing.T) {
 }
 
 func TestRecreatedOwnerGetsOriginalSecretOfReplacedDependent(t *testing.T) {
-	t.Skip("expected failure: the replacement is restored if its direct owner was replaced too")
 	f := startFixture(t)
 	request := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
 	expectedRevision := f.putStatefulSetWithSecret("original")
@@ -413,7 +424,7 @@ func TestRestoreCoversOwnerlessClaimsOfClusterScopedOwner(t *testing.T) {
 	expected := []string{"create namespace/shop", "create persistentvolumeclaim/data-db-0", "create node/worker"}
 	require.Equal(t, expected, listDecisions(f.makePlan(allKeys, request)))
 	requireDecision(t, f.makePlan(nodeKeys, request), kube.ActionConflict, "namespace/shop does not exist; undelete it first")
-	f.restoreKey(namespaceKey, request)
+	f.restoreKey(namespaceKey, kube.Request{Revision: request.Revision, ObjectOnly: true})
 	plan := f.makePlan(nodeKeys, request)
 	require.Equal(t, expected[1:], listDecisions(plan))
 	require.NoError(t, f.applyPlan(plan))
@@ -439,7 +450,7 @@ func (f *fixture) putNodeWithClaims() (request kube.Request, claimPrefix string)
 	return request, claimPrefix
 }
 
-func TestRestoreCoversDataOfReplacedDependentDeletedBeforeOwner(t *testing.T) {
+func TestRestoreOmitsDataOfReplacedDependentDeletedBeforeOwner(t *testing.T) {
 	f := startFixture(t)
 	request := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
 	expectedRevision := f.putStatefulSetWithSecret("original")
@@ -448,10 +459,10 @@ func TestRestoreCoversDataOfReplacedDependentDeletedBeforeOwner(t *testing.T) {
 	}
 	f.putObject(statefulSetKey, &appsv1.StatefulSet{ObjectMeta: newDependentMetadata("db")})
 	f.deletePrefix(statefulSetKey)
-	f.requireRecreatedSecret(expectedRevision, request)
+	f.requireOmittedSecret(expectedRevision, request)
 }
 
-func TestRestoreKeepsRotatedSecretOfOrphanedDependent(t *testing.T) {
+func TestRestoreOmitsRotatedSecretOfOrphanedDependent(t *testing.T) {
 	f := startFixture(t)
 	f.putObject(deploymentKey, newDeployment("web:1", 1))
 	set := &appsv1.StatefulSet{ObjectMeta: newDependentMetadata("db", deploymentOwner)}
@@ -466,7 +477,7 @@ func TestRestoreKeepsRotatedSecretOfOrphanedDependent(t *testing.T) {
 	secret.UID = "rotated"
 	expectedRevision := f.putObject(laterSecretKey, secret)
 	f.deleteStatefulSetWithSecret()
-	f.requireRecreatedSecret(expectedRevision, request)
+	f.requireOmittedSecret(expectedRevision, request)
 }
 
 func TestRestoreCoversDataOfDependentWhoseNameWasUsedEarlier(t *testing.T) {
@@ -485,7 +496,11 @@ func TestRestoreCoversDataOfDependentWhoseNameWasUsedEarlier(t *testing.T) {
 			for _, key := range deletedKeys {
 				f.deletePrefix(key)
 			}
-			f.requireRecreatedSecret(expectedRevision, request)
+			if name == "owner first" {
+				f.requireRecreatedSecret(expectedRevision, request)
+			} else {
+				f.requireOmittedSecret(expectedRevision, request)
+			}
 		})
 	}
 }
@@ -516,7 +531,8 @@ func TestRestoreCoversDataOfDependentWhoseNameAnotherOwnerUsed(t *testing.T) {
 			f.deleteStatefulSetWithSecret()
 			for _, prefix := range []string{"/registry/", "/registry/deployments/"} {
 				plan := f.makePlan(client.SelectPrefix(prefix), request)
-				require.Equal(t, []string{"create secret/later", "create deployment/other", "create deployment/web"}, listDecisions(plan))
+				require.Equal(t, []string{"create secret/later", "create deployment/other", "create deployment/web", "create statefulset/db"},
+					listDecisions(plan))
 				require.Equal(t, expectedRevision, plan.Steps[0].GetSourceRevision())
 			}
 		})
@@ -531,7 +547,7 @@ func TestRestoreCoversDataOfBothDependentsWithOneName(t *testing.T) {
 			other := &appsv1.Deployment{ObjectMeta: newDependentMetadata("other")}
 			f.putObject(otherKey, other)
 			request := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
-			expected := []string{"create secret/later", "create deployment/other", "create deployment/web", "create secret/other"}
+			expected := []string{"create secret/later", "create deployment/other", "create deployment/web", "create statefulset/db", "create secret/other"}
 			f.putStatefulSetWithSecret("original")
 			if mode == "first revoked" {
 				f.deletePrefix(laterSecretKey)
@@ -544,7 +560,7 @@ func TestRestoreCoversDataOfBothDependentsWithOneName(t *testing.T) {
 			f.putObject(otherSecretKey, &corev1.Secret{ObjectMeta: newDependentMetadata("other", statefulSetOwner)})
 			if mode == "second revoked" {
 				f.deletePrefix(otherSecretKey)
-				expected = expected[:3]
+				expected = expected[:4]
 			}
 			for _, key := range []string{otherKey, statefulSetKey, otherSecretKey} {
 				f.deletePrefix(key)
@@ -553,14 +569,22 @@ func TestRestoreCoversDataOfBothDependentsWithOneName(t *testing.T) {
 				f.putObject(deploymentKey, &appsv1.Deployment{ObjectMeta: metav1.ObjectMeta{Namespace: "shop", Name: "web", UID: "replacement"}})
 				f.deletePrefix(deploymentKey)
 			}
-			var plan *kube.Plan
+			isContested := !strings.HasSuffix(mode, "revoked")
+			if isContested {
+				expected = []string{"create deployment/other", "create deployment/web", "choice statefulset/db"}
+			}
+			var plan *apply.Plan
 			for _, prefix := range []string{"/", "/registry/", "/registry/deployments/"} {
 				plan = f.makePlan(client.SelectPrefix(prefix), request)
 				require.ElementsMatch(t, expected, listDecisions(plan), prefix)
 			}
+			if isContested {
+				request.Includes = map[string]int64{statefulSetKey: requireChoice(t, plan, statefulSetKey, "name").Revisions[0]}
+				plan = f.makePlan(client.SelectPrefix("/registry/"), request)
+			}
 			require.NoError(t, f.applyPlan(plan))
 			if mode != "first revoked" {
-				require.Empty(t, readObject[*corev1.Secret](f, laterSecretKey).OwnerReferences)
+				f.requireOwner(laterSecretKey, statefulSetKey)
 			}
 		})
 	}
@@ -580,4 +604,13 @@ func TestRestoreOmitsDataOfSecondInstallationIfDependentExistedAtRevision(t *tes
 	f.deletePrefix(deploymentKey)
 	f.deleteStatefulSetWithSecret()
 	f.requireRecreatedSecret(request.Revision+1, request)
+}
+
+// requireOmittedSecret checks that the restore of the Deployment writes nothing else, and that an undelete by name
+// recreates laterSecretKey from expectedRevision.
+func (f *fixture) requireOmittedSecret(expectedRevision int64, request kube.Request) {
+	require.Len(f.t, f.makePlan(client.SelectKey(deploymentKey), request).ListSteps(kube.Action.IsWrite), 1)
+	named := f.makePlan(client.SelectKey(laterSecretKey), undelete)
+	requireDecision(f.t, named, kube.ActionCreate, "without its owner reference")
+	require.Equal(f.t, expectedRevision, named.Steps[0].GetSourceRevision())
 }

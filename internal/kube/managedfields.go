@@ -22,15 +22,15 @@ func (o fieldOwnership) isSameManager(other fieldOwnership) bool {
 
 // mergeManagedFields gives each field the managers of the version that its value comes from. Server-side apply removes
 // only what its manager owns, so a live finalizer without its live entry could never be removed.
-func (d *document) mergeManagedFields(source, live *Object) {
+func (d *Document) mergeManagedFields(source, live *Object) {
 	livePaths := fieldpath.NewSet()
 	for _, liveField := range liveMetadataFields {
-		livePaths.Insert(fieldpath.MakePathOrDie(fieldMetadata.name, liveField.name))
+		livePaths.Insert(fieldpath.MakePathOrDie(fieldMetadata.Name, liveField.Name))
 	}
 	for _, name := range counterAnnotations {
-		livePaths.Insert(fieldpath.MakePathOrDie(fieldMetadata.name, fieldAnnotations.name, name))
+		livePaths.Insert(fieldpath.MakePathOrDie(fieldMetadata.Name, fieldAnnotations.Name, name))
 	}
-	livePaths.Insert(fieldpath.MakePathOrDie(d.status.name))
+	livePaths.Insert(fieldpath.MakePathOrDie(d.Status.Name))
 	merged := d.parseManagedFields(source)
 	for index := range merged {
 		merged[index].fields = merged[index].fields.RecursiveDifference(livePaths)
@@ -50,14 +50,14 @@ func (d *document) mergeManagedFields(source, live *Object) {
 			encoded, err := ownership.fields.ToJSON()
 			d.recordError(err)
 			ownership.FieldsV1 = metav1.NewFieldsV1(string(encoded))
-			values = append(values, d.encodeValue(fieldManagedFields, &ownership.ManagedFieldsEntry))
+			values = append(values, d.EncodeValue(fieldManagedFields, &ownership.ManagedFieldsEntry))
 		}
 	}
-	d.metadata.setField(fieldManagedFields, values)
+	d.Metadata.SetField(fieldManagedFields, values)
 }
 
-func (d *document) parseManagedFields(object *Object) (parsed []fieldOwnership) {
-	for _, entry := range object.metadata.GetManagedFields() {
+func (d *Document) parseManagedFields(object *Object) (parsed []fieldOwnership) {
+	for _, entry := range object.Metadata.GetManagedFields() {
 		fields := fieldpath.NewSet()
 		if entry.FieldsV1 != nil {
 			d.recordError(fields.FromJSON(bytes.NewReader(entry.FieldsV1.GetRawBytes())))

@@ -24,29 +24,30 @@ var (
 	ErrUndecodable = errors.New("value cannot be decoded")
 )
 
+// The prefixes that identify the encoding of a stored value.
 const (
-	protobufPrefix  = "k8s\x00"
-	encryptedPrefix = "k8s:enc:"
+	ProtobufPrefix  = "k8s\x00"
+	EncryptedPrefix = "k8s:enc:"
 	cborPrefix      = "\xd9\xd9\xf7"
 )
 
 // Object is a decoded value. It is immutable.
 type Object struct {
-	kind     schema.GroupVersionKind
-	metadata metav1.Object
-	value    []byte
+	Kind     schema.GroupVersionKind
+	Metadata metav1.Object
+	Value    []byte
 	// typed is the object as a k8s.io/api struct, or nil if it is stored as JSON. It lacks unknown fields, so it is
 	// never encoded for a write.
-	typed runtime.Object
+	Typed runtime.Object
 }
 
 // Decode interprets the value of key. Its error is ErrNotObject, or wraps ErrEncrypted or ErrUndecodable.
 func Decode(key string, value []byte) (*Object, error) {
 	switch {
-	case bytes.HasPrefix(value, []byte(protobufPrefix)):
+	case bytes.HasPrefix(value, []byte(ProtobufPrefix)):
 		return decodeProtobuf(value)
-	case bytes.HasPrefix(value, []byte(encryptedPrefix)):
-		provider, _, _ := bytes.Cut(value[len(encryptedPrefix):], []byte(":"))
+	case bytes.HasPrefix(value, []byte(EncryptedPrefix)):
+		provider, _, _ := bytes.Cut(value[len(EncryptedPrefix):], []byte(":"))
 		return nil, fmt.Errorf("%w (provider %.16q) and needs --encryption-config", ErrEncrypted, provider)
 	case bytes.HasPrefix(value, []byte(cborPrefix)) && bytes.Contains(value, []byte("apiVersion")):
 		return nil, fmt.Errorf("%w: CBOR storage is not supported", ErrUndecodable)
@@ -59,7 +60,7 @@ func Decode(key string, value []byte) (*Object, error) {
 
 func decodeProtobuf(value []byte) (*Object, error) {
 	var envelope runtime.Unknown
-	if err := envelope.Unmarshal(value[len(protobufPrefix):]); err != nil {
+	if err := envelope.Unmarshal(value[len(ProtobufPrefix):]); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUndecodable, err)
 	}
 	kind := envelope.GroupVersionKind()
@@ -76,7 +77,7 @@ func decodeProtobuf(value []byte) (*Object, error) {
 		return nil, fmt.Errorf("%w: a %s has no object metadata", ErrUndecodable, kind.Kind)
 	}
 	typed.GetObjectKind().SetGroupVersionKind(kind)
-	return &Object{kind: kind, metadata: metadata, value: value, typed: typed}, nil
+	return &Object{Kind: kind, Metadata: metadata, Value: value, Typed: typed}, nil
 }
 
 func decodeJSON(key string, value []byte) (*Object, error) {
@@ -91,36 +92,36 @@ func decodeJSON(key string, value []byte) (*Object, error) {
 	if partial.APIVersion == "" || partial.Kind == "" || partial.Name == "" || !strings.HasSuffix(key, "/"+partial.Name) {
 		return nil, ErrNotObject
 	}
-	return &Object{kind: partial.GroupVersionKind(), metadata: &partial.ObjectMeta, value: value}, nil
+	return &Object{Kind: partial.GroupVersionKind(), Metadata: &partial.ObjectMeta, Value: value}, nil
 }
 
 // IsTerminating reports whether the object's deletion has begun.
-func (o *Object) IsTerminating() bool { return o.metadata.GetDeletionTimestamp() != nil }
+func (o *Object) IsTerminating() bool { return o.Metadata.GetDeletionTimestamp() != nil }
 
 // convertTo fills target as encoding/json does, whichever encoding the object is stored in.
 func (o *Object) convertTo(target any) error {
-	encoded := o.value
-	if o.typed != nil {
+	encoded := o.Value
+	if o.Typed != nil {
 		var err error
-		if encoded, err = json.Marshal(o.typed); err != nil {
-			return fmt.Errorf("%w as a %s: %w", ErrUndecodable, o.kind.Kind, err)
+		if encoded, err = json.Marshal(o.Typed); err != nil {
+			return fmt.Errorf("%w as a %s: %w", ErrUndecodable, o.Kind.Kind, err)
 		}
 	}
 	if err := kubejson.Unmarshal(encoded, target); err != nil {
-		return fmt.Errorf("%w as a %s: %w", ErrUndecodable, o.kind.Kind, err)
+		return fmt.Errorf("%w as a %s: %w", ErrUndecodable, o.Kind.Kind, err)
 	}
 	return nil
 }
 
-// inferRef identifies an object whose key is not under defaultPrefix, as with another --etcd-prefix.
-func (o *Object) inferRef(defaultPrefix, key string) Ref {
-	ref := Ref{Prefix: defaultPrefix, Path: strings.ToLower(o.kind.Kind), Namespace: o.metadata.GetNamespace(), Name: o.metadata.GetName()}
-	pathStart := "/" + o.kind.Group + "/"
-	if resource := findResourceByKind(o.kind.GroupKind()); resource != nil {
+// InferRef identifies an object whose key is not under defaultPrefix, as with another --etcd-prefix.
+func (o *Object) InferRef(defaultPrefix, key string) Ref {
+	ref := Ref{Prefix: defaultPrefix, Path: strings.ToLower(o.Kind.Kind), Namespace: o.Metadata.GetNamespace(), Name: o.Metadata.GetName()}
+	pathStart := "/" + o.Kind.Group + "/"
+	if resource := FindResourceByKind(o.Kind.GroupKind()); resource != nil {
 		ref.Path, pathStart = resource.Path, "/"+resource.Path+"/"
 	}
 	if index := strings.Index(key, pathStart); index >= 0 {
-		if parsed := parseKey(key[:index+1], key); parsed.Name == ref.Name {
+		if parsed := ParseKey(key[:index+1], key); parsed.Name == ref.Name {
 			return parsed
 		}
 	}

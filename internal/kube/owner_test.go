@@ -113,7 +113,6 @@ func TestPruneRefusesOwnerThatMayHaveAdoptedEncryptedObject(t *testing.T) {
 func TestDataOfRebuiltOwnerIsRestored(t *testing.T) {
 	f := startFixture(t)
 	f.putClaim()
-	expectedValue := f.getValue(ownedClaimKey)
 	f.putOwnerChain()
 	revision := f.putClaim(statefulSetOwner)
 	f.purgeHistory(revision)
@@ -121,13 +120,14 @@ func TestDataOfRebuiltOwnerIsRestored(t *testing.T) {
 		f.deletePrefix(key)
 	}
 	keys := client.SelectPrefix("/registry/")
-	expected := []string{"create persistentvolumeclaim/data", "create deployment/web", "skip pod/db-0", "skip statefulset/db"}
+	expected := []string{"create persistentvolumeclaim/data", "create deployment/web", "create statefulset/db", "skip pod/db-0"}
 	require.Equal(t, expected, listDecisions(f.makePlan(keys, kube.Request{Revision: revision})))
 	plan := f.makePlan(keys, undelete)
 	require.Equal(t, expected, listDecisions(plan))
 	f.purgeHistory(0)
 	require.NoError(t, f.applyPlan(plan))
-	require.Equal(t, expectedValue, f.getValue(ownedClaimKey))
+	f.requireOwner(ownedClaimKey, statefulSetKey)
+	f.requireOwner(statefulSetKey, deploymentKey)
 }
 
 // A Pod does not start if the claim of its ephemeral volume exists without a reference to it.

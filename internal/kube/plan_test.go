@@ -18,7 +18,10 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
+	"github.com/voskar-cloud/revstore/internal/kube/plan"
+	"github.com/voskar-cloud/revstore/internal/kube/scan"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
 
@@ -125,7 +128,8 @@ func TestNamespacePlanOrdersAndSkipsObjects(t *testing.T) {
 	expectedDeployment.Generation, expectedDeployment.UID = 3, readObject[*appsv1.Deployment](f, deploymentKey).UID
 	require.Regexp(t, "^uid-web-", expectedDeployment.UID)
 	require.Equal(t, kubetest.Encode(expectedDeployment), f.getValue(deploymentKey))
-	expectedSecret := &corev1.Secret{ObjectMeta: kubetest.NewMetadata("owned")}
+	expectedSecret := &corev1.Secret{ObjectMeta: newOwnedMetadata("owned")}
+	expectedSecret.OwnerReferences[0].UID = expectedDeployment.UID
 	expectedSecret.UID = readObject[*corev1.Secret](f, "/registry/secrets/shop/owned").UID
 	require.Regexp(t, "^uid-owned-", expectedSecret.UID)
 	require.Equal(t, kubetest.Encode(expectedSecret), f.getValue("/registry/secrets/shop/owned"))
@@ -133,7 +137,7 @@ func TestNamespacePlanOrdersAndSkipsObjects(t *testing.T) {
 	f.deletePrefix("/registry/secrets/shop/db")
 	findings, err := plan.Verify(clustertest.NewContext(t))
 	require.NoError(t, err)
-	require.Equal(t, []kube.Finding{{Step: plan.Steps[1], IsDeleted: true}}, findings)
+	require.Equal(t, []apply.Finding{{Step: plan.Steps[1], IsDeleted: true}}, findings)
 }
 
 func TestPruneDeletesOnlyWhatNeedsNoFinalization(t *testing.T) {
@@ -246,7 +250,7 @@ func TestCustomResourceNeedsItsStoredVersion(t *testing.T) {
 	const key = "/registry/example.com/widgets/web"
 	f.putValue(key, widgetJSON)
 	f.deletePrefix(key)
-	planStep := func(versions, storedVersions string) *kube.Step {
+	planStep := func(versions, storedVersions string) *plan.Step {
 		f.putValue("/registry/apiextensions.k8s.io/customresourcedefinitions/widgets.example.com",
 			`{"apiVersion":"apiextensions.k8s.io/v1","kind":"CustomResourceDefinition","metadata":{"name":"widgets.example.com"},`+
 				`"spec":{"versions":[`+versions+`]},"status":{"storedVersions":[`+storedVersions+`]}}`)
@@ -274,7 +278,7 @@ func TestInterruptedRestoreResumes(t *testing.T) {
 
 	ctx, interrupt := context.WithCancel(clustertest.NewContext(t))
 	var writtenCount int
-	err := f.makePlan(keys, request).ApplyInBatches(ctx, func(progress kube.Progress) {
+	err := f.makePlan(keys, request).ApplyInBatches(ctx, func(progress apply.Progress) {
 		writtenCount = progress.WrittenCount
 		interrupt()
 	})
@@ -338,13 +342,13 @@ func TestResolvePrefersExactName(t *testing.T) {
 	f := startFixture(t)
 	f.putValue("/registry/poddisruptionbudgets/shop/Web", "")
 	for name, expectedName := range map[string]string{"Web": "Web", "WEB": "web"} {
-		_, ref, err := f.store.Resolve(clustertest.NewContext(t), kube.Name{Type: "pdb", Object: name, Namespace: "shop"})
+		_, ref, err := f.store.Resolve(clustertest.NewContext(t), scan.Name{Type: "pdb", Object: name, Namespace: "shop"})
 		require.NoError(t, err)
 		require.Equal(t, expectedName, ref.Name)
 	}
 	// A group that starts with "v" is no API version.
 	_, err := f.store.FindResource(clustertest.NewContext(t), "nodes.vitess")
-	require.ErrorIs(t, err, kube.ErrUnknownType)
+	require.ErrorIs(t, err, scan.ErrUnknownType)
 }
 
 func TestUpdateThatValidationWouldRefuseIsConflict(t *testing.T) {
@@ -410,25 +414,25 @@ func TestUpdateThatValidationWouldRefuseIsConflict(t *testing.T) {
 }
 
 func TestRestoreInBatchesFinishesDuringStatusUpdates(t *testing.T) {
-	restoredCount, err := restoreDuringStatusUpdates(t, 32, (*kube.Plan).ApplyInBatches)
+	restoredCount, err := restoreDuringStatusUpdates(t, 32, (*apply.Plan).ApplyInBatches)
 	require.NoError(t, err)
 	require.Equal(t, 32, restoredCount)
 }
 
 func TestAtomicRestoreDuringStatusUpdatesWritesAllOrNothing(t *testing.T) {
-	restoredCount, err := restoreDuringStatusUpdates(t, 32, (*kube.Plan).Apply)
+	restoredCount, err := restoreDuringStatusUpdates(t, 32, (*apply.Plan).Apply)
 	if err == nil {
 		require.Equal(t, 32, restoredCount)
 		return
 	}
 	t.Log(err)
-	require.ErrorIs(t, err, kube.ErrNeedsBatches)
+	require.ErrorIs(t, err, apply.ErrNeedsBatches)
 	require.Zero(t, restoredCount)
 }
 
 // restoreDuringStatusUpdates imitates a controller in a rollout, which updates one object after another.
 func restoreDuringStatusUpdates(
-	t *testing.T, objectCount int, applyPlan func(*kube.Plan, context.Context, func(kube.Progress)) error,
+	t *testing.T, objectCount int, applyPlan func(*apply.Plan, context.Context, func(apply.Progress)) error,
 ) (restoredCount int, err error) {
 	f := startFixture(t)
 	var revision int64
@@ -451,7 +455,7 @@ func restoreDuringStatusUpdates(
 		}
 	})
 	plan := f.makePlan(client.SelectKey(namespaceKey), kube.Request{Revision: revision})
-	err = applyPlan(plan, clustertest.NewContext(t), func(kube.Progress) {})
+	err = applyPlan(plan, clustertest.NewContext(t), func(apply.Progress) {})
 	stopController()
 	controller.Wait()
 	for index := range objectCount {

@@ -88,12 +88,12 @@ func TestOwnerUIDDependsOnReferencesAtItsOwnDeletion(t *testing.T) {
 			requestDeletion(f)
 			putPod(f)
 			deleteKeys(f, deploymentKey, podKey)
-		}, undelete, false},
+		}, undelete, true},
 		"foreground deletion": {func(f *fixture) {
 			putPod(f, deploymentOwner)
 			requestDeletion(f)
 			deleteKeys(f, firstKey, podKey, deploymentKey)
-		}, undelete, false},
+		}, undelete, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)

@@ -10,36 +10,39 @@ import (
 
 // Storage paths of the resources that have rules of their own.
 const (
-	pathAPIServices         = "apiregistration.k8s.io/apiservices"
-	pathCRDs                = "apiextensions.k8s.io/customresourcedefinitions"
-	pathClaims              = "persistentvolumeclaims"
-	pathConfigMaps          = "configmaps"
-	pathControllerRevisions = "controllerrevisions"
-	pathDeployments         = "deployments"
-	pathEndpoints           = "services/endpoints"
-	pathEvents              = "events"
-	pathIPAddresses         = "ipaddresses"
-	pathJobs                = "jobs"
-	pathLeases              = "leases"
-	pathMutatingWebhooks    = "mutatingwebhookconfigurations"
-	pathNamespaces          = "namespaces"
-	pathNodes               = "minions"
-	pathPods                = "pods"
-	pathQuotas              = "resourcequotas"
-	pathRanges              = "ranges"
-	pathReplicaSets         = "replicasets"
-	pathSecrets             = "secrets"
-	pathServiceAccounts     = "serviceaccounts"
-	pathServiceCIDRs        = "servicecidrs"
-	pathServices            = "services/specs"
-	pathStatefulSets        = "statefulsets"
-	pathValidatingWebhooks  = "validatingwebhookconfigurations"
-	pathVolumes             = "persistentvolumes"
+	PathAPIServices         = "apiregistration.k8s.io/apiservices"
+	PathCRDs                = "apiextensions.k8s.io/customresourcedefinitions"
+	PathClaims              = "persistentvolumeclaims"
+	PathConfigMaps          = "configmaps"
+	PathControllerRevisions = "controllerrevisions"
+	PathCronJobs            = "cronjobs"
+	PathDaemonSets          = "daemonsets"
+	PathDeployments         = "deployments"
+	PathEndpoints           = "services/endpoints"
+	PathEvents              = "events"
+	PathIPAddresses         = "ipaddresses"
+	PathJobs                = "jobs"
+	PathLeases              = "leases"
+	PathMutatingWebhooks    = "mutatingwebhookconfigurations"
+	PathNamespaces          = "namespaces"
+	PathNodes               = "minions"
+	PathPods                = "pods"
+	PathQuotas              = "resourcequotas"
+	PathRanges              = "ranges"
+	PathReplicaSets         = "replicasets"
+	PathSecrets             = "secrets"
+	PathServiceAccounts     = "serviceaccounts"
+	PathServiceCIDRs        = "servicecidrs"
+	PathServices            = "services/specs"
+	PathStatefulSets        = "statefulsets"
+	PathValidatingWebhooks  = "validatingwebhookconfigurations"
+	PathVolumes             = "persistentvolumes"
 )
 
 const (
 	groupAdmission = "admissionregistration.k8s.io"
-	groupRBAC      = "rbac.authorization.k8s.io"
+	// GroupRBAC is the API group of roles and their bindings.
+	GroupRBAC = "rbac.authorization.k8s.io"
 )
 
 // Resource is a type of object, such as Deployment.
@@ -78,11 +81,11 @@ func (r Resource) setPath(path string) Resource {
 // it allocates, counts, authorizes or runs: journal/kubernetes-resources.md has the answers for these.
 var builtinResources = []Resource{
 	defineResource("", "ConfigMap", "configmaps", namespaced, "cm"),
-	defineResource("", "Endpoints", "endpoints", namespaced, "ep").setPath(pathEndpoints),
+	defineResource("", "Endpoints", "endpoints", namespaced, "ep").setPath(PathEndpoints),
 	defineResource("", "Event", "events", namespaced, "ev"),
 	defineResource("", "LimitRange", "limitranges", namespaced, "limits"),
 	defineResource("", "Namespace", "namespaces", clusterWide, "ns"),
-	defineResource("", "Node", "nodes", clusterWide, "no").setPath(pathNodes),
+	defineResource("", "Node", "nodes", clusterWide, "no").setPath(PathNodes),
 	defineResource("", "PersistentVolume", "persistentvolumes", clusterWide, "pv"),
 	defineResource("", "PersistentVolumeClaim", "persistentvolumeclaims", namespaced, "pvc"),
 	defineResource("", "Pod", "pods", namespaced, "po"),
@@ -90,7 +93,7 @@ var builtinResources = []Resource{
 	defineResource("", "ReplicationController", "replicationcontrollers", namespaced, "rc").setPath("controllers"),
 	defineResource("", "ResourceQuota", "resourcequotas", namespaced, "quota"),
 	defineResource("", "Secret", "secrets", namespaced),
-	defineResource("", "Service", "services", namespaced, "svc").setPath(pathServices),
+	defineResource("", "Service", "services", namespaced, "svc").setPath(PathServices),
 	defineResource("", "ServiceAccount", "serviceaccounts", namespaced, "sa"),
 	defineResource(groupAdmission, "MutatingAdmissionPolicy", "mutatingadmissionpolicies", clusterWide),
 	defineResource(groupAdmission, "MutatingAdmissionPolicyBinding", "mutatingadmissionpolicybindings", clusterWide),
@@ -98,8 +101,8 @@ var builtinResources = []Resource{
 	defineResource(groupAdmission, "ValidatingAdmissionPolicy", "validatingadmissionpolicies", clusterWide),
 	defineResource(groupAdmission, "ValidatingAdmissionPolicyBinding", "validatingadmissionpolicybindings", clusterWide),
 	defineResource(groupAdmission, "ValidatingWebhookConfiguration", "validatingwebhookconfigurations", clusterWide),
-	defineResource("apiextensions.k8s.io", "CustomResourceDefinition", "customresourcedefinitions", clusterWide, "crd", "crds").setPath(pathCRDs),
-	defineResource("apiregistration.k8s.io", "APIService", "apiservices", clusterWide).setPath(pathAPIServices),
+	defineResource("apiextensions.k8s.io", "CustomResourceDefinition", "customresourcedefinitions", clusterWide, "crd", "crds").setPath(PathCRDs),
+	defineResource("apiregistration.k8s.io", "APIService", "apiservices", clusterWide).setPath(PathAPIServices),
 	defineResource("apps", "ControllerRevision", "controllerrevisions", namespaced),
 	defineResource("apps", "DaemonSet", "daemonsets", namespaced, "ds"),
 	defineResource("apps", "Deployment", "deployments", namespaced, "deploy"),
@@ -126,10 +129,10 @@ var builtinResources = []Resource{
 	defineResource("networking.k8s.io", "ServiceCIDR", "servicecidrs", clusterWide),
 	defineResource("node.k8s.io", "RuntimeClass", "runtimeclasses", clusterWide),
 	defineResource("policy", "PodDisruptionBudget", "poddisruptionbudgets", namespaced, "pdb"),
-	defineResource(groupRBAC, "ClusterRole", "clusterroles", clusterWide),
-	defineResource(groupRBAC, "ClusterRoleBinding", "clusterrolebindings", clusterWide),
-	defineResource(groupRBAC, "Role", "roles", namespaced),
-	defineResource(groupRBAC, "RoleBinding", "rolebindings", namespaced),
+	defineResource(GroupRBAC, "ClusterRole", "clusterroles", clusterWide),
+	defineResource(GroupRBAC, "ClusterRoleBinding", "clusterrolebindings", clusterWide),
+	defineResource(GroupRBAC, "Role", "roles", namespaced),
+	defineResource(GroupRBAC, "RoleBinding", "rolebindings", namespaced),
 	defineResource("resource.k8s.io", "DeviceClass", "deviceclasses", clusterWide),
 	defineResource("resource.k8s.io", "DeviceTaintRule", "devicetaintrules", clusterWide),
 	defineResource("resource.k8s.io", "ResourceClaim", "resourceclaims", namespaced),
@@ -149,15 +152,16 @@ var builtinResources = []Resource{
 	defineResource("storagemigration.k8s.io", "StorageVersionMigration", "storageversionmigrations", clusterWide),
 }
 
-// optionalResources are absent from the API servers of some Kubernetes versions since 1.28, or without a feature gate.
-var optionalResources = []string{
-	"clustertrustbundles", "compositepodgroups", "deviceclasses", "devicetaintrules", "evictionrequests", "evictions", pathIPAddresses,
+// OptionalResources are absent from the API servers of some Kubernetes versions since 1.28, or without a feature gate.
+var OptionalResources = []string{
+	"clustertrustbundles", "compositepodgroups", "deviceclasses", "devicetaintrules", "evictionrequests", "evictions", PathIPAddresses,
 	"leasecandidates", "mutatingadmissionpolicies", "mutatingadmissionpolicybindings", "podcertificaterequests", "podgroups",
-	"resourceclaims", "resourceclaimtemplates", "resourcepoolstatusrequests", "resourceslices", pathServiceCIDRs, "storageversionmigrations",
+	"resourceclaims", "resourceclaimtemplates", "resourcepoolstatusrequests", "resourceslices", PathServiceCIDRs, "storageversionmigrations",
 	"storageversions", "validatingadmissionpolicies", "validatingadmissionpolicybindings", "volumeattributesclasses", "workloads",
 }
 
-func findBuiltinResource(matches func(*Resource) bool) *Resource {
+// FindBuiltinResource returns the first built-in resource that matches, or nil.
+func FindBuiltinResource(matches func(*Resource) bool) *Resource {
 	for index := range builtinResources {
 		if matches(&builtinResources[index]) {
 			return &builtinResources[index]
@@ -166,24 +170,27 @@ func findBuiltinResource(matches func(*Resource) bool) *Resource {
 	return nil
 }
 
-func findResourceByPath(path string) *Resource {
-	return findBuiltinResource(func(resource *Resource) bool { return resource.Path == path })
+// FindResourceByPath returns the built-in resource with the storage path, or nil.
+func FindResourceByPath(path string) *Resource {
+	return FindBuiltinResource(func(resource *Resource) bool { return resource.Path == path })
 }
 
-func findResourceByKind(kind schema.GroupKind) *Resource {
-	return findBuiltinResource(func(resource *Resource) bool { return resource.GroupKind == kind })
+// FindResourceByKind returns the built-in resource of kind, or nil.
+func FindResourceByKind(kind schema.GroupKind) *Resource {
+	return FindBuiltinResource(func(resource *Resource) bool { return resource.GroupKind == kind })
 }
 
-func (r *Resource) hasFullName(name string) bool {
+// HasFullName reports whether name denotes the resource, other than as a short name.
+func (r *Resource) HasFullName(name string) bool {
 	return name == r.Plural || name == strings.ToLower(r.Kind) || name != "" && name == r.singular
 }
 
 var versionPattern = regexp.MustCompile(`^v\d`)
 
-// matchesName reports whether typeName, in kubectl's lower-case NAME[[.VERSION].GROUP] form, denotes the resource.
-func (r *Resource) matchesName(typeName string) bool {
+// MatchesName reports whether typeName, in kubectl's lower-case NAME[[.VERSION].GROUP] form, denotes the resource.
+func (r *Resource) MatchesName(typeName string) bool {
 	name, qualifier, isQualified := strings.Cut(typeName, ".")
-	if !r.hasFullName(name) && !slices.Contains(r.Aliases, name) {
+	if !r.HasFullName(name) && !slices.Contains(r.Aliases, name) {
 		return false
 	}
 	if !isQualified || strings.HasPrefix(r.Group+".", qualifier+".") {

@@ -30,19 +30,21 @@ func TestRestoreOmitsUnrelatedSecretWhoseNameItsOwnerReused(t *testing.T) {
 	f := startFixture(t)
 	unrelated := &corev1.Secret{ObjectMeta: newDependentMetadata("later")}
 	unrelated.UID = "unrelated"
-	unrelatedRevision := f.putObject(laterSecretKey, unrelated)
+	f.putObject(laterSecretKey, unrelated)
 	request := kube.Request{Revision: f.putObject(deploymentKey, newDeployment("web:1", 1))}
 	f.deletePrefix(laterSecretKey)
-	f.deleteDeploymentWithSecret()
+	expectedRevision := f.deleteDeploymentWithSecret()
 	step := f.makePlan(client.SelectKey(deploymentKey), request).Steps[0]
-	require.Equal(t, unrelatedRevision, step.GetSourceRevision(), "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: the version at the restored revision inherits the owners of a later object with its name")
+	require.Equal(t, expectedRevision, step.GetSourceRevision())
 }
 
 // putOwnedStatefulSet writes statefulSetKey with uid, as a dependent of the Deployment with ownerUID.
 func (f *fixture) putOwnedStatefulSet(uid, ownerUID types.UID) int64 {
 	set := &appsv1.StatefulSet{ObjectMeta: newDependentMetadata("db", deploymentOwner)}
 	set.UID, set.OwnerReferences[0].UID = uid, ownerUID
+	if ownerUID == "uid-other" {
+		set.OwnerReferences[0].Name = "other"
+	}
 	return f.putObject(statefulSetKey, set)
 }
 
@@ -99,8 +101,7 @@ func TestRestoreOmitsRevokedSecretOfOrphan(t *testing.T) {
 	f.deletePrefix(laterSecretKey)
 	f.deletePrefix(statefulSetKey)
 	decisions := listDecisions(f.makePlan(client.SelectKey(deploymentKey), request))
-	require.Contains(t, decisions, "create secret/later", "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: a Secret that is deleted after its former owner counts as deleted with it")
+	require.NotContains(t, decisions, "create secret/later")
 }
 
 func TestRestoreOmitsRevokedSecretOfAnotherOwnersDependent(t *testing.T) {
@@ -155,8 +156,7 @@ func TestRestoreOmitsRevokedSecretOfEarlierDependentWithSameName(t *testing.T) {
 	f.deletePrefix(otherKey)
 	f.deletePrefix(statefulSetKey)
 	decisions := listDecisions(f.makePlan(client.SelectKey(otherKey), request))
-	require.Contains(t, decisions, "create secret/later", "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: a dependent's step also leads to the data of the object that had its name at the restored revision")
+	require.NotContains(t, decisions, "create secret/later")
 }
 
 func TestRestoreOmitsSecretThatWasRevokedAfterItsUndelete(t *testing.T) {
@@ -165,9 +165,8 @@ func TestRestoreOmitsSecretThatWasRevokedAfterItsUndelete(t *testing.T) {
 	f.putStatefulSetWithSecret("original")
 	f.deletePrefix(deploymentKey)
 	f.deleteStatefulSetWithSecret()
-	f.recreateDetachedSecret(laterSecretKey, undelete)
+	f.recreateSecret(laterSecretKey, undelete)
 	f.deletePrefix(laterSecretKey)
 	decisions := listDecisions(f.makePlan(client.SelectKey(deploymentKey), request))
-	require.Contains(t, decisions, "create secret/later", "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: the version that was deleted with the owner counts although that object was later deleted directly")
+	require.NotContains(t, decisions, "create secret/later")
 }

@@ -13,40 +13,40 @@ import (
 // counterAnnotations are incremented by the control plane, and compared with those of ReplicaSets or Pods.
 var counterAnnotations = []string{"deployment.kubernetes.io/revision", appsv1.DeprecatedTemplateGeneration}
 
-var fieldDaemonSetTemplate = field{"template", 2}
+var fieldDaemonSetTemplate = Field{"template", 2}
 
 // liveMetadataFields describe what has happened to the object since the source version, so a restore leaves them alone.
-var liveMetadataFields = []field{fieldUID, fieldOwnerReferences, fieldFinalizers}
+var liveMetadataFields = []Field{fieldUID, fieldOwnerReferences, FieldFinalizers}
 
-// mergeWithLive returns the value that restores source over live, a later version of the same object. restoresStatus
+// MergeWithLive returns the value that restores source over live, a later version of the same object. RestoresStatus
 // treats the status as an ordinary field.
-func mergeWithLive(source, live *Object, restoresStatus bool) ([]byte, error) {
-	if (source.typed == nil) != (live.typed == nil) {
+func MergeWithLive(source, live *Object, restoresStatus bool) ([]byte, error) {
+	if (source.Typed == nil) != (live.Typed == nil) {
 		return nil, errors.New("the storage encoding has changed between protobuf and JSON")
 	}
-	merged, current := openDocument(source), openDocument(live)
-	if current.err != nil {
-		return nil, current.err
+	merged, current := OpenDocument(source), OpenDocument(live)
+	if current.Err != nil {
+		return nil, current.Err
 	}
 	if restoresStatus {
-		merged.status, current.status = field{}, field{}
+		merged.Status, current.Status = Field{}, Field{}
 	}
 	for _, liveField := range liveMetadataFields {
-		merged.metadata.setField(liveField, current.metadata.getField(liveField))
+		merged.Metadata.SetField(liveField, current.Metadata.GetField(liveField))
 	}
-	// checkAPIVersion refuses the result if this status has another schema.
-	merged.body.setField(merged.status, current.body.getField(current.status))
+	// CheckAPIVersion refuses the result if this status has another schema.
+	merged.Body.SetField(merged.Status, current.Body.GetField(current.Status))
 	merged.mergeManagedFields(source, live)
-	merged.advanceCounters(live)
-	value, err := merged.encodeObject()
-	return source.replaceSelectorUID(value, live.metadata.GetUID()), err
+	merged.AdvanceCounters(live)
+	value, err := merged.EncodeObject()
+	return source.ReplaceSelectorUID(value, live.Metadata.GetUID()), err
 }
 
-// advanceCounters gives the document the counters of an update of latest. A generation that went backwards would match
+// AdvanceCounters gives the document the counters of an update of latest. A generation that went backwards would match
 // an old observedGeneration, and report a rollout as finished before it began. A DaemonSet's template generation would
 // be used twice, and the Pods of its first template would count as updated to the second.
-func (d *document) advanceCounters(latest *Object) {
-	generation, annotations := latest.metadata.GetGeneration(), latest.metadata.GetAnnotations()
+func (d *Document) AdvanceCounters(latest *Object) {
+	generation, annotations := latest.Metadata.GetGeneration(), latest.Metadata.GetAnnotations()
 	if generation > 0 {
 		d.setGeneration(generation + 1)
 	}
@@ -54,13 +54,13 @@ func (d *document) advanceCounters(latest *Object) {
 		d.setAnnotation(name, annotations[name])
 	}
 	templateGeneration, err := strconv.ParseInt(annotations[appsv1.DeprecatedTemplateGeneration], 10, 64)
-	if err != nil || latest.kind.Group != appsv1.GroupName || latest.kind.Kind != "DaemonSet" {
+	if err != nil || latest.Kind.Group != appsv1.GroupName || latest.Kind.Kind != "DaemonSet" {
 		return
 	}
-	getTemplate := func(daemonSet *document) [][]byte {
-		return daemonSet.openMessage(daemonSet.body, fieldSpec).getField(fieldDaemonSetTemplate)
+	getTemplate := func(daemonSet *Document) [][]byte {
+		return daemonSet.OpenMessage(daemonSet.Body, FieldSpec).GetField(fieldDaemonSetTemplate)
 	}
-	if !slices.EqualFunc(getTemplate(d), getTemplate(openDocument(latest)), bytes.Equal) {
+	if !slices.EqualFunc(getTemplate(d), getTemplate(OpenDocument(latest)), bytes.Equal) {
 		d.setAnnotation(appsv1.DeprecatedTemplateGeneration, strconv.FormatInt(templateGeneration+1, 10))
 	}
 }
@@ -70,30 +70,30 @@ type fingerprint [sha256.Size]byte
 // computeFingerprint hashes the part of the object that a restore replaces. Versions that differ only in what
 // controllers maintain have equal fingerprints.
 func (o *Object) computeFingerprint() fingerprint {
-	reduced := openDocument(o)
-	for _, ignored := range append([]field{fieldGeneration, fieldManagedFields}, liveMetadataFields...) {
-		reduced.metadata.setField(ignored, nil)
+	reduced := OpenDocument(o)
+	for _, ignored := range append([]Field{fieldGeneration, fieldManagedFields}, liveMetadataFields...) {
+		reduced.Metadata.SetField(ignored, nil)
 	}
-	reduced.setUID(getUIDPrefix(o.metadata.GetUID()))
-	if uid := o.getClaimUID(); uid != "" {
-		reduced.setClaimUID(getUIDPrefix(uid))
+	reduced.SetUID(GetUIDPrefix(o.Metadata.GetUID()))
+	if uid := o.GetClaimUID(); uid != "" {
+		reduced.SetClaimUID(GetUIDPrefix(uid))
 	}
 	for _, name := range counterAnnotations {
 		reduced.setAnnotation(name, "")
 	}
-	reduced.body.setField(reduced.status, nil)
+	reduced.Body.SetField(reduced.Status, nil)
 	// Any update, also of the status, stores the object in the current storage version.
-	if reduced.envelope == nil {
-		reduced.body.setField(fieldAPIVersion, nil)
+	if reduced.Envelope == nil {
+		reduced.Body.SetField(FieldAPIVersion, nil)
 	} else {
-		reduced.envelope.setField(fieldEnvelopeType, nil)
+		reduced.Envelope.SetField(fieldEnvelopeType, nil)
 	}
-	encoded, err := reduced.encodeObject()
+	encoded, err := reduced.EncodeObject()
 	if err != nil {
-		return sha256.Sum256(o.value)
+		return sha256.Sum256(o.Value)
 	}
-	if uid := o.metadata.GetUID(); o.isJob() {
-		encoded = bytes.ReplaceAll(encoded, []byte(uid), []byte(getUIDPrefix(uid)))
+	if uid := o.Metadata.GetUID(); o.IsJob() {
+		encoded = bytes.ReplaceAll(encoded, []byte(uid), []byte(GetUIDPrefix(uid)))
 	}
 	return sha256.Sum256(encoded)
 }

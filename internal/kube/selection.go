@@ -1,16 +1,14 @@
 package kube
 
-import (
-	"context"
-	"iter"
+// Keys is one key, or a range with etcd's conventions. It is assignable to and from client.Keys.
+type Keys = struct{ Key, RangeEnd string }
 
-	"github.com/voskar-cloud/revstore/api/historypb"
-	"github.com/voskar-cloud/revstore/client"
-)
+// selectPrefix requires a prefix that ends with a slash.
+func selectPrefix(prefix string) Keys { return Keys{prefix, prefix[:len(prefix)-1] + string('/'+1)} }
 
 // Selection is a set of keys.
 type Selection struct {
-	Keys client.Keys
+	Keys Keys
 	// Namespace, if not empty, narrows Keys, which is then the API server's prefix, to that Namespace and its content.
 	Namespace string
 	// WithClusterScoped adds the cluster-scoped objects, except other Namespaces, to those of Namespace.
@@ -19,103 +17,33 @@ type Selection struct {
 
 // SelectNamespace selects a Namespace object and the objects in it.
 func SelectNamespace(prefix, namespace string) Selection {
-	return Selection{Keys: client.SelectPrefix(prefix), Namespace: namespace}
+	return Selection{Keys: selectPrefix(prefix), Namespace: namespace}
 }
 
-func selectRef(ref Ref) Selection {
+// SelectRef selects the key of ref or, without a Name, all keys that match it.
+func SelectRef(ref Ref) Selection {
 	if ref.Name == "" {
-		return Selection{Keys: client.SelectPrefix(ref.GetKey())}
+		return Selection{Keys: selectPrefix(ref.GetKey())}
 	}
-	return Selection{Keys: client.SelectKey(ref.GetKey())}
+	return Selection{Keys: Keys{Key: ref.GetKey()}}
 }
 
 // IsSingleKey reports whether the selection names one key.
 func (s Selection) IsSingleKey() bool { return s.Keys.RangeEnd == "" }
 
-// containsKey reports whether a key in Keys is selected.
-func (s Selection) containsKey(key string) bool {
+// ContainsKey reports whether a key in Keys is selected.
+func (s Selection) ContainsKey(key string) bool {
 	if s.Namespace == "" {
 		return true
 	}
-	ref := parseKey(s.Keys.Key, key)
-	if ref.Path == pathNamespaces {
+	ref := ParseKey(s.Keys.Key, key)
+	if ref.Path == PathNamespaces {
 		return ref.Name == s.Namespace
 	}
 	return ref.Namespace == s.Namespace || s.WithClusterScoped && ref.Path != "" && ref.Namespace == ""
 }
 
-// versionSequence yields versions, newest first. An error is the last element.
-type versionSequence = iter.Seq2[*historypb.Version, error]
-
-// ListVersions iterates over the changes to the selected keys, newest first.
-func (s *Store) ListVersions(ctx context.Context, selection Selection, options client.ListOptions) iter.Seq2[*historypb.Version, error] {
-	listRange := func(keys client.Keys, options client.ListOptions) versionSequence {
-		return filterVersions(s.client.ListVersions(ctx, keys, options), selection.containsKey)
-	}
-	keyOptions := options
-	keyOptions.WithValues, keyOptions.WithPrevious = false, false
-	if selection.Namespace == "" || selection.WithClusterScoped && options == keyOptions {
-		return listRange(selection.Keys, options)
-	}
-	// Keys are ordered by resource first, so a Namespace is no range. The server filters by substring instead, which
-	// also finds resources that this build does not know. The Namespace's own key lacks the trailing slash.
-	prefix, contentOptions := selection.Keys.Key, options
-	contentOptions.KeyContains = "/" + selection.Namespace + "/"
-	content := filterVersions(listRange(selection.Keys, contentOptions), func(key string) bool { return parseKey(prefix, key).Namespace != "" })
-	if !selection.WithClusterScoped {
-		return mergeVersions(content, listRange(client.SelectKey(GetNamespaceRef(prefix, selection.Namespace).GetKey()), options))
-	}
-	// A list of keys finds the cluster-scoped resources that have changed, so that no other namespace's values are loaded.
-	keyOptions.PageSize = versionPageSize
-	return func(yield func(*historypb.Version, error) bool) {
-		merged, isMerged := content, map[string]bool{}
-		for version, err := range listRange(selection.Keys, keyOptions) {
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			ref := parseKey(prefix, string(version.GetKey()))
-			if ref.Namespace == "" && !isMerged[ref.Path] {
-				isMerged[ref.Path] = true
-				merged = mergeVersions(merged, listRange(client.SelectPrefix(ref.getResourcePrefix()), options))
-			}
-		}
-		merged(yield)
-	}
-}
-
-func mergeVersions(first, second versionSequence) versionSequence {
-	return func(yield func(*historypb.Version, error) bool) {
-		getNext, stop := iter.Pull2(second)
-		defer stop()
-		next, nextErr, hasNext := getNext()
-		yieldSecondAbove := func(revision int64) bool {
-			for ; hasNext && (nextErr != nil || next.GetRevision() > revision); next, nextErr, hasNext = getNext() {
-				if !yield(next, nextErr) || nextErr != nil {
-					return false
-				}
-			}
-			return true
-		}
-		for version, err := range first {
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			if !yieldSecondAbove(version.GetRevision()) || !yield(version, nil) {
-				return
-			}
-		}
-		yieldSecondAbove(0)
-	}
-}
-
-func filterVersions(versions versionSequence, matchesKey func(string) bool) versionSequence {
-	return func(yield func(*historypb.Version, error) bool) {
-		for version, err := range versions {
-			if (err != nil || matchesKey(string(version.GetKey()))) && !yield(version, err) {
-				return
-			}
-		}
-	}
+// SelectsKey reports whether any key is selected.
+func (s Selection) SelectsKey(key string) bool {
+	return key == s.Keys.Key || key > s.Keys.Key && (key < s.Keys.RangeEnd || s.Keys.RangeEnd == "\x00") && s.ContainsKey(key)
 }

@@ -12,7 +12,9 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
+	"github.com/voskar-cloud/revstore/internal/kube/plan"
 )
 
 const replicaClaimPrefix = "/registry/persistentvolumeclaims/shop/data-db-"
@@ -103,7 +105,7 @@ func TestUndeleteReadsWorkloadBeforeDeletionOfNamespace(t *testing.T) {
 	}
 }
 
-func TestOnlyUndeleteOfNamespaceDiscardsUpdatesDuringItsDeletion(t *testing.T) {
+func TestUpdateDuringDeletionOfNamespaceIsChoice(t *testing.T) {
 	f := startFixture(t)
 	const key, lateKey = "/registry/configmaps/shop/state", "/registry/configmaps/shop/late"
 	putState := func(value string) (revision int64) {
@@ -116,8 +118,13 @@ func TestOnlyUndeleteOfNamespaceDiscardsUpdatesDuringItsDeletion(t *testing.T) {
 	f.deletePrefix("/registry/configmaps/")
 	f.recreateEmptyNamespace()
 
-	require.Equal(t, lastRevision, f.makePlan(client.SelectKey(key), undelete).Steps[0].GetSourceRevision())
-	plan := f.makePlan(client.SelectKey(namespaceKey), kube.Request{Undelete: true, Revision: 1})
+	revisions := requireChoice(t, f.makePlan(client.SelectKey(key), undelete), key, plan.ChoiceChangedData).Revisions
+	byName := kube.Request{Undelete: true, Includes: map[string]int64{key: revisions[1]}}
+	require.Equal(t, lastRevision, f.makePlan(client.SelectKey(key), byName).Steps[0].GetSourceRevision())
+	request := kube.Request{Undelete: true, Revision: 1}
+	choice := requireChoice(t, f.makePlan(client.SelectKey(namespaceKey), request), key, plan.ChoiceChangedData)
+	request.Includes = map[string]int64{key: choice.Revisions[0]}
+	plan := f.makePlan(client.SelectKey(namespaceKey), request)
 	require.Equal(t, []string{"unchanged namespace/shop", "create configmap/late", "create configmap/state"}, listDecisions(plan))
 	require.Equal(t, intactRevision, plan.Steps[2].GetSourceRevision())
 
@@ -158,19 +165,22 @@ func TestUndeleteCoversClaimsDeletedBeforeStatefulSet(t *testing.T) {
 	f.putReplicaClaim(1, "")
 	f.deletePrefix(replicaClaimPrefix)
 	f.putScaledStatefulSet(2)
-	f.putReplicaClaim(0, "")
+	f.putReplicaVolume(nil)
+	f.putReplicaClaim(0, "disk")
 	f.putReplicaClaim(2, "")
 	f.deletePrefix(replicaClaimPrefix)
 	f.deletePrefix(statefulSetKey)
 	keys := client.SelectKey(statefulSetKey)
-	require.Equal(t, []string{"create persistentvolumeclaim/data-db-0", "create statefulset/db"}, listDecisions(f.makePlan(keys, undelete)))
+	require.Equal(t, []string{"choice persistentvolumeclaim/data-db-0", "create statefulset/db"}, listDecisions(f.makePlan(keys, undelete)))
 	require.Equal(t, []string{"create statefulset/db"}, listDecisions(f.makePlan(keys, kube.Request{Undelete: true, ObjectOnly: true})))
 
 	// The controller can replace a claim between the two deletions.
 	replacement := &corev1.PersistentVolumeClaim{ObjectMeta: kubetest.NewMetadata("data-db-0")}
 	replacement.UID = "replacement"
 	f.putObject(replicaClaimPrefix+"0", replacement)
-	requireDecision(t, f.makePlan(keys, undelete), kube.ActionSkip, "the name now belongs to another object")
+	planned := f.makePlan(keys, undelete)
+	require.Equal(t, []string{"create statefulset/db", "skip persistentvolumeclaim/data-db-0"}, listDecisions(planned))
+	require.Contains(t, planned.Steps[1].Details[0], "the name now belongs to another object")
 }
 
 func TestUndeleteAfterForegroundDeletionOmitsClaimOfEarlierStatefulSet(t *testing.T) {
@@ -235,10 +245,10 @@ func (f *fixture) scaleDownStatefulSet() {
 }
 
 // makeStatefulSetPlans returns the plans for the StatefulSet by name, and for its namespace.
-func (f *fixture) makeStatefulSetPlans(request kube.Request) []*kube.Plan {
+func (f *fixture) makeStatefulSetPlans(request kube.Request) []*apply.Plan {
 	namedPlan := f.makePlan(client.SelectKey(statefulSetKey), request)
 	request.Selection = kube.SelectNamespace("/registry/", "shop")
-	return []*kube.Plan{namedPlan, f.makePlan(request.Selection.Keys, request)}
+	return []*apply.Plan{namedPlan, f.makePlan(request.Selection.Keys, request)}
 }
 
 func TestClaimOfTerminatingVolumeIsSkipped(t *testing.T) {
@@ -286,9 +296,9 @@ func TestRestoreOfNamespaceSkipsScaledClaimWithoutVolume(t *testing.T) {
 	// A volume with the reclaim policy Delete can only be restored after its claim.
 	require.Contains(t, listDecisions(f.makePlan(client.SelectPrefix("/registry/"), request)), "create persistentvolumeclaim/data-db-1")
 	f.deletePrefix(statefulSetKey)
-	for _, plan := range f.makeStatefulSetPlans(request) {
-		requireDecision(t, plan, kube.ActionCreate, "the claim will be Lost")
-	}
+	plans := f.makeStatefulSetPlans(request)
+	requireDecision(t, plans[0], kube.ActionSkip, "creates an empty claim")
+	requireDecision(t, plans[1], kube.ActionCreate, "the claim will be Lost")
 }
 
 func TestRestoreCoversClaimBoundAfterRevision(t *testing.T) {
@@ -339,8 +349,8 @@ func TestRestoreSkipsClaimOfLaterStatefulSet(t *testing.T) {
 	for name, test := range map[string]struct {
 		// creationIndex is that of the write which the creation of the claim precedes.
 		creationIndex  int
-		expectedAction string
-	}{"inherited": {0, "create"}, "created in advance": {1, "skip"}, "created by the controller": {2, "skip"}} {
+		expectedClaims []string
+	}{"inherited": {0, []string{"choice persistentvolumeclaim/data-db-1"}}, "created in advance": {1, nil}, "created by the controller": {2, nil}} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
 			f.putReplicaVolume(nil)
@@ -357,7 +367,7 @@ func TestRestoreSkipsClaimOfLaterStatefulSet(t *testing.T) {
 			f.putObject(replicaClaimPrefix+"1", claim)
 			f.deletePrefix(replicaClaimPrefix)
 			for _, plan := range f.makeStatefulSetPlans(request) {
-				require.ElementsMatch(t, []string{test.expectedAction + " persistentvolumeclaim/data-db-1", "create statefulset/db"}, listDecisions(plan))
+				require.ElementsMatch(t, append(test.expectedClaims, "create statefulset/db"), listDecisions(plan))
 			}
 		})
 	}

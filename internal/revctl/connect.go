@@ -19,7 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/voskar-cloud/revstore/client"
-	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/scan"
 	memberstatus "github.com/voskar-cloud/revstore/internal/status"
 )
 
@@ -56,7 +56,7 @@ func (a *app) openConnection(ctx context.Context) (err error) {
 	if a.client, _, err = a.connection.dialEndpoints(ctx, endpoints); err != nil {
 		return explainDialError(endpoints, err)
 	}
-	a.store = kube.NewStore(a.client, a.connection.kubePrefix)
+	a.store = scan.NewStore(a.client, a.connection.kubePrefix)
 	a.selectEndpoints(ctx)
 	return nil
 }

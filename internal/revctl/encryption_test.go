@@ -139,7 +139,8 @@ func TestUndeleteWithoutKeysRefusesOwnerWhileEncryptedObjectsAreDeleted(t *testi
 	}})
 	result := term.executeOnEndpoints([]string{endpoint}, nil, "undelete cm/owner -n shop --yes --wait 0")
 	require.Equal(t, 1, result.exitCode)
-	require.Contains(t, result.stdout, "the owners of secret/db-99 cannot be read")
+	require.Regexp(t, "choice +shop +secret/db-0 .*its owners cannot be read", result.stdout)
+	require.Contains(t, result.stdout, "the choices of all 100 unreadable objects")
 }
 
 // The owner is built in, has no decodable dependent, and no garbage collector runs.
@@ -154,7 +155,7 @@ func TestUndeleteWithoutKeysRefusesOwnerOfLiveEncryptedObject(t *testing.T) {
 	term.deletePrefix("/registry/configmaps/")
 	const command = "undelete cm/owner -n shop --yes --wait 0"
 	term.requireFailure("cannot be restored safely", command+" --encryption-config %s", writeEncryptionConfig(t, "current"))
-	term.requireFailure("the garbage collector has not confirmed", command)
+	term.requireFailure("the plan has 1 open choice", command)
 	require.Empty(t, term.listValues("/registry/configmaps/"))
 	require.Empty(t, term.listValues("/registry/leases/"))
 	term.requireSuccess(command + " --allow-unchecked")

@@ -13,6 +13,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/scan"
 )
 
 func (f *targetFlags) registerFilterFlags(command *cobra.Command) {
@@ -72,7 +73,7 @@ func (a *app) addExclusion(ctx context.Context, filter *kube.Filter, text string
 	if strings.HasPrefix(text, "/") {
 		return errNotFound
 	}
-	var name kube.Name
+	var name scan.Name
 	if strings.Count(text, "/") > 1 {
 		name.Namespace, text, _ = strings.Cut(text, "/")
 	}

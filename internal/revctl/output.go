@@ -198,7 +198,23 @@ func (a *app) requestConfirmation(ctx context.Context, question string) error {
 	if a.isConfirmed {
 		return nil
 	}
-	_, _ = fmt.Fprintf(a.stderr, "%s [y/N] ", escapeLines(question))
+	answer, err := a.readAnswer(ctx, question+" [y/N] ")
+	if err != nil {
+		return err
+	}
+	if answer == "" {
+		return errors.New("standard input gave no confirmation, so nothing was changed; pass --yes")
+	}
+	if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {
+		return errors.New("not confirmed, so nothing was changed")
+	}
+	a.selectEndpoints(ctx) // A member may have failed during the wait.
+	return nil
+}
+
+// readAnswer prints prompt, and returns the next line of standard input with its line break, or "" at the end of the input.
+func (a *app) readAnswer(ctx context.Context, prompt string) (answer string, err error) {
+	_, _ = fmt.Fprint(a.stderr, escapeLines(prompt))
 	// The read cannot be canceled, so it must not delay the exit after an interrupt.
 	answers := make(chan string, 1)
 	go func() {
@@ -207,17 +223,11 @@ func (a *app) requestConfirmation(ctx context.Context, question string) error {
 	}()
 	select {
 	case <-ctx.Done():
-		a.printNote("")
-		return ctx.Err()
-	case answer := <-answers:
-		if answer == "" {
-			a.printNote("")
-			return errors.New("standard input gave no confirmation, so nothing was changed; pass --yes")
-		}
-		if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {
-			return errors.New("not confirmed, so nothing was changed")
-		}
-		a.selectEndpoints(ctx) // A member may have failed during the wait.
-		return nil
+		err = ctx.Err()
+	case answer = <-answers:
 	}
+	if answer == "" {
+		a.printNote("")
+	}
+	return answer, err
 }

@@ -45,8 +45,8 @@ func TestUndeleteFromBackupRenewsUIDOfConfigMapWithExpiredDependent(t *testing.T
 	term.deletePrefix("/registry/configmaps/shop/owner")
 	term.deletePrefix("/registry/configmaps/shop/owned")
 	term.expireHistory()
-	require.NotContains(t, term.requireSuccess("undelete configmap/owner -n shop --from-backup %s --yes --wait 0", path), "with a new UID")
-	t.Skip("expected failure: neither the backup nor the window shows the dependent, so the ConfigMap keeps a UID that is cached as absent")
+	output := term.requireSuccess("undelete configmap/owner -n shop --from-backup %s --yes --wait 0", path)
+	require.Contains(t, output, "with a new UID")
 }
 
 func TestUndeleteFromBackupResumesOnlyUnfinishedJobOfCronJob(t *testing.T) {

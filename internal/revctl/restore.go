@@ -16,17 +16,20 @@ import (
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
 )
 
 const restoreHelp = `The plan is printed first, and applied after confirmation. Nothing is overwritten that changed in the meantime.
 Kubernetes objects are restored by rules that keep controllers from deleting them again. A Namespace or CRD includes
-its objects. Other keys are restored byte for byte. All changes are written or none, each in its own revision.
+its objects. What the history cannot decide is asked on a terminal, and otherwise refused with the flags that answer it.
+Other keys are restored byte for byte. All changes are written or none, each in its own revision.
 
 ` + targetHelp + "\n\n" + timeHelp
 
 type restoreOptions struct {
 	target                          targetFlags
 	request                         kube.Request
+	includes                        []string
 	isRaw, isDryRun, skipsConflicts bool
 	usesBatches                     bool
 	verifyDelay                     time.Duration
@@ -41,7 +44,9 @@ func (o *restoreOptions) registerFlags(command *cobra.Command) {
 	flags.BoolVar(&o.skipsConflicts, "skip-conflicts", false, "restore the other objects although some cannot be restored safely")
 	flags.BoolVar(&o.usesBatches, "in-batches", false, "write Kubernetes objects in several atomic batches, if they are too many or too frequently updated for one")
 	flags.BoolVar(&o.request.ObjectOnly, "object-only", false, "omit the objects of a Namespace or CRD, and those that the garbage collector deleted with the target")
+	flags.StringArrayVar(&o.includes, "include", nil, "write the object and the value that a name had at a revision: `[NAMESPACE/]TYPE/NAME@REVISION`")
 	registerRiskFlags(flags, &o.request)
+	command.MarkFlagsMutuallyExclusive("repeat-work", "keep-outcome")
 	flags.DurationVar(&o.verifyDelay, "wait", 3*time.Second, "time after which restored objects are checked for deletion by a controller")
 }
 
@@ -120,16 +125,21 @@ func (a *app) runRestore(ctx context.Context, options restoreOptions, arguments 
 		return fmt.Errorf("plan the restore: %w", err)
 	}
 	options.request.Selection, options.request.Filter, options.request.CopyUndecodable = selected.Selection, selected.filter, options.isRaw
+	options.request.SkipConflicts = options.skipsConflicts
+	options.request.Includes, err = a.resolveIncludes(ctx, selected, options.includes, options.target.namespace)
+	if err != nil {
+		return err
+	}
 	isOneObject := selected.IsSingleKey() && (!selected.ref.HasContent() || options.request.ObjectOnly)
-	if options.isRaw && (selected.isRawKey || isOneObject) && a.backup == nil && !selected.filter.HasTerms() {
+	if options.isRaw && (selected.isRawKey || isOneObject) && a.backup == nil && !selected.filter.HasTerms() && len(options.includes) == 0 {
 		return a.restoreRaw(ctx, selected, options, window.Revision)
 	}
-	plan, err := a.store.PlanRestore(ctx, options.request)
+	plan, err := a.planWithAnswers(ctx, &options.request)
 	switch {
-	case errors.Is(err, kube.ErrNoObjects) && selected.isRawKey:
+	case errors.Is(err, apply.ErrNoObjects) && selected.isRawKey:
 		return a.restoreBytes(ctx, selected, options, window.Revision)
-	case errors.Is(err, kube.ErrNoObjects):
-		plan = &kube.Plan{SourceRevision: options.request.Revision}
+	case errors.Is(err, apply.ErrNoObjects):
+		plan = &apply.Plan{SourceRevision: options.request.Revision}
 	case err != nil:
 		return fmt.Errorf("plan the restore: %w", err)
 	}
@@ -223,7 +233,7 @@ func (a *app) checkPlannedKeys(ctx context.Context, planned, actual *historypb.R
 // printRetryNote tells how to continue after err, unless it is certain that nothing was written.
 func (a *app) printRetryNote(options restoreOptions, writtenCount int, err error) {
 	switch {
-	case errors.Is(err, kube.ErrNeedsBatches):
+	case errors.Is(err, apply.ErrNeedsBatches):
 		a.printNote("With --in-batches, the same command writes the plan in several batches, and can be repeated if it is interrupted.")
 	case writtenCount == 0 && (errors.Is(err, client.ErrConflict) || errors.Is(err, rpctypes.ErrCompacted) || status.Code(err) == codes.FailedPrecondition):
 	case options.request.Undelete:
@@ -234,10 +244,16 @@ func (a *app) printRetryNote(options restoreOptions, writtenCount int, err error
 	}
 }
 
-func (a *app) restoreObjects(ctx context.Context, selected *target, options restoreOptions, plan *kube.Plan) error {
+func (a *app) restoreObjects(ctx context.Context, selected *target, options restoreOptions, plan *apply.Plan) error {
 	report := &restoreReport{SourceRevision: plan.SourceRevision}
 	for _, step := range plan.Steps {
 		report.Steps = append(report.Steps, newStepRecord(step))
+		if isChoice(step.Action) {
+			report.Choices = append(report.Choices, newChoiceRecord(step, a.store.Prefix))
+		}
+	}
+	for _, step := range plan.Omissions {
+		report.Omissions = append(report.Omissions, newStepRecord(step))
 	}
 	if isApproved, err := a.reviewPlan(ctx, selected, options, report); !isApproved {
 		return err
@@ -246,13 +262,13 @@ func (a *app) restoreObjects(ctx context.Context, selected *target, options rest
 	if options.usesBatches {
 		applyPlan = plan.ApplyInBatches
 	}
-	applyErr := applyPlan(ctx, func(progress kube.Progress) {
+	applyErr := applyPlan(ctx, func(progress apply.Progress) {
 		a.reportEndedLeases(report, progress.Response)
-		if progress.WrittenCount > writtenCount {
+		if progress.WrittenCount > writtenCount || progress.IsAttachment {
 			report.addRevisions(progress.Response)
 		}
 		writtenCount = progress.WrittenCount
-		if options.usesBatches {
+		if options.usesBatches && !progress.IsAttachment {
 			a.printNote("Written: %d of %d", progress.WrittenCount, progress.TotalCount)
 		}
 	})
@@ -280,6 +296,12 @@ func (a *app) reviewPlan(ctx context.Context, selected *target, options restoreO
 	}
 	a.printText(report.formatPlan())
 	switch {
+	case len(report.Choices) > 0:
+		cause := "the plan has " + formatCount(len(report.Choices), "open choice")
+		if conflictCount > 0 {
+			cause = formatCount(conflictCount, "object") + " cannot be restored safely, and " + cause
+		}
+		err = fmt.Errorf("%s, so nothing was changed; repeat the command with one answer for each choice", cause)
 	case conflictCount > 0 && writeCount == 0:
 		err = fmt.Errorf("%s cannot be restored safely, so nothing was changed", formatCount(conflictCount, "object"))
 	case conflictCount > 0 && !options.skipsConflicts:
@@ -317,7 +339,7 @@ func (a *app) checkEmptyPlan(ctx context.Context, selected *target, options rest
 }
 
 // verifyRestore reports what controllers did to the restored objects, because a direct write bypasses admission.
-func (a *app) verifyRestore(ctx context.Context, plan *kube.Plan, delay time.Duration, report *restoreReport) error {
+func (a *app) verifyRestore(ctx context.Context, plan *apply.Plan, delay time.Duration, report *restoreReport) error {
 	if delay <= 0 || report.countSteps(func(action kube.Action) bool { return action == kube.ActionCreate || action == kube.ActionUpdate }) == 0 {
 		return nil
 	}
@@ -351,7 +373,7 @@ func (a *app) verifyRestore(ctx context.Context, plan *kube.Plan, delay time.Dur
 }
 
 // verifySelectorRemoval fails if ListStaleSelectorObjects has results, and prints the command that corrects each.
-func (a *app) verifySelectorRemoval(ctx context.Context, plan *kube.Plan) error {
+func (a *app) verifySelectorRemoval(ctx context.Context, plan *apply.Plan) error {
 	stale, err := plan.ListStaleSelectorObjects(ctx)
 	if err != nil {
 		return fmt.Errorf("check the Services that lost their selector: %w", err)

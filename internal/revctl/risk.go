@@ -3,10 +3,12 @@ package revctl
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/pflag"
 
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
 )
 
 // riskFlag accepts an effect that a restore avoids or refuses by default.
@@ -19,7 +21,9 @@ type riskFlag struct {
 func listRiskFlags(request *kube.Request) []riskFlag {
 	return []riskFlag{
 		{"revive-credentials", &request.ReviveCredentials, "keep the UIDs that tokens name and restore token Secrets, which makes revoked tokens valid again"},
-		{"repeat-work", &request.RepeatWork, "give Jobs, CronJobs, Pods and custom resources without a status subresource their old status, so that they repeat what they have done since"},
+		{"repeat-work", &request.RepeatWork, "repeat the work that a deletion may have interrupted; in a restore, also give Jobs, CronJobs, Pods " +
+			"and custom resources without a status subresource their old status"},
+		{"keep-outcome", &request.KeepOutcome, "keep the recorded result of the work that a deletion may have interrupted"},
 		{"allow-unchecked", &request.AllowUnchecked, "write or delete encrypted values although they may be terminating, duplicate an address or break another rule"},
 		{"allow-unreadable", &request.AllowUnreadable, "write values whose encryption key the API servers may lack, which would fail every list of their type"},
 	}
@@ -42,17 +46,17 @@ func listRiskArguments(request kube.Request) (arguments []string) {
 
 // restoreRaw is restoreBytes for a target that may hold Kubernetes objects. Only the rules on encryption apply.
 func (a *app) restoreRaw(ctx context.Context, selected *target, options restoreOptions, guardRevision int64) error {
-	conflicts, err := a.store.ListRawConflicts(ctx, options.request)
+	conflicts, err := apply.ListRawConflicts(ctx, a.store, options.request)
 	if err != nil {
 		return fmt.Errorf("plan the restore: %w", err)
 	}
-	plan := &kube.Plan{Steps: conflicts}
-	if len(conflicts) == 0 && !a.store.NeedsPlan(options.request) {
+	plan := &apply.Plan{Steps: conflicts}
+	if len(conflicts) == 0 && !apply.NeedsPlan(a.store, options.request) {
 		return a.restoreBytes(ctx, selected, options, guardRevision)
 	}
 	if len(conflicts) == 0 {
 		options.request.CopyAll = true
-		plan, err = a.store.PlanRestore(ctx, options.request)
+		plan, err = apply.PlanRestore(ctx, a.store, options.request, time.Now)
 		if err != nil {
 			return fmt.Errorf("plan the restore: %w", err)
 		}

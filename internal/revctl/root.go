@@ -17,6 +17,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/scan"
 )
 
 // environmentPrefixes name the variables that supply the connection flags, in order of precedence.
@@ -37,7 +38,7 @@ type app struct {
 
 	// client and store are nil before openConnection.
 	client *client.Client
-	store  *kube.Store
+	store  *scan.Store
 	// backup is nil without --from-backup.
 	backup *backupServer
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/voskar-cloud/revstore/client"
-	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/scan"
 )
 
 // runOnHistory makes run the body of a command that reads history, from the cluster or from --from-backup, and that
@@ -39,7 +39,7 @@ func (a *app) openSources(ctx context.Context, backupPath string, usesCluster bo
 		return err
 	}
 	if !usesCluster {
-		a.store = kube.NewStore(a.backup.client, a.connection.kubePrefix)
+		a.store = scan.NewStore(a.backup.client, a.connection.kubePrefix)
 	}
 	if a.connection.encryptionConfigPath != "" {
 		err = a.store.LoadEncryptionConfig(ctx, a.connection.encryptionConfigPath)

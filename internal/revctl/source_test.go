@@ -14,6 +14,7 @@ import (
 	batchv1 "k8s.io/api/batch/v1"
 
 	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/kubetest"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
@@ -82,7 +83,15 @@ func TestRestoreFromBackup(t *testing.T) {
 	require.Contains(t, term.requireSuccess("undelete cm/updated -n shop --from-backup %s", path), "Nothing to undelete")
 	replacedValues := term.listValues("/registry/")
 	output := term.requireSuccess("restore -n shop -l app=web --prune --yes --wait 0 --revision %d --from-backup %s", revision, path)
-	require.Equal(t, expectedValues, term.listValues("/registry/"))
+	// The history of this deletion has expired, so nothing shows that the object owned nothing.
+	const renewedKey = "/registry/configmaps/shop/deleted-after"
+	restoredValues := term.listValues("/registry/")
+	renewed, err := kube.Decode(renewedKey, []byte(restoredValues[renewedKey]))
+	require.NoError(t, err)
+	require.Regexp(t, "^uid-deleted-after-[0-9a-f]{12}$", renewed.Metadata.GetUID())
+	renewed.Metadata.SetUID("uid-deleted-after")
+	restoredValues[renewedKey] = kubetest.Encode(renewed.Typed)
+	require.Equal(t, expectedValues, restoredValues)
 	term.runUndoCommand(output)
 	require.Equal(t, replacedValues, term.listValues("/registry/"))
 

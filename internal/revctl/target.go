@@ -11,6 +11,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/scan"
 )
 
 const targetHelp = `TARGET is a key, such as /registry/configmaps/shop/settings, or a Kubernetes object as kubectl names it:
@@ -85,11 +86,11 @@ func (a *app) resolveScope(ctx context.Context, flags targetFlags, arguments []s
 		}
 	}
 	typeName, objectName, hasName := strings.Cut(strings.TrimSpace(strings.Join(arguments, "/")), "/")
-	selection, ref, err := a.store.Resolve(ctx, kube.Name{Type: strings.TrimSpace(typeName), Object: strings.TrimSpace(objectName), Namespace: namespace})
+	selection, ref, err := a.store.Resolve(ctx, scan.Name{Type: strings.TrimSpace(typeName), Object: strings.TrimSpace(objectName), Namespace: namespace})
 	if err == nil && hasName && (ref.Name == "" || strings.Contains(ref.Name, "/")) {
-		err = fmt.Errorf("%w in %q: expected TYPE/NAME or TYPE NAME", kube.ErrUnknownType, strings.Join(arguments, " "))
+		err = fmt.Errorf("%w in %q: expected TYPE/NAME or TYPE NAME", scan.ErrUnknownType, strings.Join(arguments, " "))
 	}
-	if mayBeKey && errors.Is(err, kube.ErrUnknownType) {
+	if mayBeKey && errors.Is(err, scan.ErrUnknownType) {
 		return keyTarget, nil
 	}
 	return &target{Selection: selection, ref: ref, arguments: listObjectArguments(ref)}, err

@@ -13,6 +13,8 @@ import (
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
+	"github.com/voskar-cloud/revstore/internal/kube/plan"
 )
 
 // formatUndoCommand returns the command that reverts exactly the writes of report. selected is the target of a restore of
@@ -52,12 +54,12 @@ func (a *app) formatUndoCommand(selected *target, options restoreOptions, report
 
 // formatObjectUndoCommand is formatUndoCommand for a plan. The undo leaves the objects that only the API server can delete,
 // because kubectl delete would take their later content and dependents too.
-func (a *app) formatObjectUndoCommand(selected *target, options restoreOptions, report *restoreReport, plan *kube.Plan) string {
+func (a *app) formatObjectUndoCommand(selected *target, options restoreOptions, report *restoreReport, applied *apply.Plan) string {
 	scope := &target{}
 	if options.request.CopyAll {
 		scope = &target{isRawKey: selected.isRawKey, arguments: selected.scopeArguments}
 	}
-	return a.formatUndoCommand(scope, options, report, slices.ContainsFunc(plan.ListSteps(isCreation), (*kube.Step).NeedsFinalization))
+	return a.formatUndoCommand(scope, options, report, slices.ContainsFunc(applied.ListSteps(isCreation), (*plan.Step).NeedsFinalization))
 }
 
 func isCreation(action kube.Action) bool { return action == kube.ActionCreate }

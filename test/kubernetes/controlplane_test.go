@@ -35,14 +35,19 @@ type controlPlane struct {
 }
 
 func startControlPlane(t *testing.T, cluster *localcluster.Cluster, extraArguments ...string) *controlPlane {
-	plane, certificates := startAPIServer(t, cluster, extraArguments...), cluster.Certificates
+	plane := startAPIServer(t, cluster, extraArguments...)
+	startControllers(t, plane)
+	return plane
+}
+
+func startControllers(t *testing.T, plane *controlPlane) {
+	certificates := plane.cluster.Certificates
 	plane.startProcess(t, "kube-controller-manager", "--kubeconfig="+filepath.Join(plane.directory, "kubeconfig"), "--secure-port=0",
 		"--root-ca-file="+certificates.CAFile, "--service-account-private-key-file="+certificates.KeyFile,
 		"--flex-volume-plugin-dir="+filepath.Join(plane.directory, "plugins"),
 		"--kube-api-qps=500", "--kube-api-burst=1000", "--concurrent-namespace-syncs=20")
 	admin := &operator{t: t, plane: plane}
 	admin.waitForOutput("kubectl get serviceaccount/default -o name", "serviceaccount/default")
-	return plane
 }
 
 // startAPIServer starts a control plane without controllers. extraArguments override the API server's other flags.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/scan"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 )
@@ -90,7 +91,7 @@ func testLeaderKilled(o *operator) {
 func testResourceCatalog(o *operator) {
 	lines := strings.Split(o.runScript("kubectl api-resources --verbs=watch --no-headers | grep -v -e example.com -e events.k8s.io"), "\n")
 	require.Greater(o.t, len(lines), 40)
-	store := kube.NewStore(client.Wrap(clustertest.NewClient(o.t, o.plane.cluster)), kube.DefaultPrefix)
+	store := scan.NewStore(client.Wrap(clustertest.NewClient(o.t, o.plane.cluster)), kube.DefaultPrefix)
 	for _, line := range lines {
 		// The columns are the plural, any short names, the API version, whether it is namespaced, and the kind.
 		columns := strings.Fields(strings.ReplaceAll(line, ",", " "))

@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	imagePath = ".spec.template.spec.containers[0].image"
-	uidPath   = "{.metadata.uid}"
-	claimSpec = `{storageClassName: none, accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}`
+	imagePath     = ".spec.template.spec.containers[0].image"
+	uidPath       = "{.metadata.uid}"
+	ownerUIDsPath = "{.metadata.ownerReferences[*].uid}"
+	claimSpec     = `{storageClassName: none, accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}`
 )
 
 var podImagesQuery = formatFieldQuery("pods", "{.items[*].spec.containers[0].image}")
@@ -99,7 +100,9 @@ func testDeletedDeployment(o *operator) {
 
 	o.runScript("revctl undelete /registry/deployments/$NS/web --yes")
 	o.waitForOutput(podImagesQuery, "web:1 web:1")
-	require.Equal(o.t, uid, o.getField("deployment/web", uidPath+"{.metadata.finalizers}{.metadata.deletionTimestamp}"))
+	restored := o.getField("deployment/web", uidPath+"{.metadata.finalizers}{.metadata.deletionTimestamp}")
+	require.Equal(o.t, trimUIDSuffixes(uid), trimUIDSuffixes(restored))
+	require.NotEqual(o.t, uid, restored)
 }
 
 func testDeletedSecret(o *operator) {
@@ -182,7 +185,9 @@ kubectl create configmap obsolete -n $NS && kubectl delete configmap obsolete -n
 	o.runScript("kubectl delete namespace $NS")
 	o.runScript("revctl undelete /registry/namespaces/$NS --object-only --yes --wait 0")
 	o.waitForOutput(formatFieldQuery("serviceaccounts", "{.items[*].metadata.name}"), "default")
-	require.Contains(o.t, o.runScript("revctl undelete /registry/namespaces/$NS --yes"), "Applied 5 changes in revision")
+	const remainder = "revctl undelete /registry/namespaces/$NS --yes"
+	o.requireFailure(remainder, "--exclude "+o.namespace+"/serviceaccount/default")
+	require.Contains(o.t, o.runScript(remainder+" --exclude $NS/serviceaccount/default"), "Applied 5 changes in revision")
 	o.waitForOutput(podImagesQuery, "web:1 web:1")
 }
 
@@ -230,11 +235,13 @@ func testOwnedSecret(o *operator) {
 	uid := o.getField("secret/db", uidPath)
 	o.runScript("kubectl delete deployment/web -n $NS")
 	o.waitForOutput("kubectl get secrets,pods -n $NS -o name", "")
-	o.requireFailure("revctl undelete secret/db -n $NS --yes", "restore its owner deployment/web first")
+	require.Contains(o.t, o.runScript("revctl undelete secrets -n $NS --yes"), "restore its owner deployment/web first")
+	require.Contains(o.t, o.runScript("revctl undelete secret/db -n $NS --dry-run"), "without its owner reference")
 
 	require.Contains(o.t, o.runScript("revctl undelete -n $NS --yes"), "Applied 2 changes in revision")
 	o.waitForOutput(podImagesQuery, "web:1 web:1")
-	require.Equal(o.t, trimUIDSuffixes(uid), trimUIDSuffixes(o.getField("secret/db", uidPath+"{.metadata.ownerReferences}")))
+	require.Equal(o.t, trimUIDSuffixes(uid), trimUIDSuffixes(o.getField("secret/db", uidPath)))
+	require.Equal(o.t, o.getField("deployment/web", uidPath), o.getField("secret/db", ownerUIDsPath))
 }
 
 // testAdoptedClaim prunes a StatefulSet that has made itself the owner of an older claim.
@@ -267,7 +274,7 @@ func testScaledClaims(o *operator) {
 	require.Contains(o.t, o.runScript(restore), "Nothing to restore")
 }
 
-// testIndirectlyOwnedSecret restores data whose owner is never restored, because a controller rebuilds that owner.
+// testIndirectlyOwnedSecret restores data whose owner a controller would otherwise rebuild.
 func testIndirectlyOwnedSecret(o *operator) {
 	o.createDeployment()
 	o.applyManifest(`{apiVersion: v1, kind: Secret, stringData: {password: generated}, metadata: {name: db, ownerReferences: [
@@ -277,7 +284,8 @@ func testIndirectlyOwnedSecret(o *operator) {
 
 	o.runScript("revctl undelete namespace/$NS --yes")
 	o.waitForOutput(podImagesQuery, "web:1 web:1")
-	require.Equal(o.t, trimUIDSuffixes(uid), trimUIDSuffixes(o.getField("secret/db", uidPath+"{.metadata.ownerReferences}")))
+	require.Equal(o.t, trimUIDSuffixes(uid), trimUIDSuffixes(o.getField("secret/db", uidPath)))
+	require.Equal(o.t, o.getField("replicasets", "{.items[*].metadata.uid}"), o.getField("secret/db", ownerUIDsPath))
 }
 
 // testRemovedVersion undeletes an object whose stored version has left its CRD. It would make every list of its type fail.
@@ -337,9 +345,10 @@ func testEncryptedValue(o *operator) {
 	(&operator{t: o.t, plane: o.plane, namespace: "default"}).applyManifest(manifest)
 	o.runScript("kubectl create configmap settings -n $NS")
 	o.applyManifest(manifest)
-	// The ConfigMap may own the encrypted object, so its undelete needs the garbage collector to delete a barrier.
-	o.runScript("kubectl delete configmap/settings -n $NS && revctl undelete configmap/settings -n $NS --yes --wait 0")
-	require.Contains(o.t, o.runScript("revctl changes leases -n kube-system --all --since 5m"), "revctl-barrier-")
+	// The ConfigMap may own the encrypted object.
+	o.runScript("kubectl delete configmap/settings -n $NS")
+	o.requireFailure("revctl undelete configmap/settings -n $NS --yes", "its owners cannot be read")
+	o.runScript("revctl undelete configmap/settings -n $NS --yes --wait 0 --allow-unchecked")
 	uid := o.getField("podtemplate/web", uidPath)
 	o.requireFailure("revctl get podtemplate/web -n $NS", `value is encrypted (provider "aescbc")`)
 	require.True(o.t, strings.HasPrefix(o.runScript("revctl get podtemplate/web -n $NS --raw | head -c 15"), "k8s:enc:aescbc:"))
@@ -354,10 +363,14 @@ func testEncryptedValue(o *operator) {
 	require.Equal(o.t, uid, o.getField("podtemplate/web", uidPath))
 }
 
-// testDeletedAgain restores a finished Job whose time to live has ended, which its controller then deletes again.
+// testDeletedAgain names a Job that its time to live would delete again, and then an object that a client deletes again.
 func testDeletedAgain(o *operator) {
 	o.applyManifest(`{apiVersion: batch/v1, kind: Job, metadata: {name: expired}, spec: {completions: 0, ttlSecondsAfterFinished: 0,
   template: {spec: {restartPolicy: Never, containers: [{name: web, image: web}]}}}}`)
 	o.waitForOutput("kubectl get jobs -n $NS -o name", "")
-	o.requireFailure("revctl undelete job/expired -n $NS --yes --wait 15s", "Deleted again: job/expired")
+	o.requireFailure("revctl undelete job/expired -n $NS --yes", "its ttlSecondsAfterFinished has expired")
+
+	o.runScript("kubectl create configmap settings -n $NS && kubectl delete configmap settings -n $NS")
+	o.requireFailure(`(kubectl wait --for=create configmap/settings -n $NS && kubectl delete configmap/settings -n $NS) &
+revctl undelete configmap/settings -n $NS --yes --wait 15s`, "Deleted again: configmap/settings")
 }

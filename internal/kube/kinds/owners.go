@@ -1,0 +1,78 @@
+package kinds
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/types"
+
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/graph"
+	"github.com/voskar-cloud/revstore/internal/kube/plan"
+)
+
+// findOwnerUID returns the UID that the object with key and oldUID has after the earlier steps, or "" if it is absent.
+func (e *Evaluation) findOwnerUID(ctx context.Context, key string, oldUID types.UID) types.UID {
+	owner := cmp.Or(e.GetLive(ctx, key), e.GetResult(ctx, key))
+	switch {
+	case owner == nil || owner.IsTerminating():
+		return ""
+	case owner.Object == nil:
+		return oldUID
+	case !kube.IsSameObject(owner.Object.Metadata.GetUID(), oldUID):
+		return ""
+	case e.GetLive(ctx, key) == nil && e.Written[key].NewUID != "":
+		return e.Written[key].NewUID
+	}
+	return owner.Object.Metadata.GetUID()
+}
+
+// isCachedAsAbsent reports whether the garbage collector has deleted dependents of the owner in reference, which has
+// been recreated with its old UID. written is the owner's step, or nil.
+func isCachedAsAbsent(step *plan.Step, reference metav1.OwnerReference, written *plan.Step) bool {
+	deleted := step.Deleted
+	return deleted.IsCascaded && (written != nil && written.HadDependents && !written.Deleted.OrphansDependents() ||
+		slices.ContainsFunc(deleted.Parents, func(parent graph.Link) bool {
+			return parent.UID == reference.UID && parent.IsDeletedAt(deleted.DeletionRevision)
+		}))
+}
+
+// checkOwners applies rule 5 to the owner references of a recreated object, and skips one that the garbage collector
+// would delete. The result maps the index of a reference to the owner's new UID or, if the reference must be removed,
+// to "".
+func (e *Evaluation) checkOwners(ctx context.Context, step *plan.Step) map[int]types.UID {
+	references, replacements := step.Source.ListOwners(), map[int]types.UID{}
+	var absentOwners []string
+	for index, reference := range references {
+		ownerKey := e.FindOwnerKey(ctx, step.Ref, reference)
+		ownerName := strings.ToLower(reference.Kind) + "/" + reference.Name
+		uid, liveOwner := e.findOwnerUID(ctx, ownerKey, reference.UID), e.GetLive(ctx, ownerKey)
+		switch {
+		case uid == "":
+			absentOwners = append(absentOwners, ownerName)
+		case step.IsRolloutRecord && liveOwner == nil && e.Written[ownerKey].IsHeld:
+			step.PrecedesOwner = true
+		case uid != reference.UID:
+			replacements[index] = uid
+			continue
+		case !isCachedAsAbsent(step, reference, e.Written[ownerKey]):
+			continue
+		}
+		replacements[index] = ""
+		if step.PrecedesOwner {
+			step.AddDetail("without its owner reference to %s, which adopts it again", ownerName)
+		} else {
+			step.AddDetail("without its owner reference to %s, which was deleted", ownerName)
+		}
+	}
+	if len(references) > 0 && len(absentOwners) == len(references) && !step.PrecedesOwner && !step.MayLoseOwners &&
+		!step.IsNamed {
+		step.SetAction(kube.ActionSkip,
+			"the garbage collector would delete it; restore its owner %s first, or name it as the target",
+			strings.Join(absentOwners, " or "))
+	}
+	return replacements
+}

@@ -1,0 +1,297 @@
+package kinds
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	appsv1 "k8s.io/api/apps/v1"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/graph"
+	"github.com/voskar-cloud/revstore/internal/kube/plan"
+)
+
+// listClaimPrefixes returns, for each claim template of a version of the StatefulSet set, its claims without their
+// ordinal.
+func listClaimPrefixes(set kube.Ref, version *kube.Entry) (prefixes []kube.Ref) {
+	for _, template := range kube.ConvertEntry[appsv1.StatefulSet](version).Spec.VolumeClaimTemplates {
+		prefix := set.ReplacePath(kube.PathClaims)
+		prefix.Name = template.Name + "-" + set.Name + "-"
+		prefixes = append(prefixes, prefix)
+	}
+	return prefixes
+}
+
+func listAddedClaimPrefixes(set kube.Ref, source, live *kube.Entry) []kube.Ref {
+	if !addsReplicas(source, live) {
+		return nil
+	}
+	return listClaimPrefixes(set, source)
+}
+
+func trimOrdinal(claimName string) string { return strings.TrimRight(claimName, "0123456789") }
+
+// listClaimConsumers returns the StatefulSets that existed together with claim, and have a template for its name.
+func listClaimConsumers(g *graph.Graph, claim *graph.Incarnation) (links []graph.Link) {
+	prefix, setRef := claim.Ref, claim.Ref.ReplacePath(kube.PathStatefulSets)
+	prefix.Name = trimOrdinal(claim.Ref.Name)
+	// The names of the template and of the StatefulSet can both contain hyphens.
+	for setRef.Name = strings.TrimSuffix(prefix.Name, "-"); strings.Contains(setRef.Name, "-"); {
+		_, setRef.Name, _ = strings.Cut(setRef.Name, "-")
+		for _, set := range g.ListIncarnations(setRef.GetKey()) {
+			if !set.IsRemovedAt(claim.CreateRevision) && !claim.IsRemovedAt(set.CreateRevision) &&
+				slices.Contains(listClaimPrefixes(setRef, set.GetLastVersion()), prefix) {
+				links = append(links, graph.Link{Incarnation: set, Relation: graph.Consumer})
+			}
+		}
+	}
+	return links
+}
+
+// addReplicaClaims handles the claims of the replicas that set adds. The controller would replace an absent one with an
+// empty one.
+func addReplicaClaims(p *plan.Planner, set *plan.Step) {
+	live := p.Graph.FindLive(set.Key).GetLastVersion()
+	if p.Request.ObjectOnly || !set.IsAbsent() && (!set.ReplacesLive || live == nil) {
+		return
+	}
+	for _, prefix := range listAddedClaimPrefixes(set.Ref, set.Source, live) {
+		claims := slices.CompactFunc(slices.Clone(p.Graph.ListByPrefix(prefix.GetKey())),
+			func(a, b *graph.Incarnation) bool { return a.Key == b.Key })
+		for _, claim := range claims {
+			if isAddedOrdinal(claim.Key[len(prefix.GetKey()):], set.Source, live) &&
+				!p.Request.Filter.MatchesExclusion(claim.Key) {
+				addReplicaClaim(p, set, claim.Key)
+			}
+		}
+	}
+}
+
+func addReplicaClaim(p *plan.Planner, set *plan.Step, key string) {
+	const replacedReason = "the name now belongs to another object (a different UID), which the StatefulSet will use; " +
+		"revctl history lists the deleted one"
+	holder, claim := p.Graph.FindLive(key), findReplicaClaim(p, set, key)
+	if holder != nil {
+		set.ReplicaClaimKeys = append(set.ReplicaClaimKeys, key)
+	}
+	isSelected := false
+	for _, step := range p.ListCandidates(key) {
+		// The selected claims of a deleted StatefulSet are recreated, so that their volumes can be restored afterwards.
+		step.RequiresVolume, isSelected = step.RequiresVolume || !set.IsAbsent(), true
+		if step.MayLoseOwners = true; holder != nil && step.IsFinal && !step.ReplacesLive {
+			step.Omit(replacedReason)
+		}
+		if step.Rule != plan.RuleRestore || !isUnboundClaim(step.Source) {
+			return
+		}
+	}
+	if claim == nil || holder != nil && (isSelected || holder.DeletionRevision != 0) {
+		return
+	}
+	revision := claim.BaseRevision
+	version := claim.GetVersionAt(set.ReadRevision)
+	if set.Rule == plan.RuleRestore && version != nil &&
+		!isUnboundClaim(version) {
+		revision = min(revision, set.ReadRevision)
+	}
+	step := p.AddCandidate(set, claim, revision)
+	step.RequiresVolume, step.MayLoseOwners = true, true // A scale-down makes the replica's Pod the owner.
+	switch {
+	case holder != nil:
+		step.Omit(replacedReason)
+	case claim.IsCascaded || isSelected:
+	case isUnboundClaim(step.Source):
+		step.Omit("deleted in revision %d without a volume, so its StatefulSet creates an empty claim",
+			claim.DeletionRevision)
+	default:
+		step.Choice = &plan.Choice{
+			Kind:      plan.ChoiceReplicaClaim,
+			Revisions: []int64{step.ReadRevision},
+			Reason: fmt.Sprintf(
+				"it was deleted in revision %d, and not with %s, whose replica otherwise gets an empty claim",
+				claim.DeletionRevision, set.Ref),
+		}
+	}
+}
+
+// findReplicaClaim returns the deleted claim with key that held the data of a replica of set, or nil. That is the last
+// one or, in a restore, the first bound one since the revision: claims are bound after the version that adds their
+// replicas.
+func findReplicaClaim(p *plan.Planner, set *plan.Step, key string) (found *graph.Incarnation) {
+	for _, claim := range p.Graph.ListIncarnations(key) {
+		isUsed := slices.ContainsFunc(claim.Parents,
+			func(parent graph.Link) bool { return parent.GetFirst() == set.Incarnation.GetFirst() })
+		switch {
+		case !isUsed || !claim.IsRemoved() || claim.Next != nil:
+		case set.Rule != plan.RuleRestore:
+			found = claim
+		case !claim.IsRemovedAt(set.ReadRevision) && (found == nil || isUnboundClaim(found.GetLastVersion())):
+			found = claim
+		}
+	}
+	return found
+}
+
+// classifyClaim sets RequiresVolume for a claim that the request does not ask for, or that a live replica would use.
+// A claim that was bound during its cascade keeps that binding.
+func classifyClaim(p *plan.Planner, claim *plan.Step) {
+	if claim.HasBaseValue(p.Request) && isUnboundClaim(claim.Source) && !isUnboundClaim(claim.GetLatest()) {
+		claim.SetSource(claim.Deleted, claim.Deleted.DeletionRevision-1)
+	}
+	// A volume with the reclaim policy Delete can only be restored after its claim.
+	isVolumePlanned := len(p.ListCandidates(getVolumeRef(claim.Ref, claim.Source).GetKey())) > 0
+	hasLiveReplica := claim.IsAbsent() && !claim.IsNamed &&
+		slices.ContainsFunc(claim.Deleted.Parents, func(set graph.Link) bool {
+			ordinal := claim.Ref.Name[len(trimOrdinal(claim.Ref.Name)):]
+			return set.Relation == graph.Consumer && set.GetLast().DeletionRevision == 0 &&
+				isAddedOrdinal(ordinal, set.GetLast().GetLastVersion(), nil)
+		})
+	claim.RequiresVolume = !isVolumePlanned &&
+		(claim.RequiresVolume || hasLiveReplica || !claim.IsSelected && p.IsNewer(claim.Incarnation))
+}
+
+// completeStatefulSet is holdRollout, and also refuses the claims of a recreated StatefulSet that are still
+// terminating.
+func completeStatefulSet(p *plan.Planner, set *plan.Step) {
+	if holdRollout(p, set); !set.IsAbsent() || p.Request.OmitsDependents() {
+		return
+	}
+	for _, claim := range set.Deleted.Children {
+		if claim.Relation == graph.Consumer && claim.DeletionRevision != 0 && !claim.IsRemoved() &&
+			!p.Request.Filter.ExcludesKey(claim.Key) {
+			p.RefusePendingDeletion(set, claim.Incarnation)
+		}
+	}
+}
+
+// checkScaledClaims refuses a StatefulSet whose controller would delete the claims of Pods outside its old ordinals.
+func (e *Evaluation) checkScaledClaims(ctx context.Context, step *plan.Step) {
+	const reason = "the old version removes replicas, and its whenScaled policy would delete their claims"
+	e.checkCondemnedClaims(ctx, step)
+	old := kube.ConvertEntry[appsv1.StatefulSet](step.Source).Spec
+	policy := old.PersistentVolumeClaimRetentionPolicy
+	if policy == nil || policy.WhenScaled != appsv1.DeletePersistentVolumeClaimRetentionPolicyType {
+		return
+	}
+	oldStart, oldEnd := getOrdinalRange(old)
+	start, end := getOrdinalRange(kube.ConvertEntry[appsv1.StatefulSet](step.Live).Spec)
+	if step.Live != nil && start < end && (start < oldStart || end > oldEnd) {
+		step.SetAction(kube.ActionConflict, reason)
+		return
+	}
+	// Pods exist outside the live ordinals during a scale-down, and after an orphan deletion.
+	podPrefix := kube.Ref{
+		Prefix:    step.Ref.Prefix,
+		Path:      kube.PathPods,
+		Namespace: step.Ref.Namespace,
+		Name:      step.Ref.Name + "-",
+	}.GetKey()
+	e.ScanLive(ctx, podPrefix, func(pod *mvccpb.KeyValue) {
+		ordinal, err := strconv.ParseUint(string(pod.Key[len(podPrefix):]), 10, 31)
+		if err == nil && (int32(ordinal) < oldStart || int32(ordinal) >= oldEnd) {
+			step.SetAction(kube.ActionConflict, reason)
+		}
+	})
+}
+
+// checkCondemnedClaims refuses to recreate a StatefulSet, or to add a replica to a live one, while the claim of an
+// added replica is being deleted.
+func (e *Evaluation) checkCondemnedClaims(ctx context.Context, step *plan.Step) {
+	if step.Live != nil && step.Live.Object == nil || e.request.ObjectOnly || !addsReplicas(step.Source, step.Live) {
+		return
+	}
+	previousKeys := step.ReplicaClaimKeys
+	step.ReplicaClaimKeys = nil
+	for _, prefix := range listClaimPrefixes(step.Ref, step.Source) {
+		e.ScanLive(ctx, prefix.GetKey(), func(keyValue *mvccpb.KeyValue) {
+			key := string(keyValue.Key)
+			if !isAddedOrdinal(key[len(prefix.GetKey()):], step.Source, step.Live) ||
+				e.request.Filter.MatchesExclusion(key) {
+				return
+			}
+			step.ReplicaClaimKeys = append(step.ReplicaClaimKeys, key)
+			claim := e.NewEntry(ctx, keyValue)
+			if claim.IsTerminating() || slices.ContainsFunc(claim.ListOwners(), func(owner metav1.OwnerReference) bool {
+				return owner.Kind == "Pod" &&
+					!e.GetLive(ctx, e.FindOwnerKey(ctx, step.Ref, owner)).SatisfiesReference(owner.UID)
+			}) {
+				step.SetAction(
+					kube.ActionConflict,
+					"%s is being deleted, and its replica would get an empty claim; set the reclaim policy of the "+
+						"StatefulSet's volumes to Retain and repeat the command when the claim is gone, or exclude the claim",
+					e.IdentifyKey(key, claim.Object),
+				)
+			}
+		})
+	}
+	for _, key := range previousKeys {
+		if !slices.Contains(step.ReplicaClaimKeys, key) {
+			// A later evaluation must report the conflict too.
+			step.ReplicaClaimKeys = append(step.ReplicaClaimKeys, key)
+			step.SetAction(kube.ActionConflict, "%s was deleted after planning began; repeat the command",
+				e.IdentifyKey(key, nil))
+		}
+	}
+}
+
+// addsReplicas reports whether the StatefulSet source has an ordinal that live, which may be nil, lacks.
+func addsReplicas(source, live *kube.Entry) bool {
+	start, end := getOrdinalRange(kube.ConvertEntry[appsv1.StatefulSet](source).Spec)
+	liveStart, liveEnd := getOrdinalRange(kube.ConvertEntry[appsv1.StatefulSet](live).Spec)
+	return start < end && (live == nil || start < liveStart || end > liveEnd)
+}
+
+// isAddedOrdinal reports whether suffix is an ordinal of the StatefulSet source, and none of live, which may be nil.
+func isAddedOrdinal(suffix string, source, live *kube.Entry) bool {
+	ordinal, err := strconv.ParseUint(suffix, 10, 31)
+	hasOrdinal := func(version *kube.Entry) bool {
+		start, end := getOrdinalRange(kube.ConvertEntry[appsv1.StatefulSet](version).Spec)
+		return version != nil && start <= int32(ordinal) && int32(ordinal) < end
+	}
+	return err == nil && hasOrdinal(source) && !hasOrdinal(live)
+}
+
+func isUnboundClaim(version *kube.Entry) bool {
+	return version.GetObject() != nil && kube.ConvertEntry[corev1.PersistentVolumeClaim](version).Spec.VolumeName == ""
+}
+
+// getVolumeRef returns the volume to which version of claim is bound. Its Name is empty if there is none.
+func getVolumeRef(claim kube.Ref, version *kube.Entry) kube.Ref {
+	return kube.Ref{
+		Prefix: claim.Prefix,
+		Path:   kube.PathVolumes,
+		Name:   kube.ConvertEntry[corev1.PersistentVolumeClaim](version).Spec.VolumeName,
+	}
+}
+
+// skipClaimWithoutVolume skips a claim with RequiresVolume that would become Lost, so that its Pod would never start.
+func (e *Evaluation) skipClaimWithoutVolume(ctx context.Context, step *plan.Step) (isSkipped bool) {
+	if !step.RequiresVolume || step.Live != nil {
+		return false
+	}
+	volumeRef := getVolumeRef(step.Ref, step.GetLatest())
+	if volumeRef.Name == "" {
+		return false
+	}
+	if volume := e.GetLive(ctx, volumeRef.GetKey()); volume == nil {
+		step.SetAction(kube.ActionSkip, "%s has been deleted, so its StatefulSet creates an empty claim", volumeRef)
+	} else if volume.IsTerminating() {
+		step.SetAction(kube.ActionSkip, "%s is being deleted, so its StatefulSet creates an empty claim", volumeRef)
+	}
+	return !step.Action.IsWrite()
+}
+
+// getOrdinalRange returns the ordinals of a StatefulSet's replicas. end is exclusive.
+func getOrdinalRange(spec appsv1.StatefulSetSpec) (start, end int32) {
+	if spec.Ordinals != nil {
+		start = spec.Ordinals.Start
+	}
+	return start, start + *cmp.Or(spec.Replicas, new(int32(1)))
+}

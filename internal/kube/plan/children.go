@@ -1,0 +1,213 @@
+package plan
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/graph"
+)
+
+// addDescendants applies rule 3 to roots. An object with several recreated parents gets the earliest base revision.
+func (p *Planner) addDescendants(roots []*Step) {
+	roots = slices.DeleteFunc(slices.Clone(roots), func(root *Step) bool { return root.Deleted == nil })
+	slices.SortStableFunc(roots,
+		func(a, b *Step) int { return cmp.Compare(a.Deleted.BaseRevision, b.Deleted.BaseRevision) })
+	for _, root := range roots {
+		// The content of a Namespace or CRD can be restored into one that was created anew.
+		if !p.isNameTaken(root) || root.Ref.HasContent() {
+			p.addChildren(root, root.Deleted.BaseRevision)
+		}
+	}
+}
+
+func (p *Planner) addChildren(parent *Step, baseRevision int64) {
+	if parent.hasChildrenAdded {
+		return
+	}
+	parent.hasChildrenAdded = true
+	for _, child := range parent.Deleted.ListCascadeChildren() {
+		// An object that a restore has recreated since depends on the deletion of that later incarnation.
+		if !child.IsCascaded || child.DeletionRevision <= baseRevision || !child.IsRemoved() || child.Next != nil {
+			continue
+		}
+		if next := parent.Deleted.Next; next != nil && child.DeletionRevision > next.CreateRevision {
+			continue
+		}
+		revision := baseRevision
+		if child.Relation == graph.Consumer {
+			revision = child.BaseRevision // Its deletion can belong to a later cascade.
+		}
+		step := p.byObject[child.GetFirst()]
+		switch {
+		case step == nil && (p.Request.OmitsDependents() || !p.coversChild(parent, child)):
+			continue
+		case step == nil:
+			step = p.AddCandidate(parent, child.Incarnation, revision)
+			step.isOutsideRequest = p.Request.Filter.ExcludesKey(child.Key) ||
+				p.Request.Prune && p.IsNewer(child.Incarnation)
+			step.hasBaseValue = true
+		case step.Rule == RuleUndelete && step.ReadRevision >= revision && !step.hasBaseValue:
+			step.SetSource(child.Incarnation, revision)
+			step.hasBaseValue = true
+			fallthrough
+		default:
+			step.Parents = append(step.Parents, parent)
+		}
+		p.addChildren(step, revision)
+	}
+}
+
+// coversChild reports whether the request extends from parent to child. A selection of several keys covers only the
+// content that it selects, and a label selector applies to content.
+func (p *Planner) coversChild(parent *Step, child graph.Link) bool {
+	filter, selection := &p.Request.Filter, p.Request.Selection
+	if filter.MatchesExclusion(child.Key) {
+		return false
+	}
+	if child.Relation != graph.Container {
+		return kube.ExcludedResources[child.Ref.Path] == ""
+	}
+	if !parent.IsSelected || parent.isIncluded {
+		return true
+	}
+	if !parent.IsNamed && !selection.SelectsKey(child.Key) {
+		return false
+	}
+	if len(filter.Labels) == 0 {
+		return true
+	}
+	var match kube.LabelMatch
+	match.AddVersion(filter, selection, cmp.Or(child.GetVersionAt(child.BaseRevision), child.GetLastVersion()))
+	return match.MayMatch() && kube.ExcludedResources[child.Ref.Path] == ""
+}
+
+// AddCandidate returns a step that writes the value that object had at revision, because parent needs it. It changes
+// the source of the step that the object has already, if any.
+func (p *Planner) AddCandidate(parent *Step, object *graph.Incarnation, revision int64) *Step {
+	step := p.byObject[object.GetFirst()]
+	if step == nil {
+		step = &Step{
+			Key:          object.Key,
+			Rule:         RuleCascade,
+			Incarnation:  object,
+			CascadeOwner: cmp.Or(parent.CascadeOwner, parent),
+		}
+		step.LabelMatch.IsUnreadable = len(p.Request.Filter.Labels) > 0 && parent.Ref.HasContent() && object.UID == ""
+		p.addCandidate(step)
+	}
+	step.Parents, step.isOutsideRequest, step.hasBaseValue = append(step.Parents, parent), false, false
+	if !step.isIncluded {
+		step.SetSource(object, revision)
+	}
+	return step
+}
+
+// classify applies the first half of rule 4 as far as the object alone determines it.
+func (s *Step) classify() {
+	if s.Incarnation == nil || s.omission != "" || s.IsNamed && !s.IsAbsent() && !s.ReplacesLive {
+		return
+	}
+	version := cmp.Or(s.Source, s.Incarnation.GetLastVersion())
+	// No controller rebuilds an object that has lost its reference since.
+	if live := s.Incarnation.GetLast(); s.IsNamed && !live.IsRemoved() && kube.IsRebuilt(s.Ref, version) {
+		version = live.GetLastVersion()
+	}
+	if reason := kube.FindEntryExclusion(s.Ref, version); reason != "" {
+		s.omission, s.isRebuilt = reason, kube.IsRebuilt(s.Ref, version)
+	} else if s.isOutsideRequest {
+		s.omission = fmt.Sprintf("deleted in revision %d, and omitted by --prune or --written-in",
+			s.Deleted.DeletionRevision)
+	}
+}
+
+// linkOwners sets the Owners of each absent candidate.
+func (p *Planner) linkOwners() {
+	for _, step := range p.candidates {
+		if !step.IsAbsent() {
+			continue
+		}
+		for _, parent := range step.Deleted.Parents {
+			owner := p.byObject[parent.GetFirst()]
+			isOwner := parent.Relation == graph.Owner || parent.Relation == graph.FormerOwner
+			if isOwner && owner != nil && owner.Deleted != nil {
+				step.Owners = append(step.Owners, owner)
+			}
+		}
+	}
+}
+
+// includeIntermediateOwners sets ownsRecreatedObject in the objects that rule 4 would otherwise leave to their
+// controller. A Pod is none of them: it would run beside its replacement.
+func (p *Planner) includeIntermediateOwners() {
+	for _, step := range p.candidates {
+		step.ownsRecreatedObject = false
+	}
+	pending := slices.DeleteFunc(slices.Clone(p.candidates), func(step *Step) bool { return !step.isWritten() })
+	for ; len(pending) > 0; pending = pending[1:] {
+		for _, owner := range pending[0].Owners {
+			isReplaced := len(owner.Parents) == 0 && p.Graph.FindLive(owner.Key) != nil
+			if owner.isRebuilt && !owner.isWritten() && !owner.isDisplaced && !owner.isOutsideRequest &&
+				owner.Ref.Path != kube.PathPods && !isReplaced {
+				owner.ownsRecreatedObject, pending = true, append(pending, owner)
+			}
+		}
+	}
+}
+
+// isWritten reports whether the rules so far write the step's object.
+func (s *Step) isWritten() bool {
+	return s.Incarnation != nil && !s.isDisplaced && (s.omission == "" || s.ownsRecreatedObject)
+}
+
+// completeStep turns the classification of step into its action, and applies rule 5.
+func (p *Planner) completeStep(step *Step) {
+	if step.ownsRecreatedObject {
+		step.Require()
+	}
+	if step.omission != "" {
+		step.Rule, step.Source, step.Choice = RuleController, nil, nil
+		step.SetFinalAction(kube.ActionSkip, "%s", step.omission)
+	}
+	if step.IsFinal || !step.IsAbsent() || step.Source.GetObject() == nil {
+		return
+	}
+	deleted := step.Deleted
+	if p.isChangedData(step) {
+		step.Choice = &Choice{
+			Kind: ChoiceChangedData, Revisions: []int64{step.ReadRevision, deleted.DeletionRevision - 1},
+			Reason: fmt.Sprintf("it was changed in revision %d, during the cascade that began in revision %d",
+				step.Latest.ModRevision, step.ReadRevision+1),
+		}
+	}
+	step.MayLoseOwners = step.MayLoseOwners || len(deleted.GetVersionAt(deleted.DeletionRevision).ListOwners()) == 0 ||
+		slices.ContainsFunc(step.Owners,
+			func(owner *Step) bool { return owner.ReleasesDependents || owner.isOutsideRequest }) ||
+		slices.ContainsFunc(deleted.Parents, func(parent graph.Link) bool {
+			isLaterOwner, owner := parent.Relation == graph.Owner &&
+				!parent.IsOwnerOf(step.Source), p.byObject[parent.GetFirst()]
+			return isLaterOwner && (!parent.GetLast().IsRemoved() || owner != nil && owner.isWritten())
+		})
+	// The garbage collector caches the UID of a deleted owner as absent. Only a complete history shows that it owned
+	// nothing.
+	step.HadDependents = deleted.UID != step.SourceUID || deleted.Removal.IsExpired ||
+		slices.Contains(podOwnerResources, step.Ref.Path) || p.Graph.HadDependents(deleted)
+	p.assignUID(step)
+}
+
+// isChangedData reports whether the step would discard a write to its data after the base revision.
+func (p *Planner) isChangedData(step *Step) bool {
+	return step.HasBaseValue(p.Request) && step.Ref.IsData() && !step.Source.IsEquivalent(step.GetLatest())
+}
+
+// podOwnerResources own Pods, some of which a scan omits.
+var podOwnerResources = []string{kube.PathJobs, kube.PathReplicaSets, "controllers"}
+
+func (p *Planner) assignUID(step *Step) {
+	hasTokens := slices.Contains(kube.TokenResources, step.Ref.Path)
+	if hasTokens && !p.Request.ReviveCredentials ||
+		!hasTokens && step.HadDependents {
+		step.NewUID = kube.RenewUID(step.SourceUID, p.Graph.Revision)
+	}
+}

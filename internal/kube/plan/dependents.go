@@ -1,0 +1,129 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/graph"
+)
+
+// Survivor is a live direct dependent of a deleted owner that is neither terminating nor pruned.
+type Survivor struct {
+	*graph.Incarnation
+	// IsRetained is true if the garbage collector keeps it.
+	IsRetained bool
+}
+
+// addLiveDependents handles the objects whose deletion, as descendants of an absent object of the plan, is unfinished.
+// One that the plan would recreate once it is gone is a conflict. The other direct dependents get their owner's new
+// UID.
+func (p *Planner) addLiveDependents() {
+	owners := slices.DeleteFunc(slices.Clone(p.candidates), func(step *Step) bool {
+		return !step.IsAbsent() || step.isOutsideRequest || len(p.Graph.ListLiveDependents(step.Deleted)) == 0
+	})
+	isRetained := p.findRetainedDependents(owners)
+	if !p.Request.OmitsDependents() {
+		isVisited := map[*graph.Incarnation]bool{}
+		for _, owner := range owners {
+			// The data of a rebuilt Pod is not restored.
+			if owner.hasChildrenAdded && (owner.Source != nil || owner.Ref.Path != kube.PathPods) {
+				p.refusePendingDeletions(owner, owner.Deleted, isRetained, isVisited)
+			}
+		}
+	}
+	for _, owner := range owners {
+		if p.steps[owner.Key] != owner || owner.IsFinal {
+			continue
+		}
+		for _, object := range p.Graph.ListLiveDependents(owner.Deleted) {
+			p.addAdoption(owner, Survivor{object, isRetained[object]})
+		}
+	}
+}
+
+// findRetainedDependents returns the live descendants of owners that are cluster-scoped and have a namespaced owner,
+// which the garbage collector cannot resolve, or that have an intact owner which is no such descendant itself.
+func (p *Planner) findRetainedDependents(owners []*Step) (isRetained map[*graph.Incarnation]bool) {
+	isRetained = map[*graph.Incarnation]bool{}
+	var addDependents func(owner *graph.Incarnation)
+	addDependents = func(owner *graph.Incarnation) {
+		for _, object := range p.Graph.ListLiveDependents(owner) {
+			wasRetained, isVisited := isRetained[object]
+			isRetained[object] = wasRetained || object.Ref.Namespace == "" && owner.Ref.Namespace != ""
+			if !isVisited {
+				addDependents(object)
+			}
+		}
+	}
+	for _, owner := range owners {
+		addDependents(owner.Deleted)
+	}
+	for object := range isRetained {
+		isRetained[object] = object.DeletionRevision == 0 &&
+			(isRetained[object] || slices.ContainsFunc(object.Parents, func(parent graph.Link) bool {
+				_, isDescendant := isRetained[parent.Incarnation]
+				return parent.Relation == graph.Owner && parent.DeletionRevision == 0 && !isDescendant
+			}))
+	}
+	return isRetained
+}
+
+func (p *Planner) refusePendingDeletions(
+	root *Step,
+	owner *graph.Incarnation,
+	isRetained, isVisited map[*graph.Incarnation]bool,
+) {
+	for _, object := range p.Graph.ListLiveDependents(owner) {
+		// An intact Pod is adopted, and a controlled one is rebuilt.
+		isHandledPod := object.Ref.Path == kube.PathPods &&
+			(object.DeletionRevision == 0 || object.GetLastVersion().GetController() != nil)
+		if isVisited[object] || isRetained[object] || isHandledPod {
+			continue
+		}
+		isVisited[object] = true
+		isOmitted := kube.FindEntryExclusion(object.Ref, object.GetLastVersion()) != "" ||
+			p.Request.Filter.ExcludesKey(object.Key)
+		if !isOmitted && (!p.Request.Prune || !p.IsNewer(object)) {
+			p.RefusePendingDeletion(root, object)
+		}
+		p.refusePendingDeletions(root, object, isRetained, isVisited)
+	}
+}
+
+// RefusePendingDeletion returns a new conflict for a live object that is being deleted with owner.
+func (p *Planner) RefusePendingDeletion(owner *Step, object *graph.Incarnation) *Step {
+	conflict := &Step{Key: object.Key, Ref: object.Ref, Rule: RuleCascade}
+	conflict.SetFinalAction(kube.ActionConflict, "the garbage collector is about to delete it with %s; "+
+		"repeat the command when it is gone, or remove its owner reference to keep it", owner.Ref)
+	if object.DeletionRevision != 0 {
+		conflict.RefuseTerminating()
+	}
+	p.SetStep(conflict)
+	return conflict
+}
+
+// addAdoption plans to give object the new UID of owner. Otherwise the garbage collector would delete it even after a
+// restart, which empties its cache.
+func (p *Planner) addAdoption(owner *Step, object Survivor) {
+	planned, version := p.steps[object.Key], object.GetLastVersion()
+	isPruned := p.Request.Prune && planned != nil && planned.IsSelected && planned.Incarnation == nil &&
+		kube.FindEntryExclusion(object.Ref, version) == ""
+	if object.DeletionRevision != 0 || isPruned || kube.ExcludedResources[object.Ref.Path] != "" {
+		return
+	}
+	owner.Survivors = append(owner.Survivors, object)
+	switch {
+	case planned != nil && planned.Action == kube.ActionConflict || p.Request.Filter.MatchesExclusion(object.Key):
+	case planned != nil && planned.Adopters != nil:
+		planned.Adopters = append(planned.Adopters, owner)
+	case planned == nil || planned.Source == nil:
+		p.SetStep(&Step{
+			Key: object.Key, Ref: object.Ref, Rule: RuleUID, Source: version, ReadRevision: p.Graph.Revision,
+			Adopters: []*Step{owner}, IsOptional: true,
+		})
+	case object.IsRetained:
+		planned.DeletedOwners = append(planned.DeletedOwners, owner)
+	default:
+		p.RefusePendingDeletion(owner, object.Incarnation) // An adoption would not restore it.
+	}
+}

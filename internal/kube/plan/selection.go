@@ -1,0 +1,139 @@
+package plan
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/graph"
+)
+
+// SelectSteps applies rules 1 and 2, and adds the objects that the request includes. The result is ordered by key
+// within each of these two groups.
+func SelectSteps(g *graph.Graph, request kube.Request) (steps []*Step) {
+	for _, key := range slices.Sorted(maps.Keys(g.SelectedKeys)) {
+		if _, isIncluded := request.Includes[key]; isIncluded {
+			continue
+		}
+		step := &Step{
+			Key:        key,
+			IsSelected: true,
+			IsNamed:    request.Selection.IsSingleKey() && key == request.Selection.Keys.Key,
+		}
+		selectObject := step.selectAtRevision
+		if request.Undelete {
+			selectObject = step.selectLastDeleted
+		}
+		if !selectObject(g, request) {
+			continue
+		}
+		if len(request.Filter.Labels) > 0 {
+			step.LabelMatch.AddVersion(&request.Filter, request.Selection,
+				cmp.Or(step.Source, step.Incarnation.GetLastVersion()))
+			step.LabelMatch.AddVersion(&request.Filter, request.Selection, g.FindLive(key).GetLastVersion())
+			// For a named Namespace or CRD, the selector applies to its content.
+			if !step.LabelMatch.MayMatch() && (!step.IsNamed || !step.Ref.HasContent()) {
+				continue
+			}
+			step.ReplacesLive = step.ReplacesLive && step.LabelMatch.MayMatch()
+		}
+		steps = append(steps, step)
+	}
+	for _, key := range slices.Sorted(maps.Keys(request.Includes)) {
+		steps = append(steps, newIncludedStep(g, request, key))
+	}
+	return steps
+}
+
+// selectLastDeleted applies rule 1.
+func (s *Step) selectLastDeleted(g *graph.Graph, request kube.Request) (isSelected bool) {
+	s.Rule = RuleUndelete
+	live, maxRevision := g.FindLive(s.Key), cmp.Or(g.BackupRevision, g.Revision)
+	if live != nil && !s.IsNamed && s.refuseUnfinishedDeletion(live, request) {
+		return true
+	}
+	objects := g.ListIncarnations(s.Key)
+	for _, object := range slices.Backward(objects) {
+		if !object.IsRemoved() || object.Removal.Revision < request.Revision || object.CreateRevision > maxRevision {
+			continue
+		}
+		if index := slices.IndexFunc(objects, object.IsReplacementOf); index >= 0 {
+			object = objects[index]
+		}
+		// Controllers record a cascade in the objects that remain.
+		revision := object.BaseRevision
+		if object.UID == "" {
+			revision = object.DeletionRevision - 1
+		}
+		s.SetSource(object, min(revision, maxRevision))
+		// If a restore has recreated the object, it may have been interrupted before the children.
+		s.Deleted = cmp.Or(s.Deleted, object)
+		return true
+	}
+	if s.IsNamed && live != nil {
+		s.SetSource(live, g.Revision)
+	}
+	return s.IsNamed
+}
+
+// refuseUnfinishedDeletion marks a conflict if an undelete would recreate live once it is gone.
+func (s *Step) refuseUnfinishedDeletion(live *graph.Incarnation, request kube.Request) (isRefused bool) {
+	version := live.GetLastVersion()
+	s.Ref = live.Ref
+	switch controller := version.GetController(); {
+	case !version.IsKubernetes() || kube.FindEntryExclusion(live.Ref, version) != "":
+	case version.IsTerminating():
+		// The data of a Pod counts only if the plan recreates that Pod, which addLiveDependents decides.
+		if live.DeletionRevision >= request.Revision && (controller == nil || controller.Kind != "Pod") {
+			s.RefuseTerminating()
+		}
+	case version.Object == nil && version.Version > 1 && live.Ref.Path == kube.PathClaims && !request.AllowUnchecked:
+		// Any other object can still be undeleted when its deletion has finished, but a claim can lose its volume.
+		s.RefuseUnchecked("it has been updated and may be terminating: " + version.DecodeErr.Error())
+	}
+	s.IsFinal = s.Action == kube.ActionConflict
+	return s.IsFinal
+}
+
+// selectAtRevision applies rule 2. The step of a key that was absent has no source.
+func (s *Step) selectAtRevision(g *graph.Graph, request kube.Request) (isSelected bool) {
+	s.Rule, s.ReplacesLive, s.ReadRevision = RuleRestore, true, request.Revision
+	if objects := g.ListIncarnations(s.Key); len(objects) > 0 && !s.IsNamed {
+		for _, container := range objects[0].Ref.ListContainers() {
+			s.ReadRevision = min(s.ReadRevision, g.GetIntactRevision(container.GetKey(), request.Revision))
+		}
+	}
+	if object := g.FindAt(s.Key, s.ReadRevision); object != nil {
+		if object.IsDeletedAt(s.ReadRevision) && object.IsRemovedAt(request.Revision) {
+			return false // Its deletion preceded that of its Namespace or CRD.
+		}
+		s.SetSource(object, s.ReadRevision)
+		// The batches of an interrupted restore can have separated a Namespace or CRD from its content.
+		if last := object.GetLast(); s.Deleted == nil && last != object && s.Ref.HasContent() {
+			s.Deleted = last.Previous
+		}
+	}
+	return s.IsNamed || g.SelectedKeys[s.Key] > s.ReadRevision
+}
+
+func newIncludedStep(g *graph.Graph, request kube.Request, key string) *Step {
+	revision := request.Includes[key]
+	step := &Step{
+		Key:           key,
+		Rule:          RuleChoice,
+		IsSelected:    true,
+		ReplacesLive:  true,
+		MayLoseOwners: true,
+		isIncluded:    true,
+	}
+	object := g.FindAt(key, revision)
+	if object == nil {
+		step.SetFinalAction(kube.ActionConflict, "it did not exist at revision %d, which --include names", revision)
+		return step
+	}
+	step.SetSource(object, revision)
+	// An undelete leaves live objects as they are, also if the command is repeated.
+	step.ReplacesLive = !request.Undelete || step.IsAbsent()
+	return step
+}

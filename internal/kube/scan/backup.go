@@ -1,0 +1,126 @@
+package scan
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+)
+
+// SetBackup makes the Store read the revisions up to lastRevision from connection, which serves a backup of its
+// cluster.
+func (s *Store) SetBackup(connection Client, lastRevision int64) {
+	s.Backup, s.backupRevision = &Store{
+		Client:       connection,
+		Prefix:       s.Prefix,
+		Transformers: s.Transformers,
+	}, lastRevision
+}
+
+// selectStore returns the Store that holds revision, where zero means now.
+func (s *Store) selectStore(revision int64) *Store {
+	if revision > 0 && revision <= s.backupRevision {
+		return s.Backup
+	}
+	return s
+}
+
+// GetClient returns the connection that serves revision, where zero means now.
+func (s *Store) GetClient(revision int64) Client { return s.selectStore(revision).Client }
+
+// HasForeignBackup reports whether nothing shows that the backup, whose cluster id differs, is an earlier state of this
+// cluster: neither the Namespace kube-system, which cannot be deleted, nor the commit time of its last revision.
+func (s *Store) HasForeignBackup(ctx context.Context) (bool, error) {
+	var identities [2][]byte
+	for index, store := range []*Store{s, s.Backup} {
+		found, err := store.ReadKeys(ctx,
+			clientv3.OpGet(kube.GetNamespaceRef(s.Prefix, metav1.NamespaceSystem).GetKey()))
+		if err != nil {
+			return false, err
+		}
+		identities[index] = found[0].GetValue()
+		namespace := s.NewEntry(ctx, found[0]).GetObject()
+		if namespace != nil {
+			identities[index] = []byte(namespace.Metadata.GetUID())
+		}
+	}
+	if len(identities[0])+len(identities[1]) > 0 {
+		return !bytes.Equal(identities[0], identities[1]), nil
+	}
+	var commitTimes [2]time.Time
+	for index, store := range []*Store{s, s.Backup} {
+		var err error
+		commitTimes[index], err = store.Client.GetCommitTime(ctx, s.backupRevision)
+		if err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
+			return false, err
+		}
+	}
+	return commitTimes[0].IsZero() || !commitTimes[0].Equal(commitTimes[1]), nil
+}
+
+// ListChanges is ListVersions without values, and with a MinRevision. If that reaches back into the backup, the later
+// changes are derived from the difference between the backup's last state and the live one, because the history in
+// between may have expired. They all have the revision after the backup's last.
+func (s *Store) ListChanges(
+	ctx context.Context,
+	selection kube.Selection,
+	options client.ListOptions,
+) iter.Seq2[*historypb.Version, error] {
+	if s.Backup == nil || options.MinRevision > s.backupRevision+1 {
+		return s.ListVersions(ctx, selection, options)
+	}
+	return func(yield func(*historypb.Version, error) bool) {
+		differences, err := s.listDifferences(ctx, selection)
+		if err != nil {
+			yield(nil, err)
+		} else if !slices.ContainsFunc(differences, func(version *historypb.Version) bool { return !yield(version, nil) }) {
+			s.Backup.ListVersions(ctx, selection, options)(yield)
+		}
+	}
+}
+
+func (s *Store) listDifferences(
+	ctx context.Context,
+	selection kube.Selection,
+) (differences []*historypb.Version, err error) {
+	type keyRevisions struct{ createRevision, modRevision int64 }
+	saved, live := map[string]keyRevisions{}, map[string]keyRevisions{}
+	group, ctx := errgroup.WithContext(ctx)
+	for store, revisions := range map[*Store]map[string]keyRevisions{s.Backup: saved, s: live} {
+		group.Go(func() error {
+			return store.scanKeys(ctx, selection.Keys, func(keyValue *mvccpb.KeyValue) {
+				if selection.ContainsKey(string(keyValue.Key)) {
+					revisions[string(keyValue.Key)] = keyRevisions{keyValue.CreateRevision, keyValue.ModRevision}
+				}
+			}, clientv3.WithKeysOnly(), clientv3.WithLimit(VersionPageSize))
+		})
+	}
+	err = group.Wait()
+	addDifference := func(key string, operation historypb.Operation) {
+		differences = append(differences,
+			&historypb.Version{Key: []byte(key), Revision: s.backupRevision + 1, Operation: operation})
+	}
+	for key, revisions := range live {
+		if saved[key] != revisions {
+			addDifference(key, historypb.Operation_OPERATION_UPDATE)
+		}
+	}
+	for key, revisions := range saved {
+		if live[key].createRevision != revisions.createRevision {
+			addDifference(key, historypb.Operation_OPERATION_DELETE)
+		}
+	}
+	return differences, err
+}

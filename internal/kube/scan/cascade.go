@@ -1,0 +1,226 @@
+package scan
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/types"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/graph"
+	"github.com/voskar-cloud/revstore/internal/kube/plan"
+)
+
+// listDeletedRoots returns the incarnations whose deletions steps reverse, and that can have had children.
+func listDeletedRoots(steps []*plan.Step) (roots []*graph.Incarnation) {
+	for _, step := range steps {
+		if step.Deleted != nil && step.Deleted.GetLastVersion().Object != nil &&
+			kube.ExcludedResources[step.Ref.Path] == "" {
+			roots = append(roots, step.Deleted)
+		}
+	}
+	return roots
+}
+
+// listDescendants returns roots and their descendants.
+func listDescendants(roots []*graph.Incarnation) (descendants []*graph.Incarnation) {
+	isListed := map[*graph.Incarnation]bool{}
+	for pending := slices.Clone(roots); len(pending) > 0; pending = pending[1:] {
+		if object := pending[0]; !isListed[object] {
+			isListed[object], descendants = true, append(descendants, object)
+			for _, child := range object.Children {
+				pending = append(pending, child.Incarnation)
+			}
+		}
+	}
+	return descendants
+}
+
+// listDeletedData returns the data that a finalizer of one of objects can have deleted, unless it is cascaded itself.
+func listDeletedData(g *graph.Graph, objects []*graph.Incarnation) (data []*graph.Incarnation) {
+	baseRevision := g.Revision
+	for _, object := range objects {
+		baseRevision = min(baseRevision, cmp.Or(object.BaseRevision, baseRevision))
+	}
+	for _, object := range g.Incarnations {
+		if object.Ref.IsData() && object.DeletionRevision > baseRevision {
+			data = append(data, object)
+		}
+	}
+	return data
+}
+
+// readCascades reads the deleted and the live objects that can be descendants of roots.
+func (s *scanner) readCascades(ctx context.Context, roots []*graph.Incarnation) {
+	rootsByPrefix := map[string][]*graph.Incarnation{}
+	for _, root := range roots {
+		rootsByPrefix[root.Ref.Prefix] = append(rootsByPrefix[root.Ref.Prefix], root)
+	}
+	for prefix, roots := range rootsByPrefix {
+		if s.err != nil {
+			return
+		}
+		scope := &Scope{Prefix: prefix, Namespaces: map[string]bool{}}
+		changes := s.readLaterDeletions(ctx, scope, roots)
+		s.readReplacedVersions(ctx, scope, roots, changes)
+		s.readEarlierDeletions(ctx, *scope)
+		s.readLiveObjects(ctx, *scope)
+		if s.err != nil {
+			s.err = fmt.Errorf("find the dependents of the deleted objects: %w", s.err)
+		}
+	}
+}
+
+// addOwner extends the scope to what the object at ref can own or contain. A Namespace or CRD seldom owns an object of
+// another namespace, so that alone does not extend it to the whole cluster.
+func (s *Scope) addOwner(ref kube.Ref) {
+	if ref.Namespace == "" {
+		s.ClusterScoped, s.AllPods = true, s.AllPods || !ref.HasContent()
+	}
+	if ref.Path == kube.PathNamespaces || ref.Namespace != "" {
+		s.Namespaces[cmp.Or(ref.Namespace, ref.Name)] = true
+	}
+	s.AllNamespaces = s.AllPods || len(s.Namespaces) > 1
+}
+
+// readLaterDeletions sets scope, reads what was removed in it after the first base revision of roots, and returns the
+// changes since then.
+func (s *scanner) readLaterDeletions(ctx context.Context, scope *Scope, roots []*graph.Incarnation) []change {
+	baseRevision, containers, containerUIDs := s.history.Revision, map[kube.Ref]bool{}, map[types.UID]bool{}
+	for _, root := range roots {
+		scope.addOwner(root.Ref)
+		baseRevision = min(baseRevision, root.BaseRevision)
+		if root.Ref.HasContent() {
+			containers[root.Ref], containerUIDs[root.UID] = true, true
+		}
+	}
+	changes := s.selected.changes
+	if s.selected.selection != scope.getSelection() || s.selected.minRevision > baseRevision+1 {
+		changes = s.listChanges(ctx, scope.getSelection(), client.ListOptions{MinRevision: baseRevision + 1})
+	}
+	isContent := func(ref kube.Ref) bool {
+		return slices.ContainsFunc(ref.ListContainers(), func(container kube.Ref) bool { return containers[container] })
+	}
+	for _, change := range changes {
+		if len(containers) > 0 && change.isRemoval() {
+			if ref := kube.ParseKey(scope.Prefix, change.Key); isContent(ref) {
+				scope.addOwner(ref)
+			}
+		}
+	}
+	removals := slices.DeleteFunc(slices.Clone(changes), func(change change) bool {
+		if !change.isRemoval() {
+			return true
+		}
+		// The garbage collector ignores Events. Most other deletions outside the scope are those of Pods.
+		ref := kube.ParseKey(scope.Prefix, change.Key)
+		isUnrelated := ref.Path == "" || ref.Path == kube.PathEvents ||
+			ref.Path == kube.PathPods && !scope.containsRef(ref)
+		return isUnrelated && !isContent(ref)
+	})
+	if len(removals) > maxPlanKeys && countRemovedKeys(removals) > maxPlanKeys {
+		s.err = cmp.Or(s.err, errTooManyKeys)
+	}
+	for _, version := range s.readRemovedVersions(ctx, removals, func(string) bool { return true }) {
+		if slices.ContainsFunc(version.ListOwners(),
+			func(owner metav1.OwnerReference) bool { return containerUIDs[owner.UID] }) {
+			scope.AllNamespaces, scope.AllPods = true, true
+		}
+	}
+	return changes
+}
+
+// readReplacedVersions reads the versions in scope that changes have updated, and that were current at the base
+// revision of one of roots, or just before its deletion or removal.
+func (s *scanner) readReplacedVersions(
+	ctx context.Context,
+	scope *Scope,
+	roots []*graph.Incarnation,
+	changes []change,
+) {
+	var revisions []int64
+	for _, root := range roots {
+		if !isControlledPod(root.Ref, root.GetLastVersion()) {
+			revisions = append(revisions, root.BaseRevision, root.DeletionRevision-1, root.Removal.Revision-1)
+		}
+	}
+	slices.Sort(revisions)
+	var reads []read
+	previousRevisions := map[string]int64{}
+	for _, change := range slices.Backward(changes) {
+		index, _ := slices.BinarySearch(revisions, previousRevisions[change.Key])
+		previousRevisions[change.Key] = change.Revision
+		if !change.isUpdate || index == len(revisions) || revisions[index] >= change.Revision {
+			continue
+		}
+		if ref := kube.ParseKey(scope.Prefix, change.Key); ref.Path != kube.PathEvents && scope.containsRef(ref) {
+			reads = append(reads, change.getReplacedVersion())
+		}
+	}
+	s.executeReads(ctx, reads)
+}
+
+// readEarlierDeletions reads the objects that were removed in the requested period, so that a plan can list the
+// children that it leaves deleted, and recognizes those that a restore has recreated.
+func (s *scanner) readEarlierDeletions(ctx context.Context, scope Scope) {
+	if s.request.ObjectOnly {
+		return
+	}
+	// The class of a prune depends on the deletion of the previous incarnation.
+	minRevision := s.store.backupRevision + 2
+	if !slices.ContainsFunc(s.history.Versions,
+		func(version graph.Version) bool { return version.Removal.Restore != graph.RestoreID{} }) {
+		minRevision = max(minRevision, s.request.Revision)
+	}
+	scope.ClusterScoped = scope.AllPods || len(scope.Namespaces) == 0
+	options := client.ListOptions{MinRevision: minRevision, DeletionsOnly: true}
+	s.readRemovedVersions(ctx, s.listChanges(ctx, scope.getSelection(), options), func(key string) bool {
+		path := kube.ParseKey(scope.Prefix, key).Path
+		return path != "" && path != kube.PathPods && kube.ExcludedResources[path] == ""
+	})
+}
+
+// readLiveObjects reads scope at the pinned revision, and keeps the objects that a rule can apply to.
+func (s *scanner) readLiveObjects(ctx context.Context, scope Scope) {
+	isRemoved := make(map[types.UID]bool, len(s.removedOwners))
+	for owner := range s.removedOwners {
+		isRemoved[kube.GetUIDPrefix(owner.uid)] = true
+	}
+	addLiveVersion := func(live *kube.Entry) {
+		key, owners := string(live.Key), live.ListOwners()
+		path := kube.ParseKey(scope.Prefix, key).Path
+		_, isKept := s.refs[key]
+		if len(owners) > 0 && (path == kube.PathPods || path == kube.PathLeases) {
+			isKept = isKept ||
+				slices.ContainsFunc(owners,
+					func(owner metav1.OwnerReference) bool { return isRemoved[kube.GetUIDPrefix(owner.UID)] })
+		} else {
+			isKept = isKept || len(owners) > 0 || live.Object == nil || live.IsTerminating() ||
+				s.adapters[path].IsUsedWithoutReference
+		}
+		if isKept {
+			s.results[s.getLiveVersion(key).Position] = live
+			s.addVersion(key, live, graph.Removal{})
+		}
+	}
+	if s.err == nil {
+		s.err = s.store.scanObjects(ctx, scope, s.history.Revision, addLiveVersion)
+	}
+	for _, prefix := range scope.listLeasePrefixes() {
+		s.scanLivePrefix(ctx, prefix, addLiveVersion)
+	}
+}
+
+func (s *scanner) scanLivePrefix(ctx context.Context, prefix string, visit func(*kube.Entry)) {
+	if s.err == nil {
+		visitKey := func(keyValue *mvccpb.KeyValue) { visit(s.store.NewEntry(ctx, keyValue)) }
+		s.err = s.store.scanKeys(ctx, client.SelectPrefix(prefix), visitKey, clientv3.WithLimit(listPageSize),
+			clientv3.WithRev(s.history.Revision))
+	}
+}

@@ -1,0 +1,352 @@
+package scan
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"k8s.io/apimachinery/pkg/types"
+
+	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/graph"
+	"github.com/voskar-cloud/revstore/internal/kube/plan"
+)
+
+// maxPlanKeys bounds the number of changed keys that one plan examines, and so its memory.
+const maxPlanKeys = 200_000
+
+var errTooManyKeys = fmt.Errorf(
+	"more than %d of the selected keys have changed: select one namespace or resource type at a time", maxPlanKeys)
+
+// scanner collects the history for one request.
+type scanner struct {
+	store    *Store
+	request  kube.Request
+	adapters plan.Adapters
+	history  graph.History
+	// results caches the reads. A nil entry is an absent key, or one whose revision has expired.
+	results map[Position]*kube.Entry
+	// refs has an element for each key with a version in history.
+	refs map[string]kube.Ref
+	// removedOwners holds the last version of each removed object.
+	removedOwners map[ownerID]*kube.Entry
+	// listedParents holds the keys of the parents all of whose deletions have been read.
+	listedParents map[string]bool
+	// searchedSubjects holds the objects whose related keys have been read.
+	searchedSubjects map[ownerID]bool
+	// resources caches the custom resources that a list of CRDs defines.
+	resources map[definitionList][]*kube.Resource
+	// selected is the last list of changes that readSelection has made.
+	selected listing
+	// err is the first failed read. Later reads do nothing.
+	err error
+}
+
+type ownerID struct {
+	kind string
+	uid  types.UID
+}
+
+// change is one write of a key. removal is zero for a put.
+type change struct {
+	Position
+	isUpdate bool
+	removal  graph.Removal
+}
+
+// listing holds all changes of selection from minRevision on, newest first.
+type listing struct {
+	selection   kube.Selection
+	minRevision int64
+	changes     []change
+}
+
+// read requests the version at a position.
+type read struct {
+	Position
+	// removal is the change that follows the position, if that removed the key.
+	removal graph.Removal
+	// isRequired makes it an error if the revision has expired.
+	isRequired bool
+}
+
+// ReadGraph reads the history on which the plan for request depends.
+func (s *Store) ReadGraph(ctx context.Context, request kube.Request, adapters plan.Adapters) (*graph.Graph, error) {
+	scan := s.newScanner(ctx, request, adapters)
+	scan.readRequestedKeys(ctx)
+	result, versionCount := scan.buildGraph(), len(scan.history.Versions)
+	updateGraph := func() *graph.Graph {
+		if len(scan.history.Versions) > versionCount {
+			result, versionCount = scan.buildGraph(), len(scan.history.Versions)
+		}
+		return result
+	}
+	steps := plan.SelectSteps(result, request)
+	var descendants []*graph.Incarnation
+	if roots := listDeletedRoots(steps); len(roots) > 0 {
+		scan.readAncestors(ctx, roots)
+		scan.readCascades(ctx, listDeletedRoots(plan.SelectSteps(updateGraph(), request)))
+		steps = plan.SelectSteps(updateGraph(), request)
+		descendants = listDescendants(listDeletedRoots(steps))
+		scan.readAncestors(ctx, slices.Concat(descendants, listDeletedData(result, descendants)))
+	}
+	scan.readRelatedObjects(ctx, steps, descendants)
+	return updateGraph(), scan.err
+}
+
+func (s *Store) newScanner(ctx context.Context, request kube.Request, adapters plan.Adapters) *scanner {
+	scan := &scanner{
+		store: s, request: request, adapters: adapters,
+		history: graph.History{SelectedKeys: map[string]int64{}, BackupRevision: s.backupRevision},
+		results: map[Position]*kube.Entry{}, refs: map[string]kube.Ref{}, removedOwners: map[ownerID]*kube.Entry{},
+		listedParents: map[string]bool{}, searchedSubjects: map[ownerID]bool{},
+		resources: map[definitionList][]*kube.Resource{},
+	}
+	scan.history.Revision, scan.err = s.ReadCurrentRevision(ctx)
+	return scan
+}
+
+func (s *scanner) buildGraph() *graph.Graph {
+	return graph.BuildGraph(s.history, s.adapters.ListImplicitParents)
+}
+
+// listChanges returns the changes up to the pinned revision, newest first, or nothing after an error.
+func (s *scanner) listChanges(
+	ctx context.Context,
+	selection kube.Selection,
+	options client.ListOptions,
+) (changes []change) {
+	if s.err == nil {
+		changes, s.err = s.store.collectChanges(ctx, selection, options, s.history.Revision)
+	}
+	return changes
+}
+
+// collectChanges joins the cluster's changes up to maxRevision with those of ListChanges in and after a backup.
+func (s *Store) collectChanges(
+	ctx context.Context,
+	selection kube.Selection,
+	options client.ListOptions,
+	maxRevision int64,
+) ([]change, error) {
+	options.MinRevision, options.PageSize = max(options.MinRevision, 1), VersionPageSize
+	windowOptions := options
+	windowOptions.MinRevision = max(options.MinRevision, s.backupRevision+1)
+	sequences := []versionSequence{s.ListVersions(ctx, selection, windowOptions)}
+	if s.Backup != nil && options.MinRevision <= s.backupRevision+1 {
+		sequences = append(sequences, s.ListChanges(ctx, selection, options))
+	}
+	var changes []change
+	for index, sequence := range sequences {
+		for version, err := range sequence {
+			if err != nil {
+				return nil, err
+			}
+			if version.GetRevision() <= maxRevision && (isDeletion(version) || !options.DeletionsOnly) {
+				changes = append(changes, newChange(version, index > 0 && version.GetRevision() > s.backupRevision))
+			}
+		}
+	}
+	return changes, nil
+}
+
+func newChange(version *historypb.Version, isExpired bool) change {
+	result := change{
+		Position: Position{string(version.GetKey()), version.GetRevision()},
+		isUpdate: version.GetOperation() == historypb.Operation_OPERATION_UPDATE,
+	}
+	if isDeletion(version) {
+		result.removal = graph.Removal{Revision: version.GetRevision(), IsExpired: isExpired}
+		if version.GetRestoredFrom() != 0 {
+			result.removal.Restore = graph.RestoreID{
+				SourceRevision:  version.GetRestoredFrom(),
+				CommitUnixNanos: version.GetCommitUnixNanos(),
+			}
+		}
+	}
+	return result
+}
+
+func (c change) isRemoval() bool { return c.removal.Revision != 0 }
+
+// getReplacedVersion returns the read of the version that the change has replaced.
+func (c change) getReplacedVersion() read {
+	return read{Position: Position{c.Key, c.Revision - 1}, removal: c.removal}
+}
+
+func (s *scanner) getLiveVersion(key string) read {
+	return read{Position: Position{key, s.history.Revision}}
+}
+
+// readRemovedVersions reads the version before each removal among changes whose key matches.
+func (s *scanner) readRemovedVersions(
+	ctx context.Context,
+	changes []change,
+	matches func(key string) bool,
+) []*kube.Entry {
+	var reads []read
+	for _, change := range changes {
+		if change.isRemoval() && matches(change.Key) {
+			reads = append(reads, change.getReplacedVersion())
+		}
+	}
+	return s.readVersions(ctx, reads)
+}
+
+// readVersions adds the results of reads to the history, and returns those that exist. For a terminating one, it also
+// adds the versions back to the last intact one.
+func (s *scanner) readVersions(ctx context.Context, reads []read) []*kube.Entry {
+	versions := s.executeReads(ctx, reads)
+	s.readEarlierVersions(ctx, versions, math.MaxInt64)
+	return versions
+}
+
+// readEarlierVersions adds the predecessors of versions in their incarnations, until one is intact and was current at
+// minRevision. Most terminating objects are Pods that a controller replaces, for which only minRevision counts.
+func (s *scanner) readEarlierVersions(ctx context.Context, versions []*kube.Entry, minRevision int64) {
+	isFollowed := map[string]bool{}
+	for len(versions) > 0 {
+		var reads []read
+		for _, version := range versions {
+			key := string(version.Key)
+			needsMark := version.IsTerminating() && (isFollowed[key] || !isControlledPod(s.refs[key], version))
+			if needsMark {
+				isFollowed[key] = true
+			}
+			if version.ModRevision > version.CreateRevision && (needsMark || version.ModRevision > minRevision) {
+				reads = append(reads, read{Position: Position{string(version.Key), version.ModRevision - 1}})
+			}
+		}
+		versions = s.executeReads(ctx, reads)
+	}
+}
+
+func isControlledPod(ref kube.Ref, version *kube.Entry) bool {
+	return ref.Path == kube.PathPods && version.GetController() != nil
+}
+
+func (s *scanner) executeReads(ctx context.Context, reads []read) (versions []*kube.Entry) {
+	if s.err != nil {
+		return nil
+	}
+	var positions []Position
+	var isRequired []bool
+	for _, read := range reads {
+		if _, isCached := s.results[read.Position]; !isCached {
+			s.results[read.Position] = nil
+			positions, isRequired = append(positions, read.Position), append(isRequired, read.isRequired)
+		}
+	}
+	results := make([]*kube.Entry, len(positions))
+	s.err = s.store.ReadPositions(
+		ctx,
+		positions,
+		func(ctx context.Context, index int, keyValue *mvccpb.KeyValue, err error) error {
+			results[index] = s.store.NewEntry(ctx, keyValue)
+			if !isRequired[index] && errors.Is(err, rpctypes.ErrCompacted) {
+				return nil
+			}
+			return err
+		},
+	)
+	for index, position := range positions {
+		s.results[position] = results[index]
+	}
+	for _, read := range reads {
+		if version := s.results[read.Position]; version != nil {
+			s.addVersion(read.Key, version, read.removal)
+			versions = append(versions, version)
+		}
+	}
+	return versions
+}
+
+func (s *scanner) addVersion(key string, version *kube.Entry, removal graph.Removal) {
+	ref := s.store.IdentifyKey(key, version.Object)
+	s.refs[key] = ref
+	s.history.Versions = append(s.history.Versions, graph.Version{Ref: ref, Entry: version, Removal: removal})
+	if removal.Revision != 0 && version.Object != nil {
+		s.removedOwners[getOwnerID(version)] = version
+	}
+}
+
+func getOwnerID(version *kube.Entry) ownerID {
+	return ownerID{version.Object.Kind.Kind, version.Object.Metadata.GetUID()}
+}
+
+// ListChangedKeys returns, in ascending order, the selected keys that may differ between fromRevision and toRevision,
+// where zero means now.
+func (s *Store) ListChangedKeys(
+	ctx context.Context,
+	scope kube.Selection,
+	filter kube.Filter,
+	fromRevision, toRevision int64,
+) ([]string, error) {
+	if toRevision != 0 && toRevision < fromRevision {
+		fromRevision, toRevision = toRevision, fromRevision
+	}
+	positions, err := s.ListSources(
+		ctx,
+		kube.Request{Selection: scope, Filter: filter, Revision: fromRevision},
+		func(key string) bool {
+			return kube.ExcludedResources[kube.ParseKey(s.Prefix, key).Path] != ""
+		},
+	)
+	matches := make([]kube.LabelMatch, len(positions))
+	for _, revision := range []int64{fromRevision, toRevision} {
+		if err != nil || len(filter.Labels) == 0 {
+			break
+		}
+		for index := range positions {
+			positions[index].Revision = revision
+		}
+		err = s.ReadPositions(
+			ctx,
+			positions,
+			func(ctx context.Context, index int, keyValue *mvccpb.KeyValue, err error) error {
+				matches[index].AddVersion(&filter, scope, s.NewEntry(ctx, keyValue))
+				return err
+			},
+		)
+	}
+	var keys []string
+	for index, position := range positions {
+		if len(filter.Labels) == 0 || matches[index].MayMatch() {
+			keys = append(keys, position.Key)
+		}
+	}
+	slices.Sort(keys)
+	return keys, err
+}
+
+// ListSources returns the positions that a restore of bytes copies for request, without the keys that are omitted.
+func (s *Store) ListSources(
+	ctx context.Context,
+	request kube.Request,
+	isOmitted func(key string) bool,
+) ([]Position, error) {
+	scan := s.newScanner(ctx, request, nil)
+	revisions := map[string]int64{}
+	for _, change := range scan.listSelectedChanges(ctx, request.Selection, request.Revision, isOmitted) {
+		if change.isRemoval() {
+			revisions[change.Key] = cmp.Or(revisions[change.Key], change.Revision-1)
+		}
+	}
+	var positions []Position
+	for key := range scan.history.SelectedKeys {
+		if !request.Undelete {
+			positions = append(positions, Position{key, request.Revision})
+		} else if revisions[key] != 0 {
+			positions = append(positions, Position{key, revisions[key]})
+		}
+	}
+	slices.SortFunc(positions, func(a, b Position) int { return cmp.Compare(a.Key, b.Key) })
+	return positions, scan.err
+}
