@@ -39,6 +39,8 @@ type Cluster struct {
 
 	// absentOwners is the garbage collector's cache, which is never invalidated.
 	absentOwners map[types.UID]bool
+	// podCounts has the number of generated Pod names for each name of an owner.
+	podCounts map[string]int
 	// hasEagerOperator enables deleteEagerly.
 	hasEagerOperator bool
 	// hasGracefulExits lets the Pods of Jobs exit with 0 while they are terminating.
@@ -53,6 +55,7 @@ func NewCluster() *Cluster {
 	return &Cluster{
 		now: time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC), byRef: map[Ref][]*incarnation{},
 		byLineage: map[lineage][]*incarnation{}, byUID: map[types.UID]*incarnation{}, absentOwners: map[types.UID]bool{},
+		podCounts: map[string]int{},
 	}
 }
 

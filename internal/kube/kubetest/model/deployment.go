@@ -47,7 +47,9 @@ func newDependentMetadata(owner *incarnation, nameSuffix any, labelSet labels.Se
 }
 
 func (c *Cluster) newGeneratedPod(owner *incarnation, template *corev1.PodTemplateSpec) *corev1.Pod {
-	metadata := newDependentMetadata(owner, fmt.Sprint("p", c.getRevision()+1), template.Labels)
+	// The name is independent of other owners' Pods, so that Minimize can remove the commands that concern those.
+	c.podCounts[owner.Name]++
+	metadata := newDependentMetadata(owner, fmt.Sprint("p", c.podCounts[owner.Name]), template.Labels)
 	metadata.GenerateName = owner.Name + "-"
 	return &corev1.Pod{ObjectMeta: metadata, Spec: template.Spec}
 }

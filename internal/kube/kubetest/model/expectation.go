@@ -61,12 +61,25 @@ func (c *Cluster) deriveIntent(request Request, recreated map[lineage]Object) *i
 			n.addExpectation(root)
 		}
 	}
+	for _, item := range c.live {
+		if incarnations := c.byRef[item.Ref]; len(incarnations) > 1 && n.isSelected(item) {
+			n.addRemainingChildren(item, incarnations[len(incarnations)-2])
+		}
+	}
 	for _, item := range filterKind(c.live, StatefulSet) {
 		if intended := n.updates[item]; intended != nil {
 			n.addReplicaClaims(item, *item.object.(*appsv1.StatefulSet).Spec.Replicas, intended, !hasController(item.object))
 		}
 	}
 	return n
+}
+
+// addRemainingChildren permits the children of earlier, whose name live has. An interrupted restore can have left them,
+// and a Namespace or CRD that was created anew can take its old content.
+func (n *intent) addRemainingChildren(live, earlier *incarnation) {
+	if (earlier.lineage == live.lineage || live.Kind.isContainer()) && earlier.removalRevision > n.request.Revision {
+		n.addChildren(earlier, earlier.deletion.getLastCause(), false)
+	}
 }
 
 func (n *intent) isSelected(item *incarnation) bool {
@@ -79,7 +92,8 @@ func (n *intent) isSelected(item *incarnation) bool {
 	case request.Prefix != "":
 		return strings.HasPrefix(item.key, request.Prefix)
 	}
-	return item.key == n.request.Key || !n.request.IsUndelete && isInContainer(item, n.request.Key)
+	// Without --since, an undelete covers the content of a Namespace or CRD only as its children.
+	return item.key == n.request.Key || n.request.Revision > 0 && isInContainer(item, n.request.Key)
 }
 
 func isInContainer(item *incarnation, containerKey string) bool {
@@ -164,7 +178,9 @@ func newExpectation(item *incarnation, reversed *cause, isRequired bool) expecta
 func (n *intent) hasFutureOwner(owners []*incarnation) bool {
 	return len(owners) == 0 || slices.ContainsFunc(owners, func(owner *incarnation) bool {
 		return getLast(n.byLineage[owner.lineage]).isIntact() || n.recreated[owner.lineage] != nil ||
-			slices.ContainsFunc(n.listExpectations(owner.lineage), n.requiresChildren)
+			slices.ContainsFunc(n.listExpectations(owner.lineage), func(e *expectation) bool {
+				return n.requiresChildren(e) && !n.isFinishedWork(e)
+			})
 	})
 }
 
@@ -187,11 +203,16 @@ func (n *intent) isDeclined(item *incarnation) bool {
 	if included, _ := n.findIncluded(item.Ref); included != nil {
 		return included.lineage != item.lineage
 	}
-	return n.isExcluded(item) || n.request.Prune && n.byLineage[item.lineage][0].getCreateRevision() > n.request.Revision
+	// A prune leaves the Jobs of a live CronJob to it, and so does not omit those of a recreated one.
+	isScheduledRun := slices.ContainsFunc(filterKind(n.listOwners(item.object), CronJob), func(cronJob *incarnation) bool {
+		return item.Kind == Job && !n.isDeclined(cronJob)
+	})
+	return n.isExcluded(item) ||
+		n.request.Prune && !isScheduledRun && n.byLineage[item.lineage][0].getCreateRevision() > n.request.Revision
 }
 
 func (n *intent) isExcluded(item *incarnation) bool {
-	return slices.ContainsFunc(n.request.ExcludedKeys, func(key string) bool { return key == item.key || isInContainer(item, key) })
+	return slices.Contains(n.request.ExcludedKeys, item.key)
 }
 
 // addExpectation adds e, and the objects that were deleted with its item.
@@ -223,15 +244,19 @@ func (n *intent) addExpectation(e expectation) {
 			n.addChildren(earlier, earlier.deletion.getLastCause(), false)
 		}
 	}
+	if item.Kind == StatefulSet || item.Kind == Deployment {
+		n.addFormerRecords(&e)
+	}
 	if item.Kind == StatefulSet {
 		isRequired := n.recreated[item.lineage] != nil || n.requiresChildren(&e) && !n.isLeftToController(&e)
+		n.addScaledClaims(&e)
 		n.addReplicaClaims(item, 0, cmp.Or(n.recreated[item.lineage], e.intended), isRequired)
 	}
 }
 
 // requiresChildren reports whether the plan must recreate what was deleted with the item of e.
 func (n *intent) requiresChildren(e *expectation) bool {
-	return n.recreated[e.item.lineage] != nil ||
+	return n.recreated[e.item.lineage] != nil && e.item == getLast(n.byLineage[e.item.lineage]) ||
 		e.isRequired && n.findLive(e.item.Ref) == nil && e.item.Kind != Pod && !n.hasLostStorage(e)
 }
 
@@ -239,18 +264,48 @@ func (n *intent) addChildren(parent *incarnation, reversed *cause, isRequired bo
 	firstBaseRevision := min(reversed.baseRevision, slices.Min(parent.deletion.listBaseRevisions()))
 	for _, child := range parent.deletedChildren {
 		truth := child.deletion
-		switch {
-		case n.findOriginal(child, reversed).lineage != child.lineage:
+		switch original := n.findOriginal(child, reversed); {
+		case truth.revertsRevival:
+		case original.lineage != child.lineage:
+			if original != getLast(n.byLineage[original.lineage]) && !truth.isDirect() {
+				// An earlier restore has recreated the original, which therefore no longer competes for the name.
+				n.addExpectation(newExpectation(child, reversed, false))
+			}
 			n.addChildren(child, reversed, false)
 		case slices.Contains(truth.causes, reversed):
 			isTransient := child.creator != ActorUser && child.getCreateRevision() > reversed.baseRevision
-			n.addExpectation(newExpectation(child, reversed, isRequired && !truth.isDirect() && !isTransient &&
-				(!parent.Kind.isContainer() || n.hasFutureOwner(truth.owners))))
+			hasOwner := slices.Contains(truth.owners, parent) || n.hasFutureOwner(truth.owners)
+			isReversed := !truth.isDirect() && (truth.finalized == nil || n.hasFutureOwner([]*incarnation{truth.finalized}))
+			// A finalizer that only preceded the cascade of the child's own parents has not caused its deletion.
+			isReversed = isReversed && (truth.finalized != nil || slices.Contains(slices.Concat(truth.containers, truth.owners), parent))
+			n.addExpectation(newExpectation(child, reversed, isRequired && isReversed && !isTransient && hasOwner))
 		case !truth.isDirect() && truth.revision > firstBaseRevision:
 			// Rule 3 also covers a child that a concurrent cascade reached first.
 			e := newExpectation(child, reversed, false)
 			e.needsOwner = len(truth.owners) > 0 && len(e.intended.GetOwnerReferences()) > 0
 			n.addExpectation(e)
+		}
+	}
+}
+
+// addFormerRecords permits the rollout records that the item of e has orphaned, and that a later cascade or prune deleted.
+func (n *intent) addFormerRecords(e *expectation) {
+	for _, record := range filterSlice(n.incarnations, isRolloutRecord) {
+		if !record.isLive() && !record.deletion.isDirect() && record.deletion.revision > e.reversed.baseRevision &&
+			hasOwner(record.getIntactObject(e.reversed.baseRevision), e.item.lineage) {
+			n.addExpectation(newExpectation(record, e.reversed, false))
+		}
+	}
+}
+
+// addScaledClaims permits the claims of all ordinals that a cascade deleted after the base revision of a StatefulSet.
+func (n *intent) addScaledClaims(set *expectation) {
+	for ordinal := range int32(maxReplicaCount) {
+		for _, claim := range n.byRef[getReplicaClaimRef(set.item.Ref, ordinal)] {
+			if !claim.isLive() && !claim.deletion.isDirect() && claim.deletion.revision > set.reversed.baseRevision &&
+				claim.getCreateRevision() < set.item.removalRevision {
+				n.addExpectation(newExpectation(claim, claim.deletion.getLastCause(), false))
+			}
 		}
 	}
 }
@@ -274,8 +329,14 @@ func (n *intent) addReplicaClaims(set *incarnation, firstOrdinal int32, intended
 
 // isLeftToController is rule 4, without the exception for the owners of recreated objects.
 func (n *intent) isLeftToController(e *expectation) bool {
+	source := n.findAt(e.item.Ref, n.request.Revision)
+	hadController := !n.request.IsUndelete && source != nil && hasController(source.getIntactObject(n.request.Revision))
+	// The plan may also recreate the controller whose reference the garbage collector had removed.
+	hadController = hadController || slices.ContainsFunc(n.listExpectations(e.item.lineage), func(other *expectation) bool {
+		return hasController(other.intended)
+	})
 	return !e.item.Kind.isData() && !n.isInterruptedRun(e) &&
-		(hasController(e.intended) || hasController(e.item.getIntactObject(math.MaxInt64)))
+		(hadController || hasController(e.intended) || hasController(e.item.getIntactObject(math.MaxInt64)))
 }
 
 // hasLostStorage reports whether e is for a claim or volume whose data no restore can recover.

@@ -3,6 +3,7 @@ package model
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
@@ -21,7 +22,13 @@ const (
 	Sequential Scenario = "sequential"
 	// Racing has neither of those restrictions.
 	Racing Scenario = "racing"
+	// Reproducible is the part of Sequential whose results depend neither on the order of the controllers nor on time or
+	// generated names, in one namespace and without answers. A real control plane must therefore reach the same states.
+	Reproducible Scenario = "reproducible"
 )
+
+// needsAnswers reports whether the histories have controllers that make deletions ambiguous, and users who answer choices.
+func (s Scenario) needsAnswers() bool { return s == Sequential || s == Racing }
 
 func pickElement[T any](random *rand.Rand, elements ...T) T {
 	return elements[random.IntN(len(elements))]
@@ -48,10 +55,15 @@ var kindMixes = [][]*Kind{
 	{Secret, ConfigMap, Claim, Database, Shard, Tenant, Deployment, StatefulSet, Pod, Job, CronJob},
 }
 
+var reproducibleKinds = []*Kind{Secret, ConfigMap, Claim, Database, Database, Deployment, StatefulSet, Job}
+
 // RunSeed generates and executes a history. It ends at the first wrong plan.
 func RunSeed(scenario Scenario, seed uint64, planner Planner) *Run {
 	g := &generator{Run: NewRun(scenario, planner), random: rand.New(rand.NewPCG(seed, uint64(len(scenario))))}
 	g.kinds = pickElement(g.random, kindMixes...)
+	if scenario == Reproducible {
+		g.kinds = reproducibleKinds
+	}
 	if scenario == Ordinary {
 		g.generateOrdinary()
 		return g.Run
@@ -90,7 +102,18 @@ func (g *generator) submitCommand(command Command) {
 	if command.Verb == VerbDelete && command.Target.Kind.isContainer() {
 		command.Policy = metav1.DeletePropagationBackground
 	}
-	g.Execute(command)
+	if g.scenario != Reproducible || command.isReproducible() {
+		g.Execute(command)
+	}
+}
+
+func (command Command) isReproducible() bool {
+	target, options := command.Target, command.Options
+	isUserKind := slices.Contains(reproducibleKinds, target.Kind) || target.Kind == Shard
+	return command.Verb != VerbDeleteAll && options.TTLSeconds == nil && !options.AdoptsChildren &&
+		options.Cleanup != CleanupNamedData && options.Cleanup != CleanupOverwrite &&
+		(command.Verb == VerbUndo || target.Kind == Definition && command.Verb == VerbCreate ||
+			target == Ref{Kind: Namespace, Name: MainNamespace} || isUserKind && target.Namespace == MainNamespace)
 }
 
 // pickLive returns a random object that a user may change, or nil. matches may be nil.
@@ -121,7 +144,7 @@ func (g *generator) createObject() {
 		ref.Name += fmt.Sprint(len(g.Commands))
 	}
 	if !ref.Kind.IsClusterScoped {
-		ref.Namespace = mainNamespace
+		ref.Namespace = MainNamespace
 		if g.drawPercent(10) {
 			ref.Namespace = "test"
 		}

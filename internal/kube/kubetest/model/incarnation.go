@@ -33,6 +33,10 @@ type deletion struct {
 	actor Actor
 	// triggers are the deleted objects to which actor reacted. A direct deletion and a prune have none.
 	triggers []*incarnation
+	// finalized is the object whose finalizer made the deletion, if no parent had been deleted.
+	finalized *incarnation
+	// revertsRevival is true for the prune of an object that a restore had recreated after a direct deletion.
+	revertsRevival bool
 	// causes are those of triggers, or the deletion's own one.
 	causes []*cause
 	// revision is that of the first write that marked or removed the object.
@@ -49,7 +53,9 @@ func newCascadedDeletion(triggers ...*incarnation) deletion {
 	return result
 }
 
-func (d *deletion) isDirect() bool { return len(d.triggers) == 0 && d.actor != ActorRewind }
+func (d *deletion) isDirect() bool {
+	return len(d.triggers) == 0 && (d.actor != ActorRewind || d.revertsRevival)
+}
 
 // getLastCause returns the cause before which the object was not yet due for deletion.
 func (d *deletion) getLastCause() *cause {
@@ -103,6 +109,8 @@ type incarnation struct {
 	cachedResource *CustomResource
 	// result is set when a Pod's container exits.
 	result podResult
+	// hasWaivedResult is true once --repeat-work or --keep-outcome has overridden result.
+	hasWaivedResult bool
 }
 
 func (i *incarnation) getCreateRevision() int64 { return i.versions[0].revision }

@@ -64,12 +64,13 @@ type judgment struct {
 	cause *cause
 }
 
-func (p Plan) isRefused() bool { return len(p.Choices)+len(p.Conflicts) > 0 }
+// IsRefused reports whether the plan must not be applied.
+func (p Plan) IsRefused() bool { return len(p.Choices)+len(p.Conflicts) > 0 }
 
 // judgePlan checks plan, and applies it unless it is refused or its writes are wrong.
 func (r *Run) judgePlan(request Request, plan Plan) {
 	c := r.cluster
-	if plan.isRefused() {
+	if plan.IsRefused() {
 		r.checkRefusal(c.deriveIntent(request, nil), plan)
 		return
 	}
@@ -87,8 +88,8 @@ func (r *Run) judgePlan(request Request, plan Plan) {
 	}
 	j.intent = c.deriveIntent(request, recreated)
 	for _, runStep := range []func(){
-		j.checkWrites, j.checkOmissions, j.applyWrites, j.checkReferences, j.checkRepetition, j.checkSurvival, j.checkWork,
-		j.checkListing,
+		j.checkWrites, j.checkOmissions, j.applyWrites, j.checkReferences, j.checkRepetition, j.waiveResults,
+		j.checkSurvival, j.checkWork, j.checkListing,
 	} {
 		if r.Violation == nil {
 			runStep()
@@ -198,7 +199,8 @@ func (j *judgment) checkCreation(write decodedWrite) {
 	if content := GetContent(write.object); !slices.Contains(contents, content) {
 		j.reportViolation(IntendedValues, "wrong content", "%s gets %q, expected %q", item, content, contents[0])
 	}
-	if uid := write.object.GetUID(); j.absentOwners[uid] {
+	// A Job needs its UID to adopt its orphaned Pods.
+	if uid := write.object.GetUID(); j.absentOwners[uid] && (item.Kind != Job || !j.hasOrphanedPods(item)) {
 		j.reportViolation(Survival, "UID that the garbage collector has cached as absent", "%s", item)
 	} else if j.byUID[uid] != nil && (item.Kind == Secret || item.Kind == Pod) {
 		j.reportViolation(IntendedValues, "UID that revoked tokens name", "%s", item)
@@ -256,7 +258,9 @@ func (j *judgment) applyWrites() {
 	for _, write := range j.writes {
 		if write.object == nil {
 			item := j.findLive(write.Ref)
-			j.recordDeletion(item, deletion{causes: []*cause{j.cause}})
+			incarnations := j.byLineage[item.lineage]
+			revertsRevival := len(incarnations) > 1 && incarnations[len(incarnations)-2].deletion.isDirect()
+			j.recordDeletion(item, deletion{causes: []*cause{j.cause}, revertsRevival: revertsRevival})
 			j.removeObject(item)
 		} else {
 			j.putObject(write.Ref, write.object, write.value)
@@ -288,9 +292,12 @@ func (j *judgment) checkReferences() {
 		if !j.hasIntactContainers(item.Ref) {
 			j.reportViolation(Survival, "creation without a Namespace or CRD", "%s", item)
 		}
+		if slices.ContainsFunc(owners, func(owner *incarnation) bool { return owner.isLive() && j.absentOwners[owner.uid] }) {
+			j.reportViolation(Survival, "reference to a UID that the garbage collector has cached as absent", "%s", item)
+		}
 		for _, oldOwner := range j.listOwners(expectations[0].intended) {
 			owner := getLast(j.byLineage[oldOwner.lineage])
-			if j.isStable(owner) && !slices.Contains(owners, owner) &&
+			if j.isStable(owner) && !slices.Contains(owners, owner) && !isRolloutRecord(item) && !j.absentOwners[owner.uid] &&
 				holdsForAll(func(e *expectation) bool {
 					return e.isAlways(func(object Object) bool { return hasOwner(object, owner.lineage) })
 				}) {
@@ -298,11 +305,14 @@ func (j *judgment) checkReferences() {
 			}
 		}
 		if len(owners) == 0 && holdsForAll(func(e *expectation) bool {
-			return e.needsOwner && len(filterKind(e.item.deletion.owners, Job, Pod)) == 0
+			// An expired Job, a Pod and an owner that --prune omits do not keep their data from being recreated.
+			return e.needsOwner && !slices.ContainsFunc(e.item.deletion.owners, func(owner *incarnation) bool {
+				return owner.Kind == Job || owner.Kind == Pod || item.Kind.isData() && j.request.Prune && j.isNewer(owner)
+			})
 		}) && !j.hasFutureOwner(expectations[0].item.deletion.owners) {
 			j.reportViolation(NoRevival, "revival of a dependent of absent owners", "%s", item)
 		}
-		if item.key != j.request.Key && len(j.listDependents(item)) == 0 && metav1.GetControllerOf(item.object) != nil &&
+		if item.key != j.request.Key && !j.ownsRecreatedObject(item) && metav1.GetControllerOf(item.object) != nil &&
 			!item.Kind.isData() && !slices.Contains([]*Kind{ReplicaSet, ControllerRevision, Job, StatefulSet}, item.Kind) &&
 			holdsForAll(func(e *expectation) bool { return e.isAlways(hasController) }) {
 			if included, _ := j.findIncluded(item.Ref); included == nil {
@@ -310,6 +320,19 @@ func (j *judgment) checkReferences() {
 			}
 		}
 	}
+}
+
+// ownsRecreatedObject includes the objects that owner had at their deletion, and rollout records that it has yet to adopt.
+func (j *judgment) ownsRecreatedObject(owner *incarnation) bool {
+	return len(j.listDependents(owner)) > 0 || slices.ContainsFunc(j.expectations, func(e *expectation) bool {
+		return j.recreated[e.item.lineage] != nil && (isRolloutRecord(e.item) && hasOwner(e.intended, owner.lineage) ||
+			slices.ContainsFunc(e.item.deletion.owners, func(other *incarnation) bool { return other.lineage == owner.lineage }))
+	})
+}
+
+// isRolloutRecord reports whether item may precede its owner, which adopts it. checkAdoption checks that.
+func isRolloutRecord(item *incarnation) bool {
+	return item.Kind == ReplicaSet || item.Kind == ControllerRevision
 }
 
 // isAlways reports whether holds is true of every version that a plan could take for e, and of the last one.
@@ -331,7 +354,7 @@ func (j *judgment) checkRepetition() {
 	}
 	if plan, err := j.planner(j.history, j.request, j.now); err != nil {
 		j.reportViolation(Idempotence, "planner error", "%v", err)
-	} else if !plan.isRefused() && len(plan.Writes) > 0 {
+	} else if !plan.IsRefused() && len(plan.Writes) > 0 {
 		j.reportViolation(Idempotence, "repetition writes again", "%s", plan.Writes[0].Key)
 	}
 }

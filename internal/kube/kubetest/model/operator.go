@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// mainNamespace has most objects, including the children of a Tenant.
-	mainNamespace      = "shop"
+	// MainNamespace has most objects, including the children of a Tenant.
+	MainNamespace      = "shop"
 	overwrittenContent = "overwritten"
 )
 
@@ -23,7 +23,7 @@ func NewChild(owner *CustomResource, childKind *Kind, content string) Object {
 }
 
 func getChildRef(owner *CustomResource, childKind *Kind) Ref {
-	return Ref{childKind, cmp.Or(owner.Namespace, mainNamespace), owner.Name}
+	return Ref{childKind, cmp.Or(owner.Namespace, MainNamespace), owner.Name}
 }
 
 func (c *Cluster) refreshCache(item *incarnation) {
@@ -69,6 +69,9 @@ func (c *Cluster) runCleanup(item *incarnation) {
 		target.versions[len(target.versions)-1].overwriter = item
 	default:
 		truth := newCascadedDeletion(append(c.listDeletedParents(target), item)...)
+		if len(truth.triggers) == 1 {
+			truth.finalized = item
+		}
 		c.deleteObject(target, metav1.DeletePropagationBackground, truth)
 	}
 }

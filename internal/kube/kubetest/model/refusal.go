@@ -3,13 +3,16 @@ package model
 import (
 	"fmt"
 	"slices"
+
+	corev1 "k8s.io/api/core/v1"
 )
 
 // checkRefusal keeps a planner from satisfying the other properties by refusing.
 func (r *Run) checkRefusal(n *intent, plan Plan) {
 	// A claim that a Pod still uses can keep a deletion from finishing.
 	isSettled := r.isIdle && len(filterSlice(n.live, (*incarnation).isIntact)) == len(n.live)
-	if r.scenario == Ordinary && isSettled {
+	isExpiredJob := len(n.expectations) > 0 && n.isFinishedWork(n.expectations[0])
+	if r.scenario == Ordinary && isSettled && !isExpiredJob {
 		r.reportViolation(NoNeedlessRefusal, "refusal of an ordinary undelete", "%s", fmt.Sprint(plan.Choices, plan.Conflicts))
 	}
 	if len(plan.Conflicts) > 0 && len(plan.Choices) == 0 && isSettled && !n.hasObstacle() {
@@ -26,7 +29,7 @@ func (n *intent) hasObstacle() bool {
 				!slices.ContainsFunc(n.expectations, func(e *expectation) bool { return e.item.Ref == container && e.isRequired })
 		})
 		isNamed := item.key == n.request.Key
-		if lacksContainer || n.findLive(item.Ref) != nil || item.Kind == Volume && n.hasLostStorage(e) || isNamed && !n.mustRecreate(e) {
+		if lacksContainer || n.findLive(item.Ref) != nil || undoesBinding(e.intended, item.object) || item.Kind == Volume && n.hasLostStorage(e) || isNamed && !n.mustRecreate(e) {
 			return true
 		}
 	}
@@ -36,12 +39,33 @@ func (n *intent) hasObstacle() bool {
 	})
 }
 
+// undoesBinding reports whether intended precedes the binding of a Pod or claim whose last version is last.
+func undoesBinding(intended, last Object) bool {
+	switch intended := intended.(type) {
+	case *corev1.Pod:
+		return intended.Spec.NodeName != last.(*corev1.Pod).Spec.NodeName
+	case *corev1.PersistentVolumeClaim:
+		return intended.Spec.VolumeName != last.(*corev1.PersistentVolumeClaim).Spec.VolumeName
+	}
+	return false
+}
+
+func hadController(item *incarnation) bool {
+	return slices.ContainsFunc(item.versions, func(version objectVersion) bool { return hasController(version.object) })
+}
+
 // isObstacle reports whether the request would delete the live object item unasked, or names it and cannot change it.
 func (n *intent) isObstacle(item *incarnation) bool {
-	if item.key == n.request.Key && (hasController(item.object) || slices.Contains(n.newer, item)) {
+	if item.key == n.request.Key && (slices.ContainsFunc(n.byLineage[item.lineage], hadController) || slices.Contains(n.newer, item)) {
 		return true
 	}
-	if intended := n.updates[item]; item.Kind == StatefulSet && intended != nil && losesClaims(item.object, intended) {
+	if item.key == n.request.Key && n.request.IsUndelete && len(n.byRef[item.Ref]) > len(n.byLineage[item.lineage]) {
+		return true // The deleted object's name is in use.
+	}
+	if intended := n.updates[item]; undoesBinding(intended, item.object) || item.Kind == StatefulSet && intended != nil && losesClaims(item.object, intended) {
+		return true
+	}
+	if n.request.Prune && slices.Contains(n.newer, item) && needsAPIServerDeletion(item) {
 		return true
 	}
 	return n.request.Prune && slices.ContainsFunc(n.listAncestors(item)[1:], func(ancestor *incarnation) bool {

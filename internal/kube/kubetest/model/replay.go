@@ -23,7 +23,11 @@ func (r *Run) Minimize() *Run {
 	for commandCount := 0; commandCount != len(r.Commands); {
 		commandCount = len(r.Commands)
 		for index := commandCount - 2; index >= 0; index = min(index, len(r.Commands)-1) - 1 {
-			shorter := NewRun(r.scenario, r.planner).executeAll(slices.Delete(slices.Clone(r.Commands), index, index+1))
+			commands := slices.Delete(slices.Clone(r.Commands), index, index+1)
+			if index > 0 {
+				commands[index-1].Delay += r.Commands[index].Delay
+			}
+			shorter := NewRun(r.scenario, r.planner).executeAll(commands)
 			if shorter.Violation != nil && shorter.Violation.Kind == r.Violation.Kind && (hasTwin || shorter.FindTwin() == nil) {
 				r = shorter
 			}

@@ -55,7 +55,7 @@ type appliedRewind struct {
 // NewRun returns a Run without commands, on an empty cluster.
 func NewRun(scenario Scenario, planner Planner) *Run {
 	cluster := NewCluster()
-	cluster.hasEagerOperator, cluster.hasGracefulExits = scenario != Ordinary, scenario != Ordinary
+	cluster.hasEagerOperator, cluster.hasGracefulExits = scenario.needsAnswers(), scenario.needsAnswers()
 	return &Run{
 		OutcomeCounts: map[Outcome]int{}, scenario: scenario, planner: planner, cluster: cluster,
 		baseRevisions: map[int]int64{}, requests: map[int]Request{}, isIdle: true, repeatedWork: map[lineage]bool{},
@@ -79,6 +79,18 @@ func (r *Run) Execute(command Command) {
 		r.isIdle = c.runControllers(command.MaxWriteCount)
 	}
 }
+
+// ListObjects returns the live objects.
+func (r *Run) ListObjects() map[Ref]Object {
+	objects := map[Ref]Object{}
+	for _, item := range r.cluster.live {
+		objects[item.Ref] = item.object
+	}
+	return objects
+}
+
+// GetLastPlan returns the plan of the last rewind.
+func (r *Run) GetLastPlan() Plan { return r.lastPlan }
 
 func (r *Run) buildRequest(command Command) (request Request, isRewind bool) {
 	if command.Verb == VerbUndo {
@@ -116,7 +128,7 @@ func (r *Run) executeRewind(commandID int, request Request) Outcome {
 	}
 	plan, err := r.planner(c.history, request, c.now)
 	roundCount := 0
-	for ; err == nil && !isReplay && r.scenario != Ordinary && roundCount < maxAnswerRounds; roundCount++ {
+	for ; err == nil && !isReplay && r.scenario.needsAnswers() && roundCount < maxAnswerRounds; roundCount++ {
 		if len(plan.Choices) == 0 || len(plan.Conflicts) > 0 || !r.answerChoices(&request, plan.Choices) {
 			break
 		}

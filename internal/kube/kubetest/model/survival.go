@@ -35,17 +35,38 @@ func (j *judgment) checkSurvival() {
 			j.reportViolation(Survival, "a claim loses its volume", "%s is %s", claim, phase)
 		}
 	}
+	for _, record := range filterSlice(recreated, isRolloutRecord) {
+		j.checkAdoption(record)
+	}
 	for _, deployment := range filterKind(recreated, Deployment) {
 		j.checkPausedRollout(deployment)
 	}
 }
 
-// isRoutineDeletion reports whether a controller has deleted item, or its owner, as a surplus Pod or a finished Job.
+// isRoutineDeletion reports whether a controller has deleted item, or its owner, as a surplus Pod or a finished Job, or
+// whether the finalizer of an object that is none of its parents has. No plan can foresee those.
 func (j *judgment) isRoutineDeletion(item *incarnation) bool {
+	if item.deletion.finalized != nil {
+		return true
+	}
 	if item.deletion.isDirect() {
 		return item.deletion.actor == ActorController && (item.Kind == Pod || item.Kind == Job)
 	}
-	return false
+	return slices.ContainsFunc(item.deletion.triggers, func(trigger *incarnation) bool {
+		return trigger.deletion.revision > j.cause.baseRevision && j.isRoutineDeletion(trigger)
+	})
+}
+
+// checkAdoption requires that a rollout record has its controller again.
+func (j *judgment) checkAdoption(record *incarnation) {
+	for _, e := range j.listExpectations(record.lineage) {
+		if !e.isAlways(hasController) {
+			return
+		}
+	}
+	if record.isIntact() && !hasController(record.object) && record.key != j.request.Key {
+		j.reportViolation(IntendedValues, "rollout record without a controller", "%s", record)
+	}
 }
 
 // checkPausedRollout requires that a paused Deployment has the ReplicaSets again that its controller does not create.
@@ -56,7 +77,7 @@ func (j *judgment) checkPausedRollout(item *incarnation) {
 	}
 	for _, child := range filterKind(e.item.deletedChildren, ReplicaSet) {
 		if j.findLive(child.Ref) == nil && slices.ContainsFunc(j.listExpectations(child.lineage), func(e *expectation) bool {
-			return e.isRequired && *e.intended.(*appsv1.ReplicaSet).Spec.Replicas > 0
+			return e.isRequired && !e.item.deletion.isDirect() && *e.intended.(*appsv1.ReplicaSet).Spec.Replicas > 0
 		}) {
 			j.reportViolation(NoOmission, "omission of a paused Deployment's ReplicaSet", "%s", child)
 		}

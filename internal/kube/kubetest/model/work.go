@@ -16,7 +16,16 @@ func (n *intent) isInterruptedRun(e *expectation) bool {
 	}
 	cronJob, job := getLast(filterKind(e.item.deletion.owners, CronJob)), e.item.object.(*batchv1.Job)
 	bounds := n.countWork(e.item)
-	return cronJob != nil && !getLast(n.byLineage[cronJob.lineage]).isLive() && !e.item.deletion.isDirect() &&
+	if cronJob == nil || cronJob != getLast(n.byLineage[cronJob.lineage]) || cronJob.isLive() ||
+		!n.hasFutureOwner([]*incarnation{cronJob}) {
+		return false
+	}
+	// The policy Forbid does not permit a finished run beside the one that has followed it.
+	isSuperseded := slices.ContainsFunc(filterKind(n.incarnations, Job), func(other *incarnation) bool {
+		return other.creator == ActorController && hasOwner(other.versions[0].object, cronJob.lineage) && other.Name > e.item.Name
+	})
+	keepsFailure := n.request.KeepOutcome && bounds.maxFailed+bounds.precedingCount > *job.Spec.BackoffLimit
+	return !isSuperseded && !keepsFailure && !e.item.deletion.isDirect() &&
 		slices.Contains(cronJob.deletion.causes, e.reversed) && findOutcome(e.item.getIntactObject(e.reversed.baseRevision)) == nil &&
 		bounds.maxSucceeded < *job.Spec.Completions && bounds.maxFailed <= *job.Spec.BackoffLimit
 }
@@ -24,7 +33,10 @@ func (n *intent) isInterruptedRun(e *expectation) bool {
 // isFinishedWork reports whether e is for a Job that its TTL would delete again, or for an orphaned Pod of a Job.
 func (n *intent) isFinishedWork(e *expectation) bool {
 	if job, isJob := e.item.getIntactObject(e.reversed.baseRevision).(*batchv1.Job); isJob {
-		return job.Spec.TTLSecondsAfterFinished != nil && findOutcome(job) != nil
+		hasCompleted := findCondition(e.item.object, batchv1.JobComplete) != nil && !n.request.RepeatWork
+		keepsFailure := findOutcome(e.item.object) != nil &&
+			(n.request.KeepOutcome || n.countWork(e.item).maxFailed > *job.Spec.BackoffLimit)
+		return job.Spec.TTLSecondsAfterFinished != nil && (findOutcome(job) != nil || hasCompleted || keepsFailure)
 	}
 	return e.item.Kind == Pod && getJobLineage(e.item) != ""
 }
@@ -53,14 +65,30 @@ func (c *Cluster) isInterrupted(pod *incarnation) bool {
 // are orphaned, or deleted without their Job.
 type workBounds struct {
 	minSucceeded, maxSucceeded, minFailed, maxFailed int32
+	// precedingCount is the number of interrupted Pods that their command deleted directly. The history does not show that
+	// it was one command, so they may stay counted as long as they do not fail the Job.
+	precedingCount int32
+	// endedCount is the number of Pods that have ended or been deleted. It limits the sum of both counters.
+	endedCount int32
 }
 
 func (c *Cluster) countWork(job *incarnation) (bounds workBounds) {
 	for _, pod := range c.listWorkPods(job) {
-		isExact := !slices.ContainsFunc(pod.versions, func(version objectVersion) bool { return !hasController(version.object) })
+		isExact := !wasOrphaned(pod)
 		hasSucceeded, hasFailed := pod.result == podSucceeded || pod.result == podSucceededLate, pod.result == podFailed
 		if pod.creator == ActorRewind || !pod.isIntact() && !c.isInterrupted(pod) && pod.result != podSucceeded && !hasFailed {
 			isExact, hasSucceeded, hasFailed = false, pod.result != podKilled, true
+		}
+		if c.isInterrupted(pod) && pod.deletion.isDirect() && pod.hasWaivedResult {
+			hasFailed = true
+		} else if c.isInterrupted(pod) && pod.deletion.isDirect() {
+			bounds.precedingCount++
+		}
+		if pod.hasWaivedResult {
+			isExact, hasSucceeded = false, pod.result != podKilled
+		}
+		if pod.result != 0 || !pod.isIntact() {
+			bounds.endedCount++
 		}
 		if hasSucceeded {
 			bounds.maxSucceeded++
@@ -98,6 +126,19 @@ func (n *intent) findWorkAnswers(ref Ref) (needsRepetition, needsOutcome bool) {
 	return needsRepetition, needsOutcome || !needsRepetition
 }
 
+// waiveResults marks the Pods whose true result the flags of the request contradict. One flag answers all choices of a plan.
+// It also marks those that are still in their grace period, whose result is in no history yet.
+func (j *judgment) waiveResults() {
+	for _, item := range j.listRecreated() {
+		for _, pod := range j.listWorkPods(item) {
+			isLate := pod.result == podSucceededLate
+			isKept := pod.result == podAborted || j.isInterrupted(pod) && pod.deletion.isDirect()
+			isPending := !pod.isIntact() && pod.isLive() && pod.result == 0
+			pod.hasWaivedResult = pod.hasWaivedResult || isPending || j.request.RepeatWork && isLate || j.request.KeepOutcome && isKept
+		}
+	}
+}
+
 // checkWork runs when the controllers are idle after the plan.
 func (j *judgment) checkWork() {
 	for _, item := range j.incarnations {
@@ -108,6 +149,8 @@ func (j *judgment) checkWork() {
 			// The user has asked to repeat all that was done since the restored revision.
 			j.repeatedWork[item.lineage] = true
 		case j.repeatedWork[item.lineage]:
+		case !item.isIntact() && !item.deletion.isDirect():
+			// A TTL has deleted its owner since the plan, and that has ended its work.
 		case item.Kind == Job && isRecreated:
 			j.checkJobCounters(item)
 		case item.Kind == Job:
@@ -125,17 +168,32 @@ func (j *judgment) checkJobCounters(item *incarnation) {
 	switch status := job.Status; {
 	case status.Succeeded < min(bounds.minSucceeded, *job.Spec.Completions) && !isFailed:
 		kind = "completed work is repeated"
+	case status.Succeeded+status.Failed > bounds.endedCount && !j.hasOrphanedPods(item):
+		kind = "a Pod counts twice"
 	case status.Succeeded > bounds.maxSucceeded:
 		kind = "incomplete work counts as completed"
-	case status.Failed > bounds.maxFailed || isFailed && bounds.maxFailed <= *job.Spec.BackoffLimit:
+	case status.Failed > bounds.maxFailed+bounds.precedingCount || isFailed && bounds.maxFailed <= *job.Spec.BackoffLimit:
 		kind = "interrupted work counts as failed"
 	case status.Failed < bounds.minFailed:
 		kind = "failed work is not counted"
 	default:
+		// A Pod that has stayed counted can contribute to a later failure.
+		for _, pod := range filterSlice(j.listWorkPods(item), j.isInterrupted) {
+			pod.hasWaivedResult = pod.hasWaivedResult || pod.deletion.isDirect() && status.Failed > bounds.maxFailed
+		}
 		return
 	}
 	j.reportViolation(WorkRunsOnce, kind, "%s has succeeded=%d failed=%d isFailed=%t, expected %+v",
 		item, job.Status.Succeeded, job.Status.Failed, isFailed, bounds)
+}
+
+// hasOrphanedPods reports whether a Pod of job has been without a controller. Kubernetes counts an adopted Pod again.
+func (c *Cluster) hasOrphanedPods(job *incarnation) bool {
+	return slices.ContainsFunc(c.listWorkPods(job), wasOrphaned)
+}
+
+func wasOrphaned(pod *incarnation) bool {
+	return slices.ContainsFunc(pod.versions, func(version objectVersion) bool { return !hasController(version.object) })
 }
 
 // checkScheduledRun checks a Job that a CronJob has started. Its name identifies the scheduled time.
@@ -153,7 +211,8 @@ func (j *judgment) checkPodPhase(item *incarnation) {
 	hasEnded := slices.ContainsFunc(j.byLineage[item.lineage], func(pod *incarnation) bool {
 		return pod != item && (pod.result == podSucceeded || pod.result == podFailed || pod.result == podSucceededLate)
 	})
-	if pod := item.versions[0].object.(*corev1.Pod); isPodFinished(pod) != hasEnded {
+	isWaived := slices.ContainsFunc(j.byLineage[item.lineage], func(pod *incarnation) bool { return pod.hasWaivedResult })
+	if pod := item.versions[0].object.(*corev1.Pod); isPodFinished(pod) != hasEnded && !isWaived {
 		j.reportViolation(WorkRunsOnce, "wrong phase of a Pod", "%s is %s, and hasEnded is %t", item, pod.Status.Phase, hasEnded)
 	}
 }

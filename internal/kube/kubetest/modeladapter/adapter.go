@@ -1,0 +1,87 @@
+// Package modeladapter runs the rewind planner on the histories of package model, which must not import the planner.
+package modeladapter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/apply"
+	"github.com/voskar-cloud/revstore/internal/kube/kubetest/model"
+	"github.com/voskar-cloud/revstore/internal/kube/scan"
+)
+
+// PlanRewind is revctl's planner, including its history scan, as a model.Planner.
+func PlanRewind(history []model.Version, request model.Request, now time.Time) (result model.Plan, err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())
+		}
+	}()
+	ctx, store := context.Background(), scan.NewStore(newHistoryClient(history), kube.DefaultPrefix)
+	plan, err := apply.PlanRestore(ctx, store, convertRequest(history, request), func() time.Time { return now })
+	if errors.Is(err, apply.ErrNoObjects) {
+		return result, nil
+	} else if err != nil {
+		return result, err
+	}
+	result.SourceRevision = plan.SourceRevision
+	for index, step := range slices.Concat(plan.Steps, plan.Omissions) {
+		switch reason := strings.Join(step.Details, "; "); {
+		case index >= len(plan.Steps) || step.Action == kube.ActionSkip:
+			result.OmittedKeys = append(result.OmittedKeys, step.Key)
+		case step.Action == kube.ActionConflict:
+			result.Conflicts = append(result.Conflicts, model.Conflict{Key: step.Key, Reason: reason})
+		case step.Action == kube.ActionChoice:
+			result.Choices = append(result.Choices, model.Choice{
+				Key: step.Key, IsAboutWork: step.Choice.IsAboutWork(), Revisions: step.Choice.Revisions, Reason: reason,
+			})
+		}
+	}
+	if len(result.Choices)+len(result.Conflicts) > 0 {
+		return result, nil
+	}
+	writes, err := plan.ListWrites(ctx)
+	for _, write := range writes {
+		if write.GetValue() != nil || write.GetDelete() {
+			result.Writes = append(result.Writes, model.Write{Key: string(write.Key), Value: write.GetValue()})
+		}
+	}
+	return result, err
+}
+
+// convertRequest builds the request that revctl builds from the same command line.
+func convertRequest(history []model.Version, request model.Request) kube.Request {
+	converted := kube.Request{
+		Undelete: request.IsUndelete, Revision: request.Revision, Prune: request.Prune, RepeatWork: request.RepeatWork,
+		KeepOutcome: request.KeepOutcome, Includes: map[string]int64{},
+		Filter: kube.Filter{ExcludedKeys: request.ExcludedKeys},
+	}
+	for _, candidate := range request.Includes {
+		converted.Includes[candidate.Key] = candidate.Revision
+	}
+	if request.IsUndelete && request.Revision > 0 {
+		converted.Revision++
+	}
+	switch {
+	case request.Key != "":
+		converted.Selection.Keys = client.SelectKey(request.Key)
+	case request.Namespace != "":
+		converted.Selection = kube.SelectNamespace(kube.DefaultPrefix+"/", request.Namespace)
+	default:
+		converted.Selection.Keys = client.SelectPrefix(request.Prefix)
+	}
+	if request.FirstWritten != 0 {
+		converted.Filter.OnlyKeys, converted.Filter.RestoreRevisions = map[string]bool{}, map[string]int64{}
+		for _, version := range history[request.FirstWritten-model.FirstRevision : request.LastWritten-model.FirstRevision+1] {
+			converted.Filter.OnlyKeys[version.Key], converted.Filter.RestoreRevisions[version.Key] = true, version.Revision
+		}
+	}
+	return converted
+}
