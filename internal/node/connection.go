@@ -35,6 +35,9 @@ func (r *connectionRouter) classifyConnection(accepted net.Conn) (connection net
 	if err == nil && isEncrypted {
 		tlsConnection := tls.Server(connection, &tls.Config{GetConfigForClient: r.getTLSConfig})
 		connection, err = tlsConnection, tlsConnection.Handshake()
+		if err == nil {
+			r.certificates.trackConnection(tlsConnection)
+		}
 	}
 	if err != nil {
 		return nil, false, err

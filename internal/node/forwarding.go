@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
@@ -87,7 +86,9 @@ func findFirstRange(request any) *pb.RangeRequest {
 func (n *node) dialForwardingConnection(ctx context.Context, peerURL url.URL) (net.Conn, error) {
 	dial := new(net.Dialer).DialContext
 	if peerURL.Scheme == "https" {
-		dial = (&tls.Dialer{Config: n.peerTLS.getConfig()}).DialContext
+		dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			return n.peerTLS.dialTLS(ctx, new(net.Dialer), network, address)
+		}
 	}
 	connection, err := dial(ctx, "tcp", peerURL.Host)
 	if err != nil {

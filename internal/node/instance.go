@@ -108,6 +108,7 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 		PeerURLs:          n.config.AdvertisePeerURLs.formatSorted(),
 		GetTentativeIndex: n.agent.GetTentativeIndex,
 		GetTLSConfig:      n.peerTLS.getConfig,
+		OnTLSConnection:   n.peerTLS.trackConnection,
 		Handler:           current,
 		QueueBytes:        n.config.MemoryBudget.GetBytes(membudget.PeerQueue),
 		Registerer:        registry,

@@ -35,7 +35,11 @@ const (
 // startListeners serves on all configured URLs. The caller must call closeAll, also after an error.
 func (n *node) startListeners() (closeAll func(), err error) {
 	var closers []io.Closer
+	ctx, cancel := context.WithCancel(context.Background())
+	go n.clientTLS.closeRevokedConnections(ctx)
+	go n.peerTLS.closeRevokedConnections(ctx)
 	closeAll = func() {
+		cancel()
 		for _, closer := range closers {
 			_ = closer.Close()
 		}

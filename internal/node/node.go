@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -176,7 +175,7 @@ func newPeerClient(certificates *tlsReloader) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		DialContext: dialer.DialContext,
 		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			return (&tls.Dialer{NetDialer: dialer, Config: certificates.getConfig()}).DialContext(ctx, network, address)
+			return certificates.dialTLS(ctx, dialer, network, address)
 		},
 		IdleConnTimeout:    30 * time.Second,
 		DisableCompression: true,

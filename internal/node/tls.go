@@ -23,8 +23,9 @@ const nameLookupTimeout = 2 * time.Second
 // tlsReloader reads a listener's files for every handshake, so replacing them takes effect without a restart. It
 // is safe for concurrent use.
 type tlsReloader struct {
-	settings TLSSettings
-	logger   *slog.Logger
+	settings    TLSSettings
+	logger      *slog.Logger
+	connections connectionSet
 
 	mutex sync.Mutex // Guards the fields below.
 	// contents holds the certificates, keys and authority as last read; config is from the last valid such set.

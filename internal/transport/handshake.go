@@ -142,7 +142,11 @@ func (t *Transport) connectPeer(ctx context.Context, id uint64, peerURL string) 
 		handshake.TentativeIndex = t.config.GetTentativeIndex()
 	}
 	request := &http.Request{Method: http.MethodGet, URL: &url.URL{Host: target.Host, Path: Path}, Header: handshake.encodeHeader()}
-	return connection, upgradeConnection(connection, request)
+	err = upgradeConnection(connection, request)
+	if encrypted, isEncrypted := connection.Conn.(*tls.Conn); isEncrypted && err == nil && t.config.OnTLSConnection != nil {
+		t.config.OnTLSConnection(encrypted)
+	}
+	return connection, err
 }
 
 func (t *Transport) newTLSConfig(hostname string) *tls.Config {

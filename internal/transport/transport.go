@@ -49,8 +49,10 @@ type Config struct {
 	// GetTLSConfig is called for each connection to an https URL, so that certificates can change. The Transport
 	// modifies the result.
 	GetTLSConfig func() *tls.Config
-	Handler      Handler
-	Logger       *slog.Logger
+	// OnTLSConnection, if not nil, receives each dialed connection after its handshake, and may close it at any time.
+	OnTLSConnection func(*tls.Conn)
+	Handler         Handler
+	Logger          *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 	// OnForeignCluster, if not nil, is called each time a member of another cluster connects and is refused.
