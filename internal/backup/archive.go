@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -114,7 +115,7 @@ func Write(writer io.Writer, manifest Manifest, readLog LogReader, snapshot stor
 
 // Verify reads the whole backup at path.
 func Verify(path string) (Description, error) {
-	return readBackup(path, skipEntry)
+	return readBackup(context.Background(), path, skipEntry)
 }
 
 // VerifyStream reads a whole backup from source.
@@ -124,11 +125,11 @@ func skipEntry(string, string, io.Reader) error { return nil }
 
 // Extract durably creates the storage files of the backup at path in directory. After an error, the caller must remove
 // them: the checksum is verified last.
-func Extract(fileSystem vfs.FS, path, directory string) (Description, error) {
+func Extract(ctx context.Context, fileSystem vfs.FS, path, directory string) (Description, error) {
 	if err := fileSystem.MakeDirectory(directory); err != nil {
 		return Description{}, err
 	}
-	description, err := readBackup(path, func(prefix, name string, content io.Reader) error {
+	description, err := readBackup(ctx, path, func(prefix, name string, content io.Reader) error {
 		if prefix != storagePrefix {
 			return nil
 		}
@@ -149,7 +150,7 @@ func Extract(fileSystem vfs.FS, path, directory string) (Description, error) {
 // has checksum.
 func NewLogReader(path string, checksum []byte) LogReader {
 	return func(visitChunk func([]byte) error) error {
-		description, err := readBackup(path, func(prefix, _ string, content io.Reader) error {
+		description, err := readBackup(context.Background(), path, func(prefix, _ string, content io.Reader) error {
 			if prefix != logPrefix {
 				return nil
 			}
@@ -187,12 +188,13 @@ func checkSignature(input *bufio.Reader) error {
 	return nil
 }
 
-func readBackup(path string, visitEntry entryVisitor) (Description, error) {
+func readBackup(ctx context.Context, path string, visitEntry entryVisitor) (Description, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return Description{}, err
 	}
 	defer file.Close()
+	defer context.AfterFunc(ctx, func() { _ = file.Close() })() // The next read then fails.
 	info, err := file.Stat()
 	if err != nil {
 		return Description{}, err

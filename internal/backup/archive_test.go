@@ -51,7 +51,7 @@ func writeFile(t *testing.T, directory string, content []byte) string {
 
 func TestExtractRecreatesEngine(t *testing.T) {
 	content, directory := appendChecksum(buildArchive(t)), filepath.Join(t.TempDir(), "engine")
-	description, err := backup.Extract(vfs.OS{}, writeFile(t, t.TempDir(), content), directory)
+	description, err := backup.Extract(t.Context(), vfs.OS{}, writeFile(t, t.TempDir(), content), directory)
 	require.NoError(t, err)
 	require.Equal(t, backup.Description{Manifest: manifest, SizeBytes: int64(len(content)), Checksum: content[len(content)-sha256.Size:]}, description)
 	engine, err := memory.Open(vfs.OS{}, directory)

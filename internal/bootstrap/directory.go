@@ -139,7 +139,8 @@ type Seed struct {
 // writeState must durably write that state under replicaPath. A failure leaves the directory empty, and after a
 // crash it cannot found a cluster.
 func (d *Directory) SeedState(writeState func(replicaPath string) (Seed, error)) error {
-	if d.record.Version != 0 || d.hasReplicaState() {
+	// A killed call leaves only directories.
+	if d.record.Version != 0 || hasFile(d.fileSystem, d.ReplicaPath) {
 		return fmt.Errorf("data directory %s is not empty", d.path)
 	}
 	seed, err := writeState(d.ReplicaPath)
@@ -150,6 +151,15 @@ func (d *Directory) SeedState(writeState func(replicaPath string) (Seed, error))
 		Nonce: System{}.GenerateNonce(), SeedDigest: seed.Digest, SeedRevision: seed.Revision,
 		StartRevision: seed.StartRevision, MinVoterCount: seed.MinVoterCount,
 	})
+}
+
+// hasFile reports whether path is a file or has one below it. What cannot be listed counts as a file.
+func hasFile(fileSystem vfs.FS, path string) bool {
+	names, err := fileSystem.List(path)
+	if err != nil {
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	return slices.ContainsFunc(names, func(name string) bool { return hasFile(fileSystem, filepath.Join(path, name)) })
 }
 
 func (d *Directory) hasReplicaState() bool {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
@@ -65,31 +64,27 @@ func (a *app) saveRescueBackup(
 			"\"etcdctl get --consistency=s\". The backup of another survivor alone lacks no write only if its LAST TERM and LAST INDEX are the same",
 			err, manifests[bestIndex].MemberName)
 	}
-	if err == nil {
-		err = checkRescuedCutover(path, description)
-	}
 	if lossErr := checkLostLogs(append(manifests, description.Manifest)); err == nil && lossErr != nil {
 		err = fmt.Errorf("%w.\nThe backup was saved and can be restored. Another survivor or the last backup may have more", lossErr)
 	}
 	return description, err
 }
 
-// checkRescuedCutover fails if a migration is still in progress after the log of the backup at path, which is then not restorable.
-func checkRescuedCutover(path string, description backup.Description) error {
+// checkRescuedCutover fails for a rescue in which a migration is still in progress after the log, and which is then not
+// restorable. That can need a copy in workDirectory. path is empty if the backup was not saved to a file.
+func checkRescuedCutover(ctx context.Context, description backup.Description, path, workDirectory string) error {
+	if description.FormatVersion != backup.RescueFormat {
+		return nil
+	}
 	state, err := mvcc.DescribeState(description.StoreState)
 	if err != nil || !state.IsMigrating {
 		return err
 	}
-	if path == standardOutputPath {
-		return fmt.Errorf("member %s has not applied the cutover of a migration; save to a file, so that its log can be checked for it", description.MemberName)
+	if path == "" {
+		return fmt.Errorf("member %s has not applied the cutover of a migration; save to a file, so that its log can be "+
+			"checked for it", description.MemberName)
 	}
-	directory, err := os.MkdirTemp(filepath.Dir(path), filepath.Base(path)+".*.part")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(directory)
-	_, err = seed.ReadBackup(path, directory, func(seed.Content) error { return nil })
-	return err
+	return seed.ReadBackup(ctx, path, workDirectory, func(seed.Content) error { return nil })
 }
 
 // checkLostLogs fails if any of the members has lost its log, because that log may have been the most recent one.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
@@ -146,7 +147,11 @@ func (a *app) newSnapshotSaveCommand() *cobra.Command {
 		path, output := arguments[0], a.stdout
 		save := func(ctx context.Context, source *client.Client) (backup.Description, error) {
 			if path == standardOutputPath {
-				return a.streamBackup(ctx, source, output)
+				description, err := a.streamBackup(ctx, source, output)
+				if err == nil {
+					err = checkRescuedCutover(ctx, description, "", "")
+				}
+				return description, err
 			}
 			return a.saveBackup(ctx, source, path)
 		}
@@ -179,18 +184,20 @@ func (a *app) saveBackup(ctx context.Context, connection *client.Client, path st
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return backup.Description{}, fmt.Errorf("%s exists and is not a regular file", path)
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.part")
+	file, err := vfs.CreateUnnamedFile(filepath.Dir(path))
 	if err != nil {
 		return backup.Description{}, fmt.Errorf("create %s: %w", path, errors.Unwrap(err))
 	}
-	defer os.Remove(file.Name())
+	defer file.Close()
 	description, err := a.streamBackup(ctx, connection, file)
-	err = errors.Join(err, file.Sync(), file.Close())
 	if err == nil {
-		err = os.Rename(file.Name(), path)
+		err = checkRescuedCutover(ctx, description, file.Name(), filepath.Dir(path))
 	}
 	if err == nil {
-		err = vfs.OS{}.SyncDirectory(filepath.Dir(path))
+		err = file.Replace(path)
+	}
+	if pathErr, isPathErr := errors.AsType[*fs.PathError](err); isPathErr && pathErr.Path == file.Name() {
+		err = fmt.Errorf("%s %s: %w", pathErr.Op, path, pathErr.Err)
 	}
 	return description, err
 }
@@ -294,7 +301,7 @@ func (a *app) newSnapshotRestoreCommand() *cobra.Command {
 	}
 	registerTargetFlags(command, &target, "revision of the new cluster, as printed for its first member")
 	command.Flags().StringVar(&atText, "at", "", "restore the state as of `TIME`, inside the backup's history window (default: its last state)")
-	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		var at *time.Time
 		nextCommand := []string{"revctl", "snapshot", "restore", arguments[0]}
 		if command.Flags().Changed("at") {
@@ -307,7 +314,7 @@ func (a *app) newSnapshotRestoreCommand() *cobra.Command {
 		if target.VoterCount != 0 {
 			nextCommand = append(nextCommand, "--voters", strconv.Itoa(target.VoterCount))
 		}
-		restored, err := seed.RestoreBackup(arguments[0], target, at)
+		restored, err := seed.RestoreBackup(command.Context(), arguments[0], target, at)
 		if err != nil {
 			return explainBackupError(err)
 		}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/etcdimport"
 	"github.com/voskar-cloud/revstore/internal/kv"
-	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
 // ExportBackup writes the keys and leases of the backup at backupPath as an etcd snapshot to the empty file at
@@ -29,8 +28,6 @@ func ExportBackup(ctx context.Context, backupPath, workDirectory, snapshotPath s
 		defer view.Release()
 		return etcdimport.Export(ctx, snapshotPath, view, leaseTTLs, exported.Revision)
 	}
-	var staging vfs.Staging
-	defer staging.Close()
-	_, err = readBackupInto(&staging, backupPath, workDirectory, exportStore)
+	err = ReadBackup(ctx, backupPath, workDirectory, exportStore)
 	return exported, err
 }

@@ -47,9 +47,9 @@ type Content struct {
 
 // RestoreBackup prepares target with the content and history of the backup at path. The content is that as of at, unless
 // at is nil.
-func RestoreBackup(path string, target Target, at *time.Time) (restored Restored, err error) {
-	err = seedDirectory(target, func(enginePath string) (seed bootstrap.Seed, err error) {
-		_, err = ReadBackup(path, enginePath, func(content Content) (err error) {
+func RestoreBackup(ctx context.Context, path string, target Target, at *time.Time) (restored Restored, err error) {
+	err = seedDirectory(target, func(fileSystem vfs.FS, enginePath string) (seed bootstrap.Seed, err error) {
+		err = readBackupInto(ctx, fileSystem, path, enginePath, func(content Content) (err error) {
 			restored, err = prepareStore(content, target, at)
 			seed = bootstrap.Seed{Revision: int64(restored.Revision), MinVoterCount: restored.VoterCount}
 			seed.Digest = fmt.Sprintf("backup %.16x with --revision %d", content.Checksum, restored.Revision)
@@ -84,18 +84,20 @@ func prepareStore(content Content, target Target, at *time.Time) (restored Resto
 	return restored, store.JumpRevision(restored.Revision)
 }
 
-// ReadBackup extracts the backup at path to enginePath, applies its log, and calls use. Afterwards enginePath holds a
-// checkpoint of the store.
-func ReadBackup(path, enginePath string, use func(Content) error) (backup.Description, error) {
-	return readBackupInto(vfs.OS{}, path, enginePath, use)
+// ReadBackup extracts the backup at path to unnamed files in workDirectory, applies its log, and calls use.
+func ReadBackup(ctx context.Context, path, workDirectory string, use func(Content) error) error {
+	var staging vfs.Staging
+	defer staging.Close()
+	return readBackupInto(ctx, &staging, path, workDirectory, use)
 }
 
-func readBackupInto(fileSystem vfs.FS, path, enginePath string, use func(Content) error) (backup.Description, error) {
-	description, err := backup.Extract(fileSystem, path, enginePath)
+// readBackupInto is ReadBackup that leaves a checkpoint of the store at enginePath.
+func readBackupInto(ctx context.Context, fileSystem vfs.FS, path, enginePath string, use func(Content) error) error {
+	description, err := backup.Extract(ctx, fileSystem, path, enginePath)
 	if err != nil {
-		return description, err
+		return err
 	}
-	return description, updateEngine(fileSystem, enginePath, func(engine storage.Engine) ([]byte, error) {
+	return updateEngine(fileSystem, enginePath, func(engine storage.Engine) ([]byte, error) {
 		store, err := mvcc.Open(engine, description.StoreState, nil)
 		if err != nil {
 			return nil, err
@@ -128,19 +130,14 @@ type Imported struct {
 // ImportEtcd prepares target with the keys and leases of the etcd snapshot at path. The result has the resolved
 // Target.VoterCount.
 func ImportEtcd(ctx context.Context, path string, target Target, options etcdimport.Options) (result Imported, err error) {
-	err = seedDirectory(target, func(enginePath string) (bootstrap.Seed, error) {
-		var staging vfs.Staging
-		defer staging.Close()
-		err := updateEngine(&staging, enginePath, func(engine storage.Engine) (_ []byte, err error) {
+	err = seedDirectory(target, func(fileSystem vfs.FS, enginePath string) (bootstrap.Seed, error) {
+		err := updateEngine(fileSystem, enginePath, func(engine storage.Engine) (_ []byte, err error) {
 			result.Result, err = etcdimport.Import(ctx, path, engine, options)
 			if err == nil {
 				result.StartRevision, err = chooseImportRevision(result.Revision, target.Revision, time.Now())
 			}
 			return mvcc.BuildImportState(result.Revision, 0, result.LeaseTTLs), err
 		})
-		if err == nil {
-			err = staging.Publish(enginePath)
-		}
 		// The digest differs from that of an import without a start revision, whose founder would not advance its state.
 		digest := fmt.Sprintf("etcd snapshot %.16x with a start revision", result.Checksum)
 		result.VoterCount = cmp.Or(target.VoterCount, result.VoterCount)
@@ -149,7 +146,8 @@ func ImportEtcd(ctx context.Context, path string, target Target, options etcdimp
 	return result, err
 }
 
-func seedDirectory(target Target, writeEngine func(enginePath string) (bootstrap.Seed, error)) error {
+// seedDirectory names the files of writeEngine only once it has succeeded.
+func seedDirectory(target Target, writeEngine func(fileSystem vfs.FS, enginePath string) (bootstrap.Seed, error)) error {
 	if err := checkRequestedRevision(target.Revision); err != nil {
 		return err
 	}
@@ -158,7 +156,14 @@ func seedDirectory(target Target, writeEngine func(enginePath string) (bootstrap
 		return err
 	}
 	err = directory.SeedState(func(replicaPath string) (bootstrap.Seed, error) {
-		return writeEngine(replica.GetEnginePath(replicaPath))
+		var staging vfs.Staging
+		defer staging.Close()
+		enginePath := replica.GetEnginePath(replicaPath)
+		seed, err := writeEngine(&staging, enginePath)
+		if err == nil {
+			err = staging.Publish(enginePath)
+		}
+		return seed, err
 	})
 	return errors.Join(err, directory.Close())
 }

@@ -1,8 +1,10 @@
 package vfs
 
 import (
+	"crypto/rand"
 	"errors"
 	"os"
+	"path/filepath"
 )
 
 // UnnamedFile is a file that the kernel frees when its process ends, even by a kill, unless it was published. On a
@@ -32,6 +34,27 @@ func (f *UnnamedFile) Publish(path string) error {
 		return os.Rename(f.Name(), path)
 	}
 	return linkUnnamedFile(f.File, path)
+}
+
+// Replace durably gives the file the name path, in place of any other file.
+func (f *UnnamedFile) Replace(path string) error {
+	err := f.Sync()
+	if err == nil {
+		err = f.Publish(path)
+	}
+	if errors.Is(err, os.ErrExist) {
+		// No system call links over an existing name.
+		temporaryPath := filepath.Join(filepath.Dir(path), "revctl-"+rand.Text()+".part")
+		defer os.Remove(temporaryPath)
+		if err = f.Publish(temporaryPath); err == nil {
+			err = os.Rename(temporaryPath, path)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	// The link count belongs to the inode.
+	return errors.Join(f.Sync(), OS{}.SyncDirectory(filepath.Dir(path)))
 }
 
 // Close frees the file unless it was published.

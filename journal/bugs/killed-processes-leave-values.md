@@ -2,8 +2,8 @@
 
 **Cause.** Their temporary files had names.
 
-**Fix.** Migration, import and export use `O_TMPFILE`. That takes a descriptor per file, so a proxy unlinks its files and keeps only mappings. It drops them after a minute without a connection.
+**Fix.** Migration, import, export, `snapshot save` and `restore`, a rescue and `--from-backup` use `O_TMPFILE`. That takes a descriptor per file, so a proxy unlinks its files and keeps only mappings. It drops them after a minute without a connection.
 
 **Wrong guesses.** The engine does reopen its manifest. Dropping a copy while a subscription starts breaks its deltas, which the model test found.
 
-**Tests.** `TestKilledLoadLeavesNoFile`, `TestPurgeErasesSecretsFromProxies`, `TestDisconnectedCacheDropsItsCopies`.
+**Tests.** `TestKilledCommandLeavesNoFile`, `TestRescueBeforeCutoverFails`, `TestKilledLoadLeavesNoFile`, `TestPurgeErasesSecretsFromProxies`, `TestDisconnectedCacheDropsItsCopies`.

@@ -1,6 +1,7 @@
 package migration_test
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -21,8 +22,10 @@ func (f *fixture) saveRescueBackup(path string, endpoints []string) (string, err
 func TestRescueBeforeCutoverFails(t *testing.T) {
 	f := newFixture(t, 1)
 	f.copyOnce()
-	output, err := f.saveRescueBackup(filepath.Join(t.TempDir(), "rescue"), f.storeCluster.GetEndpoints())
+	directory := t.TempDir()
+	output, err := f.saveRescueBackup(filepath.Join(directory, "rescue"), f.storeCluster.GetEndpoints())
 	require.Error(t, err)
+	require.NoError(t, os.Remove(directory), "the failed rescue left a file")
 	require.Contains(t, output, "before the cutover of a migration")
 }
 
