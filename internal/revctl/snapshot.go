@@ -60,6 +60,8 @@ type restoredBackupRecord struct {
 	Revision       kv.Revision `json:"revision"`
 	KeyCount       int64       `json:"key_count"`
 	VoterCount     int         `json:"voter_count,omitempty"`
+
+	SubstitutedKeyCount int `json:"substituted_lease_key_count,omitempty"`
 }
 
 func (a *app) newSnapshotCommand() *cobra.Command {
@@ -317,6 +319,10 @@ func (a *app) newSnapshotRestoreCommand() *cobra.Command {
 		restored, err := seed.RestoreBackup(command.Context(), arguments[0], target, at)
 		if err != nil {
 			return explainBackupError(err)
+		}
+		if restored.SubstitutedKeyCount > 0 {
+			a.printNote("%s got a new lease with the remaining TTL, because the old id may have been granted again.",
+				formatCount(restored.SubstitutedKeyCount, "key"))
 		}
 		a.printNote("Stop every kube-controller-manager before the new cluster starts: a running one can delete restored objects.")
 		text := fmt.Sprintf("Restored %s as of revision %d into %s. The new cluster starts at revision %d.\n",

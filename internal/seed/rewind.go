@@ -1,6 +1,7 @@
 package seed
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -43,43 +44,101 @@ func findRevision(store *mvcc.Store, at time.Time) (kv.Revision, error) {
 }
 
 // rewindStore returns every key to its state at sourceRevision, with writes just below startRevision, which no client
-// has seen. A key whose lease has ended stays deleted.
-func rewindStore(engine storage.Engine, store *mvcc.Store, sourceRevision, startRevision kv.Revision) error {
+// has seen. A key whose lease has ended stays deleted. If its lease may be a later one with the same id, it gets a
+// substitute. The result counts those keys.
+func rewindStore(engine storage.Engine, store *mvcc.Store, sourceRevision, startRevision kv.Revision) (int, error) {
 	view := engine.AcquireView()
 	defer view.Release()
 	if sourceRevision == view.GetRevision() {
-		return nil
+		return 0, nil
 	}
-	isChanged := map[string]bool{}
+	// A key's element is the lease that all its later versions have, or zero.
+	keptLeases := map[string]kv.LeaseID{}
 	query := storage.EventQuery{MinRevision: sourceRevision + 1, MaxRevision: view.GetRevision()}
 	err := view.ScanEvents(query, func(_ *kv.RevisionHeader, event *kv.Event) bool {
-		isChanged[string(event.Current.Key)] = true
+		key, id := string(event.Current.Key), event.Current.Lease
+		if previousID, isChanged := keptLeases[key]; event.IsDelete() || isChanged && previousID != id {
+			id = 0
+		}
+		keptLeases[key] = id
 		return true
 	})
+	if err != nil {
+		return 0, err
+	}
+	changedKeys := slices.Sorted(maps.Keys(keptLeases))
+	unproven, err := listUnprovenVersions(view, store, changedKeys, keptLeases, sourceRevision)
 	if err == nil {
 		// The expiry of each lease can take a revision too.
-		err = store.JumpRevision(startRevision - kv.Revision(len(isChanged)+store.CountLeases()) - 1)
+		err = store.JumpRevision(startRevision - kv.Revision(len(changedKeys)+store.CountLeases()+len(unproven)) - 1)
+	}
+	if err != nil {
+		return 0, err
 	}
 	// The time of the backup's last write must still select that write's state.
 	store.AdvanceCommitTime(rewindTimeOffset)
-	for keys := range slices.Chunk(slices.Sorted(maps.Keys(isChanged)), keysPerTransaction) {
+	substitutes, err := grantSubstitutes(store, unproven, kv.LeaseID(startRevision))
+	for keys := range slices.Chunk(changedKeys, keysPerTransaction) {
 		if err == nil {
-			err = rewindKeys(view, store, keys, sourceRevision)
+			err = rewindKeys(view, store, keys, sourceRevision, substitutes)
 		}
 	}
-	return err
+	return len(substitutes), err
 }
 
-func rewindKeys(view storage.View, store *mvcc.Store, keys []string, sourceRevision kv.Revision) error {
+// listUnprovenVersions returns the versions of keys at sourceRevision whose lease id may have been granted again.
+func listUnprovenVersions(
+	view storage.View, store *mvcc.Store, keys []string, keptLeases map[string]kv.LeaseID, sourceRevision kv.Revision,
+) ([]kv.KeyValue, error) {
+	var leased []kv.KeyValue
+	for _, key := range keys {
+		source, err := view.Get([]byte(key), sourceRevision, false)
+		if err != nil {
+			return nil, err
+		}
+		// The end of a lease would have deleted a key that has kept it.
+		if source.Lease != 0 && source.Lease != keptLeases[key] && !store.HasLeaseEnded(&source) {
+			leased = append(leased, kv.KeyValue{Key: []byte(key), ModRevision: source.ModRevision, Lease: source.Lease})
+		}
+	}
+	return store.FindUnprovenLeases(leased)
+}
+
+// grantSubstitutes returns a new lease for the key of each of versions. It ends when the original would, and no client
+// renews it. Every member chooses the same ids, from nextID on.
+func grantSubstitutes(store *mvcc.Store, versions []kv.KeyValue, nextID kv.LeaseID) (map[string]kv.LeaseID, error) {
+	getTTL := func(id kv.LeaseID) int64 { return store.GetLease(&pb.LeaseTimeToLiveRequest{ID: int64(id)}).TTL }
+	byKey, byOriginal := map[string]kv.LeaseID{}, map[kv.LeaseID]kv.LeaseID{}
+	for _, version := range versions {
+		if byOriginal[version.Lease] == 0 {
+			for getTTL(nextID) >= 0 {
+				nextID++
+			}
+			grant := &pb.LeaseGrantRequest{ID: int64(nextID), TTL: getTTL(version.Lease)}
+			if err := applyCommand(store, mvcc.EncodeLeaseGrant(grant)); err != nil {
+				return nil, err
+			}
+			byOriginal[version.Lease] = nextID
+		}
+		byKey[string(version.Key)] = byOriginal[version.Lease]
+	}
+	return byKey, nil
+}
+
+func rewindKeys(
+	view storage.View, store *mvcc.Store, keys []string, sourceRevision kv.Revision, substitutes map[string]kv.LeaseID,
+) error {
 	request := &pb.TxnRequest{}
 	for _, key := range keys {
 		source, err := view.Get([]byte(key), sourceRevision, true)
 		if err != nil {
 			return err
 		}
-		operation := &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte(key)}}}
+		deletion := &pb.DeleteRangeRequest{Key: []byte(key)}
+		operation := &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: deletion}}
 		if source.Exists() && !store.HasLeaseEnded(&source) {
-			operation.Request = &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: source.Value, Lease: int64(source.Lease)}}
+			put := &pb.PutRequest{Key: []byte(key), Value: source.Value, Lease: int64(cmp.Or(substitutes[key], source.Lease))}
+			operation.Request = &pb.RequestOp_RequestPut{RequestPut: put}
 		}
 		request.Success = append(request.Success, operation)
 	}
@@ -87,6 +146,10 @@ func rewindKeys(view storage.View, store *mvcc.Store, keys []string, sourceRevis
 	if err != nil {
 		return err
 	}
+	return applyCommand(store, command)
+}
+
+func applyCommand(store *mvcc.Store, command []byte) error {
 	results, err := store.Apply([]mvcc.Batch{{Commands: [][]byte{command}, NeedsResults: true}})
 	if err != nil {
 		return err

@@ -23,22 +23,33 @@ func TestRewindOmitsKeyWhoseLeaseIDWasGrantedAgain(t *testing.T) {
 		mvcc.EncodeClusterVersion(clusterversion.V3), grant, put, mvcc.EncodeLeaseRevoke(&pb.LeaseRevokeRequest{ID: 7}), grant,
 	}}})
 	require.NoError(t, err)
-	require.NoError(t, rewindStore(engine, store, 2, 1000))
+	_, err = rewindStore(engine, store, 2, 1000)
+	require.NoError(t, err)
 	require.Zero(t, store.CountLeaseKeys(7))
 }
 
-func TestRewindOmitsKeyWhoseLeaseIDWasGrantedAgainBelowVersion3(t *testing.T) {
+func TestRewindSubstitutesOnlyUnprovenLeaseBelowVersion3(t *testing.T) {
+	const startRevision = 1000
 	engine := memory.New()
 	store, err := mvcc.Open(engine, nil, nil)
 	require.NoError(t, err)
-	grant := mvcc.EncodeLeaseGrant(&pb.LeaseGrantRequest{ID: 7, TTL: 100})
+	encodeGrant := func(id int64) []byte { return mvcc.EncodeLeaseGrant(&pb.LeaseGrantRequest{ID: id, TTL: 100}) }
 	_, err = store.Apply([]mvcc.Batch{{Commands: [][]byte{
-		grant, encodePut(t, "lock", "", 7), mvcc.EncodeLeaseRevoke(&pb.LeaseRevokeRequest{ID: 7}), grant,
-	}}})
+		encodeGrant(7), encodeGrant(startRevision), encodePut(t, "lock", "", 7), encodePut(t, "held", "1", startRevision),
+		mvcc.EncodeLeaseRevoke(&pb.LeaseRevokeRequest{ID: 7}), encodeGrant(7), encodePut(t, "held", "2", startRevision),
+	}}, {Elapsed: 40 * time.Second}})
 	require.NoError(t, err)
-	require.NoError(t, rewindStore(engine, store, 2, 1000))
-	require.Equal(t, 1, store.CountLeaseKeys(7), "the expected failure did not occur: remove the skip, and the known issue")
-	t.Skip("expected failure: the backup does not record when the lease was granted")
+	// Opening the store again drops what it has observed of the grants, as in a restore.
+	store, err = mvcc.Open(engine, store.MarshalState(), nil)
+	require.NoError(t, err)
+	substitutedCount, err := rewindStore(engine, store, 3, startRevision)
+	require.NoError(t, err)
+	require.Equal(t, 1, substitutedCount)
+	require.Zero(t, store.CountLeaseKeys(7))
+	require.Equal(t, 1, store.CountLeaseKeys(startRevision))
+	substitute := store.GetLease(&pb.LeaseTimeToLiveRequest{ID: startRevision + 1, Keys: true})
+	require.Equal(t, [][]byte{[]byte("lock")}, substitute.Keys)
+	require.EqualValues(t, 60, substitute.TTL)
 }
 
 func TestRewindLeavesRevisionsForOverdueLeases(t *testing.T) {
@@ -58,7 +69,8 @@ func TestRewindLeavesRevisionsForOverdueLeases(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, store.HasOverdueLeases())
 
-	require.NoError(t, rewindStore(engine, store, leaseCount+1, startRevision))
+	_, err = rewindStore(engine, store, leaseCount+1, startRevision)
+	require.NoError(t, err)
 	require.NoError(t, store.JumpRevision(startRevision))
 	require.Zero(t, engine.GetStats().LiveKeyCount)
 }

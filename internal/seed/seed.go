@@ -35,6 +35,8 @@ type Restored struct {
 	KeyCount       int64
 	// VoterCount is the resolved Target.VoterCount.
 	VoterCount int
+	// SubstitutedKeyCount counts the keys that got a new lease, because the id of theirs may have been granted again.
+	SubstitutedKeyCount int
 }
 
 // Content is an extracted backup whose log has been applied.
@@ -75,7 +77,7 @@ func prepareStore(content Content, target Target, at *time.Time) (restored Resto
 		restored.BackupRevision, err = findRevision(store, *at)
 	}
 	if err == nil {
-		err = rewindStore(content.Engine, store, restored.BackupRevision, restored.Revision)
+		restored.SubstitutedKeyCount, err = rewindStore(content.Engine, store, restored.BackupRevision, restored.Revision)
 	}
 	if err != nil {
 		return restored, err
