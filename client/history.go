@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/voskar-cloud/revstore/api/historypb"
+	"github.com/voskar-cloud/revstore/internal/clock"
 )
 
 // Keys selects one key or a key range, in the manner of etcd's key and range_end fields.
@@ -117,6 +118,15 @@ func ConvertUnixNanos(unixNanos int64) time.Time {
 		return time.Time{}
 	}
 	return time.Unix(0, unixNanos)
+}
+
+// GetTimeUncertainty returns by how much a revision may have been committed after commitTime, which must have its full
+// precision. It is zero unless the clocks of the running voters differed.
+func GetTimeUncertainty(commitTime time.Time) time.Duration {
+	if commitTime.IsZero() {
+		return 0
+	}
+	return clock.DecodeUncertainty(commitTime.UnixNano())
 }
 
 // GetRetention describes the window of retained history.

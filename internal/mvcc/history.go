@@ -294,6 +294,7 @@ func (s *Store) GetRetention() (*historypb.GetRetentionResponse, error) {
 		OldestCommitUnixNanos: oldest.CommitUnixNanos,
 		RetentionNanos:        int64(view.summary.policy.Retention),
 		ClusterVersion:        int32(view.summary.clusterVersion),
+		ClusterUnixNanos:      s.clusterUnixNanos.Load(),
 	}, nil
 }
 

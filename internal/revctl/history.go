@@ -53,9 +53,11 @@ func (r keyRecord) listCells() []string {
 }
 
 type versionRecord struct {
-	Revision  int64     `json:"revision"`
-	Time      time.Time `json:"time,omitzero"`
-	Operation string    `json:"operation"`
+	Revision int64     `json:"revision"`
+	Time     time.Time `json:"time,omitzero"`
+	// TimeUncertainty is the result of client.GetTimeUncertainty.
+	TimeUncertainty float64 `json:"time_uncertainty_seconds,omitempty"`
+	Operation       string  `json:"operation"`
 	keyRecord
 	Size         int64    `json:"size"`
 	RestoredFrom int64    `json:"restored_from,omitempty"`
@@ -241,6 +243,7 @@ func (a *app) describeVersion(ctx context.Context, selected *target, version *hi
 		Operation: formatOperation(version.GetOperation()), keyRecord: newKeyRecord(key, ref),
 		Size: version.GetValueSize(), RestoredFrom: version.GetRestoredFrom(),
 	}
+	record.TimeUncertainty = client.GetTimeUncertainty(record.Time).Seconds()
 	switch {
 	case version.GetPredatesWindow():
 		record.Notes = append(record.Notes, "written before the history window")
@@ -278,7 +281,7 @@ func (r *versionRecord) listCells(showsKey bool) []string {
 	if r.Operation == formatOperation(historypb.Operation_OPERATION_DELETE) {
 		size = "-"
 	}
-	return buildRow([]string{fmt.Sprint(r.Revision), formatTime(r.Time), operation}, keyCells, size, r.Manager, formatDetails(notes, r.Fields))
+	return buildRow([]string{fmt.Sprint(r.Revision), formatCommitTime(r.Time), operation}, keyCells, size, r.Manager, formatDetails(notes, r.Fields))
 }
 
 func formatDetails(notes, fields []string) string {

@@ -307,7 +307,7 @@ func (a *app) newSnapshotRestoreCommand() *cobra.Command {
 		var at *time.Time
 		nextCommand := []string{"revctl", "snapshot", "restore", arguments[0]}
 		if command.Flags().Changed("at") {
-			instant, err := parseTimeFlag("--at", atText)
+			instant, err := parseTimeFlag("--at", atText, time.Now())
 			if err != nil {
 				return err
 			}

@@ -32,6 +32,9 @@ type windowRecord struct {
 	OldestTime     time.Time `json:"oldest_time,omitzero"`
 	Revision       int64     `json:"revision"`
 	Time           time.Time `json:"time,omitzero"`
+	// These are the results of client.GetTimeUncertainty.
+	OldestTimeUncertainty float64 `json:"oldest_time_uncertainty_seconds,omitempty"`
+	TimeUncertainty       float64 `json:"time_uncertainty_seconds,omitempty"`
 
 	clusterVersion clusterversion.Version
 }
@@ -41,7 +44,7 @@ func (w windowRecord) String() string {
 		if commitTime.IsZero() {
 			return fmt.Sprint(revision)
 		}
-		return fmt.Sprintf("%d (%s)", revision, formatTime(commitTime))
+		return fmt.Sprintf("%d (%s)", revision, formatCommitTime(commitTime))
 	}
 	return fmt.Sprintf("History holds revisions %s to %s, with a retention of %s.",
 		formatBound(w.OldestRevision, w.OldestTime), formatBound(w.Revision, w.Time), w.Retention)
@@ -49,12 +52,15 @@ func (w windowRecord) String() string {
 
 func (a *app) getWindow(ctx context.Context) (windowRecord, error) {
 	response, err := a.getHistoryClient().GetRetention(ctx)
-	return windowRecord{
+	record := windowRecord{
 		Retention:      time.Duration(response.GetRetentionNanos()).String(),
 		OldestRevision: response.GetOldestRevision(), OldestTime: client.ConvertUnixNanos(response.GetOldestCommitUnixNanos()),
 		Revision: response.GetRevision(), Time: client.ConvertUnixNanos(response.GetCommitUnixNanos()),
 		clusterVersion: clusterversion.Version(response.GetClusterVersion()),
-	}, err
+	}
+	record.OldestTimeUncertainty = client.GetTimeUncertainty(record.OldestTime).Seconds()
+	record.TimeUncertainty = client.GetTimeUncertainty(record.Time).Seconds()
+	return record, err
 }
 
 type memberStatusRecord struct {

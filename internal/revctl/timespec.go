@@ -21,6 +21,8 @@ const (
 	timeLayout = "2006-01-02 15:04:05.000 -07:00"
 	// maxClockSkew is how far in the future a TIME may lie.
 	maxClockSkew = 5 * time.Second
+	// maxClusterTimeAge bounds the age of the cluster's time in a response.
+	maxClusterTimeAge = time.Second
 )
 
 var (
@@ -141,13 +143,34 @@ func formatTime(instant time.Time) string {
 	return instant.Add(time.Millisecond - time.Nanosecond).Local().Format(timeLayout)
 }
 
-// parseTimeFlag returns the TIME in a flag, which must not be in the future.
-func parseTimeFlag(flagName, text string) (time.Time, error) {
+// formatCommitTime is formatTime with the uncertainty of commitTime, if it has one.
+func formatCommitTime(commitTime time.Time) string {
+	if uncertainty := client.GetTimeUncertainty(commitTime); uncertainty > 0 {
+		return fmt.Sprintf("%s or up to %s later", formatTime(commitTime), uncertainty)
+	}
+	return formatTime(commitTime)
+}
+
+// getCurrentTime returns the time of the cluster, which dates the revisions. This machine's clock is more precise if it
+// agrees, and the only one without a connection or with an earlier release.
+func (a *app) getCurrentTime(ctx context.Context) (time.Time, error) {
+	if a.client == nil {
+		return time.Now(), nil
+	}
+	response, err := a.client.GetRetention(ctx)
+	localTime, clusterTime := time.Now(), client.ConvertUnixNanos(response.GetClusterUnixNanos())
+	if age := localTime.Sub(clusterTime); clusterTime.IsZero() || 0 <= age && age <= maxClusterTimeAge {
+		return localTime, err
+	}
+	return clusterTime.Local(), nil
+}
+
+// parseTimeFlag returns the TIME in a flag, which must not be after now.
+func parseTimeFlag(flagName, text string, now time.Time) (time.Time, error) {
 	_, err := strconv.ParseInt(strings.TrimSpace(text), 10, 64)
 	if err == nil {
 		return time.Time{}, fmt.Errorf("%s %s is a number without a unit. %s", flagName, text, timeHelp)
 	}
-	now := time.Now()
 	instant, err := parseTime(text, now)
 	if err != nil {
 		return instant, fmt.Errorf("%s: %w", flagName, err)
@@ -160,7 +183,11 @@ func parseTimeFlag(flagName, text string) (time.Time, error) {
 
 // resolveTime returns the revision that was current at the TIME in a flag, and echoes both.
 func (a *app) resolveTime(ctx context.Context, flagName, text string) (int64, error) {
-	instant, err := parseTimeFlag(flagName, text)
+	now, err := a.getCurrentTime(ctx)
+	if err != nil {
+		return 0, err
+	}
+	instant, err := parseTimeFlag(flagName, text, now)
 	if err != nil {
 		return 0, err
 	}
