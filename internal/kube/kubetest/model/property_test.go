@@ -2,6 +2,7 @@ package model_test
 
 import (
 	"flag"
+	"fmt"
 	"maps"
 	"runtime"
 	"slices"
@@ -44,7 +45,8 @@ func testScenario(t *testing.T, scenario model.Scenario) {
 			if hasTwin {
 				twinCount++
 			} else if run.Violation != nil {
-				seedsByKind[run.Violation.Kind] = append(seedsByKind[run.Violation.Kind], seed)
+				kind := fmt.Sprintf("property %d, %s", run.Violation.Property, run.Violation.Kind)
+				seedsByKind[kind] = append(seedsByKind[kind], seed)
 			}
 			return nil
 		})
@@ -53,10 +55,10 @@ func testScenario(t *testing.T, scenario model.Scenario) {
 	t.Logf("%d histories, plans by outcome: %v, wrong plans with a twin: %d", *historyCount, outcomeCounts, twinCount)
 	for _, kind := range slices.Sorted(maps.Keys(seedsByKind)) {
 		seeds := slices.Sorted(slices.Values(seedsByKind[kind]))
+		t.Errorf("%s in %d histories, with seeds %v", kind, len(seeds), seeds[:min(len(seeds), 8)])
 		for _, seed := range seeds[:min(len(seeds), *exampleCount)] {
 			group.Go(func() error {
-				t.Errorf("%s in %d histories. Seed %d, minimized:\n%s", kind, len(seeds), seed,
-					model.RunSeed(scenario, seed, modeladapter.PlanRewind).Minimize())
+				t.Logf("Seed %d, %s, minimized:\n%s", seed, kind, model.RunSeed(scenario, seed, modeladapter.PlanRewind).Minimize())
 				return nil
 			})
 		}
