@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -102,8 +103,9 @@ func TestModel(t *testing.T) {
 			c := &comparison{
 				operator: &operator{t: t, plane: plane, namespace: name}, api: &modelClient{admin.client, name},
 				run: model.NewRun(model.Reproducible, modeladapter.PlanRewind), counterparts: map[string]string{},
-				baseRevisions: map[int]string{}, outputs: map[int]string{}, deletedObjects: map[int64]bool{},
-				store: scan.NewStore(client.Wrap(clustertest.NewClient(t, plane.cluster)), kube.DefaultPrefix),
+				baseRevisions: map[int]string{}, startTimes: map[int]string{}, outputs: map[int]string{},
+				deletedObjects: map[int64]bool{},
+				store:          scan.NewStore(client.Wrap(clustertest.NewClient(t, plane.cluster)), kube.DefaultPrefix),
 			}
 			for _, command := range commands {
 				c.executeCommand(command)
@@ -125,15 +127,15 @@ type comparison struct {
 	objects map[model.Ref]model.Object
 	// counterparts maps the identity of each object in the model to its identity in Kubernetes, and the reverse.
 	counterparts map[string]string
-	// baseRevisions has the revision before each command, and outputs the output of each applied rewind, by command ID.
-	baseRevisions, outputs map[int]string
+	// baseRevisions and startTimes precede each command, and outputs has that of each applied rewind, by command ID.
+	baseRevisions, startTimes, outputs map[int]string
 	// deletedObjects has the creation revision of each object that the test itself has deleted.
 	deletedObjects map[int64]bool
 	store          *scan.Store
 }
 
 func (c *comparison) executeCommand(command model.Command) {
-	c.baseRevisions[command.ID] = c.getRevision()
+	c.baseRevisions[command.ID], c.startTimes[command.ID] = c.getRevision(), time.Now().Format(time.RFC3339Nano)
 	c.run.Execute(command)
 	require.Nil(c.t, c.run.Violation, c.run)
 	c.t.Log(command)
@@ -201,7 +203,7 @@ func (c *comparison) executeRewind(command model.Command) {
 	if command.Verb == model.VerbRestore {
 		script += fmt.Sprintf(" --revision %s --prune=%t", c.baseRevisions[command.SourceID], command.Prune)
 	} else if command.SourceID > 0 {
-		script += " --since " + c.baseRevisions[command.SourceID]
+		script += " --since " + c.startTimes[command.SourceID]
 	}
 	if isRefused {
 		c.requireFailure(script, "nothing was changed")
