@@ -126,6 +126,12 @@ func (c *Cluster) listAncestors(item *incarnation) []*incarnation {
 	return ancestors
 }
 
+func (c *Cluster) isOwnAncestor(item *incarnation) bool {
+	return slices.ContainsFunc(c.listOwners(item.object), func(owner *incarnation) bool {
+		return slices.Contains(c.listAncestors(owner), item)
+	})
+}
+
 // isStable reports whether item exists, and neither it nor an ancestor is deleted.
 func (c *Cluster) isStable(item *incarnation) bool {
 	return item.isIntact() &&

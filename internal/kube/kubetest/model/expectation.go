@@ -229,7 +229,9 @@ func (n *intent) addExpectation(e expectation) {
 	if included, object := n.findIncluded(item.Ref); included != nil && included.lineage == item.lineage {
 		e.intended, e.alternatives, e.needsAnswer, e.needsOwner = object, nil, false, false
 	}
-	e.isRequired = e.isRequired && !n.isDeclined(item) && (!n.request.Prune || !n.isNewer(item))
+	// An undo is obliged only to reverse the deletions of the restore that it names.
+	isUndone := !n.request.isUndo() || slices.Contains(item.deletion.listBaseRevisions(), n.request.Revision)
+	e.isRequired = e.isRequired && isUndone && !n.isDeclined(item) && (!n.request.Prune || !n.isNewer(item))
 	if slices.ContainsFunc(n.expectations, func(old *expectation) bool {
 		return old.item == item && old.reversed == e.reversed && old.intended == e.intended &&
 			old.isRequired == e.isRequired && old.needsOwner == e.needsOwner && old.needsAnswer == e.needsAnswer
@@ -274,10 +276,11 @@ func (n *intent) addChildren(parent *incarnation, reversed *cause, isRequired bo
 			n.addChildren(child, reversed, false)
 		case slices.Contains(truth.causes, reversed):
 			isTransient := child.creator != ActorUser && child.getCreateRevision() > reversed.baseRevision
-			hasOwner := slices.Contains(truth.owners, parent) || n.hasFutureOwner(truth.owners)
+			hasOwner := slices.Contains(truth.owners, parent) ||
+				n.hasFutureOwner(truth.owners) && n.hasFutureOwner(n.listOwners(child.getIntactObject(reversed.baseRevision)))
 			isReversed := !truth.isDirect() && (truth.finalized == nil || n.hasFutureOwner([]*incarnation{truth.finalized}))
-			// A finalizer that only preceded the cascade of the child's own parents has not caused its deletion.
-			isReversed = isReversed && (truth.finalized != nil || slices.Contains(slices.Concat(truth.containers, truth.owners), parent))
+			// The child's own finalizer can have deleted its owner.
+			isReversed = isReversed && (parent.deletion.finalized == nil || truth.revision > parent.deletion.revision)
 			n.addExpectation(newExpectation(child, reversed, isRequired && isReversed && !isTransient && hasOwner))
 		case !truth.isDirect() && truth.revision > firstBaseRevision:
 			// Rule 3 also covers a child that a concurrent cascade reached first.

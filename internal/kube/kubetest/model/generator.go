@@ -45,6 +45,8 @@ type generator struct {
 	random *rand.Rand
 	// kinds are those that users create in this history. Few kinds and three names make collisions frequent.
 	kinds []*Kind
+	// hasCycle ends the history.
+	hasCycle bool
 }
 
 var kindMixes = [][]*Kind{
@@ -68,7 +70,7 @@ func RunSeed(scenario Scenario, seed uint64, planner Planner) *Run {
 		g.generateOrdinary()
 		return g.Run
 	}
-	for commandCount := 15 + g.random.IntN(44); len(g.Commands) < commandCount && g.Violation == nil; {
+	for commandCount := 15 + g.random.IntN(44); len(g.Commands) < commandCount && g.Violation == nil && !g.hasCycle; {
 		pickElement(g.random, g.createObject, g.createObject, g.createObject, g.createObject, g.createObject, g.createObject,
 			g.editObject, g.editObject, g.editObject, g.editOwners, g.deleteObject, g.deleteObject, g.deleteObject,
 			g.deleteObject, g.rewindObjects, g.rewindObjects)()
@@ -102,7 +104,9 @@ func (g *generator) submitCommand(command Command) {
 	if command.Verb == VerbDelete && command.Target.Kind.isContainer() {
 		command.Policy = metav1.DeletePropagationBackground
 	}
-	if g.scenario != Reproducible || command.isReproducible() {
+	// The properties are not defined for cyclic ownership, which a StatefulSet can create by adopting a claim.
+	g.hasCycle = g.hasCycle || slices.ContainsFunc(g.cluster.live, g.cluster.isOwnAncestor)
+	if !g.hasCycle && (g.scenario != Reproducible || command.isReproducible()) {
 		g.Execute(command)
 	}
 }

@@ -322,10 +322,11 @@ func (j *judgment) checkReferences() {
 	}
 }
 
-// ownsRecreatedObject includes the objects that owner had at their deletion, and rollout records that it has yet to adopt.
+// ownsRecreatedObject includes the objects that owner had at their deletion, rollout records that it has yet to
+// adopt, and claims that are skipped only because their volumes are gone.
 func (j *judgment) ownsRecreatedObject(owner *incarnation) bool {
 	return len(j.listDependents(owner)) > 0 || slices.ContainsFunc(j.expectations, func(e *expectation) bool {
-		return j.recreated[e.item.lineage] != nil && (isRolloutRecord(e.item) && hasOwner(e.intended, owner.lineage) ||
+		return (j.recreated[e.item.lineage] != nil || j.hasLostStorage(e)) && (isRolloutRecord(e.item) && hasOwner(e.intended, owner.lineage) ||
 			slices.ContainsFunc(e.item.deletion.owners, func(other *incarnation) bool { return other.lineage == owner.lineage }))
 	})
 }
@@ -363,8 +364,9 @@ func (j *judgment) checkRepetition() {
 func (j *judgment) checkListing() {
 	for _, item := range j.listRecreated() {
 		incarnations := j.byLineage[item.lineage]
-		for _, child := range incarnations[len(incarnations)-2].deletedChildren {
-			if child.Kind.isData() && child == getLast(j.byRef[child.Ref]) && !child.existsAt(j.cause.baseRevision) &&
+		earlier := incarnations[len(incarnations)-2]
+		for _, child := range earlier.deletedChildren {
+			if child.Kind.isData() && !slices.Contains(child.droppedOwners, earlier) && child == getLast(j.byRef[child.Ref]) && !child.existsAt(j.cause.baseRevision) &&
 				child.deletion.revision > j.request.Revision && !j.isDeclined(child) && !slices.Contains(j.plan.OmittedKeys, child.key) {
 				j.reportViolation(NoOmission, "deleted child is not listed", "%s of %s", child, item)
 			}

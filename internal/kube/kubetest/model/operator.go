@@ -68,8 +68,10 @@ func (c *Cluster) runCleanup(item *incarnation) {
 		updateObject(c, target, func(object Object) { SetContent(object, overwrittenContent) })
 		target.versions[len(target.versions)-1].overwriter = item
 	default:
-		truth := newCascadedDeletion(append(c.listDeletedParents(target), item)...)
-		if len(truth.triggers) == 1 {
+		// Under a deleted parent, the finalizer only anticipates that parent's cascade.
+		truth := newCascadedDeletion(c.listDeletedParents(target)...)
+		if len(truth.triggers) == 0 {
+			truth = newCascadedDeletion(item)
 			truth.finalized = item
 		}
 		c.deleteObject(target, metav1.DeletePropagationBackground, truth)

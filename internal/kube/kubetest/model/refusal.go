@@ -28,6 +28,9 @@ func (n *intent) hasObstacle() bool {
 			return n.findLive(container) == nil &&
 				!slices.ContainsFunc(n.expectations, func(e *expectation) bool { return e.item.Ref == container && e.isRequired })
 		})
+		if item.Kind == StatefulSet && n.condemnsOrphans(item.Ref, e.intended) {
+			return true
+		}
 		isNamed := item.key == n.request.Key
 		if lacksContainer || n.findLive(item.Ref) != nil || undoesBinding(e.intended, item.object) || item.Kind == Volume && n.hasLostStorage(e) || isNamed && !n.mustRecreate(e) {
 			return true

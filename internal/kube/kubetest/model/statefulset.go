@@ -120,6 +120,17 @@ func (c *Cluster) setClaimOwner(claim, set, pod, expected *incarnation) {
 	}
 }
 
+// condemnsOrphans reports whether the StatefulSet intended would delete the claim of a live Pod outside its ordinals.
+func (c *Cluster) condemnsOrphans(ref Ref, intended Object) bool {
+	spec := intended.(*appsv1.StatefulSet).Spec
+	for ordinal := *spec.Replicas; ordinal < maxReplicaCount; ordinal++ {
+		if c.findLive(Ref{Pod, ref.Namespace, fmt.Sprint(ref.Name, "-", ordinal)}) != nil {
+			return spec.PersistentVolumeClaimRetentionPolicy.WhenScaled == appsv1.DeletePersistentVolumeClaimRetentionPolicyType
+		}
+	}
+	return false
+}
+
 // losesClaims reports whether an update of a StatefulSet from live to intended makes its controller delete claims.
 func losesClaims(live, intended Object) bool {
 	spec := intended.(*appsv1.StatefulSet).Spec

@@ -13,6 +13,7 @@ func (j *judgment) checkSurvival() {
 		return
 	}
 	items, recreated := filterSlice(j.live, (*incarnation).isIntact), j.listRecreated()
+	stableItems := filterSlice(items, j.isStable)
 	boundClaims := filterSlice(filterKind(items, Claim), func(claim *incarnation) bool {
 		return j.findVolume(claim.object).isIntact() &&
 			(slices.Contains(recreated, claim) || claim.object.(*corev1.PersistentVolumeClaim).Status.Phase == corev1.ClaimBound)
@@ -22,7 +23,7 @@ func (j *judgment) checkSurvival() {
 		if item.isIntact() || j.isRoutineDeletion(item) {
 			continue
 		}
-		isUpdated := j.updates[item] != nil && GetContent(item.getIntactObject(j.cause.baseRevision)) !=
+		isUpdated := j.updates[item] != nil && slices.Contains(stableItems, item) && GetContent(item.getIntactObject(j.cause.baseRevision)) !=
 			GetContent(item.getIntactObject(j.cause.baseRevision+int64(len(j.writes))))
 		if isUpdated || slices.Contains(recreated, item) {
 			j.reportViolation(Survival, "the "+string(item.deletion.actor)+" deletes a restored object", "%s", item)
