@@ -33,8 +33,8 @@ import (
 )
 
 var (
-	// Random histories take about 30 s each, and their orphan deletions race with the garbage collector's informers. Run
-	// them after a change of the model, or of the Kubernetes version. journal/rewind-oracle.md has their results.
+	// Random histories take about 30 s each, and their orphan deletions race with the garbage collector's informers.
+	// Run them after a change of the model, or of the Kubernetes version. journal/rewind-oracle.md has their results.
 	modelHistoryCount = flag.Uint64("model.histories", 0, "the number of random histories to compare with the model")
 	firstModelSeed    = flag.Uint64("model.seed", 0, "the seed of the first random history")
 )
@@ -54,7 +54,8 @@ func newOperatorHistory(target model.Ref, policy metav1.DeletionPropagation, cle
 		{Verb: model.VerbCreate, Target: model.Ref{Kind: model.Namespace, Name: model.MainNamespace}},
 		{Verb: model.VerbCreate, Target: database, Options: model.Options{
 			Children:      []string{model.Secret.Name, model.Shard.Name, model.StatefulSet.Name},
-			ShardChildren: []string{model.ConfigMap.Name, model.Claim.Name}, PodCount: 1, DeletesClaims: true, Cleanup: cleanup,
+			ShardChildren: []string{model.ConfigMap.Name, model.Claim.Name}, PodCount: 1, DeletesClaims: true,
+			Cleanup: cleanup,
 		}},
 		{Verb: model.VerbCreate, Target: revoked, Owner: newModelRef(model.Shard, "a")},
 		{Verb: model.VerbDelete, Target: revoked, Policy: metav1.DeletePropagationBackground},
@@ -70,7 +71,8 @@ func newOperatorHistory(target model.Ref, policy metav1.DeletionPropagation, cle
 	return commands
 }
 
-// TestModel runs the same commands on the rewind oracle's model and on Kubernetes, and requires the same objects after each.
+// TestModel runs the same commands on the rewind oracle's model and on Kubernetes, and requires the same objects after
+// each.
 func TestModel(t *testing.T) {
 	t.Parallel()
 	plane := startAPIServer(t, clustertest.StartCluster(t, localcluster.Config{TLS: true}))
@@ -80,7 +82,8 @@ func TestModel(t *testing.T) {
 	admin := &modelClient{client: dynamic.NewForConfigOrDie(config)}
 	// A running garbage collector would find these types only after 30 s.
 	for _, kind := range []*model.Kind{model.Database, model.Shard} {
-		require.NoError(t, admin.createObject(t.Context(), model.Definition, model.NewObject(kind.GetDefinitionRef(), model.Options{})))
+		require.NoError(t, admin.createObject(t.Context(), model.Definition,
+			model.NewObject(kind.GetDefinitionRef(), model.Options{})))
 	}
 	shell := &operator{t: t, plane: plane, namespace: metav1.NamespaceDefault}
 	shell.waitForOutput("kubectl get databases,shards -A -o name", "")
@@ -172,7 +175,8 @@ func (c *comparison) sendRequest(command model.Command) error {
 	case model.VerbCreate:
 		return c.api.createObject(ctx, kind, target)
 	case model.VerbDelete:
-		response, err := c.store.Client.Get(ctx, model.Ref{Kind: kind, Namespace: c.namespace, Name: target.GetName()}.GetKey())
+		response, err := c.store.Client.Get(ctx,
+			model.Ref{Kind: kind, Namespace: c.namespace, Name: target.GetName()}.GetKey())
 		require.NoError(c.t, err)
 		c.deletedObjects[response.Kvs[0].CreateRevision] = true
 		return c.api.deleteObject(ctx, kind, target, metav1.DeleteOptions{PropagationPolicy: &command.Policy})
@@ -244,7 +248,8 @@ func describeObjects(objects map[model.Ref]model.Object) (lines []string) {
 			}
 			owners = append(owners, fmt.Sprint(owner.Kind, "/", owner.Name, " isLive=", isLive[owner.UID]))
 		}
-		lines = append(lines, fmt.Sprint(line, " ", describeStatus(object), " owners=", slices.Sorted(slices.Values(owners))))
+		lines = append(lines,
+			fmt.Sprint(line, " ", describeStatus(object), " owners=", slices.Sorted(slices.Values(owners))))
 	}
 	slices.Sort(lines)
 	return lines
@@ -259,7 +264,8 @@ func describeStatus(object model.Object) any {
 	case *corev1.PersistentVolume:
 		return fmt.Sprint(object.Status.Phase, " ", object.Spec.ClaimRef.Name)
 	case *appsv1.Deployment:
-		return []any{object.Status.ObservedGeneration == object.Generation, object.Status.Replicas, object.Status.UpdatedReplicas}
+		status := object.Status
+		return []any{status.ObservedGeneration == object.Generation, status.Replicas, status.UpdatedReplicas}
 	}
 	return ""
 }
@@ -272,7 +278,8 @@ func (c *comparison) waitForModelState() {
 		objects, err := c.api.listObjects(c.t.Context())
 		require.NoError(collect, err)
 		c.api.reconcileObjects(c.t.Context(), objects)
-		if c.objects, matchCount = objects, matchCount+1; !assert.Equal(collect, describeObjects(expected), describeObjects(objects)) {
+		c.objects, matchCount = objects, matchCount+1
+		if !assert.Equal(collect, describeObjects(expected), describeObjects(objects)) {
 			matchCount = 0
 		}
 		require.GreaterOrEqual(collect, matchCount, 2)
@@ -304,7 +311,8 @@ func (c *comparison) checkDeletionClasses() {
 		if isKnown && !hasGeneratedName(ref.Kind) && ref.Namespace == c.namespace && object.IsRemoved() &&
 			object.Removal.Restore.CommitUnixNanos == 0 {
 			deletionCount++
-			assert.Equal(c.t, !c.deletedObjects[object.CreateRevision], object.IsCascaded, "IsCascaded of %s", object.Ref)
+			assert.Equal(c.t, !c.deletedObjects[object.CreateRevision], object.IsCascaded, "IsCascaded of %s",
+				object.Ref)
 		}
 	}
 	c.t.Logf("classified %d deletions", deletionCount)

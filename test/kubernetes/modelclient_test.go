@@ -62,12 +62,16 @@ func (c *modelClient) createObject(ctx context.Context, kind *model.Kind, object
 	return err
 }
 
-func (c *modelClient) updateObject(ctx context.Context, kind *model.Kind, object model.Object, subresources ...string) error {
+func (c *modelClient) updateObject(
+	ctx context.Context, kind *model.Kind, object model.Object, subresources ...string,
+) error {
 	_, err := c.getResource(kind).Update(ctx, c.encodeObject(kind, object), metav1.UpdateOptions{}, subresources...)
 	return err
 }
 
-func (c *modelClient) deleteObject(ctx context.Context, kind *model.Kind, object model.Object, options metav1.DeleteOptions) error {
+func (c *modelClient) deleteObject(
+	ctx context.Context, kind *model.Kind, object model.Object, options metav1.DeleteOptions,
+) error {
 	options.Preconditions = metav1.NewUIDPreconditions(string(object.GetUID()))
 	return c.getResource(kind).Delete(ctx, object.GetName(), options)
 }
@@ -130,7 +134,7 @@ func (c *modelClient) reconcileResource(
 ) error {
 	if resource.DeletionTimestamp == nil {
 		for _, kindName := range resource.Spec.Children {
-			if kind := model.FindKind(kindName); objects[model.Ref{Kind: kind, Namespace: ref.Namespace, Name: ref.Name}] == nil {
+			if kind := model.FindKind(kindName); objects[newModelRef(kind, ref.Name)] == nil {
 				return c.createObject(ctx, kind, model.NewChild(resource, kind, generatedPrefix+rand.Text()))
 			}
 		}
@@ -160,7 +164,9 @@ func (c *modelClient) runPod(ctx context.Context, pod *corev1.Pod) error {
 	case pod.DeletionTimestamp != nil:
 		pod.Status.Phase = corev1.PodFailed
 	case pod.Spec.NodeName == "":
-		binding := &corev1.Binding{ObjectMeta: metav1.ObjectMeta{Name: pod.Name}, Target: corev1.ObjectReference{Name: modelNodeName}}
+		binding := &corev1.Binding{
+			ObjectMeta: metav1.ObjectMeta{Name: pod.Name}, Target: corev1.ObjectReference{Name: modelNodeName},
+		}
 		encoded := c.encodeObject(&model.Kind{Name: "Binding", APIVersion: "v1"}, binding)
 		_, err := c.getResource(model.Pod).Create(ctx, encoded, metav1.CreateOptions{}, "binding")
 		return err

@@ -47,8 +47,18 @@ func (n *intent) findIntendedRevision(ref Ref, revisions []int64) (intendedRevis
 		}
 		isRequired = isRequired || n.mustRecreate(e)
 		for _, revision := range revisions {
-			if item := n.findAt(ref, revision); item != nil && item.lineage == e.item.lineage &&
-				GetContent(item.getIntactObject(revision)) == GetContent(e.intended) {
+			item := n.findAt(ref, revision)
+			if item == nil || item.lineage != e.item.lineage {
+				continue
+			}
+			// A choice lists the first and the last value. --include also accepts one in between.
+			for _, version := range item.listIntactVersions() {
+				if version.object == e.intended &&
+					GetContent(item.getIntactObject(revision)) != GetContent(e.intended) {
+					revision = version.revision
+				}
+			}
+			if GetContent(item.getIntactObject(revision)) == GetContent(e.intended) {
 				intendedRevision = max(intendedRevision, revision)
 			}
 		}

@@ -126,9 +126,12 @@ func (c *Cluster) listAncestors(item *incarnation) []*incarnation {
 	return ancestors
 }
 
+// isOwnAncestor also counts the claims of a StatefulSet as its dependents.
 func (c *Cluster) isOwnAncestor(item *incarnation) bool {
 	return slices.ContainsFunc(c.listOwners(item.object), func(owner *incarnation) bool {
-		return slices.Contains(c.listAncestors(owner), item)
+		return slices.ContainsFunc(c.listAncestors(owner), func(ancestor *incarnation) bool {
+			return ancestor == item || item.Kind == StatefulSet && isReplicaClaim(ancestor.Ref, item.Name)
+		})
 	})
 }
 

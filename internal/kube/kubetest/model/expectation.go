@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strings"
 
 	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
@@ -74,76 +73,17 @@ func (c *Cluster) deriveIntent(request Request, recreated map[lineage]Object) *i
 	return n
 }
 
-// addRemainingChildren permits the children of earlier, whose name live has. An interrupted restore can have left them,
-// and a Namespace or CRD that was created anew can take its old content.
-func (n *intent) addRemainingChildren(live, earlier *incarnation) {
-	if (earlier.lineage == live.lineage || live.Kind.isContainer()) && earlier.removalRevision > n.request.Revision {
-		n.addChildren(earlier, earlier.deletion.getLastCause(), false)
-	}
-}
-
-func (n *intent) isSelected(item *incarnation) bool {
-	switch request := n.request; {
-	case request.isUndo():
-		return slices.ContainsFunc(n.history[request.FirstWritten-FirstRevision:request.LastWritten-FirstRevision+1],
-			func(version Version) bool { return version.Key == item.key })
-	case request.Namespace != "":
-		return item.Namespace == request.Namespace || item.Ref == Ref{Kind: Namespace, Name: request.Namespace}
-	case request.Prefix != "":
-		return strings.HasPrefix(item.key, request.Prefix)
-	}
-	// Without --since, an undelete covers the content of a Namespace or CRD only as its children.
-	return item.key == n.request.Key || n.request.Revision > 0 && isInContainer(item, n.request.Key)
-}
-
-func isInContainer(item *incarnation, containerKey string) bool {
-	return slices.ContainsFunc(item.containerRefs, func(container Ref) bool { return container.GetKey() == containerKey })
-}
-
-// selectName applies rules 1 and 2 to a selected name, whose last incarnation is last.
-func (n *intent) selectName(last *incarnation) (roots []expectation) {
-	revision := n.request.Revision
-	if n.request.IsUndelete {
-		if last.isLive() || last.removalRevision <= revision {
-			return nil
-		}
-		reversed := last.deletion.getLastCause()
-		return []expectation{newExpectation(n.findOriginal(last, reversed), reversed, last.deletion.revision > revision)}
-	}
-	if last.isLive() && n.isNewer(last) {
-		n.newer = append(n.newer, last)
-	}
-	source := n.findAt(last.Ref, revision)
-	if source == nil {
-		return nil
-	}
-	current := getLast(n.byLineage[source.lineage])
-	if current.isLive() {
-		n.updates[current] = source.getIntactObject(revision)
-		return nil
-	}
-	reversed := current.deletion.getLastCause()
-	root := expectation{item: current, reversed: reversed, intended: source.getIntactObject(revision), isRequired: true}
-	if slices.Min(source.deletion.listBaseRevisions()) < revision {
-		// The restored revision is inside a cascade, so the state before that cascade is as good.
-		root.alternatives = listBaseObjects(source)
-		if original := n.findOriginal(source, source.deletion.getLastCause()); original != source {
-			root.isRequired = false
-			roots = append(roots, newExpectation(original, source.deletion.getLastCause(), false))
-		}
-	}
-	return append(roots, root)
-}
-
-func (n *intent) isNewer(item *incarnation) bool {
-	source := n.findAt(item.Ref, n.request.Revision)
-	return source == nil || source.lineage != item.lineage
-}
-
 // findOriginal returns the first object with the name of item that reversed deleted. Later ones replaced it.
 func (n *intent) findOriginal(item *incarnation, reversed *cause) *incarnation {
 	for _, candidate := range n.byRef[item.Ref] {
-		if candidate == item || slices.Contains(candidate.deletion.causes, reversed) {
+		if candidate == item {
+			break
+		}
+		// A user's object replaces nothing that was deleted directly, and no object replaces the victim of an unrelated
+		// finalizer.
+		truth := candidate.deletion
+		if slices.Contains(truth.causes, reversed) && (item.creator != ActorUser || !truth.isDirect()) &&
+			(truth.finalized == nil || item.wasOwnedBy(truth.finalized)) {
 			return candidate
 		}
 	}
@@ -204,11 +144,17 @@ func (n *intent) isDeclined(item *incarnation) bool {
 		return included.lineage != item.lineage
 	}
 	// A prune leaves the Jobs of a live CronJob to it, and so does not omit those of a recreated one.
-	isScheduledRun := slices.ContainsFunc(filterKind(n.listOwners(item.object), CronJob), func(cronJob *incarnation) bool {
-		return item.Kind == Job && !n.isDeclined(cronJob)
+	isScheduledRun := slices.ContainsFunc(filterKind(n.listOwners(item.object), CronJob),
+		func(cronJob *incarnation) bool {
+			return item.Kind == Job && !n.isDeclined(cronJob)
+		})
+	// A replica's claim is created after the version that adds the replica.
+	isRestoredReplica := slices.ContainsFunc(filterKind(n.incarnations, StatefulSet), func(set *incarnation) bool {
+		return isReplicaClaim(item.Ref, set.Name) && set.existsAt(n.request.Revision)
 	})
 	return n.isExcluded(item) ||
-		n.request.Prune && !isScheduledRun && n.byLineage[item.lineage][0].getCreateRevision() > n.request.Revision
+		n.request.Prune && !isScheduledRun && !isRestoredReplica &&
+			n.byLineage[item.lineage][0].getCreateRevision() > n.request.Revision
 }
 
 func (n *intent) isExcluded(item *incarnation) bool {
@@ -246,6 +192,9 @@ func (n *intent) addExpectation(e expectation) {
 			n.addChildren(earlier, earlier.deletion.getLastCause(), false)
 		}
 	}
+	if item.Kind == CronJob && n.request.RepeatWork {
+		n.addExpiredRun(item)
+	}
 	if item.Kind == StatefulSet || item.Kind == Deployment {
 		n.addFormerRecords(&e)
 	}
@@ -276,9 +225,11 @@ func (n *intent) addChildren(parent *incarnation, reversed *cause, isRequired bo
 			n.addChildren(child, reversed, false)
 		case slices.Contains(truth.causes, reversed):
 			isTransient := child.creator != ActorUser && child.getCreateRevision() > reversed.baseRevision
-			hasOwner := slices.Contains(truth.owners, parent) ||
-				n.hasFutureOwner(truth.owners) && n.hasFutureOwner(n.listOwners(child.getIntactObject(reversed.baseRevision)))
-			isReversed := !truth.isDirect() && (truth.finalized == nil || n.hasFutureOwner([]*incarnation{truth.finalized}))
+			hasOwner := slices.Contains(truth.owners, parent) && !slices.Contains(child.droppedOwners, parent) ||
+				n.hasFutureOwner(truth.owners) &&
+					n.hasFutureOwner(n.listOwners(child.getIntactObject(reversed.baseRevision)))
+			isReversed := !truth.isDirect() &&
+				(truth.finalized == nil || n.hasFutureOwner([]*incarnation{truth.finalized}))
 			// The child's own finalizer can have deleted its owner.
 			isReversed = isReversed && (parent.deletion.finalized == nil || truth.revision > parent.deletion.revision)
 			n.addExpectation(newExpectation(child, reversed, isRequired && isReversed && !isTransient && hasOwner))
@@ -291,53 +242,15 @@ func (n *intent) addChildren(parent *incarnation, reversed *cause, isRequired bo
 	}
 }
 
-// addFormerRecords permits the rollout records that the item of e has orphaned, and that a later cascade or prune deleted.
-func (n *intent) addFormerRecords(e *expectation) {
-	for _, record := range filterSlice(n.incarnations, isRolloutRecord) {
-		if !record.isLive() && !record.deletion.isDirect() && record.deletion.revision > e.reversed.baseRevision &&
-			hasOwner(record.getIntactObject(e.reversed.baseRevision), e.item.lineage) {
-			n.addExpectation(newExpectation(record, e.reversed, false))
-		}
-	}
-}
-
-// addScaledClaims permits the claims of all ordinals that a cascade deleted after the base revision of a StatefulSet.
-func (n *intent) addScaledClaims(set *expectation) {
-	for ordinal := range int32(maxReplicaCount) {
-		for _, claim := range n.byRef[getReplicaClaimRef(set.item.Ref, ordinal)] {
-			if !claim.isLive() && !claim.deletion.isDirect() && claim.deletion.revision > set.reversed.baseRevision &&
-				claim.getCreateRevision() < set.item.removalRevision {
-				n.addExpectation(newExpectation(claim, claim.deletion.getLastCause(), false))
-			}
-		}
-	}
-}
-
-// addReplicaClaims expects the deleted claims of the replicas from firstOrdinal on, which would get empty volumes.
-func (n *intent) addReplicaClaims(set *incarnation, firstOrdinal int32, intended Object, isRequired bool) {
-	for ordinal := firstOrdinal; ordinal < *intended.(*appsv1.StatefulSet).Spec.Replicas; ordinal++ {
-		claims := n.byRef[getReplicaClaimRef(set.Ref, ordinal)]
-		for _, claim := range claims {
-			if claim.isLive() {
-				continue
-			}
-			wasAvailable := claim.removalRevision > max(set.getCreateRevision(), n.request.Revision) &&
-				(set.isIntact() || claim.getCreateRevision() < set.deletion.revision)
-			e := newExpectation(claim, claim.deletion.getLastCause(), isRequired && wasAvailable && len(claims) == 1)
-			e.needsAnswer = claim.deletion.isDirect()
-			n.addExpectation(e)
-		}
-	}
-}
-
 // isLeftToController is rule 4, without the exception for the owners of recreated objects.
 func (n *intent) isLeftToController(e *expectation) bool {
-	source := n.findAt(e.item.Ref, n.request.Revision)
+	source := n.findSource(e.item.Ref)
 	hadController := !n.request.IsUndelete && source != nil && hasController(source.getIntactObject(n.request.Revision))
 	// The plan may also recreate the controller whose reference the garbage collector had removed.
-	hadController = hadController || slices.ContainsFunc(n.listExpectations(e.item.lineage), func(other *expectation) bool {
-		return hasController(other.intended)
-	})
+	hadController = hadController ||
+		slices.ContainsFunc(n.listExpectations(e.item.lineage), func(other *expectation) bool {
+			return hasController(other.intended)
+		})
 	return !e.item.Kind.isData() && !n.isInterruptedRun(e) &&
 		(hadController || hasController(e.intended) || hasController(e.item.getIntactObject(math.MaxInt64)))
 }

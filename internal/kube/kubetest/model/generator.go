@@ -22,12 +22,14 @@ const (
 	Sequential Scenario = "sequential"
 	// Racing has neither of those restrictions.
 	Racing Scenario = "racing"
-	// Reproducible is the part of Sequential whose results depend neither on the order of the controllers nor on time or
-	// generated names, in one namespace and without answers. A real control plane must therefore reach the same states.
+	// Reproducible is the part of Sequential whose results depend neither on the order of the controllers nor on time
+	// or generated names, in one namespace and without answers. A real control plane must therefore reach the same
+	// states.
 	Reproducible Scenario = "reproducible"
 )
 
-// needsAnswers reports whether the histories have controllers that make deletions ambiguous, and users who answer choices.
+// needsAnswers reports whether the histories have controllers that make deletions ambiguous, and users who answer
+// choices.
 func (s Scenario) needsAnswers() bool { return s == Sequential || s == Racing }
 
 func pickElement[T any](random *rand.Rand, elements ...T) T {
@@ -73,7 +75,7 @@ func RunSeed(scenario Scenario, seed uint64, planner Planner) *Run {
 	for commandCount := 15 + g.random.IntN(44); len(g.Commands) < commandCount && g.Violation == nil && !g.hasCycle; {
 		pickElement(g.random, g.createObject, g.createObject, g.createObject, g.createObject, g.createObject, g.createObject,
 			g.editObject, g.editObject, g.editObject, g.editOwners, g.deleteObject, g.deleteObject, g.deleteObject,
-			g.deleteObject, g.rewindObjects, g.rewindObjects)()
+			g.deleteObject, g.rewindObjects, g.rewindObjects, g.revokeAndRewind)()
 	}
 	g.rewindObjects()
 	return g.Run
@@ -120,10 +122,14 @@ func (command Command) isReproducible() bool {
 			target == Ref{Kind: Namespace, Name: MainNamespace} || isUserKind && target.Namespace == MainNamespace)
 }
 
+func (g *generator) isChangeable(item *incarnation) bool {
+	return item.isIntact() && (g.scenario == Racing || g.cluster.isStable(item))
+}
+
 // pickLive returns a random object that a user may change, or nil. matches may be nil.
 func (g *generator) pickLive(matches func(*incarnation) bool, kinds ...*Kind) *incarnation {
 	items := filterSlice(filterKind(g.cluster.live, kinds...), func(item *incarnation) bool {
-		return item.isIntact() && (g.scenario == Racing || g.cluster.isStable(item)) && (matches == nil || matches(item))
+		return g.isChangeable(item) && (matches == nil || matches(item))
 	})
 	if len(items) == 0 {
 		return nil
@@ -257,6 +263,28 @@ func (g *generator) deleteObject() {
 	if target != nil {
 		g.submitCommand(Command{Verb: verb, Target: target.Ref, Policy: pickPolicy(g.random)})
 	}
+}
+
+// revokeAndRewind deletes a dependent and then one of its owners, and undeletes that owner. In between, it may undelete
+// the whole namespace and undo that. Independent random commands seldom form this sequence.
+func (g *generator) revokeAndRewind() {
+	dependent := g.pickLive(func(item *incarnation) bool { return len(item.object.GetOwnerReferences()) > 0 }, Secret,
+		ConfigMap)
+	if dependent == nil {
+		return
+	}
+	owner, firstID := pickElement(g.random, g.cluster.listOwners(dependent.object)...), len(g.Commands)+1
+	g.submitCommand(Command{Verb: VerbDelete, Target: dependent.Ref, Policy: pickPolicy(g.random)})
+	if !g.isChangeable(owner) {
+		return
+	}
+	g.submitCommand(Command{Verb: VerbDelete, Target: owner.Ref, Policy: pickPolicy(g.random)})
+	if g.drawPercent(50) {
+		namespace := Ref{Kind: Namespace, Name: dependent.Namespace}
+		g.submitCommand(Command{Verb: VerbUndelete, Target: namespace, IsNamespaceFlag: true, SourceID: firstID})
+		g.submitCommand(Command{Verb: VerbUndo, SourceID: len(g.Commands)})
+	}
+	g.submitCommand(Command{Verb: VerbUndelete, Target: owner.Ref})
 }
 
 func (g *generator) rewindObjects() {

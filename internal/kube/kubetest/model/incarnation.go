@@ -72,7 +72,7 @@ func (d *deletion) listBaseRevisions() (revisions []int64) {
 		revisions = append(revisions, cause.baseRevision)
 	}
 	for _, parent := range d.listParents() {
-		if !d.isDirect() && parent.deletion != nil && parent.deletion.revision < d.revision {
+		if (!d.isDirect() || d.revertsRevival) && parent.deletion != nil && parent.deletion.revision < d.revision {
 			revisions = append(revisions, parent.deletion.listBaseRevisions()...)
 		}
 	}
@@ -122,6 +122,18 @@ func (i *incarnation) isIntact() bool { return i != nil && i.deletion == nil }
 
 func (i *incarnation) existsAt(revision int64) bool {
 	return i.getCreateRevision() <= revision && (i.isLive() || revision < i.removalRevision)
+}
+
+// wasOwnedBy reports whether ancestor was a direct or indirect owner of the object at the deletions in between.
+func (i *incarnation) wasOwnedBy(ancestor *incarnation) bool {
+	pending := []*incarnation{i}
+	for index := 0; index < len(pending); index++ {
+		if truth := pending[index].deletion; truth != nil {
+			pending = append(pending,
+				filterSlice(truth.owners, func(owner *incarnation) bool { return !slices.Contains(pending, owner) })...)
+		}
+	}
+	return slices.Contains(pending[1:], ancestor)
 }
 
 // listIntactVersions returns the versions before the deletion revision.

@@ -212,7 +212,7 @@ func (j *judgment) findRestoredVersion(item *incarnation) Object {
 	if included, _ := j.findIncluded(item.Ref); included != nil || j.request.IsUndelete || !j.isSelected(item) || j.isNewer(item) {
 		return nil
 	}
-	source := j.findAt(item.Ref, j.request.Revision)
+	source := j.findSource(item.Ref)
 	if slices.Min(source.deletion.listBaseRevisions()) < j.request.Revision {
 		return nil
 	}
@@ -292,12 +292,15 @@ func (j *judgment) checkReferences() {
 		if !j.hasIntactContainers(item.Ref) {
 			j.reportViolation(Survival, "creation without a Namespace or CRD", "%s", item)
 		}
-		if slices.ContainsFunc(owners, func(owner *incarnation) bool { return owner.isLive() && j.absentOwners[owner.uid] }) {
-			j.reportViolation(Survival, "reference to a UID that the garbage collector has cached as absent", "%s", item)
+		if slices.ContainsFunc(owners,
+			func(owner *incarnation) bool { return owner.isLive() && j.absentOwners[owner.uid] }) {
+			j.reportViolation(Survival, "reference to a UID that the garbage collector has cached as absent", "%s",
+				item)
 		}
 		for _, oldOwner := range j.listOwners(expectations[0].intended) {
 			owner := getLast(j.byLineage[oldOwner.lineage])
-			if j.isStable(owner) && !slices.Contains(owners, owner) && !isRolloutRecord(item) && !j.absentOwners[owner.uid] &&
+			if j.isStable(owner) && !slices.Contains(owners, owner) && !isRolloutRecord(item) &&
+				!j.absentOwners[owner.uid] &&
 				holdsForAll(func(e *expectation) bool {
 					return e.isAlways(func(object Object) bool { return hasOwner(object, owner.lineage) })
 				}) {
@@ -307,7 +310,8 @@ func (j *judgment) checkReferences() {
 		if len(owners) == 0 && holdsForAll(func(e *expectation) bool {
 			// An expired Job, a Pod and an owner that --prune omits do not keep their data from being recreated.
 			return e.needsOwner && !slices.ContainsFunc(e.item.deletion.owners, func(owner *incarnation) bool {
-				return owner.Kind == Job || owner.Kind == Pod || item.Kind.isData() && j.request.Prune && j.isNewer(owner)
+				return owner.Kind == Job || owner.Kind == Pod ||
+					item.Kind.isData() && j.request.Prune && j.isNewer(owner)
 			})
 		}) && !j.hasFutureOwner(expectations[0].item.deletion.owners) {
 			j.reportViolation(NoRevival, "revival of a dependent of absent owners", "%s", item)
@@ -323,12 +327,21 @@ func (j *judgment) checkReferences() {
 }
 
 // ownsRecreatedObject includes the objects that owner had at their deletion, rollout records that it has yet to
-// adopt, and claims that are skipped only because their volumes are gone.
+// adopt, and objects that are skipped only because their volumes are gone or their names are in use.
 func (j *judgment) ownsRecreatedObject(owner *incarnation) bool {
-	return len(j.listDependents(owner)) > 0 || slices.ContainsFunc(j.expectations, func(e *expectation) bool {
-		return (j.recreated[e.item.lineage] != nil || j.hasLostStorage(e)) && (isRolloutRecord(e.item) && hasOwner(e.intended, owner.lineage) ||
-			slices.ContainsFunc(e.item.deletion.owners, func(other *incarnation) bool { return other.lineage == owner.lineage }))
-	})
+	incarnations := j.byLineage[owner.lineage]
+	hasReplacedChild := slices.ContainsFunc(incarnations[len(incarnations)-2].deletedChildren,
+		func(child *incarnation) bool {
+			return child.Kind != Pod && j.isSelected(child) && j.findLive(child.Ref) != nil
+		})
+	return hasReplacedChild || len(j.listDependents(owner)) > 0 ||
+		slices.ContainsFunc(j.expectations, func(e *expectation) bool {
+			return (j.recreated[e.item.lineage] != nil || j.hasLostStorage(e)) &&
+				(isRolloutRecord(e.item) && hasOwner(e.intended, owner.lineage) ||
+					slices.ContainsFunc(e.item.deletion.owners, func(other *incarnation) bool {
+						return other.lineage == owner.lineage
+					}))
+		})
 }
 
 // isRolloutRecord reports whether item may precede its owner, which adopts it. checkAdoption checks that.
@@ -366,7 +379,8 @@ func (j *judgment) checkListing() {
 		incarnations := j.byLineage[item.lineage]
 		earlier := incarnations[len(incarnations)-2]
 		for _, child := range earlier.deletedChildren {
-			if child.Kind.isData() && !slices.Contains(child.droppedOwners, earlier) && child == getLast(j.byRef[child.Ref]) && !child.existsAt(j.cause.baseRevision) &&
+			if child.Kind.isData() && !slices.Contains(child.droppedOwners, earlier) &&
+				child == getLast(j.byRef[child.Ref]) && !child.existsAt(j.cause.baseRevision) &&
 				child.deletion.revision > j.request.Revision && !j.isDeclined(child) && !slices.Contains(j.plan.OmittedKeys, child.key) {
 				j.reportViolation(NoOmission, "deleted child is not listed", "%s of %s", child, item)
 			}

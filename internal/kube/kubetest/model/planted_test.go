@@ -12,8 +12,8 @@ import (
 	"github.com/voskar-cloud/revstore/internal/plantedbug"
 )
 
-// Each bug costs a build and up to 20 s of CPU time. Run them after a change of the oracle. journal/rewind-oracle.md has
-// the results.
+// Each bug costs a build and up to 20 s of CPU time. Run them after a change of the oracle. journal/rewind-oracle.md
+// has the results.
 var plantsBugs = flag.Bool("planted-bugs", false, "require that the properties fail with each planted bug")
 
 // plantedBugs each break one definition, rule or choice of docs/rewind-reference.md. path is relative to internal/kube.
@@ -105,7 +105,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				return
 			}
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, ".",
-				"-run", "SatisfiesProperties/(ordinary|sequential)", "-model.examples", "0").CombinedOutput()
+				"-run", "SatisfiesProperties", "-model.examples", "0").CombinedOutput()
 			violation := regexp.MustCompile(`property \d, .*` + bug.expectedKind + `.* in \d+ histories`).Find(output)
 			require.NotNil(t, violation, "no violation matches %q:\n%.4000s", bug.expectedKind, output)
 			t.Logf("%s", violation)

@@ -17,8 +17,9 @@ import (
 
 var (
 	historyCount = flag.Uint64("model.histories", 1000, "the number of histories of each scenario")
-	exampleCount = flag.Int("model.examples", 1, "the number of minimized histories to print for each kind of violation")
-	firstSeed    = flag.Uint64("model.seed", 0, "the seed of the first history")
+	exampleCount = flag.Int("model.examples", 1,
+		"the number of minimized histories to print for each kind of violation")
+	firstSeed = flag.Uint64("model.seed", 0, "the seed of the first history")
 )
 
 func TestPlannerSatisfiesProperties(t *testing.T) {
@@ -58,7 +59,8 @@ func testScenario(t *testing.T, scenario model.Scenario) {
 		t.Errorf("%s in %d histories, with seeds %v", kind, len(seeds), seeds[:min(len(seeds), 8)])
 		for _, seed := range seeds[:min(len(seeds), *exampleCount)] {
 			group.Go(func() error {
-				t.Logf("Seed %d, %s, minimized:\n%s", seed, kind, model.RunSeed(scenario, seed, modeladapter.PlanRewind).Minimize())
+				t.Logf("Seed %d, %s, minimized:\n%s", seed, kind,
+					model.RunSeed(scenario, seed, modeladapter.PlanRewind).Minimize())
 				return nil
 			})
 		}

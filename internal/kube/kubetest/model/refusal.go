@@ -32,7 +32,8 @@ func (n *intent) hasObstacle() bool {
 			return true
 		}
 		isNamed := item.key == n.request.Key
-		if lacksContainer || n.findLive(item.Ref) != nil || undoesBinding(e.intended, item.object) || item.Kind == Volume && n.hasLostStorage(e) || isNamed && !n.mustRecreate(e) {
+		if lacksContainer || n.findLive(item.Ref) != nil || undoesBinding(e.intended, item.object) ||
+			item.Kind == Volume && n.hasLostStorage(e) || isNamed && !n.mustRecreate(e) {
 			return true
 		}
 	}
@@ -59,13 +60,15 @@ func hadController(item *incarnation) bool {
 
 // isObstacle reports whether the request would delete the live object item unasked, or names it and cannot change it.
 func (n *intent) isObstacle(item *incarnation) bool {
-	if item.key == n.request.Key && (slices.ContainsFunc(n.byLineage[item.lineage], hadController) || slices.Contains(n.newer, item)) {
+	if item.key == n.request.Key &&
+		(slices.ContainsFunc(n.byLineage[item.lineage], hadController) || slices.Contains(n.newer, item)) {
 		return true
 	}
 	if item.key == n.request.Key && n.request.IsUndelete && len(n.byRef[item.Ref]) > len(n.byLineage[item.lineage]) {
 		return true // The deleted object's name is in use.
 	}
-	if intended := n.updates[item]; undoesBinding(intended, item.object) || item.Kind == StatefulSet && intended != nil && losesClaims(item.object, intended) {
+	if intended := n.updates[item]; undoesBinding(intended, item.object) ||
+		item.Kind == StatefulSet && intended != nil && losesClaims(item.object, intended) {
 		return true
 	}
 	if n.request.Prune && slices.Contains(n.newer, item) && needsAPIServerDeletion(item) {

@@ -3,6 +3,7 @@ package model
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
@@ -16,6 +17,11 @@ const (
 
 func getReplicaClaimRef(statefulSet Ref, ordinal int32) Ref {
 	return Ref{Claim, statefulSet.Namespace, fmt.Sprint(claimTemplateName, "-", statefulSet.Name, "-", ordinal)}
+}
+
+// isReplicaClaim reports whether ref is a claim of the StatefulSet setName.
+func isReplicaClaim(ref Ref, setName string) bool {
+	return ref.Kind == Claim && strings.HasPrefix(ref.Name, claimTemplateName+"-"+setName)
 }
 
 // reconcileStatefulSet implements the policy Parallel and the strategy OnDelete.
@@ -125,7 +131,7 @@ func (c *Cluster) condemnsOrphans(ref Ref, intended Object) bool {
 	spec := intended.(*appsv1.StatefulSet).Spec
 	for ordinal := *spec.Replicas; ordinal < maxReplicaCount; ordinal++ {
 		if c.findLive(Ref{Pod, ref.Namespace, fmt.Sprint(ref.Name, "-", ordinal)}) != nil {
-			return spec.PersistentVolumeClaimRetentionPolicy.WhenScaled == appsv1.DeletePersistentVolumeClaimRetentionPolicyType
+			return deletesScaledClaims(spec)
 		}
 	}
 	return false
@@ -134,6 +140,9 @@ func (c *Cluster) condemnsOrphans(ref Ref, intended Object) bool {
 // losesClaims reports whether an update of a StatefulSet from live to intended makes its controller delete claims.
 func losesClaims(live, intended Object) bool {
 	spec := intended.(*appsv1.StatefulSet).Spec
-	return *spec.Replicas < *live.(*appsv1.StatefulSet).Spec.Replicas &&
-		spec.PersistentVolumeClaimRetentionPolicy.WhenScaled == appsv1.DeletePersistentVolumeClaimRetentionPolicyType
+	return *spec.Replicas < *live.(*appsv1.StatefulSet).Spec.Replicas && deletesScaledClaims(spec)
+}
+
+func deletesScaledClaims(spec appsv1.StatefulSetSpec) bool {
+	return spec.PersistentVolumeClaimRetentionPolicy.WhenScaled == appsv1.DeletePersistentVolumeClaimRetentionPolicyType
 }

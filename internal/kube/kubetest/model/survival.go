@@ -23,8 +23,9 @@ func (j *judgment) checkSurvival() {
 		if item.isIntact() || j.isRoutineDeletion(item) {
 			continue
 		}
-		isUpdated := j.updates[item] != nil && slices.Contains(stableItems, item) && GetContent(item.getIntactObject(j.cause.baseRevision)) !=
-			GetContent(item.getIntactObject(j.cause.baseRevision+int64(len(j.writes))))
+		isUpdated := j.updates[item] != nil && slices.Contains(stableItems, item) &&
+			GetContent(item.getIntactObject(j.cause.baseRevision)) !=
+				GetContent(item.getIntactObject(j.cause.baseRevision+int64(len(j.writes))))
 		if isUpdated || slices.Contains(recreated, item) {
 			j.reportViolation(Survival, "the "+string(item.deletion.actor)+" deletes a restored object", "%s", item)
 		} else if slices.Contains(item.deletion.causes, j.cause) && !j.isNewer(item) && (item.Kind.isData() || !hasController(item.object)) {

@@ -22,7 +22,8 @@ func (n *intent) isInterruptedRun(e *expectation) bool {
 	}
 	// The policy Forbid does not permit a finished run beside the one that has followed it.
 	isSuperseded := slices.ContainsFunc(filterKind(n.incarnations, Job), func(other *incarnation) bool {
-		return other.creator == ActorController && hasOwner(other.versions[0].object, cronJob.lineage) && other.Name > e.item.Name
+		return other.creator == ActorController && hasOwner(other.versions[0].object, cronJob.lineage) &&
+			other.Name > e.item.Name
 	})
 	keepsFailure := n.request.KeepOutcome && bounds.maxFailed+bounds.precedingCount > *job.Spec.BackoffLimit
 	return !isSuperseded && !keepsFailure && !e.item.deletion.isDirect() &&
@@ -65,8 +66,8 @@ func (c *Cluster) isInterrupted(pod *incarnation) bool {
 // are orphaned, or deleted without their Job.
 type workBounds struct {
 	minSucceeded, maxSucceeded, minFailed, maxFailed int32
-	// precedingCount is the number of interrupted Pods that their command deleted directly. The history does not show that
-	// it was one command, so they may stay counted as long as they do not fail the Job.
+	// precedingCount is the number of interrupted Pods that their command deleted directly. The history does not show
+	// that it was one command, so they may stay counted as long as they do not fail the Job.
 	precedingCount int32
 	// endedCount is the number of Pods that have ended or been deleted. It limits the sum of both counters.
 	endedCount int32
@@ -126,15 +127,16 @@ func (n *intent) findWorkAnswers(ref Ref) (needsRepetition, needsOutcome bool) {
 	return needsRepetition, needsOutcome || !needsRepetition
 }
 
-// waiveResults marks the Pods whose true result the flags of the request contradict. One flag answers all choices of a plan.
-// It also marks those that are still in their grace period, whose result is in no history yet.
+// waiveResults marks the Pods whose true result the flags of the request contradict. One flag answers all choices of a
+// plan. It also marks those that are still in their grace period, whose result is in no history yet.
 func (j *judgment) waiveResults() {
 	for _, item := range j.listRecreated() {
 		for _, pod := range j.listWorkPods(item) {
 			isLate := pod.result == podSucceededLate
 			isKept := pod.result == podAborted || j.isInterrupted(pod) && pod.deletion.isDirect()
 			isPending := !pod.isIntact() && pod.isLive() && pod.result == 0
-			pod.hasWaivedResult = pod.hasWaivedResult || isPending || j.request.RepeatWork && isLate || j.request.KeepOutcome && isKept
+			pod.hasWaivedResult = pod.hasWaivedResult || isPending || j.request.RepeatWork && isLate ||
+				j.request.KeepOutcome && isKept
 		}
 	}
 }
@@ -172,7 +174,8 @@ func (j *judgment) checkJobCounters(item *incarnation) {
 		kind = "a Pod counts twice"
 	case status.Succeeded > bounds.maxSucceeded:
 		kind = "incomplete work counts as completed"
-	case status.Failed > bounds.maxFailed+bounds.precedingCount || isFailed && bounds.maxFailed <= *job.Spec.BackoffLimit:
+	case status.Failed > bounds.maxFailed+bounds.precedingCount ||
+		isFailed && bounds.maxFailed <= *job.Spec.BackoffLimit:
 		kind = "interrupted work counts as failed"
 	case status.Failed < bounds.minFailed:
 		kind = "failed work is not counted"
@@ -211,7 +214,9 @@ func (j *judgment) checkPodPhase(item *incarnation) {
 	hasEnded := slices.ContainsFunc(j.byLineage[item.lineage], func(pod *incarnation) bool {
 		return pod != item && (pod.result == podSucceeded || pod.result == podFailed || pod.result == podSucceededLate)
 	})
-	isWaived := slices.ContainsFunc(j.byLineage[item.lineage], func(pod *incarnation) bool { return pod.hasWaivedResult })
+	isWaived := slices.ContainsFunc(j.byLineage[item.lineage], func(pod *incarnation) bool {
+		return pod.hasWaivedResult
+	})
 	if pod := item.versions[0].object.(*corev1.Pod); isPodFinished(pod) != hasEnded && !isWaived {
 		j.reportViolation(WorkRunsOnce, "wrong phase of a Pod", "%s is %s, and hasEnded is %t", item, pod.Status.Phase, hasEnded)
 	}

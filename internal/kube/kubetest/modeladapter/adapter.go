@@ -79,8 +79,9 @@ func convertRequest(history []model.Version, request model.Request) kube.Request
 	}
 	if request.FirstWritten != 0 {
 		converted.Filter.OnlyKeys, converted.Filter.RestoreRevisions = map[string]bool{}, map[string]int64{}
-		for _, version := range history[request.FirstWritten-model.FirstRevision : request.LastWritten-model.FirstRevision+1] {
-			converted.Filter.OnlyKeys[version.Key], converted.Filter.RestoreRevisions[version.Key] = true, version.Revision
+		for revision := request.FirstWritten; revision <= request.LastWritten; revision++ {
+			key := history[revision-model.FirstRevision].Key
+			converted.Filter.OnlyKeys[key], converted.Filter.RestoreRevisions[key] = true, revision
 		}
 	}
 	return converted

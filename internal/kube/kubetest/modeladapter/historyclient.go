@@ -72,8 +72,10 @@ func (s *historyStore) newHeader() *etcdserverpb.ResponseHeader {
 func (s *historyStore) readRange(request *etcdserverpb.RangeRequest) *etcdserverpb.RangeResponse {
 	response := &etcdserverpb.RangeResponse{Header: s.newHeader()}
 	keys := client.Keys{Key: string(request.Key), RangeEnd: string(request.RangeEnd)}
-	for index, _ := slices.BinarySearch(s.keys, keys.Key); index < len(s.keys) && containsKey(keys, s.keys[index]); index++ {
-		if keyValue := s.findKeyValue(s.keys[index], cmp.Or(request.Revision, response.Header.Revision)); keyValue != nil {
+	index, _ := slices.BinarySearch(s.keys, keys.Key)
+	for ; index < len(s.keys) && containsKey(keys, s.keys[index]); index++ {
+		keyValue := s.findKeyValue(s.keys[index], cmp.Or(request.Revision, response.Header.Revision))
+		if keyValue != nil {
 			if request.KeysOnly {
 				keyValue.Value = nil
 			}
@@ -106,7 +108,9 @@ func (s *historyStore) Txn(
 	return response, nil
 }
 
-func (c *historyClient) Get(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+func (c *historyClient) Get(
+	ctx context.Context, key string, options ...clientv3.OpOption,
+) (*clientv3.GetResponse, error) {
 	return clientv3.NewKVFromKVClient(c.store, nil).Get(ctx, key, options...)
 }
 
@@ -131,7 +135,8 @@ func (c *historyClient) ListVersions(
 	return func(yield func(*historypb.Version, error) bool) {
 		for _, version := range slices.Backward(c.store.history) {
 			isListed := containsKey(keys, version.Key) && strings.Contains(version.Key, options.KeyContains) &&
-				version.Revision >= options.MinRevision && version.Revision <= cmp.Or(options.MaxRevision, version.Revision) &&
+				version.Revision >= options.MinRevision &&
+				version.Revision <= cmp.Or(options.MaxRevision, version.Revision) &&
 				(version.Value == nil || !options.DeletionsOnly)
 			if isListed && !yield(c.store.convertVersion(version, options), nil) {
 				return

@@ -1,0 +1,91 @@
+package model
+
+import (
+	"slices"
+	"strings"
+)
+
+// addRemainingChildren permits the children of earlier, whose name live has. An interrupted restore can have left them,
+// and a Namespace or CRD that was created anew can take its old content.
+func (n *intent) addRemainingChildren(live, earlier *incarnation) {
+	if (earlier.lineage == live.lineage || live.Kind.isContainer()) && earlier.removalRevision > n.request.Revision {
+		n.addChildren(earlier, earlier.deletion.getLastCause(), false)
+	}
+}
+
+func (n *intent) isSelected(item *incarnation) bool {
+	switch request := n.request; {
+	case request.isUndo():
+		return slices.ContainsFunc(n.history[request.FirstWritten-FirstRevision:request.LastWritten-FirstRevision+1],
+			func(version Version) bool { return version.Key == item.key })
+	case request.Namespace != "":
+		return item.Namespace == request.Namespace || item.Ref == Ref{Kind: Namespace, Name: request.Namespace}
+	case request.Prefix != "":
+		return strings.HasPrefix(item.key, request.Prefix)
+	}
+	// Without --since, an undelete covers the content of a Namespace or CRD only as its children.
+	return item.key == n.request.Key || n.request.Revision > 0 && isInContainer(item, n.request.Key)
+}
+
+func isInContainer(item *incarnation, containerKey string) bool {
+	return slices.ContainsFunc(item.containerRefs, func(container Ref) bool {
+		return container.GetKey() == containerKey
+	})
+}
+
+// selectName applies rules 1 and 2 to a selected name, whose last incarnation is last.
+func (n *intent) selectName(last *incarnation) (roots []expectation) {
+	revision := n.request.Revision
+	if n.request.IsUndelete {
+		if last.isLive() || last.removalRevision <= revision {
+			return nil
+		}
+		reversed := last.deletion.getLastCause()
+		return []expectation{newExpectation(n.findOriginal(last, reversed), reversed,
+			last.deletion.revision > revision)}
+	}
+	if last.isLive() && n.isNewer(last) {
+		n.newer = append(n.newer, last)
+	}
+	source := n.findSource(last.Ref)
+	if source == nil {
+		return nil
+	}
+	current := getLast(n.byLineage[source.lineage])
+	if current.isLive() {
+		n.updates[current] = source.getIntactObject(revision)
+		return nil
+	}
+	reversed := current.deletion.getLastCause()
+	root := expectation{item: current, reversed: reversed, intended: source.getIntactObject(revision), isRequired: true}
+	if slices.Min(source.deletion.listBaseRevisions()) < revision {
+		// The restored revision is inside a cascade, so the state before that cascade is as good.
+		root.alternatives = listBaseObjects(source)
+		if original := n.findOriginal(source, source.deletion.getLastCause()); original != source {
+			root.isRequired = false
+			roots = append(roots, newExpectation(original, source.deletion.getLastCause(), false))
+		}
+	}
+	return append(roots, root)
+}
+
+// findSource returns the object that ref had at the restored revision, or that the deletion of its Namespace or CRD,
+// which was in progress then, had removed.
+func (n *intent) findSource(ref Ref) *incarnation {
+	revision := n.request.Revision
+	if source := n.findAt(ref, revision); source != nil || ref.GetKey() == n.request.Key {
+		return source
+	}
+	return getLast(filterSlice(n.byRef[ref], func(item *incarnation) bool {
+		return !item.isLive() && item.removalRevision <= revision && !item.deletion.isDirect() &&
+			slices.ContainsFunc(item.deletion.containers, func(container *incarnation) bool {
+				return container.existsAt(revision) && !container.isIntact() &&
+					container.deletion.revision < item.deletion.revision
+			})
+	}))
+}
+
+func (n *intent) isNewer(item *incarnation) bool {
+	source := n.findSource(item.Ref)
+	return source == nil || source.lineage != item.lineage
+}
