@@ -48,6 +48,7 @@ type Member interface {
 	MoveLeader(ctx context.Context, targetID uint64) error
 	// Attest passes an operator's statement to this member, which need not be serving.
 	Attest(ctx context.Context, request *historypb.AttestRequest) error
+	GetAttestEvidence() *historypb.AttestEvidence
 	// GetVersionState returns the applied cluster version, and what the members have reported.
 	GetVersionState() *versionpb.State
 	// FinalizeClusterVersion returns once this member has applied the highest version that a member supports.

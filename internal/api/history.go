@@ -125,6 +125,9 @@ func (s *historyServer) Purge(ctx context.Context, request *historypb.PurgeReque
 }
 
 func (s *historyServer) Attest(ctx context.Context, request *historypb.AttestRequest) (*historypb.AttestResponse, error) {
+	if request.GetDescribe() {
+		return &historypb.AttestResponse{MemberId: s.Backend.GetStatus().MemberID, Evidence: s.Member.GetAttestEvidence()}, nil
+	}
 	err := s.runWithTimeout(ctx, func(ctx context.Context) error { return s.Member.Attest(ctx, request) })
 	return &historypb.AttestResponse{MemberId: s.Backend.GetStatus().MemberID}, err
 }

@@ -14,7 +14,7 @@ import (
 // locationRecord is the content of a location file, which is outside the data directory. Without it, a directory that was
 // left untouched while the member ran on a copy would look like the one that the member wrote last.
 type locationRecord struct {
-	// Location is vfs.Identity.Location of the data directory at the last start.
+	// Location is vfs.Inode.ID of the data directory at the last start.
 	Location string `json:"location"`
 	// Token is empty until Location first changes, and is replaced at each change.
 	Token string `json:"token,omitempty"`
@@ -23,7 +23,7 @@ type locationRecord struct {
 // RecordLocation durably records the location of the data directory, and returns wal.Options.LocationToken. The token
 // differs from that of every earlier start if the member has since started on another directory.
 func (a *Agent) RecordLocation() (token string, err error) {
-	identity, err := a.directory.fileSystem.GetIdentity(a.directory.path)
+	inode, err := a.directory.fileSystem.GetInode(a.directory.path)
 	if errors.Is(err, errors.ErrUnsupported) {
 		return "", nil // No log in this directory is verified.
 	} else if err != nil {
@@ -40,7 +40,7 @@ func (a *Agent) RecordLocation() (token string, err error) {
 			missingPaths = append(missingPaths, path)
 		}
 	}
-	current, outdatedPaths := locationRecord{Location: identity.Location}, missingPaths
+	current, outdatedPaths := locationRecord{Location: inode.ID}, missingPaths
 	if len(records) > 0 {
 		current.Token = records[0].Token
 	}

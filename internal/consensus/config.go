@@ -63,6 +63,8 @@ type Config struct {
 	// Memory and Admission bound the pending proposals.
 	Memory    membudget.Budget
 	Admission *admission.Controller
+	// AssumesNoDiskSnapshots lets a majority of members with this setting resume without an attestation.
+	AssumesNoDiskSnapshots bool
 	// ListForgottenMembers, if not nil, names the members whose addition or promotion is recorded outside the data
 	// directory, and is missing from latest.
 	ListForgottenMembers func(latest membership.Membership) []string

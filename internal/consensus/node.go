@@ -35,6 +35,7 @@ type Node struct {
 	isDiskFull atomic.Bool
 	// canJump is set by SetCanJump.
 	canJump atomic.Bool
+	logEnd  logEnd
 	// forgottenMembers is the result of Config.ListForgottenMembers at an unverified start.
 	forgottenMembers []string
 	// proposerID identifies this process in records and read requests.

@@ -61,6 +61,7 @@ func (n *Node) buildReport() rejoin.Report {
 		Rules:     rules,
 
 		PriorVoterCount: n.config.Log.GetPriorVoterCount(),
+		EndUptime:       n.getOriginalEndUptime(),
 	}
 }
 

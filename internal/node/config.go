@@ -58,6 +58,7 @@ type Config struct {
 	HistoryRetention       time.Duration
 	HideCompactedRevisions bool
 	HoldClusterVersion     bool
+	AssumeNoDiskSnapshots  bool
 	AutoCompaction         AutoCompaction
 	QuotaBytes             int64
 	MemoryBudget           membudget.Budget

@@ -40,10 +40,14 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	c.registerServingFlags(flags)
 
 	flags.Var((*duration)(&c.HistoryRetention), "history-retention", "how long old revisions are kept; with 0, Compact discards them as in etcd")
-	// This is off because etcd clients should read the whole window. Kubernetes' conformance test of expired continue
-	// tokens needs it. See journal/etcd-behaviour.md.
 	flags.BoolVar(&c.HoldClusterVersion, "hold-cluster-version", false,
 		`keep the data readable by the previous release until "revctl cluster-version finalize"`)
+	// This lets a majority resume unattended after a power loss. It is off because a restored snapshot can then lose
+	// writes; turn it on where block devices are never rolled back. See journal/unattended-recovery.md.
+	flags.BoolVar(&c.AssumeNoDiskSnapshots, "assume-no-disk-snapshots", false,
+		"resume after a reboot of a majority without an attestation; never roll back a disk or file system then")
+	// This is off because etcd clients should read the whole window. Kubernetes' conformance test of expired continue
+	// tokens needs it. See journal/etcd-behaviour.md.
 	flags.BoolVar(&c.HideCompactedRevisions, "hide-compacted-revisions", false, "let Compact hide revisions from the etcd API; the History service and revctl keep them")
 	c.AutoCompaction.registerFlags(flags)
 	flags.Var((*byteCount)(&c.QuotaBytes), "quota-backend-bytes", "storage size at which writes are refused (default: limited only by the disk)")

@@ -27,6 +27,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/transport"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 	"github.com/voskar-cloud/revstore/internal/vfs"
+	"github.com/voskar-cloud/revstore/internal/wal"
 )
 
 const (
@@ -96,6 +97,10 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 	if err != nil {
 		return nil, err
 	}
+	stopRecords := wal.StopRecords{Directory: vfs.VolatileDirectory, Mount: vfs.DescribeBtrfsMounts(n.config.DataDirectory)}
+	if stopRecords.Mount != "" {
+		stopRecords.FS = vfs.OS{}
+	}
 	// Metrics refer to the replica, so each instance has its own registry.
 	registry := n.newRegistry()
 	n.agent.RegisterMetrics(registry)
@@ -138,8 +143,10 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 		WaitForRepairSource: func(cause error) error {
 			return n.agent.WaitForRepairSource(ctx, cause)
 		},
-		ListForgottenMembers: n.agent.ListForgottenMembers,
-		LocationToken:        locationToken,
+		ListForgottenMembers:   n.agent.ListForgottenMembers,
+		LocationToken:          locationToken,
+		StopRecords:            stopRecords,
+		AssumesNoDiskSnapshots: n.config.AssumeNoDiskSnapshots,
 
 		IsFoundedEmpty:    identity.IsFoundedEmpty,
 		StartRevision:     kv.Revision(identity.Cluster.StartRevision),

@@ -27,6 +27,7 @@ const (
 var ownFlags = []string{
 	"allow-plaintext", "client-cert-allowed-cn", "etcd-cafile", "etcd-certfile", "etcd-keyfile", "hide-compacted-revisions", "history-retention", "memory-budget",
 	"hold-cluster-version",
+	"assume-no-disk-snapshots",
 }
 
 // flagNamesOfKeys turns the path of a key in etcd's configuration file into the name of its flag.

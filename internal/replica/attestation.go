@@ -26,6 +26,15 @@ func (r *Replica) Attest(_ context.Context, request *historypb.AttestRequest) er
 	return grpcstatus.Errorf(codes.FailedPrecondition, "member %s %v; %s", r.config.Name, err, advice)
 }
 
+// GetAttestEvidence implements api.Member.
+func (r *Replica) GetAttestEvidence() *historypb.AttestEvidence {
+	wait, evidence := r.node.GetStatus().Wait, r.node.GetEvidence()
+	return &historypb.AttestEvidence{
+		WaitReason: wait.Reason, WaitsForDisk: wait.IsForDisk,
+		IsOriginal: evidence.IsOriginal, LastEntryUnixNanos: evidence.LastUnixNanos,
+	}
+}
+
 // formatAdvice returns what ends wait. The command comes last, so that it can be copied.
 func (r *Replica) formatAdvice(wait consensus.Wait) string {
 	advice, lossCondition := "start the unreachable members or, ", "they are lost for good"

@@ -72,8 +72,11 @@ type Config struct {
 	Registerer        prometheus.Registerer
 	// WaitForRepairSource, if not nil, is called before damaged data is set aside. Its error fails Open, which keeps the files.
 	WaitForRepairSource func(cause error) error
-	// LocationToken is that field of wal.Options.
+	// AssumesNoDiskSnapshots is that field of consensus.Config.
+	AssumesNoDiskSnapshots bool
+	// LocationToken and StopRecords are those fields of wal.Options.
 	LocationToken string
+	StopRecords   wal.StopRecords
 	// ListForgottenMembers is that field of consensus.Config.
 	ListForgottenMembers func(latest membership.Membership) []string
 
@@ -159,7 +162,8 @@ func (r *Replica) open() (err error) {
 	r.machine.hasLeader = func() bool { return r.node.GetStatus().LeaderID != 0 }
 	options := wal.Options{Clock: r.config.Clock, SegmentBytes: r.config.LogSegmentBytes, CacheBytes: int64(r.config.Memory.GetBytes(membudget.LogCache))}
 	options.PreallocationFS, options.RetryWhileFull = r.config.FS, r.fileSystem.retryWhileFull
-	options.LocationToken = r.config.LocationToken
+	options.LocationToken, options.OriginPath = r.config.LocationToken, r.directory.getPath("log-origin")
+	options.StopRecords = r.config.StopRecords
 	// Any other member fetches what its log held.
 	options.MustExist = r.isSoleVoter(state)
 	if r.log, err = wal.Open(r.fileSystem, r.directory.getLogPath(), options); err != nil {
@@ -199,7 +203,8 @@ func (r *Replica) open() (err error) {
 		Logger:            r.config.Logger,
 		Registerer:        r.config.Registerer,
 
-		ListForgottenMembers: r.config.ListForgottenMembers,
+		ListForgottenMembers:   r.config.ListForgottenMembers,
+		AssumesNoDiskSnapshots: r.config.AssumesNoDiskSnapshots,
 	})
 	return err
 }

@@ -93,6 +93,7 @@ func (r *Replica) Tick() {
 	r.node.SetCountsSlowCommits(state.isServing() && !view.isAnyVoterStalled())
 	// A migration takes its revisions from etcd.
 	r.node.SetCanJump(r.GetStore().GetClusterVersion().Has(clusterversion.JumpAfterLoss) && !r.GetStore().IsMigrating())
+	r.log.AllowStopRecord(r.GetStore().GetClusterVersion().Has(clusterversion.StopRecord))
 	r.updateProblems(view)
 	r.erasePurgedData()
 	r.updateClusterVersion(view)

@@ -29,7 +29,7 @@ type connectionOptions struct {
 	dialTimeout, requestTimeout time.Duration
 	encryptionConfigPath        string
 	kubePrefix                  string
-	// isWithoutQuorum is --without-quorum of "snapshot save".
+	// isWithoutQuorum keeps all endpoints, whether or not they reach a majority.
 	isWithoutQuorum bool
 	// tlsConfig is loaded from tls by openConnection. It is nil without certificate flags.
 	tlsConfig *tls.Config

@@ -13,8 +13,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"github.com/voskar-cloud/revstore/api/historypb"
 )
 
 type memberRecord struct {
@@ -234,34 +232,4 @@ func (a *app) validateNewMember(ctx context.Context, name string, peerURLs []str
 		}
 	}
 	return err
-}
-
-func (a *app) newAttestCommand() *cobra.Command {
-	var statement historypb.AttestRequest
-	command := &cobra.Command{
-		Use:   "attest --endpoints URL (--disk-not-restored | --members-lost)",
-		Short: "Let a member vote that waits for unreachable members",
-		Long: "Let a member vote that waits for unreachable members, because it cannot prove that its disk is the one it last wrote.\n" +
-			"\"revctl status\" shows what it waits for. A false statement can lose acknowledged writes.\n" +
-			"If --members-lost may lose writes, the revision jumps and all watches end as compacted.",
-		Args: requireArguments(0, 0),
-	}
-	command.Flags().BoolVar(&statement.DiskNotRestored, "disk-not-restored", false, "the member's data directory was not restored from a copy")
-	command.Flags().BoolVar(&statement.MembersLost, "members-lost", false, "the members that it waits for are permanently lost, with any writes that only they held")
-	command.MarkFlagsOneRequired("disk-not-restored", "members-lost")
-	command.RunE = a.runConnected(func(ctx context.Context, _ []string) error {
-		endpoints := a.connection.listEndpoints()
-		if len(endpoints) != 1 {
-			return fmt.Errorf("--endpoints has %d addresses, expected only that of the waiting member", len(endpoints))
-		}
-		if err := a.requestConfirmation(ctx, "A false statement can lose acknowledged writes. Attest for "+endpoints[0]+"?"); err != nil {
-			return err
-		}
-		memberID, err := a.client.Attest(ctx, &statement)
-		if err != nil {
-			return fmt.Errorf("attest: %w", err)
-		}
-		return a.printResult(map[string]string{"id": formatID(memberID)}, "Member "+formatID(memberID)+" accepted the statement.\n")
-	})
-	return command
 }

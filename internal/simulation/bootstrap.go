@@ -51,6 +51,7 @@ func (p *process) openReplica(identity *bootstrap.Identity, path string, repairE
 	config := p.buildConfig(identity, path)
 	config.WaitForRepairSource = func(error) error { return repairError }
 	config.ListForgottenMembers = p.agent.ListForgottenMembers
+	config.AssumesNoDiskSnapshots = m.cluster.assumesNoSnapshots && !m.mayUseSnapshots
 	p.replica, err = replica.Open(config)
 	if errors.Is(err, errRepairSourceUnknown) {
 		p.startRepair(identity, path, err)

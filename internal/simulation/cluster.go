@@ -26,6 +26,9 @@ const proxySeedInterval = 3
 // disasterSeedInterval separates the seeds that call runDisaster in place of the independent faults.
 const disasterSeedInterval = 5
 
+// noSnapshotsSeedInterval separates the seeds whose members assume that no disk returns to a snapshot.
+const noSnapshotsSeedInterval = 11
+
 // errOutsideFaultModel ends a run, without a verdict, in which a member had to drop its data at the wrong moment.
 var errOutsideFaultModel = errors.New("more than a minority has lost data")
 
@@ -43,6 +46,7 @@ type Result struct {
 func Run(seed uint64, trace io.Writer) (Result, error) {
 	c := newCluster(seed, trace)
 	c.windowCount = windowCounts[seed%uint64(len(windowCounts))]
+	c.assumesNoSnapshots = seed%noSnapshotsSeedInterval == noSnapshotsSeedInterval-1
 	err := c.runScenario(func() {
 		voterCount := drawElement(&c.scheduler, []int{1, 2, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5})
 		isDisaster := seed%disasterSeedInterval == disasterSeedInterval-1
@@ -84,6 +88,8 @@ type settings struct {
 	retainedLogBytes            int64
 	logSegmentBytes             int64
 	windowCount                 int
+	// assumesNoSnapshots sets that option on all members, and leaves out the faults that it excludes.
+	assumesNoSnapshots bool
 }
 
 type cluster struct {

@@ -112,6 +112,10 @@ func (c *cluster) eraseLog(m *member) {
 
 // eraseLogTail zeroes the last used file of the log from a random offset on.
 func (c *cluster) eraseLogTail(m *member) {
+	if c.assumesNoSnapshots {
+		c.eraseLog(m)
+		return
+	}
 	c.damageLog(m, "lost log tail", func(paths []string) error {
 		for _, filePath := range slices.Backward(paths) {
 			content, err := vfs.ReadFile(m.disk, filePath)
@@ -151,6 +155,10 @@ func (c *cluster) copyDisk(m *member) (restore func()) {
 		if !c.isFounded() || imageClusterID != 0 && imageClusterID != c.clusterID {
 			return
 		}
+		// A wrong clock needs the snapshot of a device.
+		if c.assumesNoSnapshots && slices.Contains(c.faults.wrongClockIDs, m.id) {
+			return
+		}
 		// One or two founders without their member files could found a second cluster after a later wipe.
 		includesMemberFile := len(m.initialCluster) > 2 && c.drawPercent(40)
 		isEvident := !includesMemberFile && slices.ContainsFunc(m.recordedVoterIDs, isLaterVoter)
@@ -167,7 +175,7 @@ func (c *cluster) copyDisk(m *member) (restore func()) {
 				m.recordedVoterIDs = nil
 			}
 			// A clock that jumps back to the time of the copy hides files that were overwritten in place.
-			if c.drawPercent(50) || slices.Contains(c.faults.wrongClockIDs, m.id) {
+			if c.drawPercent(50) && !c.assumesNoSnapshots || slices.Contains(c.faults.wrongClockIDs, m.id) {
 				m.disk.RestoreImage(image)
 			} else {
 				m.disk.RestoreFiles(image)

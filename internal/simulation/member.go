@@ -70,6 +70,8 @@ type member struct {
 	// While hasLostData is set, isRestored reports that the data is an old copy, and knowsOfLoss that the member has
 	// evidence of the loss.
 	isRestored, knowsOfLoss bool
+	// mayUseSnapshots exempts the member from settings.assumesNoSnapshots.
+	mayUseSnapshots bool
 	// isLost reports that the member never returns.
 	isLost bool
 	// recordedVoterIDs are the voters that the member knew when it last updated its member file.

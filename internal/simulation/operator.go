@@ -97,8 +97,17 @@ func (c *cluster) followAdvice() (hasActed bool) {
 	return hasActed
 }
 
-// checkRescueAdvice ends the run if a voter advises a rescue where an operator may be needed.
+// checkRescueAdvice ends the run if a voter advises a rescue, and the intact survivors are indeed no majority.
 func (c *cluster) checkRescueAdvice() {
+	voterIDs := c.membership.ListVoterIDs()
+	intactVoters := slices.DeleteFunc(c.listSurvivors(), func(m *member) bool {
+		// A torn write leaves the same bytes as a lost tail.
+		isTorn := m.hasAdvice("ends in an incomplete write")
+		return m.hasLostData || m.isCorrupted || isTorn || !slices.Contains(voterIDs, m.raftID)
+	})
+	if 2*len(intactVoters) > len(voterIDs) {
+		return
+	}
 	isAdvising := func(m *member) bool { return c.membership.IsVoter(m.raftID) && m.hasAdvice(rescueAdvice) }
 	if index := slices.IndexFunc(c.members, isAdvising); index >= 0 && c.violation == nil && c.mayNeedOperator() {
 		c.recordEvent("advice to rescue, because "+string(c.members[index].process.lastStatus.Wait.Obstacle), "")

@@ -107,6 +107,12 @@ var randomlyCaughtBugs = []plantedBug{
 
 // scriptedBugs remove one rule of the protocol each. The name is that of the scenario that must fail.
 var scriptedBugs = []plantedBug{
+	{"WithoutSnapshotsDetectsRestoredFiles", []edit{
+		{"wal/origin.go", "> ChangeTimeTolerance", "> time.Hour"},
+	}, "was elected and lacks"},
+	{"WithoutSnapshotsDetectsEarlierSnapshot", []edit{
+		{"consensus/rejoin/simultaneous.go", "= 2 * time.Second", "= time.Hour"},
+	}, "was elected and lacks"},
 	{"DamagedLogCannotBeAttested", []edit{
 		{"replica/lost_log.go", "state == nil {", "state == nil || r.hasLostLog.Load() {"},
 	}, "accepts the attestation"},

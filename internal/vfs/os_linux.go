@@ -82,6 +82,23 @@ func (OS) GetIdentity(path string) (Identity, error) {
 	}, err
 }
 
+// GetInode implements FS.
+func (OS) GetInode(path string) (Inode, error) {
+	absolutePath, err := filepath.Abs(path)
+	if err != nil {
+		return Inode{}, err
+	}
+	var status unix.Statx_t
+	err = unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_CTIME, &status)
+	if err != nil {
+		return Inode{}, &fs.PathError{Op: "statx", Path: path, Err: err}
+	}
+	return Inode{
+		ID:         fmt.Sprintf("path %s, inode %d, born %d.%09d", absolutePath, status.Ino, status.Btime.Sec, status.Btime.Nsec),
+		ChangeTime: time.Unix(status.Ctime.Sec, int64(status.Ctime.Nsec)),
+	}, nil
+}
+
 // readBootID returns errors.ErrUnsupported also for an empty file, by which a container runtime masks a path.
 func readBootID(path string) (string, error) {
 	content, err := os.ReadFile(path)

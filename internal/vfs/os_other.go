@@ -14,6 +14,15 @@ const errDamagedStructure = unix.EIO
 // GetIdentity implements FS. Only Linux identifies a mount.
 func (OS) GetIdentity(string) (Identity, error) { return Identity{}, errors.ErrUnsupported }
 
+// GetInode implements FS.
+func (OS) GetInode(string) (Inode, error) { return Inode{}, errors.ErrUnsupported }
+
+// VolatileDirectory is used only on Linux.
+const VolatileDirectory = ""
+
+// DescribeBtrfsMounts returns the empty string, because Btrfs needs Linux.
+func DescribeBtrfsMounts(string) string { return "" }
+
 func (osFile) WriteBack() error { return nil }
 
 func (osFile) trackMapping() (release func(), err error) { return func() {}, nil }

@@ -37,6 +37,17 @@ type FS interface {
 	// GetIdentity returns the evidence by which a caller detects that path was replaced or modified. It returns
 	// errors.ErrUnsupported on a platform that has none.
 	GetIdentity(path string) (Identity, error)
+	// GetInode returns the weaker evidence that outlasts a reboot. It returns errors.ErrUnsupported on a platform that
+	// has none.
+	GetInode(path string) (Inode, error)
+}
+
+// Inode is metadata that copying a file cannot preserve, but a snapshot of its device or file system does.
+type Inode struct {
+	// ID is opaque. It differs for another absolute path, inode number or birth time.
+	ID string
+	// ChangeTime is as in Identity. After a power loss it can be older than the last durable write.
+	ChangeTime time.Time
 }
 
 // Identity is metadata that the kernel maintains and that copying a file cannot preserve.

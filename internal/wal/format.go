@@ -23,6 +23,7 @@ const (
 	flagSealed            = 1 << 0
 	flagComplete          = 1 << 1
 	flagMayLackSyncedData = 1 << 2
+	flagOriginal          = 1 << 3
 	// These bits of the flags hold logState.priorVoterCount.
 	priorVoterCountShift, priorVoterCountMask = 4, 0xf
 	// The flags from this bit on hold groupHeader.fileBytes.
@@ -45,6 +46,7 @@ type logState struct {
 	isComplete          bool
 	mayLackSyncedData   bool
 	priorVoterCount     int
+	isOriginal          bool // the log is not complete, but Open has found OriginOriginal ever since it was
 }
 
 // groupHeader starts the bytes of one Sync.
@@ -107,6 +109,9 @@ func (h *groupHeader) encode(group []byte, sequence uint64, offset int64) {
 	if h.mayLackSyncedData {
 		flags |= flagMayLackSyncedData
 	}
+	if h.isOriginal {
+		flags |= flagOriginal
+	}
 	header := byteOrder.AppendUint32(appendTag(group[:0], groupMagic, sequence, offset), formatVersion)
 	header = byteOrder.AppendUint64(header, flags)
 	for _, word := range h.listWords() {
@@ -129,7 +134,7 @@ func decodeGroupHeader(content []byte, sequence uint64, offset int64) (*groupHea
 	flags := byteOrder.Uint64(data[tagBytes+4:])
 	header := &groupHeader{isSealed: flags&flagSealed != 0, payloadChecksum: byteOrder.Uint32(data[groupHeaderBytes-8:])}
 	header.isComplete, header.fileBytes = flags&flagComplete != 0, int64(flags>>fileBytesShift)
-	header.mayLackSyncedData = flags&flagMayLackSyncedData != 0
+	header.mayLackSyncedData, header.isOriginal = flags&flagMayLackSyncedData != 0, flags&flagOriginal != 0
 	header.priorVoterCount = int(flags >> priorVoterCountShift & priorVoterCountMask)
 	for i, word := range header.listWords() {
 		*word = byteOrder.Uint64(data[tagBytes+12+8*i:])

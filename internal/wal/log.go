@@ -41,7 +41,11 @@ type Options struct {
 	// SegmentBytes is the size to which files are preallocated. The first files of a log are smaller.
 	SegmentBytes int64
 	// CacheBytes bounds the synced entries that stay in memory.
-	CacheBytes int64
+	CacheBytes  int64
+	StopRecords StopRecords
+	// OriginPath is the file that identifies the directory in which the log was last opened. Without it, only a complete
+	// log is original.
+	OriginPath string
 	// LocationToken is a part of the directory's location, so a log that was last opened with another token is unverified.
 	LocationToken string
 	// MustExist makes Open return ErrCorrupt instead of creating a log. It is also the initial argument of SetSoleCopy.
@@ -80,6 +84,8 @@ type Log struct {
 
 	// isSoleCopy is the last argument of SetSoleCopy.
 	isSoleCopy atomic.Bool
+	// isStopRecordAllowed is the last argument of AllowStopRecord.
+	isStopRecordAllowed atomic.Bool
 	// requestedIndex is the last argument of AllowTruncation.
 	requestedIndex atomic.Uint64
 	// isSyncWaiting is set while Sync waits for the next file, whose preallocation then omits its intermediate syncs.
@@ -108,8 +114,8 @@ func (l *Log) IsVerified() bool { return l.isVerified }
 // SetComplete durably records whether the log holds everything that this member has ever promised.
 func (l *Log) SetComplete(isComplete bool) error {
 	l.mutex.Lock()
-	l.isDirty = l.isDirty || l.state.isComplete != isComplete
-	l.state.isComplete = isComplete
+	l.isDirty = l.isDirty || l.state.isComplete != isComplete || l.state.isOriginal
+	l.state.isComplete, l.state.isOriginal = isComplete, false
 	if isComplete {
 		l.state.priorVoterCount, l.state.mayLackSyncedData = 0, false
 	}
@@ -349,7 +355,9 @@ func (l *Log) Reset(index, term uint64) error {
 func (l *Log) Close() error {
 	var err error
 	if l.failure == nil {
-		err = l.Sync()
+		if err = l.Sync(); err == nil {
+			l.writeStopRecord()
+		}
 	}
 	l.failure = errClosed
 	l.maintenanceMutex.Lock()

@@ -89,6 +89,10 @@ func (o *opener) openLog() error {
 	if err := o.writeGroup(nil); err != nil {
 		return err
 	}
+	// This follows the group, which has cleared isOriginal if the record differed.
+	if err := o.recordDirectory(); err != nil {
+		return err
+	}
 	return o.removeUnusedFiles()
 }
 
@@ -197,6 +201,14 @@ func (o *opener) recoverLog(scans []*fileScan, last *fileScan, locationHash uint
 	active := scans[len(scans)-1]
 	o.activeFile, o.writeOffset = active.file, active.endOffset
 	if o.isVerified, err = o.verifyFiles(last, active, locationHash, moveTime); err != nil {
+		return err
+	}
+	wasClosed, err := o.consumeStopRecord(active)
+	if err != nil {
+		return err
+	}
+	o.isVerified = o.isVerified || wasClosed && last.lastHeader.isComplete
+	if o.state.isOriginal, err = o.checkOrigin(last, active); err != nil {
 		return err
 	}
 	// The last group may exist only in the page cache. After a failed sync its pages are even marked clean, so it

@@ -47,6 +47,7 @@ func isCoveredBy(rule membership.QuorumRule, reports map[uint64]Report) bool {
 			unverified |= 1 << bit
 		}
 	}
+	trusted |= findSimultaneousMajority(rule, reports)
 	for quorum := range uint(1) << len(rule.VoterIDs) {
 		if quorum&trusted != 0 || !rule.IsQuorum(quorum) {
 			continue

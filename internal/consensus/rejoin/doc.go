@@ -31,6 +31,9 @@
 // intersect every quorum, so an entry of an older term can be committed only if one of them already has it. The most
 // recent log among the voters is the floor (2).
 //
+// No snapshots. Members can be told to assume that no disk returns to a snapshot. A majority of them whose log files show no
+// copy, and whose logs end together, then counts as trusted in the reports. They still take part in the fence.
+//
 // Dropped state. A member that has dropped its storage for a snapshot needs no probe if its log is verified. It keeps that
 // log's term and vote (1), and the log's last position, which covers every acknowledgement, is the floor (2). The log
 // keeps that position when its entries are removed, so a later process has the same floor.

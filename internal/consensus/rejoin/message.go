@@ -39,6 +39,9 @@ type Report struct {
 	PriorVoterCount int `json:"priorVoterCount,omitempty"`
 	// CanJump reports that the reporter's state machine skips the revisions of lost entries when the epoch rises.
 	CanJump bool `json:"canJump,omitempty"`
+	// EndUptime is the leader's uptime in the entry at Last. It is set only by a reporter that assumes no disk snapshots,
+	// and whose log is the original.
+	EndUptime *time.Duration `json:"endUptime,omitempty"`
 	// Barrier is set by a leader once the entry that it appended for Nonce is committed.
 	Barrier *logentry.Position `json:"barrier,omitempty"`
 

@@ -271,6 +271,12 @@ func (f *FS) computeUsedBytes() (usedBytes int64) {
 	return usedBytes
 }
 
+func (h handle) GetInode(name string) (vfs.Inode, error) {
+	identity, err := h.GetIdentity(name)
+	_, withoutMount, _ := strings.Cut(identity.Location, ", ")
+	return vfs.Inode{ID: withoutMount, ChangeTime: identity.ChangeTime}, err
+}
+
 func (h handle) GetIdentity(name string) (identity vfs.Identity, err error) {
 	err = h.runOperation(OperationStat, name, func() error {
 		node := h.disk.root

@@ -1,0 +1,65 @@
+package member
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/test/internal/processtest"
+)
+
+// simulateReboot makes the directory of a stopped member unverified, and leaves its files untouched.
+func simulateReboot(t *testing.T, member *localcluster.Member) {
+	require.NoError(t, os.Rename(member.DataDirectory, member.DataDirectory+".moved"))
+	require.NoError(t, os.Rename(member.DataDirectory+".moved", member.DataDirectory))
+}
+
+// startRebootedMajority returns a cluster of three whose first two members were started again after prepare.
+func startRebootedMajority(t *testing.T, prepare func(*localcluster.Member), flags ...string) *testCluster {
+	cluster := startCluster(t, localcluster.Config{MemberCount: 3, ExtraFlags: flags})
+	cluster.WriteKeys(cluster.Members[0], 10)
+	cluster.RequireAcknowledgedWrites()
+	cluster.ApplyToEach((*localcluster.Member).Stop, cluster.Members...)
+	for _, member := range cluster.Members[:2] {
+		simulateReboot(t, member)
+	}
+	prepare(cluster.Members[1])
+	cluster.ApplyToEach(startMember, cluster.Members[:2]...)
+	return cluster
+}
+
+func (c *testCluster) runClusterAttest() (string, error) {
+	for _, member := range c.Members[:2] {
+		processtest.WaitUntilLogged(c.T, member.LogPath, "this member's disk is unverified")
+	}
+	return c.RunRevctl("member", "attest", "--disk-not-restored", "--yes", "--dial-timeout=30s",
+		"--endpoints", strings.Join(c.GetEndpoints(), ","))
+}
+
+func TestOneCommandAttestsEveryOriginalDisk(t *testing.T) {
+	t.Parallel()
+	cluster := startRebootedMajority(t, func(*localcluster.Member) {})
+	cluster.requireWriteFails(cluster.Members[0])
+	output, err := cluster.runClusterAttest()
+	require.NoError(t, err)
+	require.Contains(t, output, "the cluster serves")
+	cluster.RequireAcknowledgedWrites(cluster.Members[:2]...)
+}
+
+func TestCopiedDiskPreventsAttestationAndUnattendedRecovery(t *testing.T) {
+	t.Parallel()
+	cluster := startRebootedMajority(t, func(member *localcluster.Member) {
+		copyDirectory := t.TempDir()
+		processtest.CopyDirectory(t, member.DataDirectory, copyDirectory)
+		diskFaults["copied back"](t, member.DataDirectory, copyDirectory)
+	}, "--assume-no-disk-snapshots")
+	_, err := cluster.runClusterAttest()
+	require.ErrorContains(t, err, "nothing was attested: the log of "+cluster.Members[1].ClientURL+" was copied")
+	cluster.requireWriteFails(cluster.Members[0])
+	log, err := os.ReadFile(cluster.Members[0].LogPath)
+	require.NoError(t, err)
+	require.NotContains(t, string(log), "accepted an operator's attestation")
+}
