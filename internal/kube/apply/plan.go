@@ -133,6 +133,9 @@ func (p *Plan) checkSteps(ctx context.Context, decoder *scan.Store, steps []*pla
 		err = p.evaluateSteps(ctx, steps)
 	}
 	if err == nil {
+		err = p.refuseCreationsInCascade(ctx, steps)
+	}
+	if err == nil {
 		err = p.refuseStepsAboveQuota(ctx, steps)
 	}
 	for err == nil && kinds.RefuseIncompleteOwners(steps, &p.request.Filter) {

@@ -30,6 +30,9 @@ type Link struct {
 	Relation Relation
 }
 
+// IsOwner reports whether the child has or had an owner reference to the parent.
+func (l Link) IsOwner() bool { return l.Relation == Owner || l.Relation == FormerOwner }
+
 func (g *Graph) listContainers(object *Incarnation) (links []Link) {
 	for _, ref := range object.Ref.ListContainers() {
 		container := g.FindLastCreated(ref.GetKey(), object.GetEndRevision())
@@ -54,7 +57,8 @@ func (g *Graph) listOwners(object *Incarnation) (links []Link) {
 		}
 		for _, reference := range object.Versions[index].ListOwners() {
 			owner := g.FindOwner(reference, next.ModRevision)
-			if owner != nil && !owner.IsOwnerOf(next) && owner.isCollectedAt(next.ModRevision) {
+			if owner != nil && !owner.IsOwnerOf(next) && owner.IsDeletedAt(next.ModRevision) &&
+				!owner.OrphansDependents() {
 				links = append(links, Link{owner, FormerOwner})
 			}
 		}
@@ -64,21 +68,15 @@ func (g *Graph) listOwners(object *Incarnation) (links []Link) {
 
 // isCollectedAt reports whether the garbage collector deleted the object's dependents at revision.
 func (i *Incarnation) isCollectedAt(revision int64) bool {
-	if i.IsRemovedAt(revision) {
-		return true
-	}
-	version := i.GetVersionAt(revision)
-	return version.IsTerminating() && !hasOrphanFinalizer(version)
-}
-
-func hasOrphanFinalizer(version *kube.Entry) bool {
-	return version.IsTerminating() &&
-		slices.Contains(version.Object.Metadata.GetFinalizers(), metav1.FinalizerOrphanDependents)
+	return i.IsRemovedAt(revision) || i.IsDeletedAt(revision) && !i.OrphansDependents()
 }
 
 // OrphansDependents reports whether the object was deleted with the propagation policy Orphan.
 func (i *Incarnation) OrphansDependents() bool {
-	return slices.ContainsFunc(i.Versions, hasOrphanFinalizer)
+	return slices.ContainsFunc(i.Versions, func(version *kube.Entry) bool {
+		return version.IsTerminating() &&
+			slices.Contains(version.Object.Metadata.GetFinalizers(), metav1.FinalizerOrphanDependents)
+	})
 }
 
 // classifyDeletion sets IsCascaded and BaseRevision. firstPrunes holds the first revision in which each restore pruned

@@ -14,7 +14,7 @@ import (
 func (e *Evaluation) updateClaimReference(ctx context.Context, step *plan.Step, claimRef kube.Ref) types.UID {
 	oldUID := step.Source.Object.GetClaimUID()
 	step.Guards[claimRef.GetKey()] = e.GetLive(ctx, claimRef.GetKey()).GetModRevision()
-	uid := e.findOwnerUID(ctx, claimRef.GetKey(), oldUID)
+	uid := e.FindOwnerUID(ctx, claimRef.GetKey(), oldUID)
 	if liveUID := step.Live.GetObject().GetClaimUID(); uid == "" && kube.IsSameObject(liveUID, oldUID) {
 		uid = liveUID // The claim is terminating or absent.
 	}

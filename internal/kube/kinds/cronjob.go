@@ -106,7 +106,7 @@ func (e *Evaluation) findUnrecordedScheduleTime(step *plan.Step) (unrecordedTime
 // addExpiredRun adds the newest Job of a deleted CronJob if the deletion of its Pods may have ended it, and its TTL can
 // then have deleted it before the CronJob, as in kubectl delete all.
 func addExpiredRun(p *plan.Planner, cronJob *plan.Step) {
-	if !cronJob.IsAbsent() || cronJob.Deleted.IsCascaded || p.Request.OmitsDependents() {
+	if !cronJob.IsAbsent() || cronJob.Deleted.IsCascaded || p.Request.OmitsDependents() || p.Request.KeepOutcome {
 		return
 	}
 	var newest *graph.Incarnation

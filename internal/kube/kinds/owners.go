@@ -14,8 +14,8 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kube/plan"
 )
 
-// findOwnerUID returns the UID that the object with key and oldUID has after the earlier steps, or "" if it is absent.
-func (e *Evaluation) findOwnerUID(ctx context.Context, key string, oldUID types.UID) types.UID {
+// FindOwnerUID returns the UID that the object with key and oldUID has after the earlier steps, or "" if it is absent.
+func (e *Evaluation) FindOwnerUID(ctx context.Context, key string, oldUID types.UID) types.UID {
 	owner := cmp.Or(e.GetLive(ctx, key), e.GetResult(ctx, key))
 	switch {
 	case owner == nil || owner.IsTerminating():
@@ -49,7 +49,7 @@ func (e *Evaluation) checkOwners(ctx context.Context, step *plan.Step) map[int]t
 	for index, reference := range references {
 		ownerKey := e.FindOwnerKey(ctx, step.Ref, reference)
 		ownerName := strings.ToLower(reference.Kind) + "/" + reference.Name
-		uid, liveOwner := e.findOwnerUID(ctx, ownerKey, reference.UID), e.GetLive(ctx, ownerKey)
+		uid, liveOwner := e.FindOwnerUID(ctx, ownerKey, reference.UID), e.GetLive(ctx, ownerKey)
 		switch {
 		case uid == "":
 			absentOwners = append(absentOwners, ownerName)

@@ -129,9 +129,7 @@ func (p *Planner) linkOwners() {
 			continue
 		}
 		for _, parent := range step.Deleted.Parents {
-			owner := p.byObject[parent.GetFirst()]
-			isOwner := parent.Relation == graph.Owner || parent.Relation == graph.FormerOwner
-			if isOwner && owner != nil && owner.Deleted != nil {
+			if owner := p.byObject[parent.GetFirst()]; parent.IsOwner() && owner != nil && owner.Deleted != nil {
 				step.Owners = append(step.Owners, owner)
 			}
 		}
@@ -169,6 +167,11 @@ func (p *Planner) completeStep(step *Step) {
 	if step.omission != "" {
 		step.Rule, step.Source, step.Choice = RuleController, nil, nil
 		step.SetFinalAction(kube.ActionSkip, "%s", step.omission)
+		// The newer object that has the name is pruned as if the name had been unused.
+		if p.Request.Prune && step.IsSelected && !step.IsNamed && p.isNameTaken(step) &&
+			len(p.Request.Filter.Labels) == 0 {
+			p.SetStep(&Step{Key: step.Key, Rule: RuleRestore, IsSelected: true, ReadRevision: p.Request.Revision})
+		}
 	}
 	if step.IsFinal || !step.IsAbsent() || step.Source.GetObject() == nil {
 		return
@@ -181,19 +184,25 @@ func (p *Planner) completeStep(step *Step) {
 				step.Latest.ModRevision, step.ReadRevision+1),
 		}
 	}
-	step.MayLoseOwners = step.MayLoseOwners || len(deleted.GetVersionAt(deleted.DeletionRevision).ListOwners()) == 0 ||
-		slices.ContainsFunc(step.Owners,
-			func(owner *Step) bool { return owner.ReleasesDependents || owner.isOutsideRequest }) ||
-		slices.ContainsFunc(deleted.Parents, func(parent graph.Link) bool {
-			isLaterOwner, owner := parent.Relation == graph.Owner &&
-				!parent.IsOwnerOf(step.Source), p.byObject[parent.GetFirst()]
-			return isLaterOwner && (!parent.GetLast().IsRemoved() || owner != nil && owner.isWritten())
-		})
+	step.MayLoseOwners = step.MayLoseOwners || p.survivesSourceOwners(step)
 	// The garbage collector caches the UID of a deleted owner as absent. Only a complete history shows that it owned
 	// nothing.
 	step.HadDependents = deleted.UID != step.SourceUID || deleted.Removal.IsExpired ||
 		slices.Contains(podOwnerResources, step.Ref.Path) || p.Graph.HadDependents(deleted)
 	p.assignUID(step)
+}
+
+// survivesSourceOwners reports whether the step's object is needed even if all owners in its source stay absent: it had
+// lost them, it has gained another that exists, or the plan omits one on purpose.
+func (p *Planner) survivesSourceOwners(step *Step) bool {
+	isOmittedOnPurpose := func(owner *Step) bool { return owner.ReleasesDependents || owner.isOutsideRequest }
+	isLaterOwner := func(parent graph.Link) bool {
+		owner := p.byObject[parent.GetFirst()]
+		return parent.IsOwner() && !parent.IsOwnerOf(step.Source) &&
+			(!parent.GetLast().IsRemoved() || owner != nil && owner.isWritten())
+	}
+	return len(step.Deleted.GetVersionAt(step.Deleted.DeletionRevision).ListOwners()) == 0 ||
+		slices.ContainsFunc(step.Owners, isOmittedOnPurpose) || slices.ContainsFunc(step.Deleted.Parents, isLaterOwner)
 }
 
 // isChangedData reports whether the step would discard a write to its data after the base revision.

@@ -83,10 +83,19 @@ func (s *Step) displace(reason string) { s.isDisplaced, s.omission = true, cmp.O
 
 func (p *Planner) assignKey(key string) {
 	var rivals []*Step
-	for _, step := range p.candidatesByKey[key] {
+	candidates := p.candidatesByKey[key]
+	for _, step := range candidates {
+		isOutranked := slices.ContainsFunc(candidates,
+			func(other *Step) bool { return other.takesPrecedenceOver(step) })
+		if isOutranked && step.Incarnation != nil {
+			const reason = "deleted in revision %d, and another object gets its name"
+			step.displace(fmt.Sprintf(reason, step.Incarnation.DeletionRevision))
+		}
+		current := p.steps[key]
+		isUnassigned := current == nil || current.Incarnation == nil && p.Graph.FindLive(key) == nil
 		if step.isWritten() {
 			rivals = append(rivals, step)
-		} else if current := p.steps[key]; !step.isDisplaced && (current == nil || current.Incarnation == nil && p.Graph.FindLive(key) == nil) {
+		} else if isUnassigned && !step.isDisplaced {
 			p.steps[key] = step
 		}
 	}
@@ -94,15 +103,6 @@ func (p *Planner) assignKey(key string) {
 	if current := p.steps[key]; len(rivals) == 0 || current != nil && current.Incarnation == nil && current.IsFinal {
 		return
 	}
-	for _, step := range rivals {
-		if slices.ContainsFunc(rivals, func(other *Step) bool { return other.takesPrecedenceOver(step) }) {
-			step.displace(
-				fmt.Sprintf("deleted in revision %d, and another object gets its name",
-					step.Incarnation.DeletionRevision),
-			)
-		}
-	}
-	rivals = slices.DeleteFunc(rivals, func(step *Step) bool { return step.isDisplaced })
 	step := rivals[0]
 	p.steps[key] = step
 	if holder := p.Graph.FindLive(key); holder != nil {
@@ -125,7 +125,7 @@ func (s *Step) takesPrecedenceOver(other *Step) bool {
 	if s == other || s.isIncluded || other.ReplacesLive || !s.IsAbsent() || !other.IsAbsent() {
 		return s != other && s.isIncluded
 	}
-	return other.Deleted.IsReplacementOf(s.Deleted)
+	return s.isWritten() && other.Deleted.IsReplacementOf(s.Deleted)
 }
 
 // checkHolder opens a choice if a child among rivals needs the name of the live object holder. The evaluation handles a

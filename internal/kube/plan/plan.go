@@ -101,7 +101,7 @@ func MakePlan(g *graph.Graph, request kube.Request, adapters Adapters, now time.
 	p.includeIntermediateOwners()
 	p.resolveNames()
 	p.includeIntermediateOwners()
-	for _, step := range p.steps {
+	for _, step := range p.listSteps() {
 		p.completeStep(step)
 	}
 	p.addUnreadableChildren()

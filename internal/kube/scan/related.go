@@ -52,18 +52,15 @@ func (r relatedSearch) addSubject(subject *kube.Entry, prefixes []kube.Ref, minR
 	}
 }
 
-// readRelatedObjects reads what the adapters declare for steps and for the removed ones among descendants.
-func (s *scanner) readRelatedObjects(ctx context.Context, steps []*plan.Step, descendants []*graph.Incarnation) {
-	deleted, updated := newRelatedSearch(), newRelatedSearch()
+// readRelationsOfLiveObjects reads what the adapters declare for the steps that update an object, and returns that
+// search.
+func (s *scanner) readRelationsOfLiveObjects(ctx context.Context, steps []*plan.Step) relatedSearch {
+	updated := newRelatedSearch()
 	var liveSteps []*plan.Step
 	var reads []read
 	for _, step := range steps {
-		prefixes := s.adapters.ListRelatedPrefixes(step.Ref, step.Source, nil)
-		if step.IsAbsent() &&
-			step.Deleted.GetLastVersion().Object != nil {
-			deleted.addSubject(step.Deleted.GetLastVersion(), prefixes, step.Incarnation.CreateRevision)
-		} else if len(prefixes) > 0 &&
-			!s.request.Undelete {
+		if !s.request.Undelete && !step.IsAbsent() &&
+			len(s.adapters.ListRelatedPrefixes(step.Ref, step.Source, nil)) > 0 {
 			liveSteps, reads = append(liveSteps, step), append(reads, s.getLiveVersion(step.Key))
 		}
 	}
@@ -81,6 +78,35 @@ func (s *scanner) readRelatedObjects(ctx context.Context, steps []*plan.Step, de
 		})
 	}
 	s.executeSearch(ctx, updated, s.request.Revision)
+	return updated
+}
+
+// listRelatedData returns the removed data among the keys of search. An adapter can add it to a plan, with its
+// children.
+func listRelatedData(g *graph.Graph, search relatedSearch) (data []*graph.Incarnation) {
+	for _, keys := range search.byPath {
+		for _, object := range g.ListByPrefix(keys.commonPrefix) {
+			if object.Ref.IsData() && object.IsRemoved() && object.UID != "" && keys.containsKey(object.Key) {
+				data = append(data, object)
+			}
+		}
+	}
+	return data
+}
+
+// readRelationsOfDeletedObjects reads what the adapters declare for the absent objects among steps and descendants.
+func (s *scanner) readRelationsOfDeletedObjects(
+	ctx context.Context,
+	steps []*plan.Step,
+	descendants []*graph.Incarnation,
+) {
+	deleted := newRelatedSearch()
+	for _, step := range steps {
+		if step.IsAbsent() && step.Deleted.GetLastVersion().Object != nil {
+			prefixes := s.adapters.ListRelatedPrefixes(step.Ref, step.Source, nil)
+			deleted.addSubject(step.Deleted.GetLastVersion(), prefixes, step.Incarnation.CreateRevision)
+		}
+	}
 	for _, object := range descendants {
 		if last := object.GetLastVersion(); object.IsRemoved() && object.IsCascaded {
 			deleted.addSubject(last, s.adapters.ListRelatedPrefixes(object.Ref, last, nil), object.CreateRevision)

@@ -31,6 +31,10 @@ type scanner struct {
 	request  kube.Request
 	adapters plan.Adapters
 	history  graph.History
+	// graph and steps cache getGraph and selectSteps. isAdded holds the elements of history.Versions.
+	graph   *graph.Graph
+	steps   []*plan.Step
+	isAdded map[versionID]bool
 	// results caches the reads. A nil entry is an absent key, or one whose revision has expired.
 	results map[Position]*kube.Entry
 	// refs has an element for each key with a version in history.
@@ -47,6 +51,11 @@ type scanner struct {
 	selected listing
 	// err is the first failed read. Later reads do nothing.
 	err error
+}
+
+type versionID struct {
+	Position
+	removal graph.Removal
 }
 
 type ownerID struct {
@@ -81,24 +90,19 @@ type read struct {
 func (s *Store) ReadGraph(ctx context.Context, request kube.Request, adapters plan.Adapters) (*graph.Graph, error) {
 	scan := s.newScanner(ctx, request, adapters)
 	scan.readRequestedKeys(ctx)
-	result, versionCount := scan.buildGraph(), len(scan.history.Versions)
-	updateGraph := func() *graph.Graph {
-		if len(scan.history.Versions) > versionCount {
-			result, versionCount = scan.buildGraph(), len(scan.history.Versions)
-		}
-		return result
+	related := scan.readRelationsOfLiveObjects(ctx, scan.selectSteps())
+	// Each read can change the base revisions and the selection.
+	listRoots := func() []*graph.Incarnation {
+		return append(listDeletedRoots(scan.selectSteps()), listRelatedData(scan.getGraph(), related)...)
 	}
-	steps := plan.SelectSteps(result, request)
-	var descendants []*graph.Incarnation
-	if roots := listDeletedRoots(steps); len(roots) > 0 {
+	if roots := listRoots(); len(roots) > 0 {
 		scan.readAncestors(ctx, roots)
-		scan.readCascades(ctx, listDeletedRoots(plan.SelectSteps(updateGraph(), request)))
-		steps = plan.SelectSteps(updateGraph(), request)
-		descendants = listDescendants(listDeletedRoots(steps))
-		scan.readAncestors(ctx, slices.Concat(descendants, listDeletedData(result, descendants)))
+		scan.readCascades(ctx, listRoots())
+		steps, descendants := scan.selectSteps(), listDescendants(listRoots())
+		scan.readAncestors(ctx, slices.Concat(descendants, listDeletedData(scan.getGraph(), descendants)))
+		scan.readRelationsOfDeletedObjects(ctx, steps, descendants)
 	}
-	scan.readRelatedObjects(ctx, steps, descendants)
-	return updateGraph(), scan.err
+	return scan.getGraph(), scan.err
 }
 
 func (s *Store) newScanner(ctx context.Context, request kube.Request, adapters plan.Adapters) *scanner {
@@ -107,14 +111,27 @@ func (s *Store) newScanner(ctx context.Context, request kube.Request, adapters p
 		history: graph.History{SelectedKeys: map[string]int64{}, BackupRevision: s.backupRevision},
 		results: map[Position]*kube.Entry{}, refs: map[string]kube.Ref{}, removedOwners: map[ownerID]*kube.Entry{},
 		listedParents: map[string]bool{}, searchedSubjects: map[ownerID]bool{},
+		isAdded:   map[versionID]bool{},
 		resources: map[definitionList][]*kube.Resource{},
 	}
 	scan.history.Revision, scan.err = s.ReadCurrentRevision(ctx)
 	return scan
 }
 
-func (s *scanner) buildGraph() *graph.Graph {
-	return graph.BuildGraph(s.history, s.adapters.ListImplicitParents)
+// getGraph returns the graph of the versions so far.
+func (s *scanner) getGraph() *graph.Graph {
+	if s.graph == nil || len(s.graph.Versions) < len(s.history.Versions) {
+		s.graph, s.steps = graph.BuildGraph(s.history, s.adapters.ListImplicitParents), nil
+	}
+	return s.graph
+}
+
+// selectSteps returns the result of plan.SelectSteps for the versions so far.
+func (s *scanner) selectSteps() []*plan.Step {
+	if known := s.getGraph(); s.steps == nil {
+		s.steps = plan.SelectSteps(known, s.request)
+	}
+	return s.steps
 }
 
 // listChanges returns the changes up to the pinned revision, newest first, or nothing after an error.
@@ -269,6 +286,11 @@ func (s *scanner) executeReads(ctx context.Context, reads []read) (versions []*k
 }
 
 func (s *scanner) addVersion(key string, version *kube.Entry, removal graph.Removal) {
+	id := versionID{Position{key, version.ModRevision}, removal}
+	if s.isAdded[id] {
+		return
+	}
+	s.isAdded[id] = true
 	ref := s.store.IdentifyKey(key, version.Object)
 	s.refs[key] = ref
 	s.history.Versions = append(s.history.Versions, graph.Version{Ref: ref, Entry: version, Removal: removal})

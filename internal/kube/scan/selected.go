@@ -146,7 +146,7 @@ func (s *scanner) readIntactRevisions(ctx context.Context, selection kube.Select
 	if !slices.ContainsFunc(s.readVersions(ctx, reads), (*kube.Entry).IsTerminating) {
 		return nil
 	}
-	revisions, known := map[kube.Ref]int64{}, s.buildGraph()
+	revisions, known := map[kube.Ref]int64{}, s.getGraph()
 	for container := range containers {
 		if intactRevision := known.GetIntactRevision(container.GetKey(), revision); intactRevision < revision {
 			revisions[container] = intactRevision

@@ -1,0 +1,80 @@
+package apply
+
+import (
+	"context"
+	"slices"
+
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/voskar-cloud/revstore/internal/kube"
+	"github.com/voskar-cloud/revstore/internal/kube/plan"
+)
+
+// cascadeFinder finds the objects that an unfinished cascade is about to delete, once the plan has been written.
+type cascadeFinder struct {
+	*evaluation
+	// isPending caches isDeletionPending by key.
+	isPending map[string]bool
+}
+
+// refuseCreationsInCascade makes a conflict of each creation under a live parent that a cascade has yet to reach. The
+// evaluation of a step only sees whether its own parents are terminating.
+func (p *Plan) refuseCreationsInCascade(ctx context.Context, steps []*plan.Step) error {
+	finder, isRefused := cascadeFinder{p.newEvaluation(), map[string]bool{}}, false
+	creations := slices.DeleteFunc(slices.Clone(steps), func(step *plan.Step) bool {
+		return step.Action != kube.ActionCreate
+	})
+	for _, step := range creations {
+		finder.Written[step.Key], finder.live[step.Key] = step, nil
+	}
+	for _, step := range creations {
+		// The step removes its references to absent and terminating owners.
+		owners := slices.DeleteFunc(slices.Clone(step.Source.ListOwners()), func(owner metav1.OwnerReference) bool {
+			return finder.FindOwnerUID(ctx, finder.FindOwnerKey(ctx, step.Ref, owner), owner.UID) == ""
+		})
+		if finder.hasPendingParents(ctx, step.Ref, owners) {
+			step.SetFinalAction(kube.ActionConflict, "the garbage collector is about to delete its owner, Namespace "+
+				"or CRD; repeat the command when that is gone, or undelete the ancestor that was deleted first")
+			isRefused = true
+		}
+	}
+	if finder.Err != nil || !isRefused {
+		return finder.Err
+	}
+	return p.evaluateAgain(ctx, steps)
+}
+
+// hasPendingParents reports whether the deletion of a container of ref is pending, or that of all its owners.
+func (f cascadeFinder) hasPendingParents(ctx context.Context, ref kube.Ref, owners []metav1.OwnerReference) bool {
+	isDeletedContainer := func(container kube.Ref) bool { return f.isDeletionPending(ctx, container.GetKey()) }
+	isRetainingOwner := func(owner metav1.OwnerReference) bool {
+		key := f.FindOwnerKey(ctx, ref, owner)
+		// The garbage collector resolves neither an unknown kind, nor a namespaced owner of a cluster-scoped object.
+		if ownerRef := kube.ParseKey(ref.Prefix, key); ownerRef.Path == "" || f.isNamespacedOwner(ctx, ref, owner) {
+			return true
+		}
+		if live := f.GetLive(ctx, key); live.IsTerminating() && live.Object.Metadata.GetUID() == owner.UID {
+			return slices.Contains(live.Object.Metadata.GetFinalizers(), metav1.FinalizerOrphanDependents)
+		}
+		return f.FindOwnerUID(ctx, key, owner.UID) != "" && !f.isDeletionPending(ctx, key)
+	}
+	return slices.ContainsFunc(ref.ListContainers(), isDeletedContainer) ||
+		len(owners) > 0 && !slices.ContainsFunc(owners, isRetainingOwner)
+}
+
+// isNamespacedOwner reports whether dependent is cluster-scoped, and owner is of a namespaced kind.
+func (f cascadeFinder) isNamespacedOwner(ctx context.Context, dependent kube.Ref, owner metav1.OwnerReference) bool {
+	namespaced := dependent
+	namespaced.Namespace = metav1.NamespaceDefault
+	return dependent.Namespace == "" && f.FindOwnerKey(ctx, namespaced, owner) != f.FindOwnerKey(ctx, dependent, owner)
+}
+
+func (f cascadeFinder) isDeletionPending(ctx context.Context, key string) bool {
+	isPending, isCached := f.isPending[key]
+	if live := f.GetLive(ctx, key); !isCached && live.GetObject() != nil {
+		f.isPending[key] = false // This ends the recursion if owner references form a cycle.
+		isPending = live.IsTerminating() || f.hasPendingParents(ctx, f.IdentifyKey(key, live.Object), live.ListOwners())
+		f.isPending[key] = isPending
+	}
+	return isPending
+}
