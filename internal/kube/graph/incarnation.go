@@ -67,6 +67,9 @@ func (i *Incarnation) IsDeletedAt(revision int64) bool {
 // GetEndRevision returns DeletionRevision, or the highest integer if there is none.
 func (i *Incarnation) GetEndRevision() int64 { return cmp.Or(i.DeletionRevision, math.MaxInt64) }
 
+// GetBaseValueRevision returns BaseRevision, or CreateRevision if the object was created during its cascade.
+func (i *Incarnation) GetBaseValueRevision() int64 { return max(i.BaseRevision, i.CreateRevision) }
+
 // GetLastVersion returns the last scanned version, or nil for a nil receiver.
 func (i *Incarnation) GetLastVersion() *kube.Entry { return i.GetVersionAt(math.MaxInt64) }
 
@@ -117,6 +120,14 @@ func (i *Incarnation) IsOwnerOf(version *kube.Entry) bool {
 func (i *Incarnation) IsDeletedAfter(relation Relation) bool {
 	return slices.ContainsFunc(i.Parents, func(parent Link) bool {
 		return parent.Relation == relation && parent.IsDeletedAt(i.DeletionRevision)
+	})
+}
+
+// IsCascadeRunningAt reports whether the deletion is cascaded from an owner that was still terminating at revision.
+func (i *Incarnation) IsCascadeRunningAt(revision int64) bool {
+	return i.IsCascaded && slices.ContainsFunc(i.Parents, func(parent Link) bool {
+		return parent.IsOwner() && parent.DeletionRevision < i.DeletionRevision && parent.IsDeletedAt(revision) &&
+			(!parent.IsRemovedAt(revision) || parent.IsCascadeRunningAt(revision))
 	})
 }
 

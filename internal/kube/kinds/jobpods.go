@@ -172,11 +172,13 @@ func (a *jobAdapter) linkPods(p *plan.Planner, job *plan.Step) {
 	if restoresOldStatus(p.Request, job) {
 		revision = job.ReadRevision
 	}
+	// A finished Job adopts no Pod, and the garbage collector may have cached its UID.
+	keepsUID := isCountingPods(job.StatusSource) || job.Deleted.OrphansDependents()
 	for _, pod := range a.listOrphans(p.Graph, job) {
 		// With any other UID, the Job would repeat the work of the Pods that its deletion orphaned.
-		if uid := getJobLabel(pod); !pod.IsRemoved() && uid == job.SourceUID {
+		if uid := getJobLabel(pod); keepsUID && !pod.IsRemoved() && uid == job.SourceUID {
 			job.NewUID = ""
-		} else if !pod.IsRemoved() && kube.IsSameObject(uid, job.SourceUID) {
+		} else if keepsUID && !pod.IsRemoved() && kube.IsSameObject(uid, job.SourceUID) {
 			job.NewUID = uid
 		}
 		switch step := p.GetStep(pod.Key); {

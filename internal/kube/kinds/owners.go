@@ -34,7 +34,8 @@ func (e *Evaluation) FindOwnerUID(ctx context.Context, key string, oldUID types.
 // been recreated with its old UID. written is the owner's step, or nil.
 func isCachedAsAbsent(step *plan.Step, reference metav1.OwnerReference, written *plan.Step) bool {
 	deleted := step.Deleted
-	return deleted.IsCascaded && (written != nil && written.HadDependents && !written.Deleted.OrphansDependents() ||
+	wasCollected := deleted.IsCascaded || deleted.Removal.Restore != graph.RestoreID{}
+	return wasCollected && (written != nil && written.HadDependents && !written.Deleted.OrphansDependents() ||
 		slices.ContainsFunc(deleted.Parents, func(parent graph.Link) bool {
 			return parent.UID == reference.UID && parent.IsDeletedAt(deleted.DeletionRevision)
 		}))
@@ -68,8 +69,10 @@ func (e *Evaluation) checkOwners(ctx context.Context, step *plan.Step) map[int]t
 			step.AddDetail("without its owner reference to %s, which was deleted", ownerName)
 		}
 	}
-	if len(references) > 0 && len(absentOwners) == len(references) && !step.PrecedesOwner && !step.MayLoseOwners &&
-		!step.IsNamed {
+	exists := func(owner *graph.Incarnation) bool { return e.FindOwnerUID(ctx, owner.Key, owner.UID) != "" }
+	isOwnerless := len(references) > 0 && len(absentOwners) == len(references) &&
+		!slices.ContainsFunc(step.LaterOwners, exists)
+	if isOwnerless && !step.PrecedesOwner && !step.MayLoseOwners && !step.IsNamed {
 		step.SetAction(kube.ActionSkip,
 			"the garbage collector would delete it; restore its owner %s first, or name it as the target",
 			strings.Join(absentOwners, " or "))

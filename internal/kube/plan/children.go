@@ -184,7 +184,12 @@ func (p *Planner) completeStep(step *Step) {
 				step.Latest.ModRevision, step.ReadRevision+1),
 		}
 	}
-	step.MayLoseOwners = step.MayLoseOwners || p.survivesSourceOwners(step)
+	step.MayLoseOwners = step.MayLoseOwners || step.survivesSourceOwners()
+	for _, parent := range deleted.Parents {
+		if parent.IsOwner() && !parent.IsOwnerOf(step.Source) {
+			step.LaterOwners = append(step.LaterOwners, parent.Incarnation)
+		}
+	}
 	// The garbage collector caches the UID of a deleted owner as absent. Only a complete history shows that it owned
 	// nothing.
 	step.HadDependents = deleted.UID != step.SourceUID || deleted.Removal.IsExpired ||
@@ -193,16 +198,11 @@ func (p *Planner) completeStep(step *Step) {
 }
 
 // survivesSourceOwners reports whether the step's object is needed even if all owners in its source stay absent: it had
-// lost them, it has gained another that exists, or the plan omits one on purpose.
-func (p *Planner) survivesSourceOwners(step *Step) bool {
+// lost them, or the plan omits one on purpose.
+func (s *Step) survivesSourceOwners() bool {
 	isOmittedOnPurpose := func(owner *Step) bool { return owner.ReleasesDependents || owner.isOutsideRequest }
-	isLaterOwner := func(parent graph.Link) bool {
-		owner := p.byObject[parent.GetFirst()]
-		return parent.IsOwner() && !parent.IsOwnerOf(step.Source) &&
-			(!parent.GetLast().IsRemoved() || owner != nil && owner.isWritten())
-	}
-	return len(step.Deleted.GetVersionAt(step.Deleted.DeletionRevision).ListOwners()) == 0 ||
-		slices.ContainsFunc(step.Owners, isOmittedOnPurpose) || slices.ContainsFunc(step.Deleted.Parents, isLaterOwner)
+	return len(s.Deleted.GetVersionAt(s.Deleted.DeletionRevision).ListOwners()) == 0 ||
+		slices.ContainsFunc(s.Owners, isOmittedOnPurpose)
 }
 
 // isChangedData reports whether the step would discard a write to its data after the base revision.

@@ -120,8 +120,15 @@ func indexOwners(steps []*Step) map[*Step][]*Step {
 		}
 	}
 	for _, step := range steps {
+		var uids []types.UID
 		for _, reference := range step.getVersion().ListOwners() {
-			owner := byUID[kube.GetUIDPrefix(reference.UID)]
+			uids = append(uids, reference.UID)
+		}
+		for _, later := range step.LaterOwners {
+			uids = append(uids, later.UID)
+		}
+		for _, uid := range uids {
+			owner := byUID[kube.GetUIDPrefix(uid)]
 			if owner != nil && owner != step && (owner.Source == nil) == (step.Source == nil) {
 				owners[step] = append(owners[step], owner)
 			}

@@ -113,6 +113,9 @@ func (s *Step) selectAtRevision(g *graph.Graph, request kube.Request) (isSelecte
 		if last := object.GetLast(); s.Deleted == nil && last != object && s.Ref.HasContent() {
 			s.Deleted = last.Previous
 		}
+	} else if last := g.FindLastCreated(s.Key, s.ReadRevision); last != nil && last.Next != nil &&
+		!last.GetLast().IsRemoved() && last.IsCascadeRunningAt(s.ReadRevision) {
+		return false // Rule 3 recreates it for this revision, so it is not newer.
 	}
 	return s.IsNamed || g.SelectedKeys[s.Key] > s.ReadRevision
 }

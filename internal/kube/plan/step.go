@@ -61,6 +61,8 @@ type Step struct {
 	// nothing.
 	NewUID        types.UID
 	HadDependents bool
+	// LaterOwners are those that the object got after Source. It is recreated if one of them exists.
+	LaterOwners []*graph.Incarnation
 	// MayLoseOwners recreates the object even if all its owners stay absent. ReleasesDependents sets that in its
 	// dependents.
 	MayLoseOwners, ReleasesDependents bool
@@ -149,9 +151,12 @@ func IndexSteps(steps []*Step) map[string]*Step {
 }
 
 // SetSource makes the step write the value that object had at revision. If the object was terminating then, or did not
-// exist yet, that is its last intact value. If revision has expired, it is the first known one.
+// exist yet, that is its last intact value or, for later data, its base value. If revision has expired, it is the first
+// known one.
 func (s *Step) SetSource(object *graph.Incarnation, revision int64) {
-	if object.IsDeletedAt(revision) || revision < object.CreateRevision {
+	if revision < object.CreateRevision && object.Ref.IsData() && object.UID != "" {
+		revision = object.GetBaseValueRevision()
+	} else if object.IsDeletedAt(revision) || revision < object.CreateRevision {
 		revision = object.DeletionRevision - 1
 	}
 	if object.GetVersionAt(revision) == nil {
@@ -183,7 +188,7 @@ func (s *Step) IsAbsent() bool { return s.Deleted != nil && s.Deleted.Next == ni
 // HasBaseValue reports whether the object is absent, and its cascade has determined ReadRevision instead of request.
 func (s *Step) HasBaseValue(request kube.Request) bool {
 	isDerived := s.Rule == RuleUndelete || s.Rule == RuleRestore && s.ReadRevision < request.Revision
-	return s.IsAbsent() && (s.hasBaseValue || isDerived && s.ReadRevision == s.Deleted.BaseRevision)
+	return s.IsAbsent() && (s.hasBaseValue || isDerived && s.ReadRevision == s.Deleted.GetBaseValueRevision())
 }
 
 // IsOutsideRequest reports whether --prune or --written-in omits the object.

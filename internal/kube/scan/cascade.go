@@ -18,8 +18,13 @@ import (
 )
 
 // listDeletedRoots returns the incarnations whose deletions steps reverse, and that can have had children.
-func listDeletedRoots(steps []*plan.Step) (roots []*graph.Incarnation) {
+func listDeletedRoots(steps []*plan.Step, revision int64) (roots []*graph.Incarnation) {
 	for _, step := range steps {
+		// The repetition of a restore must recognize the children of an object that was terminating at its revision.
+		if object := step.Incarnation; step.Deleted == nil && object != nil && object.Next != nil &&
+			object.IsDeletedAt(revision) {
+			roots = append(roots, object)
+		}
 		if step.Deleted != nil && step.Deleted.GetLastVersion().Object != nil &&
 			kube.ExcludedResources[step.Ref.Path] == "" {
 			roots = append(roots, step.Deleted)
@@ -67,9 +72,13 @@ func (s *scanner) readCascades(ctx context.Context, roots []*graph.Incarnation) 
 			return
 		}
 		scope := &Scope{Prefix: prefix, Namespaces: map[string]bool{}}
-		changes := s.readLaterDeletions(ctx, scope, roots)
+		baseRevision := s.history.Revision
+		for _, root := range roots {
+			baseRevision = min(baseRevision, root.BaseRevision)
+		}
+		changes := s.readLaterDeletions(ctx, scope, roots, baseRevision)
 		s.readReplacedVersions(ctx, scope, roots, changes)
-		s.readEarlierDeletions(ctx, *scope)
+		s.readEarlierDeletions(ctx, *scope, baseRevision)
 		s.readLiveObjects(ctx, *scope)
 		if s.err != nil {
 			s.err = fmt.Errorf("find the dependents of the deleted objects: %w", s.err)
@@ -89,13 +98,17 @@ func (s *Scope) addOwner(ref kube.Ref) {
 	s.AllNamespaces = s.AllPods || len(s.Namespaces) > 1
 }
 
-// readLaterDeletions sets scope, reads what was removed in it after the first base revision of roots, and returns the
+// readLaterDeletions sets scope, reads what was removed in it after baseRevision, and returns the
 // changes since then.
-func (s *scanner) readLaterDeletions(ctx context.Context, scope *Scope, roots []*graph.Incarnation) []change {
-	baseRevision, containers, containerUIDs := s.history.Revision, map[kube.Ref]bool{}, map[types.UID]bool{}
+func (s *scanner) readLaterDeletions(
+	ctx context.Context,
+	scope *Scope,
+	roots []*graph.Incarnation,
+	baseRevision int64,
+) []change {
+	containers, containerUIDs := map[kube.Ref]bool{}, map[types.UID]bool{}
 	for _, root := range roots {
 		scope.addOwner(root.Ref)
-		baseRevision = min(baseRevision, root.BaseRevision)
 		if root.Ref.HasContent() {
 			containers[root.Ref], containerUIDs[root.UID] = true, true
 		}
@@ -166,23 +179,44 @@ func (s *scanner) readReplacedVersions(
 	s.executeReads(ctx, reads)
 }
 
-// readEarlierDeletions reads the objects that were removed in the requested period, so that a plan can list the
-// children that it leaves deleted, and recognizes those that a restore has recreated.
-func (s *scanner) readEarlierDeletions(ctx context.Context, scope Scope) {
-	if s.request.ObjectOnly {
+// readBaseValues reads the base value of the data among objects that was written during its cascade.
+func (s *scanner) readBaseValues(ctx context.Context, objects []*graph.Incarnation) {
+	var reads []read
+	for _, object := range objects {
+		revision := object.GetBaseValueRevision()
+		if object.Ref.IsData() && object.IsCascaded && object.GetIntactVersion().GetModRevision() > revision {
+			reads = append(reads, read{Position: Position{object.Key, revision}})
+		}
+	}
+	s.executeReads(ctx, reads)
+}
+
+// readEarlierDeletions reads the objects that were removed in the requested period up to baseRevision, so that a plan
+// can list the children that it leaves deleted, and recognizes those that a restore has recreated.
+func (s *scanner) readEarlierDeletions(ctx context.Context, scope Scope, baseRevision int64) {
+	// An undelete needs the lifetimes of the removed objects. The class of a prune depends on the previous incarnation.
+	minRevision, hasPrune := baseRevision+1, false
+	for _, version := range s.history.Versions {
+		if version.Removal.Revision > baseRevision && kube.ExcludedResources[version.Ref.Path] == "" {
+			minRevision = min(minRevision, version.Entry.CreateRevision)
+			hasPrune = hasPrune || version.Removal.Restore != graph.RestoreID{}
+		}
+	}
+	if hasPrune {
+		minRevision = 0
+	} else if !s.request.Undelete || s.request.Revision > minRevision {
+		minRevision = s.request.Revision
+	}
+	minRevision = max(minRevision, s.store.backupRevision+2)
+	if s.request.ObjectOnly || minRevision > baseRevision {
 		return
 	}
-	// The class of a prune depends on the deletion of the previous incarnation.
-	minRevision := s.store.backupRevision + 2
-	if !slices.ContainsFunc(s.history.Versions,
-		func(version graph.Version) bool { return version.Removal.Restore != graph.RestoreID{} }) {
-		minRevision = max(minRevision, s.request.Revision)
-	}
 	scope.ClusterScoped = scope.AllPods || len(scope.Namespaces) == 0
-	options := client.ListOptions{MinRevision: minRevision, DeletionsOnly: true}
+	options := client.ListOptions{MinRevision: minRevision, MaxRevision: baseRevision, DeletionsOnly: true}
 	s.readRemovedVersions(ctx, s.listChanges(ctx, scope.getSelection(), options), func(key string) bool {
+		_, isKnown := s.refs[key]
 		path := kube.ParseKey(scope.Prefix, key).Path
-		return path != "" && path != kube.PathPods && kube.ExcludedResources[path] == ""
+		return path != "" && (path != kube.PathPods || isKnown) && kube.ExcludedResources[path] == ""
 	})
 }
 

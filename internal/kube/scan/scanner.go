@@ -93,13 +93,15 @@ func (s *Store) ReadGraph(ctx context.Context, request kube.Request, adapters pl
 	related := scan.readRelationsOfLiveObjects(ctx, scan.selectSteps())
 	// Each read can change the base revisions and the selection.
 	listRoots := func() []*graph.Incarnation {
-		return append(listDeletedRoots(scan.selectSteps()), listRelatedData(scan.getGraph(), related)...)
+		roots := listDeletedRoots(scan.selectSteps(), request.Revision)
+		return append(roots, listRelatedData(scan.getGraph(), related)...)
 	}
 	if roots := listRoots(); len(roots) > 0 {
 		scan.readAncestors(ctx, roots)
 		scan.readCascades(ctx, listRoots())
 		steps, descendants := scan.selectSteps(), listDescendants(listRoots())
 		scan.readAncestors(ctx, slices.Concat(descendants, listDeletedData(scan.getGraph(), descendants)))
+		scan.readBaseValues(ctx, descendants)
 		scan.readRelationsOfDeletedObjects(ctx, steps, descendants)
 	}
 	return scan.getGraph(), scan.err
