@@ -97,10 +97,11 @@ func TestUndeleteFindsReplicaSetAfterUndoOfInterruptedUndelete(t *testing.T) {
 			f.putHeldDeployment()
 			f.deletePrefix(deploymentKey)
 			f.deletePrefix(replicaSetKey)
+			undoRevision := f.putValue("unrelated", "")
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			require.ErrorIs(t, f.makePlan(selection, undelete).Apply(ctx, func(apply.Progress) { cancel() }), context.Canceled)
-			f.deletePrefix(replicaSetKey)
+			f.pruneToRevision(undoRevision)
 			f.requireDelayedWrite(f.makePlan(selection, undelete), 1, 2)
 		})
 	}

@@ -97,11 +97,16 @@ func (f *fixture) putDeploymentWithBackup() (revision int64) {
 	return f.putValueWithBackup(deploymentKey, f.encodeObject(newDeployment("web:1", 1)))
 }
 
-// putValueWithBackup writes key, and gives the store a backup that ends with that write.
+// putValueWithBackup writes key, and gives the store a backup that ends with that write. No key may have been rewritten.
 func (f *fixture) putValueWithBackup(key, value string) (revision int64) {
 	backup := *f
 	backup.client = client.Wrap(clustertest.NewClient(f.t, clustertest.StartCluster(f.t, localcluster.Config{})))
-	backup.putObject(namespaceKey, newNamespace())
+	earlier, err := f.client.Get(f.t.Context(), "", clientv3.WithPrefix(),
+		clientv3.WithSort(clientv3.SortByModRevision, clientv3.SortAscend))
+	require.NoError(f.t, err)
+	for _, keyValue := range earlier.Kvs {
+		backup.putValue(string(keyValue.Key), string(keyValue.Value))
+	}
 	revision = backup.putValue(key, value)
 	require.Equal(f.t, revision, f.putValue(key, value))
 	f.store.SetBackup(backup.client, revision)

@@ -172,7 +172,9 @@ func (e *evaluation) checkObject(ctx context.Context, step *plan.Step) {
 	if err != nil {
 		step.SetAction(kube.ActionConflict, "%v", err)
 	}
-	if step.CascadeOwner != nil && step.Action.IsWrite() {
+	if step.CascadeOwner != nil && step.Action.IsWrite() && step.IsLatestExpired() {
+		step.AddDetail("possibly deleted with %s, before the window", step.CascadeOwner.Ref)
+	} else if step.CascadeOwner != nil && step.Action.IsWrite() {
 		step.AddDetail("deleted with %s", step.CascadeOwner.Ref)
 	}
 	if step.IsSelected && step.Action == kube.ActionCreate && step.IsLatestExpired() && step.Source.Object != nil &&

@@ -24,6 +24,8 @@ type History struct {
 	SelectedKeys map[string]int64
 	// Revision is the one at which the scan was pinned. BackupRevision is the last one of the backup, or zero.
 	Revision, BackupRevision int64
+	// OldestRevision is the first one of the cluster's window. It may be zero without a backup.
+	OldestRevision int64
 }
 
 // Version is one value of a key.
@@ -88,6 +90,10 @@ func BuildGraph(history History, listImplicitParents ImplicitParentLister) *Grap
 	clear(g.byKey)
 	for _, object := range g.Incarnations {
 		object.sortVersions()
+		// The order of the deletions between the backup and the window is unknown, so they count as simultaneous.
+		if object.CreateRevision <= g.BackupRevision && object.IsDeletedAt(g.OldestRevision-1) {
+			object.DeletionRevision = min(object.DeletionRevision, g.BackupRevision+1)
+		}
 		g.indexIncarnation(object)
 	}
 	for _, object := range g.Incarnations {

@@ -176,10 +176,10 @@ func (a *jobAdapter) linkPods(p *plan.Planner, job *plan.Step) {
 	keepsUID := isCountingPods(job.StatusSource) || job.Deleted.OrphansDependents()
 	for _, pod := range a.listOrphans(p.Graph, job) {
 		// With any other UID, the Job would repeat the work of the Pods that its deletion orphaned.
-		if uid := getJobLabel(pod); keepsUID && !pod.IsRemoved() && uid == job.SourceUID {
-			job.NewUID = ""
-		} else if keepsUID && !pod.IsRemoved() && kube.IsSameObject(uid, job.SourceUID) {
-			job.NewUID = uid
+		if uid := getJobLabel(pod); keepsUID && !pod.IsRemoved() && uid == job.Deleted.UID {
+			if job.NewUID = uid; uid == job.SourceUID {
+				job.NewUID = ""
+			}
 		}
 		switch step := p.GetStep(pod.Key); {
 		case !isCountedAt(pod, revision):

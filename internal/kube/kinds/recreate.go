@@ -122,7 +122,8 @@ func classifyPod(p *plan.Planner, step *plan.Step) {
 		step.Omit("%s", kube.FindEntryExclusion(step.Ref, last))
 	}
 	if job := p.Graph.FindLiveByUID("Job", getJobLabel(step.Deleted)); job != nil && last.GetController() == nil &&
-		isFinalPhase(intact.Status.Phase) && isCountingPods(job.GetLastVersion()) {
+		isFinalPhase(intact.Status.Phase) && isCountingPods(job.GetLastVersion()) &&
+		(!p.Request.Prune || !p.IsNewer(job)) {
 		step.Omit("%s has counted or repeated its work, and would count it again", job.Ref)
 	}
 	if p.Request.RepeatWork || isFinalPhase(intact.Status.Phase) ||

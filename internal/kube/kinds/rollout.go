@@ -101,8 +101,14 @@ func listFormerController(g *graph.Graph, record *graph.Incarnation) []graph.Lin
 	for earlier := record.Previous; earlier != nil; earlier = earlier.Previous {
 		if reference := earlier.GetLastVersion().GetController(); reference != nil {
 			workload := g.FindOwner(*reference, earlier.DeletionRevision)
-			if workload != nil && !workload.GetLast().OrphansDependents() {
-				return []graph.Link{{Incarnation: workload.GetLast(), Relation: graph.ImplicitOwner}}
+			if workload == nil {
+				continue
+			}
+			// If the restore was interrupted before the workload, only its undo is no direct deletion.
+			workload = workload.GetLast()
+			isPruned := record.Removal.Restore != graph.RestoreID{}
+			if !workload.OrphansDependents() && (isPruned || !workload.IsRemovedAt(record.CreateRevision)) {
+				return []graph.Link{{Incarnation: workload, Relation: graph.ImplicitOwner}}
 			}
 		}
 	}

@@ -166,7 +166,9 @@ func (p *Planner) completeStep(step *Step) {
 	}
 	if step.omission != "" {
 		step.Rule, step.Source, step.Choice = RuleController, nil, nil
-		step.SetFinalAction(kube.ActionSkip, "%s", step.omission)
+		if step.SetFinalAction(kube.ActionSkip, "%s", step.omission); step.Ref.IsData() && step.isDisplaced {
+			step.Rule = RuleOmission
+		}
 		// The newer object that has the name is pruned as if the name had been unused.
 		if p.Request.Prune && step.IsSelected && !step.IsNamed && p.isNameTaken(step) &&
 			len(p.Request.Filter.Labels) == 0 {

@@ -61,6 +61,13 @@ func (s *Step) selectLastDeleted(g *graph.Graph, request kube.Request) (isSelect
 		if index := slices.IndexFunc(objects, object.IsReplacementOf); index >= 0 {
 			object = objects[index]
 		}
+		// A backup selects all content of a named Namespace or CRD. If that is deleted, only its cascade is reversed.
+		isContent := request.Selection.IsSingleKey() && !s.IsNamed && request.Revision == 0
+		if isContent && slices.ContainsFunc(object.Parents, func(parent graph.Link) bool {
+			return parent.Key == request.Selection.Keys.Key && parent.DeletionRevision > object.DeletionRevision
+		}) {
+			return false
+		}
 		// Controllers record a cascade in the objects that remain.
 		revision := object.BaseRevision
 		if object.UID == "" {

@@ -78,7 +78,7 @@ func (s *scanner) readCascades(ctx context.Context, roots []*graph.Incarnation) 
 		}
 		changes := s.readLaterDeletions(ctx, scope, roots, baseRevision)
 		s.readReplacedVersions(ctx, scope, roots, changes)
-		s.readEarlierDeletions(ctx, *scope, baseRevision)
+		s.readEarlierDeletions(ctx, *scope, roots, baseRevision)
 		s.readLiveObjects(ctx, *scope)
 		if s.err != nil {
 			s.err = fmt.Errorf("find the dependents of the deleted objects: %w", s.err)
@@ -193,13 +193,24 @@ func (s *scanner) readBaseValues(ctx context.Context, objects []*graph.Incarnati
 
 // readEarlierDeletions reads the objects that were removed in the requested period up to baseRevision, so that a plan
 // can list the children that it leaves deleted, and recognizes those that a restore has recreated.
-func (s *scanner) readEarlierDeletions(ctx context.Context, scope Scope, baseRevision int64) {
+func (s *scanner) readEarlierDeletions(
+	ctx context.Context,
+	scope Scope,
+	roots []*graph.Incarnation,
+	baseRevision int64,
+) {
 	// An undelete needs the lifetimes of the removed objects. The class of a prune depends on the previous incarnation.
 	minRevision, hasPrune := baseRevision+1, false
 	for _, version := range s.history.Versions {
 		if version.Removal.Revision > baseRevision && kube.ExcludedResources[version.Ref.Path] == "" {
 			minRevision = min(minRevision, version.Entry.CreateRevision)
 			hasPrune = hasPrune || version.Removal.Restore != graph.RestoreID{}
+		}
+	}
+	// So does the link of a rollout record that a restore has written without its owner reference.
+	for _, root := range roots {
+		if root.Previous != nil && !root.Ref.HasContent() {
+			minRevision = min(minRevision, root.GetFirst().BaseRevision)
 		}
 	}
 	if hasPrune {

@@ -12,8 +12,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"k8s.io/apimachinery/pkg/types"
 
-	"github.com/voskar-cloud/revstore/api/historypb"
-	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/graph"
 	"github.com/voskar-cloud/revstore/internal/kube/plan"
@@ -117,6 +115,9 @@ func (s *Store) newScanner(ctx context.Context, request kube.Request, adapters p
 		resources: map[definitionList][]*kube.Resource{},
 	}
 	scan.history.Revision, scan.err = s.ReadCurrentRevision(ctx)
+	if s.Backup != nil {
+		scan.readOldestRevision(ctx)
+	}
 	return scan
 }
 
@@ -134,63 +135,6 @@ func (s *scanner) selectSteps() []*plan.Step {
 		s.steps = plan.SelectSteps(known, s.request)
 	}
 	return s.steps
-}
-
-// listChanges returns the changes up to the pinned revision, newest first, or nothing after an error.
-func (s *scanner) listChanges(
-	ctx context.Context,
-	selection kube.Selection,
-	options client.ListOptions,
-) (changes []change) {
-	if s.err == nil {
-		changes, s.err = s.store.collectChanges(ctx, selection, options, s.history.Revision)
-	}
-	return changes
-}
-
-// collectChanges joins the cluster's changes up to maxRevision with those of ListChanges in and after a backup.
-func (s *Store) collectChanges(
-	ctx context.Context,
-	selection kube.Selection,
-	options client.ListOptions,
-	maxRevision int64,
-) ([]change, error) {
-	options.MinRevision, options.PageSize = max(options.MinRevision, 1), VersionPageSize
-	windowOptions := options
-	windowOptions.MinRevision = max(options.MinRevision, s.backupRevision+1)
-	sequences := []versionSequence{s.ListVersions(ctx, selection, windowOptions)}
-	if s.Backup != nil && options.MinRevision <= s.backupRevision+1 {
-		sequences = append(sequences, s.ListChanges(ctx, selection, options))
-	}
-	var changes []change
-	for index, sequence := range sequences {
-		for version, err := range sequence {
-			if err != nil {
-				return nil, err
-			}
-			if version.GetRevision() <= maxRevision && (isDeletion(version) || !options.DeletionsOnly) {
-				changes = append(changes, newChange(version, index > 0 && version.GetRevision() > s.backupRevision))
-			}
-		}
-	}
-	return changes, nil
-}
-
-func newChange(version *historypb.Version, isExpired bool) change {
-	result := change{
-		Position: Position{string(version.GetKey()), version.GetRevision()},
-		isUpdate: version.GetOperation() == historypb.Operation_OPERATION_UPDATE,
-	}
-	if isDeletion(version) {
-		result.removal = graph.Removal{Revision: version.GetRevision(), IsExpired: isExpired}
-		if version.GetRestoredFrom() != 0 {
-			result.removal.Restore = graph.RestoreID{
-				SourceRevision:  version.GetRestoredFrom(),
-				CommitUnixNanos: version.GetCommitUnixNanos(),
-			}
-		}
-	}
-	return result
 }
 
 func (c change) isRemoval() bool { return c.removal.Revision != 0 }

@@ -32,6 +32,7 @@ type Client interface {
 	LimitContext(ctx context.Context) (context.Context, context.CancelFunc)
 	ListVersions(ctx context.Context, keys client.Keys, options client.ListOptions) iter.Seq2[*historypb.Version, error]
 	GetCommitTime(ctx context.Context, revision int64) (time.Time, error)
+	GetRetention(ctx context.Context) (*historypb.GetRetentionResponse, error)
 	ApplyRestore(ctx context.Context, sourceRevision int64,
 		writes []*historypb.RestoreWrite) (*historypb.RestoreResponse, error)
 	CheckRestore(ctx context.Context, sourceRevision int64,

@@ -122,6 +122,10 @@ func (c *historyClient) LimitContext(ctx context.Context) (context.Context, cont
 	return context.WithCancel(ctx)
 }
 
+func (c *historyClient) GetRetention(context.Context) (*historypb.GetRetentionResponse, error) {
+	return &historypb.GetRetentionResponse{OldestRevision: 1}, nil
+}
+
 func (c *historyClient) GetCommitTime(_ context.Context, revision int64) (time.Time, error) {
 	if revision < model.FirstRevision {
 		return time.Time{}, nil
