@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/voskar-cloud/revstore/internal/bench/result"
+	"github.com/voskar-cloud/revstore/internal/buildinfo"
 )
 
 const (
@@ -37,6 +38,7 @@ func main() {
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "revbench",
+		Version:       buildinfo.GetVersion(),
 		Short:         "Generate load on any etcd v3 endpoints and verify every answer",
 		Example:       "  revbench run storm --server revstore --objects 100000 --rate 2000,8000 --duration 10s",
 		SilenceUsage:  true,

@@ -11,7 +11,6 @@ import (
 	"os/signal"
 	"path/filepath"
 	"regexp"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -19,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/buildinfo"
 	"github.com/voskar-cloud/revstore/internal/node"
 )
 
@@ -43,9 +43,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	if info, isAvailable := debug.ReadBuildInfo(); isAvailable {
-		root.Version = info.Main.Version
-	}
+	root.Version = buildinfo.GetVersion()
 	// Scripts that start etcd check the second line.
 	root.SetVersionTemplate("revstore version {{.Version}}\netcd Version: " + api.EtcdVersion + "\n")
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {

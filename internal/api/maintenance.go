@@ -13,8 +13,11 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/voskar-cloud/revstore/internal/buildinfo"
+	"github.com/voskar-cloud/revstore/internal/grpcserver"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
@@ -43,6 +46,9 @@ func (s *maintenanceServer) Status(ctx context.Context, _ *pb.StatusRequest) (*p
 	err := s.waitUntilCaughtUp(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if stream := grpcserver.FindStream(ctx); stream != nil {
+		_ = stream.SetHeader(metadata.Pairs(buildinfo.HeaderKey, buildinfo.GetVersion())) // It fails only for an ended call.
 	}
 	member, usage, store := s.Backend.GetStatus(), s.Member.GetUsage(), s.Backend.GetStore()
 	var problems []string

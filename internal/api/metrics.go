@@ -4,10 +4,11 @@ import (
 	"strings"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/types"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
@@ -30,7 +31,7 @@ type methodMetrics struct {
 
 func newRequestMetrics(registry prometheus.Registerer) *requestMetrics {
 	factory := promauto.With(registry)
-	return &requestMetrics{
+	metrics := &requestMetrics{
 		started: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "grpc_server_started_total", Help: "Started streams and completed unary calls.",
 		}, []string{"grpc_type", "grpc_service", "grpc_method"}),
@@ -43,6 +44,21 @@ func newRequestMetrics(registry prometheus.Registerer) *requestMetrics {
 		}, []string{"grpc_type", "grpc_service", "grpc_method"}),
 		methods: map[string]*methodMetrics{},
 	}
+	addSum := func(name, help string, methods ...string) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() (sum float64) {
+			for _, method := range methods {
+				var sample dto.Metric
+				if known := metrics.methods[method]; known != nil && known.succeeded.Write(&sample) == nil {
+					sum += sample.GetCounter().GetValue()
+				}
+			}
+			return sum
+		})
+	}
+	addSum("etcd_mvcc_range_total", "Successful Range and RangeStream calls.",
+		pb.KV_Range_FullMethodName, pb.KV_RangeStream_FullMethodName)
+	addSum("etcd_mvcc_txn_total", "Successful Txn calls.", pb.KV_Txn_FullMethodName)
+	return metrics
 }
 
 func (m *requestMetrics) addMethods(methods []grpc.StreamServerInfo) {
@@ -119,6 +135,8 @@ func registerStoreMetrics(registry prometheus.Registerer, backend Backend) {
 	}
 	addLabel("etcd_server_id", "1, with this member's id as a label.", "server_id", types.ID(backend.GetStatus().MemberID).String())
 	addLabel("etcd_server_version", "1, with the implemented etcd release as a label.", "server_version", EtcdVersion)
+	addLabel("etcd_cluster_version", "1, with the implemented etcd cluster version as a label.", "cluster_version",
+		strings.TrimSuffix(etcdClusterVersion, ".0"))
 	addGauge("revstore_migration_phase", "Migration from etcd: 0 none, 1 loading, 2 following, 4 fencing, 3 completed.",
 		func() int64 { return int64(store.GetMigration().Phase) })
 	addGauge("revstore_alarms", "Active alarms of all members.",

@@ -100,6 +100,15 @@ func NewAgent(directory *Directory, config Config) *Agent {
 // RegisterMetrics adds the agent's metrics to registerer.
 func (a *Agent) RegisterMetrics(registerer prometheus.Registerer) {
 	registerer.MustRegister(a.tentativeGauge, a.memberFile.failureGauge)
+	listedURLs := prometheus.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "revstore_initial_cluster_info", Help: "1 for each peer URL in --initial-cluster.",
+	}, []string{"peer_url"})
+	for _, peer := range a.config.Peers {
+		for _, peerURL := range peer.URLs {
+			listedURLs.WithLabelValues(peerURL).Set(1)
+		}
+	}
+	registerer.MustRegister(listedURLs)
 }
 
 // EstablishIdentity returns the member's identity. Without a stored one, it waits until the listed peers have founded a

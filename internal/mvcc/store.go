@@ -57,8 +57,8 @@ type Store struct {
 	leases    lease.Table
 	published atomic.Pointer[sharedView]
 	// isFollower is set in the store of a Follower.
-	isFollower        bool
-	omittedValueCount atomic.Int64
+	isFollower                               bool
+	omittedValueCount, putCount, deleteCount atomic.Int64
 	// clusterUnixNanos is the time of the last batch that had one since Open, or zero. Unlike a commit time, it can go back.
 	clusterUnixNanos atomic.Int64
 }
@@ -131,7 +131,15 @@ func (s *Store) publish(engineView storage.View) {
 		s.observer.Publish(a.changes, a.revision, a.window.getOldestWatchRevision())
 	}
 	s.omittedValueCount.Add(a.omittedValueCount)
+	s.putCount.Add(a.putCount)
+	s.deleteCount.Add(a.deleteCount)
+	a.putCount, a.deleteCount = 0, 0
 	a.resetChanges()
+}
+
+// GetEventCounts returns the number of keys that were put and deleted since the store was opened.
+func (s *Store) GetEventCounts() (putCount, deleteCount int64) {
+	return s.putCount.Load(), s.deleteCount.Load()
 }
 
 func (s *Store) replaceView(engineView storage.View) {

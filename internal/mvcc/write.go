@@ -25,6 +25,7 @@ type changeBuffer struct {
 	events                          []kv.Event
 	bufferedBytes, maxBufferedBytes int
 	omittedValueCount               int64
+	putCount, deleteCount           int64
 
 	// The revision being written. isOversized is set in advance once the buffer is full: deletions then need no values.
 	isOpen          bool
@@ -124,6 +125,9 @@ func (a *applier) appendEvent(current, previous *kv.KeyValue, value *putValue) e
 	a.event = kv.Event{Current: *current, Previous: *previous, Delta: value.valueDelta}
 	if current.Exists() {
 		a.event.ValueHash = value.hash
+		a.putCount++
+	} else {
+		a.deleteCount++
 	}
 	if a.event.OmitsValues() {
 		a.omittedValueCount++

@@ -104,6 +104,7 @@ func (n *node) openInstance(ctx context.Context, identity *bootstrap.Identity) (
 	// Metrics refer to the replica, so each instance has its own registry.
 	registry := n.newRegistry()
 	n.agent.RegisterMetrics(registry)
+	n.registerSetupMetrics(registry)
 	n.peerTLS.registerMetrics(registry, "peer")
 	current := &instance{peerMux: http.NewServeMux(), grpcQueue: newConnectionQueue(), foreignContacts: make(chan []string, 1)}
 	// The transport calls its handler only for connections from peerMux, which is not served before Open returns.

@@ -111,6 +111,7 @@ func newNode(config Config, logger *slog.Logger) (n *node, err error) {
 func (n *node) newRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registerProcessMetrics(registry)
 	n.connections.registerMetrics(registry)
 	registerMemoryBudget(registry, n.config.MemoryBudget)
 	n.clientTLS.registerMetrics(registry, "client")

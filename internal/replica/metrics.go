@@ -23,6 +23,14 @@ func (r *Replica) registerMetrics() {
 		r.supervisor.noticeCount.Load)
 	addCounter("revstore_omitted_values_total", "Puts that were applied without rebuilding a value.",
 		func() int64 { return r.GetStore().GetOmittedValueCount() })
+	addCounter("etcd_mvcc_put_total", "Keys that this member has put.", func() int64 {
+		putCount, _ := r.GetStore().GetEventCounts()
+		return putCount
+	})
+	addCounter("etcd_mvcc_delete_total", "Keys that this member has deleted.", func() int64 {
+		_, deleteCount := r.GetStore().GetEventCounts()
+		return deleteCount
+	})
 	addCounter("revstore_expiry_pauses_total", "Times that the expiry of history has paused for writes.",
 		func() int64 { return r.machine.getStats().PauseCount })
 	addCounter("revstore_forwarding_pauses_total", "Times that the member has refused watches and lists in order to catch up.",

@@ -21,7 +21,7 @@ import (
 func TestMemberCommands(t *testing.T) {
 	term := startTerminal(t, localcluster.Config{MemberCount: 3})
 	term.requireFailure(`"node9" matches 0 members, expected one of node1 (`, "member promote node9")
-	term.requireFailure("expected only that of the waiting member", "member attest --members-lost --yes")
+	term.requireFailure("no member at --endpoints waits for a statement", "member attest --members-lost --yes")
 	term.requireSuccess("member move-leader NODE2")
 	require.Regexp(t, `node2 .* leader `, term.requireSuccess("status"))
 	require.Contains(t, term.requireSuccess("status"), "The cluster version is 5.")

@@ -62,6 +62,7 @@ func (a *app) newMemberCommand() *cobra.Command {
 		a.newMemberAddCommand(),
 		a.newMemberChangeCommand("promote", "Make a learner that has caught up a voter", "Member %s is a voter.\n", a.promoteMember),
 		remove,
+		a.newMemberUpdateCommand(),
 		a.newMemberChangeCommand("move-leader", "Transfer leadership to a voter", "Member %s is the leader.\n", a.moveLeader),
 		a.newAttestCommand(),
 	)
@@ -222,8 +223,8 @@ func (a *app) validateNewMember(ctx context.Context, name string, peerURLs []str
 	if name == "" || strings.ContainsAny(name, ",= ") {
 		return fmt.Errorf("NAME is %q, expected a name without commas, equals signs and spaces", name)
 	}
-	if _, err := types.NewURLs(peerURLs); err != nil {
-		return fmt.Errorf("--peer-urls is %q, expected http://HOST:PORT or https://HOST:PORT", strings.Join(peerURLs, ","))
+	if err := validatePeerURLs(peerURLs); err != nil {
+		return err
 	}
 	members, err := a.listMembers(ctx, clientv3.WithSerializable())
 	for _, member := range members {
@@ -232,4 +233,32 @@ func (a *app) validateNewMember(ctx context.Context, name string, peerURLs []str
 		}
 	}
 	return err
+}
+
+func validatePeerURLs(peerURLs []string) error {
+	if _, err := types.NewURLs(peerURLs); err != nil {
+		return fmt.Errorf("--peer-urls is %q, expected http://HOST:PORT or https://HOST:PORT", strings.Join(peerURLs, ","))
+	}
+	return nil
+}
+
+func (a *app) newMemberUpdateCommand() *cobra.Command {
+	var peerURLs []string
+	const outcomeFormat = "Updated member %s. Restart it with these URLs in --listen-peer-urls, " +
+		"--initial-advertise-peer-urls and --initial-cluster.\n"
+	command := a.newMemberChangeCommand("update", "Change the peer URLs of a member", outcomeFormat,
+		func(ctx context.Context, member *pb.Member) error {
+			member.PeerURLs = strings.Fields(strings.Join(peerURLs, " "))
+			if err := validatePeerURLs(member.PeerURLs); err != nil {
+				return err
+			}
+			ctx, cancel := a.client.LimitContext(ctx)
+			defer cancel()
+			_, err := a.client.MemberUpdate(ctx, member.ID, member.PeerURLs)
+			return err
+		})
+	command.Use += " --peer-urls URLS"
+	command.Flags().StringSliceVar(&peerURLs, "peer-urls", nil, "URLs at which the other members reach this one")
+	_ = command.MarkFlagRequired("peer-urls")
+	return command
 }

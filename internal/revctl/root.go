@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/buildinfo"
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/scan"
 )
@@ -82,9 +82,7 @@ func (a *app) newRootCommand() *cobra.Command {
 			return errors.Join(a.completeGlobalFlags(), checkFilterFlags(command.Flags()))
 		},
 	}
-	if info, isAvailable := debug.ReadBuildInfo(); isAvailable {
-		root.Version = info.Main.Version
-	}
+	root.Version = buildinfo.GetVersion()
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see %s --help", err, command.CommandPath())
 	})
@@ -112,7 +110,7 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newHistoryCommand(), a.newChangesCommand(), a.newGetCommand(), a.newDiffCommand(),
 		a.newRestoreCommand(), a.newUndeleteCommand(), a.newPutCommand(), a.newDeleteCommand(),
 		a.newStatusCommand(), a.newMemberCommand(), a.newPurgeCommand(), a.newSnapshotCommand(), a.newImportCommand(),
-		a.newExportCommand(), a.newMigrateCommand(), a.newClusterVersionCommand(),
+		a.newExportCommand(), a.newMigrateCommand(), a.newClusterVersionCommand(), a.newDoctorCommand(),
 	)
 	return root
 }

@@ -41,11 +41,8 @@ func (a *app) openSources(ctx context.Context, backupPath string, usesCluster bo
 	if !usesCluster {
 		a.store = scan.NewStore(a.backup.client, a.connection.kubePrefix)
 	}
-	if a.connection.encryptionConfigPath != "" {
-		err = a.store.LoadEncryptionConfig(ctx, a.connection.encryptionConfigPath)
-		if err != nil {
-			return fmt.Errorf("--encryption-config %s: %w", a.connection.encryptionConfigPath, err)
-		}
+	if err := a.loadEncryptionConfig(ctx); err != nil {
+		return err
 	}
 	if a.backup == nil || !usesCluster {
 		return nil
@@ -80,4 +77,13 @@ func (a *app) getHistoryClient() *client.Client {
 		return a.backup.client
 	}
 	return a.client
+}
+
+func (a *app) loadEncryptionConfig(ctx context.Context) error {
+	if path := a.connection.encryptionConfigPath; path != "" {
+		if err := a.store.LoadEncryptionConfig(ctx, path); err != nil {
+			return fmt.Errorf("--encryption-config %s: %w", path, err)
+		}
+	}
+	return nil
 }

@@ -12,9 +12,12 @@ import (
 
 	"github.com/spf13/cobra"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/voskar-cloud/revstore/api/migrationpb"
 	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/buildinfo"
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/status"
 )
@@ -71,6 +74,7 @@ type memberStatusRecord struct {
 	Revision  int64    `json:"revision,omitempty"`
 	Term      uint64   `json:"term,omitempty"`
 	DiskBytes int64    `json:"disk_bytes,omitempty"`
+	Build     string   `json:"build,omitempty"`
 	Problems  []string `json:"problems,omitempty"`
 
 	clusterID uint64
@@ -178,10 +182,11 @@ func (a *app) newStatusCommand() *cobra.Command {
 			for _, member := range record.Members {
 				rows = append(rows, []string{
 					member.Name, member.ID, member.Endpoint, member.Role, formatNumber(member.Revision),
-					formatNumber(member.Term), formatBytes(member.DiskBytes), strings.Join(member.Problems, "; "),
+					formatNumber(member.Term), formatBytes(member.DiskBytes), member.Build, strings.Join(member.Problems, "; "),
 				})
 			}
-			text := formatTableRows([]string{"NAME", "ID", "ENDPOINT", "ROLE", "REVISION", "TERM", "DISK", "PROBLEMS"}, rows)
+			header := []string{"NAME", "ID", "ENDPOINT", "ROLE", "REVISION", "TERM", "DISK", "BUILD", "PROBLEMS"}
+			text := formatTableRows(header, rows)
 			if stateErr == nil {
 				return a.printResult(record, text+record.formatClusterState())
 			}
@@ -279,6 +284,10 @@ func (a *app) getStatus(ctx context.Context, endpoint string) memberStatusRecord
 		Revision: response.Header.GetRevision(), Term: response.RaftTerm, DiskBytes: response.DbSize, Problems: listProblems(response),
 		clusterID: response.Header.GetClusterId(), members: list.GetMembers(), appliedIndex: response.RaftAppliedIndex,
 	}
+	var header metadata.MD
+	maintenance := pb.NewMaintenanceClient(connection.ActiveConnection())
+	_, _ = maintenance.Status(ctx, &pb.StatusRequest{}, grpc.Header(&header)) // After an error, the build is unknown.
+	record.Build = strings.Join(header.Get(buildinfo.HeaderKey), "")
 	if response.IsLearner {
 		record.Role = roleLearner
 	} else if response.Leader != 0 && response.Leader == response.Header.GetMemberId() {
