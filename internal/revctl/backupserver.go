@@ -30,8 +30,8 @@ type backupServer struct {
 	client   *client.Client
 }
 
-func startBackupServer(ctx context.Context, path string) (*backupServer, error) {
-	store, description, err := seed.OpenBackup(ctx, path)
+func startBackupServer(ctx context.Context, source backup.Source) (*backupServer, error) {
+	store, description, err := seed.OpenBackup(ctx, source)
 	if err != nil {
 		return nil, explainBackupError(err)
 	}

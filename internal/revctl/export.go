@@ -85,7 +85,7 @@ func (a *app) exportSnapshot(ctx context.Context, backupPath, path string) (expo
 	}
 	defer snapshot.Close()
 	convertBackup := func() (err error) {
-		exported, err = seed.ExportBackup(ctx, backupPath, directory, snapshot.Name())
+		exported, err = seed.ExportBackup(ctx, a.newBackupFile(backupPath), directory, snapshot.Name())
 		return err
 	}
 	publishFile := func() error { return errors.Join(snapshot.Publish(path), vfs.OS{}.SyncDirectory(directory)) }

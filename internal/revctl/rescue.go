@@ -71,7 +71,7 @@ func (a *app) saveRescueBackup(
 }
 
 // checkRescuedCutover fails for a rescue in which a migration is still in progress after the log, and which is then not
-// restorable. That can need a copy in workDirectory. path is empty if the backup was not saved to a file.
+// restorable. That can need a copy in workDirectory. path is empty if the backup is in no unencrypted file.
 func checkRescuedCutover(ctx context.Context, description backup.Description, path, workDirectory string) error {
 	if description.FormatVersion != backup.RescueFormat {
 		return nil
@@ -81,10 +81,10 @@ func checkRescuedCutover(ctx context.Context, description backup.Description, pa
 		return err
 	}
 	if path == "" {
-		return fmt.Errorf("member %s has not applied the cutover of a migration; save to a file, so that its log can be "+
-			"checked for it", description.MemberName)
+		return fmt.Errorf("member %s has not applied the cutover of a migration; save to an unencrypted file, "+
+			"so that its log can be checked for it", description.MemberName)
 	}
-	return seed.ReadBackup(ctx, path, workDirectory, func(seed.Content) error { return nil })
+	return seed.ReadBackup(ctx, backup.File{Path: path}, workDirectory, func(seed.Content) error { return nil })
 }
 
 // checkLostLogs fails if any of the members has lost its log, because that log may have been the most recent one.
@@ -106,13 +106,13 @@ func (a *app) receiveManifest(ctx context.Context, connection *client.Client) (b
 }
 
 // compareBackups verifies and describes the files at paths, and names the most recent one.
-func (a *app) compareBackups(paths []string) error {
+func (a *app) compareBackups(ctx context.Context, paths []string) error {
 	var (
 		records   []backupRecord
 		manifests []backup.Manifest
 	)
 	for _, path := range paths {
-		description, err := backup.Verify(path)
+		description, err := backup.Verify(ctx, a.newBackupFile(path))
 		if err != nil {
 			return explainBackupError(err)
 		}

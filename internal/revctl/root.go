@@ -16,6 +16,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/client"
 	"github.com/voskar-cloud/revstore/internal/buildinfo"
+	"github.com/voskar-cloud/revstore/internal/encryption"
 	"github.com/voskar-cloud/revstore/internal/kube"
 	"github.com/voskar-cloud/revstore/internal/kube/scan"
 )
@@ -35,6 +36,11 @@ type app struct {
 	isConfirmed     bool
 	connection      connectionOptions
 	connectionFlags *pflag.FlagSet
+
+	// identities are loaded from identityPath before a command runs. recipients are those of --encrypt-to.
+	identityPath string
+	identities   encryption.Identities
+	recipients   encryption.Recipients
 
 	// client and store are nil before openConnection.
 	client *client.Client
@@ -79,7 +85,7 @@ func (a *app) newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
-			return errors.Join(a.completeGlobalFlags(), checkFilterFlags(command.Flags()))
+			return errors.Join(a.completeGlobalFlags(), checkFilterFlags(command.Flags()), a.loadIdentities())
 		},
 	}
 	root.Version = buildinfo.GetVersion()
@@ -103,6 +109,7 @@ func (a *app) newRootCommand() *cobra.Command {
 	flags.DurationVar(&options.requestTimeout, "command-timeout", 15*time.Second, "timeout for each request")
 	flags.StringVar(&options.kubePrefix, "etcd-prefix", kube.DefaultPrefix, "the --etcd-prefix of kube-apiserver")
 	flags.StringVar(&options.encryptionConfigPath, "encryption-config", "", "the `FILE` in --encryption-provider-config of kube-apiserver")
+	flags.StringVar(&a.identityPath, "identity", "", "`FILE` of age-keygen that decrypts backups and archives")
 	a.connectionFlags = flags
 	root.PersistentFlags().AddFlagSet(flags)
 

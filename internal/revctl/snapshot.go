@@ -76,11 +76,11 @@ func (a *app) newSnapshotCommand() *cobra.Command {
 		Use:   "status FILE...",
 		Short: "Verify and describe backup files, and name the most recent one",
 		Args:  requireArguments(1, math.MaxInt),
-		RunE: func(_ *cobra.Command, arguments []string) error {
+		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) > 1 {
-				return a.compareBackups(arguments)
+				return a.compareBackups(command.Context(), arguments)
 			}
-			description, err := backup.Verify(arguments[0])
+			description, err := backup.Verify(command.Context(), a.newBackupFile(arguments[0]))
 			if err != nil {
 				return explainBackupError(err)
 			}
@@ -144,6 +144,7 @@ func (a *app) newSnapshotSaveCommand() *cobra.Command {
 	}
 	command.Flags().BoolVar(&a.connection.isWithoutQuorum, "without-quorum", false,
 		"the majority is lost: save the most recent copy among --endpoints, with its uncommitted log")
+	a.registerRecipientFlag(command)
 	command.RunE = a.runConnected(func(ctx context.Context, arguments []string) (err error) {
 		var description backup.Description
 		path, output := arguments[0], a.stdout
@@ -192,7 +193,9 @@ func (a *app) saveBackup(ctx context.Context, connection *client.Client, path st
 	}
 	defer file.Close()
 	description, err := a.streamBackup(ctx, connection, file)
-	if err == nil {
+	if err == nil && len(a.recipients.ListKeys()) > 0 {
+		err = checkRescuedCutover(ctx, description, "", "")
+	} else if err == nil {
 		err = checkRescuedCutover(ctx, description, file.Name(), filepath.Dir(path))
 	}
 	if err == nil {
@@ -204,11 +207,19 @@ func (a *app) saveBackup(ctx context.Context, connection *client.Client, path st
 	return description, err
 }
 
-// streamBackup copies a backup to output, and verifies it in the same pass.
+// streamBackup copies a backup to output, encrypted to a.recipients, and verifies it in the same pass.
 func (a *app) streamBackup(ctx context.Context, connection *client.Client, output io.Writer) (backup.Description, error) {
+	encrypted, err := a.recipients.NewWriter(output)
+	if err != nil {
+		return backup.Description{}, err
+	}
 	reader, abortTransfer := a.startTransfer(ctx, connection)
 	defer abortTransfer()
-	return backup.VerifyStream(io.TeeReader(reader, output))
+	description, err := backup.VerifyStream(io.TeeReader(reader, encrypted))
+	if err != nil {
+		return description, err
+	}
+	return description, encrypted.Close()
 }
 
 func (a *app) startTransfer(ctx context.Context, connection *client.Client) (content io.Reader, abortTransfer func()) {
@@ -313,10 +324,13 @@ func (a *app) newSnapshotRestoreCommand() *cobra.Command {
 			}
 			at, nextCommand = &instant, append(nextCommand, "--at", instant.UTC().Format(time.RFC3339Nano))
 		}
+		if a.identityPath != "" {
+			nextCommand = append(nextCommand, "--identity", a.identityPath)
+		}
 		if target.VoterCount != 0 {
 			nextCommand = append(nextCommand, "--voters", strconv.Itoa(target.VoterCount))
 		}
-		restored, err := seed.RestoreBackup(command.Context(), arguments[0], target, at)
+		restored, err := seed.RestoreBackup(command.Context(), a.newBackupFile(arguments[0]), target, at)
 		if err != nil {
 			return explainBackupError(err)
 		}

@@ -33,7 +33,7 @@ func (a *app) openSources(ctx context.Context, backupPath string, usesCluster bo
 		}
 	}
 	if err == nil && backupPath != "" {
-		a.backup, err = startBackupServer(ctx, backupPath)
+		a.backup, err = startBackupServer(ctx, a.newBackupFile(backupPath))
 	}
 	if err != nil {
 		return err

@@ -6,13 +6,16 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/voskar-cloud/revstore/internal/backup"
 	"github.com/voskar-cloud/revstore/internal/etcdimport"
 	"github.com/voskar-cloud/revstore/internal/kv"
 )
 
-// ExportBackup writes the keys and leases of the backup at backupPath as an etcd snapshot to the empty file at
+// ExportBackup writes the keys and leases of source as an etcd snapshot to the empty file at
 // snapshotPath. It extracts the backup to unnamed files in workDirectory.
-func ExportBackup(ctx context.Context, backupPath, workDirectory, snapshotPath string) (exported Restored, err error) {
+func ExportBackup(
+	ctx context.Context, source backup.Source, workDirectory, snapshotPath string,
+) (exported Restored, err error) {
 	exportStore := func(content Content) (err error) {
 		engine, store := content.Engine, content.Store
 		exported = Restored{BackupRevision: engine.GetRevision(), KeyCount: engine.GetStats().LiveKeyCount}
@@ -28,6 +31,6 @@ func ExportBackup(ctx context.Context, backupPath, workDirectory, snapshotPath s
 		defer view.Release()
 		return etcdimport.Export(ctx, snapshotPath, view, leaseTTLs, exported.Revision)
 	}
-	err = ReadBackup(ctx, backupPath, workDirectory, exportStore)
+	err = ReadBackup(ctx, source, workDirectory, exportStore)
 	return exported, err
 }

@@ -47,11 +47,13 @@ type Content struct {
 	VoterCount int
 }
 
-// RestoreBackup prepares target with the content and history of the backup at path. The content is that as of at, unless
+// RestoreBackup prepares target with the content and history of source. The content is that as of at, unless
 // at is nil.
-func RestoreBackup(ctx context.Context, path string, target Target, at *time.Time) (restored Restored, err error) {
+func RestoreBackup(
+	ctx context.Context, source backup.Source, target Target, at *time.Time,
+) (restored Restored, err error) {
 	err = seedDirectory(target, func(fileSystem vfs.FS, enginePath string) (seed bootstrap.Seed, err error) {
-		err = readBackupInto(ctx, fileSystem, path, enginePath, func(content Content) (err error) {
+		err = readBackupInto(ctx, fileSystem, source, enginePath, func(content Content) (err error) {
 			restored, err = prepareStore(content, target, at)
 			seed = bootstrap.Seed{Revision: int64(restored.Revision), MinVoterCount: restored.VoterCount}
 			seed.Digest = fmt.Sprintf("backup %.16x with --revision %d", content.Checksum, restored.Revision)
@@ -86,20 +88,25 @@ func prepareStore(content Content, target Target, at *time.Time) (restored Resto
 	return restored, store.JumpRevision(restored.Revision)
 }
 
-// ReadBackup extracts the backup at path to unnamed files in workDirectory, applies its log, and calls use.
-func ReadBackup(ctx context.Context, path, workDirectory string, use func(Content) error) error {
+// ReadBackup extracts source to unnamed files in workDirectory, applies its log or changes, and calls use.
+func ReadBackup(ctx context.Context, source backup.Source, workDirectory string, use func(Content) error) error {
 	var staging vfs.Staging
 	defer staging.Close()
-	return readBackupInto(ctx, &staging, path, workDirectory, use)
+	return readBackupInto(ctx, &staging, source, workDirectory, use)
 }
 
 // readBackupInto is ReadBackup that leaves a checkpoint of the store at enginePath.
-func readBackupInto(ctx context.Context, fileSystem vfs.FS, path, enginePath string, use func(Content) error) error {
-	description, err := backup.Extract(ctx, fileSystem, path, enginePath)
+func readBackupInto(
+	ctx context.Context, fileSystem vfs.FS, source backup.Source, enginePath string, use func(Content) error,
+) error {
+	description, err := backup.Extract(ctx, fileSystem, source, enginePath)
 	if err != nil {
 		return err
 	}
 	return updateEngine(fileSystem, enginePath, func(engine storage.Engine) ([]byte, error) {
+		if err := source.AppendChanges(ctx, engine, &description); err != nil {
+			return nil, err
+		}
 		store, err := mvcc.Open(engine, description.StoreState, nil)
 		if err != nil {
 			return nil, err
@@ -107,7 +114,7 @@ func readBackupInto(ctx context.Context, fileSystem vfs.FS, path, enginePath str
 		defer store.Close()
 		var readLog backup.LogReader
 		if description.LogEntryCount > 0 {
-			readLog = backup.NewLogReader(path, description.Checksum)
+			readLog = backup.NewLogReader(ctx, source, description.Checksum)
 		}
 		voterCount, err := replica.ReplayLog(store, engine.GetMetadata(), readLog, description.LastIndex)
 		if err != nil {
@@ -117,6 +124,7 @@ func readBackupInto(ctx context.Context, fileSystem vfs.FS, path, enginePath str
 			return nil, errors.New("the backup was saved before the cutover of a migration, when only etcd had all writes; " +
 				"use a snapshot of etcd, or a later backup or another survivor if the cutover has completed since")
 		}
+		voterCount = cmp.Or(description.VoterCount, voterCount)
 		err = use(Content{Description: description, Engine: engine, Store: store, VoterCount: voterCount})
 		return store.MarshalState(), err
 	})

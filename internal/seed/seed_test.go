@@ -49,7 +49,7 @@ func TestBackupFromBeforeCutoverIsRefused(t *testing.T) {
 		mvcc.EncodeClusterVersion(clusterversion.V2),
 		mvcc.EncodeMigrationStep(&migrationpb.Step{Source: &migrationpb.Source{}}),
 	}})
-	_, err := RestoreBackup(t.Context(), path, Target{DataDirectory: t.TempDir()}, nil)
+	_, err := RestoreBackup(t.Context(), backup.File{Path: path}, Target{DataDirectory: t.TempDir()}, nil)
 	require.ErrorContains(t, err, "before the cutover of a migration")
 }
 
@@ -59,7 +59,7 @@ func TestFastClockOfSavingMemberDoesNotDateRewind(t *testing.T) {
 	path := writeBackup(t, time.Now().Add(24*time.Hour),
 		mvcc.Batch{UnixNanos: firstTime.UnixNano(), Commands: [][]byte{encodePut(t, "key", "first", 0)}},
 		mvcc.Batch{UnixNanos: lastTime.UnixNano(), Commands: [][]byte{encodePut(t, "key", "last", 0)}})
-	restored, err := RestoreBackup(t.Context(), path, Target{DataDirectory: dataDirectory}, &firstTime)
+	restored, err := RestoreBackup(t.Context(), backup.File{Path: path}, Target{DataDirectory: dataDirectory}, &firstTime)
 	require.NoError(t, err)
 	engine, err := segment.Open(vfs.OS{}, replica.GetEnginePath(filepath.Join(dataDirectory, "replica")))
 	require.NoError(t, err)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/voskar-cloud/revstore/client"
+	"github.com/voskar-cloud/revstore/internal/backup"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
 	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 	"github.com/voskar-cloud/revstore/internal/seed"
@@ -58,7 +59,7 @@ func TestBackupsAreConsistentWhileStorageReplacesItsFiles(t *testing.T) {
 				path := filepath.Join(t.TempDir(), "backup")
 				for range backupCount {
 					revision := runRevctl(t, "--endpoints", cluster.GetEndpoints()[0], "--dial-timeout=1m", "--command-timeout=1m", "snapshot", "save", path)
-					store, _, err := seed.OpenBackup(ctx, path)
+					store, _, err := seed.OpenBackup(ctx, backup.File{Path: path})
 					require.NoError(t, err)
 					response, err := store.Range(&pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, MinModRevision: revision})
 					store.Close()

@@ -174,7 +174,7 @@ func checkAlarms(t *testing.T, e etcdctl) {
 func checkSnapshot(t *testing.T, e etcdctl) {
 	path := filepath.Join(t.TempDir(), "backup")
 	require.Contains(t, e.selectMember(e.cluster.GetMembers()[0]).runCommand("snapshot save "+path), "Snapshot saved")
-	description, err := backup.Verify(path)
+	description, err := backup.Verify(t.Context(), backup.File{Path: path})
 	require.NoError(t, err)
 	require.Equal(t, e.cluster.GetMembers()[0].Name, description.MemberName)
 }

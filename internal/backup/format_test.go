@@ -51,7 +51,7 @@ func writeFile(t *testing.T, directory string, content []byte) string {
 
 func TestExtractRecreatesEngine(t *testing.T) {
 	content, directory := appendChecksum(buildArchive(t)), filepath.Join(t.TempDir(), "engine")
-	description, err := backup.Extract(t.Context(), vfs.OS{}, writeFile(t, t.TempDir(), content), directory)
+	description, err := backup.Extract(t.Context(), vfs.OS{}, backup.File{Path: writeFile(t, t.TempDir(), content)}, directory)
 	require.NoError(t, err)
 	require.Equal(t, backup.Description{Manifest: manifest, SizeBytes: int64(len(content)), Checksum: content[len(content)-sha256.Size:]}, description)
 	engine, err := memory.Open(vfs.OS{}, directory)
@@ -64,9 +64,9 @@ func TestLogReaderReturnsChunksOfExtractedFile(t *testing.T) {
 	path := writeFile(t, t.TempDir(), content)
 	var chunks []string
 	collectChunk := func(chunk []byte) error { chunks = append(chunks, string(chunk)); return nil }
-	require.NoError(t, backup.NewLogReader(path, content[len(content)-sha256.Size:])(collectChunk))
+	require.NoError(t, backup.NewLogReader(t.Context(), backup.File{Path: path}, content[len(content)-sha256.Size:])(collectChunk))
 	require.Equal(t, []string{"first", "second"}, chunks)
-	require.ErrorContains(t, backup.NewLogReader(path, make([]byte, sha256.Size))(collectChunk), "replaced")
+	require.ErrorContains(t, backup.NewLogReader(t.Context(), backup.File{Path: path}, make([]byte, sha256.Size))(collectChunk), "replaced")
 }
 
 func TestMostRecentCopyHasHighestTermThenIndex(t *testing.T) {
@@ -81,7 +81,7 @@ func TestVerifyRefusesChangedAndTruncatedFiles(t *testing.T) {
 	content, directory := appendChecksum(buildArchive(t)), t.TempDir()
 	// The stride includes every size that looks as if it ended in a checksum.
 	for offset := 0; offset < len(content); offset += 16 {
-		_, err := backup.Verify(writeFile(t, directory, content[:offset]))
+		_, err := backup.Verify(t.Context(), backup.File{Path: writeFile(t, directory, content[:offset])})
 		require.ErrorIs(t, err, backup.ErrDamaged, "size %d", offset)
 
 		expectedError := backup.ErrDamaged
@@ -90,15 +90,15 @@ func TestVerifyRefusesChangedAndTruncatedFiles(t *testing.T) {
 		}
 		changed := bytes.Clone(content)
 		changed[offset]++
-		_, err = backup.Verify(writeFile(t, directory, changed))
+		_, err = backup.Verify(t.Context(), backup.File{Path: writeFile(t, directory, changed)})
 		require.ErrorIs(t, err, expectedError, "offset %d", offset)
 	}
-	_, err := backup.Verify(writeFile(t, directory, append(content, make([]byte, 512)...)))
+	_, err := backup.Verify(t.Context(), backup.File{Path: writeFile(t, directory, append(content, make([]byte, 512)...))})
 	require.ErrorIs(t, err, backup.ErrDamaged)
 }
 
 func TestVerifyDoesNotReportDeviceAsDamaged(t *testing.T) {
-	_, err := backup.Verify(os.DevNull)
+	_, err := backup.Verify(t.Context(), backup.File{Path: os.DevNull})
 	require.ErrorContains(t, err, "not a regular file")
 }
 
@@ -117,7 +117,7 @@ func TestVerifyRefusesUnknownContent(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, writer.WriteHeader(&tar.Header{Name: test.entryName}))
 		require.NoError(t, writer.Close())
-		_, err = backup.Verify(writeFile(t, t.TempDir(), appendChecksum(archive.Bytes())))
+		_, err = backup.Verify(t.Context(), backup.File{Path: writeFile(t, t.TempDir(), appendChecksum(archive.Bytes()))})
 		require.ErrorContains(t, err, test.expectedError, test.entryName)
 	}
 }
@@ -126,7 +126,7 @@ func TestVerifyRefusesUnknownContent(t *testing.T) {
 func FuzzVerify(f *testing.F) {
 	f.Add(buildArchive(f))
 	f.Fuzz(func(t *testing.T, archive []byte) {
-		if description, err := backup.Verify(writeFile(t, t.TempDir(), appendChecksum(archive))); err == nil {
+		if description, err := backup.Verify(t.Context(), backup.File{Path: writeFile(t, t.TempDir(), appendChecksum(archive))}); err == nil {
 			require.Contains(t, []int{1, 2}, description.FormatVersion)
 		}
 	})

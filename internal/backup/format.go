@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -73,6 +72,8 @@ type Description struct {
 	SizeBytes int64
 	// Checksum is the SHA-256 at the end of the file.
 	Checksum []byte
+	// VoterCount, if not zero, replaces the number of voters in the checkpoint.
+	VoterCount int
 }
 
 // Write writes the archive, whose size is a multiple of 512 bytes. The caller appends its SHA-256.
@@ -113,9 +114,9 @@ func Write(writer io.Writer, manifest Manifest, readLog LogReader, snapshot stor
 	return archive.Close()
 }
 
-// Verify reads the whole backup at path.
-func Verify(path string) (Description, error) {
-	return readBackup(context.Background(), path, skipEntry)
+// Verify reads the whole backup of source.
+func Verify(ctx context.Context, source Source) (Description, error) {
+	return readBackup(ctx, source, skipEntry)
 }
 
 // VerifyStream reads a whole backup from source.
@@ -123,13 +124,13 @@ func VerifyStream(source io.Reader) (Description, error) { return readArchive(so
 
 func skipEntry(string, string, io.Reader) error { return nil }
 
-// Extract durably creates the storage files of the backup at path in directory. After an error, the caller must remove
+// Extract durably creates the storage files of the backup of source in directory. After an error, the caller must remove
 // them: the checksum is verified last.
-func Extract(ctx context.Context, fileSystem vfs.FS, path, directory string) (Description, error) {
+func Extract(ctx context.Context, fileSystem vfs.FS, source Source, directory string) (Description, error) {
 	if err := fileSystem.MakeDirectory(directory); err != nil {
 		return Description{}, err
 	}
-	description, err := readBackup(ctx, path, func(prefix, name string, content io.Reader) error {
+	description, err := readBackup(ctx, source, func(prefix, name string, content io.Reader) error {
 		if prefix != storagePrefix {
 			return nil
 		}
@@ -146,11 +147,11 @@ func Extract(ctx context.Context, fileSystem vfs.FS, path, directory string) (De
 	return description, fileSystem.SyncDirectory(directory)
 }
 
-// NewLogReader returns a reader of the log in the backup at path. It fails, after the last chunk, unless the file still
+// NewLogReader returns a reader of the log in the backup of source. It fails, after the last chunk, unless that still
 // has checksum.
-func NewLogReader(path string, checksum []byte) LogReader {
+func NewLogReader(ctx context.Context, source Source, checksum []byte) LogReader {
 	return func(visitChunk func([]byte) error) error {
-		description, err := readBackup(context.Background(), path, func(prefix, _ string, content io.Reader) error {
+		description, err := readBackup(ctx, source, func(prefix, _ string, content io.Reader) error {
 			if prefix != logPrefix {
 				return nil
 			}
@@ -161,7 +162,7 @@ func NewLogReader(path string, checksum []byte) LogReader {
 			return visitChunk(chunk)
 		})
 		if err == nil && !bytes.Equal(description.Checksum, checksum) {
-			return fmt.Errorf("read backup %s: the file was replaced while it was read", path)
+			return fmt.Errorf("read backup %s: the file was replaced while it was read", source)
 		}
 		return err
 	}
@@ -188,24 +189,15 @@ func checkSignature(input *bufio.Reader) error {
 	return nil
 }
 
-func readBackup(ctx context.Context, path string, visitEntry entryVisitor) (Description, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return Description{}, err
+func readBackup(ctx context.Context, source Source, visitEntry entryVisitor) (description Description, err error) {
+	input, err := source.OpenBackup(ctx)
+	if err == nil {
+		defer input.Close()
+		defer context.AfterFunc(ctx, func() { _ = input.Close() })() // The next read then fails.
+		description, err = readArchive(input, visitEntry)
 	}
-	defer file.Close()
-	defer context.AfterFunc(ctx, func() { _ = file.Close() })() // The next read then fails.
-	info, err := file.Stat()
 	if err != nil {
-		return Description{}, err
-	}
-	// The log of a rescue backup is read in a second pass, which a pipe does not permit.
-	if !info.Mode().IsRegular() {
-		return Description{}, fmt.Errorf("read backup %s: not a regular file", path)
-	}
-	description, err := readArchive(file, visitEntry)
-	if err != nil {
-		return Description{}, fmt.Errorf("read backup %s: %w", path, err)
+		return Description{}, fmt.Errorf("read backup %s: %w", source, err)
 	}
 	return description, nil
 }
