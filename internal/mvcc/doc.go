@@ -9,10 +9,10 @@
 //
 // # Concurrency
 //
-// One goroutine, the apply goroutine, calls Apply, MarshalState, GetHash, JumpRevision, AdvanceCommitTime,
-// Reset and Close. Every other method is safe on any goroutine. Reads use the immutable view that the last Apply
-// published, so they never wait for a write, and they do not touch the engine, which may be closed while a snapshot is
-// installed.
+// One goroutine, the apply goroutine, calls Apply, MarshalState, CaptureState, GetHash, JumpRevision,
+// AdvanceCommitTime, Reset and Close. Every other method is safe on any goroutine. Reads use the immutable view that
+// the last Apply published, so they never wait for a write, and they do not touch the engine, which may be closed while
+// a snapshot is installed.
 //
 // # Errors
 //

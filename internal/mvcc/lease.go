@@ -75,7 +75,8 @@ func (a *applier) applyLeaseGrant(request *pb.LeaseGrantRequest) (any, error) {
 	case a.leases.HasLease(id):
 		return nil, rpctypes.ErrGRPCLeaseExist
 	}
-	l := &lease.Lease{ID: id, TTLSeconds: max(request.TTL, minLeaseTTLSeconds), ObservedRevision: a.revision}
+	l := &lease.Lease{ObservedRevision: a.revision}
+	l.ID, l.TTLSeconds = id, max(request.TTL, minLeaseTTLSeconds)
 	if a.clusterVersion.Has(clusterversion.LeaseGrantRevision) {
 		l.GrantRevision = a.revision
 	}

@@ -1,6 +1,7 @@
 package mvcc_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 )
@@ -47,7 +49,7 @@ func TestLeaseBytesFollowLeasesAndTheirKeys(t *testing.T) {
 	f.grantLease(2, 10)
 	emptyBytes := f.GetLeaseBytes()
 	require.Positive(t, emptyBytes)
-	f.write(newLeasedPut("a", "", 1), newLeasedPut("b", "", 2))
+	f.write(newLeasedPut("a", "", 1), newLeasedPut("b", "", 2), newLeasedPut("c", "", 2))
 	attachedBytes := f.GetLeaseBytes()
 	require.Greater(t, attachedBytes, emptyBytes)
 	f.write(newLeasedPut("a", "", 2), newLeasedPut("b", "", 2))
@@ -101,4 +103,39 @@ func TestRevokeOfLargeLeaseIsOneRevision(t *testing.T) {
 	response := f.execute(mvcc.EncodeLeaseRevoke(&pb.LeaseRevokeRequest{ID: 1}))
 	require.Equal(t, revision+1, response.(*pb.LeaseRevokeResponse).Header.Revision)
 	require.Empty(t, f.readAll(0))
+}
+
+func TestCapturedStateIgnoresLaterCommands(t *testing.T) {
+	for _, version := range []clusterversion.Version{clusterversion.Previous, clusterversion.Max} {
+		f, random := newFixture(t), rand.New(rand.NewPCG(1, uint64(version)))
+		f.execute(mvcc.EncodeClusterVersion(version))
+		for round := range 40 {
+			expected, appendCaptured := f.MarshalState(), f.CaptureState()
+			concurrentResult := make(chan []byte)
+			go func() { concurrentResult <- appendCaptured(nil) }()
+			// The number of leases grows and shrinks by several pages.
+			grantPercent := 90 - 90*(round/10%2)
+			for range 300 {
+				id := 1 + random.Int64N(1000)
+				command := mvcc.EncodeLeaseRevoke(&pb.LeaseRevokeRequest{ID: id})
+				if random.IntN(100) < grantPercent {
+					command = mvcc.EncodeLeaseGrant(&pb.LeaseGrantRequest{ID: id, TTL: 5 + random.Int64N(500)})
+				}
+				f.applyBatch(command, mvcc.EncodeLeaseRenew(&pb.LeaseKeepAliveRequest{ID: 1 + random.Int64N(1000)}))
+			}
+			f.execute(f.BuildCommitNotice())
+			f.advanceTime(time.Second)
+			require.Equal(t, expected, <-concurrentResult)
+			require.Equal(t, expected, appendCaptured(nil))
+
+			reopened, err := mvcc.Open(f.engine, f.MarshalState(), nil)
+			require.NoError(t, err)
+			require.Equal(t, f.ListLeases(), reopened.ListLeases())
+			for _, id := range f.ListLeases() {
+				request := &pb.LeaseTimeToLiveRequest{ID: int64(id)}
+				require.Equal(t, f.GetLease(request).TTL, reopened.GetLease(request).TTL)
+			}
+			reopened.Close()
+		}
+	}
 }

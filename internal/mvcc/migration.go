@@ -285,7 +285,7 @@ func (a *applier) skipToRevision(revision kv.Revision) error {
 
 // copyLease applies a migrationpb.Lease. The lease has no deadline until the migration is completed.
 func (a *applier) copyLease(id kv.LeaseID, ttlSeconds int64) {
-	copied := &lease.Lease{ID: id, TTLSeconds: min(ttlSeconds, maxLeaseTTLSeconds)}
+	copied := &lease.Lease{Record: lease.Record{ID: id, TTLSeconds: min(ttlSeconds, maxLeaseTTLSeconds)}}
 	copied.Deadline = math.MaxInt64
 	// Until the cutover, etcd can grant the id again unnoticed.
 	copied.ObservedRevision = math.MaxInt64

@@ -58,8 +58,14 @@ func newState() state {
 }
 
 // MarshalState returns the state that belongs to the engine's published revision, for Open and Reset.
-func (s *Store) MarshalState() []byte {
-	return marshalState(&s.applier.state, s.leases.ListLeases())
+func (s *Store) MarshalState() []byte { return s.CaptureState()(nil) }
+
+// CaptureState is MarshalState without the encoding, whose duration grows with the number of leases. The returned
+// function appends that to buffer, on any goroutine.
+func (s *Store) CaptureState() (appendCaptured func(buffer []byte) []byte) {
+	captured, leases := s.applier.state, s.leases.CaptureSnapshot()
+	captured.marks = slices.Clone(captured.marks)
+	return func(buffer []byte) []byte { return appendState(buffer, &captured, leases) }
 }
 
 // BuildImportState returns the state for an engine into which keys were imported up to revision. It has no history:
@@ -68,22 +74,23 @@ func BuildImportState(revision kv.Revision, commitUnixNanos int64, leaseTTLs map
 	imported := newState()
 	imported.revision, imported.commitUnixNanos = revision, commitUnixNanos
 	imported.window.oldestRevision, imported.window.baseRevision = revision, revision
-	var leases []*lease.Lease
+	var leases []lease.Record
 	for _, id := range slices.Sorted(maps.Keys(leaseTTLs)) {
-		leases = append(leases, &lease.Lease{ID: id, TTLSeconds: leaseTTLs[id], Timer: lease.StartTimer(leaseTTLs[id], 0)})
+		ttlSeconds := leaseTTLs[id]
+		leases = append(leases, lease.Record{ID: id, TTLSeconds: ttlSeconds, Timer: lease.StartTimer(ttlSeconds, 0)})
 	}
-	return marshalState(&imported, leases)
+	return appendState(nil, &imported, lease.NewSnapshot(leases))
 }
 
-func marshalState(s *state, leases []*lease.Lease) []byte {
-	version := []byte{byte(s.clusterVersion)}
+func appendState(buffer []byte, s *state, leases lease.Snapshot) []byte {
+	buffer = append(buffer, byte(s.clusterVersion))
 	if s.clusterVersion.Has(clusterversion.ProtobufState) {
-		return appendProtobufState(version, s, leases)
+		return appendProtobufState(buffer, s, leases)
 	}
-	return appendPositionalState(version, s, leases)
+	return appendPositionalState(buffer, s, leases)
 }
 
-func unmarshalState(data []byte) (state, []*lease.Lease, error) {
+func unmarshalState(data []byte) (state, []lease.Record, error) {
 	s := newState()
 	if len(data) == 0 {
 		return s, nil, nil

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/mvcc/lease"
@@ -11,14 +12,21 @@ import (
 
 // This file is the state format of cluster versions 1 to 4, and must not change. New fields go into state.proto.
 
-func appendPositionalState(buffer []byte, s *state, leases []*lease.Lease) []byte {
-	codec := stateCodec{isEncoding: true, data: buffer}
-	codec.codeState(s, &leases)
+// typicalLeaseBytes is the encoded size of a lease with a generated id.
+const typicalLeaseBytes = 28
+
+func appendPositionalState(buffer []byte, s *state, leases lease.Snapshot) []byte {
+	records := make([]lease.Record, 0, leases.CountRecords())
+	for record := range leases.IterateRecords() {
+		records = append(records, *record)
+	}
+	codec := stateCodec{isEncoding: true, data: slices.Grow(buffer, len(records)*typicalLeaseBytes)}
+	codec.codeState(s, &records)
 	return codec.data
 }
 
-func decodePositionalState(data []byte, s *state) ([]*lease.Lease, error) {
-	var leases []*lease.Lease
+func decodePositionalState(data []byte, s *state) ([]lease.Record, error) {
+	var leases []lease.Record
 	codec := stateCodec{data: data}
 	codec.codeState(s, &leases)
 	if codec.isMalformed || len(codec.data) != 0 {
@@ -34,7 +42,7 @@ type stateCodec struct {
 	isMalformed bool
 }
 
-func (c *stateCodec) codeState(s *state, leases *[]*lease.Lease) {
+func (c *stateCodec) codeState(s *state, leases *[]lease.Record) {
 	codeIntegers(c, &s.revision, &s.purgeRevision, &s.window.oldestRevision, &s.window.baseRevision,
 		&s.window.compactRevision, &s.window.jumpRevision)
 	codeIntegers(c, &s.now, &s.lastElapsed, &s.policy.Retention)
@@ -48,18 +56,15 @@ func (c *stateCodec) codeState(s *state, leases *[]*lease.Lease) {
 		codeIntegers(c, &mark.time)
 		codeIntegers(c, &mark.revision)
 	})
-	codeList(c, leases, func(element **lease.Lease) {
-		if *element == nil {
-			*element = &lease.Lease{}
-		}
-		codeIntegers(c, &(*element).ID)
-		codeIntegers(c, &(*element).TTLSeconds)
-		codeIntegers(c, &(*element).Deadline)
+	codeList(c, leases, func(element *lease.Record) {
+		codeIntegers(c, &element.ID)
+		codeIntegers(c, &element.TTLSeconds)
+		codeIntegers(c, &element.Deadline)
 		if s.clusterVersion >= clusterversion.V2 {
-			codeIntegers(c, &(*element).Sequence)
+			codeIntegers(c, &element.Sequence)
 		}
 		if s.clusterVersion >= clusterversion.V3 {
-			codeIntegers(c, &(*element).GrantRevision)
+			codeIntegers(c, &element.GrantRevision)
 		}
 	})
 	if s.clusterVersion >= clusterversion.V2 {

@@ -14,7 +14,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
 
-func appendProtobufState(buffer []byte, s *state, leases []*lease.Lease) []byte {
+func appendProtobufState(buffer []byte, s *state, leases lease.Snapshot) []byte {
 	message := &mvccpb.State{
 		Progress: &mvccpb.Progress{
 			Revision:              int64(s.revision),
@@ -32,7 +32,7 @@ func appendProtobufState(buffer []byte, s *state, leases []*lease.Lease) []byte 
 			HidesCompacted: s.policy.HidesCompacted,
 		},
 		PutUsage: &mvccpb.PutUsage{ChargedBytes: s.putUsage.ChargedBytes, LimitBytes: s.putUsage.LimitBytes},
-		Leases:   s.encodeLeases(leases),
+		Leases:   &mvccpb.Leases{Sequence: s.leaseSequence},
 		Migration: &mvccpb.Migration{
 			Phase:           int32(s.migration.Phase),
 			Epoch:           s.migration.Epoch,
@@ -45,10 +45,10 @@ func appendProtobufState(buffer []byte, s *state, leases []*lease.Lease) []byte 
 	for _, alarm := range s.alarms {
 		message.Alarms = append(message.Alarms, &mvccpb.Alarm{MemberId: alarm.MemberID, Type: int32(alarm.Type)})
 	}
-	return appendMessage(buffer, message, 0)
+	return appendLeaseColumns(appendMessage(buffer, message, 0), leases)
 }
 
-func decodeProtobufState(data []byte, s *state) ([]*lease.Lease, error) {
+func decodeProtobufState(data []byte, s *state) ([]lease.Record, error) {
 	message := &mvccpb.State{}
 	if err := proto.Unmarshal(data, message); err != nil {
 		return nil, fmt.Errorf("decode state: %w: %w", err, storage.ErrCorrupt)
@@ -111,42 +111,4 @@ func (s *state) decodeWindow(message *mvccpb.Window) {
 	for _, mark := range message.GetMarks() {
 		s.marks = append(s.marks, timeMark{time: time.Duration(mark.ClockNanos), revision: kv.Revision(mark.Revision)})
 	}
-}
-
-func (s *state) encodeLeases(leases []*lease.Lease) *mvccpb.Leases {
-	columns := &mvccpb.Leases{
-		Sequence:         s.leaseSequence,
-		Ids:              make([]int64, len(leases)),
-		TtlSeconds:       make([]int64, len(leases)),
-		DeadlineNanos:    make([]int64, len(leases)),
-		PendingSequences: make([]int64, len(leases)),
-		GrantRevisions:   make([]int64, len(leases)),
-	}
-	for i, l := range leases {
-		columns.Ids[i], columns.TtlSeconds[i], columns.DeadlineNanos[i] = int64(l.ID), l.TTLSeconds, int64(l.Deadline)
-		columns.PendingSequences[i], columns.GrantRevisions[i] = l.Sequence, int64(l.GrantRevision)
-	}
-	return columns
-}
-
-func (s *state) decodeLeases(columns *mvccpb.Leases) ([]*lease.Lease, error) {
-	s.leaseSequence = columns.GetSequence()
-	leases := make([]*lease.Lease, len(columns.GetIds()))
-	for _, column := range [][]int64{
-		columns.GetTtlSeconds(), columns.GetDeadlineNanos(), columns.GetPendingSequences(), columns.GetGrantRevisions(),
-	} {
-		if len(column) != len(leases) {
-			return nil, fmt.Errorf("state has %d lease ids, but a column of %d elements: %w",
-				len(leases), len(column), storage.ErrCorrupt)
-		}
-	}
-	for i, id := range columns.GetIds() {
-		leases[i] = &lease.Lease{
-			ID:            kv.LeaseID(id),
-			TTLSeconds:    columns.TtlSeconds[i],
-			GrantRevision: kv.Revision(columns.GrantRevisions[i]),
-		}
-		leases[i].Deadline, leases[i].Sequence = time.Duration(columns.DeadlineNanos[i]), columns.PendingSequences[i]
-	}
-	return leases, nil
 }

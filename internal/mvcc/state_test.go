@@ -32,7 +32,7 @@ func ListMessages(t *testing.T, root proto.Message) (messages []protoreflect.Mes
 }
 
 // newVersion4State returns a state in which each field of that version has a distinct value.
-func newVersion4State() (state, []*lease.Lease) {
+func newVersion4State() (state, []lease.Record) {
 	return state{
 		summary: summary{
 			clusterVersion: clusterversion.V4, revision: 40, now: 5, purgeIndex: 6, purgeRevision: 7, hash: 8,
@@ -45,14 +45,18 @@ func newVersion4State() (state, []*lease.Lease) {
 			clusterStartUnixNanos: 23, leaseSequence: 24, revisionOffset: 25,
 		},
 		lastElapsed: 26, commitUnixNanos: 27, marks: []timeMark{{time: 28, revision: 29}},
-	}, []*lease.Lease{{ID: 30, TTLSeconds: 31, GrantRevision: 32, Timer: lease.Timer{Deadline: 33, Sequence: 34}}}
+	}, []lease.Record{{ID: 30, TTLSeconds: 31, GrantRevision: 32, Timer: lease.Timer{Deadline: 33, Sequence: 34}}}
 }
 
 // newCurrentState is newVersion4State with the fields of the later versions.
-func newCurrentState() (state, []*lease.Lease) {
+func newCurrentState() (state, []lease.Record) {
 	current, leases := newVersion4State()
 	current.clusterVersion = clusterversion.Max
 	return current, leases
+}
+
+func marshalState(s *state, leases []lease.Record) []byte {
+	return appendState(nil, s, lease.NewSnapshot(leases))
 }
 
 func newStateMessage(t *testing.T) *mvccpb.State {

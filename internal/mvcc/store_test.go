@@ -207,13 +207,22 @@ func BenchmarkCompareAndSwap(b *testing.B) {
 	}
 }
 
-func BenchmarkMarshalState(b *testing.B) {
+// BenchmarkCheckpointState times the part of a checkpoint that delays apply, and the part that does not.
+func BenchmarkCheckpointState(b *testing.B) {
 	f := newFixture(b)
 	f.execute(mvcc.EncodeClusterVersion(clusterversion.Max))
-	for id := range int64(100_000) {
+	for id := range int64(1_000_000) {
 		f.grantLease(1<<60+id, 3600)
 	}
-	for b.Loop() {
-		f.MarshalState()
-	}
+	b.Run("capture", func(b *testing.B) {
+		for b.Loop() {
+			f.CaptureState()
+		}
+	})
+	b.Run("encode", func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			f.MarshalState()
+		}
+	})
 }

@@ -190,7 +190,9 @@ func (m *machine) listHashSamples() []hashSample {
 }
 
 func (m *machine) Checkpoint(state []byte) func() error {
-	return m.engine.Checkpoint(Metadata{ConsensusState: state, StoreState: m.store.MarshalState()}.Encode())
+	persist, appendStoreState := m.engine.CaptureCheckpoint(), m.store.CaptureState()
+	// The store's state is the last field of the encoding.
+	return func() error { return persist(appendStoreState(Metadata{ConsensusState: state}.Encode())) }
 }
 
 func (m *machine) Maintain() (bool, error) {

@@ -182,6 +182,8 @@ type Writer interface {
 	// Checkpoint captures the published state together with metadata, without waiting for the disk. The returned
 	// function makes it durable; it runs on another goroutine, and returns before the next Checkpoint call.
 	Checkpoint(metadata []byte) (persist func() error)
+	// CaptureCheckpoint is Checkpoint for metadata that takes long to encode, and is passed to persist instead.
+	CaptureCheckpoint() (persist func(metadata []byte) error)
 	// ScanLeasedKeys visits every live key that has a lease.
 	ScanLeasedKeys(visit func(key []byte, lease kv.LeaseID)) error
 }

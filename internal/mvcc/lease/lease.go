@@ -1,12 +1,11 @@
 // Package lease holds the leases of the state machine, their keys, and the order in which they start and expire.
 //
 // One goroutine, the apply goroutine, modifies a Table, and only it may call the methods that take or return a *Lease,
-// or HasUnstartedLeases. The other methods that read are safe on any goroutine.
+// CaptureSnapshot or HasUnstartedLeases. The other methods that read are safe on any goroutine.
 package lease
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -18,24 +17,20 @@ import (
 const (
 	// leaseBytes covers a lease, its entries in the table, and its encoding in a checkpoint.
 	leaseBytes = 256
-	// keySetBytes is the size of the smallest lease.keys, and keyOverheadBytes that of an entry without its key.
+	// keySetBytes is the size of the smallest keySet.others, and keyOverheadBytes that of an entry without its key.
 	keySetBytes      = 256
 	keyOverheadBytes = 48
 )
 
 // Lease is an entry of a Table.
 type Lease struct {
-	ID         kv.LeaseID
-	TTLSeconds int64
-	// GrantRevision was current at the grant. It is zero for a lease that was copied, or granted below version 3.
-	GrantRevision kv.Revision
+	Record
 	// ObservedRevision is a revision by which this process has seen the lease. It is not encoded and differs between
 	// members, so no result of Apply may depend on it.
 	ObservedRevision kv.Revision
-	Timer
 	// keys is not part of the encoded state: it is rebuilt from the engine.
-	keys       map[string]struct{}
-	queueIndex int
+	keys                    keySet
+	queueIndex, recordIndex int
 }
 
 // Timer is the result of a grant or renewal.
@@ -51,41 +46,23 @@ func StartTimer(ttlSeconds int64, now time.Duration) Timer {
 	return Timer{Deadline: now + min(time.Duration(ttlSeconds)*time.Second, math.MaxInt64-now)}
 }
 
-// attachKey takes a key that is not attached, and returns the growth of measureMemory.
-func (l *Lease) attachKey(key []byte) (addedBytes int) {
-	if l.keys == nil {
-		l.keys, addedBytes = map[string]struct{}{}, keySetBytes
-	}
-	l.keys[string(key)] = struct{}{}
-	return addedBytes + keyOverheadBytes + len(key)
-}
-
-func (l *Lease) measureMemory() int {
-	totalBytes := leaseBytes
-	if l.keys != nil {
-		totalBytes += keySetBytes
-	}
-	for key := range l.keys {
-		totalBytes += keyOverheadBytes + len(key)
-	}
-	return totalBytes
-}
+func (l *Lease) measureMemory() int { return leaseBytes + l.keys.measureMemory() }
 
 // GetKeySpan returns the smallest range that contains the lease's keys, of which there is at least one.
 func (l *Lease) GetKeySpan() kv.Range {
 	var first, last string
-	for key := range l.keys {
+	for key := range l.keys.iterateKeys() {
 		first, last = min(cmp.Or(first, key), key), max(last, key)
 	}
 	return kv.Range{Start: []byte(first), End: kv.NewKeyRange([]byte(last)).End}
 }
 
 // CountKeys returns the number of attached keys.
-func (l *Lease) CountKeys() int { return len(l.keys) }
+func (l *Lease) CountKeys() int { return l.keys.countKeys() }
 
 // ListKeys returns the attached keys in no particular order.
 func (l *Lease) ListKeys() []string {
-	return slices.AppendSeq(make([]string, 0, len(l.keys)), maps.Keys(l.keys))
+	return slices.AppendSeq(make([]string, 0, l.CountKeys()), l.keys.iterateKeys())
 }
 
 // AdoptKeys gives l, which is not in a table yet, the keys of the lease that it replaces.

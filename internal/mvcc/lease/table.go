@@ -22,6 +22,7 @@ type Table struct {
 	memoryBytes int
 	// Each lease is in one of the queues.
 	started, unstarted queue
+	records            recordList
 }
 
 func (t *Table) getQueue(l *Lease) *queue {
@@ -31,16 +32,20 @@ func (t *Table) getQueue(l *Lease) *queue {
 	return &t.unstarted
 }
 
-// LoadLeases replaces the table with leases, and attaches the leased keys of engine.
-func (t *Table) LoadLeases(leases []*Lease, engine storage.Engine) error {
-	byID := make(map[kv.LeaseID]*Lease, len(leases))
-	for _, l := range leases {
-		byID[l.ID], l.ObservedRevision = l, engine.GetRevision()
+// LoadLeases replaces the table with the leases of records, and attaches the leased keys of engine.
+func (t *Table) LoadLeases(records []Record, engine storage.Engine) error {
+	byID, leases := make(map[kv.LeaseID]*Lease, len(records)), make([]*Lease, len(records))
+	for index, record := range records {
+		leases[index] = &Lease{Record: record, ObservedRevision: engine.GetRevision(), recordIndex: index}
+		byID[record.ID] = leases[index]
+	}
+	if len(byID) < len(records) {
+		return fmt.Errorf("%d leases have only %d distinct ids: %w", len(records), len(byID), storage.ErrCorrupt)
 	}
 	var unknownErr error
 	err := engine.ScanLeasedKeys(func(key []byte, id kv.LeaseID) {
 		if l := byID[id]; l != nil {
-			l.attachKey(key)
+			l.keys.addKey(key)
 		} else {
 			unknownErr = fmt.Errorf("key %q has unknown lease %x: %w", key, id, storage.ErrCorrupt)
 		}
@@ -51,6 +56,7 @@ func (t *Table) LoadLeases(leases []*Lease, engine storage.Engine) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.byID, t.started, t.unstarted, t.memoryBytes = byID, nil, nil, 0
+	t.records = recordList{Snapshot: NewSnapshot(records)}
 	for _, l := range leases {
 		t.memoryBytes += l.measureMemory()
 		heap.Push(t.getQueue(l), l)
@@ -78,7 +84,7 @@ func (t *Table) HasKeyIn(keys kv.Range) bool {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for _, l := range t.byID {
-		for key := range l.keys {
+		for key := range l.keys.iterateKeys() {
 			if keys.Contains([]byte(key)) {
 				return true
 			}
@@ -91,7 +97,7 @@ func (t *Table) HasKeyIn(keys kv.Range) bool {
 func (t *Table) AddLease(l *Lease) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.byID[l.ID] = l
+	t.byID[l.ID], l.recordIndex = l, t.records.appendRecord(l.Record)
 	t.memoryBytes += l.measureMemory()
 	heap.Push(t.getQueue(l), l)
 }
@@ -100,6 +106,7 @@ func (t *Table) AddLease(l *Lease) {
 func (t *Table) RemoveLease(l *Lease) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.byID[t.records.removeRecord(l.recordIndex)].recordIndex = l.recordIndex
 	delete(t.byID, l.ID)
 	t.memoryBytes -= l.measureMemory()
 	heap.Remove(t.getQueue(l), l.queueIndex)
@@ -111,6 +118,7 @@ func (t *Table) SetTimer(l *Lease, timer Timer) {
 	defer t.mutex.Unlock()
 	heap.Remove(t.getQueue(l), l.queueIndex)
 	l.Timer = timer
+	t.records.setRecord(l.recordIndex, l.Record)
 	heap.Push(t.getQueue(l), l)
 }
 
@@ -128,11 +136,10 @@ func (t *Table) MoveKey(key []byte, fromID, toID kv.LeaseID) {
 	defer t.mutex.Unlock()
 	from, to := t.byID[fromID], t.byID[toID]
 	if from != nil {
-		delete(from.keys, string(key))
-		t.memoryBytes -= keyOverheadBytes + len(key)
+		t.memoryBytes -= from.keys.removeKey(key)
 	}
 	if to != nil {
-		t.memoryBytes += to.attachKey(key)
+		t.memoryBytes += to.keys.addKey(key)
 	}
 }
 
@@ -147,10 +154,7 @@ func (t *Table) DescribeLease(id kv.LeaseID, withKeys bool) (description Lease, 
 	if withKeys {
 		keys = l.ListKeys()
 	}
-	return Lease{
-		ID: id, TTLSeconds: l.TTLSeconds, GrantRevision: l.GrantRevision,
-		ObservedRevision: l.ObservedRevision, Timer: l.Timer,
-	}, keys, true
+	return Lease{Record: l.Record, ObservedRevision: l.ObservedRevision}, keys, true
 }
 
 // ListIDs returns the ids of all leases in no particular order.
@@ -175,7 +179,7 @@ func (t *Table) CountLeaseKeys(id kv.LeaseID) int {
 	if l == nil {
 		return 0
 	}
-	return len(l.keys)
+	return l.CountKeys()
 }
 
 // GetMemoryBytes estimates the memory of the leases and of their copies of keys.
@@ -188,8 +192,8 @@ func (t *Table) GetMemoryBytes() int64 {
 // GetLease returns the lease with id, or nil.
 func (t *Table) GetLease(id kv.LeaseID) *Lease { return t.byID[id] }
 
-// ListLeases returns all leases, in an order that LoadLeases preserves.
-func (t *Table) ListLeases() []*Lease { return slices.Concat(t.started, t.unstarted) }
+// CaptureSnapshot returns the records of all leases. It copies one pointer for every pageRecordCount of them.
+func (t *Table) CaptureSnapshot() Snapshot { return t.records.captureSnapshot() }
 
 // HasUnstartedLeases reports whether a timer waits for StartLeases.
 func (t *Table) HasUnstartedLeases() bool { return len(t.unstarted) > 0 }

@@ -110,8 +110,13 @@ func (e *engine) Publish() error {
 }
 
 func (e *engine) Checkpoint(metadata []byte) func() error {
+	persistWith := e.CaptureCheckpoint()
+	return func() error { return persistWith(metadata) }
+}
+
+func (e *engine) CaptureCheckpoint() func(metadata []byte) error {
 	published, eraseRevision := e.published, e.publishedEraseRevision
-	return func() error {
+	return func(metadata []byte) error {
 		state := buildCheckpoint(published)
 		state.Metadata, state.ErasedRevision = metadata, eraseRevision
 		content, err := encodeCheckpoint(state)

@@ -59,8 +59,11 @@ type manifest struct {
 	// PackedFileCount is the number of packed files ever written, and names the next one.
 	PackedFileCount uint64
 
-	encoded []byte
+	// encodedPrefix is the content of the file before Metadata.
+	encodedPrefix []byte
 }
+
+func (m *manifest) getSizeBytes() int64 { return int64(len(m.encodedPrefix) + len(m.Metadata)) }
 
 type dataFileInfo struct {
 	storage.SnapshotFile
@@ -133,7 +136,7 @@ func (m *manifest) getFileNames() map[string]bool {
 
 // listFiles returns the files that the manifest names, and the manifest itself.
 func (m *manifest) listFiles() []storage.SnapshotFile {
-	files := []storage.SnapshotFile{{Name: manifestName, SizeBytes: int64(len(m.encoded))}}
+	files := []storage.SnapshotFile{{Name: manifestName, SizeBytes: m.getSizeBytes()}}
 	for _, file := range m.Files {
 		files = append(files, file.SnapshotFile)
 	}
@@ -156,9 +159,9 @@ func (d *directory) writeManifest(m *manifest) error {
 	if err != nil {
 		return err
 	}
-	m.encoded = record.AppendFrame(nil, 0, []byte(manifestMagic), binary.AppendUvarint(nil, formatVersion),
-		binary.AppendUvarint(nil, uint64(len(document))), document, m.Metadata)
-	if err := d.writeWholeFile(temporaryManifestName, m.encoded); err != nil {
+	m.encodedPrefix = record.AppendFrameHeader(nil, 0, m.Metadata, []byte(manifestMagic),
+		binary.AppendUvarint(nil, formatVersion), binary.AppendUvarint(nil, uint64(len(document))), document)
+	if err := d.writeWholeFile(temporaryManifestName, m.encodedPrefix, m.Metadata); err != nil {
 		return err
 	}
 	if err := d.syncNames(); err != nil {
@@ -203,7 +206,7 @@ func (e *Engine) commitManifest(updated *manifest, edit func(*fileSet) (obsolete
 }
 
 func decodeManifest(encoded []byte) (*manifest, error) {
-	body, _, err := record.DecodeFrame(encoded, 0)
+	body, frameBytes, err := record.DecodeFrame(encoded, 0)
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", manifestName, err)
 	}
@@ -213,13 +216,14 @@ func decodeManifest(encoded []byte) (*manifest, error) {
 		return nil, fmt.Errorf("%s has format %q version %d, expected %q version %d: %w",
 			manifestName, magic, version, manifestMagic, formatVersion, storage.ErrUnknownFormat)
 	}
-	m := &manifest{encoded: encoded}
+	m := new(manifest)
 	if err := json.Unmarshal(decoder.ReadBytes(decoder.ReadUvarint()), m); err != nil {
 		return nil, fmt.Errorf("read %s: %w", manifestName, errors.Join(err, storage.ErrCorrupt))
 	}
 	if m.HasMetadata {
 		m.Metadata = decoder.ReadBytes(uint64(decoder.GetRemainingBytes()))
 	}
+	m.encodedPrefix = encoded[:frameBytes-len(m.Metadata)]
 	return m, nil
 }
 

@@ -48,7 +48,7 @@ func (s *snapshot) ListFiles() []storage.SnapshotFile { return s.manifest.listFi
 // log or packed file has a bounded size, and is verified as a whole first.
 func (s *snapshot) GetReader(name string) (io.ReaderAt, error) {
 	if name == manifestName {
-		return bytes.NewReader(s.manifest.encoded), nil
+		return bytes.NewReader(slices.Concat(s.manifest.encodedPrefix, s.manifest.Metadata)), nil
 	}
 	for _, dictionary := range s.manifest.listDictionaries() {
 		if name == dictionary.name {

@@ -82,7 +82,7 @@ func (e *Engine) GetStats() storage.Stats {
 		deadBytes += persisted.Files[position].DeadBytes
 	}
 	// Each of these files is replaced by writing its successor first.
-	replacedBytes := int64(len(persisted.encoded)) + persisted.Index.SizeBytes
+	replacedBytes := persisted.getSizeBytes() + persisted.Index.SizeBytes
 	for _, dictionary := range persisted.listDictionaries() {
 		replacedBytes += int64(len(dictionary.encoded))
 	}
@@ -201,7 +201,7 @@ func (j *job) checkSpace(dictionaryBytes int64) error {
 		return errJobGrowsTooMuch
 	}
 	freeBytes, err := e.directory.getFreeBytes()
-	requiredBytes := dictionaryBytes + int64(len(j.pending)+len(e.persisted.encoded)+e.options.FileBytes/minFreeDivisor)
+	requiredBytes := dictionaryBytes + e.persisted.getSizeBytes() + int64(len(j.pending)+e.options.FileBytes/minFreeDivisor)
 	if err != nil || freeBytes >= requiredBytes {
 		return err
 	}

@@ -10,12 +10,16 @@ import (
 	"io/fs"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"sync/atomic"
 
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
+
+// writeBackBytes is what a large manifest queues on the device at once, ahead of the syncs of the Raft log.
+const writeBackBytes = 256 << 10
 
 // directory is the engine's directory. It remembers a failed sync, after which nothing more may count as durable.
 type directory struct {
@@ -50,10 +54,27 @@ func (d *directory) syncNames() error {
 	return d.runSync(func() error { return d.fileSystem.SyncDirectory(d.path) })
 }
 
-func (d *directory) writeWholeFile(name string, content []byte) error {
-	file := storedFile{name: name}
-	defer file.closeFile()
-	return file.appendDurably(d, content)
+// writeWholeFile creates and syncs a file with the concatenation of parts.
+func (d *directory) writeWholeFile(name string, parts ...[]byte) error {
+	handle, err := d.fileSystem.Create(d.getPath(name))
+	if err != nil {
+		return err
+	}
+	defer handle.Close()
+	var offset int64
+	for _, part := range parts {
+		for chunk := range slices.Chunk(part, writeBackBytes) {
+			if _, err := handle.WriteAt(chunk, offset); err != nil {
+				return err
+			}
+			if offset += int64(len(chunk)); len(chunk) == writeBackBytes {
+				if err := d.runSync(handle.WriteBack); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return d.runSync(handle.Sync)
 }
 
 func (d *directory) readWholeFile(name string) ([]byte, error) {

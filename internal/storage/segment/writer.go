@@ -267,10 +267,19 @@ func (w *writer) Publish() error {
 
 // Checkpoint implements storage.Writer.
 func (w *writer) Checkpoint(metadata []byte) (persist func() error) {
+	persistWith := w.CaptureCheckpoint()
+	return func() error { return persistWith(metadata) }
+}
+
+// CaptureCheckpoint implements storage.Writer.
+func (w *writer) CaptureCheckpoint() (persist func(metadata []byte) error) {
 	e := w.engine
-	captured := checkpoint{Metadata: metadata, Log: e.publishedLog, Retention: w.retention}
+	captured := checkpoint{Log: e.publishedLog, Retention: w.retention}
 	active := w.files.files[w.files.findFile(captured.Log.End)]
 	captured.Active = activeFileInfo{Start: active.start, Dictionary: dictionaryReference{active.dictionary}}
 	keys := checkpointKeys{Snapshot: e.publishedKeys, usage: e.publishedUsage}
-	return func() error { return e.persistCheckpoint(captured, keys) }
+	return func(metadata []byte) error {
+		captured.Metadata = metadata
+		return e.persistCheckpoint(captured, keys)
+	}
 }

@@ -16,7 +16,12 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 // AppendFrame appends a frame whose body is the concatenation of parts. The checksum starts from seed, so that a
 // frame read from the wrong position is detected.
 func AppendFrame(output []byte, seed uint32, parts ...[]byte) []byte {
-	start, bodyBytes := len(output), 0
+	return AppendFrameHeader(output, seed, nil, parts...)
+}
+
+// AppendFrameHeader is AppendFrame for a body that ends with suffix, which it does not append.
+func AppendFrameHeader(output []byte, seed uint32, suffix []byte, parts ...[]byte) []byte {
+	start, bodyBytes := len(output), len(suffix)
 	for _, part := range parts {
 		bodyBytes += len(part)
 	}
@@ -24,7 +29,11 @@ func AppendFrame(output []byte, seed uint32, parts ...[]byte) []byte {
 	for _, part := range parts {
 		output = append(output, part...)
 	}
-	binary.LittleEndian.PutUint32(output[start:], crc32.Update(seed, checksumTable, output[start+checksumBytes:]))
+	checksum := crc32.Update(seed, checksumTable, output[start+checksumBytes:])
+	if len(suffix) > 0 {
+		checksum = crc32.Update(checksum, checksumTable, suffix)
+	}
+	binary.LittleEndian.PutUint32(output[start:], checksum)
 	return output
 }
 
