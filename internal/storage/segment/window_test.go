@@ -4,14 +4,15 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 	"github.com/voskar-cloud/revstore/internal/storage/storagetest"
 	"github.com/voskar-cloud/revstore/internal/vfs"
@@ -22,6 +23,8 @@ var (
 	windowWriteCount  = flag.Int("window.writes", 720_000, "number of writes that the window of BenchmarkWindow holds")
 	windowCount       = flag.Int("window.count", 3, "number of windows that BenchmarkWindow writes")
 	windowTracePath   = flag.String("window.input", "", "trace file that BenchmarkWindow/trace reads")
+	windowFileBytes   = flag.Int("window.file-bytes", 16<<20, "size of a log file in BenchmarkWindow")
+	windowErasure     = flag.Bool("window.erase", false, "erase once per window in BenchmarkWindow, as each hour does")
 )
 
 const (
@@ -48,60 +51,78 @@ type windowRun struct {
 	*Engine
 	test                       testing.TB
 	applyTime, maintenanceTime time.Duration
-	rawBytes, peakDiskBytes    int64
+	// rawBytes is the size of the written keys and values, and liveGrowthBytes the growth of the live ones.
+	rawBytes, liveGrowthBytes, peakDiskBytes int64
 }
 
 func measureWindows(b *testing.B, workload windowWorkload) {
 	initialHeapBytes := storagetest.MeasureHeapBytes()
-	var writtenBytes atomic.Int64
-	engine, err := Open(countingFS{writtenBytes: &writtenBytes}, b.TempDir())
+	writtenBytes, options := map[string]int64{}, NewOptions(membudget.Ample)
+	options.FileBytes = *windowFileBytes
+	engine, err := options.Open(countingFS{writtenBytes: writtenBytes}, b.TempDir())
 	require.NoError(b, err)
 	defer engine.Close()
 	run := windowRun{Engine: engine.(*Engine), test: b}
 	workload.preloadObjects(run.applyWrite)
-	writeCount := *windowWriteCount
+	run.runMaintenance()
+	writeCount, liveBytes := *windowWriteCount, run.liveGrowthBytes
 	var checkpointRevisions []kv.Revision
 	for window := range *windowCount {
 		run = windowRun{Engine: run.Engine, test: b}
-		writtenBytes.Store(0)
+		clear(writtenBytes)
 		for writeIndex := range writeCount {
 			workload.generateWrite(run.applyWrite)
 			if writeIndex%(writeCount/checkpointsPerWindow) == 0 {
 				if checkpointRevisions = append(checkpointRevisions, run.GetRevision()); window > 0 {
-					run.SetBaseRevision(checkpointRevisions[0], false)
+					run.SetBaseRevision(checkpointRevisions[0], *windowErasure && writeIndex == 0)
 					checkpointRevisions = checkpointRevisions[1:]
 				}
 				run.runMaintenance()
 			}
 		}
-		b.Logf("window %d: raw %d MB, peak disk %d MB, heap %.1f MB; per write: %d B written, apply %v, maintenance %v", window+1,
-			run.rawBytes/1e6, run.peakDiskBytes/1e6, float64(storagetest.MeasureHeapBytes()-initialHeapBytes)/1e6, writtenBytes.Load()/int64(writeCount),
+		liveBytes += run.liveGrowthBytes
+		var totalBytes int64
+		ratios := map[string]string{}
+		for suffix, sizeBytes := range writtenBytes {
+			totalBytes, ratios[suffix] = totalBytes+sizeBytes, fmt.Sprintf("%.2f", float64(sizeBytes)/float64(run.rawBytes))
+		}
+		b.Logf("window %d: raw %d MB, live %d MB, peak disk %d MB (%.2f times both), %d files, heap %.1f MB",
+			window+1, run.rawBytes/1e6, liveBytes/1e6, run.peakDiskBytes/1e6,
+			float64(run.peakDiskBytes)/float64(run.rawBytes+liveBytes), len(run.persisted.Files),
+			float64(storagetest.MeasureHeapBytes()-initialHeapBytes)/1e6)
+		b.Logf("  written per raw byte %.2f %v; per write: %d B written, apply %v, maintenance %v",
+			float64(totalBytes)/float64(run.rawBytes), ratios, totalBytes/int64(writeCount),
 			run.applyTime/time.Duration(writeCount), run.maintenanceTime/time.Duration(writeCount))
 	}
 	b.ReportMetric(float64(run.peakDiskBytes)/1e6, "disk-MB")
 	run.logDiskUse()
 }
 
-// countingFS adds the bytes that are written to its new files to writtenBytes.
+// countingFS adds up the bytes that are written to its new files, by the suffix of their names. It skips all syncs.
 type countingFS struct {
 	vfs.OS
-	writtenBytes *atomic.Int64
+	writtenBytes map[string]int64
 }
 
 type countingFile struct {
 	vfs.File
-	writtenBytes *atomic.Int64
+	suffix       string
+	writtenBytes map[string]int64
 }
 
 func (c countingFS) Create(path string) (vfs.File, error) {
 	file, err := c.OS.Create(path)
-	return countingFile{file, c.writtenBytes}, err
+	return countingFile{file, filepath.Ext(path), c.writtenBytes}, err
 }
 
 func (c countingFile) WriteAt(data []byte, offset int64) (int, error) {
-	c.writtenBytes.Add(int64(len(data)))
+	c.writtenBytes[c.suffix] += int64(len(data))
 	return c.File.WriteAt(data, offset)
 }
+
+func (countingFS) SyncDirectory(string) error { return nil }
+func (countingFile) Sync() error              { return nil }
+func (countingFile) WriteBack() error         { return nil }
 
 // checkError avoids the cost of require on the measured path.
 func (r *windowRun) checkError(err error) {
@@ -127,6 +148,9 @@ func (r *windowRun) applyWrite(key, value []byte, lease kv.LeaseID) {
 		r.checkError(r.Publish())
 	}
 	r.applyTime, r.rawBytes = r.applyTime+time.Since(start), r.rawBytes+int64(len(key)+len(value))
+	if r.liveGrowthBytes -= int64(len(previous.Key) + len(previous.Value)); value != nil {
+		r.liveGrowthBytes += int64(len(key) + len(value))
+	}
 }
 
 func (r *windowRun) runMaintenance() {
@@ -135,6 +159,7 @@ func (r *windowRun) runMaintenance() {
 	err := r.Checkpoint([]byte{0})()
 	for hasMore := true; hasMore && err == nil; {
 		r.peakDiskBytes = max(r.peakDiskBytes, r.GetStats().DiskBytes)
+		r.checkError(r.Publish()) // The writer holds replaced files until then.
 		hasMore, err = r.Maintain()
 	}
 	r.checkError(err)

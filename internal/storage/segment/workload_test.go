@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -33,7 +34,8 @@ var windowWorkloads = map[string]func(test testing.TB, objectCount int) windowWo
 	"encrypted": func(_ testing.TB, objectCount int) windowWorkload {
 		return newStormWorkload(objectCount, 20, dataset.AppendEncryptedBody)
 	},
-	"trace": newTraceWorkload,
+	"trace":         newTraceWorkload,
+	"large-cluster": newClusterWorkload,
 }
 
 var windowKeyspace = dataset.Keyspace{Prefix: "/revbench/plain-2000000-100/", ResourceCount: 100}
@@ -158,4 +160,79 @@ func (w *traceWorkload) generateWrite(write writeFunc) {
 	prefix := w.random.IntN(len(w.positions))
 	w.writeEvent(prefix, &w.events[w.positions[prefix]], write)
 	w.positions[prefix] = (w.positions[prefix] + 1) % len(w.events)
+}
+
+// clusterWorkload has the kinds, sizes and rates of 130,000 nodes whose Pods are being replaced, with encrypted values.
+type clusterWorkload struct {
+	random *rand.Rand
+	// The Pods and Events that are live, and the Node Lease that is renewed next, have consecutive numbers.
+	nodeCount, podCount, eventCount, otherCount int
+	podWriteCount, nextEvent, nextLease         int
+}
+
+func newClusterWorkload(_ testing.TB, objectCount int) windowWorkload {
+	return &clusterWorkload{
+		random:    rand.New(rand.NewPCG(1, 1)),
+		nodeCount: objectCount * 13 / 1000, podCount: objectCount / 10, eventCount: objectCount / 2,
+		otherCount: objectCount * 2 / 5,
+	}
+}
+
+// writeObject deletes the object if valueBytes is zero.
+func (w *clusterWorkload) writeObject(resource string, number, valueBytes int, write writeFunc) {
+	var value []byte
+	for len(value) < valueBytes {
+		value = binary.LittleEndian.AppendUint64(slices.Grow(value, valueBytes-len(value)), w.random.Uint64())
+	}
+	write(fmt.Appendf(nil, "/registry/%s/team-%04d/object-%09d", resource, number/16%10_000, number), value, 0)
+}
+
+func (w *clusterWorkload) preloadObjects(write writeFunc) {
+	for ; w.nextEvent < w.eventCount; w.nextEvent++ {
+		w.writeObject("events", w.nextEvent, 652, write)
+	}
+	for number := range w.otherCount {
+		w.writeObject("secrets", number, 4000, write)
+	}
+	for number := range w.podCount {
+		w.writeObject("pods", number, 10_700, write)
+	}
+	for number := range w.nodeCount {
+		w.writeObject("leases", number, 573, write)
+		w.writeObject("minions", number, 8829, write)
+	}
+}
+
+func (w *clusterWorkload) generateWrite(write writeFunc) {
+	switch rate := w.random.IntN(28_933); {
+	case rate < 13_000:
+		w.writeObject("leases", w.nextLease%w.nodeCount, 573, write)
+		w.nextLease++
+	case rate < 13_433:
+		w.writeObject("minions", w.random.IntN(w.nodeCount), 8829, write)
+	case rate < 14_933:
+		w.writeObject("secrets", w.random.IntN(w.otherCount), 4000, write)
+	case rate < 19_933:
+		w.writeObject("events", w.nextEvent, 652, write)
+		w.writeObject("events", w.nextEvent-w.eventCount, 0, write)
+		w.nextEvent++
+	default:
+		w.writePodStep(write)
+	}
+}
+
+// writePodStep makes the next of the six puts of a new Pod, and of the two puts and the deletion of an old one. The
+// steps of a Pod are as far apart as the replacements of 0.5% of all Pods.
+func (w *clusterWorkload) writePodStep(write writeFunc) {
+	valueSizes := [...]int{7896, 7978, 10_695, 10_695, 10_695, 10_695, 10_707, 10_707, 0}
+	step := w.podWriteCount % len(valueSizes)
+	number := w.podWriteCount/len(valueSizes) - step*w.podCount/200
+	w.podWriteCount++
+	switch {
+	case number < 0:
+	case step < 6:
+		w.writeObject("pods", w.podCount+number, valueSizes[step], write)
+	default:
+		w.writeObject("pods", number, valueSizes[step], write)
+	}
 }
