@@ -14,6 +14,13 @@ func TestEngineOnSimulatedDisk(t *testing.T) {
 	storagetest.Run(t, storagetest.Config{Open: smallOptions.Open, InjectsCrashes: true})
 }
 
+// Small files let most runs expire some in place, and rewrite them.
+func TestEngineWithEncryptedValues(t *testing.T) {
+	t.Parallel()
+	options := segment.Options{FileBytes: 8 << 10, StepBytes: 4 << 10, MinReplayCount: 20}
+	storagetest.Run(t, storagetest.Config{Open: options.Open, InjectsCrashes: true, EncryptsValues: true})
+}
+
 // The margin exceeds the disk, so expiry ends inside files and revisions.
 func TestEngineWithLowSpace(t *testing.T) {
 	t.Parallel()

@@ -56,7 +56,9 @@ func (j *job) packExpiringRun(m *manifest, position int, run *expiringRun) error
 	first, last := inputs[0], inputs[len(inputs)-1]
 	isErased := !m.isErasing() || !run.isCut && !m.canExpire(j.files, run.endPosition)
 	packer := j.newPacker(run.expired.End, m.findUnerasedDictionary(last.dictionary), isErased)
-	if m.isErasing() && isErased {
+	if m.isErasing() && areRaw(m.Files[position:run.endPosition]) && j.space.fitsRawJob(m.Files[position:run.endPosition]) {
+		packer.dictionary = emptyDictionary
+	} else if m.isErasing() && isErased {
 		packer.erasedRevision = m.Retention.EraseRevision
 	}
 	err := packer.packRecords(first.start, run.expired.End, true, run.isKept)
@@ -66,12 +68,14 @@ func (j *job) packExpiringRun(m *manifest, position int, run *expiringRun) error
 	if err != nil {
 		return err
 	}
-	updated := j.replaceFileInfos(position, run.endPosition, packer.files)
-	updated.Expired = run.expired
 	earlierCount, _ := slices.BinarySearch(run.supersededAddresses, first.start)
-	if err := j.markDead(updated, run.supersededAddresses[:earlierCount]); err != nil {
+	earlierInfos, err := j.markDead(position, run.supersededAddresses[:earlierCount])
+	if err != nil {
 		return err
 	}
+	updated := j.replaceFileInfos(position, run.endPosition, packer.files)
+	updated.Expired = run.expired
+	copy(updated.Files, earlierInfos)
 	if err := j.checkGrowth(updated, 0); err != nil {
 		return err
 	}
@@ -212,25 +216,33 @@ func (r *expiringRun) deductSuperseded(set *fileSet, maxGrowthBytes int64) error
 	return nil
 }
 
-// markDead sets the bits of the ascending addresses in updated, copying the bitmaps that it changes.
-func (j *job) markDead(updated *manifest, addresses []record.Address) error {
-	copiedPosition := -1
+// markDead returns the descriptions of the first fileCount files, with the bits of the ascending addresses set.
+func (j *job) markDead(fileCount int, addresses []record.Address) ([]dataFileInfo, error) {
+	infos, copiedPosition := slices.Clone(j.engine.persisted.Files[:fileCount]), -1
 	for _, address := range addresses {
 		filePosition := max(j.files.findFile(address), 0)
-		file, info := j.files.files[filePosition], &updated.Files[filePosition]
-		entry, err := file.findEntry(address)
+		file := j.files.files[filePosition]
+		table, err := file.loadTable()
 		if err != nil {
-			return err
+			return nil, err
 		}
+		entry, err := file.findEntry(table, address)
+		if err != nil {
+			return nil, err
+		}
+		info := &infos[filePosition]
 		if filePosition != copiedPosition {
-			bitmap := make([]byte, (file.table.recordCount+7)/8)
+			bitmap := make([]byte, (table.recordCount+7)/8)
 			copy(bitmap, info.DeadRecords)
 			info.DeadRecords, copiedPosition = bitmap, filePosition
 		}
 		info.DeadRecords[entry.position/8] |= 1 << (entry.position % 8)
 		info.DeadBytes += entry.frameBytes
+		if err := j.advanceStep(); err != nil {
+			return nil, err
+		}
 	}
-	return nil
+	return infos, nil
 }
 
 // findUnerasedDictionary returns preferred, unless the erasure affects it and does not affect another dictionary.
@@ -246,11 +258,7 @@ func (m *manifest) findUnerasedDictionary(preferred *dictionary) *dictionary {
 // replaceFileInfos returns a copy of the persisted manifest with packed instead of the files in [start, end).
 func (j *job) replaceFileInfos(start, end int, packed []*dataFile) *manifest {
 	updated := *j.engine.persisted
-	infos := make([]dataFileInfo, len(packed))
-	for position, file := range packed {
-		infos[position] = file.describeDataFile()
-	}
-	updated.Files = slices.Concat(updated.Files[:start], infos, updated.Files[end:])
+	updated.Files = slices.Concat(updated.Files[:start], describeDataFiles(packed), updated.Files[end:])
 	updated.PackedFileCount += uint64(len(packed))
 	return &updated
 }

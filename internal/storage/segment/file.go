@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -36,11 +35,16 @@ type dataFile struct {
 	nextMarkOffset int64
 	// lastHeader is the header of the last record. Only the writer reads it before the file is sealed.
 	lastHeader kv.RevisionHeader
+	// Likewise, mix and sealBaseRevision are for describeDataFile. Open does not restore those of a sealed file.
+	mix              valueMix
+	sealBaseRevision kv.Revision
 	// keyOrders maps the start and end address of a span to its *keyOrder.
 	keyOrders sync.Map
 
 	// table is set only in a packed file. In a log file, a record's offset is its address minus start.
 	table *recordTable
+	// logTable is the table in the footer of a raw log file, once loadTable has read it. Only jobs use it.
+	logTable *recordTable
 }
 
 func newDataFile(start record.Address, dictionary *dictionary) *dataFile {
@@ -64,7 +68,7 @@ func (f *dataFile) getRecordBytes() int64 {
 	return int64(f.getEnd() - f.start)
 }
 
-// trackRecord updates the marks and lastHeader for the record that is added next.
+// trackRecord updates the marks, lastHeader and mix for the record that is added next.
 func (f *dataFile) trackRecord(added *record.Record) {
 	// Marks are spaced by offset: the addresses of a packed file get sparser with age, until each would have a mark.
 	offset := int64(added.Address - f.start)
@@ -77,11 +81,12 @@ func (f *dataFile) trackRecord(added *record.Record) {
 		f.marks.Store(&extended)
 	}
 	f.lastHeader = added.RevisionHeader
+	f.mix.addRecord(added)
 }
 
-// findEntry returns the entry of the record at address in a packed file.
-func (f *dataFile) findEntry(address record.Address) (found tableEntry, err error) {
-	f.table.scanEntries(address, func(entry tableEntry) bool {
+// findEntry returns the entry of the record at address in table, which is that of the file.
+func (f *dataFile) findEntry(table *recordTable, address record.Address) (found tableEntry, err error) {
+	table.scanEntries(address, func(entry tableEntry) bool {
 		found = entry
 		return false
 	})
@@ -96,7 +101,7 @@ func (f *dataFile) findOffset(address record.Address) (int64, error) {
 	if !f.isPacked() {
 		return int64(address - f.start), nil
 	}
-	entry, err := f.findEntry(address)
+	entry, err := f.findEntry(f.table, address)
 	return entry.offset, err
 }
 
@@ -149,56 +154,6 @@ func (f *dataFile) scanRecords(start, end record.Address, visit func(*record.Rec
 func (f *dataFile) findLastMark(isBefore func(mark) bool) mark {
 	marks := f.getMarks()
 	return marks[sort.Search(len(marks), func(position int) bool { return !isBefore(marks[position]) })-1]
-}
-
-// encodeFooter returns the frame that follows the records of a sealed file.
-func (f *dataFile) encodeFooter() []byte {
-	body := binary.AppendUvarint(nil, uint64(f.lastHeader.Revision))
-	body = binary.LittleEndian.AppendUint64(body, uint64(f.lastHeader.CommitUnixNanos))
-	body = binary.AppendUvarint(body, uint64(f.lastHeader.RestoredFrom))
-	body = binary.AppendUvarint(body, uint64(len(f.getMarks())))
-	previous := mark{address: f.start}
-	for _, current := range f.getMarks() {
-		body = binary.AppendUvarint(body, uint64(current.address-previous.address))
-		body = binary.AppendUvarint(body, uint64(current.revision-previous.revision))
-		previous = current
-	}
-	if f.isPacked() {
-		body = append(body, f.table.encoded...)
-	}
-	return record.AppendFrame(nil, uint32(f.start), body)
-}
-
-// loadFooter reads the footer of a sealed file, which starts at recordBytes.
-func (f *dataFile) loadFooter(recordBytes int64) error {
-	body, _, err := f.readFrameBody(recordBytes, uint32(f.start))
-	if err != nil {
-		return err
-	}
-	decoder := record.NewDecoder(body)
-	f.lastHeader = kv.RevisionHeader{
-		Revision: kv.Revision(decoder.ReadUvarint()), CommitUnixNanos: decoder.ReadInt64(),
-		RestoredFrom: kv.Revision(decoder.ReadUvarint()),
-	}
-	marks, current := make([]mark, min(decoder.ReadUvarint(), uint64(len(body)))), mark{address: f.start}
-	for position := range marks {
-		current.address += record.Address(decoder.ReadUvarint())
-		current.revision += kv.Revision(decoder.ReadUvarint())
-		marks[position] = current
-	}
-	f.marks.Store(&marks)
-	if decoder.GetRemainingBytes() > 0 {
-		f.table = newRecordTable(f.start)
-		for address := f.start; decoder.GetRemainingBytes() > 0; {
-			address += record.Address(decoder.ReadUvarint())
-			f.table.addEntry(address, int64(decoder.ReadUvarint()))
-		}
-		f.table.trimCapacity()
-	}
-	if len(marks) == 0 || f.getRecordBytes() != recordBytes {
-		return fmt.Errorf("footer of %s does not describe %d bytes of records: %w", f.name, recordBytes, storage.ErrCorrupt)
-	}
-	return decoder.GetError()
 }
 
 // readExactly fills buffer from offset. A short file is corrupt, because every length is recorded before it is used.

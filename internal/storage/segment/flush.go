@@ -37,7 +37,7 @@ func (e *Engine) flushStep(limit record.Address, minBytes int64) (hasWritten boo
 
 	writtenBytes, recordBytes := file.sizeBytes.Load(), file.getRecordBytes()
 	if isSealed && writtenBytes == recordBytes && file.getEnd() <= limit {
-		if err := file.appendDurably(&e.directory, file.encodeFooter()); err != nil {
+		if err := file.appendDurably(&e.directory, file.encodeLogFooter()); err != nil {
 			return false, err
 		}
 		buffer := file.content.Load()

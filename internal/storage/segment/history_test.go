@@ -69,11 +69,20 @@ func TestRangeEventsDoNotDependOnScanStrategy(t *testing.T) {
 
 func TestDataFilesDoNotDependOnTimingOrRestarts(t *testing.T) {
 	t.Parallel()
+	t.Run("compressible", func(t *testing.T) {
+		requireEqualDataFiles(t, 1500, func(s *testStore) { s.writeEvents(100, 400) })
+	})
+	t.Run("encrypted", func(t *testing.T) {
+		requireEqualDataFiles(t, 4000, func(s *testStore) { s.writeEncryptedEvents(100, 1000) })
+	})
+}
+
+func requireEqualDataFiles(t *testing.T, windowRevisionCount kv.Revision, writeEvents func(*testStore)) {
 	eager, lazy := newTestStore(t, memfs.New(1), "/data"), newTestStore(t, memfs.New(2), "/data")
 	for round := range 70 {
 		for _, s := range []*testStore{eager, lazy} {
-			s.writeEvents(100, 400)
-			s.retainRevisions(1500, false)
+			writeEvents(s)
+			s.retainRevisions(windowRevisionCount, false)
 		}
 		require.NoError(t, eager.finishMaintenance())
 		if round%7 == 0 {

@@ -70,9 +70,14 @@ type dataFileInfo struct {
 	Start, End  record.Address
 	RecordBytes int64
 	Dictionary  dictionaryReference
-	// In a file of the expired prefix, bit i of DeadRecords is set if a later expired record superseded record i.
+	// In a file of the expired prefix, bit i of DeadRecords is set if a later expired record superseded record i,
+	// or if that is no put.
 	DeadRecords []byte `json:",omitempty"`
 	DeadBytes   int64  `json:",omitempty"`
+	// The remaining fields only guide the planning of jobs. Release c534272 omits them. IsRaw is valueMix.isRaw.
+	IsRaw bool `json:",omitempty"`
+	// SealBaseRevision is the base revision at which a log file was sealed.
+	SealBaseRevision kv.Revision `json:",omitempty"`
 }
 
 // indexFileInfo describes the index file. Its name is empty if there is none, and the index is then empty at Log.
@@ -101,8 +106,16 @@ func (f *storedFile) describeFile() storage.SnapshotFile {
 func (f *dataFile) describeDataFile() dataFileInfo {
 	return dataFileInfo{
 		SnapshotFile: f.describeFile(), Start: f.start, End: f.getEnd(), RecordBytes: f.getRecordBytes(),
-		Dictionary: dictionaryReference{f.dictionary},
+		Dictionary: dictionaryReference{f.dictionary}, IsRaw: f.mix.isRaw(), SealBaseRevision: f.sealBaseRevision,
 	}
+}
+
+func describeDataFiles(files []*dataFile) []dataFileInfo {
+	infos := make([]dataFileInfo, len(files))
+	for position, file := range files {
+		infos[position] = file.describeDataFile()
+	}
+	return infos
 }
 
 // listDictionaryReferences returns the references of the data files, in address order.

@@ -113,7 +113,7 @@ func (p *packer) completeFile(end record.Address) (err error) {
 	p.active = nil
 	file.end.Store(uint64(end))
 	file.table.trimCapacity()
-	j.pending = append(j.pending, file.encodeFooter()...)
+	j.pending = append(j.pending, file.encodeFooter(file.table)...)
 	if err := j.completeOutput(); err != nil {
 		return err
 	}

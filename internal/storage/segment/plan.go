@@ -132,14 +132,36 @@ func (e *Engine) planDataJob(set *fileSet, space diskSpace) (jobKind, func(*job)
 		maxMergedBytes = 0
 	}
 	start, end := schedule.planRewrite(m.Files[:expiredCount], maxMergedBytes, isSpaceLow)
+	var rawStart, rawEnd int
+	if !isSpaceLow && !m.isErasing() {
+		rawStart, rawEnd = m.planRawRewrite(expiredCount, space)
+	}
 	switch {
 	case start < end && canRewrite && !prefersExpiry:
 		return rewriteJob, func(j *job) error { return j.rewriteFiles(start, end) }
+	case rawStart < rawEnd && canRewrite:
+		return rewriteJob, func(j *job) error { return j.rewriteRawFiles(rawStart, rawEnd) }
 	case canExpire:
-		return expiryJob, func(j *job) error { return j.expireFiles(m, expiredCount) }
+		return expiryJob, m.planExpiry(set, space, !isSpaceLow && schedule.minExpiryFileCount == 0)
 	default:
 		return rewriteJob, erasureWork
 	}
+}
+
+// planExpiry returns the job for the first unexpired file, which can expire, or nil if that waits for its successors.
+func (m *manifest) planExpiry(set *fileSet, space diskSpace, hasSpace bool) func(*job) error {
+	start := set.getFirstUnexpiredPosition()
+	if hasSpace && m.Files[start].IsRaw && !m.isErasing() {
+		end := m.findRawExpiryEnd(set, start)
+		switch {
+		case !space.fitsRawJob(m.Files[start:end]):
+		case m.canExpireNow(set, end-1):
+			return func(j *job) error { return j.expireRawFiles(start, end) }
+		default:
+			return nil
+		}
+	}
+	return func(j *job) error { return j.expireFiles(m, start) }
 }
 
 // planErasure returns the next job of an erasure whose expiry is complete, or nil. It updates blockedEraseRevision.
@@ -165,10 +187,22 @@ func (e *Engine) planErasure(set *fileSet, space diskSpace) func(*job) error {
 	if hasBlockedFile {
 		schedule.blockedEraseRevision = revision
 	}
-	for position, file := range m.Files {
+	needsErasure := func(file *dataFileInfo) bool {
 		// While expiry continues, each of its jobs leaves dead records.
-		if !isBlocked(file) && (file.DeadBytes > 0 && !hasBlockedFile || file.Dictionary.isErasedBy(revision)) {
+		return !isBlocked(*file) && (file.DeadBytes > 0 && !hasBlockedFile || file.Dictionary.isErasedBy(revision))
+	}
+	expiredFiles := m.Files[:set.getFirstUnexpiredPosition()]
+	for position := range m.Files {
+		switch {
+		case !needsErasure(&m.Files[position]):
+		case !m.Files[position].IsRaw || !space.fitsRawJob(m.Files[position:position+1]):
 			return func(j *job) error { return j.eraseFile(position) }
+		case position >= len(expiredFiles):
+			return func(j *job) error { return j.rewriteRawFiles(position, position+1) }
+		default:
+			maxInputBytes := max(int64(e.options.FileBytes), e.GetStats().DiskBytes/rawBatchDivisor)
+			start, end := extendRawBatch(expiredFiles, position, maxInputBytes, space, needsErasure)
+			return func(j *job) error { return j.rewriteRawFiles(start, end) }
 		}
 	}
 	if hasBlockedFile {
@@ -242,14 +276,17 @@ func (e *Engine) isIndexFileDue(set *fileSet) bool {
 }
 
 // planRewrite returns the interval of files, which belong to the expired prefix, to rewrite as one. It is empty if
-// no rewrite is due.
+// no rewrite is due. Unless space is low, it leaves the dead records of raw files to planRawRewrite.
 func (s *schedule) planRewrite(files []dataFileInfo, maxMergedBytes int64, isSpaceLow bool) (start, end int) {
 	var totalBytes, deadBytes int64
-	worst := 0
+	worst := -1
 	for position := range files {
 		file := &files[position]
+		if file.IsRaw && !isSpaceLow {
+			continue
+		}
 		totalBytes, deadBytes = totalBytes+file.RecordBytes, deadBytes+file.DeadBytes
-		if file.getDeadShare() > files[worst].getDeadShare() {
+		if worst < 0 || file.getDeadShare() > files[worst].getDeadShare() {
 			worst = position
 		}
 	}
@@ -261,8 +298,12 @@ func (s *schedule) planRewrite(files []dataFileInfo, maxMergedBytes int64, isSpa
 	// Merging only files of similar size, or a small one into its successor, keeps the number of times that a
 	// record is copied logarithmic.
 	for position := 1; position < len(files); position++ {
-		olderBytes, newerBytes := files[position-1].getLiveBytes(), files[position].getLiveBytes()
-		if olderBytes <= 2*newerBytes && olderBytes+newerBytes < maxMergedBytes && s.canMerge(&files[position-1], &files[position]) {
+		older, newer := &files[position-1], &files[position]
+		olderBytes, newerBytes := older.getLiveBytes(), newer.getLiveBytes()
+		if (older.IsRaw || newer.IsRaw) && older.RecordBytes+newer.RecordBytes >= maxMergedBytes/rawMergeDivisor {
+			continue
+		}
+		if olderBytes <= 2*newerBytes && olderBytes+newerBytes < maxMergedBytes && s.canMerge(older, newer) {
 			return position - 1, position + 1
 		}
 	}

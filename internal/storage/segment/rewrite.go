@@ -8,14 +8,18 @@ import (
 )
 
 // filterLiveRecords returns a predicate that is false for the dead records of the files in [start, end).
-func (j *job) filterLiveRecords(start, end int) func(*record.Record) bool {
+func (j *job) filterLiveRecords(start, end int) (func(*record.Record) bool, error) {
 	var deadAddresses []record.Address
 	for position := start; position < end; position++ {
 		file, bitmap := j.files.files[position], j.engine.persisted.Files[position].DeadRecords
 		if len(bitmap) == 0 {
 			continue
 		}
-		file.table.scanEntries(file.start, func(entry tableEntry) bool {
+		table, err := file.loadTable()
+		if err != nil {
+			return nil, err
+		}
+		table.scanEntries(file.start, func(entry tableEntry) bool {
 			if bitmap[entry.position/8]&(1<<(entry.position%8)) != 0 {
 				deadAddresses = append(deadAddresses, entry.address)
 			}
@@ -25,7 +29,7 @@ func (j *job) filterLiveRecords(start, end int) func(*record.Record) bool {
 	return func(current *record.Record) bool {
 		_, isDead := slices.BinarySearch(deadAddresses, current.Address)
 		return !isDead
-	}
+	}, nil
 }
 
 // rewriteFiles replaces the files in [start, end) by one without dead records. A single file keeps its dictionary, so
@@ -67,7 +71,11 @@ func (j *job) eraseFile(position int) (err error) {
 // packFiles replaces the files in [start, end) by their live records. If canChoose, another dictionary is used
 // if it is much better.
 func (j *job) packFiles(start, end int, dictionary *dictionary, canChoose bool) (err error) {
-	m, isKept := j.engine.getErasureManifest(), j.filterLiveRecords(start, end)
+	isKept, err := j.filterLiveRecords(start, end)
+	if err != nil {
+		return err
+	}
+	m := j.engine.getErasureManifest()
 	startAddress, endAddress := j.files.files[start].start, j.files.files[end-1].getEnd()
 	packer := j.newPacker(j.files.expired.End, dictionary, !m.isErasing() || !m.canExpire(j.files, j.files.getFirstUnexpiredPosition()))
 	var toleratedBytes int64

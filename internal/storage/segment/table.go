@@ -2,9 +2,11 @@ package segment
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"sort"
 
+	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/record"
 )
 
@@ -38,6 +40,21 @@ type tableEntry struct {
 
 func newRecordTable(start record.Address) *recordTable {
 	return &recordTable{end: tableCursor{previousAddress: start}}
+}
+
+// decodeRecordTable returns the table in the footer of the file that starts at start. It does not retain encoded.
+func decodeRecordTable(start record.Address, encoded []byte) (*recordTable, error) {
+	table, decoder := newRecordTable(start), record.NewDecoder(encoded)
+	table.encoded = make([]byte, 0, len(encoded))
+	for address := start; decoder.GetRemainingBytes() > 0; {
+		address += record.Address(decoder.ReadUvarint())
+		table.addEntry(address, int64(decoder.ReadUvarint()))
+	}
+	if table.recordCount == 0 || decoder.GetError() != nil {
+		return nil, fmt.Errorf("footer of the file at address %d has no valid table: %w", start, storage.ErrCorrupt)
+	}
+	table.anchors = slices.Clone(table.anchors)
+	return table, nil
 }
 
 // addEntry adds the record that follows the last one in the file.

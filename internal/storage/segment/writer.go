@@ -187,11 +187,15 @@ func (w *writer) appendRecord(added *record.Record) error {
 }
 
 // replaceFullLogFile starts the next log file, with a new dictionary if the current one is missing or old.
+// A raw file is followed by none, because samples of its keys would only oblige an erasure to rewrite that file.
 func (w *writer) replaceFullLogFile() (err error) {
 	full, options := w.files.getActiveFile(), w.engine.options
 	next := full.dictionary
 	period := record.Address(dictionaryFileCount * options.FileBytes)
-	if next == emptyDictionary || full.start/period != full.getEnd()/period {
+	isDictionaryDue := next == emptyDictionary || full.start/period != full.getEnd()/period
+	if isDictionaryDue && full.mix.isRaw() {
+		next = emptyDictionary
+	} else if isDictionaryDue {
 		if next, err = w.files.trainDictionary(full, full.getMarks()[0].revision, options); err != nil {
 			return err
 		}
@@ -202,6 +206,7 @@ func (w *writer) replaceFullLogFile() (err error) {
 
 // startLogFile seals the active log file, or drops it if it is empty, and starts the next.
 func (w *writer) startLogFile(next *dictionary) {
+	w.files.getActiveFile().sealBaseRevision = w.retention.BaseRevision
 	active := newLogFile(w.log.End, next)
 	w.engine.replaceFiles(func(set *fileSet) []*storedFile {
 		active.content.Store(w.engine.takeSpareBuffer())

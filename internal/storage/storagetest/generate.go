@@ -96,6 +96,17 @@ func generateValue(random *rand.Rand, previous []byte) []byte {
 	}
 }
 
+// generateEncryptedValue returns random bytes, or rarely a value that compresses or is a small edit of previous.
+func generateEncryptedValue(random *rand.Rand, previous []byte) []byte {
+	if random.IntN(40) == 0 {
+		return generateValue(random, previous)
+	}
+	return appendRandomBytes(nil, random, 200+random.IntN(1500))
+}
+
+// valueGenerator returns the next value of a key.
+type valueGenerator func(random *rand.Rand, previous []byte) []byte
+
 func buildPutEvent(key, value []byte, revision kv.Revision, previous kv.KeyValue) kv.Event {
 	current := kv.KeyValue{Key: key, Value: value, CreateRevision: revision, ModRevision: revision, Version: previous.Version + 1}
 	if previous.Exists() {
@@ -109,11 +120,13 @@ func buildDeleteEvent(revision kv.Revision, previous kv.KeyValue) kv.Event {
 	return kv.Event{Current: kv.KeyValue{Key: previous.Key, ModRevision: revision}, Previous: previous}
 }
 
-func generateEvent(random *rand.Rand, key []byte, revision kv.Revision, previous kv.KeyValue, deletePercent int) kv.Event {
+func (generate valueGenerator) generateEvent(
+	random *rand.Rand, key []byte, revision kv.Revision, previous kv.KeyValue, deletePercent int,
+) kv.Event {
 	if previous.Exists() && random.IntN(100) < deletePercent {
 		return buildDeleteEvent(revision, previous)
 	}
-	event := buildPutEvent(key, generateValue(random, previous.Value), revision, previous)
+	event := buildPutEvent(key, generate(random, previous.Value), revision, previous)
 	if random.IntN(4) == 0 {
 		event.Current.Lease = kv.LeaseID(random.Uint64())
 	}

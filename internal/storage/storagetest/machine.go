@@ -26,6 +26,8 @@ type Config struct {
 	// InjectsCrashes runs the engine on memfs, where it must survive a crash at any file operation. Otherwise it runs on
 	// the real file system.
 	InjectsCrashes bool
+	// EncryptsValues makes nearly all values incompressible.
+	EncryptsValues bool
 }
 
 // Run tests the engine against the reference engine, and under concurrent use.
@@ -72,13 +74,14 @@ type heldSnapshot struct {
 
 // machine applies the same random actions to an engine and to the reference.
 type machine struct {
-	open       storage.OpenFunc
-	fileSystem vfs.FS
-	disk       *memfs.FS // nil on the real file system
-	root       string
-	directory  string
-	random     *rand.Rand
-	nameCount  int
+	open          storage.OpenFunc
+	fileSystem    vfs.FS
+	disk          *memfs.FS // nil on the real file system
+	root          string
+	directory     string
+	random        *rand.Rand
+	nameCount     int
+	generateValue valueGenerator
 
 	engine, model      storage.Engine
 	current, persisted modelState
@@ -94,6 +97,9 @@ type machine struct {
 func newMachine(t *rapid.T, config Config) *machine {
 	seed := rapid.Uint64().Draw(t, "seed")
 	m := &machine{open: config.Open, fileSystem: vfs.OS{}, root: "/data", random: rand.New(rand.NewPCG(seed, 0)), model: memory.New()}
+	if m.generateValue = generateValue; config.EncryptsValues {
+		m.generateValue = generateEncryptedValue
+	}
 	var err error
 	if config.InjectsCrashes {
 		m.disk = memfs.New(seed)
@@ -199,7 +205,7 @@ func (m *machine) prefetchKeys(t *rapid.T, keys [][]byte) (predictedValues [][]b
 		for _, key := range keys {
 			current, err := m.model.Get(key, m.model.GetRevision(), true)
 			require.NoError(t, err)
-			predictedValues = append(predictedValues, generateValue(m.random, current.Value))
+			predictedValues = append(predictedValues, m.generateValue(m.random, current.Value))
 		}
 		query.PredictPut = func(index int, _ *kv.KeyValue) (value, valueDelta []byte) { return predictedValues[index], nil }
 	}
@@ -259,7 +265,7 @@ func (m *machine) appendRevision(t *rapid.T, keys, predictedValues [][]byte, del
 	for index, key := range keys {
 		previous, err := m.model.Get(key, header.Revision, true)
 		require.NoError(t, err)
-		event := generateEvent(m.random, key, header.Revision, previous, deletePercent)
+		event := m.generateValue.generateEvent(m.random, key, header.Revision, previous, deletePercent)
 		if index < len(predictedValues) && predictedValues[index] != nil && !event.IsDelete() && m.random.IntN(4) > 0 {
 			event.Current.Value, predictedValues[index] = predictedValues[index], nil
 		}
