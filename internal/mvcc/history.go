@@ -25,8 +25,11 @@ const (
 	// pageMarginBytes is left for the other fields, apart from the keys in the page token.
 	pageMarginBytes  = 64 << 10
 	maxPageScanCount = 100_000
-	// maxPageRevisionSpan applies with a filter, because the engine skips the other events without a visit.
-	maxPageRevisionSpan = 250_000
+	// With a filter, the engine skips events without a visit. A page then reads spans of maxScanRevisionSpan revisions
+	// until its work reaches maxPageWork. Each counts as at least minSpanWork.
+	maxScanRevisionSpan = 250_000
+	maxPageWork         = 16 << 20
+	minSpanWork         = 16 << 10
 )
 
 const (
@@ -85,10 +88,8 @@ func (s *Store) ListVersions(request *historypb.ListVersionsRequest, budget Budg
 	}
 	view := s.acquireView()
 	defer view.Release()
-	page := versionPage{
-		reader: view.newMeteredReader(budget), budget: doubledBudget{budget},
-		request: request, keys: kv.ParseRange(request.Key, request.RangeEnd),
-	}
+	page := &versionPage{budget: doubledBudget{budget}, request: request, keys: kv.ParseRange(request.Key, request.RangeEnd)}
+	page.reader = view.newMeteredReader(page)
 	var err error
 	startRevision, token := cutStartRevision(request.PageToken)
 	if len(token) == 0 {
@@ -129,9 +130,16 @@ type versionPage struct {
 	versions  []*historypb.Version
 	sizeBytes int
 	scanCount int
+	work      int
 	hasMore   bool
 	// err ends the page, as when budget has refused a version.
 	err error
+}
+
+// AddWork implements storage.Meter.
+func (p *versionPage) AddWork(work int) error {
+	p.work += work
+	return p.budget.AddWork(work)
 }
 
 // reserveEntry counts the scanned version of event, or sets hasMore and returns false if the page has no room for it.
@@ -149,24 +157,38 @@ func (p *versionPage) reserveEntry(event *kv.Event, tokenBytes int) bool {
 }
 
 func (p *versionPage) addChanges() error {
+	for {
+		hasEarlierSpan, err := p.addSpanChanges()
+		if err != nil || !hasEarlierSpan {
+			return err
+		}
+		if p.work += minSpanWork; p.work >= maxPageWork {
+			p.hasMore = true
+			return nil
+		}
+	}
+}
+
+// addSpanChanges continues from position, and reports whether it stopped only because its span of revisions ended.
+func (p *versionPage) addSpanChanges() (hasEarlierSpan bool, err error) {
 	start := p.position
 	minRevision := p.window.oldestRevision + 1
 	if len(start.lastKey) > 0 && start.revision <= p.window.baseRevision {
-		return rpctypes.ErrGRPCCompacted // The rest of that revision's events is gone.
+		return false, rpctypes.ErrGRPCCompacted // The rest of that revision's events is gone.
 	}
 	if len(start.lastKey) > 0 && start.revision == p.window.baseRevision+1 {
 		minRevision = start.revision // The events of the oldest revision still exist, so it can be completed.
 	}
 	minRevision = max(minRevision, kv.Revision(p.request.MinRevision))
-	pageMinRevision := minRevision
+	spanMinRevision := minRevision
 	if len(p.request.KeyContains) > 0 || p.request.DeletionsOnly {
-		pageMinRevision = max(minRevision, start.revision-maxPageRevisionSpan)
+		spanMinRevision = max(minRevision, start.revision-maxScanRevisionSpan)
 	}
-	err := p.ScanEvents(storage.EventQuery{
+	err = p.ScanEvents(storage.EventQuery{
 		Keys:          p.keys,
 		KeyContains:   p.request.KeyContains,
 		DeletionsOnly: p.request.DeletionsOnly,
-		MinRevision:   pageMinRevision,
+		MinRevision:   spanMinRevision,
 		MaxRevision:   start.revision,
 		Descending:    true,
 		BeforeKey:     start.lastKey,
@@ -185,13 +207,13 @@ func (p *versionPage) addChanges() error {
 	if !p.hasMore && len(p.position.lastKey) > 0 && p.position.revision >= minRevision {
 		p.position = pageToken{revision: p.position.revision - 1}
 	}
-	if err != nil || p.hasMore || pageMinRevision == minRevision {
-		return err
+	if err != nil || p.hasMore || spanMinRevision == minRevision {
+		return false, err
 	}
 	// The header's revision skips the gap that a restore from a backup leaves.
-	next, err := p.GetHeader(pageMinRevision - 1)
-	p.position, p.hasMore = pageToken{revision: next.Revision}, true
-	return err
+	next, err := p.GetHeader(spanMinRevision - 1)
+	p.position = pageToken{revision: next.Revision}
+	return true, err
 }
 
 func (p *versionPage) addPredatingVersions() error {

@@ -145,7 +145,7 @@ func TestFilteredListVersionsContinuesAcrossRevisionSpans(t *testing.T) {
 	pageCount := 1
 	require.Equal(t, []string{fmt.Sprintf("shop/b@%d OPERATION_CREATE", jumpRevision+1), "shop/a@2 OPERATION_CREATE"},
 		f.listVersions(request, func() { pageCount++ }))
-	require.Equal(t, 2, pageCount)
+	require.Equal(t, 1, pageCount)
 }
 
 func TestListVersionsPagesThroughDeletionsOnly(t *testing.T) {
@@ -352,4 +352,24 @@ func TestPageTokenOfLargeKeyFitsDefaultReceiveLimit(t *testing.T) {
 		}
 		require.True(t, slices.Equal(keys, listedKeys))
 	}
+}
+
+func TestFilteredListVersionsEndsPageAtWorkLimit(t *testing.T) {
+	const spanCount = 2500
+	f := newFixture(t)
+	var expected []string
+	for span := range spanCount {
+		require.NoError(t, f.JumpRevision(f.GetRevision()+1_000_000))
+		if key := "test/a"; span%500 != 0 {
+			f.write(newPut(key, ""))
+		} else {
+			key = fmt.Sprint("shop/", span)
+			expected = append([]string{fmt.Sprintf("%s@%d OPERATION_CREATE", key, f.write(newPut(key, "")))}, expected...)
+		}
+	}
+	request := &historypb.ListVersionsRequest{Key: []byte{0}, RangeEnd: []byte{0}, KeyContains: []byte("shop")}
+	pageCount := 1
+	require.Equal(t, expected, f.listVersions(request, func() { pageCount++ }))
+	require.Greater(t, pageCount, 1)
+	require.Less(t, pageCount, 10)
 }

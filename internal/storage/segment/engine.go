@@ -134,7 +134,7 @@ func (e *Engine) detachCheckpointFile() error {
 		return nil
 	}
 	file := e.files.files[e.files.findFile(e.persisted.Active.Start)]
-	content := make([]byte, file.getRecordBytes())
+	content := make([]byte, file.sizeBytes.Load())
 	err := readExactly(bulkReader{e, &file.storedFile}, content, 0)
 	if err != nil {
 		return err

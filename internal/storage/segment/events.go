@@ -67,7 +67,7 @@ func (r *reader) findEventAddress(key []byte, revision kv.Revision, fallback rec
 	return event.Address, nil
 }
 
-// scanLog finds the events of a key range by reading every record of the revision range, unless the range is small.
+// scanLog finds the events of a key range by reading the blocks that can have them, unless the range is small.
 func (r *reader) scanLog(query storage.EventQuery, after, limit record.Address, output *loader) error {
 	start, _, err := r.files.findRevisionEnd(query.MinRevision-1, r.log.End)
 	if err != nil {
@@ -82,43 +82,44 @@ func (r *reader) scanLog(query storage.EventQuery, after, limit record.Address, 
 	if query.ReadAheadBytes > 0 && !query.Descending {
 		return r.scanKeyRange(query, start, end, output.addEvent)
 	}
-	var key []byte
-	isMatch := func(current *record.Record) bool {
-		key = current.AppendKey(key[:0])
-		return current.Kind != record.EmptyRevision && query.MatchesKey(key)
-	}
+	hashes := hashRequiredComponents(&query)
+	var isDone, hasTriedChains bool
 	if !query.Descending {
-		if isDone, err := r.scanFewChains(query, start, end, output); isDone || err != nil {
+		if isDone, err = r.scanFewChains(query, hashes, start, end, output); isDone || err != nil {
 			return err
 		}
-		return r.scanMeteredRecords(start, end, func(current *record.Record) bool {
-			return !isMatch(current) || output.addAddress(current.Address)
-		})
 	}
-	// Records can only be read forward, so a descending scan reverses the records between each pair of marks.
+	var key []byte
 	var addresses []record.Address
-	for hasTriedChains := false; start < end; {
-		blockStart := max(start, r.files.findLastMark(func(candidate mark) bool { return candidate.address < end }))
-		addresses = addresses[:0]
-		err := r.scanMeteredRecords(blockStart, end, func(current *record.Record) bool {
-			if isMatch(current) {
+	scanBlock := func(blockStart, blockEnd record.Address) (shouldContinue bool) {
+		addresses, shouldContinue = addresses[:0], true
+		err = r.scanMeteredRecords(blockStart, blockEnd, func(current *record.Record) bool {
+			key = current.AppendKey(key[:0])
+			switch {
+			case current.Kind == record.EmptyRevision || !query.MatchesKey(key):
+			case query.Descending:
+				// Records can only be read forward, so a descending scan reverses those of each block.
 				addresses = append(addresses, current.Address)
+			default:
+				shouldContinue = output.addAddress(current.Address)
 			}
-			return true
+			return shouldContinue
 		})
-		if err != nil || !addInReverse(output, addresses) {
-			return err
+		if err != nil || !shouldContinue || !addInReverse(output, addresses) {
+			return false
 		}
 		// The chains are searched completely before the first result, so a page of dense matches is cheaper without them.
-		isSparse := record.Address(len(addresses)) < (end-blockStart)/logBytesPerLookup
-		if end = blockStart; isSparse && !hasTriedChains {
+		isSparse := record.Address(len(addresses)) < (blockEnd-blockStart)/logBytesPerLookup
+		if query.Descending && isSparse && !hasTriedChains {
 			hasTriedChains = true
-			if isDone, err := r.scanFewChains(query, start, end, output); isDone || err != nil {
-				return err
-			}
+			isDone, err = r.scanFewChains(query, hashes, start, blockStart, output)
 		}
+		return !isDone && err == nil
 	}
-	return nil
+	filterErr := r.visitBlockSets(hashes, start, end, query.Descending, func(blocks blockSet) bool {
+		return blocks.visitBlocks(start, end, query.Descending, scanBlock)
+	})
+	return cmp.Or(filterErr, err)
 }
 
 // scanMeteredRecords is fileSet.scanRecords with each record reported to the meter.
@@ -141,10 +142,21 @@ func addInReverse(output *loader, addresses []record.Address) (shouldContinue bo
 }
 
 // scanFewChains finds the events of a key range that have addresses in [start, end) by following the chain of each
-// key. It gives up, without any output, if that takes longer than reading the log.
-func (r *reader) scanFewChains(query storage.EventQuery, start, end record.Address, output *loader) (isDone bool, err error) {
+// key. It gives up, without any output, if that takes longer than reading the blocks with hashes.
+func (r *reader) scanFewChains(
+	query storage.EventQuery, hashes []uint64, start, end record.Address, output *loader,
+) (isDone bool, err error) {
 	lookupCount := int(min((end-start)/logBytesPerLookup, maxLookupCount))
-	if keyCount, err := r.Count(query.Keys, r.GetRevision()); err != nil || keyCount > int64(lookupCount/4) {
+	keyCount, err := r.Count(query.Keys, r.GetRevision())
+	if err != nil || keyCount > int64(lookupCount/4) {
+		return false, err
+	}
+	blockLookupCount := 0
+	err = r.visitBlockSets(hashes, start, end, false, func(blocks blockSet) bool {
+		blockLookupCount += blocks.countBlocks() * markIntervalBytes / logBytesPerLookup
+		return blockLookupCount < lookupCount
+	})
+	if lookupCount = min(lookupCount, blockLookupCount); err != nil || keyCount > int64(lookupCount/4) {
 		return false, err
 	}
 	var addresses []record.Address

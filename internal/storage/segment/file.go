@@ -23,6 +23,10 @@ type mark struct {
 	revision kv.Revision
 }
 
+func countMarksBelow(marks []mark, address record.Address) int {
+	return sort.Search(len(marks), func(position int) bool { return marks[position].address >= address })
+}
+
 // dataFile holds the records, or some of the records, of the address range [start, end).
 type dataFile struct {
 	storedFile
@@ -38,6 +42,8 @@ type dataFile struct {
 	// Likewise, mix and sealBaseRevision are for describeDataFile. Open does not restore those of a sealed file.
 	mix              valueMix
 	sealBaseRevision kv.Revision
+	// filter is nil until the file is complete, and can stay so.
+	filter atomic.Pointer[keyFilter]
 	// keyOrders maps the start and end address of a span to its *keyOrder.
 	keyOrders sync.Map
 

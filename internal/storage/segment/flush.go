@@ -37,11 +37,17 @@ func (e *Engine) flushStep(limit record.Address, minBytes int64) (hasWritten boo
 
 	writtenBytes, recordBytes := file.sizeBytes.Load(), file.getRecordBytes()
 	if isSealed && writtenBytes == recordBytes && file.getEnd() <= limit {
-		if err := file.appendDurably(&e.directory, file.encodeLogFooter()); err != nil {
+		trailer, err := file.encodeLogTrailer()
+		if err == nil {
+			err = file.appendDurably(&e.directory, trailer)
+		}
+		if err != nil {
 			return false, err
 		}
 		buffer := file.content.Load()
 		file.completeFile()
+		_, footerBytes := record.MeasureFrame(trailer)
+		file.locateFilter(footerBytes)
 		// Readers of the next set find the file's mapping, so the buffer is free once the current set is released.
 		e.replaceFiles(func(*fileSet) []*storedFile {
 			e.addSpareBuffer(spareBuffer{content: buffer, lastSet: e.files})

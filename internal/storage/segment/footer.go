@@ -28,19 +28,26 @@ func (f *dataFile) encodeFooter(table *recordTable) []byte {
 	return record.AppendFrame(nil, uint32(f.start), body)
 }
 
-// encodeLogFooter is encodeFooter for a log file that is still in memory. A raw one gets the table of a packed file,
-// with which it can expire in place.
-func (f *dataFile) encodeLogFooter() []byte {
-	if !f.mix.isRaw() {
-		return f.encodeFooter(nil)
+// encodeLogTrailer returns the footer and the key filter of a sealed log file that is still in memory. A raw one gets
+// the table of a packed file, with which it can expire in place.
+func (f *dataFile) encodeLogTrailer() ([]byte, error) {
+	var filter keyFilterBuilder
+	var table *recordTable
+	if f.mix.isRaw() {
+		table = newRecordTable(f.start)
 	}
-	table, records := newRecordTable(f.start), (*f.content.Load())[:f.getRecordBytes()]
-	for offset := 0; offset < len(records); {
-		_, frameBytes := record.MeasureFrame(records[offset:])
-		table.addEntry(f.start+record.Address(offset), int64(frameBytes))
-		offset += frameBytes
+	var current record.Record
+	for address, marks := f.start, f.getMarks(); address < f.getEnd(); {
+		frameBytes, err := f.decodeRecord(int64(address-f.start), address, &current)
+		if err != nil {
+			return nil, err
+		}
+		if filter.addRecord(&current, marks); table != nil {
+			table.addEntry(address, int64(frameBytes))
+		}
+		address += record.Address(frameBytes)
 	}
-	return f.encodeFooter(table)
+	return filter.appendFilter(f.encodeFooter(table), f), nil
 }
 
 // footer is a decoded footer. Its table is still encoded, and can be empty.
@@ -48,14 +55,16 @@ type footer struct {
 	lastHeader   kv.RevisionHeader
 	marks        []mark
 	encodedTable []byte
+	frameBytes   int
 }
 
 func (f *dataFile) readFooter(recordBytes int64) (decoded footer, err error) {
-	body, _, err := f.readFrameBody(recordBytes, uint32(f.start))
+	body, frameBytes, err := f.readFrameBody(recordBytes, uint32(f.start))
 	if err != nil {
 		return decoded, err
 	}
 	decoder := record.NewDecoder(body)
+	decoded.frameBytes = frameBytes
 	decoded.lastHeader = kv.RevisionHeader{
 		Revision: kv.Revision(decoder.ReadUvarint()), CommitUnixNanos: decoder.ReadInt64(),
 		RestoredFrom: kv.Revision(decoder.ReadUvarint()),
@@ -85,6 +94,7 @@ func (f *dataFile) loadFooter(recordBytes int64) error {
 	if len(decoded.marks) == 0 || f.getRecordBytes() != recordBytes {
 		return fmt.Errorf("footer of %s does not describe %d bytes of records: %w", f.name, recordBytes, storage.ErrCorrupt)
 	}
+	f.locateFilter(decoded.frameBytes)
 	return nil
 }
 

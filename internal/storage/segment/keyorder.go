@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sort"
 	"sync"
@@ -19,6 +20,8 @@ const (
 	// A scan uses key orders once it has read minSampleCount records, and fewer than one in sparseRatio matched.
 	minSampleCount = 32
 	sparseRatio    = 8
+	// It needs none for a span of which the key filter selects at most maxSparseBlockCount blocks.
+	maxSparseBlockCount = 4
 )
 
 // keyOrder lists the records of one span of a log file in key order, so that a scan of a narrow key range reads only
@@ -52,27 +55,44 @@ func (r *reader) scanKeyRange(query storage.EventQuery, start, end record.Addres
 		}
 		return visitIfMatch(current)
 	})
-	for _, file := range r.files.files[max(r.files.findFile(sparseStart), 0):] {
-		for address := max(sparseStart, file.start); address < min(end, file.getEnd()) && err == nil && !isStopped; {
-			order := r.findKeyOrder(file, address)
-			if order == nil {
-				_, err = file.scanRecords(address, end, visitIfMatch)
-				break
-			}
-			err, address = order.scanKeyRange(file, query.Keys, address, end, visitIfMatch), order.end
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	filterErr := r.visitBlockSets(hashRequiredComponents(&query), sparseStart, end, false, func(blocks blockSet) bool {
+		file, scannedEnd := blocks.file, sparseStart
+		return blocks.visitBlocks(sparseStart, end, false, func(blockStart, blockEnd record.Address) bool {
+			if blockStart < scannedEnd {
+				return true
+			}
+			var order *keyOrder
+			if !file.isPacked() && !blocks.isSpanSparse(blockStart) {
+				order = r.findKeyOrder(file, blockStart)
+			}
+			if order == nil {
+				_, err = file.scanRecords(blockStart, blockEnd, visitIfMatch)
+			} else {
+				err, scannedEnd = order.scanKeyRange(file, query.Keys, blockStart, end, visitIfMatch), order.end
+			}
+			return err == nil && !isStopped
+		})
+	})
+	return cmp.Or(filterErr, err)
+}
+
+// isSpanSparse reports whether the set has at most maxSparseBlockCount blocks of the longest span that holds address.
+func (s blockSet) isSpanSparse(address record.Address) bool {
+	if s.bitmap == nil {
+		return false
+	}
+	firstByte := (countMarksBelow(s.marks, address+1) - 1) / marksPerSpan * marksPerSpan / 8
+	return countSetBits(s.bitmap[firstByte:min(firstByte+marksPerSpan/8, len(s.bitmap))]) <= maxSparseBlockCount
 }
 
 // findKeyOrder returns the key order of the longest span that holds address and is completely visible to the reader.
-// It returns nil if there is none, and for a packed file.
+// It returns nil if there is none. file is a log file.
 func (r *reader) findKeyOrder(file *dataFile, address record.Address) *keyOrder {
-	if file.isPacked() {
-		return nil
-	}
 	marks := file.getMarks()
-	markIndex := sort.Search(len(marks), func(position int) bool { return marks[position].address > address }) - 1
+	markIndex := countMarksBelow(marks, address+1) - 1
 	for markCount := marksPerSpan; markCount > 0; markCount /= spanDivisor {
 		first := markIndex - markIndex%markCount
 		start, end := marks[first].address, file.getEnd()

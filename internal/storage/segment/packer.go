@@ -27,6 +27,8 @@ type packer struct {
 	// files are the outputs. The last one is incomplete while active is set.
 	files  []*dataFile
 	active *dataFile
+	// filter is that of active, or nil if active is in the expired prefix.
+	filter *keyFilterBuilder
 	// queued are the records that are not encoded yet, with queuedBytes of values.
 	queued      []record.Record
 	queuedBytes int
@@ -101,7 +103,10 @@ func (p *packer) packRecords(start, end record.Address, isAdaptive bool, isKept 
 func (p *packer) startFile(start record.Address) {
 	p.active = newDataFile(start, p.dictionary)
 	p.active.name = fmt.Sprintf("%016x-%08x%s", start, p.job.engine.persisted.PackedFileCount+uint64(len(p.files)), packedSuffix)
-	p.active.table = newRecordTable(start)
+	p.active.table, p.filter = newRecordTable(start), nil
+	if start >= p.expiredEnd {
+		p.filter = new(keyFilterBuilder)
+	}
 	p.files, p.job.outputs = append(p.files, p.active), append(p.job.outputs, &p.active.storedFile)
 }
 
@@ -113,10 +118,14 @@ func (p *packer) completeFile(end record.Address) (err error) {
 	p.active = nil
 	file.end.Store(uint64(end))
 	file.table.trimCapacity()
-	j.pending = append(j.pending, file.encodeFooter(file.table)...)
+	footer := file.encodeFooter(file.table)
+	if j.pending = append(j.pending, footer...); p.filter != nil {
+		j.pending = p.filter.appendFilter(j.pending, file)
+	}
 	if err := j.completeOutput(); err != nil {
 		return err
 	}
+	file.locateFilter(len(footer))
 	if p.erasedRevision != 0 && (p.dictionary == emptyDictionary || p.dictionary.isErasedBy(p.erasedRevision)) {
 		p.dictionary, err = j.files.trainDictionary(file, p.erasedRevision+1, j.engine.options)
 	}
@@ -127,6 +136,10 @@ func (p *packer) completeFile(end record.Address) (err error) {
 func (p *packer) encodeQueued() error {
 	queued, workerCount := p.queued, len(p.workers)
 	p.queued, p.queuedBytes = queued[:0], 0
+	var originals []record.Record
+	if p.filter != nil {
+		originals = slices.Clone(queued)
+	}
 	err := runWorkers(workerCount, workerCount, func(worker int) error {
 		return p.workers[worker].encodeRecords(p, queued[len(queued)*worker/workerCount:len(queued)*(worker+1)/workerCount])
 	})
@@ -137,7 +150,9 @@ func (p *packer) encodeQueued() error {
 		encoder := &p.workers[worker]
 		p.job.pending = append(p.job.pending, encoder.frames...)
 		for _, frameBytes := range encoder.frameSizes {
-			p.active.trackRecord(&queued[0])
+			if p.active.trackRecord(&queued[0]); p.filter != nil {
+				p.filter.addRecord(&originals[len(originals)-len(queued)], p.active.getMarks())
+			}
 			p.active.table.addEntry(queued[0].Address, int64(frameBytes))
 			queued = queued[1:]
 		}
@@ -154,6 +169,7 @@ type recordEncoder struct {
 	frameSizes []int
 }
 
+// encodeRecords leaves the keys and payloads of records with their lengths, but without their content.
 func (e *recordEncoder) encodeRecords(p *packer, records []record.Record) error {
 	e.frames, e.frameSizes = e.frames[:0], e.frameSizes[:0]
 	for position := range records {

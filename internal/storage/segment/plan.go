@@ -2,7 +2,6 @@ package segment
 
 import (
 	"maps"
-	"math/bits"
 	"slices"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -311,11 +310,7 @@ func (s *schedule) planRewrite(files []dataFileInfo, maxMergedBytes int64, isSpa
 }
 
 func (f *dataFileInfo) isCheapToRewrite() bool {
-	var deadCount int64
-	for _, bitmapByte := range f.DeadRecords {
-		deadCount += int64(bits.OnesCount8(bitmapByte))
-	}
-	return f.getLiveBytes() <= deadCount*maxCopiedBytesPerDeadRecord
+	return f.getLiveBytes() <= int64(countSetBits(f.DeadRecords))*maxCopiedBytesPerDeadRecord
 }
 
 func (f *dataFileInfo) getDeadShare() float64 { return float64(f.DeadBytes) / float64(f.RecordBytes) }

@@ -12,6 +12,7 @@ import (
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/storage/memory"
+	"github.com/voskar-cloud/revstore/internal/storage/segment"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
 
@@ -21,6 +22,7 @@ type testStore struct {
 	t            *testing.T
 	fileSystem   vfs.FS
 	path         string
+	options      segment.Options
 	reference    storage.Engine
 	random       *rand.Rand
 	baseRevision kv.Revision
@@ -28,16 +30,21 @@ type testStore struct {
 
 func newTestStore(t *testing.T, fileSystem vfs.FS, path string) *testStore {
 	s := &testStore{t: t, fileSystem: fileSystem, path: path, reference: memory.New(), random: rand.New(rand.NewPCG(1, 2))}
-	require.NoError(t, s.reopenEngine())
+	s.useOptions(smallOptions)
 	t.Cleanup(func() { _ = s.Close() })
 	return s
+}
+
+func (s *testStore) useOptions(options segment.Options) {
+	s.options = options
+	require.NoError(s.t, s.reopenEngine())
 }
 
 func (s *testStore) reopenEngine() error {
 	if s.Engine != nil {
 		_ = s.Close() // It can fail on a disk that the test has damaged.
 	}
-	engine, err := smallOptions.Open(s.fileSystem, s.path)
+	engine, err := s.options.Open(s.fileSystem, s.path)
 	if err == nil {
 		s.Engine = engine
 	}

@@ -97,13 +97,14 @@ func (p readerPair) compareRandomReads(t *rapid.T) error {
 	}
 	if revision > p.baseRevision {
 		query := storage.EventQuery{
-			Keys:          keys,
-			KeyContains:   []byte(rapid.SampledFrom([]string{"", "", "a", "1"}).Draw(t, "keyContains")),
-			MinRevision:   drawRevision(t, p.baseRevision+1, revision),
-			MaxRevision:   revision,
-			Descending:    rapid.Bool().Draw(t, "descending"),
-			DeletionsOnly: rapid.IntRange(0, 3).Draw(t, "deletionsOnly") == 3,
-			WithPrevious:  withValues,
+			Keys:           keys,
+			KeyContains:    []byte(rapid.SampledFrom([]string{"", "", "a", "1", "/team-00/", "1/web"}).Draw(t, "keyContains")),
+			MinRevision:    drawRevision(t, p.baseRevision+1, revision),
+			MaxRevision:    revision,
+			Descending:     rapid.Bool().Draw(t, "descending"),
+			DeletionsOnly:  rapid.IntRange(0, 3).Draw(t, "deletionsOnly") == 3,
+			WithPrevious:   withValues,
+			ReadAheadBytes: rapid.SampledFrom([]int{0, 1 << 10, 1 << 20}).Draw(t, "readAheadBytes"),
 		}
 		if query.Descending {
 			query.BeforeKey = p.drawEventKey(t, revision)

@@ -17,6 +17,7 @@ const (
 	tokenBytes = 16
 	// numberedKeyCount is large enough to split the nodes of an index.
 	numberedKeyCount = 600
+	keysPerNamespace = 20
 )
 
 // newKeyGenerator favors keys that are prefixes of each other and contain the extreme bytes. Parallel tests cannot share
@@ -29,17 +30,21 @@ func newKeyGenerator() *rapid.Generator[[]byte] {
 }
 
 func formatNumberedKey(number int) []byte {
-	return fmt.Appendf(nil, "/registry/pods/default/web-%04d", number)
+	return fmt.Appendf(nil, "/registry/pods/team-%02d/web-%04d", number/keysPerNamespace, number)
 }
 
 func drawRange(t *rapid.T) kv.Range {
-	switch rapid.IntRange(0, 3).Draw(t, "rangeKind") {
+	switch rapid.IntRange(0, 4).Draw(t, "rangeKind") {
 	case 0:
 		return kv.Range{}
 	case 1:
 		return kv.NewKeyRange(newKeyGenerator().Draw(t, "key"))
 	case 2:
 		return kv.Range{Start: newKeyGenerator().Draw(t, "start")}
+	case 3:
+		namespace := rapid.IntRange(0, numberedKeyCount/keysPerNamespace).Draw(t, "namespace")
+		prefix := fmt.Sprintf("/registry/pods/team-%02d", namespace)
+		return kv.Range{Start: []byte(prefix + "/"), End: []byte(prefix + "0")}
 	default:
 		return kv.Range{Start: newKeyGenerator().Draw(t, "start"), End: newKeyGenerator().Draw(t, "end")}
 	}

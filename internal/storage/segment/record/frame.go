@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"math/bits"
 
 	"github.com/voskar-cloud/revstore/internal/storage"
 )
@@ -35,6 +36,11 @@ func AppendFrameHeader(output []byte, seed uint32, suffix []byte, parts ...[]byt
 	}
 	binary.LittleEndian.PutUint32(output[start:], checksum)
 	return output
+}
+
+// GetFrameBytes returns the size of a frame whose body has bodyBytes.
+func GetFrameBytes(bodyBytes int) int {
+	return checksumBytes + (bits.Len(uint(bodyBytes)|1)+6)/7 + bodyBytes
 }
 
 // MeasureFrame returns the unverified offset of the body and size of the frame that starts data. Both are zero if
