@@ -46,6 +46,8 @@ const (
 const (
 	// ProtobufState encodes the state machine's state as a protobuf message.
 	ProtobufState = Feature(V5)
+	// IndexLifetimes stores in the index file the revision at which each key became live.
+	IndexLifetimes = Feature(V5)
 	// CommandHeader lets a command carry the identity of its caller.
 	CommandHeader = Feature(V5)
 	// StrictFields makes an unknown field of a command stop the member.

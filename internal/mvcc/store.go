@@ -92,6 +92,7 @@ func (s *Store) Reset(engine storage.Engine, encodedState []byte) error {
 	s.applier = applier{engine: engine, state: state, leases: &s.leases}
 	s.applier.observer = s.observer
 	s.applier.setMemoryBudget(memory)
+	engine.SetClusterVersion(state.clusterVersion)
 	engine.SetBaseRevision(state.window.baseRevision, false)
 	s.publish(s.applier.engine.AcquireView())
 	return nil

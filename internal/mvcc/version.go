@@ -30,6 +30,7 @@ func (a *applier) applyClusterVersion(request *wrapperspb.Int32Value) (any, erro
 	}
 	if version > a.clusterVersion {
 		a.clusterVersion = version
+		a.engine.SetClusterVersion(version)
 		a.hash = mixHash(a.hash, int64(kindClusterVersion), int64(version))
 	}
 	return a.clusterVersion, nil

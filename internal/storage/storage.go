@@ -10,6 +10,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/vfs"
 )
@@ -177,6 +178,8 @@ type Writer interface {
 	// revision never decreases. With erase, Maintain promptly removes the discarded bytes from every file, also
 	// after a restart.
 	SetBaseRevision(revision kv.Revision, erase bool)
+	// SetClusterVersion lets the files of later checkpoints use the formats of version. It is not persisted.
+	SetClusterVersion(version clusterversion.Version)
 	// Publish makes every appended event visible to new views. It is called between revisions.
 	Publish() error
 	// Checkpoint captures the published state together with metadata, without waiting for the disk. The returned

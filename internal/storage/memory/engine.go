@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/vfs"
@@ -101,6 +102,8 @@ func (e *engine) SetBaseRevision(revision kv.Revision, erase bool) {
 		e.eraseRevision = max(e.eraseRevision, revision)
 	}
 }
+
+func (*engine) SetClusterVersion(clusterversion.Version) {}
 
 func (e *engine) Publish() error {
 	e.mutex.Lock()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/vfs"
@@ -217,4 +218,47 @@ func TestErasureOfManyFilesPacksEachVersionOnce(t *testing.T) {
 	}
 	// The first file is rewritten with the dictionary that was sampled from it, and the last one may be merged.
 	require.LessOrEqual(t, len(createdNames), 3, "packed files that were replaced again")
+}
+
+func TestPastListReadsNoRecordOfLaterKeys(t *testing.T) {
+	t.Parallel()
+	for version, expectedFormat := range map[clusterversion.Version]string{
+		clusterversion.Previous: "revstore segment\x01", clusterversion.Max: "revstore segment\x02",
+	} {
+		disk := memfs.New(1)
+		s := newTestStore(t, disk, "/data")
+		s.SetClusterVersion(version)
+		s.writeKey(formatKey(0), []byte("stays"))
+		s.writeKey(formatKey(9999), []byte("is deleted"))
+		revision := s.GetRevision()
+		for number := 1; number < 3000; number++ {
+			if s.writeKey(formatKey(number), []byte("value")); number%10 > 0 {
+				s.writeKey(formatKey(number), nil)
+			}
+			if number == 2980 {
+				require.NoError(t, s.finishMaintenance()) // The remaining keys are not in the index file.
+			}
+		}
+		s.writeKey(formatKey(9999), nil)
+		require.NoError(t, s.finishMaintenance())
+		countReads := func() int {
+			readCounts := countOperations(disk, memfs.OperationRead)
+			keyCount, err := s.Count(kv.Range{}, revision)
+			require.NoError(t, err)
+			require.EqualValues(t, 2, keyCount)
+			var values []string
+			require.NoError(t, s.ScanKeys(storage.KeyQuery{Revision: revision, WithValues: true}, func(version *kv.KeyValue) bool {
+				values = append(values, string(version.Value))
+				return true
+			}))
+			require.Equal(t, []string{"stays", "is deleted"}, values)
+			return readCounts[".segment"]
+		}
+		require.Less(t, countReads(), 10)
+		require.NoError(t, s.reopenEngine())
+		require.Equal(t, version == clusterversion.Max, countReads() < 10)
+		manifest, err := vfs.ReadFile(disk, "/data/MANIFEST")
+		require.NoError(t, err)
+		require.Contains(t, string(manifest), expectedFormat)
+	}
 }

@@ -15,6 +15,8 @@ const indexBlockBytes = 256 << 10
 type checkpointKeys struct {
 	index.Snapshot
 	usage keyUsage
+	// hasLifetimes reports that the checkpoint has clusterversion.IndexLifetimes.
+	hasLifetimes bool
 }
 
 // writeIndexFile writes the index as of the persisted checkpoint.
@@ -22,10 +24,11 @@ func (j *job) writeIndexFile() error {
 	e := j.engine
 	keys, usage := e.maintenance.checkpointKeys.Snapshot, e.maintenance.checkpointKeys.usage
 	info := indexFileInfo{Log: e.persisted.Log, BaseRevision: e.persisted.Retention.BaseRevision}
+	info.HasLifetimes = e.maintenance.checkpointKeys.hasLifetimes
 	file := &storedFile{name: fmt.Sprintf("%016x-%016x%s", info.Log.End, info.BaseRevision, indexSuffix)}
 	j.outputs = append(j.outputs, file)
 
-	var encoder index.BlockEncoder
+	encoder := index.BlockEncoder{HasLifetimes: info.HasLifetimes}
 	finishBlock := func() {
 		offset := file.sizeBytes.Load() + int64(len(j.pending))
 		info.blockOffsets = append(info.blockOffsets, offset)
@@ -72,7 +75,7 @@ func (j *job) writeIndexFile() error {
 // loadIndex returns the tree in the index file, with the later records applied. It sets info.blockOffsets, and
 // accounts for the keys.
 func (e *Engine) loadIndex(info *indexFileInfo) (*index.Tree, error) {
-	var builder index.Loader
+	builder := index.Loader{HasLifetimes: info.HasLifetimes}
 	file := e.files.indexFile
 	for offset := int64(0); file != nil && offset < file.sizeBytes.Load(); {
 		body, frameBytes, err := file.readFrameBody(offset, uint32(offset))

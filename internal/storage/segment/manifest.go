@@ -18,7 +18,9 @@ const (
 	manifestName          = "MANIFEST"
 	temporaryManifestName = "MANIFEST.tmp"
 	manifestMagic         = "revstore segment"
-	formatVersion         = 1
+	// A manifest has lifetimesFormatVersion if its index file HasLifetimes, which earlier releases would misread.
+	initialFormatVersion   = 1
+	lifetimesFormatVersion = 2
 )
 
 // checkpoint is the state that the writer captures.
@@ -86,6 +88,8 @@ type indexFileInfo struct {
 	Log logState
 	// BaseRevision is the revision at and below which the file has no tombstones.
 	BaseRevision kv.Revision
+	// HasLifetimes is index.BlockEncoder.HasLifetimes.
+	HasLifetimes bool `json:",omitempty"`
 
 	// blockOffsets holds the offset of each frame. It is collected when the file is written or loaded.
 	blockOffsets []int64
@@ -172,6 +176,10 @@ func (d *directory) writeManifest(m *manifest) error {
 	if err != nil {
 		return err
 	}
+	formatVersion := uint64(initialFormatVersion)
+	if m.Index.HasLifetimes {
+		formatVersion = lifetimesFormatVersion
+	}
 	m.encodedPrefix = record.AppendFrameHeader(nil, 0, m.Metadata, []byte(manifestMagic),
 		binary.AppendUvarint(nil, formatVersion), binary.AppendUvarint(nil, uint64(len(document))), document)
 	if err := d.writeWholeFile(temporaryManifestName, m.encodedPrefix, m.Metadata); err != nil {
@@ -225,9 +233,9 @@ func decodeManifest(encoded []byte) (*manifest, error) {
 	}
 	decoder := record.NewDecoder(body)
 	magic, version := decoder.ReadBytes(uint64(len(manifestMagic))), decoder.ReadUvarint()
-	if !bytes.Equal(magic, []byte(manifestMagic)) || version != formatVersion {
-		return nil, fmt.Errorf("%s has format %q version %d, expected %q version %d: %w",
-			manifestName, magic, version, manifestMagic, formatVersion, storage.ErrUnknownFormat)
+	if !bytes.Equal(magic, []byte(manifestMagic)) || version < initialFormatVersion || version > lifetimesFormatVersion {
+		return nil, fmt.Errorf("%s has format %q version %d, expected %q version %d to %d: %w",
+			manifestName, magic, version, manifestMagic, initialFormatVersion, lifetimesFormatVersion, storage.ErrUnknownFormat)
 	}
 	m := new(manifest)
 	if err := json.Unmarshal(decoder.ReadBytes(decoder.ReadUvarint()), m); err != nil {

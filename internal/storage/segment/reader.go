@@ -97,7 +97,7 @@ func (r *reader) Get(key []byte, revision kv.Revision, withValue bool) (version 
 		return version, err
 	}
 	head := r.keys.GetHead(key)
-	if !head.IsLive && head.Revision <= revision {
+	if wasLive, isKnown := head.WasLive(revision); isKnown && !wasLive {
 		return version, r.addWork(storage.VersionWork)
 	}
 	var task loadTask
@@ -131,17 +131,17 @@ func (r *reader) Count(keys kv.Range, revision kv.Revision) (count int64, err er
 		return 0, err
 	}
 	err = r.engine.runRead(func() (err error) {
-		count, err = r.keys.Count(keys, revision, func(head index.Head) (bool, error) { return r.wasLive(head, revision) })
+		count, err = r.keys.Count(keys, revision, r)
 		return err
 	})
 	return count, err
 }
 
-// wasLive reports whether the key of head was live at revision. It reads records only if the key was created or deleted later.
-func (r *reader) wasLive(head index.Head, revision kv.Revision) (bool, error) {
-	if head.MembershipRevision <= revision {
-		return head.IsLive, nil
-	}
+// AddHeadWork implements index.Resolver.
+func (r *reader) AddHeadWork(headCount int) error { return r.addWork(headCount * headWork) }
+
+// ReadWasLive implements index.Resolver.
+func (r *reader) ReadWasLive(head index.Head, revision kv.Revision) (bool, error) {
 	err := r.addWork(storage.VersionWork)
 	if err != nil {
 		return false, err
@@ -168,7 +168,8 @@ func (r *reader) scanVersions(query storage.KeyQuery, isSerial bool, visit func(
 		}
 		r.keys.ScanHeads(query.Keys, query.Revision, func(head index.Head) bool {
 			// An imported key was created before its first record.
-			if head.Revision <= query.Revision && !query.Filter.MayMatch(head.Revision, head.MembershipRevision) {
+			if head.FirstLiveRevision > query.Revision ||
+				head.Revision <= query.Revision && !query.Filter.MayMatch(head.Revision, head.MembershipRevision) {
 				err = r.addWork(headWork)
 				return err == nil
 			}

@@ -13,7 +13,7 @@ import (
 const (
 	// Beside its key, a tombstone takes up to tombstoneOverheadBytes, and an entry of the index file indexOverheadBytes.
 	tombstoneOverheadBytes = 56
-	indexOverheadBytes     = 20
+	indexOverheadBytes     = 24
 	// A job leaves this fraction of Options.FileBytes free, for the log and for other users of the disk.
 	minFreeDivisor = 16
 	// Of the Options.FileBytes that the reserve holds for a job's expansions, this fraction can stay in use after it.

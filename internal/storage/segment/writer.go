@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/delta"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage/segment/index"
@@ -30,6 +31,7 @@ type writer struct {
 	isRevisionEmpty bool
 	retention       retention
 	usage           keyUsage
+	clusterVersion  clusterversion.Version
 	// sharedBaseRevision is retention.BaseRevision for other goroutines.
 	sharedBaseRevision atomic.Int64
 	// prefetched can be nil.
@@ -250,6 +252,9 @@ func (w *writer) SetBaseRevision(revision kv.Revision, erase bool) {
 	}
 }
 
+// SetClusterVersion implements storage.Writer.
+func (w *writer) SetClusterVersion(version clusterversion.Version) { w.clusterVersion = version }
+
 // Publish implements storage.Writer.
 func (w *writer) Publish() error {
 	if err := w.finishRevision(); err != nil {
@@ -283,6 +288,7 @@ func (w *writer) CaptureCheckpoint() (persist func(metadata []byte) error) {
 	active := w.files.files[w.files.findFile(captured.Log.End)]
 	captured.Active = activeFileInfo{Start: active.start, Dictionary: dictionaryReference{active.dictionary}}
 	keys := checkpointKeys{Snapshot: e.publishedKeys, usage: e.publishedUsage}
+	keys.hasLifetimes = w.clusterVersion.Has(clusterversion.IndexLifetimes)
 	return func(metadata []byte) error {
 		captured.Metadata = metadata
 		return e.persistCheckpoint(captured, keys)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/voskar-cloud/revstore/internal/clusterversion"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
 	"github.com/voskar-cloud/revstore/internal/vfs"
@@ -31,6 +32,8 @@ func (m *machine) captureCheckpoint(t *rapid.T) error {
 	if err := m.persistCheckpoint(t); err != nil {
 		return err
 	}
+	// Unlike a cluster, this alternates between the formats, so that each is loaded and written after the other.
+	m.engine.SetClusterVersion([]clusterversion.Version{clusterversion.Previous, clusterversion.Max}[m.random.IntN(2)])
 	m.captured = m.current
 	m.captured.metadata = []byte(m.generateName("checkpoint"))
 	m.persist = m.engine.Checkpoint(m.captured.metadata)

@@ -13,8 +13,10 @@ import (
 
 // BlockEncoder encodes ascending keys and their heads as blocks for a Loader. The zero value is ready.
 type BlockEncoder struct {
-	block       []byte
-	previousKey []byte
+	// HasLifetimes adds Head.FirstLiveRevision to each entry.
+	HasLifetimes bool
+	block        []byte
+	previousKey  []byte
 }
 
 // AddKey adds an entry to the current block.
@@ -26,6 +28,13 @@ func (e *BlockEncoder) AddKey(key []byte, head Head) {
 	e.block = binary.AppendUvarint(e.block, packed.location)
 	e.block = binary.AppendUvarint(e.block, uint64(packed.revision))
 	e.block = binary.AppendUvarint(e.block, uint64(head.Revision-head.MembershipRevision))
+	if e.HasLifetimes {
+		var lifetime kv.Revision
+		if head.FirstLiveRevision != 0 {
+			lifetime = head.MembershipRevision - head.FirstLiveRevision + 1
+		}
+		e.block = binary.AppendUvarint(e.block, uint64(lifetime))
+	}
 	e.previousKey = append(e.previousKey[:sharedBytes], key[sharedBytes:]...)
 }
 
@@ -40,13 +49,20 @@ func (e *BlockEncoder) FinishBlock() []byte {
 }
 
 // decodeBlock visits the entries of a block. The key is valid only during that call.
-func decodeBlock(block []byte, visit func(key []byte, entry slot) (shouldContinue bool)) error {
+func decodeBlock(block []byte, hasLifetimes bool, visit func(key []byte, entry slot) (shouldContinue bool)) error {
 	var key []byte
 	for decoder, isFirst := record.NewDecoder(block), true; decoder.GetRemainingBytes() > 0; isFirst = false {
 		sharedBytes := decoder.ReadUvarint()
 		suffix := decoder.ReadBytes(decoder.ReadUvarint())
 		entry := slot{location: decoder.ReadUvarint(), revision: int64(decoder.ReadUvarint())}
-		entry.membershipRevision = kv.Revision(entry.revision) - kv.Revision(decoder.ReadUvarint())
+		entry.membership = (uint64(entry.revision) - decoder.ReadUvarint()) &^ firstLiveFlag
+		if hasLifetimes {
+			if lifetime := decoder.ReadUvarint(); lifetime != 0 && entry.isLive() {
+				entry.membership |= firstLiveFlag
+			} else if lifetime != 0 {
+				entry.valueHash = entry.membership - lifetime + 1
+			}
+		}
 		if err := decoder.GetError(); err != nil {
 			return err
 		}

@@ -13,12 +13,14 @@ const (
 	// packedRevisionBits leaves 37 bits for the address, so a leaf packs the tombstones that are within 134 million
 	// revisions and 128 GiB of its oldest one.
 	packedRevisionBits = 27
+	// A tombstone of a key that was live for maxPackedLifetime revisions has no FirstLiveRevision.
+	maxPackedLifetime = math.MaxUint32
 	// maxUnpackedTombstones lets a range deletion pack each leaf only about twice.
 	maxUnpackedTombstones = 48
 )
 
 // headList holds the heads of a leaf. A tombstone stays for the whole history window, so tombstones can far outnumber
-// the live keys. Most are therefore packed into a quarter of the size of a slot. See journal/key-index.md.
+// the live keys. Most are therefore packed into 12 of the 32 bytes of a slot. See journal/key-index.md.
 type headList struct {
 	// slots holds the heads that are not packed, in key order.
 	slots []slot
@@ -31,7 +33,9 @@ type packedTombstones struct {
 	// positionBits has a set bit for each position in the leaf whose head is in offsets.
 	positionBits [maxLeafKeys/64 + 1]uint64
 	// offsets holds (Address-baseAddress)<<packedRevisionBits | (Revision-baseRevision), in key order.
-	offsets      []uint64
+	offsets []uint64
+	// lifetimes holds Revision-FirstLiveRevision+1 for each offset, or zero without a FirstLiveRevision.
+	lifetimes    []uint32
 	baseAddress  record.Address
 	baseRevision kv.Revision
 }
@@ -45,34 +49,61 @@ func newHeadList(slots []slot) headList {
 	for _, entry := range slots {
 		if !entry.isLive() {
 			packed.baseAddress = min(packed.baseAddress, entry.getAddress())
-			packed.baseRevision = min(packed.baseRevision, entry.membershipRevision)
+			packed.baseRevision = min(packed.baseRevision, entry.getMembershipRevision())
 		}
 	}
 	if packed.baseRevision == noTombstone {
 		return headList{slots: append([]slot(nil), slots...)}
 	}
 	unpacked, offsets := new(slotBuffer)[:0], make([]uint64, 0, len(slotBuffer{}))
+	lifetimes := make([]uint32, 0, len(slotBuffer{}))
 	for position, entry := range slots {
-		if offset := packed.packSlot(entry); packed.unpackSlot(offset) == entry {
+		if offset, lifetime := packed.packSlot(entry); !entry.isLive() && packed.unpackSlot(offset, lifetime) == entry {
 			packed.positionBits[position/64] |= 1 << (position % 64)
-			offsets = append(offsets, offset)
+			offsets, lifetimes = append(offsets, offset), append(lifetimes, lifetime)
 		} else {
 			unpacked = append(unpacked, entry)
 		}
 	}
-	packed.offsets = append([]uint64(nil), offsets...)
+	packed.offsets, packed.lifetimes = append([]uint64(nil), offsets...), append([]uint32(nil), lifetimes...)
 	return headList{slots: append([]slot(nil), unpacked...), packed: new(packed)}
 }
 
 // packSlot loses information unless entry is a tombstone near the base.
-func (p *packedTombstones) packSlot(entry slot) (offset uint64) {
-	return uint64(entry.getAddress()-p.baseAddress)<<packedRevisionBits | uint64(entry.membershipRevision-p.baseRevision)
+func (p *packedTombstones) packSlot(entry slot) (offset uint64, lifetime uint32) {
+	if entry.valueHash != 0 {
+		lifetime = uint32(entry.membership - entry.valueHash + 1)
+	}
+	return uint64(entry.getAddress()-p.baseAddress)<<packedRevisionBits | (entry.membership - uint64(p.baseRevision)), lifetime
 }
 
-func (p *packedTombstones) unpackSlot(offset uint64) slot {
+func (p *packedTombstones) unpackSlot(offset uint64, lifetime uint32) slot {
 	address := p.baseAddress + record.Address(offset>>packedRevisionBits)
-	revision := p.baseRevision + kv.Revision(offset%(1<<packedRevisionBits))
-	return slot{location: uint64(address) << flagBitCount, revision: int64(revision), membershipRevision: revision}
+	revision := uint64(p.baseRevision) + offset%(1<<packedRevisionBits)
+	entry := slot{location: uint64(address) << flagBitCount, revision: int64(revision), membership: revision}
+	if lifetime != 0 {
+		entry.valueHash = revision - uint64(lifetime) + 1
+	}
+	return entry
+}
+
+func (p *packedTombstones) getSlot(index int) slot {
+	return p.unpackSlot(p.offsets[index], p.lifetimes[index])
+}
+
+// countLive returns the number of keys that were live at revision.
+func (l *headList) countLive(revision kv.Revision, resolver Resolver) (liveCount int64, err error) {
+	for index := 0; index < len(l.slots) && err == nil; index++ {
+		liveCount, err = addIfLive(liveCount, l.slots[index].loadHead(), revision, resolver)
+	}
+	for index := 0; l.packed != nil && index < len(l.packed.offsets) && err == nil; index++ {
+		// Most tombstones are those of keys that were created after revision, or deleted before.
+		entry := l.packed.getSlot(index)
+		if kv.Revision(entry.valueHash) <= revision && revision < kv.Revision(entry.revision) {
+			liveCount, err = addIfLive(liveCount, entry.getHead(), revision, resolver)
+		}
+	}
+	return liveCount, err
 }
 
 func (l *headList) getCount() int {
@@ -101,7 +132,7 @@ func (l *headList) findIndex(position int) (index int, isPacked bool) {
 func (l *headList) loadHead(position int) Head {
 	index, isPacked := l.findIndex(position)
 	if isPacked {
-		return l.packed.unpackSlot(l.packed.offsets[index]).getHead()
+		return l.packed.getSlot(index).getHead()
 	}
 	return l.slots[index].loadHead()
 }
@@ -125,7 +156,7 @@ func (l *headList) expandSlots(buffer *slotBuffer) []slot {
 	packedCount := 0
 	for position := range slots {
 		if l.packed.positionBits[position/64]&(1<<(position%64)) != 0 {
-			slots[position] = l.packed.unpackSlot(l.packed.offsets[packedCount])
+			slots[position] = l.packed.getSlot(packedCount)
 			packedCount++
 		} else {
 			slots[position] = l.slots[position-packedCount]

@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -16,6 +17,7 @@ func TestHeadsAreExactAtAnyDistance(t *testing.T) {
 		"near":              {Address: 1000, Revision: 2},
 		"distant addresses": {Address: 1 << 31, Revision: 2},
 		"distant revisions": {Address: 1000, Revision: 1 << 21},
+		"long lifetimes":    {Address: 1000, Revision: 1 << 25},
 	} {
 		t.Run(name, func(t *testing.T) {
 			random, tree := rand.New(rand.NewPCG(1, 2)), index.NewTree()
@@ -27,7 +29,13 @@ func TestHeadsAreExactAtAnyDistance(t *testing.T) {
 					newest.Address += 1 + record.Address(random.Uint64N(uint64(maxStep.Address)))
 					newest.Revision += 1 + kv.Revision(random.Int64N(int64(maxStep.Revision)))
 					newest.IsLive, newest.MembershipRevision = !previous.IsLive || random.IntN(4) == 0, newest.Revision
+					if newest.FirstLiveRevision = 0; previous.Address == 0 {
+						newest.FirstLiveRevision = newest.Revision
+					}
 					tree.SetHead(key, newest)
+					if previous.IsLive && (newest.IsLive || newest.Revision-previous.FirstLiveRevision < math.MaxUint32) {
+						newest.FirstLiveRevision = previous.FirstLiveRevision
+					}
 					if newest.IsLive && previous.IsLive {
 						newest.MembershipRevision = previous.MembershipRevision
 					}

@@ -27,6 +27,13 @@ func formatKey(number int) []byte {
 	return key
 }
 
+// resolverFunc is an index.Resolver that permits any work.
+type resolverFunc func(index.Head) (bool, error)
+
+func (resolverFunc) AddHeadWork(int) error { return nil }
+
+func (f resolverFunc) ReadWasLive(head index.Head, _ kv.Revision) (bool, error) { return f(head) }
+
 // model holds every head of every key. A head's address is its revision.
 type model struct {
 	heads    map[string][]index.Head
@@ -58,6 +65,9 @@ func (m *model) writeKey(tree *index.Tree, key []byte, prefersDeletion bool) {
 	isLive := !prefersDeletion || !m.isLive(string(key), m.revision)
 	m.revision++
 	head := index.Head{Address: record.Address(m.revision), Revision: m.revision, IsLive: isLive, HasLease: isLive && m.revision%3 == 0}
+	if len(m.heads[string(key)]) == 0 {
+		head.FirstLiveRevision = m.revision
+	}
 	m.heads[string(key)], m.keys = append(m.heads[string(key)], head), append(m.keys, string(key))
 	tree.SetHeadAt(m.cursors[string(key)], key, head)
 }
@@ -79,17 +89,27 @@ func (m *model) checkSnapshot(t *testing.T, snapshot index.Snapshot, keys kv.Ran
 		return true
 	})
 	require.Equal(t, expectedKeys, actualKeys)
+	actualKeys = nil
+	snapshot.ScanHeads(keys, revision, func(head index.Head) bool {
+		key := m.keys[head.Address]
+		if wasLive, isKnown := head.WasLive(revision); wasLive || !isKnown && m.isLive(key, revision) {
+			actualKeys = append(actualKeys, key)
+		}
+		return true
+	})
+	require.Equal(t, expectedKeys, actualKeys)
 	for range 2 { // The second count is cached.
-		count, err := snapshot.Count(keys, revision, func(head index.Head) (bool, error) {
+		count, err := snapshot.Count(keys, revision, resolverFunc(func(head index.Head) (bool, error) {
+			require.Zero(t, head.FirstLiveRevision)
 			return m.isLive(m.keys[head.Address], revision), nil
-		})
+		}))
 		require.NoError(t, err)
 		require.EqualValues(t, len(expectedKeys), count)
 	}
 }
 
 func encodeBlocks(snapshot index.Snapshot) (blocks [][]byte) {
-	var encoder index.BlockEncoder
+	encoder := index.BlockEncoder{HasLifetimes: true}
 	snapshot.Scan(kv.Range{}, 0, func(key []byte, head index.Head) bool {
 		if encoder.AddKey(key, head); encoder.GetBlockBytes() > 4000 {
 			blocks = append(blocks, slices.Clone(encoder.FinishBlock()))
@@ -100,7 +120,7 @@ func encodeBlocks(snapshot index.Snapshot) (blocks [][]byte) {
 }
 
 func decodeTree(blocks ...[]byte) (*index.Tree, error) {
-	var loader index.Loader
+	loader := index.Loader{HasLifetimes: true}
 	for _, block := range blocks {
 		if err := loader.AddBlock(block); err != nil {
 			return nil, err
@@ -154,11 +174,11 @@ func TestTreeMatchesModel(t *testing.T) {
 }
 
 func FuzzDecodeBlock(f *testing.F) {
-	var encoder index.BlockEncoder
+	encoder := index.BlockEncoder{HasLifetimes: true}
 	for _, key := range []string{"a", "ab", "b"} {
 		encoder.AddKey([]byte(key), index.Head{Address: 300, Revision: 2, IsLive: true})
 	}
-	f.Add(encoder.FinishBlock(), []byte{0, 1, 'c', 5, 9, 1})
+	f.Add(encoder.FinishBlock(), []byte{0, 1, 'c', 5, 9, 1, 1})
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		tree, err := decodeTree(first, second)
 		if err != nil {

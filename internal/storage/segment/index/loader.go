@@ -22,8 +22,10 @@ const (
 //
 // Call AddBlock for all blocks, then AddRecord for all records, then MergePart for each part, then BuildTree.
 type Loader struct {
-	parts     []part
-	keyBuffer []byte
+	// HasLifetimes is that of the BlockEncoder.
+	HasLifetimes bool
+	parts        []part
+	keyBuffer    []byte
 }
 
 // part is a block with the changes of its key range.
@@ -33,7 +35,7 @@ type part struct {
 	leaves          []*node
 }
 
-// change is a slot whose membershipRevision is zero if it is an update.
+// change is a slot whose membership is zero if it is an update.
 type change struct {
 	key []byte
 	slot
@@ -41,7 +43,7 @@ type change struct {
 
 // AddBlock adds the next result of BlockEncoder.FinishBlock, which must stay valid until BuildTree.
 func (l *Loader) AddBlock(block []byte) error {
-	return decodeBlock(block, func(key []byte, _ slot) bool {
+	return decodeBlock(block, l.HasLifetimes, func(key []byte, _ slot) bool {
 		l.parts = append(l.parts, part{block: block, firstKey: key})
 		return false
 	})
@@ -55,10 +57,11 @@ func (l *Loader) AddRecord(event *record.Record) {
 	}
 	start := len(l.keyBuffer)
 	l.keyBuffer = event.AppendKey(l.keyBuffer)
-	added := change{key: l.keyBuffer[start:], slot: newSlot(NewHead(event))}
+	head := NewHead(event)
 	if event.Kind != record.Update {
-		added.membershipRevision = event.Revision
+		head.MembershipRevision = event.Revision
 	}
+	added := change{key: l.keyBuffer[start:], slot: newSlot(head)}
 	if len(l.parts) == 0 {
 		l.parts = []part{{}}
 	}
@@ -79,7 +82,7 @@ func (l *Loader) MergePart(position int) error {
 		return cmp.Or(bytes.Compare(left.key, right.key), cmp.Compare(left.location, right.location))
 	})
 	var builder leafBuilder
-	err := decodeBlock(merged.block, func(key []byte, entry slot) bool {
+	err := decodeBlock(merged.block, l.HasLifetimes, func(key []byte, entry slot) bool {
 		for ; len(changes) > 0 && bytes.Compare(changes[0].key, key) < 0; changes = changes[1:] {
 			builder.setSlot(changes[0].key, changes[0].slot)
 		}
@@ -116,7 +119,11 @@ type leafBuilder struct {
 // setSlot adds a key, or replaces the slot of the last one.
 func (b *leafBuilder) setSlot(key []byte, entry slot) {
 	if last := len(b.keys) - 1; last >= 0 && bytes.Equal(b.keys[last], key) {
-		entry.membershipRevision = cmp.Or(entry.membershipRevision, b.slots[last].membershipRevision)
+		if head := entry.getHead(); !head.IsLive {
+			head.inheritFirstLiveRevision(b.slots[last].getHead())
+			entry = newSlot(head)
+		}
+		entry.membership = cmp.Or(entry.membership, b.slots[last].membership)
 		b.slots[last] = entry
 		return
 	}

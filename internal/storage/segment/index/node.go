@@ -26,16 +26,45 @@ type Head struct {
 	Revision kv.Revision
 	// MembershipRevision is the revision of the key's last creation or deletion. Tree.SetHead computes it.
 	MembershipRevision kv.Revision
-	IsLive             bool
-	HasLease           bool
+	// FirstLiveRevision is zero, or the revision of the key's last creation if the key was not live at any earlier one
+	// that is retained. For a tombstone, Tree.SetHead computes it.
+	FirstLiveRevision kv.Revision
+	IsLive            bool
+	HasLease          bool
 	// ValueHash is kv.Event.ValueHash. It is not persisted, so it is zero until the first put since the engine was opened.
 	ValueHash uint64
 }
 
 // NewHead returns the head that describes newest.
 func NewHead(newest *record.Record) Head {
-	return Head{Address: newest.Address, Revision: newest.Revision, IsLive: newest.IsPut(), HasLease: newest.Lease != 0}
+	head := Head{Address: newest.Address, Revision: newest.Revision, IsLive: newest.IsPut(), HasLease: newest.Lease != 0}
+	if newest.Kind == record.Create && newest.Sequence == 0 {
+		head.FirstLiveRevision = newest.Revision
+	}
+	return head
 }
+
+// WasLive reports whether the key was live at revision, unless only its records can tell.
+func (h *Head) WasLive(revision kv.Revision) (wasLive, isKnown bool) {
+	switch {
+	case h.MembershipRevision <= revision:
+		return h.IsLive, true
+	case h.FirstLiveRevision == 0:
+		return false, false
+	default:
+		return h.FirstLiveRevision <= revision, true
+	}
+}
+
+// inheritFirstLiveRevision completes a tombstone that replaces previous.
+func (h *Head) inheritFirstLiveRevision(previous Head) {
+	if h.FirstLiveRevision = previous.FirstLiveRevision; h.Revision-h.FirstLiveRevision >= maxPackedLifetime {
+		h.FirstLiveRevision = 0
+	}
+}
+
+// firstLiveFlag is set in the membership of a live slot whose FirstLiveRevision is its MembershipRevision.
+const firstLiveFlag = 1 << 63
 
 // The lowest flagBitCount bits of slot.location are flags.
 const (
@@ -48,11 +77,12 @@ const (
 // first, so the address that a reader gets is never newer than the other fields.
 type slot struct {
 	// location is the address, followed by the flags.
-	location  uint64
-	revision  int64
+	location uint64
+	revision int64
+	// valueHash holds FirstLiveRevision in a tombstone.
 	valueHash uint64
-	// membershipRevision changes only in a node that no snapshot shares.
-	membershipRevision kv.Revision
+	// membership is MembershipRevision and firstLiveFlag. It changes only in a node that no snapshot shares.
+	membership uint64
 }
 
 func newSlot(head Head) slot {
@@ -60,23 +90,45 @@ func newSlot(head Head) slot {
 	if head.HasLease {
 		location |= leaseFlag
 	}
-	if head.IsLive {
-		location |= liveFlag
+	entry := slot{location: location, revision: int64(head.Revision), membership: uint64(head.MembershipRevision)}
+	if !head.IsLive {
+		entry.valueHash = uint64(head.FirstLiveRevision)
+		return entry
 	}
-	return slot{location: location, revision: int64(head.Revision), valueHash: head.ValueHash, membershipRevision: head.MembershipRevision}
+	if entry.location, entry.valueHash = location|liveFlag, head.ValueHash; head.FirstLiveRevision != 0 {
+		entry.membership |= firstLiveFlag
+	}
+	return entry
 }
 
 func (s *slot) loadHead() Head {
 	location := atomic.LoadUint64(&s.location)
 	revision, valueHash := atomic.LoadInt64(&s.revision), atomic.LoadUint64(&s.valueHash)
-	return slot{location: location, revision: revision, valueHash: valueHash, membershipRevision: s.membershipRevision}.getHead()
+	return slot{location: location, revision: revision, valueHash: valueHash, membership: s.membership}.getHead()
 }
 
-// getHead, like getAddress and isLive, is for a slot that no other goroutine overwrites.
+// getHead, like the other methods with a value receiver, is for a slot that no other goroutine overwrites.
 func (s slot) getHead() Head {
-	return Head{
-		Address: s.getAddress(), Revision: kv.Revision(s.revision), MembershipRevision: s.membershipRevision,
-		HasLease: s.location&leaseFlag != 0, IsLive: s.isLive(), ValueHash: s.valueHash,
+	head := Head{
+		Address: s.getAddress(), Revision: kv.Revision(s.revision), MembershipRevision: s.getMembershipRevision(),
+		FirstLiveRevision: s.getFirstLiveRevision(), HasLease: s.location&leaseFlag != 0, IsLive: s.isLive(),
+	}
+	if head.IsLive {
+		head.ValueHash = s.valueHash
+	}
+	return head
+}
+
+func (s slot) getMembershipRevision() kv.Revision { return kv.Revision(s.membership &^ firstLiveFlag) }
+
+func (s slot) getFirstLiveRevision() kv.Revision {
+	switch {
+	case !s.isLive():
+		return kv.Revision(s.valueHash)
+	case s.membership&firstLiveFlag != 0:
+		return s.getMembershipRevision()
+	default:
+		return 0
 	}
 }
 
@@ -114,13 +166,21 @@ type summary struct {
 	membershipRevision kv.Revision
 	// tombstoneRevision is at or below the revision of every tombstone.
 	tombstoneRevision kv.Revision
+	// firstLiveRevision is at or below every FirstLiveRevision.
+	firstLiveRevision kv.Revision
 }
 
 func summarizeSlot(entry slot) summary {
-	if entry.isLive() {
-		return summary{liveCount: 1, membershipRevision: entry.membershipRevision, tombstoneRevision: noTombstone}
+	result := summary{
+		membershipRevision: entry.getMembershipRevision(), tombstoneRevision: kv.Revision(entry.revision),
+		firstLiveRevision: entry.getFirstLiveRevision(),
 	}
-	return summary{membershipRevision: kv.Revision(entry.revision), tombstoneRevision: kv.Revision(entry.revision)}
+	if entry.isLive() {
+		result.liveCount, result.tombstoneRevision = 1, noTombstone
+	} else {
+		result.membershipRevision = result.tombstoneRevision
+	}
+	return result
 }
 
 func (s *summary) addSummary(other summary) {
@@ -128,6 +188,7 @@ func (s *summary) addSummary(other summary) {
 	s.memoryBytes += other.memoryBytes
 	s.membershipRevision = max(s.membershipRevision, other.membershipRevision)
 	s.tombstoneRevision = min(s.tombstoneRevision, other.tombstoneRevision)
+	s.firstLiveRevision = min(s.firstLiveRevision, other.firstLiveRevision)
 }
 
 // newNode returns a leaf with copies of keys and slots, or an inner node with copies of keys and children.
@@ -138,7 +199,7 @@ func newNode(generation uint64, keys [][]byte, slots []slot, children []*node) *
 }
 
 func (n *node) computeSummary() {
-	n.summary = summary{memoryBytes: n.getOwnBytes(), tombstoneRevision: noTombstone}
+	n.summary = summary{memoryBytes: n.getOwnBytes(), tombstoneRevision: noTombstone, firstLiveRevision: math.MaxInt64}
 	if n.isLeaf() {
 		for _, entry := range n.heads.expandSlots(new(slotBuffer)) {
 			n.addSummary(summarizeSlot(entry))
@@ -153,7 +214,8 @@ func (n *node) computeSummary() {
 func (n *node) getOwnBytes() int64 {
 	ownBytes := int(unsafe.Sizeof(*n)) + len(n.keys.data) + getSliceBytes(n.keys.offsets) + getSliceBytes(n.children) + getSliceBytes(n.heads.slots)
 	if n.heads.packed != nil {
-		ownBytes += int(unsafe.Sizeof(*n.heads.packed)) + getSliceBytes(n.heads.packed.offsets)
+		ownBytes += int(unsafe.Sizeof(*n.heads.packed)) + getSliceBytes(n.heads.packed.offsets) +
+			getSliceBytes(n.heads.packed.lifetimes)
 	}
 	return int64(ownBytes)
 }

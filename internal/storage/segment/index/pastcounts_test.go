@@ -34,6 +34,10 @@ func TestConcurrentListsEachResolveAKeyAtMostTwice(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			tree, resolvedCount := newDeletedTree(test.keyCount, 1000), 0
+			resolver := resolverFunc(func(index.Head) (bool, error) {
+				resolvedCount++
+				return true, nil
+			})
 			for step := range test.keyCount/pageSize + test.listCount {
 				for list := range test.listCount {
 					// Lists start in groups of ten, one page apart.
@@ -42,10 +46,7 @@ func TestConcurrentListsEachResolveAKeyAtMostTwice(t *testing.T) {
 						continue
 					}
 					revision := kv.Revision(2 + list%test.revisionCount)
-					count, err := tree.Freeze().Count(kv.Range{Start: formatOrderedKey(start)}, revision, func(index.Head) (bool, error) {
-						resolvedCount++
-						return true, nil
-					})
+					count, err := tree.Freeze().Count(kv.Range{Start: formatOrderedKey(start)}, revision, resolver)
 					require.NoError(t, err)
 					require.EqualValues(t, test.keyCount-start, count)
 				}
@@ -58,9 +59,10 @@ func TestConcurrentListsEachResolveAKeyAtMostTwice(t *testing.T) {
 func TestPastCountsHaveBoundedMemory(t *testing.T) {
 	const revisionCount = 3000
 	snapshot := newDeletedTree(500, revisionCount+2).Freeze()
+	resolver := resolverFunc(func(index.Head) (bool, error) { return true, nil })
 	initialHeapBytes := storagetest.MeasureHeapBytes()
 	for revision := range kv.Revision(revisionCount) {
-		_, err := snapshot.Count(kv.Range{Start: make([]byte, 10<<10)}, 2+revision, func(index.Head) (bool, error) { return true, nil })
+		_, err := snapshot.Count(kv.Range{Start: make([]byte, 10<<10)}, 2+revision, resolver)
 		require.NoError(t, err)
 	}
 	require.Less(t, storagetest.MeasureHeapBytes()-initialHeapBytes, int64(5<<20))

@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
@@ -44,27 +45,31 @@ func (s Snapshot) Scan(keys kv.Range, revision kv.Revision, visit func(key []byt
 			for _, child := range slices.Backward(n.children[start:end]) {
 				pending = append(pending, child)
 			}
-		} else if !n.scanNode(keys, revision, visitPosition) {
+		} else if !n.scanNode(keys, revision, math.MaxInt64, visitPosition) {
 			return
 		}
 	}
 }
 
-// ScanHeads visits the same heads as Scan without the keys, which are most of the memory of a leaf.
+// ScanHeads is Scan without the keys, which are most of the memory of a leaf. It can omit those that were first live
+// after revision.
 func (s Snapshot) ScanHeads(keys kv.Range, revision kv.Revision, visit func(Head) bool) {
 	if !keys.IsEmpty() {
-		s.root.scanNode(keys, revision, func(_ *node, _ int, head Head) bool { return visit(head) })
+		s.root.scanNode(keys, revision, revision, func(_ *node, _ int, head Head) bool { return visit(head) })
 	}
 }
 
-func (n *node) scanNode(keys kv.Range, revision kv.Revision, visit func(*node, int, Head) bool) (shouldContinue bool) {
-	if n.isDeletedAt(revision) {
+// scanNode skips the subtrees whose keys were all first live after maxFirstLiveRevision.
+func (n *node) scanNode(
+	keys kv.Range, revision, maxFirstLiveRevision kv.Revision, visit func(*node, int, Head) bool,
+) (shouldContinue bool) {
+	if n.isDeletedAt(revision) || n.firstLiveRevision > maxFirstLiveRevision {
 		return true
 	}
 	start, end := n.findPositions(keys)
 	for position := start; position < end; position++ {
 		if !n.isLeaf() {
-			if !n.children[position].scanNode(narrowRange(keys, position, start, end), revision, visit) {
+			if !n.children[position].scanNode(narrowRange(keys, position, start, end), revision, maxFirstLiveRevision, visit) {
 				return false
 			}
 		} else if head := n.heads.loadHead(position); (head.IsLive || head.Revision > revision) && !visit(n, position, head) {
@@ -105,14 +110,22 @@ func narrowRange(keys kv.Range, position, start, end int) kv.Range {
 	return keys
 }
 
-// Count returns the number of keys in the range that were live at revision. It calls wasLive for keys that were
-// created or deleted later. For a later page of a list, those are only the keys of the preceding pages since the last call.
-func (s Snapshot) Count(keys kv.Range, revision kv.Revision, wasLive func(Head) (bool, error)) (int64, error) {
+// Resolver serves a count at a past revision. Its errors end the count.
+type Resolver interface {
+	// AddHeadWork is called before headCount heads are examined one by one.
+	AddHeadWork(headCount int) error
+	// ReadWasLive is Head.WasLive for a key of which only the records can tell.
+	ReadWasLive(head Head, revision kv.Revision) (bool, error)
+}
+
+// Count returns the number of keys in the range that were live at revision. It examines the leaves with a later
+// creation or deletion. For a later page of a list, those are only the leaves of the preceding pages since the last call.
+func (s Snapshot) Count(keys kv.Range, revision kv.Revision, resolver Resolver) (int64, error) {
 	if keys.IsEmpty() || revision <= kv.InitialRevision {
 		return 0, nil
 	}
 	if s.root.membershipRevision <= revision || keys.IsSingleKey() {
-		return s.root.countRange(keys, revision, wasLive)
+		return s.root.countRange(keys, revision, resolver)
 	}
 	list, countedKeys := listID{revision, string(keys.End)}, keys
 	preceding, hasPreceding := s.pastCounts.findPreceding(list, keys.Start)
@@ -122,7 +135,7 @@ func (s Snapshot) Count(keys kv.Range, revision kv.Revision, wasLive func(Head) 
 		}
 		countedKeys = kv.Range{Start: preceding.start, End: keys.Start}
 	}
-	liveCount, err := s.root.countRange(countedKeys, revision, wasLive)
+	liveCount, err := s.root.countRange(countedKeys, revision, resolver)
 	if err != nil {
 		return 0, err
 	}
@@ -133,31 +146,40 @@ func (s Snapshot) Count(keys kv.Range, revision kv.Revision, wasLive func(Head) 
 	return liveCount, nil
 }
 
-func (n *node) countRange(keys kv.Range, revision kv.Revision, wasLive func(Head) (bool, error)) (int64, error) {
-	if len(keys.Start) == 0 && len(keys.End) == 0 && n.membershipRevision <= revision {
+func (n *node) countRange(keys kv.Range, revision kv.Revision, resolver Resolver) (liveCount int64, err error) {
+	isWhole := len(keys.Start) == 0 && len(keys.End) == 0
+	switch {
+	case isWhole && n.membershipRevision <= revision:
 		return n.liveCount, nil
+	case n.firstLiveRevision > revision:
+		return 0, nil
+	case isWhole && n.isLeaf():
+		if err := resolver.AddHeadWork(n.heads.getCount()); err != nil {
+			return 0, err
+		}
+		return n.heads.countLive(revision, resolver)
 	}
-	var liveCount int64
 	start, end := n.findPositions(keys)
-	for position := start; position < end; position++ {
-		if !n.isLeaf() {
-			childCount, err := n.children[position].countRange(narrowRange(keys, position, start, end), revision, wasLive)
-			if err != nil {
-				return 0, err
-			}
-			liveCount += childCount
+	for position := start; position < end && err == nil; position++ {
+		if n.isLeaf() {
+			liveCount, err = addIfLive(liveCount, n.heads.loadHead(position), revision, resolver)
 			continue
 		}
-		head := n.heads.loadHead(position)
-		if head.MembershipRevision > revision {
-			var err error
-			if head.IsLive, err = wasLive(head); err != nil {
-				return 0, err
-			}
-		}
-		if head.IsLive {
-			liveCount++
-		}
+		var childCount int64
+		childCount, err = n.children[position].countRange(narrowRange(keys, position, start, end), revision, resolver)
+		liveCount += childCount
 	}
-	return liveCount, nil
+	return liveCount, err
+}
+
+// addIfLive returns liveCount, plus one if the key of head was live at revision.
+func addIfLive(liveCount int64, head Head, revision kv.Revision, resolver Resolver) (_ int64, err error) {
+	wasLive, isKnown := head.WasLive(revision)
+	if !isKnown {
+		wasLive, err = resolver.ReadWasLive(head, revision)
+	}
+	if wasLive {
+		liveCount++
+	}
+	return liveCount, err
 }

@@ -64,8 +64,14 @@ func (t *Tree) changeInLastLeaf(key []byte, head Head) (isFound bool) {
 
 // replaceHead overwrites a head of a writable leaf, and returns the change of its summary.
 func (n *node) replaceHead(position int, head Head) summary {
+	previous := n.heads.loadHead(position)
+	if !head.IsLive {
+		head.inheritFirstLiveRevision(previous)
+	}
 	change := summarizeSlot(newSlot(head))
-	change.liveCount -= summarizeSlot(newSlot(n.heads.loadHead(position))).liveCount
+	if previous.IsLive {
+		change.liveCount--
+	}
 	n.heads.replaceHead(position, head, int(n.liveCount+change.liveCount))
 	change.memoryBytes = n.getOwnBytes() - n.memoryBytes
 	return change
