@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -21,14 +22,17 @@ const (
 	minSampleCount = 32
 	sparseRatio    = 8
 	// It needs none for a span of which the key filter selects at most maxSparseBlockCount blocks.
-	maxSparseBlockCount = 4
+	maxSparseBlockCount   = 4
+	maxUnorderedScanCount = 3
 )
 
 // keyOrder lists the records of one span of a log file in key order, so that a scan of a narrow key range reads only
 // its own records. Without it, hundreds of lagging watchers would each read the whole log, more slowly than it grows.
-// The first scan that needs a key order builds it. It takes 4 bytes per record and lives as long as its file.
+// Building it takes as long as several scans, so the first maxUnorderedScanCount do without. It takes
+// 4 bytes per record and lives as long as its file.
 type keyOrder struct {
 	start, end record.Address
+	scanCount  atomic.Int64
 
 	mutex sync.Mutex
 	// offsets are relative to start. They are nil until built, and immutable afterwards.
@@ -68,9 +72,13 @@ func (r *reader) scanKeyRange(query storage.EventQuery, start, end record.Addres
 			if !file.isPacked() && !blocks.isSpanSparse(blockStart) {
 				order = r.findKeyOrder(file, blockStart)
 			}
-			if order == nil {
+			switch {
+			case order == nil:
 				_, err = file.scanRecords(blockStart, blockEnd, visitIfMatch)
-			} else {
+			case order.scanCount.Add(1) <= maxUnorderedScanCount:
+				_, err = file.scanRecords(blockStart, min(end, order.end), visitIfMatch)
+				scannedEnd = order.end
+			default:
 				err, scannedEnd = order.scanKeyRange(file, query.Keys, blockStart, end, visitIfMatch), order.end
 			}
 			return err == nil && !isStopped
