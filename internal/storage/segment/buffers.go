@@ -24,9 +24,13 @@ func (o Options) keepsSpareBuffers() bool {
 	return o.Memory.GetBytes(membudget.UnwrittenFiles) >= minUnwrittenFileCount*o.FileBytes
 }
 
+func (e *Engine) getNextBufferBytes() int {
+	return e.options.getBufferBytes() << e.fileSizeShift.Load()
+}
+
 // addSpareBuffer drops the oldest buffer if there are too many. The caller holds e.mutex.
 func (e *Engine) addSpareBuffer(added spareBuffer) {
-	if e.options.keepsSpareBuffers() && len(*added.content) == e.options.getBufferBytes() {
+	if e.options.keepsSpareBuffers() && len(*added.content) == e.getNextBufferBytes() {
 		excessCount := max(0, len(e.spareBuffers)+1-maxSpareBufferCount)
 		e.spareBuffers = append(slices.Delete(e.spareBuffers, 0, excessCount), added)
 	}
@@ -52,7 +56,7 @@ func (e *Engine) prepareSpareBuffer(active *dataFile) {
 	if hasBuffer || !e.options.keepsSpareBuffers() || active.getRecordBytes() < int64(e.options.FileBytes/2) {
 		return
 	}
-	content := make([]byte, e.options.getBufferBytes())
+	content := make([]byte, e.getNextBufferBytes())
 	e.mutex.Lock()
 	e.addSpareBuffer(spareBuffer{content: &content})
 	e.mutex.Unlock()

@@ -2,13 +2,18 @@ package segment_test
 
 import (
 	"io"
+	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/voskar-cloud/revstore/internal/storage"
+	"github.com/voskar-cloud/revstore/internal/storage/segment"
 	"github.com/voskar-cloud/revstore/internal/vfs"
+	"github.com/voskar-cloud/revstore/internal/vfs/memfs"
 )
 
 const maxOpenFileCount = 5
@@ -75,4 +80,31 @@ func TestManyFilesNeedFewDescriptors(t *testing.T) {
 	snapshot.Release()
 	require.NoError(t, s.Close())
 	require.Zero(t, disk.openCount.Load())
+}
+
+func TestLongWindowHasLargerFiles(t *testing.T) {
+	t.Parallel()
+	const filesPerSize = 10
+	restarting, steady := newTestStore(t, memfs.New(1), "/data"), newTestStore(t, memfs.New(1), "/data")
+	for _, s := range []*testStore{restarting, steady} {
+		s.useOptions(segment.SetFilesPerSize(smallOptions, filesPerSize))
+		for range 40 {
+			s.writeEncryptedEvents(100, 1000)
+			require.NoError(t, s.finishMaintenance())
+			if s == restarting {
+				require.NoError(t, s.reopenEngine())
+			}
+		}
+	}
+	require.Equal(t, listDataFiles(steady), listDataFiles(restarting))
+	require.Greater(t, steady.sumFileBytes(".segment"), int64(14*filesPerSize*smallOptions.FileBytes))
+	require.Less(t, len(listDataFiles(steady)), 5*filesPerSize)
+	require.NoError(t, restarting.compareContent())
+
+	steady.retainRevisions(0, false)
+	steady.writeEncryptedEvents(100, 1000)
+	require.NoError(t, steady.Checkpoint(nil)())
+	files := listDataFiles(steady)
+	files = slices.DeleteFunc(files, func(file storage.SnapshotFile) bool { return filepath.Ext(file.Name) != ".segment" })
+	require.Less(t, files[len(files)-1].SizeBytes, int64(2*smallOptions.FileBytes), "size after the window has shrunk")
 }

@@ -15,7 +15,7 @@ var errClosed = errors.New("storage engine is closed")
 
 // Options tunes an engine. Tests and simulations use small values to reach every code path with little data.
 type Options struct {
-	// FileBytes is the size at which a log file is sealed.
+	// FileBytes is the size at which a log file is sealed, unless the window has thousands of them.
 	FileBytes int
 	// StepBytes is what one step of Maintain normally writes and syncs. A sync of the Raft log can queue behind it.
 	StepBytes int
@@ -27,6 +27,8 @@ type Options struct {
 	MarginBytes int64
 	// disablesLargeDictionaries lets tests make a job exceed the free space.
 	disablesLargeDictionaries bool
+	// filesPerSize lets tests replace defaultFilesPerSize.
+	filesPerSize int
 }
 
 // NewOptions returns the options of a member.

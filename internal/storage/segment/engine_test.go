@@ -3,6 +3,7 @@ package segment_test
 import (
 	"testing"
 
+	"github.com/voskar-cloud/revstore/internal/membudget"
 	"github.com/voskar-cloud/revstore/internal/storage/segment"
 	"github.com/voskar-cloud/revstore/internal/storage/storagetest"
 )
@@ -19,6 +20,12 @@ func TestEngineWithEncryptedValues(t *testing.T) {
 	t.Parallel()
 	options := segment.Options{FileBytes: 8 << 10, StepBytes: 4 << 10, MinReplayCount: 20}
 	storagetest.Run(t, storagetest.Config{Open: options.Open, InjectsCrashes: true, EncryptsValues: true})
+}
+
+func TestEngineWithGrowingFiles(t *testing.T) {
+	t.Parallel()
+	options := segment.SetFilesPerSize(segment.Options{FileBytes: 8 << 10, StepBytes: 4 << 10, Memory: membudget.Ample}, 2)
+	storagetest.Run(t, storagetest.Config{Open: options.Open, InjectsCrashes: true})
 }
 
 // The margin exceeds the disk, so expiry ends inside files and revisions.

@@ -26,3 +26,9 @@ func SetDictionary(engine storage.Engine, values []byte) error {
 func DisableLargeDictionaries(engine storage.Engine) {
 	engine.(*Engine).options.disablesLargeDictionaries = true
 }
+
+// SetFilesPerSize returns options under which the size of log files doubles with every fileCount in the window.
+func SetFilesPerSize(options Options, fileCount int) Options {
+	options.filesPerSize = fileCount
+	return options
+}

@@ -75,7 +75,7 @@ func (e *Engine) flushLog(limit record.Address) error {
 // limitUnwrittenFiles makes the writer wait if Maintain does not keep up, or is not called, as in an import.
 func (e *Engine) limitUnwrittenFiles() error {
 	var limit record.Address
-	fileCount := e.options.Memory.GetBytes(membudget.UnwrittenFiles) / e.options.FileBytes
+	fileCount := e.options.Memory.GetBytes(membudget.UnwrittenFiles) / e.options.FileBytes >> e.fileSizeShift.Load()
 	e.mutex.Lock()
 	excessCount := len(e.unwrittenFiles) - min(max(fileCount, minUnwrittenFileCount), maxUnwrittenFileCount)
 	if excessCount > 0 {

@@ -78,6 +78,13 @@ func TestDataFilesDoNotDependOnTimingOrRestarts(t *testing.T) {
 	})
 }
 
+// listDataFiles returns the files that depend only on the log.
+func listDataFiles(s *testStore) []storage.SnapshotFile {
+	return slices.DeleteFunc(s.listSnapshotFiles(), func(file storage.SnapshotFile) bool {
+		return file.Digest == "" || filepath.Ext(file.Name) == ".index"
+	})
+}
+
 func requireEqualDataFiles(t *testing.T, windowRevisionCount kv.Revision, writeEvents func(*testStore)) {
 	eager, lazy := newTestStore(t, memfs.New(1), "/data"), newTestStore(t, memfs.New(2), "/data")
 	for round := range 70 {
@@ -91,11 +98,6 @@ func requireEqualDataFiles(t *testing.T, windowRevisionCount kv.Revision, writeE
 		}
 	}
 	require.NoError(t, lazy.finishMaintenance())
-	listDataFiles := func(s *testStore) []storage.SnapshotFile {
-		return slices.DeleteFunc(s.listSnapshotFiles(), func(file storage.SnapshotFile) bool {
-			return file.Digest == "" || filepath.Ext(file.Name) == ".index"
-		})
-	}
 	require.Greater(t, len(listDataFiles(eager)), 4)
 	require.Equal(t, listDataFiles(eager), listDataFiles(lazy))
 }

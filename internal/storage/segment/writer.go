@@ -1,9 +1,11 @@
 package segment
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 	"sync/atomic"
 
 	"github.com/voskar-cloud/revstore/internal/clusterversion"
@@ -19,6 +21,10 @@ const (
 	idlePruneLeafCount = 256
 	// Expiry seals no log file below this fraction of Options.FileBytes, however often the base revision advances.
 	minSealedDivisor = 16
+	// The size of a log file doubles, up to maxFileSizeShift times, with every defaultFilesPerSize files in the window.
+	// Each takes a mapping, of which Linux allows a process 65,530. A window of 3 TB has about 41,000 files.
+	defaultFilesPerSize = 8192
+	maxFileSizeShift    = 3
 )
 
 // writer is the state of the apply goroutine. Its reader sees every appended event.
@@ -34,6 +40,8 @@ type writer struct {
 	clusterVersion  clusterversion.Version
 	// sharedBaseRevision is retention.BaseRevision for other goroutines.
 	sharedBaseRevision atomic.Int64
+	// fileSizeShift is the result of computeFileSizeShift at the start of the active file. It sizes only buffers.
+	fileSizeShift atomic.Int32
 	// prefetched can be nil.
 	prefetched *prefetchTable
 	// visitedTask holds the current record of the key that ScanKeys is visiting, or is nil.
@@ -168,7 +176,8 @@ func (w *writer) appendRecord(added *record.Record) error {
 	usedBytes := int(active.getRecordBytes())
 	buffer := *active.content.Load()
 	if requiredBytes := usedBytes + len(w.frame); requiredBytes > len(buffer) {
-		grown := make([]byte, max(requiredBytes, min(max(4*len(buffer), minBufferBytes), w.engine.options.getBufferBytes())))
+		maxBytes := w.engine.options.getBufferBytes() << w.computeFileSizeShift()
+		grown := make([]byte, max(requiredBytes, min(max(4*len(buffer), minBufferBytes), maxBytes)))
 		copy(grown, buffer[:usedBytes])
 		active.content.Store(&grown)
 		buffer = grown
@@ -179,13 +188,23 @@ func (w *writer) appendRecord(added *record.Record) error {
 	w.log.RecordCount++
 	w.isRevisionEmpty = false
 	active.end.Store(uint64(w.log.End))
-	if usedBytes+len(w.frame) < w.engine.options.FileBytes {
+	fileBytes := w.engine.options.FileBytes
+	if usedBytes += len(w.frame); usedBytes < fileBytes || usedBytes < fileBytes<<w.computeFileSizeShift() {
 		return nil
 	}
 	if err := w.engine.runRead(w.replaceFullLogFile); err != nil {
 		return err
 	}
 	return w.engine.limitUnwrittenFiles()
+}
+
+// computeFileSizeShift returns how often Options.FileBytes is doubled for the active log file.
+func (w *writer) computeFileSizeShift() int {
+	sealed := w.files.files[:len(w.files.files)-1]
+	windowFileCount := len(sealed) - sort.Search(len(sealed), func(position int) bool {
+		return sealed[position].lastHeader.Revision > w.retention.BaseRevision
+	})
+	return min(windowFileCount/cmp.Or(w.engine.options.filesPerSize, defaultFilesPerSize), maxFileSizeShift)
 }
 
 // replaceFullLogFile starts the next log file, with a new dictionary if the current one is missing or old.
@@ -209,6 +228,7 @@ func (w *writer) replaceFullLogFile() (err error) {
 // startLogFile seals the active log file, or drops it if it is empty, and starts the next.
 func (w *writer) startLogFile(next *dictionary) {
 	w.files.getActiveFile().sealBaseRevision = w.retention.BaseRevision
+	w.fileSizeShift.Store(int32(w.computeFileSizeShift()))
 	active := newLogFile(w.log.End, next)
 	w.engine.replaceFiles(func(set *fileSet) []*storedFile {
 		active.content.Store(w.engine.takeSpareBuffer())
