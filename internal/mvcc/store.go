@@ -93,6 +93,7 @@ func (s *Store) Reset(engine storage.Engine, encodedState []byte) error {
 	s.applier.observer = s.observer
 	s.applier.setMemoryBudget(memory)
 	engine.SetClusterVersion(state.clusterVersion)
+	engine.SetQuota(state.policy.QuotaBytes)
 	engine.SetBaseRevision(state.window.baseRevision, false)
 	s.publish(s.applier.engine.AcquireView())
 	return nil

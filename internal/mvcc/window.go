@@ -176,6 +176,7 @@ func (a *applier) applyPolicy(payload []byte) error {
 	}
 	policy.HidesCompacted = policy.HidesCompacted && a.clusterVersion.Has(clusterversion.HiddenCompaction)
 	a.policy = policy
+	a.engine.SetQuota(policy.QuotaBytes)
 	a.hash = mixHash(a.hash, int64(kindPolicy), int64(policy.Retention), policy.QuotaBytes)
 	if policy.HidesCompacted {
 		a.hash = mixHash(a.hash, int64(kindPolicy), policyHidesCompactedField)

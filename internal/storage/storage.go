@@ -204,6 +204,8 @@ type Engine interface {
 	// While the writer appends concurrently, it can also return false to slow down, and expects a call 50 ms later.
 	// It is called from one goroutine, which also runs the persist functions of checkpoints.
 	Maintain() (hasMore bool, err error)
+	// SetQuota makes Maintain free space earlier as Stats.DiskBytes approaches quotaBytes. Zero means no quota.
+	SetQuota(quotaBytes int64)
 	// GetStats returns current sizes.
 	GetStats() Stats
 	// Close releases the engine without persisting it and does not touch its directory afterwards. Views and

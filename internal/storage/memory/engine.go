@@ -105,6 +105,8 @@ func (e *engine) SetBaseRevision(revision kv.Revision, erase bool) {
 
 func (*engine) SetClusterVersion(clusterversion.Version) {}
 
+func (*engine) SetQuota(int64) {}
+
 func (e *engine) Publish() error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

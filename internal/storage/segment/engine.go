@@ -57,6 +57,7 @@ type Engine struct {
 	parallelScanCount atomic.Int64
 	// obsoleteBytes is the size of the replaced files that are not closed yet, and so still take space.
 	obsoleteBytes atomic.Int64
+	quotaBytes    atomic.Int64
 	// corruption is the first damage that a read found.
 	corruption      atomic.Pointer[error]
 	warmUp          sync.WaitGroup

@@ -147,14 +147,14 @@ func (f *dataFileInfo) getMaxRawOutputBytes() int64 {
 // rewrite is due.
 func (m *manifest) planRawRewrite(expiredCount int, space diskSpace) (start, end int) {
 	files := m.Files[:expiredCount]
-	totalBytes, deadBytes := sumRawWindowBytes(m.Files[expiredCount:], m.Expired.LastHeader.Revision), int64(0)
+	var expiredBytes, deadBytes int64
 	best, bestBenefit, nearlyDead := -1, 0.0, -1
 	for position := range files {
 		file := &files[position]
 		if !file.IsRaw {
 			continue
 		}
-		totalBytes, deadBytes = totalBytes+file.RecordBytes, deadBytes+file.DeadBytes
+		expiredBytes, deadBytes = expiredBytes+file.RecordBytes, deadBytes+file.DeadBytes
 		if benefit := file.getRewriteBenefit(); benefit > bestBenefit {
 			best, bestBenefit = position, benefit
 		}
@@ -162,10 +162,14 @@ func (m *manifest) planRawRewrite(expiredCount int, space diskSpace) (start, end
 			nearlyDead = position
 		}
 	}
+	totalBytes := expiredBytes + sumRawWindowBytes(m.Files[expiredCount:], m.Expired.LastHeader.Revision)
+	// Dead records take at most half of the remaining space, as long as the cost of that is bounded.
+	maxDeadBytes := min(totalBytes*maxRawDeadPercent/100, max(space.spareBytes, expiredBytes*lowSpaceDeadPercent/100),
+		max(space.quotaSpareBytes, expiredBytes*maxRawDeadPercent/100))
 	switch {
 	case nearlyDead >= 0:
 		return extendRawBatch(files, nearlyDead, totalBytes/rawBatchDivisor, space, (*dataFileInfo).isNearlyDead)
-	case deadBytes*100 > totalBytes*maxRawDeadPercent || best >= 0 && deadBytes > space.spareBytes:
+	case deadBytes > maxDeadBytes:
 		return extendRawBatch(files, best, totalBytes/rawBatchDivisor, space, func(file *dataFileInfo) bool {
 			return file.getRewriteBenefit() >= bestBenefit*minBatchBenefitRatio
 		})

@@ -104,24 +104,30 @@ func TestErasureRewritesOnlyEncryptedFilesWithDiscardedValues(t *testing.T) {
 	require.NoError(t, s.compareContent())
 }
 
-func TestDeadEncryptedValuesYieldToShortageOfSpace(t *testing.T) {
+func TestDeadEncryptedValuesYieldToShortageOfSpaceAndToQuota(t *testing.T) {
 	t.Parallel()
-	disk := memfs.New(1)
-	s := newTestStore(t, disk, "/data")
-	writeRounds := func(roundCount int) {
-		for range roundCount {
-			s.writeEncryptedEvents(20, 500)
-			s.retainRevisions(3000, false)
-			require.NoError(t, s.finishMaintenance())
+	for _, hasQuota := range []bool{false, true} {
+		disk := memfs.New(1)
+		s := newTestStore(t, disk, "/data")
+		writeRounds := func(roundCount int) {
+			for range roundCount {
+				s.writeEncryptedEvents(50, 500)
+				s.retainRevisions(3000, false)
+				require.NoError(t, s.finishMaintenance())
+			}
 		}
+		writeRounds(100)
+		ampleBytes := s.GetStats().DiskBytes
+		if hasQuota {
+			s.SetQuota(ampleBytes)
+		} else {
+			disk.SetFreeBytes(s.GetStats().ReserveBytes)
+		}
+		writeRounds(20)
+		require.Less(t, s.GetStats().DiskBytes, ampleBytes*19/20, "hasQuota=%t", hasQuota)
+		require.Greater(t, s.getFreeBytes(), s.GetStats().ReserveBytes)
+		require.NoError(t, s.compareContent())
 	}
-	writeRounds(250)
-	ampleBytes := s.GetStats().DiskBytes
-	disk.SetFreeBytes(s.GetStats().ReserveBytes)
-	writeRounds(50)
-	require.Less(t, s.GetStats().DiskBytes, ampleBytes*19/20)
-	require.Greater(t, s.getFreeBytes(), s.GetStats().ReserveBytes)
-	require.NoError(t, s.compareContent())
 }
 
 // The window is long enough for a job to expire several files together.

@@ -1,8 +1,10 @@
 package segment
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -97,6 +99,9 @@ func (e *Engine) GetStats() storage.Stats {
 	}
 }
 
+// SetQuota implements storage.Engine.
+func (e *Engine) SetQuota(quotaBytes int64) { e.quotaBytes.Store(quotaBytes) }
+
 // diskSpace is the state of the disk when a job is planned.
 type diskSpace struct {
 	freeBytes int64
@@ -104,12 +109,17 @@ type diskSpace struct {
 	spareBytes int64
 	// obsoleteBytes becomes free when views and snapshots are released.
 	obsoleteBytes int64
+	// quotaSpareBytes is what can be written before the quota is reached. It can be negative.
+	quotaSpareBytes int64
 }
 
 func (e *Engine) measureSpace() (diskSpace, error) {
 	freeBytes, err := e.directory.getFreeBytes()
-	spareBytes := freeBytes - e.GetStats().ReserveBytes - e.options.MarginBytes
-	return diskSpace{freeBytes: freeBytes, spareBytes: spareBytes, obsoleteBytes: e.obsoleteBytes.Load()}, err
+	stats := e.GetStats()
+	return diskSpace{
+		freeBytes: freeBytes, spareBytes: freeBytes - stats.ReserveBytes - e.options.MarginBytes,
+		obsoleteBytes: stats.ObsoleteBytes, quotaSpareBytes: cmp.Or(e.quotaBytes.Load(), math.MaxInt64) - stats.DiskBytes,
+	}, err
 }
 
 // mustAwaitRelease reports whether the next job waits for the space of earlier inputs, because successive jobs would
