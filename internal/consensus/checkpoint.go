@@ -8,9 +8,12 @@ import (
 )
 
 const (
-	// checkpointInterval bounds the log that a restart replays.
-	checkpointInterval     = 2 * time.Second
-	idleCheckpointInterval = time.Minute
+	// The interval of checkpoints bounds the log that a restart replays. Within these limits, it is the time in which
+	// one is written at checkpointBytesPerSecond.
+	minCheckpointInterval    = 2 * time.Second
+	maxCheckpointInterval    = 10 * time.Second
+	checkpointBytesPerSecond = 256 << 10
+	idleCheckpointInterval   = time.Minute
 	// maxPinnedLogFactor is the multiple of Config.RetainedLogBytes up to which a leader keeps its log for a follower
 	// that is catching up, and pinTimeout the follower's silence after which it no longer does.
 	maxPinnedLogFactor = 32
@@ -39,6 +42,8 @@ type checkpointState struct {
 	truncatedIndex uint64
 	// maxLogBytes is the argument of SetMaxLogBytes, or zero.
 	maxLogBytes int64
+	// sizeBytes is the argument of SetCheckpointBytes.
+	sizeBytes int64
 }
 
 func (c *checkpointState) reset(state State, now time.Duration) {
@@ -85,6 +90,18 @@ func (n *Node) eraseLog(minIndex, forcedIndex uint64) (isErased bool) {
 	return isErased
 }
 
+// SetCheckpointBytes states what a checkpoint writes however little has changed. Large ones are taken less often.
+func (n *Node) SetCheckpointBytes(sizeBytes int64) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.checkpoints.sizeBytes = sizeBytes
+}
+
+func (c *checkpointState) getInterval() time.Duration {
+	interval := time.Duration(c.sizeBytes/checkpointBytesPerSecond) * time.Second
+	return min(max(interval, minCheckpointInterval), maxCheckpointInterval)
+}
+
 func (n *Node) isCheckpointDue() bool {
 	state := &n.checkpoints
 	if state.persist != nil || n.applied.Index == state.captured.Index {
@@ -93,7 +110,7 @@ func (n *Node) isCheckpointDue() bool {
 	age := n.now - state.captureTime
 	// The log is truncated only up to a checkpoint, so its size would otherwise depend on the rate of requests.
 	isLogFull := state.appliedBytes >= n.config.RetainedLogBytes
-	return age >= idleCheckpointInterval || state.hasChanges && age >= checkpointInterval || isLogFull ||
+	return age >= idleCheckpointInterval || state.hasChanges && age >= state.getInterval() || isLogFull ||
 		state.captured.Index < state.requestedIndex && state.requestedIndex <= n.applied.Index
 }
 

@@ -34,6 +34,7 @@ func (r *Replica) broadcastReport() {
 	if space.maxLogBytes > 0 {
 		r.node.SetMaxLogBytes(space.maxLogBytes)
 	}
+	r.node.SetCheckpointBytes(space.checkpointBytes)
 	if space.IsDiskFull {
 		// Expiry acts on the last checkpoint, and an idle member takes few.
 		r.node.RequestCheckpoint(r.node.GetAppliedIndex())

@@ -47,6 +47,8 @@ type spaceReport struct {
 	needsObsoleteSpace bool
 	// maxLogBytes is the size of the entries that the disk can keep for other members. It is not sent.
 	maxLogBytes int64
+	// checkpointBytes is storage.Stats.CheckpointBytes. It is not sent.
+	checkpointBytes int64
 }
 
 // measureSpace has hysteresis, so that the alarm does not flap.
@@ -84,6 +86,7 @@ func (r *Replica) measureSpace(previous spaceReport) spaceReport {
 		isBelowMargin:      spareBytes < marginBytes,
 		needsObsoleteSpace: spareBytes < marginBytes && stats.ObsoleteBytes > 0,
 		maxLogBytes:        maxLogBytes,
+		checkpointBytes:    stats.CheckpointBytes,
 	}
 }
 

@@ -221,7 +221,9 @@ type Stats struct {
 	ReserveBytes int64
 	// ObsoleteBytes is the size of the removed files that views and snapshots keep on the disk.
 	ObsoleteBytes int64
-	LiveKeyCount  int64
+	// CheckpointBytes is what each checkpoint writes, however little has changed.
+	CheckpointBytes int64
+	LiveKeyCount    int64
 	// IndexBytes is the memory of the current key index, including tombstones.
 	IndexBytes int64
 	// ErasedRevision is the highest base revision, set with erase, whose discarded bytes are in no file any more.

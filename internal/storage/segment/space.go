@@ -91,8 +91,8 @@ func (e *Engine) GetStats() storage.Stats {
 	// A job copies a file and expands some of its deltas, whose bases then remain as dead records.
 	jobBytes := min(dataBytes, largestBytes+int64(e.options.FileBytes)) + max(0, dataBytes*lowSpaceDeadPercent/100-deadBytes)
 	return storage.Stats{
-		PauseCount: e.maintenance.pacer.pauseCount.Load(),
-		DiskBytes:  dataBytes + replacedBytes, ObsoleteBytes: e.obsoleteBytes.Load(),
+		PauseCount: e.maintenance.pacer.pauseCount.Load(), CheckpointBytes: persisted.getSizeBytes(),
+		DiskBytes: dataBytes + replacedBytes, ObsoleteBytes: e.obsoleteBytes.Load(),
 		// A new key takes space in the next index file, and in the one that replaces it.
 		ReserveBytes: unwrittenBytes + usage.tombstoneBytes + replacedBytes + 2*unindexedBytes + jobBytes,
 		LiveKeyCount: keys.GetLiveCount(), IndexBytes: keys.GetMemoryBytes(), ErasedRevision: persisted.ErasedRevision,
