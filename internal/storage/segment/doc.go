@@ -7,7 +7,8 @@
 // to earlier versions of their key by address, and the index holds addresses. A log file stores a range of
 // addresses as it was appended. A packed file stores a subset of a range, with a table from address to offset.
 // Expiry replaces the oldest log file by a packed file with the versions that are still needed, so it changes
-// neither the index nor any other record, and shares no lock with the writer while it works.
+// neither the index nor any other record, and shares no lock with the writer while it works. A log file of
+// incompressible values stays as it is at first, with a bitmap of its dead records.
 //
 // # Determinism
 //

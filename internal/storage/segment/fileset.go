@@ -28,7 +28,7 @@ type fileSet struct {
 	obsoleteFiles  []*storedFile
 }
 
-// expiredPrefix describes the part of the log from which only the last version of each live key remains.
+// expiredPrefix describes the part of the log in which only the last version of each live key is not dead.
 type expiredPrefix struct {
 	End record.Address
 	// LastHeader is the header of the last record that was appended below End.
