@@ -88,7 +88,8 @@ func (s *Store) ListVersions(request *historypb.ListVersionsRequest, budget Budg
 	}
 	view := s.acquireView()
 	defer view.Release()
-	page := &versionPage{budget: doubledBudget{budget}, request: request, keys: kv.ParseRange(request.Key, request.RangeEnd)}
+	page := &versionPage{budget: doubledBudget{budget}, request: request}
+	page.keys = kv.ParseRange(request.Key, request.RangeEnd)
 	page.reader = view.newMeteredReader(page)
 	var err error
 	startRevision, token := cutStartRevision(request.PageToken)

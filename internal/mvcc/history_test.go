@@ -364,7 +364,8 @@ func TestFilteredListVersionsEndsPageAtWorkLimit(t *testing.T) {
 			f.write(newPut(key, ""))
 		} else {
 			key = fmt.Sprint("shop/", span)
-			expected = append([]string{fmt.Sprintf("%s@%d OPERATION_CREATE", key, f.write(newPut(key, "")))}, expected...)
+			revision := f.write(newPut(key, ""))
+			expected = append([]string{fmt.Sprintf("%s@%d OPERATION_CREATE", key, revision)}, expected...)
 		}
 	}
 	request := &historypb.ListVersionsRequest{Key: []byte{0}, RangeEnd: []byte{0}, KeyContains: []byte("shop")}

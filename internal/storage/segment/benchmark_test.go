@@ -86,7 +86,9 @@ func countEvents(b *testing.B, view storage.View, query storage.EventQuery, maxE
 func BenchmarkQuietHistory(b *testing.B) {
 	s, random, value := newBenchmarkStore(b), rand.New(rand.NewPCG(1, 1)), []byte("value")
 	s.writeObjects(3, func(number int) { s.applyWrite(fmt.Append(nil, "/registry/configmaps/shop/", number), value, 0) })
-	s.writeObjects(40_000, func(number int) { s.applyWrite(fmt.Append(nil, "/registry/secrets/bank/", number), value, 0) })
+	s.writeObjects(40_000, func(number int) {
+		s.applyWrite(fmt.Append(nil, "/registry/secrets/bank/", number), value, 0)
+	})
 	s.writeObjects(*itemCount, func(int) { s.applyWrite(formatPodKey(random.IntN(100_000)), value, 0) })
 	newest := storage.EventQuery{MinRevision: 2, MaxRevision: s.GetRevision(), Descending: true}
 	s.runAfterRestart(b, "namespace", func(b *testing.B, view storage.View) {
@@ -100,7 +102,8 @@ func BenchmarkQuietHistory(b *testing.B) {
 		require.Equal(b, 10, countEvents(b, view, query, 10))
 	})
 	s.runAfterRestart(b, "catch-up", func(b *testing.B, view storage.View) {
-		query, eventCount := storage.EventQuery{Keys: newPrefixRange("/registry/configmaps/shop/"), ReadAheadBytes: 1 << 20}, 0
+		query := storage.EventQuery{Keys: newPrefixRange("/registry/configmaps/shop/"), ReadAheadBytes: 1 << 20}
+		eventCount := 0
 		for query.MinRevision = 2; query.MinRevision <= view.GetRevision(); query.MinRevision = query.MaxRevision + 1 {
 			query.MaxRevision = query.MinRevision + 1<<16 - 1
 			eventCount += countEvents(b, view, query, 10)
@@ -115,7 +118,9 @@ func BenchmarkPastList(b *testing.B) {
 	const keyCount, pageKeyCount = 100_000, 500
 	s, value := newBenchmarkStore(b), []byte("value")
 	s.writeObjects(keyCount, func(number int) { s.applyWrite(formatPodKey(number), value, 0) })
-	query := storage.KeyQuery{Keys: newPrefixRange("/registry/pods/"), Revision: s.GetRevision(), Limit: pageKeyCount, WithValues: true}
+	query := storage.KeyQuery{
+		Keys: newPrefixRange("/registry/pods/"), Revision: s.GetRevision(), Limit: pageKeyCount, WithValues: true,
+	}
 	s.writeObjects(*itemCount, func(number int) {
 		s.applyWrite(formatPodKey(keyCount+number), value, 0)
 		s.applyWrite(formatPodKey(keyCount+number), nil, 0)

@@ -104,7 +104,8 @@ func TestLongWindowHasLargerFiles(t *testing.T) {
 	steady.retainRevisions(0, false)
 	steady.writeEncryptedEvents(100, 1000)
 	require.NoError(t, steady.Checkpoint(nil)())
-	files := listDataFiles(steady)
-	files = slices.DeleteFunc(files, func(file storage.SnapshotFile) bool { return filepath.Ext(file.Name) != ".segment" })
+	files := slices.DeleteFunc(listDataFiles(steady), func(file storage.SnapshotFile) bool {
+		return filepath.Ext(file.Name) != ".segment"
+	})
 	require.Less(t, files[len(files)-1].SizeBytes, int64(2*smallOptions.FileBytes), "size after the window has shrunk")
 }

@@ -24,7 +24,8 @@ func TestEngineWithEncryptedValues(t *testing.T) {
 
 func TestEngineWithGrowingFiles(t *testing.T) {
 	t.Parallel()
-	options := segment.SetFilesPerSize(segment.Options{FileBytes: 8 << 10, StepBytes: 4 << 10, Memory: membudget.Ample}, 2)
+	options := segment.Options{FileBytes: 8 << 10, StepBytes: 4 << 10, Memory: membudget.Ample}
+	options = segment.SetFilesPerSize(options, 2)
 	storagetest.Run(t, storagetest.Config{Open: options.Open, InjectsCrashes: true})
 }
 

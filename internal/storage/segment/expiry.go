@@ -56,7 +56,7 @@ func (j *job) packExpiringRun(m *manifest, position int, run *expiringRun) error
 	first, last := inputs[0], inputs[len(inputs)-1]
 	isErased := !m.isErasing() || !run.isCut && !m.canExpire(j.files, run.endPosition)
 	packer := j.newPacker(run.expired.End, m.findUnerasedDictionary(last.dictionary), isErased)
-	if m.isErasing() && areRaw(m.Files[position:run.endPosition]) && j.space.fitsRawJob(m.Files[position:run.endPosition]) {
+	if infos := m.Files[position:run.endPosition]; m.isErasing() && areRaw(infos) && j.space.fitsRawJob(infos) {
 		packer.dictionary = emptyDictionary
 	} else if m.isErasing() && isErased {
 		packer.erasedRevision = m.Retention.EraseRevision

@@ -92,7 +92,8 @@ func (f *dataFile) loadFooter(recordBytes int64) error {
 	f.lastHeader = decoded.lastHeader
 	f.marks.Store(&decoded.marks)
 	if len(decoded.marks) == 0 || f.getRecordBytes() != recordBytes {
-		return fmt.Errorf("footer of %s does not describe %d bytes of records: %w", f.name, recordBytes, storage.ErrCorrupt)
+		return fmt.Errorf("footer of %s does not describe %d bytes of records: %w",
+			f.name, recordBytes, storage.ErrCorrupt)
 	}
 	f.locateFilter(decoded.frameBytes)
 	return nil

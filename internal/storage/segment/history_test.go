@@ -249,7 +249,8 @@ func TestPastListReadsNoRecordOfLaterKeys(t *testing.T) {
 			require.NoError(t, err)
 			require.EqualValues(t, 2, keyCount)
 			var values []string
-			require.NoError(t, s.ScanKeys(storage.KeyQuery{Revision: revision, WithValues: true}, func(version *kv.KeyValue) bool {
+			query := storage.KeyQuery{Revision: revision, WithValues: true}
+			require.NoError(t, s.ScanKeys(query, func(version *kv.KeyValue) bool {
 				values = append(values, string(version.Value))
 				return true
 			}))

@@ -64,7 +64,8 @@ func hashRequiredComponents(query *storage.EventQuery) []uint64 {
 // getCommonPrefix returns a prefix of every key in the range, which is not empty.
 func getCommonPrefix(keys kv.Range) []byte {
 	commonBytes := delta.CountCommonBytes(keys.Start, keys.End)
-	if len(keys.End) == commonBytes+1 && len(keys.Start) > commonBytes && keys.End[commonBytes] == keys.Start[commonBytes]+1 {
+	if len(keys.End) == commonBytes+1 && len(keys.Start) > commonBytes &&
+		keys.End[commonBytes] == keys.Start[commonBytes]+1 {
 		commonBytes++
 	}
 	return keys.Start[:commonBytes]

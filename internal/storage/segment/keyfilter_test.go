@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,7 +44,7 @@ func (s *testStore) generateFilteredQuery() storage.EventQuery {
 	case 1:
 		query.Keys = kv.Range{Start: path, End: append(path[:len(path)-1:len(path)-1], path[len(path)-1]+1)}
 	case 2:
-		query.Keys = kv.Range{Start: fmt.Appendf(nil, "%s1", path), End: fmt.Appendf(nil, "%s%s", path, s.generatePath(2))}
+		query.Keys = kv.Range{Start: slices.Concat(path, []byte("1")), End: slices.Concat(path, s.generatePath(2))}
 	default:
 		query.Keys, query.KeyContains = kv.Range{Start: path, End: s.generatePath(2)}, s.generatePath(2)
 	}
@@ -79,7 +80,7 @@ func TestKeyFiltersOmitNoEvent(t *testing.T) {
 	require.Greater(t, matchCount, 200)
 }
 
-// writeQuietNamespace writes many keys in one namespace, and then many events in others. It returns queries of the former.
+// writeQuietNamespace returns queries of a namespace with many keys, behind many events of other namespaces.
 func (s *testStore) writeQuietNamespace() []storage.EventQuery {
 	s.useOptions(filterOptions)
 	for number := range 300 {
@@ -90,7 +91,8 @@ func (s *testStore) writeQuietNamespace() []storage.EventQuery {
 	}
 	segment.SealLogFile(s.Engine)
 	require.NoError(s.t, s.finishMaintenance())
-	keys, maxRevision := kv.Range{Start: []byte("/registry/pods/shop/"), End: []byte("/registry/pods/shop0")}, s.GetRevision()
+	keys := kv.Range{Start: []byte("/registry/pods/shop/"), End: []byte("/registry/pods/shop0")}
+	maxRevision := s.GetRevision()
 	return []storage.EventQuery{
 		{MinRevision: 2, MaxRevision: maxRevision, Keys: keys, Descending: true},
 		{MinRevision: 2, MaxRevision: maxRevision, Keys: keys, ReadAheadBytes: 1 << 20},

@@ -235,7 +235,8 @@ func decodeManifest(encoded []byte) (*manifest, error) {
 	magic, version := decoder.ReadBytes(uint64(len(manifestMagic))), decoder.ReadUvarint()
 	if !bytes.Equal(magic, []byte(manifestMagic)) || version < initialFormatVersion || version > lifetimesFormatVersion {
 		return nil, fmt.Errorf("%s has format %q version %d, expected %q version %d to %d: %w",
-			manifestName, magic, version, manifestMagic, initialFormatVersion, lifetimesFormatVersion, storage.ErrUnknownFormat)
+			manifestName, magic, version, manifestMagic, initialFormatVersion, lifetimesFormatVersion,
+			storage.ErrUnknownFormat)
 	}
 	m := new(manifest)
 	if err := json.Unmarshal(decoder.ReadBytes(decoder.ReadUvarint()), m); err != nil {

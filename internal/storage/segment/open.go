@@ -165,7 +165,9 @@ func (e *Engine) rebuildIndex() (err error) {
 	}
 	keys := e.tree.Freeze()
 	e.keys, e.publishedKeys, e.publishedLog, e.publishedUsage = keys, keys, e.log, e.usage
-	e.maintenance.checkpointKeys = &checkpointKeys{Snapshot: keys, usage: e.usage, hasLifetimes: e.persisted.Index.HasLifetimes}
+	e.maintenance.checkpointKeys = &checkpointKeys{
+		Snapshot: keys, usage: e.usage, hasLifetimes: e.persisted.Index.HasLifetimes,
+	}
 	return nil
 }
 

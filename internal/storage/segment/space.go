@@ -118,7 +118,8 @@ func (e *Engine) measureSpace() (diskSpace, error) {
 	stats := e.GetStats()
 	return diskSpace{
 		freeBytes: freeBytes, spareBytes: freeBytes - stats.ReserveBytes - e.options.MarginBytes,
-		obsoleteBytes: stats.ObsoleteBytes, quotaSpareBytes: cmp.Or(e.quotaBytes.Load(), math.MaxInt64) - stats.DiskBytes,
+		obsoleteBytes:   stats.ObsoleteBytes,
+		quotaSpareBytes: cmp.Or(e.quotaBytes.Load(), math.MaxInt64) - stats.DiskBytes,
 	}, err
 }
 
@@ -211,7 +212,8 @@ func (j *job) checkSpace(dictionaryBytes int64) error {
 		return errJobGrowsTooMuch
 	}
 	freeBytes, err := e.directory.getFreeBytes()
-	requiredBytes := dictionaryBytes + e.persisted.getSizeBytes() + int64(len(j.pending)+e.options.FileBytes/minFreeDivisor)
+	requiredBytes := dictionaryBytes + e.persisted.getSizeBytes() +
+		int64(len(j.pending)+e.options.FileBytes/minFreeDivisor)
 	if err != nil || freeBytes >= requiredBytes {
 		return err
 	}

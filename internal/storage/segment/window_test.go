@@ -84,7 +84,8 @@ func measureWindows(b *testing.B, workload windowWorkload) {
 		var totalBytes int64
 		ratios := map[string]string{}
 		for suffix, sizeBytes := range writtenBytes {
-			totalBytes, ratios[suffix] = totalBytes+sizeBytes, fmt.Sprintf("%.2f", float64(sizeBytes)/float64(run.rawBytes))
+			totalBytes += sizeBytes
+			ratios[suffix] = fmt.Sprintf("%.2f", float64(sizeBytes)/float64(run.rawBytes))
 		}
 		b.Logf("window %d: raw %d MB, live %d MB, peak disk %d MB (%.2f times both), %d files, heap %.1f MB",
 			window+1, run.rawBytes/1e6, liveBytes/1e6, run.peakDiskBytes/1e6,

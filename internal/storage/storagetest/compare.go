@@ -98,7 +98,7 @@ func (p readerPair) compareRandomReads(t *rapid.T) error {
 	if revision > p.baseRevision {
 		query := storage.EventQuery{
 			Keys:           keys,
-			KeyContains:    []byte(rapid.SampledFrom([]string{"", "", "a", "1", "/team-00/", "1/web"}).Draw(t, "keyContains")),
+			KeyContains:    []byte(rapid.SampledFrom(keySubstrings).Draw(t, "keyContains")),
 			MinRevision:    drawRevision(t, p.baseRevision+1, revision),
 			MaxRevision:    revision,
 			Descending:     rapid.Bool().Draw(t, "descending"),

@@ -20,6 +20,8 @@ const (
 	keysPerNamespace = 20
 )
 
+var keySubstrings = []string{"", "", "a", "1", "/team-00/", "1/web"}
+
 // newKeyGenerator favors keys that are prefixes of each other and contain the extreme bytes. Parallel tests cannot share
 // a generator, because rapid sets its label lazily and reads it without synchronization.
 func newKeyGenerator() *rapid.Generator[[]byte] {

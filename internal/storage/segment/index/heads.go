@@ -74,7 +74,8 @@ func (p *packedTombstones) packSlot(entry slot) (offset uint64, lifetime uint32)
 	if entry.valueHash != 0 {
 		lifetime = uint32(entry.membership - entry.valueHash + 1)
 	}
-	return uint64(entry.getAddress()-p.baseAddress)<<packedRevisionBits | (entry.membership - uint64(p.baseRevision)), lifetime
+	revisionOffset := entry.membership - uint64(p.baseRevision)
+	return uint64(entry.getAddress()-p.baseAddress)<<packedRevisionBits | revisionOffset, lifetime
 }
 
 func (p *packedTombstones) unpackSlot(offset uint64, lifetime uint32) slot {

@@ -33,7 +33,8 @@ func TestHeadsAreExactAtAnyDistance(t *testing.T) {
 						newest.FirstLiveRevision = newest.Revision
 					}
 					tree.SetHead(key, newest)
-					if previous.IsLive && (newest.IsLive || newest.Revision-previous.FirstLiveRevision < math.MaxUint32) {
+					lifetime := newest.Revision - previous.FirstLiveRevision
+					if previous.IsLive && (newest.IsLive || lifetime < math.MaxUint32) {
 						newest.FirstLiveRevision = previous.FirstLiveRevision
 					}
 					if newest.IsLive && previous.IsLive {

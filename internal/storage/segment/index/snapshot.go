@@ -69,7 +69,8 @@ func (n *node) scanNode(
 	start, end := n.findPositions(keys)
 	for position := start; position < end; position++ {
 		if !n.isLeaf() {
-			if !n.children[position].scanNode(narrowRange(keys, position, start, end), revision, maxFirstLiveRevision, visit) {
+			childKeys := narrowRange(keys, position, start, end)
+			if !n.children[position].scanNode(childKeys, revision, maxFirstLiveRevision, visit) {
 				return false
 			}
 		} else if head := n.heads.loadHead(position); (head.IsLive || head.Revision > revision) && !visit(n, position, head) {
@@ -119,7 +120,7 @@ type Resolver interface {
 }
 
 // Count returns the number of keys in the range that were live at revision. It examines the leaves with a later
-// creation or deletion. For a later page of a list, those are only the leaves of the preceding pages since the last call.
+// creation or deletion. For a later page of a list, those are only the leaves of the pages since the last call.
 func (s Snapshot) Count(keys kv.Range, revision kv.Revision, resolver Resolver) (int64, error) {
 	if keys.IsEmpty() || revision <= kv.InitialRevision {
 		return 0, nil
