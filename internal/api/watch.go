@@ -94,6 +94,7 @@ type watchCall struct {
 	protocol watchProtocol
 	stream   *watch.Stream
 	guard    migrationGuard
+	progress progressWindow
 	// unsent and pollError are what remains of the last Poll.
 	unsent    []wire.WatchResponse
 	pollError error
@@ -143,6 +144,9 @@ func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchPr
 			call.stream.HandleRequest(received.request)
 			received.release()
 		}
+		if received.request.GetProgressRequest() != nil {
+			call.progress.openWindow()
+		}
 		if err != nil {
 			return err
 		}
@@ -183,6 +187,7 @@ func delayNextPoll(stream *watch.Stream, delay time.Duration) {
 
 func (c *watchCall) pollStream() (hasMore bool) {
 	c.unsent, hasMore, c.pollError = c.stream.Poll()
+	c.addProgress()
 	if err := c.guard.checkReads(); err != nil {
 		c.unsent, c.pollError = nil, err
 	}

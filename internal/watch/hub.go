@@ -78,6 +78,8 @@ type Hub struct {
 	lastOmittedRevision kv.Revision
 	// measurements lists the reads that wait for each running measurement of a large revision.
 	measurements map[partsKey][]*storageRead
+	// revisionWaiters are woken by the next revision, even if it has no event for them.
+	revisionWaiters map[*Stream]struct{}
 
 	// wokenStreams is used only by Publish.
 	wokenStreams []*Stream
@@ -106,7 +108,7 @@ func NewHub(config Config) *Hub {
 	}
 	return &Hub{
 		config: config, replayer: newReplayer(config), revision: kv.InitialRevision,
-		measurements: map[partsKey][]*storageRead{},
+		measurements: map[partsKey][]*storageRead{}, revisionWaiters: map[*Stream]struct{}{},
 	}
 }
 
@@ -161,6 +163,9 @@ func (h *Hub) PublishWatched(changes []kv.Change, revision, oldestWatchRevision 
 
 func (h *Hub) publishChanges(changes []kv.Change, revision, oldestWatchRevision kv.Revision, skipTo func(kv.Revision)) {
 	h.mutex.Lock()
+	if revision != h.revision {
+		h.wakeRevisionWaiters()
+	}
 	for index := range changes {
 		change := &changes[index]
 		skipTo(change.Revision - 1)

@@ -233,6 +233,15 @@ func checkRandomHistory(t *rapid.T) {
 		"drain":           func(t *rapid.T) { drawStream(t).checkCompleteDelivery() },
 		"requestProgress": func(t *rapid.T) { s := drawStream(t); s.requestProgress(); s.pollAndCheck() },
 		"notifyProgress":  func(t *rapid.T) { s := drawStream(t); s.NotifyProgress(); s.pollAndCheck() },
+		"appendProgress": func(t *rapid.T) {
+			stream := drawStream(t)
+			responses, _, err := stream.Poll()
+			require.NoError(t, err)
+			if rapid.Bool().Draw(t, "publishesAfterPoll") {
+				store.publishChanges()
+			}
+			stream.checkResponses(stream.decodeResponses(stream.AppendProgress(responses)))
+		},
 		"cancel": func(t *rapid.T) {
 			stream := drawStream(t)
 			id := rapid.SampledFrom(append(slices.Sorted(maps.Keys(stream.watchers)), -7)).Draw(t, "id")

@@ -67,6 +67,8 @@ type Stream struct {
 	responses           []wire.WatchResponse
 	isProgressRequested bool
 	isEnding            bool
+	// progressWatchers had progress_notify at the last progress request. Some may have ended.
+	progressWatchers []*watcher
 
 	// readyWatchers have work, in the order of their turns. Hub.mutex guards it.
 	readyWatchers []*watcher
@@ -113,6 +115,7 @@ func (s *Stream) Close() {
 	s.hub.mutex.Lock()
 	defer s.hub.mutex.Unlock()
 	s.hub.streamCount--
+	delete(s.hub.revisionWaiters, s)
 }
 
 // GetWakeChannel returns a channel that becomes ready when Poll has work.
@@ -141,7 +144,7 @@ func (s *Stream) HandleRequest(request *etcdserverpb.WatchRequest) {
 	case request.GetCancelRequest() != nil:
 		s.cancelWatcher(request.GetCancelRequest().GetWatchId())
 	case request.GetProgressRequest() != nil:
-		s.isProgressRequested = true
+		s.recordProgressRequest()
 	}
 }
 
@@ -310,6 +313,9 @@ func (s *Stream) answerProgressRequest(revision kv.Revision) {
 		if watcher.startRevision > revision || watcher.hasEnded() {
 			return
 		}
+	}
+	for _, watcher := range s.progressWatchers {
+		watcher.progressRevision = revision
 	}
 	if len(s.watchers) > 0 {
 		s.responses = append(s.responses, wire.WatchResponse{WatchID: noWatchID, Revision: revision})

@@ -26,6 +26,8 @@ type watcher struct {
 	// notifyProgress requests periodic progress; hasSentEvents suppresses it for the current interval.
 	notifyProgress bool
 	hasSentEvents  bool
+	// progressRevision is that of the last response to a progress request, or from Stream.AppendProgress.
+	progressRevision kv.Revision
 	// acceptsFinalProgress is the result of AcceptsFinalProgress.
 	acceptsFinalProgress bool
 	// resumeRevision is at most the revision from which the client would resume the watcher on another stream.

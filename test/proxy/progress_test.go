@@ -1,0 +1,57 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/test/internal/processtest"
+)
+
+// checkProgressAfterRequest sends one progress request, and expects the revisions of two later writes of an unwatched
+// key. A proxy's heartbeats are too far apart to supply both.
+func checkProgressAfterRequest(ctx context.Context, watcher clientv3.Watcher, writer clientv3.KV) error {
+	ctx, cancel := context.WithTimeout(ctx, deltapb.HeartbeatInterval)
+	defer cancel()
+	responses := watcher.Watch(ctx, idleKey, clientv3.WithProgressNotify(), clientv3.WithCreatedNotify())
+	<-responses
+	err := watcher.RequestProgress(ctx)
+	if err != nil {
+		return err
+	}
+	progress := <-responses
+	for range 2 {
+		written, err := writer.Put(ctx, "other", "value")
+		if err != nil {
+			return err
+		}
+		for progress.IsProgressNotify() && progress.Header.Revision < written.Header.Revision {
+			progress = <-responses
+		}
+		if !progress.IsProgressNotify() {
+			return errors.Join(fmt.Errorf("no progress response for revision %d", written.Header.Revision), ctx.Err())
+		}
+	}
+	return nil
+}
+
+func TestProgressFollowsWritesOnAnotherMemberWithoutFurtherRequests(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{MemberCount: 3})
+	first := c.addProxy(localcluster.ProxyConfig{Endpoints: []string{c.Members[0].ClientURL}})
+	second := c.addProxy(localcluster.ProxyConfig{Endpoints: []string{first.ClientURL}})
+	writer := c.NewClient(c.Members[1])
+	for _, url := range []string{c.Members[0].ClientURL, first.ClientURL, second.ClientURL} {
+		watcher, err := clientv3.New(clientv3.Config{Endpoints: []string{url}, DialTimeout: time.Minute})
+		require.NoError(t, err)
+		processtest.WaitUntilSucceeds(t, func() error { return checkProgressAfterRequest(c.Context, watcher, writer) })
+		require.NoError(t, watcher.Close())
+	}
+}
