@@ -70,8 +70,10 @@ type Hub struct {
 	// evictionQueue has one element for each element of each feed, oldest first.
 	evictionQueue []feedReference
 	recentBytes   int
-	streamCount   int
+	streams       map[*Stream]struct{}
 	watcherCount  int
+	// newReferenceCount elements were added to evictionQueue since evictTakenEvents last visited the streams.
+	newReferenceCount int
 	// incompleteFeeds have omitted events in the revisions that are being applied. lastOmittedRevision is the revision
 	// of the last OmitEvent call since Publish, or zero.
 	incompleteFeeds     []*feed
@@ -83,11 +85,6 @@ type Hub struct {
 
 	// wokenStreams is used only by Publish.
 	wokenStreams []*Stream
-}
-
-type feedReference struct {
-	feed      *feed
-	sizeBytes int
 }
 
 // NewHub returns a hub that needs SetSource before its first stream.
@@ -109,6 +106,7 @@ func NewHub(config Config) *Hub {
 	return &Hub{
 		config: config, replayer: newReplayer(config), revision: kv.InitialRevision,
 		measurements: map[partsKey][]*storageRead{}, revisionWaiters: map[*Stream]struct{}{},
+		streams: map[*Stream]struct{}{},
 	}
 }
 
@@ -179,6 +177,7 @@ func (h *Hub) publishChanges(changes []kv.Change, revision, oldestWatchRevision 
 	h.updateDemand(len(changes))
 	h.oldestRevision = oldestWatchRevision
 	h.evictEvents(h.config.RecentBytes)
+	h.evictTakenEvents()
 	h.mutex.Unlock()
 
 	for _, stream := range h.wokenStreams {
@@ -193,7 +192,7 @@ func (h *Hub) GetStats() Stats {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return Stats{
-		StreamCount:  h.streamCount,
+		StreamCount:  len(h.streams),
 		WatcherCount: h.watcherCount,
 		RecentBytes:  h.recentBytes,
 		ReplayBytes:  int(h.replayer.buffers.usedBytes.Load()),
@@ -223,18 +222,13 @@ func (h *Hub) appendEvent(event *kv.Event) {
 		feed.appendEvent(recent)
 		h.evictionQueue = append(h.evictionQueue, feedReference{feed: feed, sizeBytes: referenceBytes})
 		h.recentBytes += referenceBytes
+		h.newReferenceCount++
 		h.wakeWatchers(feed)
 	})
 	if recent != nil {
 		// The event's memory is released with its last reference.
 		h.chargeNewestEvent(recent.getSize(true))
 	}
-}
-
-// chargeNewestEvent counts sizeBytes as recent until every event now in memory is evicted.
-func (h *Hub) chargeNewestEvent(sizeBytes int) {
-	h.evictionQueue[len(h.evictionQueue)-1].sizeBytes += sizeBytes
-	h.recentBytes += sizeBytes
 }
 
 // skipTo moves to revision without the events up to it, which leaves them to storage.
@@ -248,28 +242,6 @@ func (h *Hub) skipTo(revision kv.Revision) {
 		h.wakeWatchers(feed)
 	})
 	h.revision = revision
-}
-
-func (h *Hub) evictEvents(maxBytes int) {
-	for h.recentBytes > maxBytes {
-		h.evictOldestEvent()
-	}
-}
-
-// EvictEventsUpTo leaves the events up to revision to storage.
-func (h *Hub) EvictEventsUpTo(revision kv.Revision) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	for len(h.evictionQueue) > 0 && h.evictionQueue[0].feed.events[0].getRevision() <= revision {
-		h.evictOldestEvent()
-	}
-}
-
-func (h *Hub) evictOldestEvent() {
-	h.evictionQueue[0].feed.evictOldest()
-	h.recentBytes -= h.evictionQueue[0].sizeBytes
-	h.evictionQueue[0] = feedReference{}
-	h.evictionQueue = h.evictionQueue[1:]
 }
 
 // wakeWatchers schedules the idle watchers of feed. Their next event is omitted or above h.revision.

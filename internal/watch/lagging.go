@@ -112,8 +112,13 @@ func (s *Stream) finishRead(read *storageRead) error {
 	}
 	hub.mutex.Lock()
 	revision, oldestRevision := hub.revision, hub.oldestRevision
-	s.readyWatchers = append(s.readyWatchers, watcher)
 	hub.mutex.Unlock()
+	// The hub reads the cursor of a ready watcher, so that must be advanced first.
+	defer func() {
+		hub.mutex.Lock()
+		defer hub.mutex.Unlock()
+		s.readyWatchers = append(s.readyWatchers, watcher)
+	}()
 
 	compacted, isCompacted := errors.AsType[*compactedError](read.err)
 	if isCompacted {

@@ -92,10 +92,7 @@ func (h *Hub) OpenStream(options StreamOptions) *Stream {
 	if options.ChargeMemory == nil {
 		options.ChargeMemory = func(int) bool { return true }
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.streamCount++
-	return &Stream{
+	stream := &Stream{
 		hub:      h,
 		options:  options,
 		wake:     make(chan struct{}, 1),
@@ -104,6 +101,10 @@ func (h *Hub) OpenStream(options StreamOptions) *Stream {
 
 		clientCtx: admission.WithClient(context.Background(), options.Client),
 	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.streams[stream] = struct{}{}
+	return stream
 }
 
 // Close ends every watcher and returns the stream's share of the replay budget.
@@ -114,7 +115,7 @@ func (s *Stream) Close() {
 	s.loans.abandonBuffers()
 	s.hub.mutex.Lock()
 	defer s.hub.mutex.Unlock()
-	s.hub.streamCount--
+	delete(s.hub.streams, s)
 	delete(s.hub.revisionWaiters, s)
 }
 
