@@ -40,7 +40,7 @@ func (c *Cache) EndSubscription() {
 }
 
 // ApplyResponse applies the next response of the subscription. After an error, the subscription must be replaced.
-func (c *Cache) ApplyResponse(response *deltapb.SubscribeResponse) error {
+func (c *Cache) ApplyResponse(response *PreparedResponse) error {
 	c.applyMutex.Lock()
 	defer c.applyMutex.Unlock()
 	c.endTime = nil
@@ -80,14 +80,18 @@ func (c *Cache) applyOmission(omission *deltapb.Omission, lastRevision kv.Revisi
 	c.requests.updateRequests(func() { c.requests.omittedRevision, c.requests.isSelectionSent = lastRevision, false })
 }
 
-func (c *Cache) applyEvents(response *deltapb.SubscribeResponse) error {
-	encodedEvents, completeRevision := response.Events, kv.Revision(response.Revision)
-	events, err := c.mirrors.Load().parseEvents(encodedEvents)
-	if err != nil {
-		return err
+func (c *Cache) applyEvents(response *PreparedResponse) error {
+	if response.err != nil {
+		return response.err
 	}
-	for index, received := range events {
-		err := c.applyEvent(received, len(encodedEvents[index]), completeRevision)
+	for holder, keys := range response.keys {
+		if c.mirrors.Load().findMirror(holder.keys.Start) == holder {
+			holder.engine.AdoptKeys(keys)
+		}
+	}
+	completeRevision := kv.Revision(response.Revision)
+	for index, received := range response.events {
+		err := c.applyEvent(received, len(response.Events[index]), completeRevision)
 		if err != nil {
 			return err
 		}

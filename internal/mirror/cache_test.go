@@ -161,7 +161,7 @@ func TestLoadDoesNotStartBelowPurge(t *testing.T) {
 	f.writeRandomValues(50)
 	f.selectRanges(allKeys)
 	notice := &deltapb.SubscribeResponse{Revision: f.reference.revision, State: &deltapb.ServerState{PurgeRevision: f.reference.revision + 1}}
-	require.NoError(t, f.ApplyResponse(notice))
+	require.NoError(t, f.ApplyResponse(f.PrepareResponse(notice)))
 	_, err := f.loadRanges()
 	require.ErrorContains(t, err, "purge")
 	require.Empty(t, f.disk.ListFiles())

@@ -14,5 +14,5 @@
 //   - No key is read while the revision of the store may lie within a restore.
 //
 // Nothing is durable. The package starts no goroutine: one caller applies responses, one plans and runs loads, and one
-// calls Maintain. The other methods are safe for concurrent use.
+// calls Maintain. The other methods, including PrepareResponse, are safe for concurrent use.
 package mirror

@@ -81,8 +81,9 @@ type proxy struct {
 	readAheadCount int
 
 	subscriber *mirrortest.Subscriber
-	// responses are in transit. streamErr follows them.
+	// responses are in transit. streamErr follows them. prepared has some of them.
 	responses []*deltapb.SubscribeResponse
+	prepared  map[*deltapb.SubscribeResponse]*mirror.PreparedResponse
 	streamErr error
 }
 
@@ -132,7 +133,7 @@ func (p *proxy) resubscribe(isCompacted bool) {
 		p.subscriber.Close()
 		p.EndSubscription()
 	}
-	p.responses, p.streamErr = nil, nil
+	p.responses, p.prepared, p.streamErr = nil, map[*deltapb.SubscribeResponse]*mirror.PreparedResponse{}, nil
 	if p.parent != nil {
 		p.subscriber = mirrortest.NewProxySubscriber(p.parent.Cache)
 	} else {
@@ -161,11 +162,19 @@ func (p *proxy) pollServer(isHeartbeatDue bool) (hasMore bool) {
 	return hasMore || err != nil
 }
 
+func (p *proxy) prepareResponse(response *deltapb.SubscribeResponse) {
+	if p.prepared[response] == nil {
+		p.prepared[response] = p.PrepareResponse(response)
+	}
+}
+
 // receiveResponse returns the error of ApplyResponse. It replaces a subscription that has failed.
 func (p *proxy) receiveResponse() (err error) {
 	if len(p.responses) > 0 {
 		response := p.responses[0]
-		p.responses, err = p.responses[1:], p.ApplyResponse(response)
+		p.prepareResponse(response)
+		p.responses, err = p.responses[1:], p.ApplyResponse(p.prepared[response])
+		delete(p.prepared, response)
 	} else if p.streamErr != nil {
 		p.resubscribe(errors.Is(p.streamErr, rpctypes.ErrGRPCCompacted))
 	}

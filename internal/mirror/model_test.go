@@ -109,7 +109,7 @@ func newModel(t *testing.T, seed uint64, counts map[string]int) *model {
 		m.proxies = append(m.proxies, p)
 	}
 	m.switchUpstream(m.proxies[1])
-	m.addActions(100, (*model).pollServer, (*model).receiveResponse, (*model).pollWatcher)
+	m.addActions(100, (*model).pollServer, (*model).prepareResponse, (*model).receiveResponse, (*model).pollWatcher)
 	m.addActions(drawElement(m, 20, 80), (*model).putValue)
 	m.addActions(30, (*model).sendRequest, (*model).runWaiters, (*model).advanceFollower, (*model).maintainCache, (*model).readPast)
 	m.addActions(10, (*model).planLoad, (*model).readCurrent, (*model).advanceClock, (*model).createWatcher)
@@ -270,6 +270,13 @@ func (m *model) pollServer(p *modelProxy) {
 	}
 }
 
+// prepareResponse can precede the responses before it, and any change of the mirrors.
+func (m *model) prepareResponse(p *modelProxy) {
+	if len(p.responses) > 0 {
+		p.prepareResponse(drawElement(m, p.responses...))
+	}
+}
+
 func (m *model) receiveResponse(p *modelProxy) {
 	isBreakDue := m.failurePercent > 0 && len(p.responses) > 0 && isPartial(p) && m.random.IntN(8) == 0
 	m.checkError(p.receiveResponse())
@@ -284,8 +291,9 @@ func (m *model) receiveResponse(p *modelProxy) {
 // corruptResponse changes a byte of a delta or of its checksum, which is how a wrong base appears to the receiver.
 func (m *model) corruptResponse(p *modelProxy) {
 	for _, response := range p.responses {
+		response.Events = slices.Clone(response.Events) // The server shares its pages.
 		for index, encoded := range response.Events {
-			parsed, _ := wire.ParseDeltaEvent(encoded)
+			parsed, _ := wire.ParseDeltaEvent(slices.Clone(encoded))
 			if parsed.Checksum == nil {
 				continue
 			}

@@ -124,14 +124,3 @@ func fetchPage(ctx context.Context, source Source, request *deltapb.ReadEventsRe
 	page.events, err = parseEvents(response.Events)
 	return page, err
 }
-
-func parseEvents(encodedEvents [][]byte) (events []*wire.DeltaEvent, err error) {
-	events = make([]*wire.DeltaEvent, len(encodedEvents))
-	for index, encoded := range encodedEvents {
-		events[index], err = wire.ParseDeltaEvent(encoded)
-		if err != nil {
-			return nil, err
-		}
-	}
-	return events, nil
-}

@@ -17,6 +17,8 @@ const (
 	maxCatchUpAttempts = 16
 	// tailEventBytes is the memory of a parsed event, apart from its encoding.
 	tailEventBytes = 384
+	// prefetchEventCount is small enough that few of those events share a key, whose later ones are built serially.
+	prefetchEventCount = 512
 )
 
 // eventTail collects the subscription's events for a load that is about to finish. With it, the load becomes current
@@ -88,8 +90,8 @@ func (l *Load) copyEvents(ctx context.Context, maxRevision kv.Revision) error {
 	}}
 	for reader.hasMorePages() {
 		events, err := reader.readPage(ctx)
-		for index := 0; err == nil && index < len(events); index++ {
-			_, err = l.appendEvent(events[index])
+		if err == nil {
+			err = l.storeEvents(events)
 		}
 		if err != nil {
 			return err
@@ -137,15 +139,25 @@ func (l *Load) takeTailOrActivate(previousCount int) (events []*wire.DeltaEvent,
 
 // appendEvents advances the mirror to revision. It skips the events that an earlier attempt has read from the Source.
 func (l *Load) appendEvents(events []*wire.DeltaEvent, revision kv.Revision) error {
-	for _, received := range events {
-		if kv.Revision(received.ModRevision) <= l.revision {
-			continue
-		}
-		_, err := l.appendEvent(received)
-		if err != nil {
-			return err
-		}
+	isStored := func(received *wire.DeltaEvent) bool { return kv.Revision(received.ModRevision) <= l.revision }
+	err := l.storeEvents(slices.DeleteFunc(events, isStored))
+	if err != nil {
+		return err
 	}
 	l.revision = revision
 	return l.engine.Publish()
+}
+
+// storeEvents appends events, whose values the engine builds in parallel.
+func (l *Load) storeEvents(events []*wire.DeltaEvent) error {
+	for chunk := range slices.Chunk(events, prefetchEventCount) {
+		l.engine.Prefetch(newPrefetchQuery(chunk))
+		for _, received := range chunk {
+			_, err := l.appendEvent(received)
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

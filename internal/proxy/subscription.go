@@ -3,12 +3,14 @@ package proxy
 import (
 	"context"
 	"errors"
-	"sync"
+	"runtime"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
+	"github.com/voskar-cloud/revstore/internal/mirror"
 	"github.com/voskar-cloud/revstore/internal/upstream"
 )
 
@@ -36,27 +38,29 @@ func (p *Proxy) runSubscriptions(ctx context.Context) error {
 }
 
 func (p *Proxy) runSubscription(session *upstream.Session, isCompacted bool) error {
-	// The sender must not take a request that belongs to the next subscription.
-	var sender sync.WaitGroup
-	defer sender.Wait()
 	ctx, cancel := context.WithCancel(session.Context)
 	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
 	stream, err := session.Subscribe(ctx)
 	if err != nil {
 		return err
 	}
 	first := p.StartSubscription(isCompacted)
 	defer p.EndSubscription()
-	sender.Go(func() { p.sendRequests(stream, first) })
-	for err == nil {
-		var response *deltapb.SubscribeResponse
-		response, err = stream.Recv()
-		if err == nil {
-			err = p.ApplyResponse(response)
-		}
-		if err == nil && p.IsRetirementOverdue() {
-			err = errRetirementOverdue
-		}
+	// The sender is in the group, because it must not take a request that belongs to the next subscription.
+	group.Go(func() error {
+		p.sendRequests(stream, first)
+		return nil
+	})
+	startPipeline(group, min(runtime.GOMAXPROCS(0), mirror.MaxPreparedCount), stream.Recv, p)
+	return group.Wait()
+}
+
+// ApplyResponse also ends a subscription that is too far behind to confirm a retirement.
+func (p *Proxy) ApplyResponse(response *mirror.PreparedResponse) error {
+	err := p.Cache.ApplyResponse(response)
+	if err == nil && p.IsRetirementOverdue() {
+		return errRetirementOverdue
 	}
 	return err
 }

@@ -177,7 +177,7 @@ func (s *deltaStream) pollSubscriber(isHeartbeatDue bool) {
 
 func (s *deltaStream) receiveResponse(response *deltapb.SubscribeResponse) {
 	s.receiveTime = s.client.cluster.now
-	err := s.client.cache.ApplyResponse(response)
+	err := s.client.cache.ApplyResponse(s.client.cache.PrepareResponse(response))
 	if err != nil {
 		s.client.checkReadError(err)
 	}

@@ -30,7 +30,9 @@ func TestEventsStayInMemoryUntilAllWatchersHaveTakenThem(t *testing.T) {
 	putAndPoll(2000)
 	require.Less(t, machine.hub.GetStats().RecentBytes, backlogBytes/3)
 	startRevision := int64(machine.store.GetRevision()) - 9999
-	delayed.createWatcher(&pb.WatchCreateRequest{Key: []byte("a"), RangeEnd: []byte("a\xff"), StartRevision: startRevision})
+	delayed.createWatcher(&pb.WatchCreateRequest{
+		Key: []byte("a"), RangeEnd: []byte("a\xff"), StartRevision: startRevision,
+	})
 	require.Equal(t, 2000+10_000, countEvents(delayed))
 	require.Zero(t, machine.readCount)
 }
