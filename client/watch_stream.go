@@ -31,7 +31,7 @@ type batchWatchClient struct {
 
 func (c *batchWatchClient) Watch(ctx context.Context, options ...grpc.CallOption) (etcdserverpb.Watch_WatchClient, error) {
 	codec := grpc.ForceCodecV2(batchCodec{client: c})
-	ctx = metadata.AppendToOutgoingContext(ctx, wire.AcceptsZstdKey, "true")
+	ctx = metadata.AppendToOutgoingContext(ctx, wire.AcceptsZstdKey, "true", wire.AcceptsLZ4Key, "true")
 	stream, err := c.watcher.client.history.WatchBatches(ctx, append([]grpc.CallOption{codec}, options...)...)
 	if err != nil {
 		return nil, err

@@ -35,7 +35,7 @@ func (s *corruptBlockServer) WatchBatches(stream historypb.History_WatchBatchesS
 		_ = stream.Send(&historypb.WatchBatchesResponse{WatchResponse: attributes, Blocks: blocks})
 	}
 	event := kv.Event{Current: kv.KeyValue{Key: []byte("key"), ModRevision: 2}}
-	message := wire.AppendBlocks(nil, wire.AppendEvent(nil, &event, false))
+	message := wire.AppendBlocks(nil, wire.AppendEvent(nil, &event, false), wire.LZ4Blocks)
 	envelope := &historypb.WatchBatchesResponse{}
 	if err := proto.Unmarshal(message, envelope); err != nil {
 		return err

@@ -44,6 +44,7 @@ type watchServer struct {
 // watchProtocol holds what differs between Watch and WatchBatches.
 type watchProtocol struct {
 	options        watch.StreamOptions
+	acceptsLZ4     bool
 	receiveRequest func() (*pb.WatchRequest, error)
 	encodeResponse func(*wire.WatchResponse, wire.Origin) mem.BufferSlice
 }
@@ -71,7 +72,8 @@ func (s *watchServer) WatchBatches(stream historypb.History_WatchBatchesServer) 
 		return grpcstatus.Errorf(codes.FailedPrecondition, "WatchBatches sends Zstandard blocks: set the metadata %s", wire.AcceptsZstdKey)
 	}
 	return s.serveStream(stream, watchProtocol{
-		options: watch.StreamOptions{UsesBlocks: true},
+		options:    watch.StreamOptions{UsesBlocks: true},
+		acceptsLZ4: len(metadata.ValueFromIncomingContext(stream.Context(), wire.AcceptsLZ4Key)) > 0,
 		receiveRequest: func() (*pb.WatchRequest, error) {
 			envelope, err := stream.Recv()
 			if err != nil {
@@ -115,6 +117,9 @@ func (s *watchServer) serveStream(connection grpc.ServerStream, protocol watchPr
 	usesBlocks := protocol.options.UsesBlocks
 	if !usesBlocks {
 		protocol.options.NotifyEvents = call.notifyEvents
+	}
+	if protocol.acceptsLZ4 {
+		call.connection.MonitorLink()
 	}
 	protocol.options.Client, protocol.options.ChargeMemory = admission.GetClient(ctx), call.connection.ChargeWatchers
 	protocol.options.PageMemory, protocol.options.GetMidpointRevision = call.connection, s.config.Backend.GetStore().GetMidpointRevision
@@ -185,7 +190,18 @@ func delayNextPoll(stream *watch.Stream, delay time.Duration) {
 	}
 }
 
+// selectBlockFormat uses the smaller blocks only while the link is the limit, because the client decodes LZ4 faster.
+func (c *watchCall) selectBlockFormat() wire.BlockFormat {
+	if c.connection.IsLinkCongested() {
+		return wire.ZstdBlocks
+	}
+	return wire.LZ4Blocks
+}
+
 func (c *watchCall) pollStream() (hasMore bool) {
+	if c.protocol.acceptsLZ4 {
+		c.stream.SetBlockFormat(c.selectBlockFormat())
+	}
 	c.unsent, hasMore, c.pollError = c.stream.Poll()
 	c.addProgress()
 	if err := c.guard.checkReads(); err != nil {

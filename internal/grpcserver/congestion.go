@@ -13,6 +13,10 @@ const (
 	// The link is congested if, in congestedSampleCount consecutive samples, bytes have waited for maxQueueDelay.
 	maxQueueDelay        = 5 * time.Millisecond
 	congestedSampleCount = 8
+	// The queue must also have advanced in advancedSampleCount of at most maxSampleCount samples. A client that waits
+	// for a processor acknowledges only what fills its socket, and then takes the whole queue at once.
+	advancedSampleCount = 5
+	maxSampleCount      = 1000
 	// Compression removes the queue that has caused it, so it continues for a hold time. That doubles if the queue returns.
 	minHoldTime = 5 * time.Second
 	maxHoldTime = 5 * time.Minute
@@ -77,6 +81,16 @@ func (s *congestionState) shareCongestion(link *linkState, now time.Time, roundT
 	s.mayShareCongestedLink.Store(endTime != nil && now.Before(*endTime) && roundTrip >= minSharedRoundTrip)
 }
 
+// MonitorLink starts the probes that IsLinkCongested needs. EnableGzip implies it.
+func (s *Stream) MonitorLink() {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	s.connection.congestion.isMonitored = s.connection.socket.raw != nil
+}
+
+// IsLinkCongested reports whether this connection has had a standing queue, within its hold time.
+func (s *Stream) IsLinkCongested() bool { return s.connection.congestion.isCongested.Load() }
+
 // startProbeIfDue runs after each write.
 func (c *connection) startProbeIfDue(writtenBytes int) {
 	state := &c.congestion
@@ -88,26 +102,41 @@ func (c *connection) startProbeIfDue(writtenBytes int) {
 	state.isProbing, state.probeTime, state.unprobedBytes = true, time.Now(), 0
 	state.isCongested.Store(state.isHolding(state.probeTime))
 	// The first sample follows the other writes of a large message.
-	time.AfterFunc(maxQueueDelay, func() { c.continueProbe(socketSample{}, socketSample{}, 0) })
+	time.AfterFunc(maxQueueDelay, func() { c.continueProbe(&congestionProbe{}) })
 }
 
-// continueProbe takes the mutex. first and previous are the ends of sampleCount samples.
-func (c *connection) continueProbe(first, previous socketSample, sampleCount int) {
-	sample := sampleSocket(c.socket.raw)
-	if sampleCount == 0 {
-		first = sample
+// congestionProbe follows one queue. first and last are the ends of sampleCount samples.
+type congestionProbe struct {
+	first, last                socketSample
+	sampleCount, advancedCount int
+}
+
+func (p *congestionProbe) addSample(sample socketSample) (isCongested, hasEnded bool) {
+	isQueued := sample.hasBacklog && (p.sampleCount == 0 || sample.acknowledgedBytes < p.last.writtenBytes)
+	if p.sampleCount == 0 {
+		p.first = sample
+	} else if sample.acknowledgedBytes > p.last.acknowledgedBytes {
+		p.advancedCount++
 	}
-	isQueued := sample.hasBacklog && (sampleCount == 0 || sample.acknowledgedBytes < previous.writtenBytes)
-	if isQueued && sampleCount < congestedSampleCount {
-		time.AfterFunc(sample.minRoundTrip+maxQueueDelay, func() { c.continueProbe(first, sample, sampleCount+1) })
+	p.last = sample
+	p.sampleCount++
+	isCongested = isQueued && p.sampleCount > congestedSampleCount && p.advancedCount >= advancedSampleCount
+	return isCongested, isCongested || !isQueued || p.sampleCount == maxSampleCount
+}
+
+// continueProbe takes the mutex.
+func (c *connection) continueProbe(probe *congestionProbe) {
+	sample := sampleSocket(c.socket.raw)
+	isCongested, hasEnded := probe.addSample(sample)
+	if !hasEnded {
+		time.AfterFunc(sample.minRoundTrip+maxQueueDelay, func() { c.continueProbe(probe) })
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.congestion.isProbing = false
-	// A client that has not run at all receives nothing, whereas a slow link delivers some bytes.
-	deliveredBytes := sample.acknowledgedBytes - first.acknowledgedBytes
-	if isQueued && deliveredBytes > 0 {
+	if isCongested {
+		deliveredBytes := sample.acknowledgedBytes - probe.first.acknowledgedBytes
 		c.congestion.recordCongestion(time.Now(), float64(deliveredBytes)/time.Since(c.congestion.probeTime).Seconds())
 	}
 	c.congestion.shareCongestion(&c.server.link, time.Now(), sample.roundTrip)

@@ -22,8 +22,9 @@ type blockKey struct {
 // block is a sequence of whole revisions of a feed, compressed once for all watchers with its key. The first watcher
 // that reaches an event decides where the block ends, and the others follow the same boundaries.
 type block struct {
-	key        blockKey
-	eventCount int
+	key          blockKey
+	eventCount   int
+	watcherCount int
 	// sizeBytes is the size before compression.
 	sizeBytes int
 
@@ -50,7 +51,7 @@ func (h *Hub) acquireBlock(key blockKey, events []*recentEvent) *block {
 	if existing := events[0].findBlock(key); existing != nil {
 		return existing
 	}
-	created := &block{key: key}
+	created := &block{key: key, watcherCount: key.feed.watcherCount}
 	for index, event := range events {
 		// A watcher that starts within a block gets a short one that ends at the next shared boundary.
 		startsRevision := index > 0 && event.getRevision() != events[index-1].getRevision()
@@ -78,7 +79,8 @@ func (b *block) getEncoding() *mem.SliceBuffer {
 				buffer.events = wire.AppendEvent(buffer.events, &event.Event, b.key.format.withPrevious)
 			}
 		}
-		buffer.blocks = wire.AppendBlocks(buffer.blocks[:0], buffer.events)
+		format := b.key.format.blockFormat
+		buffer.blocks = wire.AppendSharedBlocks(buffer.blocks[:0], buffer.events, format, b.watcherCount)
 		b.events, b.encoding = nil, slices.Clone(buffer.blocks)
 	})
 	return &b.encoding
@@ -91,3 +93,14 @@ type blockBuffer struct {
 }
 
 var blockBuffers freelist.List[blockBuffer]
+
+// SetBlockFormat selects the format of the next blocks of a stream that uses blocks. The default is wire.ZstdBlocks.
+func (s *Stream) SetBlockFormat(format wire.BlockFormat) {
+	if format == s.blockFormat {
+		return
+	}
+	s.blockFormat = format
+	for _, watcher := range s.watchers {
+		watcher.format.blockFormat = format
+	}
+}

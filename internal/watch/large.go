@@ -130,8 +130,8 @@ func (r *largeRevision) encodePart() (part []byte, isLast bool, err error) {
 		r.eventCount, r.lastKey = r.eventCount+1, append(r.lastKey[:0], event.Current.Key...)
 		return true
 	})
-	if r.format.usesBlocks {
-		part = wire.AppendBlocks(nil, part)
+	if r.format.usesBlocks() {
+		part = wire.AppendBlocks(nil, part, r.format.blockFormat)
 	}
 	return part, isLast, cmp.Or(err, visibilityError)
 }

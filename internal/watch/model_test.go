@@ -15,6 +15,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/watch"
+	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
 var keyGenerator = rapid.StringMatching(`[a-d][ab]?`)
@@ -241,6 +242,12 @@ func checkRandomHistory(t *rapid.T) {
 				store.publishChanges()
 			}
 			stream.checkResponses(stream.decodeResponses(stream.AppendProgress(responses)))
+		},
+		"setBlockFormat": func(t *rapid.T) {
+			format := rapid.SampledFrom([]wire.BlockFormat{wire.ZstdBlocks, wire.LZ4Blocks}).Draw(t, "format")
+			if stream := drawStream(t); stream.useBlocks {
+				stream.SetBlockFormat(format)
+			}
 		},
 		"cancel": func(t *rapid.T) {
 			stream := drawStream(t)

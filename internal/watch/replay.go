@@ -232,10 +232,10 @@ func (r *replayer) fillOutputs(view storage.View, query storage.EventQuery, read
 		if read.isNextLarge {
 			output.buffer.data = output.buffer.data[:output.revisionOffset]
 		}
-		if output.format.usesBlocks {
+		if output.format.usesBlocks() {
 			events := output.buffer
 			output.buffer = r.buffers.acquireBuffer(query.ReadAheadBytes)
-			output.buffer.data = wire.AppendBlocks(output.buffer.data, events.data)
+			output.buffer.data = wire.AppendBlocks(output.buffer.data, events.data, output.format.blockFormat)
 			r.buffers.recycleBuffer(events)
 		}
 		output.buffer = r.buffers.shareBuffer(output.buffer, output.watcherCount)

@@ -57,6 +57,8 @@ type Stream struct {
 	options StreamOptions
 	wake    chan struct{}
 	loans   bufferLoans
+	// blockFormat is that of every watcher.
+	blockFormat wire.BlockFormat
 	// clientCtx has options.Client, and never ends.
 	clientCtx context.Context
 
@@ -100,6 +102,9 @@ func (h *Hub) OpenStream(options StreamOptions) *Stream {
 		watchers: map[int64]*watcher{},
 
 		clientCtx: admission.WithClient(context.Background(), options.Client),
+	}
+	if options.UsesBlocks {
+		stream.blockFormat = wire.ZstdBlocks
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

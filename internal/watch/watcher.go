@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/voskar-cloud/revstore/internal/kv"
+	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
 const notIdle = -1
@@ -55,11 +56,13 @@ type eventFormat struct {
 	withPrevious bool
 	omitPuts     bool
 	omitDeletes  bool
-	usesBlocks   bool
+	blockFormat  wire.BlockFormat
 	// compactRevision is the last Compact before the watcher's creation until the watcher has passed it, and then zero.
 	// The events up to it are read from storage, which calls checkVisible.
 	compactRevision kv.Revision
 }
+
+func (f eventFormat) usesBlocks() bool { return f.blockFormat != wire.NoBlocks }
 
 func (f eventFormat) acceptsEvent(event *kv.Event) bool {
 	if event.IsDelete() {
@@ -76,7 +79,7 @@ func newWatcher(stream *Stream, id int64, request *etcdserverpb.WatchCreateReque
 			withPrevious: request.GetPrevKv(),
 			omitPuts:     slices.Contains(request.GetFilters(), etcdserverpb.WatchCreateRequest_NOPUT),
 			omitDeletes:  slices.Contains(request.GetFilters(), etcdserverpb.WatchCreateRequest_NODELETE),
-			usesBlocks:   stream.options.UsesBlocks,
+			blockFormat:  stream.blockFormat,
 		},
 		startRevision:  kv.Revision(request.GetStartRevision()),
 		allowFragment:  request.GetFragment() && !stream.options.UsesBlocks,
@@ -107,7 +110,7 @@ func (w *watcher) isLagging() bool {
 
 // takeTurn takes events from the feed, which must have them. The caller holds Hub.mutex.
 func (w *watcher) takeTurn() turn {
-	if w.format.usesBlocks {
+	if w.format.usesBlocks() {
 		return w.takeBlocks()
 	}
 	return w.takeEvents()

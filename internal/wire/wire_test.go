@@ -93,7 +93,8 @@ func TestEncodingsEqualProtobuf(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expectedBytes.Materialize(), actualBytes.Materialize())
 
-		response.Events = mem.BufferSlice{mem.SliceBuffer(wire.AppendBlocks(nil, copied))}
+		format := rapid.SampledFrom(blockFormats).Draw(t, "format")
+		response.Events = mem.BufferSlice{mem.SliceBuffer(wire.AppendBlocks(nil, copied, format))}
 		batch, actual := response.EncodeBatch(origin).Materialize(), &pb.WatchResponse{}
 		require.NoError(t, decoder.DecodeBatch(batch, math.MaxInt32, actual))
 		require.True(t, proto.Equal(expected, actual))
@@ -124,17 +125,22 @@ func TestSplitKeepsEventsAndRespectsLimit(t *testing.T) {
 	})
 }
 
-func encodeBatch(valueBytes int) []byte {
+var blockFormats = []wire.BlockFormat{wire.ZstdBlocks, wire.LZ4Blocks}
+
+func encodeBatch(valueBytes int, format wire.BlockFormat) []byte {
 	version := kv.KeyValue{Key: []byte("key"), Value: bytes.Repeat([]byte("v"), valueBytes), ModRevision: 2, Version: 1}
 	events := wire.AppendEvent(nil, &kv.Event{Current: version, Previous: version}, true)
-	response := wire.WatchResponse{Revision: 2, Events: mem.BufferSlice{mem.SliceBuffer(wire.AppendBlocks(nil, events))}}
+	blocks := mem.SliceBuffer(wire.AppendBlocks(nil, events, format))
+	response := wire.WatchResponse{Revision: 2, Events: mem.BufferSlice{blocks}}
 	return response.EncodeBatch(wire.Origin{}).Materialize()
 }
 
 func TestEventCanSpanBlocks(t *testing.T) {
-	response := &pb.WatchResponse{}
-	require.NoError(t, new(wire.BatchDecoder).DecodeBatch(encodeBatch(wire.MaxBlockBytes), math.MaxInt32, response))
-	require.Equal(t, wire.MaxBlockBytes, bytes.Count(response.Events[0].PrevKv.Value, []byte("v")))
+	for _, format := range blockFormats {
+		message, response := encodeBatch(wire.MaxBlockBytes, format), &pb.WatchResponse{}
+		require.NoError(t, new(wire.BatchDecoder).DecodeBatch(message, math.MaxInt32, response))
+		require.Equal(t, wire.MaxBlockBytes, bytes.Count(response.Events[0].PrevKv.Value, []byte("v")))
+	}
 }
 
 func TestDecodeBatchRefusesMalformedMessages(t *testing.T) {
@@ -143,15 +149,20 @@ func TestDecodeBatchRefusesMalformedMessages(t *testing.T) {
 		require.NoError(t, err)
 		return message
 	}
-	valid := encodeBatch(100)
+	valid := encodeBatch(100, wire.ZstdBlocks)
 	for name, message := range map[string][]byte{
-		"truncated message": valid[:len(valid)-1],
-		"empty block":       encodeBlock(),
-		"truncated block":   encodeBlock(2, 0),
-		"unknown format":    encodeBlock(3, 0),
-		"above limit":       encodeBatch(1000),
-		"event without key": wire.AppendBlocks(nil, wire.AppendEvent(nil, &kv.Event{}, false)),
-		"truncated event":   wire.AppendBlocks(nil, []byte{0x5a, 9}),
+		"truncated message":     valid[:len(valid)-1],
+		"empty block":           encodeBlock(),
+		"truncated block":       encodeBlock(2, 0),
+		"unknown format":        encodeBlock(4, 0),
+		"truncated LZ4 header":  encodeBlock(3, 0),
+		"LZ4 above block limit": encodeBlock(3, 1, 0, 0x80, 0),
+		"LZ4 below stated size": encodeBlock(3, 3, 0, 0, 0, 0x20, 8, 1),
+		"LZ4 above stated size": encodeBlock(3, 1, 0, 0, 0, 0x20, 8, 1),
+		"LZ4 above limit":       encodeBatch(1000, wire.LZ4Blocks),
+		"above limit":           encodeBatch(1000, wire.ZstdBlocks),
+		"event without key":     wire.AppendBlocks(nil, wire.AppendEvent(nil, &kv.Event{}, false), wire.ZstdBlocks),
+		"truncated event":       wire.AppendBlocks(nil, []byte{0x5a, 9}, wire.ZstdBlocks),
 	} {
 		require.ErrorIs(t, new(wire.BatchDecoder).DecodeBatch(message, 1000, &pb.WatchResponse{}), wire.ErrMalformed, name)
 	}
@@ -159,10 +170,11 @@ func TestDecodeBatchRefusesMalformedMessages(t *testing.T) {
 
 // FuzzDecodeBatch treats its input both as a message and as the content of a valid block.
 func FuzzDecodeBatch(f *testing.F) {
-	f.Add(encodeBatch(300))
+	f.Add(encodeBatch(300, wire.ZstdBlocks))
+	f.Add(encodeBatch(300, wire.LZ4Blocks))
 	f.Add(wire.AppendEvent(nil, &kv.Event{Current: kv.KeyValue{Key: []byte("key"), ModRevision: 5}}, false))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		for _, message := range [][]byte{input, wire.AppendBlocks(nil, input)} {
+		for _, message := range [][]byte{input, wire.AppendBlocks(nil, input, wire.LZ4Blocks)} {
 			response := &pb.WatchResponse{}
 			if err := new(wire.BatchDecoder).DecodeBatch(message, 1<<16, response); err != nil {
 				require.ErrorIs(t, err, wire.ErrMalformed)
