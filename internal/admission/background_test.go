@@ -93,3 +93,18 @@ func TestEveryDecisionIsCounted(t *testing.T) {
 		"background admitted": 1, "background delayed": 2,
 	}, counts)
 }
+
+func TestLargeBacklogMayDelayWritesLess(t *testing.T) {
+	const baseLatency, backlogBytes = 2 * time.Millisecond, 5e9
+	for cursorCount, expectedShare := range map[int]float64{1: 2, 4: 1, 100: 0.5} {
+		model := backgroundModel{memberModel: newMemberModel(1, baseLatency)}
+		reports := make([]admission.BacklogReport, cursorCount)
+		share := model.measureShare(5*time.Second, func(share float64) time.Duration {
+			for index := range reports {
+				model.controller.ReportBacklog(&reports[index], backlogBytes)
+			}
+			return time.Duration(float64(baseLatency) * (1 + share/4))
+		})
+		require.InEpsilon(t, expectedShare, share, 0.25, "%d cursors", cursorCount)
+	}
+}

@@ -91,7 +91,7 @@ func (s *Stream) startReplay(read *storageRead) {
 	}
 	request := replayRequest{firstRevision: watcher.nextRevision, format: watcher.format}
 	created := replayer.joinReplay(watcher, request, takeResult)
-	isExempt := watcher.deficit.recordRead(s.hub.getRevision(), request.firstRevision)
+	isExempt := watcher.catchUp.recordRead(replayer.controller, s.hub.getRevision(), request.firstRevision)
 	if created == nil {
 		return
 	}
@@ -149,5 +149,5 @@ func (s *Stream) finishRead(read *storageRead) error {
 func (w *watcher) advanceCursor(result replayResult, sizeBytes int) {
 	w.nextRevision = max(w.nextRevision, result.nextRevision)
 	w.isNextLarge = result.isNextLarge && w.nextRevision == result.nextRevision
-	w.replayedBytes += sizeBytes
+	w.catchUp.readBytes += sizeBytes
 }

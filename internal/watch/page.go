@@ -27,7 +27,7 @@ type PageQuery struct {
 	OmitPrevious, OmitCompression bool
 	// Memory, if set, delays the read, and is charged for the page. The caller must reset that charge.
 	Memory PageMemory
-	// isExempt is the result of catchUpDeficit.recordRead.
+	// isExempt is the result of catchUp.recordRead.
 	isExempt bool
 }
 

@@ -43,7 +43,7 @@ func (s *Stream) Poll() (responses []wire.WatchResponse, hasMore bool, err error
 		if turn.isDeferred {
 			s.signalWake()
 		}
-		turn.watcher.replayedBytes, turn.watcher.deficit = 0, catchUpDeficit{}
+		turn.watcher.catchUp = catchUp{}
 		s.addEvents(turn.watcher, revision, turn.encodeEvents())
 		if turn.large != nil {
 			s.addLargeRevision(turn.watcher, revision, turn.large)

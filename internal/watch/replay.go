@@ -110,7 +110,7 @@ func (r *replayer) acquireView(revision kv.Revision) (storage.View, kv.Revision,
 // joinReplay adds request to a read, which passes its result to takeResult. If no waiting read fits, it returns a new
 // one, which the caller must run.
 func (r *replayer) joinReplay(watcher *watcher, request replayRequest, takeResult func(*replay, *replayOutput)) *replay {
-	feed, maxBytes := watcher.feed, watcher.replayedBytes/rampDivisor
+	feed, maxBytes := watcher.feed, watcher.catchUp.readBytes/rampDivisor
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	tryJoin := func(read *replay) bool {

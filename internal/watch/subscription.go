@@ -23,7 +23,7 @@ type Subscription struct {
 	// The cursor is after the event of afterKey in nextRevision, or before that revision if afterKey is nil.
 	nextRevision kv.Revision
 	afterKey     []byte
-	deficit      catchUpDeficit
+	catchUp      catchUp
 	omissions    omissionState
 }
 
@@ -57,7 +57,7 @@ func (s *Subscription) Poll(ctx context.Context) (page Page, err error) {
 		if s.omissions.isAccepted && s.omissions.partialBytes >= omissionTurns*hub.config.TurnBytes {
 			return s.omitRevisions(s.nextRevision), nil
 		}
-		isExempt := s.deficit.recordRead(page.Revision, s.nextRevision)
+		isExempt := s.catchUp.recordRead(hub.config.Admission, page.Revision, s.nextRevision)
 		if s.afterKey != nil {
 			// A new selection must apply from the next revision on, because its sync id can complete with this one.
 			page.Revision = s.nextRevision
@@ -68,6 +68,9 @@ func (s *Subscription) Poll(ctx context.Context) (page Page, err error) {
 		})
 		if s.omissions.isAccepted && errors.Is(err, rpctypes.ErrGRPCCompacted) && hub.getRevision() >= s.nextRevision {
 			return s.omitRevisions(hub.getRevision()), nil
+		}
+		for _, encoded := range page.Events {
+			s.catchUp.readBytes += len(encoded)
 		}
 		s.omissions.recordPage(page, s.nextRevision)
 		s.nextRevision, s.afterKey, page.HasMore = page.Revision+1, page.lastKey, true
@@ -90,7 +93,7 @@ func (s *Subscription) PollMemory() (page Page, needsStorage bool) {
 	}
 	events, revision := s.takeEvents()
 	hub.mutex.Unlock()
-	s.deficit = catchUpDeficit{}
+	s.catchUp = catchUp{}
 
 	page = Page{Events: make([][]byte, len(events)), Revision: revision, HasMore: revision < hubRevision}
 	for index, event := range events {

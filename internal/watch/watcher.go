@@ -33,9 +33,7 @@ type watcher struct {
 	acceptsFinalProgress bool
 	// resumeRevision is at most the revision from which the client would resume the watcher on another stream.
 	resumeRevision kv.Revision
-	// replayedBytes were read from storage since the watcher last took events from its feed.
-	replayedBytes int
-	deficit       catchUpDeficit
+	catchUp        catchUp
 	// isNextLarge reports that nextRevision was too large for the last replay.
 	isNextLarge bool
 	// chargedBytes is what StreamOptions.ChargeMemory has allowed.
