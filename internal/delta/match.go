@@ -24,7 +24,13 @@ type matcher struct {
 	earlier hashTable
 	// matches are in ascending order and do not overlap.
 	matches []match
+	// skippedBytes lie between two searched positions of a literal, apart from the acceleration.
+	skippedBytes int
 }
+
+// SetStride makes e search only one of stride consecutive positions without a match. The default is 1. Against a
+// dictionary, whose index is dense, it still finds the matches of at least stride+7 bytes.
+func (e *Encoder) SetStride(stride int) { e.matcher.skippedBytes = stride - 1 }
 
 // findMatches returns the matches of target, which are valid until the next call.
 func (m *matcher) findMatches(base *indexedBase, target []byte) []match {
@@ -53,7 +59,7 @@ func (m *matcher) findMatches(base *indexedBase, target []byte) []match {
 			}
 		}
 		if length == 0 {
-			position += 1 + (position-literalStart)>>accelerationShift
+			position += 1 + m.skippedBytes + (position-literalStart)>>accelerationShift
 			continue
 		}
 		sourceData := target

@@ -156,7 +156,11 @@ func (l *Load) openEngine(keyCount int64) error {
 
 func (l *Load) copyKeys(ctx context.Context, request *pb.RangeRequest) error {
 	_, err := l.cache.config.Source.ScanRange(ctx, request, func(versions []*mvccpb.KeyValue) error {
-		err := l.loadVersions(versions)
+		converted := make([]kv.KeyValue, len(versions))
+		for index, version := range versions {
+			converted[index] = wire.ConvertKeyValue(version)
+		}
+		err := l.engine.LoadVersions(converted)
 		if err != nil {
 			return err
 		}

@@ -3,8 +3,6 @@ package mirror
 import (
 	"math"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
-
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/membudget"
@@ -80,21 +78,4 @@ func newPrefetchQuery(events []*wire.DeltaEvent) storage.PrefetchQuery {
 		return event.Current.Value, event.Delta
 	}
 	return storage.PrefetchQuery{Keys: keys, WithValues: true, PredictPut: predictPut}
-}
-
-// loadVersions adds a chunk of the base state, whose values the engine encodes in parallel.
-func (m *mirror) loadVersions(versions []*mvccpb.KeyValue) error {
-	keys := make([][]byte, len(versions))
-	for index := range versions {
-		keys[index] = versions[index].Key
-	}
-	predictPut := func(index int, _ *kv.KeyValue) (value, valueDelta []byte) { return versions[index].Value, nil }
-	m.engine.Prefetch(storage.PrefetchQuery{Keys: keys, WithValues: true, PredictPut: predictPut})
-	for _, version := range versions {
-		err := m.engine.LoadVersion(wire.ConvertKeyValue(version))
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
