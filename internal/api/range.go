@@ -141,6 +141,7 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 	s.fillHeader(summary.Header)
 	s.recordProxyRevision(summary.Header)
 	secrets := secretDetector{isEnabled: s.hidesSecrets(ctx, request.Revision)}
+	readAhead := rangeReadAhead{limiter: s.reads, scan: scan, stream: stream, hidesSecrets: secrets.isEnabled}
 	// Until its first chunk, a read of the current revision can select a later one.
 	for hasMore, canRestart := true, request.Revision <= 0; hasMore; canRestart = false {
 		budget := s.reads.newReservation(ctx)
@@ -171,7 +172,11 @@ func (s *kvServer) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 		} else {
 			chunk = encoder.EncodeChunk(summary)
 		}
-		if err := stream.SendMsg(budget.compressAndTransfer(chunk)); err != nil {
+		err = stream.SendMsg(budget.compressAndTransfer(chunk))
+		if err == nil && hasMore {
+			err = readAhead.sendChunks()
+		}
+		if err != nil {
 			return err
 		}
 	}

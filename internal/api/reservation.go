@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
@@ -43,6 +44,8 @@ type readLimiter struct {
 	// waitingResultBytes is the size of the results of writes that wait for a reservation.
 	waitingResultBytes    atomic.Int64
 	maxWaitingResultBytes int
+	// readAheadSlots bound the chunks that all range streams have read ahead.
+	readAheadSlots *semaphore.Weighted
 	// gatewayCalls maps each value of gatewayCallKey that is in use to its *gatewayCall.
 	gatewayCalls sync.Map
 }
@@ -52,7 +55,8 @@ func newReadLimiter(config Config, stalls *stallPolicy) *readLimiter {
 		maxUnscheduledScanCount: int64(unscheduledScansPerProcessor * runtime.GOMAXPROCS(0)),
 		maxWaitingResultBytes:   config.Memory.GetBytes(membudget.ApplyResults),
 		pools:                   newResponsePools(config), slots: newScanSlots(), controller: config.Admission, stalls: stalls, timeout: config.RequestTimeout,
-		backpressure: newBackpressure(config.Registry, config.Backend.GetStatus),
+		readAheadSlots: newReadAheadSlots(config.Memory),
+		backpressure:   newBackpressure(config.Registry, config.Backend.GetStatus),
 		waitingReads: promauto.With(config.Registry).NewGauge(prometheus.GaugeOpts{
 			Name: "revstore_reads_waiting", Help: "Reads that wait for memory or for other scans.",
 		}),

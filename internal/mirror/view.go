@@ -119,3 +119,17 @@ func (v view) ScanEvents(query storage.EventQuery, visit func(*kv.RevisionHeader
 func (v view) canUseCopies(query storage.EventQuery) bool {
 	return query.MinRevision > v.oldestRevision
 }
+
+// FindSplitKey implements storage.KeySplitter.
+func (v view) FindSplitKey(start []byte, keyCount int64) []byte {
+	holder := v.cache.mirrors.Load().findMirror(start)
+	if holder == nil {
+		return nil
+	}
+	held := holder.acquireView(v.revision)
+	if held == nil {
+		return nil
+	}
+	defer held.Release()
+	return held.(storage.KeySplitter).FindSplitKey(start, keyCount)
+}

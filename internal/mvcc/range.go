@@ -56,6 +56,8 @@ type Scan struct {
 	request *pb.RangeRequest
 	// query selects the remaining keys. Its Limit is their exact number.
 	query storage.KeyQuery
+	// meanKeyBytes is the mean size of the keys of the last chunk, with their values.
+	meanKeyBytes int
 }
 
 // ValidateScan is ValidateRange for a request of RangeStream.
@@ -109,7 +111,7 @@ func (s *Scan) VisitChunk(budget Budget, visit func(*kv.KeyValue)) (hasMore bool
 	if err := cmp.Or(err, output.err); err != nil {
 		return false, err
 	}
-	s.query.Keys.Start, s.query.Limit = nextKey, s.query.Limit-output.keyCount
+	s.advanceCursor(nextKey, &output)
 	if s.query.Limit > 0 && nextKey == nil {
 		return false, fmt.Errorf("range at revision %d has %d keys fewer than its count: %w", s.query.Revision, s.query.Limit, storage.ErrCorrupt)
 	}
