@@ -36,6 +36,8 @@ type jsonConverter struct {
 	output *bufio.Writer
 	// offset is the number of bytes that were taken from input.
 	offset int
+	// object is scratch space for the JSON of a small message.
+	object []byte
 }
 
 // writeJSONResult writes the next sizeBytes of input, which have the type of the empty message, as a line of a stream
@@ -133,7 +135,15 @@ func (c *jsonConverter) convertField(parent protoreflect.Message, field protoref
 	if field.IsList() {
 		value = value.List().NewElement()
 	}
-	return c.convertMessage(value.Message(), sizeBytes)
+	if sizeBytes > maxJSONPartBytes {
+		return c.convertMessage(value.Message(), sizeBytes)
+	}
+	err := readMessage(c, sizeBytes, value.Message().Interface())
+	if err == nil {
+		c.object = appendJSONObject(c.object[:0], value.Message())
+		_, err = c.output.Write(c.object)
+	}
+	return err
 }
 
 // finishMessage writes the fields that are encoded in collected, after separator, and ends the JSON object.
@@ -142,10 +152,7 @@ func (c *jsonConverter) finishMessage(message proto.Message, collected []byte, s
 	if err != nil {
 		return err
 	}
-	object, err := gatewayJSONOptions.Marshal(message)
-	if err != nil {
-		return err
-	}
+	object := appendJSONObject(c.object[:0], message.ProtoReflect())
 	if len(object) > len("{}") {
 		c.writeText(separator)
 	}
