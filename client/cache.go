@@ -132,11 +132,14 @@ func (k Keys) parseRange() kv.Range { return kv.ParseRange([]byte(k.Key), []byte
 
 // Get returns the version of key at the cache's revision, or nil if it has none.
 func (c *Cache) Get(key string) (version *mvccpb.KeyValue, revision int64, err error) {
-	versions, revision, err := c.List(SelectKey(key))
-	if len(versions) == 0 {
-		return nil, revision, err
+	if !c.keys.Contains([]byte(key)) {
+		return nil, 0, fmt.Errorf("read %q: %w", key, ErrNotCached)
 	}
-	return versions[0], revision, nil
+	if c.lifetime.Err() != nil {
+		return nil, 0, ErrCacheClosed
+	}
+	version, revision = c.store.getVersion(key)
+	return version, revision, nil
 }
 
 // List returns the versions of keys at the cache's revision, in key order.

@@ -54,11 +54,21 @@ func (i *cacheIndex) setVersion(key []byte, entry *cacheEntry, version *mvccpb.K
 	*entry = cacheEntry{version, xxh3.Hash(version.Value)}
 }
 
+func (s *cacheStore) getVersion(key string) (version *mvccpb.KeyValue, revision int64) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if entry := s.entries[key]; entry != nil {
+		version = entry.version
+	}
+	return version, s.revision
+}
+
 func (s *cacheStore) listVersions(keys kv.Range) (versions []*mvccpb.KeyValue, revision int64) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	s.orderedEntries.Ascend(string(keys.Start), func(_ string, entry *cacheEntry) bool {
-		isListed := keys.Contains(entry.version.Key)
+	end := string(keys.End)
+	s.orderedEntries.Ascend(string(keys.Start), func(key string, entry *cacheEntry) bool {
+		isListed := end == "" || key < end
 		if isListed {
 			versions = append(versions, entry.version)
 		}
