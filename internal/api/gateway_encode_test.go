@@ -12,7 +12,9 @@ import (
 	"pgregory.net/rapid"
 )
 
-func drawFieldValue(t *rapid.T, field protoreflect.FieldDescriptor, empty protoreflect.Value, depth int) protoreflect.Value {
+func drawFieldValue(
+	t *rapid.T, field protoreflect.FieldDescriptor, empty protoreflect.Value, depth int,
+) protoreflect.Value {
 	switch field.Kind() {
 	case protoreflect.MessageKind:
 		fillMessage(t, empty.Message(), depth+1)

@@ -37,7 +37,8 @@ func startStreamedServer(t *testing.T, registry *prometheus.Registry) (s *testSe
 		if index/20 == 20 {
 			repeatCount = 75_000
 		}
-		response, err := s.client.Put(s.ctx, formatStreamedKey(index), strings.Repeat(fmt.Sprintf("%04d", index), repeatCount))
+		value := strings.Repeat(fmt.Sprintf("%04d", index), repeatCount)
+		response, err := s.client.Put(s.ctx, formatStreamedKey(index), value)
 		require.NoError(t, err)
 		revision = response.Header.Revision
 	}
@@ -71,7 +72,8 @@ func TestRangeStreamEqualsRangeWhateverTheChunksThatAreReadAhead(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 24 {
 		request := &pb.RangeRequest{
-			Key: []byte(formatStreamedKey(random.IntN(350))), RangeEnd: []byte(formatStreamedKey(350 + random.IntN(300))),
+			Key:      []byte(formatStreamedKey(random.IntN(350))),
+			RangeEnd: []byte(formatStreamedKey(350 + random.IntN(300))),
 			Revision: revision * random.Int64N(2), Limit: random.Int64N(400) * random.Int64N(2),
 		}
 		expected, err := s.backend.store.Range(request)
@@ -95,7 +97,8 @@ func TestRangeStreamHidesSecretInChunkThatIsReadAhead(t *testing.T) {
 	s, _ := startStreamedServer(t, prometheus.NewRegistry())
 	var revision int64
 	for index := range 300 {
-		key := fmt.Sprintf("/registry/%s/default/%03d", []string{"roles", "secrets", "services"}[(index+149)/150%3], index)
+		resource := []string{"roles", "secrets", "services"}[(index+149)/150]
+		key := fmt.Sprintf("/registry/%s/default/%03d", resource, index)
 		response, err := s.client.Put(s.ctx, key, strings.Repeat("v", 20_000))
 		require.NoError(t, err)
 		revision = response.Header.Revision

@@ -26,7 +26,9 @@ func measureLiveEvents(b *testing.B, valueBytes int, valueDelta []byte) {
 	stream := store.openStream(watch.StreamOptions{})
 	for index := range resourceCount {
 		prefix := fmt.Sprintf("/registry/resource-%d", index)
-		stream.createWatcher(&pb.WatchCreateRequest{Key: []byte(prefix + "/"), RangeEnd: []byte(prefix + "0"), PrevKv: true})
+		stream.createWatcher(&pb.WatchCreateRequest{
+			Key: []byte(prefix + "/"), RangeEnd: []byte(prefix + "0"), PrevKv: true,
+		})
 	}
 	stream.pollAll()
 	changes := make([]kv.Change, batchSize)

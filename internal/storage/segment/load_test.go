@@ -25,8 +25,10 @@ func TestLoadedVersionsAreReadBackAcrossDictionaryChanges(t *testing.T) {
 	engine, expected := opened.(*segment.Engine), make([]kv.KeyValue, versionCount)
 	for number := range expected {
 		expected[number] = kv.KeyValue{
-			Key: fmt.Appendf(nil, "/objects/%05d", number), Value: []byte(strings.Repeat(fmt.Sprint("field", number/7), 20)),
-			CreateRevision: 2, ModRevision: kv.Revision(2 + number*37%versionCount), Version: 3, Lease: kv.LeaseID(number % 2),
+			Key:            fmt.Appendf(nil, "/objects/%05d", number),
+			Value:          []byte(strings.Repeat(fmt.Sprint("field", number/7), 20)),
+			CreateRevision: 2, ModRevision: kv.Revision(2 + number*37%versionCount), Version: 3,
+			Lease: kv.LeaseID(number % 2),
 		}
 	}
 	for versions := range slices.Chunk(expected, 900) {
@@ -36,7 +38,8 @@ func TestLoadedVersionsAreReadBackAcrossDictionaryChanges(t *testing.T) {
 	require.NoError(t, engine.Publish())
 	view, visitedCount := engine.AcquireView(), 0
 	defer view.Release()
-	require.NoError(t, view.ScanKeys(storage.KeyQuery{Revision: baseRevision, WithValues: true}, func(actual *kv.KeyValue) bool {
+	query := storage.KeyQuery{Revision: baseRevision, WithValues: true}
+	require.NoError(t, view.ScanKeys(query, func(actual *kv.KeyValue) bool {
 		require.Equal(t, expected[visitedCount], *actual)
 		visitedCount++
 		return true
