@@ -269,7 +269,9 @@ type SubscribeRequest struct {
 	// treats no key as held until a selection arrives with that revision.
 	OmittedRevision int64 `protobuf:"varint,6,opt,name=omitted_revision,json=omittedRevision,proto3" json:"omitted_revision,omitempty"`
 	// A counter that ServerState echoes, which tells a slow link from one that loses requests.
-	ProbeId       uint64 `protobuf:"varint,7,opt,name=probe_id,json=probeId,proto3" json:"probe_id,omitempty"`
+	ProbeId uint64 `protobuf:"varint,7,opt,name=probe_id,json=probeId,proto3" json:"probe_id,omitempty"`
+	// From a proxy: the revision of a read that may start a consistent list, or zero.
+	ReadRevision  int64 `protobuf:"varint,8,opt,name=read_revision,json=readRevision,proto3" json:"read_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +355,13 @@ func (x *SubscribeRequest) GetProbeId() uint64 {
 	return 0
 }
 
+func (x *SubscribeRequest) GetReadRevision() int64 {
+	if x != nil {
+		return x.ReadRevision
+	}
+	return 0
+}
+
 type SubscribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Serialized Events. Within a revision, the events of one range are in the order of their operations.
@@ -368,6 +377,8 @@ type SubscribeResponse struct {
 	// The revision may lie within a restore, which is atomic but has a revision for each key. A read of several keys of the
 	// copy should wait for a response without this flag.
 	IsIntermediate bool `protobuf:"varint,6,opt,name=is_intermediate,json=isIntermediate,proto3" json:"is_intermediate,omitempty"`
+	// A revision that a consistent list may wait for, or zero. It is sent only shortly after a new sync_id.
+	ReadRevision int64 `protobuf:"varint,8,opt,name=read_revision,json=readRevision,proto3" json:"read_revision,omitempty"`
 	// If present, the response has no events, and skips every incomplete revision up to its own.
 	Omission      *Omission `protobuf:"bytes,7,opt,name=omission,proto3" json:"omission,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -444,6 +455,13 @@ func (x *SubscribeResponse) GetIsIntermediate() bool {
 		return x.IsIntermediate
 	}
 	return false
+}
+
+func (x *SubscribeResponse) GetReadRevision() int64 {
+	if x != nil {
+		return x.ReadRevision
+	}
+	return 0
 }
 
 func (x *SubscribeResponse) GetOmission() *Omission {
@@ -1099,7 +1117,7 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\bchecksum\x18\t \x01(\aH\x00R\bchecksum\x88\x01\x01\x124\n" +
 	"\bprevious\x18\n" +
 	" \x01(\v2\x18.revstore.delta.v1.EventR\bpreviousB\v\n" +
-	"\t_checksum\"\xa0\x02\n" +
+	"\t_checksum\"\xc5\x02\n" +
 	"\x10SubscribeRequest\x12%\n" +
 	"\x0estart_revision\x18\x01 \x01(\x03R\rstartRevision\x12:\n" +
 	"\tselection\x18\x02 \x01(\v2\x1c.revstore.delta.v1.SelectionR\tselection\x12\x17\n" +
@@ -1108,7 +1126,8 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"barrier_id\x18\x04 \x01(\x04R\tbarrierId\x12+\n" +
 	"\x11accepts_omissions\x18\x05 \x01(\bR\x10acceptsOmissions\x12)\n" +
 	"\x10omitted_revision\x18\x06 \x01(\x03R\x0fomittedRevision\x12\x19\n" +
-	"\bprobe_id\x18\a \x01(\x04R\aprobeId\"\x97\x02\n" +
+	"\bprobe_id\x18\a \x01(\x04R\aprobeId\x12#\n" +
+	"\rread_revision\x18\b \x01(\x03R\freadRevision\"\xbc\x02\n" +
 	"\x11SubscribeResponse\x12\x16\n" +
 	"\x06events\x18\x01 \x03(\fR\x06events\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x17\n" +
@@ -1116,7 +1135,8 @@ const file_api_deltapb_delta_proto_rawDesc = "" +
 	"\n" +
 	"barrier_id\x18\x04 \x01(\x04R\tbarrierId\x124\n" +
 	"\x05state\x18\x05 \x01(\v2\x1e.revstore.delta.v1.ServerStateR\x05state\x12'\n" +
-	"\x0fis_intermediate\x18\x06 \x01(\bR\x0eisIntermediate\x127\n" +
+	"\x0fis_intermediate\x18\x06 \x01(\bR\x0eisIntermediate\x12#\n" +
+	"\rread_revision\x18\b \x01(\x03R\freadRevision\x127\n" +
 	"\bomission\x18\a \x01(\v2\x1b.revstore.delta.v1.OmissionR\bomission\"C\n" +
 	"\bOmission\x127\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x1f.revstore.delta.v1.OmittedRangeR\x06ranges\"]\n" +

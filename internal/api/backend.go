@@ -8,6 +8,7 @@ import (
 
 	"github.com/voskar-cloud/revstore/api/historypb"
 	"github.com/voskar-cloud/revstore/api/versionpb"
+	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/watch"
@@ -23,6 +24,8 @@ type Backend interface {
 	WaitForReadIndex(ctx context.Context) error
 	GetStore() *mvcc.Store
 	GetHub() *watch.Hub
+	// SendReadNotice has the other servers call watch.Hub.RecordReadRevision, on a best-effort basis.
+	SendReadNotice(revision kv.Revision)
 	// GetStatus is called for every request, so it must not block.
 	GetStatus() status.Status
 }

@@ -67,10 +67,10 @@ type subscriber struct {
 	hasSelection   bool
 	completions    watch.CompletionQueue
 	sentState      serverState
-	// A syncID above the last opens progress. sentRevision is that of the last response.
-	syncID       uint64
-	progress     progressWindow
-	sentRevision kv.Revision
+	// A syncID above the last opens progress. sentReadRevision is the last one in a response.
+	syncID           uint64
+	progress         progressWindow
+	sentReadRevision kv.Revision
 	// probeID is the highest received one, and sentProbeID the last echoed one.
 	probeID, sentProbeID uint64
 
@@ -198,8 +198,11 @@ func (s *subscriber) handleRequest(request subscribeRequest) (err error) {
 	}
 	s.probeID = max(s.probeID, request.ProbeId)
 	s.completions.AddIDs(s.subscription, watch.RequestIDs{SyncID: request.SyncId})
+	if request.ReadRevision != 0 {
+		s.readNotices.recordRead(s.Backend, min(kv.Revision(request.ReadRevision), s.Backend.GetStore().GetRevision()))
+	}
 	if request.SyncId > s.syncID {
-		// A proxy synchronizes for each progress request, and its watchers then need the following revisions too.
+		// A proxy synchronizes for each progress request, and its watchers then need the next read revisions too.
 		s.syncID = request.SyncId
 		s.progress.openWindow()
 	}
@@ -322,13 +325,14 @@ func (s *subscriber) buildResponse(page watch.Page, isHeartbeatDue bool) *deltap
 	state := s.takeStateChange()
 	isDue := s.completions.CompleteIDs(page) || isHeartbeatDue || len(page.Events) > 0 || page.Omission != nil || state != nil
 	completed := s.completions.Completed
-	if !s.isProgressDue(page.Revision) && !isDue {
+	readRevision := s.takeReadRevision(page.Revision)
+	if !isDue && readRevision == 0 {
 		return nil
 	}
-	s.sentRevision = page.Revision
 	return &deltapb.SubscribeResponse{
 		Events: page.Events, Revision: int64(page.Revision), State: state, SyncId: completed.SyncID, BarrierId: completed.BarrierID,
 		Omission: page.Omission, IsIntermediate: page.HasMore || s.Proxy != nil && s.isProxyIntermediate(page.Revision),
+		ReadRevision: int64(readRevision),
 	}
 }
 

@@ -26,6 +26,7 @@ func combineSubscribeRequests(
 			select {
 			case earlier := <-pending:
 				request.Selection = cmp.Or(request.Selection, earlier.Selection)
+				request.ReadRevision = max(request.ReadRevision, earlier.ReadRevision)
 				request.ProbeId = max(request.ProbeId, earlier.ProbeId)
 				request.SyncId, request.BarrierId = max(request.SyncId, earlier.SyncId), max(request.BarrierId, earlier.BarrierId)
 			default:

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/voskar-cloud/revstore/internal/api"
+	"github.com/voskar-cloud/revstore/internal/kv"
 	"github.com/voskar-cloud/revstore/internal/mvcc"
 	"github.com/voskar-cloud/revstore/internal/status"
 	"github.com/voskar-cloud/revstore/internal/storage"
@@ -131,6 +132,8 @@ func (b *localBackend) Execute(ctx context.Context, command []byte) (mvcc.Result
 }
 
 func (*localBackend) FlushProposals() {}
+
+func (*localBackend) SendReadNotice(kv.Revision) {}
 
 func (b *localBackend) QueueProposal(caller status.Caller, command []byte, callback func(mvcc.Result, error)) {
 	b.lastCaller.Store(&caller)

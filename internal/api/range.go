@@ -47,6 +47,9 @@ func (s *kvServer) handleRange(ctx context.Context, request *pb.RangeRequest) (a
 	}
 	s.fillHeader(result.summary.Header)
 	s.recordProxyRevision(result.summary.Header)
+	if isRevisionProbe(request, result.summary) {
+		s.readNotices.recordRead(s.Backend, kv.Revision(result.summary.Header.Revision))
+	}
 	return result.budget.compressAndTransfer(result.encoder.Encode(result.summary)), nil
 }
 

@@ -22,6 +22,7 @@ type service struct {
 	stalls          *stallPolicy
 	expensiveWrites *costLimiter
 	txnSlots        *admission.FairSemaphore
+	readNotices     readNotices
 	// forwardedStreamCount covers the open-ended streams that a member forwards.
 	forwardedStreamCount atomic.Int64
 	// forwardedRevision is the highest revision that a forwarded read or write, or a read from a proxy's store, has returned.

@@ -16,8 +16,8 @@ const (
 	progressIntervalPerWatcher = 100 * time.Microsecond
 )
 
-// progressWindow is the time after a progress request in which a stream reports new revisions without being asked
-// again. It has no running timer while the revision is constant. The mutex of a liveStream guards it.
+// progressWindow is the time after a progress request in which a stream reports the revisions that clients have read,
+// without being asked again. It has no running timer while there is no new one. The mutex of a liveStream guards it.
 type progressWindow struct {
 	// endTime is zero if the window is closed. Both times are monotonic.
 	endTime, resumeTime time.Duration
@@ -69,15 +69,17 @@ func (c *watchCall) addProgress() {
 	}
 }
 
-// isProgressDue reports whether the result of a poll must be sent for its revision alone.
-func (s *subscriber) isProgressDue(revision kv.Revision) bool {
+// takeReadRevision returns deltapb.SubscribeResponse.ReadRevision for a poll that has reached pageRevision.
+func (s *subscriber) takeReadRevision(pageRevision kv.Revision) kv.Revision {
 	if !s.progress.allowsNotification() {
-		return false
+		return 0
 	}
-	if revision <= s.sentRevision {
-		s.subscription.WakeAfterRevision(revision)
-		return false
+	readRevision := s.subscription.PollReadRevision(s.sentReadRevision)
+	if readRevision <= s.sentReadRevision {
+		return 0
 	}
+	// If the page ends below readRevision, the poll at the end of the pause reports the rest.
 	s.progress.pauseNotifications(1, s.notifyEvents)
-	return true
+	s.sentReadRevision = min(readRevision, pageRevision)
+	return s.sentReadRevision
 }

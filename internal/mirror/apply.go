@@ -56,6 +56,9 @@ func (c *Cache) ApplyResponse(response *PreparedResponse) error {
 		c.dropMirrors(isAnyMirror)
 		return err
 	}
+	if response.ReadRevision != 0 {
+		c.hub.RecordReadRevision(kv.Revision(response.ReadRevision))
+	}
 	if c.isContiguous && c.requests.completeRequests(response.SyncId, response.BarrierId) {
 		c.dropMirrors(func(m *mirror) bool { return m.isRetired() && m.retirementSyncID.Load() <= response.SyncId })
 	}

@@ -34,8 +34,8 @@ type requestState struct {
 	selection               wire.Selection
 	isSelectionSent         bool
 	issued, sent, completed Ticket
-	// omittedRevision is that field of deltapb.SubscribeRequest.
-	omittedRevision kv.Revision
+	// These are fields of deltapb.SubscribeRequest. readRevision is zero once it is sent.
+	omittedRevision, readRevision kv.Revision
 	// progress is closed and replaced when completed rises.
 	progress chan struct{}
 }
@@ -69,11 +69,12 @@ func (c *Cache) TakeRequest() *deltapb.SubscribeRequest { return c.requests.take
 func (r *requestState) takeRequest() *deltapb.SubscribeRequest {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isSelectionSent && r.sent == r.issued {
+	if r.isSelectionSent && r.sent == r.issued && r.readRevision == 0 {
 		return nil
 	}
 	r.sent = r.issued
 	request := &deltapb.SubscribeRequest{SyncId: r.issued.syncID, BarrierId: r.issued.barrierID, AcceptsOmissions: true, OmittedRevision: int64(r.omittedRevision)}
+	request.ReadRevision, r.readRevision = int64(r.readRevision), 0
 	if !r.isSelectionSent {
 		request.Selection, r.isSelectionSent = wire.EncodeSelection(r.selection), true
 	}
@@ -104,6 +105,11 @@ func (c *Cache) RequestBarrier() (ticket Ticket) {
 		ticket.barrierID = r.issued.barrierID
 	})
 	return ticket
+}
+
+// SendReadNotice implements api.Backend.
+func (c *Cache) SendReadNotice(revision kv.Revision) {
+	c.requests.updateRequests(func() { c.requests.readRevision = revision })
 }
 
 // Synchronize returns a ticket that is complete once the store has reached the upstream server's present revision.

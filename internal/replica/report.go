@@ -60,6 +60,9 @@ func (r *Replica) broadcastReport() {
 }
 
 func (r *Replica) receiveGossip(from uint64, payload []byte) {
+	if r.receiveReadNotice(payload) {
+		return
+	}
 	var report memberReport
 	if err := json.Unmarshal(payload, &report); err != nil {
 		r.config.Logger.Warn("dropping a malformed member report", "error", err)

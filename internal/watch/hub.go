@@ -80,8 +80,10 @@ type Hub struct {
 	lastOmittedRevision kv.Revision
 	// measurements lists the reads that wait for each running measurement of a large revision.
 	measurements map[partsKey][]*storageRead
-	// revisionWaiters are woken by the next revision, even if it has no event for them.
-	revisionWaiters map[*Stream]struct{}
+	// readRevision is the highest argument of RecordReadRevision, and dueRevision the lower of that and revision. Its
+	// next rise wakes dueWaiters.
+	readRevision, dueRevision kv.Revision
+	dueWaiters                map[*Stream]struct{}
 
 	// wokenStreams is used only by Publish.
 	wokenStreams []*Stream
@@ -105,7 +107,7 @@ func NewHub(config Config) *Hub {
 	}
 	return &Hub{
 		config: config, replayer: newReplayer(config), revision: kv.InitialRevision,
-		measurements: map[partsKey][]*storageRead{}, revisionWaiters: map[*Stream]struct{}{},
+		measurements: map[partsKey][]*storageRead{}, dueWaiters: map[*Stream]struct{}{},
 		streams: map[*Stream]struct{}{},
 	}
 }
@@ -161,9 +163,6 @@ func (h *Hub) PublishWatched(changes []kv.Change, revision, oldestWatchRevision 
 
 func (h *Hub) publishChanges(changes []kv.Change, revision, oldestWatchRevision kv.Revision, skipTo func(kv.Revision)) {
 	h.mutex.Lock()
-	if revision != h.revision {
-		h.wakeRevisionWaiters()
-	}
 	for index := range changes {
 		change := &changes[index]
 		skipTo(change.Revision - 1)
@@ -174,6 +173,7 @@ func (h *Hub) publishChanges(changes []kv.Change, revision, oldestWatchRevision 
 	}
 	skipTo(revision)
 	h.skipOmittedEvents()
+	h.wokenStreams = h.advanceDueRevision(h.wokenStreams)
 	h.updateDemand(len(changes))
 	h.oldestRevision = oldestWatchRevision
 	h.evictEvents(h.config.RecentBytes)

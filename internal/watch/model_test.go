@@ -241,6 +241,7 @@ func checkRandomHistory(t *rapid.T) {
 			if rapid.Bool().Draw(t, "publishesAfterPoll") {
 				store.publishChanges()
 			}
+			store.hub.RecordReadRevision(store.engine.GetRevision())
 			stream.checkResponses(stream.decodeResponses(stream.AppendProgress(responses)))
 		},
 		"setBlockFormat": func(t *rapid.T) {

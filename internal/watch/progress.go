@@ -5,6 +5,32 @@ import (
 	"github.com/voskar-cloud/revstore/internal/wire"
 )
 
+// RecordReadRevision takes a revision that a client has read on any server, and may expect its watchers to reach. It
+// reports whether that is above every earlier one.
+func (h *Hub) RecordReadRevision(revision kv.Revision) (hasRisen bool) {
+	h.mutex.Lock()
+	hasRisen, h.readRevision = revision > h.readRevision, max(h.readRevision, revision)
+	woken := h.advanceDueRevision(nil)
+	h.mutex.Unlock()
+	for _, stream := range woken {
+		stream.signalEvents()
+	}
+	return hasRisen
+}
+
+// advanceDueRevision updates h.dueRevision, and appends the streams that this wakes. The caller holds h.mutex.
+func (h *Hub) advanceDueRevision(woken []*Stream) []*Stream {
+	previous := h.dueRevision
+	h.dueRevision = min(h.revision, h.readRevision)
+	if h.dueRevision > previous {
+		for stream := range h.dueWaiters {
+			woken = append(woken, stream)
+			delete(h.dueWaiters, stream)
+		}
+	}
+	return woken
+}
+
 // recordProgressRequest also selects the watchers for AppendProgress.
 func (s *Stream) recordProgressRequest() {
 	s.isProgressRequested, s.progressWatchers = true, nil
@@ -19,42 +45,32 @@ func (s *Stream) recordProgressRequest() {
 func (s *Stream) CountProgressWatchers() int { return len(s.progressWatchers) }
 
 // AppendProgress extends responses, the result of the last Poll, with a progress response for each of the watchers of
-// CountProgressWatchers that is current and has not been sent the hub's revision. If there is none, the next revision
-// wakes the stream, whatever its keys.
+// CountProgressWatchers that is current, and has not been sent a published revision of Hub.RecordReadRevision. If there
+// is none, the next such revision wakes the stream.
 func (s *Stream) AppendProgress(responses []wire.WatchResponse) []wire.WatchResponse {
 	hub, previousCount := s.hub, len(responses)
 	hub.mutex.Lock()
 	defer hub.mutex.Unlock()
 	for _, watcher := range s.progressWatchers {
-		if watcher.isIdle() && max(watcher.resumeRevision, watcher.progressRevision+1) <= hub.revision {
+		if watcher.isIdle() && max(watcher.resumeRevision, watcher.progressRevision+1) <= hub.dueRevision {
 			watcher.progressRevision = hub.revision
 			responses = append(responses, wire.WatchResponse{WatchID: watcher.id, Revision: hub.revision})
 		}
 	}
 	if len(responses) == previousCount {
-		hub.revisionWaiters[s] = struct{}{}
+		hub.dueWaiters[s] = struct{}{}
 	}
 	return responses
 }
 
-// WakeAfterRevision wakes the subscription once, when the hub is above revision.
-func (s *Subscription) WakeAfterRevision(revision kv.Revision) {
+// PollReadRevision returns the highest published revision that is at most one of Hub.RecordReadRevision. Unless that is
+// above knownRevision, its next rise wakes the subscription.
+func (s *Subscription) PollReadRevision(knownRevision kv.Revision) kv.Revision {
 	hub := s.stream.hub
 	hub.mutex.Lock()
-	isAbove := hub.revision > revision
-	if !isAbove {
-		hub.revisionWaiters[s.stream] = struct{}{}
+	defer hub.mutex.Unlock()
+	if hub.dueRevision <= knownRevision {
+		hub.dueWaiters[s.stream] = struct{}{}
 	}
-	hub.mutex.Unlock()
-	if isAbove {
-		s.stream.signalEvents()
-	}
-}
-
-// wakeRevisionWaiters accompanies a change of h.revision. The caller holds h.mutex.
-func (h *Hub) wakeRevisionWaiters() {
-	for stream := range h.revisionWaiters {
-		h.wokenStreams = append(h.wokenStreams, stream)
-		delete(h.revisionWaiters, stream)
-	}
+	return hub.dueRevision
 }

@@ -121,7 +121,7 @@ func (s *Stream) Close() {
 	s.hub.mutex.Lock()
 	defer s.hub.mutex.Unlock()
 	delete(s.hub.streams, s)
-	delete(s.hub.revisionWaiters, s)
+	delete(s.hub.dueWaiters, s)
 }
 
 // GetWakeChannel returns a channel that becomes ready when Poll has work.

@@ -5,19 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"time"
 
-	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/voskar-cloud/revstore/api/deltapb"
 	"github.com/voskar-cloud/revstore/internal/localcluster"
+	"github.com/voskar-cloud/revstore/internal/localcluster/clustertest"
 	"github.com/voskar-cloud/revstore/test/internal/processtest"
 )
 
-// checkProgressAfterRequest sends one progress request, and expects the revisions of two later writes of an unwatched
-// key. A proxy's heartbeats are too far apart to supply both.
-func checkProgressAfterRequest(ctx context.Context, watcher clientv3.Watcher, writer clientv3.KV) error {
+// checkProgressAfterRequest sends one progress request, and expects the revisions of two later reads, each after a
+// write of an unwatched key. A proxy's heartbeats are too far apart to supply both.
+func checkProgressAfterRequest(ctx context.Context, watcher clientv3.Watcher, writer, reader clientv3.KV) error {
 	ctx, cancel := context.WithTimeout(ctx, deltapb.HeartbeatInterval)
 	defer cancel()
 	responses := watcher.Watch(ctx, idleKey, clientv3.WithProgressNotify(), clientv3.WithCreatedNotify())
@@ -29,6 +28,9 @@ func checkProgressAfterRequest(ctx context.Context, watcher clientv3.Watcher, wr
 	progress := <-responses
 	for range 2 {
 		written, err := writer.Put(ctx, "other", "value")
+		if err == nil {
+			_, err = reader.Get(ctx, "/test/missing")
+		}
 		if err != nil {
 			return err
 		}
@@ -42,16 +44,23 @@ func checkProgressAfterRequest(ctx context.Context, watcher clientv3.Watcher, wr
 	return nil
 }
 
-func TestProgressFollowsWritesOnAnotherMemberWithoutFurtherRequests(t *testing.T) {
+func TestProgressFollowsReadsOnAnyServerWithoutFurtherRequests(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{MemberCount: 3})
 	first := c.addProxy(localcluster.ProxyConfig{Endpoints: []string{c.Members[0].ClientURL}})
 	second := c.addProxy(localcluster.ProxyConfig{Endpoints: []string{first.ClientURL}})
+	holder := c.addProxy(localcluster.ProxyConfig{Endpoints: []string{c.Members[2].ClientURL}})
+	holder.holdTestKeys()
 	writer := c.NewClient(c.Members[1])
-	for _, url := range []string{c.Members[0].ClientURL, first.ClientURL, second.ClientURL} {
-		watcher, err := clientv3.New(clientv3.Config{Endpoints: []string{url}, DialTimeout: time.Minute})
-		require.NoError(t, err)
-		processtest.WaitUntilSucceeds(t, func() error { return checkProgressAfterRequest(c.Context, watcher, writer) })
-		require.NoError(t, watcher.Close())
+	for _, watcher := range []*clientv3.Client{
+		c.NewClient(c.Members[0]), clustertest.NewProxyClient(t, first.Proxy),
+		clustertest.NewProxyClient(t, second.Proxy),
+	} {
+		// The first proxy forwards the read, and holder answers it from its copy.
+		for _, reader := range []clientv3.KV{writer, first, holder} {
+			processtest.WaitUntilSucceeds(t, func() error {
+				return checkProgressAfterRequest(c.Context, watcher, writer, reader)
+			})
+		}
 	}
 }
