@@ -35,6 +35,6 @@ alternating runs. Medians in ms, and the highest 90th percentile:
 
 | Endpoints | etcd 3.7.4 | `c534272` | Each new revision | Read revisions |
 |---|---|---|---|---|
-| All members | 80.1, 80.1, 80.1; 81.6 | 80.1, 80.1, 80.1; 81.7 | 1.9, 1.8, 1.9; 2.4 | R1 |
-| One proxy | | 80.1, 80.1, 80.1; 81.5 | 2.6, 2.1, 2.0; 3.4 | R2 |
-| Two proxies, so that the read and the watch can use different ones | | 80.1, 80.2, 80.0; 81.1 | 3.9, 2.5, 2.2; 7.2 | R3 |
+| All members | 80.1, 80.1, 80.1; 81.6 | 80.1, 80.1, 80.1; 81.7 | 1.9, 1.8, 1.9; 2.4 | |
+| One proxy | | 80.1, 80.1, 80.1; 81.5 | 2.6, 2.1, 2.0; 3.4 | |
+| Two proxies, so that the read and the watch can use different ones | | 80.1, 80.2, 80.0; 81.1 | 3.9, 2.5, 2.2; 7.2 | |
